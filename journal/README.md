@@ -18,6 +18,7 @@ Start with [the proof](proof.md), [the restart rule](restart.md) and [escrow](es
 | [keeper-state](keeper-state.md) | 40M keys on disk |
 | [feed](feed.md) | Feeding gates, and knowing that they have it |
 | [import](import.md) | Large writes that delay no revocation |
+| [booking](booking.md) | No edit may stall its readers, and what a tenant's token can add |
 | [operator](operator.md) | A command and a console that say no more than is known |
 
 | Gates | |

@@ -64,9 +64,8 @@ cases but one were in cedar-go folding constants, for rules that no call might e
 
 ## Open, or unchecked
 
-- **A tenant's token is not a sandbox.** Its keys and sets of scopes are paced but not capped, its calls with costly rules
-  delay other tenants' costly calls, and it can claim the id of a key that nobody has put yet. Many tenants' paces add up.
-- An admin is not paced. Several of the worst edits at once, at 1 µs a byte, can still outlast a lease.
+- **A tenant's token is not a sandbox.** Its calls with costly rules delay other tenants' costly calls, and it can claim the
+  id of a key that nobody has put yet. (Its keys had no cap, and an admin had no pace: [booking.md](booking.md) closed both.)
 - A fresh small limit gives one region little at first: 1 of 10 a minute, or 14 of 1,000 an hour, and then `share_empty` for
   a round trip.
 - A `forbid` on `Key::"ID"` in upper case, or on `hasTag("Name")`, is valid and never matches.

@@ -31,6 +31,5 @@ log, and not on every keeper inside it.
 - Five edits of 50,000 puts at once also made every gate stale, with revocations at 3 to 4 s. The bound is now 20,000.
   Five of those delayed a revocation to 0.7 s (tenants) and 1.3 s (keys), and nobody went stale.
 
-**Still open.** Five edits of 20,000 limits at once took 2.4 s to apply on that machine, and gates refused briefly.
-Throttles are each keeper's own, so they add up over keepers. The next step would be to make puts blind: each now
-reads its row, only to keep a count.
+**Then.** Five edits of 20,000 limits at once took 2.4 s to apply on that machine, and gates refused briefly.
+Throttles are each keeper's own, so they add up over keepers. Keepers now [book their turns](booking.md) as well.

@@ -14,7 +14,7 @@ import (
 const (
 	batchKeys     = 20_000
 	batchProfiles = 1 << 20 // bytes
-	batchesAhead  = 4
+	batchesAhead  = 12
 )
 
 // A Key is one key of an import.

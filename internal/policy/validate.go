@@ -32,6 +32,19 @@ const (
 // Validate judges all that can be judged of some changes without the state they
 // apply to. Its error names the first invalid change, counting from zero, and its fault.
 func Validate(changes []*tollgatev1.Change) error {
+	if err := ValidateSize(changes); err != nil {
+		return err
+	}
+	for i, c := range changes {
+		if kind, err := validate(c); err != nil {
+			return fmt.Errorf("changes[%d]%s: %w", i, kind, err)
+		}
+	}
+	return nil
+}
+
+// ValidateSize is the part of Validate that takes no time.
+func ValidateSize(changes []*tollgatev1.Change) error {
 	if len(changes) > MaxChanges {
 		return fmt.Errorf("too large: %d changes, and at most %d can be committed at once; send them in parts", len(changes), MaxChanges)
 	}
@@ -41,11 +54,6 @@ func Validate(changes []*tollgatev1.Change) error {
 	}
 	if size > MaxChangeBytes {
 		return fmt.Errorf("too large: %d bytes of changes, and at most %d can be committed at once; send them in parts", size, MaxChangeBytes)
-	}
-	for i, c := range changes {
-		if kind, err := validate(c); err != nil {
-			return fmt.Errorf("changes[%d]%s: %w", i, kind, err)
-		}
 	}
 	return nil
 }

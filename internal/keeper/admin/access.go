@@ -132,6 +132,14 @@ func (s *Service) named(hash []byte) (caller, error) {
 	return caller{actor: "token:" + t.Name, role: t.Role, tenant: t.Tenant, token: hash}, nil
 }
 
+// largestRequest bounds what is read and decoded, which comes before any pace.
+func (who caller) largestRequest() int64 {
+	if who.role == roleTenant {
+		return maxTenantRequest
+	}
+	return maxRequest
+}
+
 // mayApply checks each change against the role. Whose key an id names is for the store to check.
 func (who caller) mayApply(changes []*tollgatev1.Change) error {
 	for i, c := range changes {

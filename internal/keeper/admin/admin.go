@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/tollgate/tollgate/api/tollgate/v1/tollgatev1connect"
 	"github.com/tollgate/tollgate/internal/clock"
@@ -26,7 +28,8 @@ import (
 )
 
 const (
-	maxRequest = 16 << 20
+	maxRequest       = 16 << 20
+	maxTenantRequest = 1 << 20
 	// patience is how long a request waits for a majority of regions.
 	patience = 4 * time.Second
 )
@@ -49,13 +52,14 @@ type Service struct {
 
 	// The log's queue is first in, first out. So each kind of write has a throttle of its own,
 	// and however many others are waiting, a revocation finds ahead of it only what those let through.
-	revocations, edits, bulk throttle
-	paces                    paces
+	revocations, massRevocations, edits, bulk throttle
+	allowance                                 *rate.Limiter
+	paces                                     paces
 	// acknowledged is the highest version that this keeper has confirmed.
 	acknowledged atomic.Uint64
 
 	// These bound the work that takes long, so that it cannot crowd out the rest.
-	scans, backups *semaphore.Weighted
+	scans, backups, validations *semaphore.Weighted
 
 	requests *prometheus.HistogramVec
 }
@@ -66,8 +70,10 @@ var _ tollgatev1connect.AdminServiceHandler = (*Service)(nil)
 func New(cfg Config) *Service {
 	return &Service{
 		Config: cfg, oidc: newProvider(cfg.Keeper.AdminOIDC),
-		revocations: newThrottle(4 << 20), edits: newThrottle(1 << 20), bulk: newThrottle(2 << 20),
+		revocations: newThrottle(100*time.Millisecond, false), massRevocations: newThrottle(40*time.Millisecond, false),
+		edits: newThrottle(60*time.Millisecond, true), bulk: newThrottle(maxCost, true), allowance: newAllowance(),
 		scans: semaphore.NewWeighted(2), backups: semaphore.NewWeighted(2),
+		validations: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))),
 		requests: promauto.With(cfg.Metrics).NewHistogramVec(prometheus.HistogramOpts{
 			Name: "tollgate_admin_request_seconds", Help: "Admin requests that had a valid token, streams aside.",
 			Buckets: []float64{.1, .2, .3, .4, .6, 1, 2, 4},
@@ -85,8 +91,9 @@ func (s *Service) Handler() (string, http.Handler) {
 	// Callers are checked here, and not in an interceptor, so that a stranger's body is never read.
 	return path, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		who, err := s.admit(r)
-		if err == nil && r.ContentLength > maxRequest {
-			err = invalid("too large: the request has %d bytes, and at most %d are read; send the changes in parts", r.ContentLength, maxRequest)
+		most := who.largestRequest()
+		if err == nil && r.ContentLength > most {
+			err = invalid("too large: the request has %d bytes, and at most %d are read; send the changes in parts", r.ContentLength, most)
 		}
 		if err != nil {
 			refusals.Write(w, r, err)
@@ -95,6 +102,9 @@ func (s *Service) Handler() (string, http.Handler) {
 		switch r.Header.Get("Content-Type") {
 		case "", "application/x-www-form-urlencoded": // as curl calls whatever it posts
 			r.Header.Set("Content-Type", "application/json")
+		}
+		if most < maxRequest { // an import, which is one body without end, is never a tenant's
+			r.Body = http.MaxBytesReader(w, r.Body, most)
 		}
 		ctx := context.WithValue(context.WithValue(r.Context(), callerKey{}, who), bodyKey{}, r.Body)
 		api.ServeHTTP(w, r.WithContext(ctx))

@@ -13,26 +13,47 @@ import (
 	"github.com/tollgate/tollgate/internal/replog"
 )
 
-// A throttle bounds the work that one kind of write has in flight.
+// A throttle bounds the work that one kind of write has in flight, as store.Cost counts it.
 type throttle struct {
 	*semaphore.Weighted
-	size int
+	size  time.Duration
+	paced bool // its writes take turns with those of every other keeper
 }
 
-func newThrottle(size int) throttle { return throttle{semaphore.NewWeighted(int64(size)), size} }
+func newThrottle(size time.Duration, paced bool) throttle {
+	return throttle{semaphore.NewWeighted(int64(size)), size, paced}
+}
 
-// commit puts a command in the log, and returns its result once a majority of regions know
-// that it is committed. A refusal and a repeated answer wait for that too.
+// A write is a command on its way to the log.
+type write struct {
+	queued, done chan struct{}
+	result       store.Result
+	err          error
+}
+
+// outcome returns the result once a majority of regions know that the command is committed.
+// A refusal and a repeated answer wait for that too.
+func (w *write) outcome() (store.Result, error) {
+	<-w.done
+	return w.result, w.err
+}
+
+// commit puts a command in the log, and returns its outcome.
 func (s *Service) commit(ctx context.Context, t throttle, c *nodev1.Command) (store.Result, error) {
-	outcome, err := s.submit(ctx, t, c)
+	return s.commitCosting(ctx, t, c, store.Cost(c))
+}
+
+func (s *Service) commitCosting(ctx context.Context, t throttle, c *nodev1.Command, cost time.Duration) (store.Result, error) {
+	w, err := s.start(ctx, t, c, cost, nil)
 	if err != nil {
 		return store.Result{}, err
 	}
-	return outcome()
+	return w.outcome()
 }
 
-// submit queues a command behind those before it. The caller must then call outcome, once.
-func (s *Service) submit(ctx context.Context, t throttle, c *nodev1.Command) (outcome func() (store.Result, error), err error) {
+// start sends a command on its way, as soon as its throttle has room. It stays behind the write
+// given, if any.
+func (s *Service) start(ctx context.Context, t throttle, c *nodev1.Command, cost time.Duration, behind *write) (*write, error) {
 	c.Author = s.author(ctx)
 	payload, err := proto.Marshal(c)
 	if err != nil {
@@ -46,20 +67,39 @@ func (s *Service) submit(ctx context.Context, t throttle, c *nodev1.Command) (ou
 		wait *= 4
 	}
 	ctx, cancel := context.WithTimeout(ctx, wait)
-	weight := int64(min(len(payload)+store.Cost(c), t.size))
+	weight := int64(min(cost, t.size))
 	if t.Acquire(ctx, weight) != nil {
 		cancel()
 		return nil, s.errBusy()
 	}
-	pending, err := s.Log.Submit(payload)
-	return func() (store.Result, error) {
-		defer cancel()
+	w := &write{queued: make(chan struct{}), done: make(chan struct{})}
+	go func() {
+		defer close(w.done)
 		defer t.Release(weight)
-		if err != nil {
-			return store.Result{}, s.errBusy()
+		defer cancel()
+		if t.paced {
+			w.err = s.awaitTurn(ctx, cost)
 		}
-		return s.settle(pending.Wait(ctx))
-	}, nil
+		if behind != nil {
+			<-behind.queued
+		}
+		var pending *replog.Pending
+		if w.err == nil {
+			pending, w.err = s.submit(payload)
+		}
+		if close(w.queued); w.err == nil {
+			w.result, w.err = s.settle(pending.Wait(ctx))
+		}
+	}()
+	return w, nil
+}
+
+func (s *Service) submit(payload []byte) (*replog.Pending, error) {
+	pending, err := s.Log.Submit(payload)
+	if err != nil {
+		return nil, s.errBusy()
+	}
+	return pending, nil
 }
 
 func (s *Service) author(ctx context.Context) *nodev1.Author {
@@ -72,6 +112,7 @@ var refusalCodes = map[store.RefusalKind]connect.Code{
 	store.Conflict:  connect.CodeAlreadyExists,
 	store.Forbidden: connect.CodePermissionDenied,
 	store.Missing:   connect.CodeNotFound,
+	store.Busy:      connect.CodeUnavailable,
 }
 
 func (s *Service) settle(outcome replog.Outcome, err error) (store.Result, error) {

@@ -32,16 +32,16 @@ type importStream = connect.BidiStream[v1.ImportRequest, v1.ImportResponse]
 func (s *Service) Import(ctx context.Context, stream *importStream) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	outcomes := make(chan func() (store.Result, error), importDepth)
+	writes := make(chan *write, importDepth)
 	read := make(chan error, 1)
 	go func() {
-		defer close(outcomes)
-		read <- s.readImport(ctx, stream, outcomes)
+		defer close(writes)
+		read <- s.readImport(ctx, stream, writes)
 	}()
 
 	var failed error
-	for outcome := range outcomes {
-		r, err := outcome()
+	for w := range writes {
+		r, err := w.outcome()
 		if err == nil && failed == nil {
 			err = stream.Send(&v1.ImportResponse{Saved: r.Saved, Version: r.Version})
 		}
@@ -57,9 +57,9 @@ func (s *Service) Import(ctx context.Context, stream *importStream) error {
 	return <-read
 }
 
-func (s *Service) readImport(ctx context.Context, stream *importStream, outcomes chan<- func() (store.Result, error)) error {
+func (s *Service) readImport(ctx context.Context, stream *importStream, writes chan<- *write) error {
 	unnamed, received, known := rand.Text(), uint64(0), profileCache{}
-	for {
+	for last := (*write)(nil); ; {
 		req, err := stream.Receive()
 		if errors.Is(err, io.EOF) {
 			return nil
@@ -80,11 +80,11 @@ func (s *Service) readImport(ctx context.Context, stream *importStream, outcomes
 		for s.Store.Backlogged() && ctx.Err() == nil {
 			time.Sleep(50 * time.Millisecond)
 		}
-		outcome, err := s.submit(ctx, s.bulk, &nodev1.Command{Kind: &nodev1.Command_Import{Import: batch}})
-		if err != nil {
+		command := &nodev1.Command{Kind: &nodev1.Command_Import{Import: batch}}
+		if last, err = s.start(ctx, s.bulk, command, store.Cost(command), last); err != nil {
 			return err
 		}
-		outcomes <- outcome
+		writes <- last
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
@@ -16,8 +17,9 @@ import (
 // A Result is the value of an entry that holds a command.
 type Result struct {
 	Version uint64
-	Saved   uint64   // the keys of an import, so far
-	Refusal *Refusal // if set, the command changed nothing
+	Saved   uint64        // the keys of an import, so far
+	Wait    time.Duration // until the time that was booked
+	Refusal *Refusal      // if set, the command changed nothing
 }
 
 // A Refusal is why a command was turned down.
@@ -34,6 +36,7 @@ const (
 	Conflict
 	Forbidden
 	Missing
+	Busy
 )
 
 func (r *Refusal) Error() string { return r.Message }
@@ -123,6 +126,8 @@ func (t *txn) apply() Result {
 		return t.revokeToken(c.Author, kind.RevokeToken)
 	case *nodev1.Command_Note:
 		return t.note(c.Author, kind.Note)
+	case *nodev1.Command_Book:
+		return t.book(c.Author, kind.Book)
 	case *nodev1.Command_Moves:
 		t.holder.Apply(t.entry.Run, kind.Moves)
 	}

@@ -1,26 +1,72 @@
 package store
 
-import nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+import (
+	"time"
 
-// What work counts for, in bytes of payload that take about as long to apply.
-const (
-	keyRead   = 2 << 10 // one among tens of millions, so seldom in the cache
-	otherRead = 256
-	ruleByte  = 16 // for every gate to compile
+	"google.golang.org/protobuf/proto"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	compiler "github.com/tollgate/tollgate/internal/policy/rules"
 )
 
-// Cost estimates the work that a command makes every node do, beyond taking its bytes.
-// Proofs wait for all that is committed to be applied, so proposers must bound it.
-func Cost(c *nodev1.Command) int {
-	cost := keyRead + len(c.GetImport().GetFresh())*otherRead
+// What a keeper and then a gate take over each thing. journal/booking.md has the measurements.
+const (
+	byteCost     = 30 * time.Nanosecond   // on a slow link between regions
+	keyReadCost  = 120 * time.Microsecond // one among tens of millions, so seldom in the cache
+	rowCost      = 10 * time.Microsecond  // to read a row and write it
+	scopeCost    = 300 * time.Nanosecond
+	revokedCost  = 2 * time.Microsecond
+	importedCost = time.Microsecond
+)
+
+// Cost estimates for how long a command keeps every keeper, and then every gate, from the next one.
+// Revocations and proofs wait behind it, so proposers must bound it.
+func Cost(c *nodev1.Command) time.Duration {
+	cost := keyReadCost + times(proto.Size(c), byteCost) + times(len(c.GetImport().GetKeys().GetProfiles()), importedCost)
+	for _, p := range c.GetImport().GetFresh() {
+		cost += 2*rowCost + times(len(p.Scopes), scopeCost)
+	}
+	tenants := map[string]bool{}
 	for i, change := range c.GetEdit().GetChanges() {
-		cost += len(change.GetPutRule().GetCedar()) * ruleByte
-		revokes := change.GetRevokeKey() != nil
-		if mustRead(c.Author.GetTenant(), change) || revokes && i < auditDetail {
-			cost += keyRead
-		} else if !revokes {
-			cost += otherRead
+		if tenant, _ := Subject(change); change.GetPutTenant() == nil {
+			tenants[tenant] = true
+		}
+		if mustRead(c.Author.GetTenant(), change) || change.GetRevokeKey() != nil && i < auditDetail {
+			cost += keyReadCost
+		}
+		cost += changeCost(change)
+	}
+	return cost + times(len(tenants), rowCost)
+}
+
+func changeCost(c *tollgatev1.Change) time.Duration {
+	switch {
+	case c.GetRevokeKey() != nil:
+		return revokedCost
+	case c.GetPutRule() != nil:
+		return rowCost + compiler.Cost(c.GetPutRule().Cedar)
+	case c.GetPutLimit() != nil, c.GetDeleteLimit() != nil:
+		return 2 * rowCost
+	}
+	return rowCost + times(len(c.GetPutKey().GetScopes()), scopeCost)
+}
+
+// RemovalCost is the part of an edit's cost that only the state can tell: gates must take each rule
+// that it deletes or replaces out of every place where it is filed. It stops counting past most.
+func (v *View) RemovalCost(e *nodev1.Edit, most time.Duration) (cost time.Duration) {
+	if v.receiptIn(v.Head, editReceipt, e.Id) != nil {
+		return 0 // it is a repeat, and must not be refused over the rules that it put itself
+	}
+	for _, c := range e.Changes {
+		if name := ruleKind.name(c); name != "" && cost <= most {
+			tenant, _ := Subject(c)
+			if old := v.Rule(tenant, name); old != nil {
+				cost += compiler.Cost(old.Cedar) / 3
+			}
 		}
 	}
 	return cost
 }
+
+func times(n int, each time.Duration) time.Duration { return time.Duration(n) * each }

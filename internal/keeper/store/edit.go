@@ -21,9 +21,14 @@ func (t *txn) edit(author *nodev1.Author, e *nodev1.Edit) Result {
 	if r := t.vet(author.GetTenant(), e.Changes); r.Refusal != nil {
 		return r
 	}
+	added := t.additions(author.GetTenant(), e.Changes)
+	if r := added.overdrawn(); r.Refusal != nil {
+		return r
+	}
 	if r := t.recount(e.Changes); r.Refusal != nil {
 		return r
 	}
+	t.keepAdditions(added)
 	u := new(nodev1.Update)
 	for _, c := range e.Changes {
 		t.change(c, u)

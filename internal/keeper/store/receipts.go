@@ -17,11 +17,13 @@ const (
 	importReceipt = "i"
 )
 
-func (t *txn) receipt(kind, id string) *nodev1.Receipt {
-	r, name := new(nodev1.Receipt), hash(kind+id)
-	for _, generation := range []uint32{t.head.Generation, t.head.Generation - 1} {
-		if id != "" && t.read(receipts.row(number(generation), name), r) {
-			return r
+func (t *txn) receipt(kind, id string) *nodev1.Receipt { return t.receiptIn(t.head, kind, id) }
+
+func (r *reader) receiptIn(head *nodev1.Head, kind, id string) *nodev1.Receipt {
+	receipt, name := new(nodev1.Receipt), hash(kind+id)
+	for _, generation := range []uint32{head.Generation, head.Generation - 1} {
+		if id != "" && r.read(receipts.row(number(generation), name), receipt) {
+			return receipt
 		}
 	}
 	return nil

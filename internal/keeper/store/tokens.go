@@ -19,6 +19,7 @@ func (t *txn) createToken(author *nodev1.Author, n *nodev1.NewToken) Result {
 	n.Token.Version = t.entry.Index
 	t.put(tokens.row(n.Hash), n.Token)
 	t.set(tokenNames.row([]byte(name)), n.Hash)
+	t.delete(additionsRow(tenant))
 	return t.note(author, fmt.Sprintf("create admin token %q with %s", name, n.Token.Role))
 }
 

@@ -20,6 +20,13 @@ type guard struct {
 type shape struct {
 	kind kind
 	size uint8 // bytes of a prefix or suffix, or bits of a range
+	part uint8 // of a crowd too large to keep in one piece, or zero
+}
+
+// inPart returns the guard of one part of g's crowd. Part zero is g's own.
+func (g guard) inPart(part uint8) guard {
+	g.shape.part, g.hash = part, g.hash+uint64(part)*0x9e3779b97f4a7c15
+	return g
 }
 
 type kind uint8
@@ -71,7 +78,7 @@ func hashOf(h uint64, s string) uint64 {
 }
 
 func newGuard(k kind, size int, s string) guard {
-	return guard{shape{k, uint8(size)}, hashOf(uint64(k)<<8|uint64(size), s)}
+	return guard{shape{kind: k, size: uint8(size)}, hashOf(uint64(k)<<8|uint64(size), s)}
 }
 
 var unguarded = newGuard(byNothing, 0, "")

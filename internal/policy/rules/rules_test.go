@@ -184,6 +184,39 @@ func TestARuleJoinsOneLargeCrowdAtMost(t *testing.T) {
 	}
 }
 
+func TestNoCrowdIsSlowToJoin(t *testing.T) {
+	var s Set
+	e := s.Edit()
+	const n = 4 * maxCrowd
+	for i := range n {
+		e.Put(Compile(fmt.Sprint(i), when(fmt.Sprintf(`resource.path == "/a" && resource.depth == %d`, i))))
+	}
+	var paths []string
+	for i := range 1000 {
+		paths = append(paths, fmt.Sprintf(`"/%d"`, i))
+	}
+	for i := range 100 {
+		e.Put(Compile(fmt.Sprint("set", i), when("["+strings.Join(paths, ",")+"].contains(resource.path)")))
+	}
+	for _, page := range s.index.byGuard.list {
+		if len(page.entries) > 2*maxCrowd {
+			t.Fatalf("a page has %d entries", len(page.entries))
+		}
+	}
+	if crowd := len(s.index.byGuard.find(newGuard(byPath, 0, "/7").hash)); crowd > maxCompany/len(paths)+1 {
+		t.Errorf("%d rules are filed under each of a thousand paths", crowd)
+	}
+	for i := n - 100; i < n; i++ {
+		call := &Facts{Path: "/a", Depth: int64(i)}
+		if j := s.Judge(call, ample); j.Rule != fmt.Sprint(i) {
+			t.Fatalf("rule %d is lost: %+v", i, j)
+		}
+		if e.Delete(fmt.Sprint(i)); s.Judge(call, ample).Effect != Silent {
+			t.Fatalf("rule %d outlives its deletion", i)
+		}
+	}
+}
+
 func when(condition string) string {
 	return "forbid (principal, action, resource)\nwhen { " + condition + " };"
 }

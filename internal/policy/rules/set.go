@@ -18,8 +18,13 @@ type Set struct {
 
 const maxFew = 4
 
-// To join a crowd takes time by its size, so a rule joins at most one that is larger than this.
-const maxCrowd = 4096
+// To join a crowd, or to leave it, takes time by its size. So a rule joins at most one that is larger
+// than maxCrowd, and then only a part of it; and the more crowds it joins, the smaller they must be.
+const (
+	maxCrowd   = 4096
+	maxCompany = 8 * maxCrowd
+	crowdParts = 32
+)
 
 type index struct {
 	shapes  []shapeCount
@@ -73,15 +78,16 @@ func (s *Set) Judge(f *Facts, budget int) Judgement {
 	if s.index == nil {
 		return j
 	}
+	var part uint8
 	probe := func(g guard) {
-		for _, e := range s.index.byGuard.find(g.hash) {
+		for _, e := range s.index.byGuard.find(g.inPart(part).hash) {
 			if j.hear(e.value, f); j.Effect >= Forbid {
 				return
 			}
 		}
 	}
 	for _, used := range s.index.shapes {
-		if j.Effect < Forbid {
+		if part = used.shape.part; j.Effect < Forbid {
 			used.shape.derive(f, probe)
 		}
 	}
@@ -133,17 +139,31 @@ func (e *Editor) Put(r *Rule) {
 	if e.set.index == nil {
 		e.adopt(index{})
 	}
-	guards, crowd := r.condition.cover(func(g guard) int { return len(e.byGuard.find(g.hash)) })
-	if crowd == noCover || crowd > maxCrowd && len(guards) > 1 {
-		guards = []guard{unguarded}
-	}
-	slices.SortFunc(guards, func(a, b guard) int { return cmp.Compare(a.hash, b.hash) })
-	guards = slices.Compact(guards)
+	guards := e.guardsFor(r)
 	for _, g := range guards {
 		e.byGuard.add(keyOf(g.hash, hashOf(0, id)), r.runnable)
 		e.count(g.shape, +1)
 	}
 	e.byID.add(hashOf(0, id), filing{id, guards})
+}
+
+// guardsFor chooses where to file a rule.
+func (e *Editor) guardsFor(r *Rule) []guard {
+	crowdOf := func(g guard) int { return len(e.byGuard.find(g.hash)) }
+	guards, crowd := r.condition.cover(crowdOf)
+	slices.SortFunc(guards, func(a, b guard) int { return cmp.Compare(a.hash, b.hash) })
+	guards = slices.Compact(guards)
+	company := 0
+	for _, g := range guards {
+		company += crowdOf(g)
+	}
+	if crowd == noCover || len(guards) > 1 && (crowd > maxCrowd || company > maxCompany) {
+		guards = []guard{unguarded}
+	}
+	if len(guards) == 1 && crowdOf(guards[0]) > maxCrowd {
+		return []guard{guards[0].inPart(uint8(1 + hashOf(1, r.program.id())%crowdParts))}
+	}
+	return slices.Clone(guards) // without the room that repeats took
 }
 
 // Delete removes the rule with an id, if there is one.

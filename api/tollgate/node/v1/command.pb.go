@@ -38,6 +38,7 @@ type Command struct {
 	//	*Command_RevokeToken
 	//	*Command_Note
 	//	*Command_Moves
+	//	*Command_Book
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -150,6 +151,15 @@ func (x *Command) GetMoves() *Moves {
 	return nil
 }
 
+func (x *Command) GetBook() int64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Book); ok {
+			return x.Book
+		}
+	}
+	return 0
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -183,6 +193,11 @@ type Command_Moves struct {
 	Moves *Moves `protobuf:"bytes,8,opt,name=moves,proto3,oneof"`
 }
 
+type Command_Book struct {
+	// Asks for so many nanoseconds of every node's time, for a costly command that is to follow.
+	Book int64 `protobuf:"varint,9,opt,name=book,proto3,oneof"`
+}
+
 func (*Command_Edit) isCommand_Kind() {}
 
 func (*Command_Import) isCommand_Kind() {}
@@ -196,6 +211,8 @@ func (*Command_RevokeToken) isCommand_Kind() {}
 func (*Command_Note) isCommand_Kind() {}
 
 func (*Command_Moves) isCommand_Kind() {}
+
+func (*Command_Book) isCommand_Kind() {}
 
 // Author is who asked for a command, and when.
 type Author struct {
@@ -478,8 +495,10 @@ type Head struct {
 	// Sessions that expired in a minute before this one are gone.
 	Swept uint64 `protobuf:"varint,9,opt,name=swept,proto3" json:"swept,omitempty"`
 	// The size of the audit trail, and a version before which it has no record.
-	AuditBytes    uint64 `protobuf:"varint,10,opt,name=audit_bytes,json=auditBytes,proto3" json:"audit_bytes,omitempty"`
-	AuditFrom     uint64 `protobuf:"varint,11,opt,name=audit_from,json=auditFrom,proto3" json:"audit_from,omitempty"`
+	AuditBytes uint64 `protobuf:"varint,10,opt,name=audit_bytes,json=auditBytes,proto3" json:"audit_bytes,omitempty"`
+	AuditFrom  uint64 `protobuf:"varint,11,opt,name=audit_from,json=auditFrom,proto3" json:"audit_from,omitempty"`
+	// The log's time, in Unix nanoseconds, until which costly commands have booked.
+	Booked        int64 `protobuf:"varint,12,opt,name=booked,proto3" json:"booked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -591,6 +610,13 @@ func (x *Head) GetAuditFrom() uint64 {
 	return 0
 }
 
+func (x *Head) GetBooked() int64 {
+	if x != nil {
+		return x.Booked
+	}
+	return 0
+}
+
 // Receipt remembers the answer to an Edit, or how far an Import has come.
 type Receipt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -657,7 +683,7 @@ var File_tollgate_node_v1_command_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1etollgate/node/v1/command.proto\x12\x10tollgate.node.v1\x1a\x1dtollgate/node/v1/escrow.proto\x1a\x1btollgate/node/v1/feed.proto\x1a\x1dtollgate/node/v1/replog.proto\x1a\x1dtollgate/node/v1/update.proto\x1a\x17tollgate/v1/admin.proto\x1a\x18tollgate/v1/change.proto\"\x90\x03\n" +
+	"\x1etollgate/node/v1/command.proto\x12\x10tollgate.node.v1\x1a\x1dtollgate/node/v1/escrow.proto\x1a\x1btollgate/node/v1/feed.proto\x1a\x1dtollgate/node/v1/replog.proto\x1a\x1dtollgate/node/v1/update.proto\x1a\x17tollgate/v1/admin.proto\x1a\x18tollgate/v1/change.proto\"\xa6\x03\n" +
 	"\aCommand\x120\n" +
 	"\x06author\x18\x01 \x01(\v2\x18.tollgate.node.v1.AuthorR\x06author\x12,\n" +
 	"\x04edit\x18\x02 \x01(\v2\x16.tollgate.node.v1.EditH\x00R\x04edit\x122\n" +
@@ -666,7 +692,8 @@ const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"\fcreate_token\x18\x05 \x01(\v2\x1a.tollgate.node.v1.NewTokenH\x00R\vcreateToken\x12#\n" +
 	"\frevoke_token\x18\x06 \x01(\tH\x00R\vrevokeToken\x12\x14\n" +
 	"\x04note\x18\a \x01(\tH\x00R\x04note\x12/\n" +
-	"\x05moves\x18\b \x01(\v2\x17.tollgate.node.v1.MovesH\x00R\x05movesB\x06\n" +
+	"\x05moves\x18\b \x01(\v2\x17.tollgate.node.v1.MovesH\x00R\x05moves\x12\x14\n" +
+	"\x04book\x18\t \x01(\x03H\x00R\x04bookB\x06\n" +
 	"\x04kind\"`\n" +
 	"\x06Author\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x12\n" +
@@ -685,7 +712,7 @@ const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"\x04keys\x18\x05 \x01(\v2\x16.tollgate.node.v1.KeysR\x04keys\"H\n" +
 	"\bNewToken\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12(\n" +
-	"\x05token\x18\x02 \x01(\v2\x12.tollgate.v1.TokenR\x05token\"\x8e\x03\n" +
+	"\x05token\x18\x02 \x01(\v2\x12.tollgate.v1.TokenR\x05token\"\xa6\x03\n" +
 	"\x04Head\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x126\n" +
 	"\bposition\x18\x02 \x01(\v2\x1a.tollgate.node.v1.PositionR\bposition\x12\x18\n" +
@@ -702,7 +729,8 @@ const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	" \x01(\x04R\n" +
 	"auditBytes\x12\x1d\n" +
 	"\n" +
-	"audit_from\x18\v \x01(\x04R\tauditFrom\"Q\n" +
+	"audit_from\x18\v \x01(\x04R\tauditFrom\x12\x16\n" +
+	"\x06booked\x18\f \x01(\x03R\x06booked\"Q\n" +
 	"\aReceipt\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x14\n" +
@@ -777,6 +805,7 @@ func file_tollgate_node_v1_command_proto_init() {
 		(*Command_RevokeToken)(nil),
 		(*Command_Note)(nil),
 		(*Command_Moves)(nil),
+		(*Command_Book)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

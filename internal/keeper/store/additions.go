@@ -1,0 +1,71 @@
+package store
+
+import tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+
+// Every gate keeps every key and every set of scopes for ever. So a tenant's tokens may add only so
+// many, counted since an operator last created a token for that tenant. An operator's are not counted.
+const (
+	maxAddedKeys   = 100_000
+	maxAddedScopes = 1 << 20 // bytes, roughly as a gate holds them
+
+	profileBytes = 128
+	scopeBytes   = 16 // beside its text
+)
+
+// additions is what one tenant's tokens have added.
+type additions struct {
+	tenant       string // empty if an edit adds nothing that counts
+	keys, scopes uint64
+}
+
+func additionsRow(tenant string) []byte { return counts.row([]byte("+" + tenant)) }
+
+// additions returns the totals as they would be after some changes, made with a tenant's token.
+func (t *txn) additions(tenant string, changes []*tollgatev1.Change) (a additions) {
+	if tenant == "" {
+		return a
+	}
+	seen := map[string]bool{}
+	isNew := func(row []byte) bool {
+		defer func() { seen[string(row)] = true }()
+		return !seen[string(row)] && !t.has(row)
+	}
+	for _, c := range changes {
+		key := c.GetPutKey()
+		if key == nil {
+			continue
+		}
+		if id, _ := ParseID(key.Id); isNew(keys.row(id)) {
+			a.keys++
+		}
+		if isNew(profileName(tenant, key.Scopes)) {
+			a.scopes += profileBytes
+			for _, scope := range scopeSet(key.Scopes) {
+				a.scopes += scopeBytes + uint64(len(scope))
+			}
+		}
+	}
+	if a == (additions{}) {
+		return a
+	}
+	before, _ := t.get(additionsRow(tenant))
+	return additions{tenant, a.keys + numberIn(before), a.scopes + numberIn(before[len(before)/2:])}
+}
+
+func (a additions) overdrawn() Result {
+	const advice = "ask an operator to put these keys, or to create a new token for the tenant, which starts the count again"
+	switch {
+	case a.keys > maxAddedKeys:
+		return refuse(Invalid, "the tokens of tenant %q would have added %d keys, and may add %d: %s", a.tenant, a.keys, maxAddedKeys, advice)
+	case a.scopes > maxAddedScopes:
+		return refuse(Invalid, "the tokens of tenant %q would have added %d bytes of distinct sets of scopes, and may add %d: use a set that one of its keys has had, or %s",
+			a.tenant, a.scopes, maxAddedScopes, advice)
+	}
+	return Result{}
+}
+
+func (t *txn) keepAdditions(a additions) {
+	if a.tenant != "" {
+		t.set(additionsRow(a.tenant), append(number(a.keys), number(a.scopes)...))
+	}
+}

@@ -1,0 +1,91 @@
+package store
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+)
+
+func TestATenantsTokensAddOnlySoMuch(t *testing.T) {
+	r := open(t, vfs.NewMem())
+	r.saves(edit("", `{"putTenant":{"id":"a"}}, {"putTenant":{"id":"b"}}`))
+	a, b := &nodev1.Author{Tenant: "a"}, &nodev1.Author{Tenant: "b"}
+	put := func(tenant string, from, n int, scopes ...string) *nodev1.Command {
+		e := new(nodev1.Edit)
+		for i := range n {
+			key := &tollgatev1.Key{Id: hexID(from + i), Tenant: tenant, Scopes: scopes}
+			e.Changes = append(e.Changes, &tollgatev1.Change{Kind: &tollgatev1.Change_PutKey{PutKey: key}})
+		}
+		return &nodev1.Command{Kind: &nodev1.Command_Edit{Edit: e}}
+	}
+	refuses := func(c *nodev1.Command, words string) {
+		t.Helper()
+		if got := r.do(c).Refusal; got == nil || !strings.Contains(got.Message, words) || !strings.Contains(got.Message, "ask an operator") {
+			t.Fatalf("got %v, want a refusal over %s", got, words)
+		}
+	}
+	for from := 0; from < maxAddedKeys; from += maxKeyReads {
+		r.saves(by(a, put("a", from, maxKeyReads)))
+	}
+	refuses(by(a, put("a", -1, 1)), "100001 keys")
+	if r.key(-1) != nil {
+		t.Error("a refused key was put")
+	}
+	r.saves(by(a, put("a", 0, 10, "read")))                       // it may still change its keys,
+	r.saves(by(a, edit("", `{"revokeKey":{"id":%q}}`, hexID(0)))) // and revoke them;
+	r.saves(put("a", -10, 5))                                     // an operator may add more,
+	r.saves(by(b, put("b", -2, 1)))                               // and so may another tenant.
+
+	set := func(n int) []string { return []string{fmt.Sprintf("%0*d", 256-profileBytes-scopeBytes, n)} }
+	fit := maxAddedScopes/256 - 1
+	for n := range fit {
+		r.saves(by(b, put("b", -2, 1, set(n)...)))
+	}
+	refuses(by(b, put("b", -2, 1, set(fit)...)), "sets of scopes")
+	r.saves(by(b, put("b", -3, 1, set(0)...)))
+
+	token := &nodev1.NewToken{Hash: id(1), Token: &tollgatev1.Token{Name: "again", Tenant: "a"}}
+	r.saves(&nodev1.Command{Kind: &nodev1.Command_CreateToken{CreateToken: token}})
+	r.saves(by(a, put("a", -1, 1)))
+}
+
+func TestBookingsFollowOneAnother(t *testing.T) {
+	r := open(t, vfs.NewMem())
+	book := func(clockAhead time.Duration) Result {
+		author := &nodev1.Author{Time: r.time + clockAhead.Milliseconds()}
+		return r.do(&nodev1.Command{Author: author, Kind: &nodev1.Command_Book{Book: int64(time.Second)}})
+	}
+	for want := time.Duration(0); want <= horizon; want += time.Second {
+		if got := book(0); got.Wait != want || got.Refusal != nil {
+			t.Fatalf("got %+v, want a wait of %v", got, want)
+		}
+	}
+	if got := book(0).Refusal; got == nil || got.Kind != Busy {
+		t.Fatalf("past the horizon: %v", got)
+	}
+	r.pass(time.Minute)
+	if first, second := book(time.Hour), book(0); first.Wait != 0 || second.Wait > 2*time.Second || second.Refusal != nil {
+		t.Errorf("after a rest, and a booking by a wrong clock: %+v, %+v", first, second)
+	}
+}
+
+func TestRemovingARuleCostsByItsText(t *testing.T) {
+	r := open(t, vfs.NewMem())
+	r.saves(putTenant("a"))
+	put := edit("first", `{"putRule":{"tenant":"a","id":"r","cedar":%q}}`, strings.Repeat("1,", 4000))
+	r.saves(put)
+	r.view(func(v *View) {
+		if cost := v.RemovalCost(edit("", `{"deleteRule":{"tenant":"a","id":"r"}}`).GetEdit(), time.Hour); cost < time.Millisecond {
+			t.Errorf("deleting it costs %v", cost)
+		}
+		if cost := v.RemovalCost(put.GetEdit(), time.Hour); cost != 0 {
+			t.Errorf("a repeat costs %v more than the first try", cost)
+		}
+	})
+}
