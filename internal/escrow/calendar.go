@@ -36,9 +36,13 @@ func (m *meter) appointment(start int64, now clock.Instant) appointment {
 	return appointment{now.Mono + time.Duration(start*1e9-now.Wall) - m.early, start, m}
 }
 
+// Gates ask for a window between its foresight and lastCall milliseconds before it starts.
+const lastCall = 400
+
+func foresight(seconds int64) int64 { return lastCall + min(lead*2/3, seconds*400) }
+
 func early(id ID, seconds int64) time.Duration {
-	const latest = 400
-	return time.Duration(latest+int64(crc32.ChecksumIEEE([]byte(id)))%min(lead*2/3, seconds*400)) * time.Millisecond
+	return time.Duration(lastCall+int64(crc32.ChecksumIEEE([]byte(id)))%(foresight(seconds)-lastCall)) * time.Millisecond
 }
 
 // Expect takes news of a limit for a call to it, so that the real first call finds a slice. A gate

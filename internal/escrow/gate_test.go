@@ -15,7 +15,8 @@ import (
 type gate struct {
 	*world
 	process
-	region int
+	region    int
+	favourite int // of each region's keepers
 
 	slices  *escrow.Slices
 	limits  map[string][]*policy.Limit
@@ -101,7 +102,8 @@ func (g *gate) choose() {
 		g.hangUp()
 	}
 	away := func(k *keeper) int { return (k.region - g.region + regions) % regions }
-	for _, k := range slices.SortedStableFunc(slices.Values(g.keepers), func(a, b *keeper) int { return cmp.Compare(away(a), away(b)) }) {
+	keepers := slices.Concat(g.keepers[g.favourite*regions:], g.keepers[:g.favourite*regions])
+	for _, k := range slices.SortedStableFunc(slices.Values(keepers), func(a, b *keeper) int { return cmp.Compare(away(a), away(b)) }) {
 		if k == g.keeper {
 			return
 		} else if !g.reaches(k) {

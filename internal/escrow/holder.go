@@ -21,15 +21,16 @@ const stride = 128
 // It is safe for concurrent use, but the log must be applied from one goroutine, which alone may
 // call Hear, Edit, Apply, Save and Install.
 type Holder struct {
-	mu      sync.Mutex
-	ledger  *Ledger
-	run     uint64 // zero until the log has named it
-	leaving bool
-	gates   []*Gate
-	books   map[ID]*book
-	shelf   []*book // the same books, for the sweep
-	swept   int
-	view    window // scratch
+	mu       sync.Mutex
+	ledger   *Ledger
+	run      uint64 // zero until the log has named it
+	leaving  bool
+	gates    []*Gate
+	joinedAt time.Duration // when the last of them came
+	books    map[ID]*book
+	shelf    []*book // the same books, for the sweep
+	swept    int
+	view     window // scratch
 
 	soon, later []*book // to review at the next tick, and in a while
 	laterAt     time.Duration
@@ -38,8 +39,11 @@ type Holder struct {
 	seq       uint64          // of the last Moves made
 	unapplied []*nodev1.Moves // the last of them that the ledger has not seen
 	sentAt    time.Duration
-	toldGates uint32
+	told      *nodev1.Moves // the last made
 	left      bool
+
+	will       will
+	testaments []testament
 }
 
 // A book is what a holder knows of an account that it has had to do with lately.
@@ -83,7 +87,8 @@ func (h *Holder) Hear(e Entry) {
 			h.unlink()
 			h.books, h.shelf, h.soon, h.later = map[ID]*book{}, nil, nil, nil
 		}
-		h.run, h.seq, h.unapplied, h.toldGates = e.Run, 0, nil, 0
+		h.run, h.seq, h.unapplied, h.told = e.Run, 0, nil, nil
+		h.will, h.testaments = will{}, nil
 	}
 }
 
@@ -118,12 +123,18 @@ func (h *Holder) Apply(run uint64, m *nodev1.Moves) {
 	inStrides(&h.mu, m.GetDemands(), func(d *nodev1.Demand) { l.stand(run, d) })
 	inStrides(&h.mu, m.GetCensus(), h.count)
 	h.mu.Lock()
-	defer h.mu.Unlock()
-	l.run(run).seq++
-	l.report(run, m.GetGates())
-	if m.GetLeave() {
-		l.leave(run)
+	before := l.roster().number
+	l.conclude(run, m)
+	var books []*book
+	if run == h.run && l.roster().number != before { // it has gained a seat or an estate
+		books = slices.Clone(h.shelf)
 	}
+	h.mu.Unlock()
+	inStrides(&h.mu, books, func(b *book) {
+		if a := h.account(b); a != nil {
+			h.notice(a)
+		}
+	})
 }
 
 func inStrides[T any](mu *sync.Mutex, all []T, do func(T)) {
@@ -219,7 +230,9 @@ type position struct {
 
 func (h *Holder) position(a *account, s *stock) position {
 	w := h.ledger.view(a, s.start, &h.view)
-	return position{stock: s, account: a, window: w, share: *w.shareOf(h.run)}
+	share := *w.shareOf(h.run)
+	s.returned = max(s.returned, share.returned) // which an heir can raise
+	return position{stock: s, account: a, window: w, share: share}
 }
 
 // left is what the holder may hand out or return.

@@ -57,9 +57,9 @@ type account struct {
 	book        *book    // the holder's, if that still points back here
 }
 
-// A claim is a run's demand in each window, on which its standing share is based.
+// A claim is a region's demand in each window, on which the standing share of its seat is based.
 type claim struct {
-	run   uint64
+	home  home
 	parts int64 // of a unit
 }
 
@@ -176,23 +176,26 @@ func (l *Ledger) move(run uint64, m *nodev1.Move) (*account, *window) {
 	return a, w
 }
 
-// stand sets a run's standing share of the windows that are not yet frozen.
+// stand sets a seat's standing share of the windows that are not yet frozen.
 func (l *Ledger) stand(run uint64, d *nodev1.Demand) {
-	a := l.accounts[ID(d.GetAccount())]
-	if a == nil {
+	a, r := l.accounts[ID(d.GetAccount())], l.roster()
+	home, seated := r.home(run)
+	if a == nil || !seated {
 		return
 	}
 	l.storeAll(a)
-	a.standing = slices.DeleteFunc(a.standing, func(c claim) bool { return c.run == run || !l.alive(c.run) })
+	a.standing = slices.DeleteFunc(a.standing, func(c claim) bool {
+		return c.home == home || !slices.ContainsFunc(r.seats, func(s seat) bool { return s.home == c.home })
+	})
 	if d.GetUnits() > 0 {
-		a.standing = append(a.standing, claim{run, min(d.GetUnits(), maxUnits)})
+		a.standing = append(a.standing, claim{home, min(d.GetUnits(), maxUnits)})
 	}
 }
 
-// demandOf returns the calls that a run expects in each window.
-func (a *account) demandOf(run uint64) float64 {
+// demandOf returns the calls that a region expects in each window.
+func (a *account) demandOf(h home) float64 {
 	for _, c := range a.standing {
-		if c.run == run {
+		if c.home == h {
 			return float64(c.parts) / partsPerUnit / float64(a.cost)
 		}
 	}

@@ -112,12 +112,13 @@ func (h *Holder) lend(g *Gate, want *nodev1.Want, now clock.Instant) (units, els
 	has, rate := max(0, min(want.GetHas(), p.out)), float64(want.GetRate())
 	p.note(loan{gate: g, units: has})
 
-	// A gate that knows of a lowering takes nothing from a holder that does not.
-	behind := a.limit > want.GetLimit()
+	// A gate that knows of a lowering takes nothing from a holder that does not, or that awaits its heir.
+	behind := a.limit > want.GetLimit() || h.withheld(p)
 	barred := behind || p.window.strict && p.window.reserve < 0 || h.remaining(p) < a.cost
 	if want.GetMore() && !barred {
 		units = h.slice(p, g, want, now)
 		p.out += units
+		h.will.opened = max(h.will.opened, a.horizon(p.start))
 	}
 	has += units
 	from := max(now.Mono, now.Mono+time.Duration(p.start*1e9-now.Wall))
@@ -235,7 +236,7 @@ func (g *Gate) recall(p position, keep int64, all bool) {
 func (h *Holder) offer(b *book, a *account) {
 	for n := range b.stocks {
 		s := &b.stocks[n]
-		if !h.ledger.open(a, s.start) || a.find(s.start) < 0 || !slices.ContainsFunc(s.loans, func(l loan) bool { return l.dry }) || h.position(a, s).left() < a.cost {
+		if !h.ledger.open(a, s.start) || !slices.ContainsFunc(s.loans, func(l loan) bool { return l.dry }) || h.position(a, s).left() < a.cost {
 			continue
 		}
 		for i, l := range s.loans {

@@ -1,9 +1,13 @@
 package escrow
 
 import (
+	"cmp"
+	"hash/crc32"
 	"slices"
 	"sort"
 	"strings"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 )
 
 const (
@@ -31,24 +35,43 @@ type roll struct {
 
 type run struct {
 	member string
+	home   home
 	id     uint64
 	seq    uint64 // of the last Moves applied
 	heard  int64  // in ticks
 	gates  uint32
+	heir   uint64
 	left   bool
 }
 
-// A roster lists the runs that have seats.
+// A roster lists the runs that have seats, and says what passed from one run to another at that point.
 type roster struct {
-	number uint64
-	since  int64
-	seats  []uint64
-	left   uint64 // a run that shut down cleanly at this point, or zero
+	number  uint64
+	since   int64
+	seats   []seat
+	left    uint64 // a run that shut down cleanly, or zero
+	bequest bequest
 }
 
-func region(member string) string {
+type seat struct {
+	run  uint64
+	home home
+}
+
+// A home stands for a region. If two had the same, one would go without opening shares.
+type home uint32
+
+func homeOf(member string) home {
 	region, _, _ := strings.Cut(member, "/")
-	return region
+	return home(crc32.ChecksumIEEE([]byte(region)))
+}
+
+// home returns the region whose seat a run has, if it has one.
+func (r roster) home(run uint64) (home, bool) {
+	if i := slices.IndexFunc(r.seats, func(s seat) bool { return s.run == run }); i >= 0 {
+		return r.seats[i].home, true
+	}
+	return 0, false
 }
 
 // hear notes an entry: the time, and that its writer is alive.
@@ -59,10 +82,24 @@ func (r *roll) hear(e Entry) {
 	}
 	if r.run(e.Run) == nil {
 		r.runs = slices.DeleteFunc(r.runs, func(old run) bool { return old.member == e.Member })
-		r.runs = slices.Insert(r.runs, 0, run{member: e.Member, id: e.Run})
+		r.runs = slices.Insert(r.runs, 0, run{member: e.Member, home: homeOf(e.Member), id: e.Run})
 	}
 	r.run(e.Run).heard = r.ticks
-	r.seat(0)
+	r.seat(roster{})
+}
+
+// conclude applies what a Moves says of its run, after what it says of windows.
+func (r *roll) conclude(id uint64, m *nodev1.Moves) {
+	run := r.run(id)
+	run.seq, run.heir = run.seq+1, m.GetHeir()
+	for _, b := range m.GetBequests() {
+		r.inherit(id, b)
+	}
+	r.report(id, m.GetGates())
+	if m.GetLeave() {
+		r.run(id).left = true
+		r.seat(roster{left: id})
+	}
 }
 
 // report notes how many of its region's gates a run serves.
@@ -70,33 +107,29 @@ func (r *roll) report(id uint64, gates uint32) {
 	if latest := *r.run(id); latest.gates != gates {
 		latest.gates = gates
 		r.runs = append(slices.DeleteFunc(r.runs, func(old run) bool { return old.id == id }), latest)
-		r.seat(0)
+		r.seat(roster{})
 	}
-}
-
-func (r *roll) leave(id uint64) {
-	r.run(id).left = true
-	r.seat(id)
 }
 
 // seat gives each region's seat to its live run with the most gates. The latest to report wins a
 // tie, so a standby takes over as soon as gates turn to it, before the other is known to be dead.
-func (r *roll) seat(left uint64) {
-	seats := make([]uint64, 0, 16)
+func (r *roll) seat(next roster) {
+	seats := make([]seat, 0, 16)
 	for i, a := range r.runs {
 		best := r.lives(&a)
 		for j, b := range r.runs {
-			if best && (b.gates > a.gates || b.gates == a.gates && j > i) && r.lives(&b) && region(a.member) == region(b.member) {
+			if best && (b.gates > a.gates || b.gates == a.gates && j > i) && r.lives(&b) && a.home == b.home {
 				best = false
 			}
 		}
 		if best {
-			seats = append(seats, a.id)
+			seats = append(seats, seat{a.id, a.home})
 		}
 	}
-	slices.Sort(seats)
-	if last := r.roster(); left != 0 || !slices.Equal(seats, last.seats) {
-		r.rosters = append(r.rosters, roster{number: last.number + 1, since: r.time, seats: slices.Clone(seats), left: left})
+	slices.SortFunc(seats, func(a, b seat) int { return cmp.Compare(a.run, b.run) })
+	if last := r.roster(); next.left != 0 || next.bequest.to != 0 || !slices.Equal(seats, last.seats) {
+		next.number, next.since, next.seats = last.number+1, r.time, slices.Clone(seats)
+		r.rosters = append(r.rosters, next)
 		oldest := r.rosterAt(r.time - grace - longestWindow - lead)
 		r.rosters = r.rosters[oldest.number-r.rosters[0].number:]
 	}

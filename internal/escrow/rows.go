@@ -27,8 +27,7 @@ func (l *Ledger) Save(write func(key, value []byte)) error {
 		write(rosterKey(l.savedFrom), nil)
 	}
 	for _, r := range l.rostersAfter(l.savedTo) {
-		row := &nodev1.LedgerRoster{Number: r.number, Since: r.since, Seats: r.seats, Left: r.left}
-		put(rosterKey(r.number), &nodev1.LedgerRow{Kind: &nodev1.LedgerRow_Roster{Roster: row}})
+		put(rosterKey(r.number), r.row())
 	}
 	l.savedTo = l.roster().number
 	for id := range l.dirty {
@@ -51,16 +50,27 @@ func rosterKey(number uint64) []byte { return binary.BigEndian.AppendUint64([]by
 func (l *Ledger) headRow() *nodev1.LedgerRow {
 	head := &nodev1.LedgerHead{History: l.history, Time: l.time, Ticks: l.ticks, VoidUntil: l.voidUntil, Voiding: l.voiding}
 	for _, r := range l.runs {
-		head.Runs = append(head.Runs, &nodev1.LedgerRun{Member: r.member, Id: r.id, Seq: r.seq, Heard: r.heard, Gates: r.gates, Left: r.left})
+		head.Runs = append(head.Runs, &nodev1.LedgerRun{Member: r.member, Id: r.id, Seq: r.seq, Heard: r.heard, Gates: r.gates, Heir: r.heir, Left: r.left})
 	}
 	return &nodev1.LedgerRow{Kind: &nodev1.LedgerRow_Head{Head: head}}
+}
+
+func (r roster) row() *nodev1.LedgerRow {
+	row := &nodev1.LedgerRoster{
+		Number: r.number, Since: r.since, Left: r.left,
+		Heir: r.bequest.to, Bequest: &nodev1.Bequest{From: r.bequest.from, Horizon: r.bequest.horizon},
+	}
+	for _, s := range r.seats {
+		row.Seats, row.Homes = append(row.Seats, s.run), append(row.Homes, uint32(s.home))
+	}
+	return &nodev1.LedgerRow{Kind: &nodev1.LedgerRow_Roster{Roster: row}}
 }
 
 // write puts an account over a row that may have held another.
 func (a *account) write(row *nodev1.LedgerAccount) *nodev1.LedgerRow {
 	row.Id, row.Limit, row.Cost, row.Born, row.Deleted, row.Standing = string(a.id), a.limit, a.cost, a.born, a.deleted, row.Standing[:0]
 	for _, c := range a.standing {
-		row.Standing = append(row.Standing, int64(c.run), c.parts)
+		row.Standing = append(row.Standing, int64(c.home), c.parts)
 	}
 	row.Windows = resize(row.Windows, len(a.windows))
 	for i, w := range a.windows {
@@ -99,14 +109,10 @@ func (l *Ledger) Load(value []byte) error {
 		head := kind.Head
 		l.history, l.time, l.ticks, l.voidUntil, l.voiding = head.History, head.Time, head.Ticks, head.VoidUntil, head.Voiding
 		for _, r := range head.Runs {
-			l.runs = append(l.runs, run{member: r.Member, id: r.Id, seq: r.Seq, heard: r.Heard, gates: r.Gates, left: r.Left})
+			l.runs = append(l.runs, run{member: r.Member, home: homeOf(r.Member), id: r.Id, seq: r.Seq, heard: r.Heard, gates: r.Gates, heir: r.Heir, left: r.Left})
 		}
 	case *nodev1.LedgerRow_Roster:
-		r := kind.Roster
-		if r.Number != l.roster().number+1 {
-			l.rosters, l.savedFrom = nil, r.Number
-		}
-		l.rosters, l.savedTo = append(l.rosters, roster{r.Number, r.Since, r.Seats, r.Left}), r.Number
+		return l.loadRoster(kind.Roster)
 	case *nodev1.LedgerRow_Account:
 		return l.loadAccount(kind.Account)
 	}
@@ -124,10 +130,25 @@ func (l *Ledger) Loaded() error {
 	return nil
 }
 
+func (l *Ledger) loadRoster(row *nodev1.LedgerRoster) error {
+	if len(row.Homes) != len(row.Seats) {
+		return fmt.Errorf("quota ledger: roster %d has %d seats in %d regions", row.Number, len(row.Seats), len(row.Homes))
+	}
+	r := roster{number: row.Number, since: row.Since, left: row.Left, bequest: bequest{row.Bequest.GetFrom(), row.Heir, row.Bequest.GetHorizon()}}
+	for i, run := range row.Seats {
+		r.seats = append(r.seats, seat{run, home(row.Homes[i])})
+	}
+	if r.number != l.roster().number+1 {
+		l.rosters, l.savedFrom = nil, r.number
+	}
+	l.rosters, l.savedTo = append(l.rosters, r), r.number
+	return nil
+}
+
 func (l *Ledger) loadAccount(row *nodev1.LedgerAccount) error {
 	a := &account{id: ID(row.Id), limit: row.Limit, cost: row.Cost, born: row.Born, deleted: row.Deleted}
 	for pair := row.Standing; len(pair) >= 2; pair = pair[2:] {
-		a.standing = append(a.standing, claim{uint64(pair[0]), pair[1]})
+		a.standing = append(a.standing, claim{home(pair[0]), pair[1]})
 	}
 	for _, saved := range row.Windows {
 		w := window{start: saved.Start, reserve: saved.Reserve, roster: saved.Roster, strict: saved.Strict}

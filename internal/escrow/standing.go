@@ -12,10 +12,10 @@ import (
 // places. Each holder claims its demand in the log, and the window is divided by those claims.
 
 // divide deals standing shares. What rounding leaves goes to those that it cost most.
-func (w *window) divide(a *account) {
+func (w *window) divide(a *account, seats []seat) {
 	calls, claimed := make([]float64, 0, 16), 0.0
-	for _, s := range w.shares {
-		calls = append(calls, a.demandOf(s.run))
+	for _, s := range seats {
+		calls = append(calls, a.demandOf(s.home))
 		claimed += calls[len(calls)-1]
 	}
 	if claimed == 0 {
@@ -67,19 +67,30 @@ func (a *account) calls(rate float64) float64 {
 	return rate * (float64(a.seconds) + edges) / float64(a.cost)
 }
 
+// claimed is the calls on which the holder's standing share is based.
+func (h *Holder) claimed(a *account) float64 {
+	if home, seated := h.ledger.roster().home(h.run); seated {
+		return a.demandOf(home)
+	}
+	return 0
+}
+
 // misclaimed reports whether a rate is too far from the region's claim to be the gauge's noise.
 func (h *Holder) misclaimed(a *account, rate float64) bool {
-	claimed := math.Sqrt(a.demandOf(h.run))
+	claimed := math.Sqrt(h.claimed(a))
 	return math.Abs(math.Sqrt(a.calls(rate))-claimed) > 0.2+claimed/100
 }
 
 // standing returns the claim to make, if the one in the ledger is far from right and that matters.
 func (h *Holder) standing(b *book, a *account, now clock.Instant) (parts int64, ask bool) {
-	if a.seconds > shortWindow || recently(b.stoodAt, now, time.Second) {
+	if _, seated := h.ledger.roster().home(h.run); !seated || a.seconds > shortWindow || recently(b.stoodAt, now, time.Second) {
 		return 0, false
 	}
 	rate, length := b.rate(now), float64(a.seconds)+edges
-	calls, claimed := a.calls(rate), a.demandOf(h.run)
+	calls, claimed := a.calls(rate), h.claimed(a)
+	if calls < claimed && recently(h.joinedAt, now, 2*time.Second) {
+		return 0, false // the claim may be its predecessor's, and its gates have not all been heard
+	}
 	if calls < negligible {
 		return 0, claimed > 0
 	}
@@ -104,9 +115,9 @@ func (h *Holder) futile(o *outlook, draw int64) bool {
 	if o.floor > 0 && o.share.holds() > 0 && draw < 2*a.cost {
 		return true
 	}
-	calls, claimed, mine := float64(a.limit/a.cost), 0.0, a.demandOf(h.run)
-	for _, run := range h.ledger.roster().seats {
-		claimed += a.demandOf(run)
+	calls, claimed, mine := float64(a.limit/a.cost), 0.0, h.claimed(a)
+	for _, s := range h.ledger.roster().seats {
+		claimed += a.demandOf(s.home)
 	}
 	asClaimed := math.Sqrt(o.rate*float64(a.seconds)/float64(a.cost)) < 1.1*math.Sqrt(mine)+0.5
 	over := claimed > calls && (o.floor > 0 || claimed > calls+1.5) // on an undivided limit, a caller and its retry are not

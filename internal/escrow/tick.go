@@ -43,20 +43,26 @@ func (h *Holder) Tick(now clock.Instant) []*nodev1.Moves {
 		return nil
 	}
 	m := &nodev1.Moves{Seq: h.seq + 1, Gates: h.localGates(), Census: h.census}
-	h.census = nil
+	if h.census = nil; m.Gates > h.told.GetGates() {
+		h.joinedAt = now.Mono
+	}
 	if h.leaving {
 		h.settle(m)
 	} else {
 		h.sweep(now)
 		h.reviewAll(m, run.seq, now)
 	}
-	if len(m.Moves)+len(m.Demands)+len(m.Census) == 0 && m.Gates == h.toldGates && !m.Leave || m.Seq != h.seq+1 {
+	if m.Seq != h.seq+1 { // the run ended in between
+		return nil
+	}
+	h.testify(m, now)
+	if len(m.Moves)+len(m.Demands)+len(m.Census)+len(m.Bequests) == 0 && m.Gates == h.told.GetGates() && m.Heir == h.told.GetHeir() && !m.Leave {
 		return nil
 	}
 	if len(h.unapplied) == 0 {
 		h.sentAt = now.Mono
 	}
-	h.seq, h.unapplied, h.toldGates = m.Seq, append(h.unapplied, m), m.Gates
+	h.seq, h.unapplied, h.told = m.Seq, append(h.unapplied, m), m
 	return []*nodev1.Moves{m}
 }
 
@@ -159,7 +165,7 @@ func (h *Holder) sweep(now clock.Instant) {
 		first, standing := int64(1<<62), false
 		if a := h.account(b); a != nil {
 			first, _ = h.ledger.span(a)
-			standing = a.demandOf(h.run) > 0
+			standing = h.claimed(a) > 0
 		}
 		b.stocks = slices.DeleteFunc(b.stocks, func(s stock) bool { return s.start < first })
 		if standing && b.rate(now) == 0 {

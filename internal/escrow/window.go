@@ -29,8 +29,17 @@ type share struct {
 func (s *share) holds() int64 { return s.granted - s.returned }
 func (s *share) unmet() int64 { return max(0, s.target-s.granted) }
 
+func (w *window) find(run uint64) int {
+	for i := range w.shares {
+		if w.shares[i].run == run {
+			return i
+		}
+	}
+	return -1
+}
+
 func (w *window) shareOf(run uint64) *share {
-	i := slices.IndexFunc(w.shares, func(s share) bool { return s.run == run })
+	i := w.find(run)
 	if i < 0 {
 		i, w.shares = len(w.shares), append(w.shares, share{run: run})
 	}
@@ -57,10 +66,10 @@ func (a *account) floor(seats int) int64 {
 // deal opens a window. Standing shares come first, and floors out of what they leave.
 func (w *window) deal(a *account, start int64, r roster) {
 	*w = window{start: start, reserve: a.limit, roster: r.number, shares: w.shares[:0]}
-	for _, run := range r.seats {
-		w.shares = append(w.shares, share{run: run})
+	for _, s := range r.seats {
+		w.shares = append(w.shares, share{run: s.run})
 	}
-	w.divide(a)
+	w.divide(a, r.seats)
 	floor := a.floor(len(r.seats))
 	if w.lacking(floor) > w.reserve {
 		calls := sort.Search(int(floor/a.cost), func(n int) bool { return w.lacking(int64(n)*a.cost) > w.reserve })
@@ -90,17 +99,18 @@ func (w *window) grant(s *share, units int64) {
 }
 
 // catchUp takes account of the rosters made since the window last changed. A run that left cleanly
-// gives back what it did not hand out, and one that is new to the window gets a floor.
+// gives back what it did not hand out, an heir inherits, and one that is new to the window gets a floor.
 func (w *window) catchUp(a *account, rosters []roster) {
 	for _, r := range rosters {
-		if i := slices.IndexFunc(w.shares, func(s share) bool { return s.run == r.left }); i >= 0 {
+		if i := w.find(r.left); i >= 0 {
 			s := &w.shares[i]
 			back := s.holds() - s.spent - s.sliced
 			s.returned += back
 			w.reserve += back
 		}
-		for _, run := range r.seats {
-			if s := w.shareOf(run); s.granted == 0 {
+		w.inherit(a, r.bequest)
+		for _, seat := range r.seats {
+			if s := w.shareOf(seat.run); s.granted == 0 {
 				w.grant(s, min(a.floor(len(r.seats)), whole(w.reserve, a.cost)))
 			}
 		}

@@ -167,6 +167,8 @@ type keeper struct {
 	region int
 	deaf   bool // it serves gates, but applies no entry
 
+	estranged bool // it cannot reach the region's other keeper
+
 	holder  *escrow.Holder
 	run     uint64
 	applied int
@@ -219,7 +221,9 @@ func (k *keeper) stop() {
 func (k *keeper) reachLeader(delay time.Duration, do func()) {
 	var try func()
 	try = func() {
-		if k.cut[k.region] || k.now < k.electedAt {
+		if k.now < k.electedAt && !k.sloppy { // in order, as the real log has it
+			k.at(k.electedAt, try)
+		} else if k.cut[k.region] || k.now < k.electedAt {
 			k.after(100*ms+toLeader[k.region], try)
 		} else {
 			do()
@@ -280,4 +284,21 @@ func (k *keeper) tick() {
 		k.propose(entry{moves: m})
 	}
 	k.recall()
+	k.consult()
+}
+
+// consult asks the region's other keeper to be its heir.
+func (k *keeper) consult() {
+	holder, will := k.holder, k.holder.Will(k.clock(&k.process))
+	for _, heir := range k.keepers {
+		if will == nil || heir == k || heir.region != k.region || k.estranged {
+			continue
+		}
+		k.send(ms, func() {
+			if heir.running() {
+				consent := heir.holder.Witness(will, k.clock(&heir.process))
+				k.send(ms, func() { holder.Consent(consent, k.clock(&k.process)) })
+			}
+		})
+	}
 }

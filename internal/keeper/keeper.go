@@ -106,6 +106,7 @@ func (k *keeper) serve(ctx context.Context, nodes, operators net.Listener, pages
 	lanes.Handle(link.Feed, pki.Gate, until(ctx, k.serveFeed))
 	lanes.Handle(link.Session, pki.Gate, until(ctx, k.sessions.serve))
 	lanes.Handle(link.Quota, pki.Gate, k.quota.serve)
+	lanes.Handle(willLane, pki.Keeper, k.quota.witness)
 
 	mux := http.NewServeMux()
 	mux.Handle(admin.New(admin.Config{
@@ -123,6 +124,7 @@ func (k *keeper) serve(ctx context.Context, nodes, operators net.Listener, pages
 	ctx, stop := context.WithCancel(context.WithoutCancel(ctx))
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { defer stop(); return k.quota.run(ctx, shutdown) })
+	g.Go(func() error { return k.quota.bequeath(ctx) })
 	g.Go(func() error { return k.log.Run(ctx) })
 	g.Go(func() error { return k.census.Run(ctx) })
 	g.Go(func() error { return k.sessions.run(ctx) })

@@ -92,7 +92,10 @@ type Moves struct {
 	// Tenants on which every holder is to report.
 	Census []string `protobuf:"bytes,5,rep,name=census,proto3" json:"census,omitempty"`
 	// The run has reported all that it handed out, and gives back the rest.
-	Leave         bool `protobuf:"varint,6,opt,name=leave,proto3" json:"leave,omitempty"`
+	Leave bool `protobuf:"varint,6,opt,name=leave,proto3" json:"leave,omitempty"`
+	// The run that may inherit its shares, or zero.
+	Heir          uint64     `protobuf:"varint,7,opt,name=heir,proto3" json:"heir,omitempty"`
+	Bequests      []*Bequest `protobuf:"bytes,8,rep,name=bequests,proto3" json:"bequests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -169,6 +172,188 @@ func (x *Moves) GetLeave() bool {
 	return false
 }
 
+func (x *Moves) GetHeir() uint64 {
+	if x != nil {
+		return x.Heir
+	}
+	return 0
+}
+
+func (x *Moves) GetBequests() []*Bequest {
+	if x != nil {
+		return x.Bequests
+	}
+	return nil
+}
+
+// Bequest claims another run's shares of the windows past a horizon, in Unix milliseconds.
+type Bequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	Horizon       int64                  `protobuf:"varint,2,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bequest) Reset() {
+	*x = Bequest{}
+	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bequest) ProtoMessage() {}
+
+func (x *Bequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bequest.ProtoReflect.Descriptor instead.
+func (*Bequest) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_escrow_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Bequest) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Bequest) GetHorizon() int64 {
+	if x != nil {
+		return x.Horizon
+	}
+	return 0
+}
+
+// Will asks another keeper of the region to consent to loans up to a horizon.
+type Will struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Run           uint64                 `protobuf:"varint,1,opt,name=run,proto3" json:"run,omitempty"`
+	Horizon       int64                  `protobuf:"varint,2,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Will) Reset() {
+	*x = Will{}
+	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Will) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Will) ProtoMessage() {}
+
+func (x *Will) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Will.ProtoReflect.Descriptor instead.
+func (*Will) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_escrow_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Will) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *Will) GetHorizon() int64 {
+	if x != nil {
+		return x.Horizon
+	}
+	return 0
+}
+
+// Consent promises to claim nothing up to the will's horizon.
+type Consent struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Will  *Will                  `protobuf:"bytes,1,opt,name=will,proto3" json:"will,omitempty"`
+	Heir  uint64                 `protobuf:"varint,2,opt,name=heir,proto3" json:"heir,omitempty"`
+	// It holds only for one who has applied the heir's Moves up to this.
+	Claim         uint64 `protobuf:"varint,3,opt,name=claim,proto3" json:"claim,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Consent) Reset() {
+	*x = Consent{}
+	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Consent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Consent) ProtoMessage() {}
+
+func (x *Consent) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Consent.ProtoReflect.Descriptor instead.
+func (*Consent) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_escrow_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Consent) GetWill() *Will {
+	if x != nil {
+		return x.Will
+	}
+	return nil
+}
+
+func (x *Consent) GetHeir() uint64 {
+	if x != nil {
+		return x.Heir
+	}
+	return 0
+}
+
+func (x *Consent) GetClaim() uint64 {
+	if x != nil {
+		return x.Claim
+	}
+	return 0
+}
+
 // Move restates one share. Every figure is a total for the window.
 type Move struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -189,7 +374,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[1]
+	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -201,7 +386,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[1]
+	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -214,7 +399,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_escrow_proto_rawDescGZIP(), []int{1}
+	return file_tollgate_node_v1_escrow_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Move) GetAccount() string {
@@ -273,11 +458,11 @@ func (x *Move) GetRefused() int64 {
 	return 0
 }
 
-// Demand asks for a standing share of every window yet to be frozen.
+// Demand asks for its region's standing share of every window yet to be frozen.
 type Demand struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
-	// What the run expects in each window, in 64ths of a unit.
+	// What the region expects in each window, in 64ths of a unit.
 	Units         int64 `protobuf:"varint,2,opt,name=units,proto3" json:"units,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -285,7 +470,7 @@ type Demand struct {
 
 func (x *Demand) Reset() {
 	*x = Demand{}
-	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[2]
+	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -297,7 +482,7 @@ func (x *Demand) String() string {
 func (*Demand) ProtoMessage() {}
 
 func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[2]
+	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -310,7 +495,7 @@ func (x *Demand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand.ProtoReflect.Descriptor instead.
 func (*Demand) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_escrow_proto_rawDescGZIP(), []int{2}
+	return file_tollgate_node_v1_escrow_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Demand) GetAccount() string {
@@ -340,7 +525,7 @@ type Wants struct {
 
 func (x *Wants) Reset() {
 	*x = Wants{}
-	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[3]
+	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -352,7 +537,7 @@ func (x *Wants) String() string {
 func (*Wants) ProtoMessage() {}
 
 func (x *Wants) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[3]
+	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -365,7 +550,7 @@ func (x *Wants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wants.ProtoReflect.Descriptor instead.
 func (*Wants) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_escrow_proto_rawDescGZIP(), []int{3}
+	return file_tollgate_node_v1_escrow_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Wants) GetSeq() uint64 {
@@ -405,7 +590,7 @@ type Want struct {
 
 func (x *Want) Reset() {
 	*x = Want{}
-	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[4]
+	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -417,7 +602,7 @@ func (x *Want) String() string {
 func (*Want) ProtoMessage() {}
 
 func (x *Want) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[4]
+	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -430,7 +615,7 @@ func (x *Want) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Want.ProtoReflect.Descriptor instead.
 func (*Want) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_escrow_proto_rawDescGZIP(), []int{4}
+	return file_tollgate_node_v1_escrow_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Want) GetAccount() string {
@@ -510,7 +695,7 @@ type Grants struct {
 
 func (x *Grants) Reset() {
 	*x = Grants{}
-	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[5]
+	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -522,7 +707,7 @@ func (x *Grants) String() string {
 func (*Grants) ProtoMessage() {}
 
 func (x *Grants) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[5]
+	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -535,7 +720,7 @@ func (x *Grants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grants.ProtoReflect.Descriptor instead.
 func (*Grants) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_escrow_proto_rawDescGZIP(), []int{5}
+	return file_tollgate_node_v1_escrow_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Grants) GetSeq() uint64 {
@@ -578,7 +763,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[6]
+	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -590,7 +775,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[6]
+	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -603,7 +788,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_escrow_proto_rawDescGZIP(), []int{6}
+	return file_tollgate_node_v1_escrow_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Grant) GetUnits() int64 {
@@ -641,7 +826,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[7]
+	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -653,7 +838,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[7]
+	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -666,7 +851,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_escrow_proto_rawDescGZIP(), []int{7}
+	return file_tollgate_node_v1_escrow_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Recall) GetAccount() string {
@@ -708,7 +893,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[8]
+	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +905,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[8]
+	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +918,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_escrow_proto_rawDescGZIP(), []int{8}
+	return file_tollgate_node_v1_escrow_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Offer) GetAccount() string {
@@ -764,7 +949,7 @@ type LedgerRow struct {
 
 func (x *LedgerRow) Reset() {
 	*x = LedgerRow{}
-	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[9]
+	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +961,7 @@ func (x *LedgerRow) String() string {
 func (*LedgerRow) ProtoMessage() {}
 
 func (x *LedgerRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[9]
+	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -789,7 +974,7 @@ func (x *LedgerRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerRow.ProtoReflect.Descriptor instead.
 func (*LedgerRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_escrow_proto_rawDescGZIP(), []int{9}
+	return file_tollgate_node_v1_escrow_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LedgerRow) GetKind() isLedgerRow_Kind {
@@ -862,7 +1047,7 @@ type LedgerHead struct {
 
 func (x *LedgerHead) Reset() {
 	*x = LedgerHead{}
-	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[10]
+	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +1059,7 @@ func (x *LedgerHead) String() string {
 func (*LedgerHead) ProtoMessage() {}
 
 func (x *LedgerHead) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[10]
+	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +1072,7 @@ func (x *LedgerHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerHead.ProtoReflect.Descriptor instead.
 func (*LedgerHead) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_escrow_proto_rawDescGZIP(), []int{10}
+	return file_tollgate_node_v1_escrow_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LedgerHead) GetHistory() uint64 {
@@ -940,13 +1125,14 @@ type LedgerRun struct {
 	Heard         int64                  `protobuf:"varint,4,opt,name=heard,proto3" json:"heard,omitempty"`
 	Gates         uint32                 `protobuf:"varint,5,opt,name=gates,proto3" json:"gates,omitempty"`
 	Left          bool                   `protobuf:"varint,6,opt,name=left,proto3" json:"left,omitempty"`
+	Heir          uint64                 `protobuf:"varint,7,opt,name=heir,proto3" json:"heir,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LedgerRun) Reset() {
 	*x = LedgerRun{}
-	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[11]
+	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1144,7 @@ func (x *LedgerRun) String() string {
 func (*LedgerRun) ProtoMessage() {}
 
 func (x *LedgerRun) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[11]
+	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1157,7 @@ func (x *LedgerRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerRun.ProtoReflect.Descriptor instead.
 func (*LedgerRun) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_escrow_proto_rawDescGZIP(), []int{11}
+	return file_tollgate_node_v1_escrow_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LedgerRun) GetMember() string {
@@ -1016,19 +1202,30 @@ func (x *LedgerRun) GetLeft() bool {
 	return false
 }
 
+func (x *LedgerRun) GetHeir() uint64 {
+	if x != nil {
+		return x.Heir
+	}
+	return 0
+}
+
 type LedgerRoster struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	Since         int64                  `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
-	Seats         []uint64               `protobuf:"varint,3,rep,packed,name=seats,proto3" json:"seats,omitempty"`
-	Left          uint64                 `protobuf:"varint,4,opt,name=left,proto3" json:"left,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Since  int64                  `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
+	Seats  []uint64               `protobuf:"varint,3,rep,packed,name=seats,proto3" json:"seats,omitempty"`
+	Left   uint64                 `protobuf:"varint,4,opt,name=left,proto3" json:"left,omitempty"`
+	// The region of each seat.
+	Homes         []uint32 `protobuf:"fixed32,5,rep,packed,name=homes,proto3" json:"homes,omitempty"`
+	Heir          uint64   `protobuf:"varint,6,opt,name=heir,proto3" json:"heir,omitempty"`
+	Bequest       *Bequest `protobuf:"bytes,7,opt,name=bequest,proto3" json:"bequest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LedgerRoster) Reset() {
 	*x = LedgerRoster{}
-	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[12]
+	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1237,7 @@ func (x *LedgerRoster) String() string {
 func (*LedgerRoster) ProtoMessage() {}
 
 func (x *LedgerRoster) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[12]
+	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1250,7 @@ func (x *LedgerRoster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerRoster.ProtoReflect.Descriptor instead.
 func (*LedgerRoster) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_escrow_proto_rawDescGZIP(), []int{12}
+	return file_tollgate_node_v1_escrow_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LedgerRoster) GetNumber() uint64 {
@@ -1084,6 +1281,27 @@ func (x *LedgerRoster) GetLeft() uint64 {
 	return 0
 }
 
+func (x *LedgerRoster) GetHomes() []uint32 {
+	if x != nil {
+		return x.Homes
+	}
+	return nil
+}
+
+func (x *LedgerRoster) GetHeir() uint64 {
+	if x != nil {
+		return x.Heir
+	}
+	return 0
+}
+
+func (x *LedgerRoster) GetBequest() *Bequest {
+	if x != nil {
+		return x.Bequest
+	}
+	return nil
+}
+
 type LedgerAccount struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1091,7 +1309,7 @@ type LedgerAccount struct {
 	Cost    int64                  `protobuf:"varint,3,opt,name=cost,proto3" json:"cost,omitempty"`
 	Born    uint64                 `protobuf:"varint,4,opt,name=born,proto3" json:"born,omitempty"`
 	Deleted int64                  `protobuf:"varint,5,opt,name=deleted,proto3" json:"deleted,omitempty"`
-	// Pairs of a run and its units.
+	// Pairs of a region and its units.
 	Standing      []int64         `protobuf:"varint,6,rep,packed,name=standing,proto3" json:"standing,omitempty"`
 	Windows       []*LedgerWindow `protobuf:"bytes,7,rep,name=windows,proto3" json:"windows,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1100,7 +1318,7 @@ type LedgerAccount struct {
 
 func (x *LedgerAccount) Reset() {
 	*x = LedgerAccount{}
-	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[13]
+	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1330,7 @@ func (x *LedgerAccount) String() string {
 func (*LedgerAccount) ProtoMessage() {}
 
 func (x *LedgerAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[13]
+	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1343,7 @@ func (x *LedgerAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerAccount.ProtoReflect.Descriptor instead.
 func (*LedgerAccount) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_escrow_proto_rawDescGZIP(), []int{13}
+	return file_tollgate_node_v1_escrow_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LedgerAccount) GetId() string {
@@ -1190,7 +1408,7 @@ type LedgerWindow struct {
 
 func (x *LedgerWindow) Reset() {
 	*x = LedgerWindow{}
-	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[14]
+	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1202,7 +1420,7 @@ func (x *LedgerWindow) String() string {
 func (*LedgerWindow) ProtoMessage() {}
 
 func (x *LedgerWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[14]
+	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1215,7 +1433,7 @@ func (x *LedgerWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerWindow.ProtoReflect.Descriptor instead.
 func (*LedgerWindow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_escrow_proto_rawDescGZIP(), []int{14}
+	return file_tollgate_node_v1_escrow_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LedgerWindow) GetStart() int64 {
@@ -1269,7 +1487,7 @@ type LedgerShare struct {
 
 func (x *LedgerShare) Reset() {
 	*x = LedgerShare{}
-	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[15]
+	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1281,7 +1499,7 @@ func (x *LedgerShare) String() string {
 func (*LedgerShare) ProtoMessage() {}
 
 func (x *LedgerShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[15]
+	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1294,7 +1512,7 @@ func (x *LedgerShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerShare.ProtoReflect.Descriptor instead.
 func (*LedgerShare) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_escrow_proto_rawDescGZIP(), []int{15}
+	return file_tollgate_node_v1_escrow_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LedgerShare) GetRun() uint64 {
@@ -1357,14 +1575,26 @@ var File_tollgate_node_v1_escrow_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_escrow_proto_rawDesc = "" +
 	"\n" +
-	"\x1dtollgate/node/v1/escrow.proto\x12\x10tollgate.node.v1\"\xbf\x01\n" +
+	"\x1dtollgate/node/v1/escrow.proto\x12\x10tollgate.node.v1\"\x8a\x02\n" +
 	"\x05Moves\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12,\n" +
 	"\x05moves\x18\x02 \x03(\v2\x16.tollgate.node.v1.MoveR\x05moves\x122\n" +
 	"\ademands\x18\x03 \x03(\v2\x18.tollgate.node.v1.DemandR\ademands\x12\x14\n" +
 	"\x05gates\x18\x04 \x01(\rR\x05gates\x12\x16\n" +
 	"\x06census\x18\x05 \x03(\tR\x06census\x12\x14\n" +
-	"\x05leave\x18\x06 \x01(\bR\x05leave\"\xce\x01\n" +
+	"\x05leave\x18\x06 \x01(\bR\x05leave\x12\x12\n" +
+	"\x04heir\x18\a \x01(\x04R\x04heir\x125\n" +
+	"\bbequests\x18\b \x03(\v2\x19.tollgate.node.v1.BequestR\bbequests\"7\n" +
+	"\aBequest\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x18\n" +
+	"\ahorizon\x18\x02 \x01(\x03R\ahorizon\"2\n" +
+	"\x04Will\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\x04R\x03run\x12\x18\n" +
+	"\ahorizon\x18\x02 \x01(\x03R\ahorizon\"_\n" +
+	"\aConsent\x12*\n" +
+	"\x04will\x18\x01 \x01(\v2\x16.tollgate.node.v1.WillR\x04will\x12\x12\n" +
+	"\x04heir\x18\x02 \x01(\x04R\x04heir\x12\x14\n" +
+	"\x05claim\x18\x03 \x01(\x04R\x05claim\"\xce\x01\n" +
 	"\x04Move\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x1a\n" +
@@ -1420,19 +1650,23 @@ const file_tollgate_node_v1_escrow_proto_rawDesc = "" +
 	"\n" +
 	"void_until\x18\x04 \x01(\x03R\tvoidUntil\x12\x18\n" +
 	"\avoiding\x18\x05 \x01(\x03R\avoiding\x12/\n" +
-	"\x04runs\x18\x06 \x03(\v2\x1b.tollgate.node.v1.LedgerRunR\x04runs\"\x85\x01\n" +
+	"\x04runs\x18\x06 \x03(\v2\x1b.tollgate.node.v1.LedgerRunR\x04runs\"\x99\x01\n" +
 	"\tLedgerRun\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05heard\x18\x04 \x01(\x03R\x05heard\x12\x14\n" +
 	"\x05gates\x18\x05 \x01(\rR\x05gates\x12\x12\n" +
-	"\x04left\x18\x06 \x01(\bR\x04left\"f\n" +
+	"\x04left\x18\x06 \x01(\bR\x04left\x12\x12\n" +
+	"\x04heir\x18\a \x01(\x04R\x04heir\"\xc5\x01\n" +
 	"\fLedgerRoster\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x14\n" +
 	"\x05seats\x18\x03 \x03(\x04R\x05seats\x12\x12\n" +
-	"\x04left\x18\x04 \x01(\x04R\x04left\"\xcd\x01\n" +
+	"\x04left\x18\x04 \x01(\x04R\x04left\x12\x14\n" +
+	"\x05homes\x18\x05 \x03(\aR\x05homes\x12\x12\n" +
+	"\x04heir\x18\x06 \x01(\x04R\x04heir\x123\n" +
+	"\abequest\x18\a \x01(\v2\x19.tollgate.node.v1.BequestR\abequest\"\xcd\x01\n" +
 	"\rLedgerAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x03R\x05limit\x12\x12\n" +
@@ -1477,45 +1711,51 @@ func file_tollgate_node_v1_escrow_proto_rawDescGZIP() []byte {
 }
 
 var file_tollgate_node_v1_escrow_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tollgate_node_v1_escrow_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_tollgate_node_v1_escrow_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_tollgate_node_v1_escrow_proto_goTypes = []any{
 	(Supply)(0),           // 0: tollgate.node.v1.Supply
 	(*Moves)(nil),         // 1: tollgate.node.v1.Moves
-	(*Move)(nil),          // 2: tollgate.node.v1.Move
-	(*Demand)(nil),        // 3: tollgate.node.v1.Demand
-	(*Wants)(nil),         // 4: tollgate.node.v1.Wants
-	(*Want)(nil),          // 5: tollgate.node.v1.Want
-	(*Grants)(nil),        // 6: tollgate.node.v1.Grants
-	(*Grant)(nil),         // 7: tollgate.node.v1.Grant
-	(*Recall)(nil),        // 8: tollgate.node.v1.Recall
-	(*Offer)(nil),         // 9: tollgate.node.v1.Offer
-	(*LedgerRow)(nil),     // 10: tollgate.node.v1.LedgerRow
-	(*LedgerHead)(nil),    // 11: tollgate.node.v1.LedgerHead
-	(*LedgerRun)(nil),     // 12: tollgate.node.v1.LedgerRun
-	(*LedgerRoster)(nil),  // 13: tollgate.node.v1.LedgerRoster
-	(*LedgerAccount)(nil), // 14: tollgate.node.v1.LedgerAccount
-	(*LedgerWindow)(nil),  // 15: tollgate.node.v1.LedgerWindow
-	(*LedgerShare)(nil),   // 16: tollgate.node.v1.LedgerShare
+	(*Bequest)(nil),       // 2: tollgate.node.v1.Bequest
+	(*Will)(nil),          // 3: tollgate.node.v1.Will
+	(*Consent)(nil),       // 4: tollgate.node.v1.Consent
+	(*Move)(nil),          // 5: tollgate.node.v1.Move
+	(*Demand)(nil),        // 6: tollgate.node.v1.Demand
+	(*Wants)(nil),         // 7: tollgate.node.v1.Wants
+	(*Want)(nil),          // 8: tollgate.node.v1.Want
+	(*Grants)(nil),        // 9: tollgate.node.v1.Grants
+	(*Grant)(nil),         // 10: tollgate.node.v1.Grant
+	(*Recall)(nil),        // 11: tollgate.node.v1.Recall
+	(*Offer)(nil),         // 12: tollgate.node.v1.Offer
+	(*LedgerRow)(nil),     // 13: tollgate.node.v1.LedgerRow
+	(*LedgerHead)(nil),    // 14: tollgate.node.v1.LedgerHead
+	(*LedgerRun)(nil),     // 15: tollgate.node.v1.LedgerRun
+	(*LedgerRoster)(nil),  // 16: tollgate.node.v1.LedgerRoster
+	(*LedgerAccount)(nil), // 17: tollgate.node.v1.LedgerAccount
+	(*LedgerWindow)(nil),  // 18: tollgate.node.v1.LedgerWindow
+	(*LedgerShare)(nil),   // 19: tollgate.node.v1.LedgerShare
 }
 var file_tollgate_node_v1_escrow_proto_depIdxs = []int32{
-	2,  // 0: tollgate.node.v1.Moves.moves:type_name -> tollgate.node.v1.Move
-	3,  // 1: tollgate.node.v1.Moves.demands:type_name -> tollgate.node.v1.Demand
-	5,  // 2: tollgate.node.v1.Wants.wants:type_name -> tollgate.node.v1.Want
-	7,  // 3: tollgate.node.v1.Grants.grants:type_name -> tollgate.node.v1.Grant
-	8,  // 4: tollgate.node.v1.Grants.recalls:type_name -> tollgate.node.v1.Recall
-	9,  // 5: tollgate.node.v1.Grants.offers:type_name -> tollgate.node.v1.Offer
-	0,  // 6: tollgate.node.v1.Grant.supply:type_name -> tollgate.node.v1.Supply
-	11, // 7: tollgate.node.v1.LedgerRow.head:type_name -> tollgate.node.v1.LedgerHead
-	13, // 8: tollgate.node.v1.LedgerRow.roster:type_name -> tollgate.node.v1.LedgerRoster
-	14, // 9: tollgate.node.v1.LedgerRow.account:type_name -> tollgate.node.v1.LedgerAccount
-	12, // 10: tollgate.node.v1.LedgerHead.runs:type_name -> tollgate.node.v1.LedgerRun
-	15, // 11: tollgate.node.v1.LedgerAccount.windows:type_name -> tollgate.node.v1.LedgerWindow
-	16, // 12: tollgate.node.v1.LedgerWindow.shares:type_name -> tollgate.node.v1.LedgerShare
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	5,  // 0: tollgate.node.v1.Moves.moves:type_name -> tollgate.node.v1.Move
+	6,  // 1: tollgate.node.v1.Moves.demands:type_name -> tollgate.node.v1.Demand
+	2,  // 2: tollgate.node.v1.Moves.bequests:type_name -> tollgate.node.v1.Bequest
+	3,  // 3: tollgate.node.v1.Consent.will:type_name -> tollgate.node.v1.Will
+	8,  // 4: tollgate.node.v1.Wants.wants:type_name -> tollgate.node.v1.Want
+	10, // 5: tollgate.node.v1.Grants.grants:type_name -> tollgate.node.v1.Grant
+	11, // 6: tollgate.node.v1.Grants.recalls:type_name -> tollgate.node.v1.Recall
+	12, // 7: tollgate.node.v1.Grants.offers:type_name -> tollgate.node.v1.Offer
+	0,  // 8: tollgate.node.v1.Grant.supply:type_name -> tollgate.node.v1.Supply
+	14, // 9: tollgate.node.v1.LedgerRow.head:type_name -> tollgate.node.v1.LedgerHead
+	16, // 10: tollgate.node.v1.LedgerRow.roster:type_name -> tollgate.node.v1.LedgerRoster
+	17, // 11: tollgate.node.v1.LedgerRow.account:type_name -> tollgate.node.v1.LedgerAccount
+	15, // 12: tollgate.node.v1.LedgerHead.runs:type_name -> tollgate.node.v1.LedgerRun
+	2,  // 13: tollgate.node.v1.LedgerRoster.bequest:type_name -> tollgate.node.v1.Bequest
+	18, // 14: tollgate.node.v1.LedgerAccount.windows:type_name -> tollgate.node.v1.LedgerWindow
+	19, // 15: tollgate.node.v1.LedgerWindow.shares:type_name -> tollgate.node.v1.LedgerShare
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_escrow_proto_init() }
@@ -1523,7 +1763,7 @@ func file_tollgate_node_v1_escrow_proto_init() {
 	if File_tollgate_node_v1_escrow_proto != nil {
 		return
 	}
-	file_tollgate_node_v1_escrow_proto_msgTypes[9].OneofWrappers = []any{
+	file_tollgate_node_v1_escrow_proto_msgTypes[12].OneofWrappers = []any{
 		(*LedgerRow_Head)(nil),
 		(*LedgerRow_Roster)(nil),
 		(*LedgerRow_Account)(nil),
@@ -1534,7 +1774,7 @@ func file_tollgate_node_v1_escrow_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_escrow_proto_rawDesc), len(file_tollgate_node_v1_escrow_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
