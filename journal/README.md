@@ -19,6 +19,7 @@ Start with [the proof](proof.md), [the restart rule](restart.md) and [escrow](es
 | [feed](feed.md) | Feeding gates, and knowing that they have it |
 | [import](import.md) | Large writes that delay no revocation |
 | [booking](booking.md) | No edit may stall its readers, and what a tenant's token can add |
+| [joining](joining.md) | Snapshots that arrive in time, and in fewer bytes |
 | [operator](operator.md) | A command and a console that say no more than is known |
 
 | Gates | |

@@ -15,7 +15,7 @@ const (
 	// maxSnapshots bounds the snapshots being sent to gates. Each holds a few megabytes, and
 	// keeps the store from deleting the files that it reads.
 	maxSnapshots = 16
-	// snapshotTime is how long a gate may take over one. After that the tail has moved on anyway.
+	// snapshotTime is how long a gate may take over one, and over what came meanwhile.
 	snapshotTime = 3 * time.Minute
 )
 
@@ -42,7 +42,7 @@ func (k *keeper) serveFeed(ctx context.Context, conn *link.Conn) {
 		feed, reached, grown, err := k.store.Tail().Since(history, version)
 		switch {
 		case history == 0 || errors.Is(err, store.ErrBehind):
-			history, version, err = k.sendSnapshot(ctx, conn)
+			history, version, err = k.join(ctx, conn)
 		case len(feed) > 0:
 			version, err = reached, conn.SendBytes(feed...)
 		default:
@@ -57,7 +57,8 @@ func (k *keeper) serveFeed(ctx context.Context, conn *link.Conn) {
 	}
 }
 
-func (k *keeper) sendSnapshot(ctx context.Context, conn *link.Conn) (history, version uint64, err error) {
+// join sends a snapshot, and then the updates that came meanwhile. It returns where they lead.
+func (k *keeper) join(ctx context.Context, conn *link.Conn) (history, version uint64, err error) {
 	select {
 	case k.snapshots <- struct{}{}:
 		defer func() { <-k.snapshots }()
@@ -65,7 +66,22 @@ func (k *keeper) sendSnapshot(ctx context.Context, conn *link.Conn) (history, ve
 		return 0, 0, ctx.Err()
 	}
 	defer time.AfterFunc(snapshotTime, func() { conn.Close() }).Stop()
+	hold := k.store.Tail().Hold()
+	defer hold.Release()
 
+	history, version, err = k.sendSnapshot(conn)
+	for err == nil {
+		hold.Reach(version)
+		feed, reached, _, _ := k.store.Tail().Since(history, version)
+		if len(feed) == 0 { // it has caught up, or has fallen off even so
+			break
+		}
+		version, err = reached, conn.SendBytes(feed...)
+	}
+	return history, version, err
+}
+
+func (k *keeper) sendSnapshot(conn *link.Conn) (history, version uint64, err error) {
 	start := time.Now()
 	err = k.store.View(func(v *store.View) error {
 		history, version = v.Head.Position.GetHistory(), v.Head.Version

@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"bytes"
+	"crypto/rand"
 	"fmt"
 	"slices"
 	"strings"
@@ -86,6 +87,35 @@ func TestAGateThatStopsReadingDelaysNobody(t *testing.T) {
 	for range 12 { // more than sockets hold
 		if version := n.apply("%s", strings.Repeat(rule+",", 250)+rule); next().GetUpdate().GetVersion() != version {
 			t.Fatal("the other gate missed version", version)
+		}
+	}
+}
+
+func TestOneSnapshotWillDoForAGateHoweverMuchIsSavedMeanwhile(t *testing.T) {
+	n := alone(t)
+	sessions := n.dial("a/gate", link.Session)
+	// Sessions that have expired fill the tail, and cost the store nothing.
+	start := func(mib int, expiry int64) {
+		const each = 16 << 10
+		s := &nodev1.Sessions{Ids: make([]byte, each*16), Keys: make([]byte, each*16), Expiries: slices.Repeat([]int64{expiry}, each)}
+		for range 2 * mib {
+			rand.Read(s.Ids)
+			rand.Read(s.Keys)
+			must(t, sessions.Send(&nodev1.SessionBatch{Start: s}))
+			must(t, sessions.Recv(new(nodev1.SessionResult)))
+		}
+	}
+	start(16, time.Now().Add(time.Hour).UnixMilli()) // more than sockets hold
+	next := n.follow(0, 0)
+	next()
+	for range 14 {
+		start(10, 1)
+		next() // slowly, but so that the link lives
+	}
+	last := n.apply(``)
+	for m := next(); m.GetUpdate().GetVersion() != last; m = next() {
+		if m.GetSnapshotStart() != nil {
+			t.Fatal("the gate was sent a second snapshot")
 		}
 	}
 }

@@ -30,6 +30,7 @@ type tape struct {
 	mu                   sync.Mutex
 	live, synced, staged reel
 	installs             int
+	staging              func() // if set, it stands for the time that a large snapshot takes
 }
 
 type reel struct {
@@ -79,6 +80,9 @@ func (m *tape) StageSnapshot(r io.Reader) (*nodev1.Position, error) {
 	data, err := io.ReadAll(r)
 	if err != nil {
 		return nil, err
+	}
+	if m.staging != nil {
+		m.staging()
 	}
 	head, n := protowire.ConsumeBytes(data)
 	at := new(nodev1.Position)

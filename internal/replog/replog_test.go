@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -146,6 +147,34 @@ func TestOnlyVotersOutvoteAClock(t *testing.T) {
 			t.Errorf("with %s an hour fast, our clock is taken to be %v off", fast, l.Clock.Stray())
 		}
 	}
+}
+
+func TestOneSnapshotWillDoHoweverMuchIsSavedMeanwhile(t *testing.T) {
+	c := newCluster(t, 5)
+	via, joiner := c.keepers[0], c.keepers[4]
+	c.awaitCurrent(c.keepers...)
+	c.halt(joiner)
+	c.wipe(joiner)
+	for via.Status().First < 100 {
+		c.save(via, 50)
+	}
+
+	pulling, pulled := make(chan struct{}), make(chan struct{})
+	joiner.tape.staging = sync.OnceFunc(func() { close(pulling); <-pulled })
+	c.start(joiner)
+	<-pulling
+	time.Sleep(4 * replica.TickEvery) // for its reports to say so
+	for range 10 {                    // each is more than the log retains
+		c.save(via, 50)
+	}
+	awaited, last := via.Status().AwaitsJoiner, via.Status().Applied
+	close(pulled)
+	c.awaitCurrent(joiner)
+	c.holds(joiner)
+	if c.halt(joiner); joiner.tape.installs != 1 || !awaited {
+		t.Errorf("it took %d snapshots; the others waited for it: %v", joiner.tape.installs, awaited)
+	}
+	c.await(via, "let go of the log", func(s Status) bool { return !s.AwaitsJoiner && s.First > last-100 })
 }
 
 func TestASlowLaneHoldsLittle(t *testing.T) {

@@ -18,6 +18,8 @@ const (
 	// bookingFactor is the time booked for each unit of cost. The rest is left for sessions and
 	// quota, and for estimates that fall short.
 	bookingFactor = 2
+	// joiningFactor slows costly commands while a keeper catches up, since only so much log can be kept for it.
+	joiningFactor = 4
 	// allowance is what all keepers together may spend without booking, at once and in each second.
 	allowance = 150 * time.Millisecond
 )
@@ -29,6 +31,9 @@ func (s *Service) awaitTurn(ctx context.Context, cost time.Duration) error {
 	log := s.Log.Status()
 	if s.allowance.AllowN(time.Now(), int(cost)*len(log.Members)) {
 		return nil
+	}
+	if log.AwaitsJoiner {
+		cost *= joiningFactor
 	}
 	booking, err := proto.Marshal(&nodev1.Command{Author: s.author(ctx), Kind: &nodev1.Command_Book{Book: int64(cost * bookingFactor)}})
 	if err != nil {

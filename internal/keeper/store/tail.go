@@ -8,10 +8,11 @@ import (
 )
 
 const (
-	// tailBytes and tailAge bound the tail. It has to outlast the sending of a snapshot,
-	// also during an import, and should outlast a short cut.
+	// tailBytes and tailAge bound the tail, which should outlast a short cut.
 	tailBytes = 128 << 20
 	tailAge   = 3 * time.Minute
+	// heldFactor is how far past its size a Hold can take it. An import fills it in 20 s.
+	heldFactor = 3
 	// updateOverhead is roughly what an update costs beside its bytes.
 	updateOverhead = 128
 	// readBytes is how much Since returns at once, if there is more than one update.
@@ -32,6 +33,35 @@ type Tail struct {
 	bytes    int
 	maxBytes int
 	grown    chan struct{}
+	holds    map[*Hold]uint64 // the version that each has reached
+}
+
+// A Hold keeps the updates that a gate will need after its snapshot, and until it has caught up.
+// Without one, a busy tail would move past each snapshot before that had arrived.
+type Hold struct{ tail *Tail }
+
+// Hold begins to keep all updates from now on.
+func (t *Tail) Hold() *Hold {
+	_, version := t.Latest()
+	h := &Hold{t}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.holds[h] = version
+	return h
+}
+
+// Reach lets go of the updates up to a version.
+func (h *Hold) Reach(version uint64) {
+	h.tail.mu.Lock()
+	defer h.tail.mu.Unlock()
+	h.tail.holds[h] = version
+}
+
+// Release lets go of them all.
+func (h *Hold) Release() {
+	h.tail.mu.Lock()
+	defer h.tail.mu.Unlock()
+	delete(h.tail.holds, h)
 }
 
 type update struct {
@@ -40,7 +70,9 @@ type update struct {
 	applied time.Time
 }
 
-func newTail(maxBytes int) *Tail { return &Tail{maxBytes: maxBytes, grown: make(chan struct{})} }
+func newTail(maxBytes int) *Tail {
+	return &Tail{maxBytes: maxBytes, grown: make(chan struct{}), holds: map[*Hold]uint64{}}
+}
 
 // Latest names the newest version. It is never behind what the log knows to be applied.
 func (t *Tail) Latest() (history, version uint64) {
@@ -98,11 +130,23 @@ func (t *Tail) append(history uint64, updates []update) {
 		t.bytes += len(u.feed) + updateOverhead
 	}
 	for len(t.updates) > 1 && (t.bytes > t.maxBytes || now.Sub(t.updates[0].applied) > tailAge) {
+		if t.bytes <= heldFactor*t.maxBytes && t.isHeld(t.updates[0].version) {
+			break
+		}
 		t.base = t.updates[0].version
 		t.bytes -= len(t.updates[0].feed) + updateOverhead
 		t.updates[0] = update{}
 		t.updates = t.updates[1:]
 	}
+}
+
+func (t *Tail) isHeld(version uint64) bool {
+	for _, reached := range t.holds {
+		if reached < version {
+			return true
+		}
+	}
+	return false
 }
 
 func (t *Tail) reset(history, version uint64) {

@@ -5,6 +5,33 @@ import (
 	"testing"
 )
 
+func TestAHoldStretchesTheTailOnlySoFar(t *testing.T) {
+	tail, version := newTail(2*(readBytes+updateOverhead)), uint64(0)
+	tail.reset(history, version)
+	grow := func(n int) {
+		for range n {
+			version++
+			tail.append(history, []update{{version: version, feed: make([]byte, readBytes)}})
+		}
+	}
+	wantBase := func(when string, want uint64) {
+		if tail.base != want {
+			t.Errorf("%s, the tail follows version %d, want %d", when, tail.base, want)
+		}
+	}
+	hold := tail.Hold()
+	grow(2 * heldFactor)
+	wantBase("held", 0)
+	grow(1)
+	wantBase("held for too long", 1)
+	hold.Reach(4)
+	grow(1)
+	wantBase("as the gate catches up", 4)
+	hold.Release()
+	grow(1)
+	wantBase("released", version-2)
+}
+
 func TestASlowGateFallsOffTheTail(t *testing.T) {
 	tail := newTail(3 * (readBytes + updateOverhead))
 	tail.reset(history, 10)

@@ -13,6 +13,7 @@ const (
 	fetchAfter   = 150 * time.Millisecond // without news of a commit from a leader
 	fetchTimeout = 700 * time.Millisecond
 	fetchBytes   = 2 << 20
+	catchUpTime  = 2 * time.Minute // from a snapshot
 )
 
 // fetcher gets committed entries from any peer that has them. It is how a keeper stays current
@@ -24,6 +25,7 @@ type fetcher struct {
 	led     time.Duration // when a leader last raised our commit index
 	due     time.Duration // no request before then
 	pulling bool          // a snapshot is on its way in
+	joined  time.Duration // by when it should have caught up after the last
 	useless uint64        // the index of the last snapshot that Raft had no use for
 	told    time.Duration // when the leader last learnt how far we have got
 }
@@ -98,6 +100,7 @@ func (r *Replica) Pulled(position *nodev1.Position) {
 		r.releaseWrites()
 		return
 	}
+	r.fetcher.joined = r.now.Mono + catchUpTime
 	r.hand(&Batch{Install: true, Position: position}, at)
 }
 

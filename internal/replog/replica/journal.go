@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -48,6 +49,8 @@ type journal struct {
 	segments []uint64 // the last index of each
 	open     int      // bytes decided since the last segment ended
 	syncing  bool
+	synced   uint64 // the state is durable this far
+	spared   int    // segments that are kept only for a member that is joining
 }
 
 const (
@@ -56,6 +59,9 @@ const (
 
 	// maxBacklog is how far the log may outgrow RetainBytes, and a segment, while the state catches up.
 	maxBacklog = 64 << 20
+	// maxSpared is how much more is kept for a member that joins from a snapshot. Without it, a busy log
+	// would be compacted past each snapshot before that had arrived.
+	maxSpared = 256 << 20
 )
 
 // storage never offers Raft a snapshot: a keeper that needs one pulls it from whoever is nearest.
@@ -97,7 +103,7 @@ func (r *Replica) write(m *pb.Message, votes []*pb.Message) {
 	if meta := m.GetSnapshot().GetMetadata(); meta != nil {
 		r.log.last = EntryID{meta.GetTerm(), meta.GetIndex()}
 		w.Clear, w.Base = true, new(r.log.last)
-		r.log.segments, r.log.open = nil, 0
+		r.log.segments, r.log.open, r.log.spared = nil, 0, 0
 	}
 	if n := len(m.Entries); n > 0 {
 		r.log.last = idOf(m.Entries[n-1])
@@ -152,30 +158,46 @@ func size(entries ...*pb.Entry) (bytes int) {
 // backlogged reports whether the log must take no more until the state has caught up. Raft's flow
 // control goes by the log's disk alone, so a slow state would otherwise fill the memory.
 func (r *Replica) backlogged() bool {
-	return r.log.bytes > r.RetainBytes+r.RetainBytes/segmentsRetained+maxBacklog &&
+	return r.log.bytes > r.RetainBytes+(1+r.log.spared)*r.segmentBytes()+maxBacklog &&
 		(r.log.syncing || r.applied.GetIndex() < r.committed())
 }
 
+func (r *Replica) segmentBytes() int { return r.RetainBytes / segmentsRetained }
+
 func (r *Replica) addToSegment(e *pb.Entry) {
 	r.log.open += size(e)
-	if r.log.open >= r.RetainBytes/segmentsRetained {
+	if r.log.open >= r.segmentBytes() {
 		r.log.segments, r.log.open = append(r.log.segments, e.GetIndex()), 0
 	}
 }
 
 // considerSync asks for the state to be made durable once that would let a segment go.
 func (r *Replica) considerSync() {
-	if s := r.log.segments; !r.log.syncing && len(s) > segmentsRetained && s[segmentsRetained] <= r.applied.GetIndex() {
+	if r.log.spared > 0 {
+		r.compact()
+	}
+	if s, kept := r.log.segments, segmentsRetained+r.log.spared; !r.log.syncing && len(s) > kept && s[kept] <= r.applied.GetIndex() {
 		r.log.syncing, r.out.Sync = true, true
 	}
 }
 
 // Synced reports that the state is durable as far as an index.
 func (r *Replica) Synced(index uint64) {
-	r.log.syncing = false
+	r.log.syncing, r.log.synced = false, index
+	r.compact()
+}
+
+// compact drops the segments that the state no longer needs, but for those that a member lacks who is joining.
+func (r *Replica) compact() {
+	j := &r.log
+	durable, _ := slices.BinarySearch(j.segments, j.synced+1)
 	var through uint64
-	for len(r.log.segments) > segmentsRetained && r.log.segments[0] <= index {
-		through, r.log.segments = r.log.segments[0], r.log.segments[1:]
+	for j.spared = max(min(durable, len(j.segments)-segmentsRetained), 0); j.spared > 0; j.spared-- {
+		lacks := func(p *peer) bool { return p.report.Joining && p.GetCommit() < j.segments[0] }
+		if j.spared*r.segmentBytes() <= maxSpared && r.nearest(lacks) != nil {
+			break
+		}
+		through, j.segments = j.segments[0], j.segments[1:]
 	}
 	if term, err := r.log.storage.Term(through); err == nil && through > 0 {
 		first, _ := r.log.storage.FirstIndex()

@@ -117,6 +117,7 @@ func (r *Replica) report(p *peer) {
 		LastIndex: r.log.last.Index,
 		Leader:    r.leader(),
 		Wall:      r.now.System,
+		Joining:   r.fetcher.pulling || r.now.Mono < r.fetcher.joined,
 	}}})
 }
 

@@ -19,6 +19,8 @@ type Status struct {
 	Time       int64  // the log's, in Unix milliseconds
 
 	First, Applied, Committed uint64
+	// AwaitsJoiner is set while it keeps more log than usual, for a member that joins from a snapshot.
+	AwaitsJoiner bool
 
 	Members []MemberStatus
 }
@@ -39,7 +41,7 @@ func (r *Replica) Status() Status {
 	s := Status{
 		Standing: r.standing(), WaitingFor: r.waitingFor(), Leader: r.leader(), Term: r.term(),
 		History: r.applied.GetHistory(), Run: r.run, Time: r.applied.GetTime(),
-		First: first, Applied: r.applied.GetIndex(), Committed: r.committed(),
+		First: first, Applied: r.applied.GetIndex(), Committed: r.committed(), AwaitsJoiner: r.log.spared > 0,
 	}
 	for _, m := range r.Members() {
 		ms := MemberStatus{Name: m.Name, Address: m.Address, Voter: r.decided.votes(ID(m.Name)), InTouch: true, Standing: s.Standing, Committed: r.log.commit}

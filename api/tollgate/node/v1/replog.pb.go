@@ -600,7 +600,9 @@ type Report struct {
 	// The leader that the sender hears, if any.
 	Leader string `protobuf:"bytes,11,opt,name=leader,proto3" json:"leader,omitempty"`
 	// The sender's system clock, in Unix nanoseconds.
-	Wall          int64 `protobuf:"varint,12,opt,name=wall,proto3" json:"wall,omitempty"`
+	Wall int64 `protobuf:"varint,12,opt,name=wall,proto3" json:"wall,omitempty"`
+	// It is pulling a snapshot, or has just had one: keep the log that it lacks.
+	Joining       bool `protobuf:"varint,13,opt,name=joining,proto3" json:"joining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -717,6 +719,13 @@ func (x *Report) GetWall() int64 {
 		return x.Wall
 	}
 	return 0
+}
+
+func (x *Report) GetJoining() bool {
+	if x != nil {
+		return x.Joining
+	}
+	return false
 }
 
 // Fetch asks for the committed entries that follow an index.
@@ -858,7 +867,7 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\x05fetch\x18\x04 \x01(\v2\x17.tollgate.node.v1.FetchH\x00R\x05fetch\x12\x1a\n" +
 	"\afetched\x18\x05 \x01(\fH\x00R\afetched\x125\n" +
 	"\aforward\x18\x06 \x01(\v2\x19.tollgate.node.v1.ForwardH\x00R\aforwardB\x06\n" +
-	"\x04kind\"\xdb\x02\n" +
+	"\x04kind\"\xf5\x02\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x03R\x05round\x12\x1d\n" +
@@ -875,7 +884,8 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"last_index\x18\n" +
 	" \x01(\x04R\tlastIndex\x12\x16\n" +
 	"\x06leader\x18\v \x01(\tR\x06leader\x12\x12\n" +
-	"\x04wall\x18\f \x01(\x03R\x04wall\"\x1d\n" +
+	"\x04wall\x18\f \x01(\x03R\x04wall\x12\x18\n" +
+	"\ajoining\x18\r \x01(\bR\ajoining\"\x1d\n" +
 	"\x05Fetch\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\"?\n" +
 	"\aForward\x12\x1a\n" +
