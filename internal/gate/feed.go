@@ -8,6 +8,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/link"
+	"github.com/tollgate/tollgate/internal/part"
 	"github.com/tollgate/tollgate/internal/policy"
 )
 
@@ -37,6 +38,7 @@ func readFeed(ctx context.Context, conn *link.Conn) <-chan *nodev1.Feed {
 	messages := make(chan *nodev1.Feed, readAhead)
 	go func() {
 		for m := new(nodev1.Feed); conn.Recv(m) == nil; m = new(nodev1.Feed) {
+			unpack(m)
 			select {
 			case messages <- m:
 			case <-ctx.Done():
@@ -45,6 +47,15 @@ func readFeed(ctx context.Context, conn *link.Conn) <-chan *nodev1.Feed {
 		}
 	}()
 	return messages
+}
+
+// unpack turns a part into the update that it holds, and leaves a damaged one as it is.
+func unpack(m *nodev1.Feed) {
+	if p := m.GetPart(); p != nil {
+		if u, err := part.Unpack(p); err == nil {
+			m.Kind = &nodev1.Feed_Update{Update: u}
+		}
+	}
 }
 
 // follow applies a feed until the turn ends. It fails only if the feed makes no sense.
@@ -94,7 +105,7 @@ func (f *follower) take(m *nodev1.Feed) error {
 	case update != nil && f.based:
 		return f.mirror.apply(update)
 	}
-	return errors.New("sent a message out of order")
+	return errors.New("sent a message that is damaged or out of order")
 }
 
 func (f *follower) begin(s *nodev1.SnapshotStart) error {

@@ -82,17 +82,17 @@ func (k *keeper) join(ctx context.Context, conn *link.Conn) (history, version ui
 }
 
 func (k *keeper) sendSnapshot(conn *link.Conn) (history, version uint64, err error) {
-	start := time.Now()
+	start, size := time.Now(), 0
 	err = k.store.View(func(v *store.View) error {
 		history, version = v.Head.Position.GetHistory(), v.Head.Version
-		return v.Feed(func(part []byte) error { return conn.SendBytes(part) })
+		return v.Feed(func(part []byte) error { size += len(part); return conn.SendBytes(part) })
 	})
 	if err != nil {
 		k.logger.Warn("a snapshot did not reach its gate", "gate", conn.Peer().Name, "error", err)
 		return 0, 0, err
 	}
 	k.metrics.snapshots.Inc()
-	k.logger.Info("sent a snapshot", "gate", conn.Peer().Name, "version", version, "took", time.Since(start).Round(time.Millisecond))
+	k.logger.Info("sent a snapshot", "gate", conn.Peer().Name, "version", version, "bytes", size, "took", time.Since(start).Round(time.Millisecond))
 	return history, version, nil
 }
 

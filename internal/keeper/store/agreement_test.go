@@ -11,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/part"
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/replog"
 )
@@ -119,7 +120,7 @@ func TestASnapshotAndTheTailMakeTheSamePolicy(t *testing.T) {
 		defer late.Close()
 		must(t, r.View(func(v *View) error {
 			must(t, late.Load(&nodev1.Update{Version: v.Head.Version}))
-			return v.Feed(func(part []byte) error { return take(t, late.Load, part) })
+			return v.Feed(func(m []byte) error { return take(t, late.Load, m) })
 		}))
 		if cut < len(log) {
 			r.apply(log[cut:]...)
@@ -152,7 +153,11 @@ func TestASnapshotAndTheTailMakeTheSamePolicy(t *testing.T) {
 
 func take(t tester, apply func(*nodev1.Update) error, message []byte) error {
 	var m nodev1.Feed
-	if must(t, proto.Unmarshal(message, &m)); m.GetUpdate() == nil {
+	if must(t, proto.Unmarshal(message, &m)); m.GetPart() != nil {
+		u, err := part.Unpack(m.GetPart())
+		must(t, err)
+		return apply(u)
+	} else if m.GetUpdate() == nil {
 		return nil
 	}
 	return apply(m.GetUpdate())

@@ -1,94 +1,148 @@
 package store
 
 import (
+	"iter"
+
 	"google.golang.org/protobuf/proto"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/part"
 )
 
-// partBytes is about the size of one part of a gate's snapshot.
-const partBytes = 1 << 20
+// About how many bytes of rows make one part of a gate's snapshot.
+const (
+	partBytes     = 1 << 20
+	rulePartBytes = 256 << 10
+)
 
 // Feed sends the policy as a gate takes it: the Feed messages of one snapshot, marshalled.
 // Each is valid until send returns.
 func (v *View) Feed(send func([]byte) error) error {
 	totals := v.Totals()
-	w := &partWriter{view: v, send: send}
+	w := &feedWriter{send: send}
 	w.write(&nodev1.Feed{Kind: &nodev1.Feed_SnapshotStart{SnapshotStart: &nodev1.SnapshotStart{
 		History: v.Head.Position.GetHistory(), Version: v.Head.Version, Lost: v.Head.Lost,
 		Keys: totals.Keys, Sessions: totals.Sessions,
 	}}})
-	for _, t := range []table{tenants, rules} {
-		w.table(t, func(u *nodev1.Update, _, value []byte) { u.Changes = append(u.Changes, v.change(value)) })
+	// One part is packed and sent while the next is read.
+	sent := make(chan error, 1)
+	sent <- w.err
+	for u := range v.updates {
+		if err := <-sent; err != nil {
+			return err
+		}
+		go func() { sent <- w.pack(u) }()
 	}
-	w.table(limits, func(u *nodev1.Update, _, value []byte) {
-		u.Changes, u.LimitVersions = append(u.Changes, v.change(value)), append(u.LimitVersions, numberIn(value))
-	})
-	w.table(profiles, func(u *nodev1.Update, _, value []byte) {
-		p := new(nodev1.Profile)
-		v.decode(value, p)
-		u.Profiles = append(u.Profiles, p)
-	})
-	k := new(nodev1.Keys) // used again for each part, since there are hundreds
-	w.table(keys, func(u *nodev1.Update, id, value []byte) {
-		if u.Keys == nil {
-			u.Keys, k.Ids, k.Profiles, k.Expiries = k, k.Ids[:0], k.Profiles[:0], k.Expiries[:0]
-		}
-		profile, expiry := keyValueIn(value)
-		appendKey(k, id, profile, expiry)
-	})
-	w.table(revocations, func(u *nodev1.Update, id, _ []byte) { u.Revoked = append(u.Revoked, id...) })
-	s := new(nodev1.Sessions)
-	w.table(sessions, func(u *nodev1.Update, key, keyID []byte) {
-		if u.Started == nil {
-			u.Started, s.Ids, s.Keys, s.Expiries = s, s.Ids[:0], s.Keys[:0], s.Expiries[:0]
-		}
-		s.Ids = append(s.Ids, key[min(8, len(key)):]...)
-		s.Keys = append(s.Keys, keyID...)
-		s.Expiries = append(s.Expiries, int64(numberIn(key)))
-	})
-	w.write(&nodev1.Feed{Kind: &nodev1.Feed_SnapshotEnd{SnapshotEnd: new(nodev1.SnapshotEnd)}})
-	return w.err
+	if <-sent; v.err != nil {
+		return v.err // a gate must not take a part for the whole
+	}
+	return w.write(&nodev1.Feed{Kind: &nodev1.Feed_SnapshotEnd{SnapshotEnd: new(nodev1.SnapshotEnd)}})
 }
 
-type partWriter struct {
-	view *View
+// updates yields the whole policy. Rules are few bytes and much work for a gate, and keys the
+// reverse. So rules go between keys, and the link is busy while they are compiled.
+func (v *View) updates(yield func(*nodev1.Update) bool) {
+	someRules, stop := iter.Pull(v.parts(rules, rulePartBytes, v.addChange))
+	defer stop()
+	for _, t := range []struct {
+		table
+		add addRow
+	}{
+		{tenants, v.addChange}, {limits, v.addLimit}, {profiles, v.addProfile},
+		{keys, addKey}, {revocations, addRevocation}, {sessions, addSession},
+	} {
+		for u := range v.parts(t.table, partBytes, t.add) {
+			if !yield(u) {
+				return
+			}
+			if u, ok := someRules(); ok && !yield(u) {
+				return
+			}
+		}
+	}
+	for u, ok := someRules(); ok && yield(u); u, ok = someRules() {
+	}
+}
+
+// An addRow puts one row in a part.
+type addRow func(part *nodev1.Update, key, value []byte)
+
+// parts yields a table in as many parts as it takes.
+func (v *View) parts(t table, most int, add addRow) iter.Seq[*nodev1.Update] {
+	empty := func() *nodev1.Update {
+		return &nodev1.Update{Version: v.Head.Version, LogTime: v.Head.Position.GetTime()}
+	}
+	return func(yield func(*nodev1.Update) bool) {
+		u, size := empty(), 0
+		for key, value := range v.under(t.row()) {
+			add(u, key[1:], value)
+			if size += len(key) + len(value); size < most {
+				continue
+			} else if v.err != nil || !yield(u) {
+				return
+			}
+			u, size = empty(), 0
+		}
+		if size > 0 && v.err == nil {
+			yield(u)
+		}
+	}
+}
+
+func (v *View) addChange(u *nodev1.Update, _, value []byte) {
+	u.Changes = append(u.Changes, v.change(value))
+}
+
+func (v *View) addLimit(u *nodev1.Update, _, value []byte) {
+	u.Changes, u.LimitVersions = append(u.Changes, v.change(value)), append(u.LimitVersions, numberIn(value))
+}
+
+func (v *View) addProfile(u *nodev1.Update, _, value []byte) {
+	p := new(nodev1.Profile)
+	v.decode(value, p)
+	u.Profiles = append(u.Profiles, p)
+}
+
+func addKey(u *nodev1.Update, id, value []byte) {
+	if u.Keys == nil {
+		const n = partBytes/(1+idSize+2) + 1
+		u.Keys = &nodev1.Keys{Ids: make([]byte, 0, n*idSize), Profiles: make([]uint32, 0, n), Expiries: make([]uint32, 0, n)}
+	}
+	profile, expiry := keyValueIn(value)
+	appendKey(u.Keys, id, profile, expiry)
+}
+
+func addRevocation(u *nodev1.Update, id, _ []byte) { u.Revoked = append(u.Revoked, id...) }
+
+func addSession(u *nodev1.Update, key, keyID []byte) {
+	if u.Started == nil {
+		u.Started = new(nodev1.Sessions)
+	}
+	s := u.Started
+	s.Ids = append(s.Ids, key[min(8, len(key)):]...)
+	s.Keys = append(s.Keys, keyID...)
+	s.Expiries = append(s.Expiries, int64(numberIn(key)))
+}
+
+// A feedWriter sends nothing after its first error.
+type feedWriter struct {
 	send func([]byte) error
 	buf  []byte
 	err  error
 }
 
-// table sends a table in as many parts as it takes. add puts one row in a part.
-func (w *partWriter) table(t table, add func(part *nodev1.Update, key, value []byte)) {
-	part, size := new(nodev1.Update), 0
-	flush := func() {
-		part.Version, part.LogTime = w.view.Head.Version, w.view.Head.Position.GetTime()
-		w.write(feedOf(part))
-		part, size = new(nodev1.Update), 0
-	}
-	for key, value := range w.view.under(t.row()) {
-		if w.err != nil {
-			return
-		}
-		add(part, key[1:], value)
-		if size += len(key) + len(value); size >= partBytes {
-			flush()
-		}
-	}
-	if size > 0 {
-		flush()
-	}
+func (w *feedWriter) pack(u *nodev1.Update) error {
+	var p *nodev1.Part
+	p, w.err = part.Pack(u)
+	return w.write(&nodev1.Feed{Kind: &nodev1.Feed_Part{Part: p}})
 }
 
-// write sends nothing once a read has failed: a gate must not take a part for the whole.
-func (w *partWriter) write(m *nodev1.Feed) {
-	if w.err == nil {
-		w.err = w.view.err
-	}
+func (w *feedWriter) write(m *nodev1.Feed) error {
 	if w.err == nil {
 		w.buf, w.err = proto.MarshalOptions{}.MarshalAppend(w.buf[:0], m)
 	}
 	if w.err == nil {
 		w.err = w.send(w.buf)
 	}
+	return w.err
 }

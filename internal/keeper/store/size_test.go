@@ -56,7 +56,9 @@ func BenchmarkSize(b *testing.B) {
 		}
 	})
 	b.ReportMetric(slowest.Seconds(), "s/slowest-batch")
-	timed("s/gate", func() { r.view(func(v *View) { must(b, v.Feed(func([]byte) error { return nil })) }) })
+	fed := 0
+	timed("s/gate", func() { r.view(func(v *View) { must(b, v.Feed(func(m []byte) error { fed += len(m); return nil })) }) })
+	b.ReportMetric(float64(fed)/1e6, "MB/gate")
 	timed("s/keeper", func() {
 		other := onDisk()
 		from, to := io.Pipe()

@@ -225,6 +225,7 @@ type Feed struct {
 	//	*Feed_SnapshotStart
 	//	*Feed_SnapshotEnd
 	//	*Feed_Update
+	//	*Feed_Part
 	Kind          isFeed_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -294,12 +295,21 @@ func (x *Feed) GetUpdate() *Update {
 	return nil
 }
 
+func (x *Feed) GetPart() *Part {
+	if x != nil {
+		if x, ok := x.Kind.(*Feed_Part); ok {
+			return x.Part
+		}
+	}
+	return nil
+}
+
 type isFeed_Kind interface {
 	isFeed_Kind()
 }
 
 type Feed_SnapshotStart struct {
-	// The gate is to drop what it has. Updates up to `snapshot_end` are parts of one version.
+	// The gate is to drop what it has. The parts up to `snapshot_end` make one version.
 	SnapshotStart *SnapshotStart `protobuf:"bytes,1,opt,name=snapshot_start,json=snapshotStart,proto3,oneof"`
 }
 
@@ -311,11 +321,169 @@ type Feed_Update struct {
 	Update *Update `protobuf:"bytes,3,opt,name=update,proto3,oneof"`
 }
 
+type Feed_Part struct {
+	Part *Part `protobuf:"bytes,4,opt,name=part,proto3,oneof"`
+}
+
 func (*Feed_SnapshotStart) isFeed_Kind() {}
 
 func (*Feed_SnapshotEnd) isFeed_Kind() {}
 
 func (*Feed_Update) isFeed_Kind() {}
+
+func (*Feed_Part) isFeed_Kind() {}
+
+// Part is one update of a snapshot, in fewer bytes. Package part packs and unpacks it.
+type Part struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The update without its keys and sessions, compressed.
+	Rest []byte `protobuf:"bytes,1,opt,name=rest,proto3" json:"rest,omitempty"`
+	// Of each key's id: the last 12 bytes, and by how much the first 4 exceed those of the key before.
+	KeyTails []byte  `protobuf:"bytes,2,opt,name=key_tails,json=keyTails,proto3" json:"key_tails,omitempty"`
+	KeyGaps  *Column `protobuf:"bytes,3,opt,name=key_gaps,json=keyGaps,proto3" json:"key_gaps,omitempty"`
+	// Twice the number of its profile, and one more if it has an expiry, which is then in `key_expiries`.
+	KeyProfiles *Column `protobuf:"bytes,4,opt,name=key_profiles,json=keyProfiles,proto3" json:"key_profiles,omitempty"`
+	KeyExpiries *Column `protobuf:"bytes,5,opt,name=key_expiries,json=keyExpiries,proto3" json:"key_expiries,omitempty"`
+	SessionIds  []byte  `protobuf:"bytes,6,opt,name=session_ids,json=sessionIds,proto3" json:"session_ids,omitempty"`
+	// Compressed, as a busy key has many sessions.
+	SessionKeys []byte `protobuf:"bytes,7,opt,name=session_keys,json=sessionKeys,proto3" json:"session_keys,omitempty"`
+	// By how much each expiry exceeds the one before.
+	SessionGaps   *Column `protobuf:"bytes,8,opt,name=session_gaps,json=sessionGaps,proto3" json:"session_gaps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Part) Reset() {
+	*x = Part{}
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Part) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Part) ProtoMessage() {}
+
+func (x *Part) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Part.ProtoReflect.Descriptor instead.
+func (*Part) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Part) GetRest() []byte {
+	if x != nil {
+		return x.Rest
+	}
+	return nil
+}
+
+func (x *Part) GetKeyTails() []byte {
+	if x != nil {
+		return x.KeyTails
+	}
+	return nil
+}
+
+func (x *Part) GetKeyGaps() *Column {
+	if x != nil {
+		return x.KeyGaps
+	}
+	return nil
+}
+
+func (x *Part) GetKeyProfiles() *Column {
+	if x != nil {
+		return x.KeyProfiles
+	}
+	return nil
+}
+
+func (x *Part) GetKeyExpiries() *Column {
+	if x != nil {
+		return x.KeyExpiries
+	}
+	return nil
+}
+
+func (x *Part) GetSessionIds() []byte {
+	if x != nil {
+		return x.SessionIds
+	}
+	return nil
+}
+
+func (x *Part) GetSessionKeys() []byte {
+	if x != nil {
+		return x.SessionKeys
+	}
+	return nil
+}
+
+func (x *Part) GetSessionGaps() *Column {
+	if x != nil {
+		return x.SessionGaps
+	}
+	return nil
+}
+
+// Column holds numbers as planes: the lowest byte of each, then the next, for as long as any has
+// more. Each plane is compressed by itself.
+type Column struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Planes        [][]byte               `protobuf:"bytes,1,rep,name=planes,proto3" json:"planes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Column) Reset() {
+	*x = Column{}
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Column) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Column) ProtoMessage() {}
+
+func (x *Column) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Column.ProtoReflect.Descriptor instead.
+func (*Column) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Column) GetPlanes() [][]byte {
+	if x != nil {
+		return x.Planes
+	}
+	return nil
+}
 
 type SnapshotStart struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -332,7 +500,7 @@ type SnapshotStart struct {
 
 func (x *SnapshotStart) Reset() {
 	*x = SnapshotStart{}
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[4]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -344,7 +512,7 @@ func (x *SnapshotStart) String() string {
 func (*SnapshotStart) ProtoMessage() {}
 
 func (x *SnapshotStart) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[4]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -357,7 +525,7 @@ func (x *SnapshotStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotStart.ProtoReflect.Descriptor instead.
 func (*SnapshotStart) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{4}
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SnapshotStart) GetHistory() uint64 {
@@ -403,7 +571,7 @@ type SnapshotEnd struct {
 
 func (x *SnapshotEnd) Reset() {
 	*x = SnapshotEnd{}
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[5]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -415,7 +583,7 @@ func (x *SnapshotEnd) String() string {
 func (*SnapshotEnd) ProtoMessage() {}
 
 func (x *SnapshotEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[5]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -428,7 +596,7 @@ func (x *SnapshotEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotEnd.ProtoReflect.Descriptor instead.
 func (*SnapshotEnd) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{5}
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{7}
 }
 
 // VersionRange holds the versions above `after` and below `before`.
@@ -442,7 +610,7 @@ type VersionRange struct {
 
 func (x *VersionRange) Reset() {
 	*x = VersionRange{}
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[6]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -454,7 +622,7 @@ func (x *VersionRange) String() string {
 func (*VersionRange) ProtoMessage() {}
 
 func (x *VersionRange) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[6]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -467,7 +635,7 @@ func (x *VersionRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionRange.ProtoReflect.Descriptor instead.
 func (*VersionRange) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{6}
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *VersionRange) GetAfter() uint64 {
@@ -496,7 +664,7 @@ type SessionBatch struct {
 
 func (x *SessionBatch) Reset() {
 	*x = SessionBatch{}
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[7]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -508,7 +676,7 @@ func (x *SessionBatch) String() string {
 func (*SessionBatch) ProtoMessage() {}
 
 func (x *SessionBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[7]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -521,7 +689,7 @@ func (x *SessionBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionBatch.ProtoReflect.Descriptor instead.
 func (*SessionBatch) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{7}
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SessionBatch) GetId() uint64 {
@@ -557,7 +725,7 @@ type SessionResult struct {
 
 func (x *SessionResult) Reset() {
 	*x = SessionResult{}
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[8]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -569,7 +737,7 @@ func (x *SessionResult) String() string {
 func (*SessionResult) ProtoMessage() {}
 
 func (x *SessionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[8]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -582,7 +750,7 @@ func (x *SessionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionResult.ProtoReflect.Descriptor instead.
 func (*SessionResult) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{8}
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SessionResult) GetId() uint64 {
@@ -618,12 +786,25 @@ const file_tollgate_node_v1_feed_proto_rawDesc = "" +
 	"held_nanos\x18\x05 \x01(\x03R\theldNanos\"8\n" +
 	"\x06Follow\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\x04R\x05after\"\xd0\x01\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\"\xfe\x01\n" +
 	"\x04Feed\x12H\n" +
 	"\x0esnapshot_start\x18\x01 \x01(\v2\x1f.tollgate.node.v1.SnapshotStartH\x00R\rsnapshotStart\x12B\n" +
 	"\fsnapshot_end\x18\x02 \x01(\v2\x1d.tollgate.node.v1.SnapshotEndH\x00R\vsnapshotEnd\x122\n" +
-	"\x06update\x18\x03 \x01(\v2\x18.tollgate.node.v1.UpdateH\x00R\x06updateB\x06\n" +
-	"\x04kind\"\xa7\x01\n" +
+	"\x06update\x18\x03 \x01(\v2\x18.tollgate.node.v1.UpdateH\x00R\x06update\x12,\n" +
+	"\x04part\x18\x04 \x01(\v2\x16.tollgate.node.v1.PartH\x00R\x04partB\x06\n" +
+	"\x04kind\"\xe7\x02\n" +
+	"\x04Part\x12\x12\n" +
+	"\x04rest\x18\x01 \x01(\fR\x04rest\x12\x1b\n" +
+	"\tkey_tails\x18\x02 \x01(\fR\bkeyTails\x123\n" +
+	"\bkey_gaps\x18\x03 \x01(\v2\x18.tollgate.node.v1.ColumnR\akeyGaps\x12;\n" +
+	"\fkey_profiles\x18\x04 \x01(\v2\x18.tollgate.node.v1.ColumnR\vkeyProfiles\x12;\n" +
+	"\fkey_expiries\x18\x05 \x01(\v2\x18.tollgate.node.v1.ColumnR\vkeyExpiries\x12\x1f\n" +
+	"\vsession_ids\x18\x06 \x01(\fR\n" +
+	"sessionIds\x12!\n" +
+	"\fsession_keys\x18\a \x01(\fR\vsessionKeys\x12;\n" +
+	"\fsession_gaps\x18\b \x01(\v2\x18.tollgate.node.v1.ColumnR\vsessionGaps\" \n" +
+	"\x06Column\x12\x16\n" +
+	"\x06planes\x18\x01 \x03(\fR\x06planes\"\xa7\x01\n" +
 	"\rSnapshotStart\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -654,32 +835,39 @@ func file_tollgate_node_v1_feed_proto_rawDescGZIP() []byte {
 	return file_tollgate_node_v1_feed_proto_rawDescData
 }
 
-var file_tollgate_node_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_tollgate_node_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_tollgate_node_v1_feed_proto_goTypes = []any{
 	(*Ask)(nil),           // 0: tollgate.node.v1.Ask
 	(*Proof)(nil),         // 1: tollgate.node.v1.Proof
 	(*Follow)(nil),        // 2: tollgate.node.v1.Follow
 	(*Feed)(nil),          // 3: tollgate.node.v1.Feed
-	(*SnapshotStart)(nil), // 4: tollgate.node.v1.SnapshotStart
-	(*SnapshotEnd)(nil),   // 5: tollgate.node.v1.SnapshotEnd
-	(*VersionRange)(nil),  // 6: tollgate.node.v1.VersionRange
-	(*SessionBatch)(nil),  // 7: tollgate.node.v1.SessionBatch
-	(*SessionResult)(nil), // 8: tollgate.node.v1.SessionResult
-	(*Update)(nil),        // 9: tollgate.node.v1.Update
-	(*Sessions)(nil),      // 10: tollgate.node.v1.Sessions
+	(*Part)(nil),          // 4: tollgate.node.v1.Part
+	(*Column)(nil),        // 5: tollgate.node.v1.Column
+	(*SnapshotStart)(nil), // 6: tollgate.node.v1.SnapshotStart
+	(*SnapshotEnd)(nil),   // 7: tollgate.node.v1.SnapshotEnd
+	(*VersionRange)(nil),  // 8: tollgate.node.v1.VersionRange
+	(*SessionBatch)(nil),  // 9: tollgate.node.v1.SessionBatch
+	(*SessionResult)(nil), // 10: tollgate.node.v1.SessionResult
+	(*Update)(nil),        // 11: tollgate.node.v1.Update
+	(*Sessions)(nil),      // 12: tollgate.node.v1.Sessions
 }
 var file_tollgate_node_v1_feed_proto_depIdxs = []int32{
-	4,  // 0: tollgate.node.v1.Feed.snapshot_start:type_name -> tollgate.node.v1.SnapshotStart
-	5,  // 1: tollgate.node.v1.Feed.snapshot_end:type_name -> tollgate.node.v1.SnapshotEnd
-	9,  // 2: tollgate.node.v1.Feed.update:type_name -> tollgate.node.v1.Update
-	6,  // 3: tollgate.node.v1.SnapshotStart.lost:type_name -> tollgate.node.v1.VersionRange
-	10, // 4: tollgate.node.v1.SessionBatch.start:type_name -> tollgate.node.v1.Sessions
-	10, // 5: tollgate.node.v1.SessionBatch.end:type_name -> tollgate.node.v1.Sessions
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	6,  // 0: tollgate.node.v1.Feed.snapshot_start:type_name -> tollgate.node.v1.SnapshotStart
+	7,  // 1: tollgate.node.v1.Feed.snapshot_end:type_name -> tollgate.node.v1.SnapshotEnd
+	11, // 2: tollgate.node.v1.Feed.update:type_name -> tollgate.node.v1.Update
+	4,  // 3: tollgate.node.v1.Feed.part:type_name -> tollgate.node.v1.Part
+	5,  // 4: tollgate.node.v1.Part.key_gaps:type_name -> tollgate.node.v1.Column
+	5,  // 5: tollgate.node.v1.Part.key_profiles:type_name -> tollgate.node.v1.Column
+	5,  // 6: tollgate.node.v1.Part.key_expiries:type_name -> tollgate.node.v1.Column
+	5,  // 7: tollgate.node.v1.Part.session_gaps:type_name -> tollgate.node.v1.Column
+	8,  // 8: tollgate.node.v1.SnapshotStart.lost:type_name -> tollgate.node.v1.VersionRange
+	12, // 9: tollgate.node.v1.SessionBatch.start:type_name -> tollgate.node.v1.Sessions
+	12, // 10: tollgate.node.v1.SessionBatch.end:type_name -> tollgate.node.v1.Sessions
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_feed_proto_init() }
@@ -692,6 +880,7 @@ func file_tollgate_node_v1_feed_proto_init() {
 		(*Feed_SnapshotStart)(nil),
 		(*Feed_SnapshotEnd)(nil),
 		(*Feed_Update)(nil),
+		(*Feed_Part)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -699,7 +888,7 @@ func file_tollgate_node_v1_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_feed_proto_rawDesc), len(file_tollgate_node_v1_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
