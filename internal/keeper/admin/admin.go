@@ -71,7 +71,7 @@ func New(cfg Config) *Service {
 	return &Service{
 		Config: cfg, oidc: newProvider(cfg.Keeper.AdminOIDC),
 		revocations: newThrottle(100*time.Millisecond, false), massRevocations: newThrottle(40*time.Millisecond, false),
-		edits: newThrottle(60*time.Millisecond, true), bulk: newThrottle(maxCost, true), allowance: newAllowance(),
+		edits: newThrottle(60*time.Millisecond, true), bulk: newThrottle(170*time.Millisecond, true), allowance: newAllowance(),
 		scans: semaphore.NewWeighted(2), backups: semaphore.NewWeighted(2),
 		validations: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))),
 		requests: promauto.With(cfg.Metrics).NewHistogramVec(prometheus.HistogramOpts{

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -13,15 +14,16 @@ import (
 	"github.com/tollgate/tollgate/internal/replog"
 )
 
-// A throttle bounds the work that one kind of write has in flight, as store.Cost counts it.
+// A throttle bounds the work that one kind of write has in the log, as store.Cost counts it. So writes
+// slow down with this keeper, whatever the estimates say. Twice as much again may be awaiting its turn.
 type throttle struct {
-	*semaphore.Weighted
-	size  time.Duration
-	paced bool // its writes take turns with those of every other keeper
+	started, inLog *semaphore.Weighted
+	size           time.Duration
+	paced          bool // its writes take turns with those of every other keeper
 }
 
 func newThrottle(size time.Duration, paced bool) throttle {
-	return throttle{semaphore.NewWeighted(int64(size)), size, paced}
+	return throttle{semaphore.NewWeighted(int64(3 * size)), semaphore.NewWeighted(int64(size)), size, paced}
 }
 
 // A write is a command on its way to the log.
@@ -67,39 +69,41 @@ func (s *Service) start(ctx context.Context, t throttle, c *nodev1.Command, cost
 		wait *= 4
 	}
 	ctx, cancel := context.WithTimeout(ctx, wait)
-	weight := int64(min(cost, t.size))
-	if t.Acquire(ctx, weight) != nil {
+	if t.started.Acquire(ctx, int64(min(cost, 3*t.size))) != nil {
 		cancel()
 		return nil, s.errBusy()
 	}
 	w := &write{queued: make(chan struct{}), done: make(chan struct{})}
 	go func() {
 		defer close(w.done)
-		defer t.Release(weight)
+		defer t.started.Release(int64(min(cost, 3*t.size)))
 		defer cancel()
-		if t.paced {
-			w.err = s.awaitTurn(ctx, cost)
-		}
-		if behind != nil {
-			<-behind.queued
-		}
-		var pending *replog.Pending
-		if w.err == nil {
-			pending, w.err = s.submit(payload)
-		}
-		if close(w.queued); w.err == nil {
-			w.result, w.err = s.settle(pending.Wait(ctx))
-		}
+		w.result, w.err = s.send(ctx, t, payload, cost, behind, sync.OnceFunc(func() { close(w.queued) }))
 	}()
 	return w, nil
 }
 
-func (s *Service) submit(payload []byte) (*replog.Pending, error) {
-	pending, err := s.Log.Submit(payload)
-	if err != nil {
-		return nil, s.errBusy()
+// send waits for all that a write must, and calls queued once it has its place in the log, or never will.
+func (s *Service) send(ctx context.Context, t throttle, payload []byte, cost time.Duration, behind *write, queued func()) (store.Result, error) {
+	defer queued()
+	if t.paced {
+		if err := s.awaitTurn(ctx, cost); err != nil {
+			return store.Result{}, err
+		}
 	}
-	return pending, nil
+	if behind != nil {
+		<-behind.queued
+	}
+	weight := int64(min(cost, t.size))
+	if t.inLog.Acquire(ctx, weight) != nil {
+		return store.Result{}, s.errBusy()
+	}
+	defer t.inLog.Release(weight)
+	pending, err := s.Log.Submit(payload)
+	if queued(); err != nil {
+		return store.Result{}, s.errBusy()
+	}
+	return s.settle(pending.Wait(ctx))
 }
 
 func (s *Service) author(ctx context.Context) *nodev1.Author {
