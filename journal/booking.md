@@ -41,6 +41,9 @@ We had believed that the worst was slow compiling, and that it took several edit
 
 These were reasoned about, and not built.
 
+At first a keeper could have all its booked batches in the log at once, three times what its throttle used to allow. That throttle is the only thing that slows an import
+when keepers are slower than the estimate, so it is back. Importing 4M keys on four cores then took 16.7 s with revocations at most 0.75 s, against 15.9 s and 0.96 s before booking.
+
 **The price** is a second round of the log for an edit of more than some hundreds of rules or a thousand keys, and that about 13,000
 ordinary rules fit in one edit, where 20,000 did.
 

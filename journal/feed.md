@@ -26,4 +26,22 @@ Three things looked unnecessary and are not:
 - Proofs are recorded by connection, not by name. A gate that restarts keeps its name and may hold less than it last reported.
 - A keeper has no floor for its first 2 s. Its last run may have granted anything.
 - An account counts only if it was asked for after the acknowledgement. So keepers poll and do not gossip, which also
-  keeps lists of gates from crossing regions more than once in 5 s while nobody looks.
+  keeps lists of gates from crossing regions often while nobody looks.
+
+## Bytes that grew with gates
+
+From 10 gates to 100, each added 900 bytes a second between regions, and we had reckoned accounts at under half of that. So we counted the bytes of every link between
+regions by its lane, with two keepers a region, idle and at 4,000 calls a second. In KB a second, under that load:
+
+| | Control | Entries | Census | Gates' own lanes |
+|---|---|---|---|---|
+| 10 gates | 482 | 273 | 20.4 | 0 |
+| 40 gates | 478 | 269 | **35.8** | 0 |
+| 10 gates, now | 476 | 263 | 16.2 | 0 |
+| 40 gates, now | 477 | 266 | 14.7 | 0 |
+
+Only the census grew, by 500 a gate, idle or not. We had counted a gate in the accounts of its own two keepers. But one that starts with the cluster dials
+all ten, and each lists it for ten minutes, which is longer than any of these runs.
+
+Now a keeper that nobody is asking polls another at most every 2 s for each gate in its last account. Whatever the number of gates, all lists together
+then come to under 2 KB a second; the other 14.7 are pings. The price is that what `status` last heard of a region that is cut off may be older: 40 s with 20 gates there.

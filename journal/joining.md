@@ -21,3 +21,31 @@ then have cost every other keeper 256 MiB, and slowed every import.
 
 Keeping more log always would cost that memory always. Having the joiner spool the log to its disk beside the snapshot needs no bound, but it
 is a second way into Raft's log, and was not built.
+
+## A smaller snapshot for a gate
+
+**The problem.** A new gate must be ready in 20 s. Its snapshot was 1.06 GB, and over a link of 34 MB/s it took 39 s: 31 for the bytes, and
+we think most of the rest with the link idle, while the gate compiled rules.
+
+**What the information allows.** Of 40M sorted ids each holds 13.0 bytes, which is 520 MB. Profiles add about 1.7 bytes a key, the ids of sessions
+80 MB, and naming each session's key by its rank another 14. So nothing can be under about 680 MB, which on that link is the whole 20 s.
+
+**What was done** (`internal/part`). Hashes go as they are, but for the first four bytes of a key's id, which go as a gap. Gaps, profiles and
+expiries are split into planes of bytes, and zstd takes each plane, the sessions' keys, and all that is text. A keeper packs one part while it reads the next,
+and sends rules between keys, so that the link stays busy.
+
+`steady`'s data at a tenth (4M keys, 500,000 sessions, 30,000 rules), and a new gate through a throttle on loopback. Four cores of a shared machine ran the cluster too.
+
+| | Before | After |
+|---|---|---|
+| Bytes | 100.7 MB | 76.1 MB |
+| Loading at 34 MB/s | 3.45 s, 2.97 s | 2.52 s, 2.67 s |
+| Unthrottled | 1.79 s, 2.05 s, 1.20 s | 1.33 s, 0.98 s, 0.93 s |
+
+At the density of 40M, a key takes within 2% of its information (`TestAKeyTakesLittleMoreThanItMust`). Full size was not run. It should be about 750 MB:
+**22 s on that link, and the bar needs 38 MB/s,** where it needed 60.
+
+**Left.** Sessions still name their keys in full, some 60 MB, since a gate cannot find a key by its rank and a keeper would have to sort 5M sessions for each snapshot.
+
+**One connection's limit** was not lifted. A plain download was as slow as the feed, and at a round trip of 3 ms no window explains 34 MB/s: the
+limit was probably the tunnels' own cores. Several connections might or might not help there, and loopback cannot tell, so none was built.

@@ -54,7 +54,7 @@ We expected that to shorten the tail. It did not.
 | Bytes a second on them, in all | 1.06M, 1.05M | 1.13M, 1.14M | no growth |
 
 Ten times the gates cost 6 to 8% more bytes, or about 900 a second for each gate. Keepers tell each other of their gates every 5 s, which by
-our arithmetic is under half of that. We did not find the rest. All ten bars of `quota/admission.yaml` held on 100 gates too, the nomad's at 98.1%.
+our arithmetic is under half of that. The rest was found [later](feed.md#bytes-that-grew-with-gates). All ten bars of `quota/admission.yaml` held on 100 gates too, the nomad's at 98.1%.
 
 All 110 processes on one machine of 8 cores never got as far as traffic. The attempt found two bugs in the lab: it took ports that the kernel also gives out,
 and a proxy that once ran out of descriptors never accepted again. A gate with no healthy keeper dials all ten on four lanes, so a cold start is 4,000 handshakes.
@@ -89,7 +89,7 @@ The import had no traffic beside it. The figures under load are from `renewal`'s
 every region, so that figure includes a trip of up to 150 ms, and another to connect. In a shorter run two regions did miss, at 425 and 654 ms, with machines short of cores.
 
 **A new gate waits for the network.** We suspected its tables, and its machine was 90% idle. A snapshot is 1.06 GB, most of it hashes that will not compress.
-A plain download from the two keepers ran at 67 and 34 MB/s, which makes 16 and 31 s. The bar needs about 60 MB/s.
+A plain download from the two keepers ran at 67 and 34 MB/s, which makes 16 and 31 s. The bar needed about 60 MB/s, until the snapshot was [packed](joining.md).
 
 **Memory** (`soak`, over the stream, at 29435c2; ten gates of 6 cores, keepers of 4). The most that any node held, in MiB, in each three minutes:
 

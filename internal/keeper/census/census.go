@@ -21,8 +21,10 @@ const (
 	lane link.Lane = "census"
 
 	// Accounts grow with the number of gates, so they cross regions often only while someone looks.
-	idlePoll = 5 * time.Second
-	busyPoll = 50 * time.Millisecond
+	// Otherwise a longer one comes less often, and the bytes a second stay the same.
+	idlePoll            = 5 * time.Second
+	idlePollForEachGate = 2 * time.Second
+	busyPoll            = 50 * time.Millisecond
 	// lingering is how long a keeper that was removed is still expected to account for its leases.
 	lingering = 10 * time.Second
 )
@@ -129,11 +131,7 @@ func (c *Census) poll(ctx context.Context, conn *link.Conn, p *peer) {
 	defer asker.Wait()
 	asker.Go(func() {
 		for conn.Send(&nodev1.Poll{Asked: int64(c.now())}) == nil && sleep(ctx, busyPoll) {
-			select {
-			case <-p.wake:
-			case <-time.After(idlePoll):
-			case <-ctx.Done():
-			}
+			c.idle(ctx, p)
 		}
 	})
 	for linked := true; linked; {
@@ -143,6 +141,22 @@ func (c *Census) poll(ctx context.Context, conn *link.Conn, p *peer) {
 		if p.linked = linked; linked {
 			p.account = account
 		}
+		c.mu.Unlock()
+	}
+}
+
+// idle waits until someone looks, or until a peer's next account is due.
+func (c *Census) idle(ctx context.Context, p *peer) {
+	for start, due := c.now(), idlePoll; c.now()-start < due; {
+		select {
+		case <-time.After(due - (c.now() - start)):
+		case <-p.wake:
+			return
+		case <-ctx.Done():
+			return
+		}
+		c.mu.Lock()
+		due = time.Duration(len(p.account.GetGates())) * idlePollForEachGate
 		c.mu.Unlock()
 	}
 }
