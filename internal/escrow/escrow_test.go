@@ -348,14 +348,32 @@ func TestADrainingGateShedsItsDaysAndStillDecides(t *testing.T) {
 	want(t, "calls that found no slice", w.waits, 1)
 }
 
+func TestPagesStayFewAndDoNotBringBackTheForgotten(t *testing.T) {
+	w := limited(t, limit("busy", 100, 1), limit("idle", 1e6, 3600), limit("gone", 100, 1))
+	w.edit(&tollgatev1.Change{Kind: &tollgatev1.Change_DeleteLimit{DeleteLimit: &tollgatev1.LimitRef{Tenant: "t", Name: "gone"}}})
+	w.runTo(62 * second)
+	k := w.keepers[1]
+	k.synced = k.disk()
+	k.start()
+	w.pass(2 * second)
+	w.flood(10 * second)
+	if rows := len(k.disk().rows); w.moves < 40 || rows > 15 {
+		t.Errorf("%d rows after %d moves", rows, w.moves)
+	}
+	want(t, "limits", len(escrow.NewHolder(k.load(k.disk())).Windows("t", 0)), 2)
+	w.agree()
+}
+
 func TestTheLedgerChecksItsSum(t *testing.T) {
 	w := limited(t, limit("api", 100, 60))
 	w.flood(second)
 	var row nodev1.LedgerRow
-	if err := proto.Unmarshal(w.keepers[0].disk().rows["a60 api t"], &row); err != nil {
-		t.Fatal(err)
+	for _, value := range w.keepers[0].disk().rows {
+		if proto.Unmarshal(value, &row); len(row.GetPage().GetFigures()) > 10 {
+			break
+		}
 	}
-	row.GetAccount().Windows[0].Reserve++
+	row.GetPage().Figures[7]++ // the first window's reserve
 	value, _ := proto.Marshal(&row)
 	if err := escrow.NewLedger().Load(value); err == nil || !strings.Contains(err.Error(), "add up to 101") {
 		t.Errorf("got %v", err)

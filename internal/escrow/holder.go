@@ -79,6 +79,7 @@ func NewHolder(l *Ledger) *Holder {
 
 // Hear is told of every entry of the log, before its content.
 func (h *Holder) Hear(e Entry) {
+	h.ledger.turnPage() // as Save, without the lock
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.ledger.advance(e)

@@ -33,12 +33,12 @@ const (
 // A Ledger is deterministic. It is not safe for concurrent use: its Holder guards it.
 type Ledger struct {
 	roll
+	pages
 	history  uint64
 	accounts map[ID]*account
 	tenants  map[string][]*account
 	deleted  map[ID]*account
-	dirty    map[ID]struct{}
-	row      nodev1.LedgerAccount // scratch, for Save
+	tidied   int64 // when deleted accounts were last forgotten
 
 	// After a restore, nobody knows what was spent of the windows that start before voidUntil.
 	// It follows log time until ticks reach voiding, since the first times are the backup's.
@@ -54,6 +54,7 @@ type account struct {
 	deleted     int64  // when, or zero
 	standing    []claim
 	windows     []window // those that have been stored
+	page        uint64   // that last recorded it; zero once it is forgotten
 	book        *book    // the holder's, if that still points back here
 }
 
@@ -69,7 +70,7 @@ const partsPerUnit = 64
 func NewLedger() *Ledger {
 	return &Ledger{
 		roll:     roll{rosters: []roster{{}}},
-		accounts: map[ID]*account{}, tenants: map[string][]*account{}, deleted: map[ID]*account{}, dirty: map[ID]struct{}{},
+		accounts: map[ID]*account{}, tenants: map[string][]*account{}, deleted: map[ID]*account{},
 	}
 }
 
@@ -87,13 +88,13 @@ func (l *Ledger) advance(e Entry) {
 		l.voiding = l.ticks + silence
 	}
 	l.history = e.History
-	minute := l.time / 60_000
 	restoring := l.ticks < l.voiding
 	l.hear(e)
 	if restoring {
 		l.voidUntil = l.time + lead + 1000
 	}
-	if l.time/60_000 != minute {
+	if l.time/60_000 != l.tidied/60_000 {
+		l.tidied = l.time
 		l.forget()
 	}
 }
@@ -101,7 +102,7 @@ func (l *Ledger) advance(e Entry) {
 // forget drops the deleted accounts whose last window has ended.
 func (l *Ledger) forget() {
 	for id, a := range l.deleted {
-		if l.time >= a.deleted+lead+a.seconds*1000+grace {
+		if l.tidied >= a.deleted+lead+a.seconds*1000+grace {
 			tenant, _, _ := id.parts()
 			l.tenants[tenant] = slices.DeleteFunc(l.tenants[tenant], func(b *account) bool { return b == a })
 			if len(l.tenants[tenant]) == 0 {
@@ -109,18 +110,19 @@ func (l *Ledger) forget() {
 			}
 			delete(l.accounts, id)
 			delete(l.deleted, id)
-			l.dirty[id] = struct{}{}
+			a.page = 0
 		}
 	}
 }
 
-func (l *Ledger) add(a *account) {
-	tenant, _, seconds := a.id.parts()
-	a.seconds = seconds
-	l.accounts[a.id], l.tenants[tenant] = a, append(l.tenants[tenant], a)
-	if a.deleted != 0 {
-		l.deleted[a.id] = a
-	}
+func (l *Ledger) add(id ID) *account {
+	tenant, _, seconds := id.parts()
+	a := &account{id: id, seconds: seconds}
+	l.accounts[id] = a
+	// In order, so that a ledger which has been loaded edits them in the same order as one that has not.
+	i, _ := slices.BinarySearchFunc(l.tenants[tenant], id, func(b *account, id ID) int { return cmp.Compare(b.id, id) })
+	l.tenants[tenant] = slices.Insert(l.tenants[tenant], i, a)
+	return a
 }
 
 // put sets a limit. An edit moves the difference into or out of the reserve of every open window,
@@ -128,8 +130,8 @@ func (l *Ledger) add(a *account) {
 func (l *Ledger) put(id ID, limit, cost int64) *account {
 	a := l.accounts[id]
 	if a == nil {
-		a = &account{id: id, limit: limit, cost: cost, born: l.roster().number}
-		l.add(a)
+		a = l.add(id)
+		a.limit, a.cost, a.born = limit, cost, l.roster().number
 	} else if a.limit != limit || a.cost != cost {
 		l.storeAll(a)
 		change, replaced := limit-a.limit, cmp.Or(a.deleted, l.time) // a deletion has replaced the old limit already
@@ -143,7 +145,7 @@ func (l *Ledger) put(id ID, limit, cost int64) *account {
 	}
 	a.deleted = 0
 	delete(l.deleted, id)
-	l.dirty[id] = struct{}{}
+	l.touch(a)
 	return a
 }
 
@@ -151,8 +153,8 @@ func (l *Ledger) put(id ID, limit, cost int64) *account {
 func (l *Ledger) remove(tenant, name string, keep ID) {
 	for _, a := range l.tenants[tenant] {
 		if _, n, _ := a.id.parts(); n == name && a.id != keep && a.deleted == 0 {
-			a.deleted = max(l.time, 1)
-			l.deleted[a.id], l.dirty[a.id] = a, struct{}{}
+			a.deleted, l.deleted[a.id] = max(l.time, 1), a
+			l.touch(a)
 		}
 	}
 }
@@ -237,7 +239,7 @@ func (l *Ledger) view(a *account, start int64, w *window) *window {
 
 // store returns an open window, for the caller to change.
 func (l *Ledger) store(a *account, start int64) *window {
-	l.dirty[a.id] = struct{}{}
+	l.touch(a)
 	first, _ := l.span(a)
 	a.windows = slices.DeleteFunc(a.windows, func(w window) bool { return w.start < first })
 	i := a.find(start)

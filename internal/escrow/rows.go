@@ -1,6 +1,7 @@
 package escrow
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -10,45 +11,45 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 )
 
+// The first byte of a row's key.
+const (
+	headRow   = 'h'
+	pageRow   = 'p'
+	rosterRow = 'r'
+)
+
+func rowKey(kind byte, number uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{kind}, number)
+}
+
+type row struct{ key, value []byte }
+
+func (l *Ledger) write(key []byte, m *nodev1.LedgerRow) {
+	value, err := proto.Marshal(m)
+	l.rows, l.failure = append(l.rows, row{key, value}), cmp.Or(l.failure, err)
+}
+
 // Save passes every row that has changed to write, with a nil value if it is to be deleted. It fails
 // if the ledger does not add up, which must stop the keeper. Rows belong in the same atomic write as
 // the entries that changed them.
 func (l *Ledger) Save(write func(key, value []byte)) error {
-	var failed error
-	put := func(key []byte, row *nodev1.LedgerRow) {
-		value, err := proto.Marshal(row)
-		if err != nil {
-			failed = err
-		}
-		write(key, value)
-	}
-	put([]byte("h"), l.headRow())
+	l.turnPage()
+	l.write(rowKey(headRow, 0), l.headRow())
 	for ; l.savedFrom < l.rosters[0].number; l.savedFrom++ {
-		write(rosterKey(l.savedFrom), nil)
+		l.rows = append(l.rows, row{key: rowKey(rosterRow, l.savedFrom)})
 	}
 	for _, r := range l.rostersAfter(l.savedTo) {
-		put(rosterKey(r.number), r.row())
+		l.write(rowKey(rosterRow, r.number), r.row())
 	}
-	l.savedTo = l.roster().number
-	for id := range l.dirty {
-		if a := l.accounts[id]; a == nil {
-			write([]byte("a"+id), nil)
-		} else if err := a.audit(); err != nil {
-			return err
-		} else {
-			put([]byte("a"+id), a.write(&l.row))
-		}
+	for _, r := range l.rows {
+		write(r.key, r.value)
 	}
-	if len(l.dirty) > 0 {
-		l.dirty = map[ID]struct{}{}
-	}
-	return failed
+	l.savedTo, l.rows = l.roster().number, nil
+	return l.failure
 }
 
-func rosterKey(number uint64) []byte { return binary.BigEndian.AppendUint64([]byte("r"), number) }
-
 func (l *Ledger) headRow() *nodev1.LedgerRow {
-	head := &nodev1.LedgerHead{History: l.history, Time: l.time, Ticks: l.ticks, VoidUntil: l.voidUntil, Voiding: l.voiding}
+	head := &nodev1.LedgerHead{History: l.history, Time: l.time, Ticks: l.ticks, VoidUntil: l.voidUntil, Voiding: l.voiding, Tidied: l.tidied}
 	for _, r := range l.runs {
 		head.Runs = append(head.Runs, &nodev1.LedgerRun{Member: r.member, Id: r.id, Seq: r.seq, Heard: r.heard, Gates: r.gates, Heir: r.heir, Left: r.left})
 	}
@@ -66,38 +67,6 @@ func (r roster) row() *nodev1.LedgerRow {
 	return &nodev1.LedgerRow{Kind: &nodev1.LedgerRow_Roster{Roster: row}}
 }
 
-// write puts an account over a row that may have held another.
-func (a *account) write(row *nodev1.LedgerAccount) *nodev1.LedgerRow {
-	row.Id, row.Limit, row.Cost, row.Born, row.Deleted, row.Standing = string(a.id), a.limit, a.cost, a.born, a.deleted, row.Standing[:0]
-	for _, c := range a.standing {
-		row.Standing = append(row.Standing, int64(c.home), c.parts)
-	}
-	row.Windows = resize(row.Windows, len(a.windows))
-	for i, w := range a.windows {
-		saved := row.Windows[i]
-		saved.Start, saved.Reserve, saved.Roster, saved.Strict = w.start, w.reserve, w.roster, w.strict
-		saved.Shares = resize(saved.Shares, len(w.shares))
-		for j, s := range w.shares {
-			*saved.Shares[j] = nodev1.LedgerShare{
-				Run: s.run, Granted: s.granted, Returned: s.returned, Target: s.target, Refusing: s.refusing,
-				Spent: s.spent, Sliced: s.sliced, Refused: s.refused,
-			}
-		}
-	}
-	return &nodev1.LedgerRow{Kind: &nodev1.LedgerRow_Account{Account: row}}
-}
-
-// resize returns n messages, of which as many as possible have been used before.
-func resize[T any](messages []*T, n int) []*T {
-	messages = slices.Grow(messages[:0], n)[:n]
-	for i, m := range messages {
-		if m == nil {
-			messages[i] = new(T)
-		}
-	}
-	return messages
-}
-
 // Load reads one saved row into a new ledger. Rows must come in the order of their keys.
 func (l *Ledger) Load(value []byte) error {
 	var row nodev1.LedgerRow
@@ -107,26 +76,30 @@ func (l *Ledger) Load(value []byte) error {
 	switch kind := row.GetKind().(type) {
 	case *nodev1.LedgerRow_Head:
 		head := kind.Head
-		l.history, l.time, l.ticks, l.voidUntil, l.voiding = head.History, head.Time, head.Ticks, head.VoidUntil, head.Voiding
+		l.history, l.time, l.ticks, l.voidUntil, l.voiding, l.tidied = head.History, head.Time, head.Ticks, head.VoidUntil, head.Voiding, head.Tidied
 		for _, r := range head.Runs {
 			l.runs = append(l.runs, run{member: r.Member, home: homeOf(r.Member), id: r.Id, seq: r.Seq, heard: r.Heard, gates: r.Gates, heir: r.Heir, left: r.Left})
 		}
 	case *nodev1.LedgerRow_Roster:
 		return l.loadRoster(kind.Roster)
-	case *nodev1.LedgerRow_Account:
-		return l.loadAccount(kind.Account)
+	case *nodev1.LedgerRow_Page:
+		return l.loadPage(kind.Page)
 	}
 	return nil
 }
 
-// Loaded checks, after the last row, that every roster to which an account refers is there.
+// Loaded follows the last row. It checks that every roster to which an account refers is there.
 func (l *Ledger) Loaded() error {
 	latest := l.roster().number
 	for _, a := range l.accounts {
 		if a.born > latest || slices.ContainsFunc(a.windows, func(w window) bool { return w.roster > latest }) {
 			return fmt.Errorf("quota ledger: %q refers to a roster after the last, %d", a.id, latest)
 		}
+		if a.deleted != 0 {
+			l.deleted[a.id] = a
+		}
 	}
+	l.forget() // again, since a page may outlast an account
 	return nil
 }
 
@@ -143,23 +116,4 @@ func (l *Ledger) loadRoster(row *nodev1.LedgerRoster) error {
 	}
 	l.rosters, l.savedTo = append(l.rosters, r), r.number
 	return nil
-}
-
-func (l *Ledger) loadAccount(row *nodev1.LedgerAccount) error {
-	a := &account{id: ID(row.Id), limit: row.Limit, cost: row.Cost, born: row.Born, deleted: row.Deleted}
-	for pair := row.Standing; len(pair) >= 2; pair = pair[2:] {
-		a.standing = append(a.standing, claim{home(pair[0]), pair[1]})
-	}
-	for _, saved := range row.Windows {
-		w := window{start: saved.Start, reserve: saved.Reserve, roster: saved.Roster, strict: saved.Strict}
-		for _, s := range saved.Shares {
-			w.shares = append(w.shares, share{s.Run, s.Granted, s.Returned, s.Target, s.Refusing, s.Spent, s.Sliced, s.Refused})
-		}
-		w.noteShort()
-		a.windows = append(a.windows, w)
-	}
-	if l.add(a); a.seconds < 1 || a.cost < 1 || a.limit < 0 {
-		return fmt.Errorf("quota ledger: %q is not a valid account", a.id)
-	}
-	return a.audit()
 }

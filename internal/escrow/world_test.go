@@ -192,6 +192,9 @@ func (k *keeper) load(d disk) *escrow.Ledger {
 			k.t.Fatal(err)
 		}
 	}
+	if err := l.Loaded(); err != nil {
+		k.t.Fatal(err)
+	}
 	return l
 }
 

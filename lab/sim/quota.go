@@ -53,6 +53,7 @@ func (s state) loadLedger() *escrow.Ledger {
 	for _, key := range slices.Sorted(maps.Keys(s.ledger)) {
 		must(l.Load(s.ledger[key]))
 	}
+	must(l.Loaded())
 	return l
 }
 

@@ -23,7 +23,7 @@ import (
 )
 
 // format names the layout in rows.go. Raise it when an older keeper would misread the rows.
-const format = 2
+const format = 3
 
 // A Store is the log's state machine.
 //

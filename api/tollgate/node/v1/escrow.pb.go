@@ -941,7 +941,7 @@ type LedgerRow struct {
 	//
 	//	*LedgerRow_Head
 	//	*LedgerRow_Roster
-	//	*LedgerRow_Account
+	//	*LedgerRow_Page
 	Kind          isLedgerRow_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1002,10 +1002,10 @@ func (x *LedgerRow) GetRoster() *LedgerRoster {
 	return nil
 }
 
-func (x *LedgerRow) GetAccount() *LedgerAccount {
+func (x *LedgerRow) GetPage() *LedgerPage {
 	if x != nil {
-		if x, ok := x.Kind.(*LedgerRow_Account); ok {
-			return x.Account
+		if x, ok := x.Kind.(*LedgerRow_Page); ok {
+			return x.Page
 		}
 	}
 	return nil
@@ -1023,15 +1023,15 @@ type LedgerRow_Roster struct {
 	Roster *LedgerRoster `protobuf:"bytes,2,opt,name=roster,proto3,oneof"`
 }
 
-type LedgerRow_Account struct {
-	Account *LedgerAccount `protobuf:"bytes,3,opt,name=account,proto3,oneof"`
+type LedgerRow_Page struct {
+	Page *LedgerPage `protobuf:"bytes,3,opt,name=page,proto3,oneof"`
 }
 
 func (*LedgerRow_Head) isLedgerRow_Kind() {}
 
 func (*LedgerRow_Roster) isLedgerRow_Kind() {}
 
-func (*LedgerRow_Account) isLedgerRow_Kind() {}
+func (*LedgerRow_Page) isLedgerRow_Kind() {}
 
 type LedgerHead struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1041,6 +1041,7 @@ type LedgerHead struct {
 	VoidUntil     int64                  `protobuf:"varint,4,opt,name=void_until,json=voidUntil,proto3" json:"void_until,omitempty"`
 	Voiding       int64                  `protobuf:"varint,5,opt,name=voiding,proto3" json:"voiding,omitempty"`
 	Runs          []*LedgerRun           `protobuf:"bytes,6,rep,name=runs,proto3" json:"runs,omitempty"`
+	Tidied        int64                  `protobuf:"varint,7,opt,name=tidied,proto3" json:"tidied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1115,6 +1116,13 @@ func (x *LedgerHead) GetRuns() []*LedgerRun {
 		return x.Runs
 	}
 	return nil
+}
+
+func (x *LedgerHead) GetTidied() int64 {
+	if x != nil {
+		return x.Tidied
+	}
+	return 0
 }
 
 type LedgerRun struct {
@@ -1302,34 +1310,30 @@ func (x *LedgerRoster) GetBequest() *Bequest {
 	return nil
 }
 
-type LedgerAccount struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Id      string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Limit   int64                  `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
-	Cost    int64                  `protobuf:"varint,3,opt,name=cost,proto3" json:"cost,omitempty"`
-	Born    uint64                 `protobuf:"varint,4,opt,name=born,proto3" json:"born,omitempty"`
-	Deleted int64                  `protobuf:"varint,5,opt,name=deleted,proto3" json:"deleted,omitempty"`
-	// Pairs of a region and its units.
-	Standing      []int64         `protobuf:"varint,6,rep,packed,name=standing,proto3" json:"standing,omitempty"`
-	Windows       []*LedgerWindow `protobuf:"bytes,7,rep,name=windows,proto3" json:"windows,omitempty"`
+// LedgerPage records the accounts that one entry changed. Their figures follow one another.
+type LedgerPage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Accounts      []string               `protobuf:"bytes,2,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	Figures       []int64                `protobuf:"varint,3,rep,packed,name=figures,proto3" json:"figures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *LedgerAccount) Reset() {
-	*x = LedgerAccount{}
+func (x *LedgerPage) Reset() {
+	*x = LedgerPage{}
 	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *LedgerAccount) String() string {
+func (x *LedgerPage) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*LedgerAccount) ProtoMessage() {}
+func (*LedgerPage) ProtoMessage() {}
 
-func (x *LedgerAccount) ProtoReflect() protoreflect.Message {
+func (x *LedgerPage) ProtoReflect() protoreflect.Message {
 	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1341,234 +1345,30 @@ func (x *LedgerAccount) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use LedgerAccount.ProtoReflect.Descriptor instead.
-func (*LedgerAccount) Descriptor() ([]byte, []int) {
+// Deprecated: Use LedgerPage.ProtoReflect.Descriptor instead.
+func (*LedgerPage) Descriptor() ([]byte, []int) {
 	return file_tollgate_node_v1_escrow_proto_rawDescGZIP(), []int{16}
 }
 
-func (x *LedgerAccount) GetId() string {
+func (x *LedgerPage) GetNumber() uint64 {
 	if x != nil {
-		return x.Id
-	}
-	return ""
-}
-
-func (x *LedgerAccount) GetLimit() int64 {
-	if x != nil {
-		return x.Limit
+		return x.Number
 	}
 	return 0
 }
 
-func (x *LedgerAccount) GetCost() int64 {
+func (x *LedgerPage) GetAccounts() []string {
 	if x != nil {
-		return x.Cost
-	}
-	return 0
-}
-
-func (x *LedgerAccount) GetBorn() uint64 {
-	if x != nil {
-		return x.Born
-	}
-	return 0
-}
-
-func (x *LedgerAccount) GetDeleted() int64 {
-	if x != nil {
-		return x.Deleted
-	}
-	return 0
-}
-
-func (x *LedgerAccount) GetStanding() []int64 {
-	if x != nil {
-		return x.Standing
+		return x.Accounts
 	}
 	return nil
 }
 
-func (x *LedgerAccount) GetWindows() []*LedgerWindow {
+func (x *LedgerPage) GetFigures() []int64 {
 	if x != nil {
-		return x.Windows
+		return x.Figures
 	}
 	return nil
-}
-
-type LedgerWindow struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Start         int64                  `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
-	Reserve       int64                  `protobuf:"varint,2,opt,name=reserve,proto3" json:"reserve,omitempty"`
-	Roster        uint64                 `protobuf:"varint,3,opt,name=roster,proto3" json:"roster,omitempty"`
-	Strict        bool                   `protobuf:"varint,4,opt,name=strict,proto3" json:"strict,omitempty"`
-	Shares        []*LedgerShare         `protobuf:"bytes,5,rep,name=shares,proto3" json:"shares,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LedgerWindow) Reset() {
-	*x = LedgerWindow{}
-	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[17]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LedgerWindow) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LedgerWindow) ProtoMessage() {}
-
-func (x *LedgerWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[17]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LedgerWindow.ProtoReflect.Descriptor instead.
-func (*LedgerWindow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_escrow_proto_rawDescGZIP(), []int{17}
-}
-
-func (x *LedgerWindow) GetStart() int64 {
-	if x != nil {
-		return x.Start
-	}
-	return 0
-}
-
-func (x *LedgerWindow) GetReserve() int64 {
-	if x != nil {
-		return x.Reserve
-	}
-	return 0
-}
-
-func (x *LedgerWindow) GetRoster() uint64 {
-	if x != nil {
-		return x.Roster
-	}
-	return 0
-}
-
-func (x *LedgerWindow) GetStrict() bool {
-	if x != nil {
-		return x.Strict
-	}
-	return false
-}
-
-func (x *LedgerWindow) GetShares() []*LedgerShare {
-	if x != nil {
-		return x.Shares
-	}
-	return nil
-}
-
-type LedgerShare struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Run           uint64                 `protobuf:"varint,1,opt,name=run,proto3" json:"run,omitempty"`
-	Granted       int64                  `protobuf:"varint,2,opt,name=granted,proto3" json:"granted,omitempty"`
-	Returned      int64                  `protobuf:"varint,3,opt,name=returned,proto3" json:"returned,omitempty"`
-	Target        int64                  `protobuf:"varint,4,opt,name=target,proto3" json:"target,omitempty"`
-	Refusing      bool                   `protobuf:"varint,5,opt,name=refusing,proto3" json:"refusing,omitempty"`
-	Spent         int64                  `protobuf:"varint,6,opt,name=spent,proto3" json:"spent,omitempty"`
-	Sliced        int64                  `protobuf:"varint,7,opt,name=sliced,proto3" json:"sliced,omitempty"`
-	Refused       int64                  `protobuf:"varint,8,opt,name=refused,proto3" json:"refused,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LedgerShare) Reset() {
-	*x = LedgerShare{}
-	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[18]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LedgerShare) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LedgerShare) ProtoMessage() {}
-
-func (x *LedgerShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[18]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LedgerShare.ProtoReflect.Descriptor instead.
-func (*LedgerShare) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_escrow_proto_rawDescGZIP(), []int{18}
-}
-
-func (x *LedgerShare) GetRun() uint64 {
-	if x != nil {
-		return x.Run
-	}
-	return 0
-}
-
-func (x *LedgerShare) GetGranted() int64 {
-	if x != nil {
-		return x.Granted
-	}
-	return 0
-}
-
-func (x *LedgerShare) GetReturned() int64 {
-	if x != nil {
-		return x.Returned
-	}
-	return 0
-}
-
-func (x *LedgerShare) GetTarget() int64 {
-	if x != nil {
-		return x.Target
-	}
-	return 0
-}
-
-func (x *LedgerShare) GetRefusing() bool {
-	if x != nil {
-		return x.Refusing
-	}
-	return false
-}
-
-func (x *LedgerShare) GetSpent() int64 {
-	if x != nil {
-		return x.Spent
-	}
-	return 0
-}
-
-func (x *LedgerShare) GetSliced() int64 {
-	if x != nil {
-		return x.Sliced
-	}
-	return 0
-}
-
-func (x *LedgerShare) GetRefused() int64 {
-	if x != nil {
-		return x.Refused
-	}
-	return 0
 }
 
 var File_tollgate_node_v1_escrow_proto protoreflect.FileDescriptor
@@ -1636,12 +1436,12 @@ const file_tollgate_node_v1_escrow_proto_rawDesc = "" +
 	"\x04keep\x18\x04 \x01(\x03R\x04keep\"7\n" +
 	"\x05Offer\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x14\n" +
-	"\x05start\x18\x02 \x01(\x03R\x05start\"\xbe\x01\n" +
+	"\x05start\x18\x02 \x01(\x03R\x05start\"\xb5\x01\n" +
 	"\tLedgerRow\x122\n" +
 	"\x04head\x18\x01 \x01(\v2\x1c.tollgate.node.v1.LedgerHeadH\x00R\x04head\x128\n" +
-	"\x06roster\x18\x02 \x01(\v2\x1e.tollgate.node.v1.LedgerRosterH\x00R\x06roster\x12;\n" +
-	"\aaccount\x18\x03 \x01(\v2\x1f.tollgate.node.v1.LedgerAccountH\x00R\aaccountB\x06\n" +
-	"\x04kind\"\xba\x01\n" +
+	"\x06roster\x18\x02 \x01(\v2\x1e.tollgate.node.v1.LedgerRosterH\x00R\x06roster\x122\n" +
+	"\x04page\x18\x03 \x01(\v2\x1c.tollgate.node.v1.LedgerPageH\x00R\x04pageB\x06\n" +
+	"\x04kind\"\xd2\x01\n" +
 	"\n" +
 	"LedgerHead\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\x12\n" +
@@ -1650,7 +1450,8 @@ const file_tollgate_node_v1_escrow_proto_rawDesc = "" +
 	"\n" +
 	"void_until\x18\x04 \x01(\x03R\tvoidUntil\x12\x18\n" +
 	"\avoiding\x18\x05 \x01(\x03R\avoiding\x12/\n" +
-	"\x04runs\x18\x06 \x03(\v2\x1b.tollgate.node.v1.LedgerRunR\x04runs\"\x99\x01\n" +
+	"\x04runs\x18\x06 \x03(\v2\x1b.tollgate.node.v1.LedgerRunR\x04runs\x12\x16\n" +
+	"\x06tidied\x18\a \x01(\x03R\x06tidied\"\x99\x01\n" +
 	"\tLedgerRun\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x10\n" +
@@ -1666,30 +1467,12 @@ const file_tollgate_node_v1_escrow_proto_rawDesc = "" +
 	"\x04left\x18\x04 \x01(\x04R\x04left\x12\x14\n" +
 	"\x05homes\x18\x05 \x03(\aR\x05homes\x12\x12\n" +
 	"\x04heir\x18\x06 \x01(\x04R\x04heir\x123\n" +
-	"\abequest\x18\a \x01(\v2\x19.tollgate.node.v1.BequestR\abequest\"\xcd\x01\n" +
-	"\rLedgerAccount\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\x03R\x05limit\x12\x12\n" +
-	"\x04cost\x18\x03 \x01(\x03R\x04cost\x12\x12\n" +
-	"\x04born\x18\x04 \x01(\x04R\x04born\x12\x18\n" +
-	"\adeleted\x18\x05 \x01(\x03R\adeleted\x12\x1a\n" +
-	"\bstanding\x18\x06 \x03(\x03R\bstanding\x128\n" +
-	"\awindows\x18\a \x03(\v2\x1e.tollgate.node.v1.LedgerWindowR\awindows\"\xa5\x01\n" +
-	"\fLedgerWindow\x12\x14\n" +
-	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x18\n" +
-	"\areserve\x18\x02 \x01(\x03R\areserve\x12\x16\n" +
-	"\x06roster\x18\x03 \x01(\x04R\x06roster\x12\x16\n" +
-	"\x06strict\x18\x04 \x01(\bR\x06strict\x125\n" +
-	"\x06shares\x18\x05 \x03(\v2\x1d.tollgate.node.v1.LedgerShareR\x06shares\"\xd1\x01\n" +
-	"\vLedgerShare\x12\x10\n" +
-	"\x03run\x18\x01 \x01(\x04R\x03run\x12\x18\n" +
-	"\agranted\x18\x02 \x01(\x03R\agranted\x12\x1a\n" +
-	"\breturned\x18\x03 \x01(\x03R\breturned\x12\x16\n" +
-	"\x06target\x18\x04 \x01(\x03R\x06target\x12\x1a\n" +
-	"\brefusing\x18\x05 \x01(\bR\brefusing\x12\x14\n" +
-	"\x05spent\x18\x06 \x01(\x03R\x05spent\x12\x16\n" +
-	"\x06sliced\x18\a \x01(\x03R\x06sliced\x12\x18\n" +
-	"\arefused\x18\b \x01(\x03R\arefused*a\n" +
+	"\abequest\x18\a \x01(\v2\x19.tollgate.node.v1.BequestR\abequest\"Z\n" +
+	"\n" +
+	"LedgerPage\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1a\n" +
+	"\baccounts\x18\x02 \x03(\tR\baccounts\x12\x18\n" +
+	"\afigures\x18\x03 \x03(\x03R\afigures*a\n" +
 	"\x06Supply\x12\x0f\n" +
 	"\vSUPPLY_MORE\x10\x00\x12\x10\n" +
 	"\fSUPPLY_EMPTY\x10\x01\x12\x10\n" +
@@ -1711,28 +1494,26 @@ func file_tollgate_node_v1_escrow_proto_rawDescGZIP() []byte {
 }
 
 var file_tollgate_node_v1_escrow_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tollgate_node_v1_escrow_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_tollgate_node_v1_escrow_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_tollgate_node_v1_escrow_proto_goTypes = []any{
-	(Supply)(0),           // 0: tollgate.node.v1.Supply
-	(*Moves)(nil),         // 1: tollgate.node.v1.Moves
-	(*Bequest)(nil),       // 2: tollgate.node.v1.Bequest
-	(*Will)(nil),          // 3: tollgate.node.v1.Will
-	(*Consent)(nil),       // 4: tollgate.node.v1.Consent
-	(*Move)(nil),          // 5: tollgate.node.v1.Move
-	(*Demand)(nil),        // 6: tollgate.node.v1.Demand
-	(*Wants)(nil),         // 7: tollgate.node.v1.Wants
-	(*Want)(nil),          // 8: tollgate.node.v1.Want
-	(*Grants)(nil),        // 9: tollgate.node.v1.Grants
-	(*Grant)(nil),         // 10: tollgate.node.v1.Grant
-	(*Recall)(nil),        // 11: tollgate.node.v1.Recall
-	(*Offer)(nil),         // 12: tollgate.node.v1.Offer
-	(*LedgerRow)(nil),     // 13: tollgate.node.v1.LedgerRow
-	(*LedgerHead)(nil),    // 14: tollgate.node.v1.LedgerHead
-	(*LedgerRun)(nil),     // 15: tollgate.node.v1.LedgerRun
-	(*LedgerRoster)(nil),  // 16: tollgate.node.v1.LedgerRoster
-	(*LedgerAccount)(nil), // 17: tollgate.node.v1.LedgerAccount
-	(*LedgerWindow)(nil),  // 18: tollgate.node.v1.LedgerWindow
-	(*LedgerShare)(nil),   // 19: tollgate.node.v1.LedgerShare
+	(Supply)(0),          // 0: tollgate.node.v1.Supply
+	(*Moves)(nil),        // 1: tollgate.node.v1.Moves
+	(*Bequest)(nil),      // 2: tollgate.node.v1.Bequest
+	(*Will)(nil),         // 3: tollgate.node.v1.Will
+	(*Consent)(nil),      // 4: tollgate.node.v1.Consent
+	(*Move)(nil),         // 5: tollgate.node.v1.Move
+	(*Demand)(nil),       // 6: tollgate.node.v1.Demand
+	(*Wants)(nil),        // 7: tollgate.node.v1.Wants
+	(*Want)(nil),         // 8: tollgate.node.v1.Want
+	(*Grants)(nil),       // 9: tollgate.node.v1.Grants
+	(*Grant)(nil),        // 10: tollgate.node.v1.Grant
+	(*Recall)(nil),       // 11: tollgate.node.v1.Recall
+	(*Offer)(nil),        // 12: tollgate.node.v1.Offer
+	(*LedgerRow)(nil),    // 13: tollgate.node.v1.LedgerRow
+	(*LedgerHead)(nil),   // 14: tollgate.node.v1.LedgerHead
+	(*LedgerRun)(nil),    // 15: tollgate.node.v1.LedgerRun
+	(*LedgerRoster)(nil), // 16: tollgate.node.v1.LedgerRoster
+	(*LedgerPage)(nil),   // 17: tollgate.node.v1.LedgerPage
 }
 var file_tollgate_node_v1_escrow_proto_depIdxs = []int32{
 	5,  // 0: tollgate.node.v1.Moves.moves:type_name -> tollgate.node.v1.Move
@@ -1746,16 +1527,14 @@ var file_tollgate_node_v1_escrow_proto_depIdxs = []int32{
 	0,  // 8: tollgate.node.v1.Grant.supply:type_name -> tollgate.node.v1.Supply
 	14, // 9: tollgate.node.v1.LedgerRow.head:type_name -> tollgate.node.v1.LedgerHead
 	16, // 10: tollgate.node.v1.LedgerRow.roster:type_name -> tollgate.node.v1.LedgerRoster
-	17, // 11: tollgate.node.v1.LedgerRow.account:type_name -> tollgate.node.v1.LedgerAccount
+	17, // 11: tollgate.node.v1.LedgerRow.page:type_name -> tollgate.node.v1.LedgerPage
 	15, // 12: tollgate.node.v1.LedgerHead.runs:type_name -> tollgate.node.v1.LedgerRun
 	2,  // 13: tollgate.node.v1.LedgerRoster.bequest:type_name -> tollgate.node.v1.Bequest
-	18, // 14: tollgate.node.v1.LedgerAccount.windows:type_name -> tollgate.node.v1.LedgerWindow
-	19, // 15: tollgate.node.v1.LedgerWindow.shares:type_name -> tollgate.node.v1.LedgerShare
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_escrow_proto_init() }
@@ -1766,7 +1545,7 @@ func file_tollgate_node_v1_escrow_proto_init() {
 	file_tollgate_node_v1_escrow_proto_msgTypes[12].OneofWrappers = []any{
 		(*LedgerRow_Head)(nil),
 		(*LedgerRow_Roster)(nil),
-		(*LedgerRow_Account)(nil),
+		(*LedgerRow_Page)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1774,7 +1553,7 @@ func file_tollgate_node_v1_escrow_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_escrow_proto_rawDesc), len(file_tollgate_node_v1_escrow_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
