@@ -146,7 +146,7 @@ func (sl *slice) wake() {
 	}
 }
 
-// Wants returns the next message for the keeper, or nil.
+// Wants returns the next message for the keeper, or nil. It is good until the next call.
 func (s *Slices) Wants(now clock.Instant) *nodev1.Wants {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -162,10 +162,11 @@ func (s *Slices) Wants(now clock.Instant) *nodev1.Wants {
 	a := ask{s.seq, s.queue[:n:n]}
 	s.asks, s.queue = append(s.asks, a), s.queue[n:]
 	s.urgent = s.urgent && len(s.queue) > 0
-	m, wants := &nodev1.Wants{Seq: s.seq, Wants: make([]*nodev1.Want, n)}, make([]nodev1.Want, n)
+	m := &s.message
+	m.Seq, m.Wants = s.seq, m.Wants[:0]
 	for i, sl := range a.slices {
-		m.Wants[i] = &wants[i]
-		s.describe(sl, now, &wants[i])
+		m.Wants = append(m.Wants, &s.wants[i])
+		s.describe(sl, now, &s.wants[i])
 	}
 	return m
 }
@@ -178,7 +179,7 @@ func (s *Slices) describe(sl *slice, now clock.Instant, w *nodev1.Want) {
 			rate = min(rate, m.gauge.proven(cost))
 		}
 	}
-	if sl.word >= spare {
+	if w.Back = 0; sl.word >= spare {
 		var keep int64
 		if sl.word == spare {
 			keep = max(sl.keep, demand(rate, keepFor, 0, cost))
@@ -205,8 +206,8 @@ func (s *Slices) Receive(m *nodev1.Grants, now clock.Instant) {
 		a := s.asks[0]
 		s.asks = s.asks[1:]
 		for i, sl := range a.slices {
-			if a.seq == m.GetSeq() && i < len(m.GetGrants()) {
-				sl.receive(m.GetGrants()[i], now)
+			if a.seq == m.GetSeq() && i < min(len(m.Units), len(m.Elsewhere), len(m.Supply)) {
+				sl.receive(m.Units[i], m.Elsewhere[i], m.Supply[i], now)
 				sl.link.Store(s.link.Load())
 			}
 			sl.asked, sl.need = false, 0
@@ -248,12 +249,12 @@ func (s *Slices) find(account string, start int64) *slice {
 	return nil
 }
 
-func (sl *slice) receive(g *nodev1.Grant, now clock.Instant) {
-	sl.elsewhere.Store(g.GetElsewhere())
-	has, cost := sl.units.Add(g.GetUnits()), sl.meter.cost
+func (sl *slice) receive(units, elsewhere int64, supply nodev1.Supply, now clock.Instant) {
+	sl.elsewhere.Store(elsewhere)
+	has, cost := sl.units.Add(units), sl.meter.cost
 	sl.fed = sl.fed || has > 0
 	var quiet time.Duration
-	switch supply := g.GetSupply(); {
+	switch {
 	case supply == nodev1.Supply_SUPPLY_SPENT:
 		quiet = spentFor
 		if has < 0 && sl.units.CompareAndSwap(has, 0) { // calls in shadow that turn out to have been over
@@ -266,7 +267,7 @@ func (sl *slice) receive(g *nodev1.Grant, now clock.Instant) {
 		quiet = emptyFor
 	}
 	sl.quietUntil.Store(int64(now.Mono + quiet))
-	sl.supply.Store(int32(g.GetSupply()))
+	sl.supply.Store(int32(supply))
 	sl.low.Store(sl.lowWater(has))
 }
 

@@ -301,7 +301,7 @@ func TestAProcessThatIsGivenANewRunStartsFreshBooks(t *testing.T) {
 	r := newRig(1000)
 	ask := func(seq uint64) int64 {
 		w := &nodev1.Want{Account: "60 0 t", Start: epoch, Limit: 1000, More: true, Need: 1000}
-		return r.holder.Serve(r.peer, &nodev1.Wants{Seq: seq, Wants: []*nodev1.Want{w}}, r.now).Grants[0].Units
+		return r.holder.Serve(r.peer, &nodev1.Wants{Seq: seq, Wants: []*nodev1.Want{w}}, r.now).Units[0]
 	}
 	ask(10)
 	r.holder.Hear(escrow.Entry{History: 1, Member: "r/k", Run: 2, Time: epoch * 1000, Mine: true})

@@ -53,13 +53,13 @@ func FuzzWantsAndMoves(f *testing.F) {
 		g, out := h.Connect(true), map[int64]int64{}
 		for seq := range uint64(4) {
 			wants.Seq, moves.Seq = seq+1, seq+1
-			for i, grant := range h.Serve(g, wants, fuzzNow).GetGrants() {
+			for i, units := range h.Serve(g, wants, fuzzNow).GetUnits() {
 				want := wants.Wants[i]
 				if want.Account == fuzzAccount {
-					out[want.Start] += grant.Units - min(max(want.Back, 0), out[want.Start])
+					out[want.Start] += units - min(max(want.Back, 0), out[want.Start])
 				}
-				if grant.Units < 0 || out[want.Start] > fuzzLimit {
-					t.Fatalf("granted %d, and %d in all", grant.Units, out[want.Start])
+				if units < 0 || out[want.Start] > fuzzLimit {
+					t.Fatalf("granted %d, and %d in all", units, out[want.Start])
 				}
 			}
 			h.Apply(2, moves)
@@ -75,7 +75,7 @@ func FuzzWantsAndMoves(f *testing.F) {
 
 // FuzzGrants answers a gate as a broken keeper might. It may spend only what it was given.
 func FuzzGrants(f *testing.F) {
-	f.Add(wire(&nodev1.Grants{Seq: 1, Grants: []*nodev1.Grant{{Units: 2}, {Units: -1}}}))
+	f.Add(wire(&nodev1.Grants{Seq: 1, Units: []int64{2, -1}, Elsewhere: []int64{9, 9}, Supply: []nodev1.Supply{0, 9}}))
 	f.Add(wire(&nodev1.Grants{Seq: 9, Recalls: []*nodev1.Recall{{Account: fuzzAccount, Start: -1}, {Account: fuzzAccount, Start: fuzzStart, All: true}}}))
 	limits := []*policy.Limit{{Tenant: "acme", Name: "api", Units: fuzzLimit, WindowSeconds: 60, Cost: 1}}
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -87,8 +87,9 @@ func FuzzGrants(f *testing.F) {
 		s.Charge(limits, fuzzNow, true, bill)
 		for spent := range int64(4) {
 			s.Wants(fuzzNow)
-			s.Receive(&nodev1.Grants{Seq: min(grants.Seq, 1), Grants: grants.Grants, Recalls: grants.Recalls}, fuzzNow)
-			if s.Charge(limits, fuzzNow, false, bill); bill.Reason == policy.Allowed && (len(grants.Grants) == 0 || grants.Grants[0].Units <= spent) {
+			grants.Seq = min(grants.Seq, 1)
+			s.Receive(grants, fuzzNow)
+			if s.Charge(limits, fuzzNow, false, bill); bill.Reason == policy.Allowed && (len(grants.Units) == 0 || grants.Units[0] <= spent) {
 				t.Fatalf("call %d was allowed on %v", spent+1, grants)
 			}
 		}

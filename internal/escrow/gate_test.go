@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/escrow"
@@ -191,7 +193,7 @@ func (g *gate) resume() {
 
 func (g *gate) ask() {
 	for {
-		wants := g.slices.Wants(g.clock(&g.process))
+		wants := proto.CloneOf(g.slices.Wants(g.clock(&g.process)))
 		if wants == nil {
 			return
 		}

@@ -116,9 +116,10 @@ func (h *Holder) Apply(run uint64, m *nodev1.Moves) {
 	if r := l.run(run); r == nil || r.left || m.GetSeq() != r.seq+1 {
 		return
 	}
+	var touched []*account
 	inStrides(&h.mu, m.GetMoves(), func(move *nodev1.Move) {
 		if a, w := l.move(run, move); a != nil && (run == h.run || h.concerns(w)) {
-			h.notice(a)
+			touched = append(touched, a)
 		}
 	})
 	inStrides(&h.mu, m.GetDemands(), func(d *nodev1.Demand) { l.stand(run, d) })
@@ -131,6 +132,7 @@ func (h *Holder) Apply(run uint64, m *nodev1.Moves) {
 		books = slices.Clone(h.shelf)
 	}
 	h.mu.Unlock()
+	inStrides(&h.mu, touched, h.notice) // only now, when a review will find that its move has landed
 	inStrides(&h.mu, books, func(b *book) {
 		if a := h.account(b); a != nil {
 			h.notice(a)

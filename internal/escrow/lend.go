@@ -82,8 +82,8 @@ func (h *Holder) Disconnect(g *Gate) {
 // Serve answers a gate from what the holder has now. It returns nil for a message that is repeated,
 // overtaken or too large.
 func (h *Holder) Serve(g *Gate, wants *nodev1.Wants, now clock.Instant) *nodev1.Grants {
-	grants := make([]nodev1.Grant, min(len(wants.GetWants()), MaxWants))
-	answer := &nodev1.Grants{Seq: wants.GetSeq(), Grants: make([]*nodev1.Grant, len(grants))}
+	n := min(len(wants.GetWants()), MaxWants)
+	m := &nodev1.Grants{Seq: wants.GetSeq(), Units: make([]int64, n), Elsewhere: make([]int64, n), Supply: make([]nodev1.Supply, n)}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if wants.GetSeq() <= g.seq || len(wants.GetWants()) > MaxWants {
@@ -91,10 +91,9 @@ func (h *Holder) Serve(g *Gate, wants *nodev1.Wants, now clock.Instant) *nodev1.
 	}
 	g.seq = wants.GetSeq()
 	for i, want := range wants.GetWants() {
-		answer.Grants[i] = &grants[i]
-		grants[i].Units, grants[i].Elsewhere, grants[i].Supply = h.lend(g, want, now)
+		m.Units[i], m.Elsewhere[i], m.Supply[i] = h.lend(g, want, now)
 	}
-	return answer
+	return m
 }
 
 func (h *Holder) lend(g *Gate, want *nodev1.Want, now clock.Instant) (units, elsewhere int64, _ nodev1.Supply) {

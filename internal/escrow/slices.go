@@ -40,6 +40,9 @@ type Slices struct {
 	seq      uint64
 	calendar calendar
 	leaving  bool // it has surrendered, and takes nothing more
+
+	message nodev1.Wants // used again and again, since it would be most of a gate's garbage
+	wants   [MaxWants]nodev1.Want
 }
 
 // Reach is where a gate's keeper is.

@@ -50,7 +50,7 @@ func (h *Holder) Tick(now clock.Instant) []*nodev1.Moves {
 		h.settle(m)
 	} else {
 		h.sweep(now)
-		h.reviewAll(m, run.seq, now)
+		h.reviewAll(m, now)
 	}
 	if m.Seq != h.seq+1 { // the run ended in between
 		return nil
@@ -88,7 +88,7 @@ func (h *Holder) reviewLater(b *book) {
 }
 
 // reviewAll fills m from the books that are due, and lets gates in between strides.
-func (h *Holder) reviewAll(m *nodev1.Moves, applied uint64, now clock.Instant) {
+func (h *Holder) reviewAll(m *nodev1.Moves, now clock.Instant) {
 	if now.Mono-h.laterAt >= laterEvery {
 		for _, b := range h.later {
 			b.isLater = false
@@ -103,21 +103,22 @@ func (h *Holder) reviewAll(m *nodev1.Moves, applied uint64, now clock.Instant) {
 			runtime.Gosched() // or we would have the lock back before a gate that waits for it woke
 			h.mu.Lock()
 		}
-		if h.run != run {
+		if h.run != run || h.ledger.run(run) == nil {
 			*m = nodev1.Moves{}
 			return
 		}
 		b := h.soon[0]
 		b.isSoon, h.soon = false, h.soon[1:]
 		if a := h.account(b); a != nil {
-			h.review(b, a, m, applied, now)
+			h.review(b, a, m, now)
 		}
 	}
 }
 
 // review plans the windows of an account that are in use, about to be, or wanted by others.
 // A share makes one move at a time.
-func (h *Holder) review(b *book, a *account, m *nodev1.Moves, applied uint64, now clock.Instant) {
+func (h *Holder) review(b *book, a *account, m *nodev1.Moves, now clock.Instant) {
+	applied := h.ledger.run(h.run).seq
 	first, last := h.ledger.span(a)
 	for start := first; start <= last; start += a.seconds {
 		near := start*1e9 < now.Wall+int64(planAhead)
@@ -127,8 +128,7 @@ func (h *Holder) review(b *book, a *account, m *nodev1.Moves, applied uint64, no
 			continue
 		}
 		s := b.stock(start)
-		if s.seq > applied {
-			h.reviewSoon(b)
+		if s.seq > applied { // it will be noticed when it lands
 			continue
 		}
 		p := h.position(a, s)

@@ -192,7 +192,7 @@ func (g *gate) want() {
 	if k.up && !k.paused && k.holder == l.holder {
 		answer(l.holder.Recalls(l.gate))
 	}
-	if wants := t.slices.Wants(g.instant()); wants != nil {
+	if wants := proto.CloneOf(t.slices.Wants(g.instant())); wants != nil {
 		net.send(&g.process, &k.process, true, func() {
 			if t.link == l && k.holder == l.holder {
 				answer(l.holder.Serve(l.gate, wants, k.instant()))

@@ -684,9 +684,12 @@ func (x *Want) GetRefused() int64 {
 // Grants goes from a keeper to a gate.
 type Grants struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The Wants that this answers, in the same order, or zero.
-	Seq           uint64    `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
-	Grants        []*Grant  `protobuf:"bytes,2,rep,name=grants,proto3" json:"grants,omitempty"`
+	// The Wants that this answers, or zero. Each want has its place in the next three.
+	Seq   uint64  `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
+	Units []int64 `protobuf:"varint,5,rep,packed,name=units,proto3" json:"units,omitempty"`
+	// What may be left of the window, apart from this gate's slice.
+	Elsewhere     []int64   `protobuf:"varint,6,rep,packed,name=elsewhere,proto3" json:"elsewhere,omitempty"`
+	Supply        []Supply  `protobuf:"varint,7,rep,packed,name=supply,proto3,enum=tollgate.node.v1.Supply" json:"supply,omitempty"`
 	Recalls       []*Recall `protobuf:"bytes,3,rep,name=recalls,proto3" json:"recalls,omitempty"`
 	Offers        []*Offer  `protobuf:"bytes,4,rep,name=offers,proto3" json:"offers,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -730,9 +733,23 @@ func (x *Grants) GetSeq() uint64 {
 	return 0
 }
 
-func (x *Grants) GetGrants() []*Grant {
+func (x *Grants) GetUnits() []int64 {
 	if x != nil {
-		return x.Grants
+		return x.Units
+	}
+	return nil
+}
+
+func (x *Grants) GetElsewhere() []int64 {
+	if x != nil {
+		return x.Elsewhere
+	}
+	return nil
+}
+
+func (x *Grants) GetSupply() []Supply {
+	if x != nil {
+		return x.Supply
 	}
 	return nil
 }
@@ -751,67 +768,6 @@ func (x *Grants) GetOffers() []*Offer {
 	return nil
 }
 
-type Grant struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Units int64                  `protobuf:"varint,1,opt,name=units,proto3" json:"units,omitempty"`
-	// What may be left of the window, apart from this gate's slice.
-	Elsewhere     int64  `protobuf:"varint,2,opt,name=elsewhere,proto3" json:"elsewhere,omitempty"`
-	Supply        Supply `protobuf:"varint,3,opt,name=supply,proto3,enum=tollgate.node.v1.Supply" json:"supply,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Grant) Reset() {
-	*x = Grant{}
-	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Grant) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Grant) ProtoMessage() {}
-
-func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Grant.ProtoReflect.Descriptor instead.
-func (*Grant) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_escrow_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *Grant) GetUnits() int64 {
-	if x != nil {
-		return x.Units
-	}
-	return 0
-}
-
-func (x *Grant) GetElsewhere() int64 {
-	if x != nil {
-		return x.Elsewhere
-	}
-	return 0
-}
-
-func (x *Grant) GetSupply() Supply {
-	if x != nil {
-		return x.Supply
-	}
-	return Supply_SUPPLY_MORE
-}
-
 // Recall asks a gate to give back what it will not use at once, or else all.
 type Recall struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -826,7 +782,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[10]
+	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -838,7 +794,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[10]
+	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -851,7 +807,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_escrow_proto_rawDescGZIP(), []int{10}
+	return file_tollgate_node_v1_escrow_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Recall) GetAccount() string {
@@ -893,7 +849,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[11]
+	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +861,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[11]
+	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +874,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_escrow_proto_rawDescGZIP(), []int{11}
+	return file_tollgate_node_v1_escrow_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Offer) GetAccount() string {
@@ -949,7 +905,7 @@ type LedgerRow struct {
 
 func (x *LedgerRow) Reset() {
 	*x = LedgerRow{}
-	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[12]
+	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +917,7 @@ func (x *LedgerRow) String() string {
 func (*LedgerRow) ProtoMessage() {}
 
 func (x *LedgerRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[12]
+	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +930,7 @@ func (x *LedgerRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerRow.ProtoReflect.Descriptor instead.
 func (*LedgerRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_escrow_proto_rawDescGZIP(), []int{12}
+	return file_tollgate_node_v1_escrow_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LedgerRow) GetKind() isLedgerRow_Kind {
@@ -1048,7 +1004,7 @@ type LedgerHead struct {
 
 func (x *LedgerHead) Reset() {
 	*x = LedgerHead{}
-	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[13]
+	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1016,7 @@ func (x *LedgerHead) String() string {
 func (*LedgerHead) ProtoMessage() {}
 
 func (x *LedgerHead) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[13]
+	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1029,7 @@ func (x *LedgerHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerHead.ProtoReflect.Descriptor instead.
 func (*LedgerHead) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_escrow_proto_rawDescGZIP(), []int{13}
+	return file_tollgate_node_v1_escrow_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LedgerHead) GetHistory() uint64 {
@@ -1140,7 +1096,7 @@ type LedgerRun struct {
 
 func (x *LedgerRun) Reset() {
 	*x = LedgerRun{}
-	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[14]
+	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1108,7 @@ func (x *LedgerRun) String() string {
 func (*LedgerRun) ProtoMessage() {}
 
 func (x *LedgerRun) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[14]
+	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1121,7 @@ func (x *LedgerRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerRun.ProtoReflect.Descriptor instead.
 func (*LedgerRun) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_escrow_proto_rawDescGZIP(), []int{14}
+	return file_tollgate_node_v1_escrow_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LedgerRun) GetMember() string {
@@ -1233,7 +1189,7 @@ type LedgerRoster struct {
 
 func (x *LedgerRoster) Reset() {
 	*x = LedgerRoster{}
-	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[15]
+	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1201,7 @@ func (x *LedgerRoster) String() string {
 func (*LedgerRoster) ProtoMessage() {}
 
 func (x *LedgerRoster) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[15]
+	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1214,7 @@ func (x *LedgerRoster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerRoster.ProtoReflect.Descriptor instead.
 func (*LedgerRoster) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_escrow_proto_rawDescGZIP(), []int{15}
+	return file_tollgate_node_v1_escrow_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LedgerRoster) GetNumber() uint64 {
@@ -1322,7 +1278,7 @@ type LedgerPage struct {
 
 func (x *LedgerPage) Reset() {
 	*x = LedgerPage{}
-	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[16]
+	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1334,7 +1290,7 @@ func (x *LedgerPage) String() string {
 func (*LedgerPage) ProtoMessage() {}
 
 func (x *LedgerPage) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[16]
+	mi := &file_tollgate_node_v1_escrow_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1347,7 +1303,7 @@ func (x *LedgerPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerPage.ProtoReflect.Descriptor instead.
 func (*LedgerPage) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_escrow_proto_rawDescGZIP(), []int{16}
+	return file_tollgate_node_v1_escrow_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LedgerPage) GetNumber() uint64 {
@@ -1419,16 +1375,14 @@ const file_tollgate_node_v1_escrow_proto_rawDesc = "" +
 	"\x04more\x18\x06 \x01(\bR\x04more\x12\x12\n" +
 	"\x04need\x18\a \x01(\x03R\x04need\x12\x12\n" +
 	"\x04rate\x18\b \x01(\x02R\x04rate\x12\x18\n" +
-	"\arefused\x18\t \x01(\x03R\arefused\"\xb0\x01\n" +
+	"\arefused\x18\t \x01(\x03R\arefused\"\xe5\x01\n" +
 	"\x06Grants\x12\x10\n" +
-	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12/\n" +
-	"\x06grants\x18\x02 \x03(\v2\x17.tollgate.node.v1.GrantR\x06grants\x122\n" +
+	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
+	"\x05units\x18\x05 \x03(\x03R\x05units\x12\x1c\n" +
+	"\telsewhere\x18\x06 \x03(\x03R\telsewhere\x120\n" +
+	"\x06supply\x18\a \x03(\x0e2\x18.tollgate.node.v1.SupplyR\x06supply\x122\n" +
 	"\arecalls\x18\x03 \x03(\v2\x18.tollgate.node.v1.RecallR\arecalls\x12/\n" +
-	"\x06offers\x18\x04 \x03(\v2\x17.tollgate.node.v1.OfferR\x06offers\"m\n" +
-	"\x05Grant\x12\x14\n" +
-	"\x05units\x18\x01 \x01(\x03R\x05units\x12\x1c\n" +
-	"\telsewhere\x18\x02 \x01(\x03R\telsewhere\x120\n" +
-	"\x06supply\x18\x03 \x01(\x0e2\x18.tollgate.node.v1.SupplyR\x06supply\"^\n" +
+	"\x06offers\x18\x04 \x03(\v2\x17.tollgate.node.v1.OfferR\x06offers\"^\n" +
 	"\x06Recall\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x10\n" +
@@ -1494,7 +1448,7 @@ func file_tollgate_node_v1_escrow_proto_rawDescGZIP() []byte {
 }
 
 var file_tollgate_node_v1_escrow_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tollgate_node_v1_escrow_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_tollgate_node_v1_escrow_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_tollgate_node_v1_escrow_proto_goTypes = []any{
 	(Supply)(0),          // 0: tollgate.node.v1.Supply
 	(*Moves)(nil),        // 1: tollgate.node.v1.Moves
@@ -1506,14 +1460,13 @@ var file_tollgate_node_v1_escrow_proto_goTypes = []any{
 	(*Wants)(nil),        // 7: tollgate.node.v1.Wants
 	(*Want)(nil),         // 8: tollgate.node.v1.Want
 	(*Grants)(nil),       // 9: tollgate.node.v1.Grants
-	(*Grant)(nil),        // 10: tollgate.node.v1.Grant
-	(*Recall)(nil),       // 11: tollgate.node.v1.Recall
-	(*Offer)(nil),        // 12: tollgate.node.v1.Offer
-	(*LedgerRow)(nil),    // 13: tollgate.node.v1.LedgerRow
-	(*LedgerHead)(nil),   // 14: tollgate.node.v1.LedgerHead
-	(*LedgerRun)(nil),    // 15: tollgate.node.v1.LedgerRun
-	(*LedgerRoster)(nil), // 16: tollgate.node.v1.LedgerRoster
-	(*LedgerPage)(nil),   // 17: tollgate.node.v1.LedgerPage
+	(*Recall)(nil),       // 10: tollgate.node.v1.Recall
+	(*Offer)(nil),        // 11: tollgate.node.v1.Offer
+	(*LedgerRow)(nil),    // 12: tollgate.node.v1.LedgerRow
+	(*LedgerHead)(nil),   // 13: tollgate.node.v1.LedgerHead
+	(*LedgerRun)(nil),    // 14: tollgate.node.v1.LedgerRun
+	(*LedgerRoster)(nil), // 15: tollgate.node.v1.LedgerRoster
+	(*LedgerPage)(nil),   // 16: tollgate.node.v1.LedgerPage
 }
 var file_tollgate_node_v1_escrow_proto_depIdxs = []int32{
 	5,  // 0: tollgate.node.v1.Moves.moves:type_name -> tollgate.node.v1.Move
@@ -1521,20 +1474,19 @@ var file_tollgate_node_v1_escrow_proto_depIdxs = []int32{
 	2,  // 2: tollgate.node.v1.Moves.bequests:type_name -> tollgate.node.v1.Bequest
 	3,  // 3: tollgate.node.v1.Consent.will:type_name -> tollgate.node.v1.Will
 	8,  // 4: tollgate.node.v1.Wants.wants:type_name -> tollgate.node.v1.Want
-	10, // 5: tollgate.node.v1.Grants.grants:type_name -> tollgate.node.v1.Grant
-	11, // 6: tollgate.node.v1.Grants.recalls:type_name -> tollgate.node.v1.Recall
-	12, // 7: tollgate.node.v1.Grants.offers:type_name -> tollgate.node.v1.Offer
-	0,  // 8: tollgate.node.v1.Grant.supply:type_name -> tollgate.node.v1.Supply
-	14, // 9: tollgate.node.v1.LedgerRow.head:type_name -> tollgate.node.v1.LedgerHead
-	16, // 10: tollgate.node.v1.LedgerRow.roster:type_name -> tollgate.node.v1.LedgerRoster
-	17, // 11: tollgate.node.v1.LedgerRow.page:type_name -> tollgate.node.v1.LedgerPage
-	15, // 12: tollgate.node.v1.LedgerHead.runs:type_name -> tollgate.node.v1.LedgerRun
-	2,  // 13: tollgate.node.v1.LedgerRoster.bequest:type_name -> tollgate.node.v1.Bequest
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	0,  // 5: tollgate.node.v1.Grants.supply:type_name -> tollgate.node.v1.Supply
+	10, // 6: tollgate.node.v1.Grants.recalls:type_name -> tollgate.node.v1.Recall
+	11, // 7: tollgate.node.v1.Grants.offers:type_name -> tollgate.node.v1.Offer
+	13, // 8: tollgate.node.v1.LedgerRow.head:type_name -> tollgate.node.v1.LedgerHead
+	15, // 9: tollgate.node.v1.LedgerRow.roster:type_name -> tollgate.node.v1.LedgerRoster
+	16, // 10: tollgate.node.v1.LedgerRow.page:type_name -> tollgate.node.v1.LedgerPage
+	14, // 11: tollgate.node.v1.LedgerHead.runs:type_name -> tollgate.node.v1.LedgerRun
+	2,  // 12: tollgate.node.v1.LedgerRoster.bequest:type_name -> tollgate.node.v1.Bequest
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_escrow_proto_init() }
@@ -1542,7 +1494,7 @@ func file_tollgate_node_v1_escrow_proto_init() {
 	if File_tollgate_node_v1_escrow_proto != nil {
 		return
 	}
-	file_tollgate_node_v1_escrow_proto_msgTypes[12].OneofWrappers = []any{
+	file_tollgate_node_v1_escrow_proto_msgTypes[11].OneofWrappers = []any{
 		(*LedgerRow_Head)(nil),
 		(*LedgerRow_Roster)(nil),
 		(*LedgerRow_Page)(nil),
@@ -1553,7 +1505,7 @@ func file_tollgate_node_v1_escrow_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_escrow_proto_rawDesc), len(file_tollgate_node_v1_escrow_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
