@@ -3,6 +3,8 @@ package front
 import (
 	"net"
 	"sync/atomic"
+
+	"github.com/tollgate/tollgate/internal/socket"
 )
 
 // A bounded listener keeps only so many connections open. It closes any more at once, so that a
@@ -21,7 +23,7 @@ func (l *bounded) Accept() (net.Conn, error) {
 		}
 		if l.open.Load() < l.most {
 			l.open.Add(1)
-			return &counted{Conn: c, by: l}, nil
+			return &counted{Conn: socket.Quiet(c), by: l}, nil
 		}
 		c.Close()
 	}

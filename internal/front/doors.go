@@ -15,11 +15,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/tollgate/tollgate/client/batch"
 	"github.com/tollgate/tollgate/internal/front/envoy"
 	"github.com/tollgate/tollgate/internal/front/forward"
 	"github.com/tollgate/tollgate/internal/front/http1"
 	"github.com/tollgate/tollgate/internal/front/proxy"
 	"github.com/tollgate/tollgate/internal/front/request"
+	"github.com/tollgate/tollgate/internal/front/rpc"
 	"github.com/tollgate/tollgate/internal/front/stream"
 )
 
@@ -53,10 +55,8 @@ func (f *front) open() (doors []door, err error) {
 		return server{s.Serve, s.Shutdown}
 	})
 	add("grpc", f.cfg.GRPC, func() server {
-		s := newGRPC()
-		stream.Register(s, f.gate, trust.Facts, f.stopping)
-		envoy.Register(s, f.gate, trust)
-		return f.guard(overGRPC(s), speaking(secure, "h2"))
+		s := rpc.New(map[string]rpc.Method{batch.Method: stream.Method(f.gate, trust.Facts), envoy.Name: envoy.Method(f.gate, trust)})
+		return f.guard(server{s.Serve, s.Shutdown}, speaking(secure, "h2"))
 	})
 	add("debug", f.cfg.Debug, func() server { return f.guard(overHTTP(f.debug()), nil) })
 	if p := f.cfg.Proxy; p != nil && err == nil {

@@ -33,7 +33,7 @@ func Run(ctx context.Context, cfg config.Gate, log *slog.Logger) error {
 	running.Go(func() { g.Run(alive) })
 	defer g.Surrender()
 
-	f := &front{gate: g, cfg: cfg, log: log, draining: ctx.Done(), stopping: make(chan struct{})}
+	f := &front{gate: g, cfg: cfg, log: log, draining: ctx.Done()}
 	doors, err := f.open()
 	if err != nil {
 		return err
@@ -60,11 +60,9 @@ type front struct {
 	cfg      config.Gate
 	log      *slog.Logger
 	draining <-chan struct{}
-	stopping chan struct{}
 }
 
 func (f *front) close(doors []door) {
-	close(f.stopping)
 	ctx, cancel := context.WithTimeout(context.Background(), stopWithin)
 	defer cancel()
 	var closing sync.WaitGroup

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/internal/pki"
+	"github.com/tollgate/tollgate/internal/socket"
 )
 
 // Dial opens a lane to the keeper called name, or gives up within 3 s. ctx
@@ -43,7 +44,7 @@ func open(ctx context.Context, patience time.Duration, creds *pki.Credentials, n
 		}
 		return nil
 	}
-	t := tls.Client(watched{raw}, config)
+	t := tls.Client(watched{socket.Quiet(raw)}, config)
 	if err := t.HandshakeContext(ctx); err != nil {
 		raw.Close()
 		return nil, fmt.Errorf("open %s to %s at %s: %w", lane.protocol(), name, address, err)

@@ -19,6 +19,7 @@ import (
 
 	"github.com/tollgate/tollgate/internal/lobby"
 	"github.com/tollgate/tollgate/internal/pki"
+	"github.com/tollgate/tollgate/internal/socket"
 )
 
 // A Server is the keeper's end of every lane.
@@ -71,7 +72,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 		}
 		leave := strangers.Enter(raw)
 		handlers.Go(func() {
-			c, err := handshake(ctx, tls.Server(watched{raw}, config))
+			c, err := handshake(ctx, tls.Server(watched{socket.Quiet(raw)}, config))
 			leave()
 			if err == nil {
 				c.run(ctx, s.routes[c.tls.ConnectionState().NegotiatedProtocol].handler)

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
-	"sync"
 
 	"github.com/tollgate/tollgate/client/batch"
 	"github.com/tollgate/tollgate/internal/prefetch"
@@ -148,28 +147,6 @@ func (a *answer) charge(name []byte, start int64) {
 	if int(a.charged) < len(a.windows) {
 		a.windows[a.charged] = record.Window{Limit: record.DigestOf(name), Start: start}
 		a.charged++
-	}
-}
-
-// inbox passes answers from the goroutines that read them to their client.
-type inbox struct {
-	mu          sync.Mutex
-	come, spare []answer
-}
-
-func (b *inbox) put(answers ...answer) {
-	b.mu.Lock()
-	b.come = append(b.come, answers...)
-	b.mu.Unlock()
-}
-
-func (b *inbox) drain(visit func(*answer)) {
-	b.mu.Lock()
-	b.come, b.spare = b.spare[:0], b.come
-	b.mu.Unlock()
-	for i := range b.spare {
-		prefetch.Slice(b.spare[min(i+8, len(b.spare)):]) // another core wrote them
-		visit(&b.spare[i])
 	}
 }
 

@@ -16,9 +16,8 @@ import (
 //
 // One goroutine owns all of it. At each tick it takes in the answers that have
 // come, draws the calls that have come due, and sends them. It never waits for
-// a socket, so no gate can slow it down. Answers are stamped by the goroutines
-// that read them, so taking them in late costs no accuracy and saves a wake-up
-// for each. Once its tables have grown, it allocates nothing.
+// a socket, so no gate can slow it down. An answer is stamped up to a tick late,
+// which saves a wake-up for each. Once its tables have grown, it allocates nothing.
 type client struct {
 	*Driver
 	id      uint32
@@ -35,7 +34,6 @@ type client struct {
 
 	links []*link // in order of preference
 	calls table
-	inbox inbox
 	swept int64 // when old calls were last given up
 
 	effort Effort
@@ -56,12 +54,7 @@ const (
 )
 
 // play runs the nth client of a gate.
-func (d *Driver) play(ctx context.Context, home, n int, portion float64) (Effort, error) {
-	timer, err := newTimer()
-	if err != nil {
-		return Effort{}, err
-	}
-	defer timer.close()
+func (d *Driver) play(ctx context.Context, home, n int, portion float64) (_ Effort, err error) {
 	c := &client{Driver: d, id: uint32(n*len(d.gates) + home), region: pki.Region(d.gates[home].Name), portion: portion, drawn: d.Start}
 	if c.writer, err = record.NewCallWriter(d.Record, fmt.Sprint("client-", c.id)); err != nil {
 		return Effort{}, err
@@ -74,14 +67,14 @@ func (d *Driver) play(ctx context.Context, home, n int, portion float64) (Effort
 	}
 	c.links = d.preferences(home, n)
 	c.connect(c.links[0], record.Now())
-	c.loop(ctx, timer)
+	c.loop(ctx)
 	for _, l := range c.links {
 		l.hangUp()
 	}
 	return c.effort, c.writer.Close()
 }
 
-func (c *client) loop(ctx context.Context, timer *timer) {
+func (c *client) loop(ctx context.Context) {
 	for tended := int64(0); c.drawn < c.end || c.calls.open() > 0; {
 		now := record.Now()
 		for _, l := range c.links {
@@ -89,7 +82,6 @@ func (c *client) loop(ctx context.Context, timer *timer) {
 				l.line.poll()
 			}
 		}
-		c.inbox.drain(c.answered)
 		if now-tended >= tendEvery {
 			if tended = now; ctx.Err() != nil {
 				return
@@ -99,13 +91,13 @@ func (c *client) loop(ctx context.Context, timer *timer) {
 		}
 		next := c.draw(now)
 		for _, l := range c.links {
-			if c.flush(l); len(l.queue) > 0 || l.waiting > 0 && c.Scenario.Clients.Protocol == scenario.HTTP {
+			if c.flush(l); len(l.queue) > 0 || l.waiting > 0 {
 				next = min(next, now)
 			}
 		}
 		if c.drawn >= min(now, c.end) {
 			next = max(min(next, now+tendEvery), now+int64(c.Scenario.Clients.Tick))
-			timer.sleep(time.Duration(next - record.Now()))
+			nap(time.Duration(next - record.Now()))
 		}
 	}
 }

@@ -5,10 +5,9 @@ import (
 	"errors"
 	"net"
 
-	"google.golang.org/grpc"
-
 	"github.com/tollgate/tollgate/client/batch"
 	"github.com/tollgate/tollgate/internal/front/http1"
+	"github.com/tollgate/tollgate/internal/front/rpc"
 	"github.com/tollgate/tollgate/lab/cluster"
 )
 
@@ -16,20 +15,19 @@ import (
 // Its latency is the floor that the machine, the libraries and the generator set.
 func ServeIdle(ctx context.Context) (cluster.Gate, error) {
 	web, err1 := net.Listen("tcp", "127.0.0.1:0")
-	rpc, err2 := net.Listen("tcp", "127.0.0.1:0")
+	calls, err2 := net.Listen("tcp", "127.0.0.1:0")
 	if err := errors.Join(err1, err2); err != nil {
 		return cluster.Gate{}, err
 	}
 	plain := http1.New(http1.Each(allowOne), 16384, nil)
-	stream := grpc.NewServer(grpc.ForceServerCodecV2(batch.Codec{}), grpc.UnknownServiceHandler(allowAll),
-		grpc.StaticStreamWindowSize(4*batch.MaxMessage), grpc.StaticConnWindowSize(4*batch.MaxMessage))
+	stream := rpc.New(map[string]rpc.Method{batch.Method: {Open: openAllowAll, Stream: true}})
 	go plain.Serve(web)
-	go stream.Serve(rpc)
+	go stream.Serve(calls)
 	context.AfterFunc(ctx, func() {
-		stream.Stop()
+		stream.Shutdown(ctx)
 		plain.Shutdown(context.Background())
 	})
-	return cluster.Gate{HTTP: "http://" + web.Addr().String(), GRPC: rpc.Addr().String()}, nil
+	return cluster.Gate{HTTP: "http://" + web.Addr().String(), GRPC: calls.Addr().String()}, nil
 }
 
 func allowOne(_ *http1.Request, w *http1.Response) (wait func()) {
@@ -39,17 +37,21 @@ func allowOne(_ *http1.Request, w *http1.Response) (wait func()) {
 	return nil
 }
 
-func allowAll(_ any, stream grpc.ServerStream) (err error) {
-	var in, out []byte
-	var call batch.Call
-	for stream.RecvMsg(&in) == nil && err == nil {
-		out = out[:0]
-		for rest := in; len(rest) > 0; out = batch.AppendAnswer(out, &batch.Answer{ID: call.ID, Reason: batch.Allowed, Version: 1}) {
-			if rest, err = batch.NextCall(rest, &call); err != nil {
-				return err
-			}
-		}
-		err = stream.SendMsg(&out)
-	}
-	return err
+// allowAll is one stream.
+type allowAll struct {
+	*rpc.Call
+	call batch.Call
+	out  []byte
 }
+
+func openAllowAll(c *rpc.Call) (rpc.Handler, error) { return &allowAll{Call: c}, nil }
+
+func (s *allowAll) Message(calls []byte, _ bool) {
+	for s.out = s.out[:0]; len(calls) > 0; {
+		calls, _ = batch.NextCall(calls, &s.call) // they are the lab's own
+		s.out = batch.AppendAnswer(s.out, &batch.Answer{ID: s.call.ID, Reason: batch.Allowed, Version: 1})
+	}
+	s.Send(s.out)
+}
+
+func (s *allowAll) Finish(err error) { s.End(err) }

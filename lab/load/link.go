@@ -11,14 +11,14 @@ import (
 	"github.com/tollgate/tollgate/lab/wan"
 )
 
-// A line carries calls to one gate in some protocol, and puts their answers in
-// an inbox. None of its methods waits for the gate.
+// A line carries calls to one gate in some protocol, and gives their answers to
+// its client. None of its methods waits for the gate.
 type line interface {
 	// send takes a call and notes when, or reports that there is no room for it yet.
 	send(*pending) bool
 	// flush follows a run of sends.
 	flush()
-	// poll fetches answers, if they do not come by themselves.
+	// poll takes in the answers that have come.
 	poll()
 	broken() bool
 	close()
@@ -151,7 +151,6 @@ func (c *client) tend(now int64) {
 		if l.line != nil && l.line.broken() {
 			l.hangUp()
 			l.ailing = true
-			c.inbox.drain(c.answered)
 			c.giveUp(func(p *pending) bool { return p.link == l })
 		}
 		owed := l.waiting > 0 && now-l.since > silence

@@ -135,6 +135,7 @@ func (d *Driver) Drive(ctx context.Context) (Effort, error) {
 			}
 		}
 		n := d.clientsFor(region, neighbours)
+		defer reserve(n)()
 		for i := range n {
 			all.Go(func() error {
 				effort, err := d.play(ctx, home, i, 1/float64(n*neighbours))

@@ -217,12 +217,7 @@ func cpuTime() int64 {
 
 // BenchmarkSleep asks for 250 µs.
 func BenchmarkSleep(b *testing.B) {
-	timer, err := newTimer()
-	if err != nil {
-		b.Fatal(err)
-	}
-	defer timer.close()
-	for name, sleep := range map[string]func(time.Duration){"timer": timer.sleep, "runtime": time.Sleep} {
+	for name, sleep := range map[string]func(time.Duration){"nap": nap, "runtime": time.Sleep} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				sleep(250 * time.Microsecond)

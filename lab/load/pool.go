@@ -34,6 +34,7 @@ type pool struct {
 	idle     []*poolConn
 	dialling int
 	pruned   int64
+	lost     []answer // for the next poll, since a send may be under way
 
 	events [maxConns]unix.EpollEvent
 	buf    []byte
@@ -92,7 +93,7 @@ func (h *pool) send(p *pending) bool {
 	conn, request := h.idle[n], h.write(h.buf[:0], p)
 	h.idle, p.Sent = h.idle[:n], record.Now()
 	conn.call, conn.sent = p.id, p.Sent
-	if n, _ := unix.Write(conn.fd, request); n < len(request) {
+	if n, _ := wire(conn.fd).write(request); n < len(request) {
 		h.lose(conn)
 	}
 	return true
@@ -108,6 +109,10 @@ func (h *pool) flush() {
 // poll takes in new connections and answers, and closes connections whose call has been given up.
 func (h *pool) poll() {
 	h.adopt()
+	for i := range h.lost {
+		h.answered(&h.lost[i])
+	}
+	h.lost = h.lost[:0]
 	n, _ := unix.EpollWait(h.epoll, h.events[:], 0) // at worst interrupted
 	for _, e := range h.events[:max(n, 0)] {
 		if conn := h.conns[e.Fd]; conn != nil && !h.receive(conn) {
@@ -126,7 +131,7 @@ func (h *pool) poll() {
 
 // receive reports whether the connection is still of use.
 func (h *pool) receive(conn *poolConn) bool {
-	n, err := unix.Read(conn.fd, h.buf)
+	n, err := wire(conn.fd).read(h.buf)
 	if n <= 0 || conn.call == 0 {
 		return errors.Is(err, unix.EAGAIN)
 	}
@@ -137,7 +142,7 @@ func (h *pool) receive(conn *poolConn) bool {
 	if err != nil {
 		return errors.Is(err, io.EOF) && len(conn.got) < maxAnswer // the rest is to come
 	}
-	h.inbox.put(h.answer)
+	h.answered(&h.answer)
 	conn.call, conn.got, h.idle = 0, conn.got[:0], append(h.idle, conn)
 	return !closing
 }
@@ -148,7 +153,7 @@ func (h *pool) lose(conn *poolConn) {
 	delete(h.conns, int32(conn.fd))
 	h.idle = slices.DeleteFunc(h.idle, func(c *poolConn) bool { return c == conn })
 	if conn.call != 0 {
-		h.inbox.put(answer{id: conn.call, at: record.Now()})
+		h.lost = append(h.lost, answer{id: conn.call, at: record.Now()})
 	}
 }
 
@@ -160,18 +165,15 @@ func (h *pool) dial() {
 		return
 	}
 	defer conn.Close()
-	raw, _ := conn.(*net.TCPConn).SyscallConn() // it is open
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	raw.Control(func(fd uintptr) {
-		if h.closed {
-			return
-		} else if own, err := unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0); err == nil {
-			h.dialled = append(h.dialled, own)
-		} else {
-			h.failed.Store(true)
-		}
-	})
+	if h.closed {
+		return
+	} else if w, err := detach(conn); err == nil {
+		h.dialled = append(h.dialled, int(w))
+	} else {
+		h.failed.Store(true)
+	}
 }
 
 func (h *pool) adopt() {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/tollgate/tollgate/internal/pki"
 	"github.com/tollgate/tollgate/internal/policy"
+	"github.com/tollgate/tollgate/internal/socket"
 	"github.com/tollgate/tollgate/lab/cluster"
 	"github.com/tollgate/tollgate/lab/record"
 	"github.com/tollgate/tollgate/lab/wan"
@@ -69,7 +70,7 @@ func newDesk(c *cluster.Cluster, seed uint64, events *record.EventWriter, timeou
 				if err != nil {
 					return nil, errors.Join(errNotSent, err)
 				}
-				return conn, nil
+				return socket.Quiet(conn), nil
 			},
 		}})
 	}

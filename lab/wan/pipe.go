@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/tollgate/tollgate/internal/socket"
 )
 
 const (
@@ -75,7 +77,7 @@ func newPipe(r *route) *pipe {
 func (p *pipe) fill(ctx context.Context, src net.Conn) {
 	defer p.push(nil)
 	buf := make([]byte, readSize)
-	for {
+	for src := socket.Quiet(src); ; {
 		n, err := src.Read(buf)
 		if err != nil || p.room.Acquire(ctx, int64(n+overhead)) != nil {
 			return
@@ -85,7 +87,7 @@ func (p *pipe) fill(ctx context.Context, src net.Conn) {
 }
 
 func (p *pipe) drain(ctx context.Context, dst *net.TCPConn) {
-	connected := time.Now()
+	connected, quiet := time.Now(), socket.Quiet(dst)
 	for {
 		s, ok := p.pop(ctx)
 		if s.sent.Before(connected) {
@@ -99,7 +101,7 @@ func (p *pipe) drain(ctx context.Context, dst *net.TCPConn) {
 			return
 		}
 		p.route.carried(len(s.data))
-		if _, err := dst.Write(s.data); err != nil {
+		if _, err := quiet.Write(s.data); err != nil {
 			return // the sender learns of it from the other direction, a delay later
 		}
 		p.room.Release(int64(len(s.data) + overhead))

@@ -5,7 +5,6 @@
 package envoy
 
 import (
-	"context"
 	"iter"
 	"strings"
 	"sync"
@@ -13,23 +12,25 @@ import (
 	corev3 "github.com/envoyproxy/go-control-plane/envoy/config/core/v3"
 	authv3 "github.com/envoyproxy/go-control-plane/envoy/service/auth/v3"
 	typev3 "github.com/envoyproxy/go-control-plane/envoy/type/v3"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/tollgate/tollgate/client/batch"
 	"github.com/tollgate/tollgate/internal/front/request"
+	"github.com/tollgate/tollgate/internal/front/rpc"
 	"github.com/tollgate/tollgate/internal/gate"
 	"github.com/tollgate/tollgate/internal/reply"
 )
 
-// Register adds the service to a server.
-func Register(server *grpc.Server, g *gate.Gate, trust request.Trust) {
-	authv3.RegisterAuthorizationServer(server, &service{gate: g, trust: trust})
+// Name is the method's full name.
+const Name = authv3.Authorization_Check_FullMethodName
+
+// Method returns the method that Envoy calls.
+func Method(g *gate.Gate, trust request.Trust) rpc.Method {
+	return rpc.Unary((&service{gate: g, trust: trust}).check)
 }
 
 type service struct {
-	authv3.UnimplementedAuthorizationServer
 	gate  *gate.Gate
 	trust request.Trust
 }
@@ -44,7 +45,7 @@ type exchange struct {
 
 var exchanges = sync.Pool{New: func() any { return new(exchange) }}
 
-func (s *service) Check(_ context.Context, r *authv3.CheckRequest) (*authv3.CheckResponse, error) {
+func (s *service) check(r *authv3.CheckRequest) *authv3.CheckResponse {
 	x := exchanges.Get().(*exchange)
 	defer exchanges.Put(x)
 	call := r.GetAttributes().GetRequest().GetHttp()
@@ -56,9 +57,9 @@ func (s *service) Check(_ context.Context, r *authv3.CheckRequest) (*authv3.Chec
 	x.request.Direct([]byte(call.GetMethod()), []byte(call.GetPath()), []byte(peer))
 	x.request.Decide(s.gate, &x.answer)
 	if x.answer.Public(&x.public); x.public.Reason != batch.Allowed {
-		return x.refuse(), nil
+		return x.refuse()
 	}
-	return x.allow(call), nil
+	return x.allow(call)
 }
 
 // headersOf reads either of the forms that Envoy sends. Only the raw one shows repeated headers.

@@ -20,16 +20,13 @@ func FuzzCheck(f *testing.F) {
 	f.Add("GET", "/%ff", "::1", "tollgate-attr-x", []byte{0xff})
 	f.Add("", "", "", "tollgate-min-version", []byte{0xff})
 	f.Fuzz(func(t *testing.T, method, path, peer, name string, value []byte) {
-		answer, err := s.Check(t.Context(), &authv3.CheckRequest{Attributes: &authv3.AttributeContext{
+		answer := s.check(&authv3.CheckRequest{Attributes: &authv3.AttributeContext{
 			Source: &authv3.AttributeContext_Peer{Address: &corev3.Address{Address: &corev3.Address_SocketAddress{SocketAddress: &corev3.SocketAddress{Address: peer}}}},
 			Request: &authv3.AttributeContext_Request{Http: &authv3.AttributeContext_HttpRequest{
 				Method: method, Path: path, HeaderMap: &corev3.HeaderMap{Headers: []*corev3.HeaderValue{{Key: name, RawValue: value}}},
 			}},
 		}})
-		if err == nil {
-			_, err = proto.Marshal(answer)
-		}
-		if err != nil || answer.GetDeniedResponse() == nil || answer.Status.GetCode() == 0 {
+		if _, err := proto.Marshal(answer); err != nil || answer.GetDeniedResponse() == nil || answer.Status.GetCode() == 0 {
 			t.Fatalf("got %v, %v", answer, err)
 		}
 	})

@@ -24,6 +24,9 @@ const (
 	// The runtime takes the core from a goroutine that has run for 10 ms and is in a system call,
 	// and then looks for the next such 50 times in a row, waking for each.
 	yieldEvery = 4 * time.Millisecond
+	// A loop keeps its core for so long after a request, unless the process has too few to spare one.
+	holdFor  = 20 * time.Millisecond
+	fewCores = 4
 )
 
 // loops gives connections their turns, from one epoll queue.
@@ -87,11 +90,12 @@ func (l *loops) lead() {
 	var yielded, began time.Duration
 	swept := 0 // connections, since the queue was last empty
 	for events, together := make([]unix.EpollEvent, round), make([]*Exchange, round); !l.done.Load(); {
-		timeout := 0
-		if swept == 0 {
-			timeout = -1
+		var n int
+		if swept > 0 {
+			n = l.poll(events, 0)
+		} else {
+			n = l.await(events)
 		}
-		n, _ := unix.EpollWait(l.epoll, events, timeout) // at worst interrupted
 		now := l.now()
 		if swept == 0 {
 			began = now
@@ -111,6 +115,24 @@ func (l *loops) lead() {
 	}
 }
 
+// await sleeps until something is ready, or it is interrupted.
+func (l *loops) await(events []unix.EpollEvent) (n int) {
+	if cap(l.turns) > fewCores {
+		n = l.poll(events, holdFor)
+	}
+	if n == 0 {
+		n, _ = unix.EpollWait(l.epoll, events, -1)
+	}
+	return n
+}
+
+// poll keeps its core from the runtime, whose monitor would take it back and then stay awake for more.
+// A signal ends it, so it does not hold up a collection.
+func (l *loops) poll(events []unix.EpollEvent, wait time.Duration) int {
+	n, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(l.epoll), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), uintptr(wait.Milliseconds()), 0, 0)
+	return int(n)
+}
+
 // nap keeps its core from the runtime, whose own sleeps are a millisecond at least.
 func nap(d time.Duration) {
 	if t := unix.NsecToTimespec(int64(d)); d > 0 {
@@ -126,7 +148,7 @@ func (l *loops) assist() {
 		case <-l.help:
 		}
 		for n := round; n == round; {
-			n, _ = unix.EpollWait(l.epoll, events, 0)
+			n = l.poll(events, 0)
 			l.serve(events[:max(n, 0)], together, true)
 		}
 	}

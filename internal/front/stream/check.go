@@ -2,7 +2,6 @@ package stream
 
 import (
 	"bytes"
-	"cmp"
 	"strconv"
 	"sync"
 
@@ -23,7 +22,7 @@ var checks = sync.Pool{New: func() any { return new(check) }}
 
 func newCheck() *check { return checks.Get().(*check) }
 
-// read puts the first of some calls into the gate's terms, and returns the red.
+// read puts the first of some calls into the gate's terms, and returns the rest.
 func (d *desk) read(c *check, calls []byte) (rest []byte, err error) {
 	w, own := &d.wire, &c.Call
 	if rest, err = batch.NextCall(calls, w); err != nil {
@@ -43,7 +42,7 @@ func (d *desk) read(c *check, calls []byte) (rest []byte, err error) {
 	return rest, nil
 }
 
-// fill reads as many calls as make a batch, and returns the red.
+// fill reads as many calls as make a batch, and returns the rest.
 func (d *desk) fill(calls []byte) (rest []byte, err error) {
 	d.batch.Checks = d.batch.Checks[:0]
 	for i := 0; i < len(d.checks) && len(calls) > 0 && err == nil; i++ {
@@ -62,46 +61,18 @@ func (c *check) appendAnswer(msg []byte) []byte {
 	return batch.AppendAnswer(msg, &c.public)
 }
 
-// handOff lets a check wait in a goroutine of its own, so that it holds up no other.
-// The gate has bounded how many may.
+// handOff lets a check wait in a goroutine of its own, so that it holds up no other. The gate has
+// bounded how many may. Nor can their answers pile up: while the peer does not read, no more begin.
 func (d *desk) handOff(c *check) {
-	d.waiting.Add(1)
+	d.mu.Lock()
+	d.owing++
+	d.mu.Unlock()
 	_, _ = d.read(c, bytes.Clone(c.record)) // once more, from memory that outlasts the message
 	go func(st *stream) {
+		defer st.settle()
 		defer checks.Put(c)
 		st.gate.Wait(&c.Call, &c.Answer)
-		st.late.add(c.appendAnswer(nil), nil)
+		st.call.Send(c.appendAnswer(nil))
+		st.call.FlushSoon()
 	}(d.stream)
-}
-
-// lateAnswers are those of calls that waited, and of messages that a helper took. They cannot pile
-// up: while the worker is stuck sending to a peer that does not read, it hands off no more.
-type lateAnswers struct {
-	ready chan struct{}
-
-	mu      sync.Mutex
-	answers []byte
-	count   int32
-	err     error
-}
-
-func (l *lateAnswers) add(answers []byte, err error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.answers, l.count, l.err = append(l.answers, answers...), l.count+1, cmp.Or(l.err, err)
-	select {
-	case l.ready <- struct{}{}:
-	default:
-	}
-}
-
-func (d *desk) sendLate() error {
-	l := &d.late
-	l.mu.Lock()
-	d.out, l.answers = append(d.out, l.answers...), l.answers[:0]
-	d.waiting.Add(-l.count)
-	l.count = 0
-	err := l.err
-	l.mu.Unlock()
-	return cmp.Or(d.send(), err)
 }

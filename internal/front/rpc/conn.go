@@ -1,0 +1,254 @@
+package rpc
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"math"
+	"net"
+	"os"
+	"strings"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+)
+
+// How long a peer has.
+const (
+	patience = 10 * time.Second // to greet, to finish a call that is no stream, or to take some bytes
+	silence  = 30 * time.Second // before it is pinged, and as long again to answer
+	idleness = 2 * time.Minute  // with no call
+	linger   = time.Second      // to hear that it should leave, and to read its last answers
+
+	tendEvery = time.Second
+)
+
+const (
+	maxFrame   = 16 << 10 // the least that HTTP/2 allows, and so good in both directions
+	maxHeaders = 16 << 10
+	window     = 1 << 20 // for each call
+	connWindow = 4 << 20 // it is given back as it is read, and so bounds nothing
+)
+
+// A conn is the reading side of a connection, and belongs to one goroutine. That one keeps the
+// time as well: every second its read is interrupted, and it tends to what is overdue.
+type conn struct {
+	*Server
+	*sender
+
+	lastID   uint32
+	received int       // since the connection's window was last given back
+	greeted  bool      // with its settings
+	pinged   bool      // since it was last heard
+	heard    time.Time // when the last read returned
+	used     time.Time // when it last had a call
+	parted   time.Time // when it was asked to leave
+
+	// toil is the time spent between reads, less a multiple of the time spent waiting in them.
+	toil time.Duration
+}
+
+// A reader is busy once it has had less than a fifth of its time to spare for half a millisecond.
+const (
+	maxToil  = 500 * time.Microsecond
+	restRate = 4
+)
+
+func (c *conn) busy() bool { return c.toil+time.Since(c.heard) > maxToil }
+
+func (s *Server) serve(peer net.Conn) {
+	socket := peer
+	if t, ok := peer.(*tls.Conn); ok {
+		socket = t.NetConn() // closing TLS would write, and might wait
+	}
+	defer socket.Close()
+	defer context.AfterFunc(s.stopped, func() { socket.Close() })()
+	if !s.greet(peer, socket) {
+		return
+	}
+	c := &conn{Server: s, sender: newSender(peer, socket), heard: time.Now(), used: time.Now()}
+	defer context.AfterFunc(s.stopping, func() { peer.SetReadDeadline(time.Now()) })()
+	code := http2.ErrCodeNo
+	if fault := http2.ConnectionError(0); errors.As(c.read(), &fault) {
+		code = http2.ErrCode(fault)
+	}
+	for _, call := range c.open() {
+		call.abandon()
+	}
+	c.write(func(f *http2.Framer) { f.WriteGoAway(c.lastID, code, nil) })
+	c.flush()
+}
+
+// greet gives a connection no buffers until it has said something.
+func (s *Server) greet(peer, socket net.Conn) bool {
+	defer s.strangers.Enter(peer)()
+	defer context.AfterFunc(s.stopping, func() { socket.Close() })()
+	peer.SetDeadline(time.Now().Add(patience))
+	preface := make([]byte, len(http2.ClientPreface))
+	_, err := io.ReadFull(peer, preface)
+	return err == nil && string(preface) == http2.ClientPreface
+}
+
+// read takes frames until the connection is of no more use.
+func (c *conn) read() error {
+	c.write(func(f *http2.Framer) {
+		f.WriteSettings(
+			http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: maxConnCalls},
+			http2.Setting{ID: http2.SettingInitialWindowSize, Val: window},
+			http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: maxHeaders})
+		f.WriteWindowUpdate(0, connWindow-firstWindow)
+	})
+	frames := http2.NewFramer(nil, bufio.NewReaderSize(c, 32<<10))
+	frames.ReadMetaHeaders, frames.MaxHeaderListSize = hpack.NewDecoder(4096, nil), maxHeaders
+	frames.SetMaxReadFrameSize(maxFrame)
+	frames.SetReuseFrames()
+	for err := c.tend(time.Now()); ; {
+		if fault, ok := err.(http2.StreamError); ok {
+			c.reset(fault.StreamID, fault.Code)
+		} else if err != nil {
+			return err
+		}
+		var f http2.Frame
+		if f, err = frames.ReadFrame(); err == nil {
+			err = c.take(f)
+		}
+	}
+}
+
+// Read waits for more, once all that was owed for the last has been written.
+func (c *conn) Read(b []byte) (n int, err error) {
+	for n == 0 && err == nil {
+		c.flush()
+		c.awaitRoom()
+		began := time.Now()
+		n, err = c.peer.Read(b)
+		now := time.Now()
+		if n > 0 {
+			c.toil = min(max(c.toil+began.Sub(c.heard)-restRate*now.Sub(began), 0), maxToil)
+			c.heard, c.pinged = now, false
+		}
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			err = c.tend(now)
+		}
+	}
+	return n, err
+}
+
+var errOverdue = errors.New("the peer has had its time")
+
+func (c *conn) tend(now time.Time) error {
+	c.peer.SetReadDeadline(now.Add(tendEvery))
+	c.peer.SetWriteDeadline(now.Add(patience))
+	stopping, calls := c.stopping.Err() != nil, c.open()
+	for _, call := range calls {
+		if c.used = now; call.stream && stopping {
+			call.finish(errStopping)
+		} else if !call.stream && now.Sub(call.began) > patience {
+			c.reset(call.id, http2.ErrCodeCancel)
+		}
+	}
+	switch quiet, unused := now.Sub(c.heard), now.Sub(c.used); {
+	case quiet > 2*silence, !c.greeted && unused > patience, !c.parted.IsZero() && min(unused, now.Sub(c.parted)) >= linger:
+		return errOverdue
+	case c.parted.IsZero() && (stopping || unused > idleness):
+		c.parted = now // calls that are on their way will still be answered
+		c.write(func(f *http2.Framer) { f.WriteGoAway(math.MaxInt32, http2.ErrCodeNo, nil) })
+	case quiet > silence && !c.pinged:
+		c.pinged = true
+		c.write(func(f *http2.Framer) { f.WritePing(false, [8]byte{}) })
+	}
+	return nil
+}
+
+func (c *conn) take(frame http2.Frame) error {
+	switch f := frame.(type) {
+	case *http2.DataFrame:
+		return c.data(f)
+	case *http2.MetaHeadersFrame:
+		return c.begin(f)
+	case *http2.WindowUpdateFrame:
+		return c.widen(f.StreamID, int64(f.Increment))
+	case *http2.RSTStreamFrame:
+		c.call(f.StreamID).abandon()
+	case *http2.SettingsFrame:
+		if !f.IsAck() {
+			c.greeted = true
+			return c.settle(f)
+		}
+	case *http2.PingFrame:
+		if !f.IsAck() {
+			c.write(func(w *http2.Framer) { w.WritePing(true, f.Data) })
+		}
+	case *http2.PushPromiseFrame:
+		return http2.ConnectionError(http2.ErrCodeProtocol)
+	}
+	return nil
+}
+
+func (c *conn) reset(id uint32, code http2.ErrCode) {
+	c.call(id).abandon()
+	c.write(func(f *http2.Framer) { f.WriteRSTStream(id, code) })
+}
+
+// begin opens a call, or refuses it.
+func (c *conn) begin(f *http2.MetaHeadersFrame) error {
+	if f.StreamID%2 == 0 || f.StreamID <= c.lastID {
+		return http2.ConnectionError(http2.ErrCodeProtocol)
+	}
+	c.lastID, c.used = f.StreamID, c.heard
+	method, known := c.methods[f.PseudoValue("path")]
+	call := &Call{conn: c, id: f.StreamID, stream: method.Stream, began: c.heard, allowed: window, complete: f.StreamEnded()}
+	if !c.add(call) {
+		return http2.StreamError{StreamID: f.StreamID, Code: http2.ErrCodeRefusedStream}
+	}
+	var err error
+	switch {
+	case !known || !isGRPC(f):
+		err = errMethod
+	case method.Stream && c.stopping.Err() != nil:
+		err = errStopping
+	case !c.places.TryAcquire(1):
+		err = errCrowded
+	default:
+		call.placed = true
+		call.handler, err = method.Open(call)
+	}
+	if err != nil {
+		call.handler = nil
+		call.End(err)
+	}
+	if f.StreamEnded() {
+		call.finish(nil)
+	}
+	return nil
+}
+
+func isGRPC(f *http2.MetaHeadersFrame) bool {
+	for _, h := range f.RegularFields() {
+		if h.Name == "content-type" {
+			return strings.HasPrefix(h.Value, contentType) && f.PseudoValue("method") == "POST" && !f.Truncated
+		}
+	}
+	return false
+}
+
+func (c *conn) data(f *http2.DataFrame) error {
+	if c.received += int(f.Length); c.received >= connWindow/4 {
+		c.write(func(w *http2.Framer) { w.WriteWindowUpdate(0, uint32(c.received)) })
+		c.received = 0
+	}
+	call := c.call(f.StreamID)
+	if call == nil {
+		return nil // it has just ended
+	}
+	if !call.charge(int(f.Length), f.StreamEnded()) {
+		return http2.StreamError{StreamID: f.StreamID, Code: http2.ErrCodeFlowControl}
+	}
+	if call.receive(f.Data()); f.StreamEnded() {
+		call.finish(nil)
+	}
+	return nil
+}

@@ -1,0 +1,106 @@
+// Package rpc serves gRPC, on the goroutine that reads the connection.
+//
+// grpc-go passes each message from a reader to a handler and on to a writer, and each hand-off wakes
+// a thread, which costs more than deciding a dozen calls and may wait milliseconds for a core. Here
+// a handler is given a message in the reader's buffer, and may answer it on the spot.
+//
+// x/net reads and writes the frames and the headers. What is ours is their order (conn.go), flow
+// control (call.go) and bounds. There is no compression, and no metadata.
+package rpc
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/tollgate/tollgate/internal/lobby"
+)
+
+const (
+	// MaxMessage is the most bytes that a peer may send in one.
+	MaxMessage = 1 << 20
+	// maxCalls bounds those in progress over all connections, since each may hold a window and a message.
+	maxCalls     = 2048
+	maxConnCalls = 1024
+)
+
+var (
+	errCrowded    = status.Error(codes.ResourceExhausted, "the gate has too many requests in progress: use another")
+	errStopping   = status.Error(codes.Unavailable, "the gate is stopping: send what is unanswered to another")
+	errTooLarge   = status.Error(codes.ResourceExhausted, "a message is over 1 MiB")
+	errCompressed = status.Error(codes.Unimplemented, "the gate takes no compressed messages")
+	errMethod     = status.Error(codes.Unimplemented, "a gate serves tollgate.v1.CheckService and Envoy's ext_authz, over gRPC")
+	errCutShort   = status.Error(codes.Internal, "the request ends inside a message")
+	errGone       = status.Error(codes.Canceled, "the call was abandoned")
+)
+
+// A Method gives each call a handler, or refuses it.
+type Method struct {
+	Open func(*Call) (Handler, error)
+	// A Stream may last for ever, and is told when the server stops. Any other call has 10 s.
+	Stream bool
+}
+
+// A Handler takes what the peer sends on one call, from the connection's reader, which it must not
+// keep waiting. Once it is told to finish, it must End the call sooner or later.
+type Handler interface {
+	// Message lends a message. If the reader is busy, work had better go to another goroutine.
+	Message(msg []byte, busy bool)
+	// Finish says that no more will come. Unless the peer has simply sent all, it says why.
+	Finish(error)
+}
+
+// A Server serves one listener.
+type Server struct {
+	methods   map[string]Method
+	places    *semaphore.Weighted
+	strangers lobby.Lobby
+
+	stopping, stopped context.Context
+	stop, kill        context.CancelFunc
+	served            chan struct{}
+}
+
+// New returns a server of some methods, by their full names.
+func New(methods map[string]Method) *Server {
+	s := &Server{methods: methods, places: semaphore.NewWeighted(maxCalls), served: make(chan struct{})}
+	s.stopped, s.kill = context.WithCancel(context.Background())
+	s.stopping, s.stop = context.WithCancel(s.stopped)
+	return s
+}
+
+// Serve returns once the listener has failed or been shut down, and its connections have ended.
+func (s *Server) Serve(l net.Listener) error {
+	defer close(s.served)
+	var conns sync.WaitGroup
+	defer conns.Wait()
+	context.AfterFunc(s.stopping, func() { l.Close() })
+	for {
+		peer, err := l.Accept()
+		if errno := syscall.Errno(0); errors.As(err, &errno) { // out of files or of memory
+			time.Sleep(5 * time.Millisecond)
+		} else if err != nil {
+			s.stop()
+			return err
+		} else {
+			conns.Go(func() { s.serve(peer) })
+		}
+	}
+}
+
+// Shutdown stops listening, and lets calls finish until ctx ends.
+func (s *Server) Shutdown(ctx context.Context) {
+	defer s.kill()
+	s.stop()
+	select {
+	case <-s.served:
+	case <-ctx.Done():
+	}
+}

@@ -1,0 +1,52 @@
+package rpc
+
+import (
+	"cmp"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+)
+
+var errNotOne = status.Error(codes.InvalidArgument, "the method takes one well-formed message")
+
+// Unary is a method with one request and one response. Each is answered on a goroutine of its own.
+func Unary[R any, Request interface {
+	*R
+	proto.Message
+}, Response proto.Message](answer func(Request) Response) Method {
+	respond := func(msg []byte) ([]byte, error) {
+		request := Request(new(R))
+		if proto.Unmarshal(msg, request) != nil {
+			return nil, errNotOne
+		}
+		return proto.Marshal(answer(request))
+	}
+	return Method{Open: func(c *Call) (Handler, error) { return &unary{call: c, respond: respond}, nil }}
+}
+
+type unary struct {
+	call     *Call
+	respond  func([]byte) ([]byte, error)
+	request  []byte
+	messages int
+}
+
+func (u *unary) Message(msg []byte, _ bool) {
+	u.request, u.messages = append(u.request[:0], msg...), u.messages+1
+}
+
+func (u *unary) Finish(err error) {
+	if err != nil || u.messages != 1 {
+		u.call.End(cmp.Or(err, errNotOne))
+		return
+	}
+	go func() {
+		response, err := u.respond(u.request)
+		if err == nil {
+			u.call.Send(response)
+		}
+		u.call.End(err)
+		u.call.FlushSoon()
+	}()
+}

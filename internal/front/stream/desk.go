@@ -1,0 +1,108 @@
+package stream
+
+import (
+	"runtime"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/tollgate/tollgate/client/batch"
+	"github.com/tollgate/tollgate/internal/gate"
+	"github.com/tollgate/tollgate/internal/policy"
+)
+
+const (
+	maxQueueing = 100 * time.Millisecond
+	maxTurn     = 2 * time.Millisecond
+	maxAnswers  = 64 << 10 // bytes in one turn
+)
+
+// A desk is the working space of a reader or a worker.
+type desk struct {
+	*stream
+	wire   batch.Call
+	checks [gate.MaxBatch]*check // nil until needed
+	batch  gate.Batch            // the first so many of checks
+	out    []byte
+	earned time.Duration // see account
+}
+
+var desks = sync.Pool{New: func() any { return new(desk) }}
+
+func (st *stream) sit() *desk {
+	d := desks.Get().(*desk)
+	d.stream = st
+	return d
+}
+
+// answer spends a turn that it holds on some calls, and returns those that it has not reached.
+func (d *desk) answer(calls []byte, arrived time.Duration) (rest []byte) {
+	rest, err := d.decide(calls, arrived)
+	if <-d.turns; len(d.out) > 0 {
+		d.call.Send(d.out)
+		d.call.Flush()
+	}
+	if d.out = d.out[:0]; err != nil {
+		d.Finish(err)
+	}
+	return rest
+}
+
+func (d *desk) decide(calls []byte, arrived time.Duration) (rest []byte, err error) {
+	now := d.gate.Now()
+	late := now.Mono-arrived > maxQueueing
+	shed := late && d.earned <= 0
+	if late {
+		defer d.account(now.Mono, shed)
+	}
+	for end := now.Mono + maxTurn; len(calls) > 0 && len(d.out) < maxAnswers && now.Mono < end; {
+		if calls, err = d.fill(calls); err != nil {
+			return nil, status.Error(codes.InvalidArgument, err.Error())
+		}
+		if !shed {
+			now = d.gate.CheckAll(&d.batch, now)
+		}
+		for i, c := range d.checks[:len(d.batch.Checks)] {
+			if shed {
+				d.gate.Refuse(policy.Overloaded, nil, &c.Answer)
+			} else if !c.Done {
+				d.handOff(c)
+				d.checks[i] = nil
+				continue
+			}
+			d.out = c.appendAnswer(d.out)
+		}
+	}
+	return calls, nil
+}
+
+// takeTurn lets all else that is ready run first, when turns are scarce. Go runs a goroutine that
+// a channel has woken ahead of those that the network has, so workers that passed their turns
+// straight on to each other would starve the lanes.
+func (d *desk) takeTurn() {
+	if !d.tryTurn() {
+		d.turns <- struct{}{}
+		runtime.Gosched()
+	}
+}
+
+func (s *service) tryTurn() bool {
+	select {
+	case s.turns <- struct{}{}:
+		return true
+	default:
+		return false
+	}
+}
+
+// account lets each moment of shedding earn one of deciding, late or not. Shedding is cheap but
+// not free, and without this a large enough flood would leave time for nothing else.
+func (d *desk) account(since time.Duration, shed bool) {
+	if took := min(d.gate.Now().Mono-since, maxTurn); shed {
+		d.earned += took
+	} else {
+		d.earned -= took
+	}
+}

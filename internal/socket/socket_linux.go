@@ -1,0 +1,86 @@
+package socket
+
+import (
+	"io"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// Quiet returns c, with its own Read and Write if it is TCP. Deadlines and Close work as before.
+func Quiet(c net.Conn) net.Conn {
+	tcp, ok := c.(*net.TCPConn)
+	if !ok {
+		return c
+	}
+	raw, err := tcp.SyscallConn()
+	if err != nil {
+		return c
+	}
+	q := &conn{Conn: c}
+	q.in.init(unix.SYS_RECVFROM, raw.Read)
+	q.out.init(unix.SYS_SENDTO, raw.Write)
+	return q
+}
+
+type conn struct {
+	net.Conn
+	in, out direction
+}
+
+// most bounds a call, during which the runtime cannot stop the world.
+const most = 256 << 10
+
+func (c *conn) Read(b []byte) (n int, err error) {
+	if len(b) == 0 {
+		return 0, nil
+	}
+	c.in.Lock()
+	defer c.in.Unlock()
+	if n, err = c.in.move(b); n == 0 && err == nil {
+		err = io.EOF
+	}
+	return n, err
+}
+
+func (c *conn) Write(b []byte) (n int, err error) {
+	c.out.Lock()
+	defer c.out.Unlock()
+	for moved := 0; n < len(b) && err == nil; n += moved {
+		moved, err = c.out.move(b[n:])
+	}
+	return n, err
+}
+
+// A direction holds what a closure would, so that a call allocates nothing.
+type direction struct {
+	sync.Mutex
+	await func(try func(fd uintptr) (done bool)) error
+	try   func(fd uintptr) (done bool)
+
+	buf   []byte
+	moved uintptr
+	errno syscall.Errno
+}
+
+func (d *direction) init(call uintptr, await func(func(uintptr) bool) error) {
+	d.await, d.try = await, func(fd uintptr) bool {
+		d.moved, _, d.errno = unix.RawSyscall6(call, fd, uintptr(unsafe.Pointer(&d.buf[0])), uintptr(len(d.buf)), unix.MSG_NOSIGNAL, 0, 0)
+		return d.errno != unix.EAGAIN
+	}
+}
+
+func (d *direction) move(b []byte) (int, error) {
+	d.buf = b[:min(len(b), most)]
+	err := d.await(d.try)
+	if d.buf = nil; err != nil {
+		return 0, err
+	} else if d.errno != 0 {
+		return 0, os.NewSyscallError("socket", d.errno)
+	}
+	return int(d.moved), nil
+}

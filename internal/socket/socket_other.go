@@ -1,0 +1,8 @@
+//go:build !linux
+
+package socket
+
+import "net"
+
+// Quiet changes nothing here.
+func Quiet(c net.Conn) net.Conn { return c }
