@@ -12,19 +12,34 @@ import (
 var anchor = make([]byte, 1<<20) // too large to be anywhere but on the heap
 
 // Keep moves the heap to huge pages, and what it grows by, until ctx ends. Failure costs only speed.
+//
+// While the kernel moves a page, the process can neither touch it nor grow. That takes 0.2 ms, but
+// in a virtual machine 5 to 30 if the host has yet to back the new page. So Keep moves one at a
+// time, and first borrows a page and touches it: the kernel hands out next what it got back last.
 func Keep(ctx context.Context) {
-	for moved := uintptr(0); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(time.Second):
-		}
+	scratch, err := unix.Mmap(-1, 0, 2*hugePage, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	if err != nil {
+		return
+	}
+	defer unix.Munmap(scratch)
+	borrowed := scratch[-uintptr(unsafe.Pointer(&scratch[0]))%hugePage:][:hugePage]
+	unix.Madvise(borrowed, unix.MADV_HUGEPAGE)
+	for at := uintptr(0); pause(ctx, time.Second); {
 		start, end := extent()
-		for at := max(start, moved); at < end; at += hugePage {
-			unix.Syscall(unix.SYS_MADVISE, at, hugePage, unix.MADV_HUGEPAGE)
+		for at = max(at, start); at < end && pause(ctx, 5*time.Millisecond); at += hugePage {
+			borrowed[0] = 1
+			unix.Madvise(borrowed, unix.MADV_DONTNEED)
 			unix.Syscall(unix.SYS_MADVISE, at, hugePage, unix.MADV_COLLAPSE)
 		}
-		moved = max(moved, end)
+	}
+}
+
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
 	}
 }
 

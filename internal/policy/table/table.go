@@ -183,7 +183,6 @@ func (t *Table[R]) living(s *shard[R]) (n int) {
 
 func (t *Table[R]) rebuild(i, living int) {
 	fresh := newShard[R](capacity(i, living))
-	fresh.advise(advisePopulate)
 	for id, row := range t.shards[i].Load().all {
 		if !t.dead(row) {
 			at, _ := fresh.find(t.hash(id), id)
