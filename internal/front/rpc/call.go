@@ -18,20 +18,23 @@ type Call struct {
 	began  time.Time
 
 	// The reader's.
-	handler Handler // nil once it has been told to finish
-	partial []byte  // the beginning of a message
+	handler Handler   // nil once it has been told to finish
+	partial []byte    // the beginning of a message
+	begun   time.Time // when that came
+	stuck   time.Time // since when the peer has taken nothing
 
 	// Guarded by the sender's lock.
-	placed    bool
-	allowed   int // bytes that the peer may send
-	throttled bool
-	complete  bool // the peer has sent all
-	window    int64
-	unsent    bytes.Buffer // messages that wait for the peer's window
-	headed    bool
-	ended     bool
-	status    *status.Status
-	gone      bool // nothing more is written
+	placed   bool
+	allowed  int // bytes that the peer may send
+	held     int
+	complete bool // the peer has sent all
+	window   int64
+	unsent   bytes.Buffer // messages that wait for the peer's window
+	moved    bool         // some have left, since overdue last looked
+	headed   bool
+	ended    bool
+	status   *status.Status
+	gone     bool // nothing more is written
 }
 
 const prefixSize = 5 // whether a message is compressed, and its length
@@ -39,27 +42,42 @@ const prefixSize = 5 // whether a message is compressed, and its length
 // receive gives the handler each message that some bytes complete.
 func (c *Call) receive(b []byte) {
 	if len(c.partial) > 0 {
-		c.partial = append(c.partial, b...)
+		c.keep(append(c.partial, b...))
 		b = c.partial
 	}
-	had := len(b)
+	rest := c.deliver(b)
+	if c.handler != nil && (len(rest) < len(b) || len(c.partial) == 0) {
+		c.keep(append(c.partial[:0], rest...))
+		c.begun = c.conn.heard
+	}
+}
+
+func (c *Call) deliver(b []byte) (rest []byte) {
 	for c.handler != nil && len(b) >= prefixSize {
 		size := binary.BigEndian.Uint32(b[1:])
-		if b[0] != 0 {
+		switch end := prefixSize + int(size); {
+		case b[0] != 0:
 			c.finish(errCompressed)
-		} else if size > MaxMessage {
+		case size > MaxMessage:
 			c.finish(errTooLarge)
-		} else if end := prefixSize + int(size); end <= len(b) {
+		case end > len(b):
+			return b
+		default:
 			c.handler.Message(b[prefixSize:end], c.conn.busy())
 			b = b[end:]
-		} else {
-			break
 		}
 	}
-	if c.handler == nil || len(b) == 0 && cap(c.partial) > 4*maxFrame {
-		c.partial = nil
-	} else if len(b) < had || len(c.partial) == 0 {
-		c.partial = append(c.partial[:0], b...)
+	return b
+}
+
+// keep replaces the beginning of a message, or finishes the call if there is no room for it.
+func (c *Call) keep(partial []byte) {
+	if more := cap(partial) - cap(c.partial); more == 0 {
+		c.partial = partial
+	} else if err := c.Hold(more); err == nil {
+		c.partial = partial
+	} else {
+		c.finish(err)
 	}
 }
 
@@ -68,9 +86,31 @@ func (c *Call) finish(err error) {
 		err = errCutShort
 	}
 	if h := c.handler; h != nil {
-		c.handler, c.partial = nil, nil
+		c.handler = nil
+		c.keep(nil)
 		h.Finish(err)
 	}
+}
+
+// trim gives up buffers that are not in use.
+func (c *Call) trim() {
+	if len(c.partial) == 0 {
+		c.keep(nil)
+	}
+	c.conn.mu.Lock()
+	defer c.conn.mu.Unlock()
+	trim(&c.unsent)
+}
+
+// overdue reports whether the peer has had its time for a call, for a message, or to take its answers.
+func (c *Call) overdue(now time.Time) bool {
+	c.conn.mu.Lock()
+	defer c.conn.mu.Unlock()
+	if c.unsent.Len() == 0 || c.moved {
+		c.stuck, c.moved = now, false
+	}
+	sending := len(c.partial) > 0 && c.held < heldTooMuch
+	return !c.stream && now.Sub(c.began) > patience || sending && now.Sub(c.begun) > patience || now.Sub(c.stuck) > patience
 }
 
 // abandon gives up a call, if there is one.
@@ -96,18 +136,32 @@ func (c *Call) charge(size int, last bool) bool {
 }
 
 func (c *Call) refund() {
-	if owed := window - c.allowed; owed >= window/4 && !c.throttled && !c.complete && !c.gone {
+	if owed := window - c.allowed; owed >= window/4 && c.held < heldTooMuch && !c.complete && !c.gone {
 		c.allowed = window
 		c.conn.frames.WriteWindowUpdate(c.id, uint32(owed))
 	}
 }
 
-// Throttle holds the peer to the window that it has, or lets it go on.
-func (c *Call) Throttle(on bool) {
+// Hold accounts for some bytes that the handler keeps, or with a negative number lets them go, which
+// cannot fail. They are all let go once the call has ended.
+func (c *Call) Hold(bytes int) error {
 	c.conn.mu.Lock()
 	defer c.conn.mu.Unlock()
-	c.throttled = on
+	if !c.placed {
+		return nil
+	}
+	return c.hold(bytes)
+}
+
+func (c *Call) hold(bytes int) error {
+	if more := int64(max(c.held+bytes, freeToHold) - max(c.held, freeToHold)); more < 0 {
+		c.conn.room.Release(-more)
+	} else if more > 0 && !c.conn.room.TryAcquire(more) {
+		return errFull
+	}
+	c.held += bytes
 	c.refund()
+	return nil
 }
 
 // Send queues a copy of a message, and never waits. It leaves at the next Flush, or when the reader
@@ -139,6 +193,7 @@ func (c *Call) End(err error) {
 // that a peer gains nothing by abandoning calls.
 func (c *Call) vacate() {
 	if c.placed && c.ended && c.gone {
+		c.hold(-c.held)
 		c.placed = false
 		c.conn.places.Release(1)
 	}

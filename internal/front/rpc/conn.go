@@ -18,7 +18,7 @@ import (
 
 // How long a peer has.
 const (
-	patience = 10 * time.Second // to greet, to finish a call that is no stream, or to take some bytes
+	patience = 10 * time.Second // to greet, to finish a message or a call that is no stream, or to take some bytes
 	silence  = 30 * time.Second // before it is pinged, and as long again to answer
 	idleness = 2 * time.Minute  // with no call
 	linger   = time.Second      // to hear that it should leave, and to read its last answers
@@ -142,12 +142,14 @@ var errOverdue = errors.New("the peer has had its time")
 func (c *conn) tend(now time.Time) error {
 	c.peer.SetReadDeadline(now.Add(tendEvery))
 	c.peer.SetWriteDeadline(now.Add(patience))
+	c.trim()
 	stopping, calls := c.stopping.Err() != nil, c.open()
 	for _, call := range calls {
-		if c.used = now; call.stream && stopping {
-			call.finish(errStopping)
-		} else if !call.stream && now.Sub(call.began) > patience {
+		call.trim()
+		if c.used = now; call.overdue(now) {
 			c.reset(call.id, http2.ErrCodeCancel)
+		} else if call.stream && stopping {
+			call.finish(errStopping)
 		}
 	}
 	switch quiet, unused := now.Sub(c.heard), now.Sub(c.used); {
@@ -200,7 +202,7 @@ func (c *conn) begin(f *http2.MetaHeadersFrame) error {
 	}
 	c.lastID, c.used = f.StreamID, c.heard
 	method, known := c.methods[f.PseudoValue("path")]
-	call := &Call{conn: c, id: f.StreamID, stream: method.Stream, began: c.heard, allowed: window, complete: f.StreamEnded()}
+	call := &Call{conn: c, id: f.StreamID, stream: method.Stream, began: c.heard, stuck: c.heard, allowed: window, complete: f.StreamEnded()}
 	if !c.add(call) {
 		return http2.StreamError{StreamID: f.StreamID, Code: http2.ErrCodeRefusedStream}
 	}

@@ -17,7 +17,7 @@ import (
 const (
 	contentType = "application/grpc"
 	firstWindow = 65535    // as HTTP/2 begins
-	maxUnsent   = 64 << 10 // bytes, past which those who would add to them wait
+	maxUnsent   = 32 << 10 // bytes, past which those who would add to them wait
 )
 
 var errWindow = http2.ConnectionError(http2.ErrCodeFlowControl)
@@ -66,11 +66,23 @@ func (s *sender) flush() {
 		if _, err := s.peer.Write(s.writing.Bytes()); err != nil {
 			s.socket.Close() // which the reader will notice
 		}
-		if s.writing.Reset(); s.writing.Cap() > 4*maxUnsent {
-			s.writing = bytes.Buffer{}
-		}
+		s.writing.Reset()
 		s.mu.Lock()
 		s.flushing = false
+	}
+}
+
+func (s *sender) trim() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if trim(&s.queued); !s.flushing {
+		trim(&s.writing)
+	}
+}
+
+func trim(b *bytes.Buffer) {
+	if b.Len() == 0 {
+		*b = bytes.Buffer{}
 	}
 }
 
@@ -179,6 +191,7 @@ func (s *sender) pump(c *Call) {
 		}
 		c.window, s.window = c.window-n, s.window-n
 		s.frames.WriteData(c.id, false, c.unsent.Next(int(n)))
+		c.moved = true
 		s.moved.Broadcast()
 	}
 	if c.ended {

@@ -26,12 +26,18 @@ import (
 const (
 	// MaxMessage is the most bytes that a peer may send in one.
 	MaxMessage = 1 << 20
-	// maxCalls bounds those in progress over all connections, since each may hold a window and a message.
-	maxCalls     = 2048
+
+	maxCalls     = 2048 // in progress, over all connections
 	maxConnCalls = 1024
+
+	// Bytes that have been read and are still held, as part of a message or by a handler.
+	maxHeld     = 256 << 20 // over all calls
+	freeToHold  = 32 << 10  // for each call, even when others have taken all
+	heldTooMuch = 16 << 20  // by one call, whose peer must then wait
 )
 
 var (
+	errFull       = status.Error(codes.ResourceExhausted, "the gate has no room for more of this call: use another")
 	errCrowded    = status.Error(codes.ResourceExhausted, "the gate has too many requests in progress: use another")
 	errStopping   = status.Error(codes.Unavailable, "the gate is stopping: send what is unanswered to another")
 	errTooLarge   = status.Error(codes.ResourceExhausted, "a message is over 1 MiB")
@@ -61,6 +67,7 @@ type Handler interface {
 type Server struct {
 	methods   map[string]Method
 	places    *semaphore.Weighted
+	room      *semaphore.Weighted
 	strangers lobby.Lobby
 
 	stopping, stopped context.Context
@@ -70,7 +77,7 @@ type Server struct {
 
 // New returns a server of some methods, by their full names.
 func New(methods map[string]Method) *Server {
-	s := &Server{methods: methods, places: semaphore.NewWeighted(maxCalls), served: make(chan struct{})}
+	s := &Server{methods: methods, places: semaphore.NewWeighted(maxCalls), room: semaphore.NewWeighted(maxHeld), served: make(chan struct{})}
 	s.stopped, s.kill = context.WithCancel(context.Background())
 	s.stopping, s.stop = context.WithCancel(s.stopped)
 	return s

@@ -26,18 +26,22 @@ func Unary[R any, Request interface {
 }
 
 type unary struct {
-	call     *Call
-	respond  func([]byte) ([]byte, error)
-	request  []byte
-	messages int
+	call    *Call
+	respond func([]byte) ([]byte, error)
+	request []byte // nil until it has come
+	err     error
 }
 
 func (u *unary) Message(msg []byte, _ bool) {
-	u.request, u.messages = append(u.request[:0], msg...), u.messages+1
+	if u.request != nil {
+		u.err = errNotOne
+	} else if u.err = cmp.Or(u.err, u.call.Hold(len(msg))); u.err == nil {
+		u.request = append([]byte{}, msg...)
+	}
 }
 
 func (u *unary) Finish(err error) {
-	if err != nil || u.messages != 1 {
+	if err = cmp.Or(err, u.err); err != nil || u.request == nil {
 		u.call.End(cmp.Or(err, errNotOne))
 		return
 	}

@@ -9,6 +9,7 @@
 package stream
 
 import (
+	"bytes"
 	"cmp"
 	"runtime"
 	"sync"
@@ -24,9 +25,8 @@ import (
 
 const (
 	maxStreams = 1024
-	maxQueued  = 64 << 20 // bytes, over all streams
-	overhead   = 128      // is charged for each message, so that tiny ones are bounded too
-	maxWorkers = 4        // for each stream
+	overhead   = 128 // bytes are held for each message, so that tiny ones are bounded too
+	maxWorkers = 4   // for each stream
 )
 
 var errCrowded = status.Error(codes.ResourceExhausted, "the gate has too many streams: use another")
@@ -37,7 +37,6 @@ func Method(g *gate.Gate, trustFacts bool) rpc.Method {
 		gate:       g,
 		trustFacts: trustFacts,
 		streams:    semaphore.NewWeighted(maxStreams),
-		queued:     semaphore.NewWeighted(maxQueued),
 		turns:      make(chan struct{}, runtime.GOMAXPROCS(0)),
 	}
 	return rpc.Method{Open: s.open, Stream: true}
@@ -47,7 +46,6 @@ type service struct {
 	gate       *gate.Gate
 	trustFacts bool
 	streams    *semaphore.Weighted
-	queued     *semaphore.Weighted
 	turns      chan struct{}
 }
 
@@ -57,7 +55,7 @@ type stream struct {
 	call *rpc.Call
 
 	mu       sync.Mutex
-	queue    []*message
+	queue    []message
 	workers  int
 	owing    int // workers and waiting calls, and the peer until it has finished or failed
 	finished bool
@@ -68,10 +66,19 @@ type stream struct {
 type message struct {
 	calls   []byte
 	arrived time.Duration
-	charged int64 // to maxQueued; zero if there was no room
 }
 
-var messages = sync.Pool{New: func() any { return new(message) }}
+func (m message) size() int { return len(m.calls) + overhead }
+
+var spare sync.Pool // of *[]byte
+
+// borrow copies a message, into a spare buffer if that is not much larger.
+func borrow(calls []byte) []byte {
+	if b, ok := spare.Get().(*[]byte); ok && cap(*b) <= 2*len(calls) {
+		return append((*b)[:0], calls...)
+	}
+	return bytes.Clone(calls)
+}
 
 func (s *service) open(call *rpc.Call) (rpc.Handler, error) {
 	if !s.streams.TryAcquire(1) {
@@ -89,8 +96,14 @@ func (st *stream) Message(calls []byte, busy bool) {
 		desks.Put(d)
 		st.settle()
 	}
-	if len(calls) > 0 {
-		st.enqueue(calls, arrived)
+	if len(calls) == 0 {
+		return
+	}
+	m := message{calls, arrived}
+	if err := st.call.Hold(m.size()); err != nil {
+		st.Finish(err)
+	} else {
+		st.enqueue(m)
 	}
 }
 
@@ -105,23 +118,14 @@ func (st *stream) claim() bool {
 	return true
 }
 
-func (st *stream) enqueue(calls []byte, arrived time.Duration) {
+func (st *stream) enqueue(m message) {
 	st.mu.Lock()
 	defer st.mu.Unlock()
 	if st.finished {
+		st.call.Hold(-m.size())
 		return
 	}
-	if n := len(st.queue); n > 0 && st.queue[n-1].charged == 0 {
-		st.queue[n-1].calls = append(st.queue[n-1].calls, calls...) // two runs of calls are one
-		st.call.Throttle(true)
-		return
-	}
-	m := messages.Get().(*message)
-	m.calls, m.arrived = append(m.calls[:0], calls...), arrived
-	if m.charged = int64(cap(m.calls) + overhead); !st.queued.TryAcquire(m.charged) {
-		m.charged = 0 // others have filled the queues, so this stream goes on a window at a time
-		st.call.Throttle(true)
-	}
+	m.calls = borrow(m.calls)
 	// One worker would take long to catch up, since calls keep coming at most of its speed.
 	if st.queue = append(st.queue, m); st.workers == 0 || st.workers < maxWorkers && len(st.turns) < cap(st.turns)-1 {
 		st.workers, st.owing = st.workers+1, st.owing+1
@@ -133,7 +137,7 @@ func (st *stream) work() {
 	defer st.settle()
 	d := st.sit()
 	defer desks.Put(d)
-	for m := st.next(); m != nil; m = st.next() {
+	for m := st.next(); m.calls != nil; m = st.next() {
 		for calls := m.calls; len(calls) > 0; calls = d.answer(calls, m.arrived) {
 			if err := st.call.AwaitRoom(); err != nil {
 				st.Finish(err)
@@ -141,42 +145,32 @@ func (st *stream) work() {
 			}
 			d.takeTurn()
 		}
-		st.release(m)
+		spare.Put(new(m.calls))
+		st.call.Hold(-m.size())
+		st.call.Flush() // in case that has opened the peer's window
 	}
 }
 
 // next returns a worker's next message, or dismisses it.
-func (st *stream) next() (m *message) {
+func (st *stream) next() (m message) {
 	st.mu.Lock()
 	defer st.mu.Unlock()
 	if len(st.queue) == 0 {
 		st.workers--
-		return nil
+		return m
 	}
-	m, st.queue[0], st.queue = st.queue[0], nil, st.queue[1:]
+	m, st.queue[0], st.queue = st.queue[0], message{}, st.queue[1:]
 	return m
-}
-
-func (st *stream) release(m *message) {
-	if m.charged == 0 {
-		st.call.Throttle(false)
-		st.call.Flush()
-	}
-	st.queued.Release(m.charged)
-	messages.Put(m)
 }
 
 // Finish takes no more calls. After an error, nor does it begin those that are queued.
 func (st *stream) Finish(err error) {
 	st.mu.Lock()
-	first, dropped := !st.finished, []*message(nil)
+	first := !st.finished
 	if st.finished, st.err = true, cmp.Or(st.err, err); err != nil {
-		dropped, st.queue = st.queue, nil
+		st.queue = nil
 	}
 	st.mu.Unlock()
-	for _, m := range dropped {
-		st.release(m)
-	}
 	if first {
 		st.settle()
 	}
