@@ -24,7 +24,6 @@ import (
 
 func runCommand() *cobra.Command {
 	var f runFlags
-	var cores []int
 	cmd := &cobra.Command{
 		Use:   "run SCENARIO",
 		Short: "Put a cluster through a scenario, check every answer, and report",
@@ -41,9 +40,6 @@ SCENARIO is a YAML file (see docs/lab.md), or one of:
 			if err = errors.Join(err, f.settle(cmd)); err != nil {
 				return err
 			}
-			if f.Cores, err = cluster.Divide(cores); err != nil {
-				return fmt.Errorf("--cores: %w", err)
-			}
 			r, err := run.Run(cmd.Context(), s, f.Options)
 			return f.conclude(cmd, r, err)
 		},
@@ -54,7 +50,7 @@ SCENARIO is a YAML file (see docs/lab.md), or one of:
 	f.addVerdict(flags)
 	flags.IntVar(&f.gates, "gates", 0, "gates in each region")
 	flags.IntVar(&f.keepers, "keepers", 0, "keepers in each region")
-	flags.IntSliceVar(&cores, "cores", nil, "keep the `lab,gates,keepers` to so many cores each, as in 9,14,9")
+	flags.BoolVar(&f.ShareCores, "share-cores", false, "do not keep the keepers to cores of their own")
 	flags.StringVar(&f.wan, "wan", "", "normal or harsh")
 	flags.StringVar(&f.Data, "data", "", "save the seeded data in this `folder`, or reuse what is there")
 	flags.StringVar(&f.Binary, "binary", "", "the `program` to test, if not the tollgate beside this one")

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"runtime"
-	"slices"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -13,20 +12,17 @@ import (
 	"github.com/tollgate/tollgate/internal/pki"
 )
 
-// Cores divides a machine among the lab, the gates and the keepers, which in production would have
-// machines of their own. Otherwise a gate that wakes may wait milliseconds behind a keeper's
-// compaction, and each of a dozen processes collects garbage as if every core were its own.
-// The zero value divides nothing.
-type Cores struct{ lab, gates, keepers []int }
+// Cores keeps the keepers, which in production would have machines of their own, from the cores
+// of the gates and the lab. Their work comes in bursts, at all five at once, and a gate that wakes
+// would wait milliseconds behind it. Nor may each process collect garbage as if every core were its
+// own. The zero value divides nothing.
+type Cores struct{ front, keepers []int }
 
-// Divide gives the three parts so many of this process's cores each.
-func Divide(counts []int) (c Cores, err error) {
+// Divide gives the keepers a quarter of this process's cores, if it has enough to divide.
+func Divide() Cores {
 	var allowed unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &allowed); err != nil || len(counts) == 0 {
-		return c, err
-	}
-	if len(counts) != 3 || slices.Min(counts) < 1 || counts[0]+counts[1]+counts[2] > allowed.Count() {
-		return c, fmt.Errorf("give three numbers of cores, for the lab, the gates and the keepers, that come to %d at most", allowed.Count())
+	if unix.SchedGetaffinity(0, &allowed) != nil || allowed.Count() < 16 {
+		return Cores{}
 	}
 	var all []int
 	for core := 0; len(all) < allowed.Count(); core++ {
@@ -34,35 +30,45 @@ func Divide(counts []int) (c Cores, err error) {
 			all = append(all, core)
 		}
 	}
-	return Cores{all[:counts[0]], all[counts[0]:][:counts[1]], all[counts[0]+counts[1]:][:counts[2]]}, nil
+	front := len(all) - len(all)/4
+	return Cores{all[:front], all[front:]}
 }
 
-// of returns the cores that the nodes of a role share, and the environment that keeps each to half of them.
-func (c Cores) of(role pki.Role) (cores []int, env []string) {
-	if cores = c.gates; role == pki.Keeper {
-		cores = c.keepers
+// of returns the cores that the nodes of a role share, and how many of them one may use at a time.
+func (c Cores) of(role pki.Role) (cores []int, each int) {
+	if role == pki.Keeper {
+		return c.keepers, len(c.keepers) / 2
 	}
-	if len(cores) > 0 {
-		env = []string{fmt.Sprint("GOMAXPROCS=", max(2, (len(cores)+1)/2))}
-	}
-	return cores, env
+	return c.front, len(c.front) / 4
 }
 
-// Confine keeps this process to the lab's cores, until release.
-func (c Cores) Confine() (release func(), err error) {
-	if len(c.lab) == 0 {
+func (c Cores) env(role pki.Role) []string {
+	if _, each := c.of(role); each > 0 {
+		return []string{fmt.Sprint("GOMAXPROCS=", each)}
+	}
+	return nil
+}
+
+// Confine keeps each node to its cores from now on, and this process until release.
+func (l *Lab) Confine() (release func(), err error) {
+	own, each := l.opts.Cores.of(pki.Gate)
+	if each == 0 {
 		return func() {}, nil
 	}
 	var before unix.CPUSet
-	if err := unix.SchedGetaffinity(os.Getpid(), &before); err != nil {
-		return nil, err
+	err = unix.SchedGetaffinity(os.Getpid(), &before)
+	for _, p := range l.processes {
+		p.acting.Lock()
+		p.cores, _ = l.opts.Cores.of(p.role)
+		err = errors.Join(err, moveThreads(p.latest.Load().Process.Pid, cpuSet(p.cores)))
+		p.acting.Unlock()
 	}
-	procs := runtime.GOMAXPROCS(len(c.lab))
-	return func() { moveThreads(&before); runtime.GOMAXPROCS(procs) }, moveThreads(cpuSet(c.lab))
+	procs := runtime.GOMAXPROCS(each)
+	return func() { moveThreads(os.Getpid(), &before); runtime.GOMAXPROCS(procs) }, errors.Join(err, moveThreads(os.Getpid(), cpuSet(own)))
 }
 
-func moveThreads(to *unix.CPUSet) error {
-	threads, err := procfs.AllThreads(os.Getpid())
+func moveThreads(pid int, to *unix.CPUSet) error {
+	threads, err := procfs.AllThreads(pid)
 	for _, t := range threads {
 		if e := unix.SchedSetaffinity(t.PID, to); e != unix.ESRCH {
 			err = errors.Join(err, e)

@@ -180,8 +180,8 @@ func (l *Lab) launch(abort func(error)) error {
 		}
 	}
 	add := func(n Node, role pki.Role, data string) {
-		cores, env := l.opts.Cores.of(role)
-		l.processes = append(l.processes, &process{Node: n, role: role, data: data, binary: l.opts.Binary, env: append(env, l.opts.Env...), cores: cores, crashed: crashed})
+		env := l.opts.Cores.env(role)
+		l.processes = append(l.processes, &process{Node: n, role: role, data: data, binary: l.opts.Binary, env: append(env, l.opts.Env...), crashed: crashed})
 	}
 	for _, k := range l.Keepers() {
 		add(k.Node, pki.Keeper, k.Data)

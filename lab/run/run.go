@@ -13,6 +13,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/tollgate/tollgate/internal/config"
@@ -30,8 +32,8 @@ type Options struct {
 	Binary  string
 	// Data is a directory in which seeded data is saved, or was by an earlier run.
 	Data string
-	// Cores divides the machine, for a cluster that Run starts.
-	Cores cluster.Cores
+	// ShareCores leaves the machine undivided, even for a scenario that has a bar on latency.
+	ShareCores bool
 	// Idle is the command that serves a gate which does nothing. Without one, no floor is measured.
 	Idle []string
 	// PromisesOnly leaves the bars out of the verdict.
@@ -71,7 +73,7 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (*report.Report, 
 // exercise is the part of a run that needs a cluster. One that it started is
 // stopped when it returns, which leaves the machine to the verifier.
 func (o Options) exercise(ctx context.Context, s *scenario.Scenario) (crashes, err error) {
-	seed := o.seed
+	seed, confine := o.seed, func() (func(), error) { return func() {}, nil }
 	if o.Data != "" {
 		if o.Cluster != nil {
 			return nil, errors.New("saved data cannot be put into a cluster that is already up")
@@ -89,12 +91,12 @@ func (o Options) exercise(ctx context.Context, s *scenario.Scenario) (crashes, e
 			lab.Close()
 			crashes = lab.Crashes()
 		}()
-		o.Cluster = lab.Cluster
+		o.Cluster, confine = lab.Cluster, lab.Confine
 	}
 	if err := seed(ctx, s, o.Cluster); err != nil {
 		return nil, err
 	}
-	release, err := o.Cores.Confine()
+	release, err := confine() // only now, since seeding can use every core
 	if err != nil {
 		return nil, err
 	}
@@ -104,8 +106,12 @@ func (o Options) exercise(ctx context.Context, s *scenario.Scenario) (crashes, e
 
 func (o Options) up(ctx context.Context, s *scenario.Scenario, dir string) (*cluster.Lab, error) {
 	defer o.step("cluster", 1)(1)
+	var cores cluster.Cores
+	if !o.ShareCores && slices.ContainsFunc(s.AllBars(), func(b scenario.Bar) bool { return strings.Contains(string(b), "p99.9") }) {
+		cores = cluster.Divide()
+	}
 	return cluster.Up(ctx, cluster.Options{
-		Dir: dir, Binary: o.Binary, Keepers: s.Cluster.Keepers, Gates: s.Cluster.Gates, WAN: s.Cluster.WAN, Cores: o.Cores,
+		Dir: dir, Binary: o.Binary, Keepers: s.Cluster.Keepers, Gates: s.Cluster.Gates, WAN: s.Cluster.WAN, Cores: cores,
 		Tune:    cluster.Tuning{Keeper: func(k *config.Keeper) { k.LogRetainBytes = int64(s.Cluster.LogRetain) }},
 		Crashed: func(err error) { o.say("%v", err) },
 	})
