@@ -41,9 +41,10 @@ func (w *window) divide(a *account, seats []seat) {
 // fit turns demands into shares of a limit, so that each is as likely as the next to run out.
 //
 // If calls come at random, the square root of their number varies by a half, whatever their rate.
-// So each share is (√demand + margin)², with the widest margin that fits and is of any use. If none
-// fits, shares are in proportion to demand. Every keeper must get the same answer, so each product
-// is rounded explicitly: Go may otherwise fuse it with a sum, on some processors only.
+// So each share is (√demand + margin)², with the widest margin that fits and is of any use. For a
+// tenant over its limit the margin is negative, but not by much, or the busiest region would get all.
+// Every keeper must get the same answer, so each product is rounded explicitly: Go may otherwise fuse
+// it with a sum, on some processors only.
 func fit(demands []float64, limit float64) {
 	var n, roots, sum float64
 	for _, d := range demands {
@@ -51,14 +52,17 @@ func fit(demands []float64, limit float64) {
 			n, roots, sum = n+1, roots+math.Sqrt(d), sum+d
 		}
 	}
-	margin := (math.Sqrt(float64(roots*roots)+float64(n*max(0, limit-sum))) - roots) / n
+	margin := max(-0.6, (math.Sqrt(max(0, float64(roots*roots)+float64(n*(limit-sum))))-roots)/n)
+	sum = 0
 	for i, d := range demands {
-		if root := math.Sqrt(d); d > 0 && sum < limit {
-			root += min(margin, 1.75+float64(root/32))
+		if root := math.Sqrt(d); d > 0 {
+			root = max(root/8, root+min(margin, 1.75+float64(root/32)))
 			demands[i] = float64(root * root)
-		} else {
-			demands[i] = float64(d / sum * limit)
+			sum += demands[i]
 		}
+	}
+	for i, d := range demands {
+		demands[i] = min(d, float64(d/sum*limit))
 	}
 }
 
@@ -121,6 +125,6 @@ func (h *Holder) futile(o *outlook, draw int64) bool {
 	}
 	asClaimed := math.Sqrt(o.rate*float64(a.seconds)/float64(a.cost)) < 1.1*math.Sqrt(mine)+0.5
 	over := claimed > calls && (o.floor > 0 || claimed > calls+1.5) // on an undivided limit, a caller and its retry are not
-	fair := float64(o.share.holds()/a.cost) > 0.9*mine*calls/claimed-1
+	fair := float64(o.share.holds()/a.cost) > 0.75*mine*calls/claimed-1.5
 	return over && fair && asClaimed && o.window.reserve < a.cost
 }
