@@ -22,6 +22,7 @@
 | A shadow limit lost count of calls made before the gate heard that it was spent, and of the last ones before a pause. | `e2e/quota_test.go` | The gate's debt becomes calls over the limit, and `tollgate quota` asks every gate. |
 | A leader that could send but not hear held off the election with its heartbeats, until Raft had it step down. Changes paused for 2.11 s (3.12 s on `harsh`). | `faults/leader.yaml` | It falls silent after 0.4 s without a majority: 1.44 s (1.94 s). |
 | 1,024 silent connections to a keeper's port kept every node from dialling it, so no gate or keeper could come back. | Reading the accept loop for the flood test; then a test | The oldest handshake gives way, as on the admin port. |
+| The gRPC port was bounded by counts. A thousand streams held 1.0 GiB with unfinished messages, and 4.7 GiB by not reading. Calls from Envoy of 32 KiB swelled to 1.6 GiB once decoded. | `TestTheGRPCPortHoldsOnlySoManyBytes` | One budget in bytes, which counts a large call as it may decode: at most 270 MiB. |
 | Each silent connection to the gRPC port held a 64 KiB buffer. A flood of them took a node from 206 to 344 MiB. | `TestNoFloodDelaysARevocationOrGrowsMemory` | gRPC gets a connection only once it has spoken: 88 to 92 MiB. |
 | Unfinished gRPC calls were bounded only for each connection, at 1 GiB. | Review | 2,048 requests over all connections, and 10 s for a single call. |
 | One key could fill every gate's memory, with 86M sessions of a month each day. | Asking why the flood test used short sessions | A gate gives a tenant only an hour's allowance of sessions longer than an hour. |

@@ -16,6 +16,9 @@ the entries that follow it were gone when it arrived, and the keeper pulled anot
 By arithmetic, under a full-speed import and 25,000 sessions a second together, a keeper now has about 110 s and a gate 55 s, where each had 18.
 Under the sessions alone a keeper has five minutes, and a gate the three that a keeper gives it. Past that they start again, as before.
 
+On five real regions, with 1 MiB of log retained and an import running, a keeper was wiped at 8M keys. Before, it had pulled six snapshots and was not current after 30 s.
+Now it took one, and 4.5 s; the import nearly stood still meanwhile.
+
 **What failed.** At first the log was kept for any member in touch that lagged. `TestASlowStateDoesNotFillTheMemory` objected, and rightly: one slow region would
 then have cost every other keeper 256 MiB, and slowed every import.
 

@@ -8,6 +8,12 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
+// Two bytes of protobuf can decode to a hundred. What a request has beyond the usual is held at that rate.
+const (
+	usualRequest = 4 << 10
+	swelling     = 50
+)
+
 var errNotOne = status.Error(codes.InvalidArgument, "the method takes one well-formed message")
 
 // Unary is a method with one request and one response. Each is answered on a goroutine of its own.
@@ -35,7 +41,7 @@ type unary struct {
 func (u *unary) Message(msg []byte, _ bool) {
 	if u.request != nil {
 		u.err = errNotOne
-	} else if u.err = cmp.Or(u.err, u.call.Hold(len(msg))); u.err == nil {
+	} else if u.err = cmp.Or(u.err, u.call.Hold(len(msg)+swelling*max(len(msg)-usualRequest, 0))); u.err == nil {
 		u.request = append([]byte{}, msg...)
 	}
 }
