@@ -127,11 +127,10 @@ func (h *Holder) lend(g *Gate, want *nodev1.Want, now clock.Instant) (units, els
 	p.note(loan{g, has, want.GetNeed(), rate, from, dry})
 	b.note(flow{g, rate, from + time.Second + seconds(min(float64(has+2*a.cost)/max(rate, 1e-9), p.ahead(now)+4))})
 
+	elsewhere = max(0, h.remaining(p)-has)
 	if units < want.GetNeed() || !h.routine(b, p, now) {
 		h.reviewSoon(b)
 	}
-
-	elsewhere = max(0, h.remaining(p)-has)
 	if units < want.GetNeed() {
 		if !barred && shared {
 			p.recall(0, false, now)

@@ -200,19 +200,27 @@ func (o *outlook) shortfall() (units int64, low bool) {
 	return units, o.refusing || o.onHand < o.demand(drawBelow, 1.5) || o.onHand < cushion/3+min(cushion, 1)
 }
 
+// draw is the shortfall, if it is time to ask for it.
+func (h *Holder) draw(o *outlook) int64 {
+	if units, low := o.shortfall(); low && units > 0 && !h.futile(o, units) {
+		return units
+	}
+	return 0
+}
+
 // routine reports whether a window that a gate has just asked about gives no cause for a review.
 // It is far cheaper to see that now, while the account is in the cache.
 func (h *Holder) routine(b *book, p position, now clock.Instant) bool {
 	o := h.outlook(b, p, now)
-	if _, low := o.shortfall(); low || o.pressure.units > 0 || o.refusing || o.least > 0 || p.share.unmet() > 0 {
+	if h.draw(&o) > 0 || o.pressure.units > 0 || o.refusing && o.sliced() > 0 && !h.sole() || o.least > 0 || p.share.unmet() > 0 {
 		return false
 	}
-	// A brief window that needed a move, or a new claim, says that those frozen after it will too.
-	a := p.account
-	return a.seconds > shortWindow || p.seq == 0 && !recently(b.stoodAt, now, lead*time.Millisecond) && !h.misclaimed(a, o.rate)
+	// A brief window that needed a move says that those frozen after it will too.
+	_, claim := h.standing(b, p.account, now)
+	return p.account.seconds > shortWindow || p.seq == 0 && !claim
 }
 
-// plan returns the move to make in a window, if any, and whether to look again even if nothing happens.
+// plan returns the move to make in a window, or else whether to look again even if nothing happens.
 func (h *Holder) plan(b *book, p position, now clock.Instant) (_ *nodev1.Move, watch bool) {
 	o := h.outlook(b, p, now)
 	unmet, cost := p.share.unmet(), p.account.cost
@@ -220,20 +228,20 @@ func (h *Holder) plan(b *book, p position, now clock.Instant) (_ *nodev1.Move, w
 	watch = h.gather(&o, surplus, now)
 	if surplus = whole(min(surplus, p.left()), cost); surplus > 0 && (surplus >= min(o.pressure.units, p.left()/8) || o.barred()) {
 		p.returned += surplus
-		return p.move(0, false), true
+		return p.move(0, false), false
 	}
 	watch = watch || !o.allSpent && (o.rate > 0 || o.least > 0) && (unmet > 0 || o.pressure.units > 0 && p.left() > 0)
-	shortfall, low := o.shortfall()
+	shortfall, _ := o.shortfall()
 	switch {
 	case o.allSpent || o.ahead < tooLate:
-	case low && shortfall > 0 && !h.futile(&o, shortfall) && (unmet < (shortfall+1)/2 || o.refusing && !p.share.refusing):
-		return p.move(shortfall, o.refusing), true
+	case h.draw(&o) > 0 && (unmet < (shortfall+1)/2 || o.refusing && !p.share.refusing):
+		return p.move(shortfall, o.refusing), false
 	case shortfall == 0 && (unmet > 2*cost || unmet > 0 && p.share.refusing):
-		return p.move(0, false), watch
+		return p.move(0, false), false
 	}
 	// Once every region has said that it is out, all know that the window is spent.
 	if o.pressure.drawing && p.left()+p.sliced() < cost && p.share.spent < p.spent() && o.ahead > 1 {
-		return p.move(unmet, p.share.refusing), watch
+		return p.move(unmet, p.share.refusing), false
 	}
 	return nil, watch
 }

@@ -142,8 +142,7 @@ func (h *Holder) review(b *book, a *account, m *nodev1.Moves, now clock.Instant)
 		}
 		if move != nil {
 			m.Moves, s.seq = append(m.Moves, move), m.Seq
-		}
-		if watch {
+		} else if watch {
 			h.reviewLater(b)
 		}
 	}
