@@ -117,11 +117,15 @@ func (h *Holder) Apply(run uint64, m *nodev1.Moves) {
 		return
 	}
 	var touched []*account
-	inStrides(&h.mu, m.GetMoves(), func(move *nodev1.Move) {
-		if a, w := l.move(run, move); a != nil && (run == h.run || h.concerns(w)) {
-			touched = append(touched, a)
-		}
-	})
+	for moves := range slices.Chunk(m.GetMoves(), stride) {
+		h.mu.Lock()
+		lookUp(l, moves, func(move *nodev1.Move, a *account) {
+			if w := l.move(run, a, move); w != nil && (run == h.run || h.concerns(w)) {
+				touched = append(touched, a)
+			}
+		})
+		h.mu.Unlock()
+	}
 	inStrides(&h.mu, m.GetDemands(), func(d *nodev1.Demand) { l.stand(run, d) })
 	inStrides(&h.mu, m.GetCensus(), h.count)
 	h.mu.Lock()

@@ -160,10 +160,9 @@ func (l *Ledger) remove(tenant, name string, keep ID) {
 }
 
 // move restates a run's share. It returns nil if the window is not open.
-func (l *Ledger) move(run uint64, m *nodev1.Move) (*account, *window) {
-	a := l.accounts[ID(m.GetAccount())]
+func (l *Ledger) move(run uint64, a *account, m *nodev1.Move) *window {
 	if a == nil || !l.open(a, m.GetStart()) {
-		return nil, nil
+		return nil
 	}
 	w := l.store(a, m.GetStart())
 	s := w.shareOf(run)
@@ -175,7 +174,7 @@ func (l *Ledger) move(run uint64, m *nodev1.Move) (*account, *window) {
 	s.sliced = max(0, min(m.GetSliced(), s.holds()-s.spent))
 	s.refused = m.GetRefused()
 	l.fill(a, w)
-	return a, w
+	return w
 }
 
 // stand sets a seat's standing share of the windows that are not yet frozen.

@@ -90,14 +90,15 @@ func (h *Holder) Serve(g *Gate, wants *nodev1.Wants, now clock.Instant) *nodev1.
 		return nil
 	}
 	g.seq = wants.GetSeq()
-	for i, want := range wants.GetWants() {
-		m.Units[i], m.Elsewhere[i], m.Supply[i] = h.lend(g, want, now)
-	}
+	i := 0
+	lookUp(h.ledger, wants.GetWants(), func(want *nodev1.Want, a *account) {
+		m.Units[i], m.Elsewhere[i], m.Supply[i] = h.lend(g, a, want, now)
+		i++
+	})
 	return m
 }
 
-func (h *Holder) lend(g *Gate, want *nodev1.Want, now clock.Instant) (units, elsewhere int64, _ nodev1.Supply) {
-	a := h.ledger.accounts[ID(want.GetAccount())]
+func (h *Holder) lend(g *Gate, a *account, want *nodev1.Want, now clock.Instant) (units, elsewhere int64, _ nodev1.Supply) {
 	switch {
 	case h.ledger.void(want.GetStart()):
 		return 0, 0, nodev1.Supply_SUPPLY_SPENT

@@ -107,6 +107,13 @@ func (h *Holder) reviewAll(m *nodev1.Moves, now clock.Instant) {
 			*m = nodev1.Moves{}
 			return
 		}
+		if due%together == 0 {
+			var next [together]*account
+			for i, b := range h.soon[:together] {
+				next[i] = b.account
+			}
+			warm(next[:])
+		}
 		b := h.soon[0]
 		b.isSoon, h.soon = false, h.soon[1:]
 		if a := h.account(b); a != nil {
