@@ -19,7 +19,7 @@ const (
 
 // feedLane stays silent until k is chosen, and then follows it for as long as it is.
 func (g *Gate) feedLane(ctx context.Context, k *keeper, conn *link.Conn) {
-	k.note(func(s *signs) { s.feed = true })
+	k.note(func(s *signs) { s.feed, s.dialled = true, g.clock.Now().Mono })
 	defer k.note(func(s *signs) { s.feed, s.waiting = false, false })
 	messages := readFeed(ctx, conn)
 	turn, end := g.keepers.awaitTurn(ctx, k)
@@ -60,8 +60,12 @@ func unpack(m *nodev1.Feed) {
 
 // follow applies a feed until the turn ends. It fails only if the feed makes no sense.
 func (g *Gate) follow(turn context.Context, k *keeper, conn *link.Conn, messages <-chan *nodev1.Feed) error {
-	g.feeding.Lock()
-	defer g.feeding.Unlock()
+	select {
+	case g.feeding <- struct{}{}:
+		defer func() { <-g.feeding }()
+	case <-turn.Done(): // a spare's lane has broken, and must be dialled again now
+		return nil
+	}
 	request := g.mirror.follow()
 	if turn.Err() != nil || conn.Send(request) != nil {
 		return nil

@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"context"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -43,5 +44,15 @@ func FuzzFeed(f *testing.F) {
 				return
 			}
 		}
+	})
+}
+
+// Otherwise the lane would count as up, and be dialled only once the gate had come to need it.
+func TestASparesBrokenFeedDoesNotWaitForTheChosenOne(t *testing.T) {
+	inVirtualTime(t, func(b bench) {
+		b.feeding <- struct{}{}
+		broken, hangUp := context.WithCancel(context.Background())
+		hangUp()
+		b.must(b.follow(broken, new(keeper), nil, nil))
 	})
 }

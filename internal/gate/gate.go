@@ -31,7 +31,7 @@ type Gate struct {
 	mirror    *mirror
 	waiters   waiters
 	keepers   *keepers
-	feeding   sync.Mutex // held by the one lane that writes to the mirror
+	feeding   chan struct{} // held by the one lane that writes to the mirror
 	sessions  *sessionQueue
 	allowance *allowance
 	quota     quota
@@ -57,6 +57,7 @@ func New(cfg config.Gate, log *slog.Logger) (*Gate, error) {
 		clock:     clock.NewWary(cfg.ClockTolerance),
 		creds:     creds,
 		keepers:   newKeepers(pki.Region(cfg.Name), cfg.Keepers),
+		feeding:   make(chan struct{}, 1),
 		sessions:  newSessionQueue(),
 		allowance: newAllowance(cfg.SessionsPerSecond),
 		quota:     quota{home: pki.Region(cfg.Name), slices: escrow.NewSlices(cfg.ClockTolerance)},

@@ -56,6 +56,7 @@ type signs struct {
 	proofs       bool          // the proof lane is up, and has brought a proof
 	heard, asked time.Duration // when the newest proof came, and when it was asked for
 	feed         bool          // the feed lane is up
+	dialled      time.Duration // since when
 	waiting      bool          // the gate follows it, and has applied all that it sent
 	fed          time.Duration // since when
 }
@@ -152,8 +153,17 @@ func (ks *keepers) choose(now time.Duration, current *keeper, c condition) *keep
 			return k
 		}
 	}
-	if i := slices.IndexFunc(ks.all, up); i >= 0 && (current == nil || !up(current)) {
-		return ks.all[i]
+	// After a cut, asking for a feed while the first proof is on its way saves two round trips.
+	fresh := func(k *keeper) bool {
+		s := k.seen()
+		return c.holds && !c.leased && s.feed && !s.proofs && now-s.dialled < maxProofAge
+	}
+	for _, promising := range []func(*keeper) bool{fresh, up} {
+		if current != nil && promising(current) {
+			break
+		} else if i := slices.IndexFunc(ks.all, promising); i >= 0 {
+			return ks.all[i]
+		}
 	}
 	return current
 }

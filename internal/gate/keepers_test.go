@@ -127,3 +127,17 @@ func TestASpareTellsTheTimeOnlyWhileTheChosenKeeperIsSilent(t *testing.T) {
 		t.Error("after a freeze, a spare's proof could give a lease before the clock was put right")
 	}
 }
+
+func TestAfterACutTheFeedIsAskedForWithTheFirstProof(t *testing.T) {
+	w := newWatch(t)
+	w.condition = condition{holds: true}
+	for _, k := range w.all[1:] {
+		k.note(func(s *signs) { *s = signs{} })
+	}
+	w.pass(10 * time.Second)
+	w.all[2].note(func(s *signs) { s.feed, s.dialled = true, w.now })
+	w.pass(time.Second)
+	w.want("c/k", "a/k b/k c/k d/k")
+	w.pass(time.Second) // it proves nothing after all
+	w.want("a/k", "a/k b/k c/k d/k")
+}

@@ -132,6 +132,7 @@ func (r *mirror) publish() {
 
 // A condition is what the choice of a keeper needs to know of the mirror.
 type condition struct {
+	holds   bool // a policy
 	leased  bool
 	owed    bool // a proof names a version that the feed has not brought
 	loading bool
@@ -140,5 +141,5 @@ type condition struct {
 func (r *mirror) condition(now time.Duration) condition {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return condition{leased: now < r.lease.Until(), owed: r.lease.Owed(), loading: r.loading.Load()}
+	return condition{holds: r.history != 0, leased: now < r.lease.Until(), owed: r.lease.Owed(), loading: r.loading.Load()}
 }
