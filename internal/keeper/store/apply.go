@@ -62,12 +62,14 @@ func (s *Store) Apply(entries []replog.Entry, at *nodev1.Position) ([]any, error
 	t.saveLedger()
 	t.head.Position = proto.CloneOf(at)
 	t.put(heads.row(), t.head)
+	rows := t.batch.Count()
 	if t.err == nil {
 		t.check(t.batch.Commit(pebble.NoSync))
 	}
 	if t.err != nil {
 		return nil, s.fail(t.err)
 	}
+	s.considerFlush(rows, at.GetTime())
 	s.head.Store(t.head)
 	s.tail.append(at.GetHistory(), t.updates)
 	return results, nil

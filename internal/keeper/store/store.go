@@ -41,7 +41,8 @@ type Store struct {
 	head atomic.Pointer[nodev1.Head] // never changed in place
 	tail *Tail
 
-	holder *escrow.Holder
+	holder    *escrow.Holder
+	unflushed unflushed
 
 	staging sync.Mutex
 	staged  []string // the tables of a snapshot that waits to be installed
@@ -84,6 +85,7 @@ func (s *Store) options(fs vfs.FS, logger *slog.Logger) *pebble.Options {
 		L0StopWritesThreshold:       1000,
 		Logger:                      pebbleLogger{logger, s},
 		EventListener: &pebble.EventListener{
+			FlushEnd:        func(pebble.FlushInfo) { s.unflushed.rows.Store(0) },
 			BackgroundError: func(err error) { s.fail(err) },
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.fail(info.Details) },
 		},

@@ -1,0 +1,30 @@
+package store
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// Pebble flushes when a memtable is full, which under a light load takes many minutes. A keeper that
+// crashes replays all of that before it can serve. But each flush makes work for compaction, so we
+// ask for one only when the rows are both old and many.
+const (
+	flushAge  = 20 * time.Second
+	flushRows = 10_000
+)
+
+// unflushed is what a crash would leave to be replayed.
+type unflushed struct {
+	rows  atomic.Uint32 // cleared when any flush ends
+	since int64         // the log's time at the first of them
+}
+
+func (s *Store) considerFlush(rows uint32, now int64) {
+	u := &s.unflushed
+	if all := u.rows.Add(rows); all == rows {
+		u.since = now
+	} else if all >= flushRows && now-u.since >= flushAge.Milliseconds() {
+		u.rows.Store(0)
+		_, _ = s.db.AsyncFlush() // a failure is Pebble's to report, as that of any flush is
+	}
+}
