@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -36,5 +37,32 @@ func TestThreeRegionsReturnFromAPowerCutOnceVouchedFor(t *testing.T) {
 		}
 	}
 	w.neverBehind(h, w.besides(back...)...)
+	w.remembers(h)
+}
+
+func TestTheLossOfThreeDisksWaitsForAnOperator(t *testing.T) {
+	w := up(t, cluster.Options{})
+	h := w.makeHistory("us-east")
+	kept, lost := w.besides()[:2], w.besides()[2:]
+	w.fault(cluster.Kill, cluster.All)
+	w.fault(cluster.Wipe, lost...)
+	stop := w.watch(as(h.stolen), w.besides()...)
+	w.fault(cluster.Start, cluster.All)
+	w.eventually(func() error {
+		if w.timesLogged(w.keeper(kept[0]).Node, "a majority of disks is lost") == 0 {
+			return errors.New("a keeper's log does not tell of the loss")
+		}
+		return nil
+	})
+	time.Sleep(3 * bound)
+	w.every(stop(), "nobody decides before an operator has vouched", func(a answer) bool { return a.status == 0 || a.verdict == "stale" })
+	for _, region := range []string{kept[0], lost[0]} {
+		if status := w.output(w.operator(region, "status")); !strings.Contains(status, "have lost their disks") {
+			t.Errorf("status does not say what has happened:\n%s", status)
+		}
+	}
+
+	w.output(w.operator(kept[1], "vouch", "--disk-is-intact"))
+	w.whole()
 	w.remembers(h)
 }

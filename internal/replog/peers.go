@@ -101,7 +101,8 @@ func (p *peer) send(s replica.Send) {
 	if s.Bulk {
 		lane = &p.entries
 	}
-	if lane.up.Load() && lane.bytes.Load() < laneBytes && offer(lane.queue, s.Message) {
+	// Lanes come up a moment apart, and what is asked on one may be answered on the other.
+	if (lane.up.Load() || p.control.up.Load()) && lane.bytes.Load() < laneBytes && offer(lane.queue, s.Message) {
 		lane.bytes.Add(weight(s.Message))
 	}
 }

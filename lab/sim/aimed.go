@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tollgate/tollgate/internal/replog/replica"
@@ -156,4 +158,32 @@ func (w *world) playGoneForGood() {
 		k.do((*replica.Replica).Vouch)
 	}
 	w.serves("the operator vouched", w.now, cast[gone:])
+}
+
+// playLostMajority empties three or four voters' disks. Nobody may go on from the rest, through any
+// restart, until an operator has vouched for them. The best log is spared, so that the judge still applies.
+func (w *world) playLostMajority() {
+	cast := w.settle()
+	w.connect()
+	w.wait(2 * time.Second)
+	slices.SortStableFunc(cast, func(a, b *keeper) int { return cmp.Compare(b.lastIndex(), a.lastIndex()) })
+	kept, before := 1+w.rand.IntN(2), w.judge.newest.Index
+	for _, k := range cast[kept:] {
+		k.end()
+		k.disk = disk{}
+		w.after(w.awhile(), k.start)
+	}
+	w.heal()
+	for range 3 {
+		w.restart(pick(w, cast))
+		w.wait(3 * time.Second)
+	}
+	for _, k := range cast {
+		if status := k.replica.Status(); status.Committed > max(before, cast[0].lastIndex()) || !strings.Contains(status.WaitingFor, "lost their disks") {
+			w.fail("%s does not wait for an operator: %+v", k.name, status)
+		}
+	}
+	w.note("vouch for the rest")
+	pick(w, cast[:kept]).do((*replica.Replica).Vouch)
+	w.serves("the operator vouched", w.now, cast)
 }

@@ -70,7 +70,7 @@ func (k *keeper) start() {
 	var err error
 	k.replica, err = replica.New(replica.Config{
 		Name: k.name, Nonce: w.rand.Uint64() | 1, Founders: k.founders,
-		RetainBytes: pick(w, []int{10 << 10, 40 << 10, 1 << 20}), Logger: slog.New(narrator{k}),
+		RetainBytes: max(pick(w, []int{10 << 10, 40 << 10, 1 << 20}), w.retain), Logger: slog.New(narrator{k}),
 	}, k.now(), k.state.at, k.disk.log)
 	if err != nil {
 		panic(err)
@@ -121,7 +121,7 @@ func (k *keeper) do(f func(*replica.Replica)) {
 	for _, s := range out.Sends {
 		to := k.w.keeper(s.To)
 		k.w.sent(k, s)
-		k.w.net.send(&k.process, &to.process, s.Bulk, func() {
+		k.w.net.queue(&k.process, &to.process, s, func() {
 			to.do(func(r *replica.Replica) { r.Receive(k.name, s.Message) })
 		})
 	}

@@ -1,6 +1,12 @@
 package sim
 
-import "time"
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tollgate/tollgate/internal/replog/replica"
+)
 
 // network is worse than TCP. While it is wild it drops, repeats and reorders, and a message can
 // outlive both its sender and the run that it was meant for.
@@ -10,6 +16,10 @@ type network struct {
 	cut   [regions][regions]bool
 	wild  bool
 	lanes map[lane]*line
+
+	width   int            // the bytes a second that a bulk lane between keepers takes; zero for any number
+	stalled time.Duration  // until when they take none
+	queues  map[lane]*line // of what they have yet to take
 }
 
 type lane struct {
@@ -18,7 +28,7 @@ type lane struct {
 }
 
 func newNetwork(w *world) network {
-	n := network{w: w, lanes: map[lane]*line{}}
+	n := network{w: w, lanes: map[lane]*line{}, queues: map[lane]*line{}}
 	harshness := pick(w, []time.Duration{1, 2})
 	for a := range regions {
 		for b := range a {
@@ -27,6 +37,21 @@ func newNetwork(w *world) network {
 		}
 	}
 	return n
+}
+
+// queue sends a keeper's message once its lane has had the time to take it.
+func (n *network) queue(from, to *process, s replica.Send, arrive func()) {
+	if n.width == 0 || !s.Bulk {
+		n.send(from, to, s.Bulk, arrive)
+		return
+	}
+	l := lane{from, to, true}
+	if n.queues[l] == nil {
+		n.queues[l] = new(line)
+	}
+	q := n.queues[l]
+	q.free = max(q.free, n.w.now, n.stalled) + time.Duration(proto.Size(s.Message))*time.Second/time.Duration(n.width)
+	from.after(q.free-n.w.now, func() { n.send(from, to, true, arrive) })
 }
 
 func (n *network) send(from, to *process, bulk bool, arrive func()) {

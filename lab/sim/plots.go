@@ -30,6 +30,8 @@ var Plots = []Plot{
 	{"late-commit", []string{"committed on a forgotten word"}, (*world).playLateCommit},
 	{"gone-for-good", []string{"vouch"}, (*world).playGoneForGood},
 	{"limit-returns", []string{"delete limit", "full window"}, (*world).playLimitReturns},
+	{"lost-majority", []string{"vouch for the rest"}, (*world).playLostMajority},
+	{"narrow-lanes", []string{"lanes stall", "lanes break"}, (*world).playNarrowLanes},
 }
 
 func (w *world) playStorm() { w.rage(stormTime) }

@@ -78,11 +78,23 @@ func (r *Replica) considerElection() {
 		e.leader = ""
 		_ = r.raft.ForgetLeader() // cannot fail
 	}
+	if e.leader == "" && r.tooSoon() {
+		e.quiet = max(e.quiet, r.now.Mono-campaignTurn) // the first turn comes the moment that this ends
+		return
+	}
 	turn := time.Duration(r.rank()+1) * time.Duration(e.pace()) * campaignTurn
 	if silence >= turn && r.now.Mono-e.campaigned >= campaignRetry && r.decided.votes(r.id) && r.maySupport(r.log.last) {
 		e.campaigned = r.now.Mono
 		_ = r.raft.Campaign() // cannot fail
 	}
+}
+
+// tooSoon reports whether a campaign would be wasted: too few can vote, or one that is about to
+// recover would move past its term.
+func (r *Replica) tooSoon() bool {
+	waits := func(p *peer) bool { return p != nil && p.report.GetStanding() == waiting }
+	return !r.majority(func(p *peer) bool { return !waits(p) }) ||
+		r.standing() == recovering && r.now.Mono-r.restart.began < campaignTurn && len(r.voters(waits)) > 0
 }
 
 // hearsMajority is false well before Raft has a leader step down, which can take twice
@@ -97,10 +109,10 @@ func (r *Replica) hearsMajority() bool {
 	return r.now.Mono-time.Duration(heard) < silenceLimit
 }
 
-// rank counts the voters whose turn comes before ours.
+// rank counts the voters whose turn comes before ours. In a recovery, those that wait are about to join.
 func (r *Replica) rank() (rank int) {
 	for p := range r.others() {
-		if r.inTouch(p) && r.decided.votes(p.id) && p.report.Standing != waiting &&
+		if r.inTouch(p) && r.decided.votes(p.id) && (p.report.Standing != waiting || r.standing() == recovering) &&
 			cmp.Or(p.last().compare(r.log.last), cmp.Compare(p.name, r.Name)) > 0 {
 			rank++
 		}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -40,16 +41,20 @@ func (r *Replica) considerFetch() {
 		return // let the disk keep up
 	}
 	// A removed keeper that has not heard so never moves on, and would offer the same snapshot for ever.
-	if p := r.nearest(func(p *peer) bool { return p.GetCommit() > max(committed, f.useless) }); p != nil {
+	offers := func(p *peer) bool {
+		return p.GetCommit() > max(committed, f.useless) && !(p.report.Withholds && r.decided.Position == nil)
+	}
+	// What the leader could send is in its lane already, so another's is worth more.
+	if p := cmp.Or(r.nearest(func(p *peer) bool { return offers(p) && p.name != r.election.leader }), r.nearest(offers)); p != nil {
 		f.due = r.now.Mono + fetchTimeout
-		r.send(p, false, &nodev1.PeerMessage{Kind: &nodev1.PeerMessage_Fetch{Fetch: &nodev1.Fetch{After: committed}}})
+		r.send(p, &nodev1.PeerMessage{Kind: &nodev1.PeerMessage_Fetch{Fetch: &nodev1.Fetch{After: committed}}})
 	}
 }
 
 func (r *Replica) serveFetch(p *peer, f *nodev1.Fetch) {
 	last, _ := r.log.storage.LastIndex()
 	through := min(r.log.commit, last)
-	if f.After >= through {
+	if f.After >= through || p.lane.carries(p.lane.fetched) || p.lane.carries(p.lane.append) && p.report.GetStanding() != waiting {
 		return
 	}
 	m := &pb.Message{Type: pb.MsgSnap.Enum(), Index: new(f.After)}
@@ -58,7 +63,7 @@ func (r *Replica) serveFetch(p *peer, f *nodev1.Fetch) {
 		m.Type, m.Term, m.LogTerm = pb.MsgApp.Enum(), new(r.term()), new(term)
 		m.Entries, m.Commit = entries, new(entries[len(entries)-1].GetIndex())
 	}
-	r.send(p, true, &nodev1.PeerMessage{Kind: &nodev1.PeerMessage_Fetched{Fetched: marshal(m)}})
+	p.lane.fetched = r.sendBulk(p, &nodev1.PeerMessage{Kind: &nodev1.PeerMessage_Fetched{Fetched: marshal(m)}})
 }
 
 func (r *Replica) receiveFetched(p *peer, data []byte) {
@@ -66,7 +71,11 @@ func (r *Replica) receiveFetched(p *peer, data []byte) {
 	if proto.Unmarshal(data, m) != nil || r.fetcher.pulling || r.leading() {
 		return
 	}
-	switch committed := r.committed(); {
+	committed := r.committed()
+	if had := committed - m.GetIndex(); had > 0 && had < uint64(len(m.Entries)) { // the leader has brought the first few since
+		m.Index, m.LogTerm, m.Entries = &committed, m.Entries[had-1].Term, m.Entries[had:]
+	}
+	switch {
 	case m.GetIndex() != committed:
 	case m.GetType() == pb.MsgSnap:
 		r.Logger.Info("the log that we lack is compacted; pulling a snapshot", "from", p.name, "have", committed)

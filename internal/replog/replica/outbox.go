@@ -25,8 +25,8 @@ type outbox struct {
 	lastSeq uint64
 	lastAt  time.Duration // of the last Submit
 
-	sent     int   // how many of the queue are on their way
-	route    route // and by which
+	sent     []uint64 // the lane's number for each of the queue that is on its way
+	route    route    // and by which
 	progress time.Duration
 }
 
@@ -66,7 +66,7 @@ func (o *outbox) settle(seq uint64, now time.Duration) {
 	for len(o.queue) > 0 && o.queue[0].Seq <= seq {
 		o.bytes -= len(o.queue[0].GetPayload())
 		o.queue[0] = nil
-		o.queue, o.sent, o.progress = o.queue[1:], max(o.sent-1, 0), now
+		o.queue, o.sent, o.progress = o.queue[1:], o.sent[min(len(o.sent), 1):], now
 	}
 }
 
@@ -84,18 +84,21 @@ func (r *Replica) flushOutbox() {
 		return
 	}
 	o := &r.outbox
+	if via != nil && len(o.sent) > 0 && via.lane.carries(o.sent[0]) {
+		o.progress = r.now.Mono
+	}
 	if now := (route{via, r.term(), me.Run}); now != o.route || r.now.Mono-o.progress > resendAfter {
-		o.route, o.sent, o.progress = now, 0, r.now.Mono
+		o.route, o.sent, o.progress = now, nil, r.now.Mono
 	}
 
 	queue := o.queue
 	if r.run == 0 {
 		queue = []*nodev1.Proposal{{Member: r.Name, Kind: &nodev1.Proposal_Begin{Begin: r.Nonce}}}
 	}
-	for ; o.sent < len(queue); o.sent++ {
-		p := queue[o.sent]
+	for len(o.sent) < len(queue) {
+		p := queue[len(o.sent)]
 		p.Run, p.Time = me.Run, r.now.Wall/int64(time.Millisecond)
-		r.forwardVia(via, &nodev1.Forward{Proposal: marshal(p)})
+		o.sent = append(o.sent, r.forwardVia(via, &nodev1.Forward{Proposal: marshal(p)}))
 	}
 }
 
@@ -123,10 +126,10 @@ func (r *Replica) forward(f *nodev1.Forward) {
 	}
 }
 
-func (r *Replica) forwardVia(via *peer, f *nodev1.Forward) {
-	if via != nil {
-		r.send(via, true, &nodev1.PeerMessage{Kind: &nodev1.PeerMessage_Forward{Forward: f}})
-	} else {
+func (r *Replica) forwardVia(via *peer, f *nodev1.Forward) (number uint64) {
+	if via == nil {
 		r.propose(f.Proposal)
+		return 0
 	}
+	return r.sendBulk(via, &nodev1.PeerMessage{Kind: &nodev1.PeerMessage_Forward{Forward: f}})
 }

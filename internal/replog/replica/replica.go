@@ -120,6 +120,7 @@ func (r *Replica) At(now Now) { r.now = now }
 // Tick drives every timeout, and begins a round of proof.
 func (r *Replica) Tick() {
 	r.drain()
+	r.considerLostDisks()
 	r.considerRestart()
 	r.considerElection()
 	r.markTime()
@@ -138,6 +139,7 @@ func (r *Replica) Receive(from string, m *nodev1.PeerMessage) {
 		p.report, p.echoed = nil, 0 // we may have heard it while we had no history
 		return
 	}
+	p.lane.note(m)
 	switch m := m.GetKind().(type) {
 	case *nodev1.PeerMessage_Report:
 		r.receiveReport(p, m.Report)
@@ -216,7 +218,21 @@ func (r *Replica) deliver(m *pb.Message) {
 	if m.GetTo() == r.id {
 		r.step(m)
 	} else if p := r.peerByID(m.GetTo()); p != nil && !r.election.deaf {
-		r.send(p, m.GetType() == pb.MsgApp, &nodev1.PeerMessage{Kind: &nodev1.PeerMessage_Raft{Raft: marshal(m)}})
+		r.sendRaft(p, m)
+	}
+}
+
+func (r *Replica) sendRaft(p *peer, m *pb.Message) {
+	wrap := func() *nodev1.PeerMessage {
+		return &nodev1.PeerMessage{Kind: &nodev1.PeerMessage_Raft{Raft: marshal(m)}}
+	}
+	switch l, from := &p.lane, (EntryID{m.GetTerm(), m.GetIndex()}); {
+	case m.GetType() != pb.MsgApp:
+		r.send(p, wrap())
+	case len(m.Entries) == 0:
+		r.sendBulk(p, wrap())
+	case from != l.from || !l.carries(l.append): // Raft repeats a probe, entries and all, at every heartbeat
+		l.from, l.append = from, r.sendBulk(p, wrap())
 	}
 }
 
@@ -238,11 +254,6 @@ func (r *Replica) receiveRaft(p *peer, data []byte) {
 
 // step ignores Raft's errors, which all mean that it dropped a message, as a network might.
 func (r *Replica) step(m *pb.Message) { _ = r.raft.Step(m) }
-
-func (r *Replica) send(p *peer, bulk bool, m *nodev1.PeerMessage) {
-	m.History = r.decided.GetHistory()
-	r.out.Sends = append(r.out.Sends, Send{To: p.name, Message: m, Bulk: bulk})
-}
 
 func (r *Replica) fail(format string, args ...any) {
 	r.out.Fatal = cmp.Or(r.out.Fatal, fmt.Errorf(format, args...))

@@ -88,13 +88,15 @@ func (s *solo) hear(report *nodev1.Report, from ...string) {
 }
 
 func (s *solo) reporting(history uint64, report *nodev1.Report) *nodev1.PeerMessage {
-	m := &nodev1.Report{Nonce: 2, Round: int64(s.now.Mono), EchoNonce: s.Nonce, EchoRound: int64(s.now.Mono)}
+	m := &nodev1.Report{Nonce: 2, Round: int64(s.now.Mono), EchoNonce: s.Nonce, EchoRound: int64(s.now.Mono), LastTerm: 1, LastIndex: 1}
 	proto.Merge(m, report)
 	return &nodev1.PeerMessage{History: history, Kind: &nodev1.PeerMessage_Report{Report: m}}
 }
 
-func fromLeader(m *pb.Message) *nodev1.PeerMessage {
-	m.From, m.To = new(ID("b/k")), new(ID("a/k"))
+func fromLeader(m *pb.Message) *nodev1.PeerMessage { return fromVoter("b/k", m) }
+
+func fromVoter(name string, m *pb.Message) *nodev1.PeerMessage {
+	m.From, m.To = new(ID(name)), new(ID("a/k"))
 	return &nodev1.PeerMessage{History: history, Kind: &nodev1.PeerMessage_Raft{Raft: marshal(m)}}
 }
 
@@ -279,7 +281,10 @@ func FuzzTake(f *testing.F) {
 func elected(t *testing.T) *solo {
 	s := start(t)
 	for !s.leading() {
-		s.hear(nil, voters...)
+		if s.now.Mono > time.Minute {
+			t.Fatalf("it was never elected: %+v", s.Status())
+		}
+		s.hear(&nodev1.Report{Standing: recovering}, voters...)
 		for _, send := range s.sent {
 			m := new(pb.Message)
 			if proto.Unmarshal(send.Message.GetRaft(), m); m.GetType() == pb.MsgPreVote || m.GetType() == pb.MsgVote {
@@ -351,5 +356,81 @@ func TestALeaderAppendsAtOnceUnlessItJustHas(t *testing.T) {
 	s.At(Now{Mono: s.now.Mono + out.Wake})
 	if out = s.Output(); len(out.Writes) != 1 || len(out.Writes[0].Entries) != 2 {
 		t.Errorf("it did not append them together: %+v", out)
+	}
+}
+
+func (s *solo) count(match func(*nodev1.PeerMessage, *pb.Message) bool) (n int) {
+	for _, send := range s.sent {
+		m := new(pb.Message)
+		if proto.Unmarshal(send.Message.GetRaft(), m); send.To == "b/k" && match(send.Message, m) {
+			n++
+		}
+	}
+	s.sent = nil
+	return n
+}
+
+func TestARecoveryIsFollowedByACampaignAsSoonAsOneCanBeWon(t *testing.T) {
+	s := startAt(t, Genesis(history, EntryID{1, 9}, founders())) // the best log
+	campaigns := func(_ *nodev1.PeerMessage, m *pb.Message) bool { return m.GetType() == pb.MsgPreVote }
+	for range 10 {
+		s.hear(nil, voters...)
+	}
+	if s.is(recovering, "all are heard"); s.count(campaigns) > 0 {
+		t.Error("it spent its turn on keepers that cannot vote yet")
+	}
+	if s.hear(&nodev1.Report{Standing: recovering}, voters[:2]...); s.count(campaigns) != 1 {
+		t.Error("a majority can vote, and it does not ask")
+	}
+}
+
+func TestNothingIsRepeatedWhileItMayBeOnItsWay(t *testing.T) {
+	from := func(s *solo, m *nodev1.PeerMessage, echo uint64) {
+		m.EchoNumber = echo
+		s.Receive("b/k", m)
+		s.pass(TickEvery)
+	}
+	for name, c := range map[string]struct {
+		begin func(*testing.T) *solo
+		prod  func(*solo) *nodev1.PeerMessage
+		is    func(*nodev1.PeerMessage, *pb.Message) bool
+	}{
+		"a probe": {
+			func(t *testing.T) *solo { s := elected(t); s.forwarded(1); return s },
+			func(s *solo) *nodev1.PeerMessage {
+				s.hear(&nodev1.Report{Standing: recovering}, voters[1:]...)
+				s.Receive("c/k", fromVoter("c/k", &pb.Message{Type: pb.MsgHeartbeatResp.Enum(), Term: new(s.term())}))
+				return fromLeader(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), Term: new(s.term())})
+			},
+			func(_ *nodev1.PeerMessage, m *pb.Message) bool { return len(m.Entries) > 0 },
+		},
+		"an answer to a fetch": {
+			func(t *testing.T) *solo { return start(t) },
+			func(*solo) *nodev1.PeerMessage {
+				return &nodev1.PeerMessage{Kind: &nodev1.PeerMessage_Fetch{Fetch: new(nodev1.Fetch)}}
+			},
+			func(m *nodev1.PeerMessage, _ *pb.Message) bool { return m.GetFetched() != nil },
+		},
+		"a proposal": {
+			func(t *testing.T) *solo { return start(t) },
+			func(s *solo) *nodev1.PeerMessage { return s.reporting(history, &nodev1.Report{Leader: "b/k"}) },
+			func(m *nodev1.PeerMessage, _ *pb.Message) bool { return m.GetForward() != nil },
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := c.begin(t)
+			for range 60 {
+				from(s, c.prod(s), 0)
+			}
+			if n := s.count(c.is); n != 1 {
+				t.Errorf("it was sent %d times down a lane that has delivered nothing", n)
+			}
+			for range 30 {
+				from(s, c.prod(s), s.peer("b/k").lane.sent)
+			}
+			if s.count(c.is) == 0 {
+				t.Error("it was lost, and never sent again")
+			}
+		})
 	}
 }

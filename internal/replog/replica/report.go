@@ -30,6 +30,7 @@ type peer struct {
 	awaits uint64 // its latest entry that needs acknowledging
 	told   uint64 // the commit index that we last reported to it
 
+	lane     lane
 	appended streak // of its proposals, while we lead
 }
 
@@ -90,6 +91,7 @@ func (r *Replica) reportAll() {
 	}
 	for p := range r.others() {
 		r.report(p)
+		r.nudge(p)
 	}
 }
 
@@ -104,7 +106,7 @@ func (r *Replica) reportOwed() {
 
 func (r *Replica) report(p *peer) {
 	p.told = r.log.commit
-	r.send(p, false, &nodev1.PeerMessage{Kind: &nodev1.PeerMessage_Report{Report: &nodev1.Report{
+	r.send(p, &nodev1.PeerMessage{Kind: &nodev1.PeerMessage_Report{Report: &nodev1.Report{
 		Nonce:     r.Nonce,
 		Round:     int64(r.now.Mono),
 		EchoNonce: p.report.GetNonce(),
@@ -118,6 +120,7 @@ func (r *Replica) report(p *peer) {
 		Leader:    r.leader(),
 		Wall:      r.now.System,
 		Joining:   r.fetcher.pulling || r.now.Mono < r.fetcher.joined,
+		Withholds: r.withholds(),
 	}}})
 }
 

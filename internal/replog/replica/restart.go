@@ -27,16 +27,18 @@ const (
 // recovering: it moves past the highest term that any has seen, and supports only a log as good as
 // the best of theirs. While only a minority of disks is lost, that log holds every committed entry.
 type restart struct {
-	recovering bool
-	floor      EntryID       // the best log of any voter
-	since      time.Duration // when a peer last restarted; it may have lost what older reports relied on
+	began time.Duration // when it began to recover, if it has
+	floor EntryID       // the best log of any voter
+	since time.Duration // when a peer last restarted; it may have lost what older reports relied on
+
+	vouched, alarmed bool // see empty.go
 }
 
 func (r *Replica) standing() nodev1.Standing {
 	switch {
 	case r.run != 0 && r.log.commit >= r.run:
 		return current
-	case r.restart.recovering:
+	case r.restart.began != 0:
 		return recovering
 	default:
 		return waiting
@@ -63,6 +65,7 @@ func (r *Replica) maySupport(last EntryID) bool {
 // Vouch takes an operator's word that the disks of the voters now up hold every saved change.
 // It excuses the others, and whatever they last said. Those that are up must still be heard.
 func (r *Replica) Vouch() {
+	r.restart.vouched = r.restart.vouched || r.withholds()
 	for p := range r.others() {
 		p.excused = !r.inTouch(p)
 	}
@@ -104,11 +107,13 @@ func (r *Replica) considerRestart() {
 		term = max(term, p.report.Term)
 		// Where there is a leader, waiting will do. And we must know the newest voters, to ask them all.
 		ready = ready && p.report.Leader == "" && p.report.Commit <= r.decided.Index
+		// A history does not begin until every voter has a copy, so one that is empty later has lost it.
+		ready = ready && !(r.atGenesis() && r.isVoter(p) && p.empty())
 	}
-	if ready && !r.restart.recovering && !r.othersSuffice() {
+	if ready && r.restart.began == 0 && !r.othersSuffice() {
 		r.Logger.Info("recovering: too few keepers are current", "best_index", r.restart.floor.Index, "vouched", len(r.voters(func(p *peer) bool { return p.excused })) > 0)
-		r.restart.recovering = true
-		r.election.quiet = r.now.Mono
+		r.restart.began = r.now.Mono
+		r.election.quiet = r.now.Mono - campaignTurn // there is no leader to wait for
 		r.inject(&pb.Message{Type: pb.MsgApp.Enum(), Term: new(term + 1)})
 	}
 }
@@ -122,8 +127,13 @@ func (r *Replica) raiseFloor(p *peer) {
 
 // othersSuffice reports whether a majority is current, and so can commit without us.
 func (r *Replica) othersSuffice() bool {
+	return r.majority(func(p *peer) bool { return p != nil && r.inTouch(p) && p.report.Standing == current })
+}
+
+// majority reports whether most voters match. This keeper is passed as nil.
+func (r *Replica) majority(match func(*peer) bool) bool {
 	return r.decided.voters().Reached(func(voter uint64) int64 {
-		if p := r.peerByID(voter); p != nil && r.inTouch(p) && p.report.Standing == current {
+		if p := r.peerByID(voter); (p != nil || voter == r.id) && match(p) {
 			return 1
 		}
 		return 0
@@ -138,7 +148,7 @@ func (r *Replica) considerFounding() {
 		return
 	}
 	for p := range r.others() {
-		if p.last().Index > 0 {
+		if !p.empty() {
 			return
 		}
 	}

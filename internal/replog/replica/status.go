@@ -11,7 +11,7 @@ import (
 // Status is the log as one keeper sees it.
 type Status struct {
 	Standing   nodev1.Standing
-	WaitingFor string // in words, unless it is current
+	WaitingFor string // in words, if for anything
 	Leader     string
 	Term       uint64
 	History    uint64
@@ -55,8 +55,8 @@ func (r *Replica) Status() Status {
 }
 
 func (r *Replica) waitingFor() string {
-	if r.standing() == current {
-		return ""
+	if advice := r.lostDisks(); advice != "" || r.standing() == current {
+		return advice
 	}
 	for p := range r.others() {
 		if p.foreign {

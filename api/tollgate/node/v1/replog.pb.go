@@ -451,7 +451,11 @@ type PeerMessage struct {
 	//	*PeerMessage_Fetch
 	//	*PeerMessage_Fetched
 	//	*PeerMessage_Forward
-	Kind          isPeerMessage_Kind `protobuf_oneof:"kind"`
+	Kind isPeerMessage_Kind `protobuf_oneof:"kind"`
+	// Counts the sender's bulk messages to this receiver. Zero on others.
+	Number uint64 `protobuf:"varint,7,opt,name=number,proto3" json:"number,omitempty"`
+	// The number on the last bulk message that the sender had from the receiver.
+	EchoNumber    uint64 `protobuf:"varint,8,opt,name=echo_number,json=echoNumber,proto3" json:"echo_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -545,6 +549,20 @@ func (x *PeerMessage) GetForward() *Forward {
 	return nil
 }
 
+func (x *PeerMessage) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *PeerMessage) GetEchoNumber() uint64 {
+	if x != nil {
+		return x.EchoNumber
+	}
+	return 0
+}
+
 type isPeerMessage_Kind interface {
 	isPeerMessage_Kind()
 }
@@ -602,7 +620,9 @@ type Report struct {
 	// The sender's system clock, in Unix nanoseconds.
 	Wall int64 `protobuf:"varint,12,opt,name=wall,proto3" json:"wall,omitempty"`
 	// It is pulling a snapshot, or has just had one: keep the log that it lacks.
-	Joining       bool `protobuf:"varint,13,opt,name=joining,proto3" json:"joining,omitempty"`
+	Joining bool `protobuf:"varint,13,opt,name=joining,proto3" json:"joining,omitempty"`
+	// The sender's state is not to be copied to an empty disk, since a majority of disks may be lost.
+	Withholds     bool `protobuf:"varint,14,opt,name=withholds,proto3" json:"withholds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -724,6 +744,13 @@ func (x *Report) GetWall() int64 {
 func (x *Report) GetJoining() bool {
 	if x != nil {
 		return x.Joining
+	}
+	return false
+}
+
+func (x *Report) GetWithholds() bool {
+	if x != nil {
+		return x.Withholds
 	}
 	return false
 }
@@ -859,15 +886,18 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\x03add\x18\a \x01(\v2\x18.tollgate.node.v1.MemberH\x00R\x03add\x12\x1a\n" +
 	"\apromote\x18\b \x01(\tH\x00R\apromote\x12\x18\n" +
 	"\x06remove\x18\t \x01(\tH\x00R\x06removeB\x06\n" +
-	"\x04kind\"\xfd\x01\n" +
+	"\x04kind\"\xb6\x02\n" +
 	"\vPeerMessage\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\x14\n" +
 	"\x04raft\x18\x02 \x01(\fH\x00R\x04raft\x122\n" +
 	"\x06report\x18\x03 \x01(\v2\x18.tollgate.node.v1.ReportH\x00R\x06report\x12/\n" +
 	"\x05fetch\x18\x04 \x01(\v2\x17.tollgate.node.v1.FetchH\x00R\x05fetch\x12\x1a\n" +
 	"\afetched\x18\x05 \x01(\fH\x00R\afetched\x125\n" +
-	"\aforward\x18\x06 \x01(\v2\x19.tollgate.node.v1.ForwardH\x00R\aforwardB\x06\n" +
-	"\x04kind\"\xf5\x02\n" +
+	"\aforward\x18\x06 \x01(\v2\x19.tollgate.node.v1.ForwardH\x00R\aforward\x12\x16\n" +
+	"\x06number\x18\a \x01(\x04R\x06number\x12\x1f\n" +
+	"\vecho_number\x18\b \x01(\x04R\n" +
+	"echoNumberB\x06\n" +
+	"\x04kind\"\x93\x03\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x03R\x05round\x12\x1d\n" +
@@ -885,7 +915,8 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	" \x01(\x04R\tlastIndex\x12\x16\n" +
 	"\x06leader\x18\v \x01(\tR\x06leader\x12\x12\n" +
 	"\x04wall\x18\f \x01(\x03R\x04wall\x12\x18\n" +
-	"\ajoining\x18\r \x01(\bR\ajoining\"\x1d\n" +
+	"\ajoining\x18\r \x01(\bR\ajoining\x12\x1c\n" +
+	"\twithholds\x18\x0e \x01(\bR\twithholds\"\x1d\n" +
 	"\x05Fetch\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\"?\n" +
 	"\aForward\x12\x1a\n" +

@@ -1,0 +1,65 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+)
+
+// No promise covers the loss of a majority of disks, but it must not pass in silence. So a keeper
+// withholds its state from empty ones unless a majority of voters holds some, or an operator has
+// vouched for it. Those that are empty then stay so, through any restart, and nobody can be elected.
+// Old disks cannot be told from good ones, and are not caught.
+
+// withholds reports whether an empty keeper must not copy our state.
+func (r *Replica) withholds() bool {
+	return r.decided.Position != nil && !r.atGenesis() && !r.restart.vouched && !r.majorityHoldsState()
+}
+
+func (r *Replica) majorityHoldsState() bool {
+	return r.majority(func(p *peer) bool { return p == nil || !r.unheard(p) && !p.empty() })
+}
+
+// atGenesis reports whether the history was just founded or restored, and so has had only one disk.
+func (r *Replica) atGenesis() bool {
+	return r.log.last.Index == r.decided.Index && !slices.ContainsFunc(r.Members(), func(m *nodev1.Member) bool { return m.Run != 0 })
+}
+
+func (p *peer) empty() bool { return p.last().Index == 0 }
+
+// lostDisks tells the operator what to do if a majority of voters is up and empty, and others are not.
+func (r *Replica) lostDisks() (advice string) {
+	var empty, holders []string
+	voters := 0
+	for _, m := range r.Members() {
+		isEmpty, withholds := r.decided.Position == nil, r.withholds()
+		if m.Name != r.Name {
+			p := r.peer(m.Name)
+			isEmpty, withholds = r.inTouch(p) && p.empty(), r.inTouch(p) && p.report.Withholds
+		}
+		if withholds {
+			holders = append(holders, m.Name)
+		}
+		if m.Voter {
+			if voters++; isEmpty {
+				empty = append(empty, m.Name)
+			}
+		}
+	}
+	if len(holders) == 0 || len(empty) <= voters/2 {
+		return ""
+	}
+	return fmt.Sprintf("an operator, since %s have lost their disks, and saved changes may be gone; bring one back, or, to go on without them, run `tollgate vouch` on %s",
+		strings.Join(empty, ", "), strings.Join(holders, ", "))
+}
+
+func (r *Replica) considerLostDisks() {
+	r.restart.vouched = r.restart.vouched && !r.majorityHoldsState() // the word was for one loss
+	advice := r.lostDisks()
+	if advice != "" && !r.restart.alarmed {
+		r.Logger.Error("a majority of disks is lost", "waiting_for", advice)
+	}
+	r.restart.alarmed = advice != ""
+}
