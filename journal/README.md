@@ -20,6 +20,7 @@ Start with [the proof](proof.md), [the restart rule](restart.md) and [escrow](es
 | [import](import.md) | Large writes that delay no revocation |
 | [booking](booking.md) | No edit may stall its readers, and what a tenant's token can add |
 | [joining](joining.md) | Snapshots that arrive in time, and in fewer bytes |
+| [keepers-time](keepers-time.md) | The ledger as pages, and what else a keeper spends its time on |
 | [operator](operator.md) | A command and a console that say no more than is known |
 
 | Gates | |
@@ -36,6 +37,7 @@ Start with [the proof](proof.md), [the restart rule](restart.md) and [escrow](es
 |---|---|
 | [escrow](escrow.md) | What we took from the papers, and what we added |
 | [dividing-a-limit](dividing-a-limit.md) | Floors, standing shares and the reserve |
+| [heirs](heirs.md) | Shares that outlive their keeper |
 | [small-limits](small-limits.md) | How a few units reach a gate |
 
 | The lab | |

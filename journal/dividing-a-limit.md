@@ -134,3 +134,24 @@ one region lose the second. About 0.15 points of its miss are 503s on the starve
 Its 30% of the calls come back in an instant, to windows that were frozen without it, and a tenant at 80% has next to nothing in reserve. The others must
 notice that their calls have gone and return units, which takes most of a window. In virtual time the worst is 87%. Keeping a share for a region before
 its calls are back would cost the others 8% for as long as they stayed away, so we do not.
+
+## How much of a small limit can be had at all
+
+We asked that before tuning any further. An oracle knows every region's rate, and once in each window sees every balance and deals again, at the best moment
+(`go test ./internal/escrow -run Oracle -v -full`). A move through the log takes about 300 ms. One straight from region to region, which we do not have, would take about 100.
+
+| Calls a second, on a limit of | 160, 200 | 80, 100 | 5, 10 | 20, 10 | 6, 3 |
+|---|---|---|---|---|---|
+| The bar | 99% | 99% | 99% | 95% | 95% |
+| The oracle, with no move | 98.9% | 97.5% | 89.9% | 96.5% | 84.7% |
+| If a move takes 300 ms | 99.6% | 98.5% | 91.6% | 97.0% | 85.0% |
+| If it takes 100 ms | 99.7% | 99.0% | 93.0% | 98.0% | 86.4% |
+| Ours, in virtual time | | 98.3% | 88.9% | 94.4% | 79.1% |
+
+The oracle is not a proof, since it moves only once. But it says that with calls at random over five regions, 80 on 100, 5 on 10 and 6 on 3 are out of reach of anything that
+answers without waiting, and that we are within a few points of it. It flatters itself on tenants that are over, whose calls at an edge need a unit of both windows.
+
+- *It showed one thing to gain.* Over its limit, a tenant's shares were in proportion to demand, which gives a quiet region a unit that a busy one would more surely use. The margin of
+  equal chances may now be a little negative. That took 20 on 10 from 93.3% to 94.4%, and 6 on 3 from 77.6% to 79.1%.
+- *Wrong guess: that the double charge at edges was the gap.* Two calls a whole window apart on one gate's clock cannot share a true window, so a unit spent at one edge could be
+  spent again at the next. Before building that we set the tolerance to zero, which is the most that it could give: 80 on 100 got 98.7%.

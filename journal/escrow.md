@@ -37,7 +37,7 @@ That is 7 s of refusals after a takeover, where we wanted 3, and no lead gives b
 whatever lets a keeper spend through a pause of the log must be forfeited when it dies. Gates ask 0.8 s ahead, log time trails by 0.8 s, and
 elections have taken 2 s: a lead of 3.6 s would leave no margin, and still refuse for 4.6. Shares that ripen in two stages are the shorter lead under
 another name. What would work is to lend only under a fresh proof, which needs no leader, and to take a share back once that has lapsed. It would make
-the bound depend on clocks, and we did not build it.
+the bound depend on clocks, and we did not build it. Later we found a way that needs no clock: [heirs](heirs.md).
 
 ## The header
 

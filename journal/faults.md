@@ -45,7 +45,7 @@ aimed scenarios, and from a short mix that was starved by accident.
 
 - **A tenant near a short limit loses more than 3 s to a dead keeper.** With `standby`'s limit by the second at 80% use, not 50%, the
   busiest region refused about 70% of that tenant's calls for 7 s. Windows are frozen 6 s ahead, the dead run's shares of them are
-  forfeited, and there is no reserve to replace them. A shorter lead would trade that for refusals during elections.
+  forfeited, and there is no reserve to replace them. A shorter lead would trade that for refusals during elections. [Heirs](heirs.md) later brought it to 2.1 s.
 - **`standby` can miss by one straggler.** `refused_for` counts any refusal, and about one window in a hundred refuses a call or two with
   no fault at all. Two runs before the fix to draws missed so (7.0 and 20.1 s, by seven calls and by two), and that fix only makes it rarer.
 - **`rolling-restart` has little room.** Nearly all of its loss is in small limits by the second, and comes whether or not anything restarts.
