@@ -54,3 +54,9 @@
 | With ten gates in a region, 1.2M calls in a minute gave up waiting for their keeper. Each had sent a message of its own. | 2M calls a second on [separate machines](scale.md) | A gate with two asks unanswered gathers the rest into the next. |
 | Past capacity, a plain check waited over 10 s behind 8,000 connections that pipelined, since each had a turn of 4 KiB. | The HTTP flood test, on two cores under the race detector | Past capacity a turn is 512 bytes. On one core the slowest check fell from 9.5 and 10 s to 5.5 and 5.7 s. |
 | A new keeper pulled the same useless snapshot for ever from its nearest peer, which had been removed, had not heard so, and still ran. | Simulation, 11 of 100,000 seeds of `members` | After a useless snapshot, fetch only from a peer that is past it. |
+| A spare keeper's feed lane that broke waited for the lock that the chosen keeper's lane held. It counted as up, and was dialled again only once the gate had chosen it. Failover and heals took two round trips more, or a second choice. | A heal of 2.03 s on [separate machines](separate-machines.md#three-slow-recoveries-explained): the gate left each keeper 25 ms after choosing it | The wait ends with the lane. After a cut the feed is asked for beside the first proof. |
+| Under packet loss, Raft's probes (up to 1 MiB at every heartbeat), answers to fetches and proposals were repeated into lanes that still held them. Changes paused for 17 s, and for 52 s on narrow links. | Send queues of 4 MB on separate machines; now the `narrow-lanes` plot | Nothing is repeated while it may be on its way ([links.md](links.md)). |
+| After a power cut a keeper replayed all since Pebble last filled a memtable, which could be its whole life. | Keepers that started at version 0, minutes into a run | Rows that are old and many are flushed. |
+| After a power cut the best log waited out a turn for a leader that could not exist, and a campaign made before the others could vote cost a second more. | The same runs | It campaigns the moment that it can win. |
+| With three disks emptied, the cluster went on from the best one left, in silence. | Review; now the `lost-majority` plot | The keepers wait for `vouch`, and say so ([restart.md](restart.md)). |
+| The test of a flood of sessions failed on two cores, at 2.09 s against 2 s. The fault was the test's: its stopwatch and the lab's network shared a process with 1,000 workers under the race detector. Each gate refused the key at the first asking, which took the test up to 366 ms, and another process 27 ms at worst. | `make test` on two cores | Floods come from a process of their own, at the same rate and with the same bounds: 0.3 s. |

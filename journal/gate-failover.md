@@ -34,6 +34,11 @@ cost a moment of `stale`.
   keepers for ever, starting again at each.
 - A snapshot is not abandoned for a worse keeper.
 
+**After a cut** there is no lease to save, and the count is what matters: up to 200 ms until a SYN gets through, TCP, TLS, the ask,
+the keeper's round, and then the feed, which takes two round trips while TCP's window opens. The last two ran after the proof, and a
+[bug](bugs.md) added a second dial before them. Now the feed is asked for as soon as its lane is up, beside the first proof.
+[The figures](separate-machines.md#three-slow-recoveries-explained) are from separate machines.
+
 **Reloading.** Dropping the policy when a snapshot begins would refuse calls needlessly in a small cluster; keeping it
 until the snapshot ends would hold two policies at full size. So the old one decides until its lease is over, and goes then.
 

@@ -24,6 +24,11 @@ cut, the next try may be several seconds away. And a proof must never wait behin
 - Certificates hold names and no addresses. That lets the lab put a delaying proxy on every link with no
   help from the product.
 
+**Repeating on a lane.** The replica treats a lane as a network that loses messages, and repeats on a timer. But a lane loses
+messages only when it breaks, and under packet loss it is merely slow. Copies then queued behind their originals and
+[fed on themselves](separate-machines.md#three-slow-recoveries-explained). Doubling the timers would bound that, but make every real break slow to mend. So bulk messages are
+numbered, and one is repeated only when the peer has seen its number or a later one (`replica/lane.go`).
+
 **What pings cost.** A socket that is closed while pings still arrive is reset, and a reset throws away
 what was not yet delivered. So `Close` can lose the last messages, and `Finish` exists for when they matter.
 A process that is paused for over 1.5 s loses all its links, and dials again.

@@ -32,6 +32,19 @@ the best of theirs. With at most two disks lost, that log has every committed en
 gone for good, `tollgate vouch` stands in for hearing from it, and only from those that are
 silent at that moment.
 
+## When most disks are empty
+
+That is outside the promise, and the cluster used to go on from the best disk left without a word. The hard part is that an empty
+keeper copied the state within a second, and then nothing showed that it had been empty.
+
+- *A mark on its disk* until it is current would survive a restart, but needs a place in the format, and an operator's word at each marked keeper.
+- *The empty keeper counts the others.* It knows the voters only from its config, which a promotion makes wrong.
+- *Those with state count,* and say in their reports whether it may be copied. We took this: the empty stay empty, so nothing need be
+  stored, and `vouch` keeps its meaning, which is that a disk that is there can be trusted.
+
+A new or restored history has one disk by design, so it is exempt until it has an entry, and it gets none until every voter has a
+copy. An empty keeper waits one round trip longer. Old disks are still not noticed, nor is a disk that is lost just after another has been refilled from a laggard.
+
 ## Checked
 
 `lab/model/restart.pml` is a three-node Raft in which one keeper comes back with an empty or old

@@ -20,6 +20,8 @@ A plot is a plain function that drives the world: "wait until someone campaigns,
 | `late-commit` | An entry commits on the word of a keeper that has since lost it. Then the leader loses it too. |
 | `gone-for-good` | Voters die just after reporting, and an operator vouches for the rest. |
 | `limit-returns` | A limit is deleted, and a lower one is put in its place. |
+| `lost-majority` | Three or four disks are emptied. All must wait and say so, through restarts, until an operator vouches. |
+| `narrow-lanes` | Bulk lanes have room for twice the log, and stall or break. No keeper may go 5 s without saving. |
 
 ## Mutants of the replica
 

@@ -3,6 +3,9 @@
  * old copy of it, while the votes and acknowledgements that it gave live on in the others. Still no
  * term may have two leaders, and no committed entry may be replaced.
  *
+ * A keeper that withholds its state from an empty one only delays a fetch, which here may come at any
+ * time or never. The simulation checks that rule, since it takes a majority of disks to be lost.
+ *
  * Each of these takes a rule out, and must lead to a counterexample:
  *   -DNO_RESTART_RULE   take part straight after a start
  *   -DNO_FLOOR          when recovering, support any candidate
