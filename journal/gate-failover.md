@@ -32,7 +32,7 @@ cost a moment of `stale`.
 - A keeper can give proofs while its feed is stuck, so a feed that owes a proven version for 0.5 s is left too. That
   applies only while there is a lease to save. Otherwise one large update on slow links would send the gate round its
   keepers for ever, starting again at each.
-- A snapshot is not abandoned for a worse keeper.
+- A snapshot is not abandoned for a worse keeper. With no lease, a distant one is abandoned at once for a keeper at home: after a power cut, that saved a second.
 
 **After a cut** there is no lease to save, and the count is what matters: up to 200 ms until a SYN gets through, TCP, TLS, the ask,
 the keeper's round, and then the feed, which takes two round trips while TCP's window opens. The last two ran after the proof, and a

@@ -149,7 +149,8 @@ func (ks *keepers) choose(now time.Duration, current *keeper, c condition) *keep
 	up := func(k *keeper) bool { s := k.seen(); return s.proofs && s.feed }
 	works := current != nil && (current.healthy || c.loading && current.seen().feed)
 	for _, k := range ks.all {
-		if works && (k == current || k.steady(now)) || !works && k.healthy {
+		nearer := c.loading && !c.leased && k.home && k.healthy // a distant snapshot takes far longer
+		if works && (k == current || k.steady(now) || nearer) || !works && k.healthy {
 			return k
 		}
 	}

@@ -141,3 +141,11 @@ func TestAfterACutTheFeedIsAskedForWithTheFirstProof(t *testing.T) {
 	w.pass(time.Second) // it proves nothing after all
 	w.want("a/k", "a/k b/k c/k d/k")
 }
+
+func TestADistantSnapshotIsAbandonedForOneAtHome(t *testing.T) {
+	w := newWatch(t)
+	w.pass(time.Second, "b/k", "c/k")
+	w.condition = condition{loading: true}
+	w.pass(reviewEvery, "a/k", "b/k", "c/k")
+	w.want("a/k", "a/k b/k c/k d/k")
+}
