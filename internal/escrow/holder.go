@@ -138,7 +138,7 @@ func (h *Holder) Apply(run uint64, m *nodev1.Moves) {
 	h.mu.Unlock()
 	inStrides(&h.mu, touched, h.notice) // only now, when a review will find that its move has landed
 	inStrides(&h.mu, books, func(b *book) {
-		if a := h.account(b); a != nil {
+		if a := l.accounts[b.id]; a != nil { // not h.account: the book may have been swept since
 			h.notice(a)
 		}
 	})
@@ -202,7 +202,8 @@ func (h *Holder) book(a *account) *book {
 	return a.book
 }
 
-// account returns the account of a book, or nil if the ledger has forgotten it.
+// account returns the account of a book, or nil if the ledger has forgotten it. The book must still be
+// in books: this would link a swept one to its account again, and loans written in it would be forgotten.
 func (h *Holder) account(b *book) *account {
 	if b.account == nil || b.account.deleted != 0 {
 		b.account = h.ledger.accounts[b.id]

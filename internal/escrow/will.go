@@ -66,7 +66,9 @@ func (h *Holder) Will(now clock.Instant) *nodev1.Will {
 	if len(h.gates) == 0 {
 		return nil
 	}
-	return &nodev1.Will{Run: h.run, Horizon: max(h.will.opened, now.Wall/1e6+willAhead)}
+	// Log time keeps a wrong clock from withholding every window, or from putting off every bequest.
+	horizon := min(max(now.Wall/1e6, h.ledger.time)+willAhead, h.ledger.time+lead)
+	return &nodev1.Will{Run: h.run, Horizon: max(h.will.opened, horizon)}
 }
 
 // Witness answers another holder's Will. The answer is empty if this one cannot be its heir.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/escrow"
 )
 
 // refusing returns how long after a fault some tenants at 80% of their limits last got less than 98% of a window.
@@ -63,6 +64,48 @@ func TestTheBoundHoldsWhenTheLivingAreInherited(t *testing.T) {
 				t.Errorf("only %d bequests were claimed", bequests)
 			}
 		})
+	}
+}
+
+// TestTheBoundHoldsForHeirsThroughEveryFault adds every other fault to those quarrels, and has the log
+// give a new run to a process that goes on running.
+func TestTheBoundHoldsForHeirsThroughEveryFault(t *testing.T) {
+	for seed := range *seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, seed, 2+int(seed%2), 2)
+			w.eager, w.sloppy = true, true
+			a, bequests := watch(w), 0
+			for _, tenant := range tenants {
+				w.edit(put(&tollgatev1.Limit{Tenant: tenant, Name: "l0", Limit: 60, WindowSeconds: 1}))
+			}
+			storm := func(every time.Duration, do func()) {
+				w.every(every, func() {
+					if w.now < 20*second {
+						do()
+					}
+				})
+			}
+			w.every(2*ms, func() { pick(w, w.gates).check(pick(w, tenants), a.count) })
+			storm(100*ms, w.quarrel)
+			storm(400*ms, w.fault)
+			storm(2*second, func() { pick(w, w.keepers).beginAgain() })
+			w.runTo(30 * second)
+			for _, e := range w.log {
+				bequests += len(e.moves.GetBequests())
+			}
+			if a.check(); bequests == 0 {
+				t.Error("no bequest was claimed")
+			}
+			w.agree()
+		})
+	}
+}
+
+func (k *keeper) beginAgain() {
+	if k.running() && k.run != 0 {
+		k.run = uint64(len(k.log) + 1)
+		k.commit(entry{Entry: escrow.Entry{Member: k.name, Run: k.run}})
 	}
 }
 

@@ -1,0 +1,167 @@
+package escrow
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/clock"
+)
+
+// A bench is one holder with many limits, whose log the test writes by hand.
+type bench struct {
+	*Holder
+	t    *testing.T
+	ids  []ID
+	now  clock.Instant
+	rows map[string][]byte
+	gate *Gate
+}
+
+const benchLimit = 10
+
+func newBench(t *testing.T, limits int) *bench {
+	b := &bench{Holder: NewHolder(NewLedger()), t: t, now: fuzzNow, rows: map[string][]byte{}}
+	b.pass(0)
+	for n := range limits {
+		b.put(n)
+		b.ids = append(b.ids, NewID(fmt.Sprint(n), "api", 60))
+	}
+	b.gate = b.Connect(true)
+	return b
+}
+
+func (b *bench) put(tenant int) {
+	l := &tollgatev1.Limit{Tenant: fmt.Sprint(tenant), Name: "api", Limit: benchLimit, WindowSeconds: 60}
+	b.Edit([]*tollgatev1.Change{{Kind: &tollgatev1.Change_PutLimit{PutLimit: l}}})
+}
+
+// pass begins an entry of the holder's own run, some time later.
+func (b *bench) pass(d time.Duration) {
+	b.now.Mono, b.now.Wall = b.now.Mono+d, b.now.Wall+int64(d)
+	b.Hear(Entry{History: 1, Member: "a/k", Run: 1, Time: b.now.Wall / 1e6, Mine: true})
+}
+
+// borrow asks for some units of every limit's current window, and returns how many came in all.
+func (b *bench) borrow(need int64) (units int64) {
+	for ids := range slices.Chunk(b.ids, MaxWants) {
+		m := &nodev1.Wants{Seq: b.gate.seq + 1}
+		for _, id := range ids {
+			m.Wants = append(m.Wants, &nodev1.Want{Account: string(id), Start: b.now.Wall / 1e9 / 60 * 60, Limit: benchLimit, More: need > 0, Need: need})
+		}
+		for _, n := range b.Serve(b.gate, m, b.now).GetUnits() {
+			units += n
+		}
+	}
+	return units
+}
+
+func (b *bench) save() {
+	err := b.Save(func(key, value []byte) {
+		if b.rows[string(key)] = value; value == nil {
+			delete(b.rows, string(key))
+		}
+	})
+	if err != nil {
+		b.t.Fatal(err)
+	}
+}
+
+func (b *bench) snapshot() *Ledger {
+	b.save()
+	l := NewLedger()
+	for _, key := range slices.Sorted(maps.Keys(b.rows)) {
+		if err := l.Load(b.rows[key]); err != nil {
+			b.t.Fatal(err)
+		}
+	}
+	if err := l.Loaded(); err != nil {
+		b.t.Fatal(err)
+	}
+	return l
+}
+
+// A holder that gains a seat or an estate goes through all its books, and lets go of the lock as it
+// does. A book that is swept meanwhile must stay gone: loans written in it would be forgotten.
+func TestLoansAreRememberedThoughTicksInterruptTheLog(t *testing.T) {
+	for range 5 {
+		b := newBench(t, 10_000)
+		b.borrow(0)
+		for len(b.soon) > 0 {
+			b.Tick(b.now)
+		}
+		b.pass(time.Minute) // every book is now idle
+		b.Hear(Entry{History: 1, Member: "a/standby", Run: 2, Time: b.now.Wall / 1e6})
+		b.Apply(2, &nodev1.Moves{Seq: 1, Gates: 1})
+
+		var applying sync.WaitGroup
+		applying.Go(func() { b.Apply(1, &nodev1.Moves{Seq: 1, Gates: 2}) })
+		for seated := false; !seated; runtime.Gosched() {
+			if b.mu.TryLock() { // a Tick that waited for the lock would seldom get in so soon
+				if _, seated = b.ledger.roster().home(1); seated {
+					b.sweep(b.now)
+				}
+				b.mu.Unlock()
+			}
+		}
+		applying.Wait()
+
+		if b.borrow(benchLimit) == 0 {
+			t.Fatal("nothing was lent")
+		}
+		b.Install(b.snapshot())
+		if again := b.borrow(benchLimit); again > 0 {
+			t.Fatalf("%d units were lent a second time", again)
+		}
+	}
+}
+
+func TestAHolderWithAnHeirLendsThoughItsClockIsBehind(t *testing.T) {
+	b := newBench(t, 1)
+	b.Hear(Entry{History: 1, Member: "a/standby", Run: 2, Time: b.now.Wall / 1e6})
+	b.Apply(1, &nodev1.Moves{Seq: 1, Gates: 1})
+	behind := clock.Instant{Mono: b.now.Mono, Wall: b.now.Wall - int64(time.Hour)}
+	b.Consent(&nodev1.Consent{Will: b.Will(behind), Heir: 2}, behind)
+	if !b.bound() || b.borrow(1) == 0 {
+		t.Errorf("bound: %v, and nothing was lent", b.bound())
+	}
+}
+
+// Consent is never taken back, so one moment of a wrong clock must not put off every later bequest.
+func TestAWillDoesNotFollowAClockThatIsAhead(t *testing.T) {
+	b := newBench(t, 1)
+	ahead := clock.Instant{Mono: b.now.Mono, Wall: b.now.Wall + int64(time.Hour)}
+	if past := b.Will(ahead).GetHorizon() - b.now.Wall/1e6; past > lead {
+		t.Errorf("the horizon is %d ms away", past)
+	}
+}
+
+// Idle accounts are recorded again and again, each time with new company.
+func TestPagesStaySmallAndLoseNoIdleAccount(t *testing.T) {
+	const limits, busy, most = 5000, 500, 100
+	b, r := newBench(t, 0), rand.New(rand.NewPCG(1, 1))
+	for n := range limits {
+		if b.put(n); n%most == 0 {
+			b.pass(0)
+		}
+	}
+	for range 6000 {
+		for range 1 + r.IntN(most) {
+			b.put(r.IntN(busy))
+		}
+		b.save()
+		if l := b.ledger; len(l.kept[len(l.kept)-1].accounts) > 8*most || l.records > 4*limits {
+			t.Fatalf("%d records, and %d on the last page", l.records, len(l.kept[len(l.kept)-1].accounts))
+		}
+	}
+	if n := len(b.snapshot().accounts); n != limits {
+		t.Errorf("%d of %d accounts were loaded", n, limits)
+	}
+}
