@@ -22,6 +22,7 @@ A plot is a plain function that drives the world: "wait until someone campaigns,
 | `limit-returns` | A limit is deleted, and a lower one is put in its place. |
 | `lost-majority` | Three or four disks are emptied. All must wait and say so, through restarts, until an operator vouches. |
 | `narrow-lanes` | Bulk lanes have room for twice the log, and stall or break. No keeper may go 5 s without saving. |
+| `heirs` | `quota` with wills: up to three keepers in a region lose touch, while gates go back and forth between them. |
 
 ## Mutants of the replica
 

@@ -32,6 +32,7 @@ var Plots = []Plot{
 	{"limit-returns", []string{"delete limit", "full window"}, (*world).playLimitReturns},
 	{"lost-majority", []string{"vouch for the rest"}, (*world).playLostMajority},
 	{"narrow-lanes", []string{"lanes stall", "lanes break"}, (*world).playNarrowLanes},
+	{"heirs", []string{"bequest", "full window", "lowering", "ledger installed"}, (*world).playHeirs},
 }
 
 func (w *world) playStorm() { w.rage(stormTime) }

@@ -46,6 +46,9 @@ func (k *keeper) startHolder() {
 			k.submitTagged(movesTag, m)
 		}
 	})
+	if k.w.heirs != nil {
+		k.every(escrow.TickEvery, escrow.TickEvery, k.consult)
+	}
 }
 
 func (s state) loadLedger() *escrow.Ledger {
@@ -79,6 +82,8 @@ func (k *keeper) applyToHolder(b *replica.Batch) {
 	must(k.holder.Save(func(key, value []byte) {
 		if rows[string(key)] = value; value == nil {
 			delete(rows, string(key))
+		} else if k.w.heirs != nil {
+			k.w.countBequest(value)
 		}
 	}))
 	k.state.ledger = rows
@@ -100,6 +105,8 @@ type till struct {
 	slices *escrow.Slices
 	bill   escrow.Bill
 	link   *quotaLink
+
+	favourite int // the keeper from which it begins to look
 }
 
 type quotaLink struct {
@@ -139,7 +146,7 @@ func (g *gate) chooseHolder() {
 		g.hangUp()
 	}
 	for away := range regions {
-		for _, k := range w.keepers {
+		for _, k := range slices.Concat(w.keepers[t.favourite:], w.keepers[:t.favourite]) {
 			if k.region != (g.region+away)%regions || !k.up || k.paused || k.mono()-k.proven > time.Second || k.proven == 0 ||
 				w.net.cut[g.region][k.region] || w.net.cut[k.region][g.region] {
 				continue
