@@ -24,7 +24,7 @@ type Value struct {
 var (
 	ofRun = map[string]func(float64) string{
 		"rate": Count, "per_cpu_second": Count, "cores": cores, "lab_cores": cores,
-		"worst_second_p99": duration, "behind": percent,
+		worstSecond: duration, "behind": percent,
 		"allows_after_revocation": Count, "allows_after_100ms": Count, "calls_after_revocation": Count,
 		"first_time_up": percent, "stale": Count, "stale_up": Count, "stale_elsewhere": Count, "pause": duration, "recovery": duration,
 		"change_p99": duration, "session_p99": duration, "sessions_per_second": Count,
@@ -36,7 +36,10 @@ var (
 	ofTenant    = map[string]func(float64) string{"worst_window": percent, "later_windows": percent, "refused_for": duration}
 )
 
-const floor = "floor"
+const (
+	floor       = "floor"
+	worstSecond = "worst_second_p99"
+)
 
 var windowNames = map[int64]string{1: "1s", 10: "10s", 60: "1m", 3600: "1h", 86400: "24h"}
 
@@ -52,8 +55,10 @@ func catalogue(s *scenario.Scenario) map[string]func(float64) string {
 	}
 	add("", ofRun, ofCalls, ofAdmission)
 	add(scenario.Crowd, ofCalls, ofAdmission)
-	for _, scope := range append([]string{floor}, wan.Regions...) {
-		add(scope, ofCalls)
+	add(floor, ofCalls)
+	for _, region := range wan.Regions {
+		add(region, ofCalls)
+		all[scoped(region, worstSecond)] = duration
 	}
 	for _, window := range windowNames {
 		add(window, ofAdmission)
@@ -132,9 +137,13 @@ func (r *run) measureCalls(f figures) {
 		}
 		f.calls(name, cells...)
 	}
-	for _, c := range slices.Concat(r.calls.bySecond...) {
-		if c.latencies != nil {
-			f["worst_second_p99"] = max(f["worst_second_p99"], c.at(99))
+	for i, seconds := range r.calls.bySecond {
+		for _, c := range seconds {
+			for _, name := range []string{worstSecond, scoped(r.calls.regions[i], worstSecond)} {
+				if c.latencies != nil {
+					f[name] = max(f[name], c.at(99))
+				}
+			}
 		}
 	}
 	if r.floor != nil {
