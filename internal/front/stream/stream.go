@@ -102,8 +102,10 @@ func (st *stream) Message(calls []byte, busy bool) {
 	m := message{calls, arrived}
 	if err := st.call.Hold(m.size()); err != nil {
 		st.Finish(err)
-	} else {
-		st.enqueue(m)
+	} else if st.enqueue(m) {
+		// During a collection no core counts as idle, and those that only mark because they are would
+		// not take a new goroutine from this one. But they do take one that has yielded.
+		runtime.Gosched()
 	}
 }
 
@@ -118,19 +120,22 @@ func (st *stream) claim() bool {
 	return true
 }
 
-func (st *stream) enqueue(m message) {
+// enqueue reports whether it has started a worker.
+func (st *stream) enqueue(m message) (started bool) {
 	st.mu.Lock()
 	defer st.mu.Unlock()
 	if st.finished {
 		st.call.Hold(-m.size())
-		return
+		return false
 	}
 	m.calls = borrow(m.calls)
 	// One worker would take long to catch up, since calls keep coming at most of its speed.
 	if st.queue = append(st.queue, m); st.workers == 0 || st.workers < maxWorkers && len(st.turns) < cap(st.turns)-1 {
 		st.workers, st.owing = st.workers+1, st.owing+1
 		go st.work()
+		return true
 	}
+	return false
 }
 
 func (st *stream) work() {
