@@ -12,6 +12,7 @@ import (
 
 	"github.com/tollgate/tollgate/internal/config"
 	"github.com/tollgate/tollgate/internal/gate"
+	"github.com/tollgate/tollgate/internal/socket"
 )
 
 // stopWithin outlasts the longest wait of a check.
@@ -33,6 +34,7 @@ func Run(ctx context.Context, cfg config.Gate, log *slog.Logger) error {
 	running.Go(func() { g.Run(alive) })
 	defer g.Surrender()
 
+	socket.Reserve(cfg.MaxConnections)
 	f := &front{gate: g, cfg: cfg, log: log, draining: ctx.Done()}
 	doors, err := f.open()
 	if err != nil {

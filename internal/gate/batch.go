@@ -29,7 +29,8 @@ type Check struct {
 func (g *Gate) CheckAll(b *Batch, now clock.Instant) clock.Instant {
 	b.calls, b.verdicts, b.limits = b.calls[:0], b.verdicts[:0], b.limits[:0]
 	for _, c := range b.Checks {
-		b.calls, b.verdicts = append(b.calls, &c.Call.Call), append(b.verdicts, &c.Answer.Verdict)
+		b.calls = append(b.calls, &c.Call.Call)
+		b.verdicts = append(b.verdicts, &c.Answer.Verdict)
 	}
 	view := g.mirror.view.Load() // in the order of judge
 	view.policy.DecideAll(b.calls, now.Wall, b.verdicts)
@@ -39,7 +40,9 @@ func (g *Gate) CheckAll(b *Batch, now clock.Instant) clock.Instant {
 	}
 	g.quota.slices.Prefetch(b.limits)
 	for _, c := range b.Checks {
-		c.Answer.tally = g.tallies.of(&b.Checks[0].Answer)
+		if tally := g.tallies.of(&b.Checks[0].Answer); c.Answer.tally != tally {
+			c.Answer.tally = tally
+		}
 		g.vouch(view, (*policy.Policy).Decide, &c.Call, now, &c.Answer)
 		c.Done = g.settle(&c.Call, &c.Answer)
 	}

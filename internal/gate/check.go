@@ -109,7 +109,8 @@ func (g *Gate) judge(test test, c *Call, now clock.Instant, a *Answer) {
 
 // vouch lets a verdict stand if its view's lease still held at a time after it was given.
 func (g *Gate) vouch(view *view, test test, c *Call, after clock.Instant, a *Answer) {
-	a.At, a.RetryAfter, a.Windows = after, 0, a.Windows[:0]
+	a.At, a.RetryAfter = after, 0
+	a.Windows = a.Windows[:0]
 	switch {
 	case a.Reason == policy.BadRequest:
 	case a.At.Mono >= view.until || a.Reason == policy.Stale:

@@ -18,8 +18,9 @@ var publicReasons = func() (public [policy.Reasons]batch.Reason) {
 // Public writes to p what the caller may know of the answer, reusing p's room.
 // It leaves p.ID alone, and p.Windows is good until the answer is reused.
 func (a *Answer) Public(p *batch.Answer) {
-	p.Reason, p.RetryAfter, p.Windows = publicReasons[a.Reason], a.RetryAfter, a.Windows
-	p.Version, p.Tenant, p.SessionID = a.Version, p.Tenant[:0], p.SessionID[:0]
+	p.Reason, p.Version, p.RetryAfter, p.Windows = publicReasons[a.Reason], a.Version, a.RetryAfter, a.Windows
+	p.Tenant = p.Tenant[:0]
+	p.SessionID = p.SessionID[:0]
 	switch a.Reason.Status() {
 	case 400, 503: // no version decided these
 		p.Version = 0

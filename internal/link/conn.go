@@ -45,12 +45,16 @@ func (c *Conn) Peer() pki.Identity { return c.peer }
 
 // Send writes one message. It fails if the peer takes nothing for 10 s.
 func (c *Conn) Send(m proto.Message) error {
-	b, err := proto.Marshal(m)
-	if err != nil {
+	buf := buffers.Get().(*[]byte)
+	defer buffers.Put(buf)
+	b, err := proto.MarshalOptions{}.MarshalAppend(*buf, m)
+	if *buf = reusable(b); err != nil {
 		return err
 	}
 	return c.SendBytes(b)
 }
+
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // SendBytes writes messages that are marshalled already. Several small ones
 // cost one system call.

@@ -63,8 +63,14 @@ type Verdict struct {
 	names []byte // behind the names of facts.Tags
 }
 
+// reset leaves alone the pointers that it can: during a collection each write of one is dear.
 func (v *Verdict) reset() {
-	*v = Verdict{Limits: v.Limits[:0], facts: rules.Facts{Tags: v.facts.Tags[:0]}, path: v.path, names: v.names[:0]}
+	v.Reason, v.Version, v.Fault, v.Needs = 0, 0, nil, 0
+	v.KeyID, v.Tenant, v.HasSession, v.SessionID, v.SessionExpiry = KeyID{}, "", false, SessionID{}, 0
+	v.Rule, v.RuleForAll, v.facts.Amount = "", false, 0
+	v.Limits = v.Limits[:0]
+	v.facts.Tags = v.facts.Tags[:0]
+	v.names = v.names[:0]
 }
 
 var (
@@ -137,7 +143,10 @@ func (v *Verdict) readTag(attr Attr) error {
 	}
 	start := len(v.names)
 	for _, b := range attr.Name {
-		v.names = append(v.names, byte(unicode.ToLower(rune(b))))
+		if 'A' <= b && b <= 'Z' {
+			b += 'a' - 'A'
+		}
+		v.names = append(v.names, b)
 	}
 	name := borrow(v.names[start:])
 	for _, tag := range v.facts.Tags {

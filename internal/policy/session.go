@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
-	"fmt"
 	"hash/crc32"
 )
 
@@ -46,7 +45,10 @@ func (s SessionSecret) ID() SessionID {
 
 // Token returns what the client presents, given the version that saved the session.
 func (s SessionSecret) Token(version uint64) string {
-	return withChecksum(fmt.Sprintf("%s%x%016x", tokenPrefix, s.bits, version))
+	var raw [tokenBytes]byte
+	token := append(make([]byte, 0, tokenLength), tokenPrefix...)
+	token = hex.AppendEncode(token, binary.BigEndian.AppendUint64(append(raw[:0], s.bits[:]...), version))
+	return string(hex.AppendEncode(token, binary.BigEndian.AppendUint32(raw[:0], crc32.ChecksumIEEE(token))))
 }
 
 // ParseSessionToken returns a token's session and the version that saved it.

@@ -84,3 +84,15 @@ func (d *direction) move(b []byte) (int, error) {
 	}
 	return int(d.moved), nil
 }
+
+// Reserve grows the process's table of files to hold so many, or as many as it may.
+// Each time that the kernel doubles it, every accept and dial waits for tens of milliseconds.
+func Reserve(files int) {
+	var limit unix.Rlimit
+	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil {
+		return
+	}
+	if fd, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, int(min(uint64(files), limit.Cur-1))); err == nil {
+		unix.Close(fd)
+	}
+}

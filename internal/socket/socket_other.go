@@ -6,3 +6,6 @@ import "net"
 
 // Quiet changes nothing here.
 func Quiet(c net.Conn) net.Conn { return c }
+
+// Reserve does nothing here.
+func Reserve(files int) {}

@@ -39,7 +39,7 @@ func (c Cores) of(role pki.Role) (cores []int, each int) {
 	if role == pki.Keeper {
 		return c.keepers, len(c.keepers) / 2
 	}
-	return c.front, len(c.front) / 4
+	return c.front, len(c.front) / 3
 }
 
 func (c Cores) env(role pki.Role) []string {
@@ -63,7 +63,7 @@ func (l *Lab) Confine() (release func(), err error) {
 		err = errors.Join(err, moveThreads(p.latest.Load().Process.Pid, cpuSet(p.cores)))
 		p.acting.Unlock()
 	}
-	procs := runtime.GOMAXPROCS(each)
+	procs := runtime.GOMAXPROCS(len(own) / 4) // and each client brings one
 	return func() { moveThreads(os.Getpid(), &before); runtime.GOMAXPROCS(procs) }, errors.Join(err, moveThreads(os.Getpid(), cpuSet(own)))
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/tollgate/tollgate/client/batch"
 	"github.com/tollgate/tollgate/internal/front/http1"
 	"github.com/tollgate/tollgate/internal/front/rpc"
+	"github.com/tollgate/tollgate/internal/socket"
 	"github.com/tollgate/tollgate/lab/cluster"
 )
 
@@ -19,6 +20,7 @@ func ServeIdle(ctx context.Context) (cluster.Gate, error) {
 	if err := errors.Join(err1, err2); err != nil {
 		return cluster.Gate{}, err
 	}
+	socket.Reserve(16384)
 	plain := http1.New(http1.Each(allowOne), 16384, nil)
 	stream := rpc.New(map[string]rpc.Method{batch.Method: {Open: openAllowAll, Stream: true}})
 	go plain.Serve(web)

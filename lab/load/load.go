@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tollgate/tollgate/internal/pki"
+	"github.com/tollgate/tollgate/internal/socket"
 	"github.com/tollgate/tollgate/lab/cluster"
 	"github.com/tollgate/tollgate/lab/data"
 	"github.com/tollgate/tollgate/lab/record"
@@ -93,6 +94,7 @@ func NewDriver(job Job) (d *Driver, err error) {
 	if len(d.homes) == 0 {
 		return nil, fmt.Errorf("%v names no region and no gate of the cluster", job.For)
 	}
+	socket.Reserve(4 * maxVisits)
 	d.operator = newOperator(d)
 	d.events, err = record.NewEventWriter(job.Record, d.Name())
 	return d, err

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
 	"runtime/debug"
 	"syscall"
 	"time"
@@ -34,7 +35,11 @@ func Drive(ctx context.Context, o Options, part []string, start time.Time) error
 	if err != nil {
 		return err
 	}
-	defer debug.SetGCPercent(debug.SetGCPercent(400)) // a collection here delays calls, and is no fault of a gate
+	// A collection here delays calls, and is no fault of a gate. So they are made rare, the more so the
+	// higher the rate, by some ballast.
+	defer debug.SetGCPercent(debug.SetGCPercent(400))
+	defer runtime.KeepAlive(make([]byte, min(int(job.Scenario.Traffic.Peak(wan.Regions...))*128, 256<<20)))
+	runtime.GC()
 	process := report.Process{Start: job.Start}
 	faults := &saboteur{Options: o, s: job.Scenario, start: job.Start, events: driver.Events()}
 	all, during := errgroup.WithContext(ctx)

@@ -1,6 +1,8 @@
 package forward
 
 import (
+	"bytes"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -19,6 +21,9 @@ var errBody = errors.New(`the body must be empty, or JSON such as {"ttl_seconds"
 // readTTL takes the number quoted or not, as the admin API does. A body that says something else
 // has probably misspelt it, and is not given the default.
 func readTTL(body []byte) (_ time.Duration, ok bool) {
+	if seconds, ok := plainTTL(body); ok {
+		return time.Duration(seconds) * time.Second, true
+	}
 	var fields map[string]json.RawMessage
 	if len(body) > 0 && json.Unmarshal(body, &fields) != nil {
 		return 0, false
@@ -27,6 +32,17 @@ func readTTL(body []byte) (_ time.Duration, ok bool) {
 	}
 	seconds, err := strconv.ParseFloat(strings.Trim(string(fields["ttl_seconds"]), `"`), 64)
 	return time.Duration(uint32(seconds)) * time.Second, err == nil && float64(uint32(seconds)) == seconds
+}
+
+// plainTTL reads the body that nearly every client sends, and makes no garbage.
+func plainTTL(body []byte) (seconds uint64, ok bool) {
+	value, opened := bytes.CutPrefix(body, []byte(`{"ttl_seconds":`))
+	value, closed := bytes.CutSuffix(value, []byte("}"))
+	if value = bytes.TrimPrefix(value, []byte(" ")); !opened || !closed || bytes.HasPrefix(value, []byte("0")) {
+		return 0, false
+	}
+	seconds, err := strconv.ParseUint(string(value), 10, 32)
+	return seconds, err == nil
 }
 
 func (h *handler) sessions(r *http1.Request, w *http1.Response) (wait func()) {
@@ -57,15 +73,13 @@ func (h *handler) startSession(w *http1.Response, ttl time.Duration) {
 		h.write(w)
 		return
 	}
-	body, _ := json.Marshal(struct { // nothing here can fail
-		ID      string    `json:"id"`
-		Token   string    `json:"token"`
-		Version uint64    `json:"version,string"`
-		Expires time.Time `json:"expires_at"`
-	}{s.ID.String(), s.Token, h.check.Answer.Version, s.Expires})
+	body := hex.AppendEncode(append(make([]byte, 0, 256), `{"id":"`...), s.ID[:]) // nothing here needs escaping
+	body = append(append(body, `","token":"`...), s.Token...)
+	body = strconv.AppendUint(append(body, `","version":"`...), h.check.Answer.Version, 10)
+	body = s.Expires.AppendFormat(append(body, `","expires_at":"`...), time.RFC3339Nano)
 	h.begin(w, http.StatusCreated)
 	w.Header("Cache-Control", []byte("no-store"))
-	w.End("application/json", append(body, '\n'))
+	w.End("application/json", append(body, "\"}\n"...))
 }
 
 func (h *handler) endSession(w *http1.Response) {
