@@ -58,14 +58,6 @@ type account struct {
 	book        *book    // the holder's, if that still points back here
 }
 
-// A claim is a region's demand in each window, on which the standing share of its seat is based.
-type claim struct {
-	home  home
-	parts int64 // of a unit
-}
-
-const partsPerUnit = 64
-
 // NewLedger returns the ledger of an empty log.
 func NewLedger() *Ledger {
 	return &Ledger{
@@ -83,6 +75,7 @@ type Entry struct {
 	Mine    bool // of this process's run
 }
 
+// advance takes the time, the writer and the history of an entry.
 func (l *Ledger) advance(e Entry) {
 	if l.history != e.History && l.history != 0 {
 		l.voiding = l.ticks + silence
@@ -134,12 +127,15 @@ func (l *Ledger) put(id ID, limit, cost int64) *account {
 		a.limit, a.cost, a.born = limit, cost, l.roster().number
 	} else if a.limit != limit || a.cost != cost {
 		l.storeAll(a)
-		change, replaced := limit-a.limit, cmp.Or(a.deleted, l.time) // a deletion has replaced the old limit already
+		change := limit - a.limit
+		replaced := cmp.Or(a.deleted, l.time) // a deletion has replaced the old limit already
 		a.limit, a.cost = limit, cost
 		for i := range a.windows {
 			w := &a.windows[i]
 			w.reserve += change
-			w.strict = w.strict || change < 0 && w.start*1000 >= replaced+strictAfter
+			if change < 0 && w.start*1000 >= replaced+strictAfter {
+				w.strict = true
+			}
 			l.fill(a, w)
 		}
 	}
@@ -193,16 +189,6 @@ func (l *Ledger) stand(run uint64, d *nodev1.Demand) {
 	}
 }
 
-// demandOf returns the calls that a region expects in each window.
-func (a *account) demandOf(h home) float64 {
-	for _, c := range a.standing {
-		if c.home == h {
-			return float64(c.parts) / partsPerUnit / float64(a.cost)
-		}
-	}
-	return 0
-}
-
 // span returns the starts of the first and the last window that are frozen and not ended.
 func (l *Ledger) span(a *account) (first, last int64) {
 	length := a.seconds * 1000
@@ -250,6 +236,7 @@ func (l *Ledger) store(a *account, start int64) *window {
 	return w
 }
 
+// storeAll fixes the frozen windows, before a change to what they are derived from.
 func (l *Ledger) storeAll(a *account) {
 	first, last := l.span(a)
 	for start := first; start <= last; start += a.seconds {

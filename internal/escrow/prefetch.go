@@ -49,6 +49,14 @@ func warm(accounts []*account) {
 	}
 }
 
+func warmBooks(books []*book) {
+	var accounts [together]*account
+	for i, b := range books {
+		accounts[i] = b.account
+	}
+	warm(accounts[:])
+}
+
 func fetchAll[T any](items []T) {
 	for i := range items {
 		prefetch.ToWrite(&items[i])

@@ -238,65 +238,6 @@ func (s *Slices) shadow(l *policy.Limit, now clock.Instant) (over bool) {
 
 func (sl *slice) state() nodev1.Supply { return nodev1.Supply(sl.supply.Load()) }
 
-// lack deals with a call that one of its slices cannot pay for.
-func (s *Slices) lack(now clock.Instant, mayWait bool, b *Bill) <-chan struct{} {
-	lacking, hopeless := b.due[:0], false
-	for _, d := range b.due {
-		if d.units.Load() < d.cost() {
-			lacking, hopeless = append(lacking, d), hopeless || s.hopeless(d.slice, now)
-		}
-	}
-	if len(lacking) == 0 && mayWait { // units came, or another call put some back
-		return closed
-	}
-	if mayWait && !hopeless {
-		if answered := s.await(lacking, now); answered != nil {
-			return answered
-		}
-	}
-	b.Reason, b.RetryAfter = policy.QuotaUnavailable, 1
-	for _, d := range lacking {
-		if !hopeless || s.hopeless(d.slice, now) {
-			s.refuse(d, now, b)
-		}
-	}
-	return nil
-}
-
-var closed = func() chan struct{} { c := make(chan struct{}); close(c); return c }()
-
-// hopeless reports whether a call need not wait to hear that the keeper has nothing: it has promised
-// to say when that changes, or has said it lately, or to many calls.
-func (s *Slices) hopeless(sl *slice, now clock.Instant) bool {
-	switch sl.state() {
-	case nodev1.Supply_SUPPLY_SPENT:
-		return true
-	case nodev1.Supply_SUPPLY_DRY:
-		return sl.link.Load() == s.link.Load() || sl.refused.Load() > 4
-	case nodev1.Supply_SUPPLY_EMPTY:
-		return int64(now.Mono) < sl.quietUntil.Load() || sl.refused.Load() > 4
-	}
-	return false
-}
-
-func (s *Slices) refuse(d debit, now clock.Instant, b *Bill) {
-	state, line := d.state(), d.line(0)
-	line.Start = now.Wall / 1e9 / d.meter.seconds * d.meter.seconds
-	if len(b.Lines) == 0 || b.Lines[len(b.Lines)-1].Limit != d.of {
-		b.Lines = append(b.Lines, line)
-		d.seen.Add(d.cost())
-	}
-	d.refused.Add(1)
-	s.remind(d, now)
-	switch {
-	case state == nodev1.Supply_SUPPLY_SPENT && d.current:
-		wait := ((d.start+d.meter.seconds)*1e9 + s.tolerance - now.Wall + 1e9 - 1) / 1e9
-		b.Reason, b.RetryAfter = policy.LimitReached, max(b.RetryAfter, uint32(min(wait, d.meter.seconds)))
-	case b.Reason != policy.LimitReached && state != nodev1.Supply_SUPPLY_MORE && state != nodev1.Supply_SUPPLY_UNKNOWN:
-		b.Reason = policy.ShareEmpty
-	}
-}
-
 // current returns the slice of the window of the gate's clock.
 func (s *Slices) current(l *policy.Limit, now clock.Instant) *slice {
 	var m *meter
@@ -337,16 +278,6 @@ func (s *Slices) meter(l *policy.Limit) *meter {
 }
 
 func (m *meter) learn(l *policy.Limit) { m.limit, m.cost = int64(l.Units), int64(l.Cost) }
-
-// wanted returns the units that calls have ever wanted.
-func (m *meter) wanted() int64 {
-	for i := range m.slots {
-		if sl := m.slots[i].Load(); sl != nil && sl.seen.Load() > 0 {
-			m.seen += sl.seen.Swap(0)
-		}
-	}
-	return m.seen
-}
 
 // slice returns the slice of the nth window since 1970, which may be a new and empty one.
 func (s *Slices) slice(m *meter, l *policy.Limit, n int64, now clock.Instant) *slice {

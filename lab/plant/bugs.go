@@ -47,15 +47,15 @@ var Bugs = []Bug{
 		Name: "mint-a-share-twice", Promise: verify.Bounded, Scenario: "greedy",
 		About: "a keeper that restarts gets a floor again, and what its last run held is forgotten",
 		Edits: []Edit{
-			{"internal/escrow/window.go", "w.grant(s, min(a.floor(len(r.seats)), whole(w.reserve, a.cost)))", "s.granted = a.floor(len(r.seats))"},
+			{"internal/escrow/ledger_window.go", "w.grant(s, a.floor(len(r.seats)), a.cost)", "s.granted = a.floor(len(r.seats))"},
 			{"internal/escrow/ledger.go", "if sum != a.limit {", "if sum < a.limit {"},
-			{"internal/escrow/holder.go", "units -= s.holds()", "units -= 0"},
+			{"internal/escrow/holder_books.go", "units -= s.holds()", "units -= 0"},
 		},
 	},
 	{
 		Name: "spend-what-was-returned", Promise: verify.Bounded, Scenario: "greedy",
 		About: "a keeper goes on handing out units that it gave back to the reserve",
-		Edits: []Edit{{"internal/escrow/holder.go", "p.share.granted - p.returned - p.out", "p.share.granted - p.out"}},
+		Edits: []Edit{{"internal/escrow/holder_books.go", "p.share.granted - p.returned - p.out", "p.share.granted - p.out"}},
 	},
 	{
 		Name: "accept-unknown-sessions", Promise: verify.Sessions, Scenario: "calm",

@@ -45,12 +45,9 @@ type testament struct {
 	claim   uint64        // the Moves that last claimed it
 }
 
-// horizon is the time from which gates ask for a window, in Unix milliseconds.
-func (a *account) horizon(start int64) int64 { return start*1000 - foresight(a.seconds) }
-
 // bound reports whether the log may yet honour a claim that the holder has not seen.
 func (h *Holder) bound() bool {
-	return h.will.heir != 0 || h.ledger.run(h.run).heirOrNone() != 0 ||
+	return h.will.heir != 0 || h.ledger.heirOf(h.run) != 0 ||
 		slices.ContainsFunc(h.unapplied, func(m *nodev1.Moves) bool { return m.Heir != 0 })
 }
 
@@ -93,7 +90,8 @@ func (h *Holder) Consent(c *nodev1.Consent, now clock.Instant) {
 	defer h.mu.Unlock()
 	heir, horizon := h.ledger.run(c.GetHeir()), c.GetWill().GetHorizon()
 	switch w := &h.will; {
-	case heir == nil || c.GetWill().GetRun() != h.run || heir.seq < c.GetClaim():
+	case heir == nil || c.GetWill().GetRun() != h.run: // one of the two runs has ended
+	case heir.seq < c.GetClaim(): // an earlier claim may yet land, with an earlier horizon
 	case heir.id == w.heir:
 		w.horizon, w.consentAt = max(w.horizon, horizon), now.Mono
 	case !h.bound() && horizon >= w.opened:
@@ -110,38 +108,10 @@ func (h *Holder) testify(m *nodev1.Moves, now clock.Instant) {
 	h.testaments = slices.DeleteFunc(h.testaments, func(t testament) bool { return h.ledger.run(t.run) == nil })
 	for i := range h.testaments {
 		t := &h.testaments[i]
-		if t.heardAt != 0 && now.Mono-t.heardAt > heirSilence && m.Gates > 0 && h.ledger.run(t.run).heir == h.run {
+		quiet := t.heardAt != 0 && now.Mono-t.heardAt > heirSilence
+		if quiet && m.Gates > 0 && h.ledger.heirOf(t.run) == h.run {
 			m.Bequests = append(m.Bequests, &nodev1.Bequest{From: t.run, Horizon: t.horizon})
 			t.heardAt, t.claim = 0, m.Seq
 		}
-	}
-}
-
-// A bequest passes one run's shares to another, in the frozen windows that are past a horizon.
-type bequest struct {
-	from, to uint64
-	horizon  int64
-}
-
-// inherit honours a claim, if its maker is still the heir.
-func (r *roll) inherit(heir uint64, b *nodev1.Bequest) {
-	if from := r.run(b.GetFrom()); from.heirOrNone() == heir && from.id != heir {
-		from.heir, from.gates = 0, 0
-		r.seat(roster{bequest: bequest{from.id, heir, b.GetHorizon()}})
-	}
-}
-
-func (r *run) heirOrNone() uint64 {
-	if r == nil {
-		return 0
-	}
-	return r.heir
-}
-
-func (w *window) inherit(a *account, b bequest) {
-	if i := w.find(b.from); i >= 0 && a.horizon(w.start) > b.horizon {
-		units := w.shares[i].holds()
-		w.shares[i].returned += units
-		w.shareOf(b.to).granted += units
 	}
 }

@@ -19,14 +19,25 @@ func (h *Holder) Census(tenant string) {
 	}
 }
 
-// count begins the answer to a census: one review to ask the gates, and one to report.
+// The answer to a census takes two reviews of a book, which counts down through these.
+const (
+	askGates = 2
+	report   = 1
+)
+
+// count begins the answer to a census.
 func (h *Holder) count(tenant string) {
 	for _, a := range h.ledger.tenants[tenant] {
 		if b := h.books[a.id]; b != nil {
-			b.counting = 2
+			b.counting = askGates
 			h.reviewSoon(b)
 		}
 	}
+}
+
+// unreported reports whether the ledger's figures for a share are out of date.
+func (p position) unreported() bool {
+	return p.spent() != p.share.spent || p.sliced() != p.share.sliced || p.refused != p.share.refused
 }
 
 // Windows says where the units of a tenant's limits are at a wall time, as the ledger has it.

@@ -40,7 +40,7 @@ type run struct {
 	seq    uint64 // of the last Moves applied
 	heard  int64  // in ticks
 	gates  uint32
-	heir   uint64
+	heir   uint64 // as its last Moves named it, until that one inherits
 	left   bool
 }
 
@@ -113,12 +113,14 @@ func (r *roll) report(id uint64, gates uint32) {
 
 // seat gives each region's seat to its live run with the most gates. The latest to report wins a
 // tie, so a standby takes over as soon as gates turn to it, before the other is known to be dead.
+// It makes next a roster, if the seats have changed or next has something to pass on.
 func (r *roll) seat(next roster) {
 	seats := make([]seat, 0, 16)
 	for i, a := range r.runs {
 		best := r.lives(&a)
 		for j, b := range r.runs {
-			if best && (b.gates > a.gates || b.gates == a.gates && j > i) && r.lives(&b) && a.home == b.home {
+			ahead := b.gates > a.gates || b.gates == a.gates && j > i
+			if best && ahead && a.home == b.home && r.lives(&b) {
 				best = false
 			}
 		}
@@ -158,4 +160,26 @@ func (r *roll) rosterAt(t int64) roster {
 
 func (r *roll) rostersAfter(number uint64) []roster {
 	return r.rosters[max(number+1, r.rosters[0].number)-r.rosters[0].number:]
+}
+
+// A bequest passes one run's shares to another, in the frozen windows that are past a horizon.
+type bequest struct {
+	from, to uint64
+	horizon  int64
+}
+
+// inherit honours a claim, if its maker is still the heir.
+func (r *roll) inherit(heir uint64, b *nodev1.Bequest) {
+	if from := r.run(b.GetFrom()); from != nil && from.heir == heir && from.id != heir {
+		from.heir, from.gates = 0, 0
+		r.seat(roster{bequest: bequest{from.id, heir, b.GetHorizon()}})
+	}
+}
+
+// heirOf returns the run that may inherit from another, or zero.
+func (r *roll) heirOf(id uint64) uint64 {
+	if run := r.run(id); run != nil {
+		return run.heir
+	}
+	return 0
 }

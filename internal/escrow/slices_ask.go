@@ -15,16 +15,6 @@ const (
 	// With so many unanswered, even what is urgent waits for an answer or a tick. So the slower the
 	// keeper or the way to it, the fewer and larger are the messages.
 	hurriedAsks = 2
-
-	// How long a gate takes its keeper's word that there is nothing to be had.
-	emptyFor = 10 * time.Millisecond
-	dryFor   = TickEvery
-	spentFor = 250 * time.Millisecond
-
-	// keepFor is how many seconds of its demand a gate keeps when its slice is recalled.
-	keepFor = 0.25
-	// refillAt is how many it has left when it asks for more.
-	refillAt = 1.0
 )
 
 // An ask is a Wants that has been sent.
@@ -80,70 +70,9 @@ func (s *Slices) join(sl *slice, now clock.Instant) {
 	}
 }
 
-// urgent reports whether a call is waiting, here or at another gate, or soon will be. Anything else
-// shares a message with others, since a message costs far more than a want.
-func (sl *slice) urgent() bool {
-	switch {
-	case sl.answered != nil || sl.word == everything || sl.word == spare && sl.keep == 0:
-		return true
-	case sl.word == spare || sl.state() == nodev1.Supply_SUPPLY_DRY || sl.state() == nodev1.Supply_SUPPLY_SPENT:
-		return false
-	}
-	return sl.need > 0 || float64(sl.units.Load()) < 3*AskEvery.Seconds()*sl.meter.gauge.rate
-}
-
 func (s *Slices) want(sl *slice, now clock.Instant) {
 	sl.more = true
 	s.enqueue(sl, now)
-}
-
-// remind asks on behalf of calls that do not wait, and only so often however many they are.
-func (s *Slices) remind(d debit, now clock.Instant) {
-	if until := d.quietUntil.Load(); int64(now.Mono) >= until && d.quietUntil.CompareAndSwap(until, int64(now.Mono+emptyFor)) {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		if d.meter.learn(d.of); !d.asked {
-			d.need = max(d.need, d.cost())
-		}
-		s.want(d.slice, now)
-	}
-}
-
-// await asks for what a call lacks. It returns nil if the answer is not worth waiting for.
-func (s *Slices) await(lacking []debit, now clock.Instant) <-chan struct{} {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.keeper != Near {
-		return nil
-	}
-	for _, d := range lacking {
-		d.meter.learn(d.of)
-		if d.units.Load() >= d.cost() {
-			return closed // the answer came while we waited for the lock
-		}
-		overdue := (d.queued || d.asked) && now.Mono-d.since > Patience
-		if overdue || d.state() == nodev1.Supply_SUPPLY_UNKNOWN && int64(now.Mono) < d.quietUntil.Load() {
-			return nil
-		}
-	}
-	last := lacking[len(lacking)-1]
-	if last.answered == nil {
-		last.answered = make(chan struct{})
-	}
-	for _, d := range lacking {
-		if !d.asked {
-			d.need += d.cost()
-			s.want(d.slice, now)
-		}
-	}
-	return last.answered
-}
-
-func (sl *slice) wake() {
-	if sl.answered != nil {
-		close(sl.answered)
-		sl.answered = nil
-	}
 }
 
 // Wants returns the next message for the keeper, or nil. It is good until the next call.
@@ -171,31 +100,28 @@ func (s *Slices) Wants(now clock.Instant) *nodev1.Wants {
 	return m
 }
 
+// describe writes the want of one slice, which then awaits its answer.
 func (s *Slices) describe(sl *slice, now clock.Instant, w *nodev1.Want) {
 	m := sl.meter
-	cost, rate := m.cost, 0.0
-	if wanted := m.wanted() + sl.need; wanted > 0 { // the gauge starts with the first call
-		if rate = m.gauge.read(wanted, cost, now.Mono); m.seconds > longWindow {
-			rate = min(rate, m.gauge.proven(cost))
-		}
-	}
-	if w.Back = 0; sl.word >= spare {
-		var keep int64
-		if sl.word == spare {
-			keep = max(sl.keep, demand(rate, keepFor, 0, cost))
-		}
-		if back := sl.units.Load() - keep - sl.need; back > 0 && sl.take(back) {
-			w.Back = back
-		}
-	}
+	rate := m.rate(sl.need, now)
+	w.Back = sl.giveBack(sl.surplus(rate))
 	has := sl.units.Load()
 	w.Account, w.Start, w.Limit, w.Rate, w.Refused = string(m.id), sl.start, sl.limit, float32(rate), sl.refused.Swap(0)
 	w.Has, w.Need = max(0, has), max(0, sl.need-has)
-	w.More = !s.leaving && (w.Need > 0 || sl.word == offered || sl.more && sl.word == nothing)
-	if s.keeper == Far && w.More && m.seen > 0 && m.idle <= 0 {
-		w.Need = max(w.Need, cost-has) // no call will wait for it, so it has to be here first
+	wantsMore := w.Need > 0 || sl.word == offered || sl.more && sl.word == nothing
+	w.More = wantsMore && !s.leaving
+	if inUse := m.seen > 0 && m.idle <= 0; inUse && w.More && s.keeper == Far {
+		w.Need = max(w.Need, m.cost-has) // no call will wait for it, so it has to be here first
 	}
 	sl.queued, sl.asked, sl.more, sl.word = false, true, false, nothing
+}
+
+// giveBack takes units out of a slice before the keeper is told of them. It gives none if a call got there first.
+func (sl *slice) giveBack(units int64) int64 {
+	if units > 0 && sl.take(units) {
+		return units
+	}
+	return 0
 }
 
 // Receive takes a message from the keeper. An answer that is repeated or overtaken is ignored.
@@ -253,39 +179,12 @@ func (sl *slice) receive(units, elsewhere int64, supply nodev1.Supply, now clock
 	sl.elsewhere.Store(elsewhere)
 	has, cost := sl.units.Add(units), sl.meter.cost
 	sl.fed = sl.fed || has > 0
-	var quiet time.Duration
-	switch {
-	case supply == nodev1.Supply_SUPPLY_SPENT:
-		quiet = spentFor
-		if has < 0 && sl.units.CompareAndSwap(has, 0) { // calls in shadow that turn out to have been over
-			sl.refused.Add(-has / cost)
-		}
-	case supply == nodev1.Supply_SUPPLY_MORE || sl.need == 0: // the keeper must hear of the first call that goes without
-	case supply == nodev1.Supply_SUPPLY_DRY:
-		quiet = dryFor
-	default:
-		quiet = emptyFor
+	if supply == nodev1.Supply_SUPPLY_SPENT && has < 0 && sl.units.CompareAndSwap(has, 0) {
+		sl.refused.Add(-has / cost) // calls in shadow that turn out to have been over
 	}
-	sl.quietUntil.Store(int64(now.Mono + quiet))
+	sl.quietUntil.Store(int64(now.Mono + sl.quiet(supply)))
 	sl.supply.Store(int32(supply))
 	sl.low.Store(sl.lowWater(has))
-}
-
-// lowWater is how few units a slice may come down to before the keeper hears of it again.
-func (sl *slice) lowWater(has int64) int64 {
-	m := sl.meter
-	switch {
-	case m.seconds <= briefWindow && has <= fewCalls*m.cost && sl.state() != nodev1.Supply_SUPPLY_MORE:
-		return 0 // there is nothing to ask for, and no time to draw
-	case m.gauge.at == 0:
-		return has // the first call starts the gauge
-	}
-	// When half is gone, but not while what is left would outlast a change of keeper.
-	low := min((has-sl.need+1)/2, 2*m.cost+demand(m.gauge.rate, refillAt, 3, m.cost))
-	if m.seconds <= briefWindow || m.gauge.rate == 0 { // or as soon as more is gone than the gauge explains
-		low = max(low, has-sl.need-fewCalls/2*m.cost-demand(m.gauge.rate, float64(m.seconds), 3, m.cost))
-	}
-	return low
 }
 
 // Shed gives back what the gate will not use at once of its long windows. A gate that begins to drain
@@ -293,7 +192,7 @@ func (sl *slice) lowWater(has int64) int64 {
 func (s *Slices) Shed(now clock.Instant) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.giveBack(spare, longWindow, now)
+	s.recallAll(spare, longWindow, now)
 }
 
 // Surrender has every slice of a current window given back, for a gate that is shutting down.
@@ -301,10 +200,11 @@ func (s *Slices) Surrender(now clock.Instant) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.calendar, s.leaving = nil, true
-	s.giveBack(everything, 0, now)
+	s.recallAll(everything, 0, now)
 }
 
-func (s *Slices) giveBack(how word, longerThan int64, now clock.Instant) {
+// recallAll acts as if the keeper had recalled every slice of a window that is longer than so many seconds.
+func (s *Slices) recallAll(how word, longerThan int64, now clock.Instant) {
 	for _, m := range s.byID {
 		for i := range m.slots {
 			if sl := m.slots[i].Load(); sl != nil && m.seconds > longerThan && (sl.start+m.seconds)*1e9 > now.Wall {

@@ -9,8 +9,7 @@ import (
 	"github.com/tollgate/tollgate/internal/clock"
 )
 
-// This file is the holder's judgement of when to draw and when to return. Nothing in it bears on the
-// bound. journal/dividing-a-limit.md has the measurements behind the numbers.
+// When a holder draws from the reserve, and when it returns.
 
 // Seconds of a region's own demand.
 const (
@@ -28,29 +27,9 @@ const (
 	trustFor = time.Second
 	// refusingFor is how long one refusal shows that a region is out.
 	refusingFor = time.Second
-	// shortWindow is the longest, in seconds, in which a floor may be gone before a draw can arrive.
-	// Only such windows have standing shares.
-	shortWindow = 10
-	// briefWindow is the longest in which a retry is likely to fall in another window.
-	briefWindow = 2
-	// fewCalls is how many are not worth a move in a brief window.
-	fewCalls = 8
-	// negligible is the calls in a window that are not worth a claim.
-	negligible = 0.02
-	// longWindow is the longest that may lose a tenth of its limit to a dead region.
-	longWindow = 120
 	// tooLate is the seconds left of a window in which a draw would not be back.
 	tooLate = 0.3
-	// edges is what charging both windows at each edge adds to a window's demand, in seconds.
-	edges = 0.05
 )
-
-// demand is the units that a rate will want over some seconds, with a margin of so many standard
-// deviations for calls that come at random.
-func demand(rate, seconds, deviations float64, cost int64) int64 {
-	mean := rate * seconds
-	return whole(units(mean+deviations*math.Sqrt(mean*float64(cost))), cost)
-}
 
 // ahead is how many seconds of calls are still to be charged to the window.
 func (p position) ahead(now clock.Instant) float64 {
@@ -58,6 +37,9 @@ func (p position) ahead(now clock.Instant) float64 {
 	return max(0, min(length, length+float64(p.start*1e9-now.Wall)/1e9)+edges)
 }
 
+func (p position) begun(now clock.Instant) bool { return p.start*1e9 <= now.Wall }
+
+// rate is the demand of all the holder's gates, in units a second.
 func (b *book) rate(now clock.Instant) (rate float64) {
 	for _, f := range b.flows {
 		if now.Mono < f.until && !f.gate.gone {
@@ -114,14 +96,14 @@ func (h *Holder) outlook(b *book, p position, now clock.Instant) outlook {
 		position: p, pressure: h.pressure(p.window), rate: b.rate(now), ahead: p.ahead(now), floor: h.floor(a),
 		onHand: p.onHand(now), allSpent: h.remaining(p) < a.cost,
 	}
-	// A region that will be out before a draw can come back is as good as refusing.
-	o.refusing = recently(p.refusedAt, now, refusingFor) && p.left() < a.cost ||
-		o.onHand < demand(o.rate, min(direBelow, o.ahead), 0, a.cost)
-	retrying := a.seconds <= briefWindow && recently(b.refusedAt, now, retryWithin) && p.start*1e9 > now.Wall
+	retrying := a.brief() && !p.begun(now) && recently(b.refusedAt, now, retryWithin) // after a refusal in an earlier window
 	if retrying || recently(p.refusedAt, now, retryWithin) {
 		o.least = a.cost
 	}
-	o.refusing = o.refusing || retrying && o.onHand < a.cost && o.floor == 0
+	out := recently(p.refusedAt, now, refusingFor) && p.left() < a.cost
+	dire := o.onHand < demand(o.rate, min(direBelow, o.ahead), 0, a.cost) // it will be out before a draw is back
+	noneForRetry := retrying && o.onHand < a.cost && o.floor == 0
+	o.refusing = out || dire || noneForRetry
 	return o
 }
 
@@ -135,7 +117,7 @@ func (o *outlook) keep() int64 {
 	switch {
 	case o.allSpent && o.window.reserve < 0:
 		return 0
-	case o.pressure.refusing && o.account.seconds <= briefWindow && o.floor > 0:
+	case o.pressure.refusing && o.account.brief() && o.floor > 0:
 		return o.demand(keepIfAsked, 0.5) + cost
 	case o.pressure.refusing:
 		return o.demand(keepIfDire, 1)
@@ -151,7 +133,7 @@ func (o *outlook) surplus() int64 {
 	if o.pressure.units <= 0 {
 		return 0
 	}
-	if o.barred() && !o.allSpent {
+	if o.window.barred() && !o.allSpent {
 		return whole(min(o.left()-min(o.floor, whole(o.account.limit/16, cost)), o.pressure.units+cost-1), cost)
 	}
 	return whole(min(o.onHand-o.keep(), o.pressure.units+cost-1), cost)
@@ -160,7 +142,7 @@ func (o *outlook) surplus() int64 {
 // gather recalls slices, and reports whether there is a reason to. Several gates give up all that
 // they can, so that it goes to whichever needs it. A sole gate gives up only what the region would.
 func (h *Holder) gather(o *outlook, surplus int64, now clock.Instant) bool {
-	switch all := o.barred() || o.allSpent; {
+	switch all := o.window.barred() || o.allSpent; {
 	case o.sliced() == 0 || o.pressure.units <= 0 && !o.refusing:
 		return false
 	case all || !h.sole():
@@ -175,29 +157,37 @@ func (h *Holder) gather(o *outlook, surplus int64, now clock.Instant) bool {
 	return true
 }
 
-func (o *outlook) barred() bool { return o.window.strict && o.window.reserve < 0 }
-
-// shortfall is what the region would like to draw, and whether it is low enough to ask. While the
-// reserve can afford it, a region in use keeps a floor in hand against a burst.
+// shortfall is what the region would like to draw, and whether it is low enough to ask.
 func (o *outlook) shortfall() (units int64, low bool) {
 	cost := o.account.cost
-	var cushion int64
-	if o.out > 0 && o.onHand < o.demand(math.Inf(1), 3)+2*cost && o.account.seconds > shortWindow {
-		cushion = whole(min(max(o.floor, 2*cost), o.window.reserve/2), cost)
+	if o.account.brief() {
+		return o.briefShortfall()
 	}
-	units = whole(max(o.demand(drawUpTo, 3), cushion)-o.onHand+cost-1, cost)
+	cushion := o.cushion()
+	units = wholeUp(max(o.demand(drawUpTo, 3), cushion)-o.onHand, cost)
 	if o.refusing {
-		units = max(units, cost)
+		return max(units, cost), true
 	}
-	ample := whole(o.demand(drawUpTo, 4)-o.onHand+cost-1, cost)
-	if o.account.seconds <= briefWindow && o.ahead > float64(o.account.seconds) && o.window.reserve >= ample {
+	return units, o.onHand < o.demand(drawBelow, 1.5) || o.onHand < cushion/3+min(cushion, 1)
+}
+
+// cushion is what a region in use keeps in hand against a burst: a floor, while the reserve can afford it.
+func (o *outlook) cushion() int64 {
+	cost := o.account.cost
+	if o.account.seconds <= shortWindow || o.out == 0 || o.onHand >= o.demand(math.Inf(1), 3)+2*cost {
+		return 0
+	}
+	return whole(min(max(o.floor, 2*cost), o.window.reserve/2), cost)
+}
+
+// briefShortfall is more sparing, since a move is dear for what little of the window it serves.
+func (o *outlook) briefShortfall() (units int64, low bool) {
+	ample := wholeUp(o.demand(drawUpTo, 4)-o.onHand, o.account.cost)
+	if o.ahead > float64(o.account.seconds) && o.window.reserve >= ample {
 		// It was frozen without our standing share, as after a takeover. There is plenty, and still time.
 		return ample, o.onHand < o.demand(drawUpTo, 2)
 	}
-	if o.account.seconds <= briefWindow { // a move is dear, for what little of the window it serves
-		return whole(o.demand(drawUpTo, 1.5)-o.onHand+cost-1, cost), o.onHand < o.demand(drawBelow, 0.5)
-	}
-	return units, o.refusing || o.onHand < o.demand(drawBelow, 1.5) || o.onHand < cushion/3+min(cushion, 1)
+	return wholeUp(o.demand(drawUpTo, 1.5)-o.onHand, o.account.cost), o.onHand < o.demand(drawBelow, 0.5)
 }
 
 // draw is the shortfall, if it is time to ask for it.
@@ -208,51 +198,65 @@ func (h *Holder) draw(o *outlook) int64 {
 	return 0
 }
 
-// routine reports whether a window that a gate has just asked about gives no cause for a review.
-// It is far cheaper to see that now, while the account is in the cache.
-func (h *Holder) routine(b *book, p position, now clock.Instant) bool {
-	o := h.outlook(b, p, now)
-	if h.draw(&o) > 0 || o.pressure.units > 0 || o.refusing && o.sliced() > 0 && !h.sole() || o.least > 0 || p.share.unmet() > 0 {
-		return false
-	}
-	// A brief window that needed a move says that those frozen after it will too.
-	_, claim := h.standing(b, p.account, now)
-	return p.account.seconds > shortWindow || p.seq == 0 && !claim
-}
-
 // plan returns the move to make in a window, or else whether to look again even if nothing happens.
 func (h *Holder) plan(b *book, p position, now clock.Instant) (_ *nodev1.Move, watch bool) {
 	o := h.outlook(b, p, now)
-	unmet, cost := p.share.unmet(), p.account.cost
 	surplus := o.surplus()
-	watch = h.gather(&o, surplus, now)
-	if surplus = whole(min(surplus, p.left()), cost); surplus > 0 && (surplus >= min(o.pressure.units, p.left()/8) || o.barred()) {
-		p.returned += surplus
-		return p.move(0, false), false
+	gathering := h.gather(&o, surplus, now)
+	if surplus = p.afford(surplus); o.worthReturning(surplus) {
+		return p.giveUp(surplus), false
 	}
-	watch = watch || !o.allSpent && (o.rate > 0 || o.least > 0) && (unmet > 0 || o.pressure.units > 0 && p.left() > 0)
-	shortfall, _ := o.shortfall()
-	switch {
-	case o.allSpent || o.ahead < tooLate:
-	case h.draw(&o) > 0 && (unmet < (shortfall+1)/2 || o.refusing && !p.share.refusing):
-		return p.move(shortfall, o.refusing), false
-	case shortfall == 0 && (unmet > 2*cost || unmet > 0 && p.share.refusing):
-		return p.move(0, false), false
+	if move := h.redraw(&o); move != nil {
+		return move, false
 	}
 	// Once every region has said that it is out, all know that the window is spent.
-	if o.pressure.drawing && p.left()+p.sliced() < cost && p.share.spent < p.spent() && o.ahead > 1 {
+	unmet := p.share.unmet()
+	if o.pressure.drawing && p.left()+p.sliced() < p.account.cost && p.share.spent < p.spent() && o.ahead > 1 {
 		return p.move(unmet, p.share.refusing), false
 	}
-	return nil, watch
+	inUse := !o.allSpent && (o.rate > 0 || o.least > 0)
+	contested := unmet > 0 || o.pressure.units > 0 && p.left() > 0
+	return nil, gathering || inUse && contested
 }
 
-func (p position) move(draw int64, refusing bool) *nodev1.Move {
-	m := &nodev1.Move{
-		Account: string(p.account.id), Start: p.start, Returned: p.returned,
-		Spent: p.spent(), Sliced: p.sliced(), Refused: p.refused,
+func (o *outlook) worthReturning(units int64) bool {
+	return units > 0 && (units >= min(o.pressure.units, o.left()/8) || o.window.barred())
+}
+
+// redraw returns a move if the draw that the share has in line, if any, is far from what it now needs.
+func (h *Holder) redraw(o *outlook) *nodev1.Move {
+	if o.allSpent || o.ahead < tooLate {
+		return nil
 	}
-	if draw > 0 {
-		m.Target, m.Refusing = p.share.granted+draw, refusing
+	shortfall, _ := o.shortfall()
+	unmet := o.share.unmet()
+	tooLittle := unmet < (shortfall+1)/2 || o.refusing && !o.share.refusing
+	needless := shortfall == 0 && (unmet > 2*o.account.cost || unmet > 0 && o.share.refusing)
+	switch {
+	case tooLittle && h.draw(o) > 0:
+		return o.move(shortfall, o.refusing)
+	case needless:
+		return o.move(0, false)
 	}
-	return m
+	return nil
+}
+
+// futile reports whether a draw in a brief window would only trade one refusal for another: because
+// it is for a single call, or because the tenant is over its limit, and the region has its fair part.
+func (h *Holder) futile(o *outlook, draw int64) bool {
+	a := o.account
+	if !a.brief() {
+		return false
+	}
+	if o.floor > 0 && o.share.holds() > 0 && draw < 2*a.cost {
+		return true
+	}
+	calls, claimed, mine := float64(a.limit/a.cost), 0.0, h.claimed(a)
+	for _, s := range h.ledger.roster().seats {
+		claimed += a.demandOf(s.home)
+	}
+	asClaimed := math.Sqrt(o.rate*float64(a.seconds)/float64(a.cost)) < 1.1*math.Sqrt(mine)+0.5
+	over := claimed > calls && (o.floor > 0 || claimed > calls+1.5) // on an undivided limit, a caller and its retry are not
+	fair := float64(o.share.holds()/a.cost) > 0.75*mine*calls/claimed-1.5
+	return over && fair && asClaimed && o.window.reserve < a.cost
 }

@@ -36,11 +36,7 @@ func (m *meter) appointment(start int64, now clock.Instant) appointment {
 	return appointment{now.Mono + time.Duration(start*1e9-now.Wall) - m.early, start, m}
 }
 
-// Gates ask for a window between its foresight and lastCall milliseconds before it starts.
-const lastCall = 400
-
-func foresight(seconds int64) int64 { return lastCall + min(lead*2/3, seconds*400) }
-
+// early is how long before each window to ask for it.
 func early(id ID, seconds int64) time.Duration {
 	return time.Duration(lastCall+int64(crc32.ChecksumIEEE([]byte(id)))%(foresight(seconds)-lastCall)) * time.Millisecond
 }
