@@ -42,8 +42,8 @@ keeper copied the state within a second, and then nothing showed that it had bee
 - *Those with state count,* and say in their reports whether it may be copied. We took this: the empty stay empty, so nothing need be
   stored, and `vouch` keeps its meaning, which is that a disk that is there can be trusted.
 
-A new or restored history has one disk by design, so it is exempt until it has an entry, and it gets none until every voter has a
-copy. An empty keeper waits one round trip longer. Old disks are still not noticed, nor is a disk that is lost just after another has been refilled from a laggard.
+A voter that has never begun a run had nothing to lose, which covers a new history, a restored one and a newcomer. (We first exempted
+only a history with no entries, and seed 21308 of `members` promoted two empty newcomers.) An empty keeper waits one round trip longer. Old disks are still not noticed, nor is a disk that is lost just after another has been refilled from a laggard.
 
 ## Checked
 

@@ -52,8 +52,8 @@ cannot show. A dial now starts a fresh attempt every 200 ms (fc82f37). The worst
 
 **Loss fed on itself.** A keeper that sees no progress for a second sends its whole queue again, and the leader appended every
 copy. On `harsh` the log reached 783,000 entries, changes paused for 15, 22 and 23 s, and 3,801 calls were `stale`. With copies
-dropped (2262231) it reached 149,000. We took that for the whole cause, and it is not: one pause of 17 s remains, and we have not
-found why. The lab gives a change 3 s before it tries elsewhere, so a pause may be a log that moves but lags by more than that.
+dropped (2262231) it reached 149,000. We took that for the whole cause, and it is not: one pause of 17 s remains, and we found
+why [only later](#three-slow-recoveries-explained). The lab gives a change 3 s before it tries elsewhere, so a pause may be a log that moves but lags by more than that.
 
 **A replaced gate seemed to take 23 s,** though its log said 1.5 s. The generator was still retransmitting to the old machine (ac5cb55).
 
@@ -76,10 +76,46 @@ The verifier found no violation in 26 million answers on each.
 
 One heal missed its bar, by less than the 150 ms by which heals are dated early; the next worst took 1.64 s. The pause of 17 s
 did not recur, which one run cannot call a fix. The return from a blackout got slower: on `normal`, keepers took 1.4 to 2.1 s from
-their start to begin recovering, against 0.8 s before, with about as much log to replay. We have not found why.
+their start to begin recovering, against 0.8 s before, with about as much log to replay. The next section says why.
 
 The [outside audit](audit-1.md) watched a fourth cluster for 90 s on `normal`, through a cut of one region for 9 s and a power loss in all five.
 Every promise held, over 48,926 calls, 1,112 edits and 392 sessions.
+
+## Three slow recoveries, explained
+
+Two clusters ran side by side on machines of 2 cores, under the load above and the same faults. "Before" is 65f77e8's product, and "after" is df53dc9's,
+or a little earlier or later. The verifier found no violation in any run. Each cell is one or two runs.
+
+| | Before | After |
+|---|---|---|
+| Deciding again after a cut of 10 s, `harsh`, 22 heals | 0.98 to **2.07 s** | 0.72 to 1.25 s |
+| After all five had their power back, the last gate, `harsh` | 3.6 to 4.9 s | 3.1 to 3.3 s |
+| The same on `normal` | 3.2 to 3.3 s | 2.0 to 2.2 s |
+| `harsh`, 10% loss at every server: what the leader sent in two minutes, with BBR | 173 MB | 36 MB |
+| Its longest send queue | 4.2 MB | 0.26 MB |
+| `harsh`, 10% loss each way and 2 Mbit/s between regions: longest pause in changes | **52 s** | 5.3 s |
+| Changes of unknown outcome; `stale` answers of 4M | 1,992; 121,290 | 3; 2,433 |
+
+**The heal.** The gates' logs showed each choosing a distant keeper, and leaving it 25 ms later. A spare's feed lane had broken in the
+cut, and was never dialled again, because it waited for a lock that the chosen keeper's lane held. Fixing that alone gave 1.65 s at worst, and
+[asking for the feed early](gate-failover.md) the rest. We had expected the cost to be in TCP and TLS.
+
+**The power cut.** The state has no write-ahead log, and Pebble flushes only a full memtable. In the second campaign some keepers had never flushed, and
+replayed the import and all since; in the first, most had flushed after it. Replaying 25,000 entries took 0.5 to 1.4 s here. Moving the heap to huge pages,
+which was new, took 0.2 to 0.4 s of the same second. A late keeper then cost more than its lateness: the best log campaigned before it could vote, and tried again only a second
+later. Now old rows are flushed, and the campaign comes the moment that it can be won. What is left is about ten round trips: two to dial, two to hear everyone,
+two to elect, and the rest to begin each run and prove it. We did not see 5.2 s again, so the shares of these causes in it are inferred.
+
+**The pause.** It was no storm of elections, since the term had not changed. Loss makes a lane slow, and three timers took slow for lost. Raft sends a probe
+again, with up to 1 MiB, at every heartbeat; a fetch was repeated every 700 ms; and the whole outbox every second. The copies queued behind their originals and delayed
+the next message, which was copied in turn. With loss alone, today's smaller log survived that, so we narrowed the links until it did not.
+Now [nothing is repeated while it may be on its way](links.md).
+
+**What loss still costs.** At 10% on `harsh`, a distant lane is silent for 1.5 s every half minute or so, and is dialled again. The slowest changes in a hundred take 5 to 9 s, as before.
+Gates go `stale` for a second or two now and then: 3,309 and 23,615 answers of 4M in two runs, against 10,470 and 732 before, which shows no gain.
+
+At 74eb023 one run on `normal` had power losses, capped disks, 11 heals (0.88 s at worst) and loss. The verifier passed 10.2M answers, and the outside audit,
+on the cluster beside it, 159,374.
 
 ## What this did not show
 

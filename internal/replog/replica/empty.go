@@ -2,29 +2,24 @@ package replica
 
 import (
 	"fmt"
-	"slices"
 	"strings"
-
-	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 )
 
 // No promise covers the loss of a majority of disks, but it must not pass in silence. So a keeper
-// withholds its state from empty ones unless a majority of voters holds some, or an operator has
+// withholds its state from empty ones unless it has heard a majority that has lost nothing, or an operator has
 // vouched for it. Those that are empty then stay so, through any restart, and nobody can be elected.
 // Old disks cannot be told from good ones, and are not caught.
 
 // withholds reports whether an empty keeper must not copy our state.
 func (r *Replica) withholds() bool {
-	return r.decided.Position != nil && !r.atGenesis() && !r.restart.vouched && !r.majorityHoldsState()
+	return r.decided.Position != nil && !r.restart.vouched && !r.mostDisksRemain()
 }
 
-func (r *Replica) majorityHoldsState() bool {
-	return r.majority(func(p *peer) bool { return p == nil || !r.unheard(p) && !p.empty() })
-}
-
-// atGenesis reports whether the history was just founded or restored, and so has had only one disk.
-func (r *Replica) atGenesis() bool {
-	return r.log.last.Index == r.decided.Index && !slices.ContainsFunc(r.Members(), func(m *nodev1.Member) bool { return m.Run != 0 })
+// mostDisksRemain counts a voter that has never run, as in a new or restored history: it had nothing to lose.
+func (r *Replica) mostDisksRemain() bool {
+	return r.majority(func(p *peer) bool {
+		return p == nil || r.decided.member(p.name).GetRun() == 0 || !r.unheard(p) && !p.empty()
+	})
 }
 
 func (p *peer) empty() bool { return p.last().Index == 0 }
@@ -56,7 +51,7 @@ func (r *Replica) lostDisks() (advice string) {
 }
 
 func (r *Replica) considerLostDisks() {
-	r.restart.vouched = r.restart.vouched && !r.majorityHoldsState() // the word was for one loss
+	r.restart.vouched = r.restart.vouched && !r.mostDisksRemain() // the word was for one loss
 	advice := r.lostDisks()
 	if advice != "" && !r.restart.alarmed {
 		r.Logger.Error("a majority of disks is lost", "waiting_for", advice)

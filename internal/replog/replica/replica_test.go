@@ -88,7 +88,7 @@ func (s *solo) hear(report *nodev1.Report, from ...string) {
 }
 
 func (s *solo) reporting(history uint64, report *nodev1.Report) *nodev1.PeerMessage {
-	m := &nodev1.Report{Nonce: 2, Round: int64(s.now.Mono), EchoNonce: s.Nonce, EchoRound: int64(s.now.Mono), LastTerm: 1, LastIndex: 1}
+	m := &nodev1.Report{Nonce: 2, Round: int64(s.now.Mono), EchoNonce: s.Nonce, EchoRound: int64(s.now.Mono)}
 	proto.Merge(m, report)
 	return &nodev1.PeerMessage{History: history, Kind: &nodev1.PeerMessage_Report{Report: m}}
 }

@@ -107,8 +107,6 @@ func (r *Replica) considerRestart() {
 		term = max(term, p.report.Term)
 		// Where there is a leader, waiting will do. And we must know the newest voters, to ask them all.
 		ready = ready && p.report.Leader == "" && p.report.Commit <= r.decided.Index
-		// A history does not begin until every voter has a copy, so one that is empty later has lost it.
-		ready = ready && !(r.atGenesis() && r.isVoter(p) && p.empty())
 	}
 	if ready && r.restart.began == 0 && !r.othersSuffice() {
 		r.Logger.Info("recovering: too few keepers are current", "best_index", r.restart.floor.Index, "vouched", len(r.voters(func(p *peer) bool { return p.excused })) > 0)
