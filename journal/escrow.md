@@ -53,6 +53,21 @@ is behind, deletion and rebirth, units given back to another keeper than gave th
 restore, and calls that race an edit. None was found. What carries the lowering is worth stating: *a slice marked with a limit holds only units that
 were lent under that limit or a lower one.*
 
+## A third reading: wills and pages
+
+It found one way to lend a share twice, and two ways in which a wrong clock spoiled a will ([bugs](bugs.md)). The first lay between two holds
+of a lock, where no simulation goes, so `race_test.go` now runs two holders on real goroutines. The will's own three rules held, and so did the pages.
+
+Six mutants of the will were tried: nothing withheld, consent taken ahead of a claim, consent taken short of what was lent, a holder that is free
+as soon as it dismisses, a claim honoured from any run, and a holder that overlooks a bequest. `TestTheBoundHoldsWhenTheLivingAreInherited` catches all six.
+24 seeds of the plot `heirs` caught only the last, since few windows fill in a storm. With a spell of quarrels alone before the storm they catch four:
+all but the second and third.
+
+**Left.** Rosters are kept for a day, and nothing else limits their number: each change of seat and each bequest adds one. A window that has not been
+stored is derived through all that were made since it froze, under the lock. On a shared machine that took 6 µs for 100 rosters, 61 µs for 1,000 and
+0.44 ms for 10,000. Windows of a minute see few. But gates that changed between a region's two keepers every second, for hours, would make each look
+at a daily limit that slow until the day ended.
+
 ## Is the test any good?
 
 `TestTheBoundHolds` floods three tenants through kills, pauses, cuts, elections, snapshots, old disks, edits, clock steps, and repeated

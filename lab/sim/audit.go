@@ -55,6 +55,10 @@ type spending struct{ all, onTime uint64 }
 // playQuota floods two tenants through a storm, in which their limits are edited and gates' clocks step.
 func (w *world) playQuota() {
 	w.startQuota()
+	w.quotaStorm()
+}
+
+func (w *world) quotaStorm() {
 	via := w.working()
 	for account, a := range accounts {
 		w.put(via, account, pick(w, a.limits), 1)

@@ -15,7 +15,7 @@ type heirs struct {
 	bequests  uint64                    // the last roster that held one
 }
 
-// playHeirs is playQuota with three keepers and three gates in one region, and two or three keepers in
+// playHeirs is the storm of playQuota, with three keepers and three gates in one region, and two or three keepers in
 // another. Gates go back and forth between them, and they lose touch, so the living are inherited too.
 func (w *world) playHeirs() {
 	w.heirs = &heirs{estranged: map[*keeper]time.Duration{}}
@@ -32,18 +32,26 @@ func (w *world) playHeirs() {
 		w.gates = append(w.gates, g)
 		g.start()
 	}
-	w.after(time.Second, w.quarrel)
-	w.playQuota()
+	w.startQuota()
+	w.put(w.working(), 0, 60, 1)
+	w.quarrel()
+	w.wait(10 * time.Second) // in a storm few windows fill, and a share that is lent twice seldom shows
+	w.quotaStorm()
 }
 
 func (w *world) quarrel() {
 	if w.calm {
 		return
 	}
-	if w.chance(0.4) {
-		w.heirs.estranged[pick(w, w.keepers)] = w.now + w.between(0, 2*time.Second)
-	} else {
-		pick(w, w.gates).till.favourite = w.rand.IntN(len(w.keepers))
+	k, g := pick(w, w.keepers), pick(w, w.gates)
+	switch w.rand.IntN(10) {
+	case 0: // it asks for windows past any horizon
+		g.skew = w.between(0, 3*time.Second)
+		w.after(w.between(0, time.Second), func() { g.skew %= tolerance })
+	case 1, 2, 3, 4:
+		w.heirs.estranged[k] = w.now + w.between(0, 2*time.Second)
+	default:
+		g.till.favourite = w.rand.IntN(len(w.keepers))
 	}
 	w.after(w.between(0, 200*time.Millisecond), w.quarrel)
 }
