@@ -8,6 +8,8 @@ wrk2, k6) speak no batch stream and cannot record each answer with its version, 
 
 All figures here are from a busy shared machine (load average 80 to 100 on 32 cores).
 
+Since then a client sleeps in `nanosleep` on a processor of its own, and polls its stream too: see [tail.md](tail.md).
+
 ## Keeping time
 
 | Asking for 250 µs | Slept |

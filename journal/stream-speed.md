@@ -1,7 +1,7 @@
 # Two million a second on one machine
 
 **The rate is reached, and the tail is not.** The stream decides 2M calls a second at about twice the decisions a
-CPU-second that it began with, but p99.9 is tens of milliseconds, against a bar of 5.
+CPU-second that it began with, but p99.9 is tens of milliseconds, against a bar of 5. [tail.md](tail.md) is what came next.
 
 Unless they say otherwise, figures are single runs of 12 to 20 s on a 32-core AMD EPYC VM that ran nothing else: `steady`
 at its full rate with all 120,000 tenants and 300,000 rules, **but 2M keys, 100,000 sessions and no burst of new ones**, so
