@@ -33,7 +33,7 @@ of the scheduler. A message and its answer woke about nine threads.
 headers, as it does for grpc-go; ours are the order of frames, flow control and bounds, some 900 lines. The goroutine that reads a
 message decides it and writes the answer. Only when it has been over 80% busy for half a millisecond does it queue for workers,
 so overload is handled as before. It serves Envoy too, so there is one path. It is tested against grpc-go and net/http as
-clients and against real Envoy, and `FuzzFrames` ran 900,000 inputs. It has no compression, and ignores metadata and deadlines.
+clients, and once by hand against nghttp2, **but not against Envoy itself**. `FuzzFrames` ran 900,000 inputs. It has no compression, and ignores metadata and deadlines.
 
 **The runtime's monitor** wakes when an idle process makes any system call, and then polls every 20 µs. Package `socket` reads and
 writes without telling it, and the HTTP loop keeps its core for 20 ms after a request.
@@ -80,11 +80,12 @@ put in place when the limit arrives, slow calls at the start went from between 6
 
 Over HTTP the start and the burst of sessions stalled in the generator, as its pools grew. Linux waits for every core each time that it
 doubles a process's table of files, so gates and the lab now grow theirs beforehand. We did not measure that by itself. With keepers
-on their own cores and the fix of the huge pages, the burst's worst second at 350,000 a second had a p99.9 of 37 ms, where p99 had been 230 to 570.
+on their own cores and the fix of the huge pages, the burst's worst second at 350,000 a second had a p99.9 of 37 ms, where p99 had been 230 to 570 (at full size, on another machine).
 
 ## Tried and dropped
 
 - **Profile-guided optimisation.** No cheaper, and a gate collected every 2 s: something on the path must have begun to escape. p99 was 50 ms.
+- **Spreading Redis's busiest tenants evenly,** in case one server was why it fell behind. At 200,000 a second it kept up either way, with a worse p99.
 - **Twelve cores for a gate**, and **short slices** for gates and clients: nothing that we could tell from the host.
 
 ## What stands in the way
@@ -97,4 +98,5 @@ About 0.1 to 0.2% of calls take over 5 ms, where 0.1% may, and the busiest regio
 - **Collections,** at some 30,000 slow calls each for the five gates. A heap of 1.1M objects takes 130 ms of CPU to mark; tenants and meters could be flat.
 - **The burst of sessions,** which dials some 4,500 connections in a fifth of a second.
 - **3.5 µs a decision,** spread thin: no function has a tenth of it, and the largest is waiting for page tables.
-- **Plain HTTP** is half kernel, and deciding is a sixth. We found nothing there worth more than a few percent.
+- **Plain HTTP** is half kernel, and deciding is a sixth. We found nothing there worth more than a few percent. With a fiftieth of the data, at
+  200,000 a second on 14 shared cores, we make 54,000 a CPU-second, nginx 75,000 and Redis 66,000. Gates took 2.7 cores, as nginx did, and keepers 1.0.
