@@ -263,7 +263,10 @@ func (s *Slices) current(l *policy.Limit, now clock.Instant) *slice {
 func (s *Slices) meter(l *policy.Limit) *meter {
 	if int(l.Number) >= len(s.meters) {
 		s.meters = append(s.meters, make([]*meter, 2*int(l.Number)+64-len(s.meters))...)
-		latest := make([]atomic.Pointer[slice], len(s.meters)) // calls will fill it again
+		latest := make([]atomic.Pointer[slice], len(s.meters))
+		for i := range *s.latest.Load() {
+			latest[i].Store((*s.latest.Load())[i].Load())
+		}
 		s.latest.Store(&latest)
 	}
 	if s.meters[l.Number] == nil {

@@ -51,6 +51,9 @@ func (s *Slices) Expect(l *policy.Limit, now clock.Instant) {
 		m.booked, m.idle = true, -2*m.seconds
 		heap.Push(&s.calendar, appointment{now.Mono, now.Wall / 1e9, m})
 	}
+	if latest := &(*s.latest.Load())[l.Number]; latest.Load() == nil { // or its first call would need the lock
+		latest.Store(s.cut(m, now.Wall/1e9/m.seconds, now))
+	}
 }
 
 // enrol puts a meter that has had a call in the calendar.
