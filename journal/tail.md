@@ -94,7 +94,7 @@ About 0.1 to 0.2% of calls take over 5 ms, where 0.1% may, and the busiest regio
 
 - **The host.** With half a core taken, p99.9 is over 10 ms in most seconds. On a quiet one most seconds have 4 ms, and the floor 2 to 3.
 - **The lock of the slices.** Checks wait for it when a slice runs low or a refusal is reported: in a trace, a tenth as long as they run.
-  Leaving a note for the lane without a lock would end that.
+  They have since been made to leave a note if the lock is taken; [performance.md](../docs/performance.md) has the figures with that.
 - **Collections,** at some 30,000 slow calls each for the five gates. A heap of 1.1M objects takes 130 ms of CPU to mark; tenants and meters could be flat.
 - **The burst of sessions,** which dials some 4,500 connections in a fifth of a second.
 - **3.5 µs a decision,** spread thin: no function has a tenth of it, and the largest is waiting for page tables.

@@ -27,6 +27,7 @@ type Slices struct {
 	latest    atomic.Pointer[[]atomic.Pointer[slice]] // that a call was charged to, by the limit's number
 	link      atomic.Uint32                           // counts connections
 	pending   chan struct{}
+	notes     chan note // left by calls that found the lock taken
 
 	_        [64]byte // keeps the lock off the cache line that every charge reads
 	mu       sync.Mutex
@@ -101,7 +102,10 @@ type slice struct {
 // NewSlices returns a gate's slices, of which it has none yet. Tolerance is how far its clock may be
 // from the true time.
 func NewSlices(tolerance time.Duration) *Slices {
-	s := &Slices{tolerance: int64(tolerance), pending: make(chan struct{}, 1), byID: map[ID]*meter{}, names: map[string]*[]byte{}}
+	s := &Slices{
+		tolerance: int64(tolerance), pending: make(chan struct{}, 1), notes: make(chan note, maxNotes),
+		byID: map[ID]*meter{}, names: map[string]*[]byte{},
+	}
 	s.latest.Store(new([]atomic.Pointer[slice]))
 	return s
 }
@@ -212,9 +216,7 @@ func (s *Slices) spent(d debit, now clock.Instant) int64 {
 	}
 	left := d.units.Load()
 	if low := d.low.Load(); left < low && d.low.CompareAndSwap(low, 0) {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.want(d.slice, now)
+		s.tell(note{debit: d}, now)
 	}
 	return max(0, left)
 }

@@ -11,7 +11,8 @@ const (
 	// AskEvery is how often to call Wants, even if nothing is Pending.
 	AskEvery = 10 * time.Millisecond
 
-	maxAsks = 256 // unanswered at once
+	maxNotes = 4096
+	maxAsks  = 256 // unanswered at once
 	// With so many unanswered, even what is urgent waits for an answer or a tick. So the slower the
 	// keeper or the way to it, the fewer and larger are the messages.
 	hurriedAsks = 2
@@ -75,6 +76,42 @@ func (s *Slices) want(sl *slice, now clock.Instant) {
 	s.enqueue(sl, now)
 }
 
+// A note says that a call has found a slice low, or lacking.
+type note struct {
+	debit
+	lacking bool
+}
+
+// tell has a note read, now or with the next message. A call does not wait for the lock: whoever holds
+// it may have lost its core, and every call behind this one on a stream would wait too.
+func (s *Slices) tell(n note, now clock.Instant) {
+	if !s.mu.TryLock() {
+		select {
+		case s.notes <- n:
+			return
+		default:
+			s.mu.Lock()
+		}
+	}
+	defer s.mu.Unlock()
+	s.read(n, now)
+}
+
+func (s *Slices) read(n note, now clock.Instant) {
+	if n.lacking {
+		if n.meter.learn(n.of); !n.asked {
+			n.need = max(n.need, n.cost())
+		}
+	}
+	s.want(n.slice, now)
+}
+
+func (s *Slices) readNotes(now clock.Instant) {
+	for range len(s.notes) {
+		s.read(<-s.notes, now)
+	}
+}
+
 // Wants returns the next message for the keeper, or nil. It is good until the next call.
 func (s *Slices) Wants(now clock.Instant) *nodev1.Wants {
 	s.mu.Lock()
@@ -82,6 +119,7 @@ func (s *Slices) Wants(now clock.Instant) *nodev1.Wants {
 	if s.keeper == None || len(s.asks) == maxAsks {
 		return nil
 	}
+	s.readNotes(now)
 	s.prefetch(now)
 	n := min(len(s.queue), MaxWants)
 	if n == 0 {
@@ -144,6 +182,7 @@ func (s *Slices) Receive(m *nodev1.Grants, now clock.Instant) {
 		}
 	}
 	s.heed(m, now)
+	s.readNotes(now)
 	s.hurry(s.due(now) && now.Mono-s.calendar[0].at > 2*AskEvery) // a backlog goes at the keeper's pace
 }
 

@@ -71,12 +71,7 @@ func (s *Slices) refuse(d debit, now clock.Instant, b *Bill) {
 // remind asks on behalf of calls that do not wait, and only so often however many they are.
 func (s *Slices) remind(d debit, now clock.Instant) {
 	if until := d.quietUntil.Load(); int64(now.Mono) >= until && d.quietUntil.CompareAndSwap(until, int64(now.Mono+emptyFor)) {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		if d.meter.learn(d.of); !d.asked {
-			d.need = max(d.need, d.cost())
-		}
-		s.want(d.slice, now)
+		s.tell(note{debit: d, lacking: true}, now)
 	}
 }
 
