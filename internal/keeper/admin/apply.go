@@ -85,20 +85,24 @@ func (s *Service) throttleOf(c *nodev1.Command, cost time.Duration) throttle {
 	return s.bulk
 }
 
-// validate leaves half of the cores to proofs, however many large edits arrive at once.
+// validate leaves half of the cores to proofs, however many large edits arrive at once, and gives way on the rest.
 func (s *Service) validate(ctx context.Context, changes []*v1.Change, large bool) error {
-	if large {
-		ctx, cancel := context.WithTimeout(ctx, 2*patience)
-		defer cancel()
-		if s.validations.Acquire(ctx, 1) != nil {
-			return s.errBusy()
+	check := func() error {
+		if err := policy.Validate(changes); err != nil {
+			return invalid("%w", err)
 		}
-		defer s.validations.Release(1)
+		return nil
 	}
-	if err := policy.Validate(changes); err != nil {
-		return invalid("%w", err)
+	if !large {
+		return check()
 	}
-	return nil
+	ctx, cancel := context.WithTimeout(ctx, 2*patience)
+	defer cancel()
+	if s.validations.Acquire(ctx, 1) != nil {
+		return s.errBusy()
+	}
+	defer s.validations.Release(1)
+	return yielding(check)
 }
 
 // Enforce returns once no gate can decide on a version older than the one given.
