@@ -1,13 +1,14 @@
 package e2e
 
 import (
+	"bytes"
 	"crypto/rand"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -31,21 +32,27 @@ func TestNoEditsCostALeaseOrDelayARevocation(t *testing.T) {
 		w.fault(cluster.Kill, w.gate(other).Name)
 	}
 
-	var serial atomic.Int64
-	rules := func(n int, cedar string) (changes []object) {
+	var serial int
+	// They are written out beforehand, since this process also holds the stopwatch and the network.
+	rules := func(n int, cedar string) (changes [][]byte) {
 		for range n {
-			changes = append(changes, putRule("other", fmt.Sprint(serial.Add(1)), cedar))
+			serial++
+			change, _ := json.Marshal(putRule("other", fmt.Sprint(serial), cedar))
+			changes = append(changes, change)
 		}
 		return changes
 	}
 	// Each keeper is sent these at once. The first are the slowest to compile, and the rest to file.
 	const head = "forbid(principal,action,resource)"
 	wildcards := head + `when{resource.path like "\\` + strings.Repeat("a*", 8000) + `"};`
+	var edits [][][]byte
+	for range w.Keepers() {
+		edits = append(edits, rules(100, wildcards), rules(12_000, head+";"))
+	}
 	stop := w.watch(as(key), region)
 	var editors sync.WaitGroup
-	for _, k := range w.Keepers() {
-		editors.Go(func() { w.applyInParts(k, rules(100, wildcards)) })
-		editors.Go(func() { w.applyInParts(k, rules(12_000, head+";")) })
+	for i, edit := range edits {
+		editors.Go(func() { w.applyInParts(w.Keepers()[i/2], edit) })
 	}
 	edited := make(chan struct{})
 	go func() { editors.Wait(); close(edited) }()
@@ -70,11 +77,11 @@ func TestNoEditsCostALeaseOrDelayARevocation(t *testing.T) {
 }
 
 // applyInParts does as the keeper's errors say, until all of the changes are saved.
-func (w world) applyInParts(k cluster.Keeper, changes []object) {
-	id := rand.Text()
-	o := w.try(k, id, changes...)
+func (w world) applyInParts(k cluster.Keeper, changes [][]byte) {
+	body := fmt.Appendf(nil, `{"id": %q, "changes": [%s]}`, rand.Text(), bytes.Join(changes, []byte(",")))
+	o := post(k, w.AdminToken, "Apply", body)
 	for deadline := time.Now().Add(patience); o.Code == "unavailable" && time.Now().Before(deadline); {
-		o = w.try(k, id, changes...)
+		o = post(k, w.AdminToken, "Apply", body)
 	}
 	if strings.Contains(o.Message, "in parts") && len(changes) > 1 {
 		for half := range slices.Chunk(changes, (len(changes)+1)/2) {

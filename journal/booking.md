@@ -48,6 +48,9 @@ when keepers are slower than the estimate, so it is back. Importing 4M keys on f
 **The price** is a second round of the log for an edit of more than some hundreds of rules or a thousand keys, and that about 13,000
 ordinary rules fit in one edit, where 20,000 did.
 
+Later, with five keepers and a gate on two cores, one edit of wildcards held the gate for 0.72 s. The estimate had no slack where it mattered most, so a wildcard or a
+member of a set now counts twice. The worst was then 0.41 s, and about 11,000 ordinary rules fit.
+
 **What it rests on.** The cost is an estimate, made on one kind of core. A node that is more than twice as slow falls behind
 a cluster that edits without rest. Turns that come while the log is stopped, as in an election, are applied together after it.
 

@@ -10,7 +10,7 @@ func Cost(text string) time.Duration {
 	for _, c := range []byte(text) {
 		switch {
 		case c == ',', c == '*':
-			cost += 1750
+			cost += 3500 // twice what was measured, since a few such rules fill an edit
 		case c <= ' ', c >= 0x80, '0' <= c && c <= '9', 'a' <= c|0x20 && c|0x20 <= 'z':
 			cost += 30
 		default:
