@@ -63,3 +63,4 @@
 | A keeper could lend a share twice. On gaining a seat or an estate it goes through its books, a few at each hold of the lock. One that was swept in between was linked to its account again, but was on no shelf. Loans written in it were forgotten at the next snapshot, and would have gone unreported at a clean stop. | Reading. `TestLoansAreRememberedThoughTicksInterruptTheLog` then lent 500 units twice. No simulation could, since each applies an entry in one step | That pass looks accounts up by name, and links nothing. |
 | A keeper that had an heir, and whose clock was seconds behind, lent nothing for as long as that lasted. One whose clock had been ahead for a moment left nothing to inherit until that time came. | Reading, then two tests in `holder_test.go` | The horizon that it asks for is held to log time. |
 | With five keepers on the same two cores, validating large edits starved the gate: a revocation took 1.2 s against 1 s, and a few calls were `stale`. | `make test` on two cores | Large edits are validated on a thread of low priority, and wildcards count twice, which took the gate's part from 0.72 s to 0.41. The rest was the test's: it wrote 15 MB of JSON under the race detector, in the process that carries the network, while it timed the first revocation (0.9 s, and 0.5 without the detector). It now writes them beforehand. |
+| Two rounds of sessions could reach the log out of order, since each was submitted by a goroutine of its own. Each was still answered with its own version, so no answer was wrong. | `TestSessionsAreSavedInRounds`, once, on a busy machine | Rounds are submitted in turn, and only awaited apart. |

@@ -127,6 +127,18 @@ One run at full size of `make compare SCALE=1 FLAGS='--rate 350000'`, with saved
   session holds a connection, so suspect the thousands that are then dialled. Even the floor misses 5 ms here.
 - At p99 a change was acknowledged in 340 ms, and a session in 383.
 
+**Again at a3fe725,** after [the keepers' time](keepers-time.md) and [the tail](tail.md) (seed 478787758166). The same command and machine, but kept to 19 cores, with other work on the rest.
+
+| | A second | Cores | A CPU-second | Tollgate's ratio | p50 | p99 | p99.9 |
+|---|---|---|---|---|---|---|---|
+| The floor | 350,000 | 2.73 | 128,000 | 0.34 | 0.91 ms | 1.5 ms | 1.9 ms |
+| nginx, 9 workers | 350,000 | 5.76 | 60,730 | 0.72 | 0.99 ms | 3.0 ms | 3.7 ms |
+| Redis, 9 servers | 240,200 | 5.25 | 45,790 | 0.95 | 5 s | late | late |
+| Tollgate, all keepers and gates | 350,000 | 8.03 | 43,610 | | 1.31 ms | 3.3 ms | 6.7 ms |
+
+The tail is mended, and the ratio is not. Keepers fell from 2.89 cores to 2.24, but nginx and the floor got as much cheaper, with the machine or the generator. The gates'
+5.78 cores are nginx's. So to match it at this rate, the log, the sessions and the escrow of five regions would have to be free.
+
 Before that work:
 
 | At a hundredth of the data, 100,000 a second, eight busy shared cores | Decisions a CPU-second |

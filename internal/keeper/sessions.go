@@ -139,23 +139,31 @@ func (s *sessions) run(ctx context.Context) error {
 		if throttle.Acquire(ctx, size) != nil {
 			return nil
 		}
+		pending, err := s.submit(&r.batch) // here, so that rounds keep their order
 		inFlight.Go(func() {
 			defer throttle.Release(size)
 			defer close(r.done)
-			r.version = s.commit(ctx, &r.batch)
+			if err == nil {
+				r.version = versionOf(ctx, pending)
+			}
 		})
 		time.Sleep(roundGap)
 	}
 }
 
-func (s *sessions) commit(ctx context.Context, b *nodev1.SessionBatch) (version uint64) {
-	ctx, cancel := context.WithTimeout(ctx, sessionWait)
-	defer cancel()
+func (s *sessions) submit(b *nodev1.SessionBatch) (*replog.Pending, error) {
 	payload, err := proto.Marshal(&nodev1.Command{Kind: &nodev1.Command_Sessions{Sessions: b}})
 	if err != nil {
-		return 0
+		return nil, err
 	}
-	outcome, err := s.log.Propose(ctx, payload)
+	return s.log.Submit(payload)
+}
+
+// versionOf returns the version that saved a round, or zero if its fate is unknown.
+func versionOf(ctx context.Context, p *replog.Pending) uint64 {
+	ctx, cancel := context.WithTimeout(ctx, sessionWait)
+	defer cancel()
+	outcome, err := p.Wait(ctx)
 	if err != nil {
 		return 0
 	}
