@@ -61,6 +61,11 @@ func (j court) bounded() {
 	for w, t := range named {
 		j.hold(withinLimit, t.Units <= bound(edits, w, t.Version), w, t, bound(edits, w, t.Version))
 	}
+	for w, t := range named {
+		if t.Units == bound(edits, w, t.Version) { // the more of these, the surer that one unit too many would show
+			j.hold("full windows:", true)
+		}
+	}
 	for w, t := range timed {
 		j.hold("bounded: a window by the client's clock stays within its limit", t.Units <= bound(edits, w, t.Version), w, t, bound(edits, w, t.Version))
 	}

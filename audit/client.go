@@ -18,7 +18,13 @@ import (
 	"time"
 )
 
-type node struct{ Name, Admin, HTTP, GRPC string }
+type node struct {
+	Name, Admin, HTTP, GRPC string
+	PID                     int // when the cluster came up
+}
+
+// patience outlasts a pause, so that what a gate says as it wakes is heard.
+const patience = 12 * time.Second
 
 // A client speaks to one cluster and records every exchange.
 type client struct {
@@ -47,8 +53,7 @@ func newClient(ctx context.Context, path string) (*client, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	c := &client{ctx: ctx, token: file.Token, places: map[string]chan struct{}{}}
-	// The timeout outlasts a pause, so that what a gate says as it wakes is heard.
-	c.http = &http.Client{Timeout: 12 * time.Second, Transport: &http.Transport{MaxIdleConnsPerHost: 32, IdleConnTimeout: 5 * time.Second}}
+	c.http = &http.Client{Timeout: patience, Transport: &http.Transport{MaxIdleConnsPerHost: 32, IdleConnTimeout: 5 * time.Second}}
 	for _, region := range file.Regions {
 		c.keepers = append(c.keepers, region.Keepers...)
 		c.gates = append(c.gates, region.Gates...)
@@ -138,6 +143,14 @@ func (c *client) check(gate node, q question) {
 	default:
 		return
 	}
+	k, starts := &call{question: q}, c.starts.Load()
+	var h http.Header
+	k.exchange, h = c.send(gate, pick("GET", "POST", "PUT"), gate.HTTP+"/v1/check", q.header(), nil, &k.Problem)
+	k.Run = c.runOf(gate, starts)
+	c.heard(k, h)
+}
+
+func (q question) header() http.Header {
 	header := headers(
 		"Authorization", bearer(q.Key), "Tollgate-Session", q.Session, "Tollgate-Max-Wait", q.MaxWait,
 		"X-Forwarded-Method", q.Method, "X-Forwarded-Uri", q.URI, "X-Forwarded-For", q.IP,
@@ -146,10 +159,12 @@ func (c *client) check(gate node, q question) {
 	if q.MinVersion != 0 {
 		header.Set("Tollgate-Min-Version", fmt.Sprint(q.MinVersion))
 	}
-	k, starts := &call{question: q, Header: map[string]string{}}, c.starts.Load()
-	var h http.Header
-	k.exchange, h = c.send(gate, pick("GET", "POST", "PUT"), gate.HTTP+"/v1/check", header, nil, &k.Problem)
-	k.Run = c.runOf(gate, starts)
+	return header
+}
+
+// heard records a call with the headers of its answer.
+func (c *client) heard(k *call, h http.Header) {
+	k.Header = map[string]string{}
 	for _, name := range documented {
 		if value := h.Get(name); value != "" {
 			k.Header[name] = value

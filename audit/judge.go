@@ -21,6 +21,7 @@ const (
 	sessionHonoured = "sessions: a call with a session gets what the policy says"
 	asPolicySays    = "same answer: a call gets what the policy at its version says"
 	neverWaits      = "local: a decision takes no longer than /readyz, give or take less than a round trip"
+	alwaysAnswered  = "contract: with no node harmed, every call is answered"
 	refusesInDark   = "caught up: a region that cannot be current refuses"
 )
 
@@ -256,6 +257,8 @@ func (j court) local() {
 			kind = "readyz"
 		case c.Status == 503:
 			kind = c.reason()
+		case c.Envoy:
+			kind = "envoy"
 		case c.Streamed:
 			kind = "streamed"
 		case c.Header["RateLimit"] != "":
@@ -313,6 +316,9 @@ func (j court) forms() {
 		j.hold("details: "+d.What, d.Got == d.Want, d)
 	}
 	for _, c := range j.Calls {
+		if j.Calm {
+			j.hold(alwaysAnswered, c.Status != 0, c)
+		}
 		if c.Readyz || c.Status == 0 {
 			continue
 		}

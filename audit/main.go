@@ -63,6 +63,9 @@ func run(ctx context.Context) bool {
 	var failed atomic.Bool
 	var wg sync.WaitGroup
 	for _, s := range chosen {
+		if s.needs == quiet {
+			wg.Wait()
+		}
 		wg.Go(func() {
 			if r, err := s.play(ctx); !report(s.name, r, err) {
 				failed.Store(true)

@@ -43,7 +43,7 @@ type question struct {
 // A call is a question and its answer, or a look at /readyz.
 type call struct {
 	question
-	Readyz, Streamed bool `json:",omitempty"`
+	Readyz, Streamed, Envoy bool `json:",omitempty"`
 	exchange
 	Run     string // names a stretch in which the gate cannot have restarted, if one is known
 	Version uint64

@@ -1,15 +1,19 @@
 package main
 
 var scenarios = []scenario{
-	{"calm", "normal", 1, 1, func(s *stage) { s.wait(60) }, details},
-	{"leader", "harsh", 1, 1, leader, nil},
-	{"links", "normal", 1, 1, links, costs},
-	{"standbys", "normal", 2, 2, standbys, nil},
-	{"disks", "normal", 1, 1, disks, nil},
-	{"snapshots", "normal", 1, 1, snapshots, restore},
-	{"majority", "normal", 1, 2, majority, nil},
-	{"blackout", "harsh", 2, 1, blackout, nil},
-	{"chaos", "harsh", 2, 2, chaos, nil},
+	{"calm", "normal", 1, 1, func(s *stage) { s.wait(60) }, details, nothing},
+	{"leader", "harsh", 1, 1, leader, nil, nothing},
+	{"links", "normal", 1, 1, links, costs, nothing},
+	{"standbys", "normal", 2, 2, standbys, nil, nothing},
+	{"disks", "normal", 1, 1, disks, nil, nothing},
+	{"snapshots", "normal", 1, 1, snapshots, restore, nothing},
+	{"majority", "normal", 1, 2, majority, nil, nothing},
+	{"blackout", "harsh", 2, 1, blackout, nil, nothing},
+	{"chaos", "harsh", 2, 2, chaos, nil, nothing},
+	{"heirs", "normal", 2, 2, heirs, nil, hunger},
+	{"emptied", "normal", 2, 1, emptied, caps, nothing},
+	{"neighbour", "normal", 1, 1, neighbour, streamDetails, quiet},
+	{"costly", "normal", 2, 1, costly, takeover, quiet},
 }
 
 func voter(region string) string   { return region + "/keeper-0" }
@@ -130,6 +134,40 @@ func disks(s *stage) {
 		s.wait(3)
 		s.acknowledged()
 		s.do(forget, a, b)
+		s.repair()
+	}
+}
+
+// emptied takes a majority of disks. Nothing may go on until one of them is back, or an operator vouches for the rest.
+func emptied(s *stage) {
+	a, b, c, d, e := s.cast() // two regions that missed some changes meet three that forgot them, one at a time
+	s.do("cut", a, b)
+	s.dark(4, a, b)
+	s.acknowledged()
+	s.do("kill", c, d, e)
+	s.do("save", c)
+	s.do("wipe", c, d, e)
+	s.do("heal", "all")
+	for _, region := range []string{c, d, e} {
+		s.do("start", region)
+		s.dark(5)
+	}
+	s.do("kill", voter(a), voter(d))
+	s.do("start", "all")
+	s.dark(6)
+	s.do("restore", c)
+	s.repair()
+
+	// Two regions are down first, so that every acknowledged change is on the disks that are left. The standbys keep theirs.
+	for _, lost := range []int{3, 4} {
+		a, b, c, d, e = s.cast()
+		s.do("wipe", voter(d), voter(e))
+		s.wait(2)
+		s.acknowledged()
+		s.do("wipe", []string{voter(a), voter(c)}[:lost-2]...)
+		s.do("start", "all")
+		s.dark(8)
+		s.vouch(b)
 		s.repair()
 	}
 }

@@ -23,7 +23,16 @@ type scenario struct {
 	keepers, gates int
 	script         func(*stage) // runs under traffic
 	epilogue       func(*stage) // runs after it, and says for itself what it expects
+	needs          need
 }
+
+type need int
+
+const (
+	nothing need = iota
+	hunger       // short windows that are spent in full
+	quiet        // the machine to itself, since it holds the cluster to a time
+)
 
 // A stage is a cluster that a script may harm. After its first failure it does nothing.
 type stage struct {
@@ -31,6 +40,7 @@ type stage struct {
 	dir     string
 	rand    *rand.Rand
 	regions []string // the leader's first, as of the last repair
+	severed linkSet
 	stopped bool
 	err     error
 }
@@ -59,7 +69,7 @@ func (sc scenario) play(ctx context.Context) (*record, error) {
 	}
 	c.starts.Store(1)
 	s := &stage{client: c, dir: dir, rand: rand.New(rand.NewPCG(*seed, uint64(crc32.ChecksumIEEE([]byte(sc.name)))))}
-	r := drive(c, func() {
+	r := drive(c, sc.needs == hunger, func() {
 		s.recover()
 		s.wait(3)
 		sc.script(s)
@@ -83,7 +93,7 @@ func watch(ctx context.Context, path string, d time.Duration) (*record, error) {
 	if err != nil {
 		return nil, err
 	}
-	return drive(c, func() { sleep(ctx, d) }), nil
+	return drive(c, true, func() { sleep(ctx, d) }), nil
 }
 
 // do causes a fault at each target in turn. A target may be two regions, for the link between them.
@@ -179,6 +189,7 @@ func (s *stage) pester(fault func()) {
 }
 
 func (s *stage) undo() {
+	s.mend()
 	s.do("heal", "all")
 	s.do("resume", "all")
 	s.do("start", "all")

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 )
 
@@ -18,48 +20,84 @@ import (
 var streamReasons = []string{"unspecified", "", "bad_request", "key_unknown", "key_revoked", "key_expired", "session_invalid", "version_lost",
 	"rule", "no_rule", "tenant_suspended", "limit_reached", "share_empty", "stale", "version_ahead", "session_ahead", "quota_unavailable", "overloaded"}
 
-var grpc = func() *http.Client {
-	var h2c http.Protocols
-	h2c.SetUnencryptedHTTP2(true)
-	return &http.Client{Timeout: 12 * time.Second, Transport: &http.Transport{Protocols: &h2c}}
+var h2c = func() *http.Client {
+	var only http.Protocols
+	only.SetUnencryptedHTTP2(true)
+	return &http.Client{Transport: &http.Transport{Protocols: &only}}
 }()
 
-// batch sends calls in one message, and records each answer as HTTP would have given it.
-func (c *client) batch(gate node, qs []question) {
-	var message []byte
-	for id, q := range qs {
-		message = text(message, 1, string(encode(id, q)))
+// batch sends messages on one stream, a gap apart, and records each answer as HTTP would have given it.
+func (c *client) batch(gate node, gap time.Duration, messages ...[]question) {
+	ctx, cancel := context.WithTimeout(c.ctx, patience+gap*time.Duration(len(messages)))
+	defer cancel()
+	qs, starts := slices.Concat(messages...), c.starts.Load()
+	sent := make([]atomic.Int64, len(qs))
+	body, w := io.Pipe()
+	defer body.Close()
+	go func() {
+		defer w.Close()
+		began, id := time.Now(), 0
+		for i, calls := range messages {
+			time.Sleep(time.Until(began.Add(gap * time.Duration(i))))
+			message := framed(encodeAll(id, calls))
+			for at, end := now(), id+len(calls); id < end; id++ {
+				sent[id].Store(int64(at))
+			}
+			if _, err := w.Write(message); err != nil {
+				return
+			}
+		}
+	}()
+	var answered []int
+	ended := converse(ctx, gate, body, func(f fields) {
+		k, id := translate(f), int(f.numbers[1])
+		k.question, k.Node, k.Sent, k.Got, k.Run = qs[id], gate.Name, instant(sent[id].Load()), now(), c.runOf(gate, starts)
+		answered = append(answered, id)
+		c.note(func(r *record) { r.Calls = append(r.Calls, k) })
+	})
+	slices.Sort(answered)
+	answers, distinct := len(answered), len(slices.Compact(answered))
+	c.expect("a stream answers no call twice", answers, distinct)
+	if ended {
+		c.expect("a stream that ends well has answered every call", distinct, len(qs))
+	} else {
+		broken := &call{question: qs[0], Streamed: true, exchange: exchange{Node: gate.Name, Sent: instant(sent[0].Load()), Got: now()}}
+		c.note(func(r *record) { r.Calls = append(r.Calls, broken) })
 	}
-	frame := append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(message))), message...)
-	req, _ := http.NewRequestWithContext(c.ctx, "POST", "http://"+gate.GRPC+"/tollgate.v1.CheckService/Check", bytes.NewReader(frame))
+}
+
+// converse hands over each answer of a stream, and reports whether it ended well.
+func converse(ctx context.Context, gate node, body io.Reader, hear func(fields)) bool {
+	req, _ := http.NewRequestWithContext(ctx, "POST", "http://"+gate.GRPC+streamPath, body)
 	req.Header = headers("Content-Type", "application/grpc", "TE", "trailers")
-	starts, sent := c.starts.Load(), now()
-	resp, err := grpc.Do(req)
+	resp, err := h2c.Do(req)
 	if err != nil {
-		return
+		return false
 	}
 	defer resp.Body.Close()
-	var answered []int
 	for head := make([]byte, 5); ; {
 		if _, err := io.ReadFull(resp.Body, head); err != nil {
-			break
+			return resp.Trailer.Get("Grpc-Status") == "0"
 		}
-		message = make([]byte, min(binary.BigEndian.Uint32(head[1:]), 1<<20))
+		message := make([]byte, min(binary.BigEndian.Uint32(head[1:]), 4<<20))
 		if _, err := io.ReadFull(resp.Body, message); err != nil {
-			break
+			return false
 		}
 		for _, answer := range decode(message).texts[1] {
-			f := decode(answer)
-			k := translate(f)
-			k.question, k.Node, k.Sent, k.Got, k.Run = qs[f.numbers[1]], gate.Name, sent, now(), c.runOf(gate, starts)
-			answered = append(answered, int(f.numbers[1]))
-			c.note(func(r *record) { r.Calls = append(r.Calls, k) })
+			hear(decode(answer))
 		}
 	}
-	if resp.Trailer.Get("Grpc-Status") == "0" {
-		slices.Sort(answered)
-		c.expect("a stream answers every call once", fmt.Sprint(len(answered), len(slices.Compact(answered))), fmt.Sprint(len(qs), len(qs)))
+}
+
+func framed(message []byte) []byte {
+	return append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(message))), message...)
+}
+
+func encodeAll(firstID int, qs []question) (message []byte) {
+	for i, q := range qs {
+		message = text(message, 1, string(encode(firstID+i, q)))
 	}
+	return message
 }
 
 func encode(id int, q question) []byte {

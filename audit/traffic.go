@@ -40,7 +40,7 @@ func (t *traffic) name(s string) string { return t.prefix + "-" + s }
 func (t *traffic) crowdKey() string { return t.name(fmt.Sprint("key ", rand.N(crowdKeys))) }
 
 // drive sends traffic for as long as during runs, and then asks whether all of it was saved.
-func drive(c *client, during func()) *record {
+func drive(c *client, hungry bool, during func()) *record {
 	until, stop := context.WithCancel(c.ctx)
 	t := &traffic{client: c, prefix: "audit-" + crand.Text()[:8], until: until}
 	t.seed()
@@ -55,7 +55,13 @@ func drive(c *client, during func()) *record {
 	t.every(500*time.Millisecond, 12, t.useSession)
 	t.every(3*time.Second, 1, t.editLimits)
 	t.every(time.Second, 20, t.straddleEdge)
+	t.every(15*time.Millisecond, 2000, t.askAsEnvoy)
+	t.every(300*time.Millisecond, 4, t.annoy)
 	t.busy.Go(t.watchClock)
+	if hungry {
+		t.hunger()
+		t.every(15*time.Second, 1, t.swamp)
+	}
 	during()
 	stop()
 	t.settle()
@@ -157,7 +163,26 @@ func (t *traffic) askMany() {
 	for range 1 + rand.N(50) {
 		qs = append(qs, pick(t.anything(), t.anything(), t.anything(), varied(tenant)))
 	}
-	t.batch(pick(t.gates...), qs)
+	t.batch(pick(t.gates...), 0, qs)
+}
+
+// askAsEnvoy leaves out the malformed addresses, since Envoy names its own peer.
+func (t *traffic) askAsEnvoy() {
+	q := pick(t.anything(), t.anything(), varied(t.name(pick("second", "several", "edited"))))
+	if bad := malformed(q); oneIn(12) && bad.IP == q.IP {
+		q = bad
+	}
+	t.authorize(pick(t.gates...), q)
+}
+
+// swamp sends one stream more than one core decides at once.
+func (t *traffic) swamp() {
+	qs := make([]question, 1000)
+	for i := range qs {
+		qs[i] = pick(t.anything(), t.anything(), varied(t.name("second")))
+		qs[i].MaxWait = "0" // they queue behind each other, so their times say nothing of being local
+	}
+	t.batch(pick(t.gates[1:]...), 0, slices.Repeat([][]question{qs}, 8)...)
 }
 
 // spend sends each limited tenant more than its limit, to a region that changes every few seconds, or to any.
