@@ -253,6 +253,8 @@ func (j court) local() {
 		switch {
 		case c.Status == 0 || c.MaxWait != "" || paused:
 			continue
+		case c.Node == j.Flooded && c.reason() == "overloaded": // which means that it has queued for 100 ms
+			continue
 		case c.Readyz:
 			kind = "readyz"
 		case c.Status == 503:

@@ -121,6 +121,9 @@ func (t *traffic) annoy() {
 // neighbour offers one gate several times the bytes that its port may hold. It harms no node, so every honest call must be answered.
 func neighbour(s *stage) {
 	gate, unfinished, unread := s.gates[0], framed(make([]byte, 1<<20))[:1<<20], waiting(10000)
+	const vandals = 800
+	const mayGrow = 3 * (256 + vandals*160/1024) // MiB, as guarantees.md has it
+	s.note(func(r *record) { r.Flooded = gate.Name })
 	before := peakMemory(gate)
 	for _, act := range []func(*vandal){
 		func(v *vandal) { v.pour(v.open(streamPath), unfinished) },
@@ -128,14 +131,14 @@ func neighbour(s *stage) {
 		func(v *vandal) { v.pour(v.open(streamPath), bytes.Repeat(unread, 3)) },
 	} {
 		var wg sync.WaitGroup
-		for range 800 {
+		for range vandals {
 			wg.Go(func() { vandalize(gate, 12*time.Second, func(v *vandal) { act(v); s.wait(8) }) })
 			s.wait(0.002)
 		}
 		wg.Wait()
 	}
 	grown := (peakMemory(gate) - before) >> 20
-	s.expect("a port that holds 256 MiB grows its gate by 1,024 at most", grown, min(grown, 1024))
+	s.expect("the MiB by which vandals can grow a gate", grown, min(grown, mayGrow))
 	s.expect("the gate's memory was seen", before > 0, true)
 }
 

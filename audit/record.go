@@ -27,6 +27,7 @@ type record struct {
 	Details  []detail
 
 	Calm       bool          // nothing was harmed
+	Flooded    string        // a gate that was sent more than it can decide
 	Stepped    bool          // the client's clock stepped, so it says nothing about the gates'
 	ClockError time.Duration // between the client and the gates
 	Stuck      []string      // what did not come back after a repair
