@@ -72,13 +72,17 @@ func caps(s *stage) {
 	fresh := s.tenantToken("greedy")
 	want("starts again with a new token", 200, fresh, put("more"))
 
-	// One key, with ever new scopes.
-	size, scopes := 0, make([]string, 30)
-	for ; size < 2<<20; size += len(scopes) * 52 {
-		for i := range scopes {
-			scopes[i] = rand.Text() + rand.Text()
+	// A few keys, with ever new scopes.
+	size, changes := 0, make([]change, 20)
+	for ; size < 2<<20; size += len(changes) * 30 * 52 {
+		for i := range changes {
+			scopes := make([]string, 30)
+			for j := range scopes {
+				scopes[j] = rand.Text() + rand.Text()
+			}
+			changes[i] = put(fmt.Sprint("scoped ", i), scopes...)
 		}
-		if changes := []change{put("more", scopes...)}; s.applyAs(fresh, pick(s.keepers...), changes...) != 200 {
+		if s.applyAs(fresh, pick(s.keepers...), changes...) != 200 {
 			break
 		}
 	}
