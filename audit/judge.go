@@ -240,10 +240,10 @@ func (j court) mayBePaused(c *call) bool {
 	return paused
 }
 
-// local compares each kind of call with /readyz, which a busy machine slows alike. The shortest round trip is 60 ms.
+// local compares each call with /readyz in the same second, which a busy machine slows alike. The shortest round trip is 60 ms.
 // It leaves out the times when a gate was paused, and kept even /readyz waiting.
 func (j court) local() {
-	took := map[string][]time.Duration{}
+	kinds, readyz := map[string][]*call{}, map[instant][]time.Duration{}
 	frozen := slices.DeleteFunc(slices.Clone(j.Calls), func(c *call) bool {
 		return !c.Readyz || c.Got-c.Sent < 400*time.Millisecond || !j.mayBePaused(c)
 	})
@@ -256,7 +256,9 @@ func (j court) local() {
 		case c.Node == j.Flooded && c.reason() == "overloaded": // which means that it has queued for 100 ms
 			continue
 		case c.Readyz:
-			kind = "readyz"
+			second := c.Sent.Truncate(time.Second)
+			readyz[second] = append(readyz[second], c.Got-c.Sent)
+			continue
 		case c.Status == 503:
 			kind = c.reason()
 		case c.Envoy:
@@ -270,18 +272,26 @@ func (j court) local() {
 		case c.MinVersion != 0:
 			kind = "token"
 		}
-		took[kind] = append(took[kind], c.Got-c.Sent)
+		kinds[kind] = append(kinds[kind], c)
 	}
-	quantile := func(kind string, percent int) time.Duration {
-		slices.Sort(took[kind])
-		return took[kind][len(took[kind])*percent/100]
-	}
-	for kind, times := range took {
+	for kind, calls := range kinds {
+		var excess []time.Duration
+		for _, c := range calls {
+			excess = append(excess, c.Got-c.Sent-quantile(readyz[c.Sent.Truncate(time.Second)], 90))
+		}
 		// A call may wait 100 ms for a keeper of its own region before it gets quota_unavailable.
-		if len(times) >= 100 && len(took["readyz"]) > 0 && kind != "quota_unavailable" {
-			j.hold(neverWaits, quantile(kind, 75) < quantile("readyz", 90)+50*time.Millisecond, kind, quantile(kind, 75).String())
+		if len(calls) >= 100 && len(readyz) > 0 && kind != "quota_unavailable" {
+			j.hold(neverWaits, quantile(excess, 75) < 50*time.Millisecond, kind, quantile(excess, 75).String())
 		}
 	}
+}
+
+func quantile(times []time.Duration, percent int) time.Duration {
+	if len(times) == 0 {
+		return 0
+	}
+	slices.Sort(times)
+	return times[len(times)*percent/100]
 }
 
 func (j court) caughtUp() {

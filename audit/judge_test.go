@@ -114,6 +114,18 @@ func TestEachLieIsCaught(t *testing.T) {
 	}
 }
 
+func TestABusyMomentExcusesNoOther(t *testing.T) {
+	r := honest()
+	for range 100 {
+		busy, waited := &call{Readyz: true, exchange: at("a/gate", 8, 200)}, answered(plain("k"), 5, 2, 200, "")
+		busy.Got, waited.Got = busy.Got+300*time.Millisecond, waited.Got+60*time.Millisecond
+		r.Calls = append(r.Calls, busy, waited, &call{Readyz: true, exchange: at("a/gate", 5, 200)})
+	}
+	if v := judge(r); v.broken[neverWaits] == 0 {
+		t.Error("missed calls that waited for a round trip")
+	}
+}
+
 func TestRefusingEverybodyIsNoPass(t *testing.T) {
 	v := judge(&record{})
 	if v.demandEvidence(); len(v.broken) == 0 {
