@@ -1,14 +1,14 @@
 # The first audit: the promises
 
 Done from the documents and the public `.proto` files alone, with no sight of the code or of the lab's verifier.
-[The attacks](audit-1-attacks.md) have a page of their own. To repeat it, in about three minutes:
+[The attacks](audit-1-attacks.md) have a page of their own. To repeat it, in about seven minutes:
 
 ```sh
-make build && go run ./audit                  # nine clusters side by side; -only links,disks for fewer
+make build && go run ./audit                  # thirteen clusters, most side by side; -only links,disks for fewer
 go run ./audit -cluster cluster.json -for 2m  # a running cluster, whose faults something else causes
 ```
 
-**No run broke any of the eight promises,** in about a million calls. Four statements of the documents were false.
+**No run broke any of the eight promises,** in the first million calls or in [those since](#the-second-round). Four statements of the documents were false, and two costs were not told.
 
 ## What was found
 
@@ -18,10 +18,12 @@ go run ./audit -cluster cluster.json -for 2m  # a running cluster, whose faults 
 | 2 | A region that was only cut off gets its units back. | Of 1,000 a day, 992 could be spent. The other 8 lay "at gates" under a distant keeper, and both gates said `share_empty` for as long as they were asked. | `-only links` | 123541b counts them as spent, and limits.md says that only that gate can use them. All 1,000 were spent at 99b83d7. |
 | 3 | After a restore, an open window's calls get 429. | Gates that ran on spent their old slices: 72 allows at one, with the whole limit shown as forfeited. Within the bound. | `-only snapshots` | Fixed: a new history drops a gate's slices. Held in one run since. |
 | 4 | A clean stop costs nothing. | With a keeper and its gate stopped together, the gate's slice was lost in six tries of six: five times 1 unit of 1,000, and once 63. | `-only links` | Fixed, in three places ([bugs.md](bugs.md)). Held in two runs since. |
+| 5 | The gRPC port holds 256 MiB, and a little for each caller. | That may be so of live bytes, but 800 hostile connections grew a gate by 1,012 MiB, and 2,400 by 1,687. While they sent calls, honest streams got `overloaded`. | `-only neighbour` | guarantees.md says both. |
+| 6 | Nothing of what a step of a gate's clock costs. | Each forward step of seconds made that gate `stale` for 0.2 to 0.3 s on `harsh`: 7,218 calls in four steps. | Separate machines | guarantees.md says so. |
 
 ## How each promise was attacked
 
-Every scenario has the same traffic, some 500 calls a second over HTTP and the batch stream. Operators quarrel over three
+Every scenario has the same traffic, some 500 calls a second over HTTP, the batch stream and Envoy's protocol, beside a vandal who sends broken HTTP/2. Operators quarrel over three
 tenants with random Cedar, so that most edits change an answer, and callers never leave a gate that is in trouble.
 
 | Promise | Attack | What must hold |
@@ -32,13 +34,24 @@ tenants with random Cedar, so that most edits change an answer, and callers neve
 | Bounded | Five tenants over limits of 1 s to a day, with costs and filters. Bursts within 30 ms of an edge. Raises, lowerings, deletions and new lengths. Takeovers from a paused keeper, and crash loops, at an edge. | Each window by its name, and by the client's clock. An allow names exactly the limits that match. Refusals spend nothing. Windows were often spent to the last unit, so one unit too many would show. |
 | Sessions | A new one is shown everywhere at once; then stolen, forged, ended, or shown within 100 ms of its expiry. | The policy's answer or a retry, always with the same id, and never below the version that made it. |
 | Same answer | Rules on the boundaries of paths, addresses and amounts, some of which overflow. Edits that drop a `forbid` and put it back 100 changes later. Invalid edits that would revoke a busy key. | The reason is the one that a plain model with cedar-go gives at the version named, in the documented order. |
-| Local | Timed through every cut. | For each kind of call, p75 is within 50 ms of p90 of `/readyz`. |
+| Local | Timed through every cut. | Of each kind of call, three in four are within 50 ms of p90 of `/readyz` in the same second. |
 | Caught up | The only witness of a change forgets it, and meets the two regions that never knew. Four of five after a power cut. Kills during a snapshot. Votes moved while a region is away. | Those regions answer only `stale`. Every node is current within 60 s of the repair. |
 | The contract | Some 40 kinds of malformed call, under faults too. Repeated headers, sizes, a session's lifetime, a flood of sessions. | 400 comes first. Statuses, reasons, headers, bodies, `Retry-After` and what remains are as documented. |
 
+What was promised later has attacks of its own. Each was also run against a product with that part broken on purpose.
+
+| Promise | Attack | What must hold | With the part broken |
+|---|---|---|---|
+| An heir mints nothing (`heirs`) | Relays inside a region part a keeper from its standby while one gate stays with each, and send gates back and forth. Pauses of about a takeover, heirs killed as they inherit, snapshots. 2,000 more calls a second drain limits of 1 to 5 s at every gate. | Bounded. Some 1,100 windows of 1,900 are spent to the last unit. | A keeper that ignores its horizon overspent 36 windows. |
+| A takeover takes 3 s (`costly`) | A keeper killed, and one paused, under a tenant that sends its region 60% of a limit by the second. | No more refusals after 3 s than with no fault, and none of an unlimited tenant. There were none of either. | With no bequests, half were refused. |
+| The gRPC port (`neighbour`) | Gigabytes of unfinished messages and unread answers. Streams that are broken in each documented way. Bursts of 8,000 calls on one stream. | One judge for all three protocols. Every honest call is answered, once. Memory keeps to guarantees.md. | With no budget, 2,464 MiB. A denial with Envoy's OK broke 20 claims. |
+| Three lost disks wait (`emptied`) | The three that alone had some changes are emptied, and return one at a time. Then one disk is found. Three and four voters are lost, and one that is left is vouched for. | Only `stale` until then, and nothing lost afterwards. | 61 allows of revoked keys. |
+| A tenant's cap (`emptied`) | Two tokens add keys at ten keepers at once, through the leader's death, a power cut and a lost disk. Then revoking, importing and new scopes. | Exactly 100,000 keys. | A cap 1% too high was seen, and none on scopes. |
+| Costly edits (`costly`) | The largest that are taken, at ten keepers at once for 15 s. | No `stale`, and no revocation takes 1 s more than three round trips. | 20,000 rules were accepted. Nothing showed that the two timed claims can fail. |
+
 ## That it can fail
 
-`go test ./audit` tells the judge 21 lies, and it catches each. It was also tried on a real cluster: `disks`, with a false
+`go test ./audit` tells the judge 23 lies, and it catches each. It was also tried on a real cluster: `disks`, with a false
 `vouch` for the rolled-back keeper, broke 21 claims. Among them were 14 allows of revoked keys and a window over its limit.
 
 ## The audit's own mistakes
@@ -48,16 +61,32 @@ tenants with random Cedar, so that most edits change an answer, and callers neve
 - It expected a wiped region to refuse. `wipe` spares the gates, which rightly went to another keeper.
 - It waited for all ten keepers to call all ten current in one pass, which at a load average of 700 never came.
   It now asks each keeper about itself, and names those that lag. (The cause is inferred: its gates were ready 98% of that time.)
+- It held `overloaded` to the pace of `/readyz`, at a gate that it was flooding, though that answer means 100 ms in a queue. That one answer at that one gate is now left out.
+- It compared `stale` answers from the first minute, when eleven clusters starved the machine, with `/readyz` over a run whose end was idle, and failed at 113 ms.
+  In the same seconds `/readyz` took as long (87 ms at the median, against 79 to 97). It now compares second by second, which also stops a busy minute from excusing a quiet one.
 
 ## Still unchecked
 
-- Clocks that step. The lab checks those; this audit has not.
 - Load and size: this is a dozen tenants, a few hundred keys and small snapshots. No speed, and no share of calls admitted.
 - Local is judged by quantiles, so a rare wait on another region would pass.
-- Writes lost for want of `fsync`, full or corrupt disks, and adding or removing members.
-- Envoy, the reverse proxy, the Go client, `Import`, `Explain`, the audit trail, and ids older than a few minutes.
+- Full or corrupt disks, adding or removing members, and a region with three keepers.
+- The gRPC port under TLS, or at `max_connections`.
+- Envoy itself, the reverse proxy, the Go client, `Import`, `Explain`, the audit trail, and ids older than a few minutes.
 
-## Repeated after the last fixes
+## The second round
 
-`go run ./audit` at 5a63b7e: nine scenarios, 383,946 calls, and every promise held. At 71ccaf5 it also held on separate
-machines, through a cut and a power loss in all five regions ([separate-machines](separate-machines.md)).
+The first nine scenarios held at 5a63b7e, over 383,946 calls. After heirs, the new gRPC server and the caps, someone else who had written none of the product
+added the attacks above, and only then read its code.
+
+On one machine, at 7e7d8c9: thirteen scenarios, 640 faults and 1,008,618 calls, and every promise held. (The run before it, with the same seed, failed on the last of the mistakes above.)
+
+On separate machines, the audit watched a cluster with two keepers and two gates a region, a keeper and a gate to each machine. Beside it the lab drove one with half as many.
+Every promise held in all six records.
+
+| At | Faults | Audit | Lab | `stale` where the lab knew of no fault |
+|---|---|---|---|---|
+| b630f47, `normal` | Power loss in two machines and twice in all, capped disks, 11 heals, 5% and 10% loss | 862,112 calls | 10.2M | 0 |
+| 2a47f35, `harsh` | Clocks stepped by 0.1 s to an hour, and a power loss in all. For the audit also: keepers parted from their standbys, pauses, a takeover and a start under a wrong clock, two voters' disks lost, then three (48,636 answers, all refusals, until the vouch), and a machine replaced | 849,614 | 8.2M | 7,218, all at the stepped gates |
+| 7e7d8c9, `harsh` | As the first | 844,737 | 10.2M | 5,604, under 10% loss |
+
+The last column is a bar of zero, so the lab failed those two runs. The slowest heal took 0.79 s on `normal` and 1.19 s on `harsh`, and the slowest return from a blackout 2.03 and 3.41 s.

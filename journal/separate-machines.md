@@ -38,7 +38,7 @@ These are of one run on each network, after the fixes below. Every promise held 
 We had made a forward step count as time that passed, so that a lease cannot outlive [a frozen machine](proof.md), and
 thought that a clock which runs fast is always safe. It is so only for the holder of a lease. A keeper also tells a gate how
 long it held the ask, and "an hour" put the gate back by half an hour until the next proof. Now only gates count steps (913ce0f).
-A gate whose own clock jumps forward by seconds still answers `stale` until its next proof: some tens of calls here.
+A gate whose own clock jumps forward by seconds still answers `stale` until its next proof: some tens of calls here, and [thousands](audit-1.md) in a later run.
 
 **A keeper that started 100 ms ahead was believed,** on `harsh`, and 950 allows named their window early. A clock was refuted
 only by a majority, and 260 ms away an error of 100 ms cannot be seen. The easy fix is to suppose that paths are as long one
