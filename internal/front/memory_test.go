@@ -22,7 +22,7 @@ import (
 
 // A hog sends the same bytes on a thousand requests, and reads no answer.
 func TestTheGRPCPortHoldsOnlySoManyBytes(t *testing.T) {
-	const most = 448 << 20 // of the gigabytes that are offered, with the test's own side
+	const most = 400 << 20 // of the gigabytes that are offered, with the test's own side
 	var calls []byte
 	for len(calls) < batch.MaxMessage-100 {
 		calls = batch.AppendCall(calls, call(1, "/"))
@@ -78,12 +78,15 @@ func swelling() []byte {
 	return msg
 }
 
+// liveBytes is what was held as a collection began. All that is allocated during one survives it,
+// garbage or not, and that depends only on how slow the machine is.
 func liveBytes() int {
-	var m runtime.MemStats
-	runtime.GC()
+	var before, after runtime.MemStats
 	runtime.GC() // for what pools hold
-	runtime.ReadMemStats(&m)
-	return int(m.HeapAlloc)
+	runtime.ReadMemStats(&before)
+	runtime.GC()
+	runtime.ReadMemStats(&after)
+	return int(after.HeapAlloc) - int(after.TotalAlloc-before.TotalAlloc)
 }
 
 func (s *site) hog(method string, sends []byte, ends bool) (sent *atomic.Int64, stop func()) {

@@ -42,20 +42,20 @@ const prefixSize = 5 // whether a message is compressed, and its length
 // receive gives the handler each message that some bytes complete.
 func (c *Call) receive(b []byte) {
 	if len(c.partial) > 0 {
-		c.keep(append(c.partial, b...))
+		c.gather(b)
 		b = c.partial
 	}
 	rest := c.deliver(b)
 	if c.handler != nil && (len(rest) < len(b) || len(c.partial) == 0) {
-		c.keep(append(c.partial[:0], rest...))
-		c.begun = c.conn.heard
+		c.partial, c.begun = c.partial[:0], c.conn.heard
+		c.gather(rest)
 	}
 }
 
 func (c *Call) deliver(b []byte) (rest []byte) {
 	for c.handler != nil && len(b) >= prefixSize {
-		size := binary.BigEndian.Uint32(b[1:])
-		switch end := prefixSize + int(size); {
+		size := sizeOf(b)
+		switch end := prefixSize + size; {
 		case b[0] != 0:
 			c.finish(errCompressed)
 		case size > MaxMessage:
@@ -70,16 +70,28 @@ func (c *Call) deliver(b []byte) (rest []byte) {
 	return b
 }
 
-// keep replaces the beginning of a message, or finishes the call if there is no room for it.
-func (c *Call) keep(partial []byte) {
-	if more := cap(partial) - cap(c.partial); more == 0 {
-		c.partial = partial
-	} else if err := c.Hold(more); err == nil {
-		c.partial = partial
-	} else {
-		c.finish(err)
+// gather adds to the beginning of a message, or finishes the call if there is no room. The buffer
+// grows in few steps, or the garbage would be several times what is held.
+func (c *Call) gather(b []byte) {
+	if size := len(c.partial) + len(b); size > cap(c.partial) {
+		if len(c.partial) >= prefixSize {
+			size = max(size, min(4*cap(c.partial), prefixSize+sizeOf(c.partial)))
+		}
+		if err := c.Hold(size - cap(c.partial)); err != nil {
+			c.finish(err)
+			return
+		}
+		c.partial = append(make([]byte, 0, size), c.partial...)
 	}
+	c.partial = append(c.partial, b...)
 }
+
+func (c *Call) dropPartial() {
+	_ = c.Hold(-cap(c.partial)) // letting go cannot fail
+	c.partial = nil
+}
+
+func sizeOf(message []byte) int { return int(binary.BigEndian.Uint32(message[1:])) }
 
 func (c *Call) finish(err error) {
 	if err == nil && len(c.partial) > 0 {
@@ -87,7 +99,7 @@ func (c *Call) finish(err error) {
 	}
 	if h := c.handler; h != nil {
 		c.handler = nil
-		c.keep(nil)
+		c.dropPartial()
 		h.Finish(err)
 	}
 }
@@ -95,7 +107,7 @@ func (c *Call) finish(err error) {
 // trim gives up buffers that are not in use.
 func (c *Call) trim() {
 	if len(c.partial) == 0 {
-		c.keep(nil)
+		c.dropPartial()
 	}
 	c.conn.mu.Lock()
 	defer c.conn.mu.Unlock()
