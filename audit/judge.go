@@ -277,7 +277,7 @@ func (j court) local() {
 	for kind, calls := range kinds {
 		var excess []time.Duration
 		for _, c := range calls {
-			excess = append(excess, c.Got-c.Sent-quantile(readyz[c.Sent.Truncate(time.Second)], 90))
+			excess = append(excess, c.Got-c.Sent-quantile(readyz[c.Sent.Truncate(time.Second)], 75))
 		}
 		// A call may wait 100 ms for a keeper of its own region before it gets quota_unavailable.
 		if len(calls) >= 100 && len(readyz) > 0 && kind != "quota_unavailable" {

@@ -34,7 +34,7 @@ tenants with random Cedar, so that most edits change an answer, and callers neve
 | Bounded | Five tenants over limits of 1 s to a day, with costs and filters. Bursts within 30 ms of an edge. Raises, lowerings, deletions and new lengths. Takeovers from a paused keeper, and crash loops, at an edge. | Each window by its name, and by the client's clock. An allow names exactly the limits that match. Refusals spend nothing. Windows were often spent to the last unit, so one unit too many would show. |
 | Sessions | A new one is shown everywhere at once; then stolen, forged, ended, or shown within 100 ms of its expiry. | The policy's answer or a retry, always with the same id, and never below the version that made it. |
 | Same answer | Rules on the boundaries of paths, addresses and amounts, some of which overflow. Edits that drop a `forbid` and put it back 100 changes later. Invalid edits that would revoke a busy key. | The reason is the one that a plain model with cedar-go gives at the version named, in the documented order. |
-| Local | Timed through every cut. | Of each kind of call, three in four are within 50 ms of p90 of `/readyz` in the same second. |
+| Local | Timed through every cut. | Of each kind of call, three in four are within 50 ms of p75 of `/readyz` in the same second. |
 | Caught up | The only witness of a change forgets it, and meets the two regions that never knew. Four of five after a power cut. Kills during a snapshot. Votes moved while a region is away. | Those regions answer only `stale`. Every node is current within 60 s of the repair. |
 | The contract | Some 40 kinds of malformed call, under faults too. Repeated headers, sizes, a session's lifetime, a flood of sessions. | 400 comes first. Statuses, reasons, headers, bodies, `Retry-After` and what remains are as documented. |
 
@@ -79,6 +79,9 @@ The first nine scenarios held at 5a63b7e, over 383,946 calls. After heirs, the n
 added the attacks above, and only then read its code.
 
 On one machine, at 7e7d8c9: thirteen scenarios, 640 faults and 1,008,618 calls, and every promise held. (The run before it, with the same seed, failed on the last of the mistakes above.)
+Repeated once at c2fc3d5, the round's last change to the product, with seed 446288: 640 faults and 1,006,434 calls, and every promise held.
+Two limits were then tightened, and those records keep to both. Local goes by p75 of `/readyz`, since on a starved machine p90 often hid a wait of 60 ms.
+Vandals may grow a gate by 1,024 MiB again (they took 818), which 2c71d36 had raised to 1,143.
 
 On separate machines, the audit watched a cluster with two keepers and two gates a region, a keeper and a gate to each machine. Beside it the lab drove one with half as many.
 Every promise held in all six records.
