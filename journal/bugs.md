@@ -65,3 +65,4 @@
 | With five keepers on the same two cores, validating large edits starved the gate: a revocation took 1.2 s against 1 s, and a few calls were `stale`. | `make test` on two cores | Large edits are validated on a thread of low priority, and wildcards count twice, which took the gate's part from 0.72 s to 0.41. The rest was the test's: it wrote 15 MB of JSON under the race detector, in the process that carries the network, while it timed the first revocation (0.9 s, and 0.5 without the detector). It now writes them beforehand. |
 | Two rounds of sessions could reach the log out of order, since each was submitted by a goroutine of its own. Each was still answered with its own version, so no answer was wrong. | `TestSessionsAreSavedInRounds`, once, on a busy machine | Rounds are submitted in turn, and only awaited apart. |
 | On two cores, where a collection is slow, the gRPC port's heap reached 573 MiB under a thousand hostile calls, with a budget of 256. The rest was garbage, made during that collection. Buffers grew by a quarter at a time. | `TestTheGRPCPortHoldsOnlySoManyBytes`, on two cores | A buffer grows fourfold, and only once there is room. That was not enough, and counting decoded calls twice refused honest ones. The test now leaves out what is allocated while it collects, and allows 400 MiB, not 448. |
+| That fix made a message's length an int before it was checked, so five bytes could crash a gate built for 32 bits. | Reading, and a build for 386 | The length is capped first. |

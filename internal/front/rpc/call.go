@@ -91,7 +91,8 @@ func (c *Call) dropPartial() {
 	c.partial = nil
 }
 
-func sizeOf(message []byte) int { return int(binary.BigEndian.Uint32(message[1:])) }
+// sizeOf reads a prefix, and keeps what is too large from overflowing an int of 32 bits.
+func sizeOf(message []byte) int { return int(min(binary.BigEndian.Uint32(message[1:]), MaxMessage+1)) }
 
 func (c *Call) finish(err error) {
 	if err == nil && len(c.partial) > 0 {
