@@ -69,7 +69,7 @@ At 4cfa71a, the half-hour mix on `harsh`, with two keepers and two gates a regio
 At 71ccaf5, the other sixteen scenarios ran once each on `normal` with new seeds, and no promise broke. Fifteen met their
 bars. `standby` missed its 3 s: the tenant with a limit by the second met refusals for 3.10 s.
 
-**Open: the flood of sessions on two cores.** `TestNoFloodDelaysARevocationOrGrowsMemory/sessions` has failed twice when short of
-CPU: a revocation took 2.09 s to be seen everywhere on two cores, and 2.59 s on an overloaded machine, against 2 s. With cores to
-spare it takes 0.26 s. In one timed run on two cores, acknowledgements took 0.34 to 0.55 s, and asking the five gates in turn up to
-0.66 s more. We have not found whether that is the flooded gate or the test's own client. The test is unchanged.
+At 7e7d8c9 the half-hour mix on `harsh` again kept every promise, over 4.36M calls (seed 717362027405). The other seventeen scenarios ran once each
+on `normal`, and all met their bars. `make plant` caught 13 of 13 at c2fc3d5.
+
+The flood of sessions had failed on two cores, at 2.09 s against 2 s. That was the test's own client: see [bugs](bugs.md).
