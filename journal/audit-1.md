@@ -79,7 +79,7 @@ The first nine scenarios held at 5a63b7e, over 383,946 calls. After heirs, the n
 added the attacks above, and only then read its code.
 
 On one machine, at 7e7d8c9: thirteen scenarios, 640 faults and 1,008,618 calls, and every promise held. (The run before it, with the same seed, failed on the last of the mistakes above.)
-Repeated once at c2fc3d5, the round's last change to the product, with seed 446288: 640 faults and 1,006,434 calls, and every promise held. After one more line in `rpc`, at 534c9b9, it held again: 991,652 calls and 640 faults (seed 444145).
+Repeated once at c2fc3d5, with seed 446288: 640 faults and 1,006,434 calls, and every promise held. After one more line in `rpc`, at 534c9b9, it held again: 991,652 calls and 640 faults (seed 444145).
 Two limits were then tightened, and those records keep to both. Local goes by p75 of `/readyz`, since on a starved machine p90 often hid a wait of 60 ms.
 Vandals may grow a gate by 1,024 MiB again (they took 818), which 2c71d36 had raised to 1,143.
 

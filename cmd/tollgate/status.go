@@ -44,7 +44,7 @@ func printStatus(s *tollgatev1.StatusResponse) error {
 			k.LagMs, k.ProofAgeMs = -1, -1 // they are as old as its silence
 			standing += pick(k.HeardMs < 0, ", never heard", ", last heard "+millis(k.HeardMs)+" ago")
 		} else if k.WaitingFor != "" {
-			standing += ": " + k.WaitingFor
+			standing += pick(k.Standing == "current", ", but waits for ", ": ") + k.WaitingFor
 		}
 		t.row(k.Name, role, k.Version, millis(k.LagMs), millis(k.ProofAgeMs), standing)
 	}
