@@ -66,3 +66,4 @@
 | Two rounds of sessions could reach the log out of order, since each was submitted by a goroutine of its own. Each was still answered with its own version, so no answer was wrong. | `TestSessionsAreSavedInRounds`, once, on a busy machine | Rounds are submitted in turn, and only awaited apart. |
 | On two cores, where a collection is slow, the gRPC port's heap reached 573 MiB under a thousand hostile calls, with a budget of 256. The rest was garbage, made during that collection. Buffers grew by a quarter at a time. | `TestTheGRPCPortHoldsOnlySoManyBytes`, on two cores | A buffer grows fourfold, and only once there is room. That was not enough, and counting decoded calls twice refused honest ones. The test now leaves out what is allocated while it collects, and allows 400 MiB, not 448. |
 | That fix made a message's length an int before it was checked, so five bytes could crash a gate built for 32 bits. | Reading, and a build for 386 | The length is capped first. |
+| A recovery never ended: the voter with the best log waited to hear from a keeper that was meant to vote, but had never run and could not join without a leader. The admin API refuses such a promotion, but the log did not. | The simulation: seed 265933 of `members`, the only one of 100,000 | The log refuses it too. Older kept seeds that made such a promotion now play differently. |

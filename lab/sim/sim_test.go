@@ -82,7 +82,7 @@ func TestSeeds(t *testing.T) {
 func TestSeedsThatFailed(t *testing.T) {
 	for plot, seeds := range map[string][]uint64{
 		"storm":         {34, 525, 1406, 5854, 6279},
-		"members":       {17092, 20791, 21124, 21308, 44137, 45091, 51355, 53263, 77167, 81766, 91918, 93673},
+		"members":       {17092, 20791, 21124, 21308, 44137, 45091, 51355, 53263, 77167, 81766, 91918, 93673, 265933},
 		"quota":         {1207, 1227, 1464, 2426},
 		"limit-returns": {1, 2, 3}, // the same bug, however escrow is tuned
 	} {

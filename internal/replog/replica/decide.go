@@ -130,8 +130,9 @@ func (at place) changeMembers(p *nodev1.Proposal) error {
 		at.Members = append(at.Members, &nodev1.Member{Name: p.Add.GetName(), Address: p.Add.GetAddress()})
 
 	case *nodev1.Proposal_Promote:
-		if at.member(p.Promote) == nil {
-			return errors.New("there is no such keeper; add it first")
+		// A recovery must hear from whoever is meant to vote, and one that never ran may have no way to join.
+		if at.member(p.Promote).GetRun() == 0 {
+			return errors.New("no such keeper has run yet; add it, start it and let it catch up first")
 		}
 		for _, m := range at.Members {
 			if region(m.Name) == region(p.Promote) {
