@@ -93,3 +93,6 @@ Every promise held in all six records.
 | 7e7d8c9, `harsh` | As the first | 844,737 | 10.2M | 5,604, under 10% loss |
 
 The last column is a bar of zero, so the lab failed those two runs. The slowest heal took 0.79 s on `normal` and 1.19 s on `harsh`, and the slowest return from a blackout 2.03 and 3.41 s.
+
+**Open.** At 7f671a7 (seed 748407), Local failed in six scenarios of thirteen: decisions were 52 to 74 ms slower than `/readyz`, against 50, mostly Envoy's. All else held, over
+1,098,787 calls. The audit had eight cores of a machine that was otherwise full, so we suspect starvation, but have not shown it. The limit is unchanged.
