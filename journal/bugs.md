@@ -67,3 +67,6 @@
 | On two cores, where a collection is slow, the gRPC port's heap reached 573 MiB under a thousand hostile calls, with a budget of 256. The rest was garbage, made during that collection. Buffers grew by a quarter at a time. | `TestTheGRPCPortHoldsOnlySoManyBytes`, on two cores | A buffer grows fourfold, and only once there is room. That was not enough, and counting decoded calls twice refused honest ones. The test now leaves out what is allocated while it collects, and allows 400 MiB, not 448. |
 | That fix made a message's length an int before it was checked, so five bytes could crash a gate built for 32 bits. | Reading, and a build for 386 | The length is capped first. |
 | A recovery never ended: the voter with the best log waited to hear from a keeper that was meant to vote, but had never run and could not join without a leader. The admin API refuses such a promotion, but the log did not. | The simulation: seed 265933 of `members`, the only one of 100,000 | The log refuses it too. Older kept seeds that made such a promotion now play differently. |
+| About a thousand calls a second through Envoy, with no key, could turn away all others. Each asked to wait 2 s for a version that would never come, and held one of the gRPC port's 2,048 places. The rest got gRPC errors, on which an Envoy that fails open lets a call through. | Reading, then `TestCallsThatWaitLeaveEnvoyItsPlaces` | Past 512 calls in progress, Envoy's are answered without waiting. |
+| One keeper in a crash loop took every region's quota. Each run was dealt a floor of every open window and forfeited it, so 65 crashes emptied the reserve of every daily limit, with no call made. Each also added a share and a roster, which every look at the window went through. | Reading, then `TestAKeeperThatKeepsCrashingLeavesTheOthersTheirReserve` and `TestEndlessRestartsDoNotGrowAWindow` | A window deals no more floors once 24 shares are unused, and replays at most 256 rosters ([escrow.md](escrow.md)). |
+| A new gate sizes its table by a count of puts, which a sample corrects, but only in a cluster of over 100,000 keys. In a smaller one, putting the same keys again would in the end have each new gate fill 5 GB. A tenant's token could do it in any cluster, in about a day, since it chooses ids and so the sample. | Reading, then two tests in `store/apply_test.go` | A small sample counts as 100,000 keys, and a key that a tenant's token puts again is not counted. |

@@ -63,10 +63,15 @@ as soon as it dismisses, a claim honoured from any run, and a holder that overlo
 24 seeds of the plot `heirs` caught only the last, since few windows fill in a storm. With a spell of quarrels alone before the storm they catch four:
 all but the second and third.
 
-**Left.** Rosters are kept for a day, and nothing else limits their number: each change of seat and each bequest adds one. A window that has not been
+**Too many rosters.** Rosters are kept for a day, and nothing else limits their number: each change of seat and each bequest adds one. A window that has not been
 stored is derived through all that were made since it froze, under the lock. On a shared machine that took 6 µs for 100 rosters, 61 µs for 1,000 and
 0.44 ms for 10,000. Windows of a minute see few. But gates that changed between a region's two keepers every second, for hours, would make each look
 at a daily limit that slow until the day ended.
+
+So a window now replays only the first 256 made since it last changed, and passes over the rest. A later look still sees all that an earlier one
+saw, so everyone derives the same. What is passed over is a floor, a return or a bequest, and each only costs units or a draw. Two other ways were
+weighed and not built. Spacing rosters out would leave a seat with the wrong keeper, which hurts every short window for the sake of a few long ones.
+Storing all windows so as to drop old rosters is the stampede that rosters exist to avoid. They still take memory for a day, about 200 bytes each.
 
 ## Is the test any good?
 

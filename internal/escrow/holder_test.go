@@ -165,3 +165,43 @@ func TestPagesStaySmallAndLoseNoIdleAccount(t *testing.T) {
 		t.Errorf("%d of %d accounts were loaded", n, limits)
 	}
 }
+
+// restarts has one of five keepers start again and again, and returns a quiet tenant's day as it then stands.
+func restarts(t *testing.T, times uint64, cleanly bool) (*account, *window) {
+	b := newBench(t, 0)
+	b.pass(24*time.Hour - time.Duration(b.now.Wall)%(24*time.Hour))
+	hear := func(member string, run uint64) { b.Hear(Entry{History: 1, Member: member, Run: run, Time: b.now.Wall / 1e6}) }
+	for n, member := range []string{"b/k", "c/k", "d/k", "e/k"} {
+		hear(member, uint64(2+n))
+	}
+	a := b.ledger.put(NewID("quiet", "api", 86400), 70_000, 1)
+	for run := uint64(5); run < 5+times; run++ {
+		if cleanly {
+			b.Apply(run, &nodev1.Moves{Seq: 1, Leave: true})
+		}
+		hear("e/k", run+1)
+	}
+	return a, b.ledger.view(a, b.now.Wall/1e9, new(window))
+}
+
+func TestAKeeperThatKeepsCrashingLeavesTheOthersTheirReserve(t *testing.T) {
+	if a, w := restarts(t, 100, false); w.reserve < a.limit/2 {
+		t.Errorf("with no call made, %d of %d units are left in the reserve", w.reserve, a.limit)
+	}
+}
+
+// Every keeper derives a window at each look, under the lock that its gates wait for.
+func TestEndlessRestartsDoNotGrowAWindow(t *testing.T) {
+	_, some := restarts(t, 1000, true)
+	if _, more := restarts(t, 4000, true); len(more.shares) > len(some.shares) {
+		t.Errorf("%d shares after 1,000 restarts, and %d after 4,000", len(some.shares), len(more.shares))
+	}
+}
+
+func TestAFewRestartsEachGetAFloor(t *testing.T) {
+	for times, cleanly := range map[uint64]bool{10: false, 50: true} {
+		if a, w := restarts(t, times, cleanly); w.shareOf(5+times).holds() != a.floor(5) {
+			t.Errorf("after %d restarts, clean or not (%v), the new run has %+v", times, cleanly, w.shareOf(5+times))
+		}
+	}
+}

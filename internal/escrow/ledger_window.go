@@ -63,10 +63,17 @@ func (w *window) grant(s *share, units, cost int64) {
 // barred reports whether nothing may be handed out until shares have come back to pay for a lowering.
 func (w *window) barred() bool { return w.strict && w.reserve < 0 }
 
+// Whatever keepers and gates get up to in a day, a window stays small and quick to derive. Past these
+// bounds a run must draw what it needs, and what would have come back or been inherited is forfeited.
+const (
+	maxReplayed = 256 // rosters since the window last changed; a rolling restart makes about 25
+	maxUnused   = 24  // shares of which nothing has been heard: a third of a long window
+)
+
 // catchUp takes account of the rosters made since the window last changed. A run that left cleanly
 // gives back what it did not hand out, an heir inherits, and one that is new to the window gets a floor.
 func (w *window) catchUp(a *account, rosters []roster) {
-	for _, r := range rosters {
+	for _, r := range rosters[:min(len(rosters), maxReplayed)] { // the first, so that no later look undoes an earlier
 		if i := w.find(r.left); i >= 0 {
 			s := &w.shares[i]
 			back := s.holds() - s.spent - s.sliced
@@ -75,12 +82,23 @@ func (w *window) catchUp(a *account, rosters []roster) {
 		}
 		w.inherit(a, r.bequest)
 		for _, seat := range r.seats {
-			if s := w.shareOf(seat.run); s.granted == 0 {
-				w.grant(s, a.floor(len(r.seats)), a.cost)
+			if i := w.find(seat.run); (i < 0 || w.shares[i].granted == 0) && w.unused() < maxUnused {
+				w.grant(w.shareOf(seat.run), a.floor(len(r.seats)), a.cost)
 			}
 		}
-		w.roster = r.number
 	}
+	if len(rosters) > 0 {
+		w.roster = rosters[len(rosters)-1].number
+	}
+}
+
+func (w *window) unused() (shares int) {
+	for _, s := range w.shares {
+		if s.returned == 0 && s.target == 0 && s.spent == 0 {
+			shares++
+		}
+	}
+	return shares
 }
 
 // inherit passes on a whole share. Its holder has lent none of it: see will.

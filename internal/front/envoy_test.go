@@ -4,7 +4,10 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	corev3 "github.com/envoyproxy/go-control-plane/envoy/config/core/v3"
 	authv3 "github.com/envoyproxy/go-control-plane/envoy/service/auth/v3"
@@ -96,4 +99,29 @@ func TestUnfinishedCallsAreBoundedOverAllConnections(t *testing.T) {
 	s.eventually("one more is refused", answers(codes.ResourceExhausted))
 	cancel()
 	s.eventually("there is room again", answers(codes.OK))
+}
+
+// Anyone on the far side of Envoy can ask for a version that will never come, with no key.
+func TestCallsThatWaitLeaveEnvoyItsPlaces(t *testing.T) {
+	s := up(t, nil)
+	var calls sync.WaitGroup
+	var failed atomic.Int32
+	forged := envoyCheck("/", "192.0.2.1", "Tollgate-Min-Version: 99999999", "Tollgate-Max-Wait: 2000")
+	for range 3 {
+		envoy := authv3.NewAuthorizationClient(s.generated())
+		for range 8 {
+			for range 100 {
+				calls.Go(func() {
+					if _, err := envoy.Check(t.Context(), forged); err != nil {
+						failed.Add(1)
+					}
+				})
+			}
+			time.Sleep(20 * time.Millisecond)
+		}
+	}
+	_, err := authv3.NewAuthorizationClient(s.generated()).Check(t.Context(), envoyCheck("/", "192.0.2.1", bearer))
+	if calls.Wait(); err != nil || failed.Load() > 0 {
+		t.Errorf("%d forged calls got an error in place of an answer, and an honest one got: %v", failed.Load(), err)
+	}
 }

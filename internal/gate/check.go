@@ -19,6 +19,7 @@ const (
 type Call struct {
 	policy.Call
 	MaxWait time.Duration // zero means DefaultWait; negative means no wait
+	Hurried bool          // its front has no room for it to wait, for a version or for costly rules
 }
 
 func (c *Call) patience() time.Duration {
@@ -55,7 +56,7 @@ func (g *Gate) Check(c *Call, now clock.Instant, a *Answer) (done bool) {
 func (g *Gate) settle(c *Call, a *Answer) (done bool) {
 	g.charge(a, true)
 	switch {
-	case a.ahead() && c.patience() > 0 && g.waiters.enter(tokenPlaces), a.costly() && g.waiters.enter(tokenPlaces),
+	case (a.ahead() && c.patience() > 0 || a.costly()) && !c.Hurried && g.waiters.enter(tokenPlaces),
 		a.answered != nil && g.waiters.enter(allPlaces):
 		return false
 	case a.answered != nil:

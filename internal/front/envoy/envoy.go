@@ -8,6 +8,7 @@ import (
 	"iter"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	corev3 "github.com/envoyproxy/go-control-plane/envoy/config/core/v3"
 	authv3 "github.com/envoyproxy/go-control-plane/envoy/service/auth/v3"
@@ -30,9 +31,14 @@ func Method(g *gate.Gate, trust request.Trust) rpc.Method {
 	return rpc.Unary((&service{gate: g, trust: trust}).check)
 }
 
+// maxUnhurried leaves most of the port's places, and of one connection's, to calls that need not wait.
+// Anyone behind Envoy can make a call wait for 2 s, and a call that finds no place gets a gRPC error.
+const maxUnhurried = 512
+
 type service struct {
-	gate  *gate.Gate
-	trust request.Trust
+	gate     *gate.Gate
+	trust    request.Trust
+	deciding atomic.Int32
 }
 
 // An exchange is the working space for one request.
@@ -55,7 +61,9 @@ func (s *service) check(r *authv3.CheckRequest) *authv3.CheckResponse {
 		x.request.Add([]byte(name), value)
 	}
 	x.request.Direct([]byte(call.GetMethod()), []byte(call.GetPath()), []byte(peer))
+	x.request.Hurried = s.deciding.Add(1) > maxUnhurried
 	x.request.Decide(s.gate, &x.answer)
+	s.deciding.Add(-1)
 	if x.answer.Public(&x.public); x.public.Reason != batch.Allowed {
 		return x.refuse()
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -134,6 +135,37 @@ func TestKeysImportedTwiceDoNotDoubleAGatesTable(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAFewKeysPutOftenDoNotSwellAGatesTable(t *testing.T) {
+	r := open(t, vfs.NewMem())
+	r.saves(putTenant("a"))
+	for n := range 100 {
+		r.saves(importing(fmt.Sprint(n), "a", 0, 5000))
+	}
+	r.view(func(v *View) {
+		if got := v.Totals().Keys; got > 150_000 {
+			t.Errorf("5,000 keys count as %d", got)
+		}
+	})
+}
+
+// A tenant chooses its keys' ids, and so what the sample says.
+func TestATenantCannotSwellAGatesTable(t *testing.T) {
+	r := open(t, vfs.NewMem())
+	r.saves(putTenant("a"))
+	var puts []string
+	for n := range 1000 {
+		puts = append(puts, fmt.Sprintf(`{"putKey":{"id":"8000%028x","tenant":"a"}}`, n))
+	}
+	for range 5 {
+		r.saves(by(&nodev1.Author{Tenant: "a"}, edit("", "%s", strings.Join(puts, ","))))
+	}
+	r.view(func(v *View) {
+		if got := v.Totals().Keys; got != 1000 {
+			t.Errorf("1,000 keys count as %d", got)
+		}
+	})
 }
 
 func TestSessionsAreSweptOnlyWellAfterTheyExpire(t *testing.T) {

@@ -31,7 +31,7 @@ func (t *txn) edit(author *nodev1.Author, e *nodev1.Edit) Result {
 	t.keepAdditions(added)
 	u := new(nodev1.Update)
 	for _, c := range e.Changes {
-		t.change(c, u)
+		t.change(author.GetTenant(), c, u)
 	}
 	t.holder.Edit(u.Changes)
 	t.keepReceipt(editReceipt, e.Id, &nodev1.Receipt{Version: t.entry.Index, Digest: e.Digest})
@@ -128,14 +128,16 @@ func ParseID(s string) ([]byte, bool) {
 }
 
 // change writes one change that has been vetted, and adds it to u.
-func (t *txn) change(c *tollgatev1.Change, u *nodev1.Update) {
+func (t *txn) change(onlyTenant string, c *tollgatev1.Change, u *nodev1.Update) {
 	tenant, keyID := Subject(c)
 	id, _ := ParseID(keyID)
 	totals := t.head.Totals
 	switch kind := c.GetKind().(type) {
 	case *tollgatev1.Change_PutKey:
+		if !mustRead(onlyTenant, c) || !t.has(keys.row(id)) { // gates size their tables by this count
+			totals.Keys++
+		}
 		t.putKey(id, t.profile(tenant, kind.PutKey.Scopes, u), expiryOf(kind.PutKey.ExpiresAt), u)
-		totals.Keys++
 	case *tollgatev1.Change_ExpireKey:
 		profile, old := t.profileOf(id)
 		expiry := expiryOf(kind.ExpireKey.ExpiresAt)

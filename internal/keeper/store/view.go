@@ -90,7 +90,7 @@ func (v *View) Totals() *tollgatev1.Totals {
 			break
 		}
 	}
-	if estimate := sample * slices; sample >= enough && estimate < totals.Keys/4*3 {
+	if estimate := max(sample, enough) * slices; estimate < totals.Keys/4*3 {
 		totals.Keys = estimate
 	}
 	return totals
