@@ -102,6 +102,17 @@ func TestOneTenantCannotFloodTheLogWithSessions(t *testing.T) {
 	}
 }
 
+func TestSessionsHaveACapOverAllTenantsAndGates(t *testing.T) {
+	w := up(t, cluster.Options{Tune: cluster.Tuning{Gate: func(g *config.Gate) { g.MaxSessions = 3 }}})
+	_, first := w.customer()
+	_, second := w.customer()
+	for range 3 {
+		w.session("us-east", first, 600)
+	}
+	time.Sleep(2 * time.Second) // every lease now rests on a proof that counted them
+	w.want(createSession(w.gate("eu-west"), as(second), `{"ttl_seconds": 60}`), "limit_reached")
+}
+
 func TestAnOperatorListsAKeysSessions(t *testing.T) {
 	w := up(t, cluster.Options{})
 	_, key := w.customer()

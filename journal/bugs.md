@@ -70,3 +70,4 @@
 | About a thousand calls a second through Envoy, with no key, could turn away all others. Each asked to wait 2 s for a version that would never come, and held one of the gRPC port's 2,048 places. The rest got gRPC errors, on which an Envoy that fails open lets a call through. | Reading, then `TestCallsThatWaitLeaveEnvoyItsPlaces` | Past 512 calls in progress, Envoy's are answered without waiting. |
 | One keeper in a crash loop took every region's quota. Each run was dealt a floor of every open window and forfeited it, so 65 crashes emptied the reserve of every daily limit, with no call made. Each also added a share and a roster, which every look at the window went through. | Reading, then `TestAKeeperThatKeepsCrashingLeavesTheOthersTheirReserve` and `TestEndlessRestartsDoNotGrowAWindow` | A window deals no more floors once 24 shares are unused, and replays at most 256 rosters ([escrow.md](escrow.md)). |
 | A new gate sizes its table by a count of puts, which a sample corrects, but only in a cluster of over 100,000 keys. In a smaller one, putting the same keys again would in the end have each new gate fill 5 GB. A tenant's token could do it in any cluster, in about a day, since it chooses ids and so the sample. | Reading, then two tests in `store/apply_test.go` | A small sample counts as 100,000 keys, and a key that a tenant's token puts again is not counted. |
+| Nothing capped sessions over all tenants and gates, so enough keys, or one key at enough gates, could fill every gate's memory. | Reading | `max_sessions`. Proofs carry the count, and allowances shrink as it nears the cap. The first try shrank them in proportion to the room left: in `TestAFloodOfSessionsSlowsItselfAndLeavesOthersRoom` one tenant then shut out the rest in 7 minutes. They now shrink geometrically, and it does not in two hours. |

@@ -30,6 +30,7 @@ type Gate struct {
 	TrustFacts        bool           `yaml:"trust_facts,omitempty"` // believe Tollgate-Amount and Tollgate-Attr-*
 	TrustedProxies    []netip.Prefix `yaml:"trusted_proxies,omitempty"`
 	SessionsPerSecond int            `yaml:"sessions_per_second,omitempty"` // for each tenant
+	MaxSessions       int            `yaml:"max_sessions,omitempty"`        // of all tenants, in the whole cluster
 	ClockTolerance    time.Duration  `yaml:"clock_tolerance,omitempty"`
 }
 
@@ -53,6 +54,7 @@ type DecisionLog struct {
 
 const (
 	defaultSessionsPerSecond = 1000
+	defaultMaxSessions       = 20_000_000
 	defaultMaxConnections    = 16384
 )
 
@@ -66,6 +68,7 @@ func LoadGate(path string) (Gate, error) {
 // WithDefaults returns g with a value for every setting that was left out.
 func (g Gate) WithDefaults() Gate {
 	g.SessionsPerSecond = cmp.Or(g.SessionsPerSecond, defaultSessionsPerSecond)
+	g.MaxSessions = cmp.Or(g.MaxSessions, defaultMaxSessions)
 	g.MaxConnections = cmp.Or(g.MaxConnections, defaultMaxConnections)
 	g.ClockTolerance = cmp.Or(g.ClockTolerance, defaultClockTolerance)
 	return g
@@ -87,6 +90,7 @@ func (g *Gate) settle(f *file) {
 		f.require(p.IsValid(), "trusted_proxies", "write networks, as in 10.0.0.0/8")
 	}
 	f.require(g.SessionsPerSecond > 0, "sessions_per_second", "write a positive number")
+	f.require(g.MaxSessions > 0, "max_sessions", "write a positive number")
 	f.clockTolerance(g.ClockTolerance)
 	if l := g.DecisionLog; l != nil {
 		f.path("decision_log.path", &l.Path, "name a file")

@@ -3,13 +3,16 @@ package gate
 import (
 	"errors"
 	"maps"
+	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 var (
 	errAllowance = errors.New("the tenant is starting sessions faster than its allowance")
 	errHoard     = errors.New("the tenant has too many sessions of over an hour: ask for a shorter one")
+	errCrowded   = errors.New("the cluster holds so many sessions that every tenant's allowance is cut: end some, or raise max_sessions")
 )
 
 // An allowance lets each tenant start so many sessions a second, and a second's worth at once.
@@ -17,8 +20,13 @@ var (
 //
 // A rate alone would let one key fill every gate's memory with sessions of a month. So those of
 // over an hour are counted until they expire, and a tenant may hold an hour's worth.
+//
+// That leaves the sum over tenants and gates. To refuse everyone at a cap would let one tenant deny
+// the rest. So once the cluster is half full, every allowance shrinks, to one a second at the cap. It
+// does so geometrically: a flood then slows as it goes, and takes hours over the last of the room.
 type allowance struct {
-	cost time.Duration
+	perSecond, most float64
+	live            atomic.Uint64 // sessions in the cluster, as a keeper last said
 
 	mu      sync.Mutex
 	paidOff map[string]time.Duration
@@ -27,9 +35,9 @@ type allowance struct {
 	due     map[time.Duration]map[string]int // of those, by the hour in which they expire
 }
 
-func newAllowance(perSecond int) *allowance {
+func newAllowance(perSecond, most int) *allowance {
 	return &allowance{
-		cost:    time.Second / time.Duration(perSecond),
+		perSecond: float64(perSecond), most: float64(most),
 		paidOff: map[string]time.Duration{}, held: map[string]int{}, due: map[time.Duration]map[string]int{},
 	}
 }
@@ -40,11 +48,18 @@ func (al *allowance) take(tenant string, ttl, now time.Duration) error {
 	if now-al.swept > time.Second {
 		al.sweep(now)
 	}
-	at, long := max(al.paidOff[tenant], now)+al.cost, ttl > time.Hour
+	room := min(1, 2*(1-float64(al.live.Load())/al.most))
+	if room <= 0 {
+		return errCrowded
+	}
+	cost := time.Duration(float64(time.Second) / math.Pow(al.perSecond, room))
+	at, long := max(al.paidOff[tenant], now)+cost, ttl > time.Hour
 	switch {
+	case at > now+time.Second && room < 1:
+		return errCrowded
 	case at > now+time.Second:
 		return errAllowance
-	case long && time.Duration(al.held[tenant])*al.cost >= time.Hour:
+	case long && time.Duration(al.held[tenant])*cost >= time.Hour:
 		return errHoard
 	case long:
 		hour := (now + ttl).Truncate(time.Hour)

@@ -59,7 +59,7 @@ func New(cfg config.Gate, log *slog.Logger) (*Gate, error) {
 		keepers:   newKeepers(pki.Region(cfg.Name), cfg.Keepers),
 		feeding:   make(chan struct{}, 1),
 		sessions:  newSessionQueue(),
-		allowance: newAllowance(cfg.SessionsPerSecond),
+		allowance: newAllowance(cfg.SessionsPerSecond, cfg.MaxSessions),
 		quota:     quota{home: pki.Region(cfg.Name), slices: escrow.NewSlices(cfg.ClockTolerance)},
 		decisions: decisions,
 

@@ -23,6 +23,7 @@ func (g *Gate) proofLane(ctx context.Context, k *keeper, conn *link.Conn) {
 		if g.keepers.tellsTime(k, now) {
 			g.clock.Compare(clock.Sample{Sent: asked, Received: now, Held: time.Duration(p.HeldNanos), Wall: p.Wall})
 		}
+		g.allowance.live.Store(p.Sessions)
 		g.mirror.prove(p)
 		k.note(func(s *signs) { s.proofs, s.heard, s.asked = true, now, asked })
 	}

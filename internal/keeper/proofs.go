@@ -69,5 +69,7 @@ func (k *keeper) prove(conn *link.Conn, tab *census.Tab, a ask) {
 	now := k.clock.Now()
 	held := now.Mono - a.arrived
 	k.metrics.proofs.Observe(held.Seconds())
-	conn.Send(&nodev1.Proof{Asked: a.asked, Version: version, History: history, Wall: now.Wall, HeldNanos: int64(held)}) // a failure closes conn
+	conn.Send(&nodev1.Proof{ // a failure closes conn
+		Asked: a.asked, Version: version, History: history, Wall: now.Wall, HeldNanos: int64(held), Sessions: k.store.Sessions(),
+	})
 }

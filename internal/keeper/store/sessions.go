@@ -14,6 +14,9 @@ const minute = 60_000
 
 func minuteOf(unixMilli int64) uint64 { return uint64(max(unixMilli, 0) / minute) }
 
+// Sessions counts the sessions that have been neither ended nor swept.
+func (s *Store) Sessions() uint64 { return s.head.Load().Totals.GetSessions() }
+
 // WellFormed reports whether the columns of s are of equal length.
 func WellFormed(s *nodev1.Sessions) bool {
 	size := len(s.GetExpiries()) * idSize

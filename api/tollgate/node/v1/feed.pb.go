@@ -92,8 +92,10 @@ type Proof struct {
 	// Changes when the cluster is restored from a backup. Versions of two histories do not mix.
 	History uint64 `protobuf:"fixed64,3,opt,name=history,proto3" json:"history,omitempty"`
 	// The keeper's wall time as it sent this, in Unix nanoseconds, and how long it had held the ask.
-	Wall          int64 `protobuf:"varint,4,opt,name=wall,proto3" json:"wall,omitempty"`
-	HeldNanos     int64 `protobuf:"varint,5,opt,name=held_nanos,json=heldNanos,proto3" json:"held_nanos,omitempty"`
+	Wall      int64 `protobuf:"varint,4,opt,name=wall,proto3" json:"wall,omitempty"`
+	HeldNanos int64 `protobuf:"varint,5,opt,name=held_nanos,json=heldNanos,proto3" json:"held_nanos,omitempty"`
+	// How many sessions the cluster holds. It has no bearing on the lease.
+	Sessions      uint64 `protobuf:"varint,6,opt,name=sessions,proto3" json:"sessions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -159,6 +161,13 @@ func (x *Proof) GetWall() int64 {
 func (x *Proof) GetHeldNanos() int64 {
 	if x != nil {
 		return x.HeldNanos
+	}
+	return 0
+}
+
+func (x *Proof) GetSessions() uint64 {
+	if x != nil {
+		return x.Sessions
 	}
 	return 0
 }
@@ -776,14 +785,15 @@ const file_tollgate_node_v1_feed_proto_rawDesc = "" +
 	"\x05asked\x18\x01 \x01(\x03R\x05asked\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1f\n" +
 	"\vlease_nanos\x18\x03 \x01(\x03R\n" +
-	"leaseNanos\"\x84\x01\n" +
+	"leaseNanos\"\xa0\x01\n" +
 	"\x05Proof\x12\x14\n" +
 	"\x05asked\x18\x01 \x01(\x03R\x05asked\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x18\n" +
 	"\ahistory\x18\x03 \x01(\x06R\ahistory\x12\x12\n" +
 	"\x04wall\x18\x04 \x01(\x03R\x04wall\x12\x1d\n" +
 	"\n" +
-	"held_nanos\x18\x05 \x01(\x03R\theldNanos\"8\n" +
+	"held_nanos\x18\x05 \x01(\x03R\theldNanos\x12\x1a\n" +
+	"\bsessions\x18\x06 \x01(\x04R\bsessions\"8\n" +
 	"\x06Follow\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\"\xfe\x01\n" +
