@@ -170,7 +170,9 @@ func TestPagesStaySmallAndLoseNoIdleAccount(t *testing.T) {
 func restarts(t *testing.T, times uint64, cleanly bool) (*account, *window) {
 	b := newBench(t, 0)
 	b.pass(24*time.Hour - time.Duration(b.now.Wall)%(24*time.Hour))
-	hear := func(member string, run uint64) { b.Hear(Entry{History: 1, Member: member, Run: run, Time: b.now.Wall / 1e6}) }
+	hear := func(member string, run uint64) {
+		b.Hear(Entry{History: 1, Member: member, Run: run, Time: b.now.Wall / 1e6})
+	}
 	for n, member := range []string{"b/k", "c/k", "d/k", "e/k"} {
 		hear(member, uint64(2+n))
 	}

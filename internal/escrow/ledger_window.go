@@ -83,7 +83,8 @@ func (w *window) catchUp(a *account, rosters []roster) {
 		w.inherit(a, r.bequest)
 		for _, seat := range r.seats {
 			if i := w.find(seat.run); (i < 0 || w.shares[i].granted == 0) && w.unused() < maxUnused {
-				w.grant(w.shareOf(seat.run), a.floor(len(r.seats)), a.cost)
+				s := w.shareOf(seat.run)
+				w.grant(s, a.floor(len(r.seats)), a.cost)
 			}
 		}
 	}
