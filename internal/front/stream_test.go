@@ -139,7 +139,7 @@ func TestPastCapacityAGateShedsAndKeepsItsLease(t *testing.T) {
 		streams = append(streams, s.dial())
 	}
 	for _, stream := range streams {
-		room := make(chan struct{}, 16) // messages unanswered; a million calls in all
+		room := make(chan struct{}, 32) // messages unanswered: two million calls, which no two cores decide in 100 ms
 		done := make(chan struct{})
 		flood.Go(func() {
 			for stream.Send(msg) == nil {

@@ -52,7 +52,8 @@ type service struct {
 // A stream is one peer's.
 type stream struct {
 	*service
-	call *rpc.Call
+	call   *rpc.Call
+	readOn time.Duration // the reader's; until then it does not yield
 
 	mu       sync.Mutex
 	queue    []message
@@ -103,9 +104,21 @@ func (st *stream) Message(calls []byte, busy bool) {
 	if err := st.call.Hold(m.size()); err != nil {
 		st.Finish(err)
 	} else if st.enqueue(m) {
-		// During a collection no core counts as idle, and those that only mark because they are would
-		// not take a new goroutine from this one. But they do take one that has yielded.
+		st.yield()
+	}
+}
+
+// yield lets a new worker run beside the reader. During a collection no core counts as idle, and those
+// that only mark because they are would not take a new goroutine from this one, but do take one that has yielded.
+//
+// If that is slow then no core is idle, and the reader had better read on: what it leaves in the
+// socket has no age, and would never be shed.
+func (st *stream) yield() {
+	if began := st.gate.Now().Mono; began >= st.readOn {
 		runtime.Gosched()
+		if now := st.gate.Now().Mono; now-began > maxTurn {
+			st.readOn = now + maxQueueing
+		}
 	}
 }
 
