@@ -94,5 +94,16 @@ Every promise held in all six records.
 
 The last column is a bar of zero, so the lab failed those two runs. The slowest heal took 0.79 s on `normal` and 1.19 s on `harsh`, and the slowest return from a blackout 2.03 and 3.41 s.
 
-**Open.** At 7f671a7 (seed 748407), Local failed in six scenarios of thirteen: decisions were 52 to 74 ms slower than `/readyz`, against 50, mostly Envoy's. All else held, over
-1,098,787 calls. The audit had eight cores of a machine that was otherwise full, so we suspect starvation, but have not shown it. The limit is unchanged.
+**Local failed once, and the auditor was what was slow.** At 7f671a7 (seed 748407), on eight cores of a full machine, it failed in six scenarios of thirteen: decisions were
+52 to 74 ms slower than `/readyz`, against 50, mostly Envoy's. We suspected the gate's goroutine for each such call. So we starved each side in turn, with the same commit and seed. Here is `calm`:
+
+| Cores | p75 of `/readyz` | p75 of Envoy's calls | Local |
+|---|---|---|---|
+| The run that failed | 381 ms | 516 ms | broken |
+| Four scenarios, with the auditor and the nodes on the same two | 449 ms | 463 ms | broken in two of the four |
+| The nodes on those two, and the auditor on three others | 1.8 ms | 1.3 ms | held |
+| The nodes on five, and the auditor sharing one with two busy loops | 1.0 ms | 3.2 ms | held |
+| All thirteen on an idle machine | 0.4 ms | 0.7 ms | held |
+
+Envoy's calls fall behind only when the auditor is short of a core: grpc-go passes a call through more goroutines than net/http does. The check and its limit are unchanged.
+The run on the idle machine found something else: one Envoy call of 8 KiB got a gRPC error while vandals filled the port ([bugs.md](bugs.md)).

@@ -71,3 +71,5 @@
 | One keeper in a crash loop took every region's quota. Each run was dealt a floor of every open window and forfeited it, so 65 crashes emptied the reserve of every daily limit, with no call made. Each also added a share and a roster, which every look at the window went through. | Reading, then `TestAKeeperThatKeepsCrashingLeavesTheOthersTheirReserve` and `TestEndlessRestartsDoNotGrowAWindow` | A window deals no more floors once 24 shares are unused, and replays at most 256 rosters ([escrow.md](escrow.md)). |
 | A new gate sizes its table by a count of puts, which a sample corrects, but only in a cluster of over 100,000 keys. In a smaller one, putting the same keys again would in the end have each new gate fill 5 GB. A tenant's token could do it in any cluster, in about a day, since it chooses ids and so the sample. | Reading, then two tests in `store/apply_test.go` | A small sample counts as 100,000 keys, and a key that a tenant's token puts again is not counted. |
 | Nothing capped sessions over all tenants and gates, so enough keys, or one key at enough gates, could fill every gate's memory. | Reading | `max_sessions`. Proofs carry the count, and allowances shrink as it nears the cap. The first try shrank them in proportion to the room left: in `TestAFloodOfSessionsSlowsItselfAndLeavesOthersRoom` one tenant then shut out the rest in 7 minutes. They now shrink geometrically, and it does not in two hours. |
+| While others filled the gRPC port, an Envoy call of over 4.6 KiB got a gRPC error, which an Envoy that fails open takes for an allow. It was reckoned at 50 times its size, as protobuf can swell so when decoded. | The audit's `neighbour`: one call in 23,512 | The few fields that matter are read where they lie, so nothing swells. A call for which there is no room gets `overloaded`. |
+| Past capacity, 64 streams could wait 600 ms each with nothing shed. A reader yielded to each worker that it started, and then waited behind all the other readers, while its messages sat in the socket with no age. | `TestPastCapacityAGateShedsAndKeepsItsLease`, without the race detector: 16 runs in 24, once its flood was doubled | A reader whose yield was slow reads on for 100 ms. None in 24. |

@@ -13,7 +13,6 @@ import (
 	authv3 "github.com/envoyproxy/go-control-plane/envoy/service/auth/v3"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 )
 
 func envoyCheck(path, peer string, headers ...string) *authv3.CheckRequest {
@@ -90,15 +89,16 @@ func TestUnfinishedCallsAreBoundedOverAllConnections(t *testing.T) {
 		}
 	}
 	envoy := authv3.NewAuthorizationClient(s.generated())
-	answers := func(want codes.Code) func() bool {
+	answers := func(want int32) func() bool {
 		return func() bool {
-			_, err := envoy.Check(t.Context(), envoyCheck("/", "192.0.2.1", bearer))
-			return status.Code(err) == want
+			got, err := envoy.Check(t.Context(), envoyCheck("/", "192.0.2.1", bearer))
+			s.must(err)
+			return int32(got.GetDeniedResponse().GetStatus().GetCode()) == want
 		}
 	}
-	s.eventually("one more is refused", answers(codes.ResourceExhausted))
+	s.eventually("one more is told to retry", answers(503))
 	cancel()
-	s.eventually("there is room again", answers(codes.OK))
+	s.eventually("there is room again", answers(0))
 }
 
 // Anyone on the far side of Envoy can ask for a version that will never come, with no key.
@@ -120,8 +120,8 @@ func TestCallsThatWaitLeaveEnvoyItsPlaces(t *testing.T) {
 			time.Sleep(20 * time.Millisecond)
 		}
 	}
-	_, err := authv3.NewAuthorizationClient(s.generated()).Check(t.Context(), envoyCheck("/", "192.0.2.1", bearer))
-	if calls.Wait(); err != nil || failed.Load() > 0 {
-		t.Errorf("%d forged calls got an error in place of an answer, and an honest one got: %v", failed.Load(), err)
+	honest, err := authv3.NewAuthorizationClient(s.generated()).Check(t.Context(), envoyCheck("/", "192.0.2.1", bearer))
+	if calls.Wait(); honest.GetOkResponse() == nil || failed.Load() > 0 {
+		t.Errorf("%d forged calls got an error in place of an answer, and an honest one got %v: %v", failed.Load(), honest, err)
 	}
 }

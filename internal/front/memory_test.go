@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -61,6 +62,15 @@ func TestTheGRPCPortHoldsOnlySoManyBytes(t *testing.T) {
 				batch.NextAnswer(msg, &a)
 				return a.Reason == batch.Allowed
 			})
+			// Envoy may be told to retry, but an error it might take for leave to go on.
+			envoy := authv3.NewAuthorizationClient(s.generated())
+			for _, size := range []int{12 << 10, 900 << 10} {
+				got, err := envoy.Check(t.Context(), envoyCheck("/", "192.0.2.1", bearer, "Cookie: "+strings.Repeat("c", size)))
+				s.must(err)
+				if denied := got.GetDeniedResponse(); denied != nil && (denied.Status.Code != 503 || size < 16<<10) {
+					t.Errorf("a call of %d bytes got %v", size, denied)
+				}
+			}
 		})
 	}
 }

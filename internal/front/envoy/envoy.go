@@ -5,7 +5,7 @@
 package envoy
 
 import (
-	"iter"
+	"cmp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -15,11 +15,13 @@ import (
 	typev3 "github.com/envoyproxy/go-control-plane/envoy/type/v3"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tollgate/tollgate/client/batch"
 	"github.com/tollgate/tollgate/internal/front/request"
 	"github.com/tollgate/tollgate/internal/front/rpc"
 	"github.com/tollgate/tollgate/internal/gate"
+	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/reply"
 )
 
@@ -28,11 +30,12 @@ const Name = authv3.Authorization_Check_FullMethodName
 
 // Method returns the method that Envoy calls.
 func Method(g *gate.Gate, trust request.Trust) rpc.Method {
-	return rpc.Unary((&service{gate: g, trust: trust}).check)
+	s := &service{gate: g, trust: trust}
+	return rpc.Unary(s.check, s.shed)
 }
 
 // maxUnhurried leaves most of the port's places, and of one connection's, to calls that need not wait.
-// Anyone behind Envoy can make a call wait for 2 s, and a call that finds no place gets a gRPC error.
+// Anyone behind Envoy can make a call wait for 2 s, and a call that finds no place is shed.
 const maxUnhurried = 512
 
 type service struct {
@@ -43,6 +46,7 @@ type service struct {
 
 // An exchange is the working space for one request.
 type exchange struct {
+	query   query
 	request request.Request
 	answer  gate.Answer
 	public  batch.Answer
@@ -51,42 +55,37 @@ type exchange struct {
 
 var exchanges = sync.Pool{New: func() any { return new(exchange) }}
 
-func (s *service) check(r *authv3.CheckRequest) *authv3.CheckResponse {
+func (s *service) check(msg []byte) ([]byte, error) {
 	x := exchanges.Get().(*exchange)
 	defer exchanges.Put(x)
-	call := r.GetAttributes().GetRequest().GetHttp()
-	peer := r.GetAttributes().GetSource().GetAddress().GetSocketAddress().GetAddress()
+	x.query.open(msg)
 	x.request.Reset(&s.trust)
-	for name, value := range headersOf(call) {
-		x.request.Add([]byte(name), value)
+	for name, value := range x.query.headers() {
+		x.request.Add(name, value)
 	}
-	x.request.Direct([]byte(call.GetMethod()), []byte(call.GetPath()), []byte(peer))
+	x.request.Direct(x.query.method(), x.query.uri(), x.query.peer)
+	x.request.Fault = cmp.Or(x.query.fault, x.request.Fault)
 	x.request.Hurried = s.deciding.Add(1) > maxUnhurried
 	x.request.Decide(s.gate, &x.answer)
 	s.deciding.Add(-1)
+	return x.respond()
+}
+
+func (s *service) shed() ([]byte, error) {
+	x := exchanges.Get().(*exchange)
+	defer exchanges.Put(x)
+	s.gate.Refuse(policy.Overloaded, nil, &x.answer)
+	return x.respond()
+}
+
+func (x *exchange) respond() ([]byte, error) {
 	if x.answer.Public(&x.public); x.public.Reason != batch.Allowed {
-		return x.refuse()
+		return proto.Marshal(x.refuse())
 	}
-	return x.allow(call)
+	return proto.Marshal(x.allow())
 }
 
-// headersOf reads either of the forms that Envoy sends. Only the raw one shows repeated headers.
-func headersOf(call *authv3.AttributeContext_HttpRequest) iter.Seq2[string, []byte] {
-	return func(yield func(string, []byte) bool) {
-		for _, h := range call.GetHeaderMap().GetHeaders() {
-			if !yield(h.GetKey(), h.GetRawValue()) {
-				return
-			}
-		}
-		for name, value := range call.GetHeaders() {
-			if !yield(name, []byte(value)) {
-				return
-			}
-		}
-	}
-}
-
-func (x *exchange) allow(call *authv3.AttributeContext_HttpRequest) *authv3.CheckResponse {
+func (x *exchange) allow() *authv3.CheckResponse {
 	ok, replaced := new(authv3.OkHttpResponse), map[string]bool{}
 	x.writer.Headers(&x.public, x.answer.At.Wall/1e9, func(name string, value []byte) {
 		if reply.Identifies(name) {
@@ -99,8 +98,8 @@ func (x *exchange) allow(call *authv3.AttributeContext_HttpRequest) *authv3.Chec
 	if id := strings.ToLower(reply.SessionID); !replaced[id] {
 		ok.HeadersToRemove, replaced[id] = append(ok.HeadersToRemove, id), true
 	}
-	for name := range headersOf(call) {
-		if reply.Reserved(name) && !replaced[strings.ToLower(name)] {
+	for name := range x.query.headers() {
+		if name := string(name); reply.Reserved(name) && !replaced[strings.ToLower(name)] {
 			ok.HeadersToRemove = append(ok.HeadersToRemove, name)
 		}
 	}

@@ -1,6 +1,7 @@
 package envoy
 
 import (
+	"slices"
 	"testing"
 
 	corev3 "github.com/envoyproxy/go-control-plane/envoy/config/core/v3"
@@ -11,23 +12,60 @@ import (
 	"github.com/tollgate/tollgate/internal/gate/gatetest"
 )
 
+// encode fills in the fields beside ours too, so that a wrong number would show.
+func encode(method, uri, peer, name string, value []byte) ([]byte, error) {
+	at := func(address string) *authv3.AttributeContext_Peer {
+		return &authv3.AttributeContext_Peer{Service: "service", Address: &corev3.Address{Address: &corev3.Address_SocketAddress{
+			SocketAddress: &corev3.SocketAddress{Address: address, PortSpecifier: &corev3.SocketAddress_PortValue{PortValue: 80}},
+		}}}
+	}
+	return proto.Marshal(&authv3.CheckRequest{Attributes: &authv3.AttributeContext{
+		Source: at(peer), Destination: at("destination"),
+		Request: &authv3.AttributeContext_Request{Http: &authv3.AttributeContext_HttpRequest{
+			Id: "id", Method: method, Path: uri, Host: "host", Size: -1, Headers: map[string]string{name: "joined"},
+			HeaderMap: &corev3.HeaderMap{Headers: []*corev3.HeaderValue{{Key: name, RawValue: value}, {Key: name}}},
+		}},
+	}})
+}
+
+// FuzzQuery reads what the generated code has written.
+func FuzzQuery(f *testing.F) {
+	f.Add("GET", "/a?b", "192.0.2.1", "authorization", []byte("Bearer k"))
+	f.Add("", "", "", "", []byte{0xff})
+	f.Fuzz(func(t *testing.T, method, uri, peer, name string, value []byte) {
+		msg, err := encode(method, uri, peer, name, value)
+		if err != nil {
+			return
+		}
+		var q query
+		q.open(msg)
+		got := []string{string(q.method()), string(q.uri()), string(q.peer)}
+		for name, value := range q.headers() {
+			got = append(got, string(name), string(value))
+		}
+		if want := []string{method, uri, peer, name, string(value), name, "", name, "joined"}; !slices.Equal(got, want) || q.fault != nil {
+			t.Fatalf("got %q, want %q: %v", got, want, q.fault)
+		}
+		if q.open(msg[:len(msg)-1]); q.fault == nil {
+			t.Fatal("a message that is cut short has no fault")
+		}
+	})
+}
+
 // FuzzCheck asks a gate that has no lease. Whatever comes, Envoy must get a denial that can be
 // sent, for on an error it may let the call through.
 func FuzzCheck(f *testing.F) {
 	s := &service{gate: gatetest.Stale(f), trust: request.Trust{Facts: true}}
-
-	f.Add("GET", "/a?b", "192.0.2.1", "authorization", []byte("Bearer k"))
-	f.Add("GET", "/%ff", "::1", "tollgate-attr-x", []byte{0xff})
-	f.Add("", "", "", "tollgate-min-version", []byte{0xff})
-	f.Fuzz(func(t *testing.T, method, path, peer, name string, value []byte) {
-		answer := s.check(&authv3.CheckRequest{Attributes: &authv3.AttributeContext{
-			Source: &authv3.AttributeContext_Peer{Address: &corev3.Address{Address: &corev3.Address_SocketAddress{SocketAddress: &corev3.SocketAddress{Address: peer}}}},
-			Request: &authv3.AttributeContext_Request{Http: &authv3.AttributeContext_HttpRequest{
-				Method: method, Path: path, HeaderMap: &corev3.HeaderMap{Headers: []*corev3.HeaderValue{{Key: name, RawValue: value}}},
-			}},
-		}})
-		if _, err := proto.Marshal(answer); err != nil || answer.GetDeniedResponse() == nil || answer.Status.GetCode() == 0 {
-			t.Fatalf("got %v, %v", answer, err)
+	for _, name := range []string{"authorization", "tollgate-attr-x", "tollgate-min-version"} {
+		msg, _ := encode("GET", "/%ff?b", "::1", name, []byte{0xff})
+		f.Add(msg)
+		f.Add(msg[1:])
+	}
+	f.Fuzz(func(t *testing.T, msg []byte) {
+		var answer authv3.CheckResponse
+		response, err := s.check(msg)
+		if err != nil || proto.Unmarshal(response, &answer) != nil || answer.GetDeniedResponse() == nil || answer.Status.GetCode() == 0 {
+			t.Fatalf("got %v, %v", &answer, err)
 		}
 	})
 }

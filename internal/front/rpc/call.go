@@ -14,7 +14,7 @@ import (
 type Call struct {
 	conn   *conn
 	id     uint32
-	stream bool
+	method Method
 	began  time.Time
 
 	// The reader's.
@@ -123,7 +123,7 @@ func (c *Call) overdue(now time.Time) bool {
 		c.stuck, c.moved = now, false
 	}
 	sending := len(c.partial) > 0 && c.held < heldTooMuch
-	return !c.stream && now.Sub(c.began) > patience || sending && now.Sub(c.begun) > patience || now.Sub(c.stuck) > patience
+	return !c.method.Stream && now.Sub(c.began) > patience || sending && now.Sub(c.begun) > patience || now.Sub(c.stuck) > patience
 }
 
 // abandon gives up a call, if there is one.

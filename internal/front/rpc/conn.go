@@ -148,7 +148,7 @@ func (c *conn) tend(now time.Time) error {
 		call.trim()
 		if c.used = now; call.overdue(now) {
 			c.reset(call.id, http2.ErrCodeCancel)
-		} else if call.stream && stopping {
+		} else if call.method.Stream && stopping {
 			call.finish(errStopping)
 		}
 	}
@@ -202,7 +202,7 @@ func (c *conn) begin(f *http2.MetaHeadersFrame) error {
 	}
 	c.lastID, c.used = f.StreamID, c.heard
 	method, known := c.methods[f.PseudoValue("path")]
-	call := &Call{conn: c, id: f.StreamID, stream: method.Stream, began: c.heard, stuck: c.heard, allowed: window, complete: f.StreamEnded()}
+	call := &Call{conn: c, id: f.StreamID, method: method, began: c.heard, stuck: c.heard, allowed: window, complete: f.StreamEnded()}
 	if !c.add(call) {
 		return http2.StreamError{StreamID: f.StreamID, Code: http2.ErrCodeRefusedStream}
 	}
@@ -220,7 +220,7 @@ func (c *conn) begin(f *http2.MetaHeadersFrame) error {
 	}
 	if err != nil {
 		call.handler = nil
-		call.End(err)
+		call.refuse(err)
 	}
 	if f.StreamEnded() {
 		call.finish(nil)

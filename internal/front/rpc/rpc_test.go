@@ -42,7 +42,7 @@ func (h hoard) Message(msg []byte, _ bool) {
 
 func newServer() *Server {
 	return New(map[string]Method{
-		"/t/Once":  Unary(func(b *blob) *blob { return b }),
+		"/t/Once":  Unary(func(b []byte) ([]byte, error) { return b, nil }, nil),
 		"/t/Echo":  {Open: func(c *Call) (Handler, error) { return echo{c}, nil }, Stream: true},
 		"/t/Hoard": {Open: func(c *Call) (Handler, error) { return hoard{c}, nil }, Stream: true},
 	})

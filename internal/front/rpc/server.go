@@ -52,6 +52,8 @@ type Method struct {
 	Open func(*Call) (Handler, error)
 	// A Stream may last for ever, and is told when the server stops. Any other call has 10 s.
 	Stream bool
+	// Shed, if there is one, answers a call that the server has no room for, in place of an error.
+	Shed func() ([]byte, error)
 }
 
 // A Handler takes what the peer sends on one call, from the connection's reader, which it must not
