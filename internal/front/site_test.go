@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"io"
 	"log/slog"
-	"net"
 	"net/http"
 	"net/netip"
 	"path/filepath"
@@ -25,6 +24,7 @@ import (
 	"github.com/tollgate/tollgate/internal/keeper"
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/setup"
+	"github.com/tollgate/tollgate/lab/port"
 )
 
 const key = "a key of acme's"
@@ -189,10 +189,10 @@ func (s *site) eventually(what string, holds func() bool) {
 }
 
 func freeAddress(t *testing.T) string {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
+	p, err := port.Reserve("")
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer l.Close()
-	return l.Addr().String()
+	t.Cleanup(p.Release)
+	return p.Address()
 }
