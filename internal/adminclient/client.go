@@ -19,6 +19,7 @@ import (
 
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/api/tollgate/v1/tollgatev1connect"
+	"github.com/tollgate/tollgate/internal/clock"
 )
 
 // API is the admin API of one keeper.
@@ -164,12 +165,7 @@ func (c *Client) Status(ctx context.Context) (*tollgatev1.StatusResponse, error)
 // moveOn turns from a keeper that failed to the next, after a pause, unless ctx ends.
 func (c *Client) moveOn(ctx context.Context, failed int32) bool {
 	c.at.CompareAndSwap(failed, (failed+1)%int32(len(c.keepers)))
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(pause):
-		return true
-	}
+	return clock.Sleep(ctx, pause)
 }
 
 // passing reports whether another try might fare better.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/clock"
 	"github.com/tollgate/tollgate/internal/link"
 	"github.com/tollgate/tollgate/internal/part"
 	"github.com/tollgate/tollgate/internal/policy"
@@ -27,10 +28,7 @@ func (g *Gate) feedLane(ctx context.Context, k *keeper, conn *link.Conn) {
 	if err := g.follow(turn, k, conn, messages); err != nil {
 		g.log.Error("cannot use a keeper's feed", "keeper", k.Name, "error", err)
 		k.note(func(s *signs) { s.feed = false })
-		select {
-		case <-ctx.Done():
-		case <-time.After(faultyPause):
-		}
+		clock.Sleep(ctx, faultyPause)
 	}
 }
 

@@ -7,6 +7,8 @@ import (
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/tollgate/tollgate/internal/clock"
 )
 
 var anchor = make([]byte, 1<<20) // too large to be anywhere but on the heap
@@ -24,22 +26,13 @@ func Keep(ctx context.Context) {
 	defer unix.Munmap(scratch)
 	borrowed := scratch[-uintptr(unsafe.Pointer(&scratch[0]))%hugePage:][:hugePage]
 	unix.Madvise(borrowed, unix.MADV_HUGEPAGE)
-	for at := uintptr(0); pause(ctx, time.Second); {
+	for at := uintptr(0); clock.Sleep(ctx, time.Second); {
 		start, end := extent()
-		for at = max(at, start); at < end && pause(ctx, 5*time.Millisecond); at += hugePage {
+		for at = max(at, start); at < end && clock.Sleep(ctx, 5*time.Millisecond); at += hugePage {
 			borrowed[0] = 1
 			unix.Madvise(borrowed, unix.MADV_DONTNEED)
 			unix.Syscall(unix.SYS_MADVISE, at, hugePage, unix.MADV_COLLAPSE)
 		}
-	}
-}
-
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/clock"
 	"github.com/tollgate/tollgate/internal/escrow"
 	"github.com/tollgate/tollgate/internal/link"
 	"github.com/tollgate/tollgate/internal/pki"
@@ -16,18 +17,17 @@ const willLane link.Lane = "will"
 func (q *quota) bequeath(ctx context.Context) error {
 	tick := time.NewTicker(escrow.TickEvery)
 	defer tick.Stop()
-	for {
+	for ; ctx.Err() == nil; clock.Sleep(ctx, 5*escrow.TickEvery) {
+		if q.gates.Load() == 0 {
+			continue
+		}
 		for _, m := range q.members() {
-			if m.Name != q.cfg.Name && pki.Region(m.Name) == pki.Region(q.cfg.Name) && q.gates.Load() > 0 {
+			if m.Name != q.cfg.Name && pki.Region(m.Name) == pki.Region(q.cfg.Name) {
 				q.consult(ctx, m, tick.C)
 			}
 		}
-		select {
-		case <-time.After(5 * escrow.TickEvery):
-		case <-ctx.Done():
-			return nil
-		}
 	}
+	return nil
 }
 
 // consult asks one keeper for its consent at every tick, until it gives none.

@@ -9,6 +9,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/tollgate/tollgate/internal/clock"
 	"github.com/tollgate/tollgate/internal/pki"
 	"github.com/tollgate/tollgate/internal/socket"
 )
@@ -66,10 +67,7 @@ func Redial(ctx context.Context, creds *pki.Credentials, name, address string, l
 			slog.Warn("no link to a keeper; still trying", "lane", lane, "error", err)
 			logAt = time.Now().Add(logEvery)
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(redialPause/2 + rand.N(redialPause/2)):
-		}
+		clock.Sleep(ctx, redialPause/2+rand.N(redialPause/2))
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/clock"
 	"github.com/tollgate/tollgate/internal/pki"
 	"github.com/tollgate/tollgate/internal/replog/replica"
 )
@@ -106,9 +107,7 @@ func (l *Log) Promote(ctx context.Context, name string) error {
 		return pki.Region(m.Name) == pki.Region(name) && m.Voter != (m.Name == name)
 	}
 	for slices.ContainsFunc(l.Status().Members, amiss) {
-		select {
-		case <-time.After(20 * time.Millisecond):
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, 20*time.Millisecond) {
 			return fmt.Errorf("%w: %w", ErrUnknown, ctx.Err())
 		}
 	}

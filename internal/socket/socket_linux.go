@@ -63,13 +63,13 @@ type direction struct {
 	try   func(fd uintptr) (done bool)
 
 	buf   []byte
-	moved uintptr
+	moved int
 	errno syscall.Errno
 }
 
 func (d *direction) init(call uintptr, await func(func(uintptr) bool) error) {
 	d.await, d.try = await, func(fd uintptr) bool {
-		d.moved, _, d.errno = unix.RawSyscall6(call, fd, uintptr(unsafe.Pointer(&d.buf[0])), uintptr(len(d.buf)), unix.MSG_NOSIGNAL, 0, 0)
+		d.moved, d.errno = Transfer(call, fd, d.buf)
 		return d.errno != unix.EAGAIN
 	}
 }
@@ -82,7 +82,13 @@ func (d *direction) move(b []byte) (int, error) {
 	} else if d.errno != 0 {
 		return 0, os.NewSyscallError("socket", d.errno)
 	}
-	return int(d.moved), nil
+	return d.moved, nil
+}
+
+// Transfer calls recvfrom or sendto on a socket that never blocks, without telling the runtime.
+func Transfer(call, fd uintptr, b []byte) (int, syscall.Errno) {
+	n, _, errno := unix.RawSyscall6(call, fd, uintptr(unsafe.Pointer(&b[0])), uintptr(len(b)), unix.MSG_NOSIGNAL, 0, 0)
+	return int(n), errno
 }
 
 // Reserve grows the process's table of files to hold so many, or as many as it may.

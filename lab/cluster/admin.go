@@ -11,6 +11,7 @@ import (
 
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/api/tollgate/v1/tollgatev1connect"
+	"github.com/tollgate/tollgate/internal/clock"
 )
 
 // Admin returns a client of one keeper's admin API. It speaks HTTP/2, so
@@ -41,7 +42,7 @@ func (c *Cluster) Leader(ctx context.Context) (string, error) {
 	for _, k := range c.Keepers() {
 		go func() {
 			for !c.leads(ctx, k) {
-				if pause(ctx, 100*time.Millisecond) != nil {
+				if !clock.Sleep(ctx, 100*time.Millisecond) {
 					return
 				}
 			}
@@ -68,7 +69,7 @@ func (c *Cluster) leads(ctx context.Context, k Keeper) bool {
 func (c *Cluster) WaitCurrent(ctx context.Context) error {
 	for _, k := range c.Keepers() {
 		for _, err := c.self(ctx, k); err != nil; _, err = c.self(ctx, k) {
-			if pause(ctx, 25*time.Millisecond) != nil {
+			if !clock.Sleep(ctx, 25*time.Millisecond) {
 				return err
 			}
 		}
@@ -119,7 +120,7 @@ func (c *Cluster) changeMember(ctx context.Context, f Fault) error {
 		default:
 			_, err = admin.AddMember(ctx, connect.NewRequest(&tollgatev1.AddMemberRequest{Name: k.Name, Address: k.Listen}))
 		}
-		if connect.CodeOf(err) != connect.CodeUnavailable || pause(ctx, 100*time.Millisecond) != nil {
+		if connect.CodeOf(err) != connect.CodeUnavailable || !clock.Sleep(ctx, 100*time.Millisecond) {
 			return err
 		}
 	}

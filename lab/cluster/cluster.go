@@ -16,6 +16,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"github.com/tollgate/tollgate/internal/clock"
 )
 
 // File is the name under which a cluster is described in its folder.
@@ -97,8 +99,8 @@ func (c *Cluster) Gates() (all []Gate) {
 func (c *Cluster) WaitReady(ctx context.Context) error {
 	for _, g := range c.Gates() {
 		for !g.Ready(ctx) {
-			if err := pause(ctx, 25*time.Millisecond); err != nil {
-				return fmt.Errorf("%s is not ready: %w", g.Name, err)
+			if !clock.Sleep(ctx, 25*time.Millisecond) {
+				return fmt.Errorf("%s is not ready: %w", g.Name, context.Cause(ctx))
 			}
 		}
 	}
@@ -124,15 +126,6 @@ func (g Gate) Ready(ctx context.Context) bool {
 
 // direct ignores any HTTP proxy in the environment.
 var direct = &http.Client{Transport: &http.Transport{IdleConnTimeout: 10 * time.Second}}
-
-func pause(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-}
 
 // writeJSON replaces a file in one step, so that no reader sees half of it.
 func writeJSON(path string, v any) error {

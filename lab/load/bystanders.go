@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tollgate/tollgate/internal/clock"
 	"github.com/tollgate/tollgate/lab/record"
 )
 
@@ -31,7 +32,7 @@ func (s *Seeder) standBy(ctx context.Context) (stop func() Bystanders) {
 	watching, cancel := context.WithCancel(ctx)
 	repeat := func(step func()) {
 		all.Go(func() {
-			for sleep(watching, 50*time.Millisecond) == nil {
+			for clock.Sleep(watching, 50*time.Millisecond) {
 				step()
 			}
 		})

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/tollgate/tollgate/internal/clock"
 	"github.com/tollgate/tollgate/internal/pki"
 	"github.com/tollgate/tollgate/lab/data"
 	"github.com/tollgate/tollgate/lab/record"
@@ -97,7 +98,7 @@ func (c *client) loop(ctx context.Context) {
 		}
 		if c.drawn >= min(now, c.end) {
 			next = max(min(next, now+tendEvery), now+int64(c.Scenario.Clients.Tick))
-			nap(time.Duration(next - record.Now()))
+			clock.Nap(time.Duration(next - record.Now()))
 		}
 	}
 }

@@ -6,10 +6,10 @@ import (
 	"net"
 	"runtime"
 	"sync"
-	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tollgate/tollgate/internal/socket"
 )
 
 // A client deals with the kernel directly, and keeps its processor while it sleeps. So it never
@@ -26,14 +26,6 @@ func reserve(clients int) (release func()) {
 	}
 	add(clients)
 	return func() { add(-clients) }
-}
-
-// nap sleeps for microseconds, or until a signal. The runtime would round them up to a millisecond,
-// which is a fifth of the latency that the lab has to measure.
-func nap(d time.Duration) {
-	if t := unix.NsecToTimespec(int64(d)); d > 0 {
-		unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&t)), 0, 0)
-	}
 }
 
 // A wire is a socket that never blocks, and that the runtime's poller does not watch.
@@ -60,11 +52,11 @@ func (w wire) read(b []byte) (n int, err error) {
 func (w wire) write(b []byte) (int, error) { return w.transfer(unix.SYS_SENDTO, b) }
 
 func (w wire) transfer(call uintptr, b []byte) (int, error) {
-	n, _, errno := unix.RawSyscall6(call, uintptr(w), uintptr(unsafe.Pointer(&b[0])), uintptr(len(b)), unix.MSG_NOSIGNAL, 0, 0)
+	n, errno := socket.Transfer(call, uintptr(w), b)
 	if errno != 0 {
 		return 0, errno
 	}
-	return int(n), nil
+	return n, nil
 }
 
 func (w wire) close() { unix.Close(int(w)) }

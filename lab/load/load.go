@@ -20,6 +20,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tollgate/tollgate/internal/clock"
 	"github.com/tollgate/tollgate/internal/pki"
 	"github.com/tollgate/tollgate/internal/socket"
 	"github.com/tollgate/tollgate/lab/cluster"
@@ -180,12 +181,7 @@ func (d *Driver) every(ctx context.Context, interval time.Duration, step func(t 
 }
 
 // SleepUntil waits for a time in Unix nanoseconds, unless ctx ends first.
-func SleepUntil(ctx context.Context, t int64) error { return sleep(ctx, time.Duration(t-record.Now())) }
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
+func SleepUntil(ctx context.Context, t int64) error {
+	clock.Sleep(ctx, time.Duration(t-record.Now()))
 	return ctx.Err()
 }

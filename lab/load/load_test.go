@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tollgate/tollgate/internal/clock"
 	"github.com/tollgate/tollgate/lab/cluster"
 	"github.com/tollgate/tollgate/lab/data"
 	"github.com/tollgate/tollgate/lab/record"
@@ -217,7 +218,7 @@ func cpuTime() int64 {
 
 // BenchmarkSleep asks for 250 µs.
 func BenchmarkSleep(b *testing.B) {
-	for name, sleep := range map[string]func(time.Duration){"nap": nap, "runtime": time.Sleep} {
+	for name, sleep := range map[string]func(time.Duration){"nap": clock.Nap, "runtime": time.Sleep} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				sleep(250 * time.Microsecond)

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/clock"
 	"github.com/tollgate/tollgate/lab/cluster"
 	"github.com/tollgate/tollgate/lab/record"
 )
@@ -104,7 +105,7 @@ func (o *operator) apply(ctx context.Context, c record.Change, keeper int) error
 		}
 		o.shunned[keeper].Store(a.Answered + int64(time.Second))
 		keeper = (keeper + 1) % len(o.keepers)
-		if a.Answered > o.end+int64(grace) || sleep(ctx, 100*time.Millisecond) != nil {
+		if a.Answered > o.end+int64(grace) || !clock.Sleep(ctx, 100*time.Millisecond) {
 			return nil
 		}
 	}
@@ -152,7 +153,7 @@ func (d *Driver) Repeat(ctx context.Context) (silent []string) {
 		for _, c := range d.operator.saved {
 			all.Go(func() {
 				c.Attempts = nil
-				for sleep(ctx, 200*time.Millisecond) == nil {
+				for clock.Sleep(ctx, 200*time.Millisecond) {
 					a, _ := attempt(ctx, d.Cluster, k, c, attemptTimeout)
 					if c.Attempts = append(c.Attempts, a); a.Outcome != record.Unknown {
 						answered[i].Store(true)

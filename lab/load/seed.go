@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/clock"
 	"github.com/tollgate/tollgate/lab/cluster"
 	"github.com/tollgate/tollgate/lab/data"
 	"github.com/tollgate/tollgate/lab/record"
@@ -94,7 +95,7 @@ func (s *Seeder) Finish(ctx context.Context, dir string, clockError time.Duratio
 func persist(ctx context.Context, try func() (again bool, err error)) error {
 	for deadline := time.Now().Add(2 * time.Minute); ; {
 		again, err := try()
-		if err == nil || !again || time.Now().After(deadline) || sleep(ctx, 100*time.Millisecond) != nil {
+		if err == nil || !again || time.Now().After(deadline) || !clock.Sleep(ctx, 100*time.Millisecond) {
 			return err
 		}
 	}
@@ -208,7 +209,8 @@ func (s *Seeder) Sessions(ctx context.Context, dir string) (sessions []Session, 
 	for v := range visitors {
 		all.Go(func() error {
 			r := rand.New(rand.NewPCG(s.Data.Seed, uint64(v)+1))
-			err := sleep(ctx, time.Duration(v)*50*time.Microsecond) // or their connections overflow the gates' backlogs
+			clock.Sleep(ctx, time.Duration(v)*50*time.Microsecond) // or their connections overflow the gates' backlogs
+			err := ctx.Err()
 			for i := v; i < len(sessions) && err == nil; i += visitors {
 				err = persist(ctx, func() (bool, error) {
 					var a record.Attempt

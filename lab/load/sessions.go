@@ -14,6 +14,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"github.com/tollgate/tollgate/internal/clock"
 	"github.com/tollgate/tollgate/internal/pki"
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/socket"
@@ -214,7 +215,7 @@ func (v *visitors) arrive(ctx context.Context, region string) {
 		v.fresh.add(s)
 		if !brief {
 			time.AfterFunc(time.Second, func() { v.settled.add(s) })
-		} else if sleep(ctx, time.Second) == nil {
+		} else if clock.Sleep(ctx, time.Second) {
 			v.doom(ctx, s, endIn)
 		}
 	})
@@ -223,7 +224,7 @@ func (v *visitors) arrive(ctx context.Context, region string) {
 // doom has a session used while it expires or, given a region, while it is ended there.
 func (v *visitors) doom(ctx context.Context, s Session, region string) {
 	v.doomed.add(s)
-	for try := 0; region != "" && try < 3 && sleep(ctx, 100*time.Millisecond) == nil; try++ {
+	for try := 0; region != "" && try < 3 && clock.Sleep(ctx, 100*time.Millisecond); try++ {
 		if a := v.desk.end(region, s); a.Outcome != record.Unknown {
 			v.latest.raise(a.Version)
 			v.doomed.add(s)

@@ -10,6 +10,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tollgate/tollgate/internal/clock"
 )
 
 const (
@@ -108,7 +110,7 @@ func (l *loops) lead() {
 		}
 		if n < round {
 			if swept >= crowd {
-				nap(began + pace - l.now())
+				clock.Nap(began + pace - l.now())
 			}
 			swept = 0
 		}
@@ -131,13 +133,6 @@ func (l *loops) await(events []unix.EpollEvent) (n int) {
 func (l *loops) poll(events []unix.EpollEvent, wait time.Duration) int {
 	n, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(l.epoll), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), uintptr(wait.Milliseconds()), 0, 0)
 	return int(n)
-}
-
-// nap keeps its core from the runtime, whose own sleeps are a millisecond at least.
-func nap(d time.Duration) {
-	if t := unix.NsecToTimespec(int64(d)); d > 0 {
-		unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&t)), 0, 0)
-	}
 }
 
 func (l *loops) assist() {

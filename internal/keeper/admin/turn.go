@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/clock"
 )
 
 // Every keeper and every gate applies each command in turn, and revocations and leases wait behind
@@ -43,10 +44,8 @@ func (s *Service) awaitTurn(ctx context.Context, cost time.Duration) error {
 	if err != nil {
 		return err
 	}
-	select {
-	case <-time.After(turn.Wait):
-		return nil
-	case <-ctx.Done():
+	if !clock.Sleep(ctx, turn.Wait) {
 		return s.errBusy()
 	}
+	return nil
 }

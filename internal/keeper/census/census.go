@@ -93,7 +93,7 @@ func (c *Census) Run(ctx context.Context) error {
 	defer links.Wait()
 	for {
 		c.enrol(ctx, &links)
-		if !sleep(ctx, 250*time.Millisecond) {
+		if !clock.Sleep(ctx, 250*time.Millisecond) {
 			return nil
 		}
 	}
@@ -130,7 +130,7 @@ func (c *Census) poll(ctx context.Context, conn *link.Conn, p *peer) {
 	var asker sync.WaitGroup
 	defer asker.Wait()
 	asker.Go(func() {
-		for conn.Send(&nodev1.Poll{Asked: int64(c.now())}) == nil && sleep(ctx, busyPoll) {
+		for conn.Send(&nodev1.Poll{Asked: int64(c.now())}) == nil && clock.Sleep(ctx, busyPoll) {
 			c.idle(ctx, p)
 		}
 	})
@@ -185,13 +185,4 @@ func (c *Census) survey(since time.Duration) (accounts map[string]*nodev1.Accoun
 // isSince reports whether an account was drawn up after a time on this keeper's clock.
 func isSince(a *nodev1.Account, since time.Duration) bool {
 	return a != nil && time.Duration(a.Asked) >= since
-}
-
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
 }

@@ -8,6 +8,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/clock"
 )
 
 const lookEvery = 10 * time.Millisecond
@@ -37,7 +38,7 @@ func (c *Census) Enforce(ctx context.Context, version uint64) (*tollgatev1.Enfor
 			r.Gates = byName(gates)
 			return r, nil
 		}
-		if !sleep(ctx, lookEvery) {
+		if !clock.Sleep(ctx, lookEvery) {
 			return nil, ctx.Err()
 		}
 	}

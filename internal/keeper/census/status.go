@@ -8,6 +8,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/clock"
 	"github.com/tollgate/tollgate/internal/pki"
 )
 
@@ -19,7 +20,7 @@ func (c *Census) Status(ctx context.Context) *tollgatev1.StatusResponse {
 	start := c.now()
 	since := start - 2*busyPoll
 	accounts, coming := c.survey(since)
-	for coming && c.now()-start < patience && sleep(ctx, lookEvery) {
+	for coming && c.now()-start < patience && clock.Sleep(ctx, lookEvery) {
 		accounts, coming = c.survey(since)
 	}
 
