@@ -48,20 +48,12 @@ func TestTheBoundHoldsWhenTheLivingAreInherited(t *testing.T) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			w := newWorld(t, seed, 2+int(seed%2), 2)
-			w.eager, w.sloppy = true, true
-			a, bequests := watch(w), 0
-			for _, tenant := range tenants {
-				w.edit(put(&tollgatev1.Limit{Tenant: tenant, Name: "api", Limit: 60, WindowSeconds: 1}))
-			}
+			w, a := withHeirs(t, seed, "api")
 			w.every(ms, func() { pick(w, w.gates).check(pick(w, tenants), a.count) })
 			w.every(100*ms, w.quarrel)
 			w.runTo(30 * second)
-			for _, e := range w.log {
-				bequests += len(e.moves.GetBequests())
-			}
-			if a.check(); bequests < 10 {
-				t.Errorf("only %d bequests were claimed", bequests)
+			if a.check(); w.bequests() < 10 {
+				t.Errorf("only %d bequests were claimed", w.bequests())
 			}
 		})
 	}
@@ -73,12 +65,7 @@ func TestTheBoundHoldsForHeirsThroughEveryFault(t *testing.T) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			w := newWorld(t, seed, 2+int(seed%2), 2)
-			w.eager, w.sloppy = true, true
-			a, bequests := watch(w), 0
-			for _, tenant := range tenants {
-				w.edit(put(&tollgatev1.Limit{Tenant: tenant, Name: "l0", Limit: 60, WindowSeconds: 1}))
-			}
+			w, a := withHeirs(t, seed, "l0")
 			storm := func(every time.Duration, do func()) {
 				w.every(every, func() {
 					if w.now < 20*second {
@@ -91,15 +78,30 @@ func TestTheBoundHoldsForHeirsThroughEveryFault(t *testing.T) {
 			storm(400*ms, w.fault)
 			storm(2*second, func() { pick(w, w.keepers).beginAgain() })
 			w.runTo(30 * second)
-			for _, e := range w.log {
-				bequests += len(e.moves.GetBequests())
-			}
-			if a.check(); bequests == 0 {
+			if a.check(); w.bequests() == 0 {
 				t.Error("no bequest was claimed")
 			}
 			w.agree()
 		})
 	}
+}
+
+// withHeirs returns a watched world with two or three keepers a region, and a limit for every tenant.
+func withHeirs(t *testing.T, seed uint64, limit string) (*world, *auditor) {
+	w := newWorld(t, seed, 2+int(seed%2), 2)
+	w.eager, w.sloppy = true, true
+	a := watch(w)
+	for _, tenant := range tenants {
+		w.edit(put(&tollgatev1.Limit{Tenant: tenant, Name: limit, Limit: 60, WindowSeconds: 1}))
+	}
+	return w, a
+}
+
+func (w *world) bequests() (claimed int) {
+	for _, e := range w.log {
+		claimed += len(e.moves.GetBequests())
+	}
+	return claimed
 }
 
 func (k *keeper) beginAgain() {
