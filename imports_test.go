@@ -31,12 +31,13 @@ var (
 )
 
 func TestCoresTouchNoNetworkDiskOrClock(t *testing.T) {
-	forbid(t, imports(t, ".Imports"), cores,
+	pure := append(slices.Clone(cores), "internal/replog/replica")
+	forbid(t, imports(t, ".Imports"), pure,
 		"=net", "net/http", "os", "io/fs", "crypto/tls", "internal/link", "internal/config", "github.com/cockroachdb/pebble")
 
 	// They may count in durations and instants, but must be told the time.
-	reads := []string{"time.Now(", "time.Since(", "time.Until(", "time.Sleep(", "time.After", "time.NewTi", "time.Tick(", "clock.New", "clock.Clock"}
-	for _, core := range cores {
+	reads := []string{"time.Now(", "time.Since(", "time.Until(", "time.Sleep(", "time.After", "time.NewTi", "time.Tick(", "clock.New", "clock.Clock", "clock.Sleep(", "clock.Nap("}
+	for _, core := range pure {
 		for path, code := range sources(t, core) {
 			for _, read := range reads {
 				if strings.Contains(code, read) {
