@@ -3,14 +3,19 @@ package escrow
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 )
 
-// staleness is how many records the pages may hold for each account.
-const staleness = 3
+const (
+	// staleness is how many records the pages may hold for each account.
+	staleness = 3
+	// maxPage keeps a page to a megabyte or two. A row that is too large cannot be sent in a snapshot.
+	maxPage = 2048
+)
 
-// pages is how accounts are saved: a row for each entry of the log, with all that the entry changed.
+// pages is how accounts are saved: a row, or a few, for each entry of the log, with all that it changed.
 //
 // A row for each account would be plainer. But thousands change every second, all over the table,
 // and keeping them sorted was a fifth of a keeper's work. Pages are only appended, and a later record
@@ -46,17 +51,23 @@ func (l *Ledger) turnPage() {
 	for most := 4 * len(l.dirty); l.records > staleness*len(l.accounts) && len(l.dirty) < most; {
 		l.dropPage()
 	}
+	for accounts := range slices.Chunk(l.dirty, maxPage) {
+		l.writePage(accounts)
+	}
+	l.dirty = nil
+}
+
+func (l *Ledger) writePage(accounts []*account) {
 	p, t := &l.scratch, tape{figures: l.scratch.Figures[:0]}
 	p.Accounts = p.Accounts[:0]
-	for _, a := range l.dirty {
-		l.failure = cmp.Or(l.failure, a.audit())
+	for _, a := range accounts {
+		a.page, l.failure = l.last+1, cmp.Or(l.failure, a.audit())
 		p.Accounts = append(p.Accounts, string(a.id))
 		a.spool(&t)
 	}
 	p.Number, p.Figures = l.last+1, t.figures
 	l.write(rowKey(pageRow, p.Number), &nodev1.LedgerRow{Kind: &nodev1.LedgerRow_Page{Page: p}})
-	l.keep(page{p.Number, l.dirty})
-	l.dirty = nil
+	l.keep(page{p.Number, accounts})
 }
 
 func (l *Ledger) keep(p page) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"io"
 	"slices"
@@ -18,6 +19,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 )
 
 func filled(t tester, fs vfs.FS, keys int) *rig {
@@ -164,4 +166,42 @@ func FuzzSnapshot(f *testing.F) {
 			}
 		}
 	})
+}
+
+// A page of the ledger is one row, and a reader takes none that is larger than a frame. Pages that are
+// carried along join others, so one that grew with its edit would in the end be too large.
+func TestEditsOfManyLimitsLeaveAStateThatCanBeCopied(t *testing.T) {
+	const limits = 7000
+	r := open(t, vfs.NewMem())
+	for n := range 5 {
+		e := r.entry(nil)
+		e.Member, e.Run = fmt.Sprint(n, "/keeper"), uint64(1<<50+n) // as after a restore
+		r.apply(e)
+	}
+	for n := range limits / 250 {
+		r.saves(putTenant(fmt.Sprint(n)))
+	}
+	for i, edited := range []int{limits, limits, limits / 2, limits / 2, limits / 2, limits / 2, limits / 2} {
+		e := new(nodev1.Edit)
+		for n := range edited {
+			l := &tollgatev1.Limit{Tenant: fmt.Sprint(n / 250), Name: fmt.Sprint(n), Limit: uint64(10_000 + i), WindowSeconds: 1}
+			e.Changes = append(e.Changes, &tollgatev1.Change{Kind: &tollgatev1.Change_PutLimit{PutLimit: l}})
+		}
+		r.saves(&nodev1.Command{Kind: &nodev1.Command_Edit{Edit: e}})
+	}
+	r.view(func(v *View) {
+		for _, row := range v.under(ledger.row()) {
+			if len(row) > maxFrame/16 {
+				t.Errorf("a row has %d bytes", len(row))
+			}
+		}
+	})
+	other := open(t, vfs.NewMem())
+	_, err := other.StageSnapshot(bytes.NewReader(r.dump()))
+	must(t, errors.Join(err, other.InstallSnapshot()))
+	for n := range limits / 250 {
+		if windows := other.Holder().Windows(fmt.Sprint(n), epoch*1e6); len(windows) != 250 || windows[0].Limit == 10_000 {
+			t.Fatalf("tenant %d has %d limits in the copy, or an old one", n, len(windows))
+		}
+	}
 }
