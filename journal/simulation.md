@@ -69,6 +69,25 @@ accounts in a map's order. It now sorts them. The counts above were taken before
 At 71ccaf5, seeds 1 to 100,000 over all plots gave no wrong answer, but 11 of `members` left a keeper waiting for ever: it kept pulling
 the snapshot of a removed neighbour (see [bugs.md](bugs.md)). With the fix (5a63b7e) the same 100,000 pass, in two or three minutes on 128 cores.
 
+## Kept seeds wear out
+
+A seed repeats a run only of the same code. So we undid each fix, at 7f671a7 and just before it, and played the kept seeds.
+
+| Fix undone | Its seeds | Seeds that fail |
+|---|---|---|
+| Only voters' logs set the floor | `storm` 34 | Only `quota` 1464, by luck |
+| The log draws the history | `storm` 525 and 1406 | Both |
+| Followers repeat their position | `storm` 5854 and 6279 | None |
+| A useless snapshot is pulled once | Eleven of `members` | None |
+| A voter that never ran has lost nothing | `members` 21308 | That one before 7f671a7, and none since |
+| The log promotes only a keeper that has run | `members` 265933 | That one |
+| A lowering counts from the deletion | Three of `quota`, and three of `limit-returns` | The three of `limit-returns` |
+| The plot puts its limit once more | `quota` 2426 | None |
+
+The third and fourth could be undone with no kept seed and no test of the replica failing. Each of the first six now has a test in
+`replica/seeds_test.go` that fails without it. The last has none: it mended the plot, and its loss could only raise a false alarm.
+The old seeds are still played.
+
 ## Cost
 
 On a busy shared machine a seed took 0.1 to 0.15 CPU-seconds in the aimed plots, 0.3 in `members` and
