@@ -31,7 +31,7 @@ func rootCommand() *cobra.Command {
 	root.AddCommand(upCommand())
 	root.AddCommand(faultCommand())
 	root.AddCommand(configureCommand())
-	root.AddCommand(verifyCommand())
+	root.AddCommand(verifyCommand(), splitCommand())
 	root.AddCommand(plantCommand())
 	root.AddCommand(compareCommand())
 	root.AddCommand(runCommand(), seedCommand(), driveCommand(), reportCommand(), idleCommand())

@@ -74,6 +74,7 @@ func seedCommand() *cobra.Command {
 	}
 	f.addScenario(cmd.Flags())
 	f.addPlaces(cmd.Flags())
+	cmd.Flags().StringVar(&f.Data, "data", "", "stop after the slow part and describe it in this `folder`, or go on from what it describes")
 	cmd.MarkFlagRequired("cluster")
 	return cmd
 }

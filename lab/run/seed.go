@@ -22,11 +22,26 @@ type plan struct {
 }
 
 // Seed puts a scenario's data into o.Cluster, and begins the run's directory.
+//
+// With o.Data it does so in two calls, between which the keepers' disks can be
+// copied. The second can be repeated for any run that begins on such copies.
 func Seed(ctx context.Context, s *scenario.Scenario, o Options) error {
 	if err := o.prepare(s); err != nil {
 		return err
 	}
-	return o.seed(ctx, s, o.Cluster)
+	if o.Data == "" {
+		return o.seed(ctx, s, o.Cluster)
+	}
+	_, unsaved := os.Stat(filepath.Join(o.Data, savedFile))
+	finish, err := o.reuse(ctx, s)
+	if err != nil {
+		return err
+	}
+	if unsaved != nil {
+		o.say("stop the keepers and copy their disks; then, for each run, start them on a copy and seed again")
+		return nil
+	}
+	return finish(ctx, s, o.Cluster)
 }
 
 func (o Options) seed(ctx context.Context, s *scenario.Scenario, c *cluster.Cluster) error {
@@ -77,7 +92,7 @@ func sizes(s *scenario.Scenario) string {
 // reuse copies saved data into the run's directory, making it first if there is
 // none. It returns what is left of seeding once a cluster is up on the copy.
 func (o Options) reuse(ctx context.Context, s *scenario.Scenario) (func(context.Context, *scenario.Scenario, *cluster.Cluster) error, error) {
-	store, have := Options{Out: o.Data, Binary: o.Binary, ShareCores: true, Log: o.Log}, saved{}
+	store, have := Options{Out: o.Data, Cluster: o.Cluster, Binary: o.Binary, ShareCores: true, Log: o.Log}, saved{}
 	err := readJSON(store.path(savedFile), &have)
 	if errors.Is(err, fs.ErrNotExist) {
 		have = saved{s.Seed, sizes(s), time.Now()}
@@ -93,7 +108,11 @@ func (o Options) reuse(ctx context.Context, s *scenario.Scenario) (func(context.
 	case time.Since(have.Made)+s.Duration+time.Hour > load.SeededTTL:
 		return nil, fmt.Errorf("the sessions in %s are expiring: delete it, and it will be made again", o.Data)
 	}
-	for _, name := range []string{nodesDir, recordDir, sessionsFile} {
+	names := []string{recordDir, sessionsFile}
+	if o.Cluster == nil {
+		names = append(names, nodesDir)
+	}
+	for _, name := range names {
 		if err := clone(o.path(name), store.path(name)); err != nil {
 			return nil, err
 		}
@@ -106,6 +125,9 @@ func (o Options) reuse(ctx context.Context, s *scenario.Scenario) (func(context.
 func (o Options) save(ctx context.Context, s *scenario.Scenario) error {
 	if entries, _ := os.ReadDir(o.Out); len(entries) > 0 {
 		return fmt.Errorf("%s holds something other than complete saved data: delete it, or choose another directory", o.Out)
+	}
+	if o.Cluster != nil {
+		return o.fill(ctx, o.seeder(s, s.Seed, o.Cluster))
 	}
 	lab, err := o.up(ctx, s, o.path(nodesDir))
 	if err != nil {
