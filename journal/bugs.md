@@ -74,3 +74,4 @@
 | While others filled the gRPC port, an Envoy call of over 4.6 KiB got a gRPC error, which an Envoy that fails open takes for an allow. It was reckoned at 50 times its size, as protobuf can swell so when decoded. | The audit's `neighbour`: one call in 23,512 | The few fields that matter are read where they lie, so nothing swells. A call for which there is no room gets `overloaded`. |
 | Past capacity, 64 streams could wait 600 ms each with nothing shed. A reader yielded to each worker that it started, and then waited behind all the other readers, while its messages sat in the socket with no age. | `TestPastCapacityAGateShedsAndKeepsItsLease`, without the race detector: 16 runs in 24, once its flood was doubled | A reader whose yield was slow reads on for 100 ms. None in 24. |
 | Snapshots and backups could become unreadable, so that an empty keeper could not rejoin. A page of the ledger held all that one entry changed, and whatever older pages it carried along. After 20 edits of 15,000 one-second limits, among 60,000, one was 35 MiB, and a reader takes no frame over 32. | Reading, then those edits; `TestEditsOfManyLimitsLeaveAStateThatCanBeCopied` is a quicker form | A page holds at most 2,048 accounts. |
+| A call that was shed had no place, but its answer could wait for the peer's window. So each connection could keep 1,024 answers that no budget counted. | Reading the fix that added shedding, then `TestAPeerWithNoWindowCannotKeepManyShedAnswers` | Past 64 calls, a connection with no window gets the error, which needs none. |

@@ -89,16 +89,17 @@ func TestUnfinishedCallsAreBoundedOverAllConnections(t *testing.T) {
 		}
 	}
 	envoy := authv3.NewAuthorizationClient(s.generated())
-	answers := func(want int32) func() bool {
+	answers := func(want int32, reason string) func() bool {
 		return func() bool {
 			got, err := envoy.Check(t.Context(), envoyCheck("/", "192.0.2.1", bearer))
 			s.must(err)
-			return int32(got.GetDeniedResponse().GetStatus().GetCode()) == want
+			denied := got.GetDeniedResponse()
+			return int32(denied.GetStatus().GetCode()) == want && headerIn(denied.GetHeaders(), "tollgate-reason") == reason
 		}
 	}
-	s.eventually("one more is told to retry", answers(503))
+	s.eventually("one more is told to retry", answers(503, "overloaded"))
 	cancel()
-	s.eventually("there is room again", answers(0))
+	s.eventually("there is room again", answers(0, ""))
 }
 
 // Anyone on the far side of Envoy can ask for a version that will never come, with no key.

@@ -42,7 +42,7 @@ func (h hoard) Message(msg []byte, _ bool) {
 
 func newServer() *Server {
 	return New(map[string]Method{
-		"/t/Once":  Unary(func(b []byte) ([]byte, error) { return b, nil }, nil),
+		"/t/Once":  Unary(func(b []byte) ([]byte, error) { return b, nil }, func() ([]byte, error) { return []byte("shed"), nil }),
 		"/t/Echo":  {Open: func(c *Call) (Handler, error) { return echo{c}, nil }, Stream: true},
 		"/t/Hoard": {Open: func(c *Call) (Handler, error) { return hoard{c}, nil }, Stream: true},
 	})
@@ -244,6 +244,29 @@ func TestSlowPeersLoseTheirCalls(t *testing.T) {
 	}
 	if reset != [8]bool{1: true, 3: true, 5: true} {
 		t.Errorf("reset %v", reset)
+	}
+}
+
+// A call that is shed has no place, so nothing else would bound the answers that wait for a window.
+func TestAPeerWithNoWindowCannotKeepManyShedAnswers(t *testing.T) {
+	s, address := up(t)
+	must(t, s.places.Acquire(t.Context(), maxCalls))
+	defer s.places.Release(maxCalls)
+	calls := newScript(http2.Setting{ID: http2.SettingInitialWindowSize})
+	for n := range uint32(maxConnCalls) {
+		calls.call(2*n+1, "/t/Once", prefixed(nil), true)
+	}
+	calls.WritePing(false, [8]byte{})
+	frames, kept := http2.NewFramer(nil, calls.play(t, address)), maxConnCalls
+	for last := (http2.FrameHeader{}); last.Type != http2.FramePing; {
+		f, err := frames.ReadFrame()
+		must(t, err)
+		if last = f.Header(); last.Type == http2.FrameHeaders && last.Flags.Has(http2.FlagHeadersEndStream) {
+			kept--
+		}
+	}
+	if kept == 0 || kept > 100 {
+		t.Errorf("it keeps %d answers", kept)
 	}
 }
 

@@ -51,9 +51,17 @@ func (c *Call) answer(response []byte, err error) {
 
 // refuse ends a call that has been sent nothing.
 func (c *Call) refuse(err error) {
-	if c.method.Shed != nil && (err == errFull || err == errCrowded) {
+	if c.method.Shed != nil && (err == errFull || err == errCrowded && c.mayShed()) {
 		c.answer(c.method.Shed())
 	} else {
 		c.End(err)
 	}
+}
+
+// mayShed bounds what calls without a place can hold: an answer must leave at once, or wait among few.
+func (c *Call) mayShed() bool {
+	const few, answerSize = 64, 1 << 10
+	c.conn.mu.Lock()
+	defer c.conn.mu.Unlock()
+	return len(c.conn.calls) <= few || min(c.window, c.conn.window) >= answerSize
 }
