@@ -82,6 +82,19 @@ Over HTTP the start and the burst of sessions stalled in the generator, as its p
 doubles a process's table of files, so gates and the lab now grow theirs beforehand. We did not measure that by itself. With keepers
 on their own cores and the fix of the huge pages, the burst's worst second at 350,000 a second had a p99.9 of 37 ms, where p99 had been 230 to 570 (at full size, on another machine).
 
+## At full size, on a host that took nothing
+
+Three runs at 2M a second with all the data, on 27 cores of a Xeon, at b59c8f6 or a little later. They were made to trace what the benchmark had left unexplained.
+
+- **`steady`, 100 s:** p99.9 was 3.5 ms in the worst region and the floor's 1.3, at 220,000 a CPU-second. Of some 72,000 slow calls, 47,000 fell in one collection
+  of the busiest gate, which took 24 ms just to stop the world. `region-dies` had one stall of the same size and length at that gate. Most collections slow nothing, and we do not know what sets those apart.
+  The gate makes 5 MB of garbage a second: a fifth is new slices, and no other part reaches a tenth. `GOGC=400` would halve the collections, but
+  it would also let hostile connections take five times what they hold, where they now take three. We left it.
+- **A region that returns** took 21.4 s: 1.8 for its keeper to open its disk, 5.0 to catch up, and 13.5 for the gate's snapshot. The gate spent the first seven on a distant keeper's snapshot, and
+  then began again at home. Staying might have been quicker here, where links have no limit, but not at the 34 MB/s that we [measured](scale.md) between machines. We left that too.
+- **`slowest`:** changes took 3.3 s at p99, as they had before. A keeper that is pulling a snapshot holds an edit for its 4 s, as a cut-off one does, and the lab tries the next after 3.
+  The wiped keeper's region had 1,200 to 2,400 calls a second refused, mostly `quota_unavailable`, for the 22 s until its gate came home. That is what a standby is for.
+
 ## Tried and dropped
 
 - **Profile-guided optimisation.** No cheaper, and a gate collected every 2 s: something on the path must have begun to escape. p99 was 50 ms.
