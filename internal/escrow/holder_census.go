@@ -46,12 +46,9 @@ func (h *Holder) Windows(tenant string, wall int64) []*tollgatev1.QuotaWindow {
 	defer h.mu.Unlock()
 	var windows []*tollgatev1.QuotaWindow
 	for _, a := range h.ledger.tenants[tenant] {
-		if a.deleted == 0 {
-			first, last := h.ledger.span(a)
-			windows = append(windows, h.ledger.describe(a, max(first, min(last, wall/1e9/a.seconds*a.seconds))))
-		}
+		first, last := h.ledger.span(a)
+		windows = append(windows, h.ledger.describe(a, max(first, min(last, wall/1e9/a.seconds*a.seconds))))
 	}
-	slices.SortFunc(windows, func(a, b *tollgatev1.QuotaWindow) int { return cmp.Compare(a.Name, b.Name) })
 	return windows
 }
 

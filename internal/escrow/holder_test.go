@@ -207,3 +207,49 @@ func TestAFewRestartsEachGetAFloor(t *testing.T) {
 		}
 	}
 }
+
+// A window that is in use keeps a share for every run that has had one, so accounts can be large.
+func TestADayOfRestartsLeavesPagesSmall(t *testing.T) {
+	const limits, largest = 600, 2 << 20
+	b := newBench(t, 0)
+	b.pass(24*time.Hour - time.Duration(b.now.Wall)%(24*time.Hour))
+	m := &nodev1.Moves{Seq: 1, Leave: true}
+	for n := range limits {
+		a := b.ledger.put(NewID(fmt.Sprint(n), "api", 86400), 1e9, 1)
+		m.Moves = append(m.Moves, &nodev1.Move{Account: string(a.id), Start: b.now.Wall / 1e9, Spent: 1})
+	}
+	for run := range uint64(200) {
+		run += 1 << 50 // as after a restore
+		b.ledger.hear(Entry{Member: "b/k", Run: run, Time: b.now.Wall / 1e6})
+		b.Apply(run, m)
+	}
+	loaded := b.snapshot()
+	for _, row := range b.rows {
+		if len(row) > largest {
+			t.Errorf("a row has %d bytes", len(row))
+		}
+	}
+	for id, a := range b.ledger.accounts {
+		if got := loaded.accounts[id]; got == nil || got.page != a.page || !slices.Equal(got.windows[0].shares, a.windows[0].shares) {
+			t.Fatalf("%s was loaded as %v", id, got)
+		}
+	}
+}
+
+// Deleted accounts stay for up to a day and no cap counts them, while every lease waits behind an edit.
+func TestAnEditDoesNotGoThroughDeletedLimits(t *testing.T) {
+	churn := func(tenants int) time.Duration {
+		var puts, deletions []*tollgatev1.Change
+		for n := range 8000 {
+			l := &tollgatev1.Limit{Tenant: fmt.Sprint(n % tenants), Name: fmt.Sprintf("%04d", n), Limit: 1, WindowSeconds: 86400}
+			puts = append(puts, &tollgatev1.Change{Kind: &tollgatev1.Change_PutLimit{PutLimit: l}})
+			deletions = append(deletions, &tollgatev1.Change{Kind: &tollgatev1.Change_DeleteLimit{DeleteLimit: &tollgatev1.LimitRef{Tenant: l.Tenant, Name: l.Name}}})
+		}
+		b, start := newBench(t, 0), time.Now()
+		b.Edit(append(puts, deletions...))
+		return time.Since(start)
+	}
+	if spread, one := churn(8000), churn(1); one > 20*spread+500*time.Millisecond {
+		t.Errorf("the edit took %v on one tenant, and %v spread over many", one, spread)
+	}
+}

@@ -36,7 +36,7 @@ type Ledger struct {
 	pages
 	history  uint64
 	accounts map[ID]*account
-	tenants  map[string][]*account
+	tenants  map[string][]*account // those that are not deleted, by name
 	deleted  map[ID]*account
 	tidied   int64 // when deleted accounts were last forgotten
 
@@ -96,11 +96,6 @@ func (l *Ledger) advance(e Entry) {
 func (l *Ledger) forget() {
 	for id, a := range l.deleted {
 		if l.tidied >= a.deleted+lead+a.seconds*1000+grace {
-			tenant, _, _ := id.parts()
-			l.tenants[tenant] = slices.DeleteFunc(l.tenants[tenant], func(b *account) bool { return b == a })
-			if len(l.tenants[tenant]) == 0 {
-				delete(l.tenants, tenant)
-			}
 			delete(l.accounts, id)
 			delete(l.deleted, id)
 			a.page = 0
@@ -109,13 +104,25 @@ func (l *Ledger) forget() {
 }
 
 func (l *Ledger) add(id ID) *account {
-	tenant, _, seconds := id.parts()
-	a := &account{id: id, seconds: seconds}
-	l.accounts[id] = a
-	// In order, so that a ledger which has been loaded edits them in the same order as one that has not.
-	i, _ := slices.BinarySearchFunc(l.tenants[tenant], id, func(b *account, id ID) int { return cmp.Compare(b.id, id) })
-	l.tenants[tenant] = slices.Insert(l.tenants[tenant], i, a)
-	return a
+	_, _, seconds := id.parts()
+	l.accounts[id] = &account{id: id, seconds: seconds}
+	return l.accounts[id]
+}
+
+// named finds the place of a name among a tenant's accounts.
+func (l *Ledger) named(tenant, name string) (i int, found bool) {
+	return slices.BinarySearchFunc(l.tenants[tenant], name, func(a *account, name string) int {
+		_, its, _ := a.id.parts()
+		return cmp.Compare(its, name)
+	})
+}
+
+// enrol lists an account among its tenant's. Any other of its name must have been removed.
+func (l *Ledger) enrol(a *account) {
+	tenant, name, _ := a.id.parts()
+	if i, found := l.named(tenant, name); !found {
+		l.tenants[tenant] = slices.Insert(l.tenants[tenant], i, a)
+	}
 }
 
 // put sets a limit. An edit moves the difference into or out of the reserve of every open window,
@@ -141,17 +148,22 @@ func (l *Ledger) put(id ID, limit, cost int64) *account {
 	}
 	a.deleted = 0
 	delete(l.deleted, id)
+	l.enrol(a)
 	l.touch(a)
 	return a
 }
 
-// remove marks a limit's accounts as deleted, but for the one to keep.
+// remove marks a limit's account as deleted, unless it is the one to keep.
 func (l *Ledger) remove(tenant, name string, keep ID) {
-	for _, a := range l.tenants[tenant] {
-		if _, n, _ := a.id.parts(); n == name && a.id != keep && a.deleted == 0 {
-			a.deleted, l.deleted[a.id] = max(l.time, 1), a
-			l.touch(a)
-		}
+	i, found := l.named(tenant, name)
+	if !found || l.tenants[tenant][i].id == keep {
+		return
+	}
+	a := l.tenants[tenant][i]
+	a.deleted, l.deleted[a.id] = max(l.time, 1), a
+	l.touch(a)
+	if l.tenants[tenant] = slices.Delete(l.tenants[tenant], i, i+1); len(l.tenants[tenant]) == 0 {
+		delete(l.tenants, tenant)
 	}
 }
 

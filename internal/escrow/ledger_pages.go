@@ -3,7 +3,6 @@ package escrow
 import (
 	"cmp"
 	"fmt"
-	"slices"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 )
@@ -11,8 +10,9 @@ import (
 const (
 	// staleness is how many records the pages may hold for each account.
 	staleness = 3
-	// maxPage keeps a page to a megabyte or two. A row that is too large cannot be sent in a snapshot.
-	maxPage = 2048
+	// These keep a page to a megabyte or two. A row that is too large cannot be sent in a snapshot.
+	maxPage    = 2048    // accounts
+	maxFigures = 1 << 18 // since a window in use keeps a share for every run that has had one
 )
 
 // pages is how accounts are saved: a row, or a few, for each entry of the log, with all that it changed.
@@ -51,16 +51,21 @@ func (l *Ledger) turnPage() {
 	for most := 4 * len(l.dirty); l.records > staleness*len(l.accounts) && len(l.dirty) < most; {
 		l.dropPage()
 	}
-	for accounts := range slices.Chunk(l.dirty, maxPage) {
-		l.writePage(accounts)
+	for len(l.dirty) > 0 {
+		l.dirty = l.writePage(l.dirty)
 	}
 	l.dirty = nil
 }
 
-func (l *Ledger) writePage(accounts []*account) {
+// writePage records as many of the accounts as fit on a page.
+func (l *Ledger) writePage(accounts []*account) (rest []*account) {
 	p, t := &l.scratch, tape{figures: l.scratch.Figures[:0]}
 	p.Accounts = p.Accounts[:0]
-	for _, a := range accounts {
+	for i, a := range accounts {
+		if i == maxPage || len(t.figures) >= maxFigures {
+			accounts, rest = accounts[:i], accounts[i:]
+			break
+		}
 		a.page, l.failure = l.last+1, cmp.Or(l.failure, a.audit())
 		p.Accounts = append(p.Accounts, string(a.id))
 		a.spool(&t)
@@ -68,6 +73,7 @@ func (l *Ledger) writePage(accounts []*account) {
 	p.Number, p.Figures = l.last+1, t.figures
 	l.write(rowKey(pageRow, p.Number), &nodev1.LedgerRow{Kind: &nodev1.LedgerRow_Page{Page: p}})
 	l.keep(page{p.Number, accounts})
+	return rest
 }
 
 func (l *Ledger) keep(p page) {

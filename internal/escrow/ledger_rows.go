@@ -97,6 +97,8 @@ func (l *Ledger) Loaded() error {
 		}
 		if a.deleted != 0 {
 			l.deleted[a.id] = a
+		} else {
+			l.enrol(a)
 		}
 	}
 	l.forget() // again, since a page may outlast an account

@@ -63,7 +63,7 @@ func (w *window) grant(s *share, units, cost int64) {
 // barred reports whether nothing may be handed out until shares have come back to pay for a lowering.
 func (w *window) barred() bool { return w.strict && w.reserve < 0 }
 
-// Whatever keepers and gates get up to in a day, a window stays small and quick to derive. Past these
+// Whatever keepers and gates get up to in a day, an idle window stays small and quick to derive. Past these
 // bounds a run must draw what it needs, and what would have come back or been inherited is forfeited.
 const (
 	maxReplayed = 256 // rosters since the window last changed; a rolling restart makes about 25
