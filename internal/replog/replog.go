@@ -271,7 +271,11 @@ func (l *Log) Vouch() { l.do((*replica.Replica).Vouch) }
 func Refound(backup *nodev1.Position, keepers []Peer) *nodev1.Position {
 	now := time.Now()
 	// No log grows by a million entries a second, so the time outruns even a backup restored twice.
-	index := max(backup.GetIndex()+1<<32, uint64(now.Unix())<<20)
+	// The index is put ahead of the time only if it must be, or the next restore could fall below it.
+	index := uint64(now.Unix()) << 20
+	if behind := now.UnixMilli() < backup.GetTime() || index <= backup.GetIndex(); behind {
+		index = max(index, backup.GetIndex()+1<<32)
+	}
 	at := replica.Genesis(random(), replica.EntryID{Term: backup.GetTerm() + 1, Index: index}, members(keepers))
 	at.Time = backup.GetTime()
 	return at

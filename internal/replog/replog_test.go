@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
@@ -207,5 +208,36 @@ func TestAPullFromAHungKeeperEnds(t *testing.T) {
 	defer conn.Close()
 	if _, err := io.ReadAll(&chunkReader{conn: conn, patience: 100 * time.Millisecond}); err == nil {
 		t.Error("a snapshot that never came was taken as whole")
+	}
+}
+
+// The second and third restores are of a backup that was itself taken after a restore.
+func TestEachRestoreGoesOnAboveAllBefore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		keepers := []Peer{{Name: "a/k"}}
+		old := &nodev1.Position{Index: 1000, Time: time.Now().UnixMilli()}
+		newer := Refound(old, keepers)
+		newer.Index += 1000
+		reached := newer.Index
+		for n, backup := range []*nodev1.Position{newer, newer, old} {
+			time.Sleep(time.Minute)
+			at := Refound(backup, keepers)
+			if at.Index <= reached {
+				t.Errorf("restore %d goes on from %d, and the cluster had reached %d", n+2, at.Index, reached)
+			}
+			reached = max(reached, at.Index+1000)
+		}
+	})
+}
+
+func TestARestoreOutrunsItsBackupThoughTheClockIsBehind(t *testing.T) {
+	now := time.Now()
+	for _, backup := range []*nodev1.Position{
+		{Index: uint64(now.Unix()+60) << 20, Time: now.UnixMilli()},
+		{Index: uint64(now.Unix()-60) << 20, Time: now.Add(time.Hour).UnixMilli()},
+	} {
+		if at := Refound(backup, []Peer{{Name: "a/k"}}); at.Index < backup.Index+1<<32 {
+			t.Errorf("a backup at %d goes on from %d", backup.Index, at.Index)
+		}
 	}
 }
