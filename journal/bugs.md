@@ -75,3 +75,7 @@
 | Past capacity, 64 streams could wait 600 ms each with nothing shed. A reader yielded to each worker that it started, and then waited behind all the other readers, while its messages sat in the socket with no age. | `TestPastCapacityAGateShedsAndKeepsItsLease`, without the race detector: 16 runs in 24, once its flood was doubled | A reader whose yield was slow reads on for 100 ms. None in 24. |
 | Snapshots and backups could become unreadable, so that an empty keeper could not rejoin. A page of the ledger held all that one entry changed, and whatever older pages it carried along. After 20 edits of 15,000 one-second limits, among 60,000, one was 35 MiB, and a reader takes no frame over 32. | Reading, then those edits; `TestEditsOfManyLimitsLeaveAStateThatCanBeCopied` is a quicker form | A page holds at most 2,048 accounts. |
 | A call that was shed had no place, but its answer could wait for the peer's window. So each connection could keep 1,024 answers that no budget counted. | Reading the fix that added shedding, then `TestAPeerWithNoWindowCannotKeepManyShedAnswers` | Past 64 calls, a connection with no window gets the error, which needs none. |
+| A page of 2,048 accounts could still outgrow a frame. A daily window that is in use keeps a share for every run, so 200 clean restarts made a row of 8.7 MB, and about 800 would make snapshots and backups unreadable. | A second reading, then `TestADayOfRestartsLeavesPagesSmall` | A page also ends at 262,144 figures. |
+| One valid edit, which put and deleted 8,000 limits of a tenant, took a keeper 3.5 s: longer than a lease. Each change went through all of the tenant's accounts, and deleted ones stay for up to a day, under no cap. | A second reading, then `TestAnEditDoesNotGoThroughDeletedLimits` | A tenant's list holds only live accounts, and is searched by name. The edit takes about 50 ms. |
+| Versions could repeat or go back. Restoring a backup that itself followed a restore put the index 68 minutes ahead of the clock, so another restore in that time began at or below it. | A second reading, then `TestEachRestoreGoesOnAboveAllBefore` | The index is the time, unless the clock is behind the backup. |
+| Bounding a window's floors changed what the same rows mean. After 40 crashes in a day, the older code derived a reserve of 25,000 and the newer 46,000, so an upgrade could hand out spent units again. Up to 19 crashes they agreed. | A second reading, then loading the older code's rows | The state's format is 4. A backup in format 3 can still be restored, which forfeits its open windows (`TestFormat3IsReadOnlyAsABackup`). |

@@ -180,13 +180,13 @@ func (r *reader) Token(hash []byte) *tollgatev1.Token {
 	return token
 }
 
-// parseHead reads a head, if it is of the format that this keeper knows.
-func parseHead(value []byte) (*nodev1.Head, error) {
+// parseHead reads a head, if its format is this keeper's or no older than oldest.
+func parseHead(value []byte, oldest uint32) (*nodev1.Head, error) {
 	head := new(nodev1.Head)
 	if err := proto.Unmarshal(value, head); err != nil {
 		return nil, fmt.Errorf("%w: %w", errCorrupt, err)
 	}
-	if head.Format != format {
+	if head.Format < oldest || head.Format > format {
 		return nil, fmt.Errorf("the state is in format %d, and this keeper knows only format %d: run the release that wrote it", head.Format, format)
 	}
 	if head.Position == nil || head.Totals == nil {

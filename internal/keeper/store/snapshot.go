@@ -27,7 +27,7 @@ func (s *Store) WriteSnapshot(w io.Writer) error {
 // StageSnapshot puts a snapshot on disk beside the state, and returns its position. The
 // rows arrive sorted, so they go straight into Pebble's own files, and are written once.
 func (s *Store) StageSnapshot(r io.Reader) (*nodev1.Position, error) {
-	head, err := s.stage(r, func(*nodev1.Head) {})
+	head, err := s.stage(r, format, func(*nodev1.Head) {})
 	return head.GetPosition(), err
 }
 
@@ -48,8 +48,8 @@ func (s *Store) InstallSnapshot() error {
 // Restore replaces the state with a backup. refound gives it a position in a new history,
 // whose index becomes the version; the versions in between are lost.
 func (s *Store) Restore(backup io.Reader, refound func(*nodev1.Position) *nodev1.Position) (lost *nodev1.VersionRange, err error) {
-	_, err = s.stage(backup, func(head *nodev1.Head) {
-		head.Position = refound(head.Position)
+	_, err = s.stage(backup, oldestBackup, func(head *nodev1.Head) {
+		head.Format, head.Position = format, refound(head.Position)
 		lost = &nodev1.VersionRange{After: head.Version, Before: head.Position.GetIndex()}
 		head.Version, head.Lost = lost.Before, append(head.Lost, lost)
 	})
@@ -59,7 +59,7 @@ func (s *Store) Restore(backup io.Reader, refound func(*nodev1.Position) *nodev1
 	return lost, s.InstallSnapshot()
 }
 
-func (s *Store) stage(r io.Reader, amend func(*nodev1.Head)) (head *nodev1.Head, err error) {
+func (s *Store) stage(r io.Reader, oldest uint32, amend func(*nodev1.Head)) (head *nodev1.Head, err error) {
 	s.staging.Lock()
 	defer s.staging.Unlock()
 	if err := errors.Join(s.discardStaged(), s.opts.FS.MkdirAll(s.stagingDir(), 0o700)); err != nil {
@@ -73,7 +73,7 @@ func (s *Store) stage(r io.Reader, amend func(*nodev1.Head)) (head *nodev1.Head,
 		if !bytes.Equal(key, heads.row()) {
 			return errDamaged
 		}
-		if head, err = parseHead(value); err != nil {
+		if head, err = parseHead(value, oldest); err != nil {
 			return err
 		}
 		amend(head)

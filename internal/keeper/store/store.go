@@ -22,8 +22,13 @@ import (
 	"github.com/tollgate/tollgate/internal/replog"
 )
 
-// format names the layout in rows.go. Raise it when an older keeper would misread the rows.
-const format = 3
+const (
+	// format names the layout in rows.go, and how the ledger derives windows from its rows. Raise it
+	// when two releases would read the same rows differently.
+	format = 4
+	// oldestBackup differs only in the derivation, and a restore forfeits every window that is open.
+	oldestBackup = 3
+)
 
 // A Store is the log's state machine.
 //

@@ -40,7 +40,7 @@ func (s *Store) View(use func(*View) error) error {
 		return slices.Clone(root.Value()), true, nil
 	}
 	if value, found := v.get(heads.row()); found {
-		v.Head, err = parseHead(value)
+		v.Head, err = parseHead(value, format)
 	}
 	if errors.Is(err, errCorrupt) {
 		v.check(err)
