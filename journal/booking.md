@@ -32,6 +32,7 @@ We had believed that the worst was slow compiling, and that it took several edit
    says how soon that begins. The keeper waits, and then sends the command. Imports book too, many batches ahead.
 4. **Small edits do not book.** Keepers share an allowance of 0.15 s a second, so ordinary changes still take one round of the log.
    Revocations never book, but each keeper has only one large batch of them in flight.
+5. **Tenants book only 1.5 s ahead,** where operators may book 12. A few tenants, each within its pace, had filled all of that ([bugs.md](bugs.md)).
 
 | Other ways | Against them |
 |---|---|

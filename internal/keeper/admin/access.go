@@ -50,6 +50,8 @@ type caller struct {
 	tenant string // with roleTenant
 	token  []byte // the hash of a named token
 	secret string
+
+	decoded func() // with roleTenant: lets the tenant's next request be read
 }
 
 type callerKey struct{}
@@ -91,6 +93,9 @@ func (s *Service) readmit(ctx context.Context, procedure string) error {
 
 func (s *Service) readmitting(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
+		if decoded := callerOf(ctx).decoded; decoded != nil {
+			decoded()
+		}
 		if err := s.readmit(ctx, req.Spec().Procedure); err != nil {
 			return nil, err
 		}

@@ -52,9 +52,10 @@ type Service struct {
 
 	// The log's queue is first in, first out. So each kind of write has a throttle of its own,
 	// and however many others are waiting, a revocation finds ahead of it only what those let through.
-	revocations, massRevocations, edits, bulk throttle
-	allowance                                 *rate.Limiter
-	paces                                     paces
+	revocations, massRevocations, edits, tenantEdits, bulk throttle
+
+	allowance *rate.Limiter
+	paces     paces
 	// acknowledged is the highest version that this keeper has confirmed.
 	acknowledged atomic.Uint64
 
@@ -71,7 +72,8 @@ func New(cfg Config) *Service {
 	return &Service{
 		Config: cfg, oidc: newProvider(cfg.Keeper.AdminOIDC),
 		revocations: newThrottle(100*time.Millisecond, false), massRevocations: newThrottle(40*time.Millisecond, false),
-		edits: newThrottle(60*time.Millisecond, true), bulk: newThrottle(170*time.Millisecond, true), allowance: newAllowance(),
+		edits: newThrottle(60*time.Millisecond, true), tenantEdits: newThrottle(30*time.Millisecond, true),
+		bulk: newThrottle(170*time.Millisecond, true), allowance: newAllowance(),
 		scans: semaphore.NewWeighted(2), backups: semaphore.NewWeighted(2),
 		validations: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))),
 		requests: promauto.With(cfg.Metrics).NewHistogramVec(prometheus.HistogramOpts{
@@ -83,10 +85,8 @@ func New(cfg Config) *Service {
 
 // Handler returns the service's handler, and the path to serve it under.
 func (s *Service) Handler() (string, http.Handler) {
-	path, api := tollgatev1connect.NewAdminServiceHandler(s,
-		connect.WithCodec(strictJSON("json")), connect.WithCodec(strictJSON("json; charset=utf-8")),
-		connect.WithReadMaxBytes(maxRequest), connect.WithCompressMinBytes(maxRequest),
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(s.measure), connect.UnaryInterceptorFunc(s.stopping), connect.UnaryInterceptorFunc(s.readmitting)))
+	path, api := s.reading(maxRequest)
+	_, tenantAPI := s.reading(maxTenantRequest)
 	refusals := connect.NewErrorWriter()
 	// Callers are checked here, and not in an interceptor, so that a stranger's body is never read.
 	return path, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -103,12 +103,27 @@ func (s *Service) Handler() (string, http.Handler) {
 		case "", "application/x-www-form-urlencoded": // as curl calls whatever it posts
 			r.Header.Set("Content-Type", "application/json")
 		}
-		if most < maxRequest { // an import, which is one body without end, is never a tenant's
-			r.Body = http.MaxBytesReader(w, r.Body, most)
+		api := api
+		if who.role == roleTenant { // an import, which is one body without end, is never a tenant's
+			if who.decoded, err = s.paces.read(r.Context(), who.tenant); err != nil {
+				refusals.Write(w, r, err)
+				return
+			}
+			defer who.decoded()
+			_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(tenantReadTime))
+			api, r.Body = tenantAPI, http.MaxBytesReader(w, r.Body, most)
 		}
 		ctx := context.WithValue(context.WithValue(r.Context(), callerKey{}, who), bodyKey{}, r.Body)
 		api.ServeHTTP(w, r.WithContext(ctx))
 	})
+}
+
+// reading returns the API, for messages of at most so many bytes once they are uncompressed.
+func (s *Service) reading(most int) (string, http.Handler) {
+	return tollgatev1connect.NewAdminServiceHandler(s,
+		connect.WithCodec(strictJSON("json")), connect.WithCodec(strictJSON("json; charset=utf-8")),
+		connect.WithReadMaxBytes(most), connect.WithCompressMinBytes(maxRequest),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(s.measure), connect.UnaryInterceptorFunc(s.stopping), connect.UnaryInterceptorFunc(s.readmitting)))
 }
 
 type bodyKey struct{}

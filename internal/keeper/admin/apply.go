@@ -79,10 +79,12 @@ func (s *Service) throttleOf(c *nodev1.Command, cost time.Duration) throttle {
 		return s.revocations
 	case revokes && c.Author.Tenant == "":
 		return s.massRevocations
-	case cost < bulkCost:
-		return s.edits
+	case cost >= bulkCost:
+		return s.bulk
+	case c.Author.Tenant != "":
+		return s.tenantEdits
 	}
-	return s.bulk
+	return s.edits
 }
 
 // validate leaves half of the cores to proofs, however many large edits arrive at once, and gives way on the rest.
@@ -113,7 +115,11 @@ func (s *Service) Enforce(ctx context.Context, req *connect.Request[v1.EnforceRe
 	}
 	// The wait counts from an acknowledgement. If this keeper gave none, it makes one.
 	if version > s.acknowledged.Load() {
-		r, err := s.commit(ctx, s.revocations, new(nodev1.Command))
+		nothing := &nodev1.Command{Author: s.author(ctx)}
+		if err := s.paces.await(ctx, nothing, 0); err != nil {
+			return nil, err
+		}
+		r, err := s.commit(ctx, s.revocations, nothing)
 		if err != nil {
 			return nil, err
 		} else if version > r.Version {

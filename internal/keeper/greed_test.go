@@ -1,0 +1,136 @@
+package keeper
+
+import (
+	"bytes"
+	"compress/gzip"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// tenant puts a tenant, and returns a token of its own.
+func (n *node) tenant(id string) string {
+	n.apply(`{"putTenant":{"id":%q}}`, id)
+	return n.token(fmt.Sprintf(`{"name":%q,"role":"ROLE_TENANT","tenant":%[1]q}`, id))
+}
+
+// costing is an edit that is reckoned at about so many milliseconds, and takes far less.
+func costing(tenant string, ms int) string {
+	rule := fmt.Sprintf(`{"putRule":{"tenant":%q,"id":"r","cedar":"permit (principal, action, resource); //%s"}}`, tenant, strings.Repeat(",", 210))
+	return changes("%s", strings.Repeat(rule+",", ms-1)+rule)
+}
+
+func TestAFewTenantsCannotShutOutAnOperatorsEdits(t *testing.T) {
+	nodes := up(plan(t, "a/keeper", "b/keeper", "c/keeper", "d/keeper", "e/keeper")...)
+	var flood sync.WaitGroup
+	flooding, stop := context.WithCancel(t.Context())
+	send := func(n node, token, edit string) {
+		n.web = &http.Client{Transport: n.web.Transport, Timeout: 4 * time.Second} // the time that it has booked stays booked
+		for flooding.Err() == nil {
+			if n.call(token, "Apply", edit, nil) != nil {
+				time.Sleep(200 * time.Millisecond)
+			}
+		}
+	}
+	for i := range 4 {
+		id := fmt.Sprint("t", i)
+		token := nodes[0].tenant(id)
+		for _, n := range nodes {
+			flood.Go(func() { send(*n, token, costing(id, 140)) })
+		}
+	}
+	for _, id := range []string{"u", "v"} { // small edits queue where an operator's do
+		token := nodes[0].tenant(id)
+		for range 100 {
+			flood.Go(func() { send(*nodes[0], token, costing(id, 3)) })
+		}
+	}
+	var waited time.Duration
+	for range 4 {
+		time.Sleep(500 * time.Millisecond)
+		began := time.Now()
+		expect(t, nodes[0].call(root, "Apply", changes(`{"suspendTenant":{"id":"t0"}}`), nil))
+		waited += time.Since(began)
+	}
+	if waited /= 4; waited > 2*time.Second {
+		t.Errorf("a suspension took %v on average", waited)
+	}
+	expect(t, nodes[0].call(root, "Apply", costing("t0", 4), nil)) // this one must book
+	stop()
+	flood.Wait()
+}
+
+func TestATenantsTokenCannotFloodTheLogByEnforce(t *testing.T) {
+	n := alone(t)
+	greedy, began := n.tenant("a"), time.Now()
+	var flood sync.WaitGroup
+	var committed atomic.Int32
+	for range 600 {
+		flood.Go(func() {
+			if strings.Contains(fmt.Sprint(n.call(greedy, "Enforce", `{"version":"999999999"}`, nil)), "the latest is") {
+				committed.Add(1)
+			}
+		})
+	}
+	flood.Wait()
+	if most := 80 + 32*time.Since(began).Seconds(); float64(committed.Load()) > most {
+		t.Errorf("%d requests went through the log, and a tenant's pace allows %.0f", committed.Load(), most)
+	}
+}
+
+// post sends an ApplyRequest in protobuf, and returns the answer's status and body.
+func (n *node) post(token, encoding string, body io.Reader) error {
+	req := get(http.NewRequest("POST", n.url("/tollgate.v1.AdminService/Apply"), body))(n.TB)
+	req.Header = http.Header{"Authorization": {"Bearer " + token}, "Content-Type": {"application/proto"}, "Content-Encoding": {encoding}}
+	res, err := n.web.Do(req)
+	if err != nil {
+		return err
+	}
+	defer res.Body.Close()
+	text, _ := io.ReadAll(res.Body)
+	return fmt.Errorf("%d %s", res.StatusCode, text)
+}
+
+// emptyChanges is a request that takes some forty times its size once it is decoded.
+func emptyChanges(size int) []byte {
+	var b bytes.Buffer
+	z := gzip.NewWriter(&b)
+	z.Write(bytes.Repeat([]byte{2<<3 | 2, 0}, size/2))
+	z.Close()
+	return b.Bytes()
+}
+
+func TestCompressionDoesNotEnlargeWhatATenantMaySend(t *testing.T) {
+	n := alone(t)
+	expect(t, n.post(n.tenant("a"), "gzip", bytes.NewReader(emptyChanges(2<<20))), "larger than")
+}
+
+func TestOnlyAFewOfATenantsRequestsAreReadAtOnce(t *testing.T) {
+	n := alone(t)
+	greedy, modest := n.tenant("a"), n.tenant("b")
+	const held, read = 12, 4
+	answers := make(chan error, held)
+	for range held {
+		body, never := io.Pipe()
+		defer never.Close()
+		go func() { answers <- n.post(greedy, "identity", body) }()
+	}
+	for i := range held {
+		select {
+		case err := <-answers:
+			if i < held-read {
+				expect(t, err, "503", "at once")
+				expect(t, n.call(modest, "WhoAmI", "{}", nil))
+			}
+		case <-time.After(30 * time.Second):
+			t.Fatalf("%d requests are still being read", held-i)
+		}
+	}
+	expect(t, n.call(greedy, "WhoAmI", "{}", nil))
+}
