@@ -51,8 +51,7 @@ func (k *keyReader) id(s string) (string, error) {
 }
 
 func hashKey(key string) (policy.KeyID, error) {
-	unprintable := func(r rune) bool { return r < ' ' || r > '~' }
-	if key == "" || len(key) > 256 || strings.ContainsFunc(key, unprintable) || key != strings.TrimSpace(key) {
+	if key == "" || policy.CheckKey([]byte(key)) != nil || key != strings.TrimSpace(key) {
 		return policy.KeyID{}, errors.New("a key is 1 to 256 printable bytes, with no space at either end")
 	}
 	return policy.HashKey([]byte(key)), nil
