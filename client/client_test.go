@@ -41,7 +41,7 @@ func TestClient(t *testing.T) {
 	for _, step := range []struct {
 		name string
 		test func(world, *client.Client)
-	}{{"sessions", sessions}, {"middleware", middleware}, {"failover", failover}, {"no gate", noGate}} {
+	}{{"sessions", sessions}, {"middleware", middleware}, {"costly neighbour", costlyNeighbour}, {"failover", failover}, {"no gate", noGate}} {
 		t.Run(step.name, func(t *testing.T) {
 			w := world{t, lab.Cluster}
 			c := w.client(0, 1)
@@ -97,6 +97,42 @@ func middleware(w world, c *client.Client) {
 		if out.Code == 200 && out.Header().Get("Tollgate-Version") == "" {
 			w.Error("the caller is not told the version")
 		}
+	}
+}
+
+// One tenant's calls outlast the client's patience, as they wait their turn. The gate is not silent, and the stream stays.
+func costlyNeighbour(w world, _ *client.Client) {
+	costly := client.Call{Key: "costly", Method: "GET", URI: "/" + strings.Repeat("a", 8000), IP: call.IP}
+	changes := `{"putTenant": {"id": "costly"}}, {"putKey": {"tenant": "costly", "id": "` + policy.HashKey([]byte(costly.Key)).String() + `"}}`
+	for i := range 60 {
+		rule := "permit (principal, action, resource) when { " + strings.Repeat(`resource.path like "*aab*" || `, 500) + "false };"
+		changes += fmt.Sprintf(`, {"putRule": {"tenant": "costly", "id": "%d", "cedar": %q}}`, i, rule)
+	}
+	c, err := client.New(client.Config{Gates: []client.Gate{{GRPC: w.Gates()[0].GRPC}}, MaxWait: 200 * time.Millisecond, Timeout: 600 * time.Millisecond})
+	w.must(err)
+	defer c.Close()
+	c.Observe(w.apply("costly", changes))
+	for a, _ := c.Check(w.Context(), call); !a.Allowed(); a, _ = c.Check(w.Context(), call) {
+		w.must(w.Context().Err())
+	}
+	var callers sync.WaitGroup
+	defer callers.Wait()
+	var shed atomic.Bool
+	for deadline := time.Now().Add(20 * time.Second); !shed.Load() && !w.Failed(); time.Sleep(time.Millisecond) {
+		callers.Go(func() {
+			if a, err := c.Check(w.Context(), costly); err != nil {
+				w.Error("a costly call was lost:", err)
+			} else if a.Reason == batch.Overloaded {
+				shed.Store(true)
+			}
+		})
+		if w.want(c, call, batch.Allowed); time.Now().After(deadline) {
+			w.Error("no costly call waited out its second")
+		}
+	}
+	for range 100 { // while the last of them wait
+		w.want(c, call, batch.Allowed)
+		time.Sleep(10 * time.Millisecond)
 	}
 }
 

@@ -17,6 +17,9 @@ const (
 	redialPause = 200 * time.Millisecond
 	restFor     = 250 * time.Millisecond // after a gate has said that it is unfit
 	longestWait = 2 * time.Second        // no gate waits longer
+	// longestAside is how much longer a call may take while later ones are answered. Its rules
+	// may be costly, and one tenant's must not end the stream for the rest.
+	longestAside = 5 * time.Second
 )
 
 var (
@@ -77,10 +80,11 @@ type conn struct {
 	patience time.Duration
 	queued   chan struct{} // unsent holds calls
 
-	mu      sync.Mutex
-	lastID  uint64
-	unsent  []byte
-	pending map[uint64]pending
+	mu       sync.Mutex
+	lastID   uint64
+	answered uint64 // the highest id that has been
+	unsent   []byte
+	pending  map[uint64]pending
 }
 
 type pending struct {
@@ -207,6 +211,7 @@ func (c *conn) deliver(msg []byte) (err error) {
 		}
 		if p, ok := c.pending[a.ID]; ok {
 			delete(c.pending, a.ID)
+			c.answered = max(c.answered, a.ID)
 			p.answer <- Answer{
 				Reason: a.Reason, Version: a.Version, Tenant: string(a.Tenant), SessionID: string(a.SessionID),
 				RetryAfter: time.Duration(a.RetryAfter) * time.Second, Windows: a.Windows,
@@ -219,9 +224,9 @@ func (c *conn) deliver(msg []byte) (err error) {
 func (c *conn) overdue() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	due := time.Now().Add(-c.patience)
-	for _, p := range c.pending {
-		if p.sent.Before(due) {
+	now := time.Now()
+	for id, p := range c.pending {
+		if late := now.Sub(p.sent) - c.patience; late > longestAside || late > 0 && id > c.answered {
 			return true
 		}
 	}
