@@ -122,7 +122,7 @@ func (t *traffic) annoy() {
 func neighbour(s *stage) {
 	gate, unfinished, unread := s.gates[0], framed(make([]byte, 1<<20))[:1<<20], waiting(10000)
 	const vandals = 800
-	const mayGrow = 1024 // MiB, a little under what guarantees.md says to reckon with
+	const mayGrow = 1024 // MiB, as guarantees.md says to reckon for so many
 	s.note(func(r *record) { r.Flooded = gate.Name })
 	before := peakMemory(gate)
 	for _, act := range []func(*vandal){
