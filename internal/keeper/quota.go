@@ -27,6 +27,7 @@ type quota struct {
 	*keeper
 	holder                *escrow.Holder
 	gates                 atomic.Int32
+	queued                uint64 // the last Moves that the log has queued
 	entries, moves, bytes prometheus.Counter
 }
 
@@ -79,8 +80,12 @@ func (q *quota) leave(since time.Duration) bool {
 	return hopeless
 }
 
-// submit need not see how it goes: the holder watches the ledger, and sends again what is lost.
+// submit need not see how it goes: the holder watches the ledger, and offers again what has not landed.
+// The log keeps trying with what it has queued, so copies would only pile up ahead of revocations.
 func (q *quota) submit(m *nodev1.Moves) {
+	if m.Seq != q.queued+1 {
+		return
+	}
 	payload, err := proto.Marshal(&nodev1.Command{Kind: &nodev1.Command_Moves{Moves: m}})
 	if err == nil {
 		_, err = q.log.Submit(payload)
@@ -89,6 +94,7 @@ func (q *quota) submit(m *nodev1.Moves) {
 		q.logger.Debug("quota moves wait for the log", "error", err)
 		return
 	}
+	q.queued++
 	q.entries.Inc()
 	q.moves.Add(float64(len(m.Moves) + len(m.Demands)))
 	q.bytes.Add(float64(len(payload)))
