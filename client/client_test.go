@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
+	"os/exec"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -41,7 +43,7 @@ func TestClient(t *testing.T) {
 	for _, step := range []struct {
 		name string
 		test func(world, *client.Client)
-	}{{"sessions", sessions}, {"middleware", middleware}, {"costly neighbour", costlyNeighbour}, {"failover", failover}, {"no gate", noGate}} {
+	}{{"sessions", sessions}, {"middleware", middleware}, {"costly neighbour", costlyNeighbour}, {"restore", restore}, {"failover", failover}, {"no gate", noGate}} {
 		t.Run(step.name, func(t *testing.T) {
 			w := world{t, lab.Cluster}
 			c := w.client(0, 1)
@@ -134,6 +136,35 @@ func costlyNeighbour(w world, _ *client.Client) {
 		w.want(c, call, batch.Allowed)
 		time.Sleep(10 * time.Millisecond)
 	}
+}
+
+// A restore loses the version that a client holds. That is no fault of its callers.
+func restore(w world, c *client.Client) {
+	file, keeper := filepath.Join(w.TempDir(), "backup"), w.Keepers()[0]
+	run := func(args ...string) {
+		if said, err := exec.Command(clustertest.Binary(w, "tollgate"), args...).CombinedOutput(); err != nil {
+			w.Fatalf("%v: %s", err, said)
+		}
+	}
+	run("backup", file, "--admin", keeper.Admin, "--token", w.AdminToken)
+	lost := w.apply("lost", "")
+	for _, k := range w.Keepers() {
+		w.fault(cluster.Wipe, k.Name)
+	}
+	run("restore", file, "--config", keeper.Config)
+	w.fault(cluster.Start, cluster.All)
+	w.must(w.WaitCurrent(w.Context()))
+	for restored := w.apply("restored", ""); c.Version() < restored; time.Sleep(50 * time.Millisecond) {
+		c.Check(w.Context(), call)
+	}
+	w.must(w.WaitReady(w.Context()))
+
+	checker, starter := w.client(0), w.client(0)
+	checker.Observe(lost)
+	starter.Observe(lost)
+	w.want(checker, call, batch.Allowed)
+	_, err := starter.StartSession(w.Context(), key, time.Minute)
+	w.must(err)
 }
 
 // Whatever befalls the first gate, every call is allowed, at a version no lower than any before it.

@@ -51,6 +51,14 @@ func (c *Client) EndSession(ctx context.Context, key, token string) error {
 }
 
 func (c *Client) changeSession(ctx context.Context, method, key, token, body string) ([]byte, error) {
+	answer, err := c.askGates(ctx, method, key, token, body)
+	if refusal, ok := errors.AsType[*Refusal](err); ok && refusal.Reason == batch.VersionLost {
+		return c.askGates(ctx, method, key, token, body) // as in Check: the refusal has replaced our own token
+	}
+	return answer, err
+}
+
+func (c *Client) askGates(ctx context.Context, method, key, token, body string) ([]byte, error) {
 	faults := ErrUnreachable
 	for g := range c.inOrder() {
 		r, err := http.NewRequestWithContext(ctx, method, g.HTTP+"/v1/sessions", strings.NewReader(body))

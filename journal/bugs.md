@@ -85,3 +85,4 @@
 | The command took only ASCII for a key, and gates take any printable UTF-8. Such a key could not be imported, and one in a file of leaked keys stopped `revoke --raw` from revoking any. | Reading, then `keys.txtar` | It asks the gate's own test. |
 | One tenant's costly rules could end the Go client's stream for all tenants. Such a call may wait a second for its turn and then run for more, and the client took one late answer for a silent gate. | Reading, then `TestClient/costly_neighbour` | A call that later ones have overtaken has 5 s more. |
 | A keeper without a majority queued its unapplied quota moves again every 3 s, though the log still held them. A long outage could fill its 32 MiB queue with copies, all ahead of the first revocation afterwards. | A second reading, then `TestAnOutageDoesNotFillTheLogsQueueWithCopiesOfMoves` | Moves are queued again only if the log turned them away. |
+| After a restore, the Go client's first `StartSession` was refused with `version_lost`, for the client's own token. Only `Check` tried again. | Reading, then `TestClient/restore` | Starting and ending a session try again too. |
