@@ -72,4 +72,8 @@ bars. `standby` missed its 3 s: the tenant with a limit by the second met refusa
 At 7e7d8c9 the half-hour mix on `harsh` again kept every promise, over 4.36M calls (seed 717362027405). The other seventeen scenarios ran once each
 on `normal`, and all met their bars. `make plant` caught 13 of 13 at c2fc3d5.
 
+At a5a4509 the half-hour mix on `harsh`, with two keepers and two gates a region, kept every promise through 230 faults and 4.36M calls
+(seed 109942655684). The other seventeen ran once on each network, on three cores, and all 34 runs met their bars. The nearest were
+`rolling-restart` (99.965% / 99.917%) and `heir` (2.1 / 2.4 s). `make plant` caught 13 of 13.
+
 The flood of sessions had failed on two cores, at 2.09 s against 2 s. That was the test's own client: see [bugs](bugs.md).
