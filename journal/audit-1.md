@@ -84,15 +84,19 @@ Two limits were then tightened, and those records keep to both. Local goes by p7
 Vandals may grow a gate by 1,024 MiB again (they took 818), which 2c71d36 had raised to 1,143.
 
 On separate machines, the audit watched a cluster with two keepers and two gates a region, a keeper and a gate to each machine. Beside it the lab drove one with half as many.
-Every promise held in all six records.
+Every promise held in all ten records.
 
 | At | Faults | Audit | Lab | `stale` where the lab knew of no fault |
 |---|---|---|---|---|
 | b630f47, `normal` | Power loss in two machines and twice in all, capped disks, 11 heals, 5% and 10% loss | 862,112 calls | 10.2M | 0 |
 | 2a47f35, `harsh` | Clocks stepped by 0.1 s to an hour, and a power loss in all. For the audit also: keepers parted from their standbys, pauses, a takeover and a start under a wrong clock, two voters' disks lost, then three (48,636 answers, all refusals, until the vouch), and a machine replaced | 849,614 | 8.2M | 7,218, all at the stepped gates |
 | 7e7d8c9, `harsh` | As the first | 844,737 | 10.2M | 5,604, under 10% loss |
+| dc13f60, `harsh` | As the first | 836,323 | 10.2M | 8,107: one gate had no lease for 1.2 s, under 10% loss |
+| a5a4509, `harsh` | As the first | 820,504 | 10.2M | 357: one gate, for 0.1 s, under 10% loss |
 
-The last column is a bar of zero, so the lab failed those two runs. The slowest heal took 0.79 s on `normal` and 1.19 s on `harsh`, and the slowest return from a blackout 2.03 and 3.41 s.
+The last column is a bar of zero, so the lab failed all but the first run. The slowest heal took 0.79 s on `normal` and 1.19 s on `harsh`, and the slowest return from a blackout 2.03 and 3.41 s.
+At a5a4509 they took 1.11 and 3.14 s, and under loss changes paused for 7.2 s. Nothing was mended for loss between the last three runs, so the smaller count is chance:
+a gate whose lanes all stall for as long as a lease refuses, as it should, and at 10% loss on `harsh` that still happens.
 
 **Local failed once, and the auditor was what was slow.** At 7f671a7 (seed 748407), on eight cores of a full machine, it failed in six scenarios of thirteen: decisions were
 52 to 74 ms slower than `/readyz`, against 50, mostly Envoy's. We suspected the gate's goroutine for each such call. So we starved each side in turn, with the same commit and seed. Here is `calm`:

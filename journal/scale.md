@@ -1,5 +1,7 @@
 # At scale, on separate machines
 
+The latest figures are [at the end](#again-at-a5a4509).
+
 ## Method
 
 Virtual machines on shared AMD EPYC hosts, a site for each region, with the round trips of `normal`. Each keeper and each
@@ -102,3 +104,55 @@ A keeper rose for twenty minutes and then levelled. Since then gates collect hal
 Three things were wrong with this run. Two generators started 200 s late, so it began at 1.6M calls a second. We overwrote a part of the record
 while copying it, so **its answers were not verified**. And gates kept leaving their keeper for a distant one, 300 times each in the busiest region.
 That keeper's four cores, shared with its tunnels, were three-quarters busy. With eight cores and 044696b no gate left a live keeper in `renewal`. We do not know which of the two cured it.
+
+## Again, at a5a4509
+
+Every figure above was taken again, by someone who wrote none of the product. Each is of one run, and no run is left out. **Every promise held in each.** Every machine had 8 cores.
+The hosts were far quieter: a round trip inside a region took about 1 ms, and the median machine lost 0.03 of a core. So **much of the gain in latency is the machines'**, as the floor shows.
+
+| | Figure | Before | Bar | |
+|---|---|---|---|---|
+| `steady --protocol http`, 20 gates, 5 minutes | 1,999,920 a second; 99.91% first time, 98.4% of limits | 2.00M, for 2 minutes | 2M | met |
+| Its p99.9, by region; the floor | 4.38, 4.77, **6.17, 6.62, 7.52** ms; 3.07 | 27 ms to 1.22 s; 22 | 5 ms | **missed** in three |
+| A new gate, at 2M a second | 7.7 and 9.4 s | 19 and 39 s | 20 s | met |
+| A keeper from an empty disk to voting | 38 s | 41 s | 120 s | met |
+| Acknowledged at 24,996 sessions a second, p99 by region: sessions; changes | 274 to 355 ms; 278 to 350 | 318 to 386; 249 to 359 | 400 ms | met |
+| Importing 40M keys; the slowest of 1,803 revocations; gates not ready | 138 s; 716 ms; never | 125 s; 892 ms | 10 min; 1 s | met |
+| The same on `harsh`, for the soak | 224 s; **1.37 s**; never | | | over 1 s |
+| 100 gates: first time; of limits | 99.89%; 98.2% | 99.89%; 98.1% | 99.8%; 95% | met |
+| Bytes a second between regions, 10 gates and 100 | 786,000 and **800,000** | 1.06M and 1.14M | no growth | **missed** by 1.7% |
+| From 5 gates to 20, calls decided | 105% of linear | 100% or more | 90% | met |
+| A decision with 50,000 rules, and with 3 (medians of ten) | 612 and 272 ns | 694 and 340 | 3 times | met: 2.3 |
+
+**The tail** now misses in the median second, by about as much as over the whole run: 6.5 ms in the region with eight gates, 6.2 where the keeper's host took 1.3 cores, and 2.9 for the floor.
+1.9% of decisions waited for a keeper. We take that trip for the cause, but did not time those calls apart. Gates took 28 cores and keepers 4.6.
+Once, for about a second, 9,500 calls in one region got a retry for want of quota. Its keeper's machine was idle and logged nothing, and we have not explained it.
+
+**Acknowledgements** are again those of clients in the region asked, in `renewal`'s first 35 s. With the generator's trip to other regions, `steady` reports 586 ms for changes and 463 for sessions.
+Over all of `renewal` changes took 3.5 s at p99, which is the lab's 3 s for an attempt and then another: one keeper in five was away for a third of the run.
+
+**While that keeper was away,** its region's gates used a distant one, and answered `quota_unavailable` to 1.3% of calls for 41 s. No promise speaks of that, but it makes the region's p99.9 late.
+**Eight gates that start together** on one keeper took 24 s, where one takes 9. Several left that keeper in the first seconds, came back, and began their snapshots again.
+
+**Stairs.** The median latency in each step's last second, in the worst region:
+
+| Offered to each gate | 100k | 160k | 220k | 280k | 340k | 400k |
+|---|---|---|---|---|---|---|
+| 5 gates | 1.1 ms | 1.5 ms | 6.4 ms | 1.5 s | 5 s | 5 s |
+| 20 gates | 1.0 ms | 1.1 ms | 1.3 ms | 23 ms | 2.4 s | 4.7 s |
+
+In all, 20 gates decided 4.19 times as many calls as 5. A report counts a call in the second when it was due, so it shows 7.7M a second in the last step. That is a backlog of up to 5 s
+being worked off later, and no rate that was sustained. What both kept up with is 220,000 a gate, or 4.4M on twenty, with the generator taking as much CPU as the gate.
+
+**The soak** ran at 2M a second on ten gates, and this time counts: 3,599,985,503 calls, none wrong and none `stale`, 99.92% allowed first time, and 98.6% of limits.
+
+| The most, in MiB, by minute | 3 | 6 | 9 | 12 | 15 | 18 | 21 | 24 | 27 | 30 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Gate | 2,165 | 2,185 | 2,190 | 2,189 | 2,189 | 2,190 | 2,190 | 2,196 | 2,192 | 2,202 |
+| Keeper | 1,227 | 1,195 | 1,241 | 1,264 | 1,273 | 1,278 | 1,282 | 1,288 | 1,288 | 1,285 |
+
+Its record was 110 GB, and no machine had a disk for that. Verifying each generator's calls alone would miss an overspent window, and so would cutting by time, since windows last an hour.
+So `tollgate-lab split` deals the calls by tenant, and sixteen machines each verified a part against all changes and sessions, in under four minutes and 19 GiB.
+One check is weaker for it: that a gate's version never falls is checked within each part, and not across them.
+
+The simulation's seeds 200000 to 299999 passed at ec6c051, at dc13f60 and at a5a4509. The faults are in [audit-1.md](audit-1.md).
