@@ -95,7 +95,7 @@ Every promise held in all ten records.
 | a5a4509, `harsh` | As the first | 820,504 | 10.2M | 357: one gate, for 0.1 s, under 10% loss |
 
 The last column is a bar of zero, so the lab failed all but the first run. The slowest heal took 0.79 s on `normal` and 1.19 s on `harsh`, and the slowest return from a blackout 2.03 and 3.41 s.
-At a5a4509 they took 1.11 and 3.14 s, and under loss changes paused for 7.2 s. Nothing was mended for loss between the last three runs, so the smaller count is chance:
+At a5a4509 they took 1.11 and 3.14 s, and under loss changes paused for 7.2 s. No change between the last three runs was aimed at loss, so we take the smaller count for chance:
 a gate whose lanes all stall for as long as a lease refuses, as it should, and at 10% loss on `harsh` that still happens.
 
 **Local failed once, and the auditor was what was slow.** At 7f671a7 (seed 748407), on eight cores of a full machine, it failed in six scenarios of thirteen: decisions were
