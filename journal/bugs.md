@@ -86,3 +86,4 @@
 | One tenant's costly rules could end the Go client's stream for all tenants. Such a call may wait a second for its turn and then run for more, and the client took one late answer for a silent gate. | Reading, then `TestClient/costly_neighbour` | A call that later ones have overtaken has 5 s more. |
 | A keeper without a majority queued its unapplied quota moves again every 3 s, though the log still held them. A long outage could fill its 32 MiB queue with copies, all ahead of the first revocation afterwards. | A second reading, then `TestAnOutageDoesNotFillTheLogsQueueWithCopiesOfMoves` | Moves are queued again only if the log turned them away. |
 | After a restore, the Go client's first `StartSession` was refused with `version_lost`, for the client's own token. Only `Check` tried again. | Reading, then `TestClient/restore` | Starting and ending a session try again too. |
+| At `max_connections`, a connection could be closed as silent just after its first answer. It was ranked by its deadline, which moves only once the answer is sent, and on a busy machine newcomers arrived in between. | `TestSilentConnectionsLockNobodyOut`, once, on two cores; with a sleep of 20 ms after the send, 20 times in 20 | A connection is marked when its request is read. With the same sleep, none in 20. |

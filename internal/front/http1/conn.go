@@ -22,6 +22,7 @@ type conn struct {
 
 	deadline atomic.Int64 // on the server's count of seconds
 	busy     atomic.Bool  // with a request or its answer
+	heard    atomic.Bool  // to make a whole request; unlike the deadline, set before the answer is sent
 
 	in      []byte // read, and not yet answered
 	behind  bool   // in has what came behind a request that waited, and has not been looked at
@@ -101,6 +102,9 @@ func (d *desk) next(overloaded bool) bool {
 	// A refusal costs nearly what a decision does. To shed all would only be to decide none.
 	r.Fault, r.Shed, r.last = err, overloaded && c.spared, r.last || err != nil
 	d.rest, d.answered, c.invited, c.spared = rest, true, false, !r.Shed
+	if !c.heard.Load() && err == nil {
+		c.heard.Store(true)
+	}
 	return true
 }
 

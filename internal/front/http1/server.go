@@ -128,8 +128,8 @@ func (s *Server) accept(l net.Listener, loops *loops) error {
 }
 
 // makeRoom closes a connection if there are so many. To turn the newcomer away would let silent
-// connections lock everyone out. Of a random few it takes the nearest to its deadline: one that has
-// yet to say anything, or else the longest idle.
+// connections lock everyone out. Of a random few it takes one that has yet to make a request, or
+// else the nearest to its deadline.
 func (s *Server) makeRoom(most int) {
 	var victim *conn
 	s.mu.RLock()
@@ -151,6 +151,9 @@ func (s *Server) makeRoom(most int) {
 }
 
 func (c *conn) sooner(other *conn) bool {
+	if heard := c.heard.Load(); heard != other.heard.Load() {
+		return !heard
+	}
 	mine, theirs := c.deadline.Load(), other.deadline.Load()
 	return mine < theirs || mine == theirs && c.id < other.id
 }
