@@ -94,29 +94,39 @@ func TestAGateThatStopsReadingDelaysNobody(t *testing.T) {
 func TestOneSnapshotWillDoForAGateHoweverMuchIsSavedMeanwhile(t *testing.T) {
 	n := alone(t)
 	sessions := n.dial("a/gate", link.Session)
-	// Sessions that have expired fill the tail, and cost the store nothing.
-	start := func(mib int, expiry int64) {
-		const each = 16 << 10
+	const each, mib = 16 << 10, 2 // sessions in a batch, and batches in a MiB
+	start := func(expiry int64) {
 		s := &nodev1.Sessions{Ids: make([]byte, each*16), Keys: make([]byte, each*16), Expiries: slices.Repeat([]int64{expiry}, each)}
-		for range 2 * mib {
-			rand.Read(s.Ids)
-			rand.Read(s.Keys)
-			must(t, sessions.Send(&nodev1.SessionBatch{Start: s}))
-			must(t, sessions.Recv(new(nodev1.SessionResult)))
-		}
+		rand.Read(s.Ids)
+		rand.Read(s.Keys)
+		must(t, sessions.Send(&nodev1.SessionBatch{Start: s}))
+		must(t, sessions.Recv(new(nodev1.SessionResult)))
 	}
-	start(16, time.Now().Add(time.Hour).UnixMilli()) // more than sockets hold
-	next := n.follow(0, 0)
+	for range 16 * mib { // more than sockets hold
+		start(time.Now().Add(time.Hour).UnixMilli())
+	}
+	next, behind := n.follow(0, 0), 0 // in batches
 	next()
-	for range 14 {
-		start(10, 1)
-		next() // slowly, but so that the link lives
-	}
-	last := n.apply(``)
-	for m := next(); m.GetUpdate().GetVersion() != last; m = next() {
+	read := func() (version uint64) {
+		m := next()
 		if m.GetSnapshotStart() != nil {
 			t.Fatal("the gate was sent a second snapshot")
 		}
+		if m.GetUpdate().GetStarted() != nil {
+			behind--
+		}
+		return m.GetUpdate().GetVersion()
+	}
+	// The gate reads slowly, but by the clock, so that its link lives however slow the saving is.
+	for tick := time.Tick(time.Second); behind < 140*mib; behind++ {
+		start(1) // sessions that have expired fill the tail, and cost the store nothing
+		select {
+		case <-tick:
+			read()
+		default:
+		}
+	}
+	for last := n.apply(``); read() != last; {
 	}
 }
 
