@@ -84,7 +84,7 @@ Two limits were then tightened, and those records keep to both. Local goes by p7
 Vandals may grow a gate by 1,024 MiB again (they took 818), which 2c71d36 had raised to 1,143.
 
 On separate machines, the audit watched a cluster with two keepers and two gates a region, a keeper and a gate to each machine. Beside it the lab drove one with half as many.
-Every promise held in all ten records.
+Every promise held in all twelve records.
 
 | At | Faults | Audit | Lab | `stale` where the lab knew of no fault |
 |---|---|---|---|---|
@@ -93,9 +93,11 @@ Every promise held in all ten records.
 | 7e7d8c9, `harsh` | As the first | 844,737 | 10.2M | 5,604, under 10% loss |
 | dc13f60, `harsh` | As the first | 836,323 | 10.2M | 8,107: one gate had no lease for 1.2 s, under 10% loss |
 | a5a4509, `harsh` | As the first | 820,504 | 10.2M | 357: one gate, for 0.1 s, under 10% loss |
+| d044d1e, `harsh` | As the first | 863,586 | 10.2M | 890: one gate, for 0.1 and 0.2 s, under 10% loss |
 
 The last column is a bar of zero, so the lab failed all but the first run. The slowest heal took 0.79 s on `normal` and 1.19 s on `harsh`, and the slowest return from a blackout 2.03 and 3.41 s.
-At a5a4509 they took 1.11 and 3.14 s, and under loss changes paused for 7.2 s. No change between the last three runs was aimed at loss, so we take the smaller count for chance:
+At a5a4509 they took 1.11 and 3.14 s, at d044d1e 1.17 and 3.16 s, and in both runs changes paused for as long as 7.2 s.
+No change between the last four runs was aimed at loss, so we take the smaller counts for chance:
 a gate whose lanes all stall for as long as a lease refuses, as it should, and at 10% loss on `harsh` that still happens.
 
 **Local failed once, and the auditor was what was slow.** At 7f671a7 (seed 748407), on eight cores of a full machine, it failed in six scenarios of thirteen: decisions were

@@ -154,5 +154,7 @@ being worked off later, and no rate that was sustained. What both kept up with i
 Its record was 110 GB, and no machine had a disk for that. Verifying each generator's calls alone would miss an overspent window, and so would cutting by time, since windows last an hour.
 So `tollgate-lab split` deals the calls by tenant, and sixteen machines each verified a part against all changes and sessions, in under four minutes and 19 GiB.
 One check is weaker for it: that a gate's version never falls is checked within each part, and not across them.
+A later reading found two more, each shown with a handmade record that fails whole and passes in parts: parts can disagree about a change of unknown outcome, and a key that moves
+to another tenant is dealt with its old one, which can hide an overspent window. The soak had no such change, and the lab's load never moves a key.
 
-The simulation's seeds 200000 to 299999 passed at ec6c051, at dc13f60 and at a5a4509. The faults are in [audit-1.md](audit-1.md).
+The simulation's seeds 200000 to 299999 passed at ec6c051, at dc13f60, at a5a4509 and at d044d1e. The faults are in [audit-1.md](audit-1.md).
