@@ -113,3 +113,10 @@ a gate whose lanes all stall for as long as a lease refuses, as it should, and a
 
 Envoy's calls fall behind only when the auditor is short of a core: grpc-go passes a call through more goroutines than net/http does. The check and its limit are unchanged.
 The run on the idle machine found something else: one Envoy call of 8 KiB got a gRPC error while vandals filled the port ([bugs.md](bugs.md)).
+
+**After the last fixes.** Three readers who had written none of it then went through the code, and found seventeen more bugs, which are in [bugs.md](bugs.md). One could break a promise: a second restore could reuse
+versions. Most were bounds that a hostile tenant or a crash loop could get past. None of the audit's scenarios had reached them, and the last reader still found six, so expect more.
+On one machine the audit then held every promise at a5a4509 (seed 700506, 1,036,476 calls) and at d044d1e, the last change to the product (seed 784221, 1,056,672 calls), each with 640 faults.
+
+Left from that reading, and not tested: many tenants together can delay an operator's large edits; a token that may only revoke can send 16 MiB that swell when decoded;
+a gate in a crash loop forfeits up to 0.1% of a long limit each time; and the Go client's own higher token hides a caller's lost one, so that the caller is not told `version_lost`.
