@@ -31,6 +31,7 @@ Start with [the proof](proof.md), [the restart rule](restart.md) and [escrow](es
 | [batch-stream](batch-stream.md) | The stream's format, and what it does past capacity |
 | [stream-speed](stream-speed.md) | The way to 2M decisions a second, and what keeps the tail long |
 | [tail](tail.md) | Four causes of stalls, and a gRPC server of our own |
+| [full-port](full-port.md) | What Envoy and streams get when the gRPC port has no room |
 | [http-server](http-server.md) | Plain HTTP from event loops |
 | [proxies](proxies.md) | Getting an answer through nginx and Caddy |
 
