@@ -14,6 +14,7 @@ Two bytes of protobuf can decode to a hundred, so all past 4 KiB was held at 50 
 | **Read the few fields where they lie** (`envoy/query.go`) | Some 80 lines over `protowire`, fuzzed against the generated encoder. A call is held at its own size. |
 
 A call can still find no room, and is now answered `overloaded`. *What we missed:* such answers to a peer with no window were in no budget, at 1,024 a connection. Past 64, that peer gets the error.
+And the rewritten `FuzzCheck` had only malformed seeds, so it passed with a stale gate made to allow. The old seeds are back, and it fails.
 
 *Wrong guess:* that the goroutine for each Envoy call had made the audit's Local fail, and that the reader should answer. [It was the auditor](audit-1.md), so that is unchanged.
 

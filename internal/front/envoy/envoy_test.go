@@ -13,7 +13,7 @@ import (
 )
 
 // encode fills in the fields beside ours too, so that a wrong number would show.
-func encode(method, uri, peer, name string, value []byte) ([]byte, error) {
+func encode(method, uri, peer string, joined map[string]string, raw ...*corev3.HeaderValue) ([]byte, error) {
 	at := func(address string) *authv3.AttributeContext_Peer {
 		return &authv3.AttributeContext_Peer{Service: "service", Address: &corev3.Address{Address: &corev3.Address_SocketAddress{
 			SocketAddress: &corev3.SocketAddress{Address: address, PortSpecifier: &corev3.SocketAddress_PortValue{PortValue: 80}},
@@ -22,8 +22,8 @@ func encode(method, uri, peer, name string, value []byte) ([]byte, error) {
 	return proto.Marshal(&authv3.CheckRequest{Attributes: &authv3.AttributeContext{
 		Source: at(peer), Destination: at("destination"),
 		Request: &authv3.AttributeContext_Request{Http: &authv3.AttributeContext_HttpRequest{
-			Id: "id", Method: method, Path: uri, Host: "host", Size: -1, Headers: map[string]string{name: "joined"},
-			HeaderMap: &corev3.HeaderMap{Headers: []*corev3.HeaderValue{{Key: name, RawValue: value}, {Key: name}}},
+			Id: "id", Method: method, Path: uri, Host: "host", Size: -1, Headers: joined,
+			HeaderMap: &corev3.HeaderMap{Headers: raw},
 		}},
 	}})
 }
@@ -33,7 +33,7 @@ func FuzzQuery(f *testing.F) {
 	f.Add("GET", "/a?b", "192.0.2.1", "authorization", []byte("Bearer k"))
 	f.Add("", "", "", "", []byte{0xff})
 	f.Fuzz(func(t *testing.T, method, uri, peer, name string, value []byte) {
-		msg, err := encode(method, uri, peer, name, value)
+		msg, err := encode(method, uri, peer, map[string]string{name: "joined"}, &corev3.HeaderValue{Key: name, RawValue: value}, &corev3.HeaderValue{Key: name})
 		if err != nil {
 			return
 		}
@@ -56,11 +56,14 @@ func FuzzQuery(f *testing.F) {
 // sent, for on an error it may let the call through.
 func FuzzCheck(f *testing.F) {
 	s := &service{gate: gatetest.Stale(f), trust: request.Trust{Facts: true}}
-	for _, name := range []string{"authorization", "tollgate-attr-x", "tollgate-min-version"} {
-		msg, _ := encode("GET", "/%ff?b", "::1", name, []byte{0xff})
+	seed := func(method, uri, peer, name, value string) {
+		msg, _ := encode(method, uri, peer, nil, &corev3.HeaderValue{Key: name, RawValue: []byte(value)})
 		f.Add(msg)
 		f.Add(msg[1:])
 	}
+	seed("GET", "/a?b", "192.0.2.1", "authorization", "Bearer k") // well formed, and so refused only for the lease
+	seed("GET", "/%ff", "::1", "tollgate-attr-x", "\xff")
+	seed("", "", "", "tollgate-min-version", "\xff")
 	f.Fuzz(func(t *testing.T, msg []byte) {
 		var answer authv3.CheckResponse
 		response, err := s.check(msg)
