@@ -1,7 +1,11 @@
-TOOLS := $(addprefix bin/,buf protoc-gen-go protoc-gen-connect-go staticcheck)
+TOOLS := $(addprefix bin/,buf protoc-gen-go protoc-gen-connect-go staticcheck gotestsum)
 
 # Tests that start clusters run after the others, which would starve them on a small machine.
 packages = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | grep $(1) clustertest | cut -d' ' -f1)
+
+# gotest is `go test`, but it also keeps all that the tests print, and how long each took, in RESULTS.
+RESULTS := out/test
+gotest = mkdir -p $(RESULTS) && bin/gotestsum --format standard-quiet --hide-summary skipped --jsonfile $(RESULTS)/$@.json --
 
 .PHONY: build up bench compare plant faults fuzz test lint unit e2e generate
 
@@ -41,9 +45,11 @@ fuzz:
 		go test ./$${file%/*} -run '^$$' -fuzz "^$$target$$" -fuzztime $(FUZZTIME) $(FLAGS) || exit 1; \
 	done
 
+# A failure does not stop the later tests, and the last lines give every failure's name and message.
 test:
 	.ci/install
-	$(MAKE) lint unit e2e
+	$(MAKE) lint
+	@rm -rf $(RESULTS); $(MAKE) --keep-going unit e2e; status=$$?; .ci/summary $(RESULTS)/*.json; exit $$status
 
 lint: $(TOOLS)
 	@! gofmt -l . | grep . || { echo 'Run gofmt -w on these.'; exit 1; }
@@ -52,12 +58,12 @@ lint: $(TOOLS)
 	bin/buf lint
 	bin/buf format --diff --exit-code
 
-unit:
-	go test -race -timeout 30m $(call packages,-v)
+unit: $(TOOLS)
+	@$(gotest) -race -timeout 30m $(call packages,-v)
 
 # No result is cached, since these tests run programs that `go test` knows nothing of.
-e2e:
-	go test -race -timeout 60m -count=1 $(call packages)
+e2e: $(TOOLS)
+	@$(gotest) -race -timeout 60m -count=1 $(call packages)
 
 generate: $(TOOLS)
 	bin/buf format -w
