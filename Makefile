@@ -7,7 +7,7 @@ packages = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}
 RESULTS := out/test
 gotest = mkdir -p $(RESULTS) && bin/gotestsum --format standard-quiet --hide-summary skipped --jsonfile $(RESULTS)/$@.json --
 
-.PHONY: build up bench compare plant faults fuzz test lint unit e2e generate
+.PHONY: build up bench compare plant faults fuzz test lint unit e2e alone generate
 
 build:
 	go build -o bin/ ./cmd/...
@@ -49,7 +49,7 @@ fuzz:
 test:
 	.ci/install
 	$(MAKE) lint
-	@rm -rf $(RESULTS); $(MAKE) --keep-going unit e2e; status=$$?; .ci/summary $(RESULTS)/*.json; exit $$status
+	@rm -rf $(RESULTS); $(MAKE) --keep-going -j1 unit e2e alone; status=$$?; .ci/summary $(RESULTS)/*.json; exit $$status
 
 lint: $(TOOLS)
 	@! gofmt -l . | grep . || { echo 'Run gofmt -w on these.'; exit 1; }
@@ -59,11 +59,17 @@ lint: $(TOOLS)
 	bin/buf format --diff --exit-code
 
 unit: $(TOOLS)
-	@$(gotest) -race -timeout 30m $(call packages,-v)
+	@$(gotest) -race -timeout 30m -skip ^TestAlone_ $(call packages,-v)
 
 # No result is cached, since these tests run programs that `go test` knows nothing of.
 e2e: $(TOOLS)
-	@$(gotest) -race -timeout 60m -count=1 $(call packages)
+	@$(gotest) -race -timeout 60m -count=1 -skip ^TestAlone_ $(call packages)
+
+# A test named TestAlone_... fills the cores while it holds a promise to the clock. Beside others it would
+# starve them and be starved, so these run last, one at a time.
+alone: $(TOOLS)
+	@$(gotest) -race -timeout 30m -count=1 -p 1 -parallel 1 -run ^TestAlone_ \
+		$(sort $(dir $(shell grep -rl --include='*_test.go' '^func TestAlone_' ./*/)))
 
 generate: $(TOOLS)
 	bin/buf format -w

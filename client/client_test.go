@@ -34,16 +34,20 @@ type world struct {
 	*cluster.Cluster
 }
 
-func TestClient(t *testing.T) {
-	lab := clustertest.Up(t, cluster.Options{})
-	w := world{t, lab.Cluster}
-	version := w.apply("first", `{"putTenant": {"id": "acme", "allowByDefault": true}},
+// up starts a cluster that has the tenant acme, as of the version that it returns.
+func up(t *testing.T, opts cluster.Options) (w world, version uint64) {
+	w = world{t, clustertest.Up(t, opts).Cluster}
+	return w, w.apply("first", `{"putTenant": {"id": "acme", "allowByDefault": true}},
 		{"putKey": {"tenant": "acme", "id": "`+policy.HashKey([]byte(key)).String()+`"}},
 		{"putRule": {"tenant": "acme", "id": "r", "cedar": "forbid (principal, action, resource) when { context has amount && context.amount > 100 };"}}`)
+}
+
+func TestClient(t *testing.T) {
+	lab, version := up(t, cluster.Options{})
 	for _, step := range []struct {
 		name string
 		test func(world, *client.Client)
-	}{{"sessions", sessions}, {"middleware", middleware}, {"costly neighbour", costlyNeighbour}, {"restore", restore}, {"failover", failover}, {"no gate", noGate}} {
+	}{{"sessions", sessions}, {"middleware", middleware}, {"restore", restore}, {"failover", failover}, {"no gate", noGate}} {
 		t.Run(step.name, func(t *testing.T) {
 			w := world{t, lab.Cluster}
 			c := w.client(0, 1)
@@ -103,7 +107,9 @@ func middleware(w world, c *client.Client) {
 }
 
 // One tenant's calls outlast the client's patience, as they wait their turn. The gate is not silent, and the stream stays.
-func costlyNeighbour(w world, _ *client.Client) {
+func TestAlone_ACostlyNeighbourDoesNotEndTheStream(t *testing.T) {
+	// A gate gives costly calls half of its cores. With 32, it keeps up with the loop below, and none has to wait.
+	w, _ := up(t, cluster.Options{Env: []string{"GOMAXPROCS=2"}})
 	costly := client.Call{Key: "costly", Method: "GET", URI: "/" + strings.Repeat("a", 8000), IP: call.IP}
 	changes := `{"putTenant": {"id": "costly"}}, {"putKey": {"tenant": "costly", "id": "` + policy.HashKey([]byte(costly.Key)).String() + `"}}`
 	for i := range 60 {

@@ -16,7 +16,7 @@ import (
 	"github.com/tollgate/tollgate/lab/cluster/clustertest"
 )
 
-func TestNoEditsCostALeaseOrDelayARevocation(t *testing.T) {
+func TestAlone_NoEditsCostALeaseOrDelayARevocation(t *testing.T) {
 	// Not parallel, and with one gate: what is measured is one node's work, and not five on the same cores.
 	w := upAlone(t, cluster.Options{Binary: clustertest.Plain(t), Env: []string{"GOMAXPROCS=2"}})
 	const region = "us-east"

@@ -51,7 +51,7 @@ func (v victim) floods() []flood {
 
 // Each flood comes from a process of its own, which is its subtest again. This one holds the
 // stopwatch and the network between regions, and both would queue behind the workers.
-func TestNoFloodDelaysARevocationOrGrowsMemory(t *testing.T) {
+func TestAlone_NoFloodDelaysARevocationOrGrowsMemory(t *testing.T) {
 	var v victim
 	if json.Unmarshal([]byte(os.Getenv("VICTIM")), &v) == nil {
 		for _, f := range v.floods() {

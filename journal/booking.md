@@ -2,7 +2,7 @@
 
 **The problem.** Every keeper and gate applies the log in order, and leases and revocations wait behind whatever is slow. Edits
 were bounded in bytes, and each keeper throttled only its own. With five keepers each sent 1.6 MB of wildcards and 12,000
-trivial rules, a gate was `stale` for 7.3 s and a revocation took 8.0 s to reach it (`TestNoEditsCostALeaseOrDelayARevocation`).
+trivial rules, a gate was `stale` for 7.3 s and a revocation took 8.0 s to reach it (`TestAlone_NoEditsCostALeaseOrDelayARevocation`).
 It now takes 0.37 s, and nobody is `stale`. Imports at all five keepers at once, in the largest batches, had made a gate `stale` for 3.6 s and a
 revocation take 1.44 s. Now it is none and 0.56 s, at 95% of the keys a second. All figures are from a shared machine.
 

@@ -22,8 +22,8 @@
 | A shadow limit lost count of calls made before the gate heard that it was spent, and of the last ones before a pause. | `e2e/quota_test.go` | The gate's debt becomes calls over the limit, and `tollgate quota` asks every gate. |
 | A leader that could send but not hear held off the election with its heartbeats, until Raft had it step down. Changes paused for 2.11 s (3.12 s on `harsh`). | `faults/leader.yaml` | It falls silent after 0.4 s without a majority: 1.44 s (1.94 s). |
 | 1,024 silent connections to a keeper's port kept every node from dialling it, so no gate or keeper could come back. | Reading the accept loop for the flood test; then a test | The oldest handshake gives way, as on the admin port. |
-| The gRPC port was bounded by counts. A thousand streams held 1.0 GiB with unfinished messages, and 4.7 GiB by not reading. Calls from Envoy of 32 KiB swelled to 1.6 GiB once decoded. | `TestTheGRPCPortHoldsOnlySoManyBytes` | One budget in bytes, which counts a large call as it may decode: at most 270 MiB. |
-| Each silent connection to the gRPC port held a 64 KiB buffer. A flood of them took a node from 206 to 344 MiB. | `TestNoFloodDelaysARevocationOrGrowsMemory` | gRPC gets a connection only once it has spoken: 88 to 92 MiB. |
+| The gRPC port was bounded by counts. A thousand streams held 1.0 GiB with unfinished messages, and 4.7 GiB by not reading. Calls from Envoy of 32 KiB swelled to 1.6 GiB once decoded. | `TestAlone_TheGRPCPortHoldsOnlySoManyBytes` | One budget in bytes, which counts a large call as it may decode: at most 270 MiB. |
+| Each silent connection to the gRPC port held a 64 KiB buffer. A flood of them took a node from 206 to 344 MiB. | `TestAlone_NoFloodDelaysARevocationOrGrowsMemory` | gRPC gets a connection only once it has spoken: 88 to 92 MiB. |
 | Unfinished gRPC calls were bounded only for each connection, at 1 GiB. | Review | 2,048 requests over all connections, and 10 s for a single call. |
 | One key could fill every gate's memory, with 86M sessions of a month each day. | Asking why the flood test used short sessions | A gate gives a tenant only an hour's allowance of sessions longer than an hour. |
 | A keeper whose disk was full told the operator to look for a second keeper. One whose log was corrupt said to free space. | The two bad-disk tests, on real files | One function gives the advice, from the error's words. |
@@ -64,7 +64,7 @@
 | A keeper that had an heir, and whose clock was seconds behind, lent nothing for as long as that lasted. One whose clock had been ahead for a moment left nothing to inherit until that time came. | Reading, then two tests in `holder_test.go` | The horizon that it asks for is held to log time. |
 | With five keepers on the same two cores, validating large edits starved the gate: a revocation took 1.2 s against 1 s, and a few calls were `stale`. | `make test` on two cores | Large edits are validated on a thread of low priority, and wildcards count twice, which took the gate's part from 0.72 s to 0.41. The rest was the test's: it wrote 15 MB of JSON under the race detector, in the process that carries the network, while it timed the first revocation (0.9 s, and 0.5 without the detector). It now writes them beforehand. |
 | Two rounds of sessions could reach the log out of order, since each was submitted by a goroutine of its own. Each was still answered with its own version, so no answer was wrong. | `TestSessionsAreSavedInRounds`, once, on a busy machine | Rounds are submitted in turn, and only awaited apart. |
-| On two cores, where a collection is slow, the gRPC port's heap reached 573 MiB under a thousand hostile calls, with a budget of 256. The rest was garbage, made during that collection. Buffers grew by a quarter at a time. | `TestTheGRPCPortHoldsOnlySoManyBytes`, on two cores | A buffer grows fourfold, and only once there is room. That was not enough, and counting decoded calls twice refused honest ones. The test now leaves out what is allocated while it collects, and allows 400 MiB, not 448. |
+| On two cores, where a collection is slow, the gRPC port's heap reached 573 MiB under a thousand hostile calls, with a budget of 256. The rest was garbage, made during that collection. Buffers grew by a quarter at a time. | `TestAlone_TheGRPCPortHoldsOnlySoManyBytes`, on two cores | A buffer grows fourfold, and only once there is room. That was not enough, and counting decoded calls twice refused honest ones. The test now leaves out what is allocated while it collects, and allows 400 MiB, not 448. |
 | That fix made a message's length an int before it was checked, so five bytes could crash a gate built for 32 bits. | Reading, and a build for 386 | The length is capped first. |
 | A recovery never ended: the voter with the best log waited to hear from a keeper that was meant to vote, but had never run and could not join without a leader. The admin API refuses such a promotion, but the log did not. | The simulation: seed 265933 of `members`, the only one of 100,000 | The log refuses it too. Older kept seeds that made such a promotion now play differently. |
 | About a thousand calls a second through Envoy, with no key, could turn away all others. Each asked to wait 2 s for a version that would never come, and held one of the gRPC port's 2,048 places. The rest got gRPC errors, on which an Envoy that fails open lets a call through. | Reading, then `TestCallsThatWaitLeaveEnvoyItsPlaces` | Past 512 calls in progress, Envoy's are answered without waiting. |
@@ -72,7 +72,7 @@
 | A new gate sizes its table by a count of puts, which a sample corrects, but only in a cluster of over 100,000 keys. In a smaller one, putting the same keys again would in the end have each new gate fill 5 GB. A tenant's token could do it in any cluster, in about a day, since it chooses ids and so the sample. | Reading, then two tests in `store/apply_test.go` | A small sample counts as 100,000 keys, and a key that a tenant's token puts again is not counted. |
 | Nothing capped sessions over all tenants and gates, so enough keys, or one key at enough gates, could fill every gate's memory. | Reading | `max_sessions`. Proofs carry the count, and allowances shrink as it nears the cap. The first try shrank them in proportion to the room left: in `TestAFloodOfSessionsSlowsItselfAndLeavesOthersRoom` one tenant then shut out the rest in 7 minutes. They now shrink geometrically, and it does not in two hours. |
 | While others filled the gRPC port, an Envoy call of over 4.6 KiB got a gRPC error, which an Envoy that fails open takes for an allow. It was reckoned at 50 times its size, as protobuf can swell so when decoded. | The audit's `neighbour`: one call in 23,512 | The few fields that matter are read where they lie, so nothing swells. A call for which there is no room gets `overloaded`. |
-| Past capacity, 64 streams could wait 600 ms each with nothing shed. A reader yielded to each worker that it started, and then waited behind all the other readers, while its messages sat in the socket with no age. | `TestPastCapacityAGateShedsAndKeepsItsLease`, without the race detector: 16 runs in 24, once its flood was doubled | A reader whose yield was slow reads on for 100 ms. None in 24. |
+| Past capacity, 64 streams could wait 600 ms each with nothing shed. A reader yielded to each worker that it started, and then waited behind all the other readers, while its messages sat in the socket with no age. | `TestAlone_PastCapacityAGateShedsAndKeepsItsLease`, without the race detector: 16 runs in 24, once its flood was doubled | A reader whose yield was slow reads on for 100 ms. None in 24. |
 | Snapshots and backups could become unreadable, so that an empty keeper could not rejoin. A page of the ledger held all that one entry changed, and whatever older pages it carried along. After 20 edits of 15,000 one-second limits, among 60,000, one was 35 MiB, and a reader takes no frame over 32. | Reading, then those edits; `TestEditsOfManyLimitsLeaveAStateThatCanBeCopied` is a quicker form | A page holds at most 2,048 accounts. |
 | A call that was shed had no place, but its answer could wait for the peer's window. So each connection could keep 1,024 answers that no budget counted. | Reading the fix that added shedding, then `TestAPeerWithNoWindowCannotKeepManyShedAnswers` | Past 64 calls, a connection with no window gets the error, which needs none. |
 | A page of 2,048 accounts could still outgrow a frame. A daily window that is in use keeps a share for every run, so 200 clean restarts made a row of 8.7 MB, and about 800 would make snapshots and backups unreadable. | A second reading, then `TestADayOfRestartsLeavesPagesSmall` | A page also ends at 262,144 figures. |
@@ -87,4 +87,4 @@
 | A keeper without a majority queued its unapplied quota moves again every 3 s, though the log still held them. A long outage could fill its 32 MiB queue with copies, all ahead of the first revocation afterwards. | A second reading, then `TestAnOutageDoesNotFillTheLogsQueueWithCopiesOfMoves` | Moves are queued again only if the log turned them away. |
 | After a restore, the Go client's first `StartSession` was refused with `version_lost`, for the client's own token. Only `Check` tried again. | Reading, then `TestClient/restore` | Starting and ending a session try again too. |
 | At `max_connections`, a connection could be closed as silent just after its first answer. It was ranked by its deadline, which moves only once the answer is sent, and on a busy machine newcomers arrived in between. | `TestSilentConnectionsLockNobodyOut`, once, on two cores; with a sleep of 20 ms after the send, 20 times in 20 | A connection is marked when its request is read. With the same sleep, none in 20. |
-| On two cores, a gate that was reading a snapshot lost its link. That was the test: it read one message for every 10 MiB that it saved, which on slow cores is so seldom that a write stalls for the 10 s that end a link. | `TestOneSnapshotWillDoForAGateHoweverMuchIsSavedMeanwhile`, once; then with 5.5 s between reads | It reads once a second, and saves until the gate is 140 MiB behind. Without the hold on the tail it still fails. |
+| On two cores, a gate that was reading a snapshot lost its link. That was the test: it read one message for every 10 MiB that it saved, which on slow cores is so seldom that a write stalls for the 10 s that end a link. | `TestAlone_OneSnapshotWillDoForAGateHoweverMuchIsSavedMeanwhile`, once; then with 5.5 s between reads | It reads once a second, and saves until the gate is 140 MiB behind. Without the hold on the tail it still fails. |

@@ -46,7 +46,7 @@ handler from a goroutine for each connection, which is 70 lines more.
 
 ## Overload
 
-8,000 connections pipelining flat out for 5 s at a gate on two cores (`TestAnHTTPFloodIsShedAndCostsNoLease`), on a busy
+8,000 connections pipelining flat out for 5 s at a gate on two cores (`TestAlone_AnHTTPFloodIsShedAndCostsNoLease`), on a busy
 shared machine:
 
 | | Allowed | Shed | Stale | Least lease |

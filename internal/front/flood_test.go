@@ -29,7 +29,7 @@ var flooders = map[string]int{"http": 8000, "https": 2000}
 
 // The flood comes from a process of its own, which is this test again, so that the gate has its two
 // cores to itself and only its own goroutines to schedule.
-func TestAnHTTPFloodIsShedAndCostsNoLease(t *testing.T) {
+func TestAlone_AnHTTPFloodIsShedAndCostsNoLease(t *testing.T) {
 	if target := os.Getenv("FLOOD"); target != "" {
 		flood(t, target)
 		return

@@ -22,7 +22,7 @@ import (
 )
 
 // A hog sends the same bytes on a thousand requests, and reads no answer.
-func TestTheGRPCPortHoldsOnlySoManyBytes(t *testing.T) {
+func TestAlone_TheGRPCPortHoldsOnlySoManyBytes(t *testing.T) {
 	const most = 400 << 20 // of the gigabytes that are offered, with the test's own side
 	var calls []byte
 	for len(calls) < batch.MaxMessage-100 {

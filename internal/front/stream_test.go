@@ -125,7 +125,7 @@ func TestGeneratedCodeSpeaksTheStream(t *testing.T) {
 	}
 }
 
-func TestPastCapacityAGateShedsAndKeepsItsLease(t *testing.T) {
+func TestAlone_PastCapacityAGateShedsAndKeepsItsLease(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
 	s := up(t, nil)
 	var msg []byte

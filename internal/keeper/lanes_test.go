@@ -91,7 +91,7 @@ func TestAGateThatStopsReadingDelaysNobody(t *testing.T) {
 	}
 }
 
-func TestOneSnapshotWillDoForAGateHoweverMuchIsSavedMeanwhile(t *testing.T) {
+func TestAlone_OneSnapshotWillDoForAGateHoweverMuchIsSavedMeanwhile(t *testing.T) {
 	n := alone(t)
 	sessions := n.dial("a/gate", link.Session)
 	const each, mib = 16 << 10, 2 // sessions in a batch, and batches in a MiB
