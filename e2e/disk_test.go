@@ -212,7 +212,7 @@ func TestDisksStopGrowing(t *testing.T) {
 }
 
 // bulkyNoOp puts the same keys every time: over a megabyte for the log, and
-// nothing new for the state. The small ones come first, as the audit trail keeps those.
+// little new for the state, since the audit trail compresses what repeats.
 func bulkyNoOp(tenant string) *tollgatev1.ApplyRequest {
 	var scopes []string
 	for range 64 {

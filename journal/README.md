@@ -22,6 +22,7 @@ Start with [the proof](proof.md), [the restart rule](restart.md) and [escrow](es
 | [joining](joining.md) | Snapshots that arrive in time, and in fewer bytes |
 | [keepers-time](keepers-time.md) | The ledger as pages, and what else a keeper spends its time on |
 | [operator](operator.md) | A command and a console that say no more than is known |
+| [audit-trail](audit-trail.md) | An audit trail that holds every change, and imports that finish |
 
 | Gates | |
 |---|---|

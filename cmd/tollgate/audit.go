@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -21,7 +22,15 @@ func (c *cli) audit() *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			header := []any{"VERSION", "TIME", "ACTOR", "CHANGE", "TENANTS", "OF"}
-			return printList(c, after(since, c.admin.Audit(cmd.Context(), tenant, actor)), most, header, func(r *tollgatev1.AuditRecord) []any {
+			maxChanges := uint32(inColumn + 1)
+			if c.json {
+				maxChanges = 0
+			}
+			trail := c.admin.Audit(cmd.Context(), tenant, actor, maxChanges)
+			return printList(c, after(since, trail), most, header, func(r *tollgatev1.AuditRecord) []any {
+				if i := slices.Index(r.Tenants, tenant); i > 0 { // the column must show the tenant that was asked for
+					r.Tenants[0], r.Tenants[i] = tenant, r.Tenants[0]
+				}
 				return []any{r.Version, when(r.Time), r.Actor, r.Summary, few(r.Tenants), few(subjects(r.Changes))}
 			})
 		},
@@ -52,10 +61,13 @@ func subjects(changes []*tollgatev1.Change) (names []string) {
 	return names
 }
 
+// inColumn is how many names fit a column.
+const inColumn = 2
+
 // few shortens a list to fit a column. --json has all of it.
 func few(names []string) string {
-	if len(names) > 2 {
-		return names[0] + " " + names[1] + " …"
+	if len(names) > inColumn {
+		return strings.Join(names[:inColumn], " ") + " …"
 	}
 	return cmp.Or(strings.Join(names, " "), "-")
 }

@@ -35,7 +35,8 @@ With --tenant, FILE has one key on each line. Without, it is CSV with a header, 
 are key (or id, if you hold only hashes), tenant, and optionally scopes (separated by spaces)
 and expires. FILE may be - for standard input.
 
-If an import stops, run it again: for 24 hours it resumes where it was.`,
+If an import stops, run it again: for 24 hours it resumes where it was. Once it has finished,
+running it again puts every key again.`,
 		Example: "  tollgate key import keys.txt --tenant acme --scope charges:read\n  tollgate key import keys.csv\n  export-keys | tollgate key import - --id migration-1",
 		Args:    exactly(1),
 	}

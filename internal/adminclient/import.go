@@ -1,11 +1,18 @@
 package adminclient
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
+	"fmt"
+	"hash"
 	"io"
 	"strings"
 	"time"
+
+	"connectrpc.com/connect"
 
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/policy"
@@ -28,12 +35,14 @@ type Key struct {
 // An Import streams keys to a keeper. It holds each batch until that is saved,
 // so it can carry on at another keeper even if its keys come from a pipe.
 type Import struct {
-	ID       string              // an import with the same id resumes this one
+	ID       string              // an import with the same id resumes this one, unless it has finished
 	Next     func() (Key, error) // io.EOF after the last
 	Progress func(saved uint64)
 
-	read     uint64 // keys taken from Next
-	inputErr error  // why there are no more
+	read     uint64    // keys taken from Next
+	inputErr error     // why there are no more
+	digest   hash.Hash // of the keys taken
+	encoded  []byte    // the last key, as it went into the digest
 	unsaved  []*tollgatev1.ImportRequest
 	saved    *tollgatev1.ImportResponse
 	patience time.Duration
@@ -47,6 +56,7 @@ func (c *Client) Import(ctx context.Context, im *Import) (*tollgatev1.ImportResp
 	defer cancel()
 	im.patience, im.stalled = c.patience, time.AfterFunc(c.patience, cancel)
 	defer im.stalled.Stop()
+	im.digest = sha256.New()
 	for {
 		at := c.at.Load()
 		err := im.stream(ctx, c.keepers[at])
@@ -63,7 +73,7 @@ func (c *Client) Import(ctx context.Context, im *Import) (*tollgatev1.ImportResp
 	}
 }
 
-// stream asks how far the import has come, and sends the rest.
+// stream asks how far the import has come, sends the rest, and marks the import finished.
 func (im *Import) stream(ctx context.Context, api API) error {
 	ctx, cancel := context.WithCancel(ctx)
 	stream := api.Import(ctx)
@@ -73,17 +83,37 @@ func (im *Import) stream(ctx context.Context, api API) error {
 	send := func(r *tollgatev1.ImportRequest) {
 		stream.Send(r) // if it fails, Receive says why
 	}
+	receive := func() (*tollgatev1.ImportResponse, error) {
+		answer, err := stream.Receive()
+		if errors.Is(err, io.EOF) {
+			err = errors.New("the keeper ended the import early")
+		}
+		return answer, err
+	}
+	if !im.isAllSaved() {
+		if err := im.sendBatches(send, receive); err != nil || !im.isAllSaved() {
+			return err
+		}
+	}
+	send(&tollgatev1.ImportRequest{Id: im.ID, Round: im.saved.Round, Finish: true})
+	_, err := receive()
+	return err
+}
+
+func (im *Import) isAllSaved() bool { return im.inputErr == io.EOF && len(im.unsaved) == 0 }
+
+func (im *Import) sendBatches(send func(*tollgatev1.ImportRequest), receive func() (*tollgatev1.ImportResponse, error)) error {
 	send(&tollgatev1.ImportRequest{Id: im.ID})
 	for _, batch := range im.unsaved {
 		send(batch)
 	}
 	for asking := true; asking || len(im.unsaved) > 0; asking = false {
-		answer, err := stream.Receive()
-		if errors.Is(err, io.EOF) {
-			err = errors.New("the keeper ended the import early")
-		}
+		answer, err := receive()
 		if err != nil {
 			return err
+		}
+		if im.saved != nil && answer.Round != im.saved.Round {
+			return connect.NewError(connect.CodeAlreadyExists, fmt.Errorf("another run of import %q has finished meanwhile", im.ID))
 		}
 		im.saved = answer
 		im.Progress(answer.Saved)
@@ -104,17 +134,14 @@ func (im *Import) stream(ctx context.Context, api API) error {
 func (im *Import) nextBatch() *tollgatev1.ImportRequest {
 	im.stalled.Stop() // the keeper has made room, and slow input is not its fault
 	defer im.stalled.Reset(im.patience)
-	batch := &tollgatev1.ImportRequest{Id: im.ID, Offset: max(im.read, im.saved.Saved)}
+	im.skipSaved()
+	batch := &tollgatev1.ImportRequest{Id: im.ID, Round: im.saved.Round, Offset: im.read}
 	profiles, size := map[string]uint32{}, 0
-	for len(batch.KeyProfiles) < batchKeys && size < batchProfiles {
-		var key Key
-		if key, im.inputErr = im.Next(); im.inputErr != nil {
+	for im.inputErr == nil && len(batch.KeyProfiles) < batchKeys && size < batchProfiles {
+		key, name := im.take()
+		if im.inputErr != nil {
 			break
 		}
-		if im.read++; im.read <= batch.Offset {
-			continue
-		}
-		name := key.Tenant + "\n" + strings.Join(key.Scopes, "\n")
 		profile, ok := profiles[name]
 		if !ok {
 			profile, size = uint32(len(profiles)), size+len(name)
@@ -125,5 +152,34 @@ func (im *Import) nextBatch() *tollgatev1.ImportRequest {
 		batch.KeyProfiles = append(batch.KeyProfiles, profile)
 		batch.KeyExpiries = append(batch.KeyExpiries, key.Expires)
 	}
+	batch.Digest = im.digest.Sum(nil)
 	return batch
+}
+
+// skipSaved passes over the keys that an earlier run saved, and checks that they are the same keys.
+func (im *Import) skipSaved() {
+	if im.read >= im.saved.Saved {
+		return
+	}
+	for im.inputErr == nil && im.read < im.saved.Saved {
+		im.take()
+	}
+	if im.inputErr == io.EOF || im.inputErr == nil && !bytes.Equal(im.digest.Sum(nil), im.saved.Digest) {
+		im.inputErr = fmt.Errorf("the input does not begin with the %d keys that the unfinished import %q saved: give this one a new id", im.saved.Saved, im.ID)
+	}
+}
+
+// take returns the next key and a name for its profile, or sets inputErr.
+func (im *Import) take() (key Key, profile string) {
+	if key, im.inputErr = im.Next(); im.inputErr != nil {
+		return key, ""
+	}
+	im.read++
+	profile = key.Tenant + "\n" + strings.Join(key.Scopes, "\n")
+	im.encoded = append(im.encoded[:0], key.ID[:]...)
+	im.encoded = binary.BigEndian.AppendUint32(im.encoded, key.Expires)
+	im.encoded = binary.AppendUvarint(im.encoded, uint64(len(profile)))
+	im.encoded = append(im.encoded, profile...)
+	im.digest.Write(im.encoded)
+	return key, profile
 }

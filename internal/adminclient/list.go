@@ -87,10 +87,11 @@ func (c *Client) Sessions(ctx context.Context, key string) List[*tollgatev1.Sess
 	})
 }
 
-// Audit lists the audit trail, newest first. An empty tenant or actor matches any.
-func (c *Client) Audit(ctx context.Context, tenant, actor string) List[*tollgatev1.AuditRecord] {
+// Audit lists the audit trail, newest first. An empty tenant or actor matches any. Each
+// record comes with at most maxChanges of its changes, or with all if that is zero.
+func (c *Client) Audit(ctx context.Context, tenant, actor string, maxChanges uint32) List[*tollgatev1.AuditRecord] {
 	return pages((*tollgatev1.ListAuditResponse).GetRecords, func(token string) (*tollgatev1.ListAuditResponse, error) {
-		return Call(ctx, c, API.ListAudit, &tollgatev1.ListAuditRequest{PageToken: token, Tenant: tenant, Actor: actor})
+		return Call(ctx, c, API.ListAudit, &tollgatev1.ListAuditRequest{PageToken: token, Tenant: tenant, Actor: actor, MaxChanges: maxChanges})
 	})
 }
 

@@ -184,7 +184,8 @@ func (x *ApplyResponse) GetVersion() uint64 {
 // A request without keys only asks how far the import has come.
 type ImportRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Names the import, so that it can resume for 24 hours. The same in every request of a stream.
+	// Names the import, so that it can resume for 24 hours, unless it has finished. The same in
+	// every request of a stream.
 	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// How many keys of the import come before this batch. Keys that are saved already are skipped.
 	Offset   uint64        `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
@@ -194,7 +195,13 @@ type ImportRequest struct {
 	// For each key, an index into this request's `profiles`, from zero.
 	KeyProfiles []uint32 `protobuf:"varint,5,rep,packed,name=key_profiles,json=keyProfiles,proto3" json:"key_profiles,omitempty"`
 	// For each key, its expiry in Unix seconds, or zero for never. Empty if none expires.
-	KeyExpiries   []uint32 `protobuf:"varint,6,rep,packed,name=key_expiries,json=keyExpiries,proto3" json:"key_expiries,omitempty"`
+	KeyExpiries []uint32 `protobuf:"varint,6,rep,packed,name=key_expiries,json=keyExpiries,proto3" json:"key_expiries,omitempty"`
+	// The `round` of the first answer. It keeps a late copy of a batch out of a later import with the same id.
+	Round uint64 `protobuf:"varint,7,opt,name=round,proto3" json:"round,omitempty"`
+	// Any digest, of up to 64 bytes, of the input up to the end of this batch. It comes back with `saved`.
+	Digest []byte `protobuf:"bytes,8,opt,name=digest,proto3" json:"digest,omitempty"`
+	// Ends the import, so that the id's next use begins afresh. Send it with no keys, once all are saved.
+	Finish        bool `protobuf:"varint,9,opt,name=finish,proto3" json:"finish,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -271,6 +278,27 @@ func (x *ImportRequest) GetKeyExpiries() []uint32 {
 	return nil
 }
 
+func (x *ImportRequest) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *ImportRequest) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *ImportRequest) GetFinish() bool {
+	if x != nil {
+		return x.Finish
+	}
+	return false
+}
+
 // KeyProfile is what many keys have in common.
 type KeyProfile struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -329,7 +357,11 @@ type ImportResponse struct {
 	// How many keys of the import are saved: the offset to go on from.
 	Saved uint64 `protobuf:"varint,1,opt,name=saved,proto3" json:"saved,omitempty"`
 	// A version that holds them.
-	Version       uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// How many imports with this id have finished.
+	Round uint64 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
+	// The digest that came with the last batch saved. Before resuming, compare it with the input's.
+	Digest        []byte `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -376,6 +408,20 @@ func (x *ImportResponse) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *ImportResponse) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *ImportResponse) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
 }
 
 type EnforceRequest struct {
@@ -2019,7 +2065,9 @@ type ListAuditRequest struct {
 	// Only records that touch this tenant.
 	Tenant string `protobuf:"bytes,3,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	// Only records of this actor.
-	Actor         string `protobuf:"bytes,4,opt,name=actor,proto3" json:"actor,omitempty"`
+	Actor string `protobuf:"bytes,4,opt,name=actor,proto3" json:"actor,omitempty"`
+	// If set, at most so many changes of each record are returned, those that name `tenant` first.
+	MaxChanges    uint32 `protobuf:"varint,5,opt,name=max_changes,json=maxChanges,proto3" json:"max_changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2080,6 +2128,13 @@ func (x *ListAuditRequest) GetActor() string {
 		return x.Actor
 	}
 	return ""
+}
+
+func (x *ListAuditRequest) GetMaxChanges() uint32 {
+	if x != nil {
+		return x.MaxChanges
+	}
+	return 0
 }
 
 type ListAuditResponse struct {
@@ -2147,16 +2202,21 @@ type AuditRecord struct {
 	Id string `protobuf:"bytes,5,opt,name=id,proto3" json:"id,omitempty"`
 	// In words, such as "revoke 3 keys".
 	Summary string `protobuf:"bytes,6,opt,name=summary,proto3" json:"summary,omitempty"`
-	// Revocations are all kept; of other changes, the first 100.
+	// Every change, unless the request set `max_changes`.
 	Changes        []*Change `protobuf:"bytes,7,rep,name=changes,proto3" json:"changes,omitempty"`
 	ChangesOmitted uint32    `protobuf:"varint,8,opt,name=changes_omitted,json=changesOmitted,proto3" json:"changes_omitted,omitempty"`
-	// The tenants touched, up to 100.
+	// The tenants touched. Those of an import, and of `unattributed` revocations, are listed only
+	// if the request names them.
 	Tenants []string `protobuf:"bytes,9,rep,name=tenants,proto3" json:"tenants,omitempty"`
 	// An import has one record, at its latest batch: the keys so far, and the version of its first.
-	KeysImported  uint64 `protobuf:"varint,10,opt,name=keys_imported,json=keysImported,proto3" json:"keys_imported,omitempty"`
-	FirstVersion  uint64 `protobuf:"varint,11,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeysImported uint64 `protobuf:"varint,10,opt,name=keys_imported,json=keysImported,proto3" json:"keys_imported,omitempty"`
+	FirstVersion uint64 `protobuf:"varint,11,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"`
+	// Revocations after an edit's first 100 changes, which did not wait to learn whose keys they ended.
+	Unattributed uint32 `protobuf:"varint,12,opt,name=unattributed,proto3" json:"unattributed,omitempty"`
+	// If set, this stands for so many of the actor's oldest records, which its later ones pushed out.
+	RecordsDropped uint64 `protobuf:"varint,13,opt,name=records_dropped,json=recordsDropped,proto3" json:"records_dropped,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AuditRecord) Reset() {
@@ -2262,6 +2322,20 @@ func (x *AuditRecord) GetKeysImported() uint64 {
 func (x *AuditRecord) GetFirstVersion() uint64 {
 	if x != nil {
 		return x.FirstVersion
+	}
+	return 0
+}
+
+func (x *AuditRecord) GetUnattributed() uint32 {
+	if x != nil {
+		return x.Unattributed
+	}
+	return 0
+}
+
+func (x *AuditRecord) GetRecordsDropped() uint64 {
+	if x != nil {
+		return x.RecordsDropped
 	}
 	return 0
 }
@@ -3434,21 +3508,26 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12-\n" +
 	"\achanges\x18\x02 \x03(\v2\x13.tollgate.v1.ChangeR\achanges\")\n" +
 	"\rApplyResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"\xcb\x01\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"\x91\x02\n" +
 	"\rImportRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x123\n" +
 	"\bprofiles\x18\x03 \x03(\v2\x17.tollgate.v1.KeyProfileR\bprofiles\x12\x17\n" +
 	"\akey_ids\x18\x04 \x01(\fR\x06keyIds\x12!\n" +
 	"\fkey_profiles\x18\x05 \x03(\rR\vkeyProfiles\x12!\n" +
-	"\fkey_expiries\x18\x06 \x03(\rR\vkeyExpiries\"<\n" +
+	"\fkey_expiries\x18\x06 \x03(\rR\vkeyExpiries\x12\x14\n" +
+	"\x05round\x18\a \x01(\x04R\x05round\x12\x16\n" +
+	"\x06digest\x18\b \x01(\fR\x06digest\x12\x16\n" +
+	"\x06finish\x18\t \x01(\bR\x06finish\"<\n" +
 	"\n" +
 	"KeyProfile\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +
-	"\x06scopes\x18\x02 \x03(\tR\x06scopes\"@\n" +
+	"\x06scopes\x18\x02 \x03(\tR\x06scopes\"n\n" +
 	"\x0eImportResponse\x12\x14\n" +
 	"\x05saved\x18\x01 \x01(\x04R\x05saved\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"*\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
+	"\x05round\x18\x03 \x01(\x04R\x05round\x12\x16\n" +
+	"\x06digest\x18\x04 \x01(\fR\x06digest\"*\n" +
 	"\x0eEnforceRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"\x84\x01\n" +
 	"\x0fEnforceResponse\x122\n" +
@@ -3582,16 +3661,18 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x129\n" +
 	"\n" +
-	"expires_at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\"|\n" +
+	"expires_at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\"\x9d\x01\n" +
 	"\x10ListAuditRequest\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x02 \x01(\tR\tpageToken\x12\x16\n" +
 	"\x06tenant\x18\x03 \x01(\tR\x06tenant\x12\x14\n" +
-	"\x05actor\x18\x04 \x01(\tR\x05actor\"o\n" +
+	"\x05actor\x18\x04 \x01(\tR\x05actor\x12\x1f\n" +
+	"\vmax_changes\x18\x05 \x01(\rR\n" +
+	"maxChanges\"o\n" +
 	"\x11ListAuditResponse\x122\n" +
 	"\arecords\x18\x01 \x03(\v2\x18.tollgate.v1.AuditRecordR\arecords\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xeb\x02\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xb8\x03\n" +
 	"\vAuditRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12.\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x14\n" +
@@ -3604,7 +3685,9 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\atenants\x18\t \x03(\tR\atenants\x12#\n" +
 	"\rkeys_imported\x18\n" +
 	" \x01(\x04R\fkeysImported\x12#\n" +
-	"\rfirst_version\x18\v \x01(\x04R\ffirstVersion\"\xaf\x01\n" +
+	"\rfirst_version\x18\v \x01(\x04R\ffirstVersion\x12\"\n" +
+	"\funattributed\x18\f \x01(\rR\funattributed\x12'\n" +
+	"\x0frecords_dropped\x18\r \x01(\x04R\x0erecordsDropped\"\xaf\x01\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x11.tollgate.v1.RoleR\x04role\x12\x16\n" +

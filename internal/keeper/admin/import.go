@@ -19,7 +19,8 @@ import (
 )
 
 const (
-	maxImportKeys = 100_000
+	maxImportKeys   = 100_000
+	maxImportDigest = 64
 	// importDepth bounds the batches of one stream that are on their way, however small.
 	importDepth    = 32
 	cachedProfiles = 500_000
@@ -43,7 +44,7 @@ func (s *Service) Import(ctx context.Context, stream *importStream) error {
 	for w := range writes {
 		r, err := w.outcome()
 		if err == nil && failed == nil {
-			err = stream.Send(&v1.ImportResponse{Saved: r.Saved, Version: r.Version})
+			err = stream.Send(&v1.ImportResponse{Saved: r.Saved, Version: r.Version, Round: r.Round, Digest: []byte(r.Digest)})
 		}
 		if err != nil && failed == nil {
 			failed = err
@@ -98,13 +99,20 @@ func (s *Service) pack(req *v1.ImportRequest, known profileCache) (*nodev1.Impor
 	switch {
 	case len(req.Id) > maxID:
 		return nil, invalid("id: it has %d bytes, and may have %d", len(req.Id), maxID)
+	case len(req.Digest) > maxImportDigest:
+		return nil, invalid("digest: it has %d bytes, and may have %d", len(req.Digest), maxImportDigest)
+	case req.Finish && n > 0:
+		return nil, invalid("finish: send it in a request with no keys, once all are saved")
 	case n > maxImportKeys || len(req.Profiles) > policy.MaxChanges:
 		return nil, invalid("too large: a batch may have %d keys and %d profiles", maxImportKeys, policy.MaxChanges)
 	case len(req.KeyIds) != n*policy.IDSize || len(req.KeyExpiries) != n:
 		return nil, invalid("the batch at key %d: each key needs 16 bytes of keyIds, one of keyProfiles, and one of keyExpiries unless that is empty", req.Offset)
 	}
 
-	batch := &nodev1.Import{Id: req.Id, Offset: req.Offset, Keys: &nodev1.Keys{Ids: req.KeyIds, Profiles: req.KeyProfiles, Expiries: req.KeyExpiries}}
+	batch := &nodev1.Import{
+		Id: req.Id, Offset: req.Offset, Round: req.Round, Digest: req.Digest, Finish: req.Finish,
+		Keys: &nodev1.Keys{Ids: req.KeyIds, Profiles: req.KeyProfiles, Expiries: req.KeyExpiries},
+	}
 	numbers := make([]uint32, len(req.Profiles))
 	return batch, s.Store.View(func(v *store.View) error {
 		batch.Known = v.Head.Profiles

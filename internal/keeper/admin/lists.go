@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/base64"
-	"slices"
 	"strings"
 	"time"
 
@@ -152,13 +151,10 @@ func (s *Service) ListSessions(ctx context.Context, req *connect.Request[v1.List
 
 // ListAudit lists the audit trail, newest first.
 func (s *Service) ListAudit(ctx context.Context, req *connect.Request[v1.ListAuditRequest]) (*connect.Response[v1.ListAuditResponse], error) {
-	tenant, actor := req.Msg.Tenant, req.Msg.Actor
-	keep := func(r *v1.AuditRecord) bool {
-		return (tenant == "" || slices.Contains(r.Tenants, tenant)) && (actor == "" || r.Actor == actor)
-	}
+	query := store.AuditQuery{Tenant: req.Msg.Tenant, Actor: req.Msg.Actor, MaxChanges: int(req.Msg.MaxChanges)}
 	r := new(v1.ListAuditResponse)
 	return respond(r, s.page(ctx, req.Msg, &r.NextPageToken, func(v *store.View, p store.Page) (next []byte) {
-		r.Records, next = v.Audit(keep, p)
+		r.Records, next = v.Audit(query, p)
 		return next
 	}))
 }

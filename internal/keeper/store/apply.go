@@ -18,6 +18,8 @@ import (
 type Result struct {
 	Version uint64
 	Saved   uint64        // the keys of an import, so far
+	Round   uint64        // of an import
+	Digest  string        // of an import's input, so far
 	Wait    time.Duration // until the time that was booked
 	Refusal *Refusal      // if set, the command changed nothing
 }
@@ -127,7 +129,7 @@ func (t *txn) apply() Result {
 	case *nodev1.Command_RevokeToken:
 		return t.revokeToken(c.Author, kind.RevokeToken)
 	case *nodev1.Command_Note:
-		return t.note(c.Author, kind.Note)
+		return t.note(c.Author, "", kind.Note)
 	case *nodev1.Command_Book:
 		return t.book(c.Author, kind.Book)
 	case *nodev1.Command_Moves:

@@ -196,7 +196,7 @@ func TestTheAuditTrailSaysWhoDidWhat(t *testing.T) {
 	version := r.saves(by(&nodev1.Author{Actor: "token:ann", Time: epoch + 5}, c)).Version
 	r.saves(sessionBatch(session(1, 1, epoch), nil))
 	r.view(func(v *View) {
-		all := func(*tollgatev1.AuditRecord) bool { return true }
+		all := AuditQuery{}
 		page, next := v.Audit(all, Page{Size: 1})
 		got := page[0]
 		if got.Version != version || got.Actor != "token:ann" || got.Id != "oops" || got.Time.AsTime().UnixMilli() != epoch+5 ||
@@ -205,21 +205,6 @@ func TestTheAuditTrailSaysWhoDidWhat(t *testing.T) {
 		}
 		if page, next = v.Audit(all, Page{From: next, Size: 5}); len(page) != 1 || page[0].Version >= version || next != nil {
 			t.Error(page, next)
-		}
-	})
-}
-
-func TestAFullAuditTrailDropsItsOldest(t *testing.T) {
-	r := open(t, vfs.NewMem())
-	r.saves(putTenant("a"))
-	second := r.saves(putTenant("b"))
-	head := proto.CloneOf(r.head.Load())
-	head.AuditBytes = auditBytes
-	r.head.Store(head)
-	r.saves(putTenant("c"))
-	r.view(func(v *View) {
-		if kept, _ := v.Audit(func(*tollgatev1.AuditRecord) bool { return true }, Page{Size: 9}); len(kept) != 2 || kept[1].Version != second.Version {
-			t.Error(kept)
 		}
 	})
 }

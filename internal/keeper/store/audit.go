@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/klauspost/compress/s2"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -14,67 +15,161 @@ import (
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 )
 
+// Every credential has an account of its own in the audit trail, and a new record can push out only
+// the oldest of the same account. With one bound for all, any token could erase the others' history.
 const (
-	// auditBytes bounds the audit trail: some four million small records. The oldest go first.
-	auditBytes = 1 << 30
-	// auditDetail is how many changes of an edit are recorded, revocations aside.
-	auditDetail = 100
+	operatorAuditBytes = 1 << 30 // some four million small records
+	tenantAuditBytes   = 64 << 20
 )
 
-// note makes a version of an act that gates need not know of.
-func (t *txn) note(author *nodev1.Author, summary string) Result {
-	t.record(author, &tollgatev1.AuditRecord{Summary: summary})
+const (
+	// inlineBytes is the size up to which a record holds its changes itself. Larger ones go in a row
+	// of their own, so that a search of the trail need not read them.
+	inlineBytes = 4 << 10
+	// attributedChanges is for how many changes of an edit the tenant of a revoked key is looked up
+	// at once. A mass revocation must not wait for cold reads, so View.Audit looks up the rest.
+	attributedChanges = 100
+)
+
+// auditAccount names an author's account. A token that takes a revoked one's name gets another.
+func auditAccount(a *nodev1.Author) []byte {
+	return hash(fmt.Sprintf("%q %q %q", a.GetActor(), a.GetTenant(), a.GetToken()))
+}
+
+// note makes a version of an act that gates need not know of. The tenant may be empty.
+func (t *txn) note(author *nodev1.Author, tenant, summary string) Result {
+	t.record(author, &tollgatev1.AuditRecord{Summary: summary, Tenants: listOf(tenant)}, nil)
 	return t.publish(new(nodev1.Update))
 }
 
-func (t *txn) record(author *nodev1.Author, r *tollgatev1.AuditRecord) {
+func listOf(tenant string) []string {
+	if tenant == "" {
+		return nil
+	}
+	return []string{tenant}
+}
+
+// record adds to the trail. The detail may be nil.
+func (t *txn) record(author *nodev1.Author, r *tollgatev1.AuditRecord, detail *nodev1.AuditDetail) {
 	r.Version, r.Keeper, r.Actor = t.entry.Index, t.entry.Member, author.GetActor()
 	r.Time = timestamppb.New(time.UnixMilli(cmp.Or(author.GetTime(), t.entry.Time)))
-	value := t.encode(r)
-	t.set(audit.row(number(r.Version)), value)
-	if t.head.AuditBytes += uint64(len(value)); t.head.AuditBytes <= auditBytes {
+	version, value := number(r.Version), t.encode(r)
+	t.set(audit.row(version), value)
+	size := uint64(len(value))
+	if detail != nil {
+		// It counts as it is before compression, so that keepers agree whatever their compressors do.
+		plain := t.encode(detail)
+		size += uint64(len(plain))
+		t.set(auditDetails.row(version), s2.Encode(nil, plain))
+	}
+
+	name, account := auditAccount(author), new(nodev1.AuditAccount)
+	t.read(auditAccounts.row(name), account)
+	t.set(auditAccounts.row(name, version), number(size))
+	account.Bytes += size
+	t.trimAudit(author, account)
+	t.put(auditAccounts.row(name), account)
+}
+
+// trimAudit drops an author's oldest records while its account is overfull. A record that says so
+// stands in place of the last one dropped, so that nobody takes the trail for complete.
+func (t *txn) trimAudit(author *nodev1.Author, account *nodev1.AuditAccount) {
+	most := uint64(operatorAuditBytes)
+	if author.GetTenant() != "" {
+		most = tenantAuditBytes
+	}
+	if account.Bytes <= most {
 		return
 	}
-	t.scan(audit.row(number(t.head.AuditFrom)), after(audit.row()), func(key, value []byte) bool {
-		t.head.AuditBytes -= uint64(len(value))
-		t.head.AuditFrom = numberIn(key[1:]) + 1
-		t.delete(key)
-		return t.head.AuditBytes > auditBytes
+	t.delete(audit.row(number(account.DroppedThrough)))
+	name, last := auditAccount(author), new(tollgatev1.AuditRecord)
+	prefix := auditAccounts.row(name)
+	t.scan(auditAccounts.row(name, number(account.DroppedThrough+1)), after(prefix), func(key, _ []byte) bool {
+		account.DroppedThrough = numberIn(key[len(prefix):])
+		account.Dropped++
+		t.read(audit.row(number(account.DroppedThrough)), last)
+		t.forgetRecord(name, account, account.DroppedThrough)
+		return account.Bytes > most
 	})
+	t.put(audit.row(number(account.DroppedThrough)), &tollgatev1.AuditRecord{
+		Version: account.DroppedThrough, Time: last.Time, Actor: author.GetActor(), Tenants: listOf(author.GetTenant()),
+		RecordsDropped: account.Dropped,
+		Summary:        fmt.Sprintf("%d records up to here were dropped, to make room for this actor's later ones", account.Dropped),
+	})
+}
+
+// forgetRecord deletes a record of the named account.
+func (t *txn) forgetRecord(name []byte, account *nodev1.AuditAccount, version uint64) {
+	size, _ := t.get(auditAccounts.row(name, number(version)))
+	account.Bytes -= numberIn(size)
+	t.delete(auditAccounts.row(name, number(version)))
+	t.delete(audit.row(number(version)))
+	t.delete(auditDetails.row(number(version)))
+}
+
+// auditDetail returns the rest of a record, which is empty for most.
+func (r *reader) auditDetail(version uint64) *nodev1.AuditDetail {
+	detail := new(nodev1.AuditDetail)
+	if value, found := r.get(auditDetails.row(number(version))); found {
+		plain, err := s2.Decode(nil, value)
+		if err != nil {
+			r.check(fmt.Errorf("%w: %w", errCorrupt, err))
+		}
+		r.decode(plain, detail)
+	}
+	return detail
 }
 
 // recordImport records a batch in place of the one before it, or an import would bury the rest of
 // the trail. Whoever resumes another's import gets a record of their own.
-func (t *txn) recordImport(author *nodev1.Author, id string, keys, previous uint64) {
-	r := &tollgatev1.AuditRecord{Id: id, KeysImported: keys, FirstVersion: t.entry.Index}
-	key, last := audit.row(number(previous)), new(tollgatev1.AuditRecord)
-	if t.read(key, last) && last.Actor == author.GetActor() {
-		r.KeysImported, r.FirstVersion = last.KeysImported+keys, last.FirstVersion
-		t.head.AuditBytes -= uint64(proto.Size(last))
-		t.delete(key)
+func (t *txn) recordImport(author *nodev1.Author, id string, keyProfiles []uint32, previous uint64) {
+	r := &tollgatev1.AuditRecord{Id: id, KeysImported: uint64(len(keyProfiles)), FirstVersion: t.entry.Index}
+	detail := new(nodev1.AuditDetail)
+	if name := auditAccount(author); t.has(auditAccounts.row(name, number(previous))) {
+		last, account := new(tollgatev1.AuditRecord), new(nodev1.AuditAccount)
+		t.read(audit.row(number(previous)), last)
+		r.KeysImported += last.KeysImported
+		r.FirstVersion = last.FirstVersion
+		detail = t.auditDetail(previous)
+		t.read(auditAccounts.row(name), account)
+		t.forgetRecord(name, account, previous)
+		t.put(auditAccounts.row(name), account)
+	}
+	if missing := int(slices.Max(keyProfiles)/8) + 1 - len(detail.Profiles); missing > 0 {
+		detail.Profiles = append(detail.Profiles, make([]byte, missing)...)
+	}
+	for _, n := range keyProfiles {
+		detail.Profiles[n/8] |= 1 << (n % 8)
 	}
 	r.Summary = fmt.Sprintf("import %d keys from version %d on", r.KeysImported, r.FirstVersion)
-	t.record(author, r)
+	t.record(author, r, detail)
 }
 
-// describe makes the record of an edit that has been written.
-func (t *txn) describe(e *nodev1.Edit) *tollgatev1.AuditRecord {
+// recordEdit records an edit that has been written.
+func (t *txn) recordEdit(author *nodev1.Author, e *nodev1.Edit) {
 	r := &tollgatev1.AuditRecord{Id: e.Id, Summary: summarize(e.Changes)}
+	listed := map[string]bool{"": true}
 	for i, c := range e.Changes {
-		if i < auditDetail || c.GetRevokeKey() != nil {
-			r.Changes = append(r.Changes, c)
-		}
 		tenant, keyID := Subject(c)
-		if id, ok := ParseID(keyID); ok && tenant == "" && i < auditDetail {
+		tenant = cmp.Or(tenant, author.GetTenant())
+		if id, ok := ParseID(keyID); ok && tenant == "" {
+			if c.GetRevokeKey() != nil && i >= attributedChanges {
+				r.Unattributed++
+				continue
+			}
 			profile, _ := t.profileOf(id)
 			tenant = profile.GetTenant()
 		}
-		if tenant != "" && len(r.Tenants) < auditDetail && !slices.Contains(r.Tenants, tenant) {
+		if !listed[tenant] {
+			listed[tenant] = true
 			r.Tenants = append(r.Tenants, tenant)
 		}
 	}
-	r.ChangesOmitted = uint32(len(e.Changes) - len(r.Changes))
-	return r
+	detail := &nodev1.AuditDetail{Changes: e.Changes}
+	if proto.Size(detail) <= inlineBytes {
+		r.Changes, detail = e.Changes, nil
+	}
+	t.record(author, r, detail)
 }
 
 // summarize puts changes in words, as in "put 1 tenant, revoke 3 keys".

@@ -32,7 +32,7 @@ func Cost(c *nodev1.Command) time.Duration {
 		if tenant, _ := Subject(change); change.GetPutTenant() == nil {
 			tenants[tenant] = true
 		}
-		if mustRead(c.Author.GetTenant(), change) || change.GetRevokeKey() != nil && i < auditDetail {
+		if mustRead(c.Author.GetTenant(), change) || change.GetRevokeKey() != nil && i < attributedChanges {
 			cost += keyReadCost
 		}
 		cost += changeCost(change)

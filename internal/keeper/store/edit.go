@@ -35,7 +35,7 @@ func (t *txn) edit(author *nodev1.Author, e *nodev1.Edit) Result {
 	}
 	t.holder.Edit(u.Changes)
 	t.keepReceipt(editReceipt, e.Id, &nodev1.Receipt{Version: t.entry.Index, Digest: e.Digest})
-	t.record(author, t.describe(e))
+	t.recordEdit(author, e)
 	return t.publish(u)
 }
 

@@ -7,9 +7,9 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
-	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 )
 
 func TestASuspensionAndADefaultLeaveEachOtherAlone(t *testing.T) {
@@ -95,19 +95,17 @@ func TestAnImportIsOneRecordForEachActor(t *testing.T) {
 	}
 	r.view(func(v *View) {
 		var got []string
-		records, _ := v.Audit(func(*tollgatev1.AuditRecord) bool { return true }, Page{Size: 9})
+		records, _ := v.Audit(AuditQuery{}, Page{Size: 9})
 		for _, r := range records {
 			got = append(got, fmt.Sprint(r.Version, " ", r.Actor, " ", r.Summary))
 		}
 		if !slices.Equal(got, []string{"5 bob import 10 keys from version 5 on", "4 ann import 30 keys from version 2 on", "1  put 1 tenant"}) {
 			t.Errorf("%q", got)
 		}
-		size := uint64(0)
-		for _, value := range v.under(audit.row()) {
-			size += uint64(len(value))
-		}
-		if size != v.Head.AuditBytes {
-			t.Errorf("the trail has %d bytes, and counts %d", size, v.Head.AuditBytes)
+		account := new(nodev1.AuditAccount)
+		v.read(auditAccounts.row(auditAccount(&nodev1.Author{Actor: "ann"})), account)
+		if size := proto.Size(records[1]) + proto.Size(v.auditDetail(4)); uint64(size) != account.Bytes {
+			t.Errorf("an actor has %d bytes of the trail, and is charged %d", size, account.Bytes)
 		}
 	})
 }

@@ -8,14 +8,26 @@ import (
 
 // importKeys puts those keys of a batch that the import has not saved yet. Skipping the
 // others is not only thrift: putting them again would undo what was done to them since.
+//
+// An id names one import after another, each a round. Only an unfinished round resumes, so the same
+// input a second time is put a second time.
 func (t *txn) importKeys(author *nodev1.Author, batch *nodev1.Import) Result {
 	receipt := t.receipt(importReceipt, batch.Id)
 	saved, n := receipt.GetSaved(), uint64(len(batch.Keys.GetProfiles()))
-	if n > 0 && batch.Offset > saved {
+	isLate := batch.Round < receipt.GetRound()
+	switch {
+	case batch.Finish && !isLate:
+		next := &nodev1.Receipt{Round: batch.Round + 1}
+		t.keepReceipt(importReceipt, batch.Id, next)
+		return t.progress(next)
+	case n == 0:
+		return t.progress(receipt)
+	case isLate:
+		return refuse(Conflict, "round %d of import %q has finished: to import again, send the round that a request with no keys returns", batch.Round, batch.Id)
+	case batch.Offset > saved:
 		return refuse(Invalid, "the batch begins at key %d, but import %q has saved only %d: go on from there", batch.Offset, batch.Id, saved)
-	}
-	if n == 0 || batch.Offset+n <= saved {
-		return Result{Version: t.head.Version, Saved: saved}
+	case batch.Offset+n <= saved:
+		return t.progress(receipt)
 	}
 	if r := t.vetImport(batch); r.Refusal != nil {
 		return r
@@ -34,11 +46,16 @@ func (t *txn) importKeys(author *nodev1.Author, batch *nodev1.Import) Result {
 	}
 	t.putKeys(u.Keys)
 
-	t.keepReceipt(importReceipt, batch.Id, &nodev1.Receipt{Version: t.entry.Index, Saved: batch.Offset + n})
-	t.recordImport(author, batch.Id, n-skip, receipt.GetVersion())
-	r := t.publish(u)
-	r.Saved = batch.Offset + n
-	return r
+	next := &nodev1.Receipt{Version: t.entry.Index, Saved: batch.Offset + n, Round: batch.Round, Digest: batch.Digest}
+	t.keepReceipt(importReceipt, batch.Id, next)
+	t.recordImport(author, batch.Id, u.Keys.Profiles, receipt.GetVersion())
+	t.publish(u)
+	return t.progress(next)
+}
+
+// progress says how far an import has come.
+func (t *txn) progress(r *nodev1.Receipt) Result {
+	return Result{Version: t.head.Version, Saved: r.GetSaved(), Round: r.GetRound(), Digest: string(r.GetDigest())}
 }
 
 func (t *txn) vetImport(batch *nodev1.Import) Result {

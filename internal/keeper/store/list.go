@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
@@ -70,10 +69,7 @@ func (v *View) Limits(tenant string, p Page) ([]*tollgatev1.Limit, []byte) {
 // Keys lists a tenant's keys, or all if tenant is empty. There is no index by tenant, which
 // would double the cost of every key to speed up something rare.
 func (v *View) Keys(tenant string, p Page) ([]*tollgatev1.KeyInfo, []byte) {
-	wanted := map[uint32]bool{}
-	for _, value := range v.under(profileNames.named(tenant, "")) {
-		wanted[uint32(numberIn(value))] = true
-	}
+	wanted := v.profilesOf(tenant)
 	if tenant != "" && len(wanted) == 0 {
 		return nil, nil
 	}
@@ -83,6 +79,15 @@ func (v *View) Keys(tenant string, p Page) ([]*tollgatev1.KeyInfo, []byte) {
 		}
 		return v.Key(key[1:])
 	})
+}
+
+// profilesOf returns the numbers of a tenant's profiles.
+func (v *View) profilesOf(tenant string) map[uint32]bool {
+	numbers := map[uint32]bool{}
+	for _, value := range v.under(profileNames.named(tenant, "")) {
+		numbers[uint32(numberIn(value))] = true
+	}
+	return numbers
 }
 
 // Sessions lists those that outlive now, soonest to expire first: a key's, or all if key is empty.
@@ -103,25 +108,4 @@ func (v *View) Sessions(key []byte, now time.Time, p Page) ([]*tollgatev1.Sessio
 // Tokens lists the admin tokens, by name.
 func (v *View) Tokens(p Page) ([]*tollgatev1.Token, []byte) {
 	return list(v, tokenNames.row(), p, func(_, hash []byte) *tollgatev1.Token { return v.Token(hash) })
-}
-
-// Audit lists the records that keep accepts, newest first.
-func (v *View) Audit(keep func(*tollgatev1.AuditRecord) bool, p Page) ([]*tollgatev1.AuditRecord, []byte) {
-	end := after(audit.row())
-	if len(p.From) > 0 {
-		end = audit.row(p.From, []byte{0})
-	}
-	backward := func(yield func(key, value []byte) bool) {
-		v.iterate(audit.row(number(v.Head.AuditFrom)), end, func(it *pebble.Iterator) {
-			for ok := it.Last(); ok && yield(it.Key(), it.Value()); ok = it.Prev() {
-			}
-		})
-	}
-	return collect(backward, audit.row(), p.Size, func(_, value []byte) *tollgatev1.AuditRecord {
-		r := new(tollgatev1.AuditRecord)
-		if v.decode(value, r); !keep(r) {
-			return nil
-		}
-		return r
-	})
 }

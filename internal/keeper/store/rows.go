@@ -17,23 +17,25 @@ import (
 type table byte
 
 const (
-	heads        table = '!' // → Head; sorts first
-	audit        table = 'a' // version → AuditRecord
-	ledger       table = 'e' // as package escrow has it
-	keys         table = 'k' // key id → profile number and expiry, as varints
-	limits       table = 'l' // tenant, 0, name → version, Change
-	minutes      table = 'm' // minute → how many sessions expire in it
-	counts       table = 'n' // a kind's mark, tenant → how much it has; or '+', tenant → what its tokens have added
-	profiles     table = 'p' // number → Profile
-	profileNames table = 'P' // tenant, 0, hash of scopes → number
-	receipts     table = 'q' // generation, hash of id → Receipt
-	rules        table = 'r' // tenant, 0, id → version, Change
-	sessions     table = 's' // expiry, session id → key id
-	tenants      table = 't' // tenant → version, Change
-	tokens       table = 'u' // hash → Token
-	tokenNames   table = 'U' // name → hash
-	revocations  table = 'x' // key id → nothing; apart from keys, so that putting one needs no read
-	endOfTables  table = 0x7f
+	heads         table = '!' // → Head; sorts first
+	audit         table = 'a' // version → AuditRecord
+	auditAccounts table = 'A' // account → AuditAccount; and account, version → the size of that record
+	auditDetails  table = 'd' // version → AuditDetail, compressed
+	ledger        table = 'e' // as package escrow has it
+	keys          table = 'k' // key id → profile number and expiry, as varints
+	limits        table = 'l' // tenant, 0, name → version, Change
+	minutes       table = 'm' // minute → how many sessions expire in it
+	counts        table = 'n' // a kind's mark, tenant → how much it has; or '+', tenant → what its tokens have added
+	profiles      table = 'p' // number → Profile
+	profileNames  table = 'P' // tenant, 0, hash of scopes → number
+	receipts      table = 'q' // generation, hash of id → Receipt
+	rules         table = 'r' // tenant, 0, id → version, Change
+	sessions      table = 's' // expiry, session id → key id
+	tenants       table = 't' // tenant → version, Change
+	tokens        table = 'u' // hash → Token
+	tokenNames    table = 'U' // name → hash
+	revocations   table = 'x' // key id → nothing; apart from keys, so that putting one needs no read
+	endOfTables   table = 0x7f
 )
 
 // idSize is the length of a key's id and of a session's.

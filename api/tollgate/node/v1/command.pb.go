@@ -354,9 +354,13 @@ type Import struct {
 	Id     string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Offset uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	// A key's profile up to `known` is that profile's number. Those above count into `fresh`.
-	Known         uint32           `protobuf:"varint,3,opt,name=known,proto3" json:"known,omitempty"`
-	Fresh         []*v1.KeyProfile `protobuf:"bytes,4,rep,name=fresh,proto3" json:"fresh,omitempty"`
-	Keys          *Keys            `protobuf:"bytes,5,opt,name=keys,proto3" json:"keys,omitempty"`
+	Known uint32           `protobuf:"varint,3,opt,name=known,proto3" json:"known,omitempty"`
+	Fresh []*v1.KeyProfile `protobuf:"bytes,4,rep,name=fresh,proto3" json:"fresh,omitempty"`
+	Keys  *Keys            `protobuf:"bytes,5,opt,name=keys,proto3" json:"keys,omitempty"`
+	// As in an ImportRequest.
+	Round         uint64 `protobuf:"varint,6,opt,name=round,proto3" json:"round,omitempty"`
+	Digest        []byte `protobuf:"bytes,7,opt,name=digest,proto3" json:"digest,omitempty"`
+	Finish        bool   `protobuf:"varint,8,opt,name=finish,proto3" json:"finish,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -424,6 +428,27 @@ func (x *Import) GetKeys() *Keys {
 		return x.Keys
 	}
 	return nil
+}
+
+func (x *Import) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *Import) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *Import) GetFinish() bool {
+	if x != nil {
+		return x.Finish
+	}
+	return false
 }
 
 type NewToken struct {
@@ -494,9 +519,6 @@ type Head struct {
 	GenerationBegan int64  `protobuf:"varint,8,opt,name=generation_began,json=generationBegan,proto3" json:"generation_began,omitempty"`
 	// Sessions that expired in a minute before this one are gone.
 	Swept uint64 `protobuf:"varint,9,opt,name=swept,proto3" json:"swept,omitempty"`
-	// The size of the audit trail, and a version before which it has no record.
-	AuditBytes uint64 `protobuf:"varint,10,opt,name=audit_bytes,json=auditBytes,proto3" json:"audit_bytes,omitempty"`
-	AuditFrom  uint64 `protobuf:"varint,11,opt,name=audit_from,json=auditFrom,proto3" json:"audit_from,omitempty"`
 	// The log's time, in Unix nanoseconds, until which costly commands have booked.
 	Booked        int64 `protobuf:"varint,12,opt,name=booked,proto3" json:"booked,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -596,20 +618,6 @@ func (x *Head) GetSwept() uint64 {
 	return 0
 }
 
-func (x *Head) GetAuditBytes() uint64 {
-	if x != nil {
-		return x.AuditBytes
-	}
-	return 0
-}
-
-func (x *Head) GetAuditFrom() uint64 {
-	if x != nil {
-		return x.AuditFrom
-	}
-	return 0
-}
-
 func (x *Head) GetBooked() int64 {
 	if x != nil {
 		return x.Booked
@@ -621,9 +629,11 @@ func (x *Head) GetBooked() int64 {
 type Receipt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Of the edit, or of the latest batch.
-	Version       uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Digest        []byte `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
-	Saved         uint64 `protobuf:"varint,3,opt,name=saved,proto3" json:"saved,omitempty"`
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Digest  []byte `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	Saved   uint64 `protobuf:"varint,3,opt,name=saved,proto3" json:"saved,omitempty"`
+	// How many imports with this id have finished.
+	Round         uint64 `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -679,6 +689,129 @@ func (x *Receipt) GetSaved() uint64 {
 	return 0
 }
 
+func (x *Receipt) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+// AuditAccount is what one credential has in the audit trail.
+type AuditAccount struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Bytes uint64                 `protobuf:"varint,1,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// How many of its records have been dropped, and the version of the last.
+	Dropped        uint64 `protobuf:"varint,2,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	DroppedThrough uint64 `protobuf:"varint,3,opt,name=dropped_through,json=droppedThrough,proto3" json:"dropped_through,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *AuditAccount) Reset() {
+	*x = AuditAccount{}
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditAccount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditAccount) ProtoMessage() {}
+
+func (x *AuditAccount) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditAccount.ProtoReflect.Descriptor instead.
+func (*AuditAccount) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *AuditAccount) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *AuditAccount) GetDropped() uint64 {
+	if x != nil {
+		return x.Dropped
+	}
+	return 0
+}
+
+func (x *AuditAccount) GetDroppedThrough() uint64 {
+	if x != nil {
+		return x.DroppedThrough
+	}
+	return 0
+}
+
+// AuditDetail is the large part of an audit record.
+type AuditDetail struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Changes []*v1.Change           `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	// For an import, bit n%8 of byte n/8 is set if it put a key with profile n.
+	Profiles      []byte `protobuf:"bytes,2,opt,name=profiles,proto3" json:"profiles,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditDetail) Reset() {
+	*x = AuditDetail{}
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditDetail) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditDetail) ProtoMessage() {}
+
+func (x *AuditDetail) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditDetail.ProtoReflect.Descriptor instead.
+func (*AuditDetail) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *AuditDetail) GetChanges() []*v1.Change {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *AuditDetail) GetProfiles() []byte {
+	if x != nil {
+		return x.Profiles
+	}
+	return nil
+}
+
 var File_tollgate_node_v1_command_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_command_proto_rawDesc = "" +
@@ -703,16 +836,19 @@ const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"\x04Edit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12-\n" +
-	"\achanges\x18\x03 \x03(\v2\x13.tollgate.v1.ChangeR\achanges\"\xa1\x01\n" +
+	"\achanges\x18\x03 \x03(\v2\x13.tollgate.v1.ChangeR\achanges\"\xe7\x01\n" +
 	"\x06Import\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x14\n" +
 	"\x05known\x18\x03 \x01(\rR\x05known\x12-\n" +
 	"\x05fresh\x18\x04 \x03(\v2\x17.tollgate.v1.KeyProfileR\x05fresh\x12*\n" +
-	"\x04keys\x18\x05 \x01(\v2\x16.tollgate.node.v1.KeysR\x04keys\"H\n" +
+	"\x04keys\x18\x05 \x01(\v2\x16.tollgate.node.v1.KeysR\x04keys\x12\x14\n" +
+	"\x05round\x18\x06 \x01(\x04R\x05round\x12\x16\n" +
+	"\x06digest\x18\a \x01(\fR\x06digest\x12\x16\n" +
+	"\x06finish\x18\b \x01(\bR\x06finish\"H\n" +
 	"\bNewToken\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12(\n" +
-	"\x05token\x18\x02 \x01(\v2\x12.tollgate.v1.TokenR\x05token\"\xa6\x03\n" +
+	"\x05token\x18\x02 \x01(\v2\x12.tollgate.v1.TokenR\x05token\"\xf2\x02\n" +
 	"\x04Head\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x126\n" +
 	"\bposition\x18\x02 \x01(\v2\x1a.tollgate.node.v1.PositionR\bposition\x12\x18\n" +
@@ -724,17 +860,21 @@ const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"generation\x18\a \x01(\rR\n" +
 	"generation\x12)\n" +
 	"\x10generation_began\x18\b \x01(\x03R\x0fgenerationBegan\x12\x14\n" +
-	"\x05swept\x18\t \x01(\x04R\x05swept\x12\x1f\n" +
-	"\vaudit_bytes\x18\n" +
-	" \x01(\x04R\n" +
-	"auditBytes\x12\x1d\n" +
-	"\n" +
-	"audit_from\x18\v \x01(\x04R\tauditFrom\x12\x16\n" +
-	"\x06booked\x18\f \x01(\x03R\x06booked\"Q\n" +
+	"\x05swept\x18\t \x01(\x04R\x05swept\x12\x16\n" +
+	"\x06booked\x18\f \x01(\x03R\x06bookedJ\x04\b\n" +
+	"\x10\vJ\x04\b\v\x10\f\"g\n" +
 	"\aReceipt\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x14\n" +
-	"\x05saved\x18\x03 \x01(\x04R\x05savedB:Z8github.com/tollgate/tollgate/api/tollgate/node/v1;nodev1b\x06proto3"
+	"\x05saved\x18\x03 \x01(\x04R\x05saved\x12\x14\n" +
+	"\x05round\x18\x04 \x01(\x04R\x05round\"g\n" +
+	"\fAuditAccount\x12\x14\n" +
+	"\x05bytes\x18\x01 \x01(\x04R\x05bytes\x12\x18\n" +
+	"\adropped\x18\x02 \x01(\x04R\adropped\x12'\n" +
+	"\x0fdropped_through\x18\x03 \x01(\x04R\x0edroppedThrough\"X\n" +
+	"\vAuditDetail\x12-\n" +
+	"\achanges\x18\x01 \x03(\v2\x13.tollgate.v1.ChangeR\achanges\x12\x1a\n" +
+	"\bprofiles\x18\x02 \x01(\fR\bprofilesB:Z8github.com/tollgate/tollgate/api/tollgate/node/v1;nodev1b\x06proto3"
 
 var (
 	file_tollgate_node_v1_command_proto_rawDescOnce sync.Once
@@ -748,7 +888,7 @@ func file_tollgate_node_v1_command_proto_rawDescGZIP() []byte {
 	return file_tollgate_node_v1_command_proto_rawDescData
 }
 
-var file_tollgate_node_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_tollgate_node_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_tollgate_node_v1_command_proto_goTypes = []any{
 	(*Command)(nil),       // 0: tollgate.node.v1.Command
 	(*Author)(nil),        // 1: tollgate.node.v1.Author
@@ -757,35 +897,38 @@ var file_tollgate_node_v1_command_proto_goTypes = []any{
 	(*NewToken)(nil),      // 4: tollgate.node.v1.NewToken
 	(*Head)(nil),          // 5: tollgate.node.v1.Head
 	(*Receipt)(nil),       // 6: tollgate.node.v1.Receipt
-	(*SessionBatch)(nil),  // 7: tollgate.node.v1.SessionBatch
-	(*Moves)(nil),         // 8: tollgate.node.v1.Moves
-	(*v1.Change)(nil),     // 9: tollgate.v1.Change
-	(*v1.KeyProfile)(nil), // 10: tollgate.v1.KeyProfile
-	(*Keys)(nil),          // 11: tollgate.node.v1.Keys
-	(*v1.Token)(nil),      // 12: tollgate.v1.Token
-	(*Position)(nil),      // 13: tollgate.node.v1.Position
-	(*VersionRange)(nil),  // 14: tollgate.node.v1.VersionRange
-	(*v1.Totals)(nil),     // 15: tollgate.v1.Totals
+	(*AuditAccount)(nil),  // 7: tollgate.node.v1.AuditAccount
+	(*AuditDetail)(nil),   // 8: tollgate.node.v1.AuditDetail
+	(*SessionBatch)(nil),  // 9: tollgate.node.v1.SessionBatch
+	(*Moves)(nil),         // 10: tollgate.node.v1.Moves
+	(*v1.Change)(nil),     // 11: tollgate.v1.Change
+	(*v1.KeyProfile)(nil), // 12: tollgate.v1.KeyProfile
+	(*Keys)(nil),          // 13: tollgate.node.v1.Keys
+	(*v1.Token)(nil),      // 14: tollgate.v1.Token
+	(*Position)(nil),      // 15: tollgate.node.v1.Position
+	(*VersionRange)(nil),  // 16: tollgate.node.v1.VersionRange
+	(*v1.Totals)(nil),     // 17: tollgate.v1.Totals
 }
 var file_tollgate_node_v1_command_proto_depIdxs = []int32{
 	1,  // 0: tollgate.node.v1.Command.author:type_name -> tollgate.node.v1.Author
 	2,  // 1: tollgate.node.v1.Command.edit:type_name -> tollgate.node.v1.Edit
 	3,  // 2: tollgate.node.v1.Command.import:type_name -> tollgate.node.v1.Import
-	7,  // 3: tollgate.node.v1.Command.sessions:type_name -> tollgate.node.v1.SessionBatch
+	9,  // 3: tollgate.node.v1.Command.sessions:type_name -> tollgate.node.v1.SessionBatch
 	4,  // 4: tollgate.node.v1.Command.create_token:type_name -> tollgate.node.v1.NewToken
-	8,  // 5: tollgate.node.v1.Command.moves:type_name -> tollgate.node.v1.Moves
-	9,  // 6: tollgate.node.v1.Edit.changes:type_name -> tollgate.v1.Change
-	10, // 7: tollgate.node.v1.Import.fresh:type_name -> tollgate.v1.KeyProfile
-	11, // 8: tollgate.node.v1.Import.keys:type_name -> tollgate.node.v1.Keys
-	12, // 9: tollgate.node.v1.NewToken.token:type_name -> tollgate.v1.Token
-	13, // 10: tollgate.node.v1.Head.position:type_name -> tollgate.node.v1.Position
-	14, // 11: tollgate.node.v1.Head.lost:type_name -> tollgate.node.v1.VersionRange
-	15, // 12: tollgate.node.v1.Head.totals:type_name -> tollgate.v1.Totals
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	10, // 5: tollgate.node.v1.Command.moves:type_name -> tollgate.node.v1.Moves
+	11, // 6: tollgate.node.v1.Edit.changes:type_name -> tollgate.v1.Change
+	12, // 7: tollgate.node.v1.Import.fresh:type_name -> tollgate.v1.KeyProfile
+	13, // 8: tollgate.node.v1.Import.keys:type_name -> tollgate.node.v1.Keys
+	14, // 9: tollgate.node.v1.NewToken.token:type_name -> tollgate.v1.Token
+	15, // 10: tollgate.node.v1.Head.position:type_name -> tollgate.node.v1.Position
+	16, // 11: tollgate.node.v1.Head.lost:type_name -> tollgate.node.v1.VersionRange
+	17, // 12: tollgate.node.v1.Head.totals:type_name -> tollgate.v1.Totals
+	11, // 13: tollgate.node.v1.AuditDetail.changes:type_name -> tollgate.v1.Change
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_command_proto_init() }
@@ -813,7 +956,7 @@ func file_tollgate_node_v1_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_command_proto_rawDesc), len(file_tollgate_node_v1_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
