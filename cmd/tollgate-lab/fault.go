@@ -1,7 +1,10 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -11,7 +14,7 @@ import (
 func faultCommand() *cobra.Command {
 	var dir string
 	cmd := &cobra.Command{
-		Use:   "fault VERB TARGET [PEER]",
+		Use:   "fault VERB TARGET [PEER] [DURATION]",
 		Short: "Break or repair a running cluster",
 		Long: `Break or repair the cluster that "up" runs. Returns once the fault is in place.
 
@@ -24,8 +27,12 @@ TARGET is a region (us-east), a node (us-east/gate-0), all, leader or leader-reg
   cut             cut a region off, silently and both ways; clients still reach it
   cut-out, cut-in lose only what it sends, or only what is sent to it
   slow            add half a second to its round trips, and hold each connection to 256 KiB/s
+  delay           add DURATION to what it sends
   heal            lift each of those that named it
-                  With PEER, these five apply only between the two regions.
+                  With PEER, these six apply only between the two regions.
+
+  skew            step its wall clocks to DURATION from true, either way; 0s puts them right.
+                  The cluster needs "up --clocks".
 
   wipe            kill its keepers and empty their disks
   save            copy their disks
@@ -35,16 +42,20 @@ TARGET is a region (us-east), a node (us-east/gate-0), all, leader or leader-reg
   remove, add     take a standby out of the cluster, or put it in`,
 		Example: `  tollgate-lab fault --dir /tmp/lab kill leader
   tollgate-lab fault --dir /tmp/lab cut us-east eu-west
+  tollgate-lab fault --dir /tmp/lab delay us-east eu-west 3s
+  tollgate-lab fault --dir /tmp/lab skew eu-west -30s
   tollgate-lab fault --dir /tmp/lab heal all`,
-		Args: cobra.RangeArgs(2, 3),
+		DisableFlagParsing: true, // or a skew of -30s would be taken for a flag
 		RunE: func(cmd *cobra.Command, args []string) error {
+			f, err := parseFault(cmd, args)
+			if help, _ := cmd.Flags().GetBool("help"); help {
+				return cmd.Help()
+			} else if err != nil {
+				return err
+			}
 			c, err := cluster.Open(dir)
 			if err != nil {
 				return err
-			}
-			f := cluster.Fault{Verb: cluster.Verb(args[0]), Target: args[1]}
-			if len(args) > 2 {
-				f.Peer = args[2]
 			}
 			if f, err = c.Inject(cmd.Context(), f); err != nil {
 				return err
@@ -55,4 +66,39 @@ TARGET is a region (us-east), a node (us-east/gate-0), all, leader or leader-reg
 	}
 	dirFlag(cmd, &dir)
 	return cmd
+}
+
+// parseFault reads the command's flags, and the fault that the other arguments describe.
+func parseFault(cmd *cobra.Command, args []string) (f cluster.Fault, err error) {
+	var negative []string
+	args = slices.DeleteFunc(slices.Clone(args), func(arg string) bool {
+		if _, err := time.ParseDuration(arg); err != nil || arg[0] != '-' {
+			return false
+		}
+		negative = append(negative, arg)
+		return true
+	})
+	if err := cmd.Flags().Parse(args); err != nil {
+		return f, err
+	}
+	words := append(cmd.Flags().Args(), negative...)
+	if len(words) < 2 {
+		return f, errors.New("name a fault and its target, as in `kill us-east`")
+	}
+	f.Verb, f.Target, words = cluster.Verb(words[0]), words[1], words[2:]
+	if f.Verb.Sized() {
+		if len(words) == 0 {
+			return f, fmt.Errorf("say how large the %s is, as in 30s", f.Verb)
+		}
+		if f.By, err = time.ParseDuration(words[len(words)-1]); err != nil {
+			return f, fmt.Errorf("end with the size of the %s, as in 30s or 720h: %w", f.Verb, err)
+		}
+		words = words[:len(words)-1]
+	}
+	if len(words) > 1 {
+		return f, fmt.Errorf("%q is one argument too many", words[1])
+	} else if len(words) == 1 {
+		f.Peer = words[0]
+	}
+	return f, nil
 }

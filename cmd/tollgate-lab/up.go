@@ -59,6 +59,7 @@ once every gate is ready, says where the nodes are.`,
 	dirFlag(cmd, &opts.Dir)
 	flags := cmd.Flags()
 	flags.BoolVar(&sample, "sample", false, "load a sample tenant, and say what to try")
+	flags.BoolVar(&opts.Clocks, "clocks", false, "allow the fault skew; builds a copy of tollgate for that, and so needs Go and the source")
 	flags.IntVar(&opts.Gates, "gates", 1, "gates in each region")
 	flags.IntVar(&opts.Keepers, "keepers", 1, "keepers in each region; all but the first stand by")
 	flags.StringVar((*string)(&opts.WAN), "wan", string(wan.Normal), "normal (round trips of 60 to 150 ms) or harsh (twice that)")

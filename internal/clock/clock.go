@@ -42,7 +42,8 @@ type setting struct {
 // Tolerance is how far honest clocks may differ.
 func New(tolerance time.Duration) *Clock {
 	c := &Clock{tolerance: tolerance, start: time.Now().Add(-time.Second), asleep: suspended()}
-	c.setting.Store(&setting{system: c.start.UnixNano(), believed: c.start.UnixNano()})
+	wall := systemTime(c.start)
+	c.setting.Store(&setting{system: wall, believed: wall})
 	return c
 }
 
@@ -64,7 +65,7 @@ func NewWary(tolerance time.Duration) *Clock {
 func (c *Clock) Now() Instant {
 	t, s := time.Now(), c.setting.Load()
 	mono := t.Sub(c.start) + s.slept
-	if time.Duration(t.UnixNano()-int64(mono)-s.system).Abs() > time.Millisecond {
+	if time.Duration(systemTime(t)-int64(mono)-s.system).Abs() > time.Millisecond {
 		s = c.calibrate()
 		mono = time.Since(c.start) + s.slept
 	}
@@ -81,7 +82,7 @@ func (c *Clock) calibrate() *setting {
 	system := int64(math.MinInt64)
 	for range 3 { // being descheduled inside time.Now can only lower the result
 		t := time.Now()
-		system = max(system, t.UnixNano()-int64(t.Sub(c.start)+s.slept))
+		system = max(system, systemTime(t)-int64(t.Sub(c.start)+s.slept))
 	}
 	if step := system - s.system; c.wary && step > 0 {
 		s.slept, s.believed = s.slept+time.Duration(step), s.believed-step

@@ -8,8 +8,10 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/tollgate/tollgate/internal/pki"
+	"github.com/tollgate/tollgate/lab/skew"
 	"github.com/tollgate/tollgate/lab/wan"
 )
 
@@ -18,8 +20,10 @@ type Fault struct {
 	Verb Verb `json:"verb"`
 	// Target is a region, a node, or one of All, Leader and LeaderRegion.
 	Target string `json:"target"`
-	// Peer narrows a cut or a heal to the link with one other region.
+	// Peer narrows a cut or a heal to the link with one other region. For a delay it is the receiver.
 	Peer string `json:"peer,omitempty"`
+	// By is the size of a skew or of a delay.
+	By time.Duration `json:"by,omitempty"`
 }
 
 // Targets that are not names.
@@ -43,7 +47,10 @@ const (
 	CutOut Verb = "cut-out" // only what the target sends
 	CutIn  Verb = "cut-in"  // only what is sent to it
 	Slow   Verb = "slow"    // half a second more for a round trip, and 256 KiB/s a connection
+	Delay  Verb = "delay"   // what the target sends to the peer takes By longer
 	Heal   Verb = "heal"    // lifts each of those that named the target
+
+	Skew Verb = "skew" // step the wall clock to By from true; needs Options.Clocks
 
 	Wipe    Verb = "wipe"    // kill a keeper and empty its disk; it stays down until Start
 	Save    Verb = "save"    // copy a keeper's disk, pausing it meanwhile
@@ -54,30 +61,44 @@ const (
 	Add     Verb = "add"     // make a keeper a standby
 )
 
+// Sized reports whether a fault of this kind takes a duration.
+func (v Verb) Sized() bool { return v == Skew || v == Delay }
+
 var onNodes = map[Verb]func(*process) error{
 	Kill: (*process).kill, Stop: (*process).stop, Start: (*process).start,
 	Pause: (*process).pause, Resume: (*process).resume,
 	Wipe: (*process).wipe, Save: (*process).save, Restore: (*process).restore,
 }
 
-var onLinks = map[Verb]func(n *wan.Network, target, peer string){
-	Cut:    func(n *wan.Network, target, peer string) { n.Cut(target, peer); n.Cut(peer, target) },
-	CutOut: func(n *wan.Network, target, peer string) { n.Cut(target, peer) },
-	CutIn:  func(n *wan.Network, target, peer string) { n.Cut(peer, target) },
-	Slow:   (*wan.Network).Slow,
-	Heal:   (*wan.Network).Heal,
+var onLinks = map[Verb]func(*wan.Network, Fault){
+	Cut:    func(n *wan.Network, f Fault) { n.Cut(f.Target, f.Peer); n.Cut(f.Peer, f.Target) },
+	CutOut: func(n *wan.Network, f Fault) { n.Cut(f.Target, f.Peer) },
+	CutIn:  func(n *wan.Network, f Fault) { n.Cut(f.Peer, f.Target) },
+	Slow:   func(n *wan.Network, f Fault) { n.Slow(f.Target, f.Peer) },
+	Delay:  func(n *wan.Network, f Fault) { n.Delay(f.Target, f.Peer, f.By) },
+	Heal:   func(n *wan.Network, f Fault) { n.Heal(f.Target, f.Peer) },
 }
 
 // Verbs lists every verb.
-var Verbs = []Verb{Kill, Stop, Start, Pause, Resume, Cut, CutOut, CutIn, Slow, Heal, Wipe, Save, Restore, Promote, Remove, Add}
+var Verbs = []Verb{Kill, Stop, Start, Pause, Resume, Cut, CutOut, CutIn, Slow, Delay, Heal, Skew, Wipe, Save, Restore, Promote, Remove, Add}
 
 func (f Fault) String() string {
-	return strings.TrimSpace(fmt.Sprint(f.Verb, " ", f.Target, " ", f.Peer))
+	text := strings.TrimSpace(fmt.Sprint(f.Verb, " ", f.Target, " ", f.Peer))
+	if f.Verb.Sized() {
+		text += " " + f.By.String()
+	}
+	return text
 }
 
 func (l *Lab) inject(ctx context.Context, f Fault) (Fault, error) {
 	if !slices.Contains(Verbs, f.Verb) {
 		return f, fmt.Errorf("there is no fault called %q: choose from %v", f.Verb, Verbs)
+	}
+	if f.Verb == Delay && f.By < 0 {
+		return f, errors.New("a delay cannot be negative")
+	}
+	if f.Verb == Skew && !l.opts.Clocks {
+		return f, errors.New("this cluster's clocks cannot be skewed: start it with `tollgate-lab up --clocks`")
 	}
 	if f.Target == Leader || f.Target == LeaderRegion {
 		leader, err := l.Leader(ctx)
@@ -107,7 +128,8 @@ func (l *Lab) injectOnLinks(f Fault) error {
 			return fmt.Errorf("%s takes a region, and %q is none: choose from %v", f.Verb, end, wan.Regions)
 		}
 	}
-	onLinks[f.Verb](l.network, ends[0], ends[1])
+	f.Target, f.Peer = ends[0], ends[1]
+	onLinks[f.Verb](l.network, f)
 	return nil
 }
 
@@ -123,7 +145,11 @@ func (l *Lab) injectOnNodes(f Fault) error {
 	if len(targets) == 0 {
 		return fmt.Errorf("there is nothing called %q to %s: name one of %v, or a node such as %s", f.Target, f.Verb, wan.Regions, l.processes[0].Name)
 	}
-	return errors.Join(each(targets, onNodes[f.Verb]), l.publish())
+	act := onNodes[f.Verb]
+	if f.Verb == Skew {
+		act = func(p *process) error { return skew.Set(p.skewFile(), f.By) }
+	}
+	return errors.Join(each(targets, act), l.publish())
 }
 
 // each acts on processes at the same moment, as the loss of a region would.

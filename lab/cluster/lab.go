@@ -19,6 +19,7 @@ import (
 
 	"github.com/tollgate/tollgate/internal/pki"
 	"github.com/tollgate/tollgate/lab/port"
+	"github.com/tollgate/tollgate/lab/skew"
 	"github.com/tollgate/tollgate/lab/wan"
 )
 
@@ -31,6 +32,8 @@ type Options struct {
 	Tune           Tuning
 	Cores          Cores
 	Env            []string // added to each node's environment
+	// Clocks allows the fault Skew. Binary must then come from skew.Build, and by default is built now.
+	Clocks bool
 	// Crashed, if set, is told at once of a node that ends though no fault told it to.
 	Crashed func(error)
 }
@@ -60,6 +63,7 @@ func Up(ctx context.Context, opts Options) (*Lab, error) {
 	for _, step := range []func() error{
 		l.claim,
 		l.configure,
+		func() error { return l.prepareClocks(ctx) },
 		func() error { return l.launch(fail) },
 		func() error { return l.await(ctx) },
 		l.listen,
@@ -99,6 +103,9 @@ func (o *Options) settle() (err error) {
 	}
 	if o.Dir, err = filepath.Abs(o.Dir); err != nil {
 		return err
+	}
+	if o.Binary == "" && o.Clocks {
+		return o.WAN.Validate()
 	}
 	if o.Binary == "" {
 		self, err := os.Executable()
@@ -181,6 +188,9 @@ func (l *Lab) launch(abort func(error)) error {
 	}
 	add := func(n Node, role pki.Role, data string) {
 		env := l.opts.Cores.env(role)
+		if l.opts.Clocks {
+			env = append(env, skew.Env+"="+n.skewFile())
+		}
 		l.processes = append(l.processes, &process{Node: n, role: role, data: data, binary: l.opts.Binary, env: append(env, l.opts.Env...), crashed: crashed})
 	}
 	for _, k := range l.Keepers() {

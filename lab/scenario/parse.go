@@ -72,9 +72,14 @@ func (s *Scenario) fill() {
 	if c := s.Chaos; c != nil {
 		c.Gap, c.For, c.Regions = cmp.Or(c.Gap, 4*time.Second), cmp.Or(c.For, 4*time.Second), cmp.Or(c.Regions, 2)
 		if c.Do == nil {
-			c.Do = slices.Sorted(maps.Keys(Repairs))
+			c.Do = chaosVerbs()
 		}
 	}
+}
+
+// chaosVerbs lists the harms that can be repaired and need no size.
+func chaosVerbs() []cluster.Verb {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(Repairs)), cluster.Verb.Sized)
 }
 
 // Validate reports everything that is wrong with the scenario.
@@ -179,6 +184,8 @@ func (f *flaws) faults(s *Scenario) {
 		region, _, _ := strings.Cut(fault.Target, "/")
 		f.oneOf("target", region, targets...)
 		f.require(slices.Contains(cluster.Verbs, fault.Do), "there is no fault called %q: choose from %v", fault.Do, cluster.Verbs)
+		f.require(fault.By == 0 || fault.Do.Sized(), "a %s takes no `by`", fault.Do)
+		f.require(fault.By > 0 || fault.Do != cluster.Delay, "the delay at %v needs a `by` above zero, as in 3s", fault.At)
 		f.require(fault.At < s.Duration, "the fault at %v comes after the run", fault.At)
 		f.require(fault.For == 0 || Repairs[fault.Do] != "", "nothing undoes a %s, so it takes no `for`", fault.Do)
 		f.require(fault.Times <= 1 || fault.For > 0, "the fault at %v needs a `for` to be repeated", fault.At)
@@ -187,7 +194,7 @@ func (f *flaws) faults(s *Scenario) {
 		f.require(len(c.Do) > 0 && c.Gap > 0 && c.For > 0 && c.Regions > 0 && c.Regions <= len(wan.Regions),
 			"chaos: give it something to do, times above zero, and 1 to %d regions", len(wan.Regions))
 		for _, verb := range c.Do {
-			f.require(Repairs[verb] != "", "chaos cannot %q: choose from %v", verb, slices.Sorted(maps.Keys(Repairs)))
+			f.require(slices.Contains(chaosVerbs(), verb), "chaos cannot %q: choose from %v", verb, chaosVerbs())
 		}
 	}
 }

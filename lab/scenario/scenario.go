@@ -37,6 +37,11 @@ type Scenario struct {
 // AllBars lists the bars that apply on the scenario's network.
 func (s *Scenario) AllBars() []Bar { return slices.Concat(s.Bars, s.BarsOn[s.Cluster.WAN]) }
 
+// Skews reports whether the scenario needs a cluster whose clocks can be stepped.
+func (s *Scenario) Skews() bool {
+	return slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Do == cluster.Skew })
+}
+
 // Cluster is the cluster to start, unless one is up already.
 type Cluster struct {
 	Gates   int         `yaml:"gates"`
@@ -136,6 +141,7 @@ type Fault struct {
 	Do     cluster.Verb  `yaml:"do"`
 	Target string        `yaml:"target"`
 	Peer   string        `yaml:"peer"`
+	By     time.Duration `yaml:"by"`    // the size of a skew or a delay
 	For    time.Duration `yaml:"for"`   // then it is repaired; zero means after the run
 	Times  int           `yaml:"times"` // with as long again between them
 }
@@ -154,5 +160,6 @@ var Repairs = map[cluster.Verb]cluster.Verb{
 	cluster.Wipe: cluster.Start, cluster.Restore: cluster.Start,
 	cluster.Pause: cluster.Resume,
 	cluster.Cut:   cluster.Heal, cluster.CutIn: cluster.Heal, cluster.CutOut: cluster.Heal,
-	cluster.Slow: cluster.Heal,
+	cluster.Slow: cluster.Heal, cluster.Delay: cluster.Heal,
+	cluster.Skew: cluster.Skew, // by zero
 }

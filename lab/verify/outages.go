@@ -23,7 +23,7 @@ type outage struct {
 var undo = map[string]string{
 	"kill": "start", "stop": "start", "wipe": "start", "restore": "start",
 	"pause": "resume",
-	"cut":   "heal", "cut-in": "heal", "cut-out": "heal", "slow": "heal",
+	"cut":   "heal", "cut-in": "heal", "cut-out": "heal", "slow": "heal", "delay": "heal",
 }
 
 func regionOf(name string) string {

@@ -13,11 +13,15 @@ const (
 	slowRate  = 256 << 10
 )
 
+// longestSleep is how soon data on its way notices that a long delay was lifted.
+const longestSleep = 200 * time.Millisecond
+
 // A route is one direction between two regions.
 type route struct {
 	delay time.Duration
 	bytes atomic.Uint64
 	slow  atomic.Bool
+	added atomic.Int64 // nanoseconds that a fault has added to the delay
 
 	mu       sync.Mutex
 	healed   chan struct{} // nil unless the route is cut; closed by the heal
@@ -40,11 +44,11 @@ func (r *route) setCut(cut bool) {
 // later, or one delay after the heal. It reports false if the sender gave up
 // while the route was cut.
 func (r *route) cross(giveUp context.Context, sent time.Time) bool {
-	delay := r.delay
-	if r.slow.Load() {
-		delay += slowDelay
-	}
 	for {
+		delay := r.delay + time.Duration(r.added.Load())
+		if r.slow.Load() {
+			delay += slowDelay
+		}
 		r.mu.Lock()
 		healed, left := r.healed, delay-min(time.Since(sent), time.Since(r.healedAt))
 		r.mu.Unlock()
@@ -56,7 +60,7 @@ func (r *route) cross(giveUp context.Context, sent time.Time) bool {
 				return false
 			}
 		case left > 0:
-			time.Sleep(left)
+			time.Sleep(min(left, longestSleep))
 		default:
 			return true
 		}

@@ -11,6 +11,7 @@ import (
 	"context"
 	"maps"
 	"net"
+	"slices"
 	"sync"
 	"time"
 )
@@ -20,10 +21,13 @@ const Any = "*"
 
 type pair struct{ from, to string }
 
+// names lists the ways in which a fault can name the pair.
+func (p pair) names() []pair { return []pair{p, {p.from, Any}, {Any, p.to}, {Any, Any}} }
+
 type pairs map[pair]bool
 
 func (ps pairs) cover(p pair) bool {
-	return ps[p] || ps[pair{p.from, Any}] || ps[pair{Any, p.to}] || ps[pair{Any, Any}]
+	return slices.ContainsFunc(p.names(), func(name pair) bool { return ps[name] })
 }
 
 // A Network joins Regions by one route in each direction.
@@ -35,11 +39,12 @@ type Network struct {
 
 	mu          sync.Mutex
 	cuts, slows pairs // kept as given, so that healing one region leaves another's harm whole
+	delays      map[pair]time.Duration
 }
 
 // New returns a network with no proxies and no cuts.
 func New(p Profile) *Network {
-	n := &Network{routes: map[pair]*route{}, cuts: pairs{}, slows: pairs{}}
+	n := &Network{routes: map[pair]*route{}, cuts: pairs{}, slows: pairs{}, delays: map[pair]time.Duration{}}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	for _, from := range Regions {
 		for _, to := range Regions {
@@ -83,14 +88,22 @@ func (n *Network) Slow(a, b string) {
 	n.edit(func() { n.slows[pair{a, b}], n.slows[pair{b, a}] = true, true })
 }
 
-// Heal lifts the cuts and the slowness that were made between a and b, in both directions.
+// Delay adds to the time that from's data takes to reach to, in place of any earlier delay between
+// them. Either may be Any.
+func (n *Network) Delay(from, to string, by time.Duration) {
+	n.edit(func() { n.delays[pair{from, to}] = by })
+}
+
+// Heal lifts the cuts, the slowness and the delays that were made between a and b, in both directions.
 // With Any for b it lifts every cut that names a, and with Any for both, all.
 func (n *Network) Heal(a, b string) {
 	covers := func(from, to string) bool { return (a == Any || a == from) && (b == Any || b == to) }
+	healed := func(p pair) bool { return covers(p.from, p.to) || covers(p.to, p.from) }
 	n.edit(func() {
 		for _, harm := range []pairs{n.cuts, n.slows} {
-			maps.DeleteFunc(harm, func(p pair, _ bool) bool { return covers(p.from, p.to) || covers(p.to, p.from) })
+			maps.DeleteFunc(harm, func(p pair, _ bool) bool { return healed(p) })
 		}
+		maps.DeleteFunc(n.delays, func(p pair, _ time.Duration) bool { return healed(p) })
 	})
 }
 
@@ -101,6 +114,11 @@ func (n *Network) edit(change func()) {
 	for p, r := range n.routes {
 		r.setCut(n.cuts.cover(p))
 		r.slow.Store(n.slows.cover(p))
+		var added time.Duration
+		for _, name := range p.names() {
+			added += n.delays[name]
+		}
+		r.added.Store(int64(added))
 	}
 }
 

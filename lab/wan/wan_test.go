@@ -171,6 +171,26 @@ func TestOneWayCut(t *testing.T) {
 	hearsNothing(t, server)
 }
 
+func TestADelayHoldsOneDirectionUntilItHeals(t *testing.T) {
+	l := newLink(t, Normal, here, there)
+	client, server := l.dial(), l.accept()
+	l.Delay(here, there, time.Hour)
+	say(t, client, "late")
+	say(t, server, "prompt")
+	hears(t, client, "prompt")
+	hearsNothing(t, server)
+	l.Heal(there, Any)
+	hears(t, server, "late")
+
+	l.Delay(here, there, 5*rtt)
+	sent := time.Now()
+	say(t, client, "slow")
+	hears(t, server, "slow")
+	if took := time.Since(sent); took < 5*rtt+rtt/2 {
+		t.Errorf("it arrived after %v", took)
+	}
+}
+
 func TestHealingOneRegionLeavesAnotherCut(t *testing.T) {
 	l := newLink(t, Normal, here, there)
 	client, server := l.dial(), l.accept()

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/lab/cluster"
+	"github.com/tollgate/tollgate/lab/skew"
 )
 
 const coresPerCluster = 3
@@ -27,7 +28,9 @@ const coresPerCluster = 3
 // crashes, which a data race makes it do, and then shows how each log ends.
 func Up(t testing.TB, opts cluster.Options) *cluster.Lab {
 	t.Helper()
-	if opts.Binary == "" {
+	if opts.Binary == "" && opts.Clocks {
+		opts.Binary = skewed(t)
+	} else if opts.Binary == "" {
 		opts.Binary = Binary(t, "tollgate")
 	}
 	opts.Env = append(opts.Env, "GORACE=halt_on_error=1 atexit_sleep_ms=0")
@@ -102,6 +105,30 @@ func Plain(t testing.TB) string {
 	}
 	return filepath.Join(dir, "tollgate")
 }
+
+// skewed returns the path of a "tollgate" whose clock the lab can step.
+func skewed(t testing.TB) string {
+	t.Helper()
+	program, err := buildSkewed()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return program
+}
+
+var buildSkewed = sync.OnceValues(func() (string, error) {
+	dir, err := build()
+	if err != nil {
+		return "", err
+	}
+	f, err := lock(filepath.Join(dir, "build.lock"), 0)
+	if err != nil {
+		return "", err
+	}
+	defer f.Close()
+	program := filepath.Join(dir, "tollgate-skewed")
+	return program, skew.Build(context.Background(), program, fmt.Sprint("-race=", raceNodes()))
+})
 
 var build = sync.OnceValues(func() (string, error) { return compile(raceNodes()) })
 
