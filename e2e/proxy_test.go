@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -37,7 +38,7 @@ const proxiedRegion = "eu-west"
 
 func TestProxies(t *testing.T) {
 	w := up(t, cluster.Options{})
-	proxies := map[string]proxy{"nginx": w.startProxy("nginx/tollgate.conf", nginx), "caddy": w.startProxy("caddy/Caddyfile", caddy)}
+	proxies := w.startProxies(w.gate(proxiedRegion))
 	throughEach := func(tests map[string]func(proxy)) {
 		all := map[string]func(world){}
 		for server, p := range proxies {
@@ -84,7 +85,21 @@ func caddy(dir, config string) *exec.Cmd {
 	return cmd
 }
 
-func (w world) startProxy(name string, server func(dir, config string) *exec.Cmd) proxy {
+func (w world) startProxies(gates ...cluster.Gate) map[string]proxy {
+	return map[string]proxy{"nginx": w.startProxy("nginx/tollgate.conf", nginx, gates), "caddy": w.startProxy("caddy/Caddyfile", caddy, gates)}
+}
+
+// listing repeats each line that has the gate's address once for each gate, as the configs say to.
+func listing(config string, gates []cluster.Gate) string {
+	return regexp.MustCompile(`.*127\.0\.0\.1:7480.*\n`).ReplaceAllStringFunc(config, func(line string) (lines string) {
+		for _, g := range gates {
+			lines += strings.Replace(line, "127.0.0.1:7480", strings.TrimPrefix(g.HTTP, "http://"), 1)
+		}
+		return lines
+	})
+}
+
+func (w world) startProxy(name string, server func(dir, config string) *exec.Cmd, gates []cluster.Gate) proxy {
 	api := httptest.NewServer(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
 		if r.URL.Path == "/private" {
@@ -103,9 +118,8 @@ func (w world) startProxy(name string, server func(dir, config string) *exec.Cmd
 	config, log := filepath.Join(dir, filepath.Base(name)), cluster.Node{Log: filepath.Join(dir, "log")}
 	w.must(os.WriteFile(config, []byte(strings.NewReplacer(
 		"127.0.0.1:8080", listen.Address(),
-		"127.0.0.1:7480", strings.TrimPrefix(w.gate(proxiedRegion).HTTP, "http://"),
 		"127.0.0.1:9000", api.Listener.Addr().String(),
-	).Replace(string(shipped))), 0o644))
+	).Replace(listing(string(shipped), gates))), 0o644))
 
 	cmd := server(dir, config)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
@@ -229,6 +243,7 @@ func (p proxy) refusals() {
 
 func (p proxy) sessions() {
 	_, key := p.customer()
+	p.want(p.raw("POST", "/tollgate/sessions", as(key), `{"ttl": 900}`), "bad_request")
 	var s session
 	a := p.raw("POST", "/tollgate/sessions", as(key), `{"ttl_seconds": 900}`)
 	if a.status != 201 || json.Unmarshal([]byte(a.body), &s) != nil || len(a.Values("Tollgate-Version")) != 1 {

@@ -35,6 +35,7 @@ Start with [the proof](proof.md), [the restart rule](restart.md) and [escrow](es
 | [full-port](full-port.md) | What Envoy and streams get when the gRPC port has no room |
 | [http-server](http-server.md) | Plain HTTP from event loops |
 | [proxies](proxies.md) | Getting an answer through nginx and Caddy |
+| [proxy-failover](proxy-failover.md) | Losing no call when one of a proxy's gates fails |
 
 | Quota | |
 |---|---|

@@ -43,8 +43,14 @@ static_resources:
                       "@type": type.googleapis.com/envoy.extensions.filters.http.ext_authz.v3.ExtAuthz
                       transport_api_version: V3
                       grpc_service:
-                        envoy_grpc: {cluster_name: tollgate}
-                        timeout: 3s # a call may ask the gate to wait for 2 s
+                        envoy_grpc:
+                          cluster_name: tollgate
+                          # A check that was on its way to a gate that died goes to another.
+                          retry_policy:
+                            retry_on: connect-failure,reset,refused-stream,unavailable
+                            num_retries: 5
+                            retry_back_off: {base_interval: 0.025s}
+                        timeout: 7s # for all tries together
                       failure_mode_allow: false
                       status_on_error: {code: BadGateway}
                       # The gate gets these headers and no others, so a client cannot supply facts.
@@ -64,11 +70,25 @@ static_resources:
     - name: tollgate
       type: STATIC
       connect_timeout: 1s
+      # A gate reports NOT_SERVING 300 ms before its lease runs out, and while it drains.
+      health_checks:
+        - grpc_health_check: {}
+          interval: 0.1s
+          no_traffic_interval: 0.1s
+          timeout: 1s
+          unhealthy_threshold: 1
+          healthy_threshold: 1
+      # Use the unhealthy gates only when there is no other, so that a client hears their reason.
+      common_lb_config:
+        healthy_panic_threshold: {value: 1}
+      lb_policy: LEAST_REQUEST
       typed_extension_protocol_options:
         envoy.extensions.upstreams.http.v3.HttpProtocolOptions:
           "@type": type.googleapis.com/envoy.extensions.upstreams.http.v3.HttpProtocolOptions
           explicit_http_config:
-            http2_protocol_options: {}
+            http2_protocol_options:
+              # Gives up on a gate that hangs, so that its checks are tried elsewhere.
+              connection_keepalive: {interval: 1s, timeout: 2s}
       load_assignment:
         cluster_name: tollgate
         endpoints:

@@ -18,6 +18,7 @@ import (
 	"github.com/tollgate/tollgate/client/batch"
 	"github.com/tollgate/tollgate/internal/front/envoy"
 	"github.com/tollgate/tollgate/internal/front/forward"
+	"github.com/tollgate/tollgate/internal/front/health"
 	"github.com/tollgate/tollgate/internal/front/http1"
 	"github.com/tollgate/tollgate/internal/front/proxy"
 	"github.com/tollgate/tollgate/internal/front/request"
@@ -51,11 +52,16 @@ func (f *front) open() (doors []door, err error) {
 	}
 	trust := request.Trust{Facts: f.cfg.TrustFacts, Proxies: f.cfg.TrustedProxies}
 	add("http", f.cfg.HTTP, func() server {
-		s := http1.New(forward.New(f.gate, trust, f.metrics(), f.draining), f.cfg.MaxConnections, speaking(secure, "http/1.1"))
+		s := http1.New(forward.New(f.gate, trust, f.metrics(), f.readiness), f.cfg.MaxConnections, speaking(secure, "http/1.1"))
 		return server{s.Serve, s.Shutdown}
 	})
 	add("grpc", f.cfg.GRPC, func() server {
-		s := rpc.New(map[string]rpc.Method{batch.Method: stream.Method(f.gate, trust.Facts), envoy.Name: envoy.Method(f.gate, trust)})
+		s := rpc.New(map[string]rpc.Method{
+			batch.Method:     stream.Method(f.gate, trust.Facts),
+			envoy.Name:       envoy.Method(f.gate, trust),
+			health.CheckName: f.readiness.Check(),
+			health.WatchName: f.readiness.Watch(),
+		})
 		return f.guard(server{s.Serve, s.Shutdown}, speaking(secure, "h2"))
 	})
 	add("debug", f.cfg.Debug, func() server { return f.guard(overHTTP(f.debug()), nil) })

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/internal/config"
+	"github.com/tollgate/tollgate/internal/front/health"
 	"github.com/tollgate/tollgate/internal/gate"
 	"github.com/tollgate/tollgate/internal/socket"
 )
@@ -18,50 +19,59 @@ import (
 // stopWithin outlasts the longest wait of a check.
 const stopWithin = gate.LongestWait + time.Second
 
-// Run runs a gate and its listeners until ctx ends, and then drains: /readyz fails, the listeners
-// close after the configured delay, and calls in flight are answered. The gate keeps its lease
-// until the last of them is.
+// Run runs a gate and its listeners until ctx ends, and then shuts them down in order.
 func Run(ctx context.Context, cfg config.Gate, log *slog.Logger) error {
 	cfg = cfg.WithDefaults()
 	g, err := gate.New(cfg, log)
 	if err != nil {
 		return err
 	}
-	var running sync.WaitGroup
-	defer running.Wait()
-	alive, kill := context.WithCancel(context.WithoutCancel(ctx))
-	defer kill()
-	running.Go(func() { g.Run(alive) })
-	defer g.Surrender()
-
 	socket.Reserve(cfg.MaxConnections)
-	f := &front{gate: g, cfg: cfg, log: log, draining: ctx.Done()}
+	f := &front{gate: g, cfg: cfg, log: log, readiness: health.New(g)}
 	doors, err := f.open()
 	if err != nil {
 		return err
 	}
-	defer f.close(doors)
+
+	var running sync.WaitGroup
+	defer running.Wait()
+	alive, stopGate := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopGate()
+	running.Go(func() { g.Run(alive) })
 	failed := make(chan error, len(doors))
 	for _, d := range doors {
 		log.Info("listening", "for", d.setting, "address", d.listener.Addr().String())
 		running.Go(func() { failed <- fmt.Errorf("%s stopped serving: %w", d.setting, d.serve(d.listener)) })
 	}
 	select {
-	case err := <-failed:
-		return err
+	case err = <-failed:
 	case <-ctx.Done():
-		log.Info("draining", "delay", cfg.DrainDelay)
-		g.Shed()
-		time.Sleep(cfg.DrainDelay)
-		return nil
 	}
+	f.shutDown(doors)
+	return err
 }
 
 type front struct {
-	gate     *gate.Gate
-	cfg      config.Gate
-	log      *slog.Logger
-	draining <-chan struct{}
+	gate      *gate.Gate
+	cfg       config.Gate
+	log       *slog.Logger
+	readiness *health.Readiness
+}
+
+// shutDown is the order in which a gate stops. The gate keeps its lease and its lanes to the
+// keepers throughout.
+func (f *front) shutDown(doors []door) {
+	// 1. Fail the health checks, and go on deciding while proxies notice.
+	f.log.Info("draining", "delay", f.cfg.DrainDelay)
+	f.readiness.Drain()
+	f.gate.Shed()
+	time.Sleep(f.cfg.DrainDelay)
+
+	// 2. Stop listening, and answer the calls in flight.
+	f.close(doors)
+
+	// 3. No call can spend quota any more, so give back what is left.
+	f.gate.Surrender()
 }
 
 func (f *front) close(doors []door) {

@@ -133,11 +133,12 @@ func (g *Gate) logLease(held bool) {
 func (g *Gate) Now() clock.Instant { return g.clock.Now() }
 
 // Ready reports whether the gate holds a lease.
-func (g *Gate) Ready() bool { return g.leaseLeft() > 0 }
+func (g *Gate) Ready() bool { return g.LeaseLeft() > 0 }
 
 // Warm reports whether a gate that has just started can be sent calls that need quota.
 func (g *Gate) Warm() bool { return g.quota.warm.done.Load() }
 
-func (g *Gate) leaseLeft() time.Duration {
+// LeaseLeft returns how long the gate may go on deciding without a new proof.
+func (g *Gate) LeaseLeft() time.Duration {
 	return max(0, g.mirror.view.Load().until-g.clock.Now().Mono)
 }

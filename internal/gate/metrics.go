@@ -84,7 +84,7 @@ func (g *Gate) Collect(out chan<- prometheus.Metric) {
 		counter(droppedMetric, g.decisions.dropped.Load())
 	}
 	gauge(readyMetric, oneIf(g.Ready()))
-	gauge(leaseMetric, g.leaseLeft().Seconds())
+	gauge(leaseMetric, g.LeaseLeft().Seconds())
 	gauge(versionMetric, float64(g.mirror.version()))
 	gauge(waitingMetric, float64(g.waiters.places.Load()))
 	gauge(savingMetric, float64(g.sessions.saving.Load()))

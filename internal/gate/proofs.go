@@ -34,7 +34,7 @@ func (g *Gate) ask(ctx context.Context, conn *link.Conn) {
 	tick := time.NewTicker(lease.AskEvery)
 	defer tick.Stop()
 	for {
-		ask := &nodev1.Ask{Asked: int64(g.clock.Now().Mono), Version: g.mirror.version(), LeaseNanos: int64(g.leaseLeft())}
+		ask := &nodev1.Ask{Asked: int64(g.clock.Now().Mono), Version: g.mirror.version(), LeaseNanos: int64(g.LeaseLeft())}
 		if conn.Send(ask) != nil {
 			return
 		}

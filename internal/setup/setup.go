@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tollgate/tollgate/internal/config"
 	"github.com/tollgate/tollgate/internal/pki"
@@ -29,7 +30,10 @@ type Plan struct {
 type Keeper struct{ Name, Host, Port, AdminPort string }
 
 // A Gate listens on two addresses.
-type Gate struct{ Name, HTTP, GRPC string }
+type Gate struct {
+	Name, HTTP, GRPC string
+	DrainDelay       time.Duration
+}
 
 // Written says what Write did, and what an operator needs to reach the cluster.
 type Written struct {
@@ -121,7 +125,7 @@ func (p Plan) gate(g Gate) config.Gate {
 	far := func(k config.Peer) bool { return pki.Region(k.Name) != pki.Region(g.Name) }
 	near := func(k config.Peer) bool { return !far(k) }
 	keepers := append(slices.DeleteFunc(p.peers(), far), slices.DeleteFunc(p.peers(), near)...)
-	return config.Gate{Name: g.Name, HTTP: g.HTTP, GRPC: g.GRPC, TLS: files, Keepers: keepers}
+	return config.Gate{Name: g.Name, HTTP: g.HTTP, GRPC: g.GRPC, DrainDelay: g.DrainDelay, TLS: files, Keepers: keepers}
 }
 
 // Token returns the root token that is kept in a file, making one if there is none.

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tollgate/tollgate/client/batch"
+	"github.com/tollgate/tollgate/internal/front/health"
 	"github.com/tollgate/tollgate/internal/front/http1"
 	"github.com/tollgate/tollgate/internal/front/request"
 	"github.com/tollgate/tollgate/internal/gate"
@@ -18,18 +19,18 @@ import (
 	"github.com/tollgate/tollgate/internal/reply"
 )
 
-// New returns the port's handler. /readyz fails once draining is closed.
-func New(g *gate.Gate, trust request.Trust, metrics prometheus.Gatherer, draining <-chan struct{}) http1.Handler {
-	p := &port{gate: g, trust: trust, metrics: metrics, scrapes: make(chan struct{}, maxScrapes), draining: draining}
+// New returns the port's handler.
+func New(g *gate.Gate, trust request.Trust, metrics prometheus.Gatherer, readiness *health.Readiness) http1.Handler {
+	p := &port{gate: g, trust: trust, metrics: metrics, scrapes: make(chan struct{}, maxScrapes), readiness: readiness}
 	return p.serve
 }
 
 type port struct {
-	gate     *gate.Gate
-	trust    request.Trust
-	metrics  prometheus.Gatherer
-	scrapes  chan struct{}
-	draining <-chan struct{}
+	gate      *gate.Gate
+	trust     request.Trust
+	metrics   prometheus.Gatherer
+	scrapes   chan struct{}
+	readiness *health.Readiness
 }
 
 // A handler is the working space for one request at a time.
@@ -80,10 +81,12 @@ func (h *handler) route(r *http1.Request, w *http1.Response) (wait func()) {
 		return h.sessions(r, w)
 	case string(r.Path) == "/readyz":
 		h.ready(w)
+	case string(r.Path) == "/livez":
+		say(w, http.StatusOK, "alive\n")
 	case string(r.Path) == "/metrics":
 		return h.scrape(w)
 	default:
-		say(w, http.StatusNotFound, "A gate serves /v1/check, /v1/sessions, /readyz and /metrics.\n")
+		say(w, http.StatusNotFound, "A gate serves /v1/check, /v1/sessions, /readyz, /livez and /metrics.\n")
 	}
 	return nil
 }

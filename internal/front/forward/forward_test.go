@@ -14,6 +14,7 @@ import (
 	dto "github.com/prometheus/client_model/go"
 
 	"github.com/tollgate/tollgate/internal/front/forward"
+	"github.com/tollgate/tollgate/internal/front/health"
 	"github.com/tollgate/tollgate/internal/front/http1"
 	"github.com/tollgate/tollgate/internal/front/request"
 	"github.com/tollgate/tollgate/internal/gate/gatetest"
@@ -25,7 +26,8 @@ func staleServer(t testing.TB) string {
 	if err != nil {
 		t.Fatal(err)
 	}
-	server := http1.New(forward.New(gatetest.Stale(t), request.Trust{Facts: true}, noMetrics{}, nil), 100, nil)
+	g := gatetest.Stale(t)
+	server := http1.New(forward.New(g, request.Trust{Facts: true}, noMetrics{}, health.New(g)), 100, nil)
 	go server.Serve(l)
 	t.Cleanup(func() { server.Shutdown(context.Background()) })
 	return l.Addr().String()

@@ -13,18 +13,10 @@ import (
 const maxScrapes = 4
 
 func (p *port) ready(w *http1.Response) {
-	select {
-	case <-p.draining:
-		say(w, http.StatusServiceUnavailable, "draining\n")
-	default:
-		switch {
-		case !p.gate.Ready():
-			say(w, http.StatusServiceUnavailable, "no lease\n")
-		case !p.gate.Warm():
-			say(w, http.StatusServiceUnavailable, "waiting for a keeper of its own region\n")
-		default:
-			say(w, http.StatusOK, "ready\n")
-		}
+	if obstacle := p.readiness.Obstacle(); obstacle != "" {
+		say(w, http.StatusServiceUnavailable, obstacle+"\n")
+	} else {
+		say(w, http.StatusOK, "ready\n")
 	}
 }
 

@@ -45,8 +45,25 @@ func plainTTL(body []byte) (seconds uint64, ok bool) {
 	return seconds, err == nil
 }
 
+// original returns the method and body that the client sent. A proxy that cannot send a body twice,
+// such as Caddy, wraps them in the headers of a GET, so that it can try another gate.
+func original(r *http1.Request) (method, body []byte) {
+	if string(r.Method) != http.MethodGet {
+		return r.Method, r.Body
+	}
+	for _, h := range r.Headers {
+		if bytes.EqualFold(h.Name, []byte("X-Forwarded-Method")) {
+			method = h.Value
+		} else if bytes.EqualFold(h.Name, []byte("Tollgate-Forwarded-Body")) {
+			body = h.Value
+		}
+	}
+	return method, body
+}
+
 func (h *handler) sessions(r *http1.Request, w *http1.Response) (wait func()) {
-	start, end := string(r.Method) == http.MethodPost, string(r.Method) == http.MethodDelete
+	method, body := original(r)
+	start, end := string(method) == http.MethodPost, string(method) == http.MethodDelete
 	switch h.read(r); {
 	case !start && !end:
 		w.Status(http.StatusMethodNotAllowed)
@@ -59,7 +76,7 @@ func (h *handler) sessions(r *http1.Request, w *http1.Response) (wait func()) {
 	case end:
 		return func() { h.endSession(w) }
 	default:
-		if ttl, ok := readTTL(r.Body); ok {
+		if ttl, ok := readTTL(body); ok {
 			return func() { h.startSession(w, ttl) }
 		}
 		h.refuse(w, policy.BadRequest, errBody)

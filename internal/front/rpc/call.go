@@ -242,3 +242,17 @@ func (c *Call) AwaitRoom() error {
 }
 
 func (c *Call) full() bool { return c.unsent.Len() > maxUnsent || c.conn.full() }
+
+// Err says why a handler that is still sending should end the call: the peer has gone, or the server
+// is stopping. Until then it is nil.
+func (c *Call) Err() error {
+	c.conn.mu.Lock()
+	defer c.conn.mu.Unlock()
+	switch {
+	case c.gone:
+		return errGone
+	case c.conn.stopping.Err() != nil:
+		return errStopping
+	}
+	return nil
+}

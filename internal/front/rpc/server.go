@@ -42,7 +42,7 @@ var (
 	errStopping   = status.Error(codes.Unavailable, "the gate is stopping: send what is unanswered to another")
 	errTooLarge   = status.Error(codes.ResourceExhausted, "a message is over 1 MiB")
 	errCompressed = status.Error(codes.Unimplemented, "the gate takes no compressed messages")
-	errMethod     = status.Error(codes.Unimplemented, "a gate serves tollgate.v1.CheckService and Envoy's ext_authz, over gRPC")
+	errMethod     = status.Error(codes.Unimplemented, "a gate serves tollgate.v1.CheckService, Envoy's ext_authz and grpc.health.v1, over gRPC")
 	errCutShort   = status.Error(codes.Internal, "the request ends inside a message")
 	errGone       = status.Error(codes.Canceled, "the call was abandoned")
 )

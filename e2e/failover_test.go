@@ -1,0 +1,128 @@
+package e2e
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tollgate/tollgate/lab/cluster"
+)
+
+// Each proxy is given the two gates of one region and then a gate of another, since only a whole
+// region can be cut off. One of the three is always healthy, so no call may fail.
+func TestProxiesFailOver(t *testing.T) {
+	w := up(t, cluster.Options{Gates: 2})
+	first, second, distant := w.region(proxiedRegion).Gates[0], w.region(proxiedRegion).Gates[1], w.gate("us-east")
+	proxies := w.startProxies(first, second, distant)
+	_, key := w.customer()
+	tenant, limitedKey := w.customer()
+	w.publish(putLimit(tenant, "api", 1_000_000_000, aDay))
+
+	underLoad := func(name string, faults func(world)) {
+		w.step(name, func(w world) {
+			defer w.callThrough(proxies, key, limitedKey)()
+			time.Sleep(bound / 4)
+			faults(w)
+			w.whole()
+		})
+	}
+	underLoad("two gates are stale", func(w world) {
+		w.fault(cluster.Cut, proxiedRegion)
+		time.Sleep(2 * bound)
+		w.want(w.check(first, as(key)), "stale")
+		w.fault(cluster.Heal, proxiedRegion)
+	})
+	// The shorter pause ends before a proxy gives up on a call, and the gate wakes up without a lease.
+	for _, pause := range []time.Duration{bound + bound/8, 3 * bound} {
+		underLoad(fmt.Sprint("a gate is paused for ", pause), func(w world) {
+			w.fault(cluster.Pause, first.Name)
+			time.Sleep(pause)
+			w.fault(cluster.Resume, first.Name)
+		})
+	}
+	underLoad("two gates are killed", func(w world) {
+		w.fault(cluster.Kill, first.Name, distant.Name)
+		time.Sleep(bound)
+		w.fault(cluster.Start, first.Name, distant.Name)
+	})
+	underLoad("a client makes every gate answer 503", func(w world) {
+		for _, p := range proxies {
+			for range 10 {
+				w.want(p.raw("GET", "/", as(key).at(1<<50), ""), "version_ahead")
+			}
+		}
+		time.Sleep(bound / 4)
+	})
+	underLoad("a rolling upgrade", func(w world) {
+		w.fault(cluster.Stop, distant.Name)
+		for _, g := range []cluster.Gate{first, second, first, second} {
+			w.fault(cluster.Stop, g.Name)
+			w.fault(cluster.Start, g.Name)
+			w.eventually(func() error {
+				if a := send("GET", g.HTTP+"/readyz", call{}, ""); a.status != http.StatusOK {
+					return fmt.Errorf("%s is not ready: %v", g.Name, a)
+				}
+				return nil
+			})
+		}
+		w.fault(cluster.Start, distant.Name)
+		w.whole()
+		w.fault(cluster.Stop, w.keeper(proxiedRegion).Name)
+		w.fault(cluster.Start, w.keeper(proxiedRegion).Name)
+	})
+}
+
+// callThrough keeps calls of several kinds going through each proxy until stop is called. It fails
+// the test unless every one of them succeeded.
+func (w world) callThrough(proxies map[string]proxy, key, limitedKey string) (stop func()) {
+	const callers, gap = 3, 5 * time.Millisecond
+	passes := func(a answer, body string) bool {
+		e, ok := reached(a)
+		return ok && a.status == http.StatusOK && a.verdict == allow && e.Body == body && a.Get("Retry-After") == ""
+	}
+	kinds := map[string]func(proxy) (answer, bool){
+		"GET": func(p proxy) (answer, bool) {
+			a := p.raw("GET", "/", as(key), "")
+			return a, passes(a, "")
+		},
+		"POST with a limit": func(p proxy) (answer, bool) {
+			a := p.raw("POST", "/", as(limitedKey), "payload")
+			return a, passes(a, "payload")
+		},
+		"a new session": func(p proxy) (answer, bool) {
+			var s struct {
+				ExpiresAt time.Time `json:"expires_at"`
+			}
+			a := p.raw("POST", "/tollgate/sessions", as(key), "{\n\"ttl_seconds\": 86400\n}")
+			return a, a.status == http.StatusCreated && json.Unmarshal([]byte(a.body), &s) == nil && time.Until(s.ExpiresAt) > time.Hour
+		},
+	}
+	done := make(chan struct{})
+	var all sync.WaitGroup
+	for server, p := range proxies {
+		for kind, try := range kinds {
+			for range callers {
+				all.Go(func() {
+					var failed []answer
+					for calls := 1; ; calls++ {
+						if a, ok := try(p); !ok {
+							failed = append(failed, a)
+						}
+						select {
+						case <-time.After(gap):
+						case <-done:
+							if len(failed) > 0 {
+								w.Errorf("%s, %s: %d of %d failed, the first with %v", server, kind, len(failed), calls, failed[0])
+							}
+							return
+						}
+					}
+				})
+			}
+		}
+	}
+	return func() { close(done); all.Wait() }
+}

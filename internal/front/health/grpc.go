@@ -1,0 +1,108 @@
+package health
+
+import (
+	"cmp"
+	"time"
+
+	authv3 "github.com/envoyproxy/go-control-plane/envoy/service/auth/v3"
+	"google.golang.org/grpc/codes"
+	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tollgate/tollgate/api/tollgate/v1/tollgatev1connect"
+	"github.com/tollgate/tollgate/internal/front/rpc"
+)
+
+// The full names of the two methods.
+const (
+	CheckName = healthv1.Health_Check_FullMethodName
+	WatchName = healthv1.Health_Watch_FullMethodName
+)
+
+// watchEvery is how often a Watch looks for a change. It is a small part of notice.
+const watchEvery = 50 * time.Millisecond
+
+var (
+	errRequest = status.Error(codes.InvalidArgument, "the method takes one HealthCheckRequest")
+	errService = status.Error(codes.NotFound, "a gate has no such service")
+)
+
+// knownService reports whether a request names the whole server or one of its services.
+func knownService(msg []byte) (known bool, err error) {
+	var request healthv1.HealthCheckRequest
+	if proto.Unmarshal(msg, &request) != nil {
+		return false, errRequest
+	}
+	name := request.Service
+	return name == "" || name == tollgatev1connect.CheckServiceName || name == authv3.Authorization_ServiceDesc.ServiceName, nil
+}
+
+func (r *Readiness) status(known bool) healthv1.HealthCheckResponse_ServingStatus {
+	switch {
+	case !known:
+		return healthv1.HealthCheckResponse_SERVICE_UNKNOWN
+	case r.Obstacle() != "":
+		return healthv1.HealthCheckResponse_NOT_SERVING
+	}
+	return healthv1.HealthCheckResponse_SERVING
+}
+
+func encode(s healthv1.HealthCheckResponse_ServingStatus) []byte {
+	msg, _ := proto.Marshal(&healthv1.HealthCheckResponse{Status: s}) // one enum cannot fail
+	return msg
+}
+
+// Check returns the method that answers once.
+func (r *Readiness) Check() rpc.Method {
+	return rpc.Unary(func(msg []byte) ([]byte, error) {
+		if known, err := knownService(msg); !known {
+			return nil, cmp.Or(err, errService)
+		}
+		return encode(r.status(true)), nil
+	}, func() ([]byte, error) {
+		// A full port still answers. If it did not, a flood would make a proxy drop every gate.
+		return encode(r.status(true)), nil
+	})
+}
+
+// Watch returns the method that answers at once, and again at every change.
+func (r *Readiness) Watch() rpc.Method {
+	return rpc.Method{Stream: true, Open: func(c *rpc.Call) (rpc.Handler, error) {
+		return &watch{readiness: r, call: c, err: errRequest}, nil
+	}}
+}
+
+type watch struct {
+	readiness *Readiness
+	call      *rpc.Call
+	known     bool
+	err       error // nil once a good request has come
+}
+
+func (w *watch) Message(msg []byte, _ bool) { w.known, w.err = knownService(msg) }
+
+func (w *watch) Finish(err error) {
+	if err = cmp.Or(err, w.err); err != nil {
+		w.call.End(err)
+		return
+	}
+	go w.run()
+}
+
+func (w *watch) run() {
+	defer w.call.Flush()
+	sent := healthv1.HealthCheckResponse_UNKNOWN
+	for tick := time.Tick(watchEvery); ; <-tick {
+		err := w.call.Err() // before the status, so that a gate which is stopping says so first
+		if now := w.readiness.status(w.known); now != sent && w.call.HasRoom() {
+			sent = now
+			w.call.Send(encode(now))
+			w.call.Flush()
+		}
+		if err != nil {
+			w.call.End(err)
+			return
+		}
+	}
+}
