@@ -140,19 +140,20 @@ func idleCommand() *cobra.Command {
 // runFlags are the flags of a run and of its parts. Zero leaves a thing as the scenario has it.
 type runFlags struct {
 	run.Options
-	cluster        string
-	scale          float64
-	seed           uint64
-	duration       time.Duration
-	protocol, wan  string
-	gates, keepers int
-	noFaults       bool
+	cluster          string
+	scale            float64
+	seed             uint64
+	duration, warmUp time.Duration
+	protocol, wan    string
+	gates, keepers   int
+	noFaults         bool
 }
 
 func (f *runFlags) addScenario(flags *pflag.FlagSet) {
 	flags.Float64Var(&f.scale, "scale", 1, "multiply the data and the rates by this")
 	flags.Uint64Var(&f.seed, "seed", 0, "repeat the run that had this seed")
 	flags.DurationVar(&f.duration, "duration", 0, "play the scenario faster, or repeat its phases, to last this long")
+	flags.DurationVar(&f.warmUp, "warm-up", 0, "leave this much out of of_central, and of the cost of quota")
 	flags.StringVar(&f.protocol, "protocol", "", "stream or http")
 	flags.BoolVar(&f.noFaults, "no-faults", false, "leave out the scenario's faults")
 	flags.DurationVar(&f.ClockError, "clock-error", 0, "how far any machine's clock may be from true time")
@@ -180,6 +181,7 @@ func (f *runFlags) scenario(name string) (*scenario.Scenario, error) {
 	if s.Shrink(f.scale); f.duration != 0 {
 		s.Last(f.duration)
 	}
+	override(&s.WarmUp, f.warmUp)
 	if f.noFaults {
 		s.Faults, s.Chaos = nil, nil
 	}

@@ -53,17 +53,26 @@ func scrape(ctx context.Context, url string, totals map[string]float64) {
 	}
 }
 
-// Since returns how much each metric has risen over all nodes. It misses what a node did before it
-// last died.
-func (c Counters) Since(before Counters) map[string]float64 {
-	risen := map[string]float64{}
+// Since returns how much each has risen. It misses what a node did before it last died.
+func (c Counters) Since(before Counters) Counters {
+	risen := Counters{}
 	for node, totals := range c {
+		risen[node] = map[string]float64{}
 		for metric, total := range totals {
 			if earlier := before[node][metric]; earlier <= total {
 				total -= earlier
 			}
-			risen[metric] += total
+			risen[node][metric] = total
 		}
 	}
 	return risen
+}
+
+// Sum adds up a metric over all nodes, and reports whether any of them has it.
+func (c Counters) Sum(metric string) (sum float64, found bool) {
+	for _, totals := range c {
+		total, ok := totals[metric]
+		sum, found = sum+total, found || ok
+	}
+	return sum, found
 }

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/tollgate/tollgate/lab/record"
 	"github.com/tollgate/tollgate/lab/scenario"
@@ -29,6 +30,7 @@ type Set struct {
 	Seed   uint64
 	Groups []Group
 	Shapes []Shape
+	Crowd  *Population
 
 	s       *scenario.Scenario
 	tenants int      // in the crowd
@@ -41,6 +43,7 @@ type Set struct {
 type Group struct {
 	scenario.Tenant
 	First, Each, Size uint32 // Size tenants, with Each keys each from First on
+	Callers           *Population
 }
 
 // New lays out the data.
@@ -48,8 +51,14 @@ func New(s *scenario.Scenario, seed uint64) *Set {
 	d := &Set{Seed: seed, s: s, tenants: s.Data.Tenants.Int(), Shapes: shapes()}
 	d.ranks = math.Log(float64(d.tenants + 1))
 	next := uint32(0)
+	moves := rand.New(rand.NewPCG(s.Seed, 1<<61))
+	d.Crowd = &Population{Shape: s.Shape, Traffic: s.Traffic, Copies: 1, Draw: d.Rank}
+	d.Crowd.settle(d.tenants, d.Share, moves, s.Duration)
 	for _, t := range s.Tenants {
-		g := Group{t, next, uint32(t.Keys.Int()), uint32(t.Count.Int())}
+		size := t.Count.Int()
+		callers := &Population{Shape: t.Shape, Traffic: t.Traffic, Copies: float64(size), Draw: func(r *rand.Rand) int { return r.IntN(size) }}
+		callers.settle(size, func(int) float64 { return 1 / float64(size) }, moves, s.Duration)
+		g := Group{t, next, uint32(t.Keys.Int()), uint32(size), callers}
 		d.Groups, next = append(d.Groups, g), next+g.Each*g.Size
 	}
 	d.dead = uint32(max(2, s.Data.Keys.Int()/200))
@@ -82,15 +91,32 @@ func (d *Set) Key(r *rand.Rand, rank int) uint32 {
 	return d.first[rank] + uint32(u*u*float64(d.first[rank+1]-d.first[rank]))
 }
 
+// Ranks is the number of tenants in the crowd.
+func (d *Set) Ranks() int { return d.tenants }
+
+// FirstKey is the first key of a tenant of the crowd or, for the rank after the last, the first dead key.
+func (d *Set) FirstKey(rank int) uint32 { return d.first[rank] }
+
+// RankOf is the tenant that owns one of the crowd's first keys.
+func (d *Set) RankOf(key uint32) int {
+	after, _ := slices.BinarySearch(d.first, key+1)
+	return after - 1
+}
+
 // DeadKey draws a key that was revoked or had expired before the run.
 func (d *Set) DeadKey(r *rand.Rand) uint32 { return d.first[d.tenants] + r.Uint32N(d.dead) }
 
 // Key draws one of the group's keys.
 func (g *Group) Key(r *rand.Rand) uint32 { return g.First + r.Uint32N(g.Each*g.Size) }
 
+// KeyOf draws a key of one of the group's tenants.
+func (g *Group) KeyOf(r *rand.Rand, tenant int) uint32 {
+	return g.First + uint32(tenant)*g.Each + r.Uint32N(g.Each)
+}
+
 // GroupOf is the index of the group that owns a key, or len(Groups) for any other key.
 func (d *Set) GroupOf(key uint32) int {
-	for i := range d.Groups {
+	for i := 0; key < d.first[0]; i++ {
 		if g := &d.Groups[i]; key-g.First < g.Each*g.Size {
 			return i
 		}

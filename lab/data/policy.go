@@ -146,16 +146,23 @@ func PutLimit(l *tollgatev1.Limit) *tollgatev1.Change {
 const smallest = 10
 
 // Over reports whether a tenant of the crowd sends more than its limit.
-func (d *Set) Over(rank int) bool { return d.Limited(rank) && spread(rank, 3) < float64(d.s.Data.Over) }
+func (d *Set) Over(rank int) bool {
+	return d.s.Data.Plans == nil && d.Limited(rank) && spread(rank, 3) < float64(d.s.Data.Over)
+}
 
 // Limited reports whether a tenant of the crowd has a limit.
-func (d *Set) Limited(rank int) bool { return spread(rank, 2) < float64(d.s.Data.Limited) }
+func (d *Set) Limited(rank int) bool {
+	return d.s.Data.Plans != nil || spread(rank, 2) < float64(d.s.Data.Limited)
+}
 
 // LimitsOf sizes the limits of a tenant of the crowd by what it will send. One
 // in ten has a second, on the cost of its writes, and one in fifty a shadow.
 func (d *Set) LimitsOf(rank int) []*tollgatev1.Limit {
 	if !d.Limited(rank) {
 		return nil
+	}
+	if d.s.Data.Plans != nil {
+		return []*tollgatev1.Limit{NamedLimit(d.Tenant(rank), scenario.Limit{Name: "api", Limit: d.plan(rank), Window: time.Second})}
 	}
 	window, _ := time.ParseDuration(d.s.Data.Windows.Picker()(spread(rank, 5)))
 	rate, use := d.s.Traffic.Peak(wan.Regions...)*d.Share(rank), d.s.Data.Use
@@ -178,6 +185,17 @@ func (d *Set) LimitsOf(rank int) []*tollgatev1.Limit {
 		all = append(all, trial)
 	}
 	return all
+}
+
+// plan is the least plan that has room for a tenant of the crowd, or the greatest if none has.
+func (d *Set) plan(rank int) (limit scenario.Number) {
+	rate := d.s.Traffic.Peak(wan.Regions...) * d.Share(rank)
+	for _, limit = range d.s.Data.Plans {
+		if rate < scenario.PlanUse*float64(limit) {
+			break
+		}
+	}
+	return limit
 }
 
 // Samples names two tenants of the crowd whose spending is worth a chart: the

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/tollgate/tollgate/client/batch"
 	"github.com/tollgate/tollgate/internal/prefetch"
@@ -20,13 +21,16 @@ const (
 )
 
 // invent settles who makes a call, and what it asks.
-func (c *client) invent(p *pending, group *data.Group) {
+func (c *client) invent(p *pending) {
 	r, n := c.rand, uint32(data.Plain)
-	if group != nil {
-		p.Key = group.Key(r)
-	} else {
+	switch a := &p.origin; {
+	case a.group == nil:
 		c.pickCaller(p)
 		n = uint32(len(c.shapes))
+	case a.tenant == anyTenant:
+		p.Key = a.group.Key(r)
+	default:
+		p.Key = a.group.KeyOf(r, a.tenant)
 	}
 	n = r.Uint32N(n)
 	s := &c.shapes[n].call
@@ -36,7 +40,8 @@ func (c *client) invent(p *pending, group *data.Group) {
 	}
 }
 
-// pickCaller draws one of the crowd, by the scenario's mix.
+// pickCaller draws one of the crowd, by the scenario's mix. The calls that are aimed at something, such
+// as a change or a new session, belong to the tenant of that thing, even if they had another.
 func (c *client) pickCaller(p *pending) {
 	r, mix := c.rand, &c.Scenario.Mix
 	u := r.Float64()
@@ -64,7 +69,11 @@ func (c *client) pickCaller(p *pending) {
 		}
 		p.Token = c.latest.Load()
 	}
-	p.Key = c.Data.Key(r, c.Data.Rank(r))
+	rank := p.origin.tenant
+	if rank == anyTenant {
+		rank = c.Data.Rank(r)
+	}
+	p.Key = c.Data.Key(r, rank)
 }
 
 // pickSession draws a live session, or once in a hundred one that is not to be honored.
@@ -79,18 +88,35 @@ func (c *client) pickSession(p *pending) bool {
 		return ok
 	}
 	i := r.IntN(max(1, len(c.Sessions)+favour*c.settled.len()))
-	if i < len(c.Sessions) {
-		i, c.nextSession = c.nextSession, i // each is used a draw later, by when it is in the cache
-		prefetch.Value(&c.Sessions[c.nextSession])
-		return p.present(&c.Sessions[i])
+	if i >= len(c.Sessions) {
+		return p.present(c.newSession(p.origin))
 	}
-	return p.present(c.settled.at((i - len(c.Sessions)) / favour))
+	if rank := p.origin.tenant; rank != anyTenant {
+		own := c.Sessions[c.firstSession[rank]:c.firstSession[rank+1]]
+		return len(own) > 0 && p.present(&own[r.IntN(len(own))])
+	}
+	i, c.nextSession = c.nextSession, i // each is used a draw later, by when it is in the cache
+	prefetch.Value(&c.Sessions[c.nextSession])
+	return p.present(&c.Sessions[i])
+}
+
+// newSession draws one that was made during the run, of a tenant that would call this region. It may find none.
+func (c *client) newSession(a arrival) *Session {
+	const tries = 32
+	for range tries {
+		s := c.settled.at(c.rand.IntN(max(1, c.settled.len())))
+		if s == nil || a.tenant == anyTenant || c.Data.Crowd.Arrives(c.rand, c.Data.RankOf(s.Key), time.Duration(a.at-c.Start), c.region) {
+			return s
+		}
+	}
+	return nil
 }
 
 // pending is a call from when it is drawn until it is recorded.
 type pending struct {
 	record.Call
 	id      uint64 // its place in the table, and above that how often the place has been used
+	origin  arrival
 	session []byte
 	link    *link
 }
@@ -137,6 +163,7 @@ type answer struct {
 	at              int64
 	version         uint64
 	tenant, session record.Digest
+	retryAfter      uint32 // seconds
 	status          uint16
 	reason          record.Reason
 	charged         uint8

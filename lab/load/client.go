@@ -7,10 +7,7 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/internal/clock"
-	"github.com/tollgate/tollgate/internal/pki"
-	"github.com/tollgate/tollgate/lab/data"
 	"github.com/tollgate/tollgate/lab/record"
-	"github.com/tollgate/tollgate/lab/scenario"
 )
 
 // A client stands for one proxy, and for the many users behind it.
@@ -21,13 +18,15 @@ import (
 // which saves a wake-up for each. Once its tables have grown, it allocates nothing.
 type client struct {
 	*Driver
-	id      uint32
-	region  string
-	portion float64 // of its region's traffic
-	rand    *rand.Rand
-	writer  *record.CallWriter
+	id uint32
+	seat
+	rand   *rand.Rand
+	writer *record.CallWriter
 
-	flows   []flow
+	sources []*source
+	agenda  agenda
+	now     int64  // of the tick that is being drawn
+	target  *link  // where the calls of that tick go
 	drawn   int64  // the time up to which calls have been drawn
 	version uint64 // the highest that it has seen
 
@@ -40,33 +39,26 @@ type client struct {
 	effort Effort
 }
 
-// A flow is the crowd's traffic or a group's: a Poisson process whose rate varies.
-type flow struct {
-	phases scenario.Phases
-	group  *data.Group // nil for the crowd
-	rate   float64     // calls a nanosecond
-	gap    float64     // until the next call, in calls' worth of time
-}
-
 const (
 	tendEvery = int64(5 * time.Millisecond)
 	// stride is the most of the schedule that is drawn between two sends, when catching up.
 	stride = int64(2 * time.Millisecond)
 )
 
-// play runs the nth client of a gate.
-func (d *Driver) play(ctx context.Context, home, n int, portion float64) (_ Effort, err error) {
-	c := &client{Driver: d, id: uint32(n*len(d.gates) + home), region: pki.Region(d.gates[home].Name), portion: portion, drawn: d.Start}
+// play runs one client of a gate.
+func (d *Driver) play(ctx context.Context, home int, at seat) (_ Effort, err error) {
+	c := &client{Driver: d, id: uint32(at.nth*len(d.gates) + home), seat: at, drawn: d.Start}
 	if c.writer, err = record.NewCallWriter(d.Record, fmt.Sprint("client-", c.id)); err != nil {
 		return Effort{}, err
 	}
 	c.rand = d.random(firstClientStream + c.id)
-	c.flows = []flow{{phases: d.Scenario.Traffic, gap: c.rand.ExpFloat64()}}
+	c.addSource(d.Data.Crowd, nil, len(d.Data.Groups))
 	for i := range d.Data.Groups {
 		g := &d.Data.Groups[i]
-		c.flows = append(c.flows, flow{phases: g.Traffic, group: g, gap: c.rand.ExpFloat64()})
+		c.addSource(g.Callers, g, i)
+		c.addBursts(g, i)
 	}
-	c.links = d.preferences(home, n)
+	c.links = d.preferences(home, at.nth)
 	c.connect(c.links[0], record.Now())
 	c.loop(ctx)
 	for _, l := range c.links {
@@ -88,7 +80,6 @@ func (c *client) loop(ctx context.Context) {
 				return
 			}
 			c.tend(now)
-			c.setRates()
 		}
 		next := c.draw(now)
 		for _, l := range c.links {
@@ -96,56 +87,46 @@ func (c *client) loop(ctx context.Context) {
 				next = min(next, now)
 			}
 		}
-		if c.drawn >= min(now, c.end) {
+		if c.drawn >= now {
 			next = max(min(next, now+tendEvery), now+int64(c.Scenario.Clients.Tick))
 			clock.Nap(time.Duration(next - record.Now()))
 		}
 	}
 }
 
-func (c *client) setRates() {
-	for i := range c.flows {
-		f := &c.flows[i]
-		f.rate = f.phases.At(time.Duration(c.drawn-c.Start), c.region).Calls * c.portion / 1e9
-		if f.group != nil {
-			f.rate *= float64(f.group.Size)
-		}
-	}
-}
-
 // draw queues the calls that are due, and returns when the next one is.
 func (c *client) draw(now int64) (next int64) {
-	from, to := c.drawn, min(now, c.end, c.drawn+stride)
-	if to <= from {
-		return max(c.Start, now+int64(time.Millisecond))
+	if now < c.Start {
+		return c.Start
 	}
-	c.drawn, next = to, to+tendEvery
-	l := c.route(now)
-	for i := range c.flows {
-		f := &c.flows[i]
-		if f.rate == 0 {
-			continue
+	c.now, c.target = now, c.route(now)
+	c.drawn = min(now, c.drawn+stride)
+	next = c.drawn + tendEvery
+	for _, s := range c.sources {
+		if c.drawFrom(s, min(c.drawn, c.end-1)); s.drawn < c.end {
+			next = min(next, s.drawn)
 		}
-		span := f.rate * float64(to-from)
-		for ; f.gap < span; f.gap += c.rand.ExpFloat64() {
-			c.issue(l, f, from+int64(f.gap/f.rate), now)
-		}
-		f.gap -= span
-		next = min(next, to+int64(min(f.gap/f.rate, float64(tendEvery))))
+	}
+	for len(c.agenda) > 0 && c.agenda[0].at <= c.drawn {
+		c.issue(c.agenda.takeFirst())
+	}
+	if len(c.agenda) > 0 {
+		next = min(next, c.agenda[0].at)
 	}
 	return next
 }
 
-func (c *client) issue(l *link, f *flow, at, now int64) {
+// issue makes a call of an arrival, and queues it.
+func (c *client) issue(a arrival) {
 	c.effort.Calls++
-	if lag := time.Duration(now - at); lag > 2*time.Millisecond {
+	if lag := time.Duration(c.now - a.at); lag > 2*time.Millisecond {
 		c.effort.Behind++
 		c.effort.WorstLag = max(c.effort.WorstLag, lag)
 	}
 	p := c.calls.take()
-	p.Scheduled, p.Client, p.Gate = at, c.id, l.gate
-	c.invent(p, f.group)
-	c.enqueue(l, p)
+	p.origin, p.Scheduled, p.Client, p.Retry = a, a.at, c.id, a.retry == isRetry
+	c.invent(p)
+	c.enqueue(c.target, p)
 }
 
 // answered completes a call, unless it has been given up.
@@ -158,6 +139,7 @@ func (c *client) answered(a *answer) {
 	p.Tenant, p.SessionID, p.Windows = a.tenant, a.session, a.windows[:a.charged]
 	c.version = max(c.version, a.version)
 	p.link.heard(a)
+	c.retryLater(p, a)
 	c.finish(p)
 }
 

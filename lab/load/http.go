@@ -66,6 +66,8 @@ func readAnswer(r *bufio.Reader, a *answer) (closing bool, err error) {
 			closing = string(value) == "close"
 		case "tollgate-reason":
 			a.reason = record.ParseReason(value)
+		case "retry-after":
+			a.retryAfter = uint32(number(value))
 		case "tollgate-version":
 			a.version = number(value)
 		case "tollgate-tenant":

@@ -183,8 +183,8 @@ func (c *client) probe(l *link, now int64) {
 	}
 	l.probed = now
 	p := c.calls.take()
-	p.Scheduled, p.Client = now, c.id
-	c.invent(p, nil)
+	p.origin, p.Scheduled, p.Client = arrival{at: now, tenant: anyTenant}, now, c.id
+	c.invent(p)
 	if key := c.changed.at(c.rand.IntN(max(1, c.changed.len()))); key != nil && p.Session == 0 && c.rand.IntN(2) == 0 {
 		p.Key = *key // a gate that has been away is likeliest to be wrong about these
 	}

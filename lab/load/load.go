@@ -27,13 +27,14 @@ import (
 	"github.com/tollgate/tollgate/lab/data"
 	"github.com/tollgate/tollgate/lab/record"
 	"github.com/tollgate/tollgate/lab/scenario"
+	"github.com/tollgate/tollgate/lab/wan"
 )
 
 // A Job is one process's part in a run.
 type Job struct {
 	Scenario *scenario.Scenario
 	Data     *data.Set
-	Sessions []Session // made before the run
+	Sessions []Session // made before the run; see SortSessions
 	Cluster  *cluster.Cluster
 	Redis    *Redis // if set, it is asked in place of every gate
 	// For names the regions or gates whose clients this process plays; none means
@@ -70,6 +71,8 @@ type Driver struct {
 	shapes []shape
 	end    int64
 
+	firstSession []int // see indexSessions; only if the crowd has a shape
+
 	// What one part of the load tells the others, as users do.
 	latest  highest       // version
 	changed ring[uint32]  // keys that changes bear on
@@ -94,6 +97,9 @@ func NewDriver(job Job) (d *Driver, err error) {
 	}
 	if len(d.homes) == 0 {
 		return nil, fmt.Errorf("%v names no region and no gate of the cluster", job.For)
+	}
+	if !job.Scenario.Shape.Plain() {
+		d.firstSession = indexSessions(job.Data, job.Sessions)
 	}
 	socket.Reserve(4 * maxVisits)
 	d.operator = newOperator(d)
@@ -131,17 +137,22 @@ func (d *Driver) Drive(ctx context.Context) (Effort, error) {
 	var total Effort
 	for _, home := range d.homes {
 		region := pki.Region(d.gates[home].Name)
-		neighbours := 0
-		for _, g := range d.gates {
+		at := seat{region: slices.Index(wan.Regions, region)}
+		for i, g := range d.gates {
+			if i == home {
+				at.gate = at.neighbours
+			}
 			if pki.Region(g.Name) == region {
-				neighbours++
+				at.neighbours++
 			}
 		}
-		n := d.clientsFor(region, neighbours)
-		defer reserve(n)()
-		for i := range n {
+		at.each = d.clientsFor(region, at.neighbours)
+		defer reserve(at.each)()
+		for nth := range at.each {
+			at := at
+			at.nth = nth
 			all.Go(func() error {
-				effort, err := d.play(ctx, home, i, 1/float64(n*neighbours))
+				effort, err := d.play(ctx, home, at)
 				mu.Lock()
 				defer mu.Unlock()
 				total.Add(effort)
@@ -164,7 +175,7 @@ func (d *Driver) clientsFor(region string, gates int) int {
 	for _, g := range d.Data.Groups {
 		peak += float64(g.Size) * g.Traffic.Peak(region)
 	}
-	return int(math.Ceil(peak / float64(gates) / capacity[d.Scenario.Clients.Protocol]))
+	return max(1, int(math.Ceil(peak/float64(gates)/capacity[d.Scenario.Clients.Protocol])))
 }
 
 // every calls step at intervals from the start of the run to its end, with the

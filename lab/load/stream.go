@@ -245,7 +245,7 @@ var reasons = func() (all [256]record.Reason) {
 }()
 
 func (a *answer) fill(got *batch.Answer) {
-	a.id, a.version = got.ID, got.Version
+	a.id, a.version, a.retryAfter = got.ID, got.Version, got.RetryAfter
 	a.status, a.reason = uint16(got.Reason.Status()), reasons[min(uint32(got.Reason), 255)]
 	a.tenant, a.session = record.DigestOf(got.Tenant), record.DigestOf(got.SessionID)
 	if got.Reason == batch.Allowed {

@@ -20,6 +20,7 @@ type Call struct {
 	HasAmount bool
 	Token     uint64 // Tollgate-Min-Version; zero means none
 	MaxWait   uint32 // Tollgate-Max-Wait, in milliseconds; zero means not given
+	Retry     bool   // it repeats a call that was refused
 
 	Status    uint16 // zero if no answer came
 	Reason    Reason

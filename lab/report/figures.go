@@ -29,10 +29,13 @@ var (
 		"first_time_up": percent, "stale": Count, "stale_up": Count, "stale_elsewhere": Count, "pause": duration, "recovery": duration,
 		"change_p99": duration, "session_p99": duration, "sessions_per_second": Count,
 		"gate_memory": size, "keeper_memory": size, "wan_bytes_per_second": size,
-		"moves": Count, "quota_entries_per_second": Count, "wants_per_second": Count, "waited": percent,
+		"moves": Count, "log_records_per_second": Count, "region_records_per_second": Count, "world_records_per_second": Count,
+		"quota_wan_bytes_per_second": size, "waited": percent, "busiest_holder": times,
+		"counts": yesOrNo, "edge_p99": duration, "edge_p99_excess": duration,
 	}
 	ofCalls     = map[string]func(float64) string{"p50": duration, "p99": duration, "p99.9": duration, "late": percent}
 	ofAdmission = map[string]func(float64) string{"first_time": percent, "over_share": percent}
+	ofSpan      = map[string]func(float64) string{"of_central": percent, "refused": Count}
 	ofTenant    = map[string]func(float64) string{"worst_window": percent, "later_windows": percent, "refused_for": duration}
 )
 
@@ -53,8 +56,8 @@ func catalogue(s *scenario.Scenario) map[string]func(float64) string {
 			}
 		}
 	}
-	add("", ofRun, ofCalls, ofAdmission)
-	add(scenario.Crowd, ofCalls, ofAdmission)
+	add("", ofRun, ofCalls, ofAdmission, ofSpan)
+	add(scenario.Crowd, ofCalls, ofAdmission, ofSpan)
 	add(floor, ofCalls)
 	for _, region := range wan.Regions {
 		add(region, ofCalls)
@@ -64,9 +67,28 @@ func catalogue(s *scenario.Scenario) map[string]func(float64) string {
 		add(window, ofAdmission)
 	}
 	for _, t := range s.Tenants {
-		add(t.Name, ofCalls, ofAdmission, ofTenant)
+		add(t.Name, ofCalls, ofAdmission, ofSpan, ofTenant)
+	}
+	for _, name := range barFigures(s) {
+		if figure, span, _ := scenario.CutSpan(name); span != nil && all[figure] != nil {
+			all[name] = ofSpan[figure[strings.LastIndex(figure, ".")+1:]]
+		}
 	}
 	return all
+}
+
+// barFigures lists the figures that the scenario's bars name.
+func barFigures(s *scenario.Scenario) (names []string) {
+	for _, bar := range s.AllBars() {
+		c, malformed := bar.Parse()
+		if malformed != nil {
+			continue
+		}
+		if names = append(names, c.Figure); c.Bound == nil {
+			names = append(names, c.Against)
+		}
+	}
+	return names
 }
 
 func scoped(scope, name string) string { return strings.TrimPrefix(scope+"."+name, ".") }
@@ -74,9 +96,9 @@ func scoped(scope, name string) string { return strings.TrimPrefix(scope+"."+nam
 // CheckBars refuses bars on figures that do not exist.
 func CheckBars(s *scenario.Scenario) (err error) {
 	known := catalogue(s)
-	for _, bar := range s.AllBars() {
-		if name, _, malformed := bar.Parse(); malformed == nil && known[name] == nil {
-			err = errors.Join(err, fmt.Errorf("bar %q: there is no figure called %s: docs/lab.md lists them", bar, name))
+	for _, name := range barFigures(s) {
+		if known[name] == nil {
+			err = errors.Join(err, fmt.Errorf("a bar names %s, and there is no such figure: docs/lab.md lists them", name))
 		}
 	}
 	return err
@@ -90,7 +112,9 @@ func (r *run) measure() {
 	r.measureCalls(f)
 	r.measureAdmission(f)
 	r.measureChanges(f)
+	r.measureReplays(f)
 	r.measureQuota(f)
+	r.measureEdges(f)
 	r.measureRefusals(f)
 	if u := r.Usage; u.cpu > 0 {
 		f["per_cpu_second"] = f["rate"] * r.Seconds / u.cpu.Seconds()
@@ -166,10 +190,19 @@ func plus(a, b verify.Admission, times int64) verify.Admission {
 	return verify.Admission{Within: a.Within + times*b.Within, Allowed: a.Allowed + times*b.Allowed, Owed: a.Owed + times*b.Owed, Got: a.Got + times*b.Got}
 }
 
+// Limiting everybody is fast and keeps every promise, so a run's speed counts only if it admitted this much.
+const (
+	countsFirstTime = 0.998
+	countsOverShare = 0.95
+)
+
 func (r *run) measureAdmission(f figures) {
 	v := r.Input.Verdict
 	if f.admission("", v.Admission); v.Admission.Within > 0 {
 		f["first_time_up"] = v.Admission.FirstTimeUp()
+	}
+	if f["counts"] = 0; v.Admission.FirstTime() >= countsFirstTime && v.Admission.OverShare() >= countsOverShare {
+		f["counts"] = 1
 	}
 	for seconds, name := range windowNames {
 		f.admission(name, v.ByWindow[seconds])
@@ -196,17 +229,6 @@ func (r *run) measureAdmission(f figures) {
 			if harm >= 0 && r.seconds(w.Start*1e9) >= r.Faults[harm].At+10 {
 				f.least(scoped(s.Tenant, "later_windows"), share)
 			}
-		}
-	}
-}
-
-func (r *run) measureQuota(f figures) {
-	for _, p := range r.Processes {
-		if q := p.Quota; len(q) > 0 && f["rate"] > 0 {
-			f["moves"] = q["tollgate_keeper_quota_moves_total"]
-			f["quota_entries_per_second"] = q["tollgate_keeper_quota_entries_total"] / r.Seconds
-			f["wants_per_second"] = q["tollgate_gate_quota_wants_total"] / r.Seconds
-			f["waited"] = q["tollgate_gate_quota_waits_total"] / r.Seconds / f["rate"]
 		}
 	}
 }
@@ -265,6 +287,10 @@ func Count(n float64) string {
 }
 
 func cores(n float64) string { return fmt.Sprintf("%.2f", n) }
+
+func times(n float64) string { return fmt.Sprintf("%.2f times", n) }
+
+func yesOrNo(n float64) string { return map[bool]string{true: "yes", false: "no"}[n != 0] }
 
 func percent(share float64) string { return fmt.Sprintf("%.3f%%", 100*share) }
 

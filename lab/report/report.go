@@ -35,8 +35,8 @@ type Process struct {
 	Start  int64
 	Effort load.Effort
 	Usage  []Sample
-	Quota  map[string]float64 // how far the nodes' counters rose, by metric
-	Silent []string           // keepers that took no change after the run, though every fault was repaired
+	Quota  cluster.Counters // how far they rose after the warm-up
+	Silent []string         // keepers that took no change after the run, though every fault was repaired
 	// ClockStep is how far the system's clock was stepped while it ran.
 	ClockStep time.Duration
 }
@@ -98,6 +98,17 @@ func Watched(d *data.Set) []string {
 	return ids
 }
 
+// Groups maps each named tenant's id to its name in the scenario.
+func Groups(d *data.Set) map[string]string {
+	names := map[string]string{}
+	for _, g := range d.Groups {
+		for _, id := range d.Members(&g) {
+			names[id] = g.Name
+		}
+	}
+	return names
+}
+
 // run is a run as it has been measured.
 type run struct {
 	Input
@@ -126,6 +137,7 @@ func Build(in Input) (*Report, error) {
 		return nil, err
 	}
 	r.Spending, r.Faults = r.spending(), r.marks()
+	r.Report.Verdict.Windows = nil // Spending has their sums, and thousands of tenants would swell the files
 	r.measure()
 	r.judge()
 	return r.Report, nil
@@ -195,6 +207,18 @@ func (r *run) marks() []Mark {
 	return marks
 }
 
+const missedBar = "it missed the bar"
+
+func (r *run) hold(bar scenario.Bar) Bar {
+	c, _ := bar.Parse() // the scenario is valid
+	v, measured := r.Figures[c.Figure]
+	got := cmp.Or(v.Text, "not measured")
+	if other, known := r.Figures[c.Against]; c.Bound == nil {
+		c.Bound, measured, got = new(scenario.Number(other.Value)), measured && known, got+" against "+r.Text(c.Against)
+	}
+	return Bar{bar, got, measured && c.Holds(v.Value, float64(*c.Bound)), !r.PromisesOnly}
+}
+
 func (r *run) judge() {
 	fail := func(format string, args ...any) { r.Failures = append(r.Failures, fmt.Sprintf(format, args...)) }
 	warn := func(format string, args ...any) { r.Warnings = append(r.Warnings, fmt.Sprintf(format, args...)) }
@@ -209,11 +233,9 @@ func (r *run) judge() {
 		fail("no call was decided, so nothing was tested")
 	}
 	for _, bar := range r.Input.Scenario.AllBars() {
-		name, holds, _ := bar.Parse() // the scenario is valid
-		v, measured := r.Figures[name]
-		b := Bar{bar, cmp.Or(v.Text, "not measured"), measured && holds(v.Value), !r.PromisesOnly}
+		b := r.hold(bar)
 		if r.Bars = append(r.Bars, b); b.Binds && !b.Met {
-			fail("the bar %q was missed: %s", bar, b.Got)
+			fail("%s %q: %s", missedBar, bar, b.Got)
 		}
 	}
 	if g := r.Generator; !g.KeptUp() {

@@ -69,12 +69,7 @@ type Spending struct {
 }
 
 func (r *run) spending() []Spending {
-	label := map[string]string{}
-	for _, g := range r.Data.Groups {
-		for _, id := range r.Data.Members(&g) {
-			label[id] = g.Name
-		}
-	}
+	label := Groups(r.Data)
 	all := []Spending{}
 	for _, w := range r.Input.Verdict.Windows {
 		w.Tenant = cmp.Or(label[w.Tenant], "tenant "+strings.TrimPrefix(w.Tenant, r.Data.Prefix()))

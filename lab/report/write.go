@@ -11,6 +11,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"text/tabwriter"
 )
 
@@ -58,19 +59,22 @@ func (r *Report) Print(w io.Writer) {
 	}
 	fmt.Fprintf(table, "\ncores: %s, and %s for the lab; memory: a gate %s, a keeper %s; between regions: %s a second\n",
 		r.Text("cores"), r.Text("lab_cores"), r.Text("gate_memory"), r.Text("keeper_memory"), r.Text("wan_bytes_per_second"))
-	fmt.Fprintf(table, "quota: %s moves, in %s log entries a second; %s of decisions waited for a keeper\n",
-		r.Text("moves"), r.Text("quota_entries_per_second"), r.Text("waited"))
+	fmt.Fprintf(table, "quota, a second: %s records inside regions, %s in the log, and %s (%s) between regions\n",
+		r.Text("region_records_per_second"), r.Text("log_records_per_second"), r.Text("world_records_per_second"), r.Text("quota_wan_bytes_per_second"))
+	fmt.Fprintf(table, "quota: %s of what one central counter allows; %s of decisions waited, and the busiest holder served %s its part\n",
+		r.Text("of_central"), r.Text("waited"), r.Text("busiest_holder"))
 	fmt.Fprintf(table, "acknowledged, p99: a change in %s, a session in %s\n\n", r.Text("change_p99"), r.Text("session_p99"))
-	for _, b := range r.Bars {
-		fmt.Fprintf(table, "%s\t%s\t%s\n", b.Outcome(), b.Bar, b.Got)
-	}
+	printBars(table, r.Bars)
 	table.Flush()
 	for _, warning := range r.Warnings {
 		fmt.Fprintln(w, warning)
 	}
 	for _, failure := range r.Failures {
-		fmt.Fprintln(w, "FAILED:", failure)
+		if !strings.HasPrefix(failure, missedBar) { // those have just been shown
+			fmt.Fprintln(w, "FAILED:", failure)
+		}
 	}
+	fmt.Fprintf(w, "\nthe run counts: %s (%s allowed first time, and %s to those over their limit)", r.Text("counts"), r.Text("first_time"), r.Text("over_share"))
 	fmt.Fprintf(w, "\n%s %s (seed %d, scale %g)\n", r.Scenario, map[bool]string{true: "passed", false: "FAILED"}[r.Passed], r.Seed, r.Scale)
 	fmt.Fprintf(w, "%.0f decisions/s\n", r.Figures["rate"].Value)
 	if v, ok := r.Figures["per_cpu_second"]; ok {

@@ -72,6 +72,9 @@ func (o Options) job(part []string, start time.Time) (job load.Job, err error) {
 	if job.Sessions, err = readSessions(o.path(sessionsFile)); err != nil {
 		return job, err
 	}
+	if !s.Shape.Plain() {
+		load.SortSessions(job.Sessions)
+	}
 	debug.FreeOSMemory() // seeding's garbage is not to be collected on the clock
 	if start.IsZero() {
 		align := int64(max(s.Align, time.Second))
@@ -106,9 +109,9 @@ func (o Options) watch(ctx context.Context, job load.Job, usage bool) (samples [
 	return samples
 }
 
-// countQuota reads the nodes' counters just outside the run, so as to cost it nothing.
-func (o Options) countQuota(ctx context.Context, job load.Job) map[string]float64 {
-	load.SleepUntil(ctx, job.Start-int64(300*time.Millisecond))
+// countQuota reads the nodes' counters just before the warm-up ends, and just after the run.
+func (o Options) countQuota(ctx context.Context, job load.Job) cluster.Counters {
+	load.SleepUntil(ctx, job.Start+int64(job.Scenario.WarmUp-300*time.Millisecond))
 	before := o.Cluster.Counters(ctx)
 	load.SleepUntil(ctx, job.Start+int64(job.Scenario.Duration))
 	return o.Cluster.Counters(ctx).Since(before)
@@ -144,7 +147,7 @@ func (o Options) measureFloor(ctx context.Context, job load.Job, name string) er
 	s := *job.Scenario
 	rate := scenario.Number(min(max(s.Traffic.Peak(wan.Regions...)/20, 500), 10_000))
 	s.Traffic = scenario.Phases{{Rate: &rate, Sessions: new(scenario.Number), Regions: scenario.Weights{region: 1}}}
-	s.Tenants, s.Changes = nil, scenario.Changes{}
+	s.Tenants, s.Changes, s.Shape.Home, s.Shape.Clump = nil, scenario.Changes{}, 0, 1
 	job.Scenario, job.Data, job.For, job.Record = &s, data.New(&s, s.Seed), nil, o.path(recordDir, floorPrefix+name)
 	job.Cluster = &cluster.Cluster{Regions: []cluster.Region{{Name: region, Gates: []cluster.Gate{gate}}}}
 	driver, err := load.NewDriver(job)

@@ -22,5 +22,6 @@ func (o Options) Replay() (job load.Job, err error) {
 	}
 	job = load.Job{Scenario: &s, Data: data.New(&s, p.DataSeed)}
 	job.Sessions, err = readSessions(o.path(sessionsFile))
+	load.SortSessions(job.Sessions)
 	return job, err
 }

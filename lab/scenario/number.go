@@ -69,22 +69,3 @@ func (w Weights) Picker() func(u float64) string {
 		return names[i]
 	}
 }
-
-// A Bar is a condition on one figure of the report, such as "p99.9 < 5ms".
-type Bar string
-
-var comparisons = map[string]func(a, b float64) bool{
-	"<": func(a, b float64) bool { return a < b }, "<=": func(a, b float64) bool { return a <= b },
-	">": func(a, b float64) bool { return a > b }, ">=": func(a, b float64) bool { return a >= b },
-	"=": func(a, b float64) bool { return a == b },
-}
-
-// Parse returns the name of the bar's figure, and the test of its value.
-func (b Bar) Parse() (figure string, holds func(float64) bool, err error) {
-	words := strings.Fields(string(b))
-	if len(words) != 3 || comparisons[words[1]] == nil {
-		return "", nil, fmt.Errorf("bar %q: write a figure, one of < <= = >= >, and a number, as in \"p99.9 < 5ms\"", b)
-	}
-	bound, err := ParseNumber(words[2])
-	return words[0], func(v float64) bool { return comparisons[words[1]](v, float64(bound)) }, err
-}

@@ -57,8 +57,10 @@ func (s *Scenario) fill() {
 	for _, ps := range s.allTraffic() {
 		ps.inherit()
 	}
+	s.Shape.fill()
 	for i := range s.Tenants {
 		t := &s.Tenants[i]
+		t.Shape.fill()
 		t.Count, t.Keys = cmp.Or(t.Count, 1), cmp.Or(t.Keys, 100)
 		for j := range t.Limits {
 			t.Limits[j].Name = cmp.Or(t.Limits[j].Name, "api")
@@ -91,7 +93,9 @@ func (s *Scenario) Validate() error {
 	f.add(s.Cluster.WAN.Validate())
 	f.oneOf("protocol", s.Clients.Protocol, Stream, HTTP)
 	f.require(s.Clients.Tick > 0 && s.Clients.Timeout > 0, "clients: tick and timeout must be above zero")
+	f.require(s.WarmUp >= 0 && s.WarmUp < max(s.Duration, 1), "warm_up must end within the run")
 	f.data(s)
+	f.shape(s.Shape)
 	for _, ps := range s.allTraffic() {
 		f.phases(ps)
 	}
@@ -101,7 +105,7 @@ func (s *Scenario) Validate() error {
 		f.add(network.Validate())
 	}
 	for _, bar := range s.AllBars() {
-		_, _, err := bar.Parse()
+		_, err := bar.Parse()
 		f.add(err)
 	}
 	if err := errors.Join(f...); err != nil {
@@ -139,6 +143,7 @@ func (f *flaws) data(s *Scenario) {
 	f.require(len(d.Use) == 2 && 0 < d.Use[0] && d.Use[0] <= d.Use[1], "data: write use as a range, like [5%%, 80%%]")
 	f.require(m.Unknown+m.Dead+m.Changed+m.Sessions+m.Hops <= 1, "mix: unknown, dead, changed, sessions and hops add up to over 100%%")
 	f.require(m.SessionTTL >= time.Second, "mix: session_ttl must be a second or more")
+	f.require(slices.IsSorted(d.Plans), "data: write the plans in rising order")
 	f.weights("region", d.SessionsIn, wan.Regions...)
 	f.weights("window", d.Windows, "1s", "10s", "1m", "1h", "24h")
 	f.weights("kind of change", s.Changes.Kinds, slices.Sorted(maps.Keys(usualKinds))...)
@@ -151,7 +156,8 @@ func (f *flaws) phases(ps Phases) {
 	}
 }
 
-var tenantName = regexp.MustCompile(`^[a-z][a-z0-9-]{0,30}$`)
+// A name such as "row/column" puts the tenant's bars in a table.
+var tenantName = regexp.MustCompile(`^[a-z][a-z0-9-]{0,30}(/[a-z0-9-]{1,30})?$`)
 
 func (f *flaws) tenants(s *Scenario) {
 	var names []string
@@ -165,6 +171,11 @@ func (f *flaws) tenants(s *Scenario) {
 		f.require(!slices.ContainsFunc(t.Traffic, func(p Phase) bool { return *p.Sessions > 0 }),
 			"tenant %s: only the crowd makes sessions during the run", t.Name)
 		names = append(names, t.Name)
+		f.shape(t.Shape)
+		for _, b := range t.Bursts {
+			f.require(b.Calls >= 1 && b.Within >= 0 && b.Gap >= 0 && 0 <= b.At && b.At+b.Within < s.Duration,
+				"tenant %s: the burst at %v needs some calls, and a time within the run", t.Name, b.At)
+		}
 		for _, l := range t.Limits {
 			limit(l)
 		}

@@ -32,6 +32,9 @@ func (s *Scenario) Shrink(x float64) {
 		for j := range t.Limits {
 			shrink(&t.Limits[j].Limit, 1)
 		}
+		for j := range t.Bursts {
+			shrink(&t.Bursts[j].Calls, 1)
+		}
 		for _, e := range s.Changes.Events {
 			if e.Tenant == t.Name && e.Limit != nil {
 				shrink(&e.Limit.Limit, 1)
@@ -52,6 +55,13 @@ func (s *Scenario) Last(d time.Duration) {
 	}
 	hurry := func(t *time.Duration, least time.Duration) { *t = max(time.Duration(float64(*t)*x), min(*t, least)) }
 	s.Align = 0
+	hurry(&s.WarmUp, 0)
+	for _, t := range s.Tenants {
+		for i := range t.Bursts {
+			hurry(&t.Bursts[i].At, 0)
+			hurry(&t.Bursts[i].Within, 0)
+		}
+	}
 	for _, ps := range s.allTraffic() {
 		for i := range ps {
 			hurry(&ps[i].For, time.Millisecond)

@@ -18,13 +18,16 @@ type Scenario struct {
 	Seed     uint64        `yaml:"seed"`
 	Duration time.Duration `yaml:"duration"`
 	Align    time.Duration `yaml:"align"` // traffic begins at a multiple of it in Unix time
-	Scale    float64       `yaml:"-"`     // what Shrink has applied
+	// WarmUp is the time that the comparison with a central counter, and the cost of quota, leave out.
+	WarmUp time.Duration `yaml:"warm_up"`
+	Scale  float64       `yaml:"-"` // what Shrink has applied
 
 	Cluster Cluster  `yaml:"cluster"`
 	Clients Clients  `yaml:"clients"`
 	Data    Data     `yaml:"data"`
 	Mix     Mix      `yaml:"mix"`
 	Traffic Phases   `yaml:"traffic"` // the crowd's
+	Shape   Shape    `yaml:"shape"`   // the crowd's
 	Tenants []Tenant `yaml:"tenants"`
 	Changes Changes  `yaml:"changes"`
 	Faults  []Fault  `yaml:"faults"`
@@ -32,10 +35,14 @@ type Scenario struct {
 	Bars    []Bar    `yaml:"bars"`
 	// BarsOn are further bars, for one network only.
 	BarsOn map[wan.Profile][]Bar `yaml:"bars_on"`
+	// BarsWithGates are further bars, for one number of gates in a region only.
+	BarsWithGates map[int][]Bar `yaml:"bars_with_gates"`
 }
 
-// AllBars lists the bars that apply on the scenario's network.
-func (s *Scenario) AllBars() []Bar { return slices.Concat(s.Bars, s.BarsOn[s.Cluster.WAN]) }
+// AllBars lists the bars that apply on the scenario's cluster.
+func (s *Scenario) AllBars() []Bar {
+	return slices.Concat(s.Bars, s.BarsOn[s.Cluster.WAN], s.BarsWithGates[s.Cluster.Gates])
+}
 
 // Skews reports whether the scenario needs a cluster whose clocks can be stepped.
 func (s *Scenario) Skews() bool {
@@ -78,7 +85,14 @@ type Data struct {
 	Over    Number   `yaml:"over"`    // the share of those that send more than it
 	Use     []Number `yaml:"use"`     // the least and the most of their limit that the others send
 	Windows Weights  `yaml:"windows"` // by length
+
+	// Plans, if there are any, replace the four above. They are limits by the second, in rising order.
+	// Every tenant has the least one of which it uses under PlanUse.
+	Plans []Number `yaml:"plans"`
 }
+
+// PlanUse is the most of its plan that a tenant sends.
+const PlanUse = 0.8
 
 // Mix gives the share of calls, or of new sessions, that are out of the ordinary.
 type Mix struct {
@@ -101,6 +115,8 @@ type Tenant struct {
 	Rules   Number  `yaml:"rules"`
 	Limits  []Limit `yaml:"limits"`
 	Traffic Phases  `yaml:"traffic"`
+	Shape   Shape   `yaml:"shape"`
+	Bursts  []Burst `yaml:"bursts"`
 }
 
 // Limit is one limit of a named tenant.

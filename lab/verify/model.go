@@ -32,6 +32,7 @@ type model struct {
 type tenant struct {
 	id        string
 	number    int
+	group     string // see Options.Groups
 	digest    record.Digest
 	asParent  types.EntityUIDSet
 	allows    cell[bool] // by default

@@ -101,6 +101,8 @@ const shards = 128
 type demand struct {
 	sent, answered int64
 	status         uint16
+	reason         record.Reason
+	retry          bool // the central counter had the first try, and is not handed this one
 	down           bool // it was lost to a fault on its own gate
 	tenant         *tenant
 	charges        []charge // shortest window first
@@ -130,7 +132,7 @@ func (j *judge) demand(c *record.Call, r *ruling) {
 	slices.SortFunc(charges, func(a, b charge) int { return cmp.Compare(a.seconds, b.seconds) })
 	d.charges = charges[len(charges):]
 	down := (c.Status == 0 || c.Reason == record.Stale) && j.gates[c.Gate].down(max(c.Sent, c.Answered))
-	d.list = append(d.list, demand{c.Sent, c.Answered, c.Status, down, r.tenant, charges})
+	d.list = append(d.list, demand{c.Sent, c.Answered, c.Status, c.Reason, c.Retry, down, r.tenant, charges})
 }
 
 // counter is the central counter that the cluster is compared with. It keeps
@@ -138,6 +140,10 @@ func (j *judge) demand(c *record.Call, r *ruling) {
 type counter struct {
 	waiting []demand
 	windows []*window
+
+	replays  map[Moment]*Replay
+	latest   *Replay // that of latestAt, which is likely to be needed next
+	latestAt Moment
 }
 
 func (k *counter) take(d *demands) {
@@ -155,15 +161,16 @@ func (k *counter) count(before, clockError int64) {
 	}
 	slices.SortFunc(k.waiting[:due], func(a, b demand) int { return cmp.Compare(a.sent, b.sent) })
 	for i := range due {
-		k.admit(&k.waiting[i])
-		k.waiting[i].spend(clockError)
+		d := &k.waiting[i]
+		k.replay(d, !d.retry && k.admit(d))
+		d.spend(clockError)
 	}
 	k.waiting = slices.Delete(k.waiting, 0, due)
 }
 
-func (k *counter) admit(d *demand) {
-	k.windows = k.windows[:0]
-	fits := true
+// admit reports whether the central counter allows a call.
+func (k *counter) admit(d *demand) (fits bool) {
+	k.windows, fits = k.windows[:0], true
 	for _, c := range d.charges {
 		w := c.windowAt(d.sent / 1e9)
 		if w.demand += c.cost; w.central+c.cost > c.units {
@@ -190,6 +197,7 @@ func (k *counter) admit(d *demand) {
 	if d.down {
 		calls.Down++
 	}
+	return fits
 }
 
 func (w *window) group(others []*window) *Admission {

@@ -43,6 +43,7 @@ type Report struct {
 	ByWindow  map[int64]Admission  `json:"admission_by_window"` // by length in seconds; a call counts under its shortest
 	ByTenant  map[string]Admission `json:"admission_by_tenant"` // of Options.Watch
 	Windows   []WindowUse          `json:"windows"`             // of Options.Watch, in order of time
+	Replays   map[Moment]Replay    `json:"-"`
 
 	Revocation Revocation `json:"revocation"`
 	Stale      Stale      `json:"stale"`

@@ -32,18 +32,20 @@ const (
 // Options adjusts a verification. The zero value will do.
 type Options struct {
 	Watch    []string                // tenants whose admission is reported window by window
+	Groups   map[string]string       // a name for each tenant, under which it counts in Report.Replays; by default, ""
 	Progress func(done, total int64) // in calls
 }
 
 // verifier is what all judges share.
 type verifier struct {
 	*findings
-	setup   *record.Setup
-	skew    int64 // how far the clocks of two writers may be apart
-	slack   int64 // how far a gate's clock may be from a writer's
-	changes *changes
-	model   *model
-	gates   []*gate
+	setup    *record.Setup
+	skew     int64 // how far the clocks of two writers may be apart
+	slack    int64 // how far a gate's clock may be from a writer's
+	changes  *changes
+	model    *model
+	gates    []*gate
+	counters [shards]counter
 }
 
 // Run verifies the record in a directory. It returns an error only if the
@@ -61,11 +63,19 @@ func Run(ctx context.Context, dir string, opts Options) (*Report, error) {
 	for i := range judges {
 		judges[i] = newJudge(v)
 	}
+	for _, t := range v.model.tenants {
+		t.group = opts.Groups[t.id]
+	}
 	if err := v.judgeAll(ctx, blocks, judges, opts.Progress); err != nil {
 		return nil, err
 	}
 
-	r := new(Report)
+	r := &Report{Replays: map[Moment]Replay{}}
+	for _, k := range v.counters {
+		for at, replay := range k.replays {
+			r.Replays[at] = r.Replays[at].Plus(*replay)
+		}
+	}
 	var riddles []riddle
 	for _, j := range judges {
 		j.finish(r)
@@ -115,7 +125,6 @@ func (v *verifier) judgeAll(ctx context.Context, blocks []record.Block, judges [
 	for _, b := range blocks {
 		total += int64(b.Calls)
 	}
-	var counters [shards]counter
 	for len(blocks) > 0 && ctx.Err() == nil {
 		n := 0
 		for goal := done + batchCalls; n < len(blocks) && done < goal; n++ {
@@ -136,9 +145,9 @@ func (v *verifier) judgeAll(ctx context.Context, blocks []record.Block, judges [
 		}
 		inParallel(len(judges), shards, func(_, shard int) {
 			for _, j := range judges {
-				counters[shard].take(&j.demands[shard])
+				v.counters[shard].take(&j.demands[shard])
 			}
-			counters[shard].count(horizon, int64(v.setup.ClockError))
+			v.counters[shard].count(horizon, int64(v.setup.ClockError))
 		})
 		if progress != nil {
 			progress(done, total)

@@ -1,0 +1,121 @@
+package report
+
+import (
+	"strings"
+	"time"
+
+	"github.com/tollgate/tollgate/internal/pki"
+	"github.com/tollgate/tollgate/lab/cluster"
+	"github.com/tollgate/tollgate/lab/scenario"
+	"github.com/tollgate/tollgate/lab/verify"
+)
+
+// measureReplays compares each group with the central counter: after the warm-up, and in every span that a bar names.
+func (r *run) measureReplays(f figures) {
+	spans := map[string]scenario.Span{"": {From: r.Input.Scenario.WarmUp, To: scenario.Forever}}
+	for _, name := range barFigures(r.Input.Scenario) {
+		if figure, span, _ := scenario.CutSpan(name); span != nil {
+			spans[strings.TrimPrefix(name, figure)] = *span
+		}
+	}
+	for suffix, span := range spans {
+		sums := map[string]verify.Replay{}
+		for at, replay := range r.Input.Verdict.Replays {
+			group := at.Group
+			if group == "" {
+				group = scenario.Crowd
+			}
+			if t := time.Duration(at.Second-r.start/1e9) * time.Second; span.From <= t && t < span.To {
+				sums[""], sums[group] = sums[""].Plus(replay), sums[group].Plus(replay)
+			}
+		}
+		for group, sum := range sums {
+			if sum.Central > 0 {
+				f[scoped(group, "of_central")+suffix] = float64(sum.Allowed) / float64(sum.Central)
+				f[scoped(group, "refused")+suffix] = float64(sum.Refused)
+			}
+		}
+	}
+}
+
+// A meter is a counter that nodes export, and what each of its units stands for.
+type meter struct {
+	metric string
+	worth  float64
+}
+
+// quotaMeters says where each cost of quota is read. The second meter is that of the first design
+// (commit 85b82f1), which the lab still runs for comparison. In it each want had one answer.
+var quotaMeters = map[string][]meter{
+	"waits_per_second":           {{"tollgate_quota_waits_total", 1}, {"tollgate_gate_quota_waits_total", 1}},
+	"log_records_per_second":     {{"tollgate_quota_log_records_total", 1}, {"tollgate_keeper_quota_moves_total", 1}},
+	"region_records_per_second":  {{`tollgate_quota_records_total{scope="region"}`, 1}, {"tollgate_gate_quota_wants_total", 2}},
+	"world_records_per_second":   {{`tollgate_quota_records_total{scope="world"}`, 1}},
+	"quota_wan_bytes_per_second": {{`tollgate_quota_bytes_total{scope="world"}`, 1}},
+}
+
+func (r *run) measureQuota(f figures) {
+	counters := cluster.Counters{}
+	for _, p := range r.Processes {
+		if len(p.Quota) > 0 {
+			counters = p.Quota
+		}
+	}
+	seconds := r.Seconds - r.Input.Scenario.WarmUp.Seconds()
+	for name, meters := range quotaMeters {
+		for _, m := range meters {
+			if sum, found := counters.Sum(m.metric); found {
+				f[name] = sum * m.worth / seconds
+				break
+			}
+		}
+	}
+	if waits, found := f["waits_per_second"]; found && f["rate"] > 0 {
+		f["waited"] = waits / f["rate"]
+	}
+	if records, found := f["log_records_per_second"]; found {
+		f["moves"] = records * seconds
+	}
+	f.busiestHolder(counters)
+}
+
+// busiestHolder finds the process that served the most waiting calls, as a multiple of the mean of
+// those in its region that could have.
+func (f figures) busiestHolder(counters cluster.Counters) {
+	const (
+		metric = "tollgate_quota_requests_served_total"
+		name   = "busiest_holder"
+		tooFew = 50 // for each process; chance alone divides fewer unevenly
+	)
+	type holders struct{ count, sum, most float64 }
+	regions := map[string]holders{}
+	for node, totals := range counters {
+		if served, found := totals[metric]; found {
+			h := regions[pki.Region(node)]
+			regions[pki.Region(node)] = holders{h.count + 1, h.sum + served, max(h.most, served)}
+		}
+	}
+	for _, h := range regions {
+		f[name] = max(f[name], h.most/max(h.sum/h.count, tooFew))
+	}
+}
+
+// measureEdges takes the p99 of the seconds around the edges of minutes, in the worst region, and the
+// most by which it exceeds that of the region's other seconds. An edge at the start of the run does not count.
+func (r *run) measureEdges(f figures) {
+	const before, after = 1, 2 // seconds
+	for _, seconds := range r.calls.bySecond {
+		var edge, rest cell
+		for i := range seconds {
+			if i > after && (r.start/1e9+int64(i)+before)%60 < before+after {
+				edge.merge(&seconds[i])
+			} else {
+				rest.merge(&seconds[i])
+			}
+		}
+		if edge.latencies != nil && rest.latencies != nil {
+			f["edge_p99"] = max(f["edge_p99"], edge.at(99))
+			f["edge_p99_excess"] = max(f["edge_p99_excess"], edge.at(99)-rest.at(99))
+		}
+	}
+}

@@ -1,0 +1,57 @@
+package scenario
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/tollgate/tollgate/lab/wan"
+)
+
+// Shape says how a tenant's calls depart from the plain kind, which arrive one by one as a Poisson
+// process, in regions drawn by the weights of the phase.
+type Shape struct {
+	// Home is the share of a tenant's calls that arrive in its home region. The other regions get
+	// equal parts of the rest, and the weights of the phases no longer apply to calls.
+	Home Number `yaml:"home"`
+	// Homes divides the tenants among home regions, by their traffic. By default it is even.
+	Homes Weights `yaml:"homes"`
+	// MovesEvery is the mean time for which a tenant keeps a home, before it moves to any other.
+	MovesEvery time.Duration `yaml:"moves_every"`
+
+	// Clump is the mean number of calls that a tenant sends together, all to one region.
+	Clump Number `yaml:"clump"`
+	// Gap is the mean time between the calls of a clump.
+	Gap time.Duration `yaml:"gap"`
+}
+
+// Plain reports whether the shape changes nothing.
+func (s *Shape) Plain() bool { return s.Home == 0 && s.Clump <= 1 }
+
+func (s *Shape) fill() {
+	s.Clump, s.Gap = cmp.Or(s.Clump, 1), cmp.Or(s.Gap, 20*time.Millisecond)
+	if s.Homes == nil {
+		s.Homes = Weights{}
+		for _, region := range wan.Regions {
+			s.Homes[region] = 1
+		}
+	}
+}
+
+func (f *flaws) shape(s Shape) {
+	f.weights("region", s.Homes, wan.Regions...)
+	f.require(s.Home == 0 || 0.2 <= s.Home && s.Home <= 1, "shape: home must be from 20%% to 100%%")
+	f.require(s.MovesEvery == 0 || s.MovesEvery >= time.Second && s.Home > 0, "shape: moves_every needs a home, and a second or more")
+	f.require(s.Clump >= 1 && s.Gap > 0, "shape: a clump is of one call or more, with a gap above zero")
+}
+
+// Burst is a run of calls that each tenant of a group sends once, to its home region.
+type Burst struct {
+	// Each tenant begins at a time drawn from At to At+Within.
+	At     time.Duration `yaml:"at"`
+	Within time.Duration `yaml:"within"`
+
+	Calls Number        `yaml:"calls"`
+	Gap   time.Duration `yaml:"gap"` // between two calls; zero sends them all at once
+	// Retry sends a call that is told share_empty once more, after its Retry-After.
+	Retry bool `yaml:"retry"`
+}

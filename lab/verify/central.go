@@ -1,0 +1,44 @@
+package verify
+
+import "github.com/tollgate/tollgate/lab/record"
+
+// Replay compares the cluster with one central counter, call by call.
+type Replay struct {
+	Central int64 `json:"central"` // calls that the counter allowed; it is not handed retries
+	Allowed int64 `json:"allowed"` // calls that the cluster allowed, retries included
+	// Refused counts the first tries that the counter allowed, and that got a 429 or quota_unavailable.
+	Refused int64 `json:"refused"`
+}
+
+// Plus is the sum of two.
+func (a Replay) Plus(b Replay) Replay {
+	return Replay{a.Central + b.Central, a.Allowed + b.Allowed, a.Refused + b.Refused}
+}
+
+// Moment is the calls that one group of tenants sent in one second.
+type Moment struct {
+	Group  string // see Options.Groups
+	Second int64  // Unix
+}
+
+// replay notes how a call fared with the cluster, and whether the central counter allowed it.
+func (k *counter) replay(d *demand, fits bool) {
+	at := Moment{d.tenant.group, d.sent / 1e9}
+	if k.replays == nil {
+		k.replays = map[Moment]*Replay{}
+	}
+	if k.latest == nil || at != k.latestAt {
+		if k.replays[at] == nil {
+			k.replays[at] = new(Replay)
+		}
+		k.latest, k.latestAt = k.replays[at], at
+	}
+	if fits {
+		k.latest.Central++
+	}
+	if d.status == 200 {
+		k.latest.Allowed++
+	} else if fits && (d.status == 429 || d.reason == record.QuotaUnavailable) {
+		k.latest.Refused++
+	}
+}
