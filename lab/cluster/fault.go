@@ -41,7 +41,10 @@ const (
 	Stop   Verb = "stop"   // SIGTERM, and wait for the exit
 	Start  Verb = "start"  // does not wait for readiness
 	Pause  Verb = "pause"  // SIGSTOP
-	Resume Verb = "resume" // SIGCONT
+	Resume Verb = "resume" // SIGCONT; it also ends the next two
+
+	Starve Verb = "starve" // let it run for 5 ms in every 250
+	Stall  Verb = "stall"  // hold up a keeper's syncs to disk; needs strace
 
 	Cut    Verb = "cut"     // silently, both ways
 	CutOut Verb = "cut-out" // only what the target sends
@@ -66,7 +69,7 @@ func (v Verb) Sized() bool { return v == Skew || v == Delay }
 
 var onNodes = map[Verb]func(*process) error{
 	Kill: (*process).kill, Stop: (*process).stop, Start: (*process).start,
-	Pause: (*process).pause, Resume: (*process).resume,
+	Pause: (*process).pause, Resume: (*process).resume, Starve: (*process).starve, Stall: (*process).stall,
 	Wipe: (*process).wipe, Save: (*process).save, Restore: (*process).restore,
 }
 
@@ -80,7 +83,7 @@ var onLinks = map[Verb]func(*wan.Network, Fault){
 }
 
 // Verbs lists every verb.
-var Verbs = []Verb{Kill, Stop, Start, Pause, Resume, Cut, CutOut, CutIn, Slow, Delay, Heal, Skew, Wipe, Save, Restore, Promote, Remove, Add}
+var Verbs = []Verb{Kill, Stop, Start, Pause, Resume, Starve, Stall, Cut, CutOut, CutIn, Slow, Delay, Heal, Skew, Wipe, Save, Restore, Promote, Remove, Add}
 
 func (f Fault) String() string {
 	text := strings.TrimSpace(fmt.Sprint(f.Verb, " ", f.Target, " ", f.Peer))
@@ -137,7 +140,7 @@ func (l *Lab) injectOnNodes(f Fault) error {
 	if f.Peer != "" {
 		return fmt.Errorf("%s takes one target", f.Verb)
 	}
-	onDisks := f.Verb == Wipe || f.Verb == Save || f.Verb == Restore
+	onDisks := f.Verb == Wipe || f.Verb == Save || f.Verb == Restore || f.Verb == Stall
 	targets := slices.DeleteFunc(slices.Clone(l.processes), func(p *process) bool {
 		named := f.Target == All || f.Target == p.Name || f.Target == pki.Region(p.Name)
 		return !named || onDisks && p.role != pki.Keeper

@@ -38,6 +38,7 @@ type process struct {
 
 	acting  sync.Mutex // held through each verb
 	retired bool       // the lab is closing, so nothing may start
+	relief  func()     // ends a starving or a stall, while there is one
 	latest  atomic.Pointer[run]
 }
 
@@ -104,6 +105,7 @@ func (p *process) retire() error {
 
 // end returns once the process is gone, with an error unless it left cleanly.
 func (p *process) end(sig syscall.Signal, grace time.Duration) error {
+	p.relieve()
 	r := p.latest.Load()
 	if r == nil || r.ended() {
 		return nil
@@ -123,6 +125,7 @@ func (p *process) end(sig syscall.Signal, grace time.Duration) error {
 
 // pause returns once every thread has stopped, which is later than the signal.
 func (p *process) pause() error {
+	p.relieve()
 	r := p.latest.Load()
 	r.Process.Signal(syscall.SIGSTOP)
 	for deadline := time.Now().Add(time.Minute); !r.stopped() && !r.endsWithin(time.Millisecond); {
@@ -134,6 +137,7 @@ func (p *process) pause() error {
 }
 
 func (p *process) resume() error {
+	p.relieve()
 	p.latest.Load().Process.Signal(syscall.SIGCONT)
 	return nil
 }

@@ -65,3 +65,28 @@ func TestTrafficGoesToTenantsByTheirShare(t *testing.T) {
 		}
 	}
 }
+
+func TestPlansFitTheirTenantsAndHomesDivideTheTraffic(t *testing.T) {
+	s, err := scenario.Parse("test", []byte(`
+duration: 1s
+data: {tenants: 120k, keys: 1M, plans: [25, 100, 1k, 1M]}
+traffic: [{rate: 2M}]
+shape: {home: 90%, homes: {us-east: 3, ap-east: 1}}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	d, first := New(s, 1), 0.0
+	smaller := map[uint64]float64{100: 25, 1000: 100, 1e6: 1000}
+	for rank := range d.Ranks() {
+		rate, limit := 2e6*d.Share(rank), d.LimitsOf(rank)[0].Limit
+		if rate >= 0.8*float64(limit) || rate < 0.8*smaller[limit] {
+			t.Fatalf("rank %d sends %.1f a second on a plan of %d", rank, rate, limit)
+		}
+		if d.Crowd.HomeOf(rank, 0) == 0 {
+			first += d.Share(rank)
+		}
+	}
+	if first < 0.749 || first > 0.751 {
+		t.Errorf("us-east is home to %.3f of the traffic, want 0.75", first)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tollgate/tollgate/lab/scenario"
 	"github.com/tollgate/tollgate/lab/verify"
@@ -35,8 +36,8 @@ var (
 	}
 	ofCalls     = map[string]func(float64) string{"p50": duration, "p99": duration, "p99.9": duration, "late": percent}
 	ofAdmission = map[string]func(float64) string{"first_time": percent, "over_share": percent}
-	ofSpan      = map[string]func(float64) string{"of_central": percent, "refused": Count}
-	ofTenant    = map[string]func(float64) string{"worst_window": percent, "later_windows": percent, "refused_for": duration}
+	ofSpan      = map[string]func(float64) string{"of_central": percent, "refused": Count, "worst_window": percent}
+	ofTenant    = map[string]func(float64) string{"later_windows": percent, "refused_for": duration}
 )
 
 const (
@@ -218,6 +219,7 @@ func (r *run) measureAdmission(f figures) {
 	}
 	f.admission(scenario.Crowd, crowd)
 
+	spans := r.spans()
 	harm := slices.IndexFunc(r.Faults, func(m Mark) bool { return m.Harm })
 	for _, s := range r.Spending {
 		for _, w := range s.Windows {
@@ -225,7 +227,12 @@ func (r *run) measureAdmission(f figures) {
 				continue
 			}
 			share := float64(w.Spent) / float64(w.Central)
-			f.least(scoped(s.Tenant, "worst_window"), share)
+			begins := time.Duration(w.Start*1e9 - r.start)
+			for suffix, span := range spans {
+				if begins < span.To && begins+time.Duration(w.Seconds)*time.Second > span.From {
+					f.least(scoped(s.Tenant, "worst_window")+suffix, share)
+				}
+			}
 			if harm >= 0 && r.seconds(w.Start*1e9) >= r.Faults[harm].At+10 {
 				f.least(scoped(s.Tenant, "later_windows"), share)
 			}

@@ -10,15 +10,21 @@ import (
 	"github.com/tollgate/tollgate/lab/verify"
 )
 
-// measureReplays compares each group with the central counter: after the warm-up, and in every span that a bar names.
-func (r *run) measureReplays(f figures) {
+// spans lists the parts of the run that are measured, each under the suffix that it gives a figure's
+// name: the time after the warm-up, and every span that a bar names.
+func (r *run) spans() map[string]scenario.Span {
 	spans := map[string]scenario.Span{"": {From: r.Input.Scenario.WarmUp, To: scenario.Forever}}
 	for _, name := range barFigures(r.Input.Scenario) {
 		if figure, span, _ := scenario.CutSpan(name); span != nil {
 			spans[strings.TrimPrefix(name, figure)] = *span
 		}
 	}
-	for suffix, span := range spans {
+	return spans
+}
+
+// measureReplays compares each group with the central counter.
+func (r *run) measureReplays(f figures) {
+	for suffix, span := range r.spans() {
 		sums := map[string]verify.Replay{}
 		for at, replay := range r.Input.Verdict.Replays {
 			group := at.Group

@@ -101,6 +101,19 @@ func TestWhatFailsARun(t *testing.T) {
 	}
 }
 
+func TestABarOnASpanSeesOnlyThatSpan(t *testing.T) {
+	in := input(t, 0, "[of_central = 75%, of_central@1s.. = 50%, crowd.refused@0s..1s = 0, of_central@0s..1s > of_central]")
+	in.Verdict.Replays = map[verify.Moment]verify.Replay{
+		{Second: start / 1e9}: {Central: 10, Allowed: 10}, {Second: start/1e9 + 1}: {Central: 10, Allowed: 5, Refused: 5},
+	}
+	if r := build(t, in); !r.Passed {
+		t.Error(r.Failures)
+	}
+	if CheckBars(input(t, 0, "[p99@1s.. < 1s]").Scenario) == nil {
+		t.Error("a span was accepted on a figure that ignores it")
+	}
+}
+
 func TestThePageDrawsEveryChart(t *testing.T) {
 	chromium, err := exec.LookPath("chromium")
 	if err != nil {

@@ -23,6 +23,11 @@ const Crowd = "crowd"
 // UsualRegions is where traffic arrives unless a phase says otherwise.
 var UsualRegions = Weights{"us-east": 40, "us-west": 20, "eu-west": 20, "ap-south": 10, "ap-east": 10}
 
+// usualChaos is a fixed list, so that a new kind of fault does not change what a seed plays.
+var usualChaos = []cluster.Verb{
+	cluster.Cut, cluster.CutIn, cluster.CutOut, cluster.Kill, cluster.Pause, cluster.Restore, cluster.Slow, cluster.Stop, cluster.Wipe,
+}
+
 var usualKinds = Weights{RevokeKey: 35, PutKey: 25, ExpireKey: 5, EditRule: 25, EditLimit: 9, Suspend: 1}
 
 // Parse reads a scenario. It gets a new seed unless it names one.
@@ -74,7 +79,7 @@ func (s *Scenario) fill() {
 	if c := s.Chaos; c != nil {
 		c.Gap, c.For, c.Regions = cmp.Or(c.Gap, 4*time.Second), cmp.Or(c.For, 4*time.Second), cmp.Or(c.Regions, 2)
 		if c.Do == nil {
-			c.Do = chaosVerbs()
+			c.Do = usualChaos
 		}
 	}
 }

@@ -174,8 +174,8 @@ type Chaos struct {
 var Repairs = map[cluster.Verb]cluster.Verb{
 	cluster.Kill: cluster.Start, cluster.Stop: cluster.Start,
 	cluster.Wipe: cluster.Start, cluster.Restore: cluster.Start,
-	cluster.Pause: cluster.Resume,
-	cluster.Cut:   cluster.Heal, cluster.CutIn: cluster.Heal, cluster.CutOut: cluster.Heal,
+	cluster.Pause: cluster.Resume, cluster.Starve: cluster.Resume, cluster.Stall: cluster.Resume,
+	cluster.Cut: cluster.Heal, cluster.CutIn: cluster.Heal, cluster.CutOut: cluster.Heal,
 	cluster.Slow: cluster.Heal, cluster.Delay: cluster.Heal,
 	cluster.Skew: cluster.Skew, // by zero
 }

@@ -22,8 +22,8 @@ type outage struct {
 // undo gives the repair of each harm. Any other verb is over once it is done.
 var undo = map[string]string{
 	"kill": "start", "stop": "start", "wipe": "start", "restore": "start",
-	"pause": "resume",
-	"cut":   "heal", "cut-in": "heal", "cut-out": "heal", "slow": "heal", "delay": "heal",
+	"pause": "resume", "starve": "resume", "stall": "resume",
+	"cut": "heal", "cut-in": "heal", "cut-out": "heal", "slow": "heal", "delay": "heal",
 }
 
 func regionOf(name string) string {
@@ -60,7 +60,7 @@ func (g *gate) suffer(f record.Fault, target string) {
 			}
 		}
 		return
-	case "wipe", "save", "restore":
+	case "wipe", "save", "restore", "stall":
 		mine = false // only keepers have disks
 	}
 	o := outage{target, undo[f.Verb], mine, f.Began, f}

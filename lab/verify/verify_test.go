@@ -342,6 +342,9 @@ func TestAdmissionIsMeasuredAgainstACentralCounter(t *testing.T) {
 	if want := (Admission{Within: 4, Allowed: 2, Limited: 1, Owed: 4, Got: 3}); r.Admission != want || r.ByTenant["acme"] != want || r.ByWindow[1] != want {
 		t.Errorf("got %+v, want %+v", r.Admission, want)
 	}
+	if want := (map[Moment]Replay{{"", epoch}: {Central: 4, Allowed: 2, Refused: 1}, {"", epoch + 1}: {Central: 4, Allowed: 3, Refused: 1}}); !reflect.DeepEqual(r.Replays, want) {
+		t.Errorf("got %+v, want %+v", r.Replays, want)
+	}
 	want := []WindowUse{{"acme", "minute", epoch, 60, 100, 10, 8, 5}, {"acme", "second", epoch, 1, 4, 4, 4, 2}, {"acme", "second", epoch + 1, 1, 4, 6, 4, 3}}
 	if !reflect.DeepEqual(r.Windows, want) {
 		t.Errorf("got %+v, want %+v", r.Windows, want)
@@ -390,5 +393,18 @@ func TestARestartedGateIsUpFromItsFirstDecision(t *testing.T) {
 	h.call(2500, 0).at(west).got(record.Stale)
 	if got := h.verify(t).Stale; got.Total != 2 || got.Up != 1 {
 		t.Errorf("got %+v, want one of the two counted against a gate that was up", got)
+	}
+}
+
+// Otherwise a cluster that refused more would be owed more.
+func TestTheCentralCounterIsNotHandedRetries(t *testing.T) {
+	h := newHand()
+	h.initially(putLimit("minute", 100, 60))
+	h.call(100, 1).got(record.ShareEmpty)
+	h.call(200, 1).charged("minute", 0).Retry = true
+	r := h.verify(t)
+	expect(t, r)
+	if got, want := r.Replays[Moment{"", epoch}], (Replay{Central: 1, Allowed: 1, Refused: 1}); got != want {
+		t.Errorf("got %+v, want %+v", got, want)
 	}
 }

@@ -15,3 +15,4 @@ bars:
   - change_p99 < 400ms
   - allows_after_100ms = 0
   - stale = 0
+  - edge_p99_excess < 0.5ms

@@ -15,3 +15,5 @@ tenants:
 bars:
   - hot.worst_window >= 98%
   - moves <= 200
+  - world_records_per_second <= 100      # one for every 4,000 calls
+  - quota_wan_bytes_per_second <= 20k    # a hundredth of the budget
