@@ -11,6 +11,7 @@ import (
 	"github.com/tollgate/tollgate/internal/link"
 	"github.com/tollgate/tollgate/internal/part"
 	"github.com/tollgate/tollgate/internal/policy"
+	"github.com/tollgate/tollgate/internal/wire/known"
 )
 
 const (
@@ -47,9 +48,9 @@ func readFeed(ctx context.Context, conn *link.Conn) <-chan *nodev1.Feed {
 	return messages
 }
 
-// unpack turns a part into the update that it holds, and leaves a damaged one as it is.
+// unpack turns a part into the update that it holds, and leaves one that it cannot read as it is.
 func unpack(m *nodev1.Feed) {
-	if p := m.GetPart(); p != nil {
+	if p := m.GetPart(); p != nil && known.Check(p) == nil {
 		if u, err := part.Unpack(p); err == nil {
 			m.Kind = &nodev1.Feed_Update{Update: u}
 		}
@@ -95,6 +96,9 @@ type follower struct {
 }
 
 func (f *follower) take(m *nodev1.Feed) error {
+	if err := known.Check(m); err != nil {
+		return fmt.Errorf("%w; a newer release sent it, so upgrade this gate", err)
+	}
 	defer f.expect(m.GetUpdate())
 	switch update := m.GetUpdate(); {
 	case m.GetSnapshotStart() != nil:

@@ -4,9 +4,11 @@ import (
 	"context"
 	"testing"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/client/batch"
 	"github.com/tollgate/tollgate/internal/config"
 )
@@ -54,5 +56,17 @@ func TestASparesBrokenFeedDoesNotWaitForTheChosenOne(t *testing.T) {
 		broken, hangUp := context.WithCancel(context.Background())
 		hangUp()
 		b.must(b.follow(broken, new(keeper), nil, nil))
+	})
+}
+
+func TestAnUpdateFromANewerReleaseIsNotApplied(t *testing.T) {
+	inVirtualTime(t, func(b bench) {
+		b.load(1, 10)
+		tenant := &tollgatev1.Tenant{Id: "a"}
+		tenant.ProtoReflect().SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, 999, protowire.VarintType), 1))
+		update := &nodev1.Update{Version: 11, Changes: []*tollgatev1.Change{{Kind: &tollgatev1.Change_PutTenant{PutTenant: tenant}}}}
+		if err := b.take(&nodev1.Feed{Kind: &nodev1.Feed_Update{Update: update}}); err == nil || b.mirror.version() != 10 {
+			b.Errorf("the gate went on to version %d, with error %v", b.mirror.version(), err)
+		}
 	})
 }

@@ -45,6 +45,11 @@ func (l *Log) Submit(payload []byte) (*Pending, error) {
 	if len(payload) > MaxPayload {
 		return nil, fmt.Errorf("%d bytes is more than the log takes in one entry (%d); split it", len(payload), MaxPayload)
 	}
+	if l.Check != nil {
+		if err := l.Check(payload); err != nil {
+			return nil, err
+		}
+	}
 	return l.submit(&nodev1.Proposal{Kind: &nodev1.Proposal_Payload{Payload: payload}})
 }
 

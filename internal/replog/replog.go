@@ -30,6 +30,9 @@ type (
 	Status = replica.Status
 )
 
+// UpgradeAdvice is what to tell the operator of a keeper that has met something from a newer release.
+const UpgradeAdvice = replica.UpgradeAdvice
+
 // Machine is the state that the log builds. An error from it, a failed snapshot aside, stops the keeper.
 type Machine interface {
 	// Position returns where the state stands, or nil if it is empty.
@@ -62,7 +65,9 @@ type Config struct {
 	Clock       *clock.Clock
 	// RetainBytes is roughly how much applied log is kept. Zero means 128 MiB.
 	RetainBytes int
-	Logger      *slog.Logger
+	// Check, if set, keeps out of the log a payload on which the machine would fail.
+	Check  func(payload []byte) error
+	Logger *slog.Logger
 }
 
 // Log is safe for concurrent use.

@@ -121,7 +121,7 @@ func (s *Service) Handler() (string, http.Handler) {
 // reading returns the API, for messages of at most so many bytes once they are uncompressed.
 func (s *Service) reading(most int) (string, http.Handler) {
 	return tollgatev1connect.NewAdminServiceHandler(s,
-		connect.WithCodec(strictJSON("json")), connect.WithCodec(strictJSON("json; charset=utf-8")),
+		connect.WithCodec(strictProto{}), connect.WithCodec(strictJSON("json")), connect.WithCodec(strictJSON("json; charset=utf-8")),
 		connect.WithReadMaxBytes(most), connect.WithCompressMinBytes(maxRequest),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(s.measure), connect.UnaryInterceptorFunc(s.stopping), connect.UnaryInterceptorFunc(s.readmitting)))
 }

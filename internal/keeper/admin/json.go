@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/wire/known"
 )
 
 // strictJSON is a codec, by its name. Connect's own skips the fields that it does not know,
@@ -35,6 +36,26 @@ func blameChange(body []byte, err error) error {
 	if json.Unmarshal(body, &request) == nil {
 		for i, change := range request.Changes {
 			if protojson.Unmarshal(change, new(tollgatev1.Change)) != nil {
+				return fmt.Errorf("changes[%d]: %w", i, err)
+			}
+		}
+	}
+	return err
+}
+
+// strictProto is the binary codec, as strict. A client built from a newer API must not be told that a
+// change was saved when this keeper ignored a part of it.
+type strictProto struct{}
+
+func (strictProto) Name() string { return "proto" }
+
+func (strictProto) Marshal(m any) ([]byte, error) { return proto.Marshal(m.(proto.Message)) }
+
+func (strictProto) Unmarshal(body []byte, m any) error {
+	err := known.Unmarshal(body, m.(proto.Message))
+	if apply, ok := m.(*tollgatev1.ApplyRequest); ok && err != nil {
+		for i, c := range apply.Changes {
+			if err := known.Check(c); err != nil {
 				return fmt.Errorf("changes[%d]: %w", i, err)
 			}
 		}

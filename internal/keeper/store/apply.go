@@ -12,6 +12,7 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/escrow"
 	"github.com/tollgate/tollgate/internal/replog"
+	"github.com/tollgate/tollgate/internal/wire/known"
 )
 
 // A Result is the value of an entry that holds a command.
@@ -47,8 +48,11 @@ func refuse(kind RefusalKind, format string, args ...any) Result {
 	return Result{Refusal: &Refusal{kind, fmt.Sprintf(format, args...)}}
 }
 
-// Apply applies entries atomically, and returns a Result for each command among them. No
-// payload makes it fail, since that would stop every keeper at once: only the disk can.
+// Apply applies entries atomically, and returns a Result for each command among them.
+//
+// It fails if the disk does, or if a command comes from a newer release: to skip that would give one
+// version two meanings. No payload that has passed Check makes it fail, since that would stop every
+// keeper at once.
 func (s *Store) Apply(entries []replog.Entry, at *nodev1.Position) ([]any, error) {
 	t := s.begin()
 	defer t.batch.Close()
@@ -59,6 +63,9 @@ func (s *Store) Apply(entries []replog.Entry, at *nodev1.Position) ([]any, error
 		s.holder.Hear(escrow.Entry{History: at.GetHistory(), Member: e.Member, Run: e.Run, Time: e.Time, Mine: e.Mine})
 		if len(e.Payload) > 0 {
 			results[i] = t.apply()
+		}
+		if errors.Is(t.err, known.ErrUnknown) {
+			return nil, fmt.Errorf("entry %d, from %s: %w; %s", e.Index, e.Member, t.err, replog.UpgradeAdvice)
 		}
 	}
 	t.saveLedger()
@@ -109,10 +116,14 @@ func (t *txn) passTime() {
 	t.sweepSessions()
 }
 
+// Check fails if a payload would stop a keeper of this release. The log calls it before it takes one.
+func Check(payload []byte) error { return known.Unmarshal(payload, new(nodev1.Command)) }
+
 func (t *txn) apply() Result {
 	var c nodev1.Command
-	if err := proto.Unmarshal(t.entry.Payload, &c); err != nil {
-		return refuse(Invalid, "not a command: %v", err)
+	if err := known.Unmarshal(t.entry.Payload, &c); err != nil {
+		t.check(fmt.Errorf("the command is %w (%v)", known.ErrUnknown, err))
+		return Result{}
 	}
 	if token := c.Author.GetToken(); len(token) > 0 && !t.has(tokens.row(token)) {
 		return refuse(Forbidden, "the admin token has been revoked")
@@ -134,6 +145,9 @@ func (t *txn) apply() Result {
 		return t.book(c.Author, kind.Book)
 	case *nodev1.Command_Moves:
 		t.holder.Apply(t.entry.Run, kind.Moves)
+	case nil: // it only confirms the commands before it
+	default:
+		t.check(fmt.Errorf("the command %T is %w", kind, known.ErrUnknown))
 	}
 	return Result{Version: t.head.Version}
 }

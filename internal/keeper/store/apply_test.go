@@ -246,6 +246,9 @@ func FuzzApply(f *testing.F) {
 	r := open(f, vfs.NewMem())
 	r.saves(putTenant("a"))
 	f.Fuzz(func(t *testing.T, payload []byte) {
+		if Check(payload) != nil {
+			return // the log would not have taken it
+		}
 		r.t = t
 		r.index++
 		r.apply(replog.Entry{Index: r.index, Time: r.time, Payload: payload})

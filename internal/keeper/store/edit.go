@@ -3,12 +3,14 @@ package store
 import (
 	"bytes"
 	"encoding/hex"
+	"fmt"
 	"math"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/wire/known"
 )
 
 func (t *txn) edit(author *nodev1.Author, e *nodev1.Edit) Result {
@@ -160,6 +162,9 @@ func (t *txn) change(onlyTenant string, c *tollgatev1.Change, u *nodev1.Update) 
 		t.putChange(limits.named(tenant, kind.PutLimit.Name), c, &totals.Limits, u)
 	case *tollgatev1.Change_DeleteLimit:
 		t.deleteChange(limits.named(tenant, kind.DeleteLimit.Name), c, &totals.Limits, u)
+	case nil: // an empty change, which the admin API refuses
+	default:
+		t.check(fmt.Errorf("the change %T is %w", kind, known.ErrUnknown))
 	}
 }
 

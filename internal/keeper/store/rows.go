@@ -11,6 +11,8 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/replog"
+	"github.com/tollgate/tollgate/internal/wire/known"
 )
 
 // A table is the first byte of a row's key. Numbers in keys are big-endian.
@@ -190,6 +192,9 @@ func parseHead(value []byte, oldest uint32) (*nodev1.Head, error) {
 	}
 	if head.Format < oldest || head.Format > format {
 		return nil, fmt.Errorf("the state is in format %d, and this keeper knows only format %d: run the release that wrote it", head.Format, format)
+	}
+	if err := known.Check(head); err != nil {
+		return nil, fmt.Errorf("%w; %s", err, replog.UpgradeAdvice)
 	}
 	if head.Position == nil || head.Totals == nil {
 		return nil, fmt.Errorf("%w: the head is incomplete", errCorrupt)

@@ -14,6 +14,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/replog"
+	"github.com/tollgate/tollgate/internal/wire/known"
 )
 
 // stagedBytes is the size of each file of a staged snapshot.
@@ -67,6 +70,9 @@ func (s *Store) stage(r io.Reader, oldest uint32, amend func(*nodev1.Head)) (hea
 	}
 	w := &stager{store: s}
 	err = readDump(r, func(key, value []byte) (err error) {
+		if err := checkRow(key, value); err != nil {
+			return fmt.Errorf("%w; %s", err, replog.UpgradeAdvice)
+		}
 		if head != nil {
 			return w.add(key, value)
 		}
@@ -89,6 +95,21 @@ func (s *Store) stage(r io.Reader, oldest uint32, amend func(*nodev1.Head)) (hea
 		return nil, errors.Join(err, s.discardStaged())
 	}
 	return head, nil
+}
+
+// checkRow fails if a row holds policy that this release does not understand. A keeper that stopped at
+// the command which wrote such a row must not get past it by copying a newer keeper's state.
+// A new table is not seen here, and needs a new format.
+func checkRow(key, value []byte) error {
+	switch table(key[0]) {
+	case tenants, rules, limits:
+		return known.Unmarshal(value[min(8, len(value)):], new(tollgatev1.Change))
+	case profiles:
+		return known.Unmarshal(value, new(nodev1.Profile))
+	case tokens:
+		return known.Unmarshal(value, new(tollgatev1.Token))
+	}
+	return nil
 }
 
 func (s *Store) stagingDir() string { return s.opts.FS.PathJoin(s.dir, "staged") }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/wire/known"
 )
 
 // Entry is a proposal that took effect. Every keeper sees the same ones, Mine aside.
@@ -34,8 +35,14 @@ type Batch struct {
 	then []*pb.Message
 }
 
+// UpgradeAdvice is what to tell the operator of a keeper that has met something from a newer release.
+const UpgradeAdvice = "a newer release wrote it, so upgrade this keeper; its disk is intact"
+
 // decide settles what committed entries mean to the log itself, and passes them on.
 func (r *Replica) decide(m *pb.Message) {
+	if r.outdated {
+		return
+	}
 	at := place{proto.CloneOf(r.decided.Position), r.decided.conf}
 	b := &Batch{Position: at.Position, then: m.Responses}
 	for _, e := range m.Entries {
@@ -43,7 +50,18 @@ func (r *Replica) decide(m *pb.Message) {
 		r.addToSegment(e)
 		if cc := new(pb.ConfChangeV2); e.GetType() == pb.EntryConfChangeV2 && proto.Unmarshal(e.Data, cc) == nil {
 			at.setConf(r.raft.ApplyConfChange(cc))
-		} else if entry, ok := at.take(e.Data); ok {
+			continue
+		}
+		p := new(nodev1.Proposal)
+		if proto.Unmarshal(e.Data, p) != nil {
+			continue // no leader appends such an entry
+		}
+		if err := known.Check(p); err != nil {
+			r.outdated = true
+			r.fail("entry %d, from %s: %w; %s", at.Index, p.Member, err, UpgradeAdvice)
+			return
+		}
+		if entry, ok := at.take(p); ok {
 			entry.Mine = entry.Member == r.Name && at.member(r.Name).GetNonce() == r.Nonce
 			b.Entries = append(b.Entries, entry)
 			if entry.Member != r.Name && len(entry.Payload) > 0 {
@@ -87,11 +105,7 @@ func (r *Replica) Applied(b *Batch) {
 //
 // A proposal counts only as the next one of its member's present run. That one rule lets a keeper
 // resend freely, keeps each run's proposals in order, and silences a run that has been replaced.
-func (at place) take(data []byte) (Entry, bool) {
-	var p nodev1.Proposal
-	if proto.Unmarshal(data, &p) != nil {
-		return Entry{}, false
-	}
+func (at place) take(p *nodev1.Proposal) (Entry, bool) {
 	m := at.member(p.Member)
 	if m == nil || p.Run != m.Run {
 		return Entry{}, false
@@ -110,7 +124,7 @@ func (at place) take(data []byte) (Entry, bool) {
 	at.Time = max(at.Time, at.voters().Reached(func(voter uint64) int64 { return at.memberByID(voter).GetTime() }))
 	return Entry{
 		Index: at.Index, Member: m.Name, Run: m.Run, Seq: m.Seq, Time: at.Time,
-		Payload: p.GetPayload(), Begin: m.Seq == 0, Refused: at.changeMembers(&p),
+		Payload: p.GetPayload(), Begin: m.Seq == 0, Refused: at.changeMembers(p),
 	}, true
 }
 

@@ -72,6 +72,8 @@ type Replica struct {
 	decided place  // the last entry handed out to be applied
 	applied place  // the last entry that the driver has applied
 	run     uint64 // the index of the entry that began this run, once it is decided
+	// outdated is set once it has met an entry from a newer release. It decides nothing from there on.
+	outdated bool
 
 	peers  map[string]*peer
 	rounds lease.Rounds

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
@@ -258,10 +259,14 @@ func FuzzTake(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		at, _ := placeAt(Genesis(history, EntryID{1, 2}, founders()))
-		at.take(marshal(&nodev1.Proposal{Member: "b/k", Kind: &nodev1.Proposal_Begin{Begin: 5}}))
+		at.take(&nodev1.Proposal{Member: "b/k", Kind: &nodev1.Proposal_Begin{Begin: 5}})
 		at.Index++
-		at.take(data)
-		if _, again := at.take(data); again {
+		p := new(nodev1.Proposal)
+		if proto.Unmarshal(data, p) != nil {
+			return
+		}
+		at.take(p)
+		if _, again := at.take(p); again {
 			t.Error("a proposal took effect twice")
 		}
 		votes := map[string]int{}
@@ -432,5 +437,17 @@ func TestNothingIsRepeatedWhileItMayBeOnItsWay(t *testing.T) {
 				t.Error("it was lost, and never sent again")
 			}
 		})
+	}
+}
+
+func TestAProposalFromANewerReleaseStopsTheReplica(t *testing.T) {
+	s := start(t)
+	begin := marshal(&nodev1.Proposal{Member: "b/k", Kind: &nodev1.Proposal_Begin{Begin: 5}})
+	newer := protowire.AppendVarint(protowire.AppendTag(slices.Clone(begin), 999, protowire.VarintType), 1)
+	for i, data := range [][]byte{newer, begin} {
+		s.decide(&pb.Message{Entries: []*pb.Entry{{Index: new(uint64(2 + i)), Term: new(uint64(1)), Data: data}}})
+	}
+	if out := s.Output(); out.Fatal == nil || len(out.Batches) > 0 {
+		t.Errorf("it passed on %d batches, and its error is %v", len(out.Batches), out.Fatal)
 	}
 }

@@ -85,7 +85,7 @@ func TestOnlyAKeeperThatHasRunIsPromoted(t *testing.T) {
 	if at.changeMembers(promote) == nil || at.member(standby).Voter {
 		t.Error("a recovery would wait to hear from a keeper that may have no way to join")
 	}
-	at.take(marshal(&nodev1.Proposal{Member: standby, Kind: &nodev1.Proposal_Begin{Begin: 5}}))
+	at.take(&nodev1.Proposal{Member: standby, Kind: &nodev1.Proposal_Begin{Begin: 5}})
 	if err := at.changeMembers(promote); err != nil || !at.member(standby).Voter {
 		t.Errorf("it has run, and has no vote: %v", err)
 	}

@@ -1,0 +1,73 @@
+// Package known finds the parts of a message that this release does not understand.
+//
+// Protobuf skips a field that it does not know. For a change of policy that is the wrong default: a
+// node that skipped a new kind of forbid would allow calls that a newer node denies, at the same
+// version. So whoever applies a message checks it first, and stops if it came from a newer release.
+package known
+
+import (
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
+
+// ErrUnknown is wrapped by every error of Check.
+var ErrUnknown = errors.New("unknown to this release")
+
+// Check fails if a message holds, at any depth, a field or an enum's value that this release does not
+// know. A field whose number is reserved was retired on purpose, and passes.
+func Check(m proto.Message) error { return check(m.ProtoReflect()) }
+
+// Unmarshal is proto.Unmarshal and then Check.
+func Unmarshal(data []byte, m proto.Message) error {
+	if err := proto.Unmarshal(data, m); err != nil {
+		return err
+	}
+	return Check(m)
+}
+
+func check(m protoreflect.Message) (err error) {
+	for rest := m.GetUnknown(); len(rest) > 0; {
+		number, _, size := protowire.ConsumeField(rest)
+		if size < 0 || !m.Descriptor().ReservedRanges().Has(number) {
+			return fmt.Errorf("field %d of %s is %w", number, m.Descriptor().Name(), ErrUnknown)
+		}
+		rest = rest[size:]
+	}
+	m.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		err = checkField(field, value)
+		return err == nil
+	})
+	return err
+}
+
+func checkField(field protoreflect.FieldDescriptor, value protoreflect.Value) (err error) {
+	switch {
+	case field.Message() == nil && field.Enum() == nil:
+	case field.IsMap():
+		value.Map().Range(func(_ protoreflect.MapKey, item protoreflect.Value) bool {
+			err = checkValue(field.MapValue(), item)
+			return err == nil
+		})
+	case field.IsList():
+		for i, list := 0, value.List(); i < list.Len() && err == nil; i++ {
+			err = checkValue(field, list.Get(i))
+		}
+	default:
+		err = checkValue(field, value)
+	}
+	return err
+}
+
+func checkValue(field protoreflect.FieldDescriptor, value protoreflect.Value) error {
+	if field.Message() != nil {
+		return check(value.Message())
+	}
+	if enum := field.Enum(); enum != nil && enum.Values().ByNumber(value.Enum()) == nil {
+		return fmt.Errorf("value %d of %s is %w", value.Enum(), enum.Name(), ErrUnknown)
+	}
+	return nil
+}
