@@ -80,7 +80,7 @@
 | Versions could repeat or go back. Restoring a backup that itself followed a restore put the index 68 minutes ahead of the clock, so another restore in that time began at or below it. | A second reading, then `TestEachRestoreGoesOnAboveAllBefore` | The index is the time, unless the clock is behind the backup. |
 | Bounding a window's floors changed what the same rows mean. After 40 crashes in a day, the older code derived a reserve of 25,000 and the newer 46,000, so an upgrade could hand out spent units again. Up to 19 crashes they agreed. | A second reading, then loading the older code's rows | The state's format is 4. A backup in format 3 can still be restored, which forfeits its open windows (`TestFormat3IsReadOnlyAsABackup`). |
 | A tenant's token could take a keeper's memory. Its 1 MiB was counted before gzip was undone, two bytes decode to a whole change, and nothing bounded requests before their pace. One of 16 KB took 600 MB, and a hundred of 1 KB took 3.1 GiB. | Reading, then `TestCompressionDoesNotEnlargeWhatATenantMaySend` and `TestOnlyAFewOfATenantsRequestsAreReadAtOnce` | The bound is on uncompressed bytes, and a keeper reads four of a tenant's requests at a time. The hundred take 370 MiB. |
-| Six tenants' tokens, each within its pace, held an operator's suspension of one for 3 s, and an edit of four rules for 11.6 s. Their small edits shared the operator's throttle, and they could book all 12 s ahead. | Reading, then `TestAFewTenantsCannotShutOutAnOperatorsEdits` | Tenants' small edits have a throttle of their own, and tenants book only 1.5 s ahead. It was then 24 ms and 1.6 s. |
+| Six tenants' tokens, each within its pace, held an operator's suspension of one for 3 s, and an edit of four rules for 11.6 s. Their small edits shared the operator's throttle, and they could book all 12 s ahead. | Reading, then `TestAlone_AFewTenantsCannotShutOutAnOperatorsEdits` | Tenants' small edits have a throttle of their own, and tenants book only 1.5 s ahead. It was then 24 ms and 1.6 s. |
 | `Enforce` of a version that does not exist put an entry in the log by the revocations' throttle, and a tenant's token could send those at any rate. | Reading, then `TestATenantsTokenCannotFloodTheLogByEnforce` | It counts against the tenant's pace. |
 | The command took only ASCII for a key, and gates take any printable UTF-8. Such a key could not be imported, and one in a file of leaked keys stopped `revoke --raw` from revoking any. | Reading, then `keys.txtar` | It asks the gate's own test. |
 | One tenant's costly rules could end the Go client's stream for all tenants. Such a call may wait a second for its turn and then run for more, and the client took one late answer for a silent gate. | Reading, then `TestClient/costly_neighbour` | A call that later ones have overtaken has 5 s more. |

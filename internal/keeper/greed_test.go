@@ -26,7 +26,7 @@ func costing(tenant string, ms int) string {
 	return changes("%s", strings.Repeat(rule+",", ms-1)+rule)
 }
 
-func TestAFewTenantsCannotShutOutAnOperatorsEdits(t *testing.T) {
+func TestAlone_AFewTenantsCannotShutOutAnOperatorsEdits(t *testing.T) {
 	nodes := up(plan(t, "a/keeper", "b/keeper", "c/keeper", "d/keeper", "e/keeper")...)
 	var flood sync.WaitGroup
 	flooding, stop := context.WithCancel(t.Context())
@@ -58,8 +58,8 @@ func TestAFewTenantsCannotShutOutAnOperatorsEdits(t *testing.T) {
 		expect(t, nodes[0].call(root, "Apply", changes(`{"suspendTenant":{"id":"t0"}}`), nil))
 		waited += time.Since(began)
 	}
-	if waited /= 4; waited > 2*time.Second {
-		t.Errorf("a suspension took %v on average", waited)
+	if t.Logf("a suspension took %v on average", waited/4); waited/4 > 2*time.Second {
+		t.Fail()
 	}
 	expect(t, nodes[0].call(root, "Apply", costing("t0", 4), nil)) // this one must book
 	stop()

@@ -127,7 +127,12 @@ func (n *node) url(path string) string {
 
 // call posts JSON. The error of a refusal is its status and its body.
 func (n *node) call(token, method, body string, answer proto.Message) error {
-	req := get(http.NewRequest("POST", n.url("/tollgate.v1.AdminService/"+method), strings.NewReader(body)))(n.TB)
+	return n.callUntil(context.Background(), token, method, body, answer)
+}
+
+// callUntil is call for a client that hangs up when ctx ends.
+func (n *node) callUntil(ctx context.Context, token, method, body string, answer proto.Message) error {
+	req := get(http.NewRequestWithContext(ctx, "POST", n.url("/tollgate.v1.AdminService/"+method), strings.NewReader(body)))(n.TB)
 	req.Header.Set("Authorization", "Bearer "+token)
 	req.Header.Set("Content-Type", "application/json")
 	res, err := n.web.Do(req)

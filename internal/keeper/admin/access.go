@@ -51,7 +51,7 @@ type caller struct {
 	token  []byte // the hash of a named token
 	secret string
 
-	decoded func() // with roleTenant: lets the tenant's next request be read
+	readNext func() // gives up the request's place among those that are being read
 }
 
 type callerKey struct{}
@@ -93,8 +93,8 @@ func (s *Service) readmit(ctx context.Context, procedure string) error {
 
 func (s *Service) readmitting(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
-		if decoded := callerOf(ctx).decoded; decoded != nil {
-			decoded()
+		if req.Spec().Procedure != rpc.AdminServiceApplyProcedure { // which has more to do before it queues
+			callerOf(ctx).readNext()
 		}
 		if err := s.readmit(ctx, req.Spec().Procedure); err != nil {
 			return nil, err
@@ -135,14 +135,6 @@ func (s *Service) named(hash []byte) (caller, error) {
 		return caller{}, errToken()
 	}
 	return caller{actor: "token:" + t.Name, role: t.Role, tenant: t.Tenant, token: hash}, nil
-}
-
-// largestRequest bounds what is read and decoded, which comes before any pace.
-func (who caller) largestRequest() int64 {
-	if who.role == roleTenant {
-		return maxTenantRequest
-	}
-	return maxRequest
 }
 
 // mayApply checks each change against the role. Whose key an id names is for the store to check.

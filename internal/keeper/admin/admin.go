@@ -8,7 +8,6 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
-	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -16,23 +15,19 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"github.com/tollgate/tollgate/api/tollgate/v1/tollgatev1connect"
 	"github.com/tollgate/tollgate/internal/clock"
 	"github.com/tollgate/tollgate/internal/config"
+	"github.com/tollgate/tollgate/internal/keeper/admin/fair"
 	"github.com/tollgate/tollgate/internal/keeper/census"
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/lease"
 	"github.com/tollgate/tollgate/internal/replog"
 )
 
-const (
-	maxRequest       = 16 << 20
-	maxTenantRequest = 1 << 20
-	// patience is how long a request waits for a majority of regions.
-	patience = 4 * time.Second
-)
+// patience is how long a request waits for a majority of regions.
+const patience = 4 * time.Second
 
 // Config holds the parts of a keeper that the API uses.
 type Config struct {
@@ -50,17 +45,12 @@ type Service struct {
 	Config
 	oidc *provider // nil unless configured
 
-	// The log's queue is first in, first out. So each kind of write has a throttle of its own,
-	// and however many others are waiting, a revocation finds ahead of it only what those let through.
-	revocations, massRevocations, edits, tenantEdits, bulk throttle
+	queue   *fair.Queue // every write passes through it
+	pools   pools
+	backups *semaphore.Weighted
 
-	allowance *rate.Limiter
-	paces     paces
 	// acknowledged is the highest version that this keeper has confirmed.
 	acknowledged atomic.Uint64
-
-	// These bound the work that takes long, so that it cannot crowd out the rest.
-	scans, backups, validations *semaphore.Weighted
 
 	requests *prometheus.HistogramVec
 }
@@ -71,11 +61,8 @@ var _ tollgatev1connect.AdminServiceHandler = (*Service)(nil)
 func New(cfg Config) *Service {
 	return &Service{
 		Config: cfg, oidc: newProvider(cfg.Keeper.AdminOIDC),
-		revocations: newThrottle(100*time.Millisecond, false), massRevocations: newThrottle(40*time.Millisecond, false),
-		edits: newThrottle(60*time.Millisecond, true), tenantEdits: newThrottle(30*time.Millisecond, true),
-		bulk: newThrottle(170*time.Millisecond, true), allowance: newAllowance(),
-		scans: semaphore.NewWeighted(2), backups: semaphore.NewWeighted(2),
-		validations: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))),
+		queue: fair.NewQueue(func() int { return len(cfg.Log.Status().Members) }),
+		pools: newPools(), backups: semaphore.NewWeighted(2),
 		requests: promauto.With(cfg.Metrics).NewHistogramVec(prometheus.HistogramOpts{
 			Name: "tollgate_admin_request_seconds", Help: "Admin requests that had a valid token, streams aside.",
 			Buckets: []float64{.1, .2, .3, .4, .6, 1, 2, 4},
@@ -85,11 +72,13 @@ func New(cfg Config) *Service {
 
 // Handler returns the service's handler, and the path to serve it under.
 func (s *Service) Handler() (string, http.Handler) {
-	path, api := s.reading(maxRequest)
-	_, tenantAPI := s.reading(maxTenantRequest)
+	apis := map[int64]http.Handler{}
+	for _, most := range []int64{maxAdminRequest, maxRevokeRequest, maxOtherRequest} {
+		apis[most] = s.reading(most)
+	}
 	refusals := connect.NewErrorWriter()
 	// Callers are checked here, and not in an interceptor, so that a stranger's body is never read.
-	return path, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	return "/" + tollgatev1connect.AdminServiceName + "/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		who, err := s.admit(r)
 		most := who.largestRequest()
 		if err == nil && r.ContentLength > most {
@@ -103,27 +92,36 @@ func (s *Service) Handler() (string, http.Handler) {
 		case "", "application/x-www-form-urlencoded": // as curl calls whatever it posts
 			r.Header.Set("Content-Type", "application/json")
 		}
-		api := api
-		if who.role == roleTenant { // an import, which is one body without end, is never a tenant's
-			if who.decoded, err = s.paces.read(r.Context(), who.tenant); err != nil {
+		who.readNext = func() {}
+		if who.role != roleAdmin { // an import, which is one body without end, is always an admin's
+			var finished func()
+			if who.readNext, finished, err = s.pools.awaitPlaces(r, who); err != nil {
 				refusals.Write(w, r, err)
 				return
 			}
-			defer who.decoded()
-			_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(tenantReadTime))
-			api, r.Body = tenantAPI, http.MaxBytesReader(w, r.Body, most)
+			defer finished()
+			defer who.readNext()
+			_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(readTime))
+			r.Body = http.MaxBytesReader(w, r.Body, most)
 		}
 		ctx := context.WithValue(context.WithValue(r.Context(), callerKey{}, who), bodyKey{}, r.Body)
-		api.ServeHTTP(w, r.WithContext(ctx))
+		apis[most].ServeHTTP(w, r.WithContext(ctx))
 	})
 }
 
 // reading returns the API, for messages of at most so many bytes once they are uncompressed.
-func (s *Service) reading(most int) (string, http.Handler) {
-	return tollgatev1connect.NewAdminServiceHandler(s,
-		connect.WithCodec(strictProto{}), connect.WithCodec(strictJSON("json")), connect.WithCodec(strictJSON("json; charset=utf-8")),
-		connect.WithReadMaxBytes(most), connect.WithCompressMinBytes(maxRequest),
+func (s *Service) reading(most int64) http.Handler {
+	var codecs []connect.HandlerOption
+	for _, codec := range []connect.Codec{strictProto{}, strictJSON("json"), strictJSON("json; charset=utf-8")} {
+		if most < maxAdminRequest {
+			codec = counting{codec}
+		}
+		codecs = append(codecs, connect.WithCodec(codec))
+	}
+	_, api := tollgatev1connect.NewAdminServiceHandler(s, connect.WithHandlerOptions(codecs...),
+		connect.WithReadMaxBytes(int(most)), connect.WithCompressMinBytes(maxAdminRequest),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(s.measure), connect.UnaryInterceptorFunc(s.stopping), connect.UnaryInterceptorFunc(s.readmitting)))
+	return api
 }
 
 type bodyKey struct{}
@@ -164,10 +162,21 @@ func (s *Service) isCurrent() bool {
 
 // prove waits until the state has every change that has been acknowledged.
 func (s *Service) prove(ctx context.Context) error {
+	if err := s.refuseIfCatchingUp(); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	if s.Log.Prove(ctx) != nil {
 		return failure(connect.CodeUnavailable, "%s cannot confirm that it is up to date: ask another keeper, or see `tollgate status`", s.Keeper.Name)
+	}
+	return nil
+}
+
+// refuseIfCatchingUp sends a caller to the other keepers, if they can serve it and this one cannot yet.
+func (s *Service) refuseIfCatchingUp() error {
+	if s.Log.Status().CatchingUp {
+		return failure(connect.CodeUnavailable, "%s has just started, and is catching up: send the request to another keeper", s.Keeper.Name)
 	}
 	return nil
 }

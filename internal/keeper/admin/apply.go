@@ -3,7 +3,6 @@ package admin
 import (
 	"context"
 	"crypto/sha256"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -13,14 +12,13 @@ import (
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/policy"
+	"github.com/tollgate/tollgate/internal/policy/rules"
 )
 
 const (
 	maxID = 1024
-	// bulkCost is the cost from which an edit queues with imports.
-	bulkCost = 4 * time.Millisecond
-	// fewRevocations is the cost of about ten.
-	fewRevocations = 1500 * time.Microsecond
+	// maxCost bounds one edit. Every keeper and every gate applies it while revocations and leases wait.
+	maxCost = 500 * time.Millisecond
 )
 
 // Apply commits all of its changes or none.
@@ -38,20 +36,18 @@ func (s *Service) Apply(ctx context.Context, req *connect.Request[v1.ApplyReques
 	if err != nil {
 		return nil, err
 	}
-	if err := s.paces.await(ctx, command, cost); err != nil { // first, as validating is work too
-		return nil, err
-	}
-	t := s.throttleOf(command, cost)
-	if err := s.validate(ctx, changes, t == s.bulk); err != nil {
-		return nil, err
-	}
 	canonical, err := proto.MarshalOptions{Deterministic: true}.Marshal(&v1.ApplyRequest{Changes: changes})
 	if err != nil {
 		return nil, invalid("%w", err)
 	}
 	digest := sha256.Sum256(canonical)
 	edit.Digest = digest[:]
-	r, err := s.commitCosting(ctx, t, command, cost)
+	callerOf(ctx).readNext()
+	w := &write{command: command, cost: cost, check: func(ctx context.Context) error { return s.validate(ctx, changes) }}
+	if err := s.start(ctx, w); err != nil {
+		return nil, err
+	}
+	r, err := w.outcome()
 	return respond(&v1.ApplyResponse{Version: r.Version}, err)
 }
 
@@ -71,39 +67,33 @@ func (s *Service) cost(c *nodev1.Command) (time.Duration, error) {
 	return cost, nil
 }
 
-// throttleOf lets revocations go out of turn, unless a tenant sends many at once.
-func (s *Service) throttleOf(c *nodev1.Command, cost time.Duration) throttle {
-	revokes := !slices.ContainsFunc(c.GetEdit().Changes, func(c *v1.Change) bool { return c.GetRevokeKey() == nil })
-	switch {
-	case revokes && cost < fewRevocations:
-		return s.revocations
-	case revokes && c.Author.Tenant == "":
-		return s.massRevocations
-	case cost >= bulkCost:
-		return s.bulk
-	case c.Author.Tenant != "":
-		return s.tenantEdits
-	}
-	return s.edits
-}
-
-// validate leaves half of the cores to proofs, however many large edits arrive at once, and gives way on the rest.
-func (s *Service) validate(ctx context.Context, changes []*v1.Change, large bool) error {
+// validate checks an edit that the queue has admitted, so a tenant's invalid edits count against its
+// rate. Only rules take long. Those share half of the cores, and many at once give way on them too.
+func (s *Service) validate(ctx context.Context, changes []*v1.Change) error {
 	check := func() error {
 		if err := policy.Validate(changes); err != nil {
 			return invalid("%w", err)
 		}
 		return nil
 	}
-	if !large {
+	work := time.Duration(0)
+	for _, c := range changes {
+		if rule := c.GetPutRule(); rule != nil {
+			work += rules.Cost(rule.Cedar)
+		}
+	}
+	who := callerOf(ctx)
+	if work == 0 || work < largeCost && who.role != roleTenant {
 		return check()
 	}
-	ctx, cancel := context.WithTimeout(ctx, 2*patience)
-	defer cancel()
-	if s.validations.Acquire(ctx, 1) != nil {
+	release, err := s.pools.workersOf(who).validations.Acquire(ctx, who.account())
+	if err != nil {
 		return s.errBusy()
 	}
-	defer s.validations.Release(1)
+	defer release()
+	if work < largeCost {
+		return check()
+	}
 	return yielding(check)
 }
 
@@ -115,11 +105,7 @@ func (s *Service) Enforce(ctx context.Context, req *connect.Request[v1.EnforceRe
 	}
 	// The wait counts from an acknowledgement. If this keeper gave none, it makes one.
 	if version > s.acknowledged.Load() {
-		nothing := &nodev1.Command{Author: s.author(ctx)}
-		if err := s.paces.await(ctx, nothing, 0); err != nil {
-			return nil, err
-		}
-		r, err := s.commit(ctx, s.revocations, nothing)
+		r, err := s.commit(ctx, new(nodev1.Command))
 		if err != nil {
 			return nil, err
 		} else if version > r.Version {

@@ -72,7 +72,7 @@ func (s *Service) changeMember(ctx context.Context, name, what string, change fu
 }
 
 func (s *Service) note(ctx context.Context, what string) error {
-	_, err := s.commit(ctx, s.edits, &nodev1.Command{Kind: &nodev1.Command_Note{Note: what}})
+	_, err := s.commit(ctx, &nodev1.Command{Kind: &nodev1.Command_Note{Note: what}})
 	return err
 }
 

@@ -2,32 +2,44 @@ package admin
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"sync"
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/keeper/admin/fair"
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/replog"
 )
 
-// A throttle bounds the work that one kind of write has in the log, as store.Cost counts it. So writes
-// slow down with this keeper, whatever the estimates say. Twice as much again may be awaiting its turn.
-type throttle struct {
-	started, inLog *semaphore.Weighted
-	size           time.Duration
-	paced          bool // its writes take turns with those of every other keeper
-}
+const (
+	// largeCost is the cost from which a write may wait four times as long, and in a flow of its own.
+	largeCost = 4 * time.Millisecond
+	// fewRevocations is the cost of about ten. A tenant's revocations each make every keeper read from
+	// disk, so more than these must take turns with other keepers' writes.
+	fewRevocations = 1500 * time.Microsecond
+	// tenantByteCost is the least that a tenant is charged for each byte, since what is written is also kept.
+	tenantByteCost = time.Microsecond
 
-func newThrottle(size time.Duration, paced bool) throttle {
-	return throttle{semaphore.NewWeighted(int64(3 * size)), semaphore.NewWeighted(int64(size)), size, paced}
-}
+	// bookingFactor is the time booked for each unit of cost. The rest is left for sessions and
+	// quota, and for estimates that fall short.
+	bookingFactor = 2
+	// joiningFactor slows costly commands while a keeper catches up, since only so much log can be kept for it.
+	joiningFactor = 4
+)
 
 // A write is a command on its way to the log.
 type write struct {
+	command *nodev1.Command
+	cost    time.Duration
+	check   func(context.Context) error // if set, it runs once the write is admitted, and may refuse it
+	behind  *write                      // if set, the write that it must follow
+
 	queued, done chan struct{}
 	result       store.Result
 	err          error
@@ -41,69 +53,126 @@ func (w *write) outcome() (store.Result, error) {
 }
 
 // commit puts a command in the log, and returns its outcome.
-func (s *Service) commit(ctx context.Context, t throttle, c *nodev1.Command) (store.Result, error) {
-	return s.commitCosting(ctx, t, c, store.Cost(c))
-}
-
-func (s *Service) commitCosting(ctx context.Context, t throttle, c *nodev1.Command, cost time.Duration) (store.Result, error) {
-	w, err := s.start(ctx, t, c, cost, nil)
-	if err != nil {
+func (s *Service) commit(ctx context.Context, c *nodev1.Command) (store.Result, error) {
+	w := &write{command: c, cost: store.Cost(c)}
+	if err := s.start(ctx, w); err != nil {
 		return store.Result{}, err
 	}
 	return w.outcome()
 }
 
-// start sends a command on its way, as soon as its throttle has room. It stays behind the write
-// given, if any.
-func (s *Service) start(ctx context.Context, t throttle, c *nodev1.Command, cost time.Duration, behind *write) (*write, error) {
-	c.Author = s.author(ctx)
-	payload, err := proto.Marshal(c)
+// start waits until the queue admits a write, and sends it on its way.
+func (s *Service) start(ctx context.Context, w *write) error {
+	if err := s.refuseIfCatchingUp(); err != nil {
+		return err
+	}
+	w.command.Author = s.author(ctx)
+	payload, err := proto.Marshal(w.command)
 	if err != nil {
-		return nil, invalid("%w", err)
+		return invalid("%w", err)
 	} else if len(payload) > replog.MaxPayload {
-		return nil, invalid("too large: %d bytes, and at most %d can be committed at once; send it in parts", len(payload), replog.MaxPayload)
+		return invalid("too large: %d bytes, and at most %d can be committed at once; send it in parts", len(payload), replog.MaxPayload)
 	}
 
-	wait := patience
-	if t == s.bulk {
-		wait *= 4
+	who := callerOf(ctx)
+	place := who.placeOf(w, len(payload))
+	if who.role == roleTenant && place.Cost > fair.TenantBurst {
+		return invalid("too large: a tenant's token may change at most 1,000 keys or 150 KiB of rules at once, and less of rules that are slow to compile; send them in parts")
 	}
-	ctx, cancel := context.WithTimeout(ctx, wait)
-	if t.started.Acquire(ctx, int64(min(cost, 3*t.size))) != nil {
+	timeout := patience
+	if w.cost >= largeCost || w.command.GetImport() != nil {
+		timeout *= 4
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ticket, err := s.queue.Admit(ctx, place)
+	if err != nil {
 		cancel()
-		return nil, s.errBusy()
+		if errors.Is(err, fair.ErrTooFast) {
+			return failure(connect.CodeUnavailable, "tenant %q is writing too fast: send this again in a moment, with the same id", who.tenant)
+		}
+		return s.errBusy()
 	}
-	w := &write{queued: make(chan struct{}), done: make(chan struct{})}
+	w.queued, w.done = make(chan struct{}), make(chan struct{})
 	go func() {
 		defer close(w.done)
-		defer t.started.Release(int64(min(cost, 3*t.size)))
 		defer cancel()
-		w.result, w.err = s.send(ctx, t, payload, cost, behind, sync.OnceFunc(func() { close(w.queued) }))
+		defer ticket.Done()
+		w.result, w.err = s.send(ctx, w, ticket, payload)
 	}()
-	return w, nil
+	return nil
 }
 
-// send waits for all that a write must, and calls queued once it has its place in the log, or never will.
-func (s *Service) send(ctx context.Context, t throttle, payload []byte, cost time.Duration, behind *write, queued func()) (store.Result, error) {
+// placeOf says where a write waits. A caller's revocations never share a flow with its other writes,
+// and an operator's small writes never share one with its large ones.
+func (who caller) placeOf(w *write, size int) fair.Write {
+	edit := w.command.GetEdit()
+	revokes := w.command.GetRevokeToken() != "" || edit != nil && !slices.ContainsFunc(edit.Changes, func(c *v1.Change) bool { return c.GetRevokeKey() == nil })
+	if who.role == roleTenant {
+		place := fair.Write{Class: fair.TenantEdit, Flow: who.tenant, Cost: max(w.cost, time.Duration(size)*tenantByteCost)}
+		if revokes && w.cost < fewRevocations {
+			place.Class = fair.TenantRevocation
+		} else if revokes {
+			place.Flow += "\x00revocations"
+		}
+		return place
+	}
+	place := fair.Write{Class: fair.OperatorEdit, Flow: who.actor, Cost: w.cost}
+	if revokes || w.command.Kind == nil { // a command of no kind is the one that Enforce waits for
+		place.Class = fair.OperatorRevocation
+	}
+	if w.cost >= largeCost {
+		place.Flow += "\x00large"
+	}
+	return place
+}
+
+// send takes an admitted write through the log. It closes w.queued once the write has its place there, or never will.
+func (s *Service) send(ctx context.Context, w *write, ticket *fair.Ticket, payload []byte) (store.Result, error) {
+	queued := sync.OnceFunc(func() { close(w.queued) })
 	defer queued()
-	if t.paced {
-		if err := s.awaitTurn(ctx, cost); err != nil {
+	if w.check != nil {
+		if err := w.check(ctx); err != nil {
 			return store.Result{}, err
 		}
 	}
-	if behind != nil {
-		<-behind.queued
-	}
-	weight := int64(min(cost, t.size))
-	if t.inLog.Acquire(ctx, weight) != nil {
+	if ticket.AwaitTurn(ctx, func() (time.Duration, error) { return s.book(ctx, w.cost) }) != nil {
 		return store.Result{}, s.errBusy()
 	}
-	defer t.inLog.Release(weight)
+	if w.behind != nil {
+		<-w.behind.queued
+		w.behind = nil // or an import would keep all of its batches in memory
+	}
+	if ticket.Enter(ctx) != nil {
+		return store.Result{}, s.errBusy()
+	}
 	pending, err := s.Log.Submit(payload)
 	if queued(); err != nil {
 		return store.Result{}, s.errBusy()
 	}
-	return s.settle(pending.Wait(ctx))
+	outcome, err := pending.Wait(ctx)
+	if errors.Is(err, context.Canceled) {
+		// The command is not sent again, but it may be in the log. The ticket stands for that work.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), patience)
+		defer cancel()
+		_, _ = pending.Wait(ctx) // nobody is left to tell
+	}
+	return s.settle(outcome, err)
+}
+
+// book reserves the cluster's time for a command of some cost, and returns how soon that begins.
+// It waits for the answer even if the client hangs up, since the time is booked either way.
+func (s *Service) book(ctx context.Context, cost time.Duration) (time.Duration, error) {
+	if s.Log.Status().AwaitsJoiner {
+		cost *= joiningFactor
+	}
+	booking, err := proto.Marshal(&nodev1.Command{Author: s.author(ctx), Kind: &nodev1.Command_Book{Book: int64(cost * bookingFactor)}})
+	if err != nil {
+		return 0, err
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), patience)
+	defer cancel()
+	turn, err := s.settle(s.Log.Propose(ctx, booking))
+	return turn.Wait, err
 }
 
 func (s *Service) author(ctx context.Context) *nodev1.Author {

@@ -7,6 +7,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/policy"
@@ -30,7 +31,7 @@ func (s *Service) Explain(ctx context.Context, req *connect.Request[v1.ExplainRe
 		if r.Key = v.Key(key[:]); !callerOf(ctx).maySee(r.Key) {
 			return forbidden("key %s is not one of tenant %q", key, callerOf(ctx).tenant)
 		}
-		verdict, err := decide(v, key, session, callOf(req.Msg), s.Clock.Now().Wall)
+		verdict, err := decide(ctx, v, key, session, callOf(req.Msg), s.Clock.Now().Wall)
 		if err == nil {
 			describe(r, v, verdict)
 		}
@@ -49,11 +50,11 @@ func callOf(req *v1.ExplainRequest) *policy.Call {
 	return call
 }
 
-func decide(v *store.View, key policy.KeyID, session []byte, call *policy.Call, wall int64) (*policy.Verdict, error) {
+func decide(ctx context.Context, v *store.View, key policy.KeyID, session []byte, call *policy.Call, wall int64) (*policy.Verdict, error) {
 	p := policy.New(policy.Sizes{})
 	defer p.Close()
-	if err := p.Load(v.Excerpt(key[:], session)); err != nil {
-		return nil, failure(connect.CodeInternal, "load the tenant's policy: %w", err)
+	if err := load(ctx, p, v.Excerpt(key[:], session)); err != nil {
+		return nil, err
 	}
 	var sessionID *policy.SessionID
 	if len(session) > 0 {
@@ -62,6 +63,24 @@ func decide(v *store.View, key policy.KeyID, session []byte, call *policy.Call, 
 	verdict := new(policy.Verdict)
 	p.DecideAs(key, sessionID, call, wall, verdict)
 	return verdict, nil
+}
+
+// load compiles an excerpt in steps, so that it can stop when the client hangs up. A tenant's rules can take seconds.
+func load(ctx context.Context, p *policy.Policy, excerpt *nodev1.Update) error {
+	const step = 256
+	for changes := excerpt.Changes; ctx.Err() == nil; changes = changes[step:] {
+		part := &nodev1.Update{Version: excerpt.Version, LogTime: excerpt.LogTime}
+		if len(changes) <= step {
+			part = excerpt
+		}
+		part.Changes = changes[:min(step, len(changes))]
+		if err := p.Load(part); err != nil {
+			return failure(connect.CodeInternal, "load the tenant's policy: %w", err)
+		} else if part == excerpt {
+			break
+		}
+	}
+	return ctx.Err()
 }
 
 func describe(r *v1.ExplainResponse, v *store.View, verdict *policy.Verdict) {

@@ -82,7 +82,8 @@ func (s *Service) readImport(ctx context.Context, stream *importStream, writes c
 			time.Sleep(50 * time.Millisecond)
 		}
 		command := &nodev1.Command{Kind: &nodev1.Command_Import{Import: batch}}
-		if last, err = s.start(ctx, s.bulk, command, store.Cost(command), last); err != nil {
+		last = &write{command: command, cost: store.Cost(command), behind: last}
+		if err := s.start(ctx, last); err != nil {
 			return err
 		}
 		writes <- last

@@ -43,15 +43,20 @@ func (s *Service) page(ctx context.Context, req pageRequest, nextToken *string, 
 	})
 }
 
-// scan is for a read that may take long. It waits for its turn.
+// scan is for a read that may take long. It waits for its turn, and stops if the client hangs up.
 func (s *Service) scan(ctx context.Context, use func(*store.View) error) error {
-	ctx, cancel := context.WithTimeout(ctx, 4*patience)
+	waiting, cancel := context.WithTimeout(ctx, 4*patience)
 	defer cancel()
-	if s.scans.Acquire(ctx, 1) != nil {
+	who := callerOf(ctx)
+	release, err := s.pools.workersOf(who).scans.Acquire(waiting, who.account())
+	if err != nil {
 		return failure(connect.CodeUnavailable, "%s is busy with other reads: try again, or ask another keeper", s.Keeper.Name)
 	}
-	defer s.scans.Release(1)
-	return s.Store.View(use)
+	defer release()
+	if err := s.readmit(ctx, ""); err != nil { // its token may have been revoked while it waited
+		return err
+	}
+	return s.Store.ViewUntil(ctx, use)
 }
 
 // ListTenants lists tenants by id.

@@ -33,7 +33,7 @@ func (s *Service) CreateToken(ctx context.Context, req *connect.Request[v1.Creat
 	}
 	secret := tokenPrefix + strings.ToLower(rand.Text())
 	hash := sha256.Sum256([]byte(secret))
-	r, err := s.commit(ctx, s.edits, &nodev1.Command{Kind: &nodev1.Command_CreateToken{CreateToken: &nodev1.NewToken{Hash: hash[:], Token: t}}})
+	r, err := s.commit(ctx, &nodev1.Command{Kind: &nodev1.Command_CreateToken{CreateToken: &nodev1.NewToken{Hash: hash[:], Token: t}}})
 	return respond(&v1.CreateTokenResponse{Secret: secret, Version: r.Version}, err)
 }
 
@@ -42,7 +42,7 @@ func (s *Service) RevokeToken(ctx context.Context, req *connect.Request[v1.Revok
 	if !isTokenName(req.Msg.Name) {
 		return nil, invalid("name: write the token's name, not the token")
 	}
-	r, err := s.commit(ctx, s.revocations, &nodev1.Command{Kind: &nodev1.Command_RevokeToken{RevokeToken: req.Msg.Name}})
+	r, err := s.commit(ctx, &nodev1.Command{Kind: &nodev1.Command_RevokeToken{RevokeToken: req.Msg.Name}})
 	return respond(&v1.RevokeTokenResponse{Version: r.Version}, err)
 }
 

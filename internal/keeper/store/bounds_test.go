@@ -75,19 +75,6 @@ func TestBookingsFollowOneAnother(t *testing.T) {
 	}
 }
 
-func TestTenantsCannotBookFarAhead(t *testing.T) {
-	r := open(t, vfs.NewMem())
-	book := func(tenant string) Result {
-		return r.do(&nodev1.Command{Author: &nodev1.Author{Time: r.time, Tenant: tenant}, Kind: &nodev1.Command_Book{Book: int64(time.Second / 4)}})
-	}
-	for i := range 100 {
-		book(fmt.Sprint("t", i))
-	}
-	if got := book(""); got.Refusal != nil || got.Wait == 0 || got.Wait > 2*time.Second {
-		t.Errorf("an operator got %+v", got)
-	}
-}
-
 func TestRemovingARuleCostsByItsText(t *testing.T) {
 	r := open(t, vfs.NewMem())
 	r.saves(putTenant("a"))

@@ -2,10 +2,13 @@ package store
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"encoding/hex"
 	"errors"
 	"iter"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
@@ -23,6 +26,17 @@ type View struct {
 	reader
 	Head *nodev1.Head
 	root *pebble.Iterator
+
+	abandoned atomic.Bool // once it is set, every walk through the rows ends early
+}
+
+// ViewUntil is View for a reader who may lose interest. If ctx ends, it returns soon, with ctx's error.
+func (s *Store) ViewUntil(ctx context.Context, use func(*View) error) error {
+	err := s.View(func(v *View) error {
+		defer context.AfterFunc(ctx, func() { v.abandoned.Store(true) })()
+		return use(v)
+	})
+	return cmp.Or(ctx.Err(), err)
 }
 
 // View calls use with the state as it is now. If the disk fails, the View finds nothing
@@ -69,7 +83,7 @@ func (v *View) iterate(from, to []byte, use func(*pebble.Iterator)) {
 func (v *View) between(from, to []byte) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
 		v.iterate(from, to, func(it *pebble.Iterator) {
-			for ok := it.First(); ok && yield(it.Key(), it.Value()); ok = it.Next() {
+			for ok := it.First(); ok && !v.abandoned.Load() && yield(it.Key(), it.Value()); ok = it.Next() {
 			}
 		})
 	}

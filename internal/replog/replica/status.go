@@ -19,6 +19,8 @@ type Status struct {
 	Time       int64  // the log's, in Unix milliseconds
 
 	First, Applied, Committed uint64
+	// CatchingUp is set while a majority of the others is current, and this keeper is not.
+	CatchingUp bool
 	// AwaitsJoiner is set while it keeps more log than usual, for a member that joins from a snapshot.
 	AwaitsJoiner bool
 
@@ -43,6 +45,7 @@ func (r *Replica) Status() Status {
 		History: r.applied.GetHistory(), Run: r.run, Time: r.applied.GetTime(),
 		First: first, Applied: r.applied.GetIndex(), Committed: r.committed(), AwaitsJoiner: r.log.spared > 0,
 	}
+	s.CatchingUp = s.Standing != current && r.othersSuffice()
 	for _, m := range r.Members() {
 		ms := MemberStatus{Name: m.Name, Address: m.Address, Voter: r.decided.votes(ID(m.Name)), InTouch: true, Standing: s.Standing, Committed: r.log.commit}
 		if m.Name != r.Name {

@@ -1,0 +1,104 @@
+package admin
+
+import (
+	"context"
+	"math"
+	"net/http"
+	"runtime"
+	"time"
+
+	"connectrpc.com/connect"
+
+	rpc "github.com/tollgate/tollgate/api/tollgate/v1/tollgatev1connect"
+	"github.com/tollgate/tollgate/internal/keeper/admin/fair"
+)
+
+// A request is read and decoded before anything else about it is known, so these bound that work for
+// every caller but an admin, whom they would not stop from doing worse.
+const (
+	maxAdminRequest  = 16 << 20 // bytes, once uncompressed
+	maxRevokeRequest = 2 << 20  // the most revocations that fit one edit, in indented JSON
+	maxOtherRequest  = 1 << 20
+	// maxValues bounds the fields and list members of a request. Two bytes can decode to a hundred.
+	maxValues = 100_000
+
+	// A caller may have readsPerCaller requests being read at once, each for readTime. A request
+	// of at most smallRequest bytes is not counted, so that a revocation never waits to be read.
+	readsPerCaller = 4
+	readTime       = 10 * time.Second
+	smallRequest   = 2 << 10
+
+	// callsPerCaller bounds a caller's requests in progress, other than edits, which the queue bounds.
+	callsPerCaller = 32
+)
+
+// pools share out the work that stays at this keeper.
+type pools struct {
+	reads, calls *fair.Pool
+	// Tenants have places of their own for long work, so that operators never wait for them.
+	operators, tenants workers
+}
+
+type workers struct{ scans, validations *fair.Pool }
+
+func newPools() pools {
+	cores := max(runtime.GOMAXPROCS(0)/2, 1) // the other half is left to proofs
+	return pools{
+		reads: fair.NewPool(math.MaxInt, readsPerCaller), calls: fair.NewPool(math.MaxInt, callsPerCaller),
+		operators: workers{scans: fair.NewPool(3, 2), validations: fair.NewPool(cores, cores)},
+		tenants:   workers{scans: fair.NewPool(2, 1), validations: fair.NewPool(cores, 1)},
+	}
+}
+
+func (p pools) workersOf(who caller) workers {
+	if who.role == roleTenant {
+		return p.tenants
+	}
+	return p.operators
+}
+
+// account is the name by which a caller gets its share. All of a tenant's tokens have the same one.
+func (who caller) account() string {
+	if who.role == roleTenant {
+		return "tenant:" + who.tenant
+	}
+	return who.actor
+}
+
+func (who caller) largestRequest() int64 {
+	switch who.role {
+	case roleAdmin:
+		return maxAdminRequest
+	case roleRevoke:
+		return maxRevokeRequest
+	}
+	return maxOtherRequest
+}
+
+// awaitPlaces returns when a request may be read. The caller must call readNext once the request
+// has been decoded, and finished once it is answered.
+func (p pools) awaitPlaces(r *http.Request, who caller) (readNext, finished func(), err error) {
+	ctx, cancel := context.WithTimeout(r.Context(), patience)
+	defer cancel()
+	readNext, finished = func() {}, func() {}
+	if r.URL.Path != rpc.AdminServiceApplyProcedure {
+		if finished, err = p.calls.Acquire(ctx, who.account()); err != nil {
+			return nil, nil, errCrowded(who)
+		}
+	}
+	if r.ContentLength < 0 || r.ContentLength > smallRequest || mayBeCompressed(r) {
+		if readNext, err = p.reads.Acquire(ctx, who.account()); err != nil {
+			finished()
+			return nil, nil, errCrowded(who)
+		}
+	}
+	return readNext, finished, nil
+}
+
+func mayBeCompressed(r *http.Request) bool {
+	return r.Header.Get("Content-Encoding") != "" || r.Header.Get("Grpc-Encoding") != ""
+}
+
+func errCrowded(who caller) error {
+	return failure(connect.CodeUnavailable, "%s is sending too many requests at once: send this again in a moment, with the same id", who.account())
+}
