@@ -64,6 +64,11 @@ func TestProductNeverImportsTheLab(t *testing.T) {
 	forbid(t, imports(t, ".Deps"), product, "lab")
 }
 
+// cedar-go judges the product's answers in tests. Its time on a tenant's rule has no bound.
+func TestProductNeverRunsCedarGo(t *testing.T) {
+	forbid(t, imports(t, ".Deps"), product, "github.com/cedar-policy")
+}
+
 func TestVerifierSharesNoCodeWithTheProduct(t *testing.T) {
 	forbid(t, imports(t, ".Deps"), []string{"lab/verify"}, "internal")
 }

@@ -1,5 +1,8 @@
 # The rule compiler
 
+Rules are compiled to programs of tests, and filed under guards. That stands. The parts that cedar-go played (parsing, checking types
+and running what was not compiled) are gone: see [rule-subset.md](rule-subset.md).
+
 Before the design we had measured cedar-go on 300,000 rules at 16,700 ns and 35 allocations a decision, with a heap of 518 MiB
 that put p99.9 at 20 ms. So cedar-go parses, type-checks and serves as the oracle, and something else has to run the rules.
 
@@ -63,8 +66,3 @@ remove it, and at 50 changes a second is not worth its code.
 Generated rules and calls are judged by both, with the rule reachable only through the index: 600,000 pairs in one long run (`-rapid.checks=5000`),
 12,000 in each ordinary one. Sets are edited at random and every earlier version is judged again. Three planted bugs (`<` as `<=`, an `||` filed under one side
 only, a page changed without a copy) were each caught in about a second.
-
-## Still unbounded
-
-Nothing bounds how many rules or limits one tenant has. Rules that require nothing, or all the same thing, run one after another, and a
-tenant's limits are matched one by one. Such a tenant makes its own calls slow, on cores that others share.

@@ -12,6 +12,7 @@ import (
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/adminclient"
 	"github.com/tollgate/tollgate/internal/manifest"
+	"github.com/tollgate/tollgate/internal/policy"
 )
 
 func (c *cli) apply() *cobra.Command {
@@ -51,7 +52,9 @@ alone, and so are keys and suspensions.`,
 		if len(steps) == 0 {
 			return c.print(object{"changes": shown}, "nothing to change")
 		} else if *dry {
-			return c.print(object{"changes": shown}, "dry run: %s not made", count(len(steps), "change"))
+			answer := object{"changes": shown}
+			c.warn(answer, policy.Warnings(changes))
+			return c.print(answer, "dry run: %s not made", count(len(steps), "change"))
 		}
 		version, err := c.save(cmd, changes...)
 		if err != nil {

@@ -27,7 +27,8 @@ type cli struct {
 	patience            time.Duration
 	admin               *adminclient.Client // set before a remote command runs
 
-	id string // of the change, if the user chose one
+	id       string   // of the change, if the user chose one
+	warnings []string // that the keeper gave about the change
 }
 
 // remote makes commands talk to a keeper.
@@ -75,6 +76,7 @@ func (c *cli) save(cmd *cobra.Command, changes ...*tollgatev1.Change) (uint64, e
 	if cmd.Flags().Lookup("id") != nil {
 		c.id = id
 	}
+	c.warnings = answer.GetWarnings()
 	return answer.GetVersion(), err
 }
 

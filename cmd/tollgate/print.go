@@ -49,7 +49,16 @@ func asJSON(m proto.Message) json.RawMessage {
 func (c *cli) printSaved(version uint64, what string, more object) error {
 	answer := object{"outcome": adminclient.Saved, "version": fmt.Sprint(version)}
 	maps.Copy(answer, more)
+	c.warn(answer, c.warnings)
 	return c.print(answer, "saved at version %d: %s", version, what)
+}
+
+// warn shows warnings on standard error, and adds them to the answer that --json prints.
+func (c *cli) warn(answer object, warnings []string) {
+	for _, w := range warnings {
+		fmt.Fprintln(os.Stderr, "warning:", w)
+		answer["warnings"] = warnings
+	}
 }
 
 // printSecret shows a secret, alone on standard output so that a script can catch it.

@@ -3,15 +3,17 @@ package main
 import (
 	"cmp"
 	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/manifest"
+	"github.com/tollgate/tollgate/internal/policy/rules"
 )
 
 func (c *cli) rule() *cobra.Command {
-	cmd := noun("rule", "Write, delete and list Cedar rules", c.rulePut(), c.ruleDelete(), c.ruleList())
+	cmd := noun("rule", "Write, delete and list Cedar rules", c.rulePut(), c.ruleDelete(), c.ruleList(), c.ruleCheck())
 	cmd.Long = cmd.Short + ". The tenant '*' holds the rules that apply to every tenant."
 	return cmd
 }
@@ -90,6 +92,47 @@ func (c *cli) ruleList() *cobra.Command {
 			return printList(c, c.admin.Rules(cmd.Context(), only), 0, []any{"TENANT", "RULE", "CEDAR"}, func(r *tollgatev1.Rule) []any {
 				return []any{cmp.Or(r.Tenant, manifest.Everyone), r.Id, r.Cedar}
 			})
+		},
+	}
+}
+
+func (c *cli) ruleCheck() *cobra.Command {
+	return &cobra.Command{
+		Use:   "check [TENANT]",
+		Short: "Find saved rules that this release refuses or warns of",
+		Long: `Find saved rules that this release refuses or warns of. The checks run here and not on the keepers,
+so run the new release's command before an upgrade. It fails if any rule is not valid.`,
+		Example:           "  tollgate rule check\n  tollgate rule check acme",
+		Args:              cobra.MaximumNArgs(1),
+		ValidArgsFunction: c.completeTenant,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			var only *string
+			if tenant, err := ruleTenant(optional(args)); err == nil {
+				only = &tenant
+			}
+			all, invalid := 0, 0
+			for r, err := range c.admin.Rules(cmd.Context(), only) {
+				if err != nil {
+					return err
+				}
+				all++
+				level, finding := "warning", rules.Warning(r.Cedar)
+				if err := rules.Validate(r.Cedar); err != nil {
+					level, finding = "invalid", err.Error()
+					invalid++
+				}
+				if finding == "" {
+					continue
+				}
+				tenant := cmp.Or(r.Tenant, manifest.Everyone)
+				if err := c.print(object{"tenant": tenant, "id": r.Id, level: finding}, "%s/%s: %s: %s", tenant, r.Id, level, finding); err != nil {
+					return err
+				}
+			}
+			if invalid > 0 {
+				return fmt.Errorf("%d of %s must be rewritten: where a call reaches the fault, a forbid denies it and a permit is skipped", invalid, count(all, "rule"))
+			}
+			return c.print(object{"valid": all}, "%s checked, and none is invalid", count(all, "rule"))
 		},
 	}
 }

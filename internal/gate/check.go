@@ -56,7 +56,7 @@ func (g *Gate) Check(c *Call, now clock.Instant, a *Answer) (done bool) {
 func (g *Gate) settle(c *Call, a *Answer) (done bool) {
 	g.charge(a, true)
 	switch {
-	case (a.ahead() && c.patience() > 0 || a.costly()) && !c.Hurried && g.waiters.enter(tokenPlaces),
+	case (a.ahead() && c.patience() > 0 || a.costly() && g.costlyTurns.hasRoom(a.Tenant)) && !c.Hurried && g.waiters.enter(tokenPlaces),
 		a.answered != nil && g.waiters.enter(allPlaces):
 		return false
 	case a.answered != nil:

@@ -2,35 +2,83 @@ package gate
 
 import (
 	"errors"
+	"hash/maphash"
+	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/tollgate/tollgate/internal/policy"
 )
 
 // A call is costly if its rules take longer than a check may, which has others queued behind it.
-// Whoever writes one tenant's rules can make it so. Such calls take turns on half of the cores, so
-// they get the same answer, later, and delay only each other.
+// Each rule is bounded, but a tenant may have 100,000 that no index can tell apart. Such calls step
+// aside and take turns on a quarter of the cores, so they get the same answer, later. A tenant has
+// only one call in line for a turn, so a tenant that floods delays the others by one call.
 
-const costlyPatience = time.Second // for a turn
+const (
+	costlyPatience = 250 * time.Millisecond // for a turn
+	costlyPlaces   = tokenPlaces / 8        // the most calls of one tenant that wait
+	costlyLines    = 256                    // tenants are hashed to these
+)
 
-var errCostly = errors.New("the rules for this call take too long to run: make them fewer or faster")
+var errCostly = errors.New("the rules for this call take too long to run: make them fewer, or have each require a path, a key or an address")
 
 func (a *Answer) costly() bool { return a.Reason == policy.Overloaded }
 
+type costlyTurns struct {
+	cores chan struct{} // holds a value for each costly call that is running
+	seed  maphash.Seed
+	lines [costlyLines]costlyLine
+}
+
+type costlyLine struct {
+	waiting atomic.Int32
+	front   chan struct{} // holds a value while one of the line's calls runs or waits for a core
+}
+
+func newCostlyTurns() *costlyTurns {
+	t := &costlyTurns{cores: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4)), seed: maphash.MakeSeed()}
+	for i := range t.lines {
+		t.lines[i].front = make(chan struct{}, 1)
+	}
+	return t
+}
+
+func (t *costlyTurns) line(tenant string) *costlyLine {
+	return &t.lines[maphash.String(t.seed, tenant)%costlyLines]
+}
+
+// hasRoom reports whether another of a tenant's calls may wait.
+func (t *costlyTurns) hasRoom(tenant string) bool {
+	return t.line(tenant).waiting.Load() < costlyPlaces
+}
+
+// take runs a tenant's call in its turn, or not at all if none comes in time.
+func (t *costlyTurns) take(tenant string, run func()) {
+	line := t.line(tenant)
+	defer line.waiting.Add(-1)
+	if line.waiting.Add(1) > costlyPlaces {
+		return
+	}
+	timeout := time.After(costlyPatience)
+	for _, turn := range [...]chan struct{}{line.front, t.cores} {
+		select {
+		case turn <- struct{}{}:
+			defer func() { <-turn }()
+		case <-timeout:
+			return
+		}
+	}
+	runtime.Gosched() // or each call would hand its core straight to the next, past the checks that wait for it
+	run()
+}
+
 // judgeAside is judge for a caller that may block.
 func (g *Gate) judgeAside(c *Call, a *Answer) {
-	if g.judge((*policy.Policy).Decide, c, g.clock.Now(), a); !a.costly() {
-		return
+	if !a.costly() {
+		g.judge((*policy.Policy).Decide, c, g.clock.Now(), a)
 	}
-	select {
-	case g.costlyTurns <- struct{}{}:
-		defer func() { <-g.costlyTurns }()
-	case <-time.After(costlyPatience):
-		return
+	if a.costly() {
+		g.costlyTurns.take(a.Tenant, func() { g.judge((*policy.Policy).DecideSlowly, c, g.clock.Now(), a) })
 	}
-	next := (*policy.Policy).DecideSlowly
-	g.judge(func(p *policy.Policy, c *policy.Call, wall int64, v *policy.Verdict) {
-		next(p, c, wall, v)
-		next = (*policy.Policy).Decide // if it outlasted the lease, it would do so again
-	}, c, g.clock.Now(), a)
 }

@@ -2,7 +2,10 @@ package gate
 
 import (
 	"fmt"
+	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
@@ -12,7 +15,7 @@ import (
 func TestACostlyCallStepsAsideAndGetsTheSameAnswer(t *testing.T) {
 	inVirtualTime(t, func(b bench) {
 		u := &nodev1.Update{Version: 11}
-		for depth := range 500 {
+		for depth := range 1000 {
 			cedar := fmt.Sprintf(`forbid (principal, action, resource) when { resource.path like "/a*" && resource.depth - 2 == %d };`, depth)
 			rule := &tollgatev1.Rule{Tenant: "acme", Id: fmt.Sprint(depth), Cedar: cedar}
 			u.Changes = append(u.Changes, &tollgatev1.Change{Kind: &tollgatev1.Change_PutRule{PutRule: rule}})
@@ -25,7 +28,7 @@ func TestACostlyCallStepsAsideAndGetsTheSameAnswer(t *testing.T) {
 		}
 		var a Answer
 		if b.Check(to("/a"), b.Now(), &a) {
-			b.Fatalf("500 rules ran in cedar-go while other calls waited, and said %q", a.Reason)
+			b.Fatalf("1,000 rules ran while other calls waited, and said %q", a.Reason)
 		}
 		b.Wait(to("/a"), &a)
 		both := Batch{Checks: []*Check{{Call: *to("/a")}, {Call: *to("/cheap")}}}
@@ -38,10 +41,35 @@ func TestACostlyCallStepsAsideAndGetsTheSameAnswer(t *testing.T) {
 			b.want(to(uri), batch.Rule, 11)
 		}
 
-		for range cap(b.costlyTurns) {
-			b.costlyTurns <- struct{}{}
+		for range cap(b.costlyTurns.cores) {
+			b.costlyTurns.cores <- struct{}{}
 		}
 		b.want(to("/a"), batch.Overloaded, 0)
 		b.want(to("/cheap"), batch.Allowed, 11)
+	})
+}
+
+func TestATenantsFloodOfCostlyCallsDelaysAnotherByOneCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const each = 10 * time.Millisecond
+		turns := newCostlyTurns()
+		other := "other"
+		for turns.line(other) == turns.line("flood") {
+			other += "x"
+		}
+		var flood sync.WaitGroup
+		defer flood.Wait()
+		for range 2 * costlyPlaces {
+			flood.Go(func() { turns.take("flood", func() { time.Sleep(each) }) })
+		}
+		synctest.Wait()
+		if turns.hasRoom("flood") || !turns.hasRoom(other) {
+			t.Error("a flood should fill its own places, and only those")
+		}
+		began, ran := time.Now(), false
+		turns.take(other, func() { ran = true })
+		if !ran || time.Since(began) > each {
+			t.Errorf("after %v, the other tenant's call has run: %v", time.Since(began), ran)
+		}
 	})
 }

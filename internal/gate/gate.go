@@ -11,7 +11,6 @@ package gate
 import (
 	"context"
 	"log/slog"
-	"runtime"
 	"sync"
 	"time"
 
@@ -38,7 +37,7 @@ type Gate struct {
 	tallies   tallies
 	decisions *decisionLog // nil unless configured
 
-	costlyTurns chan struct{}
+	costlyTurns *costlyTurns
 }
 
 // New prepares a gate.
@@ -63,7 +62,7 @@ func New(cfg config.Gate, log *slog.Logger) (*Gate, error) {
 		quota:     quota{home: pki.Region(cfg.Name), slices: escrow.NewSlices(cfg.ClockTolerance)},
 		decisions: decisions,
 
-		costlyTurns: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
+		costlyTurns: newCostlyTurns(),
 	}
 	g.mirror = newMirror(g.waiters.reach)
 	return g, nil

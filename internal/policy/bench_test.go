@@ -68,7 +68,7 @@ func BenchmarkDecide(b *testing.B) {
 			decideAll(b, tenantWithRules(b, n), calls)
 		})
 	}
-	b.Run("cedar-go", func(b *testing.B) {
+	b.Run("arithmetic", func(b *testing.B) {
 		p := tenantWithRules(b, 3)
 		advance(b, p, &nodev1.Update{Changes: changes{putRule("t", "slow", rule("forbid", "resource.depth * 2 > 100"))}})
 		decideAll(b, p, []*Call{benchCall(benchKey(0), 0)})

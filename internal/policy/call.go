@@ -18,7 +18,7 @@ import (
 const (
 	MaxKey       = 256
 	MaxAttrs     = 32
-	MaxAttrName  = 64
+	MaxAttrName  = rules.MaxTagName
 	MaxAttrValue = 1024
 )
 

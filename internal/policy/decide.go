@@ -9,8 +9,8 @@ import (
 
 // How many steps a tenant's rules may take for one call, and those for all tenants likewise.
 const (
-	quickBudget = 1 << 15 // a third of a millisecond
-	slowBudget  = 1 << 27 // a second or two
+	quickBudget = 1 << 12 // 40 µs at most
+	slowBudget  = 1 << 21 // 20 ms at most
 )
 
 // Decide gives the policy's answer to a call, at a wall time in Unix nanoseconds.

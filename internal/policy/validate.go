@@ -43,6 +43,22 @@ func Validate(changes []*tollgatev1.Change) error {
 	return nil
 }
 
+// maxWarnings keeps the answer to a large edit short.
+const maxWarnings = 20
+
+// Warnings says which of some valid changes are likely to miss what their author means.
+func Warnings(changes []*tollgatev1.Change) (warnings []string) {
+	for i, c := range changes {
+		if w := rules.Warning(c.GetPutRule().GetCedar()); w != "" {
+			warnings = append(warnings, fmt.Sprintf("changes[%d].putRule %q: %s", i, c.GetPutRule().GetId(), w))
+		}
+		if len(warnings) == maxWarnings {
+			break
+		}
+	}
+	return warnings
+}
+
 // ValidateSize is the part of Validate that takes no time.
 func ValidateSize(changes []*tollgatev1.Change) error {
 	if len(changes) > MaxChanges {

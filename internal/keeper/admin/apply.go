@@ -48,7 +48,10 @@ func (s *Service) Apply(ctx context.Context, req *connect.Request[v1.ApplyReques
 		return nil, err
 	}
 	r, err := w.outcome()
-	return respond(&v1.ApplyResponse{Version: r.Version}, err)
+	if err != nil {
+		return nil, err
+	}
+	return respond(&v1.ApplyResponse{Version: r.Version, Warnings: policy.Warnings(changes)}, nil)
 }
 
 // cost estimates an edit, and refuses one that would hold up everything else for too long.

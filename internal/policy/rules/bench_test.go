@@ -8,31 +8,61 @@ import (
 	"testing"
 )
 
-// BenchmarkHostile validates, compiles and runs the costliest rules that we could think of.
+var repeat = strings.Repeat
+
+// hostile are the costliest conditions that we could think of. Not all are valid.
+var hostile = map[string]string{
+	"ifs":        repeat("if ", 600) + "context.session" + repeat(" then true else false", 600),
+	"elses":      repeat("if context.session then true else ", 450) + "true",
+	"negation":   repeat("-", 4000) + "resource.depth > 0",
+	"has":        "context has a" + repeat(".a", 8000),
+	"access":     "context" + repeat(".a", 4000),
+	"sum":        "resource.depth" + repeat("*1", 2000) + " < 0",
+	"faults":     "true" + repeat("&&1", 2000),
+	"guards":     numbered(`!resource.hasTag("%063d")&&`, 180) + "false",
+	"many tags":  numbered(`resource.hasTag("%d")&&`, 600) + "true",
+	"sets":       "[[resource.depth]," + numbered("[%d,-1],", 1000) + "].isEmpty()",
+	"records":    repeat("{a:context,b:", 30) + "1" + repeat("}.a.amount", 30) + " > 1",
+	"members":    "[1" + repeat(",1", 4000) + "].contains(resource.depth)",
+	"paths":      "[" + numbered(`"%d",`, 2000) + "].contains(resource.path)",
+	"two sets":   "[1" + repeat(",1", 2000) + "].containsAny([2" + repeat(",2", 2000) + "])",
+	"choices":    "(" + repeat(`if context.session then resource.path else `, 150) + `"") == (` + numbered(`if context.session then "%d" else `, 200) + `"")`,
+	"doubling":   repeat("[true,false,context.session].contains(", 30) + "context.session" + repeat(")", 30),
+	"pattern":    `resource.path like "` + repeat("*/a/", 4000) + `b"`,
+	"patterns":   "(" + repeat(`if context.session then resource.path else `, 180) + `"") like "` + repeat("*/a/", 2000) + `"`,
+	"stars":      `resource.path like "` + repeat("*a", 8000) + `b*"`,
+	"searches":   repeat(`resource.path like "*aab*" || `, 500) + "false",
+	"long words": repeat(`resource.path like "*`+repeat("a", 62)+`b*" || `, 150) + "false",
+	"one word":   `resource.path like "*` + repeat("a", 4000) + `b*"`,
+	"scopes":     repeat(`principal.scopes.contains("`+repeat("0", 255)+`x") || `, 50) + "false",
+	"ranges":     repeat(`context.ip.isInRange(ip("1::/64")) || `, 400) + "false",
+	"arity":      "ip() == ip(1, 2) || context.ip.isInRange() || decimal()",
+}
+
+// BenchmarkHostile reports what share of its Cost a rule takes to compile, and how long a step takes on the largest call.
 func BenchmarkHostile(b *testing.B) {
-	r := strings.Repeat
-	for name, condition := range map[string]string{
-		"ifs":      r("if ", 800) + "true" + r(" then true else 1", 800),
-		"elses":    r("if context.session then true else ", 450) + "true",
-		"negation": r("-", 4000) + "resource.depth > 0",
-		"has":      "context has a" + r(".a", 8000),
-		"access":   "context" + r(".a", 4000),
-		"sum":      "resource.depth" + r("+1", 2000) + " > 0",
-		"faults":   "true" + r("&&1", 2000),
-		"guards":   r(`resource.hasTag("a")&&`, 700) + "true",
-		"sets":     r("[[1],", 28) + "1" + r("]", 28) + ".isEmpty()",
-		"records":  r("{a:", 28) + "1" + r(",b:1}", 28) + " == context",
-		"members":  "[1" + r(",1", 4000) + "].contains(resource.depth + 0)",
-		"pattern":  `resource.path like "` + r("*/a/", 4000) + `b"`,
-		"arity":    "ip() == ip(1, 2) || context.ip.isInRange() || decimal()",
-	} {
-		text, f := when(condition), &Facts{Path: r("/a", 63) + "/" + r("a", 8000), IP: netip.IPv6Loopback()}
-		b.Run(name, func(b *testing.B) {
+	f := &Facts{Path: repeat("/a", 63) + "/" + repeat("a", 8000), Depth: 64, IP: netip.IPv6Loopback()}
+	for i := range 32 {
+		f.Tags = append(f.Tags, Tag{fmt.Sprintf("%063d", 1000+i), repeat("a", 1024)})
+		f.Scopes = append(f.Scopes, fmt.Sprintf("%0256d", 2*i), fmt.Sprintf("%0256d", 2*i+1))
+	}
+	for name, condition := range hostile {
+		text := when(condition)
+		b.Run(name+"/compile", func(b *testing.B) {
 			for b.Loop() {
-				_ = Validate(text)
-				indexed(Compile("r", text)).Judge(f, ample)
+				indexed(Compile("r", text))
 			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N)/float64(Cost(text)), "of-cost")
 		})
+		set := indexed(Compile("r", text))
+		if steps := ample - set.Judge(f, ample).budget; steps > 100 {
+			b.Run(name+"/run", func(b *testing.B) {
+				for b.Loop() {
+					set.Judge(f, ample)
+				}
+				b.ReportMetric(float64(b.Elapsed())/float64(b.N)/float64(steps), "ns/step")
+			})
+		}
 	}
 }
 

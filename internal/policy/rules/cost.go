@@ -2,9 +2,10 @@ package rules
 
 import "time"
 
-// Cost estimates how long one core takes to compile a rule and file it. Length alone says little:
-// a byte takes from 15 ns to 1 µs, and most of all where it makes another member of a set or
-// another part of a pattern. journal/booking.md has the measurements.
+// Cost bounds how long one core takes to compile a rule and file it. Length alone says little:
+// a byte costs most where it makes another member of a set or another part of a pattern. The
+// compiler visits each term once, and refuses a rule that repeats more terms than this pays for.
+// BenchmarkHostile shows the costliest rules at twice their Cost.
 func Cost(text string) time.Duration {
 	cost := 6 * time.Microsecond
 	for _, c := range []byte(text) {

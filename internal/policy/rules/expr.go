@@ -7,8 +7,9 @@ import (
 )
 
 // An expr is a condition: one of three ends, a test, or "if cond then yes else no".
-// That one connective stands for and, or, not and if. A nil expr is one that
-// tests do not cover, and whatever is built from it is nil too.
+// That one connective stands for and, or, not and if.
+//
+// Arithmetic is made of tests too. They work on a stack of numbers, and are true unless they overflow.
 type expr struct {
 	cond, then, otherwise *expr
 
@@ -16,9 +17,18 @@ type expr struct {
 	tag    string  // for a test of a string: which tag, or empty for the path
 	arg    string  // as op.holds reads it
 	guards []guard // each is true whenever the test is
+
+	size    int  // about how many bytes of program it takes
+	mayFail bool // it can end in failure
 }
 
-var yes, no, maybe = new(expr), new(expr), new(expr)
+var (
+	yes, no = new(expr), new(expr)
+	// failure is Cedar's error. It ends the whole rule: a forbid then matches, and a permit does not.
+	failure = &expr{mayFail: true}
+	// never is false for a reason that Cedar's types do not show, so what follows it is still checked.
+	never = methodIs(Method(len(Methods)))
+)
 
 func constant(b bool) *expr {
 	if b {
@@ -27,79 +37,94 @@ func constant(b bool) *expr {
 	return no
 }
 
+func step(o op, tag, arg string, guards ...guard) *expr {
+	return &expr{op: o, tag: tag, arg: arg, guards: guards, size: stepSize + len(tag) + len(arg)}
+}
+
 func choose(cond, then, otherwise *expr) *expr {
-	if cond == nil || then == nil || otherwise == nil {
-		return nil
+	switch {
+	case cond == yes, then == otherwise && !cond.mayFail:
+		return then
+	case cond == no:
+		return otherwise
+	case cond == failure, then == yes && otherwise == no:
+		return cond
 	}
-	return &expr{cond: cond, then: then, otherwise: otherwise}
+	return &expr{
+		cond: cond, then: then, otherwise: otherwise,
+		size:    1 + cond.size + then.size + otherwise.size,
+		mayFail: cond.mayFail || then.mayFail || otherwise.mayFail,
+	}
 }
 
 func and(a, b *expr) *expr { return choose(a, b, no) }
 func or(a, b *expr) *expr  { return choose(a, yes, b) }
 func not(a *expr) *expr    { return choose(a, no, yes) }
 
-func anyOf[T any](items []T, test func(T) *expr) *expr {
-	if len(items) == 0 {
-		return no
-	}
-	e := test(items[0])
-	for _, item := range items[1:] {
-		e = or(e, test(item))
-	}
-	return e
-}
+func anyOf[T any](items []T, test func(T) *expr) *expr { return join(no, or, items, test) }
+func allOf[T any](items []T, test func(T) *expr) *expr { return join(yes, and, items, test) }
 
-func allOf[T any](items []T, test func(T) *expr) *expr {
-	e := yes
+// join connects a test of each item. Nothing can follow a failure, so it stops at one.
+func join[T any](e *expr, connect func(a, b *expr) *expr, items []T, test func(T) *expr) *expr {
 	for _, item := range items {
-		e = and(e, test(item))
+		next := test(item)
+		if next == failure {
+			return failure
+		}
+		e = connect(e, next)
 	}
 	return e
 }
 
-func keyIs(id string) *expr {
-	return &expr{op: opKey, arg: id, guards: []guard{newGuard(byKey, 0, id)}}
+func push(n int64) *expr {
+	return step(opPush, "", string(binary.LittleEndian.AppendUint64(nil, uint64(n))))
 }
 
-func tenantIs(id string) *expr {
-	return &expr{op: opTenant, arg: id, guards: []guard{newGuard(byTenant, 0, id)}}
-}
+var pushZero, pushOne = push(0), push(1)
 
-func hasScope(scope string) *expr {
-	return &expr{op: opScope, arg: scope, guards: []guard{newGuard(byScope, 0, scope)}}
-}
+func zeroOrOne(cond *expr) *expr { return choose(cond, pushOne, pushZero) }
 
-func methodIs(m Method) *expr {
-	return &expr{op: opMethod, arg: string([]byte{byte(m)})}
-}
+// inOrder pushes two numbers, and then takes a step that pops them.
+func inOrder(a, b, last *expr) *expr { return and(a, and(b, last)) }
+
+func keyIs(id string) *expr       { return step(opKey, "", id, newGuard(byKey, 0, id)) }
+func tenantIs(id string) *expr    { return step(opTenant, "", id, newGuard(byTenant, 0, id)) }
+func hasScope(scope string) *expr { return step(opScope, "", scope, newGuard(byScope, 0, scope)) }
+func methodIs(m Method) *expr     { return step(opMethod, "", string([]byte{byte(m)})) }
 
 // between tests that the depth or the amount is from low to high.
-func between(number op, low, high int64) *expr {
-	bounds := binary.LittleEndian.AppendUint64(nil, uint64(low))
-	return &expr{op: number, arg: string(binary.LittleEndian.AppendUint64(bounds, uint64(high)))}
+func between(number *value, low, high int64) *expr {
+	bounds := binary.LittleEndian.AppendUint64(make([]byte, 0, 16), uint64(low))
+	bounds = binary.LittleEndian.AppendUint64(bounds, uint64(high))
+	if number == theAmount {
+		return step(opAmount, "", string(bounds))
+	}
+	return step(opDepth, "", string(bounds))
 }
 
 func inRange(p netip.Prefix) *expr {
-	arg := append([]byte{byte(p.Bits())}, p.Addr().AsSlice()...)
-	return &expr{op: opRange, arg: string(arg), guards: []guard{rangeGuard(p)}}
+	return step(opRange, "", string(append([]byte{byte(p.Bits())}, p.Addr().AsSlice()...)), rangeGuard(p))
 }
 
 // wildcard separates the literals of a pattern. It occurs in no UTF-8 text.
 const wildcard = "\xff"
 
-// like tests that a tag, or the path, is these literals with anything between them.
-func like(tag string, literals ...string) *expr {
-	e := &expr{op: opLike, tag: tag, arg: strings.Join(literals, wildcard)}
+// like tests that a tag, or the path, matches a pattern.
+func like(tag, pattern string) *expr {
+	literals := strings.Split(pattern, wildcard)
+	var e *expr
 	switch {
 	case len(literals) == 1:
-		e.op = opEqual
+		e = step(opEqual, tag, pattern)
 	case len(literals) == 2 && literals[1] == "":
-		e.op, e.arg = opPrefix, literals[0]
+		e = step(opPrefix, tag, literals[0])
+	default:
+		e = step(opLike, tag, pattern)
 	}
 	if tag == "" {
 		e.guards = pathGuards(literals)
 	} else if e.op == opEqual {
-		e.guards = []guard{tagGuard(Tag{tag, e.arg})}
+		e.guards = []guard{tagGuard(Tag{tag, pattern})}
 	}
 	return e
 }

@@ -3,13 +3,21 @@ package rules
 import (
 	"net/netip"
 	"slices"
+	"strings"
 )
 
 // Methods are the HTTP methods that a call may have. Each is a Cedar action.
 var Methods = []string{"GET", "POST", "PUT", "PATCH", "DELETE", "HEAD", "OPTIONS", "CONNECT", "TRACE"}
 
+var methodList = strings.Join(Methods, ", ")
+
 // A Method is a position in Methods.
 type Method uint8
+
+const methodGet, methodHead Method = 0, 5
+
+// MaxTagName is the longest name that a call's tag may have.
+const MaxTagName = 64
 
 // ParseMethod finds a method by its name, in upper case.
 func ParseMethod(name string) (Method, bool) {
@@ -32,6 +40,8 @@ type Facts struct {
 	Session   bool
 	HasAmount bool
 	Amount    int64
+
+	stack []int64 // working space for arithmetic
 }
 
 // A Tag is a string attribute of the resource. Its name is in lower case.

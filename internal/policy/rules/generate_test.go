@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"net/netip"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -17,7 +18,7 @@ var (
 	someTenants  = []string{"acme", "globex"}
 	someScopes   = []string{"admin", "read", "write"}
 	someTags     = []string{"currency", "plan"}
-	someValues   = []string{"", "eur", "usd", "e*r", "é"}
+	someValues   = []string{"", "eur", "usd", "e*r", "é", "read", "/a"}
 	someSegments = []string{"a", "b", "ab", "a.json", "*", "é", strings.Repeat("long", 70)}
 	someNumbers  = []int64{math.MinInt64, -5, 0, 1, 2, 3, 100, 101, math.MaxInt64}
 	someIPs      = []string{"10.0.0.1", "10.1.2.3", "10.1.3.3", "11.0.0.0", "127.0.0.9", "224.0.0.1", "::1", "ff02::1", "2001:db8::1", "2001:db9::1", "::a00:1"}
@@ -25,7 +26,6 @@ var (
 
 type generator struct {
 	*rapid.T
-	uncovered bool // it has written something that only cedar-go can run
 }
 
 func pick[V any](g *generator, from ...V) V { return rapid.SampledFrom(from).Draw(g.T, "") }
@@ -81,9 +81,9 @@ func (g *generator) rule() string {
 
 func (g *generator) condition(depth int) string {
 	if depth == 0 {
-		return "(" + pick(g, g.pathTest, g.pathTest, g.addressTest, g.numberTest, g.tagTest, g.keyTest, g.otherTest)() + ")"
+		return "(" + pick(g, g.pathTest, g.pathTest, g.addressTest, g.numberTest, g.tagTest, g.keyTest, g.otherTest, g.anyTest, g.anyTest)() + ")"
 	}
-	format := pick(g, "(%s && %s)", "(%s && %s)", "(%s || %s)", "(!%s)", "(if %s then %s else %s)", "(%s == false)", "(true == %s)")
+	format := pick(g, "(%s && %s)", "(%s && %s)", "(%s || %s)", "(!%s)", "(if %s then %s else %s)", "(%s == false)", "(true == %s)", "(%s != %s)")
 	var parts []any
 	for range strings.Count(format, "%s") {
 		parts = append(parts, g.condition(pick(g, 0, depth-1)))
@@ -129,8 +129,60 @@ func (g *generator) otherTest() string {
 	if pick(g, true, false) {
 		return pick(g, "true", "false", "context.session", "context has amount", "resource has path", `action != Action::"GET"`, "principal is Tenant")
 	}
-	g.uncovered = true
 	return pick(g, "context has amount && context.amount * 2 > 100", "context has amount && -context.amount < resource.depth",
-		`["read", "write"].containsAll(principal.scopes)`, `Key::"nobody".scopes.isEmpty()`, `resource == Resource::"call"`,
-		`resource.hasTag(resource.path)`, `ip("10.0.0.1").isInRange(context.ip)`, `context.ip == ip("10.0.0.1/8")`)
+		`context has colour && context.colour == "red"`, `resource == Resource::"call"`, `resource in Resource::"other"`,
+		`context["session"]`, `principal.hasTag("plan")`, `resource.hasTag("") && resource.getTag("") like "*"`, `"\u{e9}\x41" == "éA"`)
+}
+
+// anyTest applies any operator to any terms of the right types.
+func (g *generator) anyTest() string {
+	t := pick(g, "Long", "Long", "String", "String", "ipaddr", "Key", "Action", "Bool")
+	formats := []string{"T == T", "T != T", "S.contains(T)", "S.containsAll(S)", "S.containsAny(S)", "S == S", "S.isEmpty()"}
+	formats = append(formats, map[string][]string{
+		"Long":   {"T < T", "T <= T", "T > T", "T >= T", "T < T", "T == T"},
+		"String": {`T like "*r*"`, `T like "/a"`, `T like "e*"`},
+		"ipaddr": {"T.isInRange(T)", "T.isInRange(T)", "T.isIpv4()", "T.isIpv6()", "T.isLoopback()", "T.isMulticast()"},
+		"Key":    {"T in T", "T in S", `T in Tenant::"acme"`, `T is Key in [Tenant::"acme"]`, "T is Action", "T == action"},
+		"Action": {"T in T", "T in S"},
+	}[t]...)
+	test := placeholder.ReplaceAllStringFunc(pick(g, formats...), func(p string) string {
+		if p == "S" {
+			return g.set(t, pick(g, 0, 0, 1))
+		}
+		return g.term(t, pick(g, 0, 0, 1, 2))
+	})
+	return `context has amount && resource.hasTag("plan") && ` + test
+}
+
+var placeholder = regexp.MustCompile(`\b[ST]\b`)
+
+func (g *generator) flag() string {
+	return pick(g, "context.session", "resource.depth > 1", "context.amount + 1 > 3", "true")
+}
+
+func (g *generator) term(t string, depth int) string {
+	switch {
+	case depth > 0 && t == "Long" && pick(g, true, true, false):
+		return "(" + pick(g, g.term(t, depth-1)+pick(g, " + ", " - ", " * "), "-") + g.term(t, depth-1) + ")"
+	case depth > 0:
+		return fmt.Sprintf("(if %s then %s else %s)", g.flag(), g.term(t, depth-1), g.term(t, 0))
+	}
+	return pick(g, map[string][]string{
+		"Long":   {"context.amount", "resource.depth", "(-1)", fmt.Sprintf("(%d)", pick(g, someNumbers...))},
+		"String": {"resource.path", `resource.getTag("plan")`, fmt.Sprintf("%q", pick(g, someValues...))},
+		"ipaddr": {"context.ip", fmt.Sprintf(`ip("%s%s")`, pick(g, someIPs...), pick(g, "", "/4", "/8", "/32"))},
+		"Key":    {"principal", fmt.Sprintf("Key::%q", pick(g, someKeyIDs...))},
+		"Action": {"action", fmt.Sprintf("Action::%q", pick(g, Methods[:3]...))},
+		"Bool":   {"context.session", "true", "false"},
+	}[t]...)
+}
+
+func (g *generator) set(t string, depth int) string {
+	switch {
+	case depth > 0:
+		return fmt.Sprintf("(if %s then %s else %s)", g.flag(), g.set(t, 0), g.set(t, 0))
+	case t == "String":
+		return pick(g, "principal.scopes", g.list("%q", "read", "write", "admin", "eur"))
+	}
+	return "[" + g.term(t, 0) + pick(g, "", ", "+g.term(t, 0)) + "]"
 }

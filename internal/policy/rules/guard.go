@@ -48,9 +48,10 @@ const (
 
 // Guards are cut short and rounded off, which bounds the number of shapes and of probes.
 const (
-	maxAffix  = 64
-	maxFolder = 256
-	rangeStep = 4
+	maxAffix   = 64
+	maxFolder  = 256
+	rangeStep  = 4
+	maxChoices = 16 // of a segment to file one pattern under
 )
 
 // Rules may be written to collide, so hashes are seeded. A call takes a score of
@@ -110,7 +111,10 @@ func pathGuards(literals []string) (guards []guard) {
 		guards = append(guards, newGuard(byPrefix, n, head[:n]))
 	}
 	for _, literal := range literals[1:] {
-		if parts := strings.Split(literal, "/"); len(parts) > 2 {
+		if len(guards) >= maxChoices {
+			break
+		}
+		if parts := strings.SplitN(literal, "/", maxChoices); len(parts) > 2 {
 			for _, segment := range parts[1 : len(parts)-1] {
 				guards = append(guards, newGuard(bySegment, 0, segment))
 			}
@@ -120,6 +124,36 @@ func pathGuards(literals []string) (guards []guard) {
 		guards = append(guards, newGuard(bySuffix, n, tail[len(tail)-n:]))
 	}
 	return guards
+}
+
+// probeSteps is the cost of one look into the index.
+const probeSteps = 4
+
+// cost is the most that derive can take on this call, in steps, without the rules that it finds.
+func (s shape) cost(f *Facts) int {
+	probes, hashed := 1, maxAffix
+	switch s.kind {
+	case byScope:
+		probes = len(f.Scopes)
+		for _, scope := range f.Scopes {
+			hashed += len(scope)
+		}
+	case byTag:
+		probes = len(f.Tags)
+		for _, t := range f.Tags {
+			hashed += len(t.Name) + len(t.Value)
+		}
+	case byTenant:
+		hashed = len(f.Tenant)
+	case byPath:
+		hashed = len(f.Path)
+	case byFolder:
+		probes = 1 + int(f.Depth)
+		hashed = (2 + probes) * min(len(f.Path), maxFolder)
+	case bySegment:
+		probes, hashed = int(f.Depth), 4*len(f.Path)
+	}
+	return probes*probeSteps + hashed/bytesPerStep
 }
 
 // derive calls probe with each guard of this shape that is true of a call.
@@ -177,22 +211,25 @@ func (s shape) deriveFromPath(path string, probe func(guard)) {
 // noCover is the crowd of a condition that no guards cover.
 const noCover = math.MaxInt
 
-// cover returns guards of which one is true whenever e is, and the crowd: the
+// cover returns guards of which one is true whenever e makes its rule match, and the crowd: the
 // most rules that are filed under any of them. Given a choice, it takes the
 // smaller crowd, so rules that share a path spread out by address, and the reverse.
-func (e *expr) cover(crowdOf func(guard) int) (guards []guard, crowd int) {
+func (e *expr) cover(effect Effect, crowdOf func(guard) int) (guards []guard, crowd int) {
 	switch {
 	case e == no:
 		return nil, 0
 	case e.otherwise == no: // and: either side's guards will do
-		a, aCrowd := e.cond.cover(crowdOf)
-		if b, bCrowd := e.then.cover(crowdOf); bCrowd < aCrowd {
+		a, aCrowd := e.cond.cover(effect, crowdOf)
+		if effect == Forbid && e.cond.mayFail { // then the rule matches, whatever follows
+			return a, aCrowd
+		}
+		if b, bCrowd := e.then.cover(effect, crowdOf); bCrowd < aCrowd {
 			return b, bCrowd
 		}
 		return a, aCrowd
 	case e.then == yes: // or: it takes both
-		a, aCrowd := e.cond.cover(crowdOf)
-		b, bCrowd := e.otherwise.cover(crowdOf)
+		a, aCrowd := e.cond.cover(effect, crowdOf)
+		b, bCrowd := e.otherwise.cover(effect, crowdOf)
 		return append(a, b...), max(aCrowd, bCrowd)
 	}
 	crowd = noCover

@@ -1,257 +1,417 @@
 package rules
 
 import (
-	"encoding/hex"
-	"math"
 	"net/netip"
-
-	"github.com/cedar-policy/cedar-go/types"
-	"github.com/cedar-policy/cedar-go/x/exp/ast"
-	"github.com/cedar-policy/cedar-go/x/exp/eval"
+	"strconv"
+	"strings"
+	"time"
 )
 
-// lower turns a policy into tests. If they do not cover it, the condition is
-// the conjuncts before the first that they miss, and then maybe. The later ones
-// cannot be used: Cedar might fail before it came to them.
-func lower(policy *ast.Policy) (condition *expr, covered bool) {
-	condition = yes
-	for _, n := range conjuncts(nil, eval.PolicyToNode(policy).AsIsNode()) {
-		e := lowerBool(n)
-		if e == nil {
-			return and(condition, maybe), false
-		}
-		condition = and(condition, e)
-	}
-	return condition, true
+// A compiler checks a rule's types and turns it into tests, in one visit to each term.
+//
+// It records the first fault and goes on. The comparison that holds a fault becomes one that fails
+// when it is reached, which is how a rule that an earlier release saved keeps the rest of its meaning.
+type compiler struct {
+	text   string
+	err    *Error
+	faults int
+
+	present presence       // what is known to be there if evaluation comes this far
+	tags    map[string]int // their bits in a presence
+
+	// Sets and choices repeat their operands, so they alone can make more tests than the rule has
+	// terms. They spend from this allowance, in bytes of program, and so Cost is a bound and no guess.
+	allowance int
 }
 
-func conjuncts(list []ast.IsNode, n ast.IsNode) []ast.IsNode {
-	if both, ok := n.(ast.NodeTypeAnd); ok {
-		return conjuncts(conjuncts(list, both.Left), both.Right)
-	}
-	return append(list, n)
-}
+const (
+	costPerByte = 16 * time.Nanosecond // to repeat one byte of program
+	maxGrowth   = 24                   // bytes of program for each byte of text
+)
 
-func lowerBool(node ast.IsNode) *expr {
-	switch n := node.(type) {
-	case ast.NodeTypeAnd:
-		return and(lowerBool(n.Left), lowerBool(n.Right))
-	case ast.NodeTypeOr:
-		return or(lowerBool(n.Left), lowerBool(n.Right))
-	case ast.NodeTypeNot:
-		return not(lowerBool(n.Arg))
-	case ast.NodeTypeIfThenElse:
-		return choose(lowerBool(n.If), lowerBool(n.Then), lowerBool(n.Else))
-	case ast.NodeTypeEquals:
-		return lowerEqual(n.Left, n.Right)
-	case ast.NodeTypeNotEquals:
-		return not(lowerEqual(n.Left, n.Right))
-	case ast.NodeTypeLessThanOrEqual:
-		return lowerAtMost(n.Left, n.Right)
-	case ast.NodeTypeGreaterThanOrEqual:
-		return lowerAtMost(n.Right, n.Left)
-	case ast.NodeTypeGreaterThan:
-		return not(lowerAtMost(n.Left, n.Right))
-	case ast.NodeTypeLessThan:
-		return not(lowerAtMost(n.Right, n.Left))
-	case ast.NodeTypeIn:
-		return lowerIn(n.Left, n.Right)
-	case ast.NodeTypeIs:
-		return lowerIs(n)
-	case ast.NodeTypeIsIn:
-		return and(lowerIs(n.NodeTypeIs), lowerIn(n.Left, n.Entity))
-	case ast.NodeTypeLike:
-		return lowerLike(n)
-	case ast.NodeTypeExtensionCall:
-		return lowerAddress(n)
-	case ast.NodeTypeContains:
-		return lowerContains(n.Left, n.Right)
-	case ast.NodeTypeContainsAll:
-		return lowerScopes(n.Left, n.Right, allOf)
-	case ast.NodeTypeContainsAny:
-		return either(lowerScopes(n.Left, n.Right, anyOf), lowerScopes(n.Right, n.Left, anyOf))
+func lower(text string, s syntax) (*expr, *Error) {
+	c := &compiler{text: text, allowance: int(Cost(text) / costPerByte)}
+	all := yes
+	for _, n := range s.scope {
+		e := c.condition(n)
+		if e == no {
+			c.fault(n, "no call can meet this: the principal is a Key in a Tenant, the action an Action, and the resource a Resource")
+		}
+		all = and(all, e)
 	}
-	return lowerFlag(node)
-}
-
-// lowerFlag covers the conditions that compare nothing.
-func lowerFlag(node ast.IsNode) *expr {
-	switch n := node.(type) {
-	case ast.NodeValue:
-		if b, ok := n.Value.(types.Boolean); ok {
-			return constant(bool(b))
-		}
-	case ast.NodeTypeAccess:
-		if nameOf(n) == "context.session" {
-			return &expr{op: opSession}
-		}
-	case ast.NodeTypeIsEmpty:
-		if nameOf(n.Arg) == "principal.scopes" {
-			return &expr{op: opNoScopes}
-		}
-	case ast.NodeTypeHas:
-		switch nameOf(ast.NodeTypeAccess(n)) {
-		case "context.amount":
-			return &expr{op: opHasAmount}
-		case "context.ip", "context.session", "principal.scopes", "resource.path", "resource.depth":
-			return yes
-		}
-	case ast.NodeTypeHasTag:
-		if tag, ok := tagOf(n.BinaryNode); ok {
-			return &expr{op: opHasTag, tag: tag}
+	for _, n := range s.clauses {
+		if all == no {
+			c.skip(n)
+		} else {
+			all = and(all, c.condition(n))
 		}
 	}
-	return nil
-}
-
-func either(a, b *expr) *expr {
-	if a != nil {
-		return a
+	if all.size > maxGrowth*len(text) {
+		c.tooComplex(s.clauses[0])
+		all = failure
 	}
-	return b
+	return all, c.err
 }
 
-func lowerEqual(a, b ast.IsNode) *expr {
-	if v := valueOf(b); v != nil {
-		return equals(a, v)
+func (c *compiler) fault(n *node, format string, args ...any) {
+	c.faults++
+	if c.err == nil {
+		c.err = errorAt(c.text, n.at, format, args...)
 	}
-	return equals(b, valueOf(a))
 }
 
-var numbers = map[string]op{"context.amount": opAmount, "resource.depth": opDepth}
+func (c *compiler) tooComplex(n *node) {
+	c.fault(n, "this compares too many pairs of values; move each `if` outside the comparison, and compare a large set only with a plain fact")
+}
 
-// equals compares a fact with a value.
-func equals(fact ast.IsNode, value types.Value) *expr {
-	name := nameOf(fact)
-	switch v := value.(type) {
-	case types.Boolean:
-		return choose(lowerBool(fact), constant(bool(v)), constant(!bool(v)))
-	case types.Long:
-		if number, ok := numbers[name]; ok {
-			return between(number, int64(v), int64(v))
+// condition lowers a term that must be a Bool. It leaves in c.present what is there if that is true.
+// Like Cedar, it checks no types in a term that the types alone show to be out of reach.
+func (c *compiler) condition(n *node) *expr {
+	before := c.present
+	switch n.form {
+	case "&&":
+		left := c.condition(n.args[0])
+		if left == no {
+			c.skip(n.args[1])
+			return no
 		}
-	case types.String:
-		if tag, ok := stringFact(fact); ok {
-			return like(tag, string(v))
-		}
-	case types.IPAddr:
-		if name == "context.ip" && v.Prefix().IsSingleIP() {
-			return inRange(v.Prefix())
-		}
-	case types.EntityUID:
-		return isEntity(name, v)
+		return and(left, c.condition(n.args[1]))
+	case "||":
+		return c.either(n)
+	case "!":
+		e := c.condition(n.args[0])
+		c.present = before
+		return not(e)
+	case "if":
+		return c.as(typeBool, n, c.ifThenElse(n)).code
 	}
-	return nil
+	faults := c.faults
+	e := c.test(n)
+	if c.faults > faults {
+		return failure
+	}
+	return e
 }
 
-func isEntity(variable string, uid types.EntityUID) *expr {
-	switch id := string(uid.ID); {
-	case variable == "action" && uid.Type == "Action":
-		if m, ok := ParseMethod(id); ok {
-			return methodIs(m)
+// skip checks the names and the literals in a term that is out of reach.
+func (c *compiler) skip(n *node) {
+	switch n.form {
+	case formVariable:
+		if n.text != "context" {
+			c.variable(n)
 		}
+	case formNumber, formString, formEntity, formRecord, formFunction:
+		c.term(n)
+	case "like", "has", formAttribute:
+		c.unquote(n, n.token, n.form == "like")
+	case formMethod:
+		if !isMethod(n) {
+			c.unknownMethod(n)
+		}
+	}
+	for _, arg := range n.args {
+		c.skip(arg)
+	}
+}
+
+func (c *compiler) either(n *node) *expr {
+	before := c.present
+	left := c.condition(n.args[0])
+	if left == yes {
+		c.skip(n.args[1])
+		return yes
+	}
+	afterLeft := c.present
+	c.present = before
+	right := c.condition(n.args[1])
+	switch {
+	case right == no:
+		c.present = afterLeft
+	case left != no:
+		c.present = c.present.intersect(afterLeft)
+	}
+	return or(left, right)
+}
+
+func (c *compiler) ifThenElse(n *node) *value {
+	before := c.present
+	cond := c.condition(n.args[0])
+	if cond == yes {
+		c.skip(n.args[2])
+		return c.term(n.args[1])
+	}
+	if cond == no {
+		c.skip(n.args[1])
+		c.present = before
+		return c.term(n.args[2])
+	}
+	then := c.term(n.args[1])
+	afterThen := c.present
+	c.present = before
+	otherwise := c.as(then.typ, n.args[2], c.term(n.args[2]))
+	c.present = c.present.intersect(afterThen)
+	if then.typ == typeBool || then.typ == typeLong {
+		return &value{typ: then.typ, source: computed, code: choose(cond, then.code, otherwise.code)}
+	}
+	return &value{typ: then.typ, source: choice, code: cond, then: then, otherwise: otherwise}
+}
+
+// test lowers a Bool that is not made of other conditions.
+func (c *compiler) test(n *node) *expr {
+	switch n.form {
+	case "==":
+		return c.equality(n)
+	case "!=":
+		return not(c.equality(n))
+	case "<", "<=", ">", ">=":
+		return compare(n.form, c.typed(typeLong, n.args[0]), c.typed(typeLong, n.args[1]))
+	case "in":
+		return c.in(n, c.entity(n.args[0]), n.args[1])
+	case "is":
+		return c.is(n)
+	case "has":
+		return c.has(n)
+	case "like":
+		pattern := c.unquote(n, n.token, true)
+		return c.each(n, c.typed(typeString, n.args[0]), func(s *value) *expr { return matches(s, pattern) })
+	case formMethod:
+		if n.text != "getTag" {
+			return c.method(n)
+		}
+	}
+	return c.typed(typeBool, n).code
+}
+
+// operand lowers a term whose truth shows nothing about what is present.
+func (c *compiler) operand(n *node) *value {
+	before := c.present
+	v := c.term(n)
+	c.present = before
+	return v
+}
+
+func (c *compiler) typed(t valueType, n *node) *value { return c.as(t, n, c.operand(n)) }
+
+func (c *compiler) as(t valueType, n *node, v *value) *value {
+	if v.typ != t {
+		c.fault(n, "unexpected type: expected %s, and found %s", t, v.typ)
+		return anyValue(t)
+	}
+	return v
+}
+
+func (c *compiler) entity(n *node) *value {
+	v := c.operand(n)
+	if !v.typ.isEntity() {
+		c.fault(n, "unexpected type: expected an entity, and found %s; to look in a set, write [a, b].contains(x)", v.typ)
+		return anyValue(typeKey)
+	}
+	return v
+}
+
+func (c *compiler) set(n *node) *value {
+	v := c.operand(n)
+	if !v.typ.isSet() {
+		c.fault(n, "unexpected type: expected a set, and found %s; to look in a string, write like \"*text*\"", v.typ)
+		return anyValue(typeScopes)
+	}
+	return v
+}
+
+func (c *compiler) term(n *node) *value {
+	switch n.form {
+	case formVariable:
+		return c.variable(n)
+	case formNumber:
+		number, err := strconv.ParseInt(n.text, 10, 64)
+		if err != nil {
+			c.fault(n, "%.40s does not fit in 64 signed bits", n.text)
+		}
+		return longValue(number)
+	case formString:
+		return &value{typ: typeString, text: c.unquote(n, n.token, false)}
+	case formEntity:
+		return c.entityLiteral(n)
+	case formSet:
+		return c.setLiteral(n)
+	case formRecord:
+		c.fault(n, "a rule cannot build a record; compare each fact by itself, and join the comparisons with &&")
+		return anyValue(typeBool)
+	case formFunction:
+		return c.function(n)
+	case formAttribute:
+		return c.attribute(n)
+	case formNegative:
+		return arithmetic(opSubtract, longValue(0), c.typed(typeLong, n.args[0]))
+	case "+", "-", "*":
+		return arithmetic(opAdd+op(strings.Index("+-*", n.form)), c.typed(typeLong, n.args[0]), c.typed(typeLong, n.args[1]))
+	case "if":
+		return c.ifThenElse(n)
+	case formMethod:
+		if n.text == "getTag" {
+			return c.getTag(n)
+		}
+	}
+	return boolValue(c.condition(n))
+}
+
+func (c *compiler) unquote(n *node, t token, pattern bool) string {
+	if !t.isString() {
+		return t.text
+	}
+	text, fault := unquote(t.text, pattern)
+	if fault != "" {
+		c.fault(n, "%s", fault)
+	}
+	return text
+}
+
+func (c *compiler) variable(n *node) *value {
+	switch n.text {
+	case "true", "false":
+		return boolValue(constant(n.text == "true"))
+	case "principal":
+		return thePrincipal
+	case "action":
+		return theAction
+	case "resource":
+		return theResource
+	case "context":
+		c.fault(n, "the context is not a value; use context.ip, context.session or context.amount")
+	default:
+		c.fault(n, "`%.40s` is not a variable; a rule sees principal, action, resource and context", n.text)
+	}
+	return anyValue(typeBool)
+}
+
+func (c *compiler) entityLiteral(n *node) *value {
+	v := &value{typ: valueType(n.text), text: c.unquote(n, n.id, false)}
+	if !v.typ.isEntity() {
+		c.fault(n, "unrecognized entity type `%.40s`; use Key, Tenant, Action or Resource", n.text)
+		return anyValue(typeKey)
+	}
+	if _, ok := ParseMethod(v.text); v.typ == typeAction && !ok {
+		c.fault(n, "unrecognized action `%.40s`; use one of %s", v.text, methodList)
+	}
+	return v
+}
+
+func (c *compiler) setLiteral(n *node) *value {
+	if len(n.args) == 0 {
+		c.fault(n, "an empty set has no type; use isEmpty(), or write false")
+		return anyValue(typeScopes)
+	}
+	members := make([]*value, len(n.args))
+	for i, arg := range n.args {
+		members[i] = c.operand(arg)
+		if members[i].typ.isSet() || members[i].source > fact {
+			c.fault(arg, "a set holds only literals and facts, such as 5 or resource.path; write a comparison for each member, and join them with ||")
+			return anyValue(typeScopes)
+		}
+		members[i] = c.as(members[0].typ, arg, members[i])
+	}
+	return &value{typ: members[0].typ.set(), members: members}
+}
+
+func (c *compiler) function(n *node) *value {
+	if n.text != "ip" {
+		c.fault(n, "`%.40s` is not supported: the only function is ip(). No fact is a decimal or a time; give amounts as whole numbers, and let keys expire", n.text)
+		return anyValue(typeAddress)
+	}
+	if len(n.args) != 1 || n.args[0].form != formString {
+		c.fault(n, `ip() takes one literal, as in ip("10.0.0.0/8")`)
+		return anyValue(typeAddress)
+	}
+	text := c.unquote(n, n.args[0].token, false)
+	network, ok := parseNetwork(text)
+	if !ok {
+		c.fault(n, `%.60q is not an address or a range; write it like "10.0.0.1", "10.0.0.0/8" or "2001:db8::/32"`, text)
+	}
+	return &value{typ: typeAddress, network: network}
+}
+
+func parseNetwork(text string) (netip.Prefix, bool) {
+	if len(text) > 64 || strings.Contains(text, "%") || strings.Contains(text, ":") && strings.Contains(text, ".") {
+		return netip.Prefix{}, false // Cedar has no zones, and no IPv4 within IPv6
+	}
+	if addr, err := netip.ParseAddr(text); err == nil {
+		return netip.PrefixFrom(addr, addr.BitLen()), true
+	}
+	network, err := netip.ParsePrefix(text)
+	return network, err == nil
+}
+
+// owner returns the variable whose attribute or tag a term names.
+func (c *compiler) owner(n *node) string {
+	if of := n.args[0]; of.form == formVariable {
+		switch of.text {
+		case "principal", "action", "resource", "context":
+			return of.text
+		}
+	}
+	c.operand(n.args[0]) // a fault in there comes first
+	c.fault(n, "only principal, resource and context have attributes and tags; name one of them directly, as in principal.scopes")
+	return ""
+}
+
+func (c *compiler) attribute(n *node) *value {
+	owner, name := c.owner(n), c.unquote(n, n.token, false)
+	v := attributes[[2]string{owner, name}]
+	switch {
+	case v == nil:
+		c.fault(n, "attribute `%.40s` of %s not found; a rule sees principal.scopes, resource.path, resource.depth, resource.getTag(…), context.ip, context.session and context.amount", name, owner)
+		return anyValue(typeBool)
+	case v == theAmount && !c.present.has(0):
+		c.fault(n, "a call may have no `amount`; test `context has amount` first")
+	}
+	return v
+}
+
+func (c *compiler) has(n *node) *expr {
+	switch v := attributes[[2]string{c.owner(n), c.unquote(n, n.token, false)}]; {
+	case v == nil:
 		return no
-	case variable == "principal" && uid.Type == "Key":
-		if key, _ := hex.DecodeString(id); hex.EncodeToString(key) == id {
-			return keyIs(string(key))
-		}
+	case n.id.text != "":
+		c.fault(n, "nothing that a rule sees is nested; name one attribute after `has`")
+	case v == theAmount:
+		c.present = c.present.with(0)
+		return step(opHasAmount, "", "")
+	}
+	return yes
+}
+
+// tag reads the variable and the name in a call of hasTag or getTag.
+func (c *compiler) tag(n *node) (owner, name string) {
+	owner = c.owner(n)
+	if len(n.args) != 2 || n.args[1].form != formString || owner == "context" {
+		c.fault(n, `%s takes a literal name, as in resource.%[1]s("currency")`, n.text)
+		return "", ""
+	}
+	return owner, c.unquote(n, n.args[1].token, false)
+}
+
+func (c *compiler) hasTag(n *node) *expr {
+	owner, name := c.tag(n)
+	if owner != "resource" {
 		return no
 	}
-	return nil
+	if c.tags == nil {
+		c.tags = map[string]int{}
+	}
+	if c.tags[name] == 0 {
+		c.tags[name] = len(c.tags) + 1
+	}
+	c.present = c.present.with(c.tags[name])
+	if name == "" || len(name) > MaxTagName {
+		return never
+	}
+	return step(opHasTag, name, "")
 }
 
-func lowerAtMost(a, b ast.IsNode) *expr {
-	if v, ok := valueOf(b).(types.Long); ok {
-		if number, ok := numbers[nameOf(a)]; ok {
-			return between(number, math.MinInt64, int64(v))
-		}
+func (c *compiler) getTag(n *node) *value {
+	owner, name := c.tag(n)
+	if bit := c.tags[name]; owner != "resource" || bit == 0 || !c.present.has(bit) {
+		c.fault(n, "a call may have no tag `%.64s`; test `resource.hasTag(…)` first", name)
 	}
-	if v, ok := valueOf(a).(types.Long); ok {
-		if number, ok := numbers[nameOf(b)]; ok {
-			return between(number, int64(v), math.MaxInt64)
-		}
-	}
-	return nil
-}
-
-func lowerIn(member, group ast.IsNode) *expr {
-	groups := membersOf(group)
-	if len(groups) == 0 {
-		groups = []types.Value{valueOf(group)}
-	}
-	name := nameOf(member)
-	return anyOf(groups, func(group types.Value) *expr {
-		uid, ok := group.(types.EntityUID)
-		switch {
-		case !ok:
-			return nil
-		case name == "principal" && uid.Type == "Tenant":
-			return tenantIs(string(uid.ID))
-		}
-		return isEntity(name, uid)
-	})
-}
-
-var entityTypes = map[string]types.EntityType{"principal": "Key", "action": "Action", "resource": "Resource"}
-
-func lowerIs(n ast.NodeTypeIs) *expr {
-	if t, ok := entityTypes[nameOf(n.Left)]; ok {
-		return constant(t == n.EntityType)
-	}
-	return nil
-}
-
-func lowerLike(n ast.NodeTypeLike) *expr {
-	tag, ok := stringFact(n.Arg)
-	if literals := literalsOf(n.Value); ok && literals != nil {
-		return like(tag, literals...)
-	}
-	return nil
-}
-
-var namedRanges = map[types.Path][]netip.Prefix{
-	"isIpv4":      {netip.MustParsePrefix("0.0.0.0/0")},
-	"isIpv6":      {netip.MustParsePrefix("::/0")},
-	"isLoopback":  {netip.MustParsePrefix("127.0.0.0/8"), netip.MustParsePrefix("::1/128")},
-	"isMulticast": {netip.MustParsePrefix("224.0.0.0/4"), netip.MustParsePrefix("ff00::/8")},
-}
-
-func lowerAddress(n ast.NodeTypeExtensionCall) *expr {
-	if len(n.Args) == 0 || nameOf(n.Args[0]) != "context.ip" {
-		return nil
-	}
-	if ranges, ok := namedRanges[n.Name]; ok && len(n.Args) == 1 {
-		return anyOf(ranges, inRange)
-	}
-	if n.Name == "isInRange" && len(n.Args) == 2 {
-		if v, ok := valueOf(n.Args[1]).(types.IPAddr); ok {
-			return inRange(v.Prefix())
-		}
-	}
-	return nil
-}
-
-func lowerContains(set, member ast.IsNode) *expr {
-	if nameOf(set) == "principal.scopes" {
-		return lowerScope(valueOf(member))
-	}
-	// Only a plain fact is compared with each value: anything larger would be copied each time.
-	if values := membersOf(set); len(values) > 0 && isFact(member) {
-		return anyOf(values, func(v types.Value) *expr { return equals(member, v) })
-	}
-	return nil
-}
-
-func lowerScopes(scopes, set ast.IsNode, join func([]types.Value, func(types.Value) *expr) *expr) *expr {
-	if values := membersOf(set); len(values) > 0 && nameOf(scopes) == "principal.scopes" {
-		return join(values, lowerScope)
-	}
-	return nil
-}
-
-func lowerScope(v types.Value) *expr {
-	if s, ok := v.(types.String); ok {
-		return hasScope(string(s))
-	}
-	return nil
+	return &value{typ: typeString, source: fact, text: name[:min(len(name), MaxTagName)]} // a longer one is out of reach
 }

@@ -2,6 +2,8 @@ package rules
 
 import (
 	"encoding/binary"
+	"math"
+	"math/bits"
 	"net/netip"
 	"strings"
 )
@@ -12,7 +14,7 @@ import (
 //	op(1) next if true(3) next if false(3) tag's length(2) arg's length(2) tag arg
 //
 // A step is named by its offset, and leads only to steps before it or to an
-// outcome. So a run needs no stack, and takes each step at most once.
+// outcome. So a run takes each step at most once.
 type program string
 
 const (
@@ -25,7 +27,6 @@ const (
 const (
 	unmatched = iota
 	matched
-	undecided // ask cedar-go
 )
 
 type op uint8
@@ -41,10 +42,25 @@ const (
 	opAmount
 	opDepth
 	opRange
+
+	// These read a tag or the path.
 	opHasTag
 	opEqual
 	opPrefix
 	opLike
+	opSameText // as the tag that arg names
+	opTextIsScope
+
+	// These work on the stack.
+	opPush
+	opPushAmount
+	opPushDepth
+	opPushScopes // how many there are
+	opAdd
+	opSubtract
+	opMultiply
+	opAtMost
+	opSameNumber
 )
 
 func assemble(id string, effect Effect, condition *expr) program {
@@ -64,8 +80,8 @@ func (a *assembler) emit(e *expr, ifTrue, ifFalse int) int {
 		return ifTrue
 	case e == no:
 		return ifFalse
-	case e == maybe:
-		return undecided
+	case e == failure:
+		return a.afterFailure()
 	case e.cond != nil:
 		return a.emit(e.cond, a.emit(e.then, ifTrue, ifFalse), a.emit(e.otherwise, ifTrue, ifFalse))
 	}
@@ -77,6 +93,13 @@ func (a *assembler) emit(e *expr, ifTrue, ifFalse int) int {
 	return at
 }
 
+func (a *assembler) afterFailure() int {
+	if Effect((*a)[0]) == Forbid {
+		return matched
+	}
+	return unmatched
+}
+
 func append24(b []byte, n int) []byte { return append(b, byte(n), byte(n>>8), byte(n>>16)) }
 
 func read16(s string) int   { return int(s[1])<<8 | int(s[0]) }
@@ -86,29 +109,51 @@ func read64(s string) int64 { return int64(binary.LittleEndian.Uint64([]byte(s[:
 func (p program) effect() Effect { return Effect(p[0]) }
 func (p program) id() string     { return string(p[headerSize:][:read16(string(p[4:]))]) }
 
-func (p program) run(f *Facts, budget *int) (outcome int) {
+// matches spends from a budget before each step. Its answer means nothing if that ends below zero.
+func (p program) matches(f *Facts, budget *int) bool {
+	f.stack = f.stack[:0]
 	at := read24(string(p[1:]))
-	for at >= headerSize && *budget >= 0 {
+	for at >= headerSize {
 		step := string(p[at:])
 		tag := step[stepSize:][:read16(step[7:])]
 		arg := step[stepSize+len(tag):][:read16(step[9:])]
-		*budget -= op(step[0]).cost(f, tag)
+		*budget -= op(step[0]).cost(f, tag, arg)
+		if *budget < 0 {
+			return false
+		}
 		if op(step[0]).holds(f, tag, arg) {
 			at = read24(step[1:])
 		} else {
 			at = read24(step[4:])
 		}
 	}
-	return at
+	return at == matched
 }
 
-// cost counts a search of a long text as many steps.
-func (o op) cost(f *Facts, tag string) int {
-	if o != opLike {
-		return 1
+// bytesPerStep is how many bytes can be compared or hashed in the time of one simple test.
+const bytesPerStep = 32
+
+// cost is the most that a test can take on this call, in steps.
+func (o op) cost(f *Facts, tag, arg string) int {
+	steps := 1 + len(arg)/bytesPerStep
+	switch {
+	case o == opScope:
+		return steps * (1 + bits.Len(uint(len(f.Scopes))))
+	case o < opHasTag || o >= opPush:
+		return steps
+	case tag != "" || o == opSameText:
+		steps += len(f.Tags)
 	}
-	s, _ := f.text(tag)
-	return 1 + len(s)/8
+	switch o {
+	case opLike:
+		// A search may compare a literal at every position, and starts anew for each literal.
+		s, _ := f.text(tag)
+		return steps + min(len(arg), 2*strings.Count(arg, wildcard)) + len(s)*(1+len(arg)/(8*bytesPerStep))/4
+	case opSameText, opTextIsScope:
+		s, _ := f.text(tag)
+		return 2*steps + (1+len(s)/bytesPerStep)*(1+bits.Len(uint(len(f.Scopes))))
+	}
+	return steps
 }
 
 func (o op) holds(f *Facts, tag, arg string) bool {
@@ -135,8 +180,64 @@ func (o op) holds(f *Facts, tag, arg string) bool {
 		network, _ := netip.AddrFromSlice([]byte(arg[1:]))
 		return netip.PrefixFrom(network, int(arg[0])).Contains(f.IP)
 	}
+	if o >= opPush {
+		return o.holdsOfStack(f, arg)
+	}
 	s, ok := f.text(tag)
-	return ok && (o == opHasTag || o == opEqual && s == arg || o == opPrefix && strings.HasPrefix(s, arg) || o == opLike && matchPattern(s, arg))
+	return ok && o.holdsOfText(f, s, arg)
+}
+
+func (o op) holdsOfText(f *Facts, s, arg string) bool {
+	switch o {
+	case opEqual:
+		return s == arg
+	case opPrefix:
+		return strings.HasPrefix(s, arg)
+	case opLike:
+		return matchPattern(s, arg)
+	case opSameText:
+		other, _ := f.text(arg)
+		return s == other
+	case opTextIsScope:
+		return f.hasScope(s)
+	}
+	return true
+}
+
+func (o op) holdsOfStack(f *Facts, arg string) bool {
+	var result int64
+	ok := true
+	switch o {
+	case opPush:
+		result = read64(arg)
+	case opPushAmount:
+		result = f.Amount
+	case opPushDepth:
+		result = f.Depth
+	case opPushScopes:
+		result = int64(len(f.Scopes))
+	default:
+		top := len(f.stack) - 2
+		a, b := f.stack[top], f.stack[top+1]
+		f.stack = f.stack[:top]
+		if o >= opAtMost {
+			return a == b || a < b && o == opAtMost
+		}
+		result, ok = o.calculate(a, b)
+	}
+	f.stack = append(f.stack, result)
+	return ok
+}
+
+// calculate adds, subtracts or multiplies, and reports whether the result fits.
+func (o op) calculate(a, b int64) (result int64, ok bool) {
+	switch o {
+	case opAdd:
+		return a + b, (a+b > a) == (b > 0)
+	case opSubtract:
+		return a - b, (a-b < a) == (b > 0)
+	}
+	return a * b, a == 0 || a*b/a == b && (a != -1 || b != math.MinInt64)
 }
 
 // matchPattern matches a pattern that has a wildcard. Taking each literal at its

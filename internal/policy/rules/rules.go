@@ -1,20 +1,17 @@
 // Package rules validates Cedar policies, compiles them, and judges calls by sets of them.
 //
-// cedar-go parses and type-checks a rule, and defines what it means, but its
-// evaluator allocates too much to stand on the path of every call. So a rule goes
+// Tenants write rules, and every node reads all of them, so the work that a rule causes must be
+// bounded. No library touches one. A rule goes, in time that is linear in its length,
 //
-//	text → Cedar's syntax tree (parse.go) → a tree of tests (lower.go) → a program (program.go)
+//	text → syntax (parse.go) → a tree of tests (lower.go, compare.go) → a program (program.go)
 //
 // and is filed in a Set under guards (guard.go): facts that a call must have for
-// the rule to match. Judging a call runs only the rules filed under its facts.
+// the rule to match. Judging a call runs only the rules filed under its facts, and
+// counts its steps as it goes.
 //
-// The tests cover what rules commonly say, and none of them can fail in a valid
-// rule. From the first condition that they do not cover, the program hands over
-// to cedar-go (fallback.go), so every valid rule works, and only the calls that
-// pass its earlier conditions pay for it.
+// The language is Cedar without records, sets of sets, decimals and times, none of which is a fact
+// of a call. The tests hold every answer against cedar-go's.
 package rules
-
-import "github.com/cedar-policy/cedar-go/x/exp/ast"
 
 // An Effect is what a rule, or a set of them, says of a call.
 type Effect uint8
@@ -29,43 +26,31 @@ const (
 
 // A Rule is compiled, and ready to be put in a Set.
 type Rule struct {
-	runnable
+	program   program
 	condition *expr
 }
 
-// runnable is the part of a rule that a Set keeps.
-type runnable struct {
-	program  program
-	fallback *fallback // nil if the program decides alone
+// Validate checks that text is one Cedar policy, within the bounds, that fits the schema.
+// Its error is an *Error.
+func Validate(text string) error {
+	if _, _, err := compile(text); err != nil {
+		return err
+	}
+	return nil
 }
 
-// Compile compiles a rule that has passed Validate. Text that cannot even be
-// parsed might have been a forbid, so it becomes one that matches every call.
+// Compile compiles a rule that was saved. An earlier release may have saved one that is not valid
+// now. Such a rule fails where evaluation reaches its fault, so a forbid is never lost.
 func Compile(id, text string) *Rule {
-	policy, _, err := parse(text)
-	if err != nil {
-		return &Rule{runnable{program: assemble(id, Forbid, yes)}, yes}
-	}
-	effect := Forbid
-	if policy.Effect == ast.EffectPermit {
-		effect = Permit
-	}
-	condition, covered := lower(policy)
-	r := &Rule{runnable{program: assemble(id, effect, condition)}, condition}
-	if !covered {
-		r.fallback = newFallback(text)
-	}
-	return r
+	effect, condition, _ := compile(text)
+	return &Rule{assemble(id, effect, condition), condition}
 }
 
-// matches spends from a budget. Its answer means nothing if that ends below zero.
-func (r runnable) matches(f *Facts, budget *int) bool {
-	switch r.program.run(f, budget) {
-	case matched:
-		return true
-	case undecided:
-		*budget -= r.fallback.cost(f)
-		return *budget >= 0 && askCedar(r.fallback.policy(), f)
+func compile(text string) (Effect, *expr, *Error) {
+	s, err := parse(text)
+	if err != nil {
+		return s.effect, failure, err
 	}
-	return false
+	condition, err := lower(text, s)
+	return s.effect, condition, err
 }

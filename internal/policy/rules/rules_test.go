@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cedar-policy/cedar-go"
 	"pgregory.net/rapid"
@@ -43,7 +44,7 @@ func indexed(r *Rule) *Set {
 	var s Set
 	e := s.Edit()
 	for i := range maxFew {
-		e.Put(&Rule{runnable{program: assemble(fmt.Sprint("filler", i), Forbid, no)}, no})
+		e.Put(&Rule{assemble(fmt.Sprint("filler", i), Forbid, no), no})
 	}
 	e.Put(r)
 	return &s
@@ -58,10 +59,10 @@ func TestARuleAgreesWithCedar(t *testing.T) {
 			if err := Validate(text); err != nil {
 				t.Fatalf("%s\n%v", text, err)
 			}
-			rule, policy := Compile("r", text), parseWithCedar(t, text)
-			if rule.fallback != nil && !g.uncovered {
-				t.Fatalf("not compiled:\n%s", text)
+			if err := validateWithCedar(t, text); err != nil {
+				t.Fatalf("only cedar-go refuses\n%s\n%v", text, err)
 			}
+			rule, policy := Compile("r", text), parseWithCedar(t, text)
 			set := indexed(rule)
 			for range 12 {
 				f := g.facts()
@@ -233,12 +234,28 @@ var invalid = []struct{ text, want string }{
 	{when(`context.amount > 5`), "test `context has amount` first"},
 	{when(`resource.getTag("plan") == "free"`), "test `resource.hasTag(…)` first"},
 	{when(`context has amount || context.amount > 5`), "line 2, column"},
-	{"permit (principal, action, resource)\nwhen { true }\nunless { resource.path < 3 };", "line 3, column 8"},
+	{"permit (principal, action, resource)\nwhen { true }\nunless { resource.path < 3 };", "line 3, column 19"},
 	{when(`context.ip.isInRange(ip("10.0.0.0/33"))`), "line 2, column"},
 	{when(strings.Repeat("(", 40) + "true" + strings.Repeat(")", 40)), "nest at most 32 deep"},
 	{when(strings.Repeat("true && ", 3000) + "true"), "bytes long"},
-	{when(strings.Repeat("(", 30) + "context" + strings.Repeat(" has a.b.c.d)", 30)), "more than 4096 terms"},
-	{when("context has " + strings.Repeat("a.", 80) + "a"), "chain of `has`"},
+	{when(strings.Repeat("!", 5000) + "true"), "nest at most 32 deep"},
+	{when(strings.Repeat("1+", 3000) + "1 > 0"), "more than 4096 terms"},
+	{when(strings.Repeat("(", 30) + "context" + strings.Repeat(" has ip.b.c.d)", 30)), "nothing that a rule sees is nested"},
+	{when(`resource.path like "/admin\u{2a}"`), `write * for any text, or \* for a star`},
+	{when(`resource.path like "/admin\u{0_02A}"`), `write * for any text`},
+	{when(`resource.path like "/admin\x2a"`), `write * for any text`},
+	{when("true // no\r && false\n"), "carriage return"},
+	{when(strings.Repeat("{a:context,b:", 30) + "1" + strings.Repeat("}.a.amount", 30) + " > 1"), "cannot build a record; compare each fact"},
+	{when(`[[resource.depth],[1,-1],[2,-2]].isEmpty()`), "a set holds only literals and facts"},
+	{when(`decimal("1.5").lessThan(decimal("2.5"))`), "give amounts as whole numbers"},
+	{when(`resource.hasTag(resource.path)`), "takes a literal name"},
+	{when(`Key::"nobody".scopes.isEmpty()`), "as in principal.scopes"},
+	{when(`context has colour && colour`), "is not a variable"},
+	{when(`resource.path in ["/a"]`), "[a, b].contains(x)"},
+	{when(`resource.path.startsWith("/a")`), "use like"},
+	{when("[1" + strings.Repeat(",1", 1000) + "].containsAll([resource.depth" + strings.Repeat(",2", 1000) + "])"), "too many pairs"},
+	{`forbid (principal == Tenant::"acme", action, resource);`, "the principal is a Key in a Tenant"},
+	{`forbid (principal == Key::"k", action, resource == Resource::"r") when { context.amount > 5 };`, "test `context has amount` first"},
 }
 
 func TestValidateSaysWhereAndWhy(t *testing.T) {
@@ -260,21 +277,84 @@ func documented(t testing.TB) (texts []string) {
 	return texts
 }
 
-func TestValidRulesAreCompiled(t *testing.T) {
+func TestOrdinaryRulesAreValid(t *testing.T) {
 	for _, text := range append(documented(t),
 		"@id(\"x;\") // one; two {\npermit (principal, action, resource); // done",
 		when(`resource.path == "\";[[["`),
 		"permit (principal, action, resource) when { context has amount } when { context.amount < 5 };",
 		when(strings.Repeat(`context.ip.isInRange(ip("10.0.0.0/8")) || `, 300)+"false"),
+		when(numbered(`resource.hasTag("%d") && `, 600)+"true"),
+		when("["+numbered("%d,", 3000)+"].contains(resource.depth)"),
+		when("["+numbered("%d,", 20)+"].contains(resource.depth * 2 + 1)"),
+		when("["+numbered(`"%d",`, 2000)+"].containsAll(principal.scopes)"),
+		when(`resource.path == (`+numbered(`if resource.depth==%d then "/a" else `, 300)+`"/")`),
+		when(numbered(`(if resource.hasTag("%d") then 1 else 0) + `, 300)+"0 > 2"),
+		when(`resource.hasTag("c") && [resource.getTag("c"), resource.path].containsAny(principal.scopes)`),
 	) {
-		if err := Validate(text); err != nil || Compile("r", text).fallback != nil {
-			t.Errorf("%.200s\nis invalid or not compiled: %v", text, err)
+		if err := Validate(text); err != nil {
+			t.Errorf("%.200s\nis invalid: %v", text, err)
+		}
+	}
+}
+
+func numbered(format string, n int) string {
+	var b strings.Builder
+	for i := range n {
+		fmt.Fprintf(&b, format, i)
+	}
+	return b.String()
+}
+
+func TestASavedRuleThatIsNoLongerValidFailsWhereItsFaultIs(t *testing.T) {
+	const old = ` (principal, action, resource) when { resource.path like "/a*" && (context.session || {a: 1}.a == 2) };`
+	for _, c := range []struct {
+		text string
+		call Facts
+		want Effect
+	}{
+		{"forbid" + old, Facts{Path: "/a"}, Forbid},
+		{"forbid" + old, Facts{Path: "/b"}, Silent},
+		{"permit" + old, Facts{Path: "/a"}, Silent},
+		{"permit" + old, Facts{Path: "/a", Session: true}, Permit},
+		{"forbid (principal, action, resource) unless { [[1]].isEmpty() } when { resource.path == \"/a\" };", Facts{Path: "/b"}, Forbid},
+		{"not Cedar at all", Facts{Path: "/"}, Forbid},
+	} {
+		if got := indexed(Compile("r", c.text)).Judge(&c.call, ample).Effect; got != c.want {
+			t.Errorf("%s\n%+v: got %d; want %d", c.text, c.call, got, c.want)
+		}
+	}
+}
+
+func TestAForbidThatHeadSlipsPastIsWarnedOf(t *testing.T) {
+	for text, want := range map[string]bool{
+		`forbid (principal, action == Action::"GET", resource);`:                                     true,
+		`forbid (principal, action in [Action::"GET", Action::"POST"], resource);`:                   true,
+		when(`action == Action::"GET" && resource.path == "/a" || resource.path == "/b"`):            true,
+		when(`action != Action::"HEAD"`):                                                             true,
+		`forbid (principal, action in [Action::"GET", Action::"HEAD"], resource);`:                   false,
+		when(`(action == Action::"HEAD" || action == Action::"GET") && resource.path like "/a*"`):    false,
+		`forbid (principal, action, resource) unless { action == Action::"GET" };`:                   false,
+		`forbid (principal, action == Action::"DELETE", resource) when { resource.path == "/GET" };`: false,
+		`permit (principal, action == Action::"GET", resource);`:                                     false,
+	} {
+		if got := Warning(text); (got != "") != want {
+			t.Errorf("%s\ngot %q", text, got)
+		}
+	}
+}
+
+// What a rule allocates while it is compiled shows how much work it is, on any machine.
+func TestCompilingTakesNoMoreThanItsCost(t *testing.T) {
+	for name, condition := range hostile {
+		text := when(condition)
+		if objects := testing.AllocsPerRun(1, func() { indexed(Compile("r", text)) }); objects > float64(Cost(text)/(25*time.Nanosecond)) {
+			t.Errorf("%s: %v allocations for a cost of %v", name, objects, Cost(text))
 		}
 	}
 }
 
 func TestEveryMethodIsAnAction(t *testing.T) {
-	if !strings.Contains(Schema, "action "+strings.Join(Methods, ", ")+" appliesTo") {
+	if !strings.Contains(schemaText, "action "+strings.Join(Methods, ", ")+" appliesTo") {
 		t.Errorf("the schema's actions are not %v", Methods)
 	}
 }

@@ -13,7 +13,7 @@ type Set struct {
 	index *index // all but the few, if there are more
 	// The few run for every call, which is cheaper than probing. They lie here,
 	// with holes, since most tenants have no more and are not in the cache.
-	few [maxFew]runnable
+	few [maxFew]program
 }
 
 const maxFew = 4
@@ -28,7 +28,7 @@ const (
 
 type index struct {
 	shapes  []shapeCount
-	byGuard pages[runnable]
+	byGuard pages[program]
 	byID    pages[filing] // only for editing
 }
 
@@ -53,7 +53,7 @@ type Judgement struct {
 // Prefetch starts to fetch what Judge reads first.
 func (s *Set) Prefetch() {
 	for i := range s.few {
-		prefetch.String(string(s.few[i].program))
+		prefetch.String(string(s.few[i]))
 	}
 	prefetch.Value(s.index)
 }
@@ -67,11 +67,11 @@ func (s *Set) PrefetchIndex() {
 }
 
 // Judge forbids if any rule does, and otherwise permits if any rule does. It gives up after a
-// budget of steps, each some 10 ns: valid rules can add up to seconds for one call.
+// budget of steps, each at most some 10 ns: valid rules can add up to seconds for one call.
 func (s *Set) Judge(f *Facts, budget int) Judgement {
 	j := Judgement{budget: budget}
 	for _, r := range s.few {
-		if r.program != "" {
+		if r != "" {
 			j.hear(r, f)
 		}
 	}
@@ -88,21 +88,34 @@ func (s *Set) Judge(f *Facts, budget int) Judgement {
 	}
 	for _, used := range s.index.shapes {
 		if part = used.shape.part; j.Effect < Forbid {
-			used.shape.derive(f, probe)
+			j.probe(used.shape, f, probe)
 		}
 	}
 	return j
 }
 
+// probe pays for deriving a call's guards of one shape, and derives them.
+func (j *Judgement) probe(s shape, f *Facts, probe func(guard)) {
+	j.budget -= s.cost(f)
+	if j.budget < 0 {
+		j.Effect, j.Rule = Unjudged, ""
+		return
+	}
+	s.derive(f, probe)
+}
+
+// ruleSteps is the cost of fetching a rule, which is seldom in the cache if there are many.
+const ruleSteps = 4
+
 // hear runs a rule, unless it could not change the judgement.
-func (j *Judgement) hear(r runnable, f *Facts) {
-	j.budget--
-	effect := r.program.effect()
+func (j *Judgement) hear(r program, f *Facts) {
+	j.budget -= ruleSteps
+	effect := r.effect()
 	switch matches := effect > j.Effect && r.matches(f, &j.budget); {
 	case j.budget < 0 && j.Effect != Forbid:
 		j.Effect, j.Rule = Unjudged, ""
 	case matches:
-		j.Effect, j.Rule = effect, r.program.id()
+		j.Effect, j.Rule = effect, r.id()
 	}
 }
 
@@ -110,7 +123,7 @@ func (j *Judgement) hear(r runnable, f *Facts) {
 // Once the set has been copied or given to readers, the editor must not be used.
 type Editor struct {
 	set     *Set
-	byGuard pagesEditor[runnable]
+	byGuard pagesEditor[program]
 	byID    pagesEditor[filing]
 }
 
@@ -132,8 +145,8 @@ func (e *Editor) adopt(x index) {
 func (e *Editor) Put(r *Rule) {
 	id := r.program.id()
 	e.Delete(id)
-	if hole := slices.Index(e.set.few[:], runnable{}); hole >= 0 {
-		e.set.few[hole] = r.runnable
+	if hole := slices.Index(e.set.few[:], ""); hole >= 0 {
+		e.set.few[hole] = r.program
 		return
 	}
 	if e.set.index == nil {
@@ -141,7 +154,7 @@ func (e *Editor) Put(r *Rule) {
 	}
 	guards := e.guardsFor(r)
 	for _, g := range guards {
-		e.byGuard.add(keyOf(g.hash, hashOf(0, id)), r.runnable)
+		e.byGuard.add(keyOf(g.hash, hashOf(0, id)), r.program)
 		e.count(g.shape, +1)
 	}
 	e.byID.add(hashOf(0, id), filing{id, guards})
@@ -150,7 +163,7 @@ func (e *Editor) Put(r *Rule) {
 // guardsFor chooses where to file a rule.
 func (e *Editor) guardsFor(r *Rule) []guard {
 	crowdOf := func(g guard) int { return len(e.byGuard.find(g.hash)) }
-	guards, crowd := r.condition.cover(crowdOf)
+	guards, crowd := r.condition.cover(r.program.effect(), crowdOf)
 	slices.SortFunc(guards, func(a, b guard) int { return cmp.Compare(a.hash, b.hash) })
 	guards = slices.Compact(guards)
 	company := 0
@@ -168,9 +181,9 @@ func (e *Editor) guardsFor(r *Rule) []guard {
 
 // Delete removes the rule with an id, if there is one.
 func (e *Editor) Delete(id string) {
-	isIt := func(r runnable) bool { return r.program != "" && r.program.id() == id }
+	isIt := func(r program) bool { return r != "" && r.id() == id }
 	if i := slices.IndexFunc(e.set.few[:], isIt); i >= 0 {
-		e.set.few[i] = runnable{}
+		e.set.few[i] = ""
 	}
 	if e.set.index == nil {
 		return

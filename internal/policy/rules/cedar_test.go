@@ -1,43 +1,45 @@
 package rules
 
 import (
+	_ "embed"
 	"encoding/hex"
 	"net/netip"
 	"sync"
 
 	"github.com/cedar-policy/cedar-go"
-	cedarast "github.com/cedar-policy/cedar-go/ast"
+	"github.com/cedar-policy/cedar-go/x/exp/ast"
+	"github.com/cedar-policy/cedar-go/x/exp/schema"
+	"github.com/cedar-policy/cedar-go/x/exp/schema/validate"
 )
 
-// A fallback is a rule that cedar-go must evaluate. It stays text until a call needs it: cedar-go's
-// form is many times larger, and while a gate builds that its lease runs out.
-type fallback struct {
-	size   int
-	policy func() *cedar.Policy
-}
+//go:embed schema.cedarschema
+var schemaText string
 
-func newFallback(text string) *fallback {
-	return &fallback{len(text), sync.OnceValue(func() *cedar.Policy {
-		policy, _, _ := parse(text) // as it did before
-		return cedar.NewPolicyFromAST((*cedarast.Policy)(policy))
-	})}
-}
-
-// cost estimates an evaluation, in steps. Any part of the rule may search the path or a tag.
-func (r *fallback) cost(f *Facts) int {
-	searched := len(f.Path)
-	for _, t := range f.Tags {
-		searched += len(t.Value)
+var cedarValidator = sync.OnceValue(func() *validate.Validator {
+	var s schema.Schema
+	if err := s.UnmarshalCedar([]byte(schemaText)); err != nil {
+		panic(err)
 	}
-	return 300 + r.size*(8+searched/64)
-}
+	resolved, err := s.Resolve()
+	if err != nil {
+		panic(err)
+	}
+	return validate.New(resolved, validate.WithStrict())
+})
 
-// askCedar has cedar-go evaluate a rule. Cedar skips a rule that errors, which
-// for a forbid would let an overflowing amount through: here that one matches.
-func askCedar(policy *cedar.Policy, f *Facts) bool {
-	entities, request := f.cedar()
-	_, result := cedar.Authorize(cedar.PolicyMap{"": policy}, entities, request)
-	return len(result.Reasons) > 0 || len(result.Errors) > 0 && policy.Effect() == cedar.Forbid
+// validateWithCedar joins a rule's clauses, as the language defines, so that a guard in one covers the next.
+func validateWithCedar(t interface{ Fatal(...any) }, text string) error {
+	joined := ast.Policy(*parseWithCedar(t, text).AST())
+	all := ast.True()
+	for _, c := range joined.Conditions {
+		if c.Condition == ast.ConditionUnless {
+			all = all.And(ast.Not(ast.NewNode(c.Body)))
+		} else {
+			all = all.And(ast.NewNode(c.Body))
+		}
+	}
+	joined.Conditions = nil
+	return cedarValidator().Policy("", joined.When(all))
 }
 
 func (f *Facts) cedar() (cedar.EntityMap, cedar.Request) {

@@ -1,0 +1,61 @@
+# A subset of Cedar that always compiles
+
+**Decision (it stands).** Tollgate parses, type-checks and compiles rules itself, in one pass, and refuses the parts of Cedar that say
+nothing about a call. cedar-go is no longer in the product; it is the tests' oracle. A call's rules run against a count of
+steps, and a call that needs many still steps aside.
+
+## The problem
+
+An outside review of 85b82f1 stopped all tenants with one tenant's token, in three ways. Each was inside cedar-go, behind an estimate
+of cost from the rule's length.
+
+| Rule | At 85b82f1 | Now |
+|---|---|---|
+| `{a:context,b:…}.a.amount`, 30 deep, 739 bytes | The validator is exponential. Five regions were `stale` in 3 s. | Refused in 42 µs |
+| 600 `hasTag`s | 22 s to validate | Accepted in 1 ms |
+| `[[resource.depth],[1,-1],…].isEmpty()`, 4 KB | Counted as cheap, and ran inline for 7 ms | Refused in under 1 ms |
+| An ordinary rule | 19 µs to validate | 5 µs |
+
+    go test ./internal/policy/rules -run xxx -bench Hostile -cpu 2
+
+That was the second time that an estimate had failed ([booking.md](booking.md) was the first).
+
+## The options
+
+These were reasoned about, and only the last was built.
+
+- **Better limits in front of cedar-go.** Each limit answers one attack that somebody found. A library that was not written for hostile
+  input will have more, and a new version brings new ones.
+- **cedar-go in a process that can be killed.** That bounds validation. Gates would still have to run the rule for every call.
+- **Keep only cedar-go's parser.** It is also not linear: `x has a.b.c` repeats `x`, and a pattern's parts can be read only by printing it.
+- **Our own parser and types** (chosen). It is about 1,100 lines in place of 650, and we can say what every one of them costs.
+
+The subset had to keep whatever a person would write. Arithmetic became steps on a small stack, and Cedar's error became a third way for a program
+to end. An `if` that gives a string, an address or a set is moved outside its comparison, so that programs still hold no values but numbers.
+That, and a set compared with a set, are the only places where a term is repeated. Both spend from an allowance that is derived from `rules.Cost`, so
+the compiler enforces the figure that the keepers admit edits by. Of 25 hostile rules, the worst takes twice its `Cost` (600 nested `if`s) and
+most take under half.
+
+## A call's total
+
+Each rule is bounded, but a tenant may have 100,000, and a call may bring a path of 8 KB. So every test, probe and search is charged
+*before* it runs, by the bytes that it may read. The hostile rules take from 0.01 to 14 ns a step. What should happen past the budget?
+
+- **Refuse the rules when they are put.** A keeper would have to assume the longest path and every index entry at once, and would refuse
+  honest tenants with 50,000 rules.
+- **One budget, and 503 past it.** This would delete `gate/costly.go`, and we wanted to. But no one number serves. A batch of 32 calls must
+  stay near a millisecond, which allows 4,096 steps a call. That is 600 rules that no index tells apart, and an honest tenant with 1,000 would get 503 for ever.
+- **Step aside** (kept, and tightened). The inline budget fell from 32,768 steps to 4,096, and the most that a call may take from over a second to
+  about 20 ms. Turns now go round by tenant, on a quarter of the cores.
+
+## Rules that were already saved
+
+A gate that cannot compile a saved `forbid` must not drop it, and denying all of the tenant's calls would be an outage. So only the
+refused comparison becomes an error, which for a `forbid` denies the calls that reach it. `tollgate rule check` finds such rules before an upgrade.
+
+## What we got wrong
+
+- Cedar checks no types in a branch that is out of reach, so that `context has x && context.x` is valid. We first skipped such branches
+  altogether, and the fuzzer found in three seconds that `false && nonsense` was then accepted. Names and literals are checked everywhere.
+- Linear is not the same as cheap. 4,000 minus signs took 30 times their `Cost`, all of it in growing the stack. Runs of operators are now bounded like brackets.
+- `principal == Key::"nobody"` can never be true, and folding it to `false` would have hidden a missing guard in the rest of the rule.
