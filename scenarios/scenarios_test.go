@@ -27,8 +27,7 @@ func lab(t *testing.T, args ...string) {
 	}
 }
 
-// tested reads a report, and fails the test if the run gave a promise no chance to break.
-func tested(t *testing.T, out string, except ...verify.Promise) (r report.Report) {
+func read(t *testing.T, out string) (r report.Report) {
 	t.Helper()
 	text, err := os.ReadFile(filepath.Join(out, report.JSON))
 	if err == nil {
@@ -37,6 +36,13 @@ func tested(t *testing.T, out string, except ...verify.Promise) (r report.Report
 	if err != nil {
 		t.Fatal(err)
 	}
+	return r
+}
+
+// tested reads a report, and fails the test if the run gave a promise no chance to break.
+func tested(t *testing.T, out string, except ...verify.Promise) report.Report {
+	t.Helper()
+	r := read(t, out)
 	for _, f := range r.Verdict.Promises {
 		if f.Checked == 0 && !slices.Contains(except, f.Promise) {
 			t.Errorf("the promise %q was not tested", f.Promise)
@@ -76,6 +82,16 @@ func TestAShortMixOfFaults(t *testing.T) {
 				t.Errorf("it had only these faults: %v", r.Faults)
 			}
 		})
+	}
+}
+
+func TestAlone_AFloodGivesItsBarsTheirFigures(t *testing.T) {
+	out := t.TempDir()
+	lab(t, "run", "faults/flood-keys.yaml", "--duration", "4s", "--promises-only", "--out", out)
+	figures := read(t, out).Figures
+	saved, applied, enforced := figures["revocation_saved"].Value, figures["revocation_applied"].Value, figures["revocation_enforced"].Value
+	if saved == 0 || applied == 0 || enforced <= max(saved, applied) {
+		t.Errorf("revocations took %g s to be saved, %g s to be applied, and %g s in all", saved, applied, enforced)
 	}
 }
 

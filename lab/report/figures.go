@@ -29,6 +29,7 @@ var (
 		"allows_after_revocation": Count, "allows_after_100ms": Count, "calls_after_revocation": Count,
 		"first_time_up": percent, "stale": Count, "stale_up": Count, "stale_elsewhere": Count, "pause": duration, "recovery": duration,
 		"change_p99": duration, "session_p99": duration, "sessions_per_second": Count,
+		"revocation_saved": duration, "revocation_applied": duration, "revocation_enforced": duration,
 		"gate_memory": size, "keeper_memory": size, "wan_bytes_per_second": size,
 		"moves": Count, "log_records_per_second": Count, "region_records_per_second": Count, "world_records_per_second": Count,
 		"quota_wan_bytes_per_second": size, "waited": percent, "busiest_holder": times,
@@ -117,6 +118,7 @@ func (r *run) measure() {
 	r.measureQuota(f)
 	r.measureEdges(f)
 	r.measureRefusals(f)
+	r.measureFlood(f)
 	if u := r.Usage; u.cpu > 0 {
 		f["per_cpu_second"] = f["rate"] * r.Seconds / u.cpu.Seconds()
 		f["cores"], f["lab_cores"] = u.cpu.Seconds()/r.Seconds, u.lab.Seconds()/r.Seconds
@@ -236,6 +238,16 @@ func (r *run) measureAdmission(f figures) {
 			if harm >= 0 && r.seconds(w.Start*1e9) >= r.Faults[harm].At+10 {
 				f.least(scoped(s.Tenant, "later_windows"), share)
 			}
+		}
+	}
+}
+
+func (r *run) measureFlood(f figures) {
+	for _, p := range r.Processes {
+		if d := p.Flooded; d != nil && d.Enforced > 0 {
+			f["revocation_saved"] = d.Saved.Seconds()
+			f["revocation_applied"] = d.Applied.Seconds()
+			f["revocation_enforced"] = d.Enforced.Seconds()
 		}
 	}
 }

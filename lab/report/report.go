@@ -12,6 +12,7 @@ import (
 
 	"github.com/tollgate/tollgate/lab/cluster"
 	"github.com/tollgate/tollgate/lab/data"
+	"github.com/tollgate/tollgate/lab/flood"
 	"github.com/tollgate/tollgate/lab/load"
 	"github.com/tollgate/tollgate/lab/record"
 	"github.com/tollgate/tollgate/lab/scenario"
@@ -32,11 +33,12 @@ type Input struct {
 
 // Process is what one process of the generator leaves beside its calls.
 type Process struct {
-	Start  int64
-	Effort load.Effort
-	Usage  []Sample
-	Quota  cluster.Counters // how far they rose after the warm-up
-	Silent []string         // keepers that took no change after the run, though every fault was repaired
+	Start   int64
+	Effort  load.Effort
+	Usage   []Sample
+	Quota   cluster.Counters // how far they rose after the warm-up
+	Silent  []string         // keepers that took no change after the run, though every fault was repaired
+	Flooded *flood.Delays    // nil unless it sent a flood
 	// ClockStep is how far the system's clock was stepped while it ran.
 	ClockStep time.Duration
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/tollgate/tollgate/lab/cluster"
 	"github.com/tollgate/tollgate/lab/data"
+	"github.com/tollgate/tollgate/lab/flood"
 	"github.com/tollgate/tollgate/lab/load"
 	"github.com/tollgate/tollgate/lab/record"
 	"github.com/tollgate/tollgate/lab/report"
@@ -49,6 +50,7 @@ func Drive(ctx context.Context, o Options, part []string, start time.Time) error
 	if driver.Leads() {
 		all.Go(func() error { process.Quota = o.countQuota(during, job); return nil })
 		all.Go(func() error { return faults.run(during) })
+		all.Go(func() (err error) { process.Flooded, err = o.flood(during, job); return err })
 	}
 	if err = all.Wait(); err == nil {
 		process.Silent = driver.Repeat(ctx)
@@ -115,6 +117,16 @@ func (o Options) countQuota(ctx context.Context, job load.Job) cluster.Counters 
 	before := o.Cluster.Counters(ctx)
 	load.SleepUntil(ctx, job.Start+int64(job.Scenario.Duration))
 	return o.Cluster.Counters(ctx).Since(before)
+}
+
+// flood sends the scenario's flood, if it has one, and returns how long revocations took meanwhile.
+func (o Options) flood(ctx context.Context, job load.Job) (*flood.Delays, error) {
+	if job.Scenario.Flood == "" {
+		return nil, nil
+	}
+	start := time.Unix(0, job.Start)
+	delays, err := flood.Measure(ctx, o.Cluster, job.Scenario.Flood, start, start.Add(job.Scenario.Duration))
+	return &delays, err
 }
 
 func ownCPU() time.Duration {

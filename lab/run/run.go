@@ -7,6 +7,7 @@
 package run
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -110,10 +111,19 @@ func (o Options) up(ctx context.Context, s *scenario.Scenario, dir string) (*clu
 	if !o.ShareCores && slices.ContainsFunc(s.AllBars(), func(b scenario.Bar) bool { return strings.Contains(string(b), "p99.9") }) {
 		cores = cluster.Divide()
 	}
+	var env []string
+	if s.Cluster.Cores > 0 {
+		env = []string{fmt.Sprint("GOMAXPROCS=", s.Cluster.Cores)}
+	}
 	return cluster.Up(ctx, cluster.Options{
-		Dir: dir, Binary: o.Binary, Keepers: s.Cluster.Keepers, Gates: s.Cluster.Gates, WAN: s.Cluster.WAN, Cores: cores,
-		Clocks:  s.Skews(),
-		Tune:    cluster.Tuning{Keeper: func(k *config.Keeper) { k.LogRetainBytes = int64(s.Cluster.LogRetain) }},
+		Dir: dir, Binary: o.Binary, Keepers: s.Cluster.Keepers, Gates: s.Cluster.Gates, WAN: s.Cluster.WAN, Cores: cores, Env: env,
+		Clocks: s.Skews(),
+		Tune: cluster.Tuning{
+			Keeper: func(k *config.Keeper) { k.LogRetainBytes = int64(s.Cluster.LogRetain) },
+			Gate: func(g *config.Gate) {
+				g.SessionsPerSecond = cmp.Or(s.Cluster.SessionsPerSecond.Int(), g.SessionsPerSecond)
+			},
+		},
 		Crashed: func(err error) { o.say("%v", err) },
 	})
 }

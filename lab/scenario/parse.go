@@ -14,6 +14,7 @@ import (
 	"github.com/goccy/go-yaml"
 
 	"github.com/tollgate/tollgate/lab/cluster"
+	"github.com/tollgate/tollgate/lab/flood"
 	"github.com/tollgate/tollgate/lab/wan"
 )
 
@@ -106,6 +107,7 @@ func (s *Scenario) Validate() error {
 	}
 	f.tenants(s)
 	f.faults(s)
+	f.require(s.Flood == "" || slices.Contains(flood.Kinds, s.Flood), "there is no flood called %q: choose from %v", s.Flood, flood.Kinds)
 	for network := range s.BarsOn {
 		f.add(network.Validate())
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/lab/cluster"
+	"github.com/tollgate/tollgate/lab/flood"
 	"github.com/tollgate/tollgate/lab/wan"
 )
 
@@ -22,17 +23,18 @@ type Scenario struct {
 	WarmUp time.Duration `yaml:"warm_up"`
 	Scale  float64       `yaml:"-"` // what Shrink has applied
 
-	Cluster Cluster  `yaml:"cluster"`
-	Clients Clients  `yaml:"clients"`
-	Data    Data     `yaml:"data"`
-	Mix     Mix      `yaml:"mix"`
-	Traffic Phases   `yaml:"traffic"` // the crowd's
-	Shape   Shape    `yaml:"shape"`   // the crowd's
-	Tenants []Tenant `yaml:"tenants"`
-	Changes Changes  `yaml:"changes"`
-	Faults  []Fault  `yaml:"faults"`
-	Chaos   *Chaos   `yaml:"chaos"`
-	Bars    []Bar    `yaml:"bars"`
+	Cluster Cluster    `yaml:"cluster"`
+	Clients Clients    `yaml:"clients"`
+	Data    Data       `yaml:"data"`
+	Mix     Mix        `yaml:"mix"`
+	Traffic Phases     `yaml:"traffic"` // the crowd's
+	Shape   Shape      `yaml:"shape"`   // the crowd's
+	Tenants []Tenant   `yaml:"tenants"`
+	Changes Changes    `yaml:"changes"`
+	Faults  []Fault    `yaml:"faults"`
+	Chaos   *Chaos     `yaml:"chaos"`
+	Flood   flood.Kind `yaml:"flood"`
+	Bars    []Bar      `yaml:"bars"`
 	// BarsOn are further bars, for one network only.
 	BarsOn map[wan.Profile][]Bar `yaml:"bars_on"`
 	// BarsWithGates are further bars, for one number of gates in a region only.
@@ -56,6 +58,10 @@ type Cluster struct {
 	WAN     wan.Profile `yaml:"wan"`
 	// LogRetain is the bytes of log that keepers keep. With few, one that was away needs a snapshot.
 	LogRetain Number `yaml:"log_retain"`
+	// Cores is the most that each node uses, so that a flood fills it on any machine. Zero means no limit.
+	Cores int `yaml:"cores"`
+	// SessionsPerSecond is each tenant's allowance at each gate. Zero means the gate's default.
+	SessionsPerSecond Number `yaml:"sessions_per_second"`
 }
 
 // The protocols in which clients can ask.
