@@ -19,3 +19,4 @@ bars:
   - quota_wan_bytes_per_second <= 2M
   - busiest_holder <= 2
   - stale = 0
+  - p99.9 < allowed_tail

@@ -23,7 +23,7 @@ bars:
   - quota_wan_bytes_per_second <= 2M
   - busiest_holder <= 2
   - edge_p99_excess < 0.5ms
-  - p99.9 < 5ms
+  - p99.9 < allowed_tail
   - stale = 0
 bars_with_gates:
   1: [waited = 0]

@@ -77,9 +77,11 @@ func Up(ctx context.Context, opts Options) (*Lab, error) {
 	return l, nil
 }
 
-// Close stops every node, paused ones too. The data stays.
+// Close stops every node, paused ones too. The data stays. Gates go first, since they need a keeper to stop cleanly.
 func (l *Lab) Close() {
-	each(l.processes, (*process).retire)
+	for _, role := range []pki.Role{pki.Gate, pki.Keeper} {
+		each(slices.DeleteFunc(slices.Clone(l.processes), func(p *process) bool { return p.role != role }), (*process).retire)
+	}
 	l.network.Close()
 	for _, release := range slices.Backward(l.release) {
 		release()

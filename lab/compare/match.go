@@ -58,6 +58,7 @@ func (m *match) play(ctx context.Context, r rival) (Row, error) {
 	if err != nil {
 		return Row{}, err
 	}
+	defer load.HoldCollector()()
 	before := m.cpu()
 	_, err = driver.Drive(ctx)
 	row := Row{Name: r.String(), Keys: m.keys.count(), Cores: (m.cpu() - before) / m.Scenario.Duration.Seconds()}

@@ -25,7 +25,9 @@ type Value struct {
 var (
 	ofRun = map[string]func(float64) string{
 		"rate": Count, "per_cpu_second": Count, "cores": cores, "lab_cores": cores,
-		worstSecond: duration, "behind": percent,
+		worstSecond: duration, worstCalmSecond: duration, "allowed_tail": duration,
+		"behind": percent, "lab_collections": Count, "lab_garbage": size,
+		"machine_paused": percent, "machine_pauses": Count, "longest_machine_pause": duration,
 		"allows_after_revocation": Count, "allows_after_100ms": Count, "calls_after_revocation": Count,
 		"first_time_up": percent, "stale": Count, "stale_up": Count, "stale_elsewhere": Count, "pause": duration, "recovery": duration,
 		"change_p99": duration, "session_p99": duration, "sessions_per_second": Count,
@@ -42,8 +44,9 @@ var (
 )
 
 const (
-	floor       = "floor"
-	worstSecond = "worst_second_p99"
+	floor           = "floor"
+	worstSecond     = "worst_second_p99"
+	worstCalmSecond = "worst_calm_second_p99"
 )
 
 var windowNames = map[int64]string{1: "1s", 10: "10s", 60: "1m", 3600: "1h", 86400: "24h"}
@@ -63,7 +66,7 @@ func catalogue(s *scenario.Scenario) map[string]func(float64) string {
 	add(floor, ofCalls)
 	for _, region := range wan.Regions {
 		add(region, ofCalls)
-		all[scoped(region, worstSecond)] = duration
+		all[scoped(region, worstSecond)], all[scoped(region, worstCalmSecond)] = duration, duration
 	}
 	for _, window := range windowNames {
 		add(window, ofAdmission)
@@ -112,6 +115,8 @@ type figures map[string]float64
 func (r *run) measure() {
 	f := figures{}
 	r.measureCalls(f)
+	r.measureFloor(f)
+	r.measureMachine(f)
 	r.measureAdmission(f)
 	r.measureChanges(f)
 	r.measureReplays(f)
@@ -163,18 +168,6 @@ func (r *run) measureCalls(f figures) {
 			cells = append(cells, groups[group])
 		}
 		f.calls(name, cells...)
-	}
-	for i, seconds := range r.calls.bySecond {
-		for _, c := range seconds {
-			for _, name := range []string{worstSecond, scoped(r.calls.regions[i], worstSecond)} {
-				if c.latencies != nil {
-					f[name] = max(f[name], c.at(99))
-				}
-			}
-		}
-	}
-	if r.floor != nil {
-		f.calls(floor, r.floor.byRegion()...)
 	}
 	f["behind"] = float64(r.Generator.Behind) / float64(max(1, r.Generator.Calls))
 }
@@ -268,6 +261,8 @@ func (r *run) measureRefusals(f figures) {
 		f[scoped(g.Name, "refused_for")] = longest
 	}
 }
+
+func (f figures) most(name string, v float64) { f[name] = max(f[name], v) }
 
 func (f figures) least(name string, v float64) {
 	if old, ok := f[name]; !ok || v < old {

@@ -105,23 +105,3 @@ func (f figures) busiestHolder(counters cluster.Counters) {
 		f[name] = max(f[name], h.most/max(h.sum/h.count, tooFew))
 	}
 }
-
-// measureEdges takes the p99 of the seconds around the edges of minutes, in the worst region, and the
-// most by which it exceeds that of the region's other seconds. An edge at the start of the run does not count.
-func (r *run) measureEdges(f figures) {
-	const before, after = 1, 2 // seconds
-	for _, seconds := range r.calls.bySecond {
-		var edge, rest cell
-		for i := range seconds {
-			if i > after && (r.start/1e9+int64(i)+before)%60 < before+after {
-				edge.merge(&seconds[i])
-			} else {
-				rest.merge(&seconds[i])
-			}
-		}
-		if edge.latencies != nil && rest.latencies != nil {
-			f["edge_p99"] = max(f["edge_p99"], edge.at(99))
-			f["edge_p99_excess"] = max(f["edge_p99_excess"], edge.at(99)-rest.at(99))
-		}
-	}
-}

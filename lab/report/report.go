@@ -39,6 +39,10 @@ type Process struct {
 	Quota   cluster.Counters // how far they rose after the warm-up
 	Silent  []string         // keepers that took no change after the run, though every fault was repaired
 	Flooded *flood.Delays    // nil unless it sent a flood
+	Garbage load.Garbage
+	Pauses  []load.Pause
+	// WitnessQueued is set if the witness of those pauses had no real-time priority.
+	WitnessQueued bool
 	// ClockStep is how far the system's clock was stepped while it ran.
 	ClockStep time.Duration
 }
@@ -67,13 +71,14 @@ type Report struct {
 	Figures  map[string]Value `json:"figures"`
 	Answers  map[string]int64 `json:"answers"` // by reason
 
-	Generator load.Effort    `json:"generator"`
-	Verdict   *verify.Report `json:"verdict"`
-	Faults    []Mark         `json:"faults"`
-	Regions   []Timeline     `json:"regions"`
-	Floor     *Timeline      `json:"floor,omitempty"`
-	Spending  []Spending     `json:"spending"`
-	Usage     Usage          `json:"usage"`
+	Generator     load.Effort    `json:"generator"`
+	MachinePauses []MachinePause `json:"machine_pauses"`
+	Verdict       *verify.Report `json:"verdict"`
+	Faults        []Mark         `json:"faults"`
+	Regions       []Timeline     `json:"regions"`
+	Floor         *Timeline      `json:"floor,omitempty"`
+	Spending      []Spending     `json:"spending"`
+	Usage         Usage          `json:"usage"`
 }
 
 // Bar is how one of the scenario's bars fared.
@@ -244,12 +249,21 @@ func (r *run) judge() {
 		warn("The generator could not keep up: it came to %s of the calls over 2 ms late, and to one %s late. The latencies include that.",
 			percent(float64(g.Behind)/float64(g.Calls)), duration(g.WorstLag.Seconds()))
 	}
+	if r.Figures["machine_paused"].Value > 0.0005 { // half of what a p99.9 leaves out
+		warn("The machine paused for %s of the run, so the tail says little about the cluster. The latencies include that.", r.Text("machine_paused"))
+	}
+	if r.Figures["lab_collections"].Value > 0 {
+		warn("The generator ran short of memory, and collected garbage %s times during the traffic.", r.Text("lab_collections"))
+	}
 	if n := r.Generator.Skipped; n > 0 {
 		warn("%d changes and sessions were left out, because too many were waiting for an answer.", n)
 	}
 	for _, p := range r.Processes {
 		if len(p.Silent) > 0 {
 			fail("%v still took no change, minutes after the last repair", p.Silent)
+		}
+		if p.WitnessQueued && len(p.Pauses) > 0 {
+			warn("The lab may not use real-time priority, so the machine's pauses include the witness's waits for a core.")
 		}
 		if p.ClockStep.Abs() > 25*time.Millisecond {
 			warn("The system's clock was stepped by %v. The record did not follow it, so what is said of windows and expiry may be wrong.", p.ClockStep.Round(time.Millisecond))

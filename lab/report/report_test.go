@@ -7,9 +7,11 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tollgate/tollgate/lab/cluster"
 	"github.com/tollgate/tollgate/lab/data"
+	"github.com/tollgate/tollgate/lab/load"
 	"github.com/tollgate/tollgate/lab/record"
 	"github.com/tollgate/tollgate/lab/scenario"
 	"github.com/tollgate/tollgate/lab/verify"
@@ -111,6 +113,27 @@ func TestABarOnASpanSeesOnlyThatSpan(t *testing.T) {
 	}
 	if CheckBars(input(t, 0, "[p99@1s.. < 1s]").Scenario) == nil {
 		t.Error("a span was accepted on a figure that ignores it")
+	}
+}
+
+func TestTheBarOnTheTailGivesWayOnlyToASlowFloor(t *testing.T) {
+	for floor, want := range map[float64]float64{0: 5e-3, 2.9e-3: 5e-3, 3.5e-3: 5.5e-3, 10e-3: 15e-3, Late: 5e-3} {
+		if got := allowedTail(floor); math.Abs(got-want) > 1e-9 {
+			t.Errorf("a floor of %v allows %v, want %v", floor, got, want)
+		}
+	}
+	in := input(t, 0, "[]")
+	in.Floors = []string{t.TempDir()}
+	w, err := record.NewCallWriter(in.Floors[0], "client")
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.Write(&record.Call{Scheduled: start, Sent: start, Answered: start + 1e9, Status: 200})
+	w.Close()
+	in.Processes[0].Pauses = []load.Pause{{Ended: start + 1e9, Length: time.Second}}
+	r := build(t, in)
+	if f := r.Figures; f["allowed_tail"].Value != 5e-3 || f["machine_paused"].Value != 0.5 || f["p99.9"].Value < 4e-3 {
+		t.Errorf("one slow call to the floor and one pause gave %v", f)
 	}
 }
 

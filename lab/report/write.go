@@ -59,6 +59,8 @@ func (r *Report) Print(w io.Writer) {
 	}
 	fmt.Fprintf(table, "\ncores: %s, and %s for the lab; memory: a gate %s, a keeper %s; between regions: %s a second\n",
 		r.Text("cores"), r.Text("lab_cores"), r.Text("gate_memory"), r.Text("keeper_memory"), r.Text("wan_bytes_per_second"))
+	fmt.Fprintf(table, "the machine paused %s times, at most for %s; the generator was behind for %s of the calls\n",
+		r.Text("machine_pauses"), r.Text("longest_machine_pause"), r.Text("behind"))
 	fmt.Fprintf(table, "quota, a second: %s records inside regions, %s in the log, and %s (%s) between regions\n",
 		r.Text("region_records_per_second"), r.Text("log_records_per_second"), r.Text("world_records_per_second"), r.Text("quota_wan_bytes_per_second"))
 	fmt.Fprintf(table, "quota: %s of what one central counter allows; %s of decisions waited, and the busiest holder served %s its part\n",

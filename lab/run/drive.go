@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"runtime"
 	"runtime/debug"
 	"syscall"
 	"time"
@@ -36,23 +35,25 @@ func Drive(ctx context.Context, o Options, part []string, start time.Time) error
 	if err != nil {
 		return err
 	}
-	// A collection here delays calls, and is no fault of a gate. So they are made rare, the more so the
-	// higher the rate, by some ballast.
-	defer debug.SetGCPercent(debug.SetGCPercent(400))
-	defer runtime.KeepAlive(make([]byte, min(int(job.Scenario.Traffic.Peak(wan.Regions...))*128, 256<<20)))
-	runtime.GC()
+	releaseCollector := load.HoldCollector()
 	process := report.Process{Start: job.Start}
 	faults := &saboteur{Options: o, s: job.Scenario, start: job.Start, events: driver.Events()}
 	all, during := errgroup.WithContext(ctx)
 	all.Go(func() (err error) { process.Effort, err = driver.Drive(during); return err })
 	all.Go(func() error { return o.measureFloor(during, job, driver.Name()) })
 	all.Go(func() error { process.Usage = o.watch(during, job, driver.Leads()); return nil })
+	all.Go(func() error {
+		pauses, realTime := load.Witness(during, job.Start, job.Start+int64(job.Scenario.Duration))
+		process.Pauses, process.WitnessQueued = pauses, !realTime
+		return nil
+	})
 	if driver.Leads() {
 		all.Go(func() error { process.Quota = o.countQuota(during, job); return nil })
 		all.Go(func() error { return faults.run(during) })
 		all.Go(func() (err error) { process.Flooded, err = o.flood(during, job); return err })
 	}
-	if err = all.Wait(); err == nil {
+	err = all.Wait()
+	if process.Garbage = releaseCollector(); err == nil {
 		process.Silent = driver.Repeat(ctx)
 	}
 	process.ClockStep = time.Duration(time.Now().UnixNano() - record.Now())
@@ -157,7 +158,7 @@ func (o Options) measureFloor(ctx context.Context, job load.Job, name string) er
 	region := wan.Regions[0]
 	gate.Name = region + "/idle"
 	s := *job.Scenario
-	rate := scenario.Number(min(max(s.Traffic.Peak(wan.Regions...)/20, 500), 10_000))
+	rate := floorRate(&s)
 	s.Traffic = scenario.Phases{{Rate: &rate, Sessions: new(scenario.Number), Regions: scenario.Weights{region: 1}}}
 	s.Tenants, s.Changes, s.Shape.Home, s.Shape.Clump = nil, scenario.Changes{}, 0, 1
 	job.Scenario, job.Data, job.For, job.Record = &s, data.New(&s, s.Seed), nil, o.path(recordDir, floorPrefix+name)
@@ -168,6 +169,19 @@ func (o Options) measureFloor(ctx context.Context, job load.Job, name string) er
 	}
 	_, err = driver.Drive(ctx)
 	return errors.Join(err, driver.Close())
+}
+
+// floorRate is a twentieth of the traffic, within bounds that keep it cheap. If the scenario judges the
+// tail, it is enough for a p99.9 over the run and a p99 in each second, unless that would be more than the traffic.
+func floorRate(s *scenario.Scenario) scenario.Number {
+	const least, leastForP99 = 500, 2000
+	most := map[string]float64{scenario.Stream: 50_000, scenario.HTTP: 10_000}[s.Clients.Protocol]
+	peak := s.Traffic.Peak(wan.Regions...)
+	rate := peak / 20
+	if s.JudgesTail() {
+		rate = max(rate, min(peak, max(leastForP99, 1.1*report.FloorCalls/s.Duration.Seconds())))
+	}
+	return scenario.Number(min(max(rate, least), most))
 }
 
 const floorPrefix = "floor-"

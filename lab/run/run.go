@@ -14,8 +14,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/tollgate/tollgate/internal/config"
@@ -108,7 +106,7 @@ func (o Options) exercise(ctx context.Context, s *scenario.Scenario) (crashes, e
 func (o Options) up(ctx context.Context, s *scenario.Scenario, dir string) (*cluster.Lab, error) {
 	defer o.step("cluster", 1)(1)
 	var cores cluster.Cores
-	if !o.ShareCores && slices.ContainsFunc(s.AllBars(), func(b scenario.Bar) bool { return strings.Contains(string(b), "p99.9") }) {
+	if !o.ShareCores && s.JudgesTail() {
 		cores = cluster.Divide()
 	}
 	var env []string

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"time"
 )
@@ -39,6 +40,13 @@ func (b Bar) Parse() (c Condition, err error) {
 	}
 	_, _, badSpan := CutSpan(c.Figure)
 	return c, errors.Join(err, badSpan)
+}
+
+// JudgesTail reports whether the scenario has a bar on the slowest calls, of the run or of each second.
+func (s *Scenario) JudgesTail() bool {
+	return slices.ContainsFunc(s.AllBars(), func(b Bar) bool {
+		return strings.Contains(string(b), "p99.9") || strings.Contains(string(b), "second_p99")
+	})
 }
 
 // Span is the whole seconds of a run from From up to To.

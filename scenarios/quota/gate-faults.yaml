@@ -21,3 +21,4 @@ bars:
   - refused@30s..40s = 0          # the start after it
   - refused@42s..50s = 0          # from 2 s after the kill
   - refused@50s..60s = 0          # the start after that
+  - of_central@20s..40s >= 99.99% # nor may the clean ones lose calls in another way

@@ -22,5 +22,7 @@ faults:
   - {at: 90s, do: wipe, target: ap-east/keeper-0, for: 1s}
 
 bars:                           # where nothing dies; the report has the others' seconds, with the calls that were refused
-  - us-east.worst_second_p99 < 5ms
-  - eu-west.worst_second_p99 < 5ms
+  - us-east.p99.9 < allowed_tail
+  - eu-west.p99.9 < allowed_tail
+  - us-east.worst_calm_second_p99 < 5ms
+  - eu-west.worst_calm_second_p99 < 5ms
