@@ -30,7 +30,7 @@ func (c *cli) apply() *cobra.Command {
     refunds: {limit: 100, window: 1h, method: POST, path_prefix: /v1/refunds, cost: 1, shadow: false}
 
 Rules and limits that a tenant's file leaves out are deleted. Tenants with no file are left
-alone, and so are keys and suspensions.`,
+alone, and so are keys and suspensions. With a tenant's token, so are the rules that an operator wrote.`,
 		Example: "  tollgate apply -f policy/ --dry-run\n  tollgate apply -f policy/",
 		Args:    cobra.NoArgs,
 	}
@@ -70,12 +70,19 @@ func (c *cli) plan(ctx context.Context, dir string) ([]manifest.Step, error) {
 	if err != nil {
 		return nil, err
 	}
+	who, err := adminclient.Call(ctx, c.admin, adminclient.API.WhoAmI, &tollgatev1.WhoAmIRequest{})
+	if err != nil {
+		return nil, err
+	}
 	steps := make([][]manifest.Step, len(wanted))
 	readers, ctx := errgroup.WithContext(ctx)
 	readers.SetLimit(32) // each read waits for a proof, a round trip between regions
 	for i, want := range wanted {
 		readers.Go(func() error {
 			have, err := c.state(ctx, want.ID)
+			if who.Role == tollgatev1.Role_ROLE_TENANT {
+				have = have.ForTenant(want)
+			}
 			steps[i] = manifest.Diff(have, want)
 			return err
 		})

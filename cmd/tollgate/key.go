@@ -120,7 +120,7 @@ func (c *cli) keyRotate() *cobra.Command {
 		Use:   "rotate KEY",
 		Short: "Replace a key, and let the old one work for a while",
 		Long: `Generate a key with the same tenant and scopes, and make the old one expire, in one change.
-Rules and limits that name the old key's id do not move to the new one.`,
+The rules and limits that name the old key bind the new one too, and a limit keeps what it has spent.`,
 		Example:           "  tollgate key rotate " + exampleID + " --grace 7d",
 		Args:              exactly(1),
 		ValidArgsFunction: cobra.NoFileCompletions,
@@ -141,7 +141,7 @@ Rules and limits that name the old key's id do not move to the new one.`,
 		}
 		id := key.ID().String()
 		expiry := &tollgatev1.KeyExpiry{Id: old.GetId(), ExpiresAt: oldEnd, KeepSooner: true} // it may have been expired since the read
-		version, err := c.save(cmd, expireKey(expiry), putKey(&tollgatev1.Key{Id: id, Tenant: old.GetTenant(), Scopes: old.GetScopes(), ExpiresAt: newEnd}))
+		version, err := c.save(cmd, expireKey(expiry), putKey(&tollgatev1.Key{Id: id, Tenant: old.GetTenant(), Scopes: old.GetScopes(), ExpiresAt: newEnd, Replaces: old.GetId()}))
 		if err != nil {
 			return err
 		}

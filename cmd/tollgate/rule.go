@@ -89,8 +89,8 @@ func (c *cli) ruleList() *cobra.Command {
 			if tenant, err := ruleTenant(optional(args)); err == nil {
 				only = &tenant
 			}
-			return printList(c, c.admin.Rules(cmd.Context(), only), 0, []any{"TENANT", "RULE", "CEDAR"}, func(r *tollgatev1.Rule) []any {
-				return []any{cmp.Or(r.Tenant, manifest.Everyone), r.Id, r.Cedar}
+			return printList(c, c.admin.Rules(cmd.Context(), only), 0, []any{"TENANT", "RULE", "AUTHOR", "CEDAR"}, func(r *tollgatev1.Rule) []any {
+				return []any{cmp.Or(r.Tenant, manifest.Everyone), r.Id, pick(r.ByTenant, "tenant", "operator"), r.Cedar}
 			})
 		},
 	}

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 )
 
@@ -40,6 +42,25 @@ func Diff(have, want State) []Step {
 	return steps
 }
 
+// ForTenant returns the state as a tenant's token should compare it with want. It leaves out the
+// operator's rules that want does not mention, since that token cannot delete them.
+func (s State) ForTenant(want State) State {
+	mentioned := map[string]bool{}
+	for _, r := range want.Rules {
+		mentioned[r.Id] = true
+	}
+	var kept []*tollgatev1.Rule
+	for _, r := range s.Rules {
+		if r.ByTenant || mentioned[r.Id] {
+			r = proto.CloneOf(r)
+			r.ByTenant = false
+			kept = append(kept, r)
+		}
+	}
+	s.Rules = kept
+	return s
+}
+
 func (s State) tenant() map[string]thing {
 	things := map[string]thing{}
 	if t := s.Tenant; t != nil {
@@ -54,8 +75,12 @@ func (s State) tenant() map[string]thing {
 func (s State) rules() map[string]thing {
 	things := map[string]thing{}
 	for _, r := range s.Rules {
+		text := strings.TrimSpace(r.Cedar)
+		if r.ByTenant { // so that an operator's file takes the rule over, even if their texts are the same
+			text = "// written by the tenant\n" + text
+		}
 		things["rule "+cmp.Or(r.Tenant, Everyone)+"/"+r.Id] = thing{
-			text:   strings.TrimSpace(r.Cedar),
+			text:   text,
 			put:    &tollgatev1.Change{Kind: &tollgatev1.Change_PutRule{PutRule: r}},
 			delete: &tollgatev1.Change{Kind: &tollgatev1.Change_DeleteRule{DeleteRule: &tollgatev1.RuleRef{Tenant: r.Tenant, Id: r.Id}}},
 		}

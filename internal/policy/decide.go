@@ -63,7 +63,7 @@ type caller struct {
 	key     keyRow
 	session sessionRow
 	tenant  *tenant // nil if the key is unknown
-	scopes  []string
+	traits  traits
 }
 
 // present turns the call's secrets into ids, and reports whether the key is well formed.
@@ -99,7 +99,8 @@ func (p *Policy) conclude(c *caller, call *Call, wall int64, v *Verdict) {
 		return
 	}
 	f := &v.facts
-	f.Key, f.Tenant, f.Scopes, f.Session = c.keyID, v.Tenant, c.scopes, v.HasSession
+	f.Key, f.Tenant, f.Session = c.keyID, v.Tenant, v.HasSession
+	f.Scopes, f.FormerKeys = c.traits.scopes, c.traits.former
 	for _, l := range c.tenant.limits { // before the rules, so that the cache misses of both overlap
 		if l.charges(f) {
 			v.Limits = append(v.Limits, l)
@@ -156,7 +157,7 @@ func (p *Policy) read(c *caller) bool {
 			c.session = patched(v.patch.sessions, p.sessions, table.ID(c.sessionID))
 		}
 		if n := c.key.profile(); int(n) < len(v.profiles) {
-			c.tenant, c.scopes = v.tenant(v.profiles[n].tenant), v.scopes[v.profiles[n].scopes]
+			c.tenant, c.traits = v.tenant(v.profiles[n].tenant), v.traits[v.profiles[n].traits]
 		}
 		if p.view.Load() == v {
 			return true

@@ -15,7 +15,7 @@ import (
 // names give the writer the numbers of things that updates call by name. Readers never need them.
 type names struct {
 	tenantNumbers map[string]uint32
-	scopeNumbers  map[string]uint32
+	traitNumbers  map[string]uint32
 }
 
 func newNames() names { return names{map[string]uint32{}, map[string]uint32{}} }
@@ -42,7 +42,7 @@ func (p *Policy) draft(u *nodev1.Update) (*view, error) {
 	d.change(u.GetChanges(), u.GetLimitVersions())
 	for _, p := range u.GetProfiles() {
 		if int(p.GetNumber()) == len(d.profiles) {
-			d.profiles = append(d.profiles, profile{d.tenantNumber(p.GetTenant()), d.scopesNumber(p.GetScopes())})
+			d.profiles = append(d.profiles, profile{d.tenantNumber(p.GetTenant()), d.traitsNumber(p)})
 		}
 	}
 	next := d.view
@@ -153,15 +153,15 @@ func (d *draft) tenantNumber(id string) uint32 {
 	return number
 }
 
-// scopesNumber keeps one copy of each set of scopes, since tenants tend to use the same few.
-func (d *draft) scopesNumber(scopes []string) uint32 {
-	scopes = slices.Compact(slices.Sorted(slices.Values(scopes)))
-	name := fmt.Sprintf("%q", scopes)
-	number, ok := d.scopeNumbers[name]
+// traitsNumber keeps one copy of a profile's traits, since tenants tend to use the same few sets of scopes.
+func (d *draft) traitsNumber(p *nodev1.Profile) uint32 {
+	t := traits{slices.Compact(slices.Sorted(slices.Values(p.GetScopes()))), string(p.GetFormerIds())}
+	name := fmt.Sprintf("%q%x", t.scopes, t.former)
+	number, ok := d.traitNumbers[name]
 	if !ok {
-		number = uint32(len(d.scopes))
-		d.scopeNumbers[name] = number
-		d.scopes = append(d.scopes, scopes)
+		number = uint32(len(d.traits))
+		d.traitNumbers[name] = number
+		d.traits = append(d.traits, t)
 	}
 	return number
 }

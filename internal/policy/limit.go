@@ -49,7 +49,7 @@ func NewLimit(tenant string, spec *tollgatev1.Limit, version uint64) *Limit {
 
 func (l *Limit) charges(f *rules.Facts) bool {
 	o := l.only
-	return o == nil || (o.key == "" || o.key == string(f.Key[:])) &&
+	return o == nil || (o.key == "" || f.IsKey(o.key)) &&
 		(o.method == "" || o.method == f.Method.String()) &&
 		strings.HasPrefix(f.Path, o.pathPrefix)
 }

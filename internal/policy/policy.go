@@ -41,7 +41,7 @@ type Policy struct {
 type view struct {
 	version  uint64
 	profiles []profile                // by number
-	scopes   [][]string               // by profile.scopes
+	traits   []traits                 // by profile.traits
 	tenants  []atomic.Pointer[tenant] // by profile.tenant
 	forAll   rules.Set
 	patch    patch
@@ -54,7 +54,13 @@ type patch struct {
 }
 
 // A profile is what many keys have in common. The zero profile is no key's.
-type profile struct{ tenant, scopes uint32 }
+type profile struct{ tenant, traits uint32 }
+
+// traits are what rules can tell of a key, beyond its id and its tenant.
+type traits struct {
+	scopes []string // sorted
+	former string   // as in rules.Facts
+}
 
 // A tenant never changes once it is published: an edit makes a new one.
 type tenant struct {
@@ -74,7 +80,7 @@ func New(sizes Sizes) *Policy {
 	p := &Policy{names: newNames()}
 	p.keys = table.New(int(min(sizes.Keys, most)), func(keyRow) bool { return false })
 	p.sessions = table.New(int(min(sizes.Sessions, most)), p.isOver)
-	p.view.Store(&view{profiles: make([]profile, 1), scopes: make([][]string, 1), tenants: make([]atomic.Pointer[tenant], 1)})
+	p.view.Store(&view{profiles: make([]profile, 1), traits: make([]traits, 1), tenants: make([]atomic.Pointer[tenant], 1)})
 	return p
 }
 

@@ -88,11 +88,15 @@ func validate(c *tollgatev1.Change) (kind string, err error) {
 	case *tollgatev1.Change_PutKey:
 		k := c.PutKey
 		return ".putKey", first(validKeyID("id", k.GetId()), validName("tenant", k.GetTenant()),
-			validScopes(k.GetScopes()), validExpiry(k.GetExpiresAt()))
+			validScopes(k.GetScopes()), validExpiry(k.GetExpiresAt()), validReplaces(k))
 	case *tollgatev1.Change_RevokeKey:
 		return ".revokeKey", validKeyID("id", c.RevokeKey.GetId())
 	case *tollgatev1.Change_ExpireKey:
 		return ".expireKey", first(validKeyID("id", c.ExpireKey.GetId()), validExpiry(c.ExpireKey.GetExpiresAt()))
+	case *tollgatev1.Change_ReserveScope:
+		return ".reserveScope", field("scope", validScope(c.ReserveScope.GetScope()))
+	case *tollgatev1.Change_ReleaseScope:
+		return ".releaseScope", field("scope", validScope(c.ReleaseScope.GetScope()))
 	case *tollgatev1.Change_PutRule:
 		r := c.PutRule
 		return ".putRule", first(validRuleName(r.GetTenant(), r.GetId()), field("cedar", rules.Validate(r.GetCedar())))
@@ -104,7 +108,7 @@ func validate(c *tollgatev1.Change) (kind string, err error) {
 	case *tollgatev1.Change_DeleteLimit:
 		return ".deleteLimit", first(validName("tenant", c.DeleteLimit.GetTenant()), validLimitName(c.DeleteLimit.GetName()))
 	}
-	return "", errors.New("is empty or of an unknown kind; use putTenant, suspendTenant, resumeTenant, putKey, revokeKey, expireKey, putRule, deleteRule, putLimit or deleteLimit")
+	return "", errors.New("is empty or of an unknown kind; use putTenant, suspendTenant, resumeTenant, putKey, revokeKey, expireKey, reserveScope, releaseScope, putRule, deleteRule, putLimit or deleteLimit")
 }
 
 func first(errs ...error) error {
@@ -156,11 +160,28 @@ func validScopes(scopes []string) error {
 		return fmt.Errorf("scopes: there are %d, and a key has at most %d", len(scopes), MaxScopes)
 	}
 	for i, s := range scopes {
-		if s == "" || len(s) > MaxScope || !printable(s) {
-			return fmt.Errorf("scopes[%d]: a scope is 1 to %d printable bytes", i, MaxScope)
+		if err := validScope(s); err != nil {
+			return fmt.Errorf("scopes[%d]: %w", i, err)
 		}
 	}
 	return nil
+}
+
+func validScope(s string) error {
+	if s == "" || len(s) > MaxScope || !printable(s) {
+		return fmt.Errorf("a scope is 1 to %d printable bytes", MaxScope)
+	}
+	return nil
+}
+
+func validReplaces(k *tollgatev1.Key) error {
+	switch {
+	case k.GetReplaces() == "":
+		return nil
+	case strings.EqualFold(k.Replaces, k.Id):
+		return errors.New("replaces: a key cannot replace itself")
+	}
+	return validKeyID("replaces", k.Replaces)
 }
 
 func validExpiry(t *timestamppb.Timestamp) error {

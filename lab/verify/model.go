@@ -146,7 +146,7 @@ func (m *model) edit(by *change, edits record.Edits, keys []uint32) error {
 
 func (m *model) editKey(by *change, e *tollgatev1.Change, k *key) bool {
 	switch {
-	case k == nil, e.GetExpireKey().GetKeepSooner():
+	case k == nil, e.GetExpireKey().GetKeepSooner(), e.GetPutKey().GetReplaces() != "":
 		return false
 	case e.GetPutKey() != nil:
 		k.profile.put(by, m.profile(e.GetPutKey().Tenant, e.GetPutKey().Scopes))

@@ -1496,9 +1496,11 @@ func (x *ListKeysResponse) GetVersion() uint64 {
 
 // KeyInfo is a key as it stands. An id that was revoked but never put has no tenant.
 type KeyInfo struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           *Key                   `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Revoked       bool                   `protobuf:"varint,2,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Key     *Key                   `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Revoked bool                   `protobuf:"varint,2,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	// The ids of keys that it has replaced, whose rules and limits bind it too.
+	InheritsFrom  []string `protobuf:"bytes,3,rep,name=inherits_from,json=inheritsFrom,proto3" json:"inherits_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1545,6 +1547,13 @@ func (x *KeyInfo) GetRevoked() bool {
 		return x.Revoked
 	}
 	return false
+}
+
+func (x *KeyInfo) GetInheritsFrom() []string {
+	if x != nil {
+		return x.InheritsFrom
+	}
+	return nil
 }
 
 type GetKeyRequest struct {
@@ -1885,6 +1894,95 @@ func (x *ListLimitsResponse) GetVersion() uint64 {
 	return 0
 }
 
+type ListReservedScopesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListReservedScopesRequest) Reset() {
+	*x = ListReservedScopesRequest{}
+	mi := &file_tollgate_v1_admin_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListReservedScopesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListReservedScopesRequest) ProtoMessage() {}
+
+func (x *ListReservedScopesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_admin_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListReservedScopesRequest.ProtoReflect.Descriptor instead.
+func (*ListReservedScopesRequest) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{26}
+}
+
+type ListReservedScopesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// All of them, in order.
+	Scopes        []string `protobuf:"bytes,1,rep,name=scopes,proto3" json:"scopes,omitempty"`
+	Version       uint64   `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListReservedScopesResponse) Reset() {
+	*x = ListReservedScopesResponse{}
+	mi := &file_tollgate_v1_admin_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListReservedScopesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListReservedScopesResponse) ProtoMessage() {}
+
+func (x *ListReservedScopesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_admin_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListReservedScopesResponse.ProtoReflect.Descriptor instead.
+func (*ListReservedScopesResponse) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *ListReservedScopesResponse) GetScopes() []string {
+	if x != nil {
+		return x.Scopes
+	}
+	return nil
+}
+
+func (x *ListReservedScopesResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type ListSessionsRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	PageSize  uint32                 `protobuf:"varint,1,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
@@ -1897,7 +1995,7 @@ type ListSessionsRequest struct {
 
 func (x *ListSessionsRequest) Reset() {
 	*x = ListSessionsRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[26]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1909,7 +2007,7 @@ func (x *ListSessionsRequest) String() string {
 func (*ListSessionsRequest) ProtoMessage() {}
 
 func (x *ListSessionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[26]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1922,7 +2020,7 @@ func (x *ListSessionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSessionsRequest.ProtoReflect.Descriptor instead.
 func (*ListSessionsRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListSessionsRequest) GetPageSize() uint32 {
@@ -1957,7 +2055,7 @@ type ListSessionsResponse struct {
 
 func (x *ListSessionsResponse) Reset() {
 	*x = ListSessionsResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[27]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1969,7 +2067,7 @@ func (x *ListSessionsResponse) String() string {
 func (*ListSessionsResponse) ProtoMessage() {}
 
 func (x *ListSessionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[27]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1982,7 +2080,7 @@ func (x *ListSessionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSessionsResponse.ProtoReflect.Descriptor instead.
 func (*ListSessionsResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListSessionsResponse) GetSessions() []*SessionInfo {
@@ -2018,7 +2116,7 @@ type SessionInfo struct {
 
 func (x *SessionInfo) Reset() {
 	*x = SessionInfo{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[28]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2030,7 +2128,7 @@ func (x *SessionInfo) String() string {
 func (*SessionInfo) ProtoMessage() {}
 
 func (x *SessionInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[28]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2043,7 +2141,7 @@ func (x *SessionInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionInfo.ProtoReflect.Descriptor instead.
 func (*SessionInfo) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SessionInfo) GetId() string {
@@ -2083,7 +2181,7 @@ type ListAuditRequest struct {
 
 func (x *ListAuditRequest) Reset() {
 	*x = ListAuditRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[29]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2095,7 +2193,7 @@ func (x *ListAuditRequest) String() string {
 func (*ListAuditRequest) ProtoMessage() {}
 
 func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[29]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2108,7 +2206,7 @@ func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListAuditRequest) GetPageSize() uint32 {
@@ -2156,7 +2254,7 @@ type ListAuditResponse struct {
 
 func (x *ListAuditResponse) Reset() {
 	*x = ListAuditResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[30]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2168,7 +2266,7 @@ func (x *ListAuditResponse) String() string {
 func (*ListAuditResponse) ProtoMessage() {}
 
 func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[30]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2181,7 +2279,7 @@ func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListAuditResponse) GetRecords() []*AuditRecord {
@@ -2230,7 +2328,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[31]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2242,7 +2340,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[31]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2255,7 +2353,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AuditRecord) GetVersion() uint64 {
@@ -2366,7 +2464,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[32]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2378,7 +2476,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[32]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2391,7 +2489,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Token) GetName() string {
@@ -2438,7 +2536,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[33]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2450,7 +2548,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[33]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2463,7 +2561,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CreateTokenRequest) GetToken() *Token {
@@ -2484,7 +2582,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[34]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2496,7 +2594,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[34]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2509,7 +2607,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CreateTokenResponse) GetSecret() string {
@@ -2535,7 +2633,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[35]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2547,7 +2645,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[35]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2560,7 +2658,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RevokeTokenRequest) GetName() string {
@@ -2579,7 +2677,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[36]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2591,7 +2689,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[36]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2604,7 +2702,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RevokeTokenResponse) GetVersion() uint64 {
@@ -2624,7 +2722,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[37]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2636,7 +2734,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[37]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2649,7 +2747,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListTokensRequest) GetPageSize() uint32 {
@@ -2676,7 +2774,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[38]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2688,7 +2786,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[38]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2701,7 +2799,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -2726,7 +2824,7 @@ type WhoAmIRequest struct {
 
 func (x *WhoAmIRequest) Reset() {
 	*x = WhoAmIRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[39]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2738,7 +2836,7 @@ func (x *WhoAmIRequest) String() string {
 func (*WhoAmIRequest) ProtoMessage() {}
 
 func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[39]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2751,7 +2849,7 @@ func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhoAmIRequest.ProtoReflect.Descriptor instead.
 func (*WhoAmIRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 type WhoAmIResponse struct {
@@ -2765,7 +2863,7 @@ type WhoAmIResponse struct {
 
 func (x *WhoAmIResponse) Reset() {
 	*x = WhoAmIResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[40]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2777,7 +2875,7 @@ func (x *WhoAmIResponse) String() string {
 func (*WhoAmIResponse) ProtoMessage() {}
 
 func (x *WhoAmIResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[40]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2790,7 +2888,7 @@ func (x *WhoAmIResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhoAmIResponse.ProtoReflect.Descriptor instead.
 func (*WhoAmIResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *WhoAmIResponse) GetActor() string {
@@ -2826,7 +2924,7 @@ type AddMemberRequest struct {
 
 func (x *AddMemberRequest) Reset() {
 	*x = AddMemberRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[41]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2838,7 +2936,7 @@ func (x *AddMemberRequest) String() string {
 func (*AddMemberRequest) ProtoMessage() {}
 
 func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[41]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2851,7 +2949,7 @@ func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberRequest.ProtoReflect.Descriptor instead.
 func (*AddMemberRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *AddMemberRequest) GetName() string {
@@ -2876,7 +2974,7 @@ type AddMemberResponse struct {
 
 func (x *AddMemberResponse) Reset() {
 	*x = AddMemberResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[42]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2888,7 +2986,7 @@ func (x *AddMemberResponse) String() string {
 func (*AddMemberResponse) ProtoMessage() {}
 
 func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[42]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2901,7 +2999,7 @@ func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberResponse.ProtoReflect.Descriptor instead.
 func (*AddMemberResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 type PromoteMemberRequest struct {
@@ -2913,7 +3011,7 @@ type PromoteMemberRequest struct {
 
 func (x *PromoteMemberRequest) Reset() {
 	*x = PromoteMemberRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[43]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2925,7 +3023,7 @@ func (x *PromoteMemberRequest) String() string {
 func (*PromoteMemberRequest) ProtoMessage() {}
 
 func (x *PromoteMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[43]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2938,7 +3036,7 @@ func (x *PromoteMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromoteMemberRequest.ProtoReflect.Descriptor instead.
 func (*PromoteMemberRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *PromoteMemberRequest) GetName() string {
@@ -2956,7 +3054,7 @@ type PromoteMemberResponse struct {
 
 func (x *PromoteMemberResponse) Reset() {
 	*x = PromoteMemberResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[44]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2968,7 +3066,7 @@ func (x *PromoteMemberResponse) String() string {
 func (*PromoteMemberResponse) ProtoMessage() {}
 
 func (x *PromoteMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[44]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2981,7 +3079,7 @@ func (x *PromoteMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromoteMemberResponse.ProtoReflect.Descriptor instead.
 func (*PromoteMemberResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 type RemoveMemberRequest struct {
@@ -2993,7 +3091,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[45]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3005,7 +3103,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[45]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3018,7 +3116,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RemoveMemberRequest) GetName() string {
@@ -3036,7 +3134,7 @@ type RemoveMemberResponse struct {
 
 func (x *RemoveMemberResponse) Reset() {
 	*x = RemoveMemberResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[46]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3048,7 +3146,7 @@ func (x *RemoveMemberResponse) String() string {
 func (*RemoveMemberResponse) ProtoMessage() {}
 
 func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[46]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3061,7 +3159,7 @@ func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberResponse.ProtoReflect.Descriptor instead.
 func (*RemoveMemberResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 type VouchRequest struct {
@@ -3072,7 +3170,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[47]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3084,7 +3182,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[47]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3097,7 +3195,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{47}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 type VouchResponse struct {
@@ -3108,7 +3206,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[48]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3120,7 +3218,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[48]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3133,7 +3231,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{48}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 type BackupRequest struct {
@@ -3144,7 +3242,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[49]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3156,7 +3254,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[49]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3169,7 +3267,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{49}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{51}
 }
 
 type BackupResponse struct {
@@ -3183,7 +3281,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[50]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3195,7 +3293,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[50]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3208,7 +3306,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{50}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *BackupResponse) GetChunk() []byte {
@@ -3234,7 +3332,7 @@ type QuotaRequest struct {
 
 func (x *QuotaRequest) Reset() {
 	*x = QuotaRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[51]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3246,7 +3344,7 @@ func (x *QuotaRequest) String() string {
 func (*QuotaRequest) ProtoMessage() {}
 
 func (x *QuotaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[51]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3259,7 +3357,7 @@ func (x *QuotaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaRequest.ProtoReflect.Descriptor instead.
 func (*QuotaRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{51}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *QuotaRequest) GetTenant() string {
@@ -3279,7 +3377,7 @@ type QuotaResponse struct {
 
 func (x *QuotaResponse) Reset() {
 	*x = QuotaResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[52]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3291,7 +3389,7 @@ func (x *QuotaResponse) String() string {
 func (*QuotaResponse) ProtoMessage() {}
 
 func (x *QuotaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[52]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3304,7 +3402,7 @@ func (x *QuotaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaResponse.ProtoReflect.Descriptor instead.
 func (*QuotaResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{52}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *QuotaResponse) GetWindows() []*QuotaWindow {
@@ -3338,7 +3436,7 @@ type QuotaWindow struct {
 
 func (x *QuotaWindow) Reset() {
 	*x = QuotaWindow{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[53]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3350,7 +3448,7 @@ func (x *QuotaWindow) String() string {
 func (*QuotaWindow) ProtoMessage() {}
 
 func (x *QuotaWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[53]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3363,7 +3461,7 @@ func (x *QuotaWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaWindow.ProtoReflect.Descriptor instead.
 func (*QuotaWindow) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{53}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *QuotaWindow) GetName() string {
@@ -3445,7 +3543,7 @@ type QuotaShare struct {
 
 func (x *QuotaShare) Reset() {
 	*x = QuotaShare{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[54]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3457,7 +3555,7 @@ func (x *QuotaShare) String() string {
 func (*QuotaShare) ProtoMessage() {}
 
 func (x *QuotaShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[54]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3470,7 +3568,7 @@ func (x *QuotaShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaShare.ProtoReflect.Descriptor instead.
 func (*QuotaShare) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{54}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *QuotaShare) GetKeeper() string {
@@ -3630,10 +3728,11 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\x10ListKeysResponse\x12(\n" +
 	"\x04keys\x18\x01 \x03(\v2\x14.tollgate.v1.KeyInfoR\x04keys\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"G\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"l\n" +
 	"\aKeyInfo\x12\"\n" +
 	"\x03key\x18\x01 \x01(\v2\x10.tollgate.v1.KeyR\x03key\x12\x18\n" +
-	"\arevoked\x18\x02 \x01(\bR\arevoked\"\x1f\n" +
+	"\arevoked\x18\x02 \x01(\bR\arevoked\x12#\n" +
+	"\rinherits_from\x18\x03 \x03(\tR\finheritsFrom\"\x1f\n" +
 	"\rGetKeyRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"R\n" +
 	"\x0eGetKeyResponse\x12&\n" +
@@ -3657,7 +3756,11 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\x12ListLimitsResponse\x12*\n" +
 	"\x06limits\x18\x01 \x03(\v2\x12.tollgate.v1.LimitR\x06limits\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"c\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\x1b\n" +
+	"\x19ListReservedScopesRequest\"N\n" +
+	"\x1aListReservedScopesResponse\x12\x16\n" +
+	"\x06scopes\x18\x01 \x03(\tR\x06scopes\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"c\n" +
 	"\x13ListSessionsRequest\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
@@ -3769,7 +3872,7 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\vROLE_REVOKE\x10\x02\x12\x0f\n" +
 	"\vROLE_TENANT\x10\x03\x12\x0e\n" +
 	"\n" +
-	"ROLE_ADMIN\x10\x042\xf2\f\n" +
+	"ROLE_ADMIN\x10\x042\xd9\r\n" +
 	"\fAdminService\x12>\n" +
 	"\x05Apply\x12\x19.tollgate.v1.ApplyRequest\x1a\x1a.tollgate.v1.ApplyResponse\x12E\n" +
 	"\x06Import\x12\x1a.tollgate.v1.ImportRequest\x1a\x1b.tollgate.v1.ImportResponse(\x010\x01\x12D\n" +
@@ -3781,7 +3884,8 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\x06GetKey\x12\x1a.tollgate.v1.GetKeyRequest\x1a\x1b.tollgate.v1.GetKeyResponse\x12J\n" +
 	"\tListRules\x12\x1d.tollgate.v1.ListRulesRequest\x1a\x1e.tollgate.v1.ListRulesResponse\x12M\n" +
 	"\n" +
-	"ListLimits\x12\x1e.tollgate.v1.ListLimitsRequest\x1a\x1f.tollgate.v1.ListLimitsResponse\x12S\n" +
+	"ListLimits\x12\x1e.tollgate.v1.ListLimitsRequest\x1a\x1f.tollgate.v1.ListLimitsResponse\x12e\n" +
+	"\x12ListReservedScopes\x12&.tollgate.v1.ListReservedScopesRequest\x1a'.tollgate.v1.ListReservedScopesResponse\x12S\n" +
 	"\fListSessions\x12 .tollgate.v1.ListSessionsRequest\x1a!.tollgate.v1.ListSessionsResponse\x12>\n" +
 	"\x05Quota\x12\x19.tollgate.v1.QuotaRequest\x1a\x1a.tollgate.v1.QuotaResponse\x12J\n" +
 	"\tListAudit\x12\x1d.tollgate.v1.ListAuditRequest\x1a\x1e.tollgate.v1.ListAuditResponse\x12P\n" +
@@ -3809,102 +3913,104 @@ func file_tollgate_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_tollgate_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tollgate_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
+var file_tollgate_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_tollgate_v1_admin_proto_goTypes = []any{
-	(Role)(0),                     // 0: tollgate.v1.Role
-	(*ApplyRequest)(nil),          // 1: tollgate.v1.ApplyRequest
-	(*ApplyResponse)(nil),         // 2: tollgate.v1.ApplyResponse
-	(*ImportRequest)(nil),         // 3: tollgate.v1.ImportRequest
-	(*KeyProfile)(nil),            // 4: tollgate.v1.KeyProfile
-	(*ImportResponse)(nil),        // 5: tollgate.v1.ImportResponse
-	(*EnforceRequest)(nil),        // 6: tollgate.v1.EnforceRequest
-	(*EnforceResponse)(nil),       // 7: tollgate.v1.EnforceResponse
-	(*GateEnforcement)(nil),       // 8: tollgate.v1.GateEnforcement
-	(*ExplainRequest)(nil),        // 9: tollgate.v1.ExplainRequest
-	(*ExplainResponse)(nil),       // 10: tollgate.v1.ExplainResponse
-	(*StatusRequest)(nil),         // 11: tollgate.v1.StatusRequest
-	(*StatusResponse)(nil),        // 12: tollgate.v1.StatusResponse
-	(*KeeperStatus)(nil),          // 13: tollgate.v1.KeeperStatus
-	(*GateStatus)(nil),            // 14: tollgate.v1.GateStatus
-	(*Totals)(nil),                // 15: tollgate.v1.Totals
-	(*ListTenantsRequest)(nil),    // 16: tollgate.v1.ListTenantsRequest
-	(*ListTenantsResponse)(nil),   // 17: tollgate.v1.ListTenantsResponse
-	(*ListKeysRequest)(nil),       // 18: tollgate.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),      // 19: tollgate.v1.ListKeysResponse
-	(*KeyInfo)(nil),               // 20: tollgate.v1.KeyInfo
-	(*GetKeyRequest)(nil),         // 21: tollgate.v1.GetKeyRequest
-	(*GetKeyResponse)(nil),        // 22: tollgate.v1.GetKeyResponse
-	(*ListRulesRequest)(nil),      // 23: tollgate.v1.ListRulesRequest
-	(*ListRulesResponse)(nil),     // 24: tollgate.v1.ListRulesResponse
-	(*ListLimitsRequest)(nil),     // 25: tollgate.v1.ListLimitsRequest
-	(*ListLimitsResponse)(nil),    // 26: tollgate.v1.ListLimitsResponse
-	(*ListSessionsRequest)(nil),   // 27: tollgate.v1.ListSessionsRequest
-	(*ListSessionsResponse)(nil),  // 28: tollgate.v1.ListSessionsResponse
-	(*SessionInfo)(nil),           // 29: tollgate.v1.SessionInfo
-	(*ListAuditRequest)(nil),      // 30: tollgate.v1.ListAuditRequest
-	(*ListAuditResponse)(nil),     // 31: tollgate.v1.ListAuditResponse
-	(*AuditRecord)(nil),           // 32: tollgate.v1.AuditRecord
-	(*Token)(nil),                 // 33: tollgate.v1.Token
-	(*CreateTokenRequest)(nil),    // 34: tollgate.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),   // 35: tollgate.v1.CreateTokenResponse
-	(*RevokeTokenRequest)(nil),    // 36: tollgate.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),   // 37: tollgate.v1.RevokeTokenResponse
-	(*ListTokensRequest)(nil),     // 38: tollgate.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),    // 39: tollgate.v1.ListTokensResponse
-	(*WhoAmIRequest)(nil),         // 40: tollgate.v1.WhoAmIRequest
-	(*WhoAmIResponse)(nil),        // 41: tollgate.v1.WhoAmIResponse
-	(*AddMemberRequest)(nil),      // 42: tollgate.v1.AddMemberRequest
-	(*AddMemberResponse)(nil),     // 43: tollgate.v1.AddMemberResponse
-	(*PromoteMemberRequest)(nil),  // 44: tollgate.v1.PromoteMemberRequest
-	(*PromoteMemberResponse)(nil), // 45: tollgate.v1.PromoteMemberResponse
-	(*RemoveMemberRequest)(nil),   // 46: tollgate.v1.RemoveMemberRequest
-	(*RemoveMemberResponse)(nil),  // 47: tollgate.v1.RemoveMemberResponse
-	(*VouchRequest)(nil),          // 48: tollgate.v1.VouchRequest
-	(*VouchResponse)(nil),         // 49: tollgate.v1.VouchResponse
-	(*BackupRequest)(nil),         // 50: tollgate.v1.BackupRequest
-	(*BackupResponse)(nil),        // 51: tollgate.v1.BackupResponse
-	(*QuotaRequest)(nil),          // 52: tollgate.v1.QuotaRequest
-	(*QuotaResponse)(nil),         // 53: tollgate.v1.QuotaResponse
-	(*QuotaWindow)(nil),           // 54: tollgate.v1.QuotaWindow
-	(*QuotaShare)(nil),            // 55: tollgate.v1.QuotaShare
-	nil,                           // 56: tollgate.v1.ExplainRequest.AttrsEntry
-	(*Change)(nil),                // 57: tollgate.v1.Change
-	(*Tenant)(nil),                // 58: tollgate.v1.Tenant
-	(*Rule)(nil),                  // 59: tollgate.v1.Rule
-	(*Limit)(nil),                 // 60: tollgate.v1.Limit
-	(*Key)(nil),                   // 61: tollgate.v1.Key
-	(*timestamppb.Timestamp)(nil), // 62: google.protobuf.Timestamp
+	(Role)(0),                          // 0: tollgate.v1.Role
+	(*ApplyRequest)(nil),               // 1: tollgate.v1.ApplyRequest
+	(*ApplyResponse)(nil),              // 2: tollgate.v1.ApplyResponse
+	(*ImportRequest)(nil),              // 3: tollgate.v1.ImportRequest
+	(*KeyProfile)(nil),                 // 4: tollgate.v1.KeyProfile
+	(*ImportResponse)(nil),             // 5: tollgate.v1.ImportResponse
+	(*EnforceRequest)(nil),             // 6: tollgate.v1.EnforceRequest
+	(*EnforceResponse)(nil),            // 7: tollgate.v1.EnforceResponse
+	(*GateEnforcement)(nil),            // 8: tollgate.v1.GateEnforcement
+	(*ExplainRequest)(nil),             // 9: tollgate.v1.ExplainRequest
+	(*ExplainResponse)(nil),            // 10: tollgate.v1.ExplainResponse
+	(*StatusRequest)(nil),              // 11: tollgate.v1.StatusRequest
+	(*StatusResponse)(nil),             // 12: tollgate.v1.StatusResponse
+	(*KeeperStatus)(nil),               // 13: tollgate.v1.KeeperStatus
+	(*GateStatus)(nil),                 // 14: tollgate.v1.GateStatus
+	(*Totals)(nil),                     // 15: tollgate.v1.Totals
+	(*ListTenantsRequest)(nil),         // 16: tollgate.v1.ListTenantsRequest
+	(*ListTenantsResponse)(nil),        // 17: tollgate.v1.ListTenantsResponse
+	(*ListKeysRequest)(nil),            // 18: tollgate.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),           // 19: tollgate.v1.ListKeysResponse
+	(*KeyInfo)(nil),                    // 20: tollgate.v1.KeyInfo
+	(*GetKeyRequest)(nil),              // 21: tollgate.v1.GetKeyRequest
+	(*GetKeyResponse)(nil),             // 22: tollgate.v1.GetKeyResponse
+	(*ListRulesRequest)(nil),           // 23: tollgate.v1.ListRulesRequest
+	(*ListRulesResponse)(nil),          // 24: tollgate.v1.ListRulesResponse
+	(*ListLimitsRequest)(nil),          // 25: tollgate.v1.ListLimitsRequest
+	(*ListLimitsResponse)(nil),         // 26: tollgate.v1.ListLimitsResponse
+	(*ListReservedScopesRequest)(nil),  // 27: tollgate.v1.ListReservedScopesRequest
+	(*ListReservedScopesResponse)(nil), // 28: tollgate.v1.ListReservedScopesResponse
+	(*ListSessionsRequest)(nil),        // 29: tollgate.v1.ListSessionsRequest
+	(*ListSessionsResponse)(nil),       // 30: tollgate.v1.ListSessionsResponse
+	(*SessionInfo)(nil),                // 31: tollgate.v1.SessionInfo
+	(*ListAuditRequest)(nil),           // 32: tollgate.v1.ListAuditRequest
+	(*ListAuditResponse)(nil),          // 33: tollgate.v1.ListAuditResponse
+	(*AuditRecord)(nil),                // 34: tollgate.v1.AuditRecord
+	(*Token)(nil),                      // 35: tollgate.v1.Token
+	(*CreateTokenRequest)(nil),         // 36: tollgate.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),        // 37: tollgate.v1.CreateTokenResponse
+	(*RevokeTokenRequest)(nil),         // 38: tollgate.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),        // 39: tollgate.v1.RevokeTokenResponse
+	(*ListTokensRequest)(nil),          // 40: tollgate.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),         // 41: tollgate.v1.ListTokensResponse
+	(*WhoAmIRequest)(nil),              // 42: tollgate.v1.WhoAmIRequest
+	(*WhoAmIResponse)(nil),             // 43: tollgate.v1.WhoAmIResponse
+	(*AddMemberRequest)(nil),           // 44: tollgate.v1.AddMemberRequest
+	(*AddMemberResponse)(nil),          // 45: tollgate.v1.AddMemberResponse
+	(*PromoteMemberRequest)(nil),       // 46: tollgate.v1.PromoteMemberRequest
+	(*PromoteMemberResponse)(nil),      // 47: tollgate.v1.PromoteMemberResponse
+	(*RemoveMemberRequest)(nil),        // 48: tollgate.v1.RemoveMemberRequest
+	(*RemoveMemberResponse)(nil),       // 49: tollgate.v1.RemoveMemberResponse
+	(*VouchRequest)(nil),               // 50: tollgate.v1.VouchRequest
+	(*VouchResponse)(nil),              // 51: tollgate.v1.VouchResponse
+	(*BackupRequest)(nil),              // 52: tollgate.v1.BackupRequest
+	(*BackupResponse)(nil),             // 53: tollgate.v1.BackupResponse
+	(*QuotaRequest)(nil),               // 54: tollgate.v1.QuotaRequest
+	(*QuotaResponse)(nil),              // 55: tollgate.v1.QuotaResponse
+	(*QuotaWindow)(nil),                // 56: tollgate.v1.QuotaWindow
+	(*QuotaShare)(nil),                 // 57: tollgate.v1.QuotaShare
+	nil,                                // 58: tollgate.v1.ExplainRequest.AttrsEntry
+	(*Change)(nil),                     // 59: tollgate.v1.Change
+	(*Tenant)(nil),                     // 60: tollgate.v1.Tenant
+	(*Rule)(nil),                       // 61: tollgate.v1.Rule
+	(*Limit)(nil),                      // 62: tollgate.v1.Limit
+	(*Key)(nil),                        // 63: tollgate.v1.Key
+	(*timestamppb.Timestamp)(nil),      // 64: google.protobuf.Timestamp
 }
 var file_tollgate_v1_admin_proto_depIdxs = []int32{
-	57, // 0: tollgate.v1.ApplyRequest.changes:type_name -> tollgate.v1.Change
+	59, // 0: tollgate.v1.ApplyRequest.changes:type_name -> tollgate.v1.Change
 	4,  // 1: tollgate.v1.ImportRequest.profiles:type_name -> tollgate.v1.KeyProfile
 	8,  // 2: tollgate.v1.EnforceResponse.gates:type_name -> tollgate.v1.GateEnforcement
-	56, // 3: tollgate.v1.ExplainRequest.attrs:type_name -> tollgate.v1.ExplainRequest.AttrsEntry
+	58, // 3: tollgate.v1.ExplainRequest.attrs:type_name -> tollgate.v1.ExplainRequest.AttrsEntry
 	20, // 4: tollgate.v1.ExplainResponse.key:type_name -> tollgate.v1.KeyInfo
-	58, // 5: tollgate.v1.ExplainResponse.tenant:type_name -> tollgate.v1.Tenant
-	59, // 6: tollgate.v1.ExplainResponse.rule:type_name -> tollgate.v1.Rule
-	60, // 7: tollgate.v1.ExplainResponse.limits:type_name -> tollgate.v1.Limit
+	60, // 5: tollgate.v1.ExplainResponse.tenant:type_name -> tollgate.v1.Tenant
+	61, // 6: tollgate.v1.ExplainResponse.rule:type_name -> tollgate.v1.Rule
+	62, // 7: tollgate.v1.ExplainResponse.limits:type_name -> tollgate.v1.Limit
 	13, // 8: tollgate.v1.StatusResponse.keepers:type_name -> tollgate.v1.KeeperStatus
 	14, // 9: tollgate.v1.StatusResponse.gates:type_name -> tollgate.v1.GateStatus
 	15, // 10: tollgate.v1.StatusResponse.totals:type_name -> tollgate.v1.Totals
-	58, // 11: tollgate.v1.ListTenantsResponse.tenants:type_name -> tollgate.v1.Tenant
+	60, // 11: tollgate.v1.ListTenantsResponse.tenants:type_name -> tollgate.v1.Tenant
 	20, // 12: tollgate.v1.ListKeysResponse.keys:type_name -> tollgate.v1.KeyInfo
-	61, // 13: tollgate.v1.KeyInfo.key:type_name -> tollgate.v1.Key
+	63, // 13: tollgate.v1.KeyInfo.key:type_name -> tollgate.v1.Key
 	20, // 14: tollgate.v1.GetKeyResponse.key:type_name -> tollgate.v1.KeyInfo
-	59, // 15: tollgate.v1.ListRulesResponse.rules:type_name -> tollgate.v1.Rule
-	60, // 16: tollgate.v1.ListLimitsResponse.limits:type_name -> tollgate.v1.Limit
-	29, // 17: tollgate.v1.ListSessionsResponse.sessions:type_name -> tollgate.v1.SessionInfo
-	62, // 18: tollgate.v1.SessionInfo.expires_at:type_name -> google.protobuf.Timestamp
-	32, // 19: tollgate.v1.ListAuditResponse.records:type_name -> tollgate.v1.AuditRecord
-	62, // 20: tollgate.v1.AuditRecord.time:type_name -> google.protobuf.Timestamp
-	57, // 21: tollgate.v1.AuditRecord.changes:type_name -> tollgate.v1.Change
+	61, // 15: tollgate.v1.ListRulesResponse.rules:type_name -> tollgate.v1.Rule
+	62, // 16: tollgate.v1.ListLimitsResponse.limits:type_name -> tollgate.v1.Limit
+	31, // 17: tollgate.v1.ListSessionsResponse.sessions:type_name -> tollgate.v1.SessionInfo
+	64, // 18: tollgate.v1.SessionInfo.expires_at:type_name -> google.protobuf.Timestamp
+	34, // 19: tollgate.v1.ListAuditResponse.records:type_name -> tollgate.v1.AuditRecord
+	64, // 20: tollgate.v1.AuditRecord.time:type_name -> google.protobuf.Timestamp
+	59, // 21: tollgate.v1.AuditRecord.changes:type_name -> tollgate.v1.Change
 	0,  // 22: tollgate.v1.Token.role:type_name -> tollgate.v1.Role
-	62, // 23: tollgate.v1.Token.expires_at:type_name -> google.protobuf.Timestamp
-	33, // 24: tollgate.v1.CreateTokenRequest.token:type_name -> tollgate.v1.Token
-	33, // 25: tollgate.v1.ListTokensResponse.tokens:type_name -> tollgate.v1.Token
+	64, // 23: tollgate.v1.Token.expires_at:type_name -> google.protobuf.Timestamp
+	35, // 24: tollgate.v1.CreateTokenRequest.token:type_name -> tollgate.v1.Token
+	35, // 25: tollgate.v1.ListTokensResponse.tokens:type_name -> tollgate.v1.Token
 	0,  // 26: tollgate.v1.WhoAmIResponse.role:type_name -> tollgate.v1.Role
-	54, // 27: tollgate.v1.QuotaResponse.windows:type_name -> tollgate.v1.QuotaWindow
-	55, // 28: tollgate.v1.QuotaWindow.shares:type_name -> tollgate.v1.QuotaShare
+	56, // 27: tollgate.v1.QuotaResponse.windows:type_name -> tollgate.v1.QuotaWindow
+	57, // 28: tollgate.v1.QuotaWindow.shares:type_name -> tollgate.v1.QuotaShare
 	1,  // 29: tollgate.v1.AdminService.Apply:input_type -> tollgate.v1.ApplyRequest
 	3,  // 30: tollgate.v1.AdminService.Import:input_type -> tollgate.v1.ImportRequest
 	6,  // 31: tollgate.v1.AdminService.Enforce:input_type -> tollgate.v1.EnforceRequest
@@ -3915,42 +4021,44 @@ var file_tollgate_v1_admin_proto_depIdxs = []int32{
 	21, // 36: tollgate.v1.AdminService.GetKey:input_type -> tollgate.v1.GetKeyRequest
 	23, // 37: tollgate.v1.AdminService.ListRules:input_type -> tollgate.v1.ListRulesRequest
 	25, // 38: tollgate.v1.AdminService.ListLimits:input_type -> tollgate.v1.ListLimitsRequest
-	27, // 39: tollgate.v1.AdminService.ListSessions:input_type -> tollgate.v1.ListSessionsRequest
-	52, // 40: tollgate.v1.AdminService.Quota:input_type -> tollgate.v1.QuotaRequest
-	30, // 41: tollgate.v1.AdminService.ListAudit:input_type -> tollgate.v1.ListAuditRequest
-	34, // 42: tollgate.v1.AdminService.CreateToken:input_type -> tollgate.v1.CreateTokenRequest
-	36, // 43: tollgate.v1.AdminService.RevokeToken:input_type -> tollgate.v1.RevokeTokenRequest
-	38, // 44: tollgate.v1.AdminService.ListTokens:input_type -> tollgate.v1.ListTokensRequest
-	40, // 45: tollgate.v1.AdminService.WhoAmI:input_type -> tollgate.v1.WhoAmIRequest
-	42, // 46: tollgate.v1.AdminService.AddMember:input_type -> tollgate.v1.AddMemberRequest
-	44, // 47: tollgate.v1.AdminService.PromoteMember:input_type -> tollgate.v1.PromoteMemberRequest
-	46, // 48: tollgate.v1.AdminService.RemoveMember:input_type -> tollgate.v1.RemoveMemberRequest
-	48, // 49: tollgate.v1.AdminService.Vouch:input_type -> tollgate.v1.VouchRequest
-	50, // 50: tollgate.v1.AdminService.Backup:input_type -> tollgate.v1.BackupRequest
-	2,  // 51: tollgate.v1.AdminService.Apply:output_type -> tollgate.v1.ApplyResponse
-	5,  // 52: tollgate.v1.AdminService.Import:output_type -> tollgate.v1.ImportResponse
-	7,  // 53: tollgate.v1.AdminService.Enforce:output_type -> tollgate.v1.EnforceResponse
-	10, // 54: tollgate.v1.AdminService.Explain:output_type -> tollgate.v1.ExplainResponse
-	12, // 55: tollgate.v1.AdminService.Status:output_type -> tollgate.v1.StatusResponse
-	17, // 56: tollgate.v1.AdminService.ListTenants:output_type -> tollgate.v1.ListTenantsResponse
-	19, // 57: tollgate.v1.AdminService.ListKeys:output_type -> tollgate.v1.ListKeysResponse
-	22, // 58: tollgate.v1.AdminService.GetKey:output_type -> tollgate.v1.GetKeyResponse
-	24, // 59: tollgate.v1.AdminService.ListRules:output_type -> tollgate.v1.ListRulesResponse
-	26, // 60: tollgate.v1.AdminService.ListLimits:output_type -> tollgate.v1.ListLimitsResponse
-	28, // 61: tollgate.v1.AdminService.ListSessions:output_type -> tollgate.v1.ListSessionsResponse
-	53, // 62: tollgate.v1.AdminService.Quota:output_type -> tollgate.v1.QuotaResponse
-	31, // 63: tollgate.v1.AdminService.ListAudit:output_type -> tollgate.v1.ListAuditResponse
-	35, // 64: tollgate.v1.AdminService.CreateToken:output_type -> tollgate.v1.CreateTokenResponse
-	37, // 65: tollgate.v1.AdminService.RevokeToken:output_type -> tollgate.v1.RevokeTokenResponse
-	39, // 66: tollgate.v1.AdminService.ListTokens:output_type -> tollgate.v1.ListTokensResponse
-	41, // 67: tollgate.v1.AdminService.WhoAmI:output_type -> tollgate.v1.WhoAmIResponse
-	43, // 68: tollgate.v1.AdminService.AddMember:output_type -> tollgate.v1.AddMemberResponse
-	45, // 69: tollgate.v1.AdminService.PromoteMember:output_type -> tollgate.v1.PromoteMemberResponse
-	47, // 70: tollgate.v1.AdminService.RemoveMember:output_type -> tollgate.v1.RemoveMemberResponse
-	49, // 71: tollgate.v1.AdminService.Vouch:output_type -> tollgate.v1.VouchResponse
-	51, // 72: tollgate.v1.AdminService.Backup:output_type -> tollgate.v1.BackupResponse
-	51, // [51:73] is the sub-list for method output_type
-	29, // [29:51] is the sub-list for method input_type
+	27, // 39: tollgate.v1.AdminService.ListReservedScopes:input_type -> tollgate.v1.ListReservedScopesRequest
+	29, // 40: tollgate.v1.AdminService.ListSessions:input_type -> tollgate.v1.ListSessionsRequest
+	54, // 41: tollgate.v1.AdminService.Quota:input_type -> tollgate.v1.QuotaRequest
+	32, // 42: tollgate.v1.AdminService.ListAudit:input_type -> tollgate.v1.ListAuditRequest
+	36, // 43: tollgate.v1.AdminService.CreateToken:input_type -> tollgate.v1.CreateTokenRequest
+	38, // 44: tollgate.v1.AdminService.RevokeToken:input_type -> tollgate.v1.RevokeTokenRequest
+	40, // 45: tollgate.v1.AdminService.ListTokens:input_type -> tollgate.v1.ListTokensRequest
+	42, // 46: tollgate.v1.AdminService.WhoAmI:input_type -> tollgate.v1.WhoAmIRequest
+	44, // 47: tollgate.v1.AdminService.AddMember:input_type -> tollgate.v1.AddMemberRequest
+	46, // 48: tollgate.v1.AdminService.PromoteMember:input_type -> tollgate.v1.PromoteMemberRequest
+	48, // 49: tollgate.v1.AdminService.RemoveMember:input_type -> tollgate.v1.RemoveMemberRequest
+	50, // 50: tollgate.v1.AdminService.Vouch:input_type -> tollgate.v1.VouchRequest
+	52, // 51: tollgate.v1.AdminService.Backup:input_type -> tollgate.v1.BackupRequest
+	2,  // 52: tollgate.v1.AdminService.Apply:output_type -> tollgate.v1.ApplyResponse
+	5,  // 53: tollgate.v1.AdminService.Import:output_type -> tollgate.v1.ImportResponse
+	7,  // 54: tollgate.v1.AdminService.Enforce:output_type -> tollgate.v1.EnforceResponse
+	10, // 55: tollgate.v1.AdminService.Explain:output_type -> tollgate.v1.ExplainResponse
+	12, // 56: tollgate.v1.AdminService.Status:output_type -> tollgate.v1.StatusResponse
+	17, // 57: tollgate.v1.AdminService.ListTenants:output_type -> tollgate.v1.ListTenantsResponse
+	19, // 58: tollgate.v1.AdminService.ListKeys:output_type -> tollgate.v1.ListKeysResponse
+	22, // 59: tollgate.v1.AdminService.GetKey:output_type -> tollgate.v1.GetKeyResponse
+	24, // 60: tollgate.v1.AdminService.ListRules:output_type -> tollgate.v1.ListRulesResponse
+	26, // 61: tollgate.v1.AdminService.ListLimits:output_type -> tollgate.v1.ListLimitsResponse
+	28, // 62: tollgate.v1.AdminService.ListReservedScopes:output_type -> tollgate.v1.ListReservedScopesResponse
+	30, // 63: tollgate.v1.AdminService.ListSessions:output_type -> tollgate.v1.ListSessionsResponse
+	55, // 64: tollgate.v1.AdminService.Quota:output_type -> tollgate.v1.QuotaResponse
+	33, // 65: tollgate.v1.AdminService.ListAudit:output_type -> tollgate.v1.ListAuditResponse
+	37, // 66: tollgate.v1.AdminService.CreateToken:output_type -> tollgate.v1.CreateTokenResponse
+	39, // 67: tollgate.v1.AdminService.RevokeToken:output_type -> tollgate.v1.RevokeTokenResponse
+	41, // 68: tollgate.v1.AdminService.ListTokens:output_type -> tollgate.v1.ListTokensResponse
+	43, // 69: tollgate.v1.AdminService.WhoAmI:output_type -> tollgate.v1.WhoAmIResponse
+	45, // 70: tollgate.v1.AdminService.AddMember:output_type -> tollgate.v1.AddMemberResponse
+	47, // 71: tollgate.v1.AdminService.PromoteMember:output_type -> tollgate.v1.PromoteMemberResponse
+	49, // 72: tollgate.v1.AdminService.RemoveMember:output_type -> tollgate.v1.RemoveMemberResponse
+	51, // 73: tollgate.v1.AdminService.Vouch:output_type -> tollgate.v1.VouchResponse
+	53, // 74: tollgate.v1.AdminService.Backup:output_type -> tollgate.v1.BackupResponse
+	52, // [52:75] is the sub-list for method output_type
+	29, // [29:52] is the sub-list for method input_type
 	29, // [29:29] is the sub-list for extension type_name
 	29, // [29:29] is the sub-list for extension extendee
 	0,  // [0:29] is the sub-list for field type_name
@@ -3970,7 +4078,7 @@ func file_tollgate_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_v1_admin_proto_rawDesc), len(file_tollgate_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   56,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

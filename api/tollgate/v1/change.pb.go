@@ -37,6 +37,8 @@ type Change struct {
 	//	*Change_ExpireKey
 	//	*Change_SuspendTenant
 	//	*Change_ResumeTenant
+	//	*Change_ReserveScope
+	//	*Change_ReleaseScope
 	Kind          isChange_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -169,6 +171,24 @@ func (x *Change) GetResumeTenant() *TenantRef {
 	return nil
 }
 
+func (x *Change) GetReserveScope() *ScopeRef {
+	if x != nil {
+		if x, ok := x.Kind.(*Change_ReserveScope); ok {
+			return x.ReserveScope
+		}
+	}
+	return nil
+}
+
+func (x *Change) GetReleaseScope() *ScopeRef {
+	if x != nil {
+		if x, ok := x.Kind.(*Change_ReleaseScope); ok {
+			return x.ReleaseScope
+		}
+	}
+	return nil
+}
+
 type isChange_Kind interface {
 	isChange_Kind()
 }
@@ -215,6 +235,15 @@ type Change_ResumeTenant struct {
 	ResumeTenant *TenantRef `protobuf:"bytes,10,opt,name=resume_tenant,json=resumeTenant,proto3,oneof"`
 }
 
+type Change_ReserveScope struct {
+	// A tenant's token cannot give a reserved scope, nor change, rotate or prolong a key that has one.
+	ReserveScope *ScopeRef `protobuf:"bytes,11,opt,name=reserve_scope,json=reserveScope,proto3,oneof"`
+}
+
+type Change_ReleaseScope struct {
+	ReleaseScope *ScopeRef `protobuf:"bytes,12,opt,name=release_scope,json=releaseScope,proto3,oneof"`
+}
+
 func (*Change_PutTenant) isChange_Kind() {}
 
 func (*Change_PutKey) isChange_Kind() {}
@@ -234,6 +263,10 @@ func (*Change_ExpireKey) isChange_Kind() {}
 func (*Change_SuspendTenant) isChange_Kind() {}
 
 func (*Change_ResumeTenant) isChange_Kind() {}
+
+func (*Change_ReserveScope) isChange_Kind() {}
+
+func (*Change_ReleaseScope) isChange_Kind() {}
 
 // Tenant owns keys, rules and limits.
 type Tenant struct {
@@ -350,7 +383,10 @@ type Key struct {
 	Tenant string   `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Scopes []string `protobuf:"bytes,3,rep,name=scopes,proto3" json:"scopes,omitempty"`
 	// Unset means never. Rounded down to a second.
-	ExpiresAt     *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	ExpiresAt *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	// In a rotation, the id of the old key. The rules and limits that name it then bind this key too.
+	// It does not end the old key: send an expireKey or a revokeKey with it.
+	Replaces      string `protobuf:"bytes,5,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -413,6 +449,57 @@ func (x *Key) GetExpiresAt() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *Key) GetReplaces() string {
+	if x != nil {
+		return x.Replaces
+	}
+	return ""
+}
+
+type ScopeRef struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Scope         string                 `protobuf:"bytes,1,opt,name=scope,proto3" json:"scope,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScopeRef) Reset() {
+	*x = ScopeRef{}
+	mi := &file_tollgate_v1_change_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScopeRef) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScopeRef) ProtoMessage() {}
+
+func (x *ScopeRef) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_change_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScopeRef.ProtoReflect.Descriptor instead.
+func (*ScopeRef) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_change_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ScopeRef) GetScope() string {
+	if x != nil {
+		return x.Scope
+	}
+	return ""
+}
+
 type KeyRef struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -422,7 +509,7 @@ type KeyRef struct {
 
 func (x *KeyRef) Reset() {
 	*x = KeyRef{}
-	mi := &file_tollgate_v1_change_proto_msgTypes[4]
+	mi := &file_tollgate_v1_change_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -434,7 +521,7 @@ func (x *KeyRef) String() string {
 func (*KeyRef) ProtoMessage() {}
 
 func (x *KeyRef) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_change_proto_msgTypes[4]
+	mi := &file_tollgate_v1_change_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -447,7 +534,7 @@ func (x *KeyRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRef.ProtoReflect.Descriptor instead.
 func (*KeyRef) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_change_proto_rawDescGZIP(), []int{4}
+	return file_tollgate_v1_change_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *KeyRef) GetId() string {
@@ -471,7 +558,7 @@ type KeyExpiry struct {
 
 func (x *KeyExpiry) Reset() {
 	*x = KeyExpiry{}
-	mi := &file_tollgate_v1_change_proto_msgTypes[5]
+	mi := &file_tollgate_v1_change_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -483,7 +570,7 @@ func (x *KeyExpiry) String() string {
 func (*KeyExpiry) ProtoMessage() {}
 
 func (x *KeyExpiry) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_change_proto_msgTypes[5]
+	mi := &file_tollgate_v1_change_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -496,7 +583,7 @@ func (x *KeyExpiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyExpiry.ProtoReflect.Descriptor instead.
 func (*KeyExpiry) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_change_proto_rawDescGZIP(), []int{5}
+	return file_tollgate_v1_change_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *KeyExpiry) GetId() string {
@@ -524,16 +611,18 @@ func (x *KeyExpiry) GetKeepSooner() bool {
 type Rule struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty means every tenant.
-	Tenant        string `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Id            string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	Cedar         string `protobuf:"bytes,3,opt,name=cedar,proto3" json:"cedar,omitempty"`
+	Tenant string `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Id     string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Cedar  string `protobuf:"bytes,3,opt,name=cedar,proto3" json:"cedar,omitempty"`
+	// Set by the keeper if a tenant's token wrote the rule. Any other rule only an operator may change.
+	ByTenant      bool `protobuf:"varint,4,opt,name=by_tenant,json=byTenant,proto3" json:"by_tenant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Rule) Reset() {
 	*x = Rule{}
-	mi := &file_tollgate_v1_change_proto_msgTypes[6]
+	mi := &file_tollgate_v1_change_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -545,7 +634,7 @@ func (x *Rule) String() string {
 func (*Rule) ProtoMessage() {}
 
 func (x *Rule) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_change_proto_msgTypes[6]
+	mi := &file_tollgate_v1_change_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -558,7 +647,7 @@ func (x *Rule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rule.ProtoReflect.Descriptor instead.
 func (*Rule) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_change_proto_rawDescGZIP(), []int{6}
+	return file_tollgate_v1_change_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Rule) GetTenant() string {
@@ -582,6 +671,13 @@ func (x *Rule) GetCedar() string {
 	return ""
 }
 
+func (x *Rule) GetByTenant() bool {
+	if x != nil {
+		return x.ByTenant
+	}
+	return false
+}
+
 type RuleRef struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
@@ -592,7 +688,7 @@ type RuleRef struct {
 
 func (x *RuleRef) Reset() {
 	*x = RuleRef{}
-	mi := &file_tollgate_v1_change_proto_msgTypes[7]
+	mi := &file_tollgate_v1_change_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +700,7 @@ func (x *RuleRef) String() string {
 func (*RuleRef) ProtoMessage() {}
 
 func (x *RuleRef) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_change_proto_msgTypes[7]
+	mi := &file_tollgate_v1_change_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +713,7 @@ func (x *RuleRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuleRef.ProtoReflect.Descriptor instead.
 func (*RuleRef) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_change_proto_rawDescGZIP(), []int{7}
+	return file_tollgate_v1_change_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RuleRef) GetTenant() string {
@@ -658,7 +754,7 @@ type Limit struct {
 
 func (x *Limit) Reset() {
 	*x = Limit{}
-	mi := &file_tollgate_v1_change_proto_msgTypes[8]
+	mi := &file_tollgate_v1_change_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -670,7 +766,7 @@ func (x *Limit) String() string {
 func (*Limit) ProtoMessage() {}
 
 func (x *Limit) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_change_proto_msgTypes[8]
+	mi := &file_tollgate_v1_change_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -683,7 +779,7 @@ func (x *Limit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limit.ProtoReflect.Descriptor instead.
 func (*Limit) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_change_proto_rawDescGZIP(), []int{8}
+	return file_tollgate_v1_change_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Limit) GetTenant() string {
@@ -759,7 +855,7 @@ type LimitRef struct {
 
 func (x *LimitRef) Reset() {
 	*x = LimitRef{}
-	mi := &file_tollgate_v1_change_proto_msgTypes[9]
+	mi := &file_tollgate_v1_change_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +867,7 @@ func (x *LimitRef) String() string {
 func (*LimitRef) ProtoMessage() {}
 
 func (x *LimitRef) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_change_proto_msgTypes[9]
+	mi := &file_tollgate_v1_change_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +880,7 @@ func (x *LimitRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitRef.ProtoReflect.Descriptor instead.
 func (*LimitRef) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_change_proto_rawDescGZIP(), []int{9}
+	return file_tollgate_v1_change_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LimitRef) GetTenant() string {
@@ -805,7 +901,7 @@ var File_tollgate_v1_change_proto protoreflect.FileDescriptor
 
 const file_tollgate_v1_change_proto_rawDesc = "" +
 	"\n" +
-	"\x18tollgate/v1/change.proto\x12\vtollgate.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xba\x04\n" +
+	"\x18tollgate/v1/change.proto\x12\vtollgate.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb6\x05\n" +
 	"\x06Change\x124\n" +
 	"\n" +
 	"put_tenant\x18\x01 \x01(\v2\x13.tollgate.v1.TenantH\x00R\tputTenant\x12+\n" +
@@ -821,20 +917,25 @@ const file_tollgate_v1_change_proto_rawDesc = "" +
 	"expire_key\x18\b \x01(\v2\x16.tollgate.v1.KeyExpiryH\x00R\texpireKey\x12?\n" +
 	"\x0esuspend_tenant\x18\t \x01(\v2\x16.tollgate.v1.TenantRefH\x00R\rsuspendTenant\x12=\n" +
 	"\rresume_tenant\x18\n" +
-	" \x01(\v2\x16.tollgate.v1.TenantRefH\x00R\fresumeTenantB\x06\n" +
+	" \x01(\v2\x16.tollgate.v1.TenantRefH\x00R\fresumeTenant\x12<\n" +
+	"\rreserve_scope\x18\v \x01(\v2\x15.tollgate.v1.ScopeRefH\x00R\freserveScope\x12<\n" +
+	"\rrelease_scope\x18\f \x01(\v2\x15.tollgate.v1.ScopeRefH\x00R\freleaseScopeB\x06\n" +
 	"\x04kind\"`\n" +
 	"\x06Tenant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12(\n" +
 	"\x10allow_by_default\x18\x02 \x01(\bR\x0eallowByDefault\x12\x1c\n" +
 	"\tsuspended\x18\x03 \x01(\bR\tsuspended\"\x1b\n" +
 	"\tTenantRef\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\x80\x01\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\x9c\x01\n" +
 	"\x03Key\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x16\n" +
 	"\x06scopes\x18\x03 \x03(\tR\x06scopes\x129\n" +
 	"\n" +
-	"expires_at\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\"\x18\n" +
+	"expires_at\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x12\x1a\n" +
+	"\breplaces\x18\x05 \x01(\tR\breplaces\" \n" +
+	"\bScopeRef\x12\x14\n" +
+	"\x05scope\x18\x01 \x01(\tR\x05scope\"\x18\n" +
 	"\x06KeyRef\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"w\n" +
 	"\tKeyExpiry\x12\x0e\n" +
@@ -842,11 +943,12 @@ const file_tollgate_v1_change_proto_rawDesc = "" +
 	"\n" +
 	"expires_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x12\x1f\n" +
 	"\vkeep_sooner\x18\x03 \x01(\bR\n" +
-	"keepSooner\"D\n" +
+	"keepSooner\"a\n" +
 	"\x04Rule\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x14\n" +
-	"\x05cedar\x18\x03 \x01(\tR\x05cedar\"1\n" +
+	"\x05cedar\x18\x03 \x01(\tR\x05cedar\x12\x1b\n" +
+	"\tby_tenant\x18\x04 \x01(\bR\bbyTenant\"1\n" +
 	"\aRuleRef\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\"\xe7\x01\n" +
@@ -877,38 +979,41 @@ func file_tollgate_v1_change_proto_rawDescGZIP() []byte {
 	return file_tollgate_v1_change_proto_rawDescData
 }
 
-var file_tollgate_v1_change_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_tollgate_v1_change_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_tollgate_v1_change_proto_goTypes = []any{
 	(*Change)(nil),                // 0: tollgate.v1.Change
 	(*Tenant)(nil),                // 1: tollgate.v1.Tenant
 	(*TenantRef)(nil),             // 2: tollgate.v1.TenantRef
 	(*Key)(nil),                   // 3: tollgate.v1.Key
-	(*KeyRef)(nil),                // 4: tollgate.v1.KeyRef
-	(*KeyExpiry)(nil),             // 5: tollgate.v1.KeyExpiry
-	(*Rule)(nil),                  // 6: tollgate.v1.Rule
-	(*RuleRef)(nil),               // 7: tollgate.v1.RuleRef
-	(*Limit)(nil),                 // 8: tollgate.v1.Limit
-	(*LimitRef)(nil),              // 9: tollgate.v1.LimitRef
-	(*timestamppb.Timestamp)(nil), // 10: google.protobuf.Timestamp
+	(*ScopeRef)(nil),              // 4: tollgate.v1.ScopeRef
+	(*KeyRef)(nil),                // 5: tollgate.v1.KeyRef
+	(*KeyExpiry)(nil),             // 6: tollgate.v1.KeyExpiry
+	(*Rule)(nil),                  // 7: tollgate.v1.Rule
+	(*RuleRef)(nil),               // 8: tollgate.v1.RuleRef
+	(*Limit)(nil),                 // 9: tollgate.v1.Limit
+	(*LimitRef)(nil),              // 10: tollgate.v1.LimitRef
+	(*timestamppb.Timestamp)(nil), // 11: google.protobuf.Timestamp
 }
 var file_tollgate_v1_change_proto_depIdxs = []int32{
 	1,  // 0: tollgate.v1.Change.put_tenant:type_name -> tollgate.v1.Tenant
 	3,  // 1: tollgate.v1.Change.put_key:type_name -> tollgate.v1.Key
-	6,  // 2: tollgate.v1.Change.put_rule:type_name -> tollgate.v1.Rule
-	8,  // 3: tollgate.v1.Change.put_limit:type_name -> tollgate.v1.Limit
-	4,  // 4: tollgate.v1.Change.revoke_key:type_name -> tollgate.v1.KeyRef
-	7,  // 5: tollgate.v1.Change.delete_rule:type_name -> tollgate.v1.RuleRef
-	9,  // 6: tollgate.v1.Change.delete_limit:type_name -> tollgate.v1.LimitRef
-	5,  // 7: tollgate.v1.Change.expire_key:type_name -> tollgate.v1.KeyExpiry
+	7,  // 2: tollgate.v1.Change.put_rule:type_name -> tollgate.v1.Rule
+	9,  // 3: tollgate.v1.Change.put_limit:type_name -> tollgate.v1.Limit
+	5,  // 4: tollgate.v1.Change.revoke_key:type_name -> tollgate.v1.KeyRef
+	8,  // 5: tollgate.v1.Change.delete_rule:type_name -> tollgate.v1.RuleRef
+	10, // 6: tollgate.v1.Change.delete_limit:type_name -> tollgate.v1.LimitRef
+	6,  // 7: tollgate.v1.Change.expire_key:type_name -> tollgate.v1.KeyExpiry
 	2,  // 8: tollgate.v1.Change.suspend_tenant:type_name -> tollgate.v1.TenantRef
 	2,  // 9: tollgate.v1.Change.resume_tenant:type_name -> tollgate.v1.TenantRef
-	10, // 10: tollgate.v1.Key.expires_at:type_name -> google.protobuf.Timestamp
-	10, // 11: tollgate.v1.KeyExpiry.expires_at:type_name -> google.protobuf.Timestamp
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	4,  // 10: tollgate.v1.Change.reserve_scope:type_name -> tollgate.v1.ScopeRef
+	4,  // 11: tollgate.v1.Change.release_scope:type_name -> tollgate.v1.ScopeRef
+	11, // 12: tollgate.v1.Key.expires_at:type_name -> google.protobuf.Timestamp
+	11, // 13: tollgate.v1.KeyExpiry.expires_at:type_name -> google.protobuf.Timestamp
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_v1_change_proto_init() }
@@ -927,6 +1032,8 @@ func file_tollgate_v1_change_proto_init() {
 		(*Change_ExpireKey)(nil),
 		(*Change_SuspendTenant)(nil),
 		(*Change_ResumeTenant)(nil),
+		(*Change_ReserveScope)(nil),
+		(*Change_ReleaseScope)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -934,7 +1041,7 @@ func file_tollgate_v1_change_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_v1_change_proto_rawDesc), len(file_tollgate_v1_change_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -10,8 +10,8 @@ export function watchChanges(tenant) {
 }
 
 function subject(change) {
-  const [[kind, { id, name }]] = Object.entries(change);
-  return kind.endsWith("Key") ? `${id.slice(0, 8)}…` : name ?? id;
+  const [[kind, { id, name, scope }]] = Object.entries(change);
+  return kind.endsWith("Key") ? `${id.slice(0, 8)}…` : name ?? scope ?? id;
 }
 
 function row({ version, time, actor, summary, tenants = [], changes = [] }) {

@@ -15,6 +15,7 @@ import (
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	rpc "github.com/tollgate/tollgate/api/tollgate/v1/tollgatev1connect"
 	"github.com/tollgate/tollgate/internal/keeper/store"
+	"github.com/tollgate/tollgate/internal/policy/rules"
 )
 
 const (
@@ -27,20 +28,21 @@ const (
 // openTo names the roles that may call a method. An admin may call all, and is alone in
 // calling one that is not listed.
 var openTo = map[string][]tollgatev1.Role{
-	rpc.AdminServiceWhoAmIProcedure:       {roleRead, roleRevoke, roleTenant},
-	rpc.AdminServiceStatusProcedure:       {roleRead, roleRevoke, roleTenant},
-	rpc.AdminServiceApplyProcedure:        {roleRevoke, roleTenant},
-	rpc.AdminServiceEnforceProcedure:      {roleRevoke, roleTenant},
-	rpc.AdminServiceExplainProcedure:      {roleRead, roleTenant},
-	rpc.AdminServiceGetKeyProcedure:       {roleRead, roleRevoke, roleTenant},
-	rpc.AdminServiceListTenantsProcedure:  {roleRead, roleTenant},
-	rpc.AdminServiceListKeysProcedure:     {roleRead, roleTenant},
-	rpc.AdminServiceListRulesProcedure:    {roleRead, roleTenant},
-	rpc.AdminServiceListLimitsProcedure:   {roleRead, roleTenant},
-	rpc.AdminServiceQuotaProcedure:        {roleRead, roleTenant},
-	rpc.AdminServiceListSessionsProcedure: {roleRead},
-	rpc.AdminServiceListAuditProcedure:    {roleRead},
-	rpc.AdminServiceListTokensProcedure:   {roleRead},
+	rpc.AdminServiceWhoAmIProcedure:             {roleRead, roleRevoke, roleTenant},
+	rpc.AdminServiceStatusProcedure:             {roleRead, roleRevoke, roleTenant},
+	rpc.AdminServiceApplyProcedure:              {roleRevoke, roleTenant},
+	rpc.AdminServiceEnforceProcedure:            {roleRevoke, roleTenant},
+	rpc.AdminServiceExplainProcedure:            {roleRead, roleTenant},
+	rpc.AdminServiceGetKeyProcedure:             {roleRead, roleRevoke, roleTenant},
+	rpc.AdminServiceListTenantsProcedure:        {roleRead, roleTenant},
+	rpc.AdminServiceListKeysProcedure:           {roleRead, roleTenant},
+	rpc.AdminServiceListRulesProcedure:          {roleRead, roleTenant},
+	rpc.AdminServiceListLimitsProcedure:         {roleRead, roleTenant},
+	rpc.AdminServiceListReservedScopesProcedure: {roleRead, roleTenant},
+	rpc.AdminServiceQuotaProcedure:              {roleRead, roleTenant},
+	rpc.AdminServiceListSessionsProcedure:       {roleRead},
+	rpc.AdminServiceListAuditProcedure:          {roleRead},
+	rpc.AdminServiceListTokensProcedure:         {roleRead},
 }
 
 // A caller is whoever made a request.
@@ -169,4 +171,12 @@ func (who caller) narrow(tenant string) (string, error) {
 // maySee reports whether the caller may know of a key.
 func (who caller) maySee(key *tollgatev1.KeyInfo) bool {
 	return who.role != roleTenant || key.GetKey().GetTenant() == who.tenant
+}
+
+// redact withholds from a tenant the text of a rule for all tenants that names keys or tenants,
+// since they may be strangers.
+func (who caller) redact(rule *tollgatev1.Rule) {
+	if who.role == roleTenant && rule.GetTenant() == "" && rules.NamesAnybody(rule.GetCedar()) {
+		rule.Cedar = "// Only an operator may read this rule, because it names keys or tenants."
+	}
 }

@@ -60,7 +60,7 @@ func (s *Service) cost(c *nodev1.Command) (time.Duration, error) {
 		return 0, invalid("%w", err)
 	}
 	cost := store.Cost(c)
-	if err := s.Store.View(func(v *store.View) error { cost += v.RemovalCost(c.GetEdit(), maxCost); return nil }); err != nil {
+	if err := s.Store.View(func(v *store.View) error { cost += v.StateCost(c, maxCost); return nil }); err != nil {
 		return 0, connect.NewError(connect.CodeUnavailable, err)
 	}
 	if cost > maxCost {

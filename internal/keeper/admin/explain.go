@@ -34,6 +34,7 @@ func (s *Service) Explain(ctx context.Context, req *connect.Request[v1.ExplainRe
 		verdict, err := decide(ctx, v, key, session, callOf(req.Msg), s.Clock.Now().Wall)
 		if err == nil {
 			describe(r, v, verdict)
+			callerOf(ctx).redact(r.Rule)
 		}
 		return err
 	}))

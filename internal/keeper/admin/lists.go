@@ -118,6 +118,9 @@ func (s *Service) ListRules(ctx context.Context, req *connect.Request[v1.ListRul
 	return respond(r, s.page(ctx, req.Msg, &r.NextPageToken, func(v *store.View, p store.Page) (next []byte) {
 		r.Version = v.Head.Version
 		r.Rules, next = v.Rules(tenant, p)
+		for _, rule := range r.Rules {
+			callerOf(ctx).redact(rule)
+		}
 		return next
 	}))
 }
@@ -133,6 +136,18 @@ func (s *Service) ListLimits(ctx context.Context, req *connect.Request[v1.ListLi
 		r.Version = v.Head.Version
 		r.Limits, next = v.Limits(tenant, p)
 		return next
+	}))
+}
+
+// ListReservedScopes lists the scopes that only an operator may give.
+func (s *Service) ListReservedScopes(ctx context.Context, _ *connect.Request[v1.ListReservedScopesRequest]) (*connect.Response[v1.ListReservedScopesResponse], error) {
+	if err := s.prove(ctx); err != nil {
+		return nil, err
+	}
+	r := new(v1.ListReservedScopesResponse)
+	return respond(r, s.Store.View(func(v *store.View) error {
+		r.Scopes, r.Version = v.ReservedScopes(), v.Head.Version
+		return nil
 	}))
 }
 

@@ -21,7 +21,7 @@ type additions struct {
 func additionsRow(tenant string) []byte { return counts.row([]byte("+" + tenant)) }
 
 // additions returns the totals as they would be after some changes, made with a tenant's token.
-func (t *txn) additions(tenant string, changes []*tollgatev1.Change) (a additions) {
+func (t *txn) additions(tenant string, changes []*tollgatev1.Change, inherited inheritances) (a additions) {
 	if tenant == "" {
 		return a
 	}
@@ -35,11 +35,12 @@ func (t *txn) additions(tenant string, changes []*tollgatev1.Change) (a addition
 		if key == nil {
 			continue
 		}
-		if id, _ := ParseID(key.Id); isNew(keys.row(id)) {
+		id, _ := ParseID(key.Id)
+		if isNew(keys.row(id)) {
 			a.keys++
 		}
-		if isNew(profileName(tenant, key.Scopes)) {
-			a.scopes += profileBytes
+		if former := inherited[string(id)]; isNew(profileName(tenant, key.Scopes, former)) {
+			a.scopes += profileBytes + uint64(len(former))
 			for _, scope := range scopeSet(key.Scopes) {
 				a.scopes += scopeBytes + uint64(len(scope))
 			}

@@ -24,7 +24,7 @@ func drawCommand(t *rapid.T) *nodev1.Command {
 	tenant := rapid.SampledFrom([]string{"a", "b", "c"}).Draw(t, "tenant")
 	name := rapid.SampledFrom([]string{"", "", "", "x", "y"}).Draw(t, "id")
 	someSession := func() *nodev1.Sessions { s := n(); return session(s, s%2+1, epoch+int64(s)*minute) }
-	switch rapid.IntRange(0, 11).Draw(t, "kind") {
+	switch rapid.IntRange(0, 13).Draw(t, "kind") {
 	case 0, 1:
 		return edit(name, `{"putTenant":{"id":%q,"allowByDefault":%v}}`, tenant, n() > 1)
 	case 2, 3:
@@ -42,6 +42,10 @@ func drawCommand(t *rapid.T) *nodev1.Command {
 		return sessionBatch(someSession(), nil)
 	case 10:
 		return sessionBatch(nil, someSession())
+	case 11:
+		return edit(name, `{"putKey":{"id":%q,"tenant":%q,"replaces":%q}}`, hexID(n()), tenant, hexID(n()))
+	case 12:
+		return edit(name, `{"putRule":{"id":"r","cedar":%q}}`, fmt.Sprintf(`forbid (principal == Key::%q, action, resource);`, hexID(n())))
 	}
 	return nil
 }

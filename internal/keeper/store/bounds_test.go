@@ -81,10 +81,10 @@ func TestRemovingARuleCostsByItsText(t *testing.T) {
 	put := edit("first", `{"putRule":{"tenant":"a","id":"r","cedar":%q}}`, strings.Repeat("1,", 4000))
 	r.saves(put)
 	r.view(func(v *View) {
-		if cost := v.RemovalCost(edit("", `{"deleteRule":{"tenant":"a","id":"r"}}`).GetEdit(), time.Hour); cost < time.Millisecond {
+		if cost := v.StateCost(edit("", `{"deleteRule":{"tenant":"a","id":"r"}}`), time.Hour); cost < time.Millisecond {
 			t.Errorf("deleting it costs %v", cost)
 		}
-		if cost := v.RemovalCost(put.GetEdit(), time.Hour); cost != 0 {
+		if cost := v.StateCost(put, time.Hour); cost != 0 {
 			t.Errorf("a repeat costs %v more than the first try", cost)
 		}
 	})

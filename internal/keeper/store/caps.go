@@ -52,7 +52,7 @@ func (h holding) row() []byte { return counts.row([]byte{h.mark}, []byte(h.tenan
 
 // recount brings the counts up to changes that are about to be written, or refuses them and
 // writes nothing. Only the end counts, so a full tenant can swap one rule for another.
-func (t *txn) recount(changes []*tollgatev1.Change) Result {
+func (t *txn) recount(onlyTenant string, changes []*tollgatev1.Change) Result {
 	sizes, latest := map[holding]uint64{}, map[string]*tollgatev1.Change{}
 	for _, c := range changes {
 		tenant, _ := Subject(c)
@@ -75,7 +75,7 @@ func (t *txn) recount(changes []*tollgatev1.Change) Result {
 		}
 		latest[string(row)] = c
 	}
-	if r := overfull(changes, sizes); r.Refusal != nil {
+	if r := overfull(onlyTenant, changes, sizes); r.Refusal != nil {
 		return r
 	}
 	for h, size := range sizes {
@@ -85,13 +85,17 @@ func (t *txn) recount(changes []*tollgatev1.Change) Result {
 }
 
 // overfull blames the last change that adds to a holding which is too large.
-func overfull(changes []*tollgatev1.Change, sizes map[holding]uint64) Result {
+func overfull(onlyTenant string, changes []*tollgatev1.Change, sizes map[holding]uint64) Result {
 	for i, c := range slices.Backward(changes) {
 		tenant, _ := Subject(c)
 		for _, k := range kinds {
-			if size := sizes[holding{k, tenant}]; size > k.most && k.name(c) != "" && k.size(c) > 0 {
+			most := k.most
+			if onlyTenant != "" {
+				most -= most / 10 // or a tenant could leave no room for an operator's forbid
+			}
+			if size := sizes[holding{k, tenant}]; size > most && k.name(c) != "" && k.size(c) > 0 {
 				return refuse(Invalid, "changes[%d]: tenant %q would have %d %s, and may have %d: delete or merge some",
-					i, cmp.Or(tenant, "*"), size, k.noun, k.most)
+					i, cmp.Or(tenant, "*"), size, k.noun, most)
 			}
 		}
 	}

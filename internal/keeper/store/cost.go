@@ -52,12 +52,15 @@ func changeCost(c *tollgatev1.Change) time.Duration {
 	return rowCost + times(len(c.GetPutKey().GetScopes()), scopeCost)
 }
 
-// RemovalCost is the part of an edit's cost that only the state can tell: gates must take each rule
-// that it deletes or replaces out of every place where it is filed. It stops counting past most.
-func (v *View) RemovalCost(e *nodev1.Edit, most time.Duration) (cost time.Duration) {
-	if v.receiptIn(v.Head, editReceipt, e.Id) != nil {
+// StateCost is the part of an edit's cost that only the state can tell: gates must take each rule
+// that it deletes or replaces out of every place where it is filed, and keepers must search the
+// rules for a rotation. It stops counting past most.
+func (v *View) StateCost(command *nodev1.Command, most time.Duration) (cost time.Duration) {
+	e := command.GetEdit()
+	if v.receiptIn(v.Head, editReceipt(command.Author), e.Id) != nil {
 		return 0 // it is a repeat, and must not be refused over the rules that it put itself
 	}
+	cost = v.rotationCost(e.Changes)
 	for _, c := range e.Changes {
 		if name := ruleKind.name(c); name != "" && cost <= most {
 			tenant, _ := Subject(c)

@@ -14,7 +14,7 @@ import (
 )
 
 func (t *txn) edit(author *nodev1.Author, e *nodev1.Edit) Result {
-	if first := t.receipt(editReceipt, e.Id); first != nil {
+	if first := t.receipt(editReceipt(author), e.Id); first != nil {
 		if !bytes.Equal(first.Digest, e.Digest) {
 			return refuse(Conflict, "the id %q was used for other changes, at version %d: choose a new id", e.Id, first.Version)
 		}
@@ -23,20 +23,28 @@ func (t *txn) edit(author *nodev1.Author, e *nodev1.Edit) Result {
 	if r := t.vet(author.GetTenant(), e.Changes); r.Refusal != nil {
 		return r
 	}
-	added := t.additions(author.GetTenant(), e.Changes)
+	if r := t.vetOwnership(author.GetTenant(), e.Changes); r.Refusal != nil {
+		return r
+	}
+	inherited, r := t.inheritances(author.GetTenant(), e.Changes)
+	if r.Refusal != nil {
+		return r
+	}
+	added := t.additions(author.GetTenant(), e.Changes, inherited)
 	if r := added.overdrawn(); r.Refusal != nil {
 		return r
 	}
-	if r := t.recount(e.Changes); r.Refusal != nil {
+	if r := t.recount(author.GetTenant(), e.Changes); r.Refusal != nil {
 		return r
 	}
 	t.keepAdditions(added)
+	t.keepInheritances(inherited)
 	u := new(nodev1.Update)
 	for _, c := range e.Changes {
 		t.change(author.GetTenant(), c, u)
 	}
 	t.holder.Edit(u.Changes)
-	t.keepReceipt(editReceipt, e.Id, &nodev1.Receipt{Version: t.entry.Index, Digest: e.Digest})
+	t.keepReceipt(editReceipt(author), e.Id, &nodev1.Receipt{Version: t.entry.Index, Digest: e.Digest})
 	t.recordEdit(author, e)
 	return t.publish(u)
 }
@@ -47,7 +55,7 @@ const maxKeyReads = 1000
 
 // mustRead reports whether a change depends on what its key is now.
 func mustRead(onlyTenant string, c *tollgatev1.Change) bool {
-	return c.GetExpireKey() != nil || onlyTenant != "" && (c.GetPutKey() != nil || c.GetRevokeKey() != nil)
+	return c.GetExpireKey() != nil || c.GetPutKey().GetReplaces() != "" || onlyTenant != "" && (c.GetPutKey() != nil || c.GetRevokeKey() != nil)
 }
 
 // vet judges what only the state can tell. Each change sees those before it.
@@ -70,7 +78,7 @@ func (t *txn) vet(onlyTenant string, changes []*tollgatev1.Change) Result {
 		}
 		if mustRead(onlyTenant, c) {
 			if reads++; reads > maxKeyReads {
-				return refuse(Invalid, "changes[%d]: too large: at most %d keys can be expired at once, or changed with a tenant's token; send them in parts", i, maxKeyReads)
+				return refuse(Invalid, "changes[%d]: too large: at most %d keys can be expired or rotated at once, or changed with a tenant's token; send them in parts", i, maxKeyReads)
 			}
 			if !knownKeys[string(id)] {
 				if r := t.vetKey(onlyTenant, i, c, id); r.Refusal != nil {
@@ -139,11 +147,12 @@ func (t *txn) change(onlyTenant string, c *tollgatev1.Change, u *nodev1.Update) 
 		if !mustRead(onlyTenant, c) || !t.has(keys.row(id)) { // gates size their tables by this count
 			totals.Keys++
 		}
-		t.putKey(id, t.profile(tenant, kind.PutKey.Scopes, u), expiryOf(kind.PutKey.ExpiresAt), u)
+		former, _ := t.get(formerIDs.row(id))
+		t.putKey(id, t.profile(tenant, kind.PutKey.Scopes, former, u), expiryOf(kind.PutKey.ExpiresAt), u)
 	case *tollgatev1.Change_ExpireKey:
 		profile, old := t.profileOf(id)
 		expiry := expiryOf(kind.ExpireKey.ExpiresAt)
-		if kind.ExpireKey.KeepSooner && old != 0 && (expiry == 0 || old < expiry) {
+		if kind.ExpireKey.KeepSooner && outlasts(expiry, old) {
 			expiry = old
 		}
 		t.putKey(id, profile.GetNumber(), expiry, u)
@@ -155,9 +164,13 @@ func (t *txn) change(onlyTenant string, c *tollgatev1.Change, u *nodev1.Update) 
 	case *tollgatev1.Change_SuspendTenant, *tollgatev1.Change_ResumeTenant:
 		t.putTenant(tenant, t.Tenant(tenant).GetAllowByDefault(), c.GetSuspendTenant() != nil, u)
 	case *tollgatev1.Change_PutRule:
-		t.putChange(rules.named(tenant, kind.PutRule.Id), c, &totals.Rules, u)
+		t.putChange(rules.named(tenant, kind.PutRule.Id), signed(c, onlyTenant != ""), &totals.Rules, u)
 	case *tollgatev1.Change_DeleteRule:
 		t.deleteChange(rules.named(tenant, kind.DeleteRule.Id), c, &totals.Rules, u)
+	case *tollgatev1.Change_ReserveScope:
+		t.set(reservations.row([]byte(kind.ReserveScope.Scope)), nil)
+	case *tollgatev1.Change_ReleaseScope:
+		t.delete(reservations.row([]byte(kind.ReleaseScope.Scope)))
 	case *tollgatev1.Change_PutLimit:
 		t.putChange(limits.named(tenant, kind.PutLimit.Name), c, &totals.Limits, u)
 	case *tollgatev1.Change_DeleteLimit:
@@ -205,14 +218,15 @@ func appendKey(k *nodev1.Keys, id []byte, profile, expiry uint32) {
 }
 
 // profile returns the number of a profile. If it is new, it is added to u.
-func (t *txn) profile(tenant string, scopes []string, u *nodev1.Update) uint32 {
-	if n := t.ProfileNumber(tenant, scopes); n != 0 {
-		return n
+func (t *txn) profile(tenant string, scopes []string, former []byte, u *nodev1.Update) uint32 {
+	name := profileName(tenant, scopes, former)
+	if n, found := t.get(name); found {
+		return uint32(numberIn(n))
 	}
 	t.head.Profiles++
-	p := &nodev1.Profile{Number: t.head.Profiles, Tenant: tenant, Scopes: scopeSet(scopes)}
+	p := &nodev1.Profile{Number: t.head.Profiles, Tenant: tenant, Scopes: scopeSet(scopes), FormerIds: former}
 	t.put(profiles.row(number(p.Number)), p)
-	t.set(profileName(tenant, scopes), number(p.Number))
+	t.set(name, number(p.Number))
 	u.Profiles = append(u.Profiles, p)
 	return p.Number
 }

@@ -37,14 +37,14 @@ func (t *txn) importKeys(author *nodev1.Author, batch *nodev1.Import) Result {
 	u := &nodev1.Update{Keys: &nodev1.Keys{Ids: k.Ids[skip*idSize:], Profiles: k.Profiles[skip:], Expiries: k.Expiries[skip:]}}
 	fresh := make([]uint32, len(batch.Fresh))
 	for i, p := range batch.Fresh {
-		fresh[i] = t.profile(p.Tenant, p.Scopes, u)
+		fresh[i] = t.profile(p.Tenant, p.Scopes, nil, u)
 	}
 	for i, p := range u.Keys.Profiles {
 		if p > batch.Known {
 			u.Keys.Profiles[i] = fresh[p-batch.Known-1]
 		}
 	}
-	t.putKeys(u.Keys)
+	t.putKeys(u)
 
 	next := &nodev1.Receipt{Version: t.entry.Index, Saved: batch.Offset + n, Round: batch.Round, Digest: batch.Digest}
 	t.keepReceipt(importReceipt, batch.Id, next)
@@ -75,12 +75,14 @@ func (t *txn) vetImport(batch *nodev1.Import) Result {
 }
 
 // putKeys writes keys in order of id, which Pebble's skip lists take much faster.
-func (t *txn) putKeys(k *nodev1.Keys) {
+func (t *txn) putKeys(u *nodev1.Update) {
+	k := u.Keys
 	order := make([]uint64, len(k.Profiles)) // the start of an id, then its place, so that the last mention wins
 	for i := range order {
 		order[i] = numberIn(idAt(k.Ids, i))>>32<<32 | uint64(i)
 	}
 	slices.Sort(order)
+	t.keepFormerIDs(u, order)
 	key, value := keys.row(), []byte(nil)
 	for _, o := range order {
 		i := int(uint32(o))

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
@@ -69,16 +70,35 @@ func (v *View) Limits(tenant string, p Page) ([]*tollgatev1.Limit, []byte) {
 // Keys lists a tenant's keys, or all if tenant is empty. There is no index by tenant, which
 // would double the cost of every key to speed up something rare.
 func (v *View) Keys(tenant string, p Page) ([]*tollgatev1.KeyInfo, []byte) {
+	return v.keysWithin(tenant, p, scanBytes)
+}
+
+// keysWithin walks past other tenants' keys, so it must not use the next row as the page's token, as
+// other lists do. The token is either a key of the list, or the first byte of an id and no more.
+func (v *View) keysWithin(tenant string, p Page, mostScanned int) (found []*tollgatev1.KeyInfo, next []byte) {
 	wanted := v.profilesOf(tenant)
 	if tenant != "" && len(wanted) == 0 {
 		return nil, nil
 	}
-	return list(v, keys.row(), p, func(key, value []byte) *tollgatev1.KeyInfo {
-		if profile, _ := keyValueIn(value); tenant != "" && !wanted[profile] {
-			return nil
+	scanned, size, first := 0, 0, byte(0)
+	for key, value := range v.between(keys.row(p.From), after(keys.row())) {
+		id := key[1:]
+		if scanned >= mostScanned && id[0] != first {
+			return found, []byte{first + 1}
 		}
-		return v.Key(key[1:])
-	})
+		scanned += len(key) + len(value)
+		first = id[0]
+		if profile, _ := keyValueIn(value); tenant != "" && !wanted[profile] {
+			continue
+		}
+		if len(found) >= p.Size || size >= pageBytes {
+			return found, slices.Clone(id)
+		}
+		info := v.Key(id)
+		found = append(found, info)
+		size += proto.Size(info)
+	}
+	return found, nil
 }
 
 // profilesOf returns the numbers of a tenant's profiles.

@@ -11,11 +11,17 @@ import (
 // it was written, as it does when a cluster is founded or returns from an outage.
 const generationSpan = 24 * time.Hour
 
-// The ids of edits and of imports do not clash.
-const (
-	editReceipt   = "e"
-	importReceipt = "i"
-)
+// importReceipt and editReceipt are the kinds of receipt, whose ids do not clash.
+const importReceipt = "i"
+
+// editReceipt gives each tenant's tokens ids of their own. Otherwise a tenant could find out
+// which ids others have used, and use up those that an operator's script is about to.
+func editReceipt(author *nodev1.Author) string {
+	if tenant := author.GetTenant(); tenant != "" {
+		return "t" + tenant + "\x00"
+	}
+	return "e"
+}
 
 func (t *txn) receipt(kind, id string) *nodev1.Receipt { return t.receiptIn(t.head, kind, id) }
 

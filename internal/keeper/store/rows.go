@@ -24,18 +24,20 @@ const (
 	auditAccounts table = 'A' // account → AuditAccount; and account, version → the size of that record
 	auditDetails  table = 'd' // version → AuditDetail, compressed
 	ledger        table = 'e' // as package escrow has it
+	formerIDs     table = 'f' // key id → the ids of keys that it replaced, as in its profile; only if there are any
 	keys          table = 'k' // key id → profile number and expiry, as varints
 	limits        table = 'l' // tenant, 0, name → version, Change
 	minutes       table = 'm' // minute → how many sessions expire in it
 	counts        table = 'n' // a kind's mark, tenant → how much it has; or '+', tenant → what its tokens have added
 	profiles      table = 'p' // number → Profile
-	profileNames  table = 'P' // tenant, 0, hash of scopes → number
+	profileNames  table = 'P' // tenant, 0, hash of scopes and former ids → number
 	receipts      table = 'q' // generation, hash of id → Receipt
 	rules         table = 'r' // tenant, 0, id → version, Change
 	sessions      table = 's' // expiry, session id → key id
 	tenants       table = 't' // tenant → version, Change
 	tokens        table = 'u' // hash → Token
 	tokenNames    table = 'U' // name → hash
+	reservations  table = 'v' // a reserved scope → nothing
 	revocations   table = 'x' // key id → nothing; apart from keys, so that putting one needs no read
 	endOfTables   table = 0x7f
 )
@@ -97,10 +99,13 @@ func keyValueIn(b []byte) (profile, expiry uint32) {
 // scopeSet puts scopes in the one order in which profiles hold them.
 func scopeSet(scopes []string) []string { return slices.Compact(slices.Sorted(slices.Values(scopes))) }
 
-func profileName(tenant string, scopes []string) []byte {
+func profileName(tenant string, scopes []string, former []byte) []byte {
 	var all []byte
 	for _, scope := range scopeSet(scopes) {
 		all = append(binary.AppendUvarint(all, uint64(len(scope))), scope...)
+	}
+	if len(former) > 0 {
+		all = append(append(all, 0), former...) // no scope is empty, so the zero ends them
 	}
 	return profileNames.named(tenant, string(hash(string(all))))
 }
@@ -144,9 +149,9 @@ func (r *reader) decode(value []byte, m proto.Message) {
 	}
 }
 
-// ProfileNumber returns the number of a profile, or zero if no key has had it.
+// ProfileNumber returns the number of a profile with no former ids, or zero if no key has had it.
 func (r *reader) ProfileNumber(tenant string, scopes []string) uint32 {
-	value, _ := r.get(profileName(tenant, scopes))
+	value, _ := r.get(profileName(tenant, scopes, nil))
 	return uint32(numberIn(value))
 }
 
@@ -166,6 +171,12 @@ func (r *reader) profileOf(id []byte) (*nodev1.Profile, uint32) {
 func (r *reader) Tenant(id string) *tollgatev1.Tenant {
 	value, _ := r.get(tenants.row([]byte(id)))
 	return r.change(value).GetPutTenant()
+}
+
+// Rule returns a rule, or nil.
+func (r *reader) Rule(tenant, id string) *tollgatev1.Rule {
+	value, _ := r.get(rules.named(tenant, id))
+	return r.change(value).GetPutRule()
 }
 
 // change reads the row of a tenant, a rule or a limit, past the version that put it.

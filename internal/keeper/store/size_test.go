@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -68,4 +69,32 @@ func BenchmarkSize(b *testing.B) {
 		must(b, other.InstallSnapshot())
 	})
 	b.ReportMetric(float64(r.DiskBytes())/(1<<20), "MiB/disk")
+}
+
+// BenchmarkRotation rotates a key of a tenant with many rules, and reports what Cost expects beside what it takes.
+func BenchmarkRotation(b *testing.B) {
+	for name, c := range map[string]struct {
+		rules int
+		cedar string
+	}{
+		"ordinary": {10, fmt.Sprintf(`forbid (principal == Key::%q, action, resource);`, hexID(-1))},
+		"most":     {100_000, fmt.Sprintf(`%-160s`, fmt.Sprintf(`forbid (principal == Key::%q, action, resource);`, hexID(-1)))},
+		"ids":      {1000, strings.Repeat(fmt.Sprintf("%q", hexID(0)), 480)},
+		"escapes":  {1000, strings.Repeat(`"`+strings.Repeat(`\x61`, 32), 127)},
+		"quotes":   {1000, strings.Repeat(`"`, 16<<10)},
+	} {
+		b.Run(name, func(b *testing.B) {
+			r := open(b, vfs.NewMem())
+			r.saves(keyed(`{"putTenant":{"id":"a"}}, {"putKey":{"id":"K0","tenant":"a"}}`))
+			for n := range c.rules {
+				r.saves(edit("", `{"putRule":{"tenant":"a","id":"%d","cedar":%q}}`, n, c.cedar))
+			}
+			for b.Loop() {
+				r.saves(rotation(0, 1))
+			}
+			r.view(func(v *View) {
+				b.ReportMetric(float64(Cost(rotation(0, 1))+v.StateCost(rotation(0, 1), time.Hour)), "expected-ns/op")
+			})
+		})
+	}
 }

@@ -117,6 +117,9 @@ func (v *View) Key(id []byte) *tollgatev1.KeyInfo {
 		Key:     &tollgatev1.Key{Id: hex.EncodeToString(id), Tenant: profile.GetTenant(), Scopes: profile.GetScopes()},
 		Revoked: v.has(revocations.row(id)),
 	}
+	for former := range slices.Chunk(profile.GetFormerIds(), idSize) {
+		info.InheritsFrom = append(info.InheritsFrom, hex.EncodeToString(former))
+	}
 	if expiry != 0 {
 		info.Key.ExpiresAt = &timestamppb.Timestamp{Seconds: int64(expiry)}
 	}
@@ -124,12 +127,6 @@ func (v *View) Key(id []byte) *tollgatev1.KeyInfo {
 		return nil
 	}
 	return info
-}
-
-// Rule returns a rule, or nil.
-func (v *View) Rule(tenant, id string) *tollgatev1.Rule {
-	value, _ := v.get(rules.named(tenant, id))
-	return v.change(value).GetPutRule()
 }
 
 // Limit returns a limit, or nil.

@@ -29,17 +29,18 @@ func (m Method) String() string { return Methods[m] }
 
 // Facts are all that a rule can see of a call.
 type Facts struct {
-	Key       [16]byte
-	Tenant    string
-	Scopes    []string // sorted
-	Method    Method
-	Path      string // begins with a slash
-	Depth     int64
-	Tags      []Tag
-	IP        netip.Addr // valid, with no zone
-	Session   bool
-	HasAmount bool
-	Amount    int64
+	Key        [16]byte
+	FormerKeys string // the ids, 16 bytes each, of replaced keys whose rules and limits bind this one too
+	Tenant     string
+	Scopes     []string // sorted
+	Method     Method
+	Path       string // begins with a slash
+	Depth      int64
+	Tags       []Tag
+	IP         netip.Addr // valid, with no zone
+	Session    bool
+	HasAmount  bool
+	Amount     int64
 
 	stack []int64 // working space for arithmetic
 }
@@ -58,6 +59,16 @@ func (f *Facts) text(name string) (value string, ok bool) {
 		}
 	}
 	return "", false
+}
+
+// IsKey reports whether a rule or a limit that names an id, given as 16 bytes, names the call's key.
+func (f *Facts) IsKey(id string) bool {
+	for rest := f.FormerKeys; len(rest) >= len(f.Key); rest = rest[len(f.Key):] {
+		if rest[:len(f.Key)] == id {
+			return true
+		}
+	}
+	return string(f.Key[:]) == id
 }
 
 func (f *Facts) hasScope(scope string) bool {

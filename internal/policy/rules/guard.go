@@ -163,6 +163,9 @@ func (s shape) derive(f *Facts, probe func(guard)) {
 		probe(unguarded)
 	case byKey:
 		probe(newGuard(byKey, 0, string(f.Key[:])))
+		for rest := f.FormerKeys; len(rest) >= len(f.Key); rest = rest[len(f.Key):] {
+			probe(newGuard(byKey, 0, rest[:len(f.Key)]))
+		}
 	case byTenant:
 		probe(newGuard(byTenant, 0, f.Tenant))
 	case byScope:

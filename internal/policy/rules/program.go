@@ -161,7 +161,7 @@ func (o op) holds(f *Facts, tag, arg string) bool {
 	case opMethod:
 		return f.Method == Method(arg[0])
 	case opKey:
-		return string(f.Key[:]) == arg
+		return f.IsKey(arg)
 	case opTenant:
 		return f.Tenant == arg
 	case opScope:

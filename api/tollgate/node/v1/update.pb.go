@@ -139,10 +139,12 @@ func (x *Update) GetLimitVersions() []uint64 {
 
 // Profile is what many keys have in common. Numbers are dense, begin at 1 and are never reused.
 type Profile struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Number        uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	Tenant        string                 `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Scopes        []string               `protobuf:"bytes,3,rep,name=scopes,proto3" json:"scopes,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Number uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Tenant string                 `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Scopes []string               `protobuf:"bytes,3,rep,name=scopes,proto3" json:"scopes,omitempty"`
+	// Ids of replaced keys, 16 bytes each. A rule or a limit that names one binds these keys too.
+	FormerIds     []byte `protobuf:"bytes,4,opt,name=former_ids,json=formerIds,proto3" json:"former_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -194,6 +196,13 @@ func (x *Profile) GetTenant() string {
 func (x *Profile) GetScopes() []string {
 	if x != nil {
 		return x.Scopes
+	}
+	return nil
+}
+
+func (x *Profile) GetFormerIds() []byte {
+	if x != nil {
+		return x.FormerIds
 	}
 	return nil
 }
@@ -339,11 +348,13 @@ const file_tollgate_node_v1_update_proto_rawDesc = "" +
 	"\arevoked\x18\x06 \x01(\fR\arevoked\x124\n" +
 	"\astarted\x18\a \x01(\v2\x1a.tollgate.node.v1.SessionsR\astarted\x12\x14\n" +
 	"\x05ended\x18\b \x01(\fR\x05ended\x12%\n" +
-	"\x0elimit_versions\x18\t \x03(\x04R\rlimitVersions\"Q\n" +
+	"\x0elimit_versions\x18\t \x03(\x04R\rlimitVersions\"p\n" +
 	"\aProfile\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x16\n" +
-	"\x06scopes\x18\x03 \x03(\tR\x06scopes\"P\n" +
+	"\x06scopes\x18\x03 \x03(\tR\x06scopes\x12\x1d\n" +
+	"\n" +
+	"former_ids\x18\x04 \x01(\fR\tformerIds\"P\n" +
 	"\x04Keys\x12\x10\n" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\x12\x1a\n" +
 	"\bprofiles\x18\x02 \x03(\rR\bprofiles\x12\x1a\n" +

@@ -54,6 +54,9 @@ const (
 	AdminServiceListRulesProcedure = "/tollgate.v1.AdminService/ListRules"
 	// AdminServiceListLimitsProcedure is the fully-qualified name of the AdminService's ListLimits RPC.
 	AdminServiceListLimitsProcedure = "/tollgate.v1.AdminService/ListLimits"
+	// AdminServiceListReservedScopesProcedure is the fully-qualified name of the AdminService's
+	// ListReservedScopes RPC.
+	AdminServiceListReservedScopesProcedure = "/tollgate.v1.AdminService/ListReservedScopes"
 	// AdminServiceListSessionsProcedure is the fully-qualified name of the AdminService's ListSessions
 	// RPC.
 	AdminServiceListSessionsProcedure = "/tollgate.v1.AdminService/ListSessions"
@@ -103,6 +106,7 @@ type AdminServiceClient interface {
 	GetKey(context.Context, *connect.Request[v1.GetKeyRequest]) (*connect.Response[v1.GetKeyResponse], error)
 	ListRules(context.Context, *connect.Request[v1.ListRulesRequest]) (*connect.Response[v1.ListRulesResponse], error)
 	ListLimits(context.Context, *connect.Request[v1.ListLimitsRequest]) (*connect.Response[v1.ListLimitsResponse], error)
+	ListReservedScopes(context.Context, *connect.Request[v1.ListReservedScopesRequest]) (*connect.Response[v1.ListReservedScopesResponse], error)
 	ListSessions(context.Context, *connect.Request[v1.ListSessionsRequest]) (*connect.Response[v1.ListSessionsResponse], error)
 	// Quota tells where the units of a tenant's current windows are. It asks every region for fresh
 	// figures and waits about a second for them.
@@ -199,6 +203,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("ListLimits")),
 			connect.WithClientOptions(opts...),
 		),
+		listReservedScopes: connect.NewClient[v1.ListReservedScopesRequest, v1.ListReservedScopesResponse](
+			httpClient,
+			baseURL+AdminServiceListReservedScopesProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("ListReservedScopes")),
+			connect.WithClientOptions(opts...),
+		),
 		listSessions: connect.NewClient[v1.ListSessionsRequest, v1.ListSessionsResponse](
 			httpClient,
 			baseURL+AdminServiceListSessionsProcedure,
@@ -276,28 +286,29 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 
 // adminServiceClient implements AdminServiceClient.
 type adminServiceClient struct {
-	apply         *connect.Client[v1.ApplyRequest, v1.ApplyResponse]
-	_import       *connect.Client[v1.ImportRequest, v1.ImportResponse]
-	enforce       *connect.Client[v1.EnforceRequest, v1.EnforceResponse]
-	explain       *connect.Client[v1.ExplainRequest, v1.ExplainResponse]
-	status        *connect.Client[v1.StatusRequest, v1.StatusResponse]
-	listTenants   *connect.Client[v1.ListTenantsRequest, v1.ListTenantsResponse]
-	listKeys      *connect.Client[v1.ListKeysRequest, v1.ListKeysResponse]
-	getKey        *connect.Client[v1.GetKeyRequest, v1.GetKeyResponse]
-	listRules     *connect.Client[v1.ListRulesRequest, v1.ListRulesResponse]
-	listLimits    *connect.Client[v1.ListLimitsRequest, v1.ListLimitsResponse]
-	listSessions  *connect.Client[v1.ListSessionsRequest, v1.ListSessionsResponse]
-	quota         *connect.Client[v1.QuotaRequest, v1.QuotaResponse]
-	listAudit     *connect.Client[v1.ListAuditRequest, v1.ListAuditResponse]
-	createToken   *connect.Client[v1.CreateTokenRequest, v1.CreateTokenResponse]
-	revokeToken   *connect.Client[v1.RevokeTokenRequest, v1.RevokeTokenResponse]
-	listTokens    *connect.Client[v1.ListTokensRequest, v1.ListTokensResponse]
-	whoAmI        *connect.Client[v1.WhoAmIRequest, v1.WhoAmIResponse]
-	addMember     *connect.Client[v1.AddMemberRequest, v1.AddMemberResponse]
-	promoteMember *connect.Client[v1.PromoteMemberRequest, v1.PromoteMemberResponse]
-	removeMember  *connect.Client[v1.RemoveMemberRequest, v1.RemoveMemberResponse]
-	vouch         *connect.Client[v1.VouchRequest, v1.VouchResponse]
-	backup        *connect.Client[v1.BackupRequest, v1.BackupResponse]
+	apply              *connect.Client[v1.ApplyRequest, v1.ApplyResponse]
+	_import            *connect.Client[v1.ImportRequest, v1.ImportResponse]
+	enforce            *connect.Client[v1.EnforceRequest, v1.EnforceResponse]
+	explain            *connect.Client[v1.ExplainRequest, v1.ExplainResponse]
+	status             *connect.Client[v1.StatusRequest, v1.StatusResponse]
+	listTenants        *connect.Client[v1.ListTenantsRequest, v1.ListTenantsResponse]
+	listKeys           *connect.Client[v1.ListKeysRequest, v1.ListKeysResponse]
+	getKey             *connect.Client[v1.GetKeyRequest, v1.GetKeyResponse]
+	listRules          *connect.Client[v1.ListRulesRequest, v1.ListRulesResponse]
+	listLimits         *connect.Client[v1.ListLimitsRequest, v1.ListLimitsResponse]
+	listReservedScopes *connect.Client[v1.ListReservedScopesRequest, v1.ListReservedScopesResponse]
+	listSessions       *connect.Client[v1.ListSessionsRequest, v1.ListSessionsResponse]
+	quota              *connect.Client[v1.QuotaRequest, v1.QuotaResponse]
+	listAudit          *connect.Client[v1.ListAuditRequest, v1.ListAuditResponse]
+	createToken        *connect.Client[v1.CreateTokenRequest, v1.CreateTokenResponse]
+	revokeToken        *connect.Client[v1.RevokeTokenRequest, v1.RevokeTokenResponse]
+	listTokens         *connect.Client[v1.ListTokensRequest, v1.ListTokensResponse]
+	whoAmI             *connect.Client[v1.WhoAmIRequest, v1.WhoAmIResponse]
+	addMember          *connect.Client[v1.AddMemberRequest, v1.AddMemberResponse]
+	promoteMember      *connect.Client[v1.PromoteMemberRequest, v1.PromoteMemberResponse]
+	removeMember       *connect.Client[v1.RemoveMemberRequest, v1.RemoveMemberResponse]
+	vouch              *connect.Client[v1.VouchRequest, v1.VouchResponse]
+	backup             *connect.Client[v1.BackupRequest, v1.BackupResponse]
 }
 
 // Apply calls tollgate.v1.AdminService.Apply.
@@ -348,6 +359,11 @@ func (c *adminServiceClient) ListRules(ctx context.Context, req *connect.Request
 // ListLimits calls tollgate.v1.AdminService.ListLimits.
 func (c *adminServiceClient) ListLimits(ctx context.Context, req *connect.Request[v1.ListLimitsRequest]) (*connect.Response[v1.ListLimitsResponse], error) {
 	return c.listLimits.CallUnary(ctx, req)
+}
+
+// ListReservedScopes calls tollgate.v1.AdminService.ListReservedScopes.
+func (c *adminServiceClient) ListReservedScopes(ctx context.Context, req *connect.Request[v1.ListReservedScopesRequest]) (*connect.Response[v1.ListReservedScopesResponse], error) {
+	return c.listReservedScopes.CallUnary(ctx, req)
 }
 
 // ListSessions calls tollgate.v1.AdminService.ListSessions.
@@ -428,6 +444,7 @@ type AdminServiceHandler interface {
 	GetKey(context.Context, *connect.Request[v1.GetKeyRequest]) (*connect.Response[v1.GetKeyResponse], error)
 	ListRules(context.Context, *connect.Request[v1.ListRulesRequest]) (*connect.Response[v1.ListRulesResponse], error)
 	ListLimits(context.Context, *connect.Request[v1.ListLimitsRequest]) (*connect.Response[v1.ListLimitsResponse], error)
+	ListReservedScopes(context.Context, *connect.Request[v1.ListReservedScopesRequest]) (*connect.Response[v1.ListReservedScopesResponse], error)
 	ListSessions(context.Context, *connect.Request[v1.ListSessionsRequest]) (*connect.Response[v1.ListSessionsResponse], error)
 	// Quota tells where the units of a tenant's current windows are. It asks every region for fresh
 	// figures and waits about a second for them.
@@ -518,6 +535,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		AdminServiceListLimitsProcedure,
 		svc.ListLimits,
 		connect.WithSchema(adminServiceMethods.ByName("ListLimits")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceListReservedScopesHandler := connect.NewUnaryHandler(
+		AdminServiceListReservedScopesProcedure,
+		svc.ListReservedScopes,
+		connect.WithSchema(adminServiceMethods.ByName("ListReservedScopes")),
 		connect.WithHandlerOptions(opts...),
 	)
 	adminServiceListSessionsHandler := connect.NewUnaryHandler(
@@ -614,6 +637,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceListRulesHandler.ServeHTTP(w, r)
 		case AdminServiceListLimitsProcedure:
 			adminServiceListLimitsHandler.ServeHTTP(w, r)
+		case AdminServiceListReservedScopesProcedure:
+			adminServiceListReservedScopesHandler.ServeHTTP(w, r)
 		case AdminServiceListSessionsProcedure:
 			adminServiceListSessionsHandler.ServeHTTP(w, r)
 		case AdminServiceQuotaProcedure:
@@ -685,6 +710,10 @@ func (UnimplementedAdminServiceHandler) ListRules(context.Context, *connect.Requ
 
 func (UnimplementedAdminServiceHandler) ListLimits(context.Context, *connect.Request[v1.ListLimitsRequest]) (*connect.Response[v1.ListLimitsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tollgate.v1.AdminService.ListLimits is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) ListReservedScopes(context.Context, *connect.Request[v1.ListReservedScopesRequest]) (*connect.Response[v1.ListReservedScopesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tollgate.v1.AdminService.ListReservedScopes is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) ListSessions(context.Context, *connect.Request[v1.ListSessionsRequest]) (*connect.Response[v1.ListSessionsResponse], error) {

@@ -1,0 +1,64 @@
+package rules
+
+import (
+	"encoding/hex"
+	"iter"
+	"regexp"
+	"strings"
+	"unicode/utf8"
+)
+
+// KeysNamed yields every string in a rule's text that spells a key's id. It does not parse the rule,
+// so that a keeper can search all of a tenant's rules in the time that a rotation may take.
+func KeysNamed(text string) iter.Seq[[16]byte] {
+	return func(yield func([16]byte) bool) {
+		_, rest, _ := strings.Cut(text, `"`)
+		for len(rest) > idDigits {
+			// No id begins before a quote that is this near, so a text of quotes takes no longer than another.
+			if near := strings.LastIndexByte(rest[:idDigits], '"'); near >= 0 {
+				rest = rest[near+1:]
+				continue
+			}
+			var quoted string
+			quoted, rest, _ = strings.Cut(rest, `"`)
+			if id, ok := spelledID(quoted); ok && !yield(id) {
+				return
+			}
+		}
+	}
+}
+
+const idDigits = 32
+
+// spelledID reads 32 hex digits, any of which may be written as an escape such as \x61 or \u{61}.
+func spelledID(s string) (id [16]byte, ok bool) {
+	if len(s) == idDigits {
+		_, err := hex.Decode(id[:], []byte(s))
+		return id, err == nil
+	} else if !strings.Contains(s, `\`) {
+		return id, false
+	}
+	var digits [idDigits]byte
+	for i := range digits {
+		if s == "" {
+			return id, false
+		}
+		r, rest := rune(s[0]), s[1:]
+		if r == '\\' {
+			if r, rest, ok = unescape(rest); !ok || r >= utf8.RuneSelf {
+				return id, false
+			}
+		}
+		digits[i], s = byte(r), rest
+	}
+	if s != "" {
+		return id, false
+	}
+	_, err := hex.Decode(id[:], digits[:])
+	return id, err == nil
+}
+
+var entityLiteral = regexp.MustCompile(`(Key|Tenant)(\s|//.*)*::`)
+
+// NamesAnybody reports whether a rule's text names a key or a tenant.
+func NamesAnybody(text string) bool { return entityLiteral.MatchString(text) }
