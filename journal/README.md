@@ -23,6 +23,7 @@ Start with [the proof](proof.md), [the restart rule](restart.md) and [escrow](es
 | [keepers-time](keepers-time.md) | The ledger as pages, and what else a keeper spends its time on |
 | [operator](operator.md) | A command and a console that say no more than is known |
 | [audit-trail](audit-trail.md) | An audit trail that holds every change, and imports that finish |
+| [tenant-tokens](tenant-tokens.md) | What a tenant's token can undo, and what it can learn |
 
 | Gates | |
 |---|---|

@@ -156,10 +156,10 @@ func (t *txn) keepFormerIDs(u *nodev1.Update, order []uint64) {
 	t.check(it.Close())
 }
 
-// What it takes to search one rule or limit for the ids that it names.
+// What it takes to search one rule or limit for the ids that it names, at worst: see BenchmarkRotation.
 const (
-	searchRowCost  = time.Microsecond
-	searchByteCost = 2 * time.Nanosecond
+	searchRowCost  = 300 * time.Nanosecond
+	searchByteCost = 6 * time.Nanosecond
 )
 
 // rotationCost estimates the reads and the search that the rotations of an edit need.

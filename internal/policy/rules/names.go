@@ -44,7 +44,7 @@ func spelledID(s string) (id [16]byte, ok bool) {
 			return id, false
 		}
 		r, rest := rune(s[0]), s[1:]
-		if r == '\\' {
+		if r == '\\' && rest != "" {
 			if r, rest, ok = unescape(rest); !ok || r >= utf8.RuneSelf {
 				return id, false
 			}

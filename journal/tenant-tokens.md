@@ -1,0 +1,59 @@
+# What a tenant's token can undo, and what it can learn
+
+**Decision (stands).** A rule records whether a tenant wrote it, and a tenant's token can change only such rules. Operators can
+reserve scopes. A key that replaces another gets *former ids*, and rules and limits that name one of those bind it too. A page token
+names only a row that its reader may see.
+
+## The problem
+
+With a tenant's token, a review deleted a forbid that the operator had put on that tenant. It shed a per-key limit and a forbid by
+rotating the key, and gave itself a scope that a rule for all tenants trusted. It also read 200 of 200 strangers' key ids in 4 s, because `ListKeys`
+gave the next row's id as its page token.
+
+## Following a key through a rotation
+
+These options were reasoned about, and only the last was built.
+
+| Option | What goes wrong |
+|---|---|
+| Rewrite the rules and limits to name the new key | Both keys must be bound during the grace period, and the next `tollgate apply` puts the old id back. |
+| Show rules the first key's id, for all of its successors | A forbid that names the id in today's decision log would not match. |
+| Give every key all of its predecessors | A key that is rotated daily costs a gate a thousand look-ups for each call after three years. |
+| **Give a key those predecessors that a rule or a limit names** | Chosen. Keepers must search the rules during a rotation. |
+
+Former ids live in the key's profile, beside its scopes, so a gate's row for a key is as small as before and a call touches no more memory.
+The limit is not rewritten, so it keeps what it has spent with no help from quota. An import or a `putKey` overwrites a key without reading it, and
+would have dropped the former ids. So they are also kept in a small table of their own, which both consult.
+
+The search runs as the edit is applied. If the keeper that took the request did it beforehand, a forbid saved in between would be missed.
+`BenchmarkRotation`, on a shared machine:
+
+| The tenant's rules | Decoding each rule, and splitting at every quote | Searching the raw row, and skipping near quotes |
+|---|---|---|
+| 10 ordinary ones | 0.10 ms | 0.09 ms |
+| 100,000, of 16 MB | 148 ms | 37 ms |
+| 16 MB of quotes | 179 ms | 9 ms |
+| 16 MB of ids, written as escapes | not measured | 96 ms |
+
+The edit is charged for the worst of these, so the admin queue paces it. An index of the ids that rules name would make it constant. It was left out
+because older states would have to be migrated to it, and one rule can name hundreds of ids.
+
+*A bug on the way:* the search splits the text at quotes, so a piece can end in the backslash of `\"`, and reading that escape ran off its end. It would have
+stopped every keeper at the same entry. `FuzzKeysNamed` now holds the search to the compiler.
+
+## Reserved scopes
+
+The first idea was to let a tenant rotate a key that has a reserved scope. But a rotation need not end the old key, so the tenant could make copies
+that outlive the operator's expiry or revocation. Now a tenant can only revoke such a key, or make it expire sooner.
+
+Two smaller ways round an operator came up. A tenant could fill its room for rules, so that no forbid could be added; it now gets nine tenths. And it could
+write the operator's rule first, so that `tollgate apply` saw no difference and left the rule the tenant's; the author is now part of the difference.
+
+## Leaks
+
+An index of keys by tenant would cure the page token too, and make the list fast. But it doubles the rows of every import and every copy between keepers, and
+needs a migration, so it is a decision about speed and was left for that work. The token is now the tenant's own next key or, if the walk
+runs out of budget first, one byte of an id.
+
+The other lists stay within the tenant's own rows. Reading the rest of the API found two more leaks. Tenants could read rules for all tenants that name
+strangers. Request ids were also shared, so a tenant could learn which ones had been used, or use up one that an operator's script was about to send.
