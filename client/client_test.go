@@ -106,9 +106,9 @@ func middleware(w world, c *client.Client) {
 	}
 }
 
-// One tenant's calls outlast the client's patience, as they wait their turn. The gate is not silent, and the stream stays.
+// One tenant's calls wait their turn until some are shed. The stream stays, and carries the other tenant's calls.
 func TestAlone_ACostlyNeighbourDoesNotEndTheStream(t *testing.T) {
-	// A gate gives costly calls half of its cores. With 32, it keeps up with the loop below, and none has to wait.
+	// A gate gives costly calls a share of its cores, and with 32 could keep up with the loop below.
 	w, _ := up(t, cluster.Options{Env: []string{"GOMAXPROCS=2"}})
 	costly := client.Call{Key: "costly", Method: "GET", URI: "/" + strings.Repeat("a", 8000), IP: call.IP}
 	changes := `{"putTenant": {"id": "costly"}}, {"putKey": {"tenant": "costly", "id": "` + policy.HashKey([]byte(costly.Key)).String() + `"}}`
@@ -125,17 +125,18 @@ func TestAlone_ACostlyNeighbourDoesNotEndTheStream(t *testing.T) {
 	}
 	var callers sync.WaitGroup
 	defer callers.Wait()
-	var shed atomic.Bool
-	for deadline := time.Now().Add(20 * time.Second); !shed.Load() && !w.Failed(); time.Sleep(time.Millisecond) {
+	const enough = 200
+	var shed atomic.Int32
+	for deadline := time.Now().Add(20 * time.Second); shed.Load() < enough && !w.Failed(); time.Sleep(time.Millisecond) {
 		callers.Go(func() {
 			if a, err := c.Check(w.Context(), costly); err != nil {
 				w.Error("a costly call was lost:", err)
 			} else if a.Reason == batch.Overloaded {
-				shed.Store(true)
+				shed.Add(1)
 			}
 		})
 		if w.want(c, call, batch.Allowed); time.Now().After(deadline) {
-			w.Error("no costly call waited out its second")
+			w.Errorf("only %d costly calls were shed", shed.Load())
 		}
 	}
 	for range 100 { // while the last of them wait

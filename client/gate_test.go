@@ -1,0 +1,47 @@
+package client
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tollgate/tollgate/client/batch"
+)
+
+// A gate may answer one tenant's costly call late. It is silent only if it answers nothing that was sent afterwards.
+func TestALateAnswerIsNotSilence(t *testing.T) {
+	const patience = time.Second
+	for name, c := range map[string]struct {
+		answered []uint64 // of three calls
+		waits    time.Duration
+	}{
+		"no call is answered":           {nil, patience},
+		"only an earlier call is":       {[]uint64{1}, patience},
+		"a later call is":               {[]uint64{1, 3}, patience + longestAside},
+		"a later call is, and is first": {[]uint64{3, 1}, patience + longestAside},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				stream := &conn{ctx: t.Context(), patience: patience, pending: map[uint64]pending{}}
+				for range 3 {
+					if _, err := stream.queue(new(batch.Call)); err != nil {
+						t.Fatal(err)
+					}
+				}
+				for _, id := range c.answered {
+					if err := stream.deliver(batch.AppendAnswer(nil, &batch.Answer{ID: id, Reason: batch.Allowed})); err != nil {
+						t.Fatal(err)
+					}
+				}
+				time.Sleep(c.waits)
+				if stream.overdue() {
+					t.Errorf("the gate was given up within %v", c.waits)
+				}
+				time.Sleep(time.Nanosecond)
+				if !stream.overdue() {
+					t.Errorf("the gate was not given up after %v", c.waits)
+				}
+			})
+		})
+	}
+}
