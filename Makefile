@@ -7,7 +7,7 @@ packages = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}
 RESULTS := out/test
 gotest = mkdir -p $(RESULTS) && bin/gotestsum --format standard-quiet --hide-summary skipped --jsonfile $(RESULTS)/$@.json --
 
-.PHONY: build up bench compare plant faults fuzz test lint unit e2e alone generate
+.PHONY: build up bench compare plant faults fuzz test lint unit sim e2e alone generate
 
 build:
 	go build -o bin/ ./cmd/...
@@ -49,7 +49,7 @@ fuzz:
 test:
 	.ci/install
 	$(MAKE) lint
-	@rm -rf $(RESULTS); $(MAKE) --keep-going -j1 unit e2e alone; status=$$?; .ci/summary $(RESULTS)/*.json; exit $$status
+	@rm -rf $(RESULTS); $(MAKE) --keep-going -j1 unit sim e2e alone; status=$$?; .ci/summary $(RESULTS)/*.json; exit $$status
 
 lint: $(TOOLS)
 	@! gofmt -l . | grep . || { echo 'Run gofmt -w on these.'; exit 1; }
@@ -59,7 +59,11 @@ lint: $(TOOLS)
 	bin/buf format --diff --exit-code
 
 unit: $(TOOLS)
-	@$(gotest) -race -timeout 30m -skip ^TestAlone_ $(call packages,-v)
+	@$(gotest) -race -timeout 30m -skip ^TestAlone_ $(filter-out %/lab/sim,$(call packages,-v))
+
+# Each run of the simulation is one goroutine, so the race detector would only make it nine times slower.
+sim: $(TOOLS)
+	@$(gotest) -timeout 30m ./lab/sim
 
 # No result is cached, since these tests run programs that `go test` knows nothing of.
 e2e: $(TOOLS)
