@@ -11,6 +11,7 @@ Start with [the proof](proof.md), [the restart rule](restart.md) and [escrow](es
 | [engine](engine.md) | Which Raft, proposals that take effect once, and elections by turn |
 | [proof](proof.md) | Proving that a region is current, with no leader |
 | [restart](restart.md) | A keeper that may have forgotten |
+| [log-time](log-time.md) | When every clock is wrong |
 | [links](links.md) | Noticing a silent cut, and coming back from it |
 
 | Keepers | |

@@ -36,6 +36,7 @@ func printStatus(s *tollgatev1.StatusResponse) error {
 	if !s.Current {
 		fmt.Printf("%s cannot prove that it is current. It may be the one that is cut off: ask another keeper.\n", s.Name)
 	}
+	printLogTime(s.Time)
 	fmt.Println()
 	t := newTable("KEEPER", "ROLE", "VERSION", "LAG", "PROOF AGE", "STANDING")
 	for _, k := range s.Keepers {

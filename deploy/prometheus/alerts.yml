@@ -79,6 +79,29 @@ groups:
           summary: "{{ $labels.instance }} is not current"
           runbook: docs/runbook.md#a-lost-disk
 
+      - alert: TollgateLogTimeHeld
+        expr: max(tollgate_keeper_log_time_held and tollgate_keeper_proof_age_seconds < 1.9) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The keepers' clocks have leapt, and tenants with limits are refused until an operator acts"
+          runbook: docs/runbook.md#log-time-is-held
+
+      - alert: TollgateLogTimeAhead
+        expr: max(tollgate_keeper_log_time_ahead_seconds and tollgate_keeper_proof_age_seconds < 1.9) > 5
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The log's time is ahead of the keepers' clocks, and tenants with limits may be refused"
+          runbook: docs/runbook.md#log-time-is-ahead
+
+      - alert: TollgateLogTimeLeapt
+        expr: max(tollgate_keeper_log_time_unsettled_seconds and tollgate_keeper_proof_age_seconds < 1.9) > 600
+        labels: {severity: page}
+        annotations:
+          summary: "The log's time has leapt. Unless an outage explains that, set the clocks right within 30 minutes"
+          runbook: docs/runbook.md#log-time-has-leapt
+
       - alert: TollgateClockStrays
         expr: abs(tollgate_keeper_clock_stray_seconds) > 0.025
         for: 10m

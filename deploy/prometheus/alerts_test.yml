@@ -127,6 +127,54 @@ tests:
           - {labels: '{alertname="TollgateLeaseAging", region="b"}', value: 1}
           - {labels: '{alertname="TollgateRegionLags", region="b"}', value: 1}
 
+  - name: A leap is held, and a keeper that is cut off does not keep the alert going
+    interval: 1m
+    input_series:
+      - {series: 'tollgate_keeper_log_time_held{job="tollgate-keeper", instance="k1", region="a"}', values: 0x2 1x3 0x3}
+      - {series: 'tollgate_keeper_proof_age_seconds{job="tollgate-keeper", instance="k1", region="a"}', values: 0.2x10}
+      - {series: 'tollgate_keeper_log_time_held{job="tollgate-keeper", instance="k2", region="a"}', values: 1x10}
+      - {series: 'tollgate_keeper_proof_age_seconds{job="tollgate-keeper", instance="k2", region="a"}', values: 2+60x10}
+    promql_expr_test:
+      - expr: sum without (alertstate, severity) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="TollgateLogTimeHeld"}', value: 1}
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 9m
+        exp_samples: []
+
+  - name: The log is ahead of the clocks until it is put back
+    interval: 1m
+    input_series:
+      - {series: 'tollgate_keeper_log_time_ahead_seconds{job="tollgate-keeper", instance="k1", region="a"}', values: 0x2 2592000x3 0x3}
+      - {series: 'tollgate_keeper_proof_age_seconds{job="tollgate-keeper", instance="k1", region="a"}', values: 0.2x10}
+      - {series: 'tollgate_keeper_log_time_ahead_seconds{job="tollgate-keeper", instance="k2", region="a"}', values: 2592000x10}
+      - {series: 'tollgate_keeper_proof_age_seconds{job="tollgate-keeper", instance="k2", region="a"}', values: 2+60x10}
+    promql_expr_test:
+      - expr: sum without (alertstate, severity) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="TollgateLogTimeAhead"}', value: 1}
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 9m
+        exp_samples: []
+
+  - name: A leap that was followed is announced until it settles
+    interval: 1m
+    input_series:
+      - {series: 'tollgate_keeper_log_time_unsettled_seconds{job="tollgate-keeper", instance="k1", region="a"}', values: 0x2 604800x3 0x3}
+      - {series: 'tollgate_keeper_proof_age_seconds{job="tollgate-keeper", instance="k1", region="a"}', values: 0.2x10}
+      - {series: 'tollgate_keeper_log_time_unsettled_seconds{job="tollgate-keeper", instance="k2", region="a"}', values: 604800x10}
+      - {series: 'tollgate_keeper_proof_age_seconds{job="tollgate-keeper", instance="k2", region="a"}', values: 2+60x10}
+    promql_expr_test:
+      - expr: sum without (alertstate, severity) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="TollgateLogTimeLeapt"}', value: 1}
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 9m
+        exp_samples: []
+
   - name: A clock is wrong either way
     interval: 1m
     input_series:

@@ -55,7 +55,7 @@ func (h *Holder) Windows(tenant string, wall int64) []*tollgatev1.QuotaWindow {
 func (l *Ledger) describe(a *account, start int64) *tollgatev1.QuotaWindow {
 	_, name, _ := a.id.parts()
 	q := &tollgatev1.QuotaWindow{Name: name, Limit: a.limit, WindowSeconds: uint32(a.seconds), Start: start}
-	if l.void(start) {
+	if l.void(a, start) {
 		q.Forfeited = a.limit
 		return q
 	}

@@ -71,7 +71,7 @@ type ruling struct {
 // lend takes back what a gate has given up of a window, and gives it more if it may.
 func (h *Holder) lend(g *Gate, a *account, want *nodev1.Want, now clock.Instant) (units, elsewhere int64, supply nodev1.Supply) {
 	switch {
-	case h.ledger.void(want.GetStart()):
+	case h.ledger.void(a, want.GetStart()):
 		return 0, 0, nodev1.Supply_SUPPLY_SPENT
 	case a == nil || h.leaving || !h.ledger.open(a, want.GetStart()):
 		return 0, 0, nodev1.Supply_SUPPLY_UNKNOWN

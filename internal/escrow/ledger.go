@@ -43,6 +43,7 @@ type Ledger struct {
 	// After a restore, nobody knows what was spent of the windows that start before voidUntil.
 	// It follows log time until ticks reach voiding, since the first times are the backup's.
 	voidUntil, voiding int64
+	used               func(from, to int64) bool // see Avoid
 }
 
 // An account is one limit. Its windows that have not ended all have its present limit.
@@ -72,15 +73,26 @@ type Entry struct {
 	Member  string // "region/name"
 	Run     uint64
 	Time    int64
-	Mine    bool // of this process's run
+	Mine    bool                      // of this process's run
+	Used    func(from, to int64) bool // see Avoid
 }
+
+// Avoid voids the windows in which an earlier era of the log's time may have spent.
+func (l *Ledger) Avoid(used func(from, to int64) bool) { l.used = used }
 
 // advance takes the time, the writer and the history of an entry.
 func (l *Ledger) advance(e Entry) {
 	if l.history != e.History && l.history != 0 {
 		l.voiding = l.ticks + silence
 	}
-	l.history = e.History
+	l.history, l.used = e.History, e.Used
+	if e.Time < l.time { // it has been put back
+		l.time, l.voidUntil = e.Time, 0
+		for i := range l.rosters {
+			l.rosters[i].since = min(l.rosters[i].since, l.time)
+		}
+		l.savedTo = min(l.savedTo, max(l.rosters[0].number, 1)-1)
+	}
 	restoring := l.ticks < l.voiding
 	l.hear(e)
 	if restoring {
@@ -211,11 +223,13 @@ func (l *Ledger) span(a *account) (first, last int64) {
 // that has been forgotten can be made again.
 func (l *Ledger) open(a *account, start int64) bool {
 	first, last := l.span(a)
-	return first <= start && start <= last && start%a.seconds == 0 && !l.void(start) &&
+	return first <= start && start <= last && start%a.seconds == 0 && !l.void(a, start) &&
 		(a.deleted == 0 || start*1000 <= a.deleted+lead)
 }
 
-func (l *Ledger) void(start int64) bool { return start*1000 < l.voidUntil }
+func (l *Ledger) void(a *account, start int64) bool {
+	return start*1000 < l.voidUntil || a != nil && l.used != nil && l.used(start*1000-lead-1000, (start+a.seconds)*1000+grace)
+}
 
 // view writes an open window as it now stands into w, and stores nothing.
 func (l *Ledger) view(a *account, start int64, w *window) *window {

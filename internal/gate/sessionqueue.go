@@ -32,9 +32,9 @@ type sessionBatch struct {
 	message nodev1.SessionBatch
 	ending  map[policy.SessionID]bool
 
-	once    sync.Once
-	version uint64 // zero if its fate is unknown
-	done    chan struct{}
+	once   sync.Once
+	result *nodev1.SessionResult // its version is zero if its fate is unknown
+	done   chan struct{}
 }
 
 // A sessionChange starts or ends the session that a verdict names.
@@ -59,10 +59,14 @@ func (q *sessionQueue) save(change sessionChange, v *policy.Verdict) (uint64, er
 	b := q.open
 	change(b, v)
 	q.mu.Unlock()
-	if <-b.done; b.version == 0 {
+	<-b.done
+	switch {
+	case b.result.GetVersion() == 0:
 		return 0, errUnknown
+	case v.SessionExpiry < b.result.LogTime:
+		return 0, errExpired
 	}
-	return b.version, nil
+	return b.result.Version, nil
 }
 
 // next waits for a batch and closes it to further changes. It returns nil when ctx ends.
@@ -86,7 +90,7 @@ func (q *sessionQueue) next(ctx context.Context) *sessionBatch {
 func newSessionBatch() *sessionBatch {
 	b := &sessionBatch{ending: map[policy.SessionID]bool{}, done: make(chan struct{})}
 	b.message.Start, b.message.End = new(nodev1.Sessions), new(nodev1.Sessions)
-	time.AfterFunc(saveTimeout, func() { b.settle(0) })
+	time.AfterFunc(saveTimeout, func() { b.settle(nil) })
 	return b
 }
 
@@ -105,9 +109,9 @@ func addSession(s *nodev1.Sessions, v *policy.Verdict) {
 	s.Expiries = append(s.Expiries, v.SessionExpiry)
 }
 
-func (b *sessionBatch) settle(version uint64) {
+func (b *sessionBatch) settle(result *nodev1.SessionResult) {
 	b.once.Do(func() {
-		b.version = version
+		b.result = result
 		close(b.done)
 	})
 }
@@ -125,9 +129,9 @@ func (b *sessionBatch) settled() bool {
 func (g *Gate) sessionLane(ctx context.Context, k *keeper, conn *link.Conn) {
 	var sent sync.Map // id → *sessionBatch
 	go func() {
-		for r := new(nodev1.SessionResult); conn.Recv(r) == nil; {
+		for r := new(nodev1.SessionResult); conn.Recv(r) == nil; r = new(nodev1.SessionResult) {
 			if b, ok := sent.Load(r.Id); ok {
-				b.(*sessionBatch).settle(r.Version)
+				b.(*sessionBatch).settle(r)
 			}
 		}
 	}()
@@ -141,7 +145,7 @@ func (g *Gate) sessionLane(ctx context.Context, k *keeper, conn *link.Conn) {
 				select {
 				case <-b.done:
 				case <-ctx.Done():
-					b.settle(0)
+					b.settle(nil)
 				}
 				sent.Delete(b.message.Id)
 			}()

@@ -14,6 +14,7 @@ var (
 	errTTL       = errors.New("ttl_seconds must be a whole number from 1 to 2592000 (30 days)")
 	errNoSession = errors.New("the request names no session: send its token as Tollgate-Session")
 	errBacklog   = errors.New("too many sessions are waiting to be saved; nothing was changed")
+	errExpired   = errors.New("by the time in the keepers' log this session has expired, so it is not kept; if that goes on, a clock is wrong, and `tollgate status` says more")
 	errUnknown   = errors.New("no keeper confirmed the change in time, so its fate is unknown; it is safe to try again")
 )
 

@@ -63,6 +63,7 @@ func TestEachRoleMayDoOnlyItsPart(t *testing.T) {
 		{"CreateToken", `{"token":{"name":"more","role":"ROLE_ADMIN"}}`, ""},
 		{"RevokeToken", `{"name":"more"}`, ""},
 		{"Vouch", `{}`, ""},
+		{"ConfirmTime", `{"now":"` + time.Now().Format(time.RFC3339) + `"}`, ""},
 	} {
 		for _, role := range []string{"read", "revoke", "tenant", "admin"} {
 			if err := n.call(tokens[role], c.method, c.body, nil); (err == nil) != strings.Contains(c.allowed+" admin", role) {

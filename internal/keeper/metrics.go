@@ -10,6 +10,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/keeper/admin"
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/lease"
 	"github.com/tollgate/tollgate/internal/replog/replica"
@@ -61,6 +62,10 @@ func (k *keeper) measureSelf(out chan<- prometheus.Metric) {
 	gauge("voters", "Keepers that vote.", voters)
 	gauge("voters_current", "Those of them that it hears and that are current, itself included.", current)
 	gauge("clock_stray_seconds", "How far the system clock is ahead of the believed time.", k.clock.Stray().Seconds())
+	logTime := admin.DescribeTime(k.store.Position())
+	gauge("log_time_held", "1 while the log will not follow a leap of the keepers' clocks without an operator's word.", oneIf(logTime.GetHeld()))
+	gauge("log_time_ahead_seconds", "How far the log's time is ahead of the keepers' clocks.", logTime.GetAhead().AsDuration().Seconds())
+	gauge("log_time_unsettled_seconds", "The size of the leaps that the log's time has made in the last half hour.", logTime.GetUnsettled().AsDuration().Seconds())
 	gauge("state_bytes", "The size of the state on disk.", float64(self.DiskBytes))
 
 	var totals *tollgatev1.Totals

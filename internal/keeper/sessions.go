@@ -37,9 +37,9 @@ type sessions struct {
 }
 
 type round struct {
-	batch   nodev1.SessionBatch
-	done    chan struct{}
-	version uint64 // once done; zero if its fate is unknown
+	batch  nodev1.SessionBatch
+	done   chan struct{}
+	result store.Result // once done; its version is zero if its fate is unknown
 }
 
 func newSessions(log *replog.Log) *sessions {
@@ -64,7 +64,8 @@ func (s *sessions) serve(ctx context.Context, conn *link.Conn) {
 	defer close(claims)
 	answers.Go(func() {
 		for c := range claims {
-			conn.Send(&nodev1.SessionResult{Id: c.id, Version: c.round.wait(ctx)}) // a failure closes conn
+			r := c.round.wait(ctx)
+			conn.Send(&nodev1.SessionResult{Id: c.id, Version: r.Version, LogTime: r.LogTime}) // a failure closes conn
 			throttle.Release(c.size)
 		}
 	})
@@ -107,15 +108,15 @@ func appendSessions(to, more *nodev1.Sessions) {
 	to.Expiries = append(to.Expiries, more.GetExpiries()...)
 }
 
-func (r *round) wait(ctx context.Context) (version uint64) {
+func (r *round) wait(ctx context.Context) store.Result {
 	if r == nil {
-		return 0
+		return store.Result{}
 	}
 	select {
 	case <-r.done:
-		return r.version
+		return r.result
 	case <-ctx.Done():
-		return 0
+		return store.Result{}
 	}
 }
 
@@ -144,7 +145,7 @@ func (s *sessions) run(ctx context.Context) error {
 			defer throttle.Release(size)
 			defer close(r.done)
 			if err == nil {
-				r.version = versionOf(ctx, pending)
+				r.result = resultOf(ctx, pending)
 			}
 		})
 		time.Sleep(roundGap)
@@ -159,14 +160,14 @@ func (s *sessions) submit(b *nodev1.SessionBatch) (*replog.Pending, error) {
 	return s.log.Submit(payload)
 }
 
-// versionOf returns the version that saved a round, or zero if its fate is unknown.
-func versionOf(ctx context.Context, p *replog.Pending) uint64 {
+// resultOf returns what came of a round. The version is zero if its fate is unknown.
+func resultOf(ctx context.Context, p *replog.Pending) store.Result {
 	ctx, cancel := context.WithTimeout(ctx, sessionWait)
 	defer cancel()
 	outcome, err := p.Wait(ctx)
 	if err != nil {
-		return 0
+		return store.Result{}
 	}
 	result, _ := outcome.Value.(store.Result)
-	return result.Version
+	return result
 }

@@ -28,6 +28,7 @@ func (p *Policy) Apply(u *nodev1.Update) error {
 	if err != nil {
 		return err
 	}
+	p.endBefore(u.GetEndedBefore())
 	keys, sessions := &overlay[keyRow]{table: p.keys}, &overlay[sessionRow]{table: p.sessions}
 	writeKeys(u, keys)
 	writeSessions(u, sessions)
@@ -74,6 +75,14 @@ func (p *Policy) forget(logTime int64) {
 	if since := logTime - p.swept; since >= sweepEveryMillis || since < 0 {
 		p.swept = logTime
 		p.sessions.Sweep()
+	}
+}
+
+// endBefore drops every session that expires before a time, at once and not as room is needed.
+func (p *Policy) endBefore(unixMilli int64) {
+	if unixMilli != 0 {
+		p.logTime = unixMilli + sessionGraceMillis
+		p.sessions.Purge()
 	}
 }
 

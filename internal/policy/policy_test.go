@@ -373,6 +373,16 @@ func TestSessionsAreForgottenByLogTime(t *testing.T) {
 	}
 }
 
+func TestSessionsEndAtOnceWhenTheLogsTimeIsPutBack(t *testing.T) {
+	p := sample(t)
+	advance(t, p, &nodev1.Update{LogTime: nowMillis + 500_000, Started: sessions("acme", nowMillis+600_000, NewSessionSecret())})
+	advance(t, p, &nodev1.Update{LogTime: nowMillis + 500_000, Started: sessions("acme", nowMillis+900_000, NewSessionSecret())})
+	advance(t, p, &nodev1.Update{LogTime: nowMillis, EndedBefore: nowMillis + 900_000})
+	if n := p.Stats().Sessions; n != 1 {
+		t.Errorf("%d sessions are left, and only the last should be", n)
+	}
+}
+
 func TestARefusedUpdateChangesNothing(t *testing.T) {
 	p := sample(t)
 	for name, u := range map[string]*nodev1.Update{

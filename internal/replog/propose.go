@@ -21,7 +21,7 @@ var (
 	ErrBusy = replica.ErrBusy
 	// ErrUnknown means that a proposal may or may not have taken effect.
 	ErrUnknown = errors.New("a majority of regions did not confirm it in time")
-	// ErrRefused means that a change of members was not made.
+	// ErrRefused means that a change of members, or of the time, was not made.
 	ErrRefused = errors.New("refused")
 )
 
@@ -94,7 +94,7 @@ func (l *Log) Add(ctx context.Context, name, address string) error {
 	if err := pki.CheckName(name); err != nil {
 		return fmt.Errorf("%w: %w", ErrRefused, err)
 	}
-	return l.changeMembers(ctx, &nodev1.Proposal{Kind: &nodev1.Proposal_Add{Add: &nodev1.Member{Name: name, Address: address}}})
+	return l.change(ctx, &nodev1.Proposal{Kind: &nodev1.Proposal_Add{Add: &nodev1.Member{Name: name, Address: address}}})
 }
 
 // Promote gives a standby its region's vote. The keeper that had it becomes a standby.
@@ -105,7 +105,7 @@ func (l *Log) Promote(ctx context.Context, name string) error {
 	}) {
 		return fmt.Errorf("%w: %s is not a member that is up and current; add it, start it and let it catch up first", ErrRefused, name)
 	}
-	if err := l.changeMembers(ctx, &nodev1.Proposal{Kind: &nodev1.Proposal_Promote{Promote: name}}); err != nil {
+	if err := l.change(ctx, &nodev1.Proposal{Kind: &nodev1.Proposal_Promote{Promote: name}}); err != nil {
 		return err
 	}
 	amiss := func(m replica.MemberStatus) bool {
@@ -124,10 +124,17 @@ func (l *Log) Remove(ctx context.Context, name string) error {
 	if name == l.Name {
 		return fmt.Errorf("%w: a keeper cannot remove itself; ask another", ErrRefused)
 	}
-	return l.changeMembers(ctx, &nodev1.Proposal{Kind: &nodev1.Proposal_Remove{Remove: name}})
+	return l.change(ctx, &nodev1.Proposal{Kind: &nodev1.Proposal_Remove{Remove: name}})
 }
 
-func (l *Log) changeMembers(ctx context.Context, proposal *nodev1.Proposal) error {
+// ConfirmTime takes an operator's word that the time is about now, and moves the log's time to the
+// keepers' clocks if they agree. It goes back only if putBack is set.
+func (l *Log) ConfirmTime(ctx context.Context, now time.Time, putBack bool) error {
+	return l.change(ctx, &nodev1.Proposal{Kind: &nodev1.Proposal_ConfirmTime{ConfirmTime: &nodev1.TimeConfirmation{Now: now.UnixMilli(), PutBack: putBack}}})
+}
+
+// change makes a proposal that the log itself carries out.
+func (l *Log) change(ctx context.Context, proposal *nodev1.Proposal) error {
 	p, err := l.submit(proposal)
 	if err == nil {
 		_, err = p.Wait(ctx)

@@ -20,6 +20,7 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/clock"
 	"github.com/tollgate/tollgate/internal/pki"
+	"github.com/tollgate/tollgate/internal/replog/logtime"
 	"github.com/tollgate/tollgate/internal/replog/replica"
 )
 
@@ -282,7 +283,7 @@ func Refound(backup *nodev1.Position, keepers []Peer) *nodev1.Position {
 		index = max(index, backup.GetIndex()+1<<32)
 	}
 	at := replica.Genesis(random(), replica.EntryID{Term: backup.GetTerm() + 1, Index: index}, members(keepers))
-	at.Time = backup.GetTime()
+	logtime.Restore(at, backup)
 	return at
 }
 

@@ -5,6 +5,10 @@ import (
 	"errors"
 	"path/filepath"
 
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/lab/skew"
 )
 
@@ -30,4 +34,13 @@ func (l *Lab) prepareClocks(ctx context.Context) error {
 		err = errors.Join(err, skew.Set(g.skewFile(), 0))
 	}
 	return err
+}
+
+// confirmTime does as an operator would for a folder that has lain unused for so long that the log is held.
+// If it fails, `tollgate status` says what is left to do.
+func (c *Cluster) confirmTime(ctx context.Context) {
+	admin := c.Admin(c.Keepers()[0])
+	if status, err := admin.Status(ctx, connect.NewRequest(&tollgatev1.StatusRequest{})); err == nil && status.Msg.Time.GetHeld() {
+		admin.ConfirmTime(ctx, connect.NewRequest(&tollgatev1.ConfirmTimeRequest{Now: timestamppb.Now()}))
+	}
 }

@@ -218,6 +218,7 @@ func (l *Lab) await(ctx context.Context) error {
 	defer cancel()
 	if l.enroll(moment) == nil {
 		l.WaitCurrent(moment)
+		l.confirmTime(moment)
 	}
 	return context.Cause(ctx)
 }

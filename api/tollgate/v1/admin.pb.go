@@ -9,6 +9,7 @@ package tollgatev1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
@@ -857,6 +858,7 @@ type StatusResponse struct {
 	Keepers       []*KeeperStatus `protobuf:"bytes,5,rep,name=keepers,proto3" json:"keepers,omitempty"`
 	Gates         []*GateStatus   `protobuf:"bytes,6,rep,name=gates,proto3" json:"gates,omitempty"`
 	Totals        *Totals         `protobuf:"bytes,7,opt,name=totals,proto3" json:"totals,omitempty"`
+	Time          *LogTime        `protobuf:"bytes,8,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -940,6 +942,102 @@ func (x *StatusResponse) GetTotals() *Totals {
 	return nil
 }
 
+func (x *StatusResponse) GetTime() *LogTime {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+// LogTime compares the log's time, by which windows of quota open and sessions are deleted, with the keepers' clocks.
+type LogTime struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Log   *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
+	// The latest time that the clocks of a majority of voters had reached, at the log's last entry.
+	Clocks *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=clocks,proto3" json:"clocks,omitempty"`
+	// The clocks have leapt forward, and the log will not follow them without ConfirmTime.
+	Held bool `protobuf:"varint,3,opt,name=held,proto3" json:"held,omitempty"`
+	// How far the log is ahead of the clocks. It stands still until they catch up, or ConfirmTime puts it back.
+	Ahead *durationpb.Duration `protobuf:"bytes,4,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	// The size of the leaps that the log has lately followed, and how soon sessions will be deleted by them.
+	Unsettled     *durationpb.Duration `protobuf:"bytes,5,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
+	SettlesIn     *durationpb.Duration `protobuf:"bytes,6,opt,name=settles_in,json=settlesIn,proto3" json:"settles_in,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogTime) Reset() {
+	*x = LogTime{}
+	mi := &file_tollgate_v1_admin_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogTime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogTime) ProtoMessage() {}
+
+func (x *LogTime) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_admin_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogTime.ProtoReflect.Descriptor instead.
+func (*LogTime) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *LogTime) GetLog() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Log
+	}
+	return nil
+}
+
+func (x *LogTime) GetClocks() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Clocks
+	}
+	return nil
+}
+
+func (x *LogTime) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
+}
+
+func (x *LogTime) GetAhead() *durationpb.Duration {
+	if x != nil {
+		return x.Ahead
+	}
+	return nil
+}
+
+func (x *LogTime) GetUnsettled() *durationpb.Duration {
+	if x != nil {
+		return x.Unsettled
+	}
+	return nil
+}
+
+func (x *LogTime) GetSettlesIn() *durationpb.Duration {
+	if x != nil {
+		return x.SettlesIn
+	}
+	return nil
+}
+
 type KeeperStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -966,7 +1064,7 @@ type KeeperStatus struct {
 
 func (x *KeeperStatus) Reset() {
 	*x = KeeperStatus{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[12]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +1076,7 @@ func (x *KeeperStatus) String() string {
 func (*KeeperStatus) ProtoMessage() {}
 
 func (x *KeeperStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[12]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +1089,7 @@ func (x *KeeperStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeeperStatus.ProtoReflect.Descriptor instead.
 func (*KeeperStatus) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *KeeperStatus) GetName() string {
@@ -1097,7 +1195,7 @@ type GateStatus struct {
 
 func (x *GateStatus) Reset() {
 	*x = GateStatus{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[13]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1207,7 @@ func (x *GateStatus) String() string {
 func (*GateStatus) ProtoMessage() {}
 
 func (x *GateStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[13]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1220,7 @@ func (x *GateStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateStatus.ProtoReflect.Descriptor instead.
 func (*GateStatus) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GateStatus) GetName() string {
@@ -1189,7 +1287,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[14]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1299,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[14]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1312,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Totals) GetTenants() uint64 {
@@ -1264,7 +1362,7 @@ type ListTenantsRequest struct {
 
 func (x *ListTenantsRequest) Reset() {
 	*x = ListTenantsRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[15]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1276,7 +1374,7 @@ func (x *ListTenantsRequest) String() string {
 func (*ListTenantsRequest) ProtoMessage() {}
 
 func (x *ListTenantsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[15]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1289,7 +1387,7 @@ func (x *ListTenantsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTenantsRequest.ProtoReflect.Descriptor instead.
 func (*ListTenantsRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListTenantsRequest) GetPageSize() uint32 {
@@ -1324,7 +1422,7 @@ type ListTenantsResponse struct {
 
 func (x *ListTenantsResponse) Reset() {
 	*x = ListTenantsResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[16]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1434,7 @@ func (x *ListTenantsResponse) String() string {
 func (*ListTenantsResponse) ProtoMessage() {}
 
 func (x *ListTenantsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[16]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1447,7 @@ func (x *ListTenantsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTenantsResponse.ProtoReflect.Descriptor instead.
 func (*ListTenantsResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListTenantsResponse) GetTenants() []*Tenant {
@@ -1385,7 +1483,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[17]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1495,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[17]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1508,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListKeysRequest) GetPageSize() uint32 {
@@ -1445,7 +1543,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[18]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1555,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[18]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1568,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListKeysResponse) GetKeys() []*KeyInfo {
@@ -1507,7 +1605,7 @@ type KeyInfo struct {
 
 func (x *KeyInfo) Reset() {
 	*x = KeyInfo{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[19]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1519,7 +1617,7 @@ func (x *KeyInfo) String() string {
 func (*KeyInfo) ProtoMessage() {}
 
 func (x *KeyInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[19]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1532,7 +1630,7 @@ func (x *KeyInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyInfo.ProtoReflect.Descriptor instead.
 func (*KeyInfo) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *KeyInfo) GetKey() *Key {
@@ -1565,7 +1663,7 @@ type GetKeyRequest struct {
 
 func (x *GetKeyRequest) Reset() {
 	*x = GetKeyRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[20]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1675,7 @@ func (x *GetKeyRequest) String() string {
 func (*GetKeyRequest) ProtoMessage() {}
 
 func (x *GetKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[20]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1688,7 @@ func (x *GetKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetKeyRequest.ProtoReflect.Descriptor instead.
 func (*GetKeyRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetKeyRequest) GetId() string {
@@ -1610,7 +1708,7 @@ type GetKeyResponse struct {
 
 func (x *GetKeyResponse) Reset() {
 	*x = GetKeyResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[21]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1622,7 +1720,7 @@ func (x *GetKeyResponse) String() string {
 func (*GetKeyResponse) ProtoMessage() {}
 
 func (x *GetKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[21]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1635,7 +1733,7 @@ func (x *GetKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetKeyResponse.ProtoReflect.Descriptor instead.
 func (*GetKeyResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetKeyResponse) GetKey() *KeyInfo {
@@ -1664,7 +1762,7 @@ type ListRulesRequest struct {
 
 func (x *ListRulesRequest) Reset() {
 	*x = ListRulesRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[22]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1676,7 +1774,7 @@ func (x *ListRulesRequest) String() string {
 func (*ListRulesRequest) ProtoMessage() {}
 
 func (x *ListRulesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[22]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1689,7 +1787,7 @@ func (x *ListRulesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRulesRequest.ProtoReflect.Descriptor instead.
 func (*ListRulesRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListRulesRequest) GetPageSize() uint32 {
@@ -1724,7 +1822,7 @@ type ListRulesResponse struct {
 
 func (x *ListRulesResponse) Reset() {
 	*x = ListRulesResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[23]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1736,7 +1834,7 @@ func (x *ListRulesResponse) String() string {
 func (*ListRulesResponse) ProtoMessage() {}
 
 func (x *ListRulesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[23]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1749,7 +1847,7 @@ func (x *ListRulesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRulesResponse.ProtoReflect.Descriptor instead.
 func (*ListRulesResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListRulesResponse) GetRules() []*Rule {
@@ -1785,7 +1883,7 @@ type ListLimitsRequest struct {
 
 func (x *ListLimitsRequest) Reset() {
 	*x = ListLimitsRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[24]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1797,7 +1895,7 @@ func (x *ListLimitsRequest) String() string {
 func (*ListLimitsRequest) ProtoMessage() {}
 
 func (x *ListLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[24]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1810,7 +1908,7 @@ func (x *ListLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLimitsRequest.ProtoReflect.Descriptor instead.
 func (*ListLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListLimitsRequest) GetPageSize() uint32 {
@@ -1845,7 +1943,7 @@ type ListLimitsResponse struct {
 
 func (x *ListLimitsResponse) Reset() {
 	*x = ListLimitsResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[25]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1857,7 +1955,7 @@ func (x *ListLimitsResponse) String() string {
 func (*ListLimitsResponse) ProtoMessage() {}
 
 func (x *ListLimitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[25]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1870,7 +1968,7 @@ func (x *ListLimitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLimitsResponse.ProtoReflect.Descriptor instead.
 func (*ListLimitsResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListLimitsResponse) GetLimits() []*Limit {
@@ -1902,7 +2000,7 @@ type ListReservedScopesRequest struct {
 
 func (x *ListReservedScopesRequest) Reset() {
 	*x = ListReservedScopesRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[26]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +2012,7 @@ func (x *ListReservedScopesRequest) String() string {
 func (*ListReservedScopesRequest) ProtoMessage() {}
 
 func (x *ListReservedScopesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[26]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +2025,7 @@ func (x *ListReservedScopesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReservedScopesRequest.ProtoReflect.Descriptor instead.
 func (*ListReservedScopesRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 type ListReservedScopesResponse struct {
@@ -1941,7 +2039,7 @@ type ListReservedScopesResponse struct {
 
 func (x *ListReservedScopesResponse) Reset() {
 	*x = ListReservedScopesResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[27]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1953,7 +2051,7 @@ func (x *ListReservedScopesResponse) String() string {
 func (*ListReservedScopesResponse) ProtoMessage() {}
 
 func (x *ListReservedScopesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[27]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1966,7 +2064,7 @@ func (x *ListReservedScopesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReservedScopesResponse.ProtoReflect.Descriptor instead.
 func (*ListReservedScopesResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListReservedScopesResponse) GetScopes() []string {
@@ -1995,7 +2093,7 @@ type ListSessionsRequest struct {
 
 func (x *ListSessionsRequest) Reset() {
 	*x = ListSessionsRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[28]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2007,7 +2105,7 @@ func (x *ListSessionsRequest) String() string {
 func (*ListSessionsRequest) ProtoMessage() {}
 
 func (x *ListSessionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[28]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2020,7 +2118,7 @@ func (x *ListSessionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSessionsRequest.ProtoReflect.Descriptor instead.
 func (*ListSessionsRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListSessionsRequest) GetPageSize() uint32 {
@@ -2055,7 +2153,7 @@ type ListSessionsResponse struct {
 
 func (x *ListSessionsResponse) Reset() {
 	*x = ListSessionsResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[29]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2067,7 +2165,7 @@ func (x *ListSessionsResponse) String() string {
 func (*ListSessionsResponse) ProtoMessage() {}
 
 func (x *ListSessionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[29]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2080,7 +2178,7 @@ func (x *ListSessionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSessionsResponse.ProtoReflect.Descriptor instead.
 func (*ListSessionsResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListSessionsResponse) GetSessions() []*SessionInfo {
@@ -2116,7 +2214,7 @@ type SessionInfo struct {
 
 func (x *SessionInfo) Reset() {
 	*x = SessionInfo{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[30]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2128,7 +2226,7 @@ func (x *SessionInfo) String() string {
 func (*SessionInfo) ProtoMessage() {}
 
 func (x *SessionInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[30]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2141,7 +2239,7 @@ func (x *SessionInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionInfo.ProtoReflect.Descriptor instead.
 func (*SessionInfo) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SessionInfo) GetId() string {
@@ -2181,7 +2279,7 @@ type ListAuditRequest struct {
 
 func (x *ListAuditRequest) Reset() {
 	*x = ListAuditRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[31]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2193,7 +2291,7 @@ func (x *ListAuditRequest) String() string {
 func (*ListAuditRequest) ProtoMessage() {}
 
 func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[31]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2206,7 +2304,7 @@ func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListAuditRequest) GetPageSize() uint32 {
@@ -2254,7 +2352,7 @@ type ListAuditResponse struct {
 
 func (x *ListAuditResponse) Reset() {
 	*x = ListAuditResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[32]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2266,7 +2364,7 @@ func (x *ListAuditResponse) String() string {
 func (*ListAuditResponse) ProtoMessage() {}
 
 func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[32]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2279,7 +2377,7 @@ func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListAuditResponse) GetRecords() []*AuditRecord {
@@ -2328,7 +2426,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[33]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2340,7 +2438,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[33]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2353,7 +2451,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AuditRecord) GetVersion() uint64 {
@@ -2464,7 +2562,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[34]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2476,7 +2574,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[34]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2489,7 +2587,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Token) GetName() string {
@@ -2536,7 +2634,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[35]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2548,7 +2646,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[35]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2561,7 +2659,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CreateTokenRequest) GetToken() *Token {
@@ -2582,7 +2680,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[36]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2594,7 +2692,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[36]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2607,7 +2705,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CreateTokenResponse) GetSecret() string {
@@ -2633,7 +2731,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[37]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2645,7 +2743,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[37]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2658,7 +2756,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RevokeTokenRequest) GetName() string {
@@ -2677,7 +2775,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[38]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2689,7 +2787,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[38]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2702,7 +2800,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RevokeTokenResponse) GetVersion() uint64 {
@@ -2722,7 +2820,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[39]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2734,7 +2832,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[39]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2747,7 +2845,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListTokensRequest) GetPageSize() uint32 {
@@ -2774,7 +2872,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[40]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2786,7 +2884,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[40]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2799,7 +2897,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -2824,7 +2922,7 @@ type WhoAmIRequest struct {
 
 func (x *WhoAmIRequest) Reset() {
 	*x = WhoAmIRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[41]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2836,7 +2934,7 @@ func (x *WhoAmIRequest) String() string {
 func (*WhoAmIRequest) ProtoMessage() {}
 
 func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[41]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2849,7 +2947,7 @@ func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhoAmIRequest.ProtoReflect.Descriptor instead.
 func (*WhoAmIRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 type WhoAmIResponse struct {
@@ -2863,7 +2961,7 @@ type WhoAmIResponse struct {
 
 func (x *WhoAmIResponse) Reset() {
 	*x = WhoAmIResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[42]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2875,7 +2973,7 @@ func (x *WhoAmIResponse) String() string {
 func (*WhoAmIResponse) ProtoMessage() {}
 
 func (x *WhoAmIResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[42]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2888,7 +2986,7 @@ func (x *WhoAmIResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhoAmIResponse.ProtoReflect.Descriptor instead.
 func (*WhoAmIResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *WhoAmIResponse) GetActor() string {
@@ -2924,7 +3022,7 @@ type AddMemberRequest struct {
 
 func (x *AddMemberRequest) Reset() {
 	*x = AddMemberRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[43]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2936,7 +3034,7 @@ func (x *AddMemberRequest) String() string {
 func (*AddMemberRequest) ProtoMessage() {}
 
 func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[43]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2949,7 +3047,7 @@ func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberRequest.ProtoReflect.Descriptor instead.
 func (*AddMemberRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *AddMemberRequest) GetName() string {
@@ -2974,7 +3072,7 @@ type AddMemberResponse struct {
 
 func (x *AddMemberResponse) Reset() {
 	*x = AddMemberResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[44]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2986,7 +3084,7 @@ func (x *AddMemberResponse) String() string {
 func (*AddMemberResponse) ProtoMessage() {}
 
 func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[44]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2999,7 +3097,7 @@ func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberResponse.ProtoReflect.Descriptor instead.
 func (*AddMemberResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 type PromoteMemberRequest struct {
@@ -3011,7 +3109,7 @@ type PromoteMemberRequest struct {
 
 func (x *PromoteMemberRequest) Reset() {
 	*x = PromoteMemberRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[45]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3023,7 +3121,7 @@ func (x *PromoteMemberRequest) String() string {
 func (*PromoteMemberRequest) ProtoMessage() {}
 
 func (x *PromoteMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[45]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3036,7 +3134,7 @@ func (x *PromoteMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromoteMemberRequest.ProtoReflect.Descriptor instead.
 func (*PromoteMemberRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *PromoteMemberRequest) GetName() string {
@@ -3054,7 +3152,7 @@ type PromoteMemberResponse struct {
 
 func (x *PromoteMemberResponse) Reset() {
 	*x = PromoteMemberResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[46]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3066,7 +3164,7 @@ func (x *PromoteMemberResponse) String() string {
 func (*PromoteMemberResponse) ProtoMessage() {}
 
 func (x *PromoteMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[46]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3079,7 +3177,7 @@ func (x *PromoteMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromoteMemberResponse.ProtoReflect.Descriptor instead.
 func (*PromoteMemberResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 type RemoveMemberRequest struct {
@@ -3091,7 +3189,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[47]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3103,7 +3201,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[47]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3116,7 +3214,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{47}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *RemoveMemberRequest) GetName() string {
@@ -3134,7 +3232,7 @@ type RemoveMemberResponse struct {
 
 func (x *RemoveMemberResponse) Reset() {
 	*x = RemoveMemberResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[48]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3146,7 +3244,7 @@ func (x *RemoveMemberResponse) String() string {
 func (*RemoveMemberResponse) ProtoMessage() {}
 
 func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[48]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3159,7 +3257,7 @@ func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberResponse.ProtoReflect.Descriptor instead.
 func (*RemoveMemberResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{48}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 type VouchRequest struct {
@@ -3170,7 +3268,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[49]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3182,7 +3280,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[49]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3195,7 +3293,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{49}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 type VouchResponse struct {
@@ -3206,7 +3304,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[50]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3218,7 +3316,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[50]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3231,7 +3329,105 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{50}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{51}
+}
+
+type ConfirmTimeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The true time. The request fails unless the keepers' clocks are within ten minutes of it.
+	Now *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=now,proto3" json:"now,omitempty"`
+	// Allows the log's time to go back, which forfeits every window of quota that is open.
+	PutBack       bool `protobuf:"varint,2,opt,name=put_back,json=putBack,proto3" json:"put_back,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmTimeRequest) Reset() {
+	*x = ConfirmTimeRequest{}
+	mi := &file_tollgate_v1_admin_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmTimeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmTimeRequest) ProtoMessage() {}
+
+func (x *ConfirmTimeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_admin_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmTimeRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmTimeRequest) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *ConfirmTimeRequest) GetNow() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Now
+	}
+	return nil
+}
+
+func (x *ConfirmTimeRequest) GetPutBack() bool {
+	if x != nil {
+		return x.PutBack
+	}
+	return false
+}
+
+type ConfirmTimeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Time          *LogTime               `protobuf:"bytes,1,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmTimeResponse) Reset() {
+	*x = ConfirmTimeResponse{}
+	mi := &file_tollgate_v1_admin_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmTimeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmTimeResponse) ProtoMessage() {}
+
+func (x *ConfirmTimeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_admin_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmTimeResponse.ProtoReflect.Descriptor instead.
+func (*ConfirmTimeResponse) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *ConfirmTimeResponse) GetTime() *LogTime {
+	if x != nil {
+		return x.Time
+	}
+	return nil
 }
 
 type BackupRequest struct {
@@ -3242,7 +3438,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[51]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3254,7 +3450,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[51]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3267,7 +3463,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{51}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{54}
 }
 
 type BackupResponse struct {
@@ -3281,7 +3477,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[52]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3293,7 +3489,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[52]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3306,7 +3502,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{52}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *BackupResponse) GetChunk() []byte {
@@ -3332,7 +3528,7 @@ type QuotaRequest struct {
 
 func (x *QuotaRequest) Reset() {
 	*x = QuotaRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[53]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3344,7 +3540,7 @@ func (x *QuotaRequest) String() string {
 func (*QuotaRequest) ProtoMessage() {}
 
 func (x *QuotaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[53]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3357,7 +3553,7 @@ func (x *QuotaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaRequest.ProtoReflect.Descriptor instead.
 func (*QuotaRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{53}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *QuotaRequest) GetTenant() string {
@@ -3377,7 +3573,7 @@ type QuotaResponse struct {
 
 func (x *QuotaResponse) Reset() {
 	*x = QuotaResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[54]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3389,7 +3585,7 @@ func (x *QuotaResponse) String() string {
 func (*QuotaResponse) ProtoMessage() {}
 
 func (x *QuotaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[54]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3402,7 +3598,7 @@ func (x *QuotaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaResponse.ProtoReflect.Descriptor instead.
 func (*QuotaResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{54}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *QuotaResponse) GetWindows() []*QuotaWindow {
@@ -3436,7 +3632,7 @@ type QuotaWindow struct {
 
 func (x *QuotaWindow) Reset() {
 	*x = QuotaWindow{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[55]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3448,7 +3644,7 @@ func (x *QuotaWindow) String() string {
 func (*QuotaWindow) ProtoMessage() {}
 
 func (x *QuotaWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[55]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3461,7 +3657,7 @@ func (x *QuotaWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaWindow.ProtoReflect.Descriptor instead.
 func (*QuotaWindow) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{55}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *QuotaWindow) GetName() string {
@@ -3543,7 +3739,7 @@ type QuotaShare struct {
 
 func (x *QuotaShare) Reset() {
 	*x = QuotaShare{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[56]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3555,7 +3751,7 @@ func (x *QuotaShare) String() string {
 func (*QuotaShare) ProtoMessage() {}
 
 func (x *QuotaShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[56]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3568,7 +3764,7 @@ func (x *QuotaShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaShare.ProtoReflect.Descriptor instead.
 func (*QuotaShare) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{56}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *QuotaShare) GetKeeper() string {
@@ -3610,7 +3806,7 @@ var File_tollgate_v1_admin_proto protoreflect.FileDescriptor
 
 const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x17tollgate/v1/admin.proto\x12\vtollgate.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18tollgate/v1/change.proto\"M\n" +
+	"\x17tollgate/v1/admin.proto\x12\vtollgate.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18tollgate/v1/change.proto\"M\n" +
 	"\fApplyRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12-\n" +
 	"\achanges\x18\x02 \x03(\v2\x13.tollgate.v1.ChangeR\achanges\"E\n" +
@@ -3670,7 +3866,7 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\x06tenant\x18\a \x01(\v2\x13.tollgate.v1.TenantR\x06tenant\x12%\n" +
 	"\x04rule\x18\b \x01(\v2\x11.tollgate.v1.RuleR\x04rule\x12*\n" +
 	"\x06limits\x18\t \x03(\v2\x12.tollgate.v1.LimitR\x06limits\"\x0f\n" +
-	"\rStatusRequest\"\x81\x02\n" +
+	"\rStatusRequest\"\xab\x02\n" +
 	"\x0eStatusResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x18\n" +
@@ -3678,7 +3874,16 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\acurrent\x18\x04 \x01(\bR\acurrent\x123\n" +
 	"\akeepers\x18\x05 \x03(\v2\x19.tollgate.v1.KeeperStatusR\akeepers\x12-\n" +
 	"\x05gates\x18\x06 \x03(\v2\x17.tollgate.v1.GateStatusR\x05gates\x12+\n" +
-	"\x06totals\x18\a \x01(\v2\x13.tollgate.v1.TotalsR\x06totals\"\xcc\x02\n" +
+	"\x06totals\x18\a \x01(\v2\x13.tollgate.v1.TotalsR\x06totals\x12(\n" +
+	"\x04time\x18\b \x01(\v2\x14.tollgate.v1.LogTimeR\x04time\"\xa3\x02\n" +
+	"\aLogTime\x12,\n" +
+	"\x03log\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x03log\x122\n" +
+	"\x06clocks\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x06clocks\x12\x12\n" +
+	"\x04held\x18\x03 \x01(\bR\x04held\x12/\n" +
+	"\x05ahead\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x05ahead\x127\n" +
+	"\tunsettled\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\tunsettled\x128\n" +
+	"\n" +
+	"settles_in\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\tsettlesIn\"\xcc\x02\n" +
 	"\fKeeperStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x18\n" +
@@ -3840,7 +4045,12 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x16\n" +
 	"\x14RemoveMemberResponse\"\x0e\n" +
 	"\fVouchRequest\"\x0f\n" +
-	"\rVouchResponse\"\x0f\n" +
+	"\rVouchResponse\"]\n" +
+	"\x12ConfirmTimeRequest\x12,\n" +
+	"\x03now\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x03now\x12\x19\n" +
+	"\bput_back\x18\x02 \x01(\bR\aputBack\"?\n" +
+	"\x13ConfirmTimeResponse\x12(\n" +
+	"\x04time\x18\x01 \x01(\v2\x14.tollgate.v1.LogTimeR\x04time\"\x0f\n" +
 	"\rBackupRequest\"@\n" +
 	"\x0eBackupResponse\x12\x14\n" +
 	"\x05chunk\x18\x01 \x01(\fR\x05chunk\x12\x18\n" +
@@ -3872,7 +4082,7 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\vROLE_REVOKE\x10\x02\x12\x0f\n" +
 	"\vROLE_TENANT\x10\x03\x12\x0e\n" +
 	"\n" +
-	"ROLE_ADMIN\x10\x042\xd9\r\n" +
+	"ROLE_ADMIN\x10\x042\xab\x0e\n" +
 	"\fAdminService\x12>\n" +
 	"\x05Apply\x12\x19.tollgate.v1.ApplyRequest\x1a\x1a.tollgate.v1.ApplyResponse\x12E\n" +
 	"\x06Import\x12\x1a.tollgate.v1.ImportRequest\x1a\x1b.tollgate.v1.ImportResponse(\x010\x01\x12D\n" +
@@ -3897,7 +4107,8 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\tAddMember\x12\x1d.tollgate.v1.AddMemberRequest\x1a\x1e.tollgate.v1.AddMemberResponse\x12V\n" +
 	"\rPromoteMember\x12!.tollgate.v1.PromoteMemberRequest\x1a\".tollgate.v1.PromoteMemberResponse\x12S\n" +
 	"\fRemoveMember\x12 .tollgate.v1.RemoveMemberRequest\x1a!.tollgate.v1.RemoveMemberResponse\x12>\n" +
-	"\x05Vouch\x12\x19.tollgate.v1.VouchRequest\x1a\x1a.tollgate.v1.VouchResponse\x12C\n" +
+	"\x05Vouch\x12\x19.tollgate.v1.VouchRequest\x1a\x1a.tollgate.v1.VouchResponse\x12P\n" +
+	"\vConfirmTime\x12\x1f.tollgate.v1.ConfirmTimeRequest\x1a .tollgate.v1.ConfirmTimeResponse\x12C\n" +
 	"\x06Backup\x12\x1a.tollgate.v1.BackupRequest\x1a\x1b.tollgate.v1.BackupResponse0\x01B9Z7github.com/tollgate/tollgate/api/tollgate/v1;tollgatev1b\x06proto3"
 
 var (
@@ -3913,7 +4124,7 @@ func file_tollgate_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_tollgate_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tollgate_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
+var file_tollgate_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
 var file_tollgate_v1_admin_proto_goTypes = []any{
 	(Role)(0),                          // 0: tollgate.v1.Role
 	(*ApplyRequest)(nil),               // 1: tollgate.v1.ApplyRequest
@@ -3928,140 +4139,154 @@ var file_tollgate_v1_admin_proto_goTypes = []any{
 	(*ExplainResponse)(nil),            // 10: tollgate.v1.ExplainResponse
 	(*StatusRequest)(nil),              // 11: tollgate.v1.StatusRequest
 	(*StatusResponse)(nil),             // 12: tollgate.v1.StatusResponse
-	(*KeeperStatus)(nil),               // 13: tollgate.v1.KeeperStatus
-	(*GateStatus)(nil),                 // 14: tollgate.v1.GateStatus
-	(*Totals)(nil),                     // 15: tollgate.v1.Totals
-	(*ListTenantsRequest)(nil),         // 16: tollgate.v1.ListTenantsRequest
-	(*ListTenantsResponse)(nil),        // 17: tollgate.v1.ListTenantsResponse
-	(*ListKeysRequest)(nil),            // 18: tollgate.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),           // 19: tollgate.v1.ListKeysResponse
-	(*KeyInfo)(nil),                    // 20: tollgate.v1.KeyInfo
-	(*GetKeyRequest)(nil),              // 21: tollgate.v1.GetKeyRequest
-	(*GetKeyResponse)(nil),             // 22: tollgate.v1.GetKeyResponse
-	(*ListRulesRequest)(nil),           // 23: tollgate.v1.ListRulesRequest
-	(*ListRulesResponse)(nil),          // 24: tollgate.v1.ListRulesResponse
-	(*ListLimitsRequest)(nil),          // 25: tollgate.v1.ListLimitsRequest
-	(*ListLimitsResponse)(nil),         // 26: tollgate.v1.ListLimitsResponse
-	(*ListReservedScopesRequest)(nil),  // 27: tollgate.v1.ListReservedScopesRequest
-	(*ListReservedScopesResponse)(nil), // 28: tollgate.v1.ListReservedScopesResponse
-	(*ListSessionsRequest)(nil),        // 29: tollgate.v1.ListSessionsRequest
-	(*ListSessionsResponse)(nil),       // 30: tollgate.v1.ListSessionsResponse
-	(*SessionInfo)(nil),                // 31: tollgate.v1.SessionInfo
-	(*ListAuditRequest)(nil),           // 32: tollgate.v1.ListAuditRequest
-	(*ListAuditResponse)(nil),          // 33: tollgate.v1.ListAuditResponse
-	(*AuditRecord)(nil),                // 34: tollgate.v1.AuditRecord
-	(*Token)(nil),                      // 35: tollgate.v1.Token
-	(*CreateTokenRequest)(nil),         // 36: tollgate.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),        // 37: tollgate.v1.CreateTokenResponse
-	(*RevokeTokenRequest)(nil),         // 38: tollgate.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),        // 39: tollgate.v1.RevokeTokenResponse
-	(*ListTokensRequest)(nil),          // 40: tollgate.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),         // 41: tollgate.v1.ListTokensResponse
-	(*WhoAmIRequest)(nil),              // 42: tollgate.v1.WhoAmIRequest
-	(*WhoAmIResponse)(nil),             // 43: tollgate.v1.WhoAmIResponse
-	(*AddMemberRequest)(nil),           // 44: tollgate.v1.AddMemberRequest
-	(*AddMemberResponse)(nil),          // 45: tollgate.v1.AddMemberResponse
-	(*PromoteMemberRequest)(nil),       // 46: tollgate.v1.PromoteMemberRequest
-	(*PromoteMemberResponse)(nil),      // 47: tollgate.v1.PromoteMemberResponse
-	(*RemoveMemberRequest)(nil),        // 48: tollgate.v1.RemoveMemberRequest
-	(*RemoveMemberResponse)(nil),       // 49: tollgate.v1.RemoveMemberResponse
-	(*VouchRequest)(nil),               // 50: tollgate.v1.VouchRequest
-	(*VouchResponse)(nil),              // 51: tollgate.v1.VouchResponse
-	(*BackupRequest)(nil),              // 52: tollgate.v1.BackupRequest
-	(*BackupResponse)(nil),             // 53: tollgate.v1.BackupResponse
-	(*QuotaRequest)(nil),               // 54: tollgate.v1.QuotaRequest
-	(*QuotaResponse)(nil),              // 55: tollgate.v1.QuotaResponse
-	(*QuotaWindow)(nil),                // 56: tollgate.v1.QuotaWindow
-	(*QuotaShare)(nil),                 // 57: tollgate.v1.QuotaShare
-	nil,                                // 58: tollgate.v1.ExplainRequest.AttrsEntry
-	(*Change)(nil),                     // 59: tollgate.v1.Change
-	(*Tenant)(nil),                     // 60: tollgate.v1.Tenant
-	(*Rule)(nil),                       // 61: tollgate.v1.Rule
-	(*Limit)(nil),                      // 62: tollgate.v1.Limit
-	(*Key)(nil),                        // 63: tollgate.v1.Key
-	(*timestamppb.Timestamp)(nil),      // 64: google.protobuf.Timestamp
+	(*LogTime)(nil),                    // 13: tollgate.v1.LogTime
+	(*KeeperStatus)(nil),               // 14: tollgate.v1.KeeperStatus
+	(*GateStatus)(nil),                 // 15: tollgate.v1.GateStatus
+	(*Totals)(nil),                     // 16: tollgate.v1.Totals
+	(*ListTenantsRequest)(nil),         // 17: tollgate.v1.ListTenantsRequest
+	(*ListTenantsResponse)(nil),        // 18: tollgate.v1.ListTenantsResponse
+	(*ListKeysRequest)(nil),            // 19: tollgate.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),           // 20: tollgate.v1.ListKeysResponse
+	(*KeyInfo)(nil),                    // 21: tollgate.v1.KeyInfo
+	(*GetKeyRequest)(nil),              // 22: tollgate.v1.GetKeyRequest
+	(*GetKeyResponse)(nil),             // 23: tollgate.v1.GetKeyResponse
+	(*ListRulesRequest)(nil),           // 24: tollgate.v1.ListRulesRequest
+	(*ListRulesResponse)(nil),          // 25: tollgate.v1.ListRulesResponse
+	(*ListLimitsRequest)(nil),          // 26: tollgate.v1.ListLimitsRequest
+	(*ListLimitsResponse)(nil),         // 27: tollgate.v1.ListLimitsResponse
+	(*ListReservedScopesRequest)(nil),  // 28: tollgate.v1.ListReservedScopesRequest
+	(*ListReservedScopesResponse)(nil), // 29: tollgate.v1.ListReservedScopesResponse
+	(*ListSessionsRequest)(nil),        // 30: tollgate.v1.ListSessionsRequest
+	(*ListSessionsResponse)(nil),       // 31: tollgate.v1.ListSessionsResponse
+	(*SessionInfo)(nil),                // 32: tollgate.v1.SessionInfo
+	(*ListAuditRequest)(nil),           // 33: tollgate.v1.ListAuditRequest
+	(*ListAuditResponse)(nil),          // 34: tollgate.v1.ListAuditResponse
+	(*AuditRecord)(nil),                // 35: tollgate.v1.AuditRecord
+	(*Token)(nil),                      // 36: tollgate.v1.Token
+	(*CreateTokenRequest)(nil),         // 37: tollgate.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),        // 38: tollgate.v1.CreateTokenResponse
+	(*RevokeTokenRequest)(nil),         // 39: tollgate.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),        // 40: tollgate.v1.RevokeTokenResponse
+	(*ListTokensRequest)(nil),          // 41: tollgate.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),         // 42: tollgate.v1.ListTokensResponse
+	(*WhoAmIRequest)(nil),              // 43: tollgate.v1.WhoAmIRequest
+	(*WhoAmIResponse)(nil),             // 44: tollgate.v1.WhoAmIResponse
+	(*AddMemberRequest)(nil),           // 45: tollgate.v1.AddMemberRequest
+	(*AddMemberResponse)(nil),          // 46: tollgate.v1.AddMemberResponse
+	(*PromoteMemberRequest)(nil),       // 47: tollgate.v1.PromoteMemberRequest
+	(*PromoteMemberResponse)(nil),      // 48: tollgate.v1.PromoteMemberResponse
+	(*RemoveMemberRequest)(nil),        // 49: tollgate.v1.RemoveMemberRequest
+	(*RemoveMemberResponse)(nil),       // 50: tollgate.v1.RemoveMemberResponse
+	(*VouchRequest)(nil),               // 51: tollgate.v1.VouchRequest
+	(*VouchResponse)(nil),              // 52: tollgate.v1.VouchResponse
+	(*ConfirmTimeRequest)(nil),         // 53: tollgate.v1.ConfirmTimeRequest
+	(*ConfirmTimeResponse)(nil),        // 54: tollgate.v1.ConfirmTimeResponse
+	(*BackupRequest)(nil),              // 55: tollgate.v1.BackupRequest
+	(*BackupResponse)(nil),             // 56: tollgate.v1.BackupResponse
+	(*QuotaRequest)(nil),               // 57: tollgate.v1.QuotaRequest
+	(*QuotaResponse)(nil),              // 58: tollgate.v1.QuotaResponse
+	(*QuotaWindow)(nil),                // 59: tollgate.v1.QuotaWindow
+	(*QuotaShare)(nil),                 // 60: tollgate.v1.QuotaShare
+	nil,                                // 61: tollgate.v1.ExplainRequest.AttrsEntry
+	(*Change)(nil),                     // 62: tollgate.v1.Change
+	(*Tenant)(nil),                     // 63: tollgate.v1.Tenant
+	(*Rule)(nil),                       // 64: tollgate.v1.Rule
+	(*Limit)(nil),                      // 65: tollgate.v1.Limit
+	(*timestamppb.Timestamp)(nil),      // 66: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),        // 67: google.protobuf.Duration
+	(*Key)(nil),                        // 68: tollgate.v1.Key
 }
 var file_tollgate_v1_admin_proto_depIdxs = []int32{
-	59, // 0: tollgate.v1.ApplyRequest.changes:type_name -> tollgate.v1.Change
+	62, // 0: tollgate.v1.ApplyRequest.changes:type_name -> tollgate.v1.Change
 	4,  // 1: tollgate.v1.ImportRequest.profiles:type_name -> tollgate.v1.KeyProfile
 	8,  // 2: tollgate.v1.EnforceResponse.gates:type_name -> tollgate.v1.GateEnforcement
-	58, // 3: tollgate.v1.ExplainRequest.attrs:type_name -> tollgate.v1.ExplainRequest.AttrsEntry
-	20, // 4: tollgate.v1.ExplainResponse.key:type_name -> tollgate.v1.KeyInfo
-	60, // 5: tollgate.v1.ExplainResponse.tenant:type_name -> tollgate.v1.Tenant
-	61, // 6: tollgate.v1.ExplainResponse.rule:type_name -> tollgate.v1.Rule
-	62, // 7: tollgate.v1.ExplainResponse.limits:type_name -> tollgate.v1.Limit
-	13, // 8: tollgate.v1.StatusResponse.keepers:type_name -> tollgate.v1.KeeperStatus
-	14, // 9: tollgate.v1.StatusResponse.gates:type_name -> tollgate.v1.GateStatus
-	15, // 10: tollgate.v1.StatusResponse.totals:type_name -> tollgate.v1.Totals
-	60, // 11: tollgate.v1.ListTenantsResponse.tenants:type_name -> tollgate.v1.Tenant
-	20, // 12: tollgate.v1.ListKeysResponse.keys:type_name -> tollgate.v1.KeyInfo
-	63, // 13: tollgate.v1.KeyInfo.key:type_name -> tollgate.v1.Key
-	20, // 14: tollgate.v1.GetKeyResponse.key:type_name -> tollgate.v1.KeyInfo
-	61, // 15: tollgate.v1.ListRulesResponse.rules:type_name -> tollgate.v1.Rule
-	62, // 16: tollgate.v1.ListLimitsResponse.limits:type_name -> tollgate.v1.Limit
-	31, // 17: tollgate.v1.ListSessionsResponse.sessions:type_name -> tollgate.v1.SessionInfo
-	64, // 18: tollgate.v1.SessionInfo.expires_at:type_name -> google.protobuf.Timestamp
-	34, // 19: tollgate.v1.ListAuditResponse.records:type_name -> tollgate.v1.AuditRecord
-	64, // 20: tollgate.v1.AuditRecord.time:type_name -> google.protobuf.Timestamp
-	59, // 21: tollgate.v1.AuditRecord.changes:type_name -> tollgate.v1.Change
-	0,  // 22: tollgate.v1.Token.role:type_name -> tollgate.v1.Role
-	64, // 23: tollgate.v1.Token.expires_at:type_name -> google.protobuf.Timestamp
-	35, // 24: tollgate.v1.CreateTokenRequest.token:type_name -> tollgate.v1.Token
-	35, // 25: tollgate.v1.ListTokensResponse.tokens:type_name -> tollgate.v1.Token
-	0,  // 26: tollgate.v1.WhoAmIResponse.role:type_name -> tollgate.v1.Role
-	56, // 27: tollgate.v1.QuotaResponse.windows:type_name -> tollgate.v1.QuotaWindow
-	57, // 28: tollgate.v1.QuotaWindow.shares:type_name -> tollgate.v1.QuotaShare
-	1,  // 29: tollgate.v1.AdminService.Apply:input_type -> tollgate.v1.ApplyRequest
-	3,  // 30: tollgate.v1.AdminService.Import:input_type -> tollgate.v1.ImportRequest
-	6,  // 31: tollgate.v1.AdminService.Enforce:input_type -> tollgate.v1.EnforceRequest
-	9,  // 32: tollgate.v1.AdminService.Explain:input_type -> tollgate.v1.ExplainRequest
-	11, // 33: tollgate.v1.AdminService.Status:input_type -> tollgate.v1.StatusRequest
-	16, // 34: tollgate.v1.AdminService.ListTenants:input_type -> tollgate.v1.ListTenantsRequest
-	18, // 35: tollgate.v1.AdminService.ListKeys:input_type -> tollgate.v1.ListKeysRequest
-	21, // 36: tollgate.v1.AdminService.GetKey:input_type -> tollgate.v1.GetKeyRequest
-	23, // 37: tollgate.v1.AdminService.ListRules:input_type -> tollgate.v1.ListRulesRequest
-	25, // 38: tollgate.v1.AdminService.ListLimits:input_type -> tollgate.v1.ListLimitsRequest
-	27, // 39: tollgate.v1.AdminService.ListReservedScopes:input_type -> tollgate.v1.ListReservedScopesRequest
-	29, // 40: tollgate.v1.AdminService.ListSessions:input_type -> tollgate.v1.ListSessionsRequest
-	54, // 41: tollgate.v1.AdminService.Quota:input_type -> tollgate.v1.QuotaRequest
-	32, // 42: tollgate.v1.AdminService.ListAudit:input_type -> tollgate.v1.ListAuditRequest
-	36, // 43: tollgate.v1.AdminService.CreateToken:input_type -> tollgate.v1.CreateTokenRequest
-	38, // 44: tollgate.v1.AdminService.RevokeToken:input_type -> tollgate.v1.RevokeTokenRequest
-	40, // 45: tollgate.v1.AdminService.ListTokens:input_type -> tollgate.v1.ListTokensRequest
-	42, // 46: tollgate.v1.AdminService.WhoAmI:input_type -> tollgate.v1.WhoAmIRequest
-	44, // 47: tollgate.v1.AdminService.AddMember:input_type -> tollgate.v1.AddMemberRequest
-	46, // 48: tollgate.v1.AdminService.PromoteMember:input_type -> tollgate.v1.PromoteMemberRequest
-	48, // 49: tollgate.v1.AdminService.RemoveMember:input_type -> tollgate.v1.RemoveMemberRequest
-	50, // 50: tollgate.v1.AdminService.Vouch:input_type -> tollgate.v1.VouchRequest
-	52, // 51: tollgate.v1.AdminService.Backup:input_type -> tollgate.v1.BackupRequest
-	2,  // 52: tollgate.v1.AdminService.Apply:output_type -> tollgate.v1.ApplyResponse
-	5,  // 53: tollgate.v1.AdminService.Import:output_type -> tollgate.v1.ImportResponse
-	7,  // 54: tollgate.v1.AdminService.Enforce:output_type -> tollgate.v1.EnforceResponse
-	10, // 55: tollgate.v1.AdminService.Explain:output_type -> tollgate.v1.ExplainResponse
-	12, // 56: tollgate.v1.AdminService.Status:output_type -> tollgate.v1.StatusResponse
-	17, // 57: tollgate.v1.AdminService.ListTenants:output_type -> tollgate.v1.ListTenantsResponse
-	19, // 58: tollgate.v1.AdminService.ListKeys:output_type -> tollgate.v1.ListKeysResponse
-	22, // 59: tollgate.v1.AdminService.GetKey:output_type -> tollgate.v1.GetKeyResponse
-	24, // 60: tollgate.v1.AdminService.ListRules:output_type -> tollgate.v1.ListRulesResponse
-	26, // 61: tollgate.v1.AdminService.ListLimits:output_type -> tollgate.v1.ListLimitsResponse
-	28, // 62: tollgate.v1.AdminService.ListReservedScopes:output_type -> tollgate.v1.ListReservedScopesResponse
-	30, // 63: tollgate.v1.AdminService.ListSessions:output_type -> tollgate.v1.ListSessionsResponse
-	55, // 64: tollgate.v1.AdminService.Quota:output_type -> tollgate.v1.QuotaResponse
-	33, // 65: tollgate.v1.AdminService.ListAudit:output_type -> tollgate.v1.ListAuditResponse
-	37, // 66: tollgate.v1.AdminService.CreateToken:output_type -> tollgate.v1.CreateTokenResponse
-	39, // 67: tollgate.v1.AdminService.RevokeToken:output_type -> tollgate.v1.RevokeTokenResponse
-	41, // 68: tollgate.v1.AdminService.ListTokens:output_type -> tollgate.v1.ListTokensResponse
-	43, // 69: tollgate.v1.AdminService.WhoAmI:output_type -> tollgate.v1.WhoAmIResponse
-	45, // 70: tollgate.v1.AdminService.AddMember:output_type -> tollgate.v1.AddMemberResponse
-	47, // 71: tollgate.v1.AdminService.PromoteMember:output_type -> tollgate.v1.PromoteMemberResponse
-	49, // 72: tollgate.v1.AdminService.RemoveMember:output_type -> tollgate.v1.RemoveMemberResponse
-	51, // 73: tollgate.v1.AdminService.Vouch:output_type -> tollgate.v1.VouchResponse
-	53, // 74: tollgate.v1.AdminService.Backup:output_type -> tollgate.v1.BackupResponse
-	52, // [52:75] is the sub-list for method output_type
-	29, // [29:52] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	61, // 3: tollgate.v1.ExplainRequest.attrs:type_name -> tollgate.v1.ExplainRequest.AttrsEntry
+	21, // 4: tollgate.v1.ExplainResponse.key:type_name -> tollgate.v1.KeyInfo
+	63, // 5: tollgate.v1.ExplainResponse.tenant:type_name -> tollgate.v1.Tenant
+	64, // 6: tollgate.v1.ExplainResponse.rule:type_name -> tollgate.v1.Rule
+	65, // 7: tollgate.v1.ExplainResponse.limits:type_name -> tollgate.v1.Limit
+	14, // 8: tollgate.v1.StatusResponse.keepers:type_name -> tollgate.v1.KeeperStatus
+	15, // 9: tollgate.v1.StatusResponse.gates:type_name -> tollgate.v1.GateStatus
+	16, // 10: tollgate.v1.StatusResponse.totals:type_name -> tollgate.v1.Totals
+	13, // 11: tollgate.v1.StatusResponse.time:type_name -> tollgate.v1.LogTime
+	66, // 12: tollgate.v1.LogTime.log:type_name -> google.protobuf.Timestamp
+	66, // 13: tollgate.v1.LogTime.clocks:type_name -> google.protobuf.Timestamp
+	67, // 14: tollgate.v1.LogTime.ahead:type_name -> google.protobuf.Duration
+	67, // 15: tollgate.v1.LogTime.unsettled:type_name -> google.protobuf.Duration
+	67, // 16: tollgate.v1.LogTime.settles_in:type_name -> google.protobuf.Duration
+	63, // 17: tollgate.v1.ListTenantsResponse.tenants:type_name -> tollgate.v1.Tenant
+	21, // 18: tollgate.v1.ListKeysResponse.keys:type_name -> tollgate.v1.KeyInfo
+	68, // 19: tollgate.v1.KeyInfo.key:type_name -> tollgate.v1.Key
+	21, // 20: tollgate.v1.GetKeyResponse.key:type_name -> tollgate.v1.KeyInfo
+	64, // 21: tollgate.v1.ListRulesResponse.rules:type_name -> tollgate.v1.Rule
+	65, // 22: tollgate.v1.ListLimitsResponse.limits:type_name -> tollgate.v1.Limit
+	32, // 23: tollgate.v1.ListSessionsResponse.sessions:type_name -> tollgate.v1.SessionInfo
+	66, // 24: tollgate.v1.SessionInfo.expires_at:type_name -> google.protobuf.Timestamp
+	35, // 25: tollgate.v1.ListAuditResponse.records:type_name -> tollgate.v1.AuditRecord
+	66, // 26: tollgate.v1.AuditRecord.time:type_name -> google.protobuf.Timestamp
+	62, // 27: tollgate.v1.AuditRecord.changes:type_name -> tollgate.v1.Change
+	0,  // 28: tollgate.v1.Token.role:type_name -> tollgate.v1.Role
+	66, // 29: tollgate.v1.Token.expires_at:type_name -> google.protobuf.Timestamp
+	36, // 30: tollgate.v1.CreateTokenRequest.token:type_name -> tollgate.v1.Token
+	36, // 31: tollgate.v1.ListTokensResponse.tokens:type_name -> tollgate.v1.Token
+	0,  // 32: tollgate.v1.WhoAmIResponse.role:type_name -> tollgate.v1.Role
+	66, // 33: tollgate.v1.ConfirmTimeRequest.now:type_name -> google.protobuf.Timestamp
+	13, // 34: tollgate.v1.ConfirmTimeResponse.time:type_name -> tollgate.v1.LogTime
+	59, // 35: tollgate.v1.QuotaResponse.windows:type_name -> tollgate.v1.QuotaWindow
+	60, // 36: tollgate.v1.QuotaWindow.shares:type_name -> tollgate.v1.QuotaShare
+	1,  // 37: tollgate.v1.AdminService.Apply:input_type -> tollgate.v1.ApplyRequest
+	3,  // 38: tollgate.v1.AdminService.Import:input_type -> tollgate.v1.ImportRequest
+	6,  // 39: tollgate.v1.AdminService.Enforce:input_type -> tollgate.v1.EnforceRequest
+	9,  // 40: tollgate.v1.AdminService.Explain:input_type -> tollgate.v1.ExplainRequest
+	11, // 41: tollgate.v1.AdminService.Status:input_type -> tollgate.v1.StatusRequest
+	17, // 42: tollgate.v1.AdminService.ListTenants:input_type -> tollgate.v1.ListTenantsRequest
+	19, // 43: tollgate.v1.AdminService.ListKeys:input_type -> tollgate.v1.ListKeysRequest
+	22, // 44: tollgate.v1.AdminService.GetKey:input_type -> tollgate.v1.GetKeyRequest
+	24, // 45: tollgate.v1.AdminService.ListRules:input_type -> tollgate.v1.ListRulesRequest
+	26, // 46: tollgate.v1.AdminService.ListLimits:input_type -> tollgate.v1.ListLimitsRequest
+	28, // 47: tollgate.v1.AdminService.ListReservedScopes:input_type -> tollgate.v1.ListReservedScopesRequest
+	30, // 48: tollgate.v1.AdminService.ListSessions:input_type -> tollgate.v1.ListSessionsRequest
+	57, // 49: tollgate.v1.AdminService.Quota:input_type -> tollgate.v1.QuotaRequest
+	33, // 50: tollgate.v1.AdminService.ListAudit:input_type -> tollgate.v1.ListAuditRequest
+	37, // 51: tollgate.v1.AdminService.CreateToken:input_type -> tollgate.v1.CreateTokenRequest
+	39, // 52: tollgate.v1.AdminService.RevokeToken:input_type -> tollgate.v1.RevokeTokenRequest
+	41, // 53: tollgate.v1.AdminService.ListTokens:input_type -> tollgate.v1.ListTokensRequest
+	43, // 54: tollgate.v1.AdminService.WhoAmI:input_type -> tollgate.v1.WhoAmIRequest
+	45, // 55: tollgate.v1.AdminService.AddMember:input_type -> tollgate.v1.AddMemberRequest
+	47, // 56: tollgate.v1.AdminService.PromoteMember:input_type -> tollgate.v1.PromoteMemberRequest
+	49, // 57: tollgate.v1.AdminService.RemoveMember:input_type -> tollgate.v1.RemoveMemberRequest
+	51, // 58: tollgate.v1.AdminService.Vouch:input_type -> tollgate.v1.VouchRequest
+	53, // 59: tollgate.v1.AdminService.ConfirmTime:input_type -> tollgate.v1.ConfirmTimeRequest
+	55, // 60: tollgate.v1.AdminService.Backup:input_type -> tollgate.v1.BackupRequest
+	2,  // 61: tollgate.v1.AdminService.Apply:output_type -> tollgate.v1.ApplyResponse
+	5,  // 62: tollgate.v1.AdminService.Import:output_type -> tollgate.v1.ImportResponse
+	7,  // 63: tollgate.v1.AdminService.Enforce:output_type -> tollgate.v1.EnforceResponse
+	10, // 64: tollgate.v1.AdminService.Explain:output_type -> tollgate.v1.ExplainResponse
+	12, // 65: tollgate.v1.AdminService.Status:output_type -> tollgate.v1.StatusResponse
+	18, // 66: tollgate.v1.AdminService.ListTenants:output_type -> tollgate.v1.ListTenantsResponse
+	20, // 67: tollgate.v1.AdminService.ListKeys:output_type -> tollgate.v1.ListKeysResponse
+	23, // 68: tollgate.v1.AdminService.GetKey:output_type -> tollgate.v1.GetKeyResponse
+	25, // 69: tollgate.v1.AdminService.ListRules:output_type -> tollgate.v1.ListRulesResponse
+	27, // 70: tollgate.v1.AdminService.ListLimits:output_type -> tollgate.v1.ListLimitsResponse
+	29, // 71: tollgate.v1.AdminService.ListReservedScopes:output_type -> tollgate.v1.ListReservedScopesResponse
+	31, // 72: tollgate.v1.AdminService.ListSessions:output_type -> tollgate.v1.ListSessionsResponse
+	58, // 73: tollgate.v1.AdminService.Quota:output_type -> tollgate.v1.QuotaResponse
+	34, // 74: tollgate.v1.AdminService.ListAudit:output_type -> tollgate.v1.ListAuditResponse
+	38, // 75: tollgate.v1.AdminService.CreateToken:output_type -> tollgate.v1.CreateTokenResponse
+	40, // 76: tollgate.v1.AdminService.RevokeToken:output_type -> tollgate.v1.RevokeTokenResponse
+	42, // 77: tollgate.v1.AdminService.ListTokens:output_type -> tollgate.v1.ListTokensResponse
+	44, // 78: tollgate.v1.AdminService.WhoAmI:output_type -> tollgate.v1.WhoAmIResponse
+	46, // 79: tollgate.v1.AdminService.AddMember:output_type -> tollgate.v1.AddMemberResponse
+	48, // 80: tollgate.v1.AdminService.PromoteMember:output_type -> tollgate.v1.PromoteMemberResponse
+	50, // 81: tollgate.v1.AdminService.RemoveMember:output_type -> tollgate.v1.RemoveMemberResponse
+	52, // 82: tollgate.v1.AdminService.Vouch:output_type -> tollgate.v1.VouchResponse
+	54, // 83: tollgate.v1.AdminService.ConfirmTime:output_type -> tollgate.v1.ConfirmTimeResponse
+	56, // 84: tollgate.v1.AdminService.Backup:output_type -> tollgate.v1.BackupResponse
+	61, // [61:85] is the sub-list for method output_type
+	37, // [37:61] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_v1_admin_proto_init() }
@@ -4071,14 +4296,14 @@ func file_tollgate_v1_admin_proto_init() {
 	}
 	file_tollgate_v1_change_proto_init()
 	file_tollgate_v1_admin_proto_msgTypes[8].OneofWrappers = []any{}
-	file_tollgate_v1_admin_proto_msgTypes[22].OneofWrappers = []any{}
+	file_tollgate_v1_admin_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_v1_admin_proto_rawDesc), len(file_tollgate_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   58,
+			NumMessages:   61,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,7 +19,7 @@ import (
 // Status describes the whole cluster, as far as this keeper can see it.
 func (s *Service) Status(ctx context.Context, _ *connect.Request[v1.StatusRequest]) (*connect.Response[v1.StatusResponse], error) {
 	r := s.Census.Status(ctx)
-	r.Current = s.isCurrent()
+	r.Current, r.Time = s.isCurrent(), DescribeTime(s.Store.Position())
 	return respond(r, s.Store.View(func(v *store.View) error {
 		if callerOf(ctx).role != roleTenant {
 			r.Totals = v.Totals()
@@ -52,11 +52,15 @@ func (s *Service) RemoveMember(ctx context.Context, req *connect.Request[v1.Remo
 		func(ctx context.Context) error { return s.Log.Remove(ctx, name) }))
 }
 
-// changeMember records the attempt first, so that no change of members is missing from the audit trail.
 func (s *Service) changeMember(ctx context.Context, name, what string, change func(context.Context) error) error {
 	if err := pki.CheckName(name); err != nil {
 		return invalid("name: %w", err)
 	}
+	return s.changeLog(ctx, what, change)
+}
+
+// changeLog makes a change to the log itself. It records the attempt first, so that none is missing from the audit trail.
+func (s *Service) changeLog(ctx context.Context, what string, change func(context.Context) error) error {
 	if err := s.note(ctx, "ask to "+what); err != nil {
 		return err
 	}

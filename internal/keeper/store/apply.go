@@ -22,6 +22,7 @@ type Result struct {
 	Round   uint64        // of an import
 	Digest  string        // of an import's input, so far
 	Wait    time.Duration // until the time that was booked
+	LogTime int64         // the settled time: a session that the command started, and that expires before this, was not saved
 	Refusal *Refusal      // if set, the command changed nothing
 }
 
@@ -60,7 +61,7 @@ func (s *Store) Apply(entries []replog.Entry, at *nodev1.Position) ([]any, error
 	for i, e := range entries {
 		t.entry = e
 		t.passTime()
-		s.holder.Hear(escrow.Entry{History: at.GetHistory(), Member: e.Member, Run: e.Run, Time: e.Time, Mine: e.Mine})
+		s.holder.Hear(escrow.Entry{History: at.GetHistory(), Member: e.Member, Run: e.Run, Time: e.Time, Mine: e.Mine, Used: e.Used.Overlap})
 		if len(e.Payload) > 0 {
 			results[i] = t.apply()
 		}
@@ -155,7 +156,7 @@ func (t *txn) apply() Result {
 // publish makes this entry a version, which u takes gates to.
 func (t *txn) publish(u *nodev1.Update) Result {
 	t.head.Version = t.entry.Index
-	u.Version, u.LogTime = t.entry.Index, t.entry.Time
+	u.Version, u.LogTime = t.entry.Index, t.entry.Settled
 	t.updates = append(t.updates, update{version: u.Version, feed: t.encode(feedOf(u))})
 	return Result{Version: u.Version}
 }

@@ -21,7 +21,7 @@ type unflushed struct {
 
 func (s *Store) considerFlush(rows uint32, now int64) {
 	u := &s.unflushed
-	if all := u.rows.Add(rows); all == rows {
+	if all := u.rows.Add(rows); all == rows || now < u.since {
 		u.since = now
 	} else if all >= flushRows && now-u.since >= flushAge.Milliseconds() {
 		u.rows.Store(0)

@@ -59,7 +59,7 @@ func (r *rig) entry(c *nodev1.Command) replog.Entry {
 	payload, err := proto.Marshal(c)
 	must(r.t, err)
 	r.index++
-	return replog.Entry{Index: r.index, Member: "a/keeper", Time: r.time, Payload: payload}
+	return replog.Entry{Index: r.index, Member: "a/keeper", Time: r.time, Settled: r.time, Payload: payload}
 }
 
 func (r *rig) apply(entries ...replog.Entry) []any {

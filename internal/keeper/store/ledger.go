@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/tollgate/tollgate/internal/escrow"
+	"github.com/tollgate/tollgate/internal/replog/logtime"
 )
 
 // Holder returns the holder of this keeper's shares, to which the store applies the log.
@@ -21,6 +22,7 @@ func (t *txn) saveLedger() {
 
 func (v *View) ledger() *escrow.Ledger {
 	l := escrow.NewLedger()
+	l.Avoid(logtime.Used(v.Head.Position).Overlap)
 	for _, value := range v.under(ledger.row()) {
 		if err := l.Load(value); err != nil {
 			v.check(fmt.Errorf("%w: %w", errCorrupt, err))

@@ -7,6 +7,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/part"
+	"github.com/tollgate/tollgate/internal/replog/logtime"
 )
 
 // About how many bytes of rows make one part of a gate's snapshot.
@@ -70,7 +71,7 @@ type addRow func(part *nodev1.Update, key, value []byte)
 // parts yields a table in as many parts as it takes.
 func (v *View) parts(t table, most int, add addRow) iter.Seq[*nodev1.Update] {
 	empty := func() *nodev1.Update {
-		return &nodev1.Update{Version: v.Head.Version, LogTime: v.Head.Position.GetTime()}
+		return &nodev1.Update{Version: v.Head.Version, LogTime: logtime.Settled(v.Head.Position)}
 	}
 	return func(yield func(*nodev1.Update) bool) {
 		u, size := empty(), 0

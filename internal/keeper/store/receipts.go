@@ -42,9 +42,10 @@ func (t *txn) keepReceipt(kind, id string, r *nodev1.Receipt) {
 }
 
 func (t *txn) ageReceipts() {
-	if t.entry.Time-t.head.GenerationBegan > generationSpan.Milliseconds() {
+	t.head.GenerationBegan = min(t.head.GenerationBegan, t.entry.Settled) // the time may have been put back
+	if t.entry.Settled-t.head.GenerationBegan > generationSpan.Milliseconds() {
 		t.deleteRange(receipts.row(), receipts.row(number(t.head.Generation)))
 		t.head.Generation++
-		t.head.GenerationBegan = t.entry.Time
+		t.head.GenerationBegan = t.entry.Settled
 	}
 }

@@ -51,12 +51,26 @@ func (t *txn) sessions(batch *nodev1.SessionBatch) Result {
 		t.set(minutes.row(number(m)), number(numberIn(count)+uint64(more)))
 		t.head.Totals.Sessions += uint64(more)
 	}
-	return t.publish(u)
+	saved := t.publish(u)
+	saved.LogTime = t.entry.Settled
+	return saved
 }
 
 func (t *txn) sweepSessions() {
-	from, to := t.head.Swept, minuteOf(t.entry.Time-minute)
-	if to <= from {
+	to := minuteOf(t.entry.Settled - minute)
+	if to+1 < t.head.Swept {
+		// The time has been put back. Each gate has forgotten some of the sessions that had expired by the
+		// wrong time, and they must not come back to life in the others. So all of them end, everywhere.
+		t.sweepUntil(t.head.Swept + 2)
+		t.publish(&nodev1.Update{EndedBefore: int64(t.head.Swept) * minute})
+	}
+	t.sweepUntil(to)
+}
+
+// sweepUntil deletes the sessions that expire before a minute.
+func (t *txn) sweepUntil(to uint64) {
+	from := t.head.Swept
+	if t.head.Swept = to; to <= from {
 		return
 	}
 	found := false
@@ -69,5 +83,4 @@ func (t *txn) sweepSessions() {
 		t.deleteRange(minutes.row(number(from)), minutes.row(number(to)))
 		t.deleteRange(sessions.row(number(from*minute)), sessions.row(number(to*minute)))
 	}
-	t.head.Swept = to
 }

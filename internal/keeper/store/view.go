@@ -16,6 +16,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/replog/logtime"
 )
 
 // A View is the state at one moment, for one goroutine.
@@ -138,7 +139,7 @@ func (v *View) Limit(tenant, name string) *tollgatev1.Limit {
 // Excerpt returns all of the policy that bears on the calls of one key, with one session or
 // none. Nothing else looks for a session by its id, so that takes a walk through them all.
 func (v *View) Excerpt(keyID, sessionID []byte) *nodev1.Update {
-	u := &nodev1.Update{Version: v.Head.Version, LogTime: v.Head.Position.GetTime()}
+	u := &nodev1.Update{Version: v.Head.Version, LogTime: logtime.Settled(v.Head.Position)}
 	if v.has(revocations.row(keyID)) {
 		u.Revoked = keyID
 	}

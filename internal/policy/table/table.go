@@ -172,6 +172,13 @@ func (t *Table[R]) Sweep() {
 	}
 }
 
+// Purge drops every row that is dead.
+func (t *Table[R]) Purge() {
+	for i := range shardCount {
+		t.rebuild(i, t.living(t.shards[i].Load()))
+	}
+}
+
 func (t *Table[R]) living(s *shard[R]) (n int) {
 	for _, row := range s.all {
 		if !t.dead(row) {

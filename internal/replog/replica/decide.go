@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/replog/logtime"
 	"github.com/tollgate/tollgate/internal/wire/known"
 )
 
@@ -18,11 +19,16 @@ type Entry struct {
 	Member  string // who proposed it
 	Run     uint64 // the index of the entry that began the proposer's run
 	Seq     uint64 // its place in that run
-	Time    int64  // the log's time, in Unix milliseconds
 	Payload []byte // empty if it only marks the time, begins a run or changes the members
 	Begin   bool   // it begins a run, and so ends the member's last
 	Mine    bool   // it is of this process's run
-	Refused error  // why a change of members did nothing
+	Refused error  // why a change of members, or of the time, did nothing
+
+	// Package logtime explains these. Times are in Unix milliseconds.
+	Time    int64         // the log's time, which never falls within an era
+	Settled int64         // the time by which to delete things
+	Era     uint32        // rises when the time is put back, and after a restore
+	Used    logtime.Spans // the times in which earlier eras may have spent quota
 }
 
 // Batch takes the state to a position, by entries or by installing the staged snapshot.
@@ -120,11 +126,19 @@ func (at place) take(p *nodev1.Proposal) (Entry, bool) {
 		return Entry{}, false
 	}
 
-	m.Time = p.Time
-	at.Time = max(at.Time, at.voters().Reached(func(voter uint64) int64 { return at.memberByID(voter).GetTime() }))
+	m.Time, m.Term = p.Time, p.Term
+	logtime.Advance(at.Position, logtime.Reading{
+		Clocks: at.voters().Reached(func(voter uint64) int64 { return at.memberByID(voter).GetTime() }),
+		Fresh:  at.voters().Reached(func(voter uint64) int64 { return int64(at.memberByID(voter).GetTerm()) }) >= int64(at.Term),
+		Term:   at.Term, Stamp: p.Stamp,
+	})
+	refused := at.changeMembers(p)
+	if c := p.GetConfirmTime(); c != nil {
+		refused = logtime.Confirm(at.Position, c.Now, c.PutBack)
+	}
 	return Entry{
-		Index: at.Index, Member: m.Name, Run: m.Run, Seq: m.Seq, Time: at.Time,
-		Payload: p.GetPayload(), Begin: m.Seq == 0, Refused: at.changeMembers(p),
+		Index: at.Index, Member: m.Name, Run: m.Run, Seq: m.Seq, Payload: p.GetPayload(), Begin: m.Seq == 0, Refused: refused,
+		Time: at.Time, Settled: logtime.Settled(at.Position), Era: at.Timekeeping.GetEra(), Used: logtime.Used(at.Position),
 	}, true
 }
 

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -46,6 +47,8 @@ func (r *Replica) considerAppend() {
 func (r *Replica) appendGathered() {
 	var entries []*pb.Entry
 	before := map[*peer]streak{}
+	// Protobuf merges messages that are joined end to end, so a proposal is stamped without being encoded again.
+	stamp := marshal(&nodev1.Proposal{Stamp: max(r.now.Mono.Milliseconds(), 1)})
 	for _, data := range r.gathering.proposals {
 		var p nodev1.Proposal
 		if proto.Unmarshal(data, &p) != nil || r.decided.member(p.Member) == nil {
@@ -57,7 +60,7 @@ func (r *Replica) appendGathered() {
 		}
 		if !from.appended.holds(r.term(), &p) {
 			from.appended.add(r.term(), &p)
-			entries = append(entries, &pb.Entry{Data: data})
+			entries = append(entries, &pb.Entry{Data: slices.Concat(data, stamp)})
 		}
 	}
 	r.gathering = gathering{until: r.now.Mono + gatherFor}

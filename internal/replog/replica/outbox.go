@@ -97,7 +97,7 @@ func (r *Replica) flushOutbox() {
 	}
 	for len(o.sent) < len(queue) {
 		p := queue[len(o.sent)]
-		p.Run, p.Time = me.Run, r.now.Wall/int64(time.Millisecond)
+		p.Run, p.Time, p.Term = me.Run, r.now.Wall/int64(time.Millisecond), r.term()
 		o.sent = append(o.sent, r.forwardVia(via, &nodev1.Forward{Proposal: marshal(p)}))
 	}
 }

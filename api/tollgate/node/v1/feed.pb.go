@@ -727,7 +727,9 @@ type SessionResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The version that saved the batch, or zero if its fate is unknown.
-	Version       uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// The log's settled time. A new session that expires before it was not saved.
+	LogTime       int64 `protobuf:"varint,3,opt,name=log_time,json=logTime,proto3" json:"log_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -772,6 +774,13 @@ func (x *SessionResult) GetId() uint64 {
 func (x *SessionResult) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *SessionResult) GetLogTime() int64 {
+	if x != nil {
+		return x.LogTime
 	}
 	return 0
 }
@@ -828,10 +837,11 @@ const file_tollgate_node_v1_feed_proto_rawDesc = "" +
 	"\fSessionBatch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x120\n" +
 	"\x05start\x18\x02 \x01(\v2\x1a.tollgate.node.v1.SessionsR\x05start\x12,\n" +
-	"\x03end\x18\x03 \x01(\v2\x1a.tollgate.node.v1.SessionsR\x03end\"9\n" +
+	"\x03end\x18\x03 \x01(\v2\x1a.tollgate.node.v1.SessionsR\x03end\"T\n" +
 	"\rSessionResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversionB:Z8github.com/tollgate/tollgate/api/tollgate/node/v1;nodev1b\x06proto3"
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x19\n" +
+	"\blog_time\x18\x03 \x01(\x03R\alogTimeB:Z8github.com/tollgate/tollgate/api/tollgate/node/v1;nodev1b\x06proto3"
 
 var (
 	file_tollgate_node_v1_feed_proto_rawDescOnce sync.Once

@@ -87,8 +87,9 @@ type Position struct {
 	// The index of the entry that set `conf`.
 	ConfIndex uint64    `protobuf:"varint,5,opt,name=conf_index,json=confIndex,proto3" json:"conf_index,omitempty"`
 	Members   []*Member `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
-	// The latest time that a majority of voters has reached, in Unix milliseconds.
-	Time          int64 `protobuf:"varint,7,opt,name=time,proto3" json:"time,omitempty"`
+	// The log's time, in Unix milliseconds.
+	Time          int64        `protobuf:"varint,7,opt,name=time,proto3" json:"time,omitempty"`
+	Timekeeping   *Timekeeping `protobuf:"bytes,8,opt,name=timekeeping,proto3" json:"timekeeping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -172,6 +173,209 @@ func (x *Position) GetTime() int64 {
 	return 0
 }
 
+func (x *Position) GetTimekeeping() *Timekeeping {
+	if x != nil {
+		return x.Timekeeping
+	}
+	return nil
+}
+
+// Timekeeping is how the log checks the keepers' clocks. Package logtime explains it. Times are in milliseconds.
+type Timekeeping struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The latest time that a majority of voters has reached.
+	Clocks int64 `protobuf:"varint,1,opt,name=clocks,proto3" json:"clocks,omitempty"`
+	// The time by the leaders' monotonic clocks, with the leaps that the log has followed.
+	Steady int64 `protobuf:"varint,2,opt,name=steady,proto3" json:"steady,omitempty"`
+	// The term of the last entry, and its leader's stamp.
+	Term  uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Stamp int64  `protobuf:"varint,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// The clocks are too far ahead of `steady`, so the log goes by `steady`.
+	Held bool `protobuf:"varint,5,opt,name=held,proto3" json:"held,omitempty"`
+	// The leader has changed, and the time that passed without one has yet to be measured.
+	AfterGap bool `protobuf:"varint,6,opt,name=after_gap,json=afterGap,proto3" json:"after_gap,omitempty"`
+	// The state is a backup's, and the clocks have not been read since.
+	Restored bool `protobuf:"varint,7,opt,name=restored,proto3" json:"restored,omitempty"`
+	// How much of `steady` is leaps that are on probation, and for how much longer they are.
+	Unsettled int64 `protobuf:"varint,8,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
+	SettlesIn int64 `protobuf:"varint,9,opt,name=settles_in,json=settlesIn,proto3" json:"settles_in,omitempty"`
+	// Rises when the time is put back, and after a restore. Within an era, the log's time never falls.
+	Era uint32 `protobuf:"varint,10,opt,name=era,proto3" json:"era,omitempty"`
+	// The stretches that the log's time has passed through since it was last put back.
+	Passed []*Span `protobuf:"bytes,11,rep,name=passed,proto3" json:"passed,omitempty"`
+	// The times in which earlier eras may have spent quota.
+	Used          []*Span `protobuf:"bytes,12,rep,name=used,proto3" json:"used,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Timekeeping) Reset() {
+	*x = Timekeeping{}
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Timekeeping) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Timekeeping) ProtoMessage() {}
+
+func (x *Timekeeping) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Timekeeping.ProtoReflect.Descriptor instead.
+func (*Timekeeping) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Timekeeping) GetClocks() int64 {
+	if x != nil {
+		return x.Clocks
+	}
+	return 0
+}
+
+func (x *Timekeeping) GetSteady() int64 {
+	if x != nil {
+		return x.Steady
+	}
+	return 0
+}
+
+func (x *Timekeeping) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Timekeeping) GetStamp() int64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
+}
+
+func (x *Timekeeping) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
+}
+
+func (x *Timekeeping) GetAfterGap() bool {
+	if x != nil {
+		return x.AfterGap
+	}
+	return false
+}
+
+func (x *Timekeeping) GetRestored() bool {
+	if x != nil {
+		return x.Restored
+	}
+	return false
+}
+
+func (x *Timekeeping) GetUnsettled() int64 {
+	if x != nil {
+		return x.Unsettled
+	}
+	return 0
+}
+
+func (x *Timekeeping) GetSettlesIn() int64 {
+	if x != nil {
+		return x.SettlesIn
+	}
+	return 0
+}
+
+func (x *Timekeeping) GetEra() uint32 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *Timekeeping) GetPassed() []*Span {
+	if x != nil {
+		return x.Passed
+	}
+	return nil
+}
+
+func (x *Timekeeping) GetUsed() []*Span {
+	if x != nil {
+		return x.Used
+	}
+	return nil
+}
+
+// Span is a stretch of time, with both of its ends.
+type Span struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          int64                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            int64                  `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Span) Reset() {
+	*x = Span{}
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Span) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Span) ProtoMessage() {}
+
+func (x *Span) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Span.ProtoReflect.Descriptor instead.
+func (*Span) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Span) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Span) GetTo() int64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
 // Member is one keeper.
 type Member struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -183,16 +387,17 @@ type Member struct {
 	// The index at which its present run began, and the nonce that the run drew.
 	Run   uint64 `protobuf:"varint,4,opt,name=run,proto3" json:"run,omitempty"`
 	Nonce uint64 `protobuf:"fixed64,5,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	// The last proposal of the run that took effect, and the time that it carried.
+	// The last proposal of the run that took effect, and the time and the term that it carried.
 	Seq           uint64 `protobuf:"varint,6,opt,name=seq,proto3" json:"seq,omitempty"`
 	Time          int64  `protobuf:"varint,7,opt,name=time,proto3" json:"time,omitempty"`
+	Term          uint64 `protobuf:"varint,8,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[1]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -204,7 +409,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[1]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -217,7 +422,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{1}
+	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Member) GetName() string {
@@ -269,6 +474,13 @@ func (x *Member) GetTime() int64 {
 	return 0
 }
 
+func (x *Member) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 // Proposal is the content of a log entry.
 type Proposal struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -276,8 +488,11 @@ type Proposal struct {
 	// It takes effect only while this is the member's run, and only as the run's next proposal.
 	Run uint64 `protobuf:"varint,2,opt,name=run,proto3" json:"run,omitempty"`
 	Seq uint64 `protobuf:"varint,3,opt,name=seq,proto3" json:"seq,omitempty"`
-	// The proposer's wall time, in Unix milliseconds.
-	Time int64 `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`
+	// The proposer's wall time, in Unix milliseconds, and the term in which it read that.
+	Time int64  `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`
+	Term uint64 `protobuf:"varint,11,opt,name=term,proto3" json:"term,omitempty"`
+	// The leader's monotonic time as it appended the entry, in milliseconds.
+	Stamp int64 `protobuf:"varint,12,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// With none of these, a proposal only marks the time.
 	//
 	// Types that are valid to be assigned to Kind:
@@ -287,6 +502,7 @@ type Proposal struct {
 	//	*Proposal_Add
 	//	*Proposal_Promote
 	//	*Proposal_Remove
+	//	*Proposal_ConfirmTime
 	Kind          isProposal_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -294,7 +510,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[2]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -306,7 +522,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[2]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -319,7 +535,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{2}
+	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Proposal) GetMember() string {
@@ -346,6 +562,20 @@ func (x *Proposal) GetSeq() uint64 {
 func (x *Proposal) GetTime() int64 {
 	if x != nil {
 		return x.Time
+	}
+	return 0
+}
+
+func (x *Proposal) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Proposal) GetStamp() int64 {
+	if x != nil {
+		return x.Stamp
 	}
 	return 0
 }
@@ -402,6 +632,15 @@ func (x *Proposal) GetRemove() string {
 	return ""
 }
 
+func (x *Proposal) GetConfirmTime() *TimeConfirmation {
+	if x != nil {
+		if x, ok := x.Kind.(*Proposal_ConfirmTime); ok {
+			return x.ConfirmTime
+		}
+	}
+	return nil
+}
+
 type isProposal_Kind interface {
 	isProposal_Kind()
 }
@@ -430,6 +669,10 @@ type Proposal_Remove struct {
 	Remove string `protobuf:"bytes,9,opt,name=remove,proto3,oneof"`
 }
 
+type Proposal_ConfirmTime struct {
+	ConfirmTime *TimeConfirmation `protobuf:"bytes,10,opt,name=confirm_time,json=confirmTime,proto3,oneof"`
+}
+
 func (*Proposal_Payload) isProposal_Kind() {}
 
 func (*Proposal_Begin) isProposal_Kind() {}
@@ -439,6 +682,62 @@ func (*Proposal_Add) isProposal_Kind() {}
 func (*Proposal_Promote) isProposal_Kind() {}
 
 func (*Proposal_Remove) isProposal_Kind() {}
+
+func (*Proposal_ConfirmTime) isProposal_Kind() {}
+
+// TimeConfirmation is an operator's word that the keepers' clocks are right.
+type TimeConfirmation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The time by the operator's own clock, in Unix milliseconds.
+	Now           int64 `protobuf:"varint,1,opt,name=now,proto3" json:"now,omitempty"`
+	PutBack       bool  `protobuf:"varint,2,opt,name=put_back,json=putBack,proto3" json:"put_back,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimeConfirmation) Reset() {
+	*x = TimeConfirmation{}
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimeConfirmation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimeConfirmation) ProtoMessage() {}
+
+func (x *TimeConfirmation) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimeConfirmation.ProtoReflect.Descriptor instead.
+func (*TimeConfirmation) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *TimeConfirmation) GetNow() int64 {
+	if x != nil {
+		return x.Now
+	}
+	return 0
+}
+
+func (x *TimeConfirmation) GetPutBack() bool {
+	if x != nil {
+		return x.PutBack
+	}
+	return false
+}
 
 // PeerMessage passes between keepers.
 type PeerMessage struct {
@@ -462,7 +761,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[3]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -474,7 +773,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[3]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -487,7 +786,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{3}
+	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PeerMessage) GetHistory() uint64 {
@@ -629,7 +928,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[4]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +940,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[4]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +953,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{4}
+	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Report) GetNonce() uint64 {
@@ -765,7 +1064,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[5]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +1076,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[5]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +1089,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{5}
+	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Fetch) GetAfter() uint64 {
@@ -812,7 +1111,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[6]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +1123,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[6]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +1136,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{6}
+	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Forward) GetProposal() []byte {
@@ -858,7 +1157,7 @@ var File_tollgate_node_v1_replog_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\n" +
-	"\x1dtollgate/node/v1/replog.proto\x12\x10tollgate.node.v1\"\xc9\x01\n" +
+	"\x1dtollgate/node/v1/replog.proto\x12\x10tollgate.node.v1\"\x8a\x02\n" +
 	"\bPosition\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -867,7 +1166,26 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\n" +
 	"conf_index\x18\x05 \x01(\x04R\tconfIndex\x122\n" +
 	"\amembers\x18\x06 \x03(\v2\x18.tollgate.node.v1.MemberR\amembers\x12\x12\n" +
-	"\x04time\x18\a \x01(\x03R\x04time\"\x9a\x01\n" +
+	"\x04time\x18\a \x01(\x03R\x04time\x12?\n" +
+	"\vtimekeeping\x18\b \x01(\v2\x1d.tollgate.node.v1.TimekeepingR\vtimekeeping\"\xdf\x02\n" +
+	"\vTimekeeping\x12\x16\n" +
+	"\x06clocks\x18\x01 \x01(\x03R\x06clocks\x12\x16\n" +
+	"\x06steady\x18\x02 \x01(\x03R\x06steady\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05stamp\x18\x04 \x01(\x03R\x05stamp\x12\x12\n" +
+	"\x04held\x18\x05 \x01(\bR\x04held\x12\x1b\n" +
+	"\tafter_gap\x18\x06 \x01(\bR\bafterGap\x12\x1a\n" +
+	"\brestored\x18\a \x01(\bR\brestored\x12\x1c\n" +
+	"\tunsettled\x18\b \x01(\x03R\tunsettled\x12\x1d\n" +
+	"\n" +
+	"settles_in\x18\t \x01(\x03R\tsettlesIn\x12\x10\n" +
+	"\x03era\x18\n" +
+	" \x01(\rR\x03era\x12.\n" +
+	"\x06passed\x18\v \x03(\v2\x16.tollgate.node.v1.SpanR\x06passed\x12*\n" +
+	"\x04used\x18\f \x03(\v2\x16.tollgate.node.v1.SpanR\x04used\"*\n" +
+	"\x04Span\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\x03R\x02to\"\xae\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
@@ -875,18 +1193,26 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\x03run\x18\x04 \x01(\x04R\x03run\x12\x14\n" +
 	"\x05nonce\x18\x05 \x01(\x06R\x05nonce\x12\x10\n" +
 	"\x03seq\x18\x06 \x01(\x04R\x03seq\x12\x12\n" +
-	"\x04time\x18\a \x01(\x03R\x04time\"\xfa\x01\n" +
+	"\x04time\x18\a \x01(\x03R\x04time\x12\x12\n" +
+	"\x04term\x18\b \x01(\x04R\x04term\"\xed\x02\n" +
 	"\bProposal\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x04R\x03run\x12\x10\n" +
 	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12\x12\n" +
-	"\x04time\x18\x04 \x01(\x03R\x04time\x12\x1a\n" +
+	"\x04time\x18\x04 \x01(\x03R\x04time\x12\x12\n" +
+	"\x04term\x18\v \x01(\x04R\x04term\x12\x14\n" +
+	"\x05stamp\x18\f \x01(\x03R\x05stamp\x12\x1a\n" +
 	"\apayload\x18\x05 \x01(\fH\x00R\apayload\x12\x16\n" +
 	"\x05begin\x18\x06 \x01(\x06H\x00R\x05begin\x12,\n" +
 	"\x03add\x18\a \x01(\v2\x18.tollgate.node.v1.MemberH\x00R\x03add\x12\x1a\n" +
 	"\apromote\x18\b \x01(\tH\x00R\apromote\x12\x18\n" +
-	"\x06remove\x18\t \x01(\tH\x00R\x06removeB\x06\n" +
-	"\x04kind\"\xb6\x02\n" +
+	"\x06remove\x18\t \x01(\tH\x00R\x06remove\x12G\n" +
+	"\fconfirm_time\x18\n" +
+	" \x01(\v2\".tollgate.node.v1.TimeConfirmationH\x00R\vconfirmTimeB\x06\n" +
+	"\x04kind\"?\n" +
+	"\x10TimeConfirmation\x12\x10\n" +
+	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x19\n" +
+	"\bput_back\x18\x02 \x01(\bR\aputBack\"\xb6\x02\n" +
 	"\vPeerMessage\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\x14\n" +
 	"\x04raft\x18\x02 \x01(\fH\x00R\x04raft\x122\n" +
@@ -940,29 +1266,36 @@ func file_tollgate_node_v1_replog_proto_rawDescGZIP() []byte {
 }
 
 var file_tollgate_node_v1_replog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tollgate_node_v1_replog_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_tollgate_node_v1_replog_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_tollgate_node_v1_replog_proto_goTypes = []any{
-	(Standing)(0),       // 0: tollgate.node.v1.Standing
-	(*Position)(nil),    // 1: tollgate.node.v1.Position
-	(*Member)(nil),      // 2: tollgate.node.v1.Member
-	(*Proposal)(nil),    // 3: tollgate.node.v1.Proposal
-	(*PeerMessage)(nil), // 4: tollgate.node.v1.PeerMessage
-	(*Report)(nil),      // 5: tollgate.node.v1.Report
-	(*Fetch)(nil),       // 6: tollgate.node.v1.Fetch
-	(*Forward)(nil),     // 7: tollgate.node.v1.Forward
+	(Standing)(0),            // 0: tollgate.node.v1.Standing
+	(*Position)(nil),         // 1: tollgate.node.v1.Position
+	(*Timekeeping)(nil),      // 2: tollgate.node.v1.Timekeeping
+	(*Span)(nil),             // 3: tollgate.node.v1.Span
+	(*Member)(nil),           // 4: tollgate.node.v1.Member
+	(*Proposal)(nil),         // 5: tollgate.node.v1.Proposal
+	(*TimeConfirmation)(nil), // 6: tollgate.node.v1.TimeConfirmation
+	(*PeerMessage)(nil),      // 7: tollgate.node.v1.PeerMessage
+	(*Report)(nil),           // 8: tollgate.node.v1.Report
+	(*Fetch)(nil),            // 9: tollgate.node.v1.Fetch
+	(*Forward)(nil),          // 10: tollgate.node.v1.Forward
 }
 var file_tollgate_node_v1_replog_proto_depIdxs = []int32{
-	2, // 0: tollgate.node.v1.Position.members:type_name -> tollgate.node.v1.Member
-	2, // 1: tollgate.node.v1.Proposal.add:type_name -> tollgate.node.v1.Member
-	5, // 2: tollgate.node.v1.PeerMessage.report:type_name -> tollgate.node.v1.Report
-	6, // 3: tollgate.node.v1.PeerMessage.fetch:type_name -> tollgate.node.v1.Fetch
-	7, // 4: tollgate.node.v1.PeerMessage.forward:type_name -> tollgate.node.v1.Forward
-	0, // 5: tollgate.node.v1.Report.standing:type_name -> tollgate.node.v1.Standing
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	4,  // 0: tollgate.node.v1.Position.members:type_name -> tollgate.node.v1.Member
+	2,  // 1: tollgate.node.v1.Position.timekeeping:type_name -> tollgate.node.v1.Timekeeping
+	3,  // 2: tollgate.node.v1.Timekeeping.passed:type_name -> tollgate.node.v1.Span
+	3,  // 3: tollgate.node.v1.Timekeeping.used:type_name -> tollgate.node.v1.Span
+	4,  // 4: tollgate.node.v1.Proposal.add:type_name -> tollgate.node.v1.Member
+	6,  // 5: tollgate.node.v1.Proposal.confirm_time:type_name -> tollgate.node.v1.TimeConfirmation
+	8,  // 6: tollgate.node.v1.PeerMessage.report:type_name -> tollgate.node.v1.Report
+	9,  // 7: tollgate.node.v1.PeerMessage.fetch:type_name -> tollgate.node.v1.Fetch
+	10, // 8: tollgate.node.v1.PeerMessage.forward:type_name -> tollgate.node.v1.Forward
+	0,  // 9: tollgate.node.v1.Report.standing:type_name -> tollgate.node.v1.Standing
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_replog_proto_init() }
@@ -970,14 +1303,15 @@ func file_tollgate_node_v1_replog_proto_init() {
 	if File_tollgate_node_v1_replog_proto != nil {
 		return
 	}
-	file_tollgate_node_v1_replog_proto_msgTypes[2].OneofWrappers = []any{
+	file_tollgate_node_v1_replog_proto_msgTypes[4].OneofWrappers = []any{
 		(*Proposal_Payload)(nil),
 		(*Proposal_Begin)(nil),
 		(*Proposal_Add)(nil),
 		(*Proposal_Promote)(nil),
 		(*Proposal_Remove)(nil),
+		(*Proposal_ConfirmTime)(nil),
 	}
-	file_tollgate_node_v1_replog_proto_msgTypes[3].OneofWrappers = []any{
+	file_tollgate_node_v1_replog_proto_msgTypes[6].OneofWrappers = []any{
 		(*PeerMessage_Raft)(nil),
 		(*PeerMessage_Report)(nil),
 		(*PeerMessage_Fetch)(nil),
@@ -990,7 +1324,7 @@ func file_tollgate_node_v1_replog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_replog_proto_rawDesc), len(file_tollgate_node_v1_replog_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

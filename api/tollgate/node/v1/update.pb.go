@@ -27,7 +27,7 @@ const (
 type Update struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	// The log's time, in Unix milliseconds. Sessions that expired well before it may be forgotten.
+	// The log's settled time, in Unix milliseconds. Sessions that expired well before it may be forgotten.
 	LogTime int64 `protobuf:"varint,2,opt,name=log_time,json=logTime,proto3" json:"log_time,omitempty"`
 	// Tenants, rules and limits, in order. Keys travel in the packed fields below.
 	Changes  []*v1.Change `protobuf:"bytes,3,rep,name=changes,proto3" json:"changes,omitempty"`
@@ -40,6 +40,8 @@ type Update struct {
 	Ended []byte `protobuf:"bytes,8,opt,name=ended,proto3" json:"ended,omitempty"`
 	// In a snapshot, the version that put each limit in `changes`, in order. Empty means `version`.
 	LimitVersions []uint64 `protobuf:"varint,9,rep,packed,name=limit_versions,json=limitVersions,proto3" json:"limit_versions,omitempty"`
+	// Ends every session that expires before this time. It is set when the log's time is put back.
+	EndedBefore   int64 `protobuf:"varint,15,opt,name=ended_before,json=endedBefore,proto3" json:"ended_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -135,6 +137,13 @@ func (x *Update) GetLimitVersions() []uint64 {
 		return x.LimitVersions
 	}
 	return nil
+}
+
+func (x *Update) GetEndedBefore() int64 {
+	if x != nil {
+		return x.EndedBefore
+	}
+	return 0
 }
 
 // Profile is what many keys have in common. Numbers are dense, begin at 1 and are never reused.
@@ -338,7 +347,7 @@ var File_tollgate_node_v1_update_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_update_proto_rawDesc = "" +
 	"\n" +
-	"\x1dtollgate/node/v1/update.proto\x12\x10tollgate.node.v1\x1a\x18tollgate/v1/change.proto\"\xdc\x02\n" +
+	"\x1dtollgate/node/v1/update.proto\x12\x10tollgate.node.v1\x1a\x18tollgate/v1/change.proto\"\xff\x02\n" +
 	"\x06Update\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x19\n" +
 	"\blog_time\x18\x02 \x01(\x03R\alogTime\x12-\n" +
@@ -348,7 +357,8 @@ const file_tollgate_node_v1_update_proto_rawDesc = "" +
 	"\arevoked\x18\x06 \x01(\fR\arevoked\x124\n" +
 	"\astarted\x18\a \x01(\v2\x1a.tollgate.node.v1.SessionsR\astarted\x12\x14\n" +
 	"\x05ended\x18\b \x01(\fR\x05ended\x12%\n" +
-	"\x0elimit_versions\x18\t \x03(\x04R\rlimitVersions\"p\n" +
+	"\x0elimit_versions\x18\t \x03(\x04R\rlimitVersions\x12!\n" +
+	"\fended_before\x18\x0f \x01(\x03R\vendedBefore\"p\n" +
 	"\aProfile\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x16\n" +

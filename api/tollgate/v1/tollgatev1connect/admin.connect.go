@@ -84,6 +84,9 @@ const (
 	AdminServiceRemoveMemberProcedure = "/tollgate.v1.AdminService/RemoveMember"
 	// AdminServiceVouchProcedure is the fully-qualified name of the AdminService's Vouch RPC.
 	AdminServiceVouchProcedure = "/tollgate.v1.AdminService/Vouch"
+	// AdminServiceConfirmTimeProcedure is the fully-qualified name of the AdminService's ConfirmTime
+	// RPC.
+	AdminServiceConfirmTimeProcedure = "/tollgate.v1.AdminService/ConfirmTime"
 	// AdminServiceBackupProcedure is the fully-qualified name of the AdminService's Backup RPC.
 	AdminServiceBackupProcedure = "/tollgate.v1.AdminService/Backup"
 )
@@ -128,6 +131,8 @@ type AdminServiceClient interface {
 	// Vouch tells this keeper that its disk is neither old nor emptied, so that it stops waiting
 	// for voters that will not return. Vouching for a bad disk can lose saved changes.
 	Vouch(context.Context, *connect.Request[v1.VouchRequest]) (*connect.Response[v1.VouchResponse], error)
+	// ConfirmTime says that the keepers' clocks are right, and moves the log's time to them.
+	ConfirmTime(context.Context, *connect.Request[v1.ConfirmTimeRequest]) (*connect.Response[v1.ConfirmTimeResponse], error)
 	// Backup streams the whole state at one version. The chunks, joined, are the backup file.
 	Backup(context.Context, *connect.Request[v1.BackupRequest]) (*connect.ServerStreamForClient[v1.BackupResponse], error)
 }
@@ -275,6 +280,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("Vouch")),
 			connect.WithClientOptions(opts...),
 		),
+		confirmTime: connect.NewClient[v1.ConfirmTimeRequest, v1.ConfirmTimeResponse](
+			httpClient,
+			baseURL+AdminServiceConfirmTimeProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("ConfirmTime")),
+			connect.WithClientOptions(opts...),
+		),
 		backup: connect.NewClient[v1.BackupRequest, v1.BackupResponse](
 			httpClient,
 			baseURL+AdminServiceBackupProcedure,
@@ -308,6 +319,7 @@ type adminServiceClient struct {
 	promoteMember      *connect.Client[v1.PromoteMemberRequest, v1.PromoteMemberResponse]
 	removeMember       *connect.Client[v1.RemoveMemberRequest, v1.RemoveMemberResponse]
 	vouch              *connect.Client[v1.VouchRequest, v1.VouchResponse]
+	confirmTime        *connect.Client[v1.ConfirmTimeRequest, v1.ConfirmTimeResponse]
 	backup             *connect.Client[v1.BackupRequest, v1.BackupResponse]
 }
 
@@ -421,6 +433,11 @@ func (c *adminServiceClient) Vouch(ctx context.Context, req *connect.Request[v1.
 	return c.vouch.CallUnary(ctx, req)
 }
 
+// ConfirmTime calls tollgate.v1.AdminService.ConfirmTime.
+func (c *adminServiceClient) ConfirmTime(ctx context.Context, req *connect.Request[v1.ConfirmTimeRequest]) (*connect.Response[v1.ConfirmTimeResponse], error) {
+	return c.confirmTime.CallUnary(ctx, req)
+}
+
 // Backup calls tollgate.v1.AdminService.Backup.
 func (c *adminServiceClient) Backup(ctx context.Context, req *connect.Request[v1.BackupRequest]) (*connect.ServerStreamForClient[v1.BackupResponse], error) {
 	return c.backup.CallServerStream(ctx, req)
@@ -466,6 +483,8 @@ type AdminServiceHandler interface {
 	// Vouch tells this keeper that its disk is neither old nor emptied, so that it stops waiting
 	// for voters that will not return. Vouching for a bad disk can lose saved changes.
 	Vouch(context.Context, *connect.Request[v1.VouchRequest]) (*connect.Response[v1.VouchResponse], error)
+	// ConfirmTime says that the keepers' clocks are right, and moves the log's time to them.
+	ConfirmTime(context.Context, *connect.Request[v1.ConfirmTimeRequest]) (*connect.Response[v1.ConfirmTimeResponse], error)
 	// Backup streams the whole state at one version. The chunks, joined, are the backup file.
 	Backup(context.Context, *connect.Request[v1.BackupRequest], *connect.ServerStream[v1.BackupResponse]) error
 }
@@ -609,6 +628,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("Vouch")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceConfirmTimeHandler := connect.NewUnaryHandler(
+		AdminServiceConfirmTimeProcedure,
+		svc.ConfirmTime,
+		connect.WithSchema(adminServiceMethods.ByName("ConfirmTime")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceBackupHandler := connect.NewServerStreamHandler(
 		AdminServiceBackupProcedure,
 		svc.Backup,
@@ -661,6 +686,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceRemoveMemberHandler.ServeHTTP(w, r)
 		case AdminServiceVouchProcedure:
 			adminServiceVouchHandler.ServeHTTP(w, r)
+		case AdminServiceConfirmTimeProcedure:
+			adminServiceConfirmTimeHandler.ServeHTTP(w, r)
 		case AdminServiceBackupProcedure:
 			adminServiceBackupHandler.ServeHTTP(w, r)
 		default:
@@ -758,6 +785,10 @@ func (UnimplementedAdminServiceHandler) RemoveMember(context.Context, *connect.R
 
 func (UnimplementedAdminServiceHandler) Vouch(context.Context, *connect.Request[v1.VouchRequest]) (*connect.Response[v1.VouchResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tollgate.v1.AdminService.Vouch is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) ConfirmTime(context.Context, *connect.Request[v1.ConfirmTimeRequest]) (*connect.Response[v1.ConfirmTimeResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tollgate.v1.AdminService.ConfirmTime is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) Backup(context.Context, *connect.Request[v1.BackupRequest], *connect.ServerStream[v1.BackupResponse]) error {
