@@ -33,6 +33,9 @@ func printStatus(s *tollgatev1.StatusResponse) error {
 	if n := s.Totals; n != nil {
 		fmt.Printf("%s, %s, %s, about %s and %s\n", count(n.Tenants, "tenant"), count(n.Rules, "rule"), count(n.Limits, "limit"), count(n.Keys, "key"), count(n.Sessions, "session"))
 	}
+	if n := s.Totals.GetUnknownRevocations(); n > 0 {
+		fmt.Printf("%s named no key when revoked. Every gate keeps them for ever.\n", count(n, "revoked id"))
+	}
 	if !s.Current {
 		fmt.Printf("%s cannot prove that it is current. It may be the one that is cut off: ask another keeper.\n", s.Name)
 	}

@@ -27,6 +27,7 @@ type Keeper struct {
 
 	LogRetainBytes int64         `yaml:"log_retain_bytes,omitempty"`
 	ClockTolerance time.Duration `yaml:"clock_tolerance,omitempty"`
+	MaxSessions    int           `yaml:"max_sessions,omitempty"` // as the gates have it
 }
 
 const (
@@ -45,6 +46,7 @@ func LoadKeeper(path string) (Keeper, error) {
 func (k Keeper) WithDefaults() Keeper {
 	k.LogRetainBytes = cmp.Or(k.LogRetainBytes, defaultLogRetainBytes)
 	k.ClockTolerance = cmp.Or(k.ClockTolerance, defaultClockTolerance)
+	k.MaxSessions = cmp.Or(k.MaxSessions, defaultMaxSessions)
 	return k
 }
 
@@ -67,6 +69,7 @@ func (k *Keeper) settle(f *file) {
 	f.tls(&k.TLS)
 	f.keepers(k.Keepers)
 	f.require(k.LogRetainBytes > 0, "log_retain_bytes", "write a positive number of bytes")
+	f.require(k.MaxSessions > 0, "max_sessions", "write a positive number")
 	f.clockTolerance(k.ClockTolerance)
 
 	listed := slices.ContainsFunc(k.Keepers, func(p Peer) bool { return p.Name == k.Name })

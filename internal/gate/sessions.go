@@ -7,9 +7,6 @@ import (
 	"github.com/tollgate/tollgate/internal/policy"
 )
 
-// MaxSessionTTL is the longest that a session may live.
-const MaxSessionTTL = 30 * 24 * time.Hour
-
 var (
 	errTTL       = errors.New("ttl_seconds must be a whole number from 1 to 2592000 (30 days)")
 	errNoSession = errors.New("the request names no session: send its token as Tollgate-Session")
@@ -29,7 +26,7 @@ type Session struct {
 // good if the answer is Allowed, and then the answer's version is the one that saved it.
 func (g *Gate) StartSession(c *Call, ttl time.Duration, a *Answer) Session {
 	defer g.tallies.countSession(a)
-	if ttl < time.Second || ttl > MaxSessionTTL {
+	if ttl < time.Second || ttl > policy.MaxSessionTTL {
 		a.refuse(policy.BadRequest, errTTL)
 		return Session{}
 	}

@@ -108,11 +108,3 @@ func TestOnlyAnAdminsRequestMayBeLarge(t *testing.T) {
 	}
 	expect(t, n.call(revoker, "Apply", revoking(0, 20_000), nil))
 }
-
-func revoking(from, to int) string {
-	var all []string
-	for i := from; i < to; i++ {
-		all = append(all, fmt.Sprintf(`{"revokeKey":{"id":%q}}`, hexID(i)))
-	}
-	return changes("%s", strings.Join(all, ","))
-}

@@ -15,6 +15,8 @@ const (
 	// maxSnapshots bounds the snapshots being sent to gates. Each holds a few megabytes, and
 	// keeps the store from deleting the files that it reads.
 	maxSnapshots = 16
+	// snapshotsPerGate keeps one gate from taking them all. The second is for a gate that restarts midway.
+	snapshotsPerGate = 2
 	// snapshotTime is how long a gate may take over one, and over what came meanwhile.
 	snapshotTime = 3 * time.Minute
 )
@@ -22,6 +24,7 @@ const (
 // serveFeed sends a gate every update after the version that it has, starting from a
 // snapshot if the tail does not reach back so far. A gate that is ahead just waits.
 func (k *keeper) serveFeed(ctx context.Context, conn *link.Conn) {
+	conn.LimitMessages(maxRequestBytes)
 	var follow nodev1.Follow
 	if conn.Recv(&follow) != nil {
 		return
@@ -59,12 +62,11 @@ func (k *keeper) serveFeed(ctx context.Context, conn *link.Conn) {
 
 // join sends a snapshot, and then the updates that came meanwhile. It returns where they lead.
 func (k *keeper) join(ctx context.Context, conn *link.Conn) (history, version uint64, err error) {
-	select {
-	case k.snapshots <- struct{}{}:
-		defer func() { <-k.snapshots }()
-	case <-ctx.Done():
-		return 0, 0, ctx.Err()
+	release, err := k.snapshots.Acquire(ctx, conn.Peer().Name)
+	if err != nil {
+		return 0, 0, err
 	}
+	defer release()
 	defer time.AfterFunc(snapshotTime, func() { conn.Close() }).Stop()
 	hold := k.store.Tail().Hold()
 	defer hold.Release()

@@ -12,9 +12,11 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
@@ -22,6 +24,7 @@ import (
 	"github.com/tollgate/tollgate/internal/config"
 	"github.com/tollgate/tollgate/internal/keeper/admin"
 	"github.com/tollgate/tollgate/internal/keeper/census"
+	"github.com/tollgate/tollgate/internal/keeper/fair"
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/link"
 	"github.com/tollgate/tollgate/internal/pki"
@@ -45,15 +48,17 @@ type keeper struct {
 	census    *census.Census
 	sessions  *sessions
 	quota     *quota
-	snapshots chan struct{} // a place for each snapshot that is on its way to a gate
+	snapshots *fair.Pool // a place for each snapshot that is on its way to a gate
 	metrics   *metrics
+	warnings  rate.Sometimes // of what gates send
 }
 
 // Run runs a keeper until ctx ends or its disk fails. pages, if not nil, is served to
 // anyone at the admin address, wherever the API is not.
 func Run(ctx context.Context, cfg config.Keeper, logger *slog.Logger, pages http.Handler) (err error) {
 	cfg = cfg.WithDefaults()
-	k := &keeper{cfg: cfg, logger: logger, clock: clock.New(cfg.ClockTolerance), snapshots: make(chan struct{}, maxSnapshots)}
+	k := &keeper{cfg: cfg, logger: logger, clock: clock.New(cfg.ClockTolerance), snapshots: fair.NewPool(maxSnapshots, snapshotsPerGate)}
+	k.warnings.Interval = 10 * time.Second
 	if k.creds, err = cfg.Credentials(); err != nil {
 		return err
 	}
@@ -95,7 +100,7 @@ func openStore(cfg config.Keeper, logger *slog.Logger) (*store.Store, error) {
 
 func (k *keeper) serve(ctx context.Context, nodes, operators net.Listener, pages http.Handler) error {
 	k.census = census.New(census.Config{Credentials: k.creds, Clock: k.clock, Tail: k.store.Tail(), Members: k.members, Self: k.status})
-	k.sessions = newSessions(k.log)
+	k.sessions = newSessions(k.log, k.checkSessions)
 	k.metrics = newMetrics(k)
 	k.quota = newQuota(k)
 

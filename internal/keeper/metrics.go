@@ -74,6 +74,7 @@ func (k *keeper) measureSelf(out chan<- prometheus.Metric) {
 	gauge("rules", "Rules.", float64(totals.GetRules()))
 	gauge("limits", "Limits.", float64(totals.GetLimits()))
 	gauge("keys", "Keys, roughly.", float64(totals.GetKeys()))
+	gauge("unknown_revocations", "Ids that named no key when they were revoked.", float64(totals.GetUnknownRevocations()))
 	gauge("sessions", "Sessions, with those that expired in the last two minutes.", float64(totals.GetSessions()))
 }
 

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/keeper/census"
 	"github.com/tollgate/tollgate/internal/link"
@@ -14,6 +16,14 @@ import (
 // pushed out is too old to give a lease.
 const maxAsks = 32
 
+const (
+	// maxRequestBytes bounds an Ask or a Follow, which take about 30. The census keeps each gate's latest Ask.
+	maxRequestBytes = 1 << 10
+	// asksPerSecond is ten times what a gate sends. Each ask takes the lock that every gate's proofs need.
+	// Reading one late is safe: it is then answered by a later proof.
+	asksPerSecond = 100
+)
+
 type ask struct {
 	asked   int64         // the gate's time
 	arrived time.Duration // ours
@@ -22,6 +32,7 @@ type ask struct {
 // serveProofs answers an ask once the log has proven a time after its arrival. The state then
 // holds every change that was acknowledged before the gate asked.
 func (k *keeper) serveProofs(ctx context.Context, conn *link.Conn) {
+	conn.LimitMessages(maxRequestBytes)
 	tab := k.census.Open(conn.Peer().Name)
 	defer tab.Close()
 	asks := make(chan ask)
@@ -51,7 +62,7 @@ func (k *keeper) serveProofs(ctx context.Context, conn *link.Conn) {
 }
 
 func readAsks(ctx context.Context, conn *link.Conn, tab *census.Tab, asks chan<- ask) {
-	for {
+	for pace := rate.NewLimiter(asksPerSecond, asksPerSecond); pace.Wait(ctx) == nil; {
 		m := new(nodev1.Ask)
 		if conn.Recv(m) != nil {
 			return

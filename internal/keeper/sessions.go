@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/link"
+	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/replog"
 )
 
@@ -18,32 +20,68 @@ import (
 // a commit, 10,000 are in flight.
 const (
 	logThrottle  = 64 << 10 // in flight in the log: all that a revocation can find ahead of it
-	gateThrottle = 32 << 10 // unanswered for one gate, which is not read meanwhile
+	gateThrottle = 16 << 10 // unanswered for one gate, on all its connections, which are not read meanwhile
 	roundSize    = 32 << 10 // in one entry
 	gateBatches  = 1024     // unanswered for one gate
 
 	roundGap    = 10 * time.Millisecond
 	sessionWait = 3 * time.Second
+
+	maxBatchBytes = 1 << 20 // gateThrottle sessions take 700 KB
+	// ttlSlack is how far a gate's clock may be ahead before its longest sessions are refused.
+	ttlSlack = time.Hour
 )
 
 // sessions merges the batches of all gates into rounds, one log entry each, so that the
 // log's work grows with neither the number of sessions nor the number of gates.
 type sessions struct {
 	log    *replog.Log
-	opened chan struct{} // says that open is not nil
+	check  func(*nodev1.SessionBatch) bool // whether an honest gate could have sent it
+	opened chan struct{}                   // says that open is not nil
 
-	mu   sync.Mutex
-	open *round
+	mu        sync.Mutex
+	open      *round
+	throttles map[string]*semaphore.Weighted // by the gate's name
 }
 
 type round struct {
 	batch  nodev1.SessionBatch
-	done   chan struct{}
+	done   context.Context
+	finish context.CancelFunc
 	result store.Result // once done; its version is zero if its fate is unknown
 }
 
-func newSessions(log *replog.Log) *sessions {
-	return &sessions{log: log, opened: make(chan struct{}, 1)}
+func newSessions(log *replog.Log, check func(*nodev1.SessionBatch) bool) *sessions {
+	return &sessions{log: log, check: check, opened: make(chan struct{}, 1), throttles: map[string]*semaphore.Weighted{}}
+}
+
+// checkSessions repeats the checks by which gates bound every node's memory, in case one gate lies.
+func (k *keeper) checkSessions(b *nodev1.SessionBatch) bool {
+	starts := b.Start.GetExpiries()
+	switch {
+	case len(starts) == 0:
+		return true
+	case slices.Max(starts) > time.Unix(0, k.clock.Now().Wall).Add(policy.MaxSessionTTL+ttlSlack).UnixMilli():
+		k.warnings.Do(func() {
+			k.logger.Warn("refused a session that would outlive the longest TTL: a gate's clock is wrong, or its key is stolen")
+		})
+	case k.store.Sessions() >= uint64(k.cfg.MaxSessions):
+		k.warnings.Do(func() {
+			k.logger.Warn("refused new sessions: the cluster holds max_sessions", "max_sessions", k.cfg.MaxSessions)
+		})
+	default:
+		return true
+	}
+	return false
+}
+
+func (s *sessions) throttleOf(gate string) *semaphore.Weighted {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.throttles[gate] == nil {
+		s.throttles[gate] = semaphore.NewWeighted(gateThrottle)
+	}
+	return s.throttles[gate]
 }
 
 func sizeOf(b *nodev1.SessionBatch) int64 {
@@ -53,12 +91,12 @@ func sizeOf(b *nodev1.SessionBatch) int64 {
 // serve takes one gate's batches. Only their sessions reach the log, inside a command
 // that the keeper makes: there is no way here to write policy.
 func (s *sessions) serve(ctx context.Context, conn *link.Conn) {
+	conn.LimitMessages(maxBatchBytes)
 	type claim struct {
 		id    uint64
-		size  int64
 		round *round
 	}
-	claims, throttle := make(chan claim, gateBatches), semaphore.NewWeighted(gateThrottle)
+	claims, throttle := make(chan claim, gateBatches), s.throttleOf(conn.Peer().Name)
 	var answers sync.WaitGroup
 	defer answers.Wait()
 	defer close(claims)
@@ -66,7 +104,6 @@ func (s *sessions) serve(ctx context.Context, conn *link.Conn) {
 		for c := range claims {
 			r := c.round.wait(ctx)
 			conn.Send(&nodev1.SessionResult{Id: c.id, Version: r.Version, LogTime: r.LogTime}) // a failure closes conn
-			throttle.Release(c.size)
 		}
 	})
 	var b nodev1.SessionBatch
@@ -75,20 +112,23 @@ func (s *sessions) serve(ctx context.Context, conn *link.Conn) {
 		if throttle.Acquire(ctx, size) != nil {
 			return
 		}
-		claims <- claim{b.Id, size, s.join(&b)}
+		r := s.join(&b)
+		r.then(func() { throttle.Release(size) }) // and no sooner, or a gate could get its room back by hanging up
+		claims <- claim{b.Id, r}
 	}
 }
 
-// join adds a batch to the open round. It returns nil if it is malformed or there is no room.
+// join adds a batch to the open round. It returns nil if it fails a check or there is no room.
 func (s *sessions) join(b *nodev1.SessionBatch) *round {
-	if !store.WellFormed(b.Start) || !store.WellFormed(b.End) {
+	if !store.WellFormed(b.Start) || !store.WellFormed(b.End) || sizeOf(b) > gateThrottle || !s.check(b) {
 		return nil
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	r := s.open
 	if r == nil {
-		r = &round{batch: nodev1.SessionBatch{Start: new(nodev1.Sessions), End: new(nodev1.Sessions)}, done: make(chan struct{})}
+		r = &round{batch: nodev1.SessionBatch{Start: new(nodev1.Sessions), End: new(nodev1.Sessions)}}
+		r.done, r.finish = context.WithCancel(context.Background())
 	}
 	if sizeOf(&r.batch)+sizeOf(b) > roundSize {
 		return nil
@@ -108,12 +148,21 @@ func appendSessions(to, more *nodev1.Sessions) {
 	to.Expiries = append(to.Expiries, more.GetExpiries()...)
 }
 
+// then calls f once the round is over, which is at once if there is none.
+func (r *round) then(f func()) {
+	if r == nil {
+		f()
+		return
+	}
+	context.AfterFunc(r.done, f)
+}
+
 func (r *round) wait(ctx context.Context) store.Result {
 	if r == nil {
 		return store.Result{}
 	}
 	select {
-	case <-r.done:
+	case <-r.done.Done():
 		return r.result
 	case <-ctx.Done():
 		return store.Result{}
@@ -143,7 +192,7 @@ func (s *sessions) run(ctx context.Context) error {
 		pending, err := s.submit(&r.batch) // here, so that rounds keep their order
 		inFlight.Go(func() {
 			defer throttle.Release(size)
-			defer close(r.done)
+			defer r.finish()
 			if err == nil {
 				r.result = resultOf(ctx, pending)
 			}

@@ -32,10 +32,11 @@ type Conn struct {
 	receiving sync.Mutex
 	reader    *bufio.Reader
 	in        []byte
+	maxIn     int
 }
 
 func newConn(t *tls.Conn, peer pki.Identity) *Conn {
-	c := &Conn{tls: t, peer: peer, closed: make(chan struct{}), reader: bufio.NewReader(t)}
+	c := &Conn{tls: t, peer: peer, closed: make(chan struct{}), reader: bufio.NewReader(t), maxIn: MaxMessage}
 	go c.keepAlive()
 	return c
 }
@@ -73,6 +74,13 @@ func (c *Conn) SendBytes(messages ...[]byte) error {
 	return c.fail(err)
 }
 
+// LimitMessages makes a message of more than so many bytes fail the Conn, before it is read.
+func (c *Conn) LimitMessages(bytes int) {
+	c.receiving.Lock()
+	defer c.receiving.Unlock()
+	c.maxIn = bytes
+}
+
 // Recv reads the next message into m. If the peer has closed, the error wraps io.EOF.
 func (c *Conn) Recv(m proto.Message) error {
 	return c.receive(func(b []byte) error { return proto.Unmarshal(b, m) })
@@ -90,7 +98,7 @@ func (c *Conn) Drain() error {
 func (c *Conn) receive(use func([]byte) error) error {
 	c.receiving.Lock()
 	defer c.receiving.Unlock()
-	b, err := readFrame(c.reader, c.in)
+	b, err := readFrame(c.reader, c.in, c.maxIn)
 	if err == nil {
 		err = use(b)
 	}

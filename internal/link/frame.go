@@ -12,15 +12,15 @@ import (
 // plus one, which leaves a lone zero to be the ping.
 var ping = []byte{0}
 
-// ErrTooLarge reports a message of more than MaxMessage bytes.
-var ErrTooLarge = errors.New("link: message over 16 MiB")
+// ErrTooLarge reports a message of more than MaxMessage bytes, or than its lane allows.
+var ErrTooLarge = errors.New("link: message too large")
 
 func appendFrame(buf, message []byte) []byte {
 	return append(binary.AppendUvarint(buf, uint64(len(message))+1), message...)
 }
 
 // readFrame skips pings and returns the next message, in buf if it fits.
-func readFrame(r *bufio.Reader, buf []byte) ([]byte, error) {
+func readFrame(r *bufio.Reader, buf []byte, most int) ([]byte, error) {
 	for {
 		n, err := binary.ReadUvarint(r)
 		switch {
@@ -28,7 +28,7 @@ func readFrame(r *bufio.Reader, buf []byte) ([]byte, error) {
 			return nil, err
 		case n == 0:
 			continue
-		case n-1 > MaxMessage:
+		case n-1 > uint64(most):
 			return nil, ErrTooLarge
 		}
 		buf = slices.Grow(buf[:0], int(n-1))[:n-1]

@@ -279,14 +279,14 @@ func FuzzFrames(f *testing.F) {
 	f.Add(bytes.Repeat([]byte{0xff}, 11))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		for r := bufio.NewReader(bytes.NewReader(data)); ; {
-			m, err := readFrame(r, nil)
+			m, err := readFrame(r, nil, MaxMessage)
 			if len(m) > MaxMessage {
 				t.Fatalf("made room for %d bytes", len(m))
 			} else if err != nil {
 				break
 			}
 		}
-		got, err := readFrame(bufio.NewReader(bytes.NewReader(appendFrame([]byte{0}, data))), nil)
+		got, err := readFrame(bufio.NewReader(bytes.NewReader(appendFrame([]byte{0}, data))), nil, MaxMessage)
 		if err != nil || !bytes.Equal(got, data) {
 			t.Fatalf("%q came back as %q, %v", data, got, err)
 		}

@@ -27,7 +27,16 @@ type Server struct {
 	creds    *pki.Credentials
 	routes   map[string]route // by ALPN protocol
 	refusals rate.Sometimes
+
+	mu   sync.Mutex
+	open map[laneOf]int // how many connections there are
 }
+
+// maxGateConns bounds one gate's connections to one lane, since each costs memory and has allowances
+// of its own. A gate uses one, but those that it has given up may linger for a moment.
+const maxGateConns = 8
+
+type laneOf struct{ node, protocol string }
 
 type route struct {
 	role    pki.Role
@@ -36,7 +45,7 @@ type route struct {
 
 // NewServer returns a server with no lanes.
 func NewServer(creds *pki.Credentials) *Server {
-	return &Server{creds: creds, routes: map[string]route{}, refusals: rate.Sometimes{Interval: 10 * time.Second}}
+	return &Server{creds: creds, routes: map[string]route{}, open: map[laneOf]int{}, refusals: rate.Sometimes{Interval: 10 * time.Second}}
 }
 
 // Handle opens a lane to nodes of one role. Call it before Serve. The handler's
@@ -75,12 +84,33 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 			c, err := handshake(ctx, tls.Server(watched{socket.Quiet(raw)}, config))
 			leave()
 			if err == nil {
-				c.run(ctx, s.routes[c.tls.ConnectionState().NegotiatedProtocol].handler)
+				s.serve(ctx, c)
 			} else if !hungUp(err) {
 				s.refused(raw.RemoteAddr(), err)
 			}
 		})
 	}
+}
+
+func (s *Server) serve(ctx context.Context, c *Conn) {
+	lane := laneOf{c.peer.Name, c.tls.ConnectionState().NegotiatedProtocol}
+	open := s.count(lane, 1)
+	defer s.count(lane, -1)
+	if c.peer.Role == pki.Gate && open > maxGateConns {
+		s.refused(c.tls.RemoteAddr(), fmt.Errorf("%s has %d connections to the lane %q already: give each gate a certificate of its own", c.peer, maxGateConns, lane.protocol))
+		c.Close()
+		return
+	}
+	c.run(ctx, s.routes[lane.protocol].handler)
+}
+
+func (s *Server) count(lane laneOf, more int) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.open[lane] += more; s.open[lane] == 0 {
+		delete(s.open, lane)
+	}
+	return s.open[lane]
 }
 
 // admit runs inside the handshake, so a wrong role never reaches a handler.

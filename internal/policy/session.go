@@ -7,7 +7,11 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"hash/crc32"
+	"time"
 )
+
+// MaxSessionTTL is the longest that a session may live.
+const MaxSessionTTL = 30 * 24 * time.Hour
 
 // A SessionID names a session without revealing its secret: the first half of the secret's SHA-256.
 type SessionID [IDSize]byte

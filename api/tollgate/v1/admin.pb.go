@@ -1279,10 +1279,12 @@ type Totals struct {
 	Rules   uint64                 `protobuf:"varint,2,opt,name=rules,proto3" json:"rules,omitempty"`
 	Limits  uint64                 `protobuf:"varint,3,opt,name=limits,proto3" json:"limits,omitempty"`
 	// Estimates: an id that is imported twice counts twice, and sessions count until swept.
-	Keys          uint64 `protobuf:"varint,4,opt,name=keys,proto3" json:"keys,omitempty"`
-	Sessions      uint64 `protobuf:"varint,5,opt,name=sessions,proto3" json:"sessions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Keys     uint64 `protobuf:"varint,4,opt,name=keys,proto3" json:"keys,omitempty"`
+	Sessions uint64 `protobuf:"varint,5,opt,name=sessions,proto3" json:"sessions,omitempty"`
+	// Ids that named no key when they were revoked. Every gate keeps each for ever.
+	UnknownRevocations uint64 `protobuf:"varint,6,opt,name=unknown_revocations,json=unknownRevocations,proto3" json:"unknown_revocations,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Totals) Reset() {
@@ -1346,6 +1348,13 @@ func (x *Totals) GetKeys() uint64 {
 func (x *Totals) GetSessions() uint64 {
 	if x != nil {
 		return x.Sessions
+	}
+	return 0
+}
+
+func (x *Totals) GetUnknownRevocations() uint64 {
+	if x != nil {
+		return x.UnknownRevocations
 	}
 	return 0
 }
@@ -3909,13 +3918,14 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x15\n" +
 	"\x06lag_ms\x18\x05 \x01(\x03R\x05lagMs\x12\x19\n" +
 	"\blease_ms\x18\x06 \x01(\x03R\aleaseMs\x12\x19\n" +
-	"\bheard_ms\x18\a \x01(\x03R\aheardMs\"\x80\x01\n" +
+	"\bheard_ms\x18\a \x01(\x03R\aheardMs\"\xb1\x01\n" +
 	"\x06Totals\x12\x18\n" +
 	"\atenants\x18\x01 \x01(\x04R\atenants\x12\x14\n" +
 	"\x05rules\x18\x02 \x01(\x04R\x05rules\x12\x16\n" +
 	"\x06limits\x18\x03 \x01(\x04R\x06limits\x12\x12\n" +
 	"\x04keys\x18\x04 \x01(\x04R\x04keys\x12\x1a\n" +
-	"\bsessions\x18\x05 \x01(\x04R\bsessions\"h\n" +
+	"\bsessions\x18\x05 \x01(\x04R\bsessions\x12/\n" +
+	"\x13unknown_revocations\x18\x06 \x01(\x04R\x12unknownRevocations\"h\n" +
 	"\x12ListTenantsRequest\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +

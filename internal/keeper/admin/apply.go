@@ -43,7 +43,12 @@ func (s *Service) Apply(ctx context.Context, req *connect.Request[v1.ApplyReques
 	digest := sha256.Sum256(canonical)
 	edit.Digest = digest[:]
 	callerOf(ctx).readNext()
-	w := &write{command: command, cost: cost, check: func(ctx context.Context) error { return s.validate(ctx, changes) }}
+	w := &write{command: command, cost: cost, check: func(ctx context.Context) error {
+		if err := s.validate(ctx, changes); err != nil {
+			return err
+		}
+		return s.countRevocations(ctx, command)
+	}}
 	if err := s.start(ctx, w); err != nil {
 		return nil, err
 	}

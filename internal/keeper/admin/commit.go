@@ -12,7 +12,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
-	"github.com/tollgate/tollgate/internal/keeper/admin/fair"
+	"github.com/tollgate/tollgate/internal/keeper/fair"
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/replog"
 )
@@ -37,7 +37,7 @@ const (
 type write struct {
 	command *nodev1.Command
 	cost    time.Duration
-	check   func(context.Context) error // if set, it runs once the write is admitted, and may refuse it
+	check   func(context.Context) error // if set, it runs once the write is admitted, and may refuse it or add to it
 	behind  *write                      // if set, the write that it must follow
 
 	queued, done chan struct{}
@@ -67,15 +67,13 @@ func (s *Service) start(ctx context.Context, w *write) error {
 		return err
 	}
 	w.command.Author = s.author(ctx)
-	payload, err := proto.Marshal(w.command)
-	if err != nil {
-		return invalid("%w", err)
-	} else if len(payload) > replog.MaxPayload {
-		return invalid("too large: %d bytes, and at most %d can be committed at once; send it in parts", len(payload), replog.MaxPayload)
+	size := proto.Size(w.command)
+	if size > replog.MaxPayload {
+		return invalid("too large: %d bytes, and at most %d can be committed at once; send it in parts", size, replog.MaxPayload)
 	}
 
 	who := callerOf(ctx)
-	place := who.placeOf(w, len(payload))
+	place := who.placeOf(w, size)
 	if who.role == roleTenant && place.Cost > fair.TenantBurst {
 		return invalid("too large: a tenant's token may change at most 1,000 keys or 150 KiB of rules at once, and less of rules that are slow to compile; send them in parts")
 	}
@@ -97,7 +95,7 @@ func (s *Service) start(ctx context.Context, w *write) error {
 		defer close(w.done)
 		defer cancel()
 		defer ticket.Done()
-		w.result, w.err = s.send(ctx, w, ticket, payload)
+		w.result, w.err = s.send(ctx, w, ticket)
 	}()
 	return nil
 }
@@ -127,13 +125,17 @@ func (who caller) placeOf(w *write, size int) fair.Write {
 }
 
 // send takes an admitted write through the log. It closes w.queued once the write has its place there, or never will.
-func (s *Service) send(ctx context.Context, w *write, ticket *fair.Ticket, payload []byte) (store.Result, error) {
+func (s *Service) send(ctx context.Context, w *write, ticket *fair.Ticket) (store.Result, error) {
 	queued := sync.OnceFunc(func() { close(w.queued) })
 	defer queued()
 	if w.check != nil {
 		if err := w.check(ctx); err != nil {
 			return store.Result{}, err
 		}
+	}
+	payload, err := proto.Marshal(w.command)
+	if err != nil {
+		return store.Result{}, invalid("%w", err)
 	}
 	if ticket.AwaitTurn(ctx, func() (time.Duration, error) { return s.book(ctx, w.cost) }) != nil {
 		return store.Result{}, s.errBusy()

@@ -10,7 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	rpc "github.com/tollgate/tollgate/api/tollgate/v1/tollgatev1connect"
-	"github.com/tollgate/tollgate/internal/keeper/admin/fair"
+	"github.com/tollgate/tollgate/internal/keeper/fair"
 )
 
 // A request is read and decoded before anything else about it is known, so these bound that work for

@@ -32,9 +32,6 @@ func (c *Census) Status(ctx context.Context) *tollgatev1.StatusResponse {
 		keepers[m.Name], r.Version = k, max(r.Version, k.Version)
 	}
 	r.Keepers = byName(keepers)
-	for _, g := range r.Gates {
-		r.Version = max(r.Version, g.Version)
-	}
 	return r
 }
 

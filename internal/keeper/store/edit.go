@@ -23,6 +23,10 @@ func (t *txn) edit(author *nodev1.Author, e *nodev1.Edit) Result {
 	if r := t.vet(author.GetTenant(), e.Changes); r.Refusal != nil {
 		return r
 	}
+	if !t.MayRevoke(author, e.Revocations) {
+		// Its keeper found room, which other edits have taken since. A keeper that looks again may find the keys.
+		return refuse(Busy, "%s has just reached its bound on revocations of unknown ids: send this again, with the same id", author.GetActor())
+	}
 	if r := t.vetOwnership(author.GetTenant(), e.Changes); r.Refusal != nil {
 		return r
 	}
@@ -39,6 +43,7 @@ func (t *txn) edit(author *nodev1.Author, e *nodev1.Edit) Result {
 	}
 	t.keepAdditions(added)
 	t.keepInheritances(inherited)
+	t.countUnknown(author, e.Revocations)
 	u := new(nodev1.Update)
 	for _, c := range e.Changes {
 		t.change(author.GetTenant(), c, u)

@@ -28,7 +28,7 @@ const (
 	keys          table = 'k' // key id → profile number and expiry, as varints
 	limits        table = 'l' // tenant, 0, name → version, Change
 	minutes       table = 'm' // minute → how many sessions expire in it
-	counts        table = 'n' // a kind's mark, tenant → how much it has; or '+', tenant → what its tokens have added
+	counts        table = 'n' // a kind's mark, tenant → how much it has; or '+', tenant → what its tokens have added; or '?', account → the unknown ids that it has revoked
 	profiles      table = 'p' // number → Profile
 	profileNames  table = 'P' // tenant, 0, hash of scopes and former ids → number
 	receipts      table = 'q' // generation, hash of id → Receipt

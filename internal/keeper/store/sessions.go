@@ -32,8 +32,11 @@ func (t *txn) sessions(batch *nodev1.SessionBatch) Result {
 	counts := map[uint64]int64{}
 	for i, expiry := range batch.Start.GetExpiries() {
 		if minuteOf(expiry) >= t.head.Swept {
-			t.set(sessions.row(number(expiry), idAt(batch.Start.Ids, i)), idAt(batch.Start.Keys, i))
-			counts[minuteOf(expiry)]++
+			row := sessions.row(number(expiry), idAt(batch.Start.Ids, i))
+			if !t.has(row) { // only a gate that lies sends a session twice
+				counts[minuteOf(expiry)]++
+			}
+			t.set(row, idAt(batch.Start.Keys, i))
 		}
 	}
 	for i, expiry := range batch.End.GetExpiries() {

@@ -291,8 +291,11 @@ type Edit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Tells whether a request with the same id has the same changes.
-	Digest        []byte       `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
-	Changes       []*v1.Change `protobuf:"bytes,3,rep,name=changes,proto3" json:"changes,omitempty"`
+	Digest  []byte       `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	Changes []*v1.Change `protobuf:"bytes,3,rep,name=changes,proto3" json:"changes,omitempty"`
+	// What the keeper that took the request found of the ids that it revokes. It looks them up beside
+	// the log, so that the other keepers need not do so inside it.
+	Revocations   *Revocations `protobuf:"bytes,4,opt,name=revocations,proto3" json:"revocations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -348,6 +351,68 @@ func (x *Edit) GetChanges() []*v1.Change {
 	return nil
 }
 
+func (x *Edit) GetRevocations() *Revocations {
+	if x != nil {
+		return x.Revocations
+	}
+	return nil
+}
+
+// Revocations counts the ids of an Edit that were not revoked already.
+type Revocations struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those of keys that exist.
+	Known uint32 `protobuf:"varint,1,opt,name=known,proto3" json:"known,omitempty"`
+	// Those that name no key.
+	Unknown       uint32 `protobuf:"varint,2,opt,name=unknown,proto3" json:"unknown,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Revocations) Reset() {
+	*x = Revocations{}
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revocations) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revocations) ProtoMessage() {}
+
+func (x *Revocations) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revocations.ProtoReflect.Descriptor instead.
+func (*Revocations) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Revocations) GetKnown() uint32 {
+	if x != nil {
+		return x.Known
+	}
+	return 0
+}
+
+func (x *Revocations) GetUnknown() uint32 {
+	if x != nil {
+		return x.Unknown
+	}
+	return 0
+}
+
 // Import is one batch of an import.
 type Import struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -367,7 +432,7 @@ type Import struct {
 
 func (x *Import) Reset() {
 	*x = Import{}
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[3]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -379,7 +444,7 @@ func (x *Import) String() string {
 func (*Import) ProtoMessage() {}
 
 func (x *Import) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[3]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -392,7 +457,7 @@ func (x *Import) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Import.ProtoReflect.Descriptor instead.
 func (*Import) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{3}
+	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Import) GetId() string {
@@ -461,7 +526,7 @@ type NewToken struct {
 
 func (x *NewToken) Reset() {
 	*x = NewToken{}
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[4]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -473,7 +538,7 @@ func (x *NewToken) String() string {
 func (*NewToken) ProtoMessage() {}
 
 func (x *NewToken) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[4]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -486,7 +551,7 @@ func (x *NewToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewToken.ProtoReflect.Descriptor instead.
 func (*NewToken) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{4}
+	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NewToken) GetHash() []byte {
@@ -527,7 +592,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[5]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +604,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[5]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,7 +617,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{5}
+	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Head) GetFormat() uint32 {
@@ -640,7 +705,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[6]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +717,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[6]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +730,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{6}
+	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Receipt) GetVersion() uint64 {
@@ -709,7 +774,7 @@ type AuditAccount struct {
 
 func (x *AuditAccount) Reset() {
 	*x = AuditAccount{}
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[7]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +786,7 @@ func (x *AuditAccount) String() string {
 func (*AuditAccount) ProtoMessage() {}
 
 func (x *AuditAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[7]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +799,7 @@ func (x *AuditAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditAccount.ProtoReflect.Descriptor instead.
 func (*AuditAccount) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{7}
+	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AuditAccount) GetBytes() uint64 {
@@ -770,7 +835,7 @@ type AuditDetail struct {
 
 func (x *AuditDetail) Reset() {
 	*x = AuditDetail{}
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[8]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +847,7 @@ func (x *AuditDetail) String() string {
 func (*AuditDetail) ProtoMessage() {}
 
 func (x *AuditDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[8]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +860,7 @@ func (x *AuditDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditDetail.ProtoReflect.Descriptor instead.
 func (*AuditDetail) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{8}
+	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AuditDetail) GetChanges() []*v1.Change {
@@ -832,11 +897,15 @@ const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\fR\x05token\x12\x16\n" +
-	"\x06tenant\x18\x04 \x01(\tR\x06tenant\"]\n" +
+	"\x06tenant\x18\x04 \x01(\tR\x06tenant\"\x9e\x01\n" +
 	"\x04Edit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12-\n" +
-	"\achanges\x18\x03 \x03(\v2\x13.tollgate.v1.ChangeR\achanges\"\xe7\x01\n" +
+	"\achanges\x18\x03 \x03(\v2\x13.tollgate.v1.ChangeR\achanges\x12?\n" +
+	"\vrevocations\x18\x04 \x01(\v2\x1d.tollgate.node.v1.RevocationsR\vrevocations\"=\n" +
+	"\vRevocations\x12\x14\n" +
+	"\x05known\x18\x01 \x01(\rR\x05known\x12\x18\n" +
+	"\aunknown\x18\x02 \x01(\rR\aunknown\"\xe7\x01\n" +
 	"\x06Import\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x14\n" +
@@ -888,47 +957,49 @@ func file_tollgate_node_v1_command_proto_rawDescGZIP() []byte {
 	return file_tollgate_node_v1_command_proto_rawDescData
 }
 
-var file_tollgate_node_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_tollgate_node_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_tollgate_node_v1_command_proto_goTypes = []any{
 	(*Command)(nil),       // 0: tollgate.node.v1.Command
 	(*Author)(nil),        // 1: tollgate.node.v1.Author
 	(*Edit)(nil),          // 2: tollgate.node.v1.Edit
-	(*Import)(nil),        // 3: tollgate.node.v1.Import
-	(*NewToken)(nil),      // 4: tollgate.node.v1.NewToken
-	(*Head)(nil),          // 5: tollgate.node.v1.Head
-	(*Receipt)(nil),       // 6: tollgate.node.v1.Receipt
-	(*AuditAccount)(nil),  // 7: tollgate.node.v1.AuditAccount
-	(*AuditDetail)(nil),   // 8: tollgate.node.v1.AuditDetail
-	(*SessionBatch)(nil),  // 9: tollgate.node.v1.SessionBatch
-	(*Moves)(nil),         // 10: tollgate.node.v1.Moves
-	(*v1.Change)(nil),     // 11: tollgate.v1.Change
-	(*v1.KeyProfile)(nil), // 12: tollgate.v1.KeyProfile
-	(*Keys)(nil),          // 13: tollgate.node.v1.Keys
-	(*v1.Token)(nil),      // 14: tollgate.v1.Token
-	(*Position)(nil),      // 15: tollgate.node.v1.Position
-	(*VersionRange)(nil),  // 16: tollgate.node.v1.VersionRange
-	(*v1.Totals)(nil),     // 17: tollgate.v1.Totals
+	(*Revocations)(nil),   // 3: tollgate.node.v1.Revocations
+	(*Import)(nil),        // 4: tollgate.node.v1.Import
+	(*NewToken)(nil),      // 5: tollgate.node.v1.NewToken
+	(*Head)(nil),          // 6: tollgate.node.v1.Head
+	(*Receipt)(nil),       // 7: tollgate.node.v1.Receipt
+	(*AuditAccount)(nil),  // 8: tollgate.node.v1.AuditAccount
+	(*AuditDetail)(nil),   // 9: tollgate.node.v1.AuditDetail
+	(*SessionBatch)(nil),  // 10: tollgate.node.v1.SessionBatch
+	(*Moves)(nil),         // 11: tollgate.node.v1.Moves
+	(*v1.Change)(nil),     // 12: tollgate.v1.Change
+	(*v1.KeyProfile)(nil), // 13: tollgate.v1.KeyProfile
+	(*Keys)(nil),          // 14: tollgate.node.v1.Keys
+	(*v1.Token)(nil),      // 15: tollgate.v1.Token
+	(*Position)(nil),      // 16: tollgate.node.v1.Position
+	(*VersionRange)(nil),  // 17: tollgate.node.v1.VersionRange
+	(*v1.Totals)(nil),     // 18: tollgate.v1.Totals
 }
 var file_tollgate_node_v1_command_proto_depIdxs = []int32{
 	1,  // 0: tollgate.node.v1.Command.author:type_name -> tollgate.node.v1.Author
 	2,  // 1: tollgate.node.v1.Command.edit:type_name -> tollgate.node.v1.Edit
-	3,  // 2: tollgate.node.v1.Command.import:type_name -> tollgate.node.v1.Import
-	9,  // 3: tollgate.node.v1.Command.sessions:type_name -> tollgate.node.v1.SessionBatch
-	4,  // 4: tollgate.node.v1.Command.create_token:type_name -> tollgate.node.v1.NewToken
-	10, // 5: tollgate.node.v1.Command.moves:type_name -> tollgate.node.v1.Moves
-	11, // 6: tollgate.node.v1.Edit.changes:type_name -> tollgate.v1.Change
-	12, // 7: tollgate.node.v1.Import.fresh:type_name -> tollgate.v1.KeyProfile
-	13, // 8: tollgate.node.v1.Import.keys:type_name -> tollgate.node.v1.Keys
-	14, // 9: tollgate.node.v1.NewToken.token:type_name -> tollgate.v1.Token
-	15, // 10: tollgate.node.v1.Head.position:type_name -> tollgate.node.v1.Position
-	16, // 11: tollgate.node.v1.Head.lost:type_name -> tollgate.node.v1.VersionRange
-	17, // 12: tollgate.node.v1.Head.totals:type_name -> tollgate.v1.Totals
-	11, // 13: tollgate.node.v1.AuditDetail.changes:type_name -> tollgate.v1.Change
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	4,  // 2: tollgate.node.v1.Command.import:type_name -> tollgate.node.v1.Import
+	10, // 3: tollgate.node.v1.Command.sessions:type_name -> tollgate.node.v1.SessionBatch
+	5,  // 4: tollgate.node.v1.Command.create_token:type_name -> tollgate.node.v1.NewToken
+	11, // 5: tollgate.node.v1.Command.moves:type_name -> tollgate.node.v1.Moves
+	12, // 6: tollgate.node.v1.Edit.changes:type_name -> tollgate.v1.Change
+	3,  // 7: tollgate.node.v1.Edit.revocations:type_name -> tollgate.node.v1.Revocations
+	13, // 8: tollgate.node.v1.Import.fresh:type_name -> tollgate.v1.KeyProfile
+	14, // 9: tollgate.node.v1.Import.keys:type_name -> tollgate.node.v1.Keys
+	15, // 10: tollgate.node.v1.NewToken.token:type_name -> tollgate.v1.Token
+	16, // 11: tollgate.node.v1.Head.position:type_name -> tollgate.node.v1.Position
+	17, // 12: tollgate.node.v1.Head.lost:type_name -> tollgate.node.v1.VersionRange
+	18, // 13: tollgate.node.v1.Head.totals:type_name -> tollgate.v1.Totals
+	12, // 14: tollgate.node.v1.AuditDetail.changes:type_name -> tollgate.v1.Change
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_command_proto_init() }
@@ -956,7 +1027,7 @@ func file_tollgate_node_v1_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_command_proto_rawDesc), len(file_tollgate_node_v1_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

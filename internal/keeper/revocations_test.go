@@ -1,0 +1,62 @@
+package keeper
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
+)
+
+func revoking(from, to int) string {
+	var all []string
+	for i := from; i < to; i++ {
+		all = append(all, fmt.Sprintf(`{"revokeKey":{"id":%q}}`, hexID(i)))
+	}
+	return changes("%s", strings.Join(all, ","))
+}
+
+func TestATokenRevokesOnlySoManyUnknownIDsAndEveryKey(t *testing.T) {
+	const most, batch = 250_000, 10_000
+	nodes := up(plan(t, three...)...)
+	a, b := nodes[0], nodes[1]
+	a.apply(`{"putTenant":{"id":"a"}}`)
+	put := func(n *node, key int) { n.apply(`{"putKey":{"id":%q,"tenant":"a"}}`, hexID(key)) }
+	revoked := func(key int) bool {
+		var r v1.GetKeyResponse
+		return a.call(root, "GetKey", `{"id":"`+hexID(key)+`"}`, &r) == nil && r.Key.Revoked
+	}
+	thief := a.token(`{"name":"thief","role":"ROLE_REVOKE"}`)
+	for from := 0; from < most; from += batch {
+		must(t, a.call(thief, "Apply", revoking(from, from+batch), nil))
+	}
+	for _, n := range nodes {
+		expect(t, n.call(thief, "Apply", revoking(most, most+1), nil), "400", "changes[0]", "no key", "250000")
+	}
+	if revoked(most) {
+		t.Error("a refused revocation was saved")
+	}
+
+	// It may still repeat itself, and revoke any key, however lately and wherever that was put.
+	expect(t, b.call(thief, "Apply", revoking(0, batch), nil))
+	for key := -1; key >= -30; key-- {
+		put(nodes[-key%3], key)
+		if expect(t, b.call(thief, "Apply", revoking(key, key+1), nil)); !revoked(key) {
+			t.Errorf("key %d is not revoked", key)
+		}
+	}
+	// A few strangers in a list of real keys do not stop it, but one real key does not carry many.
+	put(a, -40)
+	expect(t, a.call(thief, "Apply", revoking(-42, -39), nil), "400", "changes[0]")
+	expect(t, a.call(thief, "Apply", revoking(-41, -39), nil))
+	// Everybody else is unaffected, and their revocation of an unknown id outlasts its putKey.
+	expect(t, a.call(a.token(`{"name":"honest","role":"ROLE_REVOKE"}`), "Apply", revoking(most, most+1), nil))
+	if put(a, most); !revoked(most) {
+		t.Error("putting a revoked id undid its revocation")
+	}
+
+	var status v1.StatusResponse
+	if must(t, a.call(root, "Status", `{}`, &status)); status.Totals.UnknownRevocations != most+2 {
+		t.Errorf("status counts %d unknown ids", status.Totals.UnknownRevocations)
+	}
+}
