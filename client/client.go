@@ -137,13 +137,13 @@ func (c *Client) Check(ctx context.Context, call Call) (Answer, error) {
 // check tries each gate once at most, those that have lately refused last.
 func (c *Client) check(ctx context.Context, call *Call, token uint64) (last Answer, err error) {
 	wire := call.wire()
-	wire.MinVersion, wire.MaxWait = max(call.MinVersion, token), c.cfg.MaxWait
+	wire.MaxWait = c.cfg.MaxWait
 	if !fits(wire) {
 		return Answer{Reason: batch.BadRequest}, nil
 	}
 	var faults error
 	for g := range c.inOrder() {
-		a, err := g.check(ctx, wire)
+		a, err := g.check(ctx, wire, call.MinVersion, token)
 		c.Observe(a.Version)
 		switch {
 		case ctx.Err() != nil && err != nil:

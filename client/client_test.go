@@ -172,6 +172,20 @@ func restore(w world, c *client.Client) {
 	w.want(checker, call, batch.Allowed)
 	_, err := starter.StartSession(w.Context(), key, time.Minute)
 	w.must(err)
+
+	// A caller who holds a lost version must hear so, though the client's own token is higher,
+	// whether or not the gate has shown the client that version yet.
+	holder, fresh := call, w.client(0)
+	holder.MinVersion = lost
+	fresh.Observe(checker.Version())
+	w.want(checker, holder, batch.VersionLost)
+	w.want(fresh, holder, batch.VersionLost)
+	holder.MinVersion = 1
+	latest := w.apply("latest", "")
+	fresh.Observe(latest)
+	if a := w.want(fresh, holder, batch.Allowed); a.Version < latest {
+		w.Errorf("a caller's old token took the client back from version %d to %d", latest, a.Version)
+	}
 }
 
 // Whatever befalls the first gate, every call is allowed, at a version no lower than any before it.

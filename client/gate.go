@@ -59,13 +59,14 @@ func (g *gate) connect(ctx context.Context, cfg *Config) {
 	}
 }
 
-func (g *gate) check(ctx context.Context, call *batch.Call) (Answer, error) {
+// check decides a call that has two version tokens: its caller's, which may be zero, and the client's.
+func (g *gate) check(ctx context.Context, call *batch.Call, callers, clients uint64) (Answer, error) {
 	select {
 	case <-g.tried:
 	case <-ctx.Done():
 		return Answer{}, ctx.Err()
 	}
-	a, err := g.conn.Load().check(ctx, call)
+	a, err := g.conn.Load().checkWith(ctx, call, callers, clients)
 	if err != nil {
 		err = fmt.Errorf("%s: %w", g.GRPC, err)
 	}
@@ -79,6 +80,7 @@ type conn struct {
 	stream   *batch.Stream // nil if it could not be dialled
 	patience time.Duration
 	queued   chan struct{} // unsent holds calls
+	version  atomic.Uint64 // the highest that the gate has answered with
 
 	mu       sync.Mutex
 	lastID   uint64
@@ -105,6 +107,24 @@ func dial(ctx context.Context, address string, cfg *Config) *conn {
 		c.fail(err)
 	}
 	return c
+}
+
+// checkWith holds a call to two tokens, though it can carry only one. The higher one alone will not do:
+// if a restore has lost the caller's version, only a gate that is shown that version can say so.
+func (c *conn) checkWith(ctx context.Context, call *batch.Call, callers, clients uint64) (Answer, error) {
+	call.MinVersion = max(callers, clients)
+	if callers != 0 && callers < clients {
+		if c.version.Load() >= clients { // one run of a gate only goes forward
+			call.MinVersion = callers
+			return c.check(ctx, call)
+		}
+		// A gate judges the version before the key, so a call without a key tests the token and spends nothing.
+		probe := &batch.Call{Method: call.Method, URI: call.URI, IP: call.IP, MinVersion: callers, MaxWait: call.MaxWait}
+		if a, err := c.check(ctx, probe); err != nil || a.Reason != batch.KeyUnknown {
+			return a, err
+		}
+	}
+	return c.check(ctx, call)
 }
 
 func (c *conn) check(ctx context.Context, call *batch.Call) (Answer, error) {
@@ -212,6 +232,7 @@ func (c *conn) deliver(msg []byte) (err error) {
 		if p, ok := c.pending[a.ID]; ok {
 			delete(c.pending, a.ID)
 			c.answered = max(c.answered, a.ID)
+			c.version.Store(max(c.version.Load(), a.Version))
 			p.answer <- Answer{
 				Reason: a.Reason, Version: a.Version, Tenant: string(a.Tenant), SessionID: string(a.SessionID),
 				RetryAfter: time.Duration(a.RetryAfter) * time.Second, Windows: a.Windows,

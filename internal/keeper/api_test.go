@@ -2,11 +2,14 @@ package keeper
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -69,6 +72,35 @@ func TestWithoutAMajorityAKeeperOnlyDescribesTheCluster(t *testing.T) {
 	}
 	for range calls {
 		expect(t, <-errs, "503", "unavailable")
+	}
+}
+
+func TestAKeeperThatIsCatchingUpRefusesAtOnce(t *testing.T) {
+	nodes := up(plan(t, three...)...)
+	late := nodes[2]
+	late.stop()
+	nodes[0].eventually(func() error { return nodes[0].call(root, "Apply", `{}`, nil) })
+	for from := 0; from < 200_000; from += 20_000 { // so that catching up takes a while
+		must(t, nodes[0].call(root, "Apply", revoking(from, from+20_000), nil))
+	}
+	late.start()
+	var senders sync.WaitGroup
+	var refused, saved atomic.Bool
+	late.eventually(func() error {
+		if saved.Load() {
+			return nil
+		}
+		senders.Go(func() {
+			if err := late.call(root, "Apply", `{}`, nil); err == nil {
+				saved.Store(true)
+			} else if strings.Contains(err.Error(), "503") && strings.Contains(err.Error(), "catching up") {
+				refused.Store(true)
+			}
+		})
+		return errors.New("it has saved nothing")
+	})
+	if senders.Wait(); !refused.Load() {
+		t.Error("it held every edit until it had caught up")
 	}
 }
 

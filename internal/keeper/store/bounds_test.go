@@ -1,6 +1,8 @@
 package store
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -72,6 +74,40 @@ func TestBookingsFollowOneAnother(t *testing.T) {
 	r.pass(time.Minute)
 	if first, second := book(time.Hour), book(0); first.Wait != 0 || second.Wait > 2*time.Second || second.Refusal != nil {
 		t.Errorf("after a rest, and a booking by a wrong clock: %+v, %+v", first, second)
+	}
+}
+
+func TestAReadStopsWhenItsReaderLeaves(t *testing.T) {
+	r := open(t, vfs.NewMem())
+	r.saves(putTenant("a"))
+	r.saves(importing("i", "a", 0, 10_000))
+	ctx, leave := context.WithCancel(t.Context())
+	rows := 0
+	err := r.ViewUntil(ctx, func(v *View) error {
+		for range v.under(keys.row()) {
+			rows++
+			leave()
+			time.Sleep(time.Millisecond)
+		}
+		return nil
+	})
+	if !errors.Is(err, context.Canceled) || rows == 10_000 {
+		t.Errorf("it read %d rows, and got %v", rows, err)
+	}
+}
+
+func TestEditsThatRaceCannotPassTheBoundOnUnknownIDs(t *testing.T) {
+	r := open(t, vfs.NewMem())
+	revoke := func(actor string, unknown uint32) *Refusal {
+		c := by(&nodev1.Author{Actor: actor}, edit("", `{"revokeKey":{"id":%q}}`, hexID(1)))
+		c.GetEdit().Revocations = &nodev1.Revocations{Unknown: unknown}
+		return r.do(c).Refusal
+	}
+	if first, second := revoke("ann", MaxUnknownRevocations), revoke("ann", 1); first != nil || second == nil || second.Kind != Busy {
+		t.Errorf("got %v, and then %v", first, second)
+	}
+	if known, another := revoke("ann", 0), revoke("bob", 1); known != nil || another != nil {
+		t.Errorf("a known key got %v, and another actor %v", known, another)
 	}
 }
 
