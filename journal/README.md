@@ -19,6 +19,7 @@ Start with [the proof](proof.md), [the restart rule](restart.md) and [escrow](es
 | [keeper-state](keeper-state.md) | 40M keys on disk |
 | [feed](feed.md) | Feeding gates, and knowing that they have it |
 | [import](import.md) | Large writes that delay no revocation |
+| [queue](queue.md) | One fair queue for writes, a bound on revocations of unknown ids, and what keepers check of gates |
 | [booking](booking.md) | No edit may stall its readers, and what a tenant's token can add |
 | [joining](joining.md) | Snapshots that arrive in time, and in fewer bytes |
 | [keepers-time](keepers-time.md) | The ledger as pages, and what else a keeper spends its time on |

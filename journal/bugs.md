@@ -88,3 +88,5 @@
 | After a restore, the Go client's first `StartSession` was refused with `version_lost`, for the client's own token. Only `Check` tried again. | Reading, then `TestClient/restore` | Starting and ending a session try again too. |
 | At `max_connections`, a connection could be closed as silent just after its first answer. It was ranked by its deadline, which moves only once the answer is sent, and on a busy machine newcomers arrived in between. | `TestSilentConnectionsLockNobodyOut`, once, on two cores; with a sleep of 20 ms after the send, 20 times in 20 | A connection is marked when its request is read. With the same sleep, none in 20. |
 | On two cores, a gate that was reading a snapshot lost its link. That was the test: it read one message for every 10 MiB that it saved, which on slow cores is so seldom that a write stalls for the 10 s that end a link. | `TestAlone_OneSnapshotWillDoForAGateHoweverMuchIsSavedMeanwhile`, once; then with 5.5 s between reads | It reads once a second, and saves until the gate is 140 MiB behind. Without the hold on the tail it still fails. |
+| After a restore, the Go client sent only the higher of its own token and its caller's, so a caller who held a lost version was never told. | Reading, then `TestClient/restore` | It sends the caller's token to a gate that has already shown the client's version, and otherwise tests the caller's first. |
+| A keeper that was catching up held each edit for 4 s before it said `unavailable`. | `TestAKeeperThatIsCatchingUpRefusesAtOnce` | It refuses at once if a majority of the others is current. |

@@ -49,6 +49,16 @@ func TestATokenRevokesOnlySoManyUnknownIDsAndEveryKey(t *testing.T) {
 	put(a, -40)
 	expect(t, a.call(thief, "Apply", revoking(-42, -39), nil), "400", "changes[0]")
 	expect(t, a.call(thief, "Apply", revoking(-41, -39), nil))
+	// Nor does it stop a mass revocation.
+	var keys []string
+	for key := -3000; key < -1000; key++ {
+		keys = append(keys, fmt.Sprintf(`{"putKey":{"id":%q,"tenant":"a"}}`, hexID(key)))
+	}
+	a.apply("%s", strings.Join(keys, ","))
+	expect(t, b.call(thief, "Apply", revoking(-8000, -1000), nil), "400", "5000 such ids")
+	if expect(t, b.call(thief, "Apply", revoking(-3000, -1000), nil)); !revoked(-2000) {
+		t.Error("a mass revocation missed a key")
+	}
 	// Everybody else is unaffected, and their revocation of an unknown id outlasts its putKey.
 	expect(t, a.call(a.token(`{"name":"honest","role":"ROLE_REVOKE"}`), "Apply", revoking(most, most+1), nil))
 	if put(a, most); !revoked(most) {

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"maps"
+	"math/rand/v2"
 	"slices"
 
 	"connectrpc.com/connect"
@@ -25,7 +26,12 @@ func (s *Service) countRevocations(ctx context.Context, c *nodev1.Command) error
 	if len(positions) == 0 {
 		return nil
 	}
-	unknown, found := slices.Sorted(maps.Keys(positions)), new(nodev1.Revocations)
+	unknown := slices.Collect(maps.Keys(positions))
+	if edit.Revocations = s.estimate(ctx, unknown); edit.Revocations != nil {
+		return nil
+	}
+	slices.Sort(unknown)
+	found := new(nodev1.Revocations)
 	edit.Revocations = found
 	// A key may have been put a moment ago, at another keeper. So only a look after a proof can refuse.
 	for proven := false; ; proven = true {
@@ -61,6 +67,26 @@ func (s *Service) countRevocations(ctx context.Context, c *nodev1.Command) error
 	}
 }
 
+// estimate spares a mass revocation of real keys its look-ups, which can take a second. If three quarters
+// of a random sample are live keys, then all but certainly half of the ids are, and the bound does
+// not apply. Otherwise, or if the ids are few, it returns nil.
+func (s *Service) estimate(ctx context.Context, ids []string) *nodev1.Revocations {
+	const sample = 128
+	if len(ids) <= sample {
+		return nil
+	}
+	rand.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
+	states, err := s.keyStates(ctx, ids[:sample])
+	count := map[store.KeyState]int{}
+	for _, state := range states {
+		count[state]++
+	}
+	if err != nil || count[store.KeyLive] < sample*3/4 {
+		return nil
+	}
+	return &nodev1.Revocations{Known: uint32(count[store.KeyLive] * len(ids) / sample), Unknown: uint32(count[store.KeyUnknown] * len(ids) / sample)}
+}
+
 // revokedIDs returns the ids that some changes revoke and do not put, each with its last position.
 func revokedIDs(changes []*v1.Change) map[string]int {
 	positions := map[string]int{}
@@ -77,7 +103,7 @@ func revokedIDs(changes []*v1.Change) map[string]int {
 	return positions
 }
 
-// keyStates looks up ids, a few parts at once, since a mass revocation is waiting.
+// keyStates looks up ids, a few parts at once, since a revocation is waiting.
 func (s *Service) keyStates(ctx context.Context, ids []string) ([]store.KeyState, error) {
 	const part, readers = 512, 4
 	states := make([]store.KeyState, len(ids))

@@ -258,8 +258,10 @@ func (t *Ticket) AwaitTurn(ctx context.Context, book func() (time.Duration, erro
 	if err != nil {
 		return err
 	}
-	t.turn = time.Now().Add(wait)
-	clock.Sleep(ctx, wait)
+	if wait > 0 {
+		t.turn = time.Now().Add(wait)
+		clock.Sleep(ctx, wait)
+	}
 	return ctx.Err()
 }
 
@@ -282,12 +284,16 @@ func (t *Ticket) Done() {
 	if t.inLog {
 		l.room.Release(t.weight())
 	}
-	if t.inWindow {
-		time.AfterFunc(time.Until(t.turn), func() {
-			l.mu.Lock()
-			defer l.mu.Unlock()
-			l.admitted -= t.Cost
-			l.serve()
-		})
+	if wait := time.Until(t.turn); wait > 0 {
+		time.AfterFunc(wait, func() { l.vacate(t) })
+	} else if t.inWindow {
+		l.vacate(t)
 	}
+}
+
+func (l *line) vacate(t *Ticket) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.admitted -= t.Cost
+	l.serve()
 }

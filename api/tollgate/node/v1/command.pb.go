@@ -358,7 +358,8 @@ func (x *Edit) GetRevocations() *Revocations {
 	return nil
 }
 
-// Revocations counts the ids of an Edit that were not revoked already.
+// Revocations counts the ids of an Edit that were not revoked already. If they are many, and nearly all
+// known, the counts come from a sample.
 type Revocations struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Those of keys that exist.
