@@ -55,6 +55,7 @@ Start with [the proof](proof.md), [the restart rule](restart.md) and [escrow](es
 | [load-generator](load-generator.md) | Open-loop load that costs little |
 | [verifier](verifier.md) | Judging every answer, and showing that the judge can fail |
 | [simulation](simulation.md) | Aiming faults in virtual time |
+| [busy-tests](busy-tests.md) | Tests that pass on any machine, and why one failed only on a fast one |
 
 | What was found | |
 |---|---|

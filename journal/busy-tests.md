@@ -1,0 +1,74 @@
+# Tests that pass on any machine
+
+**Decision, which stands.** A test that floods something while it holds a promise to the clock is named `TestAlone_…`,
+and `make test` runs those last, one at a time. A test that needs a full gate fixes the gate's size. A speed is a bar of
+a scenario, and no test asserts it. `make test` ends with each failure's name and message.
+
+## The problem
+
+`make test` failed in three fresh clones out of three, each time in a different test. Twice nobody could say why, because
+the message had scrolled away above the nodes' logs. So the summary came first. With it, one run on 20 cores that other
+work had filled (a load average of 60 to 200) showed these:
+
+| Test | What it saw | Cause |
+|---|---|---|
+| Costly edits | A revocation took 3.9 s against 1 s, and the gate was `stale` for 8 s. | A speed, and a starved cluster. |
+| A flood of silent connections | A revocation took 2.01 s against 2 s, and 2 of 808 calls were `overloaded`. | The same. |
+| One snapshot will do for a gate | The keeper closed a link. | Probably 1.5 s of silence: the keeper and its gate shared a process with other tests' floods. |
+
+The first two were marked "not parallel". That keeps a test apart only from the others in its package, and `go test`
+runs many packages at once.
+
+## Why `TestClient` failed on an idle machine
+
+We guessed at the product: a client that gives up a stream because one costly call is late, or a race in failing over.
+Eight runs on busy cores all passed, which was the clue. The test needed a slow gate, and failed on a fast one.
+
+Its step with a costly neighbour sent one costly call for each cheap one, and wanted some costly call to wait a second for its turn.
+A gate gave such calls half of its cores. Under the race detector the loop was slow enough that 16 turns kept up with it.
+
+| The gate's `GOMAXPROCS` | Race detector | Longest costly call | Result |
+|---|---|---|---|
+| 12, on busy cores | on | 1.3 s | passed |
+| 32, on busy cores | on | 0.84 s | failed |
+| 32, on 12 idle cores | on | 0.16 to 0.37 s | failed three times in three |
+| 32, on 12 idle cores | off | 1.1 s | passed |
+
+Every failure said "no costly call waited out its second", and no call got a wrong answer. The message of the first
+failure was not kept, so we cannot prove that it was this one. The gate in that test now has two cores on any machine.
+The client's rule about late answers has a test of its own, in virtual time.
+
+## Keeping tests apart
+
+| Option | Why, or why not |
+|---|---|
+| Longer limits | The 2 s of a lease is the promise, and a longer limit would no longer test it. |
+| Virtual time for all | We use it where we can. `testing/synctest` cannot hold other processes or sockets, and a flood is about real cores. |
+| A lock that a flood takes against all other tests | Only tests that start clusters take locks. Every unit test would have to learn to. |
+| Every test one at a time | The tests with clusters mostly sleep, and would take several times as long. They keep their three cores each. |
+| **A name, and a last stage** | It needs no code, and plain `go test` still runs the test. It adds three to four minutes, so each such test must be short. |
+
+## Where the speeds went
+
+Package `lab/flood` now sends the floods for both tests and scenarios. The tests keep the promises: every honest call is allowed,
+memory does not grow, and a revocation reaches the gates within 2 s of its acknowledgement. The scenarios have the old limits as
+bars, on nodes of two cores as before. They are a little stricter, since they revoke several times a second, not every 2 s, and watch
+five gates during the edits where the test watches one. On 12 idle cores:
+
+| `scenarios/faults/` | Bar | Slowest revocation |
+|---|---|---|
+| `flood-edits.yaml` | 1 s to be acknowledged, and 1 s more to reach every gate | 334 ms, and 126 ms |
+| `flood-keys.yaml` | 2 s for both | 262 ms |
+| `flood-sessions.yaml` | 2 s for both | 266 ms |
+| `flood-connections.yaml` | 2 s for both | 310 ms |
+
+## A guess that we could not confirm
+
+Keepers validate large edits on a thread of low priority. We suspected that on a busy machine the collector waits for that thread, and
+that this was the 8 s of `stale`. On four cores beside four spinning loops, the test passed with the low priority and without it
+(302 ms and 378 ms to reach the gate). Validation had become much cheaper in between, so the first failure may still have been that.
+
+## Time
+
+The simulation ran under the race detector, though each of its runs is one goroutine. Sixteen seeds took 52 CPU-seconds
+with it and 5.8 without, so `make sim` now runs without.
