@@ -13,12 +13,12 @@ import (
 )
 
 const (
-	day       = 24 * time.Hour
-	perSecond = 50 // the limit of a clockWorld's tenant
+	day            = 24 * time.Hour
+	callsPerWindow = 50 // both limits in a clockWorld allow so many
 )
 
-// A clockWorld is a cluster whose clocks can be stepped, with a session to keep and a tenant that
-// tries, for the whole test, to overspend its limit.
+// A clockWorld is a cluster whose clocks can be stepped, with a session to keep. Two tenants, with limits
+// by the second and by the day, try for the whole test to overspend them.
 type clockWorld struct {
 	world
 	key, limitedKey string
@@ -30,22 +30,25 @@ func upWithClocks(t *testing.T) clockWorld {
 	_, w.key = w.customer()
 	var limited string
 	limited, w.limitedKey = w.customer()
-	w.publish(putLimit(limited, "api", perSecond, 1))
+	daily, dailyKey := w.customer()
+	w.publish(putLimit(limited, "second", callsPerWindow, 1), putLimit(daily, "day", callsPerWindow, 86400))
 	w.old = w.session("eu-west", w.key, 900)
 	w.limitsWork()
-	w.overspend()
+	w.overspend(w.limitedKey)
+	w.overspend(dailyKey)
+	time.Sleep(2 * time.Second) // so that there are spent windows to go back to
 	return w
 }
 
 // overspend calls every gate until the test ends, and then checks each window against the limit.
-func (w clockWorld) overspend() {
+func (w clockWorld) overspend(key string) {
 	var mu sync.Mutex
 	var callers sync.WaitGroup
 	allowed := map[string]int{}
 	for _, g := range w.Gates() {
 		callers.Go(func() {
-			for ; w.Context().Err() == nil; time.Sleep(time.Second / perSecond) {
-				if a := w.check(g, as(w.limitedKey)); a.verdict == allow {
+			for ; w.Context().Err() == nil; time.Sleep(time.Second / callsPerWindow) {
+				if a := w.check(g, as(key)); a.verdict == allow {
 					mu.Lock()
 					allowed[a.Get("Tollgate-Window")]++
 					mu.Unlock()
@@ -55,9 +58,12 @@ func (w clockWorld) overspend() {
 	}
 	w.Cleanup(func() {
 		callers.Wait()
+		if len(allowed) == 0 {
+			w.Error("nothing was allowed, so this test proves nothing")
+		}
 		for window, calls := range allowed {
-			if calls > perSecond {
-				w.Errorf("%d calls were allowed in the window %s, of %d", calls, window, perSecond)
+			if calls > callsPerWindow {
+				w.Errorf("%d calls were allowed in the window %s, of %d", calls, window, callsPerWindow)
 			}
 		}
 	})
@@ -143,6 +149,17 @@ func TestClocksThatWereOnceAheadLeaveNoHarm(t *testing.T) {
 		w.limitsWork()
 		w.sessionsWork(w.old)
 	}
+}
+
+func TestSmallStepsOfTheClocksOpenNoWindowTwice(t *testing.T) {
+	w := upWithClocks(t)
+	for _, by := range []time.Duration{-2 * time.Second, 0, 8 * time.Second, 0} {
+		w.skew(by)
+		time.Sleep(2 * time.Second)
+	}
+	time.Sleep(8 * time.Second) // through the windows that were spent early
+	w.limitsWork()
+	w.sessionsWork(w.old)
 }
 
 func TestSmallStepsOfTheClocksAddUp(t *testing.T) {
