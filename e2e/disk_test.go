@@ -196,8 +196,13 @@ func TestDisksStopGrowing(t *testing.T) {
 			var all errgroup.Group
 			for _, k := range w.Keepers() {
 				all.Go(func() error {
-					_, err := w.Admin(k).Apply(t.Context(), connect.NewRequest(request))
-					return err
+					// A busy keeper may ask for it again, and it does no harm to save it twice.
+					for deadline := time.Now().Add(patience); ; {
+						_, err := w.Admin(k).Apply(t.Context(), connect.NewRequest(request))
+						if connect.CodeOf(err) != connect.CodeUnavailable || time.Now().After(deadline) {
+							return err
+						}
+					}
 				})
 			}
 			w.must(all.Wait())
