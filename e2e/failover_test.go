@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"sync"
 	"testing"
 	"time"
@@ -125,4 +126,17 @@ func (w world) callThrough(proxies map[string]proxy, key, limitedKey string) (st
 		}
 	}
 	return func() { close(done); all.Wait() }
+}
+
+// Whatever answers at a gate's address, only a gate's allow may let a call through Caddy.
+func TestCaddyTakesNoOtherServersAnswerForAnAllow(t *testing.T) {
+	w := up(t, cluster.Options{})
+	stranger := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	defer stranger.Close()
+	caddy := w.startProxies(cluster.Gate{HTTP: stranger.URL}, w.gate(proxiedRegion))["caddy"]
+	tenant, key := w.customer()
+	w.want(caddy.raw("GET", "/", as(newKey()), ""), "key_unknown")
+	if e, _ := reached(w.want(caddy.raw("GET", "/", as(key), ""), allow)); e.Header.Get("Tollgate-Tenant") != tenant {
+		t.Errorf("the API got %v", e)
+	}
 }

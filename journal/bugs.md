@@ -90,3 +90,4 @@
 | On two cores, a gate that was reading a snapshot lost its link. That was the test: it read one message for every 10 MiB that it saved, which on slow cores is so seldom that a write stalls for the 10 s that end a link. | `TestAlone_OneSnapshotWillDoForAGateHoweverMuchIsSavedMeanwhile`, once; then with 5.5 s between reads | It reads once a second, and saves until the gate is 140 MiB behind. Without the hold on the tail it still fails. |
 | After a restore, the Go client sent only the higher of its own token and its caller's, so a caller who held a lost version was never told. | Reading, then `TestClient/restore` | It sends the caller's token to a gate that has already shown the client's version, and otherwise tests the caller's first. |
 | A keeper that was catching up held each edit for 4 s before it said `unavailable`. | `TestAKeeperThatIsCatchingUpRefusesAtOnce` | It refuses at once if a majority of the others is current. |
+| Caddy let a call through to the API that no gate had allowed. It took any 200 for an allow, and had got one without Tollgate's headers. The likely cause is a race in Caddy (its pull request 7859): a dial that is slow to begin reads the address of the request's next upstream, so a connection to the API joins a gate's pool. | `TestProxiesFailOver` on two busy cores, in one call of 157 | A 2xx or a 404 without `Tollgate-Decision` counts as none. `TestCaddyTakesNoOtherServersAnswerForAnAllow` puts another server at a gate's address. |
