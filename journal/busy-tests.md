@@ -46,7 +46,7 @@ The client's rule about late answers has a test of its own, in virtual time.
 | Virtual time for all | We use it where we can. `testing/synctest` cannot hold other processes or sockets, and a flood is about real cores. |
 | A lock that a flood takes against all other tests | Only tests that start clusters take locks. Every unit test would have to learn to. |
 | Every test one at a time | The tests with clusters mostly sleep, and would take several times as long. They keep their three cores each. |
-| **A name, and a last stage** | It needs no code, and plain `go test` still runs the test. It adds three to four minutes, so each such test must be short. |
+| **A name, and a last stage** | It needs no code, and plain `go test` still runs the test. It adds about five minutes on busy cores, so each such test must be short. |
 
 ## Where the speeds went
 
