@@ -77,7 +77,8 @@ func TestProxiesFailOver(t *testing.T) {
 }
 
 // callThrough keeps calls of several kinds going through each proxy until stop is called. It fails
-// the test unless every one of them succeeded.
+// the test unless every one of them succeeded. Callers keep their connections, or they would use up the
+// ports of the machine.
 func (w world) callThrough(proxies map[string]proxy, key, limitedKey string) (stop func()) {
 	const callers, gap = 3, 5 * time.Millisecond
 	passes := func(a answer, body string) bool {
@@ -86,18 +87,18 @@ func (w world) callThrough(proxies map[string]proxy, key, limitedKey string) (st
 	}
 	kinds := map[string]func(proxy) (answer, bool){
 		"GET": func(p proxy) (answer, bool) {
-			a := p.raw("GET", "/", as(key), "")
+			a := send("GET", "http://"+p.address+"/", as(key), "")
 			return a, passes(a, "")
 		},
 		"POST with a limit": func(p proxy) (answer, bool) {
-			a := p.raw("POST", "/", as(limitedKey), "payload")
+			a := send("POST", "http://"+p.address+"/", as(limitedKey), "payload")
 			return a, passes(a, "payload")
 		},
 		"a new session": func(p proxy) (answer, bool) {
 			var s struct {
 				ExpiresAt time.Time `json:"expires_at"`
 			}
-			a := p.raw("POST", "/tollgate/sessions", as(key), "{\n\"ttl_seconds\": 86400\n}")
+			a := send("POST", "http://"+p.address+"/tollgate/sessions", as(key), "{\n\"ttl_seconds\": 86400\n}")
 			return a, a.status == http.StatusCreated && json.Unmarshal([]byte(a.body), &s) == nil && time.Until(s.ExpiresAt) > time.Hour
 		},
 	}
