@@ -16,7 +16,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"iter"
-	"net/http"
 	"net/netip"
 	"slices"
 	"sync"
@@ -42,14 +41,15 @@ type Config struct {
 // Gate holds the addresses of one gate.
 type Gate struct {
 	GRPC string // host:port
-	HTTP string // a URL such as http://127.0.0.1:7480, needed only to start and end sessions
+
+	// Deprecated: HTTP is not used, since sessions are started and ended over the stream.
+	HTTP string
 }
 
 // A Client is safe for concurrent use. Share one, so that its calls share batches.
 type Client struct {
 	cfg     Config
 	gates   []*gate
-	http    *http.Client
 	version atomic.Uint64
 	stop    context.CancelFunc
 	running sync.WaitGroup
@@ -65,10 +65,7 @@ func New(cfg Config) (*Client, error) {
 	}
 	cfg.MaxWait, cfg.Timeout = cmp.Or(cfg.MaxWait, 500*time.Millisecond), cmp.Or(cfg.Timeout, time.Second)
 	ctx, stop := context.WithCancel(context.Background())
-	c := &Client{cfg: cfg, stop: stop, http: &http.Client{
-		Timeout:   sessionTimeout,
-		Transport: &http.Transport{TLSClientConfig: cfg.TLS.Clone(), MaxIdleConnsPerHost: 256, IdleConnTimeout: time.Minute},
-	}}
+	c := &Client{cfg: cfg, stop: stop}
 	for _, addresses := range cfg.Gates {
 		g := &gate{Gate: addresses, tried: make(chan struct{})}
 		c.gates = append(c.gates, g)
@@ -81,7 +78,6 @@ func New(cfg Config) (*Client, error) {
 func (c *Client) Close() {
 	c.stop()
 	c.running.Wait()
-	c.http.CloseIdleConnections()
 }
 
 // Call is one API call to decide.
@@ -106,6 +102,8 @@ type Answer struct {
 	SessionID  string // for an allow that had a session
 	RetryAfter time.Duration
 	Windows    []batch.Window // for an allow, those charged; for a limit, those that refused
+
+	change *sessionAnswer // set if the call was to start or end a session
 }
 
 // Allowed reports whether the call may go through.

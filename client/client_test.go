@@ -71,6 +71,18 @@ func sessions(w world, c *client.Client) {
 	if r, ok := errors.AsType[*client.Refusal](err); !ok || r.Reason != batch.KeyUnknown {
 		w.Errorf("an unknown key got %v", err)
 	}
+	_, err = c.StartSession(w.Context(), key, time.Millisecond)
+	if r, ok := errors.AsType[*client.Refusal](err); !ok || r.Reason != batch.BadRequest || r.Detail == "" {
+		w.Errorf("a session of no seconds got %v", err)
+	}
+
+	// Another region can end a session that has not reached it yet.
+	s, err = c.StartSession(w.Context(), key, time.Minute)
+	w.must(err)
+	if left := time.Until(s.Expires); left < 0 || left > time.Minute {
+		w.Errorf("a session of a minute has %v left", left)
+	}
+	w.must(w.client(4).EndSession(w.Context(), key, s.Token))
 }
 
 func middleware(w world, c *client.Client) {
@@ -239,7 +251,7 @@ func noGate(w world, c *client.Client) {
 func (w world) client(gates ...int) *client.Client {
 	var cfg client.Config
 	for _, i := range gates {
-		cfg.Gates = append(cfg.Gates, client.Gate{GRPC: w.Gates()[i].GRPC, HTTP: w.Gates()[i].HTTP})
+		cfg.Gates = append(cfg.Gates, client.Gate{GRPC: w.Gates()[i].GRPC})
 	}
 	c, err := client.New(cfg)
 	w.must(err)

@@ -20,6 +20,8 @@ const (
 	// longestAside is how much longer a call may take while later ones are answered. Its rules
 	// may be costly, and one tenant's must not end the stream for the rest.
 	longestAside = 5 * time.Second
+	// longestSave is how much longer a change to a session may take. It outlasts a gate's own wait for a keeper.
+	longestSave = 6 * time.Second
 )
 
 var (
@@ -90,7 +92,8 @@ type conn struct {
 }
 
 type pending struct {
-	sent   time.Time
+	due    time.Time
+	action batch.Action
 	answer chan Answer
 }
 
@@ -149,7 +152,10 @@ func (c *conn) queue(call *batch.Call) (<-chan Answer, error) {
 	if c.ctx.Err() != nil {
 		return nil, context.Cause(c.ctx)
 	}
-	p := pending{sent: time.Now(), answer: make(chan Answer, 1)}
+	p := pending{due: time.Now().Add(c.patience), action: call.Action, answer: make(chan Answer, 1)}
+	if call.Action != batch.Decide {
+		p.due = p.due.Add(longestSave)
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if len(c.unsent) > batch.MaxMessage-2*batch.MaxCall {
@@ -233,10 +239,14 @@ func (c *conn) deliver(msg []byte) (err error) {
 			delete(c.pending, a.ID)
 			c.answered = max(c.answered, a.ID)
 			c.version.Store(max(c.version.Load(), a.Version))
-			p.answer <- Answer{
+			answer := Answer{
 				Reason: a.Reason, Version: a.Version, Tenant: string(a.Tenant), SessionID: string(a.SessionID),
 				RetryAfter: time.Duration(a.RetryAfter) * time.Second, Windows: a.Windows,
 			}
+			if p.action != batch.Decide {
+				answer.change = newSessionAnswer(&a)
+			}
+			p.answer <- answer
 		}
 	}
 	return nil
@@ -247,7 +257,7 @@ func (c *conn) overdue() bool {
 	defer c.mu.Unlock()
 	now := time.Now()
 	for id, p := range c.pending {
-		if late := now.Sub(p.sent) - c.patience; late > longestAside || late > 0 && id > c.answered {
+		if late := now.Sub(p.due); late > longestAside || late > 0 && id > c.answered {
 			return true
 		}
 	}

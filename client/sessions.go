@@ -2,20 +2,12 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
-	"fmt"
-	"io"
-	"net/http"
-	"strconv"
-	"strings"
+	"math"
 	"time"
 
 	"github.com/tollgate/tollgate/client/batch"
 )
-
-// sessionTimeout outlasts a gate's own wait for a keeper.
-const sessionTimeout = 8 * time.Second
 
 // Session is a session that has been saved. Present its token with the key that started it.
 type Session struct {
@@ -35,66 +27,62 @@ func (r *Refusal) Error() string { return "tollgate: " + r.Reason.String() + ": 
 
 // StartSession starts a session for a key. The ttl is rounded down to whole seconds.
 func (c *Client) StartSession(ctx context.Context, key string, ttl time.Duration) (Session, error) {
-	var s Session
-	body, err := c.changeSession(ctx, http.MethodPost, key, "", fmt.Sprintf(`{"ttl_seconds":%d}`, ttl/time.Second))
-	if err == nil {
-		err = json.Unmarshal(body, &s)
-	}
-	return s, err
+	seconds := uint32(min(max(ttl/time.Second, 0), math.MaxUint32))
+	return c.changeSession(ctx, &batch.Call{Action: batch.StartSession, Key: []byte(key), TTLSeconds: seconds})
 }
 
 // EndSession ends a session. If it is over already, perhaps by an attempt of this very call whose
 // answer was lost, the error is a Refusal with the reason batch.SessionInvalid.
 func (c *Client) EndSession(ctx context.Context, key, token string) error {
-	_, err := c.changeSession(ctx, http.MethodDelete, key, token, "")
+	_, err := c.changeSession(ctx, &batch.Call{Action: batch.EndSession, Key: []byte(key), Session: []byte(token)})
 	return err
 }
 
-func (c *Client) changeSession(ctx context.Context, method, key, token, body string) ([]byte, error) {
-	answer, err := c.askGates(ctx, method, key, token, body)
-	if refusal, ok := errors.AsType[*Refusal](err); ok && refusal.Reason == batch.VersionLost {
-		return c.askGates(ctx, method, key, token, body) // as in Check: the refusal has replaced our own token
+func (c *Client) changeSession(ctx context.Context, call *batch.Call) (Session, error) {
+	if call.MaxWait = c.cfg.MaxWait; !fits(call) {
+		return Session{}, &Refusal{batch.BadRequest, "the key or the token is too long"}
 	}
-	return answer, err
+	s, err := c.askGates(ctx, call)
+	if refusal, ok := errors.AsType[*Refusal](err); ok && refusal.Reason == batch.VersionLost {
+		return c.askGates(ctx, call) // as in Check: the refusal has replaced our own token
+	}
+	return s, err
 }
 
-func (c *Client) askGates(ctx context.Context, method, key, token, body string) ([]byte, error) {
+// askGates tries each gate once at most, until one saves the change or refuses it for good.
+func (c *Client) askGates(ctx context.Context, call *batch.Call) (Session, error) {
 	faults := ErrUnreachable
 	for g := range c.inOrder() {
-		r, err := http.NewRequestWithContext(ctx, method, g.HTTP+"/v1/sessions", strings.NewReader(body))
-		if err != nil {
-			return nil, err
+		a, err := g.check(ctx, call, 0, c.Version())
+		c.Observe(a.Version)
+		switch {
+		case err != nil && ctx.Err() != nil:
+			return Session{}, ctx.Err()
+		case err != nil:
+		case a.Allowed():
+			return a.change.session, nil
+		case a.change.detail == "": // every gate that knows the action says why it refused
+			err = errors.New(g.GRPC + " is too old to change sessions over the stream: upgrade gates before clients")
+		case a.Reason.Decision() != "retry":
+			return Session{}, &Refusal{a.Reason, a.change.detail}
+		default:
+			g.rest()
+			err = &Refusal{a.Reason, a.change.detail}
 		}
-		r.Header.Set("Authorization", "Bearer "+key)
-		r.Header.Set("Tollgate-Session", token)
-		r.Header.Set("Tollgate-Min-Version", strconv.FormatUint(c.Version(), 10))
-		r.Header.Set("Tollgate-Max-Wait", strconv.FormatInt(max(0, c.cfg.MaxWait.Milliseconds()), 10))
-		answer, err := c.exchange(r)
-		refusal, refused := errors.AsType[*Refusal](err)
-		if err == nil || ctx.Err() != nil || refused && refusal.Reason.Decision() != "retry" {
-			return answer, err
-		}
-		g.rest()
 		faults = errors.Join(faults, err)
 	}
-	return nil, faults
+	return Session{}, faults
 }
 
-func (c *Client) exchange(r *http.Request) ([]byte, error) {
-	response, err := c.http.Do(r)
-	if err != nil {
-		return nil, err
+// A sessionAnswer is the part of an answer that only a change to a session has.
+type sessionAnswer struct {
+	session Session
+	detail  string
+}
+
+func newSessionAnswer(a *batch.Answer) *sessionAnswer {
+	return &sessionAnswer{
+		session: Session{ID: string(a.SessionID), Token: string(a.SessionToken), Version: a.Version, Expires: time.UnixMilli(a.SessionExpires).UTC()},
+		detail:  string(a.Detail),
 	}
-	defer response.Body.Close()
-	version, _ := strconv.ParseUint(response.Header.Get("Tollgate-Version"), 10, 64)
-	c.Observe(version)
-	body, err := io.ReadAll(io.LimitReader(response.Body, 64<<10))
-	if err != nil || response.Header.Get("Tollgate-Decision") == "allow" {
-		return body, err
-	}
-	var problem struct{ Reason, Detail string }
-	if json.Unmarshal(body, &problem) != nil || problem.Reason == "" {
-		return nil, fmt.Errorf("%s answered %s: is it a gate's HTTP address?", r.URL, response.Status)
-	}
-	return nil, &Refusal{batch.ParseReason(problem.Reason), problem.Detail}
 }

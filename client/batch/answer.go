@@ -17,6 +17,11 @@ type Answer struct {
 	SessionID  []byte
 	RetryAfter uint32   // seconds
 	Windows    []Window // for an allow, those charged; for a limit, those that refused
+
+	// These answer only a call that starts or ends a session.
+	SessionToken   []byte
+	SessionExpires int64  // Unix milliseconds
+	Detail         []byte // why it was refused
 }
 
 // Window is one window of one limit.
@@ -47,6 +52,9 @@ func AppendAnswer(msg []byte, a *Answer) []byte {
 		msg = appendUint(msg, 5, w.Remaining)
 		msg = end(msg, window)
 	}
+	msg = appendBytes(msg, 8, a.SessionToken)
+	msg = appendUint(msg, 9, uint64(a.SessionExpires))
+	msg = appendBytes(msg, 10, a.Detail)
 	return end(msg, answer)
 }
 
@@ -70,6 +78,12 @@ func NextAnswer(msg []byte, a *Answer) (rest []byte, err error) {
 			a.RetryAfter = uint32(f.uint)
 		case 7<<3 | delimited:
 			err = a.readWindow(f.bytes())
+		case 8<<3 | delimited:
+			a.SessionToken = f.bytes()
+		case 9<<3 | varint:
+			a.SessionExpires = int64(f.uint)
+		case 10<<3 | delimited:
+			a.Detail = f.bytes()
 		}
 	}
 	if err != nil {

@@ -12,6 +12,8 @@ import (
 	"math"
 	"net/netip"
 	"time"
+
+	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 )
 
 // A gate ends a stream that goes past any of these. No call that it could allow comes near them.
@@ -37,7 +39,20 @@ type Call struct {
 	Amount     int64
 	HasAmount  bool
 	Attrs      []Attr
+
+	Action     Action // for any but Decide, leave out Method, URI and IP
+	TTLSeconds uint32 // for StartSession
 }
+
+// Action is what a call asks of the gate.
+type Action tollgatev1.CheckAction
+
+// The actions. A change to a session is answered once it is saved, which takes a trip between regions.
+const (
+	Decide       = Action(tollgatev1.CheckAction_CHECK_ACTION_UNSPECIFIED)
+	StartSession = Action(tollgatev1.CheckAction_CHECK_ACTION_START_SESSION)
+	EndSession   = Action(tollgatev1.CheckAction_CHECK_ACTION_END_SESSION)
+)
 
 // Attr is a named fact for rules.
 type Attr struct{ Name, Value []byte }
@@ -66,6 +81,8 @@ func AppendCall(msg []byte, c *Call) []byte {
 		msg, attr = begin(msg, 10)
 		msg = end(appendBytes(appendBytes(msg, 1, a.Name), 2, a.Value), attr)
 	}
+	msg = appendUint(msg, 11, uint64(c.Action))
+	msg = appendUint(msg, 12, uint64(c.TTLSeconds))
 	return end(msg, call)
 }
 
@@ -101,6 +118,10 @@ func NextCall(msg []byte, c *Call) (rest []byte, err error) {
 			c.Amount, c.HasAmount = int64(f.uint), true
 		case 10<<3 | delimited:
 			err = c.readAttr(f.bytes())
+		case 11<<3 | varint:
+			c.Action = Action(f.uint)
+		case 12<<3 | varint:
+			c.TTLSeconds = uint32(f.uint)
 		}
 	}
 	if err != nil {

@@ -145,6 +145,7 @@ type runFlags struct {
 	seed             uint64
 	duration, warmUp time.Duration
 	protocol, wan    string
+	sessions         string
 	gates, keepers   int
 	noFaults         bool
 }
@@ -155,6 +156,7 @@ func (f *runFlags) addScenario(flags *pflag.FlagSet) {
 	flags.DurationVar(&f.duration, "duration", 0, "play the scenario faster, or repeat its phases, to last this long")
 	flags.DurationVar(&f.warmUp, "warm-up", 0, "leave this much out of of_central, and of the cost of quota")
 	flags.StringVar(&f.protocol, "protocol", "", "stream or http")
+	flags.StringVar(&f.sessions, "sessions", "", "start and end sessions over this protocol: stream or http")
 	flags.BoolVar(&f.noFaults, "no-faults", false, "leave out the scenario's faults")
 	flags.DurationVar(&f.ClockError, "clock-error", 0, "how far any machine's clock may be from true time")
 }
@@ -175,6 +177,7 @@ func (f *runFlags) scenario(name string) (*scenario.Scenario, error) {
 	}
 	override(&s.Seed, f.seed)
 	override(&s.Clients.Protocol, f.protocol)
+	override(&s.Clients.Sessions, f.sessions)
 	override(&s.Cluster.WAN, wan.Profile(f.wan))
 	override(&s.Cluster.Gates, f.gates)
 	override(&s.Cluster.Keepers, f.keepers)

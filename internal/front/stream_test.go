@@ -1,6 +1,7 @@
 package front_test
 
 import (
+	"bytes"
 	"io"
 	"maps"
 	"math"
@@ -176,4 +177,74 @@ func TestAlone_PastCapacityAGateShedsAndKeepsItsLease(t *testing.T) {
 	if t.Logf("%d allowed, %d shed, %d stale", allowed, shed, stale); allowed == 0 || allowed < shed/50 || shed == 0 || stale > 0 {
 		t.Fail()
 	}
+}
+
+// answers reads so many answers, by their ids.
+func (s *site) answers(stream *batch.Stream, n int) map[uint64]batch.Answer {
+	s.Helper()
+	got := map[uint64]batch.Answer{}
+	for len(got) < n {
+		msg, err := stream.Recv()
+		s.must(err)
+		for msg = bytes.Clone(msg); len(msg) > 0; {
+			var a batch.Answer
+			msg, err = batch.NextAnswer(msg, &a)
+			s.must(err)
+			got[a.ID] = a
+		}
+	}
+	return got
+}
+
+func TestTheStreamStartsAndEndsSessions(t *testing.T) {
+	const many = 800 // more than fit in one message of answers
+	s := up(t, nil)
+	stream, key := s.dial(), call(0, "/").Key
+	var starts, uses, ends []*batch.Call
+	for id := range uint64(many) {
+		starts = append(starts, &batch.Call{ID: id, Action: batch.StartSession, Key: key, TTLSeconds: 60})
+	}
+	s.must(stream.Send(messageOf(starts...)))
+	made, allowed, over := s.answers(stream, many), map[uint64]batch.Reason{}, map[uint64]batch.Reason{}
+	for id, a := range made {
+		if left := time.Until(time.UnixMilli(a.SessionExpires)); a.Reason != batch.Allowed || a.Version <= s.version || left > time.Minute || left < 0 {
+			t.Fatalf("starting a session gave %+v", a)
+		}
+		use := call(id, "/")
+		use.Session = a.SessionToken
+		uses = append(uses, use)
+		ends = append(ends, &batch.Call{ID: id, Action: batch.EndSession, Key: key, Session: a.SessionToken})
+		allowed[id], over[id] = batch.Allowed, batch.SessionInvalid
+	}
+	s.must(stream.Send(messageOf(uses...)))
+	for id, a := range s.answers(stream, many) {
+		if a.Reason != batch.Allowed || !bytes.Equal(a.SessionID, made[id].SessionID) || len(a.SessionToken) > 0 {
+			t.Fatalf("a call in the session %s got %+v", made[id].SessionID, a)
+		}
+	}
+	s.must(stream.Send(messageOf(ends...)))
+	s.expect(stream, allowed)
+	s.must(stream.Send(messageOf(uses...)))
+	s.expect(stream, over)
+}
+
+func TestTheStreamRefusesSessionsAmongOtherCalls(t *testing.T) {
+	s := up(t, nil)
+	stream, key := s.dial(), call(0, "/").Key
+	s.must(stream.Send(messageOf(
+		call(1, "/"),
+		&batch.Call{ID: 2, Action: batch.StartSession, Key: key},
+		&batch.Call{ID: 3, Action: batch.StartSession, Key: []byte("unknown"), TTLSeconds: 60},
+		&batch.Call{ID: 4, Action: batch.EndSession, Key: key},
+		&batch.Call{ID: 5, Action: batch.EndSession, Key: key, Session: []byte("tgs_mangled")},
+		&batch.Call{ID: 6, Action: 99, Key: key, TTLSeconds: 60},
+		waiting(&batch.Call{ID: 7, Action: batch.StartSession, Key: key, TTLSeconds: 60}, s.version+1),
+		call(8, "/"))))
+	s.expect(stream, map[uint64]batch.Reason{
+		1: batch.Allowed, 2: batch.BadRequest, 3: batch.KeyUnknown, 4: batch.BadRequest, 5: batch.SessionInvalid, 6: batch.BadRequest, 8: batch.Allowed,
+	})
+	s.must(stream.Send(messageOf(call(9, "/"+strings.Repeat("overwrite", 100)))))
+	s.expect(stream, map[uint64]batch.Reason{9: batch.Allowed})
+	s.apply(forbid("later", "false"))
+	s.expect(stream, map[uint64]batch.Reason{7: batch.Allowed})
 }

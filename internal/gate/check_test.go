@@ -7,6 +7,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -250,23 +251,33 @@ func TestWaitersAreBounded(t *testing.T) {
 	})
 }
 
+type sessionsTo chan *SessionChange
+
+func (to sessionsTo) ReceiveSessions(changes []*SessionChange) {
+	for _, s := range changes {
+		to <- s
+	}
+}
+
 func TestSessionsWithNoKeeperAreBoundedAndUnknown(t *testing.T) {
 	inVirtualTime(t, func(b bench) {
-		var mu sync.Mutex
-		var all sync.WaitGroup
-		faults := map[error]int{}
-		for range 1200 {
-			all.Go(func() {
-				var a Answer
-				s := b.StartSession(callWith(0, 0), time.Minute, &a)
-				mu.Lock()
-				defer mu.Unlock()
-				if faults[a.Fault]++; s.Token != "" {
-					b.Error("gave out a session that was not saved")
-				}
-			})
+		answers, goroutines := make(sessionsTo, 1200), runtime.NumGoroutine()
+		for range cap(answers) {
+			if s := (&SessionChange{TTL: time.Minute}); !b.ChangeSession(callWith(0, 0), s, answers) {
+				answers <- s
+			}
 		}
-		if all.Wait(); faults[errUnknown] != 1000 || faults[errAllowance] != 200 || b.sessions.saving.Load() != 0 {
+		if more := runtime.NumGoroutine() - goroutines; more > 100 {
+			b.Errorf("the sessions that wait have %d goroutines", more)
+		}
+		faults := map[error]int{}
+		for range cap(answers) {
+			s := <-answers
+			if faults[s.Answer.Fault]++; s.Answer.Reason == policy.Allowed {
+				b.Error("gave out a session that was not saved")
+			}
+		}
+		if faults[errUnknown] != 1000 || faults[errAllowance] != 200 || b.sessions.saving.Load() != 0 {
 			b.Errorf("got %v", faults)
 		}
 	})

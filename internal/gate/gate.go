@@ -57,7 +57,6 @@ func New(cfg config.Gate, log *slog.Logger) (*Gate, error) {
 		creds:     creds,
 		keepers:   newKeepers(pki.Region(cfg.Name), cfg.Keepers),
 		feeding:   make(chan struct{}, 1),
-		sessions:  newSessionQueue(),
 		allowance: newAllowance(cfg.SessionsPerSecond, cfg.MaxSessions),
 		quota:     quota{home: pki.Region(cfg.Name), slices: escrow.NewSlices(cfg.ClockTolerance)},
 		decisions: decisions,
@@ -65,6 +64,7 @@ func New(cfg config.Gate, log *slog.Logger) (*Gate, error) {
 		costlyTurns: newCostlyTurns(),
 	}
 	g.mirror = newMirror(g.waiters.reach)
+	g.sessions = newSessionQueue(g.answerSessions)
 	return g, nil
 }
 

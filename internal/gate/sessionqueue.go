@@ -21,52 +21,69 @@ const (
 // A batch is sent once. If no answer comes its callers try again, with new secrets; a session
 // that was saved after all is known to nobody, and expires.
 type sessionQueue struct {
+	answer func(*sessionBatch, *nodev1.SessionResult) // called once for each batch
 	saving atomic.Int32
 	opened chan struct{} // a batch may be open
 
-	mu   sync.Mutex
+	mu   sync.Mutex // guards open and its contents
 	open *sessionBatch
 }
 
 type sessionBatch struct {
 	message nodev1.SessionBatch
 	ending  map[policy.SessionID]bool
+	changes map[SessionReceiver][]*SessionChange
 
-	once   sync.Once
-	result *nodev1.SessionResult // its version is zero if its fate is unknown
-	done   chan struct{}
+	timeout *time.Timer // whoever stops it, or else its function, answers the batch
 }
 
-// A sessionChange starts or ends the session that a verdict names.
-type sessionChange func(*sessionBatch, *policy.Verdict)
+func newSessionQueue(answer func(*sessionBatch, *nodev1.SessionResult)) *sessionQueue {
+	return &sessionQueue{answer: answer, opened: make(chan struct{}, 1)}
+}
 
-func newSessionQueue() *sessionQueue { return &sessionQueue{opened: make(chan struct{}, 1)} }
-
-// save adds a change to the open batch, and returns the version that saved it.
-func (q *sessionQueue) save(change sessionChange, v *policy.Verdict) (uint64, error) {
-	defer q.saving.Add(-1)
+// add puts a change in the open batch, unless too many are waiting.
+func (q *sessionQueue) add(s *SessionChange, to SessionReceiver) bool {
 	if q.saving.Add(1) > maxSaving {
-		return 0, errBacklog
+		q.saving.Add(-1)
+		return false
 	}
 	q.mu.Lock()
-	if q.open == nil || q.open.settled() {
-		q.open = newSessionBatch()
-		select {
-		case q.opened <- struct{}{}:
-		default:
+	defer q.mu.Unlock()
+	if q.open == nil {
+		q.openBatch()
+	}
+	b, v := q.open, &s.Answer.Verdict
+	b.changes[to] = append(b.changes[to], s)
+	if !s.End {
+		addSession(b.message.Start, v)
+	} else if !b.ending[v.SessionID] { // a session is mentioned once, however often it is ended
+		b.ending[v.SessionID] = true
+		addSession(b.message.End, v)
+	}
+	return true
+}
+
+func (q *sessionQueue) openBatch() {
+	b := &sessionBatch{ending: map[policy.SessionID]bool{}, changes: map[SessionReceiver][]*SessionChange{}}
+	b.message.Start, b.message.End = new(nodev1.Sessions), new(nodev1.Sessions)
+	b.timeout = time.AfterFunc(saveTimeout, func() {
+		q.mu.Lock()
+		if q.open == b {
+			q.open = nil
 		}
+		q.mu.Unlock()
+		q.answer(b, nil)
+	})
+	q.open = b
+	select {
+	case q.opened <- struct{}{}:
+	default:
 	}
-	b := q.open
-	change(b, v)
-	q.mu.Unlock()
-	<-b.done
-	switch {
-	case b.result.GetVersion() == 0:
-		return 0, errUnknown
-	case v.SessionExpiry < b.result.LogTime:
-		return 0, errExpired
-	}
-	return b.result.Version, nil
+}
+
+func addSession(s *nodev1.Sessions, v *policy.Verdict) {
+	s.Ids, s.Keys = append(s.Ids, v.SessionID[:]...), append(s.Keys, v.KeyID[:]...)
+	s.Expiries = append(s.Expiries, v.SessionExpiry)
 }
 
 // next waits for a batch and closes it to further changes. It returns nil when ctx ends.
@@ -81,77 +98,57 @@ func (q *sessionQueue) next(ctx context.Context) *sessionBatch {
 		b := q.open
 		q.open = nil
 		q.mu.Unlock()
-		if b != nil && !b.settled() {
+		if b != nil {
 			return b
 		}
 	}
 }
 
-func newSessionBatch() *sessionBatch {
-	b := &sessionBatch{ending: map[policy.SessionID]bool{}, done: make(chan struct{})}
-	b.message.Start, b.message.End = new(nodev1.Sessions), new(nodev1.Sessions)
-	time.AfterFunc(saveTimeout, func() { b.settle(nil) })
-	return b
-}
-
-func (b *sessionBatch) start(v *policy.Verdict) { addSession(b.message.Start, v) }
-
-// end mentions a session once, however often it is asked to.
-func (b *sessionBatch) end(v *policy.Verdict) {
-	if !b.ending[v.SessionID] {
-		b.ending[v.SessionID] = true
-		addSession(b.message.End, v)
-	}
-}
-
-func addSession(s *nodev1.Sessions, v *policy.Verdict) {
-	s.Ids, s.Keys = append(s.Ids, v.SessionID[:]...), append(s.Keys, v.KeyID[:]...)
-	s.Expiries = append(s.Expiries, v.SessionExpiry)
-}
-
-func (b *sessionBatch) settle(result *nodev1.SessionResult) {
-	b.once.Do(func() {
-		b.result = result
-		close(b.done)
-	})
-}
-
-func (b *sessionBatch) settled() bool {
-	select {
-	case <-b.done:
-		return true
-	default:
-		return false
-	}
-}
+// maxUnanswered bounds the batches that one lane remembers. The oldest of so many has timed out.
+const maxUnanswered = 2 * int(saveTimeout/sessionsPace)
 
 // sessionLane sends batches whenever k is chosen, and takes their results whether it still is or not.
 func (g *Gate) sessionLane(ctx context.Context, k *keeper, conn *link.Conn) {
-	var sent sync.Map // id → *sessionBatch
-	go func() {
+	var sent [maxUnanswered]atomic.Pointer[sessionBatch] // by id, in a ring
+	var results sync.WaitGroup
+	results.Go(func() {
 		for r := new(nodev1.SessionResult); conn.Recv(r) == nil; r = new(nodev1.SessionResult) {
-			if b, ok := sent.Load(r.Id); ok {
-				b.(*sessionBatch).settle(r)
+			slot := &sent[r.Id%uint64(len(sent))]
+			if b := slot.Load(); b != nil && b.message.Id == r.Id && slot.CompareAndSwap(b, nil) {
+				g.takeSessionResult(b, r)
 			}
 		}
-	}()
+	})
 	for id := uint64(0); ctx.Err() == nil; {
 		turn, end := g.keepers.awaitTurn(ctx, k)
 		for b := g.sessions.next(turn); b != nil; b = g.sessions.next(turn) {
 			id++
 			b.message.Id = id
-			sent.Store(id, b)
-			go func() {
-				select {
-				case <-b.done:
-				case <-ctx.Done():
-					b.settle(nil)
-				}
-				sent.Delete(b.message.Id)
-			}()
+			sent[id%uint64(len(sent))].Store(b)
 			_ = conn.Send(&b.message) // a failure ends ctx
 			time.Sleep(sessionsPace)
 		}
 		end()
+	}
+	results.Wait()
+	for i := range sent {
+		if b := sent[i].Load(); b != nil {
+			g.takeSessionResult(b, nil)
+		}
+	}
+}
+
+// takeSessionResult answers a batch, unless it has timed out.
+func (g *Gate) takeSessionResult(b *sessionBatch, r *nodev1.SessionResult) {
+	switch {
+	case !b.timeout.Stop():
+	case r.GetVersion() <= g.mirror.version():
+		g.answerSessions(b, r)
+	default:
+		// The feed is usually ahead of the acknowledgement. When it is not, a short wait spares callers a retry here.
+		go func() {
+			g.waiters.await(r.Version, maxQuiet)
+			g.answerSessions(b, r)
+		}()
 	}
 }

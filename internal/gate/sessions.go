@@ -1,9 +1,11 @@
 package gate
 
 import (
+	"bytes"
 	"errors"
 	"time"
 
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/policy"
 )
 
@@ -15,66 +17,105 @@ var (
 	errUnknown   = errors.New("no keeper confirmed the change in time, so its fate is unknown; it is safe to try again")
 )
 
-// A Session is what its owner is told of a new session.
-type Session struct {
-	ID      policy.SessionID
-	Token   string
-	Expires time.Time
+// A SessionChange is a request to start or end a session, and then its outcome. It can be reused.
+type SessionChange struct {
+	End bool          // end the call's session, in place of starting one
+	TTL time.Duration // of the session to start
+	ID  uint64        // the front's own name for the request
+
+	// Answer is Allowed if the change was saved, and then its version is the one that saved it.
+	Answer Answer
+
+	secret policy.SessionSecret
 }
 
-// StartSession starts a session for the call's key, and blocks until it is saved. The session is
-// good if the answer is Allowed, and then the answer's version is the one that saved it.
-func (g *Gate) StartSession(c *Call, ttl time.Duration, a *Answer) Session {
-	defer g.tallies.countSession(a)
-	if ttl < time.Second || ttl > policy.MaxSessionTTL {
-		a.refuse(policy.BadRequest, errTTL)
-		return Session{}
-	}
-	c.Session = nil // an old one, perhaps over, is no reason to refuse a new one
-	if !g.identify(c, a) {
-		return Session{}
-	}
-	if err := g.allowance.take(a.Tenant, ttl, a.At.Mono); err != nil {
-		a.refuse(policy.LimitReached, err)
-		return Session{}
-	}
-	secret := policy.NewSessionSecret()
-	a.HasSession, a.SessionID, a.SessionExpiry = true, secret.ID(), time.Unix(0, a.At.Wall).Add(ttl).UnixMilli()
-	if !g.save((*sessionBatch).start, a) {
-		return Session{}
-	}
-	return Session{a.SessionID, secret.Token(a.Version), time.UnixMilli(a.SessionExpiry).UTC()}
+// AppendToken appends the token of the session that was started.
+func (s *SessionChange) AppendToken(b []byte) []byte {
+	return s.secret.AppendToken(b, s.Answer.Version)
 }
 
-// EndSession ends the call's session, and blocks until that is saved.
-func (g *Gate) EndSession(c *Call, a *Answer) {
-	defer g.tallies.countSession(a)
-	if len(c.Session) == 0 {
-		a.refuse(policy.BadRequest, errNoSession)
-	} else if g.identify(c, a) {
-		g.save((*sessionBatch).end, a)
+// A SessionReceiver is given its changes once they have their answers, all those of one batch together.
+// One goroutine serves every receiver, so ReceiveSessions must not block.
+type SessionReceiver interface {
+	ReceiveSessions([]*SessionChange)
+}
+
+// ChangeSession begins a change. It never blocks, and keeps none of the call's memory.
+//
+// If it returns false the change was refused at once, and its answer says why. Otherwise the change
+// is the gate's until the receiver is given it, which may happen before ChangeSession returns.
+func (g *Gate) ChangeSession(c *Call, s *SessionChange, to SessionReceiver) (pending bool) {
+	a := &s.Answer
+	switch {
+	case s.End && len(c.Session) == 0:
+		return g.refuseSession(a, policy.BadRequest, errNoSession)
+	case !s.End && (s.TTL < time.Second || s.TTL > policy.MaxSessionTTL):
+		return g.refuseSession(a, policy.BadRequest, errTTL)
+	case !s.End:
+		c.Session = nil // an old one, perhaps over, is no reason to refuse a new one
+	}
+	g.identify(c, a)
+	if a.ahead() && c.patience() > 0 && g.waiters.enter(tokenPlaces) {
+		kept := &Call{MaxWait: c.MaxWait}
+		kept.Key, kept.Session, kept.MinVersion = bytes.Clone(c.Key), bytes.Clone(c.Session), c.MinVersion
+		go g.changeSessionAfterWait(kept, s, to)
+		return true
+	}
+	return g.queueSession(s, to)
+}
+
+// changeSessionAfterWait is for the rare change that names a version which has not arrived.
+func (g *Gate) changeSessionAfterWait(c *Call, s *SessionChange, to SessionReceiver) {
+	g.waiters.await(s.Answer.Needs, c.patience())
+	g.waiters.leave()
+	g.identify(c, &s.Answer)
+	if !g.queueSession(s, to) {
+		to.ReceiveSessions([]*SessionChange{s})
 	}
 }
 
 // identify is a check without rules or quota.
-func (g *Gate) identify(c *Call, a *Answer) bool {
-	g.judge((*policy.Policy).Identify, c, g.clock.Now(), a)
-	if a.ahead() && c.patience() > 0 && g.waiters.enter(tokenPlaces) {
-		defer g.waiters.leave()
-		g.waiters.await(a.Needs, c.patience())
-		g.judge((*policy.Policy).Identify, c, g.clock.Now(), a)
-	}
-	return a.Reason == policy.Allowed
-}
+func (g *Gate) identify(c *Call, a *Answer) { g.judge((*policy.Policy).Identify, c, g.clock.Now(), a) }
 
-func (g *Gate) save(change sessionChange, a *Answer) bool {
-	version, err := g.sessions.save(change, &a.Verdict)
-	if err != nil {
-		a.refuse(policy.Overloaded, err)
+// queueSession queues a change whose caller has been identified, or refuses it.
+func (g *Gate) queueSession(s *SessionChange, to SessionReceiver) (pending bool) {
+	a := &s.Answer
+	if a.Reason != policy.Allowed {
+		g.tallies.countSession(a)
 		return false
 	}
-	// The feed is usually ahead of the acknowledgement. If not, spare the caller a retry here.
-	g.waiters.await(version, maxQuiet)
-	a.Version = version
-	return true
+	if !s.End {
+		if err := g.allowance.take(a.Tenant, s.TTL, a.At.Mono); err != nil {
+			return g.refuseSession(a, policy.LimitReached, err)
+		}
+		s.secret = policy.NewSessionSecret()
+		a.HasSession, a.SessionID, a.SessionExpiry = true, s.secret.ID(), time.Unix(0, a.At.Wall).Add(s.TTL).UnixMilli()
+	}
+	return g.sessions.add(s, to) || g.refuseSession(a, policy.Overloaded, errBacklog)
+}
+
+func (g *Gate) refuseSession(a *Answer, reason policy.Reason, fault error) (pending bool) {
+	a.refuse(reason, fault)
+	g.tallies.countSession(a)
+	return false
+}
+
+// answerSessions gives a batch's changes their answers. The result is nil if the batch's fate is unknown.
+func (g *Gate) answerSessions(b *sessionBatch, result *nodev1.SessionResult) {
+	for to, changes := range b.changes {
+		for _, s := range changes {
+			switch a := &s.Answer; {
+			case result.GetVersion() == 0:
+				g.refuseSession(a, policy.Overloaded, errUnknown)
+			case a.SessionExpiry < result.LogTime:
+				g.refuseSession(a, policy.Overloaded, errExpired)
+			default:
+				a.Version = result.Version
+				g.tallies.countSession(a)
+			}
+		}
+		g.sessions.saving.Add(-int32(len(changes)))
+		to.ReceiveSessions(changes)
+	}
+	b.changes = nil // its lane may remember the batch for a long while
 }

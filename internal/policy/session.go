@@ -48,11 +48,15 @@ func (s SessionSecret) ID() SessionID {
 }
 
 // Token returns what the client presents, given the version that saved the session.
-func (s SessionSecret) Token(version uint64) string {
+func (s SessionSecret) Token(version uint64) string { return string(s.AppendToken(nil, version)) }
+
+// AppendToken appends the token to b.
+func (s SessionSecret) AppendToken(b []byte, version uint64) []byte {
 	var raw [tokenBytes]byte
-	token := append(make([]byte, 0, tokenLength), tokenPrefix...)
-	token = hex.AppendEncode(token, binary.BigEndian.AppendUint64(append(raw[:0], s.bits[:]...), version))
-	return string(hex.AppendEncode(token, binary.BigEndian.AppendUint32(raw[:0], crc32.ChecksumIEEE(token))))
+	start := len(b)
+	b = append(b, tokenPrefix...)
+	b = hex.AppendEncode(b, binary.BigEndian.AppendUint64(append(raw[:0], s.bits[:]...), version))
+	return hex.AppendEncode(b, binary.BigEndian.AppendUint32(raw[:0], crc32.ChecksumIEEE(b[start:])))
 }
 
 // ParseSessionToken returns a token's session and the version that saved it.

@@ -199,7 +199,7 @@ func (s *Seeder) Sessions(ctx context.Context, dir string) (sessions []Session, 
 	if err != nil {
 		return nil, err
 	}
-	desk := newDesk(s.Cluster, s.Data.Seed, events, 30*time.Second)
+	desk := newDesk(s.Cluster, s.Data.Seed, events, s.Scenario.Clients.SessionProtocol(), 30*time.Second)
 	defer desk.close()
 	sessions = make([]Session, s.Scenario.Data.Sessions.Int())
 	advance, region := s.Step("sessions", len(sessions)), s.Scenario.Data.SessionsIn.Picker()

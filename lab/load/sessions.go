@@ -20,6 +20,7 @@ import (
 	"github.com/tollgate/tollgate/internal/socket"
 	"github.com/tollgate/tollgate/lab/cluster"
 	"github.com/tollgate/tollgate/lab/record"
+	"github.com/tollgate/tollgate/lab/scenario"
 	"github.com/tollgate/tollgate/lab/wan"
 )
 
@@ -40,10 +41,11 @@ func (s *Session) token() []byte { return s.Token[:s.Length] }
 
 // A desk starts and ends sessions at the gates, and records each attempt.
 type desk struct {
-	seed    uint64
-	events  *record.EventWriter
-	timeout time.Duration
-	doors   map[string][]*door // by region
+	seed     uint64
+	events   *record.EventWriter
+	timeout  time.Duration
+	protocol string
+	doors    map[string][]*door // by region
 }
 
 // A door is the way to one gate.
@@ -51,19 +53,23 @@ type door struct {
 	name    string
 	http    fasthttp.HostClient
 	shunned atomic.Int64 // until when, after a failure
+
+	grpc   string
+	mu     sync.Mutex // guards stream
+	stream *sessionStream
 }
 
-// maxVisits bounds the requests in flight. Each holds a connection for as long
+// maxVisits bounds the requests in flight. Over HTTP each holds a connection for as long
 // as the regions take to agree, so 25,000 a second need about 6,000.
 const maxVisits = 8192
 
 var errNotSent = errors.New("the gate cannot be reached")
 
-func newDesk(c *cluster.Cluster, seed uint64, events *record.EventWriter, timeout time.Duration) *desk {
-	d := &desk{seed: seed, events: events, timeout: timeout, doors: map[string][]*door{}}
+func newDesk(c *cluster.Cluster, seed uint64, events *record.EventWriter, protocol string, timeout time.Duration) *desk {
+	d := &desk{seed: seed, events: events, protocol: protocol, timeout: timeout, doors: map[string][]*door{}}
 	for _, g := range c.Gates() {
 		region := pki.Region(g.Name)
-		d.doors[region] = append(d.doors[region], &door{name: g.Name, http: fasthttp.HostClient{
+		d.doors[region] = append(d.doors[region], &door{name: g.Name, grpc: g.GRPC, http: fasthttp.HostClient{
 			Addr: strings.TrimPrefix(g.HTTP, "http://"), MaxConns: maxVisits / 2, ReadBufferSize: 1024, WriteBufferSize: 512,
 			MaxIdemponentCallAttempts: 1, // every attempt must be in the record
 			Dial: func(address string) (net.Conn, error) {
@@ -82,6 +88,9 @@ func (d *desk) close() {
 	for _, doors := range d.doors {
 		for _, door := range doors {
 			door.http.CloseIdleConnections()
+			if door.stream != nil {
+				door.stream.fail(nil)
+			}
 		}
 	}
 }
@@ -99,42 +108,85 @@ func (d *desk) choose(region string) (chosen *door) {
 	return chosen
 }
 
+// A sessionRequest starts a session, or ends the one whose token it has.
+type sessionRequest struct {
+	*Session
+	ttl time.Duration
+}
+
+func (r sessionRequest) ends() bool { return r.Length > 0 }
+
+// A sessionReply is a gate's answer to that, in either protocol.
+type sessionReply struct {
+	status  uint16
+	reason  record.Reason
+	version uint64
+
+	ID      string    `json:"id"`
+	Token   string    `json:"token"`
+	Expires time.Time `json:"expires_at"`
+}
+
 // ask sends one request about a session, and reports whether it may have reached the gate.
-func (d *desk) ask(region, method string, s *Session, body string, answer any) (a record.Attempt, sent bool) {
-	req, resp := fasthttp.AcquireRequest(), fasthttp.AcquireResponse()
-	defer fasthttp.ReleaseRequest(req)
-	defer fasthttp.ReleaseResponse(resp)
-	req.Header.SetMethod(method)
-	req.SetRequestURI("http://gate/v1/sessions")
-	req.Header.SetBytesV("Authorization", record.AppendKey([]byte("Bearer "), d.seed, s.Key))
-	if req.SetBodyString(body); s.Length > 0 {
-		req.Header.SetBytesV("Tollgate-Session", s.token())
-	}
+func (d *desk) ask(region string, r sessionRequest) (reply sessionReply, a record.Attempt, sent bool) {
 	door := d.choose(region)
 	a = record.Attempt{Node: door.name, Sent: record.Now()}
-	err := door.http.DoTimeout(req, resp, d.timeout)
-	if a.Answered = record.Now(); err == nil {
-		a.Status, a.Reason = uint16(resp.StatusCode()), record.ParseReason(resp.Header.Peek("Tollgate-Reason"))
+	err := errHTTPOnly
+	if d.protocol == scenario.Stream {
+		reply, err = door.currentStream().ask(d.seed, r, d.timeout)
 	}
+	if errors.Is(err, errHTTPOnly) {
+		reply, err = d.askOverHTTP(door, r)
+	}
+	a.Answered, a.Status, a.Reason = record.Now(), reply.status, reply.reason
 	switch {
-	case a.Status/100 == 2 && (answer == nil || json.Unmarshal(resp.Body(), answer) == nil):
-		a.Outcome, a.Version = record.Saved, number(resp.Header.Peek("Tollgate-Version"))
+	case a.Status/100 == 2 && err == nil:
+		a.Outcome, a.Version = record.Saved, reply.version
 	case a.Status/100 == 4:
 		a.Outcome = record.Rejected
 	case a.Reason != record.SessionAhead:
 		door.shunned.Store(a.Answered + silence)
 	}
-	return a, !errors.Is(err, errNotSent) && !errors.Is(err, fasthttp.ErrNoFreeConns)
+	return reply, a, !errors.Is(err, errNotSent) && !errors.Is(err, fasthttp.ErrNoFreeConns)
+}
+
+// currentStream dials anew if the last stream has failed, unless that was because the gate is too old.
+func (d *door) currentStream() *sessionStream {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.stream == nil || d.stream.ctx.Err() != nil && context.Cause(d.stream.ctx) != errHTTPOnly {
+		d.stream = dialSessions(d.grpc)
+	}
+	return d.stream
+}
+
+func (d *desk) askOverHTTP(door *door, r sessionRequest) (reply sessionReply, err error) {
+	req, resp := fasthttp.AcquireRequest(), fasthttp.AcquireResponse()
+	defer fasthttp.ReleaseRequest(req)
+	defer fasthttp.ReleaseResponse(resp)
+	req.SetRequestURI("http://gate/v1/sessions")
+	req.Header.SetBytesV("Authorization", record.AppendKey([]byte("Bearer "), d.seed, r.Key))
+	if r.ends() {
+		req.Header.SetMethod(fasthttp.MethodDelete)
+		req.Header.SetBytesV("Tollgate-Session", r.token())
+	} else {
+		req.Header.SetMethod(fasthttp.MethodPost)
+		req.SetBodyString(fmt.Sprintf(`{"ttl_seconds":%d}`, int(r.ttl.Seconds())))
+	}
+	if err := door.http.DoTimeout(req, resp, d.timeout); err != nil {
+		return reply, err
+	}
+	reply.status, reply.reason = uint16(resp.StatusCode()), record.ParseReason(resp.Header.Peek("Tollgate-Reason"))
+	reply.version = number(resp.Header.Peek("Tollgate-Version"))
+	if reply.status/100 == 2 && !r.ends() {
+		err = json.Unmarshal(resp.Body(), &reply)
+	}
+	return reply, err
 }
 
 // start makes one attempt to start a session.
 func (d *desk) start(region string, number, key uint32, ttl time.Duration) (Session, record.Attempt) {
-	var made struct {
-		ID      string    `json:"id"`
-		Token   string    `json:"token"`
-		Expires time.Time `json:"expires_at"`
-	}
-	a, sent := d.ask(region, fasthttp.MethodPost, &Session{Key: key}, fmt.Sprintf(`{"ttl_seconds":%d}`, int(ttl.Seconds())), &made)
+	made, a, sent := d.ask(region, sessionRequest{&Session{Key: key}, ttl})
 	event := record.Session{Number: number, Key: key, Attempt: a}
 	if a.Outcome == record.Saved {
 		event.ID, event.Expires = record.DigestOf(made.ID), made.Expires.UnixNano()
@@ -147,7 +199,7 @@ func (d *desk) start(region string, number, key uint32, ttl time.Duration) (Sess
 
 // end makes one attempt to end a session.
 func (d *desk) end(region string, s Session) record.Attempt {
-	a, sent := d.ask(region, fasthttp.MethodDelete, &s, "", nil)
+	_, a, sent := d.ask(region, sessionRequest{Session: &s})
 	if sent {
 		d.events.End(record.SessionEnd{Number: s.Number, Key: s.Key, Attempt: a})
 	}
@@ -168,13 +220,16 @@ type visitors struct {
 // firstVisitor is above the number of every session made before the run.
 const firstVisitor = 1 << 26
 
+// visitorTick is how often the visitors who have come due arrive.
+const visitorTick = 2 * time.Millisecond
+
 func newVisitors(d *Driver) *visitors {
-	return &visitors{Driver: d, rand: d.random(visitorStream), desk: newDesk(d.Cluster, d.Data.Seed, d.events, d.Scenario.Clients.Timeout)}
+	return &visitors{Driver: d, rand: d.random(visitorStream), desk: newDesk(d.Cluster, d.Data.Seed, d.events, d.Scenario.Clients.SessionProtocol(), d.Scenario.Clients.Timeout)}
 }
 
 func (v *visitors) run(ctx context.Context) {
 	due := make([]float64, len(wan.Regions))
-	v.every(ctx, 2*time.Millisecond, func(t time.Duration, seconds float64) {
+	v.every(ctx, visitorTick, func(t time.Duration, seconds float64) {
 		for i, region := range wan.Regions {
 			for due[i] += v.Scenario.Traffic.At(t, region).Sessions * v.share() * seconds; due[i] >= 1; due[i]-- {
 				v.arrive(ctx, region)

@@ -73,9 +73,22 @@ const (
 // Clients says how calls are sent.
 type Clients struct {
 	Protocol string        `yaml:"protocol"`
-	Tick     time.Duration `yaml:"tick"`    // the least time between two sends of one client
-	Timeout  time.Duration `yaml:"timeout"` // after which a call is given up
-	Stay     bool          `yaml:"stay"`    // never move to another gate
+	Tick     time.Duration `yaml:"tick"`     // the least time between two sends of one client
+	Timeout  time.Duration `yaml:"timeout"`  // after which a call is given up
+	Stay     bool          `yaml:"stay"`     // never move to another gate
+	Sessions string        `yaml:"sessions"` // the protocol in which they are started and ended, if not the usual one
+}
+
+// SessionProtocol returns how sessions are started and ended. By default that is over the stream if calls go
+// that way, and otherwise over HTTP. A gate too old for the former is asked over HTTP in any case.
+func (c Clients) SessionProtocol() string {
+	switch {
+	case c.Sessions != "":
+		return c.Sessions
+	case c.Protocol == Stream:
+		return Stream
+	}
+	return HTTP
 }
 
 // Data sizes the crowd: the tenants that have no name in the scenario.

@@ -21,6 +21,60 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// CheckAction is what a call asks of the gate. A change to a session runs no rule and spends no
+// quota. It is answered as allowed once a majority of regions has saved it, with that version.
+type CheckAction int32
+
+const (
+	// Decide the call.
+	CheckAction_CHECK_ACTION_UNSPECIFIED CheckAction = 0
+	// Start a session for the call's key.
+	CheckAction_CHECK_ACTION_START_SESSION CheckAction = 1
+	// End the call's session.
+	CheckAction_CHECK_ACTION_END_SESSION CheckAction = 2
+)
+
+// Enum value maps for CheckAction.
+var (
+	CheckAction_name = map[int32]string{
+		0: "CHECK_ACTION_UNSPECIFIED",
+		1: "CHECK_ACTION_START_SESSION",
+		2: "CHECK_ACTION_END_SESSION",
+	}
+	CheckAction_value = map[string]int32{
+		"CHECK_ACTION_UNSPECIFIED":   0,
+		"CHECK_ACTION_START_SESSION": 1,
+		"CHECK_ACTION_END_SESSION":   2,
+	}
+)
+
+func (x CheckAction) Enum() *CheckAction {
+	p := new(CheckAction)
+	*p = x
+	return p
+}
+
+func (x CheckAction) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (CheckAction) Descriptor() protoreflect.EnumDescriptor {
+	return file_tollgate_v1_check_proto_enumTypes[0].Descriptor()
+}
+
+func (CheckAction) Type() protoreflect.EnumType {
+	return &file_tollgate_v1_check_proto_enumTypes[0]
+}
+
+func (x CheckAction) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use CheckAction.Descriptor instead.
+func (CheckAction) EnumDescriptor() ([]byte, []int) {
+	return file_tollgate_v1_check_proto_rawDescGZIP(), []int{0}
+}
+
 // CheckReason settles the decision too.
 type CheckReason int32
 
@@ -104,11 +158,11 @@ func (x CheckReason) String() string {
 }
 
 func (CheckReason) Descriptor() protoreflect.EnumDescriptor {
-	return file_tollgate_v1_check_proto_enumTypes[0].Descriptor()
+	return file_tollgate_v1_check_proto_enumTypes[1].Descriptor()
 }
 
 func (CheckReason) Type() protoreflect.EnumType {
-	return &file_tollgate_v1_check_proto_enumTypes[0]
+	return &file_tollgate_v1_check_proto_enumTypes[1]
 }
 
 func (x CheckReason) Number() protoreflect.EnumNumber {
@@ -117,7 +171,7 @@ func (x CheckReason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CheckReason.Descriptor instead.
 func (CheckReason) EnumDescriptor() ([]byte, []int) {
-	return file_tollgate_v1_check_proto_rawDescGZIP(), []int{0}
+	return file_tollgate_v1_check_proto_rawDescGZIP(), []int{1}
 }
 
 // CheckRequest holds at most 1 MiB of calls, each of at most 64 KiB and 256 attributes.
@@ -227,8 +281,13 @@ type CheckCall struct {
 	// How long the gate may wait for that version or session. Unset means a few; at most 2,000.
 	MaxWaitMs *uint32 `protobuf:"varint,8,opt,name=max_wait_ms,json=maxWaitMs,proto3,oneof" json:"max_wait_ms,omitempty"`
 	// Facts for rules, believed only by a gate that is configured to.
-	Amount        *int64       `protobuf:"varint,9,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
-	Attrs         []*CheckAttr `protobuf:"bytes,10,rep,name=attrs,proto3" json:"attrs,omitempty"`
+	Amount *int64       `protobuf:"varint,9,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
+	Attrs  []*CheckAttr `protobuf:"bytes,10,rep,name=attrs,proto3" json:"attrs,omitempty"`
+	// Set to start or end a session, in place of deciding a call. Leave out method, uri and ip then:
+	// a gate that is too old to know this field answers such a call with a bad request.
+	Action CheckAction `protobuf:"varint,11,opt,name=action,proto3,enum=tollgate.v1.CheckAction" json:"action,omitempty"`
+	// How long the session that is started lives: from 1 to 2,592,000 (30 days).
+	TtlSeconds    uint32 `protobuf:"varint,12,opt,name=ttl_seconds,json=ttlSeconds,proto3" json:"ttl_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -333,6 +392,20 @@ func (x *CheckCall) GetAttrs() []*CheckAttr {
 	return nil
 }
 
+func (x *CheckCall) GetAction() CheckAction {
+	if x != nil {
+		return x.Action
+	}
+	return CheckAction_CHECK_ACTION_UNSPECIFIED
+}
+
+func (x *CheckCall) GetTtlSeconds() uint32 {
+	if x != nil {
+		return x.TtlSeconds
+	}
+	return 0
+}
+
 type CheckAttr struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -398,7 +471,12 @@ type CheckAnswer struct {
 	// Set for a limit or a retry.
 	RetryAfterSeconds uint32 `protobuf:"varint,6,opt,name=retry_after_seconds,json=retryAfterSeconds,proto3" json:"retry_after_seconds,omitempty"`
 	// For an allow, the windows that were charged. For a limit, those that refused.
-	Windows       []*CheckWindow `protobuf:"bytes,7,rep,name=windows,proto3" json:"windows,omitempty"`
+	Windows []*CheckWindow `protobuf:"bytes,7,rep,name=windows,proto3" json:"windows,omitempty"`
+	// Set for a session that was started: its secret token, and when it expires, in Unix milliseconds.
+	SessionToken     string `protobuf:"bytes,8,opt,name=session_token,json=sessionToken,proto3" json:"session_token,omitempty"`
+	SessionExpiresMs int64  `protobuf:"varint,9,opt,name=session_expires_ms,json=sessionExpiresMs,proto3" json:"session_expires_ms,omitempty"`
+	// Set when a session was not started or ended: a sentence that says why, for a person.
+	Detail        string `protobuf:"bytes,10,opt,name=detail,proto3" json:"detail,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -480,6 +558,27 @@ func (x *CheckAnswer) GetWindows() []*CheckWindow {
 		return x.Windows
 	}
 	return nil
+}
+
+func (x *CheckAnswer) GetSessionToken() string {
+	if x != nil {
+		return x.SessionToken
+	}
+	return ""
+}
+
+func (x *CheckAnswer) GetSessionExpiresMs() int64 {
+	if x != nil {
+		return x.SessionExpiresMs
+	}
+	return 0
+}
+
+func (x *CheckAnswer) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
 }
 
 // CheckWindow is one window of one limit.
@@ -569,7 +668,7 @@ const file_tollgate_v1_check_proto_rawDesc = "" +
 	"\fCheckRequest\x12,\n" +
 	"\x05calls\x18\x01 \x03(\v2\x16.tollgate.v1.CheckCallR\x05calls\"C\n" +
 	"\rCheckResponse\x122\n" +
-	"\aanswers\x18\x01 \x03(\v2\x18.tollgate.v1.CheckAnswerR\aanswers\"\xad\x02\n" +
+	"\aanswers\x18\x01 \x03(\v2\x18.tollgate.v1.CheckAnswerR\aanswers\"\x80\x03\n" +
 	"\tCheckCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x16\n" +
@@ -582,12 +681,15 @@ const file_tollgate_v1_check_proto_rawDesc = "" +
 	"\vmax_wait_ms\x18\b \x01(\rH\x00R\tmaxWaitMs\x88\x01\x01\x12\x1b\n" +
 	"\x06amount\x18\t \x01(\x03H\x01R\x06amount\x88\x01\x01\x12,\n" +
 	"\x05attrs\x18\n" +
-	" \x03(\v2\x16.tollgate.v1.CheckAttrR\x05attrsB\x0e\n" +
+	" \x03(\v2\x16.tollgate.v1.CheckAttrR\x05attrs\x120\n" +
+	"\x06action\x18\v \x01(\x0e2\x18.tollgate.v1.CheckActionR\x06action\x12\x1f\n" +
+	"\vttl_seconds\x18\f \x01(\rR\n" +
+	"ttlSecondsB\x0e\n" +
 	"\f_max_wait_msB\t\n" +
 	"\a_amount\"5\n" +
 	"\tCheckAttr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\x84\x02\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xef\x02\n" +
 	"\vCheckAnswer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x120\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x18.tollgate.v1.CheckReasonR\x06reason\x12\x18\n" +
@@ -596,13 +698,21 @@ const file_tollgate_v1_check_proto_rawDesc = "" +
 	"\n" +
 	"session_id\x18\x05 \x01(\tR\tsessionId\x12.\n" +
 	"\x13retry_after_seconds\x18\x06 \x01(\rR\x11retryAfterSeconds\x122\n" +
-	"\awindows\x18\a \x03(\v2\x18.tollgate.v1.CheckWindowR\awindows\"\x85\x01\n" +
+	"\awindows\x18\a \x03(\v2\x18.tollgate.v1.CheckWindowR\awindows\x12#\n" +
+	"\rsession_token\x18\b \x01(\tR\fsessionToken\x12,\n" +
+	"\x12session_expires_ms\x18\t \x01(\x03R\x10sessionExpiresMs\x12\x16\n" +
+	"\x06detail\x18\n" +
+	" \x01(\tR\x06detail\"\x85\x01\n" +
 	"\vCheckWindow\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x18\n" +
 	"\aseconds\x18\x03 \x01(\rR\aseconds\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\x04R\x05limit\x12\x1c\n" +
-	"\tremaining\x18\x05 \x01(\x04R\tremaining*\xa9\x04\n" +
+	"\tremaining\x18\x05 \x01(\x04R\tremaining*i\n" +
+	"\vCheckAction\x12\x1c\n" +
+	"\x18CHECK_ACTION_UNSPECIFIED\x10\x00\x12\x1e\n" +
+	"\x1aCHECK_ACTION_START_SESSION\x10\x01\x12\x1c\n" +
+	"\x18CHECK_ACTION_END_SESSION\x10\x02*\xa9\x04\n" +
 	"\vCheckReason\x12\x1c\n" +
 	"\x18CHECK_REASON_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14CHECK_REASON_ALLOWED\x10\x01\x12\x1c\n" +
@@ -638,30 +748,32 @@ func file_tollgate_v1_check_proto_rawDescGZIP() []byte {
 	return file_tollgate_v1_check_proto_rawDescData
 }
 
-var file_tollgate_v1_check_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_tollgate_v1_check_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_tollgate_v1_check_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_tollgate_v1_check_proto_goTypes = []any{
-	(CheckReason)(0),      // 0: tollgate.v1.CheckReason
-	(*CheckRequest)(nil),  // 1: tollgate.v1.CheckRequest
-	(*CheckResponse)(nil), // 2: tollgate.v1.CheckResponse
-	(*CheckCall)(nil),     // 3: tollgate.v1.CheckCall
-	(*CheckAttr)(nil),     // 4: tollgate.v1.CheckAttr
-	(*CheckAnswer)(nil),   // 5: tollgate.v1.CheckAnswer
-	(*CheckWindow)(nil),   // 6: tollgate.v1.CheckWindow
+	(CheckAction)(0),      // 0: tollgate.v1.CheckAction
+	(CheckReason)(0),      // 1: tollgate.v1.CheckReason
+	(*CheckRequest)(nil),  // 2: tollgate.v1.CheckRequest
+	(*CheckResponse)(nil), // 3: tollgate.v1.CheckResponse
+	(*CheckCall)(nil),     // 4: tollgate.v1.CheckCall
+	(*CheckAttr)(nil),     // 5: tollgate.v1.CheckAttr
+	(*CheckAnswer)(nil),   // 6: tollgate.v1.CheckAnswer
+	(*CheckWindow)(nil),   // 7: tollgate.v1.CheckWindow
 }
 var file_tollgate_v1_check_proto_depIdxs = []int32{
-	3, // 0: tollgate.v1.CheckRequest.calls:type_name -> tollgate.v1.CheckCall
-	5, // 1: tollgate.v1.CheckResponse.answers:type_name -> tollgate.v1.CheckAnswer
-	4, // 2: tollgate.v1.CheckCall.attrs:type_name -> tollgate.v1.CheckAttr
-	0, // 3: tollgate.v1.CheckAnswer.reason:type_name -> tollgate.v1.CheckReason
-	6, // 4: tollgate.v1.CheckAnswer.windows:type_name -> tollgate.v1.CheckWindow
-	1, // 5: tollgate.v1.CheckService.Check:input_type -> tollgate.v1.CheckRequest
-	2, // 6: tollgate.v1.CheckService.Check:output_type -> tollgate.v1.CheckResponse
-	6, // [6:7] is the sub-list for method output_type
-	5, // [5:6] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	4, // 0: tollgate.v1.CheckRequest.calls:type_name -> tollgate.v1.CheckCall
+	6, // 1: tollgate.v1.CheckResponse.answers:type_name -> tollgate.v1.CheckAnswer
+	5, // 2: tollgate.v1.CheckCall.attrs:type_name -> tollgate.v1.CheckAttr
+	0, // 3: tollgate.v1.CheckCall.action:type_name -> tollgate.v1.CheckAction
+	1, // 4: tollgate.v1.CheckAnswer.reason:type_name -> tollgate.v1.CheckReason
+	7, // 5: tollgate.v1.CheckAnswer.windows:type_name -> tollgate.v1.CheckWindow
+	2, // 6: tollgate.v1.CheckService.Check:input_type -> tollgate.v1.CheckRequest
+	3, // 7: tollgate.v1.CheckService.Check:output_type -> tollgate.v1.CheckResponse
+	7, // [7:8] is the sub-list for method output_type
+	6, // [6:7] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_v1_check_proto_init() }
@@ -675,7 +787,7 @@ func file_tollgate_v1_check_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_v1_check_proto_rawDesc), len(file_tollgate_v1_check_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,

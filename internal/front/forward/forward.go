@@ -42,6 +42,7 @@ type handler struct {
 	batch   gate.Batch // if it is the first of its requests
 	public  batch.Answer
 	writer  reply.Writer
+	session *sessionRequest // nil until it is needed
 }
 
 // serve answers what is not a check as it comes, and then the checks together.
@@ -51,7 +52,7 @@ func (p *port) serve(all []*http1.Exchange) {
 		b.Checks = b.Checks[:0]
 		for _, e := range exchanges {
 			h := p.handlerOf(e)
-			if e.Wait = h.route(&e.Request, &e.Response); h.due {
+			if h.route(e); h.due {
 				b.Checks = append(b.Checks, &h.check)
 			}
 		}
@@ -71,24 +72,24 @@ func (p *port) handlerOf(e *http1.Exchange) *handler {
 	return e.Notes.(*handler)
 }
 
-func (h *handler) route(r *http1.Request, w *http1.Response) (wait func()) {
+func (h *handler) route(e *http1.Exchange) {
+	r, w := &e.Request, &e.Response
 	switch {
 	case r.Fault != nil:
 		h.refuse(w, policy.BadRequest, r.Fault)
 	case string(r.Path) == "/v1/check":
 		h.prepare(r, w)
 	case string(r.Path) == "/v1/sessions":
-		return h.sessions(r, w)
+		e.Later = h.sessions(r, w)
 	case string(r.Path) == "/readyz":
 		h.ready(w)
 	case string(r.Path) == "/livez":
 		say(w, http.StatusOK, "alive\n")
 	case string(r.Path) == "/metrics":
-		return h.scrape(w)
+		e.Wait = h.scrape(w)
 	default:
 		say(w, http.StatusNotFound, "A gate serves /v1/check, /v1/sessions, /readyz, /livez and /metrics.\n")
 	}
-	return nil
 }
 
 // prepare makes a check due, or refuses it.
@@ -108,12 +109,12 @@ func (h *handler) prepare(r *http1.Request, w *http1.Response) {
 // conclude answers a check that its batch has been through.
 func (h *handler) conclude(w *http1.Response) (wait func()) {
 	if h.due = false; h.check.Done {
-		h.write(w)
+		h.write(w, &h.check.Answer)
 		return nil
 	}
 	return func() {
 		h.gate.Wait(&h.check.Call, &h.check.Answer)
-		h.write(w)
+		h.write(w, &h.check.Answer)
 	}
 }
 
@@ -126,22 +127,22 @@ func (h *handler) read(r *http1.Request) {
 
 func (h *handler) refuse(w *http1.Response, reason policy.Reason, fault error) {
 	h.gate.Refuse(reason, fault, &h.check.Answer)
-	h.write(w)
+	h.write(w, &h.check.Answer)
 }
 
-func (h *handler) write(w *http1.Response) {
+func (h *handler) write(w *http1.Response, a *gate.Answer) {
 	var problem []byte
-	if h.begin(w, h.check.Answer.Reason.Status()); h.check.Answer.Reason != policy.Allowed {
-		problem = h.writer.Problem(h.public.Reason, h.check.Answer.Detail())
+	if h.begin(w, a.Reason.Status(), a); a.Reason != policy.Allowed {
+		problem = h.writer.Problem(h.public.Reason, a.Detail())
 	}
 	w.End(reply.ProblemType, problem)
 }
 
 // begin writes a status and the answer's headers.
-func (h *handler) begin(w *http1.Response, status int) {
-	h.check.Answer.Public(&h.public)
+func (h *handler) begin(w *http1.Response, status int, a *gate.Answer) {
+	a.Public(&h.public)
 	w.Status(status)
-	h.writer.Headers(&h.public, h.check.Answer.At.Wall/1e9, w.Header)
+	h.writer.Headers(&h.public, a.At.Wall/1e9, w.Header)
 }
 
 const plainText = "text/plain; charset=utf-8"

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/internal/front/http1"
+	"github.com/tollgate/tollgate/internal/gate"
 	"github.com/tollgate/tollgate/internal/policy"
 )
 
@@ -61,7 +62,7 @@ func original(r *http1.Request) (method, body []byte) {
 	return method, body
 }
 
-func (h *handler) sessions(r *http1.Request, w *http1.Response) (wait func()) {
+func (h *handler) sessions(r *http1.Request, w *http1.Response) (later func(done func())) {
 	method, body := original(r)
 	start, end := string(method) == http.MethodPost, string(method) == http.MethodDelete
 	switch h.read(r); {
@@ -74,36 +75,57 @@ func (h *handler) sessions(r *http1.Request, w *http1.Response) (wait func()) {
 	case h.request.Fault != nil:
 		h.refuse(w, policy.BadRequest, h.request.Fault)
 	case end:
-		return func() { h.endSession(w) }
+		return h.changeSession(w, true, 0)
 	default:
 		if ttl, ok := readTTL(body); ok {
-			return func() { h.startSession(w, ttl) }
+			return h.changeSession(w, false, ttl)
 		}
 		h.refuse(w, policy.BadRequest, errBody)
 	}
 	return nil
 }
 
-func (h *handler) startSession(w *http1.Response, ttl time.Duration) {
-	s := h.gate.StartSession(&h.request.Call, ttl, &h.check.Answer)
-	if h.check.Answer.Reason != policy.Allowed {
-		h.write(w)
-		return
-	}
-	body := hex.AppendEncode(append(make([]byte, 0, 256), `{"id":"`...), s.ID[:]) // nothing here needs escaping
-	body = append(append(body, `","token":"`...), s.Token...)
-	body = strconv.AppendUint(append(body, `","version":"`...), h.check.Answer.Version, 10)
-	body = s.Expires.AppendFormat(append(body, `","expires_at":"`...), time.RFC3339Nano)
-	h.begin(w, http.StatusCreated)
-	w.Header("Cache-Control", []byte("no-store"))
-	w.End("application/json", append(body, "\"}\n"...))
+// A sessionRequest is a request to start or end a session, while it waits for the keepers.
+type sessionRequest struct {
+	*handler
+	change   gate.SessionChange
+	response *http1.Response
+	done     func()
+	body     []byte
 }
 
-func (h *handler) endSession(w *http1.Response) {
-	if h.gate.EndSession(&h.request.Call, &h.check.Answer); h.check.Answer.Reason != policy.Allowed {
-		h.write(w)
-		return
+func (h *handler) changeSession(w *http1.Response, end bool, ttl time.Duration) (later func(done func())) {
+	if h.session == nil {
+		h.session = &sessionRequest{handler: h}
 	}
-	h.begin(w, http.StatusNoContent)
-	w.End("", nil)
+	s := h.session
+	s.change.End, s.change.TTL, s.response = end, ttl, w
+	return func(done func()) {
+		s.done = done
+		if !h.gate.ChangeSession(&h.request.Call, &s.change, s) {
+			s.ReceiveSessions(nil)
+		}
+	}
+}
+
+// ReceiveSessions answers the request, whose change is the only one that it can be given.
+func (s *sessionRequest) ReceiveSessions([]*gate.SessionChange) {
+	a, w := &s.change.Answer, s.response
+	switch {
+	case a.Reason != policy.Allowed:
+		s.write(w, a)
+	case s.change.End:
+		s.begin(w, http.StatusNoContent, a)
+		w.End("", nil)
+	default:
+		body := hex.AppendEncode(append(s.body[:0], `{"id":"`...), a.SessionID[:]) // nothing here needs escaping
+		body = s.change.AppendToken(append(body, `","token":"`...))
+		body = strconv.AppendUint(append(body, `","version":"`...), a.Version, 10)
+		body = time.UnixMilli(a.SessionExpiry).UTC().AppendFormat(append(body, `","expires_at":"`...), time.RFC3339Nano)
+		s.body = append(body, "\"}\n"...)
+		s.begin(w, http.StatusCreated, a)
+		w.Header("Cache-Control", []byte("no-store"))
+		w.End("application/json", s.body)
+	}
+	s.done()
 }

@@ -52,7 +52,8 @@ func (s *Server) newDesk() any {
 
 // sit begins c's turn, with what it holds and n fresh bytes.
 func (d *desk) sit(c *conn, n int) {
-	d.conn, d.Wait, d.rest, d.answered, d.short = c, nil, d.fresh[:n], false, false
+	d.conn, d.rest, d.answered, d.short = c, d.fresh[:n], false, false
+	d.Wait, d.Later = nil, nil
 	if len(c.in) > 0 {
 		c.in = append(c.in, d.rest...)
 		d.rest = c.in
@@ -60,7 +61,7 @@ func (d *desk) sit(c *conn, n int) {
 }
 
 // answer answers the whole requests on some desks, each up to one that must wait: the first of
-// every desk together, then the second. Call a desk's Wait if it is set, and then leave.
+// every desk together, then the second. Call a desk's Wait or Later if it is set, and then leave.
 func (s *Server) answer(desks []*desk, together []*Exchange) {
 	for overloaded := s.backlog.overloaded.Load(); ; {
 		together = together[:0]
@@ -75,11 +76,11 @@ func (s *Server) answer(desks []*desk, together []*Exchange) {
 		s.handle(together)
 	}
 	for _, d := range desks {
-		if c := d.conn; d.Wait != nil {
+		if c := d.conn; d.waits() {
 			c.busy.Store(true)
 			c.deadline.Store(s.seconds.Load() + idleness)
 		}
-		d.conn.behind = d.Wait != nil
+		d.conn.behind = d.waits()
 	}
 }
 
@@ -89,7 +90,7 @@ func (d *desk) next(overloaded bool) bool {
 	if d.short {
 		return false
 	}
-	if c.ended = c.ended || d.answered && r.last; c.ended || d.Wait != nil || len(d.rest) == 0 {
+	if c.ended = c.ended || d.answered && r.last; c.ended || d.waits() || len(d.rest) == 0 {
 		return false
 	}
 	rest, err := r.parse(d.rest)

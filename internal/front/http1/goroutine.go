@@ -35,9 +35,9 @@ func (s *Server) converse(c *conn, d *desk, together []*Exchange, peer net.Conn)
 	d.sit(c, n)
 	s.answer([]*desk{d}, together)
 	<-s.turns
-	if d.Wait != nil {
+	if d.waits() {
 		_ = d.send(peer) // the next one will fail too
-		d.Wait()
+		d.await()
 	}
 	d.leave(c, len(d.Response.out) > 0)
 	err = d.send(peer)
@@ -46,6 +46,16 @@ func (s *Server) converse(c *conn, d *desk, together []*Exchange, peer net.Conn)
 		_ = half.CloseWrite() // the next read will say
 	}
 	return err
+}
+
+func (d *desk) await() {
+	if d.Later == nil {
+		d.Wait()
+		return
+	}
+	done := make(chan struct{})
+	d.Later(func() { close(done) })
+	<-done
 }
 
 func (d *desk) send(peer net.Conn) (err error) {

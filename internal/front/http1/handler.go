@@ -11,9 +11,14 @@ type Exchange struct {
 	// Wait is set by a handler that cannot answer at once, to a function that will, and that may
 	// block. Later requests on the connection wait for it.
 	Wait func()
+	// Later is in place of Wait, for an answer that needs no goroutine of its own. It must not block. Once
+	// the response is written, the handler calls done from any goroutine, and done does not block either.
+	Later func(done func())
 	// Notes is the handler's working space. It is left as it is for a later request, of any connection.
 	Notes any
 }
+
+func (e *Exchange) waits() bool { return e.Wait != nil || e.Later != nil }
 
 // Each is the handler that answers one request at a time.
 func Each(answer func(*Request, *Response) (wait func())) Handler {

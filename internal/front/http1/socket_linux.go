@@ -92,17 +92,26 @@ func (l *loops) open(c *conn, finished bool) *desk {
 	return d
 }
 
-// close ends a turn, or leaves it to a goroutine if a request must wait.
+// close ends a turn, or leaves it open if a request must wait.
 func (l *loops) close(d *desk) {
-	if d.Wait == nil {
+	if !d.waits() {
 		l.finish(d)
 		return
 	}
 	d.conn.send(d)
-	l.running.Go(func() {
-		d.Wait()
+	l.running.Add(1)
+	done := func() {
+		defer l.running.Done()
 		l.finish(d)
-	})
+	}
+	if d.Later != nil {
+		d.Later(done)
+		return
+	}
+	go func() {
+		d.Wait()
+		done()
+	}()
 }
 
 func (l *loops) finish(d *desk) {

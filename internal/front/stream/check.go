@@ -44,14 +44,18 @@ func (d *desk) read(c *check, calls []byte) (rest []byte, err error) {
 	return rest, nil
 }
 
-// fill reads as many calls as make a batch, and returns the rest.
-func (d *desk) fill(calls []byte) (rest []byte, err error) {
+// fill reads as many calls as make a batch, and returns the rest. Changes to sessions are begun as they are read.
+func (d *desk) fill(calls []byte, shed bool) (rest []byte, err error) {
 	d.batch.Checks = d.batch.Checks[:0]
-	for i := 0; i < len(d.checks) && len(calls) > 0 && err == nil; i++ {
+	for n := 0; n < len(d.checks) && len(calls) > 0 && err == nil; n++ {
+		i := len(d.batch.Checks)
 		if d.checks[i] == nil {
 			d.checks[i] = newCheck()
 		}
-		calls, err = d.read(d.checks[i], calls)
+		if calls, err = d.read(d.checks[i], calls); err == nil && d.wire.Action != batch.Decide {
+			d.changeSession(&d.checks[i].Call, shed)
+			continue
+		}
 		d.batch.Checks = append(d.batch.Checks, &d.checks[i].Check)
 	}
 	return calls, err

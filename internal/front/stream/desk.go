@@ -58,7 +58,7 @@ func (d *desk) decide(calls []byte, arrived time.Duration) (rest []byte, err err
 		defer d.account(now.Mono, shed)
 	}
 	for end := now.Mono + maxTurn; len(calls) > 0 && len(d.out) < maxAnswers && now.Mono < end; {
-		if calls, err = d.fill(calls); err != nil {
+		if calls, err = d.fill(calls, shed); err != nil {
 			return nil, status.Error(codes.InvalidArgument, err.Error())
 		}
 		if !shed {
