@@ -80,8 +80,9 @@ func TestAKeeperThatIsCatchingUpRefusesAtOnce(t *testing.T) {
 	late := nodes[2]
 	late.stop()
 	nodes[0].eventually(func() error { return nodes[0].call(root, "Apply", `{}`, nil) })
-	for from := 0; from < 200_000; from += 20_000 { // so that catching up takes a while
-		must(t, nodes[0].call(root, "Apply", revoking(from, from+20_000), nil))
+	sessions := nodes[0].dial("a/gate", link.Session)
+	for i := range 16 { // so that catching up takes a while
+		saves(t, sessions, copies(16<<10, i, time.Now().Add(time.Hour)))
 	}
 	late.start()
 	var senders sync.WaitGroup
