@@ -1,6 +1,8 @@
 package policy
 
 import (
+	"unsafe"
+
 	"github.com/tollgate/tollgate/internal/policy/table"
 	"github.com/tollgate/tollgate/internal/prefetch"
 )
@@ -8,56 +10,140 @@ import (
 // MaxBatch is the most calls that DecideAll takes. What so many read still fits in a core's cache.
 const MaxBatch = 32
 
-// DecideAll is Decide for each of some calls, and much faster.
+// DecideAll is Decide for each of some calls, and much faster. All are decided at one version.
 //
-// A decision is mostly waiting: it follows a chain of pointers from the key's slot to the tenant's
-// rules and limits, and in a large policy each link is a miss to memory. The links of one chain
-// cannot overlap, but the chains of different calls can. So all calls fetch their first link, then
-// all their second, and so on, and only then is each decided, as it would be alone.
+// A decision is mostly waiting: it follows a chain from the key's slot to its profile and on to its
+// tenant, and in a large policy each link is a miss to memory. The links of one chain cannot
+// overlap, but the chains of different calls can. So all calls fetch their first link, then
+// all their second, and so on, and only then is each decided.
 func (p *Policy) DecideAll(calls []*Call, wall int64, verdicts []*Verdict) {
-	var all [MaxBatch]caller
-	callers := all[:len(calls)]
-	for i, call := range calls {
-		p.begin(&callers[i], call, verdicts[i])
+	verdicts = verdicts[:len(calls)]
+	present(calls, verdicts)
+	// Back to back, since each may also miss the TLB, and a core walks several page tables at once only if it sees them together.
+	for _, v := range verdicts {
+		p.keys.Prefetch(table.ID(v.KeyID))
+		if v.caller.hasSession {
+			p.sessions.Prefetch(table.ID(v.caller.sessionID))
+		}
 	}
-	p.scout(callers)
-	for i, call := range calls {
-		p.conclude(&callers[i], call, wall, verdicts[i])
+	for i, v := range verdicts { // the slots arrive meanwhile
+		if v.Fault == nil {
+			v.Fault = v.readFacts(calls[i])
+		}
+	}
+	p.conclude(calls, wall, quickBudget, verdicts)
+}
+
+// conclude decides calls whose ids and facts have been read.
+func (p *Policy) conclude(calls []*Call, wall int64, budget int, verdicts []*Verdict) {
+	view := p.read(verdicts)
+	var room [MaxBatch]*Verdict
+	known := room[:0] // those that have come as far as the rules
+	for i, v := range verdicts {
+		if v.Fault != nil {
+			continue
+		}
+		if v.Reason = view.identify(calls[i].MinVersion, wall, v); v.Reason == Allowed {
+			view.beginSearch(budget, v)
+			known = append(known, v)
+		}
+	}
+	for _, v := range known {
+		v.search.Narrow()
+	}
+	for _, v := range known {
+		v.search.Fetch()
+	}
+	for _, v := range known {
+		if v.Reason = view.judge(budget, v); v.Reason == Allowed {
+			v.findLimits()
+		}
 	}
 }
 
-// scout fetches what some callers' decisions will read. It is only a guess, so it can ignore the writer.
-func (p *Policy) scout(callers []caller) {
-	v := p.view.Load()
-	if v == nil {
-		return
-	}
-	var numbers [MaxBatch]uint32
-	var tenants [MaxBatch]*tenant
-	n := 0
-	for i := range callers {
-		if profile := p.keys.Get(table.ID(callers[i].keyID)).profile(); profile != 0 && int(profile) < len(v.profiles) {
-			prefetch.Value(&v.profiles[profile])
-			numbers[n], n = profile, n+1
+// read looks up some callers in one version, which it returns, or nil if the policy is closed. It
+// goes round again only if the writer published meanwhile, and then finds everything in the cache.
+func (p *Policy) read(verdicts []*Verdict) *view {
+	for {
+		view := p.view.Load()
+		if view == nil {
+			return nil
+		}
+		p.readRows(view, verdicts)
+		view.readProfiles(verdicts)
+		view.readTenants(verdicts)
+		if p.view.Load() == view {
+			return view
 		}
 	}
-	for i, profile := range numbers[:n] {
-		numbers[i] = v.profiles[profile].tenant
-		prefetch.Value(&v.tenants[numbers[i]])
-	}
-	for i, number := range numbers[:n] {
-		tenants[i] = v.tenants[number].Load()
-		prefetch.Value(tenants[i])
-	}
-	for _, t := range tenants[:n] {
-		prefetch.String(t.id)
-		prefetch.Slice(t.limits)
-		t.rules.Prefetch()
-	}
-	for _, t := range tenants[:n] {
-		for _, l := range t.limits[:min(len(t.limits), 4)] {
-			prefetch.Value(l)
+}
+
+func (p *Policy) readRows(view *view, verdicts []*Verdict) {
+	for _, v := range verdicts {
+		c := &v.caller
+		c.key = patched(view.patch.keys, p.keys, table.ID(v.KeyID))
+		if c.hasSession {
+			c.session = patched(view.patch.sessions, p.sessions, table.ID(c.sessionID))
 		}
-		t.rules.PrefetchIndex()
+		if n := int(c.key.profile()); n < len(view.profiles) {
+			prefetch.Line(&view.profiles[n])
+		}
 	}
+}
+
+func (view *view) readProfiles(verdicts []*Verdict) {
+	for _, v := range verdicts {
+		c := &v.caller
+		c.profile = profile{}
+		if n := int(c.key.profile()); n < len(view.profiles) { // a later one belongs to a later view
+			c.profile = view.profiles[n]
+		}
+		prefetch.Line(&view.tenants[c.profile.tenant])
+	}
+}
+
+// recordPrefetch covers the whole record of a tenant with one rule, and the index of one with ten.
+const recordPrefetch = 192
+
+func (view *view) readTenants(verdicts []*Verdict) {
+	for _, v := range verdicts {
+		c := &v.caller
+		c.tenant = view.tenant(c.profile.tenant)
+		prefetch.Bytes(unsafe.Pointer(c.tenant.record), recordPrefetch)
+		prefetch.Value(c.tenant.more)
+	}
+	for _, v := range verdicts {
+		if more := v.caller.tenant.more; more != nil {
+			prefetch.Slice(more.olderRules)
+			prefetch.Slice(more.limits)
+		}
+	}
+	for _, v := range verdicts {
+		if more := v.caller.tenant.more; more != nil {
+			for i := range more.olderRules {
+				more.olderRules[i].Prefetch()
+			}
+			if len(more.limits) > 0 {
+				prefetch.Value(more.limits[0])
+			}
+		}
+	}
+}
+
+func patched[R table.Row](patch map[table.ID]R, t *table.Table[R], id table.ID) R {
+	if patch != nil {
+		if row, ok := patch[id]; ok {
+			return row
+		}
+	}
+	return t.Get(id)
+}
+
+func (view *view) tenant(number uint32) tenant {
+	if view.patch.tenants != nil {
+		if t, ok := view.patch.tenants[number]; ok {
+			return t
+		}
+	}
+	return view.tenants[number].load()
 }

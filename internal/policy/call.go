@@ -2,6 +2,7 @@ package policy
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"net/netip"
 	"strconv"
@@ -58,9 +59,11 @@ type Verdict struct {
 
 	Limits []*Limit // with Allowed: those that the call must be charged to, by name
 
-	facts rules.Facts
-	path  []byte // behind facts.Path, if it had to be decoded
-	names []byte // behind the names of facts.Tags
+	caller caller
+	facts  rules.Facts
+	search rules.Search
+	path   []byte // behind facts.Path, if it had to be decoded
+	names  []byte // behind the names of facts.Tags
 }
 
 // reset leaves alone the pointers that it can: during a collection each write of one is dear.
@@ -68,6 +71,7 @@ func (v *Verdict) reset() {
 	v.Reason, v.Version, v.Fault, v.Needs = 0, 0, nil, 0
 	v.KeyID, v.Tenant, v.HasSession, v.SessionID, v.SessionExpiry = KeyID{}, "", false, SessionID{}, 0
 	v.Rule, v.RuleForAll, v.facts.Amount = "", false, 0
+	v.caller.hasSession, v.caller.mangled, v.caller.savedAt = false, false, 0
 	v.Limits = v.Limits[:0]
 	v.facts.Tags = v.facts.Tags[:0]
 	v.names = v.names[:0]
@@ -108,16 +112,18 @@ func (v *Verdict) readFacts(call *Call) error {
 	if f.Method, ok = rules.ParseMethod(borrow(call.Method)); !ok {
 		return errMethod
 	}
-	path, depth, err := urlpath.Normalize(call.URI, &v.path)
+	path, err := urlpath.Normalize(call.URI, &v.path)
 	if err != nil {
 		return err
 	}
-	f.Path, f.Depth = borrow(path), int64(depth)
-	if f.IP = call.Addr.Unmap().WithZone(""); !f.IP.IsValid() {
-		if f.IP, ok = ParseAddress(call.IP); !ok {
+	f.SetPath(path)
+	ip := call.Addr.Unmap().WithZone("")
+	if !ip.IsValid() {
+		if ip, ok = ParseAddress(call.IP); !ok {
 			return errAddress
 		}
 	}
+	f.SetIP(ip)
 	if f.HasAmount = len(call.Amount) > 0; f.HasAmount {
 		if f.Amount, err = strconv.ParseInt(borrow(call.Amount), 10, 64); err != nil || call.Amount[0] == '+' {
 			return errAmount
@@ -160,12 +166,21 @@ func (v *Verdict) readTag(attr Attr) error {
 
 // printable reports whether s is UTF-8 that shows all that it holds.
 func printable(s string) bool {
-	for i := range len(s) {
-		if s[i] < ' ' || s[i] > '~' {
-			return utf8.ValidString(s) && !strings.ContainsFunc(s, func(r rune) bool { return !unicode.IsGraphic(r) })
-		}
+	return isPlainASCII(s) || utf8.ValidString(s) && !strings.ContainsFunc(s, func(r rune) bool { return !unicode.IsGraphic(r) })
+}
+
+// isPlainASCII reports whether every byte is from a space to a tilde. It takes eight at a time.
+func isPlainASCII(s string) bool {
+	const each = 0x0101010101010101
+	if len(s) < 8 {
+		return !strings.ContainsFunc(s, func(r rune) bool { return r < ' ' || r > '~' })
 	}
-	return true
+	var outside uint64 // a byte's top bit is set if it, or one before it in its word, is out of range
+	for i := 0; i < len(s); i += 8 {
+		word := binary.LittleEndian.Uint64([]byte(s[min(i, len(s)-8):][:8]))
+		outside |= word | (word + each*(0x7f-'~')) | (word - each*' ')
+	}
+	return outside&(each*0x80) == 0
 }
 
 // isWord reports whether s is 1 to most ASCII letters, digits, dots, dashes, underscores and bytes of also.

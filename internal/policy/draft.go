@@ -9,23 +9,30 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/policy/digest"
 	"github.com/tollgate/tollgate/internal/policy/rules"
 )
 
 // names give the writer the numbers of things that updates call by name. Readers never need them.
 type names struct {
-	tenantNumbers map[string]uint32
+	tenantNumbers map[[digest.Size]byte]uint32 // by a hash of the id, so that the collector has nothing to follow
 	traitNumbers  map[string]uint32
 }
 
-func newNames() names { return names{map[string]uint32{}, map[string]uint32{}} }
+func newNames() names { return names{map[[digest.Size]byte]uint32{}, map[string]uint32{}} }
 
 // A draft is the next view while it is private to the writer. It shares the
 // last view's slices, but only appends to them, beyond where readers look.
 type draft struct {
 	view
 	names
-	editors map[*rules.Set]*rules.Editor
+	edits       map[uint32]*tenantEdit
+	forAllRules *rules.Editor // nil until they change
+}
+
+type tenantEdit struct {
+	tenantFields
+	editor *rules.Editor // nil until its rules change
 }
 
 // draft returns the view that follows an update, but for its keys and sessions.
@@ -45,6 +52,7 @@ func (p *Policy) draft(u *nodev1.Update) (*view, error) {
 			d.profiles = append(d.profiles, profile{d.tenantNumber(p.GetTenant()), d.traitsNumber(p)})
 		}
 	}
+	d.pack()
 	next := d.view
 	return &next, nil
 }
@@ -66,7 +74,13 @@ func (d *draft) change(changes []*tollgatev1.Change, limitVersions []uint64) {
 		switch c := c.GetKind().(type) {
 		case *tollgatev1.Change_PutTenant:
 			t := d.edit(c.PutTenant.GetId())
-			t.allowByDefault, t.suspended = c.PutTenant.GetAllowByDefault(), c.PutTenant.GetSuspended()
+			t.flags = 0
+			if c.PutTenant.GetAllowByDefault() {
+				t.flags |= allowByDefault
+			}
+			if c.PutTenant.GetSuspended() {
+				t.flags |= suspended
+			}
 		case *tollgatev1.Change_PutRule:
 			d.editRules(c.PutRule.GetTenant()).Put(rule)
 		case *tollgatev1.Change_DeleteRule:
@@ -77,7 +91,7 @@ func (d *draft) change(changes []*tollgatev1.Change, limitVersions []uint64) {
 				version, limitVersions = limitVersions[0], limitVersions[1:]
 			}
 			t := d.edit(c.PutLimit.GetTenant())
-			t.limits = replaceLimit(t.limits, c.PutLimit.GetName(), NewLimit(t.id, c.PutLimit, version))
+			t.limits = replaceLimit(t.limits, c.PutLimit.GetName(), NewLimit(c.PutLimit.GetTenant(), c.PutLimit, version))
 		case *tollgatev1.Change_DeleteLimit:
 			t := d.edit(c.DeleteLimit.GetTenant())
 			t.limits = replaceLimit(t.limits, c.DeleteLimit.GetName())
@@ -113,42 +127,56 @@ func compileSome(changes []*tollgatev1.Change) []*rules.Rule {
 }
 
 // edit returns the draft's own copy of a tenant.
-func (d *draft) edit(id string) *tenant {
+func (d *draft) edit(id string) *tenantEdit {
 	number := d.tenantNumber(id)
-	if t := d.patch.tenants[number]; t != nil {
-		return t
+	if d.edits == nil {
+		d.edits = map[uint32]*tenantEdit{}
 	}
-	if d.patch.tenants == nil {
-		d.patch.tenants = map[uint32]*tenant{}
+	t := d.edits[number]
+	if t == nil {
+		t = &tenantEdit{tenantFields: d.tenants[number].load().unpack()}
+		d.edits[number] = t
 	}
-	t := *d.tenants[number].Load()
-	t.limits = slices.Clone(t.limits)
-	d.patch.tenants[number] = &t
-	return &t
+	return t
 }
 
 func (d *draft) editRules(tenant string) *rules.Editor {
-	set := &d.forAll
+	set, editor := d.forAll, &d.forAllRules
 	if tenant != "" {
-		set = &d.edit(tenant).rules
+		t := d.edit(tenant)
+		set, editor = t.rules, &t.editor
 	}
-	if d.editors == nil {
-		d.editors = map[*rules.Set]*rules.Editor{}
+	if *editor == nil {
+		*editor = set.Edit()
 	}
-	if d.editors[set] == nil {
-		d.editors[set] = set.Edit()
+	return *editor
+}
+
+// pack ends the edits, and puts the edited tenants in the view's patch.
+func (d *draft) pack() {
+	if d.forAllRules != nil {
+		d.forAll = d.forAllRules.Done()
 	}
-	return d.editors[set]
+	if d.edits != nil {
+		d.patch.tenants = make(map[uint32]tenant, len(d.edits))
+	}
+	for number, t := range d.edits {
+		if t.editor != nil {
+			t.rules = t.editor.Done()
+		}
+		d.patch.tenants[number] = t.pack()
+	}
 }
 
 // tenantNumber numbers a tenant at its first mention. Until it is put, it permits nothing.
 func (d *draft) tenantNumber(id string) uint32 {
-	number, ok := d.tenantNumbers[id]
+	name := digest.Of([]byte(id))
+	number, ok := d.tenantNumbers[name]
 	if !ok {
 		number = uint32(len(d.tenants))
-		d.tenantNumbers[id] = number
-		d.tenants = append(d.tenants, atomic.Pointer[tenant]{})
-		d.tenants[number].Store(&tenant{id: id})
+		d.tenantNumbers[name] = number
+		d.tenants = append(d.tenants, tenantSlot{})
+		d.tenants[number].store((&tenantFields{id: id}).pack())
 	}
 	return number
 }

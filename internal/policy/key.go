@@ -2,7 +2,6 @@ package policy
 
 import (
 	"crypto/rand"
-	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -10,18 +9,19 @@ import (
 	"io"
 	"log/slog"
 	"strings"
+
+	"github.com/tollgate/tollgate/internal/policy/digest"
 )
 
 // IDSize is the length in bytes of a key's id and of a session's.
-const IDSize = 16
+const IDSize = digest.Size
 
 // A KeyID names a key without revealing it: the first half of its SHA-256.
 type KeyID [IDSize]byte
 
 // HashKey returns the id of a key.
 func HashKey(key []byte) KeyID {
-	sum := sha256.Sum256(key)
-	return KeyID(sum[:IDSize])
+	return digest.Of(key)
 }
 
 // The error leaves out what it was given, which may be a key pasted by mistake.

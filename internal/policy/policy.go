@@ -37,12 +37,12 @@ type Policy struct {
 	swept   int64 // the log time at which sessions were last swept
 }
 
-// A view is one version. Nothing in it changes once it is published, except through tenants' pointers.
+// A view is one version. Nothing in it changes once it is published, except in tenants' slots.
 type view struct {
 	version  uint64
-	profiles []profile                // by number
-	traits   []traits                 // by profile.traits
-	tenants  []atomic.Pointer[tenant] // by profile.tenant
+	profiles []profile    // by number
+	traits   []traits     // by profile.traits
+	tenants  []tenantSlot // by profile.tenant
 	forAll   rules.Set
 	patch    patch
 }
@@ -50,7 +50,7 @@ type view struct {
 type patch struct {
 	keys     map[table.ID]keyRow
 	sessions map[table.ID]sessionRow
-	tenants  map[uint32]*tenant
+	tenants  map[uint32]tenant
 }
 
 // A profile is what many keys have in common. The zero profile is no key's.
@@ -62,15 +62,6 @@ type traits struct {
 	former string   // as in rules.Facts
 }
 
-// A tenant never changes once it is published: an edit makes a new one.
-type tenant struct {
-	id             string
-	allowByDefault bool
-	suspended      bool
-	rules          rules.Set
-	limits         []*Limit // by name
-}
-
 // Sizes are estimates, so that tables need not grow while a snapshot loads. Zero will do.
 type Sizes struct{ Keys, Sessions uint64 }
 
@@ -80,7 +71,7 @@ func New(sizes Sizes) *Policy {
 	p := &Policy{names: newNames()}
 	p.keys = table.New(int(min(sizes.Keys, most)), func(keyRow) bool { return false })
 	p.sessions = table.New(int(min(sizes.Sessions, most)), p.isOver)
-	p.view.Store(&view{profiles: make([]profile, 1), traits: make([]traits, 1), tenants: make([]atomic.Pointer[tenant], 1)})
+	p.view.Store(&view{profiles: make([]profile, 1), traits: make([]traits, 1), tenants: make([]tenantSlot, 1)})
 	return p
 }
 

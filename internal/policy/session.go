@@ -3,11 +3,12 @@ package policy
 import (
 	"bytes"
 	"crypto/rand"
-	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
 	"hash/crc32"
 	"time"
+
+	"github.com/tollgate/tollgate/internal/policy/digest"
 )
 
 // MaxSessionTTL is the longest that a session may live.
@@ -43,8 +44,7 @@ func NewSessionSecret() SessionSecret {
 
 // ID returns the session's id.
 func (s SessionSecret) ID() SessionID {
-	sum := sha256.Sum256(s.bits[:])
-	return SessionID(sum[:IDSize])
+	return digest.Of(s.bits[:])
 }
 
 // Token returns what the client presents, given the version that saved the session.
@@ -61,16 +61,26 @@ func (s SessionSecret) AppendToken(b []byte, version uint64) []byte {
 
 // ParseSessionToken returns a token's session and the version that saved it.
 func ParseSessionToken(token []byte) (id SessionID, version uint64, ok bool) {
+	var s SessionSecret
+	if version, ok = parseToken(token, &s.bits); ok {
+		id = s.ID()
+	}
+	return id, version, ok
+}
+
+// parseToken reads a token's secret, and returns the version that saved its session.
+func parseToken(token []byte, secret *[secretSize]byte) (version uint64, ok bool) {
 	if len(token) != tokenLength || !bytes.HasPrefix(token, []byte(tokenPrefix)) {
-		return id, 0, false
+		return 0, false
 	}
 	var raw [tokenBytes]byte
 	if _, err := hex.Decode(raw[:], token[len(tokenPrefix):]); err != nil {
-		return id, 0, false
+		return 0, false
 	}
-	secret, rest := SessionSecret{bits: [secretSize]byte(raw[:])}, raw[secretSize:]
+	rest := raw[secretSize:]
 	if crc32.ChecksumIEEE(token[:tokenLength-2*crc32.Size]) != binary.BigEndian.Uint32(rest[8:]) {
-		return id, 0, false
+		return 0, false
 	}
-	return secret.ID(), binary.BigEndian.Uint64(rest), true
+	*secret = [secretSize]byte(raw[:])
+	return binary.BigEndian.Uint64(rest), true
 }

@@ -213,8 +213,8 @@ func validNarrowing(l *tollgatev1.Limit) error {
 	}
 	if prefix := l.GetPathPrefix(); prefix != "" {
 		longer := prefix + "x"
-		path, _, err := urlpath.Normalize([]byte(strings.ReplaceAll(longer, " ", "%20")), new([]byte))
-		if err != nil || string(path) != longer {
+		path, err := urlpath.Normalize([]byte(strings.ReplaceAll(longer, " ", "%20")), new([]byte))
+		if err != nil || path.Text != longer {
 			return fmt.Errorf("pathPrefix: no normalised path begins with %.80q; write it decoded and with no query, as in /v1/charges", prefix)
 		}
 	}

@@ -9,6 +9,15 @@ const line = 64
 // Value fetches all of *p.
 func Value[T any](p *T) { read(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
 
+// Line fetches the cache line in which *p begins.
+func Line[T any](p *T) { read(unsafe.Pointer(p), 1) }
+
+// Byte fetches the cache line that holds s[i].
+func Byte(s string, i int) { read(unsafe.Add(unsafe.Pointer(unsafe.StringData(s)), i), 1) }
+
+// Bytes fetches n bytes from p on.
+func Bytes(p unsafe.Pointer, n uintptr) { read(p, n) }
+
 // ToWrite fetches all of *p, and takes it from the caches of other cores.
 func ToWrite[T any](p *T) { write(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
 

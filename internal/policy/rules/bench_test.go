@@ -3,7 +3,6 @@ package rules
 import (
 	"fmt"
 	"math/rand/v2"
-	"net/netip"
 	"strings"
 	"testing"
 )
@@ -41,7 +40,7 @@ var hostile = map[string]string{
 
 // BenchmarkHostile reports what share of its Cost a rule takes to compile, and how long a step takes on the largest call.
 func BenchmarkHostile(b *testing.B) {
-	f := &Facts{Path: repeat("/a", 63) + "/" + repeat("a", 8000), Depth: 64, IP: netip.IPv6Loopback()}
+	f := call(repeat("/a", 63)+"/"+repeat("a", 8000), "::1")
 	for i := range 32 {
 		f.Tags = append(f.Tags, Tag{fmt.Sprintf("%063d", 1000+i), repeat("a", 1024)})
 		f.Scopes = append(f.Scopes, fmt.Sprintf("%0256d", 2*i), fmt.Sprintf("%0256d", 2*i+1))
@@ -50,12 +49,14 @@ func BenchmarkHostile(b *testing.B) {
 		text := when(condition)
 		b.Run(name+"/compile", func(b *testing.B) {
 			for b.Loop() {
-				indexed(Compile("r", text))
+				setOf(Compile("r", text))
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N)/float64(Cost(text)), "of-cost")
 		})
-		set := indexed(Compile("r", text))
-		if steps := ample - set.Judge(f, ample).budget; steps > 100 {
+		set := setOf(Compile("r", text))
+		search := set.search(f, ample)
+		search.Judge()
+		if steps := ample - search.budget; steps > 100 {
 			b.Run(name+"/run", func(b *testing.B) {
 				for b.Loop() {
 					set.Judge(f, ample)
@@ -66,18 +67,22 @@ func BenchmarkHostile(b *testing.B) {
 	}
 }
 
-// BenchmarkCrowd deletes, in one run of changes, 50,000 rules that share one guard.
+// BenchmarkCrowd has 50,000 rules that share one guard.
 func BenchmarkCrowd(b *testing.B) {
 	const n = 50_000
-	var all Set
-	for i, e := 0, all.Edit(); i < n; i++ {
-		e.Put(Compile(fmt.Sprint(i), when(`resource.path like "/v1/*"`)))
-	}
-	for b.Loop() {
-		s := all
-		e := s.Edit()
-		for _, i := range rand.Perm(n) {
-			e.Delete(fmt.Sprint(i))
+	all := numberedSet(n, func(i int) string { return fmt.Sprint(`resource.path like "/v1/*" && resource.depth * 2 == -`, i) })
+	b.Run("judge", func(b *testing.B) {
+		for f := call("/v1/x", "::1"); b.Loop(); {
+			all.Judge(f, ample)
 		}
-	}
+	})
+	b.Run("delete-all", func(b *testing.B) {
+		for b.Loop() {
+			edited(*all, func(e *Editor) {
+				for _, i := range rand.Perm(n) {
+					e.Delete(fmt.Sprint(i))
+				}
+			})
+		}
+	})
 }

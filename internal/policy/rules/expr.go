@@ -49,6 +49,8 @@ func choose(cond, then, otherwise *expr) *expr {
 		return otherwise
 	case cond == failure, then == yes && otherwise == no:
 		return cond
+	case then == yes && cond.methods() != 0 && otherwise.methods() != 0:
+		return methodIn(cond.methods() | otherwise.methods())
 	}
 	return &expr{
 		cond: cond, then: then, otherwise: otherwise,
@@ -90,7 +92,17 @@ func inOrder(a, b, last *expr) *expr { return and(a, and(b, last)) }
 func keyIs(id string) *expr       { return step(opKey, "", id, newGuard(byKey, 0, id)) }
 func tenantIs(id string) *expr    { return step(opTenant, "", id, newGuard(byTenant, 0, id)) }
 func hasScope(scope string) *expr { return step(opScope, "", scope, newGuard(byScope, 0, scope)) }
-func methodIs(m Method) *expr     { return step(opMethod, "", string([]byte{byte(m)})) }
+func methodIs(m Method) *expr     { return methodIn(1 << m) }
+
+func methodIn(set int) *expr { return step(opMethod, "", string([]byte{byte(set), byte(set >> 8)})) }
+
+// methods returns the set of methods that a test is true of, or zero if it tests something else.
+func (e *expr) methods() int {
+	if e.op != opMethod || e.arg == "" {
+		return 0
+	}
+	return read16(e.arg)
+}
 
 // between tests that the depth or the amount is from low to high.
 func between(number *value, low, high int64) *expr {
@@ -103,7 +115,12 @@ func between(number *value, low, high int64) *expr {
 }
 
 func inRange(p netip.Prefix) *expr {
-	return step(opRange, "", string(append([]byte{byte(p.Bits())}, p.Addr().AsSlice()...)), rangeGuard(p))
+	network := addressOf(p.Addr()).first(uint(p.Bits()))
+	arg := binary.LittleEndian.AppendUint64(append(make([]byte, 0, 17), byte(p.Bits())), network.high)
+	if p.Addr().Is4() {
+		return step(opRange4, "", string(arg), rangeGuard(p))
+	}
+	return step(opRange6, "", string(binary.LittleEndian.AppendUint64(arg, network.low)), rangeGuard(p))
 }
 
 // wildcard separates the literals of a pattern. It occurs in no UTF-8 text.

@@ -4,6 +4,8 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+
+	"github.com/tollgate/tollgate/internal/policy/urlpath"
 )
 
 // Methods are the HTTP methods that a call may have. Each is a Cedar action.
@@ -14,13 +16,19 @@ var methodList = strings.Join(Methods, ", ")
 // A Method is a position in Methods.
 type Method uint8
 
-const methodGet, methodHead Method = 0, 5
+const methodGet, methodPost, methodHead Method = 0, 1, 5
 
 // MaxTagName is the longest name that a call's tag may have.
 const MaxTagName = 64
 
 // ParseMethod finds a method by its name, in upper case.
 func ParseMethod(name string) (Method, bool) {
+	switch name { // nearly every call has one of these
+	case "GET":
+		return methodGet, true
+	case "POST":
+		return methodPost, true
+	}
 	i := slices.Index(Methods, name)
 	return Method(i), i >= 0
 }
@@ -34,16 +42,26 @@ type Facts struct {
 	Tenant     string
 	Scopes     []string // sorted
 	Method     Method
-	Path       string // begins with a slash
+	Path       string // begins with a slash; see SetPath
 	Depth      int64
 	Tags       []Tag
-	IP         netip.Addr // valid, with no zone
+	IP         netip.Addr // valid, with no zone; see SetIP
 	Session    bool
 	HasAmount  bool
 	Amount     int64
 
-	stack []int64 // working space for arithmetic
+	folders uint64  // bit n is set if the path's first n bytes end in a slash
+	address address // the same as IP
+	stack   []int64 // working space for arithmetic
 }
+
+// SetPath sets the path, and what follows from it.
+func (f *Facts) SetPath(p urlpath.Path) {
+	f.Path, f.Depth, f.folders = p.Text, int64(p.Depth), p.Slashes<<1
+}
+
+// SetIP sets the client's address.
+func (f *Facts) SetIP(ip netip.Addr) { f.IP, f.address = ip, addressOf(ip) }
 
 // A Tag is a string attribute of the resource. Its name is in lower case.
 type Tag struct{ Name, Value string }

@@ -50,11 +50,9 @@ func (g *generator) path() string {
 }
 
 func (g *generator) facts() *Facts {
-	f := &Facts{
-		Key: pick(g, someKeys...), Tenant: pick(g, someTenants...), Method: pick[Method](g, 0, 1, 2, 8), Path: g.path(),
-		Scopes: slices.Compact(slices.Sorted(slices.Values(some(g, 0, 3, someScopes...)))),
-		Depth:  pick[int64](g, 0, 1, 2, 3), IP: netip.MustParseAddr(pick(g, someIPs...)), Session: pick(g, false, true),
-	}
+	f := call(g.path(), pick(g, someIPs...))
+	f.Key, f.Tenant, f.Method, f.Session = pick(g, someKeys...), pick(g, someTenants...), pick[Method](g, 0, 1, 2, 8), pick(g, false, true)
+	f.Scopes = slices.Compact(slices.Sorted(slices.Values(some(g, 0, 3, someScopes...))))
 	if f.HasAmount = pick(g, true, true, false); f.HasAmount {
 		f.Amount = pick(g, someNumbers...)
 	}

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"encoding/binary"
 	"math"
 	"math/bits"
 	"math/rand/v2"
@@ -8,53 +9,70 @@ import (
 	"strings"
 )
 
-// A guard is a fact that a call may have, such as "its path begins with /v1/".
-// It is kept only as a hash: a collision costs a wasted run of a rule, no more.
-type guard struct {
-	shape shape
-	hash  uint64
-}
-
-// A shape is a way to derive guards from a call. A set lists the shapes that it
-// uses, so judging costs a few probes for each shape, however many rules there are.
-type shape struct {
-	kind kind
-	size uint8 // bytes of a prefix or suffix, or bits of a range
-	part uint8 // of a crowd too large to keep in one piece, or zero
-}
-
-// inPart returns the guard of one part of g's crowd. Part zero is g's own.
-func (g guard) inPart(part uint8) guard {
-	g.shape.part, g.hash = part, g.hash+uint64(part)*0x9e3779b97f4a7c15
-	return g
-}
+// A guard is a fact that a call may have, such as "its path begins with /v1/". It is kept only as
+// a hash, whose low 16 bits are its shape: its kind and its size. A collision costs a wasted run of a rule, no more.
+type guard uint64
 
 type kind uint8
 
 const (
-	byNothing kind = iota // true of every call
+	// These have a size, in bytes of the path or steps of a range.
+	byFolder kind = iota // a prefix that ends in a slash, so few lengths need be tried
+	byPrefix
+	bySuffix
+	byRange
+
+	byNothing // true of every call
 	byKey
 	byTenant
 	byScope
 	byTag
 	byPath
-	byFolder // a prefix that ends in a slash: one shape serves every length
-	byPrefix
-	bySuffix
 	bySegment // with a slash on each side
-	byIPv4
-	byIPv6
+	byID      // of a rule; only for editing
+
+	sizedKinds = byNothing
 )
 
-// Guards are cut short and rounded off, which bounds the number of shapes and of probes.
+// Guards are cut short and rounded off, which bounds the number of probes.
 const (
-	maxAffix   = 64
-	maxFolder  = 256
-	rangeStep  = 4
-	maxChoices = 16 // of a segment to file one pattern under
+	maxAffix   = 63
+	rangeStep  = 4                // bits
+	firstIPv6  = 32/rangeStep + 1 // the sizes before it are IPv4's
+	ipv4Sizes  = 1<<firstIPv6 - 1 // as a set
+	maxChoices = 16               // of a segment to file one pattern under
 )
 
-// Rules may be written to collide, so hashes are seeded. A call takes a score of
+// shapes are the ways to derive guards from a call that a block needs. So judging costs a probe
+// or a few for each shape, however many rules there are.
+type shapes struct {
+	sizes [sizedKinds]uint64 // for each kind, a set of sizes
+	kinds uint32             // a set of the others
+}
+
+const shapesSize = 8*int(sizedKinds) + 4
+
+func (s *shapes) add(g guard) {
+	if k := kind(g >> 8); k < sizedKinds {
+		s.sizes[k] |= 1 << uint8(g)
+	} else {
+		s.kinds |= 1 << k
+	}
+}
+
+func (s *shapes) append(b []byte) []byte {
+	for _, sizes := range s.sizes {
+		b = binary.LittleEndian.AppendUint64(b, sizes)
+	}
+	return binary.LittleEndian.AppendUint32(b, s.kinds)
+}
+
+func shapesOf(b Block) shapes {
+	s := string(b[:shapesSize])
+	return shapes{[sizedKinds]uint64{read64(s), read64(s[8:]), read64(s[16:]), read64(s[24:])}, read32(s[32:])}
+}
+
+// Rules may be written to collide, so hashes are seeded. A call takes a dozen of
 // them, of a few bytes each, and hash/maphash was a tenth of a decision.
 var seed = [2]uint64{rand.Uint64(), rand.Uint64()}
 
@@ -63,40 +81,65 @@ func mix(a, b uint64) uint64 {
 	return high ^ low
 }
 
-func hashOf(h uint64, s string) uint64 {
-	h += uint64(len(s)) << 16
-	var last uint64
-	if len(s) < 8 {
-		for i := range len(s) {
-			last = last<<8 | uint64(s[i])
+func hashOf(s string) uint64 {
+	n := len(s)
+	switch {
+	case n > 16:
+		h := uint64(n)
+		for rest := s; len(rest) > 16; rest = rest[16:] {
+			h = mix(read64(rest)^mix(h, 0), read64(rest[8:]))
 		}
-	} else {
-		for last = uint64(read64(s[len(s)-8:])); len(s) > 8; s = s[8:] {
-			h = mix(h, uint64(read64(s)))
-		}
+		return mix(read64(s[n-16:])^h, read64(s[n-8:]))
+	case n >= 8:
+		return mix(read64(s), read64(s[n-8:])) + uint64(n)
+	case n >= 4:
+		return mix(uint64(read32(s))<<32|uint64(read32(s[n-4:])), uint64(n))
+	case n > 0:
+		return mix(uint64(s[0])<<16|uint64(s[n/2])<<8|uint64(s[n-1]), uint64(n))
 	}
-	return mix(h, last)
+	return 0
 }
 
-func newGuard(k kind, size int, s string) guard {
-	return guard{shape{kind: k, size: uint8(size)}, hashOf(uint64(k)<<8|uint64(size), s)}
+func guardOf(k kind, size int, hash uint64) guard {
+	shape := uint64(k)<<8 | uint64(size)
+	return guard(mix(hash, shape)&^math.MaxUint16 | shape)
 }
+
+func newGuard(k kind, size int, s string) guard { return guardOf(k, size, hashOf(s)) }
 
 var unguarded = newGuard(byNothing, 0, "")
 
-func tagGuard(t Tag) guard {
-	g := newGuard(byTag, 0, t.Name)
-	g.hash = hashOf(g.hash, t.Value)
-	return g
+func idGuard(id string) guard { return newGuard(byID, 0, id) }
+func tagGuard(t Tag) guard    { return guardOf(byTag, 0, mix(hashOf(t.Name), hashOf(t.Value))) }
+
+// An address is its bits from the top down, so an IPv4 address fills half of high.
+type address struct{ high, low uint64 }
+
+func addressOf(ip netip.Addr) address {
+	b := ip.As16()
+	if ip.Is4() {
+		return address{high: binary.BigEndian.Uint64(b[8:]) << 32}
+	}
+	return address{binary.BigEndian.Uint64(b[:]), binary.BigEndian.Uint64(b[8:])}
+}
+
+// first returns an address with all but its first n bits cleared.
+func (a address) first(n uint) address {
+	const ones = uint64(math.MaxUint64)
+	return address{a.high &^ (ones >> n), a.low & (ones << (128 - n))}
+}
+
+func (a address) guard(size, firstSize int) guard {
+	network := a.first(uint(size-firstSize) * rangeStep)
+	return guardOf(byRange, size, mix(network.high, network.low))
 }
 
 func rangeGuard(p netip.Prefix) guard {
-	k, size := byIPv6, p.Bits()-p.Bits()%rangeStep
+	firstSize := firstIPv6
 	if p.Addr().Is4() {
-		k = byIPv4
+		firstSize = 0
 	}
-	network := netip.PrefixFrom(p.Addr(), size).Masked().Addr().As16()
-	return newGuard(k, size, string(network[:]))
+	return addressOf(p.Addr()).guard(firstSize+p.Bits()/rangeStep, firstSize)
 }
 
 // pathGuards returns guards that are each true of every path that matches a pattern.
@@ -105,20 +148,16 @@ func pathGuards(literals []string) (guards []guard) {
 	switch n := min(len(head), maxAffix); {
 	case len(literals) == 1:
 		return []guard{newGuard(byPath, 0, head)}
-	case strings.HasSuffix(head, "/") && len(head) <= maxFolder:
-		guards = append(guards, newGuard(byFolder, 0, head))
+	case strings.HasSuffix(head[:n], "/"):
+		guards = append(guards, newGuard(byFolder, n, head[:n]))
 	case n > 0:
 		guards = append(guards, newGuard(byPrefix, n, head[:n]))
 	}
+	if len(head) > maxAffix { // long heads may differ only in a later segment
+		guards = appendSegments(guards, head[max(0, strings.LastIndexByte(head[:maxAffix], '/')):])
+	}
 	for _, literal := range literals[1:] {
-		if len(guards) >= maxChoices {
-			break
-		}
-		if parts := strings.SplitN(literal, "/", maxChoices); len(parts) > 2 {
-			for _, segment := range parts[1 : len(parts)-1] {
-				guards = append(guards, newGuard(bySegment, 0, segment))
-			}
-		}
+		guards = appendSegments(guards, literal)
 	}
 	if n := min(len(tail), maxAffix); n > 0 {
 		guards = append(guards, newGuard(bySuffix, n, tail[len(tail)-n:]))
@@ -126,87 +165,76 @@ func pathGuards(literals []string) (guards []guard) {
 	return guards
 }
 
-// probeSteps is the cost of one look into the index.
-const probeSteps = 4
-
-// cost is the most that derive can take on this call, in steps, without the rules that it finds.
-func (s shape) cost(f *Facts) int {
-	probes, hashed := 1, maxAffix
-	switch s.kind {
-	case byScope:
-		probes = len(f.Scopes)
-		for _, scope := range f.Scopes {
-			hashed += len(scope)
+func appendSegments(guards []guard, literal string) []guard {
+	_, rest, more := strings.Cut(literal, "/")
+	for more && len(guards) < maxChoices {
+		var segment string
+		if segment, rest, more = strings.Cut(rest, "/"); more {
+			guards = append(guards, newGuard(bySegment, 0, segment))
 		}
-	case byTag:
-		probes = len(f.Tags)
-		for _, t := range f.Tags {
-			hashed += len(t.Name) + len(t.Value)
-		}
-	case byTenant:
-		hashed = len(f.Tenant)
-	case byPath:
-		hashed = len(f.Path)
-	case byFolder:
-		probes = 1 + int(f.Depth)
-		hashed = (2 + probes) * min(len(f.Path), maxFolder)
-	case bySegment:
-		probes, hashed = int(f.Depth), 4*len(f.Path)
 	}
-	return probes*probeSteps + hashed/bytesPerStep
+	return guards
 }
 
-// derive calls probe with each guard of this shape that is true of a call.
-func (s shape) derive(f *Facts, probe func(guard)) {
-	switch n, path := int(s.size), f.Path; s.kind {
+// probeAll probes for each guard of some shapes that is true of the call.
+func (s *Search) probeAll(used shapes) {
+	f, path := s.facts, s.facts.Path
+	fits := uint64(2)<<min(len(path), maxAffix) - 1
+	for sizes := used.sizes[byFolder] & f.folders; sizes != 0; sizes &= sizes - 1 {
+		n := lowest(sizes)
+		s.probe(newGuard(byFolder, n, path[:n]))
+	}
+	for sizes := used.sizes[byPrefix] & fits; sizes != 0; sizes &= sizes - 1 {
+		n := lowest(sizes)
+		s.probe(newGuard(byPrefix, n, path[:n]))
+	}
+	for sizes := used.sizes[bySuffix] & fits; sizes != 0; sizes &= sizes - 1 {
+		n := lowest(sizes)
+		s.probe(newGuard(bySuffix, n, path[len(path)-n:]))
+	}
+	sizes, firstSize := used.sizes[byRange]&^ipv4Sizes, firstIPv6
+	if f.IP.Is4() {
+		sizes, firstSize = used.sizes[byRange]&ipv4Sizes, 0
+	}
+	for ; sizes != 0; sizes &= sizes - 1 {
+		s.probe(f.address.guard(lowest(sizes), firstSize))
+	}
+	for kinds := uint64(used.kinds); kinds != 0 && s.budget >= 0; kinds &= kinds - 1 {
+		s.probeKind(kind(lowest(kinds)))
+	}
+}
+
+// probeKind probes for each guard that is true of the call, of a kind that has no size.
+func (s *Search) probeKind(k kind) {
+	probe := func(text string) {
+		s.budget -= len(text) / bytesPerStep
+		s.probe(newGuard(k, 0, text))
+	}
+	switch f := s.facts; k {
 	case byNothing:
-		probe(unguarded)
+		s.probe(unguarded)
 	case byKey:
-		probe(newGuard(byKey, 0, string(f.Key[:])))
+		probe(string(f.Key[:]))
 		for rest := f.FormerKeys; len(rest) >= len(f.Key); rest = rest[len(f.Key):] {
-			probe(newGuard(byKey, 0, rest[:len(f.Key)]))
+			probe(rest[:len(f.Key)])
 		}
 	case byTenant:
-		probe(newGuard(byTenant, 0, f.Tenant))
+		probe(f.Tenant)
 	case byScope:
 		for _, scope := range f.Scopes {
-			probe(newGuard(byScope, 0, scope))
+			probe(scope)
 		}
 	case byTag:
 		for _, t := range f.Tags {
-			probe(tagGuard(t))
+			s.budget -= (len(t.Name) + len(t.Value)) / bytesPerStep
+			s.probe(tagGuard(t))
 		}
-	case byIPv4, byIPv6:
-		if f.IP.Is4() == (s.kind == byIPv4) {
-			probe(rangeGuard(netip.PrefixFrom(f.IP, n)))
-		}
-	default:
-		if n <= len(path) {
-			s.deriveFromPath(path, probe)
-		}
-	}
-}
-
-func (s shape) deriveFromPath(path string, probe func(guard)) {
-	switch n := int(s.size); s.kind {
 	case byPath:
-		probe(newGuard(byPath, 0, path))
-	case byPrefix:
-		probe(newGuard(byPrefix, n, path[:n]))
-	case bySuffix:
-		probe(newGuard(bySuffix, n, path[len(path)-n:]))
-	case byFolder:
-		for i := range min(len(path), maxFolder) {
-			if path[i] == '/' {
-				probe(newGuard(byFolder, 0, path[:i+1]))
-			}
-		}
+		probe(f.Path)
 	case bySegment:
-		for start, i := 1, 1; i < len(path); i++ {
-			if path[i] == '/' {
-				probe(newGuard(bySegment, 0, path[start:i]))
-				start = i + 1
-			}
+		segment, rest, more := strings.Cut(f.Path[1:], "/")
+		for ; more; segment, rest, more = strings.Cut(rest, "/") {
+			probe(segment)
 		}
 	}
 }

@@ -24,9 +24,12 @@ func FuzzKeysNamed(f *testing.F) {
 		if Validate(text) != nil {
 			return
 		}
-		var s Set
-		s.Edit().Put(Compile("r", text))
-		forbids := func(key [16]byte) bool { return s.Judge(&Facts{Key: key, Path: "/"}, ample).Effect == Forbid }
+		s := setOf(Compile("r", text))
+		forbids := func(key [16]byte) bool {
+			f := call("/", "::1")
+			f.Key = key
+			return s.Judge(f, ample).Effect == Forbid
+		}
 		if forbids(key) && !forbids([16]byte{}) && !found {
 			t.Errorf("the search missed the key in %s", text)
 		}

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
-	"net/netip"
 	"strings"
 )
 
@@ -33,23 +32,26 @@ type op uint8
 
 const (
 	opMethod op = iota
-	opKey
 	opTenant
-	opScope
 	opNoScopes
 	opSession
 	opHasAmount
 	opAmount
 	opDepth
-	opRange
+	opRange4
+	opRange6
 
 	// These read a tag or the path.
 	opHasTag
 	opEqual
 	opPrefix
+
+	// The cost of these depends on the call.
 	opLike
 	opSameText // as the tag that arg names
 	opTextIsScope
+	opScope
+	opKey
 
 	// These work on the stack.
 	opPush
@@ -61,6 +63,8 @@ const (
 	opMultiply
 	opAtMost
 	opSameNumber
+
+	firstDearOp = opLike
 )
 
 func assemble(id string, effect Effect, condition *expr) program {
@@ -102,29 +106,33 @@ func (a *assembler) afterFailure() int {
 
 func append24(b []byte, n int) []byte { return append(b, byte(n), byte(n>>8), byte(n>>16)) }
 
-func read16(s string) int   { return int(s[1])<<8 | int(s[0]) }
-func read24(s string) int   { return int(s[2])<<16 | read16(s) }
-func read64(s string) int64 { return int64(binary.LittleEndian.Uint64([]byte(s[:8]))) }
+func read16(s string) int    { return int(binary.LittleEndian.Uint16([]byte(s[:2]))) }
+func read32(s string) uint32 { return binary.LittleEndian.Uint32([]byte(s[:4])) }
+func read64(s string) uint64 { return binary.LittleEndian.Uint64([]byte(s[:8])) }
 
 func (p program) effect() Effect { return Effect(p[0]) }
 func (p program) id() string     { return string(p[headerSize:][:read16(string(p[4:]))]) }
 
-// matches spends from a budget before each step. Its answer means nothing if that ends below zero.
+// matches spends from a budget before each step. It is false if that ends below zero.
 func (p program) matches(f *Facts, budget *int) bool {
+	const mask = 1<<24 - 1
 	f.stack = f.stack[:0]
-	at := read24(string(p[1:]))
+	at := int(read32(string(p)) >> 8)
 	for at >= headerSize {
 		step := string(p[at:])
-		tag := step[stepSize:][:read16(step[7:])]
-		arg := step[stepSize+len(tag):][:read16(step[9:])]
-		*budget -= op(step[0]).cost(f, tag, arg)
+		links, lengths := read64(step), read32(step[7:])
+		o, rest := op(links), step[stepSize:]
+		tag, arg := rest[:uint16(lengths)], rest[uint16(lengths):][:lengths>>16]
+		*budget -= 1 + len(arg)/bytesPerStep
+		if tag != "" || o >= firstDearOp && o < opPush {
+			*budget -= o.extraCost(f, tag, arg)
+		}
 		if *budget < 0 {
 			return false
 		}
-		if op(step[0]).holds(f, tag, arg) {
-			at = read24(step[1:])
-		} else {
-			at = read24(step[4:])
+		at = int(links >> 32 & mask)
+		if o.holds(f, tag, arg) {
+			at = int(links >> 8 & mask)
 		}
 	}
 	return at == matched
@@ -133,33 +141,29 @@ func (p program) matches(f *Facts, budget *int) bool {
 // bytesPerStep is how many bytes can be compared or hashed in the time of one simple test.
 const bytesPerStep = 32
 
-// cost is the most that a test can take on this call, in steps.
-func (o op) cost(f *Facts, tag, arg string) int {
-	steps := 1 + len(arg)/bytesPerStep
-	switch {
-	case o == opScope:
-		return steps * (1 + bits.Len(uint(len(f.Scopes))))
-	case o < opHasTag || o >= opPush:
-		return steps
-	case tag != "" || o == opSameText:
-		steps += len(f.Tags)
-	}
+// extraCost is the most that a test can take on this call, beyond one reading of its argument, in steps.
+func (o op) extraCost(f *Facts, tag, arg string) int {
+	comparisons := bits.Len(uint(len(f.Scopes))) // to find a scope
 	switch o {
+	case opKey:
+		return len(f.FormerKeys) / (2 * bytesPerStep)
+	case opScope:
+		return comparisons * (1 + len(arg)/bytesPerStep)
 	case opLike:
 		// A search may compare a literal at every position, and starts anew for each literal.
 		s, _ := f.text(tag)
-		return steps + min(len(arg), 2*strings.Count(arg, wildcard)) + len(s)*(1+len(arg)/(8*bytesPerStep))/4
+		return len(f.Tags) + 2*strings.Count(arg, wildcard) + len(s)*(1+len(arg)/(8*bytesPerStep))/4
 	case opSameText, opTextIsScope:
 		s, _ := f.text(tag)
-		return 2*steps + (1+len(s)/bytesPerStep)*(1+bits.Len(uint(len(f.Scopes))))
+		return 3*len(f.Tags) + (1+len(s)/bytesPerStep)*(1+comparisons)
 	}
-	return steps
+	return len(f.Tags)
 }
 
 func (o op) holds(f *Facts, tag, arg string) bool {
 	switch o {
 	case opMethod:
-		return f.Method == Method(arg[0])
+		return read16(arg)>>f.Method&1 != 0
 	case opKey:
 		return f.IsKey(arg)
 	case opTenant:
@@ -173,18 +177,23 @@ func (o op) holds(f *Facts, tag, arg string) bool {
 	case opHasAmount:
 		return f.HasAmount
 	case opAmount:
-		return f.HasAmount && read64(arg) <= f.Amount && f.Amount <= read64(arg[8:])
+		return f.HasAmount && isBetween(f.Amount, arg)
 	case opDepth:
-		return read64(arg) <= f.Depth && f.Depth <= read64(arg[8:])
-	case opRange:
-		network, _ := netip.AddrFromSlice([]byte(arg[1:]))
-		return netip.PrefixFrom(network, int(arg[0])).Contains(f.IP)
+		return isBetween(f.Depth, arg)
+	case opRange4:
+		return f.IP.Is4() && f.address.first(uint(arg[0])).high == read64(arg[1:])
+	case opRange6:
+		return !f.IP.Is4() && f.address.first(uint(arg[0])) == address{read64(arg[1:]), read64(arg[9:])}
 	}
 	if o >= opPush {
 		return o.holdsOfStack(f, arg)
 	}
 	s, ok := f.text(tag)
 	return ok && o.holdsOfText(f, s, arg)
+}
+
+func isBetween(n int64, bounds string) bool {
+	return int64(read64(bounds)) <= n && n <= int64(read64(bounds[8:]))
 }
 
 func (o op) holdsOfText(f *Facts, s, arg string) bool {
@@ -209,7 +218,7 @@ func (o op) holdsOfStack(f *Facts, arg string) bool {
 	ok := true
 	switch o {
 	case opPush:
-		result = read64(arg)
+		result = int64(read64(arg))
 	case opPushAmount:
 		result = f.Amount
 	case opPushDepth:

@@ -3,14 +3,20 @@ package rules
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net/netip"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/cedar-policy/cedar-go"
 	"pgregory.net/rapid"
+
+	"github.com/tollgate/tollgate/internal/policy/urlpath"
 )
 
 func parseWithCedar(t interface{ Fatal(...any) }, text string) *cedar.Policy {
@@ -39,15 +45,46 @@ func oracle(policies cedar.PolicyMap, f *Facts) Effect {
 	return Silent
 }
 
-// indexed returns a set in which a rule is found only through its guards.
-func indexed(r *Rule) *Set {
-	var s Set
+// setOf returns a set of one rule. Like any other, it is found only through its guards.
+func setOf(r *Rule) *Set { return edited(Set{}, func(e *Editor) { e.Put(r) }) }
+
+// Judge takes a search through all of its stages.
+func (s *Set) Judge(f *Facts, budget int) Judgement { return s.search(f, budget).Judge() }
+
+func (s *Set) search(f *Facts, budget int) *Search {
+	search := new(Search)
+	search.Begin(s, f, budget)
+	search.Narrow()
+	search.Fetch()
+	return search
+}
+
+func edited(s Set, change func(*Editor)) *Set {
 	e := s.Edit()
-	for i := range maxFew {
-		e.Put(&Rule{assemble(fmt.Sprint("filler", i), Forbid, no), no})
-	}
-	e.Put(r)
+	change(e)
+	s = e.Done()
 	return &s
+}
+
+// numberedSet has n rules, whose ids and conditions are made from their numbers.
+func numberedSet(n int, condition func(i int) string) *Set {
+	return edited(Set{}, func(e *Editor) {
+		for i := range n {
+			e.Put(Compile(fmt.Sprint(i), when(condition(i))))
+		}
+	})
+}
+
+// call returns the facts of a call to a path, from an address.
+func call(path, ip string) *Facts {
+	p, err := urlpath.Normalize([]byte(path), new([]byte))
+	if err != nil {
+		panic(err)
+	}
+	f := new(Facts)
+	f.SetPath(p)
+	f.SetIP(netip.MustParseAddr(ip))
+	return f
 }
 
 func TestARuleAgreesWithCedar(t *testing.T) {
@@ -63,7 +100,7 @@ func TestARuleAgreesWithCedar(t *testing.T) {
 				t.Fatalf("only cedar-go refuses\n%s\n%v", text, err)
 			}
 			rule, policy := Compile("r", text), parseWithCedar(t, text)
-			set := indexed(rule)
+			set := setOf(rule)
 			for range 12 {
 				f := g.facts()
 				got, want := set.Judge(f, ample).Effect, oracle(cedar.PolicyMap{"r": policy}, f)
@@ -78,71 +115,101 @@ func TestARuleAgreesWithCedar(t *testing.T) {
 	}
 }
 
+// Rules are padded, so that a few of them fill a block and the set has segments to merge and to delete from.
 func TestAnEditedSetAgreesWithCedarAndItsOriginalStays(t *testing.T) {
 	type version struct {
-		set      Set
+		set      *Set
 		policies cedar.PolicyMap
 	}
+	mostSegments := 0
 	rapid.Check(t, func(t *rapid.T) {
 		g := &generator{T: t}
-		history := []version{{policies: cedar.PolicyMap{}}}
-		for range 3 {
-			next := version{history[len(history)-1].set, cedar.PolicyMap{}}
-			for id, p := range history[len(history)-1].policies {
-				next.policies[id] = p
-			}
-			for e, n := next.set.Edit(), pick(g, 1, 6, 25); n > 0; n-- {
-				id := fmt.Sprint(rapid.IntRange(0, 40).Draw(t, "id"))
-				if text := g.rule(); pick(g, true, true, true, false) {
-					e.Put(Compile(id, text))
-					next.policies[cedar.PolicyID(id)] = parseWithCedar(t, text)
-				} else {
-					e.Delete(id)
-					delete(next.policies, cedar.PolicyID(id))
+		history := []version{{new(Set), cedar.PolicyMap{}}}
+		for range 6 {
+			last := history[len(history)-1]
+			policies := maps.Clone(last.policies)
+			set := edited(*last.set, func(e *Editor) {
+				padding := strings.Repeat("-", pick(g, 0, 1000, 15_000))
+				for range pick(g, 1, 6, 15) {
+					id := fmt.Sprint(rapid.IntRange(0, 40).Draw(t, "id"))
+					if pick(g, true, true, true, false) {
+						text := strings.TrimSuffix(g.rule(), ";") + `unless { resource.path == "` + padding[:len(padding)*9/10] + `" };`
+						e.Put(Compile(id, text))
+						policies[cedar.PolicyID(id)] = parseWithCedar(t, text)
+					} else {
+						e.Delete(id)
+						delete(policies, cedar.PolicyID(id))
+					}
 				}
-			}
-			history = append(history, next)
+			})
+			history, mostSegments = append(history, version{set, policies}), max(mostSegments, len(set.Older))
 		}
-		for range 10 {
+		for range 5 {
 			f := g.facts()
 			for _, v := range history {
-				got, want := v.set.Judge(f, ample), oracle(v.policies, f)
-				if got.Effect != want {
-					t.Fatalf("%+v: got %v; want %v", f, got, want)
+				want := Judgement{Effect: oracle(v.policies, f)}
+				for _, id := range slices.Backward(slices.Sorted(maps.Keys(v.policies))) {
+					if want.Effect != Silent && oracle(cedar.PolicyMap{id: v.policies[id]}, f) == want.Effect {
+						want.Rule = string(id)
+					}
 				}
-				if named := v.policies[cedar.PolicyID(got.Rule)]; want != Silent && (named == nil || oracle(cedar.PolicyMap{"": named}, f) != want) {
-					t.Fatalf("%+v: rule %q is named, and did not decide", f, got.Rule)
+				if got := v.set.Judge(f, ample); got != want {
+					t.Fatalf("%+v: got %v; want %v", f, got, want)
 				}
 			}
 		}
 	})
+	if mostSegments == 0 {
+		t.Error("no set had a segment")
+	}
 }
 
 func TestEveryRuleOfALargeSetIsFoundUntilItIsDeleted(t *testing.T) {
-	const n = 2000
-	var all Set
-	for i, e := 0, all.Edit(); i < n; i++ {
-		e.Put(Compile(fmt.Sprint(i), fmt.Sprintf(`permit (principal, action, resource) when { resource.path like "/%d/*" };`, i)))
+	const n = 5000
+	put := func(e *Editor, i int) {
+		e.Put(Compile(fmt.Sprint(i), when(fmt.Sprintf(`resource.path like "/%d/*"`, i))))
 	}
-	even := all
-	for i, e := 1, even.Edit(); i < n; i += 2 {
-		e.Delete(fmt.Sprint(i))
+	all := new(Set)
+	for i := range n {
+		all = edited(*all, func(e *Editor) { put(e, i) })
+	}
+	if len(all.Older) < 2 || len(all.Older) > 3 {
+		t.Errorf("the set has %d segments", len(all.Older))
+	}
+	third := all
+	for _, i := range rand.Perm(n) {
+		third = edited(*third, func(e *Editor) {
+			if i%3 == 0 {
+				put(e, i)
+			} else {
+				e.Delete(fmt.Sprint(i))
+			}
+		})
 	}
 	for i := range n {
-		f := &Facts{Path: fmt.Sprintf("/%d/x", i)}
-		if all.Judge(f, ample).Rule != fmt.Sprint(i) || (even.Judge(f, ample).Effect == Permit) != (i%2 == 0) {
-			t.Fatalf("%s: %v before the deletions, %v after", f.Path, all.Judge(f, ample), even.Judge(f, ample))
+		f := call(fmt.Sprintf("/%d/x", i), "::1")
+		if all.Judge(f, ample).Rule != fmt.Sprint(i) || (third.Judge(f, ample).Effect == Forbid) != (i%3 == 0) {
+			t.Fatalf("%s: %v before the deletions, %v after", f.Path, all.Judge(f, ample), third.Judge(f, ample))
 		}
 	}
 }
 
-func TestRulesThatShareAPathSpreadOutByAddress(t *testing.T) {
-	var s Set
-	for i, e := 0, s.Edit(); i < 1000; i++ {
-		e.Put(Compile(fmt.Sprint(i), when(fmt.Sprintf(`resource.path like "/v1/*" && context.ip.isInRange(ip("10.%d.%d.0/24"))`, i/256, i%256))))
-	}
-	if n := len(s.index.byGuard.find(newGuard(byFolder, 0, "/v1/").hash)); n > 1 {
-		t.Errorf("every call under /v1/ runs %d rules", n)
+func TestACallRunsFewOfManyRules(t *testing.T) {
+	long := "/" + strings.Repeat("organization", 8)
+	for _, condition := range []string{
+		`resource.path like "/v1/*" && context.ip.isInRange(ip("10.%[2]d.%[3]d.0/24"))`,
+		`context.ip.isInRange(ip("10.0.0.0/8")) && resource.path like "/v1/%[1]d/*"`,
+		`resource.path like "/v1/*/%[1]d/*"`,
+		`resource.path like "/v1/item-%[1]d*"`,
+		`resource.path like "*.%[1]d"`,
+		`resource.path like "/v1` + long + `/%[1]d/*"`,
+		`["/a/%[1]d", "/b/%[1]d"].contains(resource.path)`,
+		`resource.path like "/v1/%[1]d/*" && resource.depth * 2 > 100`,
+	} {
+		s := numberedSet(2000, func(i int) string { return fmt.Sprintf(condition, i, i/256, i%256) })
+		if j := s.Judge(call("/v1"+long+"/7/x", "10.0.7.1"), 200); j.Effect == Unjudged {
+			t.Errorf("a call takes over 200 steps among rules such as %s", condition)
+		}
 	}
 }
 
@@ -153,10 +220,11 @@ func TestABudgetNeverChangesAnAnswer(t *testing.T) {
 	unjudged := 0
 	rapid.Check(t, func(t *rapid.T) {
 		g := &generator{T: t}
-		var s Set
-		for i, e := 0, s.Edit(); i < 8; i++ {
-			e.Put(Compile(fmt.Sprint(i), g.rule()))
-		}
+		s := edited(Set{}, func(e *Editor) {
+			for i := range 8 {
+				e.Put(Compile(fmt.Sprint(i), g.rule()))
+			}
+		})
 		f := g.facts()
 		for budget, want := 0, s.Judge(f, ample).Effect; budget < 1<<16; budget += 1 + budget/8 {
 			if got := s.Judge(f, budget).Effect; got == Unjudged {
@@ -171,48 +239,19 @@ func TestABudgetNeverChangesAnAnswer(t *testing.T) {
 	}
 }
 
-func TestARuleJoinsOneLargeCrowdAtMost(t *testing.T) {
-	var s Set
-	const n = 2 * maxCrowd
-	for i, e := 0, s.Edit(); i < n; i++ {
-		e.Put(Compile(fmt.Sprint(i), when(fmt.Sprintf(`["/a", "/b"].contains(resource.path) && resource.depth == %d`, i))))
-	}
-	if crowd := len(s.index.byGuard.find(newGuard(byPath, 0, "/a").hash)); crowd > maxCrowd+1 {
-		t.Errorf("%d rules are filed under each of two paths", crowd)
-	}
-	if j := s.Judge(&Facts{Path: "/b", Depth: n - 1}, ample); j.Effect != Forbid {
-		t.Errorf("the last rule is lost: %+v", j)
-	}
-}
-
-func TestNoCrowdIsSlowToJoin(t *testing.T) {
-	var s Set
-	e := s.Edit()
-	const n = 4 * maxCrowd
-	for i := range n {
-		e.Put(Compile(fmt.Sprint(i), when(fmt.Sprintf(`resource.path == "/a" && resource.depth == %d`, i))))
-	}
-	var paths []string
-	for i := range 1000 {
-		paths = append(paths, fmt.Sprintf(`"/%d"`, i))
-	}
-	for i := range 100 {
-		e.Put(Compile(fmt.Sprint("set", i), when("["+strings.Join(paths, ",")+"].contains(resource.path)")))
-	}
-	for _, page := range s.index.byGuard.list {
-		if len(page.entries) > 2*maxCrowd {
-			t.Fatalf("a page has %d entries", len(page.entries))
-		}
-	}
-	if crowd := len(s.index.byGuard.find(newGuard(byPath, 0, "/7").hash)); crowd > maxCompany/len(paths)+1 {
-		t.Errorf("%d rules are filed under each of a thousand paths", crowd)
-	}
-	for i := n - 100; i < n; i++ {
-		call := &Facts{Path: "/a", Depth: int64(i)}
-		if j := s.Judge(call, ample); j.Rule != fmt.Sprint(i) {
+func TestRulesThatShareTheirGuardsAreAllFound(t *testing.T) {
+	const n = 20_000
+	s := numberedSet(n, func(i int) string {
+		return fmt.Sprintf(`["/a", "/b"].contains(resource.path) && context has amount && context.amount == %d`, i)
+	})
+	for i := int64(0); i < n; i += 997 {
+		f := call("/b", "::1")
+		f.HasAmount, f.Amount = true, i
+		if j := s.Judge(f, ample); j.Rule != fmt.Sprint(i) {
 			t.Fatalf("rule %d is lost: %+v", i, j)
 		}
-		if e.Delete(fmt.Sprint(i)); s.Judge(call, ample).Effect != Silent {
+		s = edited(*s, func(e *Editor) { e.Delete(fmt.Sprint(i)) })
+		if s.Judge(f, ample).Effect != Silent {
 			t.Fatalf("rule %d outlives its deletion", i)
 		}
 	}
@@ -308,19 +347,22 @@ func numbered(format string, n int) string {
 func TestASavedRuleThatIsNoLongerValidFailsWhereItsFaultIs(t *testing.T) {
 	const old = ` (principal, action, resource) when { resource.path like "/a*" && (context.session || {a: 1}.a == 2) };`
 	for _, c := range []struct {
-		text string
-		call Facts
-		want Effect
+		text    string
+		path    string
+		session bool
+		want    Effect
 	}{
-		{"forbid" + old, Facts{Path: "/a"}, Forbid},
-		{"forbid" + old, Facts{Path: "/b"}, Silent},
-		{"permit" + old, Facts{Path: "/a"}, Silent},
-		{"permit" + old, Facts{Path: "/a", Session: true}, Permit},
-		{"forbid (principal, action, resource) unless { [[1]].isEmpty() } when { resource.path == \"/a\" };", Facts{Path: "/b"}, Forbid},
-		{"not Cedar at all", Facts{Path: "/"}, Forbid},
+		{"forbid" + old, "/a", false, Forbid},
+		{"forbid" + old, "/b", false, Silent},
+		{"permit" + old, "/a", false, Silent},
+		{"permit" + old, "/a", true, Permit},
+		{"forbid (principal, action, resource) unless { [[1]].isEmpty() } when { resource.path == \"/a\" };", "/b", false, Forbid},
+		{"not Cedar at all", "/", false, Forbid},
 	} {
-		if got := indexed(Compile("r", c.text)).Judge(&c.call, ample).Effect; got != c.want {
-			t.Errorf("%s\n%+v: got %d; want %d", c.text, c.call, got, c.want)
+		f := call(c.path, "::1")
+		f.Session = c.session
+		if got := setOf(Compile("r", c.text)).Judge(f, ample).Effect; got != c.want {
+			t.Errorf("%s\n%+v: got %d; want %d", c.text, f, got, c.want)
 		}
 	}
 }
@@ -347,7 +389,7 @@ func TestAForbidThatHeadSlipsPastIsWarnedOf(t *testing.T) {
 func TestCompilingTakesNoMoreThanItsCost(t *testing.T) {
 	for name, condition := range hostile {
 		text := when(condition)
-		if objects := testing.AllocsPerRun(1, func() { indexed(Compile("r", text)) }); objects > float64(Cost(text)/(25*time.Nanosecond)) {
+		if objects := testing.AllocsPerRun(1, func() { setOf(Compile("r", text)) }); objects > float64(Cost(text)/(25*time.Nanosecond)) {
 			t.Errorf("%s: %v allocations for a cost of %v", name, objects, Cost(text))
 		}
 	}
@@ -375,7 +417,7 @@ func FuzzRule(f *testing.F) {
 		if _, placed := errors.AsType[*Error](err); err != nil && !placed {
 			t.Fatalf("no position in %v", err)
 		}
-		set := indexed(Compile("r", text))
+		set := setOf(Compile("r", text))
 		for _, f := range calls {
 			if got := set.Judge(f, ample).Effect; err == nil && got != oracle(cedar.PolicyMap{"r": parseWithCedar(t, text)}, f) {
 				t.Fatalf("%+v: got %d, and cedar-go differs", f, got)

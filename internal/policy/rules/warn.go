@@ -31,9 +31,7 @@ func (e *expr) outcomes() (can getAndHead) {
 	case e.op != opMethod:
 		can[isFalse][isFalse], can[isTrue][isTrue] = true, true
 	default:
-		can[isTrue][isFalse] = Method(e.arg[0]) == methodGet
-		can[isFalse][isTrue] = Method(e.arg[0]) == methodHead
-		can[isFalse][isFalse] = can == getAndHead{}
+		can[e.methods()>>methodGet&1][e.methods()>>methodHead&1] = true
 	}
 	return can
 }

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A shard is one mapping, probed linearly. It is never more than 80% full.
+// A shard is one mapping, probed linearly. It is never more than 86% full.
 type shard[R Row] struct {
 	slots  []slot[R]
 	memory []byte // the same, as it was mapped

@@ -17,7 +17,9 @@
 package table
 
 import (
-	"hash/maphash"
+	"encoding/binary"
+	"math/bits"
+	"math/rand/v2"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -37,7 +39,7 @@ const shardCount = 64
 
 // A Table is a map from ID to R. Only Get and Prefetch may be called beside the writer.
 type Table[R Row] struct {
-	seed   maphash.Seed // ids may be chosen to collide
+	seed   [3]uint64 // ids may be chosen to collide
 	shards [shardCount]atomic.Pointer[shard[R]]
 
 	_     [64]byte // keeps the writer's fields off the readers' cache lines
@@ -48,7 +50,7 @@ type Table[R Row] struct {
 
 // New returns a table with room for about n rows. It may forget any row for which dead is true.
 func New[R Row](n int, dead func(R) bool) *Table[R] {
-	t := &Table[R]{seed: maphash.MakeSeed(), dead: dead}
+	t := &Table[R]{seed: [3]uint64{rand.Uint64(), rand.Uint64(), rand.Uint64() | 1}, dead: dead}
 	if n > 0 {
 		for i := range t.shards {
 			t.shards[i].Store(newShard[R](capacity(i, n/shardCount)))
@@ -67,15 +69,19 @@ func (t *Table[R]) populate() {
 	}
 }
 
-// A shard is full at 80%, and is rebuilt to between 55% and 72%. Each gets a
+// A shard is full at 86%, and is rebuilt to between 64% and 78%. Each gets a
 // different figure: they fill at one rate, and would otherwise all grow at once.
-func full(used, slots int) bool { return used*5 >= slots*4 }
+func full(used, slots int) bool { return used*100 >= slots*86 }
 
 func capacity(shard, rows int) int {
-	return int(float64(rows)/(0.55+0.17*float64(shard)/shardCount)) + 64
+	return int(float64(rows)/(0.64+0.14*float64(shard)/shardCount)) + 64
 }
 
-func (t *Table[R]) hash(id ID) uint64 { return maphash.Comparable(t.seed, id) }
+func (t *Table[R]) hash(id ID) uint64 {
+	high, low := bits.Mul64(binary.LittleEndian.Uint64(id[:])^t.seed[0], binary.LittleEndian.Uint64(id[8:])^t.seed[1])
+	high, low = bits.Mul64(high^low, t.seed[2])
+	return high ^ low
+}
 
 // Get returns the row of an id, or the zero row. A row of several words that is
 // being overwritten at that moment may come back mixed.

@@ -11,8 +11,10 @@ import (
 	"bytes"
 	"encoding/hex"
 	"errors"
+	"math/bits"
 	"unicode"
 	"unicode/utf8"
+	"unsafe"
 )
 
 // Bounds on a URI. Rules are looked up once for each segment, so depth is a cost.
@@ -35,10 +37,15 @@ var (
 
 // What a byte of a path is, as bits that can be gathered in one pass.
 const (
-	badRaw     = 1 << iota // refused where it stands for itself
-	badEncoded             // refused where it is percent-encoded
+	slash = 1 << iota
+	dot
+	badRaw     // refused where it stands for itself
+	badEncoded // refused where it is percent-encoded
 	escape
 	nonASCII
+	ending // of the path
+
+	unusual = badRaw | escape | nonASCII | ending
 )
 
 var class = func() (c [256]uint8) {
@@ -46,8 +53,12 @@ var class = func() (c [256]uint8) {
 		switch {
 		case b < ' ', b == 0x7f, b == '\\', b == ';':
 			c[b] = badRaw | badEncoded
-		case b == '/', b == '?', b == '#':
-			c[b] = badEncoded
+		case b == '/':
+			c[b] = badEncoded | slash
+		case b == '.':
+			c[b] = dot
+		case b == '?', b == '#':
+			c[b] = badEncoded | ending
 		case b == '%':
 			c[b] = badEncoded | escape
 		case b == ' ':
@@ -59,42 +70,76 @@ var class = func() (c [256]uint8) {
 	return c
 }()
 
-// Normalize returns the URI's path, decoded, and the number of its segments.
-// The path is a part of uri or, if it needed decoding, of *scratch, which is
-// overwritten and grown as needed.
-func Normalize(uri []byte, scratch *[]byte) (path []byte, depth int, err error) {
+// A Path is what rules see of a URI.
+type Path struct {
+	Text    string // a part of the URI or of the scratch space, and good only as long as they are
+	Depth   int    // its segments
+	Slashes uint64 // bit n is set if byte n is a slash
+}
+
+// Normalize returns the URI's path, decoded. If it needs decoding, *scratch is overwritten and grown as needed.
+func Normalize(uri []byte, scratch *[]byte) (Path, error) {
 	switch {
 	case len(uri) > MaxURI:
-		return nil, 0, errLong
+		return Path{}, errLong
 	case len(uri) == 0 || uri[0] != '/':
-		return nil, 0, errRelative
-	case bytes.IndexByte(uri, '#') >= 0:
-		return nil, 0, errFragment
+		return Path{}, errRelative
 	}
-	path = uri
-	if query := bytes.IndexByte(uri, '?'); query >= 0 {
-		path = uri[:query]
+	if p, ok := plain(uri); ok {
+		return p, nil
 	}
+	return careful(uri, scratch)
+}
+
+// plain reads, in one pass, a URI whose path is short and has nothing to decode or to refuse.
+func plain(uri []byte) (p Path, ok bool) {
+	var slashes, dots uint64
+	n := 0
+	for ; n < len(uri) && n < 64; n++ {
+		c := class[uri[n]]
+		if c&unusual != 0 {
+			break
+		}
+		slashes |= uint64(c&slash) << (n & 63)
+		dots |= uint64(c&dot/dot) << (n & 63)
+	}
+	if n < len(uri) && (uri[n] != '?' || bytes.IndexByte(uri[n:], '#') >= 0) || slashes<<1&(slashes|dots) != 0 {
+		return p, false
+	}
+	lastByte := uint64(1) << (n - 1) // a slash there begins no segment
+	return Path{unsafe.String(&uri[0], n), bits.OnesCount64(slashes &^ lastByte), slashes}, true
+}
+
+// careful reads any URI that begins with a slash.
+func careful(uri []byte, scratch *[]byte) (p Path, err error) {
+	if bytes.IndexByte(uri, '#') >= 0 {
+		return p, errFragment
+	}
+	path, _, _ := bytes.Cut(uri, []byte("?"))
 	var seen uint8
 	for _, b := range path {
 		seen |= class[b]
 	}
 	if seen&badRaw != 0 {
-		return nil, 0, errRaw
+		return p, errRaw
 	}
 	if seen&escape != 0 {
 		if *scratch, err = decode((*scratch)[:0], path); err != nil {
-			return nil, 0, err
+			return p, err
 		}
 		path = *scratch
 	}
 	if seen&(escape|nonASCII) != 0 && (!utf8.Valid(path) || bytes.ContainsFunc(path, unicode.IsControl)) {
-		return nil, 0, errText
+		return p, errText
 	}
-	if depth, err = segments(path); err != nil {
-		return nil, 0, err
+	if p.Depth, err = segments(path); err != nil {
+		return Path{}, err
 	}
-	return path, depth, nil
+	for n, b := range path[:min(len(path), 64)] {
+		p.Slashes |= uint64(class[b]&slash) << n
+	}
+	p.Text = unsafe.String(&path[0], len(path))
+	return p, nil
 }
 
 func decode(dst, path []byte) ([]byte, error) {

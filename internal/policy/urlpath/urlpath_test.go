@@ -35,13 +35,13 @@ var refused = []string{
 
 func TestNormalize(t *testing.T) {
 	for _, c := range accepted {
-		if got, depth, err := Normalize([]byte(c.uri), new([]byte)); err != nil || string(got) != c.path || depth != c.depth {
-			t.Errorf("Normalize(%q) = %q, %d, %v; want %q, %d", c.uri, got, depth, err, c.path, c.depth)
+		if got, err := Normalize([]byte(c.uri), new([]byte)); err != nil || got.Text != c.path || got.Depth != c.depth {
+			t.Errorf("Normalize(%q) = %q, %d, %v; want %q, %d", c.uri, got.Text, got.Depth, err, c.path, c.depth)
 		}
 	}
 	for _, uri := range refused {
-		if got, _, err := Normalize([]byte(uri), new([]byte)); err == nil {
-			t.Errorf("Normalize(%q) = %q; want it refused", uri, got)
+		if got, err := Normalize([]byte(uri), new([]byte)); err == nil {
+			t.Errorf("Normalize(%q) = %q; want it refused", uri, got.Text)
 		}
 	}
 }
@@ -57,14 +57,17 @@ func FuzzNormalize(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, uri string) {
 		raw := []byte(uri)
-		normal, depth, err := Normalize(raw, new([]byte))
+		normal, err := Normalize(raw, new([]byte))
 		if string(raw) != uri {
 			t.Fatal("the URI was overwritten")
 		}
 		if err != nil {
 			return
 		}
-		got := string(normal)
+		if slow, err := careful(raw, new([]byte)); err != nil || slow != normal {
+			t.Fatalf("%q is %+v, and read with care %+v, %v", uri, normal, slow, err)
+		}
+		got, depth := normal.Text, normal.Depth
 		beforeQuery, _, _ := strings.Cut(uri, "?")
 		if u, err := url.ParseRequestURI(beforeQuery); err != nil || u.Path != got {
 			t.Fatalf("%q became %q, and net/url says %v, %v", uri, got, u, err)

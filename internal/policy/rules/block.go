@@ -1,0 +1,142 @@
+package rules
+
+import (
+	"encoding/binary"
+	"unsafe"
+
+	"github.com/tollgate/tollgate/internal/prefetch"
+)
+
+// A Block is some rules with their indexes, as one string that never changes:
+//
+//	the shapes of its guards(36) guard entries(4) where its records end(4) rules(4)
+//	an index by guard, the records, an index by id
+//
+// It holds no pointer and no address, so the collector never looks into it, and it can be copied
+// into a larger record. Most calls read only its first line or two. The empty string has no rules.
+type Block string
+
+const (
+	entriesAt   = shapesSize
+	endAt       = entriesAt + 4
+	rulesAt     = endAt + 4
+	blockHeader = rulesAt + 4
+)
+
+// A record is a rule as a block holds it: its size(4) guards(2) program, and then each guard(8).
+type record string
+
+const recordHeader = 6
+
+func newRecord(p program, guards []guard) record {
+	size := recordHeader + len(p) + 8*len(guards)
+	b := binary.LittleEndian.AppendUint32(make([]byte, 0, size), uint32(size))
+	b = append(binary.LittleEndian.AppendUint16(b, uint16(len(guards))), p...)
+	for _, g := range guards {
+		b = binary.LittleEndian.AppendUint64(b, uint64(g))
+	}
+	return record(b)
+}
+
+func (r record) program() program { return program(r[recordHeader:]) }
+
+func (r record) guardCount() int { return read16(string(r[4:])) }
+
+func (r record) guards(yield func(guard) bool) {
+	rest := string(r[len(r)-8*r.guardCount():])
+	for rest != "" && yield(guard(read64(rest))) {
+		rest = rest[8:]
+	}
+}
+
+func newBlock(records []record) Block {
+	if len(records) == 0 {
+		return ""
+	}
+	var used shapes
+	guards := 0
+	for _, r := range records {
+		guards += r.guardCount()
+	}
+	byGuard, byID := make([]entry, 0, guards), make([]entry, 0, len(records))
+	start := blockHeader + indexSize(guards)
+	end := start
+	for _, r := range records {
+		for g := range r.guards {
+			used.add(g)
+			byGuard = append(byGuard, entry{g, uint32(end)})
+		}
+		byID = append(byID, entry{idGuard(r.program().id()), uint32(end)})
+		end += len(r)
+	}
+	b := used.append(make([]byte, 0, end+indexSize(len(byID))))
+	for _, n := range [...]int{len(byGuard), end, len(records)} {
+		b = binary.LittleEndian.AppendUint32(b, uint32(n))
+	}
+	b = b[:start]
+	writeIndex(b[blockHeader:], byGuard)
+	for _, r := range records {
+		b = append(b, r...)
+	}
+	writeIndex(b[len(b):cap(b)], byID)
+	return Block(unsafe.String(&b[0], cap(b)))
+}
+
+func (b Block) number(at int) int { return int(read32(string(b[at:]))) }
+
+func (b Block) byGuard() index {
+	return index{string(b[blockHeader:]), bucketsFor(b.number(entriesAt))}
+}
+
+func (b Block) byID() index { return index{string(b[b.number(endAt):]), bucketsFor(b.number(rulesAt))} }
+
+// span returns where the records begin and end.
+func (b Block) span() (start, end uint32) {
+	if b == "" {
+		return 0, 0
+	}
+	return uint32(blockHeader + indexSize(b.number(entriesAt))), uint32(b.number(endAt))
+}
+
+func (b Block) recordAt(offset uint32) record {
+	return record(b[offset:][:b.number(int(offset))])
+}
+
+// A Segment is a block that is too large to rebuild for every edit, less the rules that have been deleted from it.
+type Segment struct {
+	block   Block
+	deleted []byte // a bit for each record, by its offset; nil if none is set
+	living  int    // bytes of records
+}
+
+// leastRecord is a size that no record is under, so each has its own bit.
+const leastRecord = recordHeader + headerSize
+
+func (s *Segment) isDeleted(offset uint32) bool {
+	bit := offset / leastRecord
+	return s.deleted != nil && s.deleted[bit/8]>>(bit%8)&1 != 0
+}
+
+// all yields the records that have not been deleted.
+func (s *Segment) all(yield func(record) bool) {
+	for offset, end := s.block.span(); offset < end; {
+		r := s.block.recordAt(offset)
+		if !s.isDeleted(offset) && !yield(r) {
+			return
+		}
+		offset += uint32(len(r))
+	}
+}
+
+func (s *Segment) find(id string) (offset uint32, ok bool) {
+	byID := s.block.byID()
+	for offset := range byID.offsets(idGuard(id)) {
+		if !s.isDeleted(offset) && s.block.recordAt(offset).program().id() == id {
+			return offset, true
+		}
+	}
+	return 0, false
+}
+
+// Prefetch starts to fetch the segment's header.
+func (s *Segment) Prefetch() { prefetch.String(string(s.block)) }
