@@ -60,57 +60,62 @@ func AppendAnswer(msg []byte, a *Answer) []byte {
 
 // NextAnswer reads the first answer of a message into a, reusing a.Windows, and returns the rest.
 func NextAnswer(msg []byte, a *Answer) (rest []byte, err error) {
-	f, rest, err := nextRecord(msg)
+	b, rest, err := nextRecord(msg)
 	*a = Answer{Windows: a.Windows[:0]}
-	for err == nil && f.next() {
-		switch f.tag {
+	for at := 0; at < len(b) && err == nil; {
+		var tag, value uint64
+		switch tag, value, at = nextField(b, at); tag {
+		case broken:
+			err = ErrMalformed
 		case 1<<3 | varint:
-			a.ID = f.uint
+			a.ID = value
 		case 2<<3 | varint:
-			a.Reason = Reason(f.uint)
+			a.Reason = Reason(value)
 		case 3<<3 | varint:
-			a.Version = f.uint
+			a.Version = value
 		case 4<<3 | delimited:
-			a.Tenant = f.bytes()
+			a.Tenant = bytesOf(b, value, at)
 		case 5<<3 | delimited:
-			a.SessionID = f.bytes()
+			a.SessionID = bytesOf(b, value, at)
 		case 6<<3 | varint:
-			a.RetryAfter = uint32(f.uint)
+			a.RetryAfter = uint32(value)
 		case 7<<3 | delimited:
-			err = a.readWindow(f.bytes())
+			err = a.readWindow(bytesOf(b, value, at))
 		case 8<<3 | delimited:
-			a.SessionToken = f.bytes()
+			a.SessionToken = bytesOf(b, value, at)
 		case 9<<3 | varint:
-			a.SessionExpires = int64(f.uint)
+			a.SessionExpires = int64(value)
 		case 10<<3 | delimited:
-			a.Detail = f.bytes()
+			a.Detail = bytesOf(b, value, at)
 		}
 	}
 	if err != nil {
 		return nil, err
 	}
-	return rest, f.err()
+	return rest, nil
 }
 
 func (a *Answer) readWindow(b []byte) error {
 	var w Window
-	f := fields{buf: b}
-	for f.next() {
-		switch f.tag {
+	for at := 0; at < len(b); {
+		var tag, value uint64
+		switch tag, value, at = nextField(b, at); tag {
+		case broken:
+			return ErrMalformed
 		case 1<<3 | delimited:
-			w.Name = f.bytes()
+			w.Name = bytesOf(b, value, at)
 		case 2<<3 | varint:
-			w.Start = int64(f.uint)
+			w.Start = int64(value)
 		case 3<<3 | varint:
-			w.Seconds = uint32(f.uint)
+			w.Seconds = uint32(value)
 		case 4<<3 | varint:
-			w.Limit = f.uint
+			w.Limit = value
 		case 5<<3 | varint:
-			w.Remaining = f.uint
+			w.Remaining = value
 		}
 	}
 	a.Windows = append(a.Windows, w)
-	return f.err()
+	return nil
 }
 
 // Reason says why a call was decided as it was. The zero value is no answer, and allows nothing.

@@ -119,3 +119,20 @@ func TestAHugeCallIsNotRead(t *testing.T) {
 		}
 	}
 }
+
+// BenchmarkGate is a gate's part of the work on an ordinary call: reading it, and writing its answer.
+func BenchmarkGate(b *testing.B) {
+	ordinary := batch.Call{ID: 1 << 30, Key: call.Key, Method: call.Method, URI: []byte("/v1/charges/ch_1234567890?expand=customer"), IP: call.IP}
+	allow := batch.Answer{ID: 1 << 30, Reason: batch.Allowed, Version: 1 << 20, Tenant: []byte("tenant-123456"), Windows: answer.Windows}
+	in, out := batch.AppendCall(nil, &ordinary), []byte(nil)
+	b.Run("read", func(b *testing.B) {
+		for c := new(batch.Call); b.Loop(); {
+			batch.NextCall(in, c)
+		}
+	})
+	b.Run("write", func(b *testing.B) {
+		for b.Loop() {
+			out = batch.AppendAnswer(out[:0], &allow)
+		}
+	})
+}

@@ -89,45 +89,48 @@ func AppendCall(msg []byte, c *Call) []byte {
 // NextCall reads the first call of a message into c, reusing c.Attrs, and returns the rest.
 // An address that is neither 4 nor 16 bytes long is left invalid.
 func NextCall(msg []byte, c *Call) (rest []byte, err error) {
-	f, rest, err := nextRecord(msg)
-	if len(f.buf) > MaxCall {
+	b, rest, err := nextRecord(msg)
+	if len(b) > MaxCall {
 		return nil, ErrTooLarge
 	}
 	*c = Call{Attrs: c.Attrs[:0]}
-	for err == nil && f.next() {
-		switch f.tag {
+	for at := 0; at < len(b) && err == nil; {
+		var tag, value uint64
+		switch tag, value, at = nextField(b, at); tag {
+		case broken:
+			err = ErrMalformed
 		case 1<<3 | varint:
-			c.ID = f.uint
+			c.ID = value
 		case 2<<3 | delimited:
-			c.Key = f.bytes()
+			c.Key = bytesOf(b, value, at)
 		case 3<<3 | delimited:
-			c.Method = f.bytes()
+			c.Method = bytesOf(b, value, at)
 		case 4<<3 | delimited:
-			c.URI = f.bytes()
+			c.URI = bytesOf(b, value, at)
 		case 5<<3 | delimited:
-			c.IP, _ = netip.AddrFromSlice(f.bytes())
+			c.IP, _ = netip.AddrFromSlice(bytesOf(b, value, at))
 		case 6<<3 | delimited:
-			c.Session = f.bytes()
+			c.Session = bytesOf(b, value, at)
 		case 7<<3 | varint:
-			c.MinVersion = f.uint
+			c.MinVersion = value
 		case 8<<3 | varint:
-			if c.MaxWait = time.Duration(uint32(f.uint)) * time.Millisecond; c.MaxWait == 0 {
+			if c.MaxWait = time.Duration(uint32(value)) * time.Millisecond; c.MaxWait == 0 {
 				c.MaxWait = -1
 			}
 		case 9<<3 | varint:
-			c.Amount, c.HasAmount = int64(f.uint), true
+			c.Amount, c.HasAmount = int64(value), true
 		case 10<<3 | delimited:
-			err = c.readAttr(f.bytes())
+			err = c.readAttr(bytesOf(b, value, at))
 		case 11<<3 | varint:
-			c.Action = Action(f.uint)
+			c.Action = Action(value)
 		case 12<<3 | varint:
-			c.TTLSeconds = uint32(f.uint)
+			c.TTLSeconds = uint32(value)
 		}
 	}
 	if err != nil {
 		return nil, err
 	}
-	return rest, f.err()
+	return rest, nil
 }
 
 func (c *Call) readAttr(b []byte) error {
@@ -135,15 +138,17 @@ func (c *Call) readAttr(b []byte) error {
 		return ErrTooLarge
 	}
 	var a Attr
-	f := fields{buf: b}
-	for f.next() {
-		switch f.tag {
+	for at := 0; at < len(b); {
+		var tag, value uint64
+		switch tag, value, at = nextField(b, at); tag {
+		case broken:
+			return ErrMalformed
 		case 1<<3 | delimited:
-			a.Name = f.bytes()
+			a.Name = bytesOf(b, value, at)
 		case 2<<3 | delimited:
-			a.Value = f.bytes()
+			a.Value = bytesOf(b, value, at)
 		}
 	}
 	c.Attrs = append(c.Attrs, a)
-	return f.err()
+	return nil
 }

@@ -50,61 +50,67 @@ func end(b []byte, start int) []byte {
 	return slices.Replace(b, start-1, start, length[:binary.PutUvarint(length[:], uint64(n))]...)
 }
 
-// fields walks over the fields of one message. It keeps offsets, not slices, so that the walk
-// writes no pointers.
-type fields struct {
-	buf       []byte
-	pos       int
-	tag, uint uint64 // for a delimited field, uint is its length, and it ends at pos
-	broken    bool
-}
-
 // nextRecord splits the first record from a message, which may hold no other kind of field.
-func nextRecord(msg []byte) (record fields, rest []byte, err error) {
-	f := fields{buf: msg}
-	if !f.next() || f.tag != 1<<3|delimited {
-		return fields{}, nil, ErrMalformed
-	}
-	return fields{buf: f.bytes()}, msg[f.pos:], nil
-}
-
-func (f *fields) next() bool {
-	if f.pos >= len(f.buf) {
-		return false
-	}
-	// Nearly every field has a tag of one byte, and a value or a length of one more.
-	if b := f.buf[f.pos:]; len(b) >= 2 && b[0]|b[1] < 0x80 && b[0]&5 == 0 {
-		f.tag, f.uint = uint64(b[0]), uint64(b[1])
-		f.pos += 2
-	} else {
-		f.header()
-	}
-	if f.tag&7 == delimited {
-		f.broken = f.broken || f.uint > uint64(len(f.buf)-f.pos)
-		f.pos += int(f.uint)
-	}
-	return !f.broken
-}
-
-// header reads any tag and the varint after it, or skips a field of a type that is not used here.
-func (f *fields) header() {
-	num, typ, n := protowire.ConsumeTag(f.buf[f.pos:])
-	if n > 0 {
-		f.tag, f.pos = protowire.EncodeTag(num, typ), f.pos+n
-		if typ == protowire.VarintType || typ == protowire.BytesType {
-			f.uint, n = protowire.ConsumeVarint(f.buf[f.pos:])
-		} else {
-			n = protowire.ConsumeFieldValue(num, typ, f.buf[f.pos:])
+func nextRecord(msg []byte) (record, rest []byte, err error) {
+	if len(msg) > 0 {
+		if tag, size, end := nextField(msg, 0); tag == 1<<3|delimited {
+			return bytesOf(msg, size, end), msg[end:], nil
 		}
 	}
-	f.pos, f.broken = f.pos+max(n, 0), n < 0
+	return nil, nil, ErrMalformed
 }
 
-func (f *fields) bytes() []byte { return f.buf[f.pos-int(f.uint) : f.pos : f.pos] }
+// broken is the tag of what is not a field. No field has the number zero.
+const broken = 0
 
-func (f *fields) err() error {
-	if f.broken {
-		return ErrMalformed
+// nextField reads the field that starts at an offset within b, and returns where it ends. For a
+// delimited field, value is its length. It deals in offsets so that all it returns fits in registers.
+func nextField(b []byte, start int) (tag, value uint64, end int) {
+	tag = uint64(b[start])
+	if tag >= 0x80 || tag&5 != 0 || tag < 1<<3 {
+		return unusualField(b, start)
 	}
-	return nil
+	// The tag is one byte, and a varint follows it.
+	end = start + 1
+	for shift := uint(0); ; shift += 7 {
+		if end >= len(b) || shift > 56 {
+			return unusualField(b, start)
+		}
+		next := b[end]
+		end++
+		if value |= uint64(next&0x7f) << (shift & 63); next < 0x80 {
+			break
+		}
+	}
+	return bounded(b, tag, value, end)
 }
+
+// unusualField is nextField for any tag and the longest varints. It skips a type that is not used here.
+func unusualField(b []byte, start int) (tag, value uint64, end int) {
+	number, kind, tagSize := protowire.ConsumeTag(b[start:])
+	size := -1
+	switch {
+	case tagSize < 0:
+	case kind == protowire.VarintType || kind == protowire.BytesType:
+		value, size = protowire.ConsumeVarint(b[start+tagSize:])
+	default:
+		size = protowire.ConsumeFieldValue(number, kind, b[start+tagSize:])
+	}
+	if size < 0 {
+		return broken, 0, len(b)
+	}
+	return bounded(b, protowire.EncodeTag(number, kind), value, start+tagSize+size)
+}
+
+// bounded moves the end of a delimited field past its bytes, if b has them.
+func bounded(b []byte, tag, value uint64, end int) (_, _ uint64, _ int) {
+	switch {
+	case tag&7 != delimited:
+		return tag, value, end
+	case value > uint64(len(b)-end):
+		return broken, 0, len(b)
+	}
+	return tag, value, end + int(value)
+}
+
+func bytesOf(b []byte, size uint64, end int) []byte { return b[end-int(size) : end : end] }
