@@ -15,7 +15,7 @@ import (
 // Each proxy is given the two gates of one region and then a gate of another, since only a whole
 // region can be cut off. One of the three is always healthy, so no call may fail.
 func TestProxiesFailOver(t *testing.T) {
-	w := up(t, cluster.Options{Gates: 2})
+	w := up(t, cluster.Options{Gates: 2, Tune: withSockets(t)})
 	first, second, distant := w.region(proxiedRegion).Gates[0], w.region(proxiedRegion).Gates[1], w.gate("us-east")
 	proxies := w.startProxies(first, second, distant)
 	_, key := w.customer()

@@ -17,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tollgate/tollgate/internal/config"
 	"github.com/tollgate/tollgate/lab/cluster"
 	"github.com/tollgate/tollgate/lab/port"
 )
@@ -37,7 +38,7 @@ type echo struct {
 const proxiedRegion = "eu-west"
 
 func TestProxies(t *testing.T) {
-	w := up(t, cluster.Options{})
+	w := up(t, cluster.Options{Tune: withSockets(t)})
 	proxies := w.startProxies(w.gate(proxiedRegion))
 	throughEach := func(tests map[string]func(proxy)) {
 		all := map[string]func(world){}
@@ -85,21 +86,47 @@ func caddy(dir, config string) *exec.Cmd {
 	return cmd
 }
 
+// withSockets gives each gate an http_socket, in a folder whose path is short enough for one.
+func withSockets(t *testing.T) cluster.Tuning {
+	dir, err := os.MkdirTemp("", "sockets")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { os.RemoveAll(dir) })
+	return cluster.Tuning{Gate: func(g *config.Gate) { g.HTTPSocket = filepath.Join(dir, strings.ReplaceAll(g.Name, "/", ".")) }}
+}
+
+// startProxies starts each proxy twice: with all gates over TCP, and with the first through its socket.
 func (w world) startProxies(gates ...cluster.Gate) map[string]proxy {
-	return map[string]proxy{"nginx": w.startProxy("nginx/tollgate.conf", nginx, gates), "caddy": w.startProxy("caddy/Caddyfile", caddy, gates)}
+	var addresses []string
+	for _, g := range gates {
+		addresses = append(addresses, strings.TrimPrefix(g.HTTP, "http://"))
+	}
+	first, err := config.LoadGate(gates[0].Config)
+	w.must(err)
+	beside := func(prefix string) []string { return append([]string{prefix + first.HTTPSocket}, addresses[1:]...) }
+	return map[string]proxy{
+		"nginx":        w.startProxy("nginx/tollgate.conf", nginx, addresses),
+		"caddy":        w.startProxy("caddy/Caddyfile", caddy, addresses),
+		"nginx-socket": w.startProxy("nginx/tollgate.conf", nginx, beside("unix:")),
+		"caddy-socket": w.startProxy("caddy/Caddyfile", caddy, beside("unix/")),
+	}
 }
 
 // listing repeats each line that has the gate's address once for each gate, as the configs say to.
-func listing(config string, gates []cluster.Gate) string {
+func listing(config string, gates []string) string {
 	return regexp.MustCompile(`.*127\.0\.0\.1:7480.*\n`).ReplaceAllStringFunc(config, func(line string) (lines string) {
-		for _, g := range gates {
-			lines += strings.Replace(line, "127.0.0.1:7480", strings.TrimPrefix(g.HTTP, "http://"), 1)
+		for i, address := range gates {
+			if i == 0 && strings.HasPrefix(address, "unix:") {
+				address += " weight=100"
+			}
+			lines += strings.Replace(line, "127.0.0.1:7480", address, 1)
 		}
 		return lines
 	})
 }
 
-func (w world) startProxy(name string, server func(dir, config string) *exec.Cmd, gates []cluster.Gate) proxy {
+func (w world) startProxy(name string, server func(dir, config string) *exec.Cmd, gates []string) proxy {
 	api := httptest.NewServer(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
 		if r.URL.Path == "/private" {

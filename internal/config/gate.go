@@ -16,10 +16,11 @@ type Gate struct {
 	Keepers []Peer `yaml:"keepers"` // in order of preference: its own region's, then the nearest
 
 	// Listeners. All but the first are optional.
-	HTTP  string `yaml:"http"`           // checks, sessions, /readyz and /metrics
-	GRPC  string `yaml:"grpc,omitempty"` // the batch stream, and Envoy's ext_authz
-	Proxy *Proxy `yaml:"proxy,omitempty"`
-	Debug string `yaml:"debug,omitempty"` // pprof, on loopback only
+	HTTP       string `yaml:"http"`                  // checks, sessions, /readyz and /metrics
+	HTTPSocket string `yaml:"http_socket,omitempty"` // the same on a Unix socket, for a proxy on this machine
+	GRPC       string `yaml:"grpc,omitempty"`        // the batch stream, and Envoy's ext_authz
+	Proxy      *Proxy `yaml:"proxy,omitempty"`
+	Debug      string `yaml:"debug,omitempty"` // pprof, on loopback only
 
 	PublicTLS      *KeyPair      `yaml:"public_tls,omitempty"`      // for every listener but debug
 	Plaintext      bool          `yaml:"plaintext,omitempty"`       // listen beyond loopback without it
@@ -105,6 +106,9 @@ func (g *Gate) settleListeners(f *file) {
 		}
 	}
 	f.address("http", g.HTTP)
+	if g.HTTPSocket != "" && g.HTTPSocket[0] != '@' { // which begins a name in Linux's abstract namespace
+		f.path("http_socket", &g.HTTPSocket, "name a file")
+	}
 	optional("grpc", g.GRPC)
 	optional("debug", g.Debug)
 	if g.Proxy != nil {

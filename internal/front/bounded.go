@@ -3,8 +3,6 @@ package front
 import (
 	"net"
 	"sync/atomic"
-
-	"github.com/tollgate/tollgate/internal/socket"
 )
 
 // A bounded listener keeps only so many connections open. It closes any more at once, so that a
@@ -12,6 +10,7 @@ import (
 type bounded struct {
 	net.Listener
 	most int64
+	wrap func(net.Conn) net.Conn
 	open atomic.Int64
 }
 
@@ -23,7 +22,7 @@ func (l *bounded) Accept() (net.Conn, error) {
 		}
 		if l.open.Load() < l.most {
 			l.open.Add(1)
-			return &counted{Conn: socket.Quiet(c), by: l}, nil
+			return &counted{Conn: l.wrap(c), by: l}, nil
 		}
 		c.Close()
 	}

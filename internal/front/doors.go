@@ -20,10 +20,13 @@ import (
 	"github.com/tollgate/tollgate/internal/front/forward"
 	"github.com/tollgate/tollgate/internal/front/health"
 	"github.com/tollgate/tollgate/internal/front/http1"
+	"github.com/tollgate/tollgate/internal/front/pace"
 	"github.com/tollgate/tollgate/internal/front/proxy"
+	"github.com/tollgate/tollgate/internal/front/reflection"
 	"github.com/tollgate/tollgate/internal/front/request"
 	"github.com/tollgate/tollgate/internal/front/rpc"
 	"github.com/tollgate/tollgate/internal/front/stream"
+	"github.com/tollgate/tollgate/internal/socket"
 )
 
 // A door is a listener and the server behind it.
@@ -51,25 +54,29 @@ func (f *front) open() (doors []door, err error) {
 		}
 	}
 	trust := request.Trust{Facts: f.cfg.TrustFacts, Proxies: f.cfg.TrustedProxies}
-	add("http", f.cfg.HTTP, func() server {
-		s := http1.New(forward.New(f.gate, trust, f.metrics(), f.readiness), f.cfg.MaxConnections, speaking(secure, "http/1.1"))
+	checks := func(secure *tls.Config) server {
+		s := http1.New(forward.New(f.gate, trust, f.metrics(), f.readiness), f.cfg.MaxConnections, secure)
+		s.Pace = pace.Interval
 		return server{s.Serve, s.Shutdown}
-	})
+	}
+	add("http", f.cfg.HTTP, func() server { return checks(speaking(secure, "http/1.1")) })
+	add("http_socket", f.cfg.HTTPSocket, func() server { return checks(nil) })
 	add("grpc", f.cfg.GRPC, func() server {
-		s := rpc.New(map[string]rpc.Method{
+		methods := map[string]rpc.Method{
 			batch.Method:     stream.Method(f.gate, trust.Facts),
 			envoy.Name:       envoy.Method(f.gate, trust),
 			health.CheckName: f.readiness.Check(),
 			health.WatchName: f.readiness.Watch(),
-		})
-		return f.guard(server{s.Serve, s.Shutdown}, speaking(secure, "h2"))
+		}
+		s := rpc.New(reflection.With(methods))
+		return f.guard(server{s.Serve, s.Shutdown}, pace.Conn, speaking(secure, "h2"))
 	})
-	add("debug", f.cfg.Debug, func() server { return f.guard(overHTTP(f.debug()), nil) })
+	add("debug", f.cfg.Debug, func() server { return f.guard(overHTTP(f.debug()), socket.Quiet, nil) })
 	if p := f.cfg.Proxy; p != nil && err == nil {
 		var upstream *url.URL
 		upstream, err = url.Parse(p.Upstream)
 		add("proxy", p.Listen, func() server {
-			return f.guard(overHTTP(proxy.New(f.gate, trust.Proxies, upstream, f.log)), speaking(secure, "h2", "http/1.1"))
+			return f.guard(overHTTP(proxy.New(f.gate, trust.Proxies, upstream, f.log)), socket.Quiet, speaking(secure, "h2", "http/1.1"))
 		})
 	}
 	if err != nil {
@@ -101,9 +108,9 @@ func speaking(secure *tls.Config, protocols ...string) *tls.Config {
 }
 
 // guard bounds the connections of a server that cannot, and gives it TLS if there is any.
-func (f *front) guard(s server, secure *tls.Config) server {
+func (f *front) guard(s server, wrap func(net.Conn) net.Conn, secure *tls.Config) server {
 	return server{func(l net.Listener) error {
-		if l = (&bounded{Listener: l, most: int64(f.cfg.MaxConnections)}); secure != nil {
+		if l = (&bounded{Listener: l, most: int64(f.cfg.MaxConnections), wrap: wrap}); secure != nil {
 			l = tls.NewListener(l, secure)
 		}
 		return s.serve(l)
@@ -112,6 +119,13 @@ func (f *front) guard(s server, secure *tls.Config) server {
 
 // listen judges an address by what it bound, since a name may resolve to anything.
 func (f *front) listen(setting, address string) (net.Listener, error) {
+	if setting == "http_socket" {
+		l, err := listenUnix(address)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", setting, err)
+		}
+		return l, nil
+	}
 	l, err := net.Listen("tcp", address)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", setting, err)

@@ -194,3 +194,21 @@ func TestARunningGateFollowsARestore(t *testing.T) {
 		}
 	}
 }
+
+func TestASocketThatIsInUseOrIsNoSocketIsLeftAlone(t *testing.T) {
+	dir := t.TempDir()
+	t.Chdir(dir) // since the path of a socket must be short
+	l, err := net.Listen("unix", "taken")
+	if err != nil || os.WriteFile("file", nil, 0o600) != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	for _, path := range []string{"taken", "file"} {
+		s := newSite(t)
+		s.gate.HTTPSocket = path
+		err := front.Run(t.Context(), s.gate, slog.New(slog.DiscardHandler))
+		if _, gone := os.Stat(path); err == nil || !strings.Contains(err.Error(), "http_socket") || gone != nil {
+			t.Errorf("%s: got %v, and then %v", path, err, gone)
+		}
+	}
+}

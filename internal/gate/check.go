@@ -19,7 +19,7 @@ const (
 type Call struct {
 	policy.Call
 	MaxWait time.Duration // zero means DefaultWait; negative means no wait
-	Hurried bool          // its front has no room for it to wait, for a version or for costly rules
+	Places  *Places       // where it may wait, if its front has less room than the gate
 }
 
 func (c *Call) patience() time.Duration {
@@ -37,6 +37,7 @@ type Answer struct {
 	Windows    []batch.Window // for an allow, those charged; for a limit, those that refused
 
 	tally    *tally
+	place    place // held from Check to the end of Wait
 	bill     escrow.Bill
 	answered <-chan struct{} // set while the call waits for its keeper
 }
@@ -55,9 +56,9 @@ func (g *Gate) Check(c *Call, now clock.Instant, a *Answer) (done bool) {
 // settle charges a call that has been judged, and finishes it unless it must wait.
 func (g *Gate) settle(c *Call, a *Answer) (done bool) {
 	g.charge(a, true)
+	wouldWait := a.ahead() && c.patience() > 0 || a.costly() && g.costlyTurns.hasRoom(a.Tenant) || a.answered != nil
 	switch {
-	case (a.ahead() && c.patience() > 0 || a.costly() && g.costlyTurns.hasRoom(a.Tenant)) && !c.Hurried && g.waiters.enter(tokenPlaces),
-		a.answered != nil && g.waiters.enter(allPlaces):
+	case wouldWait && g.takePlace(c, a):
 		return false
 	case a.answered != nil:
 		g.charge(a, false)
@@ -69,7 +70,7 @@ func (g *Gate) settle(c *Call, a *Answer) (done bool) {
 // Wait finishes a check that Check could not. It blocks for LongestWait at most for a version,
 // for as long as costly rules take, and then for escrow.Patience at most for units.
 func (g *Gate) Wait(c *Call, a *Answer) {
-	defer g.waiters.leave()
+	defer g.leavePlace(a)
 	if a.ahead() {
 		g.waiters.await(a.Needs, c.patience())
 	}
@@ -81,6 +82,12 @@ func (g *Gate) Wait(c *Call, a *Answer) {
 		g.awaitKeeper(c, a)
 	}
 	g.finish(c, a)
+}
+
+// Forgo is in place of Wait, for a front that finds it has no room to keep the call. The answer is overloaded.
+func (g *Gate) Forgo(a *Answer) {
+	g.leavePlace(a)
+	g.Refuse(policy.Overloaded, nil, a)
 }
 
 // Decide is Check and, if need be, Wait, for a caller that may block.

@@ -3,6 +3,7 @@ package gate
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"log/slog"
 	"math"
 	"os"
@@ -229,7 +230,7 @@ func TestACallWaitsForItsVersionAndNoLonger(t *testing.T) {
 			b.prove(1, 11+version, 0)
 		}
 		all.Wait()
-		if len(b.waiters.queue) != 0 || b.waiters.places.Load() != 0 {
+		if len(b.waiters.queue) != 0 || b.waiting.Load() != 0 || b.places.free != gatePlaces || len(b.places.tenant) != 0 {
 			b.Error("a wait that is over still holds something")
 		}
 	})
@@ -239,15 +240,46 @@ func TestWaitersAreBounded(t *testing.T) {
 	inVirtualTime(t, func(b bench) {
 		var a Answer
 		waiting := 0
-		for range 2 * tokenPlaces {
+		for range gatePlaces {
 			if !b.Check(callWith(99, time.Second), b.Now(), &a) {
 				waiting++
 			}
 		}
-		if waiting != tokenPlaces || a.Reason != policy.VersionAhead {
+		if waiting != (gatePlaces-b.places.kept)/2 || a.Reason != policy.VersionAhead {
 			b.Errorf("%d wait, and the last got %q", waiting, a.Reason)
 		}
 		b.want(callWith(0, 0), batch.Allowed, 10)
+	})
+}
+
+func TestAFloodFillsOnlyItsOwnPlaces(t *testing.T) {
+	inVirtualTime(t, func(b bench) {
+		waits := func(key string) bool {
+			c := callWith(99, time.Second)
+			c.Key = []byte(key)
+			return !b.Check(c, b.Now(), new(Answer))
+		}
+		for n := 0; waits(fmt.Sprint("invented ", n)); n++ {
+		}
+		if !waits(testKey) {
+			b.Error("unknown keys have taken a tenant's places")
+		}
+		for waits(testKey) {
+		}
+		for tenant := range 100 {
+			for ok := true; ok; {
+				_, ok = b.places.take(fmt.Sprint("tenant ", tenant))
+			}
+			if _, ok := b.places.take(fmt.Sprint("modest ", tenant)); !ok {
+				b.Errorf("no place is left beside %d floods", tenant+3)
+			}
+		}
+		for tenant := range gatePlaces {
+			b.places.take(fmt.Sprint(tenant))
+		}
+		if b.places.free != 0 {
+			b.Errorf("with more tenants than places, %d are free", b.places.free)
+		}
 	})
 }
 

@@ -17,7 +17,7 @@ import (
 
 const (
 	costlyPatience = 250 * time.Millisecond // for a turn
-	costlyPlaces   = tokenPlaces / 8        // the most calls of one tenant that wait
+	costlyPlaces   = 1024                   // the most calls of one tenant that wait
 	costlyLines    = 256                    // tenants are hashed to these
 )
 

@@ -12,6 +12,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tollgate/tollgate/internal/clock"
@@ -29,6 +30,8 @@ type Gate struct {
 
 	mirror    *mirror
 	waiters   waiters
+	places    *Places
+	waiting   atomic.Int32 // calls that hold a place
 	keepers   *keepers
 	feeding   chan struct{} // held by the one lane that writes to the mirror
 	sessions  *sessionQueue
@@ -55,6 +58,7 @@ func New(cfg config.Gate, log *slog.Logger) (*Gate, error) {
 		log:       log,
 		clock:     clock.NewWary(cfg.ClockTolerance),
 		creds:     creds,
+		places:    NewPlaces(gatePlaces),
 		keepers:   newKeepers(pki.Region(cfg.Name), cfg.Keepers),
 		feeding:   make(chan struct{}, 1),
 		allowance: newAllowance(cfg.SessionsPerSecond, cfg.MaxSessions),

@@ -86,7 +86,7 @@ func (g *Gate) Collect(out chan<- prometheus.Metric) {
 	gauge(readyMetric, oneIf(g.Ready()))
 	gauge(leaseMetric, g.LeaseLeft().Seconds())
 	gauge(versionMetric, float64(g.mirror.version()))
-	gauge(waitingMetric, float64(g.waiters.places.Load()))
+	gauge(waitingMetric, float64(g.waiting.Load()))
 	gauge(savingMetric, float64(g.sessions.saving.Load()))
 	chosen, _ := g.keepers.choice()
 	for _, k := range g.keepers.all {

@@ -3,22 +3,12 @@ package gate
 import (
 	"container/heap"
 	"sync"
-	"sync/atomic"
 	"time"
-)
-
-// Only so many calls wait at once; any more are told to retry. Anyone can forge a token, so calls
-// that wait for one must leave places for those that wait for quota.
-const (
-	allPlaces   = 16384
-	tokenPlaces = allPlaces / 2
 )
 
 // waiters holds the calls that wait for a version. They are kept in order, and an update wakes
 // only those that it satisfies, so that forged tokens for the far future cost the feed nothing.
 type waiters struct {
-	places atomic.Int32
-
 	mu      sync.Mutex
 	reached uint64
 	queue   waiterHeap
@@ -29,17 +19,6 @@ type waiter struct {
 	index   int // in the heap, or -1
 	woken   chan struct{}
 }
-
-// enter takes a place, unless so many are taken already. leave gives it back.
-func (ws *waiters) enter(most int32) bool {
-	if ws.places.Add(1) > most {
-		ws.leave()
-		return false
-	}
-	return true
-}
-
-func (ws *waiters) leave() { ws.places.Add(-1) }
 
 // await returns once the version is reached, or patience has run out.
 func (ws *waiters) await(version uint64, patience time.Duration) {

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 
 	"github.com/tollgate/tollgate/client/batch"
 )
@@ -41,6 +42,9 @@ func Identifies(name string) bool { return name == Tenant || name == SessionID }
 // Reserved reports whether a caller's header must not reach an upstream: it could pass for one of
 // ours, or make the upstream serve another method or path than the one that was decided.
 func Reserved(name string) bool {
+	if name == "" || name[0] < utf8.RuneSelf && name[0]|0x20 != 't' && name[0]|0x20 != 'x' {
+		return false // most are, and folding may allocate
+	}
 	switch name = Fold(name); name {
 	case "x-http-method-override", "x-http-method", "x-method-override", "x-original-url", "x-rewrite-url":
 		return true

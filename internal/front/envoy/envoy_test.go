@@ -66,8 +66,9 @@ func FuzzCheck(f *testing.F) {
 	seed("", "", "", "tollgate-min-version", "\xff")
 	f.Fuzz(func(t *testing.T, msg []byte) {
 		var answer authv3.CheckResponse
-		response, err := s.check(msg)
-		if err != nil || proto.Unmarshal(response, &answer) != nil || answer.GetDeniedResponse() == nil || answer.Status.GetCode() == 0 {
+		x := new(exchange)
+		done := s.decide(x, msg)
+		if err := proto.Unmarshal(x.response.encode(&x.answer), &answer); !done || err != nil || answer.GetDeniedResponse() == nil || answer.Status.GetCode() == 0 {
 			t.Fatalf("got %v, %v", &answer, err)
 		}
 	})

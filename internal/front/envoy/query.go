@@ -68,6 +68,15 @@ func (q *query) each(msg []byte, to path, visit func([]byte)) {
 		return
 	}
 	for len(msg) > 0 {
+		// Nearly every field has a tag of one byte and a length of one more.
+		if len(msg) > 1 && msg[0]|msg[1] < 0x80 && protowire.Type(msg[0]&7) == protowire.BytesType && msg[0]>>3 != 0 && int(msg[1])+2 <= len(msg) {
+			end := int(msg[1]) + 2
+			if protowire.Number(msg[0]>>3) == to[0] {
+				q.each(msg[2:end], to[1:], visit)
+			}
+			msg = msg[end:]
+			continue
+		}
 		number, kind, n := protowire.ConsumeTag(msg)
 		size := -1
 		if n > 0 && kind != protowire.StartGroupType { // groups nest without bound, and Envoy has none

@@ -2,6 +2,7 @@ package health
 
 import (
 	"cmp"
+	"sync"
 	"time"
 
 	authv3 "github.com/envoyproxy/go-control-plane/envoy/service/auth/v3"
@@ -55,14 +56,15 @@ func encode(s healthv1.HealthCheckResponse_ServingStatus) []byte {
 
 // Check returns the method that answers once.
 func (r *Readiness) Check() rpc.Method {
-	return rpc.Unary(func(msg []byte) ([]byte, error) {
-		if known, err := knownService(msg); !known {
-			return nil, cmp.Or(err, errService)
+	return rpc.Unary(func(c *rpc.Call, msg []byte) {
+		if known, err := knownService(msg); known {
+			c.Answer(encode(r.status(true)))
+		} else {
+			c.End(cmp.Or(err, errService))
 		}
-		return encode(r.status(true)), nil
-	}, func() ([]byte, error) {
+	}, func() []byte {
 		// A full port still answers. If it did not, a flood would make a proxy drop every gate.
-		return encode(r.status(true)), nil
+		return encode(r.status(true))
 	})
 }
 
@@ -78,6 +80,10 @@ type watch struct {
 	call      *rpc.Call
 	known     bool
 	err       error // nil once a good request has come
+
+	mu    sync.Mutex // guards what follows
+	timer *time.Timer
+	sent  healthv1.HealthCheckResponse_ServingStatus
 }
 
 func (w *watch) Message(msg []byte, _ bool) { w.known, w.err = knownService(msg) }
@@ -87,22 +93,33 @@ func (w *watch) Finish(err error) {
 		w.call.End(err)
 		return
 	}
-	go w.run()
+	w.call.OnGone(w.stop)
+	w.mu.Lock()
+	w.timer = time.AfterFunc(watchEvery, w.look)
+	w.mu.Unlock()
+	w.look()
 }
 
-func (w *watch) run() {
+// look sends the status if it has changed. It runs from a timer, so a watch has no goroutine.
+func (w *watch) look() {
 	defer w.call.Flush()
-	sent := healthv1.HealthCheckResponse_UNKNOWN
-	for tick := time.Tick(watchEvery); ; <-tick {
-		err := w.call.Err() // before the status, so that a gate which is stopping says so first
-		if now := w.readiness.status(w.known); now != sent && w.call.HasRoom() {
-			sent = now
-			w.call.Send(encode(now))
-			w.call.Flush()
-		}
-		if err != nil {
-			w.call.End(err)
-			return
-		}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	err := w.call.Err() // before the status, so that a gate which is stopping says so first
+	if now := w.readiness.status(w.known); now != w.sent && w.call.HasRoom() {
+		w.sent = now
+		w.call.Send(encode(now))
 	}
+	if err != nil {
+		w.call.End(err)
+	} else {
+		w.timer.Reset(watchEvery)
+	}
+}
+
+func (w *watch) stop() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.timer.Stop()
+	w.call.End(nil)
 }

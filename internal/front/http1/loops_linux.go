@@ -12,16 +12,13 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tollgate/tollgate/internal/clock"
+	"github.com/tollgate/tollgate/internal/front/pace"
 )
 
 const (
 	round = 32 // the most connections that a loop takes at a time
 
-	// Once requests come so close together that a crowd meets in one sweep of the queue, the next
-	// sweep begins no sooner than pace after it. One waking then serves many, and their senders pay
-	// for none. Nor is help called for a sweep that takes less.
-	crowd = 2
-	pace  = 500 * time.Microsecond
+	alone = time.Millisecond // how long a sweep of the queue may take before help is called
 
 	// The runtime takes the core from a goroutine that has run for 10 ms and is in a system call,
 	// and then looks for the next such 50 times in a row, waking for each.
@@ -90,6 +87,7 @@ func (l *loops) requeue(fd int, id int32) { _ = l.watch(unix.EPOLL_CTL_MOD, fd, 
 
 func (l *loops) lead() {
 	var yielded, began time.Duration
+	pacer := pace.Pacer{Interval: l.Pace}
 	swept := 0 // connections, since the queue was last empty
 	for events, together := make([]unix.EpollEvent, round), make([]*Exchange, round); !l.done.Load(); {
 		var n int
@@ -103,15 +101,13 @@ func (l *loops) lead() {
 			began = now
 		}
 		swept += max(n, 0)
-		l.serve(events[:max(n, 0)], together, now-began >= pace)
+		l.serve(events[:max(n, 0)], together, now-began >= alone)
 		if now-yielded > yieldEvery {
 			yielded = now
 			runtime.Gosched()
 		}
 		if n < round {
-			if swept >= crowd {
-				clock.Nap(began + pace - l.now())
-			}
+			clock.Nap(pacer.Pause(began, l.now(), swept))
 			swept = 0
 		}
 	}

@@ -24,6 +24,9 @@ import (
 
 // A Server serves one listener.
 type Server struct {
+	// Pace, if set before Serve, is how far apart the sweeps of busy connections may be (package pace).
+	Pace time.Duration
+
 	handle Handler
 	most   int
 	tls    *tls.Config

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"net"
 	"sync/atomic"
+	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -26,12 +27,12 @@ func (s *socket) knock() (holds bool) { return s.knocks.Add(1) == 1 }
 // adopt takes a connection away from the runtime's poller, which would wake for its every request.
 // With one core it does not: the runtime would then look at its own sockets only every 10 ms.
 func (l *loops) adopt(peer net.Conn) bool {
-	tcp, ok := peer.(*net.TCPConn)
+	file, ok := peer.(syscall.Conn)
 	if !ok || cap(l.turns) == 1 {
 		return false
 	}
 	c := new(conn)
-	raw, err := tcp.SyscallConn()
+	raw, err := file.SyscallConn()
 	if err != nil || raw.Control(func(fd uintptr) { c.fd, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) }) != nil || err != nil {
 		return false
 	}

@@ -5,8 +5,6 @@ import (
 	"encoding/binary"
 	"runtime"
 	"time"
-
-	"google.golang.org/grpc/status"
 )
 
 // A Call is one request and its response. Its exported methods may be called from any goroutine,
@@ -14,14 +12,16 @@ import (
 type Call struct {
 	conn   *conn
 	id     uint32
-	method Method
+	method *Method // nil if there is none by its name
 	began  time.Time
 
 	// The reader's.
-	handler Handler   // nil once it has been told to finish
-	partial []byte    // the beginning of a message
-	begun   time.Time // when that came
-	stuck   time.Time // since when the peer has taken nothing
+	deadline time.Time // zero if there is none
+	onGone   func()
+	handler  Handler   // nil once it has been told to finish
+	partial  []byte    // the beginning of a message
+	begun    time.Time // when that came
+	stuck    time.Time // since when the peer has taken nothing
 
 	// Guarded by the sender's lock.
 	placed   bool
@@ -33,8 +33,8 @@ type Call struct {
 	moved    bool         // some have left, since overdue last looked
 	headed   bool
 	ended    bool
-	status   *status.Status
-	gone     bool // nothing more is written
+	err      error // that it ended with
+	gone     bool  // nothing more is written
 }
 
 const prefixSize = 5 // whether a message is compressed, and its length
@@ -123,8 +123,10 @@ func (c *Call) overdue(now time.Time) bool {
 		c.stuck, c.moved = now, false
 	}
 	sending := len(c.partial) > 0 && c.held < heldTooMuch
-	return !c.method.Stream && now.Sub(c.began) > patience || sending && now.Sub(c.begun) > patience || now.Sub(c.stuck) > patience
+	return !c.isStream() && now.Sub(c.began) > patience || sending && now.Sub(c.begun) > patience || now.Sub(c.stuck) > patience
 }
+
+func (c *Call) isStream() bool { return c.method != nil && c.method.Stream }
 
 // abandon gives up a call, if there is one.
 func (c *Call) abandon() {
@@ -132,8 +134,38 @@ func (c *Call) abandon() {
 		c.conn.mu.Lock()
 		c.conn.remove(c)
 		c.conn.mu.Unlock()
-		c.finish(errGone)
+		c.finishGone(errGone)
 	}
+}
+
+func (c *Call) finishGone(err error) {
+	if c.finish(err); c.onGone != nil {
+		c.onGone()
+		c.onGone = nil
+	}
+}
+
+// OnGone has the reader call f if the peer abandons the call, or its deadline passes. It is for a
+// handler that goes on sending after Finish, and only the handler's own methods may call it.
+func (c *Call) OnGone(f func()) { c.onGone = f }
+
+// watchDeadline tells the peer and the handler if the call's deadline has passed, or else makes sure
+// that the connection is tended then.
+func (c *Call) watchDeadline(now time.Time) (passed bool) {
+	if c.deadline.IsZero() {
+		return false
+	}
+	if now.Before(c.deadline) {
+		c.conn.wakeBy(c.deadline)
+		return false
+	}
+	c.conn.mu.Lock()
+	if !c.gone {
+		c.conn.conclude(c, errDeadline)
+	}
+	c.conn.mu.Unlock()
+	c.finishGone(errDeadline)
+	return true
 }
 
 // charge takes a frame from the peer's window, if it fits.
@@ -160,10 +192,19 @@ func (c *Call) refund() {
 func (c *Call) Hold(bytes int) error {
 	c.conn.mu.Lock()
 	defer c.conn.mu.Unlock()
-	if !c.placed {
+	switch {
+	case !c.placed && (bytes <= 0 || c.ended):
 		return nil
+	case !c.takePlace():
+		return errCrowded
 	}
 	return c.hold(bytes)
+}
+
+// takePlace reports whether the call now has a place among maxCalls.
+func (c *Call) takePlace() bool {
+	c.placed = c.placed || c.conn.places.TryAcquire(1)
+	return c.placed
 }
 
 func (c *Call) hold(bytes int) error {
@@ -182,21 +223,39 @@ func (c *Call) hold(bytes int) error {
 func (c *Call) Send(msg []byte) {
 	c.conn.mu.Lock()
 	defer c.conn.mu.Unlock()
-	if !c.gone && !c.ended {
-		var prefix [prefixSize]byte
-		binary.BigEndian.PutUint32(prefix[1:], uint32(len(msg)))
-		c.unsent.Write(prefix[:])
-		c.unsent.Write(msg)
-		c.conn.pump(c)
+	c.send(msg)
+}
+
+func (c *Call) send(msg []byte) {
+	if c.gone || c.ended {
+		return
 	}
+	var prefix [prefixSize]byte
+	binary.BigEndian.PutUint32(prefix[1:], uint32(len(msg)))
+	if c.fits(len(msg)) {
+		c.conn.writeData(c, prefix[:], msg)
+		return
+	}
+	c.unsent.Write(prefix[:])
+	c.unsent.Write(msg)
+	c.conn.pump(c)
+}
+
+// fits reports whether a message can leave at once, in one frame.
+func (c *Call) fits(size int) bool {
+	return c.unsent.Len() == 0 && int64(prefixSize+size) <= min(maxFrame, c.window, c.conn.window)
 }
 
 // End queues the call's status behind its messages. The error is nil, or one of package status.
 func (c *Call) End(err error) {
 	c.conn.mu.Lock()
 	defer c.conn.mu.Unlock()
+	c.end(err)
+}
+
+func (c *Call) end(err error) {
 	if !c.ended {
-		c.ended, c.status = true, status.Convert(err)
+		c.ended, c.err = true, err
 		c.conn.pump(c)
 		c.vacate()
 	}
@@ -212,7 +271,8 @@ func (c *Call) vacate() {
 	}
 }
 
-// Flush writes what has been queued on the connection, unless another goroutine is doing so.
+// Flush writes what has been queued on the connection, unless another goroutine is doing so, or the
+// reader is at work and soon will.
 func (c *Call) Flush() { c.conn.flush() }
 
 // FlushSoon first lets other goroutines add to what is queued.

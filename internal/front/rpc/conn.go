@@ -9,11 +9,10 @@ import (
 	"math"
 	"net"
 	"os"
-	"strings"
+	"runtime"
 	"time"
 
 	"golang.org/x/net/http2"
-	"golang.org/x/net/http2/hpack"
 )
 
 // How long a peer has.
@@ -24,6 +23,7 @@ const (
 	linger   = time.Second      // to hear that it should leave, and to read its last answers
 
 	tendEvery = time.Second
+	tendGap   = 5 * time.Millisecond // at least, however many calls have deadlines
 )
 
 const (
@@ -34,11 +34,13 @@ const (
 )
 
 // A conn is the reading side of a connection, and belongs to one goroutine. That one keeps the
-// time as well: every second its read is interrupted, and it tends to what is overdue.
+// time as well: every second, and at the earliest deadline of a call, its read is interrupted, and it tends to what is overdue.
 type conn struct {
 	*Server
 	*sender
 
+	headers  headers
+	hasTurn  bool
 	lastID   uint32
 	received int       // since the connection's window was last given back
 	greeted  bool      // with its settings
@@ -46,15 +48,18 @@ type conn struct {
 	heard    time.Time // when the last read returned
 	used     time.Time // when it last had a call
 	parted   time.Time // when it was asked to leave
+	tended   time.Time
+	alarm    time.Time // when it will next be tended
 
 	// toil is the time spent between reads, less a multiple of the time spent waiting in them.
 	toil time.Duration
 }
 
-// A reader is busy once it has had less than a fifth of its time to spare for half a millisecond.
+// A reader is busy once it has had less than a tenth of its time to spare for some time. Handing
+// work to others costs wake-ups and cold caches, so that time is longer than a paced read's work.
 const (
-	maxToil  = 500 * time.Microsecond
-	restRate = 4
+	maxToil  = 1500 * time.Microsecond
+	restRate = 9
 )
 
 func (c *conn) busy() bool { return c.toil+time.Since(c.heard) > maxToil }
@@ -78,6 +83,7 @@ func (s *Server) serve(peer net.Conn) {
 	for _, call := range c.open() {
 		call.abandon()
 	}
+	c.rest()
 	c.write(func(f *http2.Framer) { f.WriteGoAway(c.lastID, code, nil) })
 	c.flush()
 }
@@ -102,7 +108,7 @@ func (c *conn) read() error {
 		f.WriteWindowUpdate(0, connWindow-firstWindow)
 	})
 	frames := http2.NewFramer(nil, bufio.NewReaderSize(c, 32<<10))
-	frames.ReadMetaHeaders, frames.MaxHeaderListSize = hpack.NewDecoder(4096, nil), maxHeaders
+	c.headers.init(c.methods)
 	frames.SetMaxReadFrameSize(maxFrame)
 	frames.SetReuseFrames()
 	for err := c.tend(time.Now()); ; {
@@ -120,6 +126,8 @@ func (c *conn) read() error {
 
 // Read waits for more, once all that was owed for the last has been written.
 func (c *conn) Read(b []byte) (n int, err error) {
+	c.rest()
+	defer c.setReading(true)
 	for n == 0 && err == nil {
 		c.flush()
 		c.awaitRoom()
@@ -137,10 +145,46 @@ func (c *conn) Read(b []byte) (n int, err error) {
 	return n, err
 }
 
+// takeTurn comes before the reader opens calls. It lets all else that is ready run first, when turns
+// are scarce: Go runs a goroutine that a channel has woken ahead of those that the network has.
+func (c *conn) takeTurn() {
+	if c.hasTurn {
+		return
+	}
+	select {
+	case c.turns <- struct{}{}:
+	default:
+		c.turns <- struct{}{}
+		runtime.Gosched()
+	}
+	c.hasTurn = true
+}
+
+// rest comes before the reader waits for its peer in any way.
+func (c *conn) rest() {
+	c.setReading(false)
+	if c.hasTurn {
+		c.hasTurn = false
+		<-c.turns
+	}
+}
+
+// wakeBy has the connection tended at a time, or as soon after as it may be.
+func (c *conn) wakeBy(t time.Time) {
+	if soonest := c.tended.Add(tendGap); t.Before(soonest) {
+		t = soonest
+	}
+	if t.Before(c.alarm) {
+		c.alarm = t
+		c.peer.SetReadDeadline(t)
+	}
+}
+
 var errOverdue = errors.New("the peer has had its time")
 
 func (c *conn) tend(now time.Time) error {
-	c.peer.SetReadDeadline(now.Add(tendEvery))
+	c.tended, c.alarm = now, now.Add(tendEvery)
+	c.peer.SetReadDeadline(c.alarm)
 	c.peer.SetWriteDeadline(now.Add(patience))
 	c.trim()
 	stopping, calls := c.stopping.Err() != nil, c.open()
@@ -148,9 +192,10 @@ func (c *conn) tend(now time.Time) error {
 		call.trim()
 		if c.used = now; call.overdue(now) {
 			c.reset(call.id, http2.ErrCodeCancel)
-		} else if call.method.Stream && stopping {
+		} else if call.isStream() && stopping {
 			call.finish(errStopping)
 		}
+		call.watchDeadline(now)
 	}
 	switch quiet, unused := now.Sub(c.heard), now.Sub(c.used); {
 	case quiet > 2*silence, !c.greeted && unused > patience, !c.parted.IsZero() && min(unused, now.Sub(c.parted)) >= linger:
@@ -169,8 +214,12 @@ func (c *conn) take(frame http2.Frame) error {
 	switch f := frame.(type) {
 	case *http2.DataFrame:
 		return c.data(f)
-	case *http2.MetaHeadersFrame:
-		return c.begin(f)
+	case *http2.HeadersFrame:
+		c.takeTurn()
+		c.headers.start(f.StreamEnded())
+		return c.fragment(f)
+	case *http2.ContinuationFrame:
+		return c.fragment(f)
 	case *http2.WindowUpdateFrame:
 		return c.widen(f.StreamID, int64(f.Increment))
 	case *http2.RSTStreamFrame:
@@ -195,46 +244,53 @@ func (c *conn) reset(id uint32, code http2.ErrCode) {
 	c.write(func(f *http2.Framer) { f.WriteRSTStream(id, code) })
 }
 
+// A headerFrame carries a part of a call's headers. The framer sees to it that the parts come together.
+type headerFrame interface {
+	Header() http2.FrameHeader
+	HeaderBlockFragment() []byte
+	HeadersEnded() bool
+}
+
+func (c *conn) fragment(f headerFrame) error {
+	if err := c.headers.decode(f.HeaderBlockFragment(), f.HeadersEnded()); err != nil || !f.HeadersEnded() {
+		return err
+	}
+	return c.begin(f.Header().StreamID, &c.headers.head)
+}
+
 // begin opens a call, or refuses it.
-func (c *conn) begin(f *http2.MetaHeadersFrame) error {
-	if f.StreamID%2 == 0 || f.StreamID <= c.lastID {
+func (c *conn) begin(id uint32, h *head) error {
+	if id%2 == 0 || id <= c.lastID {
 		return http2.ConnectionError(http2.ErrCodeProtocol)
 	}
-	c.lastID, c.used = f.StreamID, c.heard
-	method, known := c.methods[f.PseudoValue("path")]
-	call := &Call{conn: c, id: f.StreamID, method: method, began: c.heard, stuck: c.heard, allowed: window, complete: f.StreamEnded()}
-	if !c.add(call) {
-		return http2.StreamError{StreamID: f.StreamID, Code: http2.ErrCodeRefusedStream}
-	}
+	c.lastID, c.used = id, c.heard
+	call := &Call{conn: c, id: id, method: h.method, began: c.heard, stuck: c.heard, allowed: window, complete: h.last}
+	open := c.add(call)
 	var err error
 	switch {
-	case !known || !isGRPC(f):
+	case open > maxConnCalls:
+		return http2.StreamError{StreamID: id, Code: http2.ErrCodeRefusedStream}
+	case !h.isCall():
 		err = errMethod
-	case method.Stream && c.stopping.Err() != nil:
+	case h.method.Stream && c.stopping.Err() != nil:
 		err = errStopping
-	case !c.places.TryAcquire(1):
+	case (h.method.Stream || open > fewCalls) && !call.takePlace():
 		err = errCrowded
 	default:
-		call.placed = true
-		call.handler, err = method.Open(call)
+		call.handler, err = h.method.Open(call)
 	}
 	if err != nil {
 		call.handler = nil
 		call.refuse(err)
 	}
-	if f.StreamEnded() {
+	if h.hasTimeout {
+		call.deadline = c.heard.Add(h.timeout)
+		c.wakeBy(call.deadline)
+	}
+	if h.last {
 		call.finish(nil)
 	}
 	return nil
-}
-
-func isGRPC(f *http2.MetaHeadersFrame) bool {
-	for _, h := range f.RegularFields() {
-		if h.Name == "content-type" {
-			return strings.HasPrefix(h.Value, contentType) && f.PseudoValue("method") == "POST" && !f.Truncated
-		}
-	}
-	return false
 }
 
 func (c *conn) data(f *http2.DataFrame) error {
@@ -243,7 +299,7 @@ func (c *conn) data(f *http2.DataFrame) error {
 		c.received = 0
 	}
 	call := c.call(f.StreamID)
-	if call == nil {
+	if call == nil || !call.deadline.IsZero() && call.watchDeadline(time.Now()) {
 		return nil // it has just ended
 	}
 	if !call.charge(int(f.Length), f.StreamEnded()) {

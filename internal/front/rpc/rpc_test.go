@@ -5,10 +5,14 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"os"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -19,6 +23,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/encoding/gzip"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 )
@@ -42,7 +47,7 @@ func (h hoard) Message(msg []byte, _ bool) {
 
 func newServer() *Server {
 	return New(map[string]Method{
-		"/t/Once":  Unary(func(b []byte) ([]byte, error) { return b, nil }, func() ([]byte, error) { return []byte("shed"), nil }),
+		"/t/Once":  Unary((*Call).Answer, func() []byte { return []byte("shed") }),
 		"/t/Echo":  {Open: func(c *Call) (Handler, error) { return echo{c}, nil }, Stream: true},
 		"/t/Hoard": {Open: func(c *Call) (Handler, error) { return hoard{c}, nil }, Stream: true},
 	})
@@ -207,10 +212,10 @@ func newScript(settings ...http2.Setting) *script {
 	return s
 }
 
-func (s *script) call(id uint32, method string, data []byte, last bool) *script {
+func (s *script) call(id uint32, method string, data []byte, last bool, more ...[2]string) *script {
 	var block bytes.Buffer
 	headers := hpack.NewEncoder(&block)
-	for _, h := range [][2]string{{":method", "POST"}, {":path", method}, {"content-type", contentType}} {
+	for _, h := range append([][2]string{{":method", "POST"}, {":path", method}, {"content-type", contentType}}, more...) {
 		headers.WriteField(hpack.HeaderField{Name: h[0], Value: h[1], Sensitive: true})
 	}
 	s.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: block.Bytes(), EndHeaders: true})
@@ -244,6 +249,53 @@ func TestSlowPeersLoseTheirCalls(t *testing.T) {
 	}
 	if reset != [8]bool{1: true, 3: true, 5: true} {
 		t.Errorf("reset %v", reset)
+	}
+}
+
+// A client of grpc-go would reset these calls itself, and so hide whether the server ends them.
+func TestDeadlines(t *testing.T) {
+	_, address := up(t)
+	within := func(timeout string) [2]string { return [2]string{"grpc-timeout", timeout} }
+	began := time.Now()
+	conn := newScript().
+		call(1, "/t/Echo", prefixed(nil), false, within("600m")).
+		call(3, "/t/Once", nil, false, within("100000u")).
+		call(5, "/t/Once", prefixed(nil), true, within("1n")).
+		call(7, "/t/Once", prefixed(nil), true, within("99999999H")).
+		play(t, address)
+	conn.SetDeadline(began.Add(patience / 2))
+	frames := http2.NewFramer(nil, conn)
+	frames.ReadMetaHeaders = hpack.NewDecoder(4096, nil)
+	var ends []string
+	for len(ends) < 4 {
+		f, err := frames.ReadFrame()
+		must(t, err)
+		if f, ok := f.(*http2.MetaHeadersFrame); ok && f.StreamEnded() {
+			i := slices.IndexFunc(f.Fields, func(h hpack.HeaderField) bool { return h.Name == "grpc-status" })
+			ends = append(ends, fmt.Sprint(f.StreamID, ":", f.Fields[i].Value))
+		}
+	}
+	slices.Sort(ends)
+	if want := []string{"1:4", "3:4", "5:4", "7:0"}; !slices.Equal(ends, want) || time.Since(began) < 600*time.Millisecond {
+		t.Errorf("after %v the calls had ended with %v, want %v", time.Since(began), ends, want)
+	}
+}
+
+func TestHeadersAreBounded(t *testing.T) {
+	_, address := up(t)
+	conn := dial(t, address)
+	long := metadata.AppendToOutgoingContext(t.Context(), "a", strings.Repeat("~", 15_000))
+	must(t, conn.Invoke(long, "/t/Once", new(blob), new(blob)))
+
+	endless := newScript()
+	endless.WriteHeaders(http2.HeadersFrameParam{StreamID: 1})
+	for range 2 * maxHeaders / 8 {
+		endless.WriteContinuation(1, false, nil)
+	}
+	peer := endless.play(t, address)
+	peer.SetDeadline(time.Now().Add(patience / 2))
+	if _, err := io.Copy(io.Discard, peer); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Error("headers with no end kept their connection")
 	}
 }
 

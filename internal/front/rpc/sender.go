@@ -2,16 +2,14 @@ package rpc
 
 import (
 	"bytes"
+	"encoding/binary"
 	"maps"
 	"math"
 	"net"
-	"net/url"
 	"slices"
-	"strconv"
 	"sync"
 
 	"golang.org/x/net/http2"
-	"golang.org/x/net/http2/hpack"
 )
 
 const (
@@ -34,19 +32,16 @@ type sender struct {
 	queued   bytes.Buffer
 	writing  bytes.Buffer // the flusher's
 	flushing bool
+	reading  bool // the reader is at work, and flushes before it next waits
 
 	calls      map[uint32]*Call
 	window     int64
 	callWindow int64 // that a new call begins with
-
-	headers *hpack.Encoder
-	block   bytes.Buffer
 }
 
 func newSender(peer, socket net.Conn) *sender {
 	s := &sender{peer: peer, socket: socket, calls: map[uint32]*Call{}, window: firstWindow, callWindow: firstWindow}
-	s.moved.L, s.frames, s.headers = &s.mu, http2.NewFramer(&s.queued, nil), hpack.NewEncoder(&s.block)
-	s.headers.SetMaxDynamicTableSize(0) // which suits any peer
+	s.moved.L, s.frames = &s.mu, http2.NewFramer(&s.queued, nil)
 	return s
 }
 
@@ -59,7 +54,7 @@ func (s *sender) write(frame func(*http2.Framer)) {
 func (s *sender) flush() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for !s.flushing && s.queued.Len() > 0 {
+	for !s.flushing && !s.reading && s.queued.Len() > 0 {
 		s.flushing, s.queued, s.writing = true, s.writing, s.queued
 		s.moved.Broadcast()
 		s.mu.Unlock()
@@ -70,6 +65,12 @@ func (s *sender) flush() {
 		s.mu.Lock()
 		s.flushing = false
 	}
+}
+
+func (s *sender) setReading(reading bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.reading = reading
 }
 
 func (s *sender) trim() {
@@ -109,14 +110,14 @@ func (s *sender) open() []*Call {
 	return slices.Collect(maps.Values(s.calls))
 }
 
-func (s *sender) add(c *Call) bool {
+// add returns how many calls are open with c. If that is too many, c is left out.
+func (s *sender) add(c *Call) (open int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(s.calls) == maxConnCalls {
-		return false
+	if open = len(s.calls) + 1; open <= maxConnCalls {
+		s.calls[c.id], c.window = c, s.callWindow
 	}
-	s.calls[c.id], c.window = c, s.callWindow
-	return true
+	return open
 }
 
 func (s *sender) remove(c *Call) {
@@ -173,46 +174,46 @@ func (s *sender) widen(id uint32, by int64) error {
 
 // pump turns as much of a call's response into frames as the peer's windows allow.
 func (s *sender) pump(c *Call) {
-	if c.gone || c.unsent.Len() == 0 && !c.ended {
-		return
-	}
-	var fields []string
-	if !c.headed {
-		c.headed, fields = true, []string{":status", "200", "content-type", contentType}
-		if c.unsent.Len() > 0 {
-			s.writeHeaders(c.id, false, fields)
-			fields = nil
-		}
-	}
-	for c.unsent.Len() > 0 {
+	for !c.gone && c.unsent.Len() > 0 {
 		n := min(int64(c.unsent.Len()), maxFrame, c.window, s.window)
 		if n <= 0 {
 			return
 		}
-		c.window, s.window = c.window-n, s.window-n
-		s.frames.WriteData(c.id, false, c.unsent.Next(int(n)))
-		c.moved = true
+		s.writeData(c, nil, c.unsent.Next(int(n)))
 		s.moved.Broadcast()
 	}
-	if c.ended {
-		s.conclude(c, fields)
+	if !c.gone && c.ended {
+		s.conclude(c, c.err)
 	}
 }
 
-func (s *sender) conclude(c *Call, fields []string) {
-	if fields = append(fields, "grpc-status", strconv.Itoa(int(c.status.Code()))); c.status.Message() != "" {
-		fields = append(fields, "grpc-message", url.PathEscape(c.status.Message()))
+// writeData queues one frame that the peer's windows allow, made of two parts. The framer would copy it twice.
+func (s *sender) writeData(c *Call, first, second []byte) {
+	if !c.headed {
+		c.headed = true
+		s.writeHeaders(c.id, false, responseHeaders)
 	}
-	if s.writeHeaders(c.id, true, fields); !c.complete {
+	size := len(first) + len(second)
+	var header [9]byte // three bytes of length, then a type and flags that are zero, then the stream
+	binary.BigEndian.PutUint32(header[:], uint32(size)<<8|uint32(http2.FrameData))
+	binary.BigEndian.PutUint32(header[5:], c.id)
+	s.queued.Write(header[:])
+	s.queued.Write(first)
+	s.queued.Write(second)
+	c.window -= int64(size)
+	s.window -= int64(size)
+	c.moved = true
+}
+
+// conclude sends a call's status, and takes the call off the connection.
+func (s *sender) conclude(c *Call, err error) {
+	s.writeHeaders(c.id, true, trailers(c.headed, err))
+	if !c.complete {
 		s.frames.WriteRSTStream(c.id, http2.ErrCodeNo)
 	}
 	s.remove(c)
 }
 
-func (s *sender) writeHeaders(id uint32, last bool, fields []string) {
-	s.block.Reset()
-	for field := range slices.Chunk(fields, 2) {
-		s.headers.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]})
-	}
-	s.frames.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: s.block.Bytes(), EndHeaders: true, EndStream: last})
+func (s *sender) writeHeaders(id uint32, last bool, block []byte) {
+	s.frames.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: block, EndHeaders: true, EndStream: last})
 }

@@ -4,14 +4,15 @@
 // a thread, which costs more than deciding a dozen calls and may wait milliseconds for a core. Here
 // a handler is given a message in the reader's buffer, and may answer it on the spot.
 //
-// x/net reads and writes the frames and the headers. What is ours is their order (conn.go), flow
-// control (call.go) and bounds. There is no compression, and no metadata.
+// x/net reads the frames and the headers. What is ours is their order (conn.go), flow control
+// (call.go) and bounds. There is no compression, and of a call's metadata only its deadline is read.
 package rpc
 
 import (
 	"context"
 	"errors"
 	"net"
+	"runtime"
 	"sync"
 	"syscall"
 	"time"
@@ -30,6 +31,11 @@ const (
 	maxCalls     = 2048 // in progress, over all connections
 	maxConnCalls = 1024
 
+	// While a connection has only a few calls, one that is answered on the spot needs no place
+	// among maxCalls. So what other connections do cannot turn it away.
+	fewCalls    = 64
+	smallAnswer = 1 << 10 // bytes; the most that a call with no place may keep for a slow peer
+
 	// Bytes that have been read and are still held, as part of a message or by a handler.
 	maxHeld     = 256 << 20 // over all calls
 	freeToHold  = 32 << 10  // for each call, even when others have taken all
@@ -44,6 +50,7 @@ var (
 	errCompressed = status.Error(codes.Unimplemented, "the gate takes no compressed messages")
 	errMethod     = status.Error(codes.Unimplemented, "a gate serves tollgate.v1.CheckService, Envoy's ext_authz and grpc.health.v1, over gRPC")
 	errCutShort   = status.Error(codes.Internal, "the request ends inside a message")
+	errDeadline   = status.Error(codes.DeadlineExceeded, "the call's deadline has passed")
 	errGone       = status.Error(codes.Canceled, "the call was abandoned")
 )
 
@@ -53,7 +60,7 @@ type Method struct {
 	// A Stream may last for ever, and is told when the server stops. Any other call has 10 s.
 	Stream bool
 	// Shed, if there is one, answers a call that the server has no room for, in place of an error.
-	Shed func() ([]byte, error)
+	Shed func() []byte
 }
 
 // A Handler takes what the peer sends on one call, from the connection's reader, which it must not
@@ -67,10 +74,13 @@ type Handler interface {
 
 // A Server serves one listener.
 type Server struct {
-	methods   map[string]Method
+	methods   map[string]*Method
 	places    *semaphore.Weighted
 	room      *semaphore.Weighted
 	strangers lobby.Lobby
+	// turns holds a value for each reader that is opening calls. Others wait here and not in the runtime's
+	// queues, so that the rest of the process is not queued behind thousands of connections.
+	turns chan struct{}
 
 	stopping, stopped context.Context
 	stop, kill        context.CancelFunc
@@ -79,7 +89,11 @@ type Server struct {
 
 // New returns a server of some methods, by their full names.
 func New(methods map[string]Method) *Server {
-	s := &Server{methods: methods, places: semaphore.NewWeighted(maxCalls), room: semaphore.NewWeighted(maxHeld), served: make(chan struct{})}
+	s := &Server{methods: map[string]*Method{}, places: semaphore.NewWeighted(maxCalls), room: semaphore.NewWeighted(maxHeld), served: make(chan struct{})}
+	for name, m := range methods {
+		s.methods[name] = &m
+	}
+	s.turns = make(chan struct{}, runtime.GOMAXPROCS(0))
 	s.stopped, s.kill = context.WithCancel(context.Background())
 	s.stopping, s.stop = context.WithCancel(s.stopped)
 	return s

@@ -7,61 +7,52 @@ import (
 	"google.golang.org/grpc/status"
 )
 
-var errNotOne = status.Error(codes.InvalidArgument, "the method takes one message")
+var errNoMessage = status.Error(codes.InvalidArgument, "the method takes one message")
 
-// Unary is a method with one request and one response. Each is answered on a goroutine of its own,
-// which should take little more memory than the request does. For shed, see Method.
-func Unary(respond func(request []byte) ([]byte, error), shed func() ([]byte, error)) Method {
-	return Method{Open: func(c *Call) (Handler, error) { return &unary{call: c, respond: respond}, nil }, Shed: shed}
+// Unary is a method with one request and one response. For shed, see Method.
+//
+// respond is lent the request on the connection's reader, and must Answer or End the call. If it
+// cannot do so at once, it must Hold what it keeps, and finish and Flush from another goroutine.
+func Unary(respond func(c *Call, request []byte), shed func() []byte) Method {
+	return Method{Open: func(c *Call) (Handler, error) { return &unary{c, respond}, nil }, Shed: shed}
 }
 
 type unary struct {
 	call    *Call
-	respond func([]byte) ([]byte, error)
-	request []byte // nil until it has come
-	err     error
+	respond func(*Call, []byte) // nil once it has been called
 }
 
 func (u *unary) Message(msg []byte, _ bool) {
-	if u.request != nil {
-		u.err = errNotOne
-	} else if u.err = cmp.Or(u.err, u.call.Hold(len(msg))); u.err == nil {
-		u.request = append([]byte{}, msg...)
+	if respond := u.respond; respond != nil {
+		u.respond = nil
+		respond(u.call, msg)
 	}
 }
 
 func (u *unary) Finish(err error) {
-	if err = cmp.Or(err, u.err); err != nil || u.request == nil {
-		u.call.refuse(cmp.Or(err, errNotOne))
-		return
+	if u.respond != nil {
+		u.call.refuse(cmp.Or(err, errNoMessage))
 	}
-	go func() {
-		u.call.answer(u.respond(u.request))
-		u.call.FlushSoon()
-	}()
 }
 
-// answer ends a call with one message, or with an error.
-func (c *Call) answer(response []byte, err error) {
-	if err == nil {
-		c.Send(response)
+// Answer ends a call with one message. An answer that must wait for the peer's window needs a place,
+// unless it is small and has few others beside it.
+func (c *Call) Answer(response []byte) {
+	c.conn.mu.Lock()
+	defer c.conn.mu.Unlock()
+	if c.gone || c.ended || c.fits(len(response)) || len(response) <= smallAnswer && len(c.conn.calls) <= fewCalls || c.takePlace() {
+		c.send(response)
+		c.end(nil)
+	} else {
+		c.end(errCrowded)
 	}
-	c.End(err)
 }
 
 // refuse ends a call that has been sent nothing.
 func (c *Call) refuse(err error) {
-	if c.method.Shed != nil && (err == errFull || err == errCrowded && c.mayShed()) {
-		c.answer(c.method.Shed())
+	if (err == errFull || err == errCrowded) && c.method.Shed != nil {
+		c.Answer(c.method.Shed())
 	} else {
 		c.End(err)
 	}
-}
-
-// mayShed bounds what calls without a place can hold: an answer must leave at once, or wait among few.
-func (c *Call) mayShed() bool {
-	const few, answerSize = 64, 1 << 10
-	c.conn.mu.Lock()
-	defer c.conn.mu.Unlock()
-	return len(c.conn.calls) <= few || min(c.window, c.conn.window) >= answerSize
 }

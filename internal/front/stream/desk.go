@@ -17,6 +17,8 @@ const (
 	maxQueueing = 100 * time.Millisecond
 	maxTurn     = 2 * time.Millisecond
 	maxAnswers  = 64 << 10 // bytes in one turn
+
+	decidingPerShedding = 19 // so that past capacity, 95% of the turns still go to deciding
 )
 
 // A desk is the working space of a reader or a worker.
@@ -42,7 +44,7 @@ func (d *desk) answer(calls []byte, arrived time.Duration) (rest []byte) {
 	rest, err := d.decide(calls, arrived)
 	if <-d.turns; len(d.out) > 0 {
 		d.call.Send(d.out)
-		d.call.Flush()
+		d.call.Flush() // the reader leaves that until it has answered all that it has read
 	}
 	if d.out = d.out[:0]; err != nil {
 		d.Finish(err)
@@ -97,11 +99,12 @@ func (s *service) tryTurn() bool {
 	}
 }
 
-// account lets each moment of shedding earn one of deciding, late or not. Shedding is cheap but
-// not free, and without this a large enough flood would leave time for nothing else.
+// account lets each moment of shedding earn many of deciding, late or not. Shedding is cheap but
+// not free, and without this a large enough flood would leave time for nothing else. What there is
+// no time to shed is held back by flow control.
 func (d *desk) account(since time.Duration, shed bool) {
 	if took := min(d.gate.Now().Mono-since, maxTurn); shed {
-		d.earned += took
+		d.earned += decidingPerShedding * took
 	} else {
 		d.earned -= took
 	}

@@ -1,0 +1,92 @@
+package gate
+
+import (
+	"hash/maphash"
+	"sync"
+
+	"github.com/tollgate/tollgate/internal/policy"
+)
+
+// gatePlaces is how many calls may wait at a gate, apart from those of a front with places of its own.
+const gatePlaces = 16384
+
+// firstFew is how many calls of one tenant may use the places that are kept from floods.
+const firstFew = 8
+
+// Places bounds the calls that wait. A call that gets no place is answered at once, with a retry.
+//
+// Anyone can make a call wait, by presenting a version that will never come. So a tenant gets a place
+// only while it has fewer than are free: one tenant's flood takes half, and floods that go on
+// together settle at equal parts. An eighth of the places are kept for each tenant's first few calls.
+type Places struct {
+	mu     sync.Mutex
+	free   int
+	kept   int
+	seed   maphash.Seed
+	tenant map[uint64]int // the places of each tenant that has any, by the hash of its id
+}
+
+// NewPlaces returns so many places.
+func NewPlaces(n int) *Places {
+	return &Places{free: n, kept: n / 8, seed: maphash.MakeSeed(), tenant: map[uint64]int{}}
+}
+
+// A place is held by one waiting call.
+type place struct {
+	of     *Places
+	tenant uint64
+}
+
+func (p *Places) take(tenant string) (_ place, ok bool) {
+	hash := maphash.String(p.seed, tenant)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if has := p.tenant[hash]; has >= p.free-p.kept && (has >= firstFew || p.free == 0) {
+		return place{}, false
+	}
+	p.tenant[hash]++
+	p.free--
+	return place{p, hash}, true
+}
+
+func (h place) release() {
+	p := h.of
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.free++
+	p.tenant[h.tenant]--
+	if p.tenant[h.tenant] == 0 {
+		delete(p.tenant, h.tenant)
+	}
+}
+
+// takePlace finds a call a place to wait in, if it can. leavePlace gives that back.
+func (g *Gate) takePlace(c *Call, a *Answer) (ok bool) {
+	places, tenant := g.places, a.Tenant
+	if c.Places != nil {
+		places = c.Places
+	}
+	if a.ahead() {
+		tenant = g.tenantOf(c.Key, a.At.Wall)
+	}
+	if a.place, ok = places.take(tenant); ok {
+		g.waiting.Add(1)
+	}
+	return ok
+}
+
+func (g *Gate) leavePlace(a *Answer) {
+	a.place.release()
+	g.waiting.Add(-1)
+}
+
+// tenantOf looks up a key ahead of the order of tests, which puts versions first. All keys that are
+// unknown or dead count as one tenant with no name, so a leaked key cannot fill its owner's places once it is revoked.
+func (g *Gate) tenantOf(key []byte, wall int64) string {
+	var v policy.Verdict
+	g.mirror.view.Load().policy.Identify(&policy.Call{Key: key}, wall, &v)
+	if v.Reason != policy.Allowed {
+		return ""
+	}
+	return v.Tenant
+}
