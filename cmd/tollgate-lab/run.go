@@ -155,7 +155,7 @@ func (f *runFlags) addScenario(flags *pflag.FlagSet) {
 	flags.Uint64Var(&f.seed, "seed", 0, "repeat the run that had this seed")
 	flags.DurationVar(&f.duration, "duration", 0, "play the scenario faster, or repeat its phases, to last this long")
 	flags.DurationVar(&f.warmUp, "warm-up", 0, "leave this much out of of_central, and of the cost of quota")
-	flags.StringVar(&f.protocol, "protocol", "", "stream or http")
+	flags.StringVar(&f.protocol, "protocol", "", "stream, http, unix or envoy")
 	flags.StringVar(&f.sessions, "sessions", "", "start and end sessions over this protocol: stream or http")
 	flags.BoolVar(&f.noFaults, "no-faults", false, "leave out the scenario's faults")
 	flags.DurationVar(&f.ClockError, "clock-error", 0, "how far any machine's clock may be from true time")

@@ -181,6 +181,7 @@ func (a *answer) charge(name []byte, start int64) {
 type shape struct {
 	call    batch.Call
 	headers []byte
+	envoy   envoyShape
 	attrs   uint32
 }
 
@@ -188,15 +189,19 @@ func encodeShapes(shapes []data.Shape) (all []shape) {
 	for _, s := range shapes {
 		call := batch.Call{Method: []byte(s.Method), URI: []byte(s.URI), IP: netip.MustParseAddr(s.Address), Amount: s.Amount, HasAmount: s.HasAmount}
 		headers := fmt.Appendf(nil, "X-Forwarded-Method: %s\r\nX-Forwarded-Uri: %s\r\nX-Forwarded-For: %s\r\n", s.Method, s.URI, s.Address)
+		var facts [][2]string
 		if s.HasAmount {
-			headers = fmt.Appendf(headers, "Tollgate-Amount: %d\r\n", s.Amount)
+			facts = append(facts, [2]string{"Tollgate-Amount", fmt.Sprint(s.Amount)})
 		}
 		attrs := data.Attrs[s.Attrs]
 		for _, name := range slices.Sorted(maps.Keys(attrs)) {
 			call.Attrs = append(call.Attrs, batch.Attr{Name: []byte(name), Value: []byte(attrs[name])})
-			headers = fmt.Appendf(headers, "Tollgate-Attr-%s: %s\r\n", name, attrs[name])
+			facts = append(facts, [2]string{"Tollgate-Attr-" + name, attrs[name]})
 		}
-		all = append(all, shape{call, headers, s.Attrs})
+		for _, fact := range facts {
+			headers = fmt.Appendf(headers, "%s: %s\r\n", fact[0], fact[1])
+		}
+		all = append(all, shape{call, headers, encodeForEnvoy(s, facts), s.Attrs})
 	}
 	return all
 }

@@ -8,11 +8,20 @@ import (
 	"strings"
 
 	"github.com/tollgate/tollgate/lab/record"
+	"github.com/tollgate/tollgate/lab/scenario"
 )
 
 func dialHTTP(c *client, url string) line {
-	return newPool(c, strings.TrimPrefix(url, "http://"), spareConns, c.appendRequest, readAnswer)
+	address := strings.TrimPrefix(url, "http://")
+	if c.Scenario.Clients.Protocol == scenario.Unix {
+		address = SocketBeside(address)
+	}
+	return newPool(c, address, spareConns, c.appendRequest, readAnswer)
 }
+
+// SocketBeside names the Unix socket of the gate that has an HTTP address. It is in Linux's abstract
+// namespace, since a run's folder may have a longer path than a socket can.
+func SocketBeside(address string) string { return "@tollgate-lab/" + address }
 
 func (c *client) appendRequest(b []byte, p *pending) []byte {
 	b = append(b, "GET /v1/check HTTP/1.1\r\nHost: gate\r\nAuthorization: Bearer "...)
@@ -64,21 +73,29 @@ func readAnswer(r *bufio.Reader, a *answer) (closing bool, err error) {
 			return false, errNotHTTP
 		case "connection":
 			closing = string(value) == "close"
-		case "tollgate-reason":
-			a.reason = record.ParseReason(value)
-		case "retry-after":
-			a.retryAfter = uint32(number(value))
-		case "tollgate-version":
-			a.version = number(value)
-		case "tollgate-tenant":
-			a.tenant = record.DigestOf(value)
-		case "tollgate-session-id":
-			a.session = record.DigestOf(value)
-		case "tollgate-window":
-			for item := range bytes.SplitSeq(value, []byte(",")) {
-				limit, start, _ := bytes.Cut(bytes.TrimSpace(item), []byte("="))
-				a.charge(limit, int64(number(start)))
-			}
+		default:
+			a.header(name, value)
+		}
+	}
+}
+
+// header takes in one header of an answer. Its name is in lower case.
+func (a *answer) header(name, value []byte) {
+	switch string(name) {
+	case "tollgate-reason":
+		a.reason = record.ParseReason(value)
+	case "retry-after":
+		a.retryAfter = uint32(number(value))
+	case "tollgate-version":
+		a.version = number(value)
+	case "tollgate-tenant":
+		a.tenant = record.DigestOf(value)
+	case "tollgate-session-id":
+		a.session = record.DigestOf(value)
+	case "tollgate-window":
+		for item := range bytes.SplitSeq(value, []byte(",")) {
+			limit, start, _ := bytes.Cut(bytes.TrimSpace(item), []byte("="))
+			a.charge(limit, int64(number(start)))
 		}
 	}
 }

@@ -5,6 +5,10 @@ import (
 	"errors"
 	"net"
 
+	corev3 "github.com/envoyproxy/go-control-plane/envoy/config/core/v3"
+	authv3 "github.com/envoyproxy/go-control-plane/envoy/service/auth/v3"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tollgate/tollgate/client/batch"
 	"github.com/tollgate/tollgate/internal/front/http1"
 	"github.com/tollgate/tollgate/internal/front/rpc"
@@ -20,17 +24,28 @@ func ServeIdle(ctx context.Context) (cluster.Gate, error) {
 	if err := errors.Join(err1, err2); err != nil {
 		return cluster.Gate{}, err
 	}
+	sidecar, err := net.Listen("unix", SocketBeside(web.Addr().String()))
+	if err != nil {
+		return cluster.Gate{}, err
+	}
 	socket.Reserve(16384)
-	plain := http1.New(http1.Each(allowOne), 16384, nil)
-	stream := rpc.New(map[string]rpc.Method{batch.Method: {Open: openAllowAll, Stream: true}})
-	go plain.Serve(web)
-	go stream.Serve(calls)
-	context.AfterFunc(ctx, func() {
-		stream.Shutdown(ctx)
-		plain.Shutdown(context.Background())
+	for _, l := range []net.Listener{web, sidecar} {
+		plain := http1.New(http1.Each(allowOne), 16384, nil)
+		go plain.Serve(l)
+		context.AfterFunc(ctx, func() { plain.Shutdown(context.Background()) })
+	}
+	grpc := rpc.New(map[string]rpc.Method{
+		batch.Method: {Open: openAllowAll, Stream: true},
+		authv3.Authorization_Check_FullMethodName: rpc.Unary(func(c *rpc.Call, _ []byte) { c.Answer(allowEnvoy) }, nil),
 	})
+	go grpc.Serve(calls)
+	context.AfterFunc(ctx, func() { grpc.Shutdown(ctx) })
 	return cluster.Gate{HTTP: "http://" + web.Addr().String(), GRPC: calls.Addr().String()}, nil
 }
+
+var allowEnvoy, _ = proto.Marshal(&authv3.CheckResponse{HttpResponse: &authv3.CheckResponse_OkResponse{OkResponse: &authv3.OkHttpResponse{
+	ResponseHeadersToAdd: []*corev3.HeaderValueOption{{Header: &corev3.HeaderValue{Key: "tollgate-version", Value: "1"}}},
+}}})
 
 func allowOne(_ *http1.Request, w *http1.Response) (wait func()) {
 	w.Status(200)

@@ -6,6 +6,7 @@ import (
 	"net"
 	"runtime"
 	"sync"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -33,7 +34,7 @@ type wire int
 
 // detach returns a wire that outlives conn.
 func detach(conn net.Conn) (w wire, err error) {
-	raw, _ := conn.(*net.TCPConn).SyscallConn() // it is open
+	raw, _ := conn.(syscall.Conn).SyscallConn() // it is open
 	closed := raw.Control(func(fd uintptr) {
 		var own int
 		own, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0)

@@ -85,7 +85,9 @@ func (c *client) connect(l *link, now int64) {
 	switch l.dialled = now; {
 	case c.Redis != nil:
 		l.line = dialRedis(c)
-	case c.Scenario.Clients.Protocol == scenario.HTTP:
+	case c.Scenario.Clients.Protocol == scenario.Envoy:
+		l.line = dialEnvoy(c, c.gates[l.gate].GRPC)
+	case c.Scenario.Clients.Protocol != scenario.Stream:
 		l.line = dialHTTP(c, c.gates[l.gate].HTTP)
 	default:
 		l.line = dialStream(c, c.gates[l.gate].GRPC)

@@ -168,7 +168,7 @@ func (d *Driver) Drive(ctx context.Context) (Effort, error) {
 }
 
 // capacity is the calls a second that leave one client's goroutine mostly idle.
-var capacity = map[string]float64{scenario.Stream: 250_000, scenario.HTTP: 40_000}
+var capacity = map[string]float64{scenario.Stream: 250_000, scenario.HTTP: 40_000, scenario.Unix: 40_000, scenario.Envoy: 10_000}
 
 func (d *Driver) clientsFor(region string, gates int) int {
 	peak := d.Scenario.Traffic.Peak(region)

@@ -94,8 +94,8 @@ func drive(t *testing.T, d *Driver) (effort Effort, calls []record.Call) {
 	return effort, calls
 }
 
-func inBothProtocols(t *testing.T, test func(t *testing.T, protocol string)) {
-	for _, protocol := range []string{scenario.Stream, scenario.HTTP} {
+func inEachProtocol(t *testing.T, test func(t *testing.T, protocol string)) {
+	for _, protocol := range []string{scenario.Stream, scenario.HTTP, scenario.Envoy} {
 		t.Run(protocol, func(t *testing.T) {
 			t.Parallel()
 			test(t, protocol)
@@ -113,7 +113,7 @@ func stallFor(d *Driver, stall *sync.RWMutex, from, to time.Duration) {
 
 // A closed loop would send one call into the stall, and report one slow answer.
 func TestAStallDelaysEveryCallThatWasDueInIt(t *testing.T) {
-	inBothProtocols(t, func(t *testing.T, protocol string) {
+	inEachProtocol(t, func(t *testing.T, protocol string) {
 		var stall sync.RWMutex
 		d := driver(t, "duration: 2s\ntraffic: [{rate: 1k, regions: {us-east: 1}}]\nclients: {stay: true, timeout: 30s, protocol: "+protocol+"}", behind(t, idle(t), &stall))
 		stallFor(d, &stall, 500*time.Millisecond, 1500*time.Millisecond)
@@ -134,7 +134,7 @@ func TestAStallDelaysEveryCallThatWasDueInIt(t *testing.T) {
 }
 
 func TestClientsLeaveASilentGateAndComeBack(t *testing.T) {
-	inBothProtocols(t, func(t *testing.T, protocol string) {
+	inEachProtocol(t, func(t *testing.T, protocol string) {
 		var stall sync.RWMutex
 		d := driver(t, "duration: 4s\ntraffic: [{rate: 200, regions: {us-east: 1}}]\nclients: {timeout: 1s, protocol: "+protocol+"}", behind(t, idle(t), &stall), idle(t))
 		stallFor(d, &stall, 0, 2*time.Second)
@@ -157,7 +157,7 @@ func TestClientsLeaveASilentGateAndComeBack(t *testing.T) {
 }
 
 func TestCallsThatCannotBeSentAreRecorded(t *testing.T) {
-	inBothProtocols(t, func(t *testing.T, protocol string) {
+	inEachProtocol(t, func(t *testing.T, protocol string) {
 		dead := cluster.Gate{HTTP: "http://127.0.0.1:1", GRPC: "127.0.0.1:1"}
 		effort, calls := drive(t, driver(t, "duration: 300ms\ntraffic: [{rate: 1k, regions: {us-east: 1}}]\nclients: {timeout: 100ms, protocol: "+protocol+"}", dead))
 		if effort.Calls < 200 || len(calls) != int(effort.Calls) || calls[0].Sent != 0 {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -159,7 +160,11 @@ func (h *pool) lose(conn *poolConn) {
 
 // dial makes a socket that the runtime's poller does not watch.
 func (h *pool) dial() {
-	conn, err := net.DialTimeout("tcp", h.address, 2*time.Second)
+	network := "tcp"
+	if strings.HasPrefix(h.address, "@") {
+		network = "unix"
+	}
+	conn, err := net.DialTimeout(network, h.address, 2*time.Second)
 	if err != nil {
 		h.failed.Store(true)
 		return

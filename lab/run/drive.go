@@ -175,7 +175,10 @@ func (o Options) measureFloor(ctx context.Context, job load.Job, name string) er
 // tail, it is enough for a p99.9 over the run and a p99 in each second, unless that would be more than the traffic.
 func floorRate(s *scenario.Scenario) scenario.Number {
 	const least, leastForP99 = 500, 2000
-	most := map[string]float64{scenario.Stream: 50_000, scenario.HTTP: 10_000}[s.Clients.Protocol]
+	most := 10_000.0
+	if s.Clients.Protocol == scenario.Stream {
+		most = 50_000
+	}
 	peak := s.Traffic.Peak(wan.Regions...)
 	rate := peak / 20
 	if s.JudgesTail() {

@@ -18,6 +18,7 @@ import (
 
 	"github.com/tollgate/tollgate/internal/config"
 	"github.com/tollgate/tollgate/lab/cluster"
+	"github.com/tollgate/tollgate/lab/load"
 	"github.com/tollgate/tollgate/lab/report"
 	"github.com/tollgate/tollgate/lab/scenario"
 )
@@ -120,6 +121,9 @@ func (o Options) up(ctx context.Context, s *scenario.Scenario, dir string) (*clu
 			Keeper: func(k *config.Keeper) { k.LogRetainBytes = int64(s.Cluster.LogRetain) },
 			Gate: func(g *config.Gate) {
 				g.SessionsPerSecond = cmp.Or(s.Cluster.SessionsPerSecond.Int(), g.SessionsPerSecond)
+				if s.Clients.Protocol == scenario.Unix {
+					g.HTTPSocket = load.SocketBeside(g.HTTP)
+				}
 			},
 		},
 		Crashed: func(err error) { o.say("%v", err) },

@@ -98,7 +98,7 @@ func (s *Scenario) Validate() error {
 	f.require(s.Cluster.Gates > 0 && s.Cluster.Keepers > 0, "cluster: each region needs a gate and a keeper")
 	f.add(s.Cluster.WAN.Validate())
 	f.oneOf("clients.sessions", s.Clients.SessionProtocol(), Stream, HTTP)
-	f.oneOf("protocol", s.Clients.Protocol, Stream, HTTP)
+	f.oneOf("protocol", s.Clients.Protocol, Stream, HTTP, Unix, Envoy)
 	f.require(s.Clients.Tick > 0 && s.Clients.Timeout > 0, "clients: tick and timeout must be above zero")
 	f.require(s.WarmUp >= 0 && s.WarmUp < max(s.Duration, 1), "warm_up must end within the run")
 	f.data(s)

@@ -68,6 +68,8 @@ type Cluster struct {
 const (
 	Stream = "stream"
 	HTTP   = "http"
+	Unix   = "unix"  // HTTP over a Unix socket, as to a sidecar
+	Envoy  = "envoy" // ext_authz over gRPC
 )
 
 // Clients says how calls are sent.
