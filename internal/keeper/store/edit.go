@@ -27,11 +27,12 @@ func (t *txn) edit(author *nodev1.Author, e *nodev1.Edit) Result {
 		// Its keeper found room, which other edits have taken since. A keeper that looks again may find the keys.
 		return refuse(Busy, "%s has just reached its bound on revocations of unknown ids: send this again, with the same id", author.GetActor())
 	}
-	if r := t.vetOwnership(author.GetTenant(), e.Changes); r.Refusal != nil {
-		return r
-	}
 	inherited, r := t.inheritances(author.GetTenant(), e.Changes)
 	if r.Refusal != nil {
+		return r
+	}
+	// By now every key that the edit names is known to be its author's, so a refusal tells of no stranger's scopes.
+	if r := t.vetOwnership(author.GetTenant(), e.Changes); r.Refusal != nil {
 		return r
 	}
 	added := t.additions(author.GetTenant(), e.Changes, inherited)

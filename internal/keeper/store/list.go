@@ -75,19 +75,27 @@ func (v *View) Keys(tenant string, p Page) ([]*tollgatev1.KeyInfo, []byte) {
 
 // keysWithin walks past other tenants' keys, so it must not use the next row as the page's token, as
 // other lists do. The token is either a key of the list, or the first byte of an id and no more.
+//
+// Nor may it end a page after a number of rows: a caller could move the page's start until its end
+// changed, and so spell out a stranger's id. Ids are hashes, so a fixed range of them does as well.
 func (v *View) keysWithin(tenant string, p Page, mostScanned int) (found []*tollgatev1.KeyInfo, next []byte) {
 	wanted := v.profilesOf(tenant)
 	if tenant != "" && len(wanted) == 0 {
 		return nil, nil
 	}
-	scanned, size, first := 0, 0, byte(0)
-	for key, value := range v.between(keys.row(p.From), after(keys.row())) {
+	const rowBytes = 21 // with a usual profile's number, and no expiry
+	until := max(256*uint64(mostScanned)/max(v.Head.Totals.GetKeys()*rowBytes, 1), 1)
+	if len(p.From) > 0 {
+		until += uint64(p.From[0])
+	}
+	end := after(keys.row())
+	if until < 256 {
+		next = []byte{byte(until)}
+		end = keys.row(next)
+	}
+	size := 0
+	for key, value := range v.between(keys.row(p.From), end) {
 		id := key[1:]
-		if scanned >= mostScanned && id[0] != first {
-			return found, []byte{first + 1}
-		}
-		scanned += len(key) + len(value)
-		first = id[0]
 		if profile, _ := keyValueIn(value); tenant != "" && !wanted[profile] {
 			continue
 		}
@@ -98,7 +106,7 @@ func (v *View) keysWithin(tenant string, p Page, mostScanned int) (found []*toll
 		found = append(found, info)
 		size += proto.Size(info)
 	}
-	return found, nil
+	return found, next
 }
 
 // profilesOf returns the numbers of a tenant's profiles.

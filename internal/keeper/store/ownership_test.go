@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"encoding/hex"
 	"fmt"
 	"strings"
@@ -185,5 +186,32 @@ func TestAPageThatEndsEarlyNamesNoStrangersKey(t *testing.T) {
 	}
 	if len(listed) != 30 || early == 0 {
 		t.Errorf("%d keys were listed, and %d pages ended early", len(listed), early)
+	}
+}
+
+// If a page ended after some number of rows, a tenant could move its start until the end changed, and so spell out an id.
+func TestWhereAPageEndsSaysNothingOfStrangersKeys(t *testing.T) {
+	r := open(t, vfs.NewMem())
+	r.saves(edit("", `{"putTenant":{"id":"a"}}, {"putTenant":{"id":"b"}}`))
+	r.saves(importing("i", "a", 0, 1))
+	r.saves(importing("i", "b", 1, 3000))
+	r.view(func(v *View) {
+		for first := range 256 {
+			_, early := v.keysWithin("a", Page{Size: 2, From: []byte{byte(first), 0}}, 1000)
+			_, late := v.keysWithin("a", Page{Size: 2, From: []byte{byte(first), 0xff}}, 1000)
+			if !bytes.Equal(early, late) {
+				t.Fatalf("pages that begin among the ids %02x… end at %x and at %x", first, early, late)
+			}
+		}
+	})
+}
+
+func TestReplacingAStrangersKeySaysNothingOfItsScopes(t *testing.T) {
+	r := open(t, vfs.NewMem())
+	r.saves(edit("", `{"putTenant":{"id":"a"}}, {"putTenant":{"id":"b"}}, {"reserveScope":{"scope":"root"}}`))
+	missing := r.do(rotation(1, 2)).Refusal
+	r.saves(keyed(`{"putKey":{"id":"K1","tenant":"b","scopes":["root"]}}`))
+	if strangers := r.do(rotation(1, 2)).Refusal; *strangers != *missing {
+		t.Errorf("a stranger's key gets %q, and a missing one %q", strangers, missing)
 	}
 }
