@@ -1,9 +1,16 @@
 package e2e
 
 import (
+	"context"
+	"slices"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
+	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/lab/cluster"
 	"github.com/tollgate/tollgate/lab/cluster/clustertest"
 	"github.com/tollgate/tollgate/lab/flood"
@@ -47,4 +54,36 @@ func TestAlone_NoEditsCostALeaseOrDelayARevocation(t *testing.T) {
 	if w.Logf("a revocation took at most %v from its acknowledgement to the gate", slowest); slowest > bound {
 		w.Fail()
 	}
+}
+
+// A request of under 2 KiB can name a long rule 190 times, and a keeper must read the rule to know what deleting it costs.
+func TestAlone_EditsThatAreSlowToEstimateCostNoLease(t *testing.T) {
+	w := upAlone(t, cluster.Options{Binary: clustertest.Plain(t), Env: []string{"GOMAXPROCS=2"}})
+	_, key := w.customer()
+	w.publish(putTenant("a", false), putRule("a", "r", "permit (principal, action, resource); //"+strings.Repeat("a", 16_000)))
+	token, err := w.Admin(w.Keepers()[0]).CreateToken(t.Context(), connect.NewRequest(&tollgatev1.CreateTokenRequest{
+		Token: &tollgatev1.Token{Name: "a", Role: tollgatev1.Role_ROLE_TENANT, Tenant: "a"},
+	}))
+	w.must(err)
+	tenant := cluster.Cluster{AdminToken: token.Msg.Secret}
+
+	// The rule is an operator's, so the edit is refused in the end, and the rule stays.
+	deletion := &tollgatev1.Change{Kind: &tollgatev1.Change_DeleteRule{DeleteRule: &tollgatev1.RuleRef{Tenant: "a", Id: "r"}}}
+	edit := &tollgatev1.ApplyRequest{Changes: slices.Repeat([]*tollgatev1.Change{deletion}, 190)}
+	stop := w.watch(as(key), w.besides()...)
+	flooding, cancel := context.WithTimeout(t.Context(), 3*bound)
+	defer cancel()
+	var senders sync.WaitGroup
+	for _, k := range w.Keepers() {
+		admin := tenant.Admin(k)
+		for range 1000 {
+			senders.Go(func() {
+				for flooding.Err() == nil {
+					admin.Apply(flooding, connect.NewRequest(edit))
+				}
+			})
+		}
+	}
+	senders.Wait()
+	w.undisturbed(stop())
 }

@@ -91,3 +91,7 @@
 | After a restore, the Go client sent only the higher of its own token and its caller's, so a caller who held a lost version was never told. | Reading, then `TestClient/restore` | It sends the caller's token to a gate that has already shown the client's version, and otherwise tests the caller's first. |
 | A keeper that was catching up held each edit for 4 s before it said `unavailable`. | `TestAKeeperThatIsCatchingUpRefusesAtOnce` | It refuses at once if a majority of the others is current. |
 | Caddy let a call through to the API that no gate had allowed. It took any 200 for an allow, and had got one without Tollgate's headers. The likely cause is a race in Caddy (its pull request 7859): a dial that is slow to begin reads the address of the request's next upstream, so a connection to the API joins a gate's pool. | `TestProxiesFailOver` on two busy cores, in one call of 157 | A 2xx or a 404 without `Tollgate-Decision` counts as none. `TestCaddyTakesNoOtherServersAnswerForAnAllow` puts another server at a gate's address. |
+| One tenant's token made all five regions `stale`. Before the queue, a keeper reads each rule that an edit deletes, to estimate its cost, and requests under 2 KiB needed no place to be read in. Each could name a 16 KB rule 190 times, and 2,000 at once kept proofs from the cores. | A second reading, then `TestAlone_EditsThatAreSlowToEstimateCostNoLease` | A tenant has one estimate running at a time, and tenants share half of the cores for them. |
+| One tenant's token took all 20,000 of a keeper's file descriptors, since a connection that had shown a token was never counted. Pebble could not open its files, and an operator could not connect. | A second reading, then `TestAlone_ATenantsConnectionsAreBoundedAndPushOutOnlyItsOwn` | Callers other than admins share 2,048 connections, and the one with the most loses one. A bound for each caller would have let ten tokens do the same. |
+| A tenant's small requests whose bodies never came took 1.4 GiB of a keeper in 8 s. The pools bounded the work in progress, and not the lines before them. | A second reading, then `TestACallerCanKeepOnlySoManyRequestsWaiting` | Each caller's line has a length, beyond which it is refused at once. |
+| A tenant could still learn a few strangers' key ids from `ListKeys`. A page ended after a number of rows, so its end changed exactly when its start passed one key, which a binary search would find. Replacing a stranger's key also named its reserved scope. | A second reading, then `TestWhereAPageEndsSaysNothingOfStrangersKeys` and `TestReplacingAStrangersKeySaysNothingOfItsScopes` | A page covers a range of ids that depends only on the number of keys. A key's owner is checked before its scopes. |

@@ -1,11 +1,13 @@
 package keeper
 
 import (
+	"bufio"
 	"bytes"
 	"compress/gzip"
 	"context"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"sync"
@@ -133,4 +135,70 @@ func TestOnlyAFewOfATenantsRequestsAreReadAtOnce(t *testing.T) {
 		}
 	}
 	expect(t, n.call(greedy, "WhoAmI", "{}", nil))
+}
+
+func TestACallerCanKeepOnlySoManyRequestsWaiting(t *testing.T) {
+	n := alone(t)
+	greedy := n.tenant("a")
+	// These are too small to wait for a place to be read in, and their bodies never come.
+	const held, most = 1100, 1024
+	ctx, hangUp := context.WithCancel(t.Context())
+	defer hangUp()
+	statuses := make(chan int, held)
+	for range held {
+		body, never := io.Pipe()
+		defer never.Close()
+		req := get(http.NewRequestWithContext(ctx, "POST", n.url("/tollgate.v1.AdminService/Apply"), body))(t)
+		req.Header.Set("Authorization", "Bearer "+greedy)
+		req.ContentLength = 100
+		go func() {
+			res, err := n.web.Do(req)
+			if err != nil {
+				statuses <- 0
+				return
+			}
+			res.Body.Close()
+			statuses <- res.StatusCode
+		}()
+	}
+	for i := range held - most {
+		if status := <-statuses; status != http.StatusServiceUnavailable {
+			t.Fatalf("only %d of %d were turned away, and the next got %d", i, held, status)
+		}
+	}
+	expect(t, n.call(n.tenant("b"), "Apply", "{}", nil))
+}
+
+// A keeper that runs out of file descriptors can neither write to its disk nor hear an operator.
+func TestAlone_ATenantsConnectionsAreBoundedAndPushOutOnlyItsOwn(t *testing.T) {
+	const most, extra = 2048, 50
+	n := alone(t)
+	greedy, modest := n.tenant("a"), n.tenant("b")
+	ask := func(conn net.Conn, token string) error {
+		fmt.Fprintf(conn, "POST /tollgate.v1.AdminService/WhoAmI HTTP/1.1\r\nHost: keeper\r\nAuthorization: Bearer %s\r\nContent-Length: 0\r\n\r\n", token)
+		res, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		if err == nil {
+			_, err = io.Copy(io.Discard, res.Body)
+		}
+		return err
+	}
+	connect := func(token string) net.Conn {
+		conn := get(net.Dial("tcp", n.cfg.Admin))(t)
+		t.Cleanup(func() { conn.Close() })
+		must(t, ask(conn, token))
+		return conn
+	}
+	neighbour, operator := connect(modest), connect(root)
+	var flood []net.Conn
+	for range most + extra {
+		flood = append(flood, connect(greedy))
+	}
+	for i, conn := range flood[:extra] {
+		if ask(conn, greedy) == nil {
+			t.Fatalf("connection %d of %d is still open", i, len(flood))
+		}
+	}
+	expect(t, ask(neighbour, modest))
+	expect(t, ask(operator, root))
+	connect(modest)
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"os"
@@ -57,7 +58,7 @@ type keeper struct {
 // anyone at the admin address, wherever the API is not.
 func Run(ctx context.Context, cfg config.Keeper, logger *slog.Logger, pages http.Handler) (err error) {
 	cfg = cfg.WithDefaults()
-	k := &keeper{cfg: cfg, logger: logger, clock: clock.New(cfg.ClockTolerance), snapshots: fair.NewPool(maxSnapshots, snapshotsPerGate)}
+	k := &keeper{cfg: cfg, logger: logger, clock: clock.New(cfg.ClockTolerance), snapshots: fair.NewPool(maxSnapshots, snapshotsPerGate, math.MaxInt)}
 	k.warnings.Interval = 10 * time.Second
 	if k.creds, err = cfg.Credentials(); err != nil {
 		return err

@@ -78,7 +78,7 @@ func (s *Service) admit(r *http.Request) (caller, error) {
 	if err != nil {
 		return caller{}, err
 	}
-	leaveLobby(r.Context())
+	claimConnection(r.Context(), who)
 	who.secret = secret
 	if who.role != roleAdmin && !slices.Contains(openTo[r.URL.Path], who.role) {
 		return caller{}, forbidden("%s has %s, which may not do this", who.actor, who.role)
@@ -149,7 +149,7 @@ func (who caller) mayApply(changes []*tollgatev1.Change) error {
 			return forbidden("changes[%d]: %s may only revoke keys", i, who.actor)
 		}
 		tenant, _ := store.Subject(c)
-		isKeyOrRule := c.GetPutKey() != nil || c.GetPutRule() != nil || c.GetDeleteRule() != nil
+		isKeyOrRule := c.GetPutKey() != nil || isOfRule(c)
 		if c.GetExpireKey() == nil && (!isKeyOrRule || tenant != who.tenant) {
 			return forbidden("changes[%d]: %s may change only the keys and rules of tenant %q", i, who.actor, who.tenant)
 		}

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"crypto/sha256"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -32,7 +33,7 @@ func (s *Service) Apply(ctx context.Context, req *connect.Request[v1.ApplyReques
 	}
 	edit := &nodev1.Edit{Id: id, Changes: changes}
 	command := &nodev1.Command{Author: s.author(ctx), Kind: &nodev1.Command_Edit{Edit: edit}}
-	cost, err := s.cost(command)
+	cost, err := s.cost(ctx, command)
 	if err != nil {
 		return nil, err
 	}
@@ -60,9 +61,20 @@ func (s *Service) Apply(ctx context.Context, req *connect.Request[v1.ApplyReques
 }
 
 // cost estimates an edit, and refuses one that would hold up everything else for too long.
-func (s *Service) cost(c *nodev1.Command) (time.Duration, error) {
+func (s *Service) cost(ctx context.Context, c *nodev1.Command) (time.Duration, error) {
 	if err := policy.ValidateSize(c.GetEdit().Changes); err != nil {
 		return 0, invalid("%w", err)
+	}
+	// An estimate reads every rule that the edit replaces or deletes, which can take milliseconds even
+	// for a small request. It comes before the queue, so nothing else bounds how many run at once.
+	if who := callerOf(ctx); slices.ContainsFunc(c.GetEdit().Changes, isOfRule) {
+		waiting, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		release, err := s.pools.workersOf(who).estimates.Acquire(waiting, who.account())
+		if err != nil {
+			return 0, s.errBusy()
+		}
+		defer release()
 	}
 	cost := store.Cost(c)
 	if err := s.Store.View(func(v *store.View) error { cost += v.StateCost(c, maxCost); return nil }); err != nil {
@@ -74,6 +86,8 @@ func (s *Service) cost(c *nodev1.Command) (time.Duration, error) {
 	}
 	return cost, nil
 }
+
+func isOfRule(c *v1.Change) bool { return c.GetPutRule() != nil || c.GetDeleteRule() != nil }
 
 // validate checks an edit that the queue has admitted, so a tenant's invalid edits count against its
 // rate. Only rules take long. Those share half of the cores, and many at once give way on them too.

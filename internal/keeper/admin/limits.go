@@ -28,25 +28,37 @@ const (
 	readTime       = 10 * time.Second
 	smallRequest   = 2 << 10
 
-	// callsPerCaller bounds a caller's requests in progress, other than edits, which the queue bounds.
+	// callsPerCaller bounds a caller's requests that are worked on at once, other than edits, which the queue bounds.
 	callsPerCaller = 32
+
+	// Requests that only wait hold memory too. A caller may have maxWaiting edits in progress, and as
+	// many other requests. Fewer may be waiting to be read, since HTTP/2 buffers 512 KiB of each meanwhile.
+	maxWaiting = 1024
+	maxUnread  = 256
 )
 
 // pools share out the work that stays at this keeper.
 type pools struct {
-	reads, calls *fair.Pool
+	reads, edits, calls *fair.Pool
 	// Tenants have places of their own for long work, so that operators never wait for them.
 	operators, tenants workers
 }
 
-type workers struct{ scans, validations *fair.Pool }
+type workers struct{ scans, estimates, validations *fair.Pool }
 
 func newPools() pools {
+	const unlimited = math.MaxInt
 	cores := max(runtime.GOMAXPROCS(0)/2, 1) // the other half is left to proofs
 	return pools{
-		reads: fair.NewPool(math.MaxInt, readsPerCaller), calls: fair.NewPool(math.MaxInt, callsPerCaller),
-		operators: workers{scans: fair.NewPool(3, 2), validations: fair.NewPool(cores, cores)},
-		tenants:   workers{scans: fair.NewPool(2, 1), validations: fair.NewPool(cores, 1)},
+		reads: fair.NewPool(unlimited, readsPerCaller, maxUnread),
+		edits: fair.NewPool(unlimited, maxWaiting, maxWaiting),
+		calls: fair.NewPool(unlimited, callsPerCaller, maxWaiting),
+		operators: workers{
+			scans: fair.NewPool(3, 2, unlimited), estimates: fair.NewPool(unlimited, unlimited, unlimited), validations: fair.NewPool(cores, cores, unlimited),
+		},
+		tenants: workers{
+			scans: fair.NewPool(2, 1, unlimited), estimates: fair.NewPool(cores, 1, unlimited), validations: fair.NewPool(cores, 1, unlimited),
+		},
 	}
 }
 
@@ -80,12 +92,14 @@ func (who caller) largestRequest() int64 {
 func (p pools) awaitPlaces(r *http.Request, who caller) (readNext, finished func(), err error) {
 	ctx, cancel := context.WithTimeout(r.Context(), patience)
 	defer cancel()
-	readNext, finished = func() {}, func() {}
-	if r.URL.Path != rpc.AdminServiceApplyProcedure {
-		if finished, err = p.calls.Acquire(ctx, who.account()); err != nil {
-			return nil, nil, errCrowded(who)
-		}
+	inProgress := p.calls
+	if r.URL.Path == rpc.AdminServiceApplyProcedure {
+		inProgress = p.edits
 	}
+	if finished, err = inProgress.Acquire(ctx, who.account()); err != nil {
+		return nil, nil, errCrowded(who)
+	}
+	readNext = func() {}
 	if r.ContentLength < 0 || r.ContentLength > smallRequest || mayBeCompressed(r) {
 		if readNext, err = p.reads.Acquire(ctx, who.account()); err != nil {
 			finished()

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/internal/config"
-	"github.com/tollgate/tollgate/internal/lobby"
 )
 
 // Listen opens the admin address. Tokens cross it, so beyond loopback it takes TLS or a waiver.
@@ -42,8 +41,7 @@ func Listen(cfg config.Keeper) (net.Listener, error) {
 
 // Serve serves HTTP/1.1 and HTTP/2 until ctx ends, and returns when no handler is running.
 func Serve(ctx context.Context, l net.Listener, h http.Handler, logger *slog.Logger) error {
-	var strangers lobby.Lobby // until they show a valid token
-	var running sync.RWMutex  // each handler holds it for reading
+	var running sync.RWMutex // each handler holds it for reading
 	server := &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if !running.TryRLock() {
@@ -52,10 +50,7 @@ func Serve(ctx context.Context, l net.Listener, h http.Handler, logger *slog.Log
 			defer running.RUnlock()
 			h.ServeHTTP(w, r)
 		}),
-		BaseContext: func(net.Listener) context.Context { return ctx },
-		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
-			return context.WithValue(ctx, leaveKey{}, strangers.Enter(conn))
-		},
+		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,
@@ -67,6 +62,7 @@ func Serve(ctx context.Context, l net.Listener, h http.Handler, logger *slog.Log
 			MaxReceiveBufferPerStream: 512 << 10, MaxReceiveBufferPerConnection: 3 << 20,
 		},
 	}
+	new(connections).watch(server)
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetHTTP2(true)
 	server.Protocols.SetUnencryptedHTTP2(true)
@@ -84,13 +80,4 @@ func Serve(ctx context.Context, l net.Listener, h http.Handler, logger *slog.Log
 	server.Close()
 	running.Lock()
 	return err
-}
-
-type leaveKey struct{}
-
-// leaveLobby keeps a request's connection from being closed to make room.
-func leaveLobby(ctx context.Context) {
-	if leave, ok := ctx.Value(leaveKey{}).(func()); ok {
-		leave()
-	}
 }

@@ -194,7 +194,7 @@ func TestAFullLineTurnsAwayTheFlowWithMostWaiting(t *testing.T) {
 
 func TestAPoolServesCallersInRotation(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p := NewPool(2, 1)
+		p := NewPool(2, 1, 1000)
 		work := func(ctx context.Context, caller string) {
 			if release, err := p.Acquire(ctx, caller); err == nil {
 				time.Sleep(time.Second)
