@@ -22,7 +22,7 @@ const (
 // feedLane stays silent until k is chosen, and then follows it for as long as it is.
 func (g *Gate) feedLane(ctx context.Context, k *keeper, conn *link.Conn) {
 	k.note(func(s *signs) { s.feed, s.dialled = true, g.clock.Now().Mono })
-	defer k.note(func(s *signs) { s.feed, s.waiting = false, false })
+	defer g.keepers.noteBroken(k, func(s *signs) { s.feed, s.waiting = false, false })
 	messages := readFeed(ctx, conn)
 	turn, end := g.keepers.awaitTurn(ctx, k)
 	defer end()

@@ -80,11 +80,10 @@ func (g *Gate) Run(ctx context.Context) {
 	if g.decisions != nil {
 		running.Go(func() { g.decisions.write(ctx, g.log) })
 	}
-	tick := time.NewTicker(reviewEvery)
-	defer tick.Stop()
 	for ready := false; ; {
 		now := g.clock.Now().Mono
-		if k := g.keepers.review(now, g.mirror.condition(now)); k != nil {
+		condition := g.mirror.condition(now)
+		if k := g.keepers.review(now, condition); k != nil {
 			g.log.Info("following a keeper", "keeper", k.Name)
 		}
 		for _, k := range g.keepers.all {
@@ -98,7 +97,8 @@ func (g *Gate) Run(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-tick.C:
+		case <-time.After(clock.UntilBeat(g.keepers.reviewPeriod(now, condition))):
+		case <-g.keepers.broken:
 		}
 	}
 }

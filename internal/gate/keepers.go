@@ -8,16 +8,18 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/internal/config"
+	"github.com/tollgate/tollgate/internal/lease"
 	"github.com/tollgate/tollgate/internal/pki"
 )
 
 // The times that decide a change of keeper. journal/gate-failover.md has the budget they come from.
 const (
-	reviewEvery = 25 * time.Millisecond
-	maxQuiet    = 500 * time.Millisecond  // without a proof, or without an update that is owed
-	maxProofAge = 1300 * time.Millisecond // since the newest proof was asked for
-	steadyAfter = time.Second             // of health, before a keeper is relied on again
-	shunFor     = 3 * time.Second         // after its feed has starved the gate
+	reviewEvery     = 25 * time.Millisecond
+	calmReviewEvery = lease.AskEvery          // while nothing can fall due sooner
+	maxQuiet        = 500 * time.Millisecond  // without a proof, or without an update that is owed
+	maxProofAge     = 1300 * time.Millisecond // since the newest proof was asked for
+	steadyAfter     = time.Second             // of health, before a keeper is relied on again
+	shunFor         = 3 * time.Second         // after its feed has starved the gate
 )
 
 // keepers is the gate's choice among its keepers.
@@ -30,6 +32,7 @@ const (
 type keepers struct {
 	all      []*keeper     // best first
 	unowedAt time.Duration // when the feed last owed the lease nothing
+	broken   chan struct{} // a lane has failed, so a review is due at once
 
 	mu      sync.Mutex
 	chosen  *keeper
@@ -76,7 +79,7 @@ func (k *keeper) seen() signs {
 // newKeepers ranks the gate's own region first, and the rest as listed. Within a region the order
 // owes nothing to the list, so that all gates bring their demand for quota to the same keeper.
 func newKeepers(home string, peers []config.Peer) *keepers {
-	ks := &keepers{changed: make(chan struct{})}
+	ks := &keepers{changed: make(chan struct{}), broken: make(chan struct{}, 1)}
 	regions := []string{home}
 	for _, p := range peers {
 		region := pki.Region(p.Name)
@@ -112,6 +115,32 @@ func (ks *keepers) review(now time.Duration, c condition) *keeper {
 	close(ks.changed)
 	ks.chosen, ks.changed = best, make(chan struct{})
 	return best
+}
+
+// reviewPeriod returns how often to review, just after a review. While all is well the gate
+// does so only when it wakes to ask for proofs, since no limit in time can be reached before that.
+func (ks *keepers) reviewPeriod(now time.Duration, c condition) time.Duration {
+	next := now + calmReviewEvery
+	inDoubt := func(k *keeper) bool {
+		s, quiet := k.seen(), maxQuiet
+		if k.home {
+			quiet /= 2 // as in want
+		}
+		return k.wanted && (!k.steady(now) || next-s.heard > quiet || next-s.asked > maxProofAge)
+	}
+	if !c.leased || c.owed || c.loading || slices.ContainsFunc(ks.all, inDoubt) {
+		return reviewEvery
+	}
+	return calmReviewEvery
+}
+
+// noteBroken records that one of k's lanes has failed, and has the choice reviewed.
+func (ks *keepers) noteBroken(k *keeper, change func(*signs)) {
+	k.note(change)
+	select {
+	case ks.broken <- struct{}{}:
+	default:
+	}
 }
 
 // want keeps three steady keepers warm, since any two may be lost at once. Two will do if both are

@@ -12,7 +12,7 @@ import (
 
 // proofLane asks k for proofs, chosen or not, and takes in those that come.
 func (g *Gate) proofLane(ctx context.Context, k *keeper, conn *link.Conn) {
-	defer k.note(func(s *signs) { s.proofs = false })
+	defer g.keepers.noteBroken(k, func(s *signs) { s.proofs = false })
 	go g.ask(ctx, conn)
 	for p := new(nodev1.Proof); conn.Recv(p) == nil; {
 		now, asked := g.clock.Now().Mono, time.Duration(p.Asked)
@@ -31,17 +31,10 @@ func (g *Gate) proofLane(ctx context.Context, k *keeper, conn *link.Conn) {
 
 // ask never waits for an answer, so a distant keeper's proofs come as often as a near one's.
 func (g *Gate) ask(ctx context.Context, conn *link.Conn) {
-	tick := time.NewTicker(lease.AskEvery)
-	defer tick.Stop()
 	for {
 		ask := &nodev1.Ask{Asked: int64(g.clock.Now().Mono), Version: g.mirror.version(), LeaseNanos: int64(g.LeaseLeft())}
-		if conn.Send(ask) != nil {
+		if conn.Send(ask) != nil || !clock.AwaitBeat(ctx, lease.AskEvery) {
 			return
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-tick.C:
 		}
 	}
 }

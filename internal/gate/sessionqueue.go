@@ -14,7 +14,7 @@ import (
 const (
 	maxSaving    = 16384                 // sessions that wait at once to start or to end
 	saveTimeout  = 5 * time.Second       // outlasts an election
-	sessionsPace = 10 * time.Millisecond // between batches, so that a gate writes 100 entries a second at most
+	sessionsPace = 20 * time.Millisecond // between batches, so that a gate writes 50 entries a second at most
 )
 
 // A sessionQueue gathers the sessions that start and end into batches for the chosen keeper.

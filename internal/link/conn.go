@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tollgate/tollgate/internal/clock"
 	"github.com/tollgate/tollgate/internal/pki"
 )
 
@@ -44,21 +45,20 @@ func newConn(t *tls.Conn, peer pki.Identity) *Conn {
 // Peer returns the node at the other end.
 func (c *Conn) Peer() pki.Identity { return c.peer }
 
-// Send writes one message. It fails if the peer takes nothing for 10 s.
-func (c *Conn) Send(m proto.Message) error {
-	buf := buffers.Get().(*[]byte)
-	defer buffers.Put(buf)
-	b, err := proto.MarshalOptions{}.MarshalAppend(*buf, m)
-	if *buf = reusable(b); err != nil {
-		return err
+// Send writes messages. Several small ones cost one system call. It fails if the peer takes nothing for 10 s.
+func (c *Conn) Send(messages ...proto.Message) (err error) {
+	c.sending.Lock()
+	defer c.sending.Unlock()
+	buf := c.out
+	for _, m := range messages {
+		if buf, err = appendMessage(buf, m); err != nil {
+			return err
+		}
 	}
-	return c.SendBytes(b)
+	return c.write(buf)
 }
 
-var buffers = sync.Pool{New: func() any { return new([]byte) }}
-
-// SendBytes writes messages that are marshalled already. Several small ones
-// cost one system call.
+// SendBytes is Send for messages that are marshalled already.
 func (c *Conn) SendBytes(messages ...[]byte) error {
 	c.sending.Lock()
 	defer c.sending.Unlock()
@@ -69,6 +69,10 @@ func (c *Conn) SendBytes(messages ...[]byte) error {
 		}
 		buf = appendFrame(buf, m)
 	}
+	return c.write(buf)
+}
+
+func (c *Conn) write(buf []byte) error {
 	c.out, c.sent = reusable(buf), true
 	_, err := c.tls.Write(buf)
 	return c.fail(err)
@@ -137,9 +141,9 @@ func (c *Conn) fail(err error) error {
 }
 
 func (c *Conn) keepAlive() {
-	tick := time.NewTicker(pingEvery)
+	tick := time.NewTimer(clock.UntilBeat(pingEvery)) // all of a node's lanes ping together
 	defer tick.Stop()
-	for {
+	for ; ; tick.Reset(clock.UntilBeat(pingEvery)) {
 		select {
 		case <-c.closed:
 			return

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"io"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 )
 
 // A frame is a varint and then a message. The varint is the message's length
@@ -17,6 +19,14 @@ var ErrTooLarge = errors.New("link: message too large")
 
 func appendFrame(buf, message []byte) []byte {
 	return append(binary.AppendUvarint(buf, uint64(len(message))+1), message...)
+}
+
+func appendMessage(buf []byte, m proto.Message) ([]byte, error) {
+	size := proto.Size(m)
+	if size > MaxMessage {
+		return nil, ErrTooLarge
+	}
+	return proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(binary.AppendUvarint(buf, uint64(size)+1), m)
 }
 
 // readFrame skips pings and returns the next message, in buf if it fits.

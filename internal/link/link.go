@@ -11,6 +11,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/tollgate/tollgate/internal/clock"
 	"github.com/tollgate/tollgate/internal/pki"
 )
 
@@ -57,11 +58,18 @@ func peerOf(state tls.ConnectionState) (pki.Identity, error) {
 type watched struct{ net.Conn }
 
 func (w watched) Read(p []byte) (int, error) {
-	w.SetReadDeadline(time.Now().Add(maxSilence))
+	w.SetReadDeadline(deadlineIn(maxSilence))
 	return w.Conn.Read(p)
 }
 
 func (w watched) Write(p []byte) (int, error) {
-	w.SetWriteDeadline(time.Now().Add(maxStall))
+	w.SetWriteDeadline(deadlineIn(maxStall))
 	return w.Conn.Write(p)
+}
+
+// deadlineIn rounds up to a beat. The runtime wakes for a deadline even if it has since been put off,
+// and on a beat the process is awake anyway.
+func deadlineIn(d time.Duration) time.Time {
+	const beat = 50 * time.Millisecond // d is a multiple of it
+	return time.Now().Add(d + clock.UntilBeat(beat))
 }

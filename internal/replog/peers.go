@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/clock"
@@ -38,8 +39,9 @@ type lane struct {
 }
 
 const (
-	laneDepth = 4096
-	laneBytes = 48 << 20 // more than a full outbox, which is sent all at once
+	laneDepth  = 4096
+	laneBytes  = 48 << 20 // more than a full outbox, which is sent all at once
+	writeBytes = 64 << 10 // past which no more messages join one write
 )
 
 // Register opens the server to other keepers, and to them only.
@@ -115,9 +117,18 @@ func weight(m *nodev1.PeerMessage) int64 {
 func (ln *lane) pump(ctx context.Context, c *link.Conn) {
 	go c.Drain()
 	ln.up.Store(true)
+	var together []proto.Message
 	_ = each(ctx, ln.queue, func(m *nodev1.PeerMessage) error { // Redial tries again
-		ln.bytes.Add(-weight(m))
-		return c.Send(m)
+		// Whatever else is queued goes in the same write, and so wakes the peer only once.
+		together = append(together[:0], m)
+		defer func() { clear(together) }()
+		bytes := weight(m)
+		for bytes < writeBytes && len(ln.queue) > 0 {
+			m = <-ln.queue
+			together, bytes = append(together, m), bytes+weight(m)
+		}
+		ln.bytes.Add(-bytes)
+		return c.Send(together...)
 	})
 	ln.up.Store(false)
 	for len(ln.queue) > 0 {

@@ -134,16 +134,14 @@ func (l *Log) Run(ctx context.Context) error {
 	g.Go(func() error { return each(ctx, l.pulls, func(from string) error { return l.pull(ctx, from) }) })
 	g.Go(func() error { return each(ctx, l.fatal, func(err error) error { return err }) })
 	g.Go(func() error {
-		ticker := time.NewTicker(replica.TickEvery)
-		defer ticker.Stop()
-		return each(ctx, ticker.C, func(time.Time) error {
+		for clock.AwaitBeat(ctx, replica.TickEvery) {
 			l.do(func(r *replica.Replica) {
 				l.tendPeers(ctx, g)
 				l.compareClocks()
 				r.Tick()
 			})
-			return nil
-		})
+		}
+		return nil
 	})
 	err := g.Wait()
 	l.do(func(*replica.Replica) { l.proposals.stop() })

@@ -93,7 +93,7 @@ func (c *Census) Run(ctx context.Context) error {
 	defer links.Wait()
 	for {
 		c.enrol(ctx, &links)
-		if !clock.Sleep(ctx, 250*time.Millisecond) {
+		if !clock.AwaitBeat(ctx, 250*time.Millisecond) {
 			return nil
 		}
 	}

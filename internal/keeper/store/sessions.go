@@ -2,7 +2,10 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 )
@@ -30,15 +33,7 @@ func (t *txn) sessions(batch *nodev1.SessionBatch) Result {
 	}
 	u := &nodev1.Update{Started: batch.Start}
 	counts := map[uint64]int64{}
-	for i, expiry := range batch.Start.GetExpiries() {
-		if minuteOf(expiry) >= t.head.Swept {
-			row := sessions.row(number(expiry), idAt(batch.Start.Ids, i))
-			if !t.has(row) { // only a gate that lies sends a session twice
-				counts[minuteOf(expiry)]++
-			}
-			t.set(row, idAt(batch.Start.Keys, i))
-		}
-	}
+	t.startSessions(batch.Start, counts)
 	for i, expiry := range batch.End.GetExpiries() {
 		// Gates hear only of rows that go, or those that load a snapshot would disagree with the rest.
 		id := idAt(batch.End.Ids, i)
@@ -57,6 +52,44 @@ func (t *txn) sessions(batch *nodev1.SessionBatch) Result {
 	saved := t.publish(u)
 	saved.LogTime = t.entry.Settled
 	return saved
+}
+
+// startSessions writes the sessions' rows, and counts those that are new by the minute in which they expire.
+//
+// Only a gate that lies sends a session twice, but every row must be looked for. Sessions that start
+// together mostly expire together, so one iterator that passes them in order finds them in a few blocks.
+func (t *txn) startSessions(s *nodev1.Sessions, counts map[uint64]int64) {
+	const rowSize = 1 + 8 + idSize
+	type session struct {
+		row    []byte
+		column int
+	}
+	all, rows := make([]session, 0, len(s.GetExpiries())), make([]byte, 0, rowSize*len(s.GetExpiries()))
+	for i, expiry := range s.GetExpiries() {
+		if minuteOf(expiry) >= t.head.Swept {
+			rows = binary.BigEndian.AppendUint64(append(rows, byte(sessions)), uint64(expiry))
+			rows = append(rows, idAt(s.Ids, i)...)
+			all = append(all, session{rows[len(rows)-rowSize:], i})
+		}
+	}
+	if len(all) == 0 {
+		return
+	}
+	slices.SortStableFunc(all, func(a, b session) int { return bytes.Compare(a.row, b.row) })
+	stored, err := t.batch.NewIter(&pebble.IterOptions{LowerBound: all[0].row, UpperBound: after(all[len(all)-1].row)})
+	if err != nil {
+		t.check(err)
+		return
+	}
+	for i, one := range all {
+		repeated := i > 0 && bytes.Equal(one.row, all[i-1].row) || stored.SeekGE(one.row) && bytes.Equal(stored.Key(), one.row)
+		t.check(stored.Error()) // the next seek would forget it
+		if !repeated {
+			counts[minuteOf(s.Expiries[one.column])]++
+		}
+		t.set(one.row, idAt(s.Keys, one.column))
+	}
+	t.check(stored.Close())
 }
 
 func (t *txn) sweepSessions() {

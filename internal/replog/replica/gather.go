@@ -14,6 +14,9 @@ import (
 
 // An append costs every keeper several wakings and two fsyncs, however little it holds. So a leader
 // that has just appended gathers what comes next, from all members, for one more.
+//
+// A mark of time has nobody waiting for it, so it goes with the next append. If there is nothing else
+// to append, all members' marks go together once in markEvery.
 const (
 	gatherFor   = 15 * time.Millisecond
 	gatherBytes = 1 << 20
@@ -21,23 +24,44 @@ const (
 
 // gathering holds proposals that have reached the leader. To Raft they are still on their way.
 type gathering struct {
-	proposals [][]byte
+	proposals []gathered
 	bytes     int
-	until     time.Duration
+	awaited   bool          // one of them is more than a mark
+	appended  time.Duration // when the last append was made
+}
+
+type gathered struct {
+	*nodev1.Proposal
+	data []byte
+}
+
+// due returns when what has gathered is to be appended.
+func (g *gathering) due() time.Duration {
+	if g.awaited {
+		return g.appended + gatherFor
+	}
+	return g.appended + markEvery
 }
 
 func (r *Replica) propose(data []byte) {
+	p := new(nodev1.Proposal)
+	if proto.Unmarshal(data, p) != nil {
+		return
+	}
 	g := &r.gathering
-	g.proposals, g.bytes = append(g.proposals, data), g.bytes+len(data)
+	g.proposals, g.bytes = append(g.proposals, gathered{p, data}), g.bytes+len(data)
+	// The log trusts its time again only once most members have written in this term, so first marks do not wait.
+	mark := p.Kind == nil && r.decided.member(p.Member).GetTerm() == r.term()
 	if g.bytes >= gatherBytes {
 		r.appendGathered()
-	} else if len(g.proposals) == 1 && r.now.Mono < g.until {
-		r.out.Wake = g.until - r.now.Mono
+	} else if !mark && !g.awaited {
+		g.awaited = true
+		r.out.Wake = max(g.due()-r.now.Mono, 0)
 	}
 }
 
 func (r *Replica) considerAppend() {
-	if g := &r.gathering; len(g.proposals) > 0 && r.now.Mono >= g.until {
+	if g := &r.gathering; len(g.proposals) > 0 && r.now.Mono >= g.due() {
 		r.appendGathered()
 	}
 }
@@ -49,21 +73,20 @@ func (r *Replica) appendGathered() {
 	before := map[*peer]streak{}
 	// Protobuf merges messages that are joined end to end, so a proposal is stamped without being encoded again.
 	stamp := marshal(&nodev1.Proposal{Stamp: max(r.now.Mono.Milliseconds(), 1)})
-	for _, data := range r.gathering.proposals {
-		var p nodev1.Proposal
-		if proto.Unmarshal(data, &p) != nil || r.decided.member(p.Member) == nil {
+	for _, p := range r.gathering.proposals {
+		if r.decided.member(p.Member) == nil {
 			continue
 		}
 		from := r.peer(p.Member)
 		if _, ok := before[from]; !ok {
 			before[from] = from.appended
 		}
-		if !from.appended.holds(r.term(), &p) {
-			from.appended.add(r.term(), &p)
-			entries = append(entries, &pb.Entry{Data: slices.Concat(data, stamp)})
+		if !from.appended.holds(r.term(), p.Proposal) {
+			from.appended.add(r.term(), p.Proposal)
+			entries = append(entries, &pb.Entry{Data: slices.Concat(p.data, stamp)})
 		}
 	}
-	r.gathering = gathering{until: r.now.Mono + gatherFor}
+	r.gathering = gathering{appended: r.now.Mono}
 	if len(entries) == 0 {
 		return
 	}
