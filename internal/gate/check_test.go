@@ -375,3 +375,24 @@ func BenchmarkCheck(t *testing.B) {
 		}
 	})
 }
+
+func TestOneTenantsSessionsLeaveRoomForAnothers(t *testing.T) {
+	inVirtualTime(t, func(b bench) {
+		answers := make(sessionsTo, maxSaving)
+		ends := func(tenant string) bool {
+			s := &SessionChange{End: true}
+			s.Answer.Tenant = tenant
+			return b.sessions.add(s, answers)
+		}
+		for ends("flood") {
+		}
+		if !ends("modest") {
+			b.Error("one tenant has taken every place among the sessions that wait")
+		}
+		time.Sleep(2 * saveTimeout)
+		if !ends("flood") {
+			b.Error("places were not given back")
+		}
+		time.Sleep(2 * saveTimeout)
+	})
+}

@@ -22,6 +22,7 @@ const (
 // that was saved after all is known to nobody, and expires.
 type sessionQueue struct {
 	answer func(*sessionBatch, *nodev1.SessionResult) // called once for each batch
+	places *Places                                    // by tenant, since ending a session has no allowance and can be asked for again and again
 	saving atomic.Int32
 	opened chan struct{} // a batch may be open
 
@@ -38,15 +39,16 @@ type sessionBatch struct {
 }
 
 func newSessionQueue(answer func(*sessionBatch, *nodev1.SessionResult)) *sessionQueue {
-	return &sessionQueue{answer: answer, opened: make(chan struct{}, 1)}
+	return &sessionQueue{answer: answer, places: NewPlaces(maxSaving), opened: make(chan struct{}, 1)}
 }
 
-// add puts a change in the open batch, unless too many are waiting.
+// add puts a change in the open batch, unless too many of its tenant's are waiting.
 func (q *sessionQueue) add(s *SessionChange, to SessionReceiver) bool {
-	if q.saving.Add(1) > maxSaving {
-		q.saving.Add(-1)
+	var ok bool
+	if s.place, ok = q.places.take(s.Answer.Tenant); !ok {
 		return false
 	}
+	q.saving.Add(1)
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.open == nil {

@@ -27,6 +27,7 @@ type SessionChange struct {
 	Answer Answer
 
 	secret policy.SessionSecret
+	place  place // held while it is being saved
 }
 
 // AppendToken appends the token of the session that was started.
@@ -104,6 +105,7 @@ func (g *Gate) refuseSession(a *Answer, reason policy.Reason, fault error) (pend
 func (g *Gate) answerSessions(b *sessionBatch, result *nodev1.SessionResult) {
 	for to, changes := range b.changes {
 		for _, s := range changes {
+			s.place.release()
 			switch a := &s.Answer; {
 			case result.GetVersion() == 0:
 				g.refuseSession(a, policy.Overloaded, errUnknown)
