@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -27,7 +28,7 @@ func TestQuota(t *testing.T) {
 		"narrowed, dear and shadow limits":    world.kindsOfLimit,
 		"a limit of one is usable anywhere":   world.limitOfOne,
 	})
-	w.step("a keeper that stops returns its shares, and one that is killed forfeits them", world.sharesOfTheDead)
+	w.step("a gate that stops hands over its units, and one that is killed forfeits them", world.unitsOfTheDead)
 }
 
 // drain calls every gate until each says that the limit is reached, and counts the allows.
@@ -86,7 +87,7 @@ func (w world) editsMintNothing() {
 	w.publish(object{"deleteLimit": object{"tenant": tenant, "name": "api"}})
 	w.publish(putLimit(tenant, "api", 250, aDay))
 	second := 0
-	w.eventually(func() error { // a keeper that is slow to be heard from looks dead, and its units gone
+	w.eventually(func() error { // a gate that is slow to be heard from looks dead, and its units gone
 		if second += w.drain(as(key)); first+second < 250 {
 			return fmt.Errorf("%d allowed and then %d", first, second)
 		}
@@ -123,14 +124,21 @@ func (w world) limitOfOne() {
 	}
 }
 
-func (w world) sharesOfTheDead() {
+func (w world) unitsOfTheDead() {
 	tenant, key := w.customer()
-	w.publish(putLimit(tenant, "api", 700, aDay)) // a floor of 10
-	followers := w.besides(w.leaderRegion(), "us-east")
-	w.fault(cluster.Stop, w.keeper(followers[0]).Name)
-	w.fault(cluster.Kill, w.keeper(followers[1]).Name)
-	w.ledgerShows(tenant, func(q []*tollgatev1.QuotaWindow) bool { return len(q[0].Shares) == 3 && q[0].Forfeited == 10 })
-	if allowed := w.drain(as(key)); allowed > 690 || allowed < 600 {
-		w.Errorf("%d allowed, of the 690 that were left", allowed)
+	w.publish(putLimit(tenant, "api", 700, aDay)) // 70 for each gate, once all ten are dealt in
+	others := w.besides("us-east")
+	stopped, killed := w.Regions[slices.IndexFunc(w.Regions, func(r cluster.Region) bool { return r.Name == others[0] })].Gates, w.gate(others[1])
+	w.fault(cluster.Stop, stopped[0].Name) // its neighbour takes its units
+	w.fault(cluster.Stop, stopped[1].Name) // and leaves them in the log, with its own
+	w.fault(cluster.Kill, killed.Name)
+	for _, g := range []cluster.Gate{stopped[0], stopped[1], killed} {
+		w.fault(cluster.Start, g.Name)
+	}
+	w.ledgerShows(tenant, func(q []*tollgatev1.QuotaWindow) bool {
+		return len(q[0].Shares) == 5 && q[0].Forfeited == 70 && !slices.ContainsFunc(q[0].Shares, func(s *tollgatev1.QuotaShare) bool { return s.Gates != 2 })
+	})
+	if allowed := w.drain(as(key)); allowed != 630 {
+		w.Errorf("%d allowed, of the 630 that were left", allowed)
 	}
 }

@@ -38,10 +38,12 @@ func (c *cli) quota() *cobra.Command {
 func printWindow(w *tollgatev1.QuotaWindow) {
 	start := time.Unix(w.Start, 0).UTC()
 	fmt.Printf("%s: %d units for the %d s from %s\n", w.Name, w.Limit, w.WindowSeconds, start.Format(time.RFC3339))
-	fmt.Printf("%d spent, %d in the reserve, %d forfeited; %s over the limit\n", w.Spent, w.Reserve, w.Forfeited, count(int(w.Refused), "call"))
-	t := newTable("KEEPER", "SPENT", "SHARE", "AT GATES", "WAITING FOR")
+	fmt.Printf("%d spent, %d in the reserve, %d forfeited\n", w.Spent, w.Reserve, w.Forfeited)
+	fmt.Printf("refused: %s over the limit, and %d while it had room\n", count(int(w.Refused), "call"), w.RefusedWithRoom)
+	t := newTable("REGION", "GATES", "SPENT", "LEFT", "REFUSED WITH ROOM")
 	for _, s := range w.Shares {
-		t.row(s.Keeper, s.Spent, s.Share, s.Slices, s.Wanted)
+		gates := pick(s.SilentGates > 0, fmt.Sprintf("%d (%d silent)", s.Gates, s.SilentGates), fmt.Sprint(s.Gates))
+		t.row(s.Region, gates, s.Spent, s.Share, s.RefusedWithRoom)
 	}
 	t.Flush()
 }

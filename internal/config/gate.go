@@ -15,6 +15,10 @@ type Gate struct {
 	TLS     TLS    `yaml:"tls"`
 	Keepers []Peer `yaml:"keepers"` // in order of preference: its own region's, then the nearest
 
+	// Where the other gates of its region reach it, to pass quota. By default it picks an address itself.
+	Listen    string `yaml:"listen,omitempty"`
+	Advertise string `yaml:"advertise,omitempty"` // if they must dial something other than Listen
+
 	// Listeners. All but the first are optional.
 	HTTP       string `yaml:"http"`                  // checks, sessions, /readyz and /metrics
 	HTTPSocket string `yaml:"http_socket,omitempty"` // the same on a Unix socket, for a proxy on this machine
@@ -109,6 +113,8 @@ func (g *Gate) settleListeners(f *file) {
 	if g.HTTPSocket != "" && g.HTTPSocket[0] != '@' { // which begins a name in Linux's abstract namespace
 		f.path("http_socket", &g.HTTPSocket, "name a file")
 	}
+	optional("listen", g.Listen)
+	optional("advertise", g.Advertise)
 	optional("grpc", g.GRPC)
 	optional("debug", g.Debug)
 	if g.Proxy != nil {

@@ -64,14 +64,13 @@ func (f *front) shutDown(doors []door) {
 	// 1. Fail the health checks, and go on deciding while proxies notice.
 	f.log.Info("draining", "delay", f.cfg.DrainDelay)
 	f.readiness.Drain()
-	f.gate.Shed()
 	time.Sleep(f.cfg.DrainDelay)
 
 	// 2. Stop listening, and answer the calls in flight.
 	f.close(doors)
 
-	// 3. No call can spend quota any more, so give back what is left.
-	f.gate.Surrender()
+	// 3. No call can spend quota any more, so hand over what is left.
+	f.gate.HandOver()
 }
 
 func (f *front) close(doors []door) {

@@ -15,7 +15,7 @@ type Batch struct {
 
 	calls    []*policy.Call
 	verdicts []*policy.Verdict
-	limits   []*policy.Limit
+	accounts []uint32
 }
 
 // A Check is a call and its answer.
@@ -27,7 +27,7 @@ type Check struct {
 
 // CheckAll is Check for each call of a batch. It returns when they were decided.
 func (g *Gate) CheckAll(b *Batch, now clock.Instant) clock.Instant {
-	b.calls, b.verdicts, b.limits = b.calls[:0], b.verdicts[:0], b.limits[:0]
+	b.calls, b.verdicts, b.accounts = b.calls[:0], b.verdicts[:0], b.accounts[:0]
 	for _, c := range b.Checks {
 		b.calls = append(b.calls, &c.Call.Call)
 		b.verdicts = append(b.verdicts, &c.Answer.Verdict)
@@ -36,9 +36,11 @@ func (g *Gate) CheckAll(b *Batch, now clock.Instant) clock.Instant {
 	view.policy.DecideAll(b.calls, now.Wall, b.verdicts)
 	now = g.clock.Now()
 	for _, v := range b.verdicts {
-		b.limits = append(b.limits, v.Limits...)
+		for _, l := range v.Limits {
+			b.accounts = append(b.accounts, l.Account)
+		}
 	}
-	g.quota.slices.Prefetch(b.limits)
+	g.quota.table.Prefetch(b.accounts)
 	for _, c := range b.Checks {
 		if tally := g.tallies.of(&b.Checks[0].Answer); c.Answer.tally != tally {
 			c.Answer.tally = tally

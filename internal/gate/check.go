@@ -5,8 +5,8 @@ import (
 
 	"github.com/tollgate/tollgate/client/batch"
 	"github.com/tollgate/tollgate/internal/clock"
-	"github.com/tollgate/tollgate/internal/escrow"
 	"github.com/tollgate/tollgate/internal/policy"
+	"github.com/tollgate/tollgate/internal/quota/grant"
 )
 
 // How long a call may wait for its version or its session.
@@ -38,8 +38,9 @@ type Answer struct {
 
 	tally    *tally
 	place    place // held from Check to the end of Wait
-	bill     escrow.Bill
-	answered <-chan struct{} // set while the call waits for its keeper
+	accounts []uint32
+	bill     grant.Bill
+	names    []byte // of the Windows
 }
 
 // Check decides a call. It never blocks, takes no lock that other checks take, and allocates
@@ -56,11 +57,11 @@ func (g *Gate) Check(c *Call, now clock.Instant, a *Answer) (done bool) {
 // settle charges a call that has been judged, and finishes it unless it must wait.
 func (g *Gate) settle(c *Call, a *Answer) (done bool) {
 	g.charge(a, true)
-	wouldWait := a.ahead() && c.patience() > 0 || a.costly() && g.costlyTurns.hasRoom(a.Tenant) || a.answered != nil
+	wouldWait := a.ahead() && c.patience() > 0 || a.costly() && g.costlyTurns.hasRoom(a.Tenant) || a.lacksUnits()
 	switch {
 	case wouldWait && g.takePlace(c, a):
 		return false
-	case a.answered != nil:
+	case a.lacksUnits():
 		g.charge(a, false)
 	}
 	g.finish(c, a)
@@ -68,7 +69,7 @@ func (g *Gate) settle(c *Call, a *Answer) (done bool) {
 }
 
 // Wait finishes a check that Check could not. It blocks for LongestWait at most for a version,
-// for as long as costly rules take, and then for escrow.Patience at most for units.
+// for as long as costly rules take, and then for holder.Timeout at most for units.
 func (g *Gate) Wait(c *Call, a *Answer) {
 	defer g.leavePlace(a)
 	if a.ahead() {
@@ -78,8 +79,8 @@ func (g *Gate) Wait(c *Call, a *Answer) {
 		g.judgeAside(c, a)
 		g.charge(a, true)
 	}
-	if a.answered != nil {
-		g.awaitKeeper(c, a)
+	if a.lacksUnits() {
+		g.awaitUnits(c, a)
 	}
 	g.finish(c, a)
 }

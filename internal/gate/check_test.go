@@ -62,7 +62,7 @@ func (b bench) update(u *nodev1.Update) error {
 // start sends a snapshot that holds testKey, all but its end.
 func (b bench) start(history, version uint64, lost ...*nodev1.VersionRange) {
 	id := policy.HashKey([]byte(testKey))
-	b.must(b.begin(&nodev1.SnapshotStart{History: history, Version: version, Lost: lost}))
+	b.must(b.begin(&nodev1.SnapshotStart{History: history, Version: version, Lost: lost}, 0))
 	b.must(b.update(&nodev1.Update{
 		Version:  version,
 		Changes:  []*tollgatev1.Change{{Kind: &tollgatev1.Change_PutTenant{PutTenant: &tollgatev1.Tenant{Id: "acme", AllowByDefault: true}}}},
@@ -166,12 +166,12 @@ func TestAPauseWhileThePolicyIsReadIsSeen(t *testing.T) {
 
 func TestTheVersionOnlyRises(t *testing.T) {
 	inVirtualTime(t, func(b bench) {
-		if b.update(&nodev1.Update{Version: 10}) == nil || b.begin(&nodev1.SnapshotStart{History: 2, Version: 9}) == nil {
+		if b.update(&nodev1.Update{Version: 10}) == nil || b.begin(&nodev1.SnapshotStart{History: 2, Version: 9}, 0) == nil {
 			b.Error("went back")
 		}
 		b.want(callWith(0, 0), batch.Allowed, 10)
 		b.mirror.drop()
-		if b.begin(&nodev1.SnapshotStart{History: 1, Version: 9}) == nil {
+		if b.begin(&nodev1.SnapshotStart{History: 1, Version: 9}, 0) == nil {
 			b.Error("went back after dropping the policy")
 		}
 	})

@@ -91,7 +91,9 @@ type follower struct {
 	based bool // the mirror holds a policy for updates to build on
 
 	snapshot *nodev1.SnapshotStart // nil unless one is loading
+	index    uint64
 	next     *policy.Policy
+	ledger   []*nodev1.LedgerUpdate // kept until the snapshot is whole
 	began    time.Time
 }
 
@@ -99,28 +101,31 @@ func (f *follower) take(m *nodev1.Feed) error {
 	if err := known.Check(m); err != nil {
 		return fmt.Errorf("%w; a newer release sent it, so upgrade this gate", err)
 	}
-	defer f.expect(m.GetUpdate())
 	switch update := m.GetUpdate(); {
 	case m.GetSnapshotStart() != nil:
-		return f.begin(m.GetSnapshotStart())
+		return f.begin(m.GetSnapshotStart(), m.Index)
+	case m.Ledger != nil && f.snapshot != nil:
+		f.ledger = append(f.ledger, m.Ledger)
+		return nil
 	case update != nil && f.snapshot != nil:
 		f.makeRoom()
 		return f.next.Load(update)
 	case m.GetSnapshotEnd() != nil && f.snapshot != nil:
 		return f.install()
-	case update != nil && f.based:
-		return f.mirror.apply(update)
+	case (update != nil || m.Ledger != nil) && f.based:
+		return f.mirror.apply(m, f.quota.apply)
 	}
 	return errors.New("sent a message that is damaged or out of order")
 }
 
-func (f *follower) begin(s *nodev1.SnapshotStart) error {
-	if have := f.mirror.version(); s.Version < have {
-		return fmt.Errorf("offers version %d to a gate that has had %d: if the cluster was founded anew, restart this gate", s.Version, have)
+func (f *follower) begin(s *nodev1.SnapshotStart, index uint64) error {
+	if index = max(index, s.Version); index < f.mirror.follow().After {
+		return fmt.Errorf("offers version %d to a gate that has had %d: if the cluster was founded anew, restart this gate", s.Version, f.mirror.version())
 	}
 	f.abandon()
 	f.makeRoom()
 	f.snapshot, f.next, f.began = s, policy.New(policy.Sizes{Keys: s.Keys, Sessions: s.Sessions}), time.Now()
+	f.index = index
 	f.mirror.loading.Store(true)
 	return nil
 }
@@ -138,19 +143,21 @@ func (f *follower) install() error {
 	if err := f.next.Load(&nodev1.Update{Version: f.snapshot.Version}); err != nil { // it may have had no parts
 		return err
 	}
-	f.quota.enter(f.snapshot.History)
-	f.mirror.install(f.next, f.snapshot)
+	for _, part := range f.ledger {
+		f.quota.apply(part)
+	}
+	f.mirror.install(f.next, f.snapshot, f.index, f.quota.table.Deal().Epoch)
 	f.mirror.loading.Store(false)
 	f.tallies.snapshots.Add(1)
 	f.log.Info("loaded a snapshot", "version", f.snapshot.Version, "took", time.Since(f.began).Round(time.Millisecond))
-	f.based, f.snapshot, f.next = true, nil, nil
+	f.based, f.snapshot, f.next, f.ledger = true, nil, nil, nil
 	return nil
 }
 
 func (f *follower) abandon() {
 	if f.snapshot != nil {
 		f.next.Close()
-		f.snapshot, f.next = nil, nil
+		f.snapshot, f.next, f.ledger = nil, nil, nil
 		f.mirror.loading.Store(false)
 	}
 }

@@ -2,7 +2,7 @@
 //
 // A check reads memory and a clock, and nothing else (check.go). Behind it, the gate keeps lanes
 // open to a few keepers and chooses one of them (keepers.go). All give it proofs (proofs.go); the
-// chosen one feeds it (feed.go), saves its sessions (sessions.go) and gives it slices (quota.go).
+// chosen one feeds it (feed.go), saves its sessions (sessions.go) and relays its quota messages (quota.go).
 // Proofs and updates meet in the mirror (mirror.go), which is all that a check sees of them.
 //
 // Sockets that face users are in package front.
@@ -17,7 +17,6 @@ import (
 
 	"github.com/tollgate/tollgate/internal/clock"
 	"github.com/tollgate/tollgate/internal/config"
-	"github.com/tollgate/tollgate/internal/escrow"
 	"github.com/tollgate/tollgate/internal/link"
 	"github.com/tollgate/tollgate/internal/pki"
 )
@@ -36,7 +35,7 @@ type Gate struct {
 	feeding   chan struct{} // held by the one lane that writes to the mirror
 	sessions  *sessionQueue
 	allowance *allowance
-	quota     quota
+	quota     *quota
 	tallies   tallies
 	decisions *decisionLog // nil unless configured
 
@@ -62,12 +61,12 @@ func New(cfg config.Gate, log *slog.Logger) (*Gate, error) {
 		keepers:   newKeepers(pki.Region(cfg.Name), cfg.Keepers),
 		feeding:   make(chan struct{}, 1),
 		allowance: newAllowance(cfg.SessionsPerSecond, cfg.MaxSessions),
-		quota:     quota{home: pki.Region(cfg.Name), slices: escrow.NewSlices(cfg.ClockTolerance)},
 		decisions: decisions,
 
 		costlyTurns: newCostlyTurns(),
 	}
-	g.mirror = newMirror(g.waiters.reach)
+	g.quota = newQuota(g, cfg)
+	g.mirror = newMirror(g.waiters.reach, g.quota.setHorizon)
 	g.sessions = newSessionQueue(g.answerSessions)
 	return g, nil
 }
@@ -80,6 +79,7 @@ func (g *Gate) Run(ctx context.Context) {
 	if g.decisions != nil {
 		running.Go(func() { g.decisions.write(ctx, g.log) })
 	}
+	running.Go(func() { g.quota.run(ctx) })
 	for ready := false; ; {
 		now := g.clock.Now().Mono
 		condition := g.mirror.condition(now)
@@ -89,7 +89,6 @@ func (g *Gate) Run(ctx context.Context) {
 		for _, k := range g.keepers.all {
 			g.dial(ctx, k, &running)
 		}
-		g.quota.warm.review(now, g.Ready(), g.keepers.all[0].home)
 		if ready != g.Ready() {
 			ready = !ready
 			g.logLease(ready)
@@ -112,7 +111,7 @@ func (g *Gate) dial(ctx context.Context, k *keeper, running *sync.WaitGroup) {
 			link.Proof:   g.proofLane,
 			link.Feed:    g.feedLane,
 			link.Session: g.sessionLane,
-			link.Quota:   g.quotaLane,
+			link.Quota:   g.quota.keeperLane,
 		} {
 			running.Go(func() {
 				link.Redial(ctx, g.creds, k.Name, k.Address, lane, func(ctx context.Context, c *link.Conn) { use(ctx, k, c) })
@@ -139,7 +138,7 @@ func (g *Gate) Now() clock.Instant { return g.clock.Now() }
 func (g *Gate) Ready() bool { return g.LeaseLeft() > 0 }
 
 // Warm reports whether a gate that has just started can be sent calls that need quota.
-func (g *Gate) Warm() bool { return g.quota.warm.done.Load() }
+func (g *Gate) Warm() bool { return g.quota.warm.Load() }
 
 // LeaseLeft returns how long the gate may go on deciding without a new proof.
 func (g *Gate) LeaseLeft() time.Duration {

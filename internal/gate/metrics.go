@@ -38,8 +38,6 @@ func (t *tallies) countSession(a *Answer) { t.sessions.byReason[a.Reason].Add(1)
 var (
 	decisionsMetric = metric("decisions_total", "Checks answered.", "decision", "reason")
 	sessionsMetric  = metric("session_requests_total", "Requests to start or end a session that were answered.", "decision", "reason")
-	askedMetric     = metric("quota_waits_total", "Checks that waited for the keeper to give them units.")
-	wantsMetric     = metric("quota_wants_total", "Slices that the keeper was asked or told about, nearly all in the background.")
 	shadowMetric    = metric("quota_shadowed_total", "Checks that were allowed, and that a shadow limit would have refused.")
 	snapshotsMetric = metric("snapshots_total", "Snapshots loaded.")
 	droppedMetric   = metric("decision_log_dropped_total", "Sampled decisions that the log could not take.")
@@ -76,8 +74,7 @@ func (g *Gate) Collect(out chan<- prometheus.Metric) {
 		counter(decisionsMetric, checks, r.Decision(), reason)
 		counter(sessionsMetric, g.tallies.sessions.byReason[r].Load(), r.Decision(), reason)
 	}
-	counter(askedMetric, g.quota.waits.Load())
-	counter(wantsMetric, g.quota.wants.Load())
+	g.quota.collect(counter, gauge)
 	counter(shadowMetric, g.quota.shadowed.Load())
 	counter(snapshotsMetric, g.tallies.snapshots.Load())
 	if g.decisions != nil {

@@ -20,12 +20,17 @@ type mirror struct {
 	view    atomic.Pointer[view]
 	loading atomic.Bool          // a snapshot is on its way in
 	reached func(version uint64) // told of each version, once checks can see it
+	// extended is told of each new horizon and end of the lease, before checks can see that lease.
+	extended func(epoch uint64, horizon int64, until time.Duration)
 
 	_       [64]byte // keeps what follows off the cache line that every check reads
 	mu      sync.Mutex
 	history uint64 // zero while it holds no policy
-	applied uint64
+	applied uint64 // the version
+	index   uint64 // of the last entry fed, which may have changed only the quota ledger
 	lease   lease.Lease
+	epoch   uint64 // of the quota ledger
+	horizon lease.Horizon
 }
 
 // A view is what a check reads. It never changes, though its policy moves forward.
@@ -50,10 +55,10 @@ func (v *view) hasLostSession(token []byte) bool {
 	return ok && v.hasLost(savedAt)
 }
 
-func newMirror(reached func(uint64)) *mirror {
+func newMirror(reached func(uint64), extended func(uint64, int64, time.Duration)) *mirror {
 	none := policy.New(policy.Sizes{})
 	none.Close()
-	r := &mirror{reached: reached}
+	r := &mirror{reached: reached, extended: extended}
 	r.view.Store(&view{policy: none})
 	return r
 }
@@ -68,7 +73,7 @@ func (r *mirror) version() uint64 {
 func (r *mirror) follow() *nodev1.Follow {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return &nodev1.Follow{History: r.history, After: r.applied}
+	return &nodev1.Follow{History: r.history, After: r.index}
 }
 
 func (r *mirror) prove(p *nodev1.Proof) {
@@ -76,28 +81,47 @@ func (r *mirror) prove(p *nodev1.Proof) {
 	defer r.mu.Unlock()
 	if r.history != 0 && p.History == r.history {
 		r.lease.Prove(time.Duration(p.Asked), p.Version)
+		if p.Epoch == r.epoch {
+			r.horizon.Prove(p.Horizon, p.FeedIndex)
+		}
 		r.publish()
 	}
 }
 
-// apply takes the policy to the update's version.
-func (r *mirror) apply(u *nodev1.Update) error {
-	if have := r.version(); u.Version <= have {
-		return fmt.Errorf("sent version %d to a gate that has %d", u.Version, have)
+// apply takes in one entry of the feed. The ledger goes first, so a check never meets a limit that has no account.
+func (r *mirror) apply(m *nodev1.Feed, applyLedger func(*nodev1.LedgerUpdate)) error {
+	u := m.GetUpdate()
+	index := max(m.Index, u.GetVersion())
+	if have := r.follow().After; index <= have {
+		return fmt.Errorf("sent entry %d to a gate that has %d", index, have)
 	}
 	// Outside the lock: a large update must not hold up proofs for the version before it.
-	if err := r.view.Load().policy.Apply(u); err != nil {
-		r.drop()
-		return fmt.Errorf("version %d: %w", u.Version, err)
+	if m.Ledger != nil {
+		applyLedger(m.Ledger)
+	}
+	if u != nil {
+		if err := r.view.Load().policy.Apply(u); err != nil {
+			r.drop()
+			return fmt.Errorf("version %d: %w", u.Version, err)
+		}
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.advance(u.Version)
+	if epoch := m.Ledger.GetEpoch(); epoch != nil {
+		r.enterEpoch(epoch.Epoch)
+	}
+	r.advance(max(r.applied, u.GetVersion()), index)
 	return nil
 }
 
+func (r *mirror) enterEpoch(epoch uint64) {
+	if epoch != r.epoch {
+		r.epoch, r.horizon = epoch, lease.Horizon{}
+	}
+}
+
 // install replaces the policy with a snapshot, which is at the mirror's version or above.
-func (r *mirror) install(p *policy.Policy, s *nodev1.SnapshotStart) {
+func (r *mirror) install(p *policy.Policy, s *nodev1.SnapshotStart, index, epoch uint64) {
 	defer r.view.Load().policy.Close()
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -105,7 +129,8 @@ func (r *mirror) install(p *policy.Policy, s *nodev1.SnapshotStart) {
 		r.history, r.lease = s.History, lease.Lease{}
 	}
 	r.view.Store(&view{policy: p, until: r.lease.Until(), lost: s.Lost})
-	r.advance(s.Version)
+	r.enterEpoch(epoch)
+	r.advance(s.Version, index)
 }
 
 // drop gives up the policy and its lease. Only a snapshot brings them back.
@@ -117,14 +142,16 @@ func (r *mirror) drop() {
 	r.publish()
 }
 
-func (r *mirror) advance(version uint64) {
-	r.applied = version
+func (r *mirror) advance(version, index uint64) {
+	r.applied, r.index = version, index
 	r.lease.Apply(version)
+	r.horizon.Apply(index)
 	r.publish()
 	r.reached(version)
 }
 
 func (r *mirror) publish() {
+	r.extended(r.epoch, r.horizon.Time(), r.lease.Until())
 	if v := r.view.Load(); v.until != r.lease.Until() {
 		r.view.Store(&view{v.policy, r.lease.Until(), v.lost})
 	}

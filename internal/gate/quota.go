@@ -2,163 +2,302 @@ package gate
 
 import (
 	"context"
+	"log/slog"
+	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
-	"github.com/tollgate/tollgate/client/batch"
-	"github.com/tollgate/tollgate/internal/escrow"
+	"github.com/tollgate/tollgate/internal/clock"
+	"github.com/tollgate/tollgate/internal/config"
 	"github.com/tollgate/tollgate/internal/link"
 	"github.com/tollgate/tollgate/internal/pki"
-	"github.com/tollgate/tollgate/internal/policy"
+	"github.com/tollgate/tollgate/internal/quota/grant"
+	"github.com/tollgate/tollgate/internal/quota/holder"
+	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/tuning"
+	"github.com/tollgate/tollgate/internal/wire/outbox"
 )
 
 const (
-	// handover is how long a gate goes on asking a keeper that it has left, if that one still answers.
-	// By then the log has dealt shares to the next.
-	handover        = 600 * time.Millisecond
-	surrenderWithin = 500 * time.Millisecond
+	// helloEvery is how often a gate tells its keepers that it is alive. They wait three times as long.
+	helloEvery = 200 * time.Millisecond
+	// servesWithoutLease is how long a gate that has lost its lease still asks to be dealt units.
+	servesWithoutLease = 2 * time.Second
+	// warmWithin is how long a new gate waits for units to be within reach, before it takes calls all the same.
+	warmWithin = 6 * time.Second
+	// workAtOnce is how many accounts the loop looks at, before it lets a waiting call at the holder.
+	workAtOnce = 64
+
+	// A gate that stops waits this long at most for the last window that it is dealt, and then for its units to be taken.
+	dealtOutWithin   = 6 * time.Second
+	handedOverWithin = 3 * time.Second
 )
 
-// quota connects the gate's slices to its checks and to its chosen keeper.
+// quota connects the gate's units and its holder to the feed, to keepers and to neighbours (neighbours.go).
 type quota struct {
-	home    string // the gate's region
-	slices  *escrow.Slices
-	turn    sync.Mutex // held by the one lane that asks
-	warm    warming
-	history uint64 // that its slices came from; only the feed touches it
+	gate  *Gate
+	cfg   config.Gate
+	log   *slog.Logger
+	table *grant.Table
+	woken chan struct{} // the loop has something to do
 
-	waits, wants, shadowed atomic.Uint64
+	warm            atomic.Bool
+	waits, shadowed atomic.Uint64
+
+	// mu guards the rest. Nothing that holds it blocks, and a call that finds units never takes it.
+	mu          sync.Mutex
+	holder      *holder.Holder
+	keepers     map[*keeper]*outbox.Outbox
+	neighbours  neighbours
+	hello       *nodev1.Hello // as last sent
+	helloAt     time.Duration
+	firstLeased time.Duration
+	lastLeased  time.Duration
+	leaving     bool
+	depositing  int // deposits that no keeper has said are saved
 }
 
-// warming is a new gate's wait for a keeper of its own region. With no slices yet, and no call
-// allowed to wait for a distant keeper, it would refuse each limited tenant's first calls.
-type warming struct {
-	done   atomic.Bool
-	leased time.Duration // when the gate first held a lease
-}
-
-// warmWithin outlasts the start of a keeper that came back with the gate.
-const warmWithin = 4 * time.Second
-
-func (w *warming) review(now time.Duration, leased, keeperAtHome bool) {
-	if leased && w.leased == 0 {
-		w.leased = now
+func newQuota(g *Gate, cfg config.Gate) *quota {
+	table := grant.New(rand.Uint64()|1, cfg.ClockTolerance)
+	return &quota{
+		gate: g, cfg: cfg, log: g.log, table: table, woken: make(chan struct{}, 1), holder: holder.New(table, &tuning.Default),
+		keepers: map[*keeper]*outbox.Outbox{}, neighbours: newNeighbours(pki.Region(cfg.Name)), hello: new(nodev1.Hello),
 	}
-	if !keeperAtHome || w.leased != 0 && now-w.leased >= warmWithin {
-		w.done.Store(true)
+}
+
+// do runs f on the holder, and sends at once whatever calls are waiting for. The loop sends the rest.
+func (q *quota) do(f func(now clock.Instant)) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	next := q.holder.NextWork()
+	f(q.gate.clock.Now())
+	if q.post(q.holder.FlushUrgent()); q.holder.Unsent() || q.holder.NextWork() != next {
+		q.wake()
 	}
 }
 
-// enter is told the history of each snapshot, before checks see it.
-func (q *quota) enter(history uint64) {
-	if q.history != 0 && q.history != history {
-		q.slices.Forfeit()
+func (q *quota) wake() {
+	select {
+	case q.woken <- struct{}{}:
+	default:
 	}
-	q.history = history
 }
 
-// expect has slices fetched for the limits that an update puts, ahead of their first calls.
-func (g *Gate) expect(u *nodev1.Update) {
-	for _, c := range u.GetChanges() {
-		if l := c.GetPutLimit(); l.GetWindowSeconds() > 0 {
-			g.quota.slices.Expect(policy.NewLimit(l.GetTenant(), l, u.GetVersion()), g.clock.Now())
+// post passes the holder's output to the lanes. What has no lane now is lost.
+func (q *quota) post(out holder.Output) {
+	for _, p := range out.Near {
+		q.neighbours.send(p.To.Incarnation, &nodev1.QuotaBatch{Frames: []*nodev1.Frame{p.Frame}})
+	}
+	if len(out.Far) == 0 && out.Command == nil {
+		return
+	}
+	b := &nodev1.QuotaBatch{Command: out.Command}
+	for _, p := range out.Far {
+		b.Frames = append(b.Frames, p.Frame)
+	}
+	if relay := q.relay(); relay != nil {
+		q.depositing += len(out.Command.GetDeposits())
+		relay.Put(b)
+	}
+}
+
+// relay returns the lane to the chosen keeper or, while that is down, to the best that is up.
+func (q *quota) relay() *outbox.Outbox {
+	if chosen, _ := q.gate.keepers.choice(); q.keepers[chosen] != nil {
+		return q.keepers[chosen]
+	}
+	for _, k := range q.gate.keepers.all {
+		if q.keepers[k] != nil {
+			return q.keepers[k]
+		}
+	}
+	return nil
+}
+
+func (q *quota) apply(u *nodev1.LedgerUpdate) {
+	q.do(func(now clock.Instant) {
+		if q.holder.Apply(u, now); len(u.Rosters) > 0 {
+			q.neighbours.changed = true
+			q.wake()
+		}
+	})
+}
+
+func (q *quota) setHorizon(epoch uint64, horizon int64, leaseUntil time.Duration) {
+	now := q.gate.clock.Now()
+	q.table.SetHorizon(grant.Horizon{Epoch: epoch, Deal: ledger.Time(horizon), Lease: ledger.TimeOf(now.Wall).Add(leaseUntil - now.Mono)})
+}
+
+func (q *quota) await(account uint32, w ledger.Window) (woken <-chan struct{}) {
+	q.do(func(now clock.Instant) { woken = q.holder.Await(account, w, now) })
+	return woken
+}
+
+// run is the loop. It sleeps while there is nothing to do, and otherwise works once a tick, so that messages go in batches.
+func (q *quota) run(ctx context.Context) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-q.table.Pending():
+		case <-q.woken:
+		case <-timer.C:
+		case <-ctx.Done():
+			return
+		}
+		for q.work() {
+			runtime.Gosched()
+		}
+		q.mu.Lock()
+		now := q.gate.clock.Now()
+		q.tendNeighbours(ctx, &running)
+		q.greet(now)
+		next := q.helloAt + helloEvery
+		if at := q.holder.NextWork(); at != 0 {
+			next = min(next, at)
+		}
+		out := q.holder.Flush()
+		q.post(out)
+		q.mu.Unlock()
+
+		timer.Reset(max(next-now.Mono, tuning.TickEvery))
+		if !clock.Sleep(ctx, tuning.TickEvery) {
+			return
 		}
 	}
 }
 
-// charge is the last test, for a call that has passed the others. It leaves a.answered set if the
-// call should wait for the keeper. It goes by the instant at which the lease was checked, so that a
-// limit which has since been lowered cannot be applied to a later window.
-func (g *Gate) charge(a *Answer, mayWait bool) {
-	if a.answered = nil; a.Reason != policy.Allowed || len(a.Limits) == 0 {
+func (q *quota) work() (more bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	more = q.holder.Work(q.gate.clock.Now(), workAtOnce)
+	q.post(q.holder.FlushUrgent())
+	return more
+}
+
+// greet tells the keepers whether this gate wants to be dealt units, when that changes and as a heartbeat.
+func (q *quota) greet(now clock.Instant) {
+	if q.gate.Ready() {
+		if q.lastLeased = now.Mono; q.firstLeased == 0 {
+			q.firstLeased = now.Mono
+		}
+	}
+	if !q.warm.Load() && q.firstLeased != 0 && (q.holder.CanServe(now) || now.Mono-q.firstLeased > warmWithin) {
+		q.warm.Store(true)
+	}
+	serving := !q.leaving && q.firstLeased != 0 && now.Mono-q.lastLeased < servesWithoutLease && q.neighbours.opened
+	if serving == q.hello.Serving && q.leaving == q.hello.Leaving && now.Mono-q.helloAt < helloEvery-tuning.TickEvery {
 		return
 	}
-	b := &a.bill
-	if a.answered = g.quota.slices.Charge(a.Limits, a.At, mayWait, b); a.answered != nil {
-		return
+	q.hello = &nodev1.Hello{Incarnation: q.table.Incarnation(), Address: q.neighbours.address, Serving: serving, Leaving: q.leaving}
+	q.helloAt = now.Mono
+	for _, out := range q.keepers {
+		out.Put(&nodev1.QuotaBatch{Hello: q.hello})
 	}
-	a.Reason, a.RetryAfter = b.Reason, b.RetryAfter
-	if b.Shadowed {
-		g.quota.shadowed.Add(1)
-	}
-	if b.Reason == policy.QuotaUnavailable {
-		return // the gate knows nothing of what remains
-	}
-	for _, l := range b.Lines {
-		a.Windows = append(a.Windows, batch.Window{
-			Name: l.Name, Start: l.Start, Seconds: l.Limit.WindowSeconds, Limit: l.Limit.Units, Remaining: uint64(l.Remaining),
+}
+
+// keeperLane carries quota's messages to and from one keeper. Any keeper may bring some; the chosen one takes them.
+func (q *quota) keeperLane(ctx context.Context, k *keeper, conn *link.Conn) {
+	out := outbox.New()
+	go out.Send(ctx, conn, 0)
+	q.do(func(clock.Instant) {
+		q.keepers[k], q.helloAt = out, 0
+		q.neighbours.learnAddress(conn.LocalAddr())
+		q.wake()
+	})
+	defer q.do(func(clock.Instant) {
+		if q.keepers[k] == out {
+			delete(q.keepers, k)
+		}
+	})
+	for b := new(nodev1.QuotaBatch); conn.Recv(b) == nil; b = new(nodev1.QuotaBatch) {
+		q.do(func(now clock.Instant) {
+			for _, f := range b.Frames {
+				q.holder.Receive(f, now)
+			}
+			for _, s := range b.Surveys {
+				q.holder.Answer(s, now)
+			}
+			if q.depositing -= int(b.Deposited); len(b.Surveys) > 0 {
+				out.Put(&nodev1.QuotaBatch{Surveys: b.Surveys})
+			}
 		})
 	}
 }
 
-// awaitKeeper decides a call afresh each time that the keeper answers, until its patience runs out.
-func (g *Gate) awaitKeeper(c *Call, a *Answer) {
-	g.quota.waits.Add(1)
-	deadline, expired := a.At.Mono+escrow.Patience, time.After(escrow.Patience)
-	for a.answered != nil {
-		select {
-		case <-a.answered:
-		case <-expired:
-			deadline = 0
-		}
-		g.judgeAside(c, a)
-		g.charge(a, a.At.Mono < deadline)
+// HandOver gives the gate's units to its neighbours, or leaves them in the log if it has none.
+// Call it after the last check, and before Run ends. It takes a few seconds.
+func (g *Gate) HandOver() {
+	q := g.quota
+	q.do(func(now clock.Instant) {
+		q.leaving = true
+		q.greet(now)
+		q.neighbours.sendAll(&nodev1.QuotaBatch{Hello: q.hello})
+	})
+	q.until(dealtOutWithin, func(now clock.Instant) bool { return !q.holder.HasSuccessor() || q.holder.DealtOut(now) })
+	for next := uint32(1); next != 0; {
+		q.do(func(now clock.Instant) {
+			next = q.holder.HandOver(next, now)
+			q.post(q.holder.Flush())
+		})
+	}
+	handedOver := q.until(handedOverWithin, func(clock.Instant) bool {
+		return q.neighbours.sent() && (q.depositing <= 0 || len(q.keepers) == 0)
+	})
+	q.mu.Lock()
+	links := q.neighbours.all()
+	handedOver = handedOver && q.depositing <= 0
+	q.mu.Unlock()
+	finishAll(links, time.Second)
+	if !handedOver {
+		g.log.Warn("stopping before this gate's units of quota were taken over; they may be forfeited")
 	}
 }
 
-// quotaLane asks k for slices during its next turn, and then hangs up, which is how k learns that
-// it has a gate fewer.
-func (g *Gate) quotaLane(ctx context.Context, k *keeper, conn *link.Conn) {
-	q := &g.quota
-	go func() {
-		for grants := new(nodev1.Grants); conn.Recv(grants) == nil; {
-			q.slices.Receive(grants, g.clock.Now())
-		}
-	}()
-	turn, end := g.keepers.awaitTurn(ctx, k)
-	defer end()
-	if turn.Err() != nil || conn.Send(new(nodev1.Wants)) != nil {
-		return
+// until waits for a condition on the holder, and reports whether it came true in time.
+func (q *quota) until(timeout time.Duration, done func(clock.Instant) bool) (ok bool) {
+	for deadline := time.Now().Add(timeout); !ok && time.Now().Before(deadline); {
+		time.Sleep(2 * tuning.TickEvery) // first, so that neighbours which are stopping too have time to say so
+		q.do(func(now clock.Instant) { ok = done(now) })
 	}
-	context.AfterFunc(turn, func() { time.AfterFunc(handover, func() { conn.Close() }) })
-	q.turn.Lock()
-	defer q.turn.Unlock()
-	reach := escrow.Far
-	if pki.Region(k.Name) == q.home {
-		reach = escrow.Near
-	}
-	if q.slices.Connect(reach); reach == escrow.Near {
-		q.warm.done.Store(true)
-	}
-	defer q.slices.Connect(escrow.None)
-
-	tick := time.NewTicker(escrow.AskEvery)
-	defer tick.Stop()
-	for ctx.Err() == nil {
-		if wants := q.slices.Wants(g.clock.Now()); wants != nil {
-			q.wants.Add(uint64(len(wants.Wants)))
-			_ = conn.Send(wants) // a failure ends ctx
-			if len(wants.Wants) == escrow.MaxWants {
-				continue
-			}
-		}
-		select {
-		case <-q.slices.Pending():
-		case <-tick.C:
-		case <-ctx.Done():
-		}
-	}
+	return ok
 }
 
-// Shed gives back the slices that would be dearest to lose. Call it when the gate begins to drain.
-func (g *Gate) Shed() { g.quota.slices.Shed(g.clock.Now()) }
+var (
+	waitsMetric    = quotaMetric("waits_total", "Checks that waited for units from another gate of the region.")
+	servedMetric   = quotaMetric("requests_served_total", "Requests from waiting checks that this gate answered as the holder.")
+	recordsMetric  = quotaMetric("records_total", "Messages about quota that were sent, inside the region or to the rest of the world.", "scope")
+	bytesMetric    = quotaMetric("bytes_total", "The size of those messages.", "scope")
+	dealtMetric    = quotaMetric("dealt", "1 while this gate is in the roster of those that are dealt units.")
+	unlinkedMetric = quotaMetric("unlinked_neighbours", "Gates of the region that this one cannot reach, to pass units.")
+)
 
-// Surrender gives the gate's slices back to its keeper. Call it after the last check, and before Run ends.
-func (g *Gate) Surrender() {
-	g.quota.slices.Surrender(g.clock.Now())
-	for deadline := time.Now().Add(surrenderWithin); !g.quota.slices.Settled() && time.Now().Before(deadline); {
-		time.Sleep(escrow.AskEvery)
+func quotaMetric(name, help string, labels ...string) *prometheus.Desc {
+	return prometheus.NewDesc("tollgate_quota_"+name, help, labels, nil)
+}
+
+func (q *quota) collect(counter func(*prometheus.Desc, uint64, ...string), gauge func(*prometheus.Desc, float64, ...string)) {
+	q.mu.Lock()
+	stats, missing := q.holder.Stats(), 0
+	for _, g := range q.holder.Neighbours() {
+		if !q.neighbours.linked(g.Incarnation) {
+			missing++
+		}
 	}
+	q.mu.Unlock()
+	counter(waitsMetric, q.waits.Load())
+	counter(servedMetric, stats.Served)
+	counter(recordsMetric, stats.RegionRecords, "region")
+	counter(recordsMetric, stats.WorldRecords, "world")
+	counter(bytesMetric, stats.RegionSize, "region")
+	counter(bytesMetric, stats.WorldSize, "world")
+	gauge(dealtMetric, oneIf(q.table.Deal().Latest().Find(q.table.Incarnation()) != nil))
+	gauge(unlinkedMetric, float64(missing))
 }

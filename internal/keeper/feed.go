@@ -21,7 +21,7 @@ const (
 	snapshotTime = 3 * time.Minute
 )
 
-// serveFeed sends a gate every update after the version that it has, starting from a
+// serveFeed sends a gate every update after the index that it has, starting from a
 // snapshot if the tail does not reach back so far. A gate that is ahead just waits.
 func (k *keeper) serveFeed(ctx context.Context, conn *link.Conn) {
 	conn.LimitMessages(maxRequestBytes)
@@ -40,14 +40,14 @@ func (k *keeper) serveFeed(ctx context.Context, conn *link.Conn) {
 	}
 	defer k.census.Feeding(conn.Peer().Name)()
 
-	history, version := follow.History, follow.After
+	history, index := follow.History, follow.After
 	for ctx.Err() == nil {
-		feed, reached, grown, err := k.store.Tail().Since(history, version)
+		feed, reached, grown, err := k.store.Tail().Since(history, index)
 		switch {
 		case history == 0 || errors.Is(err, store.ErrBehind):
-			history, version, err = k.join(ctx, conn)
+			history, index, err = k.join(ctx, conn)
 		case len(feed) > 0:
-			version, err = reached, conn.SendBytes(feed...)
+			index, err = reached, conn.SendBytes(feed...)
 		default:
 			select {
 			case <-grown:
@@ -61,7 +61,7 @@ func (k *keeper) serveFeed(ctx context.Context, conn *link.Conn) {
 }
 
 // join sends a snapshot, and then the updates that came meanwhile. It returns where they lead.
-func (k *keeper) join(ctx context.Context, conn *link.Conn) (history, version uint64, err error) {
+func (k *keeper) join(ctx context.Context, conn *link.Conn) (history, index uint64, err error) {
 	release, err := k.snapshots.Acquire(ctx, conn.Peer().Name)
 	if err != nil {
 		return 0, 0, err
@@ -71,22 +71,22 @@ func (k *keeper) join(ctx context.Context, conn *link.Conn) (history, version ui
 	hold := k.store.Tail().Hold()
 	defer hold.Release()
 
-	history, version, err = k.sendSnapshot(conn)
+	history, index, err = k.sendSnapshot(conn)
 	for err == nil {
-		hold.Reach(version)
-		feed, reached, _, _ := k.store.Tail().Since(history, version)
+		hold.Reach(index)
+		feed, reached, _, _ := k.store.Tail().Since(history, index)
 		if len(feed) == 0 { // it has caught up, or has fallen off even so
 			break
 		}
-		version, err = reached, conn.SendBytes(feed...)
+		index, err = reached, conn.SendBytes(feed...)
 	}
-	return history, version, err
+	return history, index, err
 }
 
-func (k *keeper) sendSnapshot(conn *link.Conn) (history, version uint64, err error) {
+func (k *keeper) sendSnapshot(conn *link.Conn) (history, index uint64, err error) {
 	start, size := time.Now(), 0
 	err = k.store.View(func(v *store.View) error {
-		history, version = v.Head.Position.GetHistory(), v.Head.Version
+		history, index = v.Head.Position.GetHistory(), v.FeedIndex()
 		return v.Feed(func(part []byte) error { size += len(part); return conn.SendBytes(part) })
 	})
 	if err != nil {
@@ -94,8 +94,8 @@ func (k *keeper) sendSnapshot(conn *link.Conn) (history, version uint64, err err
 		return 0, 0, err
 	}
 	k.metrics.snapshots.Inc()
-	k.logger.Info("sent a snapshot", "gate", conn.Peer().Name, "version", version, "bytes", size, "took", time.Since(start).Round(time.Millisecond))
-	return history, version, nil
+	k.logger.Info("sent a snapshot", "gate", conn.Peer().Name, "index", index, "bytes", size, "took", time.Since(start).Round(time.Millisecond))
+	return history, index, nil
 }
 
 // awaitProof waits until the log has a proof from the last second.

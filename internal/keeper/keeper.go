@@ -111,12 +111,12 @@ func (k *keeper) serve(ctx context.Context, nodes, operators net.Listener, pages
 	lanes.Handle(link.Proof, pki.Gate, until(ctx, k.serveProofs))
 	lanes.Handle(link.Feed, pki.Gate, until(ctx, k.serveFeed))
 	lanes.Handle(link.Session, pki.Gate, until(ctx, k.sessions.serve))
-	lanes.Handle(link.Quota, pki.Gate, k.quota.serve)
-	lanes.Handle(willLane, pki.Keeper, k.quota.witness)
+	lanes.Handle(link.Quota, pki.Gate, k.quota.serveGate)
+	lanes.Handle(relayLane, pki.Keeper, k.quota.serveKeeper)
 
 	mux := http.NewServeMux()
 	mux.Handle(admin.New(admin.Config{
-		Keeper: k.cfg, Store: k.store, Log: k.log, Census: k.census, Clock: k.clock, Metrics: k.metrics.registry, Logger: k.logger,
+		Keeper: k.cfg, Store: k.store, Log: k.log, Census: k.census, Survey: k.quota.survey, Clock: k.clock, Metrics: k.metrics.registry, Logger: k.logger,
 	}).Handler())
 	mux.Handle("GET /metrics", k.metrics.handler())
 	if pages != nil {
@@ -125,12 +125,11 @@ func (k *keeper) serve(ctx context.Context, nodes, operators net.Listener, pages
 
 	_, version := k.store.Tail().Latest()
 	k.logger.Info("keeper started", "listen", nodes.Addr().String(), "admin", operators.Addr().String(), "version", version)
-	// Gates are sent away first. The log runs on until it has taken back this run's shares.
+	// Gates are sent away first. The log runs on while any that is also stopping may leave its units there.
 	shutdown := ctx.Done()
 	ctx, stop := context.WithCancel(context.WithoutCancel(ctx))
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { defer stop(); return k.quota.run(ctx, shutdown) })
-	g.Go(func() error { return k.quota.bequeath(ctx) })
 	g.Go(func() error { return k.log.Run(ctx) })
 	g.Go(func() error { return k.census.Run(ctx) })
 	g.Go(func() error { return k.sessions.run(ctx) })

@@ -76,11 +76,13 @@ func readAsks(ctx context.Context, conn *link.Conn, tab *census.Tab, asks chan<-
 }
 
 func (k *keeper) prove(conn *link.Conn, tab *census.Tab, a ask) {
+	horizon, epoch := k.log.Horizon() // before the index, which must cover all that the horizon rests on
 	history, version := tab.Grant(a.arrived)
 	now := k.clock.Now()
 	held := now.Mono - a.arrived
 	k.metrics.proofs.Observe(held.Seconds())
 	conn.Send(&nodev1.Proof{ // a failure closes conn
 		Asked: a.asked, Version: version, History: history, Wall: now.Wall, HeldNanos: int64(held), Sessions: k.store.Sessions(),
+		FeedIndex: k.store.Tail().Index(), Epoch: epoch, Horizon: horizon,
 	})
 }

@@ -1,8 +1,10 @@
 package keeper
 
 import (
+	"cmp"
 	"context"
-	"sync/atomic"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -10,126 +12,272 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
-	"github.com/tollgate/tollgate/internal/escrow"
+	"github.com/tollgate/tollgate/internal/clock"
 	"github.com/tollgate/tollgate/internal/link"
 	"github.com/tollgate/tollgate/internal/pki"
+	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/wire/outbox"
 )
 
-// A keeper that is shutting down serves the gates that are leaving it for handover at most, and
-// waits for the log to take back its shares until leaveWithin.
+// A keeper holds no quota. It tells the log which gates it hears, seals the ledger's changes while it
+// leads, puts its gates' requests in the log, and relays their messages between regions (relay.go).
+
 const (
-	handover    = 800 * time.Millisecond
-	leaveWithin = 3 * time.Second
+	// gateSilence is how long a gate may go unheard before this keeper stops vouching for it.
+	gateSilence = 600 * time.Millisecond
+	// tendEvery is how often the keeper looks for silent gates and for changes to seal.
+	tendEvery = 200 * time.Millisecond
+	// proposeEvery is the least time between two entries, so that requests go in batches.
+	proposeEvery = 20 * time.Millisecond
+
+	// Gates ask again for what they still want, so requests beyond these bounds are dropped.
+	maxQueuedRecords   = 16384
+	maxQueuedDeposits  = 256
+	maxDepositBytes    = 256 << 10
+	maxRecordsInEntry  = 1000
+	maxRecordsInFlight = 4000
+	maxAddress         = 255
+	// See weight.
+	leastWeight, depositWeight = 50, 200
+
+	// A keeper that is stopping waits a moment for gates to say that they are stopping too, and then for their deposits.
+	lingerFor, longestLinger = 200 * time.Millisecond, 3 * time.Second
 )
 
-// quota connects the holder of the keeper's shares to the log and to gates.
 type quota struct {
 	*keeper
-	holder                *escrow.Holder
-	gates                 atomic.Int32
-	queued                uint64 // the last Moves that the log has queued
-	entries, moves, bytes prometheus.Counter
+	woken            chan struct{}
+	entries, records prometheus.Counter
+
+	mu       sync.Mutex // guards the rest; nothing that holds it blocks
+	gates    []*attachedGate
+	queued   nodev1.QuotaCommand
+	senders  []*attachedGate // of each queued deposit
+	inFlight int             // records proposed and not yet confirmed
+	// The log keeps trying with what it has been given, so there is never more than one of each of these in it.
+	presenceInFlight, sealInFlight bool
+	relay
+}
+
+// An attachedGate is one quota lane from a gate.
+type attachedGate struct {
+	name    string
+	hello   *nodev1.Hello
+	heardAt time.Duration
+	out     *outbox.Outbox
 }
 
 func newQuota(k *keeper) *quota {
 	counter := func(name, help string) prometheus.Counter {
-		return promauto.With(k.metrics.registry).NewCounter(prometheus.CounterOpts{Name: "tollgate_keeper_quota_" + name, Help: help})
+		return promauto.With(k.metrics.registry).NewCounter(prometheus.CounterOpts{Name: "tollgate_quota_" + name, Help: help})
 	}
 	return &quota{
-		keeper: k, holder: k.store.Holder(),
-		entries: counter("entries_total", "Log entries that this keeper has written for quota."),
-		moves:   counter("moves_total", "Draws, returns and reports in those entries."),
-		bytes:   counter("bytes_total", "The size of those entries."),
+		keeper: k, woken: make(chan struct{}, 1), relay: newRelay(),
+		entries: counter("log_entries_total", "Log entries that this keeper has written for quota."),
+		records: counter("log_records_total", "Draws, new weights, deposits, seals and lists of gates in those entries."),
 	}
 }
 
-// run puts the holder's moves in the log. At shutdown it gives back the shares, if there is a
-// majority to take them.
+func (q *quota) wake() {
+	select {
+	case q.woken <- struct{}{}:
+	default:
+	}
+}
+
+// serveGate serves one gate's quota lane. The gate's name comes from its certificate, and all else is checked.
+func (q *quota) serveGate(ctx context.Context, conn *link.Conn) {
+	g := &attachedGate{name: conn.Peer().Name, out: outbox.New()}
+	go g.out.Send(ctx, conn, relayPause)
+	defer func() {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		q.gates = slices.DeleteFunc(q.gates, func(other *attachedGate) bool { return other == g })
+		q.wake()
+	}()
+	conn.LimitMessages(maxQuotaBatch)
+	for b := new(nodev1.QuotaBatch); conn.Recv(b) == nil; b = new(nodev1.QuotaBatch) {
+		q.mu.Lock()
+		if q.hear(g, b.Hello) {
+			q.enqueue(g, b.Command)
+			q.forward(b, g)
+		}
+		q.mu.Unlock()
+	}
+}
+
+// hear notes that a gate is alive, and reports whether it has said who it is.
+func (q *quota) hear(g *attachedGate, hello *nodev1.Hello) bool {
+	g.heardAt = q.clock.Now().Mono
+	switch {
+	case hello == nil || len(hello.Address) > maxAddress:
+	case g.hello == nil:
+		g.hello, q.gates = hello, append(q.gates, g)
+		q.wake()
+	case hello.Incarnation == g.hello.Incarnation:
+		if hello.Serving != g.hello.Serving {
+			q.wake()
+		}
+		g.hello = hello
+	}
+	return g.hello != nil
+}
+
+// enqueue takes a gate's requests for the log. It copies only what a gate may say.
+func (q *quota) enqueue(g *attachedGate, c *nodev1.QuotaCommand) {
+	if c == nil {
+		return
+	}
+	for _, s := range c.Standings {
+		if len(q.queued.Standings) < maxQueuedRecords && len(s.Weights) <= ledger.MaxRegions {
+			q.queued.Standings = append(q.queued.Standings, &nodev1.StandingRequest{Account: s.Account, Weights: s.Weights})
+		}
+	}
+	for _, d := range c.Draws {
+		if len(q.queued.Draws) < maxQueuedRecords {
+			q.queued.Draws = append(q.queued.Draws, &nodev1.Draw{Gate: g.hello.Incarnation, Account: d.Account, End: d.End, Units: d.Units})
+		}
+	}
+	for _, d := range c.Deposits {
+		if len(q.queued.Deposits) < maxQueuedDeposits && len(d.Messages) <= maxDepositBytes {
+			q.queued.Deposits = append(q.queued.Deposits, &nodev1.Deposit{Epoch: d.Epoch, Region: pki.Region(g.name), Messages: d.Messages})
+			q.senders = append(q.senders, g)
+		}
+	}
+	q.wake()
+}
+
+// run writes the keeper's entries until it has shut down.
 func (q *quota) run(ctx context.Context, shutdown <-chan struct{}) error {
-	tick := time.NewTicker(escrow.TickEvery)
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	tick := time.NewTicker(tendEvery)
 	defer tick.Stop()
-	for began := time.Duration(0); ; {
+	leads := false
+	for stopping := time.Duration(0); stopping == 0 || q.lingers(q.clock.Now().Mono-stopping); {
 		select {
 		case <-tick.C:
+			status := q.log.Status()
+			leads = status.Leader == q.cfg.Name
+			q.tendRelays(ctx, &running, status.Members)
+		case <-q.woken:
 		case <-shutdown:
-			shutdown, began = nil, q.clock.Now().Mono
+			shutdown, stopping = nil, q.clock.Now().Mono
 		case <-ctx.Done():
 			return nil
 		}
-		if began != 0 && q.leave(q.clock.Now().Mono-began) {
-			return nil
-		}
-		for _, m := range q.holder.Tick(q.clock.Now()) {
-			q.submit(m)
+		if q.propose(ctx, &running, leads) {
+			clock.Sleep(ctx, proposeEvery)
 		}
 	}
+	return nil
 }
 
-// leave takes a shutdown forward, and reports whether it is over.
-func (q *quota) leave(since time.Duration) bool {
-	if q.gates.Load() == 0 || since > handover {
-		q.holder.Leave()
+// lingers reports whether a keeper that has been stopping for a while should stay for its gates' deposits.
+func (q *quota) lingers(since time.Duration) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return since < longestLinger && slices.ContainsFunc(q.gates, func(g *attachedGate) bool { return g.hello.Leaving || since < lingerFor })
+}
+
+// propose submits one entry, if there is anything to say and room for it.
+func (q *quota) propose(ctx context.Context, running *sync.WaitGroup, leads bool) bool {
+	summary := q.store.Ledger()
+	var seal *nodev1.Seal
+	if leads && summary.LastUnsealed != 0 {
+		if seal = q.log.Seal(summary.LastUnsealed); seal.GetThrough() < summary.FirstUnsealed {
+			seal = nil
+		}
 	}
-	if q.holder.Left() {
+	c, depositor, records := q.nextCommand(summary, seal)
+	if records == 0 {
+		return false
+	}
+	payload, err := proto.Marshal(&nodev1.Command{Kind: &nodev1.Command_Quota{Quota: c}})
+	if err != nil {
+		q.confirmed(c, nil, records)
 		return true
 	}
-	hopeless := since > leaveWithin || q.log.Status().Leader == ""
-	if hopeless {
-		q.logger.Info("stopping before the log has taken back this keeper's quota shares, which are forfeited")
-	}
-	return hopeless
-}
-
-// submit need not see how it goes: the holder watches the ledger, and offers again what has not landed.
-// The log keeps trying with what it has queued, so copies would only pile up ahead of revocations.
-func (q *quota) submit(m *nodev1.Moves) {
-	if m.Seq != q.queued+1 {
-		return
-	}
-	payload, err := proto.Marshal(&nodev1.Command{Kind: &nodev1.Command_Moves{Moves: m}})
-	if err == nil {
-		_, err = q.log.Submit(payload)
-	}
+	pending, err := q.log.Submit(payload)
 	if err != nil {
-		q.logger.Debug("quota moves wait for the log", "error", err)
-		return
+		q.confirmed(c, nil, records)
+		return true
 	}
-	q.queued++
 	q.entries.Inc()
-	q.moves.Add(float64(len(m.Moves) + len(m.Demands)))
-	q.bytes.Add(float64(len(payload)))
+	q.records.Add(float64(records))
+	running.Go(func() {
+		if _, err := pending.Wait(ctx); err != nil {
+			depositor = nil
+		}
+		q.confirmed(c, depositor, records)
+		q.wake()
+	})
+	return true
 }
 
-// serve answers one gate, from memory and in the goroutine that read its message.
-func (q *quota) serve(ctx context.Context, conn *link.Conn) {
-	var wants nodev1.Wants
-	if conn.Recv(&wants) != nil {
-		return
+// nextCommand takes the next entry's worth from the queue. Draws go first, since calls may be refused for want of them.
+func (q *quota) nextCommand(summary *ledger.Summary, seal *nodev1.Seal) (c *nodev1.QuotaCommand, depositor *attachedGate, records int) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	c = new(nodev1.QuotaCommand)
+	same := func(a, b *nodev1.GateRow) bool { return a.Incarnation == b.Incarnation }
+	if heard := q.heardGates(); !q.presenceInFlight && !slices.EqualFunc(heard, summary.Heard[q.cfg.Name], same) {
+		c.Presence, q.presenceInFlight, records = &nodev1.Presence{Gates: heard}, true, records+1
 	}
-	gate := q.holder.Connect(pki.Region(conn.Peer().Name) == pki.Region(q.cfg.Name))
-	if gate == nil {
-		return
+	if seal != nil && !q.sealInFlight {
+		c.Seal, q.sealInFlight, records = seal, true, records+1
 	}
-	defer q.holder.Disconnect(gate)
-	q.gates.Add(1)
-	defer q.gates.Add(-1)
-	go q.recall(ctx, conn, gate)
-	for conn.Recv(&wants) == nil {
-		if grants := q.holder.Serve(gate, &wants, q.clock.Now()); grants != nil {
-			conn.Send(grants) // a failure closes conn
-		}
+	room := min(maxRecordsInEntry, maxRecordsInFlight-q.inFlight)
+	c.Draws = takeFirst(&q.queued.Draws, room)
+	c.Standings = takeFirst(&q.queued.Standings, min(room-len(c.Draws), maxRecordsInFlight/2-q.inFlight))
+	if c.Deposits = takeFirst(&q.queued.Deposits, min(room, 1)); len(c.Deposits) > 0 {
+		depositor = takeFirst(&q.senders, 1)[0]
+	}
+	records += len(c.Draws) + len(c.Standings) + len(c.Deposits)
+	q.inFlight += weight(c, records)
+	return c, depositor, records
+}
+
+// weight is what an entry counts for against maxRecordsInFlight. Small entries count for more than their
+// records, so that an outage cannot fill the log's queue with them, and a deposit counts for its size.
+func weight(c *nodev1.QuotaCommand, records int) int {
+	if records == 0 {
+		return 0
+	}
+	return max(records, leastWeight) + depositWeight*len(c.Deposits)
+}
+
+func takeFirst[T any](queue *[]T, most int) []T {
+	n := max(min(most, len(*queue)), 0)
+	first := (*queue)[:n:n]
+	if *queue = (*queue)[n:]; len(*queue) == 0 {
+		*queue = nil
+	}
+	return first
+}
+
+// confirmed is called when an entry is no longer on its way. depositor is nil unless a deposit was saved.
+func (q *quota) confirmed(c *nodev1.QuotaCommand, depositor *attachedGate, records int) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.inFlight -= weight(c, records)
+	q.presenceInFlight = q.presenceInFlight && c.Presence == nil
+	q.sealInFlight = q.sealInFlight && c.Seal == nil
+	if depositor != nil {
+		depositor.out.Put(&nodev1.QuotaBatch{Deposited: 1})
 	}
 }
 
-func (q *quota) recall(ctx context.Context, conn *link.Conn, gate *escrow.Gate) {
-	for {
-		select {
-		case <-gate.Pending():
-		case <-ctx.Done():
-			return
-		}
-		if recalls := q.holder.Recalls(gate); recalls != nil {
-			conn.Send(recalls)
+// heardGates lists the gates that want units and are alive, in order of incarnation.
+func (q *quota) heardGates() (heard []*nodev1.GateRow) {
+	now := q.clock.Now().Mono
+	for _, g := range q.gates {
+		if g.hello.Serving && now-g.heardAt < gateSilence {
+			heard = append(heard, &nodev1.GateRow{Incarnation: g.hello.Incarnation, Name: g.name, Address: g.hello.Address})
 		}
 	}
+	slices.SortFunc(heard, func(a, b *nodev1.GateRow) int { return cmp.Compare(a.Incarnation, b.Incarnation) })
+	return slices.CompactFunc(heard, func(a, b *nodev1.GateRow) bool { return a.Incarnation == b.Incarnation })
 }

@@ -46,8 +46,9 @@ func (l *Lease) Until() time.Duration { return l.until }
 func (l *Lease) Owed() bool { return len(l.pending) > 0 }
 
 // Prove takes in the answer to an ask made at the given time.
-func (l *Lease) Prove(asked time.Duration, version uint64) {
-	p := proof{version, asked + Length}
+func (l *Lease) Prove(asked time.Duration, version uint64) { l.extend(proof{version, asked + Length}) }
+
+func (l *Lease) extend(p proof) {
 	if p.until <= l.until || slices.ContainsFunc(l.pending, p.addsNothingTo) {
 		return
 	}

@@ -43,41 +43,47 @@ func (v Voters) Reached(value func(voter uint64) int64) int64 {
 //
 // The zero value is ready to use.
 type Rounds struct {
-	answers map[uint64][]answer // for each voter, with rising rounds
+	answers map[uint64][]Answer // for each voter, with rising rounds
 }
 
-type answer struct {
-	round  time.Duration
-	commit uint64
+// An Answer says that, some time after Round began, Commit was the index on a voter's disk.
+type Answer struct {
+	Round  time.Duration
+	Commit uint64
+	// Horizon is a time in Unix milliseconds. A voter's horizons never fall within one Era. See horizon.go.
+	Horizon int64
+	Era     uint32
 }
 
 // maxAnswers bounds what is remembered of a voter. Forgetting an answer only delays a proof.
 const maxAnswers = 128
 
-// Answer records that, some time after round began, commit was the index on the voter's disk.
-func (r *Rounds) Answer(voter uint64, round time.Duration, commit uint64) {
+// Answer records a voter's answer.
+func (r *Rounds) Answer(voter uint64, a Answer) {
 	if r.answers == nil {
-		r.answers = map[uint64][]answer{}
+		r.answers = map[uint64][]Answer{}
 	}
 	answers := r.answers[voter]
-	if n := len(answers); n > 0 && answers[n-1].round >= round {
+	if n := len(answers); n > 0 && answers[n-1].Round >= a.Round {
 		return
 	}
 	if len(answers) == maxAnswers {
 		answers = answers[1:]
 	}
-	r.answers[voter] = append(answers, answer{round, commit})
+	r.answers[voter] = append(answers, a)
 }
 
 // Proven returns the latest round that the applied index covers, given the voters at that index.
 func (r *Rounds) Proven(voters Voters, applied uint64) time.Duration {
-	return time.Duration(voters.Reached(func(voter uint64) int64 {
-		answers := r.answers[voter]
-		for i := len(answers) - 1; i >= 0; i-- {
-			if answers[i].commit <= applied {
-				return int64(answers[i].round)
-			}
+	return time.Duration(voters.Reached(func(voter uint64) int64 { return int64(r.covered(voter, applied).Round) }))
+}
+
+// covered returns a voter's latest answer that the applied index covers, or the zero Answer.
+func (r *Rounds) covered(voter, applied uint64) Answer {
+	for _, a := range slices.Backward(r.answers[voter]) {
+		if a.Commit <= applied {
+			return a
 		}
-		return 0
-	}))
+	}
+	return Answer{}
 }

@@ -44,7 +44,7 @@ func TestRoundsAgreeWithTheDefinition(t *testing.T) {
 		voters := lease.Voters{set.Draw(t, "voters"), set.Draw(t, "outgoing")}
 		for range rapid.IntRange(0, 60).Draw(t, "answers") {
 			a := answer{voter.Draw(t, "voter"), index.Draw(t, "commit"), time.Duration(rapid.IntRange(1, lastRound).Draw(t, "round"))}
-			rounds.Answer(a.voter, a.round, a.commit)
+			rounds.Answer(a.voter, lease.Answer{Round: a.round, Commit: a.commit})
 			if !slices.ContainsFunc(all, func(b answer) bool { return b.voter == a.voter && b.round >= a.round }) {
 				inOrder = append(inOrder, a)
 			}
@@ -66,7 +66,7 @@ func TestAKeeperFarBehindProvesNothingUntilItCatchesUp(t *testing.T) {
 	var rounds lease.Rounds
 	voters := lease.Voters{{1}}
 	for i := range uint64(n) {
-		rounds.Answer(1, time.Duration(i+1), i+1)
+		rounds.Answer(1, lease.Answer{Round: time.Duration(i + 1), Commit: i + 1})
 	}
 	if proven := rounds.Proven(voters, 100); proven > 100 {
 		t.Errorf("round %d is proven at index 100", proven)

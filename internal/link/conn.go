@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"crypto/tls"
 	"fmt"
+	"net"
 	"sync"
 	"time"
 
@@ -44,6 +45,9 @@ func newConn(t *tls.Conn, peer pki.Identity) *Conn {
 
 // Peer returns the node at the other end.
 func (c *Conn) Peer() pki.Identity { return c.peer }
+
+// LocalAddr returns the address of this end.
+func (c *Conn) LocalAddr() net.Addr { return c.tls.LocalAddr() }
 
 // Send writes messages. Several small ones cost one system call. It fails if the peer takes nothing for 10 s.
 func (c *Conn) Send(messages ...proto.Message) (err error) {

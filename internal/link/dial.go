@@ -14,7 +14,7 @@ import (
 	"github.com/tollgate/tollgate/internal/socket"
 )
 
-// Dial opens a lane to the keeper called name, or gives up within 3 s. ctx
+// Dial opens a lane to the node called name, or gives up within 3 s. ctx
 // bounds only the dialling. In TLS 1.3 a client finishes first, so if the keeper
 // refuses our certificate it is the first Recv that says so.
 func Dial(ctx context.Context, creds *pki.Credentials, name, address string, lane Lane) (*Conn, error) {
@@ -32,6 +32,9 @@ func open(ctx context.Context, patience time.Duration, creds *pki.Credentials, n
 	defer cancel()
 	want := pki.Identity{Name: name, Role: pki.Keeper}
 	config := creds.TLS()
+	if lane == Neighbour {
+		want.Role, config = pki.Gate, creds.TLSToGate()
+	}
 	config.NextProtos = []string{lane.protocol()}
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		got, err := peerOf(state)

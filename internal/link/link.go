@@ -26,6 +26,9 @@ const (
 	Quota   Lane = "quota"
 )
 
+// Neighbour is the lane between two gates of one region.
+const Neighbour Lane = "neighbour"
+
 // MaxMessage is the size of the largest message, in bytes.
 const MaxMessage = 16 << 20
 

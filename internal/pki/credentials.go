@@ -76,6 +76,24 @@ func (c *Credentials) TLS() *tls.Config {
 	}
 }
 
+// TLSToGate returns a new configuration for a gate that dials another. A gate's certificate names no
+// host and is not issued for a server, so it is checked as a client's would be.
+func (c *Credentials) TLSToGate() *tls.Config {
+	config := c.TLS()
+	config.InsecureSkipVerify = true // VerifyPeerCertificate does it instead
+	config.VerifyPeerCertificate = func(chain [][]byte, _ [][]*x509.Certificate) error {
+		if len(chain) == 0 {
+			return errors.New("the peer has no certificate")
+		}
+		leaf, err := x509.ParseCertificate(chain[0])
+		if err == nil {
+			_, err = leaf.Verify(x509.VerifyOptions{Roots: c.roots, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}})
+		}
+		return err
+	}
+	return config
+}
+
 func savePair(pair tls.Certificate, certFile, keyFile string) error {
 	der, err := x509.MarshalPKCS8PrivateKey(pair.PrivateKey)
 	if err != nil {

@@ -46,7 +46,7 @@ func (p *Policy) draft(u *nodev1.Update) (*view, error) {
 	}
 	d := &draft{view: *last, names: p.names}
 	d.version = u.GetVersion()
-	d.change(u.GetChanges(), u.GetLimitVersions())
+	d.change(u.GetChanges(), u.GetLimitVersions(), u.GetLimitAccounts())
 	for _, p := range u.GetProfiles() {
 		if int(p.GetNumber()) == len(d.profiles) {
 			d.profiles = append(d.profiles, profile{d.tenantNumber(p.GetTenant()), d.traitsNumber(p)})
@@ -63,7 +63,7 @@ func misplaced(c *tollgatev1.Change) bool {
 		c.GetPutLimit() == nil && c.GetDeleteLimit() == nil
 }
 
-func (d *draft) change(changes []*tollgatev1.Change, limitVersions []uint64) {
+func (d *draft) change(changes []*tollgatev1.Change, limitVersions []uint64, accounts []uint32) {
 	var compiled []*rules.Rule
 	for i, c := range changes {
 		if len(compiled) == 0 {
@@ -90,8 +90,12 @@ func (d *draft) change(changes []*tollgatev1.Change, limitVersions []uint64) {
 			if len(limitVersions) > 0 {
 				version, limitVersions = limitVersions[0], limitVersions[1:]
 			}
+			var account uint32 // an operator's question has none, since it charges nothing
+			if len(accounts) > 0 {
+				account, accounts = accounts[0], accounts[1:]
+			}
 			t := d.edit(c.PutLimit.GetTenant())
-			t.limits = replaceLimit(t.limits, c.PutLimit.GetName(), NewLimit(c.PutLimit.GetTenant(), c.PutLimit, version))
+			t.limits = replaceLimit(t.limits, c.PutLimit.GetName(), NewLimit(c.PutLimit.GetTenant(), c.PutLimit, version, account))
 		case *tollgatev1.Change_DeleteLimit:
 			t := d.edit(c.DeleteLimit.GetTenant())
 			t.limits = replaceLimit(t.limits, c.DeleteLimit.GetName())

@@ -3,7 +3,6 @@ package policy
 import (
 	"slices"
 	"strings"
-	"sync"
 
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/policy/rules"
@@ -18,7 +17,7 @@ type Limit struct {
 	Cost          uint32 // units that one call spends, at least 1
 	Shadow        bool   // counted and reported, never enforced
 	Version       uint64 // the version that put it
-	Number        uint32 // see LimitNumber
+	Account       uint32 // in which quota counts its units
 
 	only *narrowing // nil if every call is charged
 }
@@ -31,12 +30,11 @@ type narrowing struct {
 }
 
 // NewLimit returns a limit as the given version puts it.
-func NewLimit(tenant string, spec *tollgatev1.Limit, version uint64) *Limit {
+func NewLimit(tenant string, spec *tollgatev1.Limit, version uint64, account uint32) *Limit {
 	l := &Limit{
 		Tenant: tenant, Name: spec.GetName(), Units: spec.GetLimit(), WindowSeconds: spec.GetWindowSeconds(),
-		Cost: max(spec.GetCost(), 1), Shadow: spec.GetShadow(), Version: version,
+		Cost: max(spec.GetCost(), 1), Shadow: spec.GetShadow(), Version: version, Account: account,
 	}
-	l.Number = LimitNumber(l.Tenant, l.Name, l.WindowSeconds)
 	only := narrowing{method: spec.GetMethod(), pathPrefix: spec.GetPathPrefix()}
 	if id, err := ParseKeyID(spec.GetKey()); err == nil {
 		only.key = string(id[:])
@@ -61,30 +59,4 @@ func replaceLimit(limits []*Limit, name string, with ...*Limit) []*Limit {
 		return slices.Replace(limits, i, i+1, with...)
 	}
 	return slices.Insert(limits, i, with...)
-}
-
-type ledgerName struct {
-	tenant, name  string
-	windowSeconds uint32
-}
-
-// The numbers belong to the process, because what a gate has spent outlives a reload of its policy.
-var limitNumbers = struct {
-	sync.Mutex
-	of map[ledgerName]uint32
-}{of: map[ledgerName]uint32{}}
-
-// LimitNumber returns the number of every limit with this tenant, name and
-// window. Numbers are dense from zero and fixed for the life of the process,
-// so quota can keep its counters in an array.
-func LimitNumber(tenant, name string, windowSeconds uint32) uint32 {
-	limitNumbers.Lock()
-	defer limitNumbers.Unlock()
-	ledger := ledgerName{tenant, name, windowSeconds}
-	n, ok := limitNumbers.of[ledger]
-	if !ok {
-		n = uint32(len(limitNumbers.of))
-		limitNumbers.of[ledger] = n
-	}
-	return n
 }

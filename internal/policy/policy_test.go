@@ -266,7 +266,7 @@ func TestLimitsThatMatchACall(t *testing.T) {
 		putLimit(&tollgatev1.Limit{Tenant: "acme", Name: "writes", WindowSeconds: 1, Method: "POST", PathPrefix: "/v1/", Cost: 5}),
 		putLimit(&tollgatev1.Limit{Tenant: "acme", Name: "mine", WindowSeconds: 1, Key: HashKey([]byte("other")).String()}),
 		putLimit(&tollgatev1.Limit{Tenant: "acme", Name: "deleted", WindowSeconds: 1}),
-	}}, &nodev1.Update{Changes: changes{
+	}}, &nodev1.Update{LimitAccounts: []uint32{7}, Changes: changes{
 		putLimit(&tollgatev1.Limit{Tenant: "acme", Name: "api", Limit: 5, WindowSeconds: 60}),
 		{Kind: &tollgatev1.Change_DeleteLimit{DeleteLimit: &tollgatev1.LimitRef{Tenant: "acme", Name: "deleted"}}},
 	}})
@@ -286,7 +286,7 @@ func TestLimitsThatMatchACall(t *testing.T) {
 		}
 	}
 	after := decide(p, call("acme", "/")).Limits[0]
-	if before.Units != 100 || after.Units != 5 || after.Number != before.Number || after.Number == LimitNumber("acme", "api", 1) {
+	if before.Units != 100 || after.Units != 5 || after.Account != 7 {
 		t.Errorf("an edit took %+v to %+v", before, after)
 	}
 }

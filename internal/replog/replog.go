@@ -97,6 +97,8 @@ type Log struct {
 
 type proof struct {
 	at      time.Duration
+	horizon int64
+	epoch   uint64
 	changed chan struct{}
 }
 
@@ -176,7 +178,8 @@ func (l *Log) do(f func(*replica.Replica)) {
 
 	l.proposals.confirm(l.replica.Confirmed)
 	if old, at := l.proof.Load(), l.replica.Proven(); at > old.at {
-		l.proof.Store(&proof{at, make(chan struct{})})
+		horizon, era := l.replica.Horizon()
+		l.proof.Store(&proof{at, horizon, Epoch(l.replica.History(), era), make(chan struct{})})
 		close(old.changed)
 	}
 }
@@ -242,6 +245,26 @@ func (l *Log) sync() error {
 func (l *Log) Proven() (at time.Duration, changed <-chan struct{}) {
 	p := l.proof.Load()
 	return p.at, p.changed
+}
+
+// Epoch names the stretch of a cluster's life between restores, and between the times that its clock is put back.
+func Epoch(history uint64, era uint32) uint64 { return history + uint64(era) }
+
+// Horizon returns the latest time at which a gate may open windows of quota, once it has all that the machine has now.
+func (l *Log) Horizon() (horizon int64, epoch uint64) {
+	p := l.proof.Load()
+	return p.horizon, p.epoch
+}
+
+// Seal returns a seal for the quota ledger's changes up to an index, or for as many as it can. It may be nil.
+func (l *Log) Seal(latest uint64) (seal *nodev1.Seal) {
+	l.do(func(r *replica.Replica) {
+		if through, horizon := r.Seal(latest); through != 0 {
+			_, era := r.Horizon()
+			seal = &nodev1.Seal{Epoch: Epoch(r.History(), era), Through: through, Horizon: horizon}
+		}
+	})
+	return seal
 }
 
 // Prove waits until the machine has applied every change acknowledged before the call.

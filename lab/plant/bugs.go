@@ -45,17 +45,13 @@ var Bugs = []Bug{
 	},
 	{
 		Name: "mint-a-share-twice", Promise: verify.Bounded, Scenario: "greedy",
-		About: "a keeper that restarts gets a floor again, and what its last run held is forgotten",
-		Edits: []Edit{
-			{"internal/escrow/ledger_window.go", "w.grant(s, a.floor(len(r.seats)), a.cost)", "s.granted = a.floor(len(r.seats))"},
-			{"internal/escrow/ledger.go", "if sum != a.limit {", "if sum < a.limit {"},
-			{"internal/escrow/holder_books.go", "units -= s.holds()", "units -= 0"},
-		},
+		About: "a gate that restarts opens the windows that were dealt to its last incarnation",
+		Edits: []Edit{{"internal/gate/quota.go", "grant.New(rand.Uint64()|1,", "grant.New(rand.Uint64()&0|1+uint64(ledger.ShardOf(cfg.Name))<<1,"}},
 	},
 	{
-		Name: "spend-what-was-returned", Promise: verify.Bounded, Scenario: "greedy",
-		About: "a keeper goes on handing out units that it gave back to the reserve",
-		Edits: []Edit{{"internal/escrow/holder_books.go", "p.share.granted - p.returned - p.out", "p.share.granted - p.out"}},
+		Name: "spend-what-was-given", Promise: verify.Bounded, Scenario: "greedy",
+		About: "a gate goes on spending units that it has sent to another",
+		Edits: []Edit{{"internal/quota/grant/table.go", "b.units -= units\n", "b.units -= 0\n"}},
 	},
 	{
 		Name: "accept-unknown-sessions", Promise: verify.Sessions, Scenario: "calm",

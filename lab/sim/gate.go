@@ -12,7 +12,6 @@ type gate struct {
 	lease       lease.Lease
 	version     uint64
 	lastDecided time.Duration
-	till        *till // nil in a plot with no limits
 }
 
 func (g *gate) start() {
@@ -23,9 +22,6 @@ func (g *gate) start() {
 		g.ask(pick(g.w, g.w.keepers))
 	})
 	g.every(0, 100*time.Millisecond, g.decide)
-	if g.w.quota != nil {
-		g.startTill()
-	}
 }
 
 // ask has the proof and the feed come back by different lanes, so either may be first.

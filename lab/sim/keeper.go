@@ -11,7 +11,6 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
-	"github.com/tollgate/tollgate/internal/escrow"
 	"github.com/tollgate/tollgate/internal/replog/replica"
 )
 
@@ -19,7 +18,6 @@ import (
 type state struct {
 	at     *nodev1.Position
 	digest uint64
-	ledger map[string][]byte // its rows; never changed in place
 }
 
 // disk is what survives a crash. A copy of it is an old disk.
@@ -39,7 +37,6 @@ type keeper struct {
 	ousted   bool // an operator has asked to remove it, so it may stop
 
 	replica        *replica.Replica
-	holder         *escrow.Holder // nil in a plot with no limits
 	state, staged  state
 	writer, reader line
 	proven         time.Duration
@@ -79,9 +76,6 @@ func (k *keeper) start() {
 	k.every(replica.TickEvery, replica.TickEvery, k.tick)
 	k.every(0, 600*time.Millisecond, k.change)
 	k.every(0, 5*time.Second, func() { k.disk.state = k.state }) // the store flushes when it likes
-	if w.quota != nil {
-		k.startHolder()
-	}
 }
 
 func (k *keeper) tick() {
@@ -182,9 +176,6 @@ func (k *keeper) apply(b *replica.Batch) {
 	}
 	k.state.at = b.Position
 	k.w.reached(b.Position)
-	if k.holder != nil {
-		k.applyToHolder(b)
-	}
 	for _, e := range b.Entries {
 		k.state.digest = k.w.applied(k, e)
 		if e.Mine && len(e.Payload) > 0 {

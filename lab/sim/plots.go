@@ -23,16 +23,13 @@ var Plots = []Plot{
 		"recovering: too few keepers are current", "the log that we lack is compacted; pulling a snapshot",
 	}, (*world).playStorm},
 	{"members", []string{"add", "remove", "stopped", "a newcomer votes"}, (*world).playMembers},
-	{"quota", []string{"allow", "refusal", "full window", "lowering", "ledger installed"}, (*world).playQuota},
 	{"ambush", []string{"ambush: " + campaigns, "ambush: " + votes, "ambush: " + installs, "ambush: " + recovers}, (*world).playAmbush},
 	{"last-holder", []string{"the last holder is cut off"}, (*world).playLastHolder},
 	{"forgotten-term", []string{"the winner is forgotten"}, (*world).playForgottenTerm},
 	{"late-commit", []string{"committed on a forgotten word"}, (*world).playLateCommit},
 	{"gone-for-good", []string{"vouch"}, (*world).playGoneForGood},
-	{"limit-returns", []string{"delete limit", "full window"}, (*world).playLimitReturns},
 	{"lost-majority", []string{"vouch for the rest"}, (*world).playLostMajority},
 	{"narrow-lanes", []string{"lanes stall", "lanes break"}, (*world).playNarrowLanes},
-	{"heirs", []string{"bequest", "full window", "lowering", "ledger installed"}, (*world).playHeirs},
 }
 
 func (w *world) playStorm() { w.rage(stormTime) }

@@ -40,9 +40,7 @@ type world struct {
 	keepers  []*keeper
 	gates    []*gate
 	judge    judge
-	quota    *audit // nil in a plot with no limits
-	heirs    *heirs // nil in a plot with no wills
-	retain   int    // the least log that a keeper retains, in bytes
+	retain   int // the least log that a keeper retains, in bytes
 	calm     bool
 	calmAt   time.Duration
 }

@@ -3617,8 +3617,8 @@ func (x *QuotaResponse) GetWindows() []*QuotaWindow {
 	return nil
 }
 
-// QuotaWindow is the current window of one limit. The limit is the sum of the reserve, the shares,
-// their slices, what is spent and what is forfeited.
+// QuotaWindow is the current window of one limit. The limit is the sum of the reserve, the regions'
+// shares, what is spent and what is unaccounted for.
 type QuotaWindow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -3626,17 +3626,19 @@ type QuotaWindow struct {
 	WindowSeconds uint32                 `protobuf:"varint,3,opt,name=window_seconds,json=windowSeconds,proto3" json:"window_seconds,omitempty"`
 	// Unix seconds.
 	Start int64 `protobuf:"varint,4,opt,name=start,proto3" json:"start,omitempty"`
-	// Negative if the limit has been lowered below what was handed out.
+	// What has yet to be drawn. Only a large limit with a long window has a reserve.
 	Reserve int64         `protobuf:"varint,5,opt,name=reserve,proto3" json:"reserve,omitempty"`
 	Shares  []*QuotaShare `protobuf:"bytes,6,rep,name=shares,proto3" json:"shares,omitempty"`
-	// Over all keepers, the dead included.
+	// By the gates that answered, and by those that stopped cleanly.
 	Spent int64 `protobuf:"varint,7,opt,name=spent,proto3" json:"spent,omitempty"`
-	// Held by keepers that have died or are cut off, or lost in a restore.
+	// Spent or held by gates that have died or did not answer, lost in a restore, or on its way between two gates.
 	Forfeited int64 `protobuf:"varint,8,opt,name=forfeited,proto3" json:"forfeited,omitempty"`
-	// Calls that this limit refused, or in shadow would have.
-	Refused       int64 `protobuf:"varint,9,opt,name=refused,proto3" json:"refused,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Calls that were refused because the window was spent, or in shadow would have been.
+	Refused int64 `protobuf:"varint,9,opt,name=refused,proto3" json:"refused,omitempty"`
+	// Calls that were refused with `share_empty`, while the window may have had units elsewhere.
+	RefusedWithRoom int64 `protobuf:"varint,10,opt,name=refused_with_room,json=refusedWithRoom,proto3" json:"refused_with_room,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *QuotaWindow) Reset() {
@@ -3732,18 +3734,26 @@ func (x *QuotaWindow) GetRefused() int64 {
 	return 0
 }
 
-// QuotaShare is what one live keeper has of a window.
+func (x *QuotaWindow) GetRefusedWithRoom() int64 {
+	if x != nil {
+		return x.RefusedWithRoom
+	}
+	return 0
+}
+
+// QuotaShare is what one region's gates have of a window.
 type QuotaShare struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
-	Keeper string                 `protobuf:"bytes,1,opt,name=keeper,proto3" json:"keeper,omitempty"`
-	// Units at the keeper, and at its gates.
-	Share  int64 `protobuf:"varint,2,opt,name=share,proto3" json:"share,omitempty"`
-	Slices int64 `protobuf:"varint,3,opt,name=slices,proto3" json:"slices,omitempty"`
-	Spent  int64 `protobuf:"varint,4,opt,name=spent,proto3" json:"spent,omitempty"`
-	// Units that it is waiting to draw.
-	Wanted        int64 `protobuf:"varint,5,opt,name=wanted,proto3" json:"wanted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Region string                 `protobuf:"bytes,6,opt,name=region,proto3" json:"region,omitempty"`
+	// How many gates the region has, and how many of them did not answer.
+	Gates       uint32 `protobuf:"varint,7,opt,name=gates,proto3" json:"gates,omitempty"`
+	SilentGates uint32 `protobuf:"varint,8,opt,name=silent_gates,json=silentGates,proto3" json:"silent_gates,omitempty"`
+	// Units that they have left.
+	Share           int64 `protobuf:"varint,2,opt,name=share,proto3" json:"share,omitempty"`
+	Spent           int64 `protobuf:"varint,4,opt,name=spent,proto3" json:"spent,omitempty"`
+	RefusedWithRoom int64 `protobuf:"varint,9,opt,name=refused_with_room,json=refusedWithRoom,proto3" json:"refused_with_room,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *QuotaShare) Reset() {
@@ -3776,23 +3786,30 @@ func (*QuotaShare) Descriptor() ([]byte, []int) {
 	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{59}
 }
 
-func (x *QuotaShare) GetKeeper() string {
+func (x *QuotaShare) GetRegion() string {
 	if x != nil {
-		return x.Keeper
+		return x.Region
 	}
 	return ""
+}
+
+func (x *QuotaShare) GetGates() uint32 {
+	if x != nil {
+		return x.Gates
+	}
+	return 0
+}
+
+func (x *QuotaShare) GetSilentGates() uint32 {
+	if x != nil {
+		return x.SilentGates
+	}
+	return 0
 }
 
 func (x *QuotaShare) GetShare() int64 {
 	if x != nil {
 		return x.Share
-	}
-	return 0
-}
-
-func (x *QuotaShare) GetSlices() int64 {
-	if x != nil {
-		return x.Slices
 	}
 	return 0
 }
@@ -3804,9 +3821,9 @@ func (x *QuotaShare) GetSpent() int64 {
 	return 0
 }
 
-func (x *QuotaShare) GetWanted() int64 {
+func (x *QuotaShare) GetRefusedWithRoom() int64 {
 	if x != nil {
-		return x.Wanted
+		return x.RefusedWithRoom
 	}
 	return 0
 }
@@ -4068,7 +4085,7 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\fQuotaRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"C\n" +
 	"\rQuotaResponse\x122\n" +
-	"\awindows\x18\x01 \x03(\v2\x18.tollgate.v1.QuotaWindowR\awindows\"\x8d\x02\n" +
+	"\awindows\x18\x01 \x03(\v2\x18.tollgate.v1.QuotaWindowR\awindows\"\xb9\x02\n" +
 	"\vQuotaWindow\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x03R\x05limit\x12%\n" +
@@ -4078,14 +4095,17 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\x06shares\x18\x06 \x03(\v2\x17.tollgate.v1.QuotaShareR\x06shares\x12\x14\n" +
 	"\x05spent\x18\a \x01(\x03R\x05spent\x12\x1c\n" +
 	"\tforfeited\x18\b \x01(\x03R\tforfeited\x12\x18\n" +
-	"\arefused\x18\t \x01(\x03R\arefused\"\x80\x01\n" +
+	"\arefused\x18\t \x01(\x03R\arefused\x12*\n" +
+	"\x11refused_with_room\x18\n" +
+	" \x01(\x03R\x0frefusedWithRoom\"\xc7\x01\n" +
 	"\n" +
 	"QuotaShare\x12\x16\n" +
-	"\x06keeper\x18\x01 \x01(\tR\x06keeper\x12\x14\n" +
-	"\x05share\x18\x02 \x01(\x03R\x05share\x12\x16\n" +
-	"\x06slices\x18\x03 \x01(\x03R\x06slices\x12\x14\n" +
-	"\x05spent\x18\x04 \x01(\x03R\x05spent\x12\x16\n" +
-	"\x06wanted\x18\x05 \x01(\x03R\x06wanted*]\n" +
+	"\x06region\x18\x06 \x01(\tR\x06region\x12\x14\n" +
+	"\x05gates\x18\a \x01(\rR\x05gates\x12!\n" +
+	"\fsilent_gates\x18\b \x01(\rR\vsilentGates\x12\x14\n" +
+	"\x05share\x18\x02 \x01(\x03R\x05share\x12\x14\n" +
+	"\x05spent\x18\x04 \x01(\x03R\x05spent\x12*\n" +
+	"\x11refused_with_room\x18\t \x01(\x03R\x0frefusedWithRoomJ\x04\b\x01\x10\x02J\x04\b\x03\x10\x04J\x04\b\x05\x10\x06*]\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tROLE_READ\x10\x01\x12\x0f\n" +

@@ -3,7 +3,7 @@
 import { call, poll } from "./api.js";
 import { $, failure, h, number, set, show, span, svg } from "./dom.js";
 
-const PARTS = { spent: "spent", slices: "at gates", share: "in regions", reserve: "in reserve", forfeited: "forfeited" };
+const PARTS = { spent: "spent", share: "in regions", reserve: "in reserve", forfeited: "forfeited" };
 const MOVE_SHOWN = 2500;
 const panel = $("#quota"), tenantInput = $("[name=tenant]", panel), limitInput = $("[name=limit]", panel);
 let picture;
@@ -12,7 +12,7 @@ export async function watchQuota(own) {
   tenantInput.oninput = suggest;
   tenantInput.value = own ?? new URLSearchParams(location.search).get("tenant") ??
     (await call("ListLimits", { pageSize: 1 }).catch(() => ({}))).limits?.[0].tenant ?? "";
-  poll(200, refresh, (error) => say(failure(error))); // an answer takes about a second
+  poll(800, refresh, (error) => say(failure(error)));
 }
 
 async function suggest() {
@@ -41,8 +41,8 @@ async function refresh() {
 // tally adds a window's shares up, by region and in all.
 function tally({ name, limit, windowSeconds, start, reserve, spent, forfeited, shares = [] }) {
   const sum = (some, part) => some.reduce((total, s) => total + Number(s[part] ?? 0), 0);
-  const held = (some) => ({ spent: sum(some, "spent"), slices: sum(some, "slices"), share: sum(some, "share") });
-  const regions = Map.groupBy(shares, (s) => s.keeper.split("/")[0]);
+  const held = (some) => ({ spent: sum(some, "spent"), share: sum(some, "share") });
+  const regions = Map.groupBy(shares, (s) => s.region);
   return {
     name, limit: Number(limit ?? 0), seconds: windowSeconds, start: Number(start),
     whole: { ...held(shares), spent: Number(spent ?? 0), reserve: Number(reserve ?? 0), forfeited: Number(forfeited ?? 0) },
@@ -74,7 +74,7 @@ function draw({ regions }) {
   };
 }
 
-const total = ({ spent, slices, share }) => spent + slices + share;
+const total = ({ spent, share }) => spent + share;
 const percent = (n, of) => `${Math.min(100, Math.max(0, (100 * n) / (of || 1)))}%`;
 
 function bar(parts) {
@@ -85,10 +85,10 @@ function bar(parts) {
   };
 }
 
-// A region's total changes only when it draws from the reserve or returns to it.
+// A region's total changes only when it draws from the reserve, or trades with another region.
 function row(name, y) {
   const d = `M0,${50 + (y - 50) / 3} C55,${50 + (y - 50) / 3} 45,${y} 100,${y}`;
-  const units = bar(["spent", "slices", "share"]), held = h("span.detail"), moved = h("span.moved"), stream = svg("path", { d });
+  const units = bar(["spent", "share"]), held = h("span.detail"), moved = h("span.moved"), stream = svg("path", { d });
   let last = {}, move = { at: -Infinity };
   return {
     name,
@@ -101,7 +101,7 @@ function row(name, y) {
       const shown = performance.now() - move.at < MOVE_SHOWN && move.by;
       set(stream, { class: shown ? `stream ${shown > 0 ? "drawn" : "returned"}` : "stream" });
       moved.textContent = shown ? `${shown > 0 ? "+" : "−"}${number(Math.abs(shown))}` : "";
-      held.textContent = `${number(now.share + now.slices)} left`;
+      held.textContent = `${number(now.share)} left`;
       units.update(now, scale);
     },
   };

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/api/tollgate/v1/tollgatev1connect"
 	"github.com/tollgate/tollgate/internal/clock"
 	"github.com/tollgate/tollgate/internal/config"
@@ -23,6 +24,7 @@ import (
 	"github.com/tollgate/tollgate/internal/keeper/fair"
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/lease"
+	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/replog"
 )
 
@@ -31,10 +33,12 @@ const patience = 4 * time.Second
 
 // Config holds the parts of a keeper that the API uses.
 type Config struct {
-	Keeper  config.Keeper
-	Store   *store.Store
-	Log     *replog.Log
-	Census  *census.Census
+	Keeper config.Keeper
+	Store  *store.Store
+	Log    *replog.Log
+	Census *census.Census
+	// Survey asks some gates how some windows stand, and returns the answers that come in time, by the gates' numbers.
+	Survey  func(context.Context, []*ledger.Gate, []*nodev1.SurveyLine) map[uint32][]*nodev1.SurveyLine
 	Clock   *clock.Clock
 	Metrics prometheus.Registerer
 	Logger  *slog.Logger
@@ -43,7 +47,8 @@ type Config struct {
 // A Service is one keeper's admin API.
 type Service struct {
 	Config
-	oidc *provider // nil unless configured
+	oidc    *provider // nil unless configured
+	surveys *fair.Pool
 
 	queue   *fair.Queue // every write passes through it
 	pools   pools
@@ -60,7 +65,7 @@ var _ tollgatev1connect.AdminServiceHandler = (*Service)(nil)
 // New returns the service.
 func New(cfg Config) *Service {
 	return &Service{
-		Config: cfg, oidc: newProvider(cfg.Keeper.AdminOIDC),
+		Config: cfg, surveys: fair.NewPool(maxSurveys, 1), oidc: newProvider(cfg.Keeper.AdminOIDC),
 		queue: fair.NewQueue(func() int { return len(cfg.Log.Status().Members) }),
 		pools: newPools(), backups: semaphore.NewWeighted(2),
 		requests: promauto.With(cfg.Metrics).NewHistogramVec(prometheus.HistogramOpts{

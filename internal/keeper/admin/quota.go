@@ -1,40 +1,104 @@
 package admin
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
 
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/clock"
 	"github.com/tollgate/tollgate/internal/keeper/store"
+	"github.com/tollgate/tollgate/internal/pki"
+	"github.com/tollgate/tollgate/internal/quota/ledger"
 )
 
-// censusWait covers two trips through the log: the question, and every region's report.
-const censusWait = time.Second
+// A survey takes a moment of every gate's time, so a keeper runs only a few at once, one for each
+// caller, and each takes at least surveyEvery.
+const (
+	maxSurveys  = 16
+	surveyEvery = 100 * time.Millisecond
+)
 
-// Quota tells where the units of a tenant's current windows are.
+// Quota tells where the units of a tenant's current windows are. It asks every gate.
 func (s *Service) Quota(ctx context.Context, req *connect.Request[v1.QuotaRequest]) (*connect.Response[v1.QuotaResponse], error) {
-	tenant, err := callerOf(ctx).narrow(req.Msg.Tenant)
+	who := callerOf(ctx)
+	tenant, err := who.narrow(req.Msg.Tenant)
 	if err != nil {
 		return nil, err
 	}
-	s.Store.Holder().Census(tenant)
-	reported := time.After(censusWait)
 	if err := s.prove(ctx); err != nil {
 		return nil, err
 	}
+	waiting, cancel := context.WithTimeout(ctx, 4*patience)
+	defer cancel()
+	release, err := s.surveys.Acquire(waiting, who.account())
+	if err != nil {
+		return nil, failure(connect.CodeUnavailable, "%s is busy with other surveys of quota: try again, or ask another keeper", s.Keeper.Name)
+	}
+	defer release()
+
+	deal := s.Store.Ledger().Deal
+	var accounts []store.LimitAccount
 	err = s.Store.View(func(v *store.View) error {
 		if v.Tenant(tenant) == nil {
 			return failure(connect.CodeNotFound, "there is no tenant %q: see `tollgate tenant list`", tenant)
 		}
+		accounts = v.Accounts(tenant, deal.Epoch)
 		return nil
 	})
-	if err == nil {
-		select {
-		case <-reported:
-		case <-ctx.Done():
-		}
+	if err != nil || len(accounts) == 0 {
+		return respond(new(v1.QuotaResponse), err)
 	}
-	return respond(&v1.QuotaResponse{Windows: s.Store.Holder().Windows(tenant, s.Clock.Now().Wall)}, err)
+
+	began := s.Clock.Now()
+	now, gates := ledger.TimeOf(began.Wall), deal.Latest().Gates
+	var lines []*nodev1.SurveyLine
+	for _, a := range accounts {
+		lines = append(lines, &nodev1.SurveyLine{Account: a.ID, End: int64(a.Period.At(now).End)})
+	}
+	answers, r := s.Survey(ctx, gates, lines), new(v1.QuotaResponse)
+	for i, a := range accounts {
+		r.Windows = append(r.Windows, describeWindow(deal, &a, now, func(g *ledger.Gate) *nodev1.SurveyLine {
+			if lines := answers[g.Number]; lines != nil {
+				return lines[i]
+			}
+			return nil
+		}))
+	}
+	clock.Sleep(ctx, began.Mono+surveyEvery-s.Clock.Now().Mono)
+	return respond(r, nil)
+}
+
+// describeWindow adds up the gates' answers about an account. answer returns nil for a gate that gave none.
+func describeWindow(deal *ledger.Deal, a *store.LimitAccount, now ledger.Time, answer func(*ledger.Gate) *nodev1.SurveyLine) *v1.QuotaWindow {
+	window := a.Period.At(now)
+	drawn, _ := a.Drawn(window)
+	w := &v1.QuotaWindow{
+		Name: a.Name, Limit: a.Limit, WindowSeconds: uint32(a.Period), Start: int64(window.Start / 1000),
+		Reserve: max(deal.Reserve(&a.Account, window)-drawn, 0),
+	}
+	held := int64(0)
+	for _, gates := range deal.Latest().Regions {
+		if len(gates) == 0 {
+			continue
+		}
+		share := &v1.QuotaShare{Region: pki.Region(gates[0].Name), Gates: uint32(len(gates))}
+		for _, g := range gates {
+			line := answer(g)
+			if line == nil {
+				share.SilentGates++
+			}
+			share.Share, share.Spent = share.Share+max(line.GetUnits(), 0), share.Spent+line.GetSpent()
+			share.RefusedWithRoom, w.Refused = share.RefusedWithRoom+line.GetRefusedEmpty(), w.Refused+line.GetRefusedReached()
+		}
+		w.Shares, w.Spent, w.RefusedWithRoom = append(w.Shares, share), w.Spent+share.Spent, w.RefusedWithRoom+share.RefusedWithRoom
+		held += share.Share
+	}
+	slices.SortFunc(w.Shares, func(a, b *v1.QuotaShare) int { return cmp.Compare(a.Region, b.Region) })
+	w.Forfeited = max(w.Limit-w.Reserve-w.Spent-held, 0)
+	return w
 }

@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
-	"github.com/tollgate/tollgate/internal/escrow"
+	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/replog"
 	"github.com/tollgate/tollgate/internal/wire/known"
 )
@@ -61,10 +61,11 @@ func (s *Store) Apply(entries []replog.Entry, at *nodev1.Position) ([]any, error
 	for i, e := range entries {
 		t.entry = e
 		t.passTime()
-		s.holder.Hear(escrow.Entry{History: at.GetHistory(), Member: e.Member, Run: e.Run, Time: e.Time, Mine: e.Mine, Used: e.Used.Overlap})
+		t.beginEntry(at.GetHistory())
 		if len(e.Payload) > 0 {
 			results[i] = t.apply()
 		}
+		t.endEntry()
 		if errors.Is(t.err, known.ErrUnknown) {
 			return nil, fmt.Errorf("entry %d, from %s: %w; %s", e.Index, e.Member, t.err, replog.UpgradeAdvice)
 		}
@@ -81,6 +82,7 @@ func (s *Store) Apply(entries []replog.Entry, at *nodev1.Position) ([]any, error
 	}
 	s.considerFlush(rows, at.GetTime())
 	s.head.Store(t.head)
+	s.summary.Store(s.ledger.Summary())
 	s.tail.append(at.GetHistory(), t.updates)
 	return results, nil
 }
@@ -91,13 +93,16 @@ type txn struct {
 	reader
 	batch   *pebble.Batch
 	head    *nodev1.Head
-	holder  *escrow.Holder
 	entry   replog.Entry
 	updates []update
+
+	ledger      *ledger.Ledger
+	ledgerEntry ledger.Entry
+	published   *nodev1.Update // by the present entry, if it has made a version
 }
 
 func (s *Store) begin() *txn {
-	t := &txn{batch: s.db.NewIndexedBatch(), head: proto.CloneOf(s.head.Load()), holder: s.holder}
+	t := &txn{batch: s.db.NewIndexedBatch(), head: proto.CloneOf(s.head.Load()), ledger: s.ledger}
 	t.lookup = func(key []byte) ([]byte, bool, error) {
 		value, closer, err := t.batch.Get(key)
 		if errors.Is(err, pebble.ErrNotFound) {
@@ -144,8 +149,8 @@ func (t *txn) apply() Result {
 		return t.note(c.Author, "", kind.Note)
 	case *nodev1.Command_Book:
 		return t.book(c.Author, kind.Book)
-	case *nodev1.Command_Moves:
-		t.holder.Apply(t.entry.Run, kind.Moves)
+	case *nodev1.Command_Quota:
+		t.ledger.Apply(t.ledgerEntry, kind.Quota)
 	case nil: // it only confirms the commands before it
 	default:
 		t.check(fmt.Errorf("the command %T is %w", kind, known.ErrUnknown))
@@ -157,12 +162,8 @@ func (t *txn) apply() Result {
 func (t *txn) publish(u *nodev1.Update) Result {
 	t.head.Version = t.entry.Index
 	u.Version, u.LogTime = t.entry.Index, t.entry.Settled
-	t.updates = append(t.updates, update{version: u.Version, feed: t.encode(feedOf(u))})
+	t.published = u
 	return Result{Version: u.Version}
-}
-
-func feedOf(u *nodev1.Update) *nodev1.Feed {
-	return &nodev1.Feed{Kind: &nodev1.Feed_Update{Update: u}}
 }
 
 func (t *txn) encode(m proto.Message) []byte {

@@ -49,7 +49,6 @@ func (t *txn) edit(author *nodev1.Author, e *nodev1.Edit) Result {
 	for _, c := range e.Changes {
 		t.change(author.GetTenant(), c, u)
 	}
-	t.holder.Edit(u.Changes)
 	t.keepReceipt(editReceipt(author), e.Id, &nodev1.Receipt{Version: t.entry.Index, Digest: e.Digest})
 	t.recordEdit(author, e)
 	return t.publish(u)
@@ -178,8 +177,10 @@ func (t *txn) change(onlyTenant string, c *tollgatev1.Change, u *nodev1.Update) 
 	case *tollgatev1.Change_ReleaseScope:
 		t.delete(reservations.row([]byte(kind.ReleaseScope.Scope)))
 	case *tollgatev1.Change_PutLimit:
+		t.putLimit(kind.PutLimit, u)
 		t.putChange(limits.named(tenant, kind.PutLimit.Name), c, &totals.Limits, u)
 	case *tollgatev1.Change_DeleteLimit:
+		t.retireAccount(t.Limit(tenant, kind.DeleteLimit.Name))
 		t.deleteChange(limits.named(tenant, kind.DeleteLimit.Name), c, &totals.Limits, u)
 	case nil: // an empty change, which the admin API refuses
 	default:

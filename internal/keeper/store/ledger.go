@@ -3,36 +3,159 @@ package store
 import (
 	"fmt"
 
-	"github.com/tollgate/tollgate/internal/escrow"
-	"github.com/tollgate/tollgate/internal/replog/logtime"
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/replog"
 )
 
-// Holder returns the holder of this keeper's shares, to which the store applies the log.
-func (s *Store) Holder() *escrow.Holder { return s.holder }
+// This file applies the log to the quota ledger, and gives each limit its account.
+
+// Ledger returns what a keeper needs to know of the ledger, as of the last Apply.
+func (s *Store) Ledger() *ledger.Summary { return s.summary.Load() }
+
+// beginEntry tells the ledger of an entry, before the entry's command is applied.
+func (t *txn) beginEntry(history uint64) {
+	e := t.entry
+	t.ledgerEntry = ledger.Entry{Index: e.Index, Time: ledger.Time(e.Time), Keeper: e.Member, Run: e.Run, Epoch: replog.Epoch(history, e.Era)}
+	for _, span := range e.Used {
+		t.ledgerEntry.Closed = append(t.ledgerEntry.Closed, span.From, span.To)
+	}
+	fresh := t.ledger.Deal().Epoch == 0
+	if t.ledger.Begin(t.ledgerEntry); fresh && t.head.Totals.Limits > 0 {
+		t.adoptLimits()
+	}
+}
+
+// adoptLimits gives accounts to the limits of a backup from before there were any.
+func (t *txn) adoptLimits() {
+	t.deleteRange(oldLedger.row(), after(oldLedger.row()))
+	t.scan(limits.row(), after(limits.row()), func(_, value []byte) bool {
+		t.putAccount(t.reader.change(value).GetPutLimit())
+		return true
+	})
+}
+
+// endEntry puts what an entry changed in the feed, as one message.
+func (t *txn) endEntry() {
+	m := &nodev1.Feed{Ledger: t.ledger.End()}
+	if t.published != nil {
+		m.Kind = &nodev1.Feed_Update{Update: t.published}
+	} else if m.Index = t.entry.Index; m.Ledger == nil {
+		return
+	}
+	t.head.FeedIndex, t.published = t.entry.Index, nil
+	t.updates = append(t.updates, update{index: t.entry.Index, version: t.head.Version, feed: t.encode(m)})
+}
+
+// feedIndex returns the index of the last entry that gates are told of.
+func feedIndex(head *nodev1.Head) uint64 { return max(head.FeedIndex, head.Version) }
+
+func accountName(l *tollgatev1.Limit) []byte {
+	return accountNames.named(l.GetTenant(), l.GetName()+"\x00"+string(number(l.GetWindowSeconds())))
+}
+
+// account returns a limit's account or zero, and when that retires if the limit has been deleted.
+func (r *reader) account(l *tollgatev1.Limit) (id uint32, retires uint64) {
+	value, _ := r.get(accountName(l))
+	return uint32(numberIn(value)), numberIn(value[min(8, len(value)):])
+}
+
+// putLimit is called before a limit's row is written.
+func (t *txn) putLimit(l *tollgatev1.Limit, u *nodev1.Update) {
+	if old := t.Limit(l.Tenant, l.Name); old != nil && old.WindowSeconds != l.WindowSeconds {
+		t.retireAccount(old)
+	}
+	u.LimitAccounts = append(u.LimitAccounts, t.putAccount(l))
+}
+
+// putAccount makes or edits a limit's account. One whose limit was deleted comes back with all that it had spent.
+func (t *txn) putAccount(l *tollgatev1.Limit) uint32 {
+	terms := ledger.Terms{Tenant: l.Tenant, Period: ledger.Period(max(l.WindowSeconds, 1)), Limit: int64(l.Limit), Cost: int64(l.Cost), Shadow: l.Shadow}
+	id, retires := t.account(l)
+	if id == 0 {
+		id = t.unusedAccount()
+		t.ledger.Create(id, terms)
+	} else {
+		t.ledger.Edit(id, terms)
+	}
+	if retires != 0 {
+		t.delete(retirements.row(number(retires), number(id)))
+	}
+	t.set(accountName(l), number(id))
+	return id
+}
+
+// retireAccount lets the account of a limit that is deleted, if there was one, be used again in due course.
+func (t *txn) retireAccount(l *tollgatev1.Limit) {
+	if id, _ := t.account(l); l != nil && id != 0 {
+		retires := number(int64(t.ledger.Retirement(ledger.Period(l.WindowSeconds))))
+		t.set(accountName(l), append(number(id), retires...))
+		t.set(retirements.row(retires, number(id)), accountName(l))
+	}
+}
+
+// unusedAccount returns the ID of an account that has retired, or else a new one.
+func (t *txn) unusedAccount() uint32 {
+	id := t.ledger.NextID()
+	t.scan(retirements.row(), retirements.row(number(t.entry.Settled)), func(key, name []byte) bool {
+		id = uint32(numberIn(key[1+8:]))
+		t.delete(key)
+		t.delete(name)
+		return false
+	})
+	return id
+}
 
 func (t *txn) saveLedger() {
-	t.check(t.holder.Save(func(key, value []byte) {
+	t.check(t.ledger.Save(func(key, value []byte) {
 		if value == nil {
-			t.delete(ledger.row(key))
+			t.delete(ledgerRows.row(key))
 		} else {
-			t.set(ledger.row(key), value)
+			t.set(ledgerRows.row(key), value)
 		}
 	}))
 }
 
-func (v *View) ledger() *escrow.Ledger {
-	l := escrow.NewLedger()
-	l.Avoid(logtime.Used(v.Head.Position).Overlap)
-	for _, value := range v.under(ledger.row()) {
+func (v *View) loadLedger() *ledger.Ledger {
+	l := ledger.New()
+	for _, value := range v.under(ledgerRows.row()) {
 		if err := l.Load(value); err != nil {
 			v.check(fmt.Errorf("%w: %w", errCorrupt, err))
+			break
 		}
 	}
-	if err := l.Loaded(); err != nil {
-		v.check(fmt.Errorf("%w: %w", errCorrupt, err))
-	}
-	if v.err != nil {
-		return escrow.NewLedger() // half a ledger could mint units before the keeper stops
-	}
 	return l
+}
+
+// ledgerParts yields the ledger for a gate's snapshot.
+func (v *View) ledgerParts(yield func(*nodev1.LedgerUpdate) bool) {
+	const accountsInPart = 4096
+	part := new(nodev1.LedgerUpdate)
+	for _, value := range v.under(ledgerRows.row()) {
+		if v.check(ledger.AddToSnapshot(part, value)); len(part.Accounts) == accountsInPart {
+			if !yield(part) {
+				return
+			}
+			part = new(nodev1.LedgerUpdate)
+		}
+	}
+	yield(part)
+}
+
+// A LimitAccount is a limit with its account.
+type LimitAccount struct {
+	Name string
+	ledger.Account
+}
+
+// Accounts returns the accounts of a tenant's limits, in order of name.
+func (v *View) Accounts(tenant string, epoch uint64) (accounts []LimitAccount) {
+	for _, value := range v.under(limits.named(tenant, "")) {
+		l, row := v.change(value).GetPutLimit(), new(nodev1.LedgerRow)
+		if id, _ := v.account(l); v.read(ledgerRows.row(ledger.AccountKey(id)), row) {
+			accounts = append(accounts, LimitAccount{l.Name, ledger.AccountOf(row.GetAccount(), epoch)})
+		}
+	}
+	return accounts
 }

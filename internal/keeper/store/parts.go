@@ -21,10 +21,13 @@ const (
 func (v *View) Feed(send func([]byte) error) error {
 	totals := v.Totals()
 	w := &feedWriter{send: send}
-	w.write(&nodev1.Feed{Kind: &nodev1.Feed_SnapshotStart{SnapshotStart: &nodev1.SnapshotStart{
+	w.write(&nodev1.Feed{Index: v.FeedIndex(), Kind: &nodev1.Feed_SnapshotStart{SnapshotStart: &nodev1.SnapshotStart{
 		History: v.Head.Position.GetHistory(), Version: v.Head.Version, Lost: v.Head.Lost,
 		Keys: totals.Keys, Sessions: totals.Sessions,
 	}}})
+	for part := range v.ledgerParts {
+		w.write(&nodev1.Feed{Ledger: part})
+	}
 	// One part is packed and sent while the next is read.
 	sent := make(chan error, 1)
 	sent <- w.err
@@ -39,6 +42,9 @@ func (v *View) Feed(send func([]byte) error) error {
 	}
 	return w.write(&nodev1.Feed{Kind: &nodev1.Feed_SnapshotEnd{SnapshotEnd: new(nodev1.SnapshotEnd)}})
 }
+
+// FeedIndex returns the place in the feed to which the snapshot takes a gate.
+func (v *View) FeedIndex() uint64 { return feedIndex(v.Head) }
 
 // updates yields the whole policy. Rules are few bytes and much work for a gate, and keys the
 // reverse. So rules go between keys, and the link is busy while they are compiled.
@@ -95,7 +101,9 @@ func (v *View) addChange(u *nodev1.Update, _, value []byte) {
 }
 
 func (v *View) addLimit(u *nodev1.Update, _, value []byte) {
-	u.Changes, u.LimitVersions = append(u.Changes, v.change(value)), append(u.LimitVersions, numberIn(value))
+	c := v.change(value)
+	account, _ := v.account(c.GetPutLimit())
+	u.Changes, u.LimitVersions, u.LimitAccounts = append(u.Changes, c), append(u.LimitVersions, numberIn(value)), append(u.LimitAccounts, account)
 }
 
 func (v *View) addProfile(u *nodev1.Update, _, value []byte) {

@@ -23,7 +23,10 @@ const (
 	audit         table = 'a' // version → AuditRecord
 	auditAccounts table = 'A' // account → AuditAccount; and account, version → the size of that record
 	auditDetails  table = 'd' // version → AuditDetail, compressed
-	ledger        table = 'e' // as package escrow has it
+	oldLedger     table = 'e' // in a backup of format 3 or 4
+	ledgerRows    table = 'g' // as package ledger has it
+	accountNames  table = 'G' // tenant, 0, name, 0, seconds → account, and when it retires if its limit is deleted
+	retirements   table = 'h' // time, account → its key in accountNames
 	formerIDs     table = 'f' // key id → the ids of keys that it replaced, as in its profile; only if there are any
 	keys          table = 'k' // key id → profile number and expiry, as varints
 	limits        table = 'l' // tenant, 0, name → version, Change

@@ -168,8 +168,7 @@ func FuzzSnapshot(f *testing.F) {
 	})
 }
 
-// A page of the ledger is one row, and a reader takes none that is larger than a frame. Pages that are
-// carried along join others, so one that grew with its edit would in the end be too large.
+// A reader takes no row that is larger than a frame, so no edit of many limits may make one.
 func TestEditsOfManyLimitsLeaveAStateThatCanBeCopied(t *testing.T) {
 	const limits = 7000
 	r := open(t, vfs.NewMem())
@@ -190,7 +189,7 @@ func TestEditsOfManyLimitsLeaveAStateThatCanBeCopied(t *testing.T) {
 		r.saves(&nodev1.Command{Kind: &nodev1.Command_Edit{Edit: e}})
 	}
 	r.view(func(v *View) {
-		for _, row := range v.under(ledger.row()) {
+		for _, row := range v.under(ledgerRows.row()) {
 			if len(row) > maxFrame/16 {
 				t.Errorf("a row has %d bytes", len(row))
 			}
@@ -200,9 +199,12 @@ func TestEditsOfManyLimitsLeaveAStateThatCanBeCopied(t *testing.T) {
 	_, err := other.StageSnapshot(bytes.NewReader(r.dump()))
 	must(t, errors.Join(err, other.InstallSnapshot()))
 	for n := range limits / 250 {
-		if windows := other.Holder().Windows(fmt.Sprint(n), epoch*1e6); len(windows) != 250 || windows[0].Limit == 10_000 {
-			t.Fatalf("tenant %d has %d limits in the copy, or an old one", n, len(windows))
-		}
+		must(t, other.View(func(v *View) error {
+			if accounts := v.Accounts(fmt.Sprint(n), other.Ledger().Deal.Epoch); len(accounts) != 250 || accounts[0].Limit == 10_000 {
+				t.Fatalf("tenant %d has %d limits in the copy, or an old one", n, len(accounts))
+			}
+			return nil
+		}))
 	}
 }
 

@@ -18,15 +18,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
-	"github.com/tollgate/tollgate/internal/escrow"
+	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/replog"
 )
 
 const (
 	// format names the layout in rows.go, and how the ledger derives windows from its rows. Raise it
 	// when two releases would read the same rows differently.
-	format = 4
-	// oldestBackup differs only in the derivation, and a restore forfeits every window that is open.
+	format = 5
+	// oldestBackup has another ledger, which is dropped: a restore forfeits every open window in any case.
 	oldestBackup = 3
 )
 
@@ -46,7 +46,8 @@ type Store struct {
 	head atomic.Pointer[nodev1.Head] // never changed in place
 	tail *Tail
 
-	holder    *escrow.Holder
+	ledger    *ledger.Ledger // only Apply and load touch it
+	summary   atomic.Pointer[ledger.Summary]
 	unflushed unflushed
 
 	staging sync.Mutex
@@ -61,7 +62,7 @@ var _ replog.Machine = (*Store)(nil)
 
 // Open opens the store in dir, or makes an empty one.
 func Open(fs vfs.FS, dir string, logger *slog.Logger) (*Store, error) {
-	s := &Store{dir: dir, tail: newTail(tailBytes), holder: escrow.NewHolder(escrow.NewLedger()), failed: make(chan struct{})}
+	s := &Store{dir: dir, tail: newTail(tailBytes), failed: make(chan struct{})}
 	s.opts = s.options(fs, logger)
 	var err error
 	if s.db, err = pebble.Open(dir, s.opts); err != nil {
@@ -108,9 +109,10 @@ func (s *Store) options(fs vfs.FS, logger *slog.Logger) *pebble.Options {
 // load reads all that is kept in memory, after the rows were opened or replaced.
 func (s *Store) load() error {
 	return s.View(func(v *View) error {
-		s.holder.Install(v.ledger())
+		s.ledger = v.loadLedger()
+		s.summary.Store(s.ledger.Summary())
 		s.head.Store(v.Head)
-		s.tail.reset(v.Head.Position.GetHistory(), v.Head.Version)
+		s.tail.reset(v.Head.Position.GetHistory(), v.Head.Version, feedIndex(v.Head))
 		return nil
 	})
 }

@@ -22,18 +22,19 @@ const (
 // ErrBehind says that the tail does not reach back to a version, so that it takes a snapshot.
 var ErrBehind = errors.New("the version is not in the tail")
 
-// A Tail holds the latest updates, marshalled once for all gates. A gate has only a
+// A Tail holds the latest updates, marshalled once for all gates. Each has the index of its entry,
+// which is also its version unless it changed only the quota ledger. A gate has only a
 // place in it and no queue of its own, so a slow one costs no memory and delays nobody:
 // it falls off the end, and starts again from a snapshot.
 type Tail struct {
 	mu       sync.Mutex
 	history  uint64
-	base     uint64 // the version that the first update applies to
+	base     update // the index and the version that the first update applies to
 	updates  []update
 	bytes    int
 	maxBytes int
 	grown    chan struct{}
-	holds    map[*Hold]uint64 // the version that each has reached
+	holds    map[*Hold]uint64 // the index that each has reached
 }
 
 // A Hold keeps the updates that a gate will need after its snapshot, and until it has caught up.
@@ -42,19 +43,18 @@ type Hold struct{ tail *Tail }
 
 // Hold begins to keep all updates from now on.
 func (t *Tail) Hold() *Hold {
-	_, version := t.Latest()
 	h := &Hold{t}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.holds[h] = version
+	t.holds[h] = t.last().index
 	return h
 }
 
-// Reach lets go of the updates up to a version.
-func (h *Hold) Reach(version uint64) {
+// Reach lets go of the updates up to an index.
+func (h *Hold) Reach(index uint64) {
 	h.tail.mu.Lock()
 	defer h.tail.mu.Unlock()
-	h.tail.holds[h] = version
+	h.tail.holds[h] = index
 }
 
 // Release lets go of them all.
@@ -65,7 +65,8 @@ func (h *Hold) Release() {
 }
 
 type update struct {
-	version uint64
+	index   uint64
+	version uint64 // of the policy, after it
 	feed    []byte // a nodev1.Feed
 	applied time.Time
 }
@@ -78,42 +79,54 @@ func newTail(maxBytes int) *Tail {
 func (t *Tail) Latest() (history, version uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if len(t.updates) == 0 {
-		return t.history, t.base
-	}
-	return t.history, t.updates[len(t.updates)-1].version
+	return t.history, t.last().version
 }
 
-// Since returns some of the Feed messages that follow a version, and the version that they
-// lead to. If there are none yet, grown is closed when it is worth asking again.
-func (t *Tail) Since(history, version uint64) (feed [][]byte, reached uint64, grown <-chan struct{}, err error) {
+// Index is like Latest, for the index of the newest update.
+func (t *Tail) Index() uint64 {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if history != t.history || version < t.base {
+	return t.last().index
+}
+
+func (t *Tail) last() update {
+	if len(t.updates) == 0 {
+		return t.base
+	}
+	return t.updates[len(t.updates)-1]
+}
+
+// Since returns some of the Feed messages that follow an index, and the index that they
+// lead to. If there are none yet, grown is closed when it is worth asking again.
+func (t *Tail) Since(history, index uint64) (feed [][]byte, reached uint64, grown <-chan struct{}, err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if history != t.history || index < t.base.index {
 		return nil, 0, nil, ErrBehind
 	}
 	size := 0
-	for _, u := range t.since(version) {
+	for _, u := range t.from(func(u update) bool { return u.index > index }) {
 		if size += len(u.feed); size > readBytes && len(feed) > 0 {
 			break
 		}
-		feed, version = append(feed, u.feed), u.version
+		feed, index = append(feed, u.feed), u.index
 	}
-	return feed, version, t.grown, nil
+	return feed, index, t.grown, nil
 }
 
 // Lag returns for how long, at a given time, this keeper had had a later version.
 func (t *Tail) Lag(version uint64, at time.Time) time.Duration {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if later := t.since(version); len(later) > 0 {
+	if later := t.from(func(u update) bool { return u.version > version }); len(later) > 0 {
 		return max(at.Sub(later[0].applied), 0)
 	}
 	return 0
 }
 
-func (t *Tail) since(version uint64) []update {
-	return t.updates[sort.Search(len(t.updates), func(i int) bool { return t.updates[i].version > version }):]
+// from returns the updates from the first that is late enough.
+func (t *Tail) from(late func(update) bool) []update {
+	return t.updates[sort.Search(len(t.updates), func(i int) bool { return late(t.updates[i]) }):]
 }
 
 func (t *Tail) append(history uint64, updates []update) {
@@ -130,29 +143,29 @@ func (t *Tail) append(history uint64, updates []update) {
 		t.bytes += len(u.feed) + updateOverhead
 	}
 	for len(t.updates) > 1 && (t.bytes > t.maxBytes || now.Sub(t.updates[0].applied) > tailAge) {
-		if t.bytes <= heldFactor*t.maxBytes && t.isHeld(t.updates[0].version) {
+		if t.bytes <= heldFactor*t.maxBytes && t.isHeld(t.updates[0].index) {
 			break
 		}
-		t.base = t.updates[0].version
+		t.base = update{index: t.updates[0].index, version: t.updates[0].version}
 		t.bytes -= len(t.updates[0].feed) + updateOverhead
 		t.updates[0] = update{}
 		t.updates = t.updates[1:]
 	}
 }
 
-func (t *Tail) isHeld(version uint64) bool {
+func (t *Tail) isHeld(index uint64) bool {
 	for _, reached := range t.holds {
-		if reached < version {
+		if reached < index {
 			return true
 		}
 	}
 	return false
 }
 
-func (t *Tail) reset(history, version uint64) {
+func (t *Tail) reset(history, version, index uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.history, t.base, t.updates, t.bytes = history, version, nil, 0
+	t.history, t.base, t.updates, t.bytes = history, update{index: index, version: version}, nil, 0
 	t.wake()
 }
 

@@ -7,16 +7,16 @@ import (
 
 func TestAHoldStretchesTheTailOnlySoFar(t *testing.T) {
 	tail, version := newTail(2*(readBytes+updateOverhead)), uint64(0)
-	tail.reset(history, version)
+	tail.reset(history, version, version)
 	grow := func(n int) {
 		for range n {
 			version++
-			tail.append(history, []update{{version: version, feed: make([]byte, readBytes)}})
+			tail.append(history, []update{{index: version, version: version, feed: make([]byte, readBytes)}})
 		}
 	}
 	wantBase := func(when string, want uint64) {
-		if tail.base != want {
-			t.Errorf("%s, the tail follows version %d, want %d", when, tail.base, want)
+		if tail.base.version != want {
+			t.Errorf("%s, the tail follows version %d, want %d", when, tail.base.version, want)
 		}
 	}
 	hold := tail.Hold()
@@ -34,11 +34,11 @@ func TestAHoldStretchesTheTailOnlySoFar(t *testing.T) {
 
 func TestASlowGateFallsOffTheTail(t *testing.T) {
 	tail := newTail(3 * (readBytes + updateOverhead))
-	tail.reset(history, 10)
+	tail.reset(history, 10, 10)
 	_, _, grown, err := tail.Since(history, 45)
 	must(t, err) // a gate that is ahead waits
 	for version := uint64(20); version <= 60; version += 10 {
-		tail.append(history, []update{{version: version, feed: make([]byte, readBytes)}})
+		tail.append(history, []update{{index: version, version: version, feed: make([]byte, readBytes)}})
 	}
 	<-grown
 	for from, want := range map[uint64]uint64{30: 40, 45: 50, 60: 60} {

@@ -131,9 +131,9 @@ func (v *View) Key(id []byte) *tollgatev1.KeyInfo {
 }
 
 // Limit returns a limit, or nil.
-func (v *View) Limit(tenant, name string) *tollgatev1.Limit {
-	value, _ := v.get(limits.named(tenant, name))
-	return v.change(value).GetPutLimit()
+func (r *reader) Limit(tenant, name string) *tollgatev1.Limit {
+	value, _ := r.get(limits.named(tenant, name))
+	return r.change(value).GetPutLimit()
 }
 
 // Excerpt returns all of the policy that bears on the calls of one key, with one session or

@@ -10,7 +10,7 @@
 // gives the steady time. The clocks can get ahead of the steady time in two ways:
 //
 //   - They step while one leader is in office. No time has passed, so either they are wrong now or they
-//     were wrong before. The log follows them up to maxStep in all, and beyond that it is held: it goes on
+//     were wrong before. The log follows them up to MaxStep in all, and beyond that it is held: it goes on
 //     at the steady rate until the clocks come back or an operator confirms them.
 //   - Time passes between two leaders, which no monotonic clock has measured. This is usually a real
 //     outage, so the log follows the clocks up to maxOutage, and is held beyond that.
@@ -35,9 +35,9 @@ const (
 	minute = 60 * second
 	day    = 24 * 60 * minute
 
-	// maxStep is how far the clocks may lead the steady time. If such a step proves wrong, limited
+	// MaxStep is how far the clocks may lead the steady time. If such a step proves wrong, limited
 	// tenants wait at most this long for the clocks to catch up with the log.
-	maxStep = minute
+	MaxStep = minute
 	// slewRatio lets the steady time move towards the clocks by one part in so many. That covers the
 	// drift of a leader's monotonic clock, and it is the only way in which small steps are forgiven.
 	slewRatio = 100
@@ -90,14 +90,14 @@ func Advance(at *nodev1.Position, r Reading) {
 		leap(k)
 	}
 
-	if k.Held = k.Clocks-k.Steady > maxStep; k.Held {
+	if k.Held = k.Clocks-k.Steady > MaxStep; k.Held {
 		moveTo(at, k.Steady)
 		return
 	}
 	k.AfterGap = k.AfterGap && !r.Fresh
 	slew(k, elapsed)
 	moveTo(at, k.Clocks)
-	if Ahead(at) <= maxStep { // clocks that have turned back since a leap do not bear it out
+	if Ahead(at) <= MaxStep { // clocks that have turned back since a leap do not bear it out
 		k.SettlesIn = max(k.SettlesIn-elapsed, 0)
 	}
 	if k.SettlesIn == 0 {
@@ -136,7 +136,7 @@ func moveTo(at *nodev1.Position, t int64) {
 	if len(k.Passed) == 0 {
 		k.Passed = Spans{{From: at.Time, To: at.Time}}
 	}
-	if t-at.Time > maxStep {
+	if t-at.Time > MaxStep {
 		k.Passed = union(k.Passed, Spans{{From: t, To: t}})
 	}
 	at.Time = max(at.Time, t)
@@ -157,7 +157,7 @@ func Confirm(at *nodev1.Position, now int64, putBack bool) error {
 		return errors.New("the log has not heard the clocks of a majority of regions yet; try again in a moment")
 	case now < k.Clocks-confirmWithin || now > k.Clocks+confirmWithin:
 		return fmt.Errorf("the keepers' clocks say %s, and you say %s; if they are wrong, set them right first", format(k.Clocks), format(now))
-	case Ahead(at) <= maxStep:
+	case Ahead(at) <= MaxStep:
 		leap(k)
 		k.Held = false
 	case !putBack:

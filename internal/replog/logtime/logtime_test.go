@@ -68,7 +68,7 @@ func TestSmallStepsAddUp(t *testing.T) {
 		w.skew += second
 		w.pass(second)
 	}
-	if lead := w.Time - w.now; !w.Timekeeping.Held || lead > maxStep {
+	if lead := w.Time - w.now; !w.Timekeeping.Held || lead > MaxStep {
 		t.Errorf("the log followed the clocks for %d ms", lead)
 	}
 }

@@ -96,6 +96,8 @@ func (r *Replica) hand(b *Batch, at place) {
 // Applied reports that the state has reached a batch's position, and durably so for a snapshot.
 func (r *Replica) Applied(b *Batch) {
 	r.applied = b.to
+	r.horizon.appliedAt = r.now.Mono
+	r.raiseHorizon()
 	for _, m := range b.then {
 		r.deliver(m)
 	}

@@ -75,9 +75,10 @@ type Replica struct {
 	// outdated is set once it has met an entry from a newer release. It decides nothing from there on.
 	outdated bool
 
-	peers  map[string]*peer
-	rounds lease.Rounds
-	proven time.Duration
+	peers   map[string]*peer
+	rounds  lease.Rounds
+	horizon horizon
+	proven  time.Duration
 
 	restart   restart
 	election  election
@@ -186,6 +187,9 @@ func (r *Replica) Confirmed() uint64 {
 	})
 	return min(uint64(known), r.applied.GetIndex())
 }
+
+// History names the line of versions that is applied here.
+func (r *Replica) History() uint64 { return r.applied.GetHistory() }
 
 // Members returns the keepers of the cluster. The caller must not change them.
 func (r *Replica) Members() []*nodev1.Member {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/lease"
 )
 
 // Every keeper reports to every other at each tick, and echoes the last report it had from it.
@@ -86,8 +87,9 @@ func (r *Replica) nearest(match func(*peer) bool) (best *peer) {
 }
 
 func (r *Replica) reportAll() {
+	r.raiseHorizon()
 	if r.standing() == current {
-		r.rounds.Answer(r.id, r.now.Mono, r.log.commit)
+		r.rounds.Answer(r.id, lease.Answer{Round: r.now.Mono, Commit: r.log.commit, Horizon: r.horizon.time, Era: r.horizon.era})
 	}
 	for p := range r.others() {
 		r.report(p)
@@ -121,6 +123,8 @@ func (r *Replica) report(p *peer) {
 		Wall:      r.now.System,
 		Joining:   r.fetcher.pulling || r.now.Mono < r.fetcher.joined,
 		Withholds: r.withholds(),
+		Horizon:   r.horizon.time,
+		Era:       r.horizon.era,
 	}}})
 }
 
@@ -136,7 +140,7 @@ func (r *Replica) receiveReport(p *peer, report *nodev1.Report) {
 	}
 	p.echoed, p.excused = min(time.Duration(report.EchoRound), r.now.Mono), false
 	if report.Standing == current {
-		r.rounds.Answer(p.id, p.echoed, report.Commit)
+		r.rounds.Answer(p.id, lease.Answer{Round: p.echoed, Commit: report.Commit, Horizon: report.Horizon, Era: report.Era})
 	}
 	r.raiseFloor(p)
 }

@@ -37,7 +37,7 @@ type Command struct {
 	//	*Command_CreateToken
 	//	*Command_RevokeToken
 	//	*Command_Note
-	//	*Command_Moves
+	//	*Command_Quota
 	//	*Command_Book
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -142,10 +142,10 @@ func (x *Command) GetNote() string {
 	return ""
 }
 
-func (x *Command) GetMoves() *Moves {
+func (x *Command) GetQuota() *QuotaCommand {
 	if x != nil {
-		if x, ok := x.Kind.(*Command_Moves); ok {
-			return x.Moves
+		if x, ok := x.Kind.(*Command_Quota); ok {
+			return x.Quota
 		}
 	}
 	return nil
@@ -189,8 +189,8 @@ type Command_Note struct {
 	Note string `protobuf:"bytes,7,opt,name=note,proto3,oneof"`
 }
 
-type Command_Moves struct {
-	Moves *Moves `protobuf:"bytes,8,opt,name=moves,proto3,oneof"`
+type Command_Quota struct {
+	Quota *QuotaCommand `protobuf:"bytes,20,opt,name=quota,proto3,oneof"`
 }
 
 type Command_Book struct {
@@ -210,7 +210,7 @@ func (*Command_RevokeToken) isCommand_Kind() {}
 
 func (*Command_Note) isCommand_Kind() {}
 
-func (*Command_Moves) isCommand_Kind() {}
+func (*Command_Quota) isCommand_Kind() {}
 
 func (*Command_Book) isCommand_Kind() {}
 
@@ -586,7 +586,9 @@ type Head struct {
 	// Sessions that expired in a minute before this one are gone.
 	Swept uint64 `protobuf:"varint,9,opt,name=swept,proto3" json:"swept,omitempty"`
 	// The log's time, in Unix nanoseconds, until which costly commands have booked.
-	Booked        int64 `protobuf:"varint,12,opt,name=booked,proto3" json:"booked,omitempty"`
+	Booked int64 `protobuf:"varint,12,opt,name=booked,proto3" json:"booked,omitempty"`
+	// The last entry that gates are told of. It is above `version` if that entry changed only the ledger.
+	FeedIndex     uint64 `protobuf:"varint,20,opt,name=feed_index,json=feedIndex,proto3" json:"feed_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -687,6 +689,13 @@ func (x *Head) GetSwept() uint64 {
 func (x *Head) GetBooked() int64 {
 	if x != nil {
 		return x.Booked
+	}
+	return 0
+}
+
+func (x *Head) GetFeedIndex() uint64 {
+	if x != nil {
+		return x.FeedIndex
 	}
 	return 0
 }
@@ -882,7 +891,7 @@ var File_tollgate_node_v1_command_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1etollgate/node/v1/command.proto\x12\x10tollgate.node.v1\x1a\x1dtollgate/node/v1/escrow.proto\x1a\x1btollgate/node/v1/feed.proto\x1a\x1dtollgate/node/v1/replog.proto\x1a\x1dtollgate/node/v1/update.proto\x1a\x17tollgate/v1/admin.proto\x1a\x18tollgate/v1/change.proto\"\xa6\x03\n" +
+	"\x1etollgate/node/v1/command.proto\x12\x10tollgate.node.v1\x1a\x1btollgate/node/v1/feed.proto\x1a\x1ctollgate/node/v1/quota.proto\x1a\x1dtollgate/node/v1/replog.proto\x1a\x1dtollgate/node/v1/update.proto\x1a\x17tollgate/v1/admin.proto\x1a\x18tollgate/v1/change.proto\"\xb3\x03\n" +
 	"\aCommand\x120\n" +
 	"\x06author\x18\x01 \x01(\v2\x18.tollgate.node.v1.AuthorR\x06author\x12,\n" +
 	"\x04edit\x18\x02 \x01(\v2\x16.tollgate.node.v1.EditH\x00R\x04edit\x122\n" +
@@ -890,10 +899,10 @@ const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"\bsessions\x18\x04 \x01(\v2\x1e.tollgate.node.v1.SessionBatchH\x00R\bsessions\x12?\n" +
 	"\fcreate_token\x18\x05 \x01(\v2\x1a.tollgate.node.v1.NewTokenH\x00R\vcreateToken\x12#\n" +
 	"\frevoke_token\x18\x06 \x01(\tH\x00R\vrevokeToken\x12\x14\n" +
-	"\x04note\x18\a \x01(\tH\x00R\x04note\x12/\n" +
-	"\x05moves\x18\b \x01(\v2\x17.tollgate.node.v1.MovesH\x00R\x05moves\x12\x14\n" +
+	"\x04note\x18\a \x01(\tH\x00R\x04note\x126\n" +
+	"\x05quota\x18\x14 \x01(\v2\x1e.tollgate.node.v1.QuotaCommandH\x00R\x05quota\x12\x14\n" +
 	"\x04book\x18\t \x01(\x03H\x00R\x04bookB\x06\n" +
-	"\x04kind\"`\n" +
+	"\x04kindJ\x04\b\b\x10\t\"`\n" +
 	"\x06Author\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x14\n" +
@@ -918,7 +927,7 @@ const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"\x06finish\x18\b \x01(\bR\x06finish\"H\n" +
 	"\bNewToken\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12(\n" +
-	"\x05token\x18\x02 \x01(\v2\x12.tollgate.v1.TokenR\x05token\"\xf2\x02\n" +
+	"\x05token\x18\x02 \x01(\v2\x12.tollgate.v1.TokenR\x05token\"\x91\x03\n" +
 	"\x04Head\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x126\n" +
 	"\bposition\x18\x02 \x01(\v2\x1a.tollgate.node.v1.PositionR\bposition\x12\x18\n" +
@@ -931,7 +940,9 @@ const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"generation\x12)\n" +
 	"\x10generation_began\x18\b \x01(\x03R\x0fgenerationBegan\x12\x14\n" +
 	"\x05swept\x18\t \x01(\x04R\x05swept\x12\x16\n" +
-	"\x06booked\x18\f \x01(\x03R\x06bookedJ\x04\b\n" +
+	"\x06booked\x18\f \x01(\x03R\x06booked\x12\x1d\n" +
+	"\n" +
+	"feed_index\x18\x14 \x01(\x04R\tfeedIndexJ\x04\b\n" +
 	"\x10\vJ\x04\b\v\x10\f\"g\n" +
 	"\aReceipt\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
@@ -971,7 +982,7 @@ var file_tollgate_node_v1_command_proto_goTypes = []any{
 	(*AuditAccount)(nil),  // 8: tollgate.node.v1.AuditAccount
 	(*AuditDetail)(nil),   // 9: tollgate.node.v1.AuditDetail
 	(*SessionBatch)(nil),  // 10: tollgate.node.v1.SessionBatch
-	(*Moves)(nil),         // 11: tollgate.node.v1.Moves
+	(*QuotaCommand)(nil),  // 11: tollgate.node.v1.QuotaCommand
 	(*v1.Change)(nil),     // 12: tollgate.v1.Change
 	(*v1.KeyProfile)(nil), // 13: tollgate.v1.KeyProfile
 	(*Keys)(nil),          // 14: tollgate.node.v1.Keys
@@ -986,7 +997,7 @@ var file_tollgate_node_v1_command_proto_depIdxs = []int32{
 	4,  // 2: tollgate.node.v1.Command.import:type_name -> tollgate.node.v1.Import
 	10, // 3: tollgate.node.v1.Command.sessions:type_name -> tollgate.node.v1.SessionBatch
 	5,  // 4: tollgate.node.v1.Command.create_token:type_name -> tollgate.node.v1.NewToken
-	11, // 5: tollgate.node.v1.Command.moves:type_name -> tollgate.node.v1.Moves
+	11, // 5: tollgate.node.v1.Command.quota:type_name -> tollgate.node.v1.QuotaCommand
 	12, // 6: tollgate.node.v1.Edit.changes:type_name -> tollgate.v1.Change
 	3,  // 7: tollgate.node.v1.Edit.revocations:type_name -> tollgate.node.v1.Revocations
 	13, // 8: tollgate.node.v1.Import.fresh:type_name -> tollgate.v1.KeyProfile
@@ -1008,8 +1019,8 @@ func file_tollgate_node_v1_command_proto_init() {
 	if File_tollgate_node_v1_command_proto != nil {
 		return
 	}
-	file_tollgate_node_v1_escrow_proto_init()
 	file_tollgate_node_v1_feed_proto_init()
+	file_tollgate_node_v1_quota_proto_init()
 	file_tollgate_node_v1_replog_proto_init()
 	file_tollgate_node_v1_update_proto_init()
 	file_tollgate_node_v1_command_proto_msgTypes[0].OneofWrappers = []any{
@@ -1019,7 +1030,7 @@ func file_tollgate_node_v1_command_proto_init() {
 		(*Command_CreateToken)(nil),
 		(*Command_RevokeToken)(nil),
 		(*Command_Note)(nil),
-		(*Command_Moves)(nil),
+		(*Command_Quota)(nil),
 		(*Command_Book)(nil),
 	}
 	type x struct{}

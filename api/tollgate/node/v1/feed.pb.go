@@ -95,7 +95,11 @@ type Proof struct {
 	Wall      int64 `protobuf:"varint,4,opt,name=wall,proto3" json:"wall,omitempty"`
 	HeldNanos int64 `protobuf:"varint,5,opt,name=held_nanos,json=heldNanos,proto3" json:"held_nanos,omitempty"`
 	// How many sessions the cluster holds. It has no bearing on the lease.
-	Sessions      uint64 `protobuf:"varint,6,opt,name=sessions,proto3" json:"sessions,omitempty"`
+	Sessions uint64 `protobuf:"varint,6,opt,name=sessions,proto3" json:"sessions,omitempty"`
+	// A gate that has applied the feed up to `feed_index` may open this epoch's windows of quota up to `horizon`.
+	FeedIndex     uint64 `protobuf:"varint,10,opt,name=feed_index,json=feedIndex,proto3" json:"feed_index,omitempty"`
+	Epoch         uint64 `protobuf:"fixed64,11,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Horizon       int64  `protobuf:"varint,12,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -172,11 +176,33 @@ func (x *Proof) GetSessions() uint64 {
 	return 0
 }
 
+func (x *Proof) GetFeedIndex() uint64 {
+	if x != nil {
+		return x.FeedIndex
+	}
+	return 0
+}
+
+func (x *Proof) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Proof) GetHorizon() int64 {
+	if x != nil {
+		return x.Horizon
+	}
+	return 0
+}
+
 // Follow starts the feed lane. Closing the connection ends it.
 type Follow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero if the gate holds nothing.
-	History       uint64 `protobuf:"fixed64,1,opt,name=history,proto3" json:"history,omitempty"`
+	History uint64 `protobuf:"fixed64,1,opt,name=history,proto3" json:"history,omitempty"`
+	// The index of the last entry that the gate has been fed.
 	After         uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -235,7 +261,11 @@ type Feed struct {
 	//	*Feed_SnapshotEnd
 	//	*Feed_Update
 	//	*Feed_Part
-	Kind          isFeed_Kind `protobuf_oneof:"kind"`
+	Kind isFeed_Kind `protobuf_oneof:"kind"`
+	// What the entry changed in the quota ledger, or a part of the ledger in a snapshot. It may come alone.
+	Ledger *LedgerUpdate `protobuf:"bytes,5,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	// The index of the entry, or of a snapshot's last entry, if that is above its version.
+	Index         uint64 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -311,6 +341,20 @@ func (x *Feed) GetPart() *Part {
 		}
 	}
 	return nil
+}
+
+func (x *Feed) GetLedger() *LedgerUpdate {
+	if x != nil {
+		return x.Ledger
+	}
+	return nil
+}
+
+func (x *Feed) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
 }
 
 type isFeed_Kind interface {
@@ -789,12 +833,12 @@ var File_tollgate_node_v1_feed_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x1btollgate/node/v1/feed.proto\x12\x10tollgate.node.v1\x1a\x1dtollgate/node/v1/update.proto\"V\n" +
+	"\x1btollgate/node/v1/feed.proto\x12\x10tollgate.node.v1\x1a\x1ctollgate/node/v1/quota.proto\x1a\x1dtollgate/node/v1/update.proto\"V\n" +
 	"\x03Ask\x12\x14\n" +
 	"\x05asked\x18\x01 \x01(\x03R\x05asked\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1f\n" +
 	"\vlease_nanos\x18\x03 \x01(\x03R\n" +
-	"leaseNanos\"\xa0\x01\n" +
+	"leaseNanos\"\xef\x01\n" +
 	"\x05Proof\x12\x14\n" +
 	"\x05asked\x18\x01 \x01(\x03R\x05asked\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x18\n" +
@@ -802,15 +846,22 @@ const file_tollgate_node_v1_feed_proto_rawDesc = "" +
 	"\x04wall\x18\x04 \x01(\x03R\x04wall\x12\x1d\n" +
 	"\n" +
 	"held_nanos\x18\x05 \x01(\x03R\theldNanos\x12\x1a\n" +
-	"\bsessions\x18\x06 \x01(\x04R\bsessions\"8\n" +
+	"\bsessions\x18\x06 \x01(\x04R\bsessions\x12\x1d\n" +
+	"\n" +
+	"feed_index\x18\n" +
+	" \x01(\x04R\tfeedIndex\x12\x14\n" +
+	"\x05epoch\x18\v \x01(\x06R\x05epoch\x12\x18\n" +
+	"\ahorizon\x18\f \x01(\x03R\ahorizon\"8\n" +
 	"\x06Follow\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\x04R\x05after\"\xfe\x01\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\"\xcc\x02\n" +
 	"\x04Feed\x12H\n" +
 	"\x0esnapshot_start\x18\x01 \x01(\v2\x1f.tollgate.node.v1.SnapshotStartH\x00R\rsnapshotStart\x12B\n" +
 	"\fsnapshot_end\x18\x02 \x01(\v2\x1d.tollgate.node.v1.SnapshotEndH\x00R\vsnapshotEnd\x122\n" +
 	"\x06update\x18\x03 \x01(\v2\x18.tollgate.node.v1.UpdateH\x00R\x06update\x12,\n" +
-	"\x04part\x18\x04 \x01(\v2\x16.tollgate.node.v1.PartH\x00R\x04partB\x06\n" +
+	"\x04part\x18\x04 \x01(\v2\x16.tollgate.node.v1.PartH\x00R\x04part\x126\n" +
+	"\x06ledger\x18\x05 \x01(\v2\x1e.tollgate.node.v1.LedgerUpdateR\x06ledger\x12\x14\n" +
+	"\x05index\x18\x06 \x01(\x04R\x05indexB\x06\n" +
 	"\x04kind\"\xe7\x02\n" +
 	"\x04Part\x12\x12\n" +
 	"\x04rest\x18\x01 \x01(\fR\x04rest\x12\x1b\n" +
@@ -869,25 +920,27 @@ var file_tollgate_node_v1_feed_proto_goTypes = []any{
 	(*SessionBatch)(nil),  // 9: tollgate.node.v1.SessionBatch
 	(*SessionResult)(nil), // 10: tollgate.node.v1.SessionResult
 	(*Update)(nil),        // 11: tollgate.node.v1.Update
-	(*Sessions)(nil),      // 12: tollgate.node.v1.Sessions
+	(*LedgerUpdate)(nil),  // 12: tollgate.node.v1.LedgerUpdate
+	(*Sessions)(nil),      // 13: tollgate.node.v1.Sessions
 }
 var file_tollgate_node_v1_feed_proto_depIdxs = []int32{
 	6,  // 0: tollgate.node.v1.Feed.snapshot_start:type_name -> tollgate.node.v1.SnapshotStart
 	7,  // 1: tollgate.node.v1.Feed.snapshot_end:type_name -> tollgate.node.v1.SnapshotEnd
 	11, // 2: tollgate.node.v1.Feed.update:type_name -> tollgate.node.v1.Update
 	4,  // 3: tollgate.node.v1.Feed.part:type_name -> tollgate.node.v1.Part
-	5,  // 4: tollgate.node.v1.Part.key_gaps:type_name -> tollgate.node.v1.Column
-	5,  // 5: tollgate.node.v1.Part.key_profiles:type_name -> tollgate.node.v1.Column
-	5,  // 6: tollgate.node.v1.Part.key_expiries:type_name -> tollgate.node.v1.Column
-	5,  // 7: tollgate.node.v1.Part.session_gaps:type_name -> tollgate.node.v1.Column
-	8,  // 8: tollgate.node.v1.SnapshotStart.lost:type_name -> tollgate.node.v1.VersionRange
-	12, // 9: tollgate.node.v1.SessionBatch.start:type_name -> tollgate.node.v1.Sessions
-	12, // 10: tollgate.node.v1.SessionBatch.end:type_name -> tollgate.node.v1.Sessions
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	12, // 4: tollgate.node.v1.Feed.ledger:type_name -> tollgate.node.v1.LedgerUpdate
+	5,  // 5: tollgate.node.v1.Part.key_gaps:type_name -> tollgate.node.v1.Column
+	5,  // 6: tollgate.node.v1.Part.key_profiles:type_name -> tollgate.node.v1.Column
+	5,  // 7: tollgate.node.v1.Part.key_expiries:type_name -> tollgate.node.v1.Column
+	5,  // 8: tollgate.node.v1.Part.session_gaps:type_name -> tollgate.node.v1.Column
+	8,  // 9: tollgate.node.v1.SnapshotStart.lost:type_name -> tollgate.node.v1.VersionRange
+	13, // 10: tollgate.node.v1.SessionBatch.start:type_name -> tollgate.node.v1.Sessions
+	13, // 11: tollgate.node.v1.SessionBatch.end:type_name -> tollgate.node.v1.Sessions
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_feed_proto_init() }
@@ -895,6 +948,7 @@ func file_tollgate_node_v1_feed_proto_init() {
 	if File_tollgate_node_v1_feed_proto != nil {
 		return
 	}
+	file_tollgate_node_v1_quota_proto_init()
 	file_tollgate_node_v1_update_proto_init()
 	file_tollgate_node_v1_feed_proto_msgTypes[3].OneofWrappers = []any{
 		(*Feed_SnapshotStart)(nil),

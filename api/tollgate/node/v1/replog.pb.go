@@ -921,7 +921,11 @@ type Report struct {
 	// It is pulling a snapshot, or has just had one: keep the log that it lacks.
 	Joining bool `protobuf:"varint,13,opt,name=joining,proto3" json:"joining,omitempty"`
 	// The sender's state is not to be copied to an empty disk, since a majority of disks may be lost.
-	Withholds     bool `protobuf:"varint,14,opt,name=withholds,proto3" json:"withholds,omitempty"`
+	Withholds bool `protobuf:"varint,14,opt,name=withholds,proto3" json:"withholds,omitempty"`
+	// Gates that rely on this report open no window of quota after this time, in Unix milliseconds.
+	// It never falls within an era.
+	Horizon       int64  `protobuf:"varint,20,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	Era           uint32 `protobuf:"varint,21,opt,name=era,proto3" json:"era,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1052,6 +1056,20 @@ func (x *Report) GetWithholds() bool {
 		return x.Withholds
 	}
 	return false
+}
+
+func (x *Report) GetHorizon() int64 {
+	if x != nil {
+		return x.Horizon
+	}
+	return 0
+}
+
+func (x *Report) GetEra() uint32 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
 }
 
 // Fetch asks for the committed entries that follow an index.
@@ -1223,7 +1241,7 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\x06number\x18\a \x01(\x04R\x06number\x12\x1f\n" +
 	"\vecho_number\x18\b \x01(\x04R\n" +
 	"echoNumberB\x06\n" +
-	"\x04kind\"\x93\x03\n" +
+	"\x04kind\"\xbf\x03\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x03R\x05round\x12\x1d\n" +
@@ -1242,7 +1260,9 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\x06leader\x18\v \x01(\tR\x06leader\x12\x12\n" +
 	"\x04wall\x18\f \x01(\x03R\x04wall\x12\x18\n" +
 	"\ajoining\x18\r \x01(\bR\ajoining\x12\x1c\n" +
-	"\twithholds\x18\x0e \x01(\bR\twithholds\"\x1d\n" +
+	"\twithholds\x18\x0e \x01(\bR\twithholds\x12\x18\n" +
+	"\ahorizon\x18\x14 \x01(\x03R\ahorizon\x12\x10\n" +
+	"\x03era\x18\x15 \x01(\rR\x03era\"\x1d\n" +
 	"\x05Fetch\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\"?\n" +
 	"\aForward\x12\x1a\n" +

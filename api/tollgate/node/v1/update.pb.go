@@ -41,7 +41,9 @@ type Update struct {
 	// In a snapshot, the version that put each limit in `changes`, in order. Empty means `version`.
 	LimitVersions []uint64 `protobuf:"varint,9,rep,packed,name=limit_versions,json=limitVersions,proto3" json:"limit_versions,omitempty"`
 	// Ends every session that expires before this time. It is set when the log's time is put back.
-	EndedBefore   int64 `protobuf:"varint,15,opt,name=ended_before,json=endedBefore,proto3" json:"ended_before,omitempty"`
+	EndedBefore int64 `protobuf:"varint,15,opt,name=ended_before,json=endedBefore,proto3" json:"ended_before,omitempty"`
+	// The account of each limit that is put in `changes`, in order.
+	LimitAccounts []uint32 `protobuf:"varint,20,rep,packed,name=limit_accounts,json=limitAccounts,proto3" json:"limit_accounts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -144,6 +146,13 @@ func (x *Update) GetEndedBefore() int64 {
 		return x.EndedBefore
 	}
 	return 0
+}
+
+func (x *Update) GetLimitAccounts() []uint32 {
+	if x != nil {
+		return x.LimitAccounts
+	}
+	return nil
 }
 
 // Profile is what many keys have in common. Numbers are dense, begin at 1 and are never reused.
@@ -347,7 +356,7 @@ var File_tollgate_node_v1_update_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_update_proto_rawDesc = "" +
 	"\n" +
-	"\x1dtollgate/node/v1/update.proto\x12\x10tollgate.node.v1\x1a\x18tollgate/v1/change.proto\"\xff\x02\n" +
+	"\x1dtollgate/node/v1/update.proto\x12\x10tollgate.node.v1\x1a\x18tollgate/v1/change.proto\"\xa6\x03\n" +
 	"\x06Update\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x19\n" +
 	"\blog_time\x18\x02 \x01(\x03R\alogTime\x12-\n" +
@@ -358,7 +367,8 @@ const file_tollgate_node_v1_update_proto_rawDesc = "" +
 	"\astarted\x18\a \x01(\v2\x1a.tollgate.node.v1.SessionsR\astarted\x12\x14\n" +
 	"\x05ended\x18\b \x01(\fR\x05ended\x12%\n" +
 	"\x0elimit_versions\x18\t \x03(\x04R\rlimitVersions\x12!\n" +
-	"\fended_before\x18\x0f \x01(\x03R\vendedBefore\"p\n" +
+	"\fended_before\x18\x0f \x01(\x03R\vendedBefore\x12%\n" +
+	"\x0elimit_accounts\x18\x14 \x03(\rR\rlimitAccounts\"p\n" +
 	"\aProfile\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x16\n" +

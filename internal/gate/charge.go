@@ -1,0 +1,63 @@
+package gate
+
+import (
+	"time"
+
+	"github.com/tollgate/tollgate/client/batch"
+	"github.com/tollgate/tollgate/internal/policy"
+	"github.com/tollgate/tollgate/internal/quota/grant"
+	"github.com/tollgate/tollgate/internal/quota/holder"
+)
+
+var quotaReasons = [...]policy.Reason{
+	grant.Paid: policy.Allowed, grant.Wait: policy.Allowed,
+	grant.Unavailable: policy.QuotaUnavailable, grant.Empty: policy.ShareEmpty, grant.Reached: policy.LimitReached,
+}
+
+// charge is the last test, for a call that has passed the others. If it may wait, the answer may be left
+// lacking units. It goes by the instant at which the lease was checked.
+func (g *Gate) charge(a *Answer, mayWait bool) {
+	b := &a.bill
+	if b.Outcome = grant.Paid; a.Reason != policy.Allowed || len(a.Limits) == 0 {
+		return
+	}
+	a.accounts = a.accounts[:0]
+	for _, l := range a.Limits { // in order of name, so every call takes their locks in the same order
+		a.accounts = append(a.accounts, l.Account)
+	}
+	g.quota.table.Charge(a.accounts, a.At, mayWait, b)
+	a.Reason, a.RetryAfter = quotaReasons[b.Outcome], b.RetryAfter
+	if b.Shadowed {
+		g.quota.shadowed.Add(1)
+	}
+	a.names = a.names[:0]
+	for _, line := range b.Lines {
+		from := len(a.names)
+		a.names = append(a.names, a.Limits[line.Index].Name...)
+		a.Windows = append(a.Windows, batch.Window{
+			Name: a.names[from:], Start: int64(line.Window.Start / 1000), Seconds: uint32((line.Window.End - line.Window.Start) / 1000),
+			Limit: uint64(line.Limit), Remaining: uint64(line.Remaining),
+		})
+	}
+}
+
+// lacksUnits reports whether the answer is not final, because a neighbour may have units for it.
+func (a *Answer) lacksUnits() bool { return a.bill.Outcome == grant.Wait }
+
+// awaitUnits decides a call afresh each time that its holder answers, until it has waited too long.
+func (g *Gate) awaitUnits(c *Call, a *Answer) {
+	// Other calls may take the units that come, or the call may lack those of several limits in turn.
+	const maxRounds = 16
+	g.quota.waits.Add(1)
+	deadline, expired := a.At.Mono+holder.Timeout, time.NewTimer(holder.Timeout)
+	defer expired.Stop()
+	for round := 1; a.lacksUnits(); round++ {
+		select {
+		case <-g.quota.await(a.bill.Lacking, a.bill.LackingWindow):
+		case <-expired.C:
+			deadline = 0
+		}
+		g.judgeAside(c, a)
+		g.charge(a, a.At.Mono < deadline && round < maxRounds)
+	}
+}

@@ -1,0 +1,231 @@
+package gate
+
+import (
+	"cmp"
+	"context"
+	"net"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/clock"
+	"github.com/tollgate/tollgate/internal/link"
+	"github.com/tollgate/tollgate/internal/pki"
+	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/wire/outbox"
+)
+
+// The gates of a region pass units to each other directly, so that no keeper stands between a call and
+// its quota. They learn each other's addresses from the roster.
+
+const (
+	// A gate with no listen setting takes the first of these ports that is free, so that a firewall can name them.
+	firstNeighbourPort, neighbourPorts = 7410, 50
+	// Of two gates, the one with the lower incarnation dials. The other does too after dialBack, in case only it can.
+	dialBack    = 500 * time.Millisecond
+	redialEvery = 100 * time.Millisecond
+)
+
+// neighbours is the gate's links to the other gates of its region. The lock of quota guards it.
+type neighbours struct {
+	region  string
+	host    net.IP // the address from which this gate reaches a keeper
+	opened  bool   // it has tried to listen
+	address string // where it listens; empty if it cannot
+
+	changed  bool // the roster has, since the diallers were last matched to it
+	diallers map[uint64]context.CancelFunc
+	links    map[uint64][]*neighbourLink // by incarnation; two, if both gates dialled
+}
+
+type neighbourLink struct {
+	conn    *link.Conn
+	out     *outbox.Outbox
+	leaving bool
+}
+
+func newNeighbours(region string) neighbours {
+	return neighbours{region: region, diallers: map[uint64]context.CancelFunc{}, links: map[uint64][]*neighbourLink{}}
+}
+
+func (ns *neighbours) learnAddress(local net.Addr) {
+	if tcp, ok := local.(*net.TCPAddr); ok && (ns.host == nil || ns.host.IsLoopback()) {
+		ns.host = tcp.IP
+	}
+}
+
+func (ns *neighbours) linked(incarnation uint64) bool { return len(ns.links[incarnation]) > 0 }
+
+func (ns *neighbours) send(incarnation uint64, b *nodev1.QuotaBatch) {
+	if links := ns.links[incarnation]; len(links) > 0 {
+		links[0].out.Put(b)
+	}
+}
+
+func (ns *neighbours) all() (all []*neighbourLink) {
+	for _, links := range ns.links {
+		all = append(all, links...)
+	}
+	return all
+}
+
+func (ns *neighbours) sendAll(b *nodev1.QuotaBatch) {
+	for _, l := range ns.all() {
+		l.out.Put(b)
+	}
+}
+
+// sent reports whether everything that was queued has been written.
+func (ns *neighbours) sent() bool {
+	return !slices.ContainsFunc(ns.all(), func(l *neighbourLink) bool { return !l.out.Empty() })
+}
+
+// finishAll closes links once the other ends have read all that was sent, or after a timeout.
+func finishAll(links []*neighbourLink, timeout time.Duration) {
+	var finishing sync.WaitGroup
+	for _, l := range links {
+		finishing.Go(func() {
+			defer time.AfterFunc(timeout, func() { l.conn.Close() }).Stop()
+			l.conn.Finish()
+		})
+	}
+	finishing.Wait()
+}
+
+// tendNeighbours opens the listener once the gate has a lease, and keeps a dialler for each gate of the region.
+func (q *quota) tendNeighbours(ctx context.Context, running *sync.WaitGroup) {
+	ns := &q.neighbours
+	if !ns.opened && ns.host != nil && q.gate.Ready() {
+		ns.opened = true
+		q.listen(ctx, running)
+	}
+	if !ns.changed {
+		return
+	}
+	ns.changed = false
+	gates := q.holder.Neighbours()
+	for _, g := range gates {
+		if q.tellHolder(g.Incarnation); ns.diallers[g.Incarnation] == nil {
+			dialling, stop := context.WithCancel(ctx)
+			ns.diallers[g.Incarnation] = stop
+			running.Go(func() { q.dial(dialling, g) })
+		}
+	}
+	for incarnation, stop := range ns.diallers {
+		if !slices.ContainsFunc(gates, func(g *ledger.Gate) bool { return g.Incarnation == incarnation }) {
+			stop()
+			delete(ns.diallers, incarnation)
+		}
+	}
+}
+
+func (q *quota) tellHolder(incarnation uint64) {
+	links := q.neighbours.links[incarnation]
+	q.holder.SetLink(incarnation, len(links) > 0, slices.ContainsFunc(links, func(l *neighbourLink) bool { return l.leaving }))
+}
+
+func (q *quota) listen(ctx context.Context, running *sync.WaitGroup) {
+	listener, err := q.neighbours.open(q.cfg.Listen)
+	if err != nil {
+		q.log.Error("cannot listen for the region's other gates, so small limits will be less precise; check the setting listen", "error", err)
+		return
+	}
+	bound := listener.Addr().(*net.TCPAddr)
+	if bound.IP.IsUnspecified() {
+		bound = &net.TCPAddr{IP: q.neighbours.host, Port: bound.Port}
+	}
+	q.neighbours.address = cmp.Or(q.cfg.Advertise, bound.String())
+	q.log.Info("listening", "for", "neighbours", "address", q.neighbours.address)
+	server := link.NewServer(q.gate.creds)
+	server.Handle(link.Neighbour, pki.Gate, func(ctx context.Context, conn *link.Conn) { q.serveNeighbour(ctx, conn, 0) })
+	running.Go(func() { server.Serve(ctx, listener) })
+}
+
+func (ns *neighbours) open(configured string) (net.Listener, error) {
+	if configured != "" {
+		return net.Listen("tcp", configured)
+	}
+	for port := firstNeighbourPort; port < firstNeighbourPort+neighbourPorts && !ns.host.IsLoopback(); port++ {
+		if l, err := net.Listen("tcp", net.JoinHostPort(ns.host.String(), strconv.Itoa(port))); err == nil {
+			return l, nil
+		}
+	}
+	return net.Listen("tcp", net.JoinHostPort(ns.host.String(), "0"))
+}
+
+// dial keeps a link to a neighbour, unless the neighbour keeps one to this gate.
+func (q *quota) dial(ctx context.Context, g *ledger.Gate) {
+	const warnAfter, longestPause = 5 * time.Second, 2 * time.Second
+	var unlinkedFor time.Duration
+	var err error
+	for warned := false; g.Address != ""; {
+		q.mu.Lock()
+		links := q.neighbours.links[g.Incarnation]
+		q.mu.Unlock()
+		switch {
+		case len(links) > 0:
+			select {
+			case <-links[0].conn.Done():
+			case <-ctx.Done():
+			}
+			unlinkedFor = 0
+		case q.table.Incarnation() < g.Incarnation || unlinkedFor >= dialBack:
+			var conn *link.Conn
+			if conn, err = link.Dial(ctx, q.gate.creds, g.Name, g.Address, link.Neighbour); err == nil && q.serveNeighbour(ctx, conn, g.Incarnation) {
+				unlinkedFor = 0
+			}
+		}
+		if unlinkedFor > warnAfter && !warned {
+			warned = true
+			q.log.Warn("no link to a gate of this region, so small limits will be less precise; check its settings listen and advertise", "gate", g.Name, "error", err)
+		}
+		pause := min(max(redialEvery, unlinkedFor/4), longestPause)
+		if unlinkedFor += pause; !clock.Sleep(ctx, pause) {
+			return
+		}
+	}
+}
+
+// serveNeighbour runs one link, from either end, and reports whether it came up. want is the incarnation
+// that was dialled, or zero. The address may since have passed to another process.
+func (q *quota) serveNeighbour(ctx context.Context, conn *link.Conn, want uint64) bool {
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	b := new(nodev1.QuotaBatch)
+	if conn.Peer().Region() != q.neighbours.region || conn.Send(&nodev1.QuotaBatch{Hello: &nodev1.Hello{Incarnation: q.table.Incarnation()}}) != nil || conn.Recv(b) != nil {
+		return false
+	}
+	incarnation := b.Hello.GetIncarnation()
+	if incarnation == 0 || want != 0 && incarnation != want {
+		return false
+	}
+
+	l, links := &neighbourLink{conn: conn, out: outbox.New()}, q.neighbours.links
+	go l.out.Send(ctx, conn, 0)
+	q.do(func(clock.Instant) {
+		links[incarnation] = append(links[incarnation], l)
+		q.tellHolder(incarnation)
+		q.wake()
+	})
+	defer q.do(func(clock.Instant) {
+		if links[incarnation] = slices.DeleteFunc(slices.Clone(links[incarnation]), func(other *neighbourLink) bool { return other == l }); len(links[incarnation]) == 0 {
+			delete(links, incarnation)
+		}
+		q.tellHolder(incarnation)
+		q.neighbours.changed = true
+	})
+	for conn.Recv(b) == nil {
+		q.do(func(now clock.Instant) {
+			if b.Hello.GetLeaving() {
+				l.leaving = true
+				q.tellHolder(incarnation)
+			}
+			for _, f := range b.Frames {
+				q.holder.Receive(f, now)
+			}
+		})
+	}
+	return true
+}

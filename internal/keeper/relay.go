@@ -1,0 +1,207 @@
+package keeper
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/link"
+	"github.com/tollgate/tollgate/internal/pki"
+	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/replog/replica"
+	"github.com/tollgate/tollgate/internal/wire/outbox"
+)
+
+// Keepers carry gates' quota messages between regions, so that a hundred gates need no more long links
+// than five keepers do. A relay keeps nothing, and sends each frame on at most once. A frame that it
+// cannot deliver is lost, with its units.
+
+const (
+	relayLane link.Lane = "relay"
+	// relayPause gathers the frames of many gates into one write.
+	relayPause    = 2 * time.Millisecond
+	maxQuotaBatch = 4 << 20
+	// surveyWithin covers a round trip to the furthest gate, on a slow network.
+	surveyWithin = time.Second
+)
+
+// relay is guarded by the lock of quota.
+type relay struct {
+	peers      []*relayPeer
+	surveys    map[uint64]chan *nodev1.Survey
+	lastSurvey uint64
+}
+
+type relayPeer struct {
+	name, address string
+	inTouch       bool
+	out           *outbox.Outbox // nil while there is no link
+	hangUp        context.CancelFunc
+}
+
+func newRelay() relay { return relay{surveys: map[uint64]chan *nodev1.Survey{}} }
+
+// tendRelays keeps a link to every other keeper.
+func (q *quota) tendRelays(ctx context.Context, running *sync.WaitGroup, members []replica.MemberStatus) {
+	var peers []*relayPeer
+	for _, m := range members {
+		if m.Name != q.cfg.Name {
+			peers = append(peers, &relayPeer{name: m.Name, address: q.log.Address(m.Name), inTouch: m.InTouch})
+		}
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for i, p := range peers {
+		if known := slices.IndexFunc(q.peers, func(old *relayPeer) bool { return old.name == p.name && old.address == p.address }); known >= 0 {
+			q.peers[known].inTouch, peers[i] = p.inTouch, q.peers[known]
+			q.peers = slices.Delete(q.peers, known, known+1)
+			continue
+		}
+		var dialling context.Context
+		dialling, p.hangUp = context.WithCancel(ctx)
+		running.Go(func() {
+			link.Redial(dialling, q.creds, p.name, p.address, relayLane, func(ctx context.Context, conn *link.Conn) { q.sendTo(ctx, p, conn) })
+		})
+	}
+	for _, gone := range q.peers {
+		gone.hangUp()
+	}
+	q.peers = peers
+}
+
+func (q *quota) sendTo(ctx context.Context, p *relayPeer, conn *link.Conn) {
+	set := func(out *outbox.Outbox) {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		p.out = out
+	}
+	out := outbox.New()
+	set(out)
+	defer set(nil)
+	go conn.Drain()
+	out.Send(ctx, conn, relayPause)
+}
+
+// serveKeeper takes what another keeper relays.
+func (q *quota) serveKeeper(_ context.Context, conn *link.Conn) {
+	for b := new(nodev1.QuotaBatch); conn.Recv(b) == nil; b = new(nodev1.QuotaBatch) {
+		q.mu.Lock()
+		q.forward(b, nil)
+		q.mu.Unlock()
+	}
+}
+
+// forward sends on the frames and surveys of a batch. from is the gate that sent it, or nil if a keeper
+// did. What a keeper has sent goes only to gates, so nothing can go round in circles.
+func (q *quota) forward(b *nodev1.QuotaBatch, from *attachedGate) {
+	if len(b.Frames) == 0 && len(b.Surveys) == 0 {
+		return
+	}
+	summary, batches := q.store.Ledger(), map[*outbox.Outbox]*nodev1.QuotaBatch{}
+	batchFor := func(out *outbox.Outbox) *nodev1.QuotaBatch {
+		if batches[out] == nil {
+			batches[out] = new(nodev1.QuotaBatch)
+		}
+		return batches[out]
+	}
+	isSender := func(number uint32) bool {
+		g := summary.Deal.Gate(number)
+		return from == nil || g != nil && g.Incarnation == from.hello.Incarnation && g.Name == from.name
+	}
+	for _, f := range b.Frames {
+		if out := q.route(summary, f.To, from != nil); out != nil && isSender(f.From) {
+			batchFor(out).Frames = append(batchFor(out).Frames, f)
+		}
+	}
+	for _, s := range b.Surveys {
+		var out *outbox.Outbox
+		switch {
+		case !s.Answered && from == nil:
+			out = q.route(summary, s.Gate, false)
+		case !s.Answered || !isSender(s.Gate):
+		case s.Keeper == q.cfg.Name:
+			select {
+			case q.surveys[s.Id] <- s:
+			default:
+			}
+		case from != nil:
+			out = q.toKeeper(func(p *relayPeer) bool { return p.name == s.Keeper })
+		}
+		if out != nil {
+			batchFor(out).Surveys = append(batchFor(out).Surveys, s)
+		}
+	}
+	for out, b := range batches {
+		out.Put(b)
+	}
+}
+
+// route returns the way to a gate, or nil. A keeper of the gate's own region is the quickest that is not this one.
+func (q *quota) route(summary *ledger.Summary, number uint32, viaKeepers bool) *outbox.Outbox {
+	to := summary.Deal.Gate(number)
+	if to == nil {
+		return nil
+	}
+	now := q.clock.Now().Mono
+	for _, g := range slices.Backward(q.gates) {
+		if g.hello.Incarnation == to.Incarnation && g.name == to.Name && (now-g.heardAt < gateSilence || !viaKeepers) {
+			return g.out
+		}
+	}
+	if !viaKeepers {
+		return nil
+	}
+	atHome := func(p *relayPeer) bool { return pki.Region(p.name) == pki.Region(to.Name) }
+	hears := func(p *relayPeer) bool {
+		return slices.ContainsFunc(summary.Heard[p.name], func(g *nodev1.GateRow) bool { return g.Incarnation == to.Incarnation })
+	}
+	return q.toKeeper(func(p *relayPeer) bool { return atHome(p) && hears(p) }, hears, atHome)
+}
+
+// toKeeper returns the way to a keeper that is in touch, and that passes the earliest test that any does.
+func (q *quota) toKeeper(tests ...func(*relayPeer) bool) *outbox.Outbox {
+	for _, test := range tests {
+		for _, p := range q.peers {
+			if p.out != nil && p.inTouch && test(p) {
+				return p.out
+			}
+		}
+	}
+	return nil
+}
+
+// survey asks some gates how some windows stand, and returns the answers that come in time.
+func (q *quota) survey(ctx context.Context, gates []*ledger.Gate, lines []*nodev1.SurveyLine) map[uint32][]*nodev1.SurveyLine {
+	answered := make(chan *nodev1.Survey, len(gates))
+	q.mu.Lock()
+	q.lastSurvey++
+	id, summary := q.lastSurvey, q.store.Ledger()
+	q.surveys[id] = answered
+	for _, g := range gates {
+		if out := q.route(summary, g.Number, true); out != nil {
+			out.Put(&nodev1.QuotaBatch{Surveys: []*nodev1.Survey{{Keeper: q.cfg.Name, Id: id, Gate: g.Number, Lines: lines}}})
+		}
+	}
+	q.mu.Unlock()
+	defer func() {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		delete(q.surveys, id)
+	}()
+
+	ctx, cancel := context.WithTimeout(ctx, surveyWithin)
+	defer cancel()
+	answers := map[uint32][]*nodev1.SurveyLine{}
+	for len(answers) < len(gates) && ctx.Err() == nil {
+		select {
+		case s := <-answered:
+			if len(s.Lines) == len(lines) {
+				answers[s.Gate] = s.Lines
+			}
+		case <-ctx.Done():
+		}
+	}
+	return answers
+}

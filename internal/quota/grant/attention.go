@@ -1,0 +1,120 @@
+package grant
+
+import (
+	"time"
+
+	"github.com/tollgate/tollgate/internal/clock"
+	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/tuning"
+)
+
+// This file is how calls and the holder tell each other about demand. Nothing in it changes a balance.
+
+// enqueue asks for the holder's attention. It takes no lock, and an account is in the queue at most once.
+func (t *Table) enqueue(d *debit, alarmed bool) {
+	a := d.account
+	a.awake, a.alarmed = true, a.alarmed || alarmed
+	if a.queued {
+		return
+	}
+	a.queued = true
+	for a.next = t.queue.Load(); !t.queue.CompareAndSwap(a.next, d.id); {
+		a.next = t.queue.Load()
+	}
+	if a.next == 0 {
+		select {
+		case t.pending <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// Pending receives when an account has come to need attention.
+func (t *Table) Pending() <-chan struct{} { return t.pending }
+
+// A Queue is the accounts that needed attention at one moment.
+type Queue struct {
+	table *Table
+	next  uint32
+}
+
+// TakeQueue returns the accounts that need attention, and starts a new queue.
+func (t *Table) TakeQueue() Queue { return Queue{t, t.queue.Swap(0)} }
+
+// Empty reports whether every account has been taken.
+func (q *Queue) Empty() bool { return q.next == 0 }
+
+// Next takes an account from a queue that is not empty. If it is not alarmed, it has only had its first call since Sleep.
+func (q *Queue) Next() (id uint32, alarmed bool) {
+	id = q.next
+	a := q.table.account(id)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	q.next, alarmed, a.queued, a.alarmed = a.next, a.alarmed, false, false
+	return id, alarmed
+}
+
+// Demand returns the gate's demand for an account.
+func (t *Table) Demand(id uint32, now clock.Instant) tuning.Demand {
+	a := t.account(id)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.demand(now)
+}
+
+func (a *account) demand(now clock.Instant) tuning.Demand {
+	d := a.meter.Read(tuning.MomentOf(now.Mono), a.period)
+	if now.Mono-a.refusedAt <= backlogFor {
+		d.Backlog = float32(a.backlog)
+	}
+	return d
+}
+
+// Look is Demand, for a holder that is about to act on it or pass it on. The calls so far are then no
+// longer fresh, and the account will not ask for attention again until something has changed.
+func (t *Table) Look(id uint32, now clock.Instant) tuning.Demand {
+	a := t.account(id)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	d := a.demand(now)
+	a.meter.Mark()
+	a.quietUntil = now.Mono + tuning.WatchedEvery
+	number := a.period.Number(ledger.TimeOf(now.Wall))
+	if b := &a.balances[number%4]; b.number == number {
+		b.alarm = tuning.NextAlarm(b.units, a.cost)
+		if tuning.Long(a.period) && b.units < a.cost {
+			a.quietUntil = now.Mono + 5*tuning.WatchedEvery // a flood over its limit has little to tell
+		}
+	}
+	return d
+}
+
+// Watch has an account ask for attention after nearly every call, until the given time.
+func (t *Table) Watch(id uint32, until time.Duration) {
+	a := t.account(id)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.watchedUntil = until
+}
+
+// Sleep has an account ask for attention at its next call.
+func (t *Table) Sleep(id uint32) {
+	a := t.account(id)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.awake = false
+}
+
+// Advice is what a holder tells a gate about a window. It changes how calls are refused, and never what is allowed.
+type Advice struct {
+	Elsewhere int64 // what other gates have spent
+	DryUntil  time.Duration
+	Reached   bool
+}
+
+// Advise records a holder's advice.
+func (t *Table) Advise(id uint32, w ledger.Window, advice Advice) {
+	t.with(id, w, func(_ *account, b *balance) {
+		b.elsewhere, b.dryUntil, b.reached = advice.Elsewhere, advice.DryUntil, advice.Reached || t.deal.Load().Closed(w)
+	})
+}

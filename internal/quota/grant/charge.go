@@ -1,0 +1,212 @@
+package grant
+
+import (
+	"time"
+
+	"github.com/tollgate/tollgate/internal/clock"
+	"github.com/tollgate/tollgate/internal/prefetch"
+	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/tuning"
+)
+
+// An Outcome is what a charge came to. Where several limits refuse, the highest counts.
+type Outcome uint8
+
+const (
+	// Paid means that every limit was charged.
+	Paid Outcome = iota
+	// Wait means that nothing was charged, and that a neighbour may have the units. Ask the holder, and charge again.
+	Wait
+	// Unavailable means that the gate cannot open the window.
+	Unavailable
+	// Empty means that the region is out of units, and more may come.
+	Empty
+	// Reached means that the window is spent.
+	Reached
+)
+
+// A Bill is the result of a charge. Reuse one, and a charge allocates nothing.
+type Bill struct {
+	Outcome    Outcome
+	RetryAfter uint32 // seconds, for a refusal
+	Lines      []Line // the limits charged, or those that refused; never a shadow limit
+	Shadowed   bool   // it was paid, but a shadow limit would have refused
+
+	// For Wait: the account that lacks units, and in which window.
+	Lacking       uint32
+	LackingWindow ledger.Window
+
+	debits []debit
+}
+
+// A Line is the window of the gate's clock, for one limit.
+type Line struct {
+	Index     int // among the accounts that were charged
+	Window    ledger.Window
+	Limit     int64
+	Remaining int64 // the most that can be left anywhere, as far as the gate has heard
+}
+
+// A debit is one account's part in a charge.
+type debit struct {
+	*account
+	id      uint32
+	index   int
+	number  uint32   // of the window of the gate's clock
+	current *balance // of that window; nil if it cannot be opened
+	// Near the edge of a window the true time may lie on the other side, so both windows are charged.
+	nearEdge bool
+	other    *balance
+}
+
+// Prefetch starts to fetch what charging some accounts will read, so that their cache misses overlap.
+func (t *Table) Prefetch(ids []uint32) {
+	for _, id := range ids {
+		if a := t.account(id); a != nil {
+			prefetch.ToWrite(&a.mu)
+			prefetch.ToWrite(&a.usualOpening)
+			prefetch.ToWrite(&a.balances)
+		}
+	}
+}
+
+// Charge spends one call's cost from every account, or from none. Any two calls must list the
+// accounts that they share in the same order, because it holds all of their locks at once.
+func (t *Table) Charge(ids []uint32, now clock.Instant, mayWait bool, bill *Bill) {
+	*bill = Bill{Lines: bill.Lines[:0], debits: bill.debits[:0]}
+	at := ledger.TimeOf(now.Wall)
+	for i, id := range ids {
+		a := t.account(id)
+		if a == nil {
+			bill.Outcome = Unavailable
+			continue
+		}
+		a.mu.Lock()
+		bill.debits = append(bill.debits, debit{account: a, id: id, index: i})
+		d := &bill.debits[len(bill.debits)-1]
+		if t.locate(d, at); !a.shadow {
+			bill.Outcome = max(bill.Outcome, t.test(d, now, mayWait, bill))
+		}
+	}
+	for i := range bill.debits {
+		d := &bill.debits[i]
+		switch {
+		case bill.Outcome == Paid:
+			t.pay(d, now, bill)
+		case bill.Outcome != Wait && !d.shadow:
+			t.refuse(d, now, bill)
+		}
+		d.mu.Unlock()
+	}
+	if bill.Outcome > Wait {
+		bill.RetryAfter = max(bill.RetryAfter, 1)
+	}
+}
+
+// locate finds the balances of every window in which the true time may lie.
+func (t *Table) locate(d *debit, at ledger.Time) {
+	if d.period == 0 {
+		return
+	}
+	d.number = d.period.Number(at)
+	d.current = t.balance(d.account, d.number)
+	switch w := d.period.Window(d.number); {
+	case at.Sub(w.Start) < t.tolerance:
+		d.nearEdge, d.other = true, t.balance(d.account, d.number-1)
+	case w.End.Sub(at) <= t.tolerance:
+		d.nearEdge, d.other = true, t.balance(d.account, d.number+1)
+	}
+}
+
+// covers reports whether a balance can pay for a call. No gate spends more than the limit, whatever it is sent.
+func (b *balance) covers(a *account) bool { return b.units >= a.cost && b.spent+a.cost <= a.limit }
+
+// test returns what one account makes of a call.
+func (t *Table) test(d *debit, now clock.Instant, mayWait bool, bill *Bill) Outcome {
+	outcome := t.testWindow(d, d.current, now, mayWait, bill)
+	if d.nearEdge {
+		// The neighbouring window matters only for a moment, so the call should be retried soon.
+		outcome = max(outcome, min(t.testWindow(d, d.other, now, mayWait, bill), Empty))
+	}
+	return outcome
+}
+
+func (t *Table) testWindow(d *debit, b *balance, now clock.Instant, mayWait bool, bill *Bill) Outcome {
+	if b == nil {
+		return Unavailable
+	}
+	if !b.final && !b.covers(d.account) {
+		t.open(d.account, b)
+	}
+	switch {
+	case b.covers(d.account):
+		return Paid
+	case b.spent+b.elsewhere+d.cost > d.limit:
+		return Reached
+	case mayWait && now.Mono >= b.dryUntil && t.neighbours.Load():
+		bill.Lacking, bill.LackingWindow = d.id, d.period.Window(b.number)
+		return Wait
+	case b.reached:
+		return Reached
+	case !b.opened:
+		return Unavailable
+	}
+	return Empty
+}
+
+func (t *Table) pay(d *debit, now clock.Instant, bill *Bill) {
+	a, b := d.account, d.current
+	if b == nil { // only a shadow limit gets here
+		return
+	}
+	a.meter.Add(tuning.MomentOf(now.Mono), a.period)
+	if a.shadow && !b.covers(a) && (b.reached || b.spent+b.elsewhere+a.cost > a.limit) {
+		bill.Shadowed = true
+		b.refusedOver++
+		return
+	}
+	b.units, b.spent = b.units-a.cost, b.spent+a.cost
+	if d.other != nil && !a.shadow {
+		d.other.units, d.other.spent = d.other.units-a.cost, d.other.spent+a.cost
+	}
+	w := a.period.Window(d.number)
+	if !a.shadow {
+		bill.Lines = append(bill.Lines, Line{d.index, w, a.limit, max(a.limit-b.spent-b.elsewhere, 0)})
+	}
+	a.backlog = max(a.backlog-1, 0)
+
+	watched := now.Mono < a.watchedUntil
+	left := float32(w.End.Sub(ledger.TimeOf(now.Wall)).Seconds())
+	low := b.units <= b.alarm && (watched || tuning.Long(a.period) || a.meter.Short(float32(b.units)/float32(a.cost), left, a.period))
+	if alarmed := low || watched && now.Mono >= a.quietUntil; alarmed || !a.awake {
+		t.enqueue(d, alarmed)
+	}
+}
+
+// refuse puts an account on the bill of a refused call, if it is one of those that lack units.
+func (t *Table) refuse(d *debit, now clock.Instant, bill *Bill) {
+	a, b := d.account, d.current
+	outcome := t.test(d, now, false, bill)
+	if outcome == Paid || outcome == Unavailable {
+		return
+	}
+	w := a.period.Window(d.number)
+	bill.Lines = append(bill.Lines, Line{d.index, w, a.limit, 0})
+	a.meter.Add(tuning.MomentOf(now.Mono), a.period)
+	if outcome == Reached {
+		wait := w.End.Sub(ledger.TimeOf(now.Wall)) + t.tolerance + time.Second - 1
+		bill.RetryAfter = max(bill.RetryAfter, uint32(min(wait, a.period.Duration())/time.Second))
+		b.refusedOver++
+	} else if b != nil {
+		b.refusedEmpty++
+	}
+	if now.Mono-a.refusedAt > backlogFor {
+		a.backlog = 0
+	}
+	a.backlog, a.refusedAt = min(a.backlog+1, a.limit/a.cost), now.Mono
+	if outcome != Reached || now.Mono >= a.quietUntil || !a.awake {
+		t.enqueue(d, true)
+	}
+}
+
+const backlogFor = time.Duration(tuning.BacklogFor * float64(time.Second))

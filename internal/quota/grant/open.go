@@ -1,0 +1,106 @@
+package grant
+
+import (
+	"math"
+	"math/bits"
+
+	"github.com/tollgate/tollgate/internal/quota/ledger"
+)
+
+// A Horizon says which windows a gate may open, on what it has heard of the ledger so far.
+type Horizon struct {
+	Epoch uint64
+	// Deal is the latest time whose roster and weights the gate knows. It comes with a proof.
+	Deal ledger.Time
+	// Lease is when the gate's lease ends. A lowered limit is promised only for windows that start 2 s
+	// after it was acknowledged, so the limit that the gate knows is good for any that starts by then.
+	Lease ledger.Time
+}
+
+// SetHorizon replaces the horizon. Every update that its proof covers must have been applied.
+func (t *Table) SetHorizon(h Horizon) { t.horizon.Store(&h) }
+
+// Horizon returns the present horizon.
+func (t *Table) Horizon() Horizon { return *t.horizon.Load() }
+
+// covering returns the deal, if the horizon covers a window. The horizon is read first, so the deal
+// is at least as new as the horizon requires. So are the account's terms, whose lock is held.
+func (t *Table) covering(a *account, w ledger.Window) *ledger.Deal {
+	h := t.horizon.Load()
+	deal := t.deal.Load()
+	if h.Epoch != deal.Epoch || w.Start > h.Lease || w.Start > h.Deal {
+		return nil
+	}
+	if usual := a.usualFrom != 0 && w.Start >= a.usualFrom; !usual && a.terms.Born > h.Deal {
+		return nil
+	}
+	return deal
+}
+
+// balance returns the balance of a window, and opens it if need be. It returns nil if the window is
+// beyond the horizon, or if a later one has taken its place. A window that was forgotten must stay
+// shut, or it would be opened a second time when a clock steps back.
+func (t *Table) balance(a *account, number uint32) *balance {
+	b := &a.balances[number%4]
+	switch {
+	case b.number > number:
+		return nil
+	case b.number < number:
+		if t.covering(a, a.period.Window(number)) == nil {
+			return nil
+		}
+		*b = balance{number: number, alarm: math.MaxInt64}
+	}
+	if !b.opened {
+		t.open(a, b)
+	}
+	return b
+}
+
+// open brings a balance into line with what the ledger now gives this gate. It adds only the
+// difference from what it has issued before, so it can be repeated, and an edit refunds nothing.
+func (t *Table) open(a *account, b *balance) {
+	w := a.period.Window(b.number)
+	deal := t.covering(a, w)
+	if deal == nil {
+		return
+	}
+	due, final := t.opening(a, deal, w)
+	if a.hasAwards {
+		due += a.awarded(deal, w)
+	}
+	change := due - b.issued
+	b.units, b.issued, b.opened, b.final = b.units+change, due, true, final
+	if change > 0 {
+		b.refilled(a)
+	}
+	b.reached = b.reached || deal.Closed(w)
+}
+
+func (t *Table) opening(a *account, deal *ledger.Deal, w ledger.Window) (units int64, final bool) {
+	if a.usualFrom != 0 && deal.SettledFrom() <= a.usualFrom && a.usualFrom <= w.Start && !deal.Closed(w) {
+		return a.usualOpening, true
+	}
+	units, final = deal.Opening(&a.terms, w, t.incarnation)
+	if latest := a.terms.Latest(); final && latest.Sealed() && w.Start >= max(latest.From, a.terms.Born, deal.SettledFrom()) && !deal.Closed(w) {
+		a.usualOpening, a.usualFrom = units, w.Start
+	}
+	return units, final
+}
+
+// awarded returns what the gate may use of its draws from a window's reserve. If the limit has been
+// lowered so far that the reserve is overdrawn, every gate's draws shrink in proportion.
+func (a *account) awarded(deal *ledger.Deal, w ledger.Window) int64 {
+	held := a.awards[a.period.Number(w.Start)%2]
+	if held.end != w.End {
+		return 0
+	}
+	drawn, _ := a.terms.Drawn(w)
+	reserve := deal.Reserve(&a.terms, w)
+	if drawn <= reserve || held.units > drawn {
+		return held.units
+	}
+	hi, lo := bits.Mul64(uint64(held.units), uint64(reserve))
+	units, _ := bits.Div64(hi, lo, uint64(drawn))
+	return int64(units)
+}

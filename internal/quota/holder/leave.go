@@ -1,0 +1,99 @@
+package holder
+
+import (
+	"math"
+	"slices"
+	"strings"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/clock"
+	"github.com/tollgate/tollgate/internal/quota/ledger"
+)
+
+// A gate that stops first leaves the roster, and goes on lending its units to its neighbours until the
+// windows that it was dealt have begun. Then it hands over what is left of those that are still open.
+
+// HasSuccessor reports whether a neighbour is staying, and can be sent this gate's units.
+func (h *Holder) HasSuccessor() bool {
+	return len(h.neighbours) > 0 && slices.ContainsFunc(h.neighbours[1:], func(n *neighbour) bool { return n.listed && n.linked })
+}
+
+// DealtOut reports whether this gate has left the roster, and the last window of a second that it was dealt has ended.
+func (h *Holder) DealtOut(now clock.Instant) bool {
+	second := ledger.Period(1).At(ledger.TimeOf(now.Wall).Add(-h.table.Tolerance()))
+	return !h.dealtIn(h.table.Incarnation(), second.Start, false) && h.roster.Find(h.table.Incarnation()) == nil
+}
+
+// CanServe reports whether the present window's units are within reach: this gate is dealt them, or a
+// neighbour that it can ask. A gate should not be sent calls before that.
+func (h *Holder) CanServe(now clock.Instant) bool {
+	second := ledger.Period(1).At(ledger.TimeOf(now.Wall).Add(-h.table.Tolerance()))
+	served := false
+	for _, n := range h.neighbours {
+		if n.listed && !n.linked {
+			return false
+		}
+		served = served || n.listed && h.dealtIn(n.gate.Incarnation, second.Start, true)
+	}
+	return served && h.neighbours[0].listed
+}
+
+// dealtIn reports whether a gate is in any of the rosters that may be in force at t, or else in all of them.
+func (h *Holder) dealtIn(incarnation uint64, t ledger.Time, all bool) bool {
+	rosters, found := h.table.Deal().RostersAt(t), 0
+	for _, r := range rosters {
+		if r.Find(incarnation) != nil {
+			found++
+		}
+	}
+	return found > 0 && (!all || found == len(rosters))
+}
+
+// HandOver gives away the gate's units of some accounts, beginning at from. They go to each account's
+// holder, or into a deposit if no neighbour is staying. It returns the account to go on from, or zero
+// after the last. Call it only once, after the gate's last charge.
+func (h *Holder) HandOver(from uint32, now clock.Instant) (next uint32) {
+	const accountsAtOnce = 4096
+	if h.now = now; h.me == nil {
+		return 0
+	}
+	var deposit encoder
+	successor := h.HasSuccessor()
+	for next = from; next < min(from+accountsAtOnce, h.table.Len()); next++ {
+		terms := h.table.Terms(next)
+		if terms == nil || terms.Period == 1 {
+			continue
+		}
+		open := terms.Period.At(h.time())
+		for _, w := range []ledger.Window{open, terms.Period.At(open.End)} {
+			holding := h.table.Holding(next, w)
+			m := message{kind: handover, account: next, end: w.End, spent: holding.Spent}
+			if holding.Units <= 0 && holding.Spent == 0 {
+				continue
+			} else if holder := h.holderOf(terms); successor && holder != h.neighbours[0] {
+				h.send(holder.gate, m, w, math.MaxInt64)
+			} else {
+				m.units = h.table.Withdraw(next, w, math.MaxInt64)
+				deposit.add(&m)
+			}
+		}
+	}
+	if len(deposit.bytes) > 0 {
+		region, _, _ := strings.Cut(h.me.Name, "/")
+		c := h.logCommand()
+		c.Deposits = append(c.Deposits, &nodev1.Deposit{Epoch: h.table.Deal().Epoch, Region: region, Messages: deposit.bytes})
+	}
+	return next % max(h.table.Len(), 1)
+}
+
+// takeHandover brings the holder's picture up to date with units that it has been left. from is nil for a deposit.
+func (h *Holder) takeHandover(from *neighbour, terms *ledger.Account, w ledger.Window) {
+	if holder := h.holderOf(terms); holder != h.neighbours[0] {
+		h.report(holder, terms, w, 0)
+	} else if s := h.tracks[terms.ID].share; s != nil && from != nil {
+		if place, ok := h.view(h.shareOf(terms), w); ok {
+			s.gates[slices.Index(h.neighbours, from)].windows[place] = gateWindow{heardAt: h.moment()}
+		}
+	}
+	h.wake(terms.ID, w)
+}

@@ -1,0 +1,208 @@
+package holder
+
+import (
+	"bytes"
+	"maps"
+	"time"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/clock"
+	"github.com/tollgate/tollgate/internal/quota/ledger"
+)
+
+// mail is the messages on their way out of a gate, and what it needs to receive each only once.
+// No message is ever sent again. If one is lost, whoever was waiting for it asks anew.
+type mail struct {
+	outboxes map[uint32]*outbox // by the number of the gate
+	filled   []*outbox          // those that hold messages
+	urgent   bool               // a call is waiting on one of those, to a neighbour
+	command  *nodev1.QuotaCommand
+	inboxes  map[route]*inbox
+}
+
+func newMail() mail { return mail{outboxes: map[uint32]*outbox{}, inboxes: map[route]*inbox{}} }
+
+type outbox struct {
+	encoder
+	gate     *ledger.Gate
+	sequence uint64
+}
+
+type route struct{ from, to uint32 }
+
+// An inbox remembers the latest frames of one route. They may come out of order when a relay is replaced.
+type inbox struct {
+	highest uint64
+	seen    [256]uint64 // each sequence number, at its remainder
+	used    time.Duration
+}
+
+// admit reports whether a frame is new. One that is too old to tell is dropped.
+func (in *inbox) admit(sequence uint64) bool {
+	slot := &in.seen[sequence%uint64(len(in.seen))]
+	if sequence <= *slot || sequence+uint64(len(in.seen)) <= in.highest {
+		return false
+	}
+	*slot, in.highest = sequence, max(in.highest, sequence)
+	return true
+}
+
+// frameOverhead is about what a frame takes on the wire beside its messages.
+const frameOverhead = 18
+
+// send queues a message, and puts in it up to so many units from the gate's balance. It returns how many.
+func (h *Holder) send(to *ledger.Gate, m message, w ledger.Window, units int64) int64 {
+	if m.end = w.End; units > 0 {
+		m.units = h.table.Withdraw(m.account, w, units)
+	}
+	out := h.outboxes[to.Number]
+	if out == nil {
+		out = &outbox{gate: to}
+		h.outboxes[to.Number] = out
+	}
+	size := -len(out.bytes)
+	if size == 0 {
+		h.filled, size = append(h.filled, out), frameOverhead
+	}
+	out.add(&m)
+	if size += len(out.bytes); to.Region == h.me.Region {
+		h.stats.RegionRecords, h.stats.RegionSize = h.stats.RegionRecords+1, h.stats.RegionSize+uint64(size)
+	} else {
+		h.stats.WorldRecords, h.stats.WorldSize = h.stats.WorldRecords+1, h.stats.WorldSize+uint64(size)
+		h.budget.Spend(size)
+	}
+	return m.units
+}
+
+// A Parcel is a frame and the gate that it is for.
+type Parcel struct {
+	To    *ledger.Gate
+	Frame *nodev1.Frame
+}
+
+// Output is what a holder has to send.
+type Output struct {
+	Near    []Parcel             // for neighbours, directly
+	Far     []Parcel             // for other regions, through a keeper
+	Command *nodev1.QuotaCommand // for the log, through a keeper; may be nil
+}
+
+// Flush returns everything that is waiting to be sent.
+func (h *Holder) Flush() Output {
+	out := h.flush(true)
+	out.Command, h.command = h.command, nil
+	return out
+}
+
+// FlushUrgent returns the messages to neighbours, if a call is waiting on any of them.
+func (h *Holder) FlushUrgent() Output {
+	if !h.urgent {
+		return Output{}
+	}
+	return h.flush(false)
+}
+
+// Unsent reports whether Flush has anything to return.
+func (h *Holder) Unsent() bool { return len(h.filled) > 0 || h.command != nil }
+
+func (h *Holder) flush(far bool) (out Output) {
+	kept := h.filled[:0]
+	for _, box := range h.filled {
+		near := box.gate.Region == h.me.Region
+		if !near && !far {
+			kept = append(kept, box)
+			continue
+		}
+		box.sequence++
+		p := Parcel{box.gate, &nodev1.Frame{
+			From: h.me.Number, To: box.gate.Number, Epoch: uint32(h.table.Deal().Epoch), Sequence: box.sequence, Messages: bytes.Clone(box.bytes),
+		}}
+		if box.bytes = box.bytes[:0]; near {
+			out.Near = append(out.Near, p)
+		} else {
+			out.Far = append(out.Far, p)
+		}
+	}
+	h.filled, h.urgent = kept, false
+	return out
+}
+
+func (h *Holder) logCommand() *nodev1.QuotaCommand {
+	if h.command == nil {
+		h.command = new(nodev1.QuotaCommand)
+	}
+	return h.command
+}
+
+// Receive takes in a frame that was addressed to this gate.
+func (h *Holder) Receive(f *nodev1.Frame, now clock.Instant) {
+	h.now = now
+	if f.Epoch != uint32(h.table.Deal().Epoch) || !h.inbox(route{f.From, f.To}).admit(f.Sequence) {
+		return
+	}
+	h.budget.Refill(h.moment(), len(h.roster.Gates))
+	from := h.table.Deal().Gate(f.From)
+	for _, n := range h.neighbours {
+		if n.gate.Number == f.From {
+			from, n.awaited, n.avoidUntil = n.gate, 0, 0
+		}
+	}
+	h.receive(from, f.Messages)
+}
+
+func (h *Holder) inbox(r route) *inbox {
+	in := h.inboxes[r]
+	if in == nil {
+		h.forgetRoutes()
+		in = new(inbox)
+		h.inboxes[r] = in
+	}
+	in.used = h.now.Mono
+	return in
+}
+
+// forgetRoutes drops what is remembered of gates that left long ago. No link holds a frame for so long.
+func (h *Holder) forgetRoutes() {
+	const forgetAfter = 10 * time.Minute
+	deal := h.table.Deal()
+	maps.DeleteFunc(h.inboxes, func(r route, in *inbox) bool { return h.now.Mono-in.used > forgetAfter && deal.Gate(r.from) == nil })
+	maps.DeleteFunc(h.outboxes, func(number uint32, out *outbox) bool {
+		return len(out.bytes) == 0 && deal.Gate(number) == nil && h.neighbour(out.gate.Incarnation) == nil
+	})
+}
+
+// receive takes the units of each message, and then acts on it. from is nil if the sender is unknown.
+func (h *Holder) receive(from *ledger.Gate, messages []byte) {
+	for m := range decode(messages) {
+		terms := h.table.Terms(m.account)
+		if terms == nil {
+			continue
+		}
+		w, ok := terms.Period.Ending(m.end)
+		if !ok {
+			continue
+		}
+		if m.kind == handover {
+			h.table.Receive(m.account, w, m.units, m.spent, h.now)
+		} else if m.units > 0 {
+			h.table.Receive(m.account, w, m.units, 0, h.now)
+		}
+		if h.me == nil {
+			continue
+		}
+		var n *neighbour
+		if from != nil {
+			n = h.neighbour(from.Incarnation)
+		}
+		switch {
+		case m.kind == handover:
+			h.takeHandover(n, terms, w)
+		case m.kind == report && n != nil:
+			h.takeReport(n, terms, w, m)
+		case m.kind == order && n != nil:
+			h.takeOrder(n, terms, w, m)
+		case (m.kind == request || m.kind == reply) && from != nil && from.Region != h.me.Region:
+			h.takeForeign(from, terms, w, m)
+		}
+	}
+}

@@ -1,0 +1,194 @@
+package holder
+
+import (
+	"time"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/clock"
+	"github.com/tollgate/tollgate/internal/quota/grant"
+	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/tuning"
+)
+
+// This file is a gate's side of the accounts that a neighbour holds, and the calls that wait at it.
+
+// dryFor is how long a gate that was told its region is dry refuses calls without waiting. The holder
+// says when units come, so this only covers a holder that is lost.
+const dryFor = 250 * time.Millisecond
+
+type windowKey struct {
+	account uint32
+	end     ledger.Time
+}
+
+// waiters are the calls that wait for units of one window.
+type waiters struct {
+	need  int64
+	since time.Duration
+	woken chan struct{}
+}
+
+// Await asks for the units that a call lacks. The channel is closed when the call should be charged again.
+func (h *Holder) Await(id uint32, w ledger.Window, now clock.Instant) <-chan struct{} {
+	h.now = now
+	key := windowKey{id, w.End}
+	ws := h.waiting[key]
+	first := ws == nil
+	if first {
+		ws = &waiters{since: now.Mono, woken: make(chan struct{})}
+		h.waiting[key] = ws
+	}
+	terms := h.table.Terms(id)
+	if terms == nil || h.me == nil || h.table.Holding(id, w).Units >= terms.Cost {
+		h.wake(id, w)
+		return ws.woken
+	}
+	ws.need += terms.Cost
+	h.schedule(soonTimer, id)
+	if first {
+		h.askFor(terms, w, ws.need)
+	}
+	return ws.woken
+}
+
+func (h *Holder) askFor(terms *ledger.Account, w ledger.Window, need int64) {
+	holder := h.holderOf(terms)
+	if holder == h.neighbours[0] {
+		h.stats.Served++
+		h.manageWindow(h.shareOf(terms), w)
+		return
+	}
+	h.report(holder, terms, w, need)
+	h.expectAnswer(holder)
+}
+
+// expectAnswer notes that a neighbour has been sent something that it will answer, and that calls are waiting.
+func (h *Holder) expectAnswer(n *neighbour) {
+	if h.urgent = true; n.awaited == 0 {
+		n.awaited = h.now.Mono
+	}
+}
+
+func (h *Holder) wake(id uint32, w ledger.Window) {
+	if len(h.waiting) == 0 {
+		return
+	}
+	if ws := h.waiting[windowKey{id, w.End}]; ws != nil {
+		close(ws.woken)
+		delete(h.waiting, windowKey{id, w.End})
+	}
+}
+
+// expireWaits wakes the calls that have had no answer. If they wait again, another gate is asked.
+func (h *Holder) expireWaits(terms *ledger.Account) {
+	for key, ws := range h.waiting {
+		if h.now.Mono-ws.since > answerWithin {
+			close(ws.woken)
+			delete(h.waiting, key)
+		} else if key.account == terms.ID {
+			h.schedule(soonTimer, terms.ID)
+		}
+	}
+}
+
+// report tells the holder how a window stands here.
+func (h *Holder) report(holder *neighbour, terms *ledger.Account, w ledger.Window, need int64) {
+	h.reportAndReturn(holder, terms, w, need, 0)
+}
+
+func (h *Holder) reportAndReturn(holder *neighbour, terms *ledger.Account, w ledger.Window, need, units int64) {
+	track, holding := &h.tracks[terms.ID], h.table.Holding(terms.ID, w)
+	units = max(min(units, holding.Units), 0)
+	track.told = h.table.Look(terms.ID, h.now)
+	h.send(holder.gate, message{
+		kind: report, account: terms.ID, has: holding.Units - units, spent: holding.Spent,
+		want: need + max(-holding.Units, 0), serial: track.serial, demand: track.told,
+	}, w, units)
+}
+
+func (h *Holder) takeOrder(from *neighbour, terms *ledger.Account, w ledger.Window, m *message) {
+	h.tracks[terms.ID].serial = m.serial
+	advice := grant.Advice{Elsewhere: m.spent, Reached: m.flags&reached != 0}
+	if m.flags&dry != 0 {
+		advice.DryUntil = h.now.Mono + dryFor
+	}
+	h.table.Advise(terms.ID, w, advice)
+	if m.flags&watch != 0 {
+		h.table.Watch(terms.ID, h.now.Mono+tuning.WatchFor)
+	}
+	if m.want > 0 || m.flags&watch != 0 {
+		h.reportAndReturn(from, terms, w, 0, m.want)
+		h.urgent = h.urgent || m.want > 0
+	}
+	if m.units > 0 || m.flags&(dry|watch) != watch && m.want == 0 {
+		h.wake(terms.ID, w)
+	}
+}
+
+// review considers an account's steady demand. It comes round every few seconds until the calls stop.
+func (h *Holder) review(terms *ledger.Account) {
+	track, demand := &h.tracks[terms.ID], h.table.Demand(terms.ID, h.now)
+	if holder := h.holderOf(terms); holder == h.neighbours[0] {
+		s := h.shareOf(terms)
+		h.manage(s)
+		h.considerStanding(s)
+	} else if demand.Differs(track.told, terms.Period) || h.mayBeUsual(terms, demand) {
+		h.report(holder, terms, terms.Period.At(h.time()), 0)
+	} else if !demand.Established {
+		h.table.Look(terms.ID, h.now) // so that these calls are not later taken for part of a run
+	}
+	if demand.Established {
+		h.schedule(reviewTimer, terms.ID)
+	} else {
+		h.table.Sleep(terms.ID)
+	}
+}
+
+// mayBeUsual reports whether the holder needs to hear of a few calls, to tell whether this has become the tenant's usual region.
+func (h *Holder) mayBeUsual(terms *ledger.Account, d tuning.Demand) bool {
+	if d.Fresh == 0 || d.Established && h.tracks[terms.ID].told.Established {
+		return false
+	}
+	switch usual, ok := h.usualRegion(terms); {
+	case !ok:
+		return true
+	case usual == h.me.Region:
+		return false
+	}
+	return int(d.Fresh)*2*len(h.neighbours) >= tuning.UsualAfter
+}
+
+// usualRegion returns the region that has over half of an account's latest weights, if any has.
+func (h *Holder) usualRegion(terms *ledger.Account) (region int, ok bool) {
+	for _, region := range h.regions {
+		if h.resting(terms, region) > 0.5 {
+			return region, true
+		}
+	}
+	return 0, false
+}
+
+// resting returns a region's part of an account's latest weights.
+func (h *Holder) resting(terms *ledger.Account, region int) float64 {
+	weights, sum := terms.Latest().Weights, 0
+	for _, r := range h.regions {
+		sum += int(weights[r])
+	}
+	if sum == 0 {
+		return 1 / float64(max(len(h.regions), 1))
+	}
+	return float64(weights[region]) / float64(sum)
+}
+
+// Answer fills in an operator's survey.
+func (h *Holder) Answer(survey *nodev1.Survey, now clock.Instant) {
+	h.now, survey.Answered = now, true
+	for _, line := range survey.Lines {
+		if terms := h.table.Terms(line.Account); terms == nil {
+			continue
+		} else if w, ok := terms.Period.Ending(ledger.Time(line.End)); ok && w.Start <= h.time() {
+			held := h.table.Holding(line.Account, w)
+			line.Units, line.Spent, line.RefusedEmpty, line.RefusedReached = held.Units, held.Spent, held.RefusedEmpty, held.RefusedOver
+		}
+	}
+}

@@ -1,0 +1,153 @@
+package holder
+
+import (
+	"encoding/binary"
+	"iter"
+	"math"
+
+	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/tuning"
+)
+
+// A kind says who sends a message, and why.
+type kind uint8
+
+const (
+	// report goes from a gate to its region's holder. It says how the gate stands, and want is for calls that are waiting.
+	report kind = iota
+	// order goes from a holder to a gate of its region. It may bring units, and want asks for some back.
+	order
+	// request goes from a holder to another region's. It says how the region stands, and want asks for a transfer.
+	request
+	// reply answers a request, or tells that a region's calls have stopped.
+	reply
+	// handover brings the units of a gate that is stopping. spent is what that gate has spent.
+	handover
+
+	kinds
+)
+
+type flags uint8
+
+const (
+	// watch, in an order, has the gate report its calls for a while.
+	watch flags = 1 << iota
+	// dry, in an order, says that the region has no units. With reached, no other region has any.
+	dry
+	reached
+	// claim, in a request, asks for the region's resting part, and not for calls that are expected.
+	claim
+	// stopped, in a reply, says that the region's calls have stopped.
+	stopped
+	// established stands for Demand.Established.
+	established
+)
+
+// A message is about one window of one account. Only units bears on the bound. The rest is advice.
+type message struct {
+	kind    kind
+	flags   flags
+	account uint32
+	end     ledger.Time
+
+	units  int64 // taken out of the sender's balance, for the receiver's
+	has    int64
+	spent  int64 // in an order, what other gates have spent
+	want   int64
+	serial int64 // counts a holder's orders to a gate; a report names the last that the gate had
+	demand tuning.Demand
+}
+
+// On the wire, a run of messages starts with a time in seconds. Each message is then these varints:
+// its kind with a bit for each field that is not zero, its account, its end less that time, and those fields.
+// Most fields are zero or small, so a message takes about a dozen bytes.
+
+const (
+	fieldCount = 14
+	kindBits   = 3
+	// maxField is above any limit, and so far below the largest integer that sums cannot overflow.
+	maxField = 1 << 50
+)
+
+// A rate or a time is sent as its square root, since that is how the noise in a count grows.
+func pack(x float32) int64 { return int64(math.Sqrt(float64(max(x, 0)))*32 + 0.5) }
+
+func unpack(n int64) float32 { return float32(n) * float32(n) / (32 * 32) }
+
+func (m *message) fields() [fieldCount]int64 {
+	d, flags := m.demand, m.flags
+	if d.Established {
+		flags |= established
+	}
+	return [fieldCount]int64{
+		m.has, m.spent, pack(d.Steady), pack(d.Mid), pack(d.Fast), pack(d.Idle), int64(flags), m.want, m.units,
+		pack(d.Excess), int64(d.Backlog), m.serial, int64(d.Fresh), pack(d.FreshFor),
+	}
+}
+
+func (m *message) setFields(f *[fieldCount]int64) {
+	m.has, m.spent, m.flags, m.want, m.units, m.serial = f[0], f[1], flags(f[6]), f[7], f[8], f[11]
+	m.demand = tuning.Demand{
+		Steady: unpack(f[2]), Mid: unpack(f[3]), Fast: unpack(f[4]), Idle: unpack(f[5]), Excess: unpack(f[9]),
+		Backlog: float32(f[10]), Fresh: float32(f[12]), FreshFor: unpack(f[13]), Established: m.flags&established != 0,
+	}
+}
+
+// An encoder collects a run of messages.
+type encoder struct {
+	bytes []byte
+	base  int64
+}
+
+func (e *encoder) add(m *message) {
+	seconds := int64(m.end / 1000)
+	if len(e.bytes) == 0 {
+		e.base, e.bytes = seconds, binary.AppendUvarint(e.bytes, uint64(seconds))
+	}
+	fields, head := m.fields(), uint64(m.kind)
+	for i, field := range fields {
+		if field > 0 {
+			head |= 1 << (kindBits + i)
+		}
+	}
+	e.bytes = binary.AppendUvarint(e.bytes, head)
+	e.bytes = binary.AppendUvarint(e.bytes, uint64(m.account))
+	e.bytes = binary.AppendVarint(e.bytes, seconds-e.base)
+	for _, field := range fields {
+		if field > 0 {
+			e.bytes = binary.AppendUvarint(e.bytes, uint64(min(field, maxField)))
+		}
+	}
+}
+
+// decode yields the messages of a run, up to the first that is damaged. Each is good until the next.
+func decode(run []byte) iter.Seq[*message] {
+	return func(yield func(*message) bool) {
+		rest, damaged := run, false
+		next := func() uint64 {
+			n, size := binary.Uvarint(rest)
+			if size <= 0 || n > maxField {
+				damaged = true
+				return 0
+			}
+			rest = rest[size:]
+			return n
+		}
+		var m message
+		for base := int64(next()); len(rest) > 0; {
+			head, account, zigzag := next(), next(), next()
+			var fields [fieldCount]int64
+			for i := range fields {
+				if head&(1<<(kindBits+i)) != 0 {
+					fields[i] = int64(next())
+				}
+			}
+			seconds := base + (int64(zigzag>>1) ^ -int64(zigzag&1))
+			m = message{kind: kind(head % (1 << kindBits)), account: uint32(account), end: ledger.Time(seconds) * 1000}
+			m.setFields(&fields)
+			if damaged || m.kind >= kinds || account > math.MaxUint32 || !yield(&m) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,129 @@
+package holder
+
+import (
+	"slices"
+	"time"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/tuning"
+)
+
+// This file decides when an account's weights should change. A holder that thinks so first polls the
+// other regions, since what it knows of them may be old. If it still thinks so, it asks the log.
+
+// standing is what a share keeps for that.
+type standing struct {
+	// recent holds the moments of the region's latest calls, oldest first. Zero stands for none.
+	recent  [tuning.UsualAfter]tuning.Moment
+	checked tuning.Moment // the latest of them, when the region was last found not to be the usual one
+
+	polledAt   time.Duration
+	pollEvery  time.Duration // grows while polls lead to nothing
+	proposedAt time.Duration
+	announced  bool // other regions have been told of an established rate here
+}
+
+const (
+	// pollFresh is how long the answers to a poll are acted on.
+	pollFresh = 1500 * time.Millisecond
+	// proposeEvery outlasts a trip through the log.
+	proposeEvery = 2 * time.Second
+	longestPoll  = 10 * time.Minute
+)
+
+// countCalls adds a gate's fresh calls to the latest, as if they had come at an even pace.
+func (s *standing) countCalls(d tuning.Demand, now tuning.Moment) {
+	gap := (d.FreshFor - d.Idle) / max(d.Fresh-1, 1)
+	for i := range min(int(d.Fresh), len(s.recent)) {
+		age := d.Idle + gap*float32(i)
+		at := max(now-tuning.Moment(age*1000), 1)
+		older := 0
+		for older < len(s.recent) && (s.recent[older] == 0 || now.Since(s.recent[older]) >= age) {
+			older++
+		}
+		if older == 0 {
+			return
+		}
+		copy(s.recent[:], s.recent[1:older])
+		s.recent[older-1] = at
+	}
+}
+
+func (h *Holder) considerStanding(s *share) {
+	terms, now := s.terms, h.now.Mono
+	if len(h.regions) < 2 || !h.neighbours[0].listed {
+		return
+	}
+	open := terms.Period.At(h.time())
+	place, _ := h.view(s, open)
+	demand := h.regionDemand(s)
+	h.tellIfStopped(s, open, place, demand)
+	if !terms.Latest().Sealed() || s.proposedAt != 0 && now-s.proposedAt < proposeEvery || demand.Idle > 60 {
+		return
+	}
+
+	m := h.marketOf(s, open, place, 0, demand)
+	shares := h.roster.Shares(terms, terms.Latest().Weights)
+	for i, region := range h.regions {
+		m.Regions[i].Has = float64(shares[region] / terms.Cost)
+	}
+	latest := s.recent[len(s.recent)-1]
+	usual := s.recent[0] != 0 && latest != s.checked && tuning.Usual(m, float64(h.moment().Since(s.recent[0])))
+	parts, worthwhile := h.params.Standing(m, usual)
+
+	switch sincePoll := now - s.polledAt; {
+	case s.polledAt != 0 && sincePoll < followUp-tuning.TickEvery:
+		h.schedule(followUpTimer, terms.ID)
+	case s.polledAt != 0 && sincePoll < pollFresh:
+		if worthwhile {
+			h.propose(s, parts)
+		} else if !usual {
+			s.checked = latest
+		}
+	case worthwhile && (s.polledAt == 0 || sincePoll >= s.pollEvery):
+		if !h.budget.Ample() {
+			h.schedule(reviewTimer, terms.ID)
+			return
+		}
+		s.polledAt, s.pollEvery = now, min(max(2*s.pollEvery, pollFresh), longestPoll)
+		has, spent := h.regionHolding(s, open, place)
+		for _, region := range h.regions {
+			if region != h.me.Region && !h.awaits(&s.regions[region].windows[place]) {
+				h.request(s, region, open, place, message{has: has, spent: spent, demand: demand})
+			}
+		}
+		h.schedule(followUpTimer, terms.ID)
+	}
+}
+
+func (h *Holder) propose(s *share, parts [ledger.MaxRegions]float64) {
+	used := parts[:len(h.regions)]
+	weights := make([]byte, ledger.MaxRegions)
+	for region := range weights { // a region that has no gates now gets the least of any, when it has some again
+		weights[region] = tuning.Weigh(slices.Min(used), slices.Max(used))
+	}
+	for i, region := range h.regions {
+		weights[region] = tuning.Weigh(parts[i], slices.Max(used))
+	}
+	c := h.logCommand()
+	c.Standings = append(c.Standings, &nodev1.StandingRequest{Account: s.terms.ID, Weights: weights})
+	s.proposedAt, s.pollEvery = h.now.Mono, 0
+}
+
+// tellIfStopped tells the other regions when calls stop here, since they assume that an established rate goes on.
+func (h *Holder) tellIfStopped(s *share, w ledger.Window, place int, demand tuning.Demand) {
+	heard := slices.ContainsFunc(s.regions, func(r regionView) bool { return r.heardAt != 0 })
+	if was := s.announced; !heard || demand.Established || !was {
+		s.announced = heard && demand.Established
+		return
+	}
+	s.announced = false
+	has, spent := h.regionHolding(s, w, place)
+	for _, region := range h.regions {
+		if region != h.me.Region && !h.budget.Empty() {
+			m := message{kind: reply, flags: stopped, account: s.terms.ID, has: has, spent: spent, demand: demand}
+			h.send(h.roster.Holder(region, s.terms.Shard), m, w, 0)
+		}
+	}
+}

@@ -1,0 +1,50 @@
+package holder
+
+import "time"
+
+type timerKind int
+
+const (
+	soonTimer     timerKind = iota // a neighbour should have answered
+	followUpTimer                  // other regions should have answered
+	reviewTimer                    // the account's steady demand is due to be considered
+	timerKinds
+)
+
+// A timer is a queue of accounts that all wait the same time, and so are due in order.
+type timer struct {
+	delay   time.Duration
+	entries []timerEntry
+	head    int
+}
+
+type timerEntry struct {
+	account uint32
+	at      time.Duration
+}
+
+// schedule sets a timer for an account, unless it is set already.
+func (h *Holder) schedule(kind timerKind, id uint32) {
+	if t := &h.timers[kind]; !h.tracks[id].timed[kind] {
+		h.tracks[id].timed[kind] = true
+		t.entries = append(t.entries, timerEntry{id, h.now.Mono + t.delay})
+	}
+}
+
+// next returns when the first entry is due, or zero if there is none.
+func (t *timer) next() time.Duration {
+	if t.head == len(t.entries) {
+		return 0
+	}
+	return t.entries[t.head].at
+}
+
+func (t *timer) due(now time.Duration) bool { return t.next() != 0 && t.next() <= now }
+
+func (t *timer) pop() uint32 {
+	id := t.entries[t.head].account
+	if t.head++; t.head > len(t.entries)/2 {
+		t.entries, t.head = t.entries[:copy(t.entries, t.entries[t.head:])], 0
+	}
+	return id
+}

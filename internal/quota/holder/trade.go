@@ -1,0 +1,236 @@
+package holder
+
+import (
+	"math"
+	"time"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/tuning"
+)
+
+// This file is the holder's dealings with other regions. A region that expects to run short asks those
+// that seem to have most to spare. Each gives what is worth more to the asker than to itself, and says
+// how it stands, so the asker's next request is better aimed.
+
+const (
+	// requestTimeout is how long a request may go unanswered, in seconds, before another is sent.
+	requestTimeout = 0.8
+	// doubtAfter is how long, in seconds, a region that is refusing believes that another has nothing.
+	doubtAfter = 1.0
+	// drawTimeout is how long a draw may go unanswered before another is made.
+	drawTimeout = time.Second
+)
+
+// marketOf describes a window to package tuning. The market is good until the next call.
+func (h *Holder) marketOf(s *share, w ledger.Window, place int, has int64, demand tuning.Demand) *tuning.Market {
+	now, cost, m := h.time(), float64(s.terms.Cost), &h.market
+	m.Period, m.Limit, m.Reserve = s.terms.Period, float64(s.terms.Limit)/cost, float64(h.reserve(s.terms, w))/cost
+	m.Wait, m.Left = max(w.Start.Sub(now), 0).Seconds(), (w.End.Sub(max(now, w.Start)) + h.table.Tolerance()).Seconds()
+	m.Regions = m.Regions[:0]
+	for i, region := range h.regions {
+		r := &s.regions[region]
+		v := &r.windows[place]
+		p := tuning.Position{
+			Has: math.Floor(float64(v.has) / cost), Age: h.elapsed(w, v.heardAt), RoundTrip: h.roundTrips[region],
+			Demand: r.demand.After(h.moment().Since(r.heardAt), false, s.terms.Period), Busy: h.awaits(v),
+		}
+		if region == h.me.Region {
+			m.Here, p = i, tuning.Position{Has: math.Floor(float64(has) / cost), Demand: demand}
+		}
+		p.Resting = h.resting(s.terms, region)
+		m.Regions = append(m.Regions, p)
+	}
+	return m
+}
+
+func (h *Holder) awaits(v *regionWindow) bool {
+	return v.awaiting && h.moment().Since(v.askedAt) < requestTimeout
+}
+
+// reserve returns what can still be drawn of a window.
+func (h *Holder) reserve(terms *ledger.Account, w ledger.Window) int64 {
+	if !tuning.Long(terms.Period) {
+		return 0
+	}
+	drawn, _ := terms.Drawn(w)
+	return max(h.table.Deal().Reserve(terms, w)-drawn, 0)
+}
+
+// trade asks the reserve and other regions for units, if this region may run short.
+func (h *Holder) trade(s *share, w ledger.Window, place int) {
+	cost, demand, price := s.terms.Cost, h.regionDemand(s), h.budget.Price(h.params)
+	has, spent := h.regionHolding(s, w, place)
+	left := w.End.Sub(max(h.time(), w.Start)).Seconds()
+	if !h.params.AtRisk(float64(has/cost), demand, s.terms.Period, left, price) {
+		return
+	}
+	expected := has // with what it has asked for already
+	for i := range s.regions {
+		if v := &s.regions[i].windows[place]; h.awaits(v) {
+			expected += v.asked
+		}
+	}
+	m := h.marketOf(s, w, place, expected, demand)
+	h.draw(s, w, m)
+	if h.budget.Empty() {
+		return
+	}
+
+	wants, why := h.params.Requests(m, price), flags(0)
+	if wants == [ledger.MaxRegions]float64{} && tuning.Long(s.terms.Period) && m.Wait == 0 && h.budget.Ample() {
+		wants, why = h.params.Claims(m), claim
+	}
+	refusing := expected < cost && demand.Backlog > 0 && m.Reserve < 1 && spent+s.spentAbroad(place)+cost <= s.terms.Limit
+	for i, region := range h.regions {
+		v, want := &s.regions[region].windows[place], int64(wants[i])*cost
+		if want == 0 && refusing && tuning.Long(s.terms.Period) && i != m.Here && !h.awaits(v) && h.doubts(s, v) {
+			want = int64(demand.Backlog) * cost
+		}
+		if want > 0 {
+			h.request(s, region, w, place, message{flags: why, has: expected, spent: spent, want: want, demand: demand})
+			expected += want
+			h.watch(s, w, place)
+			h.schedule(followUpTimer, s.terms.ID)
+		}
+	}
+	if !tuning.Long(s.terms.Period) && h.params.Tight(m) {
+		h.watch(s, w, place)
+	}
+}
+
+// doubts reports whether it is time to ask a region again that is thought to have nothing.
+func (h *Holder) doubts(s *share, v *regionWindow) bool {
+	patience := float32(doubtAfter)
+	if s.drySince != 0 { // it has been so for a while, and is likely to stay so
+		patience = max(patience, min(float32((h.now.Mono-s.drySince).Seconds())/2, 30))
+	}
+	return v.heardAt == 0 || v.has > 0 || h.moment().Since(v.heardAt) > patience
+}
+
+func (h *Holder) request(s *share, region int, w ledger.Window, place int, m message) {
+	v := &s.regions[region].windows[place]
+	v.asked, v.askedAt, v.awaiting = m.want, h.moment(), true
+	m.kind, m.account = request, s.terms.ID
+	h.send(h.roster.Holder(region, s.terms.Shard), m, w, 0)
+}
+
+func (h *Holder) draw(s *share, w ledger.Window, m *tuning.Market) {
+	if m.Reserve < 1 || h.now.Mono < s.drawUntil {
+		return
+	}
+	_, shares := h.table.Deal().Expected(s.terms, w)
+	if calls := h.params.Draw(m, float64(shares[h.me.Region]/s.terms.Cost)); calls > 0 {
+		c := h.logCommand()
+		units := int64(min(calls, m.Limit)) * s.terms.Cost
+		c.Draws = append(c.Draws, &nodev1.Draw{Account: s.terms.ID, End: int64(w.End), Units: units})
+		s.drawUntil = h.now.Mono + drawTimeout
+	}
+}
+
+// takeForeign takes a request or a reply from another region.
+func (h *Holder) takeForeign(from *ledger.Gate, terms *ledger.Account, w ledger.Window, m *message) {
+	s := h.shareOf(terms)
+	s.includeRegion(from.Region)
+	r := &s.regions[from.Region]
+	oneWay := tuning.Moment(h.roundTrips[from.Region] * 1000 / 2)
+	r.demand, r.heardAt = m.demand, h.moment()-oneWay
+	place, ok := h.view(s, w)
+	if !ok {
+		return
+	}
+	v := &r.windows[place]
+	v.has, v.spent, v.heardAt = m.has, m.spent, r.heardAt
+	if m.kind == request {
+		r.asker, v.replyDue, v.owed = from, true, h.gift(s, from.Region, w, place, m)
+	} else if v.awaiting {
+		sample := float64(h.moment().Since(v.askedAt))
+		h.roundTrips[from.Region] += (min(sample, 2*h.roundTrips[from.Region]) - h.roundTrips[from.Region]) / 16
+		v.awaiting = false
+	}
+	h.manageWindow(s, w)
+	if m.flags&stopped != 0 {
+		s.pollEvery, s.polledAt, s.checked = 0, 0, 0
+		h.considerStanding(s)
+	}
+}
+
+// gift returns how much of a request to grant.
+func (h *Holder) gift(s *share, region int, w ledger.Window, place int, m *message) int64 {
+	asker := -1
+	for i, r := range h.regions {
+		if r == region {
+			asker = i
+		}
+	}
+	if m.want == 0 || asker < 0 || !h.neighbours[0].listed {
+		return 0
+	}
+	h.lookAtSelf(s)
+	s.gates[0].windows[place].has = h.table.Holding(s.terms.ID, w).Units
+	has, _ := h.regionHolding(s, w, place)
+	for i := range s.regions {
+		has -= s.regions[i].windows[place].owed
+	}
+	cost := s.terms.Cost
+	market, judge := h.marketOf(s, w, place, max(has, 0), h.regionDemand(s)), h.params.Gift
+	if m.flags&claim != 0 {
+		judge = h.params.Concede
+	}
+	units := int64(judge(market, asker, float64(m.want/cost))) * cost
+	if has-units < cost && (units > 0 || m.demand.Backlog > 0) {
+		units = max(has, 0) // the rest is less than a call, and of use only with somebody else's
+	}
+	if units > 0 && market.Regions[market.Here].Demand.Mid > 0.1 {
+		h.watch(s, w, place)
+	}
+	return units
+}
+
+// sendReplies answers the requests for a window, once the units for them are in hand or cannot be had.
+func (h *Holder) sendReplies(s *share, w ledger.Window, place int) {
+	mine := &s.gates[0].windows[place]
+	for i := range s.regions {
+		r := &s.regions[i]
+		v := &r.windows[place]
+		if !v.replyDue || mine.has < v.owed && s.recalling(place) {
+			continue
+		}
+		units := max(min(v.owed, mine.has), 0)
+		mine.has, v.has, v.owed, v.replyDue = mine.has-units, v.has+units, 0, false
+		has, spent := h.regionHolding(s, w, place)
+		h.send(r.asker, message{kind: reply, account: s.terms.ID, has: has, spent: spent, demand: h.regionDemand(s)}, w, units)
+	}
+}
+
+// spentEverywhere reports whether a window that this region has nothing of should be called spent.
+func (h *Holder) spentEverywhere(s *share, w ledger.Window, place int) bool {
+	if h.reserve(s.terms, w) >= s.terms.Cost || h.now.Mono < s.drawUntil {
+		return false
+	}
+	long := tuning.Long(s.terms.Period)
+	for _, region := range h.regions {
+		r := &s.regions[region]
+		v := &r.windows[place]
+		has := v.has
+		if !long { // there is no time to ask, and the answer only chooses between two refusals
+			has -= int64(float64(r.demand.Steady)*h.elapsed(w, v.heardAt)) * s.terms.Cost
+		}
+		if region != h.me.Region && (has >= s.terms.Cost || long && (v.heardAt == 0 || v.awaiting && s.drySince == 0)) {
+			s.drySince = 0
+			return false
+		}
+	}
+	// Units may be on their way between two regions that both say they have none. So the rest of a long
+	// window is called forfeited only once every region has said so twice.
+	if s.drySince == 0 {
+		s.drySince = h.now.Mono
+	}
+	for _, region := range h.regions {
+		heard := h.moment().Since(s.regions[region].windows[place].heardAt)
+		if long && region != h.me.Region && float64(heard) > (h.now.Mono-s.drySince).Seconds()-doubtAfter/2 {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,177 @@
+package ledger
+
+import (
+	"bytes"
+	"time"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+)
+
+// An Account is where the units of one limit are counted. It stands for a tenant, a name and a length
+// of window, so what a window has spent outlives an edit or a deletion of the limit.
+//
+// An Account holds no pointers, because a gate keeps one for every limit.
+type Account struct {
+	// ID is small and dense. It is used again once a deleted limit's last window is long over.
+	ID uint32
+	// Created is the index of the entry that made the account. It tells apart the uses of an ID.
+	Created uint64
+	// Born is the time by which the window that was open at its creation is dealt.
+	Born Time
+
+	Period Period // zero if the account does not exist
+	Limit  int64
+	Cost   int64 // of one call
+	Shadow bool
+	Shard  uint16
+	// Grain is the size of the pieces in which windows are dealt: the cost of a call when the account
+	// was made. It never changes, since gates that disagreed about it could deal more than the limit.
+	Grain int64
+
+	standings [3]Standing // in order of time; the first is sealed
+	count     int         // of standings
+	drawn     [2]drawn    // from the reserves of the latest two windows, by their numbers
+}
+
+// Weights say how a window is divided among regions. If all are zero, it is divided evenly.
+type Weights [MaxRegions]uint8
+
+// A Standing is the weights by which an account's windows are dealt, from some time on.
+type Standing struct {
+	Change
+	Weights Weights
+}
+
+type drawn struct {
+	end   Time
+	units int64
+}
+
+const (
+	// birthAhead is how far after the log's time an account is born. The log's time lags, and without
+	// this a gate that had just become ready would be left out of a new limit's first window.
+	birthAhead = 700 * time.Millisecond
+	// earliestUse is how long before an account's birth a window may end, and still be dealt.
+	earliestUse = 2 * time.Minute
+)
+
+// DealtAt returns the time whose roster and weights deal a window.
+func (a *Account) DealtAt(w Window) Time { return max(w.Start, a.Born) }
+
+// Latest returns the newest standing, which may not be in force yet.
+func (a *Account) Latest() Standing { return a.standings[a.count-1] }
+
+// standingsAt is like Deal.RostersAt.
+func (a *Account) standingsAt(t Time) []Standing {
+	end := a.count
+	for end > 0 && a.standings[end-1].From > t {
+		end--
+	}
+	for first := end - 1; first >= 0; first-- {
+		if a.standings[first].Sealed() {
+			return a.standings[first:end]
+		}
+	}
+	return nil
+}
+
+// What a region can allow in a burst is also what its death can strand. So a large limit with a long
+// window deals only a part, and the rest waits in the log as a reserve.
+const (
+	// ShortPeriod is the longest window that is dealt whole. A crash costs no more than such a window.
+	ShortPeriod Period = 10
+	// MediumPeriod is the longest window that deals mediumPercent of its limit. Longer ones deal longPercent.
+	MediumPeriod Period = 120
+)
+
+const (
+	mediumPercent = 40
+	longPercent   = 5
+	// leastDealt gives each of five regions a burst of 200 calls, with some to spare.
+	leastDealt = 1050
+)
+
+// dealt returns how many units of a window are dealt to gates. Neither it nor the reserve
+// that it leaves falls when the limit rises.
+func (a *Account) dealt() int64 {
+	switch {
+	case a.Period <= ShortPeriod:
+		return a.Limit
+	case a.Period <= MediumPeriod:
+		return min(a.Limit, max(leastDealt*a.Grain, a.Limit*mediumPercent/100))
+	default:
+		return min(a.Limit, max(leastDealt*a.Grain, a.Limit*longPercent/100))
+	}
+}
+
+// Drawn returns what has been drawn from a window's reserve, and whether the account still remembers that window.
+func (a *Account) Drawn(w Window) (units int64, remembered bool) {
+	d := a.drawn[a.Period.Number(w.Start)%2]
+	if d.end == w.End {
+		return d.units, true
+	}
+	return 0, d.end < w.End
+}
+
+// AccountOf reads an account's row.
+func AccountOf(row *nodev1.AccountRow, epoch uint64) Account {
+	a := Account{
+		ID: row.Id, Created: row.Created, Born: Time(row.Born), Period: Period(row.Seconds), Limit: max(row.Limit, 0),
+		Cost: max(int64(row.Cost), 1), Grain: max(int64(row.Grain), 1), Shadow: row.Shadow, Shard: uint16(row.Shard % Shards),
+	}
+	for i, s := range row.Standings[:min(len(row.Standings), len(a.standings))] {
+		a.standings[i].Change = Change{Time(s.From), s.Unsealed}
+		copy(a.standings[i].Weights[:], s.Weights)
+	}
+	a.count = min(max(len(row.Standings), 1), len(a.standings))
+	for i, d := range row.Drawn[:min(len(row.Drawn), len(a.drawn))] {
+		a.drawn[i] = drawn{Time(d.End), d.Units}
+	}
+	if row.Epoch != epoch {
+		a.EnterEpoch()
+	}
+	return a
+}
+
+// EnterEpoch forgets every time that the account holds, since a new epoch may begin earlier than the last one ended.
+func (a *Account) EnterEpoch() {
+	if a.Period != 0 {
+		a.Born, a.standings, a.count, a.drawn = 0, [3]Standing{{Weights: a.Latest().Weights}}, 1, [2]drawn{}
+	}
+}
+
+func (a *Account) row(epoch uint64) *nodev1.AccountRow {
+	row := &nodev1.AccountRow{
+		Id: a.ID, Epoch: epoch, Created: a.Created, Born: int64(a.Born), Seconds: uint32(a.Period), Limit: a.Limit,
+		Cost: uint32(a.Cost), Grain: uint32(a.Grain), Shadow: a.Shadow, Shard: uint32(a.Shard),
+	}
+	for _, s := range a.standings[:a.count] {
+		weights := bytes.Clone(bytes.TrimRight(s.Weights[:], "\x00"))
+		row.Standings = append(row.Standings, &nodev1.StandingRow{From: int64(s.From), Unsealed: s.Unsealed, Weights: weights})
+	}
+	if a.drawn != [2]drawn{} {
+		for _, d := range a.drawn {
+			row.Drawn = append(row.Drawn, &nodev1.Draw{End: int64(d.end), Units: d.units})
+		}
+	}
+	return row
+}
+
+// forgetStandings drops the standings that deal no window which is still of use at the given time.
+func (a *Account) forgetStandings(now Time) {
+	oldest, kept := a.Period.At(now), 0
+	for i, s := range a.standings[:a.count] {
+		if i+1 < a.count && a.standings[i+1].Sealed() {
+			first := a.DealtAt(oldest) // the first time from s.From on by which a window is dealt
+			if first < s.From {
+				first = a.Period.At(s.From - 1).End
+			}
+			if first >= a.standings[i+1].From {
+				continue
+			}
+		}
+		a.standings[kept] = s
+		kept++
+	}
+	a.count = kept
+}

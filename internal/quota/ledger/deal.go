@@ -1,0 +1,162 @@
+package ledger
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+)
+
+// A Deal is the part of the ledger that all accounts share: the epoch, and the rosters of gates.
+// With an Account, it says how each of that account's windows opens. A Deal never changes; an
+// update makes a new one, so any goroutine may read it.
+//
+// Every gate derives its own opening, and no message says what it is. That is safe because of three rules.
+//
+//  1. A window is dealt by the roster and the weights in force at one time, Account.DealtAt.
+//  2. A gate derives a window only if that time is within its horizon. Any change that the gate has
+//     not heard of comes into force after that horizon (see Change).
+//  3. A higher limit never gives anybody less. So if gates know different limits, their openings
+//     add up to no more than the highest of those.
+type Deal struct {
+	// Epoch changes when the cluster is restored or its time is put back. Units do not outlive it.
+	Epoch uint64
+
+	closed  []int64   // the first and last time of each span that an earlier epoch may have used
+	rosters []*Roster // by number, which is also the order of their times
+}
+
+// closedMargin is how far past the log's time an earlier epoch may have opened windows.
+const closedMargin = Lead + 3*time.Second
+
+// Update returns the deal that follows an update.
+func (d *Deal) Update(u *nodev1.LedgerUpdate) *Deal {
+	if u.Epoch == nil && len(u.Rosters) == 0 && len(u.DroppedRosters) == 0 {
+		return d
+	}
+	next := &Deal{Epoch: d.Epoch, closed: d.closed, rosters: slices.Clone(d.rosters)}
+	if u.Epoch != nil {
+		next = &Deal{Epoch: u.Epoch.Epoch, closed: u.Epoch.Closed}
+	}
+	next.rosters = slices.DeleteFunc(next.rosters, func(r *Roster) bool { return slices.Contains(u.DroppedRosters, r.Number) })
+	for _, row := range u.Rosters {
+		if i, found := next.find(row.Number); found {
+			next.rosters[i] = rosterOf(row)
+		} else {
+			next.rosters = slices.Insert(next.rosters, i, rosterOf(row))
+		}
+	}
+	return next
+}
+
+// Latest returns the newest roster, which may not be in force yet. It says who is up now.
+func (d *Deal) Latest() *Roster {
+	if len(d.rosters) == 0 {
+		return new(Roster)
+	}
+	return d.rosters[len(d.rosters)-1]
+}
+
+// Gate finds a gate by its number, in the latest rosters. One that has just left may still have units on their way to it.
+func (d *Deal) Gate(number uint32) *Gate {
+	const recent = 8
+	for _, r := range slices.Backward(d.rosters[max(0, len(d.rosters)-recent):]) {
+		if g := r.byNumber[number]; g != nil {
+			return g
+		}
+	}
+	return nil
+}
+
+// Closed reports whether an earlier epoch may have used a window. Nobody knows what it spent, so nothing is dealt.
+func (d *Deal) Closed(w Window) bool {
+	for span := range slices.Chunk(d.closed, 2) {
+		if len(span) == 2 && Time(span[0]) < w.End.Add(closedMargin) && w.Start.Add(-closedMargin) <= Time(span[1]) {
+			return true
+		}
+	}
+	return false
+}
+
+// SettledFrom returns a time from which every window is dealt by the latest roster.
+func (d *Deal) SettledFrom() Time {
+	if latest := d.Latest(); latest.Sealed() {
+		return latest.From
+	}
+	return math.MaxInt64
+}
+
+// RostersAt returns the roster in force at t. While a change is not sealed, it returns all that may turn out to be.
+func (d *Deal) RostersAt(t Time) []*Roster {
+	end := len(d.rosters)
+	for end > 0 && d.rosters[end-1].From > t {
+		end--
+	}
+	for first := end - 1; first >= 0; first-- {
+		r := d.rosters[first]
+		if !r.Sealed() || r.From > t { // a seal can move a roster past the unsealed one that follows it
+			continue
+		}
+		if r.Until != 0 && r.Until <= t {
+			break // the roster of that time has been dropped
+		}
+		return d.rosters[first:end]
+	}
+	return nil
+}
+
+// candidates returns the rosters and the standings that may deal a window, or none if it is not dealt at all.
+func (d *Deal) candidates(a *Account, w Window) ([]*Roster, []Standing) {
+	rosters, standings := d.RostersAt(a.DealtAt(w)), a.standingsAt(a.DealtAt(w))
+	if d.Closed(w) || w.End <= a.Born.Add(-earliestUse) || len(rosters) == 0 || len(standings) == 0 {
+		return nil, nil
+	}
+	return rosters, standings
+}
+
+// Opening returns the units with which a gate opens a window. While a change is not sealed, the
+// opening is not final, and is the least that the gate may turn out to have.
+func (d *Deal) Opening(a *Account, w Window, incarnation uint64) (units int64, final bool) {
+	rosters, standings := d.candidates(a, w)
+	if len(rosters) == 0 {
+		return 0, true
+	}
+	units, final = math.MaxInt64, len(rosters) == 1 && len(standings) == 1
+	for _, r := range rosters {
+		g := r.Find(incarnation)
+		if g == nil {
+			return 0, false // the first gate to join a cluster is dealt in at once
+		}
+		for _, s := range standings {
+			units = min(units, r.Part(a, g, r.Shares(a, s.Weights)[g.Region]))
+		}
+	}
+	return units, final
+}
+
+// Expected returns the roster by which a window will most likely be dealt, and each region's share.
+// It is for guessing what other gates have. The roster is never nil.
+func (d *Deal) Expected(a *Account, w Window) (*Roster, [MaxRegions]int64) {
+	rosters, standings := d.candidates(a, w)
+	if len(rosters) == 0 {
+		return new(Roster), [MaxRegions]int64{}
+	}
+	r := rosters[len(rosters)-1]
+	return r, r.Shares(a, standings[len(standings)-1].Weights)
+}
+
+// Reserve returns the part of a window that is dealt to nobody, before any draw.
+func (d *Deal) Reserve(a *Account, w Window) int64 {
+	switch rosters, _ := d.candidates(a, w); {
+	case len(rosters) == 0:
+		return 0
+	case len(rosters) == 1 && len(rosters[0].Gates) == 0:
+		return a.Limit // no gate was up
+	}
+	return a.Limit - a.dealt()
+}
+
+func (d *Deal) find(number uint64) (int, bool) {
+	return slices.BinarySearchFunc(d.rosters, number, func(r *Roster, number uint64) int { return int(int64(r.Number - number)) })
+}

@@ -1,0 +1,255 @@
+// Package ledger is what the log decides about quota: which gates are dealt each window, how much
+// each of them opens with, and who has drawn what from the reserve. It does no I/O, and knows nothing
+// of the process that it runs in.
+//
+// Keepers run a Ledger, which applies entries. Gates are sent the rows that it changes, and read them
+// as a Deal and Accounts. Start with Deal, which says why the openings never add up to more than the limit.
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+)
+
+// A Ledger is deterministic: every keeper that applies the same entries has the same one.
+// It is not safe for concurrent use.
+type Ledger struct {
+	deal     *Deal
+	accounts []Account // by ID
+
+	index uint64 // of the entry being applied
+	time  Time   // the log's
+	// sealedHorizon is the highest horizon of any seal. No later change comes into force before it.
+	sealedHorizon Time
+	unsealed      []uint32 // the accounts that have an unsealed standing
+
+	membership
+	deposits    []*nodev1.Deposit // oldest first
+	lastDeposit uint64
+
+	update *nodev1.LedgerUpdate // what gates have yet to be told
+	dirty  map[rowKey]bool      // the rows that have yet to be saved
+}
+
+// New returns the ledger of an empty log.
+func New() *Ledger {
+	return &Ledger{deal: new(Deal), update: new(nodev1.LedgerUpdate), dirty: map[rowKey]bool{}}
+}
+
+// Deal returns the present deal.
+func (l *Ledger) Deal() *Deal { return l.deal }
+
+// Account returns an account, or nil. It is good until the ledger next changes.
+func (l *Ledger) Account(id uint32) *Account {
+	if int64(id) >= int64(len(l.accounts)) || l.accounts[id].Period == 0 {
+		return nil
+	}
+	return &l.accounts[id]
+}
+
+// NextID returns the lowest ID that no account has ever had. IDs begin at 1.
+func (l *Ledger) NextID() uint32 { return uint32(max(len(l.accounts), 1)) }
+
+// An Entry is what the ledger needs to know of every entry of the log, whatever else it holds.
+type Entry struct {
+	Index  uint64
+	Time   Time
+	Keeper string // the name of the keeper that wrote it
+	Run    uint64 // that keeper's incarnation
+	Epoch  uint64
+	Closed []int64 // the first and last time of each span that an earlier epoch may have used
+}
+
+// Begin starts an entry. Put and Apply may follow, and End must.
+func (l *Ledger) Begin(e Entry) {
+	l.index = e.Index
+	if e.Epoch != l.deal.Epoch {
+		l.enterEpoch(e)
+	}
+	l.hear(e)
+	l.time = max(l.time, e.Time)
+}
+
+// End finishes an entry, and returns what gates must be told of it, or nil.
+func (l *Ledger) End() *nodev1.LedgerUpdate {
+	l.updateRoster()
+	l.deliverOldDeposits()
+	u := l.update
+	if u.Epoch == nil && len(u.Rosters)+len(u.DroppedRosters)+len(u.Accounts)+len(u.Awards)+len(u.Deliveries) == 0 {
+		return nil
+	}
+	l.update = new(nodev1.LedgerUpdate)
+	return u
+}
+
+// enterEpoch starts again with no gates. Accounts keep their rows, which AccountOf reads as this does.
+func (l *Ledger) enterEpoch(e Entry) {
+	for _, r := range l.deal.rosters {
+		l.dirty[rowKey{rosterRow, r.Number}] = true
+	}
+	for _, d := range l.deposits {
+		l.dirty[rowKey{depositRow, d.Number}] = true
+	}
+	for i := range l.accounts {
+		l.accounts[i].EnterEpoch()
+	}
+	for len(l.keepers) > 0 {
+		l.setPresence(l.keepers[0].name, 0, nil)
+	}
+	l.time, l.sealedHorizon, l.unsealed, l.deposits = e.Time, 0, nil, nil
+	l.update.Epoch = &nodev1.EpochRow{Epoch: e.Epoch, Closed: e.Closed}
+	l.deal = l.deal.Update(&nodev1.LedgerUpdate{Epoch: l.update.Epoch})
+	l.putRoster(&nodev1.RosterRow{Number: 1})
+}
+
+// Terms are what an operator sets of an account.
+type Terms struct {
+	Tenant string
+	Period Period
+	Limit  int64
+	Cost   int64
+	Shadow bool
+}
+
+// Create makes an account. Any earlier account with that ID must have been deleted before its Retirement.
+func (l *Ledger) Create(id uint32, t Terms) {
+	if grown := int(id) + 1 - len(l.accounts); grown > 0 {
+		l.accounts = append(l.accounts, make([]Account, grown)...)
+	}
+	born := l.time.Add(birthAhead)
+	l.accounts[id] = Account{ID: id, Created: l.index, Born: born, Period: t.Period, Grain: max(t.Cost, 1), Shard: ShardOf(t.Tenant), count: 1}
+	l.Edit(id, t)
+}
+
+// Edit changes an account's limit, cost and shadow. Gates work out what that means for the open window.
+func (l *Ledger) Edit(id uint32, t Terms) {
+	a := &l.accounts[id]
+	a.Limit, a.Cost, a.Shadow = t.Limit, max(t.Cost, 1), t.Shadow
+	l.publish(a)
+}
+
+// Retirement returns when an account that is deleted now can be forgotten. By then every window that
+// it could use ended so long ago that a new account for the same limit is not dealt it.
+func (l *Ledger) Retirement(p Period) Time { return l.time.Add(p.Duration() + 5*earliestUse) }
+
+func (l *Ledger) publish(a *Account) {
+	l.dirty[rowKey{accountRow, uint64(a.ID)}] = true
+	l.update.Accounts = append(l.update.Accounts, a.row(l.deal.Epoch))
+}
+
+// Apply applies a keeper's command. Gates wrote most of it, so whatever makes no sense is ignored.
+func (l *Ledger) Apply(e Entry, c *nodev1.QuotaCommand) {
+	if c.Presence != nil {
+		l.setPresence(e.Keeper, e.Run, c.Presence.Gates)
+	}
+	if c.Seal != nil && c.Seal.Epoch == l.deal.Epoch {
+		l.seal(c.Seal.Through, Time(c.Seal.Horizon))
+	}
+	for _, s := range c.Standings {
+		l.stand(s)
+	}
+	for _, d := range c.Draws {
+		l.draw(d)
+	}
+	for _, d := range c.Deposits {
+		l.deposit(d)
+	}
+}
+
+// announce returns a change that this entry makes.
+func (l *Ledger) announce(after Change) Change {
+	return Change{From: max(after.From, l.time.Add(Lead), l.sealedHorizon+1), Unsealed: l.index}
+}
+
+// A Summary is what a keeper needs to know of the ledger, to relay gates' messages and keep the
+// roster true. It never changes, so it can be read while the ledger moves on.
+type Summary struct {
+	Deal *Deal
+	// Heard holds the gates that each keeper has said it hears, in order of incarnation.
+	Heard map[string][]*nodev1.GateRow
+	// FirstUnsealed and LastUnsealed are the indexes of the entries whose changes wait for a seal, or zero.
+	FirstUnsealed, LastUnsealed uint64
+}
+
+// Summary returns the ledger's present summary.
+func (l *Ledger) Summary() *Summary {
+	s := &Summary{Deal: l.deal, Heard: make(map[string][]*nodev1.GateRow, len(l.keepers))}
+	for _, k := range l.keepers {
+		s.Heard[k.name] = k.gates
+	}
+	include := func(c Change) {
+		if !c.Sealed() && (s.FirstUnsealed == 0 || c.Unsealed < s.FirstUnsealed) {
+			s.FirstUnsealed = c.Unsealed
+		}
+		s.LastUnsealed = max(s.LastUnsealed, c.Unsealed)
+	}
+	for _, r := range l.deal.rosters {
+		include(r.Change)
+	}
+	for _, id := range l.unsealed {
+		include(l.accounts[id].Latest().Change)
+	}
+	return s
+}
+
+func (l *Ledger) seal(through uint64, horizon Time) {
+	l.sealedHorizon = max(l.sealedHorizon, horizon)
+	l.sealRosters(through)
+	slices.Sort(l.unsealed) // as it is after Load, so that every keeper makes the same update
+	l.unsealed = slices.DeleteFunc(l.unsealed, func(id uint32) bool {
+		a := &l.accounts[id]
+		if a.standings[a.count-1].seal(through, l.sealedHorizon) {
+			l.publish(a)
+		}
+		return a.Latest().Sealed()
+	})
+}
+
+// lateUse is how long after a window's end, by the log's time, its standing is kept for gates whose
+// clocks are behind. A gate that is later still is dealt nothing.
+const lateUse = time.Second
+
+// stand announces new weights for an account, unless it has a change under way.
+func (l *Ledger) stand(request *nodev1.StandingRequest) {
+	var weights Weights
+	copy(weights[:], request.Weights)
+	a := l.Account(request.Account)
+	if a == nil || !a.Latest().Sealed() || a.Latest().Weights == weights {
+		return
+	}
+	next := *a
+	if next.forgetStandings(l.time.Add(-lateUse)); next.count == len(next.standings) {
+		return
+	}
+	next.standings[next.count] = Standing{l.announce(next.Latest().Change), weights}
+	next.count++
+	*a = next
+	l.unsealed = append(l.unsealed, a.ID)
+	l.publish(a)
+}
+
+// drawAhead is how long before a window starts its reserve may be drawn. It is well within Lead, so no
+// roster can yet be announced for that window, and no edit that follows is promised to hold in it.
+const drawAhead = time.Second
+
+// draw awards a gate units from a reserve. Nothing ever goes back into one.
+func (l *Ledger) draw(d *nodev1.Draw) {
+	a := l.Account(d.Account)
+	if a == nil || l.deal.Latest().Find(d.Gate) == nil {
+		return
+	}
+	w, ok := a.Period.Ending(Time(d.End))
+	if !ok || w.Start > l.time.Add(drawAhead) || w.End.Add(lateUse) < l.time {
+		return
+	}
+	before, remembered := a.Drawn(w)
+	units := min(d.Units, l.deal.Reserve(a, w)-before)
+	if !remembered || units <= 0 {
+		return
+	}
+	a.drawn[a.Period.Number(w.Start)%2] = drawn{w.End, before + units}
+	l.publish(a)
+	l.update.Awards = append(l.update.Awards, &nodev1.Draw{Gate: d.Gate, Account: a.ID, End: d.End, Units: units})
+}

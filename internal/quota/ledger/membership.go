@@ -1,0 +1,179 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+)
+
+// The roster is the gates that some live keeper hears. A wrong guess here is safe and nearly free: a
+// gate that is dropped keeps the units that it has, and can borrow from its neighbours until it is back.
+
+const (
+	// keeperSilence is how long a keeper may write no entry before its word stops counting.
+	keeperSilence = 2 * time.Second
+	// longestTick caps what one step of the log's time counts for. The time leaps after an election,
+	// when the keepers that have not been heard yet are only further away.
+	longestTick = 400 * time.Millisecond
+
+	// MaxGates bounds a roster.
+	MaxGates = 2048
+	// rostersBeforePruning is how many rosters are made between looks for those that can be dropped.
+	rostersBeforePruning = 128
+)
+
+type membership struct {
+	ticks    Time     // the log's time without its leaps
+	keepers  []keeper // those that hear any gate, by name
+	changed  bool     // keepers has changed since the roster was made
+	regions  []string // by index; an index is never given to another region
+	lastGate uint32
+}
+
+type keeper struct {
+	name  string
+	run   uint64
+	heard Time // in ticks
+	gates []*nodev1.GateRow
+}
+
+func (l *Ledger) findKeeper(name string) (int, bool) {
+	return slices.BinarySearchFunc(l.keepers, name, func(k keeper, name string) int { return cmp.Compare(k.name, name) })
+}
+
+// hear notes that an entry's writer is alive, and forgets the keepers that have restarted or are silent.
+func (l *Ledger) hear(e Entry) {
+	l.ticks = l.ticks.Add(min(max(e.Time.Sub(l.time), 0), longestTick))
+	for i := len(l.keepers) - 1; i >= 0; i-- {
+		switch k := &l.keepers[i]; {
+		case k.name == e.Keeper && k.run == e.Run:
+			k.heard = l.ticks
+		case k.name == e.Keeper || l.ticks.Sub(k.heard) >= keeperSilence:
+			l.setPresence(k.name, 0, nil)
+		}
+	}
+}
+
+func (l *Ledger) setPresence(name string, run uint64, gates []*nodev1.GateRow) {
+	i, found := l.findKeeper(name)
+	if found {
+		l.keepers = slices.Delete(l.keepers, i, i+1)
+	}
+	if len(gates) > 0 {
+		l.keepers = slices.Insert(l.keepers, i, keeper{name, run, l.ticks, gates})
+	}
+	for i := range len(l.keepers) + 1 { // their rows are numbered by place
+		l.dirty[rowKey{keeperRow, uint64(i)}] = true
+	}
+	l.changed = true
+}
+
+// updateRoster announces a new roster, if the gates that are heard are not those of the latest one.
+func (l *Ledger) updateRoster() {
+	if !l.changed {
+		return
+	}
+	l.changed = false
+	latest := l.deal.Latest()
+	gates, newcomers := l.heardGates(latest)
+	if len(newcomers) == 0 && len(gates) == len(latest.Gates) {
+		return
+	}
+	change := l.announce(latest.Change)
+	if len(latest.Gates) == 0 && latest.Sealed() && latest.From <= l.time {
+		// No gate has been dealt the times from now on, or has drawn on them, so there is nobody to wait for.
+		change = Change{From: l.time}
+		l.closeRoster(latest, change.From)
+	}
+	l.putRoster(&nodev1.RosterRow{Number: latest.Number + 1, From: int64(change.From), Unsealed: change.Unsealed, Gates: gates})
+	for _, g := range newcomers {
+		l.deliverDeposits(g.Incarnation, func(d *nodev1.Deposit) bool { return d.Region == l.regions[g.Region] })
+	}
+	if (latest.Number+1)%rostersBeforePruning == 0 {
+		l.dropUnusedRosters()
+	}
+}
+
+// heardGates returns every gate that a keeper hears, by number, and those among them that are not in the latest roster.
+func (l *Ledger) heardGates(latest *Roster) (gates, newcomers []*nodev1.GateRow) {
+	listed := map[uint64]bool{}
+	for _, k := range l.keepers {
+		for _, heard := range k.gates {
+			region, ok := l.regionOf(heard.Name)
+			if !ok || listed[heard.Incarnation] || len(gates) == MaxGates {
+				continue
+			}
+			listed[heard.Incarnation] = true
+			g := &nodev1.GateRow{Incarnation: heard.Incarnation, Name: heard.Name, Address: heard.Address, Region: uint32(region)}
+			if known := latest.Find(g.Incarnation); known != nil {
+				g.Name, g.Address, g.Region, g.Number = known.Name, known.Address, uint32(known.Region), known.Number
+			} else {
+				l.lastGate++
+				g.Number, newcomers = l.lastGate, append(newcomers, g)
+			}
+			gates = append(gates, g)
+		}
+	}
+	slices.SortFunc(gates, func(a, b *nodev1.GateRow) int { return cmp.Compare(a.Number, b.Number) })
+	return gates, newcomers
+}
+
+// regionOf returns the index of a gate's region. It fails if the region is new and there are too many.
+func (l *Ledger) regionOf(gate string) (int, bool) {
+	name, _, _ := strings.Cut(gate, "/")
+	if !slices.Contains(l.regions, name) && len(l.regions) < MaxRegions {
+		l.regions = append(l.regions, name)
+	}
+	i := slices.Index(l.regions, name)
+	return i, i >= 0
+}
+
+func (l *Ledger) putRoster(row *nodev1.RosterRow) {
+	l.deal = l.deal.Update(&nodev1.LedgerUpdate{Rosters: []*nodev1.RosterRow{row}})
+	l.update.Rosters = append(l.update.Rosters, row)
+	l.dirty[rowKey{rosterRow, row.Number}] = true
+}
+
+func (l *Ledger) closeRoster(r *Roster, until Time) {
+	row := r.row()
+	row.Until = int64(until)
+	l.putRoster(row)
+}
+
+func (l *Ledger) sealRosters(through uint64) {
+	for i := 1; i < len(l.deal.rosters); i++ {
+		if r := *l.deal.rosters[i]; r.seal(through, max(l.sealedHorizon, l.deal.rosters[i-1].From-1)) {
+			l.closeRoster(l.deal.rosters[i-1], r.From)
+			l.putRoster(r.row())
+		}
+	}
+}
+
+// dropUnusedRosters drops the old rosters that deal no open window, so that gates which come and go
+// for days do not make the deal grow without end.
+func (l *Ledger) dropUnusedRosters() {
+	old := l.time.Add(-earliestUse)
+	used, looked := map[uint64]bool{}, map[Time]bool{}
+	for i := range l.accounts {
+		if a := &l.accounts[i]; a.Period != 0 {
+			if t := a.DealtAt(a.Period.At(old)); !looked[t] {
+				looked[t] = true
+				for _, r := range l.deal.RostersAt(t) {
+					used[r.Number] = true
+				}
+			}
+		}
+	}
+	var dropped []uint64
+	for _, r := range l.deal.rosters {
+		if r.Until != 0 && r.Until <= old && !used[r.Number] {
+			dropped = append(dropped, r.Number)
+			l.dirty[rowKey{rosterRow, r.Number}] = true
+		}
+	}
+	l.deal = l.deal.Update(&nodev1.LedgerUpdate{DroppedRosters: dropped})
+	l.update.DroppedRosters = append(l.update.DroppedRosters, dropped...)
+}

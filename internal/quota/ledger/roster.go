@@ -1,0 +1,170 @@
+package ledger
+
+import (
+	"hash/fnv"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+)
+
+const (
+	// MaxRegions is how many regions can have gates that are dealt units.
+	MaxRegions = 12
+	// Shards is how many groups tenants are hashed into. Each has one holder in each region.
+	Shards = 1024
+)
+
+// A Gate is one incarnation of a gate: one life of its process.
+type Gate struct {
+	Incarnation uint64 // drawn at random when the process starts
+	Number      uint32 // a short name for messages; never reused in an epoch
+	Region      int    // below MaxRegions
+	Name        string
+	Address     string
+
+	place int    // among its region's gates
+	seed  uint64 // for choosing holders; from the name, so that it survives a restart
+}
+
+// A Roster lists the gates that are dealt the windows of one stretch of time. It never changes.
+type Roster struct {
+	Number uint64
+	Change
+	// Until is the From of the next roster, once that is sealed, and zero before.
+	Until Time
+
+	Gates   []*Gate
+	Regions [MaxRegions][]*Gate
+
+	byNumber      map[uint32]*Gate
+	byIncarnation map[uint64]*Gate
+}
+
+func rosterOf(row *nodev1.RosterRow) *Roster {
+	r := &Roster{
+		Number: row.Number, Change: Change{Time(row.From), row.Unsealed}, Until: Time(row.Until),
+		byNumber: map[uint32]*Gate{}, byIncarnation: map[uint64]*Gate{},
+	}
+	for _, listed := range row.Gates {
+		region := int(listed.Region % MaxRegions)
+		g := &Gate{
+			Incarnation: listed.Incarnation, Number: listed.Number, Region: region, Name: listed.Name, Address: listed.Address,
+			place: len(r.Regions[region]), seed: hash(listed.Name),
+		}
+		r.Gates, r.Regions[region] = append(r.Gates, g), append(r.Regions[region], g)
+		r.byNumber[g.Number], r.byIncarnation[g.Incarnation] = g, g
+	}
+	for _, gates := range r.Regions {
+		seen := map[uint64]bool{}
+		for _, g := range gates {
+			if seen[g.seed] { // gates that share a certificate share a name
+				g.seed = g.Incarnation
+			}
+			seen[g.seed] = true
+		}
+	}
+	return r
+}
+
+func (r *Roster) row() *nodev1.RosterRow {
+	row := &nodev1.RosterRow{Number: r.Number, From: int64(r.From), Until: int64(r.Until), Unsealed: r.Unsealed}
+	for _, g := range r.Gates {
+		row.Gates = append(row.Gates, &nodev1.GateRow{
+			Incarnation: g.Incarnation, Name: g.Name, Address: g.Address, Number: g.Number, Region: uint32(g.Region),
+		})
+	}
+	return row
+}
+
+// Find returns a gate of the roster, or nil.
+func (r *Roster) Find(incarnation uint64) *Gate { return r.byIncarnation[incarnation] }
+
+// Holder returns the gate that looks after a shard in a region, or nil if the region has none.
+func (r *Roster) Holder(region int, shard uint16) *Gate {
+	var best *Gate
+	for _, g := range r.Regions[region] {
+		if best == nil || g.Rank(shard) > best.Rank(shard) {
+			best = g
+		}
+	}
+	return best
+}
+
+// Rank orders the gates that could hold a shard, highest first. This is rendezvous hashing, so a
+// gate that comes or goes changes only its own shards.
+func (g *Gate) Rank(shard uint16) uint64 {
+	x := (g.seed ^ uint64(shard)*0x9e3779b97f4a7c15) * 0xbf58476d1ce4e5b9
+	return (x ^ x>>31) * 0x94d049bb133111eb
+}
+
+// ShardOf returns a tenant's shard.
+func ShardOf(tenant string) uint16 { return uint16(hash(tenant) % Shards) }
+
+func hash(s string) uint64 {
+	h := fnv.New64a()
+	h.Write([]byte(s))
+	sum := h.Sum64()
+	return sum ^ sum>>32
+}
+
+// Shares divides what an account deals of a window among the regions that have gates.
+//
+// It uses Jefferson's method of apportionment. Unlike rounding, that never takes a unit from a region
+// when the total grows.
+func (r *Roster) Shares(a *Account, weights Weights) (shares [MaxRegions]int64) {
+	var regions [MaxRegions]int
+	live, sum := regions[:0], int64(0)
+	for region := range MaxRegions {
+		if len(r.Regions[region]) > 0 {
+			live, sum = append(live, region), sum+int64(weights[region])
+		}
+	}
+	if len(live) == 0 {
+		return shares
+	}
+	if sum == 0 {
+		for _, region := range live {
+			weights[region] = 1
+		}
+		sum = int64(len(live))
+	}
+	grains, left := a.dealt()/a.Grain, a.dealt()
+	var whole [MaxRegions]int64
+	for _, region := range live {
+		whole[region] = grains * int64(weights[region]) / sum
+		shares[region] = whole[region] * a.Grain
+		left -= shares[region]
+	}
+	// Ties go to a region that depends on the account, so that tiny limits do not all favour one.
+	first := int(a.ID % uint32(len(live)))
+	for ; left > 0; left -= a.Grain {
+		best := live[first]
+		for i := range live {
+			region := live[(first+i)%len(live)]
+			if int64(weights[region])*(whole[best]+1) > int64(weights[best])*(whole[region]+1) {
+				best = region
+			}
+		}
+		whole[best]++
+		shares[best] += min(left, a.Grain)
+	}
+	return shares
+}
+
+// Part returns one gate's part of its region's share.
+//
+// The share goes round the gates a grain at a time, like a pack of cards, beginning at the holder. Where
+// there are many gates the holder first takes a few for itself, since the others can reach those in one hop.
+func (r *Roster) Part(a *Account, g *Gate, share int64) int64 {
+	gates, holder := int64(len(r.Regions[g.Region])), r.Holder(g.Region, a.Shard)
+	turn := (int64(g.place-holder.place) + gates) % gates
+	cards := func(pack int64) int64 {
+		kept := min(pack, (gates-1)/4)
+		dealt := (pack - kept + gates - 1 - turn) / gates
+		if g == holder {
+			return kept + dealt
+		}
+		return dealt
+	}
+	whole, broken := share/a.Grain, share%a.Grain
+	return cards(whole)*a.Grain + (cards(whole+1)-cards(whole))*broken
+}

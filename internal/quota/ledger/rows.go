@@ -1,0 +1,143 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+)
+
+// A rowKey names a saved row. The kinds sort in the order in which Load needs them.
+type rowKey struct {
+	kind   byte
+	number uint64
+}
+
+const (
+	keeperRow byte = iota
+	headRow
+	rosterRow
+	accountRow
+	depositRow
+)
+
+func (k rowKey) bytes() []byte { return binary.BigEndian.AppendUint64([]byte{k.kind}, k.number) }
+
+// AccountKey returns the key of an account's row.
+func AccountKey(id uint32) []byte { return rowKey{accountRow, uint64(id)}.bytes() }
+
+// Save passes write every row that has changed, with a nil value if the row is to be deleted.
+// The rows belong in the same atomic write as the entries that changed them.
+func (l *Ledger) Save(write func(key, value []byte)) error {
+	if l.deal.Epoch == 0 {
+		return nil // it has had no entry
+	}
+	l.dirty[rowKey{kind: headRow}] = true
+	for key := range l.dirty {
+		var value []byte
+		if row := l.row(key); row != nil {
+			var err error
+			if value, err = (proto.MarshalOptions{Deterministic: true}).Marshal(row); err != nil {
+				return err
+			}
+		}
+		write(key.bytes(), value)
+	}
+	l.dirty = map[rowKey]bool{} // clear would keep the size of the largest batch, and walk it each time
+	return nil
+}
+
+func (l *Ledger) row(key rowKey) *nodev1.LedgerRow {
+	switch key.kind {
+	case keeperRow:
+		if key.number < uint64(len(l.keepers)) {
+			k := l.keepers[key.number]
+			return &nodev1.LedgerRow{Kind: &nodev1.LedgerRow_Keeper{Keeper: &nodev1.KeeperRow{Name: k.name, Run: k.run, Gates: k.gates}}}
+		}
+	case headRow:
+		head := &nodev1.LedgerHead{
+			Epoch: &nodev1.EpochRow{Epoch: l.deal.Epoch, Closed: l.deal.closed}, Time: int64(l.time), Ticks: int64(l.ticks),
+			SealedHorizon: int64(l.sealedHorizon), Regions: l.regions, LastGate: l.lastGate, LastDeposit: l.lastDeposit,
+		}
+		for _, k := range l.keepers {
+			head.Heard = append(head.Heard, int64(k.heard))
+		}
+		return &nodev1.LedgerRow{Kind: &nodev1.LedgerRow_Head{Head: head}}
+	case rosterRow:
+		if i, found := l.deal.find(key.number); found {
+			return &nodev1.LedgerRow{Kind: &nodev1.LedgerRow_Roster{Roster: l.deal.rosters[i].row()}}
+		}
+	case accountRow:
+		return &nodev1.LedgerRow{Kind: &nodev1.LedgerRow_Account{Account: l.accounts[key.number].row(l.deal.Epoch)}}
+	case depositRow:
+		if i := slices.IndexFunc(l.deposits, func(d *nodev1.Deposit) bool { return d.Number == key.number }); i >= 0 {
+			return &nodev1.LedgerRow{Kind: &nodev1.LedgerRow_Deposit{Deposit: l.deposits[i]}}
+		}
+	}
+	return nil
+}
+
+// Load reads one saved row into a new ledger. Rows must come in the order of their keys.
+func (l *Ledger) Load(value []byte) error {
+	var row nodev1.LedgerRow
+	if err := proto.Unmarshal(value, &row); err != nil {
+		return fmt.Errorf("quota ledger: %w", err)
+	}
+	switch kind := row.Kind.(type) {
+	case *nodev1.LedgerRow_Keeper:
+		l.keepers = append(l.keepers, keeper{name: kind.Keeper.Name, run: kind.Keeper.Run, gates: kind.Keeper.Gates})
+	case *nodev1.LedgerRow_Head:
+		head := kind.Head
+		if len(head.Heard) != len(l.keepers) || head.Epoch == nil || len(head.Regions) > MaxRegions {
+			return errors.New("quota ledger: the head does not match the other rows")
+		}
+		l.deal = l.deal.Update(&nodev1.LedgerUpdate{Epoch: head.Epoch})
+		l.time, l.ticks, l.sealedHorizon = Time(head.Time), Time(head.Ticks), Time(head.SealedHorizon)
+		l.regions, l.lastGate, l.lastDeposit = head.Regions, head.LastGate, head.LastDeposit
+		for i, heard := range head.Heard {
+			l.keepers[i].heard = Time(heard)
+		}
+	case *nodev1.LedgerRow_Roster:
+		if slices.ContainsFunc(kind.Roster.Gates, func(g *nodev1.GateRow) bool { return int64(g.Region) >= int64(len(l.regions)) }) {
+			return fmt.Errorf("quota ledger: roster %d has a gate in an unknown region", kind.Roster.Number)
+		}
+		l.deal = l.deal.Update(&nodev1.LedgerUpdate{Rosters: []*nodev1.RosterRow{kind.Roster}})
+	case *nodev1.LedgerRow_Account:
+		a := AccountOf(kind.Account, l.deal.Epoch)
+		if a.ID != l.NextID() || a.Period == 0 {
+			return fmt.Errorf("quota ledger: account %d is out of place", a.ID)
+		}
+		if len(l.accounts) == 0 {
+			l.accounts = append(l.accounts, Account{})
+		}
+		if l.accounts = append(l.accounts, a); !a.Latest().Sealed() {
+			l.unsealed = append(l.unsealed, a.ID)
+		}
+	case *nodev1.LedgerRow_Deposit:
+		l.deposits = append(l.deposits, kind.Deposit)
+	default:
+		return errors.New("quota ledger: a row is of an unknown kind")
+	}
+	return nil
+}
+
+// AddToSnapshot adds what gates need of a saved row to a part of their snapshot.
+func AddToSnapshot(part *nodev1.LedgerUpdate, value []byte) error {
+	var row nodev1.LedgerRow
+	if err := proto.Unmarshal(value, &row); err != nil {
+		return fmt.Errorf("quota ledger: %w", err)
+	}
+	switch kind := row.Kind.(type) {
+	case *nodev1.LedgerRow_Head:
+		part.Epoch = kind.Head.Epoch
+	case *nodev1.LedgerRow_Roster:
+		part.Rosters = append(part.Rosters, kind.Roster)
+	case *nodev1.LedgerRow_Account:
+		part.Accounts = append(part.Accounts, kind.Account)
+	}
+	return nil
+}

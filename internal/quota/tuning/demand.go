@@ -1,0 +1,95 @@
+package tuning
+
+import (
+	"math"
+
+	"github.com/tollgate/tollgate/internal/quota/ledger"
+)
+
+// Demand is what is known of the calls to one account, at a gate or in a whole region.
+type Demand struct {
+	Steady, Mid, Fast float32 // calls a second, by each of a Meter's counts
+	Excess            float32 // as in Meter
+	Backlog           float32 // calls that were refused lately, and may be retried
+	Idle              float32 // seconds since the last call
+
+	// Established says that the steady rate rests on enough calls to be relied on. Whoever tells of
+	// an established rate also tells when it changes, so others assume that it goes on.
+	Established bool
+
+	Fresh    float32 // calls that have not been told of before
+	FreshFor float32 // seconds since the first of those
+}
+
+const (
+	// Forever is the Idle of an account that has had no call.
+	Forever          = 1e6
+	establishedCalls = 8
+)
+
+// Add adds another gate's demand, to make a region's.
+func (d *Demand) Add(o Demand) {
+	d.Steady, d.Mid, d.Fast = d.Steady+o.Steady, d.Mid+o.Mid, d.Fast+o.Fast
+	d.Excess, d.Backlog = d.Excess+o.Excess, d.Backlog+o.Backlog
+	d.Idle, d.Established = min(d.Idle, o.Idle), d.Established || o.Established
+}
+
+// BacklogFor is how long after a refusal a retry is expected. A refusal says to retry in a second.
+const BacklogFor = 2.5
+
+// After returns the likely demand some seconds after it was told. If silence means no calls, as it
+// does from a gate that is being watched, then every count decays.
+func (d Demand) After(seconds float32, silenceMeansIdle bool, p ledger.Period) Demand {
+	if seconds <= 0 {
+		return d
+	}
+	slow, mid := spans(p)
+	resting := d.Steady
+	if silenceMeansIdle || !d.Established {
+		resting, d.Steady, d.Idle = 0, d.Steady*decay(seconds/slow), d.Idle+seconds
+	}
+	d.Mid = resting + (d.Mid-resting)*decay(seconds/mid)
+	d.Fast = resting + (d.Fast-resting)*decay(seconds/fastSpan)
+	if seconds > BacklogFor {
+		d.Backlog = 0
+	}
+	return d
+}
+
+// Differs reports whether a steady rate has moved far enough from the one last told to be worth telling.
+func (d Demand) Differs(told Demand, p ledger.Period) bool {
+	if d.Established != told.Established {
+		return told.Established && d.Steady < told.Steady/2 || d.Established
+	}
+	slow, _ := spans(p)
+	gap := sqrt(d.Steady*slow) - sqrt(told.Steady*slow)
+	return d.Established && gap*gap > clumpOf(d.Excess) && math.Abs(float64(d.Steady-told.Steady)) > 0.1*float64(told.Steady)
+}
+
+// rate returns the calls a second to expect from now on: the steady rate, unless a faster count disagrees by more than chance.
+func (p *Params) rate(d Demand, period ledger.Period) float64 {
+	_, mid := spans(period)
+	rate, threshold := d.Steady, float32(p.Surprise*p.Surprise/8)*sqrt(clumpOf(d.Excess))
+	if gap := sqrt(d.Mid) - sqrt(rate); gap*gap*mid > threshold {
+		rate = d.Mid
+	}
+	if gap := sqrt(d.Fast) - sqrt(rate); gap*gap*fastSpan > threshold {
+		rate = d.Fast
+	}
+	return float64(rate)
+}
+
+// chance returns the probability of at least n calls, when mean are expected and their variance is clump times that.
+func chance(n, mean, clump float64) float64 {
+	if mean <= 0 {
+		return 0
+	}
+	anyAtAll := 2 * mean / (clump + 1) // the expected number of clumps, which the approximation can exceed
+	return min(math.Erfc(-score(n, mean, clump)/math.Sqrt2)/2, anyAtAll)
+}
+
+// score is the normal deviate of chance, by Wilson and Hilferty's approximation of the gamma distribution.
+func score(n, mean, clump float64) float64 {
+	k := max(n-0.5, 0)/clump + 0.5
+	return 3 * math.Sqrt(k) * (math.Cbrt(mean/clump/k) - 1 + 1/(9*k))
+}

@@ -1,0 +1,49 @@
+package tuning
+
+// A Hand is what one gate of a region has of a window, in units.
+type Hand struct {
+	Has    int64
+	Need   int64   // for calls that are waiting, or that the holder has promised to another region
+	Rate   float32 // calls a second
+	Absent bool    // it does not answer, and is left out
+	Target int64   // Level sets this
+}
+
+// Level sets what each gate of a region should have, and reports whether any is so far below that as
+// to be worth a message. The first hand is the holder's. left is the seconds that the window has to run.
+func Level(hands []Hand, cost int64, left float64) (uneven bool) {
+	var free int64
+	var rates float64
+	present := 0.0
+	for _, h := range hands {
+		if free, rates = free+max(h.Has, 0), rates+float64(h.Rate); !h.Absent {
+			present++
+		}
+	}
+	for i := range hands {
+		h := &hands[i]
+		h.Target = min(h.Need, free)
+		free -= h.Target
+		uneven = uneven || h.Has < h.Target
+	}
+	// A few calls say little about where the next will land, so each gate is taken to get some.
+	prior := (rates/4 + 2/min(max(left, 1), 60)) / present
+	calls, sum := float64(free/cost), rates+prior*present
+	for i := len(hands) - 1; i >= 0; i-- {
+		h := &hands[i]
+		if h.Absent {
+			continue
+		}
+		weight := float64(h.Rate) + prior
+		part := int64(calls*weight/sum+0.49) * cost
+		if i == 0 || part > free {
+			part = free
+		}
+		h.Target += part
+		free, calls, sum = free-part, calls-float64(part/cost), sum-weight
+		const likelyCall = 0.3
+		expected := rates * left * weight / (rates + prior*present)
+		uneven = uneven || part >= cost && h.Has-h.Need < (part+cost)/2/cost*cost && expected > likelyCall && h.Has-h.Need < part
+	}
+	return uneven
+}

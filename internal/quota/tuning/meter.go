@@ -1,0 +1,123 @@
+package tuning
+
+import (
+	"math"
+	"time"
+
+	"github.com/tollgate/tollgate/internal/quota/ledger"
+)
+
+// A Moment is a reading of a gate's monotonic clock, in milliseconds. It wraps after 49 days, so only
+// the difference between two nearby moments means anything.
+type Moment uint32
+
+// MomentOf converts a reading of the monotonic clock.
+func MomentOf(mono time.Duration) Moment { return Moment(mono / time.Millisecond) }
+
+// Since returns the seconds from an earlier moment to this one, and zero if that one is a little later.
+func (m Moment) Since(earlier Moment) float32 {
+	const skew = 60_000 // threads read the clock in one order and take a lock in another
+	if earlier-m < skew {
+		return 0
+	}
+	return float32(m-earlier) / 1000
+}
+
+// A Meter measures the calls that one gate gets for one account. It is updated by every call, so it is small.
+//
+// It keeps three counts that decay at different speeds. The slow one gives a steady rate with little
+// noise. The two faster ones show within a second that the steady rate no longer holds.
+type Meter struct {
+	last            Moment  // of the latest call
+	slow, mid, fast float32 // as of then
+	observed        float32 // the seconds that the slow count covers; zero before the first call
+	excess          float32 // the mean number of recent calls that a call finds, beyond what chance would give
+
+	fresh uint32 // calls since Mark
+	first Moment // of the first of those
+}
+
+// fastSpan is the lifetime of a call in the fast count, in seconds. It is longer than a clump of calls.
+const fastSpan = 0.2
+
+// spans returns the lifetime of a call in the slow count and the middle one.
+func spans(p ledger.Period) (slow, mid float32) {
+	if p == 1 {
+		return 20, 0.6
+	}
+	seconds := float32(min(p, 60))
+	return min(20*seconds, 600), 0.6 * sqrt(seconds)
+}
+
+func sqrt(x float32) float32 { return float32(math.Sqrt(float64(x))) }
+
+// decay is close to exp(-x), and much cheaper.
+func decay(x float32) float32 { return 1 / (1 + x*(1+x*(0.5+x/6))) }
+
+// aged returns the meter as it stands after some seconds without a call.
+func (m Meter) aged(seconds float32, p ledger.Period) Meter {
+	slow, mid := spans(p)
+	kept := decay(seconds / slow)
+	m.slow, m.observed = m.slow*kept, m.observed*kept+slow*(1-kept)
+	m.mid, m.fast = m.mid*decay(seconds/mid), m.fast*decay(seconds/fastSpan)
+	return m
+}
+
+// Add counts a call.
+func (m *Meter) Add(now Moment, p ledger.Period) {
+	if m.observed == 0 {
+		m.last, m.observed = now, float32(min(2*p, 10))
+	} else if gap := now.Since(m.last); gap > 0 {
+		*m = m.aged(gap, p)
+		m.last = now
+	}
+	const leastSample = 16 // calls, so that one pair does not make a tenant look clumped
+	m.excess += (m.fast - m.slow/m.observed*fastSpan - m.excess) / max(m.slow, leastSample)
+	m.slow, m.mid, m.fast = m.slow+1, m.mid+1, m.fast+1
+	if m.fresh++; m.fresh == 1 {
+		m.first = now
+	}
+}
+
+// Short reports whether a gate may run out before a short window ends. Call it just after Add.
+func (m *Meter) Short(calls, secondsLeft float32, p ledger.Period) bool {
+	_, mid := spans(p)
+	expected := max(m.slow/m.observed, (m.mid-1)/mid) * secondsLeft
+	spare := calls - expected
+	return spare < 0.5 || spare*spare < 2*expected*clumpOf(m.excess)
+}
+
+// clumpOf turns an excess into the variance of the number of calls over its mean, which is 1 for random arrivals.
+func clumpOf(excess float32) float32 {
+	const noise, most = 0.3, 8
+	return min(max(1+2*excess-noise, 1), most)
+}
+
+// Read returns the demand as it stands. If the calls have plainly changed pace, the steady rate starts afresh.
+func (m *Meter) Read(now Moment, p ledger.Period) Demand {
+	if m.observed == 0 {
+		return Demand{Idle: Forever}
+	}
+	idle := now.Since(m.last)
+	_, mid := spans(p)
+	const changed, stopped = 1.6, 5 // half the standard deviations; the calls that should have come
+	clump, steady, aged := clumpOf(m.excess), m.slow/m.observed, m.aged(idle, p)
+	switch gap := sqrt(aged.mid) - sqrt(steady*mid); {
+	case steady*idle > stopped*clump:
+		m.slow, m.observed = 0, mid
+	case gap*gap > changed*changed*clump:
+		m.slow, m.observed = aged.mid, mid
+	}
+	aged = m.aged(idle, p)
+	return Demand{
+		Steady: aged.slow / aged.observed, Mid: aged.mid / mid, Fast: aged.fast / fastSpan, Excess: max(m.excess, 0),
+		Established: m.slow >= establishedCalls, Idle: idle, Fresh: float32(m.fresh), FreshFor: now.Since(m.first) * float32(min(m.fresh, 1)),
+	}
+}
+
+// Mark says that the calls so far have been passed on, and are no longer fresh.
+func (m *Meter) Mark() { m.fresh = 0 }
+
+// NextAlarm returns the balance at which a gate should look at an account again, having just looked.
+// The steps shrink with the balance, so the last few units are followed one by one.
+func NextAlarm(units, cost int64) int64 { return units - max(cost, units/6) }

@@ -1,0 +1,59 @@
+// Package tuning judges how many units of quota to move, and when. Demand goes in and amounts come out.
+//
+// Nothing here can break the bound on a window. Package grant moves units, and never gives more than a
+// gate has. A mistake here refuses calls that could have been allowed, or wastes messages.
+//
+// Amounts are in calls and times are in seconds. The constants were chosen with the simulation in
+// package quota, whose table shows what a change to one of them does. journal/quota-tuning.md has the search.
+package tuning
+
+import "time"
+
+// Params holds the constants that were tuned.
+type Params struct {
+	// Surprise is by how many standard deviations recent calls must differ from the steady rate,
+	// before they are believed instead of it.
+	Surprise float64
+	// RateFloor is the part of a tenant's calls that is expected in any region, however quiet it has been.
+	RateFloor float64
+	// LongRateFloor is the same for long windows, where there is time to fetch back what is not used.
+	LongRateFloor float64
+
+	// Soon is how far ahead a region must be able to get by without help: about one trade's length.
+	Soon float64
+	// SoonWeight is how much of a unit's value comes from being needed soon, and not merely before the window ends.
+	SoonWeight float64
+	// Worth is how many calls a transfer must be expected to save. The price rises from here when the budget is short.
+	Worth float64
+	// Friction is how much more a unit must be worth to the asker than to the giver, so that units do not go back and forth.
+	Friction float64
+	// TightRisk is the chance of running out at which a holder has its gates report every call.
+	TightRisk float64
+	// Lookahead is how long before a window starts its units are traded.
+	Lookahead float64
+
+	// StandingGain is the part of a tenant's calls that new weights must be expected to save.
+	StandingGain float64
+}
+
+// Default is what gates run with.
+var Default = Params{
+	Surprise: 2.5, RateFloor: 0.01, LongRateFloor: 0.1,
+	Soon: 0.25, SoonWeight: 0.6, Worth: 0.1, Friction: 0.03, TightRisk: 0.15, Lookahead: 0.4,
+	StandingGain: 0.003,
+}
+
+const (
+	// TickEvery is how often a busy gate looks at the accounts that need it, and sends to other regions.
+	TickEvery = 10 * time.Millisecond
+	// ReviewEvery is how often a gate considers the steady demand of an account that is getting calls.
+	ReviewEvery = 5 * time.Second
+	// WatchFor is how long gates report an account's calls to its holder, after it was last traded.
+	WatchFor = 1500 * time.Millisecond
+	// WatchedEvery is the longest that a call to a watched account goes unreported.
+	WatchedEvery = 50 * time.Millisecond
+
+	// BytesPerSecond is what all gates together may send between regions. It leaves a fifth of
+	// 2 MB for what links add to it.
+	BytesPerSecond = 1_600_000
+)

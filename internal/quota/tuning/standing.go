@@ -1,0 +1,111 @@
+package tuning
+
+import (
+	"math"
+	"slices"
+
+	"github.com/tollgate/tollgate/internal/quota/ledger"
+)
+
+// UsualAfter is how many calls in a row make a region a tenant's usual one.
+const UsualAfter = 10
+
+// Usual reports whether this region has taken nearly all of a tenant's calls over the given time,
+// in which it took UsualAfter of them.
+func Usual(m *Market, seconds float64) bool {
+	elsewhere := 0.0
+	for i, r := range m.Regions {
+		if overlap := seconds - float64(r.Demand.Idle); i != m.Here && overlap > 0 {
+			elsewhere += max(1, float64(r.Demand.Steady)*overlap)
+		}
+	}
+	here := m.Regions[m.Here].Demand
+	return elsewhere <= max(UsualAfter, float64(here.Steady)*(seconds-float64(here.Idle)))/3
+}
+
+// Standing returns the parts of a window that the regions should open with, in calls, and whether
+// that is worth a record in the log. Each position's Has is what it opens with now.
+//
+// It is worth one only to a region that would gain, so that one region proposes and not all five.
+func (p *Params) Standing(m *Market, usual bool) (parts [ledger.MaxRegions]float64, worthwhile bool) {
+	var means [ledger.MaxRegions]float64
+	var calls, excess, dealt float64
+	for i, r := range m.Regions {
+		means[i] = float64(r.Demand.Steady) * float64(m.Period)
+		calls, excess, dealt = calls+means[i], excess+means[i]*float64(r.Demand.Excess), dealt+r.Has
+	}
+	here, regions := m.Regions[m.Here], float64(len(m.Regions))
+	promote := usual && here.Resting <= 0.5 && regions > 1
+	if Long(m.Period) {
+		// Transfers have time to follow demand, so the weights say only whether there is a usual region.
+		for i := range m.Regions {
+			if parts[i] = 100; usual && i == m.Here {
+				parts[i] = 100 * UsualPart / (1 - UsualPart) * (regions - 1)
+			}
+		}
+		displaced := slices.ContainsFunc(m.Regions, func(r Position) bool {
+			return r.Resting > 0.5 && r.Demand.Steady < 2*here.Demand.Steady
+		})
+		return parts, promote || !usual && displaced && here.Resting <= 0.5 && here.Demand.Established
+	}
+
+	clump := float64(clumpOf(float32(excess / (calls + 1e-9))))
+	threshold := p.StandingGain*calls + 0.005
+	if !promote && shortfall(here.Has, means[m.Here], clump) < threshold {
+		return parts, false
+	}
+	for i := range m.Regions {
+		means[i] = max(means[i], p.RateFloor*calls, 1e-3)
+	}
+	if usual || here.Resting > 0.5 && means[m.Here] > 0.6*calls {
+		parts[m.Here] = math.Floor(dealt/2) + math.Ceil(dealt/50)
+	}
+	divide(parts[:len(m.Regions)], means[:], clump, dealt)
+	gain := 0.0
+	for i, r := range m.Regions {
+		gain += shortfall(r.Has, means[i], clump) - shortfall(parts[i], means[i], clump)
+	}
+	return parts, promote || gain > threshold && parts[m.Here] > here.Has
+}
+
+// divide adds to parts until they come to total, giving each piece to the region most likely to use it.
+func divide(parts, means []float64, clump, total float64) {
+	var scores [ledger.MaxRegions]float64
+	step, left := math.Ceil(total/100), total
+	for i := range parts {
+		if total >= 4*float64(len(parts)) {
+			parts[i] = max(parts[i], 1) // every region keeps a little
+		}
+		left -= parts[i]
+		scores[i] = score(parts[i]+(step+1)/2, means[i], clump)
+	}
+	for ; left > 0; left -= step {
+		i := slices.Index(scores[:], slices.Max(scores[:len(parts)]))
+		parts[i] += min(step, left)
+		scores[i] = score(parts[i]+(step+1)/2, means[i], clump)
+	}
+}
+
+// shortfall returns the expected number of calls beyond what a region has.
+func shortfall(has, mean, clump float64) float64 {
+	if mean <= 0 {
+		return 0
+	}
+	deviation := math.Sqrt(mean * clump)
+	if has < mean-4*deviation {
+		return mean - has
+	}
+	sum, step := 0.0, math.Ceil(max(deviation, clump)/3)
+	for n := has + (step+1)/2; ; n += step {
+		p := chance(n, mean, clump)
+		if sum += p * step; p < 0.002 {
+			return sum
+		}
+	}
+}
+
+// Weigh turns parts into weights that deal exactly those parts, where the limit is small enough for
+// that to matter. No weight is zero, so a region that gets nothing now gets something if the limit rises.
+func Weigh(part, largest float64) uint8 {
+	return uint8(max(math.Round(255*(part+0.5)/(largest+0.5)), 1))
+}

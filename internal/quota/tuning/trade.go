@@ -1,0 +1,179 @@
+package tuning
+
+import (
+	"math"
+
+	"github.com/tollgate/tollgate/internal/quota/ledger"
+)
+
+// A Market is one window of one account, as one region's holder sees it.
+type Market struct {
+	Period  ledger.Period
+	Wait    float64 // until the window starts; zero if it has
+	Left    float64 // of the window
+	Reserve float64 // that can still be drawn
+	Limit   float64
+
+	Here    int // the holder's own place in Regions
+	Regions []Position
+
+	outlooks [ledger.MaxRegions]outlook
+	clump    float64
+}
+
+// A Position is how one region stands.
+type Position struct {
+	Has       float64 // when it last said so
+	Age       float64 // the seconds of this window that have passed since then
+	Demand    Demand
+	RoundTrip float64
+	Resting   float64 // its part of the standing weights
+	Busy      bool    // it has not answered the last request
+}
+
+// An outlook is what a region is expected to have and to need.
+type outlook struct{ has, soonRate, laterRate, backlog float64 }
+
+// Long reports whether windows are long enough to be traded by the rules for long ones.
+func Long(p ledger.Period) bool { return p > ledger.ShortPeriod }
+
+// span returns how far ahead demand counts. In a long window there is always time to trade again.
+func (m *Market) span() float64 {
+	switch {
+	case m.Reserve >= 1:
+		return min(m.Left, drawTakes)
+	case m.Period > ledger.MediumPeriod:
+		return min(m.Left, 5)
+	}
+	return min(m.Left, 60)
+}
+
+// forecast works out every region's outlook. surging is the region that is asking.
+func (p *Params) forecast(m *Market, surging int) {
+	var rates [ledger.MaxRegions]float64
+	var total, excess float64
+	for i, r := range m.Regions {
+		rates[i] = p.rate(r.Demand, m.Period)
+		total, excess = total+rates[i], excess+rates[i]*float64(r.Demand.Excess)
+	}
+	m.clump = float64(clumpOf(float32(excess / (total + 1e-9))))
+
+	// Calls that appear in one region have often left another, which has not noticed yet.
+	surge := rates[surging] - float64(m.Regions[surging].Demand.Steady)
+	staying := 1 - min(max(surge, 0)/(total-rates[surging]+1e-9), 1)
+	floor := p.RateFloor
+	if Long(m.Period) {
+		floor = p.LongRateFloor
+	}
+	for i, r := range m.Regions {
+		rate := rates[i]
+		if i != surging {
+			rate = max(rate*staying, min(rate, float64(r.Demand.Fast)))
+		}
+		o := outlook{has: max(r.Has-rate*r.Age, min(r.Has, 1)), soonRate: max(rate, floor*total)}
+		o.laterRate = o.soonRate
+		if Long(m.Period) {
+			o.laterRate = max(min(rate, float64(max(r.Demand.Mid, r.Demand.Steady))), floor*min(total, m.Limit/float64(m.Period)))
+		}
+		if Long(m.Period) || m.Wait > 0 {
+			o.backlog = float64(r.Demand.Backlog)
+		}
+		m.outlooks[i] = o
+	}
+}
+
+// value returns how many calls a region's nth unit is expected to save, if the unit arrives after a delay.
+func (p *Params) value(m *Market, region int, n, delay float64) float64 {
+	o, span := &m.outlooks[region], m.span()
+	usable := span - max(delay-m.Wait, 0)
+	if usable <= 0 {
+		return 0
+	}
+	if Long(m.Period) && n <= o.backlog {
+		return 1 + span/p.Soon // more than any call that may or may not come
+	}
+	if m.Wait > 0 {
+		return max(chance(n, o.laterRate*usable, m.clump), chance(n, o.backlog-o.laterRate*span, 1))
+	}
+	// A unit that is needed soon saves a call now, and the same holds again for the rest of the window.
+	soon := min(span, p.Soon)
+	needed := p.SoonWeight*span/soon*chance(n, o.soonRate*soon, m.clump) + (1-p.SoonWeight)*chance(n, o.laterRate*span, m.clump)
+	return needed * usable / span
+}
+
+// AtRisk reports whether a region may be short by enough to be worth a request at the given price. It is
+// cheap, and spares most accounts the rest.
+func (p *Params) AtRisk(has float64, d Demand, period ledger.Period, left, price float64) bool {
+	expected := p.rate(d, period)*left + float64(d.Backlog)
+	clump := float64(clumpOf(d.Excess))
+	return Long(period) || expected > price/4 && has < expected+2.5*math.Sqrt(expected*clump)+clump
+}
+
+// Tight reports whether a region is near enough to running out that its holder should follow every call.
+func (p *Params) Tight(m *Market) bool {
+	here := m.Regions[m.Here]
+	return chance(here.Has+1, p.rate(here.Demand, m.Period)*m.Left, float64(clumpOf(here.Demand.Excess))) > p.TightRisk
+}
+
+// Requests returns how many calls' worth to ask of each region. A request must be expected to save price calls.
+func (p *Params) Requests(m *Market, price float64) (wants [ledger.MaxRegions]float64) {
+	p.forecast(m, m.Here)
+	var total float64
+	var gains, costs [ledger.MaxRegions]float64
+	for i := range m.Regions {
+		total += m.outlooks[i].has
+	}
+	step := math.Ceil(total / 48)
+	next := func(i int) float64 { return min(step, math.Floor(m.outlooks[i].has-wants[i]+0.5)) }
+	price1 := func(i int) {
+		costs[i] = math.Inf(1)
+		if i != m.Here && !m.Regions[i].Busy && next(i) >= 1 {
+			// Among regions that need nothing, the nearest and richest gives.
+			n := m.outlooks[i].has - wants[i]
+			costs[i] = p.value(m, i, n-(next(i)-1)/2, 0) + m.Regions[i].RoundTrip/20 + 0.005/n
+		}
+	}
+	for i := range m.Regions {
+		price1(i)
+	}
+	for has := m.outlooks[m.Here].has; ; {
+		giver := 0
+		for i := range m.Regions {
+			if costs[i] < costs[giver] {
+				giver = i
+			}
+		}
+		if math.IsInf(costs[giver], 1) {
+			break
+		}
+		n := next(giver)
+		gain := p.value(m, m.Here, has+(n+1)/2, m.Regions[giver].RoundTrip) - costs[giver]
+		if gain <= p.Friction {
+			break
+		}
+		has, wants[giver], gains[giver] = has+n, wants[giver]+n, gains[giver]+gain*n
+		price1(giver)
+	}
+	for i := range m.Regions {
+		if gains[i] < price {
+			wants[i] = 0
+		}
+	}
+	return wants
+}
+
+// Gift returns how much of a request to grant: the units that are worth more to the asker than here.
+func (p *Params) Gift(m *Market, asker int, want float64) float64 {
+	p.forecast(m, asker)
+	mine, theirs := m.Regions[m.Here].Has, m.Regions[asker].Has
+	low, high := 0.0, math.Floor(min(want, mine))
+	for low < high {
+		n := math.Ceil((low + high) / 2)
+		if p.value(m, asker, theirs+n, m.Regions[asker].RoundTrip/2) > p.value(m, m.Here, mine-n+1, 0) {
+			low = n
+		} else {
+			high = n - 1
+		}
+	}
+	return low
+}

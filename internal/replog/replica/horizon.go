@@ -1,0 +1,48 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/tollgate/tollgate/internal/lease"
+	"github.com/tollgate/tollgate/internal/replog/logtime"
+)
+
+// horizon is what this keeper reports as the latest time at which gates may open windows of quota.
+// Package lease explains how that is used.
+type horizon struct {
+	time      int64 // Unix milliseconds; it falls only when the era changes
+	era       uint32
+	appliedAt time.Duration // when an entry was last applied
+}
+
+// raiseHorizon follows the wall clock, so limits go on working while there is no leader to move the log's
+// time. But it follows no leap that the log would hold back, since it could never come down again.
+func (r *Replica) raiseHorizon() {
+	h := &r.horizon
+	if era := r.applied.GetTimekeeping().GetEra(); era != h.era {
+		h.time, h.era = 0, era
+	}
+	logTime := r.applied.GetTime()
+	now, steady := r.now.Wall/int64(time.Millisecond), logTime+(r.now.Mono-h.appliedAt).Milliseconds()
+	if now > steady+logtime.MaxStep {
+		now = steady
+	}
+	h.time = max(h.time, max(now, logTime)+lease.Lead.Milliseconds())
+}
+
+// Horizon returns the horizon for a gate that has all that is applied here, and the era that it belongs to.
+func (r *Replica) Horizon() (horizon int64, era uint32) {
+	era = r.applied.GetTimekeeping().GetEra()
+	return r.rounds.Horizon(r.applied.voters(), r.applied.GetIndex(), era), era
+}
+
+// Seal returns the highest index up to latest that a majority is known to have committed, and a time
+// that no gate which lacks that index can use. It returns zeros if it cannot tell yet.
+func (r *Replica) Seal(latest uint64) (through uint64, horizon int64) {
+	through = min(latest, r.Confirmed())
+	horizon, ok := r.rounds.HorizonBefore(r.applied.voters(), through, r.applied.GetTimekeeping().GetEra())
+	if !ok {
+		return 0, 0
+	}
+	return through, horizon
+}
