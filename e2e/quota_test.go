@@ -139,6 +139,7 @@ func (w world) unitsOfTheDead() {
 		return len(q[0].Shares) == 5 && q[0].Forfeited == 70 && !slices.ContainsFunc(q[0].Shares, func(s *tollgatev1.QuotaShare) bool { return s.Gates != 2 })
 	})
 	if allowed := w.drain(as(key)); allowed != 630 {
-		w.Errorf("%d allowed, of the 630 that were left", allowed)
+		q, _ := w.Admin(w.keeper("us-east")).Quota(w.Context(), connect.NewRequest(&tollgatev1.QuotaRequest{Tenant: tenant}))
+		w.Errorf("%d allowed, of the 630 that were left: %v", allowed, q.Msg)
 	}
 }

@@ -27,6 +27,10 @@ func (g *Gate) charge(a *Answer, mayWait bool) {
 	}
 	g.quota.table.Charge(a.accounts, a.At, mayWait, b)
 	a.Reason, a.RetryAfter = quotaReasons[b.Outcome], b.RetryAfter
+	if b.Outcome == grant.Empty && !g.Warm() {
+		a.Reason = policy.QuotaUnavailable // it is this gate that has no units yet, so a proxy should try another
+		return
+	}
 	if b.Shadowed {
 		g.quota.shadowed.Add(1)
 	}

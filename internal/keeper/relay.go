@@ -138,26 +138,35 @@ func (q *quota) forward(b *nodev1.QuotaBatch, from *attachedGate) {
 	}
 }
 
-// route returns the way to a gate, or nil. A keeper of the gate's own region is the quickest that is not this one.
+// route returns the way to a gate, or nil. It prefers to go by a keeper of the gate's own region,
+// because a gate may hang up on a distant keeper at any time, and what is then on its way is lost.
 func (q *quota) route(summary *ledger.Summary, number uint32, viaKeepers bool) *outbox.Outbox {
 	to := summary.Deal.Gate(number)
 	if to == nil {
 		return nil
 	}
-	now := q.clock.Now().Mono
-	for _, g := range slices.Backward(q.gates) {
-		if g.hello.Incarnation == to.Incarnation && g.name == to.Name && (now-g.heardAt < gateSilence || !viaKeepers) {
-			return g.out
+	var direct *attachedGate
+	for _, g := range q.gates {
+		if g.hello.Incarnation == to.Incarnation && g.name == to.Name {
+			direct = g
 		}
 	}
-	if !viaKeepers {
+	region := pki.Region(to.Name)
+	if direct != nil && (!viaKeepers || region == pki.Region(q.cfg.Name)) {
+		return direct.out
+	} else if !viaKeepers {
 		return nil
 	}
-	atHome := func(p *relayPeer) bool { return pki.Region(p.name) == pki.Region(to.Name) }
+	atHome := func(p *relayPeer) bool { return pki.Region(p.name) == region }
 	hears := func(p *relayPeer) bool {
 		return slices.ContainsFunc(summary.Heard[p.name], func(g *nodev1.GateRow) bool { return g.Incarnation == to.Incarnation })
 	}
-	return q.toKeeper(func(p *relayPeer) bool { return atHome(p) && hears(p) }, hears, atHome)
+	if out := q.toKeeper(func(p *relayPeer) bool { return atHome(p) && hears(p) }); out != nil {
+		return out
+	} else if direct != nil {
+		return direct.out
+	}
+	return q.toKeeper(hears, atHome)
 }
 
 // toKeeper returns the way to a keeper that is in touch, and that passes the earliest test that any does.

@@ -76,10 +76,9 @@ func (s *Service) Quota(ctx context.Context, req *connect.Request[v1.QuotaReques
 // describeWindow adds up the gates' answers about an account. answer returns nil for a gate that gave none.
 func describeWindow(deal *ledger.Deal, a *store.LimitAccount, now ledger.Time, answer func(*ledger.Gate) *nodev1.SurveyLine) *v1.QuotaWindow {
 	window := a.Period.At(now)
-	drawn, _ := a.Drawn(window)
 	w := &v1.QuotaWindow{
 		Name: a.Name, Limit: a.Limit, WindowSeconds: uint32(a.Period), Start: int64(window.Start / 1000),
-		Reserve: max(deal.Reserve(&a.Account, window)-drawn, 0),
+		Reserve: deal.Drawable(&a.Account, window),
 	}
 	held := int64(0)
 	for _, gates := range deal.Latest().Regions {

@@ -24,18 +24,12 @@ func (h *Holder) DealtOut(now clock.Instant) bool {
 	return !h.dealtIn(h.table.Incarnation(), second.Start, false) && h.roster.Find(h.table.Incarnation()) == nil
 }
 
-// CanServe reports whether the present window's units are within reach: this gate is dealt them, or a
-// neighbour that it can ask. A gate should not be sent calls before that.
+// CanServe reports whether this gate is dealt the present windows, and can reach its neighbours.
+// It should not be sent calls before that.
 func (h *Holder) CanServe(now clock.Instant) bool {
 	second := ledger.Period(1).At(ledger.TimeOf(now.Wall).Add(-h.table.Tolerance()))
-	served := false
-	for _, n := range h.neighbours {
-		if n.listed && !n.linked {
-			return false
-		}
-		served = served || n.listed && h.dealtIn(n.gate.Incarnation, second.Start, true)
-	}
-	return served && h.neighbours[0].listed
+	unlinked := slices.ContainsFunc(h.neighbours, func(n *neighbour) bool { return n.listed && !n.linked })
+	return !unlinked && h.dealtIn(h.table.Incarnation(), second.Start, true)
 }
 
 // dealtIn reports whether a gate is in any of the rosters that may be in force at t, or else in all of them.

@@ -111,6 +111,8 @@ func (h *Holder) view(s *share, w ledger.Window) (place int, ok bool) {
 		s.gates[i].windows[place] = gateWindow{}
 		if g := roster.Find(n.gate.Incarnation); g != nil && i > 0 {
 			s.gates[i].windows[place].has = roster.Part(s.terms, g, shares[g.Region])
+		} else if i > 0 {
+			s.gates[i].windows[place].has, _ = h.table.Deal().Opening(s.terms, w, n.gate.Incarnation)
 		}
 	}
 	return place, true

@@ -53,8 +53,7 @@ func (h *Holder) reserve(terms *ledger.Account, w ledger.Window) int64 {
 	if !tuning.Long(terms.Period) {
 		return 0
 	}
-	drawn, _ := terms.Drawn(w)
-	return max(h.table.Deal().Reserve(terms, w)-drawn, 0)
+	return h.table.Deal().Drawable(terms, w)
 }
 
 // trade asks the reserve and other regions for units, if this region may run short.

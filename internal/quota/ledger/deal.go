@@ -69,6 +69,16 @@ func (d *Deal) Gate(number uint32) *Gate {
 	return nil
 }
 
+// Known finds a gate by its incarnation, in the latest roster that lists it.
+func (d *Deal) Known(incarnation uint64) *Gate {
+	for _, r := range slices.Backward(d.rosters) {
+		if g := r.Find(incarnation); g != nil {
+			return g
+		}
+	}
+	return nil
+}
+
 // Closed reports whether an earlier epoch may have used a window. Nobody knows what it spent, so nothing is dealt.
 func (d *Deal) Closed(w Window) bool {
 	for span := range slices.Chunk(d.closed, 2) {
@@ -122,6 +132,11 @@ func (d *Deal) Opening(a *Account, w Window, incarnation uint64) (units int64, f
 	if len(rosters) == 0 {
 		return 0, true
 	}
+	if len(rosters) == 1 && rosters[0].Find(incarnation) == nil {
+		if g := d.Known(incarnation); g != nil {
+			return d.newcomersPart(a, w, rosters[0], g), g.Number > rosters[0].LastGate && rosters[0].Until != 0
+		}
+	}
 	units, final = math.MaxInt64, len(rosters) == 1 && len(standings) == 1
 	for _, r := range rosters {
 		g := r.Find(incarnation)
@@ -144,17 +159,6 @@ func (d *Deal) Expected(a *Account, w Window) (*Roster, [MaxRegions]int64) {
 	}
 	r := rosters[len(rosters)-1]
 	return r, r.Shares(a, standings[len(standings)-1].Weights)
-}
-
-// Reserve returns the part of a window that is dealt to nobody, before any draw.
-func (d *Deal) Reserve(a *Account, w Window) int64 {
-	switch rosters, _ := d.candidates(a, w); {
-	case len(rosters) == 0:
-		return 0
-	case len(rosters) == 1 && len(rosters[0].Gates) == 0:
-		return a.Limit // no gate was up
-	}
-	return a.Limit - a.dealt()
 }
 
 func (d *Deal) find(number uint64) (int, bool) {

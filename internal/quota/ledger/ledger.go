@@ -101,7 +101,7 @@ func (l *Ledger) enterEpoch(e Entry) {
 	l.time, l.sealedHorizon, l.unsealed, l.deposits = e.Time, 0, nil, nil
 	l.update.Epoch = &nodev1.EpochRow{Epoch: e.Epoch, Closed: e.Closed}
 	l.deal = l.deal.Update(&nodev1.LedgerUpdate{Epoch: l.update.Epoch})
-	l.putRoster(&nodev1.RosterRow{Number: 1})
+	l.putRoster(&nodev1.RosterRow{Number: 1, LastGate: l.lastGate})
 }
 
 // Terms are what an operator sets of an account.
@@ -244,9 +244,9 @@ func (l *Ledger) draw(d *nodev1.Draw) {
 	if !ok || w.Start > l.time.Add(drawAhead) || w.End.Add(lateUse) < l.time {
 		return
 	}
-	before, remembered := a.Drawn(w)
-	units := min(d.Units, l.deal.Reserve(a, w)-before)
-	if !remembered || units <= 0 {
+	before, _ := a.Drawn(w)
+	units := min(d.Units, l.deal.Drawable(a, w))
+	if units <= 0 {
 		return
 	}
 	a.drawn[a.Period.Number(w.Start)%2] = drawn{w.End, before + units}

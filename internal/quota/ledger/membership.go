@@ -88,7 +88,7 @@ func (l *Ledger) updateRoster() {
 		change = Change{From: l.time}
 		l.closeRoster(latest, change.From)
 	}
-	l.putRoster(&nodev1.RosterRow{Number: latest.Number + 1, From: int64(change.From), Unsealed: change.Unsealed, Gates: gates})
+	l.putRoster(&nodev1.RosterRow{Number: latest.Number + 1, From: int64(change.From), Unsealed: change.Unsealed, Gates: gates, LastGate: l.lastGate})
 	for _, g := range newcomers {
 		l.deliverDeposits(g.Incarnation, func(d *nodev1.Deposit) bool { return d.Region == l.regions[g.Region] })
 	}
@@ -108,11 +108,14 @@ func (l *Ledger) heardGates(latest *Roster) (gates, newcomers []*nodev1.GateRow)
 			}
 			listed[heard.Incarnation] = true
 			g := &nodev1.GateRow{Incarnation: heard.Incarnation, Name: heard.Name, Address: heard.Address, Region: uint32(region)}
-			if known := latest.Find(g.Incarnation); known != nil {
+			if known := l.deal.Known(g.Incarnation); known != nil {
 				g.Name, g.Address, g.Region, g.Number = known.Name, known.Address, uint32(known.Region), known.Number
 			} else {
 				l.lastGate++
-				g.Number, newcomers = l.lastGate, append(newcomers, g)
+				g.Number = l.lastGate
+			}
+			if latest.Find(g.Incarnation) == nil {
+				newcomers = append(newcomers, g)
 			}
 			gates = append(gates, g)
 		}

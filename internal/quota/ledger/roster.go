@@ -31,6 +31,8 @@ type Roster struct {
 	Change
 	// Until is the From of the next roster, once that is sealed, and zero before.
 	Until Time
+	// LastGate is the highest number that any gate had been given when the roster was made.
+	LastGate uint32
 
 	Gates   []*Gate
 	Regions [MaxRegions][]*Gate
@@ -41,7 +43,7 @@ type Roster struct {
 
 func rosterOf(row *nodev1.RosterRow) *Roster {
 	r := &Roster{
-		Number: row.Number, Change: Change{Time(row.From), row.Unsealed}, Until: Time(row.Until),
+		Number: row.Number, Change: Change{Time(row.From), row.Unsealed}, Until: Time(row.Until), LastGate: row.LastGate,
 		byNumber: map[uint32]*Gate{}, byIncarnation: map[uint64]*Gate{},
 	}
 	for _, listed := range row.Gates {
@@ -66,7 +68,7 @@ func rosterOf(row *nodev1.RosterRow) *Roster {
 }
 
 func (r *Roster) row() *nodev1.RosterRow {
-	row := &nodev1.RosterRow{Number: r.Number, From: int64(r.From), Until: int64(r.Until), Unsealed: r.Unsealed}
+	row := &nodev1.RosterRow{Number: r.Number, From: int64(r.From), Until: int64(r.Until), Unsealed: r.Unsealed, LastGate: r.LastGate}
 	for _, g := range r.Gates {
 		row.Gates = append(row.Gates, &nodev1.GateRow{
 			Incarnation: g.Incarnation, Name: g.Name, Address: g.Address, Number: g.Number, Region: uint32(g.Region),

@@ -638,6 +638,7 @@ type RosterRow struct {
 	Until         int64                  `protobuf:"varint,3,opt,name=until,proto3" json:"until,omitempty"`
 	Unsealed      uint64                 `protobuf:"varint,4,opt,name=unsealed,proto3" json:"unsealed,omitempty"`
 	Gates         []*GateRow             `protobuf:"bytes,5,rep,name=gates,proto3" json:"gates,omitempty"`
+	LastGate      uint32                 `protobuf:"varint,6,opt,name=last_gate,json=lastGate,proto3" json:"last_gate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -705,6 +706,13 @@ func (x *RosterRow) GetGates() []*GateRow {
 		return x.Gates
 	}
 	return nil
+}
+
+func (x *RosterRow) GetLastGate() uint32 {
+	if x != nil {
+		return x.LastGate
+	}
+	return 0
 }
 
 type AccountRow struct {
@@ -1633,13 +1641,14 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06number\x18\x04 \x01(\rR\x06number\x12\x16\n" +
-	"\x06region\x18\x05 \x01(\rR\x06region\"\x9a\x01\n" +
+	"\x06region\x18\x05 \x01(\rR\x06region\"\xb7\x01\n" +
 	"\tRosterRow\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x14\n" +
 	"\x05until\x18\x03 \x01(\x03R\x05until\x12\x1a\n" +
 	"\bunsealed\x18\x04 \x01(\x04R\bunsealed\x12/\n" +
-	"\x05gates\x18\x05 \x03(\v2\x19.tollgate.node.v1.GateRowR\x05gates\"\xd3\x02\n" +
+	"\x05gates\x18\x05 \x03(\v2\x19.tollgate.node.v1.GateRowR\x05gates\x12\x1b\n" +
+	"\tlast_gate\x18\x06 \x01(\rR\blastGate\"\xd3\x02\n" +
 	"\n" +
 	"AccountRow\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
