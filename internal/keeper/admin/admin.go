@@ -65,7 +65,7 @@ var _ tollgatev1connect.AdminServiceHandler = (*Service)(nil)
 // New returns the service.
 func New(cfg Config) *Service {
 	return &Service{
-		Config: cfg, surveys: fair.NewPool(maxSurveys, 1), oidc: newProvider(cfg.Keeper.AdminOIDC),
+		Config: cfg, surveys: fair.NewPool(maxSurveys, 1, 4), oidc: newProvider(cfg.Keeper.AdminOIDC),
 		queue: fair.NewQueue(func() int { return len(cfg.Log.Status().Members) }),
 		pools: newPools(), backups: semaphore.NewWeighted(2),
 		requests: promauto.With(cfg.Metrics).NewHistogramVec(prometheus.HistogramOpts{

@@ -22,7 +22,7 @@ type Outbox struct {
 	filled chan struct{}
 
 	mu      sync.Mutex
-	batches []*nodev1.QuotaBatch
+	batches []proto.Message
 	bytes   int
 	sending bool
 }
@@ -62,14 +62,7 @@ func (o *Outbox) Send(ctx context.Context, conn *link.Conn, pause time.Duration)
 		case <-ctx.Done():
 			return
 		}
-		var messages [][]byte
-		for _, b := range o.take() {
-			m, _ := proto.Marshal(b) // it fails only on a string that is not UTF-8, and sends nothing then
-			if len(m) > 0 {
-				messages = append(messages, m)
-			}
-		}
-		err := conn.SendBytes(messages...)
+		err := conn.Send(o.take()...)
 		o.mu.Lock()
 		o.sending = false
 		o.mu.Unlock()
@@ -79,7 +72,7 @@ func (o *Outbox) Send(ctx context.Context, conn *link.Conn, pause time.Duration)
 	}
 }
 
-func (o *Outbox) take() []*nodev1.QuotaBatch {
+func (o *Outbox) take() []proto.Message {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	batches := o.batches
