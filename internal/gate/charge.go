@@ -10,7 +10,7 @@ import (
 )
 
 var quotaReasons = [...]policy.Reason{
-	grant.Paid: policy.Allowed, grant.Wait: policy.Allowed,
+	grant.Paid: policy.Allowed, grant.Early: policy.Allowed, grant.Wait: policy.Allowed,
 	grant.Unavailable: policy.QuotaUnavailable, grant.Empty: policy.ShareEmpty, grant.Reached: policy.LimitReached,
 }
 
@@ -45,21 +45,30 @@ func (g *Gate) charge(a *Answer, mayWait bool) {
 	}
 }
 
-// lacksUnits reports whether the answer is not final, because a neighbour may have units for it.
-func (a *Answer) lacksUnits() bool { return a.bill.Outcome == grant.Wait }
+// lacksUnits reports whether the answer is not final, because the call may have its units in a moment.
+func (a *Answer) lacksUnits() bool {
+	return a.bill.Outcome == grant.Wait || a.bill.Outcome == grant.Early
+}
 
-// awaitUnits decides a call afresh each time that its holder answers, until it has waited too long.
+// awaitUnits decides a call afresh each time that it may have its units, until it has waited too long.
 func (g *Gate) awaitUnits(c *Call, a *Answer) {
 	// Other calls may take the units that come, or the call may lack those of several limits in turn.
 	const maxRounds = 16
-	g.quota.waits.Add(1)
+	if a.bill.Outcome == grant.Wait {
+		g.quota.waits.Add(1)
+	}
 	deadline, expired := a.At.Mono+holder.Timeout, time.NewTimer(holder.Timeout)
 	defer expired.Stop()
 	for round := 1; a.lacksUnits(); round++ {
-		select {
-		case <-g.quota.await(a.bill.Lacking, a.bill.LackingWindow):
-		case <-expired.C:
-			deadline = 0
+		if a.bill.Outcome == grant.Early {
+			g.quota.edgeWaits.Add(1)
+			time.Sleep(a.At.Mono + a.bill.Delay - g.clock.Now().Mono)
+		} else {
+			select {
+			case <-g.quota.await(a.bill.Lacking, a.bill.LackingWindow):
+			case <-expired.C:
+				deadline = 0
+			}
 		}
 		g.judgeAside(c, a)
 		g.charge(a, a.At.Mono < deadline && round < maxRounds)

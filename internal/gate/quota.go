@@ -46,8 +46,8 @@ type quota struct {
 	table *grant.Table
 	woken chan struct{} // the loop has something to do
 
-	warm            atomic.Bool
-	waits, shadowed atomic.Uint64
+	warm                       atomic.Bool
+	waits, edgeWaits, shadowed atomic.Uint64
 
 	// mu guards the rest. Nothing that holds it blocks, and a call that finds units never takes it.
 	mu          sync.Mutex
@@ -271,12 +271,13 @@ func (q *quota) until(timeout time.Duration, done func(clock.Instant) bool) (ok 
 }
 
 var (
-	waitsMetric    = quotaMetric("waits_total", "Checks that waited for units from another gate of the region.")
-	servedMetric   = quotaMetric("requests_served_total", "Requests from waiting checks that this gate answered as the holder.")
-	recordsMetric  = quotaMetric("records_total", "Messages about quota that were sent, inside the region or to the rest of the world.", "scope")
-	bytesMetric    = quotaMetric("bytes_total", "The size of those messages.", "scope")
-	dealtMetric    = quotaMetric("dealt", "1 while this gate is in the roster of those that are dealt units.")
-	unlinkedMetric = quotaMetric("unlinked_neighbours", "Gates of the region that this one cannot reach, to pass units.")
+	waitsMetric     = quotaMetric("waits_total", "Checks that waited for units from another gate of the region.")
+	edgeWaitsMetric = quotaMetric("edge_waits_total", "Checks that waited for the edge of a window to pass, because the window before it had no units left.")
+	servedMetric    = quotaMetric("requests_served_total", "Requests from waiting checks that this gate answered as the holder.")
+	recordsMetric   = quotaMetric("records_total", "Messages about quota that were sent, inside the region or to the rest of the world.", "scope")
+	bytesMetric     = quotaMetric("bytes_total", "The size of those messages.", "scope")
+	dealtMetric     = quotaMetric("dealt", "1 while this gate is in the roster of those that are dealt units.")
+	unlinkedMetric  = quotaMetric("unlinked_neighbours", "Gates of the region that this one cannot reach, to pass units.")
 )
 
 func quotaMetric(name, help string, labels ...string) *prometheus.Desc {
@@ -293,6 +294,7 @@ func (q *quota) collect(counter func(*prometheus.Desc, uint64, ...string), gauge
 	}
 	q.mu.Unlock()
 	counter(waitsMetric, q.waits.Load())
+	counter(edgeWaitsMetric, q.edgeWaits.Load())
 	counter(servedMetric, stats.Served)
 	counter(recordsMetric, stats.RegionRecords, "region")
 	counter(recordsMetric, stats.WorldRecords, "world")

@@ -215,24 +215,21 @@ func (w *world) find(incarnation uint64) *gate {
 
 // call charges an account, and tells done the outcome, at once or after a wait.
 func (g *gate) call(account uint32, done func(grant.Outcome)) {
-	if g.table.Charge([]uint32{account}, g.world.instant(), true, &g.bill); g.bill.Outcome != grant.Wait {
-		done(g.bill.Outcome)
-		return
-	}
-	g.waits++
 	c := &waitingCall{account: account, deadline: g.world.now + holder.Timeout, done: done}
-	g.do(func() { g.await(c) })
-}
-
-func (g *gate) await(c *waitingCall) {
-	c.woken, g.waiting = g.holder.Await(c.account, g.bill.LackingWindow, g.world.instant()), append(g.waiting, c)
+	if g.charge(c); c.woken != nil {
+		g.waits++
+		g.do(func() {})
+	}
 }
 
 func (g *gate) charge(c *waitingCall) {
 	c.rounds++
-	if g.table.Charge([]uint32{c.account}, g.world.instant(), g.world.now < c.deadline && c.rounds < 16, &g.bill); g.bill.Outcome == grant.Wait {
-		g.await(c)
-	} else {
+	switch g.table.Charge([]uint32{c.account}, g.world.instant(), g.world.now < c.deadline && c.rounds <= 16, &g.bill); g.bill.Outcome {
+	case grant.Wait:
+		c.woken, g.waiting = g.holder.Await(c.account, g.bill.LackingWindow, g.world.instant()), append(g.waiting, c)
+	case grant.Early:
+		g.world.after(g.bill.Delay, func() { g.do(func() { g.charge(c) }) })
+	default:
 		c.done(g.bill.Outcome)
 	}
 }

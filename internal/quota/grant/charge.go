@@ -15,6 +15,9 @@ type Outcome uint8
 const (
 	// Paid means that every limit was charged.
 	Paid Outcome = iota
+	// Early means that nothing was charged, because a window has only just begun and the one before it
+	// has no units here. Charge again after the bill's Delay, when only the new window counts.
+	Early
 	// Wait means that nothing was charged, and that a neighbour may have the units. Ask the holder, and charge again.
 	Wait
 	// Unavailable means that the gate cannot open the window.
@@ -32,6 +35,7 @@ type Bill struct {
 	Lines      []Line // the limits charged, or those that refused; never a shadow limit
 	Shadowed   bool   // it was paid, but a shadow limit would have refused
 
+	Delay time.Duration // for Early; at most the tolerance
 	// For Wait: the account that lacks units, and in which window.
 	Lacking       uint32
 	LackingWindow ledger.Window
@@ -93,7 +97,7 @@ func (t *Table) Charge(ids []uint32, now clock.Instant, mayWait bool, bill *Bill
 		switch {
 		case bill.Outcome == Paid:
 			t.pay(d, now, bill)
-		case bill.Outcome != Wait && !d.shadow:
+		case bill.Outcome > Wait && !d.shadow:
 			t.refuse(d, now, bill)
 		}
 		d.mu.Unlock()
@@ -124,12 +128,23 @@ func (b *balance) covers(a *account) bool { return b.units >= a.cost && b.spent+
 // test returns what one account makes of a call.
 func (t *Table) test(d *debit, now clock.Instant, mayWait bool, bill *Bill) Outcome {
 	outcome := t.testWindow(d, d.current, now, mayWait, bill)
-	if d.nearEdge {
-		// The neighbouring window matters only for a moment, so the call should be retried soon.
-		outcome = max(outcome, min(t.testWindow(d, d.other, now, mayWait, bill), Empty))
+	if !d.nearEdge {
+		return outcome
 	}
-	return outcome
+	// The neighbouring window matters only for a moment, so the call should be retried soon.
+	other := min(t.testWindow(d, d.other, now, mayWait, bill), Empty)
+	// If it is the one that has ended, that moment is worth waiting for, unless the calls are a flood.
+	if other == Empty && mayWait && t.tolerance <= longestDelay && d.other.number < d.number && d.other.refusedEmpty+d.other.refusedOver < floodCalls {
+		other, bill.Delay = Early, d.period.Window(d.number).Start.Add(t.tolerance).Sub(ledger.TimeOf(now.Wall))
+	}
+	return max(outcome, other)
 }
+
+// longestDelay is the longest that a call waits for an edge to pass.
+const longestDelay = 50 * time.Millisecond
+
+// floodCalls is how many refusals of one window, at one gate, show that a tenant is far over its limit.
+const floodCalls = 16
 
 func (t *Table) testWindow(d *debit, b *balance, now clock.Instant, mayWait bool, bill *Bill) Outcome {
 	if b == nil {

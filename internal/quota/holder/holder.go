@@ -235,7 +235,7 @@ func (h *Holder) holderOf(terms *ledger.Account) *neighbour {
 // The caller can so let others at the holder in between. Call it every tuning.TickEvery until Idle.
 func (h *Holder) Work(now clock.Instant, most int) (more bool) {
 	h.now = now
-	h.budget.Refill(tuning.MomentOf(now.Mono), len(h.roster.Gates))
+	h.budget.Refill(h.params, tuning.MomentOf(now.Mono), len(h.roster.Gates))
 	if h.queue.Empty() {
 		h.queue = h.table.TakeQueue()
 	}

@@ -47,9 +47,6 @@ func (in *inbox) admit(sequence uint64) bool {
 	return true
 }
 
-// frameOverhead is about what a frame takes on the wire beside its messages.
-const frameOverhead = 18
-
 // send queues a message, and puts in it up to so many units from the gate's balance. It returns how many.
 func (h *Holder) send(to *ledger.Gate, m message, w ledger.Window, units int64) int64 {
 	if m.end = w.End; units > 0 {
@@ -62,7 +59,7 @@ func (h *Holder) send(to *ledger.Gate, m message, w ledger.Window, units int64) 
 	}
 	size := -len(out.bytes)
 	if size == 0 {
-		h.filled, size = append(h.filled, out), frameOverhead
+		h.filled, size = append(h.filled, out), int(h.params.FrameBytes)
 	}
 	out.add(&m)
 	if size += len(out.bytes); to.Region == h.me.Region {
@@ -140,7 +137,7 @@ func (h *Holder) Receive(f *nodev1.Frame, now clock.Instant) {
 	if f.Epoch != uint32(h.table.Deal().Epoch) || !h.inbox(route{f.From, f.To}).admit(f.Sequence) {
 		return
 	}
-	h.budget.Refill(h.moment(), len(h.roster.Gates))
+	h.budget.Refill(h.params, h.moment(), len(h.roster.Gates))
 	from := h.table.Deal().Gate(f.From)
 	for _, n := range h.neighbours {
 		if n.gate.Number == f.From {
@@ -201,7 +198,7 @@ func (h *Holder) receive(from *ledger.Gate, messages []byte) {
 			h.takeReport(n, terms, w, m)
 		case m.kind == order && n != nil:
 			h.takeOrder(n, terms, w, m)
-		case (m.kind == request || m.kind == reply) && from != nil && from.Region != h.me.Region:
+		case m.kind != report && m.kind != order && from != nil && from.Region != h.me.Region:
 			h.takeForeign(from, terms, w, m)
 		}
 	}

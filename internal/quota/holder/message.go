@@ -19,7 +19,9 @@ const (
 	order
 	// request goes from a holder to another region's. It says how the region stands, and want asks for a transfer.
 	request
-	// reply answers a request, or tells that a region's calls have stopped.
+	// poll is a request for no units, but only for the other region's demand.
+	poll
+	// reply answers a request or a poll, or tells that a region's calls have stopped.
 	reply
 	// handover brings the units of a gate that is stopping. spent is what that gate has spent.
 	handover
@@ -70,9 +72,12 @@ const (
 )
 
 // A rate or a time is sent as its square root, since that is how the noise in a count grows.
-func pack(x float32) int64 { return int64(math.Sqrt(float64(max(x, 0)))*32 + 0.5) }
+// It is then counted in steps of one part in so many.
+const fine, coarse = 28, 7
 
-func unpack(n int64) float32 { return float32(n) * float32(n) / (32 * 32) }
+func pack(x, steps float32) int64 { return int64(float32(math.Sqrt(float64(max(x, 0))))*steps + 0.5) }
+
+func unpack(n int64, steps float32) float32 { return float32(n) * float32(n) / (steps * steps) }
 
 func (m *message) fields() [fieldCount]int64 {
 	d, flags := m.demand, m.flags
@@ -80,16 +85,16 @@ func (m *message) fields() [fieldCount]int64 {
 		flags |= established
 	}
 	return [fieldCount]int64{
-		m.has, m.spent, pack(d.Steady), pack(d.Mid), pack(d.Fast), pack(d.Idle), int64(flags), m.want, m.units,
-		pack(d.Excess), int64(d.Backlog), m.serial, int64(d.Fresh), pack(d.FreshFor),
+		m.has, m.spent, pack(d.Steady, fine), pack(d.Mid, coarse), pack(d.Fast, coarse), pack(d.Idle, coarse), int64(flags), m.want, m.units,
+		pack(d.Excess, coarse), int64(d.Backlog), m.serial, int64(d.Fresh), pack(d.FreshFor, fine),
 	}
 }
 
 func (m *message) setFields(f *[fieldCount]int64) {
 	m.has, m.spent, m.flags, m.want, m.units, m.serial = f[0], f[1], flags(f[6]), f[7], f[8], f[11]
 	m.demand = tuning.Demand{
-		Steady: unpack(f[2]), Mid: unpack(f[3]), Fast: unpack(f[4]), Idle: unpack(f[5]), Excess: unpack(f[9]),
-		Backlog: float32(f[10]), Fresh: float32(f[12]), FreshFor: unpack(f[13]), Established: m.flags&established != 0,
+		Steady: unpack(f[2], fine), Mid: unpack(f[3], coarse), Fast: unpack(f[4], coarse), Idle: unpack(f[5], coarse), Excess: unpack(f[9], coarse),
+		Backlog: float32(f[10]), Fresh: float32(f[12]), FreshFor: unpack(f[13], fine), Established: m.flags&established != 0,
 	}
 }
 

@@ -70,7 +70,7 @@ func (h *Holder) considerStanding(s *share) {
 	}
 	latest := s.recent[len(s.recent)-1]
 	usual := s.recent[0] != 0 && latest != s.checked && tuning.Usual(m, float64(h.moment().Since(s.recent[0])))
-	parts, worthwhile := h.params.Standing(m, usual)
+	parts, worthwhile := h.params.Standing(m, usual, max(h.time().Sub(terms.Latest().From).Seconds(), 0))
 
 	switch sincePoll := now - s.polledAt; {
 	case s.polledAt != 0 && sincePoll < followUp-tuning.TickEvery:
@@ -82,18 +82,25 @@ func (h *Holder) considerStanding(s *share) {
 			s.checked = latest
 		}
 	case worthwhile && (s.polledAt == 0 || sincePoll >= s.pollEvery):
-		if !h.budget.Ample() {
-			h.schedule(reviewTimer, terms.ID)
+		if h.budget.Empty() {
+			h.schedule(followUpTimer, terms.ID)
 			return
 		}
 		s.polledAt, s.pollEvery = now, min(max(2*s.pollEvery, pollFresh), longestPoll)
-		has, spent := h.regionHolding(s, open, place)
-		for _, region := range h.regions {
-			if region != h.me.Region && !h.awaits(&s.regions[region].windows[place]) {
-				h.request(s, region, open, place, message{has: has, spent: spent, demand: demand})
-			}
-		}
+		h.poll(s, open, place, demand)
 		h.schedule(followUpTimer, terms.ID)
+	}
+}
+
+// poll asks the regions that have not been heard from lately for their demand. One that has
+// very little does not answer, so until it does it is taken to have none.
+func (h *Holder) poll(s *share, w ledger.Window, place int, demand tuning.Demand) {
+	has, spent := h.regionHolding(s, w, place)
+	for _, region := range h.regions {
+		if r := &s.regions[region]; region != h.me.Region && (r.heardAt == 0 || h.moment().Since(r.heardAt) > 1) {
+			r.demand, r.heardAt = tuning.Demand{Idle: tuning.Forever}, h.moment()
+			h.send(h.roster.Holder(region, s.terms.Shard), message{kind: poll, account: s.terms.ID, has: has, spent: spent, demand: demand}, w, 0)
+		}
 	}
 }
 

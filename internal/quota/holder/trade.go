@@ -77,7 +77,7 @@ func (h *Holder) trade(s *share, w ledger.Window, place int) {
 	}
 
 	wants, why := h.params.Requests(m, price), flags(0)
-	if wants == [ledger.MaxRegions]float64{} && tuning.Long(s.terms.Period) && m.Wait == 0 && h.budget.Ample() {
+	if wants == [ledger.MaxRegions]float64{} && tuning.Long(s.terms.Period) && m.Wait == 0 {
 		wants, why = h.params.Claims(m), claim
 	}
 	refusing := expected < cost && demand.Backlog > 0 && m.Reserve < 1 && spent+s.spentAbroad(place)+cost <= s.terms.Limit
@@ -142,6 +142,9 @@ func (h *Holder) takeForeign(from *ledger.Gate, terms *ledger.Account, w ledger.
 	v.has, v.spent, v.heardAt = m.has, m.spent, r.heardAt
 	if m.kind == request {
 		r.asker, v.replyDue, v.owed = from, true, h.gift(s, from.Region, w, place, m)
+	} else if m.kind == poll {
+		h.lookAtSelf(s)
+		r.asker, v.replyDue = from, v.replyDue || tuning.WorthTelling(h.regionDemand(s), m.demand)
 	} else if v.awaiting {
 		sample := float64(h.moment().Since(v.askedAt))
 		h.roundTrips[from.Region] += (min(sample, 2*h.roundTrips[from.Region]) - h.roundTrips[from.Region]) / 16

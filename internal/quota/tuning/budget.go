@@ -1,6 +1,6 @@
 package tuning
 
-// A Budget holds one gate's messages to other regions to its part of BytesPerSecond.
+// A Budget holds one gate's messages to other regions to its part of Params.BytesPerSecond.
 //
 // It is a token bucket with a price. As the bucket empties the price of a request rises, so the
 // requests that would save the fewest calls are the first to go unsent.
@@ -14,8 +14,8 @@ type Budget struct {
 const budgetSpan = 0.25
 
 // Refill brings the budget up to date. gates is how many share the whole.
-func (b *Budget) Refill(now Moment, gates int) {
-	b.rate = BytesPerSecond / float64(max(gates, 1))
+func (b *Budget) Refill(p *Params, now Moment, gates int) {
+	b.rate = p.BytesPerSecond / float64(max(gates, 1))
 	b.bytes, b.at = min(b.bytes+b.rate*float64(now.Since(b.at)), b.rate*budgetSpan), now
 }
 
@@ -25,11 +25,10 @@ func (b *Budget) Spend(bytes int) { b.bytes -= float64(bytes) }
 // Empty reports whether nothing more may be asked for now.
 func (b *Budget) Empty() bool { return b.bytes <= 0 }
 
-// Ample reports whether there is room for messages that save no call at once.
-func (b *Budget) Ample() bool { return b.bytes > b.rate*budgetSpan/4 }
-
-// Price returns how many calls a request must be expected to save.
+// Price returns how many calls a transfer must be expected to save. Transfers leave the last quarter
+// of the budget to polls, because new weights save calls in every window to come.
 func (b *Budget) Price(p *Params) float64 {
-	scarcity := b.rate * budgetSpan * 0.8 / max(b.bytes, 1)
+	full := b.rate * budgetSpan
+	scarcity := full * 0.6 / max(b.bytes-full/4, 1)
 	return p.Worth * max(1, scarcity*scarcity)
 }

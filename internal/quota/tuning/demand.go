@@ -69,7 +69,11 @@ func (d Demand) Differs(told Demand, p ledger.Period) bool {
 // rate returns the calls a second to expect from now on: the steady rate, unless a faster count disagrees by more than chance.
 func (p *Params) rate(d Demand, period ledger.Period) float64 {
 	_, mid := spans(period)
-	rate, threshold := d.Steady, float32(p.Surprise*p.Surprise/8)*sqrt(clumpOf(d.Excess))
+	surprise := p.FirstSurprise
+	if d.Established && d.Steady > d.Mid/8 {
+		surprise = p.Surprise
+	}
+	rate, threshold := d.Steady, float32(surprise*surprise/8)*sqrt(clumpOf(d.Excess))
 	if gap := sqrt(d.Mid) - sqrt(rate); gap*gap*mid > threshold {
 		rate = d.Mid
 	}

@@ -14,6 +14,8 @@ type Params struct {
 	// Surprise is by how many standard deviations recent calls must differ from the steady rate,
 	// before they are believed instead of it.
 	Surprise float64
+	// FirstSurprise is the same where there is no steady rate to speak of, as when a tenant has just changed region.
+	FirstSurprise float64
 	// RateFloor is the part of a tenant's calls that is expected in any region, however quiet it has been.
 	RateFloor float64
 	// LongRateFloor is the same for long windows, where there is time to fetch back what is not used.
@@ -27,6 +29,12 @@ type Params struct {
 	Worth float64
 	// Friction is how much more a unit must be worth to the asker than to the giver, so that units do not go back and forth.
 	Friction float64
+	// Arrival is how many recent calls, in a region that had none, suggest that the tenant has moved there.
+	// Silence is how many calls must have failed to come to its old region, to confirm that.
+	Arrival, Silence float64
+	// Optimism is by how many standard deviations another region is hoped to have spent less than its rate says.
+	// A request to a region that turns out to have nothing costs little, and one that is not made may cost a call.
+	Optimism float64
 	// TightRisk is the chance of running out at which a holder has its gates report every call.
 	TightRisk float64
 	// Lookahead is how long before a window starts its units are traded.
@@ -34,13 +42,22 @@ type Params struct {
 
 	// StandingGain is the part of a tenant's calls that new weights must be expected to save.
 	StandingGain float64
+	// StandingNoise is how much more they must save, in standard deviations of a window's calls, since rates are only estimates.
+	StandingNoise float64
+	// StandingFloor is the part of a tenant's calls for which the weights provide in any region.
+	StandingFloor float64
+
+	// BytesPerSecond is what all gates together may send between regions, and FrameBytes what a frame takes beside its messages.
+	BytesPerSecond, FrameBytes float64
 }
 
 // Default is what gates run with.
 var Default = Params{
-	Surprise: 2.5, RateFloor: 0.01, LongRateFloor: 0.1,
-	Soon: 0.25, SoonWeight: 0.6, Worth: 0.1, Friction: 0.03, TightRisk: 0.15, Lookahead: 0.4,
-	StandingGain: 0.003,
+	Surprise: 3, FirstSurprise: 2.2, RateFloor: 0.015, LongRateFloor: 0.1,
+	Soon: 0.25, SoonWeight: 0.7, Worth: 0.03, Friction: 0.01, TightRisk: 0.15, Lookahead: 0.4,
+	Arrival: 1.4, Silence: 2.2, Optimism: 2.2,
+	StandingGain: 0.002, StandingNoise: 0.03, StandingFloor: 0.03,
+	BytesPerSecond: 1_700_000, FrameBytes: 18, // which leaves room in 2 MB for what links add
 }
 
 const (
@@ -52,8 +69,4 @@ const (
 	WatchFor = 1500 * time.Millisecond
 	// WatchedEvery is the longest that a call to a watched account goes unreported.
 	WatchedEvery = 50 * time.Millisecond
-
-	// BytesPerSecond is what all gates together may send between regions. It leaves a fifth of
-	// 2 MB for what links add to it.
-	BytesPerSecond = 1_600_000
 )

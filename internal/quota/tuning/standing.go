@@ -24,10 +24,11 @@ func Usual(m *Market, seconds float64) bool {
 }
 
 // Standing returns the parts of a window that the regions should open with, in calls, and whether
-// that is worth a record in the log. Each position's Has is what it opens with now.
+// that is worth a record in the log. Each position's Has is what it opens with now,
+// and age is for how many seconds it has.
 //
 // It is worth one only to a region that would gain, so that one region proposes and not all five.
-func (p *Params) Standing(m *Market, usual bool) (parts [ledger.MaxRegions]float64, worthwhile bool) {
+func (p *Params) Standing(m *Market, usual bool, age float64) (parts [ledger.MaxRegions]float64, worthwhile bool) {
 	var means [ledger.MaxRegions]float64
 	var calls, excess, dealt float64
 	for i, r := range m.Regions {
@@ -50,22 +51,22 @@ func (p *Params) Standing(m *Market, usual bool) (parts [ledger.MaxRegions]float
 	}
 
 	clump := float64(clumpOf(float32(excess / (calls + 1e-9))))
-	threshold := p.StandingGain*calls + 0.005
+	threshold := p.StandingGain*calls + p.StandingNoise*math.Sqrt((calls+1)*clump)*(1+30/(age+5))
 	if !promote && shortfall(here.Has, means[m.Here], clump) < threshold {
 		return parts, false
 	}
 	for i := range m.Regions {
-		means[i] = max(means[i], p.RateFloor*calls, 1e-3)
+		means[i] = max(means[i], p.StandingFloor*calls, 1e-3)
 	}
 	if usual || here.Resting > 0.5 && means[m.Here] > 0.6*calls {
-		parts[m.Here] = math.Floor(dealt/2) + math.Ceil(dealt/50)
+		parts[m.Here] = min(math.Ceil(0.52*(dealt+regions/2)-0.5), dealt) // so that its weight, too, is over half
 	}
 	divide(parts[:len(m.Regions)], means[:], clump, dealt)
 	gain := 0.0
 	for i, r := range m.Regions {
 		gain += shortfall(r.Has, means[i], clump) - shortfall(parts[i], means[i], clump)
 	}
-	return parts, promote || gain > threshold && parts[m.Here] > here.Has
+	return parts, (promote || gain > threshold) && parts[m.Here] > here.Has
 }
 
 // divide adds to parts until they come to total, giving each piece to the region most likely to use it.
@@ -109,3 +110,6 @@ func shortfall(has, mean, clump float64) float64 {
 func Weigh(part, largest float64) uint8 {
 	return uint8(max(math.Round(255*(part+0.5)/(largest+0.5)), 1))
 }
+
+// WorthTelling reports whether a region's demand could change the weights that a region which polls would propose.
+func WorthTelling(mine, theirs Demand) bool { return mine.Steady > theirs.Steady/16 }

@@ -58,19 +58,17 @@ func (p *Params) forecast(m *Market, surging int) {
 	}
 	m.clump = float64(clumpOf(float32(excess / (total + 1e-9))))
 
-	// Calls that appear in one region have often left another, which has not noticed yet.
-	surge := rates[surging] - float64(m.Regions[surging].Demand.Steady)
-	staying := 1 - min(max(surge, 0)/(total-rates[surging]+1e-9), 1)
+	if surging != m.Here && p.moved(m, surging) {
+		rates[surging], rates[m.Here] = max(rates[surging], float64(m.Regions[m.Here].Demand.Mid)), 0
+	}
 	floor := p.RateFloor
 	if Long(m.Period) {
 		floor = p.LongRateFloor
 	}
 	for i, r := range m.Regions {
 		rate := rates[i]
-		if i != surging {
-			rate = max(rate*staying, min(rate, float64(r.Demand.Fast)))
-		}
-		o := outlook{has: max(r.Has-rate*r.Age, min(r.Has, 1)), soonRate: max(rate, floor*total)}
+		spent := max(rate*r.Age-p.Optimism*math.Sqrt(rate*r.Age*m.clump), 0)
+		o := outlook{has: max(r.Has-spent, min(r.Has, 1)), soonRate: max(rate, floor*total)}
 		o.laterRate = o.soonRate
 		if Long(m.Period) {
 			o.laterRate = max(min(rate, float64(max(r.Demand.Mid, r.Demand.Steady))), floor*min(total, m.Limit/float64(m.Period)))
@@ -80,6 +78,13 @@ func (p *Params) forecast(m *Market, surging int) {
 		}
 		m.outlooks[i] = o
 	}
+}
+
+// moved reports whether a tenant's calls seem to have left this region for the one that asks: a busy
+// stream has fallen silent here, just as the other has had its first few calls.
+func (p *Params) moved(m *Market, asker int) bool {
+	mine, theirs := m.Regions[m.Here].Demand, m.Regions[asker].Demand
+	return float64(mine.Mid*mine.Idle) > p.Silence*math.Sqrt(m.clump) && theirs.Steady < mine.Mid/2 && theirs.Fast*fastSpan > 1
 }
 
 // value returns how many calls a region's nth unit is expected to save, if the unit arrives after a delay.
@@ -159,6 +164,18 @@ func (p *Params) Requests(m *Market, price float64) (wants [ledger.MaxRegions]fl
 			wants[i] = 0
 		}
 	}
+	// If these are the first calls of a tenant that has changed region, the richest region will know.
+	if here := m.Regions[m.Here].Demand; !here.Established && float64(here.Fast*fastSpan) > p.Arrival && price < 1 {
+		richest := m.Here
+		for i := range m.Regions {
+			if m.outlooks[i].has > m.outlooks[richest].has {
+				richest = i
+			}
+		}
+		if r := m.Regions[richest]; richest != m.Here && !r.Busy && r.Has > total/2 && m.Regions[m.Here].Has < float64(here.Fast*fastSpan) {
+			wants[richest] = max(wants[richest], 1)
+		}
+	}
 	return wants
 }
 
@@ -166,6 +183,9 @@ func (p *Params) Requests(m *Market, price float64) (wants [ledger.MaxRegions]fl
 func (p *Params) Gift(m *Market, asker int, want float64) float64 {
 	p.forecast(m, asker)
 	mine, theirs := m.Regions[m.Here].Has, m.Regions[asker].Has
+	if p.moved(m, asker) {
+		want = mine // the asker cannot know yet how much it will need
+	}
 	low, high := 0.0, math.Floor(min(want, mine))
 	for low < high {
 		n := math.Ceil((low + high) / 2)
