@@ -12,6 +12,9 @@ type gate struct {
 	lease       lease.Lease
 	version     uint64
 	lastDecided time.Duration
+
+	quota         *gateQuota
+	unlinkedUntil time.Duration // it has no link to its neighbours until then
 }
 
 func (g *gate) start() {
@@ -22,17 +25,29 @@ func (g *gate) start() {
 		g.ask(pick(g.w, g.w.keepers))
 	})
 	g.every(0, 100*time.Millisecond, g.decide)
+	if g.w.quota != nil {
+		g.startQuota()
+	}
 }
 
 // ask has the proof and the feed come back by different lanes, so either may be first.
 func (g *gate) ask(k *keeper) {
 	net, asked, life := &g.w.net, g.mono(), g.life
 	answer := func(version uint64) {
+		horizon, epoch := k.horizon()
+		feedIndex := k.state.feedIndex
 		net.send(&k.process, &g.process, false, func() {
-			if g.life == life {
-				g.lease.Prove(asked, version)
+			if g.life != life {
+				return
+			}
+			if g.lease.Prove(asked, version); g.quota != nil {
+				g.proveHorizon(horizon, epoch, feedIndex)
 			}
 		})
+		if g.quota != nil {
+			k.feed(g)
+			return
+		}
 		net.send(&k.process, &g.process, true, func() {
 			g.version = max(g.version, version)
 			g.lease.Apply(g.version)

@@ -18,6 +18,9 @@ import (
 type state struct {
 	at     *nodev1.Position
 	digest uint64
+
+	ledger    map[string][]byte // the quota ledger's rows; never changed in place
+	feedIndex uint64            // of the last entry that changed what gates know of the ledger
 }
 
 // disk is what survives a crash. A copy of it is an old disk.
@@ -43,6 +46,7 @@ type keeper struct {
 	unconfirmed    []uint64 // indexes of its own changes
 	asks           []ask
 	lastSaved      time.Duration
+	quota          *keeperQuota
 }
 
 // ask is a gate's, waiting for a round that began after it arrived.
@@ -76,6 +80,9 @@ func (k *keeper) start() {
 	k.every(replica.TickEvery, replica.TickEvery, k.tick)
 	k.every(0, 600*time.Millisecond, k.change)
 	k.every(0, 5*time.Second, func() { k.disk.state = k.state }) // the store flushes when it likes
+	if w.quota != nil {
+		k.startQuota()
+	}
 }
 
 func (k *keeper) tick() {
@@ -181,6 +188,9 @@ func (k *keeper) apply(b *replica.Batch) {
 		if e.Mine && len(e.Payload) > 0 {
 			k.unconfirmed = append(k.unconfirmed, e.Index)
 		}
+	}
+	if k.quota != nil {
+		k.applyToLedger(b)
 	}
 	k.do(func(r *replica.Replica) { r.Applied(b) })
 }

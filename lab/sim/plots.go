@@ -30,6 +30,13 @@ var Plots = []Plot{
 	{"gone-for-good", []string{"vouch"}, (*world).playGoneForGood},
 	{"lost-majority", []string{"vouch for the rest"}, (*world).playLostMajority},
 	{"narrow-lanes", []string{"lanes stall", "lanes break"}, (*world).playNarrowLanes},
+	{"quota", []string{
+		"allow", "full window", "lowering", "ledger installed", "sealed roster", "sealed standing", "award",
+		"a frame arrives twice", "a running gate takes a snapshot",
+	}, (*world).playQuota},
+	{"limit-returns", []string{"delete limit", "full window"}, (*world).playLimitReturns},
+	{"heirs", []string{"hand-over", "a deposit is delivered"}, (*world).playHeirs},
+	{"outage", []string{"outage"}, (*world).playOutage},
 }
 
 func (w *world) playStorm() { w.rage(stormTime) }

@@ -40,7 +40,8 @@ type world struct {
 	keepers  []*keeper
 	gates    []*gate
 	judge    judge
-	retain   int // the least log that a keeper retains, in bytes
+	quota    *audit // nil unless the plot has limits
+	retain   int    // the least log that a keeper retains, in bytes
 	calm     bool
 	calmAt   time.Duration
 }

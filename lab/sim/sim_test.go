@@ -81,8 +81,10 @@ func TestSeeds(t *testing.T) {
 // Each of these once failed. journal/bugs.md and journal/simulation.md tell how.
 func TestSeedsThatFailed(t *testing.T) {
 	for plot, seeds := range map[string][]uint64{
-		"storm":   {34, 525, 1406, 5854, 6279},
-		"members": {17092, 20791, 21124, 21308, 44137, 45091, 51355, 53263, 77167, 81766, 91918, 93673, 265933},
+		"storm":         {34, 525, 1406, 5854, 6279},
+		"members":       {17092, 20791, 21124, 21308, 44137, 45091, 51355, 53263, 77167, 81766, 91918, 93673, 265933},
+		"limit-returns": {48, 94},
+		"quota":         {13},
 	} {
 		for _, seed := range seeds {
 			if _, err := Run(named(t, plot), seed, nil); err != nil {

@@ -73,10 +73,13 @@ func (t *txn) putLimit(l *tollgatev1.Limit, u *nodev1.Update) {
 func (t *txn) putAccount(l *tollgatev1.Limit) uint32 {
 	terms := ledger.Terms{Tenant: l.Tenant, Period: ledger.Period(max(l.WindowSeconds, 1)), Limit: int64(l.Limit), Cost: int64(l.Cost), Shadow: l.Shadow}
 	id, retires := t.account(l)
-	if id == 0 {
+	switch {
+	case id == 0:
 		id = t.unusedAccount()
 		t.ledger.Create(id, terms)
-	} else {
+	case t.hasRetired(retires): // a new account is dealt to the gates that are up now
+		t.ledger.Create(id, terms)
+	default:
 		t.ledger.Edit(id, terms)
 	}
 	if retires != 0 {
@@ -89,10 +92,14 @@ func (t *txn) putAccount(l *tollgatev1.Limit) uint32 {
 // retireAccount lets the account of a limit that is deleted, if there was one, be used again in due course.
 func (t *txn) retireAccount(l *tollgatev1.Limit) {
 	if id, _ := t.account(l); l != nil && id != 0 {
-		retires := number(int64(t.ledger.Retirement(ledger.Period(l.WindowSeconds))))
+		retires := number(int64(t.ledger.Delete(id)))
 		t.set(accountName(l), append(number(id), retires...))
 		t.set(retirements.row(retires, number(id)), accountName(l))
 	}
+}
+
+func (t *txn) hasRetired(retires uint64) bool {
+	return retires != 0 && int64(retires) < t.entry.Settled
 }
 
 // unusedAccount returns the ID of an account that has retired, or else a new one.

@@ -31,7 +31,7 @@ func (t *Table) covering(a *account, w ledger.Window) *ledger.Deal {
 	if h.Epoch != deal.Epoch || w.Start > h.Lease || w.Start > h.Deal {
 		return nil
 	}
-	if usual := a.usualFrom != 0 && w.Start >= a.usualFrom; !usual && a.terms.Born > h.Deal {
+	if usual := a.usualFrom != 0 && w.Start >= a.usualFrom; !usual && (a.terms.Born > h.Deal || a.terms.ClosedFor(w)) {
 		return nil
 	}
 	return deal
@@ -82,7 +82,7 @@ func (t *Table) opening(a *account, deal *ledger.Deal, w ledger.Window) (units i
 		return a.usualOpening, true
 	}
 	units, final = deal.Opening(&a.terms, w, t.incarnation)
-	if latest := a.terms.Latest(); final && latest.Sealed() && w.Start >= max(latest.From, a.terms.Born, deal.SettledFrom()) && !deal.Closed(w) {
+	if latest := a.terms.Latest(); final && latest.Sealed() && a.terms.Closes == 0 && w.Start >= max(latest.From, a.terms.Born, deal.SettledFrom()) && !deal.Closed(w) {
 		a.usualOpening, a.usualFrom = units, w.Start
 	}
 	return units, final

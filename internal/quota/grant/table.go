@@ -140,8 +140,8 @@ func (t *Table) Terms(id uint32) *ledger.Account {
 func (t *Table) Apply(u *nodev1.LedgerUpdate) {
 	before := t.deal.Load()
 	deal := before.Update(u)
-	t.deal.Store(deal)
-	if deal.Epoch != before.Epoch { // the horizon is of the old epoch, so nothing opens meanwhile
+	if deal.Epoch != before.Epoch {
+		t.deal.Store(deal) // the horizon is of the old epoch, so nothing opens meanwhile
 		for id := range t.Len() {
 			a := t.account(id)
 			a.mu.Lock()
@@ -153,6 +153,8 @@ func (t *Table) Apply(u *nodev1.LedgerUpdate) {
 	for _, row := range u.Accounts {
 		t.put(ledger.AccountOf(row, deal.Epoch))
 	}
+	// A roster may give this gate a seat in a reserve. Calls must not see that before the draws which came first.
+	t.deal.Store(deal)
 	for _, d := range u.Awards {
 		if d.Gate == t.incarnation {
 			t.award(d)

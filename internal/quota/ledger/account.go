@@ -18,6 +18,8 @@ type Account struct {
 	Created uint64
 	// Born is the time by which the window that was open at its creation is dealt.
 	Born Time
+	// Closes is zero unless the limit has been deleted. Then no gate opens a window that starts at this time or later.
+	Closes Time
 
 	Period Period // zero if the account does not exist
 	Limit  int64
@@ -57,6 +59,9 @@ const (
 
 // DealtAt returns the time whose roster and weights deal a window.
 func (a *Account) DealtAt(w Window) Time { return max(w.Start, a.Born) }
+
+// ClosedFor reports whether the account's limit was deleted well before a window starts.
+func (a *Account) ClosedFor(w Window) bool { return a.Closes != 0 && w.Start >= a.Closes }
 
 // Latest returns the newest standing, which may not be in force yet.
 func (a *Account) Latest() Standing { return a.standings[a.count-1] }
@@ -116,7 +121,7 @@ func (a *Account) Drawn(w Window) (units int64, remembered bool) {
 // AccountOf reads an account's row.
 func AccountOf(row *nodev1.AccountRow, epoch uint64) Account {
 	a := Account{
-		ID: row.Id, Created: row.Created, Born: Time(row.Born), Period: Period(row.Seconds), Limit: max(row.Limit, 0),
+		ID: row.Id, Created: row.Created, Born: Time(row.Born), Closes: Time(row.Closes), Period: Period(row.Seconds), Limit: max(row.Limit, 0),
 		Cost: max(int64(row.Cost), 1), Grain: max(int64(row.Grain), 1), Shadow: row.Shadow, Shard: uint16(row.Shard % Shards),
 	}
 	for i, s := range row.Standings[:min(len(row.Standings), len(a.standings))] {
@@ -137,12 +142,13 @@ func AccountOf(row *nodev1.AccountRow, epoch uint64) Account {
 func (a *Account) EnterEpoch() {
 	if a.Period != 0 {
 		a.Born, a.standings, a.count, a.drawn = 0, [3]Standing{{Weights: a.Latest().Weights}}, 1, [2]drawn{}
+		a.Closes = min(a.Closes, 1) // a deleted limit stays deleted
 	}
 }
 
 func (a *Account) row(epoch uint64) *nodev1.AccountRow {
 	row := &nodev1.AccountRow{
-		Id: a.ID, Epoch: epoch, Created: a.Created, Born: int64(a.Born), Seconds: uint32(a.Period), Limit: a.Limit,
+		Id: a.ID, Epoch: epoch, Created: a.Created, Born: int64(a.Born), Closes: int64(a.Closes), Seconds: uint32(a.Period), Limit: a.Limit,
 		Cost: uint32(a.Cost), Grain: uint32(a.Grain), Shadow: a.Shadow, Shard: uint32(a.Shard),
 	}
 	for _, s := range a.standings[:a.count] {

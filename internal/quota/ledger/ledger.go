@@ -113,7 +113,7 @@ type Terms struct {
 	Shadow bool
 }
 
-// Create makes an account. Any earlier account with that ID must have been deleted before its Retirement.
+// Create makes an account. Any earlier account with that ID must have retired (see Delete).
 func (l *Ledger) Create(id uint32, t Terms) {
 	if grown := int(id) + 1 - len(l.accounts); grown > 0 {
 		l.accounts = append(l.accounts, make([]Account, grown)...)
@@ -123,16 +123,26 @@ func (l *Ledger) Create(id uint32, t Terms) {
 	l.Edit(id, t)
 }
 
-// Edit changes an account's limit, cost and shadow. Gates work out what that means for the open window.
+// Edit changes an account's limit, cost and shadow, and brings it back if it was deleted. Gates
+// work out what that means for the open window.
 func (l *Ledger) Edit(id uint32, t Terms) {
 	a := &l.accounts[id]
-	a.Limit, a.Cost, a.Shadow = t.Limit, max(t.Cost, 1), t.Shadow
+	a.Limit, a.Cost, a.Shadow, a.Closes = t.Limit, max(t.Cost, 1), t.Shadow, 0
 	l.publish(a)
 }
 
-// Retirement returns when an account that is deleted now can be forgotten. By then every window that
-// it could use ended so long ago that a new account for the same limit is not dealt it.
-func (l *Ledger) Retirement(p Period) Time { return l.time.Add(p.Duration() + 5*earliestUse) }
+// Delete stops gates from opening an account's later windows. Otherwise they would go on trading the units
+// of the old limit, and a lower limit that took its place would find those in the window.
+//
+// It returns when the account retires. By then every window that it could use ended so long ago that a
+// new account for the same limit is not dealt it, so the account can be forgotten and its ID used again.
+func (l *Ledger) Delete(id uint32) (retires Time) {
+	a := &l.accounts[id]
+	a.Closes = l.time.Add(Lead)
+	l.publish(a)
+	const margin = 2 * earliestUse // the log's time can lag, and gates take a while to hear of this entry
+	return a.Period.At(l.time.Add(margin)).End.Add(margin)
+}
 
 func (l *Ledger) publish(a *Account) {
 	l.dirty[rowKey{accountRow, uint64(a.ID)}] = true

@@ -729,6 +729,7 @@ type AccountRow struct {
 	Shard         uint32                 `protobuf:"varint,10,opt,name=shard,proto3" json:"shard,omitempty"`
 	Standings     []*StandingRow         `protobuf:"bytes,11,rep,name=standings,proto3" json:"standings,omitempty"`
 	Drawn         []*Draw                `protobuf:"bytes,12,rep,name=drawn,proto3" json:"drawn,omitempty"`
+	Closes        int64                  `protobuf:"varint,13,opt,name=closes,proto3" json:"closes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -845,6 +846,13 @@ func (x *AccountRow) GetDrawn() []*Draw {
 		return x.Drawn
 	}
 	return nil
+}
+
+func (x *AccountRow) GetCloses() int64 {
+	if x != nil {
+		return x.Closes
+	}
+	return 0
 }
 
 type StandingRow struct {
@@ -1648,7 +1656,7 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\x05until\x18\x03 \x01(\x03R\x05until\x12\x1a\n" +
 	"\bunsealed\x18\x04 \x01(\x04R\bunsealed\x12/\n" +
 	"\x05gates\x18\x05 \x03(\v2\x19.tollgate.node.v1.GateRowR\x05gates\x12\x1b\n" +
-	"\tlast_gate\x18\x06 \x01(\rR\blastGate\"\xd3\x02\n" +
+	"\tlast_gate\x18\x06 \x01(\rR\blastGate\"\xeb\x02\n" +
 	"\n" +
 	"AccountRow\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
@@ -1663,7 +1671,8 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\x05shard\x18\n" +
 	" \x01(\rR\x05shard\x12;\n" +
 	"\tstandings\x18\v \x03(\v2\x1d.tollgate.node.v1.StandingRowR\tstandings\x12,\n" +
-	"\x05drawn\x18\f \x03(\v2\x16.tollgate.node.v1.DrawR\x05drawn\"W\n" +
+	"\x05drawn\x18\f \x03(\v2\x16.tollgate.node.v1.DrawR\x05drawn\x12\x16\n" +
+	"\x06closes\x18\r \x01(\x03R\x06closes\"W\n" +
 	"\vStandingRow\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x1a\n" +
 	"\bunsealed\x18\x02 \x01(\x04R\bunsealed\x12\x18\n" +

@@ -1,0 +1,199 @@
+package sim
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/replog/replica"
+)
+
+// This file is a keeper's part in quota, wired as packages keeper and store wire it. units.go is a gate's.
+
+// In a payload, these stand between the serial number and a message.
+const (
+	quotaTag = "q"
+	editTag  = "e"
+)
+
+const (
+	tendEvery   = 200 * time.Millisecond
+	gateSilence = 600 * time.Millisecond
+)
+
+// keeperQuota is what a keeper holds in memory for quota. Only the ledger's rows are on its disk.
+type keeperQuota struct {
+	ledger   *ledger.Ledger
+	tailFrom uint64 // a gate that has less than this index needs a snapshot
+	heard    []*heardGate
+
+	presenceInFlight, sealInFlight bool
+}
+
+type heardGate struct {
+	gate  *gate
+	hello *nodev1.Hello
+	at    time.Duration
+}
+
+func (k *keeper) submitTagged(tag string, m proto.Message) {
+	k.w.serial++
+	payload, err := proto.MarshalOptions{}.MarshalAppend(fmt.Appendf(nil, "%d%s", k.w.serial, tag), m)
+	must(err)
+	k.submit(&nodev1.Proposal{Kind: &nodev1.Proposal_Payload{Payload: payload}})
+}
+
+func untag(payload []byte, tag string, m proto.Message) bool {
+	data, ok := bytes.CutPrefix(bytes.TrimLeft(payload, "0123456789"), []byte(tag))
+	return ok && proto.Unmarshal(data, m) == nil
+}
+
+func (k *keeper) startQuota() {
+	k.quota = new(keeperQuota)
+	k.loadLedger()
+	k.every(tendEvery, tendEvery, k.tendQuota)
+}
+
+func (k *keeper) loadLedger() {
+	k.quota.ledger, k.quota.tailFrom = ledger.New(), k.state.at.GetIndex()
+	for _, row := range k.state.ledgerRows() {
+		must(k.quota.ledger.Load(row))
+	}
+}
+
+func (s state) ledgerRows() (rows [][]byte) {
+	for _, key := range slices.Sorted(maps.Keys(s.ledger)) {
+		rows = append(rows, s.ledger[key])
+	}
+	return rows
+}
+
+func (k *keeper) applyToLedger(b *replica.Batch) {
+	if b.Install {
+		k.loadLedger()
+		k.w.tally["ledger installed"] += min(len(k.state.ledger), 1)
+	}
+	if len(b.Entries) == 0 {
+		return
+	}
+	fed := k.state.feedIndex
+	for _, e := range b.Entries {
+		k.applyEntry(e, b.Position.History)
+	}
+	rows := map[string][]byte{} // a new map, since disks and snapshots share the old one
+	maps.Copy(rows, k.state.ledger)
+	must(k.quota.ledger.Save(func(key, value []byte) {
+		if rows[string(key)] = value; value == nil {
+			delete(rows, string(key))
+		}
+	}))
+	k.state.ledger = rows
+	k.w.ledgerAt(k, b.Position.Index)
+	for _, h := range k.quota.heard {
+		if k.state.feedIndex > fed {
+			k.feed(h.gate)
+		}
+	}
+}
+
+func (k *keeper) applyEntry(e replica.Entry, history uint64) {
+	q, entry := k.quota, ledger.Entry{Index: e.Index, Time: ledger.Time(e.Time), Keeper: e.Member, Run: e.Run, Epoch: history + uint64(e.Era)}
+	for _, span := range e.Used {
+		entry.Closed = append(entry.Closed, span.From, span.To)
+	}
+	q.ledger.Begin(entry)
+	if c := new(nodev1.QuotaCommand); untag(e.Payload, quotaTag, c) {
+		q.ledger.Apply(entry, c)
+		q.presenceInFlight = q.presenceInFlight && !(e.Mine && c.Presence != nil)
+		q.sealInFlight = q.sealInFlight && !(e.Mine && c.Seal != nil)
+	} else if c := new(tollgatev1.Change); untag(e.Payload, editTag, c) {
+		k.applyEdit(e.Index, c)
+	}
+	u := q.ledger.End()
+	if u != nil {
+		k.state.feedIndex = e.Index
+	}
+	k.w.published(k, e.Index, u)
+}
+
+// applyEdit never retires the account of a deleted limit, so a limit that returns finds what it had spent.
+func (k *keeper) applyEdit(index uint64, c *tollgatev1.Change) {
+	l := k.quota.ledger
+	id, put := k.w.edited(index, c, l.NextID()), c.GetPutLimit()
+	if put == nil {
+		if a := l.Account(id); a != nil && a.Closes == 0 {
+			l.Delete(id)
+		}
+		return
+	}
+	terms := ledger.Terms{Tenant: put.Tenant, Period: ledger.Period(put.WindowSeconds), Limit: int64(put.Limit), Cost: int64(put.Cost)}
+	if l.Account(id) == nil {
+		l.Create(id, terms)
+	} else {
+		l.Edit(id, terms)
+	}
+}
+
+// feed brings a gate up to what this keeper has applied.
+func (k *keeper) feed(g *gate) {
+	state, tailFrom := k.state, k.quota.tailFrom
+	k.w.net.send(&k.process, &g.process, true, func() { g.follow(state, tailFrom) })
+}
+
+// tendQuota tells the log which gates this keeper hears and, if it leads, seals the ledger's changes.
+func (k *keeper) tendQuota() {
+	q, c, summary := k.quota, new(nodev1.QuotaCommand), k.quota.ledger.Summary()
+	q.heard = slices.DeleteFunc(q.heard, func(h *heardGate) bool { return k.mono()-h.at >= gateSilence })
+	var serving []*nodev1.GateRow
+	for _, h := range q.heard {
+		if h.hello.Serving {
+			serving = append(serving, &nodev1.GateRow{Incarnation: h.hello.Incarnation, Name: h.gate.name})
+		}
+	}
+	slices.SortFunc(serving, func(a, b *nodev1.GateRow) int { return cmp.Compare(a.Incarnation, b.Incarnation) })
+	same := func(a, b *nodev1.GateRow) bool { return a.Incarnation == b.Incarnation }
+	if !q.presenceInFlight && !slices.EqualFunc(serving, summary.Heard[k.name], same) {
+		c.Presence, q.presenceInFlight = &nodev1.Presence{Gates: serving}, true
+	}
+	if !q.sealInFlight && summary.LastUnsealed != 0 && k.leads() {
+		if through, horizon := k.replica.Seal(summary.LastUnsealed); through >= summary.FirstUnsealed {
+			_, epoch := k.horizon()
+			c.Seal, q.sealInFlight = &nodev1.Seal{Epoch: epoch, Through: through, Horizon: horizon}, true
+		}
+	}
+	if c.Presence != nil || c.Seal != nil {
+		k.submitTagged(quotaTag, c)
+	}
+}
+
+func (k *keeper) horizon() (horizon int64, epoch uint64) {
+	horizon, era := k.replica.Horizon()
+	return horizon, k.replica.History() + uint64(era)
+}
+
+func (k *keeper) hear(g *gate, hello *nodev1.Hello) {
+	q := k.quota
+	q.heard = slices.DeleteFunc(q.heard, func(h *heardGate) bool { return h.hello.Incarnation == hello.Incarnation })
+	q.heard = append(q.heard, &heardGate{g, hello, k.mono()})
+}
+
+// relay passes a frame on to the gate that this keeper's ledger knows by its number.
+func (k *keeper) relay(f *nodev1.Frame) {
+	if to := k.quota.ledger.Deal().Gate(f.To); to != nil {
+		k.w.deliver(&k.process, to, f)
+	}
+}
+
+func must(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
