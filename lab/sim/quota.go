@@ -140,6 +140,11 @@ func (w *world) playOutage() {
 	w.put(w.working(), 0, 60, 1)
 	w.put(w.working(), 2, 1000, 1)
 	w.wait(w.between(4*time.Second, 6*time.Second))
+	stall := w.between(0, 10*time.Second) // gates go on without the log, so their horizons get well ahead of its time
+	for _, k := range w.keepers {
+		k.writer.free = w.now + stall
+	}
+	w.wait(stall)
 	w.note("outage")
 	for _, k := range w.keepers {
 		k.end()
