@@ -143,9 +143,7 @@ func (f *follower) install() error {
 	if err := f.next.Load(&nodev1.Update{Version: f.snapshot.Version}); err != nil { // it may have had no parts
 		return err
 	}
-	for _, part := range f.ledger {
-		f.quota.apply(part)
-	}
+	f.quota.install(f.ledger)
 	f.mirror.install(f.next, f.snapshot, f.index, f.quota.table.Deal().Epoch)
 	f.mirror.loading.Store(false)
 	f.tallies.snapshots.Add(1)

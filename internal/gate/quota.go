@@ -128,6 +128,14 @@ func (q *quota) apply(u *nodev1.LedgerUpdate) {
 	})
 }
 
+func (q *quota) install(snapshot []*nodev1.LedgerUpdate) {
+	q.do(func(now clock.Instant) {
+		q.holder.Install(snapshot, now)
+		q.neighbours.changed = true
+		q.wake()
+	})
+}
+
 func (q *quota) setHorizon(epoch uint64, horizon int64, leaseUntil time.Duration) {
 	now := q.gate.clock.Now()
 	q.table.SetHorizon(grant.Horizon{Epoch: epoch, Deal: ledger.Time(horizon), Lease: ledger.TimeOf(now.Wall).Add(leaseUntil - now.Mono)})

@@ -12,6 +12,9 @@ import (
 // majority whose answers it covers. Suppose that a majority has since committed some entry, and take the
 // highest horizon that they gave with it. Two majorities share a voter, so no proof that lacks the entry has
 // a higher one. The ledger may therefore deal the times after that horizon as the entry says.
+//
+// A voter that restarts or is replaced starts again from its clock. If it is the only one that the two
+// majorities share, the argument needs one right clock in each of them, so at most a minority may be wrong.
 
 // Lead is how far ahead of its clock a voter puts its horizon. It is a little longer than a lease, so a
 // gate that may decide at all may also open the present window, with or without a leader.
@@ -33,7 +36,7 @@ func (r *Rounds) HorizonBefore(voters Voters, index uint64, era uint32) (horizon
 	// Reached finds what a majority is at or above. With the signs turned, it finds what one is at or below.
 	horizon = -voters.Reached(func(voter uint64) int64 {
 		for _, a := range r.answers[voter] {
-			if a.Commit >= index && a.Era == era {
+			if a.Commit >= index && a.Era == era && a.Horizon != 0 {
 				return -a.Horizon
 			}
 		}

@@ -50,7 +50,7 @@ type Rounds struct {
 type Answer struct {
 	Round  time.Duration
 	Commit uint64
-	// Horizon is a time in Unix milliseconds. A voter's horizons never fall within one Era. See horizon.go.
+	// Horizon is a time in Unix milliseconds, or zero. A voter's horizons never fall within one Era. See horizon.go.
 	Horizon int64
 	Era     uint32
 }

@@ -85,6 +85,7 @@ func TestSeedsThatFailed(t *testing.T) {
 		"members":       {17092, 20791, 21124, 21308, 44137, 45091, 51355, 53263, 77167, 81766, 91918, 93673, 265933},
 		"limit-returns": {48, 94},
 		"quota":         {13},
+		"outage":        {20, 36, 72},
 	} {
 		for _, seed := range seeds {
 			if _, err := Run(named(t, plot), seed, nil); err != nil {

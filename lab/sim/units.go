@@ -63,11 +63,11 @@ func (g *gate) follow(s state, tailFrom uint64) {
 			must(ledger.AddToSnapshot(snapshot, row))
 		}
 		g.w.tally["a running gate takes a snapshot"] += min(int(g.version), 1)
-		g.applyLedger(snapshot)
+		g.applyLedger(func() { g.quota.holder.Install([]*nodev1.LedgerUpdate{snapshot}, g.instant()) })
 	} else {
 		for i := g.version + 1; i <= index; i++ {
 			if u := g.w.quota.updates[i]; u != nil {
-				g.applyLedger(u)
+				g.applyLedger(func() { g.quota.holder.Apply(u, g.instant()) })
 			}
 		}
 	}
@@ -77,10 +77,10 @@ func (g *gate) follow(s state, tailFrom uint64) {
 	g.publishHorizon()
 }
 
-func (g *gate) applyLedger(u *nodev1.LedgerUpdate) {
+func (g *gate) applyLedger(apply func()) {
 	q := g.quota
 	epoch := q.table.Deal().Epoch
-	if q.holder.Apply(u, g.instant()); q.table.Deal().Epoch != epoch {
+	if apply(); q.table.Deal().Epoch != epoch {
 		q.horizon = lease.Horizon{}
 	}
 	g.tendLinks()

@@ -137,10 +137,10 @@ func (v *View) loadLedger() *ledger.Ledger {
 
 // ledgerParts yields the ledger for a gate's snapshot.
 func (v *View) ledgerParts(yield func(*nodev1.LedgerUpdate) bool) {
-	const accountsInPart = 4096
+	const accountsInPart, rostersInPart = 4096, 8
 	part := new(nodev1.LedgerUpdate)
 	for _, value := range v.under(ledgerRows.row()) {
-		if v.check(ledger.AddToSnapshot(part, value)); len(part.Accounts) == accountsInPart {
+		if v.check(ledger.AddToSnapshot(part, value)); len(part.Accounts) == accountsInPart || len(part.Rosters) == rostersInPart {
 			if !yield(part) {
 				return
 			}

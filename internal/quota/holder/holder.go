@@ -11,6 +11,7 @@
 package holder
 
 import (
+	"cmp"
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
@@ -130,6 +131,20 @@ func (h *Holder) Apply(u *nodev1.LedgerUpdate, now clock.Instant) {
 			h.receive(nil, d.Messages)
 		}
 	}
+}
+
+// Install takes in a snapshot of the ledger as one change, so that no balance is derived from half of it.
+func (h *Holder) Install(parts []*nodev1.LedgerUpdate, now clock.Instant) {
+	whole := new(nodev1.LedgerUpdate)
+	for _, part := range parts {
+		whole.Epoch = cmp.Or(part.Epoch, whole.Epoch)
+		whole.Rosters, whole.Accounts = append(whole.Rosters, part.Rosters...), append(whole.Accounts, part.Accounts...)
+	}
+	// A restore may have lost the last accounts. Their IDs will be used again, so their units must not be handed over.
+	for id := uint32(len(whole.Accounts)) + 1; h.table.Terms(id) != nil; id++ {
+		whole.Accounts = append(whole.Accounts, &nodev1.AccountRow{Id: id})
+	}
+	h.Apply(whole, now)
 }
 
 func (h *Holder) enterEpoch() {

@@ -176,7 +176,7 @@ func (h *Holder) receive(from *ledger.Gate, messages []byte) {
 			continue
 		}
 		w, ok := terms.Period.Ending(m.end)
-		if !ok {
+		if !ok || terms.Predates(w) {
 			continue
 		}
 		if m.kind == handover {

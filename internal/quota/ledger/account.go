@@ -60,6 +60,9 @@ const (
 // DealtAt returns the time whose roster and weights deal a window.
 func (a *Account) DealtAt(w Window) Time { return max(w.Start, a.Born) }
 
+// Predates reports whether a window ended so long before the account was born that it may belong to an earlier one.
+func (a *Account) Predates(w Window) bool { return w.End <= a.Born.Add(-earliestUse) }
+
 // ClosedFor reports whether the account's limit was deleted well before a window starts.
 func (a *Account) ClosedFor(w Window) bool { return a.Closes != 0 && w.Start >= a.Closes }
 

@@ -119,7 +119,7 @@ func (d *Deal) RostersAt(t Time) []*Roster {
 // candidates returns the rosters and the standings that may deal a window, or none if it is not dealt at all.
 func (d *Deal) candidates(a *Account, w Window) ([]*Roster, []Standing) {
 	rosters, standings := d.RostersAt(a.DealtAt(w)), a.standingsAt(a.DealtAt(w))
-	if d.Closed(w) || w.End <= a.Born.Add(-earliestUse) || len(rosters) == 0 || len(standings) == 0 {
+	if d.Closed(w) || a.Predates(w) || len(rosters) == 0 || len(standings) == 0 {
 		return nil, nil
 	}
 	return rosters, standings

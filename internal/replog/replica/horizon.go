@@ -10,7 +10,7 @@ import (
 // horizon is what this keeper reports as the latest time at which gates may open windows of quota.
 // Package lease explains how that is used.
 type horizon struct {
-	time      int64 // Unix milliseconds; it falls only when the era changes
+	time      int64 // Unix milliseconds; zero if there is none yet, and it falls only when the era changes
 	era       uint32
 	appliedAt time.Duration // when an entry was last applied
 }
@@ -25,9 +25,20 @@ func (r *Replica) raiseHorizon() {
 	logTime := r.applied.GetTime()
 	now, steady := r.now.Wall/int64(time.Millisecond), logTime+(r.now.Mono-h.appliedAt).Milliseconds()
 	if now > steady+logtime.MaxStep {
+		// After an outage it is the log's time that is wrong. This keeper has forgotten its last run's
+		// horizon, and a lower one could seal a change inside it. So it gives none until it can tell.
+		if h.time == 0 && !r.knowsLogTime() {
+			return
+		}
 		now = steady
 	}
 	h.time = max(h.time, max(now, logTime)+lease.Lead.Milliseconds())
+}
+
+// knowsLogTime reports whether the applied time has either followed the clocks since this run began, or been held back from them.
+func (r *Replica) knowsLogTime() bool {
+	k := r.applied.GetTimekeeping()
+	return r.run != 0 && r.applied.GetIndex() >= r.run && (k.GetHeld() || !k.GetAfterGap())
 }
 
 // Horizon returns the horizon for a gate that has all that is applied here, and the era that it belongs to.

@@ -1,0 +1,208 @@
+package safety
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/ledger"
+)
+
+// A history is a list of seeds. The first sets the scene, and each of the others makes one move.
+// So when rapid drops seeds to shrink a failure, the moves that remain stay much as they were.
+const movesInHistory = 400
+
+func TestNoHistoryOverspends(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		// rapid favours short lists and small numbers, so it draws runs of moves and the scene is mixed into each seed.
+		scene := rapid.Uint64().Draw(t, "scene")
+		runs := rapid.SliceOfN(rapid.SliceOfN(rapid.Uint64(), movesInHistory/10, movesInHistory/10), 5, 20).Draw(t, "moves")
+		play(t, scene, slices.Concat(runs...))
+	})
+}
+
+// An adversary chooses what is delivered and when, how far the log and each gate lag, what the clocks
+// say, who dies and what is edited. It may write any command that a keeper would take from a gate, but for a false deposit.
+type adversary struct {
+	*cluster
+	*rand.Rand
+	names       []int // the limits that this history uses
+	wrongClocks bool  // gates' clocks may be wrong; otherwise the voters' may
+	backup      state
+}
+
+func play(t tester, scene uint64, seeds []uint64) {
+	a := &adversary{Rand: rand.New(rand.NewPCG(scene, 0))}
+	var gates []string
+	for range 2 + a.IntN(6) {
+		gates = append(gates, a.gateName())
+	}
+	a.cluster, a.wrongClocks = newCluster(t, gates...), a.IntN(2) == 0
+	a.names, a.backup = a.Perm(names)[:1+a.IntN(2)], a.backUp()
+	a.edit()
+
+	// Each history has only some kinds of fault. With all at once, so many units are lost that a surplus would not show.
+	moves := []func(){a.tick, a.tick, a.tick, a.calls, a.calls, a.drainOne, a.drainOne, a.feed, a.feed, a.send, a.send, a.settle, a.edit}
+	for _, fault := range []func(){
+		a.sleep, a.lagLog, a.stepClock, a.announce, a.sealSome, a.stand, a.draw, a.replace, a.join, a.misdeliver, a.edit, a.deleteOne,
+		a.restartKeeper, a.reload, a.rarely(a.flap), a.rarely(a.newEpoch), a.rarely(a.hibernate),
+	} {
+		if a.IntN(5) < 2 {
+			moves = append(moves, fault)
+		}
+	}
+	for i, seed := range seeds {
+		a.Rand = rand.New(rand.NewPCG(scene, seed))
+		if seed < 1<<16 { // one of rapid's favourites, which would make the same move again and again
+			a.Rand = rand.New(rand.NewPCG(scene+uint64(i), seed))
+		}
+		one(a, moves)()
+	}
+}
+
+func one[T any](a *adversary, of []T) T { return of[a.IntN(len(of))] }
+
+func (a *adversary) upTo(d time.Duration) time.Duration { return time.Duration(a.Int64N(int64(d))) }
+
+func (a *adversary) rarely(move func()) func() {
+	return func() {
+		if a.IntN(8) == 0 {
+			move()
+		}
+	}
+}
+
+func (a *adversary) gateName() string { return fmt.Sprintf("r%d/gate-%d", a.IntN(3), a.IntN(4)) }
+
+// tick lets a little time pass, and often stops close to the edge of a second.
+func (a *adversary) tick() {
+	if a.pass(a.upTo(300 * time.Millisecond)); a.IntN(4) == 0 {
+		a.now = max(a.now, ledger.Period(1).At(a.now).End.Add(a.upTo(2*tolerance)-tolerance))
+	}
+}
+
+// sleep goes to about the end of some window.
+func (a *adversary) sleep() {
+	a.now = max(a.now, one(a, periods[:perDay]).At(a.now).End.Add(a.upTo(4*time.Second)-3*time.Second))
+}
+
+// hibernate lets enough time pass for accounts to retire and rosters to be dropped.
+func (a *adversary) hibernate() {
+	a.pass(one(a, []time.Duration{3 * time.Minute, 10 * time.Minute, 24 * time.Hour}))
+}
+
+func (a *adversary) lagLog() { a.lag = a.upTo(one(a, []time.Duration{time.Second, 10 * time.Second})) }
+
+func (a *adversary) stepClock() {
+	g := one(a, a.gates)
+	if g.skew = a.upTo(2*tolerance-2*time.Millisecond) - tolerance + time.Millisecond; a.IntN(2) == 0 {
+		return
+	}
+	if most := one(a, []time.Duration{2 * time.Second, 8 * time.Second, 15 * time.Minute}); a.wrongClocks {
+		g.skew = a.upTo(2*most) - most
+	} else {
+		a.votersAhead = max(a.votersAhead, a.upTo(3*time.Second))
+	}
+}
+
+func (a *adversary) calls() { one(a, a.gates).call(one(a, a.names), one(a, []int{1, 3, 20, plenty})) }
+
+func (a *adversary) drainOne() { a.drain(one(a, a.names)) }
+
+func (a *adversary) feed() {
+	g := one(a, a.gates)
+	if a.IntN(3) > 0 {
+		g.prove()
+	}
+	g.follow(max(g.index, a.last()-min(a.last(), one(a, []uint64{0, 0, 1, 3}))))
+}
+
+func (a *adversary) reload() { one(a, a.gates).takeSnapshot() }
+
+// send has a gate work, and then delivers some messages, in any order.
+func (a *adversary) send() {
+	one(a, a.gates).work()
+	for range min(a.IntN(8), len(a.frames)) {
+		i := a.IntN(len(a.frames))
+		p := a.frames[i]
+		a.frames = slices.Delete(a.frames, i, i+1)
+		a.deliver(p)
+	}
+	if len(a.commands) > 0 {
+		a.command(a.commands[0])
+		a.commands = a.commands[1:]
+	}
+}
+
+// misdeliver delivers every frame and keeps it to deliver again, or loses one.
+func (a *adversary) misdeliver() {
+	if len(a.frames) > 0 && a.IntN(4) == 0 {
+		a.frames = a.frames[1:]
+		return
+	}
+	for _, p := range slices.Clone(a.frames) {
+		a.deliver(p)
+	}
+}
+
+// announce has the keeper hear only some of the gates.
+func (a *adversary) announce() {
+	a.command(presence(slices.DeleteFunc(slices.Clone(a.gates), func(*gate) bool { return a.IntN(3) == 0 })...))
+}
+
+// flap makes so many rosters that the old ones are dropped.
+func (a *adversary) flap() {
+	for i := range 130 {
+		a.command(presence(a.gates[i%2:]...))
+		a.seal(a.last())
+	}
+}
+
+func (a *adversary) sealSome() { a.seal(a.last() - min(a.last(), a.Uint64N(3))) }
+
+func (a *adversary) stand() {
+	weights := []byte{byte(a.IntN(4)), byte(a.IntN(256)), byte(a.IntN(256))}
+	a.Shuffle(len(weights), func(i, j int) { weights[i], weights[j] = weights[j], weights[i] })
+	a.command(&nodev1.QuotaCommand{Standings: []*nodev1.StandingRequest{{Account: a.accounts[one(a, a.names)], Weights: weights}}})
+}
+
+func (a *adversary) draw() {
+	name := one(a, a.names)
+	end := periods[name].At(a.now.Add(time.Duration(one(a, []int{0, 0, 0, 1, 1, 2, -1, -2})) * periods[name].Duration())).End
+	d := &nodev1.Draw{Gate: one(a, a.gates).table.Incarnation(), Account: a.accounts[name], End: int64(end), Units: one(a, []int64{-5, 1, 300, plenty})}
+	a.command(&nodev1.QuotaCommand{Draws: []*nodev1.Draw{d}})
+}
+
+// replace kills or stops a gate, and starts another of the same name.
+func (a *adversary) replace() {
+	g := one(a, a.gates)
+	one(a, []func(){g.kill, g.stop, g.stop})()
+	a.start(g.name)
+}
+
+func (a *adversary) join() {
+	if len(a.gates) < 10 {
+		a.start(a.gateName())
+	}
+}
+
+func (a *adversary) edit() {
+	name, units := one(a, a.names), one(a, []int64{0, 1, 7, 20, 21, 100})
+	if periods[name] > ledger.ShortPeriod && a.IntN(4) > 0 {
+		units = one(a, []int64{1100, 2500, 4000}) // enough to have a reserve
+	}
+	a.put(name, limit{units: units, cost: one(a, []int64{1, 1, 1, 2, 3}), shadow: a.IntN(12) == 0})
+}
+
+func (a *adversary) deleteOne() { a.delete(one(a, a.names)) }
+
+func (a *adversary) restartKeeper() { a.ledger = a.load() }
+
+func (a *adversary) newEpoch() {
+	one(a, []func(){a.beginEpoch, func() { a.restore(a.backup) }, func() { a.backup = a.backUp() }})()
+}

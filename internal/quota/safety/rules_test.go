@@ -1,0 +1,126 @@
+package safety
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+var (
+	histories = flag.Int("histories", 300, "how many histories TestCountOverspentHistories plays")
+	takeOut   = flag.Bool("rules", false, "take each rule of safety out in turn, and count the histories that overspend")
+)
+
+// A rule is a piece of the product's code, and what to put in its place to do without it.
+type rule struct{ name, file, with, without string }
+
+var rules = []rule{
+	{"a gate opens no window beyond its horizon", "grant/open.go", " || w.Start > h.Deal", ""},
+	{"nor one that starts after its lease", "grant/open.go", " || w.Start > h.Lease", ""},
+	{"nor one of an account born beyond its horizon", "grant/open.go", "a.terms.Born > h.Deal", "false"},
+	{"nor one of a deleted limit", "grant/open.go", "a.terms.ClosedFor(w)", "false"},
+	{"a seal moves a change past every horizon", "ledger/change.go", "max(c.From, horizon+1)", "c.From"},
+	{"an unsealed change gives the lower opening", "ledger/deal.go", "return d.rosters[first:end]", "return d.rosters[end-1 : end]"},
+	{"so do unsealed weights", "ledger/account.go", "return a.standings[first:end]", "return a.standings[end-1 : end]"},
+	{"only an empty roster is replaced at once", "ledger/membership.go", "len(latest.Gates) == 0 && latest.Sealed()", "latest.Sealed()"},
+	{"a dropped roster deals nothing", "ledger/deal.go", "r.Until != 0 && r.Until <= t", "false"},
+	{"the grain never changes", "ledger/ledger.go", "\ta.Limit, a.Cost,", "\ta.Grain = max(t.Cost, 1)\n\ta.Limit, a.Cost,"},
+	{"an opening is issued once", "grant/open.go", "change := due - b.issued", "change := due"},
+	{"a forgotten window stays shut", "grant/open.go", "case b.number > number:\n\t\treturn nil\n\tcase b.number < number:", "case b.number != number:"},
+	{"near an edge both windows are charged", "grant/charge.go", "if d.other != nil && !a.shadow {", "if false {"},
+	{"the giver gives a unit up", "grant/table.go", "b.units -= units\n", "\n"},
+	{"a frame is received once", "holder/mail.go", "if sequence <= *slot ||", "if false &&"},
+	{"a deposit is delivered once", "ledger/deposit.go", "= true\n\t\treturn true", "= true\n\t\treturn false"},
+	{"a draw leaves the newcomers' seats", "ledger/reserve.go", "beyondSeat(d.Reserve(a, w), newcomers)", "beyondSeat(d.Reserve(a, w), newcomers*0)"},
+	{"a seat leaves earlier draws", "ledger/reserve.go", "max(beyondSeat(reserve, seat), drawn)", "max(beyondSeat(reserve, seat), drawn*0)"},
+	{"a reserve is drawn only just ahead", "ledger/ledger.go", "w.Start > l.time.Add(drawAhead) || ", ""},
+	{"a new epoch closes the windows in use", "ledger/deal.go", "len(span) == 2 &&", "false &&"},
+	{"an account retires after its last window", "ledger/ledger.go", "a.Period.At(l.time.Add(margin)).End.Add(margin)", "l.time"},
+	{"a new account is dealt no window long past", "ledger/account.go", "w.End <= a.Born.Add(-earliestUse)", "false"},
+}
+
+// TestEveryRuleIsNeeded makes the table in journal/quota-safety.md:
+//
+//	go test ./internal/quota/safety -v -run TestEveryRuleIsNeeded -rules -histories 5000
+func TestEveryRuleIsNeeded(t *testing.T) {
+	if !*takeOut {
+		t.Skip("it builds the package once for each rule, so it runs only with -rules")
+	}
+	for _, r := range rules {
+		t.Run(r.name, func(t *testing.T) {
+			t.Parallel()
+			out, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", r.overlay(t), "-vet=off", "-v",
+				"-run", "TestCountOverspentHistories", ".", "-histories", fmt.Sprint(*histories)).CombinedOutput()
+			count := regexp.MustCompile(`(\d+) of \d+ histories overspend`).FindSubmatch(out)
+			if count == nil || string(count[1]) == "0" {
+				t.Fatalf("no history overspends without this rule:\n%s", out)
+			}
+			t.Logf("without the rule that %s, %s", r.name, count[0])
+		})
+	}
+}
+
+// overlay writes a copy of the rule's file without the rule, and returns the file that tells the go command to use it.
+func (r rule) overlay(t *testing.T) string {
+	original, _ := filepath.Abs(filepath.Join("..", r.file))
+	text, err := os.ReadFile(original)
+	if err != nil || strings.Count(string(text), r.with) != 1 {
+		t.Fatalf("%s must have %q once: %v", r.file, r.with, err)
+	}
+	edited, overlay := filepath.Join(t.TempDir(), "edited.go"), filepath.Join(t.TempDir(), "overlay.json")
+	replace, _ := json.Marshal(map[string]any{"Replace": map[string]string{original: edited}})
+	for path, content := range map[string][]byte{edited: []byte(strings.Replace(string(text), r.with, r.without, 1)), overlay: replace} {
+		if err := os.WriteFile(path, content, 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return overlay
+}
+
+// TestCountOverspentHistories plays the same histories on every run, and goes on after one that fails.
+func TestCountOverspentHistories(t *testing.T) {
+	overspent := 0
+	for scene := range uint64(*histories) {
+		random, seeds := rand.New(rand.NewPCG(scene, 1)), make([]uint64, movesInHistory)
+		for i := range seeds {
+			seeds[i] = random.Uint64()
+		}
+		failure := failureOf(func(t tester) { play(t, scene, seeds) })
+		if strings.HasPrefix(failure, "overspent") {
+			overspent++
+		}
+		if failure != "" && !t.Failed() {
+			t.Errorf("history %d: %s", scene, failure)
+		}
+	}
+	t.Logf("%d of %d histories overspend", overspent, *histories)
+}
+
+// A catcher is a tester whose failure ends only one history.
+type catcher struct{ failure string }
+
+func (c *catcher) Helper() {}
+
+func (c *catcher) Fatalf(format string, args ...any) {
+	c.failure = fmt.Sprintf(format, args...)
+	panic(c)
+}
+
+func failureOf(test func(tester)) (failure string) {
+	c := new(catcher)
+	defer func() {
+		if p := recover(); p != nil && p != c {
+			panic(p)
+		}
+		failure = c.failure
+	}()
+	test(c)
+	return ""
+}
