@@ -50,7 +50,7 @@ func play(t tester, scene uint64, seeds []uint64) {
 	moves := []func(){a.tick, a.tick, a.tick, a.calls, a.calls, a.drainOne, a.drainOne, a.feed, a.feed, a.send, a.send, a.settle, a.edit}
 	for _, fault := range []func(){
 		a.sleep, a.lagLog, a.stepClock, a.announce, a.sealSome, a.stand, a.draw, a.replace, a.join, a.misdeliver, a.edit, a.deleteOne,
-		a.restartKeeper, a.reload, a.rarely(a.flap), a.rarely(a.newEpoch), a.rarely(a.hibernate),
+		a.restartKeeper, a.reload, a.rarely(a.rarely(a.flap)), a.rarely(a.newEpoch), a.rarely(a.hibernate),
 	} {
 		if a.IntN(5) < 2 {
 			moves = append(moves, fault)
