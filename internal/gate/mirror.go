@@ -102,6 +102,7 @@ func (r *mirror) apply(m *nodev1.Feed, applyLedger func(*nodev1.LedgerUpdate)) e
 	if u != nil {
 		if err := r.view.Load().policy.Apply(u); err != nil {
 			r.drop()
+			r.pass(index)
 			return fmt.Errorf("version %d: %w", u.Version, err)
 		}
 	}
@@ -112,6 +113,14 @@ func (r *mirror) apply(m *nodev1.Feed, applyLedger func(*nodev1.LedgerUpdate)) e
 	}
 	r.advance(max(r.applied, u.GetVersion()), index)
 	return nil
+}
+
+// pass notes that an entry's change to the ledger has been applied, though its policy could not be.
+// The next snapshot must include that entry, or the feed would bring its units a second time.
+func (r *mirror) pass(index uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.index = index
 }
 
 func (r *mirror) enterEpoch(epoch uint64) {

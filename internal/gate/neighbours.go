@@ -26,6 +26,8 @@ const (
 	// Of two gates, the one with the lower incarnation dials. The other does too after dialBack, in case only it can.
 	dialBack    = 500 * time.Millisecond
 	redialEvery = 100 * time.Millisecond
+	// maxNeighbourBatch is many times the largest frame, which is a part of a hand-over.
+	maxNeighbourBatch = 4 << 20
 )
 
 // neighbours is the gate's links to the other gates of its region. The lock of quota guards it.
@@ -193,6 +195,7 @@ func (q *quota) dial(ctx context.Context, g *ledger.Gate) {
 func (q *quota) serveNeighbour(ctx context.Context, conn *link.Conn, want uint64) bool {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	conn.LimitMessages(maxNeighbourBatch)
 	b := new(nodev1.QuotaBatch)
 	if conn.Peer().Region() != q.neighbours.region || conn.Send(&nodev1.QuotaBatch{Hello: &nodev1.Hello{Incarnation: q.table.Incarnation()}}) != nil || conn.Recv(b) != nil {
 		return false
@@ -200,6 +203,9 @@ func (q *quota) serveNeighbour(ctx context.Context, conn *link.Conn, want uint64
 	incarnation := b.Hello.GetIncarnation()
 	if incarnation == 0 || want != 0 && incarnation != want {
 		return false
+	}
+	if known := q.table.Deal().Known(incarnation); known != nil && known.Name != conn.Peer().Name {
+		return false // it would be sent another gate's units
 	}
 
 	l, links := &neighbourLink{conn: conn, out: outbox.New()}, q.neighbours.links
@@ -223,7 +229,9 @@ func (q *quota) serveNeighbour(ctx context.Context, conn *link.Conn, want uint64
 				q.tellHolder(incarnation)
 			}
 			for _, f := range b.Frames {
-				q.holder.Receive(f, now)
+				if q.holder.IsFrom(f, conn.Peer().Name) {
+					q.holder.Receive(f, now)
+				}
 			}
 		})
 	}

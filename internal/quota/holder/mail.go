@@ -17,10 +17,11 @@ type mail struct {
 	filled   []*outbox          // those that hold messages
 	urgent   bool               // a call is waiting on one of those, to a neighbour
 	command  *nodev1.QuotaCommand
-	inboxes  map[route]*inbox
+	inboxes  map[uint32]*inbox // by the number of the sender
+	frames   uint64            // sent so far
 }
 
-func newMail() mail { return mail{outboxes: map[uint32]*outbox{}, inboxes: map[route]*inbox{}} }
+func newMail() mail { return mail{outboxes: map[uint32]*outbox{}, inboxes: map[uint32]*inbox{}} }
 
 type outbox struct {
 	encoder
@@ -28,9 +29,7 @@ type outbox struct {
 	sequence uint64
 }
 
-type route struct{ from, to uint32 }
-
-// An inbox remembers the latest frames of one route. They may come out of order when a relay is replaced.
+// An inbox remembers the latest frames from one gate. They may come out of order when a relay is replaced.
 type inbox struct {
 	highest uint64
 	seen    [256]uint64 // each sequence number, at its remainder
@@ -54,7 +53,7 @@ func (h *Holder) send(to *ledger.Gate, m message, w ledger.Window, units int64) 
 	}
 	out := h.outboxes[to.Number]
 	if out == nil {
-		out = &outbox{gate: to}
+		out = &outbox{gate: to, sequence: h.frames} // above any that a forgotten outbox used
 		h.outboxes[to.Number] = out
 	}
 	size := -len(out.bytes)
@@ -111,6 +110,7 @@ func (h *Holder) flush(far bool) (out Output) {
 			continue
 		}
 		box.sequence++
+		h.frames++
 		p := Parcel{box.gate, &nodev1.Frame{
 			From: h.me.Number, To: box.gate.Number, Epoch: uint32(h.table.Deal().Epoch), Sequence: box.sequence, Messages: bytes.Clone(box.bytes),
 		}}
@@ -131,28 +131,43 @@ func (h *Holder) logCommand() *nodev1.QuotaCommand {
 	return h.command
 }
 
-// Receive takes in a frame that was addressed to this gate.
+// IsFrom reports whether the sender that a frame names is a gate of the given name. Without that check, a stolen
+// key could use up another gate's sequence numbers, or make this one remember any number of senders.
+func (h *Holder) IsFrom(f *nodev1.Frame, name string) bool {
+	g := h.sender(f)
+	return g != nil && g.Name == name
+}
+
+func (h *Holder) sender(f *nodev1.Frame) *ledger.Gate {
+	for _, n := range h.neighbours {
+		if n.gate.Number == f.From {
+			return n.gate
+		}
+	}
+	return h.table.Deal().Gate(f.From)
+}
+
+// Receive takes in a frame that was addressed to this gate. The caller, or a keeper, has checked who sent it.
 func (h *Holder) Receive(f *nodev1.Frame, now clock.Instant) {
 	h.now = now
-	if f.Epoch != uint32(h.table.Deal().Epoch) || !h.inbox(route{f.From, f.To}).admit(f.Sequence) {
+	if f.Epoch != uint32(h.table.Deal().Epoch) || !h.inbox(f.From).admit(f.Sequence) {
 		return
 	}
 	h.budget.Refill(h.params, h.moment(), len(h.roster.Gates))
-	from := h.table.Deal().Gate(f.From)
 	for _, n := range h.neighbours {
 		if n.gate.Number == f.From {
-			from, n.awaited, n.avoidUntil = n.gate, 0, 0
+			n.awaited, n.avoidUntil = 0, 0
 		}
 	}
-	h.receive(from, f.Messages)
+	h.receive(h.sender(f), f.Messages)
 }
 
-func (h *Holder) inbox(r route) *inbox {
-	in := h.inboxes[r]
+func (h *Holder) inbox(from uint32) *inbox {
+	in := h.inboxes[from]
 	if in == nil {
 		h.forgetRoutes()
 		in = new(inbox)
-		h.inboxes[r] = in
+		h.inboxes[from] = in
 	}
 	in.used = h.now.Mono
 	return in
@@ -162,7 +177,7 @@ func (h *Holder) inbox(r route) *inbox {
 func (h *Holder) forgetRoutes() {
 	const forgetAfter = 10 * time.Minute
 	deal := h.table.Deal()
-	maps.DeleteFunc(h.inboxes, func(r route, in *inbox) bool { return h.now.Mono-in.used > forgetAfter && deal.Gate(r.from) == nil })
+	maps.DeleteFunc(h.inboxes, func(from uint32, in *inbox) bool { return h.now.Mono-in.used > forgetAfter && deal.Gate(from) == nil })
 	maps.DeleteFunc(h.outboxes, func(number uint32, out *outbox) bool {
 		return len(out.bytes) == 0 && deal.Gate(number) == nil && h.neighbour(out.gate.Incarnation) == nil
 	})

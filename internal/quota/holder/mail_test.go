@@ -1,0 +1,135 @@
+package holder
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/clock"
+	"github.com/tollgate/tollgate/internal/quota/grant"
+	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/tuning"
+)
+
+const (
+	noon  = ledger.Time(1_800_014_400_000)
+	limit = 100
+)
+
+var (
+	gateNames   = []string{"a/gate-0", "a/gate-1", "b/gate-0", "c/gate-0"} // numbered from 1
+	testPeriods = []ledger.Period{1, 60, 86400}                            // of accounts 1 to 3
+)
+
+func at(d time.Duration) clock.Instant {
+	return clock.Instant{Mono: time.Hour + d, Wall: int64(noon.Add(d)) * int64(time.Millisecond)}
+}
+
+// firstGate returns the holder of the first of gateNames, at noon.
+func firstGate() *Holder {
+	u := &nodev1.LedgerUpdate{Epoch: &nodev1.EpochRow{Epoch: 1}, Rosters: []*nodev1.RosterRow{{Number: 1, LastGate: 4}}}
+	for i, name := range gateNames {
+		row := &nodev1.GateRow{Incarnation: uint64(i + 1), Number: uint32(i + 1), Name: name, Region: uint32(name[0] - 'a')}
+		u.Rosters[0].Gates = append(u.Rosters[0].Gates, row)
+	}
+	for i, p := range testPeriods {
+		u.Accounts = append(u.Accounts, &nodev1.AccountRow{Id: uint32(i + 1), Epoch: 1, Created: 1, Seconds: uint32(p), Limit: limit, Shard: uint32(i)})
+	}
+	h := New(grant.New(1, 25*time.Millisecond), &tuning.Default)
+	h.Apply(u, at(0))
+	h.SetLink(2, true, false)
+	h.table.SetHorizon(grant.Horizon{Epoch: 1, Deal: noon.Add(ledger.Lead), Lease: noon.Add(ledger.Lead)})
+	return h
+}
+
+func frame(from uint32, sequence uint64, messages ...message) *nodev1.Frame {
+	var e encoder
+	for _, m := range messages {
+		e.add(&m)
+	}
+	return &nodev1.Frame{From: from, To: 1, Epoch: 1, Sequence: sequence, Messages: e.bytes}
+}
+
+// allowed floods an account, and returns how many calls the gate allows.
+func allowed(h *Holder, account uint32, now clock.Instant) (calls int) {
+	for bill := new(grant.Bill); calls <= limit; calls++ {
+		if h.table.Charge([]uint32{account}, now, false, bill); bill.Outcome != grant.Paid {
+			break
+		}
+	}
+	return calls
+}
+
+func TestAnInboxAdmitsEachFrameAtMostOnce(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		in, admitted, highest := new(inbox), map[uint64]bool{}, uint64(0)
+		for _, sequence := range rapid.SliceOfN(rapid.Uint64Range(1, 1000), 1, 500).Draw(t, "sequences") {
+			switch recent := sequence+uint64(len(in.seen)) > highest; {
+			case !in.admit(sequence):
+				if recent && !admitted[sequence] {
+					t.Fatalf("%d was dropped, though the highest is %d", sequence, highest)
+				}
+			case admitted[sequence]:
+				t.Fatalf("%d was admitted twice", sequence)
+			default:
+				admitted[sequence], highest = true, max(highest, sequence)
+			}
+		}
+	})
+}
+
+func TestAFrameMustNameItsOwnSender(t *testing.T) {
+	h := firstGate()
+	for from, want := range map[uint32]bool{2: true, 1: false, 3: false, 99: false} {
+		if h.IsFrom(frame(from, 1), "a/gate-1") != want {
+			t.Errorf("a frame from a/gate-1 that names gate %d: accepted is %v", from, !want)
+		}
+	}
+}
+
+// Units are bearer amounts, so a stolen gate key can make them up. docs/guarantees.md says how far that goes.
+func TestForgedUnitsTakeAGateNoFurtherThanTheLimit(t *testing.T) {
+	h, now := firstGate(), at(500*time.Millisecond)
+	for sequence := range uint64(10000) { // enough to overflow a balance
+		h.Receive(frame(2, sequence+1, message{kind: order, account: 3, end: testPeriods[2].At(noon).End, units: maxField}), now)
+	}
+	if got := allowed(h, 3, now); got != limit {
+		t.Errorf("%d calls were allowed, on a limit of %d", got, limit)
+	}
+}
+
+// FuzzFrames sends a gate any messages, from any of the others. It must not panic, or allow more than the limit by itself.
+func FuzzFrames(f *testing.F) {
+	for k := range kinds {
+		var messages []message
+		for i, p := range testPeriods {
+			demand := tuning.Demand{Steady: 50, Mid: 80, Fast: 200, Backlog: 3, Fresh: 12, FreshFor: 1, Established: true}
+			messages = append(messages,
+				message{kind: k, account: uint32(i + 1), end: p.At(noon).End, units: 5, has: 9, spent: 2, want: 30, demand: demand},
+				message{kind: k, flags: 0xff, account: uint32(i + 1), end: p.At(p.At(noon).End).End, units: maxField, has: maxField, want: maxField})
+		}
+		f.Add(uint8(2), frame(0, 0, messages...).Messages, uint8(3), frame(0, 0, messages...).Messages)
+	}
+	f.Fuzz(func(t *testing.T, firstFrom uint8, first []byte, secondFrom uint8, second []byte) {
+		h, calls := firstGate(), make([]int, len(testPeriods))
+		for i, messages := range [][]byte{first, second, nil} {
+			now, from := at(time.Duration(i+1)*300*time.Millisecond), []uint8{firstFrom, secondFrom, 0}[i]
+			h.Receive(&nodev1.Frame{From: uint32(from % 6), To: 1, Epoch: 1, Sequence: uint64(i + 1), Messages: messages}, now)
+			for account := range calls {
+				calls[account] += allowed(h, uint32(account+1), now)
+			}
+			for h.Work(now, 64) {
+			}
+			h.Flush()
+		}
+		if slices.Max(calls) > limit {
+			t.Fatalf("it allowed %v calls, on limits of %d", calls, limit)
+		}
+		for h.Work(at(time.Minute), 64) {
+		}
+		h.HandOver(1, at(time.Minute))
+	})
+}

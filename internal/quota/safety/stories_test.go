@@ -1,0 +1,172 @@
+package safety
+
+import (
+	"testing"
+	"time"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+)
+
+// In these stories nothing moves between the log and the gates unless a line moves it. Every call is also
+// checked against the bound. A new cluster is a tenth of a second into a new day, and so into every window.
+
+// allows floods a gate with calls on one limit, and checks how many it allows.
+func (g *gate) allows(name, want int, why string) {
+	g.t.Helper()
+	if got := g.call(name, plenty); got != want {
+		g.t.Fatalf("%s allowed %d calls, and should allow %d: %s", g.name, got, want, why)
+	}
+}
+
+// twoRegions returns a cluster with a gate in each of two regions, and a limit of 100 that both know of.
+func twoRegions(t *testing.T, name int) (c *cluster, east, west *gate) {
+	c = newCluster(t, "east/gate", "west/gate")
+	c.put(name, limit{units: 100})
+	c.settle()
+	return c, c.gates[0], c.gates[1]
+}
+
+func TestEachGateDerivesItsOwnOpening(t *testing.T) {
+	c, east, west := twoRegions(t, perSecond)
+	east.allows(perSecond, 50, "each of two regions opens with half")
+	west.allows(perSecond, 50, "each of two regions opens with half")
+
+	c.pass(time.Second)
+	east.allows(perSecond, 50, "the next window needs no message")
+}
+
+func TestASealWaitsForAGateThatHasNotHeard(t *testing.T) {
+	c, east, west := twoRegions(t, perSecond)
+
+	// The log stalls for 5 s. West gets a proof, which lets it open windows that start in the next 2 s, and is then cut off.
+	c.pass(5 * time.Second)
+	west.prove()
+
+	// The log drops west from the roster. Its time lags, so it announces the change for too early a time.
+	c.lag = 5 * time.Second
+	c.command(presence(east))
+	east.catchUp()
+
+	c.pass(time.Second)
+	west.allows(perSecond, 50, "it still goes by the old roster")
+	east.allows(perSecond, 50, "until the change is sealed, it takes the lower of its old and new openings")
+
+	c.seal(c.last())
+	east.catchUp()
+	east.allows(perSecond, 0, "the seal has put the change after west's horizon")
+
+	c.pass(2 * time.Second)
+	east.catchUp()
+	east.allows(perSecond, 100, "it is the only gate of the new roster")
+	west.allows(perSecond, 0, "its lease and its horizon have run out")
+}
+
+func TestAFrameThatArrivesTwiceCountsOnce(t *testing.T) {
+	c := newCluster(t, "east/gate-0", "east/gate-1")
+	leaving, staying := c.gates[0], c.gates[1]
+	c.put(perDay, limit{units: 100})
+	c.settle()
+
+	leaving.stop()
+	frame := c.frames[0]
+	c.deliver(frame)
+	staying.allows(perDay, 100, "it has its own half, and its neighbour's")
+
+	c.put(perDay, limit{units: 200})
+	staying.catchUp()
+	c.deliver(frame)
+	staying.allows(perDay, 50, "it has its half of the raise, and nothing from the repeat")
+}
+
+func TestAGateThatStopsHandsOverAndOneThatIsKilledForfeits(t *testing.T) {
+	c, east, west := twoRegions(t, perDay)
+	east.call(perDay, 20)
+
+	// East has no neighbour, so it leaves its other 30 units in the log, for the next gate of its region.
+	east.stop()
+	west.kill()
+	c.settle()
+	east, west = c.start("east/gate"), c.start("west/gate")
+	east.catchUp()
+	west.catchUp()
+	c.settle()
+
+	west.allows(perDay, 0, "nobody knows what its last incarnation spent")
+	east.allows(perDay, 30, "the deposit has what its last incarnation had left")
+}
+
+func TestAnEditRefundsNothing(t *testing.T) {
+	c, east, _ := twoRegions(t, perDay)
+	east.allows(perDay, 50, "that is its half")
+
+	c.put(perDay, limit{units: 10})
+	c.delete(perDay)
+	c.put(perDay, limit{units: 120})
+	east.catchUp()
+	east.allows(perDay, 10, "its half is now 60, of which it has spent 50")
+}
+
+func TestADeletedLimitIsNotDealt(t *testing.T) {
+	c := newCluster(t, "east/gate-0", "east/gate-1")
+	c.put(perTenSeconds, limit{units: 100})
+	c.delete(perTenSeconds)
+	c.pass(10 * time.Second)
+	c.settle()
+
+	// If the gate opened this window by the old limit, it would hand over 50 units.
+	c.gates[0].stop()
+	c.deliverAll()
+	c.put(perTenSeconds, limit{units: 10})
+	c.gates[0].catchUp()
+	c.gates[0].allows(perTenSeconds, 5, "that is its half of the new limit")
+}
+
+func TestARestoreClosesTheOpenWindows(t *testing.T) {
+	c, east, _ := twoRegions(t, perMinute)
+	backup := c.backUp()
+	east.allows(perMinute, 50, "that is its half")
+
+	c.restore(backup)
+	c.settle()
+	east.allows(perMinute, 0, "the backup cannot say what was spent")
+
+	c.pass(time.Minute)
+	c.settle()
+	east.allows(perMinute, 50, "this window began after the restore")
+}
+
+func TestAnAccountThatARestoreLostLeavesNoUnitsToTheNextWithItsID(t *testing.T) {
+	c := newCluster(t, "east/gate", "west/gate")
+	east, west := c.gates[0], c.gates[1]
+	backup := c.backUp()
+	c.put(perMinute, limit{units: 1000})
+	c.settle()
+	c.restore(backup)
+	c.settle()
+	c.pass(time.Minute)
+	c.settle()
+
+	east.stop()
+	c.settle()
+	c.pass(3 * time.Second)
+	c.put(perMinute, limit{units: 10})
+	east = c.start("east/gate")
+	east.catchUp()
+	c.settle()
+	west.allows(perMinute, 10, "it was the only gate when the limit was made")
+	east.allows(perMinute, 0, "the lost account was not dealt, so there was nothing to deposit")
+}
+
+func TestANewcomerHasASeatInTheReserve(t *testing.T) {
+	c := newCluster(t, "east/gate")
+	c.put(perDay, limit{units: 4050})
+	c.settle()
+	newcomer := c.start("west/gate")
+	c.settle()
+	newcomer.allows(perDay, 3, "1,050 units were dealt, and a seat is a thousandth of the other 3,000")
+
+	end := periods[perDay].At(c.now).End
+	c.command(&nodev1.QuotaCommand{Draws: []*nodev1.Draw{{Gate: newcomer.table.Incarnation(), Account: 1, End: int64(end), Units: plenty}}})
+	newcomer.catchUp()
+	newcomer.allows(perDay, 2997, "a draw can take the rest of the reserve, and no more")
+}
