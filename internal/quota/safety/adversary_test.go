@@ -50,7 +50,7 @@ func play(t tester, scene uint64, seeds []uint64) {
 	moves := []func(){a.tick, a.tick, a.tick, a.calls, a.calls, a.drainOne, a.drainOne, a.feed, a.feed, a.send, a.send, a.settle, a.edit}
 	for _, fault := range []func(){
 		a.sleep, a.lagLog, a.stepClock, a.announce, a.sealSome, a.stand, a.draw, a.replace, a.join, a.misdeliver, a.edit, a.deleteOne,
-		a.restartKeeper, a.reload, a.rarely(a.rarely(a.flap)), a.rarely(a.newEpoch), a.rarely(a.hibernate),
+		a.restartKeeper, a.reload, a.lend, a.split, a.split, a.undercut, a.rarely(a.rarely(a.flap)), a.rarely(a.newEpoch), a.rarely(a.hibernate),
 	} {
 		if a.IntN(5) < 2 {
 			moves = append(moves, fault)
@@ -88,7 +88,7 @@ func (a *adversary) tick() {
 
 // sleep goes to about the end of some window.
 func (a *adversary) sleep() {
-	a.now = max(a.now, one(a, periods[:perDay]).At(a.now).End.Add(a.upTo(4*time.Second)-3*time.Second))
+	a.now = max(a.now, one(a, periods[:perDay]).At(a.now).End.Add(a.upTo(5*time.Second)-4*time.Second))
 }
 
 // hibernate lets enough time pass for accounts to retire and rosters to be dropped.
@@ -136,6 +136,68 @@ func (a *adversary) send() {
 	if len(a.commands) > 0 {
 		a.command(a.commands[0])
 		a.commands = a.commands[1:]
+	}
+}
+
+// lend moves units between two gates, as a holder that was tuned in any way at all might.
+func (a *adversary) lend() {
+	from, to, name := one(a, a.gates), one(a, a.gates), one(a, a.names)
+	id := from.log[from.index].limits[name].account
+	if id == 0 {
+		id = a.accounts[name]
+	}
+	theirs, ours := from.table.Terms(id), to.table.Terms(id)
+	if theirs == nil || ours == nil || theirs.Created != ours.Created || from.table.Deal().Epoch != to.table.Deal().Epoch {
+		return
+	}
+	for ahead := range uint32(3) {
+		w := theirs.Period.Window(theirs.Period.Number(a.now) + ahead)
+		to.table.Receive(id, w, from.table.Withdraw(id, w, one(a, []int64{1, plenty})), 0, to.instant())
+	}
+}
+
+// split makes a change that only some gates hear of, and floods them all while the others' leases run out.
+func (a *adversary) split() {
+	a.sleep()
+	a.settle()
+	if a.IntN(2) == 0 { // the log stalls, and proofs go on
+		stall := a.upTo(3 * time.Second)
+		a.pass(stall)
+		a.lag += stall
+		defer func() { a.lag -= stall }()
+		for _, g := range a.gates {
+			g.prove()
+		}
+	}
+	one(a, []func(){a.announce, a.stand, a.edit})()
+	informed := a.gates[:a.IntN(len(a.gates))]
+	for range 5 {
+		if a.IntN(4) == 0 {
+			a.seal(a.last())
+		}
+		for _, g := range informed {
+			g.catchUp()
+		}
+		a.pass(a.upTo(800 * time.Millisecond))
+		a.drainOne()
+	}
+}
+
+// undercut moves units of the coming windows, and then puts another limit in their way.
+func (a *adversary) undercut() {
+	if a.IntN(2) == 0 {
+		a.deleteOne()
+	}
+	a.sleep()
+	a.settle()
+	a.draw()
+	a.settle()
+	a.lend()
+	a.edit()
+	for range 4 {
+		a.pass(time.Second)
+		a.settle()
+		a.drainOne()
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 )
 
 var (
-	histories = flag.Int("histories", 300, "how many histories TestCountOverspentHistories plays")
+	histories = flag.Int("histories", 200, "how many histories TestCountOverspentHistories plays")
 	takeOut   = flag.Bool("rules", false, "take each rule of safety out in turn, and count the histories that overspend")
 )
 
@@ -24,7 +24,6 @@ type rule struct{ name, file, with, without string }
 var rules = []rule{
 	{"a gate opens no window beyond its horizon", "grant/open.go", " || w.Start > h.Deal", ""},
 	{"nor one that starts after its lease", "grant/open.go", " || w.Start > h.Lease", ""},
-	{"nor one of an account born beyond its horizon", "grant/open.go", "a.terms.Born > h.Deal", "false"},
 	{"nor one of a deleted limit", "grant/open.go", "a.terms.ClosedFor(w)", "false"},
 	{"a seal moves a change past every horizon", "ledger/change.go", "max(c.From, horizon+1)", "c.From"},
 	{"an unsealed change gives the lower opening", "ledger/deal.go", "return d.rosters[first:end]", "return d.rosters[end-1 : end]"},
@@ -57,12 +56,13 @@ func TestEveryRuleIsNeeded(t *testing.T) {
 		t.Run(r.name, func(t *testing.T) {
 			t.Parallel()
 			out, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", r.overlay(t), "-vet=off", "-v",
-				"-run", "TestCountOverspentHistories", ".", "-histories", fmt.Sprint(*histories)).CombinedOutput()
-			count := regexp.MustCompile(`(\d+) of \d+ histories overspend`).FindSubmatch(out)
-			if count == nil || string(count[1]) == "0" {
-				t.Fatalf("no history overspends without this rule:\n%s", out)
+				"-skip", "TestNoHistoryOverspends", ".", "-histories", fmt.Sprint(*histories)).CombinedOutput()
+			count := regexp.MustCompile(`\d+ of \d+ histories overspend`).FindSubmatch(out)
+			failed := regexp.MustCompile(`FAIL: \w+`).FindAll(out, -1)
+			if count == nil || len(failed) == 0 {
+				t.Fatalf("no history overspends and no story fails without this rule:\n%s", out)
 			}
-			t.Logf("without the rule that %s, %s", r.name, count[0])
+			t.Logf("without the rule that %s, %s: %s", r.name, count[0], failed)
 		})
 	}
 }

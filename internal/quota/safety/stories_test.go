@@ -170,3 +170,39 @@ func TestANewcomerHasASeatInTheReserve(t *testing.T) {
 	newcomer.catchUp()
 	newcomer.allows(perDay, 2997, "a draw can take the rest of the reserve, and no more")
 }
+
+func TestARetiredAccountsWindowsAreNotDealtAgain(t *testing.T) {
+	c, east, _ := twoRegions(t, perMinute)
+	east.allows(perMinute, 50, "that is its half")
+	c.delete(perMinute)
+	c.pass(10 * time.Minute)
+	c.put(perMinute, limit{units: 100}) // the old account has retired, so this is a new one
+	c.settle()
+
+	east.skew = -10 * time.Minute
+	east.catchUp()
+	east.allows(perMinute, 0, "its clock is back in a window that the old account spent")
+}
+
+func TestAWindowWhoseRosterWasDroppedIsNotDealtByAnEarlierOne(t *testing.T) {
+	c, east, west := twoRegions(t, perDay) // this limit keeps the first roster in use all day
+	c.put(perSecond, limit{units: 100})
+	c.command(presence(east))
+	c.seal(c.last())
+	c.pass(5 * time.Second)
+	east.catchUp()
+	east.allows(perSecond, 100, "it is the only gate of the second roster")
+
+	// Gates come and go, until the second roster is dropped.
+	c.pass(5 * time.Second)
+	c.settle()
+	c.pass(5 * time.Minute)
+	for i := range 130 {
+		c.command(presence(c.gates[i%2:]...))
+	}
+	c.settle()
+
+	west.skew = -5*time.Minute - 5*time.Second
+	west.catchUp()
+	west.call(perSecond, plenty)
+}
