@@ -70,14 +70,18 @@ func (r *run) measureQuota(f figures) {
 	seconds := r.Seconds - r.Input.Scenario.WarmUp.Seconds()
 	for name, meters := range quotaMeters {
 		for _, m := range meters {
-			if sum, found := counters.Sum(m.metric); found {
-				f[name] = sum * m.worth / seconds
+			if total, found := counters.Sum(m.metric); found {
+				f[name] = total * m.worth / seconds
 				break
 			}
 		}
 	}
-	if waits, found := f["waits_per_second"]; found && f["rate"] > 0 {
-		f["waited"] = waits / f["rate"]
+	var decided int64
+	for _, cells := range r.calls.bySecond {
+		decided += new(sum(cells[int(r.Input.Scenario.WarmUp.Seconds()):])).decided()
+	}
+	if waits, found := f["waits_per_second"]; found && decided > 0 {
+		f["waited"] = waits * seconds / float64(decided)
 	}
 	if records, found := f["log_records_per_second"]; found {
 		f["moves"] = records * seconds
