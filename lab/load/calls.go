@@ -22,22 +22,32 @@ const (
 
 // invent settles who makes a call, and what it asks.
 func (c *client) invent(p *pending) {
-	r, n := c.rand, uint32(data.Plain)
+	r, n := c.rand, c.drawShape(p.origin.group == nil)
 	switch a := &p.origin; {
 	case a.group == nil:
 		c.pickCaller(p)
-		n = uint32(len(c.shapes))
 	case a.tenant == anyTenant:
 		p.Key = a.group.Key(r)
 	default:
 		p.Key = a.group.KeyOf(r, a.tenant)
 	}
-	n = r.Uint32N(n)
 	s := &c.shapes[n].call
+	prefetch.Slice(s.URI) // for when the call is sent
 	p.Route, p.Address, p.Attrs, p.Amount, p.HasAmount = n, n, c.shapes[n].attrs, s.Amount, s.HasAmount
 	if p.Token == 0 && r.Float64() < float64(c.Scenario.Mix.Tokens) {
 		p.Token = c.version
 	}
+}
+
+// drawShape draws any shape for the crowd, and a plain one for a named tenant. The crowd's are used
+// a draw later, by when they are in the cache.
+func (c *client) drawShape(crowd bool) (n uint32) {
+	if !crowd {
+		return c.rand.Uint32N(data.Plain)
+	}
+	n, c.nextShape = c.nextShape, c.rand.Uint32N(uint32(len(c.shapes)))
+	prefetch.Value(&c.shapes[c.nextShape])
+	return n
 }
 
 // pickCaller draws one of the crowd, by the scenario's mix. The calls that are aimed at something, such

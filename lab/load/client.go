@@ -31,6 +31,7 @@ type client struct {
 	version uint64 // the highest that it has seen
 
 	nextSession int
+	nextShape   uint32
 
 	links []*link // in order of preference
 	calls table

@@ -193,10 +193,16 @@ func TestReadAnswer(t *testing.T) {
 
 // BenchmarkCall reports the CPU time and the allocations of each call at full rate, the idle server's included.
 func BenchmarkCall(b *testing.B) {
-	for protocol, rate := range map[string]string{scenario.Stream: "2M", scenario.HTTP: "100k"} {
-		b.Run(protocol, func(b *testing.B) {
+	for name, traffic := range map[string]string{
+		"stream": "traffic: [{rate: 800k, regions: {us-east: 1}}]",
+		"http":   "traffic: [{rate: 100k, regions: {us-east: 1}}]\nclients: {protocol: http}",
+		// A fifth of the tenants call us-east, which is as busy as before.
+		"homes":  "traffic: [{rate: 4M, regions: {us-east: 1, eu-west: 4}}]\nshape: {home: 90%}",
+		"clumps": "traffic: [{rate: 4M, regions: {us-east: 1, eu-west: 4}}]\nshape: {home: 90%, clump: 4}",
+	} {
+		b.Run(name, func(b *testing.B) {
 			var before, after runtime.MemStats
-			d := driver(b, "duration: 3s\ndata: {keys: 40M, tenants: 120k}\ntraffic: [{rate: "+rate+", regions: {us-east: 1}}]\nclients: {protocol: "+protocol+"}", idle(b))
+			d := driver(b, "duration: 3s\ndata: {keys: 40M, tenants: 120k}\n"+traffic, idle(b))
 			runtime.ReadMemStats(&before)
 			began := cpuTime()
 			effort, err := d.Drive(b.Context())
