@@ -17,9 +17,11 @@ up: build
 
 # The benchmark, as in `make bench SCALE=0.1 FLAGS='--protocol http --duration 1m'`.
 # Its last three lines are its figures, so a missed bar (which it names) does not fail it.
+# `make bench BENCH=plans` runs the second benchmark.
 SCALE ?= 1
+BENCH ?= steady
 bench: build
-	@bin/tollgate-lab run steady --scale $(SCALE) --out .tollgate/bench --promises-only $(FLAGS)
+	@bin/tollgate-lab run $(BENCH) --scale $(SCALE) --out .tollgate/bench --promises-only $(FLAGS)
 
 # Plain HTTP beside nginx and Redis, as in `make compare SCALE=0.1 FLAGS='--duration 20s'`.
 compare: build
