@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/replog"
+	"github.com/tollgate/tollgate/internal/wire/known"
 )
 
 func TestARefusedCommandChangesNothing(t *testing.T) {
@@ -246,11 +248,16 @@ func FuzzApply(f *testing.F) {
 	r := open(f, vfs.NewMem())
 	r.saves(putTenant("a"))
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		if Check(payload) != nil {
-			return // the log would not have taken it
-		}
 		r.t = t
 		r.index++
+		if Check(payload) != nil { // the log would not have taken it, unless from a newer release
+			before := r.Position().GetIndex()
+			_, err := r.Apply([]replog.Entry{{Index: r.index, Time: r.time, Payload: payload}}, &nodev1.Position{History: history, Index: r.index, Time: r.time})
+			if !errors.Is(err, known.ErrUnknown) || r.Position().GetIndex() != before {
+				t.Fatalf("the store went from entry %d to %d, and said %v", before, r.Position().GetIndex(), err)
+			}
+			return
+		}
 		r.apply(replog.Entry{Index: r.index, Time: r.time, Payload: payload})
 	})
 }

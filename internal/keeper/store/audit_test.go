@@ -6,7 +6,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
@@ -57,6 +59,20 @@ func TestAFloodOfChangesPushesOutOnlyItsAuthorsOldestRecords(t *testing.T) {
 			t.Errorf("%d records have %d details", len(kept), details)
 		}
 	})
+}
+
+func TestAnOperatorsFullAccountDropsItsOldest(t *testing.T) {
+	r := open(t, vfs.NewMem())
+	root := &nodev1.Author{Actor: "root"}
+	r.saves(by(root, putTenant("a")))
+	second := r.saves(by(root, putTenant("b")))
+	full, err := proto.Marshal(&nodev1.AuditAccount{Bytes: operatorAuditBytes})
+	must(t, err)
+	must(t, r.db.Set(auditAccounts.row(auditAccount(root)), full, pebble.NoSync))
+	r.saves(by(root, putTenant("c")))
+	if trail := r.trail(AuditQuery{}); len(trail) != 3 || trail[1].Version != second.Version || trail[1].RecordsDropped != 0 || trail[2].RecordsDropped != 1 {
+		t.Error(trail)
+	}
 }
 
 func TestAnImportIsFoundByEachOfItsTenants(t *testing.T) {
