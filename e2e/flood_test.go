@@ -19,7 +19,7 @@ import (
 // stopwatch and the network between regions, and both would queue behind the workers.
 // How soon a revocation is acknowledged meanwhile is a speed, and a bar of scenarios/faults/flood-*.yaml.
 func TestAlone_NoFloodDelaysARevocationOrGrowsMemory(t *testing.T) {
-	kinds := []flood.Kind{flood.RandomKeys, flood.Sessions, flood.SilentConnections}
+	kinds := []flood.Kind{flood.RandomKeys, flood.Sessions, flood.SilentConnections, flood.AdminRequests}
 	var v flood.Target
 	if json.Unmarshal([]byte(os.Getenv("VICTIM")), &v) == nil {
 		for _, kind := range kinds {

@@ -95,3 +95,4 @@
 | One tenant's token took all 20,000 of a keeper's file descriptors, since a connection that had shown a token was never counted. Pebble could not open its files, and an operator could not connect. | A second reading, then `TestAlone_ATenantsConnectionsAreBoundedAndPushOutOnlyItsOwn` | Callers other than admins share 2,048 connections, and the one with the most loses one. A bound for each caller would have let ten tokens do the same. |
 | A tenant's small requests whose bodies never came took 1.4 GiB of a keeper in 8 s. The pools bounded the work in progress, and not the lines before them. | A second reading, then `TestACallerCanKeepOnlySoManyRequestsWaiting` | Each caller's line has a length, beyond which it is refused at once. |
 | A tenant could still learn a few strangers' key ids from `ListKeys`. A page ended after a number of rows, so its end changed exactly when its start passed one key, which a binary search would find. Replacing a stranger's key also named its reserved scope. | A second reading, then `TestWhereAPageEndsSaysNothingOfStrangersKeys` and `TestReplacingAStrangersKeySaysNothingOfItsScopes` | A page covers a range of ids that depends only on the number of keys. A key's owner is checked before its scopes. |
+| One tenant's token made all five regions `stale` with 20,000 of the cheapest requests in flight to each keeper, and an operator's revocations got `unavailable` after 7 s. Refusing them at once did not help: each request has a goroutine before its token is read, and every step of a proof queued behind them all. | Trying the fix for waiting requests at ten times the load, then `TestAlone_NoFloodDelaysARevocationOrGrowsMemory/admin-requests` | Each read from a connection that is not an admin's yields to the scheduler first, and a caller has two such reads at a time. The same flood then cost no call, and a revocation took 0.3 s, as on an idle cluster. |

@@ -27,16 +27,17 @@ import (
 // A Kind is what a flood consists of.
 type Kind string
 
-// The kinds. All but CostlyEdits go to the first region, and last until they are stopped.
+// The kinds. The first three go to the first region. All but CostlyEdits last until they are stopped.
 const (
 	RandomKeys        Kind = "random-keys"        // checks of keys that nobody has ever sent
 	Sessions          Kind = "sessions"           // new sessions that last a second
 	SilentConnections Kind = "silent-connections" // to every port of a gate and a keeper
 	CostlyEdits       Kind = "costly-edits"       // 60,000 rules, sent to every keeper at once
+	AdminRequests     Kind = "admin-requests"     // with a tenant's token, to every keeper
 )
 
 // Kinds lists every kind.
-var Kinds = []Kind{RandomKeys, Sessions, SilentConnections, CostlyEdits}
+var Kinds = []Kind{RandomKeys, Sessions, SilentConnections, CostlyEdits, AdminRequests}
 
 // A Target is a cluster, with a tenant that the flood may fill with rules and a key for which it may create sessions.
 type Target struct {
@@ -67,6 +68,8 @@ func New(kind Kind, t Target) *Flood {
 		}
 	case CostlyEdits:
 		f.prepareEdits()
+	case AdminRequests:
+		f.prepareAdminRequests()
 	}
 	return f
 }
@@ -74,7 +77,7 @@ func New(kind Kind, t Target) *Flood {
 // Workers returns the number of workers. A flood that has Done fewer things never got going.
 func (f *Flood) Workers() int { return len(f.workers) }
 
-// Done counts the checks, sessions, connections or edits so far.
+// Done counts the checks, sessions, connections, edits or requests so far.
 func (f *Flood) Done() int { return int(f.done.Load()) }
 
 // Start starts every worker. The channel says how they fared, once they have finished or have seen ctx end.

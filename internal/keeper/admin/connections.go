@@ -3,105 +3,148 @@ package admin
 import (
 	"context"
 	"crypto/tls"
+	"math"
 	"net"
-	"net/http"
+	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/tollgate/tollgate/internal/keeper/fair"
 	"github.com/tollgate/tollgate/internal/lobby"
 )
 
-// maxConnections bounds the connections of all callers but admins, together. Each takes a file
-// descriptor, and a keeper that has none left can neither write to its disk nor hear an operator.
-const maxConnections = 2048
+const (
+	// maxConnections bounds the connections of all callers but admins, together. Each takes a file
+	// descriptor, and a keeper that has none left can neither write to its disk nor hear an operator.
+	maxConnections = 2048
 
-// connections bounds a server's connections. One waits in the lobby until it shows a valid token, and
-// then counts as its caller's. When there are too many, the caller that has the most loses one.
-type connections struct {
+	// See connection.Read.
+	readTurns          = 16
+	readTurnsPerCaller = 2
+)
+
+// A listener bounds what connections can take of a keeper. A connection waits in the lobby until it
+// shows a valid token, and then counts as its caller's. When there are too many, the caller that has the most loses one.
+type listener struct {
+	net.Listener
 	strangers lobby.Lobby
+	turns     *fair.Pool
 
 	mu       sync.Mutex
-	counted  map[net.Conn]*connection
-	byCaller map[string]int // how many of those each has
+	lastUsed map[*connection]time.Time // of those that count
+	byCaller map[string]int            // how many of those each has
 }
 
 type connection struct {
-	all        *connections
-	conn       net.Conn
+	net.Conn
+	listener   *listener
 	leaveLobby func()
+	// caller is the account of the latest request. It is empty for a stranger, and nil for an admin.
+	// It changes only under listener.mu.
+	caller atomic.Pointer[string]
+}
 
-	// These are guarded by all.mu.
-	caller   string
-	lastUsed time.Time
+func newListener(l net.Listener) *listener {
+	return &listener{
+		Listener: l, turns: fair.NewPool(readTurns, readTurnsPerCaller, math.MaxInt),
+		lastUsed: map[*connection]time.Time{}, byCaller: map[string]int{},
+	}
+}
+
+func (l *listener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	c := &connection{Conn: conn, listener: l, leaveLobby: l.strangers.Enter(conn)}
+	c.caller.Store(new(string))
+	return c, nil
+}
+
+// Read holds back what it has read until the goroutines that are ready have had their turn.
+//
+// Each request gets a goroutine before its token is read, and Go runs goroutines in no order of
+// importance. So without this, a flood of even refused requests puts tens of thousands ahead of every
+// step of a proof. With it, a flood waits in its sockets. On an idle keeper a turn takes a microsecond.
+func (c *connection) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if caller := c.caller.Load(); caller != nil && n > 0 {
+		release, _ := c.listener.turns.Acquire(context.Background(), *caller) // the line has no bound, so this cannot fail
+		runtime.Gosched()
+		release()
+	}
+	return n, err
+}
+
+// CloseWrite lets net/http finish an answer to a request that it has not read to the end.
+func (c *connection) CloseWrite() error { return c.Conn.(*net.TCPConn).CloseWrite() }
+
+func (c *connection) Close() error {
+	c.leaveLobby()
+	c.listener.mu.Lock()
+	defer c.listener.mu.Unlock()
+	c.listener.forget(c)
+	return c.Conn.Close()
 }
 
 type connectionKey struct{}
 
-// watch has a server tell of its connections.
-func (cs *connections) watch(server *http.Server) {
-	cs.counted, cs.byCaller = map[net.Conn]*connection{}, map[string]int{}
-	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
-		return context.WithValue(ctx, connectionKey{}, &connection{all: cs, conn: conn, leaveLobby: cs.strangers.Enter(conn)})
+// withConnection lets claimConnection find the connection of a request.
+func withConnection(ctx context.Context, conn net.Conn) context.Context {
+	if t, ok := conn.(*tls.Conn); ok {
+		conn = t.NetConn()
 	}
-	server.ConnState = func(conn net.Conn, state http.ConnState) {
-		if state == http.StateClosed {
-			cs.mu.Lock()
-			defer cs.mu.Unlock()
-			cs.forget(conn)
-		}
-	}
+	return context.WithValue(ctx, connectionKey{}, conn)
 }
 
 // claimConnection notes that a request's connection has shown a caller's valid token.
 func claimConnection(ctx context.Context, who caller) {
-	c, ok := ctx.Value(connectionKey{}).(*connection)
-	if !ok {
-		return
-	}
-	c.leaveLobby()
-	if who.role != roleAdmin {
-		c.all.count(c, who.account())
+	if c, ok := ctx.Value(connectionKey{}).(*connection); ok {
+		c.leaveLobby()
+		c.listener.assign(c, who)
 	}
 }
 
-// count makes a connection its latest caller's. If it has just been closed, it stays until it is pushed out.
-func (cs *connections) count(c *connection, caller string) {
-	cs.mu.Lock()
-	defer cs.mu.Unlock()
-	cs.forget(c.conn)
-	c.caller, c.lastUsed = caller, time.Now()
-	cs.counted[c.conn] = c
-	cs.byCaller[caller]++
-	if len(cs.counted) <= maxConnections {
+// assign makes a connection a caller's. If it has just been closed, it counts until it is pushed out.
+func (l *listener) assign(c *connection, who caller) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.forget(c)
+	if who.role == roleAdmin {
+		c.caller.Store(nil)
 		return
 	}
-	conn := cs.mostDispensable().conn
-	cs.forget(conn)
-	if t, ok := conn.(*tls.Conn); ok {
-		conn = t.NetConn() // closing TLS would write, and might wait
+	account := who.account()
+	c.caller.Store(&account)
+	l.lastUsed[c] = time.Now()
+	l.byCaller[account]++
+	if len(l.lastUsed) > maxConnections {
+		loser := l.mostDispensable()
+		l.forget(loser)
+		loser.Conn.Close()
 	}
-	conn.Close()
 }
 
 // mostDispensable returns the connection that was used longest ago, among those of the callers that have the most.
-func (cs *connections) mostDispensable() (found *connection) {
-	most := 0
-	for _, c := range cs.counted {
-		if n := cs.byCaller[c.caller]; n > most || n == most && c.lastUsed.Before(found.lastUsed) {
-			found, most = c, n
+func (l *listener) mostDispensable() (found *connection) {
+	most, oldest := 0, time.Time{}
+	for c, used := range l.lastUsed {
+		if n := l.byCaller[*c.caller.Load()]; n > most || n == most && used.Before(oldest) {
+			found, most, oldest = c, n, used
 		}
 	}
 	return found
 }
 
-func (cs *connections) forget(conn net.Conn) {
-	c := cs.counted[conn]
-	if c == nil {
+func (l *listener) forget(c *connection) {
+	if _, counts := l.lastUsed[c]; !counts {
 		return
 	}
-	delete(cs.counted, conn)
-	cs.byCaller[c.caller]--
-	if cs.byCaller[c.caller] == 0 {
-		delete(cs.byCaller, c.caller)
+	delete(l.lastUsed, c)
+	account := *c.caller.Load()
+	l.byCaller[account]--
+	if l.byCaller[account] == 0 {
+		delete(l.byCaller, account)
 	}
 }

@@ -34,9 +34,9 @@ func Listen(cfg config.Keeper) (net.Listener, error) {
 		return nil, fmt.Errorf("listen for operators: %w", err)
 	}
 	if secure != nil {
-		return tls.NewListener(l, secure), nil
+		return tls.NewListener(newListener(l), secure), nil
 	}
-	return l, nil
+	return newListener(l), nil
 }
 
 // Serve serves HTTP/1.1 and HTTP/2 until ctx ends, and returns when no handler is running.
@@ -51,6 +51,7 @@ func Serve(ctx context.Context, l net.Listener, h http.Handler, logger *slog.Log
 			h.ServeHTTP(w, r)
 		}),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ConnContext:       withConnection,
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,
@@ -62,7 +63,6 @@ func Serve(ctx context.Context, l net.Listener, h http.Handler, logger *slog.Log
 			MaxReceiveBufferPerStream: 512 << 10, MaxReceiveBufferPerConnection: 3 << 20,
 		},
 	}
-	new(connections).watch(server)
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetHTTP2(true)
 	server.Protocols.SetUnencryptedHTTP2(true)
