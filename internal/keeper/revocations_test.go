@@ -31,6 +31,8 @@ func TestATokenRevokesOnlySoManyUnknownIDsAndEveryKey(t *testing.T) {
 		must(t, a.call(thief, "Apply", revoking(from, from+batch), nil))
 	}
 	for _, n := range nodes {
+		// A keeper that has yet to apply the last batch finds room, and then says `unavailable`. A read waits for that batch.
+		must(t, n.call(root, "ListTokens", `{}`, nil))
 		expect(t, n.call(thief, "Apply", revoking(most, most+1), nil), "400", "changes[0]", "no key", "250000")
 	}
 	if revoked(most) {
