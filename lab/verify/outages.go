@@ -62,6 +62,8 @@ func (g *gate) suffer(f record.Fault, target string) {
 		return
 	case "wipe", "save", "restore", "stall":
 		mine = false // only keepers have disks
+	case "delay":
+		mine = false // it slows one link, and both of its ends still reach a majority
 	}
 	o := outage{target, undo[f.Verb], mine, f.Began, f}
 	if o.undo != "" {

@@ -396,6 +396,17 @@ func TestARestartedGateIsUpFromItsFirstDecision(t *testing.T) {
 	}
 }
 
+func TestADelayedLinkExcusesNoGate(t *testing.T) {
+	h := newHand()
+	h.fault(1000, "delay", "west")
+	h.call(2000, 0).at(west).got(record.Stale)
+	h.fault(3000, "heal", "west")
+	h.call(3100, 1).at(west)
+	if got := h.verify(t).Stale; got.Up != 1 {
+		t.Errorf("got %+v, want it counted against a gate that was up", got)
+	}
+}
+
 // Otherwise a cluster that refused more would be owed more.
 func TestTheCentralCounterIsNotHandedRetries(t *testing.T) {
 	h := newHand()
