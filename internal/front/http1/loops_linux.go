@@ -52,7 +52,7 @@ func startLoops(s *Server) (*loops, error) {
 	epoll, err1 := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	marker, err2 := unix.Eventfd(0, unix.EFD_CLOEXEC)
 	l := &loops{Server: s, epoll: epoll, marker: marker, help: make(chan struct{})}
-	if err := errors.Join(err1, err2, l.watch(unix.EPOLL_CTL_ADD, marker, 0)); err != nil {
+	if err := errors.Join(err1, err2, l.watch(unix.EPOLL_CTL_ADD, marker, 0, readyAtAll)); err != nil {
 		l.release()
 		return nil, os.NewSyscallError("epoll", err)
 	}
@@ -78,12 +78,21 @@ func (l *loops) release() {
 	unix.Close(l.marker)
 }
 
-func (l *loops) watch(op, fd int, id int32) error {
-	return unix.EpollCtl(l.epoll, op, fd, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: id})
+// The events that queue a file. A connection is watched for room to write only while that matters,
+// since a Unix socket reports it each time that its peer reads.
+const (
+	readable   = unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLET
+	readyAtAll = readable | unix.EPOLLOUT
+)
+
+func (l *loops) watch(op, fd int, id int32, events uint32) error {
+	return unix.EpollCtl(l.epoll, op, fd, &unix.EpollEvent{Events: events, Fd: id})
 }
 
 // requeue puts a file at the back of the queue, as soon as it can be read or written.
-func (l *loops) requeue(fd int, id int32) { _ = l.watch(unix.EPOLL_CTL_MOD, fd, id) } // it is there, so this cannot fail
+func (l *loops) requeue(fd int, id int32) {
+	_ = l.watch(unix.EPOLL_CTL_MOD, fd, id, readyAtAll) // it is there, so this cannot fail
+}
 
 func (l *loops) lead() {
 	var yielded, began time.Duration

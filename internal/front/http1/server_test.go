@@ -21,6 +21,7 @@ import (
 type site struct {
 	*testing.T
 	*Server
+	network string
 	address string
 	release chan struct{}
 }
@@ -46,16 +47,20 @@ func (s *site) handle(r *Request, w *Response) (wait func()) {
 	return nil
 }
 
-// bothWays runs a test on the loops, and with TLS on goroutines.
-func bothWays(t *testing.T, connections int, test func(*site)) {
+// eachWay runs a test on the loops, over TCP and a Unix socket, and with TLS on goroutines.
+func eachWay(t *testing.T, connections int, test func(*site)) {
 	t.Parallel()
 	certified := httptest.NewTLSServer(nil)
 	certified.Close()
-	for name, secure := range map[string]*tls.Config{"plain": nil, "tls": certified.TLS} {
+	for name, secure := range map[string]*tls.Config{"plain": nil, "unix": nil, "tls": certified.TLS} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := &site{T: t, release: make(chan struct{})}
-			l, err := net.Listen("tcp", "127.0.0.1:0")
+			s.network, s.address = "tcp", "127.0.0.1:0"
+			if name == "unix" {
+				s.network, s.address = "unix", fmt.Sprint("@http1-", rand.Uint64())
+			}
+			l, err := net.Listen(s.network, s.address)
 			s.must(err)
 			s.Server, s.address = New(Each(s.handle), connections, secure), l.Addr().String()
 			go s.Serve(l)
@@ -78,7 +83,7 @@ type peer struct {
 }
 
 func (s *site) dial() *peer {
-	c, err := net.Dial("tcp", s.address)
+	c, err := net.Dial(s.network, s.address)
 	s.must(err)
 	s.Cleanup(func() { c.Close() })
 	s.must(c.SetDeadline(time.Now().Add(time.Minute)))
@@ -123,7 +128,7 @@ func (p *peer) expectEnd() {
 
 // Requests are cut anywhere, some wait, and the answers are more than the kernel will hold.
 func TestPipelinedAnswersComeWholeAndInOrder(t *testing.T) {
-	bothWays(t, 100, func(s *site) {
+	eachWay(t, 100, func(s *site) {
 		var all sync.WaitGroup
 		defer all.Wait()
 		for seed := range uint64(40) {
@@ -160,7 +165,7 @@ func TestPipelinedAnswersComeWholeAndInOrder(t *testing.T) {
 }
 
 func TestAWaitHoldsUpOnlyWhatIsBehindIt(t *testing.T) {
-	bothWays(t, 1000, func(s *site) {
+	eachWay(t, 1000, func(s *site) {
 		var peers []*peer
 		for range 100 {
 			p := s.dial().send(request("/", "a") + request("/hold", "b") + request("/", "c"))
@@ -176,7 +181,7 @@ func TestAWaitHoldsUpOnlyWhatIsBehindIt(t *testing.T) {
 }
 
 func TestNothingIsServedAfterTheLastRequest(t *testing.T) {
-	bothWays(t, 10, func(s *site) {
+	eachWay(t, 10, func(s *site) {
 		for last, status := range map[string]int{
 			"GET /wait HTTP/1.0\r\n\r\n":                                 200,
 			"GET /wait HTTP/1.1\r\nHost: g\r\nConnection: close\r\n\r\n": 200,
@@ -191,7 +196,7 @@ func TestNothingIsServedAfterTheLastRequest(t *testing.T) {
 }
 
 func TestABodyIsInvitedOnceAndHEADGetsNone(t *testing.T) {
-	bothWays(t, 10, func(s *site) {
+	eachWay(t, 10, func(s *site) {
 		p := s.dial().send(post + "Expect: 100-continue\r\nContent-Length: 2\r\n\r\n")
 		p.expect(100, "")
 		p.send("a")
@@ -207,7 +212,7 @@ func TestABodyIsInvitedOnceAndHEADGetsNone(t *testing.T) {
 
 func TestSilentConnectionsLockNobodyOut(t *testing.T) {
 	const most = 8
-	bothWays(t, most, func(s *site) {
+	eachWay(t, most, func(s *site) {
 		regular := s.dial()
 		regular.send(request("/", "")).expect(200, "/")
 		for range 50 * most {
@@ -222,7 +227,7 @@ func TestSilentConnectionsLockNobodyOut(t *testing.T) {
 }
 
 func TestTricklingEarnsNoTime(t *testing.T) {
-	bothWays(t, 10, func(s *site) {
+	eachWay(t, 10, func(s *site) {
 		idle, silent, slow := s.dial(), s.dial(), s.dial().send(post+"A: ")
 		idle.send(request("/", "")).expect(200, "/")
 		go func() {
@@ -240,7 +245,7 @@ func TestTricklingEarnsNoTime(t *testing.T) {
 }
 
 func TestAShutdownAnswersWhatHasBegun(t *testing.T) {
-	bothWays(t, 10, func(s *site) {
+	eachWay(t, 10, func(s *site) {
 		idle, held := s.dial(), s.dial().send(request("/", "")+request("/hold", ""))
 		idle.send(request("/", "")).expect(200, "/")
 		held.expect(200, "/")

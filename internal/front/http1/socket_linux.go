@@ -15,11 +15,12 @@ import (
 // Any loop may be told of it at any time. The first to knock holds it, until it yields, and nobody
 // else touches its fields or its file. Later knocks are only counted, and send it round again.
 type socket struct {
-	fd     int
-	knocks atomic.Uint32
-	doomed atomic.Bool
-	unsent []byte // while there is any, nothing is read
-	shut   bool   // for writing
+	fd        int
+	knocks    atomic.Uint32
+	doomed    atomic.Bool
+	unsent    []byte // while there is any, nothing is read
+	shut      bool   // for writing
+	wantsRoom bool   // it is watched for room to write
 }
 
 func (s *socket) knock() (holds bool) { return s.knocks.Add(1) == 1 }
@@ -44,7 +45,7 @@ func (l *loops) adopt(peer net.Conn) bool {
 	}
 	c.knock()
 	l.admit(c)
-	if l.watch(unix.EPOLL_CTL_ADD, c.fd, c.id) != nil {
+	if l.watch(unix.EPOLL_CTL_ADD, c.fd, c.id, readable) != nil {
 		c.doomed.Store(true)
 	}
 	l.yield(c, false)
@@ -61,8 +62,13 @@ func (l *loops) yield(c *conn, more bool) {
 			unix.Close(c.fd)
 			return // and holds it for good
 		}
-		if more || knocks > 1 {
+		switch stuck := len(c.unsent) > 0; {
+		case more || knocks > 1 || stuck && !c.wantsRoom:
+			c.wantsRoom = true
 			l.requeue(c.fd, c.id)
+		case c.wantsRoom && !stuck:
+			c.wantsRoom = false
+			_ = l.watch(unix.EPOLL_CTL_MOD, c.fd, c.id, readable) // which queues it if it is readable now
 		}
 		if c.knocks.CompareAndSwap(knocks, 0) {
 			return
