@@ -193,8 +193,10 @@ func (c *Call) Hold(bytes int) error {
 	c.conn.mu.Lock()
 	defer c.conn.mu.Unlock()
 	switch {
-	case !c.placed && (bytes <= 0 || c.ended):
+	case !c.placed && bytes <= 0:
 		return nil
+	case !c.placed && c.ended:
+		return errGone
 	case !c.takePlace():
 		return errCrowded
 	}
