@@ -24,11 +24,12 @@ const (
 // A desk is the working space of a reader or a worker.
 type desk struct {
 	*stream
-	wire   batch.Call
-	checks [gate.MaxBatch]*check // nil until needed
-	batch  gate.Batch            // the first so many of checks
-	out    []byte
-	earned time.Duration // see account
+	wire     batch.Call
+	checks   [gate.MaxBatch]*check // nil until needed
+	batch    gate.Batch            // the first so many of checks
+	out      []byte
+	turnEnds time.Duration
+	earned   time.Duration // see account
 }
 
 var desks = sync.Pool{New: func() any { return new(desk) }}
@@ -41,15 +42,36 @@ func (st *stream) sit() *desk {
 
 // answer spends a turn that it holds on some calls, and returns those that it has not reached.
 func (d *desk) answer(calls []byte, arrived time.Duration) (rest []byte) {
+	d.turnEnds = arrived + maxTurn
 	rest, err := d.decide(calls, arrived)
+	d.endTurn(err)
+	return rest
+}
+
+// answerQueue spends a turn that it holds on a message and those behind it, so that small messages
+// share a write. It returns the message that it has not finished, if the queue still has one.
+func (d *desk) answerQueue(m message) message {
+	var err error
+	d.turnEnds = d.gate.Now().Mono + maxTurn
+	for m.calls != nil && err == nil && d.turnLasts(d.gate.Now().Mono) {
+		if m.rest, err = d.decide(m.rest, m.arrived); len(m.rest) == 0 {
+			m = d.after(m)
+		}
+	}
+	d.endTurn(err)
+	return m
+}
+
+func (d *desk) turnLasts(now time.Duration) bool { return now < d.turnEnds && len(d.out) < maxAnswers }
+
+func (d *desk) endTurn(err error) {
 	if <-d.turns; len(d.out) > 0 {
 		d.call.Send(d.out)
-		d.call.Flush() // the reader leaves that until it has answered all that it has read
 	}
+	d.call.Flush() // the reader leaves that until it has answered all that it has read
 	if d.out = d.out[:0]; err != nil {
 		d.Finish(err)
 	}
-	return rest
 }
 
 func (d *desk) decide(calls []byte, arrived time.Duration) (rest []byte, err error) {
@@ -59,7 +81,7 @@ func (d *desk) decide(calls []byte, arrived time.Duration) (rest []byte, err err
 	if late {
 		defer d.account(now.Mono, shed)
 	}
-	for end := now.Mono + maxTurn; len(calls) > 0 && len(d.out) < maxAnswers && now.Mono < end; {
+	for len(calls) > 0 && d.turnLasts(now.Mono) {
 		if calls, err = d.fill(calls, shed); err != nil {
 			return nil, status.Error(codes.InvalidArgument, err.Error())
 		}

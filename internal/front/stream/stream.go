@@ -66,6 +66,7 @@ type stream struct {
 // A message is a run of calls, and when it was read.
 type message struct {
 	calls   []byte
+	rest    []byte // of calls, that is yet to be answered
 	arrived time.Duration
 }
 
@@ -100,7 +101,7 @@ func (st *stream) Message(calls []byte, busy bool) {
 	if len(calls) == 0 {
 		return
 	}
-	m := message{calls, arrived}
+	m := message{calls: calls, arrived: arrived}
 	if err := st.call.Hold(m.size()); err != nil {
 		st.Finish(err)
 	} else if st.enqueue(m) {
@@ -142,6 +143,7 @@ func (st *stream) enqueue(m message) (started bool) {
 		return false
 	}
 	m.calls = borrow(m.calls)
+	m.rest = m.calls
 	// One worker would take long to catch up, since calls keep coming at most of its speed.
 	if st.queue = append(st.queue, m); st.workers == 0 || st.workers < maxWorkers && len(st.turns) < cap(st.turns)-1 {
 		st.workers, st.owing = st.workers+1, st.owing+1
@@ -155,18 +157,22 @@ func (st *stream) work() {
 	defer st.settle()
 	d := st.sit()
 	defer desks.Put(d)
-	for m := st.next(); m.calls != nil; m = st.next() {
-		for calls := m.calls; len(calls) > 0; calls = d.answer(calls, m.arrived) {
-			if err := st.call.AwaitRoom(); err != nil {
-				st.Finish(err)
-				break
-			}
-			d.takeTurn()
+	for m := st.next(); m.calls != nil; {
+		if err := st.call.AwaitRoom(); err != nil {
+			st.Finish(err)
+			m = st.after(m)
+			continue
 		}
-		spare.Put(new(m.calls))
-		st.call.Hold(-m.size())
-		st.call.Flush() // in case that has opened the peer's window
+		d.takeTurn()
+		m = d.answerQueue(m)
 	}
+}
+
+// after lets go of a worker's message, and returns its next.
+func (st *stream) after(m message) message {
+	spare.Put(new(m.calls))
+	st.call.Hold(-m.size())
+	return st.next()
 }
 
 // next returns a worker's next message, or dismisses it.
