@@ -20,7 +20,7 @@ var Bugs = []Bug{
 `,
 		}, {
 			"internal/replog/replica/replica.go",
-			"min(uint64(known), r.applied.GetIndex())", "max(uint64(known)*0, r.applied.GetIndex())",
+			"min(r.committedByMajority(), r.applied.GetIndex())", "r.applied.GetIndex()",
 		}},
 	},
 	{

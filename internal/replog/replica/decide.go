@@ -72,6 +72,8 @@ func (r *Replica) decide(m *pb.Message) {
 			b.Entries = append(b.Entries, entry)
 			if entry.Member != r.Name && len(entry.Payload) > 0 {
 				r.peer(entry.Member).awaits = entry.Index
+			} else if len(entry.Payload) > 0 {
+				r.awaits = entry.Index
 			}
 		}
 	}

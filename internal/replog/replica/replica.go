@@ -72,6 +72,7 @@ type Replica struct {
 	decided place  // the last entry handed out to be applied
 	applied place  // the last entry that the driver has applied
 	run     uint64 // the index of the entry that began this run, once it is decided
+	awaits  uint64 // our latest entry that needs acknowledging
 	// outdated is set once it has met an entry from a newer release. It decides nothing from there on.
 	outdated bool
 
@@ -178,14 +179,16 @@ func (r *Replica) Proven() time.Duration {
 
 // Confirmed returns the highest index that may be acknowledged: it is applied here, and a majority
 // has it committed on disk.
-func (r *Replica) Confirmed() uint64 {
+func (r *Replica) Confirmed() uint64 { return min(r.committedByMajority(), r.applied.GetIndex()) }
+
+func (r *Replica) committedByMajority() uint64 {
 	known := r.applied.voters().Reached(func(voter uint64) int64 {
 		if voter == r.id {
 			return int64(r.log.commit)
 		}
 		return int64(r.peerByID(voter).GetCommit())
 	})
-	return min(uint64(known), r.applied.GetIndex())
+	return uint64(known)
 }
 
 // History names the line of versions that is applied here.

@@ -15,6 +15,12 @@ const (
 	// A peer is in touch while its reports arrive, and echo ours.
 	silenceLimit = 400 * time.Millisecond
 	echoLimit    = time.Second
+
+	// patientAfter is how many of a peer's reports in a row must come too late to help acknowledge
+	// a change, before we ask it to save them for its ticks. It is enough that jitter never decides.
+	patientAfter = 32
+	// A report at the tick is left out if one went less than this long ago.
+	recentReport = 20 * time.Millisecond
 )
 
 // peer is what we know of another member.
@@ -30,6 +36,8 @@ type peer struct {
 
 	awaits uint64 // its latest entry that needs acknowledging
 	told   uint64 // the commit index that we last reported to it
+	toldAt time.Duration
+	late   int // how many of its reports in a row told of commits that a majority had told of already
 
 	lane     lane
 	appended streak // of its proposals, while we lead
@@ -92,7 +100,9 @@ func (r *Replica) reportAll() {
 		r.rounds.Answer(r.id, lease.Answer{Round: r.now.Mono, Commit: r.log.commit, Horizon: r.horizon.time, Era: r.horizon.era})
 	}
 	for p := range r.others() {
-		r.report(p)
+		if r.now.Mono-p.toldAt >= recentReport {
+			r.report(p)
+		}
 		r.nudge(p)
 	}
 }
@@ -100,14 +110,14 @@ func (r *Replica) reportAll() {
 // reportOwed spares a peer that is waiting to acknowledge a change the rest of a tick.
 func (r *Replica) reportOwed() {
 	for p := range r.others() {
-		if p.told < min(p.awaits, r.log.commit) {
+		if p.told < min(p.awaits, r.log.commit) && !p.report.GetPatient() {
 			r.report(p)
 		}
 	}
 }
 
 func (r *Replica) report(p *peer) {
-	p.told = r.log.commit
+	p.told, p.toldAt = r.log.commit, r.now.Mono
 	r.send(p, &nodev1.PeerMessage{Kind: &nodev1.PeerMessage_Report{Report: &nodev1.Report{
 		Nonce:     r.Nonce,
 		Round:     int64(r.now.Mono),
@@ -125,6 +135,7 @@ func (r *Replica) report(p *peer) {
 		Withholds: r.withholds(),
 		Horizon:   r.horizon.time,
 		Era:       r.horizon.era,
+		Patient:   p.late >= patientAfter,
 	}}})
 }
 
@@ -134,6 +145,7 @@ func (r *Replica) receiveReport(p *peer, report *nodev1.Report) {
 	} else if report.Round < p.report.GetRound() {
 		return
 	}
+	r.judgeReport(p, report.Commit)
 	p.report, p.received, p.echoed = report, r.now.Mono, 0
 	if report.EchoNonce != r.Nonce {
 		return
@@ -143,4 +155,15 @@ func (r *Replica) receiveReport(p *peer, report *nodev1.Report) {
 		r.rounds.Answer(p.id, lease.Answer{Round: p.echoed, Commit: report.Commit, Horizon: report.Horizon, Era: report.Era})
 	}
 	r.raiseFloor(p)
+}
+
+// judgeReport finds out whose early reports we need. An acknowledgement waits only for the nearest
+// majority, and the others' reports would wake both keepers for nothing. If one of the nearest fails or
+// slows down, another's report at its tick is soon the first with news, and that peer is needed again.
+func (r *Replica) judgeReport(p *peer, commit uint64) {
+	if commit > r.committedByMajority() {
+		p.late = 0
+	} else if commit > p.GetCommit() && p.GetCommit() < r.awaits {
+		p.late++
+	}
 }

@@ -924,8 +924,10 @@ type Report struct {
 	Withholds bool `protobuf:"varint,14,opt,name=withholds,proto3" json:"withholds,omitempty"`
 	// Gates that rely on this report open no window of quota after this time, in Unix milliseconds.
 	// It never falls within an era.
-	Horizon       int64  `protobuf:"varint,20,opt,name=horizon,proto3" json:"horizon,omitempty"`
-	Era           uint32 `protobuf:"varint,21,opt,name=era,proto3" json:"era,omitempty"`
+	Horizon int64  `protobuf:"varint,20,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	Era     uint32 `protobuf:"varint,21,opt,name=era,proto3" json:"era,omitempty"`
+	// The sender hears from a majority before it hears from the receiver, so reports ahead of the tick are no use to it.
+	Patient       bool `protobuf:"varint,15,opt,name=patient,proto3" json:"patient,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1070,6 +1072,13 @@ func (x *Report) GetEra() uint32 {
 		return x.Era
 	}
 	return 0
+}
+
+func (x *Report) GetPatient() bool {
+	if x != nil {
+		return x.Patient
+	}
+	return false
 }
 
 // Fetch asks for the committed entries that follow an index.
@@ -1241,7 +1250,7 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\x06number\x18\a \x01(\x04R\x06number\x12\x1f\n" +
 	"\vecho_number\x18\b \x01(\x04R\n" +
 	"echoNumberB\x06\n" +
-	"\x04kind\"\xbf\x03\n" +
+	"\x04kind\"\xd9\x03\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x03R\x05round\x12\x1d\n" +
@@ -1262,7 +1271,8 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\ajoining\x18\r \x01(\bR\ajoining\x12\x1c\n" +
 	"\twithholds\x18\x0e \x01(\bR\twithholds\x12\x18\n" +
 	"\ahorizon\x18\x14 \x01(\x03R\ahorizon\x12\x10\n" +
-	"\x03era\x18\x15 \x01(\rR\x03era\"\x1d\n" +
+	"\x03era\x18\x15 \x01(\rR\x03era\x12\x18\n" +
+	"\apatient\x18\x0f \x01(\bR\apatient\"\x1d\n" +
 	"\x05Fetch\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\"?\n" +
 	"\aForward\x12\x1a\n" +
