@@ -55,7 +55,7 @@ type quota struct {
 	keepers     map[*keeper]*outbox.Outbox
 	neighbours  neighbours
 	hello       *nodev1.Hello // as last sent
-	helloAt     time.Duration
+	helloDue    time.Duration
 	firstLeased time.Duration
 	lastLeased  time.Duration
 	leaving     bool
@@ -152,12 +152,15 @@ func (q *quota) run(ctx context.Context) {
 	defer running.Wait()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	for {
+	for worked := (time.Time{}); ; worked = time.Now() {
 		select {
 		case <-q.table.Pending():
 		case <-q.woken:
 		case <-timer.C:
 		case <-ctx.Done():
+			return
+		}
+		if rest := tuning.TickEvery - time.Since(worked); rest > 0 && !clock.Sleep(ctx, rest) {
 			return
 		}
 		for q.work() {
@@ -167,7 +170,7 @@ func (q *quota) run(ctx context.Context) {
 		now := q.gate.clock.Now()
 		q.tendNeighbours(ctx, &running)
 		q.greet(now)
-		next := q.helloAt + helloEvery
+		next := q.helloDue
 		if at := q.holder.NextWork(); at != 0 {
 			next = min(next, at)
 		}
@@ -176,9 +179,6 @@ func (q *quota) run(ctx context.Context) {
 		q.mu.Unlock()
 
 		timer.Reset(max(next-now.Mono, tuning.TickEvery))
-		if !clock.Sleep(ctx, tuning.TickEvery) {
-			return
-		}
 	}
 }
 
@@ -201,11 +201,11 @@ func (q *quota) greet(now clock.Instant) {
 		q.warm.Store(true)
 	}
 	serving := !q.leaving && q.firstLeased != 0 && now.Mono-q.lastLeased < servesWithoutLease && q.neighbours.opened
-	if serving == q.hello.Serving && q.leaving == q.hello.Leaving && now.Mono-q.helloAt < helloEvery-tuning.TickEvery {
+	if serving == q.hello.Serving && q.leaving == q.hello.Leaving && now.Mono < q.helloDue {
 		return
 	}
 	q.hello = &nodev1.Hello{Incarnation: q.table.Incarnation(), Address: q.neighbours.address, Serving: serving, Leaving: q.leaving}
-	q.helloAt = now.Mono
+	q.helloDue = now.Mono + clock.UntilBeat(helloEvery)
 	for _, out := range q.keepers {
 		out.Put(&nodev1.QuotaBatch{Hello: q.hello})
 	}
@@ -216,7 +216,7 @@ func (q *quota) keeperLane(ctx context.Context, k *keeper, conn *link.Conn) {
 	out := outbox.New()
 	go out.Send(ctx, conn, 0)
 	q.do(func(clock.Instant) {
-		q.keepers[k], q.helloAt = out, 0
+		q.keepers[k], q.helloDue = out, 0
 		q.neighbours.learnAddress(conn.LocalAddr())
 		q.wake()
 	})

@@ -153,12 +153,13 @@ func (q *quota) run(ctx context.Context, shutdown <-chan struct{}) error {
 	defer running.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	tick := time.NewTicker(tendEvery)
+	tick := time.NewTimer(clock.UntilBeat(tendEvery))
 	defer tick.Stop()
 	leads := false
 	for stopping := time.Duration(0); stopping == 0 || q.lingers(q.clock.Now().Mono-stopping); {
 		select {
 		case <-tick.C:
+			tick.Reset(clock.UntilBeat(tendEvery))
 			status := q.log.Status()
 			leads = status.Leader == q.cfg.Name
 			q.tendRelays(ctx, &running, status.Members)
