@@ -138,6 +138,9 @@ func (o *overlay[R]) Update(ids []byte, change func(i int, old R) R) {
 	if o.rows == nil && n > 0 {
 		o.rows = make(map[table.ID]R, n)
 	}
+	for i := range min(ahead, n) {
+		o.table.Prefetch(table.ID(ids[i*IDSize:]))
+	}
 	for i := range n {
 		o.table.Prefetch(table.ID(ids[min(i+ahead, n-1)*IDSize:]))
 		id := table.ID(ids[i*IDSize:])
