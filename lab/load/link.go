@@ -90,7 +90,7 @@ func (c *client) connect(l *link, now int64) {
 	case c.Scenario.Clients.Protocol != scenario.Stream:
 		l.line = dialHTTP(c, c.gates[l.gate].HTTP)
 	default:
-		l.line = dialStream(c, c.gates[l.gate].GRPC)
+		l.line = dialStream(c, l)
 	}
 }
 

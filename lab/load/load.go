@@ -80,6 +80,8 @@ type Driver struct {
 	settled ring[Session] // a second old, or more
 	doomed  ring[Session] // forged, or about to end
 
+	sharedStreams sync.Map // by the gate's name, the *sessionStream on its first client's stream
+
 	operator *operator
 	skipped  atomic.Int64
 }

@@ -45,7 +45,8 @@ type desk struct {
 	events   *record.EventWriter
 	timeout  time.Duration
 	protocol string
-	doors    map[string][]*door // by region
+	doors    map[string][]*door               // by region
+	shared   func(gate string) *sessionStream // nil if there are no clients
 }
 
 // A door is the way to one gate.
@@ -133,7 +134,7 @@ func (d *desk) ask(region string, r sessionRequest) (reply sessionReply, a recor
 	a = record.Attempt{Node: door.name, Sent: record.Now()}
 	err := errHTTPOnly
 	if d.protocol == scenario.Stream {
-		reply, err = door.currentStream().ask(d.seed, r, d.timeout)
+		reply, err = d.streamTo(door).ask(d.seed, r, d.timeout)
 	}
 	if errors.Is(err, errHTTPOnly) {
 		reply, err = d.askOverHTTP(door, r)
@@ -148,6 +149,26 @@ func (d *desk) ask(region string, r sessionRequest) (reply sessionReply, a recor
 		door.shunned.Store(a.Answered + silence)
 	}
 	return reply, a, !errors.Is(err, errNotSent) && !errors.Is(err, fasthttp.ErrNoFreeConns)
+}
+
+// streamTo returns a client's stream if it can, since the Go client sends checks and sessions on one.
+// The door's own stream has shown by then that the gate knows these calls.
+func (d *desk) streamTo(door *door) *sessionStream {
+	own := door.currentStream()
+	if d.shared != nil && own.isReady() {
+		if shared := d.shared(door.name); shared != nil && shared.isReady() {
+			return shared
+		}
+	}
+	return own
+}
+
+// sharedStream returns the stream of a gate's first client, unless that is about to hang up.
+func (d *Driver) sharedStream(gate string) *sessionStream {
+	if s, ok := d.sharedStreams.Load(gate); ok && record.Now() < d.end-int64(2*time.Second) {
+		return s.(*sessionStream)
+	}
+	return nil
 }
 
 // currentStream dials anew if the last stream has failed, unless that was because the gate is too old.
@@ -224,7 +245,9 @@ const firstVisitor = 1 << 26
 const visitorTick = 2 * time.Millisecond
 
 func newVisitors(d *Driver) *visitors {
-	return &visitors{Driver: d, rand: d.random(visitorStream), desk: newDesk(d.Cluster, d.Data.Seed, d.events, d.Scenario.Clients.SessionProtocol(), d.Scenario.Clients.Timeout)}
+	desk := newDesk(d.Cluster, d.Data.Seed, d.events, d.Scenario.Clients.SessionProtocol(), d.Scenario.Clients.Timeout)
+	desk.shared = d.sharedStream
+	return &visitors{Driver: d, rand: d.random(visitorStream), desk: desk}
 }
 
 func (v *visitors) run(ctx context.Context) {

@@ -16,7 +16,11 @@ var (
 	errNoAnswer = errors.New("the gate did not answer in time")
 )
 
-// A sessionStream starts and ends sessions over one batch stream. Its context ends, with the cause, when it fails.
+// firstSessionCall is above the id of any check, so that both kinds of call can share a stream.
+const firstSessionCall = 1 << 63
+
+// A sessionStream starts and ends sessions over one batch stream, which is its own or a client's.
+// Its context ends, with the cause, when it fails.
 type sessionStream struct {
 	ctx    context.Context
 	fail   context.CancelCauseFunc
@@ -29,9 +33,23 @@ type sessionStream struct {
 	pending map[uint64]chan sessionReply
 }
 
-func dialSessions(address string) *sessionStream {
-	s := &sessionStream{ready: make(chan struct{}), queued: make(chan struct{}, 1), pending: map[uint64]chan sessionReply{}}
+func newSessionStream() *sessionStream {
+	s := &sessionStream{ready: make(chan struct{}), queued: make(chan struct{}, 1), lastID: firstSessionCall, pending: map[uint64]chan sessionReply{}}
 	s.ctx, s.fail = context.WithCancelCause(context.Background())
+	return s
+}
+
+func (s *sessionStream) isReady() bool {
+	select {
+	case <-s.ready:
+		return s.ctx.Err() == nil
+	default:
+		return false
+	}
+}
+
+func dialSessions(address string) *sessionStream {
+	s := newSessionStream()
 	go func() { s.fail(s.run(address)) }()
 	return s
 }
@@ -83,31 +101,39 @@ func (s *sessionStream) send(stream *batch.Stream) {
 			return
 		case <-s.queued:
 		}
-		s.mu.Lock()
-		msg, s.unsent = s.unsent, msg[:0]
-		s.mu.Unlock()
-		if len(msg) > 0 && stream.Send(msg) != nil {
+		if msg = s.appendUnsent(msg[:0]); len(msg) > 0 && stream.Send(msg) != nil {
 			return // run learns why
 		}
 	}
 }
 
-func (s *sessionStream) deliver(msg []byte) (err error) {
+func (s *sessionStream) appendUnsent(msg []byte) []byte {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for a := new(batch.Answer); len(msg) > 0; {
+	msg = append(msg, s.unsent...)
+	s.unsent = s.unsent[:0]
+	return msg
+}
+
+func (s *sessionStream) deliver(msg []byte) (err error) {
+	for a := new(batch.Answer); len(msg) > 0; s.answer(a) {
 		if msg, err = batch.NextAnswer(msg, a); err != nil {
 			return err
 		}
-		if reply, ok := s.pending[a.ID]; ok {
-			delete(s.pending, a.ID)
-			reply <- sessionReply{
-				status: uint16(a.Reason.Status()), reason: reasons[min(uint32(a.Reason), 255)], version: a.Version,
-				ID: string(a.SessionID), Token: string(a.SessionToken), Expires: time.UnixMilli(a.SessionExpires),
-			}
-		}
 	}
 	return nil
+}
+
+func (s *sessionStream) answer(a *batch.Answer) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if reply, ok := s.pending[a.ID]; ok {
+		delete(s.pending, a.ID)
+		reply <- sessionReply{
+			status: uint16(a.Reason.Status()), reason: reasons[min(uint32(a.Reason), 255)], version: a.Version,
+			ID: string(a.SessionID), Token: string(a.SessionToken), Expires: time.UnixMilli(a.SessionExpires),
+		}
+	}
 }
 
 // ask sends one call and waits for its answer.

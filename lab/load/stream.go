@@ -27,6 +27,8 @@ type streamLine struct {
 	answers     bytes.Buffer
 	answerBytes int // since the stream's window was last given back
 
+	sessions *sessionStream // set if the visitors' calls to this gate go in its messages too
+
 	got    batch.Answer
 	answer answer
 	key    [record.KeyLength]byte
@@ -38,10 +40,21 @@ const (
 	streamID   = 1
 )
 
-func dialStream(c *client, address string) line {
-	s := &streamLine{client: c, h2Conn: dialH2(address), begun: -1, streamWindow: firstWindow, initial: firstWindow}
+func dialStream(c *client, l *link) line {
+	gate := c.gates[l.gate]
+	s := &streamLine{client: c, h2Conn: dialH2(gate.GRPC), begun: -1, streamWindow: firstWindow, initial: firstWindow}
 	s.begin(streamID, batch.Method)
+	if c.nth == 0 && l == c.links[0] {
+		s.sessions = newSessionStream()
+		c.sharedStreams.Store(gate.Name, s.sessions)
+	}
 	return s
+}
+
+func (s *streamLine) close() {
+	if s.h2Conn.close(); s.sessions != nil {
+		s.sessions.fail(errEnded)
+	}
 }
 
 func (s *streamLine) send(p *pending) bool {
@@ -66,6 +79,9 @@ func (s *streamLine) flush() {
 	if s.dialled != nil {
 		return
 	}
+	if s.sessions != nil {
+		s.addSessions()
+	}
 	if s.begun >= 0 {
 		binary.BigEndian.PutUint32(s.unsent[s.begun+1:], uint32(len(s.unsent)-s.begun-prefixSize))
 		s.begun = -1
@@ -82,6 +98,21 @@ func (s *streamLine) flush() {
 		s.unsent = append(s.unsent[:0], rest...)
 	}
 	s.h2Conn.flush()
+}
+
+// addSessions adds the visitors' calls to the message, or makes one of them.
+func (s *streamLine) addSessions() {
+	if !s.sessions.isReady() && s.sessions.ctx.Err() == nil {
+		close(s.sessions.ready)
+	}
+	if len(s.sessions.queued) == 0 || len(s.unsent) > maxUnsent {
+		return
+	}
+	<-s.sessions.queued
+	if s.begun < 0 {
+		s.begun, s.unsent = len(s.unsent), append(s.unsent, make([]byte, prefixSize)...)
+	}
+	s.unsent = s.sessions.appendUnsent(s.unsent)
 }
 
 func (s *streamLine) poll() {
@@ -123,6 +154,10 @@ func (s *streamLine) readAnswers(now int64) (err error) {
 		for message := s.answers.Next(size)[prefixSize:]; len(message) > 0; {
 			if message, err = batch.NextAnswer(message, &s.got); err != nil {
 				return err
+			}
+			if s.got.ID > firstSessionCall && s.sessions != nil {
+				s.sessions.answer(&s.got)
+				continue
 			}
 			s.answer = answer{at: now}
 			s.answer.fill(&s.got)
