@@ -14,18 +14,21 @@ import (
 	"github.com/tollgate/tollgate/internal/front"
 	"github.com/tollgate/tollgate/internal/hugeheap"
 	"github.com/tollgate/tollgate/internal/keeper"
+	"github.com/tollgate/tollgate/internal/sys/procs"
 )
 
 func (c *cli) keeper() *cobra.Command {
 	return c.node("keeper", "Run a keeper, which holds the log and feeds gates", func(ctx context.Context, path string, log *slog.Logger) error {
+		procs.SlackenTimers()
 		cfg, err := config.LoadKeeper(path)
 		if err != nil {
 			return err
 		}
 		if os.Getenv("GOMEMLIMIT") == "" {
-			debug.SetMemoryLimit(1 << 30) // leaves as much again for Pebble, whose memory Go does not count
+			debug.SetMemoryLimit(896 << 20) // Pebble takes up to 550 MiB that Go does not count, and the sum is to stay under 1.5 GiB
 		}
 		go hugeheap.Keep(ctx)
+		go procs.Economize(ctx)
 		return keeper.Run(ctx, cfg, log, console.Handler())
 	})
 }

@@ -4,13 +4,13 @@ import (
 	"context"
 	"math"
 	"net/http"
-	"runtime"
 	"time"
 
 	"connectrpc.com/connect"
 
 	rpc "github.com/tollgate/tollgate/api/tollgate/v1/tollgatev1connect"
 	"github.com/tollgate/tollgate/internal/keeper/fair"
+	"github.com/tollgate/tollgate/internal/sys/procs"
 )
 
 // A request is read and decoded before anything else about it is known, so these bound that work for
@@ -48,7 +48,7 @@ type workers struct{ scans, estimates, validations *fair.Pool }
 
 func newPools() pools {
 	const unlimited = math.MaxInt
-	cores := max(runtime.GOMAXPROCS(0)/2, 1) // the other half is left to proofs
+	cores := max(procs.Most()/2, 1) // the other half is left to proofs
 	return pools{
 		reads: fair.NewPool(unlimited, readsPerCaller, maxUnread),
 		edits: fair.NewPool(unlimited, maxWaiting, maxWaiting),

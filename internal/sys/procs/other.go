@@ -1,0 +1,18 @@
+//go:build !linux
+
+package procs
+
+import (
+	"syscall"
+	"time"
+)
+
+// cpuTime returns what the process has used.
+func cpuTime() time.Duration {
+	var used syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &used) // it fails only for bad arguments
+	return time.Duration(used.Utime.Nano() + used.Stime.Nano())
+}
+
+// SlackenTimers does nothing here.
+func SlackenTimers() {}

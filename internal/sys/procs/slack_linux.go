@@ -1,0 +1,30 @@
+package procs
+
+import (
+	"os"
+	"runtime"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// slackened is set in the environment of a process that has been through SlackenTimers.
+const slackened = "TOLLGATE_TIMERS_SLACKENED"
+
+// SlackenTimers lets the kernel end each of the process's sleeps up to a millisecond late.
+//
+// While a goroutine waits for the disk, Go's monitor thread wakes every 20 µs to look at it, and that
+// is half of all a keeper's wake-ups. A thread inherits its slack and can change only its own, and the
+// monitor starts before main does. So the process sets the slack and then executes itself again, under
+// the same process id. Call this before doing anything else. If it fails it returns, which costs only speed.
+func SlackenTimers() {
+	self, err := os.Executable()
+	if err != nil || os.Getenv(slackened) != "" {
+		return
+	}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	if unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(time.Millisecond), 0, 0, 0) == nil {
+		_ = unix.Exec(self, os.Args, append(os.Environ(), slackened+"=1"))
+	}
+}
