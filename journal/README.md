@@ -23,6 +23,7 @@ Start with [the proof](proof.md), [the restart rule](restart.md) and [escrow](es
 | [booking](booking.md) | No edit may stall its readers, and what a tenant's token can add |
 | [joining](joining.md) | Snapshots that arrive in time, and in fewer bytes |
 | [keepers-time](keepers-time.md) | The ledger as pages, and what else a keeper spends its time on |
+| [keepers-waking](keepers-waking.md) | Fewer wake-ups, and one thread until a keeper is busy |
 | [operator](operator.md) | A command and a console that say no more than is known |
 | [audit-trail](audit-trail.md) | An audit trail that holds every change, and imports that finish |
 | [tenant-tokens](tenant-tokens.md) | What a tenant's token can undo, and what it can learn |
