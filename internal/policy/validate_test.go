@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -65,6 +66,22 @@ func TestValidateBoundsTheSize(t *testing.T) {
 	for _, c := range []changes{slices.Repeat(revoke, MaxChanges+1), slices.Repeat(large, 400)} {
 		if err := Validate(c); err == nil || !strings.Contains(err.Error(), "too large") {
 			t.Errorf("%d changes: %v", len(c), err)
+		}
+	}
+}
+
+func TestPlainASCIIFindsEveryOtherByteInEveryPlace(t *testing.T) {
+	for _, filler := range []byte{' ', '~'} {
+		for n := 1; n <= 17; n++ {
+			for at := range n {
+				for b := range 256 {
+					s := bytes.Repeat([]byte{filler}, n)
+					s[at] = byte(b)
+					if got, want := isPlainASCII(string(s)), ' ' <= b && b <= '~'; got != want {
+						t.Fatalf("%q: got %v", s, got)
+					}
+				}
+			}
 		}
 	}
 }
