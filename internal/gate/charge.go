@@ -34,12 +34,9 @@ func (g *Gate) charge(a *Answer, mayWait bool) {
 	if b.Shadowed {
 		g.quota.shadowed.Add(1)
 	}
-	a.names = a.names[:0]
 	for _, line := range b.Lines {
-		from := len(a.names)
-		a.names = append(a.names, a.Limits[line.Index].Name...)
 		a.Windows = append(a.Windows, batch.Window{
-			Name: a.names[from:], Start: int64(line.Window.Start / 1000), Seconds: uint32((line.Window.End - line.Window.Start) / 1000),
+			Name: a.Limits[line.Index].Name, Start: int64(line.Window.Start / 1000), Seconds: uint32((line.Window.End - line.Window.Start) / 1000),
 			Limit: uint64(line.Limit), Remaining: uint64(line.Remaining),
 		})
 	}

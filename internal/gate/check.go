@@ -40,7 +40,6 @@ type Answer struct {
 	place    place // held from Check to the end of Wait
 	accounts []uint32
 	bill     grant.Bill
-	names    []byte // of the Windows
 }
 
 // Check decides a call. It never blocks, takes no lock that other checks take, and allocates

@@ -84,7 +84,7 @@ func describe(c *Call, a *Answer) *decision {
 	if d.Decision == "retry" {
 		return d
 	}
-	d.Version, d.Tenant, d.Key, d.Rule = a.Version, a.Tenant, a.KeyID.String(), a.Rule
+	d.Version, d.Tenant, d.Key, d.Rule = a.Version, a.Tenant, a.KeyID.String(), string(a.Rule)
 	if a.HasSession {
 		d.Session = a.SessionID.String()
 	}

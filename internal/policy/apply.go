@@ -63,7 +63,7 @@ func (p *Policy) settle(v *view) {
 		p.sessions.Put(id, row)
 	}
 	for number, t := range v.patch.tenants {
-		v.tenants[number].store(t)
+		v.tenants[number].Store(t)
 	}
 	settled := *v
 	settled.patch = patch{}

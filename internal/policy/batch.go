@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"runtime"
 	"unsafe"
 
 	"github.com/tollgate/tollgate/internal/policy/table"
@@ -37,6 +38,8 @@ func (p *Policy) DecideAll(calls []*Call, wall int64, verdicts []*Verdict) {
 // conclude decides calls whose ids and facts have been read.
 func (p *Policy) conclude(calls []*Call, wall int64, budget int, verdicts []*Verdict) {
 	view := p.read(verdicts)
+	defer forget(view, verdicts)
+	fetchFromTenants(verdicts)
 	var room [MaxBatch]*Verdict
 	known := room[:0] // those that have come as far as the rules
 	for i, v := range verdicts {
@@ -61,12 +64,13 @@ func (p *Policy) conclude(calls []*Call, wall int64, budget int, verdicts []*Ver
 	}
 }
 
-// read looks up some callers in one version, which it returns, or nil if the policy is closed. It
+// read must be followed by forget. It looks up some callers in one version, which it returns, or nil if the policy is closed. It
 // goes round again only if the writer published meanwhile, and then finds everything in the cache.
 func (p *Policy) read(verdicts []*Verdict) *view {
 	for {
 		view := p.view.Load()
 		if view == nil {
+			forget(nil, verdicts) // what an earlier round read
 			return nil
 		}
 		p.readRows(view, verdicts)
@@ -76,6 +80,15 @@ func (p *Policy) read(verdicts []*Verdict) *view {
 			return view
 		}
 	}
+}
+
+// forget ends a reading of a view. After it, the memory of the view's tenants may be unmapped.
+func forget(view *view, verdicts []*Verdict) {
+	for _, v := range verdicts {
+		v.caller.tenant = nil
+		v.search.End()
+	}
+	runtime.KeepAlive(view)
 }
 
 func (p *Policy) readRows(view *view, verdicts []*Verdict) {
@@ -109,22 +122,17 @@ func (view *view) readTenants(verdicts []*Verdict) {
 	for _, v := range verdicts {
 		c := &v.caller
 		c.tenant = view.tenant(c.profile.tenant)
-		prefetch.Bytes(unsafe.Pointer(c.tenant.record), recordPrefetch)
-		prefetch.Value(c.tenant.more)
+		prefetch.Bytes(unsafe.Pointer(c.tenant), recordPrefetch)
 	}
+}
+
+// fetchFromTenants starts to fetch what the tenants' records point at.
+func fetchFromTenants(verdicts []*Verdict) {
 	for _, v := range verdicts {
-		if more := v.caller.tenant.more; more != nil {
-			prefetch.Slice(more.olderRules)
-			prefetch.Slice(more.limits)
-		}
-	}
-	for _, v := range verdicts {
-		if more := v.caller.tenant.more; more != nil {
-			for i := range more.olderRules {
-				more.olderRules[i].Prefetch()
-			}
-			if len(more.limits) > 0 {
-				prefetch.Value(more.limits[0])
+		if t := v.caller.tenant; t != nil {
+			prefetch.Byte(t.id, 0) // for the answer
+			for i := range t.olderRules() {
+				t.olderRules()[i].Prefetch()
 			}
 		}
 	}
@@ -139,11 +147,11 @@ func patched[R table.Row](patch map[table.ID]R, t *table.Table[R], id table.ID) 
 	return t.Get(id)
 }
 
-func (view *view) tenant(number uint32) tenant {
+func (view *view) tenant(number uint32) *tenant {
 	if view.patch.tenants != nil {
 		if t, ok := view.patch.tenants[number]; ok {
 			return t
 		}
 	}
-	return view.tenants[number].load()
+	return view.tenants[number].Load()
 }

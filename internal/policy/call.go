@@ -54,23 +54,24 @@ type Verdict struct {
 	SessionID     SessionID
 	SessionExpiry int64 // in Unix milliseconds: keepers file a session under it
 
-	Rule       string // the id of a rule that decided; empty if none did, or allowByDefault did
+	Rule       []byte // the id of the rule that decided, good until the verdict is reused; empty if none did, or allowByDefault did
 	RuleForAll bool   // that rule applies to every tenant
 
-	Limits []*Limit // with Allowed: those that the call must be charged to, by name
+	Limits []Limit // with Allowed: those that the call must be charged to, by name
 
 	caller caller
 	facts  rules.Facts
 	search rules.Search
 	path   []byte // behind facts.Path, if it had to be decoded
-	names  []byte // behind the names of facts.Tags
+	names  []byte // behind the names of facts.Tags and of Limits
 }
 
 // reset leaves alone the pointers that it can: during a collection each write of one is dear.
 func (v *Verdict) reset() {
 	v.Reason, v.Version, v.Fault, v.Needs = 0, 0, nil, 0
 	v.KeyID, v.Tenant, v.HasSession, v.SessionID, v.SessionExpiry = KeyID{}, "", false, SessionID{}, 0
-	v.Rule, v.RuleForAll, v.facts.Amount = "", false, 0
+	v.Rule = v.Rule[:0]
+	v.RuleForAll, v.facts.Amount = false, 0
 	v.caller.hasSession, v.caller.mangled, v.caller.savedAt = false, false, 0
 	v.Limits = v.Limits[:0]
 	v.facts.Tags = v.facts.Tags[:0]

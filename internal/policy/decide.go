@@ -49,7 +49,9 @@ func (p *Policy) finishSlowly(call *Call, wall int64, v *Verdict) {
 func (p *Policy) Identify(call *Call, wall int64, v *Verdict) {
 	present([]*Call{call}, []*Verdict{v})
 	if v.Fault == nil {
-		v.Reason = p.read([]*Verdict{v}).identify(call.MinVersion, wall, v)
+		view := p.read([]*Verdict{v})
+		defer forget(view, []*Verdict{v})
+		v.Reason = view.identify(call.MinVersion, wall, v)
 	}
 }
 
@@ -64,7 +66,7 @@ type caller struct {
 	key     keyRow
 	session sessionRow
 	profile profile
-	tenant  tenant // with no record if the key is unknown
+	tenant  *tenant // nil if the key is unknown
 }
 
 // present resets the verdicts, and turns the calls' secrets into ids. It sets Fault where a key is malformed.
@@ -105,13 +107,13 @@ func (view *view) identify(minVersion uint64, wall int64, v *Verdict) Reason {
 		return SessionAhead
 	case v.KeyID == noKey:
 		return KeyUnknown
-	case c.tenant.record != nil:
-		v.Tenant = c.tenant.id()
+	case c.tenant != nil:
+		v.Tenant = c.tenant.id
 	}
 	switch now := time.Duration(wall).Milliseconds(); {
 	case c.key.revoked():
 		return KeyRevoked
-	case c.tenant.record == nil:
+	case c.tenant == nil:
 		return KeyUnknown
 	case c.key.expired(now):
 		return KeyExpired
@@ -120,7 +122,7 @@ func (view *view) identify(minVersion uint64, wall int64, v *Verdict) Reason {
 	case c.hasSession:
 		v.HasSession, v.SessionID, v.SessionExpiry = true, c.sessionID, c.session.expiry()
 	}
-	if c.tenant.is(suspended) {
+	if c.tenant.suspended {
 		return TenantSuspended
 	}
 	return Allowed
@@ -131,7 +133,7 @@ func (view *view) beginSearch(budget int, v *Verdict) {
 	f, traits := &v.facts, &view.traits[v.caller.profile.traits]
 	f.Key, f.Tenant, f.Session = v.KeyID, v.Tenant, v.HasSession
 	f.Scopes, f.FormerKeys = traits.scopes, traits.former
-	set := v.caller.tenant.rules()
+	set := rules.Set{Newest: v.caller.tenant.newestRules(), Older: v.caller.tenant.olderRules()}
 	v.search.Begin(&set, f, budget)
 }
 
@@ -139,31 +141,33 @@ func (view *view) beginSearch(budget int, v *Verdict) {
 func (view *view) judge(budget int, v *Verdict) Reason {
 	own := v.search.Judge()
 	if own.Effect == rules.Forbid {
-		v.Rule = own.Rule
+		v.Rule = append(v.Rule, own.Rule...)
 		return Rule
 	}
 	v.search.Begin(&view.forAll, &v.facts, budget) // every call reads these, so they are in the cache
 	all := v.search.Judge()
 	switch {
 	case all.Effect == rules.Forbid:
-		v.Rule, v.RuleForAll = all.Rule, true
+		v.Rule, v.RuleForAll = append(v.Rule, all.Rule...), true
 		return Rule
 	case own.Effect == rules.Unjudged, all.Effect == rules.Unjudged:
 		return Overloaded
 	case own.Effect == rules.Permit:
-		v.Rule = own.Rule
+		v.Rule = append(v.Rule, own.Rule...)
 	case all.Effect == rules.Permit:
-		v.Rule, v.RuleForAll = all.Rule, true
-	case !v.caller.tenant.is(allowByDefault):
+		v.Rule, v.RuleForAll = append(v.Rule, all.Rule...), true
+	case !v.caller.tenant.allowByDefault:
 		return NoRule
 	}
 	return Allowed
 }
 
 func (v *Verdict) findLimits() {
-	for _, l := range v.caller.tenant.limits() {
+	for l := v.caller.tenant.limits(); l != ""; l = l.rest() {
 		if l.charges(&v.facts) {
-			v.Limits = append(v.Limits, l)
+			from := len(v.names)
+			v.names = append(v.names, l.name()...)
+			v.Limits = append(v.Limits, Limit{l.account(), v.names[from:len(v.names):len(v.names)]})
 		}
 	}
 }

@@ -46,13 +46,15 @@ func (p *Policy) draft(u *nodev1.Update) (*view, error) {
 	}
 	d := &draft{view: *last, names: p.names}
 	d.version = u.GetVersion()
-	d.change(u.GetChanges(), u.GetLimitVersions(), u.GetLimitAccounts())
+	used := d.current.Used()
+	d.change(u.GetChanges(), u.GetLimitAccounts())
 	for _, p := range u.GetProfiles() {
 		if int(p.GetNumber()) == len(d.profiles) {
 			d.profiles = append(d.profiles, profile{d.tenantNumber(p.GetTenant()), d.traitsNumber(p)})
 		}
 	}
 	d.pack()
+	d.compact(d.current.Used() - used)
 	next := d.view
 	return &next, nil
 }
@@ -63,7 +65,7 @@ func misplaced(c *tollgatev1.Change) bool {
 		c.GetPutLimit() == nil && c.GetDeleteLimit() == nil
 }
 
-func (d *draft) change(changes []*tollgatev1.Change, limitVersions []uint64, accounts []uint32) {
+func (d *draft) change(changes []*tollgatev1.Change, accounts []uint32) {
 	var compiled []*rules.Rule
 	for i, c := range changes {
 		if len(compiled) == 0 {
@@ -73,32 +75,21 @@ func (d *draft) change(changes []*tollgatev1.Change, limitVersions []uint64, acc
 		compiled = compiled[1:]
 		switch c := c.GetKind().(type) {
 		case *tollgatev1.Change_PutTenant:
-			t := d.edit(c.PutTenant.GetId())
-			t.flags = 0
-			if c.PutTenant.GetAllowByDefault() {
-				t.flags |= allowByDefault
-			}
-			if c.PutTenant.GetSuspended() {
-				t.flags |= suspended
-			}
+			d.edit(c.PutTenant.GetId()).tenantFlags = tenantFlags{c.PutTenant.GetAllowByDefault(), c.PutTenant.GetSuspended()}
 		case *tollgatev1.Change_PutRule:
 			d.editRules(c.PutRule.GetTenant()).Put(rule)
 		case *tollgatev1.Change_DeleteRule:
 			d.editRules(c.DeleteRule.GetTenant()).Delete(c.DeleteRule.GetId())
 		case *tollgatev1.Change_PutLimit:
-			version := d.version
-			if len(limitVersions) > 0 {
-				version, limitVersions = limitVersions[0], limitVersions[1:]
-			}
 			var account uint32 // an operator's question has none, since it charges nothing
 			if len(accounts) > 0 {
 				account, accounts = accounts[0], accounts[1:]
 			}
 			t := d.edit(c.PutLimit.GetTenant())
-			t.limits = replaceLimit(t.limits, c.PutLimit.GetName(), NewLimit(c.PutLimit.GetTenant(), c.PutLimit, version, account))
+			t.limits = t.limits.replace(c.PutLimit.GetName(), newLimit(c.PutLimit, account))
 		case *tollgatev1.Change_DeleteLimit:
 			t := d.edit(c.DeleteLimit.GetTenant())
-			t.limits = replaceLimit(t.limits, c.DeleteLimit.GetName())
+			t.limits = t.limits.replace(c.DeleteLimit.GetName(), "")
 		}
 	}
 }
@@ -130,18 +121,23 @@ func compileSome(changes []*tollgatev1.Change) []*rules.Rule {
 	return compiled
 }
 
-// edit returns the draft's own copy of a tenant.
+// edit returns the draft's own copy of a tenant. It numbers a tenant at its first mention; until it is put, it permits nothing.
 func (d *draft) edit(id string) *tenantEdit {
-	number := d.tenantNumber(id)
 	if d.edits == nil {
 		d.edits = map[uint32]*tenantEdit{}
 	}
-	t := d.edits[number]
-	if t == nil {
-		t = &tenantEdit{tenantFields: d.tenants[number].load().unpack()}
-		d.edits[number] = t
+	name := digest.Of([]byte(id))
+	number, known := d.tenantNumbers[name]
+	switch {
+	case !known:
+		number = uint32(len(d.tenants))
+		d.tenantNumbers[name] = number
+		d.tenants = append(d.tenants, atomic.Pointer[tenant]{})
+		d.edits[number] = &tenantEdit{tenantFields: tenantFields{id: d.keepID(id)}}
+	case d.edits[number] == nil:
+		d.edits[number] = &tenantEdit{tenantFields: d.tenant(number).unpack()}
 	}
-	return t
+	return d.edits[number]
 }
 
 func (d *draft) editRules(tenant string) *rules.Editor {
@@ -161,28 +157,20 @@ func (d *draft) pack() {
 	if d.forAllRules != nil {
 		d.forAll = d.forAllRules.Done()
 	}
-	if d.edits != nil {
-		d.patch.tenants = make(map[uint32]tenant, len(d.edits))
-	}
 	for number, t := range d.edits {
 		if t.editor != nil {
 			t.rules = t.editor.Done()
 		}
-		d.patch.tenants[number] = t.pack()
+		d.write(number, t.tenantFields, 0)
 	}
 }
 
-// tenantNumber numbers a tenant at its first mention. Until it is put, it permits nothing.
 func (d *draft) tenantNumber(id string) uint32 {
 	name := digest.Of([]byte(id))
-	number, ok := d.tenantNumbers[name]
-	if !ok {
-		number = uint32(len(d.tenants))
-		d.tenantNumbers[name] = number
-		d.tenants = append(d.tenants, tenantSlot{})
-		d.tenants[number].store((&tenantFields{id: id}).pack())
+	if _, known := d.tenantNumbers[name]; !known {
+		d.edit(id)
 	}
-	return number
+	return d.tenantNumbers[name]
 }
 
 // traitsNumber keeps one copy of a profile's traits, since tenants tend to use the same few sets of scopes.

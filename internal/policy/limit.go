@@ -1,62 +1,68 @@
 package policy
 
 import (
-	"slices"
+	"encoding/binary"
+	"math"
 	"strings"
 
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/policy/rules"
 )
 
-// A Limit bounds what a tenant may spend in each window. It never changes: an edit makes a new one.
+// A Limit is one that a call must be charged to. Quota knows all else about it by its account.
 type Limit struct {
-	Tenant        string
-	Name          string
-	Units         uint64 // the most that one window allows
-	WindowSeconds uint32
-	Cost          uint32 // units that one call spends, at least 1
-	Shadow        bool   // counted and reported, never enforced
-	Version       uint64 // the version that put it
-	Account       uint32 // in which quota counts its units
-
-	only *narrowing // nil if every call is charged
+	Account uint32
+	Name    []byte // good until the verdict is reused
 }
 
-// A narrowing picks the calls that a limit charges. An empty field picks all.
-type narrowing struct {
-	key        string // the id's 16 bytes
-	method     string
-	pathPrefix string
-}
+// limits are a tenant's limits, end to end and in order of name. Each says which calls it charges:
+//
+//	account(4) set of methods(2) name's length(2) key's length(2) path prefix's length(2) name key prefix
+//
+// An empty key stands for every key.
+type limits string
 
-// NewLimit returns a limit as the given version puts it.
-func NewLimit(tenant string, spec *tollgatev1.Limit, version uint64, account uint32) *Limit {
-	l := &Limit{
-		Tenant: tenant, Name: spec.GetName(), Units: spec.GetLimit(), WindowSeconds: spec.GetWindowSeconds(),
-		Cost: max(spec.GetCost(), 1), Shadow: spec.GetShadow(), Version: version, Account: account,
+const limitHeader = 12
+
+func newLimit(spec *tollgatev1.Limit, account uint32) limits {
+	methods := uint16(math.MaxUint16)
+	if m, ok := rules.ParseMethod(spec.GetMethod()); ok {
+		methods = 1 << m
 	}
-	only := narrowing{method: spec.GetMethod(), pathPrefix: spec.GetPathPrefix()}
+	fields := [...]string{spec.GetName(), "", spec.GetPathPrefix()}
 	if id, err := ParseKeyID(spec.GetKey()); err == nil {
-		only.key = string(id[:])
+		fields[1] = string(id[:])
 	}
-	if only != (narrowing{}) {
-		l.only = &only
+	b := binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint32(nil, account), methods)
+	for i, field := range fields {
+		fields[i] = field[:min(len(field), math.MaxUint16)] // a valid one is far shorter
+		b = binary.LittleEndian.AppendUint16(b, uint16(len(fields[i])))
 	}
-	return l
+	return limits(string(b) + strings.Join(fields[:], ""))
 }
 
-func (l *Limit) charges(f *rules.Facts) bool {
-	o := l.only
-	return o == nil || (o.key == "" || f.IsKey(o.key)) &&
-		(o.method == "" || o.method == f.Method.String()) &&
-		strings.HasPrefix(f.Path, o.pathPrefix)
+// These read the first limit.
+
+func (l limits) number(at int) int { return int(binary.LittleEndian.Uint16([]byte(l[at : at+2]))) }
+func (l limits) account() uint32   { return binary.LittleEndian.Uint32([]byte(l[:4])) }
+func (l limits) name() string      { return string(l[limitHeader:][:l.number(6)]) }
+func (l limits) rest() limits      { return l[limitHeader+l.number(6)+l.number(8)+l.number(10):] }
+
+func (l limits) charges(f *rules.Facts) bool {
+	after := string(l[limitHeader+l.number(6):])
+	key, prefix := after[:l.number(8)], after[l.number(8):][:l.number(10)]
+	return l.number(4)>>f.Method&1 != 0 && (key == "" || f.IsKey(key)) && (prefix == "" || strings.HasPrefix(f.Path, prefix))
 }
 
-// replaceLimit puts the given limit, or none, in the place of that name among limits that are sorted by name.
-func replaceLimit(limits []*Limit, name string, with ...*Limit) []*Limit {
-	i, found := slices.BinarySearchFunc(limits, name, func(l *Limit, name string) int { return strings.Compare(l.Name, name) })
-	if found {
-		return slices.Replace(limits, i, i+1, with...)
+// replace puts a limit, or none, in the place of a name.
+func (l limits) replace(name string, with limits) limits {
+	after := l
+	for after != "" && after.name() < name {
+		after = after.rest()
 	}
-	return slices.Insert(limits, i, with...)
+	before := l[:len(l)-len(after)]
+	if after != "" && after.name() == name {
+		after = after.rest()
+	}
+	return before + with + after
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/tollgate/tollgate/internal/policy/offheap"
 	"github.com/tollgate/tollgate/internal/policy/rules"
 	"github.com/tollgate/tollgate/internal/policy/table"
 )
@@ -37,20 +38,21 @@ type Policy struct {
 	swept   int64 // the log time at which sessions were last swept
 }
 
-// A view is one version. Nothing in it changes once it is published, except in tenants' slots.
+// A view is one version. Nothing in it changes once it is published, except in tenants' pointers.
 type view struct {
 	version  uint64
-	profiles []profile    // by number
-	traits   []traits     // by profile.traits
-	tenants  []tenantSlot // by profile.tenant
+	profiles []profile                // by number
+	traits   []traits                 // by profile.traits
+	tenants  []atomic.Pointer[tenant] // by profile.tenant
 	forAll   rules.Set
 	patch    patch
+	storage
 }
 
 type patch struct {
 	keys     map[table.ID]keyRow
 	sessions map[table.ID]sessionRow
-	tenants  map[uint32]tenant
+	tenants  map[uint32]*tenant
 }
 
 // A profile is what many keys have in common. The zero profile is no key's.
@@ -71,7 +73,10 @@ func New(sizes Sizes) *Policy {
 	p := &Policy{names: newNames()}
 	p.keys = table.New(int(min(sizes.Keys, most)), func(keyRow) bool { return false })
 	p.sessions = table.New(int(min(sizes.Sessions, most)), p.isOver)
-	p.view.Store(&view{profiles: make([]profile, 1), traits: make([]traits, 1), tenants: make([]tenantSlot, 1)})
+	p.view.Store(&view{
+		profiles: make([]profile, 1), traits: make([]traits, 1), tenants: make([]atomic.Pointer[tenant], 1),
+		storage: storage{current: new(offheap.Arena)},
+	})
 	return p
 }
 
@@ -94,15 +99,20 @@ func (p *Policy) Close() {
 
 // Stats says how much a policy holds.
 type Stats struct {
-	Tenants    int
-	Keys       int // revoked ids included
-	Sessions   int // those that are over, but not yet forgotten, included
-	TableBytes int // outside the Go heap
+	Tenants     int
+	Keys        int // revoked ids included
+	Sessions    int // those that are over, but not yet forgotten, included
+	TableBytes  int // of keys and sessions, outside the Go heap
+	TenantBytes int // of tenants, rules and limits, likewise, waste included
 }
 
 // Stats waits for the update being applied, if any, and counts.
 func (p *Policy) Stats() Stats {
 	p.writer.Lock()
 	defer p.writer.Unlock()
-	return Stats{len(p.names.tenantNumbers), p.keys.Len(), p.sessions.Len(), p.keys.Bytes() + p.sessions.Bytes()}
+	s := Stats{Tenants: len(p.names.tenantNumbers), Keys: p.keys.Len(), Sessions: p.sessions.Len(), TableBytes: p.keys.Bytes() + p.sessions.Bytes()}
+	if v := p.view.Load(); v != nil {
+		s.TenantBytes = v.current.Used() + v.previous.Used()
+	}
+	return s
 }

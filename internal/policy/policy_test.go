@@ -216,7 +216,7 @@ func TestAnswersAreTheSameAppliedOrLoaded(t *testing.T) {
 	for _, p := range []*Policy{applied, loaded} {
 		for _, c := range answers {
 			p.Decide(c.call, now, &v)
-			if v.Reason != c.want || v.Rule != c.rule || (v.Fault != nil) != (c.want == BadRequest) || (v.Fault == nil && v.Version != 7) {
+			if v.Reason != c.want || string(v.Rule) != c.rule || (v.Fault != nil) != (c.want == BadRequest) || (v.Fault == nil && v.Version != 7) {
 				t.Errorf("%q %q: %q by rule %q at %d (%v); want %q by %q", c.call.Key, c.call.URI, v.Reason, v.Rule, v.Version, v.Fault, c.want, c.rule)
 			}
 		}
@@ -261,8 +261,7 @@ func TestVerdictNamesTheCallerAndTheVersionToWaitFor(t *testing.T) {
 
 func TestLimitsThatMatchACall(t *testing.T) {
 	p := sample(t)
-	before := decide(p, call("acme", "/")).Limits[0]
-	advance(t, p, &nodev1.Update{LimitVersions: []uint64{3, 4, 5}, Changes: changes{
+	advance(t, p, &nodev1.Update{LimitAccounts: []uint32{3, 4, 5}, Changes: changes{
 		putLimit(&tollgatev1.Limit{Tenant: "acme", Name: "writes", WindowSeconds: 1, Method: "POST", PathPrefix: "/v1/", Cost: 5}),
 		putLimit(&tollgatev1.Limit{Tenant: "acme", Name: "mine", WindowSeconds: 1, Key: HashKey([]byte("other")).String()}),
 		putLimit(&tollgatev1.Limit{Tenant: "acme", Name: "deleted", WindowSeconds: 1}),
@@ -271,23 +270,19 @@ func TestLimitsThatMatchACall(t *testing.T) {
 		{Kind: &tollgatev1.Change_DeleteLimit{DeleteLimit: &tollgatev1.LimitRef{Tenant: "acme", Name: "deleted"}}},
 	}})
 	for c, want := range map[*Call]string{
-		call("acme", "/v1/x"):                    "api×1@9",
-		call("acme", "/v2/x", method("POST")):    "api×1@9",
-		call("other", "/%761/x", method("POST")): "api×1@9 mine×1@4 writes×5@3",
+		call("acme", "/v1/x"):                    "api@7",
+		call("acme", "/v2/x", method("POST")):    "api@7",
+		call("other", "/%761/x", method("POST")): "api@7 mine@4 writes@3",
 		call("acme", "/admin/x"):                 "",
 		call("strict", "/health"):                "",
 	} {
 		var got []string
 		for _, l := range decide(p, c).Limits {
-			got = append(got, fmt.Sprintf("%s×%d@%d", l.Name, l.Cost, l.Version))
+			got = append(got, fmt.Sprintf("%s@%d", l.Name, l.Account))
 		}
 		if strings.Join(got, " ") != want {
 			t.Errorf("%s %s: charged to %v; want %s", c.Key, c.URI, got, want)
 		}
-	}
-	after := decide(p, call("acme", "/")).Limits[0]
-	if before.Units != 100 || after.Units != 5 || after.Account != 7 {
-		t.Errorf("an edit took %+v to %+v", before, after)
 	}
 }
 
@@ -312,10 +307,11 @@ func TestReadersSeeWholeVersions(t *testing.T) {
 				putLimit(&tollgatev1.Limit{Tenant: on, Name: "api", WindowSeconds: 1}),
 				putRule("", "off", rule("forbid", `principal in Tenant::"`+off+`"`)),
 			},
-			Profiles: []*nodev1.Profile{{Number: uint32(v), Tenant: on}},
-			Keys:     keys(uint32(v), names...),
-			Started:  sessions(names[0], nowMillis+1, secrets[v]),
-			Ended:    sessions("", 0, secrets[v-1]).Ids,
+			LimitAccounts: []uint32{uint32(v)},
+			Profiles:      []*nodev1.Profile{{Number: uint32(v), Tenant: on}},
+			Keys:          keys(uint32(v), names...),
+			Started:       sessions(names[0], nowMillis+1, secrets[v]),
+			Ended:         sessions("", 0, secrets[v-1]).Ids,
 		}
 	}
 	advance(t, p, update(1))
@@ -336,7 +332,7 @@ func TestReadersSeeWholeVersions(t *testing.T) {
 				switch over := c.Session != nil && v.Version > last; {
 				case v.Reason == Stale:
 					return
-				case v.Version < last, over && v.Reason != SessionInvalid, !over && (v.Reason != Allowed || v.Rule != fmt.Sprint(v.Version) || v.Limits[0].Version != v.Version):
+				case v.Version < last, over && v.Reason != SessionInvalid, !over && (v.Reason != Allowed || string(v.Rule) != fmt.Sprint(v.Version) || uint64(v.Limits[0].Account) != v.Version):
 					t.Errorf("after version %d: %q by rule %q at %d", last, v.Reason, v.Rule, v.Version)
 					return
 				}
@@ -404,7 +400,7 @@ func TestARefusedUpdateChangesNothing(t *testing.T) {
 func TestARuleThatCannotBeReadDenies(t *testing.T) {
 	p := sample(t)
 	advance(t, p, &nodev1.Update{Changes: changes{putRule("acme", "future", "forbid in a newer dialect;")}})
-	if v := decide(p, call("acme", "/")); v.Reason != Rule || v.Rule != "future" {
+	if v := decide(p, call("acme", "/")); v.Reason != Rule || string(v.Rule) != "future" {
 		t.Errorf("got %q by %q", v.Reason, v.Rule)
 	}
 }

@@ -97,6 +97,7 @@ func BenchmarkSteady(b *testing.B) {
 		b.ReportMetric(float64(m.HeapAlloc>>20), "heap-MiB")
 		b.ReportMetric(float64(m.HeapObjects), "objects")
 		b.ReportMetric(float64(s.policy.Stats().TableBytes>>20), "table-MiB")
+		b.ReportMetric(float64(s.policy.Stats().TenantBytes>>20), "tenant-MiB")
 	})
 	calls := make([]*policy.Call, 1<<21)
 	s.wire = make([]byte, 0, 128*len(calls))

@@ -1,102 +1,86 @@
 package policy
 
 import (
-	"encoding/binary"
 	"slices"
-	"sync/atomic"
 	"unsafe"
 
+	"github.com/tollgate/tollgate/internal/policy/offheap"
 	"github.com/tollgate/tollgate/internal/policy/rules"
 )
 
-// A tenant never changes once it is published: an edit makes a new one.
+// A tenant is the head of one record in an arena, which goes on with
 //
-// All that most calls need of it is one record, which has no pointers in it. So a call reads a
-// few adjacent cache lines, and the collector marks one object without looking inside, and frees
-// it after the last reader is done.
+//	its segments of older rules, its limits, and the newest block of its rules.
 //
-//	size(4) flags(1) id's length(3) id, then the newest block of its rules
+// So most calls read two or three adjacent cache lines, and the collector has nothing to mark. A
+// record never changes once it is published: an edit writes a new one.
+//
+// A record is good only while a view that has it is held. So nothing that leaves this package may
+// point into one, and a record may point only at what its view holds: the arenas, and the ids.
 type tenant struct {
-	record *tenantHeader
-	more   *tenantMore // nil if it has nothing more
+	id         string
+	limitBytes uint32
+	blockBytes uint32
+	segments   uint32
+	tenantFlags
 }
 
-type tenantHeader struct {
-	size             uint32
-	flagsAndIDLength uint32
-}
-
-// The flags of a tenant.
-const (
-	allowByDefault = 1 << iota
-	suspended
-)
-
-// tenantMore is what does not fit in a tenant's record.
-type tenantMore struct {
-	olderRules []rules.Segment
-	limits     []*Limit // by name
-}
+type tenantFlags struct{ allowByDefault, suspended bool }
 
 // tenantFields are a tenant in a form that can be edited.
 type tenantFields struct {
-	id     string
-	flags  uint8
+	id string
+	tenantFlags
+	limits limits
 	rules  rules.Set
-	limits []*Limit
 }
 
-const tenantHeaderSize = int(unsafe.Sizeof(tenantHeader{}))
+const (
+	tenantSize  = int(unsafe.Sizeof(tenant{}))
+	segmentSize = int(unsafe.Sizeof(rules.Segment{}))
+)
 
-func (f *tenantFields) pack() tenant {
-	size := tenantHeaderSize + len(f.id) + len(f.rules.Newest)
-	b := make([]byte, 0, (size+7)&^7) // which aligns it for the header
-	b = binary.NativeEndian.AppendUint32(b, uint32(size))
-	b = binary.NativeEndian.AppendUint32(b, uint32(len(f.id))<<8|uint32(f.flags))
-	b = append(append(b, f.id...), f.rules.Newest...)
-	t := tenant{record: (*tenantHeader)(unsafe.Pointer(&b[0]))}
-	if len(f.rules.Older) > 0 || len(f.limits) > 0 {
-		t.more = &tenantMore{f.rules.Older, f.limits}
-	}
+// pack writes a record. The segments' own bytes must be in an arena already.
+func (f *tenantFields) pack(to *offheap.Arena) *tenant {
+	head := tenant{f.id, uint32(len(f.limits)), uint32(len(f.rules.Newest)), uint32(len(f.rules.Older)), f.tenantFlags}
+	b := to.Alloc(head.size())
+	t := (*tenant)(unsafe.Pointer(&b[0]))
+	*t = head
+	copy(t.olderRules(), f.rules.Older)
+	copy(b[t.limitsAt():], f.limits)
+	copy(b[t.blockAt():], f.rules.Newest)
 	return t
 }
 
-func (t tenant) unpack() tenantFields {
-	return tenantFields{t.id(), uint8(t.record.flagsAndIDLength), t.rules(), slices.Clone(t.limits())}
+func (t *tenant) unpack() tenantFields {
+	return tenantFields{t.id, t.tenantFlags, t.limits(), rules.Set{Newest: t.newestRules(), Older: slices.Clone(t.olderRules())}}
 }
 
-func (t tenant) body() string {
-	return unsafe.String((*byte)(unsafe.Pointer(t.record)), t.record.size)[tenantHeaderSize:]
-}
+func (t *tenant) limitsAt() int { return tenantSize + int(t.segments)*segmentSize }
+func (t *tenant) blockAt() int  { return t.limitsAt() + int(t.limitBytes) }
+func (t *tenant) size() int     { return t.blockAt() + int(t.blockBytes) }
+func (t *tenant) bytes() string { return unsafe.String((*byte)(unsafe.Pointer(t)), t.size()) }
 
-func (t tenant) is(flag uint8) bool { return uint8(t.record.flagsAndIDLength)&flag != 0 }
-func (t tenant) id() string         { return t.body()[:t.record.flagsAndIDLength>>8] }
+func (t *tenant) limits() limits           { return limits(t.bytes()[t.limitsAt():t.blockAt()]) }
+func (t *tenant) newestRules() rules.Block { return rules.Block(t.bytes()[t.blockAt():]) }
 
-func (t tenant) rules() rules.Set {
-	set := rules.Set{Newest: rules.Block(t.body()[t.record.flagsAndIDLength>>8:])}
-	if t.more != nil {
-		set.Older = t.more.olderRules
-	}
-	return set
-}
-
-func (t tenant) limits() []*Limit {
-	if t.more == nil {
+func (t *tenant) olderRules() []rules.Segment {
+	if t.segments == 0 {
 		return nil
 	}
-	return t.more.limits
+	return unsafe.Slice((*rules.Segment)(unsafe.Add(unsafe.Pointer(t), tenantSize)), t.segments)
 }
 
-// A tenantSlot holds a tenant for readers. A reader that loads one while it is being stored may
-// get half of each, but then finds that its view is no longer the published one.
-type tenantSlot struct {
-	record atomic.Pointer[tenantHeader]
-	more   atomic.Pointer[tenantMore]
-}
-
-func (s *tenantSlot) load() tenant { return tenant{s.record.Load(), s.more.Load()} }
-
-func (s *tenantSlot) store(t tenant) {
-	s.record.Store(t.record)
-	s.more.Store(t.more)
+// footprint returns how much of the arenas a tenant takes. It may be nil.
+func (t *tenant) footprint() int {
+	if t == nil {
+		return 0
+	}
+	n := offheap.Rounded(t.size())
+	for i := range t.olderRules() {
+		for _, part := range t.olderRules()[i].Parts() {
+			n += offheap.Rounded(len(*part))
+		}
+	}
+	return n
 }

@@ -89,7 +89,7 @@ func describe(r *v1.ExplainResponse, v *store.View, verdict *policy.Verdict) {
 	r.Version, r.Decision, r.Reason, r.Status = v.Head.Version, reason.Decision(), reason.String(), uint32(reason.Status())
 	r.Tenant, r.Summary = v.Tenant(verdict.Tenant), reason.Title()
 	for _, l := range verdict.Limits {
-		r.Limits = append(r.Limits, v.Limit(l.Tenant, l.Name))
+		r.Limits = append(r.Limits, v.Limit(verdict.Tenant, string(l.Name)))
 	}
 	owner, whose := verdict.Tenant, fmt.Sprintf("of tenant %q", verdict.Tenant)
 	if verdict.RuleForAll {
@@ -98,12 +98,12 @@ func describe(r *v1.ExplainResponse, v *store.View, verdict *policy.Verdict) {
 	switch {
 	case verdict.Fault != nil:
 		r.Summary = fmt.Sprintf("The call is not well formed: %v.", verdict.Fault)
-	case verdict.Rule != "":
+	case len(verdict.Rule) > 0:
 		verb := "forbids"
 		if reason == policy.Allowed {
 			verb = "permits"
 		}
-		r.Rule, r.Summary = v.Rule(owner, verdict.Rule), fmt.Sprintf("The rule %q %s %s the call.", verdict.Rule, whose, verb)
+		r.Rule, r.Summary = v.Rule(owner, string(verdict.Rule)), fmt.Sprintf("The rule %q %s %s the call.", verdict.Rule, whose, verb)
 	case reason == policy.Allowed:
 		r.Summary = fmt.Sprintf("No rule forbids the call, and tenant %q allows by default.", verdict.Tenant)
 	}

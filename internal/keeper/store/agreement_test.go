@@ -173,11 +173,11 @@ func decide(p *policy.Policy, key []byte, session *policy.SessionID, unixMilli i
 	return v
 }
 
-func show(v *policy.Verdict, limitVersions bool) string {
+func show(v *policy.Verdict, accounts bool) string {
 	s := fmt.Sprintf("%q for %q at %d", v.Reason, v.Tenant, v.Version)
 	for _, l := range v.Limits {
-		if s += " " + l.Name; limitVersions {
-			s += fmt.Sprint("@", l.Version)
+		if s += " " + string(l.Name); accounts {
+			s += fmt.Sprint("@", l.Account)
 		}
 	}
 	return s

@@ -105,16 +105,25 @@ func (b Block) recordAt(offset uint32) record {
 // A Segment is a block that is too large to rebuild for every edit, less the rules that have been deleted from it.
 type Segment struct {
 	block   Block
-	deleted []byte // a bit for each record, by its offset; nil if none is set
+	deleted string // a bit for each record, by its offset; empty if none is set
 	living  int    // bytes of records
 }
+
+// Parts returns the segment's bytes, so that its owner can put equal copies in their place.
+func (s *Segment) Parts() [2]*string { return [2]*string{(*string)(&s.block), &s.deleted} }
 
 // leastRecord is a size that no record is under, so each has its own bit.
 const leastRecord = recordHeader + headerSize
 
 func (s *Segment) isDeleted(offset uint32) bool {
 	bit := offset / leastRecord
-	return s.deleted != nil && s.deleted[bit/8]>>(bit%8)&1 != 0
+	return s.deleted != "" && s.deleted[bit/8]>>(bit%8)&1 != 0
+}
+
+func (s *Segment) prefetchDeleted(offset uint32) {
+	if s.deleted != "" {
+		prefetch.Byte(s.deleted, int(offset/leastRecord/8))
+	}
 }
 
 // all yields the records that have not been deleted.

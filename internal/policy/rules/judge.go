@@ -49,6 +49,9 @@ func (s *Search) Begin(set *Set, f *Facts, budget int) {
 	}
 }
 
+// End forgets the set, whose memory need not outlast the search.
+func (s *Search) End() { s.set, s.byGuard = Set{}, index{} }
+
 func (s *Search) blockAt(i int) Block {
 	if i == newest {
 		return s.set.Newest
@@ -90,8 +93,13 @@ func (s *Search) Fetch() {
 		byGuard := b.byGuard()
 		entries := byGuard.bucket(p.guard)
 		for entries = entries[:min(len(entries), few*cellSize)]; entries != ""; entries = entries[cellSize:] {
-			if read32(entries) == p.guard.check() {
-				prefetch.String(string(b[read32(entries[4:]):]))
+			if read32(entries) != p.guard.check() {
+				continue
+			}
+			offset := read32(entries[4:])
+			prefetch.String(string(b[offset:]))
+			if p.block != newest {
+				s.set.Older[p.block].prefetchDeleted(offset)
 			}
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"unsafe"
 )
 
 // A Set is the rules of one tenant, or those for all. It never changes: an Editor makes a new one.
@@ -32,7 +33,7 @@ type Editor struct {
 
 type editedSegment struct {
 	Segment
-	own bool // its bitmap is a copy that no reader has
+	bitmap []byte // behind deleted, once that is a copy that no reader has
 }
 
 // Edit begins a run of changes.
@@ -93,13 +94,13 @@ func (e *Editor) Delete(id string) {
 }
 
 func (s *editedSegment) delete(offset uint32) {
-	if !s.own {
-		deleted := make([]byte, len(s.block)/leastRecord/8+1)
-		copy(deleted, s.deleted)
-		s.deleted, s.own = deleted, true
+	if s.bitmap == nil {
+		s.bitmap = make([]byte, len(s.block)/leastRecord/8+1)
+		copy(s.bitmap, s.deleted)
+		s.deleted = unsafe.String(&s.bitmap[0], len(s.bitmap))
 	}
 	bit := offset / leastRecord
-	s.deleted[bit/8] |= 1 << (bit % 8)
+	s.bitmap[bit/8] |= 1 << (bit % 8)
 	s.living -= len(s.block.recordAt(offset))
 }
 

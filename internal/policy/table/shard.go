@@ -1,19 +1,17 @@
 package table
 
 import (
-	"fmt"
 	"math/bits"
-	"runtime"
 	"sync/atomic"
 	"unsafe"
 
-	"golang.org/x/sys/unix"
+	"github.com/tollgate/tollgate/internal/policy/offheap"
 )
 
 // A shard is one mapping, probed linearly. It is never more than 86% full.
 type shard[R Row] struct {
 	slots  []slot[R]
-	memory []byte // the same, as it was mapped
+	memory *offheap.Mapping // which the slots lie in
 }
 
 type slot[R Row] struct {
@@ -22,21 +20,8 @@ type slot[R Row] struct {
 }
 
 func newShard[R Row](slots int) *shard[R] {
-	size := slots * int(unsafe.Sizeof(slot[R]{}))
-	memory, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
-	if err != nil {
-		panic(fmt.Sprintf("out of memory: cannot map %d bytes for a table: %v", size, err))
-	}
-	s := &shard[R]{unsafe.Slice((*slot[R])(unsafe.Pointer(&memory[0])), slots), memory}
-	runtime.AddCleanup(s, func(memory []byte) { _ = unix.Munmap(memory) }, memory)
-	s.advise(adviseHugePages)
-	return s
-}
-
-// advise ignores failure, which costs only speed, or memory until the cleanup.
-func (s *shard[R]) advise(advice int) {
-	_ = unix.Madvise(s.memory, advice)
-	runtime.KeepAlive(s)
+	memory := offheap.Map(slots * int(unsafe.Sizeof(slot[R]{})))
+	return &shard[R]{unsafe.Slice((*slot[R])(unsafe.Pointer(&memory.Bytes[0])), slots), memory}
 }
 
 // home scales a hash to a slot. That suits any size, and keeps the order of rows

@@ -64,7 +64,7 @@ func New[R Row](n int, dead func(R) bool) *Table[R] {
 func (t *Table[R]) populate() {
 	for i := range t.shards {
 		if s := t.shards[i].Load(); s != nil {
-			s.advise(advisePopulate)
+			s.memory.Populate()
 		}
 	}
 }
@@ -207,7 +207,7 @@ func (t *Table[R]) rebuild(i, living int) {
 
 func (t *Table[R]) replace(i int, s *shard[R], used int) {
 	if old := t.shards[i].Swap(s); old != nil {
-		old.advise(adviseRelease)
+		old.memory.Release()
 	}
 	t.used[i] = used
 }
@@ -231,7 +231,7 @@ func (t *Table[R]) Len() (n int) {
 func (t *Table[R]) Bytes() (n int) {
 	for i := range t.shards {
 		if s := t.shards[i].Load(); s != nil {
-			n += len(s.memory)
+			n += len(s.memory.Bytes)
 		}
 	}
 	return n

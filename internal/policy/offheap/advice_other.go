@@ -1,6 +1,6 @@
 //go:build !linux
 
-package table
+package offheap
 
 import "golang.org/x/sys/unix"
 

@@ -1,4 +1,4 @@
-package table
+package offheap
 
 import "golang.org/x/sys/unix"
 
