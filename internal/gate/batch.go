@@ -9,7 +9,7 @@ import (
 const MaxBatch = policy.MaxBatch
 
 // A Batch is calls that are checked together, so that their cache misses overlap and they share a
-// reading of the clock. Reuse one, and checking it allocates nothing.
+// reading of the clock. Reuse one, and it locks and allocates only what Check would.
 type Batch struct {
 	Checks []*Check // at most MaxBatch
 

@@ -29,7 +29,7 @@ func (c *Call) patience() time.Duration {
 	return min(c.MaxWait, LongestWait)
 }
 
-// An Answer is the gate's decision. Reuse one, and a check allocates nothing.
+// An Answer is the gate's decision. It is also the working space of a check, so reuse one.
 type Answer struct {
 	policy.Verdict
 	At         clock.Instant  // when it was decided
@@ -42,9 +42,17 @@ type Answer struct {
 	bill     grant.Bill
 }
 
-// Check decides a call. It never blocks, takes no lock that other checks take, and allocates
-// nothing. now is any reading of the gate's clock since the call arrived, such as the At of the
-// answer before it in a batch.
+// Check decides a call. now is any reading of the gate's clock since the call arrived, such as the
+// At of the answer before it in a batch. It never waits for the network, or for the feed.
+//
+// It reads the policy and the lease without a lock. It takes these locks, each for a moment:
+//   - that of each limit that it charges, which the tenant's other calls and quota's loop also take;
+//   - that of the places, if the call must wait;
+//   - that of the decision log's queue, if the call is sampled;
+//   - the clock's, once after the system's time has been stepped.
+//
+// Once an Answer has been used for a call like this one, it allocates only if the call is sampled,
+// must wait, or has an address or an amount that is malformed. hotpath_test.go holds it to all this.
 //
 // If it returns false the answer is not ready, and the call holds a place among the waiters:
 // the caller must go on to Wait, from any goroutine.

@@ -355,15 +355,6 @@ func (b bench) checker() func() {
 	}
 }
 
-func TestACheckAllocatesNothing(t *testing.T) {
-	inVirtualTime(t, func(b bench) {
-		check, one := b.checker(), Batch{Checks: []*Check{{Call: *callWith(10, 0)}}}
-		if n := testing.AllocsPerRun(100, func() { check(); b.CheckAll(&one, b.Now()) }); n != 0 {
-			b.Errorf("%v allocations", n)
-		}
-	})
-}
-
 func BenchmarkCheck(t *testing.B) {
 	b := newBench(t, config.Gate{})
 	b.load(1, 10)

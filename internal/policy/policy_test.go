@@ -478,3 +478,13 @@ func FuzzDecide(f *testing.F) {
 		}
 	})
 }
+
+// A decision that took the writer's lock would never return.
+func TestADecisionNeverWaitsForTheWriter(t *testing.T) {
+	p := sample(t)
+	p.writer.Lock()
+	defer p.writer.Unlock()
+	for _, c := range answers {
+		decide(p, c.call)
+	}
+}

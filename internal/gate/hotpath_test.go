@@ -1,0 +1,113 @@
+package gate
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/policy"
+	"github.com/tollgate/tollgate/internal/quota/grant"
+	"github.com/tollgate/tollgate/internal/quota/ledger"
+)
+
+// hotPath is a call for each answer that a gate gives without waiting.
+type hotPath struct {
+	bench
+	batch Batch
+	want  []policy.Reason
+}
+
+func newHotPath(b bench) *hotPath {
+	rule := func(id, when string) *tollgatev1.Change {
+		r := &tollgatev1.Rule{Tenant: "acme", Id: id, Cedar: "forbid (principal, action, resource) when { " + when + " };"}
+		return &tollgatev1.Change{Kind: &tollgatev1.Change_PutRule{PutRule: r}}
+	}
+	limit := func(name string) *tollgatev1.Change {
+		return &tollgatev1.Change{Kind: &tollgatev1.Change_PutLimit{PutLimit: &tollgatev1.Limit{Tenant: "acme", Name: name, PathPrefix: "/" + name}}}
+	}
+	secret := policy.NewSessionSecret()
+	session, key := secret.ID(), policy.HashKey([]byte(testKey))
+	b.must(b.update(&nodev1.Update{
+		Version: 11, LimitAccounts: []uint32{1, 2, 3},
+		Changes: []*tollgatev1.Change{
+			rule("admin", `resource.path like "/admin/*"`), rule("large", `context has amount && context.amount * 2 > 100`),
+			limit("ample"), limit("spent"), limit("unknown"),
+		},
+		Started: &nodev1.Sessions{Ids: session[:], Keys: key[:], Expiries: []int64{1 << 50}},
+	}))
+	now, table := b.Now(), b.quota.table
+	table.Apply(&nodev1.LedgerUpdate{Epoch: &nodev1.EpochRow{Epoch: 1}, Accounts: []*nodev1.AccountRow{
+		{Id: 1, Epoch: 1, Seconds: 3600, Limit: 1 << 40, Cost: 1, Grain: 1}, {Id: 2, Epoch: 1, Seconds: 3600, Cost: 1, Grain: 1},
+	}})
+	at := ledger.TimeOf(now.Wall)
+	table.SetHorizon(grant.Horizon{Epoch: 1, Deal: at.Add(time.Hour), Lease: at.Add(time.Hour)})
+	period := table.Terms(1).Period
+	table.Receive(1, period.Window(period.Number(at)), 1<<30, 0, now)
+
+	h := &hotPath{bench: b}
+	add := func(want policy.Reason, change func(c *Call)) {
+		c := callWith(10, -1)
+		change(c)
+		h.batch.Checks, h.want = append(h.batch.Checks, &Check{Call: *c}), append(h.want, want)
+	}
+	add(policy.Allowed, func(c *Call) {})
+	add(policy.Allowed, func(c *Call) { c.URI = []byte("/%61mple") })
+	add(policy.Allowed, func(c *Call) { c.Session = []byte(secret.Token(11)) })
+	add(policy.Allowed, func(c *Call) { c.Attrs = []policy.Attr{{Name: []byte("Currency"), Value: []byte("€")}} })
+	add(policy.LimitReached, func(c *Call) { c.URI = []byte("/spent") })
+	add(policy.QuotaUnavailable, func(c *Call) { c.URI = []byte("/unknown") })
+	add(policy.Rule, func(c *Call) { c.URI = []byte("/admin/x") })
+	add(policy.Rule, func(c *Call) { c.Amount = []byte("51") })
+	add(policy.KeyUnknown, func(c *Call) { c.Key = []byte("nobody's") })
+	add(policy.SessionInvalid, func(c *Call) { c.Session = []byte("forged") })
+	add(policy.VersionAhead, func(c *Call) { c.MinVersion = 12 })
+	add(policy.BadRequest, func(c *Call) { c.URI = []byte("/a/../b") })
+	return h
+}
+
+// run checks each call by itself, and then all of them together.
+func (h *hotPath) run() {
+	for _, c := range h.batch.Checks {
+		c.Done = h.Check(&c.Call, h.Now(), &c.Answer)
+	}
+	h.verify()
+	h.CheckAll(&h.batch, h.Now())
+	h.verify()
+}
+
+func (h *hotPath) verify() {
+	for i, c := range h.batch.Checks {
+		if !c.Done || c.Answer.Reason != h.want[i] {
+			h.Errorf("call %d: got %q, done: %v; want %q", i, c.Answer.Reason, c.Done, h.want[i])
+		}
+	}
+}
+
+// inHotPath runs a test in the middle of a window, where a limit needs the units of only that one.
+func inHotPath(t *testing.T, test func(*hotPath)) {
+	inVirtualTime(t, func(b bench) {
+		time.Sleep(time.Second)
+		test(newHotPath(b))
+	})
+}
+
+func TestACheckThatDoesNotWaitAllocatesNothing(t *testing.T) {
+	inHotPath(t, func(h *hotPath) {
+		if n := testing.AllocsPerRun(10, h.run); n != 0 {
+			t.Errorf("%v allocations", n)
+		}
+	})
+}
+
+// A check that took one of these would never return.
+func TestACheckThatDoesNotWaitTakesNoLockOfTheGates(t *testing.T) {
+	inHotPath(t, func(h *hotPath) {
+		for _, mu := range []*sync.Mutex{&h.mirror.mu, &h.quota.mu, &h.places.mu, &h.waiters.mu, &h.keepers.mu, &h.sessions.mu, &h.allowance.mu} {
+			mu.Lock()
+			defer mu.Unlock()
+		}
+		h.run()
+	})
+}
