@@ -33,6 +33,7 @@ Start with [the proof](proof.md), [the restart rule](restart.md) and [escrow](es
 | [key-table](key-table.md) | Keys in flat memory, and updates that readers never wait for |
 | [rule-compiler](rule-compiler.md) | Cedar without allocation |
 | [rule-subset](rule-subset.md) | The part of Cedar whose cost can be bounded, with no library behind it |
+| [flat-policy](flat-policy.md) | Tenants and rules outside the heap, and half the time for a decision |
 | [gate-failover](gate-failover.md) | Changing keeper without going stale |
 | [batch-stream](batch-stream.md) | The stream's format, and what it does past capacity |
 | [stream-speed](stream-speed.md) | The way to 2M decisions a second, and what keeps the tail long |
