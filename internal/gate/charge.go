@@ -50,7 +50,7 @@ func (a *Answer) lacksUnits() bool {
 // awaitUnits decides a call afresh each time that it may have its units, until it has waited too long.
 func (g *Gate) awaitUnits(c *Call, a *Answer) {
 	// Other calls may take the units that come, or the call may lack those of several limits in turn.
-	const maxRounds = 16
+	const maxRounds = 64
 	if a.bill.Outcome == grant.Wait {
 		g.quota.waits.Add(1)
 	}

@@ -30,7 +30,6 @@ type tenant struct {
 	period ledger.Period
 	rate   float64
 	place  place
-	weight float64 // how many tenants like it the figures count it for; zero means one
 }
 
 type call struct {
@@ -111,7 +110,7 @@ func play(tenants []tenant, gates int, params *tuning.Params, warm, end time.Dur
 	for _, c := range calls {
 		w.runTo(c.at)
 		t, g := &tenants[c.tenant], w.gates[c.region][w.rand.IntN(gates)]
-		weight, waited := cmp.Or(t.weight, 1), g.waits
+		weight, waited := 1.0, g.waits
 		if c.at < warm {
 			weight = 0
 		}

@@ -60,6 +60,7 @@ type gate struct {
 
 	fed     uint64 // the index of the last entry that has reached it
 	ticking bool
+	alarm   time.Duration // when it will be woken for its holder's timers
 	waiting []*waitingCall
 	waits   int
 }
@@ -181,7 +182,24 @@ func (g *gate) tick() {
 		}
 	})
 	g.post(g.holder.Flush())
-	g.world.after(tuning.TickEvery, g.tick)
+	g.world.after(tuning.TickEvery, g.sleep)
+}
+
+// sleep ticks again if there is work, and otherwise when there next is.
+func (g *gate) sleep() {
+	select {
+	case <-g.table.Pending():
+	default:
+		next := g.holder.NextWork() - g.world.instant().Mono
+		if idle := g.holder.NextWork() == 0; !g.holder.Unsent() && (idle || next > 0) {
+			if g.ticking = false; !idle && (g.alarm <= g.world.now || g.world.now+next < g.alarm) {
+				g.alarm = g.world.now + next
+				g.world.after(next, func() { g.do(func() {}) })
+			}
+			return
+		}
+	}
+	g.tick()
 }
 
 func (g *gate) post(out holder.Output) {
@@ -218,13 +236,15 @@ func (g *gate) call(account uint32, done func(grant.Outcome)) {
 	c := &waitingCall{account: account, deadline: g.world.now + holder.Timeout, done: done}
 	if g.charge(c); c.woken != nil {
 		g.waits++
+	}
+	if c.woken != nil || !g.ticking && len(g.table.Pending()) > 0 {
 		g.do(func() {})
 	}
 }
 
 func (g *gate) charge(c *waitingCall) {
 	c.rounds++
-	switch g.table.Charge([]uint32{c.account}, g.world.instant(), g.world.now < c.deadline && c.rounds <= 16, &g.bill); g.bill.Outcome {
+	switch g.table.Charge([]uint32{c.account}, g.world.instant(), g.world.now < c.deadline && c.rounds <= 64, &g.bill); g.bill.Outcome {
 	case grant.Wait:
 		c.woken, g.waiting = g.holder.Await(c.account, g.bill.LackingWindow, g.world.instant()), append(g.waiting, c)
 	case grant.Early:

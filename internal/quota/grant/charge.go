@@ -188,7 +188,9 @@ func (t *Table) pay(d *debit, now clock.Instant, bill *Bill) {
 	if !a.shadow {
 		bill.Lines = append(bill.Lines, Line{d.index, w, a.limit, max(a.limit-b.spent-b.elsewhere, 0)})
 	}
-	a.backlog = max(a.backlog-1, 0)
+	if a.backlog > 0 && tuning.MomentOf(now.Mono).Since(a.backlogSince) >= 1 { // before that, it cannot be a retry
+		a.backlog--
+	}
 
 	watched := now.Mono < a.watchedUntil
 	left := float32(w.End.Sub(ledger.TimeOf(now.Wall)).Seconds())
@@ -215,8 +217,8 @@ func (t *Table) refuse(d *debit, now clock.Instant, bill *Bill) {
 	} else if b != nil {
 		b.refusedEmpty++
 	}
-	if now.Mono-a.refusedAt > backlogFor {
-		a.backlog = 0
+	if now.Mono-a.refusedAt > backlogFor || a.backlog == 0 {
+		a.backlog, a.backlogSince = 0, tuning.MomentOf(now.Mono)
 	}
 	a.backlog, a.refusedAt = min(a.backlog+1, a.limit/a.cost), now.Mono
 	if outcome != Reached || now.Mono >= a.quietUntil || !a.awake {

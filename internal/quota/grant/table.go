@@ -65,9 +65,10 @@ type account struct {
 	watchedUntil, quietUntil time.Duration // see Watch and Look
 	backlog                  int64         // calls refused and not yet retried
 	refusedAt                time.Duration
+	backlogSince             tuning.Moment
 	next                     uint32
 	hasAwards                bool
-	_                        [11]byte
+	_                        [7]byte
 
 	balances [4]balance // by the window's number
 	awards   [2]award   // likewise

@@ -106,8 +106,19 @@ func (h *Holder) Apply(u *nodev1.LedgerUpdate, now clock.Instant) {
 	h.now = now
 	epoch := h.table.Deal().Epoch
 	for _, row := range u.Accounts {
-		if terms := h.table.Terms(row.Id); terms != nil && (terms.Limit != row.Limit || terms.Created != row.Created) {
-			h.tracks[row.Id].share = nil // what it knew of others' balances no longer holds
+		terms := h.table.Terms(row.Id)
+		if terms == nil || h.tracks[row.Id].share == nil {
+			continue
+		}
+		switch s := h.tracks[row.Id].share; {
+		case terms.Created != row.Created:
+			h.tracks[row.Id].share = nil
+		case terms.Limit != row.Limit:
+			s.ends = [viewed]ledger.Time{} // what it knew of others' balances no longer holds
+		case s.proposedAt != 0 && now.Mono-s.proposedAt < tuning.ReviewEvery && tuning.Long(terms.Period):
+			// New weights change its resting part of the open window too, and of one that starts before they are in force.
+			h.schedule(followUpTimer, row.Id)
+			h.schedule(reviewTimer, row.Id)
 		}
 	}
 	h.table.Apply(u)

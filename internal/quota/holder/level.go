@@ -17,7 +17,9 @@ func (h *Holder) takeReport(from *neighbour, terms *ledger.Account, w ledger.Win
 	g := &s.gates[i]
 	g.demand, g.heardAt = m.demand, h.moment()
 	s.countCalls(m.demand, h.moment())
-	h.schedule(reviewTimer, terms.ID)
+	if h.schedule(reviewTimer, terms.ID); m.demand.Idle > 1 && s.recent[0] != 0 {
+		h.schedule(followUpTimer, terms.ID) // the gate has held these calls back for a review, so do not wait for another
+	}
 	if m.want > 0 {
 		h.stats.Served++
 	}
@@ -31,13 +33,12 @@ func (h *Holder) takeReport(from *neighbour, terms *ledger.Account, w ledger.Win
 	}
 	v := &g.windows[place]
 	v.spent = m.spent
-	// A report that crossed an order does not count that order's units, and its calls will ask again if they need to.
+	// A report that crossed an order does not count that order's units, and the order will wake its calls to ask again.
 	if crossed := m.serial != g.serial && h.moment().Since(g.orderedAt) < float32(answerWithin.Seconds()); !crossed {
 		v.has, v.heardAt, v.recalled, g.serial = m.has, h.moment(), false, m.serial
 		v.need = max(v.need, m.want)
 	} else {
-		v.has, v.need = max(v.has-m.units, 0), max(v.need, m.want)
-		v.recalled = v.recalled && m.units == 0
+		v.has, v.recalled = max(v.has-m.units, 0), v.recalled && m.units == 0
 	}
 	h.manageWindow(s, w)
 }

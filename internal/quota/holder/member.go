@@ -79,6 +79,14 @@ func (h *Holder) wake(id uint32, w ledger.Window) {
 	}
 }
 
+// wakeAll wakes the calls that wait for any window of an account.
+func (h *Holder) wakeAll(terms *ledger.Account) {
+	open := terms.Period.Number(h.time())
+	for number := open - 1; number <= open+1; number++ {
+		h.wake(terms.ID, terms.Period.Window(number))
+	}
+}
+
 // expireWaits wakes the calls that have had no answer. If they wait again, another gate is asked.
 func (h *Holder) expireWaits(terms *ledger.Account) {
 	for key, ws := range h.waiting {
@@ -120,9 +128,7 @@ func (h *Holder) takeOrder(from *neighbour, terms *ledger.Account, w ledger.Wind
 		h.reportAndReturn(from, terms, w, 0, m.want)
 		h.urgent = h.urgent || m.want > 0
 	}
-	if m.units > 0 || m.flags&(dry|watch) != watch && m.want == 0 {
-		h.wake(terms.ID, w)
-	}
+	h.wakeAll(terms)
 }
 
 // review considers an account's steady demand. It comes round every few seconds until the calls stop.
@@ -134,10 +140,8 @@ func (h *Holder) review(terms *ledger.Account) {
 		h.considerStanding(s)
 	} else if demand.Differs(track.told, terms.Period) || h.mayBeUsual(terms, demand) {
 		h.report(holder, terms, terms.Period.At(h.time()), 0)
-	} else if !demand.Established {
-		h.table.Look(terms.ID, h.now) // so that these calls are not later taken for part of a run
 	}
-	if demand.Established {
+	if demand.Established || track.share != nil && h.now.Mono < track.share.busyUntil {
 		h.schedule(reviewTimer, terms.ID)
 	} else {
 		h.table.Sleep(terms.ID)
@@ -155,7 +159,7 @@ func (h *Holder) mayBeUsual(terms *ledger.Account, d tuning.Demand) bool {
 	case usual == h.me.Region:
 		return false
 	}
-	return int(d.Fresh)*2*len(h.neighbours) >= tuning.UsualAfter
+	return int(d.Fresh)*(len(h.neighbours)-1) > tuning.UnreportedCalls
 }
 
 // usualRegion returns the region that has over half of an account's latest weights, if any has.

@@ -22,6 +22,7 @@ type share struct {
 	regions []regionView        // by index; this region's is unused
 
 	watchedUntil time.Duration // the gates have been asked to report their calls until then
+	busyUntil    time.Duration // another region has needed units, and none are claimed back until then
 	drawUntil    time.Duration // a draw is on its way until then
 	drySince     time.Duration // when every region was first known to have nothing of the open window
 
@@ -187,7 +188,7 @@ func (h *Holder) manage(s *share) {
 	open := period.At(now)
 	h.lookAtSelf(s)
 	h.tend(s, open)
-	if open.End.Sub(now).Seconds() <= h.params.Lookahead || period == 1 && s.gates[0].demand.Backlog+h.regionDemand(s).Backlog > 2 {
+	if open.End.Sub(now).Seconds() <= h.params.Lookahead || open.End.Sub(now) <= time.Second && h.regionDemand(s).Backlog > 2 {
 		h.tend(s, period.At(open.End))
 	}
 }

@@ -72,6 +72,7 @@ func (h *Holder) considerStanding(s *share) {
 	usual := s.recent[0] != 0 && latest != s.checked && tuning.Usual(m, float64(h.moment().Since(s.recent[0])))
 	parts, worthwhile := h.params.Standing(m, usual, max(h.time().Sub(terms.Latest().From).Seconds(), 0))
 
+	promote := usual && m.Regions[m.Here].Resting <= 0.5 // that takes a fresh run of calls each time, so it needs no back-off
 	switch sincePoll := now - s.polledAt; {
 	case s.polledAt != 0 && sincePoll < followUp-tuning.TickEvery:
 		h.schedule(followUpTimer, terms.ID)
@@ -81,7 +82,7 @@ func (h *Holder) considerStanding(s *share) {
 		} else if !usual {
 			s.checked = latest
 		}
-	case worthwhile && (s.polledAt == 0 || sincePoll >= s.pollEvery):
+	case worthwhile && (s.polledAt == 0 || sincePoll >= s.pollEvery || promote):
 		if h.budget.Empty() {
 			h.schedule(followUpTimer, terms.ID)
 			return

@@ -18,6 +18,8 @@ const (
 	requestTimeout = 0.8
 	// doubtAfter is how long, in seconds, a region that is refusing believes that another has nothing.
 	doubtAfter = 1.0
+	// calmAfter is how long after another region needed units this one leaves them there, before it claims its resting part back.
+	calmAfter = 3 * time.Second
 	// drawTimeout is how long a draw may go unanswered before another is made.
 	drawTimeout = time.Second
 )
@@ -27,7 +29,7 @@ func (h *Holder) marketOf(s *share, w ledger.Window, place int, has int64, deman
 	now, cost, m := h.time(), float64(s.terms.Cost), &h.market
 	m.Period, m.Limit, m.Reserve = s.terms.Period, float64(s.terms.Limit)/cost, float64(h.reserve(s.terms, w))/cost
 	m.Wait, m.Left = max(w.Start.Sub(now), 0).Seconds(), (w.End.Sub(max(now, w.Start)) + h.table.Tolerance()).Seconds()
-	m.Regions = m.Regions[:0]
+	m.Calm, m.Regions = h.now.Mono >= s.busyUntil, m.Regions[:0]
 	for i, region := range h.regions {
 		r := &s.regions[region]
 		v := &r.windows[place]
@@ -142,6 +144,10 @@ func (h *Holder) takeForeign(from *ledger.Gate, terms *ledger.Account, w ledger.
 	v.has, v.spent, v.heardAt = m.has, m.spent, r.heardAt
 	if m.kind == request {
 		r.asker, v.replyDue, v.owed = from, true, h.gift(s, from.Region, w, place, m)
+		if m.flags&claim == 0 && tuning.Long(terms.Period) {
+			s.busyUntil = h.now.Mono + calmAfter
+			h.schedule(reviewTimer, terms.ID)
+		}
 	} else if m.kind == poll {
 		h.lookAtSelf(s)
 		r.asker, v.replyDue = from, v.replyDue || tuning.WorthTelling(h.regionDemand(s), m.demand)

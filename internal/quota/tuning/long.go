@@ -30,9 +30,9 @@ func (p *Params) Claims(m *Market) (wants [ledger.MaxRegions]float64) {
 	here := m.Regions[m.Here]
 	low := here.Resting / 2 * total
 	if here.Resting > 0.5 {
-		low = total / 2
+		low = total * (0.5 + UsualPart) / 2
 	}
-	if total < leastClaim || m.Reserve >= 1 || here.Has >= min(low, burstCalls) || m.Left < 2 {
+	if !m.Calm || total < leastClaim || m.Reserve >= 1 || here.Has >= min(low, burstCalls) || m.Left < 2 {
 		return wants
 	}
 	var spare [ledger.MaxRegions]float64
@@ -69,12 +69,14 @@ func (p *Params) Concede(m *Market, asker int, want float64) float64 {
 func (p *Params) Draw(m *Market, opening float64) float64 {
 	here := m.Regions[m.Here]
 	rate := p.rate(here.Demand, m.Period)
-	ready := min(opening/4, burstCalls)
-	if here.Resting > 0.5 {
+	ready := min(max(opening/4, 1), burstCalls)
+	if !m.Calm {
+		ready = 0
+	} else if here.Resting > 0.5 {
 		ready = burstCalls
 	}
 	backlog := float64(here.Demand.Backlog)
-	if m.Reserve < 1 || here.Has >= max(min(2*drawTakes, m.Left)*rate+backlog, ready, 1) {
+	if m.Reserve < 1 || here.Has >= max(min(2*drawTakes, m.Left)*rate+backlog, ready) {
 		return 0
 	}
 	// A crash forfeits what has been drawn, so a draw covers only a few seconds, or a small part of the limit.

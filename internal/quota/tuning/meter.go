@@ -40,6 +40,9 @@ type Meter struct {
 // fastSpan is the lifetime of a call in the fast count, in seconds. It is longer than a clump of calls.
 const fastSpan = 0.2
 
+// freshFor is the longest gap, in seconds, between calls that are passed on as one run.
+const freshFor = 120
+
 // spans returns the lifetime of a call in the slow count and the middle one.
 func spans(p ledger.Period) (slow, mid float32) {
 	if p == 1 {
@@ -69,7 +72,9 @@ func (m *Meter) Add(now Moment, p ledger.Period) {
 		m.last, m.observed = now, float32(min(2*p, 10))
 	} else if gap := now.Since(m.last); gap > 0 {
 		*m = m.aged(gap, p)
-		m.last = now
+		if m.last = now; gap > freshFor {
+			m.fresh = 0
+		}
 	}
 	const leastSample = 16 // calls, so that one pair does not make a tenant look clumped
 	m.excess += (m.fast - m.slow/m.observed*fastSpan - m.excess) / max(m.slow, leastSample)
@@ -111,7 +116,7 @@ func (m *Meter) Read(now Moment, p ledger.Period) Demand {
 	aged = m.aged(idle, p)
 	return Demand{
 		Steady: aged.slow / aged.observed, Mid: aged.mid / mid, Fast: aged.fast / fastSpan, Excess: max(m.excess, 0),
-		Established: m.slow >= establishedCalls, Idle: idle, Fresh: float32(m.fresh), FreshFor: now.Since(m.first) * float32(min(m.fresh, 1)),
+		Established: m.slow >= establishedCalls*clump, Idle: idle, Fresh: float32(m.fresh), FreshFor: now.Since(m.first) * float32(min(m.fresh, 1)),
 	}
 }
 

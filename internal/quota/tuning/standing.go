@@ -7,19 +7,25 @@ import (
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 )
 
-// UsualAfter is how many calls in a row make a region a tenant's usual one.
-const UsualAfter = 10
+// UsualAfter is how many calls in a row make a region a tenant's usual one. The promise is ten, and a
+// holder may not have heard of UnreportedCalls of them.
+const (
+	UnreportedCalls = 2
+	UsualAfter      = 10 - UnreportedCalls
+)
 
 // Usual reports whether this region has taken nearly all of a tenant's calls over the given time,
 // in which it took UsualAfter of them.
 func Usual(m *Market, seconds float64) bool {
-	elsewhere := 0.0
+	here, elsewhere := m.Regions[m.Here].Demand, 0.0
 	for i, r := range m.Regions {
+		if r.Demand.Idle < here.Idle && !here.Established {
+			return false // its calls came before another region's
+		}
 		if overlap := seconds - float64(r.Demand.Idle); i != m.Here && overlap > 0 {
 			elsewhere += max(1, float64(r.Demand.Steady)*overlap)
 		}
 	}
-	here := m.Regions[m.Here].Demand
 	return elsewhere <= max(UsualAfter, float64(here.Steady)*(seconds-float64(here.Idle)))/3
 }
 

@@ -13,6 +13,7 @@ type Market struct {
 	Left    float64 // of the window
 	Reserve float64 // that can still be drawn
 	Limit   float64
+	Calm    bool // no other region has needed units lately
 
 	Here    int // the holder's own place in Regions
 	Regions []Position
@@ -31,11 +32,14 @@ type Position struct {
 	Busy      bool    // it has not answered the last request
 }
 
+// retryAfter is how long after a refusal its retry comes, at the soonest.
+const retryAfter = 1.05
+
 // An outlook is what a region is expected to have and to need.
 type outlook struct{ has, soonRate, laterRate, backlog float64 }
 
 // Long reports whether windows are long enough to be traded by the rules for long ones.
-func Long(p ledger.Period) bool { return p > ledger.ShortPeriod }
+func Long(p ledger.Period) bool { return p >= 5 }
 
 // span returns how far ahead demand counts. In a long window there is always time to trade again.
 func (m *Market) span() float64 {
@@ -61,19 +65,19 @@ func (p *Params) forecast(m *Market, surging int) {
 	if surging != m.Here && p.moved(m, surging) {
 		rates[surging], rates[m.Here] = max(rates[surging], float64(m.Regions[m.Here].Demand.Mid)), 0
 	}
-	floor := p.RateFloor
+	floor := p.RateFloor * total
 	if Long(m.Period) {
-		floor = p.LongRateFloor
+		floor = p.LongRateFloor * min(total, m.Limit/float64(min(m.Period, 60)))
 	}
 	for i, r := range m.Regions {
 		rate := rates[i]
 		spent := max(rate*r.Age-p.Optimism*math.Sqrt(rate*r.Age*m.clump), 0)
-		o := outlook{has: max(r.Has-spent, min(r.Has, 1)), soonRate: max(rate, floor*total)}
+		o := outlook{has: max(r.Has-spent, min(r.Has, 1)), soonRate: max(rate, floor)}
 		o.laterRate = o.soonRate
-		if Long(m.Period) {
-			o.laterRate = max(min(rate, float64(max(r.Demand.Mid, r.Demand.Steady))), floor*min(total, m.Limit/float64(m.Period)))
+		if Long(m.Period) { // a burst says little about the minute to come
+			o.laterRate = max(min(rate, float64(max(r.Demand.Mid, r.Demand.Steady))), floor)
 		}
-		if Long(m.Period) || m.Wait > 0 {
+		if m.Left > retryAfter || m.Wait > 0 { // the retries will come in this window
 			o.backlog = float64(r.Demand.Backlog)
 		}
 		m.outlooks[i] = o
@@ -94,7 +98,7 @@ func (p *Params) value(m *Market, region int, n, delay float64) float64 {
 	if usable <= 0 {
 		return 0
 	}
-	if Long(m.Period) && n <= o.backlog {
+	if m.Wait == 0 && n <= o.backlog {
 		return 1 + span/p.Soon // more than any call that may or may not come
 	}
 	if m.Wait > 0 {
@@ -122,6 +126,9 @@ func (p *Params) Tight(m *Market) bool {
 
 // Requests returns how many calls' worth to ask of each region. A request must be expected to save price calls.
 func (p *Params) Requests(m *Market, price float64) (wants [ledger.MaxRegions]float64) {
+	if float64(m.Regions[m.Here].Demand.Idle) > min(float64(m.Period), 30)+1 {
+		return wants // or regions that get no calls would pass the last units round among themselves
+	}
 	p.forecast(m, m.Here)
 	var total float64
 	var gains, costs [ledger.MaxRegions]float64
