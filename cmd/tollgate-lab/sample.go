@@ -67,7 +67,7 @@ The console is at %s, and its token is %s.
 // loadSample gives a newcomer something to try. The key is new each time, since
 // the last one has probably been revoked.
 func loadSample(ctx context.Context, out io.Writer, c *cluster.Cluster, dir string) error {
-	key, request := policy.NewKey(), new(tollgatev1.ApplyRequest)
+	key, request := policy.NewKey("acme"), new(tollgatev1.ApplyRequest)
 	if err := protojson.Unmarshal(fmt.Appendf(nil, sampleChanges, key.ID()), request); err != nil {
 		return err
 	}

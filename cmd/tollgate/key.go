@@ -101,7 +101,7 @@ func (c *cli) keyCreate() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			key := policy.NewKey()
+			key := policy.NewKey(args[0])
 			id := key.ID().String()
 			version, err := c.save(cmd, putKey(&tollgatev1.Key{Id: id, Tenant: args[0], Scopes: scopes, ExpiresAt: at}))
 			if err != nil {
@@ -135,7 +135,7 @@ The rules and limits that name the old key bind the new one too, and a limit kee
 		if err := cmp.Or(err1, err2, err3); err != nil {
 			return err
 		}
-		old, key := info.GetKey(), policy.NewKey()
+		old, key := info.GetKey(), policy.NewKey(info.GetKey().GetTenant())
 		if end := old.GetExpiresAt(); end != nil && (oldEnd == nil || end.Seconds < oldEnd.Seconds) {
 			oldEnd = end
 		}

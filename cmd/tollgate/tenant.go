@@ -4,6 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/client/route"
 )
 
 func (c *cli) tenant() *cobra.Command {
@@ -11,7 +12,8 @@ func (c *cli) tenant() *cobra.Command {
 		c.tenantPut(),
 		c.tenantSuspend("suspend", "Deny every call of a tenant", true),
 		c.tenantSuspend("resume", "Lift a tenant's suspension", false),
-		c.tenantList())
+		c.tenantList(),
+		c.tenantTag())
 }
 
 func (c *cli) tenantPut() *cobra.Command {
@@ -66,6 +68,22 @@ func (c *cli) tenantList() *cobra.Command {
 			return printList(c, c.admin.Tenants(cmd.Context(), optional(args)), 0, []any{"TENANT", "DEFAULT", "STATE"}, func(t *tollgatev1.Tenant) []any {
 				return []any{t.Id, pick(t.AllowByDefault, "allow", "deny"), pick(t.Suspended, "suspended", "active")}
 			})
+		},
+	}
+}
+
+func (c *cli) tenantTag() *cobra.Command {
+	return &cobra.Command{
+		Use:   "tag TENANT",
+		Short: "Print how a tenant's generated keys begin",
+		Long: `Print how a tenant's generated keys begin. Proxies with affinity route calls by that tag.
+Use it to name a busy tenant in a proxy's config, or to begin keys that you generate yourself.`,
+		Example:           "  tollgate tenant tag acme",
+		Args:              exactly(1),
+		ValidArgsFunction: c.completeTenant,
+		RunE: func(_ *cobra.Command, args []string) error {
+			tag := route.TagOf(args[0])
+			return c.print(object{"prefix": tag.KeyPrefix(), "shard": tag.Shard()}, "%s", tag.KeyPrefix())
 		},
 	}
 }

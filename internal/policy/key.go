@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"strings"
 
+	"github.com/tollgate/tollgate/client/route"
 	"github.com/tollgate/tollgate/internal/policy/digest"
 )
 
@@ -50,16 +51,16 @@ func (redacted) LogValue() slog.Value       { return slog.StringValue("[secret]"
 // KeyPrefix begins every generated key, so that secret scanners can find one.
 const KeyPrefix = "tg_"
 
-// A Key is a generated API key: the prefix, 130 random bits and a checksum.
-// Gates accept any printable string as a key; the checksum is for people and scanners.
+// A Key is a generated API key: the prefix, its tenant's tag, 130 random bits and a checksum.
+// Gates accept any printable string as a key; the tag is for proxies, and the checksum for people and scanners.
 type Key struct {
 	redacted
 	text string
 }
 
-// NewKey generates a key.
-func NewKey() Key {
-	return Key{text: withChecksum(KeyPrefix + strings.ToLower(rand.Text()))}
+// NewKey generates a key for a tenant.
+func NewKey(tenant string) Key {
+	return Key{text: withChecksum(route.TagOf(tenant).KeyPrefix() + strings.ToLower(rand.Text()))}
 }
 
 // Reveal returns the key itself.

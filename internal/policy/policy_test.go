@@ -424,7 +424,7 @@ func TestDecideAllocatesNothing(t *testing.T) {
 }
 
 func TestSecretsDoNotPrint(t *testing.T) {
-	key := NewKey()
+	key := NewKey("acme")
 	if !IsGeneratedKey(key.Reveal()) || IsGeneratedKey(key.Reveal()[:5]+"!"+key.Reveal()[6:]) || CheckKey([]byte(key.Reveal())) != nil {
 		t.Errorf("%s: the checksum is wrong, or checks nothing", key.Reveal())
 	}
