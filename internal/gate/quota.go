@@ -170,6 +170,7 @@ func (q *quota) run(ctx context.Context) {
 		now := q.gate.clock.Now()
 		q.tendNeighbours(ctx, &running)
 		q.greet(now)
+		q.sendTally(now)
 		next := q.helloDue
 		if at := q.holder.NextWork(); at != 0 {
 			next = min(next, at)
@@ -208,6 +209,15 @@ func (q *quota) greet(now clock.Instant) {
 	q.helloDue = now.Mono + clock.UntilBeat(helloEvery)
 	for _, out := range q.keepers {
 		out.Put(&nodev1.QuotaBatch{Hello: q.hello})
+	}
+}
+
+// sendTally tells the keepers which accounts this gate has had calls for, if a round has just ended.
+func (q *quota) sendTally(now clock.Instant) {
+	if tally := q.holder.TakeTally(now); tally != nil {
+		for _, out := range q.keepers {
+			out.Put(&nodev1.QuotaBatch{Tally: tally})
+		}
 	}
 }
 
@@ -286,6 +296,7 @@ var (
 	bytesMetric     = quotaMetric("bytes_total", "The size of those messages.", "scope")
 	dealtMetric     = quotaMetric("dealt", "1 while this gate is in the roster of those that are dealt units.")
 	unlinkedMetric  = quotaMetric("unlinked_neighbours", "Gates of the region that this one cannot reach, to pass units.")
+	ownedMetric     = quotaMetric("owned_shards", "Shards whose calls are routed to this gate, so that their units are dealt to it.")
 )
 
 func quotaMetric(name, help string, labels ...string) *prometheus.Desc {
@@ -309,5 +320,6 @@ func (q *quota) collect(counter func(*prometheus.Desc, uint64, ...string), gauge
 	counter(bytesMetric, stats.RegionSize, "region")
 	counter(bytesMetric, stats.WorldSize, "world")
 	gauge(dealtMetric, oneIf(q.table.Deal().Latest().Find(q.table.Incarnation()) != nil))
+	gauge(ownedMetric, float64(q.table.Deal().Latest().OwnedBy(q.table.Incarnation())))
 	gauge(unlinkedMetric, float64(missing))
 }

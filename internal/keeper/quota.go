@@ -15,6 +15,7 @@ import (
 	"github.com/tollgate/tollgate/internal/clock"
 	"github.com/tollgate/tollgate/internal/link"
 	"github.com/tollgate/tollgate/internal/pki"
+	"github.com/tollgate/tollgate/internal/quota/affinity"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/wire/outbox"
 )
@@ -56,6 +57,7 @@ type quota struct {
 	inFlight int             // records proposed and not yet confirmed
 	// The log keeps trying with what it has been given, so there is never more than one of each of these in it.
 	presenceInFlight, sealInFlight bool
+	judges                         map[string]*affinity.Judge // by region
 	relay
 }
 
@@ -72,7 +74,7 @@ func newQuota(k *keeper) *quota {
 		return promauto.With(k.metrics.registry).NewCounter(prometheus.CounterOpts{Name: "tollgate_quota_" + name, Help: help})
 	}
 	return &quota{
-		keeper: k, woken: make(chan struct{}, 1), relay: newRelay(),
+		keeper: k, woken: make(chan struct{}, 1), relay: newRelay(), judges: map[string]*affinity.Judge{},
 		entries: counter("log_entries_total", "Log entries that this keeper has written for quota."),
 		records: counter("log_records_total", "Draws, new weights, deposits, seals and lists of gates in those entries."),
 	}
@@ -100,6 +102,7 @@ func (q *quota) serveGate(ctx context.Context, conn *link.Conn) {
 		q.mu.Lock()
 		if q.hear(g, b.Hello) {
 			q.enqueue(g, b.Command)
+			q.hearTally(g, b.Tally)
 			q.forward(b, g)
 		}
 		q.mu.Unlock()
@@ -133,6 +136,11 @@ func (q *quota) enqueue(g *attachedGate, c *nodev1.QuotaCommand) {
 			q.queued.Standings = append(q.queued.Standings, &nodev1.StandingRequest{Account: s.Account, Weights: s.Weights})
 		}
 	}
+	for _, s := range c.Scatters {
+		if len(q.queued.Scatters) < maxQueuedRecords {
+			q.queued.Scatters = append(q.queued.Scatters, &nodev1.ScatterRequest{Account: s.Account, Region: s.Region, Scattered: s.Scattered})
+		}
+	}
 	for _, d := range c.Draws {
 		if len(q.queued.Draws) < maxQueuedRecords {
 			q.queued.Draws = append(q.queued.Draws, &nodev1.Draw{Gate: g.hello.Incarnation, Account: d.Account, End: d.End, Units: d.Units})
@@ -145,6 +153,21 @@ func (q *quota) enqueue(g *attachedGate, c *nodev1.QuotaCommand) {
 		}
 	}
 	q.wake()
+}
+
+// hearTally takes a gate's tally, and queues new owners for its region's shards if the tallies call for them.
+func (q *quota) hearTally(g *attachedGate, tally *nodev1.Tally) {
+	if tally == nil {
+		return
+	}
+	region := pki.Region(g.name)
+	if q.judges[region] == nil {
+		q.judges[region] = new(affinity.Judge)
+	}
+	if owners := q.judges[region].Hear(q.store.Ledger().Deal.Latest(), g.hello.Incarnation, tally); owners != nil {
+		q.queued.Owners = owners // any that it replaces are proposed again after the next round
+		q.wake()
+	}
 }
 
 // run writes the keeper's entries until it has shut down.
@@ -233,10 +256,14 @@ func (q *quota) nextCommand(summary *ledger.Summary, seal *nodev1.Seal) (c *node
 	room := min(maxRecordsInEntry, maxRecordsInFlight-q.inFlight)
 	c.Draws = takeFirst(&q.queued.Draws, room)
 	c.Standings = takeFirst(&q.queued.Standings, min(room-len(c.Draws), maxRecordsInFlight/2-q.inFlight))
+	c.Scatters = takeFirst(&q.queued.Scatters, min(room-len(c.Draws), maxRecordsInFlight/2-q.inFlight)-len(c.Standings))
+	if room > 0 && q.queued.Owners != nil {
+		c.Owners, q.queued.Owners, records = q.queued.Owners, nil, records+1
+	}
 	if c.Deposits = takeFirst(&q.queued.Deposits, min(room, 1)); len(c.Deposits) > 0 {
 		depositor = takeFirst(&q.senders, 1)[0]
 	}
-	records += len(c.Draws) + len(c.Standings) + len(c.Deposits)
+	records += len(c.Draws) + len(c.Standings) + len(c.Scatters) + len(c.Deposits)
 	q.inFlight += weight(c, records)
 	return c, depositor, records
 }

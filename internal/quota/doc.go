@@ -21,8 +21,11 @@
 //     draw from the reserve. No call waits for those.
 //  5. If the demand lasts, the holder asks the log to change the weights.
 //
+// If proxies route each tenant to one gate, that gate becomes its holder and is dealt the region's whole
+// share, so step 3 is not needed. (Package affinity.)
+//
 // # What bears on the bound
 //
-// Packages ledger and grant do, and so does holder/mail.go. The rest of holder, and all of package
-// tuning, only choose how many units to move and when.
+// Packages ledger and grant do, and so does holder/mail.go. The rest of holder, and all of packages
+// tuning and affinity, only choose how many units to move and when.
 package quota

@@ -16,6 +16,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/clock"
+	"github.com/tollgate/tollgate/internal/quota/affinity"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/quota/tuning"
@@ -57,6 +58,7 @@ type Holder struct {
 	market     tuning.Market              // scratch
 	hands      []tuning.Hand              // scratch
 
+	tally affinity.Tally
 	mail
 	stats Stats
 }

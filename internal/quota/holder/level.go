@@ -62,15 +62,16 @@ func (h *Holder) level(s *share, w ledger.Window, place int) {
 		return
 	}
 	cost, mine := s.terms.Cost, &s.gates[0].windows[place]
-	hands := h.hands[:0]
+	hands, gathered := h.hands[:0], h.gathered(s.terms)
 	for i, n := range h.neighbours {
 		v := &s.gates[i].windows[place]
 		if i == 0 {
 			hands = append(hands, tuning.Hand{Has: v.has, Need: h.ownNeed(s, w, place), Rate: (s.gates[0].demand.Steady + s.gates[0].demand.Mid) / 2})
 		} else if !h.answers(n) {
 			hands, v.need, v.recalled = append(hands, tuning.Hand{Absent: true}), 0, false
+		} else if d := h.gateDemand(s, i); gathered && v.has <= 0 && v.need == 0 && !d.Established {
+			hands = append(hands, tuning.Hand{Absent: true}) // calls are not routed there
 		} else {
-			d := h.gateDemand(s, i)
 			hands = append(hands, tuning.Hand{Has: v.has, Need: v.need, Rate: (d.Steady + d.Mid) / 2})
 		}
 	}

@@ -134,10 +134,12 @@ func (h *Holder) takeOrder(from *neighbour, terms *ledger.Account, w ledger.Wind
 // review considers an account's steady demand. It comes round every few seconds until the calls stop.
 func (h *Holder) review(terms *ledger.Account) {
 	track, demand := &h.tracks[terms.ID], h.table.Demand(terms.ID, h.now)
+	h.tally.Note(terms, demand)
 	if holder := h.holderOf(terms); holder == h.neighbours[0] {
 		s := h.shareOf(terms)
 		h.manage(s)
 		h.considerStanding(s)
+		h.considerScattering(s)
 	} else if demand.Differs(track.told, terms.Period) || h.mayBeUsual(terms, demand) {
 		h.report(holder, terms, terms.Period.At(h.time()), 0)
 	}

@@ -25,6 +25,7 @@ type share struct {
 	busyUntil    time.Duration // another region has needed units, and none are claimed back until then
 	drawUntil    time.Duration // a draw is on its way until then
 	drySince     time.Duration // when every region was first known to have nothing of the open window
+	strikes      int           // see considerScattering
 
 	standing
 }
@@ -111,7 +112,7 @@ func (h *Holder) view(s *share, w ledger.Window) (place int, ok bool) {
 	for i, n := range h.neighbours {
 		s.gates[i].windows[place] = gateWindow{}
 		if g := roster.Find(n.gate.Incarnation); g != nil && i > 0 {
-			s.gates[i].windows[place].has = roster.Part(s.terms, g, shares[g.Region])
+			s.gates[i].windows[place].has = roster.Part(s.terms, s.terms.Expected(w), g, shares[g.Region])
 		} else if i > 0 {
 			s.gates[i].windows[place].has, _ = h.table.Deal().Opening(s.terms, w, n.gate.Incarnation)
 		}

@@ -42,6 +42,8 @@ type Weights [MaxRegions]uint8
 type Standing struct {
 	Change
 	Weights Weights
+	// Scattered has a bit for each region whose share is dealt round even if the shard has an owner (affinity.go).
+	Scattered uint16
 }
 
 type drawn struct {
@@ -68,6 +70,14 @@ func (a *Account) ClosedFor(w Window) bool { return a.Closes != 0 && w.Start >= 
 
 // Latest returns the newest standing, which may not be in force yet.
 func (a *Account) Latest() Standing { return a.standings[a.count-1] }
+
+// Expected returns the standing by which a window will most likely be dealt.
+func (a *Account) Expected(w Window) Standing {
+	if standings := a.standingsAt(a.DealtAt(w)); len(standings) > 0 {
+		return standings[len(standings)-1]
+	}
+	return a.Latest()
+}
 
 // standingsAt is like Deal.RostersAt.
 func (a *Account) standingsAt(t Time) []Standing {
@@ -129,6 +139,7 @@ func AccountOf(row *nodev1.AccountRow, epoch uint64) Account {
 	}
 	for i, s := range row.Standings[:min(len(row.Standings), len(a.standings))] {
 		a.standings[i].Change = Change{Time(s.From), s.Unsealed}
+		a.standings[i].Scattered = uint16(s.Scattered)
 		copy(a.standings[i].Weights[:], s.Weights)
 	}
 	a.count = min(max(len(row.Standings), 1), len(a.standings))
@@ -144,7 +155,7 @@ func AccountOf(row *nodev1.AccountRow, epoch uint64) Account {
 // EnterEpoch forgets every time that the account holds, since a new epoch may begin earlier than the last one ended.
 func (a *Account) EnterEpoch() {
 	if a.Period != 0 {
-		a.Born, a.standings, a.count, a.drawn = 0, [3]Standing{{Weights: a.Latest().Weights}}, 1, [2]drawn{}
+		a.Born, a.standings, a.count, a.drawn = 0, [3]Standing{{Weights: a.Latest().Weights, Scattered: a.Latest().Scattered}}, 1, [2]drawn{}
 		a.Closes = min(a.Closes, 1) // a deleted limit stays deleted
 	}
 }
@@ -156,7 +167,7 @@ func (a *Account) row(epoch uint64) *nodev1.AccountRow {
 	}
 	for _, s := range a.standings[:a.count] {
 		weights := bytes.Clone(bytes.TrimRight(s.Weights[:], "\x00"))
-		row.Standings = append(row.Standings, &nodev1.StandingRow{From: int64(s.From), Unsealed: s.Unsealed, Weights: weights})
+		row.Standings = append(row.Standings, &nodev1.StandingRow{From: int64(s.From), Unsealed: s.Unsealed, Weights: weights, Scattered: uint32(s.Scattered)})
 	}
 	if a.drawn != [2]drawn{} {
 		for _, d := range a.drawn {

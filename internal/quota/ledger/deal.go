@@ -144,7 +144,7 @@ func (d *Deal) Opening(a *Account, w Window, incarnation uint64) (units int64, f
 			return 0, false // the first gate to join a cluster is dealt in at once
 		}
 		for _, s := range standings {
-			units = min(units, r.Part(a, g, r.Shares(a, s.Weights)[g.Region]))
+			units = min(units, r.Part(a, s, g, r.Shares(a, s.Weights)[g.Region]))
 		}
 	}
 	return units, final

@@ -160,6 +160,12 @@ func (l *Ledger) Apply(e Entry, c *nodev1.QuotaCommand) {
 	for _, s := range c.Standings {
 		l.stand(s)
 	}
+	for _, s := range c.Scatters {
+		l.scatter(s)
+	}
+	if len(c.Owners) > 0 {
+		l.assignOwners(c.Owners)
+	}
 	for _, d := range c.Draws {
 		l.draw(d)
 	}
@@ -221,19 +227,26 @@ func (l *Ledger) seal(through uint64, horizon Time) {
 // clocks are behind. A gate that is later still is dealt nothing.
 const lateUse = time.Second
 
-// stand announces new weights for an account, unless it has a change under way.
+// stand announces new weights for an account.
 func (l *Ledger) stand(request *nodev1.StandingRequest) {
-	var weights Weights
-	copy(weights[:], request.Weights)
-	a := l.Account(request.Account)
-	if a == nil || !a.Latest().Sealed() || a.Latest().Weights == weights {
+	if a := l.Account(request.Account); a != nil {
+		next := Standing{Scattered: a.Latest().Scattered}
+		copy(next.Weights[:], request.Weights)
+		l.changeStanding(a, next)
+	}
+}
+
+// changeStanding announces a new standing for an account, unless it has a change under way.
+func (l *Ledger) changeStanding(a *Account, s Standing) {
+	if s.Change = a.Latest().Change; !s.Sealed() || s == a.Latest() {
 		return
 	}
 	next := *a
 	if next.forgetStandings(l.time.Add(-lateUse)); next.count == len(next.standings) {
 		return
 	}
-	next.standings[next.count] = Standing{l.announce(next.Latest().Change), weights}
+	s.Change = l.announce(s.Change)
+	next.standings[next.count] = s
 	next.count++
 	*a = next
 	l.unsealed = append(l.unsealed, a.ID)

@@ -88,11 +88,16 @@ func (l *Ledger) updateRoster() {
 		change = Change{From: l.time}
 		l.closeRoster(latest, change.From)
 	}
-	l.putRoster(&nodev1.RosterRow{Number: latest.Number + 1, From: int64(change.From), Unsealed: change.Unsealed, Gates: gates, LastGate: l.lastGate})
+	l.addRoster(change, gates)
 	for _, g := range newcomers {
 		l.deliverDeposits(g.Incarnation, func(d *nodev1.Deposit) bool { return d.Region == l.regions[g.Region] })
 	}
-	if (latest.Number+1)%rostersBeforePruning == 0 {
+}
+
+func (l *Ledger) addRoster(change Change, gates []*nodev1.GateRow) {
+	number := l.deal.Latest().Number + 1
+	l.putRoster(&nodev1.RosterRow{Number: number, From: int64(change.From), Unsealed: change.Unsealed, Gates: gates, LastGate: l.lastGate})
+	if number%rostersBeforePruning == 0 {
 		l.dropUnusedRosters()
 	}
 }
@@ -114,7 +119,9 @@ func (l *Ledger) heardGates(latest *Roster) (gates, newcomers []*nodev1.GateRow)
 				l.lastGate++
 				g.Number = l.lastGate
 			}
-			if latest.Find(g.Incarnation) == nil {
+			if staying := latest.Find(g.Incarnation); staying != nil {
+				g.Shards = staying.Owns.Bytes()
+			} else {
 				newcomers = append(newcomers, g)
 			}
 			gates = append(gates, g)

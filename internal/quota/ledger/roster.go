@@ -2,15 +2,17 @@ package ledger
 
 import (
 	"hash/fnv"
+	"math"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/client/route"
 )
 
 const (
 	// MaxRegions is how many regions can have gates that are dealt units.
 	MaxRegions = 12
 	// Shards is how many groups tenants are hashed into. Each has one holder in each region.
-	Shards = 1024
+	Shards = route.Shards
 )
 
 // A Gate is one incarnation of a gate: one life of its process.
@@ -20,6 +22,7 @@ type Gate struct {
 	Region      int    // below MaxRegions
 	Name        string
 	Address     string
+	Owns        ShardSet // the shards whose calls are routed to it (affinity.go)
 
 	place int    // among its region's gates
 	seed  uint64 // for choosing holders; from the name, so that it survives a restart
@@ -50,7 +53,7 @@ func rosterOf(row *nodev1.RosterRow) *Roster {
 		region := int(listed.Region % MaxRegions)
 		g := &Gate{
 			Incarnation: listed.Incarnation, Number: listed.Number, Region: region, Name: listed.Name, Address: listed.Address,
-			place: len(r.Regions[region]), seed: hash(listed.Name),
+			place: len(r.Regions[region]), seed: hash(listed.Name), Owns: shardSetOf(listed.Shards),
 		}
 		r.Gates, r.Regions[region] = append(r.Gates, g), append(r.Regions[region], g)
 		r.byNumber[g.Number], r.byIncarnation[g.Incarnation] = g, g
@@ -71,7 +74,7 @@ func (r *Roster) row() *nodev1.RosterRow {
 	row := &nodev1.RosterRow{Number: r.Number, From: int64(r.From), Until: int64(r.Until), Unsealed: r.Unsealed, LastGate: r.LastGate}
 	for _, g := range r.Gates {
 		row.Gates = append(row.Gates, &nodev1.GateRow{
-			Incarnation: g.Incarnation, Name: g.Name, Address: g.Address, Number: g.Number, Region: uint32(g.Region),
+			Incarnation: g.Incarnation, Name: g.Name, Address: g.Address, Number: g.Number, Region: uint32(g.Region), Shards: g.Owns.Bytes(),
 		})
 	}
 	return row
@@ -91,15 +94,18 @@ func (r *Roster) Holder(region int, shard uint16) *Gate {
 	return best
 }
 
-// Rank orders the gates that could hold a shard, highest first. This is rendezvous hashing, so a
-// gate that comes or goes changes only its own shards.
+// Rank orders the gates that could hold a shard, highest first. Its owner comes first. The rest is
+// rendezvous hashing, so a gate that comes or goes changes only its own shards.
 func (g *Gate) Rank(shard uint16) uint64 {
+	if g.Owns.Has(shard) {
+		return math.MaxUint64
+	}
 	x := (g.seed ^ uint64(shard)*0x9e3779b97f4a7c15) * 0xbf58476d1ce4e5b9
 	return (x ^ x>>31) * 0x94d049bb133111eb
 }
 
 // ShardOf returns a tenant's shard.
-func ShardOf(tenant string) uint16 { return uint16(hash(tenant) % Shards) }
+func ShardOf(tenant string) uint16 { return route.TagOf(tenant).Shard() }
 
 func hash(s string) uint64 {
 	h := fnv.New64a()
@@ -156,11 +162,12 @@ func (r *Roster) Shares(a *Account, weights Weights) (shares [MaxRegions]int64) 
 //
 // The share goes round the gates a grain at a time, like a pack of cards, beginning at the holder. Where
 // there are many gates the holder first takes a few for itself, since the others can reach those in one hop.
-func (r *Roster) Part(a *Account, g *Gate, share int64) int64 {
+// A holder that owns the shard takes most or all.
+func (r *Roster) Part(a *Account, s Standing, g *Gate, share int64) int64 {
 	gates, holder := int64(len(r.Regions[g.Region])), r.Holder(g.Region, a.Shard)
 	turn := (int64(g.place-holder.place) + gates) % gates
 	cards := func(pack int64) int64 {
-		kept := min(pack, (gates-1)/4)
+		kept := keptByHolder(a, s, holder, gates, pack)
 		dealt := (pack - kept + gates - 1 - turn) / gates
 		if g == holder {
 			return kept + dealt

@@ -33,7 +33,7 @@ func anyAccount(t *rapid.T) *Account {
 func pieces(r *Roster, a *Account, weights Weights, newcomers uint32) (all []int64) {
 	shares, reserve := r.Shares(a, weights), a.Limit-a.dealt()
 	for _, g := range r.Gates {
-		all = append(all, r.Part(a, g, shares[g.Region]))
+		all = append(all, r.Part(a, Standing{}, g, shares[g.Region]))
 	}
 	for seat := range newcomers {
 		all = append(all, beyondSeat(reserve, seat)-beyondSeat(reserve, seat+1))

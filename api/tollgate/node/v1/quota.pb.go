@@ -25,11 +25,14 @@ const (
 type QuotaCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If set, it replaces the list of gates that this keeper hears.
-	Presence      *Presence          `protobuf:"bytes,1,opt,name=presence,proto3" json:"presence,omitempty"`
-	Seal          *Seal              `protobuf:"bytes,2,opt,name=seal,proto3" json:"seal,omitempty"`
-	Standings     []*StandingRequest `protobuf:"bytes,3,rep,name=standings,proto3" json:"standings,omitempty"`
-	Draws         []*Draw            `protobuf:"bytes,4,rep,name=draws,proto3" json:"draws,omitempty"`
-	Deposits      []*Deposit         `protobuf:"bytes,5,rep,name=deposits,proto3" json:"deposits,omitempty"`
+	Presence  *Presence          `protobuf:"bytes,1,opt,name=presence,proto3" json:"presence,omitempty"`
+	Seal      *Seal              `protobuf:"bytes,2,opt,name=seal,proto3" json:"seal,omitempty"`
+	Standings []*StandingRequest `protobuf:"bytes,3,rep,name=standings,proto3" json:"standings,omitempty"`
+	Draws     []*Draw            `protobuf:"bytes,4,rep,name=draws,proto3" json:"draws,omitempty"`
+	Deposits  []*Deposit         `protobuf:"bytes,5,rep,name=deposits,proto3" json:"deposits,omitempty"`
+	// The shards that some gates are to own. Only incarnation and shards are set.
+	Owners        []*GateRow        `protobuf:"bytes,6,rep,name=owners,proto3" json:"owners,omitempty"`
+	Scatters      []*ScatterRequest `protobuf:"bytes,7,rep,name=scatters,proto3" json:"scatters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -95,6 +98,20 @@ func (x *QuotaCommand) GetDraws() []*Draw {
 func (x *QuotaCommand) GetDeposits() []*Deposit {
 	if x != nil {
 		return x.Deposits
+	}
+	return nil
+}
+
+func (x *QuotaCommand) GetOwners() []*GateRow {
+	if x != nil {
+		return x.Owners
+	}
+	return nil
+}
+
+func (x *QuotaCommand) GetScatters() []*ScatterRequest {
+	if x != nil {
+		return x.Scatters
 	}
 	return nil
 }
@@ -258,6 +275,67 @@ func (x *StandingRequest) GetWeights() []byte {
 	return nil
 }
 
+// ScatterRequest asks that a region's share of an account be dealt round its gates though the shard has an owner, or no longer.
+type ScatterRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Account       uint32                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	Region        uint32                 `protobuf:"varint,2,opt,name=region,proto3" json:"region,omitempty"`
+	Scattered     bool                   `protobuf:"varint,3,opt,name=scattered,proto3" json:"scattered,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScatterRequest) Reset() {
+	*x = ScatterRequest{}
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScatterRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScatterRequest) ProtoMessage() {}
+
+func (x *ScatterRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScatterRequest.ProtoReflect.Descriptor instead.
+func (*ScatterRequest) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ScatterRequest) GetAccount() uint32 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *ScatterRequest) GetRegion() uint32 {
+	if x != nil {
+		return x.Region
+	}
+	return 0
+}
+
+func (x *ScatterRequest) GetScattered() bool {
+	if x != nil {
+		return x.Scattered
+	}
+	return false
+}
+
 // Draw asks for units from a window's reserve. In a LedgerUpdate, it says what was awarded.
 type Draw struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -271,7 +349,7 @@ type Draw struct {
 
 func (x *Draw) Reset() {
 	*x = Draw{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[4]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -283,7 +361,7 @@ func (x *Draw) String() string {
 func (*Draw) ProtoMessage() {}
 
 func (x *Draw) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[4]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -296,7 +374,7 @@ func (x *Draw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Draw.ProtoReflect.Descriptor instead.
 func (*Draw) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{4}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Draw) GetGate() uint64 {
@@ -344,7 +422,7 @@ type Deposit struct {
 
 func (x *Deposit) Reset() {
 	*x = Deposit{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[5]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -356,7 +434,7 @@ func (x *Deposit) String() string {
 func (*Deposit) ProtoMessage() {}
 
 func (x *Deposit) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[5]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -369,7 +447,7 @@ func (x *Deposit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deposit.ProtoReflect.Descriptor instead.
 func (*Deposit) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{5}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Deposit) GetEpoch() uint64 {
@@ -430,7 +508,7 @@ type LedgerUpdate struct {
 
 func (x *LedgerUpdate) Reset() {
 	*x = LedgerUpdate{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[6]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +520,7 @@ func (x *LedgerUpdate) String() string {
 func (*LedgerUpdate) ProtoMessage() {}
 
 func (x *LedgerUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[6]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +533,7 @@ func (x *LedgerUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerUpdate.ProtoReflect.Descriptor instead.
 func (*LedgerUpdate) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{6}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LedgerUpdate) GetEpoch() *EpochRow {
@@ -511,7 +589,7 @@ type EpochRow struct {
 
 func (x *EpochRow) Reset() {
 	*x = EpochRow{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[7]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -523,7 +601,7 @@ func (x *EpochRow) String() string {
 func (*EpochRow) ProtoMessage() {}
 
 func (x *EpochRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[7]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -536,7 +614,7 @@ func (x *EpochRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRow.ProtoReflect.Descriptor instead.
 func (*EpochRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{7}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *EpochRow) GetEpoch() uint64 {
@@ -560,15 +638,17 @@ type GateRow struct {
 	// Where the other gates of its region reach it.
 	Address string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	// The ledger sets these.
-	Number        uint32 `protobuf:"varint,4,opt,name=number,proto3" json:"number,omitempty"`
-	Region        uint32 `protobuf:"varint,5,opt,name=region,proto3" json:"region,omitempty"`
+	Number uint32 `protobuf:"varint,4,opt,name=number,proto3" json:"number,omitempty"`
+	Region uint32 `protobuf:"varint,5,opt,name=region,proto3" json:"region,omitempty"`
+	// A bit for each shard that it owns.
+	Shards        []byte `protobuf:"bytes,6,opt,name=shards,proto3" json:"shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GateRow) Reset() {
 	*x = GateRow{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[8]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +660,7 @@ func (x *GateRow) String() string {
 func (*GateRow) ProtoMessage() {}
 
 func (x *GateRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[8]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +673,7 @@ func (x *GateRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateRow.ProtoReflect.Descriptor instead.
 func (*GateRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{8}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GateRow) GetIncarnation() uint64 {
@@ -631,6 +711,13 @@ func (x *GateRow) GetRegion() uint32 {
 	return 0
 }
 
+func (x *GateRow) GetShards() []byte {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
 type RosterRow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
@@ -645,7 +732,7 @@ type RosterRow struct {
 
 func (x *RosterRow) Reset() {
 	*x = RosterRow{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[9]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +744,7 @@ func (x *RosterRow) String() string {
 func (*RosterRow) ProtoMessage() {}
 
 func (x *RosterRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[9]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +757,7 @@ func (x *RosterRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterRow.ProtoReflect.Descriptor instead.
 func (*RosterRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{9}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RosterRow) GetNumber() uint64 {
@@ -736,7 +823,7 @@ type AccountRow struct {
 
 func (x *AccountRow) Reset() {
 	*x = AccountRow{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[10]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +835,7 @@ func (x *AccountRow) String() string {
 func (*AccountRow) ProtoMessage() {}
 
 func (x *AccountRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[10]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +848,7 @@ func (x *AccountRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountRow.ProtoReflect.Descriptor instead.
 func (*AccountRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{10}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AccountRow) GetId() uint32 {
@@ -856,17 +943,19 @@ func (x *AccountRow) GetCloses() int64 {
 }
 
 type StandingRow struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          int64                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
-	Unsealed      uint64                 `protobuf:"varint,2,opt,name=unsealed,proto3" json:"unsealed,omitempty"`
-	Weights       []byte                 `protobuf:"bytes,3,opt,name=weights,proto3" json:"weights,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	From     int64                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	Unsealed uint64                 `protobuf:"varint,2,opt,name=unsealed,proto3" json:"unsealed,omitempty"`
+	Weights  []byte                 `protobuf:"bytes,3,opt,name=weights,proto3" json:"weights,omitempty"`
+	// A bit for each region in which the account is scattered.
+	Scattered     uint32 `protobuf:"varint,4,opt,name=scattered,proto3" json:"scattered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StandingRow) Reset() {
 	*x = StandingRow{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[11]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +967,7 @@ func (x *StandingRow) String() string {
 func (*StandingRow) ProtoMessage() {}
 
 func (x *StandingRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[11]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +980,7 @@ func (x *StandingRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingRow.ProtoReflect.Descriptor instead.
 func (*StandingRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{11}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StandingRow) GetFrom() int64 {
@@ -915,6 +1004,13 @@ func (x *StandingRow) GetWeights() []byte {
 	return nil
 }
 
+func (x *StandingRow) GetScattered() uint32 {
+	if x != nil {
+		return x.Scattered
+	}
+	return 0
+}
+
 // LedgerRow is one row of the ledger as a keeper stores it.
 type LedgerRow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -932,7 +1028,7 @@ type LedgerRow struct {
 
 func (x *LedgerRow) Reset() {
 	*x = LedgerRow{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[12]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +1040,7 @@ func (x *LedgerRow) String() string {
 func (*LedgerRow) ProtoMessage() {}
 
 func (x *LedgerRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[12]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1053,7 @@ func (x *LedgerRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerRow.ProtoReflect.Descriptor instead.
 func (*LedgerRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{12}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LedgerRow) GetKind() isLedgerRow_Kind {
@@ -1063,7 +1159,7 @@ type LedgerHead struct {
 
 func (x *LedgerHead) Reset() {
 	*x = LedgerHead{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[13]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1171,7 @@ func (x *LedgerHead) String() string {
 func (*LedgerHead) ProtoMessage() {}
 
 func (x *LedgerHead) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[13]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1184,7 @@ func (x *LedgerHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerHead.ProtoReflect.Descriptor instead.
 func (*LedgerHead) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{13}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LedgerHead) GetEpoch() *EpochRow {
@@ -1158,7 +1254,7 @@ type KeeperRow struct {
 
 func (x *KeeperRow) Reset() {
 	*x = KeeperRow{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[14]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1170,7 +1266,7 @@ func (x *KeeperRow) String() string {
 func (*KeeperRow) ProtoMessage() {}
 
 func (x *KeeperRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[14]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1183,7 +1279,7 @@ func (x *KeeperRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeeperRow.ProtoReflect.Descriptor instead.
 func (*KeeperRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{14}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *KeeperRow) GetName() string {
@@ -1217,15 +1313,17 @@ type QuotaBatch struct {
 	// From a gate to its keeper: standings, draws and deposits.
 	Command *QuotaCommand `protobuf:"bytes,3,opt,name=command,proto3" json:"command,omitempty"`
 	// From a keeper to a gate: how many more of its deposits have been saved.
-	Deposited     uint32    `protobuf:"varint,4,opt,name=deposited,proto3" json:"deposited,omitempty"`
-	Surveys       []*Survey `protobuf:"bytes,5,rep,name=surveys,proto3" json:"surveys,omitempty"`
+	Deposited uint32    `protobuf:"varint,4,opt,name=deposited,proto3" json:"deposited,omitempty"`
+	Surveys   []*Survey `protobuf:"bytes,5,rep,name=surveys,proto3" json:"surveys,omitempty"`
+	// From a gate to its keepers, once a round.
+	Tally         *Tally `protobuf:"bytes,6,opt,name=tally,proto3" json:"tally,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QuotaBatch) Reset() {
 	*x = QuotaBatch{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[15]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1335,7 @@ func (x *QuotaBatch) String() string {
 func (*QuotaBatch) ProtoMessage() {}
 
 func (x *QuotaBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[15]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1348,7 @@ func (x *QuotaBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaBatch.ProtoReflect.Descriptor instead.
 func (*QuotaBatch) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{15}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *QuotaBatch) GetHello() *Hello {
@@ -1288,6 +1386,74 @@ func (x *QuotaBatch) GetSurveys() []*Survey {
 	return nil
 }
 
+func (x *QuotaBatch) GetTally() *Tally {
+	if x != nil {
+		return x.Tally
+	}
+	return nil
+}
+
+// Tally says which accounts a gate had calls for in one round. Each list has 64 bits for each shard, or is empty if there were no calls.
+type Tally struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Round         int64                  `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	Called        []uint64               `protobuf:"fixed64,2,rep,packed,name=called,proto3" json:"called,omitempty"`
+	Busy          []uint64               `protobuf:"fixed64,3,rep,packed,name=busy,proto3" json:"busy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tally) Reset() {
+	*x = Tally{}
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tally) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tally) ProtoMessage() {}
+
+func (x *Tally) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tally.ProtoReflect.Descriptor instead.
+func (*Tally) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Tally) GetRound() int64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *Tally) GetCalled() []uint64 {
+	if x != nil {
+		return x.Called
+	}
+	return nil
+}
+
+func (x *Tally) GetBusy() []uint64 {
+	if x != nil {
+		return x.Busy
+	}
+	return nil
+}
+
 type Hello struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -1302,7 +1468,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[16]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1314,7 +1480,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[16]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1327,7 +1493,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{16}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Hello) GetIncarnation() uint64 {
@@ -1375,7 +1541,7 @@ type Frame struct {
 
 func (x *Frame) Reset() {
 	*x = Frame{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[17]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1387,7 +1553,7 @@ func (x *Frame) String() string {
 func (*Frame) ProtoMessage() {}
 
 func (x *Frame) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[17]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1400,7 +1566,7 @@ func (x *Frame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frame.ProtoReflect.Descriptor instead.
 func (*Frame) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{17}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Frame) GetFrom() uint32 {
@@ -1453,7 +1619,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[18]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1631,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[18]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1644,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{18}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Survey) GetKeeper() string {
@@ -1530,7 +1696,7 @@ type SurveyLine struct {
 
 func (x *SurveyLine) Reset() {
 	*x = SurveyLine{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[19]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1542,7 +1708,7 @@ func (x *SurveyLine) String() string {
 func (*SurveyLine) ProtoMessage() {}
 
 func (x *SurveyLine) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[19]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1555,7 +1721,7 @@ func (x *SurveyLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyLine.ProtoReflect.Descriptor instead.
 func (*SurveyLine) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{19}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SurveyLine) GetAccount() uint32 {
@@ -1604,13 +1770,15 @@ var File_tollgate_node_v1_quota_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctollgate/node/v1/quota.proto\x12\x10tollgate.node.v1\"\x98\x02\n" +
+	"\x1ctollgate/node/v1/quota.proto\x12\x10tollgate.node.v1\"\x89\x03\n" +
 	"\fQuotaCommand\x126\n" +
 	"\bpresence\x18\x01 \x01(\v2\x1a.tollgate.node.v1.PresenceR\bpresence\x12*\n" +
 	"\x04seal\x18\x02 \x01(\v2\x16.tollgate.node.v1.SealR\x04seal\x12?\n" +
 	"\tstandings\x18\x03 \x03(\v2!.tollgate.node.v1.StandingRequestR\tstandings\x12,\n" +
 	"\x05draws\x18\x04 \x03(\v2\x16.tollgate.node.v1.DrawR\x05draws\x125\n" +
-	"\bdeposits\x18\x05 \x03(\v2\x19.tollgate.node.v1.DepositR\bdeposits\";\n" +
+	"\bdeposits\x18\x05 \x03(\v2\x19.tollgate.node.v1.DepositR\bdeposits\x121\n" +
+	"\x06owners\x18\x06 \x03(\v2\x19.tollgate.node.v1.GateRowR\x06owners\x12<\n" +
+	"\bscatters\x18\a \x03(\v2 .tollgate.node.v1.ScatterRequestR\bscatters\";\n" +
 	"\bPresence\x12/\n" +
 	"\x05gates\x18\x01 \x03(\v2\x19.tollgate.node.v1.GateRowR\x05gates\"P\n" +
 	"\x04Seal\x12\x14\n" +
@@ -1619,7 +1787,11 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\ahorizon\x18\x03 \x01(\x03R\ahorizon\"E\n" +
 	"\x0fStandingRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x18\n" +
-	"\aweights\x18\x02 \x01(\fR\aweights\"\\\n" +
+	"\aweights\x18\x02 \x01(\fR\aweights\"`\n" +
+	"\x0eScatterRequest\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x16\n" +
+	"\x06region\x18\x02 \x01(\rR\x06region\x12\x1c\n" +
+	"\tscattered\x18\x03 \x01(\bR\tscattered\"\\\n" +
 	"\x04Draw\x12\x12\n" +
 	"\x04gate\x18\x01 \x01(\x06R\x04gate\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\rR\aaccount\x12\x10\n" +
@@ -1643,13 +1815,14 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"deliveries\"8\n" +
 	"\bEpochRow\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x16\n" +
-	"\x06closed\x18\x02 \x03(\x03R\x06closed\"\x89\x01\n" +
+	"\x06closed\x18\x02 \x03(\x03R\x06closed\"\xa1\x01\n" +
 	"\aGateRow\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06number\x18\x04 \x01(\rR\x06number\x12\x16\n" +
-	"\x06region\x18\x05 \x01(\rR\x06region\"\xb7\x01\n" +
+	"\x06region\x18\x05 \x01(\rR\x06region\x12\x16\n" +
+	"\x06shards\x18\x06 \x01(\fR\x06shards\"\xb7\x01\n" +
 	"\tRosterRow\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x14\n" +
@@ -1672,11 +1845,12 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	" \x01(\rR\x05shard\x12;\n" +
 	"\tstandings\x18\v \x03(\v2\x1d.tollgate.node.v1.StandingRowR\tstandings\x12,\n" +
 	"\x05drawn\x18\f \x03(\v2\x16.tollgate.node.v1.DrawR\x05drawn\x12\x16\n" +
-	"\x06closes\x18\r \x01(\x03R\x06closes\"W\n" +
+	"\x06closes\x18\r \x01(\x03R\x06closes\"u\n" +
 	"\vStandingRow\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x1a\n" +
 	"\bunsealed\x18\x02 \x01(\x04R\bunsealed\x12\x18\n" +
-	"\aweights\x18\x03 \x01(\fR\aweights\"\xac\x02\n" +
+	"\aweights\x18\x03 \x01(\fR\aweights\x12\x1c\n" +
+	"\tscattered\x18\x04 \x01(\rR\tscattered\"\xac\x02\n" +
 	"\tLedgerRow\x122\n" +
 	"\x04head\x18\x04 \x01(\v2\x1c.tollgate.node.v1.LedgerHeadH\x00R\x04head\x125\n" +
 	"\x06roster\x18\x05 \x01(\v2\x1b.tollgate.node.v1.RosterRowH\x00R\x06roster\x128\n" +
@@ -1697,14 +1871,19 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\tKeeperRow\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x04R\x03run\x12/\n" +
-	"\x05gates\x18\x03 \x03(\v2\x19.tollgate.node.v1.GateRowR\x05gates\"\xf8\x01\n" +
+	"\x05gates\x18\x03 \x03(\v2\x19.tollgate.node.v1.GateRowR\x05gates\"\xa7\x02\n" +
 	"\n" +
 	"QuotaBatch\x12-\n" +
 	"\x05hello\x18\x01 \x01(\v2\x17.tollgate.node.v1.HelloR\x05hello\x12/\n" +
 	"\x06frames\x18\x02 \x03(\v2\x17.tollgate.node.v1.FrameR\x06frames\x128\n" +
 	"\acommand\x18\x03 \x01(\v2\x1e.tollgate.node.v1.QuotaCommandR\acommand\x12\x1c\n" +
 	"\tdeposited\x18\x04 \x01(\rR\tdeposited\x122\n" +
-	"\asurveys\x18\x05 \x03(\v2\x18.tollgate.node.v1.SurveyR\asurveys\"w\n" +
+	"\asurveys\x18\x05 \x03(\v2\x18.tollgate.node.v1.SurveyR\asurveys\x12-\n" +
+	"\x05tally\x18\x06 \x01(\v2\x17.tollgate.node.v1.TallyR\x05tally\"I\n" +
+	"\x05Tally\x12\x14\n" +
+	"\x05round\x18\x01 \x01(\x03R\x05round\x12\x16\n" +
+	"\x06called\x18\x02 \x03(\x06R\x06called\x12\x12\n" +
+	"\x04busy\x18\x03 \x03(\x06R\x04busy\"w\n" +
 	"\x05Hello\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x18\n" +
@@ -1743,61 +1922,66 @@ func file_tollgate_node_v1_quota_proto_rawDescGZIP() []byte {
 	return file_tollgate_node_v1_quota_proto_rawDescData
 }
 
-var file_tollgate_node_v1_quota_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_tollgate_node_v1_quota_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_tollgate_node_v1_quota_proto_goTypes = []any{
 	(*QuotaCommand)(nil),    // 0: tollgate.node.v1.QuotaCommand
 	(*Presence)(nil),        // 1: tollgate.node.v1.Presence
 	(*Seal)(nil),            // 2: tollgate.node.v1.Seal
 	(*StandingRequest)(nil), // 3: tollgate.node.v1.StandingRequest
-	(*Draw)(nil),            // 4: tollgate.node.v1.Draw
-	(*Deposit)(nil),         // 5: tollgate.node.v1.Deposit
-	(*LedgerUpdate)(nil),    // 6: tollgate.node.v1.LedgerUpdate
-	(*EpochRow)(nil),        // 7: tollgate.node.v1.EpochRow
-	(*GateRow)(nil),         // 8: tollgate.node.v1.GateRow
-	(*RosterRow)(nil),       // 9: tollgate.node.v1.RosterRow
-	(*AccountRow)(nil),      // 10: tollgate.node.v1.AccountRow
-	(*StandingRow)(nil),     // 11: tollgate.node.v1.StandingRow
-	(*LedgerRow)(nil),       // 12: tollgate.node.v1.LedgerRow
-	(*LedgerHead)(nil),      // 13: tollgate.node.v1.LedgerHead
-	(*KeeperRow)(nil),       // 14: tollgate.node.v1.KeeperRow
-	(*QuotaBatch)(nil),      // 15: tollgate.node.v1.QuotaBatch
-	(*Hello)(nil),           // 16: tollgate.node.v1.Hello
-	(*Frame)(nil),           // 17: tollgate.node.v1.Frame
-	(*Survey)(nil),          // 18: tollgate.node.v1.Survey
-	(*SurveyLine)(nil),      // 19: tollgate.node.v1.SurveyLine
+	(*ScatterRequest)(nil),  // 4: tollgate.node.v1.ScatterRequest
+	(*Draw)(nil),            // 5: tollgate.node.v1.Draw
+	(*Deposit)(nil),         // 6: tollgate.node.v1.Deposit
+	(*LedgerUpdate)(nil),    // 7: tollgate.node.v1.LedgerUpdate
+	(*EpochRow)(nil),        // 8: tollgate.node.v1.EpochRow
+	(*GateRow)(nil),         // 9: tollgate.node.v1.GateRow
+	(*RosterRow)(nil),       // 10: tollgate.node.v1.RosterRow
+	(*AccountRow)(nil),      // 11: tollgate.node.v1.AccountRow
+	(*StandingRow)(nil),     // 12: tollgate.node.v1.StandingRow
+	(*LedgerRow)(nil),       // 13: tollgate.node.v1.LedgerRow
+	(*LedgerHead)(nil),      // 14: tollgate.node.v1.LedgerHead
+	(*KeeperRow)(nil),       // 15: tollgate.node.v1.KeeperRow
+	(*QuotaBatch)(nil),      // 16: tollgate.node.v1.QuotaBatch
+	(*Tally)(nil),           // 17: tollgate.node.v1.Tally
+	(*Hello)(nil),           // 18: tollgate.node.v1.Hello
+	(*Frame)(nil),           // 19: tollgate.node.v1.Frame
+	(*Survey)(nil),          // 20: tollgate.node.v1.Survey
+	(*SurveyLine)(nil),      // 21: tollgate.node.v1.SurveyLine
 }
 var file_tollgate_node_v1_quota_proto_depIdxs = []int32{
 	1,  // 0: tollgate.node.v1.QuotaCommand.presence:type_name -> tollgate.node.v1.Presence
 	2,  // 1: tollgate.node.v1.QuotaCommand.seal:type_name -> tollgate.node.v1.Seal
 	3,  // 2: tollgate.node.v1.QuotaCommand.standings:type_name -> tollgate.node.v1.StandingRequest
-	4,  // 3: tollgate.node.v1.QuotaCommand.draws:type_name -> tollgate.node.v1.Draw
-	5,  // 4: tollgate.node.v1.QuotaCommand.deposits:type_name -> tollgate.node.v1.Deposit
-	8,  // 5: tollgate.node.v1.Presence.gates:type_name -> tollgate.node.v1.GateRow
-	7,  // 6: tollgate.node.v1.LedgerUpdate.epoch:type_name -> tollgate.node.v1.EpochRow
-	9,  // 7: tollgate.node.v1.LedgerUpdate.rosters:type_name -> tollgate.node.v1.RosterRow
-	10, // 8: tollgate.node.v1.LedgerUpdate.accounts:type_name -> tollgate.node.v1.AccountRow
-	4,  // 9: tollgate.node.v1.LedgerUpdate.awards:type_name -> tollgate.node.v1.Draw
-	5,  // 10: tollgate.node.v1.LedgerUpdate.deliveries:type_name -> tollgate.node.v1.Deposit
-	8,  // 11: tollgate.node.v1.RosterRow.gates:type_name -> tollgate.node.v1.GateRow
-	11, // 12: tollgate.node.v1.AccountRow.standings:type_name -> tollgate.node.v1.StandingRow
-	4,  // 13: tollgate.node.v1.AccountRow.drawn:type_name -> tollgate.node.v1.Draw
-	13, // 14: tollgate.node.v1.LedgerRow.head:type_name -> tollgate.node.v1.LedgerHead
-	9,  // 15: tollgate.node.v1.LedgerRow.roster:type_name -> tollgate.node.v1.RosterRow
-	10, // 16: tollgate.node.v1.LedgerRow.account:type_name -> tollgate.node.v1.AccountRow
-	14, // 17: tollgate.node.v1.LedgerRow.keeper:type_name -> tollgate.node.v1.KeeperRow
-	5,  // 18: tollgate.node.v1.LedgerRow.deposit:type_name -> tollgate.node.v1.Deposit
-	7,  // 19: tollgate.node.v1.LedgerHead.epoch:type_name -> tollgate.node.v1.EpochRow
-	8,  // 20: tollgate.node.v1.KeeperRow.gates:type_name -> tollgate.node.v1.GateRow
-	16, // 21: tollgate.node.v1.QuotaBatch.hello:type_name -> tollgate.node.v1.Hello
-	17, // 22: tollgate.node.v1.QuotaBatch.frames:type_name -> tollgate.node.v1.Frame
-	0,  // 23: tollgate.node.v1.QuotaBatch.command:type_name -> tollgate.node.v1.QuotaCommand
-	18, // 24: tollgate.node.v1.QuotaBatch.surveys:type_name -> tollgate.node.v1.Survey
-	19, // 25: tollgate.node.v1.Survey.lines:type_name -> tollgate.node.v1.SurveyLine
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	5,  // 3: tollgate.node.v1.QuotaCommand.draws:type_name -> tollgate.node.v1.Draw
+	6,  // 4: tollgate.node.v1.QuotaCommand.deposits:type_name -> tollgate.node.v1.Deposit
+	9,  // 5: tollgate.node.v1.QuotaCommand.owners:type_name -> tollgate.node.v1.GateRow
+	4,  // 6: tollgate.node.v1.QuotaCommand.scatters:type_name -> tollgate.node.v1.ScatterRequest
+	9,  // 7: tollgate.node.v1.Presence.gates:type_name -> tollgate.node.v1.GateRow
+	8,  // 8: tollgate.node.v1.LedgerUpdate.epoch:type_name -> tollgate.node.v1.EpochRow
+	10, // 9: tollgate.node.v1.LedgerUpdate.rosters:type_name -> tollgate.node.v1.RosterRow
+	11, // 10: tollgate.node.v1.LedgerUpdate.accounts:type_name -> tollgate.node.v1.AccountRow
+	5,  // 11: tollgate.node.v1.LedgerUpdate.awards:type_name -> tollgate.node.v1.Draw
+	6,  // 12: tollgate.node.v1.LedgerUpdate.deliveries:type_name -> tollgate.node.v1.Deposit
+	9,  // 13: tollgate.node.v1.RosterRow.gates:type_name -> tollgate.node.v1.GateRow
+	12, // 14: tollgate.node.v1.AccountRow.standings:type_name -> tollgate.node.v1.StandingRow
+	5,  // 15: tollgate.node.v1.AccountRow.drawn:type_name -> tollgate.node.v1.Draw
+	14, // 16: tollgate.node.v1.LedgerRow.head:type_name -> tollgate.node.v1.LedgerHead
+	10, // 17: tollgate.node.v1.LedgerRow.roster:type_name -> tollgate.node.v1.RosterRow
+	11, // 18: tollgate.node.v1.LedgerRow.account:type_name -> tollgate.node.v1.AccountRow
+	15, // 19: tollgate.node.v1.LedgerRow.keeper:type_name -> tollgate.node.v1.KeeperRow
+	6,  // 20: tollgate.node.v1.LedgerRow.deposit:type_name -> tollgate.node.v1.Deposit
+	8,  // 21: tollgate.node.v1.LedgerHead.epoch:type_name -> tollgate.node.v1.EpochRow
+	9,  // 22: tollgate.node.v1.KeeperRow.gates:type_name -> tollgate.node.v1.GateRow
+	18, // 23: tollgate.node.v1.QuotaBatch.hello:type_name -> tollgate.node.v1.Hello
+	19, // 24: tollgate.node.v1.QuotaBatch.frames:type_name -> tollgate.node.v1.Frame
+	0,  // 25: tollgate.node.v1.QuotaBatch.command:type_name -> tollgate.node.v1.QuotaCommand
+	20, // 26: tollgate.node.v1.QuotaBatch.surveys:type_name -> tollgate.node.v1.Survey
+	17, // 27: tollgate.node.v1.QuotaBatch.tally:type_name -> tollgate.node.v1.Tally
+	21, // 28: tollgate.node.v1.Survey.lines:type_name -> tollgate.node.v1.SurveyLine
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_quota_proto_init() }
@@ -1805,7 +1989,7 @@ func file_tollgate_node_v1_quota_proto_init() {
 	if File_tollgate_node_v1_quota_proto != nil {
 		return
 	}
-	file_tollgate_node_v1_quota_proto_msgTypes[12].OneofWrappers = []any{
+	file_tollgate_node_v1_quota_proto_msgTypes[13].OneofWrappers = []any{
 		(*LedgerRow_Head)(nil),
 		(*LedgerRow_Roster)(nil),
 		(*LedgerRow_Account)(nil),
@@ -1818,7 +2002,7 @@ func file_tollgate_node_v1_quota_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_quota_proto_rawDesc), len(file_tollgate_node_v1_quota_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

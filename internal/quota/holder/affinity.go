@@ -1,0 +1,61 @@
+package holder
+
+import (
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/clock"
+	"github.com/tollgate/tollgate/internal/quota/ledger"
+)
+
+// This file is the holder's part in affinity. It keeps the gate's tally, from which keepers choose the
+// owners of shards. For the shards that this gate owns, it finds the accounts whose calls land elsewhere.
+
+const (
+	// An account is scattered if other gates get over scatterAbove of its calls, and gathered again if they get under gatherBelow.
+	scatterAbove, gatherBelow = 0.2, 0.05
+	// clearRate is the calls a second from which it is clear where they land. Gates do not report a much lower rate.
+	clearRate = 1
+	// Each review that finds an account in the wrong state gives it strikes, and enoughStrikes change that state.
+	// Calls that all land on one other gate give the fewest, since the whole shard is probably about to move there.
+	strikesIfMoved, strikesOtherwise, enoughStrikes = 1, 2, 4
+)
+
+// TakeTally returns the gate's tally for its keepers, if a round has just ended.
+func (h *Holder) TakeTally(now clock.Instant) *nodev1.Tally {
+	if tally := h.tally.Take(ledger.TimeOf(now.Wall)); len(h.neighbours) > 1 {
+		return tally
+	}
+	return nil
+}
+
+// gathered reports whether an account's units are meant to wait at this gate.
+func (h *Holder) gathered(terms *ledger.Account) bool {
+	return h.me.Owns.Has(terms.Shard) && !terms.Latest().ScatteredIn(h.me.Region)
+}
+
+// considerScattering asks the log to scatter or to gather an account that this gate holds, if its calls have kept asking for that.
+func (h *Holder) considerScattering(s *share) {
+	if !h.me.Owns.Has(s.terms.Shard) {
+		s.strikes = 0
+		return
+	}
+	var elsewhere, busiest float32
+	for i := 1; i < len(s.gates); i++ {
+		rate := h.gateDemand(s, i).Steady
+		elsewhere, busiest = elsewhere+rate, max(busiest, rate)
+	}
+	all, gathered := elsewhere+s.gates[0].demand.Steady, h.gathered(s.terms)
+	wrong := gathered && elsewhere > scatterAbove*all || !gathered && all >= clearRate && elsewhere < gatherBelow*all
+	switch {
+	case !wrong:
+		s.strikes = 0
+	case busiest <= (1-scatterAbove)*all:
+		s.strikes += strikesOtherwise
+	case busiest >= clearRate:
+		s.strikes += strikesIfMoved
+	}
+	if s.strikes >= enoughStrikes && s.terms.Latest().Sealed() {
+		c := h.logCommand()
+		c.Scatters = append(c.Scatters, &nodev1.ScatterRequest{Account: s.terms.ID, Region: uint32(h.me.Region), Scattered: gathered})
+		s.strikes = 0
+	}
+}

@@ -1,0 +1,89 @@
+package ledger
+
+import (
+	"bytes"
+	"math/bits"
+	"slices"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+)
+
+// If proxies send each shard's calls to one gate, that gate comes to own the shard (package affinity
+// finds it). It is then the shard's holder, and the units of the shard's accounts are gathered there.
+// An account whose calls land anywhere all the same is scattered, and is dealt round as if it had no owner.
+//
+// Owners are part of a roster, and the scattering is part of a standing. So both come into force as any
+// other Change does, and all gates agree on them for each window.
+
+// A ShardSet has a bit for each shard.
+type ShardSet [Shards / 8]byte
+
+// Has reports whether a shard is in the set.
+func (s *ShardSet) Has(shard uint16) bool { return s[shard/8]>>(shard%8)&1 != 0 }
+
+// Add adds a shard.
+func (s *ShardSet) Add(shard uint16) { s[shard/8] |= 1 << (shard % 8) }
+
+// Bytes returns the set as a GateRow has it.
+func (s *ShardSet) Bytes() []byte { return bytes.Clone(bytes.TrimRight(s[:], "\x00")) }
+
+func shardSetOf(b []byte) (s ShardSet) {
+	copy(s[:], b)
+	return s
+}
+
+// OwnedBy returns how many shards a gate owns.
+func (r *Roster) OwnedBy(incarnation uint64) (shards int) {
+	if g := r.Find(incarnation); g != nil {
+		for _, b := range g.Owns {
+			shards += bits.OnesCount8(b)
+		}
+	}
+	return shards
+}
+
+// ScatteredIn reports whether a region's share is dealt round its gates even if the shard has an owner.
+func (s Standing) ScatteredIn(region int) bool { return s.Scattered>>region&1 != 0 }
+
+// keptByHolder returns how many cards of a pack the holder takes before the rest go round.
+// Neither that nor the rest falls when the pack grows.
+func keptByHolder(a *Account, s Standing, holder *Gate, gates, pack int64) int64 {
+	few := min(pack, (gates-1)/4)
+	switch {
+	case !holder.Owns.Has(a.Shard) || s.ScatteredIn(holder.Region):
+		return few
+	case a.Period <= ShortPeriod:
+		return pack
+	}
+	// The owner's crash must not take all of a long window, and calls that fail over should find units.
+	return few + (pack-few+1)/2
+}
+
+// assignOwners announces a roster in which the given gates own the given shards. Other gates keep theirs.
+// If two gates of a region have the same shard, the first owns it.
+func (l *Ledger) assignOwners(owners []*nodev1.GateRow) {
+	latest := l.deal.Latest()
+	gates, changed := latest.row().Gates, false
+	for _, owner := range owners {
+		i := slices.IndexFunc(gates, func(g *nodev1.GateRow) bool { return g.Incarnation == owner.Incarnation })
+		if owns := shardSetOf(owner.Shards); i >= 0 && owns != latest.Gates[i].Owns {
+			gates[i].Shards, changed = owns.Bytes(), true
+		}
+	}
+	if changed {
+		l.addRoster(l.announce(latest.Change), gates)
+	}
+}
+
+// scatter announces that an account is to be scattered in a region, or gathered again.
+func (l *Ledger) scatter(request *nodev1.ScatterRequest) {
+	a := l.Account(request.Account)
+	if a == nil || request.Region >= MaxRegions {
+		return
+	}
+	next := a.Latest()
+	if next.Scattered &^= 1 << request.Region; request.Scattered {
+		next.Scattered |= 1 << request.Region
+	}
+	l.changeStanding(a, next)
+}
