@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/tollgate/tollgate/client/route"
 	"github.com/tollgate/tollgate/internal/clock"
 	"github.com/tollgate/tollgate/lab/record"
 )
@@ -32,6 +33,9 @@ type client struct {
 
 	nextSession int
 	nextShape   uint32
+
+	router *route.Router // nil without affinity
+	routed []*link       // among which it chooses
 
 	links []*link // in order of preference
 	calls table
@@ -60,7 +64,13 @@ func (d *Driver) play(ctx context.Context, home int, at seat) (_ Effort, err err
 		c.addBursts(g, i)
 	}
 	c.links = d.preferences(home, at.nth)
+	if d.Scenario.Clients.Affinity {
+		c.routeAmong(home)
+	}
 	c.connect(c.links[0], record.Now())
+	for _, l := range c.routed {
+		c.connect(l, record.Now())
+	}
 	c.loop(ctx)
 	for _, l := range c.links {
 		l.hangUp()
@@ -127,7 +137,7 @@ func (c *client) issue(a arrival) {
 	p := c.calls.take()
 	p.origin, p.Scheduled, p.Client, p.Retry = a, a.at, c.id, a.retry == isRetry
 	c.invent(p)
-	c.enqueue(c.target, p)
+	c.enqueue(c.linkFor(p), p)
 }
 
 // answered completes a call, unless it has been given up.

@@ -167,7 +167,7 @@ func (c *client) tend(now int64) {
 				c.enqueue(best, p)
 			}
 			l.queue = l.queue[:0]
-			if preferred {
+			if preferred || c.routesTo(l) {
 				c.probe(l, now)
 			}
 		}

@@ -69,6 +69,7 @@ type Driver struct {
 	homes  []int // the gates whose clients it plays
 	events *record.EventWriter
 	shapes []shape
+	tags   *tags // nil without affinity
 	end    int64
 
 	firstSession []int // see indexSessions; only if the crowd has a shape
@@ -102,6 +103,9 @@ func NewDriver(job Job) (d *Driver, err error) {
 	}
 	if !job.Scenario.Shape.Plain() {
 		d.firstSession = indexSessions(job.Data, job.Sessions)
+	}
+	if job.Scenario.Clients.Affinity {
+		d.tags = newTags(job.Data)
 	}
 	socket.Reserve(4 * maxVisits)
 	d.operator = newOperator(d)

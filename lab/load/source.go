@@ -25,6 +25,8 @@ type seat struct {
 // clump or burst go to different gates, and so are sent by different clients, perhaps on different
 // machines. Those clients draw the same clumps from the same seed, and each keeps the calls for its gate.
 // So all that a source draws must depend on the seed alone, and never on when the client woke.
+//
+// With affinity the calls are drawn in the same way, and each is then sent to its tenant's gate (affinity.go).
 type source struct {
 	*data.Population
 	group *data.Group // nil for the crowd

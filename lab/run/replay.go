@@ -16,7 +16,8 @@ func (o Options) Replay() (job load.Job, err error) {
 		return job, err
 	}
 	s := *p.Scenario
-	s.Changes, s.Clients.Stay, s.Traffic = scenario.Changes{}, true, slices.Clone(s.Traffic)
+	s.Changes, s.Traffic = scenario.Changes{}, slices.Clone(s.Traffic)
+	s.Clients.Stay, s.Clients.Affinity = true, false
 	for i := range s.Traffic {
 		s.Traffic[i].Sessions = new(scenario.Number)
 	}

@@ -78,6 +78,7 @@ type Clients struct {
 	Tick     time.Duration `yaml:"tick"`     // the least time between two sends of one client
 	Timeout  time.Duration `yaml:"timeout"`  // after which a call is given up
 	Stay     bool          `yaml:"stay"`     // never move to another gate
+	Affinity bool          `yaml:"affinity"` // send each call to the gate of the region that its tenant is routed to
 	Sessions string        `yaml:"sessions"` // the protocol in which they are started and ended, if not the usual one
 }
 
