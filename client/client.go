@@ -36,11 +36,23 @@ type Config struct {
 
 	// Timeout is how long after that a silent gate is given up for the next. The default is 1 s.
 	Timeout time.Duration
+
+	// Affinity sends each tenant's calls to the same gate, where its quota then waits for them. The tenant
+	// is told by the tag in a generated key. Other keys, and the busiest tenants, are spread over the gates.
+	// List every gate of the region, by the same addresses in every client, and mark any other as a Backup.
+	Affinity bool
+
+	// RetryEmptyFor is how long Check may go on retrying a call that is told share_empty, each time after
+	// its RetryAfter. Units are then on their way from other regions. By default the refusal is returned at once.
+	RetryEmptyFor time.Duration
 }
 
 // Gate holds the addresses of one gate.
 type Gate struct {
 	GRPC string // host:port
+
+	// Backup keeps the gate for calls that no other can answer, such as a gate of another region.
+	Backup bool
 
 	// Deprecated: HTTP is not used, since sessions are started and ended over the stream.
 	HTTP string
@@ -48,11 +60,13 @@ type Gate struct {
 
 // A Client is safe for concurrent use. Share one, so that its calls share batches.
 type Client struct {
-	cfg     Config
-	gates   []*gate
-	version atomic.Uint64
-	stop    context.CancelFunc
-	running sync.WaitGroup
+	cfg      Config
+	gates    []*gate
+	backups  []*gate
+	affinity *affinity // nil unless it is configured
+	version  atomic.Uint64
+	stop     context.CancelFunc
+	running  sync.WaitGroup
 }
 
 // ErrUnreachable means that no gate gave an answer. The call must not go through.
@@ -60,16 +74,23 @@ var ErrUnreachable = errors.New("tollgate: no gate answered")
 
 // New returns a client, which connects in the background. Close it when done.
 func New(cfg Config) (*Client, error) {
-	if len(cfg.Gates) == 0 {
-		return nil, errors.New("tollgate: Config.Gates lists no gate")
+	if !slices.ContainsFunc(cfg.Gates, func(g Gate) bool { return !g.Backup }) {
+		return nil, errors.New("tollgate: Config.Gates lists no gate, or only backups")
 	}
 	cfg.MaxWait, cfg.Timeout = cmp.Or(cfg.MaxWait, 500*time.Millisecond), cmp.Or(cfg.Timeout, time.Second)
 	ctx, stop := context.WithCancel(context.Background())
 	c := &Client{cfg: cfg, stop: stop}
 	for _, addresses := range cfg.Gates {
 		g := &gate{Gate: addresses, tried: make(chan struct{})}
-		c.gates = append(c.gates, g)
+		if g.Backup {
+			c.backups = append(c.backups, g)
+		} else {
+			c.gates = append(c.gates, g)
+		}
 		c.running.Go(func() { g.connect(ctx, &c.cfg) })
+	}
+	if cfg.Affinity {
+		c.affinity = newAffinity(c.gates)
 	}
 	return c, nil
 }
@@ -123,11 +144,34 @@ func (c *Client) Observe(version uint64) {
 // Check decides a call. A refusal is an Answer; an error means that there is none.
 // A call whose gate fails is sent to the next, so it may be charged to its limits twice.
 func (c *Client) Check(ctx context.Context, call Call) (Answer, error) {
+	for left := c.cfg.RetryEmptyFor; ; {
+		a, err := c.checkOnce(ctx, &call)
+		pause := max(a.RetryAfter, time.Second)
+		if left -= pause; a.Reason != batch.ShareEmpty || left < 0 || !sleep(ctx, pause) {
+			return a, err
+		}
+	}
+}
+
+// sleep waits for d, and reports whether it did. It does not begin a wait that ctx would cut short.
+func sleep(ctx context.Context, d time.Duration) bool {
+	if deadline, ok := ctx.Deadline(); ok && time.Until(deadline) <= d {
+		return false
+	}
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func (c *Client) checkOnce(ctx context.Context, call *Call) (Answer, error) {
 	token := c.Version()
-	a, err := c.check(ctx, &call, token)
+	a, err := c.check(ctx, call, token)
 	if a.Reason == batch.VersionLost && token > call.MinVersion {
 		// It may be our own token that a restore has lost. That is no fault of this caller's.
-		return c.check(ctx, &call, c.Version())
+		return c.check(ctx, call, c.Version())
 	}
 	return a, err
 }
@@ -140,7 +184,7 @@ func (c *Client) check(ctx context.Context, call *Call, token uint64) (last Answ
 		return Answer{Reason: batch.BadRequest}, nil
 	}
 	var faults error
-	for g := range c.inOrder() {
+	for g := range c.inOrder(call.Key) {
 		a, err := g.check(ctx, wire, call.MinVersion, token)
 		c.Observe(a.Version)
 		switch {
@@ -167,10 +211,11 @@ func unfit(r batch.Reason) bool {
 	return r == batch.Stale || r == batch.Overloaded || r == batch.QuotaUnavailable
 }
 
-func (c *Client) inOrder() iter.Seq[*gate] {
+// inOrder yields the gates in the order in which to try them for a key. Those that have lately refused come last.
+func (c *Client) inOrder(key string) iter.Seq[*gate] {
 	return func(yield func(*gate) bool) {
 		var resting []*gate
-		for _, g := range c.gates {
+		for g := range c.preferred(key) {
 			if g.resting() {
 				resting = append(resting, g)
 			} else if !yield(g) {
@@ -178,6 +223,24 @@ func (c *Client) inOrder() iter.Seq[*gate] {
 			}
 		}
 		slices.Values(resting)(yield)
+	}
+}
+
+func (c *Client) preferred(key string) iter.Seq[*gate] {
+	return func(yield func(*gate) bool) {
+		var order []int
+		if c.affinity != nil {
+			order = c.affinity.order(key)
+		}
+		for i, g := range c.gates {
+			if order != nil {
+				g = c.gates[order[i]]
+			}
+			if !yield(g) {
+				return
+			}
+		}
+		slices.Values(c.backups)(yield)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	_ "github.com/envoyproxy/go-control-plane/envoy/extensions/filters/http/ext_authz/v3"
 	_ "github.com/envoyproxy/go-control-plane/envoy/extensions/filters/http/router/v3"
 	_ "github.com/envoyproxy/go-control-plane/envoy/extensions/filters/network/http_connection_manager/v3"
+	_ "github.com/envoyproxy/go-control-plane/envoy/extensions/load_balancing_policies/maglev/v3"
 	_ "github.com/envoyproxy/go-control-plane/envoy/extensions/upstreams/http/v3"
 	authv3 "github.com/envoyproxy/go-control-plane/envoy/service/auth/v3"
 	"github.com/goccy/go-yaml"
@@ -25,7 +26,12 @@ func TestEnvoySampleFitsItsSchema(t *testing.T) {
 	w := world{T: t}
 	text, err := os.ReadFile("../deploy/envoy/envoy.yaml")
 	w.must(err)
-	text, err = yaml.YAMLToJSON(text)
+	w.fitsEnvoysSchema(string(text))
+	w.fitsEnvoysSchema(withAffinity(string(text)))
+}
+
+func (w world) fitsEnvoysSchema(sample string) {
+	text, err := yaml.YAMLToJSON([]byte(sample))
 	w.must(err)
 	config := new(bootstrapv3.Bootstrap)
 	w.must(protojson.Unmarshal(text, config))

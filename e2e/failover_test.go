@@ -3,6 +3,7 @@ package e2e
 import (
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"sync"
@@ -14,17 +15,27 @@ import (
 
 // Each proxy is given the two gates of one region and then a gate of another, since only a whole
 // region can be cut off. One of the three is always healthy, so no call may fail.
-func TestProxiesFailOver(t *testing.T) {
+func TestProxiesFailOver(t *testing.T) { failOver(t, world.startProxies, 1) }
+
+// With several keys, each gate is the first choice for some.
+func TestProxiesWithAffinityFailOver(t *testing.T) { failOver(t, world.startRoutingProxies, 16) }
+
+func failOver(t *testing.T, start func(world, ...cluster.Gate) map[string]proxy, keysEach int) {
 	w := up(t, cluster.Options{Gates: 2, Tune: withSockets(t)})
 	first, second, distant := w.region(proxiedRegion).Gates[0], w.region(proxiedRegion).Gates[1], w.gate("us-east")
-	proxies := w.startProxies(first, second, distant)
-	_, key := w.customer()
+	proxies := start(w, first, second, distant)
+	unlimited, key := w.customer()
 	tenant, limitedKey := w.customer()
-	w.publish(putLimit(tenant, "api", 1_000_000_000, aDay))
+	keys, limitedKeys, changes := []string{key}, []string{limitedKey}, []object{putLimit(tenant, "api", 1_000_000_000, aDay)}
+	for i := 1; i < keysEach; i++ {
+		keys, limitedKeys = append(keys, newKey()), append(limitedKeys, newKey())
+		changes = append(changes, putKey(unlimited, keys[i]), putKey(tenant, limitedKeys[i]))
+	}
+	w.publish(changes...)
 
 	underLoad := func(name string, faults func(world)) {
 		w.step(name, func(w world) {
-			defer w.callThrough(proxies, key, limitedKey)()
+			defer w.callThrough(proxies, keys, limitedKeys)()
 			time.Sleep(bound / 4)
 			faults(w)
 			w.whole()
@@ -79,26 +90,27 @@ func TestProxiesFailOver(t *testing.T) {
 // callThrough keeps calls of several kinds going through each proxy until stop is called. It fails
 // the test unless every one of them succeeded. Callers keep their connections, or they would use up the
 // ports of the machine.
-func (w world) callThrough(proxies map[string]proxy, key, limitedKey string) (stop func()) {
+func (w world) callThrough(proxies map[string]proxy, keys, limitedKeys []string) (stop func()) {
 	const callers, gap = 3, 5 * time.Millisecond
+	anyOf := func(keys []string) call { return as(keys[rand.IntN(len(keys))]) }
 	passes := func(a answer, body string) bool {
 		e, ok := reached(a)
 		return ok && a.status == http.StatusOK && a.verdict == allow && e.Body == body && a.Get("Retry-After") == ""
 	}
 	kinds := map[string]func(proxy) (answer, bool){
 		"GET": func(p proxy) (answer, bool) {
-			a := send("GET", "http://"+p.address+"/", as(key), "")
+			a := send("GET", "http://"+p.address+"/", anyOf(keys), "")
 			return a, passes(a, "")
 		},
 		"POST with a limit": func(p proxy) (answer, bool) {
-			a := send("POST", "http://"+p.address+"/", as(limitedKey), "payload")
+			a := send("POST", "http://"+p.address+"/", anyOf(limitedKeys), "payload")
 			return a, passes(a, "payload")
 		},
 		"a new session": func(p proxy) (answer, bool) {
 			var s struct {
 				ExpiresAt time.Time `json:"expires_at"`
 			}
-			a := send("POST", "http://"+p.address+"/tollgate/sessions", as(key), "{\n\"ttl_seconds\": 86400\n}")
+			a := send("POST", "http://"+p.address+"/tollgate/sessions", anyOf(keys), "{\n\"ttl_seconds\": 86400\n}")
 			return a, a.status == http.StatusCreated && json.Unmarshal([]byte(a.body), &s) == nil && time.Until(s.ExpiresAt) > time.Hour
 		},
 	}

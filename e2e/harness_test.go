@@ -18,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tollgate/tollgate/client/route"
 	"github.com/tollgate/tollgate/lab/cluster"
 	"github.com/tollgate/tollgate/lab/cluster/clustertest"
 )
@@ -135,7 +136,8 @@ func keyID(key string) string {
 	return hex.EncodeToString(sum[:16])
 }
 
-func newKey() string { return "key-" + rand.Text() }
+// newKey returns a key with the tag of some tenant or other, so that proxies with affinity route it.
+func newKey() string { return route.TagOf(rand.Text()).KeyPrefix() + rand.Text() }
 
 func putTenant(id string, allowByDefault bool) object {
 	return object{"putTenant": object{"id": id, "allowByDefault": allowByDefault}}

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -40,6 +41,7 @@ const proxiedRegion = "eu-west"
 func TestProxies(t *testing.T) {
 	w := up(t, cluster.Options{Tune: withSockets(t)})
 	proxies := w.startProxies(w.gate(proxiedRegion))
+	maps.Copy(proxies, w.startRoutingProxies(w.gate(proxiedRegion)))
 	throughEach := func(tests map[string]func(proxy)) {
 		all := map[string]func(world){}
 		for server, p := range proxies {
@@ -126,7 +128,7 @@ func listing(config string, gates []string) string {
 	})
 }
 
-func (w world) startProxy(name string, server func(dir, config string) *exec.Cmd, gates []string) proxy {
+func (w world) startProxy(name string, server func(dir, config string) *exec.Cmd, gates []string, edits ...func(string) string) proxy {
 	api := httptest.NewServer(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
 		if r.URL.Path == "/private" {
@@ -141,6 +143,9 @@ func (w world) startProxy(name string, server func(dir, config string) *exec.Cmd
 
 	shipped, err := os.ReadFile(filepath.Join("..", "deploy", name))
 	w.must(err)
+	for _, edit := range edits {
+		shipped = []byte(edit(string(shipped)))
+	}
 	dir := w.TempDir()
 	config, log := filepath.Join(dir, filepath.Base(name)), cluster.Node{Log: filepath.Join(dir, "log")}
 	w.must(os.WriteFile(config, []byte(strings.NewReplacer(

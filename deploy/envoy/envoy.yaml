@@ -1,5 +1,6 @@
 # Tollgate in front of an API, with Envoy's ext_authz filter. Change the three
 # addresses. It has not been run against Envoy itself: see docs/proxies.md.
+# For affinity, remove "#affinity " from the start of each line that has it.
 static_resources:
   listeners:
     - name: public
@@ -51,6 +52,8 @@ static_resources:
                             num_retries: 5
                             retry_back_off: {base_interval: 0.025s}
                         timeout: 7s # for all tries together
+                        #affinity initial_metadata: # the start of the key, and something random
+                        #affinity   - {key: tollgate-route, value: "%REQ(authorization):19%%REQ(x-request-id)%"}
                       failure_mode_allow: false
                       status_on_error: {code: BadGateway}
                       # The gate gets these headers and no others, so a client cannot supply facts.
@@ -82,6 +85,18 @@ static_resources:
       common_lb_config:
         healthy_panic_threshold: {value: 1}
       lb_policy: LEAST_REQUEST
+      #affinity load_balancing_policy: # takes the place of lb_policy
+      #affinity   policies:
+      #affinity     - typed_extension_config:
+      #affinity         name: envoy.load_balancing_policies.maglev
+      #affinity         typed_config:
+      #affinity           "@type": type.googleapis.com/envoy.extensions.load_balancing_policies.maglev.v3.Maglev
+      #affinity           consistent_hashing_lb_config:
+      #affinity             hash_balance_factor: 150 # a busy tenant overflows to other gates
+      #affinity             hash_policy:
+      #affinity               - header: # a tagged key is hashed by its shard alone
+      #affinity                   header_name: tollgate-route
+      #affinity                   regex_rewrite: {pattern: {regex: "^Bearer tg_([0-9a-f]{3})[0-9a-f]{5}_.*"}, substitution: '\1'}
       typed_extension_protocol_options:
         envoy.extensions.upstreams.http.v3.HttpProtocolOptions:
           "@type": type.googleapis.com/envoy.extensions.upstreams.http.v3.HttpProtocolOptions
