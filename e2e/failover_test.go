@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -146,7 +147,7 @@ func TestCaddyTakesNoOtherServersAnswerForAnAllow(t *testing.T) {
 	w := up(t, cluster.Options{})
 	stranger := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 	defer stranger.Close()
-	caddy := w.startProxies(cluster.Gate{HTTP: stranger.URL}, w.gate(proxiedRegion))["caddy"]
+	caddy := w.startProxy("caddy/Caddyfile", caddy, []string{stranger.Listener.Addr().String(), strings.TrimPrefix(w.gate(proxiedRegion).HTTP, "http://")})
 	tenant, key := w.customer()
 	w.want(caddy.raw("GET", "/", as(newKey()), ""), "key_unknown")
 	if e, _ := reached(w.want(caddy.raw("GET", "/", as(key), ""), allow)); e.Header.Get("Tollgate-Tenant") != tenant {

@@ -80,16 +80,18 @@ func (w *routedWorld) playTo(t *testing.T, end time.Duration, choose proxy) rout
 		if calls++; c.central {
 			central++
 		}
-		w.gates[c.region][choose(a)].call(a.ID, func(outcome grant.Outcome) {
-			if w.now > c.at {
-				waited++
-			}
+		g := w.gates[c.region][choose(a)]
+		waiting := len(g.waiting)
+		g.call(a.ID, func(outcome grant.Outcome) {
 			if window := [2]uint32{a.ID, a.Period.Number(w.time())}; outcome == grant.Paid {
 				if allowed, w.spent[window] = allowed+1, w.spent[window]+1; w.spent[window] > a.Limit {
 					t.Fatalf("account %d was overspent at %v", a.ID, w.now)
 				}
 			}
 		})
+		if len(g.waiting) > waiting {
+			waited++
+		}
 	}
 	after := w.counts()
 	return routedResult{

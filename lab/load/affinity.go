@@ -61,10 +61,17 @@ func (c *client) routeAmong(home int) {
 	c.router = route.NewRouter(names)
 }
 
+// tokenWait is the milliseconds that the Go client lets a gate wait for a version. A client that
+// uses every gate needs that, since its token may come from one that is a moment ahead.
+const tokenWait = 500
+
 // linkFor returns the link for a new call.
 func (c *client) linkFor(p *pending) *link {
 	if c.router == nil {
 		return c.target
+	}
+	if p.Token != 0 && p.MaxWait == 0 {
+		p.MaxWait = tokenWait
 	}
 	tag, ok := c.tags.of(p.Key)
 	if !ok {

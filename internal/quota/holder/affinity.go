@@ -4,6 +4,7 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/clock"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/tuning"
 )
 
 // This file is the holder's part in affinity. It keeps the gate's tally, from which keepers choose the
@@ -45,10 +46,11 @@ func (h *Holder) considerScattering(s *share) {
 	}
 	all, gathered := elsewhere+s.gates[0].demand.Steady, h.gathered(s.terms)
 	wrong := gathered && elsewhere > scatterAbove*all || !gathered && all >= clearRate && elsewhere < gatherBelow*all
+	moved := gathered && busiest > (1-scatterAbove)*elsewhere && s.gates[0].demand.Idle > float32(tuning.ReviewEvery.Seconds())/2
 	switch {
 	case !wrong:
 		s.strikes = 0
-	case busiest <= (1-scatterAbove)*all:
+	case !moved:
 		s.strikes += strikesOtherwise
 	case busiest >= clearRate:
 		s.strikes += strikesIfMoved
