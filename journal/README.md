@@ -49,6 +49,7 @@ Start with [the proof](proof.md), [the restart rule](restart.md) and [escrow](es
 | [dividing-a-limit](dividing-a-limit.md) | Floors, standing shares and the reserve |
 | [heirs](heirs.md) | Shares that outlive their keeper |
 | [small-limits](small-limits.md) | How a few units reach a gate |
+| [affinity](affinity.md) | Routing a tenant to one gate, and having its units wait there |
 
 | The lab | |
 |---|---|

@@ -36,7 +36,7 @@ type adversary struct {
 	backup      state
 }
 
-func play(t tester, scene uint64, seeds []uint64) {
+func play(t tester, scene uint64, seeds []uint64, more ...func(*adversary)) {
 	a := &adversary{Rand: rand.New(rand.NewPCG(scene, 0))}
 	var gates []string
 	for range 2 + a.IntN(6) {
@@ -55,6 +55,9 @@ func play(t tester, scene uint64, seeds []uint64) {
 		if a.IntN(5) < 2 {
 			moves = append(moves, fault)
 		}
+	}
+	for _, move := range more {
+		moves = append(moves, func() { move(a) })
 	}
 	for i, seed := range seeds {
 		a.Rand = rand.New(rand.NewPCG(scene, seed))

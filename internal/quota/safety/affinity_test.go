@@ -1,0 +1,40 @@
+package safety
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/ledger"
+)
+
+// These histories also give shards to owners and scatter accounts, far more often than keepers would.
+func TestNoHistoryOfOwnersOverspends(t *testing.T) {
+	for scene := range uint64(*histories) {
+		random, seeds := rand.New(rand.NewPCG(scene, 2)), make([]uint64, movesInHistory)
+		for i := range seeds {
+			seeds[i] = random.Uint64()
+		}
+		if failure := failureOf(func(t tester) { play(t, scene, seeds, (*adversary).assignOwners, (*adversary).scatter) }); failure != "" {
+			t.Fatalf("history %d: %s", scene, failure)
+		}
+	}
+}
+
+// assignOwners gives a few gates any shards, so that a shard may have no owner in a region, or several.
+func (a *adversary) assignOwners() {
+	c := new(nodev1.QuotaCommand)
+	for range 1 + a.IntN(3) {
+		shards := make([]byte, ledger.Shards/8)
+		for i := range shards {
+			shards[i] = byte(a.Uint32())
+		}
+		c.Owners = append(c.Owners, &nodev1.GateRow{Incarnation: one(a, a.gates).table.Incarnation(), Shards: shards})
+	}
+	a.command(c)
+}
+
+func (a *adversary) scatter() {
+	request := &nodev1.ScatterRequest{Account: a.accounts[one(a, a.names)], Region: a.Uint32N(4), Scattered: a.IntN(2) == 0}
+	a.command(&nodev1.QuotaCommand{Scatters: []*nodev1.ScatterRequest{request}})
+}
