@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
@@ -43,13 +44,19 @@ func (w world) startRoutingProxies(gates ...cluster.Gate) map[string]proxy {
 // A real gate's answer does not say which gate it is.
 func (w world) standIns(n int, before func(number int)) (gates []cluster.Gate) {
 	for number := 1; number <= n; number++ {
-		server := httptest.NewServer(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+		server := httptest.NewUnstartedServer(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
 			if r.URL.Path == "/v1/check" && r.Header.Get("Authorization") != "" {
 				before(number)
 			}
 			out.Header().Set("Tollgate-Decision", "allow")
 			out.Header().Set("Tollgate-Version", fmt.Sprint(number))
 		}))
+		// Each has an address of its own, since Caddy's hash is uneven over gates that differ only in their ports.
+		listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.%d:0", number))
+		w.must(err)
+		server.Listener.Close()
+		server.Listener = listener
+		server.Start()
 		w.Cleanup(server.Close)
 		gates = append(gates, cluster.Gate{HTTP: server.URL})
 	}

@@ -59,22 +59,23 @@ type count struct {
 	busy, busyAlone, busyLed int // the busy accounts, those that only one gate saw, and those that only the leader saw
 }
 
-func (j *Judge) count(gates []*ledger.Gate, shard uint16) count {
-	bitsOf := func(g *ledger.Gate) (called, busy uint64) {
-		if t := j.tallies[g.Incarnation]; len(t.Called) > 0 {
+// countShard compares the gates' tallies, which are in the same order as the gates.
+func countShard(gates []*ledger.Gate, tallies []*nodev1.Tally, shard uint16) count {
+	bitsOf := func(t *nodev1.Tally) (called, busy uint64) {
+		if len(t.Called) > 0 {
 			return t.Called[shard], t.Busy[shard]
 		}
 		return 0, 0
 	}
 	var seen, seenTwice, anyBusy uint64
-	for _, g := range gates {
-		called, busy := bitsOf(g)
+	for _, t := range tallies {
+		called, busy := bitsOf(t)
 		seenTwice |= seen & called
 		seen, anyBusy = seen|called, anyBusy|busy
 	}
 	c := count{owner: -1, seen: bits.OnesCount64(seen), busy: bits.OnesCount64(anyBusy), busyAlone: bits.OnesCount64(anyBusy &^ seenTwice)}
 	for i, g := range gates {
-		called, busy := bitsOf(g)
+		called, busy := bitsOf(tallies[i])
 		alone := bits.OnesCount64(called &^ seenTwice)
 		if alone > c.led {
 			c.leader, c.led, c.busyLed = i, alone, bits.OnesCount64(busy&^seenTwice)
@@ -121,9 +122,13 @@ func weigh(counts []count) verdict {
 }
 
 func (j *Judge) decide(gates []*ledger.Gate) []*nodev1.GateRow {
+	var tallies []*nodev1.Tally
+	for _, g := range gates {
+		tallies = append(tallies, j.tallies[g.Incarnation])
+	}
 	counts := make([]count, ledger.Shards)
 	for shard := range counts {
-		counts[shard] = j.count(gates, uint16(shard))
+		counts[shard] = countShard(gates, tallies, uint16(shard))
 	}
 	switch weigh(counts) {
 	case routed:
