@@ -12,7 +12,6 @@ import (
 	"github.com/tollgate/tollgate/internal/config"
 	"github.com/tollgate/tollgate/internal/console"
 	"github.com/tollgate/tollgate/internal/front"
-	"github.com/tollgate/tollgate/internal/hugeheap"
 	"github.com/tollgate/tollgate/internal/keeper"
 	"github.com/tollgate/tollgate/internal/sys/procs"
 )
@@ -27,7 +26,6 @@ func (c *cli) keeper() *cobra.Command {
 		if os.Getenv("GOMEMLIMIT") == "" {
 			debug.SetMemoryLimit(896 << 20) // Pebble takes up to 550 MiB that Go does not count, and the sum is to stay under 1.5 GiB
 		}
-		go hugeheap.Keep(ctx)
 		go procs.Economize(ctx)
 		return keeper.Run(ctx, cfg, log, console.Handler())
 	})
@@ -42,7 +40,6 @@ func (c *cli) gate() *cobra.Command {
 		if os.Getenv("GOGC") == "" {
 			debug.SetGCPercent(200) // checks are slower during a collection, and the heap is a small part of a gate
 		}
-		go hugeheap.Keep(ctx)
 		return front.Run(ctx, cfg, log)
 	})
 }

@@ -1,8 +1,0 @@
-//go:build !linux
-
-package hugeheap
-
-import "context"
-
-// Keep does nothing here.
-func Keep(context.Context) {}
