@@ -37,7 +37,7 @@ figure is the median of their ratios. That repeats to about 1%. For one variant 
 |---|---|---|
 | The policy's part of the heap | 81 MiB in 950,000 objects | 11 MiB in 6,000 |
 | A whole collection | 25 ms on four cores | 2 ms on two |
-| Tables of keys and sessions | 1,756 MiB | 1,565 MiB: they are rebuilt 64 to 78% full, where it was 55 to 72% |
+| Tables of keys and sessions | 1,756 MiB | 1,425 MiB |
 | Tenants, rules and limits, off the heap | | 43 to 58 MiB, and 113 at the peak of a move |
 
 ## Where records lie
@@ -70,6 +70,27 @@ mechanism: a small block's filter is in the record's own cache lines.
 
 When several rules match, the one with the least id is now named. It used to depend on the order in which a gate had met them. The property test
 holds that name against cedar-go, through random edits, for every earlier version of the set.
+
+## Memory
+
+The tables are most of a gate, so they are now rebuilt 72 to 84% full, where it was 55 to 72%. That saves 330 MiB. It cost 1% of a decision, and fetching 128 bytes
+from a key's first slot, in place of 65, gained 3%. The price is paid by unknown keys, which look at 7 to 20 slots where it was 3 to 7, and by an import, which rebuilds shards more often.
+
+What is left on the heap is quota's, some 200 MiB at full size. A gate used to let its heap triple between collections, which would now take it past 2 GiB.
+It grows by 64 MiB and half of what is live.
+
+## `hugeheap` is deleted
+
+It moved the heap to huge pages, and was to stay only if it gained 10%. Two regions of `steady` carry the same traffic as two others, so one of each pair ran without it in the same
+run, and a second run swapped them. This was at full size, with 600,000 calls a second on twelve cores.
+
+| CPU without it, over CPU with it | Each pair | Mean |
+|---|---|---|
+| Gates, with tenants on the heap | 1.18, 1.07, 1.10, 1.06 | 1.10 |
+| Gates, with tenants off the heap | 1.02, 1.06, 1.08, 1.05 | 1.05 |
+| Keepers that do not lead, on two builds | 0.96, 1.15, 1.07, 1.09 | 1.06 |
+
+That is about 6% of the whole system. A machine with transparent huge pages set to `always` should get it back without any code; we did not measure that.
 
 ## Wrong guesses
 

@@ -33,7 +33,7 @@ the living ones. That one operation is growth, shrinking and expiry.
 
 - There are 64 shards of about 24 MiB: large enough for huge pages, and growing takes 2% more memory, not 100%.
 - Shards fill at one rate, so with one load factor they would all grow within the same few updates. Each is rebuilt to
-  its own, from 55% to 72% ([now](flat-policy.md) 64% to 78%).
+  its own, from 55% to 72% ([now](flat-policy.md) 72% to 84%).
 - Nobody can tell when the last reader has left the old mapping, short of making every reader announce itself. So its pages
   are given back at once with `MADV_DONTNEED`, a late reader sees zeros and looks again, and the addresses are unmapped by a
   cleanup. Closing a policy works the same way.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"runtime"
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
@@ -38,7 +39,11 @@ func (c *cli) gate() *cobra.Command {
 			return err
 		}
 		if os.Getenv("GOGC") == "" {
-			debug.SetGCPercent(200) // checks are slower during a collection, and the heap is a small part of a gate
+			// The heap may grow by 64 MiB and half of what is live. The ballast is never touched, so it takes
+			// no memory; without it a small heap would be collected every second, which slows checks.
+			ballast := make([]byte, 128<<20)
+			defer runtime.KeepAlive(ballast)
+			debug.SetGCPercent(50)
 		}
 		return front.Run(ctx, cfg, log)
 	})

@@ -8,7 +8,7 @@ import (
 	"github.com/tollgate/tollgate/internal/policy/offheap"
 )
 
-// A shard is one mapping, probed linearly. It is never more than 86% full.
+// A shard is one mapping, probed linearly. It is never more than 90% full.
 type shard[R Row] struct {
 	slots  []slot[R]
 	memory *offheap.Mapping // which the slots lie in

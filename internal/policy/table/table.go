@@ -23,6 +23,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/tollgate/tollgate/internal/prefetch"
 )
@@ -69,12 +70,12 @@ func (t *Table[R]) populate() {
 	}
 }
 
-// A shard is full at 86%, and is rebuilt to between 64% and 78%. Each gets a
+// A shard is full at 90%, and is rebuilt to between 72% and 84%. Each gets a
 // different figure: they fill at one rate, and would otherwise all grow at once.
-func full(used, slots int) bool { return used*100 >= slots*86 }
+func full(used, slots int) bool { return used*100 >= slots*90 }
 
 func capacity(shard, rows int) int {
-	return int(float64(rows)/(0.64+0.14*float64(shard)/shardCount)) + 64
+	return int(float64(rows)/(0.72+0.12*float64(shard)/shardCount)) + 64
 }
 
 func (t *Table[R]) hash(id ID) uint64 {
@@ -105,9 +106,12 @@ func (t *Table[R]) Get(id ID) (row R) {
 // the cost of a Get, and the caller can do something else meanwhile.
 func (t *Table[R]) Prefetch(id ID) { t.prefetch(t.hash(id)) }
 
+// probeBytes covers the slots among which most rows are found.
+const probeBytes = 128
+
 func (t *Table[R]) prefetch(hash uint64) {
 	if s := t.shards[hash%shardCount].Load(); s != nil {
-		prefetch.Slice(s.slots[s.home(hash):])
+		prefetch.Bytes(unsafe.Pointer(&s.slots[s.home(hash)]), probeBytes)
 		runtime.KeepAlive(s)
 	}
 }
