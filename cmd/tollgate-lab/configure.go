@@ -12,8 +12,9 @@ import (
 
 func configureCommand() *cobra.Command {
 	var (
-		dir       string
-		firstPort int
+		dir        string
+		firstPort  int
+		noGateData bool
 	)
 	cmd := &cobra.Command{
 		Use:   "configure SITE SITE SITE SITE SITE",
@@ -32,7 +33,11 @@ served without TLS, so use a private network.`,
 			if err != nil {
 				return err
 			}
-			c, err := cluster.Configure(dir, sites, firstPort, cluster.Tuning{})
+			var tune cluster.Tuning
+			if noGateData {
+				tune = tune.WithoutGateData()
+			}
+			c, err := cluster.Configure(dir, sites, firstPort, tune)
 			if err != nil {
 				return err
 			}
@@ -47,6 +52,7 @@ served without TLS, so use a private network.`,
 			return nil
 		},
 	}
+	cmd.Flags().BoolVar(&noGateData, "no-gate-data", false, "give gates no folder for a copy of the policy, as releases without that setting require")
 	cmd.Flags().StringVar(&dir, "dir", "", "the `folder` to write")
 	cmd.Flags().IntVar(&firstPort, "port", 7400, "the first port to use on each host")
 	cmd.MarkFlagRequired("dir")

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -33,11 +34,13 @@ func (c *cli) keeper() *cobra.Command {
 }
 
 func (c *cli) gate() *cobra.Command {
-	return c.node("gate", "Run a gate, which decides calls", func(ctx context.Context, path string, log *slog.Logger) error {
+	var data string
+	cmd := c.node("gate", "Run a gate, which decides calls", func(ctx context.Context, path string, log *slog.Logger) error {
 		cfg, err := config.LoadGate(path)
 		if err != nil {
 			return err
 		}
+		cfg.Data = cmp.Or(data, cfg.Data)
 		if os.Getenv("GOGC") == "" {
 			// The heap may grow by 64 MiB and half of what is live. The ballast is never touched, so it takes
 			// no memory; without it a small heap would be collected every second, which slows checks.
@@ -47,6 +50,8 @@ func (c *cli) gate() *cobra.Command {
 		}
 		return front.Run(ctx, cfg, log)
 	})
+	cmd.Flags().StringVar(&data, "data", "", "keep the copy of the policy in this `folder`, whatever the config says")
+	return cmd
 }
 
 func (c *cli) node(role, short string, run func(ctx context.Context, config string, log *slog.Logger) error) *cobra.Command {

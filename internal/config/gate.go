@@ -15,6 +15,9 @@ type Gate struct {
 	TLS     TLS    `yaml:"tls"`
 	Keepers []Peer `yaml:"keepers"` // in order of preference: its own region's, then the nearest
 
+	// Data is a folder for a copy of the policy, from which the gate starts sooner. It needs none.
+	Data string `yaml:"data,omitempty"`
+
 	// Where the other gates of its region reach it, to pass quota. By default it picks an address itself.
 	Listen    string `yaml:"listen,omitempty"`
 	Advertise string `yaml:"advertise,omitempty"` // if they must dial something other than Listen
@@ -91,6 +94,9 @@ func (g *Gate) settle(f *file) {
 	g.settleListeners(f)
 	f.tls(&g.TLS)
 	f.keepers(g.Keepers)
+	if g.Data != "" {
+		f.path("data", &g.Data, "name a folder")
+	}
 	for _, p := range g.TrustedProxies {
 		f.require(p.IsValid(), "trusted_proxies", "write networks, as in 10.0.0.0/8")
 	}

@@ -8,6 +8,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/clock"
+	"github.com/tollgate/tollgate/internal/gate/diskcopy"
 	"github.com/tollgate/tollgate/internal/link"
 	"github.com/tollgate/tollgate/internal/part"
 	"github.com/tollgate/tollgate/internal/policy"
@@ -66,11 +67,14 @@ func (g *Gate) follow(turn context.Context, k *keeper, conn *link.Conn, messages
 		return nil
 	}
 	request := g.mirror.follow()
+	f := &follower{Gate: g, based: request.History != 0}
+	defer f.abandon()
+	if c := g.stored; c != nil {
+		request = &nodev1.Follow{History: c.Start.History, After: c.Index, CopyTime: &c.Time}
+	}
 	if turn.Err() != nil || conn.Send(request) != nil {
 		return nil
 	}
-	f := &follower{Gate: g, based: request.History != 0}
-	defer f.abandon()
 	for {
 		k.note(func(s *signs) { s.waiting, s.fed = true, g.clock.Now().Mono })
 		select {
@@ -90,11 +94,9 @@ type follower struct {
 	*Gate
 	based bool // the mirror holds a policy for updates to build on
 
-	snapshot *nodev1.SnapshotStart // nil unless one is loading
-	index    uint64
-	next     *policy.Policy
-	ledger   []*nodev1.LedgerUpdate // kept until the snapshot is whole
-	began    time.Time
+	next  *diskcopy.Contents // nil unless a snapshot is loading
+	began time.Time
+	rows  uint64 // the keys and sessions loaded so far
 }
 
 func (f *follower) take(m *nodev1.Feed) error {
@@ -104,16 +106,24 @@ func (f *follower) take(m *nodev1.Feed) error {
 	switch update := m.GetUpdate(); {
 	case m.GetSnapshotStart() != nil:
 		return f.begin(m.GetSnapshotStart(), m.Index)
-	case m.Ledger != nil && f.snapshot != nil:
-		f.ledger = append(f.ledger, m.Ledger)
+	case m.Ledger != nil && f.next != nil:
+		f.next.Ledger = append(f.next.Ledger, m.Ledger)
 		return nil
-	case update != nil && f.snapshot != nil:
+	case update != nil && f.next != nil:
 		f.makeRoom()
-		return f.next.Load(update)
-	case m.GetSnapshotEnd() != nil && f.snapshot != nil:
+		f.noteProgress(update)
+		return f.next.Policy.Load(update)
+	case m.GetSnapshotEnd() != nil && f.next != nil:
 		return f.install()
+	case m.GetSnapshotEnd() != nil && f.stored != nil:
+		f.useStored()
+		return nil
 	case (update != nil || m.Ledger != nil) && f.based:
-		return f.mirror.apply(m, f.quota.apply)
+		err := f.mirror.apply(m, f.quota.apply)
+		if err == nil {
+			f.copy.Append(m)
+		}
+		return err
 	}
 	return errors.New("sent a message that is damaged or out of order")
 }
@@ -124,8 +134,9 @@ func (f *follower) begin(s *nodev1.SnapshotStart, index uint64) error {
 	}
 	f.abandon()
 	f.makeRoom()
-	f.snapshot, f.next, f.began = s, policy.New(policy.Sizes{Keys: s.Keys, Sessions: s.Sessions}), time.Now()
-	f.index = index
+	f.rejectStored(s)
+	f.next = &diskcopy.Contents{Start: s, Index: index, Policy: policy.New(policy.Sizes{Keys: s.Keys, Sessions: s.Sessions})}
+	f.began, f.rows = time.Now(), 0
 	f.mirror.loading.Store(true)
 	return nil
 }
@@ -139,23 +150,40 @@ func (f *follower) makeRoom() {
 	}
 }
 
+// noteProgress tells quota when the rest of a snapshot will take no longer than being dealt units does.
+func (f *follower) noteProgress(part *nodev1.Update) {
+	f.rows += uint64(len(part.GetKeys().GetProfiles()) + len(part.GetStarted().GetExpiries()))
+	if f.rows > 0 {
+		done := float64(f.rows) / float64(max(f.rows, f.next.Start.Keys+f.next.Start.Sessions))
+		f.quota.expectLease(time.Since(f.began).Seconds()*(1-done)/done < dealtInAfter.Seconds())
+	}
+}
+
 func (f *follower) install() error {
-	if err := f.next.Load(&nodev1.Update{Version: f.snapshot.Version}); err != nil { // it may have had no parts
+	c := f.next
+	if err := c.Policy.Load(&nodev1.Update{Version: c.Start.Version}); err != nil { // it may have had no parts
 		return err
 	}
-	f.quota.install(f.ledger)
-	f.mirror.install(f.next, f.snapshot, f.index, f.quota.table.Deal().Epoch)
-	f.mirror.loading.Store(false)
+	f.use(c)
 	f.tallies.snapshots.Add(1)
-	f.log.Info("loaded a snapshot", "version", f.snapshot.Version, "took", time.Since(f.began).Round(time.Millisecond))
-	f.based, f.snapshot, f.next, f.ledger = true, nil, nil, nil
+	f.log.Info("loaded a snapshot", "version", c.Start.Version, "took", time.Since(f.began).Round(time.Millisecond))
 	return nil
 }
 
+// use puts a whole policy in the mirror. It still needs a proof before it decides.
+func (f *follower) use(c *diskcopy.Contents) {
+	f.quota.install(c.Ledger)
+	f.mirror.install(c.Policy, c.Start, c.Index, f.quota.table.Deal().Epoch)
+	f.mirror.loading.Store(false)
+	f.copy.Track(c)
+	f.based, f.next = true, nil
+}
+
 func (f *follower) abandon() {
-	if f.snapshot != nil {
-		f.next.Close()
-		f.snapshot, f.next, f.ledger = nil, nil, nil
+	if f.next != nil {
+		f.next.Policy.Close()
+		f.next = nil
 		f.mirror.loading.Store(false)
+		f.quota.expectLease(false)
 	}
 }

@@ -4,6 +4,7 @@
 // open to a few keepers and chooses one of them (keepers.go). All give it proofs (proofs.go); the
 // chosen one feeds it (feed.go), saves its sessions (sessions.go) and relays its quota messages (quota.go).
 // Proofs and updates meet in the mirror (mirror.go), which is all that a check sees of them.
+// A gate with a disk also keeps a copy of the policy there, to start from next time (copy.go).
 //
 // Sockets that face users are in package front.
 package gate
@@ -17,6 +18,7 @@ import (
 
 	"github.com/tollgate/tollgate/internal/clock"
 	"github.com/tollgate/tollgate/internal/config"
+	"github.com/tollgate/tollgate/internal/gate/diskcopy"
 	"github.com/tollgate/tollgate/internal/link"
 	"github.com/tollgate/tollgate/internal/pki"
 )
@@ -33,6 +35,8 @@ type Gate struct {
 	waiting   atomic.Int32 // calls that hold a place
 	keepers   *keepers
 	feeding   chan struct{} // held by the one lane that writes to the mirror
+	copy      *diskcopy.Copy
+	stored    *diskcopy.Contents // read from the copy, and not yet accepted by a keeper; feeding guards it
 	sessions  *sessionQueue
 	allowance *allowance
 	quota     *quota
@@ -65,6 +69,7 @@ func New(cfg config.Gate, log *slog.Logger) (*Gate, error) {
 
 		costlyTurns: newCostlyTurns(),
 	}
+	g.copy = diskcopy.New(cfg.Data, g.fetchOutline, log)
 	g.quota = newQuota(g, cfg)
 	g.mirror = newMirror(g.waiters.reach, g.quota.setHorizon)
 	g.sessions = newSessionQueue(g.answerSessions)
@@ -80,6 +85,8 @@ func (g *Gate) Run(ctx context.Context) {
 		running.Go(func() { g.decisions.write(ctx, g.log) })
 	}
 	running.Go(func() { g.quota.run(ctx) })
+	g.feeding <- struct{}{} // no feed is asked for until the copy has been read
+	running.Go(func() { g.keepCopy(ctx) })
 	for ready := false; ; {
 		now := g.clock.Now().Mono
 		condition := g.mirror.condition(now)

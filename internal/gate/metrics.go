@@ -16,6 +16,7 @@ type tallies struct {
 	dealt     atomic.Uint32
 	sessions  tally
 	snapshots atomic.Uint64
+	copyUsed  atomic.Bool
 }
 
 type tally struct {
@@ -40,6 +41,8 @@ var (
 	sessionsMetric  = metric("session_requests_total", "Requests to start or end a session that were answered.", "decision", "reason")
 	shadowMetric    = metric("quota_shadowed_total", "Checks that were allowed, and that a shadow limit would have refused.")
 	snapshotsMetric = metric("snapshots_total", "Snapshots loaded.")
+	copyUsedMetric  = metric("copy_used", "1 if the gate started from the copy of the policy on its disk.")
+	copyKeptMetric  = metric("copy_current", "1 while the gate has a whole and current copy of the policy on its disk.")
 	droppedMetric   = metric("decision_log_dropped_total", "Sampled decisions that the log could not take.")
 	readyMetric     = metric("ready", "1 while the gate holds a lease.")
 	leaseMetric     = metric("lease_seconds", "What is left of the lease, of 1.9 s. At zero the gate refuses.")
@@ -79,6 +82,10 @@ func (g *Gate) Collect(out chan<- prometheus.Metric) {
 	counter(snapshotsMetric, g.tallies.snapshots.Load())
 	if g.decisions != nil {
 		counter(droppedMetric, g.decisions.dropped.Load())
+	}
+	gauge(copyUsedMetric, oneIf(g.tallies.copyUsed.Load()))
+	if g.copy != nil {
+		gauge(copyKeptMetric, oneIf(g.copy.Current()))
 	}
 	gauge(readyMetric, oneIf(g.Ready()))
 	gauge(leaseMetric, g.LeaseLeft().Seconds())

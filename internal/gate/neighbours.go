@@ -96,10 +96,10 @@ func finishAll(links []*neighbourLink, timeout time.Duration) {
 	finishing.Wait()
 }
 
-// tendNeighbours opens the listener once the gate has a lease, and keeps a dialler for each gate of the region.
+// tendNeighbours opens the listener once the gate has or expects a lease, and keeps a dialler for each gate of the region.
 func (q *quota) tendNeighbours(ctx context.Context, running *sync.WaitGroup) {
 	ns := &q.neighbours
-	if !ns.opened && ns.host != nil && q.gate.Ready() {
+	if !ns.opened && ns.host != nil && (q.gate.Ready() || q.starting(q.gate.clock.Now().Mono) && q.hasKeeper()) {
 		ns.opened = true
 		q.listen(ctx, running)
 	}
@@ -121,6 +121,12 @@ func (q *quota) tendNeighbours(ctx context.Context, running *sync.WaitGroup) {
 			delete(ns.diallers, incarnation)
 		}
 	}
+}
+
+// hasKeeper reports whether the lane to the chosen keeper is up, so that the gate has learnt its address from that one too.
+func (q *quota) hasKeeper() bool {
+	chosen, _ := q.gate.keepers.choice()
+	return q.keepers[chosen] != nil
 }
 
 func (q *quota) tellHolder(incarnation uint64) {

@@ -30,6 +30,8 @@ const (
 	servesWithoutLease = 2 * time.Second
 	// warmWithin is how long a new gate waits for units to be within reach, before it takes calls all the same.
 	warmWithin = 6 * time.Second
+	// dealtInAfter is about how long after a gate asks to be dealt units that it has them.
+	dealtInAfter = ledger.Lead + 500*time.Millisecond
 	// workAtOnce is how many accounts the loop looks at, before it lets a waiting call at the holder.
 	workAtOnce = 64
 
@@ -48,6 +50,7 @@ type quota struct {
 
 	warm                       atomic.Bool
 	waits, edgeWaits, shadowed atomic.Uint64
+	leaseExpected              atomic.Int64 // since when the gate has expected a lease within dealtInAfter; zero if it does not
 
 	// mu guards the rest. Nothing that holds it blocks, and a call that finds units never takes it.
 	mu          sync.Mutex
@@ -191,6 +194,21 @@ func (q *quota) work() (more bool) {
 	return more
 }
 
+// expectLease says whether the policy that is being loaded should be ready within dealtInAfter.
+func (q *quota) expectLease(soon bool) {
+	if !soon {
+		q.leaseExpected.Store(0)
+	} else if q.leaseExpected.CompareAndSwap(0, int64(q.gate.clock.Now().Mono)) {
+		q.wake()
+	}
+}
+
+// starting reports whether the gate expects its first lease soon. If that is long overdue, it no longer does.
+func (q *quota) starting(now time.Duration) bool {
+	since := time.Duration(q.leaseExpected.Load())
+	return since != 0 && now-since < warmWithin && q.firstLeased == 0 && !q.leaving
+}
+
 // greet tells the keepers whether this gate wants to be dealt units, when that changes and as a heartbeat.
 func (q *quota) greet(now clock.Instant) {
 	if q.gate.Ready() {
@@ -202,10 +220,11 @@ func (q *quota) greet(now clock.Instant) {
 		q.warm.Store(true)
 	}
 	serving := !q.leaving && q.firstLeased != 0 && now.Mono-q.lastLeased < servesWithoutLease && q.neighbours.opened
-	if serving == q.hello.Serving && q.leaving == q.hello.Leaving && now.Mono < q.helloDue {
+	starting := q.neighbours.opened && q.starting(now.Mono)
+	if serving == q.hello.Serving && starting == q.hello.Starting && q.leaving == q.hello.Leaving && now.Mono < q.helloDue {
 		return
 	}
-	q.hello = &nodev1.Hello{Incarnation: q.table.Incarnation(), Address: q.neighbours.address, Serving: serving, Leaving: q.leaving}
+	q.hello = &nodev1.Hello{Incarnation: q.table.Incarnation(), Address: q.neighbours.address, Serving: serving, Starting: starting, Leaving: q.leaving}
 	q.helloDue = now.Mono + clock.UntilBeat(helloEvery)
 	for _, out := range q.keepers {
 		out.Put(&nodev1.QuotaBatch{Hello: q.hello})

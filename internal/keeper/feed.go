@@ -19,6 +19,12 @@ const (
 	snapshotsPerGate = 2
 	// snapshotTime is how long a gate may take over one, and over what came meanwhile.
 	snapshotTime = 3 * time.Minute
+
+	// Nobody waits for an outline, so only two are made at once. Each gate has outlineTime to take its own.
+	maxOutlines, outlineTime = 2, 30 * time.Second
+
+	// catchUpTime is how long a keeper waits for an entry that a gate has had from another keeper.
+	catchUpTime = time.Second
 )
 
 // serveFeed sends a gate every update after the index that it has, starting from a
@@ -38,9 +44,15 @@ func (k *keeper) serveFeed(ctx context.Context, conn *link.Conn) {
 	if k.awaitProof(ctx) != nil {
 		return
 	}
-	defer k.census.Feeding(conn.Peer().Name)()
-
 	history, index := follow.History, follow.After
+	if follow.Outline {
+		k.sendOutline(ctx, conn, history, index)
+		return
+	}
+	defer k.census.Feeding(conn.Peer().Name)()
+	if follow.CopyTime != nil && !k.acceptCopy(ctx, conn, &follow) {
+		history = 0
+	}
 	for ctx.Err() == nil {
 		feed, reached, grown, err := k.store.Tail().Since(history, index)
 		switch {
@@ -57,6 +69,46 @@ func (k *keeper) serveFeed(ctx context.Context, conn *link.Conn) {
 		if err != nil {
 			return
 		}
+	}
+}
+
+// acceptCopy tells a gate to use the copy from its disk, if that ends with an entry of this keeper's tail.
+func (k *keeper) acceptCopy(ctx context.Context, conn *link.Conn, follow *nodev1.Follow) bool {
+	k.awaitIndex(ctx, follow.History, follow.After)
+	return k.store.Tail().Has(follow.History, follow.After, follow.GetCopyTime()) &&
+		conn.Send(&nodev1.Feed{Kind: &nodev1.Feed_SnapshotEnd{SnapshotEnd: new(nodev1.SnapshotEnd)}}) == nil
+}
+
+// awaitIndex waits a moment for the tail to reach an index.
+func (k *keeper) awaitIndex(ctx context.Context, history, index uint64) {
+	ctx, cancel := context.WithTimeout(ctx, catchUpTime)
+	defer cancel()
+	for ctx.Err() == nil {
+		_, _, grown, err := k.store.Tail().Since(history, index)
+		if err != nil || k.store.Tail().Index() >= index {
+			return
+		}
+		select {
+		case <-grown:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// sendOutline returns when the gate hangs up, since closing first could lose the last parts.
+func (k *keeper) sendOutline(ctx context.Context, conn *link.Conn, history, index uint64) {
+	k.awaitIndex(ctx, history, index)
+	release, err := k.outlines.Acquire(ctx, conn.Peer().Name)
+	if err != nil {
+		return
+	}
+	defer release()
+	defer time.AfterFunc(outlineTime, func() { conn.Close() }).Stop()
+	err = k.store.View(func(v *store.View) error {
+		return v.Outline(func(part []byte) error { return conn.SendBytes(part) })
+	})
+	if release(); err == nil {
+		<-ctx.Done()
 	}
 }
 

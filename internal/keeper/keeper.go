@@ -50,6 +50,7 @@ type keeper struct {
 	sessions  *sessions
 	quota     *quota
 	snapshots *fair.Pool // a place for each snapshot that is on its way to a gate
+	outlines  *fair.Pool // and for each outline
 	metrics   *metrics
 	warnings  rate.Sometimes // of what gates send
 }
@@ -59,6 +60,7 @@ type keeper struct {
 func Run(ctx context.Context, cfg config.Keeper, logger *slog.Logger, pages http.Handler) (err error) {
 	cfg = cfg.WithDefaults()
 	k := &keeper{cfg: cfg, logger: logger, clock: clock.New(cfg.ClockTolerance), snapshots: fair.NewPool(maxSnapshots, snapshotsPerGate, math.MaxInt)}
+	k.outlines = fair.NewPool(maxOutlines, 1, math.MaxInt)
 	k.warnings.Interval = 10 * time.Second
 	if k.creds, err = cfg.Credentials(); err != nil {
 		return err

@@ -66,6 +66,7 @@ type attachedGate struct {
 	name    string
 	hello   *nodev1.Hello
 	heardAt time.Duration
+	early   bool // it is listed while it is still starting, because its region had no other gate
 	out     *outbox.Outbox
 }
 
@@ -123,7 +124,18 @@ func (q *quota) hear(g *attachedGate, hello *nodev1.Hello) bool {
 		}
 		g.hello = hello
 	}
+	if g.early = g.hello.GetStarting() && (g.early || q.isAlone(g.name)); g.early {
+		q.wake()
+	}
 	return g.hello != nil
+}
+
+// isAlone reports whether the roster has no other gate in a gate's region. Such a gate cannot borrow units
+// while it waits to be dealt its own, so the wait had better begin while it loads the policy.
+func (q *quota) isAlone(name string) bool {
+	return !slices.ContainsFunc(q.store.Ledger().Deal.Latest().Gates, func(g *ledger.Gate) bool {
+		return g.Name != name && pki.Region(g.Name) == pki.Region(name)
+	})
 }
 
 // enqueue takes a gate's requests for the log. It copies only what a gate may say.
@@ -302,7 +314,7 @@ func (q *quota) confirmed(c *nodev1.QuotaCommand, depositor *attachedGate, recor
 func (q *quota) heardGates() (heard []*nodev1.GateRow) {
 	now := q.clock.Now().Mono
 	for _, g := range q.gates {
-		if g.hello.Serving && now-g.heardAt < gateSilence {
+		if (g.hello.Serving || g.early) && now-g.heardAt < gateSilence {
 			heard = append(heard, &nodev1.GateRow{Incarnation: g.hello.Incarnation, Name: g.name, Address: g.hello.Address})
 		}
 	}

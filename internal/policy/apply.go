@@ -39,7 +39,7 @@ func (p *Policy) Apply(u *nodev1.Update) error {
 	return nil
 }
 
-// Load is Apply for the parts of a snapshot. It is faster and not atomic, so the
+// Load is Apply for the parts of a snapshot, or of a gate's copy on disk. It is faster and not atomic, so the
 // policy must have no readers until the last part is in.
 func (p *Policy) Load(u *nodev1.Update) error {
 	p.writer.Lock()
@@ -48,9 +48,11 @@ func (p *Policy) Load(u *nodev1.Update) error {
 	if err != nil {
 		return err
 	}
+	p.endBefore(u.GetEndedBefore())
 	writeKeys(u, p.keys)
 	writeSessions(u, p.sessions)
 	p.settle(next)
+	p.logTime = u.GetLogTime()
 	return nil
 }
 

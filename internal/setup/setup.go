@@ -125,7 +125,7 @@ func (p Plan) gate(g Gate) config.Gate {
 	far := func(k config.Peer) bool { return pki.Region(k.Name) != pki.Region(g.Name) }
 	near := func(k config.Peer) bool { return !far(k) }
 	keepers := append(slices.DeleteFunc(p.peers(), far), slices.DeleteFunc(p.peers(), near)...)
-	return config.Gate{Name: g.Name, HTTP: g.HTTP, GRPC: g.GRPC, DrainDelay: g.DrainDelay, TLS: files, Keepers: keepers}
+	return config.Gate{Name: g.Name, Data: "data", HTTP: g.HTTP, GRPC: g.GRPC, DrainDelay: g.DrainDelay, TLS: files, Keepers: keepers}
 }
 
 // Token returns the root token that is kept in a file, making one if there is none.

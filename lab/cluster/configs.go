@@ -19,6 +19,15 @@ type Tuning struct {
 	Gate   func(*config.Gate)
 }
 
+// WithoutGateData returns a tuning by which gates also keep no copy of the policy on disk.
+func (t Tuning) WithoutGateData() Tuning {
+	return Tuning{Keeper: t.Keeper, Gate: func(g *config.Gate) {
+		if g.Data = ""; t.Gate != nil {
+			t.Gate(g)
+		}
+	}}
+}
+
 // A node's folder is named after it and holds all that it needs, by relative
 // paths, so it can be copied to another machine.
 func newNode(dir, name string) Node {
@@ -90,7 +99,7 @@ func (c *Cluster) gateConfig(g Gate, book []config.Peer, tune Tuning) config.Gat
 		return cmp.Compare(distance(a), distance(b))
 	})
 	cfg := config.Gate{
-		Name: g.Name, HTTP: strings.TrimPrefix(g.HTTP, "http://"), GRPC: g.GRPC,
+		Name: g.Name, Data: dataFolder, HTTP: strings.TrimPrefix(g.HTTP, "http://"), GRPC: g.GRPC,
 		TLS: tlsFiles, Keepers: nearestFirst, TrustFacts: true, Plaintext: true,
 	}
 	if tune.Gate != nil {

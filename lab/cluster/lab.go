@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -167,7 +168,17 @@ func (l *Lab) configure() error {
 	if failed != nil {
 		return failed
 	}
-	return errors.Join(writeJSON(l.file("ports.json"), addresses), l.writeConfigs(l.opts.Dir, l.opts.Tune, l.reach))
+	tune := l.opts.Tune
+	if !gatesKeepCopies(l.opts.Binary) {
+		tune = tune.WithoutGateData()
+	}
+	return errors.Join(writeJSON(l.file("ports.json"), addresses), l.writeConfigs(l.opts.Dir, tune, l.reach))
+}
+
+// gatesKeepCopies reports whether a program's gates know the setting data. Earlier releases refuse it.
+func gatesKeepCopies(binary string) bool {
+	help, err := exec.Command(binary, "gate", "--help").Output()
+	return err != nil || bytes.Contains(help, []byte("--data")) // a program that is yet to be built is of this release
 }
 
 func (l *Lab) reach(from string, k Keeper) (string, error) {

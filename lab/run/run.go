@@ -65,7 +65,7 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (*report.Report, 
 	}
 	r, err := judge(ctx, o, crashes)
 	if err == nil && r.Passed && o.Cluster == nil {
-		err = o.dropDisks()
+		err = o.dropDisks("keeper-*")
 	}
 	return r, err
 }
@@ -90,6 +90,7 @@ func (o Options) exercise(ctx context.Context, s *scenario.Scenario) (crashes, e
 		defer func() {
 			lab.Close()
 			crashes = lab.Crashes()
+			err = errors.Join(err, o.dropDisks("gate-*")) // their copies are large, and explain no failure
 		}()
 		o.Cluster, confine = lab.Cluster, lab.Confine
 	}
@@ -149,9 +150,9 @@ func (o Options) prepare(s *scenario.Scenario) error {
 	return writeJSON(o.path(planFile), plan{s, s.Seed})
 }
 
-// dropDisks frees what the keepers stored, and leaves their logs.
-func (o Options) dropDisks() error {
-	disks, err := filepath.Glob(o.path(nodesDir, "*", "keeper-*", "data*"))
+// dropDisks frees what the nodes with matching names stored, and leaves their logs.
+func (o Options) dropDisks(nodes string) error {
+	disks, err := filepath.Glob(o.path(nodesDir, "*", nodes, "data*"))
 	for _, disk := range disks {
 		err = errors.Join(err, os.RemoveAll(disk))
 	}

@@ -135,7 +135,7 @@ func (o Options) save(ctx context.Context, s *scenario.Scenario) error {
 	}
 	err = o.fill(ctx, o.seeder(s, s.Seed, lab.Cluster))
 	lab.Close()
-	return errors.Join(err, lab.Crashes())
+	return errors.Join(err, lab.Crashes(), o.dropDisks("gate-*"))
 }
 
 // clone copies a file or a tree. What is never written again is linked, if it can be.

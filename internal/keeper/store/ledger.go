@@ -38,14 +38,14 @@ func (t *txn) adoptLimits() {
 
 // endEntry puts what an entry changed in the feed, as one message.
 func (t *txn) endEntry() {
-	m := &nodev1.Feed{Ledger: t.ledger.End()}
+	m := &nodev1.Feed{Ledger: t.ledger.End(), Time: t.entry.Time}
 	if t.published != nil {
 		m.Kind = &nodev1.Feed_Update{Update: t.published}
 	} else if m.Index = t.entry.Index; m.Ledger == nil {
 		return
 	}
-	t.head.FeedIndex, t.published = t.entry.Index, nil
-	t.updates = append(t.updates, update{index: t.entry.Index, version: t.head.Version, feed: t.encode(m)})
+	t.head.FeedIndex, t.head.FeedTime, t.published = t.entry.Index, t.entry.Time, nil
+	t.updates = append(t.updates, update{index: t.entry.Index, version: t.head.Version, time: t.entry.Time, feed: t.encode(m)})
 }
 
 // feedIndex returns the index of the last entry that gates are told of.

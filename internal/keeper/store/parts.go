@@ -18,10 +18,15 @@ const (
 
 // Feed sends the policy as a gate takes it: the Feed messages of one snapshot, marshalled.
 // Each is valid until send returns.
-func (v *View) Feed(send func([]byte) error) error {
+func (v *View) Feed(send func([]byte) error) error { return v.feed(v.updates, send) }
+
+// Outline is Feed without the keys and sessions, for a gate that has those already.
+func (v *View) Outline(send func([]byte) error) error { return v.feed(v.outline, send) }
+
+func (v *View) feed(updates iter.Seq[*nodev1.Update], send func([]byte) error) error {
 	totals := v.Totals()
 	w := &feedWriter{send: send}
-	w.write(&nodev1.Feed{Index: v.FeedIndex(), Kind: &nodev1.Feed_SnapshotStart{SnapshotStart: &nodev1.SnapshotStart{
+	w.write(&nodev1.Feed{Index: v.FeedIndex(), Time: v.Head.FeedTime, Kind: &nodev1.Feed_SnapshotStart{SnapshotStart: &nodev1.SnapshotStart{
 		History: v.Head.Position.GetHistory(), Version: v.Head.Version, Lost: v.Head.Lost,
 		Keys: totals.Keys, Sessions: totals.Sessions,
 	}}})
@@ -31,7 +36,7 @@ func (v *View) Feed(send func([]byte) error) error {
 	// One part is packed and sent while the next is read.
 	sent := make(chan error, 1)
 	sent <- w.err
-	for u := range v.updates {
+	for u := range updates {
 		if err := <-sent; err != nil {
 			return err
 		}
@@ -51,10 +56,7 @@ func (v *View) FeedIndex() uint64 { return feedIndex(v.Head) }
 func (v *View) updates(yield func(*nodev1.Update) bool) {
 	someRules, stop := iter.Pull(v.parts(rules, rulePartBytes, v.addChange))
 	defer stop()
-	for _, t := range []struct {
-		table
-		add addRow
-	}{
+	for _, t := range []source{
 		{tenants, v.addChange}, {limits, v.addLimit}, {profiles, v.addProfile},
 		{keys, addKey}, {revocations, addRevocation}, {sessions, addSession},
 	} {
@@ -69,6 +71,23 @@ func (v *View) updates(yield func(*nodev1.Update) bool) {
 	}
 	for u, ok := someRules(); ok && yield(u); u, ok = someRules() {
 	}
+}
+
+// outline yields all of the policy but its keys and sessions.
+func (v *View) outline(yield func(*nodev1.Update) bool) {
+	for _, t := range []source{{tenants, v.addChange}, {limits, v.addLimit}, {profiles, v.addProfile}, {rules, v.addChange}} {
+		for u := range v.parts(t.table, rulePartBytes, t.add) {
+			if !yield(u) {
+				return
+			}
+		}
+	}
+}
+
+// A source is a table, and the way to put its rows in a snapshot.
+type source struct {
+	table
+	add addRow
 }
 
 // An addRow puts one row in a part.

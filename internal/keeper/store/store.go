@@ -72,6 +72,7 @@ func Open(fs vfs.FS, dir string, logger *slog.Logger) (*Store, error) {
 		s.db.Close()
 		return nil, err
 	}
+	s.loadTail()
 	return s, nil
 }
 
@@ -112,13 +113,19 @@ func (s *Store) load() error {
 		s.ledger = v.loadLedger()
 		s.summary.Store(s.ledger.Summary())
 		s.head.Store(v.Head)
-		s.tail.reset(v.Head.Position.GetHistory(), v.Head.Version, feedIndex(v.Head))
+		s.tail.reset(v.Head.Position.GetHistory(), update{index: feedIndex(v.Head), version: v.Head.Version, time: v.Head.FeedTime})
 		return nil
 	})
 }
 
 // Close saves what is applied and closes the store. Every View must have ended.
-func (s *Store) Close() error { return errors.Join(s.Sync(), s.db.Close()) }
+func (s *Store) Close() error {
+	err := s.Sync()
+	if err == nil {
+		s.saveTail()
+	}
+	return errors.Join(err, s.db.Close())
+}
 
 // Position returns the place in the log that the state has reached, or nil if it is empty.
 func (s *Store) Position() *nodev1.Position { return s.head.Load().Position }

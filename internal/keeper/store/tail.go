@@ -67,6 +67,7 @@ func (h *Hold) Release() {
 type update struct {
 	index   uint64
 	version uint64 // of the policy, after it
+	time    int64  // the log's
 	feed    []byte // a nodev1.Feed
 	applied time.Time
 }
@@ -114,6 +115,17 @@ func (t *Tail) Since(history, index uint64) (feed [][]byte, reached uint64, grow
 	return feed, index, t.grown, nil
 }
 
+// Has reports whether the tail can go on from the entry with this index and time.
+func (t *Tail) Has(history, index uint64, logTime int64) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	at := t.base
+	if later := t.from(func(u update) bool { return u.index >= index }); len(later) > 0 && index > at.index {
+		at = later[0]
+	}
+	return history == t.history && at.index == index && at.time == logTime
+}
+
 // Lag returns for how long, at a given time, this keeper had had a later version.
 func (t *Tail) Lag(version uint64, at time.Time) time.Duration {
 	t.mu.Lock()
@@ -146,7 +158,8 @@ func (t *Tail) append(history uint64, updates []update) {
 		if t.bytes <= heldFactor*t.maxBytes && t.isHeld(t.updates[0].index) {
 			break
 		}
-		t.base = update{index: t.updates[0].index, version: t.updates[0].version}
+		t.base = t.updates[0]
+		t.base.feed = nil
 		t.bytes -= len(t.updates[0].feed) + updateOverhead
 		t.updates[0] = update{}
 		t.updates = t.updates[1:]
@@ -162,10 +175,10 @@ func (t *Tail) isHeld(index uint64) bool {
 	return false
 }
 
-func (t *Tail) reset(history, version, index uint64) {
+func (t *Tail) reset(history uint64, base update) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.history, t.base, t.updates, t.bytes = history, update{index: index, version: version}, nil, 0
+	t.history, t.base, t.updates, t.bytes = history, base, nil, 0
 	t.wake()
 }
 

@@ -7,7 +7,7 @@ import (
 
 func TestAHoldStretchesTheTailOnlySoFar(t *testing.T) {
 	tail, version := newTail(2*(readBytes+updateOverhead)), uint64(0)
-	tail.reset(history, version, version)
+	tail.reset(history, update{})
 	grow := func(n int) {
 		for range n {
 			version++
@@ -34,7 +34,7 @@ func TestAHoldStretchesTheTailOnlySoFar(t *testing.T) {
 
 func TestASlowGateFallsOffTheTail(t *testing.T) {
 	tail := newTail(3 * (readBytes + updateOverhead))
-	tail.reset(history, 10, 10)
+	tail.reset(history, update{index: 10, version: 10})
 	_, _, grown, err := tail.Since(history, 45)
 	must(t, err) // a gate that is ahead waits
 	for version := uint64(20); version <= 60; version += 10 {

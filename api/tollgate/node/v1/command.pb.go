@@ -588,7 +588,9 @@ type Head struct {
 	// The log's time, in Unix nanoseconds, until which costly commands have booked.
 	Booked int64 `protobuf:"varint,12,opt,name=booked,proto3" json:"booked,omitempty"`
 	// The last entry that gates are told of. It is above `version` if that entry changed only the ledger.
-	FeedIndex     uint64 `protobuf:"varint,20,opt,name=feed_index,json=feedIndex,proto3" json:"feed_index,omitempty"`
+	FeedIndex uint64 `protobuf:"varint,20,opt,name=feed_index,json=feedIndex,proto3" json:"feed_index,omitempty"`
+	// The log's time at that entry.
+	FeedTime      int64 `protobuf:"varint,21,opt,name=feed_time,json=feedTime,proto3" json:"feed_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -696,6 +698,13 @@ func (x *Head) GetBooked() int64 {
 func (x *Head) GetFeedIndex() uint64 {
 	if x != nil {
 		return x.FeedIndex
+	}
+	return 0
+}
+
+func (x *Head) GetFeedTime() int64 {
+	if x != nil {
+		return x.FeedTime
 	}
 	return 0
 }
@@ -927,7 +936,7 @@ const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"\x06finish\x18\b \x01(\bR\x06finish\"H\n" +
 	"\bNewToken\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12(\n" +
-	"\x05token\x18\x02 \x01(\v2\x12.tollgate.v1.TokenR\x05token\"\x91\x03\n" +
+	"\x05token\x18\x02 \x01(\v2\x12.tollgate.v1.TokenR\x05token\"\xae\x03\n" +
 	"\x04Head\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x126\n" +
 	"\bposition\x18\x02 \x01(\v2\x1a.tollgate.node.v1.PositionR\bposition\x12\x18\n" +
@@ -942,7 +951,8 @@ const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"\x05swept\x18\t \x01(\x04R\x05swept\x12\x16\n" +
 	"\x06booked\x18\f \x01(\x03R\x06booked\x12\x1d\n" +
 	"\n" +
-	"feed_index\x18\x14 \x01(\x04R\tfeedIndexJ\x04\b\n" +
+	"feed_index\x18\x14 \x01(\x04R\tfeedIndex\x12\x1b\n" +
+	"\tfeed_time\x18\x15 \x01(\x03R\bfeedTimeJ\x04\b\n" +
 	"\x10\vJ\x04\b\v\x10\f\"g\n" +
 	"\aReceipt\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +

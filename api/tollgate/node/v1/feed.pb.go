@@ -203,7 +203,12 @@ type Follow struct {
 	// Zero if the gate holds nothing.
 	History uint64 `protobuf:"fixed64,1,opt,name=history,proto3" json:"history,omitempty"`
 	// The index of the last entry that the gate has been fed.
-	After         uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	After uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	// Set if what the gate has is a copy from its disk, to the `time` of the entry at `after`. If the keeper
+	// has that very entry, it sends `snapshot_end` and goes on from there. Otherwise it sends a snapshot.
+	CopyTime *int64 `protobuf:"varint,3,opt,name=copy_time,json=copyTime,proto3,oneof" json:"copy_time,omitempty"`
+	// Asks only for an outline: a snapshot at `after` or later, without its keys and sessions.
+	Outline       bool `protobuf:"varint,4,opt,name=outline,proto3" json:"outline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -252,6 +257,20 @@ func (x *Follow) GetAfter() uint64 {
 	return 0
 }
 
+func (x *Follow) GetCopyTime() int64 {
+	if x != nil && x.CopyTime != nil {
+		return *x.CopyTime
+	}
+	return 0
+}
+
+func (x *Follow) GetOutline() bool {
+	if x != nil {
+		return x.Outline
+	}
+	return false
+}
+
 // Feed is what a keeper sends in answer to Follow: a snapshot if need be, then every update.
 type Feed struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -265,7 +284,9 @@ type Feed struct {
 	// What the entry changed in the quota ledger, or a part of the ledger in a snapshot. It may come alone.
 	Ledger *LedgerUpdate `protobuf:"bytes,5,opt,name=ledger,proto3" json:"ledger,omitempty"`
 	// The index of the entry, or of a snapshot's last entry, if that is above its version.
-	Index         uint64 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
+	Index uint64 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
+	// The log's time at that entry. It tells apart the entries of two clusters that began from copies of the same disks.
+	Time          int64 `protobuf:"varint,7,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -353,6 +374,13 @@ func (x *Feed) GetLedger() *LedgerUpdate {
 func (x *Feed) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
+	}
+	return 0
+}
+
+func (x *Feed) GetTime() int64 {
+	if x != nil {
+		return x.Time
 	}
 	return 0
 }
@@ -705,6 +733,123 @@ func (x *VersionRange) GetBefore() uint64 {
 	return 0
 }
 
+// SavedTail is a keeper's latest updates, as it leaves them on its disk when it stops.
+type SavedTail struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	History uint64                 `protobuf:"fixed64,1,opt,name=history,proto3" json:"history,omitempty"`
+	// The first is the entry that the others follow, and has no `feed`.
+	Entries       []*SavedTail_Entry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedTail) Reset() {
+	*x = SavedTail{}
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedTail) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedTail) ProtoMessage() {}
+
+func (x *SavedTail) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedTail.ProtoReflect.Descriptor instead.
+func (*SavedTail) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SavedTail) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
+func (x *SavedTail) GetEntries() []*SavedTail_Entry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+// CopyHeader begins the checkpoint in a gate's copy of the policy. See package diskcopy.
+type CopyHeader struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The layout of the files, and of the rows in them.
+	Format  uint32 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
+	History uint64 `protobuf:"fixed64,2,opt,name=history,proto3" json:"history,omitempty"`
+	// The index that the first journal follows.
+	Journal       uint64 `protobuf:"varint,3,opt,name=journal,proto3" json:"journal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyHeader) Reset() {
+	*x = CopyHeader{}
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyHeader) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyHeader) ProtoMessage() {}
+
+func (x *CopyHeader) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyHeader.ProtoReflect.Descriptor instead.
+func (*CopyHeader) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *CopyHeader) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
+func (x *CopyHeader) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
+func (x *CopyHeader) GetJournal() uint64 {
+	if x != nil {
+		return x.Journal
+	}
+	return 0
+}
+
 // SessionBatch asks, on the session lane, for sessions to start and end. A gate sends a batch once.
 type SessionBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -717,7 +862,7 @@ type SessionBatch struct {
 
 func (x *SessionBatch) Reset() {
 	*x = SessionBatch{}
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[9]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +874,7 @@ func (x *SessionBatch) String() string {
 func (*SessionBatch) ProtoMessage() {}
 
 func (x *SessionBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[9]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +887,7 @@ func (x *SessionBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionBatch.ProtoReflect.Descriptor instead.
 func (*SessionBatch) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{9}
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SessionBatch) GetId() uint64 {
@@ -780,7 +925,7 @@ type SessionResult struct {
 
 func (x *SessionResult) Reset() {
 	*x = SessionResult{}
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[10]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +937,7 @@ func (x *SessionResult) String() string {
 func (*SessionResult) ProtoMessage() {}
 
 func (x *SessionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[10]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +950,7 @@ func (x *SessionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionResult.ProtoReflect.Descriptor instead.
 func (*SessionResult) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{10}
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SessionResult) GetId() uint64 {
@@ -827,6 +972,75 @@ func (x *SessionResult) GetLogTime() int64 {
 		return x.LogTime
 	}
 	return 0
+}
+
+type SavedTail_Entry struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Index   uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Version uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Time    int64                  `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
+	// A Feed.
+	Feed          []byte `protobuf:"bytes,4,opt,name=feed,proto3" json:"feed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedTail_Entry) Reset() {
+	*x = SavedTail_Entry{}
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedTail_Entry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedTail_Entry) ProtoMessage() {}
+
+func (x *SavedTail_Entry) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedTail_Entry.ProtoReflect.Descriptor instead.
+func (*SavedTail_Entry) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{9, 0}
+}
+
+func (x *SavedTail_Entry) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *SavedTail_Entry) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *SavedTail_Entry) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *SavedTail_Entry) GetFeed() []byte {
+	if x != nil {
+		return x.Feed
+	}
+	return nil
 }
 
 var File_tollgate_node_v1_feed_proto protoreflect.FileDescriptor
@@ -851,17 +1065,22 @@ const file_tollgate_node_v1_feed_proto_rawDesc = "" +
 	"feed_index\x18\n" +
 	" \x01(\x04R\tfeedIndex\x12\x14\n" +
 	"\x05epoch\x18\v \x01(\x06R\x05epoch\x12\x18\n" +
-	"\ahorizon\x18\f \x01(\x03R\ahorizon\"8\n" +
+	"\ahorizon\x18\f \x01(\x03R\ahorizon\"\x82\x01\n" +
 	"\x06Follow\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\x04R\x05after\"\xcc\x02\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\x12 \n" +
+	"\tcopy_time\x18\x03 \x01(\x03H\x00R\bcopyTime\x88\x01\x01\x12\x18\n" +
+	"\aoutline\x18\x04 \x01(\bR\aoutlineB\f\n" +
+	"\n" +
+	"_copy_time\"\xe0\x02\n" +
 	"\x04Feed\x12H\n" +
 	"\x0esnapshot_start\x18\x01 \x01(\v2\x1f.tollgate.node.v1.SnapshotStartH\x00R\rsnapshotStart\x12B\n" +
 	"\fsnapshot_end\x18\x02 \x01(\v2\x1d.tollgate.node.v1.SnapshotEndH\x00R\vsnapshotEnd\x122\n" +
 	"\x06update\x18\x03 \x01(\v2\x18.tollgate.node.v1.UpdateH\x00R\x06update\x12,\n" +
 	"\x04part\x18\x04 \x01(\v2\x16.tollgate.node.v1.PartH\x00R\x04part\x126\n" +
 	"\x06ledger\x18\x05 \x01(\v2\x1e.tollgate.node.v1.LedgerUpdateR\x06ledger\x12\x14\n" +
-	"\x05index\x18\x06 \x01(\x04R\x05indexB\x06\n" +
+	"\x05index\x18\x06 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04time\x18\a \x01(\x03R\x04timeB\x06\n" +
 	"\x04kind\"\xe7\x02\n" +
 	"\x04Part\x12\x12\n" +
 	"\x04rest\x18\x01 \x01(\fR\x04rest\x12\x1b\n" +
@@ -884,7 +1103,20 @@ const file_tollgate_node_v1_feed_proto_rawDesc = "" +
 	"\vSnapshotEnd\"<\n" +
 	"\fVersionRange\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
-	"\x06before\x18\x02 \x01(\x04R\x06before\"~\n" +
+	"\x06before\x18\x02 \x01(\x04R\x06before\"\xc3\x01\n" +
+	"\tSavedTail\x12\x18\n" +
+	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12;\n" +
+	"\aentries\x18\x02 \x03(\v2!.tollgate.node.v1.SavedTail.EntryR\aentries\x1a_\n" +
+	"\x05Entry\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
+	"\x04time\x18\x03 \x01(\x03R\x04time\x12\x12\n" +
+	"\x04feed\x18\x04 \x01(\fR\x04feed\"X\n" +
+	"\n" +
+	"CopyHeader\x12\x16\n" +
+	"\x06format\x18\x01 \x01(\rR\x06format\x12\x18\n" +
+	"\ahistory\x18\x02 \x01(\x06R\ahistory\x12\x18\n" +
+	"\ajournal\x18\x03 \x01(\x04R\ajournal\"~\n" +
 	"\fSessionBatch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x120\n" +
 	"\x05start\x18\x02 \x01(\v2\x1a.tollgate.node.v1.SessionsR\x05start\x12,\n" +
@@ -906,41 +1138,45 @@ func file_tollgate_node_v1_feed_proto_rawDescGZIP() []byte {
 	return file_tollgate_node_v1_feed_proto_rawDescData
 }
 
-var file_tollgate_node_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_tollgate_node_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_tollgate_node_v1_feed_proto_goTypes = []any{
-	(*Ask)(nil),           // 0: tollgate.node.v1.Ask
-	(*Proof)(nil),         // 1: tollgate.node.v1.Proof
-	(*Follow)(nil),        // 2: tollgate.node.v1.Follow
-	(*Feed)(nil),          // 3: tollgate.node.v1.Feed
-	(*Part)(nil),          // 4: tollgate.node.v1.Part
-	(*Column)(nil),        // 5: tollgate.node.v1.Column
-	(*SnapshotStart)(nil), // 6: tollgate.node.v1.SnapshotStart
-	(*SnapshotEnd)(nil),   // 7: tollgate.node.v1.SnapshotEnd
-	(*VersionRange)(nil),  // 8: tollgate.node.v1.VersionRange
-	(*SessionBatch)(nil),  // 9: tollgate.node.v1.SessionBatch
-	(*SessionResult)(nil), // 10: tollgate.node.v1.SessionResult
-	(*Update)(nil),        // 11: tollgate.node.v1.Update
-	(*LedgerUpdate)(nil),  // 12: tollgate.node.v1.LedgerUpdate
-	(*Sessions)(nil),      // 13: tollgate.node.v1.Sessions
+	(*Ask)(nil),             // 0: tollgate.node.v1.Ask
+	(*Proof)(nil),           // 1: tollgate.node.v1.Proof
+	(*Follow)(nil),          // 2: tollgate.node.v1.Follow
+	(*Feed)(nil),            // 3: tollgate.node.v1.Feed
+	(*Part)(nil),            // 4: tollgate.node.v1.Part
+	(*Column)(nil),          // 5: tollgate.node.v1.Column
+	(*SnapshotStart)(nil),   // 6: tollgate.node.v1.SnapshotStart
+	(*SnapshotEnd)(nil),     // 7: tollgate.node.v1.SnapshotEnd
+	(*VersionRange)(nil),    // 8: tollgate.node.v1.VersionRange
+	(*SavedTail)(nil),       // 9: tollgate.node.v1.SavedTail
+	(*CopyHeader)(nil),      // 10: tollgate.node.v1.CopyHeader
+	(*SessionBatch)(nil),    // 11: tollgate.node.v1.SessionBatch
+	(*SessionResult)(nil),   // 12: tollgate.node.v1.SessionResult
+	(*SavedTail_Entry)(nil), // 13: tollgate.node.v1.SavedTail.Entry
+	(*Update)(nil),          // 14: tollgate.node.v1.Update
+	(*LedgerUpdate)(nil),    // 15: tollgate.node.v1.LedgerUpdate
+	(*Sessions)(nil),        // 16: tollgate.node.v1.Sessions
 }
 var file_tollgate_node_v1_feed_proto_depIdxs = []int32{
 	6,  // 0: tollgate.node.v1.Feed.snapshot_start:type_name -> tollgate.node.v1.SnapshotStart
 	7,  // 1: tollgate.node.v1.Feed.snapshot_end:type_name -> tollgate.node.v1.SnapshotEnd
-	11, // 2: tollgate.node.v1.Feed.update:type_name -> tollgate.node.v1.Update
+	14, // 2: tollgate.node.v1.Feed.update:type_name -> tollgate.node.v1.Update
 	4,  // 3: tollgate.node.v1.Feed.part:type_name -> tollgate.node.v1.Part
-	12, // 4: tollgate.node.v1.Feed.ledger:type_name -> tollgate.node.v1.LedgerUpdate
+	15, // 4: tollgate.node.v1.Feed.ledger:type_name -> tollgate.node.v1.LedgerUpdate
 	5,  // 5: tollgate.node.v1.Part.key_gaps:type_name -> tollgate.node.v1.Column
 	5,  // 6: tollgate.node.v1.Part.key_profiles:type_name -> tollgate.node.v1.Column
 	5,  // 7: tollgate.node.v1.Part.key_expiries:type_name -> tollgate.node.v1.Column
 	5,  // 8: tollgate.node.v1.Part.session_gaps:type_name -> tollgate.node.v1.Column
 	8,  // 9: tollgate.node.v1.SnapshotStart.lost:type_name -> tollgate.node.v1.VersionRange
-	13, // 10: tollgate.node.v1.SessionBatch.start:type_name -> tollgate.node.v1.Sessions
-	13, // 11: tollgate.node.v1.SessionBatch.end:type_name -> tollgate.node.v1.Sessions
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	13, // 10: tollgate.node.v1.SavedTail.entries:type_name -> tollgate.node.v1.SavedTail.Entry
+	16, // 11: tollgate.node.v1.SessionBatch.start:type_name -> tollgate.node.v1.Sessions
+	16, // 12: tollgate.node.v1.SessionBatch.end:type_name -> tollgate.node.v1.Sessions
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_feed_proto_init() }
@@ -950,6 +1186,7 @@ func file_tollgate_node_v1_feed_proto_init() {
 	}
 	file_tollgate_node_v1_quota_proto_init()
 	file_tollgate_node_v1_update_proto_init()
+	file_tollgate_node_v1_feed_proto_msgTypes[2].OneofWrappers = []any{}
 	file_tollgate_node_v1_feed_proto_msgTypes[3].OneofWrappers = []any{
 		(*Feed_SnapshotStart)(nil),
 		(*Feed_SnapshotEnd)(nil),
@@ -962,7 +1199,7 @@ func file_tollgate_node_v1_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_feed_proto_rawDesc), len(file_tollgate_node_v1_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1461,7 +1461,9 @@ type Hello struct {
 	// It wants a part of the windows to come.
 	Serving bool `protobuf:"varint,3,opt,name=serving,proto3" json:"serving,omitempty"`
 	// It is stopping, and may yet make a deposit.
-	Leaving       bool `protobuf:"varint,4,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	Leaving bool `protobuf:"varint,4,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	// It is loading the policy, and expects to serve within about the time that a new roster takes to come into force.
+	Starting      bool `protobuf:"varint,9,opt,name=starting,proto3" json:"starting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1520,6 +1522,13 @@ func (x *Hello) GetServing() bool {
 func (x *Hello) GetLeaving() bool {
 	if x != nil {
 		return x.Leaving
+	}
+	return false
+}
+
+func (x *Hello) GetStarting() bool {
+	if x != nil {
+		return x.Starting
 	}
 	return false
 }
@@ -1883,12 +1892,13 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\x05Tally\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x03R\x05round\x12\x16\n" +
 	"\x06called\x18\x02 \x03(\x06R\x06called\x12\x12\n" +
-	"\x04busy\x18\x03 \x03(\x06R\x04busy\"w\n" +
+	"\x04busy\x18\x03 \x03(\x06R\x04busy\"\x93\x01\n" +
 	"\x05Hello\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x18\n" +
 	"\aserving\x18\x03 \x01(\bR\aserving\x12\x18\n" +
-	"\aleaving\x18\x04 \x01(\bR\aleaving\"y\n" +
+	"\aleaving\x18\x04 \x01(\bR\aleaving\x12\x1a\n" +
+	"\bstarting\x18\t \x01(\bR\bstarting\"y\n" +
 	"\x05Frame\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\rR\x02to\x12\x14\n" +

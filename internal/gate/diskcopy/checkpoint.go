@@ -1,0 +1,199 @@
+package diskcopy
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/clock"
+)
+
+const (
+	// A checkpoint is due once the journal weighs a fifth of the last one, and at least leastJournal. Replaying
+	// a message takes about as long as replaying messageWeight bytes of sessions, beside the message's own bytes.
+	journalShare  = 5
+	leastJournal  = 32 << 20
+	messageWeight = 512
+	// leastGap is the least time between two checkpoints, which matters during an import.
+	leastGap = 30 * time.Second
+
+	// outlineTimeout allows for a keeper that has a hundred gates asking at once.
+	outlineTimeout = 3 * time.Minute
+
+	// The rows are written a piece at a time, with a pause after each so that calls get the core.
+	// That comes to about 100 MB a second. They are synced in small steps, so other writers to the disk meet no flood.
+	piecePause = time.Millisecond
+	syncBytes  = 16 << 20
+
+	// spareRoom is what a checkpoint leaves free on the disk, beside a second checkpoint's worth.
+	spareRoom = 256 << 20
+)
+
+// sizes say when a checkpoint is due.
+type sizes struct {
+	checkpoint, journal int
+	index               uint64 // that the files reached, when they were loaded
+}
+
+func (s *sizes) add(bytes, messages int) { s.journal += bytes + messages*messageWeight }
+func (s *sizes) long() bool              { return s.journal > max(s.checkpoint/journalShare, leastJournal) }
+
+// errOutline marks a failure that is the keeper's or the network's. The copy on disk is none the worse for it.
+var errOutline = errors.New("cannot get the outline of the policy from a keeper")
+
+// makeCheckpoints makes one if there is none, and another whenever the journal is long. It returns only on failure.
+func (c *Copy) makeCheckpoints(ctx context.Context, j *journal) error {
+	for retry := firstRetry; ; {
+		if j.current.Load() {
+			select {
+			case <-j.long:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		pause := leastGap
+		switch err := c.checkpoint(ctx, j); {
+		case errors.Is(err, errOutline) && ctx.Err() == nil:
+			c.log.Debug("putting off a checkpoint", "error", err)
+			pause, retry = retry, min(2*retry, longestRetry)
+		case err != nil:
+			return err
+		default:
+			retry = firstRetry
+		}
+		if !clock.Sleep(ctx, pause) {
+			return ctx.Err()
+		}
+	}
+}
+
+// checkpoint replaces the checkpoint. The old one and its journal stay whole until the new one is durable.
+func (c *Copy) checkpoint(ctx context.Context, j *journal) error {
+	began := time.Now()
+	if err := c.checkRoom(j); err != nil {
+		return err
+	}
+	after, err := j.rotate(c.dir)
+	if err != nil {
+		return err
+	}
+	replaced := j.weight()
+	outline, err := c.outline(ctx, j, after)
+	if err != nil {
+		return fmt.Errorf("%w: %w", errOutline, err)
+	}
+	w, err := createRecords(c.path(unfinishedFile), 0, 4<<10)
+	if err != nil {
+		return err
+	}
+	defer w.file.Close()
+	if err := writeCheckpoint(ctx, w, j, after, outline); err != nil {
+		return errors.Join(err, os.Remove(c.path(unfinishedFile)))
+	}
+	if err := os.Rename(c.path(unfinishedFile), c.path(checkpointFile)); err != nil {
+		return err
+	}
+	if err := errors.Join(syncFolder(c.dir), c.removeAllBut(checkpointFile, journalFile(after))); err != nil {
+		return err
+	}
+	j.checkpointed(w.written, replaced)
+	c.log.Info("saved a copy of the policy", "bytes", w.written, "took", time.Since(began).Round(time.Millisecond))
+	return nil
+}
+
+// checkRoom fails if a checkpoint would come near to filling the disk, which others may need more.
+func (c *Copy) checkRoom(j *journal) error {
+	var disk unix.Statfs_t
+	if err := unix.Statfs(c.dir, &disk); err != nil {
+		return err
+	}
+	free, need := uint64(disk.Bavail)*uint64(disk.Bsize), uint64(j.policy.Stats().TableBytes+spareRoom)
+	if free < need {
+		return fmt.Errorf("the disk has %d MiB free, and a checkpoint needs %d", free>>20, need>>20)
+	}
+	return nil
+}
+
+// outline fetches an outline, and waits until the gate has caught up with it. A load replays the journal only
+// from the outline's index, so no row may be saved as it was before that.
+func (c *Copy) outline(ctx context.Context, j *journal, after uint64) ([]*nodev1.Feed, error) {
+	ctx, cancel := context.WithTimeout(ctx, outlineTimeout)
+	defer cancel()
+	outline, err := c.fetch(ctx, j.history, after)
+	if err != nil {
+		return nil, err
+	}
+	index := indexOf(outline[0])
+	if outline[0].GetSnapshotStart().GetHistory() != j.history || index < after {
+		return nil, errors.New("the keeper is behind this gate, or in another history")
+	}
+	for j.reached() < index {
+		if !clock.Sleep(ctx, 10*time.Millisecond) {
+			return nil, ctx.Err()
+		}
+	}
+	return outline, nil
+}
+
+func writeCheckpoint(ctx context.Context, w *recordWriter, j *journal, after uint64, outline []*nodev1.Feed) error {
+	header, err := proto.Marshal(&nodev1.CopyHeader{Format: format, History: j.history, Journal: after})
+	if err != nil {
+		return err
+	}
+	w.write(headerRecord, header)
+	for _, m := range outline {
+		data, err := proto.Marshal(m)
+		if err != nil {
+			return err
+		}
+		w.write(outlineRecord, data)
+	}
+	synced, paused, through := 0, 0, uint64(0)
+	err = j.policy.SaveRows(func(piece []byte, version uint64) error {
+		through = version
+		if w.write(rowsRecord, piece); w.written-paused > 64<<10 { // a small table has many small pieces
+			paused = w.written
+			time.Sleep(piecePause)
+		}
+		if w.written-synced < syncBytes {
+			return ctx.Err()
+		}
+		synced = w.written
+		return w.sync()
+	})
+	if err != nil {
+		return err
+	}
+	for j.reached() < through { // an update reaches the journal a moment after the policy
+		if !clock.Sleep(ctx, time.Millisecond) {
+			return ctx.Err()
+		}
+	}
+	w.write(endRecord, binary.LittleEndian.AppendUint64(nil, through))
+	return errors.Join(j.sync(), w.sync())
+}
+
+func (j *journal) weight() int {
+	j.writing.Lock()
+	defer j.writing.Unlock()
+	return j.sizes.journal
+}
+
+// checkpointed notes a new checkpoint of so many bytes, and the weight of the journal that it replaced.
+func (j *journal) checkpointed(bytes, replaced int) {
+	j.writing.Lock()
+	defer j.writing.Unlock()
+	j.sizes.checkpoint, j.sizes.journal = bytes, j.sizes.journal-replaced
+	j.current.Store(true)
+	select {
+	case <-j.long:
+	default:
+	}
+}
