@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"crypto/rand"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -67,6 +69,13 @@ func TestAFeedStartsWhereTheGateIs(t *testing.T) {
 	}
 
 	n.stop()
+	up(n)
+	if got := n.follow(history, first)().GetUpdate(); got.GetVersion() != second {
+		t.Errorf("after a clean stop, a gate in the tail got %v", got)
+	}
+
+	n.stop()
+	must(t, os.Truncate(filepath.Join(n.cfg.Data, stateDir, "tail"), 100))
 	up(n)
 	next = n.follow(history, first)
 	start := next().GetSnapshotStart()
