@@ -52,7 +52,8 @@ type Contents struct {
 	Index  uint64                // of the last entry
 	Time   int64                 // of that entry, if the contents came from disk
 	Policy *policy.Policy
-	Ledger []*nodev1.LedgerUpdate // to be applied in order
+	// Ledger holds the parts of a snapshot of the ledger, and LedgerUpdates the changes to it since, in order.
+	Ledger, LedgerUpdates []*nodev1.LedgerUpdate
 
 	onDisk *sizes // nil unless the contents came from disk
 }

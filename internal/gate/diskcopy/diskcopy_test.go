@@ -152,6 +152,7 @@ func (r *rig) load(dir string) *Contents {
 	if got == nil {
 		return nil
 	}
+	got.Ledger = append(got.Ledger, got.LedgerUpdates...)
 	want, ledger := policy.New(policy.Sizes{}), 0
 	defer want.Close()
 	for _, m := range r.feed[:got.Index] {

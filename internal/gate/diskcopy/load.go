@@ -232,7 +232,9 @@ func (l *loader) apply(ctx context.Context, messages <-chan []*nodev1.Feed, rows
 			case replaying:
 				l.Index, l.Time = indexOf(m), m.Time
 			}
-			if m.Ledger != nil {
+			if m.Ledger != nil && replaying {
+				l.LedgerUpdates = append(l.LedgerUpdates, m.Ledger)
+			} else if m.Ledger != nil {
 				l.Ledger = append(l.Ledger, m.Ledger)
 			}
 			if u := m.GetUpdate(); u != nil {
