@@ -27,8 +27,8 @@ func (g *Gate) charge(a *Answer, mayWait bool) {
 	}
 	g.quota.table.Charge(a.accounts, a.At, mayWait, b)
 	a.Reason, a.RetryAfter = quotaReasons[b.Outcome], b.RetryAfter
-	if b.Outcome == grant.Empty && !g.Warm() {
-		a.Reason = policy.QuotaUnavailable // it is this gate that has no units yet, so a proxy should try another
+	if b.Outcome == grant.Empty && !g.quota.dealt.Load() {
+		a.Reason = policy.QuotaUnavailable // it is this gate that is dealt nothing, as just after a cut, so a proxy should try another
 		return
 	}
 	if b.Shadowed {

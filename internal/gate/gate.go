@@ -84,6 +84,7 @@ func (g *Gate) Run(ctx context.Context) {
 	if g.decisions != nil {
 		running.Go(func() { g.decisions.write(ctx, g.log) })
 	}
+	g.mirror.withhold(true)
 	running.Go(func() { g.quota.run(ctx) })
 	g.feeding <- struct{}{} // no feed is asked for until the copy has been read
 	running.Go(func() { g.keepCopy(ctx) })
@@ -143,9 +144,6 @@ func (g *Gate) Now() clock.Instant { return g.clock.Now() }
 
 // Ready reports whether the gate holds a lease.
 func (g *Gate) Ready() bool { return g.LeaseLeft() > 0 }
-
-// Warm reports whether a gate that has just started can be sent calls that need quota.
-func (g *Gate) Warm() bool { return g.quota.warm.Load() }
 
 // LeaseLeft returns how long the gate may go on deciding without a new proof.
 func (g *Gate) LeaseLeft() time.Duration {

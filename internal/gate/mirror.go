@@ -31,6 +31,8 @@ type mirror struct {
 	lease   lease.Lease
 	epoch   uint64 // of the quota ledger
 	horizon lease.Horizon
+	// withheld hides the lease from checks, while a gate that has just started joins its neighbours.
+	withheld bool
 }
 
 // A view is what a check reads. It never changes, though its policy moves forward.
@@ -137,7 +139,7 @@ func (r *mirror) install(p *policy.Policy, s *nodev1.SnapshotStart, index, epoch
 	if s.History != r.history {
 		r.history, r.lease = s.History, lease.Lease{}
 	}
-	r.view.Store(&view{policy: p, until: r.lease.Until(), lost: s.Lost})
+	r.view.Store(&view{policy: p, until: r.until(), lost: s.Lost})
 	r.enterEpoch(epoch)
 	r.advance(s.Version, index)
 }
@@ -161,9 +163,24 @@ func (r *mirror) advance(version, index uint64) {
 
 func (r *mirror) publish() {
 	r.extended(r.epoch, r.horizon.Time(), r.lease.Until())
-	if v := r.view.Load(); v.until != r.lease.Until() {
-		r.view.Store(&view{v.policy, r.lease.Until(), v.lost})
+	if v := r.view.Load(); v.until != r.until() {
+		r.view.Store(&view{v.policy, r.until(), v.lost})
 	}
+}
+
+// until returns the end of the lease, as checks see it.
+func (r *mirror) until() time.Duration {
+	if r.withheld {
+		return 0
+	}
+	return r.lease.Until()
+}
+
+func (r *mirror) withhold(withheld bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.withheld = withheld
+	r.publish()
 }
 
 // A condition is what the choice of a keeper needs to know of the mirror.

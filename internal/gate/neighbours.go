@@ -99,7 +99,7 @@ func finishAll(links []*neighbourLink, timeout time.Duration) {
 // tendNeighbours opens the listener once the gate has or expects a lease, and keeps a dialler for each gate of the region.
 func (q *quota) tendNeighbours(ctx context.Context, running *sync.WaitGroup) {
 	ns := &q.neighbours
-	if !ns.opened && ns.host != nil && (q.gate.Ready() || q.starting(q.gate.clock.Now().Mono) && q.hasKeeper()) {
+	if !ns.opened && ns.host != nil && (q.leased() || q.starting(q.gate.clock.Now().Mono) && q.hasKeeper()) {
 		ns.opened = true
 		q.listen(ctx, running)
 	}

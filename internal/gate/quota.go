@@ -28,8 +28,9 @@ const (
 	helloEvery = 200 * time.Millisecond
 	// servesWithoutLease is how long a gate that has lost its lease still asks to be dealt units.
 	servesWithoutLease = 2 * time.Second
-	// warmWithin is how long a new gate waits for units to be within reach, before it takes calls all the same.
-	warmWithin = 6 * time.Second
+	// dealtWithin is how long a new gate holds back its first lease, while it waits to be dealt units and to
+	// reach its neighbours. That usually takes under 3 s, and meanwhile clients are better off at another gate.
+	dealtWithin = 4 * time.Second
 	// dealtInAfter is about how long after a gate asks to be dealt units that it has them.
 	dealtInAfter = ledger.Lead + 500*time.Millisecond
 	// workAtOnce is how many accounts the loop looks at, before it lets a waiting call at the holder.
@@ -48,7 +49,8 @@ type quota struct {
 	table *grant.Table
 	woken chan struct{} // the loop has something to do
 
-	warm                       atomic.Bool
+	leasedUntil                atomic.Int64 // in monotonic time, though the lease be withheld
+	dealt                      atomic.Bool  // the gate is dealt the present windows
 	waits, edgeWaits, shadowed atomic.Uint64
 	leaseExpected              atomic.Int64 // since when the gate has expected a lease within dealtInAfter; zero if it does not
 
@@ -61,6 +63,7 @@ type quota struct {
 	helloDue    time.Duration
 	firstLeased time.Duration
 	lastLeased  time.Duration
+	joined      bool
 	leaving     bool
 	depositing  int // deposits that no keeper has said are saved
 }
@@ -140,6 +143,9 @@ func (q *quota) install(snapshot []*nodev1.LedgerUpdate) {
 }
 
 func (q *quota) setHorizon(epoch uint64, horizon int64, leaseUntil time.Duration) {
+	if q.leasedUntil.Swap(int64(leaseUntil)) == 0 && leaseUntil != 0 {
+		q.wake()
+	}
 	now := q.gate.clock.Now()
 	q.table.SetHorizon(grant.Horizon{Epoch: epoch, Deal: ledger.Time(horizon), Lease: ledger.TimeOf(now.Wall).Add(leaseUntil - now.Mono)})
 }
@@ -206,18 +212,21 @@ func (q *quota) expectLease(soon bool) {
 // starting reports whether the gate expects its first lease soon. If that is long overdue, it no longer does.
 func (q *quota) starting(now time.Duration) bool {
 	since := time.Duration(q.leaseExpected.Load())
-	return since != 0 && now-since < warmWithin && q.firstLeased == 0 && !q.leaving
+	return since != 0 && now-since < 2*dealtInAfter+time.Second && q.firstLeased == 0 && !q.leaving
 }
+func (q *quota) leased() bool { return int64(q.gate.clock.Now().Mono) < q.leasedUntil.Load() }
 
 // greet tells the keepers whether this gate wants to be dealt units, when that changes and as a heartbeat.
 func (q *quota) greet(now clock.Instant) {
-	if q.gate.Ready() {
+	if q.leased() {
 		if q.lastLeased = now.Mono; q.firstLeased == 0 {
 			q.firstLeased = now.Mono
 		}
 	}
-	if !q.warm.Load() && q.firstLeased != 0 && (q.holder.CanServe(now) || now.Mono-q.firstLeased > warmWithin) {
-		q.warm.Store(true)
+	dealt := q.holder.Dealt(now)
+	if q.dealt.Store(dealt); !q.joined && q.firstLeased != 0 && (dealt && q.holder.Linked() || now.Mono-q.firstLeased > dealtWithin) {
+		q.joined = true
+		q.gate.mirror.withhold(false)
 	}
 	serving := !q.leaving && q.firstLeased != 0 && now.Mono-q.lastLeased < servesWithoutLease && q.neighbours.opened
 	starting := q.neighbours.opened && q.starting(now.Mono)
@@ -313,7 +322,7 @@ var (
 	servedMetric    = quotaMetric("requests_served_total", "Requests from waiting checks that this gate answered as the holder.")
 	recordsMetric   = quotaMetric("records_total", "Messages about quota that were sent, inside the region or to the rest of the world.", "scope")
 	bytesMetric     = quotaMetric("bytes_total", "The size of those messages.", "scope")
-	dealtMetric     = quotaMetric("dealt", "1 while this gate is in the roster of those that are dealt units.")
+	dealtMetric     = quotaMetric("dealt", "1 while this gate is dealt a part of each window.")
 	unlinkedMetric  = quotaMetric("unlinked_neighbours", "Gates of the region that this one cannot reach, to pass units.")
 	ownedMetric     = quotaMetric("owned_shards", "Shards whose calls are routed to this gate, so that their units are dealt to it.")
 )
@@ -338,7 +347,7 @@ func (q *quota) collect(counter func(*prometheus.Desc, uint64, ...string), gauge
 	counter(recordsMetric, stats.WorldRecords, "world")
 	counter(bytesMetric, stats.RegionSize, "region")
 	counter(bytesMetric, stats.WorldSize, "world")
-	gauge(dealtMetric, oneIf(q.table.Deal().Latest().Find(q.table.Incarnation()) != nil))
+	gauge(dealtMetric, oneIf(q.dealt.Load()))
 	gauge(ownedMetric, float64(q.table.Deal().Latest().OwnedBy(q.table.Incarnation())))
 	gauge(unlinkedMetric, float64(missing))
 }

@@ -35,8 +35,6 @@ func (r *Readiness) Obstacle() string {
 		return "no lease"
 	case left < notice:
 		return "its lease is running out"
-	case !r.gate.Warm():
-		return "waiting for a keeper of its own region"
 	}
 	return ""
 }

@@ -26,9 +26,9 @@ const (
 	// Timeout is the longest that a call should wait for units from a neighbour.
 	Timeout = 100 * time.Millisecond
 	// answerWithin is how long a neighbour may take to answer, before this gate manages without it.
-	answerWithin = 50 * time.Millisecond
+	answerWithin = 80 * time.Millisecond
 	// retryNeighbour is how long a neighbour that did not answer is left alone, unless it speaks first.
-	retryNeighbour = 500 * time.Millisecond
+	retryNeighbour = 300 * time.Millisecond
 	// followUp is how long answers from other regions, or from the log, usually take to arrive.
 	followUp = 400 * time.Millisecond
 )

@@ -24,12 +24,15 @@ func (h *Holder) DealtOut(now clock.Instant) bool {
 	return !h.dealtIn(h.table.Incarnation(), second.Start, false) && h.roster.Find(h.table.Incarnation()) == nil
 }
 
-// CanServe reports whether this gate is dealt the present windows, and can reach its neighbours.
-// It should not be sent calls before that.
-func (h *Holder) CanServe(now clock.Instant) bool {
+// Linked reports whether this gate can reach all of its neighbours.
+func (h *Holder) Linked() bool {
+	return !slices.ContainsFunc(h.neighbours, func(n *neighbour) bool { return n.listed && !n.linked })
+}
+
+// Dealt reports whether this gate is dealt a part of the windows that begin now.
+func (h *Holder) Dealt(now clock.Instant) bool {
 	second := ledger.Period(1).At(ledger.TimeOf(now.Wall).Add(-h.table.Tolerance()))
-	unlinked := slices.ContainsFunc(h.neighbours, func(n *neighbour) bool { return n.listed && !n.linked })
-	return !unlinked && h.dealtIn(h.table.Incarnation(), second.Start, true)
+	return h.dealtIn(h.table.Incarnation(), second.Start, true)
 }
 
 // dealtIn reports whether a gate is in any of the rosters that may be in force at t, or else in all of them.
