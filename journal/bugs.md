@@ -96,3 +96,5 @@
 | A tenant's small requests whose bodies never came took 1.4 GiB of a keeper in 8 s. The pools bounded the work in progress, and not the lines before them. | A second reading, then `TestACallerCanKeepOnlySoManyRequestsWaiting` | Each caller's line has a length, beyond which it is refused at once. |
 | A tenant could still learn a few strangers' key ids from `ListKeys`. A page ended after a number of rows, so its end changed exactly when its start passed one key, which a binary search would find. Replacing a stranger's key also named its reserved scope. | A second reading, then `TestWhereAPageEndsSaysNothingOfStrangersKeys` and `TestReplacingAStrangersKeySaysNothingOfItsScopes` | A page covers a range of ids that depends only on the number of keys. A key's owner is checked before its scopes. |
 | One tenant's token made all five regions `stale` with 20,000 of the cheapest requests in flight to each keeper, and an operator's revocations got `unavailable` after 7 s. Refusing them at once did not help: each request has a goroutine before its token is read, and every step of a proof queued behind them all. | Trying the fix for waiting requests at ten times the load, then `TestAlone_NoFloodDelaysARevocationOrGrowsMemory/admin-requests` | Each read from a connection that is not an admin's yields to the scheduler first, and a caller has two such reads at a time. The same flood then cost no call, and a revocation took 0.3 s, as on an idle cluster. |
+| Anybody who could reach the admin port could take 4 GiB of a keeper, and a tenant's token 8 GiB. An HTTP/2 client with a window of zero takes no answers, and each refusal kept its goroutine for as long as the connection lasted: 431 MiB for 100 connections. Every bound had ended by then, since `net/http` sends a small answer after the handler returns. | A third reading, then `TestACallerCanLeaveOnlySoManyAnswersUnread` | An answer counts against its caller until it has left. Past 1,024, the oldest loses its connection. A deadline alone would not do, since a flood fills every stream in seconds. |
+| A keeper that was cut off held any number of requests for 4 s each, while it waited for a proof to check their tokens. Guessed tokens on 400 connections took 1.5 GiB in 3 s. | A third reading, then `TestOnlySoManyRequestsWaitForTheirTokenToBeChecked` | That wait has a line of 1,024 for each caller, and one for all unknown tokens. |

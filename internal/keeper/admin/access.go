@@ -117,11 +117,16 @@ func (s *Service) identify(ctx context.Context, secret string, mayBeStale bool) 
 	case !strings.HasPrefix(secret, tokenPrefix):
 		return s.oidc.identify(ctx, secret)
 	}
-	if mayBeStale || s.isCurrent() {
-		if who, err := s.named(hash[:]); err == nil {
-			return who, nil
-		}
+	trusted := mayBeStale || s.isCurrent() // asked first, so that the proof vouches for the state that is read
+	who, err := s.named(hash[:])
+	if err == nil && trusted {
+		return who, nil
 	}
+	release, err := s.pools.unproven.Acquire(ctx, who.account()) // unknown tokens share the empty name
+	if err != nil {
+		return caller{}, failure(connect.CodeUnavailable, "%s has too many requests whose tokens it has yet to check: ask another keeper", s.Keeper.Name)
+	}
+	defer release()
 	if err := s.prove(ctx); err != nil { // it may have been made a moment ago, in another region
 		return caller{}, err
 	}

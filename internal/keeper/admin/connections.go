@@ -30,6 +30,7 @@ type listener struct {
 	net.Listener
 	strangers lobby.Lobby
 	turns     *fair.Pool
+	unsent    unsentAnswers
 
 	mu       sync.Mutex
 	lastUsed map[*connection]time.Time // of those that count
@@ -48,6 +49,7 @@ type connection struct {
 func newListener(l net.Listener) *listener {
 	return &listener{
 		Listener: l, turns: fair.NewPool(readTurns, readTurnsPerCaller, math.MaxInt),
+		unsent:   unsentAnswers{byCaller: map[string]*callerAnswers{}},
 		lastUsed: map[*connection]time.Time{}, byCaller: map[string]int{},
 	}
 }

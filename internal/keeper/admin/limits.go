@@ -40,6 +40,8 @@ const (
 // pools share out the work that stays at this keeper.
 type pools struct {
 	reads, edits, calls *fair.Pool
+	// unproven holds the requests that wait for a proof before their token can be believed or refused.
+	unproven *fair.Pool
 	// Tenants have places of their own for long work, so that operators never wait for them.
 	operators, tenants workers
 }
@@ -53,6 +55,8 @@ func newPools() pools {
 		reads: fair.NewPool(unlimited, readsPerCaller, maxUnread),
 		edits: fair.NewPool(unlimited, maxWaiting, maxWaiting),
 		calls: fair.NewPool(unlimited, callsPerCaller, maxWaiting),
+
+		unproven: fair.NewPool(unlimited, maxWaiting, maxWaiting),
 		operators: workers{
 			scans: fair.NewPool(3, 2, unlimited), estimates: fair.NewPool(unlimited, unlimited, unlimited), validations: fair.NewPool(cores, cores, unlimited),
 		},

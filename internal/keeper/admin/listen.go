@@ -48,7 +48,7 @@ func Serve(ctx context.Context, l net.Listener, h http.Handler, logger *slog.Log
 				panic(http.ErrAbortHandler)
 			}
 			defer running.RUnlock()
-			h.ServeHTTP(w, r)
+			serveCounted(h, w, r)
 		}),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ConnContext:       withConnection,

@@ -69,7 +69,7 @@ func (s *Service) Quota(ctx context.Context, req *connect.Request[v1.QuotaReques
 			return nil
 		}))
 	}
-	clock.Sleep(ctx, began.Mono+surveyEvery-s.Clock.Now().Mono)
+	clock.Sleep(context.WithoutCancel(ctx), began.Mono+surveyEvery-s.Clock.Now().Mono) // even if the caller has hung up
 	return respond(r, nil)
 }
 
