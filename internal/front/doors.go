@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"net/url"
-	"os"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -63,9 +62,6 @@ func (f *front) open() (doors []door, err error) {
 	add("http", f.cfg.HTTP, func() server { return checks(speaking(secure, "http/1.1")) })
 	add("http_socket", f.cfg.HTTPSocket, func() server { return checks(nil) })
 	add("grpc", f.cfg.GRPC, func() server {
-		if os.Getenv("TOLLGATE_STOCK_GRPC") != "" {
-			return f.guard(f.stock(trust), pace.Conn, speaking(secure, "h2"))
-		}
 		methods := map[string]rpc.Method{
 			batch.Method:     stream.Method(f.gate, trust.Facts),
 			envoy.Name:       envoy.Method(f.gate, trust),
