@@ -108,3 +108,94 @@ func TestAGateCannotForgeTheClustersVersion(t *testing.T) {
 		t.Errorf("status is at version %d", status.Version)
 	}
 }
+
+// joins opens a quota lane as a gate, and waits until the roster lists it. It returns the gate's number.
+func joins(n *node, name string, incarnation uint64) (*link.Conn, uint32) {
+	conn, feed := n.dial(name, link.Quota), n.dial(name, link.Feed)
+	go func() {
+		for conn.Send(&nodev1.QuotaBatch{Hello: &nodev1.Hello{Incarnation: incarnation, Serving: true}}) == nil {
+			time.Sleep(gateSilence / 6)
+		}
+	}()
+	must(n, feed.Send(new(nodev1.Follow)))
+	defer feed.Close()
+	for {
+		for _, r := range nextLedgerUpdate(n, feed).Rosters {
+			if i := slices.IndexFunc(r.Gates, func(g *nodev1.GateRow) bool { return g.Incarnation == incarnation }); i >= 0 {
+				return conn, r.Gates[i].Number
+			}
+		}
+	}
+}
+
+func nextLedgerUpdate(t testing.TB, feed *link.Conn) *nodev1.LedgerUpdate {
+	for {
+		m := new(nodev1.Feed)
+		if must(t, feed.Recv(m)); m.Ledger != nil {
+			return m.Ledger
+		}
+	}
+}
+
+func TestAGateCannotSendFramesInAnothersName(t *testing.T) {
+	n := alone(t)
+	victim, victims := joins(n, "a/victim", 1)
+	_, bystanders := joins(n, "b/bystander", 2)
+	thief, thiefs := joins(n, "c/thief", 3)
+	impostor := n.dial("c/thief", link.Quota) // it claims the bystander's incarnation as well as its number
+	must(t, impostor.Send(&nodev1.QuotaBatch{Hello: &nodev1.Hello{Incarnation: 2}, Frames: []*nodev1.Frame{{From: bystanders, To: victims}}}))
+	time.Sleep(100 * time.Millisecond)
+	must(t, thief.Send(&nodev1.QuotaBatch{Frames: []*nodev1.Frame{{From: bystanders, To: victims}, {From: 99, To: victims}, {From: thiefs, To: victims}}}))
+
+	var b nodev1.QuotaBatch
+	if must(t, victim.Recv(&b)); len(b.Frames) != 1 || b.Frames[0].From != thiefs {
+		t.Errorf("the victim was sent %v, and the thief's number is %d", b.Frames, thiefs)
+	}
+}
+
+// A gate may draw, but only for itself and only what a reserve has. It may not seal, or say who is in the roster.
+func TestAGateCannotMakeTheLedgerGiveOutMoreThanALimit(t *testing.T) {
+	if left := time.Until(time.Now().Truncate(24 * time.Hour).Add(24 * time.Hour)); left < time.Minute {
+		time.Sleep(left + time.Second)
+	}
+	n := alone(t)
+	joins(n, "a/victim", 1)
+	thief, _ := joins(n, "a/thief", 2)
+	n.apply(`{"putTenant":{"id":"t"}}, {"putLimit":{"tenant":"t","name":"api","limit":100000,"windowSeconds":86400}}`)
+	feed := n.dial("a/victim", link.Feed)
+	must(t, feed.Send(new(nodev1.Follow)))
+	epoch := nextLedgerUpdate(t, feed).Epoch.Epoch
+
+	draw := &nodev1.Draw{Gate: 1, Account: 1, End: time.Now().Truncate(24 * time.Hour).Add(24 * time.Hour).UnixMilli(), Units: math.MaxInt64}
+	refund := &nodev1.Draw{Account: 1, End: draw.End, Units: -1000}
+	must(t, thief.Send(&nodev1.QuotaBatch{Command: &nodev1.QuotaCommand{
+		Draws:     []*nodev1.Draw{draw, refund, draw},
+		Standings: []*nodev1.StandingRequest{{Account: 1, Weights: []byte{1}}},
+		Presence:  &nodev1.Presence{Gates: []*nodev1.GateRow{{Incarnation: 9, Name: "a/made-up"}}},
+		Seal:      &nodev1.Seal{Epoch: epoch, Through: math.MaxUint64, Horizon: math.MaxInt64 / 2},
+	}}))
+
+	awarded := int64(0)
+	for sealed := false; !sealed; {
+		u := nextLedgerUpdate(t, feed)
+		for _, d := range u.Awards {
+			if awarded += d.Units; d.Gate != 2 || d.Units <= 0 {
+				t.Errorf("the ledger awarded %v", d)
+			}
+		}
+		for _, r := range u.Rosters {
+			if slices.ContainsFunc(r.Gates, func(g *nodev1.GateRow) bool { return g.Incarnation == 9 }) {
+				t.Errorf("the roster became %v", r)
+			}
+		}
+		for _, a := range u.Accounts {
+			latest := a.Standings[len(a.Standings)-1]
+			if sealed = len(latest.Weights) > 0 && latest.Unsealed == 0; time.Until(time.UnixMilli(latest.From)) > time.Minute {
+				t.Fatalf("the thief's seal was believed: %v", latest)
+			}
+		}
+	}
+	if awarded == 0 || awarded > 95000 {
+		t.Errorf("%d units were awarded, from a reserve of 95,000", awarded)
+	}
+}

@@ -1,4 +1,4 @@
-// Package model checks the protocols of the log with spin, exhaustively for a small cluster.
+// Package model checks the protocols of the log and of quota with spin, exhaustively for a small cluster.
 package model
 
 import (
@@ -13,6 +13,10 @@ func TestModels(t *testing.T) {
 	for _, c := range []struct{ model, without string }{
 		{"proof", ""}, {"proof", "SECOND_PHASE"}, {"proof", "RESTART_RULE"}, {"proof", "HANDOVER"},
 		{"restart", ""}, {"restart", "RESTART_RULE"}, {"restart", "FLOOR"}, {"restart", "NEW_TERM"},
+		{"horizon", ""}, {"horizon", "HORIZON"}, {"horizon", "COVER"}, {"horizon", "RATCHET"},
+		{"horizon", "MAJORITY"}, {"horizon", "SEAL"}, {"horizon", "LOWER"},
+		{"handover", ""}, {"handover", "WITHDRAWAL"}, {"handover", "SEQUENCE"}, {"handover", "ADDRESS"},
+		{"handover", "INCARNATION"}, {"handover", "ONE_DELIVERY"}, {"handover", "FORFEIT"},
 	} {
 		t.Run(c.model+"/"+c.without, func(t *testing.T) {
 			t.Parallel()

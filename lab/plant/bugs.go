@@ -54,6 +54,42 @@ var Bugs = []Bug{
 		Edits: []Edit{{"internal/quota/grant/table.go", "b.units -= units\n", "b.units -= 0\n"}},
 	},
 	{
+		Name: "issue-again", Promise: verify.Bounded, Scenario: "greedy",
+		About: "a gate takes its opening again whenever the ledger changes the account",
+		Edits: []Edit{{"internal/quota/grant/open.go", "change := due - b.issued", "change := due"}},
+	},
+	{
+		Name: "overdraw-the-reserve", Promise: verify.Bounded, Scenario: "greedy",
+		About: "the ledger remembers only the last draw from a reserve",
+		Edits: []Edit{{"internal/quota/ledger/ledger.go", "drawn{w.End, before + units}", "drawn{w.End, before*0 + units}"}},
+	},
+	{
+		Name: "skip-the-seal", Promise: verify.Bounded, Scenario: "restarts",
+		About: "new rosters and weights come into force at once, in windows that gates have opened",
+		Edits: []Edit{{
+			"internal/quota/ledger/ledger.go",
+			"max(after.From, l.time.Add(Lead), l.sealedHorizon+1), Unsealed: l.index}", "max(after.From, l.time.Add(-time.Second))}",
+		}},
+	},
+	{
+		Name: "deliver-a-deposit-twice", Promise: verify.Bounded, Scenario: "restarts",
+		About: "the log keeps a deposit that it has delivered",
+		Edits: []Edit{{"internal/quota/ledger/deposit.go", "= true\n\t\treturn true", "= true\n\t\treturn false"}},
+	},
+	{
+		Name: "draw-a-newcomers-seat", Promise: verify.Bounded, Scenario: "restarts",
+		About: "a draw takes the part of a reserve that a new gate has too",
+		Edits: []Edit{{"internal/quota/ledger/reserve.go", "beyondSeat(d.Reserve(a, w), newcomers)", "beyondSeat(d.Reserve(a, w), newcomers*0)"}},
+	},
+	{
+		Name: "receive-a-frame-twice", Promise: verify.Bounded, Scenario: "greedy",
+		About: "a relay repeats frames, and a gate does not notice",
+		Edits: []Edit{
+			{"internal/keeper/relay.go", "append(batchFor(out).Frames, f)", "append(batchFor(out).Frames, f, f)"},
+			{"internal/quota/holder/mail.go", "if sequence <= *slot ||", "if false &&"},
+		},
+	},
+	{
 		Name: "accept-unknown-sessions", Promise: verify.Sessions, Scenario: "calm",
 		About: "a session that a gate does not know is taken for a new one",
 		Edits: []Edit{{"internal/policy/decide.go", "c.hasSession && !c.session.honors(", "c.hasSession && c.session.expiry() != 0 && !c.session.honors("}},

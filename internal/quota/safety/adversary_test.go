@@ -43,6 +43,9 @@ func play(t tester, scene uint64, seeds []uint64, more ...func(*adversary)) {
 		gates = append(gates, a.gateName())
 	}
 	a.cluster, a.wrongClocks = newCluster(t, gates...), a.IntN(2) == 0
+	if !a.wrongClocks && a.IntN(2) == 0 {
+		a.votersAhead = a.upTo(3 * time.Second)
+	}
 	a.names, a.backup = a.Perm(names)[:1+a.IntN(2)], a.backUp()
 	a.edit()
 

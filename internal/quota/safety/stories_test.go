@@ -18,6 +18,14 @@ func (g *gate) allows(name, want int, why string) {
 	}
 }
 
+// leave takes a gate out of the roster, and then has it hand over its units and end.
+func (g *gate) leave() {
+	g.kill()
+	g.command(presence(g.gates...))
+	g.catchUp()
+	g.stop()
+}
+
 // twoRegions returns a cluster with a gate in each of two regions, and a limit of 100 that both know of.
 func twoRegions(t *testing.T, name int) (c *cluster, east, west *gate) {
 	c = newCluster(t, "east/gate", "west/gate")
@@ -67,7 +75,7 @@ func TestAFrameThatArrivesTwiceCountsOnce(t *testing.T) {
 	c.put(perDay, limit{units: 100})
 	c.settle()
 
-	leaving.stop()
+	leaving.leave()
 	frame := c.frames[0]
 	c.deliver(frame)
 	staying.allows(perDay, 100, "it has its own half, and its neighbour's")
@@ -83,7 +91,7 @@ func TestAGateThatStopsHandsOverAndOneThatIsKilledForfeits(t *testing.T) {
 	east.call(perDay, 20)
 
 	// East has no neighbour, so it leaves its other 30 units in the log, for the next gate of its region.
-	east.stop()
+	east.leave()
 	west.kill()
 	c.settle()
 	east, west = c.start("east/gate"), c.start("west/gate")
@@ -106,6 +114,22 @@ func TestAnEditRefundsNothing(t *testing.T) {
 	east.allows(perDay, 10, "its half is now 60, of which it has spent 50")
 }
 
+func TestALoweredLimitHoldsEvenIfTheVotersClocksAreAhead(t *testing.T) {
+	c := newCluster(t, "east/gate-0", "east/gate-1")
+	c.put(perTenSeconds, limit{units: 100})
+	c.votersAhead = 5 * time.Second
+	c.pass(6 * time.Second)
+	c.settle()
+
+	// The next window starts in 4 s. That is within the gate's horizon, but after its lease, so it has nothing of it to hand over.
+	c.gates[0].leave()
+	c.deliverAll()
+	c.put(perTenSeconds, limit{units: 10})
+	c.pass(4 * time.Second)
+	c.gates[0].catchUp()
+	c.gates[0].allows(perTenSeconds, 5, "that is its half of the new limit")
+}
+
 func TestADeletedLimitIsNotDealt(t *testing.T) {
 	c := newCluster(t, "east/gate-0", "east/gate-1")
 	c.put(perTenSeconds, limit{units: 100})
@@ -114,7 +138,7 @@ func TestADeletedLimitIsNotDealt(t *testing.T) {
 	c.settle()
 
 	// If the gate opened this window by the old limit, it would hand over 50 units.
-	c.gates[0].stop()
+	c.gates[0].leave()
 	c.deliverAll()
 	c.put(perTenSeconds, limit{units: 10})
 	c.gates[0].catchUp()
@@ -146,7 +170,7 @@ func TestAnAccountThatARestoreLostLeavesNoUnitsToTheNextWithItsID(t *testing.T) 
 	c.pass(time.Minute)
 	c.settle()
 
-	east.stop()
+	east.leave()
 	c.settle()
 	c.pass(3 * time.Second)
 	c.put(perMinute, limit{units: 10})

@@ -1,4 +1,4 @@
-about: One tenant spends its limit in every region, and then a keeper restarts. Another spends it all in one region, and then tries the others.
+about: One tenant spends its limit in every region, and then a gate is killed. Another spends it all in one region, and then tries the others.
 duration: 14s
 data: {tenants: 1, keys: 10, rules: 0}
 tenants:
@@ -11,4 +11,4 @@ tenants:
       - {for: 6s, rate: 1k, regions: {us-east: 1}}
       - {regions: {us-west: 1, eu-west: 1, ap-east: 1}}
 faults:
-  - {at: 6s, do: kill, target: ap-south/keeper-0, for: 1s}
+  - {at: 6s, do: kill, target: ap-south/gate-0, for: 1s}

@@ -1,0 +1,116 @@
+package store
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/ledger"
+)
+
+// putLimit puts a limit of the tenant t, and returns its account.
+func (r *rig) putLimit(name string, limit, windowSeconds int) ledger.Account {
+	r.t.Helper()
+	r.saves(edit("", `{"putTenant":{"id":"t"}}, {"putLimit":{"tenant":"t","name":%q,"limit":%d,"windowSeconds":%d}}`, name, limit, windowSeconds))
+	accounts := r.accounts("t")
+	return accounts[slices.IndexFunc(accounts, func(a LimitAccount) bool { return a.Name == name })].Account
+}
+
+func (r *rig) deleteLimit(name string) {
+	r.saves(edit("", `{"deleteLimit":{"tenant":"t","name":%q}}`, name))
+}
+
+func (r *rig) accounts(tenant string) (accounts []LimitAccount) {
+	r.view(func(v *View) { accounts = v.Accounts(tenant, history) })
+	return accounts
+}
+
+// An account is known by its ID and the entry that made it. Gates keep what a window has spent for as long as those stay the same.
+func sameAccount(a, b ledger.Account) bool { return a.ID == b.ID && a.Created == b.Created }
+
+func TestALimitKeepsItsAccountUntilItsLastWindowIsOver(t *testing.T) {
+	r := open(t, vfs.NewMem())
+	first := r.putLimit("api", 100, 3600)
+	if edited := r.putLimit("api", 50, 3600); !sameAccount(edited, first) || edited.Limit != 50 {
+		t.Errorf("an edit made %+v of %+v", edited, first)
+	}
+	if other := r.putLimit("api", 50, 60); other.ID == first.ID {
+		t.Error("windows of another length share the account")
+	}
+	r.pass(59 * time.Minute)
+	if back := r.putLimit("api", 50, 3600); !sameAccount(back, first) || back.Closes != 0 {
+		t.Errorf("going back to the first length made %+v of %+v", back, first)
+	}
+
+	r.deleteLimit("api")
+	if r.ledger.Account(first.ID).Closes == 0 {
+		t.Error("gates would go on opening the windows of a deleted limit")
+	}
+	r.pass(30 * time.Minute) // a gate that had not heard may have used this window too
+	if other := r.putLimit("other", 1, 1); other.ID == first.ID {
+		t.Error("another limit took an account whose window is open")
+	}
+	if back := r.putLimit("api", 50, 3600); !sameAccount(back, first) {
+		t.Errorf("a limit that returned got %+v, and had %+v", back, first)
+	}
+	r.pass(24 * time.Hour)
+	if other := r.putLimit("third", 1, 1); other.ID == first.ID {
+		t.Error("another limit took the account of one that had returned")
+	}
+}
+
+func TestARetiredAccountsIDIsUsedAgain(t *testing.T) {
+	r := open(t, vfs.NewMem())
+	first := r.putLimit("api", 100, 60)
+	r.deleteLimit("api")
+	r.pass(10 * time.Minute)
+	again := r.putLimit("api", 100, 60)
+	if again.ID != first.ID || again.Created == first.Created || !again.Predates(again.Period.At(epoch)) {
+		t.Errorf("a limit that returned after its account retired got %+v, and had %+v", again, first)
+	}
+
+	for i := range 100 {
+		r.deleteLimit([]string{"api", fmt.Sprint(i - 1)}[min(i, 1)])
+		r.pass(10 * time.Minute)
+		if a := r.putLimit(fmt.Sprint(i), 1, 60); a.ID != first.ID {
+			t.Fatalf("with one limit at a time, the ledger has grown to account %d", a.ID)
+		}
+	}
+	if a := r.putLimit("api", 100, 60); a.ID == first.ID {
+		t.Error("two limits share an account")
+	}
+}
+
+// The release that wrote format 4 made this backup, with some calls on the first tenant's limits.
+func TestABackupOfFormat4GetsAnAccountForEachLimit(t *testing.T) {
+	backup, err := os.Open("testdata/format-4.backup")
+	must(t, err)
+	defer backup.Close()
+
+	r := open(t, vfs.NewMem())
+	r.index = 1000
+	_, err = r.Restore(backup, func(*nodev1.Position) *nodev1.Position { return &nodev1.Position{History: history, Index: r.index} })
+	must(t, err)
+	r.pass(time.Second)
+
+	var got []string
+	for _, a := range append(r.accounts("acme"), r.accounts("bolt")...) {
+		got = append(got, fmt.Sprintf("%d: %s %d/%ds", a.ID, a.Name, a.Limit, a.Period))
+	}
+	if want := []string{"1: api 100/1s", "2: daily 5000/86400s", "3: api 20/60s"}; !slices.Equal(got, want) {
+		t.Errorf("the accounts are %q, and should be %q", got, want)
+	}
+	r.view(func(v *View) {
+		for key := range v.under(oldLedger.row()) {
+			t.Errorf("the old ledger's row %q is still there", key)
+		}
+		if next := v.loadLedger().NextID(); next != 4 {
+			t.Errorf("a keeper that restarts finds %d accounts", next-1)
+		}
+	})
+}
