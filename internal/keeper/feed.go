@@ -12,9 +12,8 @@ import (
 )
 
 const (
-	// maxSnapshots bounds the snapshots being sent to gates. Each holds a few megabytes, and
-	// keeps the store from deleting the files that it reads.
-	maxSnapshots = 16
+	// maxSnapshots bounds the snapshots being sent to gates. Each holds a few megabytes.
+	maxSnapshots = 48
 	// snapshotsPerGate keeps one gate from taking them all. The second is for a gate that restarts midway.
 	snapshotsPerGate = 2
 	// snapshotTime is how long a gate may take over one, and over what came meanwhile.
@@ -57,7 +56,7 @@ func (k *keeper) serveFeed(ctx context.Context, conn *link.Conn) {
 		feed, reached, grown, err := k.store.Tail().Since(history, index)
 		switch {
 		case history == 0 || errors.Is(err, store.ErrBehind):
-			history, index, err = k.join(ctx, conn)
+			history, index, err = k.join(ctx, conn, index)
 		case len(feed) > 0:
 			index, err = reached, conn.SendBytes(feed...)
 		default:
@@ -113,7 +112,7 @@ func (k *keeper) sendOutline(ctx context.Context, conn *link.Conn, history, inde
 }
 
 // join sends a snapshot, and then the updates that came meanwhile. It returns where they lead.
-func (k *keeper) join(ctx context.Context, conn *link.Conn) (history, index uint64, err error) {
+func (k *keeper) join(ctx context.Context, conn *link.Conn, after uint64) (history, index uint64, err error) {
 	release, err := k.snapshots.Acquire(ctx, conn.Peer().Name)
 	if err != nil {
 		return 0, 0, err
@@ -123,24 +122,33 @@ func (k *keeper) join(ctx context.Context, conn *link.Conn) (history, index uint
 	hold := k.store.Tail().Hold()
 	defer hold.Release()
 
-	history, index, err = k.sendSnapshot(conn)
+	history, index, err = k.sendSnapshot(ctx, conn, hold, after)
 	for err == nil {
-		hold.Reach(index)
 		feed, reached, _, _ := k.store.Tail().Since(history, index)
 		if len(feed) == 0 { // it has caught up, or has fallen off even so
 			break
 		}
 		index, err = reached, conn.SendBytes(feed...)
+		hold.Reach(index)
 	}
 	return history, index, err
 }
 
-func (k *keeper) sendSnapshot(conn *link.Conn) (history, index uint64, err error) {
+// sendSnapshot sends a snapshot that other gates may share or, if the disk has no room for that, one for this gate alone.
+func (k *keeper) sendSnapshot(ctx context.Context, conn *link.Conn, hold *store.Hold, after uint64) (history, index uint64, err error) {
 	start, size := time.Now(), 0
-	err = k.store.View(func(v *store.View) error {
-		history, index = v.Head.Position.GetHistory(), v.FeedIndex()
-		return v.Feed(func(part []byte) error { size += len(part); return conn.SendBytes(part) })
-	})
+	send := func(part []byte) error { size += len(part); return conn.SendBytes(part) }
+	if s, release, unshared := k.spools.open(after); unshared == nil {
+		defer release()
+		history, index = s.history, s.index
+		hold.Reach(index)
+		err = s.feed(ctx, send)
+	} else {
+		err = k.store.View(func(v *store.View) error {
+			history, index = v.Head.Position.GetHistory(), v.FeedIndex()
+			return v.Feed(send)
+		})
+	}
 	if err != nil {
 		k.logger.Warn("a snapshot did not reach its gate", "gate", conn.Peer().Name, "error", err)
 		return 0, 0, err

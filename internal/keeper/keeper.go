@@ -50,6 +50,7 @@ type keeper struct {
 	sessions  *sessions
 	quota     *quota
 	snapshots *fair.Pool // a place for each snapshot that is on its way to a gate
+	spools    *spools
 	outlines  *fair.Pool // and for each outline
 	metrics   *metrics
 	warnings  rate.Sometimes // of what gates send
@@ -102,6 +103,7 @@ func openStore(cfg config.Keeper, logger *slog.Logger) (*store.Store, error) {
 }
 
 func (k *keeper) serve(ctx context.Context, nodes, operators net.Listener, pages http.Handler) error {
+	k.spools = &spools{store: k.store, dir: k.cfg.Data}
 	k.census = census.New(census.Config{Credentials: k.creds, Clock: k.clock, Tail: k.store.Tail(), Members: k.members, Self: k.status})
 	k.sessions = newSessions(k.log, k.checkSessions)
 	k.metrics = newMetrics(k)

@@ -1,8 +1,14 @@
 package store
 
 import (
-	"iter"
+	"context"
+	"errors"
+	"runtime"
+	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
@@ -16,103 +22,144 @@ const (
 	rulePartBytes = 256 << 10
 )
 
+// packers bounds the cores that make snapshots for gates, so that the log and proofs always find one free.
+var packers = semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1)))
+
+// A source is a range of rows, and the way to put them in the parts of a snapshot.
+type source struct {
+	from, to []byte
+	most     int // bytes of rows in a part
+	add      func(v *View, part *nodev1.Update, key, value []byte)
+}
+
+func whole(t table, most int, add func(*View, *nodev1.Update, []byte, []byte)) source {
+	return source{t.row(), after(t.row()), most, add}
+}
+
 // Feed sends the policy as a gate takes it: the Feed messages of one snapshot, marshalled.
-// Each is valid until send returns.
-func (v *View) Feed(send func([]byte) error) error { return v.feed(v.updates, send) }
+//
+// Rules are few bytes and much work for a gate, and keys the reverse. So rules go between keys, and the
+// link is busy while they are compiled. Keys are most of the work here, so each quarter is a source of its own.
+func (v *View) Feed(send func([]byte) error) error {
+	quarter := func(from, to []byte) source { return source{from, to, partBytes, (*View).addKey} }
+	first, second, third := keys.row([]byte{0x40}), keys.row([]byte{0x80}), keys.row([]byte{0xc0})
+	return v.feed(send,
+		quarter(keys.row(), first), quarter(first, second), quarter(second, third), quarter(third, after(keys.row())),
+		whole(revocations, partBytes, (*View).addRevocation), whole(sessions, partBytes, (*View).addSession))
+}
 
 // Outline is Feed without the keys and sessions, for a gate that has those already.
-func (v *View) Outline(send func([]byte) error) error { return v.feed(v.outline, send) }
-
-func (v *View) feed(updates iter.Seq[*nodev1.Update], send func([]byte) error) error {
-	totals := v.Totals()
-	w := &feedWriter{send: send}
-	w.write(&nodev1.Feed{Index: v.FeedIndex(), Time: v.Head.FeedTime, Kind: &nodev1.Feed_SnapshotStart{SnapshotStart: &nodev1.SnapshotStart{
-		History: v.Head.Position.GetHistory(), Version: v.Head.Version, Lost: v.Head.Lost,
-		Keys: totals.Keys, Sessions: totals.Sessions,
-	}}})
-	for part := range v.ledgerParts {
-		w.write(&nodev1.Feed{Ledger: part})
-	}
-	// One part is packed and sent while the next is read.
-	sent := make(chan error, 1)
-	sent <- w.err
-	for u := range updates {
-		if err := <-sent; err != nil {
-			return err
-		}
-		go func() { sent <- w.pack(u) }()
-	}
-	if <-sent; v.err != nil {
-		return v.err // a gate must not take a part for the whole
-	}
-	return w.write(&nodev1.Feed{Kind: &nodev1.Feed_SnapshotEnd{SnapshotEnd: new(nodev1.SnapshotEnd)}})
-}
+func (v *View) Outline(send func([]byte) error) error { return v.feed(send) }
 
 // FeedIndex returns the place in the feed to which the snapshot takes a gate.
 func (v *View) FeedIndex() uint64 { return feedIndex(v.Head) }
 
-// updates yields the whole policy. Rules are few bytes and much work for a gate, and keys the
-// reverse. So rules go between keys, and the link is busy while they are compiled.
-func (v *View) updates(yield func(*nodev1.Update) bool) {
-	someRules, stop := iter.Pull(v.parts(rules, rulePartBytes, v.addChange))
-	defer stop()
-	for _, t := range []source{
-		{tenants, v.addChange}, {limits, v.addLimit}, {profiles, v.addProfile},
-		{keys, addKey}, {revocations, addRevocation}, {sessions, addSession},
+func (v *View) feed(send func([]byte) error, rows ...source) (err error) {
+	write := func(m *nodev1.Feed) {
+		if err = errors.Join(err, v.err); err != nil { // a gate must not take a part for the whole
+			return
+		}
+		var data []byte
+		if data, err = proto.Marshal(m); err == nil {
+			err = send(data)
+		}
+	}
+	totals := v.Totals()
+	write(&nodev1.Feed{Index: v.FeedIndex(), Time: v.Head.FeedTime, Kind: &nodev1.Feed_SnapshotStart{SnapshotStart: &nodev1.SnapshotStart{
+		History: v.Head.Position.GetHistory(), Version: v.Head.Version, Lost: v.Head.Lost,
+		Keys: totals.Keys, Sessions: totals.Sessions,
+	}}})
+	for part := range v.ledgerParts {
+		write(&nodev1.Feed{Ledger: part})
+	}
+	for _, stage := range [][]source{
+		{whole(tenants, rulePartBytes, (*View).addChange)},
+		{whole(limits, rulePartBytes, (*View).addLimit), whole(profiles, rulePartBytes, (*View).addProfile)},
+		append(rows, whole(rules, rulePartBytes, (*View).addChange)),
 	} {
-		for u := range v.parts(t.table, partBytes, t.add) {
-			if !yield(u) {
-				return
-			}
-			if u, ok := someRules(); ok && !yield(u) {
-				return
-			}
+		if err == nil {
+			err = v.sendParts(stage, send)
 		}
 	}
-	for u, ok := someRules(); ok && yield(u); u, ok = someRules() {
-	}
+	write(&nodev1.Feed{Kind: &nodev1.Feed_SnapshotEnd{SnapshotEnd: new(nodev1.SnapshotEnd)}})
+	return err
 }
 
-// outline yields all of the policy but its keys and sessions.
-func (v *View) outline(yield func(*nodev1.Update) bool) {
-	for _, t := range []source{{tenants, v.addChange}, {limits, v.addLimit}, {profiles, v.addProfile}, {rules, v.addChange}} {
-		for u := range v.parts(t.table, rulePartBytes, t.add) {
-			if !yield(u) {
-				return
+// sendParts reads sources side by side, and sends a part of each in turn.
+func (v *View) sendParts(sources []source, send func([]byte) error) error {
+	work, ctx := errgroup.WithContext(context.Background())
+	var forks []*View
+	var queues []chan []byte
+	for _, s := range sources {
+		root, err := v.root.Clone(pebble.CloneOptions{})
+		if v.check(err); err != nil {
+			break
+		}
+		fork, queue := newView(root, v.Head), make(chan []byte, 1)
+		forks, queues = append(forks, fork), append(queues, queue)
+		work.Go(func() error {
+			defer close(queue)
+			return fork.packParts(ctx, s, queue)
+		})
+	}
+	work.Go(func() error {
+		for i := 0; len(queues) > 0; i++ {
+			i %= len(queues)
+			if message, ok := <-queues[i]; !ok {
+				queues = slices.Delete(queues, i, i+1)
+			} else if err := send(message); err != nil {
+				return err
 			}
 		}
+		return nil
+	})
+	err := work.Wait()
+	for _, fork := range forks {
+		v.check(errors.Join(fork.err, fork.root.Close()))
 	}
+	return errors.Join(err, v.err)
 }
 
-// A source is a table, and the way to put its rows in a snapshot.
-type source struct {
-	table
-	add addRow
+// packParts puts a source's parts in a queue, as marshalled Feed messages.
+func (v *View) packParts(ctx context.Context, s source, queue chan<- []byte) error {
+	for from := s.from; from != nil && v.err == nil; {
+		if err := packers.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		message, next, err := v.packPart(s, from)
+		if packers.Release(1); err != nil || message == nil {
+			return err
+		}
+		select {
+		case queue <- message:
+			from = next
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return v.err
 }
 
-// An addRow puts one row in a part.
-type addRow func(part *nodev1.Update, key, value []byte)
-
-// parts yields a table in as many parts as it takes.
-func (v *View) parts(t table, most int, add addRow) iter.Seq[*nodev1.Update] {
-	empty := func() *nodev1.Update {
-		return &nodev1.Update{Version: v.Head.Version, LogTime: logtime.Settled(v.Head.Position)}
-	}
-	return func(yield func(*nodev1.Update) bool) {
-		u, size := empty(), 0
-		for key, value := range v.under(t.row()) {
-			add(u, key[1:], value)
-			if size += len(key) + len(value); size < most {
-				continue
-			} else if v.err != nil || !yield(u) {
-				return
-			}
-			u, size = empty(), 0
+// packPart returns the part that begins at a key, if any does, and the key at which the next one begins.
+func (v *View) packPart(s source, from []byte) (message, next []byte, err error) {
+	u, size := &nodev1.Update{Version: v.Head.Version, LogTime: logtime.Settled(v.Head.Position)}, 0
+	for key, value := range v.between(from, s.to) {
+		if size >= s.most {
+			next = slices.Clone(key)
+			break
 		}
-		if size > 0 && v.err == nil {
-			yield(u)
-		}
+		s.add(v, u, key[1:], value)
+		size += len(key) + len(value)
 	}
+	if size == 0 || v.err != nil {
+		return nil, nil, v.err
+	}
+	p, err := part.Pack(u)
+	if err != nil {
+		return nil, nil, err
+	}
+	message, err = proto.Marshal(&nodev1.Feed{Kind: &nodev1.Feed_Part{Part: p}})
+	return message, next, err
 }
 
 func (v *View) addChange(u *nodev1.Update, _, value []byte) {
@@ -131,7 +178,7 @@ func (v *View) addProfile(u *nodev1.Update, _, value []byte) {
 	u.Profiles = append(u.Profiles, p)
 }
 
-func addKey(u *nodev1.Update, id, value []byte) {
+func (*View) addKey(u *nodev1.Update, id, value []byte) {
 	if u.Keys == nil {
 		const n = partBytes/(1+idSize+2) + 1
 		u.Keys = &nodev1.Keys{Ids: make([]byte, 0, n*idSize), Profiles: make([]uint32, 0, n), Expiries: make([]uint32, 0, n)}
@@ -140,9 +187,9 @@ func addKey(u *nodev1.Update, id, value []byte) {
 	appendKey(u.Keys, id, profile, expiry)
 }
 
-func addRevocation(u *nodev1.Update, id, _ []byte) { u.Revoked = append(u.Revoked, id...) }
+func (*View) addRevocation(u *nodev1.Update, id, _ []byte) { u.Revoked = append(u.Revoked, id...) }
 
-func addSession(u *nodev1.Update, key, keyID []byte) {
+func (*View) addSession(u *nodev1.Update, key, keyID []byte) {
 	if u.Started == nil {
 		u.Started = new(nodev1.Sessions)
 	}
@@ -150,27 +197,4 @@ func addSession(u *nodev1.Update, key, keyID []byte) {
 	s.Ids = append(s.Ids, key[min(8, len(key)):]...)
 	s.Keys = append(s.Keys, keyID...)
 	s.Expiries = append(s.Expiries, int64(numberIn(key)))
-}
-
-// A feedWriter sends nothing after its first error.
-type feedWriter struct {
-	send func([]byte) error
-	buf  []byte
-	err  error
-}
-
-func (w *feedWriter) pack(u *nodev1.Update) error {
-	var p *nodev1.Part
-	p, w.err = part.Pack(u)
-	return w.write(&nodev1.Feed{Kind: &nodev1.Feed_Part{Part: p}})
-}
-
-func (w *feedWriter) write(m *nodev1.Feed) error {
-	if w.err == nil {
-		w.buf, w.err = proto.MarshalOptions{}.MarshalAppend(w.buf[:0], m)
-	}
-	if w.err == nil {
-		w.err = w.send(w.buf)
-	}
-	return w.err
 }

@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// tailBytes and tailAge bound the tail, which should outlast a short cut.
+	// tailBytes and tailAge bound the tail, which should outlast a short cut, or the reboot of a gate's machine.
 	tailBytes = 128 << 20
-	tailAge   = 3 * time.Minute
+	tailAge   = 15 * time.Minute
 	// heldFactor is how far past its size a Hold can take it. An import fills it in 20 s.
 	heldFactor = 3
 	// updateOverhead is roughly what an update costs beside its bytes.
@@ -50,7 +50,7 @@ func (t *Tail) Hold() *Hold {
 	return h
 }
 
-// Reach lets go of the updates up to an index.
+// Reach lets go of the updates up to an index, and keeps those after it that the tail still has.
 func (h *Hold) Reach(index uint64) {
 	h.tail.mu.Lock()
 	defer h.tail.mu.Unlock()

@@ -47,13 +47,7 @@ func (s *Store) View(use func(*View) error) error {
 	if err != nil {
 		return s.fail(err)
 	}
-	v := &View{root: root, Head: &nodev1.Head{Format: format, Totals: new(tollgatev1.Totals)}}
-	v.lookup = func(key []byte) ([]byte, bool, error) {
-		if !root.SeekGE(key) || !bytes.Equal(root.Key(), key) {
-			return nil, false, root.Error()
-		}
-		return slices.Clone(root.Value()), true, nil
-	}
+	v := newView(root, &nodev1.Head{Format: format, Totals: new(tollgatev1.Totals)})
 	if value, found := v.get(heads.row()); found {
 		v.Head, err = parseHead(value, format)
 	}
@@ -66,6 +60,17 @@ func (s *Store) View(use func(*View) error) error {
 		return s.fail(v.err)
 	}
 	return err
+}
+
+func newView(root *pebble.Iterator, head *nodev1.Head) *View {
+	v := &View{root: root, Head: head}
+	v.lookup = func(key []byte) ([]byte, bool, error) {
+		if !root.SeekGE(key) || !bytes.Equal(root.Key(), key) {
+			return nil, false, root.Error()
+		}
+		return slices.Clone(root.Value()), true, nil
+	}
+	return v
 }
 
 func (v *View) iterate(from, to []byte, use func(*pebble.Iterator)) {

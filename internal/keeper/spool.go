@@ -1,0 +1,187 @@
+package keeper
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tollgate/tollgate/internal/keeper/store"
+	"github.com/tollgate/tollgate/internal/link"
+)
+
+const (
+	// shareFor is for how long after a snapshot was begun that a gate is still given that one.
+	shareFor = 30 * time.Second
+	// spareDisk is what a spool must leave free, beside twice the size of the state. A full disk stops a keeper.
+	spareDisk = 256 << 20
+
+	spoolHead = 8 // bytes before each message
+)
+
+// A spool is one snapshot in a file, for all the gates that ask for one at about the same time.
+//
+// Making a snapshot takes ten times the CPU of sending it. So it is made once, and each gate reads
+// the file at its own pace, even while that is still being written. The file has no name, and goes with its last reader.
+type spool struct {
+	history, index uint64
+	began          time.Time
+	file           *os.File
+	readers        int // spools.mu guards it
+	end            func()
+
+	mu    sync.Mutex
+	size  int64         // of the messages written, each after its length and its checksum
+	grown chan struct{} // closed when that rises; nil once the snapshot is whole or has failed
+	err   error
+}
+
+// spools hands out a keeper's latest spool.
+type spools struct {
+	store *store.Store
+	dir   string
+
+	mu     sync.Mutex
+	latest *spool
+}
+
+var errNoRoom = errors.New("the disk has no room to spare")
+
+// open returns a snapshot that is no older than a gate's index. The tail keeps all that follows it, until it is released.
+func (ss *spools) open(after uint64) (s *spool, release func(), err error) {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	history, _ := ss.store.Tail().Latest()
+	s = ss.latest
+	if s == nil || s.history != history || s.index < min(after, ss.store.Tail().Index()) || time.Since(s.began) > shareFor || s.failed() {
+		if s, err = ss.begin(); err != nil {
+			return nil, nil, err
+		}
+	}
+	ss.latest = s
+	s.readers++
+	return s, func() { ss.release(s) }, nil
+}
+
+func (ss *spools) release(s *spool) {
+	ss.mu.Lock()
+	s.readers--
+	last := s.readers == 0
+	if last && ss.latest == s {
+		ss.latest = nil
+	}
+	ss.mu.Unlock()
+	if last {
+		s.end()
+	}
+}
+
+func (ss *spools) begin() (*spool, error) {
+	if disk, err := vfs.Default.GetDiskUsage(ss.dir); err != nil || disk.AvailBytes < 2*ss.store.DiskBytes()+spareDisk {
+		return nil, errors.Join(errNoRoom, err)
+	}
+	file, err := os.CreateTemp(ss.dir, "spool-")
+	if err != nil {
+		return nil, err
+	}
+	os.Remove(file.Name())
+	s := &spool{began: time.Now(), file: file, grown: make(chan struct{})}
+	hold := ss.store.Tail().Hold()
+	ctx, cancel := context.WithCancel(context.Background())
+	viewed, written := make(chan struct{}), make(chan struct{})
+	s.end = func() {
+		cancel()
+		<-written
+		hold.Release()
+		file.Close()
+	}
+	go func() {
+		defer close(written)
+		s.finish(ss.store.View(func(v *store.View) error {
+			s.history, s.index = v.Head.Position.GetHistory(), v.FeedIndex()
+			close(viewed)
+			return v.Feed(func(message []byte) error { return errors.Join(ctx.Err(), s.write(message)) })
+		}))
+	}()
+	select {
+	case <-viewed:
+	case <-written: // its readers will see why
+	}
+	return s, nil
+}
+
+func (s *spool) write(message []byte) error {
+	head := binary.LittleEndian.AppendUint32(nil, uint32(len(message)))
+	_, err1 := s.file.Write(binary.LittleEndian.AppendUint32(head, crc32.ChecksumIEEE(message)))
+	_, err2 := s.file.Write(message)
+	if err := errors.Join(err1, err2); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	close(s.grown)
+	s.size, s.grown = s.size+spoolHead+int64(len(message)), make(chan struct{})
+	return nil
+}
+
+func (s *spool) finish(err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	close(s.grown)
+	s.grown, s.err = nil, err
+}
+
+func (s *spool) state() (size int64, grown <-chan struct{}, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.size, s.grown, s.err
+}
+
+func (s *spool) failed() bool {
+	_, _, err := s.state()
+	return err != nil
+}
+
+// feed sends the snapshot's messages, as store.View.Feed does.
+func (s *spool) feed(ctx context.Context, send func([]byte) error) error {
+	var message []byte
+	for at := int64(0); ; {
+		size, grown, err := s.state()
+		if err != nil || at == size && grown == nil {
+			return err
+		}
+		for ; at < size; at += spoolHead + int64(len(message)) {
+			if message, err = s.read(message, at); err != nil {
+				return err
+			} else if err := send(message); err != nil {
+				return err
+			}
+		}
+		if grown != nil {
+			select {
+			case <-grown:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+	}
+}
+
+// read returns the message at an offset, in buf if it fits.
+func (s *spool) read(buf []byte, at int64) ([]byte, error) {
+	var head [spoolHead]byte
+	_, err1 := s.file.ReadAt(head[:], at)
+	n := int(min(binary.LittleEndian.Uint32(head[:]), link.MaxMessage))
+	buf = slices.Grow(buf[:0], n)[:n]
+	_, err2 := s.file.ReadAt(buf, at+spoolHead)
+	if err := errors.Join(err1, err2); err != nil || crc32.ChecksumIEEE(buf) != binary.LittleEndian.Uint32(head[4:]) {
+		return nil, errors.Join(errors.New("the disk has damaged a snapshot on its way to a gate"), err)
+	}
+	return buf, nil
+}
