@@ -64,24 +64,25 @@ var errPiece = errors.New("a piece of a table is malformed or out of order")
 func (t *Table[R]) Restore(piece []byte) error {
 	const mostSlots = 1 << 28
 	var header pieceHeader
-	var next slot[R]
-	size := len(bytesOf(&next))
+	size := int(unsafe.Sizeof(slot[R]{}))
 	if copy(bytesOf(&header), piece) < headerSize || (len(piece)-headerSize)%size != 0 ||
 		header.shard >= shardCount || header.slots == 0 || header.slots > mostSlots || header.seed != t.seed && t.Len() > 0 {
 		return errPiece
 	}
 	i, rows := int(header.shard), piece[headerSize:]
 	if t.seed = header.seed; header.first == 1 {
-		t.replace(i, newShard[R](int(header.slots)), 0)
+		fresh := newShard[R](int(header.slots))
+		t.replace(i, fresh, 0)
+		go fresh.memory.Populate() // which takes the page faults off this goroutine
 	}
 	s := t.shards[i].Load()
 	if s == nil || t.used[i]+len(rows)/size >= len(s.slots) {
 		return errPiece
 	}
 	for ; len(rows) > 0; rows = rows[size:] {
-		copy(bytesOf(&next), rows)
+		next := (*slot[R])(unsafe.Pointer(&rows[0]))
 		at, old := s.find(t.hash(next.id), next.id)
-		if *at = next; old[0] == 0 {
+		if *at = *next; old[0] == 0 {
 			t.used[i]++
 		}
 	}
