@@ -13,8 +13,10 @@ import (
 const (
 	fetchAfter   = 150 * time.Millisecond // without news of a commit from a leader
 	fetchTimeout = 700 * time.Millisecond
-	fetchBytes   = 2 << 20
-	catchUpTime  = 2 * time.Minute // from a snapshot
+	// A request that has had no answer in a round trip and hedgeAfter goes to another peer too, unless answers are above hedgeBytes.
+	hedgeAfter, hedgeBytes = 50 * time.Millisecond, 256 << 10
+	fetchBytes             = 2 << 20
+	catchUpTime            = 2 * time.Minute // from a snapshot
 )
 
 // fetcher gets committed entries from any peer that has them. It is how a keeper stays current
@@ -23,12 +25,25 @@ const (
 // The entries go into Raft as an append from nobody. That is safe in any term at least the peer's:
 // the leader of such a term holds them too, so they overwrite only what can never be committed.
 type fetcher struct {
-	led     time.Duration // when a leader last raised our commit index
+	led     time.Duration // when a leader last brought us up to goal
+	goal    uint64        // the highest commit index that a peer had reported then
+	bulky   bool          // the last answer was large
 	due     time.Duration // no request before then
 	pulling bool          // a snapshot is on its way in
 	joined  time.Duration // by when it should have caught up after the last
 	useless uint64        // the index of the last snapshot that Raft had no use for
 	told    time.Duration // when the leader last learnt how far we have got
+}
+
+// noteLed is called when a leader has raised our commit index. On a link that loses packets it may do so
+// all the time and yet leave us ever further behind, so that counts only if it keeps up with what peers report.
+func (r *Replica) noteLed() {
+	if f := &r.fetcher; r.committed() >= f.goal {
+		f.led = r.now.Mono
+		for p := range r.others() {
+			f.goal = max(f.goal, p.GetCommit())
+		}
+	}
 }
 
 func (r *Replica) considerFetch() {
@@ -42,13 +57,20 @@ func (r *Replica) considerFetch() {
 	}
 	// A removed keeper that has not heard so never moves on, and would offer the same snapshot for ever.
 	offers := func(p *peer) bool {
-		return p.GetCommit() > max(committed, f.useless) && !(p.report.Withholds && r.decided.Position == nil)
+		return p.GetCommit() > max(committed, f.useless) && r.now.Mono >= p.fetchDue && !(p.report.Withholds && r.decided.Position == nil)
 	}
 	// What the leader could send is in its lane already, so another's is worth more.
-	if p := cmp.Or(r.nearest(func(p *peer) bool { return offers(p) && p.name != r.election.leader }), r.nearest(offers)); p != nil {
-		f.due = r.now.Mono + fetchTimeout
-		r.send(p, &nodev1.PeerMessage{Kind: &nodev1.PeerMessage_Fetch{Fetch: &nodev1.Fetch{After: committed}}})
+	p := cmp.Or(r.nearest(func(p *peer) bool { return offers(p) && p.name != r.election.leader }), r.nearest(offers))
+	if p == nil {
+		return
 	}
+	switch p.fetchDue = r.now.Mono + fetchTimeout; {
+	case f.bulky || r.standing() != current:
+		f.due = p.fetchDue
+	case p.name != r.election.leader: // the leader's lane is the one that is late, so nobody waits for its answer
+		f.due = min(p.fetchDue, r.now.Mono+(r.now.Mono-p.echoed)+hedgeAfter)
+	}
+	r.send(p, &nodev1.PeerMessage{Kind: &nodev1.PeerMessage_Fetch{Fetch: &nodev1.Fetch{After: committed}}})
 }
 
 func (r *Replica) serveFetch(p *peer, f *nodev1.Fetch) {
@@ -83,7 +105,7 @@ func (r *Replica) receiveFetched(p *peer, data []byte) {
 	case m.GetType() == pb.MsgApp && r.decided.Position != nil:
 		r.inject(m)
 	}
-	r.fetcher.due = 0
+	r.fetcher.due, r.fetcher.bulky, p.fetchDue = 0, len(data) > hedgeBytes, 0
 }
 
 // Pulled reports the position of the snapshot that is now staged, or nil if pulling it failed.

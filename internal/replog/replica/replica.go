@@ -257,7 +257,7 @@ func (r *Replica) receiveRaft(p *peer, data []byte) {
 	r.step(m)
 	r.noteElection(p, m)
 	if r.committed() > before {
-		r.fetcher.led = r.now.Mono
+		r.noteLed()
 	}
 }
 

@@ -40,7 +40,8 @@ type peer struct {
 	late   int // how many of its reports in a row told of commits that a majority had told of already
 
 	lane     lane
-	appended streak // of its proposals, while we lead
+	fetchDue time.Duration // it has been asked for entries, and is not asked again before then
+	appended streak        // of its proposals, while we lead
 }
 
 // GetCommit returns the commit index on the peer's disk.
