@@ -48,7 +48,7 @@ func open(ctx context.Context, patience time.Duration, creds *pki.Credentials, n
 		}
 		return nil
 	}
-	t := tls.Client(watched{socket.Quiet(raw)}, config)
+	t := tls.Client(watched{socket.Quiet(socket.TolerateLoss(raw))}, config)
 	if err := t.HandshakeContext(ctx); err != nil {
 		raw.Close()
 		return nil, fmt.Errorf("open %s to %s at %s: %w", lane.protocol(), name, address, err)

@@ -81,7 +81,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 		}
 		leave := strangers.Enter(raw)
 		handlers.Go(func() {
-			c, err := handshake(ctx, tls.Server(watched{socket.Quiet(raw)}, config))
+			c, err := handshake(ctx, tls.Server(watched{socket.Quiet(socket.TolerateLoss(raw))}, config))
 			leave()
 			if err == nil {
 				s.serve(ctx, c)

@@ -9,3 +9,6 @@ func Quiet(c net.Conn) net.Conn { return c }
 
 // Reserve does nothing here.
 func Reserve(files int) {}
+
+// TolerateLoss changes nothing here.
+func TolerateLoss(c net.Conn) net.Conn { return c }
