@@ -18,16 +18,19 @@ import (
 const (
 	readAhead   = 4 // messages decoded while one is applied
 	faultyPause = time.Second
+	// lingerFor is how long a feed goes on after the gate has chosen another keeper. When packets are lost, every
+	// feed stalls now and then, and the one that was left often recovers before the new one has begun.
+	lingerFor = 10 * time.Second
 )
 
-// feedLane stays silent until k is chosen, and then follows it for as long as it is.
+// feedLane stays silent until k is chosen, and then follows it.
 func (g *Gate) feedLane(ctx context.Context, k *keeper, conn *link.Conn) {
 	k.note(func(s *signs) { s.feed, s.dialled = true, g.clock.Now().Mono })
 	defer g.keepers.noteBroken(k, func(s *signs) { s.feed, s.waiting = false, false })
 	messages := readFeed(ctx, conn)
-	turn, end := g.keepers.awaitTurn(ctx, k)
-	defer end()
-	if err := g.follow(turn, k, conn, messages); err != nil {
+	_, end := g.keepers.awaitTurn(ctx, k)
+	end() // the feed outlasts the turn
+	if err := g.follow(ctx, k, conn, messages); err != nil {
 		g.log.Error("cannot use a keeper's feed", "keeper", k.Name, "error", err)
 		k.note(func(s *signs) { s.feed = false })
 		clock.Sleep(ctx, faultyPause)
@@ -58,45 +61,89 @@ func unpack(m *nodev1.Feed) {
 	}
 }
 
-// follow applies a feed until the turn ends. It fails only if the feed makes no sense.
-func (g *Gate) follow(turn context.Context, k *keeper, conn *link.Conn, messages <-chan *nodev1.Feed) error {
-	select {
-	case g.feeding <- struct{}{}:
-		defer func() { <-g.feeding }()
-	case <-turn.Done(): // a spare's lane has broken, and must be dialled again now
-		return nil
-	}
-	request := g.mirror.follow()
-	f := &follower{Gate: g, based: request.History != 0}
+// follow applies k's feed while k is chosen, and for lingerFor after. It fails only if the feed makes no sense.
+func (g *Gate) follow(ctx context.Context, k *keeper, conn *link.Conn, messages <-chan *nodev1.Feed) error {
+	f := &follower{Gate: g}
+	defer f.unlock()
 	defer f.abandon()
-	if c := g.stored; c != nil {
-		request = &nodev1.Follow{History: c.Start.History, After: c.Index, CopyTime: &c.Time}
+	if !f.lock(ctx) || ctx.Err() != nil || !g.keepers.isChosen(k) || conn.Send(f.request()) != nil {
+		return nil // and the lane is dialled again
 	}
-	if turn.Err() != nil || conn.Send(request) != nil {
-		return nil
-	}
-	for {
-		k.note(func(s *signs) { s.waiting, s.fed = true, g.clock.Now().Mono })
-		select {
-		case <-turn.Done():
+	await := func() { k.note(func(s *signs) { s.waiting, s.fed = true, g.clock.Now().Mono }) }
+	var lingered <-chan time.Time
+	for await(); ; {
+		chosen, changed := g.keepers.choice()
+		whole := f.based && f.next == nil
+		switch {
+		case chosen == k:
+			lingered = nil
+		case !whole:
 			return nil
+		case lingered == nil:
+			lingered = time.After(lingerFor)
+		}
+		if whole {
+			f.unlock()
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-lingered:
+			return nil
+		case <-changed:
 		case m := <-messages:
 			k.note(func(s *signs) { s.waiting = false })
+			if chosen != k && m.GetSnapshotStart() != nil || !f.lock(ctx) || f.based && !f.mirror.holds(f.base) {
+				return nil
+			}
 			if err := f.take(m); err != nil {
 				return err
 			}
+			await()
 		}
 	}
 }
 
-// A follower turns one feed into changes of the mirror.
+// A follower turns one feed into changes of the mirror. Several may take turns at it, one message at a time,
+// but one that waits for a snapshot keeps the mirror to itself.
 type follower struct {
 	*Gate
-	based bool // the mirror holds a policy for updates to build on
+	locked bool           // it holds Gate.feeding
+	based  bool           // the mirror holds a policy for updates to build on,
+	base   *policy.Policy // which is this one
+	at     uint64         // the index that this feed has reached; another may have taken the mirror further
 
 	next  *diskcopy.Contents // nil unless a snapshot is loading
 	began time.Time
 	rows  uint64 // the keys and sessions loaded so far
+}
+
+func (f *follower) lock(ctx context.Context) bool {
+	if !f.locked {
+		select {
+		case f.feeding <- struct{}{}:
+			f.locked = true
+		case <-ctx.Done():
+		}
+	}
+	return f.locked
+}
+
+func (f *follower) unlock() {
+	if f.locked {
+		<-f.feeding
+		f.locked = false
+	}
+}
+
+// request returns what to ask of a keeper: all that follows the copy from disk, or the mirror.
+func (f *follower) request() *nodev1.Follow {
+	if c := f.stored; c != nil {
+		return &nodev1.Follow{History: c.Start.History, After: c.Index, CopyTime: &c.Time}
+	}
+	request := f.mirror.follow()
+	f.based, f.base, f.at = request.History != 0, f.mirror.view.Load().policy, request.After
+	return request
 }
 
 func (f *follower) take(m *nodev1.Feed) error {
@@ -119,13 +166,21 @@ func (f *follower) take(m *nodev1.Feed) error {
 		f.useStored()
 		return nil
 	case (update != nil || m.Ledger != nil) && f.based:
-		err := f.mirror.apply(m, f.quota.apply)
-		if err == nil {
-			f.copy.Append(m)
-		}
-		return err
+		return f.apply(m)
 	}
 	return errors.New("sent a message that is damaged or out of order")
+}
+
+func (f *follower) apply(m *nodev1.Feed) error {
+	index, last := max(m.Index, m.GetUpdate().GetVersion()), f.at
+	if f.at = index; last < index && index <= f.mirror.follow().After {
+		return nil // another feed brought it first
+	}
+	if err := f.mirror.apply(m, f.quota.apply); err != nil {
+		return err
+	}
+	f.copy.Append(m)
+	return nil
 }
 
 func (f *follower) begin(s *nodev1.SnapshotStart, index uint64) error {
@@ -179,7 +234,7 @@ func (f *follower) use(c *diskcopy.Contents) {
 	f.mirror.install(c.Policy, c.Start, c.Index, f.quota.table.Deal().Epoch)
 	f.mirror.loading.Store(false)
 	f.copy.Track(c)
-	f.based, f.next = true, nil
+	f.based, f.base, f.at, f.next = true, c.Policy, c.Index, nil
 }
 
 func (f *follower) abandon() {

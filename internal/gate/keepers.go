@@ -205,6 +205,11 @@ func (ks *keepers) choice() (*keeper, <-chan struct{}) {
 	return ks.chosen, ks.changed
 }
 
+func (ks *keepers) isChosen(k *keeper) bool {
+	chosen, _ := ks.choice()
+	return chosen == k
+}
+
 // tellsTime reports whether the gate should set its clock by k's. A spare's counts only while the
 // chosen keeper is silent, so that a keeper whose clock is a little off misleads no other region.
 func (ks *keepers) tellsTime(k *keeper, now time.Duration) bool {

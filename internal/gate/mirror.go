@@ -71,6 +71,13 @@ func (r *mirror) version() uint64 {
 	return r.applied
 }
 
+// holds reports whether p is the mirror's policy.
+func (r *mirror) holds(p *policy.Policy) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.history != 0 && r.view.Load().policy == p
+}
+
 // follow returns the request for what the mirror lacks.
 func (r *mirror) follow() *nodev1.Follow {
 	r.mu.Lock()
