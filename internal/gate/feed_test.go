@@ -70,3 +70,25 @@ func TestAnUpdateFromANewerReleaseIsNotApplied(t *testing.T) {
 		}
 	})
 }
+
+func TestTwoFeedsApplyEachUpdateOnce(t *testing.T) {
+	inVirtualTime(t, func(b bench) {
+		b.load(1, 10)
+		other := bench{b.TB, &follower{Gate: b.Gate}}
+		other.request()
+		for _, step := range []struct {
+			feed          bench
+			version, want uint64
+		}{{b, 11, 11}, {b, 12, 12}, {other, 11, 12}, {other, 12, 12}, {other, 13, 13}, {b, 13, 13}} {
+			if b.must(step.feed.update(&nodev1.Update{Version: step.version})); b.mirror.version() != step.want {
+				b.Errorf("after an update to %d the gate is at %d, want %d", step.version, b.mirror.version(), step.want)
+			}
+		}
+		if other.update(&nodev1.Update{Version: 12}) == nil {
+			b.Error("a feed went backward, and was not refused")
+		}
+		if b.load(2, 20); b.mirror.holds(other.base) {
+			b.Error("a feed of one history may go on over a snapshot of another")
+		}
+	})
+}

@@ -139,6 +139,49 @@ func TestAlone_OneSnapshotWillDoForAGateHoweverMuchIsSavedMeanwhile(t *testing.T
 	}
 }
 
+func TestGatesThatStartTogetherShareASnapshot(t *testing.T) {
+	n := alone(t)
+	const each = 16 << 10
+	sessions := n.dial("a/gate", link.Session)
+	for range 32 { // more than sockets hold
+		s := &nodev1.Sessions{Ids: make([]byte, each*16), Keys: make([]byte, each*16), Expiries: slices.Repeat([]int64{time.Now().Add(time.Hour).UnixMilli()}, each)}
+		rand.Read(s.Ids)
+		rand.Read(s.Keys)
+		must(t, sessions.Send(&nodev1.SessionBatch{Start: s}))
+		must(t, sessions.Recv(new(nodev1.SessionResult)))
+	}
+	follow := func(name string, after uint64) (start *nodev1.SnapshotStart, conn *link.Conn) {
+		conn, m := n.dial(name, link.Feed), new(nodev1.Feed)
+		must(t, conn.Send(&nodev1.Follow{After: after}))
+		must(t, conn.Recv(m))
+		return m.GetSnapshotStart(), conn
+	}
+	first, stalled := follow("a/gate", 0)
+	latest := n.apply(``)
+	second, conn := follow("a/gate", 0)
+	if second.GetVersion() != first.GetVersion() {
+		t.Errorf("one gate got a snapshot of version %d, and the next of %d", first.GetVersion(), second.GetVersion())
+	}
+
+	// The gate that began the snapshot neither holds the other up, nor takes the snapshot with it.
+	got := 0
+	for m := new(nodev1.Feed); m.GetUpdate().GetVersion() != latest; {
+		must(t, conn.Recv(m))
+		if got += len(m.GetPart().GetSessionIds()) / 16; got > 24*each {
+			stalled.Close()
+		}
+	}
+	if got != 32*each {
+		t.Errorf("the shared snapshot had %d sessions of %d", got, 32*each)
+	}
+
+	follow("a/gate", 0)
+	latest = n.apply(``)
+	if start, _ := follow("a/gate", latest); start.GetVersion() < latest {
+		t.Errorf("a gate that has had version %d was offered %d", latest, start.GetVersion())
+	}
+}
+
 func TestSessionsAreSavedInRounds(t *testing.T) {
 	const batches = 200
 	n := alone(t)

@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"errors"
-	"runtime"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -14,6 +13,7 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/part"
 	"github.com/tollgate/tollgate/internal/replog/logtime"
+	"github.com/tollgate/tollgate/internal/sys/procs"
 )
 
 // About how many bytes of rows make one part of a gate's snapshot.
@@ -23,7 +23,7 @@ const (
 )
 
 // packers bounds the cores that make snapshots for gates, so that the log and proofs always find one free.
-var packers = semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1)))
+var packers = semaphore.NewWeighted(int64(max(procs.Most()/2, 1)))
 
 // A source is a range of rows, and the way to put them in the parts of a snapshot.
 type source struct {
