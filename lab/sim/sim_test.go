@@ -86,6 +86,7 @@ func TestSeedsThatFailed(t *testing.T) {
 		"limit-returns": {48, 94},
 		"quota":         {13},
 		"outage":        {20, 36, 72},
+		"heirs":         {102},
 	} {
 		for _, seed := range seeds {
 			if _, err := Run(named(t, plot), seed, nil); err != nil {

@@ -13,6 +13,8 @@ type horizon struct {
 	time      int64 // Unix milliseconds; zero if there is none yet, and it falls only when the era changes
 	era       uint32
 	appliedAt time.Duration // when an entry was last applied
+	// waitingSince is when the horizon for a seal was first found to be unusually far ahead, or zero if the last was not.
+	waitingSince time.Duration
 }
 
 // raiseHorizon follows the wall clock, so limits go on working while there is no leader to move the log's
@@ -52,8 +54,25 @@ func (r *Replica) Horizon() (horizon int64, era uint32) {
 func (r *Replica) Seal(latest uint64) (through uint64, horizon int64) {
 	through = min(latest, r.Confirmed())
 	horizon, ok := r.rounds.HorizonBefore(r.applied.voters(), through, r.applied.GetTimekeeping().GetEra())
-	if !ok {
+	if !ok || r.awaitsLowerHorizon(horizon) {
 		return 0, 0
 	}
 	return through, horizon
+}
+
+// awaitsLowerHorizon reports whether a seal should wait for more voters. The first majority to answer may hold
+// one whose clock has been ahead. Its horizon would put off this change and every later one until that time.
+func (r *Replica) awaitsLowerHorizon(horizon int64) bool {
+	const (
+		usualLead = 2 * lease.Lead // over the log's time, which lags
+		longest   = time.Second    // after which the other voters are taken to be down
+	)
+	h := &r.horizon
+	switch {
+	case horizon <= r.applied.GetTime()+usualLead.Milliseconds():
+		h.waitingSince = 0
+	case h.waitingSince == 0:
+		h.waitingSince = r.now.Mono
+	}
+	return h.waitingSince != 0 && r.now.Mono-h.waitingSince < longest
 }
