@@ -197,6 +197,16 @@ func (h *Holder) adopt(r *ledger.Roster) {
 		}
 	}
 	h.dropGone()
+	h.dropShares()
+}
+
+// dropShares forgets the accounts that another gate now holds, or every gate would in time have a picture of them all.
+func (h *Holder) dropShares() {
+	for id := range h.tracks {
+		if t := &h.tracks[id]; t.share != nil && h.roster.Holder(h.me.Region, t.share.terms.Shard) != h.me {
+			t.share = nil
+		}
+	}
 }
 
 // Neighbours returns the other gates of the region, to which this one should keep links.

@@ -46,20 +46,20 @@ type gateWindow struct {
 	dry        bool // it has been told that the region has none
 }
 
+// A regionView holds no pointers, since these are most of a gate's heap.
 type regionView struct {
 	demand  tuning.Demand
 	heardAt tuning.Moment
-	asker   *ledger.Gate // that sent its last request
+	asker   uint32 // the number of the gate that sent its last request
 	windows [viewed]regionWindow
 }
 
 type regionWindow struct {
 	has, spent int64
+	owed       int64         // to it, once the units have been recalled from this region's gates
+	asked      float32       // by this region, at askedAt
+	askedAt    tuning.Moment // zero once it has answered
 	heardAt    tuning.Moment // zero if has is only its opening
-	asked      int64         // by this region, at askedAt; not yet answered
-	askedAt    tuning.Moment
-	awaiting   bool
-	owed       int64 // to it, once the units have been recalled from this region's gates
 	replyDue   bool
 }
 

@@ -47,7 +47,7 @@ func (h *Holder) marketOf(s *share, w ledger.Window, place int, has int64, deman
 }
 
 func (h *Holder) awaits(v *regionWindow) bool {
-	return v.awaiting && h.moment().Since(v.askedAt) < requestTimeout
+	return v.askedAt != 0 && h.moment().Since(v.askedAt) < requestTimeout
 }
 
 // reserve returns what can still be drawn of a window.
@@ -69,7 +69,7 @@ func (h *Holder) trade(s *share, w ledger.Window, place int) {
 	expected := has // with what it has asked for already
 	for i := range s.regions {
 		if v := &s.regions[i].windows[place]; h.awaits(v) {
-			expected += v.asked
+			expected += int64(v.asked)
 		}
 	}
 	m := h.marketOf(s, w, place, expected, demand)
@@ -111,7 +111,7 @@ func (h *Holder) doubts(s *share, v *regionWindow) bool {
 
 func (h *Holder) request(s *share, region int, w ledger.Window, place int, m message) {
 	v := &s.regions[region].windows[place]
-	v.asked, v.askedAt, v.awaiting = m.want, h.moment(), true
+	v.asked, v.askedAt = float32(m.want), h.moment()
 	m.kind, m.account = request, s.terms.ID
 	h.send(h.roster.Holder(region, s.terms.Shard), m, w, 0)
 }
@@ -143,18 +143,18 @@ func (h *Holder) takeForeign(from *ledger.Gate, terms *ledger.Account, w ledger.
 	v := &r.windows[place]
 	v.has, v.spent, v.heardAt = m.has, m.spent, r.heardAt
 	if m.kind == request {
-		r.asker, v.replyDue, v.owed = from, true, h.gift(s, from.Region, w, place, m)
+		r.asker, v.replyDue, v.owed = from.Number, true, h.gift(s, from.Region, w, place, m)
 		if m.flags&claim == 0 && tuning.Long(terms.Period) {
 			s.busyUntil = h.now.Mono + calmAfter
 			h.schedule(reviewTimer, terms.ID)
 		}
 	} else if m.kind == poll {
 		h.lookAtSelf(s)
-		r.asker, v.replyDue = from, v.replyDue || tuning.WorthTelling(h.regionDemand(s), m.demand)
-	} else if v.awaiting {
+		r.asker, v.replyDue = from.Number, v.replyDue || tuning.WorthTelling(h.regionDemand(s), m.demand)
+	} else if v.askedAt != 0 {
 		sample := float64(h.moment().Since(v.askedAt))
 		h.roundTrips[from.Region] += (min(sample, 2*h.roundTrips[from.Region]) - h.roundTrips[from.Region]) / 16
-		v.awaiting = false
+		v.askedAt = 0
 	}
 	h.manageWindow(s, w)
 	if m.flags&stopped != 0 {
@@ -204,10 +204,14 @@ func (h *Holder) sendReplies(s *share, w ledger.Window, place int) {
 		if !v.replyDue || mine.has < v.owed && s.recalling(place) {
 			continue
 		}
-		units := max(min(v.owed, mine.has), 0)
+		asker, units := h.table.Deal().Gate(r.asker), max(min(v.owed, mine.has), 0)
+		if asker == nil {
+			v.owed, v.replyDue = 0, false
+			continue
+		}
 		mine.has, v.has, v.owed, v.replyDue = mine.has-units, v.has+units, 0, false
 		has, spent := h.regionHolding(s, w, place)
-		h.send(r.asker, message{kind: reply, account: s.terms.ID, has: has, spent: spent, demand: h.regionDemand(s)}, w, units)
+		h.send(asker, message{kind: reply, account: s.terms.ID, has: has, spent: spent, demand: h.regionDemand(s)}, w, units)
 	}
 }
 
@@ -224,7 +228,7 @@ func (h *Holder) spentEverywhere(s *share, w ledger.Window, place int) bool {
 		if !long { // there is no time to ask, and the answer only chooses between two refusals
 			has -= int64(float64(r.demand.Steady)*h.elapsed(w, v.heardAt)) * s.terms.Cost
 		}
-		if region != h.me.Region && (has >= s.terms.Cost || long && (v.heardAt == 0 || v.awaiting && s.drySince == 0)) {
+		if region != h.me.Region && (has >= s.terms.Cost || long && (v.heardAt == 0 || v.askedAt != 0 && s.drySince == 0)) {
 			s.drySince = 0
 			return false
 		}
