@@ -4,7 +4,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 was true when it was written, and [docs/](../docs) says what is true now. "The design" is the plan that
 was drawn up, from throw-away prototypes, before the first commit. A page quotes what it needs of that.
 
-Start with [the proof](proof.md), [the restart rule](restart.md) and [escrow](escrow.md).
+Start with [the proof](proof.md), [the restart rule](restart.md) and [quota](quota-second-design.md).
 
 | The log | |
 |---|---|
@@ -45,10 +45,13 @@ Start with [the proof](proof.md), [the restart rule](restart.md) and [escrow](es
 
 | Quota | |
 |---|---|
-| [escrow](escrow.md) | What we took from the papers, and what we added |
-| [dividing-a-limit](dividing-a-limit.md) | Floors, standing shares and the reserve |
-| [heirs](heirs.md) | Shares that outlive their keeper |
-| [small-limits](small-limits.md) | How a few units reach a gate |
+| [quota-second-design](quota-second-design.md) | Gates derive their own openings, and units travel as messages |
+| [quota-tuning](quota-tuning.md) | When to ask for units, and when to move the weights |
+| [quota-joining](quota-joining.md) | What a gate has when it starts, and what it leaves when it stops |
+| [escrow](escrow.md) | The first design: what we took from the papers, and what we added |
+| [dividing-a-limit](dividing-a-limit.md) | The first design: floors, standing shares and the reserve |
+| [heirs](heirs.md) | The first design: shares that outlive their keeper |
+| [small-limits](small-limits.md) | The first design: how a few units reach a gate |
 | [affinity](affinity.md) | Routing a tenant to one gate, and having its units wait there |
 
 | The lab | |

@@ -1,5 +1,7 @@
 # Escrow: what we took, and what we added
 
+**This no longer stands.** It describes the first design of quota, whose code is at 85b82f1. [The second design](quota-second-design.md) has replaced it.
+
 A limit must hold over five regions through any fault, and no call may wait on another region. Of the limiters surveyed before
 the design, none does both. Of the papers below we had the abstracts, and AntidoteDB's code for the last.
 

@@ -1,0 +1,44 @@
+# What a gate has when it starts, and what it leaves when it stops
+
+**Decision.** A gate that starts answers `stale` until it is dealt units, and has a thousandth of the reserve of each window that was
+already open. A gate that stops waits until it is dealt no more, and then gives what it has to its neighbours, or leaves it in the log.
+This stands.
+
+## Starting
+
+A window is dealt by the roster at its start. So a gate that joins at noon has nothing of a daily limit, and for the first 2.5 s it has
+nothing of any limit, because a new roster must be announced and sealed. Three tests showed what that cost.
+
+**A region that had been killed refused the first call of a tenant with a million a minute.** Its gate had to draw, which takes 300 ms.
+We considered having a new gate draw for every account, but that is 120,000 records for each start. Instead the reserve is dealt round a
+thousand seats, and the nth gate to join has the nth seat (`ledger/reserve.go`). Gates are numbered in the log, so that needs no message and
+no seal. A gate that crashes again and again loses 0.1% each time, and at most a fifth of the reserve in all. A limit too small for a
+reserve gives a newcomer nothing, and its first call there waits for a neighbour, or gets `share_empty`.
+
+**Behind nginx and Caddy, a restart failed about 20 calls for each client.** The gate had a lease 300 ms before it was in the roster, and
+answered 429, which no proxy retries. We tried three things in turn, on `scenarios/quota/gate-faults.yaml` and `dead-region.yaml`:
+
+| The new gate | Calls refused after two starts | The worst second as a region returns (bar 98%) |
+|---|---|---|
+| Decides at once, and says 503 where it has no units | 737 and 558 | 88.8% |
+| Holds back its lease until it is in the roster, and borrows | 959 and 0 | |
+| Holds it back until it is dealt units | 0 and 0 | 99.9% |
+
+The machine was very busy during the first two. In the second, the gate's first requests probably reached a neighbour that had not yet
+heard of it, and it then left that neighbour alone for half a second. We were tempted to make the lab's clients treat the 503 like `stale`,
+as real proxies do. But the test was right that a start should cost nothing, and the third way is also the simplest: a gate is ready or it is not.
+
+**Sixteen units of 700 vanished whenever gates had just started.** A relay sent frames straight to any gate that was connected to it, even
+in another region. A new gate dials every keeper, and hangs up on the distant ones a second later, with those frames on their way. Relays
+now go by a keeper of the receiver's region.
+
+## Stopping
+
+The plan had a successor inherit its predecessor's untouched windows by derivation, so that only touched accounts need be sent. That makes a
+chain of successors part of every opening. We chose to be eager: the gate opens every long window and sends the lot, about a dozen bytes an
+account. That is under 2 MB at full size, once, inside the region.
+
+Windows of a second are not handed over. The gate stays for 3 s, lending its units in the usual way, until the last one that it was dealt has ended.
+
+A region's last gate has nobody to give to, and neither has the one gate of `tollgate dev`. Its messages go into the log as a deposit, which the
+ledger gives to the next gate of that region, or after a minute to any gate. The ledger does not read them.
