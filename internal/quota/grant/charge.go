@@ -74,6 +74,9 @@ func (t *Table) Prefetch(ids []uint32) {
 	}
 }
 
+// PrefetchWhole starts to fetch all of an account, for the holder.
+func (t *Table) PrefetchWhole(id uint32) { prefetch.Value(t.account(id)) }
+
 // Charge spends one call's cost from every account, or from none. Any two calls must list the
 // accounts that they share in the same order, because it holds all of their locks at once.
 func (t *Table) Charge(ids []uint32, now clock.Instant, mayWait bool, bill *Bill) {

@@ -56,6 +56,7 @@ type Holder struct {
 	budget     tuning.Budget
 	roundTrips [ledger.MaxRegions]float64 // seconds from a request to its reply
 	market     tuning.Market              // scratch
+	work       []uint32                   // scratch
 	hands      []tuning.Hand              // scratch
 
 	tally affinity.Tally
@@ -277,17 +278,31 @@ func (h *Holder) Work(now clock.Instant, most int) (more bool) {
 	if h.queue.Empty() {
 		h.queue = h.table.TakeQueue()
 	}
-	for ; most > 0 && !h.queue.Empty(); most-- {
+	work := h.work[:0]
+	for len(work) < most && !h.queue.Empty() {
 		id, alarmed := h.queue.Next()
 		if h.schedule(reviewTimer, id); alarmed {
-			h.attend(id)
+			work = append(work, id)
+		} else {
+			most--
 		}
 	}
+	h.prefetchAccounts(work)
+	for _, id := range work {
+		h.attend(id)
+	}
+	most -= len(work)
 	for kind := range h.timers {
-		for ; most > 0 && h.timers[kind].due(now.Mono); most-- {
-			h.fire(timerKind(kind), h.timers[kind].pop())
+		for work = work[:0]; len(work) < most && h.timers[kind].due(now.Mono); {
+			work = append(work, h.timers[kind].pop())
 		}
+		h.prefetchAccounts(work)
+		for _, id := range work {
+			h.fire(timerKind(kind), id)
+		}
+		most -= len(work)
 	}
+	h.work = work
 	return most == 0
 }
 

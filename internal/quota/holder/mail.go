@@ -185,6 +185,7 @@ func (h *Holder) forgetRoutes() {
 
 // receive takes the units of each message, and then acts on it. from is nil if the sender is unknown.
 func (h *Holder) receive(from *ledger.Gate, messages []byte) {
+	h.prefetch(messages)
 	for m := range decode(messages) {
 		terms := h.table.Terms(m.account)
 		if terms == nil {

@@ -88,6 +88,9 @@ func chance(n, mean, clump float64) float64 {
 	if mean <= 0 {
 		return 0
 	}
+	if spare := n - mean - 2*clump; spare > 0 && spare*spare > 25*mean*clump {
+		return 0 // it is too small to matter, and this is much cheaper to tell
+	}
 	anyAtAll := 2 * mean / (clump + 1) // the expected number of clumps, which the approximation can exceed
 	return min(math.Erfc(-score(n, mean, clump)/math.Sqrt2)/2, anyAtAll)
 }

@@ -41,7 +41,7 @@ func Level(hands []Hand, cost int64, left float64) (uneven bool) {
 		}
 		h.Target += part
 		free, calls, sum = free-part, calls-float64(part/cost), sum-weight
-		const likelyCall = 0.3
+		const likelyCall = 0.6 // a gate that expects fewer calls than this is left to ask when one comes
 		expected := rates * left * weight / (rates + prior*present)
 		uneven = uneven || part >= cost && h.Has-h.Need < (part+cost)/2/cost*cost && expected > likelyCall && h.Has-h.Need < part
 	}

@@ -88,8 +88,14 @@ func (m *Meter) Add(now Moment, p ledger.Period) {
 func (m *Meter) Short(calls, secondsLeft float32, p ledger.Period) bool {
 	_, mid := spans(p)
 	expected := max(m.slow/m.observed, (m.mid-1)/mid) * secondsLeft
-	spare := calls - expected
-	return spare < 0.5 || spare*spare < 2*expected*clumpOf(m.excess)
+	spare, clump := calls-expected, clumpOf(m.excess)
+	// A stray call, far from the tenant's home, is most unlikely to be followed by another.
+	const strayCalls, strayClump = 0.15, 2
+	if expected < strayCalls && clump < strayClump {
+		return false
+	}
+	const margin = 1.1 // standard deviations
+	return spare < 0.5 || spare*spare < margin*margin*expected*clump
 }
 
 // clumpOf turns an excess into the variance of the number of calls over its mean, which is 1 for random arrivals.

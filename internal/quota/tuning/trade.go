@@ -2,6 +2,7 @@ package tuning
 
 import (
 	"math"
+	"slices"
 
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 )
@@ -130,57 +131,62 @@ func (p *Params) Requests(m *Market, price float64) (wants [ledger.MaxRegions]fl
 		return wants // or regions that get no calls would pass the last units round among themselves
 	}
 	p.forecast(m, m.Here)
-	var total float64
-	var gains, costs [ledger.MaxRegions]float64
+	total, richest := 0.0, m.Here
 	for i := range m.Regions {
-		total += m.outlooks[i].has
+		if total += m.outlooks[i].has; m.outlooks[i].has > m.outlooks[richest].has {
+			richest = i
+		}
 	}
-	step := math.Ceil(total / 48)
+	wants = p.bid(m, math.Ceil(total/biddingSteps), price)
+
+	// If these are the first calls of a tenant that has changed region, the richest region will know.
+	here, r := m.Regions[m.Here], m.Regions[richest]
+	recent := float64(here.Demand.Fast * fastSpan)
+	if !here.Demand.Established && recent > max(p.Arrival, here.Has) && price < 1 && richest != m.Here && !r.Busy && r.Has > total/2 {
+		wants[richest] = max(wants[richest], 1)
+	}
+	return wants
+}
+
+// biddingSteps is into how many pieces a large window is cut, to bound the work of bidding for it.
+const biddingSteps = 48
+
+// bid takes a step at a time from the region that would miss it least, for as long as it is worth more here.
+func (p *Params) bid(m *Market, step, price float64) (wants [ledger.MaxRegions]float64) {
+	has := m.outlooks[m.Here].has
+	if first := p.value(m, m.Here, has+1, 0); first <= p.Friction || first*step*biddingSteps < price {
+		return wants
+	}
+	var gains, costs [ledger.MaxRegions]float64
 	next := func(i int) float64 { return min(step, math.Floor(m.outlooks[i].has-wants[i]+0.5)) }
-	price1 := func(i int) {
+	quote := func(i int) {
 		costs[i] = math.Inf(1)
 		if i != m.Here && !m.Regions[i].Busy && next(i) >= 1 {
-			// Among regions that need nothing, the nearest and richest gives.
+			// These two are small, and only choose the nearest and richest among regions that need nothing.
+			const perSecond, forLastUnit = 0.05, 0.005
 			n := m.outlooks[i].has - wants[i]
-			costs[i] = p.value(m, i, n-(next(i)-1)/2, 0) + m.Regions[i].RoundTrip/20 + 0.005/n
+			costs[i] = p.value(m, i, n-(next(i)-1)/2, 0) + perSecond*m.Regions[i].RoundTrip + forLastUnit/n
 		}
 	}
 	for i := range m.Regions {
-		price1(i)
+		quote(i)
 	}
-	for has := m.outlooks[m.Here].has; ; {
-		giver := 0
-		for i := range m.Regions {
-			if costs[i] < costs[giver] {
-				giver = i
-			}
-		}
-		if math.IsInf(costs[giver], 1) {
+	for {
+		giver := slices.Index(costs[:], slices.Min(costs[:len(m.Regions)]))
+		if giver < 0 || math.IsInf(costs[giver], 1) {
 			break
 		}
 		n := next(giver)
 		gain := p.value(m, m.Here, has+(n+1)/2, m.Regions[giver].RoundTrip) - costs[giver]
-		if gain <= p.Friction {
+		if !(gain > p.Friction) {
 			break
 		}
 		has, wants[giver], gains[giver] = has+n, wants[giver]+n, gains[giver]+gain*n
-		price1(giver)
+		quote(giver)
 	}
 	for i := range m.Regions {
 		if gains[i] < price {
 			wants[i] = 0
-		}
-	}
-	// If these are the first calls of a tenant that has changed region, the richest region will know.
-	if here := m.Regions[m.Here].Demand; !here.Established && float64(here.Fast*fastSpan) > p.Arrival && price < 1 {
-		richest := m.Here
-		for i := range m.Regions {
-			if m.outlooks[i].has > m.outlooks[richest].has {
-				richest = i
-			}
-		}
-		if r := m.Regions[richest]; richest != m.Here && !r.Busy && r.Has > total/2 && m.Regions[m.Here].Has < float64(here.Fast*fastSpan) {
-			wants[richest] = max(wants[richest], 1)
 		}
 	}
 	return wants
