@@ -65,7 +65,21 @@ index of their own. A quiet cluster's version therefore stays what the last chan
 
 ## Side by side
 
-@@SIDE@@
+The first design's figures are from [the baseline](baseline.md), on a running cluster. So are the second's, except where the
+table says virtual time. Percentages are of what one central counter allows.
+
+| | First design | Second design |
+|---|---|---|
+| Cells of `bursts.yaml` at 99% or more | 2 of 40 | 40 of 40 |
+| 100 a second, 80% used, spread over the regions | 97.6% | 99.1% in virtual time |
+| 10 a second, 80% used, changing region | 58.6% | 94.8% in virtual time |
+| 20 a minute, in clumps | 70.3% | 94.1% in virtual time |
+| The region's keeper killed, paused or starved | 84% to 97% | 99.98% or more |
+| No leader for 25 s | 23% | 100% |
+| Records a second in an idle cluster | 65,000 | 0 |
+| `plans` at a small scale (0.04 and 0.12): allowed, and waited | 99.60%, 1.9% | 99.94%, 0.28% |
+| The same: records a second in the log | 1,850 | 18 |
+| Small limits after their region dies, of what was left | 85% to 99% | 43% to 97% |
 
 ## What it does worse
 
@@ -78,6 +92,6 @@ index of their own. A quiet cluster's version therefore stays what the last chan
 - **A gate takes about 3 s longer to start, and 3 s to stop** ([quota-joining](quota-joining.md)).
 - **A region that was cut off** is dropped from the roster, and lives on transfers for about 3 s after the heal.
 - **Gates need a port for each other,** and a region of N gates has N²/2 links.
-- **Messages inside a region grow with its gates** when calls are not routed by tenant: in virtual time, 240,000 a second on
-  `plans` with two gates a region and 850,000 with four.
+- **Messages inside a region grow with its gates** when calls are not routed by tenant: in virtual time, 160,000 a second on
+  `plans` with two gates a region and 645,000 with four.
 - **A lost message loses its units,** where a running total would have been repaired by the next.

@@ -129,3 +129,20 @@ func TestAWindowIsCalledSpentOnlyWhenItIs(t *testing.T) {
 		}
 	})
 }
+
+// The story is of somebody who tries a daily limit with curl in a loop, and then from another continent.
+func TestABusyRegionLeavesTheOthersALittle(t *testing.T) {
+	eachMerchant(t, 100, func(t *testing.T, m merchant) {
+		if m.gates[0][0].table.Terms(m.account).Period < 3600 {
+			return
+		}
+		if got := m.send(4, 60, 40*time.Millisecond)[grant.Paid]; got != 60 {
+			t.Errorf("%d of 60 calls were allowed", got)
+		}
+		for region := range 4 {
+			if m.burst(region, 1) != 1 {
+				t.Errorf("region %d has nothing", region)
+			}
+		}
+	})
+}

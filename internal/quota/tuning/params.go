@@ -25,6 +25,8 @@ type Params struct {
 	Soon float64
 	// SoonWeight is how much of a unit's value comes from being needed soon, and not merely before the window ends.
 	SoonWeight float64
+	// Keep is what a region's last unit of a window of hours is worth, with no call in sight.
+	Keep float64
 	// Worth is how many calls a transfer must be expected to save. The price rises from here when the budget is short.
 	Worth float64
 	// Friction is how much more a unit must be worth to the asker than to the giver, so that units do not go back and forth.
@@ -54,7 +56,7 @@ type Params struct {
 // Default is what gates run with.
 var Default = Params{
 	Surprise: 3, FirstSurprise: 2.2, RateFloor: 0.015, LongRateFloor: 0.1,
-	Soon: 0.25, SoonWeight: 0.7, Worth: 0.03, Friction: 0.01, TightRisk: 0.15, Lookahead: 0.4,
+	Soon: 0.25, SoonWeight: 0.7, Keep: 1, Worth: 0.03, Friction: 0.01, TightRisk: 0.15, Lookahead: 0.4,
 	Arrival: 1.4, Silence: 2.2, Optimism: 2.2,
 	StandingGain: 0.002, StandingNoise: 0.03, StandingFloor: 0.03,
 	BytesPerSecond: 1_700_000, FrameBytes: 18, // which leaves room in 2 MB for what links add

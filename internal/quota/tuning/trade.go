@@ -48,7 +48,7 @@ func (m *Market) span() float64 {
 	case m.Reserve >= 1:
 		return min(m.Left, drawTakes)
 	case m.Period > ledger.MediumPeriod:
-		return min(m.Left, 5)
+		return min(m.Left, 3)
 	}
 	return min(m.Left, 60)
 }
@@ -111,6 +111,15 @@ func (p *Params) value(m *Market, region int, n, delay float64) float64 {
 	return needed * usable / span
 }
 
+// loss is the value of a region's nth unit when it is asked to give that up. In a window of hours any
+// region may get a call, so it parts with its last few units only for a pressing need.
+func (p *Params) loss(m *Market, region int, n float64) float64 {
+	if m.Period > ledger.MediumPeriod {
+		return p.value(m, region, n, 0) + p.Keep/n
+	}
+	return p.value(m, region, n, 0)
+}
+
 // AtRisk reports whether a region may be short by enough to be worth a request at the given price. It is
 // cheap, and spares most accounts the rest.
 func (p *Params) AtRisk(has float64, d Demand, period ledger.Period, left, price float64) bool {
@@ -165,7 +174,7 @@ func (p *Params) bid(m *Market, step, price float64) (wants [ledger.MaxRegions]f
 			// These two are small, and only choose the nearest and richest among regions that need nothing.
 			const perSecond, forLastUnit = 0.05, 0.005
 			n := m.outlooks[i].has - wants[i]
-			costs[i] = p.value(m, i, n-(next(i)-1)/2, 0) + perSecond*m.Regions[i].RoundTrip + forLastUnit/n
+			costs[i] = p.loss(m, i, n-(next(i)-1)/2) + perSecond*m.Regions[i].RoundTrip + forLastUnit/n
 		}
 	}
 	for i := range m.Regions {
@@ -202,7 +211,7 @@ func (p *Params) Gift(m *Market, asker int, want float64) float64 {
 	low, high := 0.0, math.Floor(min(want, mine))
 	for low < high {
 		n := math.Ceil((low + high) / 2)
-		if p.value(m, asker, theirs+n, m.Regions[asker].RoundTrip/2) > p.value(m, m.Here, mine-n+1, 0) {
+		if p.value(m, asker, theirs+n, m.Regions[asker].RoundTrip/2) > p.loss(m, m.Here, mine-n+1) {
 			low = n
 		} else {
 			high = n - 1
