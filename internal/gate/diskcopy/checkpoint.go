@@ -16,9 +16,9 @@ import (
 )
 
 const (
-	// A checkpoint is due once the journal weighs a fifth of the last one, and at least leastJournal. Replaying
+	// A checkpoint is due once the journal weighs a twelfth of the last one, and at least leastJournal. Replaying
 	// a message takes about as long as replaying messageWeight bytes of sessions, beside the message's own bytes.
-	journalShare  = 5
+	journalShare  = 12
 	leastJournal  = 32 << 20
 	messageWeight = 512
 	// leastGap is the least time between two checkpoints, which matters during an import.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"runtime/debug"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -99,6 +100,8 @@ func (l *loader) load(ctx context.Context) error {
 		return errors.New("another release wrote it, in a format that this one does not read")
 	}
 	l.found()
+	// Compiling rules makes much garbage beside a heap that is still small, and no call is waiting for the collector.
+	defer debug.SetGCPercent(debug.SetGCPercent(400))
 	l.files = []string{checkpointFile}
 
 	// Three goroutines share the work. One restores the rows, one decodes the outline and the journal, and one applies those.
