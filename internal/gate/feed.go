@@ -113,9 +113,32 @@ type follower struct {
 	base   *policy.Policy // which is this one
 	at     uint64         // the index that this feed has reached; another may have taken the mirror further
 
-	next  *diskcopy.Contents // nil unless a snapshot is loading
-	began time.Time
-	rows  uint64 // the keys and sessions loaded so far
+	next   *diskcopy.Contents // nil unless a snapshot is loading
+	filler *filler            // of its tables
+	began  time.Time
+	rows   uint64 // the keys and sessions loaded so far
+}
+
+// A filler puts a snapshot's keys and sessions in their tables, while the follower compiles its rules.
+type filler struct {
+	queue chan func()
+	done  chan struct{}
+}
+
+func newFiller() *filler {
+	f := &filler{make(chan func(), 2*readAhead), make(chan struct{})}
+	go func() {
+		defer close(f.done)
+		for loadRows := range f.queue {
+			loadRows()
+		}
+	}()
+	return f
+}
+
+func (f *filler) finish() {
+	close(f.queue)
+	<-f.done
 }
 
 func (f *follower) lock(ctx context.Context) bool {
@@ -159,7 +182,11 @@ func (f *follower) take(m *nodev1.Feed) error {
 	case update != nil && f.next != nil:
 		f.makeRoom()
 		f.noteProgress(update)
-		return f.next.Policy.Load(update)
+		loadRows, err := f.next.Policy.LoadApart(update)
+		if loadRows != nil {
+			f.filler.queue <- loadRows
+		}
+		return err
 	case m.GetSnapshotEnd() != nil && f.next != nil:
 		return f.install()
 	case m.GetSnapshotEnd() != nil && f.stored != nil:
@@ -191,7 +218,7 @@ func (f *follower) begin(s *nodev1.SnapshotStart, index uint64) error {
 	f.makeRoom()
 	f.rejectStored(s)
 	f.next = &diskcopy.Contents{Start: s, Index: index, Policy: policy.New(policy.Sizes{Keys: s.Keys, Sessions: s.Sessions})}
-	f.began, f.rows = time.Now(), 0
+	f.filler, f.began, f.rows = newFiller(), time.Now(), 0
 	f.mirror.loading.Store(true)
 	return nil
 }
@@ -208,9 +235,9 @@ func (f *follower) makeRoom() {
 // noteProgress tells quota when the rest of a snapshot will take no longer than being dealt units does.
 func (f *follower) noteProgress(part *nodev1.Update) {
 	f.rows += uint64(len(part.GetKeys().GetProfiles()) + len(part.GetStarted().GetExpiries()))
-	if f.rows > 0 {
-		done := float64(f.rows) / float64(max(f.rows, f.next.Start.Keys+f.next.Start.Sessions))
-		f.quota.expectLease(time.Since(f.began).Seconds()*(1-done)/done < dealtInAfter.Seconds())
+	left := float64(f.next.Start.Keys+f.next.Start.Sessions) - float64(f.rows)
+	if f.rows > 0 && time.Since(f.began).Seconds()*left/float64(f.rows) < dealtInAfter.Seconds() {
+		f.quota.expectLease(true)
 	}
 }
 
@@ -219,6 +246,7 @@ func (f *follower) install() error {
 	if err := c.Policy.Load(&nodev1.Update{Version: c.Start.Version}); err != nil { // it may have had no parts
 		return err
 	}
+	f.filler.finish()
 	f.use(c)
 	f.tallies.snapshots.Add(1)
 	f.log.Info("loaded a snapshot", "version", c.Start.Version, "took", time.Since(f.began).Round(time.Millisecond))
@@ -239,6 +267,7 @@ func (f *follower) use(c *diskcopy.Contents) {
 
 func (f *follower) abandon() {
 	if f.next != nil {
+		f.filler.finish()
 		f.next.Policy.Close()
 		f.next = nil
 		f.mirror.loading.Store(false)

@@ -32,7 +32,7 @@ const (
 	// reach its neighbours. That usually takes under 3 s, and meanwhile clients are better off at another gate.
 	dealtWithin = 4 * time.Second
 	// dealtInAfter is about how long after a gate asks to be dealt units that it has them.
-	dealtInAfter = ledger.Lead + 500*time.Millisecond
+	dealtInAfter = ledger.Lead + 1500*time.Millisecond
 	// workAtOnce is how many accounts the loop looks at, before it lets a waiting call at the holder.
 	workAtOnce = 64
 

@@ -42,18 +42,33 @@ func (p *Policy) Apply(u *nodev1.Update) error {
 // Load is Apply for the parts of a snapshot, or of a gate's copy on disk. It is faster and not atomic, so the
 // policy must have no readers until the last part is in.
 func (p *Policy) Load(u *nodev1.Update) error {
+	loadRows, err := p.LoadApart(u)
+	if loadRows != nil {
+		loadRows()
+	}
+	return err
+}
+
+// LoadApart is Load in two steps, since compiling rules and filling tables are about equal work. It loads all but
+// the update's keys and sessions, and returns a function that loads those, or nil if there are none. One other
+// goroutine may call these functions, in order. It must finish before the policy is used or closed.
+func (p *Policy) LoadApart(u *nodev1.Update) (loadRows func(), err error) {
 	p.writer.Lock()
 	defer p.writer.Unlock()
 	next, err := p.draft(u)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	p.endBefore(u.GetEndedBefore())
-	writeKeys(u, p.keys)
-	writeSessions(u, p.sessions)
 	p.settle(next)
-	p.logTime = u.GetLogTime()
-	return nil
+	if u.GetKeys() == nil && u.GetStarted() == nil && len(u.GetRevoked())+len(u.GetEnded()) == 0 && u.GetEndedBefore() == 0 {
+		return nil, nil
+	}
+	return func() {
+		p.endBefore(u.GetEndedBefore())
+		writeKeys(u, p.keys)
+		writeSessions(u, p.sessions)
+		p.logTime = u.GetLogTime()
+	}, nil
 }
 
 // settle writes a view's patch in place, and publishes the view without it.

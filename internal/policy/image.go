@@ -47,7 +47,7 @@ func saveTable[R table.Row](p *Policy, t *table.Table[R], kind byte, save func([
 }
 
 // RestoreRows takes in the next piece from SaveRows. The policy must have been made with no sizes, and have no readers.
-// Another goroutine may meanwhile Load updates that hold no keys or sessions.
+// Another goroutine may meanwhile call LoadApart, but not the functions that it returns.
 func (p *Policy) RestoreRows(piece []byte) error {
 	switch {
 	case len(piece) > 0 && piece[0] == keyPiece:

@@ -104,14 +104,19 @@ func (l *loader) load(ctx context.Context) error {
 	defer debug.SetGCPercent(debug.SetGCPercent(400))
 	l.files = []string{checkpointFile}
 
-	// Three goroutines share the work. One restores the rows, one decodes the outline and the journal, and one applies those.
+	// Three goroutines share the work. One fills the tables, one decodes the outline and the journal, and one applies the rest of those.
 	var through uint64
-	outline, rowsRestored, messages := make(chan []byte, 4096), make(chan struct{}), make(chan []*nodev1.Feed, 16)
+	outline, rows, messages := make(chan []byte, 4096), make(chan func(), 1<<16), make(chan []*nodev1.Feed, 16)
 	work, ctx := errgroup.WithContext(ctx)
 	work.Go(func() (err error) {
-		defer close(rowsRestored)
-		through, err = l.readCheckpoint(ctx, r, outline)
-		return err
+		if through, err = l.readCheckpoint(ctx, r, outline); err != nil {
+			return err
+		}
+		for loadRows := range rows {
+			loadRows()
+			l.steps.Add(1)
+		}
+		return nil
 	})
 	work.Go(func() error {
 		defer close(messages)
@@ -120,7 +125,10 @@ func (l *loader) load(ctx context.Context) error {
 		}
 		return l.readJournal(ctx, header, messages)
 	})
-	work.Go(func() error { return l.apply(ctx, messages, rowsRestored) })
+	work.Go(func() error {
+		defer close(rows)
+		return l.apply(ctx, messages, rows)
+	})
 	if err := work.Wait(); err != nil {
 		return err
 	}
@@ -163,8 +171,6 @@ func decodeOutline(ctx context.Context, outline <-chan []byte, messages chan<- [
 				return err
 			} else if err := known.Check(u); err != nil {
 				return err
-			} else if u.Keys != nil || u.Started != nil || len(u.Revoked) > 0 {
-				return errors.New("its outline holds keys or sessions")
 			}
 			m.Kind = &nodev1.Feed_Update{Update: u}
 		}
@@ -216,8 +222,8 @@ func (l *loader) readJournalFile(ctx context.Context, r *recordReader, index uin
 	return index, nil
 }
 
-// apply loads the outline, waits for the rows, and then replays what follows the outline in the journal.
-func (l *loader) apply(ctx context.Context, messages <-chan []*nodev1.Feed, rowsRestored <-chan struct{}) error {
+// apply loads the outline, and then replays what follows it in the journal. It passes on the keys and sessions.
+func (l *loader) apply(ctx context.Context, messages <-chan []*nodev1.Feed, rows chan<- func()) error {
 	replaying := false
 	for some := range messages {
 		for _, m := range some {
@@ -228,7 +234,6 @@ func (l *loader) apply(ctx context.Context, messages <-chan []*nodev1.Feed, rows
 			case l.Start == nil:
 				return errDamaged
 			case m.GetSnapshotEnd() != nil:
-				<-rowsRestored
 				replaying = true
 			case replaying && indexOf(m) <= l.Index:
 				continue
@@ -241,8 +246,10 @@ func (l *loader) apply(ctx context.Context, messages <-chan []*nodev1.Feed, rows
 				l.Ledger = append(l.Ledger, m.Ledger)
 			}
 			if u := m.GetUpdate(); u != nil {
-				if err := l.Policy.Load(u); err != nil {
+				if loadRows, err := l.Policy.LoadApart(u); err != nil {
 					return err
+				} else if loadRows != nil {
+					send(ctx, rows, loadRows)
 				}
 			}
 		}
