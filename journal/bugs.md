@@ -99,3 +99,7 @@
 | Anybody who could reach the admin port could take 4 GiB of a keeper, and a tenant's token 8 GiB. An HTTP/2 client with a window of zero takes no answers, and each refusal kept its goroutine for as long as the connection lasted: 431 MiB for 100 connections. Every bound had ended by then, since `net/http` sends a small answer after the handler returns. | A third reading, then `TestACallerCanLeaveOnlySoManyAnswersUnread` | An answer counts against its caller until it has left. Past 1,024, the oldest loses its connection. A deadline alone would not do, since a flood fills every stream in seconds. |
 | A keeper that was cut off held any number of requests for 4 s each, while it waited for a proof to check their tokens. Guessed tokens on 400 connections took 1.5 GiB in 3 s. | A third reading, then `TestOnlySoManyRequestsWaitForTheirTokenToBeChecked` | That wait has a line of 1,024 for each caller, and one for all unknown tokens. |
 | One keeper whose clock had been 17 s ahead put off every change of the roster by as much, so gates that had restarted were dealt nothing. A seal took the horizons of the first majority to answer, and later seals never go below an earlier one. | The simulation: `heirs`, seed 102, once a change to fetching had altered how it played; then `TestOneClockThatWasAheadDoesNotPutOffASeal` | A seal that would be unusually far ahead waits up to a second for more voters. With only three up, it can still happen. |
+| A limit that was deleted and then put back lower could be overspent. Gates went on opening and trading the deleted account's windows by its old limit. | Simulation: `limit-returns` 48 and 94, `quota` 13 | A deleted account closes: no gate opens its later windows. |
+| After an outage of over a minute, a roster could be sealed inside a gate's horizon, so a window could be dealt twice. A restarted voter took its horizon from the log's old time. | Reading, then simulation: `outage` 20, 36 and 72 | Such a voter gives no horizon until the log's time has caught up or is held. |
+| After a restore, gates kept the accounts that the backup lacked, and could hand their units to the next limit with the same ID. | Reading | A snapshot drops them. |
+| A stolen gate key could send a neighbour frames under any numbers, which used up other gates' sequence numbers and took 2 KB of memory for each. | Reading | A frame must name its own sender. |

@@ -13,7 +13,7 @@ A plot is a plain function that drives the world: "wait until someone campaigns,
 |---|---|
 | `storm` | The random faults, draw for draw as before, so that its old seeds still play the same run. |
 | `members` | A storm in which keepers are added, promoted and removed, the same ones again and again. |
-| `quota` | A storm over escrow's ledger, holders and slices, with edits, clean exits and gates' clocks stepping. |
+| `quota` | A storm over the quota ledger and the gates' balances and holders. Limits are edited, calls move, and gates stop, die and step their clocks. |
 | `ambush` | A crash, a lost disk or a one-way cut just after a campaign, a vote, an install or a recovery. |
 | `last-holder` | Committed entries are left on one disk, and the other four are tempted to go on without it. |
 | `forgotten-term` | A winner and one of its voters lose their disks, and the old leader asks for the same term. |
@@ -22,7 +22,8 @@ A plot is a plain function that drives the world: "wait until someone campaigns,
 | `limit-returns` | A limit is deleted, and a lower one is put in its place. |
 | `lost-majority` | Three or four disks are emptied. All must wait and say so, through restarts, until an operator vouches. |
 | `narrow-lanes` | Bulk lanes have room for twice the log, and stall or break. No keeper may go 5 s without saving. |
-| `heirs` | `quota` with wills: up to three keepers in a region lose touch, while gates go back and forth between them. |
+| `heirs` | Gates restart cleanly, which must lose no unit. Then they come and go and lose their links under a flood, and then `quota` follows. |
+| `outage` | The log stalls, and then every keeper is down for over a minute. No change may be sealed inside a gate's horizon. |
 
 ## Mutants of the replica
 
@@ -44,6 +45,8 @@ commit index past the joining one, and a follower makes both durable in one writ
 since the proof should not rest on how writes happen to be grouped.
 
 ## Mutants of escrow
+
+This section is about quota's first design. [quota-safety](quota-safety.md) has the second's.
 
 | Mutant | Caught |
 |---|---|

@@ -116,6 +116,9 @@ func (q *quota) hear(g *attachedGate, hello *nodev1.Hello) bool {
 	switch {
 	case hello == nil || len(hello.Address) > maxAddress:
 	case g.hello == nil:
+		if known := q.store.Ledger().Deal.Known(hello.Incarnation); known != nil && known.Name != g.name {
+			return false // it claims to be another gate
+		}
 		g.hello, q.gates = hello, append(q.gates, g)
 		q.wake()
 	case hello.Incarnation == g.hello.Incarnation:

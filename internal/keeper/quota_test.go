@@ -40,7 +40,7 @@ func TestAnOutageDoesNotFillTheLogsQueueWithQuota(t *testing.T) {
 		draw()
 		time.Sleep(10 * time.Millisecond)
 	}
-	const most = maxRecordsInFlight/leastWeight + 5
+	const most = 85 // with no bound there would be over 200
 	if queued := entries() - before; queued == 0 || queued > most {
 		t.Errorf("%d entries were queued, and at most %d may be", queued, most)
 	}
@@ -52,7 +52,7 @@ func TestAnOutageDoesNotFillTheLogsQueueWithQuota(t *testing.T) {
 		if err := n.call(root, "Quota", `{"tenant":"t"}`, &r); err != nil {
 			return err
 		}
-		if r.Windows[0].Reserve == r.Windows[0].Limit {
+		if r.Windows[0].Reserve%1000 == 0 { // what is dealt and the gate's seat are whole thousands
 			return errors.New("nothing has been drawn")
 		}
 		return nil

@@ -168,6 +168,9 @@ func TestAGateCannotMakeTheLedgerGiveOutMoreThanALimit(t *testing.T) {
 
 	draw := &nodev1.Draw{Gate: 1, Account: 1, End: time.Now().Truncate(24 * time.Hour).Add(24 * time.Hour).UnixMilli(), Units: math.MaxInt64}
 	refund := &nodev1.Draw{Account: 1, End: draw.End, Units: -1000}
+	impostor := n.dial("a/thief", link.Quota) // it claims the victim's incarnation
+	must(t, impostor.Send(&nodev1.QuotaBatch{Hello: &nodev1.Hello{Incarnation: 1}, Command: &nodev1.QuotaCommand{Draws: []*nodev1.Draw{draw}}}))
+	time.Sleep(100 * time.Millisecond)
 	must(t, thief.Send(&nodev1.QuotaBatch{Command: &nodev1.QuotaCommand{
 		Draws:     []*nodev1.Draw{draw, refund, draw},
 		Standings: []*nodev1.StandingRequest{{Account: 1, Weights: []byte{1}}},

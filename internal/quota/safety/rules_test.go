@@ -41,6 +41,7 @@ var rules = []rule{
 	{"a seat leaves earlier draws", "ledger/reserve.go", "max(beyondSeat(reserve, seat), drawn)", "max(beyondSeat(reserve, seat), drawn*0)"},
 	{"a reserve is drawn only just ahead", "ledger/ledger.go", "w.Start > l.time.Add(drawAhead) || ", ""},
 	{"a new epoch closes the windows in use", "ledger/deal.go", "len(span) == 2 &&", "false &&"},
+	{"a snapshot drops the accounts that it lacks", "holder/holder.go", "h.table.Terms(id) != nil; id++", "false; id++"},
 	{"an account retires after its last window", "ledger/ledger.go", "a.Period.At(l.time.Add(margin)).End.Add(margin)", "l.time"},
 	{"a new account is dealt no window long past", "ledger/account.go", "w.End <= a.Born.Add(-earliestUse)", "false"},
 }
