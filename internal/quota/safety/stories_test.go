@@ -121,9 +121,9 @@ func TestALoweredLimitHoldsEvenIfTheVotersClocksAreAhead(t *testing.T) {
 	c.pass(6 * time.Second)
 	c.settle()
 
-	// The next window starts in 4 s. That is within the gate's horizon, but after its lease, so it has nothing of it to hand over.
-	c.gates[0].leave()
-	c.deliverAll()
+	// The next window starts in 4 s. That is within the gate's horizon, but after its lease, so it has nothing of it to lend.
+	next := periods[perTenSeconds].At(c.now.Add(4 * time.Second))
+	c.gates[0].table.Receive(1, next, c.gates[1].table.Withdraw(1, next, plenty), 0, c.gates[0].instant())
 	c.put(perTenSeconds, limit{units: 10})
 	c.pass(4 * time.Second)
 	c.gates[0].catchUp()
