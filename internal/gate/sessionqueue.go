@@ -26,8 +26,9 @@ type sessionQueue struct {
 	saving atomic.Int32
 	opened chan struct{} // a batch may be open
 
-	mu   sync.Mutex // guards open and its contents
-	open *sessionBatch
+	mu         sync.Mutex // guards what follows, and the contents of open
+	open       *sessionBatch
+	lastStarts int // how many sessions the last batch started, as a guess at the next
 }
 
 type sessionBatch struct {
@@ -67,7 +68,11 @@ func (q *sessionQueue) add(s *SessionChange, to SessionReceiver) bool {
 
 func (q *sessionQueue) openBatch() {
 	b := &sessionBatch{ending: map[policy.SessionID]bool{}, changes: map[SessionReceiver][]*SessionChange{}}
-	b.message.Start, b.message.End = new(nodev1.Sessions), new(nodev1.Sessions)
+	room := q.lastStarts + q.lastStarts/2
+	b.message.Start = &nodev1.Sessions{
+		Ids: make([]byte, 0, room*policy.IDSize), Keys: make([]byte, 0, room*policy.IDSize), Expiries: make([]int64, 0, room),
+	}
+	b.message.End = new(nodev1.Sessions)
 	b.timeout = time.AfterFunc(saveTimeout, func() {
 		q.mu.Lock()
 		if q.open == b {
@@ -98,7 +103,9 @@ func (q *sessionQueue) next(ctx context.Context) *sessionBatch {
 		}
 		q.mu.Lock()
 		b := q.open
-		q.open = nil
+		if b != nil {
+			q.open, q.lastStarts = nil, len(b.message.Start.Expiries)
+		}
 		q.mu.Unlock()
 		if b != nil {
 			return b
