@@ -36,6 +36,7 @@ Start with [the proof](proof.md), [the restart rule](restart.md) and [quota](quo
 | [flat-policy](flat-policy.md) | Tenants and rules outside the heap, and half the time for a decision |
 | [gate-failover](gate-failover.md) | Changing keeper without going stale |
 | [batch-stream](batch-stream.md) | The stream's format, and what it does past capacity |
+| [sessions](sessions.md) | Making sessions in batches, with no goroutine for each |
 | [stream-speed](stream-speed.md) | The way to 2M decisions a second, and what keeps the tail long |
 | [tail](tail.md) | Four causes of stalls, and a gRPC server of our own |
 | [full-port](full-port.md) | What Envoy and streams get when the gRPC port has no room |

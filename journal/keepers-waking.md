@@ -57,6 +57,12 @@ The store looks for each new session's row, so that a stolen gate key cannot cou
 keeper, since each built an iterator for every level. A batch is now sorted and passed by one iterator. We considered a filter in memory, which would cost
 less still, but it would have to hold every live session and be rebuilt at each start.
 
+## Memory
+
+We ran full size with 25,000 sessions a second for a minute, while a region died and returned, the leader died, a gate took a snapshot and a keeper lost its disk.
+The largest keeper reached 1.21 GiB. Go's part was at most 715 MiB, and the rest, mostly Pebble's, up to 560. Go's soft limit was 1 GiB, which with that rest is
+over the bar of 1.5, so it is now 896 MiB. The run ended before the emptied keeper had caught up, so it does not show that keeper's peak.
+
 ## Not done
 
 | Option | Why not |
