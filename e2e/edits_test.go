@@ -70,6 +70,9 @@ func TestAlone_EditsThatAreSlowToEstimateCostNoLease(t *testing.T) {
 	// The rule is an operator's, so the edit is refused in the end, and the rule stays.
 	deletion := &tollgatev1.Change{Kind: &tollgatev1.Change_DeleteRule{DeleteRule: &tollgatev1.RuleRef{Tenant: "a", Id: "r"}}}
 	edit := &tollgatev1.ApplyRequest{Changes: slices.Repeat([]*tollgatev1.Change{deletion}, 190)}
+	if _, err := tenant.Admin(w.Keepers()[0]).Apply(t.Context(), connect.NewRequest(edit)); err == nil || !strings.Contains(err.Error(), "an operator wrote") {
+		t.Fatalf("the edit must get past its estimate and as far as the log, or the flood shows nothing: %v", err)
+	}
 	stop := w.watch(as(key), w.besides()...)
 	flooding, cancel := context.WithTimeout(t.Context(), 3*bound)
 	defer cancel()

@@ -23,6 +23,9 @@ const (
 	adminStreams     = 200 // on each connection
 )
 
+// statusOK is ":status: 200" in HPACK's static table.
+var statusOK = []byte{0x88}
+
 // prepareAdminRequests has the flood's tenant keep 40,000 of the cheapest requests in flight to every keeper.
 func (f *Flood) prepareAdminRequests() {
 	token := sync.OnceValues(func() (string, error) {
@@ -70,7 +73,7 @@ func (f *Flood) askWhoAmI(ctx context.Context, k cluster.Keeper, token string) {
 		{Name: ":method", Value: "POST"}, {Name: ":scheme", Value: "http"}, {Name: ":authority", Value: "keeper"},
 		{Name: ":path", Value: tollgatev1connect.AdminServiceWhoAmIProcedure}, {Name: "authorization", Value: "Bearer " + token},
 	}
-	for stream := uint32(1); ; f.done.Add(adminStreams) {
+	for stream := uint32(1); ; {
 		for range adminStreams {
 			block.Reset()
 			for _, h := range headers {
@@ -84,6 +87,10 @@ func (f *Flood) askWhoAmI(ctx context.Context, k cluster.Keeper, token string) {
 			frame, err := frames.ReadFrame()
 			if err != nil {
 				return
+			}
+			// Only successes count, so that a flood whose token is refused does not pass for one that got going.
+			if h, ok := frame.(*http2.HeadersFrame); ok && bytes.HasPrefix(h.HeaderBlockFragment(), statusOK) {
+				f.done.Add(1)
 			}
 			if h := frame.Header(); h.Type == http2.FrameRSTStream || h.StreamID != 0 && h.Flags.Has(http2.FlagDataEndStream) {
 				owed--
