@@ -103,3 +103,4 @@
 | After an outage of over a minute, a roster could be sealed inside a gate's horizon, so a window could be dealt twice. A restarted voter took its horizon from the log's old time. | Reading, then simulation: `outage` 20, 36 and 72 | Such a voter gives no horizon until the log's time has caught up or is held. |
 | After a restore, gates kept the accounts that the backup lacked, and could hand their units to the next limit with the same ID. | Reading | A snapshot drops them. |
 | A stolen gate key could send a neighbour frames under any numbers, which used up other gates' sequence numbers and took 2 KB of memory for each. | Reading | A frame must name its own sender. |
+| With no token, 4,500 new connections a second locked an operator out (four revocations in five were reset) and grew a keeper by 100 MiB a second. A new connection's reads waited behind all strangers' until the lobby pushed it out, and closed connections stayed in that line. Under TLS a turn was also for a whole record, which can hold hundreds of requests. | A third reading, a flood by hand, then `TestANewConnectionDoesNotWaitBehindStrangers` and `TestAConnectionThatIsPushedOutLeavesTheLine` | Accepting and first reads share a line of their own, closing ends the wait, and turns are taken above TLS. The same flood then cost a revocation 0.6 to 0.9 s, in 90 MiB. Letting first reads skip the lines overloaded the keeper, with or without a yield before each accept. A flood of TLS handshakes still kept a new connection waiting over 5 s, on two busy cores. |

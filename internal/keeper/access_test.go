@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"crypto/rsa"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -186,6 +187,9 @@ func TestTheAPILeavesLoopbackOnlyWithTLS(t *testing.T) {
 	if res.Body.Close(); res.ProtoMajor != 2 {
 		t.Error("gRPC needs HTTP/2, and the keeper spoke", res.Proto)
 	}
+	plain := get(http.Get("http://" + n.cfg.Admin))(t)
+	defer plain.Body.Close()
+	expect(t, errors.New(string(get(io.ReadAll(plain.Body))(t))), "use https")
 }
 
 func TestSilentConnectionsLockNoOperatorOut(t *testing.T) {

@@ -28,7 +28,7 @@ func (u *unsentAnswers) enter(c *connection) (leave func()) {
 	if caller == nil {
 		return func() {}
 	}
-	leaveLobby := u.count(*caller, 1).Enter(c.Conn)
+	leaveLobby := u.count(*caller, 1).Enter(c.socket)
 	return func() {
 		leaveLobby()
 		u.count(*caller, -1)

@@ -3,6 +3,8 @@ package admin
 import (
 	"context"
 	"crypto/tls"
+	"errors"
+	"io"
 	"math"
 	"net"
 	"runtime"
@@ -22,12 +24,18 @@ const (
 	// See connection.Read.
 	readTurns          = 16
 	readTurnsPerCaller = 2
+
+	// A connection's first reads, which are enough for one request, wait in a line of their own. Behind
+	// strangers, an operator's connection would be pushed out of the lobby before it could show its token.
+	firstReads = 16
+	newcomers  = "\x00new" // the name of that line
 )
 
 // A listener bounds what connections can take of a keeper. A connection waits in the lobby until it
 // shows a valid token, and then counts as its caller's. When there are too many, the caller that has the most loses one.
 type listener struct {
 	net.Listener
+	secure    *tls.Config // nil for plain HTTP
 	strangers lobby.Lobby
 	turns     *fair.Pool
 	unsent    unsentAnswers
@@ -37,29 +45,53 @@ type listener struct {
 	byCaller map[string]int            // how many of those each has
 }
 
+// A connection does its own TLS, so that its turns are for what has been decrypted: one record can
+// hold hundreds of requests. net/http takes it for plain, and knows HTTP/2 by its preface.
 type connection struct {
-	net.Conn
+	net.Conn   // the socket, or TLS over it
+	socket     socket
 	listener   *listener
 	leaveLobby func()
+	reads      atomic.Int64
 	// caller is the account of the latest request. It is empty for a stranger, and nil for an admin.
 	// It changes only under listener.mu.
 	caller atomic.Pointer[string]
 }
 
-func newListener(l net.Listener) *listener {
+// A socket can be closed from anywhere without a wait. That also ends its connection's wait for a turn.
+type socket struct {
+	*net.TCPConn
+	open   context.Context
+	cancel context.CancelFunc
+}
+
+func (s socket) Close() error {
+	s.cancel()
+	return s.TCPConn.Close()
+}
+
+func newListener(l net.Listener, secure *tls.Config) *listener {
 	return &listener{
-		Listener: l, turns: fair.NewPool(readTurns, readTurnsPerCaller, math.MaxInt),
+		Listener: l, secure: secure, turns: fair.NewPool(readTurns, readTurnsPerCaller, math.MaxInt),
 		unsent:   unsentAnswers{byCaller: map[string]*callerAnswers{}},
 		lastUsed: map[*connection]time.Time{}, byCaller: map[string]int{},
 	}
 }
 
+// Accept takes its turn among the newcomers, so that they come no faster than their first requests
+// are read. The rest wait in the kernel's queue, where they push nobody out.
 func (l *listener) Accept() (net.Conn, error) {
+	l.takeTurn(context.Background(), newcomers)
 	conn, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	c := &connection{Conn: conn, listener: l, leaveLobby: l.strangers.Enter(conn)}
+	s := socket{TCPConn: conn.(*net.TCPConn)}
+	s.open, s.cancel = context.WithCancel(context.Background())
+	c := &connection{Conn: s, socket: s, listener: l, leaveLobby: l.strangers.Enter(s)}
+	if l.secure != nil {
+		c.Conn = tls.Server(s, l.secure)
+	}
 	c.caller.Store(new(string))
 	return c, nil
 }
@@ -71,22 +103,43 @@ func (l *listener) Accept() (net.Conn, error) {
 // step of a proof. With it, a flood waits in its sockets. On an idle keeper a turn takes a microsecond.
 func (c *connection) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
-	if caller := c.caller.Load(); caller != nil && n > 0 {
-		release, _ := c.listener.turns.Acquire(context.Background(), *caller) // the line has no bound, so this cannot fail
-		runtime.Gosched()
-		release()
+	if notTLS, ok := errors.AsType[tls.RecordHeaderError](err); ok && notTLS.Conn != nil {
+		io.WriteString(c.socket, "HTTP/1.0 400 Bad Request\r\n\r\nThis keeper has admin_tls: use https.\n")
+		c.socket.Close()
+	}
+	caller := c.caller.Load()
+	if caller == nil || n == 0 {
+		return n, err
+	}
+	line := *caller
+	if line == "" && c.reads.Add(1) <= firstReads {
+		line = newcomers
+	}
+	if !c.listener.takeTurn(c.socket.open, line) {
+		return 0, net.ErrClosed
 	}
 	return n, err
 }
 
+// takeTurn reports whether a turn came before ctx ended. A line needs no bound, since it holds only open connections.
+func (l *listener) takeTurn(ctx context.Context, line string) bool {
+	release, err := l.turns.Acquire(ctx, line)
+	if err != nil {
+		return false
+	}
+	defer release()
+	runtime.Gosched()
+	return true
+}
+
 // CloseWrite lets net/http finish an answer to a request that it has not read to the end.
-func (c *connection) CloseWrite() error { return c.Conn.(*net.TCPConn).CloseWrite() }
+func (c *connection) CloseWrite() error { return c.Conn.(interface{ CloseWrite() error }).CloseWrite() }
 
 func (c *connection) Close() error {
 	c.leaveLobby()
 	c.listener.mu.Lock()
-	defer c.listener.mu.Unlock()
 	c.listener.forget(c)
+	c.listener.mu.Unlock() // closing TLS writes, and may wait
 	return c.Conn.Close()
 }
 
@@ -94,9 +147,6 @@ type connectionKey struct{}
 
 // withConnection lets claimConnection find the connection of a request.
 func withConnection(ctx context.Context, conn net.Conn) context.Context {
-	if t, ok := conn.(*tls.Conn); ok {
-		conn = t.NetConn()
-	}
 	return context.WithValue(ctx, connectionKey{}, conn)
 }
 
@@ -124,7 +174,7 @@ func (l *listener) assign(c *connection, who caller) {
 	if len(l.lastUsed) > maxConnections {
 		loser := l.mostDispensable()
 		l.forget(loser)
-		loser.Conn.Close()
+		loser.socket.Close()
 	}
 }
 

@@ -33,10 +33,7 @@ func Listen(cfg config.Keeper) (net.Listener, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listen for operators: %w", err)
 	}
-	if secure != nil {
-		return tls.NewListener(newListener(l), secure), nil
-	}
-	return newListener(l), nil
+	return newListener(l, secure), nil
 }
 
 // Serve serves HTTP/1.1 and HTTP/2 until ctx ends, and returns when no handler is running.
@@ -64,8 +61,7 @@ func Serve(ctx context.Context, l net.Listener, h http.Handler, logger *slog.Log
 		},
 	}
 	server.Protocols.SetHTTP1(true)
-	server.Protocols.SetHTTP2(true)
-	server.Protocols.SetUnencryptedHTTP2(true)
+	server.Protocols.SetUnencryptedHTTP2(true) // a connection has already taken off any TLS
 
 	stopped := make(chan error, 1)
 	go func() { stopped <- server.Serve(l) }()
