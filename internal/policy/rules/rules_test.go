@@ -194,6 +194,42 @@ func TestEveryRuleOfALargeSetIsFoundUntilItIsDeleted(t *testing.T) {
 	}
 }
 
+// A tenant could bring many segments to the edge of being rewritten, and then tip them all with one small edit.
+func TestOneEditRewritesOnlySoMuch(t *testing.T) {
+	const segments, each = 8, 200 // of 15 KB, so no two segments fit in one
+	large := when(`resource.path == "` + strings.Repeat("x", 15_000) + `"`)
+	s := new(Set)
+	for i := range segments {
+		s = edited(*s, func(e *Editor) {
+			for n := range each {
+				e.Put(Compile(fmt.Sprintf("%d.%03d", i, n), large))
+			}
+		})
+	}
+	deleteFromEach := func(from, to int) {
+		s = edited(*s, func(e *Editor) {
+			for i := range segments {
+				for n := from; n < to; n++ {
+					e.Delete(fmt.Sprintf("%d.%03d", i, n))
+				}
+			}
+		})
+	}
+	deleteFromEach(0, each/2-1)
+	deleteFromEach(each/2-1, each/2)
+	for _, segment := range s.Older {
+		if segment.living > maxMerged {
+			t.Errorf("one edit wrote %d KiB", segment.living>>10)
+		}
+	}
+	for range segments {
+		deleteFromEach(0, 0)
+	}
+	if slices.ContainsFunc(s.Older, func(s Segment) bool { return s.deleted != "" }) {
+		t.Error("later edits did not finish the work")
+	}
+}
+
 func TestACallRunsFewOfManyRules(t *testing.T) {
 	long := "/" + strings.Repeat("organization", 8)
 	for _, condition := range []string{

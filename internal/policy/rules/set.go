@@ -115,7 +115,10 @@ func (e *Editor) Done() Set {
 	for _, s := range e.older {
 		start, end := s.block.span()
 		wasteful := 2*s.living <= int(end-start)
-		if wasteful || size > maxNewest && s.living <= mergeRatio*size && size+s.living <= maxMerged {
+		similar := size > maxNewest && s.living <= mergeRatio*size
+		// A wasteful segment that does not fit waits for a later edit, unless this one has little else to write.
+		fits := size+s.living <= maxMerged || wasteful && (s.living == 0 || size <= maxNewest)
+		if fits && (wasteful || similar) {
 			records, size = slices.AppendSeq(records, s.all), size+s.living
 		} else {
 			older = append(older, s.Segment)
