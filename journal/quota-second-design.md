@@ -65,15 +65,14 @@ index of their own. A quiet cluster's version therefore stays what the last chan
 
 ## Side by side
 
-The first design's figures are from [the baseline](baseline.md), on a running cluster. So are the second's, except where the
-table says virtual time. Percentages are of what one central counter allows.
+The first design's figures are from [the baseline](baseline.md), on a running cluster. So are the second's. Percentages are of what one central counter allows.
 
 | | First design | Second design |
 |---|---|---|
 | Cells of `bursts.yaml` at 99% or more | 2 of 40 | 40 of 40 |
-| 100 a second, 80% used, spread over the regions | 97.6% | 99.1% in virtual time |
-| 10 a second, 80% used, changing region | 58.6% | 94.8% in virtual time |
-| 20 a minute, in clumps | 70.3% | 94.1% in virtual time |
+| 100 a second, 80% used, spread over the regions | 97.6% | 99.0% |
+| 10 a second, 80% used, changing region | 58.6% | 94.4% |
+| 20 a minute, in clumps | 70.3% | 93.6% |
 | The region's keeper killed, paused or starved | 84% to 97% | 99.98% or more |
 | No leader for 25 s | 23% | 100% |
 | Records a second in an idle cluster | 65,000 | 0 |

@@ -97,10 +97,17 @@ func check(ts *testscript.TestScript, _ bool, args []string) {
 		"Authorization": {"Bearer " + args[0]}, "X-Forwarded-Method": {args[1]}, "X-Forwarded-Uri": {args[2]}, "X-Forwarded-For": {"10.0.0.1"},
 		"Tollgate-Min-Version": {ts.Getenv("VERSION")}, "Tollgate-Max-Wait": {"2000"},
 	}
-	response, err := http.DefaultClient.Do(request)
-	ts.Check(err)
-	response.Body.Close()
-	if got := strings.TrimSpace(response.Header.Get("Tollgate-Decision") + " " + response.Header.Get("Tollgate-Reason")); got != strings.Join(args[3:], " ") {
+	// A gate may be without a lease for a moment, as it is after a restore, and then tells its caller to retry.
+	// Any other answer is final.
+	const stale = "retry stale"
+	got := stale
+	for end := time.Now().Add(10 * time.Second); got == stale && time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+		response, err := http.DefaultClient.Do(request)
+		ts.Check(err)
+		response.Body.Close()
+		got = strings.TrimSpace(response.Header.Get("Tollgate-Decision") + " " + response.Header.Get("Tollgate-Reason"))
+	}
+	if got != strings.Join(args[3:], " ") {
 		ts.Fatalf("the gate says %q", got)
 	}
 }
