@@ -146,3 +146,27 @@ func TestABusyRegionLeavesTheOthersALittle(t *testing.T) {
 		}
 	})
 }
+
+// The burst is larger than its region's share, so units are on their way from other regions while it is refused.
+func TestNoCallWaitsForAnotherRegion(t *testing.T) {
+	eachMerchant(t, 100, func(t *testing.T, m merchant) {
+		const calls = 100
+		nearest := 2 * oneWay(0, 1)
+		answered, refused := 0, 0
+		for i := range calls {
+			sent := m.now
+			m.gates[0][i%len(m.gates[0])].call(m.account, func(o grant.Outcome) {
+				if answered++; o != grant.Paid {
+					refused++
+				}
+				if waited := m.now - sent; waited > nearest/4 {
+					t.Errorf("a call waited %v", waited)
+				}
+			})
+			m.runTo(m.now + 50*time.Microsecond)
+		}
+		if m.runTo(m.now + time.Second); answered != calls || refused == 0 {
+			t.Errorf("%d of %d calls were answered, and %d refused", answered, calls, refused)
+		}
+	})
+}
