@@ -40,6 +40,16 @@ figure is the median of their ratios. That repeats to about 1%. For one variant 
 | Tables of keys and sessions | 1,756 MiB | 1,425 MiB |
 | Tenants, rules and limits, off the heap | | 43 to 58 MiB, and 113 at the peak of a move |
 
+In a running cluster, with `steady`'s full-size data at 600,000 calls a second on twelve cores, one run of each with the same lab:
+
+| | 85b82f1 | dac771e |
+|---|---|---|
+| The policy in a gate's profile, with all prefetches, for each decision | 2.4 µs | 1.3 µs |
+| A gate's memory | 2.18 GiB | 1.85 GiB |
+| Wrong answers among 24M | 0 | 0 |
+
+The whole system went from 93,000 decisions a CPU-second to 123,000, but that includes every other change between the two. Quota's holder was then 40% of a gate.
+
 ## Where records lie
 
 - **One object without pointers for each tenant, on the heap** (5ea7788). It is simple and needs no care about lifetimes. But the heap is on 4 KiB pages, so

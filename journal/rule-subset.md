@@ -48,6 +48,9 @@ Each rule is bounded, but a tenant may have 100,000, and a call may bring a path
 - **Step aside** (kept, and tightened). The inline budget fell from 32,768 steps to 4,096, and the most that a call may take from over a second to
   about 20 ms. Turns now go round by tenant, on a quarter of the cores.
 
+On five regions at 333e188, one tenant sent 1,000 calls a second over HTTP to rules that were as costly as each budget allows, or more. Another
+tenant's p99 at the same gate was from 0.7 to 1.1 ms, and 0.9 beside cheap calls. The costly tenant's own slowest answer took 290 ms.
+
 ## Rules that were already saved
 
 A gate that cannot compile a saved `forbid` must not drop it, and denying all of the tenant's calls would be an outage. So only the
