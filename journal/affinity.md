@@ -47,6 +47,20 @@ nginx and Caddy are given a list by hand.
 
 ## Results
 
+On a running cluster, with all its processes and the lab on 12 cores (`tollgate-lab run plans-affinity --gates N --scale X --duration 60s`, against `plans`):
+
+| Gates a region, and scale | Affinity | Waited | Of one central counter | Records a second inside regions | Busiest holder |
+|---|---|---|---|---|---|
+| 2, at 0.05 | no | 0.307% | 99.93% | 16,000 | 1.12 |
+| | yes | 0.030% | 99.94% | 770 | 1.24 |
+| 4, at 0.1 | yes | 0.021% | 99.78% | 211 | 1.21 |
+| 20, at 0.02 | no | 96% | 13% | 615,000 | 1.83 |
+| | yes | 0.058% | 99.91% | 1,657 | 1.58 |
+
+Only the runs with two gates had cores to spare. The others say little about latency, and both runs with 100 gates failed the verifier's test of Local, because
+overloaded gates took over 50 ms to refuse. Without affinity those gates spent the machine on messages to each other, lost their leases, and did not recover.
+Full size has not been run.
+
 In virtual time, with one in a hundred of the tenants of `plans`, this share of all calls waited in the sixth ten seconds:
 
 | | 2 gates | 4 gates | 20 gates |
@@ -72,6 +86,7 @@ In virtual time, with one in a hundred of the tenants of `plans`, this share of 
 
 - An imported key in a routed region waits on most calls until its account is scattered. That takes 10 to 15 s for a busy one, and minutes for one that
   has a call now and then.
-- A crash takes all of the region's share from that gate's tenants for about 2 s, in place of a part from everybody.
+- A crash takes all of the region's share from that gate's tenants for 2 to 3 s, in place of a part from everybody. In `gate-faults --affinity`, a kill cost
+  about 1,100 refusals, and missed the bar of none after 2 s by 195. Without affinity it cost none, since those tenants use under half of their limits. Clean stops cost none either way.
 - One Go client now asks every gate, with a token that may come from one that is a moment ahead. Such a call waits for the version.
 - Envoy's config fits its schema, and was not run.
