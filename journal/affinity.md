@@ -89,4 +89,6 @@ In virtual time, with one in a hundred of the tenants of `plans`, this share of 
 - A crash takes all of the region's share from that gate's tenants for 2 to 3 s, in place of a part from everybody. In `gate-faults --affinity`, a kill cost
   about 1,100 refusals, and missed the bar of none after 2 s by 195. Without affinity it cost none, since those tenants use under half of their limits. Clean stops cost none either way.
 - One Go client now asks every gate, with a token that may come from one that is a moment ahead. Such a call waits for the version.
+- With two gates, p99.9 was 15 ms with affinity and 7 ms without, and p99 in the two quietest regions 8 ms and 2 ms. That was so before any shard had an owner, so it comes
+  from the routing and not from quota. The cause has not been found.
 - Envoy's config fits its schema, and was not run.
