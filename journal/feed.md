@@ -9,8 +9,8 @@ repeated id, that need the state as it was. So applying an entry yields one upda
 that all gates share. A gate has only a place in it. One that falls off the end gets a snapshot, and then the tail again.
 
 The tail must outlast a snapshot. An import adds about 6 MB a second, so its 128 MiB last some 20 s, against 14 s for a full
-snapshot on a busy machine. That was too thin, so a gate that is joining now [holds the tail](joining.md). It also ends at three minutes, so that a quiet keeper's memory does not creep. It is not kept on disk; a gate whose
-keeper restarts has moved to another by then.
+snapshot on a busy machine. That was too thin, so a gate that is joining now [holds the tail](joining.md). It also ends at 15 minutes, so that a quiet keeper's memory does not creep for long. That was three minutes, and the tail
+was never kept on disk, until [gates began to restart from a copy](gate-copy.md).
 
 ## Enforcement
 

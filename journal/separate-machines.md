@@ -113,6 +113,7 @@ Now [nothing is repeated while it may be on its way](links.md).
 
 **What loss still costs.** At 10% on `harsh`, a distant lane is silent for 1.5 s every half minute or so, and is dialled again. The slowest changes in a hundred take 5 to 9 s, as before.
 Gates go `stale` for a second or two now and then: 3,309 and 23,615 answers of 4M in two runs, against 10,470 and 732 before, which shows no gain.
+That was [explained and mended later](packet-loss.md).
 
 At 74eb023 one run on `normal` had power losses, capped disks, 11 heals (0.88 s at worst) and loss. The verifier passed 10.2M answers, and the outside audit,
 on the cluster beside it, 159,374.

@@ -86,6 +86,31 @@ func TestAFeedStartsWhereTheGateIs(t *testing.T) {
 	}
 }
 
+func TestACopyIsAcceptedOnlyIfItEndsWithAnEntryOfTheTail(t *testing.T) {
+	n := alone(t)
+	first := n.apply(`{"putTenant":{"id":"a"}}`)
+	history := prove(t, n.dial("a/gate", link.Proof), 0).History
+	next := n.follow(history, first)
+	last := n.apply(``)
+	at := next().Time
+	for name, c := range map[string]struct {
+		follow   *nodev1.Follow
+		accepted bool
+	}{
+		"the same entry":             {&nodev1.Follow{History: history, After: last, CopyTime: &at}, true},
+		"another entry at its index": {&nodev1.Follow{History: history, After: last, CopyTime: new(at + 1)}, false},
+		"another history":            {&nodev1.Follow{History: history + 1, After: last, CopyTime: &at}, false},
+		"an entry that never came":   {&nodev1.Follow{History: history, After: last + 1000, CopyTime: &at}, false},
+	} {
+		conn, m := n.dial("a/gate", link.Feed), new(nodev1.Feed)
+		must(t, conn.Send(c.follow))
+		must(t, conn.Recv(m))
+		if conn.Close(); (m.GetSnapshotEnd() != nil) != c.accepted || (m.GetSnapshotStart() != nil) == c.accepted {
+			t.Errorf("a copy with %s got %v", name, m)
+		}
+	}
+}
+
 func TestAGateThatStopsReadingDelaysNobody(t *testing.T) {
 	n := alone(t)
 	n.apply(`{"putTenant":{"id":"a"}}`)
