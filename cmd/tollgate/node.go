@@ -18,9 +18,15 @@ import (
 	"github.com/tollgate/tollgate/internal/sys/procs"
 )
 
+// Only init is sure to run on the process's first thread, which SlackenTimers needs.
+func init() {
+	if len(os.Args) > 1 && os.Args[1] == "keeper" {
+		procs.SlackenTimers()
+	}
+}
+
 func (c *cli) keeper() *cobra.Command {
 	return c.node("keeper", "Run a keeper, which holds the log and feeds gates", func(ctx context.Context, path string, log *slog.Logger) error {
-		procs.SlackenTimers()
 		cfg, err := config.LoadKeeper(path)
 		if err != nil {
 			return err

@@ -2,7 +2,6 @@ package procs
 
 import (
 	"os"
-	"runtime"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -16,14 +15,15 @@ const slackened = "TOLLGATE_TIMERS_SLACKENED"
 // While a goroutine waits for the disk, Go's monitor thread wakes every 20 µs to look at it, and that
 // is half of all a keeper's wake-ups. A thread inherits its slack and can change only its own, and the
 // monitor starts before main does. So the process sets the slack and then executes itself again, under
-// the same process id. Call this before doing anything else. If it fails it returns, which costs only speed.
+// the same process id. If that fails it returns, which costs only speed.
+//
+// Call it from an init function. Only the first thread carries the signal that a supervisor may have asked
+// for at its own death, so a process that executes from another thread would outlive its supervisor.
 func SlackenTimers() {
 	self, err := os.Executable()
 	if err != nil || os.Getenv(slackened) != "" {
 		return
 	}
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
 	if unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(time.Millisecond), 0, 0, 0) == nil {
 		_ = unix.Exec(self, os.Args, append(os.Environ(), slackened+"=1"))
 	}
