@@ -83,6 +83,9 @@ func (r *Router) Route(tag Tag, now time.Duration) []int {
 	return r.orders[tag.Shard()]
 }
 
+// Spreads reports whether a tenant is so busy that Route spreads its calls over all the gates.
+func (r *Router) Spreads(tag Tag) bool { return r.busy[tag] }
+
 // RouteUntagged is Route for a key that has no tag. Such calls are spread evenly.
 func (r *Router) RouteUntagged() []int {
 	r.calls++

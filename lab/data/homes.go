@@ -80,9 +80,15 @@ func (p *Population) Offered(t time.Duration, region int) float64 {
 
 // Arrives draws whether a call of a tenant that was offered to a region does arrive there.
 func (p *Population) Arrives(r *rand.Rand, tenant int, t time.Duration, region int) bool {
+	chance := p.Chance(tenant, t, region)
+	return chance == 1 || r.Float64() < chance
+}
+
+// Chance is the probability that Arrives is true.
+func (p *Population) Chance(tenant int, t time.Duration, region int) float64 {
 	if p.Home == 0 || p.HomeOf(tenant, t) == region {
-		return true
+		return 1
 	}
 	away := float64(1-p.Home) / float64(len(wan.Regions)-1)
-	return r.Float64()*float64(p.Home) < away
+	return min(1, away/float64(p.Home))
 }

@@ -58,7 +58,9 @@ func (c *client) routeAmong(home int) {
 			names, c.routed = append(names, name), append(c.routed, l)
 		}
 	}
-	c.router = route.NewRouter(names)
+	if c.router = route.NewRouter(names); c.Scenario.Clients.Routed {
+		c.own = c.findOwnTenants()
+	}
 }
 
 // tokenWait is the milliseconds that the Go client lets a gate wait for a version. A client that
@@ -77,7 +79,13 @@ func (c *client) linkFor(p *pending) *link {
 	if !ok {
 		return c.target
 	}
-	for _, i := range c.router.Route(tag, time.Duration(c.now-c.Start)) {
+	now := time.Duration(c.now - c.Start)
+	if c.own != nil {
+		if now = routerTaught; c.router.Spreads(tag) {
+			return c.target
+		}
+	}
+	for _, i := range c.router.Route(tag, now) {
 		if l := c.routed[i]; !l.ailing {
 			c.connect(l, c.now)
 			return l

@@ -36,6 +36,7 @@ type client struct {
 
 	router *route.Router // nil without affinity
 	routed []*link       // among which it chooses
+	own    *ownTenants   // nil unless calls are routed in advance
 
 	links []*link // in order of preference
 	calls table
@@ -57,15 +58,15 @@ func (d *Driver) play(ctx context.Context, home int, at seat) (_ Effort, err err
 		return Effort{}, err
 	}
 	c.rand = d.random(firstClientStream + c.id)
+	c.links = d.preferences(home, at.nth)
+	if d.Scenario.Clients.Affinity {
+		c.routeAmong(home)
+	}
 	c.addSource(d.Data.Crowd, nil, len(d.Data.Groups))
 	for i := range d.Data.Groups {
 		g := &d.Data.Groups[i]
 		c.addSource(g.Callers, g, i)
 		c.addBursts(g, i)
-	}
-	c.links = d.preferences(home, at.nth)
-	if d.Scenario.Clients.Affinity {
-		c.routeAmong(home)
 	}
 	c.connect(c.links[0], record.Now())
 	for _, l := range c.routed {

@@ -101,7 +101,7 @@ func NewDriver(job Job) (d *Driver, err error) {
 	if len(d.homes) == 0 {
 		return nil, fmt.Errorf("%v names no region and no gate of the cluster", job.For)
 	}
-	if !job.Scenario.Shape.Plain() {
+	if job.Scenario.DrawsTenants() {
 		d.firstSession = indexSessions(job.Data, job.Sessions)
 	}
 	if job.Scenario.Clients.Affinity {
@@ -125,8 +125,8 @@ func (d *Driver) Events() *record.EventWriter { return d.events }
 // Close completes the record.
 func (d *Driver) Close() error { return d.events.Close() }
 
-// share is this process's part of the changes and sessions.
-func (d *Driver) share() float64 { return float64(len(d.homes)) / float64(len(d.gates)) }
+// Share is this process's part of the changes and sessions.
+func (d *Driver) Share() float64 { return float64(len(d.homes)) / float64(len(d.gates)) }
 
 // unique turns a count into a number that no other process of the run makes.
 func (d *Driver) unique(n uint32) uint32 { return n*uint32(len(d.gates)) + uint32(d.homes[0]) }

@@ -63,7 +63,7 @@ func (o *operator) run(ctx context.Context) error {
 	}
 	due := 0.0
 	o.every(ctx, 5*time.Millisecond, func(_ time.Duration, seconds float64) {
-		for due += float64(o.Scenario.Changes.Rate) * o.share() * seconds; due >= 1; due-- {
+		for due += float64(o.Scenario.Changes.Rate) * o.Share() * seconds; due >= 1; due-- {
 			series, keeper := o.draw(), o.rand.IntN(len(o.keepers))
 			if !all.TryGo(func() error { return o.applyInTurn(ctx, series, keeper) }) {
 				o.skipped.Add(1)

@@ -254,7 +254,7 @@ func (v *visitors) run(ctx context.Context) {
 	due := make([]float64, len(wan.Regions))
 	v.every(ctx, visitorTick, func(t time.Duration, seconds float64) {
 		for i, region := range wan.Regions {
-			for due[i] += v.Scenario.Traffic.At(t, region).Sessions * v.share() * seconds; due[i] >= 1; due[i]-- {
+			for due[i] += v.Scenario.Traffic.At(t, region).Sessions * v.Share() * seconds; due[i] >= 1; due[i]-- {
 				v.arrive(ctx, region)
 			}
 		}

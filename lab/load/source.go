@@ -31,6 +31,7 @@ type source struct {
 	*data.Population
 	group *data.Group // nil for the crowd
 	rand  *rand.Rand
+	own   *ownTenants // nil unless its calls are routed in advance
 
 	gate, gates int     // it keeps the calls that draw this gate, of so many
 	portion     float64 // of the region's arrivals, which are calls or clumps
@@ -81,6 +82,9 @@ func (c *client) addSource(p *data.Population, group *data.Group, number int) {
 	if p.Clump > 1 {
 		s.rand, s.gate, s.gates, s.portion = c.shared(forClumps, number), c.gate, c.neighbours, 1/float64(c.each)/float64(p.Clump)
 	}
+	if group == nil && c.own != nil {
+		s.own, s.portion = c.own, c.own.portion()/float64(c.each)
+	}
 	s.gap = s.rand.ExpFloat64()
 	c.sources = append(c.sources, s)
 }
@@ -105,7 +109,9 @@ func (c *client) drawFrom(s *source, to int64) {
 
 func (c *client) arrive(s *source) {
 	a := arrival{at: s.drawn, group: s.group, tenant: anyTenant}
-	if !s.Plain() {
+	if s.own != nil {
+		a.tenant = s.own.draw(s.rand)
+	} else if !s.Plain() {
 		if a.tenant = s.Draw(s.rand); !s.Arrives(s.rand, a.tenant, time.Duration(a.at-c.Start), c.region) {
 			return
 		}

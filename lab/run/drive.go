@@ -40,7 +40,7 @@ func Drive(ctx context.Context, o Options, part []string, start time.Time) error
 	faults := &saboteur{Options: o, s: job.Scenario, start: job.Start, events: driver.Events()}
 	all, during := errgroup.WithContext(ctx)
 	all.Go(func() (err error) { process.Effort, err = driver.Drive(during); return err })
-	all.Go(func() error { return o.measureFloor(during, job, driver.Name()) })
+	all.Go(func() error { return o.measureFloor(during, job, driver.Name(), driver.Share()) })
 	all.Go(func() error { process.Usage = o.watch(during, job, driver.Leads()); return nil })
 	all.Go(func() error {
 		pauses, realTime := load.Witness(during, job.Start, job.Start+int64(job.Scenario.Duration))
@@ -75,7 +75,7 @@ func (o Options) job(part []string, start time.Time) (job load.Job, err error) {
 	if job.Sessions, err = readSessions(o.path(sessionsFile)); err != nil {
 		return job, err
 	}
-	if !s.Shape.Plain() {
+	if s.DrawsTenants() {
 		load.SortSessions(job.Sessions)
 	}
 	debug.FreeOSMemory() // seeding's garbage is not to be collected on the clock
@@ -137,8 +137,8 @@ func ownCPU() time.Duration {
 }
 
 // measureFloor sends a little of the same traffic, at the same time, to a
-// process that does nothing but answer.
-func (o Options) measureFloor(ctx context.Context, job load.Job, name string) error {
+// process that does nothing but answer. Generators on several machines each send their share of that.
+func (o Options) measureFloor(ctx context.Context, job load.Job, name string, share float64) error {
 	if len(o.Idle) == 0 {
 		return nil
 	}
@@ -158,8 +158,9 @@ func (o Options) measureFloor(ctx context.Context, job load.Job, name string) er
 	region := wan.Regions[0]
 	gate.Name = region + "/idle"
 	s := *job.Scenario
-	rate := floorRate(&s)
+	rate := floorRate(&s) * scenario.Number(share)
 	s.Traffic = scenario.Phases{{Rate: &rate, Sessions: new(scenario.Number), Regions: scenario.Weights{region: 1}}}
+	s.Clients.Affinity, s.Clients.Routed = false, false
 	s.Tenants, s.Changes, s.Shape.Home, s.Shape.Clump = nil, scenario.Changes{}, 0, 1
 	job.Scenario, job.Data, job.For, job.Record = &s, data.New(&s, s.Seed), nil, o.path(recordDir, floorPrefix+name)
 	job.Cluster = &cluster.Cluster{Regions: []cluster.Region{{Name: region, Gates: []cluster.Gate{gate}}}}

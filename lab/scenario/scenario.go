@@ -79,6 +79,7 @@ type Clients struct {
 	Timeout  time.Duration `yaml:"timeout"`  // after which a call is given up
 	Stay     bool          `yaml:"stay"`     // never move to another gate
 	Affinity bool          `yaml:"affinity"` // send each call to the gate of the region that its tenant is routed to
+	Routed   bool          `yaml:"routed"`   // with affinity, each client draws only the calls that are routed to its own gate
 	Sessions string        `yaml:"sessions"` // the protocol in which they are started and ended, if not the usual one
 }
 
@@ -200,4 +201,9 @@ var Repairs = map[cluster.Verb]cluster.Verb{
 	cluster.Cut: cluster.Heal, cluster.CutIn: cluster.Heal, cluster.CutOut: cluster.Heal,
 	cluster.Slow: cluster.Heal, cluster.Delay: cluster.Heal,
 	cluster.Skew: cluster.Skew, // by zero
+}
+
+// DrawsTenants reports whether a call of the crowd has its tenant before it has a key or a session.
+func (s *Scenario) DrawsTenants() bool {
+	return !s.Shape.Plain() || s.Clients.Affinity && s.Clients.Routed
 }
