@@ -60,9 +60,11 @@ func (g *Gate) awaitUnits(c *Call, a *Answer) {
 		if a.bill.Outcome == grant.Early {
 			g.quota.edgeWaits.Add(1)
 			time.Sleep(a.At.Mono + a.bill.Delay - g.clock.Now().Mono)
+		} else if woken := g.quota.await(a.bill.Lacking, a.bill.LackingWindow); woken == nil {
+			deadline = 0
 		} else {
 			select {
-			case <-g.quota.await(a.bill.Lacking, a.bill.LackingWindow):
+			case <-woken:
 			case <-expired.C:
 				deadline = 0
 			}

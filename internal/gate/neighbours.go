@@ -229,17 +229,13 @@ func (q *quota) serveNeighbour(ctx context.Context, conn *link.Conn, want uint64
 		q.neighbours.changed = true
 	})
 	for conn.Recv(b) == nil {
-		q.do(func(now clock.Instant) {
-			if b.Hello.GetLeaving() {
+		if b.Hello.GetLeaving() {
+			q.do(func(clock.Instant) {
 				l.leaving = true
 				q.tellHolder(incarnation)
-			}
-			for _, f := range b.Frames {
-				if q.holder.IsFrom(f, conn.Peer().Name) {
-					q.holder.Receive(f, now)
-				}
-			}
-		})
+			})
+		}
+		q.receive(b.Frames, conn.Peer().Name)
 	}
 	return true
 }

@@ -34,7 +34,10 @@ const (
 	// dealtInAfter is about how long after a gate asks to be dealt units that it has them.
 	dealtInAfter = ledger.Lead + 1500*time.Millisecond
 	// workAtOnce is how many accounts the loop looks at, before it lets a waiting call at the holder.
-	workAtOnce = 64
+	workAtOnce = 32
+	// maxQueuedCalls is how many calls may queue to ask the holder for units. So many take about 20 ms. Further
+	// calls do not wait, since a holder that is behind would get to them only when they had given up.
+	maxQueuedCalls = 1024
 
 	// A gate that stops waits this long at most for the last window that it is dealt, and then for its units to be taken.
 	dealtOutWithin   = 6 * time.Second
@@ -53,6 +56,12 @@ type quota struct {
 	dealt                      atomic.Bool  // the gate is dealt the present windows
 	waits, edgeWaits, shadowed atomic.Uint64
 	leaseExpected              atomic.Int64 // since when the gate has expected a lease within dealtInAfter; zero if it does not
+
+	// Calls take callsTurn before mu, and frames from other gates take framesTurn. So the feed and the heartbeat wait
+	// behind one of each, and not thousands. Otherwise a gate that is short of units loses its lease and its place
+	// in the roster, and is shorter still.
+	callsTurn, framesTurn sync.Mutex
+	queuedCalls           atomic.Int32
 
 	// mu guards the rest. Nothing that holds it blocks, and a call that finds units never takes it.
 	mu          sync.Mutex
@@ -150,9 +159,29 @@ func (q *quota) setHorizon(epoch uint64, horizon int64, leaseUntil time.Duration
 	q.table.SetHorizon(grant.Horizon{Epoch: epoch, Deal: ledger.Time(horizon), Lease: ledger.TimeOf(now.Wall).Add(leaseUntil - now.Mono)})
 }
 
+// await asks the holder for a call's units. It returns nil if too many calls are queued to do the same.
 func (q *quota) await(account uint32, w ledger.Window) (woken <-chan struct{}) {
+	defer q.queuedCalls.Add(-1)
+	if q.queuedCalls.Add(1) > maxQueuedCalls {
+		return nil
+	}
+	q.callsTurn.Lock()
+	defer q.callsTurn.Unlock()
 	q.do(func(now clock.Instant) { woken = q.holder.Await(account, w, now) })
 	return woken
+}
+
+// receive passes frames to the holder one at a time. from is the neighbour that sent them, or empty if a keeper has checked that.
+func (q *quota) receive(frames []*nodev1.Frame, from string) {
+	for _, f := range frames {
+		q.framesTurn.Lock()
+		q.do(func(now clock.Instant) {
+			if from == "" || q.holder.IsFrom(f, from) {
+				q.holder.Receive(f, now)
+			}
+		})
+		q.framesTurn.Unlock()
+	}
 }
 
 // run is the loop. It sleeps while there is nothing to do, and otherwise works once a tick, so that messages go in batches.
@@ -161,7 +190,7 @@ func (q *quota) run(ctx context.Context) {
 	defer running.Wait()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	for worked := (time.Time{}); ; worked = time.Now() {
+	for worked, behind := (time.Time{}), false; ; worked = time.Now() {
 		select {
 		case <-q.table.Pending():
 		case <-q.woken:
@@ -169,11 +198,14 @@ func (q *quota) run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		if rest := tuning.TickEvery - time.Since(worked); rest > 0 && !clock.Sleep(ctx, rest) {
+		if rest := tuning.TickEvery - time.Since(worked); rest > 0 && !behind && !clock.Sleep(ctx, rest) {
 			return
 		}
-		for q.work() {
-			runtime.Gosched()
+		// Work may come faster than it is done, and the heartbeat and the messages must go out even then.
+		for began := time.Now(); time.Since(began) < tuning.TickEvery; runtime.Gosched() {
+			if behind = q.work(); !behind {
+				break
+			}
 		}
 		q.mu.Lock()
 		now := q.gate.clock.Now()
@@ -188,7 +220,9 @@ func (q *quota) run(ctx context.Context) {
 		q.post(out)
 		q.mu.Unlock()
 
-		timer.Reset(max(next-now.Mono, tuning.TickEvery))
+		if timer.Reset(max(next-now.Mono, tuning.TickEvery)); behind {
+			q.wake()
+		}
 	}
 }
 
@@ -264,10 +298,8 @@ func (q *quota) keeperLane(ctx context.Context, k *keeper, conn *link.Conn) {
 		}
 	})
 	for b := new(nodev1.QuotaBatch); conn.Recv(b) == nil; b = new(nodev1.QuotaBatch) {
+		q.receive(b.Frames, "")
 		q.do(func(now clock.Instant) {
-			for _, f := range b.Frames {
-				q.holder.Receive(f, now)
-			}
 			for _, s := range b.Surveys {
 				q.holder.Answer(s, now)
 			}

@@ -270,7 +270,8 @@ func (h *Holder) holderOf(terms *ledger.Account) *neighbour {
 	return best
 }
 
-// Work does up to the given number of pieces of work that are due, and reports whether more are.
+// Work does up to the given number of pieces of each kind of work that is due, and reports whether more are.
+// No kind waits for another, because it is the reviews that move the weights and so end an overload.
 // The caller can so let others at the holder in between. Call it every tuning.TickEvery until Idle.
 func (h *Holder) Work(now clock.Instant, most int) (more bool) {
 	h.now = now
@@ -279,19 +280,17 @@ func (h *Holder) Work(now clock.Instant, most int) (more bool) {
 		h.queue = h.table.TakeQueue()
 	}
 	work := h.work[:0]
-	for len(work) < most && !h.queue.Empty() {
+	for left := most; left > 0 && !h.queue.Empty(); left-- {
 		id, alarmed := h.queue.Next()
 		if h.schedule(reviewTimer, id); alarmed {
 			work = append(work, id)
-		} else {
-			most--
 		}
 	}
 	h.prefetchAccounts(work)
 	for _, id := range work {
 		h.attend(id)
 	}
-	most -= len(work)
+	more = !h.queue.Empty()
 	for kind := range h.timers {
 		for work = work[:0]; len(work) < most && h.timers[kind].due(now.Mono); {
 			work = append(work, h.timers[kind].pop())
@@ -300,10 +299,10 @@ func (h *Holder) Work(now clock.Instant, most int) (more bool) {
 		for _, id := range work {
 			h.fire(timerKind(kind), id)
 		}
-		most -= len(work)
+		more = more || len(work) == most
 	}
 	h.work = work
-	return most == 0
+	return more
 }
 
 // NextWork returns when a timer is next due, or zero if none is set.

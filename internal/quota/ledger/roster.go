@@ -1,8 +1,11 @@
 package ledger
 
 import (
+	"cmp"
 	"hash/fnv"
 	"math"
+	"slices"
+	"sync"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/client/route"
@@ -42,6 +45,7 @@ type Roster struct {
 
 	byNumber      map[uint32]*Gate
 	byIncarnation map[uint64]*Gate
+	holders       [MaxRegions]func() *[Shards]*Gate // by shard; worked out when first needed
 }
 
 func rosterOf(row *nodev1.RosterRow) *Roster {
@@ -58,7 +62,8 @@ func rosterOf(row *nodev1.RosterRow) *Roster {
 		r.Gates, r.Regions[region] = append(r.Gates, g), append(r.Regions[region], g)
 		r.byNumber[g.Number], r.byIncarnation[g.Incarnation] = g, g
 	}
-	for _, gates := range r.Regions {
+	for region, gates := range r.Regions {
+		r.holders[region] = sync.OnceValue(func() *[Shards]*Gate { return holdersAmong(gates) })
 		seen := map[uint64]bool{}
 		for _, g := range gates {
 			if seen[g.seed] { // gates that share a certificate share a name
@@ -85,13 +90,18 @@ func (r *Roster) Find(incarnation uint64) *Gate { return r.byIncarnation[incarna
 
 // Holder returns the gate that looks after a shard in a region, or nil if the region has none.
 func (r *Roster) Holder(region int, shard uint16) *Gate {
-	var best *Gate
-	for _, g := range r.Regions[region] {
-		if best == nil || g.Rank(shard) > best.Rank(shard) {
-			best = g
-		}
+	if len(r.Regions[region]) == 0 {
+		return nil
 	}
-	return best
+	return r.holders[region]()[shard]
+}
+
+func holdersAmong(gates []*Gate) *[Shards]*Gate {
+	holders := new([Shards]*Gate)
+	for shard := range uint16(Shards) {
+		holders[shard] = slices.MaxFunc(gates, func(a, b *Gate) int { return cmp.Compare(a.Rank(shard), b.Rank(shard)) })
+	}
+	return holders
 }
 
 // Rank orders the gates that could hold a shard, highest first. Its owner comes first. The rest is
