@@ -65,7 +65,9 @@ func (h *Holder) send(to *ledger.Gate, m message, w ledger.Window, units int64) 
 		h.stats.RegionRecords, h.stats.RegionSize = h.stats.RegionRecords+1, h.stats.RegionSize+uint64(size)
 	} else {
 		h.stats.WorldRecords, h.stats.WorldSize = h.stats.WorldRecords+1, h.stats.WorldSize+uint64(size)
-		h.budget.Spend(size)
+		if !m.answers() {
+			h.budget.Spend(size)
+		}
 	}
 	return m.units
 }

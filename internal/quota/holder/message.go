@@ -156,3 +156,7 @@ func decode(run []byte) iter.Seq[*message] {
 		}
 	}
 }
+
+// answers reports whether a message to another region was asked for. Then it is the asker's budget that
+// pays. If the sender's did, a small region would spend all of its own on answering the large ones.
+func (m *message) answers() bool { return m.kind == reply && m.flags&stopped == 0 }

@@ -133,6 +133,9 @@ func (h *Holder) draw(s *share, w ledger.Window, m *tuning.Market) {
 func (h *Holder) takeForeign(from *ledger.Gate, terms *ledger.Account, w ledger.Window, m *message) {
 	s := h.shareOf(terms)
 	s.includeRegion(from.Region)
+	if m.answers() { // it is about as long as this gate's own messages
+		h.budget.Spend(int(h.stats.WorldSize / max(h.stats.WorldRecords, 1)))
+	}
 	r := &s.regions[from.Region]
 	oneWay := tuning.Moment(h.roundTrips[from.Region] * 1000 / 2)
 	r.demand, r.heardAt = m.demand, h.moment()-oneWay

@@ -6,7 +6,7 @@ package tuning
 // requests that would save the fewest calls are the first to go unsent.
 type Budget struct {
 	rate  float64 // bytes a second
-	bytes float64 // negative after answers, which are always sent
+	bytes float64 // negative after answers, which are paid for when they come
 	at    Moment
 }
 
