@@ -47,17 +47,18 @@ nginx and Caddy are given a list by hand.
 
 ## Results
 
-On a running cluster, with all its processes and the lab on 12 cores (`tollgate-lab run plans-affinity --gates N --scale X --duration 60s`, against `plans`):
+On a running cluster, with all its processes and the lab on 12 cores (`tollgate-lab run plans-affinity --gates N --scale X`, against `plans`, for about a minute and leaving out the warm-up):
 
 | Gates a region, and scale | Affinity | Waited | Of one central counter | Records a second inside regions | Busiest holder |
 |---|---|---|---|---|---|
 | 2, at 0.05 | no | 0.307% | 99.93% | 16,000 | 1.12 |
 | | yes | 0.030% | 99.94% | 770 | 1.24 |
-| 4, at 0.1 | yes | 0.021% | 99.78% | 211 | 1.21 |
+| 4, at 0.05 | no | 1.454% | 99.93% | 57,000 | 1.08 |
+| | yes | 0.033% | 99.94% | 485 | 1.64 |
 | 20, at 0.02 | no | 96% | 13% | 615,000 | 1.83 |
 | | yes | 0.058% | 99.91% | 1,657 | 1.58 |
 
-Only the runs with two gates had cores to spare. The others say little about latency, and both runs with 100 gates failed the verifier's test of Local, because
+The runs with 100 gates had too few cores, and both failed the verifier's test of Local, because
 overloaded gates took over 50 ms to refuse. Without affinity those gates spent the machine on messages to each other, lost their leases, and did not recover.
 Full size has not been run.
 
@@ -90,5 +91,6 @@ In virtual time, with one in a hundred of the tenants of `plans`, this share of 
   about 1,100 refusals, and missed the bar of none after 2 s by 195. Without affinity it cost none, since those tenants use under half of their limits. Clean stops cost none either way.
 - One Go client now asks every gate, with a token that may come from one that is a moment ahead. Such a call waits for the version.
 - With two gates, p99.9 was 15 ms with affinity and 7 ms without, and p99 in the two quietest regions 8 ms and 2 ms. That was so before any shard had an owner, so it comes
-  from the routing and not from quota. The cause has not been found.
+  from the routing and not from quota. With four gates it was 20 ms, and 7 to 16 ms without. In every run the long tail went with streams that carried 2,500 calls a second
+  or fewer, and routing divides a client's calls among more streams. The cause has not been found.
 - Envoy's config fits its schema, and was not run.
