@@ -250,7 +250,11 @@ func (c *client) enforce(version uint64) {
 	}
 }
 
+// startSession uses HTTP or the stream. Only HTTP can carry a negative lifetime.
 func (c *client) startSession(key string, ttl time.Duration) *session {
+	if ttl >= 0 && oneIn(2) {
+		return c.streamSessions(ttl, key)[0]
+	}
 	var reply struct {
 		ID, Token, Reason string
 		ExpiresAt         time.Time `json:"expires_at"`
@@ -265,14 +269,21 @@ func (c *client) startSession(key string, ttl time.Duration) *session {
 
 // endSession tries once, and returns the version that ended the session, or zero.
 func (c *client) endSession(s *session) uint64 {
-	var reply problem
-	gate := pick(c.gates...)
-	x, h := c.send(gate, "DELETE", gate.HTTP+"/v1/sessions", headers("Authorization", bearer(s.Key), "Tollgate-Session", s.Token), nil, &reply)
-	c.note(func(*record) { s.Ends = append(s.Ends, try{exchange: x, Version: versionIn(h), Code: reply.Reason}) })
-	if x.Status != 204 {
+	var end try
+	if oneIn(2) {
+		tries, _ := c.act(204, number(text(text(nil, 2, s.Key), 6, s.Token), 11, 2))
+		end = tries[0]
+	} else {
+		var reply problem
+		gate := pick(c.gates...)
+		x, h := c.send(gate, "DELETE", gate.HTTP+"/v1/sessions", headers("Authorization", bearer(s.Key), "Tollgate-Session", s.Token), nil, &reply)
+		end = try{exchange: x, Version: versionIn(h), Code: reply.Reason}
+	}
+	c.note(func(*record) { s.Ends = append(s.Ends, end) })
+	if end.Status != 204 {
 		return 0
 	}
-	return versionIn(h)
+	return end.Version
 }
 
 // lagging lists the nodes that do not say that they are current, and names the leader.

@@ -22,6 +22,7 @@ const (
 	asPolicySays    = "same answer: a call gets what the policy at its version says"
 	neverWaits      = "local: a decision takes no longer than /readyz, give or take less than a round trip"
 	alwaysAnswered  = "contract: with no node harmed, every call is answered"
+	returnsCurrent  = "caught up: a gate that returns has every change that was acknowledged before it went"
 	refusesInDark   = "caught up: a region that cannot be current refuses"
 )
 
@@ -279,7 +280,7 @@ func (j court) local() {
 		for _, c := range calls {
 			excess = append(excess, c.Got-c.Sent-quantile(readyz[c.Sent.Truncate(time.Second)], 75))
 		}
-		// A call may wait 100 ms for a keeper of its own region before it gets quota_unavailable.
+		// A call may wait 100 ms for another gate of its own region before it gets quota_unavailable.
 		if len(calls) >= 100 && len(readyz) > 0 && kind != "quota_unavailable" {
 			j.hold(neverWaits, quantile(excess, 75) < 50*time.Millisecond, kind, quantile(excess, 75).String())
 		}
@@ -296,6 +297,20 @@ func quantile(times []time.Duration, percent int) time.Duration {
 
 func (j court) caughtUp() {
 	j.hold("caught up: every node comes back by itself", len(j.Stuck) == 0, j.Stuck)
+	acked, due := j.acknowledged(), map[string][]fence{}
+	for _, f := range j.Faults {
+		if f.Args[0] == "kill" || f.Args[0] == "stop" {
+			due[f.Args[1]] = append(due[f.Args[1]], fence{acked.by(f.Done), f.Done})
+		}
+	}
+	for target, points := range due {
+		went := newTimeline(points)
+		for _, c := range j.Calls {
+			if c.decided() && c.Sent > went[0].At && (target == "all" || target == c.Node || target == regionOf(c.Node)) {
+				j.hold(returnsCurrent, c.Version >= went.by(c.Sent), c, went.by(c.Sent))
+			}
+		}
+	}
 	for _, d := range j.Darks {
 		for _, c := range j.Calls {
 			if d.covers(c.Node) && c.Sent >= d.From+revocationBound && c.Got <= d.To && c.Status != 0 && !c.Malformed {

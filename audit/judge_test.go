@@ -99,6 +99,9 @@ func TestEachLieIsCaught(t *testing.T) {
 		"contract: 400 comes first":        func(r *record) { r.Calls[1].Malformed = true },
 		"contract: an invalid change gets": func(r *record) { r.Edits[1].Refusal = "invalid_argument" },
 		alwaysAnswered:                     func(r *record) { r.Calm, r.Calls[1].Status = true, 0 },
+		returnsCurrent: func(r *record) {
+			r.Faults = []fault{{[]string{"kill", "a"}, epoch + 10500*time.Millisecond, epoch + 11*time.Second}}
+		},
 		neverWaits: func(r *record) {
 			r.Calls = append(r.Calls, &call{Readyz: true, exchange: at("a/gate", 5, 200)})
 			for range 100 {

@@ -11,6 +11,8 @@ var scenarios = []scenario{
 	{"blackout", "harsh", 2, 1, blackout, nil, nothing},
 	{"chaos", "harsh", 2, 2, chaos, nil, nothing},
 	{"heirs", "normal", 2, 2, heirs, nil, hunger},
+	{"gates", "normal", 1, 3, gates, nil, hunger},
+	{"copies", "normal", 1, 2, copies, nil, nothing},
 	{"emptied", "normal", 2, 1, emptied, caps, nothing},
 	{"neighbour", "normal", 1, 1, neighbour, streamDetails, quiet},
 	{"costly", "normal", 2, 1, costly, takeover, quiet},

@@ -112,6 +112,22 @@ func (s *stage) do(verb string, targets ...string) {
 	}
 }
 
+// together causes a fault at several nodes at once.
+func (s *stage) together(verb string, targets ...string) {
+	each := make([]*stage, len(targets))
+	var wg sync.WaitGroup
+	for i, target := range targets {
+		each[i] = &stage{client: s.client, dir: s.dir, stopped: s.stopped}
+		wg.Go(func() { each[i].do(verb, target) })
+	}
+	wg.Wait()
+	for _, one := range each {
+		if one.err != nil {
+			s.stopped, s.err = true, one.err
+		}
+	}
+}
+
 func (s *stage) run(program string, args ...string) {
 	if s.stopped {
 		return

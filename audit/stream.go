@@ -66,6 +66,40 @@ func (c *client) batch(gate node, gap time.Duration, messages ...[]question) {
 	}
 }
 
+// streamSessions starts a session for each key, in one message.
+func (c *client) streamSessions(ttl time.Duration, keys ...string) (made []*session) {
+	var calls [][]byte
+	for _, key := range keys {
+		calls = append(calls, number(number(text(nil, 2, key), 11, 1), 12, uint64(ttl.Seconds())))
+	}
+	tries, replies := c.act(201, calls...)
+	for i, f := range replies {
+		made = append(made, &session{keys[i], f.text(5), f.text(8), ttl, time.UnixMilli(int64(f.numbers[9])), tries[i], nil})
+	}
+	c.note(func(r *record) { r.Sessions = append(r.Sessions, made...) })
+	return made
+}
+
+// act streams calls that start or end sessions to any gate. Those that are allowed get the status that HTTP would give.
+func (c *client) act(success int, calls ...[]byte) ([]try, []fields) {
+	ctx, cancel := context.WithTimeout(c.ctx, patience)
+	defer cancel()
+	gate, tries, replies := pick(c.gates...), make([]try, len(calls)), make([]fields, len(calls))
+	var message []byte
+	for id, call := range calls {
+		message = text(message, 1, string(number(call, 1, uint64(id))))
+		tries[id].exchange = exchange{Node: gate.Name, Sent: now()}
+	}
+	converse(ctx, gate, bytes.NewReader(framed(message)), func(f fields) {
+		k, t := translate(f), &tries[f.numbers[1]]
+		t.Got, t.Status, t.Version, t.Code, replies[f.numbers[1]] = now(), k.Status, k.Version, k.reason(), f
+		if t.Status == 200 {
+			t.Status = success
+		}
+	})
+	return tries, replies
+}
+
 // converse hands over each answer of a stream, and reports whether it ended well.
 func converse(ctx context.Context, gate node, body io.Reader, hear func(fields)) bool {
 	req, _ := http.NewRequestWithContext(ctx, "POST", "http://"+gate.GRPC+streamPath, body)

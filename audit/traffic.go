@@ -53,6 +53,7 @@ func drive(c *client, hungry bool, during func()) *record {
 	t.every(time.Second, 2, t.swapRules)
 	t.every(700*time.Millisecond, 12, t.revoke)
 	t.every(500*time.Millisecond, 12, t.useSession)
+	t.every(time.Second, 6, t.startSeveral)
 	t.every(3*time.Second, 1, t.editLimits)
 	t.every(time.Second, 20, t.straddleEdge)
 	t.every(15*time.Millisecond, 2000, t.askAsEnvoy)
@@ -300,6 +301,17 @@ func (t *traffic) useSession() {
 	} else if oneIn(2) {
 		q.MinVersion = t.endSession(s)
 		t.everywhere(q)
+	}
+}
+
+// startSeveral starts sessions of different keys in one message, so that answers which were mixed up would show.
+func (t *traffic) startSeveral() {
+	for _, s := range t.streamSessions(time.Hour, t.name("open"), "unknown", t.crowdKey(), t.name(pick(ruled...))) {
+		if s.Token != "" {
+			q := varied(s.Key)
+			q.Session = s.Token
+			t.remember(q)
+		}
 	}
 }
 
