@@ -155,8 +155,9 @@ func adminDetails(s *stage) {
 
 // costs spends a whole day's limit after each kind of fault, to see how much of it was forfeited.
 func costs(s *stage) {
-	const units, killed = 1000, 30
-	for verb, mayLose := range map[string]int{"stop": 0, "cut": 0, "kill": killed} {
+	const units = 1000
+	// By limits.md, a region that dies takes a fifth of so small a limit with it.
+	for verb, mayLose := range map[string]int{"stop": 0, "cut": 0, "kill": units / 5} {
 		tenant, today := "after-"+verb, time.Now().UTC().Day()
 		s.tenant(tenant, change{PutLimit: &limit{Tenant: tenant, Name: "api", Limit: units, Seconds: 86400}})
 		allowed := 0
@@ -167,7 +168,7 @@ func costs(s *stage) {
 			}
 			return got == "200"
 		}
-		for _, gate := range append(slices.Repeat(s.gates[1:2], 5), s.gates...) { // enough for the victim to hold a slice
+		for _, gate := range append(slices.Repeat(s.gates[1:2], 5), s.gates...) { // too few to make the victim the usual region
 			spend(gate)
 		}
 		s.do(verb, regionOf(s.gates[1].Name))
@@ -178,9 +179,6 @@ func costs(s *stage) {
 				quiet = 0
 			}
 			s.wait(1.5)
-		}
-		// Slices from a distant keeper are good only at the gate that took them. They are no more than a kill loses.
-		for most := allowed + killed; verb == "cut" && allowed < most && spend(s.gates[1]); {
 		}
 		if time.Now().UTC().Day() == today {
 			s.expect(fmt.Sprintf("a region's %s forfeits at most %d of %d units", verb, mayLose, units), allowed, min(max(allowed, units-mayLose), units))

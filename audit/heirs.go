@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// hunger spends short windows to their last unit at every gate, so that a share which two keepers both lend would show.
+// hunger spends short windows to their last unit at every gate, so that a unit which two gates both spend would show.
 // Each region has a tenant that calls only there, and whose share is therefore most of its limit.
 func (t *traffic) hunger() {
 	var changes []change
@@ -33,7 +33,7 @@ func (t *traffic) hunger() {
 	t.apply(changes...)
 }
 
-// heirs gives a standby every reason to inherit from a keeper that is still lending.
+// heirs has the two keepers of a region disagree about which gates are up, while the gates spend all that they are dealt.
 func heirs(s *stage) {
 	s.splice()
 	s.configure("log_retain_bytes: 65536")
@@ -77,7 +77,7 @@ func rally(s *stage, x, y string) {
 	}
 }
 
-// doze pauses each keeper in turn, for about as long as a takeover takes. In one region a gate sleeps with it, slices in hand.
+// doze pauses each keeper in turn, for about as long as a takeover takes. In one region a gate sleeps with it, units in hand.
 func doze(s *stage, x, y string) {
 	for i := range 6 {
 		keeper := []func(string) string{voter, standby}[i%2]
@@ -105,8 +105,7 @@ func succeed(s *stage, x, y string) {
 	}
 }
 
-// takeover times a standby. A tenant sends 60% of a limit by the second to one region, whose keeper holds that much of
-// every window that is frozen, so the standby can serve it in time only by inheriting.
+// takeover times a standby. A tenant sends 60% of a limit by the second to one region, whose keeper then fails.
 func takeover(s *stage) {
 	for _, verb := range []string{"kill", "pause"} {
 		_, b, _, _, _ := s.cast()

@@ -86,7 +86,7 @@ func links(s *stage) {
 	s.repair()
 }
 
-// standbys hands shares and gates from keeper to keeper, hoping that two will spend the same units.
+// standbys hands gates from keeper to keeper, hoping that some units will be dealt twice.
 func standbys(s *stage) {
 	for _, verb := range []string{"pause", "kill", "stop"} {
 		a, b, c, _, _ := s.cast()
@@ -209,7 +209,7 @@ func majority(s *stage) {
 	s.wait(5)
 	s.repair()
 
-	a, b, c, d, e := s.cast() // the gates outlive every keeper, and keep their slices
+	a, b, c, d, e := s.cast() // the gates outlive every keeper, and keep their units
 	s.do("kill", voter(a), voter(b), voter(c), voter(d), voter(e))
 	s.repair()
 }
