@@ -52,6 +52,7 @@ type Holder struct {
 	queue   grant.Queue
 	timers  [timerKinds]timer
 	waiting map[windowKey]*waiters
+	sweptIn int64 // the tick in which expireWaits last looked at all of them
 
 	budget     tuning.Budget
 	roundTrips [ledger.MaxRegions]float64 // seconds from a request to its reply

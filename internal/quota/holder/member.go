@@ -89,11 +89,18 @@ func (h *Holder) wakeAll(terms *ledger.Account) {
 
 // expireWaits wakes the calls that have had no answer. If they wait again, another gate is asked.
 func (h *Holder) expireWaits(terms *ledger.Account) {
-	for key, ws := range h.waiting {
-		if h.now.Mono-ws.since > answerWithin {
-			close(ws.woken)
-			delete(h.waiting, key)
-		} else if key.account == terms.ID {
+	if tick := int64(h.now.Mono / tuning.TickEvery); tick != h.sweptIn { // once a tick, or a thousand waiting calls would cost a million looks
+		h.sweptIn = tick
+		for key, ws := range h.waiting {
+			if h.now.Mono-ws.since > answerWithin {
+				close(ws.woken)
+				delete(h.waiting, key)
+			}
+		}
+	}
+	open := terms.Period.Number(h.time())
+	for number := open - 1; number <= open+1; number++ {
+		if h.waiting[windowKey{terms.ID, terms.Period.Window(number).End}] != nil {
 			h.schedule(soonTimer, terms.ID)
 		}
 	}
