@@ -94,3 +94,5 @@ The first design's figures are from [the baseline](baseline.md), on a running cl
 - **Messages inside a region grow with its gates** when calls are not routed by tenant: in virtual time, 160,000 a second on
   `plans` with two gates a region and 645,000 with four.
 - **A lost message loses its units,** where a running total would have been repaired by the next.
+- **Gates do the arithmetic.** On `steady` at 600,000 calls a second, quota took about 40% of a gate's CPU, nearly all in the holder, and
+  about 200 MiB of its heap. The profile is flat: cache misses on each account's picture of the regions, and the forecast's functions.
