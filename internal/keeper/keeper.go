@@ -114,7 +114,7 @@ func (k *keeper) serve(ctx context.Context, nodes, operators net.Listener, pages
 	k.census.Register(lanes)
 	lanes.Handle(link.Proof, pki.Gate, until(ctx, k.serveProofs))
 	lanes.Handle(link.Feed, pki.Gate, until(ctx, k.serveFeed))
-	lanes.Handle(link.Session, pki.Gate, until(ctx, k.sessions.serve))
+	lanes.Handle(link.Session, pki.Gate, k.sessions.serve)
 	lanes.Handle(link.Quota, pki.Gate, k.quota.serveGate)
 	lanes.Handle(relayLane, pki.Keeper, k.quota.serveKeeper)
 
@@ -129,7 +129,8 @@ func (k *keeper) serve(ctx context.Context, nodes, operators net.Listener, pages
 
 	_, version := k.store.Tail().Latest()
 	k.logger.Info("keeper started", "listen", nodes.Addr().String(), "admin", operators.Addr().String(), "version", version)
-	// Gates are sent away first. The log runs on while any that is also stopping may leave its units there.
+	// Gates are sent away first. The log runs on while their last sessions are saved, and while
+	// any that is also stopping may leave its units there.
 	shutdown := ctx.Done()
 	ctx, stop := context.WithCancel(context.WithoutCancel(ctx))
 	g, ctx := errgroup.WithContext(ctx)

@@ -282,3 +282,30 @@ func TestEnforceOutwaitsEveryOlderLease(t *testing.T) {
 	}
 	expect(t, a.call(root, "Enforce", `{"version":99999999}`, nil), "400", "no version 99999999 yet")
 }
+
+func TestAKeeperThatStopsAnswersTheSessionsThatWereOnTheirWay(t *testing.T) {
+	n := alone(t)
+	conn := n.dial("a/gate", link.Session)
+	start := func(i int) {
+		s := &nodev1.Sessions{Ids: id(i), Keys: id(0), Expiries: []int64{time.Now().Add(time.Hour).UnixMilli()}}
+		must(t, conn.Send(&nodev1.SessionBatch{Id: uint64(i), Start: s}))
+	}
+	saved := func() {
+		var r nodev1.SessionResult
+		if must(t, conn.Recv(&r)); r.Version == 0 {
+			t.Fatalf("the fate of batch %d is unknown", r.Id)
+		}
+	}
+	start(1)
+	saved()
+	// The answer to the first of these shows that the keeper is reading them, and the last then waits for a later round.
+	const batches = 100
+	for i := range batches {
+		start(2 + i)
+	}
+	saved()
+	n.stop()
+	for range batches - 1 {
+		saved()
+	}
+}

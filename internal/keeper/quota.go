@@ -214,11 +214,13 @@ func (q *quota) run(ctx context.Context, shutdown <-chan struct{}) error {
 	return nil
 }
 
-// lingers reports whether a keeper that has been stopping for a while should stay for its gates' deposits.
+// lingers reports whether a keeper that has been stopping for a while should stay for its gates' deposits
+// or their last sessions.
 func (q *quota) lingers(since time.Duration) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return since < longestLinger && slices.ContainsFunc(q.gates, func(g *attachedGate) bool { return g.hello.Leaving || since < lingerFor })
+	mayDeposit := slices.ContainsFunc(q.gates, func(g *attachedGate) bool { return g.hello.Leaving })
+	return since < lingerFor || since < longestLinger && (mayDeposit || q.sessions.unanswered.Load() > 0)
 }
 
 // propose submits one entry, if there is anything to say and room for it.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -38,6 +39,8 @@ type sessions struct {
 	log    *replog.Log
 	check  func(*nodev1.SessionBatch) bool // whether an honest gate could have sent it
 	opened chan struct{}                   // says that open is not nil
+
+	unanswered atomic.Int32 // batches, of all gates
 
 	mu        sync.Mutex
 	open      *round
@@ -104,6 +107,7 @@ func (s *sessions) serve(ctx context.Context, conn *link.Conn) {
 		for c := range claims {
 			r := c.round.wait(ctx)
 			conn.Send(&nodev1.SessionResult{Id: c.id, Version: r.Version, LogTime: r.LogTime}) // a failure closes conn
+			s.unanswered.Add(-1)
 		}
 	})
 	var b nodev1.SessionBatch
@@ -112,6 +116,7 @@ func (s *sessions) serve(ctx context.Context, conn *link.Conn) {
 		if throttle.Acquire(ctx, size) != nil {
 			return
 		}
+		s.unanswered.Add(1)
 		r := s.join(&b)
 		r.then(func() { throttle.Release(size) }) // and no sooner, or a gate could get its room back by hanging up
 		claims <- claim{b.Id, r}
