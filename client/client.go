@@ -195,6 +195,8 @@ func (c *Client) check(ctx context.Context, call *Call, token uint64) (last Answ
 		case unfit(a.Reason), a.Reason == batch.VersionAhead && token >= call.MinVersion:
 			g.rest()
 			last = a
+		case a.Reason == batch.Overloaded:
+			last = a
 		default:
 			return a, nil
 		}
@@ -205,10 +207,11 @@ func (c *Client) check(ctx context.Context, call *Call, token uint64) (last Answ
 	return last, nil
 }
 
-// unfit reports whether a reason is about the gate, so that another may do better. A stranger's
-// token that is ahead is not: it may be forged, and must not cost a wait at every gate.
+// unfit reports whether a reason is about the gate, so that later calls should avoid it for a while. A stranger's
+// token that is ahead is not: it may be forged, and must not cost a wait at every gate. Nor is overloaded,
+// which one tenant can bring on its own calls. Only the call that is told so goes on to the next gate.
 func unfit(r batch.Reason) bool {
-	return r == batch.Stale || r == batch.Overloaded || r == batch.QuotaUnavailable
+	return r == batch.Stale || r == batch.QuotaUnavailable
 }
 
 // inOrder yields the gates in the order in which to try them for a key. Those that have lately refused come last.

@@ -82,7 +82,7 @@ type conn struct {
 	stream   *batch.Stream // nil if it could not be dialled
 	patience time.Duration
 	queued   chan struct{} // unsent holds calls
-	version  atomic.Uint64 // the highest that the gate has answered with
+	version  atomic.Uint64 // the highest that the gate has decided a call at
 
 	mu       sync.Mutex
 	lastID   uint64
@@ -238,12 +238,13 @@ func (c *conn) deliver(msg []byte) (err error) {
 		if p, ok := c.pending[a.ID]; ok {
 			delete(c.pending, a.ID)
 			c.answered = max(c.answered, a.ID)
-			c.version.Store(max(c.version.Load(), a.Version))
 			answer := Answer{
 				Reason: a.Reason, Version: a.Version, Tenant: string(a.Tenant), SessionID: string(a.SessionID),
 				RetryAfter: time.Duration(a.RetryAfter) * time.Second, Windows: a.Windows,
 			}
-			if p.action != batch.Decide {
+			if p.action == batch.Decide {
+				c.version.Store(max(c.version.Load(), a.Version))
+			} else { // its version is the keeper's, which the gate may not have reached
 				answer.change = newSessionAnswer(&a)
 			}
 			p.answer <- answer

@@ -1,0 +1,126 @@
+package client
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tollgate/tollgate/client/batch"
+)
+
+// scripted returns a gate whose answers come from a function, with no network between.
+func scripted(t *testing.T, answer func(*batch.Call) batch.Answer) *gate {
+	c := &conn{ctx: t.Context(), queued: make(chan struct{}, 1), pending: map[uint64]pending{}}
+	g := &gate{tried: make(chan struct{})}
+	g.conn.Store(c)
+	close(g.tried)
+	go func() {
+		for {
+			select {
+			case <-c.ctx.Done():
+				return
+			case <-c.queued:
+			}
+			c.mu.Lock()
+			msg := c.unsent
+			c.unsent = nil
+			c.mu.Unlock()
+			var call batch.Call
+			if _, err := batch.NextCall(msg, &call); err != nil { // these tests make one call at a time
+				t.Error(err)
+			}
+			a := answer(&call)
+			a.ID = call.ID
+			if err := c.deliver(batch.AppendAnswer(nil, &a)); err != nil {
+				t.Error(err)
+			}
+		}
+	}()
+	return g
+}
+
+// A gate confirms a change to a session as soon as a keeper has saved it, which may be before the feed brings it.
+func TestASessionThatTheClientEndedIsNotAllowedByAGateThatLags(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const callers, gates, ended = 5, 10, 11 // versions
+		c := &Client{gates: []*gate{scripted(t, func(call *batch.Call) batch.Answer {
+			switch {
+			case call.Action == batch.EndSession:
+				return batch.Answer{Reason: batch.Allowed, Version: ended}
+			case call.MinVersion > gates:
+				return batch.Answer{Reason: batch.VersionAhead}
+			case len(call.Key) == 0:
+				return batch.Answer{Reason: batch.KeyUnknown, Version: gates}
+			}
+			return batch.Answer{Reason: batch.Allowed, Version: gates}
+		})}}
+		if err := c.EndSession(t.Context(), "key", "session"); err != nil {
+			t.Fatal(err)
+		}
+		a, err := c.Check(t.Context(), Call{Key: "key", Session: "session", MinVersion: callers})
+		if err != nil || a.Reason != batch.VersionAhead {
+			t.Errorf("the session ended at version %d, and its next call got %q at version %d (%v)", ended, a.Reason, a.Version, err)
+		}
+	})
+}
+
+// A tenant can bring these refusals on itself at will: by costly rules, by a flood of sessions, or by a forged token.
+func TestOneTenantsRefusalsDoNotTurnOthersFromTheNearestGate(t *testing.T) {
+	for name, c := range map[string]struct {
+		reason batch.Reason
+		cause  func(*testing.T, *Client)
+	}{
+		"costly rules":    {batch.Overloaded, func(t *testing.T, c *Client) { c.Check(t.Context(), Call{Key: "hostile"}) }},
+		"many sessions":   {batch.Overloaded, func(t *testing.T, c *Client) { c.StartSession(t.Context(), "hostile", time.Minute) }},
+		"a forged logout": {batch.SessionAhead, func(t *testing.T, c *Client) { c.EndSession(t.Context(), "hostile", "forged") }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				at := func(place string, distance time.Duration) *gate {
+					return scripted(t, func(call *batch.Call) batch.Answer {
+						time.Sleep(distance)
+						if string(call.Key) == "hostile" {
+							return batch.Answer{Reason: c.reason, Detail: []byte("refused")}
+						}
+						return batch.Answer{Reason: batch.Allowed, Tenant: []byte(place)}
+					})
+				}
+				client := &Client{gates: []*gate{at("near", 0)}, backups: []*gate{at("far", 100*time.Millisecond)}}
+				go c.cause(t, client)
+				synctest.Wait()
+				if a, err := client.Check(t.Context(), Call{Key: "honest"}); err != nil || a.Tenant != "near" {
+					t.Errorf("another tenant's call went to the %s gate (%v)", a.Tenant, err)
+				}
+				time.Sleep(time.Second)
+			})
+		})
+	}
+}
+
+func TestAStaleGateIsLeftAloneForAWhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		asked := 0
+		c := &Client{gates: []*gate{
+			scripted(t, func(*batch.Call) batch.Answer {
+				asked++
+				return batch.Answer{Reason: batch.Stale, Detail: []byte("stale")}
+			}),
+			scripted(t, func(*batch.Call) batch.Answer { return batch.Answer{Reason: batch.Allowed} }),
+		}}
+		check := func() {
+			if a, err := c.Check(t.Context(), Call{Key: "key"}); err != nil || !a.Allowed() {
+				t.Fatalf("got %q, %v", a.Reason, err)
+			}
+		}
+		check()
+		check()
+		time.Sleep(restFor)
+		if _, err := c.StartSession(t.Context(), "key", time.Minute); err != nil {
+			t.Fatal(err)
+		}
+		check()
+		if asked != 2 {
+			t.Errorf("the stale gate was asked %d times; want once before its rest and once after", asked)
+		}
+	})
+}
