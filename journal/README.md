@@ -43,6 +43,7 @@ Start with [the proof](proof.md), [the restart rule](restart.md) and [quota](quo
 | [tail](tail.md) | Four causes of stalls, and a gRPC server of our own |
 | [full-port](full-port.md) | What Envoy and streams get when the gRPC port has no room |
 | [http-server](http-server.md) | Plain HTTP from event loops |
+| [pacing](pacing.md) | Fewer wake-ups, a Unix socket, overload, and our own servers against the stock ones |
 | [proxies](proxies.md) | Getting an answer through nginx and Caddy |
 | [proxy-failover](proxy-failover.md) | Losing no call when one of a proxy's gates fails |
 
