@@ -58,7 +58,7 @@ func spelledID(s string) (id [16]byte, ok bool) {
 	return id, err == nil
 }
 
-var entityLiteral = regexp.MustCompile(`(Key|Tenant)(\s|//.*)*::`)
+var entityLiteral = regexp.MustCompile(`(Key|Tenant)(\s|//.*|/\*(?s:.*)\*/)*::`)
 
 // NamesAnybody reports whether a rule's text names a key or a tenant.
 func NamesAnybody(text string) bool { return entityLiteral.MatchString(text) }

@@ -35,3 +35,12 @@ func FuzzKeysNamed(f *testing.F) {
 		}
 	})
 }
+
+func TestARuleNamesSomebodyHoweverItIsSpaced(t *testing.T) {
+	for _, gap := range []string{"", " \t", "// a comment\n", "/* a\ncomment */ "} {
+		text := `forbid (principal in Tenant` + gap + `::"globex", action, resource);`
+		if err := Validate(text); err != nil || !NamesAnybody(text) {
+			t.Errorf("%q is not seen to name a tenant (%v)", text, err)
+		}
+	}
+}
