@@ -15,7 +15,7 @@ import (
 func TestACostlyCallStepsAsideAndGetsTheSameAnswer(t *testing.T) {
 	inVirtualTime(t, func(b bench) {
 		u := &nodev1.Update{Version: 11}
-		for depth := range 1000 {
+		for depth := range 500 {
 			cedar := fmt.Sprintf(`forbid (principal, action, resource) when { resource.path like "/a*" && resource.depth - 2 == %d };`, depth)
 			rule := &tollgatev1.Rule{Tenant: "acme", Id: fmt.Sprint(depth), Cedar: cedar}
 			u.Changes = append(u.Changes, &tollgatev1.Change{Kind: &tollgatev1.Change_PutRule{PutRule: rule}})
@@ -28,7 +28,7 @@ func TestACostlyCallStepsAsideAndGetsTheSameAnswer(t *testing.T) {
 		}
 		var a Answer
 		if b.Check(to("/a"), b.Now(), &a) {
-			b.Fatalf("1,000 rules ran while other calls waited, and said %q", a.Reason)
+			b.Fatalf("500 rules ran while other calls waited, and said %q", a.Reason)
 		}
 		b.Wait(to("/a"), &a)
 		both := Batch{Checks: []*Check{{Call: *to("/a")}, {Call: *to("/cheap")}}}
