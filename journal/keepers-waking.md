@@ -28,6 +28,9 @@ with 1,000 tenants and almost no calls.
 | One processor until busy | 0.21 | 0.06 | 1.13 | 15,200 | 293 ms | 307 ms |
 | A millisecond of timer slack | 0.16 | 0.05 | 0.99 | 6,700 | 297 ms | 309 ms |
 
+Later, with the machine's other cores heavily loaded, five idle regions took 0.29 and 0.30 of a core, and 85b82f1 between those two runs took 0.80. The wake-ups
+were the same as in the last row, so each cost more. The aim of 0.3 is therefore met with no margin on a busy host.
+
 **One beat.** Ticks, pings, asks for proofs, hellos and the gate's review of its keepers all fall on multiples of their periods since
 the process began (`clock.UntilBeat`), so a process wakes once for several. Beats are not aligned between processes: an ask that always arrived
 just after the keeper's tick would always wait a whole tick. A gate reviews its keepers every 25 ms as before when a limit in time is near, and
