@@ -85,8 +85,13 @@ func stopDev(ts *testscript.TestScript, pid int) {
 	}
 }
 
-// check KEY METHOD URI WANT asks the gate, at the last version that a command reported.
+// check KEY METHOD URI WANT asks the gate, at the last version that a command reported. With -await-lease first,
+// it asks again for as long as the gate answers that it is stale.
 func check(ts *testscript.TestScript, _ bool, args []string) {
+	end := time.Now()
+	if args[0] == "-await-lease" {
+		args, end = args[1:], end.Add(10*time.Second)
+	}
 	said := regexp.MustCompile(`(?:saved at version |"version":")(\d+)`)
 	if m := said.FindStringSubmatch(ts.ReadFile("stdout") + ts.ReadFile("stderr")); m != nil {
 		ts.Setenv("VERSION", m[1])
@@ -97,18 +102,16 @@ func check(ts *testscript.TestScript, _ bool, args []string) {
 		"Authorization": {"Bearer " + args[0]}, "X-Forwarded-Method": {args[1]}, "X-Forwarded-Uri": {args[2]}, "X-Forwarded-For": {"10.0.0.1"},
 		"Tollgate-Min-Version": {ts.Getenv("VERSION")}, "Tollgate-Max-Wait": {"2000"},
 	}
-	// A gate may be without a lease for a moment, as it is after a restore, and then tells its caller to retry.
-	// Any other answer is final.
-	const stale = "retry stale"
-	got := stale
-	for end := time.Now().Add(10 * time.Second); got == stale && time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+	for ; ; time.Sleep(10 * time.Millisecond) {
 		response, err := http.DefaultClient.Do(request)
 		ts.Check(err)
 		response.Body.Close()
-		got = strings.TrimSpace(response.Header.Get("Tollgate-Decision") + " " + response.Header.Get("Tollgate-Reason"))
-	}
-	if got != strings.Join(args[3:], " ") {
-		ts.Fatalf("the gate says %q", got)
+		got := strings.TrimSpace(response.Header.Get("Tollgate-Decision") + " " + response.Header.Get("Tollgate-Reason"))
+		if got == strings.Join(args[3:], " ") {
+			return
+		} else if got != "retry stale" || time.Now().After(end) {
+			ts.Fatalf("the gate says %q", got)
+		}
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 
 // These histories also give shards to owners and scatter accounts, far more often than keepers would.
 func TestNoHistoryOfOwnersOverspends(t *testing.T) {
-	for scene := range uint64(*histories / 4) {
+	for scene := range uint64(*histories) {
 		random, seeds := rand.New(rand.NewPCG(scene, 2)), make([]uint64, movesInHistory)
 		for i := range seeds {
 			seeds[i] = random.Uint64()
