@@ -6,8 +6,11 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -152,5 +155,25 @@ func TestCaddyTakesNoOtherServersAnswerForAnAllow(t *testing.T) {
 	w.want(caddy.raw("GET", "/", as(newKey()), ""), "key_unknown")
 	if e, _ := reached(w.want(caddy.raw("GET", "/", as(key), ""), allow)); e.Header.Get("Tollgate-Tenant") != tenant {
 		t.Errorf("the API got %v", e)
+	}
+}
+
+// Caddy's race sends one check to the API. That must not cost the call, even if no other gate is left to ask.
+func TestCaddyAsksAgainAfterAnotherServersAnswer(t *testing.T) {
+	w := up(t, cluster.Options{})
+	gate, err := url.Parse(w.gate(proxiedRegion).HTTP)
+	w.must(err)
+	var misdirect atomic.Bool
+	sometimes := httptest.NewServer(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/v1/check" || !misdirect.Swap(false) {
+			httputil.NewSingleHostReverseProxy(gate).ServeHTTP(rw, r)
+		}
+	}))
+	defer sometimes.Close()
+	caddy := w.startProxy("caddy/Caddyfile", caddy, []string{sometimes.Listener.Addr().String()})
+	_, key := w.customer()
+	for key, want := range map[string]string{key: allow, newKey(): "key_unknown"} {
+		misdirect.Store(true)
+		w.want(caddy.raw("GET", "/", as(key), ""), want)
 	}
 }

@@ -104,3 +104,4 @@
 | After a restore, gates kept the accounts that the backup lacked, and could hand their units to the next limit with the same ID. | Reading | A snapshot drops them. |
 | A stolen gate key could send a neighbour frames under any numbers, which used up other gates' sequence numbers and took 2 KB of memory for each. | Reading | A frame must name its own sender. |
 | With no token, 4,500 new connections a second locked an operator out (four revocations in five were reset) and grew a keeper by 100 MiB a second. A new connection's reads waited behind all strangers' until the lobby pushed it out, and closed connections stayed in that line. Under TLS a turn was also for a whole record, which can hold hundreds of requests. | A third reading, a flood by hand, then `TestANewConnectionDoesNotWaitBehindStrangers` and `TestAConnectionThatIsPushedOutLeavesTheLine` | Accepting and first reads share a line of their own, closing ends the wait, and turns are taken above TLS. The same flood then cost a revocation 0.6 to 0.9 s, in 90 MiB. Letting first reads skip the lines overloaded the keeper, with or without a yield before each accept. A flood of TLS handshakes still kept a new connection waiting over 5 s, on two busy cores. |
+| Through Caddy, one call got `stale` while the last gate on the list was healthy. The likely cause is the same race in Caddy: a check that reaches the API counted as that gate's turn. A health check that timed out on the overloaded machine would look the same, and is not ruled out. | `TestProxiesFailOver` on a busy machine, in one call of 268 | Such a check is repeated at the same gate (`TestCaddyAsksAgainAfterAnotherServersAnswer`). |
