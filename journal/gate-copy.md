@@ -51,12 +51,19 @@ All are at full size: 40M keys, 5M sessions, 300,000 rules, on `normal`. The gat
 | From a copy in the page cache | 3.0 and 3.9 s |
 | From a copy that is not | 3.8 s |
 | On two cores | 4.9 s |
+| Under load, after SIGKILL, a clean stop, and the loss of its whole region | **5.8**, 4.4 and 4.2 s |
+
+The last row is the time to the first decision in one run of 200,000 calls, 5,500 sessions and 50 changes a second, with the whole cluster and the lab on 12 cores. All 19M answers were right.
+The 5.8 s misses the bar. Reading the copy took 5.5 s of it, against 3.8 for the other two, and we did not find why.
 
 The copy is 1.16 GB. Writing the journal takes 0.2% of a core at 5,500 sessions and 50 changes a second. A checkpoint takes 3.8 CPU-seconds, spread over 12 s, and at that load is due every six minutes,
-which is another 1%, and 3 MB a second of writing. Its effect on the tail has not been measured.
+which is another 1%, and 3 MB a second of writing.
+
+**It does show in the tail,** on one machine. In that run one gate was made to write checkpoints often. In those seconds its median p99 was 3.9 ms, against 2.7 in the others. But the two gates
+with no copy rose as much, from 3.0 to 4.2 and from 2.5 to 3.5. So the cost seems to lie in what they shared, the disk and the cores, and not in the gate's process. That needs a run on separate machines.
 
 **A wrong guess.** We first let the journal grow to a fifth of the checkpoint, or 14 minutes. Reading that copy took 7.4 to 8.2 s, mostly in growing the table of sessions. Now it is a twelfth, the
-tables are filled while rules are compiled, and the collector runs less often meanwhile. The longest copy has not been timed since.
+tables are filled while rules are compiled, and the collector runs less often meanwhile. Reading the longest copy then took 3.4 s, and 3.9 s on two cores.
 
 ## Empty gates
 
@@ -69,7 +76,11 @@ A snapshot is 762 MB, so a plain download at 1 Gbit/s takes 6.1 s.
 |---|---|---|---|
 | The keeper alone, to a reader that discards it | 3.7 s (before, about 8) | | 129 and 153 ms |
 | Twenty such readers at once, each at 1 Gbit/s | 6.7 s | 1.1 | 131 and 185 ms; with none, 130 and 152 |
-| A real gate on four cores, with no limit on the link, before it filled its tables while compiling | 7.7 to 8.6 s to load, and 9.4 to 10.2 s to be ready | | |
+| A real gate on four cores, until it is ready, at 1 Gbit/s | 7.1 and 7.4 s | 1.17 and 1.21 | |
+| The same at 60 MB/s | 14.1 s | 1.11 | |
+| The same with no limit on the link | 6.1 s (before, 11.6) | | |
+
+The download's time is the bytes over the rate of the throttle. The bar of 1.25 therefore holds up to about 1.25 Gbit/s, and is missed on a faster link. Twenty real gates did not fit on the machine.
 
 ## What is left
 

@@ -34,20 +34,25 @@ BBR is named. This kernel does not allow Cubic, the usual default, which like Re
 |---|---|---|---|---|
 | The leader and its nearest | Before | 789 | none, for 13% of the time | 87 |
 | | With the fetches (291fb05) | 0 | 0.21 s | 15 |
+| | All three (4f813b9) | 0 | 0.90 s | 6 |
+| | 85b82f1, beside that run | 646 | none, for 13% of the time | 77 |
 | The leader and its farthest | Before | 0 | 0.58 s | over 35 |
 | | With the fetches | 0 | 0.48 s | 10 |
 | | And BBR (5f74d53) | 0 | 0.69 s | 4 |
+| | All three | 0 | 1.03 s | 3 |
 | All regions | Before, with BBR as the default | 1,426 | none, for 19% of the time | |
 | | With the fetches and BBR | 4,490 | none, for 45% of the time | 120 |
 | | And feeds that linger (1cf54af) | 0 | 0.06 s | 67 |
+| | The same again | 0 | 0.22 s | 72 |
 | All regions, 200 sessions a second | With the fetches and BBR | 18 | none, for 0.3% of the time | 44 |
 | | And feeds that linger | 0 | 0.66 s | 56 |
 
+On `normal`, with all three, no answer was `stale` either: the least lease left was 1.28 s with one lossy pair, and 0.33 s with loss everywhere.
 The rows "before" for the farthest pair and for all regions, and the one with 18, were run on cores shared with other work.
 
 ## What we guessed wrong, and what is left
 
 - We expected TCP's timers to be the cause, and socket options the cure. With loss everywhere, the options and the fetches together gained nothing. The gate's own change of keeper was doing the harm.
-- With loss in **all** regions and the log at full load, there is little margin, and the log cannot carry that load: changes take 8 s, and a quarter of the sessions are not made.
-- Across the lossy pair, that region's own changes and sessions still take 1.6 to 4 s at p99, since its proposals go straight to the leader. They could go by way of another peer.
+- With loss in **all** regions and the log at full load, there is little margin, and the log cannot carry that load: changes take 5 to 8 s, and up to a quarter of the sessions are not made.
+- Across the lossy pair, that region's own changes and sessions still take 1.1 to 1.6 s at p99, since its proposals go straight to the leader. They could go by way of another peer.
 - The simulation, playing differently after the change to fetching, found [a bug in sealing](bugs.md).
