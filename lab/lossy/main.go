@@ -72,6 +72,7 @@ func run() error {
 	if err != nil {
 		return err
 	}
+	defer n.close()
 	dir := filepath.Join(*out, "nodes")
 	c, err := startNodes(ctx, n, dir)
 	if err != nil {
@@ -109,6 +110,7 @@ func startNodes(ctx context.Context, n *network, dir string) (*cluster.Cluster, 
 			} else if err := cmd.Start(); err != nil {
 				return nil, err
 			}
+			n.nodes = append(n.nodes, cmd)
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)

@@ -20,6 +20,7 @@ import (
 // delays and drops them. This process's own namespace reaches every region directly, as clients do.
 type network struct {
 	holders []*exec.Cmd // a process in each region's namespace
+	nodes   []*exec.Cmd
 	loss    atomic.Pointer[func(from, to int) float64]
 }
 
@@ -73,6 +74,14 @@ func (n *network) addRegion(ctx context.Context, i int, congestion string) (*os.
 		}
 	}
 	return device, nil
+}
+
+// close ends every node and waits for it. Pdeathsig alone has left some running.
+func (n *network) close() {
+	for _, cmd := range append(n.nodes, n.holders...) {
+		cmd.Process.Kill()
+		cmd.Wait()
+	}
 }
 
 // in returns a command that runs in a region's namespace.
