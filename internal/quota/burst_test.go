@@ -170,3 +170,15 @@ func TestNoCallWaitsForAnotherRegion(t *testing.T) {
 		}
 	})
 }
+
+// Windows are still dealt in pieces of the old cost, so no region opens with enough for one call.
+func TestALimitWhoseCostIsRaisedStillAllowsCalls(t *testing.T) {
+	w := newWorld(2, &tuning.Default, 1)
+	w.runTo(time.Second)
+	m := merchant{world: w, account: w.create(ledger.Terms{Period: 1, Limit: 100})}
+	w.commit(func(ledger.Entry) { w.ledger.Edit(m.account, ledger.Terms{Period: 1, Limit: 100, Cost: 25}) })
+	m.rest(5 * time.Second)
+	if got := m.send(1, 90, 350*time.Millisecond)[grant.Paid]; got < 45 {
+		t.Errorf("%d of 90 calls were allowed, though all were within the limit", got)
+	}
+}

@@ -83,9 +83,11 @@ func (h *Holder) trade(s *share, w ledger.Window, place int) {
 		wants, why = h.params.Claims(m), claim
 	}
 	refusing := expected < cost && demand.Backlog > 0 && m.Reserve < 1 && spent+s.spentAbroad(place)+cost <= s.terms.Limit
+	// If the cost has been raised, a region may be dealt less than a call. Package tuning counts only whole calls.
+	askAnyway := refusing && (tuning.Long(s.terms.Period) || cost > s.terms.Grain)
 	for i, region := range h.regions {
 		v, want := &s.regions[region].windows[place], int64(wants[i])*cost
-		if want == 0 && refusing && tuning.Long(s.terms.Period) && i != m.Here && !h.awaits(v) && h.doubts(s, v) {
+		if want == 0 && askAnyway && i != m.Here && !h.awaits(v) && h.doubts(s, v) {
 			want = int64(demand.Backlog) * cost
 		}
 		if want > 0 {
