@@ -26,7 +26,7 @@ const (
 	gateBatches  = 1024     // unanswered for one gate
 
 	roundGap    = 10 * time.Millisecond
-	sessionWait = 3 * time.Second
+	sessionWait = 5 * time.Second // as long as a gate waits, since giving up sooner only fails a session that may yet be saved
 
 	maxBatchBytes = 1 << 20 // gateThrottle sessions take 700 KB
 	// ttlSlack is how far a gate's clock may be ahead before its longest sessions are refused.
