@@ -28,6 +28,10 @@ The machine was very busy during the first two. In the second, the gate's first 
 heard of it, and it then left that neighbour alone for half a second. We were tempted to make the lab's clients treat the 503 like `stale`,
 as real proxies do. But the test was right that a start should cost nothing, and the third way is also the simplest: a gate is ready or it is not.
 
+**That choice fails an older bar, and we have left it failing.** `stale_up` excuses a restarted gate for 2 s at most, and a gate now answers
+`stale` for about 2.9 s. So `scenarios/faults/members.yaml` counts about 40 such answers where it wants none. They are the clients' probes, and
+no answer is wrong. The cure is for a new gate to borrow reliably before it is dealt units, which is the table's second row without its race.
+
 **Sixteen units of 700 vanished whenever gates had just started.** A relay sent frames straight to any gate that was connected to it, even
 in another region. A new gate dials every keeper, and hangs up on the distant ones a second later, with those frames on their way. Relays
 now go by a keeper of the receiver's region.
