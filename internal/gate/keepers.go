@@ -51,6 +51,7 @@ type keeper struct {
 	healthy, wanted bool
 	unhealthyAt     time.Duration
 	shunnedUntil    time.Duration
+	savingUntil     time.Duration // until when it may still answer sessions that it was sent
 	hangUp          context.CancelFunc
 }
 
@@ -145,11 +146,15 @@ func (ks *keepers) noteBroken(k *keeper, change func(*signs)) {
 
 // want keeps three steady keepers warm, since any two may be lost at once. Two will do if both are
 // at home: then the bytes between regions do not grow with the number of gates. But a distant one
-// is slow to dial, so that begins at the first doubt.
+// is slow to dial, so that begins at the first doubt. A keeper that the gate has left is kept until
+// the last sessions that it was sent have had time to be answered.
 func (ks *keepers) want(now time.Duration, chosen *keeper) {
 	warm, atHome := 0, 0
 	for _, k := range ks.all {
-		k.wanted = warm < 3 && atHome < 2 || k == chosen
+		if k == chosen {
+			k.savingUntil = now + saveTimeout
+		}
+		k.wanted = warm < 3 && atHome < 2 || now < k.savingUntil
 		if k.steady(now) {
 			warm++
 			if k.home && now-k.seen().heard <= maxQuiet/2 {

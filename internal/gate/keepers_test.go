@@ -149,3 +149,13 @@ func TestADistantSnapshotIsAbandonedForOneAtHome(t *testing.T) {
 	w.pass(reviewEvery, "a/k", "b/k", "c/k")
 	w.want("a/k", "a/k b/k c/k d/k")
 }
+
+func TestAKeeperThatWasLeftIsKeptUntilItsSessionsAreAnswered(t *testing.T) {
+	w := newWatch(t)
+	w.pass(2*time.Second, "d/k")
+	w.want("d/k", "a/k b/k c/k d/k")
+	w.pass(steadyAfter+saveTimeout/2, "a/k", "b/k", "c/k", "d/k")
+	w.want("a/k", "a/k b/k c/k d/k")
+	w.pass(saveTimeout, "a/k", "b/k", "c/k", "d/k")
+	w.want("a/k", "a/k b/k c/k")
+}
