@@ -136,8 +136,9 @@ func TestAStallDelaysEveryCallThatWasDueInIt(t *testing.T) {
 func TestClientsLeaveASilentGateAndComeBack(t *testing.T) {
 	inEachProtocol(t, func(t *testing.T, protocol string) {
 		var stall sync.RWMutex
-		d := driver(t, "duration: 4s\ntraffic: [{rate: 200, regions: {us-east: 1}}]\nclients: {timeout: 1s, protocol: "+protocol+"}", behind(t, idle(t), &stall), idle(t))
-		stallFor(d, &stall, 0, 2*time.Second)
+		d := driver(t, "duration: 5s\ntraffic: [{rate: 200, regions: {us-east: 1}}]\nclients: {timeout: 1s, protocol: "+protocol+"}", behind(t, idle(t), &stall), idle(t))
+		// The first second is for connecting. A gate that is silent before that is never sent a call to lose.
+		stallFor(d, &stall, time.Second, 3*time.Second)
 		_, calls := drive(t, d)
 		var lost, moved, back int
 		for _, c := range calls {
@@ -146,7 +147,7 @@ func TestClientsLeaveASilentGateAndComeBack(t *testing.T) {
 				lost++
 			case c.Gate == 1:
 				moved++
-			case c.Scheduled > d.Start+3e9:
+			case c.Scheduled > d.Start+4e9:
 				back++
 			}
 		}
