@@ -76,5 +76,6 @@ Start with [the proof](proof.md), [the restart rule](restart.md) and [quota](quo
 | [separate-machines](separate-machines.md) | Power, disks, packets and clocks on machines of their own |
 | [audit-1](audit-1.md) | Every promise, checked from the documents alone while nodes fail |
 | [scale](scale.md) | Full size on separate machines: 2M a second over HTTP, 100 gates, half an hour |
+| [ten-million](ten-million.md) | 10M a second on 100 gates, and the collapse that the first attempt found |
 | [audit-1-attacks](audit-1-attacks.md) | Attempts to get a wrong allow, or to write without the role |
 | [baseline](baseline.md) | The figures that later versions are measured against |

@@ -44,7 +44,7 @@ Bytes between regions are held to 2 MB a second by a token bucket at each gate, 
 bucket empties. At first we gave polls the lowest priority, since they save no call at once. That was exactly wrong. On `plans` every
 tenant starts with even weights and asks for transfers in every window. The transfers took the whole budget, no poll was ever sent,
 and the weights never moved: 99.3% with smooth calls and 92.0% in clumps, for ever. With the last quarter of the budget kept for polls,
-they are 99.94% and 97.8%.
+they are 99.94% and 97.8%. On 100 gates, replies then starved the polls of small regions, so [the asker now pays for them](ten-million.md#the-second-attempt-small-regions-could-not-afford-to-poll).
 
 The log was then still taking 15,000 records a second, against a bar of 1,000. We suspected noisy rates, and raised the thresholds to no
 effect. A count by kind showed one bug: a usual region with 13 of 25 units had a *weight* just under half, so it proposed itself again at every
