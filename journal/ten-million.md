@@ -2,7 +2,7 @@
 
 **With affinity, 100 gates decided 10M calls a second for two minutes, and none of the 1.2 billion answers was wrong.** The run does not count, because tenants
 over their limit got 91% of it and the bar is 95%. The tail is missed too. Without affinity the same cluster refuses 7.5% of the calls that it should allow, so at
-this size affinity is required. The first attempt collapsed, and the four changes that it led to stand.
+this size affinity is required. The first attempt collapsed, and the changes that it led to stand.
 
 ## Method
 
@@ -97,8 +97,7 @@ It needs machines of 8 cores, as [before](scale.md#again-at-a5a4509).
 
 ## Starting a hundred gates
 
-Forty empty gates on one keeper were all ready after 112 s at 1903b6c, and gates changed keeper 608 times meanwhile. With [shared snapshots](gate-copy.md) it took 39 and 49 s, with 0 and 13 changes. One keeper then sends about 900 MB a second,
-which is all that these machines can.
+Forty empty gates on one keeper were all ready after 112 s at 1903b6c, and gates changed keeper 608 times meanwhile. With [shared snapshots](gate-copy.md) it took 39 and 49 s, with 0 and 13 changes. One keeper then sent about 900 MB a second.
 
 ## Not measured
 
