@@ -105,3 +105,7 @@
 | A stolen gate key could send a neighbour frames under any numbers, which used up other gates' sequence numbers and took 2 KB of memory for each. | Reading | A frame must name its own sender. |
 | With no token, 4,500 new connections a second locked an operator out (four revocations in five were reset) and grew a keeper by 100 MiB a second. A new connection's reads waited behind all strangers' until the lobby pushed it out, and closed connections stayed in that line. Under TLS a turn was also for a whole record, which can hold hundreds of requests. | A third reading, a flood by hand, then `TestANewConnectionDoesNotWaitBehindStrangers` and `TestAConnectionThatIsPushedOutLeavesTheLine` | Accepting and first reads share a line of their own, closing ends the wait, and turns are taken above TLS. The same flood then cost a revocation 0.6 to 0.9 s, in 90 MiB. Letting first reads skip the lines overloaded the keeper, with or without a yield before each accept. A flood of TLS handshakes still kept a new connection waiting over 5 s, on two busy cores. |
 | Through Caddy, one call got `stale` while the last gate on the list was healthy. The likely cause is the same race in Caddy: a check that reaches the API counted as that gate's turn. A health check that timed out on the overloaded machine would look the same, and is not ruled out. | `TestProxiesFailOver` on a busy machine, in one call of 268 | Such a check is repeated at the same gate (`TestCaddyAsksAgainAfterAnotherServersAnswer`). |
+| A keeper outlived a lab that was killed. Linux keeps the parent-death signal by thread, and the keeper executed itself again from another thread than the first. | `TestLabUpAndFault` | It does so from `init`. |
+| A keeper that was stopped cleanly failed the sessions that were on their way to it. | Reading, after `TestProxiesWithAffinityFailOver` failed. It was probably not that failure's cause, since the test failed once more | The keeper answers them before it stops. |
+| A gate that went back from a distant keeper to its own hung up on the distant one at once, so sessions in flight got a 503. | Reading the logs of `TestClient/restore`, which failed once | The gate stays connected for as long as a session may wait. |
+| **Not fixed.** In the instant in which a gate applies an edit of a limit, an answer can name the old version and have the new limit in `RateLimit-Policy`. The ledger is applied before the policy. | The outside audit, once in 112,239 calls | |
