@@ -33,7 +33,7 @@ type packet struct {
 const inFlight = 1 << 14
 
 // host returns a region's address. The third byte of any address there is the region's index.
-func host(region int) string { return fmt.Sprintf("10.77.%d.1", region) }
+func host(region int) string { return fmt.Sprintf("10.90.%d.1", region) }
 
 func newNetwork(ctx context.Context, profile wan.Profile, congestion string) (*network, error) {
 	n := new(network)
