@@ -78,4 +78,5 @@ Start with [the proof](proof.md), [the restart rule](restart.md) and [quota](quo
 | [scale](scale.md) | Full size on separate machines: 2M a second over HTTP, 100 gates, half an hour |
 | [ten-million](ten-million.md) | 10M a second on 100 gates, and the collapse that the first attempt found |
 | [audit-1-attacks](audit-1-attacks.md) | Attempts to get a wrong allow, or to write without the role |
+| [audit-2](audit-2.md) | The same check, after quota moved to the gates and gates got disks |
 | [baseline](baseline.md) | The figures that later versions are measured against |

@@ -4,7 +4,7 @@ Done from the documents and the public `.proto` files alone, with no sight of th
 [The attacks](audit-1-attacks.md) have a page of their own. To repeat it, in about seven minutes:
 
 ```sh
-make build && go run ./audit                  # thirteen clusters, most side by side; -only links,disks for fewer
+make build && go run ./audit                  # fifteen clusters, most side by side; -only links,disks for fewer
 go run ./audit -cluster cluster.json -for 2m  # a running cluster, whose faults something else causes
 ```
 
