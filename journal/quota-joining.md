@@ -29,8 +29,8 @@ heard of it, and it then left that neighbour alone for half a second. We were te
 as real proxies do. But the test was right that a start should cost nothing, and the third way is also the simplest: a gate is ready or it is not.
 
 **That choice fails an older bar, and we have left it failing.** `stale_up` excuses a restarted gate for 2 s at most, and a gate now answers
-`stale` for about 2.9 s. So `scenarios/faults/members.yaml` counts about 40 such answers where it wants none. They are the clients' probes, and
-no answer is wrong. The cure is for a new gate to borrow reliably before it is dealt units, which is the table's second row without its race.
+`stale` for about 2.9 s. So `scenarios/faults/members.yaml` counts about 40 such answers where it wants none. `rolling-restart.yaml` counted 583,
+and allowed 99.77% first time against a bar of 99.9. No answer is wrong. The cure is for a new gate to borrow reliably before it is dealt units, which is the table's second row without its race.
 
 **Sixteen units of 700 vanished whenever gates had just started.** A relay sent frames straight to any gate that was connected to it, even
 in another region. A new gate dials every keeper, and hangs up on the distant ones a second later, with those frames on their way. Relays
