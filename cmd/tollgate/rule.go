@@ -30,6 +30,15 @@ func ruleTenant(arg string) (string, error) {
 	return arg, nil
 }
 
+// ruleFilter returns the tenant whose rules a command should read, or nil if it names none and should read all.
+func ruleFilter(args []string) *string {
+	tenant, err := ruleTenant(optional(args))
+	if err != nil {
+		return nil
+	}
+	return &tenant
+}
+
 func (c *cli) rulePut() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "put TENANT RULE [CEDAR]",
@@ -85,11 +94,7 @@ func (c *cli) ruleList() *cobra.Command {
 		Args:              cobra.MaximumNArgs(1),
 		ValidArgsFunction: c.completeTenant,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			var only *string
-			if tenant, err := ruleTenant(optional(args)); err == nil {
-				only = &tenant
-			}
-			return printList(c, c.admin.Rules(cmd.Context(), only), 0, []any{"TENANT", "RULE", "AUTHOR", "CEDAR"}, func(r *tollgatev1.Rule) []any {
+			return printList(c, c.admin.Rules(cmd.Context(), ruleFilter(args)), 0, []any{"TENANT", "RULE", "AUTHOR", "CEDAR"}, func(r *tollgatev1.Rule) []any {
 				return []any{cmp.Or(r.Tenant, manifest.Everyone), r.Id, pick(r.ByTenant, "tenant", "operator"), r.Cedar}
 			})
 		},
@@ -106,12 +111,8 @@ so run the new release's command before an upgrade. It fails if any rule is not 
 		Args:              cobra.MaximumNArgs(1),
 		ValidArgsFunction: c.completeTenant,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			var only *string
-			if tenant, err := ruleTenant(optional(args)); err == nil {
-				only = &tenant
-			}
 			all, invalid := 0, 0
-			for r, err := range c.admin.Rules(cmd.Context(), only) {
+			for r, err := range c.admin.Rules(cmd.Context(), ruleFilter(args)) {
 				if err != nil {
 					return err
 				}
