@@ -34,6 +34,14 @@ made a real one would go on allowing everything.
 Cutting the figures also changes honest ones now and then, such as a region's backlog when it exceeds the limit. Some cells of the
 simulation's table moved, in both directions. The largest change was for 25 a second in clumps, from 93.18% to 93.04%.
 
+## The feed waited too often
+
+At first the feed waited for every update of the ledger, each on a goroutine of its own, and for 200 ms even when it had no lease to spare. [A cold start on 100 gates](ten-million-again.md#the-cold-start-got-worse)
+showed what is wrong with that. It brings hundreds of updates a second, each of which queued for the holder's lock. No single wait was long, but together they cost gates their leases: 11.6M answers were `stale`.
+
+Nearly all of those updates only move units or weights, and no check depends on them. So the feed now waits only for an update that changes a limit. Horizons go through the same queue, so the
+table is always as some slower feed would have left it. One goroutine applies up to 64 updates under one hold of the lock. With no lease to spare, the feed waits 200 ms of each second in all.
+
 ## What is left
 
 A thief can still keep a holder busy, and calls that must wait for units then wait longer. If a holder hangs, the 1,024 calls that

@@ -272,10 +272,7 @@ func (f *follower) install() error {
 
 // use puts a whole policy in the mirror. It still needs a proof before it decides.
 func (f *follower) use(c *diskcopy.Contents) {
-	f.quota.install(c.Ledger)
-	for _, u := range c.LedgerUpdates {
-		f.quota.apply(u)
-	}
+	f.quota.install(c.Ledger, c.LedgerUpdates)
 	f.mirror.install(c.Policy, c.Start, c.Index, epochOf(c))
 	f.mirror.loading.Store(false)
 	f.copy.Track(c)

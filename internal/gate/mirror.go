@@ -109,7 +109,7 @@ func (r *mirror) prove(p *nodev1.Proof) {
 }
 
 // apply takes in one entry of the feed. The ledger goes first, so a check never meets a limit that has no account.
-func (r *mirror) apply(m *nodev1.Feed, applyLedger func(*nodev1.LedgerUpdate)) error {
+func (r *mirror) apply(m *nodev1.Feed, applyLedger func(u *nodev1.LedgerUpdate, withPolicy bool)) error {
 	u := m.GetUpdate()
 	index := max(m.Index, u.GetVersion())
 	if have := r.follow().After; index <= have {
@@ -117,7 +117,7 @@ func (r *mirror) apply(m *nodev1.Feed, applyLedger func(*nodev1.LedgerUpdate)) e
 	}
 	// Outside the lock: a large update must not hold up proofs for the version before it.
 	if m.Ledger != nil {
-		applyLedger(m.Ledger)
+		applyLedger(m.Ledger, u != nil)
 	}
 	if u != nil {
 		if err := r.view.Load().policy.Apply(u); err != nil {

@@ -99,7 +99,7 @@ func newQuota(g *Gate, cfg config.Gate) *quota {
 	q := &quota{
 		gate: g, cfg: cfg, log: g.log, table: table, woken: make(chan struct{}, 1), holder: holder.New(table, &tuning.Default),
 		keepers: map[*keeper]*outbox.Outbox{}, neighbours: newNeighbours(pki.Region(cfg.Name)), hello: new(nodev1.Hello),
-		ledgerQueue: ledgerQueue{places: make(chan struct{}, maxQueuedUpdates)},
+		ledgerQueue: ledgerQueue{places: make(chan struct{}, maxQueuedSteps)},
 	}
 	q.long = q.newLong()
 	return q
@@ -154,10 +154,11 @@ func (q *quota) relay() *outbox.Outbox {
 	return nil
 }
 
-func (q *quota) apply(u *nodev1.LedgerUpdate) {
+// apply queues an update of the ledger. If the policy changes with it, or the terms of many accounts do, it also waits for it.
+func (q *quota) apply(u *nodev1.LedgerUpdate, withPolicy bool) {
 	// The broker's node comes last, since it acts on what the table has made of the update.
 	applyLong := func(clock.Instant) { q.long.Do(func(n *broker.Node, now clock.Instant) { n.Apply(u, now) }) }
-	q.updateLedger(func(now clock.Instant) {
+	q.enqueue(func(now clock.Instant) {
 		if q.holder.Apply(u, now); len(u.Rosters) > 0 {
 			q.neighbours.changed = true
 			q.wake()
@@ -168,7 +169,10 @@ func (q *quota) apply(u *nodev1.LedgerUpdate) {
 	})
 	if len(u.Slots) > 0 {
 		q.editSlots(u.Slots)
-		q.updateLedger(applyLong)
+		q.enqueue(applyLong)
+	}
+	if withPolicy || len(u.Slots) > 0 || u.Epoch != nil {
+		q.awaitQueue()
 	}
 }
 
@@ -176,7 +180,7 @@ func (q *quota) apply(u *nodev1.LedgerUpdate) {
 func (q *quota) editSlots(edited []*nodev1.Slot) {
 	var slots ledger.Slots
 	var next uint32
-	q.updateLedgerInSteps(func(now clock.Instant) (more bool) {
+	q.enqueueStep(func(now clock.Instant) (more bool) {
 		if slots == nil {
 			slots = ledger.SlotsOf(edited, q.table.Deal().Epoch)
 		}
@@ -185,24 +189,26 @@ func (q *quota) editSlots(edited []*nodev1.Slot) {
 	})
 }
 
-func (q *quota) install(snapshot []*nodev1.LedgerUpdate) {
-	q.updateLedger(func(now clock.Instant) {
+// install replaces the ledger with a snapshot and the updates that followed it, and waits for that.
+func (q *quota) install(snapshot, updates []*nodev1.LedgerUpdate) {
+	q.enqueue(func(now clock.Instant) {
 		q.holder.Install(snapshot, now)
 		q.long.Do(func(n *broker.Node, now clock.Instant) { n.Install(snapshot, now) })
 		q.neighbours.changed = true
 		q.wake()
 	})
+	for _, u := range updates {
+		q.apply(u, false)
+	}
+	q.awaitQueue()
 }
 
 func (q *quota) setHorizon(epoch uint64, horizon int64, leaseUntil time.Duration) {
 	if q.leasedUntil.Swap(int64(leaseUntil)) == 0 && leaseUntil != 0 {
 		q.wake()
 	}
-	if q.ledgerQueue.behind() {
-		return // the horizon would cover updates that the table has yet to see
-	}
 	now := q.gate.clock.Now()
-	q.table.SetHorizon(grant.Horizon{Epoch: epoch, Deal: ledger.Time(horizon), Lease: ledger.TimeOf(now.Wall).Add(leaseUntil - now.Mono)})
+	q.enqueueHorizon(grant.Horizon{Epoch: epoch, Deal: ledger.Time(horizon), Lease: ledger.TimeOf(now.Wall).Add(leaseUntil - now.Mono)})
 }
 
 // await asks the holder for a call's units. It returns nil if too many calls are queued to do the same, or have been for too long.

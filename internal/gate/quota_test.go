@@ -21,7 +21,7 @@ func TestCallsThatQueueForUnitsAreBoundedAndDoNotHoldUpTheFeed(t *testing.T) {
 			t.Fatal("a call reached the holder out of turn")
 		}
 	}
-	q.apply(&nodev1.LedgerUpdate{Epoch: &nodev1.EpochRow{Epoch: 1}})
+	q.apply(&nodev1.LedgerUpdate{Epoch: &nodev1.EpochRow{Epoch: 1}}, true)
 	q.callsTurn.Unlock()
 	for range maxQueuedCalls {
 		if !<-asked {

@@ -36,7 +36,7 @@ func TestAHolderThatHangsCostsOnlyLimitedCalls(t *testing.T) {
 	b := newBench(t, config.Gate{})
 	b.load(1, 10)
 	newHotPath(b)
-	b.quota.apply(new(nodev1.LedgerUpdate)) // so that the holder hears of the accounts that were put in its table
+	b.quota.apply(new(nodev1.LedgerUpdate), true) // so that the holder hears of the accounts that were put in its table
 	check := func(uri string) (reason batch.Reason, version uint64) {
 		c, a := callWith(0, -1), new(Answer)
 		c.URI = []byte(uri)
@@ -83,7 +83,8 @@ func TestTheFeedStopsWaitingForQuotaBeforeItsLeaseRunsOut(t *testing.T) {
 		b.prove(1, 10, 0)
 		released := make(chan struct{})
 		defer close(released)
-		b.quota.updateLedger(func(clock.Instant) { <-released })
+		b.quota.enqueue(func(clock.Instant) { <-released })
+		b.quota.awaitQueue()
 		if left := b.LeaseLeft(); left != leaseMargin {
 			b.Errorf("the feed went on with %v of its lease left", left)
 		}
@@ -119,4 +120,55 @@ func TestAHolderThatHangsShowsInTheQuotaLoop(t *testing.T) {
 	eventually(t, "the loop to be seen waiting", overdue)
 	release()
 	eventually(t, "the loop to go on", func() bool { return !overdue() })
+}
+
+// A cold start brings hundreds of updates a second that only move units, just when the holder is busiest.
+func TestTheFeedDoesNotWaitForUpdatesThatOnlyMoveUnits(t *testing.T) {
+	b := newBench(t, config.Gate{})
+	b.load(1, 10)
+	newHotPath(b)
+	b.quota.apply(new(nodev1.LedgerUpdate), true)
+	b.prove(1, 10, -time.Hour)
+	horizon := b.quota.table.Horizon()
+
+	release, fed := b.hangQuota(), make(chan error, 1)
+	go func() {
+		var err error
+		for index := uint64(12); index < 1000 && err == nil; index++ {
+			award := &nodev1.Draw{Account: 1, Gate: b.quota.table.Incarnation() + 2, Units: 1}
+			err = b.take(&nodev1.Feed{Index: index, Ledger: &nodev1.LedgerUpdate{Awards: []*nodev1.Draw{award}}})
+		}
+		fed <- err
+	}()
+	eventually(t, "the feed", func() bool { return len(fed) > 0 })
+	b.must(<-fed)
+
+	c, a := callWith(0, -1), new(Answer)
+	c.URI = []byte("/ample")
+	if b.Decide(c, a); publicReasons[a.Reason] != batch.Allowed {
+		t.Errorf("a call that had its units got %v", publicReasons[a.Reason])
+	}
+	if b.prove(1, 10, -2*time.Hour); b.quota.table.Horizon() != horizon {
+		t.Error("the horizon moved while updates were queued")
+	}
+	release()
+	eventually(t, "the horizon to move", func() bool { return b.quota.table.Horizon() != horizon })
+}
+
+func TestManySlowUpdatesDoNotHoldUpAFeedThatHasNoLeaseToSpare(t *testing.T) {
+	inVirtualTime(t, func(b bench) {
+		const updates, each = 100, 50 * time.Millisecond
+		time.Sleep(b.LeaseLeft())
+		began := time.Now()
+		for range updates {
+			b.quota.enqueue(func(clock.Instant) { time.Sleep(each) })
+			b.quota.awaitQueue()
+		}
+		if took := time.Since(began); took > time.Second {
+			b.Errorf("the feed waited for %v", took)
+		}
+		if time.Sleep(updates * each); b.quota.ledgerQueue.behind() {
+			b.Error("quota has not caught up")
+		}
+	})
 }
