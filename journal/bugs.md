@@ -100,7 +100,7 @@
 | One tenant's token made all five regions `stale` with 20,000 of the cheapest requests in flight to each keeper, and an operator's revocations got `unavailable` after 7 s. Refusing them at once did not help: each request has a goroutine before its token is read, and every step of a proof queued behind them all. | Trying the fix for waiting requests at ten times the load, then `TestAlone_NoFloodDelaysARevocationOrGrowsMemory/admin-requests` | Each read from a connection that is not an admin's yields to the scheduler first, and a caller has two such reads at a time. The same flood then cost no call, and a revocation took 0.3 s, as on an idle cluster. |
 | Anybody who could reach the admin port could take 4 GiB of a keeper, and a tenant's token 8 GiB. An HTTP/2 client with a window of zero takes no answers, and each refusal kept its goroutine for as long as the connection lasted: 431 MiB for 100 connections. Every bound had ended by then, since `net/http` sends a small answer after the handler returns. | A third reading, then `TestACallerCanLeaveOnlySoManyAnswersUnread` | An answer counts against its caller until it has left. Past 1,024, the oldest loses its connection. A deadline alone would not do, since a flood fills every stream in seconds. |
 | A keeper that was cut off held any number of requests for 4 s each, while it waited for a proof to check their tokens. Guessed tokens on 400 connections took 1.5 GiB in 3 s. | A third reading, then `TestOnlySoManyRequestsWaitForTheirTokenToBeChecked` | That wait has a line of 1,024 for each caller, and one for all unknown tokens. |
-| One keeper whose clock had been 17 s ahead put off every change of the roster by as much, so gates that had restarted were dealt nothing. A seal took the horizons of the first majority to answer, and later seals never go below an earlier one. | The simulation: `heirs`, seed 102, once a change to fetching had altered how it played; then `TestOneClockThatWasAheadDoesNotPutOffASeal` | A seal that would be unusually far ahead waits up to a second for more voters. With only three up, it can still happen. |
+| One keeper whose clock had been 17 s ahead put off every change of the roster by as much, so gates that had restarted were dealt nothing. A seal took the horizons of the first majority to answer, and later seals never go below an earlier one. | The simulation: `heirs`, seed 102, once a change to fetching had altered how it played; then `TestOneClockThatWasAheadDoesNotPutOffASeal` | No seal is written more than 4 s ahead of the log's time. It waits for a lower horizon, or for its time to come. At first it waited only a second, and [seven more seeds failed](simulation.md#seals-that-were-far-ahead). |
 | A limit that was deleted and then put back lower could be overspent. Gates went on opening and trading the deleted account's windows by its old limit. | Simulation: `limit-returns` 48 and 94, `quota` 13 | A deleted account closes: no gate opens its later windows. |
 | After an outage of over a minute, a roster could be sealed inside a gate's horizon, so a window could be dealt twice. A restarted voter took its horizon from the log's old time. | Reading, then simulation: `outage` 20, 36 and 72 | Such a voter gives no horizon until the log's time has caught up or is held. |
 | After a restore, gates kept the accounts that the backup lacked, and could hand their units to the next limit with the same ID. | Reading | A snapshot drops them. |

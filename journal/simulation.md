@@ -83,13 +83,27 @@ its way, and the simulated keeper waited to apply that very entry. When a snapsh
 A real keeper does not, because `replog` ends the wait for every proposal that a snapshot covers. The simulated keeper now goes by its position too, for
 seals as well, and `replog` has a test of the rule. The bar is the same, and both seeds are kept.
 
-Of 600 more seeds of `heirs`, one **still fails,** and for another reason: 2000428 gives the tenant 52 of its 400 units. It is the weakness of seals that [bugs.md](bugs.md) admits.
-One voter's clock was 21.7 s ahead, while another had lost its disk and links were cut. The leader waited its second for a lower horizon, got none, and sealed a roster
-23 s ahead. No later roster can start before that one, so until then most units were dealt to gates that had since restarted. Calls are refused, but the bound holds.
-A longer wait would make this rarer, and would put off every seal by as much while the other voters really are down. We have not changed it.
+## Seals that were far ahead
 
-At 9b56389, seeds 5,000,000 to 5,099,999 over all plots gave no wrong allow and lost nothing, but **six fail** in that same way: 5005841, 5015216, 5037626, 5071961 and 5074796 of `heirs`,
+**Decision, which stands.** The leader writes no seal that is more than 4 s ahead of the log's time. It keeps such a seal until another voter gives a lower horizon, or until the log's time comes near it.
+
+Of 600 more seeds of `heirs`, one failed for another reason: 2000428 gave the tenant 52 of its 400 units.
+One voter's clock was 21.7 s ahead, while another had lost its disk and links were cut. The leader waited its second for a lower horizon, got none, and sealed a roster
+23 s ahead. No later roster can start before that one, so until then most units were dealt to gates that had since restarted. Calls were refused, but the bound held.
+
+At 9b56389, seeds 5,000,000 to 5,099,999 over all plots gave no wrong allow and lost nothing, but six failed in that same way: 5005841, 5015216, 5037626, 5071961 and 5074796 of `heirs`,
 and 5081214 of `quota`. In each, a keeper's clock had been stepped forward by 18 s or more, and the last roster was sealed 10 to 47 s ahead. The tenant then got 15 to 70% of its limit.
+
+| Option | Against it |
+|---|---|
+| Seal below the high horizon | A gate may have a proof that rests on it, so a window could be dealt twice. |
+| Let a later seal bring an earlier one forward | A sealed time is final, and gates derive their openings from it. |
+| Wait longer than a second | Any fixed wait fails when the other voters are away for longer. |
+| **Wait until the seal's time is near** | Chosen. The change could not come into force before that time anyway, and until then any voter that returns ends the wait. |
+
+We had thought that a longer wait would put off the change by as much. It does not, because the seal itself puts the change off further. The cost is that the change stays unsealed
+meanwhile, so each gate takes the lower of its old and new openings. The seal that is kept is the oldest one. The newest would never come near while a clock stays ahead and changes keep coming.
+`replica/horizon_test.go` holds both rules, and the seven seeds are kept.
 
 ## Kept seeds wear out
 

@@ -14,8 +14,9 @@ type horizon struct {
 	time      clock.UnixMillis // zero if there is none yet, and it falls only when the era changes
 	era       uint32
 	appliedAt time.Duration // when an entry was last applied
-	// waitingSince is when the horizon for a seal was first found to be unusually far ahead, or zero if the last was not.
-	waitingSince time.Duration
+	// kept is a seal of this era that was too far ahead to write, or zero. Later changes do not replace it, or while
+	// they keep coming none would ever be sealed.
+	kept seal
 }
 
 // raiseHorizon follows the wall clock, so limits go on working while there is no leader to move the log's
@@ -23,7 +24,7 @@ type horizon struct {
 func (r *Replica) raiseHorizon() {
 	h := &r.horizon
 	if era := r.applied.GetTimekeeping().GetEra(); era != h.era {
-		h.time, h.era = 0, era
+		*h = horizon{era: era, appliedAt: h.appliedAt}
 	}
 	logTime := r.applied.GetTime()
 	now, steady := r.now.Wall/int64(time.Millisecond), logTime+(r.now.Mono-h.appliedAt).Milliseconds()
@@ -50,30 +51,36 @@ func (r *Replica) Horizon() (horizon clock.UnixMillis, era uint32) {
 	return r.rounds.Horizon(r.applied.voters(), r.applied.GetIndex(), era), era
 }
 
-// Seal returns the highest index up to latest that a majority is known to have committed, and a time
-// that no gate which lacks that index can use. It returns zeros if it cannot tell yet.
-func (r *Replica) Seal(latest uint64) (through uint64, horizon clock.UnixMillis) {
-	through = min(latest, r.Confirmed())
-	horizon, ok := r.rounds.HorizonBefore(r.applied.voters(), through, r.applied.GetTimekeeping().GetEra())
-	if !ok || r.awaitsLowerHorizon(horizon) {
-		return 0, 0
-	}
-	return through, horizon
+// A seal says that no gate which lacks the entry at through can use a time after horizon. That stays true for the whole era.
+type seal struct {
+	through uint64
+	horizon clock.UnixMillis
 }
 
-// awaitsLowerHorizon reports whether a seal should wait for more voters. The first majority to answer may hold
-// one whose clock has been ahead. Its horizon would put off this change and every later one until that time.
-func (r *Replica) awaitsLowerHorizon(horizon clock.UnixMillis) bool {
-	const (
-		usualLead = 2 * lease.Lead // over the log's time, which lags
-		longest   = time.Second    // after which the other voters are taken to be down
-	)
-	h := &r.horizon
-	switch {
-	case horizon <= r.applied.GetTime()+usualLead.Milliseconds():
-		h.waitingSince = 0
-	case h.waitingSince == 0:
-		h.waitingSince = r.now.Mono
+// longestSealLead is how far a seal may be ahead of the log's time, which lags the clocks a little.
+const longestSealLead = 2 * lease.Lead
+
+// Seal returns the highest index up to latest that a majority is known to have committed, and a time
+// that no gate which lacks that index can use. It returns zeros if it cannot tell yet.
+//
+// It returns no time that is far ahead. The first majority to answer may include a voter whose clock has been
+// ahead, and a seal at that voter's horizon would put off every later change too, even once the other voters are back.
+// So such a seal is kept until another voter gives a lower horizon, or until the log's time comes near it.
+func (r *Replica) Seal(latest uint64) (through uint64, horizon clock.UnixMillis) {
+	through = min(latest, r.Confirmed())
+	horizon, ok := r.rounds.HorizonBefore(r.applied.voters(), through, r.horizon.era)
+	if !ok {
+		return 0, 0
 	}
-	return h.waitingSince != 0 && r.now.Mono-h.waitingSince < longest
+	near := r.applied.GetTime() + longestSealLead.Milliseconds()
+	if horizon <= near {
+		r.horizon.kept = seal{}
+		return through, horizon
+	}
+	kept := r.horizon.kept
+	if kept.horizon > near {
+		return 0, 0
+	}
+	r.horizon.kept = seal{through, horizon}
+	return kept.through, kept.horizon
 }
