@@ -30,9 +30,9 @@ func newRoutedWorld(tenants []tenant, gates int, end time.Duration) *routedWorld
 		judge := new(affinity.Judge)
 		w.every(0, 200*time.Millisecond, func() {
 			for _, g := range gates {
-				if tally := g.holder.TakeTally(w.instant()); tally == nil {
+				if tally := g.Holder.TakeTally(w.instant()); tally == nil {
 					continue
-				} else if owners := judge.Hear(w.ledger.Deal().Latest(), g.table.Incarnation(), tally); owners != nil {
+				} else if owners := judge.Hear(w.Ledger.Deal().Latest(), g.Table.Incarnation(), tally); owners != nil {
 					w.propose(region, &nodev1.QuotaCommand{Owners: owners})
 				}
 			}
@@ -72,11 +72,11 @@ type routedResult struct {
 // playTo makes the calls up to a time. It fails the test if a window is overspent.
 func (w *routedWorld) playTo(t *testing.T, end time.Duration, choose proxy) routedResult {
 	var calls, central, allowed, waited float64
-	before, roster := w.counts(), w.ledger.Deal().Latest().Number
+	before, roster := w.counts(), w.Ledger.Deal().Latest().Number
 	for ; len(w.calls) > 0 && w.calls[0].at < end; w.calls = w.calls[1:] {
 		c := w.calls[0]
 		w.runTo(c.at)
-		a := w.ledger.Account(w.first + uint32(c.tenant))
+		a := w.Ledger.Account(w.first + uint32(c.tenant))
 		if calls++; c.central {
 			central++
 		}
@@ -96,7 +96,7 @@ func (w *routedWorld) playTo(t *testing.T, end time.Duration, choose proxy) rout
 	after := w.counts()
 	return routedResult{
 		allowed: 100 * allowed / central, waited: 100 * waited / calls,
-		records: after.regionRecords - before.regionRecords, rosters: w.ledger.Deal().Latest().Number - roster,
+		records: after.regionRecords - before.regionRecords, rosters: w.Ledger.Deal().Latest().Number - roster,
 	}
 }
 
@@ -113,7 +113,7 @@ func someOfPlans(n int) (tenants []tenant) {
 }
 
 func (w *routedWorld) ownedShards() (shards int) {
-	roster := w.ledger.Deal().Latest()
+	roster := w.Ledger.Deal().Latest()
 	for _, g := range roster.Gates {
 		shards += roster.OwnedBy(g.Incarnation)
 	}
@@ -174,8 +174,8 @@ func TestAnAccountIsScatteredWhileItsCallsLandAnywhere(t *testing.T) {
 	routed, stray := w.byShard("10.0.0."), w.first+95 // whose home is region 0
 	w.playTo(t, 30*time.Second, routed)
 	scattered := func() (ids []uint32) {
-		for id := w.first; id < w.ledger.NextID(); id++ {
-			if w.ledger.Account(id).Latest().ScatteredIn(0) {
+		for id := w.first; id < w.Ledger.NextID(); id++ {
+			if w.Ledger.Account(id).Latest().ScatteredIn(0) {
 				ids = append(ids, id)
 			}
 		}

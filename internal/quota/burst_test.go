@@ -117,7 +117,7 @@ func TestABurstThatRetriesGetsWhatIsLeft(t *testing.T) {
 
 func TestAWindowIsCalledSpentOnlyWhenItIs(t *testing.T) {
 	eachMerchant(t, 50, func(t *testing.T, m merchant) {
-		if m.gates[0][0].table.Account(m.account).Period < 60 {
+		if m.gates[0][0].Table.Account(m.account).Period < 60 {
 			return
 		}
 		allowed := 0
@@ -136,7 +136,7 @@ func TestAWindowIsCalledSpentOnlyWhenItIs(t *testing.T) {
 // The story is of somebody who tries a daily limit with curl in a loop, and then from another continent.
 func TestABusyRegionLeavesTheOthersALittle(t *testing.T) {
 	eachMerchant(t, 100, func(t *testing.T, m merchant) {
-		if m.gates[0][0].table.Account(m.account).Period < 3600 {
+		if m.gates[0][0].Table.Account(m.account).Period < 3600 {
 			return
 		}
 		if got := m.send(4, 60, 40*time.Millisecond)[grant.Paid]; got != 60 {
@@ -181,7 +181,7 @@ func TestALimitWhoseCostIsRaisedAllowsAsMuchAsANewOne(t *testing.T) {
 		w.runTo(time.Second)
 		m := merchant{world: w, account: w.create(ledger.Terms{Period: 1, Limit: 100, Cost: firstCost})}
 		for _, cost := range []int64{10, 25} { // the second edit comes while the first is not yet sealed
-			w.commit(func(ledger.Entry) { w.ledger.Edit(m.account, ledger.Terms{Period: 1, Limit: 100, Cost: cost}) })
+			w.edit(m.account, ledger.Terms{Period: 1, Limit: 100, Cost: cost})
 		}
 		m.rest(5 * time.Second)
 		paid := 0
@@ -203,7 +203,7 @@ func TestAClientCanSpendTheOpenWindowAfterItsCostIsRaised(t *testing.T) {
 			w.runTo(time.Second)
 			m := merchant{w, w.create(ledger.Terms{Period: 600, Limit: 100}), true}
 			m.rest(time.Second)
-			w.commit(func(ledger.Entry) { w.ledger.Edit(m.account, ledger.Terms{Period: 600, Limit: 100, Cost: cost}) })
+			w.edit(m.account, ledger.Terms{Period: 600, Limit: 100, Cost: cost})
 			m.rest(time.Second)
 			allowed, reached := 0, 0
 			for reached == 0 && m.now < 30*time.Second {

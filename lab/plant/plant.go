@@ -9,7 +9,6 @@ package plant
 import (
 	"context"
 	"embed"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -18,6 +17,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tollgate/tollgate/lab/plant/overlay"
 	"github.com/tollgate/tollgate/lab/run"
 	"github.com/tollgate/tollgate/lab/scenario"
 	"github.com/tollgate/tollgate/lab/verify"
@@ -95,39 +95,20 @@ func (b Bug) scenario() (*scenario.Scenario, error) {
 
 // build runs "go build" on the source in root with the bug in it, keeping the edited files in scratch.
 func (b Bug) build(ctx context.Context, root, scratch string, args ...string) error {
-	overlay := struct{ Replace map[string]string }{map[string]string{}}
-	for i, e := range b.Edits {
-		original := filepath.Join(root, e.File)
-		from, edited := overlay.Replace[original]
-		if !edited {
-			from = original
-		}
-		overlay.Replace[original] = filepath.Join(scratch, fmt.Sprint(i, ".go"))
-		if err := e.apply(from, overlay.Replace[original]); err != nil {
+	edited := overlay.New(scratch)
+	for _, e := range b.Edits {
+		if err := edited.Replace(filepath.Join(root, e.File), e.Old, e.New); err != nil {
 			return fmt.Errorf("%s no longer applies, so bring it up to date in lab/plant/bugs.go: %w", b.Name, err)
 		}
 	}
-	text, _ := json.Marshal(overlay) // a map of strings always can be
-	path := filepath.Join(scratch, "overlay.json")
-	if err := os.WriteFile(path, text, 0o644); err != nil {
+	if err := edited.Save(); err != nil {
 		return err
 	}
-	cmd := exec.CommandContext(ctx, "go", append([]string{"build", "-C", root, "-overlay", path}, args...)...)
+	cmd := exec.CommandContext(ctx, "go", append([]string{"build", "-C", root, "-overlay", edited.Path()}, args...)...)
 	if out, err := cmd.CombinedOutput(); err != nil {
 		return fmt.Errorf("building %s: %w\n%s", b.Name, err, out)
 	}
 	return nil
-}
-
-func (e Edit) apply(from, to string) error {
-	text, err := os.ReadFile(from)
-	if err != nil {
-		return err
-	}
-	if n := strings.Count(string(text), e.Old); n != 1 {
-		return fmt.Errorf("%s has %q %d times, and not once", e.File, e.Old, n)
-	}
-	return os.WriteFile(to, []byte(strings.Replace(string(text), e.Old, e.New, 1)), 0o644)
 }
 
 // Root finds the product's source from the working directory.

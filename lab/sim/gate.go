@@ -5,6 +5,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/lease"
+	"github.com/tollgate/tollgate/internal/quota/ledger"
 )
 
 // gate asks its own region's keeper and another for proofs, and decides whenever it holds a lease.
@@ -14,7 +15,7 @@ type gate struct {
 	version     uint64
 	lastDecided time.Duration
 
-	quota         *gateQuota
+	quota         *node
 	handOvers     []*nodev1.MarkRequest // on its disk
 	unlinkedUntil time.Duration         // it has no link to its neighbours until then
 }
@@ -43,7 +44,8 @@ func (g *gate) ask(k *keeper) {
 				return
 			}
 			if g.lease.Prove(asked, version); g.quota != nil {
-				g.proveHorizon(horizon, epoch, feedIndex)
+				g.quota.Prove(ledger.Time(horizon), epoch, feedIndex)
+				g.publishHorizon()
 			}
 		})
 		if g.quota != nil {

@@ -14,9 +14,10 @@ import (
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/replog/replica"
+	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
-// This file is a keeper's part in quota, wired as packages keeper and store wire it. units.go is a gate's.
+// This file is a keeper's part in quota, wired as packages keeper and store wire it. units.go is a gate's, and host.go carries their messages.
 
 // In a payload, these stand between the serial number and a message.
 const (
@@ -32,7 +33,7 @@ const (
 // keeperQuota is what a keeper holds in memory for quota. Only the ledger's rows are on its disk.
 type keeperQuota struct {
 	ledger   *ledger.Ledger
-	node     *longNode
+	node     *node
 	tailFrom uint64 // a gate that has less than this index needs a snapshot
 	heard    []*heardGate
 
@@ -61,24 +62,15 @@ func untag(payload []byte, tag string, m proto.Message) bool {
 
 func (k *keeper) startQuota() {
 	k.quota = new(keeperQuota)
-	k.startNode()
+	k.quota.node = &node{process: &k.process, keeper: k}
+	k.quota.node.run(quotasim.NewKeeper(k.quota.node, k.name, k.w.rand.Uint64()|1))
 	k.loadLedger()
 	k.every(tendEvery, tendEvery, k.tendQuota)
 }
 
 func (k *keeper) loadLedger() {
-	k.quota.ledger, k.quota.tailFrom = ledger.New(), k.state.at.GetIndex()
-	for _, row := range k.state.ledgerRows() {
-		must(k.quota.ledger.Load(row))
-	}
-	k.quota.node.Install(snapshotOf(k.state), k.instant())
-}
-
-func (s state) ledgerRows() (rows [][]byte) {
-	for _, key := range slices.Sorted(maps.Keys(s.ledger)) {
-		rows = append(rows, s.ledger[key])
-	}
-	return rows
+	k.quota.ledger, k.quota.tailFrom = k.state.ledger.Load(nil), k.state.at.GetIndex()
+	k.quota.node.FeedSnapshot(k.state.ledger.Snapshot(nil))
 }
 
 func (k *keeper) applyToLedger(b *replica.Batch) {
@@ -93,13 +85,9 @@ func (k *keeper) applyToLedger(b *replica.Batch) {
 	for _, e := range b.Entries {
 		k.applyEntry(e, b.Position.History)
 	}
-	rows := map[string][]byte{} // a new map, since disks and snapshots share the old one
+	rows := quotasim.Rows{} // a new map, since disks and snapshots share the old one
 	maps.Copy(rows, k.state.ledger)
-	must(k.quota.ledger.Save(func(key, value []byte) {
-		if rows[string(key)] = value; value == nil {
-			delete(rows, string(key))
-		}
-	}))
+	rows.Save(k.quota.ledger)
 	k.state.ledger = rows
 	k.w.ledgerAt(k, b.Position.Index)
 	for _, h := range k.quota.heard {
@@ -123,7 +111,7 @@ func (k *keeper) applyEntry(e replica.Entry, history uint64) {
 	u := q.ledger.End()
 	if u != nil {
 		k.state.feedIndex = e.Index
-		q.node.Apply(u, k.instant())
+		q.node.Feed(u)
 	}
 	k.w.published(k, e.Index, u)
 }

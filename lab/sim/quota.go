@@ -7,12 +7,13 @@ import (
 
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/replog/logtime"
+	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
 // The plots of quota. They run the real ledger, balances and holders on the real log, and audit.go judges them.
 
 const (
-	tolerance = 25 * time.Millisecond
+	tolerance = quotasim.Tolerance
 	callEvery = 25 * time.Millisecond // at each gate, for each tenant
 
 	// A flooded tenant must get fairPart of its limit, from settlesWithin after the cluster has recovered.
@@ -179,7 +180,7 @@ func (w *world) addGates(inRegions ...int) {
 
 // startQuota must come before any keeper has started.
 func (w *world) startQuota() {
-	w.quota, w.nodes = newAudit(), map[uint64]*longNode{}
+	w.quota, w.nodes = newAudit(), map[uint64]*quotasim.Process{}
 	for _, g := range w.gates {
 		g.startQuota()
 	}

@@ -4,7 +4,6 @@
 package sim
 
 import (
-	"container/heap"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -13,6 +12,7 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
 const (
@@ -29,8 +29,8 @@ type Tally map[string]int
 type world struct {
 	rand   *rand.Rand
 	now    time.Duration
-	agenda agenda
-	serial int
+	agenda quotasim.Agenda
+	serial int // counts events and proposals, and so gives each proposal a payload of its own
 	story  io.Writer
 	tally  Tally
 	moment moment // of the last event
@@ -40,9 +40,9 @@ type world struct {
 	keepers  []*keeper
 	gates    []*gate
 	judge    judge
-	quota    *audit               // nil unless the plot has limits
-	nodes    map[uint64]*longNode // every one that there has been, by incarnation
-	retain   int                  // the least log that a keeper retains, in bytes
+	quota    *audit                       // nil unless the plot has limits
+	nodes    map[uint64]*quotasim.Process // every one that there has been, by incarnation
+	retain   int                          // the least log that a keeper retains, in bytes
 	calm     bool
 	calmAt   time.Duration
 }
@@ -71,9 +71,9 @@ func (w *world) until(limit time.Duration, done func() bool) bool {
 		if w.now > limit {
 			return false
 		}
-		e := heap.Pop(&w.agenda).(event)
-		w.now, w.moment = e.at, moment{}
-		e.do()
+		at, do := w.agenda.Next()
+		w.now, w.moment = at, moment{}
+		do()
 	}
 	return true
 }
@@ -143,25 +143,5 @@ func pick[T any](w *world, from []T) T { return from[w.rand.IntN(len(from))] }
 
 func (w *world) after(d time.Duration, do func()) {
 	w.serial++
-	heap.Push(&w.agenda, event{w.now + d, w.serial, do})
-}
-
-type event struct {
-	at     time.Duration
-	serial int
-	do     func()
-}
-
-type agenda []event
-
-func (a agenda) Len() int      { return len(a) }
-func (a agenda) Swap(i, j int) { a[i], a[j] = a[j], a[i] }
-func (a agenda) Less(i, j int) bool {
-	return a[i].at < a[j].at || a[i].at == a[j].at && a[i].serial < a[j].serial
-}
-func (a *agenda) Push(e any) { *a = append(*a, e.(event)) }
-func (a *agenda) Pop() any {
-	e := (*a)[len(*a)-1]
-	*a = (*a)[:len(*a)-1]
-	return e
+	w.agenda.Add(w.now+d, do)
 }

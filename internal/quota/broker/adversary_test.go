@@ -1,4 +1,4 @@
-package broker
+package broker_test
 
 import (
 	"flag"
@@ -10,7 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tollgate/tollgate/internal/quota/broker"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
 var (
@@ -39,31 +41,11 @@ func TestNoHistoryOverspendsOrStrands(t *testing.T) {
 		if *histories == 1 {
 			tell = func(move string) { t.Log(move) }
 		}
-		if failure := failureOf(func(t tester) { playHistory(t, seed, tell) }); failure != "" {
+		if failure := quotasim.FailureOf(func(t quotasim.Tester) { playHistory(t, seed, tell) }); failure != "" {
 			t.Errorf("history %d: %s", seed, failure)
 			failures++
 		}
 	}
-}
-
-// A catcher is a tester whose failure ends only one history.
-type catcher struct{ failure string }
-
-func (c *catcher) Fatalf(format string, args ...any) {
-	c.failure = fmt.Sprintf(format, args...)
-	panic(c)
-}
-
-func failureOf(test func(tester)) (failure string) {
-	c := new(catcher)
-	defer func() {
-		if p := recover(); p != nil && p != c {
-			panic(p)
-		}
-		failure = c.failure
-	}()
-	test(c)
-	return ""
 }
 
 type adversary struct {
@@ -79,7 +61,7 @@ func (a *adversary) say(format string, args ...any) {
 	a.tell(time.UnixMilli(int64(a.now())).UTC().Format("Jan 2 15:04:05.000 ") + fmt.Sprintf(format, args...))
 }
 
-func playHistory(t tester, seed uint64, tell func(string)) {
+func playHistory(t quotasim.Tester, seed uint64, tell func(string)) {
 	period := []ledger.Period{3600, 86400, ledger.Month}[seed%3]
 	a := &adversary{world: newWorld(t, seed, period, []int{2, 3, 3, 5}[seed/3%4], 1+int(seed/12%3)), tell: tell, down: map[string]bool{}}
 	a.piecemeal = seed/36%2 == 1
@@ -130,7 +112,7 @@ func (a *adversary) calm() {
 		a.startOne()
 	}
 	a.run(8 * time.Second)
-	if !a.runUntil(missingFor+10*time.Second, func() bool { return !a.awaitsVanishedGate() }) {
+	if !a.runUntil(broker.MissingFor+10*time.Second, func() bool { return !a.awaitsVanishedGate() }) {
 		a.Fatalf("stranded: a broker still waits for a gate that has gone\n%s", a.describe(0))
 	}
 	if w := a.period.At(a.now()); w.End.Sub(a.now()) < 5*time.Minute {
@@ -140,7 +122,7 @@ func (a *adversary) calm() {
 
 func (a *adversary) awaitsVanishedGate() bool {
 	return slices.ContainsFunc(slices.Concat(a.keepers, a.gates), func(p *process) bool {
-		return p.broker != nil && slices.ContainsFunc(p.broker.missing, func(s *spenderState) bool { return a.processes[s.Incarnation].harm == vanished })
+		return slices.ContainsFunc(p.MissingGates(), func(incarnation uint64) bool { return a.processes[incarnation].harm == vanished })
 	})
 }
 
@@ -157,7 +139,7 @@ func (a *adversary) spendEverything() {
 // describe says where the log has a tenant's units.
 func (w *world) describe(tenant int) string {
 	var text strings.Builder
-	long := w.ledger.Long()
+	long := w.Ledger.Long()
 	a := long.Account(w.policy().limits[tenant].account)
 	if a == nil {
 		return ""

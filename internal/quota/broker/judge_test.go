@@ -1,4 +1,4 @@
-package broker
+package broker_test
 
 import (
 	"slices"
@@ -69,12 +69,12 @@ func (w *world) record(tenant int, window ledger.Window) *windowRecord {
 func (w *world) charge(g *process, c *call, id uint32) {
 	at := w.now().Add(g.skew)
 	window, l := w.period.At(at), g.policy().limits[c.tenant]
-	before := g.table.Position(id, window).Spent
-	g.table.Charge([]uint32{id}, g.instant(), w.mono < c.deadline, &c.bill)
+	before := g.Table.Position(id, window).Spent
+	g.Table.Charge([]uint32{id}, g.Now(), w.mono < c.deadline, &c.bill)
 
 	switch r := w.record(c.tenant, window); {
 	case c.bill.Outcome == grant.Paid && l.shadow:
-		spent := g.table.Position(id, window).Spent - before
+		spent := g.Table.Position(id, window).Spent - before
 		r.charged += spent
 		r.shadowedAt[g] += spent
 	case c.bill.Outcome == grant.Paid:
@@ -158,7 +158,7 @@ func (w *world) checkReached(g *process, k tenantWindow, r *windowRecord) {
 // watchClosing returns a function to call after a command has been applied. That fails if the log has
 // written off units with no fault to excuse it, or more than the fault does.
 func (w *world) watchClosing(c *nodev1.BrokerCommand, blind bool) (check func()) {
-	long, sender := w.ledger.Long(), w.processes[c.GetSender()]
+	long, sender := w.Ledger.Long(), w.processes[c.GetSender()]
 	var gates []*process
 	for region := range ledger.MaxRegions {
 		for _, number := range c.GetClosing().GetSpenders() {
@@ -181,7 +181,7 @@ func (w *world) watchClosing(c *nodev1.BrokerCommand, blind bool) (check func())
 }
 
 func (w *world) losses() map[tenantWindow]int64 {
-	long, losses := w.ledger.Long(), map[tenantWindow]int64{}
+	long, losses := w.Ledger.Long(), map[tenantWindow]int64{}
 	for tenant, l := range w.policy().limits {
 		if a := long.Account(max(l.account, l.deleted)); a != nil {
 			for _, at := range []ledger.Time{w.now().Add(-time.Minute), w.now().Add(time.Minute)} {

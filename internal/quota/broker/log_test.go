@@ -1,4 +1,4 @@
-package broker
+package broker_test
 
 import (
 	"maps"
@@ -6,11 +6,10 @@ import (
 	"strings"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
 // Each tenant has one limit: its own, or that of one of the plans.
@@ -43,11 +42,10 @@ type entry struct {
 	policy *policy
 }
 
-// A replicatedLog is the log and the store, with all keepers' copies as one.
+// A replicatedLog is package quotasim's log, with the entries that it has had and the store's part in them.
 type replicatedLog struct {
+	quotasim.Log
 	period   ledger.Period
-	ledger   *ledger.Ledger
-	rows     map[string][]byte
 	entries  []entry
 	policies []*policy // all that there have been
 	// A process that has had no more than compacted entries needs a snapshot.
@@ -58,14 +56,13 @@ type replicatedLog struct {
 	epoch  uint64
 	closed []int64
 
-	// After a reload, twin is the ledger that was not reloaded. The two must make the same updates.
-	twin      *ledger.Ledger
+	// After a reload, the ledger that was not reloaded is kept as the twin until there are twinUntil entries.
 	twinUntil int
 }
 
 func newLog(period ledger.Period) replicatedLog {
 	first := &policy{nextID: 1}
-	return replicatedLog{period: period, ledger: ledger.New(), rows: map[string][]byte{}, entries: []entry{{policy: first}}, policies: []*policy{first}, epoch: 1, compacted: -1}
+	return replicatedLog{Log: quotasim.NewLog(), period: period, entries: []entry{{policy: first}}, policies: []*policy{first}, epoch: 1, compacted: -1}
 }
 
 func regionOf(name string) string {
@@ -81,16 +78,12 @@ func (w *world) commit(k *process, apply func(*ledger.Ledger, ledger.Entry)) boo
 		return false
 	}
 	e := ledger.Entry{Index: uint64(len(w.entries)), Time: w.now(), Keeper: k.name, Incarnation: k.Self().Incarnation, Epoch: w.epoch, Closed: w.closed}
-	step := func(l *ledger.Ledger) *nodev1.LedgerUpdate {
-		l.Begin(e)
-		apply(l, e)
-		return l.End()
+	if len(w.entries) >= w.twinUntil {
+		w.Twin = nil
 	}
-	u := step(w.ledger)
-	if len(w.entries) < w.twinUntil {
-		if other := step(w.twin); !proto.Equal(u, other) {
-			w.Fatalf("keepers diverge: one that has restarted makes\n%v\nand another\n%v", u, other)
-		}
+	u, err := w.Commit(e, apply)
+	if err != nil {
+		w.Fatalf("%v", err)
 	}
 	if w.entries = append(w.entries, entry{u, w.policy()}); u != nil {
 		w.after(10*time.Millisecond, func() {
@@ -110,7 +103,7 @@ func (w *world) commitCommand(k *process, sender string, c *nodev1.QuotaCommand,
 		w.trace(sender, "log", c)
 	}
 	check := w.watchClosing(c.Broker, blind)
-	w.commit(k, func(l *ledger.Ledger, e ledger.Entry) { l.Apply(e, c) })
+	w.commit(k, quotasim.Applying(c))
 	check()
 }
 
@@ -122,17 +115,17 @@ func (w *world) sendPresence(k *process) {
 	var heard []*nodev1.GateRow
 	for _, g := range w.gates {
 		if g.helloAt != 0 && w.mono-g.helloAt < helloLasts && !g.isCut() && (g.region == k.region || g.relay() == k) {
-			heard = append(heard, &nodev1.GateRow{Incarnation: g.Self().Incarnation, Name: g.name})
+			heard = append(heard, g.Row())
 		}
 	}
-	summary, c := w.ledger.Summary(), new(nodev1.QuotaCommand)
+	summary, c := w.Ledger.Summary(), new(nodev1.QuotaCommand)
 	if !slices.EqualFunc(heard, summary.Heard[k.name], func(a, b *nodev1.GateRow) bool { return a.Incarnation == b.Incarnation }) {
 		c.Presence = &nodev1.Presence{Gates: heard}
 	}
 	if summary.LastUnsealed != 0 {
 		c.Seal = &nodev1.Seal{Epoch: w.epoch, Through: summary.LastUnsealed, Horizon: int64(w.now().Add(ledger.Lead))}
 	}
-	w.commit(k, func(l *ledger.Ledger, e ledger.Entry) { l.Apply(e, c) })
+	w.commit(k, quotasim.Applying(c))
 }
 
 // operate commits an operator's change through any keeper that can, and reports whether one could.
@@ -208,68 +201,34 @@ func (w *world) delete(tenant int) {
 
 func (w *world) reopen(tenant int) {
 	id := w.policy().limits[tenant].account
-	if id != 0 && w.operate(*w.policy(), func(l *ledger.Ledger, e ledger.Entry) { l.Apply(e, &nodev1.QuotaCommand{Reopen: []uint32{id}}) }) {
+	if id != 0 && w.operate(*w.policy(), quotasim.Applying(&nodev1.QuotaCommand{Reopen: []uint32{id}})) {
 		w.noteReopened(tenant)
 	}
 }
 
-// savedRows saves the ledger, and returns its rows in the order of their keys.
-func (w *world) savedRows() (rows [][]byte) {
-	w.must(w.ledger.Save(func(key, value []byte) {
-		if w.rows[string(key)] = value; value == nil {
-			delete(w.rows, string(key))
-		}
-	}))
-	for _, key := range slices.Sorted(maps.Keys(w.rows)) {
-		rows = append(rows, w.rows[key])
-	}
-	return rows
-}
-
-func (w *world) must(err error) {
-	if err != nil {
-		w.Fatalf("%v", err)
-	}
-}
-
 func (w *world) snapshot() *nodev1.LedgerUpdate {
-	part, slots := new(nodev1.LedgerUpdate), w.slots(w.entries[len(w.entries)-1].policy)
-	for _, row := range w.savedRows() {
-		w.must(ledger.AddToSnapshot(part, row))
-	}
-	for i, row := range part.Accounts {
-		part.Accounts[i] = slots.Resolve(row, part.Epoch.GetEpoch())
-	}
-	return part
+	return w.Save().Snapshot(w.slots(w.entries[len(w.entries)-1].policy))
 }
 
 // compact has every process that is behind skip the entries that it lacks.
 func (w *world) compact() { w.compacted = len(w.entries) - 1 }
 
-func (w *world) load(rows [][]byte, p *policy) *ledger.Ledger {
-	l := ledger.New()
-	for _, row := range rows {
-		w.must(l.Load(row))
-	}
-	l.ResolveSlots(w.slots(p))
-	return l
-}
-
 // reload goes on with a ledger that was read from the disk.
 func (w *world) reload() {
-	w.twin, w.twinUntil = w.ledger, len(w.entries)+100
-	w.ledger = w.load(w.savedRows(), w.policy())
+	w.Twin, w.twinUntil = w.Ledger, len(w.entries)+100
+	w.Ledger = w.Save().Load(w.slots(w.policy()))
 }
 
 // backUp returns a function that restores the cluster to this moment. That restarts the keepers, and the gates run on.
 func (w *world) backUp() (restore func()) {
-	rows, saved, p := w.savedRows(), maps.Clone(w.rows), *w.policy()
+	rows, p := maps.Clone(w.Save()), *w.policy()
 	return func() {
 		keepers := slices.Clone(w.keepers)
 		for _, k := range keepers {
 			k.kill()
 		}
-		w.ledger, w.rows, w.twinUntil, w.stalledUntil = w.load(rows, &p), maps.Clone(saved), 0, 0
+		w.Log = quotasim.Log{Ledger: rows.Load(w.slots(&p)), Rows: maps.Clone(rows)}
+		w.twinUntil, w.stalledUntil = 0, 0
 		w.epoch, w.closed = w.epoch+1, []int64{0, int64(w.now())}
 		for i := range p.limits {
 			p.limits[i].retires += w.now() - p.since // a restored cluster does not retire an account sooner
@@ -279,7 +238,7 @@ func (w *world) backUp() (restore func()) {
 		for _, k := range keepers {
 			w.startKeeper(k.name)
 		}
-		w.commit(&process{name: "restore", Node: NewKeeper("", 1)}, func(*ledger.Ledger, ledger.Entry) {})
+		w.commit(&process{name: "restore", Process: quotasim.NewKeeper(nil, "", 1)}, func(*ledger.Ledger, ledger.Entry) {})
 		w.compact()
 	}
 }

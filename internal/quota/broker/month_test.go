@@ -1,4 +1,4 @@
-package broker
+package broker_test
 
 import (
 	"flag"
@@ -99,28 +99,15 @@ type footprint map[string]int
 
 func (w *world) footprint() footprint {
 	f := footprint{}
-	for _, row := range w.savedRows() {
+	for _, row := range w.Save() {
 		f["rows"], f["bytes in rows"] = f["rows"]+1, f["bytes in rows"]+len(row)
 	}
 	for region := range ledger.MaxRegions {
-		f["spenders in the log"] += len(w.ledger.Long().Region(region).GetSpenders())
+		f["spenders in the log"] += len(w.Ledger.Long().Region(region).GetSpenders())
 	}
 	for _, p := range slices.Concat(w.gates, w.keepers) {
 		f["hand-overs on disks"] += len(w.disks[p.name])
-		if p.spender != nil {
-			f["hand-overs in memory"] += len(p.spender.handOvers) + len(p.spender.stops)
-		}
-		if p.broker == nil {
-			continue
-		}
-		f["spenders at brokers"] += len(p.broker.spenders)
-		for _, windows := range p.broker.windows {
-			for _, ws := range windows {
-				if ws != nil {
-					f["marks at brokers"] += len(ws.positions)
-				}
-			}
-		}
+		p.AddFootprint(f)
 	}
 	return f
 }

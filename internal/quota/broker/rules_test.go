@@ -1,14 +1,14 @@
-package broker
+package broker_test
 
 import (
-	"encoding/json"
+	"errors"
 	"flag"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"strings"
 	"testing"
+
+	"github.com/tollgate/tollgate/lab/plant/overlay"
 )
 
 var takeOut = flag.Bool("rules", false, "take each rule out in turn, and expect a test of this package to fail")
@@ -46,13 +46,13 @@ func TestEveryRuleIsNeeded(t *testing.T) {
 	for _, r := range rules {
 		t.Run(r.name, func(t *testing.T) {
 			t.Parallel()
-			overlay := r.overlay(t)
+			without := r.overlay(t)
 			if !*takeOut {
 				return
 			}
 			var out []byte
 			for _, tests := range []string{"-skip=TestEveryRule|TestTranscripts|TestAMonth|TestNoHistory|Fuzz", "-run=TestNoHistory"} { // the stories are quicker
-				out, _ = exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", tests, ".", "-histories=3000", "-failures=1").CombinedOutput()
+				out, _ = exec.CommandContext(t.Context(), "go", "test", "-overlay", without, "-vet=off", tests, ".", "-histories=3000", "-failures=1").CombinedOutput()
 				if caught := regexp.MustCompile(`FAIL: Test\w+.*\n.*`).Find(out); caught != nil {
 					t.Logf("%s", caught)
 					return
@@ -65,17 +65,9 @@ func TestEveryRuleIsNeeded(t *testing.T) {
 
 // overlay writes a copy of the rule's file without the rule, and returns the file that tells the go command to use it.
 func (r rule) overlay(t *testing.T) string {
-	original, _ := filepath.Abs(filepath.Join("..", r.file))
-	text, err := os.ReadFile(original)
-	if err != nil || strings.Count(string(text), r.with) != 1 {
-		t.Fatalf("%s must have %q once: %v", r.file, r.with, err)
+	edited := overlay.New(t.TempDir())
+	if err := errors.Join(edited.Replace(filepath.Join("..", r.file), r.with, r.without), edited.Save()); err != nil {
+		t.Fatal(err)
 	}
-	edited, overlay := filepath.Join(t.TempDir(), "edited.go"), filepath.Join(t.TempDir(), "overlay.json")
-	replace, _ := json.Marshal(map[string]any{"Replace": map[string]string{original: edited}})
-	for path, content := range map[string][]byte{edited: []byte(strings.Replace(string(text), r.with, r.without, 1)), overlay: replace} {
-		if err := os.WriteFile(path, content, 0o644); err != nil {
-			t.Fatal(err)
-		}
-	}
-	return overlay
+	return edited.Path()
 }

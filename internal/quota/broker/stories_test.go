@@ -1,4 +1,4 @@
-package broker
+package broker_test
 
 import (
 	"testing"
@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/broker"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 )
@@ -70,11 +71,11 @@ func TestARecallThatIsLostIsRepeated(t *testing.T) {
 	busy.allows(1)
 	w.run(time.Second) // the idle gate takes its seat
 	for spent := 1; spent < 1999; spent += busy.allows(1) {
-		if w.run(time.Millisecond); len(idle.Spender().urgent) == 0 {
-			w.keepers[0].links[idle.Spender().number] = nil // no recall reaches it, but its requests are answered
+		if w.run(time.Millisecond); !idle.Spender().HasUrgent() {
+			w.keepers[0].Spenders[idle.Spender().Number()] = nil // no recall reaches it, but its requests are answered
 		}
 	}
-	delete(w.keepers[0].links, idle.Spender().number)
+	delete(w.keepers[0].Spenders, idle.Spender().Number())
 	busy.allows(1)
 	w.run(time.Second)
 	busy.spends(2000 - int(w.record(0, day.At(w.now())).allowed))
@@ -87,9 +88,8 @@ func TestUnitsForCallsThatGaveUpCanGoToAnotherRegion(t *testing.T) {
 	east, west := w.gates[0], w.gates[1]
 	east.allows(1)
 	w.run(time.Second)
-	broker, a := w.named("west/keeper").broker, west.Long().Account(1)
-	broker.recall(a, broker.window(a, day.At(w.now())), nil, west.instant()) // so that the next call is granted its unit, and no seat
-	w.run(2 * Heartbeat)
+	w.named("west/keeper").RecallAll(1, day.At(w.now()), west.Now()) // so that the next call is granted its unit, and no seat
+	w.run(2 * broker.Heartbeat)
 	west.calls(0, 1)
 	west.waiting = nil
 	w.run(time.Second)
@@ -200,7 +200,7 @@ func TestAGateMakesWayForTheKeeperThoughItsNeighbourCannotReachIt(t *testing.T) 
 		if neighbourWasHeard {
 			w.run(time.Second)
 		} else {
-			broker.broker.spenders[neighbour.Spender().number].sequence = 1 << 60 // for a request that is on its way
+			broker.OvertakeRequestsOf(neighbour.Spender().Number()) // for a request that is on its way
 		}
 		broker.unlinkedUntil = w.mono + time.Hour
 		k := w.startKeeper("east/keeper")
@@ -243,9 +243,9 @@ func TestAGateThatIsBeingClosedIsGrantedNothing(t *testing.T) {
 	w := newWorld(t, 1, day, 2, 1)
 	w.put(0, terms{limit: 100})
 	w.run(time.Second)
-	east, broker := w.named("east/gate-0"), w.named("east/keeper").broker
+	east, keeper := w.named("east/gate-0"), w.named("east/keeper")
 	east.cutUntil, east.unlinkedUntil = w.mono+time.Hour, w.mono+time.Hour
-	w.runUntil(5*time.Second, func() bool { return broker.closingIn != 0 })
+	w.runUntil(5*time.Second, keeper.HasSentClosing)
 	east.cutUntil, east.unlinkedUntil = 0, 0
 	east.Spender().Probe()
 	east.do(east.follow)
@@ -297,7 +297,7 @@ func TestAGateThatHasHandedOverAllowsNothing(t *testing.T) {
 	w.run(time.Second)
 	g := w.gates[0]
 	g.allows(1)
-	g.Spender().Stop(g.instant())
+	g.Spender().Stop(g.Now())
 	if got := g.allows(1); got > 0 {
 		t.Error("a call that came late was allowed, and the final mark does not count it")
 	}

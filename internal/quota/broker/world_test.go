@@ -1,9 +1,7 @@
-package broker
+package broker_test
 
 import (
-	"container/heap"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -12,16 +10,20 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/lease"
+	"github.com/tollgate/tollgate/internal/quota/broker"
 	"github.com/tollgate/tollgate/internal/quota/grant"
+	"github.com/tollgate/tollgate/internal/quota/holder"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/tuning"
 	"github.com/tollgate/tollgate/internal/sys/clock"
+	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
-// The tests of this package run real Ledgers, Nodes and Tables in virtual time. This file stands in for what surrounds
-// them: processes, links and leases. log_test.go stands in for the log and the store, and judge_test.go holds the promises.
+// The tests of this package run package quotasim's processes in virtual time. This file is their host, with its links, leases
+// and faults. log_test.go has the operator's side of the log, and judge_test.go holds the promises.
 
 const (
-	tolerance = 25 * time.Millisecond // of a gate's clock
+	tolerance = quotasim.Tolerance // of a gate's clock
 	// A message takes nearDelay inside a region, and a command takes commitDelay to be committed.
 	nearDelay, commitDelay = time.Millisecond, 150 * time.Millisecond
 	// helloLasts is how long a keeper goes on listing a gate that has fallen silent.
@@ -31,17 +33,12 @@ const (
 // firstDay is the start of a month, and so of a window of every length.
 var firstDay = ledger.Time(time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC).UnixMilli())
 
-type tester interface {
-	Fatalf(format string, args ...any)
-}
-
 type world struct {
-	tester
+	quotasim.Tester
 	*rand.Rand
 	mono   time.Duration
 	origin ledger.Time // the true time when mono was zero; leap moves it
-	events events
-	queued uint64 // how many events there have been
+	agenda quotasim.Agenda
 
 	keepers, gates []*process // those that are running, in the order in which they started
 	processes      map[uint64]*process
@@ -62,11 +59,10 @@ type world struct {
 
 // A process is one incarnation of a gate or a keeper.
 type process struct {
-	*Node
+	*quotasim.Process
 	w            *world
 	name, region string
 	wakesAt      time.Duration
-	links        map[uint32]*process // on which spenders have spoken to it
 
 	applied int // how many entries of the log it has had
 
@@ -78,7 +74,6 @@ type process struct {
 	skew            time.Duration
 
 	// Only gates have the rest.
-	table       *grant.Table
 	leasedUntil time.Duration
 	helloAt     time.Duration
 	waiting     []*call
@@ -86,9 +81,9 @@ type process struct {
 }
 
 // newWorld starts a keeper and so many gates in each region, at noon, and lets them settle.
-func newWorld(t tester, seed uint64, period ledger.Period, regions, gates int) *world {
+func newWorld(t quotasim.Tester, seed uint64, period ledger.Period, regions, gates int) *world {
 	w := &world{
-		tester: t, Rand: rand.New(rand.NewPCG(seed, 1)), mono: time.Minute, origin: firstDay.Add(12 * time.Hour),
+		Tester: t, Rand: rand.New(rand.NewPCG(seed, 1)), mono: time.Minute, origin: firstDay.Add(12 * time.Hour),
 		processes: map[uint64]*process{}, disks: map[string][]*nodev1.MarkRequest{}, cut: map[string]bool{},
 		replicatedLog: newLog(period), judge: judge{windows: map[tenantWindow]*windowRecord{}},
 	}
@@ -106,30 +101,7 @@ var regionNames = []string{"east", "west", "north", "south", "centre", "island"}
 
 func (w *world) now() ledger.Time { return w.origin.Add(w.mono) }
 
-type event struct {
-	at    time.Duration
-	order uint64
-	do    func()
-}
-
-type events []event
-
-func (e events) Len() int      { return len(e) }
-func (e events) Swap(i, j int) { e[i], e[j] = e[j], e[i] }
-func (e events) Less(i, j int) bool {
-	return e[i].at < e[j].at || e[i].at == e[j].at && e[i].order < e[j].order
-}
-func (e *events) Push(x any) { *e = append(*e, x.(event)) }
-func (e *events) Pop() any {
-	last := (*e)[len(*e)-1]
-	*e = (*e)[:len(*e)-1]
-	return last
-}
-
-func (w *world) after(d time.Duration, do func()) {
-	w.queued++
-	heap.Push(&w.events, event{w.mono + d, w.queued, do})
-}
+func (w *world) after(d time.Duration, do func()) { w.agenda.Add(w.mono+d, do) }
 
 func (w *world) run(d time.Duration) { w.runUntil(d, func() bool { return false }) }
 
@@ -137,13 +109,13 @@ func (w *world) run(d time.Duration) { w.runUntil(d, func() bool { return false 
 func (w *world) runUntil(timeout time.Duration, done func() bool) bool {
 	end := w.mono + timeout
 	for !done() {
-		if len(w.events) == 0 || w.events[0].at > end {
+		if !w.agenda.Due(end) {
 			w.mono = end
 			return false
 		}
-		e := heap.Pop(&w.events).(event)
-		w.mono = e.at
-		e.do()
+		at, do := w.agenda.Next()
+		w.mono = at
+		do()
 	}
 	return true
 }
@@ -171,29 +143,30 @@ func (w *world) transmit(delay time.Duration, arrive func()) {
 	}
 }
 
-func (w *world) start(name string, node *Node) *process {
-	p := &process{Node: node, w: w, name: name, region: regionOf(name), links: map[uint32]*process{}}
-	w.processes[node.Self().Incarnation] = p
+func (w *world) start(p *process) {
+	w.processes[p.Self().Incarnation] = p
 	var beat func()
 	beat = func() {
 		if p.do(p.beat); !p.ended {
-			w.after(Heartbeat, beat)
+			w.after(broker.Heartbeat, beat)
 		}
 	}
-	w.after(time.Duration(len(w.processes)%25)*Tick, beat)
-	return p
+	w.after(time.Duration(len(w.processes)%25)*broker.Tick, beat)
 }
 
 func (w *world) startKeeper(name string) *process {
-	p := w.start(name, NewKeeper(name, w.Uint64()|1))
+	p := &process{w: w, name: name, region: regionOf(name)}
+	p.Process = quotasim.NewKeeper(p, name, w.Uint64()|1)
+	w.start(p)
 	w.keepers = append(w.keepers, p)
 	return p
 }
 
 func (w *world) startGate(name string) *process {
-	table := grant.New(w.Uint64()|1, tolerance)
-	p := w.start(name, NewGate(name, table, w.disks[name]))
-	p.table, w.gates = table, append(w.gates, p)
+	p := &process{w: w, name: name, region: regionOf(name)}
+	p.Process = quotasim.NewGate(p, name, w.Uint64()|1, &tuning.Default, w.disks[name])
+	w.start(p)
+	w.gates = append(w.gates, p)
 	return p
 }
 
@@ -207,7 +180,7 @@ func (w *world) named(name string) *process {
 	return nil
 }
 
-func (p *process) instant() clock.Instant {
+func (p *process) Now() clock.Instant {
 	return clock.Instant{Mono: p.w.mono, Wall: int64(p.w.now().Add(p.skew)) * int64(time.Millisecond)}
 }
 
@@ -227,7 +200,7 @@ func (p *process) do(f func()) {
 	for p.flush(); p.retryCalls(); {
 		p.flush()
 	}
-	if next := p.NextWork(p.instant()); next < Heartbeat {
+	if next := p.NextWork(p.Now()); next < broker.Heartbeat {
 		p.workWithin(max(next, time.Millisecond))
 	}
 }
@@ -237,7 +210,7 @@ func (p *process) workWithin(d time.Duration) {
 		p.wakesAt = at
 		p.w.after(d, func() {
 			if p.wakesAt == at {
-				p.do(func() { p.Work(p.instant()) })
+				p.do(func() { p.Work(p.Now()) })
 			}
 		})
 	}
@@ -245,19 +218,19 @@ func (p *process) workWithin(d time.Duration) {
 
 func (p *process) beat() {
 	p.follow()
-	if p.table == nil {
+	if !p.IsGate() {
 		p.w.sendPresence(p)
 	} else if p.SetKeeperAtHome(p.relay() != nil && p.relay().region == p.region); p.w.mono < p.leasedUntil+2*time.Second && !p.stopping {
 		p.helloAt = p.w.mono
 	}
-	p.Work(p.instant())
+	p.Work(p.Now())
 }
 
 // relay returns the keeper through which a process reaches the log, or nil.
 func (p *process) relay() (best *process) {
 	if p.isCut() {
 		return nil
-	} else if p.table == nil {
+	} else if !p.IsGate() {
 		return p
 	}
 	for _, k := range p.w.keepers {
@@ -275,91 +248,54 @@ func (p *process) follow() {
 		return
 	}
 	if p.applied <= w.compacted {
-		p.install()
+		p.FeedSnapshot(w.snapshot())
+		p.applied = len(w.entries)
 	}
 	for ; p.applied < len(w.entries); p.applied++ {
 		if u := w.entries[p.applied].update; u != nil {
-			p.applyToTable(u)
-			p.Apply(u, p.instant())
+			p.Feed(u)
 		}
 	}
 	p.leasedUntil = w.mono + lease.Length
 }
 
-func (p *process) install() {
-	snapshot := p.w.snapshot()
-	p.applyToTable(snapshot)
-	p.Install([]*nodev1.LedgerUpdate{snapshot}, p.instant())
-	p.applied = len(p.w.entries)
+func (p *process) Find(incarnation uint64) *quotasim.Process {
+	if other := p.w.processes[incarnation]; other != nil {
+		return other.Process
+	}
+	return nil
 }
 
-func (p *process) applyToTable(u *nodev1.LedgerUpdate) {
-	if p.table == nil {
-		return
-	}
-	p.table.Apply(u)
-	for id := uint32(1); id <= tenants && id < p.table.Len() && len(u.Slots) > 0; id++ {
-		p.table.Follow(id, ledger.SlotsOf(u.Slots, p.table.Deal().Epoch))
-	}
-}
+// The holders have no links and do no work, since every limit here has a long window.
+func (p *process) Linked(*quotasim.Process) bool { return false }
+func (p *process) SendFrame(holder.Parcel, bool) {}
 
-// send carries a message between a gate and a broker.
-func (p *process) send(to *process, m proto.Message, arrive func()) {
-	w := p.w
-	if to == nil || w.mono < max(p.unlinkedUntil, to.unlinkedUntil) {
+// Send carries a message between a gate and a broker.
+func (p *process) Send(other *quotasim.Process, m quotasim.Message) {
+	w, to := p.w, other.Host.(*process)
+	if w.mono < max(p.unlinkedUntil, to.unlinkedUntil) {
 		return
 	}
 	if w.trace != nil && !to.ended {
 		w.trace(p.name, to.name, m)
 	}
-	w.transmit(nearDelay, func() { to.do(arrive) })
-}
-
-func (p *process) reply(to *process, r *nodev1.MarkReply) {
-	p.send(to, r, func() { to.Spender().Take(r, to.instant()) })
+	w.transmit(nearDelay, func() { to.do(func() { to.Receive(p.Process, m) }) })
 }
 
 func (p *process) flush() {
-	if p.w.piecemeal && p.broker != nil {
-		p.broker.mostUses = 1
+	if p.w.piecemeal {
+		p.SendOneAccountAtATime()
 	}
-	if p.w.piecemeal && p.spender != nil {
-		p.spender.mostMarks = 1
-	}
-	out := p.Flush(p.instant())
-	if out.Request != nil {
-		to := p.w.processes[p.Spender().Broker().GetIncarnation()]
-		p.send(to, out.Request, func() {
-			if r := to.Serve(out.Request, to.instant()); r != nil {
-				to.links[out.Request.Spender] = p
-				to.reply(p, r)
-			}
-		})
-	}
-	for _, number := range slices.Sorted(maps.Keys(out.Recalls)) {
-		p.reply(p.links[number], out.Recalls[number])
-	}
-	if out.Command != nil {
-		p.submit(&nodev1.QuotaCommand{Broker: out.Command})
-	}
-	if out.Vote != nil {
-		p.submit(&nodev1.QuotaCommand{Votes: []*nodev1.BrokerVote{out.Vote}})
-	}
+	p.SendMarks()
 }
 
-func (p *process) submit(c *nodev1.QuotaCommand) {
+func (p *process) Submit(c *nodev1.QuotaCommand) {
 	k := p.relay()
 	if k == nil {
 		return
 	}
-	if k != p {
-		var candidate *nodev1.Broker
-		if k.region == p.region && !k.stopping {
-			candidate = k.Self()
-		}
-		c = Relay(c, p.Self(), candidate)
-	}
-	blind := c.Broker.GetClosing() != nil && slices.ContainsFunc(p.broker.closing, func(s *spenderState) bool { return s.missing })
+	c = k.Relay(p.Process, c, k.region == p.region && !k.stopping)
+	blind := c.Broker.GetClosing() != nil && p.ClosesMissingSpender()
 	epoch := p.w.epoch
 	p.w.transmit(commitDelay, func() {
 		if epoch == p.w.epoch { // a restore ends every keeper, with what it had queued
@@ -375,7 +311,7 @@ func (p *process) end() {
 }
 
 func (p *process) kill() {
-	if p.table != nil && !p.stopping {
+	if p.IsGate() && !p.stopping {
 		p.harm = vanished
 	}
 	p.harm = max(p.harm, silenced)
@@ -388,16 +324,15 @@ func (p *process) stop() {
 		return
 	}
 	p.do(func() {
-		if p.stopping = true; p.table == nil {
+		if p.stopping = true; !p.IsGate() {
 			p.waitWhile(20*time.Second, p.hasStoppingGates, func() {
 				p.Stop()
 				p.waitWhile(8*time.Second, p.Needed, p.end)
 			})
 			return
 		}
-		p.Stop()
-		p.Spender().Stop(p.instant())
-		p.w.disks[p.name], p.helloAt, p.waiting = p.Spender().ForDisk(), 0, nil
+		p.w.disks[p.name] = p.Leave()
+		p.helloAt, p.waiting = 0, nil
 		p.waitWhile(20*time.Second, p.Needed, func() {
 			if len(p.Spender().HandOvers()) > 0 {
 				p.harm = max(p.harm, silenced)
@@ -447,9 +382,9 @@ func (p *process) calls(tenant, n int) []*call {
 		p.do(func() {})
 		p.w.after(timeout, func() { p.do(func() {}) })
 	}
-	if p.table != nil && len(p.table.LongPending()) > 0 {
-		<-p.table.LongPending()
-		p.workWithin(Tick)
+	if p.IsGate() && len(p.Table.LongPending()) > 0 {
+		<-p.Table.LongPending()
+		p.workWithin(broker.Tick)
 	}
 	return calls
 }
@@ -463,7 +398,7 @@ func (p *process) decide(c *call) {
 		p.w.charge(p, c, id)
 	}
 	if c.bill.Outcome == grant.Wait {
-		c.done, c.woken = false, p.Spender().Await(c.bill.Lacking, c.bill.LackingWindow)
+		c.done, c.woken = false, p.Await(&c.bill)
 		p.waiting = append(p.waiting, c)
 	}
 }
@@ -485,9 +420,9 @@ func (p *process) retryCalls() (retried bool) {
 		p.decide(c)
 		retried = true
 	}
-	if retried && len(p.table.LongPending()) > 0 {
-		<-p.table.LongPending()
-		p.workWithin(Tick)
+	if retried && len(p.Table.LongPending()) > 0 {
+		<-p.Table.LongPending()
+		p.workWithin(broker.Tick)
 	}
 	return retried
 }

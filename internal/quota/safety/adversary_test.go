@@ -11,6 +11,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
 // A history is a list of seeds. The first sets the scene, and each of the others makes one move.
@@ -34,10 +35,10 @@ type adversary struct {
 	*rand.Rand
 	names       []int // the limits that this history uses
 	wrongClocks bool  // gates' clocks may be wrong; otherwise the voters' may
-	backup      state
+	backup      backup
 }
 
-func play(t tester, scene uint64, seeds []uint64, more ...func(*adversary)) {
+func play(t quotasim.Tester, scene uint64, seeds []uint64, more ...func(*adversary)) {
 	a := &adversary{Rand: rand.New(rand.NewPCG(scene, 0))}
 	var gates []string
 	for range 2 + a.IntN(6) {
@@ -153,13 +154,13 @@ func (a *adversary) lend() {
 	if id == 0 {
 		id = a.accounts[name]
 	}
-	theirs, ours := from.table.Terms(id), to.table.Terms(id)
-	if theirs == nil || ours == nil || theirs.Created != ours.Created || from.table.Deal().Epoch != to.table.Deal().Epoch {
+	theirs, ours := from.Table.Terms(id), to.Table.Terms(id)
+	if theirs == nil || ours == nil || theirs.Created != ours.Created || from.Table.Deal().Epoch != to.Table.Deal().Epoch {
 		return
 	}
 	for ahead := range uint32(3) {
 		w := theirs.Period.Window(theirs.Period.Number(a.now) + ahead)
-		to.table.Receive(id, w, from.table.Withdraw(id, w, one(a, []int64{1, plenty})), 0, to.instant())
+		to.Table.Receive(id, w, from.Table.Withdraw(id, w, one(a, []int64{1, plenty})), 0, to.Now())
 	}
 }
 
@@ -243,7 +244,7 @@ func (a *adversary) stand() {
 func (a *adversary) draw() {
 	name := one(a, a.names)
 	end := periods[name].At(a.now.Add(time.Duration(one(a, []int{0, 0, 0, 1, 1, 2, -1, -2})) * periods[name].Duration())).End
-	d := &nodev1.Draw{Gate: one(a, a.gates).table.Incarnation(), Account: a.accounts[name], End: int64(end), Units: one(a, []int64{-5, 1, 300, plenty})}
+	d := &nodev1.Draw{Gate: one(a, a.gates).Table.Incarnation(), Account: a.accounts[name], End: int64(end), Units: one(a, []int64{-5, 1, 300, plenty})}
 	a.command(&nodev1.QuotaCommand{Draws: []*nodev1.Draw{d}})
 }
 
@@ -270,7 +271,7 @@ func (a *adversary) edit() {
 
 func (a *adversary) deleteOne() { a.delete(one(a, a.names)) }
 
-func (a *adversary) restartKeeper() { a.ledger = a.load() }
+func (a *adversary) restartKeeper() { a.Ledger = a.Rows.Load(nil) }
 
 func (a *adversary) newEpoch() {
 	one(a, []func(){a.beginEpoch, func() { a.restore(a.backup) }, func() { a.backup = a.backUp() }})()

@@ -6,6 +6,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
 // These histories also give shards to owners and scatter accounts, far more often than keepers would.
@@ -15,7 +16,7 @@ func TestNoHistoryOfOwnersOverspends(t *testing.T) {
 		for i := range seeds {
 			seeds[i] = random.Uint64()
 		}
-		if failure := failureOf(func(t tester) { play(t, scene, seeds, (*adversary).assignOwners, (*adversary).scatter) }); failure != "" {
+		if failure := quotasim.FailureOf(func(t quotasim.Tester) { play(t, scene, seeds, (*adversary).assignOwners, (*adversary).scatter) }); failure != "" {
 			t.Fatalf("history %d: %s", scene, failure)
 		}
 	}
@@ -29,7 +30,7 @@ func (a *adversary) assignOwners() {
 		for i := range shards {
 			shards[i] = byte(a.Uint32())
 		}
-		c.Owners = append(c.Owners, &nodev1.GateRow{Incarnation: one(a, a.gates).table.Incarnation(), Shards: shards})
+		c.Owners = append(c.Owners, &nodev1.GateRow{Incarnation: one(a, a.gates).Table.Incarnation(), Shards: shards})
 	}
 	a.command(c)
 }

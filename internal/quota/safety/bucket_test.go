@@ -12,6 +12,7 @@ import (
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
 // A bucketCluster has one limit, a token bucket with a cost of one, and holds every span of true time to its bound.
@@ -44,7 +45,7 @@ type parcel struct {
 func (c *bucketCluster) putBucket(limit, burst uint64) {
 	terms, fresh := ledger.TermsOf(&tollgatev1.Limit{Tenant: "t", Limit: limit, WindowSeconds: c.seconds, Burst: burst}), c.account == 0
 	if fresh {
-		c.account = c.ledger.NextID()
+		c.account = c.Ledger.NextID()
 	}
 	c.commit(func(l *ledger.Ledger, _ ledger.Entry) {
 		if fresh {
@@ -58,11 +59,11 @@ func (c *bucketCluster) putBucket(limit, burst uint64) {
 
 // spend makes up to so many calls at a gate, and returns how many were allowed.
 func (c *bucketCluster) spend(g *gate, calls int) (allowed int) {
-	now := g.instant()
+	now := g.Now()
 	var bill grant.Bill
-	for ; allowed < calls && now.Mono < g.lease.Until() && g.table.Terms(c.account) != nil; allowed++ {
-		if g.table.Charge([]uint32{c.account}, now, true, &bill); bill.Outcome == grant.Wait {
-			g.holder.Await(bill.Lacking, bill.LackingWindow, now)
+	for ; allowed < calls && now.Mono < g.lease.Until() && g.Table.Terms(c.account) != nil; allowed++ {
+		if g.Table.Charge([]uint32{c.account}, now, true, &bill); bill.Outcome == grant.Wait {
+			g.Await(&bill)
 		}
 		if bill.Outcome != grant.Paid {
 			break
@@ -100,8 +101,8 @@ func (c *bucketCluster) checkSpans() {
 }
 
 func (c *bucketCluster) knows(g *gate) bool {
-	g.holder.Work(g.instant(), 0) // which tells the table the time
-	return g.table.Terms(c.account) != nil
+	g.Holder.Work(g.Now(), 0) // which tells the table the time
+	return g.Table.Terms(c.account) != nil
 }
 
 const everything = 1 << 40
@@ -112,14 +113,14 @@ func (c *bucketCluster) withdraw(g *gate, offset time.Duration, most int64) bool
 		return false
 	}
 	w := ledger.Period(1).At(c.now.Add(offset))
-	units := g.table.Withdraw(c.account, w, most)
-	c.parcels = append(c.parcels, parcel{w, units, g.table.Lend(c.account, w, units), g.table.Deal().Epoch})
+	units := g.Table.Withdraw(c.account, w, most)
+	c.parcels = append(c.parcels, parcel{w, units, g.Table.Lend(c.account, w, units), g.Table.Deal().Epoch})
 	return true
 }
 
 func (c *bucketCluster) receive(g *gate, i int) {
-	if p := c.parcels[i]; c.knows(g) && p.epoch == g.table.Deal().Epoch {
-		g.table.ReceiveInBucket(c.account, p.window, p.units, p.room, g.instant())
+	if p := c.parcels[i]; c.knows(g) && p.epoch == g.Table.Deal().Epoch {
+		g.Table.ReceiveInBucket(c.account, p.window, p.units, p.room, g.Now())
 	}
 	c.parcels = slices.Delete(c.parcels, i, i+1)
 }
@@ -133,7 +134,7 @@ func TestNoHistoryOverspendsABucket(t *testing.T) {
 	})
 }
 
-func playBucket(t tester, scene, history uint64) {
+func playBucket(t quotasim.Tester, scene, history uint64) {
 	a := &adversary{Rand: rand.New(rand.NewPCG(scene, history)), names: []int{perSecond}}
 	var gates []string
 	for range 2 + a.IntN(4) {

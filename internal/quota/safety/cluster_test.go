@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/lease"
 	"github.com/tollgate/tollgate/internal/quota/grant"
@@ -16,10 +14,11 @@ import (
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/quota/tuning"
 	"github.com/tollgate/tollgate/internal/sys/clock"
+	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
 const (
-	tolerance = 25 * time.Millisecond
+	tolerance = quotasim.Tolerance
 	midnight  = ledger.Time(1_800_057_600_000)
 )
 
@@ -37,26 +36,19 @@ var periods = [names]ledger.Period{1, 10, 60, 1800}
 // Histories make much garbage and keep little.
 func init() { debug.SetGCPercent(2000) }
 
-type tester interface {
-	Helper()
-	Fatalf(string, ...any)
-}
-
-// A cluster is a ledger and some gates, between which nothing moves unless a test moves it.
-// It stands in for the log with a list of entries; lab/sim runs the real one.
+// A cluster is package quotasim's log and some of its gates, between which nothing moves unless a test moves it.
 type cluster struct {
-	t   tester
+	t   quotasim.Tester
 	now ledger.Time   // the true time
 	lag time.Duration // of the log's time
 	// votersAhead is how far the clocks of most voters are ahead, which shows in their horizons.
 	votersAhead time.Duration
 
 	state
-	ledger *ledger.Ledger
-	twin   *ledger.Ledger // never restarts, and must agree with the ledger, which does
-	log    []entry        // by index
-	closed []int64
-	epoch  uint64
+	quotasim.Log         // whose twin never restarts
+	log          []entry // by index
+	closed       []int64
+	epoch        uint64
 
 	gates    []*gate
 	started  uint64
@@ -66,9 +58,14 @@ type cluster struct {
 	named, timed map[window]int64 // what was allowed, by the window that gates named and by the true time
 }
 
-// state is what a keeper has on its disk.
+// A backup is what a keeper has on its disk.
+type backup struct {
+	state
+	rows quotasim.Rows
+}
+
+// state is what the store knows of the limits, beside the ledger.
 type state struct {
-	rows     map[string][]byte
 	limits   [names]limit
 	accounts [names]uint32
 	retires  [names]ledger.Time // of the accounts whose limits have been deleted
@@ -95,24 +92,23 @@ type window struct {
 
 type gate struct {
 	*cluster
-	name   string
-	skew   time.Duration
-	table  *grant.Table
-	holder *holder.Holder
+	*quotasim.Process
+	name string
+	skew time.Duration
 	// leaving is set while it is out of the roster, and still answers its neighbours.
 	leaving bool
 
-	index   uint64
-	lease   lease.Lease
-	horizon lease.Horizon
+	index uint64
+	lease lease.Lease
 }
 
 // newCluster starts gates with the given names, deals them in, and lets that come into force.
-func newCluster(t tester, gates ...string) *cluster {
+func newCluster(t quotasim.Tester, gates ...string) *cluster {
 	c := &cluster{
-		t: t, now: midnight.Add(-time.Minute), state: state{rows: map[string][]byte{}}, ledger: ledger.New(), twin: ledger.New(),
+		t: t, now: midnight.Add(-time.Minute), Log: quotasim.NewLog(),
 		log: make([]entry, 1), epoch: 1, named: map[window]int64{}, timed: map[window]int64{},
 	}
+	c.Twin = ledger.New()
 	for _, name := range gates {
 		c.start(name)
 	}
@@ -129,51 +125,21 @@ func (c *cluster) last() uint64 { return uint64(len(c.log) - 1) }
 // commit appends an entry, which counts as acknowledged at once. No gate has heard of it yet.
 func (c *cluster) commit(apply func(*ledger.Ledger, ledger.Entry)) {
 	e := ledger.Entry{Index: c.last() + 1, Time: c.now.Add(-c.lag), Keeper: "keeper", Incarnation: 1, Epoch: c.epoch, Closed: c.closed}
-	var updates []*nodev1.LedgerUpdate
-	for _, l := range []*ledger.Ledger{c.ledger, c.twin} {
-		l.Begin(e)
-		apply(l, e)
-		updates = append(updates, l.End())
-	}
-	if !proto.Equal(updates[0], updates[1]) {
-		c.t.Fatalf("a keeper that has restarted makes\n%v\nof entry %d, and one that has not makes\n%v", updates[0], e.Index, updates[1])
-	}
-	c.must(c.ledger.Save(func(key, value []byte) {
-		if c.rows[string(key)] = value; value == nil {
-			delete(c.rows, string(key))
-		}
-	}))
-	c.log = append(c.log, entry{at: c.now, update: updates[0], limits: c.limits})
-}
-
-func (c *cluster) command(command *nodev1.QuotaCommand) {
-	c.commit(func(l *ledger.Ledger, e ledger.Entry) { l.Apply(e, command) })
-}
-
-func (c *cluster) must(err error) {
+	update, err := c.Commit(e, apply)
 	if err != nil {
 		c.t.Fatalf("%v", err)
 	}
+	c.Save()
+	c.log = append(c.log, entry{at: c.now, update: update, limits: c.limits})
 }
 
-func (c *cluster) load() *ledger.Ledger {
-	l := ledger.New()
-	for _, key := range slices.Sorted(maps.Keys(c.rows)) {
-		c.must(l.Load(c.rows[key]))
-	}
-	return l
-}
+func (c *cluster) command(command *nodev1.QuotaCommand) { c.commit(quotasim.Applying(command)) }
 
-func (c *cluster) backUp() state {
-	backup := c.state
-	backup.rows = maps.Clone(c.rows)
-	return backup
-}
+func (c *cluster) backUp() backup { return backup{c.state, maps.Clone(c.Rows)} }
 
-func (c *cluster) restore(backup state) {
-	c.state = backup
-	c.state = c.backUp()
-	c.ledger, c.twin = c.load(), c.load()
+func (c *cluster) restore(b backup) {
+	c.state = b.state
+	c.Log = quotasim.Log{Ledger: b.rows.Load(nil), Twin: b.rows.Load(nil), Rows: maps.Clone(b.rows)}
 	c.beginEpoch()
 	c.log[c.last()].restored = true
 }
@@ -189,7 +155,7 @@ func (c *cluster) put(name int, l limit) {
 	retired := func(retires ledger.Time) bool { return retires != 0 && retires < c.now.Add(-c.lag) }
 	create := c.accounts[name] == 0 || retired(c.retires[name])
 	if c.accounts[name] == 0 {
-		c.accounts[name] = c.ledger.NextID()
+		c.accounts[name] = c.Ledger.NextID()
 		if old := slices.IndexFunc(c.retires[:], retired); old >= 0 {
 			c.accounts[name], c.accounts[old], c.retires[old] = c.accounts[old], 0, 0
 		}
@@ -217,7 +183,7 @@ func (c *cluster) delete(name int) {
 func presence(gates ...*gate) *nodev1.QuotaCommand {
 	p := new(nodev1.Presence)
 	for _, g := range gates {
-		p.Gates = append(p.Gates, &nodev1.GateRow{Incarnation: g.table.Incarnation(), Name: g.name})
+		p.Gates = append(p.Gates, g.Row())
 	}
 	return &nodev1.QuotaCommand{Presence: p}
 }
@@ -258,14 +224,14 @@ func (c *cluster) deliverAll() {
 
 func (c *cluster) deliver(p holder.Parcel) {
 	if g := c.find(p.To.Incarnation); g != nil {
-		g.holder.Receive(p.Frame, g.instant())
-		g.flush()
+		g.Receive(nil, p.Frame)
+		g.SendFrames()
 	}
 }
 
 func (c *cluster) find(incarnation uint64) *gate {
 	for _, g := range c.gates {
-		if g.table.Incarnation() == incarnation {
+		if g.Table.Incarnation() == incarnation {
 			return g
 		}
 	}
@@ -274,8 +240,8 @@ func (c *cluster) find(incarnation uint64) *gate {
 
 func (c *cluster) start(name string) *gate {
 	c.started++
-	g := &gate{cluster: c, name: name, table: grant.New(c.started, tolerance)}
-	g.holder = holder.New(g.table, &tuning.Default)
+	g := &gate{cluster: c, name: name}
+	g.Process = quotasim.NewGate(g, name, c.started, &tuning.Default, nil)
 	c.gates = append(c.gates, g)
 	return g
 }
@@ -286,17 +252,30 @@ func (g *gate) kill() {
 
 // stop hands over the gate's units, and ends it.
 func (g *gate) stop() {
-	g.relink()
-	for next := uint32(1); next != 0; {
-		next = g.holder.HandOver(next, g.instant())
-	}
-	g.flush()
+	g.TendLinks()
+	g.HandOver()
 	g.kill()
 }
 
-func (g *gate) instant() clock.Instant {
+func (g *gate) Now() clock.Instant {
 	return clock.Instant{Mono: g.now.Sub(midnight) + time.Hour, Wall: int64(g.now.Add(g.skew)) * int64(time.Millisecond)}
 }
+
+func (g *gate) Find(incarnation uint64) *quotasim.Process {
+	if other := g.find(incarnation); other != nil {
+		return other.Process
+	}
+	return nil
+}
+
+func (g *gate) Linked(*quotasim.Process) bool { return true }
+
+// Send has a lender answer at once, by its own clock and its own copy of the ledger. lab/sim delays loans too.
+func (g *gate) Send(to *quotasim.Process, m quotasim.Message) { to.Receive(g.Process, m) }
+
+func (g *gate) SendFrame(p holder.Parcel, _ bool) { g.frames = append(g.frames, p) }
+
+func (g *gate) Submit(c *nodev1.QuotaCommand) { g.commands = append(g.commands, c) }
 
 func (g *gate) catchUp() {
 	g.follow(g.last())
@@ -310,87 +289,54 @@ func (g *gate) follow(index uint64) {
 			g.takeSnapshot()
 			return
 		}
-		epoch := g.table.Deal().Epoch
 		if u := g.log[g.index+1].update; u != nil {
-			g.holder.Apply(u, g.instant())
+			g.Feed(u)
 		}
-		g.reach(g.index+1, epoch)
+		g.reach(g.index + 1)
 	}
 }
 
 func (g *gate) takeSnapshot() {
-	snapshot, epoch := new(nodev1.LedgerUpdate), g.table.Deal().Epoch
-	for _, key := range slices.Sorted(maps.Keys(g.rows)) {
-		g.must(ledger.AddToSnapshot(snapshot, g.rows[key]))
-	}
-	g.holder.Install([]*nodev1.LedgerUpdate{snapshot}, g.instant())
-	g.reach(g.last(), epoch)
+	g.FeedSnapshot(g.Rows.Snapshot(nil))
+	g.reach(g.last())
 }
 
-func (g *gate) reach(index, formerEpoch uint64) {
-	if g.table.Deal().Epoch != formerEpoch {
-		g.horizon = lease.Horizon{}
-	}
+func (g *gate) reach(index uint64) {
 	g.index = index
 	g.lease.Apply(index)
-	g.horizon.Apply(index)
-	g.setHorizon()
+	g.FedTo(index)
+	g.PublishHorizon(g.lease.Until())
 }
 
 // prove gives the gate a proof of the last entry, which takes effect once the gate has that entry.
 func (g *gate) prove() {
 	last, horizon := &g.log[g.last()], g.now.Add(g.votersAhead+ledger.Lead)
 	last.horizon = max(last.horizon, horizon)
-	if g.lease.Prove(g.instant().Mono, g.last()); g.table.Deal().Epoch == g.epoch {
-		g.horizon.Prove(int64(horizon), g.last())
-	}
-	g.setHorizon()
-}
-
-func (g *gate) setHorizon() {
-	now := g.instant()
-	g.table.SetHorizon(grant.Horizon{
-		Epoch: g.table.Deal().Epoch, Deal: ledger.Time(g.horizon.Time()), Lease: ledger.TimeOf(now.Wall).Add(g.lease.Until() - now.Mono),
-	})
-}
-
-func (g *gate) relink() {
-	for _, n := range g.holder.Neighbours() {
-		g.holder.SetLink(n.Incarnation, g.find(n.Incarnation) != nil, false)
-	}
+	g.lease.Prove(g.Now().Mono, g.last())
+	g.Prove(horizon, g.epoch, g.last())
+	g.PublishHorizon(g.lease.Until())
 }
 
 func (g *gate) work() {
-	for g.relink(); g.holder.Work(g.instant(), 64); {
-	}
-	g.flush()
-}
-
-func (g *gate) flush() {
-	out := g.holder.Flush()
-	g.frames = slices.Concat(g.frames, out.Near, out.Far)
-	if out.Command != nil {
-		for _, d := range out.Command.Draws {
-			d.Gate = g.table.Incarnation()
-		}
-		g.commands = append(g.commands, out.Command)
-	}
+	g.TendLinks()
+	g.WorkHolder()
+	g.SendFrames()
 }
 
 // call makes up to so many calls on one limit, and returns how many were allowed. It fails the test if a window is overspent.
 func (g *gate) call(name, calls int) (allowed int) {
 	g.t.Helper()
-	l, now := g.log[g.index].limits[name], g.instant()
+	l, now := g.log[g.index].limits[name], g.Now()
 	if l.account == 0 || now.Mono >= g.lease.Until() {
 		return 0
 	}
 	var bill grant.Bill
 	for ; allowed < calls; allowed++ {
-		if g.table.Charge([]uint32{l.account}, now, true, &bill); bill.Outcome == grant.Wait {
-			g.holder.Await(bill.Lacking, bill.LackingWindow, now)
+		if g.Table.Charge([]uint32{l.account}, now, true, &bill); bill.Outcome == grant.Wait {
+			g.Await(&bill)
 		} else if bill.Outcome == grant.Borrow {
-			g.borrow(bill.Needs)
-			g.table.Charge([]uint32{l.account}, now, false, &bill)
+			g.Borrow(bill.Needs, func() {})
+			g.Table.Charge([]uint32{l.account}, now, false, &bill)
 		}
 		if bill.Outcome != grant.Paid {
 			break
@@ -403,19 +349,6 @@ func (g *gate) call(name, calls int) (allowed int) {
 		g.count("true", g.timed, window{name, periods[name].At(g.now).Start}, int64(allowed)*l.cost)
 	}
 	return allowed
-}
-
-// borrow has each lender answer at once, by its own clock and its own copy of the ledger. lab/sim delays loans too.
-func (g *gate) borrow(needs []grant.Need) {
-	for _, need := range needs {
-		loans := &nodev1.Loans{Epoch: g.table.Deal().Epoch, Loans: []*nodev1.Loan{need.Loan()}}
-		if lender := g.find(need.Lender); lender == nil {
-			g.table.Unreachable(need, g.instant())
-		} else {
-			lender.table.Give(loans, lender.instant())
-			g.table.Take(loans, g.instant())
-		}
-	}
 }
 
 // count holds a window to the highest limit that had not been replaced 2 s before the window began.

@@ -1,16 +1,18 @@
 package safety
 
 import (
-	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/tollgate/tollgate/lab/plant/overlay"
+	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
 var (
@@ -81,19 +83,11 @@ func TestEveryRuleIsInTheCode(t *testing.T) {
 
 // overlay writes a copy of the rule's file without the rule, and returns the file that tells the go command to use it.
 func (r rule) overlay(t *testing.T) string {
-	original, _ := filepath.Abs(filepath.Join("..", r.file))
-	text, err := os.ReadFile(original)
-	if err != nil || strings.Count(string(text), r.with) != 1 {
-		t.Fatalf("%s must have %q once: %v", r.file, r.with, err)
+	edited := overlay.New(t.TempDir())
+	if err := errors.Join(edited.Replace(filepath.Join("..", r.file), r.with, r.without), edited.Save()); err != nil {
+		t.Fatal(err)
 	}
-	edited, overlay := filepath.Join(t.TempDir(), "edited.go"), filepath.Join(t.TempDir(), "overlay.json")
-	replace, _ := json.Marshal(map[string]any{"Replace": map[string]string{original: edited}})
-	for path, content := range map[string][]byte{edited: []byte(strings.Replace(string(text), r.with, r.without, 1)), overlay: replace} {
-		if err := os.WriteFile(path, content, 0o644); err != nil {
-			t.Fatal(err)
-		}
-	}
-	return overlay
+	return edited.Path()
 }
 
 // TestCountOverspentHistories plays the same histories on every run, and goes on after one that fails.
@@ -104,7 +98,7 @@ func TestCountOverspentHistories(t *testing.T) {
 		for i := range seeds {
 			seeds[i] = random.Uint64()
 		}
-		failure := failureOf(func(t tester) { play(t, scene, seeds) })
+		failure := quotasim.FailureOf(func(t quotasim.Tester) { play(t, scene, seeds) })
 		if strings.HasPrefix(failure, "overspent") {
 			overspent++
 		}
@@ -113,26 +107,4 @@ func TestCountOverspentHistories(t *testing.T) {
 		}
 	}
 	t.Logf("%d of %d histories overspend", overspent, *histories)
-}
-
-// A catcher is a tester whose failure ends only one history.
-type catcher struct{ failure string }
-
-func (c *catcher) Helper() {}
-
-func (c *catcher) Fatalf(format string, args ...any) {
-	c.failure = fmt.Sprintf(format, args...)
-	panic(c)
-}
-
-func failureOf(test func(tester)) (failure string) {
-	c := new(catcher)
-	defer func() {
-		if p := recover(); p != nil && p != c {
-			panic(p)
-		}
-		failure = c.failure
-	}()
-	test(c)
-	return ""
 }

@@ -17,7 +17,7 @@ func (g *gate) spend(name int, within time.Duration) (allowed int, reached bool)
 	for end := g.now.Add(within); g.now < end; g.settle() {
 		allowed += g.call(name, plenty)
 		var bill grant.Bill
-		if g.table.Charge([]uint32{g.limits[name].account}, g.instant(), false, &bill); bill.Outcome == grant.Reached {
+		if g.Table.Charge([]uint32{g.limits[name].account}, g.Now(), false, &bill); bill.Outcome == grant.Reached {
 			return allowed, true
 		}
 		g.settle()
@@ -80,7 +80,7 @@ func TestWhatAStoppedGateSpentCountsOnce(t *testing.T) {
 		leaving.leave()
 		c.deliverAll()
 		var bill grant.Bill
-		if staying.table.Charge([]uint32{1}, staying.instant(), false, &bill); bill.Lines[0].Remaining != int64(100-spent-1) {
+		if staying.Table.Charge([]uint32{1}, staying.Now(), false, &bill); bill.Lines[0].Remaining != int64(100-spent-1) {
 			t.Errorf("%d are said to remain after %d calls", bill.Lines[0].Remaining, spent+1)
 		}
 	}
@@ -127,7 +127,7 @@ func TestAnAbsentRegionsPartCanBeDrawnUntilItReturns(t *testing.T) {
 	c, east, _ := absentAtEdge(t)
 	draw := func(units int64) {
 		end := int64(periods[perMinute].At(c.now).End)
-		c.command(&nodev1.QuotaCommand{Draws: []*nodev1.Draw{{Gate: east.table.Incarnation(), Account: 1, End: end, Units: units}}})
+		c.command(&nodev1.QuotaCommand{Draws: []*nodev1.Draw{{Gate: east.Table.Incarnation(), Account: 1, End: end, Units: units}}})
 		east.catchUp()
 	}
 	draw(30)
@@ -150,7 +150,7 @@ func TestNothingIsDrawnOfARegionWhoseAbsenceIsNotSealed(t *testing.T) {
 	c.lag = 0
 	c.pass(time.Second)
 	end := int64(periods[perMinute].At(c.now).End)
-	c.command(&nodev1.QuotaCommand{Draws: []*nodev1.Draw{{Gate: east.table.Incarnation(), Account: 1, End: end, Units: plenty}}})
+	c.command(&nodev1.QuotaCommand{Draws: []*nodev1.Draw{{Gate: east.Table.Incarnation(), Account: 1, End: end, Units: plenty}}})
 
 	east.catchUp()
 	west.allows(perMinute, 50, "it still goes by the old roster")

@@ -123,7 +123,7 @@ func TestALoweredLimitHoldsEvenIfTheVotersClocksAreAhead(t *testing.T) {
 
 	// The next window starts in 4 s. That is within the gate's horizon, but after its lease, so it has nothing of it to lend.
 	next := periods[perTenSeconds].At(c.now.Add(4 * time.Second))
-	c.gates[0].table.Receive(1, next, c.gates[1].table.Withdraw(1, next, plenty), 0, c.gates[0].instant())
+	c.gates[0].Table.Receive(1, next, c.gates[1].Table.Withdraw(1, next, plenty), 0, c.gates[0].Now())
 	c.put(perTenSeconds, limit{units: 10})
 	c.pass(4 * time.Second)
 	c.gates[0].catchUp()
@@ -190,7 +190,7 @@ func TestANewcomerHasASeatInTheReserve(t *testing.T) {
 	newcomer.allows(perHalfHour, 3, "1,050 units were dealt, and a seat is a thousandth of the other 3,000")
 
 	end := periods[perHalfHour].At(c.now).End
-	c.command(&nodev1.QuotaCommand{Draws: []*nodev1.Draw{{Gate: newcomer.table.Incarnation(), Account: 1, End: int64(end), Units: plenty}}})
+	c.command(&nodev1.QuotaCommand{Draws: []*nodev1.Draw{{Gate: newcomer.Table.Incarnation(), Account: 1, End: int64(end), Units: plenty}}})
 	newcomer.catchUp()
 	newcomer.allows(perHalfHour, 2997, "a draw can take the rest of the reserve, and no more")
 }
