@@ -102,7 +102,7 @@ var Bugs = []Bug{
 	{
 		Name: "grant-what-was-given", Promise: verify.Bounded, Scenario: "daily",
 		About: "the log gives one region units of a long window, and leaves them in the share that they came from",
-		Edits: []Edit{{"internal/quota/ledger/long.go", "highest[region]-s.Lost) + s.Moved", "highest[region]-s.Lost) + max(s.Moved, 0)"}},
+		Edits: []Edit{{"internal/quota/ledger/long.go", "+= s.Moved - lost", "+= max(s.Moved, 0) - lost"}},
 	},
 	{
 		Name: "forget-a-dead-gate", Promise: verify.Bounded, Scenario: "daily",

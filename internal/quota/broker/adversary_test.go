@@ -80,6 +80,7 @@ func playHistory(t quotasim.Tester, seed uint64, tell func(string)) {
 		{a.stopGate, a.addGate}, {a.stopKeeper, a.addKeeper}, {a.killKeeper, a.pauseKeeper}, {a.stopAll}, {a.addRegion},
 		{a.edit, a.edit}, {a.editPlan, a.joinPlan}, {a.deleteLimit, a.edit, a.outlastDeletion}, {a.goToEdge}, {a.skewClock},
 		{a.killGate, a.pauseGate}, {a.unlink}, {a.killRegion, a.swapDisk}, {a.reopenOne, a.backUpOrRestore},
+		{a.editAtEdge, a.killRegion}, {a.joinAmidEdits, a.killRegion},
 	} {
 		if a.IntN(3) == 0 {
 			moves = append(moves, kind...)
@@ -359,6 +360,21 @@ func (a *adversary) joinPlan() {
 	tenant, plan := a.tenant(), 1+a.Uint32N(plans)
 	a.say("tenant %d joins plan %d: %+v", tenant, plan, a.policy().plans[plan])
 	a.join(tenant, plan)
+}
+
+// editAtEdge edits a limit or a plan within seconds of a window's start, on either side.
+func (a *adversary) editAtEdge() {
+	if a.IntN(3) == 0 {
+		a.goToEdge()
+		a.wait()
+		one(a, a.edit, a.editPlan)()
+	}
+}
+
+func (a *adversary) joinAmidEdits() {
+	for range 5 {
+		one(a, a.editPlan, a.editPlan, a.joinPlan)()
+	}
 }
 
 func (a *adversary) deleteLimit() {

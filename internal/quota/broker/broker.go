@@ -60,6 +60,8 @@ type windowState struct {
 	positions []position
 	// unclaimed is what the missing spenders may have been granted, and unclaimedSpent what they are known to have spent.
 	unclaimed, unclaimedSpent int64
+	// ceiling is the limit under which unclaimed was worked out.
+	ceiling int64
 	// giving is in commands that the log has neither applied nor passed over.
 	giving int64
 
@@ -116,7 +118,8 @@ func (b *Broker) window(a *ledger.LongAccount, w ledger.Window) *windowState {
 	share := a.Share(w, b.region)
 	*slot = &windowState{end: w.End, created: a.Created, demand: demand{counted: share.Spent, streakFrom: share.Spent, othersSpent: a.Spent(w) - share.Spent}}
 	if len(b.missing) > 0 {
-		(*slot).unclaimed, (*slot).unclaimedSpent = b.long.Exposure(a, w, b.region), share.Spent-share.Used
+		(*slot).unclaimed, (*slot).ceiling = b.long.Exposure(a, w, b.region)
+		(*slot).unclaimedSpent = share.Spent - share.Used
 	}
 	return *slot
 }
@@ -170,6 +173,9 @@ func (b *Broker) look(a *ledger.LongAccount, w ledger.Window, ws *windowState) v
 		}
 	}
 	marks, known := b.doubt(a, w, ws)
+	if marks > known { // what is in doubt counts as it will if the missing spenders never come
+		marks = known + b.long.CostOfLosing(a, w, b.region, marks-known, ws.ceiling)
+	}
 	for _, p := range ws.positions {
 		marks, known = marks+p.mark, known+p.spent
 		inHand, promised = inHand+p.mark-p.spent-p.promised, promised+p.promised

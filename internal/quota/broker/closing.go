@@ -138,6 +138,9 @@ func (b *Broker) finalUse(a *ledger.LongAccount, w ledger.Window, missing bool) 
 	if missing {
 		mark, spent := b.doubt(a, w, ws)
 		use.Spent, use.Lost = spent, mark-spent
+		if use.Lost > 0 {
+			use.Ceiling = ws.ceiling
+		}
 	}
 	for _, p := range ws.positions {
 		s := b.spenders[p.spender]

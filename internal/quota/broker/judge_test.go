@@ -34,6 +34,9 @@ type windowRecord struct {
 	firstCall        ledger.Time
 	// lost is what the log has written off, for a reason that the judge accepted.
 	lost int64
+	// lostBlindly is the part of lost that is for gates whose marks nobody had. received is the most that
+	// transfers have added to a share. Both are by region.
+	lostBlindly, received [ledger.MaxRegions]int64
 	// reopenedIn is the entry in which an operator last reopened it. givenBack is what had been lost by then.
 	reopenedIn int
 	givenBack  int64
@@ -130,6 +133,7 @@ func (w *world) noteEdit(old, next *policy) {
 func (w *world) noteReopened(tenant int) {
 	r := w.record(tenant, w.period.At(w.now()))
 	r.reopenedIn, r.givenBack = len(w.entries)-1, r.lost
+	clear(r.lostBlindly[:])
 }
 
 func (w *world) noteRestored() { w.restoredAt, w.restoredIn = w.now(), len(w.entries) }
@@ -147,12 +151,46 @@ func (w *world) checkReached(g *process, k tenantWindow, r *windowRecord) {
 		return
 	}
 	for _, p := range w.policies[slices.Index(w.policies, g.policy()):] {
-		if l := p.limits[k.tenant]; r.charged+lost+l.cost > l.limit {
+		if l := p.limits[k.tenant]; r.charged+lost-w.beyondShares(k, l.limit)+l.cost > l.limit {
 			return
 		}
 	}
 	l := g.policy().limits[k.tenant]
-	w.Fatalf("stranded: %s told tenant %d limit_reached, with %d of %d units spent and %d lost, at a cost of %d", g.name, k.tenant, r.charged, l.limit, lost, l.cost)
+	lost -= w.beyondShares(k, l.limit)
+	w.Fatalf("stranded: %s told tenant %d limit_reached, with %d of %d units spent and %d lost, at a cost of %d\n%s",
+		g.name, k.tenant, r.charged, l.limit, lost, l.cost, w.describe(k.tenant))
+}
+
+// beyondShares returns how much more was written off for the regions that lost power than they could hold under some limit.
+// The tenant must not lose that part.
+func (w *world) beyondShares(k tenantWindow, limit int64) (units int64) {
+	r, l := w.record(k.tenant, k.Window), w.policy().limits[k.tenant]
+	a := w.Ledger.Long().Account(max(l.account, l.deleted))
+	if a == nil {
+		return 0
+	}
+	// Openings are whole grains, and the usual region can get the part of a grain that each of the others is short of.
+	regions := int64(w.Ledger.Long().Divide(a, k.Window).Regions)
+	opening := limit/regions + a.Grain
+	if a.UsualRegion() >= 0 {
+		opening = max(opening, limit*58/100+(regions-1)*a.Grain)
+	}
+	for region, lost := range r.lostBlindly {
+		units += max(lost-opening-r.received[region], 0)
+	}
+	return units
+}
+
+// noteTransfers is told of every update.
+func (w *world) noteTransfers(u *nodev1.LedgerUpdate) {
+	for _, row := range u.GetLong().GetShares() {
+		for tenant, l := range w.policy().limits {
+			if max(l.account, l.deleted) == row.Account {
+				r := w.record(tenant, w.period.At(ledger.Time(row.End)-1))
+				r.received[row.Region] = max(r.received[row.Region], row.Moved)
+			}
+		}
+	}
 }
 
 // watchClosing returns a function to call after a command has been applied. That fails if the log has
@@ -160,10 +198,11 @@ func (w *world) checkReached(g *process, k tenantWindow, r *windowRecord) {
 func (w *world) watchClosing(c *nodev1.BrokerCommand, blind bool) (check func()) {
 	long, sender := w.Ledger.Long(), w.processes[c.GetSender()]
 	var gates []*process
+	var home int
 	for region := range ledger.MaxRegions {
 		for _, number := range c.GetClosing().GetSpenders() {
 			if row := long.Region(region); row.GetName() == sender.region && ledger.Spender(row, number) != nil {
-				gates = append(gates, w.processes[ledger.Spender(row, number).Incarnation])
+				gates, home = append(gates, w.processes[ledger.Spender(row, number).Incarnation]), region
 			}
 		}
 	}
@@ -174,7 +213,7 @@ func (w *world) watchClosing(c *nodev1.BrokerCommand, blind bool) (check func())
 	return func() {
 		for k, lost := range w.losses() {
 			if lost -= before[k]; lost > 0 {
-				w.checkLoss(k, lost, gates, blind)
+				w.checkLoss(k, lost, gates, home, blind)
 			}
 		}
 	}
@@ -192,12 +231,15 @@ func (w *world) losses() map[tenantWindow]int64 {
 	return losses
 }
 
-func (w *world) checkLoss(k tenantWindow, lost int64, gates []*process, blind bool) {
+func (w *world) checkLoss(k tenantWindow, lost int64, gates []*process, region int, blind bool) {
 	r, excused := w.record(k.tenant, k.Window), int64(0)
+	if blind {
+		r.lostBlindly[region] += lost
+	}
 	for _, g := range gates {
 		switch {
 		case blind && g.harm == vanished:
-			excused = lost
+			excused = lost // checkReached sees to it that the tenant loses no more than the region's share
 		case !blind && g.harm != unharmed:
 			// A seat, and a little over what it has lately spent. Calls that were waiting for their answers add a burst.
 			recent := r.chargedAt[g] + w.record(k.tenant, w.period.At(k.Start-1)).chargedAt[g]

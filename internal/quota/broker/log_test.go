@@ -85,6 +85,7 @@ func (w *world) commit(k *process, apply func(*ledger.Ledger, ledger.Entry)) boo
 	if err != nil {
 		w.Fatalf("%v", err)
 	}
+	w.noteTransfers(u)
 	if w.entries = append(w.entries, entry{u, w.policy()}); u != nil {
 		w.after(10*time.Millisecond, func() {
 			for _, p := range slices.Concat(w.keepers, w.gates) {

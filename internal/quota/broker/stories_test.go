@@ -138,6 +138,119 @@ func TestATenantLosesNothingForALoweringOfItsPlanBeforeItJoined(t *testing.T) {
 	w.named("east/gate-0").spends(50)
 }
 
+func TestARegionThatLosesPowerJustAfterALoweringTakesOnlyItsPartOfTheNewLimit(t *testing.T) {
+	w := newWorld(t, 1, day, 2, 1)
+	w.put(0, terms{limit: 1000})
+	w.leap(day.At(w.now()).End.Add(-3 * time.Second))
+	w.put(0, terms{limit: 100})
+	w.run(time.Minute)
+	w.killRegion("west")
+	w.named("east/gate-0").spends(50)
+}
+
+func TestATenantLosesOnlyARegionsPartThoughItsPlanWasLoweredBeforeAndAfterItJoined(t *testing.T) {
+	w := newWorld(t, 1, ledger.Month, 2, 1)
+	w.putPlan(1, terms{limit: 1000})
+	w.join(1, 1)
+	w.putPlan(1, terms{limit: 200})
+	w.join(0, 1)
+	w.putPlan(1, terms{limit: 100})
+	w.reload()
+	w.run(time.Second)
+	w.killRegion("west")
+	east := w.named("east/gate-0")
+	east.spends(50)
+
+	w.putPlan(1, terms{limit: 1000})
+	w.run(time.Second)
+	east.spends(500 - 50)
+}
+
+func TestALimitThatATenantNeverHadExcusesNoLoss(t *testing.T) {
+	w := newWorld(t, 1, ledger.Month, 2, 1)
+	w.putPlan(1, terms{limit: 1000})
+	w.join(1, 1)
+	w.putPlan(1, terms{limit: 100})
+	w.join(0, 1)
+	w.run(time.Second)
+	w.named("west/gate-0").allows(9)
+	w.killRegion("west")
+	w.putPlan(1, terms{limit: 98})
+	w.run(time.Second)
+	w.named("east/gate-0").spends(49)
+}
+
+func TestARaiseOfThePlanThatATenantLeavesInTheSameChangeExcusesNoLoss(t *testing.T) {
+	w := newWorld(t, 1, day, 2, 1)
+	w.putPlan(1, terms{limit: 100})
+	w.join(0, 1)
+	w.run(time.Second)
+	w.named("west/gate-0").allows(9)
+	w.killRegion("west")
+
+	next := *w.policy()
+	next.plans[1].limit, next.limits[0].slot = 1000, 0
+	w.operate(next, func(l *ledger.Ledger, _ ledger.Entry) {
+		l.EditSlots([]*nodev1.Slot{w.slot(&next, 1)})
+		l.Edit(next.limits[0].account, ledger.Terms{Period: day, Limit: 100})
+	})
+	w.run(time.Second)
+	w.named("east/gate-0").spends(50)
+}
+
+func TestAPlanThatATenantJoinsWhileGatesAreMissingExcusesNoLoss(t *testing.T) {
+	w := newWorld(t, 1, ledger.Month, 2, 1)
+	w.putPlan(1, terms{limit: 1000})
+	w.join(1, 1)
+	w.putPlan(1, terms{limit: 100})
+	w.put(0, terms{limit: 100})
+	w.run(time.Second)
+	w.named("west/gate-0").allows(9)
+	w.named("west/gate-0").kill()
+	w.named("west/keeper").kill()
+	w.startKeeper("west/keeper")
+	g := w.startGate("west/gate-1") // a new name, so the broker still hopes for the marks of the old one
+	w.run(8 * time.Second)
+	g.allows(1)
+	w.join(0, 1)
+	w.startGate("west/gate-0")
+	w.run(8 * time.Second)
+	g.spendAll(0)
+}
+
+func TestALoweringJustAfterAnEdgeKeepsTheCeilingOfTheLastWindow(t *testing.T) {
+	w := newWorld(t, 1, day, 2, 1)
+	w.put(0, terms{limit: 1000})
+	w.put(0, terms{limit: 100})
+	last := day.At(w.now())
+	w.leap(last.End.Add(time.Second))
+	w.put(0, terms{limit: 50})
+	long := w.Ledger.Long()
+	if units, _ := long.Exposure(long.Account(1), last, 0); units != 500 {
+		t.Errorf("a region that lost power now would be charged %d units of the last window, where it may have spent 500", units)
+	}
+}
+
+func TestARegionThatWaitsForItsDeadGatesCanSpendTheRestOfALoweredLimit(t *testing.T) {
+	w := newWorld(t, 1, day, 2, 1)
+	w.put(0, terms{limit: 1000})
+	w.put(0, terms{limit: 100})
+	w.run(time.Second)
+	w.named("west/gate-0").kill()
+	w.named("west/keeper").kill()
+	w.startKeeper("west/keeper")
+	g := w.startGate("west/gate-1") // a new name, so the broker still hopes for the marks of the old one
+	w.run(8 * time.Second)
+	allowed := 0
+	for range 10 {
+		allowed += g.allows(20)
+		w.run(time.Second)
+	}
+	if allowed != 50 {
+		t.Errorf("%d calls were allowed, where east had 50 units to give\n%s", allowed, w.describe(0))
+	}
+}
+
 func TestANewAccountGetsNoUnitsOfTheLastWithItsID(t *testing.T) {
 	w := newWorld(t, 1, day, 1, 1)
 	w.put(0, terms{limit: 100})
@@ -222,6 +335,19 @@ func TestWhatGatesSpendAndThenDieWithCountsAgainstALoweredLimit(t *testing.T) {
 	g := w.startGate("east/gate-0")
 	w.run(6 * time.Second)
 	g.spendAll(0)
+}
+
+func TestALossBeforeALoweringDoesNotExcuseOneAfterIt(t *testing.T) {
+	w := newWorld(t, 1, day, 1, 1)
+	for _, limit := range []int64{20000, 100} {
+		w.put(0, terms{limit: limit})
+		w.run(6 * time.Second)
+		w.gates[0].allows(10)
+		w.gates[0].kill()
+		w.startGate("east/gate-0")
+		w.run(6 * time.Second)
+	}
+	w.gates[0].spendAll(0)
 }
 
 func TestABrokerThatIsCutOffGrantsNothingBeyondItsHorizon(t *testing.T) {

@@ -64,7 +64,11 @@ type Share struct {
 	Moved int64
 	// Used is what the region's closed spenders have spent. Lost is what they may have spent beyond that.
 	Used, Lost int64
-	// LostLately is the part of Lost that gates had in hand after a lowering, and so may have spent under the lower limit.
+	// LostUnder is the highest limit under which any of Lost was counted. If the limit is now lower, the region's
+	// opening has shrunk already, and the loss counts first against that shrinkage.
+	LostUnder int64
+	// LostLately is the part of Lost that gates had in hand while the limit was below LostUnder. They may have spent it
+	// under the lower limit, so it always counts in full.
 	LostLately int64
 
 	// The rest has no bearing on the bound.
@@ -170,7 +174,7 @@ func (l *Long) applyRows(u *nodev1.LongUpdate) {
 	}
 	for _, row := range u.GetShares() {
 		s := Share{
-			End: Time(row.End), Moved: row.Moved, Used: row.Used, Lost: row.Lost, LostLately: row.LostLately,
+			End: Time(row.End), Moved: row.Moved, Used: row.Used, Lost: row.Lost, LostUnder: row.LostUnder, LostLately: row.LostLately,
 			Spent: row.Spent, Want: row.Want, Asked: Time(row.Asked), Urgent: row.Urgent,
 		}
 		if row.Epoch != 0 && row.Epoch != l.Deal.Epoch {
@@ -238,7 +242,7 @@ func (w Window) OverBy(t Time) bool { return w.End.Add(longMargin) <= t }
 // Windows yields the windows that Window accepts.
 func (l *Long) Windows(a *LongAccount) iter.Seq[Window] {
 	return func(yield func(Window) bool) {
-		first := a.Period.At(l.Time.Add(-longMargin))
+		first := l.oldestWindow(a)
 		if yield(first) && first.End <= l.Time.Add(NearEdge) {
 			yield(a.Period.At(first.End))
 		}
@@ -291,7 +295,7 @@ func (a *LongAccount) Spent(w Window) (units int64) {
 	return units
 }
 
-// Lost returns what crashes have taken from a window.
+// Lost returns what the log has written off of a window. After a lowering, Division.Lost can be less.
 func (a *LongAccount) Lost(w Window) (units int64) {
 	for _, s := range a.Shares(w) {
 		units += s.Lost
@@ -312,12 +316,14 @@ func (l *Long) Closed(a *LongAccount, w Window) bool {
 	return l.Deal.Closed(w) && !a.ReopenedSince(w, 0)
 }
 
-// A Division says where the units of a window are. Reserve, Shares and what is lost add up to the limit.
+// A Division says where the units of a window are. Shares, Reserve and Lost add up to the limit.
 type Division struct {
 	// Shares is the most that each region may spend in all, by region. After a lowering it can be less than the region
 	// has spent, and Reserve can be negative too.
 	Shares  [MaxRegions]int64
 	Reserve int64
+	// Lost is what crashes have taken from the shares.
+	Lost int64
 	// Regions is how many regions are dealt an opening. They are the first so many.
 	Regions int
 }
@@ -330,25 +336,44 @@ func (l *Long) Divide(a *LongAccount, w Window) Division {
 		return d
 	}
 	d.Shares, d.Reserve = a.openings(a.Limit, w, d.Regions), a.Limit-a.dealt()
-	highest := d.Shares
-	if peak := l.peak(a, w); peak > a.Limit {
-		highest = a.openings(peak, w, d.Regions)
-	}
 	for region, s := range a.Shares(w) {
-		// Units that were lost under a higher limit count first against what the lowering has taken from the region anyway.
-		d.Shares[region] = min(d.Shares[region]-s.LostLately, highest[region]-s.Lost) + s.Moved
+		lost := l.costOfLoss(a, w, region, *s)
+		d.Shares[region] += s.Moved - lost
 		d.Reserve -= s.Moved
+		d.Lost += lost
 	}
 	return d
 }
 
-// Exposure returns the most that a region's open spenders can have been granted of a window, under any limit that it has had.
-func (l *Long) Exposure(a *LongAccount, w Window, region int) int64 {
-	if l.Closed(a, w) {
-		return 0
+// costOfLoss returns how much smaller a region's share of the present limit is for what it has lost. For example, a region
+// that lost 500 of an opening of 500, under a limit of 1,000, loses only its opening of 50 under a limit of 100.
+func (l *Long) costOfLoss(a *LongAccount, w Window, region int, s Share) int64 {
+	if s.LostUnder <= a.Limit {
+		return s.Lost
 	}
-	s := a.Share(w, region)
-	return max(a.openings(l.ceiling(a, w), w, l.regionsDealt(a, w))[region]+s.Moved-s.Lost-s.Used, 0)
+	regions := l.regionsDealt(a, w)
+	shrinkage := a.openings(s.LostUnder, w, regions)[region] - a.openings(a.Limit, w, regions)[region]
+	return max(s.Lost-shrinkage, s.LostLately)
+}
+
+// CostOfLosing returns by how much a region's share would shrink, if it lost so many more units of an Exposure with that ceiling.
+func (l *Long) CostOfLosing(a *LongAccount, w Window, region int, units, ceiling int64) int64 {
+	before := a.Share(w, region)
+	after := before
+	after.Lost += units
+	after.LostUnder = max(after.LostUnder, ceiling)
+	return max(l.costOfLoss(a, w, region, after)-l.costOfLoss(a, w, region, before), 0)
+}
+
+// Exposure returns the most that a region's open spenders can have been granted of a window, under any limit that
+// it may have had. It also returns the highest of those limits.
+func (l *Long) Exposure(a *LongAccount, w Window, region int) (units, ceiling int64) {
+	if l.Closed(a, w) {
+		return 0, 0
+	}
+	s, ceiling := a.Share(w, region), l.ceiling(a, w)
+	opening := a.openings(ceiling, w, l.regionsDealt(a, w))[region]
+	return max(opening+s.Moved-s.Lost-s.Used, 0), ceiling
 }
 
 // regionsDealt returns how many regions share a window. A region that joins does not change a window that a broker
@@ -387,7 +412,7 @@ func (a *LongAccount) openings(limit int64, w Window, regions int) [MaxRegions]i
 func (l *Long) Forfeited() (limits int) {
 	const expectedPercent = 3
 	for a := range l.Accounts(0) {
-		if w := a.Period.At(l.Time); a.Closes == 0 && (a.Lost(w) > a.Limit*expectedPercent/100 || l.Closed(a, w)) {
+		if w := a.Period.At(l.Time); a.Closes == 0 && (a.Lost(w) > 0 && l.Divide(a, w).Lost > a.Limit*expectedPercent/100 || l.Closed(a, w)) {
 			limits++
 		}
 	}

@@ -2,54 +2,41 @@ package ledger
 
 import nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 
-// A long window must remember that its limit was once higher, for two reasons. Gates that are missing may have spent
-// under the higher limit, so their exposure goes by the ceiling, which is never too low. And what a lowering takes from
-// a region may be set against what the region has lost, up to the peak, which is never too high.
+// A long window must remember that its limit was once higher, because gates that died with their broker may have spent
+// their region's share of that higher limit. What it remembers is a ceiling: a limit that no gate's has been above.
+//
+// The ceiling must never be too low, but it may be too high. For example, it counts a plan's lowering from before the
+// tenant joined the plan. That does no harm, because a loss is recorded together with the limit that it was worked out under
+// (Share.LostUnder). However high that is, the region loses its share of the present limit and no more.
 //
 // A plan's lowering is remembered once, in a row for its slot, so that it writes no row for each tenant.
 
-// peak returns the highest limit that a window has surely had since it began.
-func (l *Long) peak(a *LongAccount, w Window) int64 {
-	peak := max(a.Limit, peakOf(a.terms, w))
-	if a.Slot != 0 && Time(a.terms.GetJoined()) < w.Start {
-		peak = max(peak, peakOf(l.slots[a.Slot], w))
-	}
-	return peak
-}
-
-// ceiling is like peak, and also counts a limit that was lowered so near the window's start that a gate may not have heard.
+// ceiling returns a limit that is at least as high as any under which a broker may have granted units of a window.
+// It never falls while the window is in use.
 func (l *Long) ceiling(a *LongAccount, w Window) int64 {
-	ceiling := max(a.Limit, ceilingOf(a.terms, w))
-	if slot := l.slots[a.Slot]; slot.GetLowered() >= a.terms.GetJoined() { // otherwise the account never had the higher limit
-		ceiling = max(ceiling, ceilingOf(slot, w))
-	}
-	return ceiling
+	return max(a.Limit, ceilingOf(a.terms, w), ceilingOf(l.slots[a.Slot], w))
 }
 
-func peakOf(t *nodev1.LongTermsRow, w Window) int64 {
-	if lowered := Time(t.GetLowered()); w.Start <= lowered && lowered < w.End {
-		return t.Peak
+// ceilingOf returns the ceiling in a row, or zero if the row's lowering came before any broker could open the window.
+func ceilingOf(row *nodev1.LongTermsRow, w Window) int64 {
+	if Time(row.GetLowered()) < w.Start.Add(-BrokerLead) {
+		return 0
 	}
-	return 0
+	return row.GetCeiling()
 }
 
-func ceilingOf(t *nodev1.LongTermsRow, w Window) int64 {
-	if w.Start.Add(-BrokerLead) <= Time(t.GetLowered()) { // a broker that has not heard of it has no later horizon
-		return t.GetCeiling()
-	}
-	return 0
-}
+// oldestWindow returns the earlier of the account's windows that are in use. Its ceiling holds for the later one too.
+func (l *Long) oldestWindow(a *LongAccount) Window { return a.Period.At(l.Time.Add(-longMargin)) }
 
-// rememberLimit is called before an account changes, and keeps what its new terms would not show.
-func (l *Ledger) rememberLimit(a *LongAccount, next *Account) {
-	w := a.Period.At(l.time)
-	peak, ceiling := l.long.peak(a, w), l.long.ceiling(a, w)
-	if next.Limit < a.Limit || next.Slot != a.Slot && ceiling > next.Limit {
-		l.editTerms(a, func(t *nodev1.LongTermsRow) { t.Lowered, t.Peak, t.Ceiling = int64(l.time), peak, ceiling })
+// rememberCeiling is called before an account changes, and keeps the ceiling if its new terms would not show it.
+func (l *Ledger) rememberCeiling(a *LongAccount, next *Account) {
+	ceiling := l.long.ceiling(a, l.long.oldestWindow(a))
+	if next.Limit < a.Limit || next.Slot != a.Slot && next.Limit < ceiling {
+		l.editTerms(a, func(t *nodev1.LongTermsRow) { t.Lowered, t.Ceiling = int64(l.time), ceiling })
 	}
 }
 
-// rememberSlots is like rememberLimit, for all the accounts that follow some slots.
+// rememberSlots is like rememberCeiling, for all the accounts that follow some slots.
 func (l *Ledger) rememberSlots(slots Slots) {
 	seen := map[uint32]bool{}
 	for a := range l.long.Accounts(0) {
@@ -57,9 +44,10 @@ func (l *Ledger) rememberSlots(slots Slots) {
 		if !ok || next.Limit >= a.Limit || seen[a.Slot] {
 			continue
 		}
-		w, last := a.Period.At(l.time), l.long.slots[a.Slot]
-		row := &nodev1.LongTermsRow{Slot: a.Slot, Lowered: int64(l.time), Peak: max(a.Limit, peakOf(last, w)), Ceiling: max(a.Limit, ceilingOf(last, w))}
-		seen[a.Slot], l.long.slots[a.Slot] = true, row
+		seen[a.Slot] = true
+		ceiling := max(a.Limit, ceilingOf(l.long.slots[a.Slot], l.long.oldestWindow(a)))
+		row := &nodev1.LongTermsRow{Slot: a.Slot, Lowered: int64(l.time), Ceiling: ceiling}
+		l.long.slots[a.Slot] = row
 		l.longUpdate().Terms = append(l.longUpdate().Terms, row)
 		l.dirty[rowKey{slotTermsRow, uint64(a.Slot)}] = true
 	}

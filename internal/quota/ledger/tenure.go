@@ -200,13 +200,7 @@ func (l *Ledger) close(region int, c *nodev1.Closing) {
 			continue
 		}
 		if w, ok := l.long.Window(a, Time(use.End)); ok {
-			s := a.Share(w, region)
-			s.Used, s.Lost = Bounded(s.Used+Bounded(use.Spent)), Bounded(s.Lost+Bounded(use.Lost))
-			s.Spent = max(s.Spent, s.Used)
-			if l.long.peak(a, w) > a.Limit {
-				s.LostLately = min(s.LostLately+Bounded(use.InHand), s.Lost)
-			}
-			l.putShare(a, region, s)
+			l.recordUse(a, w, region, use)
 		}
 	}
 	l.editRegion(region, func(r *nodev1.RegionRow) {
@@ -219,4 +213,20 @@ func (l *Ledger) close(region int, c *nodev1.Closing) {
 		}
 		matchSpenders(r, l.deal.Latest()) // a gate that was taken for dead needs a new spender
 	})
+}
+
+// recordUse adds what some closing spenders have spent of a window, and may have spent, to their region's record.
+func (l *Ledger) recordUse(a *LongAccount, w Window, region int, use *nodev1.FinalUse) {
+	s := a.Share(w, region)
+	s.Used = Bounded(s.Used + Bounded(use.Spent))
+	s.Spent = max(s.Spent, s.Used)
+	if use.Lost > 0 {
+		s.Lost = Bounded(s.Lost + Bounded(use.Lost))
+		// The broker says which ceiling it went by, since the ceiling may have risen while it waited for the spenders.
+		s.LostUnder = max(s.LostUnder, a.Limit, min(use.Ceiling, l.long.ceiling(a, w)))
+	}
+	if s.LostUnder > a.Limit {
+		s.LostLately = min(s.LostLately+Bounded(use.InHand), s.Lost)
+	}
+	l.putShare(a, region, s)
 }

@@ -35,7 +35,8 @@ func (l *Ledger) putShare(a *LongAccount, region int, s Share) {
 func (s Share) row(account uint32, region int, epoch uint64) *nodev1.ShareRow {
 	return &nodev1.ShareRow{
 		Account: account, Epoch: epoch, End: int64(s.End), Region: uint32(region),
-		Moved: s.Moved, Used: s.Used, Lost: s.Lost, LostLately: s.LostLately, Spent: s.Spent, Want: s.Want, Asked: int64(s.Asked), Urgent: s.Urgent,
+		Moved: s.Moved, Used: s.Used, Lost: s.Lost, LostUnder: s.LostUnder, LostLately: s.LostLately,
+		Spent: s.Spent, Want: s.Want, Asked: int64(s.Asked), Urgent: s.Urgent,
 	}
 }
 
@@ -60,16 +61,11 @@ func (l *Ledger) putLong(next *Account) {
 		old = nil
 	}
 	if old != nil {
-		l.rememberLimit(old, next)
+		l.rememberCeiling(old, next)
 	}
-	joins := next.Slot != 0 && (old == nil || old.Slot != next.Slot)
 	l.long.putAccount(*next)
-	a := l.long.Account(next.ID)
-	if a == nil {
+	if l.long.Account(next.ID) == nil {
 		return
-	}
-	if joins && Time(l.long.slots[a.Slot].GetLowered()) >= a.Period.At(l.time).Start {
-		l.editTerms(a, func(t *nodev1.LongTermsRow) { t.Joined = int64(l.time) })
 	}
 	l.longUpdate()
 	if first {
@@ -189,7 +185,7 @@ func (l *Ledger) reopen(id uint32) {
 	l.editTerms(a, func(t *nodev1.LongTermsRow) { t.ReopenedEnd, t.ReopenedIndex = int64(w.End), l.index })
 	for region, s := range a.Shares(w) {
 		if found := *s; s.Lost > 0 {
-			found.Lost, found.LostLately = 0, 0
+			found.Lost, found.LostUnder, found.LostLately = 0, 0, 0
 			l.putShare(a, region, found)
 		}
 	}

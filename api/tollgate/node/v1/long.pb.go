@@ -463,9 +463,8 @@ type LongTermsRow struct {
 	Account uint32                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
 	// In a saved row, the epoch in which it was written.
 	Epoch uint64 `protobuf:"fixed64,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// When the limit was last lowered, the highest limit of that window, and the highest that a gate may have used in it.
+	// When the limit was last lowered, and the highest limit that a gate may have used in the windows that were then open.
 	Lowered int64 `protobuf:"varint,3,opt,name=lowered,proto3" json:"lowered,omitempty"`
-	Peak    int64 `protobuf:"varint,4,opt,name=peak,proto3" json:"peak,omitempty"`
 	Ceiling int64 `protobuf:"varint,5,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
 	// One more than the usual region's index, or zero if there is none: for windows that start at `usual_from` or later, and for earlier ones.
 	Usual       uint32 `protobuf:"varint,6,opt,name=usual,proto3" json:"usual,omitempty"`
@@ -474,8 +473,6 @@ type LongTermsRow struct {
 	// The window that an operator last reopened, and the index of that entry.
 	ReopenedEnd   int64  `protobuf:"varint,9,opt,name=reopened_end,json=reopenedEnd,proto3" json:"reopened_end,omitempty"`
 	ReopenedIndex uint64 `protobuf:"varint,10,opt,name=reopened_index,json=reopenedIndex,proto3" json:"reopened_index,omitempty"`
-	// When the account began to follow a plan's slot, if that had already been lowered in the same window.
-	Joined int64 `protobuf:"varint,11,opt,name=joined,proto3" json:"joined,omitempty"`
 	// If this is set in place of `account`, the row holds the last lowering of a plan's slot, for all accounts that follow it.
 	Slot          uint32 `protobuf:"varint,12,opt,name=slot,proto3" json:"slot,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -533,13 +530,6 @@ func (x *LongTermsRow) GetLowered() int64 {
 	return 0
 }
 
-func (x *LongTermsRow) GetPeak() int64 {
-	if x != nil {
-		return x.Peak
-	}
-	return 0
-}
-
 func (x *LongTermsRow) GetCeiling() int64 {
 	if x != nil {
 		return x.Ceiling
@@ -582,13 +572,6 @@ func (x *LongTermsRow) GetReopenedIndex() uint64 {
 	return 0
 }
 
-func (x *LongTermsRow) GetJoined() int64 {
-	if x != nil {
-		return x.Joined
-	}
-	return 0
-}
-
 func (x *LongTermsRow) GetSlot() uint32 {
 	if x != nil {
 		return x.Slot
@@ -612,6 +595,7 @@ type ShareRow struct {
 	Asked         int64  `protobuf:"varint,10,opt,name=asked,proto3" json:"asked,omitempty"`
 	Urgent        bool   `protobuf:"varint,11,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	LostLately    int64  `protobuf:"varint,12,opt,name=lost_lately,json=lostLately,proto3" json:"lost_lately,omitempty"`
+	LostUnder     int64  `protobuf:"varint,13,opt,name=lost_under,json=lostUnder,proto3" json:"lost_under,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -726,6 +710,13 @@ func (x *ShareRow) GetUrgent() bool {
 func (x *ShareRow) GetLostLately() int64 {
 	if x != nil {
 		return x.LostLately
+	}
+	return 0
+}
+
+func (x *ShareRow) GetLostUnder() int64 {
+	if x != nil {
+		return x.LostUnder
 	}
 	return 0
 }
@@ -993,7 +984,9 @@ type FinalUse struct {
 	// Units that the spenders may have spent beyond that.
 	Lost int64 `protobuf:"varint,4,opt,name=lost,proto3" json:"lost,omitempty"`
 	// The part of `lost` that was in marks which the broker had. The rest is what missing spenders may have been granted.
-	InHand        int64 `protobuf:"varint,5,opt,name=in_hand,json=inHand,proto3" json:"in_hand,omitempty"`
+	InHand int64 `protobuf:"varint,5,opt,name=in_hand,json=inHand,proto3" json:"in_hand,omitempty"`
+	// The limit under which that rest was worked out, if there is any.
+	Ceiling       int64 `protobuf:"varint,6,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1059,6 +1052,13 @@ func (x *FinalUse) GetLost() int64 {
 func (x *FinalUse) GetInHand() int64 {
 	if x != nil {
 		return x.InHand
+	}
+	return 0
+}
+
+func (x *FinalUse) GetCeiling() int64 {
+	if x != nil {
+		return x.Ceiling
 	}
 	return 0
 }
@@ -1576,12 +1576,11 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x18\n" +
 	"\ahorizon\x18\x04 \x01(\x03R\ahorizon\x12\x1a\n" +
 	"\brecorded\x18\x05 \x01(\rR\brecorded\x12\x14\n" +
-	"\x05voted\x18\x06 \x01(\x03R\x05voted\"\xd4\x02\n" +
+	"\x05voted\x18\x06 \x01(\x03R\x05voted\"\xb4\x02\n" +
 	"\fLongTermsRow\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12\x18\n" +
-	"\alowered\x18\x03 \x01(\x03R\alowered\x12\x12\n" +
-	"\x04peak\x18\x04 \x01(\x03R\x04peak\x12\x18\n" +
+	"\alowered\x18\x03 \x01(\x03R\alowered\x12\x18\n" +
 	"\aceiling\x18\x05 \x01(\x03R\aceiling\x12\x14\n" +
 	"\x05usual\x18\x06 \x01(\rR\x05usual\x12!\n" +
 	"\fusual_before\x18\a \x01(\rR\vusualBefore\x12\x1d\n" +
@@ -1589,9 +1588,8 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"usual_from\x18\b \x01(\x03R\tusualFrom\x12!\n" +
 	"\freopened_end\x18\t \x01(\x03R\vreopenedEnd\x12%\n" +
 	"\x0ereopened_index\x18\n" +
-	" \x01(\x04R\rreopenedIndex\x12\x16\n" +
-	"\x06joined\x18\v \x01(\x03R\x06joined\x12\x12\n" +
-	"\x04slot\x18\f \x01(\rR\x04slot\"\x9b\x02\n" +
+	" \x01(\x04R\rreopenedIndex\x12\x12\n" +
+	"\x04slot\x18\f \x01(\rR\x04slotJ\x04\b\x04\x10\x05J\x04\b\v\x10\f\"\xba\x02\n" +
 	"\bShareRow\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12\x10\n" +
@@ -1606,7 +1604,9 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	" \x01(\x03R\x05asked\x12\x16\n" +
 	"\x06urgent\x18\v \x01(\bR\x06urgent\x12\x1f\n" +
 	"\vlost_lately\x18\f \x01(\x03R\n" +
-	"lostLately\"\x81\x02\n" +
+	"lostLately\x12\x1d\n" +
+	"\n" +
+	"lost_under\x18\r \x01(\x03R\tlostUnder\"\x81\x02\n" +
 	"\rBrokerCommand\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x06R\x06sender\x12\x16\n" +
 	"\x06tenure\x18\x02 \x01(\x04R\x06tenure\x12\x1a\n" +
@@ -1626,13 +1626,14 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\bspenders\x18\x01 \x03(\rR\bspenders\x12\x1a\n" +
 	"\brecorded\x18\x02 \x03(\rR\brecorded\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\rR\x04next\x12.\n" +
-	"\x04uses\x18\x04 \x03(\v2\x1a.tollgate.node.v1.FinalUseR\x04uses\"y\n" +
+	"\x04uses\x18\x04 \x03(\v2\x1a.tollgate.node.v1.FinalUseR\x04uses\"\x93\x01\n" +
 	"\bFinalUse\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x14\n" +
 	"\x05spent\x18\x03 \x01(\x03R\x05spent\x12\x12\n" +
 	"\x04lost\x18\x04 \x01(\x03R\x04lost\x12\x17\n" +
-	"\ain_hand\x18\x05 \x01(\x03R\x06inHand\"n\n" +
+	"\ain_hand\x18\x05 \x01(\x03R\x06inHand\x12\x18\n" +
+	"\aceiling\x18\x06 \x01(\x03R\aceiling\"n\n" +
 	"\n" +
 	"BrokerVote\x12\x14\n" +
 	"\x05voter\x18\x01 \x01(\x06R\x05voter\x122\n" +
