@@ -167,6 +167,29 @@ func TestADrainAnswersWhatIsInFlight(t *testing.T) {
 	}
 }
 
+// One slow answer keeps a stream open after its gate has stopped taking calls. The calls behind it must not wait for that.
+func TestAStoppingStreamTurnsNewCallsAwayAtOnce(t *testing.T) {
+	s := up(t, nil)
+	stream, slow := s.dial(), waiting(call(1, "/"), math.MaxUint64)
+	s.must(stream.Send(messageOf(slow)))
+	s.eventually("it waits", func() bool { return s.reports("waiting_calls 1") })
+
+	go s.stopGate()
+	for id, got := uint64(2), new(batch.Answer); got.Reason != batch.Stale; id++ {
+		s.must(stream.Send(messageOf(call(id, "/"))))
+		msg, err := stream.Recv()
+		s.must(err)
+		_, err = batch.NextAnswer(msg, got)
+		if s.must(err); got.ID != id {
+			t.Fatalf("call %d had no answer before the slow one ended", id)
+		}
+	}
+	s.expect(stream, map[uint64]batch.Reason{1: batch.VersionAhead})
+	if _, err := stream.Recv(); status.Code(err) != codes.Unavailable {
+		t.Errorf("the stream ended with %v", err)
+	}
+}
+
 func TestARunningGateFollowsARestore(t *testing.T) {
 	s := up(t, nil)
 	kept := s.version

@@ -106,6 +106,14 @@ func (c *Call) finish(err error) {
 	}
 }
 
+func (c *Call) stop() {
+	if h, ok := c.handler.(Stopper); ok {
+		h.Stop(errStopping)
+	} else {
+		c.finish(errStopping)
+	}
+}
+
 // trim gives up buffers that are not in use.
 func (c *Call) trim() {
 	if len(c.partial) == 0 {

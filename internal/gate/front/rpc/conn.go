@@ -193,7 +193,7 @@ func (c *conn) tend(now time.Time) error {
 		if c.used = now; call.overdue(now) {
 			c.reset(call.id, http2.ErrCodeCancel)
 		} else if call.isStream() && stopping {
-			call.finish(errStopping)
+			call.stop()
 		}
 		call.watchDeadline(now)
 	}

@@ -72,6 +72,13 @@ type Handler interface {
 	Finish(error)
 }
 
+// A Stopper is a stream's handler that may owe answers when the server stops. It is then told to Stop and not to
+// Finish, and is given the peer's messages until it ends the call, so that it can turn them away.
+type Stopper interface {
+	// Stop may be called several times.
+	Stop(why error)
+}
+
 // A Server serves one listener.
 type Server struct {
 	methods   map[string]*Method

@@ -32,7 +32,7 @@ const (
 
 var errCrowded = status.Error(codes.ResourceExhausted, "the gate has too many streams: use another")
 
-// Method returns the stream. When its server stops, each answers the calls that it has begun, and ends.
+// Method returns the stream. When its server stops, each answers the calls that it has taken, and ends (stop.go).
 func Method(g *gate.Gate, trustFacts bool) rpc.Method {
 	s := &service{
 		gate:       g,
@@ -53,8 +53,9 @@ type service struct {
 // A stream is one peer's.
 type stream struct {
 	*service
-	call   *rpc.Call
-	readOn time.Duration // the reader's; until then it does not yield
+	call     *rpc.Call
+	readOn   time.Duration // the reader's; until then it does not yield
+	stopping bool          // the reader's; further calls are turned away
 
 	mu       sync.Mutex
 	queue    []message
@@ -93,6 +94,10 @@ func (s *service) open(call *rpc.Call) (rpc.Handler, error) {
 
 // Message answers on the spot what it can, and queues the rest.
 func (st *stream) Message(calls []byte, busy bool) {
+	if st.stopping {
+		st.turnAway(calls)
+		return
+	}
 	arrived := st.gate.Now().Mono
 	if !busy && st.call.HasRoom() && st.claim() {
 		d := st.attach()
@@ -192,12 +197,19 @@ func (st *stream) next() (m message) {
 
 // Finish takes no more calls. After an error, nor does it begin those that are queued.
 func (st *stream) Finish(err error) {
+	st.close(err)
+	if err != nil {
+		st.mu.Lock()
+		defer st.mu.Unlock()
+		st.queue = nil
+	}
+}
+
+// close ends the stream with err, or with an earlier error, once all that it owes has been sent.
+func (st *stream) close(err error) {
 	st.mu.Lock()
 	first := !st.finished
 	st.finished, st.err = true, cmp.Or(st.err, err)
-	if err != nil {
-		st.queue = nil
-	}
 	st.mu.Unlock()
 	if first {
 		st.release()
