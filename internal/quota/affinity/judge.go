@@ -9,9 +9,10 @@ import (
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 )
 
-// A Judge turns the tallies of one region into owners. Its zero value is ready, and it can be lost at any time.
+// A Judge chooses an owner for each of a region's shards, from the tallies of its gates. Its zero value is ready to use.
+// Nothing in it is saved: a keeper that restarts only loses a round, and the moves that were pending.
 type Judge struct {
-	round   int64
+	round   int64                    // the latest that a gate has reported
 	tallies map[uint64]*nodev1.Tally // of that round, by the gate's incarnation
 
 	// pending holds the incarnation of the gate that each shard should move to, in the next change.
@@ -32,7 +33,9 @@ const (
 // should change, it returns the shards that each of the region's gates should own.
 func (j *Judge) Hear(roster *ledger.Roster, incarnation uint64, tally *nodev1.Tally) []*nodev1.GateRow {
 	from := roster.Find(incarnation)
-	if size := len(tally.Called); from == nil || size != len(tally.Busy) || size != 0 && size != ledger.Shards {
+	size := len(tally.Called)
+	wellFormed := size == len(tally.Busy) && (size == 0 || size == ledger.Shards)
+	if from == nil || !wellFormed {
 		return nil
 	}
 	if j.tallies == nil || tally.Round != j.round {
@@ -50,13 +53,17 @@ func (j *Judge) Hear(roster *ledger.Roster, incarnation uint64, tally *nodev1.Ta
 
 // A count is what the tallies of a round say about one shard.
 type count struct {
-	seen    int // the accounts that any gate saw
-	leader  int // the gate that alone saw the most accounts
-	led     int // how many it alone saw
-	owner   int // the gate that owns the shard now, or -1
-	defends int // how many that gate alone saw
+	seen int // how many accounts any gate saw
 
-	busy, busyAlone, busyLed int // the busy accounts, those that only one gate saw, and those that only the leader saw
+	// A gate is named by its index among the region's gates.
+	leader     int // the gate that saw the most accounts which no other gate saw
+	leaderOnly int // how many those are
+	owner      int // the gate that owns the shard now, or -1
+	ownerOnly  int // how many accounts only the owner saw
+
+	busy           int // how many accounts were busy at any gate
+	busyAtOneGate  int // how many of those only one gate saw
+	busyLeaderOnly int // how many of those only the leader saw
 }
 
 // countShard compares the gates' tallies, which are in the same order as the gates.
@@ -73,15 +80,16 @@ func countShard(gates []*ledger.Gate, tallies []*nodev1.Tally, shard uint16) cou
 		seenTwice |= seen & called
 		seen, anyBusy = seen|called, anyBusy|busy
 	}
-	c := count{owner: -1, seen: bits.OnesCount64(seen), busy: bits.OnesCount64(anyBusy), busyAlone: bits.OnesCount64(anyBusy &^ seenTwice)}
+	c := count{owner: -1, seen: bits.OnesCount64(seen), busy: bits.OnesCount64(anyBusy), busyAtOneGate: bits.OnesCount64(anyBusy &^ seenTwice)}
 	for i, g := range gates {
 		called, busy := bitsOf(tallies[i])
 		alone := bits.OnesCount64(called &^ seenTwice)
-		if alone > c.led {
-			c.leader, c.led, c.busyLed = i, alone, bits.OnesCount64(busy&^seenTwice)
+		if alone > c.leaderOnly {
+			c.leader, c.leaderOnly = i, alone
+			c.busyLeaderOnly = bits.OnesCount64(busy &^ seenTwice)
 		}
 		if g.Owns.Has(shard) {
-			c.owner, c.defends = i, alone
+			c.owner, c.ownerOnly = i, alone
 		}
 	}
 	return c
@@ -96,13 +104,16 @@ const (
 	unrouted
 )
 
-// weigh asks whether the region as a whole is routed by shard, for which there is far more evidence than for any one shard.
-func weigh(counts []count) verdict {
-	var busy, alone, led int
+// verdictOf says whether the region as a whole is routed by shard, for which there is far more evidence than for any one shard.
+func verdictOf(counts []count) verdict {
+	var busy, atOneGate, atLeader int // accounts
 	leaders, owned := map[int]bool{}, false
 	for _, c := range counts {
-		busy, alone, led, owned = busy+c.busy, alone+c.busyAlone, led+c.busyLed, owned || c.owner >= 0
-		if c.busyLed > 0 {
+		busy += c.busy
+		atOneGate += c.busyAtOneGate
+		atLeader += c.busyLeaderOnly
+		owned = owned || c.owner >= 0
+		if c.busyLeaderOnly > 0 {
 			leaders[c.leader] = true
 		}
 	}
@@ -111,16 +122,17 @@ func weigh(counts []count) verdict {
 	switch {
 	case busy < leastBusy:
 		return unclear
-	case led*4 < busy || led*3 < alone*2:
+	case atLeader*4 < busy || atLeader*3 < atOneGate*2: // under a quarter, or under two thirds
 		return unrouted
 	case len(leaders) < 2 && !owned:
 		return unclear // clients that have left a gate which was down look just like this
-	case led*2 >= busy && led*10 >= alone*9:
+	case atLeader*2 >= busy && atLeader*10 >= atOneGate*9: // at least half, and nine tenths
 		return routed
 	}
 	return unclear
 }
 
+// decide judges a round for which every gate's tally is in. It returns nil unless the owners should change now.
 func (j *Judge) decide(gates []*ledger.Gate) []*nodev1.GateRow {
 	var tallies []*nodev1.Tally
 	for _, g := range gates {
@@ -130,22 +142,25 @@ func (j *Judge) decide(gates []*ledger.Gate) []*nodev1.GateRow {
 	for shard := range counts {
 		counts[shard] = countShard(gates, tallies, uint16(shard))
 	}
-	switch weigh(counts) {
+	switch verdictOf(counts) {
 	case routed:
-		if urgent := j.follow(gates, counts); len(j.pending) > 0 && (urgent || j.round-j.proposedIn >= batchRounds || j.round < j.proposedIn) {
+		urgent := j.noteMoves(gates, counts)
+		waitedEnough := j.round-j.proposedIn >= batchRounds || j.round < j.proposedIn // or the clocks have been put back
+		if len(j.pending) > 0 && (urgent || waitedEnough) {
 			return j.propose(gates, counts)
 		}
 	case unrouted:
-		if j.pending = nil; slices.ContainsFunc(counts, func(c count) bool { return c.owner >= 0 }) {
-			return j.propose(gates, nil)
+		j.pending = nil
+		if slices.ContainsFunc(counts, func(c count) bool { return c.owner >= 0 }) {
+			return j.propose(gates, nil) // no shard has an owner any more
 		}
 	}
 	return nil
 }
 
-// follow notes the shards that should move. In a region that is routed, a single call shows where its shard goes.
+// noteMoves notes the shards that should move. In a region that is routed, a single call shows where its shard goes.
 // It reports whether so many accounts are in the wrong place that the change should not wait.
-func (j *Judge) follow(gates []*ledger.Gate, counts []count) (urgent bool) {
+func (j *Judge) noteMoves(gates []*ledger.Gate, counts []count) (urgent bool) {
 	if j.pending == nil {
 		j.pending = map[uint16]uint64{}
 	}
@@ -153,12 +168,12 @@ func (j *Judge) follow(gates []*ledger.Gate, counts []count) (urgent bool) {
 	for shard, c := range counts {
 		seen += c.seen
 		switch {
-		case c.led > 2*c.defends:
+		case c.leaderOnly > 2*c.ownerOnly:
 			j.pending[uint16(shard)] = gates[c.leader].Incarnation
-			if c.owner < 0 || c.busyLed > 0 { // a stray call is no reason to hurry a shard from its owner
+			if c.owner < 0 || c.busyLeaderOnly > 0 { // a stray call is no reason to hurry a shard from its owner
 				misplaced += c.seen
 			}
-		case c.defends > 0:
+		case c.ownerOnly > 0:
 			delete(j.pending, uint16(shard))
 		}
 	}

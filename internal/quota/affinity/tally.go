@@ -27,9 +27,10 @@ const busyCalls = 8
 // A Tally has 64 bits for each shard, and each account stands for one of its shard's bits.
 // Rounds begin at multiples of Round on the wall clock, so the tallies of a region cover the same time.
 type Tally struct {
-	round        int64
-	called, busy [ledger.Shards]uint64
-	anyCalled    bool
+	round     int64                 // the wall time at which it began, divided by Round
+	called    [ledger.Shards]uint64 // the accounts that had a call in this round
+	busy      [ledger.Shards]uint64 // those of them that had busyCalls or more
+	anyCalled bool                  // some bit is set
 }
 
 // Note records the demand that a gate found when it reviewed an account.
@@ -38,7 +39,7 @@ func (t *Tally) Note(a *ledger.Account, d tuning.Demand) {
 	if d.Idle > 1.1*lately { // a review comes a little late
 		return
 	}
-	bit := uint64(1) << (a.ID * 0x9e3779b9 >> 26)
+	bit := uint64(1) << (a.ID * 0x9e3779b9 >> 26) // Fibonacci hashing, to six bits
 	t.called[a.Shard], t.anyCalled = t.called[a.Shard]|bit, true
 	if d.Established && d.Steady*lately >= busyCalls {
 		t.busy[a.Shard] |= bit

@@ -11,13 +11,14 @@ import (
 
 // This file is how calls and the holder tell each other about demand. Nothing in it changes a balance.
 
-// An attentionList holds the accounts that need attention.
+// An attentionList is a lock-free stack of the accounts that need attention. Calls push, and one reader takes the whole stack.
 type attentionList struct {
-	first   atomic.Uint32 // the rest follow by account.next
-	pending chan struct{}
+	first   atomic.Uint32 // zero if the list is empty; the rest follow by account.next
+	pending chan struct{} // is sent to, without blocking, when the list stops being empty
 }
 
-// enqueue asks for the attention of the holder, or for a long window that of the spender. It takes no lock, and an account is in the queue at most once.
+// enqueue asks for the attention of the holder, or for a long window that of the spender.
+// The caller holds the account's lock. An account is in the list at most once.
 func (t *Table) enqueue(d *debit, alarmed bool) {
 	a := d.account
 	a.awake, a.alarmed = true, a.alarmed || alarmed
@@ -29,7 +30,8 @@ func (t *Table) enqueue(d *debit, alarmed bool) {
 	if a.period.Long() {
 		list = &t.long
 	}
-	for a.next = list.first.Load(); !list.first.CompareAndSwap(a.next, d.id); {
+	a.next = list.first.Load()
+	for !list.first.CompareAndSwap(a.next, d.id) {
 		a.next = list.first.Load()
 	}
 	if a.next == 0 {
@@ -67,7 +69,8 @@ func (q *Queue) Next() (id uint32, alarmed bool) {
 	a := q.table.account(id)
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	q.next, alarmed, a.queued, a.alarmed = a.next, a.alarmed, false, false
+	q.next, alarmed = a.next, a.alarmed
+	a.queued, a.alarmed = false, false
 	return id, alarmed
 }
 
@@ -87,20 +90,21 @@ func (a *account) demand(now clock.Instant) tuning.Demand {
 	return d
 }
 
-// Look is Demand, for a holder that is about to act on it or pass it on. The calls so far are then no
+// TakeDemand is Demand, for a holder that is about to act on it or pass it on. The calls so far are then no
 // longer fresh, and the account will not ask for attention again until something has changed.
-func (t *Table) Look(id uint32, now clock.Instant) tuning.Demand {
+func (t *Table) TakeDemand(id uint32, now clock.Instant) tuning.Demand {
 	a := t.account(id)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	d := a.demand(now)
 	a.meter.Mark()
 	a.quietUntil = now.Mono + tuning.WatchedEvery
-	if a.hushed = t.hush > 0 && a.lends(); a.hushed {
-		a.quietUntil = now.Mono + t.hush
+	a.throttled = t.throttle > 0 && a.usesLoans()
+	if a.throttled {
+		a.quietUntil = now.Mono + t.throttle
 	}
 	number := a.period.Number(ledger.TimeOf(now.Wall))
-	if b := &a.balances[number%4]; b.number == number {
+	if b := &a.balances[number%keptWindows]; b.number == number {
 		b.alarm = tuning.NextAlarm(b.units, a.cost)
 		if tuning.Long(a.period) && b.units < a.cost {
 			a.quietUntil = now.Mono + 5*tuning.WatchedEvery // a flood over its limit has little to tell
@@ -109,12 +113,12 @@ func (t *Table) Look(id uint32, now clock.Instant) tuning.Demand {
 	return d
 }
 
-// SetHush has an account whose units are lent ask for no attention for so long after each Look. It is for a holder that is overloaded.
-func (t *Table) SetHush(d time.Duration) { t.hush = d }
+// SetThrottle is for a holder that is overloaded. After each TakeDemand, an account that uses loans asks for no attention for this long.
+func (t *Table) SetThrottle(d time.Duration) { t.throttle = d }
 
-// isHushed reports whether the holder wants to hear nothing of an account for now.
-func (a *account) isHushed(now clock.Instant) bool {
-	return a.hushed && a.awake && now.Mono < a.quietUntil
+// isThrottled reports whether the holder wants to hear nothing of an account for now.
+func (a *account) isThrottled(now clock.Instant) bool {
+	return a.throttled && a.awake && now.Mono < a.quietUntil
 }
 
 // Watch has an account ask for attention after nearly every call, until the given time.
@@ -142,7 +146,8 @@ type Advice struct {
 
 // Advise records a holder's advice.
 func (t *Table) Advise(id uint32, w ledger.Window, advice Advice) {
-	t.with(id, w, func(_ *account, b *balance) {
-		b.elsewhere, b.dryUntil, b.reached = advice.Elsewhere, advice.DryUntil, advice.Reached || t.deal.Load().Closed(w)
+	t.withBalance(id, w, func(_ *account, b *balance) {
+		b.elsewhere, b.dryUntil = advice.Elsewhere, advice.DryUntil
+		b.reached = advice.Reached || t.deal.Load().Closed(w)
 	})
 }

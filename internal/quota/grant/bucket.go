@@ -37,8 +37,8 @@ type bucket struct {
 
 const (
 	second ledger.Period = 1
-	// loanTerm is in windows. All loans end when a window's number is a multiple of it.
-	loanTerm = 8
+	// roomLoanWindows is the longest term of a loan of room. All such loans end when a window's number is a multiple of it.
+	roomLoanWindows = 8
 )
 
 // UseClock tells the table where its holder keeps the present time, by which it refills buckets.
@@ -46,15 +46,16 @@ func (t *Table) UseClock(now *clock.Instant) { t.holderTime = now }
 
 func secondOf(now clock.Instant) uint32 { return second.Number(ledger.TimeOf(now.Wall)) }
 
-// carry returns K, the most that all gates together may carry over. It may be negative.
-func (t *Table) carry(a *account) int64 {
-	refill, tolerance := a.terms.Limit, int64((t.tolerance+time.Millisecond-1)/time.Millisecond)
-	return a.terms.Bucket.Burst - 2*refill - (2*tolerance*refill+999)/1000
+// maxCarry returns K of the comment on bucket: the most that all gates together may carry over. It may be negative.
+func (t *Table) maxCarry(a *account) int64 {
+	refill := a.terms.Limit
+	toleranceMillis := int64((t.tolerance + time.Millisecond - 1) / time.Millisecond)
+	return a.terms.Bucket.Burst - 2*refill - (2*toleranceMillis*refill+999)/1000 // both divisions round up
 }
 
 // room returns how much a gate may carry into a window of which it has the given opening.
 func (t *Table) room(a *account, opening int64) int64 {
-	all := max(t.carry(a), 0)
+	all := max(t.maxCarry(a), 0)
 	return max(min(partOf(all, opening, a.terms.Limit)+a.bucket.lent, all), 0)
 }
 
@@ -74,15 +75,15 @@ func (t *Table) refill(a *account, now uint32) bool {
 	if now <= k.at {
 		return true
 	}
-	deal := t.covering(a, second.Window(now))
+	deal := t.dealFor(a, second.Window(now))
 	if deal == nil {
 		return false
 	}
-	level, n := int64(0), k.at+1
-	switch b := &a.balances[k.at%4]; {
+	level, n := int64(0), k.at+1 // level is what is carried into window n, before it is cut to the room
+	switch b := &a.balances[k.at%keptWindows]; {
 	case k.lapsed:
 		n, k.lapsed = now, false
-	case k.at == 0:
+	case k.at == 0: // a new bucket starts full
 		level, n = math.MaxInt64, min(now, second.Number(a.terms.Born))
 	case b.number == k.at && (b.units > 0 || !a.shadow):
 		level = b.units
@@ -91,20 +92,23 @@ func (t *Table) refill(a *account, now uint32) bool {
 	for {
 		w := second.Window(n)
 		opening, final := t.opening(a, deal, w)
-		k.endLoans(n, !final || deal.NextChange(&a.terms, a.terms.DealtAt(second.Window(k.at))) <= w.Start)
+		dealChanged := !final || deal.NextChange(&a.terms, a.terms.DealtAt(second.Window(k.at))) <= w.Start
+		k.endRoomLoans(n, dealChanged)
 		room := t.room(a, opening)
-		if level = min(level, room); n == now {
+		level = min(level, room)
+		if n == now {
 			break
 		}
+		// The run ends at the present, at the next change of the deal, or when loans of room end.
 		end := uint32(min(ledger.Time(now), (deal.NextChange(&a.terms, a.terms.DealtAt(w))+999)/1000))
 		if k.lent != 0 {
-			end = min(end, n-n%loanTerm+loanTerm)
+			end = min(end, n-n%roomLoanWindows+roomLoanWindows)
 		}
-		switch b := &a.balances[n%4]; {
+		switch b := &a.balances[n%keptWindows]; {
 		case n == k.at+1 && b.number == n: // its units may have been moved ahead of time
 			t.open(a, b)
 			level, end = level+b.units, n+1
-		case n == k.at+1 && b.number > n: // likewise, and that has been forgotten
+		case n == k.at+1 && b.number > n: // a later window has taken its place, so nobody knows what is left of it
 			end = n + 1
 		default:
 			missed := min(int64(end-n-1), (room-level)/max(opening, 1)+1) // more would only overflow
@@ -112,67 +116,72 @@ func (t *Table) refill(a *account, now uint32) bool {
 		}
 		n = end
 	}
-	if k.at = now; level != 0 {
+	k.at = now
+	if level != 0 {
 		if b := t.balance(a, now); b != nil {
 			b.units += level
-			b.refilled(a)
+			b.clearShortage(a)
 		}
 	}
 	return true
 }
 
-// endLoans ends those that do not last from the latest window that was refilled until window n.
-func (k *bucket) endLoans(n uint32, dealChanged bool) {
-	if n/loanTerm != k.at/loanTerm {
-		k.lent, k.since = 0, max(k.since, n-n%loanTerm)
+// endRoomLoans ends the loans of room that do not last from the latest window that was refilled until window n.
+func (k *bucket) endRoomLoans(n uint32, dealChanged bool) {
+	if n/roomLoanWindows != k.at/roomLoanWindows {
+		k.lent, k.since = 0, max(k.since, n-n%roomLoanWindows)
 	}
 	if dealChanged {
 		k.lent, k.since = min(k.lent, 0), max(k.since, n)
 	}
 }
 
-// editBucket comes before a bucket takes new terms or forgets old standings, and credits the windows so far by the old ones.
+// editBucket must be called before a bucket takes new terms or forgets old standings. It credits the windows so far by the old ones.
 func (t *Table) editBucket(a *account, next *ledger.Account) {
 	const allHaveHeard = 3 // windows after which no gate can still be lending by the old terms
 	now := secondOf(*t.holderTime)
-	k, refilled := &a.bucket, t.refill(a, now)
+	k := &a.bucket
+	refilled := t.refill(a, now)
 	if next.Limit != a.terms.Limit || next.Bucket != a.terms.Bucket {
-		k.lent, k.since, k.lapsed = min(k.lent, 0), now+allHaveHeard, k.lapsed || !refilled
+		k.lent = min(k.lent, 0)
+		k.since = now + allHaveHeard
+		k.lapsed = k.lapsed || !refilled
 	}
 }
 
 // locateInBucket is locate for a bucket. A clock that steps back goes on with the latest window.
 func (t *Table) locateInBucket(d *debit, at ledger.Time) {
-	if d.number = max(second.Number(at), d.bucket.at); !t.refill(d.account, d.number) {
+	d.number = max(second.Number(at), d.bucket.at)
+	if !t.refill(d.account, d.number) {
 		return
 	}
-	if t.carry(d.account) < 0 {
+	if t.maxCarry(d.account) < 0 {
 		t.locateWindows(d, max(at, second.Window(d.number).Start))
 	} else {
 		d.current = t.balance(d.account, d.number)
 	}
 }
 
-// trades reports whether a bucket's window may give and take units now.
-func (t *Table) trades(a *account, number uint32, now clock.Instant) bool {
+// canTrade reports whether a bucket's window may give and take units now.
+func (t *Table) canTrade(a *account, number uint32, now clock.Instant) bool {
 	return t.refill(a, secondOf(now)) && a.bucket.at != 0 && (number == a.bucket.at || number == a.bucket.at+1)
 }
 
-// Lend returns the room that goes with units which have just been withdrawn. It is zero unless the account is a bucket.
-func (t *Table) Lend(id uint32, w ledger.Window, units int64) (room int64) {
+// LendRoom returns the room that goes with units which have just been withdrawn. It is zero unless the account is a bucket.
+func (t *Table) LendRoom(id uint32, w ledger.Window, units int64) (room int64) {
 	a := t.account(id)
 	if a.terms.Bucket.Burst == 0 {
 		return 0
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	k, b := &a.bucket, &a.balances[a.bucket.at%4]
+	k, b := &a.bucket, &a.balances[a.bucket.at%keptWindows]
 	if second.Number(w.Start) != k.at || b.number != k.at || !b.opened {
 		return 0
 	}
 	// The lender keeps room for its own refill until the loan ends, unless a single call needs nearly all that there is.
 	const fewCalls = 3
-	kept := b.issued * int64(loanTerm-1-k.at%loanTerm)
+	kept := b.issued * int64(roomLoanWindows-1-k.at%roomLoanWindows)
 	if a.limit < fewCalls*a.cost {
 		kept = 0
 	}
@@ -187,16 +196,17 @@ func (t *Table) ReceiveInBucket(id uint32, w ledger.Window, units, room int64, n
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	k, number := &a.bucket, second.Number(w.Start)
-	switch room = min(room, units); {
-	case t.trades(a, number, now):
-	case k.since <= number && number < k.at:
+	room = min(room, units)
+	switch {
+	case t.canTrade(a, number, now): // the message is in time
+	case k.since <= number && number < k.at: // it is late, and brings only the units that have room
 		number, units = k.at, room
 	default:
 		return
 	}
 	if b := t.balance(a, number); b != nil {
 		b.units = min(b.units+units, 2*a.limit) // only a forged message meets these bounds
-		b.refilled(a)
+		b.clearShortage(a)
 		if number == k.at && number >= k.since {
 			k.lent = min(k.lent+room, a.limit)
 		}

@@ -27,6 +27,9 @@ const (
 	Reached
 )
 
+// refused reports whether the call was neither paid nor is to be charged again.
+func (o Outcome) refused() bool { return o > Wait }
+
 // A Bill is the result of a charge. Reuse one, and a charge allocates nothing.
 type Bill struct {
 	Outcome    Outcome
@@ -56,12 +59,12 @@ type Line struct {
 type debit struct {
 	*account
 	id      uint32
-	index   int
+	index   int      // among the accounts that were charged
 	number  uint32   // of the window of the gate's clock
 	current *balance // of that window; nil if it cannot be opened
 	// Near the edge of a window the true time may lie on the other side, so both windows are charged.
 	nearEdge bool
-	other    *balance
+	other    *balance // of the window across the edge; nil if it cannot be opened
 }
 
 // Prefetch starts to fetch what charging some accounts will read, so that their cache misses overlap.
@@ -82,8 +85,10 @@ func (t *Table) prefetch(id uint32) {
 // PrefetchWhole starts to fetch all of an account, for the holder.
 func (t *Table) PrefetchWhole(id uint32) { prefetch.Value(t.account(id)) }
 
-// Charge spends one call's cost from every account, or from none. Any two calls must list the
-// accounts that they share in the same order, because it holds all of their locks at once.
+// Charge spends one call's cost from every account, or from none. Unless mayWait is set, the outcome
+// is never Borrow or Wait.
+//
+// It holds the locks of all the accounts at once, so any two calls must list those that they share in the same order.
 func (t *Table) Charge(ids []uint32, now clock.Instant, mayWait bool, bill *Bill) {
 	*bill = Bill{Lines: bill.Lines[:0], Needs: bill.Needs[:0], debits: bill.debits[:0]}
 	at := ledger.TimeOf(now.Wall)
@@ -96,8 +101,9 @@ func (t *Table) Charge(ids []uint32, now clock.Instant, mayWait bool, bill *Bill
 		a.mu.Lock()
 		bill.debits = append(bill.debits, debit{account: a, id: id, index: i})
 		d := &bill.debits[len(bill.debits)-1]
-		if t.locate(d, at); !a.shadow {
-			bill.Outcome = max(bill.Outcome, t.test(d, now, mayWait, bill))
+		t.locate(d, at)
+		if !a.shadow {
+			bill.Outcome = max(bill.Outcome, t.outcomeOf(d, now, mayWait, bill))
 		}
 	}
 	for i := range bill.debits {
@@ -105,12 +111,12 @@ func (t *Table) Charge(ids []uint32, now clock.Instant, mayWait bool, bill *Bill
 		switch {
 		case bill.Outcome == Paid:
 			t.pay(d, now, bill)
-		case bill.Outcome > Wait && !d.shadow:
+		case bill.Outcome.refused() && !d.shadow:
 			t.refuse(d, now, bill)
 		}
 		d.mu.Unlock()
 	}
-	if bill.Outcome > Wait {
+	if bill.Outcome.refused() {
 		bill.RetryAfter = max(bill.RetryAfter, 1)
 	}
 }
@@ -138,22 +144,23 @@ func (t *Table) locateWindows(d *debit, at ledger.Time) {
 // covers reports whether a balance can pay for a call. No gate spends more than the limit, whatever it is sent.
 func (b *balance) covers(a *account) bool { return b.units >= a.cost && b.spent+a.cost <= a.limit }
 
-// test returns what one account makes of a call.
-func (t *Table) test(d *debit, now clock.Instant, mayWait bool, bill *Bill) Outcome {
-	outcome := t.testWindow(d, d.current, now, mayWait, bill)
+// outcomeOf returns what would come of a call if this were its only account. It spends nothing.
+func (t *Table) outcomeOf(d *debit, now clock.Instant, mayWait bool, bill *Bill) Outcome {
+	outcome := t.windowOutcome(d, d.current, now, mayWait, bill)
 	if !d.nearEdge {
 		return outcome
 	}
 	// The neighbouring window matters only for a moment, so the call should be retried soon.
-	return max(outcome, min(t.testWindow(d, d.other, now, mayWait, bill), Empty))
+	return max(outcome, min(t.windowOutcome(d, d.other, now, mayWait, bill), Empty))
 }
 
-func (t *Table) testWindow(d *debit, b *balance, now clock.Instant, mayWait bool, bill *Bill) Outcome {
+// windowOutcome is outcomeOf for one of the windows that the call would be charged to.
+func (t *Table) windowOutcome(d *debit, b *balance, now clock.Instant, mayWait bool, bill *Bill) Outcome {
 	if b == nil {
 		return Unavailable
 	}
 	if d.period.Long() {
-		return t.testLong(d, b, now, mayWait, bill)
+		return t.longOutcome(d, b, now, mayWait, bill)
 	}
 	if !b.final && !b.covers(d.account) {
 		t.open(d.account, b)
@@ -163,8 +170,8 @@ func (t *Table) testWindow(d *debit, b *balance, now clock.Instant, mayWait bool
 		return Paid
 	case b.spent+b.elsewhere+d.cost > d.limit:
 		return Reached
-	case mayWait && now.Mono >= b.dryUntil && t.neighbours.Load():
-		if t.need(d, b, now, bill) {
+	case mayWait && now.Mono >= b.dryUntil && t.hasNeighbours.Load():
+		if t.addNeed(d, b, now, bill) {
 			return Borrow
 		}
 		bill.Lacking, bill.LackingWindow = d.id, d.period.Window(b.number)
@@ -177,6 +184,7 @@ func (t *Table) testWindow(d *debit, b *balance, now clock.Instant, mayWait bool
 	return Empty
 }
 
+// pay spends a call's cost from one account, and queues the account if the holder should hear of that.
 func (t *Table) pay(d *debit, now clock.Instant, bill *Bill) {
 	a, b := d.account, d.current
 	if b == nil { // only a shadow limit gets here
@@ -187,38 +195,44 @@ func (t *Table) pay(d *debit, now clock.Instant, bill *Bill) {
 	}
 	if a.shadow && !b.covers(a) && (b.reached || b.spent+b.elsewhere+a.cost > a.limit) {
 		bill.Shadowed = true
-		b.refusedOver++
+		b.refusedReached++
 		return
 	}
-	b.units, b.spent = b.units-a.cost, b.spent+a.cost
+	b.spend(a.cost)
 	if d.other != nil && !a.shadow {
-		d.other.units, d.other.spent = d.other.units-a.cost, d.other.spent+a.cost
+		d.other.spend(a.cost)
 	}
 	w := a.period.Window(d.number)
 	if a.isBucket && !a.shadow {
 		bill.Lines = append(bill.Lines, a.bucketLine(d, true))
 	} else if !a.shadow {
-		bill.Lines = append(bill.Lines, Line{d.index, w, a.limit, max(a.limit-b.spent-b.elsewhere, 0), 0})
+		bill.Lines = append(bill.Lines, Line{Index: d.index, Window: w, Limit: a.limit, Remaining: max(a.limit-b.spent-b.elsewhere, 0)})
 	}
 	if a.period.Long() {
-		t.recordLong(d, Paid)
+		t.alertSpender(d, Paid)
 		return
 	}
 	if a.backlog > 0 && tuning.MomentOf(now.Mono).Since(a.backlogSince) >= 1 { // before that, it cannot be a retry
 		a.backlog--
 	}
 
-	if a.isHushed(now) {
+	if a.isThrottled(now) {
 		return
 	}
-	due := now.Mono < a.watchedUntil && now.Mono >= a.quietUntil
-	if alarmed := due || t.low(a, b, w, now) || a.isBucket && a.terms.SlowBucket(); alarmed || !a.awake {
+	reportDue := now.Mono < a.watchedUntil && now.Mono >= a.quietUntil
+	alarmed := reportDue || t.isLow(a, b, w, now) || a.isBucket && a.terms.SlowBucket()
+	if alarmed || !a.awake {
 		t.enqueue(d, alarmed)
 	}
 }
 
-// low reports whether a balance has fallen so far that the holder should hear of it.
-func (t *Table) low(a *account, b *balance, w ledger.Window, now clock.Instant) bool {
+func (b *balance) spend(cost int64) {
+	b.units -= cost
+	b.spent += cost
+}
+
+// isLow reports whether a balance has fallen so far that the holder should hear of it.
+func (t *Table) isLow(a *account, b *balance, w ledger.Window, now clock.Instant) bool {
 	if b.units > b.alarm {
 		return false
 	}
@@ -229,36 +243,40 @@ func (t *Table) low(a *account, b *balance, w ledger.Window, now clock.Instant) 
 // refuse puts an account on the bill of a refused call, if it is one of those that lack units.
 func (t *Table) refuse(d *debit, now clock.Instant, bill *Bill) {
 	a, b := d.account, d.current
-	outcome := t.test(d, now, false, bill)
+	outcome := t.outcomeOf(d, now, false, bill)
 	if outcome == Paid || outcome == Unavailable {
 		return
 	}
 	w := a.period.Window(d.number)
-	bill.Lines = append(bill.Lines, Line{d.index, w, a.limit, 0, 0})
+	line := Line{Index: d.index, Window: w, Limit: a.limit}
 	if a.isBucket {
-		if bill.Lines[len(bill.Lines)-1] = a.bucketLine(d, false); outcome == Reached {
+		line = a.bucketLine(d, false)
+		if outcome == Reached {
 			bill.RetryAfter = max(bill.RetryAfter, a.refillWait(b))
 		}
 	}
+	bill.Lines = append(bill.Lines, line)
 	a.meter.Add(tuning.MomentOf(now.Mono), a.period)
 	if outcome == Reached {
-		wait := w.End.Sub(ledger.TimeOf(now.Wall)) + t.tolerance + time.Second - 1
+		wait := w.End.Sub(ledger.TimeOf(now.Wall)) + t.tolerance + time.Second - 1 // so that the division rounds up
 		bill.RetryAfter = max(bill.RetryAfter, uint32(min(wait, a.period.Duration())/time.Second))
-		b.refusedOver++
+		b.refusedReached++
 	} else if b != nil {
 		b.refusedEmpty++
 	}
 	if a.period.Long() {
-		t.recordLong(d, outcome)
+		t.alertSpender(d, outcome)
 		return
 	}
 	if now.Mono-a.refusedAt > backlogFor || a.backlog == 0 {
 		a.backlog, a.backlogSince = 0, tuning.MomentOf(now.Mono)
 	}
-	a.backlog, a.refusedAt = min(a.backlog+1, a.limit/a.cost), now.Mono
-	if outcome != Reached && !a.hushed || now.Mono >= a.quietUntil || !a.awake {
+	a.backlog = min(a.backlog+1, a.limit/a.cost)
+	a.refusedAt = now.Mono
+	if outcome != Reached && !a.throttled || now.Mono >= a.quietUntil || !a.awake {
 		t.enqueue(d, true)
 	}
 }
 
+// backlogFor is how long after a refusal a retry is expected.
 const backlogFor = time.Duration(tuning.BacklogFor * float64(time.Second))

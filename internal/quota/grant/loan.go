@@ -36,8 +36,8 @@ func (n Need) Loan() *nodev1.Loan {
 // askAgainAfter is how long a lender that had nothing is not asked again. Units may reach it from another region at any time.
 const askAgainAfter = tuning.TickEvery
 
-// lends reports whether an account's units are borrowed. Its terms may be read under its lock.
-func (a *account) lends() bool { return tuning.Lent(&a.terms) }
+// usesLoans reports whether a gate that lacks units of the account borrows them. The caller holds the account's lock.
+func (a *account) usesLoans() bool { return tuning.Lent(&a.terms) }
 
 // lender returns the gate to borrow from, or nil. That is the account's holder.
 // The holder itself borrows from the next gate. only is set if no third gate can have units of the window.
@@ -49,16 +49,19 @@ func (t *Table) lender(a *account, w ledger.Window) (lender *ledger.Gate, only b
 	}
 	r := rosters[0] // a gate that has left since then goes on lending until its windows have ended
 	latest := deal.Latest()
-	me, others := r.Find(t.incarnation), 0
+	me := r.Find(t.incarnation)
+	others := 0 // the region's other gates that are dealt this window
 	if me != nil {
 		others = len(r.Regions[me.Region]) - 1
-	} else if me = latest.Find(t.incarnation); me != nil { // it has just joined, and is dealt nothing of this window
+	} else if joined := latest.Find(t.incarnation); joined != nil { // it has just joined, and is dealt nothing of this window
+		me = joined
 		others = len(r.Regions[me.Region])
 	}
 	if others == 0 {
 		return nil, false
 	}
-	if lender = r.Holder(me.Region, a.terms.Shard); lender == me {
+	lender = r.Holder(me.Region, a.terms.Shard)
+	if lender == me {
 		lender = r.After(me)
 	}
 	for _, g := range latest.Regions[me.Region] {
@@ -69,9 +72,9 @@ func (t *Table) lender(a *account, w ledger.Window) (lender *ledger.Gate, only b
 	return lender, others == 1
 }
 
-// need puts on the bill what a call lacks of a balance, and reports whether there is a lender to ask.
-func (t *Table) need(d *debit, b *balance, now clock.Instant, bill *Bill) bool {
-	if !d.lends() || now.Mono < d.askedUntil || t.covering(d.account, d.period.Window(b.number)) == nil {
+// addNeed puts on the bill what a call lacks of a balance, and reports whether there is a lender to ask.
+func (t *Table) addNeed(d *debit, b *balance, now clock.Instant, bill *Bill) bool {
+	if !d.usesLoans() || now.Mono < d.skipLenderUntil || t.dealFor(d.account, d.period.Window(b.number)) == nil {
 		return false
 	}
 	w := d.period.Window(b.number)
@@ -79,19 +82,20 @@ func (t *Table) need(d *debit, b *balance, now clock.Instant, bill *Bill) bool {
 	if lender == nil {
 		return false
 	}
-	bill.Needs = append(bill.Needs, Need{lender.Incarnation, d.id, w.End, d.cost - b.units, d.likely(w, now)})
+	bill.Needs = append(bill.Needs, Need{Lender: lender.Incarnation, Account: d.id, End: w.End, Units: d.cost - b.units, Likely: d.expectedUnits(w, now)})
 	return true
 }
 
-// likely returns the units that the gate's calls are expected to take of the rest of a window.
-func (a *account) likely(w ledger.Window, now clock.Instant) int64 {
+// expectedUnits returns the units that the gate's calls are expected to take of the rest of a window.
+func (a *account) expectedUnits(w ledger.Window, now clock.Instant) int64 {
 	left := max(w.End.Sub(max(ledger.TimeOf(now.Wall), w.Start)), 0)
 	calls := a.meter.Likely(tuning.MomentOf(now.Mono), float32(left.Seconds()), a.period)
 	return min(int64(calls), a.limit/a.cost) * a.cost
 }
 
-// withLent calls use with the balance that a loan names, if there is one. The loan may come from a thief.
-func (t *Table) withLent(epoch uint64, l *nodev1.Loan, now clock.Instant, use func(*debit, ledger.Window, *balance)) {
+// withLoanBalance calls use with the balance that a loan names, if there is one.
+// It trusts nothing in the loan, which may come from somebody who has stolen a gate's key.
+func (t *Table) withLoanBalance(epoch uint64, l *nodev1.Loan, now clock.Instant, use func(*debit, ledger.Window, *balance)) {
 	a := t.account(l.GetAccount())
 	if a == nil {
 		return
@@ -99,12 +103,13 @@ func (t *Table) withLent(epoch uint64, l *nodev1.Loan, now clock.Instant, use fu
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	w, ok := a.period.Ending(ledger.Time(l.End))
-	if !ok || !a.lends() || a.terms.Predates(w) {
+	if !ok || !a.usesLoans() || a.terms.Predates(w) {
 		return
 	}
 	// A window further off would take the place of one that is in use.
-	number, open := a.period.Number(w.Start), a.period.Number(ledger.TimeOf(now.Wall))
-	if deal := t.covering(a, w); deal == nil || deal.Epoch != epoch || number+1 < open || number > open+1 {
+	number := a.period.Number(w.Start)
+	open := a.period.Number(ledger.TimeOf(now.Wall))
+	if deal := t.dealFor(a, w); deal == nil || deal.Epoch != epoch || number+1 < open || number > open+1 {
 		return
 	}
 	if b := t.balance(a, number); b != nil {
@@ -123,13 +128,18 @@ func (t *Table) Give(loans *nodev1.Loans, now clock.Instant) {
 	}
 	for _, l := range loans.Loans {
 		needed, likely := max(l.Units, 0), max(l.Likely, 0)
-		l.Units, l.Likely, l.Spent, l.Empty, l.Reached = 0, 0, 0, true, false
-		t.withLent(loans.Epoch, l, now, func(d *debit, w ledger.Window, b *balance) {
+		// This is the answer if the gate has no such balance.
+		l.Units = 0
+		l.Likely = 0
+		l.Spent = 0
+		l.Empty, l.Reached = true, false
+		t.withLoanBalance(loans.Epoch, l, now, func(d *debit, w ledger.Window, b *balance) {
 			given := max(min(needed, b.units), 0)
-			given += tuning.Advance(b.units-given, d.likely(w, now), likely, d.cost)
+			given += tuning.Advance(b.units-given, d.expectedUnits(w, now), likely, d.cost)
 			b.units -= given
-			l.Units, l.Spent, l.Empty, l.Reached = given, b.spent, b.units <= 0, b.reached
-			if given > 0 && !d.isHushed(now) && t.low(d.account, b, w, now) {
+			l.Units, l.Spent = given, b.spent
+			l.Empty, l.Reached = b.units <= 0, b.reached
+			if given > 0 && !d.isThrottled(now) && t.isLow(d.account, b, w, now) {
 				t.enqueue(d, true)
 			}
 		})
@@ -139,39 +149,41 @@ func (t *Table) Give(loans *nodev1.Loans, now clock.Instant) {
 // Take puts the units of a lender's answers into this gate's balances.
 func (t *Table) Take(loans *nodev1.Loans, now clock.Instant) {
 	for _, l := range loans.Loans {
-		t.withLent(loans.Epoch, l, now, func(d *debit, w ledger.Window, b *balance) {
+		t.withLoanBalance(loans.Epoch, l, now, func(d *debit, w ledger.Window, b *balance) {
 			b.elsewhere = max(b.elsewhere, min(l.Spent, d.limit))
 			if l.Units > 0 {
 				b.units = min(b.units+min(l.Units, mostUnits), mostUnits)
-				if b.refilled(d.account); b.units > d.cost {
+				b.clearShortage(d.account)
+				if b.units > d.cost {
 					t.enqueue(d, true) // or the holder would take the region to have less than it has
 				}
 			}
 			if l.Empty {
-				t.lenderIsOut(d.account, w, b, now)
+				t.noteLenderEmpty(d.account, w, b, now)
 				b.reached = b.reached || l.Reached
 			}
 		})
 	}
 }
 
-// lenderIsOut has calls that lack a window ask the holder for a while. If no third gate can have units, they are refused at once.
-func (t *Table) lenderIsOut(a *account, w ledger.Window, b *balance, now clock.Instant) {
+// noteLenderEmpty has calls that lack a window ask the holder for a while. If no third gate can have units, they are refused at once.
+func (t *Table) noteLenderEmpty(a *account, w ledger.Window, b *balance, now clock.Instant) {
 	if _, only := t.lender(a, w); only {
 		b.dryUntil = max(b.dryUntil, now.Mono+askAgainAfter)
 	} else {
-		a.askedUntil = now.Mono + askAgainAfter
+		a.skipLenderUntil = now.Mono + askAgainAfter
 	}
 }
 
-// Unanswered is in place of asking a lender that is behind with its answers. It is taken to have nothing.
+// Unanswered is called instead of asking a lender that is behind with its answers. That lender is taken to have nothing.
 func (t *Table) Unanswered(n Need, now clock.Instant) {
-	t.withLent(t.deal.Load().Epoch, n.Loan(), now, func(d *debit, w ledger.Window, b *balance) { t.lenderIsOut(d.account, w, b, now) })
+	t.withLoanBalance(t.deal.Load().Epoch, n.Loan(), now, func(d *debit, w ledger.Window, b *balance) { t.noteLenderEmpty(d.account, w, b, now) })
 }
 
-// Unreachable is in place of asking a lender to which there is no lane. The holder may still reach it.
+// Unreachable is called instead of asking a lender to which there is no lane.
+// Calls then ask the holder for a while, since it may still reach that gate.
 func (t *Table) Unreachable(n Need, now clock.Instant) {
-	t.withLent(t.deal.Load().Epoch, n.Loan(), now, func(d *debit, _ ledger.Window, _ *balance) { d.askedUntil = now.Mono + askAgainAfter })
+	t.withLoanBalance(t.deal.Load().Epoch, n.Loan(), now, func(d *debit, _ ledger.Window, _ *balance) { d.skipLenderUntil = now.Mono + askAgainAfter })
 }
 
 // LoanTimeout is the longest that a call waits for a lender. It is less than any round trip between regions.

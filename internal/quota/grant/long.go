@@ -16,11 +16,11 @@ import (
 func (t *Table) SetLongUntil(until ledger.Time) { t.longUntil.Store(int64(until)) }
 
 // SetBroker says whether a call that finds no units of a long window has a broker to wait for.
-func (t *Table) SetBroker(answers bool) { t.broker.Store(answers) }
+func (t *Table) SetBroker(answers bool) { t.brokerAnswers.Store(answers) }
 
 // longBalance is balance, for a long window.
 func (t *Table) longBalance(a *account, number uint32) *balance {
-	b := &a.balances[number%4]
+	b := &a.balances[number%keptWindows]
 	if b.number < number && a.period.Window(number).Start <= ledger.Time(t.longUntil.Load()) {
 		*b = balance{number: number}
 	}
@@ -30,8 +30,8 @@ func (t *Table) longBalance(a *account, number uint32) *balance {
 	return b
 }
 
-// testLong is testWindow, for a long window.
-func (t *Table) testLong(d *debit, b *balance, now clock.Instant, mayWait bool, bill *Bill) Outcome {
+// longOutcome is windowOutcome, for a long window.
+func (t *Table) longOutcome(d *debit, b *balance, now clock.Instant, mayWait bool, bill *Bill) Outcome {
 	switch {
 	case b.covers(d.account):
 		return Paid
@@ -41,15 +41,16 @@ func (t *Table) testLong(d *debit, b *balance, now clock.Instant, mayWait bool, 
 		return Unavailable
 	case now.Mono < b.dryUntil:
 		return Empty
-	case mayWait && t.broker.Load():
+	case mayWait && t.brokerAnswers.Load():
 		bill.Lacking, bill.LackingWindow = d.id, d.period.Window(b.number)
 		return Wait
 	}
 	return Unavailable
 }
 
-// recordLong asks for the spender's attention, if a call that was paid or refused calls for it.
-func (t *Table) recordLong(d *debit, outcome Outcome) {
+// alertSpender follows a call to a long window. It queues the account if the region is out of units,
+// if the balance has fallen below its alarm, or if this is the first call since Sleep.
+func (t *Table) alertSpender(d *debit, outcome Outcome) {
 	b := d.current
 	if b == nil {
 		return
@@ -99,7 +100,7 @@ func (t *Table) Position(id uint32, w ledger.Window) Position { return t.Lower(i
 func (t *Table) Lower(id uint32, w ledger.Window, keep int64) (p Position) {
 	t.withLong(id, w, func(_ *account, b *balance) {
 		b.units = min(b.units, keep)
-		p = Position{b.spent, b.units, b.refusedEmpty}
+		p = Position{Spent: b.spent, Units: b.units, Refused: b.refusedEmpty}
 	})
 	return p
 }
@@ -112,7 +113,8 @@ type Answer struct {
 	Units int64
 	// The rest changes how calls are refused, and never what is allowed.
 	Advice
-	Unavailable bool // until DryUntil, for want of a broker's word and not of units
+	// Unavailable says that calls are refused until DryUntil because the broker cannot grant units, and not because there are none.
+	Unavailable bool
 	// Low is the fraction of its units at which the gate should ask for more.
 	Low float64
 }
@@ -121,12 +123,16 @@ type Answer struct {
 // broker went by a higher limit than the gate does. One of the two is behind, and it may be the broker.
 func (t *Table) Grant(id uint32, w ledger.Window, answer Answer) (taken bool) {
 	t.withLong(id, w, func(a *account, b *balance) {
-		if taken = answer.Limit <= a.limit && answer.Epoch == t.deal.Load().Epoch; !taken {
+		taken = answer.Limit <= a.limit && answer.Epoch == t.deal.Load().Epoch
+		if !taken {
 			return
 		}
 		b.units += answer.Units
-		b.elsewhere, b.dryUntil, b.unavailable = max(b.elsewhere, answer.Elsewhere), answer.DryUntil, answer.Unavailable
-		b.reached, b.alarm = answer.Reached && answer.Limit == a.limit, int64(float64(b.units)*answer.Low+0.5)
+		b.elsewhere = max(b.elsewhere, answer.Elsewhere)
+		b.dryUntil = answer.DryUntil
+		b.unavailable = answer.Unavailable
+		b.reached = answer.Reached && answer.Limit == a.limit
+		b.alarm = int64(float64(b.units)*answer.Low + 0.5)
 	})
 	return taken
 }
@@ -135,11 +141,14 @@ func (t *Table) Grant(id uint32, w ledger.Window, answer Answer) (taken bool) {
 // spent is what all gates together are known to have spent.
 func (t *Table) Refresh(id uint32, w ledger.Window, spent int64) {
 	t.withLong(id, w, func(_ *account, b *balance) {
-		b.elsewhere, b.dryUntil, b.reached = max(b.elsewhere, spent-b.spent), 0, false
+		b.elsewhere = max(b.elsewhere, spent-b.spent)
+		b.dryUntil = 0
+		b.reached = false
 	})
 }
 
-// Surrender returns the gate's position in a long window, and begins it again from nothing.
+// Surrender returns the gate's position in a long window, and sets both its units and its spending to zero.
+// What it had spent counts from then on as spent elsewhere.
 func (t *Table) Surrender(id uint32, w ledger.Window) (p Position) {
 	t.withLong(id, w, func(_ *account, b *balance) {
 		p = Position{Spent: b.spent, Units: b.units}

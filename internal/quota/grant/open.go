@@ -2,7 +2,6 @@ package grant
 
 import (
 	"math"
-	"math/bits"
 
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 )
@@ -23,15 +22,16 @@ func (t *Table) SetHorizon(h Horizon) { t.horizon.Store(&h) }
 // Horizon returns the present horizon.
 func (t *Table) Horizon() Horizon { return *t.horizon.Load() }
 
-// covering returns the deal, if the horizon covers a window. The horizon is read first, so the deal
+// dealFor returns the deal, or nil if the horizon does not cover a window. The horizon is read first, so the deal
 // is at least as new as the horizon requires. So are the account's terms, whose lock is held.
-func (t *Table) covering(a *account, w ledger.Window) *ledger.Deal {
+func (t *Table) dealFor(a *account, w ledger.Window) *ledger.Deal {
 	h := t.horizon.Load()
 	deal := t.deal.Load()
 	if h.Epoch != deal.Epoch || w.Start > h.Lease || w.Start > h.Deal {
 		return nil
 	}
-	if usual := a.usualFrom != 0 && w.Start >= a.usualFrom; !usual && (a.terms.Born > h.Deal || a.terms.ClosedFor(w)) {
+	usual := a.usualFrom != 0 && w.Start >= a.usualFrom // an earlier window has passed the next test under the same terms
+	if !usual && (a.terms.Born > h.Deal || a.terms.ClosedFor(w)) {
 		return nil
 	}
 	return deal
@@ -44,12 +44,12 @@ func (t *Table) balance(a *account, number uint32) *balance {
 	if a.period.Long() {
 		return t.longBalance(a, number)
 	}
-	b := &a.balances[number%4]
+	b := &a.balances[number%keptWindows]
 	switch {
 	case b.number > number:
 		return nil
 	case b.number < number:
-		if t.covering(a, a.period.Window(number)) == nil {
+		if t.dealFor(a, a.period.Window(number)) == nil {
 			return nil
 		}
 		*b = balance{number: number, alarm: math.MaxInt64}
@@ -64,7 +64,7 @@ func (t *Table) balance(a *account, number uint32) *balance {
 // difference from what it has issued before, so it can be repeated, and an edit refunds nothing.
 func (t *Table) open(a *account, b *balance) {
 	w := a.period.Window(b.number)
-	deal := t.covering(a, w)
+	deal := t.dealFor(a, w)
 	if deal == nil {
 		return
 	}
@@ -73,19 +73,24 @@ func (t *Table) open(a *account, b *balance) {
 		due += a.awarded(deal, w)
 	}
 	change := due - b.issued
-	b.units, b.issued, b.opened, b.final = b.units+change, due, true, final
+	b.units += change
+	b.issued = due
+	b.opened, b.final = true, final
 	if change > 0 {
-		b.refilled(a)
+		b.clearShortage(a)
 	}
 	b.reached = b.reached || deal.Closed(w)
 }
 
+// opening returns the units that the deal gives this gate of a window. It keeps the account's usualOpening, since deriving one is slow.
 func (t *Table) opening(a *account, deal *ledger.Deal, w ledger.Window) (units int64, final bool) {
 	if a.usualFrom != 0 && deal.StableFrom() <= a.usualFrom && a.usualFrom <= w.Start && !deal.Closed(w) {
 		return a.usualOpening, true
 	}
 	units, final = deal.Opening(&a.terms, w, t.incarnation)
-	if latest := a.terms.Latest(); final && latest.Sealed() && a.terms.Closes == 0 && w.Start >= max(latest.From, a.terms.Born, deal.StableFrom()) && !deal.Closed(w) {
+	latest := a.terms.Latest()
+	noChangeAhead := final && latest.Sealed() && a.terms.Closes == 0 && w.Start >= max(latest.From, a.terms.Born, deal.StableFrom())
+	if noChangeAhead && !deal.Closed(w) {
 		a.usualOpening, a.usualFrom = units, w.Start
 	}
 	return units, final
@@ -94,7 +99,7 @@ func (t *Table) opening(a *account, deal *ledger.Deal, w ledger.Window) (units i
 // awarded returns what the gate may use of its draws from a window's reserve. If the limit has been
 // lowered so far that the reserve is overdrawn, every gate's draws shrink in proportion.
 func (a *account) awarded(deal *ledger.Deal, w ledger.Window) int64 {
-	held := a.awards[a.period.Number(w.Start)%2]
+	held := a.awards[a.period.Number(w.Start)%keptAwards]
 	if held.end != w.End {
 		return 0
 	}
@@ -103,7 +108,5 @@ func (a *account) awarded(deal *ledger.Deal, w ledger.Window) int64 {
 	if drawn <= reserve || held.units > drawn {
 		return held.units
 	}
-	hi, lo := bits.Mul64(uint64(held.units), uint64(reserve))
-	units, _ := bits.Div64(hi, lo, uint64(drawn))
-	return int64(units)
+	return partOf(held.units, reserve, drawn)
 }

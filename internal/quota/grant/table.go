@@ -29,84 +29,111 @@ import (
 
 // A Table holds every account of one gate.
 //
-// Charge, Prefetch, SetHorizon and the methods in loan.go may be called from any goroutine. The other methods are for the
-// gate's holder, which calls them one at a time, and those in long.go for its spender. Each account has a lock of its own, and there is no other.
+// Charge, Prefetch, SetHorizon and the methods in loan.go may be called from any goroutine. The methods in long.go
+// are for the gate's spender, which also has a queue of its own. The rest are for the holder, which calls them one at a time.
+//
+// Each account has a lock of its own, and the table has no other. No method waits while it holds one,
+// except that Charge takes the locks of all of a call's accounts in order.
 type Table struct {
 	incarnation uint64
 	tolerance   time.Duration  // how far the gate's clock may be from the true time
-	holderTime  *clock.Instant // see UseClock
+	holderTime  *clock.Instant // the holder's present time; only the holder's methods read it
 
-	deal       atomic.Pointer[ledger.Deal]
-	horizon    atomic.Pointer[Horizon]
-	chunks     atomic.Pointer[[]*chunk] // accounts never move, so that a lock stays where it is
-	neighbours atomic.Bool              // another gate of the region may have units
-	broker     atomic.Bool              // the region's broker answers
-	longUntil  atomic.Int64             // see SetLongUntil
+	// deal is stored before any horizon that depends on it, and so must be read after the horizon.
+	deal    atomic.Pointer[ledger.Deal]
+	horizon atomic.Pointer[Horizon]
+	// chunks holds the accounts by ID. It only grows, and an account never moves, so its lock stays where it is.
+	chunks atomic.Pointer[[]*chunk]
 
-	_           [64]byte      // keeps the rest off the cache line that every charge reads
-	hush        time.Duration // see SetHush
-	short, long attentionList
+	hasNeighbours atomic.Bool  // another gate of the region is linked, and may have units
+	brokerAnswers atomic.Bool  // the region's broker can be asked for units of long windows
+	longUntil     atomic.Int64 // a ledger.Time; no long window that starts later has a balance
+
+	_ [64]byte // keeps the rest, which is often written, off the cache line that every charge reads
+
+	throttle    time.Duration // see SetThrottle; only the holder uses it
+	short, long attentionList // the accounts that wait for the holder, and for the spender
 }
 
-const chunkSize = 1024
+const (
+	chunkSize = 1024
+	// keptWindows is how many balances an account has: those of the previous window, the open one and the next two.
+	keptWindows = 4
+	// keptAwards is for how many windows an account remembers its draws: the open one and the next.
+	keptAwards = 2
+)
 
 type chunk [chunkSize]account
 
-// An account holds no pointers, so the collector does not read it. A call that finds units
-// touches its first two cache lines and one balance.
+// An account is all that a gate keeps for one limit of one tenant. It holds no pointers, so the collector does
+// not read it. The order of its fields matters: a call that finds units touches only the first two cache lines and one balance.
 type account struct {
-	mu sync.Mutex // guards the rest, except that the holder may read terms without it
+	// mu guards all the other fields. Only the holder writes terms, so the holder may read those without it.
+	mu sync.Mutex
 
-	limit, cost int64 // copied from terms
-	period      ledger.Period
+	// These four and isBucket are copies from terms, so that a call need not read that.
+	limit, cost int64
+	period      ledger.Period // zero if there is no such account
 	shadow      bool
-	awake       bool // the holder will look at it again without being told of a call
-	queued      bool
-	alarmed     bool // it is queued because units may be short, and not merely because it woke
-	meter       tuning.Meter
 
-	// While neither the roster nor the weights change, every window has the same opening.
+	// awake is set from a call until Sleep. Meanwhile the holder reviews the account without being told of calls.
+	awake bool
+	// queued is set while the account is in an attentionList, or in a Queue that has not yet returned it.
+	queued bool
+	// alarmed is set if it is queued because units may be short, and not merely because it woke.
+	alarmed bool
+	meter   tuning.Meter
+
+	// While neither the roster nor the weights change, every window has the same opening, which is cached here.
 	usualOpening int64
 	usualFrom    ledger.Time // the start of the first window known to have it; zero if none is
 
-	watchedUntil, quietUntil time.Duration // see Watch and Look
-	backlog                  int64         // calls refused and not yet retried
-	refusedAt                time.Duration
-	backlogSince             tuning.Moment
-	next                     uint32
-	hasAwards                bool
-	isBucket                 bool
-	hushed                   bool // until quietUntil
-	_                        [5]byte
+	// Until watchedUntil, a paid call queues the account, but not before quietUntil. Watch sets the one, and TakeDemand the other.
+	watchedUntil, quietUntil time.Duration
+	// backlog counts the calls that were refused and have not yet been retried. It is stale once the latest refusal,
+	// at refusedAt, is backlogFor old. backlogSince is the time of the first.
+	backlog      int64
+	refusedAt    time.Duration
+	backlogSince tuning.Moment
+	next         uint32 // the account after this one in its list, while it is queued; zero for the last
+	hasAwards    bool   // it has at some time been awarded a draw, so open must read awards
+	isBucket     bool
+	throttled    bool // until quietUntil, not even a low balance queues it
+	_            [5]byte
 
-	balances [4]balance // by the window's number
-	awards   [2]award   // likewise
+	// A window's balance and award are at its number, modulo the array's length. A later window
+	// takes the place of an earlier one, and never the other way round.
+	balances [keptWindows]balance
+	awards   [keptAwards]award
 	bucket   bucket
 	terms    ledger.Account
 
-	askedUntil time.Duration // until then, the lender has no units, though another neighbour may
+	// Until skipLenderUntil, a call that lacks units asks the holder and not the lender, which was empty or out of reach.
+	skipLenderUntil time.Duration
 }
 
-// A balance is the gate's units of one window.
+// A balance is the gate's units of one window. The bound rests on number, units, issued and spent.
+// The other fields only choose between refusals, or say when to work something out again.
 type balance struct {
-	number  uint32
-	opened  bool // its opening has been derived
-	final   bool // and no change that is unsealed could raise it
-	reached bool // the holder says that the window is spent everywhere
-	// unavailable is set if it is dry because the broker cannot grant units, and not because there are none.
+	number  uint32 // of the window
+	opened  bool   // issued has been derived from the present terms and awards
+	final   bool   // no unsealed change could raise the opening
+	reached bool   // the holder or the broker says that the window is spent everywhere
+	// unavailable is set if dryUntil was set because the broker cannot grant units, and not because there are none.
 	unavailable bool
 
-	units  int64 // negative after a lowering, or for a shadow limit
-	issued int64 // the opening and the awards that have been added to units
-	spent  int64
+	units  int64 // in hand; negative after a lowering, or for a shadow limit
+	issued int64 // the opening and the awards that have been added to units, so that none is added twice
+	spent  int64 // by this gate, and by stopped gates that handed over to it
 
-	elsewhere    int64         // what other gates are known to have spent
-	alarm        int64         // the holder is told when units fall to this
-	dryUntil     time.Duration // until then, no neighbour has a unit
-	refusedEmpty uint32
-	refusedOver  uint32
+	elsewhere int64         // what other gates are known to have spent
+	alarm     int64         // the account is queued when units fall to this
+	dryUntil  time.Duration // until then the region is taken to have no units, so a call is refused without waiting
+
+	refusedEmpty, refusedReached uint32 // how many calls had each of those outcomes
 }
 
+// An award is the sum of this gate's draws from the reserve of one window.
 type award struct {
 	end   ledger.Time
 	units int64
@@ -132,8 +159,9 @@ func (t *Table) Tolerance() time.Duration { return t.tolerance }
 func (t *Table) Deal() *ledger.Deal { return t.deal.Load() }
 
 // SetNeighbours says whether a call that finds no units has another gate to wait for.
-func (t *Table) SetNeighbours(any bool) { t.neighbours.Store(any) }
+func (t *Table) SetNeighbours(linked bool) { t.hasNeighbours.Store(linked) }
 
+// account returns nil if the ID is beyond the table.
 func (t *Table) account(id uint32) *account {
 	if chunks := *t.chunks.Load(); int(id/chunkSize) < len(chunks) {
 		return &chunks[id/chunkSize][id%chunkSize]
@@ -171,23 +199,24 @@ func (t *Table) Apply(u *nodev1.LedgerUpdate) {
 			a := t.account(id)
 			a.mu.Lock()
 			a.terms.EnterEpoch()
-			a.forget()
+			a.dropBalances()
 			a.mu.Unlock()
 		}
 	}
 	for _, row := range u.Accounts {
-		t.put(ledger.AccountOf(row, deal.Epoch))
+		t.setTerms(ledger.AccountOf(row, deal.Epoch))
 	}
 	// A roster may give this gate a seat in a reserve. Calls must not see that before the draws which came first.
 	t.deal.Store(deal)
 	for _, d := range u.Awards {
 		if d.Gate == t.incarnation {
-			t.award(d)
+			t.addAward(d)
 		}
 	}
 }
 
-func (t *Table) put(terms ledger.Account) {
+// setTerms gives an account its latest row of the ledger. If the ID now stands for another limit, the account starts afresh.
+func (t *Table) setTerms(terms ledger.Account) {
 	for terms.ID >= t.Len() {
 		chunks := append(*t.chunks.Load(), new(chunk)) // readers of the old slice never look past its length
 		t.chunks.Store(&chunks)
@@ -196,8 +225,10 @@ func (t *Table) put(terms ledger.Account) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if terms.Created != a.terms.Created {
-		a.forget()
-		a.meter, a.backlog, a.awake = tuning.Meter{}, 0, false
+		a.dropBalances()
+		a.meter = tuning.Meter{}
+		a.backlog = 0
+		a.awake = false
 	} else if a.isBucket {
 		t.editBucket(a, &terms)
 	} else if terms.Period.Long() && terms.Limit < a.limit {
@@ -209,35 +240,42 @@ func (t *Table) put(terms ledger.Account) {
 		}
 	}
 	a.isBucket = terms.Bucket.Burst != 0
-	a.terms, a.limit, a.cost, a.period, a.shadow, a.usualFrom = terms, terms.Most(), terms.Cost, terms.Period, terms.Shadow, 0
-	a.reopen()
+	a.terms = terms
+	a.limit, a.cost = terms.Most(), terms.Cost
+	a.period, a.shadow = terms.Period, terms.Shadow
+	a.usualFrom = 0
+	a.invalidateOpenings()
 }
 
-// Follow gives an account the terms of its slot, if that is among the given ones, and reports whether it is.
-func (t *Table) Follow(id uint32, slots ledger.Slots) bool {
+// FollowSlot gives an account the terms of its slot, if that is among the given ones, and reports whether it is.
+func (t *Table) FollowSlot(id uint32, slots ledger.Slots) bool {
 	a := t.account(id)
 	terms, ok := slots[a.terms.Slot]
 	if ok {
 		edited := a.terms
 		edited.Take(terms)
-		t.put(edited)
+		t.setTerms(edited)
 	}
 	return ok
 }
 
-// forget drops the account's units. That is safe only when no window of theirs can be dealt again.
-func (a *account) forget() {
-	a.balances, a.awards, a.usualFrom, a.bucket = [4]balance{}, [2]award{}, 0, bucket{}
+// dropBalances drops the account's units. That is safe only when no window of theirs can be dealt again.
+func (a *account) dropBalances() {
+	a.balances = [keptWindows]balance{}
+	a.awards = [keptAwards]award{}
+	a.usualFrom = 0
+	a.bucket = bucket{}
 }
 
-// reopen has every opening derived again when it is next used.
-func (a *account) reopen() {
+// invalidateOpenings has every opening derived again when it is next used.
+func (a *account) invalidateOpenings() {
 	for i := range a.balances {
 		a.balances[i].opened = false
 	}
 }
 
-func (t *Table) award(d *nodev1.Draw) {
+// addAward records a draw that the log has granted this gate. The units reach the balance when that is next opened.
+func (t *Table) addAward(d *nodev1.Draw) {
 	a := t.account(d.Account)
 	if a == nil || a.terms.Period == 0 {
 		return
@@ -245,30 +283,31 @@ func (t *Table) award(d *nodev1.Draw) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	end := ledger.Time(d.End)
-	held := &a.awards[a.period.Number(end-1)%2]
+	held := &a.awards[a.period.Number(end-1)%keptAwards]
 	if held.end != end {
 		*held = award{end: end}
 	}
-	held.units, a.hasAwards = held.units+d.Units, true
-	a.reopen()
+	held.units += d.Units
+	a.hasAwards = true
+	a.invalidateOpenings()
 }
 
-// A Holding is how one window stands at this gate.
+// A Holding is what this gate has and has spent of one window, and how many calls it has refused in it.
 type Holding struct {
-	Units, Spent              int64
-	RefusedEmpty, RefusedOver int64
+	Units, Spent                 int64
+	RefusedEmpty, RefusedReached int64
 }
 
-// Holding returns how a window stands.
+// Holding returns the gate's holding of a window. It is zero if the gate may not open that window.
 func (t *Table) Holding(id uint32, w ledger.Window) (h Holding) {
-	t.with(id, w, func(a *account, b *balance) {
-		h = Holding{b.units, b.spent, int64(b.refusedEmpty), int64(b.refusedOver)}
+	t.withBalance(id, w, func(a *account, b *balance) {
+		h = Holding{Units: b.units, Spent: b.spent, RefusedEmpty: int64(b.refusedEmpty), RefusedReached: int64(b.refusedReached)}
 	})
 	return h
 }
 
-// with calls use with a window's balance, if the gate has one or may open it.
-func (t *Table) with(id uint32, w ledger.Window, use func(*account, *balance)) {
+// withBalance calls use with a window's balance, if the gate has one or may open it.
+func (t *Table) withBalance(id uint32, w ledger.Window, use func(*account, *balance)) {
 	a := t.account(id)
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -286,8 +325,8 @@ func (t *Table) with(id uint32, w ledger.Window, use func(*account, *balance)) {
 // Withdraw takes up to so many units out of a window, and returns how many it took.
 // The caller must put them in one message, or lose them.
 func (t *Table) Withdraw(id uint32, w ledger.Window, most int64) (units int64) {
-	t.with(id, w, func(a *account, b *balance) {
-		if a.isBucket && !t.trades(a, b.number, *t.holderTime) {
+	t.withBalance(id, w, func(a *account, b *balance) {
+		if a.isBucket && !t.canTrade(a, b.number, *t.holderTime) {
 			return
 		}
 		units = max(min(most, b.units), 0)
@@ -304,24 +343,29 @@ func (t *Table) Receive(id uint32, w ledger.Window, units, spent int64, now cloc
 	if a.isBucket {
 		return // see ReceiveInBucket
 	}
-	// A window further ahead would take the place of one that is in use.
 	number := a.period.Number(w.Start)
-	if b := &a.balances[number%4]; b.number < number && number <= a.period.Number(ledger.TimeOf(now.Wall))+2 {
+	open := a.period.Number(ledger.TimeOf(now.Wall))
+	b := &a.balances[number%keptWindows]
+	if b.number < number && number <= open+2 { // a window further ahead would take the place of one that is in use
 		*b = balance{number: number, alarm: math.MaxInt64}
 	}
-	if b := &a.balances[number%4]; b.number == number {
-		b.units, b.spent = min(b.units+units, mostUnits), min(b.spent+spent, mostUnits)
-		b.elsewhere = max(b.elsewhere-spent, 0) // or it would count twice
-		b.refilled(a)
+	if b.number != number {
+		return
 	}
+	b.units = min(b.units+units, mostUnits)
+	b.spent = min(b.spent+spent, mostUnits)
+	b.elsewhere = max(b.elsewhere-spent, 0) // or it would count twice
+	b.clearShortage(a)
 }
 
 // mostUnits is above any limit, so that only a forged message meets it. Sums of balances cannot overflow.
 const mostUnits = 1 << 50
 
-// refilled forgets what was known about a balance running out.
-func (b *balance) refilled(a *account) {
-	b.reached, b.dryUntil, b.alarm = false, 0, math.MaxInt64
+// clearShortage is called when a balance gains units. It forgets that the window was dry or spent, and resets the alarm.
+func (b *balance) clearShortage(a *account) {
+	b.reached = false
+	b.dryUntil = 0
+	b.alarm = math.MaxInt64
 	if tuning.Long(a.period) {
 		b.alarm = tuning.NextAlarm(b.units, a.cost)
 	}

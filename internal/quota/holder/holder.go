@@ -287,7 +287,7 @@ func (h *Holder) Work(now clock.Instant, most int) (more bool) {
 	h.now = now
 	h.budget.Refill(h.params, tuning.MomentOf(now.Mono), len(h.roster.Gates))
 	h.effort.Age(h.moment())
-	h.table.SetHush(h.effort.Hush(h.params))
+	h.table.SetThrottle(h.effort.Hush(h.params))
 	if h.queue.Empty() {
 		h.queue = h.table.TakeQueue()
 	}

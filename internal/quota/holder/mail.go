@@ -61,7 +61,7 @@ func (in *inbox) admit(sequence uint64) bool {
 func (h *Holder) send(to *ledger.Gate, m message, w ledger.Window, units int64) int64 {
 	if m.end = w.End; units > 0 {
 		m.units = h.table.Withdraw(m.account, w, units)
-		m.room = h.table.Lend(m.account, w, m.units)
+		m.room = h.table.LendRoom(m.account, w, m.units)
 	}
 	out := h.outboxes[to.Number]
 	if out == nil {

@@ -118,7 +118,7 @@ func (h *Holder) reportAndReturn(holder *neighbour, terms *ledger.Account, w led
 	if terms.ID < h.handedOver {
 		holding.Spent = 0 // its successor reports that now
 	}
-	track.told = h.table.Look(terms.ID, h.now)
+	track.told = h.table.TakeDemand(terms.ID, h.now)
 	h.send(holder.gate, message{
 		kind: report, account: terms.ID, has: holding.Units - units, spent: holding.Spent,
 		want: need + max(-holding.Units, 0), serial: track.serial, demand: track.told,
@@ -203,7 +203,7 @@ func (h *Holder) Answer(survey *nodev1.Survey, now clock.Instant) {
 	for _, line := range survey.Lines {
 		if w, ok := h.table.Account(line.Account).Period.Ending(ledger.Time(line.End)); ok && w.Start <= h.time() {
 			held := h.table.Holding(line.Account, w)
-			line.Units, line.Spent, line.RefusedEmpty, line.RefusedReached = held.Units, held.Spent, held.RefusedEmpty, held.RefusedOver
+			line.Units, line.Spent, line.RefusedEmpty, line.RefusedReached = held.Units, held.Spent, held.RefusedEmpty, held.RefusedReached
 		}
 	}
 }

@@ -12,7 +12,7 @@ func (h *Holder) EditSlots(slots ledger.Slots, from uint32, now clock.Instant) (
 	const accountsAtOnce = 1024
 	h.now = now
 	for next = from; next < min(from+accountsAtOnce, h.table.Len()); next++ {
-		if h.table.Follow(next, slots) && h.tracks[next].share != nil {
+		if h.table.FollowSlot(next, slots) && h.tracks[next].share != nil {
 			h.tracks[next].share.ends = [viewed]ledger.Time{} // what it knew of others' balances no longer holds
 		}
 	}

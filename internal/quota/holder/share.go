@@ -127,7 +127,7 @@ func (h *Holder) view(s *share, w ledger.Window) (place int, ok bool) {
 
 // lookAtSelf brings the view of this gate's demand up to date.
 func (h *Holder) lookAtSelf(s *share) {
-	s.gates[0].demand, s.gates[0].heardAt = h.table.Look(s.terms.ID, h.now), h.moment()
+	s.gates[0].demand, s.gates[0].heardAt = h.table.TakeDemand(s.terms.ID, h.now), h.moment()
 	s.countCalls(s.gates[0].demand, h.moment())
 }
 

@@ -114,7 +114,7 @@ func (c *bucketCluster) withdraw(g *gate, offset time.Duration, most int64) bool
 	}
 	w := ledger.Period(1).At(c.now.Add(offset))
 	units := g.Table.Withdraw(c.account, w, most)
-	c.parcels = append(c.parcels, parcel{w, units, g.Table.Lend(c.account, w, units), g.Table.Deal().Epoch})
+	c.parcels = append(c.parcels, parcel{w, units, g.Table.LendRoom(c.account, w, units), g.Table.Deal().Epoch})
 	return true
 }
 
