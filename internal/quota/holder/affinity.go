@@ -34,7 +34,7 @@ func (h *Holder) gathered(terms *ledger.Account) bool {
 }
 
 // considerScattering asks the log to scatter or to gather an account that this gate holds, if its calls have kept asking for that.
-func (h *Holder) considerScattering(s *share) {
+func (h *Holder) considerScattering(s *shareView) {
 	if !h.me.Owns.Has(s.terms.Shard) {
 		s.strikes = 0
 		return
@@ -44,9 +44,10 @@ func (h *Holder) considerScattering(s *share) {
 		rate := h.gateDemand(s, i).Steady
 		elsewhere, busiest = elsewhere+rate, max(busiest, rate)
 	}
-	all, gathered := elsewhere+s.gates[0].demand.Steady, h.gathered(s.terms)
+	all := elsewhere + s.gates[self].demand.Steady
+	gathered := h.gathered(s.terms)
 	wrong := gathered && elsewhere > scatterAbove*all || !gathered && all >= clearRate && elsewhere < gatherBelow*all
-	moved := gathered && busiest > (1-scatterAbove)*elsewhere && s.gates[0].demand.Idle > float32(tuning.ReviewEvery.Seconds())/2
+	moved := gathered && busiest > (1-scatterAbove)*elsewhere && s.gates[self].demand.Idle > float32(tuning.ReviewEvery.Seconds())/2
 	switch {
 	case !wrong:
 		s.strikes = 0

@@ -5,17 +5,17 @@ import (
 	"github.com/tollgate/tollgate/internal/quota/tuning"
 )
 
-// The others' parts of a token bucket hold more than their openings. This file guesses how much, so that
+// Other gates and regions carry units of a token bucket over, so they have more than their openings. This file guesses how many, so that
 // a holder asks those that have units. It has no bearing on the bound.
 
-// A carryGuess leads from the holder's newest view of a bucket to a later window.
+// A carryGuess estimates a later window of a bucket from the holder's newest view of it.
 type carryGuess struct {
 	terms   *ledger.Account
 	place   int     // of that view
 	seconds float64 // from its window to the later one; zero if there is no such view
 }
 
-func (s *share) guessCarry(w ledger.Window) carryGuess {
+func (s *shareView) guessCarry(w ledger.Window) carryGuess {
 	g := carryGuess{terms: s.terms}
 	if s.terms.Bucket.Burst == 0 {
 		return g
@@ -33,7 +33,8 @@ func (g carryGuess) has(opening, had int64, demand tuning.Demand) int64 {
 	if g.terms.Bucket.Burst == 0 {
 		return opening
 	}
-	refill, full := float64(opening), float64(fullPart(g.terms, opening))
+	refill := float64(opening)
+	full := float64(fullPart(g.terms, opening))
 	if g.seconds == 0 {
 		return int64(full)
 	}
@@ -48,7 +49,8 @@ func (g carryGuess) has(opening, had int64, demand tuning.Demand) int64 {
 func pool(hands []tuning.Hand) {
 	for i := 1; i < len(hands); i++ {
 		extra := max(hands[i].Target-hands[i].Need, 0)
-		hands[0].Target, hands[i].Target = hands[0].Target+extra, hands[i].Target-extra
+		hands[self].Target += extra
+		hands[i].Target -= extra
 	}
 }
 
@@ -71,14 +73,10 @@ const (
 )
 
 // topUp is trade for a slow bucket. It asks the regions that seem to have most to spare, until it expects to be full.
-func (h *Holder) topUp(s *share, w ledger.Window, place int) {
+func (h *Holder) topUp(s *shareView, w ledger.Window, place int) {
 	cost, demand := s.terms.Cost, h.regionDemand(s)
 	has, spent := h.regionHolding(s, w, place)
-	for i := range s.regions {
-		if v := &s.regions[i].windows[place]; h.awaits(v) {
-			has += int64(v.asked)
-		}
-	}
+	has += h.askedFor(s, place)
 	_, shares := h.table.Deal().Expected(s.terms, w)
 	full := max(fullPart(s.terms, shares[h.me.Region]), cost)
 	refused := int64(demand.Backlog) * cost
@@ -92,7 +90,7 @@ func (h *Holder) topUp(s *share, w ledger.Window, place int) {
 			v := &r.windows[place]
 			theirs := r.demand
 			theirs.Idle += h.moment().Since(r.heardAt)
-			if spare := spareFor(s.terms, v.has, theirs, has, demand); region != h.me.Region && !h.awaits(v) && spare > most {
+			if spare := spareFor(s.terms, v.has, theirs, has, demand); region != h.me.Region && !h.awaitingReply(v) && spare > most {
 				best, most = region, spare
 			}
 		}

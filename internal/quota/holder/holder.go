@@ -5,6 +5,10 @@
 // regions (trade.go), and asks the log for draws and for new weights (standing.go). For all other
 // shards, it reports to their holders and does as they ask (member.go).
 //
+// Three words recur. A gate or a region is dry if it has less than one call's cost of a window. A region's
+// resting part is the part of a limit that its weight gives it. A holder watches an account when it has
+// its gates report nearly every call.
+//
 // Who holds a shard has no bearing on the bound. Two gates that both think they do, or none, can only
 // refuse calls. All that this package must get right is in mail.go: units go from a balance straight into
 // one message, and a message is received at most once.
@@ -33,56 +37,66 @@ const (
 	followUp = 400 * time.Millisecond
 )
 
+// self is this gate's index in Holder.neighbours, and in every slice that runs parallel to it.
+const self = 0
+
 // A Holder is one gate's part in moving units. It is not safe for concurrent use.
 // Each method takes the present time, and Flush returns the messages that they have made.
 type Holder struct {
 	table  *grant.Table
 	params *tuning.Params
-	now    clock.Instant
+	now    clock.Instant // as given to the method that is running; the table reads it too
 
-	roster  *ledger.Roster // the latest
-	regions []int          // those that have gates in it
-	me      *ledger.Gate   // nil until this gate has first been in a roster
-	// neighbours are the gates of this region. The first is this gate. Those that have left the roster
-	// stay while their links are up, since they still have units.
+	roster  *ledger.Roster // the latest; never nil
+	regions []int          // those that have gates in the roster, in rising order
+	// me is this gate as a roster last listed it. It is nil until then, and again when an epoch begins.
+	me *ledger.Gate
+	// neighbours are the gates of this region, with this one at index self. It is empty while me is nil.
+	// A gate that has left the roster stays while its link is up, since it may still have units.
 	neighbours []*neighbour
-	generation int // counts changes of neighbours
+	// generation rises whenever a neighbour is added or removed, which makes every shareView's gates out of date.
+	generation int
 
-	tracks  []track // by account
-	queue   grant.Queue
-	timers  [timerKinds]timer
+	accounts []accountState // by ID, and as long as the table
+	queue    grant.Queue    // what Work has yet to attend to, of the accounts that it last took from the table
+	timers   [timerKinds]timer
+	// waiting has an entry for each window that a call waits for. Whoever deletes an entry closes its channel.
 	waiting map[windowKey]*waiters
-	sweptIn int64 // the tick in which expireWaits last looked at all of them
+	sweptIn int64 // the tick in which expireWaits last went through all of waiting
 
-	budget     tuning.Budget
-	effort     tuning.Effort
-	roundTrips [ledger.MaxRegions]float64 // seconds from a request to its reply
-	market     tuning.Market              // scratch
-	work       []uint32                   // scratch
-	hands      []tuning.Hand              // scratch
+	budget     tuning.Budget              // limits the bytes sent to other regions
+	effort     tuning.Effort              // limits the work done inside this one
+	roundTrips [ledger.MaxRegions]float64 // the mean seconds from a request to its reply, by region
 
-	handedOver uint32 // the accounts below this have been handed over
+	// These are reused so that the holder does not allocate. They carry nothing from one use to the next.
+	market tuning.Market
+	work   []uint32
+	hands  []tuning.Hand
+
+	handedOver uint32 // the accounts with IDs below this have been handed over
 
 	tally affinity.Tally
 	mail
 	stats Stats
 }
 
+// A neighbour is a gate of the holder's own region.
 type neighbour struct {
-	gate       *ledger.Gate
-	listed     bool // it is in the latest roster, and has not said that it is leaving
-	leaving    bool
-	linked     bool          // messages can be sent to it
-	awaited    time.Duration // when it was first sent something that it has not answered; zero if nothing
-	avoidUntil time.Duration
+	gate    *ledger.Gate
+	listed  bool // it is in the latest roster, and is not leaving
+	leaving bool // it has said that it is stopping
+	linked  bool // messages can be sent to it
+	// awaited is when it was first sent something that it has not answered, or zero. If answerWithin passes,
+	// the holder manages without it until avoidUntil. Any frame from it clears both.
+	awaited, avoidUntil time.Duration
 }
 
-// A track is what a gate remembers of one account beside its units.
-type track struct {
-	share  *share        // nil unless this gate has acted as its holder
-	told   tuning.Demand // to the holder, last
-	serial int64         // of the last order from the holder
-	timed  [timerKinds]bool
+// An accountState is what a gate remembers of one account beside its units.
+type accountState struct {
+	share  *shareView       // nil unless this gate has acted as its holder
+	told   tuning.Demand    // what this gate last reported to the holder
+	serial int64            // of the last order from the holder
+	timed  [timerKinds]bool // set exactly while the account is in the timer of that kind
 }
 
 // Stats counts what a holder has done.
@@ -96,9 +110,12 @@ type Stats struct {
 func New(table *grant.Table, params *tuning.Params) *Holder {
 	h := &Holder{table: table, params: params, roster: new(ledger.Roster), waiting: map[windowKey]*waiters{}, mail: newMail()}
 	table.UseClock(&h.now)
-	h.timers[soonTimer].delay, h.timers[followUpTimer].delay, h.timers[reviewTimer].delay = answerWithin+tuning.TickEvery, followUp, tuning.ReviewEvery
+	h.timers[soonTimer].delay = answerWithin + tuning.TickEvery
+	h.timers[followUpTimer].delay = followUp
+	h.timers[reviewTimer].delay = tuning.ReviewEvery
+	const assumedRoundTrip = 0.12 // seconds, until replies show better
 	for i := range h.roundTrips {
-		h.roundTrips[i] = 0.12
+		h.roundTrips[i] = assumedRoundTrip
 	}
 	return h
 }
@@ -115,14 +132,14 @@ func (h *Holder) Apply(u *nodev1.LedgerUpdate, now clock.Instant) {
 	epoch := h.table.Deal().Epoch
 	for _, row := range u.Accounts {
 		terms := h.table.Terms(row.Id)
-		if terms == nil || h.tracks[row.Id].share == nil {
+		if terms == nil || h.accounts[row.Id].share == nil {
 			continue
 		}
-		switch s := h.tracks[row.Id].share; {
+		switch s := h.accounts[row.Id].share; {
 		case terms.Created != row.Created:
-			h.tracks[row.Id].share = nil
+			h.accounts[row.Id].share = nil
 		case terms.Limit != row.Limit || terms.Cost != max(row.Cost, 1):
-			s.ends = [viewed]ledger.Time{} // what it knew of others' balances no longer holds
+			s.ends = [viewedWindows]ledger.Time{} // what it knew of others' balances no longer holds
 		case s.proposedAt != 0 && now.Mono-s.proposedAt < tuning.ReviewEvery && tuning.Long(terms.Period):
 			// New weights change its resting part of the open window too, and of one that starts before they are in force.
 			h.schedule(followUpTimer, row.Id)
@@ -130,17 +147,17 @@ func (h *Holder) Apply(u *nodev1.LedgerUpdate, now clock.Instant) {
 		}
 	}
 	h.table.Apply(u)
-	if more := int(h.table.Len()) - len(h.tracks); more > 0 {
-		h.tracks = append(h.tracks, make([]track, more)...)
+	if more := int(h.table.Len()) - len(h.accounts); more > 0 {
+		h.accounts = append(h.accounts, make([]accountState, more)...)
 	}
 	if h.table.Deal().Epoch != epoch {
 		h.enterEpoch()
 	}
 	if latest := h.table.Deal().Latest(); latest.Number != h.roster.Number || u.Epoch != nil {
-		h.adopt(latest)
+		h.adoptRoster(latest)
 	}
 	for _, d := range u.Awards {
-		if s := h.tracks[d.Account].share; s != nil && d.Gate == h.table.Incarnation() {
+		if s := h.accounts[d.Account].share; s != nil && d.Gate == h.table.Incarnation() {
 			s.drawUntil = 0
 			h.attend(d.Account)
 		}
@@ -157,7 +174,8 @@ func (h *Holder) Install(parts []*nodev1.LedgerUpdate, now clock.Instant) {
 	whole := new(nodev1.LedgerUpdate)
 	for _, part := range parts {
 		whole.Epoch = cmp.Or(part.Epoch, whole.Epoch)
-		whole.Rosters, whole.Accounts = append(whole.Rosters, part.Rosters...), append(whole.Accounts, part.Accounts...)
+		whole.Rosters = append(whole.Rosters, part.Rosters...)
+		whole.Accounts = append(whole.Accounts, part.Accounts...)
 	}
 	// A restore may have lost the last accounts. Their IDs will be used again, so their units must not be handed over.
 	for id := uint32(len(whole.Accounts)) + 1; h.table.Account(id).Period != 0; id++ {
@@ -166,15 +184,17 @@ func (h *Holder) Install(parts []*nodev1.LedgerUpdate, now clock.Instant) {
 	h.Apply(whole, now)
 }
 
+// enterEpoch forgets all that was known of other gates, since no unit or gate's number outlives an epoch.
 func (h *Holder) enterEpoch() {
-	for i := range h.tracks {
-		h.tracks[i].share = nil
+	for i := range h.accounts {
+		h.accounts[i].share = nil
 	}
-	h.me, h.neighbours, h.mail = nil, nil, newMail()
+	h.me, h.neighbours = nil, nil
+	h.mail = newMail()
 }
 
-// adopt takes a new roster.
-func (h *Holder) adopt(r *ledger.Roster) {
+// adoptRoster brings the regions and the neighbours into line with a new roster.
+func (h *Holder) adoptRoster(r *ledger.Roster) {
 	h.roster, h.regions = r, h.regions[:0]
 	for region, gates := range r.Regions {
 		if len(gates) > 0 {
@@ -192,7 +212,8 @@ func (h *Holder) adopt(r *ledger.Roster) {
 	}
 	for _, n := range h.neighbours {
 		listed := r.Find(n.gate.Incarnation)
-		if n.listed = listed != nil && !n.leaving; listed != nil {
+		n.listed = listed != nil && !n.leaving
+		if listed != nil {
 			n.gate = listed
 		}
 	}
@@ -202,14 +223,14 @@ func (h *Holder) adopt(r *ledger.Roster) {
 			h.generation++
 		}
 	}
-	h.dropGone()
+	h.dropGoneNeighbours()
 	h.dropShares()
 }
 
-// dropShares forgets the accounts that another gate now holds, or every gate would in time have a picture of them all.
+// dropShares forgets the accounts that another gate now holds, or every gate would in time have a view of them all.
 func (h *Holder) dropShares() {
-	for id := range h.tracks {
-		if t := &h.tracks[id]; t.share != nil && h.roster.Holder(h.me.Region, t.share.terms.Shard) != h.me {
+	for id := range h.accounts {
+		if t := &h.accounts[id]; t.share != nil && h.roster.Holder(h.me.Region, t.share.terms.Shard) != h.me {
 			t.share = nil
 		}
 	}
@@ -218,7 +239,7 @@ func (h *Holder) dropShares() {
 // Neighbours returns the other gates of the region, to which this one should keep links.
 func (h *Holder) Neighbours() (gates []*ledger.Gate) {
 	for i, n := range h.neighbours {
-		if i > 0 {
+		if i != self {
 			gates = append(gates, n.gate)
 		}
 	}
@@ -232,9 +253,10 @@ func (h *Holder) SetLink(incarnation uint64, linked, leaving bool) {
 		h.neighbours = append(h.neighbours, &neighbour{gate: g})
 		h.generation++
 	}
-	if n := h.neighbour(incarnation); n != nil && n != h.neighbours[0] {
-		n.linked, n.leaving, n.listed = linked, leaving, n.listed && !leaving
-		h.dropGone()
+	if n := h.neighbour(incarnation); n != nil && n != h.neighbours[self] {
+		n.linked, n.leaving = linked, leaving
+		n.listed = n.listed && !leaving
+		h.dropGoneNeighbours()
 	}
 }
 
@@ -247,7 +269,8 @@ func (h *Holder) neighbour(incarnation uint64) *neighbour {
 	return nil
 }
 
-func (h *Holder) dropGone() {
+// dropGoneNeighbours removes those that are neither linked nor in the roster.
+func (h *Holder) dropGoneNeighbours() {
 	kept, anyLinked := h.neighbours[:1], false
 	for _, n := range h.neighbours[1:] {
 		if n.linked || h.roster.Find(n.gate.Incarnation) != nil {
@@ -260,8 +283,8 @@ func (h *Holder) dropGone() {
 	h.table.SetNeighbours(anyLinked)
 }
 
-// answers reports whether a neighbour can be expected to answer at once.
-func (h *Holder) answers(n *neighbour) bool {
+// responsive reports whether a neighbour can be expected to answer at once.
+func (h *Holder) responsive(n *neighbour) bool {
 	if n.awaited != 0 && h.now.Mono-n.awaited > answerWithin {
 		n.awaited, n.avoidUntil = 0, h.now.Mono+retryNeighbour
 	}
@@ -271,9 +294,9 @@ func (h *Holder) answers(n *neighbour) bool {
 // holderOf returns the neighbour that holds an account's shard, passing over those that do not answer.
 // If no other does, it is this gate.
 func (h *Holder) holderOf(terms *ledger.Account) *neighbour {
-	best := h.neighbours[0]
+	best := h.neighbours[self]
 	for _, n := range h.neighbours[1:] {
-		if n.listed && (!best.listed || n.gate.Rank(terms.Shard) > best.gate.Rank(terms.Shard)) && h.answers(n) {
+		if n.listed && (!best.listed || n.gate.Rank(terms.Shard) > best.gate.Rank(terms.Shard)) && h.responsive(n) {
 			best = n
 		}
 	}
@@ -281,8 +304,10 @@ func (h *Holder) holderOf(terms *ledger.Account) *neighbour {
 }
 
 // Work does up to the given number of pieces of each kind of work that is due, and reports whether more are.
-// No kind waits for another, because it is the reviews that move the weights and so end an overload.
-// The caller can so let others at the holder in between. Call it every tuning.TickEvery until Idle.
+// The bound lets the caller release the holder in between, for calls that wait. No kind of work waits for
+// another, because it is the reviews that move the weights and so end an overload.
+//
+// Call it every tuning.TickEvery while the table has accounts pending, and otherwise at NextWork.
 func (h *Holder) Work(now clock.Instant, most int) (more bool) {
 	h.now = now
 	h.budget.Refill(h.params, tuning.MomentOf(now.Mono), len(h.roster.Gates))
@@ -294,7 +319,8 @@ func (h *Holder) Work(now clock.Instant, most int) (more bool) {
 	work := h.work[:0]
 	for left := most; left > 0 && !h.queue.Empty(); left-- {
 		id, alarmed := h.queue.Next()
-		if h.schedule(reviewTimer, id); alarmed {
+		h.schedule(reviewTimer, id)
+		if alarmed {
 			work = append(work, id)
 		}
 	}
@@ -309,7 +335,7 @@ func (h *Holder) Work(now clock.Instant, most int) (more bool) {
 		}
 		h.prefetchAccounts(work)
 		for _, id := range work {
-			h.fire(timerKind(kind), id)
+			h.runTimer(timerKind(kind), id)
 		}
 		more = more || len(work) == most
 	}
@@ -333,33 +359,35 @@ func (h *Holder) attend(id uint32) {
 	if terms == nil || h.me == nil {
 		return
 	}
-	if holder := h.holderOf(terms); holder != h.neighbours[0] {
+	if holder := h.holderOf(terms); holder != h.neighbours[self] {
 		h.report(holder, terms, terms.Period.At(h.time()), 0)
 	} else {
 		h.manage(h.shareOf(terms))
 	}
 }
 
-func (h *Holder) fire(kind timerKind, id uint32) {
-	h.tracks[id].timed[kind] = false
+// runTimer does what is due for an account that has just been taken from a timer.
+func (h *Holder) runTimer(kind timerKind, id uint32) {
+	h.accounts[id].timed[kind] = false
 	terms := h.table.Terms(id)
 	if terms == nil || h.me == nil {
 		h.table.Sleep(id)
 		return
 	}
-	switch s := h.tracks[id].share; {
-	case kind == reviewTimer:
+	if kind == reviewTimer {
 		h.review(terms)
-	case kind == soonTimer:
+		return
+	}
+	if kind == soonTimer {
 		h.expireWaits(terms)
-		fallthrough
-	default:
-		if s != nil {
-			h.manage(h.shareOf(terms))
-		}
-		if s != nil && kind == followUpTimer {
-			h.considerStanding(s)
-		}
+	}
+	if h.accounts[id].share == nil {
+		return
+	}
+	s := h.shareOf(terms)
+	h.manage(s)
+	if kind == followUpTimer {
+		h.considerWeights(s)
 	}
 }
 

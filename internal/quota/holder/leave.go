@@ -27,8 +27,7 @@ func (h *Holder) HasSuccessor() bool {
 
 // DealtOut reports whether this gate has left the roster, and the last window of a second that it was dealt has ended.
 func (h *Holder) DealtOut(now clock.Instant) bool {
-	second := ledger.Period(1).At(ledger.TimeOf(now.Wall).Add(-h.table.Tolerance()))
-	return !h.dealtIn(h.table.Incarnation(), second.Start, false) && h.roster.Find(h.table.Incarnation()) == nil
+	return !h.dealtIn(h.table.Incarnation(), h.earliestSecond(now), false) && h.roster.Find(h.table.Incarnation()) == nil
 }
 
 // Linked reports whether this gate can reach all of its neighbours.
@@ -38,16 +37,19 @@ func (h *Holder) Linked() bool {
 
 // Dealt reports whether this gate is dealt a part of the windows that begin now.
 func (h *Holder) Dealt(now clock.Instant) bool {
-	second := ledger.Period(1).At(ledger.TimeOf(now.Wall).Add(-h.table.Tolerance()))
-	return h.dealtIn(h.table.Incarnation(), second.Start, true)
+	return h.dealtIn(h.table.Incarnation(), h.earliestSecond(now), true)
 }
 
 // CanBorrow reports whether this gate is in the roster, beside a neighbour that is dealt a part of the windows that begin now.
 func (h *Holder) CanBorrow(now clock.Instant) bool {
-	second := ledger.Period(1).At(ledger.TimeOf(now.Wall).Add(-h.table.Tolerance()))
-	return len(h.neighbours) > 1 && h.neighbours[0].listed && slices.ContainsFunc(h.neighbours[1:], func(n *neighbour) bool {
-		return n.linked && h.dealtIn(n.gate.Incarnation, second.Start, true)
+	return len(h.neighbours) > 1 && h.neighbours[self].listed && slices.ContainsFunc(h.neighbours[1:], func(n *neighbour) bool {
+		return n.linked && h.dealtIn(n.gate.Incarnation, h.earliestSecond(now), true)
 	})
+}
+
+// earliestSecond returns the start of the earliest second in which the true time may lie.
+func (h *Holder) earliestSecond(now clock.Instant) ledger.Time {
+	return ledger.Period(1).At(ledger.TimeOf(now.Wall).Add(-h.table.Tolerance())).Start
 }
 
 // dealtIn reports whether a gate is in any of the rosters that may be in force at t, or else in all of them.
@@ -65,7 +67,8 @@ func (h *Holder) dealtIn(incarnation uint64, t ledger.Time, all bool) bool {
 // holder, or into a deposit if no neighbour is staying. It returns the account to go on from, or zero
 // after the last. Call it only once, after the gate's last charge.
 func (h *Holder) HandOver(from uint32, now clock.Instant) (next uint32) {
-	if h.now = now; h.me == nil {
+	h.now = now
+	if h.me == nil {
 		return 0
 	}
 	var deposit encoder
@@ -81,7 +84,8 @@ func (h *Holder) HandOver(from uint32, now clock.Instant) (next uint32) {
 			m := message{kind: handover, account: next, end: w.End, spent: holding.Spent}
 			if holding.Units <= 0 && holding.Spent == 0 {
 				continue
-			} else if holder := h.holderOf(terms); successor && holder != h.neighbours[0] {
+			}
+			if holder := h.holderOf(terms); successor && holder != h.neighbours[self] {
 				h.send(holder.gate, m, w, math.MaxInt64)
 			} else {
 				m.units = h.table.Withdraw(next, w, math.MaxInt64)
@@ -98,12 +102,12 @@ func (h *Holder) HandOver(from uint32, now clock.Instant) (next uint32) {
 	return next % max(h.table.Len(), 1)
 }
 
-// takeHandover brings the holder's picture up to date with units that it has been left. from is nil for a deposit.
+// takeHandover brings the holder's view up to date with units that it has been left. from is nil for a deposit.
 func (h *Holder) takeHandover(from *neighbour, terms *ledger.Account, w ledger.Window) {
-	if holder := h.holderOf(terms); holder != h.neighbours[0] {
+	if holder := h.holderOf(terms); holder != h.neighbours[self] {
 		h.report(holder, terms, w, 0)
-	} else if s := h.tracks[terms.ID].share; s != nil && from != nil {
-		if place, ok := h.view(h.shareOf(terms), w); ok {
+	} else if s := h.accounts[terms.ID].share; s != nil && from != nil {
+		if place, ok := h.placeOf(h.shareOf(terms), w); ok {
 			s.gates[slices.Index(h.neighbours, from)].windows[place] = gateWindow{heardAt: h.moment()}
 		}
 	}

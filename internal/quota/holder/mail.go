@@ -13,12 +13,12 @@ import (
 // mail is the messages on their way out of a gate, and what it needs to receive each only once.
 // No message is ever sent again. If one is lost, whoever was waiting for it asks anew.
 type mail struct {
-	outboxes map[uint32]*outbox // by the number of the gate
-	filled   []*outbox          // those that hold messages
-	urgent   bool               // a call is waiting on one of those, to a neighbour
-	command  *nodev1.QuotaCommand
-	inboxes  map[uint32]*inbox // by the number of the sender
-	frames   uint64            // sent so far
+	outboxes map[uint32]*outbox   // by the number of the gate
+	filled   []*outbox            // those that hold messages
+	urgent   bool                 // a call is waiting on one of those, to a neighbour
+	command  *nodev1.QuotaCommand // for the log; nil if there is nothing to send
+	inboxes  map[uint32]*inbox    // by the number of the sender
+	frames   uint64               // sent so far
 }
 
 func newMail() mail { return mail{outboxes: map[uint32]*outbox{}, inboxes: map[uint32]*inbox{}} }
@@ -27,12 +27,13 @@ func newMail() mail { return mail{outboxes: map[uint32]*outbox{}, inboxes: map[u
 // take tens of microseconds. A gate reads no further in a frame, so a sender that has more begins another.
 const maxFrameMessages = 256
 
+// An outbox holds the messages for one gate. It is in mail.filled exactly while count is above zero.
 type outbox struct {
 	encoder           // the messages of the last frame
 	count    int      // of those
 	full     [][]byte // the messages of the frames before it
 	gate     *ledger.Gate
-	sequence uint64
+	sequence uint64 // of the last frame sent; no number is used twice for a gate in one epoch
 }
 
 func (out *outbox) endFrame() {
@@ -42,9 +43,9 @@ func (out *outbox) endFrame() {
 
 // An inbox remembers the latest frames from one gate. They may come out of order when a relay is replaced.
 type inbox struct {
-	highest uint64
-	seen    [256]uint64 // each sequence number, at its remainder
-	used    time.Duration
+	highest uint64        // the highest sequence number admitted
+	seen    [256]uint64   // at each index, the highest number admitted that leaves that remainder
+	used    time.Duration // when a frame last came
 }
 
 // admit reports whether a frame is new. One that is too old to tell is dropped.
@@ -59,7 +60,8 @@ func (in *inbox) admit(sequence uint64) bool {
 
 // send queues a message, and puts in it up to so many units from the gate's balance. It returns how many.
 func (h *Holder) send(to *ledger.Gate, m message, w ledger.Window, units int64) int64 {
-	if m.end = w.End; units > 0 {
+	m.end = w.End
+	if units > 0 {
 		m.units = h.table.Withdraw(m.account, w, units)
 		m.room = h.table.LendRoom(m.account, w, m.units)
 	}
@@ -73,17 +75,20 @@ func (h *Holder) send(to *ledger.Gate, m message, w ledger.Window, units int64) 
 	} else if out.count == maxFrameMessages {
 		out.endFrame()
 	}
-	size := -len(out.bytes)
-	if size == 0 {
-		size = int(h.params.FrameBytes)
-	}
+	before := len(out.bytes)
 	out.add(&m)
 	out.count++
-	if size += len(out.bytes); to.Region == h.me.Region {
-		h.stats.RegionRecords, h.stats.RegionSize = h.stats.RegionRecords+1, h.stats.RegionSize+uint64(size)
+	size := len(out.bytes) - before
+	if before == 0 { // the message begins a frame
+		size += int(h.params.FrameBytes)
+	}
+	if to.Region == h.me.Region {
+		h.stats.RegionRecords++
+		h.stats.RegionSize += uint64(size)
 	} else {
-		h.stats.WorldRecords, h.stats.WorldSize = h.stats.WorldRecords+1, h.stats.WorldSize+uint64(size)
-		if !m.answers() {
+		h.stats.WorldRecords++
+		h.stats.WorldSize += uint64(size)
+		if !m.isAnswer() {
 			h.budget.Spend(size)
 		}
 	}
@@ -121,6 +126,7 @@ func (h *Holder) FlushUrgent() Output {
 // Unsent reports whether Flush has anything to return.
 func (h *Holder) Unsent() bool { return len(h.filled) > 0 || h.command != nil }
 
+// flush turns the messages to neighbours into frames, and also those to other regions if far is set.
 func (h *Holder) flush(far bool) (out Output) {
 	kept := h.filled[:0]
 	for _, box := range h.filled {
@@ -233,7 +239,7 @@ func (h *Holder) receive(from *ledger.Gate, messages []byte, most int) {
 		if h.me == nil {
 			continue
 		}
-		m.confine(terms)
+		m.clamp(terms)
 		var n *neighbour
 		if from != nil {
 			n = h.neighbour(from.Incarnation)
@@ -246,7 +252,7 @@ func (h *Holder) receive(from *ledger.Gate, messages []byte, most int) {
 		case m.kind == order && n != nil:
 			h.takeOrder(n, terms, w, m)
 		case m.kind != report && m.kind != order && from != nil && from.Region != h.me.Region:
-			h.takeForeign(from, terms, w, m)
+			h.takeFromOtherRegion(from, terms, w, m)
 		}
 	}
 }

@@ -23,9 +23,9 @@ type windowKey struct {
 
 // waiters are the calls that wait for units of one window.
 type waiters struct {
-	need  int64
-	since time.Duration
-	woken chan struct{}
+	need  int64         // the sum of their costs
+	since time.Duration // when the first began to wait
+	woken chan struct{} // closed when they should all be charged again
 }
 
 // Await asks for the units that a call lacks. The channel is closed when the call should be charged again.
@@ -51,9 +51,10 @@ func (h *Holder) Await(id uint32, w ledger.Window, now clock.Instant) <-chan str
 	return ws.woken
 }
 
+// askFor has the account's holder, which may be this gate, find units for calls that wait.
 func (h *Holder) askFor(terms *ledger.Account, w ledger.Window, need int64) {
 	holder := h.holderOf(terms)
-	if holder == h.neighbours[0] {
+	if holder == h.neighbours[self] {
 		h.stats.Served++
 		h.manageWindow(h.shareOf(terms), w)
 		return
@@ -64,7 +65,8 @@ func (h *Holder) askFor(terms *ledger.Account, w ledger.Window, need int64) {
 
 // expectAnswer notes that a neighbour has been sent something that it will answer, and that calls are waiting.
 func (h *Holder) expectAnswer(n *neighbour) {
-	if h.urgent = true; n.awaited == 0 {
+	h.urgent = true
+	if n.awaited == 0 {
 		n.awaited = h.now.Mono
 	}
 }
@@ -89,7 +91,8 @@ func (h *Holder) wakeAll(terms *ledger.Account) {
 
 // expireWaits wakes the calls that have had no answer. If they wait again, another gate is asked.
 func (h *Holder) expireWaits(terms *ledger.Account) {
-	if tick := int64(h.now.Mono / tuning.TickEvery); tick != h.sweptIn { // once a tick, or a thousand waiting calls would cost a million looks
+	// This runs for each account that has waiting calls. Sweeping all of them each time would be quadratic, so it sweeps once a tick.
+	if tick := int64(h.now.Mono / tuning.TickEvery); tick != h.sweptIn {
 		h.sweptIn = tick
 		for key, ws := range h.waiting {
 			if h.now.Mono-ws.since > answerWithin {
@@ -111,22 +114,25 @@ func (h *Holder) report(holder *neighbour, terms *ledger.Account, w ledger.Windo
 	h.reportAndReturn(holder, terms, w, need, 0)
 }
 
+// reportAndReturn is report, with up to so many units that the holder has recalled.
 func (h *Holder) reportAndReturn(holder *neighbour, terms *ledger.Account, w ledger.Window, need, units int64) {
 	h.effort.Look()
-	track, holding := &h.tracks[terms.ID], h.table.Holding(terms.ID, w)
+	account := &h.accounts[terms.ID]
+	holding := h.table.Holding(terms.ID, w)
 	units = max(min(units, holding.Units), 0)
 	if terms.ID < h.handedOver {
 		holding.Spent = 0 // its successor reports that now
 	}
-	track.told = h.table.TakeDemand(terms.ID, h.now)
+	account.told = h.table.TakeDemand(terms.ID, h.now)
 	h.send(holder.gate, message{
 		kind: report, account: terms.ID, has: holding.Units - units, spent: holding.Spent,
-		want: need + max(-holding.Units, 0), serial: track.serial, demand: track.told,
+		want: need + max(-holding.Units, 0), serial: account.serial, demand: account.told,
 	}, w, units)
 }
 
+// takeOrder does as the holder asks. The order's units, if it brought any, are already in the table.
 func (h *Holder) takeOrder(from *neighbour, terms *ledger.Account, w ledger.Window, m *message) {
-	h.tracks[terms.ID].serial = m.serial
+	h.accounts[terms.ID].serial = m.serial
 	advice := grant.Advice{Elsewhere: m.spent, Reached: m.flags&reached != 0}
 	if m.flags&dry != 0 {
 		advice.DryUntil = h.now.Mono + dryFor
@@ -144,17 +150,18 @@ func (h *Holder) takeOrder(from *neighbour, terms *ledger.Account, w ledger.Wind
 
 // review considers an account's steady demand. It comes round every few seconds until the calls stop.
 func (h *Holder) review(terms *ledger.Account) {
-	track, demand := &h.tracks[terms.ID], h.table.Demand(terms.ID, h.now)
+	account := &h.accounts[terms.ID]
+	demand := h.table.Demand(terms.ID, h.now)
 	h.tally.Note(terms, demand)
-	if holder := h.holderOf(terms); holder == h.neighbours[0] {
+	if holder := h.holderOf(terms); holder == h.neighbours[self] {
 		s := h.shareOf(terms)
 		h.manage(s)
-		h.considerStanding(s)
+		h.considerWeights(s)
 		h.considerScattering(s)
-	} else if demand.Differs(track.told, terms.Period) || h.mayBeUsual(terms, demand) {
+	} else if demand.Differs(account.told, terms.Period) || h.mayBeUsual(terms, demand) {
 		h.report(holder, terms, terms.Period.At(h.time()), 0)
 	}
-	if demand.Established || track.share != nil && h.now.Mono < track.share.busyUntil {
+	if demand.Established || account.share != nil && h.now.Mono < account.share.busyUntil {
 		h.schedule(reviewTimer, terms.ID)
 	} else {
 		h.table.Sleep(terms.ID)
@@ -163,7 +170,7 @@ func (h *Holder) review(terms *ledger.Account) {
 
 // mayBeUsual reports whether the holder needs to hear of a few calls, to tell whether this has become the tenant's usual region.
 func (h *Holder) mayBeUsual(terms *ledger.Account, d tuning.Demand) bool {
-	if d.Fresh == 0 || d.Established && h.tracks[terms.ID].told.Established {
+	if d.Fresh == 0 || d.Established && h.accounts[terms.ID].told.Established {
 		return false
 	}
 	switch usual, ok := h.usualRegion(terms); {
@@ -178,15 +185,15 @@ func (h *Holder) mayBeUsual(terms *ledger.Account, d tuning.Demand) bool {
 // usualRegion returns the region that has over half of an account's latest weights, if any has.
 func (h *Holder) usualRegion(terms *ledger.Account) (region int, ok bool) {
 	for _, region := range h.regions {
-		if h.resting(terms, region) > 0.5 {
+		if h.restingPart(terms, region) > 0.5 {
 			return region, true
 		}
 	}
 	return 0, false
 }
 
-// resting returns a region's part of an account's latest weights.
-func (h *Holder) resting(terms *ledger.Account, region int) float64 {
+// restingPart returns a region's part of an account's latest weights.
+func (h *Holder) restingPart(terms *ledger.Account, region int) float64 {
 	weights, sum := terms.Latest().Weights, 0
 	for _, r := range h.regions {
 		sum += int(weights[r])
@@ -197,13 +204,15 @@ func (h *Holder) resting(terms *ledger.Account, region int) float64 {
 	return float64(weights[region]) / float64(sum)
 }
 
-// Answer fills in an operator's survey.
+// Answer fills in a survey, in which an operator asks what this gate has and has spent of some windows.
 func (h *Holder) Answer(survey *nodev1.Survey, now clock.Instant) {
 	h.now, survey.Answered = now, true
 	for _, line := range survey.Lines {
 		if w, ok := h.table.Account(line.Account).Period.Ending(ledger.Time(line.End)); ok && w.Start <= h.time() {
 			held := h.table.Holding(line.Account, w)
-			line.Units, line.Spent, line.RefusedEmpty, line.RefusedReached = held.Units, held.Spent, held.RefusedEmpty, held.RefusedReached
+			line.Units, line.Spent = held.Units, held.Spent
+			line.RefusedEmpty = held.RefusedEmpty
+			line.RefusedReached = held.RefusedReached
 		}
 	}
 }

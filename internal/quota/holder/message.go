@@ -37,6 +37,7 @@ const (
 	// dry, in an order, says that the region has no units. With reached, no other region has any.
 	// In a reply, it says that every gate of the region has been asked, and has none.
 	dry
+	// reached goes with dry, in an order.
 	reached
 	// claim, in a request, asks for the region's resting part, and not for calls that are expected.
 	claim
@@ -55,17 +56,17 @@ type message struct {
 
 	units  int64 // taken out of the sender's balance, for the receiver's
 	room   int64 // lent with them, if the account is a token bucket
-	has    int64
+	has    int64 // what the sender, or its region, has left after that
 	spent  int64 // in an order, what other gates have spent
-	want   int64
+	want   int64 // units asked for; each kind says of whom
 	serial int64 // counts a holder's orders to a gate; a report names the last that the gate had
 	demand tuning.Demand
 }
 
-// confine cuts a peer's figures down to what the account's limit allows, since the peer may be a thief.
+// clamp cuts a peer's figures down to what the account's limit allows, since the peer's key may have been stolen.
 // Call it after the units have been taken. Those may rightly exceed the limit, if the sender has already
 // heard that it was raised or has yet to hear that it was lowered.
-func (m *message) confine(terms *ledger.Account) {
+func (m *message) clamp(terms *ledger.Account) {
 	most := max(terms.Most(), terms.Cost) // a request for one call is answered even if the limit is zero
 	for _, figure := range []*int64{&m.units, &m.has, &m.spent, &m.want} {
 		*figure = min(*figure, most)
@@ -77,9 +78,29 @@ func (m *message) confine(terms *ledger.Account) {
 // its kind with a bit for each field that is not zero, its account, its end less that time, and those fields.
 // Most fields are zero or small, so a message takes about a dozen bytes.
 
+// The fields, in their order on the wire. Gates of two releases exchange messages, so the order must not change.
 const (
-	fieldCount = 15
-	kindBits   = 3
+	hasField = iota
+	spentField
+	steadyField
+	midField
+	fastField
+	idleField
+	flagsField
+	wantField
+	unitsField
+	excessField
+	backlogField
+	serialField
+	freshField
+	freshForField
+	roomField
+
+	fieldCount
+)
+
+const (
+	kindBits = 3
 	// maxField is above any limit, and so far below the largest integer that sums cannot overflow.
 	maxField = 1 << 50
 )
@@ -98,23 +119,46 @@ func (m *message) fields() [fieldCount]int64 {
 		flags |= established
 	}
 	return [fieldCount]int64{
-		m.has, m.spent, pack(d.Steady, fine), pack(d.Mid, coarse), pack(d.Fast, coarse), pack(d.Idle, coarse), int64(flags), m.want, m.units,
-		pack(d.Excess, coarse), int64(d.Backlog), m.serial, int64(d.Fresh), pack(d.FreshFor, fine), m.room,
+		hasField:      m.has,
+		spentField:    m.spent,
+		steadyField:   pack(d.Steady, fine),
+		midField:      pack(d.Mid, coarse),
+		fastField:     pack(d.Fast, coarse),
+		idleField:     pack(d.Idle, coarse),
+		flagsField:    int64(flags),
+		wantField:     m.want,
+		unitsField:    m.units,
+		excessField:   pack(d.Excess, coarse),
+		backlogField:  int64(d.Backlog),
+		serialField:   m.serial,
+		freshField:    int64(d.Fresh),
+		freshForField: pack(d.FreshFor, fine),
+		roomField:     m.room,
 	}
 }
 
 func (m *message) setFields(f *[fieldCount]int64) {
-	m.has, m.spent, m.flags, m.want, m.units, m.serial, m.room = f[0], f[1], flags(f[6]), f[7], f[8], f[11], f[14]
+	m.flags, m.serial = flags(f[flagsField]), f[serialField]
+	m.units, m.room = f[unitsField], f[roomField]
+	m.has, m.spent = f[hasField], f[spentField]
+	m.want = f[wantField]
 	m.demand = tuning.Demand{
-		Steady: unpack(f[2], fine), Mid: unpack(f[3], coarse), Fast: unpack(f[4], coarse), Idle: unpack(f[5], coarse), Excess: unpack(f[9], coarse),
-		Backlog: float32(f[10]), Fresh: float32(f[12]), FreshFor: unpack(f[13], fine), Established: m.flags&established != 0,
+		Steady:      unpack(f[steadyField], fine),
+		Mid:         unpack(f[midField], coarse),
+		Fast:        unpack(f[fastField], coarse),
+		Idle:        unpack(f[idleField], coarse),
+		Excess:      unpack(f[excessField], coarse),
+		Backlog:     float32(f[backlogField]),
+		Fresh:       float32(f[freshField]),
+		FreshFor:    unpack(f[freshForField], fine),
+		Established: m.flags&established != 0,
 	}
 }
 
 // An encoder collects a run of messages.
 type encoder struct {
 	bytes []byte
-	base  int64
+	base  int64 // the time that the run starts with, in seconds
 }
 
 func (e *encoder) add(m *message) {
@@ -153,7 +197,9 @@ func decode(run []byte) iter.Seq[*message] {
 		}
 		var m message
 		for base := int64(next()); len(rest) > 0; {
-			head, account, zigzag := next(), next(), next()
+			head := next()
+			account := next()
+			zigzag := next()
 			var fields [fieldCount]int64
 			for i := range fields {
 				if head&(1<<(kindBits+i)) != 0 {
@@ -170,6 +216,6 @@ func decode(run []byte) iter.Seq[*message] {
 	}
 }
 
-// answers reports whether a message to another region was asked for. Then it is the asker's budget that
+// isAnswer reports whether a message to another region was asked for. Then it is the asker's budget that
 // pays. If the sender's did, a small region would spend all of its own on answering the large ones.
-func (m *message) answers() bool { return m.kind == reply && m.flags&stopped == 0 }
+func (m *message) isAnswer() bool { return m.kind == reply && m.flags&stopped == 0 }

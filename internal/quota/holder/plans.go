@@ -12,8 +12,8 @@ func (h *Holder) EditSlots(slots ledger.Slots, from uint32, now clock.Instant) (
 	const accountsAtOnce = 1024
 	h.now = now
 	for next = from; next < min(from+accountsAtOnce, h.table.Len()); next++ {
-		if h.table.FollowSlot(next, slots) && h.tracks[next].share != nil {
-			h.tracks[next].share.ends = [viewed]ledger.Time{} // what it knew of others' balances no longer holds
+		if h.table.FollowSlot(next, slots) && h.accounts[next].share != nil {
+			h.accounts[next].share.ends = [viewedWindows]ledger.Time{} // what it knew of others' balances no longer holds
 		}
 	}
 	return next % max(h.table.Len(), 1)

@@ -10,7 +10,8 @@ func (h *Holder) prefetch(messages []byte) {
 	const most = 64
 	ids := h.work[:0]
 	for m := range decode(messages) {
-		if ids = append(ids, m.account); len(ids) == most {
+		ids = append(ids, m.account)
+		if len(ids) == most {
 			break
 		}
 	}
@@ -19,23 +20,23 @@ func (h *Holder) prefetch(messages []byte) {
 }
 
 func (h *Holder) prefetchAccounts(ids []uint32) {
-	known := func(id uint32) bool { return int64(id) < int64(len(h.tracks)) }
+	known := func(id uint32) bool { return int64(id) < int64(len(h.accounts)) }
 	for _, id := range ids {
 		if known(id) {
-			prefetch.Value(&h.tracks[id])
+			prefetch.Value(&h.accounts[id])
 			h.table.PrefetchWhole(id)
 		}
 	}
 	for _, id := range ids {
-		if known(id) && h.tracks[id].share != nil {
-			prefetch.Value(h.tracks[id].share)
+		if known(id) && h.accounts[id].share != nil {
+			prefetch.Value(h.accounts[id].share)
 		}
 	}
 	for _, id := range ids {
-		if !known(id) || h.tracks[id].share == nil {
+		if !known(id) || h.accounts[id].share == nil {
 			continue
 		}
-		s := h.tracks[id].share
+		s := h.accounts[id].share
 		for i := range s.regions {
 			prefetch.Value(&s.regions[i])
 		}

@@ -8,15 +8,15 @@ import (
 )
 
 // This file decides when a window is called spent. A client that is told so stays away until the window ends, and a
-// holder's picture is only hearsay: it takes a restarted neighbour to have nothing, for one. So on a long window
+// holder's view may be wrong: for example, it takes a restarted neighbour to have nothing. So on a long window
 // the holder asks first. Each holder asks its own neighbours, and tells other regions that it is dry only once they have all said so.
 
 // doubtAfter is how long, in seconds, a region that is refusing believes that a gate or another region has nothing.
 const doubtAfter = 1.0
 
-// doubts reports whether it is time to ask again somebody who said, at some moment, that it had nothing.
-func (h *Holder) doubts(s *share, saidAt tuning.Moment) bool {
-	const longest = 30
+// shouldAskAgain reports whether a gate or a region that said it had nothing, at saidAt, should no longer be believed.
+func (h *Holder) shouldAskAgain(s *shareView, saidAt tuning.Moment) bool {
+	const longest = 30 // seconds
 	belief := float32(doubtAfter)
 	if s.drySince != 0 { // it has been so for a while, and is likely to stay so
 		belief = max(belief, min(float32((h.now.Mono-s.drySince).Seconds())/2, longest))
@@ -25,30 +25,30 @@ func (h *Holder) doubts(s *share, saidAt tuning.Moment) bool {
 }
 
 // knownInRegion returns what the gates that answer are thought to have of a window.
-func (h *Holder) knownInRegion(s *share, place int) (units int64) {
+func (h *Holder) knownInRegion(s *shareView, place int) (units int64) {
 	for i, n := range h.neighbours {
-		if i == 0 || h.answers(n) {
+		if i == self || h.responsive(n) {
 			units += s.gates[i].windows[place].has
 		}
 	}
 	return units
 }
 
-// unsure reports whether the region seems to have nothing of a long window, which is worth making sure of.
-func (h *Holder) unsure(s *share, place int) bool {
+// seemsEmpty reports whether the region seems to have nothing of a long window, which is worth making sure of.
+func (h *Holder) seemsEmpty(s *shareView, place int) bool {
 	return tuning.Long(s.terms.Period) && h.knownInRegion(s, place) < s.terms.Cost
 }
 
 // askNeighbours recalls a call's worth from every neighbour that has not been heard lately, if
 // the region seems to have nothing and somebody wants units. The answers say what they really have.
-func (h *Holder) askNeighbours(s *share, w ledger.Window, place int) {
-	if len(s.gates) == 1 || !h.unsure(s, place) || !h.wanted(s, w, place) {
+func (h *Holder) askNeighbours(s *shareView, w ledger.Window, place int) {
+	if len(s.gates) == 1 || !h.seemsEmpty(s, place) || !h.wanted(s, w, place) {
 		return
 	}
 	for i := 1; i < len(s.gates); i++ {
 		g, v := &s.gates[i], &s.gates[i].windows[place]
 		justAsked := v.recalled && h.moment().Since(g.orderedAt) < float32(answerWithin.Seconds())
-		if (v.recalled || h.doubts(s, v.heardAt)) && !justAsked && h.answers(h.neighbours[i]) {
+		if (v.recalled || h.shouldAskAgain(s, v.heardAt)) && !justAsked && h.responsive(h.neighbours[i]) {
 			h.order(s, i, w, place, message{want: s.terms.Cost}, 0)
 			v.recalled = true
 			h.expectAnswer(h.neighbours[i])
@@ -58,7 +58,7 @@ func (h *Holder) askNeighbours(s *share, w ledger.Window, place int) {
 }
 
 // wanted reports whether a call of this region is waiting or has been refused, or another region waits for a reply.
-func (h *Holder) wanted(s *share, w ledger.Window, place int) bool {
+func (h *Holder) wanted(s *shareView, w ledger.Window, place int) bool {
 	for i := range s.gates {
 		if s.gates[i].windows[place].need > 0 {
 			return true
@@ -73,9 +73,9 @@ func (h *Holder) wanted(s *share, w ledger.Window, place int) bool {
 }
 
 // regionDry reports whether every gate of this region has answered, and together they have less than a call.
-func (h *Holder) regionDry(s *share, place int) bool {
+func (h *Holder) regionDry(s *shareView, place int) bool {
 	for i := 1; i < len(s.gates); i++ {
-		if v := &s.gates[i].windows[place]; v.heardAt == 0 || v.recalled || !h.answers(h.neighbours[i]) {
+		if v := &s.gates[i].windows[place]; v.heardAt == 0 || v.recalled || !h.responsive(h.neighbours[i]) {
 			return false
 		}
 	}
@@ -83,7 +83,7 @@ func (h *Holder) regionDry(s *share, place int) bool {
 }
 
 // spentEverywhere reports whether a window that this region seems to have nothing of should be called spent.
-func (h *Holder) spentEverywhere(s *share, w ledger.Window, place int) bool {
+func (h *Holder) spentEverywhere(s *shareView, w ledger.Window, place int) bool {
 	if h.reserve(s.terms, w) >= s.terms.Cost || h.now.Mono < s.drawUntil {
 		return false
 	}
@@ -112,7 +112,7 @@ func (h *Holder) spentEverywhere(s *share, w ledger.Window, place int) bool {
 
 // likelySpentAbroad guesses whether other regions have used up a short window. There
 // is no time to ask, and the answer only chooses between two refusals.
-func (h *Holder) likelySpentAbroad(s *share, w ledger.Window, place int) bool {
+func (h *Holder) likelySpentAbroad(s *shareView, w ledger.Window, place int) bool {
 	for _, region := range h.regions {
 		r := &s.regions[region]
 		v := &r.windows[place]

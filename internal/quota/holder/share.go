@@ -8,72 +8,77 @@ import (
 	"github.com/tollgate/tollgate/internal/quota/tuning"
 )
 
-// viewed is how many windows a holder follows: the open one, and those on either side of it.
-const viewed = 3
+// viewedWindows is how many windows a holder follows: the open one, and those on either side of it.
+// A window's place in the arrays below is its number modulo this; see placeOf.
+const viewedWindows = 3
 
-// A share is a holder's picture of one account: what each gate of its region has, and each other region.
-// All of it is hearsay and can be dropped at any time. The units themselves are in the gates' tables.
-type share struct {
-	terms      *ledger.Account
-	generation int // of the holder's neighbours, to which gates corresponds
+// A shareView is what a holder believes about one account: what each gate of its region has, and each other region.
+// All of it may be out of date, and it can be dropped at any time. The units themselves are in the gates' tables.
+type shareView struct {
+	terms      *ledger.Account // points into the table, and so follows edits
+	generation int             // the Holder's, when gates was made; shareOf renews gates if they differ
 
-	ends    [viewed]ledger.Time // of the windows that the views are of, by their numbers
-	gates   []gateView          // the first is this gate
-	regions []regionView        // by index; this region's is unused
+	// ends names the window at each place. The views at a place mean nothing unless its end is that of the window in question.
+	ends    [viewedWindows]ledger.Time
+	gates   []gateView   // parallel to Holder.neighbours
+	regions []regionView // by the region's index; this region's is unused
 
 	watchedUntil time.Duration // the gates have been asked to report their calls until then
 	busyUntil    time.Duration // another region has needed units, and none are claimed back until then
 	drawUntil    time.Duration // a draw is on its way until then
-	drySince     time.Duration // when every region was first known to have nothing of the open window
-	strikes      int           // see considerScattering
+	drySince     time.Duration // when every other region was first known to be dry; zero if one is not
+	strikes      int           // the evidence so far that the account should be scattered or gathered
 
-	standing
+	weightsState
 }
 
+// A gateView is what a holder believes about one gate of its region.
 type gateView struct {
-	demand    tuning.Demand
+	demand    tuning.Demand // as of heardAt
 	heardAt   tuning.Moment
-	serial    int64 // of the last order
+	serial    int64 // of the last order to it; a report that names another was sent before that order came
 	orderedAt tuning.Moment
-	windows   [viewed]gateWindow
+	windows   [viewedWindows]gateWindow
 }
 
 type gateWindow struct {
-	has, spent int64
-	need       int64 // for calls that are waiting there
-	heardAt    tuning.Moment
-	recalled   bool // it has been asked for units, and has not answered
-	dry        bool // it has been told that the region has none
+	has, spent int64         // as last reported, and has includes the units that were sent to it since
+	need       int64         // for calls that are waiting there; zero once it has been sent an answer
+	heardAt    tuning.Moment // zero if has is only its opening
+	recalled   bool          // it has been asked for units, and has not answered
+	dry        bool          // its last order said that the region is dry
 }
 
-// A regionView holds no pointers, since these are most of a gate's heap.
+// A regionView is what a holder believes about another region. It holds no pointers, since these are most of a gate's heap.
 type regionView struct {
-	demand  tuning.Demand
-	heardAt tuning.Moment
-	asker   uint32 // the number of the gate that sent its last request
-	windows [viewed]regionWindow
+	demand  tuning.Demand // as of heardAt
+	heardAt tuning.Moment // when that region sent it, by this gate's clock; zero if never
+	asker   uint32        // the number of the gate that sent its last request
+	windows [viewedWindows]regionWindow
 }
 
 type regionWindow struct {
-	has, spent int64
-	owed       int64         // to it, once the units have been recalled from this region's gates
-	asked      float32       // by this region, at askedAt
+	has, spent int64         // as of heardAt, and has includes the units that were sent to it since
+	owed       int64         // what it will be sent, once the units have been recalled from this region's gates
+	asked      float32       // how many units this region asked of it, at askedAt
 	askedAt    tuning.Moment // zero once it has answered
 	heardAt    tuning.Moment // zero if has is only its opening
-	repliedAt  tuning.Moment // to this region, last
-	replyDue   bool
-	dry        bool // that reply said that it had asked all of its gates, and none had units
+	repliedAt  tuning.Moment // when it last replied to this region
+	replyDue   bool          // it has asked, and has not been answered
+	dry        bool          // its last reply said that it had asked all of its gates, and was dry
 }
 
-// shareOf returns the holder's picture of an account, and starts one if need be.
-func (h *Holder) shareOf(terms *ledger.Account) *share {
-	track := &h.tracks[terms.ID]
-	if track.share == nil {
-		track.share = &share{terms: terms, generation: -1}
+// shareOf returns the holder's view of an account, and starts one if need be.
+func (h *Holder) shareOf(terms *ledger.Account) *shareView {
+	account := &h.accounts[terms.ID]
+	if account.share == nil {
+		account.share = &shareView{terms: terms, generation: -1}
 	}
-	s := track.share
+	s := account.share
 	if s.generation != h.generation {
-		s.generation, s.ends, s.watchedUntil = h.generation, [viewed]ledger.Time{}, 0
+		s.generation = h.generation
+		s.ends = [viewedWindows]ledger.Time{}
+		s.watchedUntil = 0
 		s.gates = make([]gateView, len(h.neighbours))
 		for i := range s.gates {
 			s.gates[i].demand.Idle = tuning.Forever
@@ -85,24 +90,26 @@ func (h *Holder) shareOf(terms *ledger.Account) *share {
 	return s
 }
 
-func (s *share) includeRegion(region int) {
+// includeRegion makes regions long enough for an index. If it was not, every window's view starts afresh.
+func (s *shareView) includeRegion(region int) {
 	if len(s.regions) <= region {
-		s.regions, s.ends = slices.Grow(s.regions, region+1-len(s.regions)), [viewed]ledger.Time{}
+		s.regions = slices.Grow(s.regions, region+1-len(s.regions))
+		s.ends = [viewedWindows]ledger.Time{}
 	}
 	for len(s.regions) <= region {
 		s.regions = append(s.regions, regionView{demand: tuning.Demand{Idle: tuning.Forever}})
 	}
 }
 
-// view returns the place of a window in the views. If it is new to them, everybody is taken to have their opening.
+// placeOf returns the place of a window in the views. If it is new to them, everybody is taken to have their opening.
 // It fails for a window that is not the open one or next to it.
-func (h *Holder) view(s *share, w ledger.Window) (place int, ok bool) {
+func (h *Holder) placeOf(s *shareView, w ledger.Window) (place int, ok bool) {
 	period := s.terms.Period
 	number := period.Number(w.Start)
 	if open := period.Number(h.time()); number+1 < open || number > open+1 {
 		return 0, false
 	}
-	place = int(number % viewed)
+	place = int(number % viewedWindows)
 	if s.ends[place] == w.End {
 		return place, true
 	}
@@ -115,9 +122,9 @@ func (h *Holder) view(s *share, w ledger.Window) (place int, ok bool) {
 	}
 	for i, n := range h.neighbours {
 		opening, view := int64(0), &s.gates[i]
-		if g := roster.Find(n.gate.Incarnation); g != nil && i > 0 {
+		if g := roster.Find(n.gate.Incarnation); g != nil && i != self {
 			opening = roster.Part(s.terms, s.terms.Expected(w), g, shares[g.Region])
-		} else if i > 0 {
+		} else if i != self {
 			opening, _ = h.table.Deal().Opening(s.terms, w, n.gate.Incarnation)
 		}
 		view.windows[place] = gateWindow{has: carry.has(opening, view.windows[carry.place].has, view.demand)}
@@ -125,16 +132,19 @@ func (h *Holder) view(s *share, w ledger.Window) (place int, ok bool) {
 	return place, true
 }
 
-// lookAtSelf brings the view of this gate's demand up to date.
-func (h *Holder) lookAtSelf(s *share) {
-	s.gates[0].demand, s.gates[0].heardAt = h.table.TakeDemand(s.terms.ID, h.now), h.moment()
-	s.countCalls(s.gates[0].demand, h.moment())
+// refreshOwnDemand brings the view of this gate's demand up to date.
+func (h *Holder) refreshOwnDemand(s *shareView) {
+	s.gates[self].demand = h.table.TakeDemand(s.terms.ID, h.now)
+	s.gates[self].heardAt = h.moment()
+	s.countCalls(s.gates[self].demand, h.moment())
 }
 
 // gateDemand returns a gate's likely demand now.
-func (h *Holder) gateDemand(s *share, i int) tuning.Demand {
-	age, watched := h.moment().Since(s.gates[i].heardAt), h.now.Mono < s.watchedUntil
-	if watched && s.gates[i].demand.Fast > 20 { // a busy gate reports only so often
+func (h *Holder) gateDemand(s *shareView, i int) tuning.Demand {
+	age := h.moment().Since(s.gates[i].heardAt)
+	watched := h.now.Mono < s.watchedUntil
+	const busyRate = 20 // calls a second, above which a gate has several calls between two reports
+	if watched && s.gates[i].demand.Fast > busyRate {
 		age -= float32(tuning.WatchedEvery.Seconds())
 	}
 	// Silence says nothing about the time before the gate was watched.
@@ -143,8 +153,8 @@ func (h *Holder) gateDemand(s *share, i int) tuning.Demand {
 }
 
 // regionDemand returns this region's likely demand now.
-func (h *Holder) regionDemand(s *share) tuning.Demand {
-	d := s.gates[0].demand
+func (h *Holder) regionDemand(s *shareView) tuning.Demand {
+	d := s.gates[self].demand
 	d.Fresh, d.FreshFor = 0, 0
 	for i := 1; i < len(s.gates); i++ {
 		d.Add(h.gateDemand(s, i))
@@ -162,12 +172,13 @@ func (h *Holder) elapsed(w ledger.Window, heardAt tuning.Moment) float64 {
 }
 
 // regionHolding returns what this region's gates are likely to have of a window, and what they are known to have spent.
-func (h *Holder) regionHolding(s *share, w ledger.Window, place int) (has, spent int64) {
+func (h *Holder) regionHolding(s *shareView, w ledger.Window, place int) (has, spent int64) {
 	for i, n := range h.neighbours {
 		v := s.gates[i].windows[place]
-		if spent += v.spent; i == 0 {
+		spent += v.spent
+		if i == self {
 			has += v.has
-		} else if h.answers(n) {
+		} else if h.responsive(n) {
 			// A gate may spend this much before it would have reported.
 			silently := v.has - tuning.NextAlarm(v.has, s.terms.Cost) - s.terms.Cost
 			if h.now.Mono >= s.watchedUntil && !tuning.Long(s.terms.Period) {
@@ -181,7 +192,7 @@ func (h *Holder) regionHolding(s *share, w ledger.Window, place int) (has, spent
 }
 
 // spentAbroad returns what other regions are known to have spent of a window.
-func (s *share) spentAbroad(place int) (spent int64) {
+func (s *shareView) spentAbroad(place int) (spent int64) {
 	for i := range s.regions {
 		spent += s.regions[i].windows[place].spent
 	}
@@ -189,42 +200,47 @@ func (s *share) spentAbroad(place int) (spent int64) {
 }
 
 // manage does all that is due for an account that this gate holds.
-func (h *Holder) manage(s *share) {
+func (h *Holder) manage(s *shareView) {
 	now, period := h.time(), s.terms.Period
 	open := period.At(now)
-	h.lookAtSelf(s)
-	h.tend(s, open)
+	h.refreshOwnDemand(s)
+	h.rebalance(s, open)
 	if !looksAhead(s.terms) {
 		return
 	}
-	if open.End.Sub(now).Seconds() <= h.params.Lookahead || open.End.Sub(now) <= time.Second && h.regionDemand(s).Backlog > 2 {
-		h.tend(s, period.At(open.End))
+	// Calls that are refused in a window's last second will be retried in the next window.
+	const fewRefusals = 2
+	left := open.End.Sub(now)
+	if left.Seconds() <= h.params.Lookahead || left <= time.Second && h.regionDemand(s).Backlog > fewRefusals {
+		h.rebalance(s, period.At(open.End))
 	}
 }
 
-// manageWindow is manage for one window, of which a message or a waiting call has spoken.
-func (h *Holder) manageWindow(s *share, w ledger.Window) {
+// manageWindow is manage for a message or a waiting call, whose window may not be the open one.
+func (h *Holder) manageWindow(s *shareView, w ledger.Window) {
 	if now := h.time(); w.Start <= now && now < w.End {
 		h.manage(s)
 	} else {
-		h.lookAtSelf(s)
-		h.tend(s, w)
+		h.refreshOwnDemand(s)
+		h.rebalance(s, w)
 	}
 }
 
-func (h *Holder) tend(s *share, w ledger.Window) {
+// rebalance moves the units of one window: first inside the region, and then between regions. Last, it answers the calls that wait.
+func (h *Holder) rebalance(s *shareView, w ledger.Window) {
 	h.effort.Look()
-	place, ok := h.view(s, w)
+	place, ok := h.placeOf(s, w)
 	if !ok {
 		h.wake(s.terms.ID, w)
 		return
 	}
-	own, mine := h.table.Holding(s.terms.ID, w), &s.gates[0].windows[place]
+	own := h.table.Holding(s.terms.ID, w)
+	mine := &s.gates[self].windows[place]
 	mine.has, mine.spent = own.Units, own.Spent
 	h.level(s, w, place)
 	h.askNeighbours(s, w, place)
 	h.sendReplies(s, w, place)
-	if h.time() < w.End && h.neighbours[0].listed {
+	if h.time() < w.End && h.neighbours[self].listed {
 		h.trade(s, w, place)
 	}
 	h.advise(s, w, place)

@@ -12,16 +12,16 @@ import (
 // This file decides when an account's weights should change. A holder that thinks so first polls the
 // other regions, since what it knows of them may be old. If it still thinks so, it asks the log.
 
-// standing is what a share keeps for that.
-type standing struct {
+// weightsState is what a shareView keeps for that.
+type weightsState struct {
 	// recent holds the moments of the region's latest calls, oldest first. Zero stands for none.
 	recent  [tuning.UsualAfter]tuning.Moment
 	checked tuning.Moment // the latest of them, when the region was last found not to be the usual one
 
-	polledAt   time.Duration
+	polledAt   time.Duration // zero if the other regions have not been polled
 	pollEvery  time.Duration // grows while polls lead to nothing
-	proposedAt time.Duration
-	announced  bool // other regions have been told of an established rate here
+	proposedAt time.Duration // when the log was last asked for new weights; zero if never
+	announced  bool          // other regions have been told of an established rate here
 }
 
 const (
@@ -33,7 +33,7 @@ const (
 )
 
 // countCalls adds a gate's fresh calls to the latest, as if they had come at an even pace.
-func (s *standing) countCalls(d tuning.Demand, now tuning.Moment) {
+func (s *weightsState) countCalls(d tuning.Demand, now tuning.Moment) {
 	gap := (d.FreshFor - d.Idle) / max(d.Fresh-1, 1)
 	for i := range min(int(d.Fresh), len(s.recent)) {
 		age := d.Idle + gap*float32(i)
@@ -50,16 +50,19 @@ func (s *standing) countCalls(d tuning.Demand, now tuning.Moment) {
 	}
 }
 
-func (h *Holder) considerStanding(s *share) {
+// considerWeights takes the next step towards new weights, if they seem worth having: it polls, waits for the answers, or asks the log.
+func (h *Holder) considerWeights(s *shareView) {
 	terms, now := s.terms, h.now.Mono
-	if len(h.regions) < 2 || !h.neighbours[0].listed {
+	if len(h.regions) < 2 || !h.neighbours[self].listed {
 		return
 	}
 	open := terms.Period.At(h.time())
-	place, _ := h.view(s, open)
+	place, _ := h.placeOf(s, open)
 	demand := h.regionDemand(s)
 	h.tellIfStopped(s, open, place, demand)
-	if !terms.Latest().Sealed() || s.proposedAt != 0 && now-s.proposedAt < proposeEvery || demand.Idle > 60 {
+	const longIdle = 60 // seconds
+	changeUnderWay := !terms.Latest().Sealed() || s.proposedAt != 0 && now-s.proposedAt < proposeEvery
+	if changeUnderWay || demand.Idle > longIdle {
 		return
 	}
 
@@ -77,11 +80,11 @@ func (h *Holder) considerStanding(s *share) {
 
 	promote := usual && m.Regions[m.Here].Resting <= 0.5 // that takes a fresh run of calls each time, so it needs no back-off
 	switch sincePoll := now - s.polledAt; {
-	case s.polledAt != 0 && sincePoll < followUp-tuning.TickEvery:
+	case s.polledAt != 0 && sincePoll < followUp-tuning.TickEvery: // the answers are on their way
 		h.schedule(followUpTimer, terms.ID)
-	case s.polledAt != 0 && sincePoll < pollFresh:
+	case s.polledAt != 0 && sincePoll < pollFresh: // they have come
 		if worthwhile {
-			h.propose(s, parts)
+			h.proposeWeights(s, parts)
 		} else if !usual {
 			s.checked = latest
 		}
@@ -90,7 +93,8 @@ func (h *Holder) considerStanding(s *share) {
 			h.schedule(followUpTimer, terms.ID)
 			return
 		}
-		s.polledAt, s.pollEvery = now, min(max(2*s.pollEvery, pollFresh), longestPoll)
+		s.polledAt = now
+		s.pollEvery = min(max(2*s.pollEvery, pollFresh), longestPoll)
 		h.poll(s, open, place, demand)
 		h.schedule(followUpTimer, terms.ID)
 	}
@@ -98,7 +102,7 @@ func (h *Holder) considerStanding(s *share) {
 
 // poll asks the regions that have not been heard from lately for their demand. One that has
 // very little does not answer, so until it does it is taken to have none.
-func (h *Holder) poll(s *share, w ledger.Window, place int, demand tuning.Demand) {
+func (h *Holder) poll(s *shareView, w ledger.Window, place int, demand tuning.Demand) {
 	has, spent := h.regionHolding(s, w, place)
 	for _, region := range h.regions {
 		if r := &s.regions[region]; region != h.me.Region && (r.heardAt == 0 || h.moment().Since(r.heardAt) > 1) {
@@ -108,7 +112,8 @@ func (h *Holder) poll(s *share, w ledger.Window, place int, demand tuning.Demand
 	}
 }
 
-func (h *Holder) propose(s *share, parts [ledger.MaxRegions]float64) {
+// proposeWeights asks the log for weights that give each of the regions its part.
+func (h *Holder) proposeWeights(s *shareView, parts [ledger.MaxRegions]float64) {
 	used := parts[:len(h.regions)]
 	weights := make([]byte, ledger.MaxRegions)
 	for region := range weights { // a region that has no gates now gets the least of any, when it has some again
@@ -123,13 +128,13 @@ func (h *Holder) propose(s *share, parts [ledger.MaxRegions]float64) {
 }
 
 // tellIfStopped tells the other regions when calls stop here, since they assume that an established rate goes on.
-func (h *Holder) tellIfStopped(s *share, w ledger.Window, place int, demand tuning.Demand) {
+func (h *Holder) tellIfStopped(s *shareView, w ledger.Window, place int, demand tuning.Demand) {
 	heard := slices.ContainsFunc(s.regions, func(r regionView) bool { return r.heardAt != 0 })
-	if was := s.announced; !heard || demand.Established || !was {
-		s.announced = heard && demand.Established
+	justStopped := heard && s.announced && !demand.Established
+	s.announced = heard && demand.Established
+	if !justStopped {
 		return
 	}
-	s.announced = false
 	has, spent := h.regionHolding(s, w, place)
 	for _, region := range h.regions {
 		if region != h.me.Region && !h.budget.Empty() {

@@ -14,7 +14,7 @@ const (
 // A timer is a queue of accounts that all wait the same time, and so are due in order.
 type timer struct {
 	delay   time.Duration
-	entries []timerEntry
+	entries []timerEntry // those from head on are pending
 	head    int
 }
 
@@ -25,8 +25,8 @@ type timerEntry struct {
 
 // schedule sets a timer for an account, unless it is set already.
 func (h *Holder) schedule(kind timerKind, id uint32) {
-	if t := &h.timers[kind]; !h.tracks[id].timed[kind] {
-		h.tracks[id].timed[kind] = true
+	if t := &h.timers[kind]; !h.accounts[id].timed[kind] {
+		h.accounts[id].timed[kind] = true
 		t.entries = append(t.entries, timerEntry{id, h.now.Mono + t.delay})
 	}
 }
@@ -41,10 +41,13 @@ func (t *timer) next() time.Duration {
 
 func (t *timer) due(now time.Duration) bool { return t.next() != 0 && t.next() <= now }
 
+// pop takes the first entry. It moves the rest to the front once half of the slice is used up.
 func (t *timer) pop() uint32 {
 	id := t.entries[t.head].account
-	if t.head++; t.head > len(t.entries)/2 {
-		t.entries, t.head = t.entries[:copy(t.entries, t.entries[t.head:])], 0
+	t.head++
+	if t.head > len(t.entries)/2 {
+		t.entries = t.entries[:copy(t.entries, t.entries[t.head:])]
+		t.head = 0
 	}
 	return id
 }

@@ -2,6 +2,7 @@ package holder
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
@@ -23,29 +24,46 @@ const (
 )
 
 // marketOf describes a window to package tuning. The market is good until the next call.
-func (h *Holder) marketOf(s *share, w ledger.Window, place int, has int64, demand tuning.Demand) *tuning.Market {
-	now, cost, m := h.time(), float64(s.terms.Cost), &h.market
-	m.Period, m.Limit, m.Reserve = s.terms.Period, float64(s.terms.Limit)/cost, float64(h.reserve(s.terms, w))/cost
-	m.Wait, m.Left = max(w.Start.Sub(now), 0).Seconds(), (w.End.Sub(max(now, w.Start)) + h.table.Tolerance()).Seconds()
-	m.Calm, m.Regions = h.now.Mono >= s.busyUntil, m.Regions[:0]
+func (h *Holder) marketOf(s *shareView, w ledger.Window, place int, has int64, demand tuning.Demand) *tuning.Market {
+	now, cost := h.time(), float64(s.terms.Cost)
+	m := &h.market
+	m.Period = s.terms.Period
+	m.Limit = float64(s.terms.Limit) / cost
+	m.Reserve = float64(h.reserve(s.terms, w)) / cost
+	m.Wait = max(w.Start.Sub(now), 0).Seconds()
+	m.Left = (w.End.Sub(max(now, w.Start)) + h.table.Tolerance()).Seconds()
+	m.Calm = h.now.Mono >= s.busyUntil
+	m.Regions = m.Regions[:0]
 	for i, region := range h.regions {
 		r := &s.regions[region]
 		v := &r.windows[place]
 		p := tuning.Position{
 			Has: math.Floor(float64(v.has) / cost), Age: h.elapsed(w, v.heardAt), RoundTrip: h.roundTrips[region],
-			Demand: r.demand.After(h.moment().Since(r.heardAt), false, s.terms.Period), Busy: h.awaits(v),
+			Demand: r.demand.After(h.moment().Since(r.heardAt), false, s.terms.Period), Busy: h.awaitingReply(v),
 		}
 		if region == h.me.Region {
-			m.Here, p = i, tuning.Position{Has: math.Floor(float64(has) / cost), Demand: demand}
+			m.Here = i
+			p = tuning.Position{Has: math.Floor(float64(has) / cost), Demand: demand}
 		}
-		p.Resting = h.resting(s.terms, region)
+		p.Resting = h.restingPart(s.terms, region)
 		m.Regions = append(m.Regions, p)
 	}
 	return m
 }
 
-func (h *Holder) awaits(v *regionWindow) bool {
+// awaitingReply reports whether a request to a region is unanswered, and may still be answered.
+func (h *Holder) awaitingReply(v *regionWindow) bool {
 	return v.askedAt != 0 && h.moment().Since(v.askedAt) < requestTimeout
+}
+
+// askedFor returns the units of a window that this region has asked of others, and may still be sent.
+func (h *Holder) askedFor(s *shareView, place int) (units int64) {
+	for i := range s.regions {
+		if v := &s.regions[i].windows[place]; h.awaitingReply(v) {
+			units += int64(v.asked)
+		}
+	}
+	return units
 }
 
 // reserve returns what can still be drawn of a window.
@@ -57,23 +75,20 @@ func (h *Holder) reserve(terms *ledger.Account, w ledger.Window) int64 {
 }
 
 // trade asks the reserve and other regions for units, if this region may run short.
-func (h *Holder) trade(s *share, w ledger.Window, place int) {
+func (h *Holder) trade(s *shareView, w ledger.Window, place int) {
 	if s.terms.SlowBucket() {
 		h.topUp(s, w, place)
 		return
 	}
-	cost, demand, price := s.terms.Cost, h.regionDemand(s), h.budget.Price(h.params)
+	cost := s.terms.Cost
+	demand := h.regionDemand(s)
+	price := h.budget.Price(h.params)
 	has, spent := h.regionHolding(s, w, place)
 	left := w.End.Sub(max(h.time(), w.Start)).Seconds()
 	if !h.params.AtRisk(float64(has/cost), demand, s.terms.Period, left, price) {
 		return
 	}
-	expected := has // with what it has asked for already
-	for i := range s.regions {
-		if v := &s.regions[i].windows[place]; h.awaits(v) {
-			expected += int64(v.asked)
-		}
-	}
+	expected := has + h.askedFor(s, place)
 	m := h.marketOf(s, w, place, expected, demand)
 	h.draw(s, w, m)
 	if h.budget.Empty() {
@@ -84,12 +99,14 @@ func (h *Holder) trade(s *share, w ledger.Window, place int) {
 	if wants == [ledger.MaxRegions]float64{} && tuning.Long(s.terms.Period) && m.Wait == 0 {
 		wants, why = h.params.Claims(m), claim
 	}
+	// refusing is set if calls are being refused, the reserve is empty, and yet the window is not known to be spent.
 	refusing := expected < cost && demand.Backlog > 0 && m.Reserve < 1 && spent+s.spentAbroad(place)+cost <= s.terms.Most()
 	// Just after the cost has been raised, a region may be dealt less than a call. Package tuning counts only whole calls.
 	askAnyway := refusing && (tuning.Long(s.terms.Period) || cost > s.terms.GrainBy(s.terms.Expected(w)))
 	for i, region := range h.regions {
-		v, want := &s.regions[region].windows[place], int64(wants[i])*cost
-		if want == 0 && askAnyway && i != m.Here && !h.awaits(v) && (v.has > 0 || h.doubts(s, v.repliedAt)) {
+		v := &s.regions[region].windows[place]
+		want := int64(wants[i]) * cost
+		if want == 0 && askAnyway && i != m.Here && !h.awaitingReply(v) && (v.has > 0 || h.shouldAskAgain(s, v.repliedAt)) {
 			want = int64(demand.Backlog) * cost
 		}
 		if want > 0 {
@@ -104,14 +121,16 @@ func (h *Holder) trade(s *share, w ledger.Window, place int) {
 	}
 }
 
-func (h *Holder) request(s *share, region int, w ledger.Window, place int, m message) {
+// request asks another region's holder for a transfer.
+func (h *Holder) request(s *shareView, region int, w ledger.Window, place int, m message) {
 	v := &s.regions[region].windows[place]
 	v.asked, v.askedAt = float32(m.want), h.moment()
 	m.kind, m.account = request, s.terms.ID
 	h.send(h.roster.Holder(region, s.terms.Shard), m, w, 0)
 }
 
-func (h *Holder) draw(s *share, w ledger.Window, m *tuning.Market) {
+// draw asks the log for units from the window's reserve, unless a draw is already on its way.
+func (h *Holder) draw(s *shareView, w ledger.Window, m *tuning.Market) {
 	if m.Reserve < 1 || h.now.Mono < s.drawUntil {
 		return
 	}
@@ -124,61 +143,65 @@ func (h *Holder) draw(s *share, w ledger.Window, m *tuning.Market) {
 	}
 }
 
-// takeForeign takes a request or a reply from another region.
-func (h *Holder) takeForeign(from *ledger.Gate, terms *ledger.Account, w ledger.Window, m *message) {
+// takeFromOtherRegion takes a request or a reply from another region.
+func (h *Holder) takeFromOtherRegion(from *ledger.Gate, terms *ledger.Account, w ledger.Window, m *message) {
 	s := h.shareOf(terms)
 	s.includeRegion(from.Region)
-	if m.answers() { // it is about as long as this gate's own messages
+	if m.isAnswer() { // the asker pays for an answer, which is about as long as its own messages
 		h.budget.Spend(int(h.stats.WorldSize / max(h.stats.WorldRecords, 1)))
 	}
 	r := &s.regions[from.Region]
 	oneWay := tuning.Moment(h.roundTrips[from.Region] * 1000 / 2)
 	r.demand, r.heardAt = m.demand, h.moment()-oneWay
-	place, ok := h.view(s, w)
+	place, ok := h.placeOf(s, w)
 	if !ok {
 		return
 	}
 	v := &r.windows[place]
-	v.has, v.spent, v.heardAt = m.has, m.spent, r.heardAt
-	if m.answers() {
+	v.has = m.has
+	v.spent = m.spent
+	v.heardAt = r.heardAt
+	if m.isAnswer() {
 		v.repliedAt, v.dry = r.heardAt, m.flags&dry != 0
 	} else if m.has >= terms.Cost {
 		v.dry = false
 	}
-	if m.kind == request {
-		r.asker, v.replyDue, v.owed = from.Number, true, h.gift(s, from.Region, w, place, m)
+	switch {
+	case m.kind == request:
+		v.owed = h.amountToGive(s, from.Region, w, place, m)
+		r.asker, v.replyDue = from.Number, true
 		if m.flags&claim == 0 && tuning.Long(terms.Period) {
 			s.busyUntil = h.now.Mono + calmAfter
 			h.schedule(reviewTimer, terms.ID)
 		}
-	} else if m.kind == poll {
-		h.lookAtSelf(s)
-		r.asker, v.replyDue = from.Number, v.replyDue || tuning.WorthTelling(h.regionDemand(s), m.demand)
-	} else if v.askedAt != 0 {
-		sample := float64(h.moment().Since(v.askedAt))
-		h.roundTrips[from.Region] += (min(sample, 2*h.roundTrips[from.Region]) - h.roundTrips[from.Region]) / 16
+	case m.kind == poll:
+		h.refreshOwnDemand(s)
+		r.asker = from.Number
+		v.replyDue = v.replyDue || tuning.WorthTelling(h.regionDemand(s), m.demand)
+	case v.askedAt != 0:
+		// This is a moving average, in which one slow reply counts for no more than twice the mean.
+		const samples = 16
+		mean := &h.roundTrips[from.Region]
+		*mean += (min(float64(h.moment().Since(v.askedAt)), 2*(*mean)) - *mean) / samples
 		v.askedAt = 0
 	}
 	h.manageWindow(s, w)
 	if m.flags&stopped != 0 {
-		s.pollEvery, s.polledAt, s.checked = 0, 0, 0
-		h.considerStanding(s)
+		s.pollEvery = 0
+		s.polledAt = 0
+		s.checked = 0
+		h.considerWeights(s)
 	}
 }
 
-// gift returns how much of a request to grant.
-func (h *Holder) gift(s *share, region int, w ledger.Window, place int, m *message) int64 {
-	asker := -1
-	for i, r := range h.regions {
-		if r == region {
-			asker = i
-		}
-	}
-	if m.want == 0 || asker < 0 || !h.neighbours[0].listed {
+// amountToGive returns how much of a request to grant.
+func (h *Holder) amountToGive(s *shareView, region int, w ledger.Window, place int, m *message) int64 {
+	asker := slices.Index(h.regions, region)
+	if m.want == 0 || asker < 0 || !h.neighbours[self].listed {
 		return 0
 	}
-	h.lookAtSelf(s)
-	s.gates[0].windows[place].has = h.table.Holding(s.terms.ID, w).Units
+	h.refreshOwnDemand(s)
+	s.gates[self].windows[place].has = h.table.Holding(s.terms.ID, w).Units
 	has, _ := h.regionHolding(s, w, place)
 	for i := range s.regions {
 		has -= s.regions[i].windows[place].owed
@@ -187,7 +210,8 @@ func (h *Holder) gift(s *share, region int, w ledger.Window, place int, m *messa
 		return min(m.want, spareFor(s.terms, max(has, 0), h.regionDemand(s), m.has, m.demand))
 	}
 	cost := s.terms.Cost
-	market, judge := h.marketOf(s, w, place, max(has, 0), h.regionDemand(s)), h.params.Gift
+	market := h.marketOf(s, w, place, max(has, 0), h.regionDemand(s))
+	judge := h.params.Gift
 	if m.flags&claim != 0 {
 		judge = h.params.Concede
 	}
@@ -195,27 +219,31 @@ func (h *Holder) gift(s *share, region int, w ledger.Window, place int, m *messa
 	if has-units < cost && (units > 0 || m.demand.Backlog > 0) {
 		units = max(has, 0) // the rest is less than a call, and of use only with somebody else's
 	}
-	if units > 0 && market.Regions[market.Here].Demand.Mid > 0.1 {
+	const quietRate = 0.1 // calls a second; a region with more may itself run short after giving
+	if units > 0 && market.Regions[market.Here].Demand.Mid > quietRate {
 		h.watch(s, w, place)
 	}
 	return units
 }
 
 // sendReplies answers the requests for a window, once the units for them are in hand or cannot be had.
-func (h *Holder) sendReplies(s *share, w ledger.Window, place int) {
-	mine := &s.gates[0].windows[place]
+func (h *Holder) sendReplies(s *shareView, w ledger.Window, place int) {
+	mine := &s.gates[self].windows[place]
 	for i := range s.regions {
 		r := &s.regions[i]
 		v := &r.windows[place]
-		if !v.replyDue || s.recalling(place) && (mine.has < v.owed || h.unsure(s, place)) {
+		if !v.replyDue || s.recalling(place) && (mine.has < v.owed || h.seemsEmpty(s, place)) {
 			continue
 		}
-		asker, units := h.table.Deal().Gate(r.asker), max(min(v.owed, mine.has), 0)
+		asker := h.table.Deal().Gate(r.asker)
+		units := max(min(v.owed, mine.has), 0)
 		if asker == nil {
 			v.owed, v.replyDue = 0, false
 			continue
 		}
-		mine.has, v.has, v.owed, v.replyDue = mine.has-units, v.has+units, 0, false
+		mine.has -= units
+		v.has += units
+		v.owed, v.replyDue = 0, false
 		has, spent := h.regionHolding(s, w, place)
 		m := message{kind: reply, account: s.terms.ID, has: has, spent: spent, demand: h.regionDemand(s)}
 		if tuning.Long(s.terms.Period) && h.regionDry(s, place) {
