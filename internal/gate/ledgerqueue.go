@@ -34,8 +34,10 @@ type ledgerQueue struct {
 	overdue atomic.Int32  // updates that the feed has given up waiting for, and that have yet to be applied
 	places  chan struct{} // one is taken for each step that has yet to be finished
 
-	// The feed has waited for so long in this second of monotonic time. Gate.feeding guards both.
-	waited, second time.Duration
+	// Gate.feeding guards these three.
+	second time.Duration // of monotonic time, in which the feed last began to wait
+	waited time.Duration // in that second
+	warned bool          // in that second
 
 	mu       sync.Mutex     // guards the rest, and is never held while a step runs
 	steps    []ledgerStep   // those that the goroutine has yet to take
@@ -124,7 +126,10 @@ func (q *quota) awaitQueue() {
 		if q.waitWhileLeaseAllows(applied) {
 			return
 		}
-		q.log.Warn("quota is behind the feed: limited calls get quota_unavailable until it has caught up")
+		if !l.warned {
+			l.warned = true
+			q.log.Warn("quota is behind the feed: limited calls get quota_unavailable until it has caught up")
+		}
 	}
 	l.overdue.Add(1)
 	q.enqueue(func(clock.Instant) { l.overdue.Add(-1) })
@@ -134,7 +139,8 @@ func (q *quota) awaitQueue() {
 func (q *quota) waitWhileLeaseAllows(done <-chan struct{}) bool {
 	l, began := &q.ledgerQueue, q.gate.Now().Mono
 	if second := began.Truncate(time.Second); second != l.second {
-		l.second, l.waited = second, 0
+		l.second = second
+		l.waited, l.warned = 0, false
 	}
 	defer func() { l.waited += q.gate.Now().Mono - began }()
 	select {

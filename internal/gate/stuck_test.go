@@ -2,6 +2,8 @@ package gate
 
 import (
 	"context"
+	"log/slog"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -169,6 +171,23 @@ func TestManySlowUpdatesDoNotHoldUpAFeedThatHasNoLeaseToSpare(t *testing.T) {
 		}
 		if time.Sleep(updates * each); b.quota.ledgerQueue.behind() {
 			b.Error("quota has not caught up")
+		}
+	})
+}
+
+// A gate that catches up after a restart spends each second's wait early, and then gives up on every update.
+func TestAFeedThatGivesUpOnManyUpdatesWarnsOnceASecond(t *testing.T) {
+	inVirtualTime(t, func(b bench) {
+		const seconds, each = 3, 10 * time.Millisecond
+		var log strings.Builder
+		b.quota.log = slog.New(slog.NewTextHandler(&log, nil))
+		time.Sleep(b.LeaseLeft())
+		for began := time.Now(); time.Since(began) < seconds*time.Second; time.Sleep(2 * each) {
+			b.quota.enqueue(func(clock.Instant) { time.Sleep(each) })
+			b.quota.awaitQueue()
+		}
+		if n := strings.Count(log.String(), "quota is behind"); n == 0 || n > seconds+1 {
+			b.Errorf("it warned %d times in %d s", n, seconds)
 		}
 	})
 }
