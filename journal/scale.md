@@ -129,6 +129,7 @@ The hosts were far quieter: a round trip inside a region took about 1 ms, and th
 **The tail** now misses in the median second, by about as much as over the whole run: 6.5 ms in the region with eight gates, 6.2 where the keeper's host took 1.3 cores, and 2.9 for the floor.
 1.9% of decisions waited for a keeper. We take that trip for the cause, but did not time those calls apart. Gates took 28 cores and keepers 4.6.
 Once, for about a second, 9,500 calls in one region got a retry for want of quota. Its keeper's machine was idle and logged nothing, and we have not explained it.
+That was the first design of quota, in which gates asked their keeper for units of every limit. That code is gone, so the event cannot be repeated.
 
 **Acknowledgements** are again those of clients in the region asked, in `renewal`'s first 35 s. With the generator's trip to other regions, `steady` reports 586 ms for changes and 463 for sessions.
 Over all of `renewal` changes took 3.5 s at p99, which is the lab's 3 s for an attempt and then another: one keeper in five was away for a third of the run.

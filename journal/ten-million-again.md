@@ -86,7 +86,8 @@ The gate's machine was 12% idle. The gate used 1.5 cores, and most of the rest w
 The feed spent a third of its time waiting for the holder to take the ledger's updates, one at a time. On average 177 goroutines were waiting for a processor, and the feed waits among them at each hand-over.
 
 Our reading is that this feeds itself. A feed that lags makes calls with a version token wait, each in a goroutine, and one gate had 6,656 calls waiting. The feed stops waiting for the holder only if one update takes 200 ms,
-so many slow updates cost the lease and never trip that guard. **This is not fixed.** We would next apply all of the queued updates under one lock, and let calls wait for a version without a goroutine each.
+so many slow updates cost the lease and never trip that guard. Since e81a5b8 [the feed waits only for updates that change a limit](hostile-peers.md#the-feed-waited-too-often), and the rest are applied many at a time.
+**That has not been run on many gates,** so we do not know that it cures the cold start. A call that waits for a version still takes a goroutine.
 
 ## A restarted gate refused 45,000 calls
 
@@ -105,7 +106,8 @@ So all of its limited calls queued for its holder, which takes 1,024, and the re
 | Local, after the warm-up | Broken | Held |
 | A gate was ready again after; the median | 4.6 to 12.6 s; 7.5 | 5.2 to 10.3 s; 7.9 |
 
-The unanswered calls are about 20,000 at each stop, as last time, when we put them down to the lab's stream client, which ignores GOAWAY. A gate took 3.2 to 3.4 s to stop. Reading its copy took 5.9 s at the one gate whose log we read.
+The unanswered calls are about 20,000 at each stop, as last time, when we put them down to the lab's stream client, which ignores GOAWAY. The gate had a part in it: a stream stays open until it has answered the calls that it has taken,
+and calls sent meanwhile got no answer. Since d164fe3 they get `stale` at once, but the run has not been repeated. A gate took 3.2 to 3.4 s to stop. Reading its copy took 5.9 s at the one gate whose log we read.
 
 ## The other runs at two million
 
