@@ -12,23 +12,23 @@ import (
 
 	"connectrpc.com/connect"
 
-	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	rpc "github.com/tollgate/tollgate/api/tollgate/v1/tollgatev1connect"
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/policy/rules"
 )
 
 const (
-	roleRead   = tollgatev1.Role_ROLE_READ
-	roleRevoke = tollgatev1.Role_ROLE_REVOKE
-	roleTenant = tollgatev1.Role_ROLE_TENANT
-	roleOnCall = tollgatev1.Role_ROLE_ON_CALL
-	roleAdmin  = tollgatev1.Role_ROLE_ADMIN
+	roleRead   = v1.Role_ROLE_READ
+	roleRevoke = v1.Role_ROLE_REVOKE
+	roleTenant = v1.Role_ROLE_TENANT
+	roleOnCall = v1.Role_ROLE_ON_CALL
+	roleAdmin  = v1.Role_ROLE_ADMIN
 )
 
-// openTo names the roles that may call a method. An admin may call all, and is alone in
-// calling one that is not listed. On-call may call what a reader or a revoker may.
-var openTo = map[string][]tollgatev1.Role{
+// openTo names the roles that may call each method. An admin may call every method, and nobody else may
+// call one that is not listed. The on-call role may call whatever a reader or a revoker may.
+var openTo = map[string][]v1.Role{
 	rpc.AdminServiceWhoAmIProcedure:             {roleRead, roleRevoke, roleTenant},
 	rpc.AdminServiceStatusProcedure:             {roleRead, roleRevoke},
 	rpc.AdminServiceApplyProcedure:              {roleRevoke, roleTenant},
@@ -54,13 +54,14 @@ var openTo = map[string][]tollgatev1.Role{
 
 // A caller is whoever made a request.
 type caller struct {
-	actor  string
-	role   tollgatev1.Role
-	tenant string // with roleTenant
-	token  []byte // the hash of a named token
-	secret string
+	actor  string // as the audit trail names it: "root", "token:NAME" or "oidc:SUBJECT"
+	role   v1.Role
+	tenant string // set only with roleTenant
+	token  []byte // the hash of a named token; nil for any other caller
+	secret string // as it was presented, so that it can be checked again later in the request
 
-	readNext func() // gives up the request's place among those that are being read
+	// doneReading lets the caller's next request be read. Call it once this one is decoded; a second call does nothing.
+	doneReading func()
 }
 
 type callerKey struct{}
@@ -108,10 +109,11 @@ func (s *Service) reauthorize(ctx context.Context, procedure string) error {
 	return err
 }
 
+// reauthorizing is the interceptor that calls reauthorize, once a request's body has been read.
 func (s *Service) reauthorizing(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
-		if req.Spec().Procedure != rpc.AdminServiceApplyProcedure { // which has more to do before it queues
-			callerOf(ctx).readNext()
+		if req.Spec().Procedure != rpc.AdminServiceApplyProcedure { // Apply calls it later, once it has hashed its changes
+			callerOf(ctx).doneReading()
 		}
 		if err := s.reauthorize(ctx, req.Spec().Procedure); err != nil {
 			return nil, err
@@ -120,8 +122,8 @@ func (s *Service) reauthorizing(next connect.UnaryFunc) connect.UnaryFunc {
 	}
 }
 
-// identify finds whose secret it is. A named token counts only on a current state, so that its
-// revocation holds within 2 s, as a key's does. The exception is Status, which is needed most
+// identify finds whose secret it is. A named token is believed only if the keeper's state is current, so that
+// its revocation holds within 2 s, as a key's does. mayBeStale waives that for Status, which is needed most
 // when the keeper is cut off.
 func (s *Service) identify(ctx context.Context, secret string, mayBeStale bool) (caller, error) {
 	hash := sha256.Sum256([]byte(secret))
@@ -137,7 +139,7 @@ func (s *Service) identify(ctx context.Context, secret string, mayBeStale bool) 
 	if err == nil && trusted {
 		return who, nil
 	}
-	release, err := s.pools.unproven.Acquire(ctx, who.account()) // unknown tokens share the empty name
+	release, err := s.pools.unproven.Acquire(ctx, who.principal()) // unknown tokens share the empty name
 	if err != nil {
 		return caller{}, failure(connect.CodeUnavailable, "%s has too many requests whose tokens it has yet to check: ask another keeper", s.Keeper.Name)
 	}
@@ -149,9 +151,9 @@ func (s *Service) identify(ctx context.Context, secret string, mayBeStale bool) 
 }
 
 func (s *Service) callerWithToken(hash []byte) (caller, error) {
-	var t *tollgatev1.Token
-	if err := s.Store.View(func(v *store.View) error { t = v.Token(hash); return nil }); err != nil {
-		return caller{}, connect.NewError(connect.CodeUnavailable, err)
+	var t *v1.Token
+	if err := s.read(func(v *store.View) { t = v.Token(hash) }); err != nil {
+		return caller{}, err
 	}
 	if t == nil || t.ExpiresAt != nil && !time.Unix(0, s.Clock.Now().Wall).Before(t.ExpiresAt.AsTime()) {
 		return caller{}, errToken()
@@ -159,8 +161,8 @@ func (s *Service) callerWithToken(hash []byte) (caller, error) {
 	return caller{actor: "token:" + t.Name, role: t.Role, tenant: t.Tenant, token: hash}, nil
 }
 
-// mayApply checks each change against the role. Whose key an id names is for the store to check.
-func (who caller) mayApply(changes []*tollgatev1.Change) error {
+// mayApply checks each change against the role. It cannot tell whose key an id names, so the store checks that.
+func (who caller) mayApply(changes []*v1.Change) error {
 	for i, c := range changes {
 		if who.role == roleAdmin || c.GetRevokeKey() != nil {
 			continue
@@ -183,8 +185,8 @@ func (who caller) mayApply(changes []*tollgatev1.Change) error {
 	return nil
 }
 
-// narrow returns the tenant to read, given the one asked for, where empty means all.
-func (who caller) narrow(tenant string) (string, error) {
+// tenantToRead returns the tenant to read, given the one asked for, where empty means all.
+func (who caller) tenantToRead(tenant string) (string, error) {
 	if who.role != roleTenant {
 		return tenant, nil
 	}
@@ -195,13 +197,13 @@ func (who caller) narrow(tenant string) (string, error) {
 }
 
 // maySee reports whether the caller may know of a key.
-func (who caller) maySee(key *tollgatev1.KeyInfo) bool {
+func (who caller) maySee(key *v1.KeyInfo) bool {
 	return who.role != roleTenant || key.GetKey().GetTenant() == who.tenant
 }
 
 // redact withholds from a tenant the text of a rule for all tenants that names keys or tenants,
 // since they may be strangers.
-func (who caller) redact(rule *tollgatev1.Rule) {
+func (who caller) redact(rule *v1.Rule) {
 	if who.role == roleTenant && rule.GetTenant() == "" && rules.NamesAnybody(rule.GetCedar()) {
 		rule.Cedar = "// Only an operator may read this rule, because it names keys or tenants."
 	}

@@ -29,8 +29,12 @@ import (
 	"github.com/tollgate/tollgate/internal/sys/clock"
 )
 
-// majorityTimeout is how long a request waits for a majority of regions.
-const majorityTimeout = 4 * time.Second
+const (
+	// majorityTimeout is how long a request waits for a majority of regions.
+	majorityTimeout = 4 * time.Second
+	// slowTimeout is how long it waits behind work that is known to be slow, such as scans, surveys and large writes.
+	slowTimeout = 4 * majorityTimeout
+)
 
 // Config holds the parts of a keeper that the API uses.
 type Config struct {
@@ -51,13 +55,13 @@ type Config struct {
 // A Service is one keeper's admin API.
 type Service struct {
 	Config
-	oidc    *provider  // nil unless configured
-	surveys *fair.Pool // a place for each survey of the gates that is under way
+	oidc    *oidcProvider // nil unless configured
+	surveys *fair.Pool    // a place for each survey of the gates that is under way
 	idKey   idKey
 
 	queue   *fair.Queue // every write passes through it
 	pools   pools
-	repeats repeats
+	repeats repeatLimiter
 	backups *semaphore.Weighted // a place for each backup that is being sent
 
 	// acknowledged is the highest version with which this keeper has answered a write. It only rises.
@@ -71,7 +75,7 @@ var _ tollgatev1connect.AdminServiceHandler = (*Service)(nil)
 // New returns the service.
 func New(cfg Config) *Service {
 	return &Service{
-		Config: cfg, surveys: fair.NewPool(maxSurveys, 1, 4), oidc: newProvider(cfg.Keeper.AdminOIDC),
+		Config: cfg, surveys: fair.NewPool(maxSurveys, 1, 4), oidc: newOIDCProvider(cfg.Keeper.AdminOIDC),
 		queue: fair.NewQueue(func() int { return len(cfg.Log.Status().Members) }),
 		pools: newPools(), backups: semaphore.NewWeighted(2),
 		requests: promauto.With(cfg.Metrics).NewHistogramVec(prometheus.HistogramOpts{
@@ -88,7 +92,7 @@ func (s *Service) Handler() (string, http.Handler) {
 
 // handler serves the callers that authorize lets in.
 func (s *Service) handler(authorize func(*http.Request) (caller, error)) http.Handler {
-	apis := map[int64]http.Handler{}
+	apis := map[int64]http.Handler{} // by the size of the largest request, which Connect fixes for each handler
 	for _, most := range []int64{maxAdminRequest, maxRevokeRequest, maxOtherRequest} {
 		apis[most] = s.apiUpTo(most)
 	}
@@ -105,18 +109,18 @@ func (s *Service) handler(authorize func(*http.Request) (caller, error)) http.Ha
 			return
 		}
 		switch r.Header.Get("Content-Type") {
-		case "", "application/x-www-form-urlencoded": // as curl calls whatever it posts
+		case "", "application/x-www-form-urlencoded": // which is what curl says of anything that it posts
 			r.Header.Set("Content-Type", "application/json")
 		}
-		who.readNext = func() {}
-		if who.role != roleAdmin { // an import, which is one body without end, is always an admin's
+		who.doneReading = func() {}
+		if who.role != roleAdmin { // an import has no bound on its size or its time, and only an admin may send one
 			var finished func()
-			if who.readNext, finished, err = s.awaitPlaces(r, who); err != nil {
+			if who.doneReading, finished, err = s.awaitCapacity(r, who); err != nil {
 				refusals.Write(w, r, err)
 				return
 			}
 			defer finished()
-			defer who.readNext()
+			defer who.doneReading()
 			_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(readTime))
 			r.Body = http.MaxBytesReader(w, r.Body, most)
 		}
@@ -130,21 +134,27 @@ func (s *Service) apiUpTo(most int64) http.Handler {
 	var codecs []connect.HandlerOption
 	for _, codec := range []connect.Codec{strictProto{}, strictJSON("json"), strictJSON("json; charset=utf-8")} {
 		if most < maxAdminRequest {
-			codec = counting{codec}
+			codec = countingCodec{codec}
 		}
 		codecs = append(codecs, connect.WithCodec(codec))
 	}
 	_, api := tollgatev1connect.NewAdminServiceHandler(s, connect.WithHandlerOptions(codecs...),
 		connect.WithReadMaxBytes(int(most)), connect.WithCompressMinBytes(maxAdminRequest),
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(s.measure), connect.UnaryInterceptorFunc(s.retryAfterShutdown), connect.UnaryInterceptorFunc(s.reauthorizing)))
+		connect.WithInterceptors(
+			connect.UnaryInterceptorFunc(s.measure),
+			connect.UnaryInterceptorFunc(s.retryAfterShutdown),
+			connect.UnaryInterceptorFunc(s.reauthorizing),
+		))
 	return api
 }
 
+// bodyKey finds a request's body in its context.
 type bodyKey struct{}
 
-// stopReading wakes a stream's Receive, which heeds no context.
+// stopReading closes the request's body. That is the only way to wake a stream's Receive, which ignores its context.
 func stopReading(ctx context.Context) { ctx.Value(bodyKey{}).(io.Closer).Close() }
 
+// measure is the interceptor that times each request.
 func (s *Service) measure(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
 		start, code := time.Now(), "ok"
@@ -195,6 +205,22 @@ func (s *Service) refuseIfCatchingUp() error {
 		return failure(connect.CodeUnavailable, "%s has just started, and is catching up: send the request to another keeper", s.Keeper.Name)
 	}
 	return nil
+}
+
+// read is for a short read of the store that cannot itself fail.
+func (s *Service) read(use func(*store.View)) error {
+	err := s.Store.View(func(v *store.View) error {
+		use(v)
+		return nil
+	})
+	if err != nil {
+		return connect.NewError(connect.CodeUnavailable, err)
+	}
+	return nil
+}
+
+func errNoTenant(tenant string) error {
+	return failure(connect.CodeNotFound, "there is no tenant %q: see `tollgate tenant list`", tenant)
 }
 
 func failure(code connect.Code, format string, args ...any) error {

@@ -35,6 +35,7 @@ func (u *unsentAnswers) enter(c *connection) (leave func()) {
 	}
 }
 
+// count adds to a caller's count, and forgets the caller when that comes to zero.
 func (u *unsentAnswers) count(caller string, more int) *callerAnswers {
 	u.mu.Lock()
 	defer u.mu.Unlock()

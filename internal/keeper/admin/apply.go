@@ -25,6 +25,7 @@ func (s *Service) Apply(ctx context.Context, req *connect.Request[v1.ApplyReques
 	return s.save(ctx, &nodev1.Edit{Id: req.Msg.Id, Changes: req.Msg.Changes})
 }
 
+// save takes an edit through every step: the caller's rights, its size and cost, the queue, and the log.
 func (s *Service) save(ctx context.Context, edit *nodev1.Edit) (*connect.Response[v1.ApplyResponse], error) {
 	id, changes := edit.Id, edit.Changes
 	if len(id) > maxID {
@@ -43,9 +44,9 @@ func (s *Service) save(ctx context.Context, edit *nodev1.Edit) (*connect.Respons
 	}
 	digest := sha256.Sum256(canonical)
 	edit.Digest = digest[:]
-	callerOf(ctx).readNext()
+	callerOf(ctx).doneReading()
 	w := &write{command: command, check: func(ctx context.Context) error {
-		if !slices.ContainsFunc(changes, isOfRule) { // or it was validated when it was weighed
+		if !slices.ContainsFunc(changes, isOfRule) { // weigh has already validated an edit of rules
 			if err := policy.Validate(changes); err != nil {
 				return invalid("%w", err)
 			}
@@ -76,7 +77,8 @@ func (s *Service) Enforce(ctx context.Context, req *connect.Request[v1.EnforceRe
 	if version == 0 {
 		return nil, invalid("version: give the version that Apply returned")
 	}
-	// The wait counts from an acknowledgement. If this keeper gave none, it makes one.
+	// Gates' leases are counted from when the version was acknowledged. If this keeper does not know
+	// that it has been, it commits an empty command, which acknowledges every version before it.
 	if version > s.acknowledged.Load() {
 		r, err := s.commit(ctx, new(nodev1.Command))
 		if err != nil {

@@ -20,7 +20,8 @@ import (
 // Status describes the whole cluster, as far as this keeper can see it.
 func (s *Service) Status(ctx context.Context, _ *connect.Request[v1.StatusRequest]) (*connect.Response[v1.StatusResponse], error) {
 	r := s.Cluster.Status(ctx)
-	r.Current, r.Time = s.isCurrent(), DescribeTime(s.Store.Position())
+	r.Current = s.isCurrent()
+	r.Time = DescribeTime(s.Store.Position())
 	r.Format = s.Store.Format()
 	return respond(r, s.Store.View(func(v *store.View) error {
 		r.Totals = v.Totals()
@@ -32,7 +33,8 @@ func (s *Service) Status(ctx context.Context, _ *connect.Request[v1.StatusReques
 // AddMember adds a standby, or moves a keeper.
 func (s *Service) AddMember(ctx context.Context, req *connect.Request[v1.AddMemberRequest]) (*connect.Response[v1.AddMemberResponse], error) {
 	name, address := req.Msg.Name, req.Msg.Address
-	if _, _, err := net.SplitHostPort(address); err != nil || len(address) > 300 {
+	const longestAddress = 300 // a DNS name and a port
+	if _, _, err := net.SplitHostPort(address); err != nil || len(address) > longestAddress {
 		return nil, invalid("address: write host:port, as in 10.0.0.1:7400")
 	}
 	return respond(new(v1.AddMemberResponse), s.changeMember(ctx, name, fmt.Sprintf("add keeper %s at %s", name, address),
@@ -101,15 +103,16 @@ func (s *Service) Backup(ctx context.Context, _ *connect.Request[v1.BackupReques
 	if err := s.addToAudit(ctx, "take a backup"); err != nil {
 		return err
 	}
-	return s.Store.View(func(v *store.View) error { return v.Dump(chunks{stream, v.Head.Version}) })
+	return s.Store.View(func(v *store.View) error { return v.Dump(backupWriter{stream, v.Head.Version}) })
 }
 
-type chunks struct {
+// A backupWriter sends each write as one message of a backup's stream.
+type backupWriter struct {
 	stream  *connect.ServerStream[v1.BackupResponse]
 	version uint64
 }
 
-func (c chunks) Write(p []byte) (int, error) {
+func (c backupWriter) Write(p []byte) (int, error) {
 	if err := c.stream.Send(&v1.BackupResponse{Chunk: p, Version: c.version}); err != nil {
 		return 0, err
 	}

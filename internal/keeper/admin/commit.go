@@ -16,11 +16,11 @@ import (
 )
 
 const (
-	// largeCost is the cost from which a write may wait four times as long, and in a flow of its own.
+	// A write that costs largeCost or more waits in a flow of its own, for up to slowTimeout.
 	largeCost = 4 * time.Millisecond
-	// fewRevocations is the cost of about ten. A tenant's revocations each make every keeper read from
+	// fewRevocationsCost is the cost of about ten revocations. A tenant's revocations each make every keeper read from
 	// disk, so more than these must take turns with other keepers' writes.
-	fewRevocations = 1500 * time.Microsecond
+	fewRevocationsCost = 1500 * time.Microsecond
 	// tenantByteCost is the least that a tenant is charged for each byte, since what is written is also kept.
 	tenantByteCost = time.Microsecond
 
@@ -31,13 +31,13 @@ const (
 	joiningFactor = 4
 )
 
-// A write is a command on its way to the log.
+// A write is a command on its way to the log. Its maker sets the first group of fields, and must not touch them after start.
 type write struct {
 	command *nodev1.Command
-	cost    time.Duration
-	prepaid bool                        // its tenant's rate has been charged
+	cost    time.Duration               // how long every node is expected to take over it
+	prepaid bool                        // its tenant's rate has already been charged
 	check   func(context.Context) error // if set, it runs once the write is admitted, and may refuse it or add to it
-	behind  *write                      // if set, the write that it must follow
+	follows *write                      // if set, the write that must come before it in the log
 
 	queued chan struct{} // closed once the write has its place in the log's order, or never will
 	done   chan struct{} // closed once result and err are set
@@ -73,13 +73,13 @@ func (s *Service) start(ctx context.Context, w *write) error {
 	}
 
 	who := callerOf(ctx)
-	place := who.placeOf(w, size)
+	place := who.queueEntryFor(w, size)
 	if who.role == roleTenant && place.Cost > fair.TenantBurst {
 		return errTenantTooLarge()
 	}
 	timeout := majorityTimeout
 	if w.cost >= largeCost || w.command.GetImport() != nil {
-		timeout *= 4
+		timeout = slowTimeout
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	admit := s.queue.Admit
@@ -104,14 +104,14 @@ func (s *Service) start(ctx context.Context, w *write) error {
 	return nil
 }
 
-// placeOf says where a write waits. A caller's revocations never share a flow with its other writes,
+// queueEntryFor says where a write waits. A caller's revocations never share a flow with its other writes,
 // and an operator's small writes never share one with its large ones.
-func (who caller) placeOf(w *write, size int) fair.Write {
+func (who caller) queueEntryFor(w *write, size int) fair.Write {
 	edit := w.command.GetEdit()
 	revokes := w.command.GetRevokeToken() != "" || edit != nil && onlyRevokes(edit.Changes)
 	if who.role == roleTenant {
 		place := fair.Write{Class: fair.TenantEdit, Flow: who.tenant, Cost: max(w.cost, time.Duration(size)*tenantByteCost)}
-		if revokes && w.cost < fewRevocations {
+		if revokes && w.cost < fewRevocationsCost {
 			place.Class = fair.TenantRevocation
 		} else if revokes {
 			place.Flow += "\x00revocations"
@@ -147,9 +147,9 @@ func (s *Service) send(ctx context.Context, w *write, ticket *fair.Ticket) (stor
 	if ticket.AwaitTurn(ctx, func() (time.Duration, error) { return s.requestAdmission(ctx, w.cost) }) != nil {
 		return store.Result{}, s.errBusy()
 	}
-	if w.behind != nil {
-		<-w.behind.queued
-		w.behind = nil // or an import would keep all of its batches in memory
+	if w.follows != nil {
+		<-w.follows.queued
+		w.follows = nil // or an import would keep all of its batches in memory
 	}
 	if ticket.Enter(ctx) != nil {
 		return store.Result{}, s.errBusy()
@@ -161,7 +161,7 @@ func (s *Service) send(ctx context.Context, w *write, ticket *fair.Ticket) (stor
 	}
 	outcome, err := pending.Wait(ctx)
 	if errors.Is(err, context.Canceled) {
-		// The command is not sent again, but it may be in the log. The ticket stands for that work.
+		// The client has hung up, but the command may be in the log. Its ticket is kept until that work is done.
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), majorityTimeout)
 		defer cancel()
 		_, _ = pending.Wait(ctx) // nobody is left to tell
@@ -209,7 +209,8 @@ func (s *Service) resultOf(outcome replog.Outcome, err error) (store.Result, err
 	if r.Refusal != nil {
 		return store.Result{}, connect.NewError(refusalCodes[r.Refusal.Kind], r.Refusal)
 	}
-	for known := s.acknowledged.Load(); known < r.Version && !s.acknowledged.CompareAndSwap(known, r.Version); {
+	known := s.acknowledged.Load()
+	for known < r.Version && !s.acknowledged.CompareAndSwap(known, r.Version) {
 		known = s.acknowledged.Load()
 	}
 	return r, nil

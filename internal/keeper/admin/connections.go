@@ -21,23 +21,23 @@ const (
 	// descriptor, and a keeper that has none left can neither write to its disk nor hear an operator.
 	maxConnections = 2048
 
-	// See connection.Read.
+	// At most readTurns connections are taking a turn at once, and readTurnsPerCaller of one caller's. See connection.Read.
 	readTurns          = 16
 	readTurnsPerCaller = 2
 
 	// A connection's first reads, which are enough for one request, wait in a line of their own. Behind
 	// strangers, an operator's connection would be pushed out of the limiter before it could show its token.
-	firstReads = 16
-	newcomers  = "\x00new" // the name of that line
+	firstReads     = 16
+	newConnections = "\x00new" // the name of that line
 )
 
 // A listener bounds what connections can take of a keeper. A connection waits in the limiter until it
 // shows a valid token, and then counts as its caller's. When there are too many, the caller that has the most loses one.
 type listener struct {
 	net.Listener
-	secure    *tls.Config // nil for plain HTTP
-	strangers handshake.Limiter
-	turns     *fair.Pool
+	secure    *tls.Config       // nil for plain HTTP
+	strangers handshake.Limiter // holds the connections that have shown no valid token
+	turns     *fair.Pool        // see connection.Read
 	unsent    unsentAnswers
 
 	mu       sync.Mutex                // guards the rest
@@ -51,9 +51,9 @@ type connection struct {
 	net.Conn     // the socket, or TLS over it
 	socket       socket
 	listener     *listener
-	leaveLimiter func()
-	reads        atomic.Int64
-	// caller is the account of the latest request. It is empty for a stranger, and nil for an admin.
+	leaveLimiter func()       // takes it out of listener.strangers; a second call does nothing
+	reads        atomic.Int64 // how many it has made as a stranger's
+	// caller is the principal of the latest request. It is empty for a stranger, and nil for an admin.
 	// It changes only under listener.mu.
 	caller atomic.Pointer[string]
 }
@@ -61,7 +61,7 @@ type connection struct {
 // A socket can be closed from anywhere without a wait. That also ends its connection's wait for a turn.
 type socket struct {
 	*net.TCPConn
-	open   context.Context
+	open   context.Context // ends when the socket is closed
 	cancel context.CancelFunc
 }
 
@@ -78,10 +78,10 @@ func newListener(l net.Listener, secure *tls.Config) *listener {
 	}
 }
 
-// Accept takes its turn among the newcomers, so that they come no faster than their first requests
+// Accept takes its turn among the new connections, so that they come no faster than their first requests
 // are read. The rest wait in the kernel's queue, where they push nobody out.
 func (l *listener) Accept() (net.Conn, error) {
-	l.takeTurn(context.Background(), newcomers)
+	l.takeTurn(context.Background(), newConnections)
 	conn, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
@@ -113,7 +113,7 @@ func (c *connection) Read(p []byte) (int, error) {
 	}
 	line := *caller
 	if line == "" && c.reads.Add(1) <= firstReads {
-		line = newcomers
+		line = newConnections
 	}
 	if !c.listener.takeTurn(c.socket.open, line) {
 		return 0, net.ErrClosed
@@ -167,36 +167,40 @@ func (l *listener) assign(c *connection, who caller) {
 		c.caller.Store(nil)
 		return
 	}
-	account := who.account()
-	c.caller.Store(&account)
+	principal := who.principal()
+	c.caller.Store(&principal)
 	l.lastUsed[c] = time.Now()
-	l.byCaller[account]++
+	l.byCaller[principal]++
 	if len(l.lastUsed) > maxConnections {
-		loser := l.mostDispensable()
+		loser := l.leastNeeded()
 		l.forget(loser)
 		loser.socket.Close()
 	}
 }
 
-// mostDispensable returns the connection that was used longest ago, among those of the callers that have the most.
-func (l *listener) mostDispensable() (found *connection) {
+// leastNeeded returns the connection that was used longest ago, among those of the callers that have the most.
+// l.mu must be held.
+func (l *listener) leastNeeded() (found *connection) {
 	most, oldest := 0, time.Time{}
 	for c, used := range l.lastUsed {
 		if n := l.byCaller[*c.caller.Load()]; n > most || n == most && used.Before(oldest) {
-			found, most, oldest = c, n, used
+			found = c
+			most = n
+			oldest = used
 		}
 	}
 	return found
 }
 
+// forget stops counting a connection as its caller's. l.mu must be held.
 func (l *listener) forget(c *connection) {
 	if _, counts := l.lastUsed[c]; !counts {
 		return
 	}
 	delete(l.lastUsed, c)
-	account := *c.caller.Load()
-	l.byCaller[account]--
-	if l.byCaller[account] == 0 {
-		delete(l.byCaller, account)
+	principal := *c.caller.Load()
+	l.byCaller[principal]--
+	if l.byCaller[principal] == 0 {
+		delete(l.byCaller, principal)
 	}
 }

@@ -33,17 +33,18 @@ func (s *Service) Explain(ctx context.Context, req *connect.Request[v1.ExplainRe
 		if !callerOf(ctx).maySee(r.Key) {
 			return forbidden("key %s is not one of tenant %q", key, callerOf(ctx).tenant)
 		}
-		verdict, err := decide(ctx, v, key, session, callOf(req.Msg), s.Clock.Now().Wall)
-		if err == nil {
-			describe(r, v, verdict)
-			callerOf(ctx).redact(r.Rule)
-			for _, ref := range verdict.MatchingShadows() {
-				rule := v.Rule(ref.Tenant, ref.Id)
-				callerOf(ctx).redact(rule)
-				r.ShadowRules = append(r.ShadowRules, rule)
-			}
+		verdict, err := decideOnExcerpt(ctx, v, key, session, callOf(req.Msg), s.Clock.Now().Wall)
+		if err != nil {
+			return err
 		}
-		return err
+		describeVerdict(r, v, verdict)
+		callerOf(ctx).redact(r.Rule)
+		for _, ref := range verdict.MatchingShadows() {
+			rule := v.Rule(ref.Tenant, ref.Id)
+			callerOf(ctx).redact(rule)
+			r.ShadowRules = append(r.ShadowRules, rule)
+		}
+		return nil
 	})
 	if err == nil {
 		s.explainQuota(ctx, r)
@@ -62,10 +63,11 @@ func callOf(req *v1.ExplainRequest) *policy.Call {
 	return call
 }
 
-func decide(ctx context.Context, v *store.View, key policy.KeyID, session []byte, call *policy.Call, wall clock.UnixNanos) (*policy.Verdict, error) {
+// decideOnExcerpt loads the part of the policy that bears on a key, as a gate would load the whole, and decides a call by it.
+func decideOnExcerpt(ctx context.Context, v *store.View, key policy.KeyID, session []byte, call *policy.Call, wall clock.UnixNanos) (*policy.Verdict, error) {
 	p := policy.New(policy.Sizes{})
 	defer p.Close()
-	if err := load(ctx, p, v.Excerpt(key[:], session)); err != nil {
+	if err := loadExcerpt(ctx, p, v.Excerpt(key[:], session)); err != nil {
 		return nil, err
 	}
 	var sessionID *policy.SessionID
@@ -77,35 +79,39 @@ func decide(ctx context.Context, v *store.View, key policy.KeyID, session []byte
 	return verdict, nil
 }
 
-// load compiles an excerpt in steps, so that it can stop when the client hangs up. A tenant's rules can take seconds.
-func load(ctx context.Context, p *policy.Policy, excerpt *nodev1.Update) error {
+// loadExcerpt compiles an excerpt in steps, so that it can stop when the client hangs up. A tenant's rules can take seconds.
+func loadExcerpt(ctx context.Context, p *policy.Policy, excerpt *nodev1.Update) error {
 	const step = 256
 	for changes := excerpt.Changes; ctx.Err() == nil; changes = changes[step:] {
 		part := &nodev1.Update{Version: excerpt.Version, LogTime: excerpt.LogTime}
-		if len(changes) <= step {
+		last := len(changes) <= step
+		if last { // it also brings all that is not a change
 			part = excerpt
 		}
 		part.Changes = changes[:min(step, len(changes))]
 		if err := p.Load(part); err != nil {
 			return failure(connect.CodeInternal, "load the tenant's policy: %w", err)
-		} else if part == excerpt {
+		}
+		if last {
 			break
 		}
 	}
 	return ctx.Err()
 }
 
-func describe(r *v1.ExplainResponse, v *store.View, verdict *policy.Verdict) {
+func describeVerdict(r *v1.ExplainResponse, v *store.View, verdict *policy.Verdict) {
 	reason := verdict.Reason
 	r.Version = v.Head.Version
 	r.Decision = reason.Decision()
 	r.Reason = reason.String()
 	r.Status = uint32(reason.Status())
-	r.Tenant, r.Summary = v.Tenant(verdict.Tenant), reason.Title()
+	r.Tenant = v.Tenant(verdict.Tenant)
+	r.Summary = reason.Title()
 	for _, l := range verdict.Limits {
 		r.Limits = append(r.Limits, v.LimitInForce(verdict.Tenant, string(l.Name)))
 	}
-	owner, whose := verdict.Tenant, fmt.Sprintf("of tenant %q", verdict.Tenant)
+	owner := verdict.Tenant
+	whose := fmt.Sprintf("of tenant %q", verdict.Tenant)
 	if verdict.RuleForAll {
 		owner, whose = "", "for all tenants"
 	}
@@ -117,7 +123,8 @@ func describe(r *v1.ExplainResponse, v *store.View, verdict *policy.Verdict) {
 		if reason == policy.Allowed {
 			verb = "permits"
 		}
-		r.Rule, r.Summary = v.Rule(owner, string(verdict.Rule)), fmt.Sprintf("The rule %q %s %s the call.", verdict.Rule, whose, verb)
+		r.Rule = v.Rule(owner, string(verdict.Rule))
+		r.Summary = fmt.Sprintf("The rule %q %s %s the call.", verdict.Rule, whose, verb)
 	case reason == policy.Allowed:
 		r.Summary = fmt.Sprintf("No rule forbids the call, and tenant %q allows by default.", verdict.Tenant)
 	}

@@ -22,7 +22,8 @@ const (
 	maxImportKeys   = 100_000
 	maxImportDigest = 64
 	// importDepth bounds the batches of one stream that are on their way, however small.
-	importDepth    = 32
+	importDepth = 32
+	// cachedProfiles bounds a stream's profileCache.
 	cachedProfiles = 500_000
 )
 
@@ -58,9 +59,13 @@ func (s *Service) Import(ctx context.Context, stream *importStream) error {
 	return <-read
 }
 
+// readImport starts a write for each batch of a stream, in order, and passes each on to be answered.
 func (s *Service) readImport(ctx context.Context, stream *importStream, writes chan<- *write) error {
-	unnamed, received, known := rand.Text(), uint64(0), profileCache{}
-	for last := (*write)(nil); ; {
+	defaultID := rand.Text()
+	known := profileCache{}
+	var received uint64 // keys
+	var last *write
+	for {
 		req, err := stream.Receive()
 		if errors.Is(err, io.EOF) {
 			return nil
@@ -71,10 +76,10 @@ func (s *Service) readImport(ctx context.Context, stream *importStream, writes c
 			return err
 		}
 		if req.Id == "" { // it cannot resume, but its batches must still not leave a gap
-			req.Id, req.Offset = unnamed, received
+			req.Id, req.Offset = defaultID, received
 		}
 		received += uint64(len(req.KeyProfiles))
-		batch, err := s.pack(req, known)
+		batch, err := s.packBatch(req, known)
 		if err != nil {
 			return err
 		}
@@ -82,7 +87,7 @@ func (s *Service) readImport(ctx context.Context, stream *importStream, writes c
 			time.Sleep(50 * time.Millisecond)
 		}
 		command := &nodev1.Command{Kind: &nodev1.Command_Import{Import: batch}}
-		last = &write{command: command, cost: store.Cost(command), behind: last}
+		last = &write{command: command, cost: store.Cost(command), follows: last}
 		if err := s.start(ctx, last); err != nil {
 			return err
 		}
@@ -90,9 +95,9 @@ func (s *Service) readImport(ctx context.Context, stream *importStream, writes c
 	}
 }
 
-// pack checks a batch, and replaces the profiles that the store knows by their numbers. That
+// packBatch checks a batch, and replaces the profiles that the store knows by their numbers. That
 // halves a batch of many tenants, and spares every keeper the look-ups as it applies it.
-func (s *Service) pack(req *v1.ImportRequest, known profileCache) (*nodev1.Import, error) {
+func (s *Service) packBatch(req *v1.ImportRequest, known profileCache) (*nodev1.Import, error) {
 	n := len(req.KeyProfiles)
 	if len(req.KeyExpiries) == 0 {
 		req.KeyExpiries = make([]uint32, n)

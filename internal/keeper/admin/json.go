@@ -7,7 +7,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
-	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/wire/known"
 )
 
@@ -24,7 +24,7 @@ func (strictJSON) Unmarshal(body []byte, m any) error {
 		return nil
 	}
 	err := protojson.Unmarshal(body, m.(proto.Message))
-	if _, isApply := m.(*tollgatev1.ApplyRequest); isApply && err != nil {
+	if _, isApply := m.(*v1.ApplyRequest); isApply && err != nil {
 		return blameChange(body, err)
 	}
 	return err
@@ -35,7 +35,7 @@ func blameChange(body []byte, err error) error {
 	var request struct{ Changes []json.RawMessage }
 	if json.Unmarshal(body, &request) == nil {
 		for i, change := range request.Changes {
-			if protojson.Unmarshal(change, new(tollgatev1.Change)) != nil {
+			if protojson.Unmarshal(change, new(v1.Change)) != nil {
 				return fmt.Errorf("changes[%d]: %w", i, err)
 			}
 		}
@@ -53,7 +53,7 @@ func (strictProto) Marshal(m any) ([]byte, error) { return proto.Marshal(m.(prot
 
 func (strictProto) Unmarshal(body []byte, m any) error {
 	err := known.Unmarshal(body, m.(proto.Message))
-	if apply, ok := m.(*tollgatev1.ApplyRequest); ok && err != nil {
+	if apply, ok := m.(*v1.ApplyRequest); ok && err != nil {
 		for i, c := range apply.Changes {
 			if err := known.Check(c); err != nil {
 				return fmt.Errorf("changes[%d]: %w", i, err)

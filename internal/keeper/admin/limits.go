@@ -14,8 +14,8 @@ import (
 	"github.com/tollgate/tollgate/internal/sys/procs"
 )
 
-// A request is read and decoded before anything else about it is known, so these bound that work for
-// every caller but an admin, whom they would not stop from doing worse.
+// A request is read and decoded before anything else about it is known, so these bound that work.
+// An admin is held only to a size, since an admin can do worse things than flood a keeper.
 const (
 	maxAdminRequest  = 16 << 20 // bytes, once uncompressed
 	maxRevokeRequest = 2 << 20  // the most revocations that fit one edit, in indented JSON
@@ -38,9 +38,11 @@ const (
 	maxUnread  = 256
 )
 
-// pools share out the work that stays at this keeper.
+// pools share out the work that stays at this keeper, by principal.
 type pools struct {
-	reads, edits, calls *fair.Pool
+	reads *fair.Pool // the large requests that are being read and decoded
+	edits *fair.Pool // the requests to Apply that are in progress
+	calls *fair.Pool // all other requests that are in progress
 	// unproven holds the requests that wait for a proof before their token can be believed or refused.
 	unproven *fair.Pool
 	// Tenants have places of their own for long work, so that operators never wait for them.
@@ -74,8 +76,15 @@ func (p pools) workersOf(who caller) workers {
 	return p.operators
 }
 
-// account is the name by which a caller gets its share. All of a tenant's tokens have the same one.
-func (who caller) account() string {
+// awaitSlowWork waits for the caller's place in a pool of slow work, for up to slowTimeout.
+func awaitSlowWork(ctx context.Context, pool *fair.Pool) (release func(), err error) {
+	waiting, cancel := context.WithTimeout(ctx, slowTimeout)
+	defer cancel()
+	return pool.Acquire(waiting, callerOf(ctx).principal())
+}
+
+// principal is the name under which a caller's use of the keeper is bounded. All of a tenant's tokens have the same one.
+func (who caller) principal() string {
 	if who.role == roleTenant {
 		return "tenant:" + who.tenant
 	}
@@ -92,9 +101,9 @@ func (who caller) largestRequest() int64 {
 	return maxOtherRequest
 }
 
-// awaitPlaces returns when a request may be read. The caller must call readNext once the request
+// awaitCapacity returns when a request may be read. The caller must call doneReading once the request
 // has been decoded, and finished once it is answered.
-func (s *Service) awaitPlaces(r *http.Request, who caller) (readNext, finished func(), err error) {
+func (s *Service) awaitCapacity(r *http.Request, who caller) (doneReading, finished func(), err error) {
 	p := s.pools
 	ctx, cancel := context.WithTimeout(r.Context(), majorityTimeout)
 	defer cancel()
@@ -102,23 +111,23 @@ func (s *Service) awaitPlaces(r *http.Request, who caller) (readNext, finished f
 	if r.URL.Path == rpc.AdminServiceApplyProcedure {
 		inProgress = p.edits
 	}
-	if finished, err = inProgress.Acquire(ctx, who.account()); err != nil {
+	if finished, err = inProgress.Acquire(ctx, who.principal()); err != nil {
 		return nil, nil, errCrowded(who)
 	}
-	readNext = func() {}
+	doneReading = func() {}
 	if r.ContentLength < 0 || r.ContentLength > smallRequest || mayBeCompressed(r) {
-		if readNext, err = p.reads.Acquire(ctx, who.account()); err != nil {
+		if doneReading, err = p.reads.Acquire(ctx, who.principal()); err != nil {
 			finished()
 			return nil, nil, errCrowded(who)
 		}
 		// Decoding is most of what a repeat costs, so the wait comes before it.
-		if owed := s.repeats.owed(who.account()); owed > 0 && !clock.Sleep(ctx, owed) {
-			readNext()
+		if owed := s.repeats.owed(who.principal()); owed > 0 && !clock.Sleep(ctx, owed) {
+			doneReading()
 			finished()
-			return nil, nil, errRepeats(who.account())
+			return nil, nil, errRepeats(who.principal())
 		}
 	}
-	return readNext, finished, nil
+	return doneReading, finished, nil
 }
 
 func mayBeCompressed(r *http.Request) bool {
@@ -126,5 +135,5 @@ func mayBeCompressed(r *http.Request) bool {
 }
 
 func errCrowded(who caller) error {
-	return failure(connect.CodeUnavailable, "%s is sending too many requests at once: send this again in a moment, with the same id", who.account())
+	return failure(connect.CodeUnavailable, "%s is sending too many requests at once: send this again in a moment, with the same id", who.principal())
 }

@@ -24,9 +24,9 @@ type pageRequest interface {
 	GetPageToken() string
 }
 
-// page calls list for the page asked for, and sets the token of the next. Only the first
-// page waits for a proof of its own, or a long list would cost a round trip a page.
-func (s *Service) page(ctx context.Context, req pageRequest, nextToken *string, list func(*store.View, store.Page) (next []byte)) error {
+// servePage calls list for the page asked for, and sets the token of the next. Only the first
+// servePage waits for a proof of its own, or a long list would cost a round trip a page.
+func (s *Service) servePage(ctx context.Context, req pageRequest, nextToken *string, list func(*store.View, store.Page) (next []byte)) error {
 	from, err := base64.RawURLEncoding.DecodeString(req.GetPageToken())
 	if err != nil {
 		return invalid("pageToken: give the nextPageToken of the page before")
@@ -45,10 +45,7 @@ func (s *Service) page(ctx context.Context, req pageRequest, nextToken *string, 
 
 // scan is for a read that may take long. It waits for its turn, and stops if the client hangs up.
 func (s *Service) scan(ctx context.Context, use func(*store.View) error) error {
-	waiting, cancel := context.WithTimeout(ctx, 4*majorityTimeout)
-	defer cancel()
-	who := callerOf(ctx)
-	release, err := s.pools.workersOf(who).scans.Acquire(waiting, who.account())
+	release, err := awaitSlowWork(ctx, s.pools.workersOf(callerOf(ctx)).scans)
 	if err != nil {
 		return failure(connect.CodeUnavailable, "%s is busy with other reads: try again, or ask another keeper", s.Keeper.Name)
 	}
@@ -62,7 +59,7 @@ func (s *Service) scan(ctx context.Context, use func(*store.View) error) error {
 // ListTenants lists tenants by id.
 func (s *Service) ListTenants(ctx context.Context, req *connect.Request[v1.ListTenantsRequest]) (*connect.Response[v1.ListTenantsResponse], error) {
 	r, who := new(v1.ListTenantsResponse), callerOf(ctx)
-	return respond(r, s.page(ctx, req.Msg, &r.NextPageToken, func(v *store.View, p store.Page) (next []byte) {
+	return respond(r, s.servePage(ctx, req.Msg, &r.NextPageToken, func(v *store.View, p store.Page) (next []byte) {
 		r.Version = v.Head.Version
 		if who.role != roleTenant {
 			r.Tenants, next = v.Tenants(req.Msg.Prefix, p)
@@ -75,12 +72,12 @@ func (s *Service) ListTenants(ctx context.Context, req *connect.Request[v1.ListT
 
 // ListKeys lists keys by id.
 func (s *Service) ListKeys(ctx context.Context, req *connect.Request[v1.ListKeysRequest]) (*connect.Response[v1.ListKeysResponse], error) {
-	tenant, err := callerOf(ctx).narrow(req.Msg.Tenant)
+	tenant, err := callerOf(ctx).tenantToRead(req.Msg.Tenant)
 	if err != nil {
 		return nil, err
 	}
 	r := new(v1.ListKeysResponse)
-	return respond(r, s.page(ctx, req.Msg, &r.NextPageToken, func(v *store.View, p store.Page) (next []byte) {
+	return respond(r, s.servePage(ctx, req.Msg, &r.NextPageToken, func(v *store.View, p store.Page) (next []byte) {
 		r.Version = v.Head.Version
 		r.Keys, next = v.Keys(tenant, p)
 		s.addLastUse(r.Keys...)
@@ -111,14 +108,14 @@ func (s *Service) GetKey(ctx context.Context, req *connect.Request[v1.GetKeyRequ
 // ListRules lists rules by tenant and id.
 func (s *Service) ListRules(ctx context.Context, req *connect.Request[v1.ListRulesRequest]) (*connect.Response[v1.ListRulesResponse], error) {
 	tenant := req.Msg.Tenant
-	own, err := callerOf(ctx).narrow(req.Msg.GetTenant())
+	own, err := callerOf(ctx).tenantToRead(req.Msg.GetTenant())
 	if err != nil {
 		return nil, err
 	} else if tenant == nil && own != "" { // a tenant may still ask for the rules that bind everyone
 		tenant = &own
 	}
 	r := new(v1.ListRulesResponse)
-	return respond(r, s.page(ctx, req.Msg, &r.NextPageToken, func(v *store.View, p store.Page) (next []byte) {
+	return respond(r, s.servePage(ctx, req.Msg, &r.NextPageToken, func(v *store.View, p store.Page) (next []byte) {
 		r.Version = v.Head.Version
 		r.Rules, next = v.Rules(tenant, p)
 		for _, rule := range r.Rules {
@@ -130,12 +127,12 @@ func (s *Service) ListRules(ctx context.Context, req *connect.Request[v1.ListRul
 
 // ListLimits lists limits by tenant and name.
 func (s *Service) ListLimits(ctx context.Context, req *connect.Request[v1.ListLimitsRequest]) (*connect.Response[v1.ListLimitsResponse], error) {
-	tenant, err := callerOf(ctx).narrow(req.Msg.Tenant)
+	tenant, err := callerOf(ctx).tenantToRead(req.Msg.Tenant)
 	if err != nil {
 		return nil, err
 	}
 	r := new(v1.ListLimitsResponse)
-	return respond(r, s.page(ctx, req.Msg, &r.NextPageToken, func(v *store.View, p store.Page) (next []byte) {
+	return respond(r, s.servePage(ctx, req.Msg, &r.NextPageToken, func(v *store.View, p store.Page) (next []byte) {
 		r.Version = v.Head.Version
 		r.Limits, next = v.Limits(tenant, p)
 		if req.Msg.IncludePlan && len(p.From) == 0 {
@@ -168,7 +165,7 @@ func (s *Service) ListSessions(ctx context.Context, req *connect.Request[v1.List
 		key = id[:]
 	}
 	r := new(v1.ListSessionsResponse)
-	return respond(r, s.page(ctx, req.Msg, &r.NextPageToken, func(v *store.View, p store.Page) (next []byte) {
+	return respond(r, s.servePage(ctx, req.Msg, &r.NextPageToken, func(v *store.View, p store.Page) (next []byte) {
 		r.Version = v.Head.Version
 		r.Sessions, next = v.Sessions(key, time.Unix(0, s.Clock.Now().Wall), p)
 		return next
@@ -179,7 +176,7 @@ func (s *Service) ListSessions(ctx context.Context, req *connect.Request[v1.List
 func (s *Service) ListAudit(ctx context.Context, req *connect.Request[v1.ListAuditRequest]) (*connect.Response[v1.ListAuditResponse], error) {
 	query := store.AuditQuery{Tenant: req.Msg.Tenant, Actor: req.Msg.Actor, MaxChanges: int(req.Msg.MaxChanges)}
 	r := new(v1.ListAuditResponse)
-	return respond(r, s.page(ctx, req.Msg, &r.NextPageToken, func(v *store.View, p store.Page) (next []byte) {
+	return respond(r, s.servePage(ctx, req.Msg, &r.NextPageToken, func(v *store.View, p store.Page) (next []byte) {
 		r.Records, next = v.Audit(query, p)
 		return next
 	}))

@@ -11,26 +11,26 @@ import (
 	"github.com/coreos/go-oidc/v3/oidc"
 	"golang.org/x/sync/singleflight"
 
-	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/config"
 )
 
-// A provider checks ID tokens. It is first contacted when one is presented, so a keeper
+// An oidcProvider checks ID tokens. It is first contacted when one is presented, so a keeper
 // starts, and takes its own tokens, while the provider is down.
-type provider struct {
+type oidcProvider struct {
 	*config.OIDC
 	discovery singleflight.Group
 	verifier  atomic.Pointer[oidc.IDTokenVerifier]
 }
 
-func newProvider(cfg *config.OIDC) *provider {
+func newOIDCProvider(cfg *config.OIDC) *oidcProvider {
 	if cfg == nil {
 		return nil
 	}
-	return &provider{OIDC: cfg}
+	return &oidcProvider{OIDC: cfg}
 }
 
-func (p *provider) identify(ctx context.Context, secret string) (caller, error) {
+func (p *oidcProvider) identify(ctx context.Context, secret string) (caller, error) {
 	if p == nil || strings.Count(secret, ".") != 2 {
 		return caller{}, errToken()
 	}
@@ -51,14 +51,14 @@ func (p *provider) identify(ctx context.Context, secret string) (caller, error) 
 	}
 	for _, g := range p.Grants {
 		if slices.Contains(values, any(g.Value)) {
-			role := tollgatev1.Role(tollgatev1.Role_value["ROLE_"+strings.ToUpper(strings.ReplaceAll(g.Role, "-", "_"))])
+			role := v1.Role(v1.Role_value["ROLE_"+strings.ToUpper(strings.ReplaceAll(g.Role, "-", "_"))])
 			return caller{actor: "oidc:" + token.Subject, role: role, tenant: g.Tenant}, nil
 		}
 	}
 	return caller{}, forbidden("nothing in the claim %q of %s is granted a role: see admin_oidc in the keeper's config", p.Claim, token.Subject)
 }
 
-func (p *provider) discover() error {
+func (p *oidcProvider) discover() error {
 	if p.verifier.Load() != nil {
 		return nil
 	}

@@ -33,8 +33,8 @@ func (s *Service) editOutcome(ctx context.Context, w *write) (store.Result, erro
 	return again.outcome()
 }
 
-// stagePlans gives the tenants of the plans that some changes put the accounts that they lack. No answer changes
-// meanwhile. The log remembers how far it has come, so a request that is sent again, to any keeper, carries on.
+// stagePlans prepares for changes that put plans: it gives each tenant of those plans an account for each new limit.
+// No call is decided differently meanwhile. The log remembers how far it has come, so a request that is sent again, to any keeper, carries on.
 func (s *Service) stagePlans(ctx context.Context, changes []*v1.Change) error {
 	for _, c := range changes {
 		if c.GetPutPlan() == nil {
@@ -68,7 +68,7 @@ func (s *Service) stagePlans(ctx context.Context, changes []*v1.Change) error {
 // ListPlans lists plans by id. A tenant's token sees only the tenant's own plan, and not how many others are on it.
 func (s *Service) ListPlans(ctx context.Context, req *connect.Request[v1.ListPlansRequest]) (*connect.Response[v1.ListPlansResponse], error) {
 	r, who := new(v1.ListPlansResponse), callerOf(ctx)
-	return respond(r, s.page(ctx, req.Msg, &r.NextPageToken, func(v *store.View, p store.Page) (next []byte) {
+	return respond(r, s.servePage(ctx, req.Msg, &r.NextPageToken, func(v *store.View, p store.Page) (next []byte) {
 		r.Version = v.Head.Version
 		if who.role != roleTenant {
 			r.Plans, next = v.Plans(p)

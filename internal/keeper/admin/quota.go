@@ -42,16 +42,14 @@ func (who caller) hideRegions(windows []*v1.QuotaWindow) {
 
 func (s *Service) quota(ctx context.Context, tenant string) (*v1.QuotaResponse, error) {
 	who := callerOf(ctx)
-	tenant, err := who.narrow(tenant)
+	tenant, err := who.tenantToRead(tenant)
 	if err != nil {
 		return nil, err
 	}
 	if err := s.prove(ctx); err != nil {
 		return nil, err
 	}
-	waiting, cancel := context.WithTimeout(ctx, 4*majorityTimeout)
-	defer cancel()
-	release, err := s.surveys.Acquire(waiting, who.account())
+	release, err := awaitSlowWork(ctx, s.surveys)
 	if err != nil {
 		return nil, failure(connect.CodeUnavailable, "%s is busy with other surveys of quota: try again, or ask another keeper", s.Keeper.Name)
 	}
@@ -61,7 +59,7 @@ func (s *Service) quota(ctx context.Context, tenant string) (*v1.QuotaResponse, 
 	var accounts []store.LimitAccount
 	err = s.Store.View(func(v *store.View) error {
 		if v.Tenant(tenant) == nil {
-			return failure(connect.CodeNotFound, "there is no tenant %q: see `tollgate tenant list`", tenant)
+			return errNoTenant(tenant)
 		}
 		accounts = v.Accounts(tenant, deal.Epoch)
 		return nil
@@ -110,8 +108,10 @@ func describeWindow(deal *ledger.Deal, a *store.LimitAccount, now ledger.Time, a
 			if line == nil {
 				share.SilentGates++
 			}
-			share.Share, share.Spent = share.Share+max(line.GetUnits(), 0), share.Spent+line.GetSpent()
-			share.RefusedWithRoom, w.Refused = share.RefusedWithRoom+line.GetRefusedEmpty(), w.Refused+line.GetRefusedReached()
+			share.Share += max(line.GetUnits(), 0)
+			share.Spent += line.GetSpent()
+			share.RefusedWithRoom += line.GetRefusedEmpty()
+			w.Refused += line.GetRefusedReached()
 		}
 		w.Shares = append(w.Shares, share)
 		w.Spent += share.Spent
@@ -144,15 +144,19 @@ func describeLong(w *v1.QuotaWindow, long *ledger.Long, id uint32, now ledger.Ti
 		name := long.Region(region).GetName()
 		i := slices.IndexFunc(w.Shares, func(s *v1.QuotaShare) bool { return s.Region == name })
 		if name == "" { // no gate has started there, so any region may have its share
-			w.Reserve, left = w.Reserve+units, left+units
+			w.Reserve += units
+			left += units
 			continue
-		} else if i < 0 {
-			i, w.Shares = len(w.Shares), append(w.Shares, &v1.QuotaShare{Region: name})
+		}
+		if i < 0 {
+			i = len(w.Shares)
+			w.Shares = append(w.Shares, &v1.QuotaShare{Region: name})
 		}
 		share, logged := w.Shares[i], a.Share(window, region)
 		share.Spent = max(share.Spent+logged.Used, logged.Spent)
 		share.Share = max(units-share.Spent, 0)
-		w.Spent, left = w.Spent+share.Spent, left+units-share.Spent
+		w.Spent += share.Spent
+		left += units - share.Spent
 	}
 	slices.SortFunc(w.Shares, func(a, b *v1.QuotaShare) int { return cmp.Compare(a.Region, b.Region) })
 	w.Forfeited = max(w.Limit-w.Spent-max(left, 0), 0)

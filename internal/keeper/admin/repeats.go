@@ -15,11 +15,11 @@ const (
 	repeatsPerSecond = 1000
 )
 
-// repeats holds each caller to a rate of revocations that change nothing: those of ids that are revoked
+// A repeatLimiter holds each caller to a rate of revocations that change nothing: those of ids that are revoked
 // already, and those in a request that is refused. Revocations go ahead of all other writes, and the bounds
 // on the state never stop these. They are known only after they have been looked up, so a caller
 // runs into debt, and its next large request waits until that is paid. The zero value is ready to use.
-type repeats struct {
+type repeatLimiter struct {
 	mu        sync.Mutex           // guards paidUntil
 	paidUntil map[string]time.Time // by caller; only those that have sent any lately
 }
@@ -28,7 +28,8 @@ func timeToEarn(count int) time.Duration {
 	return time.Duration(count) * time.Second / repeatsPerSecond
 }
 
-func (r *repeats) charge(caller string, count int) {
+// charge counts revocations that changed nothing.
+func (r *repeatLimiter) charge(caller string, count int) {
 	if count == 0 {
 		return
 	}
@@ -43,7 +44,7 @@ func (r *repeats) charge(caller string, count int) {
 }
 
 // owed returns how long it will be until a caller is within its rate again.
-func (r *repeats) owed(caller string) time.Duration {
+func (r *repeatLimiter) owed(caller string) time.Duration {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	until, sent := r.paidUntil[caller]

@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
@@ -14,14 +13,14 @@ import (
 	"github.com/tollgate/tollgate/internal/keeper/store"
 )
 
-// fewIDs is the size of a sample. A revocation of no more ids than this is saved as it was sent.
+// fewIDs is how many ids are looked up as a sample of a larger revocation. One of no more ids than this is saved as it was sent.
 const fewIDs = 128
 
 // countRevocations records in an edit how many of the ids that it revokes name no key, and refuses it if
 // its author may revoke no more of those. The look-ups are cold reads. Here they delay only this edit,
 // where inside the log they would delay every keeper's next entry.
 func (s *Service) countRevocations(ctx context.Context, c *nodev1.Command) error {
-	edit, account := c.GetEdit(), callerOf(ctx).account()
+	edit, principal := c.GetEdit(), callerOf(ctx).principal()
 	if c.Author.Tenant != "" { // the store lets a tenant revoke only its own keys
 		return nil
 	}
@@ -29,19 +28,19 @@ func (s *Service) countRevocations(ctx context.Context, c *nodev1.Command) error
 	if len(positions) == 0 {
 		return nil
 	}
-	before, err := s.unknownRevoked(c.Author)
-	if err != nil {
+	var before uint64 // how many unknown ids the author has revoked so far
+	if err := s.read(func(v *store.View) { before = v.UnknownRevoked(c.Author) }); err != nil {
 		return err
 	}
 	ids := slices.Collect(maps.Keys(positions))
-	edit.Revocations = s.estimate(ctx, ids)
+	edit.Revocations = s.estimateRevocations(ctx, ids)
 	if edit.Revocations != nil {
 		edit.Revocations.UnknownBefore = before
 		return nil
 	}
 	large := len(edit.Changes) > fewIDs && onlyRevokes(edit.Changes)
-	if large && s.repeats.owed(account) > 0 {
-		return errRepeats(account)
+	if large && s.repeats.owed(principal) > 0 {
+		return errRepeats(principal)
 	}
 
 	slices.Sort(ids)
@@ -53,12 +52,14 @@ func (s *Service) countRevocations(ctx context.Context, c *nodev1.Command) error
 	for proven := false; ; proven = true {
 		edit.Revocations = &nodev1.Revocations{Known: uint32(len(live)), Unknown: uint32(len(unknown)), UnknownBefore: before}
 		var may bool
-		if err := s.Store.View(func(v *store.View) error { may = v.MayRevoke(c.Author, edit.Revocations); return nil }); err != nil {
-			return connect.NewError(connect.CodeUnavailable, err)
-		} else if may || len(unknown) <= len(live) { // if another edit has raced this one, the store says to send it again
+		if err := s.read(func(v *store.View) { may = v.MayRevoke(c.Author, edit.Revocations) }); err != nil {
+			return err
+		}
+		if may || len(unknown) <= len(live) { // if another edit has raced this one, the store says to send it again
 			break
-		} else if proven {
-			s.repeats.charge(account, len(edit.Changes))
+		}
+		if proven {
+			s.repeats.charge(principal, len(edit.Changes))
 			first := slices.MinFunc(unknown, func(a, b string) int { return positions[a] - positions[b] })
 			return invalid("changes[%d]: there is no key %x. The request names %d such ids, and %s may revoke only %d of those in all, "+
 				"since every gate keeps them for ever. Nothing was revoked: leave them out, or use another token",
@@ -76,16 +77,9 @@ func (s *Service) countRevocations(ctx context.Context, c *nodev1.Command) error
 	if large {
 		sent := len(edit.Changes)
 		edit.Changes = changesFor(slices.Concat(live, unknown), positions, edit.Changes)
-		s.repeats.charge(account, sent-len(edit.Changes))
+		s.repeats.charge(principal, sent-len(edit.Changes))
 	}
 	return nil
-}
-
-func (s *Service) unknownRevoked(author *nodev1.Author) (count uint64, _ error) {
-	if err := s.Store.View(func(v *store.View) error { count = v.UnknownRevoked(author); return nil }); err != nil {
-		return 0, connect.NewError(connect.CodeUnavailable, err)
-	}
-	return count, nil
 }
 
 // classify returns the ids that name live keys, and those that name no key. It leaves out those that are revoked.
@@ -119,10 +113,10 @@ func changesFor(ids []string, positions map[string]int, changes []*v1.Change) (k
 	return kept
 }
 
-// estimate spares a mass revocation of real keys its look-ups, which can take a second. If three quarters
+// estimateRevocations spares a mass revocation of real keys its look-ups, which can take a second. If three quarters
 // of a random sample are live keys, then all but certainly half of the ids are, and the bound does
 // not apply. Otherwise, or if the ids are few, it returns nil.
-func (s *Service) estimate(ctx context.Context, ids []string) *nodev1.Revocations {
+func (s *Service) estimateRevocations(ctx context.Context, ids []string) *nodev1.Revocations {
 	const sample = fewIDs
 	if len(ids) <= sample {
 		return nil

@@ -22,7 +22,7 @@ const (
 // ShadowRules tells what a tenant's shadow rules would have done. It asks every gate.
 func (s *Service) ShadowRules(ctx context.Context, req *connect.Request[v1.ShadowRulesRequest]) (*connect.Response[v1.ShadowRulesResponse], error) {
 	who, id := callerOf(ctx), req.Msg.Id
-	tenant, err := who.narrow(req.Msg.Tenant) // so a tenant never sees the samples of a rule for all tenants
+	tenant, err := who.tenantToRead(req.Msg.Tenant) // so a tenant never sees the samples of a rule for all tenants
 	if err != nil {
 		return nil, err
 	}
@@ -32,7 +32,7 @@ func (s *Service) ShadowRules(ctx context.Context, req *connect.Request[v1.Shado
 	r := new(v1.ShadowRulesResponse)
 	err = s.scan(ctx, func(v *store.View) error {
 		if tenant != "" && v.Tenant(tenant) == nil {
-			return failure(connect.CodeNotFound, "there is no tenant %q: see `tollgate tenant list`", tenant)
+			return errNoTenant(tenant)
 		}
 		for _, rule := range v.ShadowRules(tenant) {
 			if id == "" || rule.Id == id {
@@ -48,9 +48,7 @@ func (s *Service) ShadowRules(ctx context.Context, req *connect.Request[v1.Shado
 		return respond(r, err)
 	}
 
-	waiting, cancel := context.WithTimeout(ctx, 4*majorityTimeout)
-	defer cancel()
-	release, err := s.surveys.Acquire(waiting, who.account())
+	release, err := awaitSlowWork(ctx, s.surveys)
 	if err != nil {
 		return nil, failure(connect.CodeUnavailable, "%s is busy with other surveys of the gates: try again, or ask another keeper", s.Keeper.Name)
 	}

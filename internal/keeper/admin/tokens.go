@@ -49,7 +49,7 @@ func (s *Service) RevokeToken(ctx context.Context, req *connect.Request[v1.Revok
 // ListTokens lists the named tokens.
 func (s *Service) ListTokens(ctx context.Context, req *connect.Request[v1.ListTokensRequest]) (*connect.Response[v1.ListTokensResponse], error) {
 	r := new(v1.ListTokensResponse)
-	return respond(r, s.page(ctx, req.Msg, &r.NextPageToken, func(v *store.View, p store.Page) (next []byte) {
+	return respond(r, s.servePage(ctx, req.Msg, &r.NextPageToken, func(v *store.View, p store.Page) (next []byte) {
 		r.Tokens, next = v.Tokens(p)
 		return next
 	}))

@@ -26,7 +26,8 @@ func (s *Service) Undo(ctx context.Context, req *connect.Request[v1.UndoRequest]
 			return failure(connect.CodeNotFound, "the audit trail has no edit at version %d: `tollgate audit` lists the versions", edit.Undoes)
 		}
 		var refusal *store.Refusal
-		if edit.Changes, r.Warnings, refusal = v.Reverse(edit.Undoes); refusal == nil && req.Msg.DryRun {
+		edit.Changes, r.Warnings, refusal = v.Reverse(edit.Undoes)
+		if refusal == nil && req.Msg.DryRun {
 			refusal = v.VetUndo(s.author(ctx), edit)
 		}
 		if refusal != nil {
@@ -45,7 +46,8 @@ func (s *Service) Undo(ctx context.Context, req *connect.Request[v1.UndoRequest]
 	if err != nil {
 		return nil, err
 	}
-	r.Version, r.Warnings = saved.Msg.Version, append(r.Warnings, saved.Msg.Warnings...)
+	r.Version = saved.Msg.Version
+	r.Warnings = append(r.Warnings, saved.Msg.Warnings...)
 	return respond(r, nil)
 }
 

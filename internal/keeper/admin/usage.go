@@ -37,7 +37,7 @@ func (s *Service) ListUsage(ctx context.Context, req *connect.Request[v1.ListUsa
 	}
 	return respond(r, s.scan(ctx, func(v *store.View) (err error) {
 		if q.Tenant != "" && v.Tenant(q.Tenant) == nil {
-			return failure(connect.CodeNotFound, "there is no tenant %q: see `tollgate tenant list`", q.Tenant)
+			return errNoTenant(q.Tenant)
 		}
 		var next *archive.Cursor
 		if r.Usage, next, err = s.Archive.Usage(ctx, q, from); next != nil {
@@ -62,7 +62,7 @@ func usageQuery(who caller, req *v1.ListUsageRequest) (q archive.Query, from arc
 	if _, err := fmt.Sscanf(req.PageToken, usageToken, &from.Start, &from.Shard); err != nil && req.PageToken != "" {
 		return q, from, invalid("pageToken: give the nextPageToken of the page before")
 	}
-	q.Tenant, err = who.narrow(req.Tenant)
+	q.Tenant, err = who.tenantToRead(req.Tenant)
 	return q, from, err
 }
 

@@ -9,11 +9,11 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
-// counting is a codec that refuses a request of more than maxValues before it decodes it. Counting
+// countingCodec is a codec that refuses a request of more than maxValues before it decodes it. Counting
 // takes one pass and no memory.
-type counting struct{ connect.Codec }
+type countingCodec struct{ connect.Codec }
 
-func (c counting) Unmarshal(body []byte, m any) error {
+func (c countingCodec) Unmarshal(body []byte, m any) error {
 	var values int
 	if c.Name() == "proto" {
 		values = protoValues(body, m.(proto.Message).ProtoReflect().Descriptor())

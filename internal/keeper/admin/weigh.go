@@ -78,16 +78,14 @@ func (s *Service) weighRules(ctx context.Context, w *write, most time.Duration) 
 	}
 	large := proto.Size(w.command) > fewRuleBytes
 	if large || who.role == roleTenant {
-		waiting, cancel := context.WithTimeout(ctx, 4*majorityTimeout)
-		defer cancel()
-		release, err := s.pools.workersOf(who).validations.Acquire(waiting, who.account())
+		release, err := awaitSlowWork(ctx, s.pools.workersOf(who).validations)
 		if err != nil {
 			return found, s.errBusy()
 		}
 		defer release()
 	}
 	if large {
-		err = yielding(work)
+		err = atLowPriority(work)
 	} else {
 		err = work()
 	}

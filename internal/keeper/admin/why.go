@@ -65,6 +65,7 @@ func (k *idKey) of(history uint64) *refusal.Key {
 	return last.key
 }
 
+// gateNamed returns the name of the gate that a decision id abbreviates, or "" if it has left the roster.
 func (s *Service) gateNamed(short uint32) string {
 	for _, g := range s.Store.Ledger().Deal.Latest().Gates {
 		if refusal.GateName(g.Name) == short {
@@ -78,7 +79,7 @@ func (s *Service) gateNamed(short uint32) string {
 type inquiry struct {
 	*v1.WhyResponse
 	view   *store.View
-	id     *refusal.Refusal
+	id     *refusal.Refusal // what the decision id says
 	who    caller
 	tenant string // that the key had then; empty if it was unknown
 }
@@ -90,7 +91,8 @@ func (q *inquiry) owner() string {
 
 func (q *inquiry) answer() {
 	reason := q.id.Reason
-	q.Version, q.Time = q.id.Version, &timestamppb.Timestamp{Seconds: q.id.Time}
+	q.Version = q.id.Version
+	q.Time = &timestamppb.Timestamp{Seconds: q.id.Time}
 	q.Decision = reason.Decision()
 	q.Reason = reason.String()
 	q.Status = uint32(reason.Status())
@@ -102,10 +104,10 @@ func (q *inquiry) answer() {
 	switch reason {
 	case batch.KeyUnknown:
 		q.Summary = "No key had that id at the time."
-		q.later(key, "the key")
+		q.noteLaterEdit(key, "the key")
 	case batch.KeyRevoked:
 		q.Summary = "The key had been revoked."
-		q.cause(q.origin(store.RevocationThing(q.id.Key[:]), func(*v1.Change) bool { return true }), "the key was revoked")
+		q.noteCause(q.origin(store.RevocationThing(q.id.Key[:]), func(*v1.Change) bool { return true }), "the key was revoked")
 	case batch.KeyExpired:
 		q.explainExpiry(key)
 	case batch.SessionInvalid:
@@ -114,7 +116,7 @@ func (q *inquiry) answer() {
 		q.Summary = "The call's token named a version that a restore from backup had lost."
 	case batch.TenantSuspended:
 		q.Summary = fmt.Sprintf("Tenant %q was suspended.", q.tenant)
-		q.blameTenant("was suspended", (*v1.Tenant).GetSuspended)
+		q.noteTenantEdit("was suspended", (*v1.Tenant).GetSuspended)
 	case batch.Rule:
 		q.explainRule()
 	case batch.NoRule:
@@ -137,37 +139,40 @@ func (q *inquiry) describeKey() store.State {
 }
 
 func (q *inquiry) explainExpiry(key store.State) {
-	defer q.later(key, "the key")
+	defer q.noteLaterEdit(key, "the key")
 	expiry := q.Key.ExpiresAt
 	if expiry == nil || expiry.Seconds > q.id.Time {
-		q.Summary, q.Key.ExpiresAt = "The key had expired. An import or a large edit has since changed its expiry.", nil
+		q.Summary = "The key had expired. An import or a large edit has since changed its expiry."
+		q.Key.ExpiresAt = nil
 		return
 	}
 	q.Summary = fmt.Sprintf("The key had expired at %s.", expiry.AsTime().Format(time.RFC3339))
 	same := func(put *v1.Change) bool { return proto.Equal(put.GetPutKey().ExpiresAt, expiry) }
-	q.cause(q.origin(store.KeyThing(q.id.Key[:]), same), "the key's expiry was set")
+	q.noteCause(q.origin(store.KeyThing(q.id.Key[:]), same), "the key's expiry was set")
 }
 
 func (q *inquiry) explainRule() {
 	q.Summary = "A rule forbade the call. It has been changed since, and the audit trail no longer goes back far enough to show it."
 	for _, owner := range []string{q.tenant, ""} {
 		for id := range q.view.RuleIDs(owner) {
-			name, whose := refusal.NameOf(id), fmt.Sprintf("of tenant %q", owner)
+			name := refusal.NameOf(id)
+			whose := fmt.Sprintf("of tenant %q", owner)
 			if owner == "" {
 				name, whose = name.ForAll(), "for all tenants"
 			}
 			if !slices.Contains(q.id.Names, name) {
 				continue
 			}
-			thing, subject := store.RuleThing(owner, id), fmt.Sprintf("the rule %q", id)
+			thing := store.RuleThing(owner, id)
+			subject := fmt.Sprintf("the rule %q", id)
 			then := q.view.At(thing, q.Version)
 			q.Summary = fmt.Sprintf("The rule %q %s forbade the call.", id, whose)
-			q.later(then, subject)
+			q.noteLaterEdit(then, subject)
 			if then.Put == nil {
 				q.Summary += " The audit trail no longer goes back far enough to show its text."
 				return
 			}
-			q.cause(q.origin(thing, equalTo(then.Put)), subject+" was put")
+			q.noteCause(q.origin(thing, equalTo(then.Put)), subject+" was put")
 			q.Rule = then.Put.GetPutRule()
 			q.who.redact(q.Rule)
 			return
@@ -178,7 +183,7 @@ func (q *inquiry) explainRule() {
 // explainNoRule cannot name the rule that is missing, so it names the last edit that may have removed it.
 func (q *inquiry) explainNoRule() {
 	q.Summary = fmt.Sprintf("No rule permitted the call, and tenant %q did not allow by default.", q.tenant)
-	q.blameTenant("was set not to allow by default", func(t *v1.Tenant) bool { return !t.AllowByDefault })
+	q.noteTenantEdit("was set not to allow by default", func(t *v1.Tenant) bool { return !t.AllowByDefault })
 	for _, owner := range []string{q.tenant, ""} {
 		if id, version := lastEdit(q.view.RuleEdits(owner), q.Version); version > 0 {
 			verb, whose := "put", "the tenant's rules"
@@ -188,11 +193,12 @@ func (q *inquiry) explainNoRule() {
 			if owner == "" {
 				whose = "the rules for all tenants"
 			}
-			q.cause(version, fmt.Sprintf("the rule %q was %s, in the last edit of %s", id, verb, whose))
+			q.noteCause(version, fmt.Sprintf("the rule %q was %s, in the last edit of %s", id, verb, whose))
 		}
 	}
 }
 
+// lastEdit returns the latest of some edits that is no later than a version.
 func lastEdit(edits iter.Seq2[string, uint64], through uint64) (name string, version uint64) {
 	for n, v := range edits {
 		if version < v && v <= through {
@@ -210,7 +216,8 @@ func (q *inquiry) explainLimits() {
 	var names []string
 	for _, name := range q.id.Names {
 		if limit := q.findLimit(name); limit != nil {
-			q.Limits, names = append(q.Limits, limit), append(names, fmt.Sprintf("%q", limit.Limit.Name))
+			q.Limits = append(q.Limits, limit)
+			names = append(names, fmt.Sprintf("%q", limit.Limit.Name))
 		}
 	}
 	which := "the limit " + strings.Join(names, " and the limit ")
@@ -231,16 +238,17 @@ func (q *inquiry) findLimit(name refusal.Name) *v1.RefusingLimit {
 		if refusal.NameOf(own) != name {
 			continue
 		}
-		thing, subject := store.LimitThing(q.tenant, own), fmt.Sprintf("the limit %q", own)
+		thing := store.LimitThing(q.tenant, own)
+		subject := fmt.Sprintf("the limit %q", own)
 		then := q.view.At(thing, q.Version)
-		q.later(then, subject)
+		q.noteLaterEdit(then, subject)
 		if then.Put != nil {
-			q.cause(q.origin(thing, equalTo(then.Put)), subject+" was put")
+			q.noteCause(q.origin(thing, equalTo(then.Put)), subject+" was put")
 			return &v1.RefusingLimit{Limit: then.Put.GetPutLimit()}
 		} else if then.Lost {
 			return nil
 		}
-		q.cause(then.Version, fmt.Sprintf("the tenant's own limit %q was deleted", own))
+		q.noteCause(then.Version, fmt.Sprintf("the tenant's own limit %q was deleted", own))
 		break
 	}
 	return q.findPlanLimit(name)
@@ -262,35 +270,36 @@ func (q *inquiry) findPlanLimit(name refusal.Name) *v1.RefusingLimit {
 		return nil
 	}
 	same := func(put *v1.Change) bool { return proto.Equal(limitIn(put), limit) }
-	q.cause(q.origin(store.PlanThing(plan), same), fmt.Sprintf("the plan %q was given the limit %q", plan, limit.Name))
-	q.later(then, fmt.Sprintf("the plan %q", plan))
-	q.blameTenant(fmt.Sprintf("was put on the plan %q", plan), func(t *v1.Tenant) bool { return t.GetPlan() == plan })
+	q.noteCause(q.origin(store.PlanThing(plan), same), fmt.Sprintf("the plan %q was given the limit %q", plan, limit.Name))
+	q.noteLaterEdit(then, fmt.Sprintf("the plan %q", plan))
+	q.noteTenantEdit(fmt.Sprintf("was put on the plan %q", plan), func(t *v1.Tenant) bool { return t.GetPlan() == plan })
 	limit.Tenant, limit.Plan = q.tenant, plan
 	return &v1.RefusingLimit{Limit: limit, Plan: plan}
 }
 
-// blameTenant notes the edit since which something had held of the tenant.
-func (q *inquiry) blameTenant(what string, holds func(*v1.Tenant) bool) {
+// noteTenantEdit notes as a cause the edit that made something true of the tenant, such as that it is suspended.
+func (q *inquiry) noteTenantEdit(what string, holds func(*v1.Tenant) bool) {
 	thing := store.TenantThing(q.tenant)
-	q.cause(q.origin(thing, func(put *v1.Change) bool { return holds(put.GetPutTenant()) }), "the tenant "+what)
-	q.later(q.view.At(thing, q.Version), "the tenant")
+	q.noteCause(q.origin(thing, func(put *v1.Change) bool { return holds(put.GetPutTenant()) }), "the tenant "+what)
+	q.noteLaterEdit(q.view.At(thing, q.Version), "the tenant")
 }
 
 func equalTo(c *v1.Change) func(*v1.Change) bool {
 	return func(other *v1.Change) bool { return proto.Equal(c, other) }
 }
 
+// origin returns the version since which something had been true of a thing, at the time of the call.
 func (q *inquiry) origin(thing store.Thing, holds func(put *v1.Change) bool) uint64 {
 	return q.view.Origin(thing, q.Version, holds)
 }
 
-// cause notes an edit that led to the refusal. Zero stands for one that is not known.
-func (q *inquiry) cause(version uint64, what string) {
+// noteCause notes an edit that led to the refusal. Zero stands for one that is not known.
+func (q *inquiry) noteCause(version uint64, what string) {
 	q.Causes = q.appendCause(q.Causes, version, what)
 }
 
-// later notes the first edit of a thing after the call, if there has been one.
-func (q *inquiry) later(then store.State, subject string) {
+// noteLaterEdit notes the first edit of a thing after the call, if there has been one.
+func (q *inquiry) noteLaterEdit(then store.State, subject string) {
 	verb := " was changed"
 	if then.Put == nil {
 		verb = " was put"
@@ -304,7 +313,8 @@ func (q *inquiry) appendCause(list []*v1.Cause, version uint64, what string) []*
 	}
 	c := &v1.Cause{What: what, Version: version}
 	if record := q.view.AuditRecord(version); record != nil {
-		c.Time, c.Actor = record.Time, store.ActorAsSeenBy(q.who.tenant, record)
+		c.Time = record.Time
+		c.Actor = store.ActorAsSeenBy(q.who.tenant, record)
 	}
 	return append(list, c)
 }

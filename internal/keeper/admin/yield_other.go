@@ -2,5 +2,5 @@
 
 package admin
 
-// yielding just runs work here, where a thread has no priority of its own.
-func yielding(work func() error) error { return work() }
+// atLowPriority just runs work here, where a thread has no priority of its own.
+func atLowPriority(work func() error) error { return work() }
