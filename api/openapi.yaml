@@ -1097,6 +1097,10 @@ components:
         spent:
           format: int64
           type: string
+        unreachable:
+          description: The region is silent, so no other can have what it has left
+            of a window of an hour or more.
+          type: boolean
       type: object
     QuotaWindow:
       description: |-
@@ -1147,6 +1151,11 @@ components:
           type: string
         start:
           description: Unix seconds.
+          format: int64
+          type: string
+        unreachable:
+          description: On a window of an hour or more, the part of the shares that
+            is in silent regions. It comes back if they do.
           format: int64
           type: string
         windowSeconds:
@@ -1499,6 +1508,12 @@ components:
         name:
           description: The keeper that answers.
           type: string
+        silentQuotaRegions:
+          description: The regions that have fallen silent with units of such windows.
+            No other region can use those units.
+          items:
+            type: string
+          type: array
         time:
           $ref: '#/components/schemas/LogTime'
         totals:

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -31,6 +32,7 @@ func TestQuota(t *testing.T) {
 		"a bucket holds its burst":            world.aBucketHoldsItsBurst,
 	})
 	w.step("a gate that stops hands over its units, and one that is killed forfeits them", world.unitsOfTheDead)
+	w.step("the share of a region that never returns is shown, and can be reopened", world.unitsOfASilentRegion)
 }
 
 // drain calls every gate until each says that the limit is reached, and counts the allows.
@@ -158,5 +160,31 @@ func (w world) unitsOfTheDead() {
 	}
 	if allowed := w.drain(as(dailyKey)); allowed != 700 {
 		w.Errorf("%d allowed of a daily limit of 700", allowed)
+	}
+}
+
+func (w world) unitsOfASilentRegion() {
+	tenant, key := w.customer()
+	w.publish(putLimit(tenant, "api", 100, aDay))
+	const warning = "ap-south is silent, and has units"
+	warned := func() bool { return strings.Contains(w.output(w.operator("us-east", "status")), warning) }
+	if warned() {
+		w.Errorf("status says %q while every region is up", warning)
+	}
+
+	w.fault(cluster.Kill, "ap-south")
+	w.ledgerShows(tenant, func(q []*tollgatev1.QuotaWindow) bool { return q[0].Unreachable == 20 && q[0].Forfeited == 0 })
+	if quota := w.output(w.operator("us-east", "quota", tenant)); !strings.Contains(quota, "20 (unreachable)") || !warned() {
+		w.Errorf("status or quota does not show ap-south's share:\n%s", quota)
+	}
+
+	w.output(w.operator("us-east", "limit", "reopen", "--all", "--yes"))
+	w.ledgerShows(tenant, func(q []*tollgatev1.QuotaWindow) bool { return q[0].Unreachable == 0 })
+	for range 100 {
+		w.want(w.insist(w.gate("us-east"), as(key)), allow)
+	}
+	w.want(w.insist(w.gate("us-east"), as(key)), "limit_reached")
+	if warned() {
+		w.Errorf("status says %q after every limit was reopened", warning)
 	}
 }

@@ -46,6 +46,9 @@ func printWindow(w *tollgatev1.QuotaWindow) {
 		fmt.Printf("%s: %d units for the %s from %s\n", w.Name, w.Limit, length, start.Format(time.RFC3339))
 		fmt.Printf("%d spent, %s%d forfeited\n", w.Spent, pick(len(w.Shares) > 0 || w.Reserve > 0, fmt.Sprintf("%d in the reserve, ", w.Reserve), ""), w.Forfeited)
 	}
+	if w.Unreachable > 0 {
+		fmt.Printf("%d unreachable, until a silent region returns or an operator reopens the limit\n", w.Unreachable)
+	}
 	fmt.Printf("refused: %s over the limit, and %d while it had room\n", count(int(w.Refused), "call"), w.RefusedWithRoom)
 	if len(w.Shares) == 0 { // a tenant's token is not told of regions
 		return
@@ -53,7 +56,8 @@ func printWindow(w *tollgatev1.QuotaWindow) {
 	t := newTable("REGION", "GATES", "SPENT", "LEFT", "REFUSED WITH ROOM")
 	for _, s := range w.Shares {
 		gates := pick(s.SilentGates > 0, fmt.Sprintf("%d (%d silent)", s.Gates, s.SilentGates), fmt.Sprint(s.Gates))
-		t.row(s.Region, gates, s.Spent, s.Share, s.RefusedWithRoom)
+		left := fmt.Sprint(s.Share, pick(s.Unreachable, " (unreachable)", ""))
+		t.row(s.Region, gates, s.Spent, left, s.RefusedWithRoom)
 	}
 	t.Flush()
 }

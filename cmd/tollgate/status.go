@@ -41,6 +41,9 @@ func printStatus(s *tollgatev1.StatusResponse) error {
 	if s.ForfeitedLimits > 0 {
 		fmt.Printf("Crashes or a restore have forfeited units of %s. See `tollgate quota TENANT` and `tollgate limit reopen`.\n", count(s.ForfeitedLimits, "limit"))
 	}
+	for _, region := range s.SilentQuotaRegions {
+		fmt.Printf("%s is silent, and has units of hourly or longer limits that no other region can use. See `tollgate quota TENANT`.\n", region)
+	}
 	if !s.Current {
 		fmt.Printf("%s cannot prove that it is current. It may be the one that is cut off: ask another keeper.\n", s.Name)
 	}

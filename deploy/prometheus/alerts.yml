@@ -109,6 +109,14 @@ groups:
           summary: "{{ $value }} limits have lost part of an open window to a crash or a restore"
           runbook: docs/runbook.md#forfeited-quota
 
+      - alert: TollgateQuotaUnreachable
+        expr: max(tollgate_quota_silent_regions and tollgate_keeper_proof_age_seconds < 1.9) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} silent regions have units of open windows that no other region can use"
+          runbook: docs/runbook.md#quota-in-a-silent-region
+
       - alert: TollgateClockStrays
         expr: abs(tollgate_keeper_clock_stray_seconds) > 0.025
         for: 10m

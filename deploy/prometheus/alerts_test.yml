@@ -221,6 +221,22 @@ tests:
         exp_samples:
           - {labels: '{alertname="TollgateQuotaForfeited"}', value: 1}
 
+  - name: A region is silent for two minutes and later for good, and a keeper that is cut off has old news
+    interval: 1m
+    input_series:
+      - {series: 'tollgate_quota_silent_regions{instance="k1"}', values: 1 1 0x8 1x10}
+      - {series: 'tollgate_keeper_proof_age_seconds{instance="k1"}', values: 0.1x21}
+      - {series: 'tollgate_quota_silent_regions{instance="k2"}', values: 1x21}
+      - {series: 'tollgate_keeper_proof_age_seconds{instance="k2"}', values: 60x21}
+    promql_expr_test:
+      - expr: sum by (alertname) (ALERTS{alertstate="firing", alertname="TollgateQuotaUnreachable"})
+        eval_time: 10m
+        exp_samples: []
+      - expr: sum by (alertname) (ALERTS{alertstate="firing", alertname="TollgateQuotaUnreachable"})
+        eval_time: 18m
+        exp_samples:
+          - {labels: '{alertname="TollgateQuotaUnreachable"}', value: 1}
+
   - name: One gate has had usage in hand for ten minutes, and another for a moment
     interval: 1m
     input_series:

@@ -64,6 +64,8 @@ func newLongWindows(q *quota) *longWindows {
 		func(n *broker.Node) float64 { return oneIf(n.IsBroker()) })
 	gauge("forfeited_limits", "Limits whose open long window has lost over 3% to crashes, or was closed by a restore.",
 		func(n *broker.Node) float64 { return float64(n.Long().Forfeited()) })
+	gauge("silent_regions", "Regions that have fallen silent with units of open long windows, which no other region can use.",
+		func(n *broker.Node) float64 { return float64(len(n.Long().SilentHolders())) })
 	return l
 }
 

@@ -1340,8 +1340,10 @@ type StatusResponse struct {
 	Format uint32 `protobuf:"varint,20,opt,name=format,proto3" json:"format,omitempty"`
 	// How many limits have an open window of an hour or more that has lost over 3% to crashes, or was closed by a restore.
 	ForfeitedLimits uint64 `protobuf:"varint,30,opt,name=forfeited_limits,json=forfeitedLimits,proto3" json:"forfeited_limits,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The regions that have fallen silent with units of such windows. No other region can use those units.
+	SilentQuotaRegions []string `protobuf:"bytes,31,rep,name=silent_quota_regions,json=silentQuotaRegions,proto3" json:"silent_quota_regions,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -1442,6 +1444,13 @@ func (x *StatusResponse) GetForfeitedLimits() uint64 {
 		return x.ForfeitedLimits
 	}
 	return 0
+}
+
+func (x *StatusResponse) GetSilentQuotaRegions() []string {
+	if x != nil {
+		return x.SilentQuotaRegions
+	}
+	return nil
 }
 
 // Release is the program that a node runs.
@@ -4653,6 +4662,8 @@ type QuotaWindow struct {
 	Refused int64 `protobuf:"varint,9,opt,name=refused,proto3" json:"refused,omitempty"`
 	// Calls that were refused with `share_empty`, while the window may have had units elsewhere.
 	RefusedWithRoom int64 `protobuf:"varint,10,opt,name=refused_with_room,json=refusedWithRoom,proto3" json:"refused_with_room,omitempty"`
+	// On a window of an hour or more, the part of the shares that is in silent regions. It comes back if they do.
+	Unreachable int64 `protobuf:"varint,11,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
 	// Set for a token bucket: its burst, and the whole units that are in it now, over all regions. `limit` and
 	// `window_seconds` are then its refill, shares are rounded down, and what was spent or refused is of this second alone.
 	Burst         int64 `protobuf:"varint,20,opt,name=burst,proto3" json:"burst,omitempty"`
@@ -4761,6 +4772,13 @@ func (x *QuotaWindow) GetRefusedWithRoom() int64 {
 	return 0
 }
 
+func (x *QuotaWindow) GetUnreachable() int64 {
+	if x != nil {
+		return x.Unreachable
+	}
+	return 0
+}
+
 func (x *QuotaWindow) GetBurst() int64 {
 	if x != nil {
 		return x.Burst
@@ -4786,8 +4804,10 @@ type QuotaShare struct {
 	Share           int64 `protobuf:"varint,2,opt,name=share,proto3" json:"share,omitempty"`
 	Spent           int64 `protobuf:"varint,4,opt,name=spent,proto3" json:"spent,omitempty"`
 	RefusedWithRoom int64 `protobuf:"varint,9,opt,name=refused_with_room,json=refusedWithRoom,proto3" json:"refused_with_room,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The region is silent, so no other can have what it has left of a window of an hour or more.
+	Unreachable   bool `protobuf:"varint,10,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QuotaShare) Reset() {
@@ -4860,6 +4880,13 @@ func (x *QuotaShare) GetRefusedWithRoom() int64 {
 		return x.RefusedWithRoom
 	}
 	return 0
+}
+
+func (x *QuotaShare) GetUnreachable() bool {
+	if x != nil {
+		return x.Unreachable
+	}
+	return false
 }
 
 var File_tollgate_v1_admin_proto protoreflect.FileDescriptor
@@ -4964,7 +4991,7 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12.\n" +
 	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x14\n" +
 	"\x05actor\x18\x04 \x01(\tR\x05actor\"\x0f\n" +
-	"\rStatusRequest\"\xee\x02\n" +
+	"\rStatusRequest\"\xa0\x03\n" +
 	"\x0eStatusResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x18\n" +
@@ -4975,7 +5002,8 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\x06totals\x18\a \x01(\v2\x13.tollgate.v1.TotalsR\x06totals\x12(\n" +
 	"\x04time\x18\b \x01(\v2\x14.tollgate.v1.LogTimeR\x04time\x12\x16\n" +
 	"\x06format\x18\x14 \x01(\rR\x06format\x12)\n" +
-	"\x10forfeited_limits\x18\x1e \x01(\x04R\x0fforfeitedLimits\"5\n" +
+	"\x10forfeited_limits\x18\x1e \x01(\x04R\x0fforfeitedLimits\x120\n" +
+	"\x14silent_quota_regions\x18\x1f \x03(\tR\x12silentQuotaRegions\"5\n" +
 	"\aRelease\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06format\x18\x02 \x01(\rR\x06format\"\xa3\x02\n" +
@@ -5198,7 +5226,7 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\fQuotaRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"C\n" +
 	"\rQuotaResponse\x122\n" +
-	"\awindows\x18\x01 \x03(\v2\x18.tollgate.v1.QuotaWindowR\awindows\"\xec\x02\n" +
+	"\awindows\x18\x01 \x03(\v2\x18.tollgate.v1.QuotaWindowR\awindows\"\x8e\x03\n" +
 	"\vQuotaWindow\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x03R\x05limit\x12%\n" +
@@ -5210,9 +5238,10 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\tforfeited\x18\b \x01(\x03R\tforfeited\x12\x18\n" +
 	"\arefused\x18\t \x01(\x03R\arefused\x12*\n" +
 	"\x11refused_with_room\x18\n" +
-	" \x01(\x03R\x0frefusedWithRoom\x12\x14\n" +
+	" \x01(\x03R\x0frefusedWithRoom\x12 \n" +
+	"\vunreachable\x18\v \x01(\x03R\vunreachable\x12\x14\n" +
 	"\x05burst\x18\x14 \x01(\x03R\x05burst\x12\x1b\n" +
-	"\tin_bucket\x18\x15 \x01(\x03R\binBucket\"\xc7\x01\n" +
+	"\tin_bucket\x18\x15 \x01(\x03R\binBucket\"\xe9\x01\n" +
 	"\n" +
 	"QuotaShare\x12\x16\n" +
 	"\x06region\x18\x06 \x01(\tR\x06region\x12\x14\n" +
@@ -5220,7 +5249,9 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\fsilent_gates\x18\b \x01(\rR\vsilentGates\x12\x14\n" +
 	"\x05share\x18\x02 \x01(\x03R\x05share\x12\x14\n" +
 	"\x05spent\x18\x04 \x01(\x03R\x05spent\x12*\n" +
-	"\x11refused_with_room\x18\t \x01(\x03R\x0frefusedWithRoomJ\x04\b\x01\x10\x02J\x04\b\x03\x10\x04J\x04\b\x05\x10\x06*o\n" +
+	"\x11refused_with_room\x18\t \x01(\x03R\x0frefusedWithRoom\x12 \n" +
+	"\vunreachable\x18\n" +
+	" \x01(\bR\vunreachableJ\x04\b\x01\x10\x02J\x04\b\x03\x10\x04J\x04\b\x05\x10\x06*o\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tROLE_READ\x10\x01\x12\x0f\n" +

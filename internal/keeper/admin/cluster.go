@@ -25,7 +25,10 @@ func (s *Service) Status(ctx context.Context, _ *connect.Request[v1.StatusReques
 	r.Format = s.Store.Format()
 	return respond(r, s.Store.View(func(v *store.View) error {
 		r.Totals = v.Totals()
-		s.Long(func(long *ledger.Long) { r.ForfeitedLimits = uint64(long.Forfeited()) })
+		s.Long(func(long *ledger.Long) {
+			r.ForfeitedLimits = uint64(long.Forfeited())
+			r.SilentQuotaRegions = long.SilentHolders()
+		})
 		return nil
 	}))
 }

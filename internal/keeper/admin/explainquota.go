@@ -50,6 +50,8 @@ func judgeWindow(w *v1.QuotaWindow, cost int64) (_ policy.Reason, sentence strin
 			w.Name, w.Forfeited, w.Limit)
 	case isSpent(w, cost):
 		return policy.LimitReached, fmt.Sprintf(" But the limit %q is spent.", w.Name)
+	case w.Unreachable > 0 && w.Limit-w.Spent-w.Forfeited-w.Unreachable < cost:
+		return policy.ShareEmpty, fmt.Sprintf(" But what is left of the limit %q is in a region that is silent.", w.Name)
 	case refused > 0 && (w.Burst != 0 || w.WindowSeconds == 1):
 		return policy.ShareEmpty, fmt.Sprintf(" But the limit %q is refusing calls, though some region has units left.", w.Name)
 	case refused > 0:

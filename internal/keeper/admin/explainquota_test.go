@@ -19,6 +19,8 @@ func TestWhatAWindowWouldDoToACall(t *testing.T) {
 		`"limit": 10, "windowSeconds": 60, "spent": 1, "forfeited": 9, "refused": 1`:                  policy.LimitReached,
 		`"limit": 10, "windowSeconds": 60, "spent": 1, "forfeited": 9`:                                policy.Allowed, // they may be on their way
 		`"limit": 10, "windowSeconds": 3600, "spent": 1, "forfeited": 9`:                              policy.LimitReached,
+		`"limit": 10, "windowSeconds": 3600, "spent": 7, "unreachable": 2, "shares": [{"share": 3}]`:  policy.ShareEmpty,
+		`"limit": 10, "windowSeconds": 3600, "spent": 6, "unreachable": 2, "shares": [{"share": 4}]`:  policy.Allowed,
 		`"limit": 10, "windowSeconds": 1, "spent": 4, "refusedWithRoom": 1, "shares": [{"share": 6}]`: policy.ShareEmpty,
 		`"limit": 1, "windowSeconds": 60, "burst": 10, "inBucket": 1`:                                 policy.LimitReached,
 		`"limit": 1, "windowSeconds": 60, "burst": 10, "inBucket": 2`:                                 policy.Allowed,

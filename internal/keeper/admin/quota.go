@@ -157,7 +157,12 @@ func describeLong(w *v1.QuotaWindow, long *ledger.Long, id uint32, now ledger.Ti
 		share.Share = max(units-share.Spent, 0)
 		w.Spent += share.Spent
 		left += units - share.Spent
+		share.Unreachable = share.Share > 0 && long.OutOfReach(a, window, region)
+		if share.Unreachable {
+			w.Unreachable += share.Share
+		}
 	}
 	slices.SortFunc(w.Shares, func(a, b *v1.QuotaShare) int { return cmp.Compare(a.Region, b.Region) })
 	w.Forfeited = max(w.Limit-w.Spent-max(left, 0), 0)
+	w.Unreachable = min(w.Unreachable, max(left, 0)) // after a lowering, the shares can show more than is left
 }

@@ -38,7 +38,7 @@ var rules = []rule{
 	{"4: and sets that against the limit that it was spent under", "ledger/long.go", "shrinkage, s.LostLately)", "shrinkage, 0)"},
 	{"4: but not against a limit that the broker did not go by", "ledger/tenure.go", "min(use.Ceiling, l.long.ceiling(a, w))", "l.long.ceiling(a, w)"},
 	{"4: a gate that is partly recorded spends no more as that spender", "broker/spender.go", "(listed == nil || listed.Recorded != 0)", "(listed == nil)"},
-	{"4: the log takes a share only if no gate can have any of it", "ledger/transfer.go", "Time(r.GetHorizon()) < a.DealtAt(w) ||", "l.long.Silent(region) ||"},
+	{"4: the log takes a share only if no gate can have any of it", "ledger/transfer.go", "Time(r.GetHorizon()) < a.DealtAt(w) ||", "l.Silent(region) ||"},
 	{"4: a restore closes the windows in use", "ledger/long.go", "return l.Deal.Closed(w) && ", "return false && "},
 }
 

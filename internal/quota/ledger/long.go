@@ -406,15 +406,3 @@ func (a *LongAccount) openings(limit int64, w Window, regions int) [MaxRegions]i
 	}
 	return a.apportion(a.dealtOf(limit), a.Grain, all[:regions], weights)
 }
-
-// Forfeited returns how many limits have an open window that a restore has closed, or of which crashes have taken more
-// than a gate's crash is expected to.
-func (l *Long) Forfeited() (limits int) {
-	const expectedPercent = 3
-	for a := range l.Accounts(0) {
-		if w := a.Period.At(l.Time); a.Closes == 0 && (a.Lost(w) > 0 && l.Divide(a, w).Lost > a.Limit*expectedPercent/100 || l.Closed(a, w)) {
-			limits++
-		}
-	}
-	return limits
-}

@@ -127,7 +127,7 @@ func (l *Ledger) fillRequests(a *LongAccount, w Window) {
 				continue
 			}
 			if urgent {
-				l.collect(a, w, s.Want, func(other int) bool { return other != region && l.unattended(a, w, other) })
+				l.collect(a, w, s.Want, func(other int) bool { return other != region && l.long.unattended(a, w, other) })
 			}
 			if units := min(s.Want, l.long.Divide(a, w).Reserve); units > 0 {
 				filled := *s
@@ -140,8 +140,8 @@ func (l *Ledger) fillRequests(a *LongAccount, w Window) {
 
 // unattended reports whether no gate can have units of a region's share, so that the log knows exactly what is left of it.
 // That is so if the region has been silent since before the window began, or if all of its gates have stopped.
-func (l *Ledger) unattended(a *LongAccount, w Window, region int) bool {
-	r := l.long.Region(region)
+func (l *Long) unattended(a *LongAccount, w Window, region int) bool {
+	r := l.Region(region)
 	return Time(r.GetHorizon()) < a.DealtAt(w) || len(r.GetSpenders()) == 0
 }
 
@@ -192,7 +192,7 @@ func (l *Ledger) reopen(id uint32) {
 	if closed {
 		l.coverSpent(a, w)
 	} else {
-		l.collect(a, w, MaxUnits, func(region int) bool { return l.long.Silent(region) && !l.unattended(a, w, region) })
+		l.collect(a, w, MaxUnits, func(region int) bool { return l.long.OutOfReach(a, w, region) })
 	}
 }
 
