@@ -123,9 +123,6 @@ func New(table *grant.Table, params *tuning.Params) *Holder {
 // Stats returns the counts so far.
 func (h *Holder) Stats() Stats { return h.stats }
 
-// Me returns this gate as a roster last listed it, or nil.
-func (h *Holder) Me() *ledger.Gate { return h.me }
-
 // Apply takes in a change to the ledger.
 func (h *Holder) Apply(u *nodev1.LedgerUpdate, now clock.Instant) {
 	h.now = now

@@ -1,6 +1,7 @@
 package logtime
 
 import (
+	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -185,4 +186,9 @@ func TestNoTimeIsSpentTwice(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Overlap reports whether any of the spans includes a time from one instant to another.
+func (spans Spans) Overlap(from, to int64) bool {
+	return slices.ContainsFunc(spans, func(s *nodev1.Span) bool { return s.From <= to && from <= s.To })
 }

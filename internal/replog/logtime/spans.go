@@ -13,11 +13,6 @@ const maxSpans = 16
 // Spans are stretches of time, in order, that do not touch each other.
 type Spans []*nodev1.Span
 
-// Overlap reports whether any of the spans includes a time from one instant to another.
-func (spans Spans) Overlap(from, to int64) bool {
-	return slices.ContainsFunc(spans, func(s *nodev1.Span) bool { return s.From <= to && from <= s.To })
-}
-
 // union returns new spans that cover all of those given. If they are too many it joins the earliest,
 // which can only make more time count as used.
 func union(lists ...Spans) (joined Spans) {
