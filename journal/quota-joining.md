@@ -36,6 +36,43 @@ Each neighbour now greets a new gate on their link once its own roster lists tha
 in another region. A new gate dials every keeper, and hangs up on the distant ones a second later, with those frames on their way. Relays
 now go by a keeper of the receiver's region.
 
+## When a whole region returns
+
+**Decision, which stands.** The other regions leave a returning region's units alone until it has been dealt them for 0.4 s, and nobody proposes weights for 2 s (`holder/arrival.go`).
+
+`quota/dead-region.yaml` wants 98% in the worst second as a region returns. It got 95.6% in one run and 99.9% in another, so we played its tenant in virtual time (`quota/return_test.go`).
+Two runs in five missed the bar there. Traces showed four causes.
+
+1. The region is in the roster for 2 s before it takes a call. Its neighbour still had its calls, saw a region with units and no demand, and fetched 84 of its 108 just before the calls moved back.
+2. Weights that were proposed in those seconds gave it next to nothing.
+3. A region with 480 calls a second took a chance gap of 12 ms to mean that the tenant had moved, and gave nine tenths of its units to whoever asked next. That needed no fault at all.
+   Now the silence must last 25 ms, and the asker's calls must have doubled. The second rule also lifts 100 a second, skewed at 80%, from 98.8% to 99.0%.
+4. Both regions went by their middle count of calls, which lags. After 0.4 s the returning region put its 240 calls a second at 110. Now a fast count of 20 calls or more is believed, once the middle one shows the same change.
+
+| Of 500 runs, those under 98% | While the region is away | As it returns |
+|---|---|---|
+| Before | 15 | 206 |
+| With every cure but the first | 0 | 134 |
+| But the second | 0 | 26 |
+| But the third | 12 | 2 |
+| But the fourth | 0 | 14 |
+| With all four | 0 | 1 |
+
+Of 1,000 runs with all four, two missed while the region was away and four as it returned. The worst of those four got 97.2%.
+
+**Wrong guesses.** We thought that the returning region was dealt too little. Keeping its old weight, up to an even part, changed nothing: 10 misses in 400 against 12.
+Believing the fast count however few calls it held cured the return too, but cost `plans` up to 8% more messages between regions. Asking for a silence of half the measured round trip cost a tenant that moves half a point.
+
+**Not cured: the region takes 3 s to decide again.** `scale/plans-failover.yaml` wants `stale_up = 0`, and the verifier excuses a gate for 2 s after its start. At a fiftieth of full size it counts 186.
+
+| Option | Against it |
+|---|---|
+| Deal the region in sooner | Other gates may already have opened the windows of the next 2 s. That lead is what keeps limits working with no leader. |
+| Decide at once, and say `quota_unavailable` | It was the first row of the table above: 88.8% in the worst second. |
+| Open no port until the gate is ready | The count would be 0, but no call would be answered sooner, and an operator would lose `/readyz` while the gate starts. |
+
+The first two could not help at full size anyway, where [reading the copy of the policy](gate-copy.md#the-figures) alone takes over 3 s. The same scenario allows `recovery <= 20s`, so its two bars disagree on how long a start may take.
+
 ## Stopping
 
 The plan had a successor inherit its predecessor's untouched windows by derivation, so that only touched accounts need be sent. That makes a

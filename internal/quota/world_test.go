@@ -66,6 +66,7 @@ type gate struct {
 	bill    grant.Bill
 	records int // the marks and loans that it has sent, and the answers to those loans
 
+	dead    bool // it sends no more frames
 	ticking bool
 	alarm   time.Duration // when it will be woken for its holder's timers
 	waiting []*waitingCall
@@ -82,20 +83,31 @@ type waitingCall struct {
 
 func newWorld(gatesEach int, params *tuning.Params, seed uint64) *world {
 	w := &world{now: time.Millisecond, rand: rand.New(rand.NewPCG(seed, 1)), Log: quotasim.NewLog(), processes: map[uint64]*quotasim.Process{}}
-	presence := new(nodev1.Presence)
 	for region := range regions {
-		for i := range gatesEach {
-			g := &gate{host: host{w, region}}
-			g.Process = quotasim.NewGate(g, fmt.Sprintf("r%d/gate-%d", region, i), w.rand.Uint64()|1, params, nil)
-			w.gates[region] = append(w.gates[region], g)
-			w.processes[g.Self().Incarnation] = g.Process
-			presence.Gates = append(presence.Gates, g.Row())
-			w.every(time.Duration(w.rand.IntN(1e8)), lease.AskEvery, g.prove)
-		}
+		w.startGates(region, gatesEach, params)
 	}
-	w.commit(quotasim.Applying(&nodev1.QuotaCommand{Presence: presence}))
+	w.listGates()
 	w.every(0, 200*time.Millisecond, w.seal)
 	return w
+}
+
+func (w *world) startGates(region, count int, params *tuning.Params) {
+	for i := range count {
+		g := &gate{host: host{w, region}}
+		g.Process = quotasim.NewGate(g, fmt.Sprintf("r%d/gate-%d", region, i), w.rand.Uint64()|1, params, nil)
+		w.gates[region] = append(w.gates[region], g)
+		w.processes[g.Self().Incarnation] = g.Process
+		w.every(time.Duration(w.rand.IntN(1e8)), lease.AskEvery, g.prove)
+	}
+}
+
+// listGates tells the log which gates are up.
+func (w *world) listGates() {
+	presence := new(nodev1.Presence)
+	for _, g := range slices.Concat(w.gates[:]...) {
+		presence.Gates = append(presence.Gates, g.Row())
+	}
+	w.commit(quotasim.Applying(&nodev1.QuotaCommand{Presence: presence}))
 }
 
 func (w *world) instant() clock.Instant {
@@ -238,6 +250,9 @@ func (g *gate) Send(to *quotasim.Process, m quotasim.Message) {
 }
 
 func (g *gate) SendFrame(p holder.Parcel, far bool) {
+	if g.dead {
+		return
+	}
 	to, delay := g.Find(p.To.Incarnation), nearDelay
 	if far {
 		delay = oneWay(g.region, to.Host.(*gate).region)

@@ -62,7 +62,7 @@ func (h *Holder) considerWeights(s *shareView) {
 	h.tellIfStopped(s, open, place, demand)
 	const longIdle = 60 // seconds
 	changeUnderWay := !terms.Latest().Sealed() || s.proposedAt != 0 && now-s.proposedAt < proposeEvery
-	if changeUnderWay || demand.Idle > longIdle {
+	if changeUnderWay || demand.Idle > longIdle || h.anyArriving() {
 		return
 	}
 

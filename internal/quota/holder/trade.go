@@ -39,7 +39,8 @@ func (h *Holder) marketOf(s *shareView, w ledger.Window, place int, has int64, d
 		v := &r.windows[place]
 		p := tuning.Position{
 			Has: math.Floor(float64(v.has) / cost), Age: h.elapsed(w, v.heardAt), RoundTrip: h.roundTrips[region],
-			Demand: r.demand.After(h.moment().Since(r.heardAt), false, s.terms.Period), Busy: h.awaitingReply(v),
+			Demand: r.demand.After(h.moment().Since(r.heardAt), false, s.terms.Period),
+			Busy:   h.awaitingReply(v) || h.arriving(region, callsReturnWithin),
 		}
 		if region == h.me.Region {
 			m.Here = i

@@ -87,7 +87,11 @@ func (p *Params) rate(d Demand, period ledger.Period) float64 {
 	if gap := sqrt(d.Mid) - sqrt(rate); gap*gap*mid > threshold {
 		rate = d.Mid
 	}
-	if gap := sqrt(d.Fast) - sqrt(rate); gap*gap*fastSpan > threshold {
+	// The middle count lags a change by a second. So once it shows one, a fast count that has gone further the
+	// same way is nearer the truth, if it holds enough calls to be good to about a sixth.
+	const enoughCalls = 20
+	leads := (d.Fast-rate)*(rate-d.Steady) > 0 && d.Fast*fastSpan >= enoughCalls
+	if gap := sqrt(d.Fast) - sqrt(rate); leads || gap*gap*fastSpan > threshold {
 		rate = d.Fast
 	}
 	return float64(rate)

@@ -30,7 +30,7 @@ type Position struct {
 	Demand    Demand
 	RoundTrip float64
 	Resting   float64 // its part of the standing weights
-	Busy      bool    // it has not answered the last request
+	Busy      bool    // it is not to be asked: it has not answered the last request, or it has only just returned
 }
 
 // retryAfter is how long after a refusal its retry comes, at the soonest.
@@ -89,7 +89,12 @@ func (p *Params) forecast(m *Market, surging int) {
 // stream has fallen silent here, just as the other has had its first few calls.
 func (p *Params) moved(m *Market, asker int) bool {
 	mine, theirs := m.Regions[m.Here].Demand, m.Regions[asker].Demand
-	return float64(mine.Mid*mine.Idle) > p.Silence*math.Sqrt(m.clump) && theirs.Steady < mine.Mid/2 && theirs.Fast*fastSpan > 1
+	// At 500 calls a second, chance alone often leaves out a few in a row. But after a real move the asker's
+	// calls have risen, and the silence has lasted while its request was on the way.
+	const shortestTrip = 0.025
+	silent := mine.Idle > shortestTrip && float64(mine.Mid*mine.Idle) > p.Silence*math.Sqrt(m.clump)
+	risen := theirs.Fast*fastSpan > 1 && theirs.Fast > 2*theirs.Steady
+	return silent && risen && theirs.Steady < mine.Mid/2
 }
 
 // value returns how many calls a region's nth unit is expected to save, if the unit arrives after a delay.
