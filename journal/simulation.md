@@ -129,6 +129,27 @@ The old seeds are still played.
 On a busy shared machine a seed took 0.1 to 0.15 CPU-seconds in the aimed plots, 0.3 in `members` and
 0.55 in `quota`. Half of that is its calm: it must outlast the windows that were frozen in the storm.
 
+## One wiring for quota
+
+Four simulations of quota each had their own copy of how a gate and a keeper join the ledger, the table, the holder and the broker.
+The copies had drifted. For example, the broker's fed its gates without a holder, so it never ran the code that installs a snapshot.
+Now `lab/quotasim` has that wiring once, and each simulation supplies only a clock, a network and a judge.
+
+We did not merge the schedules too. One test needs the lab's delays and no faults, one a network in which nothing moves until it is told to,
+one needs months of virtual time, and one the real log. The wiring is still a copy of what packages `gate`, `keeper` and `brokerlink` do,
+because those use goroutines and sockets, which a seed cannot replay. Only the tests of real processes check that the two agree.
+
+To show that the change weakened nothing, we compared it with the commit before:
+
+| Check | Before and after |
+|---|---|
+| The tally of rare events over 300 seeds of `lab/sim` | The same |
+| The moves of the broker's first 72 histories, with their times | The same 4,414 lines |
+| How many of 200 histories overspend without each of the 26 rules of short windows | The same for each rule |
+| The golden tables and transcripts | Unchanged |
+
+Each of the broker's 21 rules is still caught when it is taken out.
+
 ## What reading found, and the simulation could not
 
 The simulation has no sizes and no operator who acts at a bad moment, and it does not run the driver.
