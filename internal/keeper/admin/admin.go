@@ -72,12 +72,13 @@ type Service struct {
 
 var _ tollgatev1connect.AdminServiceHandler = (*Service)(nil)
 
-// New returns the service.
+// New returns the service. Call it before the log runs.
 func New(cfg Config) *Service {
+	queue := fair.NewQueue(func() int { return len(cfg.Log.Status().Members) })
+	cfg.Store.SetMeter(queue.Applied)
 	return &Service{
 		Config: cfg, surveys: fair.NewPool(maxSurveys, 1, 4), oidc: newOIDCProvider(cfg.Keeper.AdminOIDC),
-		queue: fair.NewQueue(func() int { return len(cfg.Log.Status().Members) }),
-		pools: newPools(), backups: semaphore.NewWeighted(2),
+		queue: queue, pools: newPools(), backups: semaphore.NewWeighted(2),
 		requests: promauto.With(cfg.Metrics).NewHistogramVec(prometheus.HistogramOpts{
 			Name: "tollgate_admin_request_seconds", Help: "Admin requests that had a valid token, streams aside.",
 			Buckets: []float64{.1, .2, .3, .4, .6, 1, 2, 4},

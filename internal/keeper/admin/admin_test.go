@@ -13,10 +13,11 @@ import (
 
 	rpc "github.com/tollgate/tollgate/api/tollgate/v1/tollgatev1connect"
 	"github.com/tollgate/tollgate/internal/config"
+	"github.com/tollgate/tollgate/internal/keeper/store"
 )
 
 func TestARequestThatAShutdownCutsShortIsUnavailable(t *testing.T) {
-	path, api := New(Config{Keeper: config.Keeper{AdminTokenSHA256: config.HashToken("root")}, Metrics: prometheus.NewRegistry()}).Handler()
+	path, api := New(Config{Store: new(store.Store), Keeper: config.Keeper{AdminTokenSHA256: config.HashToken("root")}, Metrics: prometheus.NewRegistry()}).Handler()
 	ctx, stop := context.WithCancel(t.Context())
 	stop()
 	r, w := httptest.NewRequestWithContext(ctx, "POST", path+"Apply", strings.NewReader("{}")), httptest.NewRecorder()
@@ -30,7 +31,7 @@ func TestARequestThatAShutdownCutsShortIsUnavailable(t *testing.T) {
 func TestACallerCanKeepOnlySoManyRequestsWaiting(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const held, most = 1100, 1024
-		api := New(Config{Metrics: prometheus.NewRegistry()}).handler(func(r *http.Request) (caller, error) {
+		api := New(Config{Store: new(store.Store), Metrics: prometheus.NewRegistry()}).handler(func(r *http.Request) (caller, error) {
 			return caller{role: roleTenant, tenant: r.Header.Get("Tenant")}, nil
 		})
 		post := func(tenant string, body io.Reader) (status int) {

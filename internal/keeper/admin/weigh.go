@@ -18,17 +18,20 @@ import (
 )
 
 // What a rule costs is known only once it is compiled, and what deleting one costs only once it is
-// read. So an edit of rules is checked before it queues, where any other is checked after.
+// read. What a rotation costs is known only after a walk through its tenant's rules. So those edits are
+// checked before they queue, where any other is checked after.
 
 // fewRuleBytes is how much text is compiled within some milliseconds, whatever it says.
 const fewRuleBytes = 16 << 10
 
 func isOfRule(c *v1.Change) bool { return c.GetPutRule() != nil || c.GetDeleteRule() != nil }
 
+func isRotation(c *v1.Change) bool { return c.GetPutKey().GetReplaces() != "" }
+
 // weigh sets a write's cost. If it is an edit of rules, it also validates it and gives each rule its weight.
 func (s *Service) weigh(ctx context.Context, w *write) (found policy.Findings, err error) {
 	who, changes := callerOf(ctx), w.command.GetEdit().Changes
-	if !slices.ContainsFunc(changes, isOfRule) {
+	if !slices.ContainsFunc(changes, isOfRule) && (who.role != roleTenant || !slices.ContainsFunc(changes, isRotation)) {
 		w.cost, err = s.cost(w.command)
 		return found, err
 	}

@@ -101,6 +101,7 @@ func NewQueue(keepers func() int) *Queue {
 		q.lines[class] = &line{
 			share: s, keepers: keepers, room: semaphore.NewWeighted(int64(s.inLog)),
 			unspent: rate.NewLimiter(rate.Limit(s.allowance), int(s.allowance)), paidUntil: map[string]time.Time{},
+			measured: measured{byTenant: map[string]time.Time{}},
 		}
 	}
 	return q
@@ -121,6 +122,7 @@ type line struct {
 	admitted  time.Duration        // the part of the window that is taken
 	unspent   *rate.Limiter        // the allowance
 	paidUntil map[string]time.Time // by tenant: when its rate will have earned all that it has been charged
+	measured  measured             // stays empty except in the line of TenantEdit
 	recheck   *time.Timer          // nil unless it is running
 }
 
@@ -168,6 +170,9 @@ func (l *line) join(t *Ticket) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.leastCharge > 0 && !t.prepaid && !l.chargeTenant(t) {
+		return ErrTooFast
+	}
+	if l.measured.tenantMayWrite(t.Flow).After(time.Now().Add(maxRateWait)) {
 		return ErrTooFast
 	}
 	t.rank = l.served + t.charge
@@ -236,7 +241,7 @@ func (l *line) serve() {
 	for i := 0; i < len(l.waiting); {
 		t := l.waiting[i]
 		switch {
-		case t.notBefore.After(now):
+		case t.notBefore.After(now) || l.measured.holdsBack(t.Flow, now):
 			i++
 			continue
 		case t.Cost <= unspent/2: // it leaves as much as it takes, so that a smaller write always finds some

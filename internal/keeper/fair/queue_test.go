@@ -225,3 +225,22 @@ func TestAPoolServesCallersInRotation(t *testing.T) {
 		}
 	})
 }
+
+// Each of these edits is small, and sets off the largest merge of its tenant's rules. That is 7 s of work for every gate.
+func TestTenantsWhoseMergesComeTogetherLeaveTheNodesLittleToApply(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		var edits sync.WaitGroup
+		for i := range 250 {
+			edits.Go(func() {
+				if err := c.write(c.running, i%len(c.queues), Write{TenantEdit, fmt.Sprint(i), 28 * ms}); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		c.takesAtMost(t, 500*ms, Write{OperatorRevocation, "root", ms / 4})
+		edits.Wait()
+		if t.Logf("the nodes were at most %v behind", c.behind); c.behind > 250*ms {
+			t.Fail()
+		}
+	})
+}

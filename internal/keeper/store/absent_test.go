@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
@@ -34,9 +35,17 @@ func TestDeletedRowsDoNotSlowLaterCommands(t *testing.T) {
 	}
 	// An estimate steps through a deleted rule's versions once. Its edit is large, so that once is little beside the rest.
 	deletions, manyDeletions := deleting(200), deleting(10_000)
+	undo := edit("", "%s", strings.Repeat(`{"deleteRule":{"tenant":"t","id":"b"}},{"deleteRule":{"tenant":"t","id":"a"}},`, 100)+del).GetEdit()
+	undo.Undoes = 1 << 30
+	droppedPast := func(r *rig) {
+		for i := range 100_000 {
+			must(t, r.db.Delete(ThingOf(undo.Changes[200]).pastRow(uint64(i)), pebble.NoSync))
+		}
+	}
 	for name, c := range map[string]struct{ litter, probe func(*rig) }{
-		"a rule that was put many times": {ruleVersions, func(r *rig) { r.saves(deletions) }},
-		"the estimate of such an edit":   {ruleVersions, func(r *rig) { r.view(func(v *View) { v.StateCost(manyDeletions, time.Second) }) }},
+		"a rule that was put many times":                               {ruleVersions, func(r *rig) { r.saves(deletions) }},
+		"the estimate of such an edit":                                 {ruleVersions, func(r *rig) { r.view(func(v *View) { v.StateCost(manyDeletions, time.Second) }) }},
+		"an undo, ahead of past rows that the audit trail has dropped": {droppedPast, func(r *rig) { r.view(func(v *View) { v.VetUndo(nil, undo) }) }},
 		"a session that was started many times": {
 			func(r *rig) { r.saves(sessionBatch(spaced(1, 30_000, 0), spaced(1, 1, 0))) },
 			func(r *rig) { r.saves(sessionBatch(nil, spaced(1, 200, 0))) },

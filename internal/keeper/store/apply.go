@@ -100,6 +100,7 @@ type txn struct {
 	batch   *pebble.Batch
 	head    *nodev1.Head // a copy of the store's, which replaces it if the batch commits
 	entry   replog.Entry // the one being applied
+	meter   Meter        // may be nil
 	updates []update     // for the tail, from the entries so far
 
 	ledger      *ledger.Ledger // the store's own, changed in place; that is safe since a failed txn stops the keeper
@@ -110,7 +111,7 @@ type txn struct {
 }
 
 func (s *Store) begin() *txn {
-	t := &txn{batch: s.db.NewIndexedBatch(), head: proto.CloneOf(s.head.Load()), ledger: s.ledger, absent: &s.absent}
+	t := &txn{batch: s.db.NewIndexedBatch(), head: proto.CloneOf(s.head.Load()), ledger: s.ledger, absent: &s.absent, meter: s.meter}
 	t.lookup = func(key []byte) ([]byte, bool, error) {
 		if t.absent.has(key) {
 			return nil, false, nil
@@ -140,6 +141,10 @@ func (t *txn) apply() Result {
 		t.check(fmt.Errorf("the command is %w (%v)", known.ErrUnknown, err))
 		return Result{}
 	}
+	return t.metered(&c)
+}
+
+func (t *txn) carryOut(c *nodev1.Command) Result {
 	if token := c.Author.GetToken(); len(token) > 0 && !t.has(tokens.row(token)) {
 		return refuse(Forbidden, "the admin token has been revoked")
 	}

@@ -145,7 +145,11 @@ func (t *txn) recordImport(author *nodev1.Author, id string, keyProfiles []uint3
 	for _, n := range keyProfiles {
 		detail.Profiles[n/8] |= 1 << (n % 8)
 	}
-	r.Summary = fmt.Sprintf("import %d keys from version %d on", r.KeysImported, r.FirstVersion)
+	noun := "keys"
+	if r.KeysImported == 1 {
+		noun = "key"
+	}
+	r.Summary = fmt.Sprintf("import %d %s from version %d on", r.KeysImported, noun, r.FirstVersion)
 	t.record(author, r, detail, 0)
 }
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -57,14 +58,14 @@ func changeCost(c *tollgatev1.Change) time.Duration {
 }
 
 // StateCost is the part of an edit's cost that only the state can tell: gates must take each rule
-// that it deletes or replaces out of every place where it is filed, and keepers must search the
-// rules for a rotation. It stops counting past most.
+// that it deletes or replaces out of every place where it is filed and may have to merge the tenant's
+// other rules, and keepers must search the rules for a rotation. It stops counting past most.
 func (v *View) StateCost(command *nodev1.Command, most time.Duration) (cost time.Duration) {
 	e := command.GetEdit()
 	if v.receiptIn(v.Head, editReceipt(command.Author), e.Id) != nil {
 		return 0 // it is a repeat, and must not be refused over the rules that it put itself
 	}
-	cost = v.rotationCost(command.Author.GetTenant(), e.Changes) + v.planCost(e.Changes)
+	cost = v.rotationCost(command.Author.GetTenant(), e.Changes, most) + v.planCost(e.Changes) + v.mergeCost(command.Author.GetTenant(), e.Changes)
 	var absent absentRows
 	for _, c := range e.Changes {
 		if name := ruleKind.name(c); name != "" && cost <= most {
@@ -81,6 +82,17 @@ func (v *View) StateCost(command *nodev1.Command, most time.Duration) (cost time
 		}
 	}
 	return cost
+}
+
+// mergeCost is what gates take if a tenant's edit sets off a merge of its rules. Few edits do, but a keeper cannot
+// tell which, and tenants could arrange for theirs to come together. An operator's edits are spared the charge.
+func (v *View) mergeCost(tenant string, changes []*tollgatev1.Change) time.Duration {
+	if tenant == "" || !slices.ContainsFunc(changes, func(c *tollgatev1.Change) bool { return ruleKind.name(c) != "" }) {
+		return 0
+	}
+	weight, _ := v.get(holding{weightKind, tenant}.row())
+	count, _ := v.get(holding{ruleKind, tenant}.row())
+	return compiler.Weight(numberIn(weight)).MergeTime(int(numberIn(count)))
 }
 
 func times(n int, each time.Duration) time.Duration { return time.Duration(n) * each }

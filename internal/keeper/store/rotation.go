@@ -166,14 +166,16 @@ func (t *txn) keepFormerIDs(u *nodev1.Update, order []uint64) {
 const (
 	searchRowCost  = 300 * time.Nanosecond
 	searchByteCost = 6 * time.Nanosecond
+	skipByteCost   = time.Nanosecond // to pass a row that was deleted or replaced
 )
 
 // rotationCost estimates the reads and the search that the rotations of an edit need, and the search in vetClaims.
-func (v *View) rotationCost(onlyTenant string, changes []*tollgatev1.Change) (cost time.Duration) {
-	searched := map[string]bool{}
+func (v *View) rotationCost(onlyTenant string, changes []*tollgatev1.Change, most time.Duration) (cost time.Duration) {
+	searched, rotates := map[string]bool{}, false
 	for _, c := range changes {
 		if key := c.GetPutKey(); key.GetReplaces() != "" {
 			searched[""], searched[key.Tenant] = true, true
+			rotates = true
 			cost += keyReadCost
 		} else if key != nil && onlyTenant != "" {
 			searched[""] = true
@@ -184,7 +186,24 @@ func (v *View) rotationCost(onlyTenant string, changes []*tollgatev1.Change) (co
 			value, _ := v.get(holding{k, tenant}.row())
 			return int(numberIn(value))
 		}
-		cost += times(count(ruleKind)+count(limitKind), searchRowCost) + times(count(textKind), searchByteCost)
+		cost += times(count(textKind), searchByteCost)
+		if rotates && cost <= most {
+			cost += v.walkCost(rules.named(tenant, "")) + v.walkCost(limits.named(tenant, ""))
+		} else { // only an operator can delete a rule for all tenants, so a new key is spared the walk
+			cost += times(count(ruleKind)+count(limitKind), searchRowCost)
+		}
 	}
+	return cost
+}
+
+// walkCost finds out what a walk through the rows under a prefix costs, by making one. A count of the rows would not do:
+// until it compacts them, Pebble also steps through every row that was deleted or replaced, and a tenant can leave millions.
+func (v *View) walkCost(prefix []byte) (cost time.Duration) {
+	v.iterate(prefix, after(prefix), func(it *pebble.Iterator) {
+		for ok := it.First(); ok; ok = it.Next() {
+		}
+		passed := it.Stats().InternalStats
+		cost = times(int(passed.PointCount), searchRowCost) + times(int(passed.KeyBytes+passed.ValueBytes), skipByteCost)
+	})
 	return cost
 }

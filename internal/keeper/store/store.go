@@ -35,10 +35,11 @@ import (
 // Only the quota ledger is held in memory as well: forty million keys cost a keeper
 // nothing but its caches.
 type Store struct {
-	db   *pebble.DB
-	opts *pebble.Options
-	dir  string
-	tail *Tail
+	db    *pebble.DB
+	opts  *pebble.Options
+	dir   string
+	tail  *Tail
+	meter Meter // may be nil
 
 	// Apply replaces these two once its batch is in the database, and before it extends the tail.
 	// What they point to never changes, so any goroutine may read it.

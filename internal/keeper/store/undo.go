@@ -145,7 +145,8 @@ func (r *reader) untouchedSince(saved *pebble.Iterator, author *nodev1.Author, e
 	for _, c := range e.Changes {
 		thing := ThingOf(c)
 		later := numberIn(r.valueOf(thing)) // it shows a change that saved no past
-		if saved.SeekGE(thing.pastRow(e.Undoes+1)) && bytes.HasPrefix(saved.Key(), thing.pastPrefix()) {
+		// Without the limit, the seek would go on through every deleted row that follows.
+		if saved.SeekGEWithLimit(thing.pastRow(e.Undoes+1), after(thing.pastPrefix())) == pebble.IterValid && bytes.HasPrefix(saved.Key(), thing.pastPrefix()) {
 			later = versionIn(saved.Key())
 		}
 		if later == 0 && thing.table() == keyRecords {

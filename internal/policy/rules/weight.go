@@ -25,6 +25,15 @@ const timePerWeight = 32 * time.Nanosecond
 // Time returns how long a gate may take to compile and file rules of this weight.
 func (w Weight) Time() time.Duration { return time.Duration(w) * timePerWeight }
 
+// These are about the most that a gate's core takes over each byte and each record, when it merges segments.
+const mergeTimePerByte, mergeTimePerRule = 2 * time.Nanosecond, 200 * time.Nanosecond
+
+// MergeTime returns how long a gate may take over the merge that any edit can set off, in a set of this
+// weight and so many rules. A set has fewer bytes than units of weight.
+func (w Weight) MergeTime(rules int) time.Duration {
+	return time.Duration(min(w, maxMerged))*mergeTimePerByte + time.Duration(rules)*mergeTimePerRule
+}
+
 // weight counts what has been made of a rule, even one that turned out to be invalid.
 func (c *compiled) weight() Weight {
 	return Weight(ruleWeight + c.textBytes + tokenWeight*c.tokens + termWeight*c.terms + c.repeatedBytes + c.condition.size + guardWeight*c.condition.guardCount)

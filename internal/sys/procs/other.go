@@ -16,3 +16,10 @@ func cpuTime() time.Duration {
 
 // SlackenTimers does nothing here.
 func SlackenTimers() {}
+
+// TimeOf runs f, and returns how long it took. Only on Linux is that the processor time alone.
+func TimeOf(f func()) time.Duration {
+	began := time.Now()
+	f()
+	return time.Since(began)
+}
