@@ -88,7 +88,7 @@ func (w clockWorld) outage(by time.Duration) {
 func (w clockWorld) statusSays(words string) {
 	w.Helper()
 	w.eventually(func() error {
-		status := w.output(w.operator("us-west", "status"))
+		status := w.statusIn("us-west")
 		if !strings.Contains(status, words) || words == "" && strings.Contains(status, "log's time") {
 			return fmt.Errorf("status should say %q:\n%s", words, status)
 		}

@@ -19,6 +19,16 @@ func (w world) operator(region string, args ...string) *exec.Cmd {
 	return cmd
 }
 
+// statusIn returns what `tollgate status` prints. The command must fail if, and only if, there is no leader.
+func (w world) statusIn(region string) string {
+	w.Helper()
+	out, err := w.operator(region, "status").CombinedOutput()
+	if (err != nil) != strings.Contains(string(out), "led by nobody") {
+		w.Fatalf("tollgate status: %v\n%s", err, out)
+	}
+	return string(out)
+}
+
 func TestAnOperatorWorksInAnyRegion(t *testing.T) {
 	w := up(t, cluster.Options{})
 	do := func(region string, args ...string) string {

@@ -23,7 +23,7 @@ func TestThreeRegionsReturnFromAPowerCutOnceVouchedFor(t *testing.T) {
 	vouch(back[1])
 	time.Sleep(2 * bound)
 	w.every(stop(), "nobody decides before a majority is vouched for", func(a answer) bool { return a.status == 0 || a.verdict == "stale" })
-	if status := w.output(w.operator(back[2], "status")); !strings.Contains(status, "tollgate vouch") {
+	if status := w.statusIn(back[2]); !strings.Contains(status, "tollgate vouch") {
 		t.Errorf("status does not say what to do:\n%s", status)
 	}
 
@@ -57,7 +57,7 @@ func TestTheLossOfThreeDisksWaitsForAnOperator(t *testing.T) {
 	time.Sleep(3 * bound)
 	w.every(stop(), "nobody decides before an operator has vouched", func(a answer) bool { return a.status == 0 || a.verdict == "stale" })
 	for _, region := range []string{kept[0], lost[0]} {
-		if status := w.output(w.operator(region, "status")); !strings.Contains(status, "have lost their disks") {
+		if status := w.statusIn(region); !strings.Contains(status, "have lost their disks") {
 			t.Errorf("status does not say what has happened:\n%s", status)
 		}
 	}

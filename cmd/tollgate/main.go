@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -28,7 +29,9 @@ func main() {
 	if err == nil {
 		return
 	}
-	c.printError(err)
+	if !errors.Is(err, errNoLeader) {
+		c.printError(err)
+	}
 	if adminclient.IsUnknown(err) {
 		os.Exit(exitUnknown)
 	}

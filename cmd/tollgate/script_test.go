@@ -126,10 +126,10 @@ func keep(ts *testscript.TestScript, _ bool, args []string) {
 	ts.Setenv(args[0], m[1])
 }
 
-// await PATTERN COMMAND... repeats a command until its output matches.
-func await(ts *testscript.TestScript, _ bool, args []string) {
+// await PATTERN COMMAND... repeats a command until it succeeds, or with ! until it fails, and its output matches.
+func await(ts *testscript.TestScript, fails bool, args []string) {
 	for end := time.Now().Add(time.Minute); time.Now().Before(end); time.Sleep(200 * time.Millisecond) {
-		if ts.Exec(args[1], args[2:]...) == nil && regexp.MustCompile(args[0]).MatchString(ts.ReadFile("stdout")) {
+		if (ts.Exec(args[1], args[2:]...) != nil) == fails && regexp.MustCompile(args[0]).MatchString(ts.ReadFile("stdout")) {
 			return
 		}
 	}

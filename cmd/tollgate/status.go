@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -11,20 +12,30 @@ import (
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 )
 
+// errNoLeader only sets the exit status. The status that was printed has said it.
+var errNoLeader = errors.New("there is no leader")
+
 func (c *cli) status() *cobra.Command {
 	return &cobra.Command{
 		Use:     "status",
 		Short:   "Show the leader, and each node's release, version, lag and lease",
+		Long:    "Show the leader, and each node's release, version, lag and lease.\nThe exit status is 1 if no keeper answers, or if the one that does knows of no leader.",
 		Example: "  tollgate status\n  tollgate status --json | jq '.gates[] | select(.leaseMs == \"0\")'",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			s, err := c.admin.Status(cmd.Context())
 			if err != nil {
 				return err
-			} else if c.json {
-				return printJSON(s)
 			}
-			return printStatus(s)
+			if c.json {
+				err = printJSON(s)
+			} else {
+				err = printStatus(s)
+			}
+			if err == nil && s.Leader == "" {
+				return errNoLeader
+			}
+			return err
 		},
 	}
 }
