@@ -23,7 +23,7 @@ type taker struct {
 	*archive.Archive
 	peer    config.Peer
 	frozen  sync.RWMutex
-	reached chan struct{} // a report with rows has been read
+	reached chan struct{} // a report that names a new tenant has been read
 }
 
 func newTaker(b bench, ca *pki.Authority, name string) *taker {
@@ -35,11 +35,11 @@ func newTaker(b bench, ca *pki.Authority, name string) *taker {
 	k.Archive, err = archive.Open(archive.Config{
 		Dir: b.TempDir(), Credentials: creds, Clock: b.clock, Logger: slog.New(slog.DiscardHandler), Members: func() []*nodev1.Member { return nil },
 		Settled: func() time.Time { return time.Unix(0, b.clock.Now().Wall) },
-		Tenants: func() uint64 {
+		IsTenant: func([]byte) bool {
 			k.reached <- struct{}{}
 			k.frozen.RLock()
 			defer k.frozen.RUnlock()
-			return 1
+			return true
 		},
 	})
 	b.must(err)

@@ -187,3 +187,21 @@ func TestAGateThatIsABrokerCannotFloodTheFeedWithSpenders(t *testing.T) {
 		t.Errorf("the feed has listed %d spenders, and may list %d", sent, most)
 	}
 }
+
+func TestMadeUpTenantsDoNotShutOutTheUsageOfRealOnes(t *testing.T) {
+	n := alone(t)
+	thief := n.dial("a/thief", link.Usage)
+	forged := &nodev1.UsageReport{Hour: int64(thisHour())}
+	for i := range 70_000 {
+		forged.Rows = usage.AppendRow(forged.Rows, fmt.Sprint("made-up-", i), usage.Counts{Allowed: 1})
+	}
+	n.apply(`{"putTenant":{"id":"acme"}}`)
+	for hour := range 20 { // each opens two sheets
+		offer(t, thief, &nodev1.UsageReport{Hour: int64(thisHour()) - 48*int64(hour+1), Rows: usage.AppendRow(nil, "other", usage.Counts{Allowed: 1})})
+	}
+	if offer(t, thief, forged) {
+		t.Error("the keeper took any number of names")
+	}
+	n.report(allowed(thisHour(), 5))
+	n.awaitUsage("DAY", 5)
+}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/internal/keeper/archive"
-	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/replog/logtime"
 )
 
@@ -13,10 +12,7 @@ import (
 func (k *keeper) openArchive() (*archive.Archive, error) {
 	return archive.Open(archive.Config{
 		Dir: filepath.Join(k.cfg.Data, usageDir), Credentials: k.creds, Clock: k.clock, Logger: k.logger, Members: k.members,
-		Tenants: func() (n uint64) {
-			_ = k.store.View(func(v *store.View) error { n = v.Head.Totals.GetTenants(); return nil }) // a failure stops the keeper
-			return n
-		},
+		IsTenant:   k.store.HasTenant,
 		Settled:    func() time.Time { return time.UnixMilli(logtime.Settled(k.store.Position())) },
 		CatchingUp: func() bool { return k.log.Status().CatchingUp },
 	})

@@ -40,8 +40,8 @@ type Config struct {
 	Clock       *clock.Clock
 	Logger      *slog.Logger
 
-	Members func() []*nodev1.Member // every keeper, at the address to dial
-	Tenants func() uint64           // how many there are
+	Members  func() []*nodev1.Member // every keeper, at the address to dial
+	IsTenant func(name []byte) bool
 	// Settled returns the time by which to delete things, which one wrong clock cannot move.
 	Settled func() time.Time
 	// CatchingUp reports whether the keeper is on its way back to voting, and so needs the network and the disk for that.
@@ -66,7 +66,7 @@ func Open(cfg Config) (*Archive, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := &Archive{Config: cfg, folder: f, intake: newIntake(), keys: openLastUses(f), warnings: rate.Sometimes{Interval: time.Minute}}
+	a := &Archive{Config: cfg, folder: f, intake: newIntake(cfg.IsTenant), keys: openLastUses(f), warnings: rate.Sometimes{Interval: time.Minute}}
 	a.copier = newCopier(a)
 	return a, nil
 }

@@ -27,7 +27,7 @@ const (
 
 	// A gate's key may be stolen, so these bound the memory that reports can take. An honest gate needs two or three
 	// sheets, and names only tenants that exist, though this keeper may not have heard of the newest.
-	maxOpenSheets, spareTenants = 32, 1 << 16
+	maxOpenSheets, maxStrangers = 32, 1 << 16
 	// A sheet is kept in memory for so long after its period. A report that is later still begins another.
 	lateReports = 10 * time.Minute
 
@@ -39,6 +39,8 @@ const (
 
 // An intake adds up the reports that this process takes.
 type intake struct {
+	isTenant func(name []byte) bool
+
 	mu          sync.Mutex // guards the rest
 	connections int
 	noTickets   bool // the keeper is stopping
@@ -51,9 +53,10 @@ type intake struct {
 
 	untimely map[string]*rate.Limiter // of bytes, by certificate
 
-	sheets  map[period]*sheet
-	tenants []string       // only ever appended to
-	places  map[string]int // in tenants
+	sheets    map[period]*sheet
+	tenants   []string       // only ever appended to
+	places    map[string]int // in tenants
+	strangers int            // how many of tenants named no tenant when they came; at most maxStrangers
 }
 
 // gateTickets says what came of one gate's latest reports.
@@ -76,11 +79,11 @@ type sheet struct {
 	version, saved uint64
 }
 
-func newIntake() *intake {
+func newIntake(isTenant func([]byte) bool) *intake {
 	first := rand.Uint64()>>1 + 1
 	return &intake{
 		firstTicket: first, nextTicket: first, gates: map[string]*gateTickets{}, untimely: map[string]*rate.Limiter{},
-		sheets: map[period]*sheet{}, places: map[string]int{},
+		isTenant: isTenant, sheets: map[period]*sheet{}, places: map[string]int{},
 	}
 }
 
@@ -103,7 +106,7 @@ func (a *Archive) serveGate(ctx context.Context, conn *link.Conn) {
 		if report.Activity != nil {
 			a.recent.add(name, report.Activity, a.Clock.Now().Mono)
 		}
-		taken := a.keys.add(report.KeyUses) && (len(report.Rows) == 0 || a.intake.take(gate, &report, a.Tenants(), a.Clock.Now().Wall))
+		taken := a.keys.add(report.KeyUses) && (len(report.Rows) == 0 || a.intake.take(gate, &report, a.Clock.Now().Wall))
 		conn.Send(&nodev1.UsageReceipt{Refused: !taken}) // a failure closes conn
 	}
 }
@@ -165,18 +168,18 @@ func (in *intake) ticket() (ticket uint64, ok bool) {
 
 // take counts a report's rows, unless they may have been counted already. It returns false only if they
 // have not been and never will be, which lets the gate take them to another keeper.
-func (in *intake) take(gate *gateTickets, r *nodev1.UsageReport, tenants uint64, wall clock.UnixNanos) bool {
+func (in *intake) take(gate *gateTickets, r *nodev1.UsageReport, wall clock.UnixNanos) bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if r.Ticket == 0 && r.Id != 0 {
-		return in.addFrom(gate, r, tenants, wall)
+		return in.addFrom(gate, r, wall)
 	}
 	if refused, seen := gate.refused[r.Ticket]; seen {
 		return !refused
 	} else if r.Ticket < in.firstTicket || r.Ticket >= in.nextTicket || r.Ticket <= gate.forgotten {
 		return true // it went to a process that has since crashed, which may have saved it first
 	}
-	taken := in.addFrom(gate, r, tenants, wall)
+	taken := in.addFrom(gate, r, wall)
 	gate.refused[r.Ticket], gate.order = !taken, append(gate.order, r.Ticket)
 	if len(gate.order) > ticketsKept {
 		delete(gate.refused, gate.order[0])
@@ -186,13 +189,13 @@ func (in *intake) take(gate *gateTickets, r *nodev1.UsageReport, tenants uint64,
 }
 
 // addFrom is add, within what the gate may send of reports that make files of their own. Only one that is taken counts against that.
-func (in *intake) addFrom(gate *gateTickets, r *nodev1.UsageReport, tenants uint64, wall clock.UnixNanos) bool {
+func (in *intake) addFrom(gate *gateTickets, r *nodev1.UsageReport, wall clock.UnixNanos) bool {
 	hour := usage.Hour(r.Hour)
 	if r.Id == 0 && usage.HourOf(wall-int64(lateReports)) <= hour && hour <= usage.HourOf(wall+int64(lateReports)) {
-		return in.add(r, tenants)
+		return in.add(r, math.MaxInt) // there are few such hours, and other sheets must not crowd them out
 	}
 	size, now := max(len(r.Rows), leastUntimelyBytes), time.Now()
-	if gate.untimely.TokensAt(now) < float64(size) || !in.add(r, tenants) {
+	if gate.untimely.TokensAt(now) < float64(size) || !in.add(r, maxOpenSheets) {
 		return false
 	}
 	gate.untimely.ReserveN(now, size)
@@ -200,7 +203,7 @@ func (in *intake) addFrom(gate *gateTickets, r *nodev1.UsageReport, tenants uint
 }
 
 // add counts all of a report's rows, or none if there is no room.
-func (in *intake) add(r *nodev1.UsageReport, tenants uint64) bool {
+func (in *intake) add(r *nodev1.UsageReport, maxSheets int) bool {
 	if in.closed {
 		return false
 	}
@@ -211,19 +214,17 @@ func (in *intake) add(r *nodev1.UsageReport, tenants uint64) bool {
 	var rows []row
 	full := false
 	err := usage.ReadRows(r.Rows, func(tenant []byte, c usage.Counts) {
-		place, known := in.places[string(tenant)]
-		full = full || !known && uint64(len(in.tenants)) >= tenants+spareTenants
-		if !known && !full {
-			place, in.tenants = len(in.tenants), append(in.tenants, string(tenant))
-			in.places[in.tenants[place]] = place
+		if !full {
+			place, found := in.placeOf(tenant)
+			rows = append(rows, row{place, c})
+			full = !found
 		}
-		rows = append(rows, row{place, c})
 	})
 	if err != nil || r.Hour < 0 || r.Hour/24 > math.MaxUint16 {
 		return true // no keeper would take it, so the gate had better drop it
 	}
 	periods := [...]period{{hourSheet, r.Hour, r.Id}, {daySheet, int64(usage.Hour(r.Hour).Day()), r.Id}}
-	if full || in.sheets[periods[0]] == nil && len(in.sheets)+len(periods) > maxOpenSheets {
+	if full || in.sheets[periods[0]] == nil && len(in.sheets)+len(periods) > maxSheets {
 		return false
 	}
 	for _, p := range periods {
@@ -241,6 +242,23 @@ func (in *intake) add(r *nodev1.UsageReport, tenants uint64) bool {
 		s.version++
 	}
 	return true
+}
+
+// placeOf returns a name's place in tenants, and gives it one if need be. There is always room for a real tenant.
+func (in *intake) placeOf(name []byte) (place int, found bool) {
+	if place, found := in.places[string(name)]; found {
+		return place, true
+	}
+	if !in.isTenant(name) {
+		if in.strangers == maxStrangers {
+			return 0, false
+		}
+		in.strangers++
+	}
+	place = len(in.tenants)
+	in.tenants = append(in.tenants, string(name))
+	in.places[in.tenants[place]] = place
+	return place, true
 }
 
 // changed returns copies of the sheets that need saving, and lets go of those that are saved and over.

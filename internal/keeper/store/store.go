@@ -131,6 +131,12 @@ func (s *Store) Close() error {
 // Position returns the place in the log that the state has reached, or nil if it is empty.
 func (s *Store) Position() *nodev1.Position { return s.head.Load().Position }
 
+// HasTenant reports whether a tenant exists. It is cheaper than a View.
+func (s *Store) HasTenant(id []byte) bool {
+	_, closer, err := s.db.Get(tenants.row(id))
+	return err == nil && closer.Close() == nil
+}
+
 // Tail returns the latest updates.
 func (s *Store) Tail() *Tail { return s.tail }
 
