@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -28,5 +29,22 @@ func TestAnExemptionThatATenantCouldTakeIsWarnedOf(t *testing.T) {
 		if got := strings.Join(r.Warnings, "\n"); !strings.Contains(got, step.want) || step.want == "" && got != "" {
 			t.Errorf("%s\ngot %q; want %q", step.changes, got, step.want)
 		}
+	}
+}
+
+func TestAnOperatorIsToldOfAKeyThatATenantHasClaimedAndRevoked(t *testing.T) {
+	n := alone(t)
+	squatter := n.tenant("a")
+	put := func(tenant string) string { return changes(`{"putKey":{"id":%q,"tenant":%q}}`, hexID(1), tenant) }
+	n.apply(`{"putTenant":{"id":"b"}}`)
+	var claim, revocation, real v1.ApplyResponse
+	must(t, n.call(squatter, "Apply", put("a"), &claim))
+	must(t, n.call(squatter, "Apply", changes(`{"revokeKey":{"id":%q}}`, hexID(1)), &revocation))
+	must(t, n.call(root, "Apply", put("b"), &real))
+	if len(claim.Warnings) > 0 {
+		t.Errorf("a new key gave the warnings %q", claim.Warnings)
+	}
+	if got := strings.Join(real.Warnings, "\n"); !strings.Contains(got, fmt.Sprint("was revoked at version ", revocation.Version)) {
+		t.Errorf("putting the revoked key gave the warnings %q", got)
 	}
 }

@@ -68,6 +68,7 @@ func (s *Service) save(ctx context.Context, edit *nodev1.Edit) (*connect.Respons
 		return nil, err
 	}
 	s.warnOfAbsent(changes, r.Version, found.Warn)
+	s.warnOfRevoked(changes, r.Version, found.Warn)
 	return respond(&v1.ApplyResponse{Version: r.Version, Warnings: found.Warnings}, nil)
 }
 

@@ -31,6 +31,12 @@ func (r *reader) KeyState(id []byte) KeyState {
 	return KeyUnknown
 }
 
+// RevokedAt returns the version that last revoked a key, or zero.
+func (r *reader) RevokedAt(id []byte) uint64 {
+	version, _ := r.get(revocations.row(id))
+	return numberIn(version)
+}
+
 // MayRevoke reports whether an author is within its bound. Past the bound, an edit may still hold one
 // unknown id for each key that it revokes, so that a slip in a list of stolen keys does not stop the list.
 // Edits that race may all have found the same keys live, so only the first of them gets that leeway.
