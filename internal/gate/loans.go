@@ -24,6 +24,8 @@ const (
 	maxLoans, maxLoanBytes = 256, 16 << 10
 	// maxAsks is the most messages that a lender may owe answers to.
 	maxAsks = 256
+	// lendingShare is the most of its cores that a gate spends on lending, so that a stolen key cannot keep it from deciding.
+	lendingShare = 0.25
 )
 
 // lenders holds the lanes that are up, by the neighbour's incarnation.
@@ -251,6 +253,7 @@ func (q *quota) lend(ctx context.Context, conn *link.Conn) {
 		return
 	}
 	conn.LimitMessages(maxLoanBytes)
+	conn.ReadAt(q.lending)
 	for loans := new(nodev1.Loans); conn.Recv(loans) == nil && len(loans.Loans) <= maxLoans; {
 		q.table.Give(loans, q.gate.clock.Now())
 		q.lent.Add(uint64(len(loans.Loans)))

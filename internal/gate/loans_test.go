@@ -141,3 +141,34 @@ func TestAGateLendsOnlyWithinItsRegion(t *testing.T) {
 		conn.Close()
 	}
 }
+
+func TestAllBorrowersTogetherTakeOnlyAPartOfAGatesTime(t *testing.T) {
+	const lanes, messages = 8, 50
+	b := newBench(t, config.Gate{})
+	b.quota.neighbours.region = "home"
+	b.quota.lending = link.NewPace(0.005) // 500 small messages a second, and 20 at once
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	b.must(err)
+	server := link.NewServer(b.creds)
+	server.Handle(link.NeighbourLoans, pki.Gate, b.quota.lend)
+	go server.Serve(t.Context(), listener)
+	var conns []*link.Conn
+	for range lanes {
+		conn, err := link.Dial(t.Context(), b.creds, "home/gate", listener.Addr().String(), link.NeighbourLoans)
+		b.must(err)
+		defer conn.Close()
+		conns = append(conns, conn)
+	}
+	began := time.Now()
+	for _, conn := range conns {
+		b.must(conn.SendBytes(make([][]byte, messages)...))
+	}
+	for _, conn := range conns {
+		for range messages {
+			b.must(conn.Recv(new(nodev1.Loans)))
+		}
+	}
+	if took := time.Since(began); took < 700*time.Millisecond {
+		t.Errorf("%d messages were answered in %v", lanes*messages, took)
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tollgate/tollgate/internal/sys/clock"
@@ -21,8 +22,9 @@ import (
 // a byte for 1.5 s fails, and any failure closes the Conn. An end that only
 // sends must run Drain, or it will not notice.
 type Conn struct {
-	tls  *tls.Conn
-	peer pki.Identity
+	tls    *tls.Conn
+	peer   pki.Identity
+	shared *sharedLane // nil unless the peer dialled with a shared certificate; set before any handler runs
 
 	closing sync.Once
 	closed  chan struct{}
@@ -38,10 +40,12 @@ type Conn struct {
 	in        []byte // a buffer to reuse
 	maxIn     int    // the largest message that the peer may send
 	place     place  // held from the start of a large message until the next read
+	pace      Pace   // the zero value unless ReadAt has been called
+	pings     *rate.Limiter
 }
 
 func newConn(t *tls.Conn, peer pki.Identity) *Conn {
-	c := &Conn{tls: t, peer: peer, closed: make(chan struct{}), reader: bufio.NewReader(t), maxIn: MaxMessage}
+	c := &Conn{tls: t, peer: peer, closed: make(chan struct{}), reader: bufio.NewReader(t), maxIn: MaxMessage, pings: rate.NewLimiter(pingsPerSecond, pingBurst)}
 	go c.keepAlive()
 	return c
 }
@@ -95,6 +99,10 @@ func (c *Conn) LimitMessages(bytes int) {
 // Recv reads the next message into m. If the peer has closed, the error wraps io.EOF.
 func (c *Conn) Recv(m proto.Message) error {
 	return c.receive(func(b []byte) error {
+		if c.shared != nil {
+			c.shared.decoding <- struct{}{}
+			defer func() { <-c.shared.decoding }()
+		}
 		if c.peer.Role == pki.Gate {
 			if err := checkItems(b, m); err != nil {
 				return err
@@ -117,7 +125,7 @@ func (c *Conn) receive(use func([]byte) error) error {
 	c.receiving.Lock()
 	defer c.receiving.Unlock()
 	c.place.release()
-	b, err := readFrame(c.reader, c.in, c.admit)
+	b, err := readFrame(c.reader, c.in, c.admit, c.awaitPing)
 	if err == nil {
 		err = use(b)
 	}
@@ -130,6 +138,9 @@ func (c *Conn) receive(use func([]byte) error) error {
 func (c *Conn) admit(size int) error {
 	if size > c.maxIn {
 		return ErrTooLarge
+	}
+	if err := c.awaitPace(size); err != nil {
+		return err
 	}
 	return c.place.take(size, c.closed)
 }

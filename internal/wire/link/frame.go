@@ -29,14 +29,18 @@ func appendMessage(buf []byte, m proto.Message) ([]byte, error) {
 	return proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(binary.AppendUvarint(buf, uint64(size)+1), m)
 }
 
-// readFrame skips pings and returns the next message, in buf if it fits. admit may refuse or delay one by its size.
-func readFrame(r *bufio.Reader, buf []byte, admit func(size int) error) ([]byte, error) {
+// readFrame skips pings and returns the next message, in buf if it fits. admit may refuse or delay one by its size,
+// and admitPing may do the same to a ping.
+func readFrame(r *bufio.Reader, buf []byte, admit func(size int) error, admitPing func() error) ([]byte, error) {
 	for {
 		n, err := binary.ReadUvarint(r)
 		switch {
 		case err != nil:
 			return nil, err
 		case n == 0:
+			if err := admitPing(); err != nil {
+				return nil, err
+			}
 			continue
 		case n-1 > MaxMessage:
 			return nil, ErrTooLarge

@@ -94,13 +94,3 @@ func (c *Conn) usePlaces(places chan struct{}) {
 	c.place.release()
 	c.place.places = places
 }
-
-// placesOf returns the places of one lane under one shared certificate.
-func (s *Server) placesOf(lane laneOf) chan struct{} {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.places[lane] == nil {
-		s.places[lane] = make(chan struct{}, maxGateConns)
-	}
-	return s.places[lane]
-}

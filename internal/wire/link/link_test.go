@@ -280,14 +280,14 @@ func FuzzFrames(f *testing.F) {
 	admitAll := func(int) error { return nil }
 	f.Fuzz(func(t *testing.T, data []byte) {
 		for r := bufio.NewReader(bytes.NewReader(data)); ; {
-			m, err := readFrame(r, nil, admitAll)
+			m, err := readFrame(r, nil, admitAll, func() error { return nil })
 			if len(m) > MaxMessage {
 				t.Fatalf("made room for %d bytes", len(m))
 			} else if err != nil {
 				break
 			}
 		}
-		got, err := readFrame(bufio.NewReader(bytes.NewReader(appendFrame([]byte{0}, data))), nil, admitAll)
+		got, err := readFrame(bufio.NewReader(bytes.NewReader(appendFrame([]byte{0}, data))), nil, admitAll, func() error { return nil })
 		if err != nil || !bytes.Equal(got, data) {
 			t.Fatalf("%q came back as %q, %v", data, got, err)
 		}

@@ -29,9 +29,9 @@ type Server struct {
 	refusals rate.Sometimes
 	sharers  sharers
 
-	mu     sync.Mutex               // guards the rest
-	open   map[laneOf]int           // how many connections there are
-	places map[laneOf]chan struct{} // for large messages, by shared certificate
+	mu     sync.Mutex             // guards the rest
+	open   map[laneOf]int         // how many connections there are
+	shared map[laneOf]*sharedLane // by the name in a shared certificate
 }
 
 // maxGateConns bounds one gate's connections to one lane, since each costs memory and has allowances
@@ -49,7 +49,7 @@ type route struct {
 func NewServer(creds *pki.Credentials) *Server {
 	return &Server{
 		creds: creds, routes: map[string]route{}, refusals: rate.Sometimes{Interval: 10 * time.Second},
-		open: map[laneOf]int{}, places: map[laneOf]chan struct{}{},
+		open: map[laneOf]int{}, shared: map[laneOf]*sharedLane{},
 	}
 }
 
@@ -106,7 +106,14 @@ func (s *Server) serve(ctx context.Context, c *Conn) {
 			return
 		}
 		defer func() { s.sharers.leave(certificate.Name, c.peer.Name, time.Now()) }()
-		c.usePlaces(s.placesOf(laneOf{certificate.Name, lane.protocol}))
+		c.shared = s.sharedLane(laneOf{certificate.Name, lane.protocol})
+		defer c.shared.conns.Add(-1)
+		if c.shared.conns.Add(1) > maxSharedConns {
+			s.refused(c.tls.RemoteAddr(), fmt.Errorf("the certificate %s has %d connections to the lane %q already", certificate.Name, maxSharedConns, lane.protocol))
+			c.Close()
+			return
+		}
+		c.usePlaces(c.shared.places)
 		defer c.usePlaces(nil)
 	}
 	open := s.count(lane, 1)

@@ -4,9 +4,11 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/tollgate/tollgate/internal/wire/pki"
@@ -88,5 +90,58 @@ func TestANameIsForgottenLongAfterItsGateHasGone(t *testing.T) {
 	later := now.Add(sharerMemory + time.Second)
 	if s.enter("a/*", "new", now.Add(sharerMemory)) || !s.enter("b/*", "new", now) || !s.enter("a/*", "new", later) || s.enter("a/*", "newer", later) {
 		t.Error("a name must count while it is connected and for sharerMemory after, and only under its own certificate")
+	}
+}
+
+func TestASharedCertificateHasOnlySoManyConnectionsToALane(t *testing.T) {
+	t.Parallel()
+	const most = 256
+	address := serve(t, sayWhoAsks)
+	for i := range most + 1 {
+		c := must(Dial(t.Context(), sharing(fmt.Sprint("a/gate-", i%64)), server, address, Feed))
+		t.Cleanup(func() { c.Close() })
+		if err := c.Recv(new(wrapperspb.StringValue)); (err == nil) != (i < most) {
+			t.Fatalf("connection %d: %v", i, err)
+		}
+	}
+	if knownAs(t, gate, address) == "" {
+		t.Error("a gate with a certificate of its own was refused")
+	}
+}
+
+// slowToDecode calls a function whenever the decoder looks at it.
+type slowToDecode struct{ meanwhile func() }
+
+func (s slowToDecode) ProtoReflect() protoreflect.Message {
+	s.meanwhile()
+	return new(wrapperspb.StringValue).ProtoReflect()
+}
+
+func TestASharedCertificateHasOnlySoManyMessagesDecodedAtOnce(t *testing.T) {
+	t.Parallel()
+	var decoding atomic.Int32
+	address := serve(t, func(ctx context.Context, c *Conn) {
+		c.Recv(slowToDecode{func() {
+			defer decoding.Add(-1)
+			if n := decoding.Add(1); n > maxGateConns {
+				t.Errorf("%d messages are being decoded", n)
+			}
+			time.Sleep(20 * time.Millisecond)
+		}})
+		sayWhoAsks(ctx, c)
+	})
+	var conns []*Conn
+	for i := range 2 * maxGateConns {
+		c := must(Dial(t.Context(), sharing(fmt.Sprint("a/gate-", i)), server, address, Feed))
+		defer c.Close()
+		conns = append(conns, c)
+	}
+	for _, c := range conns {
+		c.Send(new(wrapperspb.StringValue))
+	}
+	for _, c := range conns {
+		if err := c.Recv(new(wrapperspb.StringValue)); err != nil {
+			t.Error(err)
+		}
 	}
 }

@@ -4,6 +4,7 @@ package outbox
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -17,6 +18,10 @@ import (
 // dropped, which loses their units and nothing else.
 const maxBytes = 12 << 20
 
+// The gates that share a certificate may have maxSharedBytes waiting between them. Each may still have
+// ownBytes, so that gates which read what they are sent lose nothing to those that do not.
+const maxSharedBytes, ownBytes = 4 * maxBytes, 64 << 10
+
 // An Outbox is safe for concurrent use.
 type Outbox struct {
 	filled chan struct{} // has a value if batches may have some
@@ -25,6 +30,9 @@ type Outbox struct {
 	batches [][]byte   // marshalled, since a batch of tiny messages takes many times its size until then
 	bytes   int        // of batches, with some overhead for each; at most maxBytes
 	sending bool       // Send has taken batches that it has yet to write
+
+	shared  *atomic.Int64 // the Conn's Unsent, while Send runs; may be nil
+	counted int           // what this outbox has added to shared, for batches that are queued or being written
 }
 
 // New returns an empty outbox.
@@ -38,6 +46,13 @@ func (o *Outbox) Put(batch *nodev1.QuotaBatch) {
 	defer o.mu.Unlock()
 	if err != nil || o.bytes+size > maxBytes {
 		return
+	}
+	if o.shared != nil {
+		if o.counted+size > ownBytes && o.shared.Load()+int64(size) > maxSharedBytes {
+			return
+		}
+		o.shared.Add(int64(size))
+		o.counted += size
 	}
 	o.batches, o.bytes = append(o.batches, b), o.bytes+size
 	select {
@@ -55,6 +70,8 @@ func (o *Outbox) Empty() bool {
 
 // Send writes batches until ctx ends or conn fails. After each write it pauses, so that more gather for the next.
 func (o *Outbox) Send(ctx context.Context, conn *link.Conn, pause time.Duration) {
+	o.countIn(conn.Unsent())
+	defer o.countIn(nil)
 	for {
 		select {
 		case <-o.filled:
@@ -66,10 +83,28 @@ func (o *Outbox) Send(ctx context.Context, conn *link.Conn, pause time.Duration)
 		err := conn.SendBytes(o.take()...)
 		o.mu.Lock()
 		o.sending = false
+		o.recount(o.bytes)
 		o.mu.Unlock()
 		if err != nil || pause > 0 && !clock.Sleep(ctx, pause) {
 			return
 		}
+	}
+}
+
+// countIn moves the outbox's bytes to a shared count, which may be nil.
+func (o *Outbox) countIn(shared *atomic.Int64) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.recount(0)
+	o.shared = shared
+	o.recount(o.bytes)
+}
+
+// recount sets the outbox's part of the shared count. The caller holds mu.
+func (o *Outbox) recount(bytes int) {
+	if o.shared != nil {
+		o.shared.Add(int64(bytes - o.counted))
+		o.counted = bytes
 	}
 }
 

@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"runtime"
+	"sync/atomic"
 	"testing"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
@@ -25,5 +26,33 @@ func TestAnOutboxTakesAboutTheMemoryThatItCounts(t *testing.T) {
 	}
 	if grown := heap() - before; grown > 2*int64(o.bytes) {
 		t.Errorf("the outbox counts %d bytes, and takes %d", o.bytes, grown)
+	}
+}
+
+func TestOutboxesUnderOneCertificateAreBoundedTogether(t *testing.T) {
+	var shared atomic.Int64
+	var all []*Outbox
+	held := 0
+	large := &nodev1.QuotaBatch{Frames: []*nodev1.Frame{{Messages: make([]byte, 1<<20)}}}
+	for range 10 {
+		o := New()
+		o.countIn(&shared)
+		for range 12 {
+			o.Put(large)
+		}
+		all, held = append(all, o), held+o.bytes
+	}
+	if held > maxSharedBytes {
+		t.Errorf("they hold %d bytes", held)
+	}
+	last := all[len(all)-1]
+	if last.Put(&nodev1.QuotaBatch{Deposited: 1}); last.Empty() {
+		t.Error("a small message was dropped because of what others hold")
+	}
+	for _, o := range all {
+		o.countIn(nil)
+	}
+	if shared.Load() != 0 {
+		t.Errorf("%d bytes still count after every connection has ended", shared.Load())
 	}
 }
