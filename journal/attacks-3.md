@@ -4,7 +4,8 @@
 gate key could still stop nodes: by their memory and by their disks. Those are fixed, and so is a flood of sessions that
 cost gates their leases. [A second reading](#a-second-reading) confirmed those fixes, and found and fixed two more serious faults.
 [A third](#a-third-reading) found that deleted rows let a tenant's token or a gate's key make every gate `stale`, and fixed that.
-So no reading has yet found nothing serious.
+So no reading has yet found nothing serious. [What those readings left](#after-the-third-reading) has since been worked through. Each "What is left" below is as its reader wrote it,
+and the last section says what stands.
 
 The reader had written none of the code. The cluster had five regions of two gates, with two threads for each node, on a busy shared machine, so times are rough.
 During each attack, two other tenants called every gate ten times a second, one of them with a limit, and an operator revoked a key every 300 ms.
@@ -153,3 +154,58 @@ An estimate still steps through a deleted rule's versions once. Under the race d
 | 8db4ba1 | Stricter than 4ee47eb, and it loosens only the two cells that it names. For those it is still 0.2 of a point less strict than the first bars. |
 | 3b5151a, 177714b, 7ad5421 | As strict. They change when tests start and in which process. Each test of package e2e falls in exactly one of the four parts, apart from those that run alone. |
 | e3cf209, 45cc12f | As strict, with three more seeds. The second changes the simulated keeper to end a wait as the real one does, and leaves the checks as they were. |
+
+## After the third reading
+
+The authors made these fixes, and no other reader has attacked them yet.
+
+### Tenants pay for measured time
+
+**The decision.** Every keeper measures the processor time of each command from a tenant's token, whichever keeper proposed it (`store/meter.go`). Its queue then holds back a tenant that is over
+its rate by that measure, and all tenants' edits once they take half of its time (`fair/measured.go`). Estimates had failed four times, each in a way that nobody had thought of, and a measure needs no foresight.
+
+| Option | |
+|---|---|
+| Stop a command that takes too long | Keepers would disagree about which ones did, so the state would differ. |
+| Measure time on the wall | A pause or a busy machine would be charged to whichever tenant came next. |
+| **Measure the thread's processor time, and use it only for admission** | Chosen. Nothing in the state depends on it. It misses time spent waiting for the disk. |
+
+In virtual time, a tenant whose edits took 500 times their estimate was held to under a tenth of each keeper's time, and twenty such tenants to under 60%.
+
+Two estimates were mended as well, since a measure acts only afterwards:
+
+- **A rotation** is charged for the rows that a walk through its tenant's rules really passes, deleted ones included. The walk is made before the edit queues, and at the tenant's rate. An undo's seek now stops at its own rows.
+- **A tenant's edit of rules** is charged for the largest merge that it could set off. We first charged 2 ns for each byte, which was wrong: merging 4 MiB took 4 ms with 78 heavy rules, 10 ms with 94,000 ordinary
+  ones, and 34 ms with 166,000 empty ones. So each rule counts for 200 ns too, and the most is 28 ms. In virtual time, 250 tenants that each sent such an edit at once left the nodes at most 28 ms behind.
+  We did not try that with real gates, which would need twenty million rules.
+
+### A shared certificate
+
+A thief dialled 960 connections under 120 names, and sent on all of them for 8 s. Each node had two threads. The machine was very busy, and each figure is of one run.
+
+| | Calls to a gate whose loan lane is flooded: median, and slowest | The slowest change, while a keeper's quota lane is flooded |
+|---|---|---|
+| Before | 147 ms and 4.6 s; 2 calls of 8 were not allowed | 8.5 s |
+| 256 connections to a lane, of which 8 decode at a time | 129 ms and 322 ms | 0.47 s |
+| And a gate lends with a quarter of its cores (`link/pace.go`) | 0.26 ms and 21 ms | 0.51 s |
+
+*Wrong guess:* that fewer connections would do. A reader that always has a message keeps its thread for 10 ms, so 256 of them are nearly as bad as 960. Without the turns at decoding, a change took 8 s again.
+Pings are now read at 100 a second, since no handler sees them, and the outboxes under one certificate hold about 48 MiB together.
+
+### The rest
+
+| What was left | What stands | Test |
+|---|---|---|
+| A thief fills the list of tenants' names | Only names that are not tenants are bounded, and the present hour always has a sheet. | `TestMadeUpTenantsDoNotShutOutTheUsageOfRealOnes` |
+| A thief reports a month as spent | [The runbook](../docs/runbook.md#a-window-that-a-thief-has-spent) renames the limit. A command that lowered what is spent would have to reach the log, each broker and each gate, all of which rely on its only rising. | `TestAMonthThatAThiefReportedAsSpentCanBeRepaired` |
+| A tenant claims an id and revokes it | Whoever then puts the key is warned. We first refused that edit, but the API promises that putting a revoked key succeeds. | `TestAnOperatorIsToldOfAKeyThatATenantHasClaimedAndRevoked` |
+
+### What is left now
+
+- The measure does not take back a first burst, of up to 80 edits at each keeper. It covers neither gates' time nor sessions, for which `store/absent.go` is still the only defence against deleted rows.
+- An operator's edit is not charged for merges. One that changes the rules of many large tenants can take longer than its estimate.
+- Floods on a gate's two other lanes held a tenth of its calls for over 4 ms, and the slowest for 141 ms. None was refused. We did not try floods of handshakes or of tiny TLS records.
+- The thief of a shared certificate can hold all 256 connections, and so keep its region's gates from dialling again. It could already do that to each gate by name.
+- Once a thief has used up the names of strangers, a report that names a new tenant waits until the keeper knows that tenant. A thief can still have late reports refused for a while, by opening every other sheet.
+- A claimed and revoked key stays revoked, and an import does not warn of it.
+- Only the operator bounds the memory that all tenants' rules take together.
