@@ -19,8 +19,11 @@ import (
 const (
 	// A journal may weigh a twelfth of its checkpoint, or leastJournal if that is more. Replaying
 	// a message takes about as long as replaying messageWeight bytes of sessions, beside the message's own bytes.
+	//
+	// leastJournal is what a gate with 40M keys is allowed, and replays in about a second. A gate with few keys gets
+	// as much, because its checkpoints are small but not cheap: an outline of 120,000 tenants takes two CPU-seconds.
 	journalShare  = 12
-	leastJournal  = 32 << 20
+	leastJournal  = 96 << 20
 	messageWeight = 512
 	// leastGap is the least time between two checkpoints, which matters during an import.
 	leastGap = 30 * time.Second
