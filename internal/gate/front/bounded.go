@@ -34,9 +34,6 @@ type counted struct {
 	closed atomic.Bool
 }
 
-// Unwrap is for pace.Stop.
-func (c *counted) Unwrap() net.Conn { return c.Conn }
-
 func (c *counted) Close() error {
 	if !c.closed.Swap(true) {
 		c.by.open.Add(-1)

@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -32,6 +33,7 @@ type conn struct {
 	raw    syscall.RawConn
 	pacer  Pacer
 	opened time.Time
+	timer  atomic.Pointer[timer] // nil until the first pause, since most connections never have one
 
 	drained bool          // the last read left nothing behind
 	read    time.Duration // when the reads since the last pause began
@@ -45,20 +47,13 @@ type conn struct {
 	errno syscall.Errno
 }
 
-func (c *conn) stopPacing() { c.pacer = Pacer{} }
-
 func (c *conn) Read(b []byte) (int, error) {
 	if len(b) == 0 {
 		return 0, nil
 	}
 	if c.drained {
 		if pause := c.pacer.Pause(c.read, time.Since(c.opened), c.amount); pause > 0 {
-			if !c.muted {
-				_ = c.raw.Control(func(fd uintptr) { c.mute(fd, true) }) // if it is closed, the read will say
-			}
-			// Not clock.Nap. This thread has usually just left the runtime's poller, and while it napped no other
-			// would poll: the gate's other connections would go unheard for up to 10 ms.
-			time.Sleep(pause)
+			c.pause(pause)
 		}
 		c.drained, c.amount = false, 0
 	}
@@ -76,6 +71,22 @@ func (c *conn) Read(b []byte) (int, error) {
 	}
 	c.drained, c.amount = c.n < len(b), c.amount+c.n
 	return c.n, nil
+}
+
+func (c *conn) pause(d time.Duration) {
+	if !c.muted {
+		_ = c.raw.Control(func(fd uintptr) { c.mute(fd, true) }) // if it is closed, the read will say
+	}
+	if c.timer.Load() == nil {
+		c.timer.Store(newTimer())
+	}
+	c.timer.Load().sleep(d)
+}
+
+// Close also closes the timer. If the reader makes one just afterwards, the collector closes that.
+func (c *conn) Close() error {
+	c.timer.Load().close()
+	return c.Conn.Close()
 }
 
 func (c *conn) receive(fd uintptr) (done bool) {

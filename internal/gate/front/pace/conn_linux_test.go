@@ -50,3 +50,18 @@ func TestAPacedConnectionHearsEverything(t *testing.T) {
 		}
 	}
 }
+
+func TestATimerSleepsEachTimeAndEndsWithItsConnection(t *testing.T) {
+	c := &conn{}
+	c.Conn, _ = net.Pipe()
+	c.muted = true
+	for range 20 {
+		const d = 300 * time.Microsecond
+		began := time.Now()
+		if c.pause(d); time.Since(began) < d {
+			t.Fatalf("slept for %v of %v", time.Since(began), d)
+		}
+	}
+	time.AfterFunc(10*time.Millisecond, func() { c.Close() })
+	c.pause(time.Hour)
+}

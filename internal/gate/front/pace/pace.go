@@ -9,10 +9,7 @@
 // measures the rate without pauses, and keeps pausing only while the rate holds up.
 package pace
 
-import (
-	"net"
-	"time"
-)
+import "time"
 
 // Interval is the time from one paced read to the next.
 const Interval = time.Millisecond
@@ -73,14 +70,4 @@ func (p *Pacer) review(now time.Duration) {
 		return // the stretch goes on, and its rate is taken over all of it
 	}
 	p.began, p.reads, p.amount = now, 0, 0
-}
-
-// Stop ends the pacing of a connection that Conn returned, or of one that wraps it. Only its reader may call it.
-func Stop(c net.Conn) {
-	if wrapper, ok := c.(interface{ Unwrap() net.Conn }); ok {
-		c = wrapper.Unwrap()
-	}
-	if paced, ok := c.(interface{ stopPacing() }); ok {
-		paced.stopPacing()
-	}
 }

@@ -3,7 +3,6 @@ package rpc
 import (
 	"bytes"
 	"encoding/binary"
-	"net"
 	"runtime"
 	"time"
 )
@@ -285,9 +284,6 @@ func (c *Call) vacate() {
 // Flush writes what has been queued on the connection, unless another goroutine is doing so, or the
 // reader is at work and soon will.
 func (c *Call) Flush() { c.conn.flush() }
-
-// Socket returns the call's connection, below any TLS.
-func (c *Call) Socket() net.Conn { return c.conn.socket }
 
 // FlushSoon first lets other goroutines add to what is queued.
 func (c *Call) FlushSoon() {

@@ -20,7 +20,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/tollgate/tollgate/internal/gate"
-	"github.com/tollgate/tollgate/internal/gate/front/pace"
 	"github.com/tollgate/tollgate/internal/gate/front/rpc"
 )
 
@@ -88,7 +87,6 @@ func (s *service) open(call *rpc.Call) (rpc.Handler, error) {
 	if !s.streams.TryAcquire(1) {
 		return nil, errCrowded
 	}
-	pace.Stop(call.Socket()) // its calls come in batches already, so a pause would add a millisecond and save little
 	return &stream{service: s, call: call, owing: 1}, nil
 }
 

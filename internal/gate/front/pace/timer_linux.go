@@ -1,0 +1,62 @@
+package pace
+
+import (
+	"os"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// A timer lets one goroutine sleep for less than a millisecond. Neither of the usual ways will do:
+//   - time.Sleep ends in Go's poller, which counts in whole milliseconds, so a pause could last twice its interval.
+//   - clock.Nap keeps its thread. That thread has usually just left the poller, and while it napped no other
+//     would poll, so the gate's other connections would go unheard for up to 10 ms.
+//
+// So this is a timer of the kernel's, which the poller watches as it does a socket.
+type timer struct {
+	file *os.File
+	raw  syscall.RawConn
+
+	// One sleep's state, which a closure would have to allocate.
+	step  func(fd uintptr) (done bool)
+	spec  unix.ItimerSpec
+	armed bool
+}
+
+// newTimer returns nil if the process has no file descriptor to spare. A nil timer does not sleep.
+func newTimer() *timer {
+	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
+	if err != nil {
+		return nil
+	}
+	t := &timer{file: os.NewFile(uintptr(fd), "timer")}
+	t.raw, _ = t.file.SyscallConn() // it is open
+	t.step = t.arm
+	return t
+}
+
+// sleep returns after d, which must be positive, or when the timer is closed.
+func (t *timer) sleep(d time.Duration) {
+	if t != nil {
+		t.spec.Value, t.armed = unix.NsecToTimespec(int64(d)), false
+		_ = t.raw.Read(t.step)
+	}
+}
+
+// arm is called once before the wait and once after. Setting a timer clears its last expiry, so it never needs to be read.
+func (t *timer) arm(fd uintptr) (done bool) {
+	if t.armed {
+		return true
+	}
+	t.armed = true
+	_, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, fd, 0, uintptr(unsafe.Pointer(&t.spec)), 0, 0, 0)
+	return errno != 0
+}
+
+func (t *timer) close() {
+	if t != nil {
+		t.file.Close()
+	}
+}
