@@ -480,3 +480,59 @@ func TestAShadowLimitsFirstCallsOfAWindowAreCounted(t *testing.T) {
 	w.run(time.Second)
 	w.checkRemaining()
 }
+
+func TestALogWithNoLeaderAcrossAnEdgeCostsTimeAndNoUnits(t *testing.T) {
+	w := newWorld(t, 1, day, 5, 2)
+	w.put(0, terms{limit: 100})
+	w.leap(day.At(w.now()).End.Add(-10 * time.Second))
+	w.run(time.Second)
+	w.stalledUntil = w.mono + 30*time.Second
+	w.run(10 * time.Second)
+	for w.mono < w.stalledUntil-time.Second {
+		for _, g := range w.gates {
+			if outcome := g.ask(0).Outcome; outcome != grant.Unavailable {
+				t.Fatalf("%s answered with outcome %d, in a window that is beyond every horizon", g.name, outcome)
+			}
+		}
+		w.run(500 * time.Millisecond)
+	}
+	w.run(3 * time.Second)
+	for _, g := range w.gates {
+		if g.allows(1) != 1 {
+			t.Errorf("%s still refuses, 2 s after the log has a leader again", g.name)
+		}
+	}
+	w.gates[0].spends(100 - len(w.gates))
+}
+
+// The tenant was busy in the last window, so gates have seats of the old limit, and it may have a usual region.
+func TestAnUnusedWindowEndsAtItsLoweredLimit(t *testing.T) {
+	for seed := range uint64(40) {
+		w := newWorld(t, seed, day, 5, 2)
+		w.put(0, terms{limit: []int64{1000, 20000, 1_000_000}[seed%3]})
+		w.leap(day.At(w.now()).End.Add(-20 * time.Second))
+		w.run(time.Second)
+		w.callAtRandom(w.gates[:1+w.IntN(len(w.gates))], 18*time.Second)
+		w.run(w.upTo(8 * time.Second)) // the lowering comes on either side of the edge
+		lowered := 1 + w.Int64N(900)
+		w.put(0, terms{limit: lowered})
+		w.run(5 * time.Second)
+
+		w.disorder = 0.1
+		w.callAtRandom(w.gates, 10*time.Second)
+		w.disorder = 0
+		w.gates[0].spendAll(0)
+		if got := w.record(0, day.At(w.now())).allowed; got != lowered {
+			t.Errorf("seed %d: the window ended at %d, and not at its new limit of %d", seed, got, lowered)
+		}
+	}
+}
+
+// callAtRandom sends small bursts of tenant 0's calls to some gates, for so long.
+func (w *world) callAtRandom(gates []*process, lasts time.Duration) {
+	const pause = 200 * time.Millisecond
+	for range lasts / pause {
+		gates[w.IntN(len(gates))].calls(0, 1+w.IntN(30))
+		w.run(pause)
+	}
+}
