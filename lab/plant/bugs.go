@@ -102,12 +102,12 @@ var Bugs = []Bug{
 	{
 		Name: "grant-what-was-given", Promise: verify.Bounded, Scenario: "daily",
 		About: "the log gives one region units of a long window, and leaves them in the share that they came from",
-		Edits: []Edit{{"internal/quota/ledger/long.go", "+= s.Moved - lost", "+= max(s.Moved, 0) - lost"}},
+		Edits: []Edit{{"internal/quota/ledger/division.go", "+= s.Moved - lost", "+= max(s.Moved, 0) - lost"}},
 	},
 	{
 		Name: "forget-a-dead-gate", Promise: verify.Bounded, Scenario: "daily",
 		About: "a new broker assumes that a gate which died with the last one had spent nothing",
-		Edits: []Edit{{"internal/quota/broker/broker.go", "mark = max(ws.unclaimed, 0)", "mark = 0"}},
+		Edits: []Edit{{"internal/quota/broker/view.go", "mark = max(ws.unclaimed, 0)", "mark = 0"}},
 	},
 	{
 		Name: "accept-unknown-sessions", Promise: verify.Sessions, Scenario: "calm",

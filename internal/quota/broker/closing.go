@@ -24,12 +24,16 @@ const (
 	usesInClosing, accountsInClosing = 8192, 65536
 )
 
+// closings is the part of a Broker that closes spenders.
 type closings struct {
-	// running is for how long the broker has run. A pause of its process does not count, or it would take every gate for dead.
-	running, advancedAt time.Duration
+	// running is for how long the broker had run at the monotonic time runningAsOf. A pause of its process
+	// does not count, or it would take every gate for dead when it woke.
+	running, runningAsOf time.Duration
 
-	closing []*spenderState // they are closed together, and any others wait for the next turn
-	// closingIn is the command that records the next range. The range after that is counted once the log has dealt with it.
+	// closing holds the spenders that are being closed, in order of number. Any others wait until the log has closed all of these.
+	closing []*spenderState
+	// closingIn is the sequence number of the command that records the next range. The range after that
+	// is counted only once the log has applied or passed over that command.
 	closingIn uint64
 	mostUses  int // usesInClosing, except in tests
 }
@@ -49,17 +53,19 @@ func (b *Broker) followSpenders() {
 	}
 	b.missing = slices.DeleteFunc(b.missing, func(s *spenderState) bool { return !s.missing })
 	b.closing = slices.DeleteFunc(b.closing, func(s *spenderState) bool { return !s.closing })
-	b.gates = 0
+	b.liveGates = 0
 	for _, listed := range row.Spenders {
 		s := b.spenders[listed.Number]
 		if s == nil {
 			s = &spenderState{heardAt: b.running, missing: listed.Number <= row.EarlierSpender}
-			if b.spenders[listed.Number] = s; s.missing {
+			b.spenders[listed.Number] = s
+			if s.missing {
 				b.missing = append(b.missing, s)
 			}
 		}
-		if s.SpenderRow = listed; listed.Horizon == 0 {
-			b.gates++
+		s.SpenderRow = listed
+		if s.inRoster() {
+			b.liveGates++
 		}
 	}
 }
@@ -75,8 +81,9 @@ func (b *Broker) forgetMarks(s *spenderState, below uint32) {
 	}
 }
 
-func (b *Broker) advance(now clock.Instant) {
-	b.running, b.advancedAt = b.running+min(now.Mono-b.advancedAt, 2*Heartbeat), now.Mono
+func (b *Broker) updateRunningTime(now clock.Instant) {
+	b.running += min(now.Mono-b.runningAsOf, 2*Heartbeat)
+	b.runningAsOf = now.Mono
 }
 
 // chooseClosing begins to close the spenders that have stopped, or have died.
@@ -84,20 +91,23 @@ func (b *Broker) chooseClosing() {
 	if len(b.closing) > 0 {
 		return
 	}
-	giveUp := !slices.ContainsFunc(b.missing, func(s *spenderState) bool { return !b.hopeless(s) })
+	// Nobody knows how the unclaimed units are divided among the missing spenders, so those close all together or not at all.
+	giveUp := !slices.ContainsFunc(b.missing, func(s *spenderState) bool { return !b.isHopeless(s) })
 	for _, s := range b.spenders {
-		if s.missing && giveUp || !s.missing && s.Horizon != 0 && (s.handedOver || b.running-s.heardAt >= deadAfter) {
-			s.closing, b.closing = true, append(b.closing, s)
+		gone := !s.inRoster() && (s.handedOver || b.silenceOf(s) >= deadAfter)
+		if s.missing && giveUp || !s.missing && gone {
+			s.closing = true
+			b.closing = append(b.closing, s)
 		}
 	}
 	slices.SortFunc(b.closing, func(x, y *spenderState) int { return cmp.Compare(x.Number, y.Number) })
 }
 
-// hopeless reports whether a missing spender's marks are unlikely ever to come. That is so at once if a gate of the
+// isHopeless reports whether a missing spender's marks are unlikely ever to come. That is so at once if a gate of the
 // same name has started since, and has found nothing on its disk. Any such gate that has reported to this broker is the later one,
 // whatever their numbers, since the log may hear of a gate's incarnations out of order.
-func (b *Broker) hopeless(missing *spenderState) bool {
-	if missing.Horizon == 0 {
+func (b *Broker) isHopeless(missing *spenderState) bool {
+	if missing.inRoster() {
 		return false
 	}
 	for _, s := range b.spenders {
@@ -105,16 +115,19 @@ func (b *Broker) hopeless(missing *spenderState) bool {
 			return true
 		}
 	}
-	return b.running-missing.heardAt >= missingFor
+	return b.silenceOf(missing) >= missingFor
 }
 
 // nextClosing counts the closing spenders' use of the next range of accounts. Missing spenders all close
 // together, and are charged with all that is in doubt.
 func (b *Broker) nextClosing() *nodev1.Closing {
-	c, from, missing := new(nodev1.Closing), uint32(math.MaxUint32), false
+	c := new(nodev1.Closing)
+	from, missing := uint32(math.MaxUint32), false
 	for _, s := range b.closing {
-		c.Spenders, c.Recorded = append(c.Spenders, s.Number), append(c.Recorded, s.Recorded)
-		from, missing = min(from, s.Recorded), missing || s.missing
+		c.Spenders = append(c.Spenders, s.Number)
+		c.Recorded = append(c.Recorded, s.Recorded)
+		from = min(from, s.Recorded)
+		missing = missing || s.missing
 	}
 	for a := range b.long.Accounts(from) {
 		if len(c.Uses) >= b.mostUses || a.ID-from > accountsInClosing {
@@ -122,7 +135,7 @@ func (b *Broker) nextClosing() *nodev1.Closing {
 			break
 		}
 		if !missing && (int(a.ID) >= len(b.windows) || b.windows[a.ID] == [2]*windowState{}) {
-			continue
+			continue // no spender has reported on this account
 		}
 		for w := range b.long.Windows(a) {
 			if use := b.finalUse(a, w, missing); use.Spent+use.Lost > 0 {
@@ -133,10 +146,12 @@ func (b *Broker) nextClosing() *nodev1.Closing {
 	return c
 }
 
+// finalUse adds up what the closing spenders have spent of a window, and may have spent. missing says that some of them are missing.
 func (b *Broker) finalUse(a *ledger.LongAccount, w ledger.Window, missing bool) *nodev1.FinalUse {
-	ws, use := b.window(a, w), &nodev1.FinalUse{Account: a.ID, End: int64(w.End)}
+	ws := b.window(a, w)
+	use := &nodev1.FinalUse{Account: a.ID, End: int64(w.End)}
 	if missing {
-		mark, spent := b.doubt(a, w, ws)
+		mark, spent := b.unreportedUse(a, w, ws)
 		use.Spent, use.Lost = spent, mark-spent
 		if use.Lost > 0 {
 			use.Ceiling = ws.ceiling
@@ -144,11 +159,13 @@ func (b *Broker) finalUse(a *ledger.LongAccount, w ledger.Window, missing bool) 
 	}
 	for _, p := range ws.positions {
 		s := b.spenders[p.spender]
-		if s.closing {
-			use.Spent += p.spent
+		if !s.closing {
+			continue
 		}
-		if s.closing && !s.handedOver {
-			use.Lost, use.InHand = use.Lost+p.mark-p.spent, use.InHand+p.mark-p.spent
+		use.Spent += p.spent
+		if !s.handedOver {
+			use.Lost += p.mark - p.spent
+			use.InHand += p.mark - p.spent
 		}
 	}
 	return use
@@ -157,12 +174,13 @@ func (b *Broker) finalUse(a *ledger.LongAccount, w ledger.Window, missing bool) 
 // hasSpenders reports whether any spender that this broker has heard from is still open.
 func (b *Broker) hasSpenders() bool { return len(b.spenders) > len(b.missing) }
 
-// hearsAll reports whether every spender could send its marks to a new broker, other than those that this one lacks too.
-func (b *Broker) hearsAll() bool {
+// canPassOn reports whether another broker could take over with no loss: every spender could send it its marks,
+// other than those that this one lacks too.
+func (b *Broker) canPassOn() bool {
 	for _, s := range b.spenders {
 		// One that is still in the roster so long after it fell silent is alive, and cannot reach this broker.
-		outOfReach := s.Horizon == 0 && b.running-s.heardAt >= 2*deadAfter
-		if s.closing || !s.missing && !b.answers(s) && !outOfReach {
+		outOfReach := s.inRoster() && b.silenceOf(s) >= 2*deadAfter
+		if s.closing || !s.missing && !b.isResponsive(s) && !outOfReach {
 			return false
 		}
 	}
@@ -173,7 +191,7 @@ func (b *Broker) hearsAll() bool {
 func (b *Broker) anyGate(except uint64) *nodev1.Broker {
 	for _, listed := range b.row().Spenders {
 		g := b.long.Deal.Latest().Find(listed.Incarnation)
-		if s := b.spenders[listed.Number]; g != nil && g.Incarnation != except && s.complete && b.answers(s) {
+		if s := b.spenders[listed.Number]; g != nil && g.Incarnation != except && s.complete && b.isResponsive(s) {
 			return &nodev1.Broker{Incarnation: g.Incarnation, Name: g.Name, Address: g.Address}
 		}
 	}

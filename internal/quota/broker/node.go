@@ -12,14 +12,24 @@
 //   - When a broker stops or dies, the log appoints another, and every spender sends it all of its marks.
 //   - When both die, nobody knows what was spent, and what the region held is lost.
 //
+// # Words
+//
+//   - A spender is open until the log has recorded its final marks, and then closed. A hand-over is the message
+//     in which a gate that stops sends those marks.
+//   - A spender is missing while a new broker lacks some of its marks.
+//   - A region's horizon is a time in the log. No broker of the region grants units of a window that begins after it.
+//   - A seat is the few units of a large limit that every gate keeps in hand, so that its first call need not wait.
+//   - A recall asks a gate to give back the units that it has in hand.
+//   - A gift is units that a region gives to the reserve, from which the log fills other regions' requests.
+//
 // # Why a window is never overspent
 //
 //  1. A gate spends only up to its mark. It may lower the mark at any time. Only the answer to its latest request,
 //     from the broker of the latest tenure that it knows, raises it. (spender.go, and grant/long.go)
 //  2. A broker keeps the sum of the marks, and of what closed spenders used, within the region's share. Units that it
-//     is giving to another region stop counting as its own before it tells the log. (Broker.look)
+//     is giving to another region stop counting as its own before it tells the log. (Broker.viewOf)
 //  3. A new broker assumes that the spenders it has not heard from have all that the others do not. It assumes that only
-//     of windows within their horizons, since no broker grants units of a later one. (Broker.inDoubt)
+//     of windows within their horizons, since no broker grants units of a later one. (Broker.unreportedUse)
 //  4. The log takes commands only from the present broker, and records each spender's use of each account once. (ledger/tenure.go)
 //
 // An old broker that has not heard of its successor does no harm. It can reach only spenders that the new one has not heard from.
@@ -40,11 +50,12 @@ import (
 // spender. It is not safe for concurrent use. Each method takes the present time, and Flush returns the messages that they have made.
 type Node struct {
 	self    *nodev1.Broker
-	long    *ledger.Long
-	broker  *Broker  // nil unless this process is the broker
-	spender *Spender // nil in a keeper
+	long    *ledger.Long // the broker and the spender share it, so it is replaced only in place
+	broker  *Broker      // nil unless this process is the broker
+	spender *Spender     // nil in a keeper
 
-	stopping, keeperAtHome bool
+	stopping     bool // see Stop
+	keeperAtHome bool // see SetKeeperAtHome
 }
 
 // NewKeeper returns the node of a keeper.
@@ -88,7 +99,7 @@ func (n *Node) Install(parts []*nodev1.LedgerUpdate, now clock.Instant) {
 
 // follow acts on updates that the record has taken in.
 func (n *Node) follow(now clock.Instant, updates ...*nodev1.LedgerUpdate) {
-	if n.broker != nil && !n.broker.inOffice() {
+	if n.broker != nil && !n.broker.isCurrent() {
 		n.broker = nil
 	}
 	for region := 0; region < ledger.MaxRegions && n.broker == nil; region++ {
@@ -123,7 +134,7 @@ func (n *Node) Lists(spender uint32) bool {
 	return n.broker != nil && n.broker.spenders[spender] != nil
 }
 
-// Stop has the node pass the broker's office on, now or whenever it comes to hold it.
+// Stop has the node name another broker to succeed it, now or whenever it comes to be the broker.
 func (n *Node) Stop() { n.stopping = true }
 
 // SetKeeperAtHome says whether a gate follows a keeper of its own region, which would make a safer broker than it does.
@@ -132,7 +143,8 @@ func (n *Node) SetKeeperAtHome(atHome bool) { n.keeperAtHome = atHome }
 // Needed reports whether the process should stay up: because its hand-over has not been recorded, or because it is
 // the broker and some spender that it knows of is still open.
 func (n *Node) Needed() bool {
-	return n.spender != nil && n.spender.row() != nil && len(n.spender.handOvers) > 0 || n.broker != nil && n.broker.hasSpenders()
+	handingOver := n.spender != nil && n.spender.row() != nil && len(n.spender.handOvers) > 0
+	return handingOver || n.broker != nil && n.broker.hasSpenders()
 }
 
 // Work does a bounded part of the work that is due. Call it, and then Flush, by the time that NextWork returns.
@@ -185,7 +197,8 @@ func (n *Node) Flush(now clock.Instant) (out Output) {
 		s.Take(out.Recalls[s.number], now)
 		delete(out.Recalls, s.number)
 	}
-	if out.Command = b.nextCommand(n.successor(), now); out.Command != nil {
+	out.Command = b.nextCommand(n.successor(), now)
+	if out.Command != nil {
 		out.Command.Sender = n.self.Incarnation
 	}
 	return out
@@ -196,7 +209,9 @@ func (n *Node) Flush(now clock.Instant) (out Output) {
 func (n *Node) successor() *nodev1.Broker {
 	b := n.broker
 	switch {
-	case !n.stopping && !n.keeperAtHome || !b.hearsAll():
+	case !n.stopping && !n.keeperAtHome:
+		return nil
+	case !b.canPassOn():
 		return nil
 	case n.keeperAtHome && (len(b.missing) == 0 || b.running >= deadAfter):
 		return &nodev1.Broker{Keeper: true}
@@ -224,40 +239,3 @@ func find(long *ledger.Long, k key) (*ledger.LongAccount, ledger.Window) {
 
 // parity tells apart the two windows of an account that can be in use at once.
 func parity(a *ledger.LongAccount, w ledger.Window) uint32 { return a.Period.Number(w.Start) % 2 }
-
-// A delayQueue holds items until a fixed time after each was pushed.
-type delayQueue[T any] struct {
-	delay time.Duration
-	items []delayed[T]
-}
-
-type delayed[T any] struct {
-	item T
-	due  time.Duration
-}
-
-func (q *delayQueue[T]) push(item T, now time.Duration) {
-	q.items = append(q.items, delayed[T]{item, now + q.delay})
-}
-
-func (q *delayQueue[T]) ready(now time.Duration) bool {
-	return len(q.items) > 0 && q.items[0].due <= now
-}
-
-func (q *delayQueue[T]) pop() T {
-	item := q.items[0].item
-	if q.items = q.items[1:]; len(q.items) == 0 {
-		q.items = nil
-	}
-	return item
-}
-
-// takeFirst removes up to so many items from the front of a queue.
-func takeFirst[T any](queue *[]T, most int) []T {
-	n := max(min(most, len(*queue)), 0)
-	first := (*queue)[:n:n]
-	if *queue = (*queue)[n:]; len(*queue) == 0 {
-		*queue = nil
-	}
-	return first
-}

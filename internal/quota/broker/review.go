@@ -15,40 +15,52 @@ import (
 const (
 	// An account is reviewed soon while the gate has more of it in hand than a seat, or its limit is small.
 	// Otherwise it is reviewed later, to report what was spent. An account with no calls is not reviewed at all.
-	reviewSoonAfter, reviewLaterAfter = 2500 * time.Millisecond, 30 * time.Second
+	reviewSoonAfter  = 2500 * time.Millisecond
+	reviewLaterAfter = 30 * time.Second
 	// reviewsAtOnce bounds how long one turn of work keeps a waiting call from the spender.
 	reviewsAtOnce = 1024
 )
 
+// reviews is the part of a Spender that chooses which windows to report on, when no call is waiting.
 type reviews struct {
-	// tracks has an entry for every window in which the gate may have a mark above zero.
-	tracks   []*accountTrack // by account
-	editedAt []ledger.Time   // by account: the log's time when it was last edited or reopened
-	due      []key           // windows to report on, that no call is waiting for
-	queue    grant.Queue
-	timers   [2]delayQueue[uint32] // soon and later
-	horizon  ledger.Time           // the windows that start by this time have been prepared for
+	// tracks is indexed by account. It has an entry for every window in which the gate may have a mark above zero.
+	tracks []*accountTrack
+	// editedAt is indexed by account, and holds the log's time when that was last edited or reopened.
+	editedAt []ledger.Time
+
+	due    []key                 // the windows to report on in the next routine request
+	queue  grant.Queue           // the accounts that calls have drawn attention to
+	timers [2]delayQueue[uint32] // the accounts to review soon, and later
+
+	preparedThrough ledger.Time // seats have been asked for in the windows that start by this time
 }
 
-const soon, later = 0, 1
+// These index reviews.timers.
+const (
+	soon = iota
+	later
+)
 
 func newReviews() (r reviews) {
-	r.timers[soon].delay, r.timers[later].delay = reviewSoonAfter, reviewLaterAfter
+	r.timers[soon].delay = reviewSoonAfter
+	r.timers[later].delay = reviewLaterAfter
 	return r
 }
 
+// An accountTrack is what a gate remembers of an account that it has reported on.
 type accountTrack struct {
 	windows [2]windowTrack // by parity
-	recent  tuning.Recent
-	timed   [2]bool
+	recent  tuning.Recent  // the account's recent calls at this gate
+	timed   [2]bool        // which of reviews.timers it is in
 }
 
+// A windowTrack is the same for one window.
 type windowTrack struct {
 	end    ledger.Time
-	sentIn uint64 // the last request that had its mark
+	sentIn uint64 // the sequence number of the last request that had its mark
 	queued bool   // it is in reviews.due
 
-	// What the broker was last told, and when.
+	// What the broker was last told, and when. The mark includes what the broker granted in answer.
 	spent, mark int64
 	refused     uint32
 	reportedAt  time.Duration
@@ -68,9 +80,7 @@ func (s *Spender) tracked(a *ledger.LongAccount, w ledger.Window) *windowTrack {
 
 // track is like tracked, and begins to remember the window if need be.
 func (s *Spender) track(a *ledger.LongAccount, w ledger.Window) *windowTrack {
-	if grown := int(a.ID) + 1 - len(s.tracks); grown > 0 {
-		s.tracks = append(s.tracks, make([]*accountTrack, grown)...)
-	}
+	s.tracks = growTo(s.tracks, a.ID)
 	if s.tracks[a.ID] == nil {
 		s.tracks[a.ID] = new(accountTrack)
 	}
@@ -81,12 +91,15 @@ func (s *Spender) track(a *ledger.LongAccount, w ledger.Window) *windowTrack {
 	return t
 }
 
+// report has a window's mark sent in the next routine request.
 func (s *Spender) report(a *ledger.LongAccount, w ledger.Window) {
 	if t := s.track(a, w); !t.queued {
-		t.queued, s.due = true, append(s.due, key{a.ID, w.End})
+		t.queued = true
+		s.due = append(s.due, key{a.ID, w.End})
 	}
 }
 
+// schedule has a tracked account reviewed soon or later.
 func (s *Spender) schedule(timer int, a *ledger.LongAccount, now clock.Instant) {
 	if t := s.tracks[a.ID]; !t.timed[timer] {
 		t.timed[timer] = true
@@ -94,6 +107,7 @@ func (s *Spender) schedule(timer int, a *ledger.LongAccount, now clock.Instant) 
 	}
 }
 
+// seat returns how many units of a window the gate keeps in hand while it has no calls. That is zero unless the limit is large.
 func (s *Spender) seat(a *ledger.LongAccount, w ledger.Window) int64 {
 	if a.Shadow {
 		return 0
@@ -105,7 +119,8 @@ func (s *Spender) seat(a *ledger.LongAccount, w ledger.Window) int64 {
 func (s *Spender) headroom(a *ledger.LongAccount, w ledger.Window, spent int64, now clock.Instant) int64 {
 	t := s.track(a, w)
 	recent := s.tracks[a.ID].recent.Add(max(spent-t.counted, 0), now.Mono)
-	if t.counted = spent; a.Shadow {
+	t.counted = spent
+	if a.Shadow {
 		return 0
 	}
 	return tuning.Headroom(s.seat(a, w), recent, a.Cost)
@@ -119,12 +134,18 @@ func (s *Spender) addWants(m *nodev1.Mark, a *ledger.LongAccount, w ledger.Windo
 	}
 	m.Want = max(s.headroom(a, w, p.Spent, now)-p.Units, 0)
 	m.Refused = int64(p.Refused - min(t.refused, p.Refused))
-	t.spent, t.mark, t.refused, t.reportedAt = p.Spent, p.Spent+p.Units, p.Refused, now.Mono
+	t.spent = p.Spent
+	t.mark = p.Spent + p.Units
+	t.refused = p.Refused
+	t.reportedAt = now.Mono
 }
 
+// recordGrant remembers the units that the broker has granted in answer to a mark.
 func (s *Spender) recordGrant(a *ledger.LongAccount, w ledger.Window, m *nodev1.Mark, units int64, now clock.Instant) {
 	t := s.track(a, w)
-	if t.mark, t.promised = t.mark+units, min(units, m.Need); t.promised > 0 || m.Units+units > s.seat(a, w) {
+	t.mark += units
+	t.promised = min(units, m.Need)
+	if t.promised > 0 || m.Units+units > s.seat(a, w) {
 		s.schedule(soon, a, now)
 	}
 }
@@ -165,9 +186,7 @@ func (s *Spender) refreshAccount(id uint32) {
 	if a == nil {
 		return
 	}
-	if grown := int(id) + 1 - len(s.editedAt); grown > 0 {
-		s.editedAt = append(s.editedAt, make([]ledger.Time, grown)...)
-	}
+	s.editedAt = growTo(s.editedAt, id)
 	s.editedAt[id] = s.long.Time
 	for w := range s.long.Windows(a) {
 		if s.tracked(a, w) != nil {
@@ -180,8 +199,10 @@ func (s *Spender) refreshAccount(id uint32) {
 // prepareEdges asks for units of the windows that are about to begin, for the accounts that are in use.
 // Otherwise every tenant's first call of the hour would wait, at the same moment.
 func (s *Spender) prepareEdges() {
-	from, to := s.horizon, ledger.Time(s.row().GetHorizon()).Add(-renewEvery) // by now the broker knows that horizon too
-	if s.horizon = to; from <= 0 || !s.complete {
+	from := s.preparedThrough
+	to := ledger.Time(s.row().GetHorizon()).Add(-renewEvery) // by now the broker knows that horizon too
+	s.preparedThrough = to
+	if from <= 0 || !s.complete {
 		return
 	}
 	for _, period := range s.long.Periods() {
@@ -197,7 +218,7 @@ func (s *Spender) prepareEdges() {
 	}
 }
 
-func (s *Spender) behind(now clock.Instant) bool {
+func (s *Spender) hasReviewsDue(now clock.Instant) bool {
 	return !s.queue.Empty() || s.timers[soon].ready(now.Mono) || s.timers[later].ready(now.Mono)
 }
 
@@ -208,7 +229,7 @@ func (s *Spender) review(now clock.Instant) {
 	}
 	for left := reviewsAtOnce; left > 0 && !s.queue.Empty(); left-- {
 		id, alarmed := s.queue.Next()
-		s.attend(id, alarmed, now)
+		s.handleAlert(id, alarmed, now)
 	}
 	for timer := range s.timers {
 		for left := reviewsAtOnce; left > 0 && s.timers[timer].ready(now.Mono); left-- {
@@ -222,8 +243,8 @@ func (s *Spender) review(now clock.Instant) {
 	}
 }
 
-// attend is for an account that is short of units here, or that has had its first call since its last review.
-func (s *Spender) attend(id uint32, alarmed bool, now clock.Instant) {
+// handleAlert is for an account that is short of units here, or that has had its first call since its last review.
+func (s *Spender) handleAlert(id uint32, alarmed bool, now clock.Instant) {
 	a := s.long.Account(id)
 	var w ledger.Window
 	if a != nil {
@@ -233,7 +254,8 @@ func (s *Spender) attend(id uint32, alarmed bool, now clock.Instant) {
 		s.table.Sleep(id)
 		return
 	}
-	if s.track(a, w); alarmed {
+	s.track(a, w)
+	if alarmed {
 		s.report(a, w)
 	}
 	s.tracks[id].recent.Resume(now.Mono)
@@ -255,24 +277,29 @@ func (s *Spender) reviewAccount(id uint32, now clock.Instant) {
 		if t == nil && s.table.Position(id, w).Spent > 0 { // a shadow limit spends without asking
 			t = s.track(a, w)
 		}
-		if t == nil || s.waiting[key{id, w.End}] != nil {
-			continue
+		if t != nil && s.waiting[key{id, w.End}] == nil {
+			s.reviewWindow(a, w, t, now)
 		}
-		keep, seat := s.headroom(a, w, s.table.Position(id, w).Spent, now), s.seat(a, w)
-		if keep > seat {
-			keep += keep / 4 / a.Cost * a.Cost // so that steady calls do not have it give back and ask in turn
-		}
-		p := s.table.Lower(id, w, keep)
-		switch overdue := tuning.Small(a.Limit, a.Cost) || now.Mono-t.reportedAt >= reviewLaterAfter; {
-		case p.Spent+p.Units < t.mark || p.Spent > t.spent && overdue:
-			s.report(a, w)
-		case t.promised > 0: // the broker takes those units for spent, and will not recall them if the calls gave up
-			s.report(a, w)
-		case p.Spent > t.spent:
-			s.schedule(later, a, now)
-		}
-		if p.Units > seat {
-			s.schedule(soon, a, now)
-		}
+	}
+}
+
+func (s *Spender) reviewWindow(a *ledger.LongAccount, w ledger.Window, t *windowTrack, now clock.Instant) {
+	keep := s.headroom(a, w, s.table.Position(a.ID, w).Spent, now)
+	seat := s.seat(a, w)
+	if keep > seat {
+		keep += keep / 4 / a.Cost * a.Cost // a quarter more, so that steady calls do not have it give back and ask in turn
+	}
+	p := s.table.Lower(a.ID, w, keep)
+	overdue := tuning.Small(a.Limit, a.Cost) || now.Mono-t.reportedAt >= reviewLaterAfter
+	switch {
+	case p.Spent+p.Units < t.mark || p.Spent > t.spent && overdue:
+		s.report(a, w)
+	case t.promised > 0: // the broker takes those units for spent, and will not recall them if the calls gave up
+		s.report(a, w)
+	case p.Spent > t.spent:
+		s.schedule(later, a, now)
+	}
+	if p.Units > seat {
+		s.schedule(soon, a, now)
 	}
 }

@@ -16,69 +16,92 @@ const (
 	Heartbeat = 250 * time.Millisecond
 	// answerWithin is how long calls wait for the broker. Later calls are refused at once, until it has answered.
 	answerWithin = 80 * time.Millisecond
-	// voteAfter is how long the broker may be silent to a gate, and logSilence how long to the log, before the gate votes for another.
-	voteAfter, logSilence = 500 * time.Millisecond, 3 * time.Second
+	// voteAfter is how long the broker may be silent to a gate, before the gate votes for another.
+	voteAfter = 500 * time.Millisecond
+	// logSilence is the same, for a broker that answers the gate and that the log does not hear from.
+	logSilence = 3 * time.Second
 	// pendingPause is how long calls wait before they ask again, when the broker is fetching their units.
 	pendingPause = 2 * time.Millisecond
 
 	// A request has room for this many marks of each kind. A call may wait for the request before its own, so the usual ones are small.
-	urgentMarks, routineMarks, tableMarks = 2048, 512, 2048
-	// MaxMarks bounds a request.
+	urgentMarks  = 2048 // from Spender.urgent
+	routineMarks = 512  // from reviews.due
+	tableMarks   = 2048 // that a new broker has yet to be sent, or of a hand-over
+	// MaxMarks bounds a request. The last account may have two windows.
 	MaxMarks = urgentMarks + routineMarks + tableMarks + 1
 )
 
 // A Spender is a gate's side of long windows. It has one request on its way at a time, and repeats that until it is answered.
 // A request gives marks as they are now, never as changes, so one that is lost or repeated does no harm.
+//
+// The marks themselves are in the table, where calls spend them. The log knows them under the spender's number. If the broker
+// takes the gate for dead and closes that number, the gate empties its table into a hand-over, and goes on under a new number.
 type Spender struct {
 	table *grant.Table
 	long  *ledger.Long
 
-	epoch  uint64
-	region int    // valid once number has been set
-	number uint32 // under which the table's marks are held; zero while the gate has none
-	last   uint32 // the latest number that it has had in this epoch
+	epoch      uint64
+	number     uint32 // under which the table's marks are held; while it is zero, the table has no units
+	lastNumber uint32 // the latest number that the gate has had in this epoch, or zero
+	region     int    // valid once lastNumber is set
 	// stopped is set once the gate has had its last call. It then takes no new number.
 	stopped bool
 	// handOvers are the final marks of this gate's earlier spenders, until the log has closed those.
 	handOvers []*handOver
-	// stops say which earlier incarnations stopped cleanly. The log may have listed one under a number that it never heard of.
-	stops []*nodev1.MarkRequest
+	// cleanStops say which earlier incarnations stopped cleanly. The log may have listed one under a number that it never heard of.
+	cleanStops []*nodev1.MarkRequest
 
-	tenure    uint64
-	mostMarks int    // tableMarks, except in tests
-	sweep     uint32 // the first account whose marks this tenure's broker has not been sent
-	complete  bool   // it has answered the last of them
-	sequence  uint64
-	sent      *request // nil unless a request is on its way
+	// These are about the present broker. Spender.reattach resets them, apart from sequence.
+	tenure     uint64
+	nextUnsent uint32   // the first account whose marks the broker has not been sent, or allSent
+	complete   bool     // it has answered a request with the last of them
+	sequence   uint64   // of the latest request; a repeat gets a new number, so a late answer raises no mark
+	sent       *request // nil unless a request is on its way
+	mostMarks  int      // tableMarks, except in tests
 
-	answeredAt, askingSince, votedAt, logHeardAt time.Duration
+	answeredAt  time.Duration // when the broker last answered
+	askingSince time.Duration // when the request that is on its way was first sent
+	votedAt     time.Duration // when the gate last voted for another broker
+	logHeardAt  time.Duration // when the log last showed that it hears the broker
 
-	waiting map[key]*waiters
-	pending delayQueue[key] // windows whose calls are to ask again
-	urgent  []key           // windows that a call or the broker is waiting to hear of
+	waiting map[key]*waiters // the calls that wait for units, by window
+	pending delayQueue[key]  // windows whose calls are to ask again
+	urgent  []key            // windows that a call or the broker is waiting to hear of
 	reviews
 }
 
+// A handOver is all the final marks of one spender, which may take several requests to send.
 type handOver struct {
 	*nodev1.MarkRequest
-	answered int // how many of its marks this tenure's broker has answered
-	complete bool
+	answered int  // how many of its marks the present broker has answered
+	complete bool // it has answered the last of them
 }
 
+// A request is a message that is on its way, and what it is about. The message is made afresh whenever it is repeated.
 type request struct {
 	*nodev1.MarkRequest
-	at       time.Duration
-	handOver *handOver // if the request is a part of one
-	keys     []key     // otherwise
+	sentAt   time.Duration
+	handOver *handOver // set if the request is a part of one
+	keys     []key     // otherwise, the windows whose marks it has
 }
 
 // waiters are the calls that wait for units of one window. A request asks only for those that came before it was sent.
 // Waking the later ones too would have a burst wake again and again, for a few units each time.
 type waiters struct{ asked, later group }
 
+// A group is some calls that are woken together.
 type group struct {
-	need  int64
-	woken []chan struct{}
+	need  int64           // the sum of their costs
+	woken []chan struct{} // closed to wake them
+}
+
+// need returns the sum of the waiting calls' costs.
+func (w *waiters) need() int64 { return w.asked.need + w.later.need }
+
+// markAsked is called when a request is made for all of the calls.
+func (w *waiters) markAsked() {
+	w.asked = group{w.need(), append(w.asked.woken, w.later.woken...)}
+	w.later = group{}
 }
 
 func (g *group) wake() {
@@ -89,10 +112,17 @@ func (g *group) wake() {
 }
 
 func newSpender(table *grant.Table, long *ledger.Long, handOvers []*nodev1.MarkRequest) *Spender {
-	s := &Spender{table: table, long: long, mostMarks: tableMarks, waiting: map[key]*waiters{}, pending: delayQueue[key]{delay: pendingPause}, reviews: newReviews()}
+	s := &Spender{
+		table:     table,
+		long:      long,
+		mostMarks: tableMarks,
+		waiting:   map[key]*waiters{},
+		pending:   delayQueue[key]{delay: pendingPause},
+		reviews:   newReviews(),
+	}
 	for _, h := range handOvers {
 		if h.Stopped != 0 {
-			s.stops = append(s.stops, h)
+			s.cleanStops = append(s.cleanStops, h)
 		} else {
 			s.handOvers = append(s.handOvers, &handOver{MarkRequest: h})
 		}
@@ -102,7 +132,7 @@ func newSpender(table *grant.Table, long *ledger.Long, handOvers []*nodev1.MarkR
 
 // row returns the row of the gate's region, or nil if the log has yet to list the gate.
 func (s *Spender) row() *nodev1.RegionRow {
-	if s.last == 0 {
+	if s.lastNumber == 0 {
 		return nil
 	}
 	return s.long.Region(s.region)
@@ -118,30 +148,34 @@ func (s *Spender) Attached() bool { return s.complete }
 func (s *Spender) follow(updates []*nodev1.LedgerUpdate, now clock.Instant) {
 	s.table.SetLongUntil(s.long.Time.Add(ledger.NearEdge))
 	if s.epoch != s.long.Deal.Epoch { // the table has forgotten every mark
-		s.epoch, s.number, s.last, s.tracks = s.long.Deal.Epoch, 0, 0, nil
+		s.epoch = s.long.Deal.Epoch
+		s.number, s.lastNumber = 0, 0
+		s.tracks = nil
 		clear(s.editedAt) // the log's time may have been put back
 	}
 	number := s.number
 	if listed := ledger.Spender(s.row(), s.number); s.number != 0 && (listed == nil || listed.Recorded != 0) {
-		s.surrender() // the broker took this gate for dead
+		s.handOverTable() // the broker took this gate for dead
 	}
 	if s.number == 0 && !s.stopped {
 		s.findNumber()
 		s.handOverUnused()
 	}
-	s.handOvers = slices.DeleteFunc(s.handOvers, s.closed)
+	s.handOvers = slices.DeleteFunc(s.handOvers, s.isObsolete)
 	if tenure := s.row().GetTenure(); tenure != s.tenure || number != s.number {
 		s.tenure = tenure
-		s.restart(now)
+		s.reattach(now)
 	}
 	s.followShares(updates)
 }
 
+// findNumber takes a number that the log has listed for this gate, and that the gate has not had before.
 func (s *Spender) findNumber() {
 	for region := range ledger.MaxRegions {
 		for _, listed := range s.long.Region(region).GetSpenders() {
-			if listed.Incarnation == s.table.Incarnation() && listed.Recorded == 0 && listed.Number > s.last {
-				s.region, s.number, s.last = region, listed.Number, listed.Number
+			if listed.Incarnation == s.table.Incarnation() && listed.Recorded == 0 && listed.Number > s.lastNumber {
+				s.region = region
+				s.number, s.lastNumber = listed.Number, listed.Number
 			}
 		}
 	}
@@ -150,8 +184,8 @@ func (s *Spender) findNumber() {
 // handOverUnused makes empty hand-overs for the spenders that earlier incarnations never knew they were.
 // Otherwise a broker that lacks their marks would write off all that the region held.
 func (s *Spender) handOverUnused() {
-	for s.last != 0 && len(s.stops) > 0 {
-		stop := takeFirst(&s.stops, 1)[0]
+	for s.lastNumber != 0 && len(s.cleanStops) > 0 {
+		stop := takeFirst(&s.cleanStops, 1)[0]
 		for _, listed := range s.row().Spenders {
 			if listed.Incarnation == stop.Stopped && (stop.Epoch != s.epoch || listed.Number > stop.Spender) {
 				h := &nodev1.MarkRequest{Epoch: s.epoch, Region: uint32(s.region), Spender: listed.Number, Final: true, Complete: true}
@@ -161,16 +195,20 @@ func (s *Spender) handOverUnused() {
 	}
 }
 
-// closed reports whether the log has no more use for a hand-over. Only once the log lists this gate is the record sure to be
+// isObsolete reports whether the log has no more use for a hand-over. Only once the log lists this gate is the record sure to be
 // newer than the hand-over, since the gate may have started from an old copy.
-func (s *Spender) closed(h *handOver) bool {
-	return s.last != 0 && (h.Epoch != s.epoch || int(h.Region) != s.region || ledger.Spender(s.row(), h.Spender) == nil)
+func (s *Spender) isObsolete(h *handOver) bool {
+	return s.lastNumber != 0 && (h.Epoch != s.epoch || int(h.Region) != s.region || ledger.Spender(s.row(), h.Spender) == nil)
 }
 
-// restart begins again with a broker that knows nothing of this gate. No answer to an earlier request counts from here on.
-func (s *Spender) restart(now clock.Instant) {
-	s.sweep, s.complete, s.sent = 0, false, nil
-	s.answeredAt, s.askingSince, s.logHeardAt = now.Mono-Heartbeat, now.Mono, now.Mono
+// reattach begins again with a broker that knows nothing of this gate. No answer to an earlier request counts from here on.
+func (s *Spender) reattach(now clock.Instant) {
+	s.nextUnsent = 0
+	s.complete = false
+	s.sent = nil
+	s.answeredAt = now.Mono - Heartbeat // so that a request is due
+	s.askingSince = now.Mono
+	s.logHeardAt = now.Mono
 	for _, h := range s.handOvers {
 		h.answered, h.complete = 0, false
 	}
@@ -178,8 +216,8 @@ func (s *Spender) restart(now clock.Instant) {
 	s.wakeAll()
 }
 
-// surrender takes every mark out of the table, lowered to what was spent, and makes a hand-over of them.
-func (s *Spender) surrender() {
+// handOverTable takes every mark out of the table, lowered to what was spent, and makes a hand-over of them.
+func (s *Spender) handOverTable() {
 	h := &nodev1.MarkRequest{Epoch: s.epoch, Region: uint32(s.region), Spender: s.number, Time: int64(s.long.Time), Final: true, Complete: true}
 	for a := range s.long.Accounts(0) {
 		for w := range s.long.Windows(a) {
@@ -196,16 +234,18 @@ func (s *Spender) surrender() {
 
 // Stop ends the gate's spending for good, and begins its hand-over.
 func (s *Spender) Stop(now clock.Instant) {
-	if s.stopped = true; s.number != 0 {
-		s.surrender()
+	s.stopped = true
+	if s.number != 0 {
+		s.handOverTable()
 	}
 	const mostStops = 16 // they pile up only while the gate is stopped again and again before the log has listed it
-	s.stops = append(s.stops[max(len(s.stops)+1-mostStops, 0):], &nodev1.MarkRequest{Stopped: s.table.Incarnation(), Epoch: s.epoch, Spender: s.last})
-	s.restart(now)
+	s.cleanStops = append(s.cleanStops, &nodev1.MarkRequest{Stopped: s.table.Incarnation(), Epoch: s.epoch, Spender: s.lastNumber})
+	s.cleanStops = s.cleanStops[max(len(s.cleanStops)-mostStops, 0):]
+	s.reattach(now)
 }
 
 // ForDisk returns what a gate that has stopped should leave for its next incarnation.
-func (s *Spender) ForDisk() []*nodev1.MarkRequest { return append(s.HandOvers(), s.stops...) }
+func (s *Spender) ForDisk() []*nodev1.MarkRequest { return append(s.HandOvers(), s.cleanStops...) }
 
 // HandOvers returns the hand-overs that the log has yet to record. They never change, and are safe to keep on a disk of any age.
 func (s *Spender) HandOvers() (handOvers []*nodev1.MarkRequest) {
@@ -218,17 +258,18 @@ func (s *Spender) HandOvers() (handOvers []*nodev1.MarkRequest) {
 // Await asks for the units that a call lacks. The channel is closed when the call should be charged again.
 func (s *Spender) Await(id uint32, w ledger.Window) <-chan struct{} {
 	k := key{id, w.End}
-	ws := s.waiting[k]
-	if ws == nil {
-		ws = new(waiters)
-		s.waiting[k] = ws
+	calls := s.waiting[k]
+	if calls == nil {
+		calls = new(waiters)
+		s.waiting[k] = calls
 	}
-	if len(ws.later.woken) == 0 {
-		ws.later.woken, s.urgent = []chan struct{}{make(chan struct{})}, append(s.urgent, k)
+	if len(calls.later.woken) == 0 {
+		calls.later.woken = []chan struct{}{make(chan struct{})}
+		s.urgent = append(s.urgent, k)
 	}
-	woken := ws.later.woken[0]
+	woken := calls.later.woken[0]
 	if a, _ := find(s.long, k); a != nil && s.number != 0 {
-		ws.later.need += a.Cost
+		calls.later.need += a.Cost
 	} else {
 		s.wake(k)
 	}
@@ -237,17 +278,17 @@ func (s *Spender) Await(id uint32, w ledger.Window) <-chan struct{} {
 
 // wake wakes every call that waits for a window.
 func (s *Spender) wake(k key) {
-	if ws := s.waiting[k]; ws != nil {
-		ws.asked.wake()
-		ws.later.wake()
+	if calls := s.waiting[k]; calls != nil {
+		calls.asked.wake()
+		calls.later.wake()
 		delete(s.waiting, k)
 	}
 }
 
 // wakeAsked wakes the calls that the last request asked for.
 func (s *Spender) wakeAsked(k key) {
-	if ws := s.waiting[k]; ws != nil && len(ws.later.woken) > 0 {
-		ws.asked.wake()
+	if calls := s.waiting[k]; calls != nil && len(calls.later.woken) > 0 {
+		calls.asked.wake()
 	} else {
 		s.wake(k)
 	}
@@ -261,8 +302,9 @@ func (s *Spender) wakeAll() {
 
 // Probe has a request sent at once, because the link to the broker has come up or gone down.
 func (s *Spender) Probe() {
-	if s.answeredAt -= Heartbeat; s.sent != nil {
-		s.sent.at -= Heartbeat
+	s.answeredAt -= Heartbeat
+	if s.sent != nil {
+		s.sent.sentAt -= Heartbeat
 	}
 }
 
@@ -270,59 +312,70 @@ func (s *Spender) Probe() {
 // this gate's own marks knows that none will follow.
 func (s *Spender) nextRequest(now clock.Instant) *nodev1.MarkRequest {
 	r := s.sent
-	if s.tenure == 0 || r != nil && now.Mono-r.at < Heartbeat {
+	if s.tenure == 0 || r != nil && now.Mono-r.sentAt < Heartbeat {
 		return nil
 	}
 	if r == nil {
-		if r = s.plan(now); r == nil {
+		r = s.chooseRequest(now)
+		if r == nil {
 			return nil
 		}
 		s.askingSince = now.Mono
 	}
 	s.sequence++
-	r.at, r.MarkRequest = now.Mono, &nodev1.MarkRequest{Epoch: s.epoch, Region: uint32(s.region), Tenure: s.tenure, Spender: s.number, Sequence: s.sequence, Time: int64(s.long.Time)}
+	r.sentAt = now.Mono
+	r.MarkRequest = &nodev1.MarkRequest{
+		Epoch: s.epoch, Region: uint32(s.region), Tenure: s.tenure, Spender: s.number, Sequence: s.sequence, Time: int64(s.long.Time),
+	}
 	if h := r.handOver; h != nil {
 		r.Marks = h.Marks[h.answered:min(h.answered+s.mostMarks, len(h.Marks))]
-		r.Spender, r.Time, r.Final, r.Complete = h.Spender, h.Time, true, h.answered+len(r.Marks) == len(h.Marks)
+		r.Spender, r.Time = h.Spender, h.Time
+		r.Final = true
+		r.Complete = h.answered+len(r.Marks) == len(h.Marks)
 	} else {
-		r.Marks, r.Complete = s.marks(r.keys, now), s.sweep == sweptAll
+		r.Marks = s.marks(r.keys, now)
+		r.Complete = s.nextUnsent == allSent
 	}
-	if s.sent = r; s.table.Deal().Epoch != s.epoch {
+	s.sent = r
+	if s.table.Deal().Epoch != s.epoch {
 		return nil // the table has forgotten the marks, and this node is about to hear why
 	}
 	return r.MarkRequest
 }
 
-// sweptAll is the value of Spender.sweep after the last account.
-const sweptAll = 1<<32 - 1
+// allSent is the value of Spender.nextUnsent after the last account.
+const allSent = 1<<32 - 1
 
-// plan chooses what the next request is about, or returns nil if it is too soon for one.
-func (s *Spender) plan(now clock.Instant) *request {
+// chooseRequest chooses what the next request is about, or returns nil if it is too soon for one.
+func (s *Spender) chooseRequest(now clock.Instant) *request {
 	for _, h := range s.handOvers {
 		if !h.complete {
 			return &request{handOver: h}
 		}
 	}
 	since := now.Mono - s.answeredAt
-	beat := since >= Heartbeat*3/5 // the node may not work again for a whole Heartbeat
+	heartbeatDue := since >= Heartbeat*3/5 // early, because the node may not work again for a whole Heartbeat
+	batchDue := len(s.due) >= routineMarks || len(s.due) > 0 && since >= Tick
 	switch {
-	case s.number == 0 && len(s.handOvers) > 0 && beat:
-		return &request{handOver: s.handOvers[0]}
+	case s.number == 0 && len(s.handOvers) > 0 && heartbeatDue:
+		return &request{handOver: s.handOvers[0]} // it has no marks left to send, and serves as a heartbeat
 	case s.number == 0:
 		return nil
-	case !beat && s.complete && len(s.urgent) == 0 && len(s.due) < routineMarks && (len(s.due) == 0 || since < Tick):
+	case s.complete && len(s.urgent) == 0 && !heartbeatDue && !batchDue:
 		return nil
 	}
 	keys := slices.Concat(takeFirst(&s.urgent, urgentMarks), takeFirst(&s.due, routineMarks))
-	from, most := s.sweep, len(keys)+s.mostMarks
-	s.sweep = sweptAll
+
+	// A new broker is also sent the next few of all the gate's marks.
+	from, most := s.nextUnsent, len(keys)+s.mostMarks
+	s.nextUnsent = allSent
 	for a := range s.long.Accounts(from) {
 		if len(keys) >= most {
-			s.sweep = a.ID
+			s.nextUnsent = a.ID
 			break
 		}
 		for w := range s.long.Windows(a) {
-			if t := s.tracked(a, w); t != nil || a.InUse(w) && s.seat(a, w) > 0 {
+			if s.tracked(a, w) != nil || a.InUse(w) && s.seat(a, w) > 0 {
 				keys = append(keys, key{a.ID, w.End})
 			}
 		}
@@ -345,9 +398,10 @@ func (s *Spender) marks(keys []key, now clock.Instant) (marks []*nodev1.Mark) {
 		t.sentIn, t.queued = s.sequence, false
 		p := s.table.Position(a.ID, w)
 		m := &nodev1.Mark{Account: a.ID, End: int64(w.End), Spent: p.Spent, Units: p.Units}
-		if ws := s.waiting[k]; ws != nil {
-			ws.asked, ws.later = group{ws.asked.need + ws.later.need, append(ws.asked.woken, ws.later.woken...)}, group{}
-			m.Need = max(ws.asked.need-max(p.Units-t.promised, 0), 0)
+		if calls := s.waiting[k]; calls != nil {
+			calls.markAsked()
+			unpromised := max(p.Units-t.promised, 0)
+			m.Need = max(calls.need()-unpromised, 0)
 		}
 		s.addWants(m, a, w, p, now)
 		marks = append(marks, m)
@@ -360,7 +414,8 @@ func (s *Spender) Take(reply *nodev1.MarkReply, now clock.Instant) {
 	if reply.Tenure != s.tenure {
 		return
 	}
-	for _, m := range reply.Recalls[:min(len(reply.Recalls), max(maxUrgent-len(s.urgent), 0))] {
+	room := max(maxUrgent-len(s.urgent), 0)
+	for _, m := range reply.Recalls[:min(len(reply.Recalls), room)] {
 		s.giveBack(key{m.Account, ledger.Time(m.End)})
 	}
 	r := s.sent
@@ -369,7 +424,8 @@ func (s *Spender) Take(reply *nodev1.MarkReply, now clock.Instant) {
 	}
 	s.sent, s.answeredAt = nil, now.Mono
 	if h := r.handOver; h != nil {
-		h.answered, h.complete = h.answered+len(r.Marks), r.Complete
+		h.answered += len(r.Marks)
+		h.complete = r.Complete
 		return
 	}
 	s.complete = r.Complete
@@ -382,6 +438,7 @@ func (s *Spender) Take(reply *nodev1.MarkReply, now clock.Instant) {
 // maxUrgent bounds the recalls that a gate remembers. A broker repeats those that matter.
 const maxUrgent = 1 << 16
 
+// takeGrant takes in the answer to one mark, and wakes the calls that wait for it. asOf is the log's time, as the broker knew it.
 func (s *Spender) takeGrant(m *nodev1.Mark, g *nodev1.MarkGrant, asOf ledger.Time, now clock.Instant) {
 	k := key{m.Account, ledger.Time(m.End)}
 	a, w := find(s.long, k)
@@ -389,13 +446,15 @@ func (s *Spender) takeGrant(m *nodev1.Mark, g *nodev1.MarkGrant, asOf ledger.Tim
 		s.wake(k)
 		return
 	}
-	answer := grant.Answer{Epoch: s.epoch, Limit: g.Limit, Units: min(ledger.Bounded(g.Units), m.Need+m.Want)}
 	shortage := g.Shortage
 	if shortage == nodev1.Shortage_SHORTAGE_REACHED && asOf <= s.editedAt[a.ID] {
 		shortage = nodev1.Shortage_SHORTAGE_EMPTY // the broker may not have heard of the edit, and a gate that believes it asks no more
 	}
-	answer.Elsewhere, answer.Reached = ledger.Bounded(g.Elsewhere), shortage == nodev1.Shortage_SHORTAGE_REACHED
-	if answer.Unavailable = shortage == nodev1.Shortage_SHORTAGE_UNAVAILABLE; answer.Unavailable || shortage == nodev1.Shortage_SHORTAGE_EMPTY {
+	answer := grant.Answer{Epoch: s.epoch, Limit: g.Limit, Units: min(ledger.Bounded(g.Units), m.Need+m.Want)}
+	answer.Elsewhere = ledger.Bounded(g.Elsewhere)
+	answer.Reached = shortage == nodev1.Shortage_SHORTAGE_REACHED
+	answer.Unavailable = shortage == nodev1.Shortage_SHORTAGE_UNAVAILABLE
+	if answer.Unavailable || shortage == nodev1.Shortage_SHORTAGE_EMPTY {
 		answer.DryUntil = now.Mono + grant.DryFor
 	}
 	if m.Want > 0 || m.Need == 0 {
@@ -417,8 +476,8 @@ func (s *Spender) takeGrant(m *nodev1.Mark, g *nodev1.MarkGrant, asOf ledger.Tim
 func (s *Spender) giveBack(k key) {
 	if a, w := find(s.long, k); a != nil && s.number != 0 {
 		keep := int64(0)
-		if ws := s.waiting[k]; ws != nil {
-			keep = ws.asked.need + ws.later.need
+		if calls := s.waiting[k]; calls != nil {
+			keep = calls.need()
 		}
 		s.table.Lower(a.ID, w, keep)
 		s.urgent = append(s.urgent, k)
@@ -437,12 +496,13 @@ func (s *Spender) work(now clock.Instant) {
 }
 
 func (s *Spender) nextWork(now clock.Instant) time.Duration {
+	maySend := s.sent == nil && s.tenure != 0 && s.number != 0
 	switch {
-	case s.sent == nil && s.tenure != 0 && s.number != 0 && (len(s.urgent) > 0 || !s.complete):
+	case maySend && (len(s.urgent) > 0 || !s.complete):
 		return 0
 	case len(s.pending.items) > 0:
 		return pendingPause
-	case s.behind(now) || s.sent == nil && s.tenure != 0 && s.number != 0 && len(s.due) > 0:
+	case s.hasReviewsDue(now) || maySend && len(s.due) > 0:
 		return Tick
 	case s.sent != nil && (len(s.waiting) > 0 || now.Mono-s.askingSince >= Heartbeat):
 		return 2 * Tick
@@ -455,8 +515,11 @@ func (s *Spender) nextVote(now clock.Instant) *nodev1.BrokerVote {
 	if s.long.Empty() || !s.long.Silent(s.region) {
 		s.logHeardAt = now.Mono
 	}
-	silent := s.tenure == 0 || s.sent != nil && now.Mono-s.askingSince >= voteAfter || now.Mono-s.logHeardAt >= logSilence
-	if s.row() == nil || s.number == 0 && len(s.handOvers) == 0 || !silent || now.Mono-s.votedAt < Heartbeat {
+	needsBroker := s.row() != nil && (s.number != 0 || len(s.handOvers) > 0)
+	silentToGate := s.sent != nil && now.Mono-s.askingSince >= voteAfter
+	silentToLog := now.Mono-s.logHeardAt >= logSilence
+	lacksBroker := s.tenure == 0 || silentToGate || silentToLog
+	if !needsBroker || !lacksBroker || now.Mono-s.votedAt < Heartbeat {
 		return nil
 	}
 	s.votedAt = now.Mono

@@ -22,38 +22,49 @@ const (
 	renewEvery = time.Second
 
 	// The log shares its time with revocations, so a broker has only so much in it. Routine changes get half of that.
-	changesInCommand, changesInFlight, commandsInFlight = 2000, 8000, 32
+	changesInCommand = 2000
+	changesInFlight  = 8000
+	commandsInFlight = 32
 
-	// What a region has spent reaches the log after one of these delays: the first for a small limit.
-	smallSpentAfter, spentAfter = 2 * time.Second, time.Minute
+	// What a region has spent reaches the log after one of these delays, by the size of the limit.
+	smallSpentAfter = 2 * time.Second
+	largeSpentAfter = time.Minute
 	// excessAfter is how often a region that has asked for units looks whether it still has use for them.
 	excessAfter = 2 * time.Second
 	// backlogFor is how long a refused call is expected to be tried again.
 	backlogFor = 3 * time.Second
-	// A request that brings nothing is repeated after a pause. That doubles from the first up to one of the others.
-	firstPause, longestUrgentPause, longestPause = 700 * time.Millisecond, 3 * time.Second, time.Minute
+
+	// A request that brings nothing is repeated after a pause, which doubles each time. It is urgent while calls are being refused.
+	firstPause         = 700 * time.Millisecond
+	longestUrgentPause = 3 * time.Second
+	longestPause       = time.Minute
 )
 
 // A queueKind names one of the queues in which a window can wait to be put in a command.
 type queueKind int
 
 const (
-	pressing queueKind = iota
-	routine
-	afterRecall
-	smallSpent
-	largeSpent
-	afterRequest
+	pressing     queueKind = iota // calls in some region depend on it, so it goes in the next command
+	routine                       // it goes in a command when there is room
+	afterRecall                   // it becomes pressing once gates have had time to give back their units
+	smallSpent                    // it becomes routine after smallSpentAfter
+	largeSpent                    // it becomes routine after largeSpentAfter
+	afterRequest                  // the region has asked for units, and may have too many by excessAfter
 	queueKinds
 )
 
+// trades is the part of a Broker that writes commands.
 type trades struct {
+	// queues has each window at most once in each queue, as demand.queued records.
 	queues [queueKinds]delayQueue[key]
 
-	sequence           uint64
-	inFlight           []sentCommand // oldest first
-	changes            int           // in those
-	sentAt, resignedAt time.Duration
+	sequence uint64 // of the latest command
+	// inFlight holds the commands with changes that the log has neither applied nor passed over, oldest first.
+	inFlight []sentCommand
+	changes  int // how many changes those have in all
+
+	sentAt     time.Duration // when the latest command was sent
+	resignedAt time.Duration // and the latest that named a successor
 }
 
 type sentCommand struct {
@@ -62,40 +73,53 @@ type sentCommand struct {
 }
 
 func newTrades() (t trades) {
-	t.queues[afterRecall].delay, t.queues[afterRequest].delay = 2*Tick, excessAfter
-	t.queues[smallSpent].delay, t.queues[largeSpent].delay = smallSpentAfter, spentAfter
+	t.queues[afterRecall].delay = 2 * Tick
+	t.queues[smallSpent].delay = smallSpentAfter
+	t.queues[largeSpent].delay = largeSpentAfter
+	t.queues[afterRequest].delay = excessAfter
 	return t
 }
 
-// demand is what a broker remembers of a window's calls and of its trades.
+// demand is what a broker remembers of a window's calls and of its trades. Every amount is in units.
 type demand struct {
-	queued [queueKinds]bool
+	queued [queueKinds]bool // the queues that the window is in
 
-	recent  tuning.Recent
-	counted int64 // what had been spent when recent was last brought up to date
-	// streakFrom is what this region had spent when the others' spending last changed, which was at othersAt and to othersSpent.
-	streakFrom, othersSpent int64
-	othersAt                time.Duration
-	// unmet is the most that waiting calls have lacked, and refused what refused calls would have cost, since they began to.
+	recent  tuning.Recent // the region's recent calls
+	counted int64         // what the region had spent when recent was last brought up to date
+
+	// A region becomes the usual one by a streak of calls, which any call in another region ends. streakFrom is what this
+	// region had spent when the other regions' spending last changed. That was at othersAt, and it became othersSpent.
+	streakFrom  int64
+	othersSpent int64
+	othersAt    time.Duration
+
+	// The backlog: unmet is the most that waiting calls have lacked, and refused is what refused calls would have cost.
+	// Both are forgotten once no call has been refused for backlogFor.
 	unmet, refused int64
 	refusedAt      time.Duration
-	depleted       bool // the region should ask for units, though it has no calls
-	announce       bool // nobody has used the window, and other regions' gates should hear that somebody now does
 
-	askedAt, pause time.Duration
+	depleted bool // the region should ask for units, though it has no calls
+	announce bool // nobody has used the window, and other regions' gates should hear that somebody now does
+
+	// This region's last request.
+	askedAt        time.Duration
 	askedFor       int64
 	askedUrgently  bool
-	movedThen      int64
+	movedWhenAsked int64         // the share's Moved at that time, which shows whether the request has brought anything
+	pause          time.Duration // how long after askedAt it may be repeated
 
-	answered ledger.Time // the latest request of another region that has been considered
-	owes     int64       // the answer to that
+	// Other regions' requests.
+	answeredThrough ledger.Time // the Asked of the latest that has been considered
+	toGive          int64       // what the next command is to give, if the region can spare it by then
 }
 
+// recordCalls brings the backlog up to date with one gate's report, and with what its waiting calls have just been granted.
 func (d *demand) recordCalls(granted, unmet, refused int64, now time.Duration) {
 	if now-d.refusedAt > backlogFor {
 		d.unmet, d.refused = 0, 0
 	}
-	d.unmet, d.refused = max(d.unmet-granted, unmet), ledger.Bounded(d.refused-granted)+refused
+	d.unmet = max(d.unmet-granted, unmet)
+	d.refused = ledger.Bounded(d.refused-granted) + refused
 	d.streakFrom = max(d.streakFrom-refused, -ledger.MaxUnits) // a call that was refused shows where the tenant is, just as well
 	if unmet+refused > 0 {
 		d.refusedAt = now
@@ -106,7 +130,8 @@ func (d *demand) recordCalls(granted, unmet, refused int64, now time.Duration) {
 func (ws *windowState) addDemand(v *view, now time.Duration) {
 	ws.recent.Resume(now)
 	spent := max(v.spent+v.promised, ws.counted)
-	v.Recent, ws.counted = ws.recent.Add(spent-ws.counted, now), spent
+	v.Recent = ws.recent.Add(spent-ws.counted, now)
+	ws.counted = spent
 	if now-ws.refusedAt <= backlogFor {
 		v.Backlog = max(ws.unmet, ws.refused)
 	}
@@ -116,7 +141,8 @@ func (ws *windowState) addDemand(v *view, now time.Duration) {
 // and whether the others have been quiet for long enough to be sure of that.
 func (ws *windowState) becomesUsual(v view, now time.Duration) (may, sure bool) {
 	may = v.BecomesUsual(ws.counted - ws.streakFrom)
-	return may, may && (ws.othersAt == 0 || now-ws.othersAt >= reviewSoonAfter+2*smallSpentAfter)
+	const othersReportWithin = reviewSoonAfter + 2*smallSpentAfter
+	return may, may && (ws.othersAt == 0 || now-ws.othersAt >= othersReportWithin)
 }
 
 func (b *Broker) enqueue(kind queueKind, a *ledger.LongAccount, ws *windowState, now clock.Instant) {
@@ -126,25 +152,26 @@ func (b *Broker) enqueue(kind queueKind, a *ledger.LongAccount, ws *windowState,
 	}
 }
 
-// consider queues a window that a gate has just reported on, if the log should hear of it.
-func (b *Broker) consider(a *ledger.LongAccount, w ledger.Window, ws *windowState, v view, called bool, now clock.Instant) {
+// queueForLog queues a window that a gate has just reported on, if the log should hear of it. called says that calls were waiting.
+func (b *Broker) queueForLog(a *ledger.LongAccount, w ledger.Window, ws *windowState, v view, called bool, now clock.Instant) {
 	if w.Start > max(ledger.TimeOf(now.Wall), b.long.Time) {
-		b.considerSpent(a, w, ws, v.spent, now) // by a gate whose clock is fast
+		b.queueSpent(a, w, ws, v.spent, now) // by a gate whose clock is fast
 		return
 	}
 	ws.addDemand(&v, now.Mono)
 	ws.announce = called && tuning.Seat(a.Limit, a.Cost, 0, 0) > 0 && !a.InUse(w) && !a.InUse(a.Period.At(w.Start-1))
 	_, usual := ws.becomesUsual(v, now.Mono)
-	switch want, soon := b.want(a, w, ws, v, now); {
+	switch want, soon := b.unitsToRequest(a, w, ws, v, now); {
 	case want > 0 && soon:
 		b.enqueue(pressing, a, ws, now)
 	case want > 0 || ws.announce || usual:
 		b.enqueue(routine, a, ws, now)
 	}
-	b.considerSpent(a, w, ws, v.spent, now)
+	b.queueSpent(a, w, ws, v.spent, now)
 }
 
-func (b *Broker) considerSpent(a *ledger.LongAccount, w ledger.Window, ws *windowState, spent int64, now clock.Instant) {
+// queueSpent queues a window, if the region has spent more of it than the log knows.
+func (b *Broker) queueSpent(a *ledger.LongAccount, w ledger.Window, ws *windowState, spent int64, now clock.Instant) {
 	switch {
 	case spent <= a.Share(w, b.region).Spent:
 	case tuning.Small(a.Limit, a.Cost):
@@ -154,10 +181,11 @@ func (b *Broker) considerSpent(a *ledger.LongAccount, w ledger.Window, ws *windo
 	}
 }
 
-// want returns how much to ask the log for now, and whether calls will soon be refused without it.
-func (b *Broker) want(a *ledger.LongAccount, w ledger.Window, ws *windowState, v view, now clock.Instant) (units int64, soon bool) {
+// unitsToRequest returns how much to ask the log for now, and whether calls will soon be refused without it.
+func (b *Broker) unitsToRequest(a *ledger.LongAccount, w ledger.Window, ws *windowState, v view, now clock.Instant) (units int64, soon bool) {
 	urgent := v.Backlog > 0
-	if a.Shadow || v.Recent == 0 && !urgent && !ws.depleted || !urgent && now.Mono-b.began < gatesArriveWithin && b.inDoubt(a, w, ws) {
+	idle := v.Recent == 0 && !ws.depleted
+	if a.Shadow || !urgent && (idle || b.awaitsMarks(a, w, ws, now)) {
 		return 0, false
 	}
 	units, soon = v.Want()
@@ -165,11 +193,13 @@ func (b *Broker) want(a *ledger.LongAccount, w ledger.Window, ws *windowState, v
 	if units > 0 {
 		units += v.arrears
 	}
+
+	// The region waits before it asks again, unless its last request was filled, or its need has grown worse.
 	share, pause := a.Share(w, b.region), ws.pause
 	if urgent {
 		pause = min(pause, longestUrgentPause)
 	}
-	filled := share.Moved > ws.movedThen && share.Want == 0
+	filled := share.Moved > ws.movedWhenAsked && share.Want == 0
 	worse := urgent && (!ws.askedUrgently || v.Backlog-v.Held > ws.askedFor && units > ws.askedFor)
 	if now.Mono < ws.askedAt+pause && !filled && !worse {
 		return 0, false
@@ -177,54 +207,63 @@ func (b *Broker) want(a *ledger.LongAccount, w ledger.Window, ws *windowState, v
 	return units, soon
 }
 
-// hearShare takes in a change to another region's share.
-func (b *Broker) hearShare(a *ledger.LongAccount, w ledger.Window, row *nodev1.ShareRow, now clock.Instant) {
+// followOtherShare takes in a change to another region's share.
+func (b *Broker) followOtherShare(a *ledger.LongAccount, w ledger.Window, row *nodev1.ShareRow, now clock.Instant) {
 	if row.Want > 0 {
-		b.hearRequests(a, w, now)
+		b.answerRequests(a, w, now)
 	}
 	if int(a.ID) >= len(b.windows) || b.windows[a.ID][parity(a, w)] == nil {
 		return
 	}
 	ws := b.window(a, w)
 	if spent := a.Spent(w) - a.Share(w, b.region).Spent; spent != ws.othersSpent {
-		ws.streakFrom, ws.othersSpent, ws.othersAt = ws.counted, spent, now.Mono
+		ws.streakFrom = ws.counted
+		ws.othersSpent = spent
+		ws.othersAt = now.Mono
 	}
 	if a.Share(w, b.region).Moved >= 0 || row.Want > 0 {
 		return
 	}
 	// This region has given units away. If the burst that took them has returned some, it wants them for a burst of its own.
-	if v := b.look(a, w, ws); v.Depleted() {
+	if v := b.viewOf(a, w, ws); v.Depleted() {
 		ws.depleted = true
 		b.enqueue(routine, a, ws, now)
 	}
 }
 
-// hearRequests decides what to give to the regions that have asked for units of a window since it last looked.
-func (b *Broker) hearRequests(a *ledger.LongAccount, w ledger.Window, now clock.Instant) {
+// answerRequests decides what to give to the regions that have asked for units of a window since it last looked.
+func (b *Broker) answerRequests(a *ledger.LongAccount, w ledger.Window, now clock.Instant) {
 	ws := b.window(a, w)
-	v, answered := b.look(a, w, ws), ws.answered
+	v := b.viewOf(a, w, ws)
+	answered := ws.answeredThrough
 	ws.addDemand(&v, now.Mono)
 	v.Held += v.spare - v.free
 	for region, s := range a.Shares(w) {
 		if region != b.region && s.Want > 0 && s.Asked > answered && b.long.Time.Sub(s.Asked) < backlogFor {
-			ws.answered = max(ws.answered, s.Asked)
-			asker := v.Stock
-			asker.Others = max(v.Others-max(b.long.Divide(a, w).Shares[region]-s.Spent, 0), 0)
-			ws.owes += asker.Gift(s.Want, s.Urgent, region < b.region)
+			ws.answeredThrough = max(ws.answeredThrough, s.Asked)
+			askerHas := max(b.long.Divide(a, w).Shares[region]-s.Spent, 0)
+			givers := v.Stock
+			givers.Others = max(v.Others-askerHas, 0)
+			ws.toGive += givers.Gift(s.Want, s.Urgent, region < b.region)
 		}
 	}
-	switch {
-	case ws.answered == answered:
-	case ws.owes > v.spare && b.recall(a, ws, nil, now) > 0:
+	if ws.answeredThrough == answered {
+		return
+	}
+	recalled := int64(0)
+	if ws.toGive > v.spare {
+		recalled = b.recall(a, ws, nil, now)
+	}
+	if recalled > 0 {
 		b.enqueue(afterRecall, a, ws, now)
-	default:
+	} else {
 		b.enqueue(pressing, a, ws, now) // even with nothing to give, what it has spent may show that the window is spent
 	}
 }
 
 // work moves the windows whose delays have passed to the queues that commands are made from.
 func (b *Broker) work(now clock.Instant) {
-	b.advance(now)
+	b.updateRunningTime(now)
 	b.chooseClosing()
 	b.promote(afterRecall, pressing, now)
 	b.promote(smallSpent, routine, now)
@@ -238,11 +277,11 @@ func (b *Broker) work(now clock.Instant) {
 
 // returnExcess gives the reserve what a burst that has passed has left in the region, since a crash would forfeit it.
 func (b *Broker) returnExcess(a *ledger.LongAccount, w ledger.Window, ws *windowState, now clock.Instant) {
-	v := b.look(a, w, ws)
+	v := b.viewOf(a, w, ws)
 	ws.addDemand(&v, now.Mono)
 	excess, later := v.Excess()
 	if excess > 0 {
-		ws.owes = max(ws.owes, excess)
+		ws.toGive = max(ws.toGive, excess)
 		b.enqueue(routine, a, ws, now)
 	}
 	if later || now.Mono-ws.askedAt < backlogFor {
@@ -250,6 +289,7 @@ func (b *Broker) returnExcess(a *ledger.LongAccount, w ledger.Window, ws *window
 	}
 }
 
+// promote moves the windows whose delay in one queue has passed to another.
 func (b *Broker) promote(from, to queueKind, now clock.Instant) {
 	for left := changesInCommand; left > 0 && b.queues[from].ready(now.Mono); left-- {
 		if a, _, ws := b.dequeue(from); a != nil {
@@ -293,75 +333,98 @@ func (b *Broker) nextCommand(successor *nodev1.Broker, now clock.Instant) *nodev
 		b.addChanges(c, routine, changesInFlight/2, now)
 	}
 	if len(b.closing) > 0 && b.closingIn <= b.row().Applied {
-		c.Closing, b.closingIn = b.nextClosing(), c.Sequence
+		c.Closing = b.nextClosing()
+		b.closingIn = c.Sequence
 	}
 	if successor != nil && now.Mono-b.resignedAt >= Heartbeat {
-		c.Successor, b.resignedAt = successor, now.Mono
+		c.Successor = successor
+		b.resignedAt = now.Mono
 	}
-	// An empty command renews the horizon, and tells the broker the fate of any earlier ones that were lost.
-	// A keeper's other entries renew it too.
-	renews := b.sequence > b.row().Applied || !b.row().Broker.Keeper || !b.long.Empty() && b.long.Silent(b.region)
-	if len(c.Changes) == 0 && c.Closing == nil && c.Successor == nil && (!renews || since < renewEvery) {
+	empty := len(c.Changes) == 0 && c.Closing == nil && c.Successor == nil
+	if empty && (since < renewEvery || !b.needsEmptyCommand()) {
 		return nil
 	}
 	if len(c.Changes) > 0 {
-		b.inFlight, b.changes = append(b.inFlight, sentCommand{c.Sequence, c.Changes}), b.changes+len(c.Changes)
+		b.inFlight = append(b.inFlight, sentCommand{c.Sequence, c.Changes})
+		b.changes += len(c.Changes)
 	}
 	b.sequence, b.sentAt = c.Sequence, now.Mono
 	return c
+}
+
+// needsEmptyCommand reports whether a command is of use even if it says nothing. It tells the broker the fate of any earlier
+// ones that were lost, and it extends the region's horizon. A keeper's other entries usually see to the horizon.
+func (b *Broker) needsEmptyCommand() bool {
+	unanswered := b.sequence > b.row().Applied
+	horizonLags := !b.long.Empty() && b.long.Silent(b.region)
+	return unanswered || horizonLags || !b.row().Broker.Keeper
 }
 
 // addChanges takes windows from a queue, while the log has fewer than so many of this broker's changes on their way.
 func (b *Broker) addChanges(c *nodev1.BrokerCommand, kind queueKind, most int, now clock.Instant) {
 	for left := min(changesInCommand, most-b.changes) - len(c.Changes); left > 0 && b.queues[kind].ready(now.Mono); left-- {
 		if a, w, ws := b.dequeue(kind); a != nil {
-			if change := b.change(a, w, ws, now); change != nil {
+			if change := b.nextChange(a, w, ws, now); change != nil {
 				c.Changes = append(c.Changes, change)
 			}
 		}
 	}
 }
 
-// change returns what the log should hear of a window, or nil.
-func (b *Broker) change(a *ledger.LongAccount, w ledger.Window, ws *windowState, now clock.Instant) *nodev1.ShareChange {
-	v, share := b.look(a, w, ws), a.Share(w, b.region)
+// nextChange returns what the log should hear of a window, or nil.
+func (b *Broker) nextChange(a *ledger.LongAccount, w ledger.Window, ws *windowState, now clock.Instant) *nodev1.ShareChange {
+	v, share := b.viewOf(a, w, ws), a.Share(w, b.region)
 	ws.addDemand(&v, now.Mono)
-	c := &nodev1.ShareChange{Account: a.ID, End: int64(w.End), Spent: v.spent, Give: max(min(ws.owes, v.spare), 0)}
-	ws.giving, ws.owes = ws.giving+c.Give, 0
+	c := &nodev1.ShareChange{Account: a.ID, End: int64(w.End), Spent: v.spent, Give: max(min(ws.toGive, v.spare), 0)}
+	ws.giving += c.Give
+	ws.toGive = 0
 
 	if may, sure := ws.becomesUsual(v, now.Mono); sure {
-		c.Usual, v.IsUsual, v.Recent = true, true, max(v.Recent, 1)
-		ws.streakFrom, ws.pause = ws.counted, 0
+		c.Usual = true
+		ws.streakFrom = ws.counted
+		// The region asks at once for a usual region's part.
+		v.IsUsual = true
+		v.Recent = max(v.Recent, 1)
+		ws.pause = 0
 	} else if may {
-		b.enqueue(smallSpent, a, ws, now)
+		b.enqueue(smallSpent, a, ws, now) // to look again
 	}
 	if c.Give == 0 {
-		c.Want, _ = b.want(a, w, ws, v, now)
+		c.Want, _ = b.unitsToRequest(a, w, ws, v, now)
 	}
 	if c.Want > 0 {
 		b.enqueue(afterRequest, a, ws, now)
 		c.Urgent = v.Backlog > 0
-		if share.Moved > ws.movedThen || c.Urgent != ws.askedUrgently {
-			ws.pause = 0
-		}
-		ws.pause = min(max(2*ws.pause, firstPause), longestPause)
-		ws.askedAt, ws.askedFor, ws.askedUrgently, ws.movedThen = now.Mono, c.Want, c.Urgent, share.Moved
+		ws.recordRequest(c, share, now.Mono)
 	}
 	announce := ws.announce && !a.InUse(w)
-	if ws.announce, ws.depleted = false, false; c.Give == 0 && c.Want == 0 && c.Spent <= share.Spent && !c.Usual && !announce {
+	ws.announce, ws.depleted = false, false
+	if c.Give == 0 && c.Want == 0 && c.Spent <= share.Spent && !c.Usual && !announce {
 		return nil
 	}
 	return c
 }
 
-// reviewCommands forgets the commands that the log has applied or passed over. The record now shows each gift, or never will.
-func (b *Broker) reviewCommands(now clock.Instant) {
+// recordRequest remembers that the region has asked for units, and sets the pause before it may ask again.
+func (d *demand) recordRequest(c *nodev1.ShareChange, share ledger.Share, now time.Duration) {
+	if share.Moved > d.movedWhenAsked || c.Urgent != d.askedUrgently {
+		d.pause = 0
+	}
+	d.pause = min(max(2*d.pause, firstPause), longestPause)
+	d.askedAt = now
+	d.askedFor = c.Want
+	d.askedUrgently = c.Urgent
+	d.movedWhenAsked = share.Moved
+}
+
+// retireCommands forgets the commands that the log has applied or passed over. The record now shows each gift, or never will.
+func (b *Broker) retireCommands(now clock.Instant) {
 	for len(b.inFlight) > 0 && b.inFlight[0].sequence <= b.row().Applied {
 		for _, c := range b.inFlight[0].changes {
 			if a, w := find(b.long, key{c.Account, ledger.Time(c.End)}); a != nil {
 				ws := b.window(a, w)
 				ws.giving = max(ws.giving-c.Give, 0)
-				b.considerSpent(a, w, ws, c.Spent, now)
+				b.queueSpent(a, w, ws, c.Spent, now)
 			}
 		}
 		b.changes -= len(b.inFlight[0].changes)

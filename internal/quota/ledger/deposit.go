@@ -26,7 +26,7 @@ func (l *Ledger) deposit(d *nodev1.Deposit) {
 			size += len(held.Messages) + depositOverhead
 		}
 	}
-	if d.Epoch != l.deal.Epoch || size > maxDeposited || !slices.Contains(l.regions, d.Region) {
+	if d.Epoch != l.deal.Epoch || size > maxDeposited || !slices.Contains(l.regionNames, d.Region) {
 		return
 	}
 	l.lastDeposit++

@@ -5,7 +5,11 @@
 // To deal a window is to divide it among the gates, as cards are dealt, by a rule that each gate can work out alone.
 //
 // Keepers run a Ledger, which applies entries. Gates are sent the rows that it changes, and read them
-// as a Deal and Accounts. Start with Deal, which says why the openings never add up to more than the limit.
+// as a Deal and Accounts. There are two kinds of window, which share only the accounts and the roster.
+//
+//   - A window of under an hour is dealt to gates. Start with Deal, which says why the openings never add up to more than
+//     the limit. Then read change.go, roster.go and reserve.go.
+//   - A longer window is dealt to regions. Start with Long and division.go. Package broker lends a region's share to its gates.
 package ledger
 
 import (
@@ -76,10 +80,10 @@ func (l *Ledger) Begin(e Entry) {
 	if e.Epoch != l.deal.Epoch {
 		l.enterEpoch(e)
 	}
-	l.hear(e)
+	l.trackKeepers(e)
 	l.time = max(l.time, e.Time)
 	l.long.Time = l.time
-	l.renewKeeper(e)
+	l.extendKeepersHorizon(e)
 }
 
 // End finishes an entry, and returns what gates must be told of it, or nil.
@@ -94,7 +98,7 @@ func (l *Ledger) End() *nodev1.LedgerUpdate {
 	return u
 }
 
-// enterEpoch starts again with no gates. Accounts keep their rows, which AccountOf reads as this does.
+// enterEpoch starts again with no gates. Accounts keep their rows, and AccountOf makes the same changes to them as it reads them.
 func (l *Ledger) enterEpoch(e Entry) {
 	for _, r := range l.deal.rosters {
 		l.dirty[rowKey{rosterRow, r.Number}] = true
@@ -179,7 +183,7 @@ func (l *Ledger) Apply(e Entry, c *nodev1.QuotaCommand) {
 		l.seal(c.Seal.Through, Time(c.Seal.Horizon))
 	}
 	for _, s := range c.Standings {
-		l.stand(s)
+		l.setWeights(s)
 	}
 	for _, s := range c.Scatters {
 		l.scatter(s)
@@ -284,8 +288,8 @@ func (l *Ledger) seal(through uint64, horizon Time) {
 // clocks are behind. A gate that is later still is dealt nothing.
 const lateUse = time.Second
 
-// stand announces new weights for an account.
-func (l *Ledger) stand(request *nodev1.StandingRequest) {
+// setWeights announces new weights for an account.
+func (l *Ledger) setWeights(request *nodev1.StandingRequest) {
 	if a := l.Account(request.Account); a != nil {
 		next := a.Latest()
 		next.Weights = Weights{}

@@ -9,7 +9,7 @@ import (
 )
 
 // A window of an hour or more outlives every process, so it is dealt to regions and not to gates. This file
-// is what anyone can derive of such a window from the log. transfer.go and tenure.go change it.
+// is the log's record of such windows. division.go derives the regions' shares from it, and transfer.go and tenure.go change it.
 
 // Long reports whether the period's windows are long: an hour or more.
 func (p Period) Long() bool { return p >= 3600 }
@@ -28,11 +28,6 @@ const (
 
 	// MaxUnits is above any limit. Numbers from gates are cut down to it, so that no sum of them overflows.
 	MaxUnits = 1 << 50
-
-	// assumedRegions is how many regions a window is dealt to, if it is dealt before any gate has started.
-	assumedRegions = 5
-	// usualPercent is the usual region's part of a window. The promise is half, and its death must not forfeit over 60%.
-	usualPercent = 57
 )
 
 // Long is the log's record of long windows. Keepers and gates each keep a copy, which they feed the ledger's updates.
@@ -42,18 +37,24 @@ type Long struct {
 	// Time is the log's time at the last update. While any limit has long windows, an update comes every second.
 	Time Time
 
-	regions  [MaxRegions]*nodev1.RegionRow   // never changed in place
-	accounts []*LongAccount                  // by ID; nil where the windows are not long
-	slots    map[uint32]*nodev1.LongTermsRow // the lowerings of plans' limits
-	count    int                             // of those that are not nil
-	periods  []Period                        // of all that there have been
+	// regions has a row for each region that has had a gate. A row is replaced and never edited, since updates share it.
+	regions [MaxRegions]*nodev1.RegionRow
+	// accounts is indexed by ID, and is nil where the windows are not long. count is how many are not nil.
+	accounts []*LongAccount
+	count    int
+	// slots holds the last lowering of each plan's limit, by the number of its slot (lowering.go).
+	slots map[uint32]*nodev1.LongTermsRow
+	// periods holds every long period that any account has had.
+	periods []Period
 }
 
 // A LongAccount is an account with long windows.
 type LongAccount struct {
 	Account
-	terms  *nodev1.LongTermsRow // nil for most accounts; never changed in place
-	shares [2][]Share           // by the window's number, and then by region
+	// terms is nil until the account is lowered or reopened, or has a usual region. It is replaced and never edited.
+	terms *nodev1.LongTermsRow
+	// shares is indexed by the window's number modulo 2, and then by region. An entry may be left from an earlier window, as its End shows.
+	shares [2][]Share
 }
 
 // A Share is how one region's part of one window differs from its opening. The zero value means that it does not.
@@ -76,6 +77,7 @@ type Share struct {
 	// Spent is what the region is known to have spent. It includes Used, and lags by up to a minute and a half.
 	Spent int64
 	// Want is what the region has yet to get of its last request, which it made at the time Asked.
+	// Urgent says that the region was then refusing calls.
 	Want   int64
 	Asked  Time
 	Urgent bool
@@ -94,6 +96,7 @@ func (l *Long) Apply(u *nodev1.LedgerUpdate) {
 	l.applyRows(u.Long)
 }
 
+// takeSlots gives the accounts that follow some slots their new terms.
 func (l *Long) takeSlots(slots Slots) {
 	if len(slots) == 0 {
 		return
@@ -114,7 +117,8 @@ func (l *Long) setDeal(d *Deal) {
 
 // enterEpoch keeps only what an operator will need to reopen a window: what was known to be spent.
 func (l *Long) enterEpoch() {
-	l.Time, l.regions = 0, [MaxRegions]*nodev1.RegionRow{}
+	l.Time = 0
+	clear(l.regions[:])
 	clear(l.slots)
 	for a := range l.Accounts(0) {
 		a.EnterEpoch()
@@ -136,6 +140,7 @@ func termsInNewEpoch(t *nodev1.LongTermsRow) *nodev1.LongTermsRow {
 	return &nodev1.LongTermsRow{Account: t.Account, Usual: t.Usual}
 }
 
+// putAccount takes in the row of any account, and keeps it if its windows are long.
 func (l *Long) putAccount(a Account) {
 	if held := l.Account(a.ID); held != nil && held.Created != a.Created {
 		l.accounts[a.ID] = nil // the ID is used again
@@ -157,6 +162,7 @@ func (l *Long) putAccount(a Account) {
 	}
 }
 
+// applyRows takes in the rows of an update, or saved ones. A saved row may be from an earlier epoch.
 func (l *Long) applyRows(u *nodev1.LongUpdate) {
 	l.Time = max(l.Time, Time(u.GetTime()))
 	for _, row := range u.GetRegions() {
@@ -217,7 +223,8 @@ func (l *Long) Region(region int) *nodev1.RegionRow { return l.regions[region] }
 // Silent reports whether a region's broker has not been heard from for a few seconds, or there is none.
 func (l *Long) Silent(region int) bool {
 	const silence = 3 * time.Second
-	return Time(l.regions[region].GetHorizon()) < l.Time.Add(BrokerLead-silence)
+	lastHeard := Time(l.regions[region].GetHorizon()).Add(-BrokerLead)
+	return lastHeard < l.Time.Add(-silence)
 }
 
 // Spender finds a spender in a region's row, or returns nil.
@@ -314,95 +321,4 @@ func (a *LongAccount) ReopenedSince(w Window, index uint64) bool {
 // Closed reports whether an earlier epoch may have used a window, and no operator has reopened it. Nothing of it is dealt.
 func (l *Long) Closed(a *LongAccount, w Window) bool {
 	return l.Deal.Closed(w) && !a.ReopenedSince(w, 0)
-}
-
-// A Division says where the units of a window are. Shares, Reserve and Lost add up to the limit.
-type Division struct {
-	// Shares is the most that each region may spend in all, by region. After a lowering it can be less than the region
-	// has spent, and Reserve can be negative too.
-	Shares  [MaxRegions]int64
-	Reserve int64
-	// Lost is what crashes have taken from the shares.
-	Lost int64
-	// Regions is how many regions are dealt an opening. They are the first so many.
-	Regions int
-}
-
-// Divide works out where the units of a window are. No region's share is smaller under a higher limit, and nor is
-// the reserve. So whatever limits the regions know, they spend no more than the highest of those.
-func (l *Long) Divide(a *LongAccount, w Window) Division {
-	d := Division{Regions: l.regionsDealt(a, w)}
-	if l.Closed(a, w) {
-		return d
-	}
-	d.Shares, d.Reserve = a.openings(a.Limit, w, d.Regions), a.Limit-a.dealt()
-	for region, s := range a.Shares(w) {
-		lost := l.costOfLoss(a, w, region, *s)
-		d.Shares[region] += s.Moved - lost
-		d.Reserve -= s.Moved
-		d.Lost += lost
-	}
-	return d
-}
-
-// costOfLoss returns how much smaller a region's share of the present limit is for what it has lost. For example, a region
-// that lost 500 of an opening of 500, under a limit of 1,000, loses only its opening of 50 under a limit of 100.
-func (l *Long) costOfLoss(a *LongAccount, w Window, region int, s Share) int64 {
-	if s.LostUnder <= a.Limit {
-		return s.Lost
-	}
-	regions := l.regionsDealt(a, w)
-	shrinkage := a.openings(s.LostUnder, w, regions)[region] - a.openings(a.Limit, w, regions)[region]
-	return max(s.Lost-shrinkage, s.LostLately)
-}
-
-// CostOfLosing returns by how much a region's share would shrink, if it lost so many more units of an Exposure with that ceiling.
-func (l *Long) CostOfLosing(a *LongAccount, w Window, region int, units, ceiling int64) int64 {
-	before := a.Share(w, region)
-	after := before
-	after.Lost += units
-	after.LostUnder = max(after.LostUnder, ceiling)
-	return max(l.costOfLoss(a, w, region, after)-l.costOfLoss(a, w, region, before), 0)
-}
-
-// Exposure returns the most that a region's open spenders can have been granted of a window, under any limit that
-// it may have had. It also returns the highest of those limits.
-func (l *Long) Exposure(a *LongAccount, w Window, region int) (units, ceiling int64) {
-	if l.Closed(a, w) {
-		return 0, 0
-	}
-	s, ceiling := a.Share(w, region), l.ceiling(a, w)
-	opening := a.openings(ceiling, w, l.regionsDealt(a, w))[region]
-	return max(opening+s.Moved-s.Lost-s.Used, 0), ceiling
-}
-
-// regionsDealt returns how many regions share a window. A region that joins does not change a window that a broker
-// may have opened. It asks the others for units until the next one.
-func (l *Long) regionsDealt(a *LongAccount, w Window) int {
-	dealt := 0
-	for region, r := range l.regions {
-		if r != nil && (r.JoinedIndex < a.Created || Time(r.JoinedTime).Add(NearEdge) < w.Start) {
-			dealt = region + 1
-		}
-	}
-	if dealt == 0 {
-		return assumedRegions
-	}
-	return dealt
-}
-
-func (a *LongAccount) openings(limit int64, w Window, regions int) [MaxRegions]int64 {
-	usual := int(a.terms.GetUsual()) - 1
-	if w.Start < Time(a.terms.GetUsualFrom()) {
-		usual = int(a.terms.GetUsualBefore()) - 1
-	}
-	var all [MaxRegions]int
-	var weights Weights
-	for region := range regions {
-		all[region], weights[region] = region, uint8((200-2*usualPercent)/max(regions-1, 1))
-	}
-	if usual >= 0 && usual < regions {
-		weights[usual] = 2 * usualPercent
-	}
-	return a.apportion(a.dealtOf(limit), a.Grain, all[:regions], weights)
 }

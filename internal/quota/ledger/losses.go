@@ -21,7 +21,7 @@ func (l *Long) Forfeited() (limits int) {
 // OutOfReach reports whether no other region can get any of a region's share of a window. The region is silent, so it
 // cannot give the units, and its gates may have spent them, so the log cannot take them.
 func (l *Long) OutOfReach(a *LongAccount, w Window, region int) bool {
-	return l.Silent(region) && !l.unattended(a, w, region)
+	return l.Silent(region) && !l.heldByNoGate(a, w, region)
 }
 
 // SilentHolders returns the names of the regions that are out of reach with units of any open window.

@@ -25,12 +25,13 @@ const (
 	rostersBeforePruning = 128
 )
 
+// membership is the part of a Ledger from which it makes rosters.
 type membership struct {
-	ticks    Time     // a clock that follows the log's time, but moves by at most longestTick at one entry
-	keepers  []keeper // those that hear any gate, sorted by name
-	changed  bool     // keepers has changed since the latest roster was made
-	regions  []string // by index; an index is never given to another region
-	lastGate uint32   // the highest number that any gate has been given
+	ticks          Time     // a clock that follows the log's time, but moves by at most longestTick at one entry
+	keepers        []keeper // those that hear any gate, sorted by name
+	keepersChanged bool     // keepers has changed since the latest roster was made
+	regionNames    []string // by index; an index is never given to another region
+	lastGate       uint32   // the highest number that any gate has been given
 }
 
 // A keeper is what one keeper last told the log of the gates that it hears.
@@ -45,8 +46,8 @@ func (l *Ledger) findKeeper(name string) (int, bool) {
 	return slices.BinarySearchFunc(l.keepers, name, func(k keeper, name string) int { return cmp.Compare(k.name, name) })
 }
 
-// hear records that an entry's writer is alive, and forgets the keepers that have restarted or are silent.
-func (l *Ledger) hear(e Entry) {
+// trackKeepers records that an entry's writer is alive, and forgets the keepers that have restarted or are silent.
+func (l *Ledger) trackKeepers(e Entry) {
 	l.ticks = l.ticks.Add(min(max(e.Time.Sub(l.time), 0), longestTick))
 	for i := len(l.keepers) - 1; i >= 0; i-- {
 		switch k := &l.keepers[i]; {
@@ -70,17 +71,17 @@ func (l *Ledger) setPresence(name string, incarnation uint64, gates []*nodev1.Ga
 	for i := range len(l.keepers) + 1 { // their rows are numbered by place
 		l.dirty[rowKey{keeperRow, uint64(i)}] = true
 	}
-	l.changed = true
+	l.keepersChanged = true
 }
 
 // updateRoster announces a new roster, if the gates that are heard are not those of the latest one.
 func (l *Ledger) updateRoster() {
 	latest := l.deal.Latest()
 	overdue := slices.ContainsFunc(latest.absences, l.overdue)
-	if !l.changed && !overdue {
+	if !l.keepersChanged && !overdue {
 		return
 	}
-	l.changed = false
+	l.keepersChanged = false
 	gates, newcomers := l.heardGates(latest)
 	if len(newcomers) == 0 && len(gates) == len(latest.Gates) && !overdue {
 		return
@@ -94,7 +95,7 @@ func (l *Ledger) updateRoster() {
 	l.addRoster(change, gates)
 	l.listSpenders(l.deal.Latest())
 	for _, g := range newcomers {
-		l.deliverDeposits(g.Incarnation, func(d *nodev1.Deposit) bool { return d.Region == l.regions[g.Region] })
+		l.deliverDeposits(g.Incarnation, func(d *nodev1.Deposit) bool { return d.Region == l.regionNames[g.Region] })
 	}
 }
 
@@ -145,10 +146,10 @@ func (l *Ledger) heardGates(latest *Roster) (gates, newcomers []*nodev1.GateRow)
 // regionOf returns the index of a gate's region. It fails if the region is new and there are too many.
 func (l *Ledger) regionOf(gate string) (int, bool) {
 	name, _, _ := strings.Cut(gate, "/")
-	if !slices.Contains(l.regions, name) && len(l.regions) < MaxRegions {
-		l.regions = append(l.regions, name)
+	if !slices.Contains(l.regionNames, name) && len(l.regionNames) < MaxRegions {
+		l.regionNames = append(l.regionNames, name)
 	}
-	i := slices.Index(l.regions, name)
+	i := slices.Index(l.regionNames, name)
 	return i, i >= 0
 }
 
@@ -178,7 +179,8 @@ func (l *Ledger) sealRosters(through uint64) {
 // for days do not make the deal grow without end.
 func (l *Ledger) dropUnusedRosters() {
 	old := l.time.Add(-earliestUse)
-	used, looked := map[uint64]bool{}, map[Time]bool{}
+	used := map[uint64]bool{} // by the roster's number
+	looked := map[Time]bool{} // the times whose rosters have been found; most accounts share a few
 	var fillTime time.Duration
 	for i := range l.accounts {
 		if a := &l.accounts[i]; a.Period != 0 && !a.Period.Long() {

@@ -34,6 +34,11 @@ func shareKey(account, parity uint32, region int) rowKey {
 	return rowKey{shareRow, uint64(account)<<16 | uint64(parity)<<8 | uint64(region)}
 }
 
+// share undoes shareKey.
+func (k rowKey) share() (account, parity uint32, region int) {
+	return uint32(k.number >> 16), uint32(k.number >> 8 & 1), int(k.number & 0xff)
+}
+
 func (k rowKey) bytes() []byte { return binary.BigEndian.AppendUint64([]byte{k.kind}, k.number) }
 
 // AccountKey returns the key of an account's row.
@@ -60,6 +65,7 @@ func (l *Ledger) Save(write func(key, value []byte)) error {
 	return nil
 }
 
+// row returns the present value of a saved row, or nil if it is to be deleted.
 func (l *Ledger) row(key rowKey) *nodev1.LedgerRow {
 	switch key.kind {
 	case keeperRow:
@@ -70,7 +76,7 @@ func (l *Ledger) row(key rowKey) *nodev1.LedgerRow {
 	case headRow:
 		head := &nodev1.LedgerHead{
 			Epoch: &nodev1.EpochRow{Epoch: l.deal.Epoch, Closed: l.deal.closed}, Time: int64(l.time), Ticks: int64(l.ticks),
-			SealedHorizon: int64(l.sealedHorizon), Regions: l.regions, LastGate: l.lastGate, LastDeposit: l.lastDeposit, ReopenNew: l.reopenNew,
+			SealedHorizon: int64(l.sealedHorizon), Regions: l.regionNames, LastGate: l.lastGate, LastDeposit: l.lastDeposit, ReopenNew: l.reopenNew,
 		}
 		for _, k := range l.keepers {
 			head.Heard = append(head.Heard, int64(k.heard))
@@ -97,8 +103,8 @@ func (l *Ledger) row(key rowKey) *nodev1.LedgerRow {
 	case slotTermsRow:
 		return l.termsRow(l.long.slots[uint32(key.number)])
 	case shareRow:
-		parity, region := key.number>>8&1, int(key.number&0xff)
-		if a := l.long.Account(uint32(key.number >> 16)); a != nil && region < len(a.shares[parity]) && a.shares[parity][region].End != 0 {
+		account, parity, region := key.share()
+		if a := l.long.Account(account); a != nil && region < len(a.shares[parity]) && a.shares[parity][region].End != 0 {
 			return &nodev1.LedgerRow{Kind: &nodev1.LedgerRow_Share{Share: a.shares[parity][region].row(a.ID, region, l.deal.Epoch)}}
 		}
 	}
@@ -135,14 +141,14 @@ func (l *Ledger) Load(value []byte) error {
 		l.ticks = Time(head.Ticks)
 		l.sealedHorizon = Time(head.SealedHorizon)
 		l.reopenNew = head.ReopenNew
-		l.regions = head.Regions
+		l.regionNames = head.Regions
 		l.lastGate = head.LastGate
 		l.lastDeposit = head.LastDeposit
 		for i, heard := range head.Heard {
 			l.keepers[i].heard = Time(heard)
 		}
 	case *nodev1.LedgerRow_Roster:
-		if slices.ContainsFunc(kind.Roster.Gates, func(g *nodev1.GateRow) bool { return int64(g.Region) >= int64(len(l.regions)) }) {
+		if slices.ContainsFunc(kind.Roster.Gates, func(g *nodev1.GateRow) bool { return int64(g.Region) >= int64(len(l.regionNames)) }) {
 			return fmt.Errorf("quota ledger: roster %d has a gate in an unknown region", kind.Roster.Number)
 		}
 		l.deal = l.deal.Update(&nodev1.LedgerUpdate{Rosters: []*nodev1.RosterRow{kind.Roster}})
@@ -199,7 +205,8 @@ func AddToSnapshot(part *nodev1.LedgerUpdate, value []byte) error {
 	addLongRow(part.Long, &row)
 	switch kind := row.Kind.(type) {
 	case *nodev1.LedgerRow_Head:
-		part.Epoch, part.Long.Time = kind.Head.Epoch, kind.Head.Time
+		part.Epoch = kind.Head.Epoch
+		part.Long.Time = kind.Head.Time
 	case *nodev1.LedgerRow_Roster:
 		part.Rosters = append(part.Rosters, kind.Roster)
 	case *nodev1.LedgerRow_Account:

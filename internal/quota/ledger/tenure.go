@@ -27,8 +27,9 @@ func (l *Ledger) editRegion(region int, edit func(*nodev1.RegionRow)) {
 	l.publishRegion(region)
 }
 
+// editRegionQuietly changes a region's row, and leaves gates to hear of that with its next change.
 func (l *Ledger) editRegionQuietly(region int, edit func(*nodev1.RegionRow)) {
-	row := &nodev1.RegionRow{Region: uint32(region), Name: l.regions[region], JoinedIndex: l.index, JoinedTime: int64(l.time)}
+	row := &nodev1.RegionRow{Region: uint32(region), Name: l.regionNames[region], JoinedIndex: l.index, JoinedTime: int64(l.time)}
 	if old := l.long.regions[region]; old != nil {
 		row = proto.CloneOf(old)
 	}
@@ -54,57 +55,71 @@ func (l *Ledger) publishRegions() {
 
 // resetRegions begins an epoch with no brokers and no spenders.
 func (l *Ledger) resetRegions() {
-	for region := range l.regions {
+	for region := range l.regionNames {
 		l.editRegion(region, func(r *nodev1.RegionRow) { r.JoinedIndex, r.JoinedTime = 0, 0 })
 	}
 }
 
-// renewKeeper moves the horizon of the region whose broker wrote an entry. A keeper writes several a second in any case.
+// extendKeepersHorizon moves the horizon of the region whose broker wrote an entry. A keeper writes several a second in any case.
 // Gates are told only if some limit has long windows, so that an idle cluster stays quiet.
-func (l *Ledger) renewKeeper(e Entry) {
+func (l *Ledger) extendKeepersHorizon(e Entry) {
 	for region, r := range l.long.regions {
-		if b := r.GetBroker(); b.GetKeeper() && b.LogIncarnation == e.Incarnation && b.Name == e.Keeper && Time(r.Horizon) <= l.time.Add(BrokerLead-renewEvery) {
-			l.editRegionQuietly(region, l.renew)
-			if !l.long.Empty() {
-				l.publishRegion(region)
-			}
+		b := r.GetBroker()
+		wroteEntry := b.GetKeeper() && b.LogIncarnation == e.Incarnation && b.Name == e.Keeper
+		if !wroteEntry || Time(r.Horizon) > l.time.Add(BrokerLead-renewEvery) {
+			continue
+		}
+		l.editRegionQuietly(region, l.extendHorizon)
+		if !l.long.Empty() {
+			l.publishRegion(region)
 		}
 	}
 }
 
-func (l *Ledger) renew(r *nodev1.RegionRow) {
+func (l *Ledger) extendHorizon(r *nodev1.RegionRow) {
 	r.Horizon = max(r.Horizon, int64(l.time.Add(BrokerLead)))
 }
 
 // listSpenders brings the regions' spenders into line with a new roster.
 func (l *Ledger) listSpenders(roster *Roster) {
-	for region := range l.regions {
+	for region := range l.regionNames {
 		if !l.spendersMatch(region, roster) {
 			l.editRegion(region, func(r *nodev1.RegionRow) { matchSpenders(r, roster) })
 		}
 	}
 }
 
+// isLive reports whether the log takes a spender's gate to be spending. Such a spender has no horizon of its own.
+func isLive(s *nodev1.SpenderRow) bool { return s.Horizon == 0 }
+
+// shouldBeLive reports whether a spender's gate is in a roster, and the spender has not begun to close.
+func shouldBeLive(s *nodev1.SpenderRow, roster *Roster) bool {
+	return s.Recorded == 0 && roster.Find(s.Incarnation) != nil
+}
+
+// spendersMatch reports whether matchSpenders would change nothing.
 func (l *Ledger) spendersMatch(region int, roster *Roster) bool {
-	r, listed := l.long.regions[region], 0
+	r, live := l.long.regions[region], 0
 	for _, s := range r.GetSpenders() {
-		if (s.Horizon == 0) != (s.Recorded == 0 && roster.Find(s.Incarnation) != nil) {
+		if isLive(s) != shouldBeLive(s, roster) {
 			return false
-		} else if s.Horizon == 0 {
-			listed++
+		}
+		if isLive(s) {
+			live++
 		}
 	}
-	return r != nil && listed == len(roster.Regions[region])
+	return r != nil && live == len(roster.Regions[region])
 }
 
 // matchSpenders gives each gate of the roster a spender that has not begun to close, and fixes the horizons of all others.
 func matchSpenders(r *nodev1.RegionRow, roster *Roster) {
 	listed := map[uint64]bool{}
 	for _, s := range r.Spenders {
-		if s.Recorded == 0 && roster.Find(s.Incarnation) != nil {
-			s.Horizon, listed[s.Incarnation] = 0, true
-		} else if s.Horizon == 0 {
-			s.Horizon = max(r.Horizon, 1)
+		if shouldBeLive(s, roster) {
+			s.Horizon = 0
+			listed[s.Incarnation] = true
+		} else if isLive(s) {
+			s.Horizon = max(r.Horizon, 1) // zero would mean that it is live
 		}
 	}
 	for _, g := range roster.Regions[r.Region] {
@@ -118,29 +133,37 @@ func matchSpenders(r *nodev1.RegionRow, roster *Roster) {
 // vote appoints a new broker once most of the region's gates have asked for one. One gate that cannot
 // reach the broker is not enough, since it may be the gate that is cut off.
 func (l *Ledger) vote(e Entry, v *nodev1.BrokerVote) {
+	isVoter := func(s *nodev1.SpenderRow) bool { return s.Incarnation == v.Voter }
 	for region, r := range l.long.regions {
-		isVoter := func(s *nodev1.SpenderRow) bool { return s.Incarnation == v.Voter }
 		if !slices.ContainsFunc(r.GetSpenders(), isVoter) || v.Tenure != r.Tenure || v.Nominee == nil {
 			continue
 		}
-		gates, votes := 0, 0 // among those in the roster
 		l.editRegionQuietly(region, func(r *nodev1.RegionRow) {
 			for _, s := range r.Spenders {
 				if isVoter(s) {
 					s.Voted = int64(l.time)
 				}
-				if s.Horizon == 0 {
-					gates++
-				}
-				if s.Horizon == 0 && s.Voted != 0 && l.time.Sub(Time(s.Voted)) <= voteLasts {
-					votes++
-				}
 			}
 		})
+		gates, votes := l.countVotes(l.long.regions[region])
 		if r.Tenure == 0 || gates == 0 || 2*votes > gates {
 			l.appoint(e, region, v.Nominee)
 		}
 	}
+}
+
+// countVotes returns how many of a region's spenders are in the roster, and how many of those have lately voted.
+func (l *Ledger) countVotes(r *nodev1.RegionRow) (gates, votes int) {
+	for _, s := range r.Spenders {
+		if !isLive(s) {
+			continue
+		}
+		gates++
+		if s.Voted != 0 && l.time.Sub(Time(s.Voted)) <= voteLasts {
+			votes++
+		}
+	}
+	return gates, votes
 }
 
 // appoint begins a tenure. From here on the log takes no command of the last broker.
@@ -150,12 +173,15 @@ func (l *Ledger) appoint(e Entry, region int, b *nodev1.Broker) {
 		b.LogIncarnation = e.Incarnation // a keeper nominates only itself
 	}
 	l.editRegion(region, func(r *nodev1.RegionRow) {
-		r.Tenure, r.Broker, r.Applied = l.index, b, 0
-		r.EarlierHorizon, r.EarlierSpender = r.Horizon, r.LastSpender
+		r.Tenure = l.index
+		r.Broker = b
+		r.Applied = 0
+		r.EarlierHorizon = r.Horizon
+		r.EarlierSpender = r.LastSpender
 		for _, s := range r.Spenders {
 			s.Voted = 0
 		}
-		l.renew(r)
+		l.extendHorizon(r)
 	})
 }
 
@@ -169,13 +195,13 @@ func (l *Ledger) applyBroker(e Entry, c *nodev1.BrokerCommand) {
 	}
 	l.editRegion(region, func(r *nodev1.RegionRow) {
 		r.Applied = c.Sequence
-		l.renew(r)
+		l.extendHorizon(r)
 	})
 	for _, change := range c.Changes {
 		l.changeShare(region, change)
 	}
 	if c.Closing != nil {
-		l.close(region, c.Closing)
+		l.recordClosing(region, c.Closing)
 	}
 	if next := c.Successor; next.GetKeeper() && next.Name == e.Keeper {
 		l.appoint(e, region, next)
@@ -184,8 +210,8 @@ func (l *Ledger) applyBroker(e Entry, c *nodev1.BrokerCommand) {
 	}
 }
 
-// close records spenders' final use of a range of accounts, unless any of that has been recorded since the broker counted it.
-func (l *Ledger) close(region int, c *nodev1.Closing) {
+// recordClosing records spenders' final use of a range of accounts, unless any of that has been recorded since the broker counted it.
+func (l *Ledger) recordClosing(region int, c *nodev1.Closing) {
 	if len(c.Spenders) == 0 || len(c.Spenders) != len(c.Recorded) {
 		return
 	}

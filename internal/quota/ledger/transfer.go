@@ -25,6 +25,7 @@ func (l *Ledger) longUpdate() *nodev1.LongUpdate {
 	return l.update.Long
 }
 
+// putShare replaces a region's record of a window, and tells gates.
 func (l *Ledger) putShare(a *LongAccount, region int, s Share) {
 	a.setShare(region, s)
 	u := l.longUpdate()
@@ -40,6 +41,7 @@ func (s Share) row(account uint32, region int, epoch uint64) *nodev1.ShareRow {
 	}
 }
 
+// editTerms changes an account's row of terms, and tells gates.
 func (l *Ledger) editTerms(a *LongAccount, edit func(*nodev1.LongTermsRow)) {
 	terms := &nodev1.LongTermsRow{Account: a.ID}
 	if a.terms != nil {
@@ -55,7 +57,8 @@ func (l *Ledger) editTerms(a *LongAccount, edit func(*nodev1.LongTermsRow)) {
 
 // putLong is called whenever an account's row changes.
 func (l *Ledger) putLong(next *Account) {
-	old, first := l.long.Account(next.ID), l.long.Empty()
+	first := l.long.Empty() // until there is such an account, gates are not told of horizons
+	old := l.long.Account(next.ID)
 	if old != nil && old.Created != next.Created {
 		l.forgetLong(old)
 		old = nil
@@ -67,7 +70,7 @@ func (l *Ledger) putLong(next *Account) {
 	if l.long.Account(next.ID) == nil {
 		return
 	}
-	l.longUpdate()
+	l.longUpdate() // so that gates hear the log's time
 	if first {
 		l.publishRegions()
 	}
@@ -127,31 +130,33 @@ func (l *Ledger) fillRequests(a *LongAccount, w Window) {
 				continue
 			}
 			if urgent {
-				l.collect(a, w, s.Want, func(other int) bool { return other != region && l.long.unattended(a, w, other) })
+				l.moveToReserve(a, w, s.Want, func(other int) bool { return other != region && l.long.heldByNoGate(a, w, other) })
 			}
 			if units := min(s.Want, l.long.Divide(a, w).Reserve); units > 0 {
 				filled := *s
-				filled.Moved, filled.Want = s.Moved+units, s.Want-units
+				filled.Moved += units
+				filled.Want -= units
 				l.putShare(a, region, filled)
 			}
 		}
 	}
 }
 
-// unattended reports whether no gate can have units of a region's share, so that the log knows exactly what is left of it.
+// heldByNoGate reports whether no gate can have units of a region's share, so that the log knows exactly what is left of it.
 // That is so if the region has been silent since before the window began, or if all of its gates have stopped.
-func (l *Long) unattended(a *LongAccount, w Window, region int) bool {
+func (l *Long) heldByNoGate(a *LongAccount, w Window, region int) bool {
 	r := l.Region(region)
 	return Time(r.GetHorizon()) < a.DealtAt(w) || len(r.GetSpenders()) == 0
 }
 
-// collect moves what some regions have not spent to the reserve, until that holds so many units.
-func (l *Ledger) collect(a *LongAccount, w Window, units int64, from func(region int) bool) {
+// moveToReserve moves what some regions have not spent to the reserve, until that holds so many units.
+func (l *Ledger) moveToReserve(a *LongAccount, w Window, units int64, from func(region int) bool) {
 	d := l.long.Divide(a, w)
 	for region := range MaxRegions {
 		s := a.Share(w, region)
 		if taken := min(units-d.Reserve, d.Shares[region]-s.Spent); taken > 0 && from(region) {
-			s.Moved, d.Reserve = s.Moved-taken, d.Reserve+taken
+			s.Moved -= taken
+			d.Reserve += taken
 			l.putShare(a, region, s)
 		}
 	}
@@ -160,9 +165,10 @@ func (l *Ledger) collect(a *LongAccount, w Window, units int64, from func(region
 // setUsual makes a region the usual one for the windows that no broker can have opened yet. The row has room for
 // one earlier deal, so nothing changes in the few seconds in which windows of two different deals are in use.
 func (l *Ledger) setUsual(a *LongAccount, region int) {
-	oldest, from := a.Period.At(l.time.Add(-NearEdge)).Start, a.Period.At(l.time.Add(NearEdge)).End
+	from := a.Period.At(l.time.Add(NearEdge)).End
 	last := Time(a.terms.GetUsualFrom())
-	if a.UsualRegion() == region || oldest < last && last != from {
+	twoDealsInUse := a.Period.At(l.time.Add(-NearEdge)).Start < last && last != from
+	if a.UsualRegion() == region || twoDealsInUse {
 		return
 	}
 	l.editTerms(a, func(t *nodev1.LongTermsRow) {
@@ -171,51 +177,4 @@ func (l *Ledger) setUsual(a *LongAccount, region int) {
 		}
 		t.Usual, t.UsualFrom = uint32(region+1), int64(from)
 	})
-}
-
-// reopen gives back all of an account's open window that is not known to be spent: what crashes took, what silent
-// regions have, and what a restore closed. It is the one operation that may overspend a window, so only an operator can ask for it.
-func (l *Ledger) reopen(id uint32) {
-	a := l.long.Account(id)
-	if a == nil {
-		return
-	}
-	w := a.Period.At(l.time)
-	closed := l.long.Closed(a, w)
-	l.editTerms(a, func(t *nodev1.LongTermsRow) { t.ReopenedEnd, t.ReopenedIndex = int64(w.End), l.index })
-	for region, s := range a.Shares(w) {
-		if found := *s; s.Lost > 0 {
-			found.Lost, found.LostUnder, found.LostLately = 0, 0, 0
-			l.putShare(a, region, found)
-		}
-	}
-	if closed {
-		l.coverSpent(a, w)
-	} else {
-		l.collect(a, w, MaxUnits, func(region int) bool { return l.long.OutOfReach(a, w, region) })
-	}
-}
-
-// coverSpent moves units to the regions that have spent more than their shares. No gate may have units of the window.
-func (l *Ledger) coverSpent(a *LongAccount, w Window) {
-	for region, s := range a.Shares(w) {
-		if debt := s.Spent - l.long.Divide(a, w).Shares[region]; debt > 0 {
-			l.collect(a, w, debt, func(other int) bool { return other != region })
-			covered := a.Share(w, region)
-			covered.Moved += min(debt, max(l.long.Divide(a, w).Reserve, 0))
-			l.putShare(a, region, covered)
-		}
-	}
-}
-
-// CarrySpent opens a long window of which an earlier format had spent, or may have spent, so many units. Call it between
-// Begin and End, in the entry that begins an epoch or that creates the account, before any gate can have used the window.
-func (l *Ledger) CarrySpent(id uint32, w Window, units int64) {
-	a := l.long.Account(id)
-	if a == nil || w != a.Period.At(w.Start) || w.End <= l.time {
-		return
-	}
-	l.editTerms(a, func(t *nodev1.LongTermsRow) { t.ReopenedEnd, t.ReopenedIndex = int64(w.End), l.index })
-	l.putShare(a, 0, Share{End: w.End, Used: Bounded(units), Spent: Bounded(units)})
-	l.coverSpent(a, w)
 }

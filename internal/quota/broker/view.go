@@ -1,0 +1,112 @@
+package broker
+
+import (
+	"slices"
+
+	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/tuning"
+)
+
+// This file works out how many units of a window a broker may still grant.
+
+// A view is how a window stands at one moment, as far as the broker knows.
+type view struct {
+	// free is what the broker may grant, and spare what it may give to another region.
+	// They differ only after a lowering, when they can also be negative.
+	free, spare int64
+
+	spent         int64 // what this region is known to have spent
+	spentByOthers int64 // and the other regions
+	promised      int64 // the sum of position.promised
+	reached       bool  // too little is left for a call, in all regions together
+
+	// After a lowering, the region holds back a part of whatever it is given (debt.go). To be free to grant
+	// n more units, it must then ask for arrears + n*dilution. Otherwise arrears is zero and dilution is one.
+	arrears  int64
+	dilution float64
+
+	tuning.Stock
+}
+
+// viewOf works out how a window stands. The bound rests only on the first value that it gives to view.free.
+func (b *Broker) viewOf(a *ledger.LongAccount, w ledger.Window, ws *windowState) view {
+	var spent [ledger.MaxRegions]int64
+	for region, s := range a.Shares(w) {
+		spent[region] = s.Spent
+	}
+	used := a.Share(w, b.region).Used
+
+	// marks is the most that the open spenders may have spent, and known is the least.
+	marks, known := b.unreportedUse(a, w, ws)
+	if marks > known { // what is in doubt counts as it will if the missing spenders never come
+		marks = known + b.long.CostOfLosing(a, w, b.region, marks-known, ws.ceiling)
+	}
+	var inHand, promised int64
+	for _, p := range ws.positions {
+		marks += p.mark
+		known += p.spent
+		inHand += p.inHand()
+		promised += p.promised
+	}
+	spent[b.region] = max(spent[b.region], used+known)
+	division := b.long.Divide(a, w)
+	v := view{free: division.Shares[b.region] - used - marks - ws.giving}
+
+	// That much is safe. The rest of this function only holds some of it back, and describes the window for package tuning.
+	v.spare, v.dilution = v.free, 1
+	v.spent, v.promised = spent[b.region], promised
+	v.Stock = tuning.Stock{
+		Limit: a.Limit, Cost: a.Cost, Left: division.Reserve, Reserve: division.Reserve, Regions: division.Regions,
+		IsUsual: a.UsualRegion() == b.region, HasUsual: a.UsualRegion() >= 0,
+	}
+	debts := division.Reserve < 0
+	for region, share := range division.Shares {
+		left := share - spent[region]
+		v.Left += left
+		debts = debts || left < 0
+		if region == b.region {
+			continue
+		}
+		v.spentByOthers += spent[region]
+		if left > 0 && !b.long.Silent(region) {
+			v.Others += left
+		}
+	}
+	v.reached = v.Left < a.Cost
+	if debts {
+		v.withhold(usablePart(division, spent), division.Shares[b.region], inHand+ws.giving == 0)
+	}
+	v.Held = v.free + inHand
+	v.Left -= promised
+	return v
+}
+
+// unreportedUse returns the most that the missing spenders may have spent of a window, and how much of that they are known to have.
+func (b *Broker) unreportedUse(a *ledger.LongAccount, w ledger.Window, ws *windowState) (mark, spent int64) {
+	if !b.lacksMarks(a, w, ws) {
+		return 0, 0
+	}
+	mark = max(ws.unclaimed, 0)
+	spent = min(max(ws.unclaimedSpent, 0), mark)
+	if a.ReopenedSince(w, b.tenure) { // an operator has said to count only what is known
+		return spent, spent
+	}
+	return mark, spent
+}
+
+// lacksMarks reports whether any spender may have a mark of a window that this broker does not know.
+func (b *Broker) lacksMarks(a *ledger.LongAccount, w ledger.Window, ws *windowState) bool {
+	return slices.ContainsFunc(b.missing, func(s *spenderState) bool { return b.lacksMarkOf(s, a, w, ws) })
+}
+
+// lacksMarkOf reports whether a missing spender may have been granted units of a window, and has yet to say how many.
+func (b *Broker) lacksMarkOf(s *spenderState, a *ledger.LongAccount, w ledger.Window, ws *windowState) bool {
+	dealt := int64(a.DealtAt(w))
+	grantable := dealt <= b.row().EarlierHorizon && (s.Horizon == 0 || dealt <= s.Horizon)
+	return grantable && s.Recorded <= a.ID && ws.placeOf(s.Number) < 0
+}
+
+// placeOf returns the index of a spender's position, or -1 if it has none.
+func (ws *windowState) placeOf(spender uint32) int {
+	return slices.IndexFunc(ws.positions, func(p position) bool { return p.spender == spender })
+}

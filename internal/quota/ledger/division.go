@@ -1,0 +1,110 @@
+package ledger
+
+// This file works out each region's share of a long window. The log stores no share. It stores how each has changed (Share), and
+//
+//	share = opening under the present limit + units moved to the region - units lost there
+//
+// So an idle tenant needs no row, and an edit of the limit changes every share without moving any unit.
+
+const (
+	// assumedRegions is how many regions a window is dealt to, if it is dealt before any gate has started.
+	assumedRegions = 5
+	// usualPercent is the usual region's part of a window. The promise is half, and its death must not forfeit over 60%.
+	usualPercent = 57
+)
+
+// A Division says where the units of a window are. Shares, Reserve and Lost add up to the limit.
+type Division struct {
+	// Shares is the most that each region may spend in all, by region. After a lowering it can be less than the region
+	// has spent, and Reserve can be negative too.
+	Shares  [MaxRegions]int64
+	Reserve int64
+	// Lost is what crashes have taken from the shares.
+	Lost int64
+	// Regions is how many regions are dealt an opening. They are the first so many.
+	Regions int
+}
+
+// Divide works out where the units of a window are. No region's share is smaller under a higher limit, and nor is
+// the reserve. So whatever limits the regions know, they spend no more than the highest of those.
+func (l *Long) Divide(a *LongAccount, w Window) Division {
+	d := Division{Regions: l.regionsDealt(a, w)}
+	if l.Closed(a, w) {
+		return d
+	}
+	d.Shares = a.openings(a.Limit, w, d.Regions)
+	d.Reserve = a.Limit - a.dealt()
+	for region, s := range a.Shares(w) {
+		lost := l.costOfLoss(a, w, region, *s)
+		d.Shares[region] += s.Moved - lost
+		d.Reserve -= s.Moved
+		d.Lost += lost
+	}
+	return d
+}
+
+// costOfLoss returns how much smaller a region's share of the present limit is for what it has lost. For example, a region
+// that lost 500 of an opening of 500, under a limit of 1,000, loses only its opening of 50 under a limit of 100.
+func (l *Long) costOfLoss(a *LongAccount, w Window, region int, s Share) int64 {
+	if s.LostUnder <= a.Limit {
+		return s.Lost
+	}
+	regions := l.regionsDealt(a, w)
+	shrinkage := a.openings(s.LostUnder, w, regions)[region] - a.openings(a.Limit, w, regions)[region]
+	return max(s.Lost-shrinkage, s.LostLately)
+}
+
+// CostOfLosing returns by how much a region's share would shrink, if it lost so many more units of an Exposure with that ceiling.
+func (l *Long) CostOfLosing(a *LongAccount, w Window, region int, units, ceiling int64) int64 {
+	before := a.Share(w, region)
+	after := before
+	after.Lost += units
+	after.LostUnder = max(after.LostUnder, ceiling)
+	return max(l.costOfLoss(a, w, region, after)-l.costOfLoss(a, w, region, before), 0)
+}
+
+// Exposure returns the most that a region's open spenders can have been granted of a window, under any limit that
+// it may have had. It also returns the highest of those limits.
+func (l *Long) Exposure(a *LongAccount, w Window, region int) (units, ceiling int64) {
+	if l.Closed(a, w) {
+		return 0, 0
+	}
+	s, ceiling := a.Share(w, region), l.ceiling(a, w)
+	opening := a.openings(ceiling, w, l.regionsDealt(a, w))[region]
+	return max(opening+s.Moved-s.Lost-s.Used, 0), ceiling
+}
+
+// regionsDealt returns how many regions share a window. A region that joins does not change a window that a broker
+// may have opened. It asks the others for units until the next one.
+func (l *Long) regionsDealt(a *LongAccount, w Window) int {
+	dealt := 0
+	for region, r := range l.regions {
+		if r != nil && (r.JoinedIndex < a.Created || Time(r.JoinedTime).Add(NearEdge) < w.Start) {
+			dealt = region + 1
+		}
+	}
+	if dealt == 0 {
+		return assumedRegions
+	}
+	return dealt
+}
+
+// openings returns the shares with which the first so many regions open a window under some limit.
+func (a *LongAccount) openings(limit int64, w Window, regions int) [MaxRegions]int64 {
+	usual := a.UsualRegion()
+	if w.Start < Time(a.terms.GetUsualFrom()) {
+		usual = int(a.terms.GetUsualBefore()) - 1
+	}
+	// The weights are in halves of a percent, which is as fine as fits in a byte.
+	const whole, usualWeight = 200, 2 * usualPercent
+	var all [MaxRegions]int
+	var weights Weights
+	for region := range regions {
+		all[region] = region
+		weights[region] = uint8((whole - usualWeight) / max(regions-1, 1))
+	}
+	if usual >= 0 && usual < regions {
+		weights[usual] = usualWeight
+	}
+	return a.apportion(a.dealtOf(limit), a.Grain, all[:regions], weights)
+}
