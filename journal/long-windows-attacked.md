@@ -12,13 +12,14 @@ and lose no single message, and most of what follows needs one of those.
 
 | Test | What is real | What it does |
 |---|---|---|
-| `TestNoHistoryOverspendsOrStrands` | The ledger, its saved rows, nodes and tables | Plays 60 random moves, calms the cluster, and has a client spend everything at one gate. Each history has about a third of 20 kinds of move, so many have no fault that excuses the loss of one unit. |
+| `TestNoHistoryOverspendsOrStrands` | The ledger, its saved rows, nodes and tables | Plays 60 random moves, calms the cluster, and has a client spend everything at one gate. Each history has about a third of 22 kinds of move, so many have no fault that excuses the loss of one unit. |
 | `TestAMonthOfDeploys` | The same | Restarts every process each day for 31 days, with scaling, crashes, cuts and edits. Rows, spenders and marks must not grow. |
 | The stories and transcripts in `internal/quota/broker` | The same | One history for each bug below, and three that show the messages. |
 | `lab/model/broker.pml` | Nothing | Two brokers, two gates, two units and three requests: 512,036 states. Each of ten rules gives a counterexample when it is taken out. |
-| `make plant` | Everything | Two bugs are planted in a running cluster. Then 21 rules are taken out of the code in turn, and a test fails for each. |
+| `make plant` | Everything | Two bugs are planted in a running cluster. Then 22 rules are taken out of the code in turn, and a test fails for each. |
 
 The judge does not take the log's word for a loss. Units may be written off only for a gate that was killed or silenced, and a region's whole share only if that gate's marks are gone too.
+However much is written off then, the tenant may lose only that region's share of the present limit.
 Its cap on what one gate may lose is loose, at twice what the gate has spent and a burst. The bar of 10 s of calls is measured only by `spendable`.
 
 With the fixes below, 34,000 histories and 50 months neither overspent nor stranded a window. Six of those histories showed a `RateLimit` header that was too high after 3 quiet minutes.
@@ -68,13 +69,45 @@ Five regions, with two gates and two keepers in each, on a busy machine. Each fi
 
 A plan's monthly limit that was lowered from 3,000 to 200 ended at 200. With 10% of packets lost between all regions, limits of 100, 1,000 and 20,000 allowed 100.00% of their sum.
 
+## A loss is recorded with the limit that it was counted under
+
+**Decision.** When gates die with their broker, the region is charged with its share of a *ceiling*, which is any limit that is not below one that a gate may have used. The log records that
+ceiling with the loss (`Share.LostUnder`). Under a lower limit, the loss counts first against the difference between the two shares. So the ceiling may be too high at no cost.
+
+At first the ledger kept two figures: the ceiling, which was never too low, and a *peak*, which was never too high. It charged by the first and excused by the second, and the tenant paid the difference. They differed if a limit was lowered
+in the 5 s before its window, or if a plan was lowered both before and after the tenant joined it. A power loss could then take all that was left of the window.
+The judge had excused any loss after a power cut. Once it capped that at the region's share, 10 of the first 912 histories failed on the old code.
+
+| Option | Why, or why not |
+|---|---|
+| Keep one figure, and make it exact, with a list of each plan's lowerings and the time at which each tenant joined. | We built this first. But the bound then rests on the figure never being too high, because a peak that rises excuses an earlier loss. If one entry raised a plan and moved a tenant off it, the tenant had a peak that no gate ever saw, and its window was overspent. The old code did that too. |
+| **Record the ceiling with the loss.** | Chosen. A later ceiling cannot excuse an earlier loss, so the bound needs only that the ceiling is not too low. The peak and the time of joining are deleted. |
+
+The price is paid by a tenant whose ceiling was too high, and whose limit is raised after the power loss. It gets none of the dead region's part of that raise, up to the ceiling.
+
+Two more faults were found on the way. While a new broker waited for dead gates, it counted all of the ceiling against a lowered limit, and so allowed nothing for ten minutes.
+And a lowering in a window's first 5 s forgot the ceiling of the last window, which is still in use then.
+
+## A silent region's units are unreachable, and not forfeited
+
+A region that never returned kept its share, and nothing said so. Now `status` names it, `tollgate quota` shows the units, and an alert fires after five minutes.
+We did not count them as forfeited, because that word invites `limit reopen`, which may overspend the window, and after a cut the units come back by themselves.
+On a running cluster, a tenant with 100 a day made 4 calls in a region that was then killed. It got 80 more elsewhere, `quota` showed 16 as unreachable, and after `limit reopen` it got those 16.
+
 ## What is still wrong
 
-- **The ceiling can be too high.** A region that loses power is charged with its share of the highest limit that a gate *may* have used. That is more than the window ever had if the limit was lowered
-  in the 5 s before the window began, or if a plan was lowered both before and after the tenant joined it, in one window. The tenant can then lose all that is left. `status` shows it, and `limit reopen` gives it back.
-  An exact ceiling needs a row for each such tenant at a plan's edit.
-- **A region that never returns** is not counted as forfeited. Its share gives `share_empty` until the window ends, or until `limit reopen`.
-- **A lowered window can end a little above its new limit,** if one region gives units away while a third has calls that the log has not heard of. No history broke the promise that at most the new limit more is allowed.
+- **A lowered window that is in use can end above its new limit.** No history broke the promise that at most the new limit more is allowed, from 5 s after the change. In virtual time, with limits of 1,000 to a million lowered to under 900:
+
+  | The window's calls | Ended above the new limit | By at most |
+  |---|---|---|
+  | Began 5 s after the change | None, in `TestAnUnusedWindowEndsAtItsLoweredLimit` | |
+  | Began before it. A region gave units away while a third had calls that the log had not heard of. | 1 of 490 | 3 calls of 278 |
+  | Began at the very moment of the change, so that gates spent the seats of the old limit | 13 of 600 | 27 calls, on a new limit of 3 |
+  | The same, and gates heard of the change a second late | 40 of 600 | 88 calls, on a new limit of 10 |
+
+- **On a window of under an hour, an edit misses the part of a gate that has stopped.** [The limits](../docs/limits.md#editing) has the figures. Each gate derives its own part, and nobody derives that of a gate which has gone.
+  A successor could inherit the right to, but it would have to track every predecessor of every open window. Or the log could move the difference to the reserve, but it would need each account's limit at the time of
+  each departure, and a plan's edit writes no row for an account. Neither seemed worth its risk to the bound, for a window that ends within the hour.
 
 ## What we had wrong
 
