@@ -8,6 +8,7 @@ package known
 import (
 	"errors"
 	"fmt"
+	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -50,6 +51,14 @@ func (c checker) check(m protoreflect.Message) (err error) {
 		}
 		rest = rest[size:]
 	}
+	if fields, few := nestedFields(m.Descriptor()); few && c.format == 0 {
+		for i := 0; i < len(fields) && err == nil; i++ {
+			if m.Has(fields[i]) {
+				err = c.checkField(fields[i], m.Get(fields[i]))
+			}
+		}
+		return err
+	}
 	m.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
 		if err = c.checkName(field.FullName()); err == nil {
 			err = c.checkField(field, value)
@@ -57,6 +66,25 @@ func (c checker) check(m protoreflect.Message) (err error) {
 		return err == nil
 	})
 	return err
+}
+
+var nested sync.Map // of a message's descriptor to its nestedFields
+
+// nestedFields returns the fields of a message that hold messages or enums, since nothing in any other can be unknown.
+// Every node checks every update, and most messages are rows of numbers. If such fields are few, it is much cheaper
+// to ask for each than to range over all that are set.
+func nestedFields(m protoreflect.MessageDescriptor) (fields []protoreflect.FieldDescriptor, few bool) {
+	if found, ok := nested.Load(m); ok {
+		fields = found.([]protoreflect.FieldDescriptor)
+	} else {
+		for i := range m.Fields().Len() {
+			if f := m.Fields().Get(i); f.Message() != nil || f.Enum() != nil {
+				fields = append(fields, f)
+			}
+		}
+		nested.Store(m, fields)
+	}
+	return fields, len(fields) <= m.Fields().Len()/2
 }
 
 func (c checker) checkField(field protoreflect.FieldDescriptor, value protoreflect.Value) (err error) {
