@@ -70,11 +70,11 @@ func (h *Holder) level(s *shareView, w ledger.Window, place int) {
 	if len(s.gates) == 1 {
 		return
 	}
-	if tuning.Lent(s.terms) && !h.anyUnmetNeed(s, w, place) {
+	left := w.End.Sub(max(h.time(), w.Start)).Seconds()
+	if tuning.Lent(s.terms) && !h.anyUnmetNeed(s, w, place) && !s.oneOfTwoIsOut(place, left) {
 		return // gates borrow what they need
 	}
 	hands := h.handsOf(s, w, place)
-	left := w.End.Sub(max(h.time(), w.Start)).Seconds()
 	if !tuning.Level(hands, s.terms.Cost, left) {
 		return
 	}
@@ -156,6 +156,20 @@ func (h *Holder) recall(s *shareView, w ledger.Window, place int, hands []tuning
 			h.schedule(soonTimer, s.terms.ID)
 		}
 	}
+}
+
+// oneOfTwoIsOut reports whether the region has two gates, and one of them will likely have to borrow. An order costs far less
+// than that loan would, since it travels in a batch and no call waits for it. Among many gates, orders save few loans.
+func (s *shareView) oneOfTwoIsOut(place int, secondsLeft float64) bool {
+	if len(s.gates) != 2 {
+		return false
+	}
+	for i := range s.gates {
+		if g := &s.gates[i]; g.windows[place].has < s.terms.Cost && float64(g.demand.Steady)*secondsLeft > tuning.LikelyCall {
+			return true
+		}
+	}
+	return false
 }
 
 // anyUnmetNeed reports whether a call is waiting for the holder, or the holder has promised another region more than it has.

@@ -9,6 +9,9 @@ type Hand struct {
 	Target int64   // Level sets this
 }
 
+// LikelyCall is the number of expected calls above which a gate is sent units unasked. One that expects fewer is left to ask when a call comes.
+const LikelyCall = 0.6
+
 // Level sets what each gate of a region should have, and reports whether any is so far below that as
 // to be worth a message. The first hand is the holder's. left is the seconds that the window has to run.
 func Level(hands []Hand, cost int64, left float64) (uneven bool) {
@@ -41,9 +44,8 @@ func Level(hands []Hand, cost int64, left float64) (uneven bool) {
 		}
 		h.Target += part
 		free, calls, sum = free-part, calls-float64(part/cost), sum-weight
-		const likelyCall = 0.6 // a gate that expects fewer calls than this is left to ask when one comes
 		expected := rates * left * weight / (rates + prior*present)
-		uneven = uneven || part >= cost && h.Has-h.Need < (part+cost)/2/cost*cost && expected > likelyCall && h.Has-h.Need < part
+		uneven = uneven || part >= cost && h.Has-h.Need < (part+cost)/2/cost*cost && expected > LikelyCall && h.Has-h.Need < part
 	}
 	return uneven
 }
