@@ -13,9 +13,13 @@ type Budget struct {
 // budgetSpan is how many seconds of its rate a budget can save up.
 const budgetSpan = 0.25
 
-// Refill brings the budget up to date. gates is how many share the whole.
+// mostSharing is among how many gates the budget is divided at most. A larger cluster has more calls, and so more
+// tenants near their limits. Each of its gates therefore keeps the part that it would have among this many.
+const mostSharing = 10
+
+// Refill brings the budget up to date. gates is how many the cluster has.
 func (b *Budget) Refill(p *Params, now Moment, gates int) {
-	b.rate = p.BytesPerSecond / float64(max(gates, 1))
+	b.rate = p.BytesPerSecond / float64(min(max(gates, 1), mostSharing))
 	b.bytes, b.at = min(b.bytes+b.rate*float64(now.Since(b.at)), b.rate*budgetSpan), now
 }
 

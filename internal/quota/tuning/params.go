@@ -49,7 +49,7 @@ type Params struct {
 	// StandingFloor is the part of a tenant's calls for which the weights provide in any region.
 	StandingFloor float64
 
-	// BytesPerSecond is what all gates together may send between regions, and FrameBytes what a frame takes beside its messages.
+	// BytesPerSecond is what up to ten gates together may send between regions, and FrameBytes what a frame takes beside its messages.
 	BytesPerSecond, FrameBytes float64
 	// LooksPerSecond is how many windows one gate can afford to look at. A look takes a few microseconds.
 	LooksPerSecond float64
@@ -57,8 +57,8 @@ type Params struct {
 
 // Default is what gates run with.
 var Default = Params{
-	Surprise: 3, FirstSurprise: 2.2, RateFloor: 0.015, LongRateFloor: 0.1,
-	Soon: 0.25, SoonWeight: 0.7, Keep: 1, Worth: 0.03, Friction: 0.01, TightRisk: 0.15, Lookahead: 0.4,
+	Surprise: 3.5, FirstSurprise: 2.6, RateFloor: 0.025, LongRateFloor: 0.1,
+	Soon: 0.25, SoonWeight: 0.85, Keep: 1, Worth: 0.06, Friction: 0.01, TightRisk: 0.15, Lookahead: 0.25,
 	Arrival: 1.4, Silence: 2.2, Optimism: 2.2,
 	StandingGain: 0.002, StandingNoise: 0.03, StandingFloor: 0.03,
 	BytesPerSecond: 1_700_000, FrameBytes: 18, // which leaves room in 2 MB for what links add

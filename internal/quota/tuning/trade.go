@@ -113,7 +113,15 @@ func (p *Params) value(m *Market, region int, n, delay float64) float64 {
 	// A unit that is needed soon saves a call now, and the same holds again for the rest of the window.
 	soon := min(span, p.Soon)
 	needed := p.SoonWeight*span/soon*chance(n, o.soonRate*soon, m.clump) + (1-p.SoonWeight)*chance(n, o.laterRate*span, m.clump)
-	return needed * usable / span
+	if Long(m.Period) {
+		return needed * usable / span
+	}
+	if delay == 0 {
+		return needed
+	}
+	// A region spends its own units first, so a delay costs nothing while those last. It matters only in that
+	// enough calls must still come after the unit has arrived.
+	return min(needed, chance(max(n-o.has, 1), o.soonRate*usable, m.clump))
 }
 
 // loss is the value of a region's nth unit when it is asked to give that up. In a window of hours any
