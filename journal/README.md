@@ -73,6 +73,7 @@ Start with [the proof](proof.md), [the restart rule](restart.md) and [quota](quo
 | [long-windows-attacked](long-windows-attacked.md) | One adversary tries both to overspend a long window and to strand it. What it found, and what is left |
 | [quota-tuning](quota-tuning.md) | When to ask for units, and when to move the weights |
 | [loans](loans.md) | A gate borrows units of a second straight from a neighbour, and a busy holder does less |
+| [over-the-limit](over-the-limit.md) | Why tenants over their limit got under 95% of it, and how a transfer is valued now |
 | [quota-joining](quota-joining.md) | What a gate has when it starts, and what it leaves when it stops |
 | [quota-minutes](quota-minutes.md) | Windows of under an hour: asking before `limit_reached`, an absent region's part, and an edited cost |
 | [quota-safety](quota-safety.md) | The rules that keep the bound, and what overspends without each |
