@@ -37,18 +37,18 @@ func (s *Service) warnOfScopes(ctx context.Context, changes []*v1.Change, found 
 		}
 		maps.DeleteFunc(reserving, func(scope string, _ bool) bool { return v.IsReserved(scope) })
 		if len(reserving) > 0 {
-			warnOfHolders(v, reserving, found)
+			warnOfKeysWithScopes(v, reserving, found)
 		}
 		return nil
 	}))
 	return err
 }
 
-func warnOfHolders(v *store.View, scopes map[string]bool, found *policy.Findings) {
+func warnOfKeysWithScopes(v *store.View, scopes map[string]bool, found *policy.Findings) {
 	const named = 5
-	holders := v.Holders(scopes, named+1)
-	for _, scope := range slices.Sorted(maps.Keys(holders)) {
-		tenants := holders[scope]
+	byScope := v.TenantsWithScopes(scopes, named+1)
+	for _, scope := range slices.Sorted(maps.Keys(byScope)) {
+		tenants := byScope[scope]
 		for i := range tenants {
 			tenants[i] = strconv.Quote(tenants[i])
 		}

@@ -14,8 +14,9 @@ const (
 
 // additions is what one tenant's tokens have added.
 type additions struct {
-	tenant       string // empty if an edit adds nothing that counts
-	keys, scopes uint64
+	tenant string // empty if an edit adds nothing that counts
+	keys   uint64
+	scopes uint64 // in bytes
 }
 
 func additionsRow(tenant string) []byte { return counts.row([]byte("+" + tenant)) }
@@ -50,10 +51,11 @@ func (t *txn) additions(tenant string, changes []*tollgatev1.Change, inherited i
 		return a
 	}
 	before, _ := t.get(additionsRow(tenant))
-	return additions{tenant, a.keys + numberIn(before), a.scopes + numberIn(before[len(before)/2:])}
+	return additions{tenant: tenant, keys: a.keys + numberIn(before), scopes: a.scopes + numberIn(afterNumber(before))}
 }
 
-func (a additions) overdrawn() Result {
+// vet refuses totals that are over the bounds.
+func (a additions) vet() Result {
 	const advice = "ask an operator to put these keys, or to create a new token for the tenant, which starts the count again"
 	switch {
 	case a.keys > maxAddedKeys:
@@ -65,7 +67,7 @@ func (a additions) overdrawn() Result {
 	return Result{}
 }
 
-func (t *txn) keepAdditions(a additions) {
+func (t *txn) saveAdditions(a additions) {
 	if a.tenant != "" {
 		t.set(additionsRow(a.tenant), append(number(a.keys), number(a.scopes)...))
 	}

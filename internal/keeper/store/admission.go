@@ -14,7 +14,8 @@ const maxAdmissionWait = 12 * time.Second
 // talking to each other, and together they never send more work than every node can apply.
 func (t *txn) admit(author *nodev1.Author, length time.Duration) Result {
 	// The log's time moves in steps. The author's is finer, and is believed if it is near.
-	now := time.Duration(min(max(author.GetTime(), t.entry.Time), t.entry.Time+1000)) * time.Millisecond
+	const nearMillis = 1000
+	now := time.Duration(min(max(author.GetTime(), t.entry.Time), t.entry.Time+nearMillis)) * time.Millisecond
 	if asked := author.GetTime(); asked != 0 && asked < t.entry.Time-minute { // the log is ahead of the clocks, and stands still
 		now = time.Duration(asked) * time.Millisecond
 	}

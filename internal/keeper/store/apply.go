@@ -65,7 +65,7 @@ func (s *Store) Apply(entries []replog.Entry, at *nodev1.Position) ([]any, error
 	results := make([]any, len(entries))
 	for i, e := range entries {
 		t.entry = e
-		t.passTime()
+		t.dropExpired()
 		t.beginEntry(at.GetHistory())
 		if len(e.Payload) > 0 {
 			results[i] = t.apply()
@@ -105,7 +105,7 @@ type txn struct {
 
 	ledger      *ledger.Ledger // the store's own, changed in place; that is safe since a failed txn stops the keeper
 	absent      *absentRows    // likewise
-	ledgerEntry ledger.Entry
+	ledgerEntry ledger.Entry   // the present entry, as the ledger takes it
 	published   *nodev1.Update // by the present entry, if it has made a version
 	raised      uint32         // the new format, if the present entry has raised it
 }
@@ -129,12 +129,13 @@ func (s *Store) begin() *txn {
 	return t
 }
 
-// passTime deletes the receipts and sessions that have expired by the log's time.
-func (t *txn) passTime() {
+// dropExpired deletes the receipts and sessions that have expired by the log's time.
+func (t *txn) dropExpired() {
 	t.ageReceipts()
 	t.sweepSessions()
 }
 
+// apply carries out the command of the present entry.
 func (t *txn) apply() Result {
 	var c nodev1.Command
 	if err := known.Unmarshal(t.entry.Payload, &c); err != nil {
@@ -202,6 +203,11 @@ func (t *txn) delete(key []byte) {
 
 func (t *txn) put(key []byte, m proto.Message) { t.set(key, t.encode(m)) }
 func (t *txn) deleteRange(from, to []byte)     { t.check(t.batch.DeleteRange(from, to, nil)) }
+
+// scanPrefix is scan for the rows whose keys begin with a prefix.
+func (t *txn) scanPrefix(prefix []byte, visit func(key, value []byte) bool) {
+	t.scan(prefix, prefixEnd(prefix), visit)
+}
 
 // scan calls visit with each row in [from, to) until it returns false.
 func (t *txn) scan(from, to []byte, visit func(key, value []byte) bool) {

@@ -36,7 +36,7 @@ func auditAccount(a *nodev1.Author) []byte {
 	return hash(fmt.Sprintf("%q %q %q", a.GetActor(), a.GetTenant(), a.GetToken()))
 }
 
-// addToAudit makes a version of an act that gates need not know of. The tenant may be empty.
+// addToAudit records an act that changes nothing at the gates, such as a backup, and gives it a version. The tenant may be empty.
 func (t *txn) addToAudit(author *nodev1.Author, tenant, summary string) Result {
 	t.record(author, &tollgatev1.AuditRecord{Summary: summary, Tenants: listOf(tenant)}, nil, 0)
 	return t.publish(new(nodev1.Update))
@@ -49,7 +49,7 @@ func listOf(tenant string) []string {
 	return []string{tenant}
 }
 
-// record adds to the trail. The detail may be nil. pastBytes is the size of what keepPast has saved for it.
+// record adds to the trail. The detail may be nil. pastBytes is the size of what savePast has saved for it.
 func (t *txn) record(author *nodev1.Author, r *tollgatev1.AuditRecord, detail *nodev1.AuditDetail, pastBytes uint64) {
 	r.Version = t.entry.Index
 	r.Keeper = t.entry.Member
@@ -66,7 +66,8 @@ func (t *txn) record(author *nodev1.Author, r *tollgatev1.AuditRecord, detail *n
 		t.set(auditDetails.row(version), s2.Encode(nil, plain))
 	}
 
-	name, account := auditAccount(author), new(nodev1.AuditAccount)
+	name := auditAccount(author)
+	account := new(nodev1.AuditAccount)
 	t.read(auditAccounts.row(name), account)
 	t.set(auditAccounts.row(name, version), number(size))
 	account.Bytes += size
@@ -85,9 +86,10 @@ func (t *txn) trimAudit(author *nodev1.Author, account *nodev1.AuditAccount) {
 		return
 	}
 	t.delete(audit.row(number(account.DroppedThrough)))
-	name, last := auditAccount(author), new(tollgatev1.AuditRecord)
+	name := auditAccount(author)
+	last := new(tollgatev1.AuditRecord)
 	prefix := auditAccounts.row(name)
-	t.scan(auditAccounts.row(name, number(account.DroppedThrough+1)), after(prefix), func(key, _ []byte) bool {
+	t.scan(auditAccounts.row(name, number(account.DroppedThrough+1)), prefixEnd(prefix), func(key, _ []byte) bool {
 		account.DroppedThrough = numberIn(key[len(prefix):])
 		account.Dropped++
 		t.read(audit.row(number(account.DroppedThrough)), last)
@@ -104,8 +106,7 @@ func (t *txn) trimAudit(author *nodev1.Author, account *nodev1.AuditAccount) {
 
 // forgetRecord deletes a record of the named account.
 func (t *txn) forgetRecord(name []byte, account *nodev1.AuditAccount, version uint64) {
-	size, _ := t.get(auditAccounts.row(name, number(version)))
-	account.Bytes -= numberIn(size)
+	account.Bytes -= t.readNumber(auditAccounts.row(name, number(version)))
 	t.delete(auditAccounts.row(name, number(version)))
 	t.delete(audit.row(number(version)))
 	t.delete(auditDetails.row(number(version)))
@@ -130,7 +131,8 @@ func (t *txn) recordImport(author *nodev1.Author, id string, keyProfiles []uint3
 	r := &tollgatev1.AuditRecord{Id: id, KeysImported: uint64(len(keyProfiles)), FirstVersion: t.entry.Index}
 	detail := new(nodev1.AuditDetail)
 	if name := auditAccount(author); t.has(auditAccounts.row(name, number(previous))) {
-		last, account := new(tollgatev1.AuditRecord), new(nodev1.AuditAccount)
+		last := new(tollgatev1.AuditRecord)
+		account := new(nodev1.AuditAccount)
 		t.read(audit.row(number(previous)), last)
 		r.KeysImported += last.KeysImported
 		r.FirstVersion = last.FirstVersion

@@ -21,7 +21,7 @@ const keyReadBytes = 4 << 10
 
 // Audit lists the records that q picks, newest first.
 func (v *View) Audit(q AuditQuery, p Page) (records []*tollgatev1.AuditRecord, next []byte) {
-	end := after(audit.row())
+	end := prefixEnd(audit.row())
 	if len(p.From) > 0 {
 		end = audit.row(p.From, []byte{0})
 	}
@@ -83,7 +83,7 @@ func (s *auditSearch) detail(r *tollgatev1.AuditRecord) *nodev1.AuditDetail {
 	return detail
 }
 
-// attribute reports whether a record touches the tenant, and if so sees that the record lists it.
+// attribute reports whether a record touches the tenant, and if so adds the tenant to the record's list.
 func (s *auditSearch) attribute(r *tollgatev1.AuditRecord) bool {
 	if slices.Contains(r.Tenants, s.tenant) {
 		return true
@@ -95,6 +95,7 @@ func (s *auditSearch) attribute(r *tollgatev1.AuditRecord) bool {
 	return touched
 }
 
+// imports reports whether the record of an import has any of the tenant's profiles.
 func (s *auditSearch) imports(r *tollgatev1.AuditRecord) bool {
 	bits := s.detail(r).Profiles
 	for n := range s.profiles {
@@ -105,6 +106,7 @@ func (s *auditSearch) imports(r *tollgatev1.AuditRecord) bool {
 	return false
 }
 
+// revokes reports whether a record revokes any of the tenant's keys.
 func (s *auditSearch) revokes(r *tollgatev1.AuditRecord) bool {
 	for _, c := range slices.Concat(r.Changes, s.detail(r).Changes) {
 		if id, ok := ParseID(c.GetRevokeKey().GetId()); ok {

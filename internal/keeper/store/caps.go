@@ -7,34 +7,34 @@ import (
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 )
 
-// A kind is something of which one tenant may have only so much. Every gate holds it all, and
-// matches each call with every limit of its tenant. The rules for all tenants count as one's.
-type kind struct {
-	mark  byte // of its counts
-	table table
-	noun  string
-	most  uint64
+// A capKind is something of which one tenant may have only so much, because every gate holds it all, and
+// matches each call with every limit of its tenant. The rules for all tenants count as those of one more tenant.
+type capKind struct {
+	mark  byte   // begins the keys of its rows in counts
+	table table  // that holds the things which are counted
+	noun  string // for refusals
+	most  uint64 // for one tenant
 }
 
 var (
-	ruleKind   = kind{byte(rules), rules, "rules", 100_000}
-	textKind   = kind{0, rules, "bytes of rules", 16 << 20}
-	weightKind = kind{1, rules, "units of weight in rules", 128_000_000}
-	shadowKind = kind{2, rules, "shadow rules", 100} // each runs for every call of its tenant
-	limitKind  = kind{byte(limits), limits, "limits", 256}
-	kinds      = []kind{ruleKind, textKind, weightKind, shadowKind, limitKind}
+	ruleKind   = capKind{byte(rules), rules, "rules", 100_000}
+	textKind   = capKind{0, rules, "bytes of rules", 16 << 20}
+	weightKind = capKind{1, rules, "units of weight in rules", 128_000_000}
+	shadowKind = capKind{2, rules, "shadow rules", 100} // each runs for every call of its tenant
+	limitKind  = capKind{byte(limits), limits, "limits", 256}
+	kinds      = []capKind{ruleKind, textKind, weightKind, shadowKind, limitKind}
 )
 
-// name returns that of the rule or limit which c puts or deletes, if it is of this kind.
-func (k kind) name(c *tollgatev1.Change) string {
+// name returns the name of the rule or limit that c puts or deletes, or "" if c is about another table.
+func (k capKind) name(c *tollgatev1.Change) string {
 	if k.table == rules {
 		return cmp.Or(c.GetPutRule().GetId(), c.GetDeleteRule().GetId())
 	}
 	return cmp.Or(c.GetPutLimit().GetName(), c.GetDeleteLimit().GetName())
 }
 
-// size returns how much a change leaves under its name.
-func (k kind) size(c *tollgatev1.Change) uint64 {
+// size returns how much the rule or limit counts once a change has been made, which is zero after a deletion.
+func (k capKind) size(c *tollgatev1.Change) uint64 {
 	switch {
 	case k == textKind:
 		return uint64(len(c.GetPutRule().GetCedar()))
@@ -48,40 +48,40 @@ func (k kind) size(c *tollgatev1.Change) uint64 {
 	return 0
 }
 
-// A holding is what one tenant has of a kind.
-type holding struct {
-	kind
+// A tenantCount names the count of what one tenant has of a kind.
+type tenantCount struct {
+	capKind
 	tenant string
 }
 
-func (h holding) row() []byte { return counts.row([]byte{h.mark}, []byte(h.tenant)) }
+func (h tenantCount) row() []byte { return counts.row([]byte{h.mark}, []byte(h.tenant)) }
 
-// recount brings the counts up to changes that are about to be written, or refuses them and
-// writes nothing. Only the end counts, so a full tenant can swap one rule for another.
+// recount writes the counts as they will be after some changes, or refuses the changes and writes
+// nothing. Only the final counts are tested, so a tenant that is at a cap can swap one rule for another.
 func (t *txn) recount(onlyTenant string, changes []*tollgatev1.Change) Result {
-	sizes, latest := map[holding]uint64{}, map[string]*tollgatev1.Change{}
+	sizes := map[tenantCount]uint64{}
+	latest := map[string]*tollgatev1.Change{}
 	for _, c := range changes {
 		tenant, _ := Subject(c)
 		var row []byte
 		for _, k := range kinds {
-			h, name := holding{k, tenant}, k.name(c)
+			h, name := tenantCount{k, tenant}, k.name(c)
 			if name == "" {
 				continue
 			}
 			if _, ok := sizes[h]; !ok {
-				value, _ := t.get(h.row())
-				sizes[h] = numberIn(value)
+				sizes[h] = t.readNumber(h.row())
 			}
 			row = k.table.named(tenant, name)
 			if _, ok := latest[string(row)]; !ok {
 				value, _ := t.get(row)
-				latest[string(row)] = t.reader.change(value)
+				latest[string(row)] = t.changeIn(value)
 			}
 			sizes[h] += k.size(c) - min(k.size(latest[string(row)]), sizes[h])
 		}
 		latest[string(row)] = c
 	}
-	if r := overfull(onlyTenant, changes, sizes); r.Refusal != nil {
+	if r := vetCaps(onlyTenant, changes, sizes); r.Refusal != nil {
 		return r
 	}
 	for h, size := range sizes {
@@ -90,8 +90,8 @@ func (t *txn) recount(onlyTenant string, changes []*tollgatev1.Change) Result {
 	return Result{}
 }
 
-// overfull blames the last change that adds to a holding which is too large.
-func overfull(onlyTenant string, changes []*tollgatev1.Change, sizes map[holding]uint64) Result {
+// vetCaps refuses counts that are over their caps, and names the last change that adds to one.
+func vetCaps(onlyTenant string, changes []*tollgatev1.Change, sizes map[tenantCount]uint64) Result {
 	for i, c := range slices.Backward(changes) {
 		tenant, _ := Subject(c)
 		for _, k := range kinds {
@@ -99,7 +99,7 @@ func overfull(onlyTenant string, changes []*tollgatev1.Change, sizes map[holding
 			if onlyTenant != "" {
 				most -= most / 10 // or a tenant could leave no room for an operator's forbid
 			}
-			if size := sizes[holding{k, tenant}]; size > most && k.name(c) != "" && k.size(c) > 0 {
+			if size := sizes[tenantCount{k, tenant}]; size > most && k.name(c) != "" && k.size(c) > 0 {
 				return refuse(Invalid, "changes[%d]: tenant %q would have %d %s, and may have %d: delete or merge some",
 					i, cmp.Or(tenant, "*"), size, k.noun, most)
 			}

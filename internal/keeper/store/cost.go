@@ -11,7 +11,7 @@ import (
 	compiler "github.com/tollgate/tollgate/internal/policy/rules"
 )
 
-// What a keeper and then a gate take over each thing. journal/booking.md has the measurements.
+// These say how long a keeper and then a gate take to apply each thing. journal/booking.md has the measurements.
 const (
 	byteCost     = 30 * time.Nanosecond   // on a slow link between regions
 	keyReadCost  = 120 * time.Microsecond // one among tens of millions, so seldom in the cache
@@ -90,8 +90,8 @@ func (v *View) mergeCost(tenant string, changes []*tollgatev1.Change) time.Durat
 	if tenant == "" || !slices.ContainsFunc(changes, func(c *tollgatev1.Change) bool { return ruleKind.name(c) != "" }) {
 		return 0
 	}
-	weight, _ := v.get(holding{weightKind, tenant}.row())
-	count, _ := v.get(holding{ruleKind, tenant}.row())
+	weight, _ := v.get(tenantCount{weightKind, tenant}.row())
+	count, _ := v.get(tenantCount{ruleKind, tenant}.row())
 	return compiler.Weight(numberIn(weight)).MergeTime(int(numberIn(count)))
 }
 

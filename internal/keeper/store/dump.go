@@ -57,7 +57,7 @@ func (v *View) Dump(w io.Writer) error {
 	if err := flush(); err != nil {
 		return err
 	}
-	return flush()
+	return flush() // a frame without rows, which marks the end
 }
 
 func appendField(b, field []byte) []byte {

@@ -42,7 +42,7 @@ func (t *txn) edit(author *nodev1.Author, e *nodev1.Edit) Result {
 		return r
 	}
 	added := t.additions(author.GetTenant(), e.Changes, inherited)
-	if r := added.overdrawn(); r.Refusal != nil {
+	if r := added.vet(); r.Refusal != nil {
 		return r
 	}
 	planned := t.planEditOf(e.Changes)
@@ -55,17 +55,17 @@ func (t *txn) edit(author *nodev1.Author, e *nodev1.Edit) Result {
 	}
 
 	// Nothing can refuse the edit from here on.
-	before := t.keepPast(author.GetTenant(), e.Changes)
-	t.keepAdditions(added)
-	t.keepInheritances(inherited)
+	before := t.savePast(author.GetTenant(), e.Changes)
+	t.saveAdditions(added)
+	t.saveInheritances(inherited)
 	t.countUnknown(author, e.Revocations)
 	u := new(nodev1.Update)
 	for _, c := range e.Changes {
-		t.change(author.GetTenant(), signed(c, author, e), u)
+		t.writeChange(author.GetTenant(), withAuthor(c, author, e), u)
 	}
 	t.editPlans(planned, u)
 	t.recordKeys(author, e.Changes, u.Keys, before)
-	t.keepReceipt(editReceipt(author), e.Id, &nodev1.Receipt{Version: t.entry.Index, Digest: e.Digest})
+	t.saveReceipt(editReceipt(author), e.Id, &nodev1.Receipt{Version: t.entry.Index, Digest: e.Digest})
 	t.recordEdit(author, e, before.bytes())
 	return t.publish(u)
 }
@@ -82,7 +82,9 @@ func mustRead(onlyTenant string, c *tollgatev1.Change) bool {
 // vet refuses changes that name a tenant or a key that does not exist, or a key that is not the author's.
 // A tenant or key that an earlier change of the same edit puts counts as existing.
 func (t *txn) vet(onlyTenant string, changes []*tollgatev1.Change) Result {
-	knownTenants, knownKeys, reads := map[string]bool{}, map[string]bool{}, 0
+	knownTenants := map[string]bool{}
+	knownKeys := map[string]bool{}
+	reads := 0
 	for i, c := range changes {
 		tenant, keyID := Subject(c)
 		if tenant != "" && !knownTenants[tenant] {
@@ -160,8 +162,8 @@ func ParseID(s string) ([]byte, bool) {
 	return id, err == nil && len(id) == idSize
 }
 
-// change writes one change that has been vetted, and adds it to u.
-func (t *txn) change(onlyTenant string, c *tollgatev1.Change, u *nodev1.Update) {
+// writeChange writes one change that has been vetted, and adds it to u.
+func (t *txn) writeChange(onlyTenant string, c *tollgatev1.Change, u *nodev1.Update) {
 	tenant, keyID := Subject(c)
 	id, _ := ParseID(keyID)
 	totals := t.head.Totals

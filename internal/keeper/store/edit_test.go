@@ -47,7 +47,7 @@ func TestKeepSoonerNeverLengthensAKeysLife(t *testing.T) {
 
 func TestATenantHoldsOnlySoMuch(t *testing.T) {
 	t.Parallel()
-	for kind, words := range map[kind][2]string{ruleKind: {"Rule", "id"}, limitKind: {"Limit", "name"}} {
+	for kind, words := range map[capKind][2]string{ruleKind: {"Rule", "id"}, limitKind: {"Limit", "name"}} {
 		r := open(t, vfs.NewMem())
 		r.saves(edit("", `{"putTenant":{"id":"a"}}, {"putTenant":{"id":"b"}}`))
 		change := func(verb, tenant string, n uint64) string {

@@ -106,7 +106,7 @@ func (r *rig) dump() []byte {
 // rows returns every row but the head.
 func (r *rig) rows() (all string) {
 	r.view(func(v *View) {
-		for key, value := range v.between(after(heads.row()), endOfTables.row()) {
+		for key, value := range v.between(prefixEnd(heads.row()), endOfTables.row()) {
 			all += fmt.Sprintf("%q=%q\n", key, value)
 		}
 	})

@@ -6,19 +6,20 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 )
 
-// importKeys puts those keys of a batch that the import has not saved yet. Skipping the
-// others is not only thrift: putting them again would undo what was done to them since.
+// importKeys puts those keys of a batch that the import has not saved yet. It must skip
+// the others, because putting them again would undo what has been done to them since.
 //
-// An id names one import after another, each a round. Only an unfinished round resumes, so the same
-// input a second time is put a second time.
+// An id may be used for one import after another, and each is a round. Only a round that is unfinished
+// resumes. So an input that is sent again after its import has finished is put again.
 func (t *txn) importKeys(author *nodev1.Author, batch *nodev1.Import) Result {
 	receipt := t.receipt(importReceipt, batch.Id)
-	saved, n := receipt.GetSaved(), uint64(len(batch.Keys.GetProfiles()))
+	saved := receipt.GetSaved()
+	n := uint64(len(batch.Keys.GetProfiles()))
 	isLate := batch.Round < receipt.GetRound()
 	switch {
 	case batch.Finish && !isLate:
 		next := &nodev1.Receipt{Round: batch.Round + 1}
-		t.keepReceipt(importReceipt, batch.Id, next)
+		t.saveReceipt(importReceipt, batch.Id, next)
 		return t.progress(next)
 	case n == 0:
 		return t.progress(receipt)
@@ -47,7 +48,7 @@ func (t *txn) importKeys(author *nodev1.Author, batch *nodev1.Import) Result {
 	t.putKeys(u)
 
 	next := &nodev1.Receipt{Version: t.entry.Index, Saved: batch.Offset + n, Round: batch.Round, Digest: batch.Digest}
-	t.keepReceipt(importReceipt, batch.Id, next)
+	t.saveReceipt(importReceipt, batch.Id, next)
 	t.recordImport(author, batch.Id, u.Keys.Profiles, receipt.GetVersion())
 	t.publish(u)
 	return t.progress(next)
@@ -77,7 +78,8 @@ func (t *txn) vetImport(batch *nodev1.Import) Result {
 // putKeys writes keys in order of id, which Pebble's skip lists take much faster.
 func (t *txn) putKeys(u *nodev1.Update) {
 	k := u.Keys
-	order := make([]uint64, len(k.Profiles)) // the start of an id, then its place, so that the last mention wins
+	// Each has the first four bytes of an id, and then its index in the batch. So if an id comes twice, the later is written last.
+	order := make([]uint64, len(k.Profiles))
 	for i := range order {
 		order[i] = numberIn(idAt(k.Ids, i))>>32<<32 | uint64(i)
 	}
@@ -94,7 +96,7 @@ func (t *txn) putKeys(u *nodev1.Update) {
 	for i, profile := range k.Profiles {
 		entries[i] = indexEntryOf(profile, idAt(k.Ids, i))
 	}
-	inOrder(entries, func(row []byte) { t.set(row, nil) })
+	writeInOrder(entries, func(row []byte) { t.set(row, nil) })
 	t.head.Totals.Keys += uint64(len(k.Profiles))
 }
 

@@ -31,8 +31,8 @@ func (e indexEntry) appendRow(b []byte) []byte {
 	return binary.BigEndian.AppendUint64(append(b, byte(keyIndex)), uint64(e))
 }
 
-// inOrder calls write with the row of each entry, in the order that Pebble takes fastest.
-func inOrder(entries []indexEntry, write func(row []byte)) {
+// writeInOrder calls write with the row of each entry, in the order that Pebble takes fastest.
+func writeInOrder(entries []indexEntry, write func(row []byte)) {
 	slices.Sort(entries)
 	var row []byte
 	for _, e := range entries {
@@ -49,7 +49,7 @@ func (s *Store) indexKeys() error {
 		flush := func() {
 			batch := s.db.NewBatch()
 			defer batch.Close()
-			inOrder(entries, func(row []byte) { v.check(batch.Set(row, nil, nil)) })
+			writeInOrder(entries, func(row []byte) { v.check(batch.Set(row, nil, nil)) })
 			v.check(batch.Commit(pebble.NoSync))
 			entries = entries[:0]
 		}
@@ -73,7 +73,7 @@ func (v *View) Keys(tenant string, p Page) (found []*tollgatev1.KeyInfo, next []
 	// take adds the wanted keys whose ids begin with a prefix, and sets next if the page is full.
 	take := func(prefix []byte) {
 		from := slices.MaxFunc([][]byte{prefix, p.From}, bytes.Compare)
-		for key, value := range v.between(keys.row(from), after(keys.row(prefix))) {
+		for key, value := range v.between(keys.row(from), prefixEnd(keys.row(prefix))) {
 			if profile, _ := keyValueIn(value); tenant != "" && !wanted[profile] {
 				continue
 			}
@@ -107,7 +107,7 @@ func (v *View) idPrefixes(profiles map[uint32]bool, from []byte, n int) (lowest 
 	var start [idPrefixSize]byte
 	copy(start[:], from)
 	highest := uint32(math.MaxUint32) // that can still be among them
-	v.iterate(keyIndex.row(), after(keyIndex.row()), func(it *pebble.Iterator) {
+	v.iterate(keyIndex.row(), prefixEnd(keyIndex.row()), func(it *pebble.Iterator) {
 		for profile := range profiles {
 			first := indexEntryOf(profile, start[:])
 			had := len(lowest)

@@ -92,7 +92,7 @@ func TestABackupFromBeforeTheIndexGetsOne(t *testing.T) {
 	old := open(t, vfs.NewMem())
 	old.saves(putTenant("a"))
 	old.saves(importing("i", "a", 0, 30))
-	must(t, old.db.DeleteRange(keyIndex.row(), after(keyIndex.row()), pebble.NoSync))
+	must(t, old.db.DeleteRange(keyIndex.row(), prefixEnd(keyIndex.row()), pebble.NoSync))
 	head := proto.CloneOf(old.head.Load())
 	head.Format = FirstReleased - 1
 	value, err := proto.Marshal(head)

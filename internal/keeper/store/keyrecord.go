@@ -36,7 +36,7 @@ func (r *reader) keyRecord(id []byte) keyRecord {
 
 func (r *reader) keyRecordIn(value []byte) keyRecord {
 	k := keyRecord{new(nodev1.KeyRecord), numberIn(value)}
-	r.decode(value[min(8, len(value)):], k.KeyRecord)
+	r.decode(afterNumber(value), k.KeyRecord)
 	return k
 }
 

@@ -35,8 +35,8 @@ func (t *txn) beginEntry(history uint64) {
 
 // adoptLimits gives accounts to the limits of a state that was converted from an unreleased format.
 func (t *txn) adoptLimits() {
-	t.scan(limits.row(), after(limits.row()), func(_, value []byte) bool {
-		l := t.reader.change(value).GetPutLimit()
+	t.scanPrefix(limits.row(), func(_, value []byte) bool {
+		l := t.changeIn(value).GetPutLimit()
 		t.putAccount(accountName(l.GetTenant(), l), ledger.TermsOf(l))
 		return true
 	})
@@ -91,7 +91,7 @@ func (r *reader) account(l *tollgatev1.Limit) (id uint32, retires uint64) {
 
 func (r *reader) accountNamed(name []byte) (id uint32, retires uint64) {
 	value, _ := r.get(name)
-	return uint32(numberIn(value)), numberIn(value[min(8, len(value)):])
+	return uint32(numberIn(value)), numberIn(afterNumber(value))
 }
 
 // putLimit is called before a limit's row is written.
@@ -210,9 +210,10 @@ type LimitAccount struct {
 
 // Accounts returns the accounts of a tenant's limits, in order of name.
 func (v *View) Accounts(tenant string, epoch uint64) (accounts []LimitAccount) {
-	inForce, slots := v.PlanLimits(tenant), ledger.SlotsOf(v.plan(v.Tenant(tenant).GetPlan()).GetSlots(), epoch)
+	inForce := v.PlanLimits(tenant)
+	slots := ledger.SlotsOf(v.plan(v.Tenant(tenant).GetPlan()).GetSlots(), epoch)
 	for _, value := range v.under(limits.named(tenant, "")) {
-		inForce = append(inForce, v.change(value).GetPutLimit())
+		inForce = append(inForce, v.changeIn(value).GetPutLimit())
 	}
 	for _, l := range inForce {
 		row := new(nodev1.LedgerRow)

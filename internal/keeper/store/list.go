@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"encoding/hex"
-	"iter"
 	"slices"
 	"time"
 
@@ -24,11 +23,11 @@ const (
 	scanBytes = 64 << 20
 )
 
-// collect gathers what pick finds in rows. next is empty at the end of the list.
-func collect[T any](rows iter.Seq2[[]byte, []byte], prefix []byte, size int, pick func(key, value []byte) *T) (items []*T, next []byte) {
+// list returns a page of what pick finds in the rows under a prefix. next is empty at the end of the list.
+func list[T any](v *View, prefix []byte, p Page, pick func(key, value []byte) *T) (items []*T, next []byte) {
 	seen, bytes := 0, 0
-	for key, value := range rows {
-		if len(items) >= size || bytes >= pageBytes || seen >= scanBytes {
+	for key, value := range v.between(slices.Concat(prefix, p.From), prefixEnd(prefix)) {
+		if len(items) >= p.Size || bytes >= pageBytes || seen >= scanBytes {
 			return items, slices.Clone(key[len(prefix):])
 		}
 		seen += len(key) + len(value)
@@ -39,13 +38,9 @@ func collect[T any](rows iter.Seq2[[]byte, []byte], prefix []byte, size int, pic
 	return items, nil
 }
 
-func list[T any](v *View, prefix []byte, p Page, pick func(key, value []byte) *T) (items []*T, next []byte) {
-	return collect(v.between(slices.Concat(prefix, p.From), after(prefix)), prefix, p.Size, pick)
-}
-
 // Tenants lists the tenants whose ids begin with prefix.
 func (v *View) Tenants(prefix string, p Page) ([]*tollgatev1.Tenant, []byte) {
-	return list(v, tenants.row([]byte(prefix)), p, func(_, value []byte) *tollgatev1.Tenant { return v.change(value).GetPutTenant() })
+	return list(v, tenants.row([]byte(prefix)), p, func(_, value []byte) *tollgatev1.Tenant { return v.changeIn(value).GetPutTenant() })
 }
 
 // Rules lists a tenant's rules, or all if tenant is nil.
@@ -54,7 +49,7 @@ func (v *View) Rules(tenant *string, p Page) ([]*tollgatev1.Rule, []byte) {
 	if tenant != nil {
 		prefix = rules.named(*tenant, "")
 	}
-	return list(v, prefix, p, func(_, value []byte) *tollgatev1.Rule { return v.change(value).GetPutRule() })
+	return list(v, prefix, p, func(_, value []byte) *tollgatev1.Rule { return v.changeIn(value).GetPutRule() })
 }
 
 // Limits lists a tenant's limits, or all if tenant is empty.
@@ -63,7 +58,7 @@ func (v *View) Limits(tenant string, p Page) ([]*tollgatev1.Limit, []byte) {
 	if tenant != "" {
 		prefix = limits.named(tenant, "")
 	}
-	return list(v, prefix, p, func(_, value []byte) *tollgatev1.Limit { return v.change(value).GetPutLimit() })
+	return list(v, prefix, p, func(_, value []byte) *tollgatev1.Limit { return v.changeIn(value).GetPutLimit() })
 }
 
 // profilesOf returns the numbers of a tenant's profiles.
@@ -97,13 +92,12 @@ func (v *View) Tokens(p Page) ([]*tollgatev1.Token, []byte) {
 
 // ShadowRules returns those of a tenant's rules that are not enforced.
 func (v *View) ShadowRules(tenant string) (found []*tollgatev1.Rule) {
-	value, _ := v.get(holding{shadowKind, tenant}.row())
-	count := int(numberIn(value))
+	count := int(v.readNumber(tenantCount{shadowKind, tenant}.row()))
 	for _, value := range v.under(rules.named(tenant, "")) {
 		if len(found) == count {
 			break
 		}
-		if r := v.change(value).GetPutRule(); r.GetShadow() {
+		if r := v.changeIn(value).GetPutRule(); r.GetShadow() {
 			found = append(found, r)
 		}
 	}

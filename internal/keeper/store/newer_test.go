@@ -71,7 +71,7 @@ func TestEveryKindOfCommandAndChangeIsApplied(t *testing.T) {
 	}
 	for _, c := range everyKind(new(tollgatev1.Change)) {
 		txn := r.begin()
-		if txn.change("", c, new(nodev1.Update)); errors.Is(txn.err, known.ErrUnknown) {
+		if txn.writeChange("", c, new(nodev1.Update)); errors.Is(txn.err, known.ErrUnknown) {
 			t.Error(txn.err)
 		}
 		txn.batch.Close()

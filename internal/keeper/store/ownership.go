@@ -61,7 +61,7 @@ func (t *txn) vetClaims(tenant string, changes []*tollgatev1.Change) (r Result) 
 	if len(claims) == 0 {
 		return r
 	}
-	t.scan(rules.named("", ""), after(rules.named("", "")), func(_, row []byte) bool {
+	t.scanPrefix(rules.named("", ""), func(_, row []byte) bool {
 		for id := range compiler.KeysNamed(string(row)) {
 			if i, claimed := claims[id]; claimed {
 				r = refuseStrangersKey(i, id[:], tenant)
@@ -97,7 +97,7 @@ func outlasts(a, b uint32) bool { return b != 0 && (a == 0 || a > b) }
 
 func (t *txn) reservedScopes() map[string]bool {
 	reserved := map[string]bool{}
-	t.scan(reservations.row(), after(reservations.row()), func(key, _ []byte) bool {
+	t.scanPrefix(reservations.row(), func(key, _ []byte) bool {
 		reserved[string(key[1:])] = true
 		return true
 	})
@@ -121,9 +121,9 @@ func (t *txn) vetReservations(changes []*tollgatev1.Change) Result {
 	return Result{}
 }
 
-// signed makes a putRule say who wrote it, whatever the request claimed. The exception is an undo, which gives a rule
+// withAuthor makes a putRule say who wrote it, whatever the request claimed. The exception is an undo, which gives a rule
 // back to its first author. That is safe because a keeper works out an undo's changes, and no client can supply them.
-func signed(c *tollgatev1.Change, author *nodev1.Author, e *nodev1.Edit) *tollgatev1.Change {
+func withAuthor(c *tollgatev1.Change, author *nodev1.Author, e *nodev1.Edit) *tollgatev1.Change {
 	if c.GetPutRule() == nil {
 		return c
 	}
@@ -143,18 +143,18 @@ func (v *View) ReservedScopes() (scopes []string) {
 // IsReserved reports whether only an operator may give a scope.
 func (v *View) IsReserved(scope string) bool { return v.has(reservations.row([]byte(scope))) }
 
-// Holders returns, for each of some scopes, the first few tenants whose keys have ever had it. It
+// TenantsWithScopes returns, for each of some scopes, the first few tenants whose keys have ever had it. It
 // reads the sets of scopes, which are kept for good, and not the keys, which may be tens of millions.
-func (v *View) Holders(scopes map[string]bool, few int) map[string][]string {
-	holders := map[string][]string{}
+func (v *View) TenantsWithScopes(scopes map[string]bool, few int) map[string][]string {
+	tenants := map[string][]string{}
 	for _, value := range v.under(profiles.row()) {
 		p := new(nodev1.Profile)
 		v.decode(value, p)
 		for _, scope := range p.Scopes {
-			if scopes[scope] && len(holders[scope]) < few && !slices.Contains(holders[scope], p.Tenant) {
-				holders[scope] = append(holders[scope], p.Tenant)
+			if scopes[scope] && len(tenants[scope]) < few && !slices.Contains(tenants[scope], p.Tenant) {
+				tenants[scope] = append(tenants[scope], p.Tenant)
 			}
 		}
 	}
-	return holders
+	return tenants
 }

@@ -32,8 +32,8 @@ type source struct {
 	add      func(v *View, part *nodev1.Update, key, value []byte)
 }
 
-func whole(t table, most int, add func(*View, *nodev1.Update, []byte, []byte)) source {
-	return source{t.row(), after(t.row()), most, add}
+func wholeTable(t table, most int, add func(*View, *nodev1.Update, []byte, []byte)) source {
+	return source{t.row(), prefixEnd(t.row()), most, add}
 }
 
 // Feed sends the policy as a gate takes it: the Feed messages of one snapshot, marshalled.
@@ -46,8 +46,8 @@ func (v *View) Feed(send func([]byte) error) error {
 	second := keys.row([]byte{0x80})
 	third := keys.row([]byte{0xc0})
 	return v.feed(send,
-		quarter(keys.row(), first), quarter(first, second), quarter(second, third), quarter(third, after(keys.row())),
-		whole(revocations, partBytes, (*View).addRevocation), whole(sessions, partBytes, (*View).addSession))
+		quarter(keys.row(), first), quarter(first, second), quarter(second, third), quarter(third, prefixEnd(keys.row())),
+		wholeTable(revocations, partBytes, (*View).addRevocation), wholeTable(sessions, partBytes, (*View).addSession))
 }
 
 // Outline is Feed without the keys and sessions, for a gate that has those already.
@@ -56,6 +56,7 @@ func (v *View) Outline(send func([]byte) error) error { return v.feed(send) }
 // FeedIndex returns the place in the feed to which the snapshot takes a gate.
 func (v *View) FeedIndex() uint64 { return feedIndex(v.Head) }
 
+// feed sends a snapshot with the given rows. Each stage is sent whole before the next, whose rows refer to it.
 func (v *View) feed(send func([]byte) error, rows ...source) (err error) {
 	write := func(m *nodev1.Feed) {
 		if err = errors.Join(err, v.err); err != nil { // a gate must not take a part for the whole
@@ -75,9 +76,9 @@ func (v *View) feed(send func([]byte) error, rows ...source) (err error) {
 		write(&nodev1.Feed{Ledger: part})
 	}
 	for _, stage := range [][]source{
-		{whole(tenants, rulePartBytes, (*View).addChange), whole(plans, rulePartBytes, (*View).addSlots)},
-		{whole(limits, rulePartBytes, (*View).addLimit), whole(profiles, rulePartBytes, (*View).addProfile), whole(planAccounts, rulePartBytes, (*View).addPlanAccounts)},
-		append(rows, whole(rules, rulePartBytes, (*View).addChange)),
+		{wholeTable(tenants, rulePartBytes, (*View).addChange), wholeTable(plans, rulePartBytes, (*View).addSlots)},
+		{wholeTable(limits, rulePartBytes, (*View).addLimit), wholeTable(profiles, rulePartBytes, (*View).addProfile), wholeTable(planAccounts, rulePartBytes, (*View).addPlanAccounts)},
+		append(rows, wholeTable(rules, rulePartBytes, (*View).addChange)),
 	} {
 		if err == nil {
 			err = v.sendParts(stage, send)
@@ -146,7 +147,8 @@ func (v *View) packParts(ctx context.Context, s source, queue chan<- []byte) err
 
 // packPart returns the part that begins at a key, if any does, and the key at which the next one begins.
 func (v *View) packPart(s source, from []byte) (message, next []byte, err error) {
-	u, size := &nodev1.Update{Version: v.Head.Version, LogTime: logtime.Settled(v.Head.Position)}, 0
+	u := &nodev1.Update{Version: v.Head.Version, LogTime: logtime.Settled(v.Head.Position)}
+	size := 0
 	for key, value := range v.between(from, s.to) {
 		if size >= s.most {
 			next = slices.Clone(key)
@@ -167,11 +169,11 @@ func (v *View) packPart(s source, from []byte) (message, next []byte, err error)
 }
 
 func (v *View) addChange(u *nodev1.Update, _, value []byte) {
-	u.Changes = append(u.Changes, v.change(value))
+	u.Changes = append(u.Changes, v.changeIn(value))
 }
 
 func (v *View) addLimit(u *nodev1.Update, _, value []byte) {
-	c := v.change(value)
+	c := v.changeIn(value)
 	account, _ := v.account(c.GetPutLimit())
 	u.Changes = append(u.Changes, c)
 	u.LimitAccounts = append(u.LimitAccounts, account)
@@ -199,7 +201,7 @@ func (*View) addSession(u *nodev1.Update, key, keyID []byte) {
 		u.Started = new(nodev1.Sessions)
 	}
 	s := u.Started
-	s.Ids = append(s.Ids, key[min(8, len(key)):]...)
+	s.Ids = append(s.Ids, afterNumber(key)...)
 	s.Keys = append(s.Keys, keyID...)
 	s.Expiries = append(s.Expiries, int64(numberIn(key)))
 }

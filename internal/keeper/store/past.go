@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
-	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 )
 
@@ -123,8 +122,8 @@ func readsKey(onlyTenant string, place int, c *tollgatev1.Change) bool {
 // A past is what things held before an edit.
 type past map[Thing][]byte
 
-// keepPast is called before an edit is written. It returns what it has saved.
-func (t *txn) keepPast(onlyTenant string, changes []*tollgatev1.Change) past {
+// savePast is called before an edit is written. It returns what it has saved.
+func (t *txn) savePast(onlyTenant string, changes []*tollgatev1.Change) past {
 	saved := past{}
 	for i, c := range changes {
 		if _, keyID := Subject(c); keyID != "" && !readsKey(onlyTenant, i, c) {
@@ -184,7 +183,7 @@ type State struct {
 func (v *View) At(t Thing, version uint64) (s State) {
 	var value []byte
 	var previous uint64
-	v.iterate(t.pastPrefix(), after(t.pastPrefix()), func(it *pebble.Iterator) {
+	v.iterate(t.pastPrefix(), prefixEnd(t.pastPrefix()), func(it *pebble.Iterator) {
 		if it.SeekGE(t.pastRow(version + 1)) {
 			s.Next, value = versionIn(it.Key()), slices.Clone(it.Value())
 		}
@@ -206,6 +205,7 @@ func (v *View) At(t Thing, version uint64) (s State) {
 	return s
 }
 
+// versionIn returns the version in the key of a row of pastRows.
 func versionIn(pastRow []byte) uint64 { return numberIn(pastRow[len(pastRow)-8:]) }
 
 // putOf turns a thing's value into the change that would put it so.
@@ -218,11 +218,12 @@ func (r *reader) putOf(t Thing, value []byte) *tollgatev1.Change {
 	case reservations:
 		return &tollgatev1.Change{Kind: &tollgatev1.Change_ReserveScope{ReserveScope: &tollgatev1.ScopeRef{Scope: string(t.id())}}}
 	}
-	return r.change(value)
+	return r.changeIn(value)
 }
 
-// Origin returns the version of the edit from which something had held of a thing, without a break, until
-// some version. It passes over edits that touched the thing in other ways. It returns zero if that is not known.
+// Origin returns the version of the edit that made a condition true of a thing, given that it was true at some version.
+// For example, it finds the edit that suspended a tenant, and passes over later ones that changed the tenant's plan.
+// It returns zero if that is not known.
 func (v *View) Origin(t Thing, version uint64, holds func(put *tollgatev1.Change) bool) uint64 {
 	const mostSteps = 1000 // a script may put the same thing every minute; the answer is then one of its edits
 	origin := v.At(t, version).Version
@@ -277,11 +278,4 @@ func (v *View) edits(rowPrefix []byte) iter.Seq2[string, uint64] {
 			}
 		}
 	}
-}
-
-// Profile returns the tenant and the scopes that a number stands for. They are empty if there is no such number.
-func (r *reader) Profile(n uint32) *nodev1.Profile {
-	profile := new(nodev1.Profile)
-	r.read(profiles.row(number(n)), profile)
-	return profile
 }

@@ -21,7 +21,7 @@ import (
 // retiring an account does write rows, so that is done apart from the edit, by a sweep in small steps (plansweep.go).
 // A new slot is staged, and put in force only once every tenant has its account. A removed one is tidied away afterwards.
 
-// staged is the Closes of a slot that is not in force yet.
+// staged is the Closes of a slot that is not in force yet. Closes is zero for a slot in force, and higher for one that has been removed.
 const staged = 1
 
 // maxPlans bounds the plans, since reading a ledger's rows takes the slots of them all.
@@ -53,8 +53,8 @@ func slotFor(row *nodev1.PlanRow, l *tollgatev1.Limit) *nodev1.Slot {
 	return nil
 }
 
-// unready returns for how many of some limits a plan's tenants may lack accounts.
-func unready(row *nodev1.PlanRow, limits []*tollgatev1.Limit) (n int) {
+// countUnready counts the limits, among those given, for which some of a plan's tenants may have no account yet.
+func countUnready(row *nodev1.PlanRow, limits []*tollgatev1.Limit) (n int) {
 	for _, l := range limits {
 		if s := slotFor(row, l); s == nil || s.Number > row.ReadyThrough {
 			n++
@@ -70,6 +70,7 @@ type planEdit struct {
 	tenants []string                    // those whose plan or own limits it changes
 }
 
+// A move is a tenant's change of plan. Either plan may be "", for none.
 type move struct{ from, to string }
 
 func (r *reader) planEditOf(changes []*tollgatev1.Change) planEdit {
@@ -81,7 +82,8 @@ func (r *reader) planEditOf(changes []*tollgatev1.Change) planEdit {
 		case c.GetDeletePlan() != nil:
 			e.plans[c.GetDeletePlan().Id] = nil
 		case c.GetPutTenant() != nil && c.GetPutTenant().Plan != nil:
-			e.moves[tenant], e.tenants = move{r.Tenant(tenant).GetPlan(), c.GetPutTenant().GetPlan()}, append(e.tenants, tenant)
+			e.moves[tenant] = move{r.Tenant(tenant).GetPlan(), c.GetPutTenant().GetPlan()}
+			e.tenants = append(e.tenants, tenant)
 		case c.GetPutLimit() != nil, c.GetDeleteLimit() != nil:
 			e.tenants = append(e.tenants, tenant)
 		}
@@ -123,27 +125,29 @@ func (t *txn) vetPlans(e planEdit, changes []*tollgatev1.Change) Result {
 			}
 		}
 	}
-	total, slots, accounts := t.head.Totals.Plans, 0, 0
+	total := t.head.Totals.Plans
+	slots := 0
+	accounts := 0
 	for id, p := range e.plans {
 		row := t.plan(id)
 		if row == nil && p != nil {
 			total++
 		}
-		n := unready(row, p.GetLimits())
+		n := countUnready(row, p.GetLimits())
 		slots, accounts = slots+n, accounts+n*int(row.GetTenants())
 	}
 	switch {
 	case total > maxPlans:
 		return refuse(Invalid, "there would be %d plans, and there may be %d: give a tenant that is special limits of its own", total, maxPlans)
 	case int(t.head.Slots)+slots > policy.MaxSlot:
-		return errNoSlots()
+		return refuseNoSlots()
 	case accounts > inlineAccounts:
 		return refuse(Unstaged, "the tenants of a plan are still being given the accounts of its new limits: send this again, with the same id")
 	}
 	return Result{}
 }
 
-func errNoSlots() Result {
+func refuseNoSlots() Result {
 	return refuse(Invalid, "plans have been given %d new limits since the cluster was founded, and can have no more: edit the limits that they have", policy.MaxSlot)
 }
 
@@ -158,7 +162,7 @@ func (t *txn) editPlans(e planEdit, u *nodev1.Update) {
 	ids := slices.Sorted(maps.Keys(e.plans))
 	for _, id := range ids {
 		if p := e.plans[id]; p != nil {
-			if unready(rows.get(id), p.Limits) > 0 {
+			if countUnready(rows.get(id), p.Limits) > 0 {
 				unswept = append(unswept, id)
 			}
 			rows.rows[id], edited = t.putPlan(rows.get(id), p, u, edited)
@@ -166,6 +170,7 @@ func (t *txn) editPlans(e planEdit, u *nodev1.Update) {
 	}
 	t.ledger.EditSlots(edited)
 
+	// Tenants leave before the sweeps and join after them, so a sweep visits only those that stay.
 	for tenant, m := range e.moves {
 		if m.from != m.to {
 			t.delete(planTenants.named(m.from, tenant))
@@ -198,6 +203,11 @@ func (t *txn) editPlans(e planEdit, u *nodev1.Update) {
 	for _, id := range ids {
 		rows.get(id) // so that one which is only deleted is among them
 	}
+	t.savePlans(e, rows)
+}
+
+// savePlans writes the rows that an edit has read, and deletes those of the plans that it deletes.
+func (t *txn) savePlans(e planEdit, rows planRows) {
 	for id, row := range rows.rows {
 		if p, named := e.plans[id]; row != nil && named && p == nil {
 			t.head.Totals.Plans--
@@ -252,12 +262,14 @@ func (t *txn) putPlan(row *nodev1.PlanRow, p *tollgatev1.Plan, u *nodev1.Update,
 func (t *txn) addSlot(row *nodev1.PlanRow, l *tollgatev1.Limit, closes int64, u *nodev1.Update) {
 	t.head.Slots++
 	s := &nodev1.Slot{Number: t.head.Slots, Limit: l, Closes: closes}
-	row.Slots, u.Slots = append(row.Slots, s), append(u.Slots, s)
+	row.Slots = append(row.Slots, s)
+	u.Slots = append(u.Slots, s)
 }
 
 // removeSlot closes a slot as Ledger.Delete does an account. It is never in force again.
 func (t *txn) removeSlot(plan string, s *nodev1.Slot) {
-	s.Closes, s.Epoch = t.entry.Time+ledger.Lead.Milliseconds(), t.ledger.Deal().Epoch
+	s.Closes = t.entry.Time + ledger.Lead.Milliseconds()
+	s.Epoch = t.ledger.Deal().Epoch
 	t.restartSweep(plan)
 }
 
@@ -280,7 +292,8 @@ func (t *txn) matchAccounts(tenant string, plan *nodev1.PlanRow, u *nodev1.Updat
 			terms.Tenant = tenant
 			id = t.putAccount(accountName(tenant, s.Limit), terms)
 		}
-		has.Slots, has.Accounts = append(has.Slots, s.Number), append(has.Accounts, id)
+		has.Slots = append(has.Slots, s.Number)
+		has.Accounts = append(has.Accounts, id)
 		has.Names = append(has.Names, accountSuffix(s.Limit))
 	}
 	for i, slot := range had.Slots {
@@ -301,6 +314,7 @@ func (t *txn) matchAccounts(tenant string, plan *nodev1.PlanRow, u *nodev1.Updat
 	u.PlanAccounts = append(u.PlanAccounts, has)
 }
 
+// follows reports whether an account takes its terms from a slot.
 func (t *txn) follows(account, slot uint32) bool {
 	a := t.ledger.Account(account)
 	return a != nil && a.Slot == slot
@@ -362,7 +376,7 @@ func (v *View) addPlanAccounts(u *nodev1.Update, _, value []byte) {
 	u.PlanAccounts = append(u.PlanAccounts, p)
 }
 
-// What a keeper and then a gate take over each account. journal/plans.md has the measurements.
+// These say how long a keeper and then a gate take over each account. journal/plans.md has the measurements.
 const (
 	accountCost    = 2 * rowCost           // to make or retire it
 	slotEditedCost = 400 * time.Nanosecond // to edit it in memory
@@ -375,7 +389,7 @@ func (v *View) planCost(changes []*tollgatev1.Change) (cost time.Duration) {
 		if p := c.GetPutPlan(); p != nil {
 			row := v.plan(p.Id)
 			slots[p.Id] = len(p.Limits)
-			made := min(unready(row, p.Limits)*int(row.GetTenants()), inlineAccounts)
+			made := min(countUnready(row, p.Limits)*int(row.GetTenants()), inlineAccounts)
 			cost += times(len(p.Limits), rowCost) + times(made, accountCost) + times(len(row.GetSlots())*int(row.GetTenants()), slotEditedCost)
 		}
 	}

@@ -30,13 +30,13 @@ const (
 // The result's Left is about how many more such commands it will take.
 func (t *txn) stagePlan(p *tollgatev1.Plan) Result {
 	row := t.plan(p.GetId())
-	lacking := unready(row, p.GetLimits())
+	lacking := countUnready(row, p.GetLimits())
 	if row == nil || lacking == 0 {
 		return Result{Version: t.head.Version}
 	}
 	added := slices.DeleteFunc(slices.Clone(p.Limits), func(l *tollgatev1.Limit) bool { return slotFor(row, l) != nil })
 	if int(t.head.Slots)+len(added) > policy.MaxSlot {
-		return errNoSlots()
+		return refuseNoSlots()
 	} else if len(added) > 0 && len(added)+len(slices.DeleteFunc(slices.Clone(row.Slots), isRemoved)) > maxSlots {
 		return refuse(Busy, "plan %q has too many new limits that were begun and never put: try again in %v", p.Id, abandonAfter)
 	}
@@ -65,7 +65,7 @@ func (t *txn) sweep(plan string, row *nodev1.PlanRow, most int, u *nodev1.Update
 	at := new(nodev1.PlanSweep)
 	t.read(key, at)
 	var tenants []string
-	t.scan(planTenants.named(plan, at.After+"\x00"), after(prefix), func(key, _ []byte) bool {
+	t.scan(planTenants.named(plan, at.After+"\x00"), prefixEnd(prefix), func(key, _ []byte) bool {
 		tenants = append(tenants, string(key[len(prefix):]))
 		return len(tenants) < most
 	})
@@ -77,7 +77,8 @@ func (t *txn) sweep(plan string, row *nodev1.PlanRow, most int, u *nodev1.Update
 	if len(tenants) == most {
 		return max(int(row.Tenants)-int(at.Visited), 1)
 	}
-	row.Slots, row.ReadyThrough = slices.DeleteFunc(row.Slots, isRemoved), t.head.Slots
+	row.Slots = slices.DeleteFunc(row.Slots, isRemoved)
+	row.ReadyThrough = t.head.Slots
 	if !slices.ContainsFunc(row.Slots, isStaged) {
 		t.delete(key)
 	}
@@ -95,7 +96,7 @@ func (t *txn) tidyPlans() {
 	t.head.PlansTidied = t.entry.Time
 	const mostWaiting = 16 // plans that are looked at, to find one that waits for no edit
 	var ids []string
-	t.scan(planSweeps.row(), after(planSweeps.row()), func(key, _ []byte) bool {
+	t.scanPrefix(planSweeps.row(), func(key, _ []byte) bool {
 		ids = append(ids, string(key[1:]))
 		return len(ids) < mostWaiting
 	})

@@ -37,7 +37,7 @@ func (r *reader) receiptIn(head *nodev1.Head, kind, id string) *nodev1.Receipt {
 	return nil
 }
 
-func (t *txn) keepReceipt(kind, id string, r *nodev1.Receipt) {
+func (t *txn) saveReceipt(kind, id string, r *nodev1.Receipt) {
 	if id != "" {
 		t.put(receipts.row(number(t.head.Generation), hash(kind+id)), r)
 	}

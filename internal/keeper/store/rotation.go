@@ -75,7 +75,8 @@ func (t *txn) lineage(id []byte) [][]byte {
 // namedPredecessors returns, for each tenant, the ids of the keys that an edit replaces and of their
 // predecessors. An id is true if a rule or a limit names it, in the state or in the edit.
 func (t *txn) namedPredecessors(changes []*tollgatev1.Change) map[string]map[[idSize]byte]bool {
-	named, owners := map[string]map[[idSize]byte]bool{}, map[[idSize]byte][]string{}
+	named := map[string]map[[idSize]byte]bool{}
+	owners := map[[idSize]byte][]string{}
 	for _, c := range changes {
 		key := c.GetPutKey()
 		if old, ok := ParseID(key.GetReplaces()); ok {
@@ -110,12 +111,12 @@ func (t *txn) namedPredecessors(changes []*tollgatev1.Change) map[string]map[[id
 		}
 	}
 	for _, tenant := range slices.AppendSeq([]string{""}, maps.Keys(named)) {
-		t.scan(rules.named(tenant, ""), after(rules.named(tenant, "")), func(_, row []byte) bool {
+		t.scanPrefix(rules.named(tenant, ""), func(_, row []byte) bool {
 			searchRule(tenant, string(row)) // the row holds the text as it is, and decoding it would take longer than the search
 			return true
 		})
-		t.scan(limits.named(tenant, ""), after(limits.named(tenant, "")), func(_, row []byte) bool {
-			searchLimit(t.reader.change(row).GetPutLimit())
+		t.scanPrefix(limits.named(tenant, ""), func(_, row []byte) bool {
+			searchLimit(t.changeIn(row).GetPutLimit())
 			return true
 		})
 	}
@@ -126,7 +127,7 @@ func (t *txn) namedPredecessors(changes []*tollgatev1.Change) map[string]map[[id
 	return named
 }
 
-func (t *txn) keepInheritances(all inheritances) {
+func (t *txn) saveInheritances(all inheritances) {
 	for id, former := range all {
 		if len(former) > 0 {
 			t.set(formerIDs.row([]byte(id)), former)
@@ -137,7 +138,7 @@ func (t *txn) keepInheritances(all inheritances) {
 // keepFormerIDs gives the keys of an import that have former ids a profile that holds them. The
 // order is that of their ids. Few keys have any, so one iterator serves where a read of each would be too slow.
 func (t *txn) keepFormerIDs(u *nodev1.Update, order []uint64) {
-	it, err := t.batch.NewIter(&pebble.IterOptions{LowerBound: formerIDs.row(), UpperBound: after(formerIDs.row())})
+	it, err := t.batch.NewIter(&pebble.IterOptions{LowerBound: formerIDs.row(), UpperBound: prefixEnd(formerIDs.row())})
 	if err != nil {
 		t.check(err)
 		return
@@ -154,8 +155,7 @@ func (t *txn) keepFormerIDs(u *nodev1.Update, order []uint64) {
 			continue
 		}
 		if former, found := t.get(formerIDs.row(id)); found {
-			p := new(nodev1.Profile)
-			t.read(profiles.row(number(u.Keys.Profiles[i])), p)
+			p := t.Profile(u.Keys.Profiles[i])
 			u.Keys.Profiles[i] = t.profile(p.Tenant, p.Scopes, former, u)
 		}
 	}
@@ -182,10 +182,7 @@ func (v *View) rotationCost(onlyTenant string, changes []*tollgatev1.Change, mos
 		}
 	}
 	for tenant := range searched {
-		count := func(k kind) int {
-			value, _ := v.get(holding{k, tenant}.row())
-			return int(numberIn(value))
-		}
+		count := func(k capKind) int { return int(v.readNumber(tenantCount{k, tenant}.row())) }
 		cost += times(count(textKind), searchByteCost)
 		if rotates && cost <= most {
 			cost += v.walkCost(rules.named(tenant, "")) + v.walkCost(limits.named(tenant, ""))
@@ -199,7 +196,7 @@ func (v *View) rotationCost(onlyTenant string, changes []*tollgatev1.Change, mos
 // walkCost finds out what a walk through the rows under a prefix costs, by making one. A count of the rows would not do:
 // until it compacts them, Pebble also steps through every row that was deleted or replaced, and a tenant can leave millions.
 func (v *View) walkCost(prefix []byte) (cost time.Duration) {
-	v.iterate(prefix, after(prefix), func(it *pebble.Iterator) {
+	v.iterate(prefix, prefixEnd(prefix), func(it *pebble.Iterator) {
 		for ok := it.First(); ok; ok = it.Next() {
 		}
 		passed := it.Stats().InternalStats

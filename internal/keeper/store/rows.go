@@ -16,7 +16,8 @@ import (
 	"github.com/tollgate/tollgate/internal/wire/known"
 )
 
-// A table is the first byte of a row's key. Numbers in keys are big-endian.
+// A table is the first byte of a row's key. Each is described below as "the rest of the key → the value".
+// A 0 is a zero byte, which no name holds. A number takes eight bytes, big-endian, unless the line says otherwise.
 type table byte
 
 const (
@@ -70,6 +71,7 @@ func (t table) row(parts ...[]byte) []byte {
 // named returns the key of something that a tenant owns.
 func (t table) named(tenant, name string) []byte { return t.row([]byte(tenant + "\x00" + name)) }
 
+// number encodes an integer so that rows sort by it.
 func number[N uint32 | uint64 | int64](n N) []byte {
 	return binary.BigEndian.AppendUint64(nil, uint64(n))
 }
@@ -82,21 +84,26 @@ func numberIn(b []byte) uint64 {
 	return binary.BigEndian.Uint64(b)
 }
 
-// after returns the lowest key above all that begin with prefix.
-func after(prefix []byte) []byte {
+// afterNumber returns what follows the number that b begins with, if anything does.
+func afterNumber(b []byte) []byte { return b[min(8, len(b)):] }
+
+// prefixEnd returns the lowest key above all that begin with prefix.
+func prefixEnd(prefix []byte) []byte {
 	end := slices.Clone(prefix)
-	for end[len(end)-1] == 0xff { // no table is
+	for end[len(end)-1] == 0xff { // this ends, since no table is 0xff
 		end = end[:len(end)-1]
 	}
 	end[len(end)-1]++
 	return end
 }
 
+// hash shortens a name to the size of an id.
 func hash(s string) []byte {
 	sum := sha256.Sum256([]byte(s))
 	return sum[:idSize]
 }
 
+// appendKeyValue appends the value of a row in the table of keys, and keyValueIn reads one.
 func appendKeyValue(b []byte, profile, expiry uint32) []byte {
 	return binary.AppendUvarint(binary.AppendUvarint(b, uint64(profile)), uint64(expiry))
 }
@@ -110,6 +117,7 @@ func keyValueIn(b []byte) (profile, expiry uint32) {
 // scopeSet puts scopes in the one order in which profiles hold them.
 func scopeSet(scopes []string) []string { return slices.Compact(slices.Sorted(slices.Values(scopes))) }
 
+// profileName returns the key of the row that holds a profile's number.
 func profileName(tenant string, scopes []string, former []byte) []byte {
 	var all []byte
 	for _, scope := range scopeSet(scopes) {
@@ -124,10 +132,11 @@ func profileName(tenant string, scopes []string, former []byte) []byte {
 // A reader looks up rows, in a View or in a batch that is being written. It keeps its first
 // error and finds nothing from then on, so that callers need check only once, at the end.
 type reader struct {
-	lookup func(key []byte) ([]byte, bool, error)
-	err    error
+	lookup func(key []byte) (value []byte, found bool, err error) // the value is the caller's to keep
+	err    error                                                  // the first failure; never cleared
 }
 
+// check keeps an error, unless there has been one already. It may be given nil.
 func (r *reader) check(err error) {
 	if r.err == nil {
 		r.err = err
@@ -148,6 +157,13 @@ func (r *reader) has(key []byte) bool {
 	return found
 }
 
+// readNumber returns the number that a row begins with, or zero if there is no such row.
+func (r *reader) readNumber(key []byte) uint64 {
+	value, _ := r.get(key)
+	return numberIn(value)
+}
+
+// read decodes a row into m, and reports whether there is one. If not, m is left empty.
 func (r *reader) read(key []byte, m proto.Message) bool {
 	value, found := r.get(key)
 	r.decode(value, m)
@@ -162,8 +178,14 @@ func (r *reader) decode(value []byte, m proto.Message) {
 
 // ProfileNumber returns the number of a profile with no former ids, or zero if no key has had it.
 func (r *reader) ProfileNumber(tenant string, scopes []string) uint32 {
-	value, _ := r.get(profileName(tenant, scopes, nil))
-	return uint32(numberIn(value))
+	return uint32(r.readNumber(profileName(tenant, scopes, nil)))
+}
+
+// Profile returns the tenant and the scopes that a number stands for. They are empty if there is no such number.
+func (r *reader) Profile(n uint32) *nodev1.Profile {
+	profile := new(nodev1.Profile)
+	r.read(profiles.row(number(n)), profile)
+	return profile
 }
 
 // profileOf returns a key's profile and expiry, or nil if it was never put.
@@ -173,27 +195,31 @@ func (r *reader) profileOf(id []byte) (*nodev1.Profile, uint32) {
 		return nil, 0
 	}
 	n, expiry := keyValueIn(value)
-	profile := new(nodev1.Profile)
-	r.read(profiles.row(number(n)), profile)
-	return profile, expiry
+	return r.Profile(n), expiry
 }
 
 // Tenant returns a tenant, or nil.
 func (r *reader) Tenant(id string) *tollgatev1.Tenant {
 	value, _ := r.get(tenants.row([]byte(id)))
-	return r.change(value).GetPutTenant()
+	return r.changeIn(value).GetPutTenant()
 }
 
 // Rule returns a rule, or nil.
 func (r *reader) Rule(tenant, id string) *tollgatev1.Rule {
 	value, _ := r.get(rules.named(tenant, id))
-	return r.change(value).GetPutRule()
+	return r.changeIn(value).GetPutRule()
 }
 
-// change reads the row of a tenant, a rule or a limit, past the version that put it.
-func (r *reader) change(value []byte) *tollgatev1.Change {
+// Limit returns a tenant's own limit, or nil.
+func (r *reader) Limit(tenant, name string) *tollgatev1.Limit {
+	value, _ := r.get(limits.named(tenant, name))
+	return r.changeIn(value).GetPutLimit()
+}
+
+// changeIn decodes the row of a tenant, a rule or a limit, which is a version and then the change that put it.
+func (r *reader) changeIn(value []byte) *tollgatev1.Change {
 	c := new(tollgatev1.Change)
-	r.decode(value[min(8, len(value)):], c)
+	r.decode(afterNumber(value), c)
 	return c
 }
 
@@ -206,7 +232,7 @@ func (r *reader) Token(hash []byte) *tollgatev1.Token {
 	return token
 }
 
-// parseHead reads a head, if this release knows its format, and that is no older than oldest.
+// parseHead decodes the head. It fails if the state's format is newer than this release knows, or older than oldest.
 func parseHead(value []byte, oldest uint32) (*nodev1.Head, error) {
 	head := new(nodev1.Head)
 	if err := proto.Unmarshal(value, head); err != nil {

@@ -13,7 +13,7 @@ import (
 // Sessions are sorted by expiry, so all that expire in a minute go with one range
 // deletion, however many they are. A minute is swept once it is a minute past, by
 // when every gate's clock refuses its sessions too.
-const minute = 60_000
+const minute = 60_000 // milliseconds
 
 func minuteOf(unixMilli int64) uint64 { return uint64(max(unixMilli, 0) / minute) }
 
@@ -35,7 +35,7 @@ func (t *txn) sessions(batch *nodev1.SessionBatch) Result {
 	counts := map[uint64]int64{}
 	t.startSessions(batch.Start, counts)
 	for i, expiry := range batch.End.GetExpiries() {
-		// Gates hear only of rows that go, or those that load a snapshot would disagree with the rest.
+		// Gates are told only of the sessions whose rows are deleted. Otherwise a gate that loads a snapshot would disagree with the rest.
 		id := idAt(batch.End.Ids, i)
 		row := sessions.row(number(expiry), id)
 		if key, _ := t.get(row); bytes.Equal(key, idAt(batch.End.Keys, i)) {
@@ -45,8 +45,8 @@ func (t *txn) sessions(batch *nodev1.SessionBatch) Result {
 		}
 	}
 	for m, more := range counts {
-		count, _ := t.get(minutes.row(number(m)))
-		t.set(minutes.row(number(m)), number(numberIn(count)+uint64(more)))
+		row := minutes.row(number(m))
+		t.set(row, number(t.readNumber(row)+uint64(more)))
 		t.head.Totals.Sessions += uint64(more)
 	}
 	saved := t.publish(u)
@@ -64,7 +64,8 @@ func (t *txn) startSessions(s *nodev1.Sessions, counts map[uint64]int64) {
 		row    []byte
 		column int
 	}
-	all, rows := make([]session, 0, len(s.GetExpiries())), make([]byte, 0, rowSize*len(s.GetExpiries()))
+	all := make([]session, 0, len(s.GetExpiries()))
+	rows := make([]byte, 0, rowSize*len(s.GetExpiries()))
 	for i, expiry := range s.GetExpiries() {
 		if minuteOf(expiry) >= t.head.Swept {
 			rows = binary.BigEndian.AppendUint64(append(rows, byte(sessions)), uint64(expiry))
@@ -76,7 +77,7 @@ func (t *txn) startSessions(s *nodev1.Sessions, counts map[uint64]int64) {
 		return
 	}
 	slices.SortStableFunc(all, func(a, b session) int { return bytes.Compare(a.row, b.row) })
-	stored, err := t.batch.NewIter(&pebble.IterOptions{LowerBound: all[0].row, UpperBound: after(all[len(all)-1].row)})
+	stored, err := t.batch.NewIter(&pebble.IterOptions{LowerBound: all[0].row, UpperBound: prefixEnd(all[len(all)-1].row)})
 	if err != nil {
 		t.check(err)
 		return
@@ -92,6 +93,7 @@ func (t *txn) startSessions(s *nodev1.Sessions, counts map[uint64]int64) {
 	t.check(stored.Close())
 }
 
+// sweepSessions deletes the sessions that expired over a minute ago, by the settled time.
 func (t *txn) sweepSessions() {
 	to := minuteOf(t.entry.Settled - minute)
 	if to+1 < t.head.Swept {

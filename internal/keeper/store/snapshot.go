@@ -62,7 +62,8 @@ func (s *Store) restore(backup io.Reader, refound func(*nodev1.Position) *nodev1
 		old = proto.CloneOf(head)
 		head.Format, head.Position = max(head.Format, FirstReleased), refound(head.Position)
 		lost = &nodev1.VersionRange{After: head.Version, Before: head.Position.GetIndex()}
-		head.Version, head.Lost = lost.Before, append(head.Lost, lost)
+		head.Version = lost.Before
+		head.Lost = append(head.Lost, lost)
 	})
 	switch {
 	case err != nil:
@@ -78,6 +79,7 @@ func (s *Store) restore(backup io.Reader, refound func(*nodev1.Position) *nodev1
 	return lost, s.convert(old, stopped)
 }
 
+// stage writes a dump into files that InstallSnapshot can ingest. amend may change the head before that is written.
 func (s *Store) stage(r io.Reader, oldest uint32, amend func(*nodev1.Head)) (head *nodev1.Head, err error) {
 	s.staging.Lock()
 	defer s.staging.Unlock()
@@ -119,7 +121,7 @@ func (s *Store) stage(r io.Reader, oldest uint32, amend func(*nodev1.Head)) (hea
 func checkRow(key, value []byte) error {
 	switch table(key[0]) {
 	case tenants, rules, limits:
-		return known.Unmarshal(value[min(8, len(value)):], new(tollgatev1.Change))
+		return known.Unmarshal(afterNumber(value), new(tollgatev1.Change))
 	case profiles:
 		return known.Unmarshal(value, new(nodev1.Profile))
 	case tokens:
@@ -138,9 +140,9 @@ func (s *Store) discardStaged() error {
 // A stager writes sorted rows into files that Pebble can ingest.
 type stager struct {
 	store *Store
-	file  *sstable.Writer
-	size  int
-	last  []byte
+	file  *sstable.Writer // nil between files
+	size  int             // of the rows in file
+	last  []byte          // the latest key; each must be above the one before
 }
 
 func (w *stager) add(key, value []byte) error {

@@ -219,11 +219,11 @@ func TestFormat3IsReadOnlyAsABackup(t *testing.T) {
 	var rows []byte
 	r.view(func(v *View) {
 		rows = appendField(appendField(nil, heads.row()), value)
-		for key, value := range v.between(after(heads.row()), endOfTables.row()) {
+		for key, value := range v.between(prefixEnd(heads.row()), endOfTables.row()) {
 			rows = appendField(appendField(rows, key), value)
 		}
 	})
-	must(t, r.db.DeleteRange(ledgerRows.row(), after(ledgerRows.row()), pebble.NoSync)) // which is built anew
+	must(t, r.db.DeleteRange(ledgerRows.row(), prefixEnd(ledgerRows.row()), pebble.NoSync)) // which is built anew
 	want := r.rows()
 	must(t, errors.Join(r.db.Set(heads.row(), value, pebble.NoSync), r.Sync()))
 

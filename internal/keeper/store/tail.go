@@ -66,12 +66,13 @@ func (h *Hold) Release() {
 	delete(h.tail.holds, h)
 }
 
+// An update is one entry of the log, as gates are told of it.
 type update struct {
 	index   uint64
 	version uint64           // of the policy, after it
 	time    clock.UnixMillis // the log's
 	feed    []byte           // a nodev1.Feed
-	applied time.Time
+	applied time.Time        // when it joined the tail
 }
 
 func newTail(maxBytes int) *Tail {
@@ -92,6 +93,7 @@ func (t *Tail) Index() uint64 {
 	return t.last().index
 }
 
+// last returns the newest update. Like from, isHeld and wake, it needs t.mu to be held.
 func (t *Tail) last() update {
 	if len(t.updates) == 0 {
 		return t.base
@@ -129,7 +131,7 @@ func (t *Tail) Has(history, index uint64, logTime clock.UnixMillis) bool {
 	return history == t.history && at.index == index && at.time == logTime
 }
 
-// Lag returns for how long, at a given time, this keeper had had a later version.
+// Lag returns how far behind a gate was that had some version at some time: how long before then this keeper had applied a later one.
 func (t *Tail) Lag(version uint64, at time.Time) time.Duration {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -144,6 +146,7 @@ func (t *Tail) from(late func(update) bool) []update {
 	return t.updates[sort.Search(len(t.updates), func(i int) bool { return late(t.updates[i]) }):]
 }
 
+// append adds updates, and drops the oldest that are beyond the tail's bounds and are not held.
 func (t *Tail) append(history uint64, updates []update) {
 	t.mu.Lock()
 	defer t.mu.Unlock()

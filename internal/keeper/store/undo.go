@@ -43,14 +43,14 @@ func (v *View) Reverse(version uint64) (changes []*tollgatev1.Change, warnings [
 			return nil, nil, refuse(Precondition, "what %s was before version %d is not known, so that edit cannot be undone: "+
 				"an operator's edit looks at only the keys among its first %d changes, and a restored backup may be too old", thing, version, attributedChanges).Refusal
 		case len(before) > 0:
-			changes = append(changes, restore(v.putOf(thing, before), touches[thing])...)
+			changes = append(changes, changesToRestore(v.putOf(thing, before), touches[thing])...)
 			continue
 		case thing.table() == keyRecords:
 			newKeys++
 		case thing.table() == tenants:
 			newTenants++
 		}
-		changes = append(changes, remove(touches[thing], record)...)
+		changes = append(changes, changesToRemove(touches[thing], record)...)
 	}
 	if len(changes) == 0 && revoked > 0 {
 		return nil, nil, refuse(Precondition, "version %d only revoked keys, and a revocation is never undone: give their owners new keys", version).Refusal
@@ -68,11 +68,11 @@ func (v *View) Reverse(version uint64) (changes []*tollgatev1.Change, warnings [
 	return changes, warnings, nil
 }
 
-// restore returns the changes that put a thing back, given those that touched it.
-func restore(put *tollgatev1.Change, touches []*tollgatev1.Change) (changes []*tollgatev1.Change) {
+// changesToRestore returns the changes that put a thing back, given those that touched it.
+func changesToRestore(put *tollgatev1.Change, touches []*tollgatev1.Change) (changes []*tollgatev1.Change) {
 	touched := func(by func(*tollgatev1.Change) bool) bool { return slices.ContainsFunc(touches, by) }
 	if key := put.GetPutKey(); key != nil && !touched(func(c *tollgatev1.Change) bool { return c.GetPutKey() != nil }) {
-		return append(changes, expiry(&tollgatev1.KeyExpiry{Id: key.Id, ExpiresAt: key.ExpiresAt}))
+		return append(changes, expireKeyChange(&tollgatev1.KeyExpiry{Id: key.Id, ExpiresAt: key.ExpiresAt}))
 	}
 	tenant := put.GetPutTenant()
 	if tenant == nil {
@@ -94,15 +94,15 @@ func restore(put *tollgatev1.Change, touches []*tollgatev1.Change) (changes []*t
 	return changes
 }
 
-// remove returns the changes that come nearest to deleting a thing which did not exist before some changes touched it.
-func remove(touches []*tollgatev1.Change, edit *tollgatev1.AuditRecord) []*tollgatev1.Change {
+// changesToRemove returns the changes that come nearest to deleting a thing which did not exist before some changes touched it.
+func changesToRemove(touches []*tollgatev1.Change, edit *tollgatev1.AuditRecord) []*tollgatev1.Change {
 	last, c := touches[len(touches)-1], new(tollgatev1.Change)
 	tenant, keyID := Subject(last)
 	switch thing := ThingOf(last); {
 	case keyID != "":
-		c = expiry(&tollgatev1.KeyExpiry{Id: hex.EncodeToString(thing.id()), ExpiresAt: edit.Time, KeepSooner: true})
+		c = expireKeyChange(&tollgatev1.KeyExpiry{Id: hex.EncodeToString(thing.id()), ExpiresAt: edit.Time, KeepSooner: true})
 	case thing.table() == tenants:
-		return restore(&tollgatev1.Change{Kind: &tollgatev1.Change_PutTenant{PutTenant: &tollgatev1.Tenant{Id: tenant}}}, touches)
+		return changesToRestore(&tollgatev1.Change{Kind: &tollgatev1.Change_PutTenant{PutTenant: &tollgatev1.Tenant{Id: tenant}}}, touches)
 	case last.GetPutRule() != nil:
 		c.Kind = &tollgatev1.Change_DeleteRule{DeleteRule: &tollgatev1.RuleRef{Tenant: tenant, Id: last.GetPutRule().Id}}
 	case last.GetPutLimit() != nil:
@@ -117,13 +117,13 @@ func remove(touches []*tollgatev1.Change, edit *tollgatev1.AuditRecord) []*tollg
 	return []*tollgatev1.Change{c}
 }
 
-func expiry(e *tollgatev1.KeyExpiry) *tollgatev1.Change {
+func expireKeyChange(e *tollgatev1.KeyExpiry) *tollgatev1.Change {
 	return &tollgatev1.Change{Kind: &tollgatev1.Change_ExpireKey{ExpireKey: e}}
 }
 
 // VetUndo is the test that the log will make of an undo, for a caller who only wants to see it.
 func (v *View) VetUndo(author *nodev1.Author, e *nodev1.Edit) (refusal *Refusal) {
-	v.iterate(pastRows.row(), after(pastRows.row()), func(it *pebble.Iterator) { refusal = v.untouchedSince(it, author, e).Refusal })
+	v.iterate(pastRows.row(), prefixEnd(pastRows.row()), func(it *pebble.Iterator) { refusal = v.untouchedSince(it, author, e).Refusal })
 	return refusal
 }
 
@@ -132,7 +132,7 @@ func (t *txn) vetUndo(author *nodev1.Author, e *nodev1.Edit) Result {
 	if e.Undoes == 0 {
 		return Result{}
 	}
-	it, err := t.batch.NewIter(&pebble.IterOptions{LowerBound: pastRows.row(), UpperBound: after(pastRows.row())})
+	it, err := t.batch.NewIter(&pebble.IterOptions{LowerBound: pastRows.row(), UpperBound: prefixEnd(pastRows.row())})
 	t.check(err)
 	if err != nil {
 		return Result{}
@@ -141,12 +141,13 @@ func (t *txn) vetUndo(author *nodev1.Author, e *nodev1.Edit) Result {
 	return t.untouchedSince(it, author, e)
 }
 
+// untouchedSince refuses an undo unless each of its things is as the undone edit left it. saved iterates over pastRows.
 func (r *reader) untouchedSince(saved *pebble.Iterator, author *nodev1.Author, e *nodev1.Edit) Result {
 	for _, c := range e.Changes {
 		thing := ThingOf(c)
-		later := numberIn(r.valueOf(thing)) // it shows a change that saved no past
+		later := numberIn(r.valueOf(thing)) // the version that last wrote it, even if that edit saved no past
 		// Without the limit, the seek would go on through every deleted row that follows.
-		if saved.SeekGEWithLimit(thing.pastRow(e.Undoes+1), after(thing.pastPrefix())) == pebble.IterValid && bytes.HasPrefix(saved.Key(), thing.pastPrefix()) {
+		if saved.SeekGEWithLimit(thing.pastRow(e.Undoes+1), prefixEnd(thing.pastPrefix())) == pebble.IterValid && bytes.HasPrefix(saved.Key(), thing.pastPrefix()) {
 			later = versionIn(saved.Key())
 		}
 		if later == 0 && thing.table() == keyRecords {

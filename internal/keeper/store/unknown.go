@@ -50,8 +50,7 @@ func (r *reader) MayRevoke(author *nodev1.Author, found *nodev1.Revocations) boo
 
 // UnknownRevoked returns how many ids an author has revoked while they named no key.
 func (r *reader) UnknownRevoked(author *nodev1.Author) uint64 {
-	count, _ := r.get(unknownRow(author))
-	return numberIn(count)
+	return r.readNumber(unknownRow(author))
 }
 
 func (t *txn) countUnknown(author *nodev1.Author, found *nodev1.Revocations) {

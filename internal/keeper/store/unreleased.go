@@ -73,14 +73,14 @@ func (s *Store) convert(old *nodev1.Head, stopped bool) error {
 	defer t.batch.Close()
 	var spent format4.Ledger
 	if stopped && old.Format == 4 {
-		t.scan(carried.row(), after(carried.row()), func(_, value []byte) bool {
+		t.scanPrefix(carried.row(), func(_, value []byte) bool {
 			t.check(spent.Load(value))
 			return t.err == nil
 		})
 	}
 	// Limits get new accounts at the first entry. Every window that the old ones could have used is closed then.
 	for _, table := range []table{carried, ledgerRows, accountNames, retirements} {
-		t.deleteRange(table.row(), after(table.row()))
+		t.deleteRange(table.row(), prefixEnd(table.row()))
 	}
 	if stopped {
 		t.set(carried.row(), number(old.Position.Time))
@@ -101,8 +101,8 @@ func (s *Store) convert(old *nodev1.Head, stopped bool) error {
 // weighRules gives each rule the weight that a keeper now notes when it is put, and each tenant the sum.
 func (t *txn) weighRules() {
 	sums := map[string]uint64{}
-	t.scan(rules.row(), after(rules.row()), func(key, value []byte) bool {
-		c := t.reader.change(value)
+	t.scanPrefix(rules.row(), func(key, value []byte) bool {
+		c := t.changeIn(value)
 		rule := c.GetPutRule()
 		report, _ := compiler.Check(rule.GetCedar()) // a rule that no longer compiles has a weight too
 		if rule != nil {
@@ -113,7 +113,7 @@ func (t *txn) weighRules() {
 		return true
 	})
 	for tenant, sum := range sums {
-		t.set(holding{weightKind, tenant}.row(), number(sum))
+		t.set(tenantCount{weightKind, tenant}.row(), number(sum))
 	}
 }
 
@@ -126,8 +126,8 @@ func (t *txn) carrySpent() {
 		return
 	}
 	unusedFrom := ledger.Time(numberIn(stop)).Add(stopMargin)
-	t.scan(limits.row(), after(limits.row()), func(_, value []byte) bool {
-		l := t.reader.change(value).GetPutLimit()
+	t.scanPrefix(limits.row(), func(_, value []byte) bool {
+		l := t.changeIn(value).GetPutLimit()
 		id, _ := t.account(l)
 		w := ledger.TermsOf(l).Period.At(t.ledgerEntry.Time)
 		if row, found := t.get(carried.named(l.GetTenant(), l.GetName())); found && ledger.Time(numberIn(row)) == w.Start {
@@ -137,5 +137,5 @@ func (t *txn) carrySpent() {
 		}
 		return true
 	})
-	t.deleteRange(carried.row(), after(carried.row()))
+	t.deleteRange(carried.row(), prefixEnd(carried.row()))
 }

@@ -134,7 +134,7 @@ func TestAWindowOpensOnlyIfItsSpendingIsKnown(t *testing.T) {
 func TestAConvertedStateHasTheRowsThatThisReleaseAdded(t *testing.T) {
 	for _, format := range []int{4, 5} {
 		comeAcross(t, restoring, oldBackup(t, format), time.Minute).view(func(v *View) {
-			sum, _ := v.get(holding{weightKind, "large"}.row())
+			sum, _ := v.get(tenantCount{weightKind, "large"}.row())
 			if weight := v.Rule("large", "no-deletes").Weight; weight == 0 || numberIn(sum) != uint64(weight) {
 				t.Errorf("format %d: the rule weighs %d, and its tenant's rules %d", format, weight, numberIn(sum))
 			}

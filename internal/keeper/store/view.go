@@ -26,8 +26,8 @@ import (
 // keeps its rows when InstallSnapshot replaces them all.
 type View struct {
 	reader
-	Head *nodev1.Head
-	root *pebble.Iterator
+	Head *nodev1.Head     // as of the same moment; its Position is nil if the store is empty
+	root *pebble.Iterator // serves look-ups, and each walk uses a clone of it
 
 	abandoned atomic.Bool // once it is set, every walk through the rows ends early
 }
@@ -81,6 +81,7 @@ func seekExactly(it *pebble.Iterator, key []byte) bool {
 	return it.SeekGEWithLimit(key, next) == pebble.IterValid && bytes.Equal(it.Key(), key)
 }
 
+// iterate calls use with an iterator over [from, to), unless that range is empty.
 func (v *View) iterate(from, to []byte, use func(*pebble.Iterator)) {
 	if bytes.Compare(from, to) >= 0 {
 		return
@@ -103,23 +104,25 @@ func (v *View) between(from, to []byte) iter.Seq2[[]byte, []byte] {
 	}
 }
 
+// under yields the rows whose keys begin with a prefix.
 func (v *View) under(prefix []byte) iter.Seq2[[]byte, []byte] {
-	return v.between(prefix, after(prefix))
+	return v.between(prefix, prefixEnd(prefix))
 }
 
-// Totals sizes the state. Keys are put without a look at what is there, so their count is
-// of puts. Ids are hashes, though, so a small slice of them tells when that is far too many.
+// Totals returns how many there are of each thing. A key is put without a look at whether it exists, so the
+// head counts a key that is put twice as two. Ids are hashes, so the keys in a 1,024th of their range are a
+// fair sample. If that shows the head's count to be far too high, the estimate takes its place.
 func (v *View) Totals() *tollgatev1.Totals {
-	const slices, enough = 1024, 100
+	const parts, leastSample = 1024, 100
 	totals := proto.CloneOf(v.Head.Totals)
 	sample := uint64(0)
-	for range v.between(keys.row([]byte{0x80}), keys.row([]byte{0x80, 65536 / slices})) {
+	for range v.between(keys.row([]byte{0x80}), keys.row([]byte{0x80, 65536 / parts})) {
 		sample++
-		if sample*slices > totals.Keys {
+		if sample*parts > totals.Keys {
 			break
 		}
 	}
-	if estimate := max(sample, enough) * slices; estimate < totals.Keys/4*3 {
+	if estimate := max(sample, leastSample) * parts; estimate < totals.Keys/4*3 {
 		totals.Keys = estimate
 	}
 	return totals
@@ -139,12 +142,6 @@ func (v *View) Key(id []byte) *tollgatev1.KeyInfo {
 		info.CreatedAt = &timestamppb.Timestamp{Seconds: k.Created}
 	}
 	return info
-}
-
-// Limit returns a limit, or nil.
-func (r *reader) Limit(tenant, name string) *tollgatev1.Limit {
-	value, _ := r.get(limits.named(tenant, name))
-	return r.change(value).GetPutLimit()
 }
 
 // Excerpt returns all of the policy that bears on the calls of one key, with one session or
@@ -170,7 +167,7 @@ func (v *View) Excerpt(keyID, sessionID []byte) *nodev1.Update {
 	u.Changes = []*tollgatev1.Change{{Kind: &tollgatev1.Change_PutTenant{PutTenant: v.Tenant(profile.Tenant)}}}
 	for _, prefix := range [][]byte{rules.named("", ""), rules.named(profile.Tenant, ""), limits.named(profile.Tenant, "")} {
 		for _, value := range v.under(prefix) {
-			u.Changes = append(u.Changes, v.change(value))
+			u.Changes = append(u.Changes, v.changeIn(value))
 		}
 	}
 	for _, l := range v.PlanLimits(profile.Tenant) {
