@@ -242,7 +242,7 @@ func (b *Broker) answerRequests(a *ledger.LongAccount, w ledger.Window, now cloc
 		if region != b.region && s.Want > 0 && s.Asked > answered && b.long.Time.Sub(s.Asked) < backlogFor {
 			ws.answeredThrough = max(ws.answeredThrough, s.Asked)
 			askerHas := max(b.long.Divide(a, w).Shares[region]-s.Spent, 0)
-			givers := v.Stock
+			givers := v.ShareState
 			givers.Others = max(v.Others-askerHas, 0)
 			ws.toGive += givers.Gift(s.Want, s.Urgent, region < b.region)
 		}

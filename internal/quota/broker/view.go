@@ -25,7 +25,7 @@ type view struct {
 	arrears  int64
 	dilution float64
 
-	tuning.Stock
+	tuning.ShareState
 }
 
 // viewOf works out how a window stands. The bound rests only on the first value that it gives to view.free.
@@ -55,7 +55,7 @@ func (b *Broker) viewOf(a *ledger.LongAccount, w ledger.Window, ws *windowState)
 	// That much is safe. The rest of this function only holds some of it back, and describes the window for package tuning.
 	v.spare, v.dilution = v.free, 1
 	v.spent, v.promised = spent[b.region], promised
-	v.Stock = tuning.Stock{
+	v.ShareState = tuning.ShareState{
 		Limit: a.Limit, Cost: a.Cost, Left: division.Reserve, Reserve: division.Reserve, Regions: division.Regions,
 		IsUsual: a.UsualRegion() == b.region, HasUsual: a.UsualRegion() >= 0,
 	}

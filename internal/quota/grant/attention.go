@@ -106,7 +106,7 @@ func (t *Table) TakeDemand(id uint32, now clock.Instant) tuning.Demand {
 	number := a.period.Number(ledger.TimeOf(now.Wall))
 	if b := &a.balances[number%keptWindows]; b.number == number {
 		b.alarm = tuning.NextAlarm(b.units, a.cost)
-		if tuning.Long(a.period) && b.units < a.cost {
+		if tuning.Extended(a.period) && b.units < a.cost {
 			a.quietUntil = now.Mono + 5*tuning.WatchedEvery // a flood over its limit has little to tell
 		}
 	}

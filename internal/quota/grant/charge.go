@@ -237,7 +237,7 @@ func (t *Table) isLow(a *account, b *balance, w ledger.Window, now clock.Instant
 		return false
 	}
 	left := float32(w.End.Sub(ledger.TimeOf(now.Wall)).Seconds())
-	return now.Mono < a.watchedUntil || tuning.Long(a.period) || a.meter.Short(float32(b.units)/float32(a.cost), left, a.period)
+	return now.Mono < a.watchedUntil || tuning.Extended(a.period) || a.meter.Short(float32(b.units)/float32(a.cost), left, a.period)
 }
 
 // refuse puts an account on the bill of a refused call, if it is one of those that lack units.

@@ -37,7 +37,7 @@ func (n Need) Loan() *nodev1.Loan {
 const askAgainAfter = tuning.TickEvery
 
 // usesLoans reports whether a gate that lacks units of the account borrows them. The caller holds the account's lock.
-func (a *account) usesLoans() bool { return tuning.Lent(&a.terms) }
+func (a *account) usesLoans() bool { return tuning.UsesLoans(&a.terms) }
 
 // lender returns the gate to borrow from, or nil. That is the account's holder.
 // The holder itself borrows from the next gate. only is set if no third gate can have units of the window.

@@ -366,7 +366,7 @@ func (b *balance) clearShortage(a *account) {
 	b.reached = false
 	b.dryUntil = 0
 	b.alarm = math.MaxInt64
-	if tuning.Long(a.period) {
+	if tuning.Extended(a.period) {
 		b.alarm = tuning.NextAlarm(b.units, a.cost)
 	}
 }

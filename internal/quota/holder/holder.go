@@ -137,7 +137,7 @@ func (h *Holder) Apply(u *nodev1.LedgerUpdate, now clock.Instant) {
 			h.accounts[row.Id].share = nil
 		case terms.Limit != row.Limit || terms.Cost != max(row.Cost, 1):
 			s.ends = [viewedWindows]ledger.Time{} // what it knew of others' balances no longer holds
-		case s.proposedAt != 0 && now.Mono-s.proposedAt < tuning.ReviewEvery && tuning.Long(terms.Period):
+		case s.proposedAt != 0 && now.Mono-s.proposedAt < tuning.ReviewEvery && tuning.Extended(terms.Period):
 			// New weights change its resting part of the open window too, and of one that starts before they are in force.
 			h.schedule(followUpTimer, row.Id)
 			h.schedule(reviewTimer, row.Id)
@@ -309,7 +309,7 @@ func (h *Holder) Work(now clock.Instant, most int) (more bool) {
 	h.now = now
 	h.budget.Refill(h.params, tuning.MomentOf(now.Mono), len(h.roster.Gates))
 	h.effort.Age(h.moment())
-	h.table.SetThrottle(h.effort.Hush(h.params))
+	h.table.SetThrottle(h.effort.Throttle(h.params))
 	if h.queue.Empty() {
 		h.queue = h.table.TakeQueue()
 	}

@@ -71,7 +71,7 @@ func (h *Holder) level(s *shareView, w ledger.Window, place int) {
 		return
 	}
 	left := w.End.Sub(max(h.time(), w.Start)).Seconds()
-	if tuning.Lent(s.terms) && !h.anyUnmetNeed(s, w, place) && !s.oneOfTwoIsOut(place, left) {
+	if tuning.UsesLoans(s.terms) && !h.anyUnmetNeed(s, w, place) && !s.oneOfTwoIsOut(place, left) {
 		return // gates borrow what they need
 	}
 	hands := h.handsOf(s, w, place)
@@ -230,7 +230,7 @@ func (h *Holder) advise(s *shareView, w ledger.Window, place int) {
 // watch has the region's gates report their calls, so that the holder trades on what is true.
 func (h *Holder) watch(s *shareView, w ledger.Window, place int) {
 	const renewAhead = 300 * time.Millisecond
-	if h.now.Mono+renewAhead < s.watchedUntil || tuning.Lent(s.terms) && !h.effort.MayWatch(h.params) {
+	if h.now.Mono+renewAhead < s.watchedUntil || tuning.UsesLoans(s.terms) && !h.effort.MayWatch(h.params) {
 		return
 	}
 	s.watchedUntil = h.now.Mono + tuning.WatchFor

@@ -71,7 +71,7 @@ func (m *message) clamp(terms *ledger.Account) {
 	for _, figure := range []*int64{&m.units, &m.has, &m.spent, &m.want} {
 		*figure = min(*figure, most)
 	}
-	m.demand.Confine(float32(most / terms.Cost))
+	m.demand.Clamp(float32(most / terms.Cost))
 }
 
 // On the wire, a run of messages starts with a time in seconds. Each message is then these varints:

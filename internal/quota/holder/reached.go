@@ -8,7 +8,7 @@ import (
 )
 
 // This file decides when a window is called spent. A client that is told so stays away until the window ends, and a
-// holder's view may be wrong: for example, it takes a restarted neighbour to have nothing. So on a long window
+// holder's view may be wrong: for example, it takes a restarted neighbour to have nothing. So on an extended window
 // the holder asks first. Each holder asks its own neighbours, and tells other regions that it is dry only once they have all said so.
 
 // doubtAfter is how long, in seconds, a region that is refusing believes that a gate or another region has nothing.
@@ -34,9 +34,9 @@ func (h *Holder) knownInRegion(s *shareView, place int) (units int64) {
 	return units
 }
 
-// seemsEmpty reports whether the region seems to have nothing of a long window, which is worth making sure of.
+// seemsEmpty reports whether the region seems to have nothing of an extended window, which is worth making sure of.
 func (h *Holder) seemsEmpty(s *shareView, place int) bool {
-	return tuning.Long(s.terms.Period) && h.knownInRegion(s, place) < s.terms.Cost
+	return tuning.Extended(s.terms.Period) && h.knownInRegion(s, place) < s.terms.Cost
 }
 
 // askNeighbours recalls a call's worth from every neighbour that has not been heard lately, if
@@ -87,7 +87,7 @@ func (h *Holder) spentEverywhere(s *shareView, w ledger.Window, place int) bool 
 	if h.reserve(s.terms, w) >= s.terms.Cost || h.now.Mono < s.drawUntil {
 		return false
 	}
-	if !tuning.Long(s.terms.Period) {
+	if !tuning.Extended(s.terms.Period) {
 		return h.likelySpentAbroad(s, w, place)
 	}
 	for _, region := range h.regions {
@@ -96,7 +96,7 @@ func (h *Holder) spentEverywhere(s *shareView, w ledger.Window, place int) bool 
 			return false
 		}
 	}
-	// Units may be on their way between two regions that both say they have none. So the rest of a long
+	// Units may be on their way between two regions that both say they have none. So the rest of an extended
 	// window is called forfeited only once every region has said so twice.
 	if s.drySince == 0 {
 		s.drySince = h.now.Mono

@@ -181,7 +181,7 @@ func (h *Holder) regionHolding(s *shareView, w ledger.Window, place int) (has, s
 		} else if h.responsive(n) {
 			// A gate may spend this much before it would have reported.
 			silently := v.has - tuning.NextAlarm(v.has, s.terms.Cost) - s.terms.Cost
-			if h.now.Mono >= s.watchedUntil && !tuning.Long(s.terms.Period) {
+			if h.now.Mono >= s.watchedUntil && !tuning.Extended(s.terms.Period) {
 				silently = v.has / 2
 			}
 			likely := float64(s.gates[i].demand.Steady) * h.elapsed(w, v.heardAt)

@@ -37,14 +37,14 @@ func (h *Holder) marketOf(s *shareView, w ledger.Window, place int, has int64, d
 	for i, region := range h.regions {
 		r := &s.regions[region]
 		v := &r.windows[place]
-		p := tuning.Position{
+		p := tuning.RegionView{
 			Has: math.Floor(float64(v.has) / cost), Age: h.elapsed(w, v.heardAt), RoundTrip: h.roundTrips[region],
 			Demand: r.demand.After(h.moment().Since(r.heardAt), false, s.terms.Period),
 			Busy:   h.awaitingReply(v) || h.arriving(region, callsReturnWithin),
 		}
 		if region == h.me.Region {
 			m.Here = i
-			p = tuning.Position{Has: math.Floor(float64(has) / cost), Demand: demand}
+			p = tuning.RegionView{Has: math.Floor(float64(has) / cost), Demand: demand}
 		}
 		p.Resting = h.restingPart(s.terms, region)
 		m.Regions = append(m.Regions, p)
@@ -69,7 +69,7 @@ func (h *Holder) askedFor(s *shareView, place int) (units int64) {
 
 // reserve returns what can still be drawn of a window.
 func (h *Holder) reserve(terms *ledger.Account, w ledger.Window) int64 {
-	if !tuning.Long(terms.Period) {
+	if !tuning.Extended(terms.Period) {
 		return 0
 	}
 	return h.table.Deal().Drawable(terms, w)
@@ -97,13 +97,13 @@ func (h *Holder) trade(s *shareView, w ledger.Window, place int) {
 	}
 
 	wants, why := h.params.Requests(m, price), flags(0)
-	if wants == [ledger.MaxRegions]float64{} && tuning.Long(s.terms.Period) && m.Wait == 0 {
+	if wants == [ledger.MaxRegions]float64{} && tuning.Extended(s.terms.Period) && m.Wait == 0 {
 		wants, why = h.params.Claims(m), claim
 	}
 	// refusing is set if calls are being refused, the reserve is empty, and yet the window is not known to be spent.
 	refusing := expected < cost && demand.Backlog > 0 && m.Reserve < 1 && spent+s.spentAbroad(place)+cost <= s.terms.Most()
 	// Just after the cost has been raised, a region may be dealt less than a call. Package tuning counts only whole calls.
-	askAnyway := refusing && (tuning.Long(s.terms.Period) || cost > s.terms.GrainBy(s.terms.Expected(w)))
+	askAnyway := refusing && (tuning.Extended(s.terms.Period) || cost > s.terms.GrainBy(s.terms.Expected(w)))
 	for i, region := range h.regions {
 		v := &s.regions[region].windows[place]
 		want := int64(wants[i]) * cost
@@ -117,7 +117,7 @@ func (h *Holder) trade(s *shareView, w ledger.Window, place int) {
 			h.schedule(followUpTimer, s.terms.ID)
 		}
 	}
-	if !tuning.Long(s.terms.Period) && h.params.Tight(m) {
+	if !tuning.Extended(s.terms.Period) && h.params.Tight(m) {
 		h.watch(s, w, place)
 	}
 }
@@ -171,7 +171,7 @@ func (h *Holder) takeFromOtherRegion(from *ledger.Gate, terms *ledger.Account, w
 	case m.kind == request:
 		v.owed = h.amountToGive(s, from.Region, w, place, m)
 		r.asker, v.replyDue = from.Number, true
-		if m.flags&claim == 0 && tuning.Long(terms.Period) {
+		if m.flags&claim == 0 && tuning.Extended(terms.Period) {
 			s.busyUntil = h.now.Mono + calmAfter
 			h.schedule(reviewTimer, terms.ID)
 		}
@@ -247,7 +247,7 @@ func (h *Holder) sendReplies(s *shareView, w ledger.Window, place int) {
 		v.owed, v.replyDue = 0, false
 		has, spent := h.regionHolding(s, w, place)
 		m := message{kind: reply, account: s.terms.ID, has: has, spent: spent, demand: h.regionDemand(s)}
-		if tuning.Long(s.terms.Period) && h.regionDry(s, place) {
+		if tuning.Extended(s.terms.Period) && h.regionDry(s, place) {
 			m.flags = dry
 		}
 		h.send(asker, m, w, units)

@@ -20,7 +20,8 @@ const mostSharing = 10
 // Refill brings the budget up to date. gates is how many the cluster has.
 func (b *Budget) Refill(p *Params, now Moment, gates int) {
 	b.rate = p.BytesPerSecond / float64(min(max(gates, 1), mostSharing))
-	b.bytes, b.at = min(b.bytes+b.rate*float64(now.Since(b.at)), b.rate*budgetSpan), now
+	b.bytes = min(b.bytes+b.rate*float64(now.Since(b.at)), b.rate*budgetSpan)
+	b.at = now
 }
 
 // Spend counts bytes that were sent.

@@ -23,25 +23,32 @@ type Demand struct {
 
 const (
 	// Forever is the Idle of an account that has had no call.
-	Forever          = 1e6
+	Forever = 1e6
+	// establishedCalls is how many independent calls make a steady rate established.
 	establishedCalls = 8
 )
 
-// Confine cuts a peer's demand down to what could be true, so that no product of its figures overflows.
+// Clamp cuts a peer's demand down to what could be true, so that no product of its figures overflows.
 // calls is how many the limit allows in a window.
-func (d *Demand) Confine(calls float32) {
+func (d *Demand) Clamp(calls float32) {
 	const mostCalls = 1e9 // a second, or since the last report; far more than any region takes
 	for _, count := range []*float32{&d.Steady, &d.Mid, &d.Fast, &d.Excess, &d.Fresh} {
 		*count = min(*count, mostCalls)
 	}
-	d.Backlog, d.Idle, d.FreshFor = min(d.Backlog, calls), min(d.Idle, Forever), min(d.FreshFor, Forever)
+	d.Backlog = min(d.Backlog, calls)
+	d.Idle = min(d.Idle, Forever)
+	d.FreshFor = min(d.FreshFor, Forever)
 }
 
 // Add adds another gate's demand, to make a region's.
 func (d *Demand) Add(o Demand) {
-	d.Steady, d.Mid, d.Fast = d.Steady+o.Steady, d.Mid+o.Mid, d.Fast+o.Fast
-	d.Excess, d.Backlog = d.Excess+o.Excess, d.Backlog+o.Backlog
-	d.Idle, d.Established = min(d.Idle, o.Idle), d.Established || o.Established
+	d.Steady += o.Steady
+	d.Mid += o.Mid
+	d.Fast += o.Fast
+	d.Excess += o.Excess
+	d.Backlog += o.Backlog
+	d.Idle = min(d.Idle, o.Idle)
+	d.Established = d.Established || o.Established
 }
 
 // BacklogFor is how long after a refusal a retry is expected. A refusal says to retry in a second.
@@ -56,7 +63,9 @@ func (d Demand) After(seconds float32, silenceMeansIdle bool, p ledger.Period) D
 	slow, mid := spans(p)
 	resting := d.Steady
 	if silenceMeansIdle || !d.Established {
-		resting, d.Steady, d.Idle = 0, d.Steady*decay(seconds/slow), d.Idle+seconds
+		resting = 0
+		d.Steady *= decay(seconds / slow)
+		d.Idle += seconds
 	}
 	d.Mid = resting + (d.Mid-resting)*decay(seconds/mid)
 	d.Fast = resting + (d.Fast-resting)*decay(seconds/fastSpan)
@@ -72,6 +81,7 @@ func (d Demand) Differs(told Demand, p ledger.Period) bool {
 		return told.Established && d.Steady < told.Steady/2 || d.Established
 	}
 	slow, _ := spans(p)
+	// The square root of a count has the same noise at any rate. The move must be beyond that noise, and over a tenth.
 	gap := sqrt(d.Steady*slow) - sqrt(told.Steady*slow)
 	return d.Established && gap*gap > clumpOf(d.Excess) && math.Abs(float64(d.Steady-told.Steady)) > 0.1*float64(told.Steady)
 }
@@ -83,7 +93,8 @@ func (p *Params) rate(d Demand, period ledger.Period) float64 {
 	if d.Established && d.Steady > d.Mid/8 {
 		surprise = p.Surprise
 	}
-	rate, threshold := d.Steady, float32(surprise*surprise/8)*sqrt(clumpOf(d.Excess))
+	rate := d.Steady
+	threshold := float32(surprise*surprise/8) * sqrt(clumpOf(d.Excess))
 	if gap := sqrt(d.Mid) - sqrt(rate); gap*gap*mid > threshold {
 		rate = d.Mid
 	}
@@ -97,8 +108,8 @@ func (p *Params) rate(d Demand, period ledger.Period) float64 {
 	return float64(rate)
 }
 
-// chance returns the probability of at least n calls, when mean are expected and their variance is clump times that.
-func chance(n, mean, clump float64) float64 {
+// chanceOfAtLeast returns the probability of at least n calls, when mean are expected and their variance is clump times that.
+func chanceOfAtLeast(n, mean, clump float64) float64 {
 	if mean <= 0 {
 		return 0
 	}
@@ -109,7 +120,7 @@ func chance(n, mean, clump float64) float64 {
 	return min(math.Erfc(-score(n, mean, clump)/math.Sqrt2)/2, anyAtAll)
 }
 
-// score is the normal deviate of chance, by Wilson and Hilferty's approximation of the gamma distribution.
+// score is the normal deviate of chanceOfAtLeast, by Wilson and Hilferty's approximation of the gamma distribution.
 func score(n, mean, clump float64) float64 {
 	k := max(n-0.5, 0)/clump + 0.5
 	return 3 * math.Sqrt(k) * (math.Cbrt(mean/clump/k) - 1 + 1/(9*k))

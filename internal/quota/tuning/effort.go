@@ -17,22 +17,25 @@ const (
 	effortSpan = 1
 	// watchBelow is the part of the budget up to which accounts are watched.
 	watchBelow = 0.1
-	// An account waits hushStep between looks for each whole budget by which the gate is over, and longestHush at most.
-	hushStep, longestHush = 100 * time.Millisecond, 250 * time.Millisecond
+	// An account waits throttleStep between looks for each whole budget by which the gate is over, and longestThrottle at most.
+	throttleStep, longestThrottle = 100 * time.Millisecond, 250 * time.Millisecond
 )
 
 // Look counts one look at one window.
 func (e *Effort) Look() { e.looks++ }
 
 // Age brings the count up to date.
-func (e *Effort) Age(now Moment) { e.looks, e.at = e.looks*decay(now.Since(e.at)/effortSpan), now }
+func (e *Effort) Age(now Moment) {
+	e.looks = e.looks * decay(now.Since(e.at)/effortSpan)
+	e.at = now
+}
 
 func (e *Effort) used(p *Params) float64 { return float64(e.looks) / effortSpan / p.LooksPerSecond }
 
 // MayWatch reports whether the gate can afford to follow every call of an account.
 func (e *Effort) MayWatch(p *Params) bool { return e.used(p) < watchBelow }
 
-// Hush returns how long after a look an account should not ask for another.
-func (e *Effort) Hush(p *Params) time.Duration {
-	return min(time.Duration(max(e.used(p)-1, 0)*float64(hushStep)), longestHush)
+// Throttle returns how long after a look an account should not ask for another.
+func (e *Effort) Throttle(p *Params) time.Duration {
+	return min(time.Duration(max(e.used(p)-1, 0)*float64(throttleStep)), longestThrottle)
 }

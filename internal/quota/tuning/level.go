@@ -15,14 +15,16 @@ const LikelyCall = 0.6
 // Level sets what each gate of a region should have, and reports whether any is so far below that as
 // to be worth a message. The first hand is the holder's. left is the seconds that the window has to run.
 func Level(hands []Hand, cost int64, left float64) (uneven bool) {
-	var free int64
-	var rates float64
-	present := 0.0
+	var free int64 // the units that are not yet in any gate's target
+	var rates, present float64
 	for _, h := range hands {
-		if free, rates = free+max(h.Has, 0), rates+float64(h.Rate); !h.Absent {
+		free += max(h.Has, 0)
+		rates += float64(h.Rate)
+		if !h.Absent {
 			present++
 		}
 	}
+	// Needs are met first, and the rest is divided by rate.
 	for i := range hands {
 		h := &hands[i]
 		h.Target = min(h.Need, free)
@@ -43,9 +45,13 @@ func Level(hands []Hand, cost int64, left float64) (uneven bool) {
 			part = free
 		}
 		h.Target += part
-		free, calls, sum = free-part, calls-float64(part/cost), sum-weight
+		free -= part
+		calls -= float64(part / cost)
+		sum -= weight
 		expected := rates * left * weight / (rates + prior*present)
-		uneven = uneven || part >= cost && h.Has-h.Need < (part+cost)/2/cost*cost && expected > LikelyCall && h.Has-h.Need < part
+		halfPart := (part + cost) / 2 / cost * cost // in whole calls, rounded up
+		low := part >= cost && h.Has-h.Need < min(halfPart, part)
+		uneven = uneven || low && expected > LikelyCall
 	}
 	return uneven
 }

@@ -2,9 +2,11 @@ package tuning
 
 import "github.com/tollgate/tollgate/internal/quota/ledger"
 
-// Lent reports whether a gate that lacks units of an account borrows them from a neighbour, without asking the holder.
+// UsesLoans reports whether a gate that lacks units of an account borrows them from a neighbour, without asking the holder.
 // The holder must follow longer windows closely, since it says when they are spent. A bucket's units need room to go with them.
-func Lent(a *ledger.Account) bool { return a.Period != 0 && !Long(a.Period) && a.Bucket.Burst == 0 }
+func UsesLoans(a *ledger.Account) bool {
+	return a.Period != 0 && !Extended(a.Period) && a.Bucket.Burst == 0
+}
 
 // Likely returns how many calls a gate should get in the coming seconds.
 func (m *Meter) Likely(now Moment, seconds float32, p ledger.Period) float32 {

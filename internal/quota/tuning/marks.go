@@ -37,7 +37,8 @@ type Recent struct {
 // Add counts the units that were spent since the last call, and returns the estimate.
 func (r *Recent) Add(units int64, now time.Duration) int64 {
 	spans := float64(now-r.at) / float64(RecentSpan)
-	r.units, r.at = r.units*max(1-spans, 0)+float64(units)/max(spans, 1), now
+	r.units = r.units*max(1-spans, 0) + float64(units)/max(spans, 1)
+	r.at = now
 	if units > 0 {
 		r.last = now
 	} else if now-r.last >= RecentSpan/2 {
@@ -69,8 +70,8 @@ func Headroom(seat, recent, cost int64) int64 { return max(seat, (recent/cost-fe
 // Half stays with the broker, so that a call at another gate seldom has to wait for a recall.
 func FairHeadroom(pool int64, gates int) int64 { return pool / (2 * int64(max(gates, 1))) }
 
-// A Stock is how a long window stands in one region.
-type Stock struct {
+// A ShareState is what a region's broker knows of one long window.
+type ShareState struct {
 	Limit, Cost int64
 	Held        int64 // by the region: at its broker, and in its gates' hands
 	Left        int64 // in all regions and the reserve together
@@ -84,7 +85,7 @@ type Stock struct {
 }
 
 // resting returns the region's part of what is left, when no calls are in sight.
-func (s Stock) resting() int64 {
+func (s ShareState) resting() int64 {
 	part := 1 / float64(s.Regions)
 	switch {
 	case s.IsUsual:
@@ -96,12 +97,13 @@ func (s Stock) resting() int64 {
 }
 
 // ready returns what the region should hold for a burst. A crash forfeits it, so it is about two bursts, or a hundredth of a large limit.
-func (s Stock) ready() int64 { return min(s.resting(), max(2*burstCalls*s.Cost, s.Limit/100)) }
+func (s ShareState) ready() int64 { return min(s.resting(), max(2*burstCalls*s.Cost, s.Limit/100)) }
 
 // Excess returns how much the region holds and has no use for, and whether it may have more to spare later.
 // A little over what it should hold is not worth an entry in the log.
-func (s Stock) Excess() (units int64, later bool) {
-	keep, slack := max(s.ready(), 2*(s.Recent+s.Backlog)), max(s.ready()/8, fewCalls*s.Cost)
+func (s ShareState) Excess() (units int64, later bool) {
+	keep := max(s.ready(), 2*(s.Recent+s.Backlog))
+	slack := max(s.ready()/8, fewCalls*s.Cost)
 	if s.Held > keep+slack {
 		units = s.Held - keep
 	}
@@ -109,10 +111,10 @@ func (s Stock) Excess() (units int64, later bool) {
 }
 
 // Depleted reports whether the region has much less than it should hold for a burst, while the reserve has units.
-func (s Stock) Depleted() bool { return s.Reserve >= s.Cost && s.Held < s.ready()/2 }
+func (s ShareState) Depleted() bool { return s.Reserve >= s.Cost && s.Held < s.ready()/2 }
 
 // Want returns how much to ask the log for, or zero. The request is pressing if calls will soon be refused without it.
-func (s Stock) Want() (units int64, pressing bool) {
+func (s ShareState) Want() (units int64, pressing bool) {
 	ready := s.ready()
 	low := ready / 2
 	if s.IsUsual || s.Reserve > 0 {
@@ -126,8 +128,9 @@ func (s Stock) Want() (units int64, pressing bool) {
 }
 
 // Gift returns how much to give to a region that has asked for so much. If that region is refusing calls, every other gives
-// in proportion to what it holds. Otherwise each gives only what it has beyond its resting part. yields breaks the tie between two regions that each hold a part of one call.
-func (s Stock) Gift(want int64, urgent, yields bool) int64 {
+// in proportion to what it holds. Otherwise each gives only what it has beyond its resting part.
+// yields breaks the tie between two regions that each hold a part of one call.
+func (s ShareState) Gift(want int64, urgent, yields bool) int64 {
 	if !urgent {
 		return max(min(want, s.Held-max(min(s.resting(), burstCalls*s.Cost), s.Recent+s.Backlog)), 0)
 	}
@@ -144,7 +147,7 @@ func (s Stock) Gift(want int64, urgent, yields bool) int64 {
 
 // BecomesUsual reports whether a region that has spent so much, since any other last did, should become the usual one.
 // A larger limit needs none, since every region keeps a whole burst of it ready.
-func (s Stock) BecomesUsual(streak int64) bool {
+func (s ShareState) BecomesUsual(streak int64) bool {
 	return !s.IsUsual && streak >= usualCalls*s.Cost && s.Limit <= 2*burstCalls*s.Cost*int64(s.Regions)
 }
 

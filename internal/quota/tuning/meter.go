@@ -61,8 +61,10 @@ func decay(x float32) float32 { return 1 / (1 + x*(1+x*(0.5+x/6))) }
 func (m Meter) aged(seconds float32, p ledger.Period) Meter {
 	slow, mid := spans(p)
 	kept := decay(seconds / slow)
-	m.slow, m.observed = m.slow*kept, m.observed*kept+slow*(1-kept)
-	m.mid, m.fast = m.mid*decay(seconds/mid), m.fast*decay(seconds/fastSpan)
+	m.slow *= kept
+	m.observed = m.observed*kept + slow*(1-kept)
+	m.mid *= decay(seconds / mid)
+	m.fast *= decay(seconds / fastSpan)
 	return m
 }
 
@@ -72,14 +74,18 @@ func (m *Meter) Add(now Moment, p ledger.Period) {
 		m.last, m.observed = now, float32(min(2*p, 10))
 	} else if gap := now.Since(m.last); gap > 0 {
 		*m = m.aged(gap, p)
-		if m.last = now; gap > freshFor {
+		m.last = now
+		if gap > freshFor {
 			m.fresh = 0
 		}
 	}
 	const leastSample = 16 // calls, so that one pair does not make a tenant look clumped
 	m.excess += (m.fast - m.slow/m.observed*fastSpan - m.excess) / max(m.slow, leastSample)
-	m.slow, m.mid, m.fast = m.slow+1, m.mid+1, m.fast+1
-	if m.fresh++; m.fresh == 1 {
+	m.slow++
+	m.mid++
+	m.fast++
+	m.fresh++
+	if m.fresh == 1 {
 		m.first = now
 	}
 }
@@ -111,8 +117,13 @@ func (m *Meter) Read(now Moment, p ledger.Period) Demand {
 	}
 	idle := now.Since(m.last)
 	_, mid := spans(p)
-	const changed, stopped = 1.6, 5 // half the standard deviations; the calls that should have come
-	clump, steady, aged := clumpOf(m.excess), m.slow/m.observed, m.aged(idle, p)
+	const (
+		changed = 1.6 // the gap between the square roots of two counts; that is 3.2 standard deviations
+		stopped = 5   // how many calls must have failed to come
+	)
+	clump := clumpOf(m.excess)
+	steady := m.slow / m.observed
+	aged := m.aged(idle, p)
 	switch gap := sqrt(aged.mid) - sqrt(steady*mid); {
 	case steady*idle > stopped*clump:
 		m.slow, m.observed = 0, mid

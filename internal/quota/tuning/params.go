@@ -3,6 +3,9 @@
 // Nothing here can break the bound on a window. Package grant moves units, and never gives more than a
 // gate has. A mistake here refuses calls that could have been allowed, or wastes messages.
 //
+// Calls seldom arrive independently: one page may make several at once. The clump of a tenant's calls
+// is the variance of their number over its mean, which is 1 for independent arrivals.
+//
 // Amounts are in calls and times are in seconds. The constants were chosen with the simulation in
 // package quota, whose table shows what a change to one of them does. journal/quota-tuning.md has the search.
 package tuning
@@ -18,8 +21,8 @@ type Params struct {
 	FirstSurprise float64
 	// RateFloor is the part of a tenant's calls that is expected in any region, however quiet it has been.
 	RateFloor float64
-	// LongRateFloor is the same for long windows, where there is time to fetch back what is not used.
-	LongRateFloor float64
+	// ExtendedRateFloor is the same for extended windows, where there is time to fetch back what is not used.
+	ExtendedRateFloor float64
 
 	// Soon is how far ahead a region must be able to get by without help: about one trade's length.
 	Soon float64
@@ -57,7 +60,7 @@ type Params struct {
 
 // Default is what gates run with.
 var Default = Params{
-	Surprise: 3.5, FirstSurprise: 2.6, RateFloor: 0.025, LongRateFloor: 0.1,
+	Surprise: 3.5, FirstSurprise: 2.6, RateFloor: 0.025, ExtendedRateFloor: 0.1,
 	Soon: 0.25, SoonWeight: 0.85, Keep: 1, Worth: 0.06, Friction: 0.01, TightRisk: 0.15, Lookahead: 0.25,
 	Arrival: 1.4, Silence: 2.2, Optimism: 2.2,
 	StandingGain: 0.002, StandingNoise: 0.03, StandingFloor: 0.03,

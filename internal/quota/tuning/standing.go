@@ -30,7 +30,7 @@ func Usual(m *Market, seconds float64) bool {
 }
 
 // Standing returns the parts of a window that the regions should open with, in calls, and whether
-// that is worth a record in the log. Each position's Has is what it opens with now,
+// that is worth a record in the log. Each region's Has is what it opens with now,
 // and age is for how many seconds it has.
 //
 // It is worth one only to a region that would gain, so that one region proposes and not all five.
@@ -39,24 +39,28 @@ func (p *Params) Standing(m *Market, usual bool, age float64) (parts [ledger.Max
 	var calls, excess, dealt float64
 	for i, r := range m.Regions {
 		means[i] = float64(r.Demand.Steady) * float64(m.Period)
-		calls, excess, dealt = calls+means[i], excess+means[i]*float64(r.Demand.Excess), dealt+r.Has
+		calls += means[i]
+		excess += means[i] * float64(r.Demand.Excess)
+		dealt += r.Has
 	}
 	here, regions := m.Regions[m.Here], float64(len(m.Regions))
 	promote := usual && here.Resting <= 0.5 && regions > 1
-	if Long(m.Period) {
+	if Extended(m.Period) {
 		// Transfers have time to follow demand, so the weights say only whether there is a usual region.
 		for i := range m.Regions {
-			if parts[i] = 100; usual && i == m.Here {
+			parts[i] = 100
+			if usual && i == m.Here {
 				parts[i] = 100 * UsualPart / (1 - UsualPart) * (regions - 1)
 			}
 		}
-		displaced := slices.ContainsFunc(m.Regions, func(r Position) bool {
+		displaced := slices.ContainsFunc(m.Regions, func(r RegionView) bool {
 			return r.Resting > 0.5 && r.Demand.Steady < 2*here.Demand.Steady
 		})
 		return parts, promote || !usual && displaced && here.Resting <= 0.5 && here.Demand.Established
 	}
 
 	clump := float64(clumpOf(float32(excess / (calls + 1e-9))))
+	// New weights must save this many calls a window. It is higher while the present ones are young, so that weights do not flap.
 	threshold := p.StandingGain*calls + p.StandingNoise*math.Sqrt((calls+1)*clump)*(1+30/(age+5))
 	if !promote && shortfall(here.Has, means[m.Here], clump) < threshold {
 		return parts, false
@@ -107,8 +111,9 @@ func shortfall(has, mean, clump float64) float64 {
 	sum, step := 0.0, math.Ceil(max(deviation, clump)/3)
 	const mostSteps = 64 // a step is a third of a deviation or more, so these reach far beyond the mean
 	for i := range mostSteps {
-		p := chance(has+(step+1)/2+float64(i)*step, mean, clump)
-		if sum += p * step; p < 0.002 {
+		p := chanceOfAtLeast(has+(step+1)/2+float64(i)*step, mean, clump)
+		sum += p * step
+		if p < 0.002 {
 			break
 		}
 	}

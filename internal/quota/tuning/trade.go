@@ -10,25 +10,26 @@ import (
 // A Market is one window of one account, as one region's holder sees it.
 type Market struct {
 	Period  ledger.Period
-	Wait    float64 // until the window starts; zero if it has
-	Left    float64 // of the window
-	Reserve float64 // that can still be drawn
-	Limit   float64
-	Calm    bool // no other region has needed units lately
+	Wait    float64 // the seconds until the window starts; zero if it has
+	Left    float64 // the seconds that it has to run, from its start or from now
+	Reserve float64 // the calls that can still be drawn
+	Limit   float64 // in calls
+	Calm    bool    // no other region has needed units lately
 
 	Here    int // the holder's own place in Regions
-	Regions []Position
+	Regions []RegionView
 
-	outlooks [ledger.MaxRegions]outlook
+	// These are set by forecast, and are of no use before it.
+	outlooks [ledger.MaxRegions]outlook // parallel to Regions
 	clump    float64
 }
 
-// A Position is how one region stands.
-type Position struct {
-	Has       float64 // when it last said so
+// A RegionView is what the holder believes about one region.
+type RegionView struct {
+	Has       float64 // the calls that it had units for, when it last said so
 	Age       float64 // the seconds of this window that have passed since then
 	Demand    Demand
-	RoundTrip float64
+	RoundTrip float64 // in seconds
 	Resting   float64 // its part of the standing weights
 	Busy      bool    // it is not to be asked: it has not answered the last request, or it has only just returned
 }
@@ -37,12 +38,14 @@ type Position struct {
 const retryAfter = 1.05
 
 // An outlook is what a region is expected to have and to need.
-type outlook struct{ has, soonRate, laterRate, backlog float64 }
+type outlook struct {
+	has       float64 // the calls that it is likely to have units for now
+	soonRate  float64 // calls a second, for the next Params.Soon
+	laterRate float64 // calls a second, for the rest of the span
+	backlog   float64 // the retries that will come in this window
+}
 
-// Long reports whether windows are long enough to be traded by the rules for long ones.
-func Long(p ledger.Period) bool { return p >= 5 }
-
-// span returns how far ahead demand counts. In a long window there is always time to trade again.
+// span returns how far ahead demand counts, in seconds. In an extended window there is always time to trade again.
 func (m *Market) span() float64 {
 	switch {
 	case m.Reserve >= 1:
@@ -59,23 +62,25 @@ func (p *Params) forecast(m *Market, surging int) {
 	var total, excess float64
 	for i, r := range m.Regions {
 		rates[i] = p.rate(r.Demand, m.Period)
-		total, excess = total+rates[i], excess+rates[i]*float64(r.Demand.Excess)
+		total = total + rates[i]
+		excess = excess + rates[i]*float64(r.Demand.Excess)
 	}
 	m.clump = float64(clumpOf(float32(excess / (total + 1e-9))))
 
 	if surging != m.Here && p.moved(m, surging) {
-		rates[surging], rates[m.Here] = max(rates[surging], float64(m.Regions[m.Here].Demand.Mid)), 0
+		rates[surging] = max(rates[surging], float64(m.Regions[m.Here].Demand.Mid))
+		rates[m.Here] = 0
 	}
 	floor := p.RateFloor * total
-	if Long(m.Period) {
-		floor = p.LongRateFloor * min(total, m.Limit/float64(min(m.Period, 60)))
+	if Extended(m.Period) {
+		floor = p.ExtendedRateFloor * min(total, m.Limit/float64(min(m.Period, 60)))
 	}
 	for i, r := range m.Regions {
 		rate := rates[i]
 		spent := max(rate*r.Age-p.Optimism*math.Sqrt(rate*r.Age*m.clump), 0)
 		o := outlook{has: max(r.Has-spent, min(r.Has, 1)), soonRate: max(rate, floor)}
 		o.laterRate = o.soonRate
-		if Long(m.Period) { // a burst says little about the minute to come
+		if Extended(m.Period) { // a burst says little about the minute to come
 			o.laterRate = max(min(rate, float64(max(r.Demand.Mid, r.Demand.Steady))), floor)
 		}
 		if m.Left > retryAfter || m.Wait > 0 { // the retries will come in this window
@@ -88,7 +93,8 @@ func (p *Params) forecast(m *Market, surging int) {
 // moved reports whether a tenant's calls seem to have left this region for the one that asks: a busy
 // stream has fallen silent here, just as the other has had its first few calls.
 func (p *Params) moved(m *Market, asker int) bool {
-	mine, theirs := m.Regions[m.Here].Demand, m.Regions[asker].Demand
+	mine := m.Regions[m.Here].Demand
+	theirs := m.Regions[asker].Demand
 	// At 500 calls a second, chance alone often leaves out a few in a row. But after a real move the asker's
 	// calls have risen, and the silence has lasted while its request was on the way.
 	const shortestTrip = 0.025
@@ -108,12 +114,12 @@ func (p *Params) value(m *Market, region int, n, delay float64) float64 {
 		return 1 + span/p.Soon // more than any call that may or may not come
 	}
 	if m.Wait > 0 {
-		return max(chance(n, o.laterRate*usable, m.clump), chance(n, o.backlog-o.laterRate*span, 1))
+		return max(chanceOfAtLeast(n, o.laterRate*usable, m.clump), chanceOfAtLeast(n, o.backlog-o.laterRate*span, 1))
 	}
 	// A unit that is needed soon saves a call now, and the same holds again for the rest of the window.
 	soon := min(span, p.Soon)
-	needed := p.SoonWeight*span/soon*chance(n, o.soonRate*soon, m.clump) + (1-p.SoonWeight)*chance(n, o.laterRate*span, m.clump)
-	if Long(m.Period) {
+	needed := p.SoonWeight*span/soon*chanceOfAtLeast(n, o.soonRate*soon, m.clump) + (1-p.SoonWeight)*chanceOfAtLeast(n, o.laterRate*span, m.clump)
+	if Extended(m.Period) {
 		return needed * usable / span
 	}
 	if delay == 0 {
@@ -121,7 +127,7 @@ func (p *Params) value(m *Market, region int, n, delay float64) float64 {
 	}
 	// A region spends its own units first, so a delay costs nothing while those last. It matters only in that
 	// enough calls must still come after the unit has arrived.
-	return min(needed, chance(max(n-o.has, 1), o.soonRate*usable, m.clump))
+	return min(needed, chanceOfAtLeast(max(n-o.has, 1), o.soonRate*usable, m.clump))
 }
 
 // loss is the value of a region's nth unit when it is asked to give that up. In a window of hours any
@@ -138,13 +144,14 @@ func (p *Params) loss(m *Market, region int, n float64) float64 {
 func (p *Params) AtRisk(has float64, d Demand, period ledger.Period, left, price float64) bool {
 	expected := p.rate(d, period)*left + float64(d.Backlog)
 	clump := float64(clumpOf(d.Excess))
-	return Long(period) || expected > price/4 && has < expected+2.5*math.Sqrt(expected*clump)+clump
+	const margin = 2.5 // standard deviations
+	return Extended(period) || expected > price/4 && has < expected+margin*math.Sqrt(expected*clump)+clump
 }
 
 // Tight reports whether a region is near enough to running out that its holder should follow every call.
 func (p *Params) Tight(m *Market) bool {
 	here := m.Regions[m.Here]
-	return chance(here.Has+1, p.rate(here.Demand, m.Period)*m.Left, float64(clumpOf(here.Demand.Excess))) > p.TightRisk
+	return chanceOfAtLeast(here.Has+1, p.rate(here.Demand, m.Period)*m.Left, float64(clumpOf(here.Demand.Excess))) > p.TightRisk
 }
 
 // Requests returns how many calls' worth to ask of each region. A request must be expected to save price calls.
@@ -155,7 +162,8 @@ func (p *Params) Requests(m *Market, price float64) (wants [ledger.MaxRegions]fl
 	p.forecast(m, m.Here)
 	total, richest := 0.0, m.Here
 	for i := range m.Regions {
-		if total += m.outlooks[i].has; m.outlooks[i].has > m.outlooks[richest].has {
+		total += m.outlooks[i].has
+		if m.outlooks[i].has > m.outlooks[richest].has {
 			richest = i
 		}
 	}
@@ -179,6 +187,7 @@ func (p *Params) bid(m *Market, step, price float64) (wants [ledger.MaxRegions]f
 	if first := p.value(m, m.Here, has+1, 0); first <= p.Friction || first*step*biddingSteps < price {
 		return wants
 	}
+	// For each region, gains has the calls that all its steps so far would save, and costs what a unit of its next step is worth to it.
 	var gains, costs [ledger.MaxRegions]float64
 	next := func(i int) float64 { return min(step, math.Floor(m.outlooks[i].has-wants[i]+0.5)) }
 	quote := func(i int) {
@@ -200,10 +209,12 @@ func (p *Params) bid(m *Market, step, price float64) (wants [ledger.MaxRegions]f
 		}
 		n := next(giver)
 		gain := p.value(m, m.Here, has+(n+1)/2, m.Regions[giver].RoundTrip) - costs[giver]
-		if !(gain > p.Friction) {
+		if !(gain > p.Friction) { // written so, it is also true of a NaN
 			break
 		}
-		has, wants[giver], gains[giver] = has+n, wants[giver]+n, gains[giver]+gain*n
+		has += n
+		wants[giver] += n
+		gains[giver] += gain * n
 		quote(giver)
 	}
 	for i := range m.Regions {

@@ -15,7 +15,7 @@ func TestOnlyARegionWhoseCallsHaveMovedGivesAllThatItHas(t *testing.T) {
 		{"they pause here and go on as ever there", 0.05, steady, false},
 		{"they rise there, and a few fail to come here", 0.015, risen, false},
 	} {
-		m := &Market{Period: 1, Left: 0.8, Limit: 1000, Regions: []Position{
+		m := &Market{Period: 1, Left: 0.8, Limit: 1000, Regions: []RegionView{
 			{Has: has, Demand: Demand{Steady: 480, Mid: 480, Fast: 480, Idle: c.idle, Established: true}},
 			{Has: 50, Demand: c.asker, RoundTrip: 0.075},
 		}}

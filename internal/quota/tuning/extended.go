@@ -6,8 +6,12 @@ import (
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 )
 
-// A long window is mostly silence, and what matters then is the burst that each region could allow.
+// Most of an extended window passes with no calls, and what matters then is the burst that each region could allow.
 // So apart from trading on demand, each region keeps its resting part of what is left.
+
+// Extended reports whether a short window lasts long enough for several trades, and so is traded by the rules in this file.
+// Long windows, of an hour or more, are not the holders' concern: marks.go has their rules.
+func Extended(p ledger.Period) bool { return p >= 5 }
 
 const (
 	// UsualPart is the resting part of a tenant's usual region. The promise is half, and a crash must not forfeit over 60%.
@@ -28,6 +32,7 @@ func (p *Params) Claims(m *Market) (wants [ledger.MaxRegions]float64) {
 		total += m.outlooks[i].has
 	}
 	here := m.Regions[m.Here]
+	// A region claims when it has under half of its resting part. The usual one claims well before it falls to half of the total.
 	low := here.Resting / 2 * total
 	if here.Resting > 0.5 {
 		low = total * (0.5 + UsualPart) / 2
@@ -56,10 +61,12 @@ func (p *Params) Claims(m *Market) (wants [ledger.MaxRegions]float64) {
 // spare returns what a region has beyond its resting level and the calls that it expects shortly.
 func (p *Params) spare(m *Market, region int, resting float64) float64 {
 	o := m.outlooks[region]
-	return max(0, math.Floor(o.has-max(math.Floor(resting), 1, o.backlog+o.laterRate*min(m.span(), 5)+o.soonRate*p.Soon)))
+	const shortly = 5 // seconds
+	expected := o.backlog + o.laterRate*min(m.span(), shortly) + o.soonRate*p.Soon
+	return max(0, math.Floor(o.has-max(math.Floor(resting), 1, expected)))
 }
 
-// Concede returns how much of a claim to grant.
+// Concede returns how much of a claim to grant. The region keeps at least an eighth of what it has.
 func (p *Params) Concede(m *Market, asker int, want float64) float64 {
 	p.forecast(m, asker)
 	return min(want, p.spare(m, m.Here, m.Regions[m.Here].Has/8))
@@ -69,7 +76,7 @@ func (p *Params) Concede(m *Market, asker int, want float64) float64 {
 func (p *Params) Draw(m *Market, opening float64) float64 {
 	here := m.Regions[m.Here]
 	rate := p.rate(here.Demand, m.Period)
-	ready := min(max(opening/4, 1), burstCalls)
+	ready := min(max(opening/4, 1), burstCalls) // what the region should have in hand for a burst
 	if !m.Calm {
 		ready = 0
 	} else if here.Resting > 0.5 {
