@@ -84,7 +84,7 @@ const lockable table = '~' // tenant → nothing
 
 func init() {
 	migrations[release.Format] = func(t *txn) {
-		t.scan(tenants.row(), after(tenants.row()), func(key, _ []byte) bool {
+		t.scanPrefix(tenants.row(), func(key, _ []byte) bool {
 			t.set(lockable.row(key[1:]), nil)
 			return true
 		})
