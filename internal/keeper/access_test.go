@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -195,6 +196,12 @@ func TestTheAPILeavesLoopbackOnlyWithTLS(t *testing.T) {
 	res := get(n.web.Get(n.url("/metrics")))(t)
 	if res.Body.Close(); res.ProtoMajor != 2 {
 		t.Error("gRPC needs HTTP/2, and the keeper spoke", res.Proto)
+	}
+	wordy := trust.Clone() // the admin port bounds handshakes as the nodes' port does
+	wordy.NextProtos = slices.Repeat([]string{"h2"}, 15_000)
+	if conn, err := tls.Dial("tcp", n.cfg.Admin, wordy); err == nil {
+		conn.Close()
+		t.Error("a hello of 45 KB was read")
 	}
 	plain := get(http.Get("http://" + n.cfg.Admin))(t)
 	defer plain.Body.Close()

@@ -35,10 +35,11 @@ const (
 // shows a valid token, and then counts as its caller's. When there are too many, the caller that has the most loses one.
 type listener struct {
 	net.Listener
-	secure    *tls.Config       // nil for plain HTTP
-	strangers handshake.Limiter // holds the connections that have shown no valid token
-	turns     *fair.Pool        // see connection.Read
-	unsent    unsentAnswers
+	secure     *tls.Config       // nil for plain HTTP
+	strangers  handshake.Limiter // holds the connections that have shown no valid token
+	handshakes handshake.Turns
+	turns      *fair.Pool // see connection.Read
+	unsent     unsentAnswers
 
 	mu       sync.Mutex                // guards the rest
 	lastUsed map[*connection]time.Time // of the connections that count as a caller's
@@ -51,8 +52,9 @@ type connection struct {
 	net.Conn     // the socket, or TLS over it
 	socket       socket
 	listener     *listener
-	leaveLimiter func()       // takes it out of listener.strangers; a second call does nothing
-	reads        atomic.Int64 // how many it has made as a stranger's
+	unstarted    *handshake.Server // nil for plain HTTP, and once the first Read has begun the handshake
+	leaveLimiter func()            // takes it out of listener.strangers; a second call does nothing
+	reads        atomic.Int64      // how many it has made as a stranger's
 	// caller is the principal of the latest request. It is empty for a stranger, and nil for an admin.
 	// It changes only under listener.mu.
 	caller atomic.Pointer[string]
@@ -73,8 +75,9 @@ func (s socket) Close() error {
 func newListener(l net.Listener, secure *tls.Config) *listener {
 	return &listener{
 		Listener: l, secure: secure, turns: fair.NewPool(readTurns, readTurnsPerCaller, math.MaxInt),
-		unsent:   unsentAnswers{byCaller: map[string]*callerAnswers{}},
-		lastUsed: map[*connection]time.Time{}, byCaller: map[string]int{},
+		handshakes: handshake.NewTurns(),
+		unsent:     unsentAnswers{byCaller: map[string]*callerAnswers{}},
+		lastUsed:   map[*connection]time.Time{}, byCaller: map[string]int{},
 	}
 }
 
@@ -82,6 +85,7 @@ func newListener(l net.Listener, secure *tls.Config) *listener {
 // are read. The rest wait in the kernel's queue, where they push nobody out.
 func (l *listener) Accept() (net.Conn, error) {
 	l.takeTurn(context.Background(), newConnections)
+	l.handshakes.Await()
 	conn, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
@@ -90,7 +94,8 @@ func (l *listener) Accept() (net.Conn, error) {
 	s.open, s.cancel = context.WithCancel(context.Background())
 	c := &connection{Conn: s, socket: s, listener: l, leaveLimiter: l.strangers.Enter(s)}
 	if l.secure != nil {
-		c.Conn = tls.Server(s, l.secure)
+		c.unstarted = l.handshakes.Server(s, l.secure)
+		c.Conn = c.unstarted
 	}
 	c.caller.Store(new(string))
 	return c, nil
@@ -102,6 +107,10 @@ func (l *listener) Accept() (net.Conn, error) {
 // importance. So without this, a flood of even refused requests puts tens of thousands ahead of every
 // step of a proof. With it, a flood waits in its sockets. On an idle keeper a turn takes a microsecond.
 func (c *connection) Read(p []byte) (int, error) {
+	if server := c.unstarted; server != nil {
+		c.unstarted = nil
+		_ = server.Complete(context.Background()) // the next line returns any failure
+	}
 	n, err := c.Conn.Read(p)
 	if notTLS, ok := errors.AsType[tls.RecordHeaderError](err); ok && notTLS.Conn != nil {
 		io.WriteString(c.socket, "HTTP/1.0 400 Bad Request\r\n\r\nThis keeper has admin_tls: use https.\n")

@@ -1,4 +1,4 @@
-// Package handshake limits how many connections may be open that have not yet authenticated.
+// Package handshake bounds the connections that have not yet authenticated: how many may be open, and the time that they may take.
 package handshake
 
 import (

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -129,6 +130,8 @@ func TestWhoIsRefused(t *testing.T) {
 		"an unknown lane":           func(c *tls.Config) { c.NextProtos = []string{Lane("new").protocol()} },
 		"no lane":                   func(c *tls.Config) { c.NextProtos = nil },
 		"TLS 1.2":                   func(c *tls.Config) { c.MinVersion, c.MaxVersion = tls.VersionTLS12, tls.VersionTLS12 },
+		"a costly curve":            func(c *tls.Config) { c.CurvePreferences = []tls.CurveID{tls.CurveP521} },
+		"a very long chain":         func(c *tls.Config) { c.Certificates[0].Certificate = slices.Repeat(c.Certificates[0].Certificate, 100) },
 		"nobody":                    func(*tls.Config) {},
 	} {
 		config := gate.TLS()

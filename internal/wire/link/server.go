@@ -70,7 +70,9 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 
 	protocols := slices.Sorted(maps.Keys(s.routes))
 	var strangers handshake.Limiter
+	turns := handshake.NewTurns()
 	for {
+		turns.Await()
 		raw, err := l.Accept()
 		if err != nil {
 			if ctx.Err() != nil {
@@ -86,7 +88,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 		handlers.Go(func() {
 			config := s.creds.TLS() // anew, since the certificates may have been reloaded
 			config.NextProtos, config.VerifyConnection = protocols, s.admit
-			c, err := completeHandshake(ctx, tls.Server(watched{socket.Quiet(socket.TolerateLoss(raw))}, config))
+			c, err := completeHandshake(ctx, turns.Server(watched{socket.Quiet(socket.TolerateLoss(raw))}, config))
 			leave()
 			if err == nil {
 				s.serve(ctx, c)
@@ -152,10 +154,11 @@ func (s *Server) refused(addr net.Addr, err error) {
 	s.refusals.Do(func() { slog.Warn("refused a link", "address", addr, "error", err) })
 }
 
-func completeHandshake(ctx context.Context, t *tls.Conn) (*Conn, error) {
+func completeHandshake(ctx context.Context, server *handshake.Server) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeEnd)
 	defer cancel()
-	if err := t.HandshakeContext(ctx); err != nil {
+	t := server.Conn
+	if err := server.Complete(ctx); err != nil {
 		t.NetConn().Close()
 		return nil, err
 	}

@@ -107,26 +107,32 @@ func (c *Credentials) TLS() *tls.Config {
 		RootCAs:                f.roots,
 		ServerName:             KeeperHost,
 		ClientCAs:              f.roots,
-		ClientAuth:             tls.RequireAndVerifyClientCert,
-		SessionTicketsDisabled: true,
+		ClientAuth:             tls.RequireAnyClientCert, // verifyLeaf checks it
+		VerifyPeerCertificate:  f.verifyLeaf,
+		SessionTicketsDisabled: true, // a resumed session would skip verifyLeaf
+		// A stranger could otherwise choose P-521, which costs the server several times as much.
+		CurvePreferences: []tls.CurveID{tls.X25519MLKEM768, tls.X25519, tls.CurveP256},
 	}
+}
+
+// verifyLeaf checks that an authority has signed the peer's own certificate, and ignores the rest of its chain.
+// TLS would try up to 100 of those as the signer. A stranger chooses their keys, and so could make one handshake take 0.1 s.
+func (f *contents) verifyLeaf(chain [][]byte, _ [][]*x509.Certificate) error {
+	if len(chain) == 0 {
+		return errors.New("the peer has no certificate")
+	}
+	leaf, err := x509.ParseCertificate(chain[0])
+	if err == nil {
+		_, err = leaf.Verify(x509.VerifyOptions{Roots: f.roots, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}})
+	}
+	return err
 }
 
 // TLSToGate returns a new configuration for a gate that dials another. A gate's certificate names no
 // host and is not issued for a server, so it is checked as a client's would be.
 func (c *Credentials) TLSToGate() *tls.Config {
 	config := c.TLS()
-	config.InsecureSkipVerify = true // VerifyPeerCertificate does it instead
-	config.VerifyPeerCertificate = func(chain [][]byte, _ [][]*x509.Certificate) error {
-		if len(chain) == 0 {
-			return errors.New("the peer has no certificate")
-		}
-		leaf, err := x509.ParseCertificate(chain[0])
-		if err == nil {
-			_, err = leaf.Verify(x509.VerifyOptions{Roots: config.RootCAs, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}})
-		}
-		return err
-	}
+	config.InsecureSkipVerify = true // verifyLeaf does it instead
 	return config
 }
 

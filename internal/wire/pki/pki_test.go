@@ -1,6 +1,10 @@
 package pki
 
 import (
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"net"
 	"os"
 	"strings"
 	"testing"
@@ -57,6 +61,33 @@ func TestBadIdentities(t *testing.T) {
 	for _, id := range []Identity{{"a/b", "admin"}, {"a/b", ""}, {"a", Gate}, {"a/b/c", Gate}, {"../b", Gate}, {"a/" + strings.Repeat("b", 64), Gate}} {
 		if _, err := a.Issue(id); err == nil {
 			t.Errorf("issued %q", id)
+		}
+	}
+}
+
+// To look for a signer among the certificates that a stranger sends, a server must check signatures by keys of the stranger's choice.
+func TestAPeersChainIsNotSearchedForASigner(t *testing.T) {
+	authorityBelow := func(parent *Authority, name string) *Authority {
+		pair, err := sign(&x509.Certificate{Subject: pkix.Name{CommonName: name}, IsCA: true, BasicConstraintsValid: true}, authorityLife, parent)
+		check(t, err)
+		return &Authority{pair}
+	}
+	root := authorityBelow(nil, "root")
+	middle := authorityBelow(root, "middle")
+	keeper, err := root.Issue(Identity{Name: "a/keeper", Role: Keeper})
+	check(t, err)
+	for signer, accepted := range map[*Authority]bool{root: true, middle: false} {
+		gate, err := signer.Issue(Identity{Name: "a/gate", Role: Gate})
+		check(t, err)
+		pair := gate.files.Load().pair
+		pair.Certificate = append(pair.Certificate, middle.pair.Leaf.Raw)
+		config := keeper.TLS()
+		config.Certificates = []tls.Certificate{pair}
+		near, far := net.Pipe()
+		go func() { _, _ = tls.Client(far, config).Read(make([]byte, 1)) }()
+		err = tls.Server(near, keeper.TLS()).Handshake()
+		if near.Close(); (err == nil) != accepted {
+			t.Errorf("a certificate from %s: %v", signer.pair.Leaf.Subject, err)
 		}
 	}
 }
