@@ -13,16 +13,16 @@ type sharedLane struct {
 	conns  atomic.Int32
 	unsent atomic.Int64  // see Conn.Unsent
 	places chan struct{} // has a value for each large message that is held
-	// decoding has a value for each message that is being decoded. The rest wait here, and not in the scheduler's
-	// queue, where calls and proofs would wait behind them. It is never held while waiting for a peer.
-	decoding chan struct{}
+	// turns has a value for each reader that is decoding a message or giving way. The rest wait here, and not in the
+	// scheduler's queue, where calls and proofs would wait behind them. A turn is never held while waiting for a peer.
+	turns chan struct{}
 }
 
 func (s *Server) sharedLane(lane laneOf) *sharedLane {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.shared[lane] == nil {
-		s.shared[lane] = &sharedLane{places: make(chan struct{}, maxGateConns), decoding: make(chan struct{}, maxGateConns)}
+		s.shared[lane] = &sharedLane{places: make(chan struct{}, maxGateConns), turns: make(chan struct{}, maxGateConns)}
 	}
 	return s.shared[lane]
 }

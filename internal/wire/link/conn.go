@@ -100,8 +100,8 @@ func (c *Conn) LimitMessages(bytes int) {
 func (c *Conn) Recv(m proto.Message) error {
 	return c.receive(func(b []byte) error {
 		if c.shared != nil {
-			c.shared.decoding <- struct{}{}
-			defer func() { <-c.shared.decoding }()
+			c.shared.turns <- struct{}{}
+			defer func() { <-c.shared.turns }()
 		}
 		if c.peer.Role == pki.Gate {
 			if err := checkItems(b, m); err != nil {

@@ -2,6 +2,7 @@ package link
 
 import (
 	"net"
+	"runtime"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -18,7 +19,32 @@ const (
 
 	// An honest peer sends four pings a second, and some minutes' worth may have piled up while nobody read.
 	pingsPerSecond, pingBurst = 100, 1000
+
+	// A gate's reader gives way once it has had both so many bytes and so much time. Small messages
+	// seldom reach the first, and a large one that is quick to read seldom reaches the second.
+	bytesPerTurn, timePerTurn = 16 << 10, time.Millisecond
 )
+
+// A yielding socket has its reader give way to other goroutines. It lies under TLS, so it also sees
+// work that ends in no decoding: messages that are discarded, and records that hold one byte or none.
+type yielding struct {
+	net.Conn
+	turns chan struct{} // bounds the readers that wait in the scheduler's queue; nil unless the peer is a gate
+	since time.Time     // when it last gave way
+	read  int           // bytes since then
+}
+
+func (y *yielding) Read(p []byte) (int, error) {
+	if y.turns != nil && y.read >= bytesPerTurn && time.Since(y.since) >= timePerTurn {
+		y.turns <- struct{}{}
+		runtime.Gosched()
+		<-y.turns
+		y.since, y.read = time.Now(), 0
+	}
+	n, err := y.Conn.Read(p)
+	y.read += n
+	return n, err
+}
 
 // A Pace bounds the processor time that the messages of some Conns take together. They are served in the order in
 // which they came, so a Conn waits for at most one message of each other Conn.

@@ -88,10 +88,11 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 		handlers.Go(func() {
 			config := s.creds.TLS() // anew, since the certificates may have been reloaded
 			config.NextProtos, config.VerifyConnection = protocols, s.admit
-			c, err := completeHandshake(ctx, turns.Server(watched{socket.Quiet(socket.TolerateLoss(raw))}, config))
+			under := &yielding{Conn: watched{socket.Quiet(socket.TolerateLoss(raw))}}
+			c, err := completeHandshake(ctx, turns.Server(under, config))
 			leave()
 			if err == nil {
-				s.serve(ctx, c)
+				s.serve(ctx, c, under)
 			} else if !hungUp(err) {
 				s.refused(raw.RemoteAddr(), err)
 			}
@@ -99,7 +100,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 	}
 }
 
-func (s *Server) serve(ctx context.Context, c *Conn) {
+func (s *Server) serve(ctx context.Context, c *Conn, under *yielding) {
 	lane := laneOf{c.peer.Name, c.tls.ConnectionState().NegotiatedProtocol}
 	if certificate := c.Certificate(); certificate.Shared() {
 		if !s.sharers.enter(certificate.Name, c.peer.Name, time.Now()) {
@@ -109,6 +110,7 @@ func (s *Server) serve(ctx context.Context, c *Conn) {
 		}
 		defer func() { s.sharers.leave(certificate.Name, c.peer.Name, time.Now()) }()
 		c.shared = s.sharedLane(laneOf{certificate.Name, lane.protocol})
+		under.turns = c.shared.turns
 		defer c.shared.conns.Add(-1)
 		if c.shared.conns.Add(1) > maxSharedConns {
 			s.refused(c.tls.RemoteAddr(), fmt.Errorf("the certificate %s has %d connections to the lane %q already", certificate.Name, maxSharedConns, lane.protocol))
@@ -117,6 +119,8 @@ func (s *Server) serve(ctx context.Context, c *Conn) {
 		}
 		c.usePlaces(c.shared.places)
 		defer c.usePlaces(nil)
+	} else if c.peer.Role == pki.Gate {
+		under.turns = make(chan struct{}, 1) // it need share them with nobody, since a gate has so few connections
 	}
 	open := s.count(lane, 1)
 	defer s.count(lane, -1)

@@ -3,7 +3,9 @@ package link
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
+	"io"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -143,5 +145,33 @@ func TestASharedCertificateHasOnlySoManyMessagesDecodedAtOnce(t *testing.T) {
 		if err := c.Recv(new(wrapperspb.StringValue)); err != nil {
 			t.Error(err)
 		}
+	}
+}
+
+// The feed discards all that a gate sends after its request, so turns at decoding would not hold such a flood back.
+func TestASharedCertificateWaitsForTurnsEvenIfNothingIsDecoded(t *testing.T) {
+	t.Parallel()
+	lane, drained := make(chan *sharedLane), make(chan error, 1)
+	address := serve(t, func(_ context.Context, c *Conn) {
+		for range cap(c.shared.turns) {
+			c.shared.turns <- struct{}{}
+		}
+		lane <- c.shared
+		drained <- c.Drain()
+	})
+	c := must(Dial(t.Context(), sharing("a/thief"), server, address, Feed))
+	defer c.Close()
+	go func() {
+		c.SendBytes(make([][]byte, 8*bytesPerTurn)...)
+		c.Finish()
+	}()
+	shared := <-lane
+	time.Sleep(500 * time.Millisecond)
+	if len(drained) > 0 {
+		t.Error("the flood was read while every turn was taken")
+	}
+	<-shared.turns
+	if err := <-drained; !errors.Is(err, io.EOF) {
+		t.Errorf("the flood was not read to its end: %v", err)
 	}
 }
