@@ -109,6 +109,7 @@ Start with [the proof](proof.md), [the restart rule](restart.md) and [quota](quo
 | [audit-2](audit-2.md) | The same check, after quota moved to the gates and gates got disks |
 | [audit-3](audit-3.md) | The same check for plans, buckets, months, usage, why, undo and upgrades; and a review of the tests that changed |
 | [attacks-3](attacks-3.md) | Tenants, lesser roles and a stolen gate key, against usage, brokers and the other new parts |
+| [attacks-4](attacks-4.md) | Strangers' TLS handshakes, and floods that end in no message |
 | [first-reader](first-reader.md) | Deploying from the docs alone, and what misled the reader |
 | [baseline](baseline.md) | The figures that later versions are measured against |
 | [benchmarks](benchmarks.md) | The full-size runs since then, commit by commit |

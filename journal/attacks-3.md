@@ -157,7 +157,7 @@ An estimate still steps through a deleted rule's versions once. Under the race d
 
 ## After the third reading
 
-The authors made these fixes, and no other reader has attacked them yet.
+The authors made these fixes. [A fourth reading](attacks-4.md) then attacked them.
 
 ### Tenants pay for measured time
 
