@@ -76,11 +76,11 @@ ceiling with the loss (`Share.LostUnder`). Under a lower limit, the loss counts 
 
 At first the ledger kept two figures: the ceiling, which was never too low, and a *peak*, which was never too high. It charged by the first and excused by the second, and the tenant paid the difference. They differed if a limit was lowered
 in the 5 s before its window, or if a plan was lowered both before and after the tenant joined it. A power loss could then take all that was left of the window.
-The judge had excused any loss after a power cut. Once it capped that at the region's share, 10 of the first 912 histories failed on the old code.
+The judge had excused any loss after a power cut. Once it capped that at the region's share, 13 of 1,000 histories failed on the old code. With the fix, 55,000 passed.
 
 | Option | Why, or why not |
 |---|---|
-| Keep one figure, and make it exact, with a list of each plan's lowerings and the time at which each tenant joined. | We built this first. But the bound then rests on the figure never being too high, because a peak that rises excuses an earlier loss. If one entry raised a plan and moved a tenant off it, the tenant had a peak that no gate ever saw, and its window was overspent. The old code did that too. |
+| Keep one figure, and make it exact, with a list of each plan's lowerings and the time at which each tenant joined. | We began with this. But the bound then rests on the figure never being too high, because a peak that rises excuses an earlier loss. If one entry raises a plan and moves a tenant off it, the tenant has a peak that no gate ever saw. A story showed that the old code then overspent the window. |
 | **Record the ceiling with the loss.** | Chosen. A later ceiling cannot excuse an earlier loss, so the bound needs only that the ceiling is not too low. The peak and the time of joining are deleted. |
 
 The price is paid by a tenant whose ceiling was too high, and whose limit is raised after the power loss. It gets none of the dead region's part of that raise, up to the ceiling.
