@@ -57,7 +57,6 @@ func (c *cli) gate() *cobra.Command {
 			defer runtime.KeepAlive(ballast)
 			debug.SetGCPercent(50)
 		}
-		procs.PreferHugePages(512 << 20) // which holds the heap of a gate with 120,000 tenants
 		return gate.Run(ctx, cfg, log, front.Listen)
 	})
 	cmd.Flags().StringVar(&data, "data", "", "keep the copy of the policy in this `folder`, whatever the config says")
