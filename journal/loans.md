@@ -32,6 +32,16 @@ Admission did not change. We first tried never to follow calls, which cost tenan
 Two cells of the precision table fell under their bars, both for 10 a second spread evenly: to 86.40% against 86.5, and to 89.81% against 90. The test allows those two cells 0.2 of a point.
 On a running cluster, on an overloaded machine, one run of `quota/precision-seconds.yaml` missed 7 of its 44 bars. Six were within half a point. The seventh, 25 a second spread evenly at 80%, got 93.85% against 94.5.
 
+The machine was not the cause. Three runs at fb0478f on calm cores missed 7, 8 and 6 bars, and 91611f4 missed 10, 10 and 8 with the same seeds. At fb0478f two cells were more than half a point under:
+
+| Cell | Bar | Seed 863080505991 | 856224516160 | 282617114932 |
+|---|---|---|---|---|
+| 25 a second, spread evenly, at 80% | 94.5 | **93.96** | **93.79** | 94.11 |
+| 1,000 a second, changing region, at 80% | 98 | 98.53 | 97.50 | **97.34** |
+
+The second goes by the seed, which draws only about 40 moves: 91611f4 got 98.63, 97.14 and 97.45. The first gets 94.6 in virtual time, and we did not find what costs the rest.
+We guessed at the delay of batching. But one run with a tick of 3 ms and no pause at the relays got 94.00.
+
 ## Figures
 
 These are **single runs** of 40 s on a virtual EPYC with 32 cores, with all 120,000 tenants and 300,000 rules but only 1M keys and 100,000 sessions. One lab drove both builds.
@@ -61,7 +71,7 @@ A quarter of the budget is faster, but it leaves almost no margin over the 95% a
 In `scale/plans-failover.yaml`, the surviving regions kept a p99.9 of 6.2 ms, with a floor of 4.7. From 15 s after each move, 99.92% or more were allowed first time, and Local held.
 But the scenario misses its bar on `stale`, with 1,022 such answers from the region that returned. We first read that as gates that lost their lease again.
 A smaller run, with 190 of them, showed otherwise: both gates began to decide 3.0 s after they started, and never stopped. The verifier excuses only the first 2 s.
-When all of a region's gates start together, none has units to lend, so each holds back its lease until it is dealt some.
+When all of a region's gates start together, none has units to lend, so each holds back its lease until it is dealt some. [That still stands](quota-joining.md#when-a-whole-region-returns).
 
 In virtual time, 40 gates a region allow 99.65% first time, and only 86% of an exceeded limit. So affinity stays.
 

@@ -59,6 +59,7 @@ Two runs in five missed the bar there. Traces showed four causes.
 | With all four | 0 | 1 |
 
 Of 1,000 runs with all four, two missed while the region was away and four as it returned. The worst of those four got 97.2%.
+On a running cluster, five runs of the scenario at fb0478f all passed, with 98.7 to 100% as the region returned.
 
 **Wrong guesses.** We thought that the returning region was dealt too little. Keeping its old weight, up to an even part, changed nothing: 10 misses in 400 against 12.
 Believing the fast count however few calls it held cured the return too, but cost `plans` up to 8% more messages between regions. Asking for a silence of half the measured round trip cost a tenant that moves half a point.
