@@ -125,3 +125,4 @@
 | `explain` ignored the expiry of a key that had been rotated away and back, and so could say that an expired key was allowed. Gates decided rightly. The key was its own former id, and the excerpt listed it a second time with no expiry. | `TestASnapshotAndTheTailMakeTheSamePolicy`, with `-rapid.seed=12673111578776019305`; now `TestAnExcerptKeepsTheExpiryOfAKeyThatInheritsFromItself` | The excerpt lists the key once. |
 | Long windows could be overspent in four ways, and stranded in eight. | Reading, `TestNoHistoryOverspendsOrStrands`, and a running cluster | See [long-windows-attacked](long-windows-attacked.md). |
 | At 100,000 calls a second, a restarted gate refused about 45,000 as `quota_unavailable`, since it found no lender until it was dealt units. | A rolling restart on separate machines, then `TestAGateThatIsNotYetDealtBorrowsFromALender` | See [ten-million-again](ten-million-again.md#a-restarted-gate-refused-45000-calls). |
+| A clean rolling restart cost a tenant up to 36% of a limit of 1,000, on a window of 30 minutes. A gate's links stay up for a moment after its hand-over. It then had no units and its calls were recent, so the holder sent it part of what it had just handed over. | `tollgate-lab spendable --window 30m rolling`, then `TestNoUnitsAreSentToAGateThatHasHandedOver` | A gate that has had its last call is sent no units. It also says so on a link that is made later (`TestAGateThatIsLeavingSaysSoOnANewLink`). |

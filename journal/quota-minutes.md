@@ -58,5 +58,5 @@ A plan's edit reaches its accounts without a row for each, so it announces no st
 - An edit changes only the openings of gates that are still running. After a rolling restart, 100 raised to 1,000 allows 100 until the window ends, and a lowering is not enforced in it.
   The cure is for a successor to inherit the right to derive an opening, with a chain of predecessors for each account. We judged that too much for a window that ends within the hour.
 - A lowering cannot take back units that have already moved. We saw 100 lowered to 10 allow 13 more, and 20,000 lowered to 2,000 end two calls short.
-- With eight gates a region, on an overloaded machine, one tenant of 45 lost one unit in a rolling restart. We did not find where. A unit that is on its way to a gate as it stops would be lost.
+- With eight gates a region, on an overloaded machine, one tenant of 45 lost one unit in a rolling restart. That was probably the holder sending units to a gate that had handed over, which is [fixed](bugs.md). A region's last gate still loses a transfer that is on its way to it as it stops.
 - By our reading, if a stopped region's deposit goes to another region after its minute of waiting, a third may count what was spent twice, and say `limit_reached` early.

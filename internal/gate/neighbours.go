@@ -68,11 +68,12 @@ func (ns *neighbours) send(incarnation uint64, b *nodev1.QuotaBatch) {
 	}
 }
 
-func (ns *neighbours) greet(incarnation uint64) {
+// greet also says whether this gate is leaving, since a link that is new has missed that news.
+func (ns *neighbours) greet(incarnation uint64, leaving bool) {
 	for _, l := range ns.links[incarnation] {
 		if !l.greeted {
 			l.greeted = true
-			l.out.Put(&nodev1.QuotaBatch{Hello: &nodev1.Hello{Serving: true}})
+			l.out.Put(&nodev1.QuotaBatch{Hello: &nodev1.Hello{Serving: true, Leaving: leaving}})
 		}
 	}
 }
@@ -133,7 +134,7 @@ func (q *quota) tendNeighbours(ctx context.Context, running *sync.WaitGroup) {
 	}
 	gates := q.holder.Neighbours()
 	for _, g := range gates {
-		ns.greet(g.Incarnation)
+		ns.greet(g.Incarnation, q.leaving)
 		if ns.diallers[g.Incarnation] == nil {
 			dialling, stop := context.WithCancel(ctx)
 			ns.diallers[g.Incarnation] = stop

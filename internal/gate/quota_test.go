@@ -1,11 +1,16 @@
 package gate
 
 import (
+	"context"
+	"net"
 	"testing"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/config"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/wire/link"
+	"github.com/tollgate/tollgate/internal/wire/outbox"
+	"github.com/tollgate/tollgate/internal/wire/pki"
 )
 
 // The test takes the place of a call that is slow at the holder. If it fails, it never returns.
@@ -27,5 +32,31 @@ func TestCallsThatQueueForUnitsAreBoundedAndDoNotHoldUpTheFeed(t *testing.T) {
 		if !<-asked {
 			t.Error("a call was turned away though the queue had room")
 		}
+	}
+}
+
+// A neighbour that did not know would send units to the gate, and those that came after its hand-over would be lost.
+func TestAGateThatIsLeavingSaysSoOnANewLink(t *testing.T) {
+	const neighbour = 7
+	b := newBench(t, config.Gate{})
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	b.must(err)
+	server, heard := link.NewServer(b.creds), make(chan *nodev1.Hello, 1)
+	server.Handle(link.Neighbour, pki.Gate, func(_ context.Context, conn *link.Conn) {
+		batch := new(nodev1.QuotaBatch)
+		conn.Recv(batch)
+		heard <- batch.Hello
+	})
+	go server.Serve(t.Context(), listener)
+	conn, err := link.Dial(t.Context(), b.creds, "home/gate", listener.Addr().String(), link.Neighbour)
+	b.must(err)
+	defer conn.Close()
+
+	ns, l := newNeighbours("home"), &neighbourLink{conn: conn, out: outbox.New()}
+	go l.out.Send(t.Context(), conn, 0)
+	ns.links[neighbour] = []*neighbourLink{l}
+	ns.greet(neighbour, true)
+	if hello := <-heard; !hello.GetServing() || !hello.GetLeaving() {
+		t.Errorf("the greeting was %v", hello)
 	}
 }

@@ -84,7 +84,7 @@ type Holder struct {
 type neighbour struct {
 	gate    *ledger.Gate
 	listed  bool // it is in the latest roster, and is not leaving
-	leaving bool // it has said that it is stopping
+	leaving bool // it has said that it has had its last call, and is sent no units
 	linked  bool // messages can be sent to it
 	// awaited is when it was first sent something that it has not answered, or zero. If answerWithin passes,
 	// the holder manages without it until avoidUntil. Any frame from it clears both.

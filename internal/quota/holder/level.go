@@ -97,6 +97,8 @@ func (h *Holder) handsOf(s *shareView, w ledger.Window, place int) []tuning.Hand
 			hand = tuning.Hand{Has: v.has, Need: h.ownNeed(s, w, place), Rate: (d.Steady + d.Mid) / 2}
 		case !h.responsive(n):
 			v.need, v.recalled = 0, false
+		case n.leaving:
+			hand = tuning.Hand{Has: v.has, Leaving: true}
 		default:
 			d := h.gateDemand(s, i)
 			noCallsRoutedThere := gathered && v.has <= 0 && v.need == 0 && !d.Established

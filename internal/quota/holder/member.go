@@ -120,6 +120,9 @@ func (h *Holder) reportAndReturn(holder *neighbour, terms *ledger.Account, w led
 	account := &h.accounts[terms.ID]
 	holding := h.table.Holding(terms.ID, w)
 	units = max(min(units, holding.Units), 0)
+	if holder.leaving {
+		units = 0 // they might arrive after its hand-over
+	}
 	if terms.ID < h.handedOver {
 		holding.Spent = 0 // its successor reports that now
 	}

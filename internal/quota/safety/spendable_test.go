@@ -69,6 +69,38 @@ func TestOneGateCanSpendAllThatCleanRestartsLeave(t *testing.T) {
 	}
 }
 
+// A gate's links stay up for a moment after its hand-over. It then has nothing, and its last calls were recent,
+// so it looks like a gate that needs units.
+func TestNoUnitsAreSentToAGateThatHasHandedOver(t *testing.T) {
+	for _, leaver := range []int{0, 1} { // one of them is the holder
+		c := newCluster(t, "east/gate-0", "east/gate-1")
+		leaving, staying := c.gates[leaver], c.gates[1-leaver]
+		c.put(perHalfHour, limit{units: 1000})
+		c.settle()
+		spent := 0
+		callFor := func(d time.Duration, gates ...*gate) {
+			for end := c.now.Add(d); c.now < end; c.settle() {
+				c.pass(250 * time.Millisecond)
+				for _, g := range gates {
+					spent += g.call(perHalfHour, 1)
+				}
+			}
+		}
+		callFor(10*time.Second, leaving, staying)
+		leaving.leaving = true
+		callFor(3*time.Second, leaving, staying)
+		leaving.Leaving = true
+		callFor(2*time.Second, staying)
+		leaving.HandOver()
+		callFor(5*time.Second, staying)
+		leaving.kill()
+		c.settle()
+		if allowed, _ := staying.spend(perHalfHour, 10*time.Second); spent+allowed != 1000 {
+			t.Errorf("gate %d left: %d and then %d calls of 1000 were allowed", leaver, spent, allowed)
+		}
+	}
+}
+
 func TestWhatAStoppedGateSpentCountsOnce(t *testing.T) {
 	for _, leaver := range []int{0, 1} { // one of them is the holder
 		c := newCluster(t, "east/gate-0", "east/gate-1")

@@ -2,11 +2,12 @@ package tuning
 
 // A Hand is what one gate of a region has of a window, in units.
 type Hand struct {
-	Has    int64
-	Need   int64   // for calls that are waiting, or that the holder has promised to another region
-	Rate   float32 // calls a second
-	Absent bool    // it does not answer, and is left out
-	Target int64   // Level sets this
+	Has     int64
+	Need    int64   // for calls that are waiting, or that the holder has promised to another region
+	Rate    float32 // calls a second
+	Absent  bool    // it does not answer, and is left out
+	Leaving bool    // it has had its last call, so it should have nothing; never set for the holder
+	Target  int64   // Level sets this
 }
 
 // LikelyCall is the number of expected calls above which a gate is sent units unasked. One that expects fewer is left to ask when a call comes.
@@ -20,7 +21,7 @@ func Level(hands []Hand, cost int64, left float64) (uneven bool) {
 	for _, h := range hands {
 		free += max(h.Has, 0)
 		rates += float64(h.Rate)
-		if !h.Absent {
+		if !h.Absent && !h.Leaving {
 			present++
 		}
 	}
@@ -36,7 +37,7 @@ func Level(hands []Hand, cost int64, left float64) (uneven bool) {
 	calls, sum := float64(free/cost), rates+prior*present
 	for i := len(hands) - 1; i >= 0; i-- {
 		h := &hands[i]
-		if h.Absent {
+		if h.Absent || h.Leaving {
 			continue
 		}
 		weight := float64(h.Rate) + prior
