@@ -120,11 +120,13 @@ func (r *mirror) apply(m *nodev1.Feed, applyLedger func(u *nodev1.LedgerUpdate, 
 		applyLedger(m.Ledger, u != nil)
 	}
 	if u != nil {
-		if err := r.view.Load().policy.Apply(u); err != nil {
+		v := r.view.Load()
+		if err := v.policy.Apply(u); err != nil {
 			r.drop()
 			r.skipTo(index)
 			return fmt.Errorf("version %d: %w", u.Version, err)
 		}
+		v.meter.Prepare(v.policy.TenantNumbers())
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -154,6 +156,7 @@ func (r *mirror) install(p *policy.Policy, s *nodev1.SnapshotStart, index, epoch
 	defer r.view.Load().policy.Close()
 	idKey := refusal.NewKey(s.History)
 	meter := r.meters.New()
+	meter.Prepare(p.TenantNumbers())
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if s.History != r.history {

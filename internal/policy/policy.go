@@ -111,6 +111,14 @@ type Stats struct {
 	TenantBytes int // of tenants, rules and limits, likewise, waste included
 }
 
+// TenantNumbers returns a bound above every Verdict.TenantNumber so far.
+func (p *Policy) TenantNumbers() int {
+	if v := p.view.Load(); v != nil {
+		return len(v.tenants)
+	}
+	return 0
+}
+
 // Stats waits for the update being applied, if any, and counts.
 func (p *Policy) Stats() Stats {
 	p.writer.Lock()

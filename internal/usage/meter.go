@@ -42,7 +42,7 @@ const (
 // Counting a call is one atomic addition, to a cache line that a batch can fetch ahead of need. There is a
 // line for even hours and one for odd hours, so a call counts in the hour of its decision, whenever it is drained.
 type Meter struct {
-	chunks [maxChunks]atomic.Pointer[chunk] // each is made when one of its tenants first calls
+	chunks [maxChunks]atomic.Pointer[chunk] // each is made by Prepare, or by a call that came sooner
 }
 
 // A chunk's lines are outside the heap, on huge pages, since with small ones most counts would miss the TLB too.
@@ -68,6 +68,18 @@ type line struct {
 	seen  atomic.Bool // a call has been here before, so there is no need to look at naming
 }
 
+// Prepare makes room for the tenants whose numbers are below a bound. The first touch of a huge page can take tens of
+// milliseconds, and a call should not wait for that, at a gate's start or when the hour turns.
+func (m *Meter) Prepare(tenantNumbers int) {
+	for n := 0; n*chunkTenants < tenantNumbers && n < maxChunks; n++ {
+		if m.chunks[n].Load() == nil {
+			c := newChunk()
+			c.memory.Populate()
+			m.chunks[n].CompareAndSwap(nil, c)
+		}
+	}
+}
+
 // Prefetch starts to fetch what Count will write, for a call that is decided at about a wall time.
 func (m *Meter) Prefetch(v *policy.Verdict, wall clock.UnixNanos) {
 	if c := m.chunks[v.TenantNumber/chunkTenants%maxChunks].Load(); c != nil {
@@ -75,7 +87,7 @@ func (m *Meter) Prefetch(v *policy.Verdict, wall clock.UnixNanos) {
 	}
 }
 
-// Count counts a final answer, if it is usage. It allocates only for the first call of a chunk of tenants.
+// Count counts a final answer, if it is usage. It allocates only for a tenant that Prepare has yet to cover.
 func (m *Meter) Count(v *policy.Verdict, wall clock.UnixNanos) {
 	column := columns[v.Reason]
 	if column < 0 || v.Tenant == "" || v.TenantNumber >= chunkTenants*maxChunks {

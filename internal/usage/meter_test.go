@@ -105,3 +105,15 @@ func BenchmarkCount(b *testing.B) {
 		}
 	})
 }
+
+func TestThePreparedTenantsFirstCallsAllocateNothing(t *testing.T) {
+	m, v := new(Meter), &policy.Verdict{Tenant: "acme", Reason: policy.Allowed}
+	m.Prepare(3*chunkTenants + 1)
+	allocations := testing.AllocsPerRun(3, func() { // and once before those
+		m.Count(v, 0)
+		v.TenantNumber += chunkTenants
+	})
+	if allocations != 0 {
+		t.Errorf("%v allocations a call", allocations)
+	}
+}
