@@ -222,8 +222,8 @@ func (l *lender) take(answer *nodev1.Loans) bool {
 func (q *quota) dialLender(ctx context.Context, g *ledger.Gate) {
 	const longestPause = 2 * time.Second
 	for pause := redialEvery; g.Address != ""; pause = min(2*pause, longestPause) {
-		if conn, err := link.Dial(ctx, q.gate.creds, g.Name, g.Address, link.NeighbourLoans); err == nil {
-			q.borrowFrom(ctx, conn, g.Incarnation)
+		borrow := func(ctx context.Context, conn *link.Conn) { q.borrowFrom(ctx, conn, g.Incarnation) }
+		if q.dialer.Use(ctx, g.Name, g.Address, link.NeighbourLoans, borrow) == nil {
 			pause = redialEvery
 		}
 		if !clock.Sleep(ctx, pause) {

@@ -2,13 +2,17 @@ package gate
 
 import (
 	"context"
+	"crypto/tls"
+	"math"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/config"
 	"github.com/tollgate/tollgate/internal/quota/grant"
+	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/wire/link"
 	"github.com/tollgate/tollgate/internal/wire/pki"
 )
@@ -171,4 +175,45 @@ func TestAllBorrowersTogetherTakeOnlyAPartOfAGatesTime(t *testing.T) {
 	if took := time.Since(began); took < 700*time.Millisecond {
 		t.Errorf("%d messages were answered in %v", lanes*messages, took)
 	}
+}
+
+// The thief of one key can be listed 40 times, at an address of its choice, and this gate dials each of those.
+func TestAGateKeepsFewLanesToOneNameHoweverOftenItIsListed(t *testing.T) {
+	const listings, most = 40, 8
+	for lane, dial := range map[link.Lane]func(*quota, context.Context, *ledger.Gate){
+		link.Neighbour: (*quota).dial, link.NeighbourLoans: (*quota).dialLender,
+	} {
+		b := newBench(t, config.Gate{})
+		b.quota.neighbours.region = "home"
+		listener, err := tls.Listen("tcp", "127.0.0.1:0", thiefsTLS(b.creds, lane))
+		b.must(err)
+		defer listener.Close()
+		var open, ended atomic.Int32
+		go func() {
+			for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+				go keepOpen(conn, &open, &ended)
+			}
+		}()
+		for i := range uint64(listings) {
+			go dial(b.quota, t.Context(), &ledger.Gate{Name: "home/gate", Address: listener.Addr().String(), Incarnation: math.MaxUint64 - i})
+		}
+		eventually(t, "the lanes beyond the allowance to be closed", func() bool { return ended.Load() >= listings-most && open.Load() == most })
+	}
+}
+
+func thiefsTLS(stolen *pki.Credentials, lane link.Lane) *tls.Config {
+	config := stolen.TLS()
+	config.NextProtos = []string{"tollgate/1/" + string(lane)}
+	return config
+}
+
+// keepOpen sends pings until the other end closes the connection.
+func keepOpen(conn net.Conn, open, ended *atomic.Int32) {
+	defer conn.Close()
+	open.Add(1)
+	for err := error(nil); err == nil; time.Sleep(10 * time.Millisecond) {
+		_, err = conn.Write([]byte{0})
+	}
+	open.Add(-1)
+	ended.Add(1)
 }

@@ -209,10 +209,11 @@ func (q *quota) dial(ctx context.Context, g *ledger.Gate) {
 			}
 			unlinkedFor = 0
 		case q.table.Incarnation() < g.Incarnation || unlinkedFor >= dialBack:
-			var conn *link.Conn
-			if conn, err = link.Dial(ctx, q.gate.creds, g.Name, g.Address, link.Neighbour); err == nil && q.serveNeighbour(ctx, conn, g.Incarnation) {
-				unlinkedFor = 0
-			}
+			err = q.dialer.Use(ctx, g.Name, g.Address, link.Neighbour, func(ctx context.Context, conn *link.Conn) {
+				if q.serveNeighbour(ctx, conn, g.Incarnation) {
+					unlinkedFor = 0
+				}
+			})
 		}
 		if unlinkedFor > warnAfter && !warned {
 			warned = true

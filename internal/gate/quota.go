@@ -61,6 +61,7 @@ type quota struct {
 	markWaits    atomic.Uint64
 
 	lenders           lenders       // loans.go
+	dialer            *link.Dialer  // of the lanes to neighbours
 	lending           link.Pace     // of all the lanes on which this gate lends
 	loanRecords, lent atomic.Uint64 // the loans that this gate has asked for, and those that it has answered
 
@@ -101,6 +102,7 @@ func newQuota(g *Gate, cfg config.Gate) *quota {
 		gate: g, cfg: cfg, log: g.log, table: table, woken: make(chan struct{}, 1), holder: holder.New(table, &tuning.Default),
 		keepers: map[*keeper]*outbox.Outbox{}, neighbours: newNeighbours(pki.Region(cfg.Name)), hello: new(nodev1.Hello),
 		ledgerQueue: ledgerQueue{places: make(chan struct{}, maxQueuedSteps)},
+		dialer:      link.NewDialer(g.creds),
 		lending:     link.NewPace(lendingShare * float64(runtime.GOMAXPROCS(0))),
 	}
 	q.long = q.newLong()

@@ -52,9 +52,9 @@ type connection struct {
 	net.Conn     // the socket, or TLS over it
 	socket       socket
 	listener     *listener
-	unstarted    *handshake.Server // nil for plain HTTP, and once the first Read has begun the handshake
-	leaveLimiter func()            // takes it out of listener.strangers; a second call does nothing
-	reads        atomic.Int64      // how many it has made as a stranger's
+	unstarted    *handshake.Conn // nil for plain HTTP, and once the first Read has begun the handshake
+	leaveLimiter func()          // takes it out of listener.strangers; a second call does nothing
+	reads        atomic.Int64    // how many it has made as a stranger's
 	// caller is the principal of the latest request. It is empty for a stranger, and nil for an admin.
 	// It changes only under listener.mu.
 	caller atomic.Pointer[string]

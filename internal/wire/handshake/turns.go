@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 )
 
-// maxBytes is several times what an honest client sends in a handshake. TLS would take 256 KiB of certificates, and parse them all.
+// maxBytes is several times what an honest peer sends in a handshake. TLS would take 256 KiB of certificates, and parse them all.
 const maxBytes = 32 << 10
 
 var errTooLong = errors.New("the TLS handshake is too long")
@@ -33,25 +33,31 @@ func (t Turns) Await() {
 	t.release()
 }
 
-// A Server is the server's end of a TLS connection. Call Complete before any Read or Write, or its handshake takes no turns.
-type Server struct {
+// A Conn is one end of a TLS connection. Call Complete before any Read or Write, or its handshake takes no turns.
+type Conn struct {
 	*tls.Conn
 	socket *socket
 }
 
 // Server is tls.Server, for a connection whose handshake takes these turns.
-func (t Turns) Server(conn net.Conn, config *tls.Config) *Server {
+func (t Turns) Server(conn net.Conn, config *tls.Config) *Conn {
 	s := &socket{Conn: conn, turns: t}
-	return &Server{tls.Server(s, config), s}
+	return &Conn{tls.Server(s, config), s}
+}
+
+// Client is the same for tls.Client.
+func (t Turns) Client(conn net.Conn, config *tls.Config) *Conn {
+	s := &socket{Conn: conn, turns: t}
+	return &Conn{tls.Client(s, config), s}
 }
 
 // Complete runs the handshake. Call it only once.
-func (s *Server) Complete(ctx context.Context) error {
-	s.socket.turns.take()
-	defer s.socket.turns.release()
-	s.socket.inHandshake.Store(true)
-	defer s.socket.inHandshake.Store(false)
-	return s.HandshakeContext(ctx)
+func (c *Conn) Complete(ctx context.Context) error {
+	c.socket.turns.take()
+	defer c.socket.turns.release()
+	c.socket.inHandshake.Store(true)
+	defer c.socket.inHandshake.Store(false)
+	return c.HandshakeContext(ctx)
 }
 
 // A socket lies under TLS. During the handshake it gives up its turn for each read and write, so a slow peer holds none.

@@ -24,7 +24,7 @@ import (
 type Conn struct {
 	tls    *tls.Conn
 	peer   pki.Identity
-	shared *sharedLane // nil unless the peer dialled with a shared certificate; set before any handler runs
+	shared *sharedLane // nil unless the peer has a shared certificate; set before any handler runs
 
 	closing sync.Once
 	closed  chan struct{}
@@ -52,6 +52,8 @@ func newConn(t *tls.Conn, peer pki.Identity) *Conn {
 
 // Peer returns the node at the other end.
 func (c *Conn) Peer() pki.Identity { return c.peer }
+
+func (c *Conn) protocol() string { return c.tls.ConnectionState().NegotiatedProtocol }
 
 // LocalAddr returns the address of this end.
 func (c *Conn) LocalAddr() net.Addr { return c.tls.LocalAddr() }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/sys/socket"
+	"github.com/tollgate/tollgate/internal/wire/handshake"
 	"github.com/tollgate/tollgate/internal/wire/pki"
 )
 
@@ -18,22 +19,48 @@ import (
 // bounds only the dialling. In TLS 1.3 a client finishes first, so if the keeper
 // refuses our certificate it is the first Recv that says so.
 func Dial(ctx context.Context, creds *pki.Credentials, name, address string, lane Lane) (*Conn, error) {
-	return open(ctx, connectTime, creds, name, address, lane)
+	c, _, err := open(ctx, connectTime, handshake.NewTurns(), creds, name, address, lane)
+	return c, err
 }
 
-func open(ctx context.Context, timeout time.Duration, creds *pki.Credentials, name, address string, lane Lane) (*Conn, error) {
+// A Dialer dials the gates that the log lists. The thief of one key can be listed many times, at an address of its
+// choice. So a Dialer holds those whom it dials to the same allowances as a Server holds those who dial it.
+type Dialer struct {
+	creds      *pki.Credentials
+	handshakes handshake.Turns
+	allowances allowances
+}
+
+// NewDialer returns a dialer with no connections.
+func NewDialer(creds *pki.Credentials) *Dialer {
+	return &Dialer{creds: creds, handshakes: handshake.NewTurns()}
+}
+
+// Use opens a lane and calls use, unless it fails to. The Conn is closed when use returns, and when ctx ends.
+func (d *Dialer) Use(ctx context.Context, name, address string, lane Lane, use func(context.Context, *Conn)) error {
+	d.handshakes.Await()
+	c, under, err := open(ctx, connectTime, d.handshakes, d.creds, name, address, lane)
+	if err != nil {
+		return err
+	}
+	return d.allowances.run(ctx, c, under, use)
+}
+
+func open(ctx context.Context, timeout time.Duration, turns handshake.Turns, creds *pki.Credentials, name, address string, lane Lane) (*Conn, *yielding, error) {
 	raw, err := hedgedDial(ctx, timeout, func(ctx context.Context) (net.Conn, error) {
 		return new(net.Dialer).DialContext(ctx, "tcp", address)
 	})
 	if err != nil {
-		return nil, fmt.Errorf("reach %s at %s: %w", name, address, err)
+		return nil, nil, fmt.Errorf("reach %s at %s: %w", name, address, err)
 	}
 	ctx, cancel := context.WithTimeout(ctx, handshakeEnd)
 	defer cancel()
 	want := pki.Identity{Name: name, Role: pki.Keeper}
 	config := creds.TLS()
+	under := &yielding{Conn: watched{socket.Quiet(socket.TolerateLoss(raw))}}
 	if lane == Neighbour || lane == NeighbourMarks || lane == NeighbourLoans {
 		want.Role, config = pki.Gate, creds.TLSToGate()
+		under.turns = make(chan struct{}, 1)
 	}
 	config.NextProtos = []string{lane.protocol()}
 	config.VerifyConnection = func(state tls.ConnectionState) error {
@@ -48,15 +75,15 @@ func open(ctx context.Context, timeout time.Duration, creds *pki.Credentials, na
 		}
 		return nil
 	}
-	t := tls.Client(watched{socket.Quiet(socket.TolerateLoss(raw))}, config)
-	if err = t.HandshakeContext(ctx); err == nil && creds.Shared() {
-		err = sayName(t, creds.Identity().Name)
+	t := turns.Client(under, config)
+	if err = t.Complete(ctx); err == nil && creds.Shared() {
+		err = sayName(t.Conn, creds.Identity().Name)
 	}
 	if err != nil {
 		raw.Close()
-		return nil, fmt.Errorf("open %s to %s at %s: %w", lane.protocol(), name, address, err)
+		return nil, nil, fmt.Errorf("open %s to %s at %s: %w", lane.protocol(), name, address, err)
 	}
-	return newConn(t, want), nil
+	return newConn(t.Conn, want), under, nil
 }
 
 // Redial keeps a lane up until ctx ends, calling use with each new Conn. The
@@ -66,7 +93,7 @@ func Redial(ctx context.Context, creds *pki.Credentials, name, address string, l
 	const grace, logEvery = 3 * time.Second, time.Minute
 	logAt := time.Now().Add(grace)
 	for ctx.Err() == nil {
-		if c, err := open(ctx, redialTimeout, creds, name, address, lane); err == nil {
+		if c, _, err := open(ctx, redialTimeout, handshake.NewTurns(), creds, name, address, lane); err == nil {
 			c.run(ctx, use)
 			logAt = time.Now().Add(grace)
 		} else if time.Now().After(logAt) && ctx.Err() == nil {

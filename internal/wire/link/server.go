@@ -24,21 +24,11 @@ import (
 
 // A Server is the keeper's end of every lane.
 type Server struct {
-	creds    *pki.Credentials
-	routes   map[string]route // by ALPN protocol
-	refusals rate.Sometimes
-	sharers  sharers
-
-	mu     sync.Mutex             // guards the rest
-	open   map[laneOf]int         // how many connections there are
-	shared map[laneOf]*sharedLane // by the name in a shared certificate
+	creds      *pki.Credentials
+	routes     map[string]route // by ALPN protocol
+	refusals   rate.Sometimes
+	allowances allowances
 }
-
-// maxGateConns bounds one gate's connections to one lane, since each costs memory and has allowances
-// of its own. A gate uses one, but those that it has given up may linger for a moment.
-const maxGateConns = 8
-
-type laneOf struct{ node, protocol string }
 
 type route struct {
 	role    pki.Role
@@ -47,10 +37,7 @@ type route struct {
 
 // NewServer returns a server with no lanes.
 func NewServer(creds *pki.Credentials) *Server {
-	return &Server{
-		creds: creds, routes: map[string]route{}, refusals: rate.Sometimes{Interval: 10 * time.Second},
-		open: map[laneOf]int{}, shared: map[laneOf]*sharedLane{},
-	}
+	return &Server{creds: creds, routes: map[string]route{}, refusals: rate.Sometimes{Interval: 10 * time.Second}}
 }
 
 // Handle opens a lane to nodes of one role. Call it before Serve. The handler's
@@ -92,54 +79,13 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 			c, err := completeHandshake(ctx, turns.Server(under, config))
 			leave()
 			if err == nil {
-				s.serve(ctx, c, under)
-			} else if !hungUp(err) {
+				err = s.allowances.run(ctx, c, under, s.routes[c.protocol()].handler)
+			}
+			if err != nil && !hungUp(err) {
 				s.refused(raw.RemoteAddr(), err)
 			}
 		})
 	}
-}
-
-func (s *Server) serve(ctx context.Context, c *Conn, under *yielding) {
-	lane := laneOf{c.peer.Name, c.tls.ConnectionState().NegotiatedProtocol}
-	if certificate := c.Certificate(); certificate.Shared() {
-		if !s.sharers.enter(certificate.Name, c.peer.Name, time.Now()) {
-			s.refused(c.tls.RemoteAddr(), fmt.Errorf("%s is one too many: %d gates have used the certificate %s in the last %v", c.peer, maxSharers, certificate.Name, sharerMemory))
-			c.Close()
-			return
-		}
-		defer func() { s.sharers.leave(certificate.Name, c.peer.Name, time.Now()) }()
-		c.shared = s.sharedLane(laneOf{certificate.Name, lane.protocol})
-		under.turns = c.shared.turns
-		defer c.shared.conns.Add(-1)
-		if c.shared.conns.Add(1) > maxSharedConns {
-			s.refused(c.tls.RemoteAddr(), fmt.Errorf("the certificate %s has %d connections to the lane %q already", certificate.Name, maxSharedConns, lane.protocol))
-			c.Close()
-			return
-		}
-		c.usePlaces(c.shared.places)
-		defer c.usePlaces(nil)
-	} else if c.peer.Role == pki.Gate {
-		under.turns = make(chan struct{}, 1) // it need share them with nobody, since a gate has so few connections
-	}
-	open := s.count(lane, 1)
-	defer s.count(lane, -1)
-	if c.peer.Role == pki.Gate && open > maxGateConns {
-		s.refused(c.tls.RemoteAddr(), fmt.Errorf("%s has %d connections to the lane %q already: give each gate a name of its own", c.peer, maxGateConns, lane.protocol))
-		c.Close()
-		return
-	}
-	c.run(ctx, s.routes[lane.protocol].handler)
-}
-
-func (s *Server) count(lane laneOf, more int) int {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.open[lane] += more
-	if s.open[lane] == 0 {
-		delete(s.open, lane)
-	}
-	return s.open[lane]
 }
 
 // admit runs inside the handshake, so a wrong role never reaches a handler.
@@ -158,7 +104,7 @@ func (s *Server) refused(addr net.Addr, err error) {
 	s.refusals.Do(func() { slog.Warn("refused a link", "address", addr, "error", err) })
 }
 
-func completeHandshake(ctx context.Context, server *handshake.Server) (*Conn, error) {
+func completeHandshake(ctx context.Context, server *handshake.Conn) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeEnd)
 	defer cancel()
 	t := server.Conn
