@@ -122,3 +122,55 @@ func flood(t *testing.T, target string) {
 		t.Fail()
 	}
 }
+
+// Anybody may call the reverse proxy, and needs no key to be refused.
+func TestAlone_AFloodAtTheProxyCostsNoLease(t *testing.T) {
+	if address := os.Getenv("FLOOD"); address != "" {
+		floodWithoutKeys(t, address)
+		return
+	}
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	s := up(t, func(g *config.Gate) {
+		g.Debug, g.Proxy = freeAddress(t), &config.Proxy{Listen: freeAddress(t), Upstream: "http://127.0.0.1:1"}
+	})
+	cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.run", "^"+t.Name()+"$")
+	cmd.Env, cmd.Stdout = append(os.Environ(), "FLOOD="+s.gate.Proxy.Listen), os.Stdout
+	ended := make(chan error, 1)
+	go func() { ended <- cmd.Run() }()
+	for ; len(ended) == 0 && !t.Failed(); time.Sleep(100 * time.Millisecond) {
+		if got := s.check(); got.StatusCode != http.StatusOK || s.lease() == 0 {
+			t.Errorf("the gate lost its lease, and a check got %d %s", got.StatusCode, got.body)
+		}
+	}
+	s.must(<-ended)
+}
+
+func floodWithoutKeys(t *testing.T, address string) {
+	var conns []net.Conn
+	for range 2000 {
+		c, err := net.Dial("tcp", address)
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.(*net.TCPConn).SetWriteBuffer(32 << 10) // or the kernel would hold gigabytes
+		conns = append(conns, c)
+	}
+	var answered atomic.Int64
+	var all sync.WaitGroup
+	requests := bytes.Repeat([]byte("GET / HTTP/1.1\r\nHost: g\r\n\r\n"), 500)
+	for _, c := range conns {
+		c.SetDeadline(time.Now().Add(floodFor))
+		all.Go(func() {
+			for err := error(nil); err == nil; {
+				_, err = c.Write(requests)
+			}
+		})
+		all.Go(func() {
+			n, _ := io.Copy(io.Discard, c)
+			answered.Add(n)
+		})
+	}
+	if all.Wait(); answered.Load() == 0 {
+		t.Error("the proxy answered nothing")
+	}
+}

@@ -77,7 +77,7 @@ func (f *front) open() (endpoints []endpoint, err error) {
 		var upstream *url.URL
 		upstream, err = url.Parse(p.Upstream)
 		add("proxy", p.Listen, func() server {
-			return f.guard(overHTTP(proxy.New(f.gate, trust, upstream, f.log)), socket.Quiet, speaking(secure, "h2", "http/1.1"))
+			return f.guard(overHTTP(proxy.New(f.gate, trust, upstream, f.log)), inTurns(), speaking(secure, "h2", "http/1.1"))
 		})
 	}
 	if err != nil {
