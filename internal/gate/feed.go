@@ -195,7 +195,7 @@ func (f *follower) take(m *nodev1.Feed) error {
 	case update != nil && f.next != nil:
 		f.makeRoom()
 		f.trackProgress(update)
-		loadRows, err := f.next.Policy.LoadApart(update)
+		loadRows, err := f.next.Policy.LoadApart(policy.Part{Update: update})
 		if loadRows != nil {
 			f.filler.queue <- loadRows
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/policy/rules"
 	"github.com/tollgate/tollgate/internal/policy/table"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 )
@@ -25,7 +26,7 @@ var ErrClosed = errors.New("the policy is closed")
 func (p *Policy) Apply(u *nodev1.Update) error {
 	p.writer.Lock()
 	defer p.writer.Unlock()
-	next, err := p.draft(u)
+	next, err := p.draft(Part{Update: u})
 	if err != nil {
 		return err
 	}
@@ -43,20 +44,31 @@ func (p *Policy) Apply(u *nodev1.Update) error {
 // Load is Apply for the parts of a snapshot, or of a gate's copy on disk. It is faster and not atomic, so the
 // policy must have no readers until the last part is in.
 func (p *Policy) Load(u *nodev1.Update) error {
-	loadRows, err := p.LoadApart(u)
+	loadRows, err := p.LoadApart(Part{Update: u})
 	if loadRows != nil {
 		loadRows()
 	}
 	return err
 }
 
+// A Part is an update on its way to LoadApart.
+type Part struct {
+	Update   *nodev1.Update
+	compiled []*rules.Rule // one for each of the update's first changes; nil where that puts no rule
+}
+
+// Compile returns an update with its first rules compiled, which LoadApart then need not do. It touches no policy,
+// so it can run while earlier parts are loaded. A compiled rule is large, so keep only a few parts waiting.
+func Compile(u *nodev1.Update) Part { return Part{u, compileSome(u.GetChanges())} }
+
 // LoadApart is Load in two steps, since compiling rules and filling tables are about equal work. It loads all but
 // the update's keys and sessions, and returns a function that loads those, or nil if there are none. One other
 // goroutine may call these functions, in order. It must finish before the policy is used or closed.
-func (p *Policy) LoadApart(u *nodev1.Update) (loadRows func(), err error) {
+func (p *Policy) LoadApart(part Part) (loadRows func(), err error) {
 	p.writer.Lock()
 	defer p.writer.Unlock()
-	next, err := p.draft(u)
+	u := part.Update
+	next, err := p.draft(part)
 	if err != nil {
 		return nil, err
 	}

@@ -39,8 +39,8 @@ type tenantEdit struct {
 }
 
 // draft returns the view that follows an update, but for its keys and sessions.
-func (p *Policy) draft(u *nodev1.Update) (*view, error) {
-	last := p.view.Load()
+func (p *Policy) draft(part Part) (*view, error) {
+	u, last := part.Update, p.view.Load()
 	if last == nil {
 		return nil, ErrClosed
 	}
@@ -50,7 +50,7 @@ func (p *Policy) draft(u *nodev1.Update) (*view, error) {
 	d := &draft{view: *last, names: p.names, logTime: u.GetLogTime()}
 	d.version = u.GetVersion()
 	used := d.current.Used()
-	d.change(u.GetChanges(), u.GetLimitAccounts())
+	d.change(u.GetChanges(), u.GetLimitAccounts(), part.compiled)
 	d.putSlots(u.GetSlots())
 	for _, accounts := range u.GetPlanAccounts() {
 		d.putPlanAccounts(accounts)
@@ -73,8 +73,7 @@ func misplaced(c *tollgatev1.Change) bool {
 		c.GetPutLimit() == nil && c.GetDeleteLimit() == nil
 }
 
-func (d *draft) change(changes []*tollgatev1.Change, accounts []uint32) {
-	var compiled []*rules.Rule
+func (d *draft) change(changes []*tollgatev1.Change, accounts []uint32, compiled []*rules.Rule) {
 	for i, c := range changes {
 		if len(compiled) == 0 {
 			compiled = compileSome(changes[i:])

@@ -64,6 +64,12 @@ type loader struct {
 	files []string // that belong to the copy
 }
 
+// A message is one of the outline or of the journal, with its update, if it has one.
+type message struct {
+	*nodev1.Feed
+	part policy.Part
+}
+
 func (l *loader) loadOrDelete(ctx context.Context) *Contents {
 	if l.claim() != nil {
 		return nil // Run says why
@@ -105,9 +111,10 @@ func (l *loader) load(ctx context.Context) error {
 	defer debug.SetGCPercent(debug.SetGCPercent(100))
 	l.files = []string{checkpointFile}
 
-	// Three goroutines share the work. One fills the tables, one decodes the outline and the journal, and one applies the rest of those.
+	// Three goroutines share the work. One fills the tables. One decodes the outline, compiles its rules and decodes the journal.
+	// The third applies those, but for their keys and sessions.
 	var through uint64
-	outline, rows, messages := make(chan []byte, 4096), make(chan func(), 1<<16), make(chan []*nodev1.Feed, 16)
+	outline, rows, messages := make(chan []byte, 4096), make(chan func(), 1<<16), make(chan []message, 4)
 	work, ctx := errgroup.WithContext(ctx)
 	work.Go(func() (err error) {
 		if through, err = l.readCheckpoint(ctx, r, outline); err != nil {
@@ -160,7 +167,7 @@ func (l *loader) readCheckpoint(ctx context.Context, r *recordReader, outline ch
 	return binary.LittleEndian.Uint64(data), nil
 }
 
-func decodeOutline(ctx context.Context, outline <-chan []byte, messages chan<- []*nodev1.Feed) error {
+func decodeOutline(ctx context.Context, outline <-chan []byte, messages chan<- []message) error {
 	for data := range outline {
 		m := new(nodev1.Feed)
 		if err := known.Unmarshal(data, m); err != nil {
@@ -175,14 +182,14 @@ func decodeOutline(ctx context.Context, outline <-chan []byte, messages chan<- [
 			}
 			m.Kind = &nodev1.Feed_Update{Update: u}
 		}
-		send(ctx, messages, []*nodev1.Feed{m})
+		send(ctx, messages, []message{{m, policy.Compile(m.GetUpdate())}})
 	}
 	return nil
 }
 
 // readJournal follows the journal from file to file. A crash may have torn the last record of any of them, so a
 // record that fails its check only ends its file. Whatever came before it is a copy of an earlier version.
-func (l *loader) readJournal(ctx context.Context, header *nodev1.CopyHeader, messages chan<- []*nodev1.Feed) error {
+func (l *loader) readJournal(ctx context.Context, header *nodev1.CopyHeader, messages chan<- []message) error {
 	for index := header.Journal; !slices.Contains(l.files, journalFile(index)); {
 		f, err := os.Open(l.path(journalFile(index)))
 		if errors.Is(err, fs.ErrNotExist) {
@@ -199,13 +206,13 @@ func (l *loader) readJournal(ctx context.Context, header *nodev1.CopyHeader, mes
 	return nil
 }
 
-func (l *loader) readJournalFile(ctx context.Context, r *recordReader, index uint64, messages chan<- []*nodev1.Feed) (uint64, error) {
+func (l *loader) readJournalFile(ctx context.Context, r *recordReader, index uint64, messages chan<- []message) (uint64, error) {
 	for ctx.Err() == nil {
 		kind, data, err := r.next()
 		if err != nil || kind != feedRecord {
 			break
 		}
-		var some []*nodev1.Feed
+		var some []message
 		for rest := data; len(rest) > 0; {
 			encoded, size := protowire.ConsumeBytes(rest)
 			if size < 0 {
@@ -215,7 +222,7 @@ func (l *loader) readJournalFile(ctx context.Context, r *recordReader, index uin
 			if err := known.Unmarshal(encoded, m); err != nil {
 				return 0, err
 			}
-			some, index, rest = append(some, m), indexOf(m), rest[size:]
+			some, index, rest = append(some, message{m, policy.Part{Update: m.GetUpdate()}}), indexOf(m), rest[size:]
 		}
 		l.sizes.add(len(data), len(some))
 		send(ctx, messages, some)
@@ -224,30 +231,30 @@ func (l *loader) readJournalFile(ctx context.Context, r *recordReader, index uin
 }
 
 // apply loads the outline, and then replays what follows it in the journal. It passes on the keys and sessions.
-func (l *loader) apply(ctx context.Context, messages <-chan []*nodev1.Feed, rows chan<- func()) error {
+func (l *loader) apply(ctx context.Context, messages <-chan []message, rows chan<- func()) error {
 	replaying := false
 	for some := range messages {
 		for _, m := range some {
 			switch {
 			case m.GetSnapshotStart() != nil && l.Start == nil:
-				l.Start, l.Index, l.Time = m.GetSnapshotStart(), indexOf(m), m.Time
-				m = &nodev1.Feed{Kind: &nodev1.Feed_Update{Update: &nodev1.Update{Version: l.Start.Version}}} // it may have no parts
+				l.Start, l.Index, l.Time = m.GetSnapshotStart(), indexOf(m.Feed), m.Time
+				m.part.Update = &nodev1.Update{Version: l.Start.Version} // it may have no parts
 			case l.Start == nil:
 				return errDamaged
 			case m.GetSnapshotEnd() != nil:
 				replaying = true
-			case replaying && indexOf(m) <= l.Index:
+			case replaying && indexOf(m.Feed) <= l.Index:
 				continue
 			case replaying:
-				l.Index, l.Time = indexOf(m), m.Time
+				l.Index, l.Time = indexOf(m.Feed), m.Time
 			}
 			if m.Ledger != nil && replaying {
 				l.LedgerUpdates = append(l.LedgerUpdates, m.Ledger)
 			} else if m.Ledger != nil {
 				l.Ledger = append(l.Ledger, m.Ledger)
 			}
-			if u := m.GetUpdate(); u != nil {
-				if loadRows, err := l.Policy.LoadApart(u); err != nil {
+			if m.part.Update != nil {
+				if loadRows, err := l.Policy.LoadApart(m.part); err != nil {
 					return err
 				} else if loadRows != nil {
 					send(ctx, rows, loadRows)
