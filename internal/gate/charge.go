@@ -78,7 +78,7 @@ func (g *Gate) Borrow(n *Needs, then func()) {
 
 // Resume decides a call afresh, after Borrow. If it returns false the caller must go on to Wait.
 func (g *Gate) Resume(c *Call, a *Answer) (done bool) {
-	deadline := a.At.Mono + grant.LoanTimeout
+	deadline := g.unitsDeadline(a, grant.LoanTimeout)
 	g.judge((*policy.Policy).Decide, c, g.clock.Now(), a)
 	if g.charge(a, a.At.Mono < deadline); a.ahead() || a.costly() || a.lacksUnits() {
 		return false
@@ -91,10 +91,13 @@ func (g *Gate) Resume(c *Call, a *Answer) (done bool) {
 func (g *Gate) awaitUnits(c *Call, a *Answer) {
 	// Other calls may take the units that come, or the call may lack those of several limits in turn.
 	const maxRounds = 64
+	deadline := a.At.Mono + holder.Timeout
 	if a.Borrows() || !a.bill.LackingWindow.Long() {
 		g.quota.waits.Add(1)
+		deadline = g.unitsDeadline(a, holder.Timeout)
+		defer func() { g.unitWaits.note(a.arrived, a.At.Mono) }()
 	}
-	deadline, expired := a.At.Mono+holder.Timeout, time.NewTimer(holder.Timeout)
+	expired := time.NewTimer(deadline - g.clock.Now().Mono)
 	defer expired.Stop()
 	for round := 1; a.lacksUnits(); round++ {
 		if woken := g.askForUnits(a); woken == nil {

@@ -82,7 +82,7 @@ func (g *Gate) Check(c *Call, now clock.Instant, a *Answer) (done bool) {
 // chargeAndFinish charges a call that has been judged, and finishes it unless it must wait.
 func (g *Gate) chargeAndFinish(c *Call, a *Answer) (done bool) {
 	g.charge(a, true)
-	wouldWait := a.ahead() && c.maxWait() > 0 || a.costly() && g.costlyTurns.hasRoom(a.Tenant) || a.lacksUnits()
+	wouldWait := a.ahead() && g.mayWaitForVersion(c, a) || a.costly() && g.costlyTurns.hasRoom(a.Tenant) || a.lacksUnits()
 	switch {
 	case wouldWait && g.takePlace(c, a):
 		return false
@@ -98,6 +98,9 @@ func (g *Gate) chargeAndFinish(c *Call, a *Answer) (done bool) {
 func (g *Gate) Wait(c *Call, a *Answer) {
 	if a.ahead() {
 		g.waiters.await(a.Needs, c.maxWait())
+		if c.MaxWait == 0 {
+			g.versionWaits.note(a.At.Mono, g.clock.Now().Mono)
+		}
 	}
 	if a.ahead() || a.costly() {
 		g.judgeAside(c, a)

@@ -47,6 +47,8 @@ type Gate struct {
 	waiting     atomic.Int32 // how many calls hold a place, here or at a front
 	costlyTurns *costlyTurns
 
+	unitWaits, versionWaits slowWaits
+
 	// How the mirror is kept current.
 	keepers *keepers
 	// feeding is a lock that can be waited for with a context: it is held while it has a value. Only its holder
