@@ -104,7 +104,7 @@ Start with [the proof](proof.md), [the restart rule](restart.md) and [quota](quo
 | [audit-1](audit-1.md) | Every promise, checked from the documents alone while nodes fail |
 | [scale](scale.md) | Full size on separate machines: 2M a second over HTTP, 100 gates, half an hour |
 | [ten-million](ten-million.md) | 10M a second on 100 gates, and the collapse that the first attempt found |
-| [ten-million-again](ten-million-again.md) | The same runs after loans and usage: a worse cold start, and a restarted gate that could not borrow |
+| [ten-million-again](ten-million-again.md) | The same runs after loans and usage: a worse cold start, and a restarted gate that could not borrow. Then 48 gates, and shorter waits |
 | [audit-1-attacks](audit-1-attacks.md) | Attempts to get a wrong allow, or to write without the role |
 | [audit-2](audit-2.md) | The same check, after quota moved to the gates and gates got disks |
 | [audit-3](audit-3.md) | The same check for plans, buckets, months, usage, why, undo and upgrades; and a review of the tests that changed |

@@ -52,7 +52,7 @@ A random start for only the first journal would have cost no more writing. But a
 
 ## A revocation during an import, on `harsh`
 
-On separate machines, one revocation [took 1.37 s](scale.md#again-at-a5a4509) while 40M keys were imported, and the bar is 1 s. **We could not repeat it, and so have not explained it.**
+On separate machines, one revocation [took 1.37 s](scale.md#again-at-a5a4509) while 40M keys were imported, and the bar is 1 s. We could not repeat it on one machine. [Later runs](ten-million-again.md#a-revocation-during-an-import) showed that the figure includes the lab's own trip to a distant keeper.
 
 | Asked at | With no import | During an import of 40M keys: median | Slowest |
 |---|---|---|---|

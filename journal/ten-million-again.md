@@ -2,6 +2,7 @@
 
 **With affinity, 100 gates again decided 10M calls a second for two minutes, twice, and no answer was wrong. Neither run counts, because tenants over their limit got 90 to 91% of it and the bar is 95%.**
 The tail is missed too, affinity is still required at 40 gates a region, and a cold start is worse than [last time](ten-million.md). The runs found one bug, in restarts, and its fix stands.
+[Later runs on 48 gates](#later-on-48-gates) count, and have a better cold start. The 100 gates have not been run again.
 
 | What | Bar | Seen | |
 |---|---|---|---|
@@ -87,7 +88,7 @@ The feed spent a third of its time waiting for the holder to take the ledger's u
 
 Our reading is that this feeds itself. A feed that lags makes calls with a version token wait, each in a goroutine, and one gate had 6,656 calls waiting. The feed stops waiting for the holder only if one update takes 200 ms,
 so many slow updates cost the lease and never trip that guard. Since e81a5b8 [the feed waits only for updates that change a limit](hostile-peers.md#the-feed-waited-too-often), and the rest are applied many at a time.
-**That has not been run on many gates,** so we do not know that it cures the cold start. A call that waits for a version still takes a goroutine.
+That helped [on 48 gates](#the-cold-start), but those did not go `stale` even without it. So we do not know that it cures the cold start of 100.
 
 ## A restarted gate refused 45,000 calls
 
@@ -127,6 +128,96 @@ The generators came late to 18% of their calls, and one of them to nearly all, s
 
 **Forty empty gates** on one keeper were all ready after 50, 57 and 75 s in the three runs. Four took 13 to 20 s.
 
+## Later, on 48 gates
+
+**Decision, which stands.** Once 100 waits of one kind have taken 25 ms within a second, a gate waits less for the next second (`gate/slowwaits.go`). Waits for units of short windows then end 25 ms after the call arrived,
+and only calls with `Tollgate-Max-Wait` wait for a version. That halves the slow answers of a cold start, and refuses more calls in its first ten seconds.
+
+The method is the same, with full-size data, 4.8M calls a second and affinity. The regions had 20, 9, 9, 5 and 5 gates. Each column is one run, and the last 60 s of its two minutes are warm.
+
+| | 7cf4992 | 39f7f8b | With shorter waits |
+|---|---|---|---|
+| **The first 20 s, of 96M calls** | | | |
+| `stale` | 0 | 0 | 0 |
+| `version_ahead` | 1.91M | 79,000 | 33,000 |
+| `overloaded` | 1.01M | 569,000 | 396,000 |
+| `share_empty` | 4.72M | 1.78M | 2.88M |
+| Decisions that took 50 ms or more | 7.03M | 3.33M | 1.55M |
+| Allowed first time, in each 10 s | 85.5% and 98.2% | 95.0% and 99.8% | 93.2% and 99.6% |
+| **Warm** | | | |
+| Allowed first time (bar 99.8%) | 99.91% | 99.96% | 99.93% |
+| Share of an exceeded limit (bar 95%) | **92.4%** | 96.9% | 95.9% |
+| MB a second between regions; quota's part | 7.5; 1.7 | 8.1; 2.7 | 8.7; 2.7 |
+| Log entries a second for quota | 82 | 107 | 111 |
+| Cores of all gates; of the busiest keeper | 22.0; 1.2 | 20.2; 1.1 | 22.4; 1.1 |
+| **The whole run** | | | |
+| Wrong answers; overspent windows | 0; 0 | 0; 0 | 0; 0 |
+| Findings against Local | **56** | **139** | **2** |
+
+The last column is 33aec2d, except that it timed a wait for a version from the call's arrival, and not from its first check. Its generators were late for about 3.7M calls between 45 and 70 s, and its gates refused more then.
+We put that down to the hosts, but cannot rule out that shorter waits added to it. Otherwise its warm seconds had as many `share_empty` answers as those of 39f7f8b.
+
+### The cold start
+
+**No gate went `stale` with any of the three builds,** so 48 gates do not reproduce that failure. The feed does lag far less since e81a5b8: `version_ahead` fell to a twenty-fourth.
+
+Local is judged for each gate and kind of call, in each of the record's 48 parts. A finding means that nine in ten such calls took 50 ms. Those that we read were all of 429s, which most tenants get only in the cold start. There were two causes.
+
+1. **On every gate, calls waited for a holder that was behind.** Each gate had at least 13,000 slow answers, about as many as it had refusals. A call may wait 100 ms for its region's holder, and the verifier cannot tell that from a trip abroad.
+   With shorter waits, the median gate had 8,000 slow answers where it had 35,000.
+2. **A few machines were starved, and not always the same ones.** On one, the host withheld 14% of the time, the virtual network took a core, and the gate got 1.5. It had 12,400 goroutines in waits for a version that should last 5 ms.
+   Five such gates had two thirds of the slow answers that remain, and **both remaining findings are at the worst of them. That is not cured.** The promise assumes a gate that is within its capacity, and these were shedding calls.
+
+| Option, in runs of 20 s | Slow answers | Against it |
+|---|---|---|
+| No change | 2.81M | |
+| Always end a wait at 25 ms | Not run | A call would no longer outlast a neighbour that hangs, which takes 80 ms to notice. |
+| End waits at 25 ms while many are slow | 1.46M, with the next row in two regions | It refuses some calls that would have been served. |
+| Do not ask the holder at all meanwhile | 373,000 in us-west, against 478,000 in eu-west with the row above | It refused 2.1M calls there, against 481,000. |
+
+### Restarts
+
+**The bar of 5 s is met on most machines, and missed on slow or shared ones.** The copy's rules are now compiled while earlier parts are applied (4574829). On ten idle gates, three times each, that took the mean time to read a copy from 3.11 to 2.71 s.
+A second attempt compiled five parts at once. It gave 2.63 s, which is within the noise, so we left it out.
+
+| From the start to `/readyz` | Before | After | Under 5 s, after |
+|---|---|---|---|
+| Killed while the cluster takes 500,000 calls and 5,500 sessions a second, with no generator on its machine | 2.4 to 4.9 s | 2.0 to 5.1 s | 14 of 15 |
+| Killed in an idle cluster, with every other gate at once | 2.6 to 6.8 s | 2.6 to 6.1 s | 24 of 30 |
+| Stopped at 4.8M a second, with a generator on its machine | 4.5 to 7.4 s | 3.9 to 7.6 s | 3 of 10 |
+
+The first and last rows are too noisy to show a gain, and their earlier build also had huge pages under its heap. The journal's length matters more than the change does. In the last row, gates with under 20 MB of it were ready in 3.9 to 5.5 s,
+and those with 54 to 60 MB, which is about the most there can be, in 5.1 to 7.6. Shorter journals would meet the bar more often, at the cost of more checkpoints.
+
+### Empty gates
+
+**Both bars are missed with real gates on separate machines.** The snapshot was 763 MB without plans and 798 MB with them. A plain download is one file of 767 MB over HTTP, from the same keeper.
+
+| | A plain download | The gates are ready after | Ratio | Bar |
+|---|---|---|---|---|
+| One gate at 1 Gbit/s, on five machines | 6.2 to 6.6 s | 9.1 to 11.3 s | 1.4 to 1.7 | 1.25 |
+| One gate with no cap | 3.8 to 7.1 s | 8.8 to 11.9 s | 1.5 to 3.0 | 1.25 |
+| Twenty at once, with no cap | 5.3 s for one | 16.7 to 20.4 s | 3.9 | 3 |
+
+The ratios allow for the difference in size. One gate took 6.1 to 11.4 s to load its snapshot, about as long with the cap as without, so the link is not the limit. It then took up to 2.9 s more to be ready.
+Twenty are limited by their keeper's link: nineteen plain downloads of 799 MB at once took 19.1 to 19.5 s. Meanwhile the age of that keeper's proof had a median of 160 ms and a maximum of 220, against 138 and 230 just afterwards.
+
+### A revocation during an import
+
+**The 1.37 s on `harsh` included the lab's own trip to the keeper.** The lab seeds from one region and revokes at all five keepers, so on separate machines its figure includes a round trip of up to 300 ms, and a second for the first connection.
+On one machine it reaches each keeper directly, which is why we [could not repeat it](one-size-further.md#a-revocation-during-an-import-on-harsh) there. We imported 40M keys on `harsh` at bc416c6, in 296 s, and timed revocations from both places for all but the last 40 s of that.
+
+| Asked at | From that keeper's machine: median, slowest | From us-east: median, slowest |
+|---|---|---|
+| us-east | 484 and 697 ms | 486 and 649 ms |
+| us-west | 427 and 600 ms | 549 and 685 ms |
+| eu-west | 484 and 777 ms | 636 and 952 ms |
+| ap-south | 543 and 874 ms | 828 and 1,281 ms |
+| ap-east | 533 and 693 ms | 835 and 1,186 ms |
+
+So the bar of 1 s is met at the keeper, by all 3,000 revocations, and missed by an operator on the other side of the world. The lab's own slowest was 1.18 s. On `normal`, at 7cf4992, it was 652 ms, with the trip.
+Quiet machines did not show the 1.5 s that starved cores once gave on `normal`.
+
 ## Not measured
 
-We did not run with real routing across the network, with a ramp in place of the step, or with faults on 100 gates. We did not time an empty gate against a plain download here, or repeat the import on `harsh`.
+We did not run with real routing across the network, with a ramp in place of the step, or with faults on 100 gates. On 48 gates we did not measure the tail.
