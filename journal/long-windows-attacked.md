@@ -16,7 +16,7 @@ and lose no single message, and most of what follows needs one of those.
 | `TestAMonthOfDeploys` | The same | Restarts every process each day for 31 days, with scaling, crashes, cuts and edits. Rows, spenders and marks must not grow. |
 | The stories and transcripts in `internal/quota/broker` | The same | One history for each bug below, and three that show the messages. |
 | `lab/model/broker.pml` | Nothing | Two brokers, two gates, two units and three requests: 512,036 states. Each of ten rules gives a counterexample when it is taken out. |
-| `make plant` | Everything | Two bugs are planted in a running cluster. Then 22 rules are taken out of the code in turn, and a test fails for each. |
+| `make plant` | Everything | Two bugs are planted in a running cluster. Then 24 rules are taken out of the code in turn, and a test fails for each. |
 
 The judge does not take the log's word for a loss. Units may be written off only for a gate that was killed or silenced, and a region's whole share only if that gate's marks are gone too.
 However much is written off then, the tenant may lose only that region's share of the present limit.
@@ -81,12 +81,28 @@ The judge had excused any loss after a power cut. Once it capped that at the reg
 | Option | Why, or why not |
 |---|---|
 | Keep one figure, and make it exact, with a list of each plan's lowerings and the time at which each tenant joined. | We began with this. But the bound then rests on the figure never being too high, because a peak that rises excuses an earlier loss. If one entry raises a plan and moves a tenant off it, the tenant has a peak that no gate ever saw. A story showed that the old code then overspent the window. |
-| **Record the ceiling with the loss.** | Chosen. A later ceiling cannot excuse an earlier loss, so the bound needs only that the ceiling is not too low. The peak and the time of joining are deleted. |
+| **Record the ceiling with the loss.** | Chosen. A later ceiling cannot excuse an earlier loss, so the bound needs only that the ceiling is not too low. The peak and the time of joining remain only for format 6. |
 
 The price is paid by a tenant whose ceiling was too high, and whose limit is raised after the power loss. It gets none of the dead region's part of that raise, up to the ceiling.
 
 Two more faults were found on the way. While a new broker waited for dead gates, it counted all of the ceiling against a lowered limit, and so allowed nothing for ten minutes.
 And a lowering in a window's first 5 s forgot the ceiling of the last window, which is still in use then.
+
+### The new rule is format 7
+
+**Decision.** A cluster keeps the old rule until `tollgate upgrade finish`. At that entry, every copy of the ledger records each old loss with its peak (`ledger/format6.go`).
+
+We first changed format 6 in place, because no release had it. But builds with it were in use. A reviewer ran 7cf4992 with limits that had been lowered from 1,000 to 300, cut one region's power, and upgraded.
+After a full stop, a tenant got 108 calls in all where 248 were due, since the old loss now counted in full. During a rolling restart, old and new keepers moved different amounts, and their shares never agreed again.
+
+| Option | Why, or why not |
+|---|---|
+| Refuse format 6, and migrate it like formats 4 and 5 | Every cluster would have to stop, for a rule that few windows ever meet. |
+| Send gates a new row for each loss when the format is raised | After a power loss, that is a row for every limit in one entry. |
+| **Keep the old rule for format 6, and have each copy convert its own rows** | Chosen. It costs one file, which goes when format 6 does. A test holds it to the digest that 7cf4992 gives for 20,000 moves. |
+
+The reviewer also played 16,000 histories with small limits and little but edits, moves between plans, edges and power losses. A fifth had reopenings and restores too, and half began in format 6.
+Two stranded a window at first, because a loss that was counted in format 6 reached the log just after the raise. The log now passes over such a closing, and the broker counts it again. Then all passed.
 
 ## A silent region's units are unreachable, and not forfeited
 
@@ -105,6 +121,9 @@ On a running cluster, a tenant with 100 a day made 4 calls in a region that was 
   | Began at the very moment of the change, so that gates spent the seats of the old limit | 13 of 600 | 27 calls, on a new limit of 3 |
   | The same, and gates heard of the change a second late | 40 of 600 | 88 calls, on a new limit of 10 |
 
+- **The seat of a gate that dies just before a lowering counts in full against the new limit.** The log closes the gate about 4 s later, and cannot tell that its seat was granted under the old limit.
+  With a kill 1 s before the change, 20,000 lowered to 100 allowed 90 calls in all, and a million lowered to 100 allowed no more. `limit reopen` gives the units back.
+  To mend it, the broker would have to record the limit under which it granted each mark.
 - **On a window of under an hour, an edit misses the part of a gate that has stopped.** [The limits](../docs/limits.md#editing) has the figures. Each gate derives its own part, and nobody derives that of a gate which has gone.
   A successor could inherit the right to, but it would have to track every predecessor of every open window. Or the log could move the difference to the reserve, but it would need each account's limit at the time of
   each departure, and a plan's edit writes no row for an account. Neither seemed worth its risk to the bound, for a window that ends within the hour.

@@ -22,7 +22,7 @@ import (
 // One copy is converted and founds a new history, as a backup does, and the other keepers copy that.
 
 const (
-	// FirstReleased is the format of the first release.
+	// FirstReleased is the oldest format in which the first release runs.
 	FirstReleased = 6
 	// oldestConverted is the oldest format that can be brought across.
 	oldestConverted = 3

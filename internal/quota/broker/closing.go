@@ -153,8 +153,8 @@ func (b *Broker) finalUse(a *ledger.LongAccount, w ledger.Window, missing bool) 
 	if missing {
 		mark, spent := b.unreportedUse(a, w, ws)
 		use.Spent, use.Lost = spent, mark-spent
-		if use.Lost > 0 {
-			use.Ceiling = ws.ceiling
+		if use.Lost > 0 && !b.long.InFormat6() {
+			use.Ceiling = max(ws.ceiling, 1) // zero would mean that it was counted in format 6
 		}
 	}
 	for _, p := range ws.positions {

@@ -73,7 +73,7 @@ func (w *theft) brokerCommand(row *nodev1.RegionRow) *nodev1.BrokerCommand {
 		c.Changes = append(c.Changes, &nodev1.ShareChange{
 			Account: m.Account, End: m.End, Spent: m.Spent, Give: m.Units, Want: m.Want, Urgent: m.Need > 0, Usual: m.Refused > 0,
 		})
-		c.Closing.Uses = append(c.Closing.Uses, &nodev1.FinalUse{Account: m.Account, End: m.End, Spent: w.number(), Lost: w.number()})
+		c.Closing.Uses = append(c.Closing.Uses, &nodev1.FinalUse{Account: m.Account, End: m.End, Spent: w.number(), Lost: w.number(), Ceiling: ledger.MaxUnits})
 	}
 	for range min(w.IntN(3), len(row.Spenders)) {
 		s := row.Spenders[w.IntN(len(row.Spenders))]

@@ -55,6 +55,8 @@ type replicatedLog struct {
 
 	epoch  uint64
 	closed []int64
+	// inFormat6 is the format of the entries to come (upgrade_test.go).
+	inFormat6 bool
 
 	// After a reload, the ledger that was not reloaded is kept as the twin until there are twinUntil entries.
 	twinUntil int
@@ -78,6 +80,7 @@ func (w *world) commit(k *process, apply func(*ledger.Ledger, ledger.Entry)) boo
 		return false
 	}
 	e := ledger.Entry{Index: uint64(len(w.entries)), Time: w.now(), Keeper: k.name, Incarnation: k.Self().Incarnation, Epoch: w.epoch, Closed: w.closed}
+	e.InFormat6 = w.inFormat6
 	if len(w.entries) >= w.twinUntil {
 		w.Twin = nil
 	}
@@ -85,6 +88,7 @@ func (w *world) commit(k *process, apply func(*ledger.Ledger, ledger.Entry)) boo
 	if err != nil {
 		w.Fatalf("%v", err)
 	}
+	w.checkFormat(u)
 	w.noteTransfers(u)
 	if w.entries = append(w.entries, entry{u, w.policy()}); u != nil {
 		w.after(10*time.Millisecond, func() {
@@ -103,6 +107,7 @@ func (w *world) commitCommand(k *process, sender string, c *nodev1.QuotaCommand,
 	if w.trace != nil {
 		w.trace(sender, "log", c)
 	}
+	w.checkFormat(c)
 	check := w.watchClosing(c.Broker, blind)
 	w.commit(k, quotasim.Applying(c))
 	check()
@@ -222,8 +227,9 @@ func (w *world) reload() {
 
 // backUp returns a function that restores the cluster to this moment. That restarts the keepers, and the gates run on.
 func (w *world) backUp() (restore func()) {
-	rows, p := maps.Clone(w.Save()), *w.policy()
+	rows, p, inFormat6 := maps.Clone(w.Save()), *w.policy(), w.inFormat6
 	return func() {
+		w.inFormat6 = inFormat6
 		keepers := slices.Clone(w.keepers)
 		for _, k := range keepers {
 			k.kill()

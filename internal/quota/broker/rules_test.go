@@ -37,6 +37,8 @@ var rules = []rule{
 	{"4: it records what a dead gate may have spent", "ledger/tenure.go", "Bounded(s.Lost + Bounded(use.Lost))", "s.Lost"},
 	{"4: and sets that against the limit that it was spent under", "ledger/division.go", "shrinkage, s.LostLately)", "shrinkage, 0)"},
 	{"4: but not against a limit that the broker did not go by", "ledger/tenure.go", "min(use.Ceiling, l.long.ceiling(a, w))", "l.long.ceiling(a, w)"},
+	{"4: a loss in format 6 keeps its limit when the format is raised", "ledger/format6.go", "l.peak(a, a.Period.At(s.End-1))", "0"},
+	{"4: and one that crosses the raise is counted again", "ledger/tenure.go", " || l.crossedTheRaise(c)", ""},
 	{"4: a gate that is partly recorded spends no more as that spender", "broker/spender.go", "(listed == nil || listed.Recorded != 0)", "(listed == nil)"},
 	{"4: the log takes a share only if no gate can have any of it", "ledger/transfer.go", "Time(r.GetHorizon()) < a.DealtAt(w) ||", "l.Silent(region) ||"},
 	{"4: a restore closes the windows in use", "ledger/long.go", "return l.Deal.Closed(w) && ", "return false && "},

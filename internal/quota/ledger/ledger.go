@@ -72,6 +72,7 @@ type Entry struct {
 	Incarnation uint64  // that keeper's incarnation
 	Epoch       uint64  // as replog.Epoch has it; a new one empties the roster
 	Closed      []int64 // the first and last time of each span that an earlier epoch may have used
+	InFormat6   bool    // the cluster has yet to be raised from that format
 }
 
 // Begin starts an entry. Put and Apply may follow, and End must.
@@ -83,6 +84,7 @@ func (l *Ledger) Begin(e Entry) {
 	l.trackKeepers(e)
 	l.time = max(l.time, e.Time)
 	l.long.Time = l.time
+	l.followFormat(e)
 	l.extendKeepersHorizon(e)
 }
 

@@ -46,6 +46,8 @@ type Long struct {
 	slots map[uint32]*nodev1.LongTermsRow
 	// periods holds every long period that any account has had.
 	periods []Period
+	// format is zero until the ledger has left format 6 in this epoch (format6.go).
+	format uint32
 }
 
 // A LongAccount is an account with long windows.
@@ -89,6 +91,9 @@ func NewLong() *Long { return &Long{Deal: new(Deal), slots: map[uint32]*nodev1.L
 // Apply takes in a change to the ledger, or a part of a snapshot of it.
 func (l *Long) Apply(u *nodev1.LedgerUpdate) {
 	l.setDeal(l.Deal.Update(u))
+	if l.InFormat6() && u.Long.GetFormat() != 0 {
+		l.leaveFormat6(func(rowKey) {})
+	}
 	for _, row := range u.Accounts {
 		l.putAccount(AccountOf(row, l.Deal.Epoch))
 	}
@@ -118,6 +123,7 @@ func (l *Long) setDeal(d *Deal) {
 // enterEpoch keeps only what an operator will need to reopen a window: what was known to be spent.
 func (l *Long) enterEpoch() {
 	l.Time = 0
+	l.format = 0 // a restore can take the cluster back to an earlier one
 	clear(l.regions[:])
 	clear(l.slots)
 	for a := range l.Accounts(0) {

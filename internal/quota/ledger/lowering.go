@@ -14,6 +14,9 @@ import nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 // ceiling returns a limit that is at least as high as any under which a broker may have granted units of a window.
 // It never falls while the window is in use.
 func (l *Long) ceiling(a *LongAccount, w Window) int64 {
+	if l.InFormat6() {
+		return l.ceilingInFormat6(a, w)
+	}
 	return max(a.Limit, ceilingOf(a.terms, w), ceilingOf(l.slots[a.Slot], w))
 }
 
@@ -30,6 +33,10 @@ func (l *Long) oldestWindow(a *LongAccount) Window { return a.Period.At(l.Time.A
 
 // rememberCeiling is called before an account changes, and keeps the ceiling if its new terms would not show it.
 func (l *Ledger) rememberCeiling(a *LongAccount, next *Account) {
+	if l.long.InFormat6() {
+		l.rememberInFormat6(a, next)
+		return
+	}
 	ceiling := l.long.ceiling(a, l.long.oldestWindow(a))
 	if next.Limit < a.Limit || next.Slot != a.Slot && next.Limit < ceiling {
 		l.editTerms(a, func(t *nodev1.LongTermsRow) { t.Lowered, t.Ceiling = int64(l.time), ceiling })
@@ -47,6 +54,9 @@ func (l *Ledger) rememberSlots(slots Slots) {
 		seen[a.Slot] = true
 		ceiling := max(a.Limit, ceilingOf(l.long.slots[a.Slot], l.long.oldestWindow(a)))
 		row := &nodev1.LongTermsRow{Slot: a.Slot, Lowered: int64(l.time), Ceiling: ceiling}
+		if l.long.InFormat6() {
+			row = l.slotRowInFormat6(a)
+		}
 		l.long.slots[a.Slot] = row
 		l.longUpdate().Terms = append(l.longUpdate().Terms, row)
 		l.dirty[rowKey{slotTermsRow, uint64(a.Slot)}] = true

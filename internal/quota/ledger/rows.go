@@ -77,6 +77,7 @@ func (l *Ledger) row(key rowKey) *nodev1.LedgerRow {
 		head := &nodev1.LedgerHead{
 			Epoch: &nodev1.EpochRow{Epoch: l.deal.Epoch, Closed: l.deal.closed}, Time: int64(l.time), Ticks: int64(l.ticks),
 			SealedHorizon: int64(l.sealedHorizon), Regions: l.regionNames, LastGate: l.lastGate, LastDeposit: l.lastDeposit, ReopenNew: l.reopenNew,
+			Format: l.long.format,
 		}
 		for _, k := range l.keepers {
 			head.Heard = append(head.Heard, int64(k.heard))
@@ -137,6 +138,7 @@ func (l *Ledger) Load(value []byte) error {
 		l.deal = l.deal.Update(&nodev1.LedgerUpdate{Epoch: head.Epoch})
 		l.long.setDeal(l.deal)
 		l.long.Time = Time(head.Time)
+		l.long.format = head.Format
 		l.time = Time(head.Time)
 		l.ticks = Time(head.Ticks)
 		l.sealedHorizon = Time(head.SealedHorizon)
@@ -207,6 +209,7 @@ func AddToSnapshot(part *nodev1.LedgerUpdate, value []byte) error {
 	case *nodev1.LedgerRow_Head:
 		part.Epoch = kind.Head.Epoch
 		part.Long.Time = kind.Head.Time
+		part.Long.Format = kind.Head.Format
 	case *nodev1.LedgerRow_Roster:
 		part.Rosters = append(part.Rosters, kind.Roster)
 	case *nodev1.LedgerRow_Account:

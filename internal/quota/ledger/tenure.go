@@ -212,7 +212,7 @@ func (l *Ledger) applyBroker(e Entry, c *nodev1.BrokerCommand) {
 
 // recordClosing records spenders' final use of a range of accounts, unless any of that has been recorded since the broker counted it.
 func (l *Ledger) recordClosing(region int, c *nodev1.Closing) {
-	if len(c.Spenders) == 0 || len(c.Spenders) != len(c.Recorded) {
+	if len(c.Spenders) == 0 || len(c.Spenders) != len(c.Recorded) || l.crossedTheRaise(c) {
 		return
 	}
 	for i, number := range c.Spenders {
@@ -251,7 +251,11 @@ func (l *Ledger) recordUse(a *LongAccount, w Window, region int, use *nodev1.Fin
 		// The broker says which ceiling it went by, since the ceiling may have risen while it waited for the spenders.
 		s.LostUnder = max(s.LostUnder, a.Limit, min(use.Ceiling, l.long.ceiling(a, w)))
 	}
-	if s.LostUnder > a.Limit {
+	lowered := s.LostUnder > a.Limit
+	if l.long.InFormat6() {
+		s.LostUnder, lowered = 0, l.long.peak(a, w) > a.Limit
+	}
+	if lowered {
 		s.LostLately = min(s.LostLately+Bounded(use.InHand), s.Lost)
 	}
 	l.putShare(a, region, s)

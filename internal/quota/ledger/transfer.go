@@ -66,9 +66,14 @@ func (l *Ledger) putLong(next *Account) {
 	if old != nil {
 		l.rememberCeiling(old, next)
 	}
+	joins := next.Slot != 0 && (old == nil || old.Slot != next.Slot)
 	l.long.putAccount(*next)
-	if l.long.Account(next.ID) == nil {
+	a := l.long.Account(next.ID)
+	if a == nil {
 		return
+	}
+	if joins {
+		l.rememberJoining(a)
 	}
 	l.longUpdate() // so that gates hear the log's time
 	if first {

@@ -85,10 +85,12 @@ func (Shortage) EnumDescriptor() ([]byte, []int) {
 type LongUpdate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The log's time.
-	Time          int64           `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
-	Regions       []*RegionRow    `protobuf:"bytes,2,rep,name=regions,proto3" json:"regions,omitempty"`
-	Terms         []*LongTermsRow `protobuf:"bytes,3,rep,name=terms,proto3" json:"terms,omitempty"`
-	Shares        []*ShareRow     `protobuf:"bytes,4,rep,name=shares,proto3" json:"shares,omitempty"`
+	Time    int64           `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
+	Regions []*RegionRow    `protobuf:"bytes,2,rep,name=regions,proto3" json:"regions,omitempty"`
+	Terms   []*LongTermsRow `protobuf:"bytes,3,rep,name=terms,proto3" json:"terms,omitempty"`
+	Shares  []*ShareRow     `protobuf:"bytes,4,rep,name=shares,proto3" json:"shares,omitempty"`
+	// Set in the update with which the ledger leaves format 6, and then in every snapshot.
+	Format        uint32 `protobuf:"varint,5,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -149,6 +151,13 @@ func (x *LongUpdate) GetShares() []*ShareRow {
 		return x.Shares
 	}
 	return nil
+}
+
+func (x *LongUpdate) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
 }
 
 // RegionRow says who may spend a region's shares.
@@ -466,6 +475,10 @@ type LongTermsRow struct {
 	// When the limit was last lowered, and the highest limit that a gate may have used in the windows that were then open.
 	Lowered int64 `protobuf:"varint,3,opt,name=lowered,proto3" json:"lowered,omitempty"`
 	Ceiling int64 `protobuf:"varint,5,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
+	// Only format 6 uses these: the highest limit that the window of `lowered` surely had, and when the account
+	// began to follow a slot that had already been lowered in the same window.
+	Peak   int64 `protobuf:"varint,4,opt,name=peak,proto3" json:"peak,omitempty"`
+	Joined int64 `protobuf:"varint,11,opt,name=joined,proto3" json:"joined,omitempty"`
 	// One more than the usual region's index, or zero if there is none: for windows that start at `usual_from` or later, and for earlier ones.
 	Usual       uint32 `protobuf:"varint,6,opt,name=usual,proto3" json:"usual,omitempty"`
 	UsualBefore uint32 `protobuf:"varint,7,opt,name=usual_before,json=usualBefore,proto3" json:"usual_before,omitempty"`
@@ -533,6 +546,20 @@ func (x *LongTermsRow) GetLowered() int64 {
 func (x *LongTermsRow) GetCeiling() int64 {
 	if x != nil {
 		return x.Ceiling
+	}
+	return 0
+}
+
+func (x *LongTermsRow) GetPeak() int64 {
+	if x != nil {
+		return x.Peak
+	}
+	return 0
+}
+
+func (x *LongTermsRow) GetJoined() int64 {
+	if x != nil {
+		return x.Joined
 	}
 	return 0
 }
@@ -1541,13 +1568,14 @@ var File_tollgate_node_v1_long_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\n" +
-	"\x1btollgate/node/v1/long.proto\x12\x10tollgate.node.v1\"\xc1\x01\n" +
+	"\x1btollgate/node/v1/long.proto\x12\x10tollgate.node.v1\"\xd9\x01\n" +
 	"\n" +
 	"LongUpdate\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x125\n" +
 	"\aregions\x18\x02 \x03(\v2\x1b.tollgate.node.v1.RegionRowR\aregions\x124\n" +
 	"\x05terms\x18\x03 \x03(\v2\x1e.tollgate.node.v1.LongTermsRowR\x05terms\x122\n" +
-	"\x06shares\x18\x04 \x03(\v2\x1a.tollgate.node.v1.ShareRowR\x06shares\"\xa8\x03\n" +
+	"\x06shares\x18\x04 \x03(\v2\x1a.tollgate.node.v1.ShareRowR\x06shares\x12\x16\n" +
+	"\x06format\x18\x05 \x01(\rR\x06format\"\xa8\x03\n" +
 	"\tRegionRow\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\rR\x06region\x12\x12\n" +
 	"\x04name\x18\f \x01(\tR\x04name\x12!\n" +
@@ -1576,12 +1604,14 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x18\n" +
 	"\ahorizon\x18\x04 \x01(\x03R\ahorizon\x12\x1a\n" +
 	"\brecorded\x18\x05 \x01(\rR\brecorded\x12\x14\n" +
-	"\x05voted\x18\x06 \x01(\x03R\x05voted\"\xb4\x02\n" +
+	"\x05voted\x18\x06 \x01(\x03R\x05voted\"\xd4\x02\n" +
 	"\fLongTermsRow\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12\x18\n" +
 	"\alowered\x18\x03 \x01(\x03R\alowered\x12\x18\n" +
-	"\aceiling\x18\x05 \x01(\x03R\aceiling\x12\x14\n" +
+	"\aceiling\x18\x05 \x01(\x03R\aceiling\x12\x12\n" +
+	"\x04peak\x18\x04 \x01(\x03R\x04peak\x12\x16\n" +
+	"\x06joined\x18\v \x01(\x03R\x06joined\x12\x14\n" +
 	"\x05usual\x18\x06 \x01(\rR\x05usual\x12!\n" +
 	"\fusual_before\x18\a \x01(\rR\vusualBefore\x12\x1d\n" +
 	"\n" +
@@ -1589,7 +1619,7 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\freopened_end\x18\t \x01(\x03R\vreopenedEnd\x12%\n" +
 	"\x0ereopened_index\x18\n" +
 	" \x01(\x04R\rreopenedIndex\x12\x12\n" +
-	"\x04slot\x18\f \x01(\rR\x04slotJ\x04\b\x04\x10\x05J\x04\b\v\x10\f\"\xba\x02\n" +
+	"\x04slot\x18\f \x01(\rR\x04slot\"\xba\x02\n" +
 	"\bShareRow\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12\x10\n" +

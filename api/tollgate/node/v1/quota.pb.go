@@ -1376,7 +1376,9 @@ type LedgerHead struct {
 	// For each keeper that hears gates, in order of name: the tick of its last entry.
 	Heard []int64 `protobuf:"varint,8,rep,packed,name=heard,proto3" json:"heard,omitempty"`
 	// See QuotaCommand.reopen_new.
-	ReopenNew     bool `protobuf:"varint,9,opt,name=reopen_new,json=reopenNew,proto3" json:"reopen_new,omitempty"`
+	ReopenNew bool `protobuf:"varint,9,opt,name=reopen_new,json=reopenNew,proto3" json:"reopen_new,omitempty"`
+	// See LongUpdate.format.
+	Format        uint32 `protobuf:"varint,10,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1472,6 +1474,13 @@ func (x *LedgerHead) GetReopenNew() bool {
 		return x.ReopenNew
 	}
 	return false
+}
+
+func (x *LedgerHead) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
 }
 
 type KeeperRow struct {
@@ -2312,7 +2321,7 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\n" +
 	"long_terms\x18\x15 \x01(\v2\x1e.tollgate.node.v1.LongTermsRowH\x00R\tlongTerms\x122\n" +
 	"\x05share\x18\x16 \x01(\v2\x1a.tollgate.node.v1.ShareRowH\x00R\x05shareB\x06\n" +
-	"\x04kindJ\x04\b\x01\x10\x04\"\x9e\x02\n" +
+	"\x04kindJ\x04\b\x01\x10\x04\"\xb6\x02\n" +
 	"\n" +
 	"LedgerHead\x120\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x1a.tollgate.node.v1.EpochRowR\x05epoch\x12\x12\n" +
@@ -2324,7 +2333,9 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\flast_deposit\x18\a \x01(\x04R\vlastDeposit\x12\x14\n" +
 	"\x05heard\x18\b \x03(\x03R\x05heard\x12\x1d\n" +
 	"\n" +
-	"reopen_new\x18\t \x01(\bR\treopenNew\"r\n" +
+	"reopen_new\x18\t \x01(\bR\treopenNew\x12\x16\n" +
+	"\x06format\x18\n" +
+	" \x01(\rR\x06format\"r\n" +
 	"\tKeeperRow\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12/\n" +
