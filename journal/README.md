@@ -75,7 +75,7 @@ Start with [the proof](proof.md), [the restart rule](restart.md) and [quota](quo
 | [loans](loans.md) | A gate borrows units of a second straight from a neighbour, and a busy holder does less |
 | [over-the-limit](over-the-limit.md) | Why tenants over their limit got under 95% of it, and how a transfer is valued now |
 | [quota-joining](quota-joining.md) | What a gate has when it starts, and what it leaves when it stops |
-| [quota-minutes](quota-minutes.md) | Windows of under an hour: asking before `limit_reached`, an absent region's part, and an edited cost |
+| [quota-minutes](quota-minutes.md) | Windows of under an hour: asking before `limit_reached`, an absent region's part, an edited cost, and an edit after a restart |
 | [quota-safety](quota-safety.md) | The rules that keep the bound, and what overspends without each |
 | [escrow](escrow.md) | The first design: what we took from the papers, and what we added |
 | [plans](plans.md) | Editing 120,000 tenants' limits with one small message, and `apply` at that size |

@@ -2,7 +2,7 @@
 
 **Decision.** These windows stay with the gates, since a lost unit is back within the hour. Three wrong answers were fixed where they arose.
 A holder asks before it says `limit_reached`. An absent region's part waits in the reserve. An edited cost changes the pieces in which later windows are dealt.
-This stands. An edit still does not reach the part of a gate that has stopped.
+A gate that stops passes on its place in the deal, so that an edit still reaches its part. This stands.
 
 ## Asking before `limit_reached`
 
@@ -53,10 +53,32 @@ whole calls, so a gate that had 2 units and needed 25 was sent nothing. It now s
 
 A plan's edit reaches its accounts without a row for each, so it announces no standing. Their pieces change with their next weights.
 
+## An edit after a restart
+
+An edit changed only the openings of gates that were still running. After a rolling restart, 100 raised to 1,000 allowed 100 until the window ended, and 1,000 raised to 10,000 allowed 9,950.
+
+| Option | Against it |
+|---|---|
+| Put a departed gate's part of a raise in the reserve | A gate that has left the roster may be alive, and still derives its own part. The log would also have to keep each account's limit at each departure. |
+| A successor keeps a chain of predecessors for each account | We once judged that too much for a window that ends within the hour. |
+| **A successor keeps a set of places** | Chosen. Every predecessor that matters is in the one roster that dealt the window, so the chain is a bit for each. |
+
+A hand-over now carries those bits, and what had been issued for them (`grant/successor.go`). The log does not change, and a gate that ignores the two fields only misses the edit. The bits take four bytes
+that an account already had, which is why only 28 gates of a region have one. Both raises now allow every unit, and so does 20,000 raised to 29,000 (`tollgate-lab spendable --window 30m rolling`).
+
+The trap is a gate that stops in debt. If it spent 20 of its 50 and the limit is then cut to a tenth, it has been issued 5. A successor that counted only those would be issued 45 more when the limit went back up.
+So the debt counts as issued. The adversary has a move for deploys, with edits between their steps (`TestCountOverspentHistoriesOfDeploys`):
+
+| Rule taken out | Histories that overspend |
+|---|---|
+| None | 0 of 20,000 |
+| A successor counts what was issued before | 68 of 200 |
+| A debt goes with the places | 35 of 200 |
+| A gate that has resigned derives nothing more | 6 of 200 |
+
 ## What is still wrong
 
-- An edit changes only the openings of gates that are still running. After a rolling restart, 100 raised to 1,000 allows 100 until the window ends, and a lowering is not enforced in it.
-  The cure is for a successor to inherit the right to derive an opening, with a chain of predecessors for each account. We judged that too much for a window that ends within the hour.
+- An edit misses the part of a gate that was killed, and [a few smaller parts](../docs/limits.md#editing).
 - A lowering cannot take back units that have already moved. We saw 100 lowered to 10 allow 13 more, and 20,000 lowered to 2,000 end two calls short.
 - With eight gates a region, on an overloaded machine, one tenant of 45 lost one unit in a rolling restart. That was probably the holder sending units to a gate that had handed over, which is [fixed](bugs.md). A region's last gate still loses a transfer that is on its way to it as it stops.
 - By our reading, if a stopped region's deposit goes to another region after its minute of waiting, a third may count what was spent twice, and say `limit_reached` early.

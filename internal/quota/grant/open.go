@@ -65,12 +65,18 @@ func (t *Table) balance(a *account, number uint32) *balance {
 func (t *Table) open(a *account, b *balance) {
 	w := a.period.Window(b.number)
 	deal := t.dealFor(a, w)
-	if deal == nil {
+	if deal == nil || b.number <= a.resigned {
 		return
 	}
 	due, final := t.opening(a, deal, w)
 	if a.hasAwards {
-		due += a.awarded(deal, w)
+		held := a.awardOf(b.number)
+		due += a.awarded(deal, w, held)
+		if held.places != 0 {
+			parts, sealed := deal.Parts(&a.terms, w, held.places)
+			due += parts
+			final = final && sealed
+		}
 	}
 	change := due - b.issued
 	b.units += change
@@ -98,9 +104,8 @@ func (t *Table) opening(a *account, deal *ledger.Deal, w ledger.Window) (units i
 
 // awarded returns what the gate may use of its draws from a window's reserve. If the limit has been
 // lowered so far that the reserve is overdrawn, every gate's draws shrink in proportion.
-func (a *account) awarded(deal *ledger.Deal, w ledger.Window) int64 {
-	held := a.awards[a.period.Number(w.Start)%keptAwards]
-	if held.end != w.End {
+func (a *account) awarded(deal *ledger.Deal, w ledger.Window, held award) int64 {
+	if held.units == 0 {
 		return 0
 	}
 	drawn, _ := a.terms.Drawn(w)

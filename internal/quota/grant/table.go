@@ -7,7 +7,8 @@
 //   - Charge spends units on a call (charge.go);
 //   - Withdraw takes units out, for a message to another gate;
 //   - Receive puts in the units of such a message;
-//   - Give and Take do the same for a loan between neighbours (loan.go).
+//   - Give and Take do the same for a loan between neighbours (loan.go);
+//   - Resign and Succeed pass on the opening of a gate that stops, so that edits still reach it (successor.go).
 //
 // A token bucket also carries units over from one window to the next (bucket.go).
 //
@@ -59,7 +60,7 @@ const (
 	chunkSize = 1024
 	// keptWindows is how many balances an account has: those of the previous window, the open one and the next two.
 	keptWindows = 4
-	// keptAwards is for how many windows an account remembers its draws: the open one and the next.
+	// keptAwards is for how many windows an account remembers its awards: the open one and the next.
 	keptAwards = 2
 )
 
@@ -96,10 +97,11 @@ type account struct {
 	refusedAt    time.Duration
 	backlogSince tuning.Moment
 	next         uint32 // the account after this one in its list, while it is queued; zero for the last
-	hasAwards    bool   // it has at some time been awarded a draw, so open must read awards
+	resigned     uint32 // the number of the last window of which it derives nothing more; see Resign
+	hasAwards    bool   // it has at some time had an award, so open must read awards
 	isBucket     bool
 	throttled    bool // until quietUntil, not even a low balance queues it
-	_            [5]byte
+	_            [1]byte
 
 	// A window's balance and award are at its number, modulo the array's length. A later window
 	// takes the place of an earlier one, and never the other way round.
@@ -133,10 +135,19 @@ type balance struct {
 	refusedEmpty, refusedReached uint32 // how many calls had each of those outcomes
 }
 
-// An award is the sum of this gate's draws from the reserve of one window.
+// An award is what this gate is due of one window beside its own opening.
 type award struct {
-	end   ledger.Time
-	units int64
+	number uint32        // of the window
+	places ledger.Places // of the stopped gates whose openings it has taken over
+	units  int64         // the sum of its draws from the reserve
+}
+
+// awardOf returns the award of a window, which is zero if there is none.
+func (a *account) awardOf(number uint32) award {
+	if held := a.awards[number%keptAwards]; held.number == number {
+		return held
+	}
+	return award{}
 }
 
 // New returns a table with no accounts.
@@ -263,6 +274,7 @@ func (t *Table) FollowSlot(id uint32, slots ledger.Slots) bool {
 func (a *account) dropBalances() {
 	a.balances = [keptWindows]balance{}
 	a.awards = [keptAwards]award{}
+	a.resigned = 0
 	a.usualFrom = 0
 	a.bucket = bucket{}
 }
@@ -282,10 +294,10 @@ func (t *Table) addAward(d *nodev1.Draw) {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	end := ledger.Time(d.End)
-	held := &a.awards[a.period.Number(end-1)%keptAwards]
-	if held.end != end {
-		*held = award{end: end}
+	number := a.period.Number(ledger.Time(d.End) - 1)
+	held := &a.awards[number%keptAwards]
+	if held.number != number {
+		*held = award{number: number}
 	}
 	held.units += d.Units
 	a.hasAwards = true

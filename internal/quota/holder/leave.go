@@ -80,9 +80,10 @@ func (h *Holder) HandOver(from uint32, now clock.Instant) (next uint32) {
 		}
 		open := terms.Period.At(h.time())
 		for _, w := range []ledger.Window{open, terms.Period.At(open.End)} {
+			handoff := h.table.Resign(next, w)
 			holding := h.table.Holding(next, w)
-			m := message{kind: handover, account: next, end: w.End, spent: holding.Spent}
-			if holding.Units <= 0 && holding.Spent == 0 {
+			m := handoverOf(next, w, holding.Spent, handoff)
+			if holding.Units <= 0 && holding.Spent == 0 && handoff.Places == 0 {
 				continue
 			}
 			if holder := h.holderOf(terms); successor && holder != h.neighbours[self] {

@@ -233,6 +233,7 @@ func (h *Holder) receive(from *ledger.Gate, messages []byte, most int) {
 			h.table.ReceiveInBucket(m.account, w, m.units, m.room, h.now)
 		} else if m.kind == handover {
 			h.table.Receive(m.account, w, m.units, m.spent, h.now)
+			h.table.Succeed(m.account, w, m.handoff())
 		} else if m.units > 0 {
 			h.table.Receive(m.account, w, m.units, 0, h.now)
 		}

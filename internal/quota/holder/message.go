@@ -5,6 +5,7 @@ import (
 	"iter"
 	"math"
 
+	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/quota/tuning"
 )
@@ -24,6 +25,7 @@ const (
 	// reply answers a request or a poll, or tells that a region's calls have stopped.
 	reply
 	// handover brings the units of a gate that is stopping. spent is what that gate has spent.
+	// want and has carry its grant.Handoff.
 	handover
 
 	kinds
@@ -47,7 +49,7 @@ const (
 	established
 )
 
-// A message is about one window of one account. Only units and room bear on the bound. The rest is advice.
+// A message is about one window of one account. Only units, room and a handoff bear on the bound. The rest is advice.
 type message struct {
 	kind    kind
 	flags   flags
@@ -61,6 +63,16 @@ type message struct {
 	want   int64 // units asked for; each kind says of whom
 	serial int64 // counts a holder's orders to a gate; a report names the last that the gate had
 	demand tuning.Demand
+}
+
+// handoverOf returns the message, as yet without units, by which a gate that stops passes on a window.
+func handoverOf(account uint32, w ledger.Window, spent int64, h grant.Handoff) message {
+	return message{kind: handover, account: account, end: w.End, spent: spent, want: int64(h.Places), has: h.Issued}
+}
+
+// handoff reads what handoverOf wrote. Call it before clamp.
+func (m *message) handoff() grant.Handoff {
+	return grant.Handoff{Places: ledger.Places(m.want), Issued: m.has}
 }
 
 // clamp cuts a peer's figures down to what the account's limit allows, since the peer's key may have been stolen.

@@ -148,8 +148,9 @@ func (a *adversary) send() {
 }
 
 // lend moves units between two gates, as a holder that was tuned in any way at all might.
-func (a *adversary) lend() {
-	from, to, name := one(a, a.gates), one(a, a.gates), one(a, a.names)
+func (a *adversary) lend() { a.lendBetween(one(a, a.gates), one(a, a.gates), one(a, a.names)) }
+
+func (a *adversary) lendBetween(from, to *gate, name int) {
 	id := from.log[from.index].limits[name].account
 	if id == 0 {
 		id = a.accounts[name]
@@ -253,6 +254,38 @@ func (a *adversary) replace() {
 	g := one(a, a.gates)
 	one(a, []func(){g.kill, g.stop, g.stop})()
 	a.start(g.name)
+}
+
+// deploy restarts some gates cleanly, with edits and calls in between. A gate that has handed over lives on for
+// a moment, in which it may hear of an edit and be asked for units.
+func (a *adversary) deploy() {
+	name := one(a, a.names)
+	edit := func() {
+		if a.IntN(2) == 0 {
+			a.put(name, limit{units: one(a, []int64{7, 100, 100, 1100, 4000})})
+		}
+		for _, g := range a.gates {
+			if a.IntN(4) > 0 {
+				g.catchUp()
+			}
+		}
+	}
+	for range 1 + a.IntN(4) {
+		g := one(a, a.gates)
+		g.call(name, one(a, []int{0, 3, plenty}))
+		edit()
+		a.start(g.name)
+		g.leaving = true
+		a.settle()
+		g.TendLinks()
+		g.HandOver()
+		edit()
+		a.lendBetween(g, one(a, a.gates), name)
+		g.kill()
+		a.settle()
+	}
+	edit()
+	a.drain(name)
 }
 
 func (a *adversary) join() {

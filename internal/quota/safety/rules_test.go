@@ -37,6 +37,9 @@ var rules = []rule{
 	{"a forgotten window stays shut", "grant/open.go", "case b.number > number:\n\t\treturn nil\n\tcase b.number < number:", "case b.number != number:"},
 	{"near an edge both windows are charged", "grant/charge.go", "if d.other != nil && !a.shadow {", "if false {"},
 	{"the giver gives a unit up", "grant/table.go", "b.units -= units\n", "\n"},
+	{"a gate that has resigned derives nothing more", "grant/open.go", " || b.number <= a.resigned", ""},
+	{"a successor counts what was issued before", "grant/successor.go", "b.issued += h.Issued", ""},
+	{"a debt goes with a handoff", "grant/successor.go", "issued + max(-b.units, 0)", "issued"},
 	{"a frame is received once", "holder/mail.go", "if sequence <= *slot ||", "if false &&"},
 	{"a deposit is delivered once", "ledger/deposit.go", "= true\n\t\treturn true", "= true\n\t\treturn false"},
 	{"a draw leaves the newcomers' seats", "ledger/reserve.go", "d.leastBeyond(a, w, d.Latest().LastGate+1)", "d.leastBeyond(a, w, 0)"},
@@ -64,12 +67,12 @@ func TestEveryRuleIsNeeded(t *testing.T) {
 			t.Parallel()
 			out, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", r.overlay(t), "-vet=off", "-v",
 				"-skip", "TestNoHistoryOverspends|TestEveryRuleIsInTheCode", ".", "-histories", fmt.Sprint(*histories)).CombinedOutput()
-			count := regexp.MustCompile(`\d+ of \d+ histories overspend`).FindSubmatch(out)
+			count := regexp.MustCompile(`\d+ of \d+ histories overspend`).FindAll(out, -1)
 			failed := regexp.MustCompile(`FAIL: \w+`).FindAll(out, -1)
 			if count == nil || len(failed) == 0 {
 				t.Fatalf("no history overspends and no story fails without this rule:\n%s", out)
 			}
-			t.Logf("without the rule that %s, %s: %s", r.name, count[0], failed)
+			t.Logf("without the rule that %s, %s: %s", r.name, count, failed)
 		})
 	}
 }
@@ -91,14 +94,21 @@ func (r rule) overlay(t *testing.T) string {
 }
 
 // TestCountOverspentHistories plays the same histories on every run, and goes on after one that fails.
-func TestCountOverspentHistories(t *testing.T) {
+func TestCountOverspentHistories(t *testing.T) { countOverspent(t, movesInHistory) }
+
+// A deploy is many moves in one, so these histories are shorter.
+func TestCountOverspentHistoriesOfDeploys(t *testing.T) {
+	countOverspent(t, movesInHistory/5, (*adversary).deploy, (*adversary).deploy)
+}
+
+func countOverspent(t *testing.T, moves int, more ...func(*adversary)) {
 	overspent := 0
 	for scene := range uint64(*histories) {
-		random, seeds := rand.New(rand.NewPCG(scene, 1)), make([]uint64, movesInHistory)
+		random, seeds := rand.New(rand.NewPCG(scene, 1)), make([]uint64, moves)
 		for i := range seeds {
 			seeds[i] = random.Uint64()
 		}
-		failure := quotasim.FailureOf(func(t quotasim.Tester) { play(t, scene, seeds) })
+		failure := quotasim.FailureOf(func(t quotasim.Tester) { play(t, scene, seeds, more...) })
 		if strings.HasPrefix(failure, "overspent") {
 			overspent++
 		}

@@ -3,6 +3,7 @@ package safety
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -67,6 +68,50 @@ func TestOneGateCanSpendAllThatCleanRestartsLeave(t *testing.T) {
 			t.Errorf("seed %d: %d and then %d calls of %d were allowed; told limit_reached: %v", seed, spent, allowed, units, reached)
 		}
 	}
+}
+
+func TestAnEditReachesThePartsOfGatesThatHaveStopped(t *testing.T) {
+	for seed := range uint64(100) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		var names []string
+		for i := range 3 * (1 + r.IntN(3)) {
+			names = append(names, fmt.Sprintf("r%d/gate-%d", i%3, i/3))
+		}
+		c := newCluster(t, names...)
+		edit := func(units int64) {
+			c.put(perHalfHour, limit{units: units})
+			c.settle()
+		}
+		deploy := func() {
+			for _, g := range slices.Clone(c.gates) {
+				c.pass(5 * time.Second)
+				g.restart()
+			}
+		}
+		edit(100)
+		spent := c.gates[0].call(perHalfHour, r.IntN(10))
+		for range 1 + r.IntN(2) {
+			deploy()
+		}
+		if r.IntN(2) == 0 { // some gates then stop in debt
+			edit(1)
+			deploy()
+		}
+		edit(1000)
+		allowed, reached := c.gates[r.IntN(len(c.gates))].spend(perHalfHour, 30*time.Second)
+		if spent+allowed != 1000 || !reached {
+			t.Errorf("seed %d: %d and then %d calls of 1000 were allowed; told limit_reached: %v", seed, spent, allowed, reached)
+		}
+	}
+}
+
+func TestALoweringReachesThePartOfAGateThatHasStopped(t *testing.T) {
+	c, east, west := twoRegions(t, perHalfHour)
+	east, west = east.restart(), west.restart()
+	c.put(perHalfHour, limit{units: 10})
+	c.settle()
+	east.allows(perHalfHour, 5, "it has its predecessor's half of the new limit")
+	west.allows(perHalfHour, 5, "it has its predecessor's half of the new limit")
 }
 
 // A gate's links stay up for a moment after its hand-over. It then has nothing, and its last calls were recent,

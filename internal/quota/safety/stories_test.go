@@ -70,7 +70,8 @@ func TestASealWaitsForAGateThatHasNotHeard(t *testing.T) {
 }
 
 func TestAFrameThatArrivesTwiceCountsOnce(t *testing.T) {
-	c := newCluster(t, "east/gate-0", "east/gate-1")
+	// No gate allows more than the whole limit, so a surplus shows only if another region has a share.
+	c := newCluster(t, "east/gate-0", "east/gate-1", "west/gate")
 	leaving, staying := c.gates[0], c.gates[1]
 	c.put(perHalfHour, limit{units: 100})
 	c.settle()
@@ -78,12 +79,12 @@ func TestAFrameThatArrivesTwiceCountsOnce(t *testing.T) {
 	leaving.leave()
 	frame := c.frames[0]
 	c.deliver(frame)
-	staying.allows(perHalfHour, 100, "it has its own half, and its neighbour's")
+	staying.allows(perHalfHour, 50, "it has its own quarter, and its neighbour's")
 
 	c.put(perHalfHour, limit{units: 200})
 	staying.catchUp()
 	c.deliver(frame)
-	staying.allows(perHalfHour, 50, "it has its half of the raise, and nothing from the repeat")
+	staying.allows(perHalfHour, 50, "it has its region's half of the raise, and nothing from the repeat")
 }
 
 func TestAGateThatStopsHandsOverAndOneThatIsKilledForfeits(t *testing.T) {

@@ -1,0 +1,58 @@
+package grant
+
+import "github.com/tollgate/tollgate/internal/quota/ledger"
+
+// An edit of a limit changes each gate's opening. So a gate that stops passes on, with its units, the right to derive
+// its opening again. The successor adds the opening to what it is due, and what had been issued of it to what it has
+// issued itself. The two cancel out until the limit is edited. Four rules keep the bound:
+//
+//  1. The gate that resigns derives nothing more of that window.
+//  2. The places and what was issued for them travel in one message, so that both are lost or neither is.
+//  3. A debt from a lowering counts as issued. It was spent, and a later raise would otherwise issue it again.
+//  4. A message is received at most once, as for units.
+
+// A Handoff is the right to derive some gates' openings of one window. The zero value passes nothing.
+type Handoff struct {
+	Places ledger.Places
+	Issued int64
+}
+
+// Resign gives up the gate's own place in a window, and those that it has from others. The caller must put the result
+// in one message, or lose it. Call it after the gate's last charge, and for an account's windows in rising order.
+func (t *Table) Resign(id uint32, w ledger.Window) (h Handoff) {
+	t.withBalance(id, w, func(a *account, b *balance) {
+		deal := t.dealFor(a, w)
+		if deal == nil || !b.opened || b.number <= a.resigned || a.period <= ledger.ShortPeriod {
+			return
+		}
+		// If the places of others cannot be joined to its own, they are dropped.
+		places, _ := deal.Place(&a.terms, w, t.incarnation).Join(a.awardOf(b.number).places)
+		issued, final := deal.Parts(&a.terms, w, places)
+		if places != 0 && final {
+			a.resigned = b.number
+			h = Handoff{places, issued + max(-b.units, 0)}
+		}
+	})
+	return h
+}
+
+// Succeed takes what another gate has resigned. Call it after Receive has taken the same message's units.
+// It is always safe to drop a handoff: later edits then miss those places. Each place is taken once, so no sum can overflow.
+func (t *Table) Succeed(id uint32, w ledger.Window, h Handoff) {
+	a := t.account(id)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	number := a.period.Number(w.Start)
+	b, held := &a.balances[number%keptWindows], &a.awards[number%keptAwards]
+	if h.Places.Empty() || a.period <= ledger.ShortPeriod || b.number != number || held.number > number {
+		return
+	}
+	places, ok := a.awardOf(number).places.Join(h.Places)
+	if !ok {
+		return
+	}
+	*held = award{number: number, places: places, units: a.awardOf(number).units}
+	a.hasAwards = true
+	b.issued += h.Issued
+	b.opened = false
+}

@@ -1,0 +1,55 @@
+package ledger
+
+// Places names some gates of one region, by their places in the roster that deals a window. A gate that stops passes
+// its place to a successor, so that an edit of the limit still reaches its part of the window.
+//
+// The low bits are the region, and each of the others is a place. So a gate past the first 28 of its region has none.
+type Places uint32
+
+const regionBits = 4
+
+func placeOf(g *Gate) Places {
+	if bit := Places(1) << (regionBits + g.place); bit != 0 {
+		return bit | Places(g.Region)
+	}
+	return 0
+}
+
+func (p Places) region() int { return int(p % (1 << regionBits)) }
+
+// Empty reports whether the set names no gate.
+func (p Places) Empty() bool { return p>>regionBits == 0 }
+
+// Join returns both sets together. It fails if they share a place, or are of different regions.
+func (p Places) Join(other Places) (joined Places, ok bool) {
+	if p != 0 && other != 0 && (p.region() != other.region() || !(p & other).Empty()) {
+		return p, false
+	}
+	return p | other, true
+}
+
+// Place returns a gate's own place in a window. It is zero if the gate is not dealt that window, or if that is not yet certain.
+func (d *Deal) Place(a *Account, w Window, incarnation uint64) Places {
+	if rosters, _ := d.candidates(a, w); len(rosters) == 1 {
+		if g := rosters[0].Find(incarnation); g != nil {
+			return placeOf(g)
+		}
+	}
+	return 0
+}
+
+// Parts returns the sum of the openings of the gates at some places. While a change is not sealed, it is zero and not final.
+func (d *Deal) Parts(a *Account, w Window, places Places) (units int64, final bool) {
+	rosters, standings := d.candidates(a, w)
+	if len(rosters) != 1 || len(standings) != 1 || places.region() >= MaxRegions {
+		return 0, false
+	}
+	r, s := rosters[0], standings[0]
+	share := r.Shares(a, s)[places.region()]
+	for _, g := range r.Regions[places.region()] {
+		if !(places & placeOf(g)).Empty() {
+			units += r.Part(a, s, g, share)
+		}
+	}
+	return units, true
+}
