@@ -77,7 +77,8 @@ func TestEveryPublicListenerServesTLS(t *testing.T) {
 	if got := s.check(); got.StatusCode != http.StatusOK {
 		t.Errorf("a check: %s", got.body)
 	}
-	if got := send(secure(t, s.gate.PublicTLS), "https://"+s.gate.Proxy.Listen+"/admin", bearer); got.StatusCode != 403 || got.ProtoMajor != 2 {
+	// This client prefers HTTP/2, in which one connection could leave hundreds of answers unread.
+	if got := send(secure(t, s.gate.PublicTLS), "https://"+s.gate.Proxy.Listen+"/admin", bearer); got.StatusCode != 403 || got.ProtoMajor != 1 {
 		t.Errorf("the proxy: %s %s", got.Proto, got.body)
 	}
 	if got := send(web, "http://"+s.gate.HTTP+"/readyz"); got.StatusCode == http.StatusOK {

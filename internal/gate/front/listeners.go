@@ -72,12 +72,15 @@ func (f *front) open() (endpoints []endpoint, err error) {
 		s := rpc.New(reflection.With(methods))
 		return f.guard(server{s.Serve, s.Shutdown}, pace.Conn, speaking(secure, "h2"))
 	})
-	add("debug", f.cfg.Debug, func() server { return f.guard(overHTTP(f.debug()), socket.Quiet, nil) })
+	add("debug", f.cfg.Debug, func() server { return f.guard(overHTTP(newHTTP(f.debug())), socket.Quiet, nil) })
 	if p := f.cfg.Proxy; p != nil && err == nil {
 		var upstream *url.URL
 		upstream, err = url.Parse(p.Upstream)
 		add("proxy", p.Listen, func() server {
-			return f.guard(overHTTP(proxy.New(f.gate, trust, upstream, f.log)), inTurns(), speaking(secure, "h2", "http/1.1"))
+			s := newHTTP(proxy.New(f.gate, trust, upstream, f.log))
+			proxy.LimitStrangers(s)
+			// Not HTTP/2, in which each connection of a stranger's could keep 250 handlers waiting to send their refusals.
+			return f.guard(overHTTP(s), inTurns(), speaking(secure, "http/1.1"))
 		})
 	}
 	if err != nil {
@@ -133,14 +136,17 @@ func (f *front) listen(setting, address string) (net.Listener, error) {
 	return nil, err
 }
 
-func overHTTP(h http.Handler) server {
-	s := &http.Server{
+func newHTTP(h http.Handler) *http.Server {
+	return &http.Server{
 		Handler:           h,
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,
 		MaxHeaderBytes:    32 << 10,
 		ErrorLog:          slog.NewLogLogger(slog.DiscardHandler, 0), // strangers' failed handshakes
 	}
+}
+
+func overHTTP(s *http.Server) server {
 	return server{s.Serve, func(ctx context.Context) {
 		_ = s.Shutdown(ctx)
 		s.Close()

@@ -70,6 +70,9 @@ func (p *proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		reply.Refuse(w, &x.public, x.answer.At.Wall/1e9, x.answer.Detail())
 		return
 	}
+	if len(x.public.Tenant) > 0 { // a preflight is allowed with no key
+		keepConnection(r)
+	}
 	p.pass(w, r, x)
 }
 
