@@ -55,6 +55,7 @@ Start with [the proof](proof.md), [the restart rule](restart.md) and [quota](quo
 | [full-port](full-port.md) | What Envoy and streams get when the gRPC port has no room |
 | [http-server](http-server.md) | Plain HTTP from event loops |
 | [pacing](pacing.md) | Fewer wake-ups, a Unix socket, overload, and our own servers against the stock ones |
+| [where-the-cpu-went](where-the-cpu-went.md) | Why `steady` lost its gain, an exact pause for the stream, fewer loans, and huge pages that stall |
 | [fixed-costs](fixed-costs.md) | Why plain HTTP and Envoy miss their bars on CPU |
 | [proxies](proxies.md) | Getting an answer through nginx and Caddy |
 | [proxy-failover](proxy-failover.md) | Losing no call when one of a proxy's gates fails |

@@ -1,7 +1,7 @@
 # A gate borrows units straight from a neighbour
 
 **Decision, which stands.** A call that lacks a unit of a window of under five seconds asks one neighbour, its lender, over a lane of its own.
-Neither gate takes the holder's lock. No call sleeps at a window's edge, a busy holder does less for each account, and the batch stream is no longer paced.
+Neither gate takes the holder's lock. No call sleeps at a window's edge, and a busy holder does less for each account. The batch stream was also no longer paced, but [that has been undone](where-the-cpu-went.md).
 This cut the tail of `plans` at 2M calls a second, from 107 ms to 24 for a whole run, in one run of each. **It did not save CPU,** and most runs still miss the bar on the tail by 0.1 to 4 ms warm.
 
 ## The problem
@@ -64,7 +64,7 @@ These are **single runs** of 40 s on a virtual EPYC with 32 cores, with all 120,
 
 The host took more from the first run of 320b781 than from the others in its group, so that row overstates the gain.
 `steady` has lost about a third of its decisions a CPU-second, where a tenth was allowed. It has one gate a region, so it makes no loans. Pacing would win back 15% or more, but the tail
-is further from its bar with it. The rest came with other changes: keepers now take 2.5 to 3 cores where they took 1.3, and we did not profile them.
+is further from its bar with it. The rest came with other changes: keepers now take 2.5 to 3 cores where they took 1.3, which was [traced later](where-the-cpu-went.md#the-problem).
 
 A quarter of the budget is faster, but it leaves almost no margin over the 95% at which a run counts, and it buys that speed with refusals. We did not take it.
 

@@ -1,11 +1,10 @@
 # Busy readers read once a millisecond
 
-**Decision, which stands for Envoy and HTTP.** Once calls reach a gRPC connection or an HTTP listener more than 1,500 times a second, its reader
+**Decision, which stands.** Once calls reach a gRPC connection or an HTTP listener more than 1,500 times a second, its reader
 takes them once a millisecond, and answers all that it read with one write. It stops if the caller's rate then falls. The reader
 decides the calls itself, Envoy's too, and hands off only those that must wait. Our gRPC server and package `socket` stay.
-Since afb8471 the batch stream is not paced: on `plans`, pacing doubled the median to save 1% of the CPU.
 
-The batch stream is the exception. It is [no longer paced](loans.md#figures), because the pause doubled its median and saved 1 or 2% of the CPU on a warm `plans`. On `steady` it saved 15%.
+For a while the batch stream was [not paced](loans.md#figures). It [is again](where-the-cpu-went.md), and a gRPC reader now pauses on a timer of the kernel's, which is exact.
 
 **The problem.** At 1M calls a second on the stream, deciding was 54% of a gate. Half of the messages went to helper goroutines, and every message
 cost a wake-up, a read and a write. Envoy's calls had a goroutine and a generated response each, and deciding was 9% of their cost.
@@ -35,7 +34,7 @@ nothing: 60% of it is the kernel, most of that in sending, and each request stil
 ## A nap that stalled other streams
 
 A gRPC reader used to pause by napping: it slept in the kernel and kept its processor, which saved the 4 to 10% between the third and fourth columns above.
-**It now sleeps on a Go timer.** The thread that Go's poller wakes for a connection goes on to run that connection's reader. If the reader then naps, the runtime
+**It now waits in Go's poller,** at first for a Go timer and since d7e272c for the kernel's. The thread that Go's poller wakes for a connection goes on to run that connection's reader. If the reader then naps, the runtime
 takes the thread for busy and starts no other to poll, so other connections wait for the runtime's monitor, which comes every 10 ms.
 
 An outside check found this, and the lab had not, since its generator keeps every connection busy. `faults/mixed-callers.yaml` now has real Go clients
