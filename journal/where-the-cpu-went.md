@@ -80,4 +80,4 @@ On a virtual machine, the first touch of a huge page takes 5 ms or more, [as we 
 
 Free quota would just about reach the bar. Two smaller gains are left, each of 2 to 3% by the profile: a paced reader could ask for all of a turn's loans at once, and answer the borrowers itself at its next turn.
 
-On `steady`, the first second still has a p99.9 of about 20 ms, and that alone takes a short run over 5 ms. `plans` has no such second, so we suspect the first calls of hourly limits, which all wait for the broker. We did not trace it.
+On `steady`, the first second still often has a p99.9 of 20 ms or more, and that alone can take a short run over 5 ms. `plans` has no such second, so we suspect the first calls of hourly limits, which all wait for the broker. We did not trace it.
