@@ -218,3 +218,43 @@ With affinity, 100 gates of four cores decided 10M calls a second for two minute
 
 A cluster that has never seen its tenants needs about a minute to learn their homes and routes. When 10M a second arrived at once, it allowed 57% of what it should have in the first ten seconds, and broke Local.
 So move traffic onto a new cluster in steps.
+
+## e77b1c6 beside 320b781
+
+**On `plans`, e77b1c6 decides 2M calls a second with no wrong answer, but it misses the goal for the tail, and its runs do not count.** Tenants over their limit got 94.1 to 94.9% of it, where 95% is needed.
+
+The lab of e77b1c6 drove that commit and an earlier one, 320b781, in turn, on a virtual AMD EPYC with 32 cores. The machine ran nothing else, but its host was shared. No run is left out.
+
+```sh
+bin/tollgate-lab run plans --duration 40s --warm-up 20s --promises-only --data /tmp/seeded-COMMIT --binary COMMIT/bin/tollgate
+```
+
+| `plans`, in the order run | 320b781 | **e77b1c6** | 320b781 | **e77b1c6** | 320b781 | **e77b1c6** |
+|---|---|---|---|---|---|---|
+| Decisions a second | 2.00M | 2.00M | 2.00M | 2.00M | 2.00M | 2.00M |
+| **The whole run, from a cold start** | | | | | | |
+| Decisions a CPU-second, of all nodes | 134,400 | 129,900 | 130,400 | 122,700 | 127,700 | 124,400 |
+| p99.9 in the worst region, ms | 66.6 | 16.8 | 109 | 62.7 | late | 66.6 |
+| The floor's p99.9, ms | 9.6 | 7.65 | 10.4 | 10.6 | 12.2 | 10.4 |
+| Within-limit calls allowed first time | 99.593% | 99.556% | 99.552% | 99.554% | 99.313% | 99.562% |
+| What tenants over their limit got of it | 91.7% | 91.8% | 91.8% | 91.3% | 91.1% | 91.7% |
+| **Warm, after 20 s** | | | | | | |
+| Decisions a CPU-second | 148,900 | 144,400 | 141,300 | 135,000 | 138,400 | 136,000 |
+| p50, ms | 1.92 | 1.15 | 2.13 | 2.03 | 2.91 | 1.99 |
+| p99.9, ms | 6.78 | 5.98 | 10.4 | 12.8 | 17.9 | 14.8 |
+| The floor's p99.9, ms | 3.76 | 3.65 | 4.73 | 5.95 | 7.77 | 5.98 |
+| Within-limit calls allowed first time | 99.944% | 99.934% | 99.945% | 99.933% | 99.944% | 99.935% |
+| What tenants over their limit got of it | 95.01% | 94.41% | 94.74% | 94.14% | 94.75% | 94.87% |
+| Calls allowed, of what a central counter allows | 99.937% | 99.926% | 99.937% | 99.925% | 99.936% | 99.928% |
+| **The verdict** | | | | | | |
+| Does the run count? | Yes | No | No | No | No | No |
+| Wrong answers; `stale` answers | 0; 0 | 0; 0 | 0; 0 | 0; 0 | 0; 0 | 0; 0 |
+| Pauses of the machine | 1 | 0 | 1 | 10 | 22 | 12 |
+| Calls for which the generator was behind | 3.0% | 1.6% | 4.1% | 8.2% | 11.6% | 8.1% |
+
+The host grew busier during the last three runs, and the floor rose with it. Even so, all six runs miss [the lab's bars on p99.9](../docs/lab.md#figures), which follow the floor, both warm and whole.
+The closest was the first run of e77b1c6, with 5.98 ms against a bar of 5.65 when warm, and 16.8 against 15.3 for the whole run.
+
+Between the two commits, gates began to [borrow units from each other](loans.md), and usage and other features were added. The tail of the whole run was shorter in each pair of runs, but the warm tail
+shows no clear change. The median of decisions a CPU-second fell by 4 to 5%. In the last run of 320b781, gates shed 30,722 calls as `overloaded`, which is why its p99.9 is late.
+At e77b1c6 a gate used 1.9 GiB of memory and a keeper 1.3.
