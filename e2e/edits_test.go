@@ -4,9 +4,12 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"os"
+	"os/exec"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -59,7 +62,18 @@ func TestAlone_NoEditsCostALeaseOrDelayARevocation(t *testing.T) {
 }
 
 // A request of under 2 KiB can name a long rule 190 times, and a keeper must read the rule to know what deleting it costs.
+//
+// The flood comes from a second process of this test. The network between the regions runs in the first,
+// and on four cores its goroutines waited for over a second behind the flood's 5,000.
 func TestAlone_EditsThatAreSlowToEstimateCostNoLease(t *testing.T) {
+	deletion := &tollgatev1.Change{Kind: &tollgatev1.Change_DeleteRule{DeleteRule: &tollgatev1.RuleRef{Tenant: "a", Id: "r"}}}
+	edit := &tollgatev1.ApplyRequest{Changes: slices.Repeat([]*tollgatev1.Change{deletion}, 190)}
+	const floodEnv = "FLOOD_TOKEN_AND_KEEPERS"
+	if words := strings.Fields(os.Getenv(floodEnv)); len(words) > 0 {
+		floodWith(t, edit, words[0], words[1:])
+		return
+	}
+
 	w := upAlone(t, cluster.Options{Binary: clustertest.Plain(t), Env: []string{"GOMAXPROCS=2"}})
 	_, key := w.customer()
 	w.publish(putTenant("a", false), putRule("a", "r", "permit (principal, action, resource); //"+strings.Repeat("a", 16_000)))
@@ -70,27 +84,46 @@ func TestAlone_EditsThatAreSlowToEstimateCostNoLease(t *testing.T) {
 	tenant := cluster.Cluster{AdminToken: token.Msg.Secret}
 
 	// The rule is an operator's, so the edit is refused in the end, and the rule stays.
-	deletion := &tollgatev1.Change{Kind: &tollgatev1.Change_DeleteRule{DeleteRule: &tollgatev1.RuleRef{Tenant: "a", Id: "r"}}}
-	edit := &tollgatev1.ApplyRequest{Changes: slices.Repeat([]*tollgatev1.Change{deletion}, 190)}
 	if _, err := tenant.Admin(w.Keepers()[0]).Apply(t.Context(), connect.NewRequest(edit)); err == nil || !strings.Contains(err.Error(), "an operator wrote") {
 		t.Fatalf("the edit must get past its estimate and as far as the log, or the flood shows nothing: %v", err)
 	}
+	words := []string{tenant.AdminToken}
+	for _, k := range w.Keepers() {
+		words = append(words, k.Admin)
+	}
+	flooder := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run", "^"+t.Name()+"$")
+	flooder.Env = append(os.Environ(), floodEnv+"="+strings.Join(words, " "))
 	stop := w.watch(as(key), w.besides()...)
+	output, err := flooder.CombinedOutput()
+	w.undisturbed(stop())
+	if err != nil || !strings.Contains(string(output), "--- PASS") {
+		t.Errorf("the flood did not run: %v\n%s", err, output)
+	}
+}
+
+// floodWith has 1,000 senders at each keeper send an edit again and again, for three times the bound.
+func floodWith(t *testing.T, edit *tollgatev1.ApplyRequest, token string, keepers []string) {
+	tenant := cluster.Cluster{AdminToken: token}
 	flooding, cancel := context.WithTimeout(t.Context(), 3*bound)
 	defer cancel()
 	var senders sync.WaitGroup
-	for _, k := range w.Keepers() {
-		admin := tenant.Admin(k)
+	var refused atomic.Int64
+	for _, address := range keepers {
+		admin := tenant.Admin(cluster.Keeper{Admin: address})
 		for range 1000 {
 			senders.Go(func() {
 				for flooding.Err() == nil {
-					admin.Apply(flooding, connect.NewRequest(edit))
+					if _, err := admin.Apply(flooding, connect.NewRequest(edit)); connect.IsWireError(err) && connect.CodeOf(err) != connect.CodeUnauthenticated {
+						refused.Add(1)
+					}
 				}
 			})
 		}
 	}
 	senders.Wait()
-	w.undisturbed(stop())
+	if refused.Load() == 0 {
+		t.Error("no keeper answered the flood")
+	}
 }
 
 // Each of these rules has 2 KB of text and 2,400 index entries. They were once charged by their text, and looked

@@ -101,3 +101,9 @@ That reader pointed out that one processor tries fewer interleavings, so `make s
 
 Three of the failures were the product's, and each needed a slow machine to show. Reflection could end a malformed question's stream as a success. Usage
 counted an expired day between saving and removing it. And `apply` did not name the step of a part that was refused on its second try.
+
+## A flood that starved its own network
+
+On four cores, `TestAlone_EditsThatAreSlowToEstimateCostNoLease` failed in three runs of three, with every gate `stale`. It was the test and not the product.
+During the flood the test's process, under the race detector, took 3.1 to 3.3 of the four cores, and no keeper took more than a fifth of one. The network between the regions runs in that same process,
+so Raft's messages waited behind the 5,000 senders. The same senders now run in a second process, and the test passed in three runs of three on those cores. Its limits did not change.
