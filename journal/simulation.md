@@ -104,7 +104,7 @@ and 5081214 of `quota`. In each, a keeper's clock had been stepped forward by 18
 We had thought that a longer wait would put off the change by as much. It does not, because the seal itself puts the change off further. The cost is that the change stays unsealed
 meanwhile, so each gate takes the lower of its old and new openings. The seal that is kept is the oldest one. The newest would never come near while a clock stays ahead and changes keep coming.
 `replica/horizon_test.go` holds both rules, and the seven seeds are kept. At fb0478f, seeds 6,000,000 to 6,001,999 of each of the 15 plots pass.
-The fault had struck about one seed of `heirs` in 1,300, so that search alone would be weak evidence.
+The fault had struck about one seed of `heirs` in 1,300, so that search alone would be weak evidence. At 008c9a3, that whole range of 100,000 passes, and so do 100,000 more ([the fourth audit](audit-4.md)).
 
 ## Kept seeds wear out
 
