@@ -73,3 +73,9 @@ A decision of `plans` costs the whole system about 8,000 ns.
 On the harsh network, over HTTP and Envoy, the same two counted 374,637 for 374,633 (five more calls got no answer) and 611,645 for 622,652.
 
 The check forgives every gate's last minute when any keeper crashes, since the record does not say where a gate reported. It compares totals, and leaves the hour of a call to the meter's own test.
+
+## Copies are synced after all
+
+At first a keeper synced only the files that it wrote itself, since a copy can be fetched again and a sync may make the log wait for the disk. [The fourth audit](audit-4.md) showed two faults in that.
+A merged file of last uses replaced the keeper's own synced version, so a power cut in all regions could destroy every version. And while a damaged file was set aside, a bill could leave it out.
+Every file is now synced. A keeper that has set a file aside also gives no bill until it has again copied what a majority of regions has. We have not measured what the extra syncs cost the log.

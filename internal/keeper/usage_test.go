@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -116,6 +117,20 @@ func TestUsageCountsOnceThroughRepeatsStopsAndBadDisks(t *testing.T) {
 		data[len(data)-5] ^= 1
 		must(t, os.WriteFile(path, data, 0o600))
 	}
+	// Until then a bill is refused, and never leaves that file out.
+	var askers sync.WaitGroup
+	for range 32 {
+		askers.Go(func() {
+			for range 4 {
+				var r v1.ListUsageResponse
+				err := c.call(root, "ListUsage", `{"tenant":"acme","period":"USAGE_PERIOD_DAY"}`, &r)
+				if err == nil && (len(r.Usage) != 1 || r.Usage[0].Allowed != 11111) {
+					t.Errorf("a bill was made from a part: %v", r.Usage)
+				}
+			}
+		})
+	}
+	askers.Wait()
 	c.awaitUsage("DAY", 11111)
 }
 

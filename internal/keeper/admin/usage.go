@@ -27,6 +27,7 @@ func (s *Service) ListUsage(ctx context.Context, req *connect.Request[v1.ListUsa
 			return nil, err
 		}
 	}
+	losses := s.Archive.Losses()
 	silent, err := s.awaitArchive(ctx)
 	if err != nil {
 		return nil, err
@@ -42,6 +43,9 @@ func (s *Service) ListUsage(ctx context.Context, req *connect.Request[v1.ListUsa
 		var next *archive.Cursor
 		if r.Usage, next, err = s.Archive.Usage(ctx, q, from); next != nil {
 			r.NextPageToken = fmt.Sprintf(usageToken, next.Start, next.Shard)
+		}
+		if err == nil && s.Archive.Losses() != losses {
+			return failure(connect.CodeUnavailable, "%s has just found a file of usage damaged, and is copying it again: ask again", s.Keeper.Name)
 		}
 		return err
 	}))

@@ -36,15 +36,22 @@ type copier struct {
 	pace *rate.Limiter
 
 	mu       sync.Mutex            // guards the rest
-	level    map[string]int        // by keeper, the lanes on which this one has copied all sheets of the first list
+	level    map[source]int        // the lanes on which this keeper has copied all sheets of the first list
 	askers   map[*link.Conn]uint64 // the generation up to which each other keeper has copied ours
 	fetching map[key]chan struct{} // closed when that file has come, or has failed to
+}
+
+// A source is another keeper, and how many files this one had lost when it began to copy from it.
+// A lane that began before the latest loss does not bring that file again, so it no longer counts as level.
+type source struct {
+	keeper string
+	losses uint64
 }
 
 func newCopier(a *Archive) *copier {
 	return &copier{
 		Archive: a, pace: rate.NewLimiter(copyBytesPerSecond, 4*chunkBytes),
-		level: map[string]int{}, askers: map[*link.Conn]uint64{}, fetching: map[key]chan struct{}{},
+		level: map[source]int{}, askers: map[*link.Conn]uint64{}, fetching: map[key]chan struct{}{},
 	}
 }
 
@@ -81,12 +88,12 @@ func (c *copier) run(ctx context.Context) {
 
 // follow copies what one keeper has, and then each file as it changes.
 func (c *copier) follow(ctx context.Context, conn *link.Conn) {
-	peer, losses := conn.Peer().Name, c.folder.progress().losses
+	peer := source{conn.Peer().Name, c.Losses()}
 	var watching sync.WaitGroup
 	defer watching.Wait()
 	defer conn.Close()
 	watching.Go(func() { // a file that is lost is in no later list, so the lane must begin again
-		for p := c.folder.progress(); p.losses == losses && ctx.Err() == nil; p = c.folder.progress() {
+		for p := c.folder.progress(); p.losses == peer.losses && ctx.Err() == nil; p = c.folder.progress() {
 			select {
 			case <-p.changed:
 			case <-ctx.Done():
@@ -102,7 +109,12 @@ func (c *copier) follow(ctx context.Context, conn *link.Conn) {
 		}
 		if first {
 			c.update(func() { c.level[peer]++ })
-			defer c.update(func() { c.level[peer]-- })
+			defer c.update(func() {
+				c.level[peer]--
+				if c.level[peer] == 0 {
+					delete(c.level, peer)
+				}
+			})
 		}
 		if !c.fetchAll(ctx, conn, buckets) {
 			return
@@ -183,7 +195,7 @@ func (c *copier) fetch(ctx context.Context, conn *link.Conn, listed file) error 
 	case f != newFile(listed.key, f.version, data):
 		return errors.New("the file was damaged on its way")
 	case f.kind == keyBucket:
-		_, err = c.keys.merge(f.key, splitUses(data), false)
+		_, err = c.keys.merge(f.key, splitUses(data))
 	default:
 		err = c.folder.put(f, data, false)
 	}
@@ -259,14 +271,19 @@ func (c *copier) copiedOrAlone() bool {
 	return len(c.askers) == 0 || slices.Max(slices.Collect(maps.Values(c.askers))) >= own
 }
 
+// Losses counts the files that were found damaged and set aside. If it rises between Silent and the end
+// of a query, the answer may lack a file.
+func (a *Archive) Losses() uint64 { return a.folder.progress().losses }
+
 // Silent returns the keepers whose files this one is not copying, or has yet to catch up with. If the
 // others are in a majority of regions, this keeper has all usage but the silent ones' last moments.
 func (a *Archive) Silent() (silent []string, majority bool) {
 	members, regions, heard := a.Members(), map[string]bool{}, map[string]bool{}
+	losses := a.Losses()
 	a.copier.update(func() {
 		for _, m := range members {
 			regions[pki.Region(m.Name)] = true
-			if a.copier.level[m.Name] > 0 || m.Name == a.Credentials.Identity().Name {
+			if a.copier.level[source{m.Name, losses}] > 0 || m.Name == a.Credentials.Identity().Name {
 				heard[pki.Region(m.Name)] = true
 			} else {
 				silent = append(silent, m.Name)

@@ -114,7 +114,7 @@ func openFolder(dir string, log *slog.Logger) (*folder, error) {
 			_ = os.Remove(filepath.Join(dir, e.Name()))
 		}
 	}
-	// Copies are not synced, so a loss of power may have damaged the last few. The rest are checked when they are read.
+	// Earlier builds did not sync copies, so a loss of power may have damaged the last few. The rest are checked when they are read.
 	const unsyncedFor = time.Minute
 	for f, at := range written {
 		if latest.Sub(at) < unsyncedFor && !d.isIntact(f) {
@@ -151,26 +151,22 @@ func (d *folder) lacks(f file) bool {
 	return !ok || f.version > have.version || f.kind == keyBucket && f.sum != have.sum
 }
 
-// put writes a file in place of its last version, unless the folder has a later one. Only what this keeper has
-// made itself is synced. A copy can be fetched again, and every sync may make the log wait for the disk.
+// put writes a file in place of its last version, unless the folder has a later one. own is set for a sheet
+// of this process. A copy is synced too, since it may replace the only version that would survive a loss of power.
 func (d *folder) put(f file, data []byte, own bool) error {
 	d.writing.Lock()
 	defer d.writing.Unlock()
 	if !d.lacks(f) {
 		return nil
 	}
-	write := atomicfile.Write
-	if own {
-		write = atomicfile.WriteSynced
-	}
-	if err := write(d.path(f), data); err != nil {
+	if err := atomicfile.WriteSynced(d.path(f), data); err != nil {
 		return err
 	}
 	d.mu.Lock()
 	old, replaces := d.files[f.key]
 	d.generation++
 	d.files[f.key] = (entry{f, d.generation})
-	if own && f.kind != keyBucket {
+	if own {
 		d.own = d.generation
 	}
 	d.notify()

@@ -92,7 +92,7 @@ func (u *lastUses) saveNext() (size int, err error) {
 	}
 	bucket := bucketOf(uses[0])
 	slices.SortFunc(uses, func(a, b usage.KeyUse) int { return bytes.Compare(a[:], b[:]) })
-	if size, err = u.merge(bucket, uses, true); err == nil {
+	if size, err = u.merge(bucket, uses); err == nil {
 		u.mu.Lock()
 		defer u.mu.Unlock()
 		u.pending[bucket.number], u.size = slices.Clone(u.pending[bucket.number][len(uses):]), u.size-len(uses)
@@ -101,7 +101,7 @@ func (u *lastUses) saveNext() (size int, err error) {
 }
 
 // merge adds sorted uses to a bucket's file, and returns the size of that.
-func (u *lastUses) merge(bucket key, more []usage.KeyUse, own bool) (size int, err error) {
+func (u *lastUses) merge(bucket key, more []usage.KeyUse) (size int, err error) {
 	u.merging.Lock()
 	defer u.merging.Unlock()
 	_, data, err := u.folder.read(bucket)
@@ -124,7 +124,7 @@ func (u *lastUses) merge(bucket key, more []usage.KeyUse, own bool) (size int, e
 		merged, last = append(merged, use[:]...), use
 	}
 	merged = merged[:min(len(merged), maxBucketKeys*usage.KeyUseSize)]
-	return len(merged), u.folder.put(newFile(bucket, 0, merged), merged, own)
+	return len(merged), u.folder.put(newFile(bucket, 0, merged), merged, false)
 }
 
 // savePending leaves the uses that are waiting for the next start. To read them twice does no harm.

@@ -10,12 +10,9 @@ import (
 // Suffix ends the name of a file that is being written, or that a crash left unfinished.
 const Suffix = ".unfinished"
 
-// Write does not wait for the disk, so a loss of power may leave the file damaged.
-func Write(path string, data []byte) error { return write(path, data, false) }
-
 // WriteSynced returns once the file would survive a loss of power.
 func WriteSynced(path string, data []byte) error {
-	if err := write(path, data, true); err != nil {
+	if err := write(path, data); err != nil {
 		return err
 	}
 	dir, err := os.Open(filepath.Dir(path))
@@ -25,12 +22,12 @@ func WriteSynced(path string, data []byte) error {
 	return errors.Join(dir.Sync(), dir.Close())
 }
 
-func write(path string, data []byte, sync bool) error {
+func write(path string, data []byte) error {
 	f, err := os.OpenFile(path+Suffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
-	if _, err = f.Write(data); err == nil && sync {
+	if _, err = f.Write(data); err == nil {
 		err = f.Sync()
 	}
 	if err = errors.Join(err, f.Close()); err == nil {
