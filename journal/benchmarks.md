@@ -258,3 +258,31 @@ The closest was the first run of e77b1c6, with 5.98 ms against a bar of 5.65 whe
 Between the two commits, gates began to [borrow units from each other](loans.md), and usage and other features were added. The tail of the whole run was shorter in each pair of runs, but the warm tail
 shows no clear change. The median of decisions a CPU-second fell by 4 to 5%. In the last run of 320b781, gates shed 30,722 calls as `overloaded`, which is why its p99.9 is late.
 At e77b1c6 a gate used 1.9 GiB of memory and a keeper 1.3.
+
+## 5cb2257 beside 85b82f1
+
+**On `steady`, 5cb2257 is no faster than 85b82f1,** the last commit of the first design of quota. By the medians, it decides 1.01 times as many calls a CPU-second over a whole run, and 0.86 times as many when warm.
+An earlier commit, df0235c, [decided 1.78 times as many](benchmarks.md#df0235c-beside-85b82f1) at full size. [The journal](where-the-cpu-went.md) traces the loss, and some of it has since been won back.
+
+These runs have the full rate and all tenants and rules, **but only 1M keys and 100,000 sessions,** so do not compare them with runs at full size. The lab of 5cb2257 drove both commits, on the same kind of machine.
+
+```sh
+sed 's/keys: 40M/keys: 1M/; s/sessions: 5M/sessions: 100k/' lab/scenarios/steady.yaml > /tmp/steady.yaml
+bin/tollgate-lab run /tmp/steady.yaml --duration 30s --warm-up 15s --promises-only --data /tmp/small-COMMIT --binary COMMIT/bin/tollgate
+```
+
+| `steady`, in the order run | 85b82f1 | **5cb2257** | 85b82f1 | **5cb2257** | 85b82f1 | **5cb2257** |
+|---|---|---|---|---|---|---|
+| **The whole run** | | | | | | |
+| Decisions a CPU-second, of all nodes | 150,700 | 157,500 | 156,200 | 154,400 | 176,300 | 168,900 |
+| p99.9 in the worst region, ms | 34.0 | 20.6 | 11.3 | 8.83 | 7.07 | 14.8 |
+| The floor's p99.9, ms | 9.34 | 4.58 | 6.08 | 3.87 | 2.73 | 3.85 |
+| **Warm, after 15 s** | | | | | | |
+| Decisions a CPU-second | 161,900 | 146,700 | 169,900 | 146,300 | 199,100 | 152,900 |
+| p99.9, ms | 45.1 | 7.74 | 14.1 | 9.28 | 10.4 | 6.62 |
+| The floor's p99.9, ms | 12.2 | 4.7 | 8.16 | 3.84 | 2.51 | 4.29 |
+| Within-limit calls allowed first time | 99.946% | 99.943% | 99.946% | 99.917% | 99.944% | 99.944% |
+| What tenants over their limit got of it | 98.3% | 98.2% | 98.1% | 97.7% | 98.2% | 98.1% |
+| Calls allowed, of what a central counter allows | 99.887% | 99.883% | 99.885% | 99.854% | 99.882% | 99.885% |
+
+All six runs decided 2.00M calls a second, count, and had no wrong or `stale` answer. All six miss the bar on p99.9. The warm tail was shorter at 5cb2257 in each pair, but in two of them so was the floor.
