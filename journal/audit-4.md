@@ -1,7 +1,8 @@
 # The fourth audit: format 7, and usage after a power cut
 
-**At 008c9a3, no run broke any of the eight numbered promises, and 200,000 seeds of the simulation passed. One run broke the promise about usage:
-after a power cut in all five regions, a keeper gave a bill that was 5.6% short.** This page is a record. Its author wrote none of the product, and used the checker of [the third audit](audit-3.md).
+**No run broke any of the eight numbered promises, and 200,000 seeds of the simulation passed at 008c9a3. There, a keeper gave a bill that was 5.6% short after a power cut in all five regions.
+[After the fix](#after-the-fix) in dbc98e0, a new cluster passes such a cut. One that has just been upgraded still fails the audit, since it refuses bills while it repairs the old build's files.
+A bill can also still be short if a file is damaged in a majority of regions and the keepers with good copies are silent.** This page is a record. Its authors wrote none of the product, and used the checker of [the third audit](audit-3.md).
 
 ## What was found
 
@@ -49,3 +50,25 @@ The rest were upgraded, the format was raised, and 11 s later all five regions l
 | `checkLoss` in `broker/judge_test.go` (a17a518) | As strict. With its exemption for format 6 made fatal, only two of the new tests of that format failed. It asks the ledger for the format, and the test's own `inFormat6` would be the safer source. |
 | `FuzzThief` in `broker/hostile_test.go` (a17a518) | As strict, since the log would now pass over many of its closings if they named no ceiling. But it tries one ceiling, as it did before, and never format 6. With random ceilings, 500 seeds passed in each format. |
 | `TestAFrameThatArrivesTwiceCountsOnce` (5af469d) | As strict. With the check for repeats taken out, it fails with 75 calls where 50 are due. |
+
+## After the fix
+
+A second reader, who also wrote none of the product, repeated the check at dbc98e0.
+
+| Run | Size | Result |
+|---|---|---|
+| The upgrade from 7cf4992 on separate machines, with its faults rebuilt from the first run's logs | 499,712 calls | **It failed.** Of 15 bills, 10 were refused. The other five each had 5,598 calls, and lacked none that was owed. The audit takes a refused bill as empty, so two more checks of usage failed. Everything else held. |
+| The same cut and power losses, with dbc98e0 from the start | 489,192 calls | Everything held. No keeper logged a damaged file, and no file of usage was empty. |
+| The same nine scenarios of `lab/audit` | 1,241,203 calls, 563 faults | Everything held. |
+
+Neither run on separate machines lost packets on purpose.
+
+**The old build's unsynced copies outlive an upgrade.** The new build does not sync them, and checks only the last minute's when it starts. Four keepers set 19 files aside, and a request that meets one is refused.
+When the run ended, 7 more files of counts and 10 of last uses were still empty, and unnoticed. None was empty at more than three keepers, so nothing was lost. But by our reading, an empty file of last uses answers "not seen" until it is next merged.
+Running `sync` after replacing each keeper should avoid all this. We did not try it.
+
+**A short bill can still succeed.** A keeper that has set a file aside waits for a majority of regions, but counts itself and others that have lost the same file.
+We stopped the writer of a file in a cluster of three, and emptied both copies. The first request was refused, and the next succeeded with none of the 100 calls. The bill was whole again once the writer returned.
+It named the silent keeper, but the command's warning speaks only of "the last calls", and a tenant's token is not told. In the upgrade above, several files were damaged at three of five keepers, though no keeper stayed down.
+
+**The change to `TestUsageCountsOnceThroughRepeatsStopsAndBadDisks` is only stricter.** It adds 128 requests that must be refused or whole, and removes nothing. It passed three runs of three, and failed all three with the fix to bills taken out. It does not test the syncing.
