@@ -107,3 +107,4 @@ counted an expired day between saving and removing it. And `apply` did not name 
 On four cores, `TestAlone_EditsThatAreSlowToEstimateCostNoLease` failed in three runs of three, with every gate `stale`. It was the test and not the product.
 During the flood the test's process, under the race detector, took 3.1 to 3.3 of the four cores, and no keeper took more than a fifth of one. The network between the regions runs in that same process,
 so Raft's messages waited behind the 5,000 senders. The same senders now run in a second process, and the test passed in three runs of three on those cores. Its limits did not change.
+A second reader confirmed the diagnosis, but found that neither the old test nor the new one fails when estimates are made unbounded again. So this test is weaker than its name, and that bound needs a direct test.
