@@ -41,13 +41,18 @@ func (g *gate) restart() *gate {
 	return next
 }
 
+// drawGates names from one to three gates in each of three regions.
+func drawGates(r *rand.Rand) (names []string) {
+	for i := range 3 * (1 + r.IntN(3)) {
+		names = append(names, fmt.Sprintf("r%d/gate-%d", i%3, i/3))
+	}
+	return names
+}
+
 func TestOneGateCanSpendAllThatCleanRestartsLeave(t *testing.T) {
 	for seed := range uint64(300) {
 		r := rand.New(rand.NewPCG(seed, 0))
-		var names []string
-		for i := range 3 * (1 + r.IntN(3)) {
-			names = append(names, fmt.Sprintf("r%d/gate-%d", i%3, i/3))
-		}
+		names := drawGates(r)
 		c, units, spent := newCluster(t, names...), []int{7, 100, 3000}[r.IntN(3)], 0
 		c.put(perMinute, limit{units: int64(units)})
 		c.settle()
@@ -73,10 +78,7 @@ func TestOneGateCanSpendAllThatCleanRestartsLeave(t *testing.T) {
 func TestAnEditReachesThePartsOfGatesThatHaveStopped(t *testing.T) {
 	for seed := range uint64(100) {
 		r := rand.New(rand.NewPCG(seed, 0))
-		var names []string
-		for i := range 3 * (1 + r.IntN(3)) {
-			names = append(names, fmt.Sprintf("r%d/gate-%d", i%3, i/3))
-		}
+		names := drawGates(r)
 		c := newCluster(t, names...)
 		edit := func(units int64) {
 			c.put(perHalfHour, limit{units: units})
