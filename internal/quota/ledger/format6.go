@@ -40,6 +40,10 @@ func (l *Ledger) followFormat(e Entry) {
 		l.long.leaveFormat6(func(row rowKey) { l.dirty[row] = true })
 		l.longUpdate().Format = l.long.format
 	}
+	if l.long.InFormat7() && !e.InFormat6 && !e.InFormat7 {
+		l.long.format = 8
+		l.longUpdate().Format = l.long.format
+	}
 }
 
 // crossedTheRaise reports whether a closing was counted in format 6 and has arrived after it, so that it charges

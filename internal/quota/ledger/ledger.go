@@ -73,6 +73,7 @@ type Entry struct {
 	Epoch       uint64  // as replog.Epoch has it; a new one empties the roster
 	Closed      []int64 // the first and last time of each span that an earlier epoch may have used
 	InFormat6   bool    // the cluster has yet to be raised from that format
+	InFormat7   bool    // it has yet to be raised to format 8
 }
 
 // Begin starts an entry. Put and Apply may follow, and End must.

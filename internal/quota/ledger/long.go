@@ -46,7 +46,7 @@ type Long struct {
 	slots map[uint32]*nodev1.LongTermsRow
 	// periods holds every long period that any account has had.
 	periods []Period
-	// format is zero until the ledger has left format 6 in this epoch (format6.go).
+	// format is zero until the ledger has left format 6 in this epoch (format6.go). From then on it is the cluster's format.
 	format uint32
 }
 
@@ -94,6 +94,7 @@ func (l *Long) Apply(u *nodev1.LedgerUpdate) {
 	if l.InFormat6() && u.Long.GetFormat() != 0 {
 		l.leaveFormat6(func(rowKey) {})
 	}
+	l.format = max(l.format, u.Long.GetFormat())
 	for _, row := range u.Accounts {
 		l.putAccount(AccountOf(row, l.Deal.Epoch))
 	}
@@ -216,6 +217,9 @@ func (l *Long) Accounts(from uint32) iter.Seq[*LongAccount] {
 		}
 	}
 }
+
+// InFormat7 reports whether the cluster is in format 7 or an earlier one, and so may have nodes that know nothing of format 8.
+func (l *Long) InFormat7() bool { return l.format < 8 }
 
 // Empty reports whether no account has long windows.
 func (l *Long) Empty() bool { return l.count == 0 }

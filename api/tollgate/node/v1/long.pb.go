@@ -89,7 +89,7 @@ type LongUpdate struct {
 	Regions []*RegionRow    `protobuf:"bytes,2,rep,name=regions,proto3" json:"regions,omitempty"`
 	Terms   []*LongTermsRow `protobuf:"bytes,3,rep,name=terms,proto3" json:"terms,omitempty"`
 	Shares  []*ShareRow     `protobuf:"bytes,4,rep,name=shares,proto3" json:"shares,omitempty"`
-	// Set in the update with which the ledger leaves format 6, and then in every snapshot.
+	// Set in each update with which the ledger enters a format after 6, and then in every snapshot.
 	Format        uint32 `protobuf:"varint,5,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
