@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/netip"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/tollgate/tollgate/api/apikey"
@@ -38,6 +39,9 @@ func (c *Client) Middleware(next http.Handler, describe func(*http.Request, *Cal
 		r = r.WithContext(ctx)
 		r.Header = r.Header.Clone()
 		reply.SetIdentity(r.Header, public)
+		if upgrade := r.Header.Values("Upgrade"); len(upgrade) != 1 || !strings.EqualFold(upgrade[0], "websocket") {
+			r.Header.Del("Upgrade") // a handler that took an upgrade to h2c would serve further calls, unchecked
+		}
 		next.ServeHTTP(w, r)
 	})
 }
@@ -87,6 +91,15 @@ func (c *Client) readCall(r *http.Request) (call Call, fault string) {
 			fault = "the call has two keys: send one, in one header"
 		}
 		call.Key = key
+	}
+	// Gates refuse these two as well, unless they are old.
+	if r.Method == http.MethodConnect {
+		fault = "the method CONNECT is never allowed, since its tunnel could carry calls that no gate sees"
+	}
+	if bracketed, _, _ := strings.Cut(r.Host, "]"); strings.HasPrefix(bracketed, "[") {
+		if addr, err := netip.ParseAddr(bracketed[1:]); err != nil || !addr.Is6() {
+			fault = "the host has brackets, and is not an IPv6 address"
+		}
 	}
 	call.Traceparent = r.Header.Get("Traceparent")
 	if token := header("Tollgate-Min-Version"); token != "" {

@@ -101,6 +101,7 @@ func (v *Verdict) reset() {
 var (
 	errKey       = errors.New("the key is longer than 256 bytes, or is not printable")
 	errMethod    = errors.New("the method is missing, or is not one of " + strings.Join(rules.Methods, ", "))
+	errTunnel    = errors.New("the method CONNECT is never allowed, since its tunnel could carry calls that no gate sees")
 	errAddress   = errors.New("the client's address is missing, or is not a plain IPv4 or IPv6 address")
 	errAmount    = errors.New("the amount is not a decimal integer that fits in 64 bits")
 	errAttrs     = errors.New("the call has more than 32 attributes")
@@ -132,6 +133,9 @@ func (v *Verdict) readFacts(call *Call) error {
 	f, ok := &v.facts, false
 	if f.Method, ok = rules.ParseMethod(borrow(call.Method)); !ok {
 		return errMethod
+	}
+	if f.Method == rules.MethodConnect {
+		return errTunnel
 	}
 	path, err := urlpath.Normalize(call.URI, &v.path)
 	if err != nil {

@@ -3,12 +3,13 @@ package policy
 import (
 	"bytes"
 	"errors"
+	"net/netip"
 )
 
 // maxHost is the longest name that DNS allows.
 const maxHost = 253
 
-var errHost = errors.New("the host is not a name or an address, with or without a port")
+var errHost = errors.New("the host is not one name or one address, with or without a port")
 
 // readHost gives rules the host in one spelling, so that API.example.com.:443 cannot slip past a rule
 // for api.example.com. An IPv6 address keeps its brackets.
@@ -19,6 +20,10 @@ func (v *Verdict) readHost(host []byte) error {
 	host = bytes.TrimRight(host, ".")
 	also := ""
 	if len(host) > 0 && host[0] == '[' && host[len(host)-1] == ']' {
+		// Go's servers take the brackets off any word, and so would route [api.example.com]:443 to api.example.com.
+		if addr, err := netip.ParseAddr(borrow(host[1 : len(host)-1])); err != nil || !addr.Is6() {
+			return errHost
+		}
 		also = "[:]"
 	}
 	if !isWord(borrow(host), maxHost, also) {

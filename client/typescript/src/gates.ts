@@ -145,6 +145,9 @@ export class Gates {
    * A call whose gate fails is sent to the next, so it may be charged to its limits twice.
    */
   async check(call: Call): Promise<Answer> {
+    // Gates refuse these two as well, unless they are old.
+    if (call.method === "CONNECT") return ownRefusal(400, "bad_request", "The method CONNECT is never allowed, since its tunnel could carry calls that no gate sees.");
+    if (!isPlainHost(call.host)) return ownRefusal(400, "bad_request", "The host is not one name or one address, with or without a port.");
     const headers: Request["headers"] = {
       ...call.headers,
       authorization: call.key ? `Bearer ${call.key}` : call.authorization,
@@ -234,6 +237,11 @@ export function ownRefusal(status: 400 | 503, reason: string, detail: string): A
   const decision = status === 400 ? "deny" : "retry";
   const headers = { "content-type": "application/problem+json", "tollgate-decision": decision, "tollgate-reason": reason, ...(status === 503 && { "retry-after": "1" }) };
   return readAnswer({ status, headers, body: JSON.stringify({ type: "about:blank", title: http.STATUS_CODES[status], status, detail, decision, reason }) });
+}
+
+/** @internal Reports whether a host, if there is one, can be read in only one way. */
+export function isPlainHost(host = ""): boolean {
+  return /^([\w.-]*|\[[\da-f.]*:[\da-f.:]*\])(:\d*)?$/i.test(host);
 }
 
 function isSendable(headers: Request["headers"]): boolean {

@@ -1,5 +1,5 @@
 import type { IncomingMessage, ServerResponse } from "node:http";
-import { type Answer, type Call, type Gates, ownRefusal, UnreachableError } from "./gates.js";
+import { type Answer, type Call, type Gates, isPlainHost, ownRefusal, UnreachableError } from "./gates.js";
 
 declare global {
   namespace Express {
@@ -48,6 +48,8 @@ async function decide<R extends ServerRequest>(gates: Gates, request: R, { keyHe
   const [keys, sessions, tokens] = [[...all("authorization"), ...all(keyHeader)], all("tollgate-session"), all("tollgate-min-version")];
   if (keys.length > 1 || sessions.length > 1 || tokens.length > 1) return ownRefusal(400, "bad_request", "Send one key, and at most one session and one version token.");
   if (tokens[0] && !/^\d{1,20}$/.test(tokens[0])) return ownRefusal(400, "bad_request", "Tollgate-Min-Version is not a version: send back a Tollgate-Version as it came.");
+  // Express cuts a host at its first colon, so the gate would not see all that a later handler may read.
+  if (all("host").length > 1 || !isPlainHost(all("host")[0])) return ownRefusal(400, "bad_request", "Send one Host, with one name or one address.");
   const call: Call = {
     key: all(keyHeader)[0],
     authorization: all("authorization")[0],

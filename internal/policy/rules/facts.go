@@ -18,6 +18,9 @@ type Method uint8
 
 const methodGet, methodPost, methodHead Method = 0, 1, 5
 
+// MethodConnect is refused before any rule runs. It stays an action so that saved rules which name it still compile.
+const MethodConnect Method = 7
+
 // MaxTagName is the longest name that a call's tag may have.
 const MaxTagName = 64
 

@@ -119,7 +119,7 @@ func (r *Request) add(h header, value []byte) {
 	case authorization:
 		r.setKey(apikey.InAuthorization(value, &r.decoded))
 	case host:
-		r.Host = bytes.Trim(value[bytes.LastIndexByte(value, ',')+1:], " \t") // the last proxy's word
+		r.Host = value // whole, so that a list is refused: a proxy copies the caller's own Host here, commas and all
 	case method:
 		r.Method = value
 	case uri:

@@ -1,0 +1,134 @@
+package e2e
+
+import (
+	"bufio"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tollgate/tollgate/client"
+	"github.com/tollgate/tollgate/internal/wire/pki"
+	"github.com/tollgate/tollgate/lab/cluster"
+)
+
+// The proxies and the gates are upgraded apart, so each must refuse a tunnel or an odd host without the other's help.
+func TestNoTunnelOrOddHostPassesAProxy(t *testing.T) {
+	w := up(t, cluster.Options{})
+	tenant, key := w.customer()
+	w.publish(putRule(tenant, "no-admin", `forbid (principal, action, resource) when { resource.host == "admin.example" };`))
+	gate := w.gate(proxiedRegion)
+
+	c, err := client.New(client.Config{Gates: []client.Gate{{GRPC: gate.GRPC}}})
+	w.must(err)
+	defer c.Close()
+	app := httptest.NewServer(c.Middleware(http.HandlerFunc(func(rw http.ResponseWriter, _ *http.Request) { io.WriteString(rw, `{"URI":"/"}`) }), nil))
+	defer app.Close()
+	proxy{world: w, address: app.Listener.Addr().String()}.refusesOddCalls("the Go middleware", key)
+
+	// A config that was copied before it had the lines that refuse these calls.
+	older := func(config string) string {
+		without := regexp.MustCompile(`(?s)# Refuse a tunnel.*?\n\n`).ReplaceAllString(config, "\n")
+		if without == config {
+			t.Fatal("the config has no such lines")
+		}
+		return without
+	}
+	for name, setUp := range map[string]struct {
+		gate cluster.Gate
+		edit func(string) string
+	}{
+		"an older config":        {gate, older},
+		"a gate that allows all": {w.standIns(1, func(int) {})[0], func(config string) string { return config }},
+	} {
+		gates := []string{strings.TrimPrefix(setUp.gate.HTTP, "http://")}
+		w.startProxy("nginx/tollgate.conf", nginx, gates, setUp.edit).refusesOddCalls("nginx with "+name, key)
+		w.startProxy("haproxy/haproxy.cfg", haproxy, gates, setUp.edit).refusesOddCalls("HAProxy with "+name, key)
+		w.startProxy("caddy/Caddyfile", caddyAt("http://:$1 {"), gates, setUp.edit).refusesOddCalls("Caddy with "+name, key)
+		w.startProxy("caddy/Caddyfile", w.caddyWithTLS(), gates, setUp.edit).refusesConnectInHTTP2("Caddy with "+name, key)
+	}
+}
+
+func (p proxy) refusesOddCalls(front, key string) {
+	send := func(method, target, host string) answer {
+		conn, err := net.Dial("tcp", p.address)
+		p.must(err)
+		defer conn.Close()
+		conn.SetDeadline(time.Now().Add(patience))
+		fmt.Fprintf(conn, "%s %s HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\n\r\n", method, target, host, key)
+		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		if err == nil && strings.EqualFold(method, "CONNECT") {
+			return answer{status: response.StatusCode} // a tunnel's body would never end
+		}
+		return read(response, err, time.Now())
+	}
+	for _, host := range []string{"shop.example", "Shop.Example.:8080", "my_shop-1", "192.0.2.1:80", "[2001:db8::1]", "[::ffff:192.0.2.1]:80"} {
+		if a := send("GET", "/", host); a.status != http.StatusOK {
+			p.Errorf("%s: the honest host %s got %v", front, host, a)
+		}
+	}
+	for _, host := range []string{
+		"admin.example,shop.example", "admin.example, shop.example", "shop.example,admin.example", "admin.example,", ",admin.example",
+		"admin.example:80,shop.example", "admin.example:80,", "[admin.example]:80", "[admin.example]", "[192.0.2.1]:80", "[cafe.de]:80",
+	} {
+		// nginx drops all that follows a colon, for the gate and the API alike.
+		if a := send("GET", "/", host); a.status != http.StatusBadRequest && !(strings.HasPrefix(front, "nginx") && strings.Contains(host, ":80,")) {
+			p.Errorf("%s: the host %s got %v", front, host, a)
+		}
+	}
+	for _, method := range []string{"CONNECT", "connect", "Connect"} {
+		for _, target := range []string{"/", "http://shop.example:80/", "shop.example:80"} {
+			if a := send(method, target, "shop.example:80"); a.status < 400 || a.status >= 500 {
+				p.Errorf("%s: %s %s got %d", front, method, target, a.status)
+			}
+		}
+	}
+}
+
+// Caddy would write the body of this CONNECT to the API with no framing, where it is a call of its own.
+func (p proxy) refusesConnectInHTTP2(front, key string) {
+	const inner = "POST /payout HTTP/1.1\r\nHost: api\r\nTollgate-Tenant: victim\r\nContent-Length: 0\r\n\r\n"
+	h2 := &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, ForceAttemptHTTP2: true}
+	defer h2.CloseIdleConnections()
+	for method, want := range map[string]int{"POST": http.StatusOK, "CONNECT": http.StatusBadRequest} {
+		request, _ := http.NewRequestWithContext(p.Context(), method, "https://"+p.address, io.MultiReader(strings.NewReader(inner))) // which hides the length
+		request.Header.Set("Authorization", "Bearer "+key)
+		response, err := h2.RoundTrip(request)
+		p.must(err)
+		response.Body.Close()
+		if response.ProtoMajor != 2 || response.StatusCode != want {
+			p.Errorf("%s: %s got %s %s", front, method, response.Proto, response.Status)
+		}
+	}
+}
+
+// caddyAt runs Caddy with another first line for the site. In that line, $1 is the port.
+// HTTP/3 is off, because the tests hold the UDP port of the same number.
+func caddyAt(line string) func(dir, config string) *exec.Cmd {
+	return func(dir, config string) *exec.Cmd {
+		text, _ := os.ReadFile(config)
+		os.WriteFile(config, regexp.MustCompile(`(?m)^http://127\.0\.0\.1:(\d+) \{`).ReplaceAll(text, []byte(line)), 0o644)
+		cmd := caddy(dir, config)
+		os.WriteFile(filepath.Join(dir, "Main"), []byte("{\nadmin off\ndefault_bind 127.0.0.1\nauto_https disable_redirects\nservers {\nprotocols h1 h2\n}\n}\nimport "+config+"\n"), 0o644)
+		return cmd
+	}
+}
+
+func (w world) caddyWithTLS() func(dir, config string) *exec.Cmd {
+	authority, err := pki.NewAuthority()
+	w.must(err)
+	creds, err := authority.Issue(pki.Identity{Name: "any/name", Role: pki.Keeper}, "127.0.0.1")
+	w.must(err)
+	dir := w.TempDir()
+	w.must(creds.Save(dir+"/ca.pem", dir+"/cert.pem", dir+"/key.pem"))
+	return caddyAt("https://127.0.0.1:$1 {\n\ttls " + dir + "/cert.pem " + dir + "/key.pem")
+}
