@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/gate/diskcopy"
+	"github.com/tollgate/tollgate/internal/lease"
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/sys/release"
@@ -111,10 +113,11 @@ func (g *Gate) follow(ctx context.Context, k *keeper, conn *link.Conn, messages 
 // A follower that is waiting for a snapshot, or loading one, keeps the lock throughout.
 type follower struct {
 	*Gate
-	locked bool           // this follower holds Gate.feeding
-	based  bool           // this feed's updates have a policy to build on
-	base   *policy.Policy // that policy; if the mirror comes to hold another, this feed ends
-	at     uint64         // the index that this feed has reached; another may have taken the mirror further
+	locked  bool           // this follower holds Gate.feeding
+	based   bool           // this feed's updates have a policy to build on
+	base    *policy.Policy // that policy; if the mirror comes to hold another, this feed ends
+	at      uint64         // the index that this feed has reached; another may have taken the mirror further
+	chapter uint64         // likewise
 
 	next   *diskcopy.Contents // nil unless a snapshot is loading
 	filler *filler            // of its tables
@@ -165,12 +168,12 @@ func (f *follower) unlock() {
 // request returns what to ask of a keeper: all that follows the copy from disk, or the mirror.
 func (f *follower) request() *nodev1.Follow {
 	if c := f.stored; c != nil {
-		return &nodev1.Follow{History: c.Start.History, After: c.Index, CopyTime: &c.Time}
+		return &nodev1.Follow{History: c.Start.History, After: c.Index, CopyTime: &c.Time, Chapter: new(lease.Past(c.Start.Chapters).Chapter())}
 	}
 	request := f.mirror.follow()
 	f.based = request.History != 0
 	f.base = f.mirror.view.Load().policy
-	f.at = request.After
+	f.at, f.chapter = request.After, request.GetChapter()
 	return request
 }
 
@@ -205,7 +208,7 @@ func (f *follower) take(m *nodev1.Feed) error {
 	case m.GetSnapshotEnd() != nil && f.stored != nil:
 		f.useStored()
 		return nil
-	case (update != nil || m.Ledger != nil) && f.based:
+	case (update != nil || m.Ledger != nil || m.Chapter != nil) && f.based:
 		return f.apply(m)
 	}
 	return errors.New("sent a message that is damaged or out of order")
@@ -213,7 +216,10 @@ func (f *follower) take(m *nodev1.Feed) error {
 
 func (f *follower) apply(m *nodev1.Feed) error {
 	index, last := max(m.Index, m.GetUpdate().GetVersion()), f.at
-	f.at = index
+	if err := f.mirror.checkEntry(f.chapter, index, m.Chapter); err != nil {
+		return err
+	}
+	f.at, f.chapter = index, cmp.Or(m.Chapter.GetId(), f.chapter)
 	if last < index && index <= f.mirror.follow().After {
 		return nil // another feed brought it first
 	}
@@ -226,6 +232,9 @@ func (f *follower) apply(m *nodev1.Feed) error {
 
 func (f *follower) begin(s *nodev1.SnapshotStart, index uint64) error {
 	index = max(index, s.Version)
+	if err := f.mirror.checkSnapshot(s, index); err != nil {
+		return err
+	}
 	if index < f.mirror.follow().After {
 		return fmt.Errorf("offers version %d to a gate that has had %d: if the cluster was founded anew, restart this gate", s.Version, f.mirror.version())
 	}
@@ -278,7 +287,7 @@ func (f *follower) use(c *diskcopy.Contents) {
 	f.copy.Track(c)
 	f.based = true
 	f.base = c.Policy
-	f.at = c.Index
+	f.at, f.chapter = c.Index, lease.Past(c.Start.Chapters).Chapter()
 	f.next = nil
 }
 

@@ -19,6 +19,7 @@ import (
 // One feed lane at a time writes the policy, and any proof lane extends the lease. Checks see
 // both through one pointer, so a lease is never paired with another history's policy. The
 // version only rises: it outlives a policy that is dropped, and no snapshot may be below it.
+// If the keepers have lost the entries that led to it, the mirror is of no more use (past.go).
 type mirror struct {
 	view    atomic.Pointer[view] // never nil; replaced under mu, and read without it
 	loading atomic.Bool          // a snapshot is on its way in
@@ -41,6 +42,8 @@ type mirror struct {
 	horizon lease.Horizon // counts only proofs of this epoch, and starts afresh with another
 	// withheld hides the lease from checks, while a gate that has just started joins its neighbours.
 	withheld bool
+
+	lineage // past.go
 }
 
 // A view is what a check reads. It never changes, though its policy moves forward.
@@ -70,7 +73,7 @@ func (v *view) hasLostSession(token []byte) bool {
 func newMirror(reached func(uint64), extended func(uint64, int64, time.Duration)) *mirror {
 	none := policy.New(policy.Sizes{})
 	none.Close()
-	r := &mirror{reached: reached, extended: extended}
+	r := &mirror{reached: reached, extended: extended, lineage: lineage{disowned: make(chan struct{})}}
 	r.view.Store(&view{policy: none, meter: new(usage.Meter)})
 	return r
 }
@@ -92,19 +95,24 @@ func (r *mirror) holds(p *policy.Policy) bool {
 func (r *mirror) follow() *nodev1.Follow {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return &nodev1.Follow{History: r.history, After: r.index}
+	return &nodev1.Follow{History: r.history, After: r.index, Chapter: new(r.past.Chapter())}
 }
 
 // prove takes a keeper's proof. It extends the lease now if its version has been applied, and otherwise once that has.
 func (r *mirror) prove(p *nodev1.Proof) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.history != 0 && p.History == r.history {
-		r.lease.Prove(time.Duration(p.Asked), p.Version)
-		if p.Epoch == r.epoch {
-			r.horizon.Prove(p.Horizon, p.FeedIndex)
-		}
+	if r.admits(p) {
+		r.count(p)
 		r.publish()
+	}
+}
+
+// count takes a proof that is of the mirror's own past. The caller holds mu.
+func (r *mirror) count(p *nodev1.Proof) {
+	r.lease.Prove(time.Duration(p.Asked), p.Version)
+	if p.Epoch == r.epoch {
+		r.horizon.Prove(p.Horizon, p.FeedIndex)
 	}
 }
 
@@ -123,7 +131,7 @@ func (r *mirror) apply(m *nodev1.Feed, applyLedger func(u *nodev1.LedgerUpdate, 
 		v := r.view.Load()
 		if err := v.policy.Apply(u); err != nil {
 			r.drop()
-			r.skipTo(index)
+			r.skipTo(index, m.Chapter)
 			return fmt.Errorf("version %d: %w", u.Version, err)
 		}
 		v.meter.Prepare(v.policy.TenantNumbers())
@@ -133,16 +141,18 @@ func (r *mirror) apply(m *nodev1.Feed, applyLedger func(u *nodev1.LedgerUpdate, 
 	if epoch := m.Ledger.GetEpoch(); epoch != nil {
 		r.enterEpoch(epoch.Epoch)
 	}
+	r.enterChapter(m.Chapter)
 	r.advance(max(r.applied, u.GetVersion()), index)
 	return nil
 }
 
 // skipTo records that an entry's change to the ledger has been applied, though its policy could not be.
 // The next snapshot must include that entry, or the feed would bring its units a second time.
-func (r *mirror) skipTo(index uint64) {
+func (r *mirror) skipTo(index uint64, begun *nodev1.Chapter) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.index = index
+	r.enterChapter(begun)
 }
 
 func (r *mirror) enterEpoch(epoch uint64) {
@@ -164,6 +174,7 @@ func (r *mirror) install(p *policy.Policy, s *nodev1.SnapshotStart, index, epoch
 	}
 	r.view.Store(&view{policy: p, meter: meter, until: r.until(), lost: s.Lost, idKey: idKey})
 	r.enterEpoch(epoch)
+	r.enterPast(s.History, s.Chapters)
 	r.advance(s.Version, index)
 }
 
@@ -187,6 +198,9 @@ func (r *mirror) advance(version, index uint64) {
 
 // publish shows checks the present end of the lease. The caller holds mu.
 func (r *mirror) publish() {
+	if r.isDisowned() {
+		r.lease, r.horizon = lease.Lease{}, lease.Horizon{}
+	}
 	r.extended(r.epoch, r.horizon.Time(), r.lease.Until())
 	if v := r.view.Load(); v.until != r.until() {
 		r.view.Store(&view{v.policy, v.meter, r.until(), v.lost, v.idKey})
@@ -195,7 +209,7 @@ func (r *mirror) publish() {
 
 // until returns the end of the lease, as checks see it.
 func (r *mirror) until() time.Duration {
-	if r.withheld {
+	if r.withheld || r.isDisowned() {
 		return 0
 	}
 	return r.lease.Until()
@@ -219,5 +233,5 @@ type condition struct {
 func (r *mirror) condition(now time.Duration) condition {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return condition{holds: r.history != 0, leased: now < r.lease.Until(), owed: r.lease.Owed(), loading: r.loading.Load()}
+	return condition{holds: r.history != 0, leased: now < r.lease.Until(), owed: r.lease.Owed() || len(r.early) > 0, loading: r.loading.Load()}
 }

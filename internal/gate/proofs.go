@@ -33,10 +33,8 @@ func (g *Gate) proofLane(ctx context.Context, k *keeper, conn *link.Conn) {
 // ask never waits for an answer, so a distant keeper's proofs come as often as a near one's.
 func (g *Gate) ask(ctx context.Context, conn *link.Conn) {
 	for {
-		ask := &nodev1.Ask{
-			Asked: int64(g.clock.Now().Mono), Version: g.mirror.version(), LeaseNanos: int64(g.LeaseLeft()),
-			Release: release.Version, Format: release.Format,
-		}
+		ask := g.mirror.ask(g.clock)
+		ask.LeaseNanos, ask.Release, ask.Format = int64(g.LeaseLeft()), release.Version, release.Format
 		if conn.Send(ask) != nil || !clock.AwaitBeat(ctx, lease.AskEvery) {
 			return
 		}

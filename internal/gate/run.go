@@ -2,6 +2,7 @@ package gate
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"time"
@@ -24,8 +25,21 @@ type Front interface {
 const shutdownTimeout = LongestWait + time.Second
 
 // Run runs a gate until ctx ends or a listener fails, and then shuts it down in order. Pass front.Listen as listen.
+//
+// A gate whose past the keepers have lost is replaced by a new one, as if it had crashed and its copy of the policy were gone.
+// Its policy, its version, and all that it knows of quota came of that past, and so nothing is carried over.
 func Run(ctx context.Context, cfg config.Gate, log *slog.Logger, listen func(*Gate, config.Gate, *slog.Logger) (Front, error)) error {
-	cfg = cfg.WithDefaults()
+	for {
+		if err := runOnce(ctx, cfg.WithDefaults(), log, listen); !errors.Is(err, errPastLost) {
+			return err
+		} else if ctx.Err() != nil {
+			return nil
+		}
+	}
+}
+
+// runOnce runs one incarnation of a gate.
+func runOnce(ctx context.Context, cfg config.Gate, log *slog.Logger, listen func(*Gate, config.Gate, *slog.Logger) (Front, error)) error {
 	g, err := New(cfg, log)
 	if err != nil {
 		return err
@@ -34,13 +48,20 @@ func Run(ctx context.Context, cfg config.Gate, log *slog.Logger, listen func(*Ga
 	if err != nil {
 		return err
 	}
+	// closeFront stops listening, and answers the calls in flight.
+	closeFront := func() {
+		inFlight, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+		defer cancel()
+		front.Shutdown(inFlight)
+	}
 
 	// The gate keeps its lease and its lanes to the keepers until Run returns, which is after ctx ends.
 	var running sync.WaitGroup
 	defer running.Wait()
 	alive, stopGate := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopGate()
-	running.Go(func() { g.Run(alive) })
+	stopped := make(chan struct{})
+	running.Go(func() { g.Run(alive); close(stopped) })
 	serving, fail := context.WithCancelCause(context.Background())
 	defer fail(nil)
 	running.Go(func() { front.Serve(fail) })
@@ -48,6 +69,13 @@ func Run(ctx context.Context, cfg config.Gate, log *slog.Logger, listen func(*Ga
 	case <-serving.Done():
 		err = context.Cause(serving)
 	case <-ctx.Done():
+	case <-g.mirror.disowned:
+		log.Error("the keepers have lost changes that this gate had applied, so it drops all that it holds and starts afresh", "version", g.mirror.version())
+		g.copy.Disown()
+		stopGate()
+		<-stopped // meanwhile calls are told that the gate is stale
+		closeFront()
+		return errPastLost
 	}
 
 	// 1. Fail the health checks, and go on deciding while proxies notice.
@@ -57,11 +85,11 @@ func Run(ctx context.Context, cfg config.Gate, log *slog.Logger, listen func(*Ga
 	time.Sleep(cfg.DrainDelay)
 
 	// 2. Stop listening, and answer the calls in flight.
-	inFlight, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
-	defer cancel()
-	front.Shutdown(inFlight)
+	closeFront()
 
 	// 3. No call can spend quota any more, so hand over what is left.
-	g.HandOver()
+	if !g.mirror.isDisowned() {
+		g.HandOver()
+	}
 	return err
 }

@@ -27,7 +27,7 @@ const (
 )
 
 // serveFeed sends a gate every update after the index that it has, starting from a
-// snapshot if the tail does not reach back so far. A gate that is ahead just waits.
+// snapshot if the tail does not reach back so far, or if the gate's past is not this keeper's. A gate that is ahead just waits.
 func (k *keeper) serveFeed(ctx context.Context, conn *link.Conn) {
 	conn.LimitMessages(maxRequestBytes)
 	var follow nodev1.Follow
@@ -52,12 +52,14 @@ func (k *keeper) serveFeed(ctx context.Context, conn *link.Conn) {
 	if follow.CopyTime != nil && !k.acceptCopy(ctx, conn, &follow) {
 		history = 0
 	}
-	for ctx.Err() == nil {
+	for began := false; ctx.Err() == nil; {
 		feed, reached, grown, err := k.store.Tail().Since(history, index)
 		switch {
-		case history == 0 || errors.Is(err, store.ErrBehind):
+		case history == 0 || errors.Is(err, store.ErrBehind) || !began && k.contradicts(&follow):
+			began = true
 			history, index, err = k.join(ctx, conn, index)
 		case len(feed) > 0:
+			began = true
 			index, err = reached, conn.SendBytes(feed...)
 		default:
 			select {
@@ -71,10 +73,16 @@ func (k *keeper) serveFeed(ctx context.Context, conn *link.Conn) {
 	}
 }
 
+// contradicts reports whether the tail has come as far as a gate has, and by other entries.
+func (k *keeper) contradicts(follow *nodev1.Follow) bool {
+	past, index := k.store.Tail().Past()
+	return follow.Chapter != nil && index >= follow.After && !past.Has(*follow.Chapter, follow.After)
+}
+
 // acceptCopy tells a gate to use the copy from its disk, if that ends with an entry of this keeper's tail.
 func (k *keeper) acceptCopy(ctx context.Context, conn *link.Conn, follow *nodev1.Follow) bool {
 	k.awaitIndex(ctx, follow.History, follow.After)
-	return k.store.Tail().Has(follow.History, follow.After, follow.GetCopyTime()) &&
+	return k.store.Tail().Has(follow.History, follow.After, follow.GetCopyTime()) && !k.contradicts(follow) &&
 		conn.Send(&nodev1.Feed{Format: k.store.Format(), Kind: &nodev1.Feed_SnapshotEnd{SnapshotEnd: new(nodev1.SnapshotEnd)}}) == nil
 }
 

@@ -78,11 +78,12 @@ func readAsks(ctx context.Context, conn *link.Conn, leases *status.GateLeases, a
 func (k *keeper) prove(conn *link.Conn, leases *status.GateLeases, a ask) {
 	horizon, epoch := k.log.Horizon() // before the index, which must cover all that the horizon rests on
 	history, version := leases.Prove(a.arrived)
+	past, index := k.store.Tail().Past() // after the version, so the chapter is no earlier than the version's
 	now := k.clock.Now()
 	held := now.Mono - a.arrived
 	k.metrics.proofs.Observe(held.Seconds())
 	conn.Send(&nodev1.Proof{ // a failure closes conn
 		Asked: a.asked, Version: version, History: history, Wall: now.Wall, HeldNanos: int64(held), Sessions: k.store.Sessions(),
-		FeedIndex: k.store.Tail().Index(), Epoch: epoch, Horizon: horizon,
+		Chapter: past.Chapter(), FeedIndex: index, Epoch: epoch, Horizon: horizon,
 	})
 }

@@ -152,6 +152,9 @@ func (c *Copy) outline(ctx context.Context, j *journal, after uint64) ([]*nodev1
 			return nil, ctx.Err()
 		}
 	}
+	if !j.agreesWith(outline[0].GetSnapshotStart(), index) {
+		return nil, errors.New("the keeper's past is not this gate's")
+	}
 	return outline, nil
 }
 

@@ -48,7 +48,7 @@ const (
 
 // Contents are a whole policy and quota ledger, at one place in the feed.
 type Contents struct {
-	Start  *nodev1.SnapshotStart // the history, the version, and the versions that restores have lost
+	Start  *nodev1.SnapshotStart // the history, the version, the chapters, and the versions that restores have lost
 	Index  uint64                // of the last entry
 	Time   int64                 // of that entry, if the contents came from disk
 	Policy *policy.Policy
@@ -70,6 +70,8 @@ type Copy struct {
 	folder  atomic.Pointer[os.File] // locked against other gates; nil until that succeeds
 	journal atomic.Pointer[journal] // of the policy that the gate holds
 	tracked chan struct{}           // journal has been replaced
+
+	disowned atomic.Bool // see Disown
 }
 
 // New returns the copy in a folder, or nil if no folder is named. It does not touch the disk.
@@ -95,6 +97,13 @@ func (c *Copy) Append(m *nodev1.Feed) {
 	}
 }
 
+// Disown has Run delete the copy as it ends. One that survives does no harm, since no keeper accepts a copy of another past.
+func (c *Copy) Disown() {
+	if c != nil {
+		c.disowned.Store(true)
+	}
+}
+
 // Current reports whether the disk has a whole copy, which is being kept up to date.
 func (c *Copy) Current() bool {
 	j := c.journal.Load()
@@ -110,6 +119,11 @@ func (c *Copy) Run(ctx context.Context) {
 	go func() {
 		defer close(done)
 		c.run(ctx)
+		if c.disowned.Load() {
+			if err := c.removeAllBut(); err != nil {
+				c.log.Warn("cannot delete the copy of the policy", "error", err)
+			}
+		}
 		c.folder.Swap(nil).Close()
 	}()
 	<-ctx.Done()

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/lease"
 	"github.com/tollgate/tollgate/internal/policy"
 )
 
@@ -37,8 +38,9 @@ type journal struct {
 
 	// mu guards what has yet to be written. The feed takes it, so nobody holds it while using the disk.
 	mu       sync.Mutex
-	index    uint64 // of the last message appended
-	open     bool   // messages are being kept
+	index    uint64     // of the last message appended
+	past     lease.Past // that leads to it
+	open     bool       // messages are being kept
 	pending  []byte
 	messages int          // in pending
 	sessions *nodev1.Feed // messages that only start and end sessions, merged; they follow pending
@@ -53,7 +55,7 @@ type journal struct {
 
 func newJournal(c *Contents) *journal {
 	j := &journal{
-		policy: c.Policy, history: c.Start.History, index: c.Index, open: true,
+		policy: c.Policy, history: c.Start.History, index: c.Index, past: c.Start.Chapters, open: true,
 		grown: make(chan struct{}, 1), long: make(chan struct{}, 1), ended: map[policy.SessionID]bool{},
 	}
 	if c.onDisk != nil {
@@ -77,13 +79,16 @@ func (j *journal) append(m *nodev1.Feed) {
 		j.encode(m)
 	}
 	j.index = indexOf(m)
+	if m.Chapter != nil {
+		j.past = j.past.With(m.Chapter)
+	}
 	signal(j.grown)
 }
 
 // onlySessions reports whether a message does nothing but start and end sessions.
 func onlySessions(m *nodev1.Feed) bool {
 	u := m.GetUpdate()
-	only := u != nil && m.Ledger == nil
+	only := u != nil && m.Ledger == nil && m.Chapter == nil
 	u.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, _ protoreflect.Value) bool {
 		name := field.Name()
 		only = only && (name == "version" || name == "log_time" || name == "started" || name == "ended")
@@ -139,6 +144,13 @@ func (j *journal) reached() uint64 {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	return j.index
+}
+
+// agreesWith reports whether a snapshot at an index that the journal has reached is of the journal's past.
+func (j *journal) agreesWith(s *nodev1.SnapshotStart, index uint64) bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.past.Has(lease.Past(s.Chapters).Chapter(), index)
 }
 
 // write passes what is pending to the file, and returns the index that it leads to. The caller holds writing.

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/lease"
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/wire/known"
 	"github.com/tollgate/tollgate/internal/wire/snapcodec"
@@ -247,6 +248,9 @@ func (l *loader) apply(ctx context.Context, messages <-chan []message, rows chan
 				continue
 			case replaying:
 				l.Index, l.Time = indexOf(m.Feed), m.Time
+				if m.Chapter != nil {
+					l.Start.Chapters = lease.Past(l.Start.Chapters).With(m.Chapter)
+				}
 			}
 			if m.Ledger != nil && replaying {
 				l.LedgerUpdates = append(l.LedgerUpdates, m.Ledger)

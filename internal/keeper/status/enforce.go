@@ -8,6 +8,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/lease"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 )
 
@@ -26,13 +27,14 @@ func (c *Tracker) Enforce(ctx context.Context, version uint64) (*tollgatev1.Enfo
 	for {
 		waited := c.now() - start
 		views, _ := c.survey(start)
+		past, _ := c.Tail.Past()
 		r := &tollgatev1.EnforceResponse{WaitedMs: uint32(waited.Milliseconds())}
 		for _, name := range slices.Sorted(maps.Keys(views)) {
 			a := views[name]
 			if !isSince(a, start) || a.Floor < version {
 				r.Unaccounted = append(r.Unaccounted, name)
 			}
-			recordGates(gates, a, version, r.WaitedMs)
+			recordGates(gates, a, past, version, r.WaitedMs)
 		}
 		if len(r.Unaccounted) == 0 || waited >= leaseBound {
 			r.Gates = byName(gates)
@@ -44,12 +46,18 @@ func (c *Tracker) Enforce(ctx context.Context, version uint64) (*tollgatev1.Enfo
 	}
 }
 
-func recordGates(gates map[string]*tollgatev1.GateEnforcement, a *nodev1.KeeperView, version uint64, waitedMs uint32) {
+// recordGates notes which gates have applied a version. One that has its number from a past that was lost has not.
+func recordGates(gates map[string]*tollgatev1.GateEnforcement, a *nodev1.KeeperView, past lease.Past, version uint64, waitedMs uint32) {
 	for _, g := range a.GetGates() {
 		if !gates[g.Name].GetApplied() {
-			gates[g.Name] = &tollgatev1.GateEnforcement{Name: g.Name, Applied: g.Version >= version, AfterMs: waitedMs}
+			gates[g.Name] = &tollgatev1.GateEnforcement{Name: g.Name, Applied: g.Version >= version && isOf(past, g.Chapter, g.Version), AfterMs: waitedMs}
 		}
 	}
+}
+
+// isOf reports whether a gate's version is of a past. A gate from before format 8 names no chapter, and is taken at its word.
+func isOf(past lease.Past, chapter *uint64, version uint64) bool {
+	return chapter == nil || past.Has(*chapter, version)
 }
 
 func byName[T any](m map[string]T) []T {

@@ -102,11 +102,16 @@ func (c *Tracker) View() *nodev1.KeeperView {
 	if now-c.started < leaseBound {
 		a.Floor = 0 // the last incarnation may have proved anything
 	}
+	past, _ := c.Tail.Past()
 	newest := map[string]*GateLeases{}
 	for _, t := range c.leases {
 		t.expire(now)
 		if len(t.proofs) > 0 {
-			a.Floor = min(a.Floor, max(t.ask.GetVersion(), t.proofs[0].version))
+			lowest := t.proofs[0].version
+			if t.ask != nil && isOf(past, t.ask.Chapter, t.ask.Version) {
+				lowest = max(lowest, t.ask.GetVersion())
+			}
+			a.Floor = min(a.Floor, lowest)
 		}
 		if other := newest[t.gate]; t.ask != nil && now-t.heard < remembered && (other == nil || other.heard < t.heard) {
 			newest[t.gate] = t
@@ -115,7 +120,7 @@ func (c *Tracker) View() *nodev1.KeeperView {
 	for name, t := range newest {
 		a.Gates = append(a.Gates, &nodev1.GateView{
 			Name: name, Version: t.ask.Version, LeaseNanos: t.ask.LeaseNanos, HeardNanos: int64(now - t.heard), Fed: c.fed[name] > 0,
-			Release: releaseOf(t.ask),
+			Release: releaseOf(t.ask), Chapter: t.ask.Chapter,
 		})
 	}
 	return a

@@ -12,6 +12,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/lease"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/wire/link"
 	"github.com/tollgate/tollgate/internal/wire/pki"
@@ -42,6 +43,7 @@ type Config struct {
 // A Tail knows the keeper's latest versions.
 type Tail interface {
 	Latest() (history, version uint64)
+	Past() (past lease.Past, index uint64)
 	Lag(version uint64, at time.Time) time.Duration
 }
 

@@ -11,6 +11,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/lease"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/wire/link"
 	"github.com/tollgate/tollgate/internal/wire/pki"
@@ -19,6 +20,7 @@ import (
 type emptyTail struct{}
 
 func (emptyTail) Latest() (_, _ uint64)               { return 0, 0 }
+func (emptyTail) Past() (lease.Past, uint64)          { return nil, 0 }
 func (emptyTail) Lag(uint64, time.Time) time.Duration { return 0 }
 
 func must[T any](v T, err error) T {

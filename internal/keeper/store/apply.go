@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/lease"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/replog"
 	"github.com/tollgate/tollgate/internal/sys/clock"
@@ -89,7 +90,7 @@ func (s *Store) Apply(entries []replog.Entry, at *nodev1.Position) ([]any, error
 	s.considerFlush(rows, at.GetTime())
 	s.head.Store(t.head)
 	s.summary.Store(s.ledger.Summary())
-	s.tail.append(at.GetHistory(), t.updates)
+	s.tail.extend(at.GetHistory(), t.newPast, t.updates)
 	return results, nil
 }
 
@@ -102,6 +103,7 @@ type txn struct {
 	entry   replog.Entry // the one being applied
 	meter   Meter        // may be nil
 	updates []update     // for the tail, from the entries so far
+	newPast lease.Past   // likewise; nil unless one of them has begun a chapter
 
 	ledger      *ledger.Ledger // the store's own, changed in place; that is safe since a failed txn stops the keeper
 	absent      *absentRows    // likewise

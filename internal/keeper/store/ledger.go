@@ -46,11 +46,11 @@ func (t *txn) adoptLimits() {
 
 // endEntry puts what an entry changed in the feed, as one message.
 func (t *txn) endEntry() {
-	m := &nodev1.Feed{Ledger: t.ledger.End(), Time: t.entry.Time, Format: t.raised}
+	m := &nodev1.Feed{Ledger: t.ledger.End(), Time: t.entry.Time, Format: t.raised, Chapter: t.beginChapter()}
 	t.raised = 0
 	if t.published != nil {
 		m.Kind = &nodev1.Feed_Update{Update: t.published}
-	} else if m.Ledger != nil {
+	} else if m.Ledger != nil || m.Chapter != nil {
 		m.Index = t.entry.Index // an update would have carried it as its version
 	} else {
 		return

@@ -114,7 +114,7 @@ func (s *Store) load() error {
 		s.absent = absentRows{}
 		s.summary.Store(s.ledger.Summary())
 		s.head.Store(v.Head)
-		s.tail.reset(v.Head.Position.GetHistory(), update{index: feedIndex(v.Head), version: v.Head.Version, time: v.Head.FeedTime})
+		s.tail.replace(v.Head.Position.GetHistory(), v.past(), update{index: feedIndex(v.Head), version: v.Head.Version, time: v.Head.FeedTime})
 		return nil
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tollgate/tollgate/internal/lease"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 )
 
@@ -31,6 +32,7 @@ var ErrBehind = errors.New("the version is not in the tail")
 type Tail struct {
 	mu       sync.Mutex // guards the rest
 	history  uint64     // of every update here
+	past     lease.Past // up to the last of them
 	base     update     // the one before updates[0], without its feed; a gate below its index needs a snapshot
 	updates  []update   // every update since base, in order of index
 	bytes    int        // of updates; the oldest are dropped above maxBytes, or above heldFactor times that if held
@@ -93,6 +95,13 @@ func (t *Tail) Index() uint64 {
 	return t.last().index
 }
 
+// Past is like Index, and also returns the chapters that lead to that update.
+func (t *Tail) Past() (past lease.Past, index uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.past, t.last().index
+}
+
 // last returns the newest update. Like from, isHeld and wake, it needs t.mu to be held.
 func (t *Tail) last() update {
 	if len(t.updates) == 0 {
@@ -146,10 +155,16 @@ func (t *Tail) from(late func(update) bool) []update {
 	return t.updates[sort.Search(len(t.updates), func(i int) bool { return late(t.updates[i]) }):]
 }
 
-// append adds updates, and drops the oldest that are beyond the tail's bounds and are not held.
-func (t *Tail) append(history uint64, updates []update) {
+// append is extend, for updates that begin no chapter.
+func (t *Tail) append(history uint64, updates []update) { t.extend(history, nil, updates) }
+
+// extend adds updates, and drops the oldest that are beyond the tail's bounds and are not held. past is nil if it is as it was.
+func (t *Tail) extend(history uint64, past lease.Past, updates []update) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if past != nil {
+		t.past = past
+	}
 	if len(updates) > 0 || history != t.history { // an empty store learns its history from the first entry
 		t.history = history
 		t.wake()
@@ -181,10 +196,17 @@ func (t *Tail) isHeld(index uint64) bool {
 	return false
 }
 
+// reset is replace, within the same past.
 func (t *Tail) reset(history uint64, base update) {
+	past, _ := t.Past()
+	t.replace(history, past, base)
+}
+
+// replace empties the tail, which then goes on from base.
+func (t *Tail) replace(history uint64, past lease.Past, base update) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.history = history
+	t.history, t.past = history, past
 	t.base = base
 	t.updates = nil
 	t.bytes = 0

@@ -25,6 +25,9 @@ type Entry struct {
 	Mine        bool   // it is of this process's incarnation
 	Refused     error  // why a change of members, or of the time, did nothing
 
+	Term uint64 // of the leader that appended it
+	Salt uint64 // differs between logs that have gone separate ways: it is made of a new incarnation's nonce and the leader's clock
+
 	// Package logtime explains these.
 	Time    clock.UnixMillis // the log's time, which never falls within an era
 	Settled clock.UnixMillis // the time by which to delete things
@@ -147,6 +150,7 @@ func (at place) take(p *nodev1.Proposal) (Entry, bool) {
 	}
 	return Entry{
 		Index: at.Index, Member: m.Name, Incarnation: m.Incarnation, Seq: m.Seq, Payload: p.GetPayload(), Begin: m.Seq == 0, Refused: refused,
+		Term: at.Term, Salt: p.GetBegin() ^ uint64(p.Stamp),
 		Time: at.Time, Settled: logtime.Settled(at.Position), Era: at.Timekeeping.GetEra(), Used: logtime.Used(at.Position),
 	}, true
 }

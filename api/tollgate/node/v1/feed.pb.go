@@ -30,8 +30,11 @@ type Ask struct {
 	Version    uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	LeaseNanos int64  `protobuf:"varint,3,opt,name=lease_nanos,json=leaseNanos,proto3" json:"lease_nanos,omitempty"`
 	// The name of the gate's release, and the newest format that it knows.
-	Release       string `protobuf:"bytes,10,opt,name=release,proto3" json:"release,omitempty"`
-	Format        uint32 `protobuf:"varint,11,opt,name=format,proto3" json:"format,omitempty"`
+	Release string `protobuf:"bytes,10,opt,name=release,proto3" json:"release,omitempty"`
+	Format  uint32 `protobuf:"varint,11,opt,name=format,proto3" json:"format,omitempty"`
+	// The chapter that the gate has come to. Its version counts only if the keepers' past has it in that chapter.
+	// A gate of a release before format 8 names none, here or in Follow.
+	Chapter       *uint64 `protobuf:"fixed64,60,opt,name=chapter,proto3,oneof" json:"chapter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -101,6 +104,13 @@ func (x *Ask) GetFormat() uint32 {
 	return 0
 }
 
+func (x *Ask) GetChapter() uint64 {
+	if x != nil && x.Chapter != nil {
+		return *x.Chapter
+	}
+	return 0
+}
+
 // Proof names a version that covers every change acknowledged before the ask.
 type Proof struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -114,9 +124,11 @@ type Proof struct {
 	// How many sessions the cluster holds. It has no bearing on the lease.
 	Sessions uint64 `protobuf:"varint,6,opt,name=sessions,proto3" json:"sessions,omitempty"`
 	// A gate that has applied the feed up to `feed_index` may open this epoch's windows of quota up to `horizon`.
-	FeedIndex     uint64 `protobuf:"varint,10,opt,name=feed_index,json=feedIndex,proto3" json:"feed_index,omitempty"`
-	Epoch         uint64 `protobuf:"fixed64,11,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Horizon       int64  `protobuf:"varint,12,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	FeedIndex uint64 `protobuf:"varint,10,opt,name=feed_index,json=feedIndex,proto3" json:"feed_index,omitempty"`
+	Epoch     uint64 `protobuf:"fixed64,11,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Horizon   int64  `protobuf:"varint,12,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	// The keeper's latest chapter. The proof is good only for a gate whose past has `feed_index` in that chapter.
+	Chapter       uint64 `protobuf:"fixed64,60,opt,name=chapter,proto3" json:"chapter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -214,6 +226,13 @@ func (x *Proof) GetHorizon() int64 {
 	return 0
 }
 
+func (x *Proof) GetChapter() uint64 {
+	if x != nil {
+		return x.Chapter
+	}
+	return 0
+}
+
 // Follow starts the feed lane. Closing the connection ends it.
 type Follow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -225,7 +244,9 @@ type Follow struct {
 	// has that very entry, it sends `snapshot_end` and goes on from there. Otherwise it sends a snapshot.
 	CopyTime *int64 `protobuf:"varint,3,opt,name=copy_time,json=copyTime,proto3,oneof" json:"copy_time,omitempty"`
 	// Asks only for an outline: a snapshot at `after` or later, without its keys and sessions.
-	Outline       bool `protobuf:"varint,4,opt,name=outline,proto3" json:"outline,omitempty"`
+	Outline bool `protobuf:"varint,4,opt,name=outline,proto3" json:"outline,omitempty"`
+	// The chapter of the entry at `after`. If the keeper's past does not have that entry, it sends a snapshot.
+	Chapter       *uint64 `protobuf:"fixed64,60,opt,name=chapter,proto3,oneof" json:"chapter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -288,6 +309,13 @@ func (x *Follow) GetOutline() bool {
 	return false
 }
 
+func (x *Follow) GetChapter() uint64 {
+	if x != nil && x.Chapter != nil {
+		return *x.Chapter
+	}
+	return 0
+}
+
 // Feed is what a keeper sends in answer to Follow: a snapshot if need be, then every update.
 type Feed struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -305,7 +333,9 @@ type Feed struct {
 	// The log's time at that entry. It tells apart the entries of two clusters that began from copies of the same disks.
 	Time int64 `protobuf:"varint,7,opt,name=time,proto3" json:"time,omitempty"`
 	// The cluster's format. It is set at the start of a snapshot, when a copy is accepted, and by the entry that raises it.
-	Format        uint32 `protobuf:"varint,15,opt,name=format,proto3" json:"format,omitempty"`
+	Format uint32 `protobuf:"varint,15,opt,name=format,proto3" json:"format,omitempty"`
+	// Set if the entry begins a chapter. It may come alone.
+	Chapter       *Chapter `protobuf:"bytes,60,opt,name=chapter,proto3" json:"chapter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -411,6 +441,13 @@ func (x *Feed) GetFormat() uint32 {
 	return 0
 }
 
+func (x *Feed) GetChapter() *Chapter {
+	if x != nil {
+		return x.Chapter
+	}
+	return nil
+}
+
 type isFeed_Kind interface {
 	isFeed_Kind()
 }
@@ -440,6 +477,105 @@ func (*Feed_Update) isFeed_Kind() {}
 
 func (*Feed_Part) isFeed_Kind() {}
 
+// Chapter is a stretch of the log in which no keeper started and the leader did not change. See lease.Past.
+type Chapter struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The index of the last entry that gates were told of before it.
+	After         uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Chapter) Reset() {
+	*x = Chapter{}
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Chapter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Chapter) ProtoMessage() {}
+
+func (x *Chapter) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Chapter.ProtoReflect.Descriptor instead.
+func (*Chapter) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Chapter) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Chapter) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+// Chapters is the row in which a keeper lists the latest, oldest first.
+type Chapters struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Chapters      []*Chapter             `protobuf:"bytes,1,rep,name=chapters,proto3" json:"chapters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Chapters) Reset() {
+	*x = Chapters{}
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Chapters) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Chapters) ProtoMessage() {}
+
+func (x *Chapters) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Chapters.ProtoReflect.Descriptor instead.
+func (*Chapters) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Chapters) GetChapters() []*Chapter {
+	if x != nil {
+		return x.Chapters
+	}
+	return nil
+}
+
 // LedgerFeed reads only the ledger's part of a Feed.
 type LedgerFeed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -450,7 +586,7 @@ type LedgerFeed struct {
 
 func (x *LedgerFeed) Reset() {
 	*x = LedgerFeed{}
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[4]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -462,7 +598,7 @@ func (x *LedgerFeed) String() string {
 func (*LedgerFeed) ProtoMessage() {}
 
 func (x *LedgerFeed) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[4]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -475,7 +611,7 @@ func (x *LedgerFeed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerFeed.ProtoReflect.Descriptor instead.
 func (*LedgerFeed) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{4}
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LedgerFeed) GetLedger() *LedgerUpdate {
@@ -507,7 +643,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[5]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -519,7 +655,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[5]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -532,7 +668,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{5}
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Part) GetRest() []byte {
@@ -602,7 +738,7 @@ type Column struct {
 
 func (x *Column) Reset() {
 	*x = Column{}
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[6]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +750,7 @@ func (x *Column) String() string {
 func (*Column) ProtoMessage() {}
 
 func (x *Column) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[6]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +763,7 @@ func (x *Column) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Column.ProtoReflect.Descriptor instead.
 func (*Column) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{6}
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Column) GetPlanes() [][]byte {
@@ -645,14 +781,16 @@ type SnapshotStart struct {
 	Keys     uint64 `protobuf:"varint,3,opt,name=keys,proto3" json:"keys,omitempty"`
 	Sessions uint64 `protobuf:"varint,4,opt,name=sessions,proto3" json:"sessions,omitempty"`
 	// Versions that restores have lost.
-	Lost          []*VersionRange `protobuf:"bytes,5,rep,name=lost,proto3" json:"lost,omitempty"`
+	Lost []*VersionRange `protobuf:"bytes,5,rep,name=lost,proto3" json:"lost,omitempty"`
+	// The latest chapters, oldest first.
+	Chapters      []*Chapter `protobuf:"bytes,60,rep,name=chapters,proto3" json:"chapters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotStart) Reset() {
 	*x = SnapshotStart{}
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[7]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +802,7 @@ func (x *SnapshotStart) String() string {
 func (*SnapshotStart) ProtoMessage() {}
 
 func (x *SnapshotStart) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[7]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +815,7 @@ func (x *SnapshotStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotStart.ProtoReflect.Descriptor instead.
 func (*SnapshotStart) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{7}
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SnapshotStart) GetHistory() uint64 {
@@ -715,6 +853,13 @@ func (x *SnapshotStart) GetLost() []*VersionRange {
 	return nil
 }
 
+func (x *SnapshotStart) GetChapters() []*Chapter {
+	if x != nil {
+		return x.Chapters
+	}
+	return nil
+}
+
 type SnapshotEnd struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -723,7 +868,7 @@ type SnapshotEnd struct {
 
 func (x *SnapshotEnd) Reset() {
 	*x = SnapshotEnd{}
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[8]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -735,7 +880,7 @@ func (x *SnapshotEnd) String() string {
 func (*SnapshotEnd) ProtoMessage() {}
 
 func (x *SnapshotEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[8]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -748,7 +893,7 @@ func (x *SnapshotEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotEnd.ProtoReflect.Descriptor instead.
 func (*SnapshotEnd) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{8}
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{10}
 }
 
 // VersionRange holds the versions above `after` and below `before`.
@@ -762,7 +907,7 @@ type VersionRange struct {
 
 func (x *VersionRange) Reset() {
 	*x = VersionRange{}
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[9]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +919,7 @@ func (x *VersionRange) String() string {
 func (*VersionRange) ProtoMessage() {}
 
 func (x *VersionRange) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[9]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +932,7 @@ func (x *VersionRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionRange.ProtoReflect.Descriptor instead.
 func (*VersionRange) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{9}
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *VersionRange) GetAfter() uint64 {
@@ -816,7 +961,7 @@ type SavedTail struct {
 
 func (x *SavedTail) Reset() {
 	*x = SavedTail{}
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[10]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -828,7 +973,7 @@ func (x *SavedTail) String() string {
 func (*SavedTail) ProtoMessage() {}
 
 func (x *SavedTail) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[10]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -841,7 +986,7 @@ func (x *SavedTail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedTail.ProtoReflect.Descriptor instead.
 func (*SavedTail) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{10}
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SavedTail) GetHistory() uint64 {
@@ -872,7 +1017,7 @@ type CopyHeader struct {
 
 func (x *CopyHeader) Reset() {
 	*x = CopyHeader{}
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[11]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +1029,7 @@ func (x *CopyHeader) String() string {
 func (*CopyHeader) ProtoMessage() {}
 
 func (x *CopyHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[11]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +1042,7 @@ func (x *CopyHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyHeader.ProtoReflect.Descriptor instead.
 func (*CopyHeader) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{11}
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CopyHeader) GetFormat() uint32 {
@@ -933,7 +1078,7 @@ type SessionBatch struct {
 
 func (x *SessionBatch) Reset() {
 	*x = SessionBatch{}
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[12]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +1090,7 @@ func (x *SessionBatch) String() string {
 func (*SessionBatch) ProtoMessage() {}
 
 func (x *SessionBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[12]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1103,7 @@ func (x *SessionBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionBatch.ProtoReflect.Descriptor instead.
 func (*SessionBatch) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{12}
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SessionBatch) GetId() uint64 {
@@ -996,7 +1141,7 @@ type SessionResult struct {
 
 func (x *SessionResult) Reset() {
 	*x = SessionResult{}
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[13]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +1153,7 @@ func (x *SessionResult) String() string {
 func (*SessionResult) ProtoMessage() {}
 
 func (x *SessionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[13]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +1166,7 @@ func (x *SessionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionResult.ProtoReflect.Descriptor instead.
 func (*SessionResult) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{13}
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SessionResult) GetId() uint64 {
@@ -1058,7 +1203,7 @@ type SavedTail_Entry struct {
 
 func (x *SavedTail_Entry) Reset() {
 	*x = SavedTail_Entry{}
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[14]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1215,7 @@ func (x *SavedTail_Entry) String() string {
 func (*SavedTail_Entry) ProtoMessage() {}
 
 func (x *SavedTail_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_feed_proto_msgTypes[14]
+	mi := &file_tollgate_node_v1_feed_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1228,7 @@ func (x *SavedTail_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedTail_Entry.ProtoReflect.Descriptor instead.
 func (*SavedTail_Entry) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{10, 0}
+	return file_tollgate_node_v1_feed_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *SavedTail_Entry) GetIndex() uint64 {
@@ -1118,7 +1263,7 @@ var File_tollgate_node_v1_feed_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x1btollgate/node/v1/feed.proto\x12\x10tollgate.node.v1\x1a\x1ctollgate/node/v1/quota.proto\x1a\x1dtollgate/node/v1/update.proto\"\x88\x01\n" +
+	"\x1btollgate/node/v1/feed.proto\x12\x10tollgate.node.v1\x1a\x1ctollgate/node/v1/quota.proto\x1a\x1dtollgate/node/v1/update.proto\"\xb3\x01\n" +
 	"\x03Ask\x12\x14\n" +
 	"\x05asked\x18\x01 \x01(\x03R\x05asked\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1f\n" +
@@ -1126,7 +1271,10 @@ const file_tollgate_node_v1_feed_proto_rawDesc = "" +
 	"leaseNanos\x12\x18\n" +
 	"\arelease\x18\n" +
 	" \x01(\tR\arelease\x12\x16\n" +
-	"\x06format\x18\v \x01(\rR\x06format\"\xef\x01\n" +
+	"\x06format\x18\v \x01(\rR\x06format\x12\x1d\n" +
+	"\achapter\x18< \x01(\x06H\x00R\achapter\x88\x01\x01B\n" +
+	"\n" +
+	"\b_chapter\"\x89\x02\n" +
 	"\x05Proof\x12\x14\n" +
 	"\x05asked\x18\x01 \x01(\x03R\x05asked\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x18\n" +
@@ -1139,14 +1287,18 @@ const file_tollgate_node_v1_feed_proto_rawDesc = "" +
 	"feed_index\x18\n" +
 	" \x01(\x04R\tfeedIndex\x12\x14\n" +
 	"\x05epoch\x18\v \x01(\x06R\x05epoch\x12\x18\n" +
-	"\ahorizon\x18\f \x01(\x03R\ahorizon\"\x82\x01\n" +
+	"\ahorizon\x18\f \x01(\x03R\ahorizon\x12\x18\n" +
+	"\achapter\x18< \x01(\x06R\achapter\"\xad\x01\n" +
 	"\x06Follow\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12 \n" +
 	"\tcopy_time\x18\x03 \x01(\x03H\x00R\bcopyTime\x88\x01\x01\x12\x18\n" +
-	"\aoutline\x18\x04 \x01(\bR\aoutlineB\f\n" +
+	"\aoutline\x18\x04 \x01(\bR\aoutline\x12\x1d\n" +
+	"\achapter\x18< \x01(\x06H\x01R\achapter\x88\x01\x01B\f\n" +
 	"\n" +
-	"_copy_time\"\xf8\x02\n" +
+	"_copy_timeB\n" +
+	"\n" +
+	"\b_chapter\"\xad\x03\n" +
 	"\x04Feed\x12H\n" +
 	"\x0esnapshot_start\x18\x01 \x01(\v2\x1f.tollgate.node.v1.SnapshotStartH\x00R\rsnapshotStart\x12B\n" +
 	"\fsnapshot_end\x18\x02 \x01(\v2\x1d.tollgate.node.v1.SnapshotEndH\x00R\vsnapshotEnd\x122\n" +
@@ -1155,8 +1307,14 @@ const file_tollgate_node_v1_feed_proto_rawDesc = "" +
 	"\x06ledger\x18\x05 \x01(\v2\x1e.tollgate.node.v1.LedgerUpdateR\x06ledger\x12\x14\n" +
 	"\x05index\x18\x06 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04time\x18\a \x01(\x03R\x04time\x12\x16\n" +
-	"\x06format\x18\x0f \x01(\rR\x06formatB\x06\n" +
-	"\x04kind\"D\n" +
+	"\x06format\x18\x0f \x01(\rR\x06format\x123\n" +
+	"\achapter\x18< \x01(\v2\x19.tollgate.node.v1.ChapterR\achapterB\x06\n" +
+	"\x04kind\"/\n" +
+	"\aChapter\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\"A\n" +
+	"\bChapters\x125\n" +
+	"\bchapters\x18\x01 \x03(\v2\x19.tollgate.node.v1.ChapterR\bchapters\"D\n" +
 	"\n" +
 	"LedgerFeed\x126\n" +
 	"\x06ledger\x18\x05 \x01(\v2\x1e.tollgate.node.v1.LedgerUpdateR\x06ledger\"\xe7\x02\n" +
@@ -1171,13 +1329,14 @@ const file_tollgate_node_v1_feed_proto_rawDesc = "" +
 	"\fsession_keys\x18\a \x01(\fR\vsessionKeys\x12;\n" +
 	"\fsession_gaps\x18\b \x01(\v2\x18.tollgate.node.v1.ColumnR\vsessionGaps\" \n" +
 	"\x06Column\x12\x16\n" +
-	"\x06planes\x18\x01 \x03(\fR\x06planes\"\xa7\x01\n" +
+	"\x06planes\x18\x01 \x03(\fR\x06planes\"\xde\x01\n" +
 	"\rSnapshotStart\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04keys\x18\x03 \x01(\x04R\x04keys\x12\x1a\n" +
 	"\bsessions\x18\x04 \x01(\x04R\bsessions\x122\n" +
-	"\x04lost\x18\x05 \x03(\v2\x1e.tollgate.node.v1.VersionRangeR\x04lost\"\r\n" +
+	"\x04lost\x18\x05 \x03(\v2\x1e.tollgate.node.v1.VersionRangeR\x04lost\x125\n" +
+	"\bchapters\x18< \x03(\v2\x19.tollgate.node.v1.ChapterR\bchapters\"\r\n" +
 	"\vSnapshotEnd\"<\n" +
 	"\fVersionRange\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
@@ -1216,47 +1375,52 @@ func file_tollgate_node_v1_feed_proto_rawDescGZIP() []byte {
 	return file_tollgate_node_v1_feed_proto_rawDescData
 }
 
-var file_tollgate_node_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_tollgate_node_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_tollgate_node_v1_feed_proto_goTypes = []any{
 	(*Ask)(nil),             // 0: tollgate.node.v1.Ask
 	(*Proof)(nil),           // 1: tollgate.node.v1.Proof
 	(*Follow)(nil),          // 2: tollgate.node.v1.Follow
 	(*Feed)(nil),            // 3: tollgate.node.v1.Feed
-	(*LedgerFeed)(nil),      // 4: tollgate.node.v1.LedgerFeed
-	(*Part)(nil),            // 5: tollgate.node.v1.Part
-	(*Column)(nil),          // 6: tollgate.node.v1.Column
-	(*SnapshotStart)(nil),   // 7: tollgate.node.v1.SnapshotStart
-	(*SnapshotEnd)(nil),     // 8: tollgate.node.v1.SnapshotEnd
-	(*VersionRange)(nil),    // 9: tollgate.node.v1.VersionRange
-	(*SavedTail)(nil),       // 10: tollgate.node.v1.SavedTail
-	(*CopyHeader)(nil),      // 11: tollgate.node.v1.CopyHeader
-	(*SessionBatch)(nil),    // 12: tollgate.node.v1.SessionBatch
-	(*SessionResult)(nil),   // 13: tollgate.node.v1.SessionResult
-	(*SavedTail_Entry)(nil), // 14: tollgate.node.v1.SavedTail.Entry
-	(*Update)(nil),          // 15: tollgate.node.v1.Update
-	(*LedgerUpdate)(nil),    // 16: tollgate.node.v1.LedgerUpdate
-	(*Sessions)(nil),        // 17: tollgate.node.v1.Sessions
+	(*Chapter)(nil),         // 4: tollgate.node.v1.Chapter
+	(*Chapters)(nil),        // 5: tollgate.node.v1.Chapters
+	(*LedgerFeed)(nil),      // 6: tollgate.node.v1.LedgerFeed
+	(*Part)(nil),            // 7: tollgate.node.v1.Part
+	(*Column)(nil),          // 8: tollgate.node.v1.Column
+	(*SnapshotStart)(nil),   // 9: tollgate.node.v1.SnapshotStart
+	(*SnapshotEnd)(nil),     // 10: tollgate.node.v1.SnapshotEnd
+	(*VersionRange)(nil),    // 11: tollgate.node.v1.VersionRange
+	(*SavedTail)(nil),       // 12: tollgate.node.v1.SavedTail
+	(*CopyHeader)(nil),      // 13: tollgate.node.v1.CopyHeader
+	(*SessionBatch)(nil),    // 14: tollgate.node.v1.SessionBatch
+	(*SessionResult)(nil),   // 15: tollgate.node.v1.SessionResult
+	(*SavedTail_Entry)(nil), // 16: tollgate.node.v1.SavedTail.Entry
+	(*Update)(nil),          // 17: tollgate.node.v1.Update
+	(*LedgerUpdate)(nil),    // 18: tollgate.node.v1.LedgerUpdate
+	(*Sessions)(nil),        // 19: tollgate.node.v1.Sessions
 }
 var file_tollgate_node_v1_feed_proto_depIdxs = []int32{
-	7,  // 0: tollgate.node.v1.Feed.snapshot_start:type_name -> tollgate.node.v1.SnapshotStart
-	8,  // 1: tollgate.node.v1.Feed.snapshot_end:type_name -> tollgate.node.v1.SnapshotEnd
-	15, // 2: tollgate.node.v1.Feed.update:type_name -> tollgate.node.v1.Update
-	5,  // 3: tollgate.node.v1.Feed.part:type_name -> tollgate.node.v1.Part
-	16, // 4: tollgate.node.v1.Feed.ledger:type_name -> tollgate.node.v1.LedgerUpdate
-	16, // 5: tollgate.node.v1.LedgerFeed.ledger:type_name -> tollgate.node.v1.LedgerUpdate
-	6,  // 6: tollgate.node.v1.Part.key_gaps:type_name -> tollgate.node.v1.Column
-	6,  // 7: tollgate.node.v1.Part.key_profiles:type_name -> tollgate.node.v1.Column
-	6,  // 8: tollgate.node.v1.Part.key_expiries:type_name -> tollgate.node.v1.Column
-	6,  // 9: tollgate.node.v1.Part.session_gaps:type_name -> tollgate.node.v1.Column
-	9,  // 10: tollgate.node.v1.SnapshotStart.lost:type_name -> tollgate.node.v1.VersionRange
-	14, // 11: tollgate.node.v1.SavedTail.entries:type_name -> tollgate.node.v1.SavedTail.Entry
-	17, // 12: tollgate.node.v1.SessionBatch.start:type_name -> tollgate.node.v1.Sessions
-	17, // 13: tollgate.node.v1.SessionBatch.end:type_name -> tollgate.node.v1.Sessions
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	9,  // 0: tollgate.node.v1.Feed.snapshot_start:type_name -> tollgate.node.v1.SnapshotStart
+	10, // 1: tollgate.node.v1.Feed.snapshot_end:type_name -> tollgate.node.v1.SnapshotEnd
+	17, // 2: tollgate.node.v1.Feed.update:type_name -> tollgate.node.v1.Update
+	7,  // 3: tollgate.node.v1.Feed.part:type_name -> tollgate.node.v1.Part
+	18, // 4: tollgate.node.v1.Feed.ledger:type_name -> tollgate.node.v1.LedgerUpdate
+	4,  // 5: tollgate.node.v1.Feed.chapter:type_name -> tollgate.node.v1.Chapter
+	4,  // 6: tollgate.node.v1.Chapters.chapters:type_name -> tollgate.node.v1.Chapter
+	18, // 7: tollgate.node.v1.LedgerFeed.ledger:type_name -> tollgate.node.v1.LedgerUpdate
+	8,  // 8: tollgate.node.v1.Part.key_gaps:type_name -> tollgate.node.v1.Column
+	8,  // 9: tollgate.node.v1.Part.key_profiles:type_name -> tollgate.node.v1.Column
+	8,  // 10: tollgate.node.v1.Part.key_expiries:type_name -> tollgate.node.v1.Column
+	8,  // 11: tollgate.node.v1.Part.session_gaps:type_name -> tollgate.node.v1.Column
+	11, // 12: tollgate.node.v1.SnapshotStart.lost:type_name -> tollgate.node.v1.VersionRange
+	4,  // 13: tollgate.node.v1.SnapshotStart.chapters:type_name -> tollgate.node.v1.Chapter
+	16, // 14: tollgate.node.v1.SavedTail.entries:type_name -> tollgate.node.v1.SavedTail.Entry
+	19, // 15: tollgate.node.v1.SessionBatch.start:type_name -> tollgate.node.v1.Sessions
+	19, // 16: tollgate.node.v1.SessionBatch.end:type_name -> tollgate.node.v1.Sessions
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_feed_proto_init() }
@@ -1266,6 +1430,7 @@ func file_tollgate_node_v1_feed_proto_init() {
 	}
 	file_tollgate_node_v1_quota_proto_init()
 	file_tollgate_node_v1_update_proto_init()
+	file_tollgate_node_v1_feed_proto_msgTypes[0].OneofWrappers = []any{}
 	file_tollgate_node_v1_feed_proto_msgTypes[2].OneofWrappers = []any{}
 	file_tollgate_node_v1_feed_proto_msgTypes[3].OneofWrappers = []any{
 		(*Feed_SnapshotStart)(nil),
@@ -1279,7 +1444,7 @@ func file_tollgate_node_v1_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_feed_proto_rawDesc), len(file_tollgate_node_v1_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

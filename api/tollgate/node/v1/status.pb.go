@@ -154,8 +154,10 @@ type GateView struct {
 	LeaseNanos int64  `protobuf:"varint,3,opt,name=lease_nanos,json=leaseNanos,proto3" json:"lease_nanos,omitempty"`
 	HeardNanos int64  `protobuf:"varint,4,opt,name=heard_nanos,json=heardNanos,proto3" json:"heard_nanos,omitempty"`
 	// Whether this keeper feeds it.
-	Fed           bool        `protobuf:"varint,5,opt,name=fed,proto3" json:"fed,omitempty"`
-	Release       *v1.Release `protobuf:"bytes,6,opt,name=release,proto3" json:"release,omitempty"`
+	Fed     bool        `protobuf:"varint,5,opt,name=fed,proto3" json:"fed,omitempty"`
+	Release *v1.Release `protobuf:"bytes,6,opt,name=release,proto3" json:"release,omitempty"`
+	// The chapter that it had come to.
+	Chapter       *uint64 `protobuf:"fixed64,60,opt,name=chapter,proto3,oneof" json:"chapter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -232,6 +234,13 @@ func (x *GateView) GetRelease() *v1.Release {
 	return nil
 }
 
+func (x *GateView) GetChapter() uint64 {
+	if x != nil && x.Chapter != nil {
+		return *x.Chapter
+	}
+	return 0
+}
+
 var File_tollgate_node_v1_status_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_status_proto_rawDesc = "" +
@@ -246,7 +255,7 @@ const file_tollgate_node_v1_status_proto_rawDesc = "" +
 	"\x05gates\x18\x03 \x03(\v2\x1a.tollgate.node.v1.GateViewR\x05gates\x12\x14\n" +
 	"\x05asked\x18\x04 \x01(\x03R\x05asked\x12<\n" +
 	"\bactivity\x18\n" +
-	" \x03(\v2 .tollgate.node.v1.RegionActivityR\bactivity\"\xbc\x01\n" +
+	" \x03(\v2 .tollgate.node.v1.RegionActivityR\bactivity\"\xe7\x01\n" +
 	"\bGateView\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1f\n" +
@@ -255,7 +264,10 @@ const file_tollgate_node_v1_status_proto_rawDesc = "" +
 	"\vheard_nanos\x18\x04 \x01(\x03R\n" +
 	"heardNanos\x12\x10\n" +
 	"\x03fed\x18\x05 \x01(\bR\x03fed\x12.\n" +
-	"\arelease\x18\x06 \x01(\v2\x14.tollgate.v1.ReleaseR\areleaseB:Z8github.com/tollgate/tollgate/api/tollgate/node/v1;nodev1b\x06proto3"
+	"\arelease\x18\x06 \x01(\v2\x14.tollgate.v1.ReleaseR\arelease\x12\x1d\n" +
+	"\achapter\x18< \x01(\x06H\x00R\achapter\x88\x01\x01B\n" +
+	"\n" +
+	"\b_chapterB:Z8github.com/tollgate/tollgate/api/tollgate/node/v1;nodev1b\x06proto3"
 
 var (
 	file_tollgate_node_v1_status_proto_rawDescOnce sync.Once
@@ -296,6 +308,7 @@ func file_tollgate_node_v1_status_proto_init() {
 		return
 	}
 	file_tollgate_node_v1_usage_proto_init()
+	file_tollgate_node_v1_status_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

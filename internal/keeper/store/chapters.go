@@ -1,0 +1,32 @@
+package store
+
+import (
+	"crypto/sha256"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/lease"
+)
+
+// chaptersFormat is the first format whose log is cut into chapters. lease.Past says what they are for.
+const chaptersFormat = 8
+
+// beginChapter returns the chapter that the present entry begins, if it begins one. Call it before the entry joins the feed.
+func (t *txn) beginChapter() *nodev1.Chapter {
+	e := t.entry
+	if t.head.Format < chaptersFormat || !e.Begin && e.Term == t.head.ChapterTerm {
+		return nil
+	}
+	past := t.past()
+	id := sha256.Sum256(chapters.row(number(past.Chapter()), number(e.Index), number(e.Term), number(e.Salt)))
+	c := &nodev1.Chapter{Id: numberIn(id[:]) | 1, After: feedIndex(t.head)}
+	t.head.ChapterTerm, t.newPast = e.Term, past.With(c)
+	t.put(chapters.row(), &nodev1.Chapters{Chapters: t.newPast})
+	return c
+}
+
+// past returns the latest chapters of the log.
+func (r *reader) past() lease.Past {
+	row := new(nodev1.Chapters)
+	r.read(chapters.row(), row)
+	return row.Chapters
+}
