@@ -14,12 +14,16 @@ import (
 	"github.com/tollgate/tollgate/internal/cli/manifest"
 )
 
-// manifests DIR N PLAN writes the files of so many tenants on a plan, each with 20 limits of its own.
+// manifests DIR N PLAN writes the files of so many tenants on a plan, each with 20 limits of its own, or none after -bare.
 func manifests(ts *testscript.TestScript, _ bool, args []string) {
+	limits := 20
+	if args[0] == "-bare" {
+		args, limits = args[1:], 0
+	}
 	n, _ := strconv.Atoi(args[1])
 	for i := range n {
 		text := fmt.Appendf(nil, "tenant: t%04d\nplan: %s\nlimits:\n", i, args[2])
-		for j := range 20 {
+		for j := range limits {
 			text = fmt.Appendf(text, "  l%d: {limit: 5, window: 1s}\n", j)
 		}
 		ts.Check(os.WriteFile(ts.MkAbs(fmt.Sprintf("%s/t%04d.yaml", args[0], i)), text, 0o600))

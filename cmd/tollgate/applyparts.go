@@ -23,6 +23,7 @@ import (
 
 const (
 	// partChanges is about how many changes make a part. Every node takes some 30 ms over so many, while revocations wait.
+	// A tenant's move between plans counts once more for each account that it makes or retires.
 	partChanges = 1000
 	// partsAtOnce keeps the cluster busy, though each part waits for two trips through the log.
 	partsAtOnce = 16
@@ -59,7 +60,11 @@ func (a *applier) save(ctx context.Context, groups [][]manifest.Step) error {
 func (a *applier) saveInParts(ctx context.Context, groups [][]manifest.Step) error {
 	// Tenants need their plans, and a new tenant must never be without the rules for all. Those groups come first.
 	for len(groups) > 0 && groups[0][0].IsShared() {
-		if err := a.sendOrSplit(ctx, groups[:1]); err != nil {
+		shared := groups[:1]
+		if groups[0][0].Change.GetPutPlan() != nil { // no plan depends on another
+			shared = slices.Collect(slices.Chunk(groups[0], 1))
+		}
+		if err := a.sendOrSplit(ctx, shared); err != nil {
 			return err
 		}
 		groups = groups[1:]
@@ -70,7 +75,7 @@ func (a *applier) saveInParts(ctx context.Context, groups [][]manifest.Step) err
 	for len(groups) > 0 && failed.Err() == nil {
 		n := 0
 		for steps := 0; n < len(groups) && steps < partChanges; n++ {
-			steps += len(groups[n])
+			steps += len(groups[n]) + groups[n][0].Accounts
 		}
 		part := groups[:n]
 		groups = groups[n:]

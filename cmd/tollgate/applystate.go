@@ -21,12 +21,19 @@ func (c *cli) differences(ctx context.Context, wanted manifest.Manifest) (groups
 	if err != nil {
 		return nil, err
 	}
-	if len(wanted.Plans) > 0 {
+	limits := map[string]int{} // by plan
+	if len(wanted.Plans) > 0 || len(wanted.Tenants) > fewTenants {
 		plans, err := adminclient.Collect(c.admin.Plans(ctx))
 		if err != nil {
 			return nil, err
 		} else if steps := manifest.DiffPlans(plans, wanted.Plans); len(steps) > 0 {
 			groups = append(groups, steps)
+		}
+		for _, info := range plans {
+			limits[info.Plan.GetId()] = len(info.Plan.GetLimits())
+		}
+		for _, p := range wanted.Plans {
+			limits[p.Id] += len(p.Limits) // the accounts of its old limits may not have retired yet
 		}
 	}
 	have := make(map[string]*manifest.State, len(wanted.Tenants))
@@ -47,6 +54,9 @@ func (c *cli) differences(ctx context.Context, wanted manifest.Manifest) (groups
 			state = state.ForTenant(want)
 		}
 		if steps := manifest.Diff(state, want); len(steps) > 0 {
+			if from, to := state.Tenant.GetPlan(), steps[0].Change.GetPutTenant(); to != nil && to.Plan != nil && *to.Plan != from {
+				steps[0].Accounts = limits[from] + limits[*to.Plan]
+			}
 			groups = append(groups, steps)
 		}
 	}

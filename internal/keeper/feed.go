@@ -68,6 +68,7 @@ func (k *keeper) serveFeed(ctx context.Context, conn *link.Conn) {
 			}
 		}
 		if err != nil {
+			k.logger.Warn("stopped feeding a gate", "gate", conn.Peer().Name, "index", index, "error", err)
 			return
 		}
 	}
@@ -115,9 +116,11 @@ func (k *keeper) sendOutline(ctx context.Context, conn *link.Conn, history, inde
 		return v.Outline(func(part []byte) error { return conn.SendBytes(part) })
 	})
 	release()
-	if err == nil {
-		<-ctx.Done()
+	if err != nil {
+		k.logger.Warn("an outline did not reach its gate", "gate", conn.Peer().Name, "error", err)
+		return
 	}
+	<-ctx.Done()
 }
 
 // join sends a snapshot, and then the updates that came meanwhile. It returns where they lead.

@@ -38,6 +38,8 @@ const (
 	maxRecordsInEntry  = 1000
 	maxRecordsInFlight = 4000
 	maxAddress         = 255
+	// maxUnsealed is how many accounts may wait for a seal before gates' requests for more changes must wait too. Every entry passes them all.
+	maxUnsealed = 65536
 	// See weight.
 	leastWeight, depositWeight = 50, 200
 )
@@ -283,8 +285,9 @@ func (q *quota) nextCommand(summary *ledger.Summary, seal *nodev1.Seal) (c *node
 	}
 	room := min(maxRecordsInEntry, maxRecordsInFlight-q.inFlight)
 	c.Draws = takeFirst(&q.queued.Draws, room)
-	c.Standings = takeFirst(&q.queued.Standings, min(room-len(c.Draws), maxRecordsInFlight/2-q.inFlight))
-	c.Scatters = takeFirst(&q.queued.Scatters, min(room-len(c.Draws), maxRecordsInFlight/2-q.inFlight)-len(c.Standings))
+	standings := min(room-len(c.Draws), maxRecordsInFlight/2-q.inFlight, maxUnsealed-summary.Unsealed)
+	c.Standings = takeFirst(&q.queued.Standings, standings)
+	c.Scatters = takeFirst(&q.queued.Scatters, standings-len(c.Standings))
 	if room > 0 && q.queued.Owners != nil {
 		c.Owners = q.queued.Owners
 		q.queued.Owners = nil

@@ -57,9 +57,8 @@ var errNoRoom = errors.New("the disk has no room to spare")
 func (ss *spools) open(after uint64) (s *spool, release func(), err error) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	history, _ := ss.store.Tail().Latest()
 	s = ss.latest
-	if s == nil || s.history != history || s.index < min(after, ss.store.Tail().Index()) || time.Since(s.began) > shareFor || s.failed() {
+	if s == nil || !ss.store.Tail().Reaches(s.history, s.index) || s.index < min(after, ss.store.Tail().Index()) || time.Since(s.began) > shareFor || s.failed() {
 		if s, err = ss.begin(); err != nil {
 			return nil, nil, err
 		}

@@ -35,7 +35,8 @@ type draft struct {
 
 type tenantEdit struct {
 	tenantFields
-	editor *rules.Editor // nil until its rules change
+	editor    *rules.Editor     // nil until its rules change
+	newLimits map[string]limits // by name, until draft.change ends
 }
 
 // draft returns the view that follows an update, but for its keys and sessions.
@@ -93,13 +94,24 @@ func (d *draft) change(changes []*tollgatev1.Change, accounts []uint32, compiled
 			if len(accounts) > 0 {
 				account, accounts = accounts[0], accounts[1:]
 			}
-			t := d.edit(c.PutLimit.GetTenant())
-			t.limits = t.limits.replace(c.PutLimit.GetName(), newLimit(c.PutLimit, account))
+			d.edit(c.PutLimit.GetTenant()).putLimit(c.PutLimit.GetName(), newLimit(c.PutLimit, account))
 		case *tollgatev1.Change_DeleteLimit:
-			t := d.edit(c.DeleteLimit.GetTenant())
-			t.limits = t.limits.replace(c.DeleteLimit.GetName(), "")
+			d.edit(c.DeleteLimit.GetTenant()).putLimit(c.DeleteLimit.GetName(), "")
 		}
 	}
+	for _, t := range d.edits {
+		if t.newLimits != nil {
+			t.limits, t.newLimits = t.limits.replace(t.newLimits), nil
+		}
+	}
+}
+
+// putLimit notes a limit, or none, for a name. A tenant's limits may take megabytes, so they are copied once for the whole update.
+func (t *tenantEdit) putLimit(name string, l limits) {
+	if t.newLimits == nil {
+		t.newLimits = map[string]limits{}
+	}
+	t.newLimits[name] = l
 }
 
 // putRule takes the place of any rule with the same id, whether either is enforced or a shadow.

@@ -2,7 +2,9 @@ package policy
 
 import (
 	"encoding/binary"
+	"maps"
 	"math"
+	"slices"
 	"strings"
 
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
@@ -58,15 +60,20 @@ func (l limits) charges(f *rules.Facts) bool {
 	return l.number(4)>>f.Method&1 != 0 && (key == "" || f.IsKey(key)) && (prefix == "" || strings.HasPrefix(f.Path, prefix))
 }
 
-// replace puts a limit, or none, in the place of the tenant's own limit of that name.
-func (l limits) replace(name string, with limits) limits {
-	after := l
-	for after != "" && (after.name() < name || after.name() == name && after.isOfSlot()) {
-		after = after.rest()
+// replace puts some limits in the places of the tenant's own limits of those names. An empty one stands for none.
+func (l limits) replace(with map[string]limits) limits {
+	var joined strings.Builder
+	for _, name := range slices.Sorted(maps.Keys(with)) {
+		after := l
+		for after != "" && (after.name() < name || after.name() == name && after.isOfSlot()) {
+			after = after.rest()
+		}
+		joined.WriteString(string(l[:len(l)-len(after)]))
+		joined.WriteString(string(with[name]))
+		if after != "" && after.name() == name {
+			after = after.rest()
+		}
+		l = after
 	}
-	before := l[:len(l)-len(after)]
-	if after != "" && after.name() == name {
-		after = after.rest()
-	}
-	return before + with + after
+	return limits(joined.String()) + l
 }

@@ -18,6 +18,8 @@ type Step struct {
 	Name     string // such as "rule acme/no-deletes"
 	Old, New string // empty for what does not exist
 	Change   *tollgatev1.Change
+	// Accounts is about how many accounts the change makes and retires, if it moves a tenant between plans.
+	Accounts int
 }
 
 // IsShared reports whether a step bears on many tenants: it is of a plan, or of a rule for all.
@@ -34,7 +36,7 @@ func DiffPlans(have []*tollgatev1.PlanInfo, want []*tollgatev1.Plan) (steps []St
 	}
 	for _, p := range want {
 		if text := DescribePlan(p); text != texts[p.Id] {
-			steps = append(steps, Step{"plan " + p.Id, texts[p.Id], text, &tollgatev1.Change{Kind: &tollgatev1.Change_PutPlan{PutPlan: p}}})
+			steps = append(steps, Step{Name: "plan " + p.Id, Old: texts[p.Id], New: text, Change: &tollgatev1.Change{Kind: &tollgatev1.Change_PutPlan{PutPlan: p}}})
 		}
 	}
 	return steps
@@ -59,7 +61,7 @@ func Diff(have, want State) []Step {
 		maps.Copy(names, after)
 		for _, name := range slices.Sorted(maps.Keys(names)) {
 			if b, a := before[name], after[name]; b.text != a.text || b.put == nil {
-				steps = append(steps, Step{name, b.text, a.text, cmp.Or(a.put, b.delete)})
+				steps = append(steps, Step{Name: name, Old: b.text, New: a.text, Change: cmp.Or(a.put, b.delete)})
 			}
 		}
 	}

@@ -26,7 +26,10 @@ func (s *Service) editOutcome(ctx context.Context, w *write) (store.Result, erro
 	if err := s.stagePlans(ctx, w.command.GetEdit().Changes); err != nil {
 		return r, err
 	}
-	again := &write{command: w.command, cost: w.cost}
+	again := &write{command: w.command}
+	if again.cost, err = s.cost(w.command); err != nil { // the tenants that it moves now have more accounts
+		return r, err
+	}
 	if err := s.start(ctx, again); err != nil {
 		return r, err
 	}
@@ -41,7 +44,7 @@ func (s *Service) stagePlans(ctx context.Context, changes []*v1.Change) error {
 			continue
 		}
 		step := func() (store.Result, error) {
-			return s.commit(ctx, &nodev1.Command{Kind: &nodev1.Command_StagePlan{StagePlan: c.GetPutPlan()}})
+			return s.stage(ctx, c.GetPutPlan())
 		}
 		// Tenants that join, and other edits of the plan, can leave more to do than was first thought.
 		const maxRounds = 4
@@ -63,6 +66,21 @@ func (s *Service) stagePlans(ctx context.Context, changes []*v1.Change) error {
 		}
 	}
 	return nil
+}
+
+// stage takes one step of staging.
+func (s *Service) stage(ctx context.Context, p *v1.Plan) (r store.Result, err error) {
+	w := &write{command: &nodev1.Command{Kind: &nodev1.Command_StagePlan{StagePlan: p}}}
+	if w.cost, err = s.cost(w.command); w.cost > maxCost { // only before format 8, which takes smaller steps
+		return r, failure(connect.CodeUnavailable, "the tenants of plan %q still have accounts of limits that were removed from it, "+
+			"and those take some minutes to retire: send this again later, with the same id", p.Id)
+	} else if err != nil {
+		return r, err
+	}
+	if err := s.start(ctx, w); err != nil {
+		return r, err
+	}
+	return w.outcome()
 }
 
 // ListPlans lists plans by id. A tenant's token sees only the tenant's own plan, and not how many others are on it.

@@ -72,6 +72,7 @@ func (s *Store) Apply(entries []replog.Entry, at *nodev1.Position) ([]any, error
 			results[i] = t.apply()
 		}
 		t.tidyPlans()
+		t.trimOverfull()
 		t.endEntry()
 		if errors.Is(t.err, known.ErrUnknown) {
 			return nil, fmt.Errorf("entry %d, from %s: %w; %s", e.Index, e.Member, t.err, replog.UpgradeAdvice)
@@ -90,6 +91,7 @@ func (s *Store) Apply(entries []replog.Entry, at *nodev1.Position) ([]any, error
 	s.considerFlush(rows, at.GetTime())
 	s.head.Store(t.head)
 	s.summary.Store(s.ledger.Summary())
+	s.accounts.Store(s.ledger.NextID())
 	s.tail.extend(at.GetHistory(), t.newPast, t.updates)
 	return results, nil
 }
@@ -105,15 +107,16 @@ type txn struct {
 	updates []update     // for the tail, from the entries so far
 	newPast lease.Past   // likewise; nil unless one of them has begun a chapter
 
-	ledger      *ledger.Ledger // the store's own, changed in place; that is safe since a failed txn stops the keeper
-	absent      *absentRows    // likewise
-	ledgerEntry ledger.Entry   // the present entry, as the ledger takes it
-	published   *nodev1.Update // by the present entry, if it has made a version
-	raised      uint32         // the new format, if the present entry has raised it
+	ledger      *ledger.Ledger   // the store's own, changed in place; that is safe since a failed txn stops the keeper
+	retiring    *retirementQueue // likewise
+	absent      *absentRows      // likewise
+	ledgerEntry ledger.Entry     // the present entry, as the ledger takes it
+	published   *nodev1.Update   // by the present entry, if it has made a version
+	raised      uint32           // the new format, if the present entry has raised it
 }
 
 func (s *Store) begin() *txn {
-	t := &txn{batch: s.db.NewIndexedBatch(), head: proto.CloneOf(s.head.Load()), ledger: s.ledger, absent: &s.absent, meter: s.meter}
+	t := &txn{batch: s.db.NewIndexedBatch(), head: proto.CloneOf(s.head.Load()), ledger: s.ledger, retiring: s.retiring, absent: &s.absent, meter: s.meter}
 	t.lookup = func(key []byte) ([]byte, bool, error) {
 		if t.absent.has(key) {
 			return nil, false, nil

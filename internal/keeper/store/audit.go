@@ -71,37 +71,8 @@ func (t *txn) record(author *nodev1.Author, r *tollgatev1.AuditRecord, detail *n
 	t.read(auditAccounts.row(name), account)
 	t.set(auditAccounts.row(name, version), number(size))
 	account.Bytes += size
-	t.trimAudit(author, account)
+	t.makeRoom(author, account, size, len(r.Changes)+len(detail.GetChanges()))
 	t.put(auditAccounts.row(name), account)
-}
-
-// trimAudit drops an author's oldest records while its account is overfull. A record that says so
-// stands in place of the last one dropped, so that nobody takes the trail for complete.
-func (t *txn) trimAudit(author *nodev1.Author, account *nodev1.AuditAccount) {
-	most := uint64(operatorAuditBytes)
-	if author.GetTenant() != "" {
-		most = tenantAuditBytes
-	}
-	if account.Bytes <= most {
-		return
-	}
-	t.delete(audit.row(number(account.DroppedThrough)))
-	name := auditAccount(author)
-	last := new(tollgatev1.AuditRecord)
-	prefix := auditAccounts.row(name)
-	t.scan(auditAccounts.row(name, number(account.DroppedThrough+1)), prefixEnd(prefix), func(key, _ []byte) bool {
-		account.DroppedThrough = numberIn(key[len(prefix):])
-		account.Dropped++
-		t.read(audit.row(number(account.DroppedThrough)), last)
-		t.forgetPast(last)
-		t.forgetRecord(name, account, account.DroppedThrough)
-		return account.Bytes > most
-	})
-	t.put(audit.row(number(account.DroppedThrough)), &tollgatev1.AuditRecord{
-		Version: account.DroppedThrough, Time: last.Time, Actor: author.GetActor(), Tenants: listOf(author.GetTenant()),
-		RecordsDropped: account.Dropped,
-		Summary:        fmt.Sprintf("%d records up to here were dropped, to make room for this actor's later ones", account.Dropped),
-	})
 }
 
 // forgetRecord deletes a record of the named account.

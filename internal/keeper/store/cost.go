@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
@@ -16,6 +17,7 @@ const (
 	byteCost     = 30 * time.Nanosecond   // on a slow link between regions
 	keyReadCost  = 120 * time.Microsecond // one among tens of millions, so seldom in the cache
 	rowCost      = 10 * time.Microsecond  // to read a row and write it
+	pastByteCost = 5 * time.Nanosecond    // to read what an edit replaces, and save that
 	scopeCost    = 300 * time.Nanosecond
 	revokedCost  = 2 * time.Microsecond
 	importedCost = 1500 * time.Nanosecond // for its row, and its row in the index
@@ -57,29 +59,55 @@ func changeCost(c *tollgatev1.Change) time.Duration {
 	return rowCost + times(len(c.GetPutKey().GetScopes()), scopeCost)
 }
 
-// StateCost is the part of an edit's cost that only the state can tell: gates must take each rule
-// that it deletes or replaces out of every place where it is filed and may have to merge the tenant's
-// other rules, and keepers must search the rules for a rotation. It stops counting past most.
+// StateCost is the part of a command's cost that only the state can tell. For example, an edit of plans makes and retires accounts, gates
+// must take each rule that an edit deletes out of every place where it is filed, and keepers must search the rules for a rotation.
+// It stops counting past most.
 func (v *View) StateCost(command *nodev1.Command, most time.Duration) (cost time.Duration) {
-	e := command.GetEdit()
-	if v.receiptIn(v.Head, editReceipt(command.Author), e.Id) != nil {
-		return 0 // it is a repeat, and must not be refused over the rules that it put itself
+	if p := command.GetStagePlan(); p != nil {
+		return v.stageCost(p)
 	}
-	cost = v.rotationCost(command.Author.GetTenant(), e.Changes, most) + v.planCost(e.Changes) + v.mergeCost(command.Author.GetTenant(), e.Changes)
-	var absent absentRows
-	for _, c := range e.Changes {
-		if name := ruleKind.name(c); name != "" && cost <= most {
-			tenant, _ := Subject(c)
-			row := rules.named(tenant, name)
-			if absent.has(row) {
-				continue
-			}
-			if old := v.Rule(tenant, name); old != nil {
-				cost += compiler.Weight(old.Weight).Time() / 3
-			} else {
-				absent.add(row)
-			}
+	e, tenant := command.GetEdit(), command.Author.GetTenant()
+	if e == nil || v.receiptIn(v.Head, editReceipt(command.Author), e.Id) != nil {
+		return 0 // a repeat must not be refused over the rules that it put itself
+	}
+	cost = v.rotationCost(tenant, e.Changes, most) + v.planCost(e.Changes, most) + v.mergeCost(tenant, e.Changes) + v.undoCost(command.Author, e)
+	if cost > most {
+		return cost
+	}
+	removal, pastBytes := v.removalCost(e.Changes, most-cost)
+	return cost + removal + v.trimCost(command.Author, proto.Size(e)+pastBytes)
+}
+
+// removalCost estimates what it takes to be rid of the rules, limits and plans that some changes delete or replace.
+// It also returns their size, since each is saved as the past of the edit.
+func (v *View) removalCost(changes []*tollgatev1.Change, most time.Duration) (cost time.Duration, pastBytes int) {
+	seen := map[Thing]bool{}
+	for _, c := range changes {
+		if _, keyID := Subject(c); keyID != "" || cost > most {
+			continue
 		}
+		thing := ThingOf(c)
+		if seen[thing] || thing.table() != rules && thing.table() != limits && thing.table() != plans {
+			continue
+		}
+		seen[thing] = true
+		old := v.valueOf(thing)
+		pastBytes += len(thing) + len(old)
+		cost += times(len(old), pastByteCost)
+		if thing.table() == rules {
+			cost += compiler.Weight(v.changeIn(old).GetPutRule().GetWeight()).Time() / 3
+		}
+	}
+	return cost, pastBytes
+}
+
+// undoCost finds out what the test of an undo costs, by making it. It may step over many rows of the past that have been dropped.
+func (v *View) undoCost(author *nodev1.Author, e *nodev1.Edit) (cost time.Duration) {
+	if e.Undoes != 0 {
+		v.iterate(pastRows.row(), prefixEnd(pastRows.row()), func(it *pebble.Iterator) {
+			v.untouchedSince(it, author, e)
+			cost = times(int(it.Stats().InternalStats.PointCount), searchRowCost)
+		})
 	}
 	return cost
 }

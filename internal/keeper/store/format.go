@@ -16,6 +16,11 @@ import (
 // crash leaves it whole or not begun. Proofs wait meanwhile, so it may take no longer than a large edit does.
 var migrations = map[uint32]func(*txn){}
 
+// formatOfBounds is the first format in which the log itself bounds what one entry does beyond its own changes.
+const formatOfBounds = 8
+
+func (t *txn) boundsEntries() bool { return t.head.Format >= formatOfBounds }
+
 // Format returns the cluster's format, as of the last Apply. An empty keeper cannot know it, and assumes the oldest.
 func (s *Store) Format() uint32 {
 	if head := s.head.Load(); head.Position != nil {

@@ -117,7 +117,7 @@ func (t *txn) putAccount(name []byte, terms ledger.Terms) uint32 {
 		t.ledger.Edit(id, terms)
 	}
 	if retires != 0 {
-		t.delete(retirements.row(number(retires), number(id)))
+		t.forgetRetirement(retirement{retires, id})
 	}
 	t.set(name, number(id))
 	return id
@@ -131,9 +131,15 @@ func (t *txn) retireAccount(l *tollgatev1.Limit) {
 }
 
 func (t *txn) retire(id uint32, name []byte) {
-	retires := number(int64(t.ledger.Delete(id)))
-	t.set(name, append(number(id), retires...))
-	t.set(retirements.row(retires, number(id)), name)
+	r := retirement{uint64(t.ledger.Delete(id)), id}
+	t.set(name, append(number(id), number(r.at)...))
+	t.set(r.row(), name)
+	t.retiring.add(r)
+}
+
+func (t *txn) forgetRetirement(r retirement) {
+	t.delete(r.row())
+	t.retiring.remove(r)
 }
 
 func (t *txn) hasRetired(retires uint64) bool {
@@ -142,14 +148,17 @@ func (t *txn) hasRetired(retires uint64) bool {
 
 // unusedAccount returns the ID of an account that has retired, or else a new one.
 func (t *txn) unusedAccount() uint32 {
-	id := t.ledger.NextID()
-	t.scan(retirements.row(), retirements.row(number(t.entry.Settled)), func(key, name []byte) bool {
-		id = uint32(numberIn(key[1+8:]))
-		t.delete(key)
-		t.delete(name)
-		return false
-	})
-	return id
+	r, found := t.retiring.firstBefore(uint64(t.entry.Settled))
+	if !found {
+		return t.ledger.NextID()
+	}
+	name, found := t.get(r.row())
+	if !found {
+		t.check(fmt.Errorf("%w: the retirement of account %d is missing", errCorrupt, r.account))
+	}
+	t.forgetRetirement(r)
+	t.delete(name)
+	return r.account
 }
 
 func (t *txn) saveLedger() {
@@ -191,14 +200,15 @@ func (v *View) LedgerParts(yield func(*nodev1.LedgerUpdate) bool) {
 
 func (v *View) savedLedgerParts(yield func(*nodev1.LedgerUpdate) bool) {
 	const accountsInPart, rostersInPart = 4096, 8
-	part := new(nodev1.LedgerUpdate)
+	part, size := new(nodev1.LedgerUpdate), 0
 	for _, value := range v.under(ledgerRows.row()) {
 		v.check(ledger.AddToSnapshot(part, value))
-		if len(part.Accounts)+len(part.Long.GetTerms())+len(part.Long.GetShares()) >= accountsInPart || len(part.Rosters) == rostersInPart {
+		size += len(value)
+		if size >= partBytes || len(part.Accounts)+len(part.Long.GetTerms())+len(part.Long.GetShares()) >= accountsInPart || len(part.Rosters) == rostersInPart {
 			if !yield(part) {
 				return
 			}
-			part = new(nodev1.LedgerUpdate)
+			part, size = new(nodev1.LedgerUpdate), 0
 		}
 	}
 	yield(part)

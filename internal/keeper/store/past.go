@@ -145,11 +145,13 @@ func (p past) bytes() (n uint64) {
 	return n
 }
 
-// forgetPast deletes what the edit of an audit record saved.
-func (t *txn) forgetPast(r *tollgatev1.AuditRecord) {
-	for _, c := range t.changesOf(r) {
+// forgetPast deletes what the edit of an audit record saved, and returns how many changes that edit had.
+func (t *txn) forgetPast(r *tollgatev1.AuditRecord) int {
+	changes := t.changesOf(r)
+	for _, c := range changes {
 		t.delete(ThingOf(c).pastRow(r.Version))
 	}
+	return len(changes)
 }
 
 // changesOf returns all the changes of an audit record.

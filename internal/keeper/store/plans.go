@@ -3,7 +3,6 @@ package store
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -29,6 +28,14 @@ const maxPlans = 10_000
 
 // inlineAccounts is how many accounts one edit may make for the tenants that its plans have already, without staging.
 const inlineAccounts = 500
+
+// These two decide what entries do, so they can change only with the format.
+const (
+	// inlineSwept is how many accounts it may make and retire for those tenants, in all.
+	inlineSwept = 4000
+	// maxMatched bounds the accounts that one edit makes and retires for the tenants that it names. Its estimate is a tighter bound, on an earlier state.
+	maxMatched = 25_000
+)
 
 func planRow(id string) []byte { return plans.row([]byte(id)) }
 
@@ -136,13 +143,19 @@ func (t *txn) vetPlans(e planEdit, changes []*tollgatev1.Change) Result {
 		n := countUnready(row, p.GetLimits())
 		slots, accounts = slots+n, accounts+n*int(row.GetTenants())
 	}
+	var work planWork
+	if t.boundsEntries() && (len(e.plans) > 0 || t.head.Totals.Plans > 0) {
+		work = t.planWorkOf(e, func(w *planWork) bool { return w.matched <= maxMatched })
+	}
 	switch {
 	case total > maxPlans:
 		return refuse(Invalid, "there would be %d plans, and there may be %d: give a tenant that is special limits of its own", total, maxPlans)
 	case int(t.head.Slots)+slots > policy.MaxSlot:
 		return refuseNoSlots()
-	case accounts > inlineAccounts:
+	case accounts > inlineAccounts, t.boundsEntries() && work.swept > inlineSwept:
 		return refuse(Unstaged, "the tenants of a plan are still being given the accounts of its new limits: send this again, with the same id")
+	case t.boundsEntries() && work.matched > maxMatched: // plans have grown since a keeper estimated its cost
+		return refuse(Invalid, "too large: these changes would make or retire over %d accounts of plans' limits; send them in parts", maxMatched)
 	}
 	return Result{}
 }
@@ -374,34 +387,4 @@ func (v *View) addPlanAccounts(u *nodev1.Update, _, value []byte) {
 	v.decode(value, p)
 	p.Names = nil
 	u.PlanAccounts = append(u.PlanAccounts, p)
-}
-
-// These say how long a keeper and then a gate take over each account. journal/plans.md has the measurements.
-const (
-	accountCost    = 2 * rowCost           // to make or retire it
-	slotEditedCost = 400 * time.Nanosecond // to edit it in memory
-)
-
-// planCost estimates the work that an edit causes for the tenants of plans.
-func (v *View) planCost(changes []*tollgatev1.Change) (cost time.Duration) {
-	slots := map[string]int{}
-	for _, c := range changes {
-		if p := c.GetPutPlan(); p != nil {
-			row := v.plan(p.Id)
-			slots[p.Id] = len(p.Limits)
-			made := min(countUnready(row, p.Limits)*int(row.GetTenants()), inlineAccounts)
-			cost += times(len(p.Limits), rowCost) + times(made, accountCost) + times(len(row.GetSlots())*int(row.GetTenants()), slotEditedCost)
-		}
-	}
-	// Edits in memory cannot be split into several requests, so they must not make one too large.
-	cost = min(cost, 100*time.Millisecond+times(len(changes), rowCost))
-	for _, c := range changes {
-		if t := c.GetPutTenant(); t != nil && t.Plan != nil {
-			if _, known := slots[*t.Plan]; !known {
-				slots[*t.Plan] = len(v.plan(*t.Plan).GetSlots())
-			}
-			cost += times(max(slots[*t.Plan], 1), accountCost)
-		}
-	}
-	return cost
 }

@@ -14,7 +14,7 @@ import (
 // follows a removed one. Commands drive a sweep that an edit is waiting for, and the log's time drives any other.
 
 const (
-	// stageAccounts is about how many accounts one command stages.
+	// stageAccounts is about how many accounts one entry makes or retires as it sweeps.
 	stageAccounts = 1000
 
 	// Every tidyEvery of the log's time, an entry retires the accounts of up to tidyTenants tenants.
@@ -34,7 +34,7 @@ func (t *txn) stagePlan(p *tollgatev1.Plan) Result {
 	if row == nil || lacking == 0 {
 		return Result{Version: t.head.Version}
 	}
-	added := slices.DeleteFunc(slices.Clone(p.Limits), func(l *tollgatev1.Limit) bool { return slotFor(row, l) != nil })
+	added := unslotted(row, p.Limits)
 	if int(t.head.Slots)+len(added) > policy.MaxSlot {
 		return refuseNoSlots()
 	} else if len(added) > 0 && len(added)+len(slices.DeleteFunc(slices.Clone(row.Slots), isRemoved)) > maxSlots {
@@ -46,6 +46,9 @@ func (t *txn) stagePlan(p *tollgatev1.Plan) Result {
 		t.restartSweep(p.Id)
 	}
 	step := max(stageAccounts/lacking, 1)
+	if t.boundsEntries() {
+		step = sweepStep(row)
+	}
 	left := t.sweep(p.Id, row, step, u)
 	row.StagedAt = t.entry.Time
 	t.put(planRow(p.Id), row)
@@ -53,6 +56,14 @@ func (t *txn) stagePlan(p *tollgatev1.Plan) Result {
 	r.Left = (left + step - 1) / step
 	return r
 }
+
+// unslotted returns the limits, among those given, for which a plan has no slot.
+func unslotted(row *nodev1.PlanRow, limits []*tollgatev1.Limit) []*tollgatev1.Limit {
+	return slices.DeleteFunc(slices.Clone(limits), func(l *tollgatev1.Limit) bool { return slotFor(row, l) != nil })
+}
+
+// sweepStep returns how many of a plan's tenants one entry may visit.
+func sweepStep(row *nodev1.PlanRow) int { return max(stageAccounts/max(sweepWork(row), 1), 1) }
 
 func (t *txn) restartSweep(plan string) { t.put(planSweeps.row([]byte(plan)), new(nodev1.PlanSweep)) }
 
@@ -105,14 +116,20 @@ func (t *txn) tidyPlans() {
 		if slices.ContainsFunc(row.GetSlots(), isStaged) && (time.Duration(t.entry.Time-row.StagedAt)*time.Millisecond).Abs() < abandonAfter {
 			continue // only a command may make accounts, since gates must be told of them
 		}
+		var abandoned []*nodev1.Slot
 		for _, s := range row.GetSlots() {
 			if isStaged(s) {
 				s.Closes = staged + 1 // removed, and closed as it always was
 				t.restartSweep(id)
-				t.ledger.EditSlots([]*nodev1.Slot{s})
+				abandoned = append(abandoned, s)
 			}
 		}
-		t.sweep(id, row, tidyTenants, new(nodev1.Update))
+		t.ledger.EditSlots(abandoned) // all at once, since each call passes every account
+		step := tidyTenants
+		if t.boundsEntries() {
+			step = min(step, sweepStep(row))
+		}
+		t.sweep(id, row, step, new(nodev1.Update))
 		t.put(planRow(id), row)
 		return
 	}

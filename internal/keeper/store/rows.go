@@ -24,6 +24,7 @@ const (
 	heads         table = '!' // → Head; sorts first
 	audit         table = 'a' // version → AuditRecord
 	auditAccounts table = 'A' // account → AuditAccount; and account, version → the size of that record
+	overfull      table = 'B' // account → its Author; only while it has records left to drop
 	chapters      table = 'C' // → Chapters
 	auditDetails  table = 'd' // version → AuditDetail, compressed
 	carried       table = 'e' // → when a migrated cluster stopped; and tenant, 0, name → a window's start, what it had spent. Formats 3 and 4 had their ledger here.

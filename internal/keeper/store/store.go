@@ -32,7 +32,7 @@ import (
 // flushes batches in order. So a crash leaves the state as it was after some call, and
 // the log replays the rest.
 //
-// Only the quota ledger is held in memory as well: forty million keys cost a keeper
+// Only the quota ledger and its retirements are held in memory as well: forty million keys cost a keeper
 // nothing but its caches.
 type Store struct {
 	db    *pebble.DB
@@ -45,9 +45,12 @@ type Store struct {
 	// What they point to never changes, so any goroutine may read it.
 	head    atomic.Pointer[nodev1.Head]
 	summary atomic.Pointer[ledger.Summary]
+	// accounts is the ledger's NextID, for estimates.
+	accounts atomic.Uint32
 
-	ledger    *ledger.Ledger // only Apply and load touch it, and the log never runs those at once
-	absent    absentRows     // likewise
+	ledger    *ledger.Ledger   // only Apply and load touch it, and the log never runs those at once
+	retiring  *retirementQueue // likewise
+	absent    absentRows       // likewise
 	unflushed unflushed
 
 	staging sync.Mutex // guards staged
@@ -63,6 +66,7 @@ var _ replog.Machine = (*Store)(nil)
 // Open opens the store in dir, or makes an empty one.
 func Open(fs vfs.FS, dir string, logger *slog.Logger) (*Store, error) {
 	s := &Store{dir: dir, tail: newTail(tailBytes), failed: make(chan struct{})}
+	s.tail.logger = logger
 	s.opts = s.options(fs, logger)
 	var err error
 	if s.db, err = pebble.Open(dir, s.opts); err != nil {
@@ -111,8 +115,10 @@ func (s *Store) options(fs vfs.FS, logger *slog.Logger) *pebble.Options {
 func (s *Store) load() error {
 	return s.View(func(v *View) error {
 		s.ledger = v.loadLedger()
+		s.retiring = v.loadRetirements()
 		s.absent = absentRows{}
 		s.summary.Store(s.ledger.Summary())
+		s.accounts.Store(s.ledger.NextID())
 		s.head.Store(v.Head)
 		s.tail.replace(v.Head.Position.GetHistory(), v.past(), update{index: feedIndex(v.Head), version: v.Head.Version, time: v.Head.FeedTime})
 		return nil

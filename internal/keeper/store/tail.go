@@ -2,12 +2,14 @@ package store
 
 import (
 	"errors"
+	"log/slog"
 	"sort"
 	"sync"
 	"time"
 
 	"github.com/tollgate/tollgate/internal/lease"
 	"github.com/tollgate/tollgate/internal/sys/clock"
+	"github.com/tollgate/tollgate/internal/wire/link"
 )
 
 const (
@@ -30,6 +32,8 @@ var ErrBehind = errors.New("the version is not in the tail")
 // place in it and no queue of its own, so a slow one costs no memory and delays nobody:
 // it falls off the end, and starts again from a snapshot.
 type Tail struct {
+	logger *slog.Logger
+
 	mu       sync.Mutex // guards the rest
 	history  uint64     // of every update here
 	past     lease.Past // up to the last of them
@@ -78,7 +82,7 @@ type update struct {
 }
 
 func newTail(maxBytes int) *Tail {
-	return &Tail{maxBytes: maxBytes, grown: make(chan struct{}), holds: map[*Hold]uint64{}}
+	return &Tail{logger: slog.New(slog.DiscardHandler), maxBytes: maxBytes, grown: make(chan struct{}), holds: map[*Hold]uint64{}}
 }
 
 // Latest names the newest version. It is never behind what the log knows to be applied.
@@ -100,6 +104,13 @@ func (t *Tail) Past() (past lease.Past, index uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.past, t.last().index
+}
+
+// Reaches reports whether the tail has all that follows an index.
+func (t *Tail) Reaches(history, index uint64) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return history == t.history && index >= t.base.index
 }
 
 // last returns the newest update. Like from, isHeld and wake, it needs t.mu to be held.
@@ -159,6 +170,7 @@ func (t *Tail) from(late func(update) bool) []update {
 func (t *Tail) append(history uint64, updates []update) { t.extend(history, nil, updates) }
 
 // extend adds updates, and drops the oldest that are beyond the tail's bounds and are not held. past is nil if it is as it was.
+// The tail begins again after an update that no link can carry, since a gate could never get past that one.
 func (t *Tail) extend(history uint64, past lease.Past, updates []update) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -172,6 +184,12 @@ func (t *Tail) extend(history uint64, past lease.Past, updates []update) {
 	now := time.Now()
 	for _, u := range updates {
 		u.applied = now
+		if len(u.feed) > link.MaxMessage {
+			t.logger.Warn("an update is too large to send, so every gate will load a snapshot", "index", u.index, "bytes", len(u.feed), "most", link.MaxMessage)
+			u.feed = nil
+			t.base, t.updates, t.bytes = u, nil, 0
+			continue
+		}
 		t.updates = append(t.updates, u)
 		t.bytes += len(u.feed) + updateOverhead
 	}

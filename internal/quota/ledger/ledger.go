@@ -14,6 +14,7 @@ package ledger
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -224,7 +225,10 @@ type Summary struct {
 	// Heard holds the gates that each keeper has said it hears, in order of incarnation.
 	Heard map[string][]*nodev1.GateRow
 	// FirstUnsealed and LastUnsealed are the indexes of the entries whose changes wait for a seal, or zero.
+	// If more than maxSealed accounts wait, LastUnsealed stops short, and the rest are left for later seals.
 	FirstUnsealed, LastUnsealed uint64
+	// Unsealed is how many accounts wait.
+	Unsealed int
 
 	regions [MaxRegions]*nodev1.RegionRow
 }
@@ -266,7 +270,28 @@ func (l *Ledger) Summary() *Summary {
 	for _, id := range l.unsealed {
 		include(l.accounts[id].Latest().Change)
 	}
+	if s.Unsealed = len(l.unsealed); s.Unsealed > maxSealed {
+		s.LastUnsealed = l.sealableThrough()
+	}
 	return s
+}
+
+// maxSealed is about how many accounts one seal should cover, since each is a row in that entry's update.
+const maxSealed = 8192
+
+// sealableThrough returns the index of the entry by which maxSealed of the unsealed accounts had been announced.
+func (l *Ledger) sealableThrough() (index uint64) {
+	announced := map[uint64]int{}
+	for _, id := range l.unsealed {
+		announced[l.accounts[id].Latest().Unsealed]++
+	}
+	accounts := 0
+	for _, index = range slices.Sorted(maps.Keys(announced)) {
+		if accounts += announced[index]; accounts >= maxSealed {
+			break
+		}
+	}
+	return index
 }
 
 func (l *Ledger) seal(through uint64, horizon Time) {

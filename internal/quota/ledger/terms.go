@@ -78,6 +78,9 @@ func (s Slots) Resolve(row *nodev1.AccountRow, epoch uint64) *nodev1.AccountRow 
 // EditSlots is Edit for every account that follows one of some slots. It must come before any Edit
 // of the same entry that makes an account follow them.
 func (l *Ledger) EditSlots(slots []*nodev1.Slot) {
+	if len(slots) == 0 {
+		return
+	}
 	terms := SlotsOf(slots, l.deal.Epoch)
 	l.rememberSlots(terms)
 	l.ResolveSlots(terms)

@@ -648,6 +648,10 @@ type Head struct {
 	// The highest number of a plan's slot, and the log's time when plans were last tidied.
 	Slots       uint32 `protobuf:"varint,30,opt,name=slots,proto3" json:"slots,omitempty"`
 	PlansTidied int64  `protobuf:"varint,31,opt,name=plans_tidied,json=plansTidied,proto3" json:"plans_tidied,omitempty"`
+	// The log's time when overfull accounts of the audit trail were last trimmed. Since format 8.
+	AuditTrimmed int64 `protobuf:"varint,55,opt,name=audit_trimmed,json=auditTrimmed,proto3" json:"audit_trimmed,omitempty"`
+	// How far the log's time was ahead of the settled time at the last entry, in milliseconds. Since format 8.
+	Unsettled int64 `protobuf:"varint,56,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
 	// The term in which the latest chapter began.
 	ChapterTerm   uint64 `protobuf:"varint,60,opt,name=chapter_term,json=chapterTerm,proto3" json:"chapter_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -778,6 +782,20 @@ func (x *Head) GetSlots() uint32 {
 func (x *Head) GetPlansTidied() int64 {
 	if x != nil {
 		return x.PlansTidied
+	}
+	return 0
+}
+
+func (x *Head) GetAuditTrimmed() int64 {
+	if x != nil {
+		return x.AuditTrimmed
+	}
+	return 0
+}
+
+func (x *Head) GetUnsettled() int64 {
+	if x != nil {
+		return x.Unsettled
 	}
 	return 0
 }
@@ -1102,7 +1120,7 @@ const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"\x06finish\x18\b \x01(\bR\x06finish\"H\n" +
 	"\bNewToken\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12(\n" +
-	"\x05token\x18\x02 \x01(\v2\x12.tollgate.v1.TokenR\x05token\"\x99\x04\n" +
+	"\x05token\x18\x02 \x01(\v2\x12.tollgate.v1.TokenR\x05token\"\xdc\x04\n" +
 	"\x04Head\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x126\n" +
 	"\bposition\x18\x02 \x01(\v2\x1a.tollgate.node.v1.PositionR\bposition\x12\x18\n" +
@@ -1120,7 +1138,9 @@ const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"feed_index\x18\x14 \x01(\x04R\tfeedIndex\x12\x1b\n" +
 	"\tfeed_time\x18\x15 \x01(\x03R\bfeedTime\x12\x14\n" +
 	"\x05slots\x18\x1e \x01(\rR\x05slots\x12!\n" +
-	"\fplans_tidied\x18\x1f \x01(\x03R\vplansTidied\x12!\n" +
+	"\fplans_tidied\x18\x1f \x01(\x03R\vplansTidied\x12#\n" +
+	"\raudit_trimmed\x187 \x01(\x03R\fauditTrimmed\x12\x1c\n" +
+	"\tunsettled\x188 \x01(\x03R\tunsettled\x12!\n" +
 	"\fchapter_term\x18< \x01(\x04R\vchapterTermJ\x04\b\n" +
 	"\x10\vJ\x04\b\v\x10\f\"g\n" +
 	"\aReceipt\x12\x18\n" +
