@@ -25,11 +25,11 @@ func (g *Gate) charge(a *Answer, mayWait bool) {
 		a.Reason, a.RetryAfter = policy.QuotaUnavailable, 1
 		return
 	}
-	a.accounts = a.accounts[:0]
+	a.accounts, a.shadows = a.accounts[:0], a.shadows[:0]
 	for _, l := range a.Limits { // in order of name, so every call takes their locks in the same order
-		a.accounts = append(a.accounts, l.Account)
+		a.accounts, a.shadows = append(a.accounts, l.Account), append(a.shadows, l.Shadow)
 	}
-	g.quota.table.Charge(a.accounts, a.At, mayWait, b)
+	g.quota.table.ChargeAs(a.accounts, a.shadows, a.At, mayWait, b)
 	a.Reason, a.RetryAfter = quotaReasons[b.Outcome], b.RetryAfter
 	if b.Outcome == grant.Empty && !g.quota.dealt.Load() {
 		a.Reason = policy.QuotaUnavailable // it is this gate that is dealt nothing, as just after a cut, so a proxy should try another
@@ -67,7 +67,10 @@ type Needs struct {
 }
 
 // Add adds a check that Borrows.
-func (n *Needs) Add(a *Answer) { n.list, n.checks = append(n.list, a.bill.Needs...), n.checks+1 }
+func (n *Needs) Add(a *Answer) {
+	n.list, n.checks = append(n.list, a.bill.Needs...), n.checks+1
+	a.borrowed = a.At.Mono
+}
 
 // Borrow asks neighbours for some needs, and empties them. It calls then once, within grant.LoanTimeout. then must not block.
 func (g *Gate) Borrow(n *Needs, then func()) {
@@ -97,10 +100,13 @@ func (g *Gate) awaitUnits(c *Call, a *Answer) {
 		deadline = g.unitsDeadline(a, holder.Timeout)
 		defer func() { g.unitWaits.note(a.arrived, a.At.Mono) }()
 	}
+	if a.borrowed != 0 && a.borrowed >= a.arrived { // its wait for a loan counts too
+		deadline = min(deadline, a.borrowed+holder.Timeout)
+	}
 	expired := time.NewTimer(deadline - g.clock.Now().Mono)
 	defer expired.Stop()
 	for round := 1; a.lacksUnits(); round++ {
-		if woken := g.askForUnits(a); woken == nil {
+		if woken := g.askForUnits(a, expired.C); woken == nil {
 			deadline = 0
 		} else {
 			select {
@@ -115,9 +121,9 @@ func (g *Gate) awaitUnits(c *Call, a *Answer) {
 }
 
 // askForUnits returns a channel that is closed when the call should be charged again, or nil if it should not wait.
-func (g *Gate) askForUnits(a *Answer) <-chan struct{} {
+func (g *Gate) askForUnits(a *Answer, expired <-chan time.Time) <-chan struct{} {
 	if !a.Borrows() {
-		return g.quota.await(a.bill.Lacking, a.bill.LackingWindow)
+		return g.quota.await(a.bill.Lacking, a.bill.LackingWindow, expired)
 	}
 	answered := make(chan struct{})
 	g.quota.borrow(a.bill.Needs, func() { close(answered) })

@@ -2,12 +2,14 @@ package gate
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/quota/grant"
+	"github.com/tollgate/tollgate/internal/quota/holder"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 )
 
@@ -30,6 +32,58 @@ func TestAnAnswerGivesTheLimitOfItsOwnVersion(t *testing.T) {
 		b.Decide(callWith(0, 0), &a)
 		if a.Reason != policy.Allowed || a.Version != 11 || a.Windows[0].Limit != 100 || a.Windows[0].Remaining > 100 {
 			t.Errorf("got %q at version %d with %+v; want the limit of 100 that version 11 has", a.Reason, a.Version, a.Windows)
+		}
+	})
+}
+
+func TestALimitIsAShadowOnlyIfItIsAtTheAnswersVersion(t *testing.T) {
+	for shadow, want := range map[bool]policy.Reason{true: policy.Allowed, false: policy.LimitReached} {
+		inVirtualTime(t, func(b bench) {
+			limit := &tollgatev1.Limit{Tenant: "acme", Name: "api", WindowSeconds: 10, Shadow: shadow}
+			b.must(b.update(&nodev1.Update{
+				Version: 11, LimitAccounts: []uint32{1}, Changes: []*tollgatev1.Change{{Kind: &tollgatev1.Change_PutLimit{PutLimit: limit}}},
+			}))
+			table, at := b.quota.table, ledger.TimeOf(b.Now().Wall)
+			edited := &nodev1.AccountRow{Id: 1, Epoch: 1, Seconds: 10, Cost: 1, Grain: 1, Shadow: !shadow}
+			table.Apply(&nodev1.LedgerUpdate{Epoch: &nodev1.EpochRow{Epoch: 1}, Accounts: []*nodev1.AccountRow{edited}})
+			table.SetHorizon(grant.Horizon{Epoch: 1, Deal: at.Add(time.Hour), Lease: at.Add(time.Hour)})
+			time.Sleep(time.Second) // away from the window's edge
+
+			var a Answer
+			if b.Decide(callWith(0, 0), &a); a.Reason != want {
+				t.Errorf("a limit of zero with shadow = %v gave %q", shadow, a.Reason)
+			}
+		})
+	}
+}
+
+func TestACallStopsWaitingForABusyHolder(t *testing.T) {
+	inVirtualTime(t, func(b bench) {
+		b.starveOfUnits()
+		synctest.Wait()
+		// Virtual time stands still while anybody waits for a mutex, so the call's timer is one that has already fired.
+		b.quota.mu.Lock()
+		defer b.quota.mu.Unlock()
+		expired := make(chan time.Time, 1)
+		expired <- time.Now()
+		if b.quota.await(1, ledger.Period(60).At(ledger.TimeOf(b.Now().Wall)), expired) != nil {
+			t.Error("the call reached a holder that was busy")
+		}
+	})
+}
+
+func TestTheWaitForALoanCountsTowardsACallsDeadline(t *testing.T) {
+	inVirtualTime(t, func(b bench) {
+		b.starveOfUnits()
+		c, a, began := callWith(0, 0), new(Answer), time.Now()
+		b.Check(c, b.Now(), a)
+		new(Needs).Add(a)
+		time.Sleep(grant.LoanTimeout - time.Millisecond)
+		if !b.Resume(c, a) {
+			b.Wait(c, a)
+		}
+		if waited := time.Since(began); waited != holder.Timeout {
+			t.Errorf("the call waited %v", waited)
 		}
 	})
 }

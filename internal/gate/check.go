@@ -50,7 +50,9 @@ type Answer struct {
 	meter    *usage.Meter  // of the policy that gave the verdict
 	arrived  time.Duration // when the call reached the gate
 	place    place         // held from Check to the end of Wait
+	borrowed time.Duration // when it began to wait for a loan; of an earlier call if that is before arrived
 	accounts []uint32
+	shadows  []bool // parallel to accounts
 	bill     grant.Bill
 }
 

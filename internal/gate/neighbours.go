@@ -156,9 +156,10 @@ func (q *quota) hasKeeper() bool {
 	return q.keepers[chosen] != nil
 }
 
+// tellHolder counts a link only once the neighbour has greeted this gate. Until then it may have no ledger, and would drop the units that it was sent.
 func (q *quota) tellHolder(incarnation uint64) {
 	links := q.neighbours.links[incarnation]
-	q.holder.SetLink(incarnation, len(links) > 0, slices.ContainsFunc(links, func(l *neighbourLink) bool { return l.leaving }))
+	q.holder.SetLink(incarnation, slices.ContainsFunc(links, func(l *neighbourLink) bool { return l.greetedBy }), slices.ContainsFunc(links, func(l *neighbourLink) bool { return l.leaving }))
 }
 
 func (q *quota) listen(ctx context.Context, running *sync.WaitGroup) {
@@ -263,6 +264,9 @@ func (q *quota) serveNeighbour(ctx context.Context, conn *link.Conn, want uint64
 		if b.Hello.GetServing() {
 			q.do(func(clock.Instant) {
 				l.greetedBy = true
+				l.leaving = l.leaving || b.Hello.Leaving
+				q.tellHolder(incarnation)
+				q.neighbours.changed = true
 				q.wake()
 			})
 		}

@@ -42,6 +42,8 @@ const (
 	maxQueuedCalls = 1024
 	// longestQueueing is the same bound in time, for a gate that is short of CPU.
 	longestQueueing = 20 * time.Millisecond
+	// maxQueuedMarks is how many calls may queue to ask the spender, which takes far less time over each.
+	maxQueuedMarks = 16384
 
 	// A gate that stops waits this long at most for the last window that it is dealt, and then for its units to be taken.
 	dealtOutWithin   = 6 * time.Second
@@ -76,9 +78,9 @@ type quota struct {
 	// Calls take callsTurn before mu, and frames from other gates take framesTurn. So the feed and the heartbeat wait
 	// behind one of each, and not thousands. Otherwise a gate that is short of units loses its lease and its place
 	// in the roster, and is shorter still.
-	callsTurn, framesTurn sync.Mutex
-	queuedCalls           atomic.Int32
-	crowdedUntil          atomic.Int64 // see await
+	callsTurn, framesTurn    sync.Mutex
+	queuedCalls, queuedMarks atomic.Int32
+	crowdedUntil             atomic.Int64 // see await
 
 	// mu guards the rest. Nothing that holds it blocks, and a call that finds units never takes it.
 	mu          sync.Mutex
@@ -113,6 +115,10 @@ func newQuota(g *Gate, cfg config.Gate) *quota {
 func (q *quota) do(f func(now clock.Instant)) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	q.doLocked(f)
+}
+
+func (q *quota) doLocked(f func(now clock.Instant)) {
 	next := q.holder.NextWork()
 	f(q.gate.clock.Now())
 	if q.post(q.holder.FlushUrgent()); q.holder.Unsent() || q.holder.NextWork() != next {
@@ -215,27 +221,62 @@ func (q *quota) setHorizon(epoch uint64, horizon int64, leaseUntil time.Duration
 	q.enqueueHorizon(grant.Horizon{Epoch: epoch, Deal: ledger.Time(horizon), Lease: ledger.TimeOf(now.Wall).Add(leaseUntil - now.Mono)})
 }
 
-// await asks the holder for a call's units. It returns nil if too many calls are queued to do the same, or have been for too long.
-func (q *quota) await(account uint32, w ledger.Window) (woken <-chan struct{}) {
+// await asks the holder, or the spender, for a call's units. It returns nil if too many calls are queued to do the same,
+// or have been for too long, or if expired receives first. The call itself never waits for a lock.
+func (q *quota) await(account uint32, w ledger.Window, expired <-chan time.Time) <-chan struct{} {
 	if w.Long() {
-		return q.awaitMark(account, w)
+		return askAside(&q.queuedMarks, maxQueuedMarks, expired, func() <-chan struct{} { return q.awaitMark(account, w) })
 	}
-	defer q.queuedCalls.Add(-1)
-	if q.queuedCalls.Add(1) > maxQueuedCalls {
-		return nil
+	if woken := q.awaitIfIdle(account, w); woken != nil {
+		return woken
 	}
 	queued := q.gate.clock.Now().Mono
-	if q.queuedCalls.Load() > 1 && int64(queued) < q.crowdedUntil.Load() {
+	if q.queuedCalls.Load() > 0 && int64(queued) < q.crowdedUntil.Load() {
 		return nil
 	}
-	q.callsTurn.Lock()
-	defer q.callsTurn.Unlock()
-	q.do(func(now clock.Instant) {
-		if woken = q.holder.Await(account, w, now); now.Mono-queued > longestQueueing {
-			q.crowdedUntil.Store(int64(now.Mono + longestQueueing))
-		}
+	return askAside(&q.queuedCalls, maxQueuedCalls, expired, func() (woken <-chan struct{}) {
+		q.callsTurn.Lock()
+		defer q.callsTurn.Unlock()
+		q.do(func(now clock.Instant) {
+			if woken = q.holder.Await(account, w, now); now.Mono-queued > longestQueueing {
+				q.crowdedUntil.Store(int64(now.Mono + longestQueueing))
+			}
+		})
+		return woken
 	})
+}
+
+// awaitIfIdle asks the holder if nobody else is at it, and otherwise returns nil.
+func (q *quota) awaitIfIdle(account uint32, w ledger.Window) (woken <-chan struct{}) {
+	if !q.callsTurn.TryLock() {
+		return nil
+	}
+	defer q.callsTurn.Unlock()
+	if q.mu.TryLock() {
+		defer q.mu.Unlock()
+		q.doLocked(func(now clock.Instant) { woken = q.holder.Await(account, w, now) })
+	}
 	return woken
+}
+
+// askAside runs ask, which may wait for a lock, in one of a bounded number of goroutines. It returns nil if there is none, or if expired receives first.
+func askAside(queued *atomic.Int32, most int32, expired <-chan time.Time, ask func() <-chan struct{}) <-chan struct{} {
+	if queued.Add(1) > most {
+		queued.Add(-1)
+		return nil
+	}
+	asked := make(chan (<-chan struct{}), 1)
+	go func() {
+		woken := ask()
+		queued.Add(-1)
+		asked <- woken
+	}()
+	select {
+	case woken := <-asked:
+		return woken
+	case <-expired:
+		return nil
+	}
 }
 
 // receive passes frames to the holder one at a time. from is the neighbour that sent them, or empty if a keeper has checked that.
@@ -346,7 +387,7 @@ func (q *quota) greet(now clock.Instant) {
 
 // hasUnits reports whether a gate that has just started can pay for calls: with units that it is dealt, or else with its neighbours'.
 func (q *quota) hasUnits(dealt bool, now clock.Instant) bool {
-	return (dealt || q.holder.CanBorrow(now) && q.neighbours.greetedByAll()) && q.holder.Linked() && q.attached()
+	return (dealt || q.holder.CanBorrow(now) && q.neighbours.greetedByAll()) && q.holder.Linked(q.neighbours.linked) && q.attached()
 }
 
 // sendTally tells the keepers which accounts this gate has had calls for, if a round has just ended.
@@ -413,7 +454,9 @@ func (g *Gate) HandOver() {
 	var marks sync.WaitGroup
 	defer marks.Wait()
 	marks.Go(q.handOverMarks)
-	q.until(dealtOutWithin, func(now clock.Instant) bool { return !q.holder.HasSuccessor() || q.holder.DealtOut(now) })
+	lendUntil := time.Now().Add(dealtOutWithin)
+	hasLent := func(now clock.Instant) bool { return !q.holder.HasSuccessor() || q.holder.DealtOut(now) }
+	q.until(dealtOutWithin, hasLent)
 	for next := uint32(1); next != 0; {
 		q.do(func(now clock.Instant) {
 			next = q.holder.HandOver(next, now)
@@ -423,6 +466,7 @@ func (g *Gate) HandOver() {
 	handedOver := q.until(handedOverWithin, func(clock.Instant) bool {
 		return q.neighbours.sent() && (q.depositing <= 0 || len(q.keepers) == 0)
 	})
+	q.until(time.Until(lendUntil), hasLent) // a gate that has started meanwhile counts on this one as its lender
 	q.mu.Lock()
 	links := q.neighbours.all()
 	handedOver = handedOver && q.depositing <= 0

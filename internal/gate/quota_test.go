@@ -4,10 +4,12 @@ import (
 	"context"
 	"net"
 	"testing"
+	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/config"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/wire/link"
 	"github.com/tollgate/tollgate/internal/wire/outbox"
 	"github.com/tollgate/tollgate/internal/wire/pki"
@@ -19,7 +21,7 @@ func TestCallsThatQueueForUnitsAreBoundedAndDoNotHoldUpTheFeed(t *testing.T) {
 	q, asked := newBench(t, config.Gate{}).quota, make(chan bool)
 	q.callsTurn.Lock()
 	for range maxQueuedCalls + surplus {
-		go func() { asked <- q.await(1, ledger.Window{}) != nil }()
+		go func() { asked <- q.await(1, ledger.Window{}, nil) != nil }()
 	}
 	for range surplus {
 		if <-asked {
@@ -59,4 +61,41 @@ func TestAGateThatIsLeavingSaysSoOnANewLink(t *testing.T) {
 	if hello := <-heard; !hello.GetServing() || !hello.GetLeaving() {
 		t.Errorf("the greeting was %v", hello)
 	}
+}
+
+// A gate that is still reading its copy of the policy is in the roster and takes links, but would drop what it was handed.
+func TestANeighbourIsASuccessorOnlyOnceItHasGreeted(t *testing.T) {
+	inVirtualTime(t, func(b bench) {
+		b.starveOfUnits()
+		q, l := b.quota, new(neighbourLink)
+		q.do(func(clock.Instant) {
+			q.neighbours.links[2] = []*neighbourLink{l}
+			for _, l.greetedBy = range []bool{false, true} {
+				if q.tellHolder(2); q.holder.HasSuccessor() != l.greetedBy {
+					t.Errorf("greeted: %v, and a successor: %v", l.greetedBy, !l.greetedBy)
+				}
+			}
+		})
+	})
+}
+
+func TestAGateThatHasDepositedStaysToLendToOneThatHasJustStarted(t *testing.T) {
+	inVirtualTime(t, func(b bench) {
+		b.starveOfUnits()
+		q, began := b.quota, time.Now()
+		q.do(func(clock.Instant) {
+			q.holder.SetLink(2, false, false)
+			k := new(keeper)
+			b.keepers.all, q.keepers[k] = []*keeper{k}, outbox.New()
+		})
+		time.AfterFunc(500*time.Millisecond, func() { // the neighbour appears before the deposit is saved
+			q.do(func(clock.Instant) {
+				q.holder.SetLink(2, true, false)
+				q.depositing = 0
+			})
+		})
+		if b.HandOver(); time.Since(began) < dealtOutWithin {
+			t.Errorf("the gate ended after %v, while it was still dealt the region's units", time.Since(began))
+		}
+	})
 }

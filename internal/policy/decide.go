@@ -180,7 +180,7 @@ func (view *view) findLimits(v *Verdict) {
 		if inForce && spec.charges(&v.facts) {
 			from := len(v.names)
 			v.names = append(v.names, l.name()...)
-			v.Limits = append(v.Limits, Limit{l.account(), v.names[from:len(v.names):len(v.names)], spec.units()})
+			v.Limits = append(v.Limits, Limit{l.account(), v.names[from:len(v.names):len(v.names)], spec.units(), spec.shadow()})
 		}
 	}
 }

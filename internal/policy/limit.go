@@ -17,6 +17,8 @@ type Limit struct {
 	Name    []byte // good until the verdict is reused
 	// Units is the limit as of the verdict's version. The account may already have a later one.
 	Units uint64
+	// Shadow is likewise as of that version.
+	Shadow bool
 }
 
 // limits are a tenant's limits, end to end and in order of name. Each says which calls it charges:
@@ -27,6 +29,9 @@ type Limit struct {
 type limits string
 
 const limitHeader = 20
+
+// shadowBit is set in the units of a shadow limit. It is far above MaxUnits.
+const shadowBit = 1 << 63
 
 func newLimit(spec *tollgatev1.Limit, account uint32) limits {
 	methods := uint16(math.MaxUint16)
@@ -42,7 +47,11 @@ func newLimit(spec *tollgatev1.Limit, account uint32) limits {
 		fields[i] = field[:min(len(field), math.MaxUint16)] // a valid one is far shorter
 		b = binary.LittleEndian.AppendUint16(b, uint16(len(fields[i])))
 	}
-	b = binary.LittleEndian.AppendUint64(b, spec.GetLimit())
+	units := spec.GetLimit() &^ shadowBit
+	if spec.GetShadow() {
+		units |= shadowBit
+	}
+	b = binary.LittleEndian.AppendUint64(b, units)
 	return limits(string(b) + strings.Join(fields[:], ""))
 }
 
@@ -50,7 +59,8 @@ func newLimit(spec *tollgatev1.Limit, account uint32) limits {
 
 func (l limits) number(at int) int { return int(binary.LittleEndian.Uint16([]byte(l[at : at+2]))) }
 func (l limits) account() uint32   { return binary.LittleEndian.Uint32([]byte(l[:4])) }
-func (l limits) units() uint64     { return binary.LittleEndian.Uint64([]byte(l[12:20])) }
+func (l limits) units() uint64     { return binary.LittleEndian.Uint64([]byte(l[12:20])) &^ shadowBit }
+func (l limits) shadow() bool      { return binary.LittleEndian.Uint64([]byte(l[12:20]))&shadowBit != 0 }
 func (l limits) name() string      { return string(l[limitHeader:][:l.number(6)]) }
 func (l limits) rest() limits      { return l[limitHeader+l.number(6)+l.number(8)+l.number(10):] }
 

@@ -85,8 +85,8 @@ func (t *Table) refill(a *account, now uint32) bool {
 		n, k.lapsed = now, false
 	case k.at == 0: // a new bucket starts full
 		level, n = math.MaxInt64, min(now, second.Number(a.terms.Born))
-	case b.number == k.at && (b.units > 0 || !a.shadow):
-		level = b.units
+	case b.number == k.at: // a debt comes of a lowering, and those calls were within the old terms
+		level = max(b.units, 0)
 	}
 	// Each turn takes a run of windows that are dealt alike, so there are no more turns than rosters and standings.
 	for {
@@ -107,7 +107,7 @@ func (t *Table) refill(a *account, now uint32) bool {
 		switch b := &a.balances[n%keptWindows]; {
 		case n == k.at+1 && b.number == n: // its units may have been moved ahead of time
 			t.open(a, b)
-			level, end = level+b.units, n+1
+			level, end = max(level+b.units, 0), n+1
 		case n == k.at+1 && b.number > n: // a later window has taken its place, so nobody knows what is left of it
 			end = n + 1
 		default:
@@ -141,7 +141,11 @@ func (t *Table) editBucket(a *account, next *ledger.Account) {
 	const allHaveHeard = 3 // windows after which no gate can still be lending by the old terms
 	now := secondOf(*t.holderTime)
 	k := &a.bucket
-	refilled := t.refill(a, now)
+	// A bucket fills while its limit is deleted. So only a gate that is out of touch has missed any window.
+	closes := a.terms.Closes
+	a.terms.Closes = 0
+	refilled := t.refill(a, now) || k.at == 0 && now <= second.Number(a.terms.Born)
+	a.terms.Closes = closes
 	if next.Limit != a.terms.Limit || next.Bucket != a.terms.Bucket {
 		k.lent = min(k.lent, 0)
 		k.since = now + allHaveHeard

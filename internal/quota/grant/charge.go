@@ -64,6 +64,7 @@ type debit struct {
 	current *balance // of that window; nil if it cannot be opened
 	// Near the edge of a window the true time may lie on the other side, so both windows are charged.
 	nearEdge bool
+	shadow   bool     // hides the account's own, which may be of a later version than the call
 	other    *balance // of the window across the edge; nil if it cannot be opened
 }
 
@@ -90,6 +91,12 @@ func (t *Table) PrefetchWhole(id uint32) { prefetch.Value(t.account(id)) }
 //
 // It holds the locks of all the accounts at once, so any two calls must list those that they share in the same order.
 func (t *Table) Charge(ids []uint32, now clock.Instant, mayWait bool, bill *Bill) {
+	t.ChargeAs(ids, nil, now, mayWait, bill)
+}
+
+// ChargeAs is Charge, for a caller that says which of the limits are shadows. An edit reaches an account
+// before it reaches the policy, and an answer must agree with the version that it names.
+func (t *Table) ChargeAs(ids []uint32, shadows []bool, now clock.Instant, mayWait bool, bill *Bill) {
 	*bill = Bill{Lines: bill.Lines[:0], Needs: bill.Needs[:0], debits: bill.debits[:0]}
 	at := ledger.TimeOf(now.Wall)
 	for i, id := range ids {
@@ -99,10 +106,13 @@ func (t *Table) Charge(ids []uint32, now clock.Instant, mayWait bool, bill *Bill
 			continue
 		}
 		a.mu.Lock()
-		bill.debits = append(bill.debits, debit{account: a, id: id, index: i})
+		bill.debits = append(bill.debits, debit{account: a, id: id, index: i, shadow: a.shadow})
 		d := &bill.debits[len(bill.debits)-1]
+		if shadows != nil {
+			d.shadow = shadows[i]
+		}
 		t.locate(d, at)
-		if !a.shadow {
+		if !d.shadow {
 			bill.Outcome = max(bill.Outcome, t.outcomeOf(d, now, mayWait, bill))
 		}
 	}
@@ -193,19 +203,19 @@ func (t *Table) pay(d *debit, now clock.Instant, bill *Bill) {
 	if !a.period.Long() {
 		a.meter.Add(tuning.MomentOf(now.Mono), a.period)
 	}
-	if a.shadow && !b.covers(a) && (b.reached || b.spent+b.elsewhere+a.cost > a.limit) {
+	if d.shadow && !b.covers(a) && (b.reached || b.spent+b.elsewhere+a.cost > a.limit) {
 		bill.Shadowed = true
 		b.refusedReached++
 		return
 	}
 	b.spend(a.cost)
-	if d.other != nil && !a.shadow {
+	if d.other != nil && !d.shadow {
 		d.other.spend(a.cost)
 	}
 	w := a.period.Window(d.number)
-	if a.isBucket && !a.shadow {
+	if a.isBucket && !d.shadow {
 		bill.Lines = append(bill.Lines, a.bucketLine(d, true))
-	} else if !a.shadow {
+	} else if !d.shadow {
 		bill.Lines = append(bill.Lines, Line{Index: d.index, Window: w, Limit: a.limit, Remaining: max(a.limit-b.spent-b.elsewhere, 0)})
 	}
 	if a.period.Long() {

@@ -160,6 +160,7 @@ func (h *Holder) Apply(u *nodev1.LedgerUpdate, now clock.Instant) {
 		}
 	}
 	for _, d := range u.Deliveries {
+		h.forgetSpendingOfAbsent(d.Messages)
 		if d.Gate == h.table.Incarnation() {
 			h.receive(nil, d.Messages, maxDepositMessages)
 		}
@@ -179,6 +180,9 @@ func (h *Holder) Install(parts []*nodev1.LedgerUpdate, now clock.Instant) {
 		whole.Accounts = append(whole.Accounts, &nodev1.AccountRow{Id: id})
 	}
 	h.Apply(whole, now)
+	for i := range h.accounts { // it may have missed a delivery
+		h.forgetAbsent(h.accounts[i].share)
+	}
 }
 
 // enterEpoch forgets all that was known of other gates, since no unit or gate's number outlives an epoch.

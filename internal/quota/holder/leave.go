@@ -30,9 +30,9 @@ func (h *Holder) DealtOut(now clock.Instant) bool {
 	return !h.dealtIn(h.table.Incarnation(), h.earliestSecond(now), false) && h.roster.Find(h.table.Incarnation()) == nil
 }
 
-// Linked reports whether this gate can reach all of its neighbours.
-func (h *Holder) Linked() bool {
-	return !slices.ContainsFunc(h.neighbours, func(n *neighbour) bool { return n.listed && !n.linked })
+// Linked reports whether this gate has a link to all of its neighbours, whether or not they have loaded the ledger.
+func (h *Holder) Linked(hasLink func(incarnation uint64) bool) bool {
+	return len(h.neighbours) == 0 || !slices.ContainsFunc(h.neighbours[1:], func(n *neighbour) bool { return n.listed && !hasLink(n.gate.Incarnation) })
 }
 
 // Dealt reports whether this gate is dealt a part of the windows that begin now.
@@ -41,6 +41,7 @@ func (h *Holder) Dealt(now clock.Instant) bool {
 }
 
 // CanBorrow reports whether this gate is in the roster, beside a neighbour that is dealt a part of the windows that begin now.
+// A neighbour that is leaving counts, since it stays to lend for as long as it has a successor.
 func (h *Holder) CanBorrow(now clock.Instant) bool {
 	return len(h.neighbours) > 1 && h.neighbours[self].listed && slices.ContainsFunc(h.neighbours[1:], func(n *neighbour) bool {
 		return n.linked && h.dealtIn(n.gate.Incarnation, h.earliestSecond(now), true)
@@ -113,4 +114,23 @@ func (h *Holder) takeHandover(from *neighbour, terms *ledger.Account, w ledger.W
 		}
 	}
 	h.wake(terms.ID, w)
+}
+
+// forgetSpendingOfAbsent is called with every deposit that is delivered, to whichever gate. A deposit says what its gate had
+// spent, and the heir reports that as its own. If the heir is in another region, the last word of the absent one would count it again.
+func (h *Holder) forgetSpendingOfAbsent(deposit []byte) {
+	for m := range decode(deposit) {
+		if int64(m.account) < int64(len(h.accounts)) {
+			h.forgetAbsent(h.accounts[m.account].share)
+		}
+	}
+}
+
+// forgetAbsent forgets what the regions that have no gates had spent. s may be nil.
+func (h *Holder) forgetAbsent(s *shareView) {
+	for region := 0; s != nil && region < len(s.regions); region++ {
+		if len(h.roster.Regions[region]) == 0 {
+			s.regions[region].windows = [viewedWindows]regionWindow{}
+		}
+	}
 }

@@ -88,7 +88,8 @@ func (h *Holder) spentEverywhere(s *shareView, w ledger.Window, place int) bool 
 		return false
 	}
 	if !tuning.Extended(s.terms.Period) {
-		return h.likelySpentAbroad(s, w, place)
+		// There is no time to ask. Such a window is called spent only by the sum of what is known to be spent (package grant).
+		return s.terms.Bucket.Burst != 0 && h.likelySpentAbroad(s, w, place)
 	}
 	for _, region := range h.regions {
 		if v := &s.regions[region].windows[place]; region != h.me.Region && (v.has >= s.terms.Cost || !v.dry) {
@@ -110,8 +111,8 @@ func (h *Holder) spentEverywhere(s *shareView, w ledger.Window, place int) bool 
 	return h.regionDry(s, place) && !h.table.Deal().MayHideUnits(s.terms, w)
 }
 
-// likelySpentAbroad guesses whether other regions have used up a short window. There
-// is no time to ask, and the answer only chooses between two refusals.
+// likelySpentAbroad guesses whether other regions have emptied a bucket. The answer only chooses
+// between two refusals, and neither sends a client away for longer than one call takes to refill.
 func (h *Holder) likelySpentAbroad(s *shareView, w ledger.Window, place int) bool {
 	for _, region := range h.regions {
 		r := &s.regions[region]

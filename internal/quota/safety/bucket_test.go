@@ -143,6 +143,11 @@ func playBucket(t quotasim.Tester, scene, history uint64) {
 	a.cluster = newCluster(t, gates...)
 	c := &bucketCluster{cluster: a.cluster, seconds: one(a, []uint32{1, 1, 1, 10, 60})}
 	edit := func() {
+		if c.account != 0 && a.IntN(3) == 0 { // the limit is deleted for a while
+			c.commit(func(l *ledger.Ledger, _ ledger.Entry) { l.Delete(c.account) })
+			a.pass(a.upTo(6 * time.Second))
+			a.settle()
+		}
 		limit := one(a, []uint64{1, 7, 20, 100})
 		least := (2*limit + uint64(c.seconds) - 1) / uint64(c.seconds)
 		c.putBucket(limit, least*one(a, []uint64{1, 1, 2, 3, 8})+one(a, []uint64{0, 0, 1, 20}))
@@ -242,4 +247,38 @@ func TestABucketIsFullWhenItIsNewAndAfterARest(t *testing.T) {
 	c.settle()
 	c.putBucket(10, 22)
 	expect("after a rest with new weights and an edit", 20)
+}
+
+func TestABucketThatIsLoweredWhileBusyRefillsAtItsNewRate(t *testing.T) {
+	c := &bucketCluster{cluster: newCluster(t, "a/gate", "b/gate"), seconds: 60}
+	c.putBucket(6000, 300)
+	for range 3 {
+		c.pass(time.Second)
+		c.settle()
+		c.spendAll()
+	}
+	c.putBucket(60, 10)
+	allowed := 0
+	for range 40 {
+		c.settle()
+		c.pass(time.Second)
+		allowed += c.spendAll()
+	}
+	if allowed < 36 {
+		t.Errorf("40 s at one a second allowed %d calls", allowed)
+	}
+}
+
+func TestABucketThatIsPutBackWithOtherTermsKeepsItsUnits(t *testing.T) {
+	c := &bucketCluster{cluster: newCluster(t, "a/gate", "b/gate"), seconds: 86400}
+	c.putBucket(1000, 100)
+	c.settle()
+	c.commit(func(l *ledger.Ledger, _ ledger.Entry) { l.Delete(c.account) })
+	c.settle()
+	c.pass(5 * time.Second)
+	c.settle()
+	c.putBucket(1000, 200)
+	if c.settle(); c.spendAll() < 98 {
+		t.Errorf("a full bucket of 100 allowed %+v", c.allows)
+	}
 }

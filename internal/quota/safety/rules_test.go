@@ -35,7 +35,7 @@ var rules = []rule{
 	{"the grain never changes", "ledger/terms.go", "\ta.Limit = t.Limit\n", "\ta.Grain = max(t.Cost, 1)\n\ta.Limit = t.Limit\n"},
 	{"an opening is issued once", "grant/open.go", "change := due - b.issued", "change := due"},
 	{"a forgotten window stays shut", "grant/open.go", "case b.number > number:\n\t\treturn nil\n\tcase b.number < number:", "case b.number != number:"},
-	{"near an edge both windows are charged", "grant/charge.go", "if d.other != nil && !a.shadow {", "if false {"},
+	{"near an edge both windows are charged", "grant/charge.go", "if d.other != nil && !d.shadow {", "if false {"},
 	{"the giver gives a unit up", "grant/table.go", "b.units -= units\n", "\n"},
 	{"a gate that has resigned derives nothing more", "grant/open.go", " || b.number <= a.resigned", ""},
 	{"a successor counts what was issued before", "grant/successor.go", "b.issued += h.Issued", ""},

@@ -251,3 +251,51 @@ func TestNothingIsKeptForARegionThatHasLongBeenAway(t *testing.T) {
 	}
 	east.allows(perMinute, 100, "west may be gone for good")
 }
+
+func TestWhatAStoppedRegionSpentCountsOnceWhenAnotherTakesItsDeposit(t *testing.T) {
+	c := newCluster(t, "east/gate", "west/gate", "north/gate")
+	c.put(perHalfHour, limit{units: 300})
+	c.settle()
+	spent := 0
+	for range 12 { // east runs short, and so tells the others what it has spent
+		spent += c.gates[0].call(perHalfHour, min(20, 150-spent))
+		c.settle()
+		c.pass(time.Second)
+		c.settle()
+	}
+	c.gates[0].leave()
+	c.settle()
+	c.pass(2 * time.Minute)
+	c.settle()
+	for _, g := range c.gates {
+		spent += g.call(perHalfHour, 1)
+		c.settle()
+		c.pass(6 * time.Second)
+		c.settle()
+		var bill grant.Bill
+		if g.Table.Charge([]uint32{1}, g.Now(), false, &bill); bill.Outcome == grant.Paid {
+			spent++
+		}
+		if bill.Lines[0].Remaining < int64(300-spent) {
+			t.Errorf("%s says that %d remain, after %d calls of 300", g.name, bill.Lines[0].Remaining, spent)
+		}
+	}
+}
+
+func TestAWindowOfASecondIsNotCalledSpentOnAGuess(t *testing.T) {
+	c, r := newCluster(t, "east/gate", "west/gate", "north/gate"), rand.New(rand.NewPCG(1, 0))
+	c.put(perSecond, limit{units: 30})
+	for range 3000 {
+		c.pass(50 * time.Millisecond)
+		c.settle()
+		g, w := c.gates[r.IntN(len(c.gates))], periods[perSecond].At(c.now)
+		g.call(perSecond, r.IntN(4))
+		var bill grant.Bill
+		g.Table.Charge([]uint32{1}, g.Now(), false, &bill)
+		for _, other := range c.gates {
+			if left := other.Table.Holding(1, w).Units; bill.Outcome == grant.Reached && left > 0 {
+				t.Fatalf("%s said limit_reached while %s had %d units", g.name, other.name, left)
+			}
+		}
+	}
+}
