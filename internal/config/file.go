@@ -11,8 +11,6 @@ import (
 	"time"
 
 	"github.com/goccy/go-yaml"
-	"github.com/goccy/go-yaml/lexer"
-	"github.com/goccy/go-yaml/token"
 
 	"github.com/tollgate/tollgate/internal/wire/pki"
 )
@@ -59,21 +57,8 @@ func parse(path string, source []byte, n node, environment ...string) error {
 	return errors.Join(f.faults...)
 }
 
-// Decode reads one YAML document into v, and refuses whatever it would have to ignore.
-func Decode(source []byte, v any) error {
-	begun := false
-	for _, t := range lexer.Tokenize(string(source)) {
-		// The decoder skips every document but the first, and panics on a tag where it expects a list.
-		if begun && t.Type == token.DocumentHeaderType || t.Type == token.TagType {
-			return fmt.Errorf("[%d:%d] %q: write one document, with no tags", t.Position.Line, t.Position.Column, t.Value)
-		}
-		begun = begun || t.Type != token.CommentType
-	}
-	return yaml.UnmarshalWithOptions(source, v, yaml.Strict())
-}
-
 func save(path string, v any) error {
-	b, err := yaml.MarshalWithOptions(v, yaml.IndentSequence(true))
+	b, err := encode(v)
 	if err != nil {
 		return err
 	}

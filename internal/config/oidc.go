@@ -11,16 +11,16 @@ import (
 // OIDC lets the ID tokens of an identity provider stand for admin tokens.
 type OIDC struct {
 	Issuer   string  `yaml:"issuer"`
-	Audience string  `yaml:"audience"`
+	Audience string  `yaml:"audience" null:"refuse"`
 	Claim    string  `yaml:"claim,omitempty"` // a string or a list of them; "groups" by default
 	Grants   []Grant `yaml:"grants"`          // the first that matches counts
 }
 
 // A Grant gives a role to those whose claim holds a value.
 type Grant struct {
-	Value  string `yaml:"value"`
+	Value  string `yaml:"value" null:"refuse"`
 	Role   string `yaml:"role"` // read, revoke, on-call, tenant or admin
-	Tenant string `yaml:"tenant,omitempty"`
+	Tenant string `yaml:"tenant,omitempty" null:"refuse"`
 }
 
 func (f *file) oidc(o *OIDC) {

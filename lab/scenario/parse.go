@@ -11,8 +11,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/goccy/go-yaml"
-
+	"github.com/tollgate/tollgate/internal/config"
 	"github.com/tollgate/tollgate/lab/cluster"
 	"github.com/tollgate/tollgate/lab/flood"
 	"github.com/tollgate/tollgate/lab/wan"
@@ -43,7 +42,7 @@ func Parse(name string, text []byte) (*Scenario, error) {
 			Ended: 0.04, SessionTTL: 15 * time.Minute,
 		},
 	}
-	if err := yaml.UnmarshalWithOptions(text, s, yaml.Strict()); err != nil {
+	if err := config.Decode(text, s); err != nil {
 		return nil, fmt.Errorf("scenario %s: %w", name, err)
 	}
 	s.fill()

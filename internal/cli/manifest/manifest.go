@@ -42,8 +42,8 @@ type Manifest struct {
 
 // A file describes either one tenant, or some plans.
 type file struct {
-	Tenant         string            `yaml:"tenant"`
-	Plan           *string           `yaml:"plan"`
+	Tenant         string            `yaml:"tenant" null:"refuse"`
+	Plan           *string           `yaml:"plan" null:"refuse"`
 	AllowByDefault bool              `yaml:"allow_by_default"`
 	Rules          map[string]string `yaml:"rules"`
 	ShadowRules    map[string]string `yaml:"shadow_rules"`

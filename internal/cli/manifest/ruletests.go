@@ -20,7 +20,7 @@ type Test struct {
 	Call string `yaml:"call"` // such as "GET /v1/charges"
 
 	// Tenant is for a test in Everyone's file. By default its call is from a tenant that has no rules, and allows by default.
-	Tenant  string            `yaml:"tenant"`
+	Tenant  string            `yaml:"tenant" null:"refuse"`
 	Key     string            `yaml:"key"` // an id
 	Scopes  []string          `yaml:"scopes"`
 	Host    string            `yaml:"host"`
@@ -29,9 +29,9 @@ type Test struct {
 	Amount  *int64            `yaml:"amount"`
 	Attrs   map[string]string `yaml:"attrs"`
 
-	Expect string    `yaml:"expect"` // a decision, or a reason
-	Rule   string    `yaml:"rule"`   // the one that decides, if that matters
-	Shadow *[]string `yaml:"shadow"` // all the shadow rules that would change the answer, if that matters
+	Expect string    `yaml:"expect"`             // a decision, or a reason
+	Rule   string    `yaml:"rule" null:"refuse"` // the one that decides, if that matters
+	Shadow *[]string `yaml:"shadow"`             // all the shadow rules that would change the answer, if that matters
 }
 
 // expectations are the answers that rules alone can give.

@@ -1,0 +1,254 @@
+package config
+
+import (
+	"cmp"
+	"encoding"
+	"fmt"
+	"maps"
+	"math/big"
+	"reflect"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/goccy/go-yaml"
+	"github.com/goccy/go-yaml/ast"
+	"github.com/goccy/go-yaml/lexer"
+	"github.com/goccy/go-yaml/parser"
+	"github.com/goccy/go-yaml/token"
+)
+
+// Decode reads one YAML document into v, and refuses whatever it would have to ignore.
+//
+// What a scalar means depends on where it goes, and not on what it looks like. A string is the text that was
+// written, so 000123 and 1.10 stay as they are. A number is decimal unless it begins with 0x, 0o or 0b, and is never rounded.
+// A field that is null counts as left out, unless it has the tag `null:"refuse"`, which is for names that could be "null".
+func Decode(source []byte, v any) error {
+	tokens := lexer.Tokenize(strings.TrimPrefix(string(source), "\ufeff"))
+	begun, ended := false, false
+	for _, t := range tokens {
+		if t.Type == token.CommentType {
+			continue
+		}
+		// The decoder skips every document but the first, and panics on a tag where it expects a list.
+		if ended || begun && t.Type == token.DocumentHeaderType || t.Type == token.TagType {
+			return faultAt(t, "write one document, with no tags")
+		}
+		begun, ended = true, t.Type == token.DocumentEndType
+	}
+	parsed, err := parser.Parse(tokens, 0)
+	if err != nil {
+		return err
+	}
+	for _, document := range parsed.Docs {
+		if document.Body == nil || document.Body.Type() == ast.DirectiveType {
+			continue
+		}
+		body, err := anchors{}.retype(document.Body, reflect.TypeOf(v))
+		if err != nil || body.Type() == ast.NullType {
+			return err
+		}
+		return yaml.NodeToValue(body, v, yaml.Strict())
+	}
+	return nil
+}
+
+func faultAt(t *token.Token, advice string) error {
+	return fmt.Errorf("[%d:%d] %q: %s", t.Position.Line, t.Position.Column, t.Value, advice)
+}
+
+// anchors holds the nodes that aliases may name, as they were written.
+type anchors map[string]anchored
+
+// An anchored node keeps the anchors that came before it, so that an alias in it can never lead back to it.
+type anchored struct {
+	node   ast.Node
+	before anchors
+}
+
+// retype returns a copy of a node in which each scalar has the type that it will be decoded into. The library
+// would guess a type from the text, and then convert. Aliases are written out, since one value may serve two types.
+func (a anchors) retype(node ast.Node, into reflect.Type) (ast.Node, error) {
+	for into.Kind() == reflect.Pointer {
+		into = into.Elem()
+	}
+	switch n := node.(type) {
+	case *ast.AnchorNode:
+		target := anchored{n.Value, maps.Clone(a)}
+		value, err := a.retype(n.Value, into)
+		a[n.Name.GetToken().Value] = target
+		return value, err
+	case *ast.AliasNode:
+		target, ok := a[n.Value.GetToken().Value]
+		if !ok {
+			return nil, faultAt(n.Value.GetToken(), "no anchor before this alias has that name")
+		}
+		return maps.Clone(target.before).retype(target.node, into)
+	case *ast.MappingKeyNode:
+		return a.retype(n.Value, into)
+	case *ast.MappingNode:
+		return a.retypeMapping(n, into)
+	case *ast.SequenceNode:
+		if into.Kind() != reflect.Slice && into.Kind() != reflect.Array {
+			return n, nil // the decoder refuses it
+		}
+		return a.retypeSequence(n, into.Elem())
+	case *ast.NullNode, *ast.LiteralNode:
+		if literal, ok := n.(*ast.LiteralNode); ok && isNumber(into) {
+			return retypeNumber(literal.Value.GetToken(), into)
+		}
+		return n, nil
+	case ast.ScalarNode:
+		if isNumber(into) {
+			return retypeNumber(n.GetToken(), into)
+		} else if into.Kind() == reflect.String || readsItself(into) {
+			return ast.String(n.GetToken()), nil
+		}
+	}
+	return node, nil
+}
+
+// retypeMember is retype for a key or a value of a map, or a member of a list. None of those can be left out, so null is a name there.
+func (a anchors) retypeMember(node ast.Node, into reflect.Type) (ast.Node, error) {
+	node, err := a.retype(node, into)
+	if err != nil || node.Type() != ast.NullType || into.Kind() != reflect.String {
+		return node, err
+	} else if node.GetToken().Type == token.ImplicitNullType {
+		at := node.GetToken().Position
+		return nil, fmt.Errorf(`[%d:%d] a value is missing: write "" if it is meant to be empty`, at.Line, at.Column)
+	}
+	return ast.String(node.GetToken()), nil
+}
+
+func (a anchors) retypeSequence(n *ast.SequenceNode, member reflect.Type) (_ ast.Node, err error) {
+	sequence := *n
+	sequence.Values = make([]ast.Node, len(n.Values))
+	for i, value := range n.Values {
+		if sequence.Values[i], err = a.retypeMember(value, member); err != nil {
+			return nil, err
+		}
+	}
+	return &sequence, nil
+}
+
+func (a anchors) retypeMapping(n *ast.MappingNode, into reflect.Type) (ast.Node, error) {
+	if into.Kind() != reflect.Map && into.Kind() != reflect.Struct {
+		return n, nil // the decoder refuses it
+	}
+	mapping := *n
+	mapping.Values = nil
+	for _, written := range n.Values {
+		entry := *written
+		if err := a.retypeEntry(&entry, into); err != nil {
+			return nil, err
+		}
+		mapping.Values = append(mapping.Values, &entry)
+	}
+	return &mapping, nil
+}
+
+func (a anchors) retypeEntry(entry *ast.MappingValueNode, into reflect.Type) (err error) {
+	if entry.Key.IsMergeKey() {
+		if several, ok := entry.Value.(*ast.SequenceNode); ok {
+			entry.Value, err = a.retypeSequence(several, into)
+		} else {
+			entry.Value, err = a.retype(entry.Value, into)
+		}
+		return err
+	}
+	keyType := reflect.TypeFor[string]()
+	if into.Kind() == reflect.Map {
+		keyType = into.Key()
+	}
+	key, err := a.retypeMember(entry.Key, keyType)
+	if err != nil {
+		return err
+	}
+	scalar, ok := key.(ast.MapKeyNode)
+	if !ok {
+		return faultAt(key.GetToken(), "a key must be a name")
+	}
+	entry.Key = scalar
+	if into.Kind() == reflect.Map {
+		entry.Value, err = a.retypeMember(entry.Value, into.Elem())
+		return err
+	}
+	field, ok := fieldNamed(into, key.GetToken().Value)
+	if !ok {
+		return &yaml.UnknownFieldError{Message: fmt.Sprintf("unknown field %q", key.GetToken().Value), Token: key.GetToken()}
+	}
+	if entry.Value, err = a.retype(entry.Value, field.Type); err != nil {
+		return err
+	}
+	if t := entry.Value.GetToken(); t.Type == token.NullType && field.Tag.Get("null") == "refuse" {
+		return faultAt(t, "put it in quotes if it is a name, and otherwise leave "+key.GetToken().Value+" out")
+	}
+	return nil
+}
+
+func fieldNamed(section reflect.Type, name string) (reflect.StructField, bool) {
+	for field := range section.Fields() {
+		key, options, _ := strings.Cut(field.Tag.Get("yaml"), ",")
+		if options == "inline" {
+			if inner, ok := fieldNamed(field.Type, name); ok {
+				return inner, true
+			}
+		} else if field.IsExported() && key != "-" && name == cmp.Or(key, strings.ToLower(field.Name)) {
+			return field, true
+		}
+	}
+	return reflect.StructField{}, false
+}
+
+// readsItself reports whether a type is parsed from text by rules of its own.
+func readsItself(t reflect.Type) bool {
+	switch reflect.New(t).Interface().(type) {
+	case *time.Duration, encoding.TextUnmarshaler, yaml.InterfaceUnmarshaler:
+		return true
+	}
+	return false
+}
+
+func isNumber(t reflect.Type) bool {
+	zero := reflect.Zero(t)
+	return (zero.CanInt() || zero.CanUint() || zero.CanFloat()) && !readsItself(t)
+}
+
+var numberSyntax = regexp.MustCompile(`^[-+]?(0x[[:xdigit:]]+|0o[0-7]+|0b[01]+|(\d+\.?\d*|\.\d+)([eE][-+]?\d{1,3})?)$`)
+
+func retypeNumber(t *token.Token, into reflect.Type) (ast.Node, error) {
+	text, exact := strings.ReplaceAll(strings.TrimSpace(t.Value), "_", ""), new(big.Rat)
+	if !numberSyntax.MatchString(text) {
+		return nil, faultAt(t, "write a number, such as 600")
+	}
+	exact.SetString(text) // which takes 0100 for a hundred
+	if reflect.Zero(into).CanFloat() {
+		value, _ := exact.Float64()
+		return &ast.FloatNode{BaseNode: new(ast.BaseNode), Token: t, Value: value}, nil
+	}
+	// The decoder checks that it fits the field.
+	switch whole := exact.Num(); {
+	case !exact.IsInt():
+		return nil, faultAt(t, "write a whole number")
+	case whole.IsUint64():
+		return &ast.IntegerNode{BaseNode: new(ast.BaseNode), Token: t, Value: whole.Uint64()}, nil
+	case whole.IsInt64():
+		return &ast.IntegerNode{BaseNode: new(ast.BaseNode), Token: t, Value: whole.Int64()}, nil
+	}
+	return nil, faultAt(t, "the number is too large")
+}
+
+// plainText matches the strings that every reader of YAML takes for text when they have no quotes, but for
+// words such as null and yes, which the encoder knows. They begin as a word or a path does, or are addresses.
+var plainText = regexp.MustCompile(`^([A-Za-z/]|\.\.?/|\d+\.\d+\.)[\w./:*-]*$`)
+
+// encode writes v so that each string is read back as it was, by Decode or by any other program.
+func encode(v any) ([]byte, error) {
+	return yaml.MarshalWithOptions(v, yaml.IndentSequence(true), yaml.CustomMarshaler(func(s string) ([]byte, error) {
+		if plainText.MatchString(s) && !token.IsNeedQuoted(s) {
+			return []byte(s), nil
+		}
+		return []byte(strconv.Quote(s)), nil
+	}))
+}

@@ -1,0 +1,95 @@
+package config
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"reflect"
+	"testing"
+)
+
+var oddNames = []string{"000123", "000189", "1.10", "1_000", "0x10", "0o17", "0b11", "1e3", "1.0e3", "+1", "-0", "1.", ".5", ".inf", ".NaN",
+	"yes", "no", "on", "off", "True", "FALSE", "2030-01-31", "12:30", "123456789012345678901234567890", "00000000000000000000000000000017"}
+
+type sample struct {
+	Name   string            `yaml:"name"`
+	Plan   *string           `yaml:"plan" null:"refuse"`
+	List   []string          `yaml:"list"`
+	Map    map[string]string `yaml:"map"`
+	Count  uint64            `yaml:"count"`
+	Signed int32             `yaml:"signed"`
+	Share  float64           `yaml:"share"`
+	On     bool              `yaml:"on"`
+	Inner  []sample          `yaml:"inner"`
+}
+
+func TestANameIsTheTextThatWasWritten(t *testing.T) {
+	for _, name := range oddNames {
+		var got sample
+		err := Decode(fmt.Appendf(nil, "name: &n %[1]s\nplan: *n\nlist: [%[1]s, *n]\nmap:\n  %[1]s: %[1]s\n", name), &got)
+		if want := (sample{Name: name, Plan: &name, List: []string{name, name}, Map: map[string]string{name: name}}); err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("%s is read as %+v, %v", name, got, err)
+		}
+	}
+}
+
+func TestAScalarMeansWhatItsPlaceAsksFor(t *testing.T) {
+	for source, want := range map[string]sample{
+		"count: 0100":                          {Count: 100},
+		"count: 0189":                          {Count: 189},
+		"count: 1_000":                         {Count: 1000},
+		"count: 0x10":                          {Count: 16},
+		"count: 1.048576e+06":                  {Count: 1 << 20},
+		`count: "9007199254740993"`:            {Count: 1<<53 + 1},
+		"signed: -010":                         {Signed: -10},
+		"share: 010":                           {Share: 10},
+		"name: &n 010\ncount: *n":              {Name: "010", Count: 10},
+		"count: &n 010\nname: *n":              {Name: "010", Count: 10},
+		"name: null\nplan:\nlist: ~\non: true": {On: true},
+		"list: [null, ~]":                      {List: []string{"null", "~"}},
+		"map: {null: Null, 1.1: a, 1.10: b}":   {Map: map[string]string{"null": "Null", "1.1": "a", "1.10": "b"}},
+		"map:\n  ? 010\n  : a":                 {Map: map[string]string{"010": "a"}},
+		"\ufeff---\nname: 01\n...\n# end":      {Name: "01"},
+		"# nothing":                            {},
+		"inner:\n- &a {name: 01}\n- {<<: *a, count: 010}": {Inner: []sample{{Name: "01"}, {Name: "01", Count: 10}}},
+	} {
+		var got sample
+		if err := Decode([]byte(source), &got); err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("%q is read as %+v, %v", source, got, err)
+		}
+	}
+}
+
+func TestAScalarThatWouldChangeIsRefused(t *testing.T) {
+	for _, source := range []string{"count: 1.5", "count: 1e-3", `count: "0.9"`, "count: -1", "count: 18446744073709551616", "count: 1,000", "signed: 2147483648",
+		"signed: -.inf", "share: .nan", "on: yes", "on: 1", "plan: null", "plan: ~", "list:\n-\n- a", "map: {a: }", "map: {1: a, '1': b}", "name: a\n...\nname: b",
+		"inner: &a [{inner: *a}]"} {
+		var got sample
+		if Decode([]byte(source), &got) == nil {
+			t.Errorf("%q is read as %+v", source, got)
+		}
+	}
+}
+
+func TestTheEnvironmentKeepsNamesAndNumbers(t *testing.T) {
+	var k Keeper
+	err := new(file).override(&k, []string{"TOLLGATE_KEEPER_MAX_SESSIONS=0100", "TOLLGATE_KEEPER_ADMIN_OIDC_GRANTS=[{value: 1.10, role: tenant, tenant: 000123}]"})
+	if want := []Grant{{Value: "1.10", Role: "tenant", Tenant: "000123"}}; err != nil || k.MaxSessions != 100 || !reflect.DeepEqual(k.AdminOIDC.Grants, want) {
+		t.Errorf("got %d and %+v, %v", k.MaxSessions, k.AdminOIDC, err)
+	}
+}
+
+func TestWhatIsSavedIsReadBack(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "saved.yaml")
+	for _, name := range append([]string{"null", "~", "", "<<", "? a", "---", "...", "a\tb", "\ta", "a\nb\n", "a: b", "[::1]:7400", "é", `a"\b`, "a:"}, oddNames...) {
+		var got sample
+		want := sample{Name: name, Plan: &name, List: []string{name}, Map: map[string]string{}, Inner: []sample{}}
+		if err := save(path, want); err != nil {
+			t.Fatal(err)
+		}
+		source, _ := os.ReadFile(path)
+		if err := Decode(source, &got); err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("%q is read back as %+v, %v", name, got, err)
+		}
+	}
+}

@@ -1,0 +1,14 @@
+# U13: names and numbers changed as they were read from YAML
+
+**Fixed.** A scalar now means what its place asks for.
+
+`apply` read `tenant: 000123` as `83`, and deleted that tenant's rules. `1.10` became `1.1`, `limit: 0100` was 64, and `limit: 1.5` was 1.
+The library guesses a type from the text, and then converts the value to the field's type.
+
+`config.Decode` reads manifests, rule tests, node configs, settings from the environment and the lab's scenarios. It now gives each scalar the type of its field first.
+A name is the text that was written, as a value, a key of a map or a member of a list, and through aliases. A number is decimal unless it begins with `0x`, `0o` or `0b`, and is refused
+if it would be rounded. A field that is `null` counts as left out, but where that could be a name, as in `plan: null`, the file is refused. What we write has quotes wherever a reader might guess.
+
+The tests are in `internal/config/decode_test.go`, and `cmd/tollgate/testdata/apply-names.txtar`.
+
+**Cost.** A file that relied on the old reading now means what it says: `tenant: 000123` no longer describes 83. Look with `--dry-run` first.
