@@ -437,6 +437,28 @@ components:
             $ref: '#/components/schemas/QuotaWindow'
           type: array
       type: object
+    FindUnknownKeysRequest:
+      properties:
+        ids:
+          description: At most 1,000.
+          items:
+            type: string
+          type: array
+      type: object
+    FindUnknownKeysResponse:
+      properties:
+        positions:
+          description: |-
+            The positions in `ids`, from zero and in order, of those that no tenant has. A revoked key is still its tenant's.
+            To a tenant's token, the keys of other tenants are unknown.
+          items:
+            format: int64
+            type: integer
+          type: array
+        version:
+          format: uint64
+          type: string
+      type: object
     GateEnforcement:
       properties:
         afterMs:
@@ -1940,6 +1962,29 @@ paths:
         default:
           $ref: '#/components/responses/AdminError'
       summary: Explain
+      tags:
+      - admin
+  /tollgate.v1.AdminService/FindUnknownKeys:
+    post:
+      description: FindUnknownKeys tells which of some ids name no key. Revoking such
+        an id succeeds, so ask this of a list that you have revoked.
+      operationId: FindUnknownKeys
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/FindUnknownKeysRequest'
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/FindUnknownKeysResponse'
+          description: A successful response.
+        default:
+          $ref: '#/components/responses/AdminError'
+      summary: FindUnknownKeys
       tags:
       - admin
   /tollgate.v1.AdminService/GetKey:

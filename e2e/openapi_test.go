@@ -101,8 +101,9 @@ func (c conformance) keepers(key, refusal string) {
 	c.admin("CreateToken", 200, object{"token": object{"name": "reader", "role": "ROLE_READ", "expiresAt": time.Now().Add(time.Hour)}})
 	for method, request := range map[string]object{
 		"Enforce": {"version": version}, "Undo": {"version": version, "dryRun": true}, "Why": {"id": refusal}, "GetKey": {"id": keyID(key)},
-		"Explain":  {"keyId": keyID(key), "method": "POST", "uri": "/", "ip": "192.0.2.1", "amount": "5", "attrs": object{"currency": "eur"}},
-		"ListKeys": ofAcme, "ListRules": ofAcme, "ListLimits": ofAcme, "ListSessions": {}, "ListUsage": ofAcme, "Quota": ofAcme,
+		"FindUnknownKeys": {"ids": []string{keyID(key), keyID("nobody's")}},
+		"Explain":         {"keyId": keyID(key), "method": "POST", "uri": "/", "ip": "192.0.2.1", "amount": "5", "attrs": object{"currency": "eur"}},
+		"ListKeys":        ofAcme, "ListRules": ofAcme, "ListLimits": ofAcme, "ListSessions": {}, "ListUsage": ofAcme, "Quota": ofAcme,
 		"ListTenants": {}, "ListPlans": {}, "ListReservedScopes": {}, "ListAudit": {}, "ListTokens": {}, "Status": {}, "Traffic": {}, "ShadowRules": {}, "WhoAmI": {},
 	} {
 		c.admin(method, 200, request)

@@ -19,6 +19,7 @@ import (
 const (
 	exitFailed  = 1
 	exitUnknown = 2
+	exitMissed  = 3 // a list of keys was revoked, and some of its lines may name no key
 )
 
 func main() {
@@ -28,6 +29,9 @@ func main() {
 	err := c.root().ExecuteContext(ctx)
 	if err == nil {
 		return
+	}
+	if errors.Is(err, errMissedKeys) {
+		os.Exit(exitMissed)
 	}
 	if !errors.Is(err, errNoLeader) {
 		c.printError(err)

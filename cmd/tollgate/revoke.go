@@ -1,18 +1,20 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
-	"os"
+	"slices"
 	"strings"
 	"time"
 
-	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/cli/adminclient"
+	"github.com/tollgate/tollgate/internal/policy"
 )
 
 // revocationBound is the promise: no region allows a call sent this long after a revocation is saved.
@@ -25,7 +27,11 @@ func (c *cli) keyRevoke() *cobra.Command {
 		Long: `Revoke keys for good, and their sessions with them, all in one change.
 
 No region allows a call sent 2 s after this is saved. With --wait, the command returns only
-when every gate has the change or has stopped answering: no call sent after that is allowed.`,
+when every gate has the change or has stopped answering: no call sent after that is allowed.
+
+Revoking an id that names no key succeeds, so the command then looks up every KEY, and says which named
+none. If that is so of a list from -f, or it could not find out, it exits with 3: the rest are revoked.
+A list of over 20,000 is saved in parts. If that stops, running it again finishes it.`,
 		Example:           "  tollgate key revoke --wait " + exampleID + "\n  tollgate key revoke --wait --raw -f leaked-keys.txt",
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}
@@ -33,54 +39,107 @@ when every gate has the change or has stopped answering: no call sent after that
 	file := cmd.Flags().StringP("file", "f", "", "read a KEY from each line of this file, or of standard input for -")
 	wait := cmd.Flags().Bool("wait", false, "return only when no gate can allow these keys")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		changes, err := revocations(keys, args, *file)
+		list, err := readKeyList(keys, args, *file)
 		if err != nil {
 			return err
 		}
-		version, err := c.save(cmd, changes...)
+		changes := make([]*tollgatev1.Change, len(list))
+		for i, k := range list {
+			changes[i] = revokeKey(k.id)
+		}
+		version, err := c.saveInParts(cmd, changes)
 		if err != nil {
 			return err
 		}
-		defer c.warnOfStrangers(cmd.Context(), changes)
-		what := "revoked " + count(len(changes), "key")
-		if !*wait {
-			return c.printSaved(version, what, nil)
+		// The look-ups run beside the wait, and neither delays the revocation.
+		looked := make(chan strangers, 1)
+		go func() { looked <- c.findStrangers(cmd.Context(), list) }()
+		answer := object{}
+		var enforced *tollgatev1.EnforceResponse
+		if *wait {
+			if enforced, err = c.enforce(cmd.Context(), version); err != nil {
+				return err
+			}
+			answer["enforced"] = asJSON(enforced)
 		}
-		enforced, err := c.enforce(cmd.Context(), version)
-		if err != nil {
+		found := <-looked
+		what, warnings := found.report(len(list), answer)
+		c.warnings = append(c.warnings, warnings...)
+		if err := c.printSaved(version, what, answer); err != nil {
 			return err
 		}
-		if err := c.printSaved(version, what, object{"enforced": asJSON(enforced)}); err != nil || c.json {
-			return err
+		if *wait && !c.json {
+			if err := printEnforced(enforced); err != nil {
+				return err
+			}
 		}
-		return printEnforced(enforced)
+		if *file != "" && len(warnings) > 0 {
+			return errMissedKeys
+		}
+		return nil
 	}
 	return c.repeatable(cmd)
 }
 
-func revocations(keys *keyReader, given []string, file string) (changes []*tollgatev1.Change, _ error) {
+// errMissedKeys ends a revocation that was saved, though its file may not have named the keys that were meant. It has been explained already.
+var errMissedKeys = errors.New("some lines may name no key")
+
+func revokeKey(id string) *tollgatev1.Change {
+	return &tollgatev1.Change{Kind: &tollgatev1.Change_RevokeKey{RevokeKey: &tollgatev1.KeyRef{Id: id}}}
+}
+
+// A listedKey is a key's id, and where the user gave it. Messages name only the place, since what
+// was taken for an id may be a key.
+type listedKey struct {
+	id     string
+	place  string // "line" or "argument"
+	number int    // from 1
+}
+
+func readKeyList(keys *keyReader, args []string, file string) (list []listedKey, err error) {
+	var text string
 	if file != "" {
-		text, err := readAll(file)
-		if err != nil {
+		if text, err = readAll(file); err != nil {
 			return nil, err
 		}
-		given = append(strings.Split(strings.TrimPrefix(text, byteOrderMark), "\n"), given...)
 	}
-	for i, key := range given {
-		key = strings.TrimSpace(key)
-		if key == "" {
-			continue
+	add := func(place string, given []string) error {
+		for i, key := range given {
+			if key = strings.TrimSpace(key); key == "" && place == "line" {
+				continue
+			}
+			id, err := keys.id(key)
+			if err != nil {
+				return fmt.Errorf("nothing was revoked: %s %d: %w", place, i+1, err)
+			}
+			list = append(list, listedKey{id, place, i + 1})
 		}
-		id, err := keys.id(key)
-		if err != nil {
-			return nil, fmt.Errorf("nothing was revoked: key %d: %w", i+1, err)
-		}
-		changes = append(changes, &tollgatev1.Change{Kind: &tollgatev1.Change_RevokeKey{RevokeKey: &tollgatev1.KeyRef{Id: id}}})
+		return nil
 	}
-	if len(changes) == 0 {
+	if err := cmp.Or(add("line", strings.Split(strings.TrimPrefix(text, byteOrderMark), "\n")), add("argument", args)); err != nil {
+		return nil, err
+	} else if len(list) == 0 {
 		return nil, errors.New("nothing was revoked: name a key, or a file of them with -f")
 	}
-	return changes, nil
+	return list, nil
+}
+
+// saveInParts saves changes in order, in as few edits as will hold them, and returns the version of the last.
+// The id of each part comes from that of the whole, so a second run with --id goes on where the first stopped.
+func (c *cli) saveInParts(cmd *cobra.Command, changes []*tollgatev1.Change) (version uint64, err error) {
+	saved := min(len(changes), policy.MaxChanges)
+	if version, err = c.save(cmd, changes[:saved]...); err != nil {
+		return 0, err
+	}
+	for part := range slices.Chunk(changes[saved:], policy.MaxChanges) {
+		id := fmt.Sprintf("%s/from-%d", cmp.Or(c.id, strings.ToLower(rand.Text())), saved)
+		answer, err := adminclient.Write(cmd.Context(), c.admin, adminclient.API.Apply, &tollgatev1.ApplyRequest{Id: id, Changes: part})
+		if err != nil { // it is no longer true that nothing changed
+			return 0, &adminclient.WriteError{Outcome: adminclient.Unknown, Err: fmt.Errorf("stopped with the first %d of %d saved: in the next part: %w", saved, len(changes), errors.Unwrap(err))}
+		}
+		version, saved, c.warnings = max(version, answer.Version), saved+len(part), append(c.warnings, answer.Warnings...)
+	}
+	return version, nil
 }
 
 // enforce waits until no gate can decide without a version that was just saved.
@@ -113,16 +172,60 @@ func printEnforced(e *tollgatev1.EnforceResponse) error {
 	return err
 }
 
-// warnOfStrangers looks up the first few keys. Revoking an id that nobody knows
-// succeeds, and a slip of the hand must not pass for a stolen key made harmless.
-func (c *cli) warnOfStrangers(ctx context.Context, changes []*tollgatev1.Change) {
-	ctx, cancel := context.WithTimeout(ctx, revocationBound)
-	defer cancel()
-	for _, change := range changes[:min(3, len(changes))] {
-		id := change.GetRevokeKey().Id
-		answer, err := adminclient.Call(ctx, c.admin, adminclient.API.GetKey, &tollgatev1.GetKeyRequest{Id: id})
-		if err == nil && answer.GetKey().GetKey().GetTenant() == "" || connect.CodeOf(err) == connect.CodeNotFound {
-			fmt.Fprintf(os.Stderr, "warning: no tenant has a key with the id %s. Was it the right one, and did it need --raw?\n", id)
+// strangers are the entries of a list that name no key. Revoking an id that nobody knows succeeds,
+// and a slip of the hand must not pass for a stolen key made harmless.
+type strangers struct {
+	list []listedKey
+	err  error // why the keys could not be looked up
+}
+
+func (c *cli) findStrangers(ctx context.Context, list []listedKey) (found strangers) {
+	ids := make([]string, len(list))
+	for i, k := range list {
+		ids[i] = k.id
+	}
+	positions, err := c.admin.UnknownKeys(ctx, ids)
+	for _, i := range positions {
+		found.list = append(found.list, list[i])
+	}
+	found.err = err
+	return found
+}
+
+// report says what became of a list of so many entries, and adds that to the answer that --json prints.
+func (s strangers) report(entries int, answer object) (what string, warnings []string) {
+	if answer["checked"] = s.err == nil; s.err != nil {
+		return "revoked " + count(entries, "id"), []string{fmt.Sprintf("could not find out whether each names a key: %v. Run the command again", s.err)}
+	}
+	what = "revoked " + count(entries-len(s.list), "key")
+	answer["revoked"], answer["unknown"] = entries-len(s.list), len(s.list)
+	for _, kind := range []struct{ place, field string }{{"line", "unknownLines"}, {"argument", "unknownArguments"}} {
+		numbers := []int{}
+		for _, k := range s.list {
+			if k.place == kind.place {
+				numbers = append(numbers, k.number)
+			}
+		}
+		if answer[kind.field] = numbers; len(numbers) > 0 {
+			one := len(numbers) == 1
+			what += "; " + count(len(numbers), kind.place) + pick(one, " names", " name") + " no key"
+			warnings = append(warnings, fmt.Sprintf("no tenant has a key for %s%s %s, so the keys that you meant may still work. "+
+				"Is there anything around the key, and is --raw right for it?", kind.place, pick(one, "", "s"), ranges(numbers)))
 		}
 	}
+	return what, warnings
+}
+
+// ranges writes ascending numbers as in "2, 4-7".
+func ranges(numbers []int) string {
+	var runs []string
+	for len(numbers) > 0 {
+		n := 1
+		for n < len(numbers) && numbers[n] == numbers[0]+n {
+			n++
+		}
+		runs = append(runs, fmt.Sprint(numbers[0])+pick(n > 1, fmt.Sprint("-", numbers[n-1]), ""))
+		numbers = numbers[n:]
+	}
+	return strings.Join(runs, ", ")
 }

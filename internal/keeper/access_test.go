@@ -65,6 +65,7 @@ func TestEachRoleMayDoOnlyItsPart(t *testing.T) {
 		{"ShadowRules", `{"tenant":"b"}`, "read"},
 		{"ListSessions", `{}`, "read"},
 		{"ListLimits", `{"tenant":"b"}`, "read"},
+		{"FindUnknownKeys", `{"ids":["` + other + `"]}`, "read revoke tenant"},
 		{"GetKey", `{"id":"` + other + `"}`, "read revoke"},
 		{"Explain", `{"keyId":"` + other + `"}`, "read"},
 		{"ListAudit", `{}`, "read"},

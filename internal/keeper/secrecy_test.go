@@ -120,3 +120,14 @@ func TestATenantIsToldOfNoRegionOrGate(t *testing.T) {
 		}
 	}
 }
+
+func TestToATenantAStrangersKeyIsUnknown(t *testing.T) {
+	n, token := neighbours(t)
+	for token, want := range map[string]string{root: "[2]", token: "[1 2]"} {
+		var r v1.FindUnknownKeysResponse
+		must(t, n.call(token, "FindUnknownKeys", fmt.Sprintf(`{"ids":[%q,%q,%q]}`, hexID(0), hexID(100), hexID(1000)), &r))
+		if got := fmt.Sprint(r.Positions); got != want {
+			t.Errorf("the unknown keys are at %s, and should be at %s", got, want)
+		}
+	}
+}

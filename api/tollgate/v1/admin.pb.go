@@ -2360,6 +2360,105 @@ func (x *GetKeyResponse) GetVersion() uint64 {
 	return 0
 }
 
+type FindUnknownKeysRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 1,000.
+	Ids           []string `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindUnknownKeysRequest) Reset() {
+	*x = FindUnknownKeysRequest{}
+	mi := &file_tollgate_v1_admin_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindUnknownKeysRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindUnknownKeysRequest) ProtoMessage() {}
+
+func (x *FindUnknownKeysRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_admin_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindUnknownKeysRequest.ProtoReflect.Descriptor instead.
+func (*FindUnknownKeysRequest) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *FindUnknownKeysRequest) GetIds() []string {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+type FindUnknownKeysResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The positions in `ids`, from zero and in order, of those that no tenant has. A revoked key is still its tenant's.
+	// To a tenant's token, the keys of other tenants are unknown.
+	Positions     []uint32 `protobuf:"varint,1,rep,packed,name=positions,proto3" json:"positions,omitempty"`
+	Version       uint64   `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindUnknownKeysResponse) Reset() {
+	*x = FindUnknownKeysResponse{}
+	mi := &file_tollgate_v1_admin_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindUnknownKeysResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindUnknownKeysResponse) ProtoMessage() {}
+
+func (x *FindUnknownKeysResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_admin_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindUnknownKeysResponse.ProtoReflect.Descriptor instead.
+func (*FindUnknownKeysResponse) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *FindUnknownKeysResponse) GetPositions() []uint32 {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+func (x *FindUnknownKeysResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type ListRulesRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	PageSize  uint32                 `protobuf:"varint,1,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
@@ -2372,7 +2471,7 @@ type ListRulesRequest struct {
 
 func (x *ListRulesRequest) Reset() {
 	*x = ListRulesRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[30]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2384,7 +2483,7 @@ func (x *ListRulesRequest) String() string {
 func (*ListRulesRequest) ProtoMessage() {}
 
 func (x *ListRulesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[30]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2397,7 +2496,7 @@ func (x *ListRulesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRulesRequest.ProtoReflect.Descriptor instead.
 func (*ListRulesRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListRulesRequest) GetPageSize() uint32 {
@@ -2432,7 +2531,7 @@ type ListRulesResponse struct {
 
 func (x *ListRulesResponse) Reset() {
 	*x = ListRulesResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[31]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2444,7 +2543,7 @@ func (x *ListRulesResponse) String() string {
 func (*ListRulesResponse) ProtoMessage() {}
 
 func (x *ListRulesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[31]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2457,7 +2556,7 @@ func (x *ListRulesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRulesResponse.ProtoReflect.Descriptor instead.
 func (*ListRulesResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListRulesResponse) GetRules() []*Rule {
@@ -2495,7 +2594,7 @@ type ListLimitsRequest struct {
 
 func (x *ListLimitsRequest) Reset() {
 	*x = ListLimitsRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[32]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2507,7 +2606,7 @@ func (x *ListLimitsRequest) String() string {
 func (*ListLimitsRequest) ProtoMessage() {}
 
 func (x *ListLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[32]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2520,7 +2619,7 @@ func (x *ListLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLimitsRequest.ProtoReflect.Descriptor instead.
 func (*ListLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListLimitsRequest) GetPageSize() uint32 {
@@ -2562,7 +2661,7 @@ type ListLimitsResponse struct {
 
 func (x *ListLimitsResponse) Reset() {
 	*x = ListLimitsResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[33]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2574,7 +2673,7 @@ func (x *ListLimitsResponse) String() string {
 func (*ListLimitsResponse) ProtoMessage() {}
 
 func (x *ListLimitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[33]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2587,7 +2686,7 @@ func (x *ListLimitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLimitsResponse.ProtoReflect.Descriptor instead.
 func (*ListLimitsResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListLimitsResponse) GetLimits() []*Limit {
@@ -2621,7 +2720,7 @@ type ListPlansRequest struct {
 
 func (x *ListPlansRequest) Reset() {
 	*x = ListPlansRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[34]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2633,7 +2732,7 @@ func (x *ListPlansRequest) String() string {
 func (*ListPlansRequest) ProtoMessage() {}
 
 func (x *ListPlansRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[34]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2646,7 +2745,7 @@ func (x *ListPlansRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPlansRequest.ProtoReflect.Descriptor instead.
 func (*ListPlansRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListPlansRequest) GetPageSize() uint32 {
@@ -2674,7 +2773,7 @@ type ListPlansResponse struct {
 
 func (x *ListPlansResponse) Reset() {
 	*x = ListPlansResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[35]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2686,7 +2785,7 @@ func (x *ListPlansResponse) String() string {
 func (*ListPlansResponse) ProtoMessage() {}
 
 func (x *ListPlansResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[35]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2699,7 +2798,7 @@ func (x *ListPlansResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPlansResponse.ProtoReflect.Descriptor instead.
 func (*ListPlansResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListPlansResponse) GetPlans() []*PlanInfo {
@@ -2735,7 +2834,7 @@ type PlanInfo struct {
 
 func (x *PlanInfo) Reset() {
 	*x = PlanInfo{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[36]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2747,7 +2846,7 @@ func (x *PlanInfo) String() string {
 func (*PlanInfo) ProtoMessage() {}
 
 func (x *PlanInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[36]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2760,7 +2859,7 @@ func (x *PlanInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanInfo.ProtoReflect.Descriptor instead.
 func (*PlanInfo) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *PlanInfo) GetPlan() *Plan {
@@ -2785,7 +2884,7 @@ type ListReservedScopesRequest struct {
 
 func (x *ListReservedScopesRequest) Reset() {
 	*x = ListReservedScopesRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[37]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2797,7 +2896,7 @@ func (x *ListReservedScopesRequest) String() string {
 func (*ListReservedScopesRequest) ProtoMessage() {}
 
 func (x *ListReservedScopesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[37]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2810,7 +2909,7 @@ func (x *ListReservedScopesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReservedScopesRequest.ProtoReflect.Descriptor instead.
 func (*ListReservedScopesRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 type ListReservedScopesResponse struct {
@@ -2824,7 +2923,7 @@ type ListReservedScopesResponse struct {
 
 func (x *ListReservedScopesResponse) Reset() {
 	*x = ListReservedScopesResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[38]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2836,7 +2935,7 @@ func (x *ListReservedScopesResponse) String() string {
 func (*ListReservedScopesResponse) ProtoMessage() {}
 
 func (x *ListReservedScopesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[38]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2849,7 +2948,7 @@ func (x *ListReservedScopesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReservedScopesResponse.ProtoReflect.Descriptor instead.
 func (*ListReservedScopesResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListReservedScopesResponse) GetScopes() []string {
@@ -2878,7 +2977,7 @@ type ListSessionsRequest struct {
 
 func (x *ListSessionsRequest) Reset() {
 	*x = ListSessionsRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[39]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2890,7 +2989,7 @@ func (x *ListSessionsRequest) String() string {
 func (*ListSessionsRequest) ProtoMessage() {}
 
 func (x *ListSessionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[39]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2903,7 +3002,7 @@ func (x *ListSessionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSessionsRequest.ProtoReflect.Descriptor instead.
 func (*ListSessionsRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListSessionsRequest) GetPageSize() uint32 {
@@ -2938,7 +3037,7 @@ type ListSessionsResponse struct {
 
 func (x *ListSessionsResponse) Reset() {
 	*x = ListSessionsResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[40]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2950,7 +3049,7 @@ func (x *ListSessionsResponse) String() string {
 func (*ListSessionsResponse) ProtoMessage() {}
 
 func (x *ListSessionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[40]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2963,7 +3062,7 @@ func (x *ListSessionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSessionsResponse.ProtoReflect.Descriptor instead.
 func (*ListSessionsResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListSessionsResponse) GetSessions() []*SessionInfo {
@@ -2999,7 +3098,7 @@ type SessionInfo struct {
 
 func (x *SessionInfo) Reset() {
 	*x = SessionInfo{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[41]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3011,7 +3110,7 @@ func (x *SessionInfo) String() string {
 func (*SessionInfo) ProtoMessage() {}
 
 func (x *SessionInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[41]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3024,7 +3123,7 @@ func (x *SessionInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionInfo.ProtoReflect.Descriptor instead.
 func (*SessionInfo) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SessionInfo) GetId() string {
@@ -3064,7 +3163,7 @@ type ListAuditRequest struct {
 
 func (x *ListAuditRequest) Reset() {
 	*x = ListAuditRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[42]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3076,7 +3175,7 @@ func (x *ListAuditRequest) String() string {
 func (*ListAuditRequest) ProtoMessage() {}
 
 func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[42]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3089,7 +3188,7 @@ func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListAuditRequest) GetPageSize() uint32 {
@@ -3137,7 +3236,7 @@ type ListAuditResponse struct {
 
 func (x *ListAuditResponse) Reset() {
 	*x = ListAuditResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[43]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3149,7 +3248,7 @@ func (x *ListAuditResponse) String() string {
 func (*ListAuditResponse) ProtoMessage() {}
 
 func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[43]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3162,7 +3261,7 @@ func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListAuditResponse) GetRecords() []*AuditRecord {
@@ -3215,7 +3314,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[44]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3227,7 +3326,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[44]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3240,7 +3339,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *AuditRecord) GetVersion() uint64 {
@@ -3365,7 +3464,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[45]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3377,7 +3476,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[45]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3390,7 +3489,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Token) GetName() string {
@@ -3437,7 +3536,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[46]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3449,7 +3548,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[46]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3462,7 +3561,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *CreateTokenRequest) GetToken() *Token {
@@ -3483,7 +3582,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[47]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3495,7 +3594,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[47]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3508,7 +3607,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{47}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *CreateTokenResponse) GetSecret() string {
@@ -3534,7 +3633,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[48]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3546,7 +3645,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[48]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3559,7 +3658,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{48}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *RevokeTokenRequest) GetName() string {
@@ -3578,7 +3677,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[49]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3590,7 +3689,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[49]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3603,7 +3702,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{49}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *RevokeTokenResponse) GetVersion() uint64 {
@@ -3623,7 +3722,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[50]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3635,7 +3734,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[50]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3648,7 +3747,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{50}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListTokensRequest) GetPageSize() uint32 {
@@ -3675,7 +3774,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[51]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3687,7 +3786,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[51]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3700,7 +3799,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{51}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -3725,7 +3824,7 @@ type WhoAmIRequest struct {
 
 func (x *WhoAmIRequest) Reset() {
 	*x = WhoAmIRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[52]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3737,7 +3836,7 @@ func (x *WhoAmIRequest) String() string {
 func (*WhoAmIRequest) ProtoMessage() {}
 
 func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[52]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3750,7 +3849,7 @@ func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhoAmIRequest.ProtoReflect.Descriptor instead.
 func (*WhoAmIRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{52}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{54}
 }
 
 type WhoAmIResponse struct {
@@ -3764,7 +3863,7 @@ type WhoAmIResponse struct {
 
 func (x *WhoAmIResponse) Reset() {
 	*x = WhoAmIResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[53]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3776,7 +3875,7 @@ func (x *WhoAmIResponse) String() string {
 func (*WhoAmIResponse) ProtoMessage() {}
 
 func (x *WhoAmIResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[53]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3789,7 +3888,7 @@ func (x *WhoAmIResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhoAmIResponse.ProtoReflect.Descriptor instead.
 func (*WhoAmIResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{53}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *WhoAmIResponse) GetActor() string {
@@ -3825,7 +3924,7 @@ type AddMemberRequest struct {
 
 func (x *AddMemberRequest) Reset() {
 	*x = AddMemberRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[54]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3837,7 +3936,7 @@ func (x *AddMemberRequest) String() string {
 func (*AddMemberRequest) ProtoMessage() {}
 
 func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[54]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3850,7 +3949,7 @@ func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberRequest.ProtoReflect.Descriptor instead.
 func (*AddMemberRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{54}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *AddMemberRequest) GetName() string {
@@ -3875,7 +3974,7 @@ type AddMemberResponse struct {
 
 func (x *AddMemberResponse) Reset() {
 	*x = AddMemberResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[55]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3887,7 +3986,7 @@ func (x *AddMemberResponse) String() string {
 func (*AddMemberResponse) ProtoMessage() {}
 
 func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[55]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3900,7 +3999,7 @@ func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberResponse.ProtoReflect.Descriptor instead.
 func (*AddMemberResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{55}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{57}
 }
 
 type PromoteMemberRequest struct {
@@ -3912,7 +4011,7 @@ type PromoteMemberRequest struct {
 
 func (x *PromoteMemberRequest) Reset() {
 	*x = PromoteMemberRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[56]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3924,7 +4023,7 @@ func (x *PromoteMemberRequest) String() string {
 func (*PromoteMemberRequest) ProtoMessage() {}
 
 func (x *PromoteMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[56]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3937,7 +4036,7 @@ func (x *PromoteMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromoteMemberRequest.ProtoReflect.Descriptor instead.
 func (*PromoteMemberRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{56}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *PromoteMemberRequest) GetName() string {
@@ -3955,7 +4054,7 @@ type PromoteMemberResponse struct {
 
 func (x *PromoteMemberResponse) Reset() {
 	*x = PromoteMemberResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[57]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3967,7 +4066,7 @@ func (x *PromoteMemberResponse) String() string {
 func (*PromoteMemberResponse) ProtoMessage() {}
 
 func (x *PromoteMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[57]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3980,7 +4079,7 @@ func (x *PromoteMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromoteMemberResponse.ProtoReflect.Descriptor instead.
 func (*PromoteMemberResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{57}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{59}
 }
 
 type RemoveMemberRequest struct {
@@ -3992,7 +4091,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[58]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4004,7 +4103,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[58]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4017,7 +4116,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{58}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *RemoveMemberRequest) GetName() string {
@@ -4035,7 +4134,7 @@ type RemoveMemberResponse struct {
 
 func (x *RemoveMemberResponse) Reset() {
 	*x = RemoveMemberResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[59]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4047,7 +4146,7 @@ func (x *RemoveMemberResponse) String() string {
 func (*RemoveMemberResponse) ProtoMessage() {}
 
 func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[59]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4060,7 +4159,7 @@ func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberResponse.ProtoReflect.Descriptor instead.
 func (*RemoveMemberResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{59}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{61}
 }
 
 type VouchRequest struct {
@@ -4071,7 +4170,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[60]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4083,7 +4182,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[60]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4096,7 +4195,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{60}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{62}
 }
 
 type VouchResponse struct {
@@ -4107,7 +4206,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[61]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4119,7 +4218,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[61]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4132,7 +4231,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{61}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{63}
 }
 
 type ConfirmTimeRequest struct {
@@ -4147,7 +4246,7 @@ type ConfirmTimeRequest struct {
 
 func (x *ConfirmTimeRequest) Reset() {
 	*x = ConfirmTimeRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[62]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4159,7 +4258,7 @@ func (x *ConfirmTimeRequest) String() string {
 func (*ConfirmTimeRequest) ProtoMessage() {}
 
 func (x *ConfirmTimeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[62]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4172,7 +4271,7 @@ func (x *ConfirmTimeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmTimeRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmTimeRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{62}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ConfirmTimeRequest) GetNow() *timestamppb.Timestamp {
@@ -4198,7 +4297,7 @@ type ConfirmTimeResponse struct {
 
 func (x *ConfirmTimeResponse) Reset() {
 	*x = ConfirmTimeResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[63]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4210,7 +4309,7 @@ func (x *ConfirmTimeResponse) String() string {
 func (*ConfirmTimeResponse) ProtoMessage() {}
 
 func (x *ConfirmTimeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[63]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4223,7 +4322,7 @@ func (x *ConfirmTimeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmTimeResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmTimeResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{63}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ConfirmTimeResponse) GetTime() *LogTime {
@@ -4244,7 +4343,7 @@ type RaiseFormatRequest struct {
 
 func (x *RaiseFormatRequest) Reset() {
 	*x = RaiseFormatRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[64]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4256,7 +4355,7 @@ func (x *RaiseFormatRequest) String() string {
 func (*RaiseFormatRequest) ProtoMessage() {}
 
 func (x *RaiseFormatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[64]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4269,7 +4368,7 @@ func (x *RaiseFormatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseFormatRequest.ProtoReflect.Descriptor instead.
 func (*RaiseFormatRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{64}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *RaiseFormatRequest) GetFormat() uint32 {
@@ -4297,7 +4396,7 @@ type RaiseFormatResponse struct {
 
 func (x *RaiseFormatResponse) Reset() {
 	*x = RaiseFormatResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[65]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4309,7 +4408,7 @@ func (x *RaiseFormatResponse) String() string {
 func (*RaiseFormatResponse) ProtoMessage() {}
 
 func (x *RaiseFormatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[65]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4322,7 +4421,7 @@ func (x *RaiseFormatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseFormatResponse.ProtoReflect.Descriptor instead.
 func (*RaiseFormatResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{65}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *RaiseFormatResponse) GetVersion() uint64 {
@@ -4347,7 +4446,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[66]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4359,7 +4458,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[66]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4372,7 +4471,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{66}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{68}
 }
 
 type BackupResponse struct {
@@ -4386,7 +4485,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[67]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4398,7 +4497,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[67]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4411,7 +4510,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{67}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *BackupResponse) GetChunk() []byte {
@@ -4441,7 +4540,7 @@ type ReopenLimitsRequest struct {
 
 func (x *ReopenLimitsRequest) Reset() {
 	*x = ReopenLimitsRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[68]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4453,7 +4552,7 @@ func (x *ReopenLimitsRequest) String() string {
 func (*ReopenLimitsRequest) ProtoMessage() {}
 
 func (x *ReopenLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[68]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4466,7 +4565,7 @@ func (x *ReopenLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReopenLimitsRequest.ProtoReflect.Descriptor instead.
 func (*ReopenLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{68}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ReopenLimitsRequest) GetTenant() string {
@@ -4504,7 +4603,7 @@ type ReopenLimitsResponse struct {
 
 func (x *ReopenLimitsResponse) Reset() {
 	*x = ReopenLimitsResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[69]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4516,7 +4615,7 @@ func (x *ReopenLimitsResponse) String() string {
 func (*ReopenLimitsResponse) ProtoMessage() {}
 
 func (x *ReopenLimitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[69]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4529,7 +4628,7 @@ func (x *ReopenLimitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReopenLimitsResponse.ProtoReflect.Descriptor instead.
 func (*ReopenLimitsResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{69}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ReopenLimitsResponse) GetLimits() uint64 {
@@ -4562,7 +4661,7 @@ type QuotaRequest struct {
 
 func (x *QuotaRequest) Reset() {
 	*x = QuotaRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[70]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4574,7 +4673,7 @@ func (x *QuotaRequest) String() string {
 func (*QuotaRequest) ProtoMessage() {}
 
 func (x *QuotaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[70]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4587,7 +4686,7 @@ func (x *QuotaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaRequest.ProtoReflect.Descriptor instead.
 func (*QuotaRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{70}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *QuotaRequest) GetTenant() string {
@@ -4607,7 +4706,7 @@ type QuotaResponse struct {
 
 func (x *QuotaResponse) Reset() {
 	*x = QuotaResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[71]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4619,7 +4718,7 @@ func (x *QuotaResponse) String() string {
 func (*QuotaResponse) ProtoMessage() {}
 
 func (x *QuotaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[71]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4632,7 +4731,7 @@ func (x *QuotaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaResponse.ProtoReflect.Descriptor instead.
 func (*QuotaResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{71}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *QuotaResponse) GetWindows() []*QuotaWindow {
@@ -4674,7 +4773,7 @@ type QuotaWindow struct {
 
 func (x *QuotaWindow) Reset() {
 	*x = QuotaWindow{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[72]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4686,7 +4785,7 @@ func (x *QuotaWindow) String() string {
 func (*QuotaWindow) ProtoMessage() {}
 
 func (x *QuotaWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[72]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4699,7 +4798,7 @@ func (x *QuotaWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaWindow.ProtoReflect.Descriptor instead.
 func (*QuotaWindow) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{72}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *QuotaWindow) GetName() string {
@@ -4812,7 +4911,7 @@ type QuotaShare struct {
 
 func (x *QuotaShare) Reset() {
 	*x = QuotaShare{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[73]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4824,7 +4923,7 @@ func (x *QuotaShare) String() string {
 func (*QuotaShare) ProtoMessage() {}
 
 func (x *QuotaShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[73]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4837,7 +4936,7 @@ func (x *QuotaShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaShare.ProtoReflect.Descriptor instead.
 func (*QuotaShare) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{73}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *QuotaShare) GetRegion() string {
@@ -5082,6 +5181,11 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"R\n" +
 	"\x0eGetKeyResponse\x12&\n" +
 	"\x03key\x18\x01 \x01(\v2\x14.tollgate.v1.KeyInfoR\x03key\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"*\n" +
+	"\x16FindUnknownKeysRequest\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\tR\x03ids\"Q\n" +
+	"\x17FindUnknownKeysResponse\x12\x1c\n" +
+	"\tpositions\x18\x01 \x03(\rR\tpositions\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"v\n" +
 	"\x10ListRulesRequest\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\rR\bpageSize\x12\x1d\n" +
@@ -5259,7 +5363,7 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\vROLE_TENANT\x10\x03\x12\x0e\n" +
 	"\n" +
 	"ROLE_ADMIN\x10\x04\x12\x10\n" +
-	"\fROLE_ON_CALL\x10\x052\xf9\x12\n" +
+	"\fROLE_ON_CALL\x10\x052\xd7\x13\n" +
 	"\fAdminService\x12>\n" +
 	"\x05Apply\x12\x19.tollgate.v1.ApplyRequest\x1a\x1a.tollgate.v1.ApplyResponse\x12E\n" +
 	"\x06Import\x12\x1a.tollgate.v1.ImportRequest\x1a\x1b.tollgate.v1.ImportResponse(\x010\x01\x12D\n" +
@@ -5270,7 +5374,8 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\x06Status\x12\x1a.tollgate.v1.StatusRequest\x1a\x1b.tollgate.v1.StatusResponse\x12P\n" +
 	"\vListTenants\x12\x1f.tollgate.v1.ListTenantsRequest\x1a .tollgate.v1.ListTenantsResponse\x12G\n" +
 	"\bListKeys\x12\x1c.tollgate.v1.ListKeysRequest\x1a\x1d.tollgate.v1.ListKeysResponse\x12A\n" +
-	"\x06GetKey\x12\x1a.tollgate.v1.GetKeyRequest\x1a\x1b.tollgate.v1.GetKeyResponse\x12J\n" +
+	"\x06GetKey\x12\x1a.tollgate.v1.GetKeyRequest\x1a\x1b.tollgate.v1.GetKeyResponse\x12\\\n" +
+	"\x0fFindUnknownKeys\x12#.tollgate.v1.FindUnknownKeysRequest\x1a$.tollgate.v1.FindUnknownKeysResponse\x12J\n" +
 	"\tListRules\x12\x1d.tollgate.v1.ListRulesRequest\x1a\x1e.tollgate.v1.ListRulesResponse\x12M\n" +
 	"\n" +
 	"ListLimits\x12\x1e.tollgate.v1.ListLimitsRequest\x1a\x1f.tollgate.v1.ListLimitsResponse\x12J\n" +
@@ -5309,7 +5414,7 @@ func file_tollgate_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_tollgate_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tollgate_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 75)
+var file_tollgate_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 77)
 var file_tollgate_v1_admin_proto_goTypes = []any{
 	(Role)(0),                          // 0: tollgate.v1.Role
 	(*ApplyRequest)(nil),               // 1: tollgate.v1.ApplyRequest
@@ -5342,122 +5447,124 @@ var file_tollgate_v1_admin_proto_goTypes = []any{
 	(*KeyInfo)(nil),                    // 28: tollgate.v1.KeyInfo
 	(*GetKeyRequest)(nil),              // 29: tollgate.v1.GetKeyRequest
 	(*GetKeyResponse)(nil),             // 30: tollgate.v1.GetKeyResponse
-	(*ListRulesRequest)(nil),           // 31: tollgate.v1.ListRulesRequest
-	(*ListRulesResponse)(nil),          // 32: tollgate.v1.ListRulesResponse
-	(*ListLimitsRequest)(nil),          // 33: tollgate.v1.ListLimitsRequest
-	(*ListLimitsResponse)(nil),         // 34: tollgate.v1.ListLimitsResponse
-	(*ListPlansRequest)(nil),           // 35: tollgate.v1.ListPlansRequest
-	(*ListPlansResponse)(nil),          // 36: tollgate.v1.ListPlansResponse
-	(*PlanInfo)(nil),                   // 37: tollgate.v1.PlanInfo
-	(*ListReservedScopesRequest)(nil),  // 38: tollgate.v1.ListReservedScopesRequest
-	(*ListReservedScopesResponse)(nil), // 39: tollgate.v1.ListReservedScopesResponse
-	(*ListSessionsRequest)(nil),        // 40: tollgate.v1.ListSessionsRequest
-	(*ListSessionsResponse)(nil),       // 41: tollgate.v1.ListSessionsResponse
-	(*SessionInfo)(nil),                // 42: tollgate.v1.SessionInfo
-	(*ListAuditRequest)(nil),           // 43: tollgate.v1.ListAuditRequest
-	(*ListAuditResponse)(nil),          // 44: tollgate.v1.ListAuditResponse
-	(*AuditRecord)(nil),                // 45: tollgate.v1.AuditRecord
-	(*Token)(nil),                      // 46: tollgate.v1.Token
-	(*CreateTokenRequest)(nil),         // 47: tollgate.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),        // 48: tollgate.v1.CreateTokenResponse
-	(*RevokeTokenRequest)(nil),         // 49: tollgate.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),        // 50: tollgate.v1.RevokeTokenResponse
-	(*ListTokensRequest)(nil),          // 51: tollgate.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),         // 52: tollgate.v1.ListTokensResponse
-	(*WhoAmIRequest)(nil),              // 53: tollgate.v1.WhoAmIRequest
-	(*WhoAmIResponse)(nil),             // 54: tollgate.v1.WhoAmIResponse
-	(*AddMemberRequest)(nil),           // 55: tollgate.v1.AddMemberRequest
-	(*AddMemberResponse)(nil),          // 56: tollgate.v1.AddMemberResponse
-	(*PromoteMemberRequest)(nil),       // 57: tollgate.v1.PromoteMemberRequest
-	(*PromoteMemberResponse)(nil),      // 58: tollgate.v1.PromoteMemberResponse
-	(*RemoveMemberRequest)(nil),        // 59: tollgate.v1.RemoveMemberRequest
-	(*RemoveMemberResponse)(nil),       // 60: tollgate.v1.RemoveMemberResponse
-	(*VouchRequest)(nil),               // 61: tollgate.v1.VouchRequest
-	(*VouchResponse)(nil),              // 62: tollgate.v1.VouchResponse
-	(*ConfirmTimeRequest)(nil),         // 63: tollgate.v1.ConfirmTimeRequest
-	(*ConfirmTimeResponse)(nil),        // 64: tollgate.v1.ConfirmTimeResponse
-	(*RaiseFormatRequest)(nil),         // 65: tollgate.v1.RaiseFormatRequest
-	(*RaiseFormatResponse)(nil),        // 66: tollgate.v1.RaiseFormatResponse
-	(*BackupRequest)(nil),              // 67: tollgate.v1.BackupRequest
-	(*BackupResponse)(nil),             // 68: tollgate.v1.BackupResponse
-	(*ReopenLimitsRequest)(nil),        // 69: tollgate.v1.ReopenLimitsRequest
-	(*ReopenLimitsResponse)(nil),       // 70: tollgate.v1.ReopenLimitsResponse
-	(*QuotaRequest)(nil),               // 71: tollgate.v1.QuotaRequest
-	(*QuotaResponse)(nil),              // 72: tollgate.v1.QuotaResponse
-	(*QuotaWindow)(nil),                // 73: tollgate.v1.QuotaWindow
-	(*QuotaShare)(nil),                 // 74: tollgate.v1.QuotaShare
-	nil,                                // 75: tollgate.v1.ExplainRequest.AttrsEntry
-	(*Change)(nil),                     // 76: tollgate.v1.Change
-	(*Tenant)(nil),                     // 77: tollgate.v1.Tenant
-	(*Rule)(nil),                       // 78: tollgate.v1.Rule
-	(*Limit)(nil),                      // 79: tollgate.v1.Limit
-	(*timestamppb.Timestamp)(nil),      // 80: google.protobuf.Timestamp
-	(*Key)(nil),                        // 81: tollgate.v1.Key
-	(*durationpb.Duration)(nil),        // 82: google.protobuf.Duration
-	(*Plan)(nil),                       // 83: tollgate.v1.Plan
-	(*ListUsageRequest)(nil),           // 84: tollgate.v1.ListUsageRequest
-	(*TrafficRequest)(nil),             // 85: tollgate.v1.TrafficRequest
-	(*ShadowRulesRequest)(nil),         // 86: tollgate.v1.ShadowRulesRequest
-	(*ListUsageResponse)(nil),          // 87: tollgate.v1.ListUsageResponse
-	(*TrafficResponse)(nil),            // 88: tollgate.v1.TrafficResponse
-	(*ShadowRulesResponse)(nil),        // 89: tollgate.v1.ShadowRulesResponse
+	(*FindUnknownKeysRequest)(nil),     // 31: tollgate.v1.FindUnknownKeysRequest
+	(*FindUnknownKeysResponse)(nil),    // 32: tollgate.v1.FindUnknownKeysResponse
+	(*ListRulesRequest)(nil),           // 33: tollgate.v1.ListRulesRequest
+	(*ListRulesResponse)(nil),          // 34: tollgate.v1.ListRulesResponse
+	(*ListLimitsRequest)(nil),          // 35: tollgate.v1.ListLimitsRequest
+	(*ListLimitsResponse)(nil),         // 36: tollgate.v1.ListLimitsResponse
+	(*ListPlansRequest)(nil),           // 37: tollgate.v1.ListPlansRequest
+	(*ListPlansResponse)(nil),          // 38: tollgate.v1.ListPlansResponse
+	(*PlanInfo)(nil),                   // 39: tollgate.v1.PlanInfo
+	(*ListReservedScopesRequest)(nil),  // 40: tollgate.v1.ListReservedScopesRequest
+	(*ListReservedScopesResponse)(nil), // 41: tollgate.v1.ListReservedScopesResponse
+	(*ListSessionsRequest)(nil),        // 42: tollgate.v1.ListSessionsRequest
+	(*ListSessionsResponse)(nil),       // 43: tollgate.v1.ListSessionsResponse
+	(*SessionInfo)(nil),                // 44: tollgate.v1.SessionInfo
+	(*ListAuditRequest)(nil),           // 45: tollgate.v1.ListAuditRequest
+	(*ListAuditResponse)(nil),          // 46: tollgate.v1.ListAuditResponse
+	(*AuditRecord)(nil),                // 47: tollgate.v1.AuditRecord
+	(*Token)(nil),                      // 48: tollgate.v1.Token
+	(*CreateTokenRequest)(nil),         // 49: tollgate.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),        // 50: tollgate.v1.CreateTokenResponse
+	(*RevokeTokenRequest)(nil),         // 51: tollgate.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),        // 52: tollgate.v1.RevokeTokenResponse
+	(*ListTokensRequest)(nil),          // 53: tollgate.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),         // 54: tollgate.v1.ListTokensResponse
+	(*WhoAmIRequest)(nil),              // 55: tollgate.v1.WhoAmIRequest
+	(*WhoAmIResponse)(nil),             // 56: tollgate.v1.WhoAmIResponse
+	(*AddMemberRequest)(nil),           // 57: tollgate.v1.AddMemberRequest
+	(*AddMemberResponse)(nil),          // 58: tollgate.v1.AddMemberResponse
+	(*PromoteMemberRequest)(nil),       // 59: tollgate.v1.PromoteMemberRequest
+	(*PromoteMemberResponse)(nil),      // 60: tollgate.v1.PromoteMemberResponse
+	(*RemoveMemberRequest)(nil),        // 61: tollgate.v1.RemoveMemberRequest
+	(*RemoveMemberResponse)(nil),       // 62: tollgate.v1.RemoveMemberResponse
+	(*VouchRequest)(nil),               // 63: tollgate.v1.VouchRequest
+	(*VouchResponse)(nil),              // 64: tollgate.v1.VouchResponse
+	(*ConfirmTimeRequest)(nil),         // 65: tollgate.v1.ConfirmTimeRequest
+	(*ConfirmTimeResponse)(nil),        // 66: tollgate.v1.ConfirmTimeResponse
+	(*RaiseFormatRequest)(nil),         // 67: tollgate.v1.RaiseFormatRequest
+	(*RaiseFormatResponse)(nil),        // 68: tollgate.v1.RaiseFormatResponse
+	(*BackupRequest)(nil),              // 69: tollgate.v1.BackupRequest
+	(*BackupResponse)(nil),             // 70: tollgate.v1.BackupResponse
+	(*ReopenLimitsRequest)(nil),        // 71: tollgate.v1.ReopenLimitsRequest
+	(*ReopenLimitsResponse)(nil),       // 72: tollgate.v1.ReopenLimitsResponse
+	(*QuotaRequest)(nil),               // 73: tollgate.v1.QuotaRequest
+	(*QuotaResponse)(nil),              // 74: tollgate.v1.QuotaResponse
+	(*QuotaWindow)(nil),                // 75: tollgate.v1.QuotaWindow
+	(*QuotaShare)(nil),                 // 76: tollgate.v1.QuotaShare
+	nil,                                // 77: tollgate.v1.ExplainRequest.AttrsEntry
+	(*Change)(nil),                     // 78: tollgate.v1.Change
+	(*Tenant)(nil),                     // 79: tollgate.v1.Tenant
+	(*Rule)(nil),                       // 80: tollgate.v1.Rule
+	(*Limit)(nil),                      // 81: tollgate.v1.Limit
+	(*timestamppb.Timestamp)(nil),      // 82: google.protobuf.Timestamp
+	(*Key)(nil),                        // 83: tollgate.v1.Key
+	(*durationpb.Duration)(nil),        // 84: google.protobuf.Duration
+	(*Plan)(nil),                       // 85: tollgate.v1.Plan
+	(*ListUsageRequest)(nil),           // 86: tollgate.v1.ListUsageRequest
+	(*TrafficRequest)(nil),             // 87: tollgate.v1.TrafficRequest
+	(*ShadowRulesRequest)(nil),         // 88: tollgate.v1.ShadowRulesRequest
+	(*ListUsageResponse)(nil),          // 89: tollgate.v1.ListUsageResponse
+	(*TrafficResponse)(nil),            // 90: tollgate.v1.TrafficResponse
+	(*ShadowRulesResponse)(nil),        // 91: tollgate.v1.ShadowRulesResponse
 }
 var file_tollgate_v1_admin_proto_depIdxs = []int32{
-	76, // 0: tollgate.v1.ApplyRequest.changes:type_name -> tollgate.v1.Change
-	76, // 1: tollgate.v1.UndoResponse.changes:type_name -> tollgate.v1.Change
-	45, // 2: tollgate.v1.UndoResponse.undone:type_name -> tollgate.v1.AuditRecord
+	78, // 0: tollgate.v1.ApplyRequest.changes:type_name -> tollgate.v1.Change
+	78, // 1: tollgate.v1.UndoResponse.changes:type_name -> tollgate.v1.Change
+	47, // 2: tollgate.v1.UndoResponse.undone:type_name -> tollgate.v1.AuditRecord
 	6,  // 3: tollgate.v1.ImportRequest.profiles:type_name -> tollgate.v1.KeyProfile
 	10, // 4: tollgate.v1.EnforceResponse.gates:type_name -> tollgate.v1.GateEnforcement
-	75, // 5: tollgate.v1.ExplainRequest.attrs:type_name -> tollgate.v1.ExplainRequest.AttrsEntry
+	77, // 5: tollgate.v1.ExplainRequest.attrs:type_name -> tollgate.v1.ExplainRequest.AttrsEntry
 	28, // 6: tollgate.v1.ExplainResponse.key:type_name -> tollgate.v1.KeyInfo
-	77, // 7: tollgate.v1.ExplainResponse.tenant:type_name -> tollgate.v1.Tenant
-	78, // 8: tollgate.v1.ExplainResponse.rule:type_name -> tollgate.v1.Rule
-	79, // 9: tollgate.v1.ExplainResponse.limits:type_name -> tollgate.v1.Limit
-	73, // 10: tollgate.v1.ExplainResponse.windows:type_name -> tollgate.v1.QuotaWindow
-	78, // 11: tollgate.v1.ExplainResponse.shadow_rules:type_name -> tollgate.v1.Rule
-	80, // 12: tollgate.v1.WhyResponse.time:type_name -> google.protobuf.Timestamp
-	81, // 13: tollgate.v1.WhyResponse.key:type_name -> tollgate.v1.Key
-	78, // 14: tollgate.v1.WhyResponse.rule:type_name -> tollgate.v1.Rule
+	79, // 7: tollgate.v1.ExplainResponse.tenant:type_name -> tollgate.v1.Tenant
+	80, // 8: tollgate.v1.ExplainResponse.rule:type_name -> tollgate.v1.Rule
+	81, // 9: tollgate.v1.ExplainResponse.limits:type_name -> tollgate.v1.Limit
+	75, // 10: tollgate.v1.ExplainResponse.windows:type_name -> tollgate.v1.QuotaWindow
+	80, // 11: tollgate.v1.ExplainResponse.shadow_rules:type_name -> tollgate.v1.Rule
+	82, // 12: tollgate.v1.WhyResponse.time:type_name -> google.protobuf.Timestamp
+	83, // 13: tollgate.v1.WhyResponse.key:type_name -> tollgate.v1.Key
+	80, // 14: tollgate.v1.WhyResponse.rule:type_name -> tollgate.v1.Rule
 	15, // 15: tollgate.v1.WhyResponse.limits:type_name -> tollgate.v1.RefusingLimit
 	16, // 16: tollgate.v1.WhyResponse.causes:type_name -> tollgate.v1.Cause
 	16, // 17: tollgate.v1.WhyResponse.since:type_name -> tollgate.v1.Cause
-	79, // 18: tollgate.v1.RefusingLimit.limit:type_name -> tollgate.v1.Limit
-	80, // 19: tollgate.v1.Cause.time:type_name -> google.protobuf.Timestamp
+	81, // 18: tollgate.v1.RefusingLimit.limit:type_name -> tollgate.v1.Limit
+	82, // 19: tollgate.v1.Cause.time:type_name -> google.protobuf.Timestamp
 	21, // 20: tollgate.v1.StatusResponse.keepers:type_name -> tollgate.v1.KeeperStatus
 	22, // 21: tollgate.v1.StatusResponse.gates:type_name -> tollgate.v1.GateStatus
 	23, // 22: tollgate.v1.StatusResponse.totals:type_name -> tollgate.v1.Totals
 	20, // 23: tollgate.v1.StatusResponse.time:type_name -> tollgate.v1.LogTime
-	80, // 24: tollgate.v1.LogTime.log:type_name -> google.protobuf.Timestamp
-	80, // 25: tollgate.v1.LogTime.clocks:type_name -> google.protobuf.Timestamp
-	82, // 26: tollgate.v1.LogTime.ahead:type_name -> google.protobuf.Duration
-	82, // 27: tollgate.v1.LogTime.unsettled:type_name -> google.protobuf.Duration
-	82, // 28: tollgate.v1.LogTime.settles_in:type_name -> google.protobuf.Duration
+	82, // 24: tollgate.v1.LogTime.log:type_name -> google.protobuf.Timestamp
+	82, // 25: tollgate.v1.LogTime.clocks:type_name -> google.protobuf.Timestamp
+	84, // 26: tollgate.v1.LogTime.ahead:type_name -> google.protobuf.Duration
+	84, // 27: tollgate.v1.LogTime.unsettled:type_name -> google.protobuf.Duration
+	84, // 28: tollgate.v1.LogTime.settles_in:type_name -> google.protobuf.Duration
 	19, // 29: tollgate.v1.KeeperStatus.release:type_name -> tollgate.v1.Release
 	19, // 30: tollgate.v1.GateStatus.release:type_name -> tollgate.v1.Release
-	77, // 31: tollgate.v1.ListTenantsResponse.tenants:type_name -> tollgate.v1.Tenant
+	79, // 31: tollgate.v1.ListTenantsResponse.tenants:type_name -> tollgate.v1.Tenant
 	28, // 32: tollgate.v1.ListKeysResponse.keys:type_name -> tollgate.v1.KeyInfo
-	80, // 33: tollgate.v1.KeyInfo.last_used:type_name -> google.protobuf.Timestamp
-	81, // 34: tollgate.v1.KeyInfo.key:type_name -> tollgate.v1.Key
-	80, // 35: tollgate.v1.KeyInfo.created_at:type_name -> google.protobuf.Timestamp
+	82, // 33: tollgate.v1.KeyInfo.last_used:type_name -> google.protobuf.Timestamp
+	83, // 34: tollgate.v1.KeyInfo.key:type_name -> tollgate.v1.Key
+	82, // 35: tollgate.v1.KeyInfo.created_at:type_name -> google.protobuf.Timestamp
 	28, // 36: tollgate.v1.GetKeyResponse.key:type_name -> tollgate.v1.KeyInfo
-	78, // 37: tollgate.v1.ListRulesResponse.rules:type_name -> tollgate.v1.Rule
-	79, // 38: tollgate.v1.ListLimitsResponse.limits:type_name -> tollgate.v1.Limit
-	37, // 39: tollgate.v1.ListPlansResponse.plans:type_name -> tollgate.v1.PlanInfo
-	83, // 40: tollgate.v1.PlanInfo.plan:type_name -> tollgate.v1.Plan
-	42, // 41: tollgate.v1.ListSessionsResponse.sessions:type_name -> tollgate.v1.SessionInfo
-	80, // 42: tollgate.v1.SessionInfo.expires_at:type_name -> google.protobuf.Timestamp
-	45, // 43: tollgate.v1.ListAuditResponse.records:type_name -> tollgate.v1.AuditRecord
-	80, // 44: tollgate.v1.AuditRecord.time:type_name -> google.protobuf.Timestamp
-	76, // 45: tollgate.v1.AuditRecord.changes:type_name -> tollgate.v1.Change
+	80, // 37: tollgate.v1.ListRulesResponse.rules:type_name -> tollgate.v1.Rule
+	81, // 38: tollgate.v1.ListLimitsResponse.limits:type_name -> tollgate.v1.Limit
+	39, // 39: tollgate.v1.ListPlansResponse.plans:type_name -> tollgate.v1.PlanInfo
+	85, // 40: tollgate.v1.PlanInfo.plan:type_name -> tollgate.v1.Plan
+	44, // 41: tollgate.v1.ListSessionsResponse.sessions:type_name -> tollgate.v1.SessionInfo
+	82, // 42: tollgate.v1.SessionInfo.expires_at:type_name -> google.protobuf.Timestamp
+	47, // 43: tollgate.v1.ListAuditResponse.records:type_name -> tollgate.v1.AuditRecord
+	82, // 44: tollgate.v1.AuditRecord.time:type_name -> google.protobuf.Timestamp
+	78, // 45: tollgate.v1.AuditRecord.changes:type_name -> tollgate.v1.Change
 	0,  // 46: tollgate.v1.Token.role:type_name -> tollgate.v1.Role
-	80, // 47: tollgate.v1.Token.expires_at:type_name -> google.protobuf.Timestamp
-	46, // 48: tollgate.v1.CreateTokenRequest.token:type_name -> tollgate.v1.Token
-	46, // 49: tollgate.v1.ListTokensResponse.tokens:type_name -> tollgate.v1.Token
+	82, // 47: tollgate.v1.Token.expires_at:type_name -> google.protobuf.Timestamp
+	48, // 48: tollgate.v1.CreateTokenRequest.token:type_name -> tollgate.v1.Token
+	48, // 49: tollgate.v1.ListTokensResponse.tokens:type_name -> tollgate.v1.Token
 	0,  // 50: tollgate.v1.WhoAmIResponse.role:type_name -> tollgate.v1.Role
-	80, // 51: tollgate.v1.ConfirmTimeRequest.now:type_name -> google.protobuf.Timestamp
+	82, // 51: tollgate.v1.ConfirmTimeRequest.now:type_name -> google.protobuf.Timestamp
 	20, // 52: tollgate.v1.ConfirmTimeResponse.time:type_name -> tollgate.v1.LogTime
-	73, // 53: tollgate.v1.QuotaResponse.windows:type_name -> tollgate.v1.QuotaWindow
-	74, // 54: tollgate.v1.QuotaWindow.shares:type_name -> tollgate.v1.QuotaShare
+	75, // 53: tollgate.v1.QuotaResponse.windows:type_name -> tollgate.v1.QuotaWindow
+	76, // 54: tollgate.v1.QuotaWindow.shares:type_name -> tollgate.v1.QuotaShare
 	1,  // 55: tollgate.v1.AdminService.Apply:input_type -> tollgate.v1.ApplyRequest
 	5,  // 56: tollgate.v1.AdminService.Import:input_type -> tollgate.v1.ImportRequest
 	8,  // 57: tollgate.v1.AdminService.Enforce:input_type -> tollgate.v1.EnforceRequest
@@ -5468,62 +5575,64 @@ var file_tollgate_v1_admin_proto_depIdxs = []int32{
 	24, // 62: tollgate.v1.AdminService.ListTenants:input_type -> tollgate.v1.ListTenantsRequest
 	26, // 63: tollgate.v1.AdminService.ListKeys:input_type -> tollgate.v1.ListKeysRequest
 	29, // 64: tollgate.v1.AdminService.GetKey:input_type -> tollgate.v1.GetKeyRequest
-	31, // 65: tollgate.v1.AdminService.ListRules:input_type -> tollgate.v1.ListRulesRequest
-	33, // 66: tollgate.v1.AdminService.ListLimits:input_type -> tollgate.v1.ListLimitsRequest
-	35, // 67: tollgate.v1.AdminService.ListPlans:input_type -> tollgate.v1.ListPlansRequest
-	38, // 68: tollgate.v1.AdminService.ListReservedScopes:input_type -> tollgate.v1.ListReservedScopesRequest
-	40, // 69: tollgate.v1.AdminService.ListSessions:input_type -> tollgate.v1.ListSessionsRequest
-	71, // 70: tollgate.v1.AdminService.Quota:input_type -> tollgate.v1.QuotaRequest
-	84, // 71: tollgate.v1.AdminService.ListUsage:input_type -> tollgate.v1.ListUsageRequest
-	85, // 72: tollgate.v1.AdminService.Traffic:input_type -> tollgate.v1.TrafficRequest
-	86, // 73: tollgate.v1.AdminService.ShadowRules:input_type -> tollgate.v1.ShadowRulesRequest
-	69, // 74: tollgate.v1.AdminService.ReopenLimits:input_type -> tollgate.v1.ReopenLimitsRequest
-	43, // 75: tollgate.v1.AdminService.ListAudit:input_type -> tollgate.v1.ListAuditRequest
-	47, // 76: tollgate.v1.AdminService.CreateToken:input_type -> tollgate.v1.CreateTokenRequest
-	49, // 77: tollgate.v1.AdminService.RevokeToken:input_type -> tollgate.v1.RevokeTokenRequest
-	51, // 78: tollgate.v1.AdminService.ListTokens:input_type -> tollgate.v1.ListTokensRequest
-	53, // 79: tollgate.v1.AdminService.WhoAmI:input_type -> tollgate.v1.WhoAmIRequest
-	55, // 80: tollgate.v1.AdminService.AddMember:input_type -> tollgate.v1.AddMemberRequest
-	57, // 81: tollgate.v1.AdminService.PromoteMember:input_type -> tollgate.v1.PromoteMemberRequest
-	59, // 82: tollgate.v1.AdminService.RemoveMember:input_type -> tollgate.v1.RemoveMemberRequest
-	61, // 83: tollgate.v1.AdminService.Vouch:input_type -> tollgate.v1.VouchRequest
-	63, // 84: tollgate.v1.AdminService.ConfirmTime:input_type -> tollgate.v1.ConfirmTimeRequest
-	65, // 85: tollgate.v1.AdminService.RaiseFormat:input_type -> tollgate.v1.RaiseFormatRequest
-	67, // 86: tollgate.v1.AdminService.Backup:input_type -> tollgate.v1.BackupRequest
-	2,  // 87: tollgate.v1.AdminService.Apply:output_type -> tollgate.v1.ApplyResponse
-	7,  // 88: tollgate.v1.AdminService.Import:output_type -> tollgate.v1.ImportResponse
-	9,  // 89: tollgate.v1.AdminService.Enforce:output_type -> tollgate.v1.EnforceResponse
-	4,  // 90: tollgate.v1.AdminService.Undo:output_type -> tollgate.v1.UndoResponse
-	12, // 91: tollgate.v1.AdminService.Explain:output_type -> tollgate.v1.ExplainResponse
-	14, // 92: tollgate.v1.AdminService.Why:output_type -> tollgate.v1.WhyResponse
-	18, // 93: tollgate.v1.AdminService.Status:output_type -> tollgate.v1.StatusResponse
-	25, // 94: tollgate.v1.AdminService.ListTenants:output_type -> tollgate.v1.ListTenantsResponse
-	27, // 95: tollgate.v1.AdminService.ListKeys:output_type -> tollgate.v1.ListKeysResponse
-	30, // 96: tollgate.v1.AdminService.GetKey:output_type -> tollgate.v1.GetKeyResponse
-	32, // 97: tollgate.v1.AdminService.ListRules:output_type -> tollgate.v1.ListRulesResponse
-	34, // 98: tollgate.v1.AdminService.ListLimits:output_type -> tollgate.v1.ListLimitsResponse
-	36, // 99: tollgate.v1.AdminService.ListPlans:output_type -> tollgate.v1.ListPlansResponse
-	39, // 100: tollgate.v1.AdminService.ListReservedScopes:output_type -> tollgate.v1.ListReservedScopesResponse
-	41, // 101: tollgate.v1.AdminService.ListSessions:output_type -> tollgate.v1.ListSessionsResponse
-	72, // 102: tollgate.v1.AdminService.Quota:output_type -> tollgate.v1.QuotaResponse
-	87, // 103: tollgate.v1.AdminService.ListUsage:output_type -> tollgate.v1.ListUsageResponse
-	88, // 104: tollgate.v1.AdminService.Traffic:output_type -> tollgate.v1.TrafficResponse
-	89, // 105: tollgate.v1.AdminService.ShadowRules:output_type -> tollgate.v1.ShadowRulesResponse
-	70, // 106: tollgate.v1.AdminService.ReopenLimits:output_type -> tollgate.v1.ReopenLimitsResponse
-	44, // 107: tollgate.v1.AdminService.ListAudit:output_type -> tollgate.v1.ListAuditResponse
-	48, // 108: tollgate.v1.AdminService.CreateToken:output_type -> tollgate.v1.CreateTokenResponse
-	50, // 109: tollgate.v1.AdminService.RevokeToken:output_type -> tollgate.v1.RevokeTokenResponse
-	52, // 110: tollgate.v1.AdminService.ListTokens:output_type -> tollgate.v1.ListTokensResponse
-	54, // 111: tollgate.v1.AdminService.WhoAmI:output_type -> tollgate.v1.WhoAmIResponse
-	56, // 112: tollgate.v1.AdminService.AddMember:output_type -> tollgate.v1.AddMemberResponse
-	58, // 113: tollgate.v1.AdminService.PromoteMember:output_type -> tollgate.v1.PromoteMemberResponse
-	60, // 114: tollgate.v1.AdminService.RemoveMember:output_type -> tollgate.v1.RemoveMemberResponse
-	62, // 115: tollgate.v1.AdminService.Vouch:output_type -> tollgate.v1.VouchResponse
-	64, // 116: tollgate.v1.AdminService.ConfirmTime:output_type -> tollgate.v1.ConfirmTimeResponse
-	66, // 117: tollgate.v1.AdminService.RaiseFormat:output_type -> tollgate.v1.RaiseFormatResponse
-	68, // 118: tollgate.v1.AdminService.Backup:output_type -> tollgate.v1.BackupResponse
-	87, // [87:119] is the sub-list for method output_type
-	55, // [55:87] is the sub-list for method input_type
+	31, // 65: tollgate.v1.AdminService.FindUnknownKeys:input_type -> tollgate.v1.FindUnknownKeysRequest
+	33, // 66: tollgate.v1.AdminService.ListRules:input_type -> tollgate.v1.ListRulesRequest
+	35, // 67: tollgate.v1.AdminService.ListLimits:input_type -> tollgate.v1.ListLimitsRequest
+	37, // 68: tollgate.v1.AdminService.ListPlans:input_type -> tollgate.v1.ListPlansRequest
+	40, // 69: tollgate.v1.AdminService.ListReservedScopes:input_type -> tollgate.v1.ListReservedScopesRequest
+	42, // 70: tollgate.v1.AdminService.ListSessions:input_type -> tollgate.v1.ListSessionsRequest
+	73, // 71: tollgate.v1.AdminService.Quota:input_type -> tollgate.v1.QuotaRequest
+	86, // 72: tollgate.v1.AdminService.ListUsage:input_type -> tollgate.v1.ListUsageRequest
+	87, // 73: tollgate.v1.AdminService.Traffic:input_type -> tollgate.v1.TrafficRequest
+	88, // 74: tollgate.v1.AdminService.ShadowRules:input_type -> tollgate.v1.ShadowRulesRequest
+	71, // 75: tollgate.v1.AdminService.ReopenLimits:input_type -> tollgate.v1.ReopenLimitsRequest
+	45, // 76: tollgate.v1.AdminService.ListAudit:input_type -> tollgate.v1.ListAuditRequest
+	49, // 77: tollgate.v1.AdminService.CreateToken:input_type -> tollgate.v1.CreateTokenRequest
+	51, // 78: tollgate.v1.AdminService.RevokeToken:input_type -> tollgate.v1.RevokeTokenRequest
+	53, // 79: tollgate.v1.AdminService.ListTokens:input_type -> tollgate.v1.ListTokensRequest
+	55, // 80: tollgate.v1.AdminService.WhoAmI:input_type -> tollgate.v1.WhoAmIRequest
+	57, // 81: tollgate.v1.AdminService.AddMember:input_type -> tollgate.v1.AddMemberRequest
+	59, // 82: tollgate.v1.AdminService.PromoteMember:input_type -> tollgate.v1.PromoteMemberRequest
+	61, // 83: tollgate.v1.AdminService.RemoveMember:input_type -> tollgate.v1.RemoveMemberRequest
+	63, // 84: tollgate.v1.AdminService.Vouch:input_type -> tollgate.v1.VouchRequest
+	65, // 85: tollgate.v1.AdminService.ConfirmTime:input_type -> tollgate.v1.ConfirmTimeRequest
+	67, // 86: tollgate.v1.AdminService.RaiseFormat:input_type -> tollgate.v1.RaiseFormatRequest
+	69, // 87: tollgate.v1.AdminService.Backup:input_type -> tollgate.v1.BackupRequest
+	2,  // 88: tollgate.v1.AdminService.Apply:output_type -> tollgate.v1.ApplyResponse
+	7,  // 89: tollgate.v1.AdminService.Import:output_type -> tollgate.v1.ImportResponse
+	9,  // 90: tollgate.v1.AdminService.Enforce:output_type -> tollgate.v1.EnforceResponse
+	4,  // 91: tollgate.v1.AdminService.Undo:output_type -> tollgate.v1.UndoResponse
+	12, // 92: tollgate.v1.AdminService.Explain:output_type -> tollgate.v1.ExplainResponse
+	14, // 93: tollgate.v1.AdminService.Why:output_type -> tollgate.v1.WhyResponse
+	18, // 94: tollgate.v1.AdminService.Status:output_type -> tollgate.v1.StatusResponse
+	25, // 95: tollgate.v1.AdminService.ListTenants:output_type -> tollgate.v1.ListTenantsResponse
+	27, // 96: tollgate.v1.AdminService.ListKeys:output_type -> tollgate.v1.ListKeysResponse
+	30, // 97: tollgate.v1.AdminService.GetKey:output_type -> tollgate.v1.GetKeyResponse
+	32, // 98: tollgate.v1.AdminService.FindUnknownKeys:output_type -> tollgate.v1.FindUnknownKeysResponse
+	34, // 99: tollgate.v1.AdminService.ListRules:output_type -> tollgate.v1.ListRulesResponse
+	36, // 100: tollgate.v1.AdminService.ListLimits:output_type -> tollgate.v1.ListLimitsResponse
+	38, // 101: tollgate.v1.AdminService.ListPlans:output_type -> tollgate.v1.ListPlansResponse
+	41, // 102: tollgate.v1.AdminService.ListReservedScopes:output_type -> tollgate.v1.ListReservedScopesResponse
+	43, // 103: tollgate.v1.AdminService.ListSessions:output_type -> tollgate.v1.ListSessionsResponse
+	74, // 104: tollgate.v1.AdminService.Quota:output_type -> tollgate.v1.QuotaResponse
+	89, // 105: tollgate.v1.AdminService.ListUsage:output_type -> tollgate.v1.ListUsageResponse
+	90, // 106: tollgate.v1.AdminService.Traffic:output_type -> tollgate.v1.TrafficResponse
+	91, // 107: tollgate.v1.AdminService.ShadowRules:output_type -> tollgate.v1.ShadowRulesResponse
+	72, // 108: tollgate.v1.AdminService.ReopenLimits:output_type -> tollgate.v1.ReopenLimitsResponse
+	46, // 109: tollgate.v1.AdminService.ListAudit:output_type -> tollgate.v1.ListAuditResponse
+	50, // 110: tollgate.v1.AdminService.CreateToken:output_type -> tollgate.v1.CreateTokenResponse
+	52, // 111: tollgate.v1.AdminService.RevokeToken:output_type -> tollgate.v1.RevokeTokenResponse
+	54, // 112: tollgate.v1.AdminService.ListTokens:output_type -> tollgate.v1.ListTokensResponse
+	56, // 113: tollgate.v1.AdminService.WhoAmI:output_type -> tollgate.v1.WhoAmIResponse
+	58, // 114: tollgate.v1.AdminService.AddMember:output_type -> tollgate.v1.AddMemberResponse
+	60, // 115: tollgate.v1.AdminService.PromoteMember:output_type -> tollgate.v1.PromoteMemberResponse
+	62, // 116: tollgate.v1.AdminService.RemoveMember:output_type -> tollgate.v1.RemoveMemberResponse
+	64, // 117: tollgate.v1.AdminService.Vouch:output_type -> tollgate.v1.VouchResponse
+	66, // 118: tollgate.v1.AdminService.ConfirmTime:output_type -> tollgate.v1.ConfirmTimeResponse
+	68, // 119: tollgate.v1.AdminService.RaiseFormat:output_type -> tollgate.v1.RaiseFormatResponse
+	70, // 120: tollgate.v1.AdminService.Backup:output_type -> tollgate.v1.BackupResponse
+	88, // [88:121] is the sub-list for method output_type
+	55, // [55:88] is the sub-list for method input_type
 	55, // [55:55] is the sub-list for extension type_name
 	55, // [55:55] is the sub-list for extension extendee
 	0,  // [0:55] is the sub-list for field type_name
@@ -5538,14 +5647,14 @@ func file_tollgate_v1_admin_proto_init() {
 	file_tollgate_v1_shadow_proto_init()
 	file_tollgate_v1_usage_proto_init()
 	file_tollgate_v1_admin_proto_msgTypes[10].OneofWrappers = []any{}
-	file_tollgate_v1_admin_proto_msgTypes[30].OneofWrappers = []any{}
+	file_tollgate_v1_admin_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_v1_admin_proto_rawDesc), len(file_tollgate_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   75,
+			NumMessages:   77,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

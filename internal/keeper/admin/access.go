@@ -37,6 +37,7 @@ var openTo = map[string][]v1.Role{
 	rpc.AdminServiceWhyProcedure:                {roleRead, roleTenant},
 	rpc.AdminServiceUndoProcedure:               {roleTenant},
 	rpc.AdminServiceGetKeyProcedure:             {roleRead, roleRevoke, roleTenant},
+	rpc.AdminServiceFindUnknownKeysProcedure:    {roleRead, roleRevoke, roleTenant},
 	rpc.AdminServiceListTenantsProcedure:        {roleRead, roleTenant},
 	rpc.AdminServiceListKeysProcedure:           {roleRead, roleTenant},
 	rpc.AdminServiceListRulesProcedure:          {roleRead, roleTenant},

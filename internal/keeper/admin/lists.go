@@ -105,6 +105,30 @@ func (s *Service) GetKey(ctx context.Context, req *connect.Request[v1.GetKeyRequ
 	}))
 }
 
+// FindUnknownKeys tells which of some ids name no key that the caller may see.
+func (s *Service) FindUnknownKeys(ctx context.Context, req *connect.Request[v1.FindUnknownKeysRequest]) (*connect.Response[v1.FindUnknownKeysResponse], error) {
+	if len(req.Msg.Ids) > maxPageSize {
+		return nil, invalid("ids: there are %d, and may be %d", len(req.Msg.Ids), maxPageSize)
+	}
+	if err := s.prove(ctx); err != nil {
+		return nil, err
+	}
+	r := new(v1.FindUnknownKeysResponse)
+	return respond(r, s.scan(ctx, func(v *store.View) error {
+		r.Version = v.Head.Version
+		for i, text := range req.Msg.Ids {
+			id, err := policy.ParseKeyID(text)
+			if err != nil {
+				return invalid("ids[%d]: %w", i, err)
+			}
+			if key := v.Key(id[:]); key.GetKey().GetTenant() == "" || !callerOf(ctx).maySee(key) {
+				r.Positions = append(r.Positions, uint32(i))
+			}
+		}
+		return nil
+	}))
+}
+
 // ListRules lists rules by tenant and id.
 func (s *Service) ListRules(ctx context.Context, req *connect.Request[v1.ListRulesRequest]) (*connect.Response[v1.ListRulesResponse], error) {
 	tenant := req.Msg.Tenant

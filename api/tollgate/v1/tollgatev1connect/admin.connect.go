@@ -54,6 +54,9 @@ const (
 	AdminServiceListKeysProcedure = "/tollgate.v1.AdminService/ListKeys"
 	// AdminServiceGetKeyProcedure is the fully-qualified name of the AdminService's GetKey RPC.
 	AdminServiceGetKeyProcedure = "/tollgate.v1.AdminService/GetKey"
+	// AdminServiceFindUnknownKeysProcedure is the fully-qualified name of the AdminService's
+	// FindUnknownKeys RPC.
+	AdminServiceFindUnknownKeysProcedure = "/tollgate.v1.AdminService/FindUnknownKeys"
 	// AdminServiceListRulesProcedure is the fully-qualified name of the AdminService's ListRules RPC.
 	AdminServiceListRulesProcedure = "/tollgate.v1.AdminService/ListRules"
 	// AdminServiceListLimitsProcedure is the fully-qualified name of the AdminService's ListLimits RPC.
@@ -131,6 +134,8 @@ type AdminServiceClient interface {
 	ListTenants(context.Context, *connect.Request[v1.ListTenantsRequest]) (*connect.Response[v1.ListTenantsResponse], error)
 	ListKeys(context.Context, *connect.Request[v1.ListKeysRequest]) (*connect.Response[v1.ListKeysResponse], error)
 	GetKey(context.Context, *connect.Request[v1.GetKeyRequest]) (*connect.Response[v1.GetKeyResponse], error)
+	// FindUnknownKeys tells which of some ids name no key. Revoking such an id succeeds, so ask this of a list that you have revoked.
+	FindUnknownKeys(context.Context, *connect.Request[v1.FindUnknownKeysRequest]) (*connect.Response[v1.FindUnknownKeysResponse], error)
 	ListRules(context.Context, *connect.Request[v1.ListRulesRequest]) (*connect.Response[v1.ListRulesResponse], error)
 	ListLimits(context.Context, *connect.Request[v1.ListLimitsRequest]) (*connect.Response[v1.ListLimitsResponse], error)
 	ListPlans(context.Context, *connect.Request[v1.ListPlansRequest]) (*connect.Response[v1.ListPlansResponse], error)
@@ -243,6 +248,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+AdminServiceGetKeyProcedure,
 			connect.WithSchema(adminServiceMethods.ByName("GetKey")),
+			connect.WithClientOptions(opts...),
+		),
+		findUnknownKeys: connect.NewClient[v1.FindUnknownKeysRequest, v1.FindUnknownKeysResponse](
+			httpClient,
+			baseURL+AdminServiceFindUnknownKeysProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("FindUnknownKeys")),
 			connect.WithClientOptions(opts...),
 		),
 		listRules: connect.NewClient[v1.ListRulesRequest, v1.ListRulesResponse](
@@ -392,6 +403,7 @@ type adminServiceClient struct {
 	listTenants        *connect.Client[v1.ListTenantsRequest, v1.ListTenantsResponse]
 	listKeys           *connect.Client[v1.ListKeysRequest, v1.ListKeysResponse]
 	getKey             *connect.Client[v1.GetKeyRequest, v1.GetKeyResponse]
+	findUnknownKeys    *connect.Client[v1.FindUnknownKeysRequest, v1.FindUnknownKeysResponse]
 	listRules          *connect.Client[v1.ListRulesRequest, v1.ListRulesResponse]
 	listLimits         *connect.Client[v1.ListLimitsRequest, v1.ListLimitsResponse]
 	listPlans          *connect.Client[v1.ListPlansRequest, v1.ListPlansResponse]
@@ -464,6 +476,11 @@ func (c *adminServiceClient) ListKeys(ctx context.Context, req *connect.Request[
 // GetKey calls tollgate.v1.AdminService.GetKey.
 func (c *adminServiceClient) GetKey(ctx context.Context, req *connect.Request[v1.GetKeyRequest]) (*connect.Response[v1.GetKeyResponse], error) {
 	return c.getKey.CallUnary(ctx, req)
+}
+
+// FindUnknownKeys calls tollgate.v1.AdminService.FindUnknownKeys.
+func (c *adminServiceClient) FindUnknownKeys(ctx context.Context, req *connect.Request[v1.FindUnknownKeysRequest]) (*connect.Response[v1.FindUnknownKeysResponse], error) {
+	return c.findUnknownKeys.CallUnary(ctx, req)
 }
 
 // ListRules calls tollgate.v1.AdminService.ListRules.
@@ -597,6 +614,8 @@ type AdminServiceHandler interface {
 	ListTenants(context.Context, *connect.Request[v1.ListTenantsRequest]) (*connect.Response[v1.ListTenantsResponse], error)
 	ListKeys(context.Context, *connect.Request[v1.ListKeysRequest]) (*connect.Response[v1.ListKeysResponse], error)
 	GetKey(context.Context, *connect.Request[v1.GetKeyRequest]) (*connect.Response[v1.GetKeyResponse], error)
+	// FindUnknownKeys tells which of some ids name no key. Revoking such an id succeeds, so ask this of a list that you have revoked.
+	FindUnknownKeys(context.Context, *connect.Request[v1.FindUnknownKeysRequest]) (*connect.Response[v1.FindUnknownKeysResponse], error)
 	ListRules(context.Context, *connect.Request[v1.ListRulesRequest]) (*connect.Response[v1.ListRulesResponse], error)
 	ListLimits(context.Context, *connect.Request[v1.ListLimitsRequest]) (*connect.Response[v1.ListLimitsResponse], error)
 	ListPlans(context.Context, *connect.Request[v1.ListPlansRequest]) (*connect.Response[v1.ListPlansResponse], error)
@@ -705,6 +724,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		AdminServiceGetKeyProcedure,
 		svc.GetKey,
 		connect.WithSchema(adminServiceMethods.ByName("GetKey")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceFindUnknownKeysHandler := connect.NewUnaryHandler(
+		AdminServiceFindUnknownKeysProcedure,
+		svc.FindUnknownKeys,
+		connect.WithSchema(adminServiceMethods.ByName("FindUnknownKeys")),
 		connect.WithHandlerOptions(opts...),
 	)
 	adminServiceListRulesHandler := connect.NewUnaryHandler(
@@ -861,6 +886,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceListKeysHandler.ServeHTTP(w, r)
 		case AdminServiceGetKeyProcedure:
 			adminServiceGetKeyHandler.ServeHTTP(w, r)
+		case AdminServiceFindUnknownKeysProcedure:
+			adminServiceFindUnknownKeysHandler.ServeHTTP(w, r)
 		case AdminServiceListRulesProcedure:
 			adminServiceListRulesHandler.ServeHTTP(w, r)
 		case AdminServiceListLimitsProcedure:
@@ -952,6 +979,10 @@ func (UnimplementedAdminServiceHandler) ListKeys(context.Context, *connect.Reque
 
 func (UnimplementedAdminServiceHandler) GetKey(context.Context, *connect.Request[v1.GetKeyRequest]) (*connect.Response[v1.GetKeyResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tollgate.v1.AdminService.GetKey is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) FindUnknownKeys(context.Context, *connect.Request[v1.FindUnknownKeysRequest]) (*connect.Response[v1.FindUnknownKeysResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tollgate.v1.AdminService.FindUnknownKeys is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) ListRules(context.Context, *connect.Request[v1.ListRulesRequest]) (*connect.Response[v1.ListRulesResponse], error) {

@@ -1,0 +1,55 @@
+package adminclient
+
+import (
+	"context"
+	"slices"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+)
+
+// idsPerRequest is the most that FindUnknownKeys takes.
+const idsPerRequest = 1000
+
+// UnknownKeys returns the positions of the ids that name no key, in order.
+func (c *Client) UnknownKeys(ctx context.Context, ids []string) (positions []int, _ error) {
+	unknown := make([]bool, len(ids))
+	err := inParts(ctx, ids, idsPerRequest, 4, func(ctx context.Context, from int, part []string) error {
+		answer, err := Call(ctx, c, API.FindUnknownKeys, &tollgatev1.FindUnknownKeysRequest{Ids: part})
+		for _, i := range answer.GetPositions() {
+			unknown[from+int(i)] = true
+		}
+		return err
+	})
+	if connect.CodeOf(err) == connect.CodeUnimplemented { // a keeper of an older release
+		err = inParts(ctx, ids, 1, 64, func(ctx context.Context, i int, _ []string) error {
+			answer, err := Call(ctx, c, API.GetKey, &tollgatev1.GetKeyRequest{Id: ids[i]})
+			if err != nil && connect.CodeOf(err) != connect.CodeNotFound {
+				return err
+			}
+			unknown[i] = answer.GetKey().GetKey().GetTenant() == ""
+			return nil
+		})
+	}
+	if err != nil {
+		return nil, err
+	}
+	for i := range ids {
+		if unknown[i] {
+			positions = append(positions, i)
+		}
+	}
+	return positions, nil
+}
+
+// inParts calls do for each part of a list, a few at once.
+func inParts(ctx context.Context, ids []string, size, atOnce int, do func(ctx context.Context, from int, part []string) error) error {
+	readers, ctx := errgroup.WithContext(ctx)
+	readers.SetLimit(atOnce)
+	for n, part := range slices.Collect(slices.Chunk(ids, size)) {
+		readers.Go(func() error { return do(ctx, n*size, part) })
+	}
+	return readers.Wait()
+}
