@@ -618,8 +618,9 @@ components:
         release:
           $ref: '#/components/schemas/Release'
         standing:
-          description: '"waiting", "recovering" or "current", as it last said; "unreachable"
-            if it has fallen silent.'
+          description: |-
+            "waiting", "recovering", "copying" or "current", as it last said; "unreachable" if it has fallen silent.
+            One that is copying votes and serves gates, and does not yet have all the history of usage.
           type: string
         version:
           format: uint64
@@ -689,6 +690,10 @@ components:
           type: array
         key:
           $ref: '#/components/schemas/Key'
+        lastUseUnknown:
+          description: Set in place of `last_used` if this keeper cannot tell whether
+            the key has been used, as while it copies usage from the others.
+          type: boolean
         lastUsed:
           description: The start of the last day, in UTC, on which a call presented
             the key. It may show a day late.
@@ -965,6 +970,10 @@ components:
       type: object
     ListUsageRequest:
       properties:
+        allowPartial:
+          description: Answer even if counts may be missing. Without this, such a
+            request fails with `unavailable`.
+          type: boolean
         from:
           description: Only periods that overlap the time from `from` until just before
             `to`. Either may be unset.
@@ -985,9 +994,13 @@ components:
       properties:
         nextPageToken:
           type: string
+        partial:
+          description: Counts may be missing from this page, so do not bill from it.
+            It is set only if the request allowed that.
+          type: boolean
         silentKeepers:
-          description: Keepers that this one is out of touch with. What their gates
-            counted lately may be missing.
+          description: In a partial answer, the keepers whose counts may be missing.
+            A tenant's token is not told their names.
           items:
             type: string
           type: array

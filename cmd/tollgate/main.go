@@ -39,6 +39,9 @@ func main() {
 	if adminclient.IsUnknown(err) {
 		os.Exit(exitUnknown)
 	}
+	if errors.Is(err, errPartial) {
+		os.Exit(exitPartial)
+	}
 	os.Exit(exitFailed)
 }
 

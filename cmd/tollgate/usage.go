@@ -1,14 +1,15 @@
 package main
 
 import (
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
 	"os"
 	"strings"
-	"sync"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -19,9 +20,14 @@ import (
 // periodLayouts say how each kind of period is written, by the word for it.
 var periodLayouts = map[string]string{"hour": "2006-01-02T15", "day": time.DateOnly, "month": "2006-01"}
 
+// errPartial ends a command that has printed usage which may be short.
+var errPartial = errors.New("this is partial, and some counts may be missing")
+
+const exitPartial = 3
+
 func (c *cli) usage() *cobra.Command {
 	var by, from, to string
-	var all, asCSV bool
+	var all, asCSV, allowPartial bool
 	cmd := &cobra.Command{
 		Use:   "usage TENANT",
 		Short: "Count a tenant's allowed, denied and limited calls, or export every tenant's",
@@ -29,7 +35,10 @@ func (c *cli) usage() *cobra.Command {
 
 Periods follow the calendar in UTC. Hours are kept for two days, and days for 400. A call shows within
 a minute or so. --from and --to take a month, a day or an hour, as in 2027-01, 2027-01-31 or
-2027-01-31T09, and both are included.`,
+2027-01-31T09, and both are included.
+
+If counts may be missing, as while a region is cut off, the command fails. With --partial it prints
+what there is, and then exits with 3 if that may not be all.`,
 		Example:           "  tollgate usage acme\n  tollgate usage acme --by hour --json\n  tollgate usage --all --by month --from 2027-01 --to 2027-01 --csv > january.csv",
 		Args:              cobra.MaximumNArgs(1),
 		ValidArgsFunction: c.completeTenant,
@@ -49,18 +58,24 @@ a minute or so. --from and --to take a month, a day or an hour, as in 2027-01, 2
 			if _, query.To, err = parsePeriod("--to", to); err != nil {
 				return err
 			}
-			var warned sync.Once
+			query.AllowPartial = allowPartial
+			var partial error
 			list := c.admin.Usage(cmd.Context(), query, func(silent []string) {
-				warned.Do(func() {
-					fmt.Fprintf(os.Stderr, "warning: no word from %s, so the last calls before that may be missing\n", strings.Join(silent, ", "))
-				})
+				if partial = errPartial; len(silent) > 0 {
+					partial = fmt.Errorf("%w: there is no word from %s", errPartial, strings.Join(silent, ", "))
+				}
 			})
 			if asCSV || c.json {
-				return exportUsage(list, asCSV)
+				err = exportUsage(list, asCSV)
+			} else {
+				err = printList(c, list, 0, []any{strings.ToUpper(by), "TENANT", "ALLOWED", "DENIED", "LIMITED"}, func(u *tollgatev1.Usage) []any {
+					return []any{u.Start.AsTime().Format(periodLayouts[by]), graphic(u.Tenant), u.Allowed, u.Denied, u.Limited}
+				})
 			}
-			return printList(c, list, 0, []any{strings.ToUpper(by), "TENANT", "ALLOWED", "DENIED", "LIMITED"}, func(u *tollgatev1.Usage) []any {
-				return []any{u.Start.AsTime().Format(periodLayouts[by]), graphic(u.Tenant), u.Allowed, u.Denied, u.Limited}
-			})
+			if e, ok := errors.AsType[*connect.Error](err); ok && !allowPartial && strings.Contains(e.Message(), "partial answer") {
+				err = fmt.Errorf("%w, with --partial", err)
+			}
+			return cmp.Or(err, partial)
 		},
 	}
 	cmd.Flags().StringVar(&by, "by", "day", "the `period` of a row: hour, day or month")
@@ -69,6 +84,7 @@ a minute or so. --from and --to take a month, a day or an hour, as in 2027-01, 2
 	cmd.Flags().StringVar(&to, "to", "", "the last `period` to show")
 	cmd.Flags().BoolVar(&all, "all", false, "every tenant that made a call")
 	cmd.Flags().BoolVar(&asCSV, "csv", false, "print comma-separated values, with a header")
+	cmd.Flags().BoolVar(&allowPartial, "partial", false, "print what there is even if counts may be missing, and then exit with 3")
 	return cmd
 }
 
@@ -110,7 +126,9 @@ func exportUsage(list adminclient.List[*tollgatev1.Usage], asCSV bool) error {
 
 // lastUsed gives the day of a key's last use.
 func lastUsed(k *tollgatev1.KeyInfo) string {
-	if k.LastUsed == nil {
+	if k.LastUseUnknown {
+		return "unknown"
+	} else if k.LastUsed == nil {
 		return "not seen"
 	}
 	return k.LastUsed.AsTime().Format(time.DateOnly)

@@ -10,7 +10,7 @@ import (
 )
 
 // readyz answers 200 while this keeper can give a gate a lease: it has caught up, and has heard from a
-// majority lately. A rolling restart waits for that before it takes the next keeper down.
+// majority lately. It must have the history of usage too, since a rolling restart waits for that before it takes the next keeper down.
 // Anybody may ask, so the answer names no other node.
 func (k *keeper) readyz(running context.Context) http.HandlerFunc {
 	return func(w http.ResponseWriter, _ *http.Request) {
@@ -22,6 +22,8 @@ func (k *keeper) readyz(running context.Context) http.HandlerFunc {
 			http.Error(w, "not caught up; `tollgate status` says what it waits for", http.StatusServiceUnavailable)
 		case proven == 0 || k.clock.Now().Mono-proven > lease.Length:
 			http.Error(w, "out of touch with a majority of the voters", http.StatusServiceUnavailable)
+		case !k.archive.HasHistory():
+			http.Error(w, "still copying the history of usage", http.StatusServiceUnavailable)
 		default:
 			fmt.Fprintln(w, "ready")
 		}

@@ -4,6 +4,7 @@ import (
 	"path/filepath"
 	"time"
 
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/keeper/archive"
 	"github.com/tollgate/tollgate/internal/replog/logtime"
 )
@@ -15,5 +16,6 @@ func (k *keeper) openArchive() (*archive.Archive, error) {
 		IsTenant:   k.store.HasTenant,
 		Settled:    func() time.Time { return time.UnixMilli(logtime.Settled(k.store.Position())) },
 		CatchingUp: func() bool { return k.log.Status().CatchingUp },
+		Current:    func() bool { return k.log.Status().Standing == nodev1.Standing_STANDING_CURRENT },
 	})
 }

@@ -43,9 +43,14 @@ func (n *node) report(r *nodev1.UsageReport) *nodev1.UsageReport {
 // awaitUsage waits until acme's allowed calls add up to want, and fails at once if they are ever more.
 func (n *node) awaitUsage(period string, want uint64) {
 	n.Helper()
+	n.awaitBill(`{"tenant":"acme","period":"USAGE_PERIOD_`+period+`"}`, want)
+}
+
+func (n *node) awaitBill(request string, want uint64) {
+	n.Helper()
 	n.eventually(func() error {
 		var r v1.ListUsageResponse
-		if err := n.call(root, "ListUsage", `{"tenant":"acme","period":"USAGE_PERIOD_`+period+`"}`, &r); err != nil {
+		if err := n.call(root, "ListUsage", request, &r); err != nil {
 			return err
 		}
 		sum := uint64(0)
@@ -82,7 +87,7 @@ func TestUsageCountsOnceThroughRepeatsStopsAndBadDisks(t *testing.T) {
 	// A keeper that stops cleanly hands over what it has just taken.
 	a.report(allowed(hour, 100))
 	a.stop()
-	c.awaitUsage("HOUR", 111)
+	c.awaitBill(`{"tenant":"acme","period":"USAGE_PERIOD_HOUR","allowPartial":true}`, 111)
 	old := filepath.Join(t.TempDir(), "old")
 	must(t, os.CopyFS(old, os.DirFS(a.cfg.Data)))
 	up(a)

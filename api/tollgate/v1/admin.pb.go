@@ -1603,7 +1603,8 @@ type KeeperStatus struct {
 	Region  string                 `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
 	Address string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	Voter   bool                   `protobuf:"varint,4,opt,name=voter,proto3" json:"voter,omitempty"`
-	// "waiting", "recovering" or "current", as it last said; "unreachable" if it has fallen silent.
+	// "waiting", "recovering", "copying" or "current", as it last said; "unreachable" if it has fallen silent.
+	// One that is copying votes and serves gates, and does not yet have all the history of usage.
 	Standing string `protobuf:"bytes,5,opt,name=standing,proto3" json:"standing,omitempty"`
 	// In words, what keeps it from being current.
 	WaitingFor string `protobuf:"bytes,6,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
@@ -2189,8 +2190,10 @@ type KeyInfo struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The start of the last day, in UTC, on which a call presented the key. It may show a day late.
 	LastUsed *timestamppb.Timestamp `protobuf:"bytes,20,opt,name=last_used,json=lastUsed,proto3" json:"last_used,omitempty"`
-	Key      *Key                   `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Revoked  bool                   `protobuf:"varint,2,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	// Set in place of `last_used` if this keeper cannot tell whether the key has been used, as while it copies usage from the others.
+	LastUseUnknown bool `protobuf:"varint,65,opt,name=last_use_unknown,json=lastUseUnknown,proto3" json:"last_use_unknown,omitempty"`
+	Key            *Key `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Revoked        bool `protobuf:"varint,2,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	// The ids of keys that it has replaced, whose rules and limits bind it too.
 	InheritsFrom []string `protobuf:"bytes,3,rep,name=inherits_from,json=inheritsFrom,proto3" json:"inherits_from,omitempty"`
 	// When it was first put. Unset for a key that came in an import.
@@ -2234,6 +2237,13 @@ func (x *KeyInfo) GetLastUsed() *timestamppb.Timestamp {
 		return x.LastUsed
 	}
 	return nil
+}
+
+func (x *KeyInfo) GetLastUseUnknown() bool {
+	if x != nil {
+		return x.LastUseUnknown
+	}
+	return false
 }
 
 func (x *KeyInfo) GetKey() *Key {
@@ -5168,9 +5178,10 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\x10ListKeysResponse\x12(\n" +
 	"\x04keys\x18\x01 \x03(\v2\x14.tollgate.v1.KeyInfoR\x04keys\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\xe0\x01\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\x8a\x02\n" +
 	"\aKeyInfo\x127\n" +
-	"\tlast_used\x18\x14 \x01(\v2\x1a.google.protobuf.TimestampR\blastUsed\x12\"\n" +
+	"\tlast_used\x18\x14 \x01(\v2\x1a.google.protobuf.TimestampR\blastUsed\x12(\n" +
+	"\x10last_use_unknown\x18A \x01(\bR\x0elastUseUnknown\x12\"\n" +
 	"\x03key\x18\x01 \x01(\v2\x10.tollgate.v1.KeyR\x03key\x12\x18\n" +
 	"\arevoked\x18\x02 \x01(\bR\arevoked\x12#\n" +
 	"\rinherits_from\x18\x03 \x03(\tR\finheritsFrom\x129\n" +

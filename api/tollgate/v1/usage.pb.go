@@ -85,9 +85,11 @@ type ListUsageRequest struct {
 	Tenant string      `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Period UsagePeriod `protobuf:"varint,2,opt,name=period,proto3,enum=tollgate.v1.UsagePeriod" json:"period,omitempty"`
 	// Only periods that overlap the time from `from` until just before `to`. Either may be unset.
-	From          *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
-	To            *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=to,proto3" json:"to,omitempty"`
-	PageToken     string                 `protobuf:"bytes,5,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	From      *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
+	To        *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=to,proto3" json:"to,omitempty"`
+	PageToken string                 `protobuf:"bytes,5,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// Answer even if counts may be missing. Without this, such a request fails with `unavailable`.
+	AllowPartial  bool `protobuf:"varint,65,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -157,13 +159,22 @@ func (x *ListUsageRequest) GetPageToken() string {
 	return ""
 }
 
+func (x *ListUsageRequest) GetAllowPartial() bool {
+	if x != nil {
+		return x.AllowPartial
+	}
+	return false
+}
+
 type ListUsageResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Oldest first. A tenant has no row for a period in which it made no call.
 	Usage         []*Usage `protobuf:"bytes,1,rep,name=usage,proto3" json:"usage,omitempty"`
 	NextPageToken string   `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
-	// Keepers that this one is out of touch with. What their gates counted lately may be missing.
+	// In a partial answer, the keepers whose counts may be missing. A tenant's token is not told their names.
 	SilentKeepers []string `protobuf:"bytes,3,rep,name=silent_keepers,json=silentKeepers,proto3" json:"silent_keepers,omitempty"`
+	// Counts may be missing from this page, so do not bill from it. It is set only if the request allowed that.
+	Partial       bool `protobuf:"varint,65,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -217,6 +228,13 @@ func (x *ListUsageResponse) GetSilentKeepers() []string {
 		return x.SilentKeepers
 	}
 	return nil
+}
+
+func (x *ListUsageResponse) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
 }
 
 // Usage is one tenant's calls in one period, summed over all regions. A call that was told to
@@ -535,18 +553,20 @@ var File_tollgate_v1_usage_proto protoreflect.FileDescriptor
 
 const file_tollgate_v1_usage_proto_rawDesc = "" +
 	"\n" +
-	"\x17tollgate/v1/usage.proto\x12\vtollgate.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xd7\x01\n" +
+	"\x17tollgate/v1/usage.proto\x12\vtollgate.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xfc\x01\n" +
 	"\x10ListUsageRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x120\n" +
 	"\x06period\x18\x02 \x01(\x0e2\x18.tollgate.v1.UsagePeriodR\x06period\x12.\n" +
 	"\x04from\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12*\n" +
 	"\x02to\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x05 \x01(\tR\tpageToken\"\x8c\x01\n" +
+	"page_token\x18\x05 \x01(\tR\tpageToken\x12#\n" +
+	"\rallow_partial\x18A \x01(\bR\fallowPartial\"\xa6\x01\n" +
 	"\x11ListUsageResponse\x12(\n" +
 	"\x05usage\x18\x01 \x03(\v2\x12.tollgate.v1.UsageR\x05usage\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12%\n" +
-	"\x0esilent_keepers\x18\x03 \x03(\tR\rsilentKeepers\"\xcb\x01\n" +
+	"\x0esilent_keepers\x18\x03 \x03(\tR\rsilentKeepers\x12\x18\n" +
+	"\apartial\x18A \x01(\bR\apartial\"\xcb\x01\n" +
 	"\x05Usage\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x120\n" +
 	"\x05start\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12,\n" +

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -14,6 +16,7 @@ import (
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/replog"
+	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/wire/pki"
 )
 
@@ -47,8 +50,26 @@ func (s *Service) AddMember(ctx context.Context, req *connect.Request[v1.AddMemb
 // PromoteMember gives a standby its region's vote.
 func (s *Service) PromoteMember(ctx context.Context, req *connect.Request[v1.PromoteMemberRequest]) (*connect.Response[v1.PromoteMemberResponse], error) {
 	name := req.Msg.Name
+	if err := s.awaitCurrentStandby(ctx, name); err != nil {
+		return nil, err
+	}
 	return respond(new(v1.PromoteMemberResponse), s.changeMember(ctx, name, "promote keeper "+name,
 		func(ctx context.Context) error { return s.Log.Promote(ctx, name) }))
+}
+
+// awaitCurrentStandby fails if a standby may lack the history of usage, since the keeper that it replaces is removed next.
+// A name that is no standby's is left to the log.
+func (s *Service) awaitCurrentStandby(ctx context.Context, name string) error {
+	for deadline := time.Now().Add(usageWait); ; {
+		keepers := s.Cluster.Status(ctx).Keepers
+		i := slices.IndexFunc(keepers, func(k *v1.KeeperStatus) bool { return k.Name == name })
+		if i < 0 || keepers[i].Voter || keepers[i].Standing == "current" {
+			return nil
+		}
+		if time.Now().After(deadline) || !clock.Sleep(ctx, 100*time.Millisecond) {
+			return failure(connect.CodeUnavailable, "%s is %s, and is not promoted: promote it once `tollgate status` shows it current", name, keepers[i].Standing)
+		}
+	}
 }
 
 // RemoveMember removes a standby.

@@ -22,33 +22,55 @@ func (s *Service) ListUsage(ctx context.Context, req *connect.Request[v1.ListUsa
 	if err != nil {
 		return nil, err
 	}
-	if req.Msg.PageToken == "" && q.Tenant != "" { // the tenant may have been put a moment ago
-		if err := s.prove(ctx); err != nil {
-			return nil, err
-		}
-	}
-	losses := s.Archive.Losses()
-	silent, err := s.awaitArchive(ctx)
-	if err != nil {
+	if err := s.prove(ctx); err != nil {
 		return nil, err
 	}
-	r := new(v1.ListUsageResponse)
-	if who.role != roleTenant {
-		r.SilentKeepers = silent
+	for deadline := time.Now().Add(usageWait); ; {
+		page, doubt, err := s.usagePage(ctx, q, from, req.Msg.AllowPartial)
+		switch {
+		case err != nil:
+			return nil, err
+		case doubt == nil:
+			return respond(page, nil)
+		case page != nil && req.Msg.AllowPartial:
+			page.Partial = true
+			if who.role != roleTenant {
+				page.SilentKeepers = doubt.Silent
+			}
+			return respond(page, nil)
+		case time.Now().Before(deadline) && clock.Sleep(ctx, 100*time.Millisecond):
+		case who.role == roleTenant: // who is not told the names of nodes
+			return nil, failure(connect.CodeUnavailable, "some counts of usage may be missing: ask again later, or ask for a partial answer")
+		default:
+			return nil, failure(connect.CodeUnavailable, "some counts of usage may be missing at %s, since %s. Ask again once that is mended, or ask for a partial answer", s.Keeper.Name, doubt.Why)
+		}
 	}
-	return respond(r, s.scan(ctx, func(v *store.View) (err error) {
+}
+
+// usageWait is how long a request waits for a doubt to pass. Most are over within a round trip or two.
+const usageWait = majorityTimeout / 2
+
+// usagePage returns a page, and the reason to think it short if there is one. There may be no page beside a doubt.
+func (s *Service) usagePage(ctx context.Context, q archive.Query, from archive.Cursor, allowPartial bool) (page *v1.ListUsageResponse, doubt *archive.Doubt, err error) {
+	err = s.scan(ctx, func(v *store.View) error {
 		if q.Tenant != "" && v.Tenant(q.Tenant) == nil {
 			return errNoTenant(q.Tenant)
 		}
-		var next *archive.Cursor
-		if r.Usage, next, err = s.Archive.Usage(ctx, q, from); next != nil {
-			r.NextPageToken = fmt.Sprintf(usageToken, next.Start, next.Shard)
+		losses := s.Archive.Losses()
+		if doubt = s.Archive.Doubt(q); doubt != nil && !allowPartial {
+			return nil
 		}
-		if err == nil && s.Archive.Losses() != losses {
-			return failure(connect.CodeUnavailable, "%s has just found a file of usage damaged, and is copying it again: ask again", s.Keeper.Name)
+		rows, next, err := s.Archive.Usage(ctx, q, from)
+		if s.Archive.Losses() != losses {
+			doubt = &archive.Doubt{Why: "a file has just been found damaged, and is being copied again"}
+			return nil
+		}
+		if page = (&v1.ListUsageResponse{Usage: rows}); next != nil {
+			page.NextPageToken = fmt.Sprintf(usageToken, next.Start, next.Shard)
 		}
 		return err
-	}))
+	})
+	return page, doubt, err
 }
 
 const usageToken = "%d-%d"
@@ -70,19 +92,6 @@ func usageQuery(who caller, req *v1.ListUsageRequest) (q archive.Query, from arc
 	return q, from, err
 }
 
-// awaitArchive fails unless this keeper has the usage that a majority of regions has, since a bill must not be made from a part.
-func (s *Service) awaitArchive(ctx context.Context) (silent []string, err error) {
-	ctx, cancel := context.WithTimeout(ctx, majorityTimeout/2)
-	defer cancel()
-	for {
-		if silent, majority := s.Archive.Silent(); majority {
-			return silent, nil
-		} else if !clock.Sleep(ctx, 50*time.Millisecond) {
-			return nil, failure(connect.CodeUnavailable, "%s is still copying usage from the other keepers, or cannot reach them: ask another keeper", s.Keeper.Name)
-		}
-	}
-}
-
 // Traffic tells what each region is deciding now, and which tenants are refused most.
 func (s *Service) Traffic(ctx context.Context, _ *connect.Request[v1.TrafficRequest]) (*connect.Response[v1.TrafficResponse], error) {
 	return respond(archive.Traffic(s.Cluster.AllActivity(ctx)), nil)
@@ -92,7 +101,8 @@ func (s *Service) Traffic(ctx context.Context, _ *connect.Request[v1.TrafficRequ
 func (s *Service) addLastUse(keys ...*v1.KeyInfo) {
 	for _, k := range keys {
 		id, _ := policy.ParseKeyID(k.GetKey().GetId())
-		if day, used, err := s.Archive.LastUse(id); used && err == nil {
+		day, used, err := s.Archive.LastUse(id)
+		if k.LastUseUnknown = err != nil; used && err == nil {
 			k.LastUsed = timestamppb.New(day.Start())
 		}
 	}

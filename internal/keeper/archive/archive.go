@@ -46,6 +46,8 @@ type Config struct {
 	Settled func() time.Time
 	// CatchingUp reports whether the keeper is on its way back to voting, and so needs the network and the disk for that.
 	CatchingUp func() bool
+	// Current reports whether the keeper has caught up with the log, and so knows who the members are.
+	Current func() bool
 }
 
 // An Archive is safe for concurrent use.
@@ -55,6 +57,8 @@ type Archive struct {
 	intake   *intake
 	keys     *lastUses
 	copier   *copier
+	journal  *journal
+	history  history
 	recent   recent
 	saving   sync.Mutex // held while sheets are saved
 	warnings rate.Sometimes
@@ -68,6 +72,16 @@ func Open(cfg Config) (*Archive, error) {
 	}
 	a := &Archive{Config: cfg, folder: f, intake: newIntake(cfg.IsTenant), keys: openLastUses(f), warnings: rate.Sometimes{Interval: time.Minute}}
 	a.copier = newCopier(a)
+	if a.journal, err = openJournal(f); err != nil {
+		return nil, err
+	}
+	a.intake.record = func(sheets []file, rows []byte) error {
+		err := a.journal.record(sheets, rows)
+		a.warn(err)
+		return err
+	}
+	failed := a.journal.replay()
+	a.folder.changeCondition(func(c *condition) { c.unsaved = failed != nil })
 	return a, nil
 }
 
@@ -82,6 +96,7 @@ func (a *Archive) Run(ctx context.Context) error {
 	var running sync.WaitGroup
 	defer running.Wait()
 	running.Go(func() { a.copier.run(ctx) })
+	running.Go(func() { a.checkFiles(ctx) })
 	running.Go(func() {
 		for pause := keysPause(0); clock.Sleep(ctx, pause); {
 			size, err := a.keys.saveNext()
@@ -111,16 +126,20 @@ func (a *Archive) Finish(ctx context.Context) {
 func (a *Archive) save() (rows int) {
 	a.saving.Lock()
 	defer a.saving.Unlock()
+	failed := a.journal.replay()
 	changed, tenants := a.intake.changed(time.Unix(0, a.Clock.Now().Wall))
 	for _, s := range changed {
 		data, n := encodeSheet(tenants, s.counts)
 		if err := a.folder.put(newFile(s.key, s.version, data), data, true); err != nil {
-			a.warn(err)
+			failed = err
 			continue
 		}
 		a.intake.saved(s.key, s.version)
 		rows += n
 	}
+	a.warn(failed)
+	a.folder.changeCondition(func(c *condition) { c.unsaved = failed != nil })
+	a.journal.trim(a.Settled())
 	return rows
 }
 

@@ -14,7 +14,6 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/wire/link"
-	"github.com/tollgate/tollgate/internal/wire/pki"
 )
 
 const (
@@ -28,6 +27,9 @@ const (
 	// listPause gathers the files of one save, and of the copies that others make of it, into few lists.
 	listPause  = 200 * time.Millisecond
 	retryPause = time.Second
+	// A lane is level once it has copied a list within freshList of its coming, and until one takes longer than staleList.
+	// More may have changed while a slow list was copied, so the next is then asked for at once.
+	freshList, staleList = 5 * time.Second, 10 * time.Second
 )
 
 // A copier keeps a lane to every other keeper, and copies the files that this one lacks.
@@ -35,23 +37,32 @@ type copier struct {
 	*Archive
 	pace *rate.Limiter
 
-	mu       sync.Mutex            // guards the rest
-	level    map[source]int        // the lanes on which this keeper has copied all sheets of the first list
+	mu       sync.Mutex            // guards the rest, and the fields of each source
+	sources  map[*source]bool      // one for each lane on which a list has come
 	askers   map[*link.Conn]uint64 // the generation up to which each other keeper has copied ours
 	fetching map[key]chan struct{} // closed when that file has come, or has failed to
 }
 
-// A source is another keeper, and how many files this one had lost when it began to copy from it.
-// A lane that began before the latest loss does not bring that file again, so it no longer counts as level.
+// A source is a lane on which this keeper copies another's files.
 type source struct {
 	keeper string
+	// losses is how many files this keeper had lost when the lane began. A lane that began before the latest loss
+	// does not bring that file again, so it no longer counts as level.
 	losses uint64
+
+	caughtUp  bool      // a list has been copied while it was still fresh
+	listed    time.Time // when the list came that is being copied, or zero while the next is awaited
+	condition           // as of the last list that was copied
+}
+
+func (s *source) isLevel(losses uint64) bool {
+	return s.losses == losses && s.caughtUp && (s.listed.IsZero() || time.Since(s.listed) < staleList)
 }
 
 func newCopier(a *Archive) *copier {
 	return &copier{
 		Archive: a, pace: rate.NewLimiter(copyBytesPerSecond, 4*chunkBytes),
-		level: map[source]int{}, askers: map[*link.Conn]uint64{}, fetching: map[key]chan struct{}{},
+		sources: map[*source]bool{}, askers: map[*link.Conn]uint64{}, fetching: map[key]chan struct{}{},
 	}
 }
 
@@ -83,12 +94,14 @@ func (c *copier) run(ctx context.Context) {
 			stop()
 			delete(following, p)
 		}
+		c.review()
 	}
 }
 
 // follow copies what one keeper has, and then each file as it changes.
 func (c *copier) follow(ctx context.Context, conn *link.Conn) {
-	peer := source{conn.Peer().Name, c.Losses()}
+	peer := &source{keeper: conn.Peer().Name, losses: c.Losses()}
+	defer c.update(func() { delete(c.sources, peer) })
 	var watching sync.WaitGroup
 	defer watching.Wait()
 	defer conn.Close()
@@ -102,23 +115,24 @@ func (c *copier) follow(ctx context.Context, conn *link.Conn) {
 		conn.Close()
 	})
 	list := new(nodev1.ArchiveList)
-	for first := true; conn.Send(&nodev1.ArchiveRequest{After: list.Generation}) == nil && conn.Recv(list) == nil; first = false {
+	for after := uint64(0); conn.Send(&nodev1.ArchiveRequest{After: after}) == nil && conn.Recv(list) == nil; {
+		listed := time.Now()
+		c.update(func() { c.sources[peer], peer.listed = true, listed })
 		sheets, buckets := parseList(list.Names, c.Settled())
-		if !c.fetchAll(ctx, conn, sheets) {
+		if !c.fetchAll(ctx, conn, sheets) || !c.fetchAll(ctx, conn, buckets) {
 			return
 		}
-		if first {
-			c.update(func() { c.level[peer]++ })
-			defer c.update(func() {
-				c.level[peer]--
-				if c.level[peer] == 0 {
-					delete(c.level, peer)
-				}
-			})
+		fresh := time.Since(listed) < freshList
+		c.update(func() {
+			peer.condition = condition{incomplete: list.Incomplete, unsaved: list.Unsaved}
+			if peer.caughtUp = fresh || peer.isLevel(peer.losses); fresh {
+				peer.listed = time.Time{}
+			}
+		})
+		if after = list.Generation; !fresh {
+			after-- // which is answered even if nothing has changed
 		}
-		if !c.fetchAll(ctx, conn, buckets) {
-			return
-		}
+		c.review()
 	}
 }
 
@@ -242,8 +256,9 @@ func (c *copier) sendList(ctx context.Context, conn *link.Conn, after uint64) er
 			return ctx.Err()
 		}
 	}
-	files, generation := c.folder.since(after)
-	list := &nodev1.ArchiveList{Generation: generation}
+	p := c.folder.progress() // before the files, so that its condition claims no more than they bear out
+	files, _ := c.folder.since(after)
+	list := &nodev1.ArchiveList{Generation: p.generation, Incomplete: p.incomplete, Unsaved: p.unsaved}
 	for _, f := range files {
 		list.Names = append(list.Names, f.String())
 	}
@@ -269,26 +284,4 @@ func (c *copier) copiedOrAlone() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return len(c.askers) == 0 || slices.Max(slices.Collect(maps.Values(c.askers))) >= own
-}
-
-// Losses counts the files that were found damaged and set aside. If it rises between Silent and the end
-// of a query, the answer may lack a file.
-func (a *Archive) Losses() uint64 { return a.folder.progress().losses }
-
-// Silent returns the keepers whose files this one is not copying, or has yet to catch up with. If the
-// others are in a majority of regions, this keeper has all usage but the silent ones' last moments.
-func (a *Archive) Silent() (silent []string, majority bool) {
-	members, regions, heard := a.Members(), map[string]bool{}, map[string]bool{}
-	losses := a.Losses()
-	a.copier.update(func() {
-		for _, m := range members {
-			regions[pki.Region(m.Name)] = true
-			if a.copier.level[source{m.Name, losses}] > 0 || m.Name == a.Credentials.Identity().Name {
-				heard[pki.Region(m.Name)] = true
-			} else {
-				silent = append(silent, m.Name)
-			}
-		}
-	})
-	return silent, 2*len(heard) > len(regions)
 }

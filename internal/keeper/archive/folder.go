@@ -8,8 +8,10 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -73,19 +75,36 @@ func parseFile(name string) (f file, ok bool) {
 	return f, err == nil && known && f.String() == name
 }
 
+// The names of what a folder holds besides its files.
+const (
+	damagedSuffix = ".damaged"
+	// copyingMark is in a folder that began empty. It is renamed to copiedMark once the folder has the history.
+	copyingMark, copiedMark = "copying", "copied"
+)
+
 // A folder holds the latest version of each file.
 type folder struct {
-	dir string
-	log *slog.Logger
+	dir    string
+	log    *slog.Logger
+	spares []file // further files of a bucket that were there at the start, as when copies of a folder are mixed
 
 	writing sync.Mutex // held through a put, so that it can let go of mu while it waits for the disk
 
 	mu         sync.Mutex // guards the rest
 	files      map[key]entry
-	generation uint64        // rises with each file that is put
-	own        uint64        // the generation of the last sheet that this process wrote
-	losses     uint64        // files that were found damaged
-	changed    chan struct{} // closed when generation or losses rises
+	blocks     map[file]*blockSums // of the files whose sums have been checked
+	damaged    map[key]file        // files that were set aside, and have yet to be made good
+	generation uint64              // rises with each file that is put, and with each change of condition
+	own        uint64              // the generation of the last sheet that this process wrote
+	losses     uint64              // files that were found damaged
+	changed    chan struct{}       // closed when generation or losses rises
+	condition
+}
+
+// A condition is what other keepers must know of a folder, before they rely on its list.
+type condition struct {
+	incomplete bool // it began empty, and may lack some of the history
+	unsaved    bool // the last save failed
 }
 
 type entry struct {
@@ -101,36 +120,52 @@ func openFolder(dir string, log *slog.Logger) (*folder, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the folder for usage: %w", err)
 	}
-	d := &folder{dir: dir, log: log, files: map[key]entry{}, generation: 1, changed: make(chan struct{})}
-	written, latest := map[file]time.Time{}, time.Time{}
-	for _, e := range entries {
-		f, ok := parseFile(e.Name())
-		if info, err := e.Info(); ok && err == nil {
-			written[f] = info.ModTime()
-			if written[f].After(latest) {
-				latest = written[f]
-			}
-		} else if strings.HasSuffix(e.Name(), atomicfile.Suffix) {
-			_ = os.Remove(filepath.Join(dir, e.Name()))
-		}
+	d := &folder{
+		dir: dir, log: log, files: map[key]entry{}, blocks: map[file]*blockSums{}, damaged: map[key]file{},
+		generation: 1, changed: make(chan struct{}),
 	}
-	// Earlier builds did not sync copies, so a loss of power may have damaged the last few. The rest are checked when they are read.
-	const unsyncedFor = time.Minute
-	for f, at := range written {
-		if latest.Sub(at) < unsyncedFor && !d.isIntact(f) {
-			d.remove(f)
-			continue
+	found, used := map[key][]file{}, false
+	for _, e := range entries {
+		name, damaged := strings.CutSuffix(e.Name(), damagedSuffix)
+		f, ok := parseFile(name)
+		switch {
+		case ok && damaged:
+			d.noteDamaged(f)
+		case ok:
+			found[f.key] = append(found[f.key], f)
+		case strings.HasSuffix(name, atomicfile.Suffix):
+			_ = os.Remove(filepath.Join(dir, name))
 		}
-		// A crash between writing one version and removing the last leaves both.
-		if other, twice := d.files[f.key]; twice && cmp.Or(cmp.Compare(f.version, other.version), at.Compare(written[other.file])) < 0 {
-			d.remove(f)
-			continue
-		} else if twice {
-			d.remove(other.file)
+		used, d.incomplete = used || ok || name == copiedMark, d.incomplete || name == copyingMark
+	}
+	for _, versions := range found {
+		d.keepLatest(versions)
+	}
+	if !used && !d.incomplete {
+		d.incomplete = true
+		if err := atomicfile.WriteSynced(filepath.Join(dir, copyingMark), nil); err != nil {
+			return nil, fmt.Errorf("make the folder for usage: %w", err)
 		}
-		d.files[f.key] = entry{f, d.generation}
 	}
 	return d, nil
+}
+
+// keepLatest takes up the latest intact version of a file. A crash between writing one and removing the last leaves both.
+func (d *folder) keepLatest(versions []file) {
+	slices.SortFunc(versions, func(a, b file) int { return cmp.Compare(b.version, a.version) })
+	for _, f := range versions {
+		_, have := d.files[f.key]
+		switch {
+		case len(versions) > 1 && !d.isIntact(f):
+			d.markDamaged(f)
+		case !have:
+			d.files[f.key] = entry{f, d.generation}
+		case f.kind == keyBucket:
+			d.spares = append(d.spares, f)
+		default:
+			d.remove(f)
+		}
+	}
 }
 
 func (d *folder) path(f file) string { return filepath.Join(d.dir, f.String()) }
@@ -140,7 +175,25 @@ func (d *folder) remove(f file) { _ = os.Remove(d.path(f)) }
 
 func (d *folder) isIntact(f file) bool {
 	data, err := os.ReadFile(d.path(f))
-	return err != nil || xxhash.Sum64(data) == f.sum // a file that cannot be read now may still be good
+	return err == nil && xxhash.Sum64(data) == f.sum
+}
+
+// setComplete records that the folder has the history.
+func (d *folder) setComplete() {
+	if d.progress().incomplete {
+		_ = os.Rename(filepath.Join(d.dir, copyingMark), filepath.Join(d.dir, copiedMark)) // if it stays, the next start only waits longer
+		d.changeCondition(func(c *condition) { c.incomplete = false })
+	}
+}
+
+func (d *folder) changeCondition(change func(*condition)) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	before := d.condition
+	if change(&d.condition); d.condition != before {
+		d.generation++
+		d.notify()
+	}
 }
 
 // lacks reports whether f has anything that the folder does not.
@@ -162,10 +215,17 @@ func (d *folder) put(f file, data []byte, own bool) error {
 	if err := atomicfile.WriteSynced(d.path(f), data); err != nil {
 		return err
 	}
+	d.install(f, sumBlocks(data), own)
+	return nil
+}
+
+// install takes up a file that has just got its name. The caller holds writing. sums may be nil.
+func (d *folder) install(f file, sums *blockSums, own bool) {
 	d.mu.Lock()
 	old, replaces := d.files[f.key]
+	delete(d.blocks, old.file)
 	d.generation++
-	d.files[f.key] = (entry{f, d.generation})
+	d.files[f.key], d.blocks[f] = entry{f, d.generation}, sums
 	if own {
 		d.own = d.generation
 	}
@@ -174,7 +234,6 @@ func (d *folder) put(f file, data []byte, own bool) error {
 	if replaces {
 		d.remove(old.file)
 	}
-	return nil
 }
 
 func (d *folder) notify() {
@@ -182,9 +241,9 @@ func (d *folder) notify() {
 	d.changed = make(chan struct{})
 }
 
-// use opens the latest version of a key and calls read with it, if there is one. If read finds it damaged, it is
+// open opens the latest version of a key and calls read with it, if there is one. If read finds it damaged, it is
 // set aside, and will be copied again from another keeper.
-func (d *folder) use(k key, read func(file, *os.File) error) error {
+func (d *folder) open(k key, read func(file, *os.File, *blockSums) error) error {
 	d.mu.Lock() // or the file could be replaced before it is open
 	e, ok := d.files[k]
 	if !ok {
@@ -192,16 +251,54 @@ func (d *folder) use(k key, read func(file, *os.File) error) error {
 		return nil
 	}
 	r, err := os.Open(d.path(e.file))
+	sums := d.blocks[e.file]
 	d.mu.Unlock()
 	if err == nil {
 		defer r.Close()
-		err = read(e.file, r)
+		err = read(e.file, r, sums)
 	}
-	if err == errDamaged || os.IsNotExist(err) {
+	if err == errDamaged || os.IsNotExist(err) || errors.Is(err, syscall.EIO) {
 		d.setAside(e.file)
-		return fmt.Errorf("%s: %w", d.path(e.file), errDamaged)
+		return fmt.Errorf("%s: %w", e.file, errDamaged)
 	}
 	return err
+}
+
+// use is open for a reader of a few parts of the file. Each part is checked as it is read.
+func (d *folder) use(k key, read func(file, checkedFile) error) error {
+	return d.open(k, func(f file, r *os.File, sums *blockSums) error {
+		if sums == nil {
+			data, err := readWhole(f, r)
+			if err != nil {
+				return err
+			}
+			sums = sumBlocks(data)
+			d.mu.Lock()
+			if d.files[k].file == f {
+				d.blocks[f] = sums
+			}
+			d.mu.Unlock()
+		}
+		return read(f, checkedFile{r, sums})
+	})
+}
+
+// read returns the latest version of a key, or no data if there is none.
+func (d *folder) read(k key) (f file, data []byte, err error) {
+	err = d.open(k, func(found file, r *os.File, _ *blockSums) (err error) {
+		f = found
+		data, err = readWhole(f, r)
+		return err
+	})
+	return f, data, err
+}
+
+func readWhole(f file, r *os.File) ([]byte, error) {
+	data, err := io.ReadAll(r)
+	if err == nil && xxhash.Sum64(data) != f.sum {
+		return nil, errDamaged
+	}
+	return data, err
 }
 
 var errDamaged = errors.New("the file is damaged, and will be copied again from another keeper")
@@ -210,24 +307,55 @@ func (d *folder) setAside(f file) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.files[f.key].file == f {
-		d.log.Error("a file of usage is damaged; setting it aside", "file", d.path(f))
-		_ = os.Rename(d.path(f), d.path(f)+".damaged")
+		d.markDamaged(f)
 		delete(d.files, f.key)
+		delete(d.blocks, f)
 		d.losses++
 		d.notify()
 	}
 }
 
-// read returns the latest version of a key, or no data if there is none.
-func (d *folder) read(k key) (f file, data []byte, err error) {
-	err = d.use(k, func(found file, r *os.File) (err error) {
-		if data, err = io.ReadAll(r); err == nil && xxhash.Sum64(data) != found.sum {
-			return errDamaged
+// markDamaged leaves a file's name on the disk, so that a later start too knows what is missing.
+func (d *folder) markDamaged(f file) {
+	d.log.Error("a file of usage is damaged; setting it aside", "file", d.path(f))
+	if os.Rename(d.path(f), d.path(f)+damagedSuffix) != nil {
+		_ = os.WriteFile(d.path(f)+damagedSuffix, nil, 0o600)
+	}
+	d.noteDamaged(f)
+}
+
+func (d *folder) noteDamaged(f file) {
+	if other, twice := d.damaged[f.key]; twice && f.kind == keyBucket && other != f {
+		_ = os.Remove(d.path(other) + damagedSuffix) // one is enough, and mendBuckets knows only of one
+	} else if twice && other.version > f.version {
+		return
+	}
+	d.damaged[f.key] = f
+}
+
+// unmended returns the files that were set aside, and that have not come back.
+func (d *folder) unmended() (files []file) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for k, f := range d.damaged {
+		if have, ok := d.files[k]; k.kind == keyBucket || !ok || have.version < f.version {
+			files = append(files, f)
 		}
-		f = found
-		return err
-	})
-	return f, data, err
+	}
+	return files
+}
+
+// mendBuckets is told that every other keeper's files have been merged since so many losses.
+// A bucket has no version, so only that shows that a damaged one is whole again.
+func (d *folder) mendBuckets(losses uint64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for k, f := range d.damaged {
+		if _, have := d.files[k]; have && k.kind == keyBucket && losses == d.losses {
+			delete(d.damaged, k)
+			_ = os.Remove(d.path(f) + damagedSuffix)
+		}
+	}
 }
 
 // since lists the files that were put after a generation.
@@ -246,12 +374,13 @@ func (d *folder) since(after uint64) (files []file, generation uint64) {
 type progress struct {
 	generation, own, losses uint64
 	changed                 <-chan struct{}
+	condition
 }
 
 func (d *folder) progress() progress {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return progress{d.generation, d.own, d.losses, d.changed}
+	return progress{d.generation, d.own, d.losses, d.changed, d.condition}
 }
 
 func (d *folder) removeExpired(now time.Time) {
@@ -260,6 +389,7 @@ func (d *folder) removeExpired(now time.Time) {
 	for k, e := range d.files {
 		if k.expired(now) {
 			delete(d.files, k)
+			delete(d.blocks, e.file)
 			d.remove(e.file)
 		}
 	}

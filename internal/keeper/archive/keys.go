@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -49,6 +50,14 @@ func openLastUses(f *folder) *lastUses {
 	u := &lastUses{folder: f}
 	if left, err := os.ReadFile(filepath.Join(f.dir, pendingFile)); err == nil {
 		u.add(left)
+	}
+	for _, spare := range f.spares {
+		if data, err := os.ReadFile(f.path(spare)); err == nil {
+			// If the spare had every use, it has become the bucket's file.
+			if _, err := u.merge(spare.key, splitUses(data)); err == nil && f.lacks(spare) {
+				f.remove(spare)
+			}
+		}
 	}
 	return u
 }
@@ -145,18 +154,18 @@ func (u *lastUses) savePending() error {
 	return atomicfile.WriteSynced(path, packed)
 }
 
-// LastUse returns the last day on which a key is known to have been used.
+var errUsesUnknown = errors.New("this keeper may lack some keys' last uses")
+
+// LastUse returns the last day on which a key is known to have been used. It fails rather than say that a key
+// is unused, if the use may be in a file that is damaged or has not been copied.
 func (a *Archive) LastUse(id policy.KeyID) (day usage.Day, used bool, err error) {
-	want := usage.NewKeyUse(id, 0)
-	err = a.folder.use(bucketOf(want), func(_ file, r *os.File) error {
-		info, err := r.Stat()
-		if err != nil {
-			return err
-		}
-		sort.Search(int(info.Size()/usage.KeyUseSize), func(i int) bool {
+	want, losses := usage.NewKeyUse(id, 0), a.Losses()
+	whole := a.HasHistory() && len(a.Silent()) == 0 && !slices.ContainsFunc(a.folder.unmended(), func(f file) bool { return f.key == bucketOf(want) })
+	err = a.folder.use(bucketOf(want), func(_ file, r checkedFile) (err error) {
+		sort.Search(int(r.size/usage.KeyUseSize), func(i int) bool {
 			var use usage.KeyUse
 			if err == nil {
-				err = readAt(r, use[:], int64(i)*usage.KeyUseSize)
+				err = r.readAt(use[:], int64(i)*usage.KeyUseSize)
 			}
 			if err == nil && use.Key() == want.Key() {
 				day, used = use.Day(), true
@@ -165,5 +174,8 @@ func (a *Archive) LastUse(id policy.KeyID) (day usage.Day, used bool, err error)
 		})
 		return err
 	})
+	if err == nil && !used && (!whole || a.Losses() != losses) {
+		err = errUsesUnknown
+	}
 	return day, used, err
 }

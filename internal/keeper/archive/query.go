@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"os"
 	"slices"
 	"time"
 
@@ -59,21 +58,28 @@ func (a *Archive) Usage(ctx context.Context, q Query, from Cursor) (rows []*v1.U
 	return rows, nil, nil
 }
 
-func (a *Archive) spans(q Query) []*span {
-	wanted := daySheet
-	if q.Period == v1.UsagePeriod_USAGE_PERIOD_HOUR {
-		wanted = hourSheet
+// row returns the period of the row that a sheet counts in, if it is part of the answer.
+//
+// Expired files are removed one by one, and a month's first days go before its last. A row is whole or it is left out.
+func (q Query) row(k key, now time.Time) (start, end time.Time, wanted bool) {
+	first := key{kind: daySheet, number: k.number}
+	start, end = k.span()
+	switch q.Period {
+	case v1.UsagePeriod_USAGE_PERIOD_HOUR:
+		first.kind = hourSheet
+	case v1.UsagePeriod_USAGE_PERIOD_MONTH:
+		first.number -= int64(start.Day() - 1)
+		start = start.AddDate(0, 0, 1-start.Day())
+		end = start.AddDate(0, 1, 0)
 	}
+	return start, end, k.kind == first.kind && !first.expired(now) && end.After(q.From) && start.Before(q.To)
+}
+
+func (a *Archive) spans(q Query) []*span {
 	files, _ := a.folder.since(0)
 	spans, now := map[int64]*span{}, a.Settled()
 	for _, f := range files {
-		start, end := f.span()
-		if q.Period == v1.UsagePeriod_USAGE_PERIOD_MONTH {
-			start = start.AddDate(0, 0, 1-start.Day())
-			end = start.AddDate(0, 1, 0)
-		}
-		// Expired files are removed one by one, and only after each save. Until then they would make a sum of some periods and not others.
-		if f.kind == wanted && !f.expired(now) && end.After(q.From) && start.Before(q.To) {
+		if start, end, wanted := q.row(f.key, now); wanted {
 			s := cmp.Or(spans[start.Unix()], &span{start: start, end: end})
 			spans[start.Unix()], s.sheets = s, append(s.sheets, f.key)
 		}
@@ -94,7 +100,7 @@ func (a *Archive) sum(s *span, shard int, only string) (rows []*v1.Usage, err er
 		sums[string(tenant)].Add(c)
 	}
 	for _, k := range s.sheets {
-		if err := a.folder.use(k, func(_ file, r *os.File) error { return readShard(r, shard, add) }); err != nil {
+		if err := a.folder.use(k, func(_ file, r checkedFile) error { return readShard(r, shard, add) }); err != nil {
 			return nil, err
 		}
 	}

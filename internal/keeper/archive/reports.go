@@ -40,6 +40,8 @@ const (
 // An intake adds up the reports that this process takes.
 type intake struct {
 	isTenant func(name []byte) bool
+	// record makes a report's rows last, as the step that takes these sheets to these versions.
+	record func(sheets []file, rows []byte) error
 
 	mu          sync.Mutex // guards the rest
 	connections int
@@ -106,9 +108,15 @@ func (a *Archive) serveGate(ctx context.Context, conn *link.Conn) {
 		if report.Activity != nil {
 			a.recent.add(name, report.Activity, a.Clock.Now().Mono)
 		}
-		taken := a.keys.add(report.KeyUses) && (len(report.Rows) == 0 || a.intake.take(gate, &report, a.Clock.Now().Wall))
+		taken := a.keys.add(report.KeyUses) && (len(report.Rows) == 0 || a.intake.take(gate, &report, a.Clock.Now().Wall, a.takesReports()))
 		conn.Send(&nodev1.UsageReceipt{Refused: !taken}) // a failure closes conn
 	}
+}
+
+// takesReports reports whether what this keeper took now would reach the others. It would not if saves fail, or if the keeper has been removed.
+func (a *Archive) takesReports() bool {
+	members := a.Members()
+	return !a.folder.progress().unsaved && (len(members) == 0 || slices.ContainsFunc(members, a.isSelf))
 }
 
 func (in *intake) enter(gate, certificate string) *gateTickets {
@@ -168,18 +176,18 @@ func (in *intake) ticket() (ticket uint64, ok bool) {
 
 // take counts a report's rows, unless they may have been counted already. It returns false only if they
 // have not been and never will be, which lets the gate take them to another keeper.
-func (in *intake) take(gate *gateTickets, r *nodev1.UsageReport, wall clock.UnixNanos) bool {
+func (in *intake) take(gate *gateTickets, r *nodev1.UsageReport, wall clock.UnixNanos, able bool) bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if r.Ticket == 0 && r.Id != 0 {
-		return in.addFrom(gate, r, wall)
+		return able && in.addFrom(gate, r, wall)
 	}
 	if refused, seen := gate.refused[r.Ticket]; seen {
 		return !refused
 	} else if r.Ticket < in.firstTicket || r.Ticket >= in.nextTicket || r.Ticket <= gate.forgotten {
 		return true // it went to a process that has since crashed, which may have saved it first
 	}
-	taken := in.addFrom(gate, r, wall)
+	taken := able && in.addFrom(gate, r, wall)
 	gate.refused[r.Ticket], gate.order = !taken, append(gate.order, r.Ticket)
 	if len(gate.order) > ticketsKept {
 		delete(gate.refused, gate.order[0])
@@ -227,13 +235,27 @@ func (in *intake) add(r *nodev1.UsageReport, maxSheets int) bool {
 	if full || in.sheets[periods[0]] == nil && len(in.sheets)+len(periods) > maxSheets {
 		return false
 	}
+	if r.Id != 0 && in.sheets[periods[0]] != nil {
+		return true // a second copy. One that comes after the sheet is saved makes the same file again.
+	}
+	var next []file
 	for _, p := range periods {
+		s := cmp.Or(in.sheets[p], &sheet{key: key{p.kind, p.number, cmp.Or(p.id, rand.Uint64())}})
+		if p.id != 0 {
+			s = &sheet{key: s.key}
+		}
+		next = append(next, file{key: s.key, version: s.version + 1})
+	}
+	if in.record(next, r.Rows) != nil {
+		return false
+	}
+	for i, p := range periods {
 		s := in.sheets[p]
 		if s == nil {
-			s = &sheet{key: key{p.kind, p.number, cmp.Or(p.id, rand.Uint64())}}
+			s = &sheet{key: next[i].key}
 			in.sheets[p] = s
 		} else if p.id != 0 {
-			continue // a second copy. One that comes after the sheet is saved makes the same file again.
+			continue
 		}
 		s.counts = append(s.counts, make([]usage.Counts, len(in.tenants)-len(s.counts))...)
 		for _, row := range rows {

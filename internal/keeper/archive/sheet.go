@@ -2,8 +2,6 @@ package archive
 
 import (
 	"encoding/binary"
-	"io"
-	"os"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/klauspost/compress/zstd"
@@ -51,9 +49,9 @@ func encodeSheet(tenants []string, counts []usage.Counts) (data []byte, rows int
 }
 
 // readShard calls visit with each row in one shard of a sheet's file.
-func readShard(r *os.File, shard int, visit func(tenant []byte, c usage.Counts)) error {
+func readShard(r checkedFile, shard int, visit func(tenant []byte, c usage.Counts)) error {
 	var offsets [8]byte
-	if err := readAt(r, offsets[:], 4*int64(shard)); err != nil {
+	if err := r.readAt(offsets[:], 4*int64(shard)); err != nil {
 		return err
 	}
 	from, to := binary.BigEndian.Uint32(offsets[:]), binary.BigEndian.Uint32(offsets[4:])
@@ -61,19 +59,11 @@ func readShard(r *os.File, shard int, visit func(tenant []byte, c usage.Counts))
 		return errDamaged
 	}
 	packed := make([]byte, to-from)
-	if err := readAt(r, packed, int64(from)); err != nil {
+	if err := r.readAt(packed, int64(from)); err != nil {
 		return err
 	}
 	if rows, err := decompressor.DecodeAll(packed, nil); err != nil || usage.ReadRows(rows, visit) != nil {
 		return errDamaged
 	}
 	return nil
-}
-
-func readAt(r *os.File, b []byte, offset int64) error {
-	_, err := r.ReadAt(b, offset)
-	if err == io.EOF {
-		return errDamaged
-	}
-	return err
 }

@@ -454,9 +454,13 @@ func (x *ArchiveRequest) GetAfter() uint64 {
 
 // ArchiveList names the files that have changed.
 type ArchiveList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
-	Names         []string               `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Generation uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	Names      []string               `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
+	// The keeper's folder began empty, and may still lack some of the history.
+	Incomplete bool `protobuf:"varint,65,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	// The keeper has taken reports that it has failed to add to its files.
+	Unsaved       bool `protobuf:"varint,66,opt,name=unsaved,proto3" json:"unsaved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -503,6 +507,20 @@ func (x *ArchiveList) GetNames() []string {
 		return x.Names
 	}
 	return nil
+}
+
+func (x *ArchiveList) GetIncomplete() bool {
+	if x != nil {
+		return x.Incomplete
+	}
+	return false
+}
+
+func (x *ArchiveList) GetUnsaved() bool {
+	if x != nil {
+		return x.Unsaved
+	}
+	return false
 }
 
 // ArchiveChunk is a part of a file. The last has no data.
@@ -598,12 +616,16 @@ const file_tollgate_node_v1_usage_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\":\n" +
 	"\x0eArchiveRequest\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\tR\x04file\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\x04R\x05after\"C\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\"}\n" +
 	"\vArchiveList\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"6\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\x12\x1e\n" +
+	"\n" +
+	"incomplete\x18A \x01(\bR\n" +
+	"incomplete\x12\x18\n" +
+	"\aunsaved\x18B \x01(\bR\aunsaved\"6\n" +
 	"\fArchiveChunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04nameB:Z8github.com/tollgate/tollgate/api/tollgate/node/v1;nodev1b\x06proto3"

@@ -85,7 +85,7 @@ function watchList(panel, method, field, tenant, draw) {
   poll(EVERY, refresh, failed);
 }
 
-function keyRow({ key: { id, name, hint, scopes = [], expiresAt }, revoked, createdAt, lastUsed }) {
+function keyRow({ key: { id, name, hint, scopes = [], expiresAt }, revoked, createdAt, lastUsed, lastUseUnknown }) {
   const day = (time) => time?.slice(0, 10);
   const [tone, state] = revoked ? ["bad", "revoked"] : Date.parse(expiresAt) < Date.now() ? ["warn", "expired"] : ["good", expiresAt ? `until ${day(expiresAt)}` : "active"];
   return h("tr",
@@ -94,5 +94,5 @@ function keyRow({ key: { id, name, hint, scopes = [], expiresAt }, revoked, crea
     h("td.wide.detail", { title: scopes.join(" ") }, scopes.join(" ")),
     h("td", h(`span.pill.${tone}`, state)),
     h("td.hint", day(createdAt) ?? "–"),
-    h("td.hint", day(lastUsed) ?? "not seen"));
+    h("td.hint", day(lastUsed) ?? (lastUseUnknown ? "unknown" : "not seen")));
 }

@@ -19,14 +19,15 @@ export function watchUsage(tenant) {
     const name = choice.value, { columns, digits, start } = PERIODS[name], now = new Date();
     const starts = Array.from({ length: columns }, (_, i) => new Date(start(now, columns - 1 - i)));
     const rows = new Map();
-    let pageToken;
+    let pageToken, partial = false;
     do {
-      const page = await call("ListUsage", { tenant, period: `USAGE_PERIOD_${name.toUpperCase()}`, from: starts[0], pageToken });
+      const page = await call("ListUsage", { tenant, period: `USAGE_PERIOD_${name.toUpperCase()}`, from: starts[0], pageToken, allowPartial: true });
+      partial ||= page.partial;
       for (const row of page.usage ?? []) rows.set(Date.parse(row.start), row);
       pageToken = page.nextPageToken;
     } while (pageToken);
     const label = (time) => time.toISOString().slice(0, digits).replace("T", " ");
-    if (name === choice.value) show(panel, chart(starts.map((time) => ({ ...rows.get(+time), label: label(time) })), name));
+    if (name === choice.value) show(panel, chart(starts.map((time) => ({ ...rows.get(+time), label: label(time) })), name, partial));
   }
   choice.onchange = () => refresh().catch(failed);
   poll(EVERY, refresh, failed);
@@ -35,7 +36,7 @@ export function watchUsage(tenant) {
 const calls = (column, part) => Number(column[part] ?? 0);
 const total = (column) => Object.keys(PARTS).reduce((sum, part) => sum + calls(column, part), 0);
 
-function chart(columns, period) {
+function chart(columns, period, partial) {
   const peak = Math.max(...columns.map(total));
   return [
     h("div.title",
@@ -44,7 +45,7 @@ function chart(columns, period) {
       h("p.hint", `${number(peak)} in the busiest ${period}`)),
     svg("svg.columns", { viewBox: `0 0 ${columns.length} ${HEIGHT}`, preserveAspectRatio: "none", role: "img", "aria-label": `Calls by ${period}` },
       columns.map((c, x) => column(c, x, peak || 1))),
-    h("p.axis.hint", h("span", columns[0].label), h("span", "A call shows within a minute."), h("span", `${columns.at(-1).label} UTC`)),
+    h("p.axis.hint", h("span", columns[0].label), h("span", partial ? "This is partial: some counts may be missing." : "A call shows within a minute."), h("span", `${columns.at(-1).label} UTC`)),
   ];
 }
 

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file tollgate/v1/usage.proto.
  */
 export const file_tollgate_v1_usage: GenFile = /*@__PURE__*/
-  fileDesc("Chd0b2xsZ2F0ZS92MS91c2FnZS5wcm90bxILdG9sbGdhdGUudjEisgEKEExpc3RVc2FnZVJlcXVlc3QSDgoGdGVuYW50GAEgASgJEigKBnBlcmlvZBgCIAEoDjIYLnRvbGxnYXRlLnYxLlVzYWdlUGVyaW9kEigKBGZyb20YAyABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wEiYKAnRvGAQgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcBISCgpwYWdlX3Rva2VuGAUgASgJImcKEUxpc3RVc2FnZVJlc3BvbnNlEiEKBXVzYWdlGAEgAygLMhIudG9sbGdhdGUudjEuVXNhZ2USFwoPbmV4dF9wYWdlX3Rva2VuGAIgASgJEhYKDnNpbGVudF9rZWVwZXJzGAMgAygJIp0BCgVVc2FnZRIOCgZ0ZW5hbnQYASABKAkSKQoFc3RhcnQYAiABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wEicKA2VuZBgDIAEoCzIaLmdvb2dsZS5wcm90b2J1Zi5UaW1lc3RhbXASDwoHYWxsb3dlZBgEIAEoBBIOCgZkZW5pZWQYBSABKAQSDwoHbGltaXRlZBgGIAEoBCIQCg5UcmFmZmljUmVxdWVzdCJwCg9UcmFmZmljUmVzcG9uc2USKwoHcmVnaW9ucxgBIAMoCzIaLnRvbGxnYXRlLnYxLlJlZ2lvblRyYWZmaWMSMAoMbW9zdF9yZWZ1c2VkGAIgAygLMhoudG9sbGdhdGUudjEuUmVmdXNlZFRlbmFudCLQAQoNUmVnaW9uVHJhZmZpYxIOCgZyZWdpb24YASABKAkSPQoKcGVyX3NlY29uZBgCIAMoCzIpLnRvbGxnYXRlLnYxLlJlZ2lvblRyYWZmaWMuUGVyU2Vjb25kRW50cnkSEwoLcDUwX3NlY29uZHMYAyABKAESEwoLcDk5X3NlY29uZHMYBCABKAESFAoMcDk5OV9zZWNvbmRzGAUgASgBGjAKDlBlclNlY29uZEVudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoAToCOAEiiQEKDVJlZnVzZWRUZW5hbnQSDgoGdGVuYW50GAEgASgJEjgKB3JlYXNvbnMYAiADKAsyJy50b2xsZ2F0ZS52MS5SZWZ1c2VkVGVuYW50LlJlYXNvbnNFbnRyeRouCgxSZWFzb25zRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgEOgI4ASpwCgtVc2FnZVBlcmlvZBIcChhVU0FHRV9QRVJJT0RfVU5TUEVDSUZJRUQQABIVChFVU0FHRV9QRVJJT0RfSE9VUhABEhQKEFVTQUdFX1BFUklPRF9EQVkQAhIWChJVU0FHRV9QRVJJT0RfTU9OVEgQA0I5WjdnaXRodWIuY29tL3RvbGxnYXRlL3RvbGxnYXRlL2FwaS90b2xsZ2F0ZS92MTt0b2xsZ2F0ZXYxYgZwcm90bzM", [file_google_protobuf_timestamp]);
+  fileDesc("Chd0b2xsZ2F0ZS92MS91c2FnZS5wcm90bxILdG9sbGdhdGUudjEiyQEKEExpc3RVc2FnZVJlcXVlc3QSDgoGdGVuYW50GAEgASgJEigKBnBlcmlvZBgCIAEoDjIYLnRvbGxnYXRlLnYxLlVzYWdlUGVyaW9kEigKBGZyb20YAyABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wEiYKAnRvGAQgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcBISCgpwYWdlX3Rva2VuGAUgASgJEhUKDWFsbG93X3BhcnRpYWwYQSABKAgieAoRTGlzdFVzYWdlUmVzcG9uc2USIQoFdXNhZ2UYASADKAsyEi50b2xsZ2F0ZS52MS5Vc2FnZRIXCg9uZXh0X3BhZ2VfdG9rZW4YAiABKAkSFgoOc2lsZW50X2tlZXBlcnMYAyADKAkSDwoHcGFydGlhbBhBIAEoCCKdAQoFVXNhZ2USDgoGdGVuYW50GAEgASgJEikKBXN0YXJ0GAIgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcBInCgNlbmQYAyABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wEg8KB2FsbG93ZWQYBCABKAQSDgoGZGVuaWVkGAUgASgEEg8KB2xpbWl0ZWQYBiABKAQiEAoOVHJhZmZpY1JlcXVlc3QicAoPVHJhZmZpY1Jlc3BvbnNlEisKB3JlZ2lvbnMYASADKAsyGi50b2xsZ2F0ZS52MS5SZWdpb25UcmFmZmljEjAKDG1vc3RfcmVmdXNlZBgCIAMoCzIaLnRvbGxnYXRlLnYxLlJlZnVzZWRUZW5hbnQi0AEKDVJlZ2lvblRyYWZmaWMSDgoGcmVnaW9uGAEgASgJEj0KCnBlcl9zZWNvbmQYAiADKAsyKS50b2xsZ2F0ZS52MS5SZWdpb25UcmFmZmljLlBlclNlY29uZEVudHJ5EhMKC3A1MF9zZWNvbmRzGAMgASgBEhMKC3A5OV9zZWNvbmRzGAQgASgBEhQKDHA5OTlfc2Vjb25kcxgFIAEoARowCg5QZXJTZWNvbmRFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAE6AjgBIokBCg1SZWZ1c2VkVGVuYW50Eg4KBnRlbmFudBgBIAEoCRI4CgdyZWFzb25zGAIgAygLMicudG9sbGdhdGUudjEuUmVmdXNlZFRlbmFudC5SZWFzb25zRW50cnkaLgoMUmVhc29uc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoBDoCOAEqcAoLVXNhZ2VQZXJpb2QSHAoYVVNBR0VfUEVSSU9EX1VOU1BFQ0lGSUVEEAASFQoRVVNBR0VfUEVSSU9EX0hPVVIQARIUChBVU0FHRV9QRVJJT0RfREFZEAISFgoSVVNBR0VfUEVSSU9EX01PTlRIEANCOVo3Z2l0aHViLmNvbS90b2xsZ2F0ZS90b2xsZ2F0ZS9hcGkvdG9sbGdhdGUvdjE7dG9sbGdhdGV2MWIGcHJvdG8z", [file_google_protobuf_timestamp]);
 
 /**
  * @generated from message tollgate.v1.ListUsageRequest
@@ -46,6 +46,13 @@ export type ListUsageRequest = Message<"tollgate.v1.ListUsageRequest"> & {
    * @generated from field: string page_token = 5;
    */
   pageToken: string;
+
+  /**
+   * Answer even if counts may be missing. Without this, such a request fails with `unavailable`.
+   *
+   * @generated from field: bool allow_partial = 65;
+   */
+  allowPartial: boolean;
 };
 
 /**
@@ -72,11 +79,18 @@ export type ListUsageResponse = Message<"tollgate.v1.ListUsageResponse"> & {
   nextPageToken: string;
 
   /**
-   * Keepers that this one is out of touch with. What their gates counted lately may be missing.
+   * In a partial answer, the keepers whose counts may be missing. A tenant's token is not told their names.
    *
    * @generated from field: repeated string silent_keepers = 3;
    */
   silentKeepers: string[];
+
+  /**
+   * Counts may be missing from this page, so do not bill from it. It is set only if the request allowed that.
+   *
+   * @generated from field: bool partial = 65;
+   */
+  partial: boolean;
 };
 
 /**

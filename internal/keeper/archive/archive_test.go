@@ -1,0 +1,129 @@
+package archive
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/policy"
+	"github.com/tollgate/tollgate/internal/sys/clock"
+	"github.com/tollgate/tollgate/internal/usage"
+)
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func openAt(t *testing.T, dir string, now time.Time) *Archive {
+	t.Helper()
+	a, err := Open(Config{
+		Dir: dir, Clock: clock.New(time.Second), Logger: slog.New(slog.DiscardHandler),
+		Settled: func() time.Time { return now }, IsTenant: func([]byte) bool { return true },
+	})
+	check(t, err)
+	return a
+}
+
+func dayOf(t time.Time) int64 { return int64(usage.HourOf(t.UnixNano()).Day()) }
+
+func writeFile(t *testing.T, dir string, k key, data []byte) (path string) {
+	t.Helper()
+	path = filepath.Join(dir, newFile(k, 1, data).String())
+	check(t, os.WriteFile(path, data, 0o600))
+	return path
+}
+
+func billed(t *testing.T, a *Archive, period v1.UsagePeriod) (allowed uint64) {
+	t.Helper()
+	rows, _, err := a.Usage(t.Context(), Query{Period: period, To: time.Now().AddDate(50, 0, 0)}, Cursor{})
+	check(t, err)
+	for _, row := range rows {
+		allowed += row.Allowed
+	}
+	return allowed
+}
+
+func TestAReportThatWasTakenOutlivesACrashAndCountsOnce(t *testing.T) {
+	dir, now := t.TempDir(), time.Now()
+	take := func(a *Archive, calls uint64) {
+		rows := usage.AppendRow(nil, "acme", usage.Counts{Allowed: calls})
+		if !a.intake.add(&nodev1.UsageReport{Hour: int64(usage.HourOf(now.UnixNano())), Rows: rows}, maxOpenSheets) {
+			t.Fatal("refused")
+		}
+	}
+	a := openAt(t, dir, now)
+	take(a, 1)
+	a.save()
+	take(a, 10)
+	take(a, 10)
+	for range 2 { // each start finds the same records, as after a crash before they are removed
+		a = openAt(t, dir, now)
+		if hours, days := billed(t, a, v1.UsagePeriod_USAGE_PERIOD_HOUR), billed(t, a, v1.UsagePeriod_USAGE_PERIOD_DAY); hours != 21 || days != 21 {
+			t.Errorf("of 21 calls, the hours have %d and the days %d", hours, days)
+		}
+	}
+	a.save()
+	if left, _ := filepath.Glob(filepath.Join(dir, "taken.*")); len(left) > 0 {
+		t.Errorf("records outlast their save: %v", left)
+	}
+}
+
+func TestAMonthIsNeverShownInPart(t *testing.T) {
+	dir, january := t.TempDir(), time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+	data, _ := encodeSheet([]string{"acme"}, []usage.Counts{{Allowed: 100}})
+	for day := range int64(31) {
+		writeFile(t, dir, key{daySheet, dayOf(january) + day, 1}, data)
+	}
+	for age, want := range map[int]uint64{100: 3100, 401: 3100, 402: 0, 420: 0} {
+		if got := billed(t, openAt(t, dir, january.AddDate(0, 0, age)), v1.UsagePeriod_USAGE_PERIOD_MONTH); got != want {
+			t.Errorf("%d days on, January has %d calls, want %d", age, got, want)
+		}
+	}
+}
+
+// The tenant's name has a length at which two of the file's offsets differ in one bit. The file is damaged after it has been read once.
+func TestNoFlippedBitIsBelieved(t *testing.T) {
+	now := time.Now()
+	for length := 13; length <= 16; length++ {
+		dir, tenant := t.TempDir(), strings.Repeat("a", length)
+		data, _ := encodeSheet([]string{tenant}, []usage.Counts{{Allowed: 100}})
+		bits := []int{8*len(data) - 1}
+		for bit := range 64 {
+			bits = append(bits, 32*shardOf(tenant)+bit)
+		}
+		for _, bit := range bits {
+			path := writeFile(t, dir, key{daySheet, dayOf(now), 1}, data)
+			a := openAt(t, dir, now)
+			billed(t, a, v1.UsagePeriod_USAGE_PERIOD_DAY)
+			damaged := slices.Clone(data)
+			damaged[bit/8] ^= 1 << (bit % 8)
+			check(t, os.WriteFile(path, damaged, 0o600))
+			rows, _, err := a.Usage(t.Context(), Query{Tenant: tenant, To: now.Add(time.Hour)}, Cursor{})
+			if err == nil && (len(rows) != 1 || rows[0].Allowed != 100) {
+				t.Errorf("with bit %d flipped, the 100 calls of %q are billed as %v", bit, tenant, rows)
+			}
+		}
+	}
+}
+
+func TestMixedCopiesOfAFolderKeepEveryLastUse(t *testing.T) {
+	dir := t.TempDir()
+	one, other := usage.NewKeyUse(policy.KeyID{0, 1}, 100), usage.NewKeyUse(policy.KeyID{0, 2}, 200)
+	writeFile(t, dir, bucketOf(one), one[:])
+	writeFile(t, dir, bucketOf(other), other[:])
+	for range 2 {
+		_, data, err := openAt(t, dir, time.Now()).folder.read(bucketOf(one))
+		if check(t, err); !slices.Equal(splitUses(data), []usage.KeyUse{one, other}) {
+			t.Errorf("the bucket has %v", splitUses(data))
+		}
+	}
+}

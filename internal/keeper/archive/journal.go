@@ -1,0 +1,134 @@
+package archive
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/tollgate/tollgate/internal/sys/atomicfile"
+	"github.com/tollgate/tollgate/internal/usage"
+)
+
+const journalPrefix = "taken."
+
+// A journal keeps each report with a ticket on the disk, from before its receipt until its sheets are saved.
+//
+// A record names the sheets and the versions that its report made. So to replay it makes the same versions with
+// the same counts, whoever does that and however often, and no call counts twice.
+//
+//	record = the sheets' names with spaces between them, a newline, rows
+type journal struct {
+	folder *folder
+	left   map[key]map[uint64][]byte // the rows that an earlier process left, by sheet and version; Archive.saving guards it
+
+	mu      sync.Mutex        // guards records
+	records map[string][]file // the sheets of each, by its path
+}
+
+func openJournal(d *folder) (*journal, error) {
+	j := &journal{folder: d, left: map[key]map[uint64][]byte{}, records: map[string][]file{}}
+	entries, err := os.ReadDir(d.dir)
+	if err != nil {
+		return nil, fmt.Errorf("read the folder for usage: %w", err)
+	}
+	for _, e := range entries {
+		if !strings.HasPrefix(e.Name(), journalPrefix) || strings.HasSuffix(e.Name(), damagedSuffix) {
+			continue
+		}
+		path := filepath.Join(d.dir, e.Name())
+		data, err := os.ReadFile(path)
+		if err != nil || j.path(data) != path {
+			d.log.Error("a report of usage is damaged, and its counts may be lost; setting it aside", "file", path)
+			_ = os.Rename(path, path+damagedSuffix)
+			continue
+		}
+		names, rows, _ := bytes.Cut(data, []byte("\n"))
+		for name := range strings.FieldsSeq(string(names)) {
+			f, _ := parseFile(name)
+			if j.left[f.key] == nil {
+				j.left[f.key] = map[uint64][]byte{}
+			}
+			j.left[f.key][f.version], j.records[path] = rows, append(j.records[path], f)
+		}
+	}
+	return j, nil
+}
+
+func (j *journal) path(record []byte) string {
+	return filepath.Join(j.folder.dir, fmt.Sprintf("%s%016x", journalPrefix, xxhash.Sum64(record)))
+}
+
+// record fails only if no later start can find the report.
+func (j *journal) record(sheets []file, rows []byte) error {
+	var data []byte
+	for _, f := range sheets {
+		data = fmt.Appendf(data, "%s ", f)
+	}
+	data = append(append(data, '\n'), rows...)
+	path := j.path(data)
+	if err := atomicfile.WriteSynced(path, data); err != nil {
+		_ = os.Remove(path)
+		if _, gone := os.Stat(path); gone != nil {
+			return err
+		}
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.records[path] = sheets
+	return nil
+}
+
+// replay adds what an earlier process left to its sheets. A sheet whose last version has yet to be copied back waits for a later call.
+func (j *journal) replay() (failed error) {
+	for k, steps := range j.left {
+		sums, version := map[string]usage.Counts{}, uint64(0)
+		add := func(tenant []byte, more usage.Counts) {
+			c := sums[string(tenant)]
+			c.Add(more)
+			sums[string(tenant)] = c
+		}
+		err := j.folder.use(k, func(f file, r checkedFile) (err error) {
+			version = f.version
+			for shard := 0; shard < shards && err == nil && steps[version+1] != nil; shard++ {
+				err = readShard(r, shard, add)
+			}
+			return err
+		})
+		if err == nil && steps[version+1] != nil {
+			for ; steps[version+1] != nil; version++ {
+				_ = usage.ReadRows(steps[version+1], add) // they were read once before they were recorded
+			}
+			tenants, counts := slices.Sorted(maps.Keys(sums)), []usage.Counts(nil)
+			for _, tenant := range tenants {
+				counts = append(counts, sums[tenant])
+			}
+			data, _ := encodeSheet(tenants, counts)
+			err = j.folder.put(newFile(k, version, data), data, true)
+		}
+		if failed = cmp.Or(failed, err); err == nil && version >= slices.Max(slices.Collect(maps.Keys(steps))) {
+			delete(j.left, k)
+		}
+	}
+	return failed
+}
+
+// trim removes the records whose sheets are saved.
+func (j *journal) trim(now time.Time) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	for path, sheets := range j.records {
+		if !slices.ContainsFunc(sheets, func(f file) bool { return j.folder.lacks(f) && !f.expired(now) }) {
+			_ = os.Remove(path) // if it stays, it is only replayed
+			delete(j.records, path)
+		}
+	}
+}

@@ -1,0 +1,171 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/sys/clock"
+	"github.com/tollgate/tollgate/internal/wire/pki"
+)
+
+// This file says whether a keeper has the history, and whether a bill may be short.
+
+const (
+	// A keeper that is level with all whom it can reach, and yet cannot be sure of the history, waits so long for the
+	// rest. It waits longer if every folder in reach began empty, since the history is then elsewhere if there is any.
+	absentWait, absentWaitIfAllEmpty = 5 * time.Second, 30 * time.Second
+
+	// After the check at a start, each file is checked again about once a day.
+	recheckEvery = 24 * time.Hour
+)
+
+// history is how far this process has come towards having all the history.
+type history struct {
+	checked atomic.Bool // every file's sum has been checked
+	had     atomic.Bool // never cleared
+
+	mu        sync.Mutex // guards idleSince
+	idleSince time.Time  // since when there has been nothing to copy from those in reach; or zero
+}
+
+// checkFiles finds damaged files before a bill needs them, and while the other keepers still have good copies.
+func (a *Archive) checkFiles(ctx context.Context) {
+	files, _ := a.folder.since(0)
+	for _, f := range files {
+		if ctx.Err() == nil {
+			_ = a.folder.use(f.key, func(file, checkedFile) error { return nil }) // it logs damage
+		}
+	}
+	a.history.checked.Store(ctx.Err() == nil)
+	for clock.Sleep(ctx, time.Hour) {
+		files, _ = a.folder.since(0)
+		for _, f := range files {
+			if clock.Sleep(ctx, recheckEvery/time.Duration(len(files))) {
+				_, _, _ = a.folder.read(f.key)
+			}
+		}
+	}
+}
+
+func (a *Archive) isSelf(m *nodev1.Member) bool { return m.Name == a.Credentials.Identity().Name }
+
+// Losses counts the files that were found damaged and set aside. If it rises between Doubt and the end
+// of a query, the answer may lack a file.
+func (a *Archive) Losses() uint64 { return a.folder.progress().losses }
+
+// level returns the condition of each keeper whose files this one has, itself among them. busy is set while it is catching up with any other.
+func (a *Archive) level(p progress) (level map[string]condition, busy bool) {
+	level = map[string]condition{a.Credentials.Identity().Name: p.condition}
+	a.copier.update(func() {
+		for s := range a.copier.sources {
+			if s.isLevel(p.losses) {
+				level[s.keeper] = s.condition
+			} else {
+				busy = true
+			}
+		}
+	})
+	return level, busy
+}
+
+// Silent returns the keepers that may have counts which this one lacks: it is not copying their files, or has yet to catch up, or they cannot save.
+func (a *Archive) Silent() (silent []string) {
+	level, _ := a.level(a.folder.progress())
+	for _, m := range a.Members() {
+		if c, ok := level[m.Name]; !ok || c.unsaved {
+			silent = append(silent, m.Name)
+		}
+	}
+	return silent
+}
+
+// isMajority reports whether the members that match are in a majority of regions.
+func isMajority(members []*nodev1.Member, match func(*nodev1.Member) bool) bool {
+	regions, matched := map[string]bool{}, map[string]bool{}
+	for _, m := range members {
+		if regions[pki.Region(m.Name)] = true; match(m) {
+			matched[pki.Region(m.Name)] = true
+		}
+	}
+	return 2*len(matched) > len(regions)
+}
+
+// HasHistory reports whether, since it started, this keeper has come to hold all the history of usage.
+// An operator waits for that before touching the next keeper's disk.
+func (a *Archive) HasHistory() bool {
+	if !a.history.had.Load() {
+		a.review()
+	}
+	return a.history.had.Load()
+}
+
+// review draws what follows from the lanes as they stand. A disk may be old or partly copied without
+// showing it, so no start trusts the folder alone.
+func (a *Archive) review() {
+	if !a.history.checked.Load() || !a.Current() {
+		return
+	}
+	members, p := a.Members(), a.folder.progress()
+	level, busy := a.level(p)
+	isLevel := func(m *nodev1.Member) bool { _, ok := level[m.Name]; return ok }
+	isWitness := func(m *nodev1.Member) bool { return isLevel(m) && !level[m.Name].incomplete }
+	all := !slices.ContainsFunc(members, func(m *nodev1.Member) bool { return !isLevel(m) })
+	if all && len(members) > 1 {
+		a.folder.mendBuckets(p.losses)
+	}
+
+	h := &a.history
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if busy || !isMajority(members, isLevel) {
+		h.idleSince = time.Time{}
+		return
+	} else if h.idleSince.IsZero() {
+		h.idleSince = time.Now()
+	}
+	switch idle := time.Since(h.idleSince); {
+	case all, isMajority(members, isWitness), idle > absentWait && slices.ContainsFunc(members, isWitness):
+		a.folder.setComplete()
+		h.had.Store(true)
+	case idle > absentWaitIfAllEmpty: // a dead region must not keep it waiting for ever, but no other keeper may rely on it
+		h.had.Store(true)
+	}
+}
+
+// A Doubt is a reason to think that an answer would lack some counts.
+type Doubt struct {
+	Why    string   // for an operator, to follow "since"
+	Silent []string // keepers
+}
+
+// Doubt returns nil if this keeper has every count that a query asks for, but those of the last minute.
+func (a *Archive) Doubt(q Query) *Doubt {
+	if silent := a.Silent(); len(silent) > 0 {
+		return &Doubt{"it does not have the latest from " + strings.Join(silent, ", "), silent}
+	}
+	if !a.HasHistory() {
+		return &Doubt{Why: "it is still checking and copying the history"}
+	}
+	now := a.Settled()
+	for _, f := range a.folder.unmended() {
+		if _, _, wanted := q.row(f.key, now); wanted {
+			return &Doubt{Why: fmt.Sprintf("a file for %s is damaged, and no keeper has sent a good copy (%s%s)", f.period(), f, damagedSuffix)}
+		}
+	}
+	return nil
+}
+
+// period names a sheet's hour or day, as `tollgate usage` does.
+func (k key) period() string {
+	start, _ := k.span()
+	if k.kind == hourSheet {
+		return start.Format("2006-01-02T15")
+	}
+	return start.Format(time.DateOnly)
+}

@@ -1,0 +1,216 @@
+package keeper
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/policy"
+	"github.com/tollgate/tollgate/internal/usage"
+	"github.com/tollgate/tollgate/internal/wire/link"
+)
+
+// These tests are about when a keeper may say that it has the history of usage.
+
+func (n *node) usageFiles(pattern string) []string {
+	return get(filepath.Glob(filepath.Join(n.cfg.Data, usageDir, pattern)))(n.TB)
+}
+
+// age gives a cluster one call on each of so many days, by copying one day's file under earlier names, as an operator may.
+func age(nodes []*node, days int) {
+	first := nodes[0]
+	first.apply(`{"putTenant":{"id":"acme"}}, {"putKey":{"id":%q,"tenant":"acme"}}`, hexID(1))
+	first.report(allowed(thisHour(), 1))
+	first.awaitUsage("DAY", 1)
+	first.stop()
+	path := first.usageFiles("day.*")[0]
+	data, name := get(os.ReadFile(path))(first.TB), strings.SplitN(filepath.Base(path), ".", 3)
+	var day int
+	get(fmt.Sscan(name[1], &day))(first.TB)
+	for ago := 1; ago < days; ago++ {
+		must(first.TB, os.WriteFile(filepath.Join(filepath.Dir(path), fmt.Sprintf("day.%d.%s", day-ago, name[2])), data, 0o600))
+	}
+	up(first)
+	for _, n := range nodes {
+		n.awaitUsage("DAY", uint64(days))
+	}
+}
+
+func (n *node) ready() error {
+	res, err := n.web.Get(n.url("/readyz"))
+	if err != nil {
+		return err
+	}
+	if res.Body.Close(); res.StatusCode != http.StatusOK {
+		return errors.New(n.cfg.Name + " is not ready")
+	}
+	return nil
+}
+
+func (n *node) wipe() {
+	n.stop()
+	must(n.TB, os.RemoveAll(n.cfg.Data))
+	n.start()
+}
+
+func TestNoSignalSaysYesBeforeAKeeperHasTheHistory(t *testing.T) {
+	const days = 100
+	nodes := up(plan(t, "a/keeper", "b/keeper", "c/keeper", "a/standby")...)
+	a, b, c, standby := nodes[0], nodes[1], nodes[2], nodes[3]
+	age(nodes, days)
+	current := func() error {
+		var r v1.StatusResponse
+		err := a.call(root, "Status", `{}`, &r)
+		if err == nil && !slices.ContainsFunc(r.Keepers, func(k *v1.KeeperStatus) bool { return k.Name == c.cfg.Name && k.Standing == "current" }) {
+			err = errors.New("not current")
+		}
+		return err
+	}
+	promoted := func() error { return a.call(root, "PromoteMember", `{"name":"a/standby"}`, nil) }
+	for _, signal := range []struct {
+		name string
+		of   *node
+		says func() error
+	}{{"/readyz", b, b.ready}, {"current", c, current}, {"promotion", standby, promoted}} {
+		signal.of.stop()
+		time.Sleep(300 * time.Millisecond) // until what it last said is too old to be shown
+		if signal.of == standby {
+			expect(t, promoted(), "not promoted") // since nobody knows what it has
+		}
+		signal.of.wipe()
+		signal.of.eventually(signal.says)
+		if has := len(signal.of.usageFiles("day.*")); has != days {
+			t.Errorf("%s said yes when the keeper had %d files of %d", signal.name, has, days)
+		}
+		signal.of.awaitUsage("DAY", days)
+	}
+}
+
+func TestADeadRegionDoesNotKeepANewKeeperUnready(t *testing.T) {
+	nodes := up(plan(t, "a/keeper", "b/keeper", "c/keeper", "a/standby")...)
+	age(nodes, 3)
+	nodes[2].stop()
+	nodes[3].wipe()
+	nodes[3].eventually(nodes[3].ready)
+	if has := len(nodes[3].usageFiles("day.*")); has != 3 {
+		t.Errorf("it is ready with %d files", has)
+	}
+}
+
+func TestABillThatMayBeShortIsRefusedOrSaysSo(t *testing.T) {
+	nodes := up(plan(t, three...)...)
+	a, c := nodes[0], nodes[2]
+	age(nodes, 2)
+	tenant := a.token(`{"name":"shop","role":"ROLE_TENANT","tenant":"acme"}`)
+	c.stop()
+	for _, token := range []string{root, tenant} {
+		var r v1.ListUsageResponse
+		a.eventually(func() error {
+			if err := a.call(token, "ListUsage", `{"allowPartial":true}`, &r); err != nil || !r.Partial {
+				return fmt.Errorf("with a keeper silent, the answer is %v, %v", &r, err)
+			}
+			return nil
+		})
+		if len(r.Usage) != 2 || (len(r.SilentKeepers) > 0) != (token == root) {
+			t.Errorf("the partial answer is %v", &r)
+		}
+		err := a.call(token, "ListUsage", `{}`, nil)
+		if expect(t, err, "503", "may be missing"); strings.Contains(fmt.Sprint(err), c.cfg.Name) != (token == root) {
+			t.Errorf("only an operator is told who is silent: %v", err)
+		}
+	}
+	up(c)
+	a.awaitUsage("DAY", 2)
+
+	// A keeper that has just lost its majority gives no export, even a partial one.
+	nodes[1].stop()
+	c.stop()
+	expect(t, a.call(root, "ListUsage", `{"allowPartial":true}`, nil), "cannot confirm")
+}
+
+func TestAKeeperThatCannotSaveAReportRefusesIt(t *testing.T) {
+	n := alone(t)
+	n.apply(`{"putTenant":{"id":"acme"}}`)
+	folder := filepath.Join(n.cfg.Data, usageDir)
+	must(t, errors.Join(os.Rename(folder, folder+".aside"), os.WriteFile(folder, nil, 0o600)))
+	conn := n.dial("a/gate", link.Usage)
+	report := allowed(thisHour(), 1)
+	var ticket nodev1.UsageTicket
+	var receipt nodev1.UsageReceipt
+	must(t, conn.Recv(&ticket))
+	report.Ticket = ticket.Number
+	if must(t, errors.Join(conn.Send(report), conn.Recv(&receipt))); !receipt.Refused {
+		t.Error("the report was acknowledged")
+	}
+	conn.Close()
+	must(t, errors.Join(os.Remove(folder), os.Rename(folder+".aside", folder)))
+	n.report(allowed(thisHour(), 10))
+	n.awaitUsage("DAY", 10)
+}
+
+// Each file is whole at one keeper, as a loss of power can leave the copies that an early build did not sync.
+func TestDamageIsFoundAndMendedBeforeAKeeperIsReady(t *testing.T) {
+	const days = 30
+	nodes := up(plan(t, three...)...)
+	age(nodes, days)
+	long := time.Now().Add(-time.Hour)
+	for _, n := range nodes {
+		n.stop()
+	}
+	for i, n := range nodes {
+		for day, path := range n.usageFiles("day.*") {
+			if day%len(nodes) != i {
+				must(t, errors.Join(os.Truncate(path, 0), os.Chtimes(path, long, long)))
+			}
+		}
+	}
+	for _, n := range up(nodes...) {
+		n.eventually(n.ready)
+	}
+	for _, n := range nodes {
+		n.eventually(func() error {
+			if found := len(n.usageFiles("day.*.damaged")); found != days/3*2 {
+				return fmt.Errorf("with no bill asked for, %s has found %d damaged files", n.cfg.Name, found)
+			}
+			return nil
+		})
+	}
+	for _, n := range nodes {
+		n.awaitUsage("DAY", days)
+	}
+}
+
+func TestAUsedKeyIsNeverShownAsNotSeen(t *testing.T) {
+	nodes := up(plan(t, three...)...)
+	a, b := nodes[0], nodes[1]
+	age(nodes, 50)
+	use := usage.NewKeyUse(policy.KeyID(id(1)), thisHour().Day())
+	a.report(&nodev1.UsageReport{KeyUses: use[:]})
+	awaitUse := func(n *node, known bool) {
+		n.eventually(func() error {
+			var r v1.GetKeyResponse
+			err := n.call(root, "GetKey", `{"id":"`+hexID(1)+`"}`, &r)
+			if err != nil || r.Key.LastUsed != nil {
+				return err
+			} else if known && !r.Key.LastUseUnknown {
+				t.Fatalf("%s says that the key was not seen", n.cfg.Name)
+			}
+			return errors.New("the use does not show")
+		})
+	}
+	for _, n := range nodes {
+		awaitUse(n, false)
+	}
+	must(t, os.Truncate(a.usageFiles("keys.*")[0], 0))
+	awaitUse(a, true)
+	b.wipe()
+	awaitUse(b, true)
+}

@@ -1,0 +1,16 @@
+# U1, P1: replacing disks one at a time erased the history of usage
+
+**Fixed.** A keeper is not ready, `current` or fit for promotion until it has the history.
+
+**How it showed.** Each keeper in turn got an empty disk, and the next was touched once the last passed `/readyz`. The bill fell from 19,550 calls to about 6,000, for good.
+
+**Cause.** `/readyz` and the standing looked only at the log. The copy of usage begins after the log has caught up, and takes minutes.
+
+**Fix.** After every start a keeper checks its files, and then waits until it is level with every member, or with a majority of regions whose folders did not begin empty (`archive/whole.go`).
+A folder that began empty holds a file `copying` until then, so a restart does not make a witness of it. A dead region holds nobody up while three others are whole.
+If they are not, as after a restore, the keeper waits until it has had nothing to copy for 5 s, or for 30 s if every folder in reach began empty. Its standing is `copying` meanwhile. It votes and gives leases as before.
+
+**Tests.** `TestNoSignalSaysYesBeforeAKeeperHasTheHistory` and `TestADeadRegionDoesNotKeepANewKeeperUnready`.
+
+**Cost.** Every start is ready later, by a few round trips and the time to read the folder once. A standby that is down or behind can no longer be promoted.
+Lists between keepers have a new flag, which older keepers ignore. An older keeper does not say that its own folder is incomplete, so finish an upgrade before you replace disks.
