@@ -34,14 +34,58 @@ const (
 // and then a client at one gate must be able to spend all that is left. To look further:
 //
 //	go test ./internal/quota/broker -run TestNoHistory -from 1000 -histories 50000
-func TestNoHistoryOverspendsOrStrands(t *testing.T) {
+func TestNoHistoryOverspendsOrStrands(t *testing.T) { playHistories(t, *histories, playHistory) }
+
+// TestNoHistoryWithoutFaultsPassesALoweredLimit plays histories of nothing but calls and edits. From 5 s after a lowering,
+// no call may take its window above the new limit.
+func TestNoHistoryWithoutFaultsPassesALoweredLimit(t *testing.T) {
+	playHistories(t, *histories, playLowerings)
+}
+
+func playLowerings(t quotasim.Tester, seed uint64, tell func(string)) {
+	a := &adversary{world: newWorld(t, seed, day, []int{2, 3, 5, 5}[seed%4], 1+int(seed/4%2)), tell: tell}
+	a.faultless = true
+	limit, cost := one[int64](a, 300, 1000, 2500, 20000, 1_000_000), one[int64](a, 1, 1, largestCost)
+	a.putPlan(1, terms{limit: limit, cost: cost})
+	a.join(0, 1)
+	a.run(time.Second)
+	for range 1 + a.IntN(3) {
+		gates := a.gates[a.IntN(len(a.gates)):]
+		a.callAtRandom(gates[:1+a.IntN(len(gates))], a.upTo(one(a, time.Second, 12*time.Second)))
+		for range one(a, 0, 0, 5, 20) { // a large limit's calls reach the log only after a minute
+			gates[0].calls(0, largestBurst)
+			a.run(200 * time.Millisecond)
+		}
+		a.run(a.upTo(one(a, 10*time.Millisecond, 10*time.Second)))
+		spent := a.record(0, day.At(a.now())).allowed
+		limit = min(limit, spent*(80+a.Int64N(one[int64](a, 40, 200)))/100+a.Int64N(one[int64](a, 10, 400, 4000)))
+		a.say("lowered to %d, with %d spent", limit, spent)
+		if lowered := (terms{limit: limit, cost: cost}); a.policy().limits[0].slot != 0 && a.IntN(3) > 0 {
+			a.putPlan(1, lowered)
+		} else {
+			a.put(0, lowered)
+		}
+		a.callAtRandom(a.gates, a.upTo(one(a, time.Millisecond, 5*time.Second)))
+		a.run(a.upTo(one(a, time.Millisecond, 6*time.Second)))
+	}
+	a.run(5 * time.Second)
+	for range 50 {
+		for _, g := range a.gates {
+			g.calls(0, 1+a.IntN(40))
+		}
+		a.run(100 * time.Millisecond)
+	}
+	a.spendEverything()
+}
+
+func playHistories(t *testing.T, count uint64, play func(quotasim.Tester, uint64, func(string))) {
 	failures := 0
-	for seed := *from; seed < *from+*histories && failures < *mostFailures; seed++ {
+	for seed := *from; seed < *from+count && failures < *mostFailures; seed++ {
 		tell := func(string) {}
 		if *histories == 1 {
 			tell = func(move string) { t.Log(move) }
 		}
-		if failure := quotasim.FailureOf(func(t quotasim.Tester) { playHistory(t, seed, tell) }); failure != "" {
+		if failure := quotasim.FailureOf(func(t quotasim.Tester) { play(t, seed, tell) }); failure != "" {
 			t.Errorf("history %d: %s", seed, failure)
 			failures++
 		}

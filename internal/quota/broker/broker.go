@@ -40,6 +40,9 @@ type Broker struct {
 	// recalls holds the recalls that have yet to be sent, by spender.
 	recalls map[uint32]*nodev1.MarkReply
 
+	// sweptTo is the last account that Broker.sweep looked at, and sweepLeft is how many more it is to look at.
+	sweptTo, sweepLeft uint32
+
 	closings
 	trades
 }
@@ -95,14 +98,15 @@ func (p position) inHand() int64 { return p.mark - p.spent - p.promised }
 
 func newBroker(long *ledger.Long, region int, now clock.Instant) *Broker {
 	return &Broker{
-		long:     long,
-		region:   region,
-		epoch:    long.Deal.Epoch,
-		tenure:   long.Region(region).Tenure,
-		began:    now.Mono,
-		spenders: map[uint32]*spenderState{},
-		closings: closings{runningAsOf: now.Mono, mostUses: usesInClosing},
-		trades:   newTrades(),
+		long:      long,
+		region:    region,
+		epoch:     long.Deal.Epoch,
+		tenure:    long.Region(region).Tenure,
+		began:     now.Mono,
+		spenders:  map[uint32]*spenderState{},
+		closings:  closings{runningAsOf: now.Mono, mostUses: usesInClosing},
+		trades:    newTrades(),
+		sweepLeft: long.IDs(),
 	}
 }
 
@@ -119,10 +123,39 @@ func (b *Broker) follow(updates []*nodev1.LedgerUpdate, now clock.Instant) {
 	b.followSpenders()
 	b.retireCommands(now)
 	for _, u := range updates {
+		for _, row := range u.Accounts {
+			if a := b.long.Account(row.Id); a != nil {
+				b.followEdit(a, now)
+			}
+		}
+		if len(u.Slots) > 0 {
+			b.sweepAgain()
+		}
 		for _, row := range u.Long.GetShares() {
-			if a, w := find(b.long, key{row.Account, ledger.Time(row.End)}); a != nil && int(row.Region) != b.region {
+			a, w := find(b.long, key{row.Account, ledger.Time(row.End)})
+			if a == nil {
+				continue
+			}
+			if int(row.Region) != b.region {
 				b.followOtherShare(a, w, row, now)
 			}
+			if hasDebts(b.long, a, w) {
+				b.enqueue(indebted, a, b.window(a, w), now)
+			}
+		}
+	}
+}
+
+// sweepAgain has the broker look at every account once more, going on from where it is.
+func (b *Broker) sweepAgain() { b.sweepLeft = b.long.IDs() }
+
+// sweep looks at the next few accounts. It is for what concerns them all: a new tenure, or an edit of a plan.
+func (b *Broker) sweep(now clock.Instant) {
+	for left := accountsInSweep; left > 0 && b.sweepLeft > 0; left-- {
+		b.sweepLeft--
+		b.sweptTo = (b.sweptTo + 1) % max(b.long.IDs(), 1)
+		if a := b.long.Account(b.sweptTo); a != nil {
+			b.followEdit(a, now)
 		}
 	}
 }

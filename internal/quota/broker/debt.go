@@ -3,8 +3,10 @@ package broker
 import (
 	"math"
 	"math/bits"
+	"slices"
 
 	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/sys/clock"
 )
 
 // After a lowering, some regions have spent more than their shares, or have given away more. To make up for those debts,
@@ -13,6 +15,9 @@ import (
 //
 // For example, a limit is lowered to 90, so that each of three regions has a share of 30. One has already spent 50,
 // which leaves 40 for the other two. Each of them then uses two thirds of its share.
+//
+// That holds only while regions know of each other's debts, and a transfer can upset it. So brokers also settle the debts at once:
+// each reports what it has spent and gives up the part that it may not use, and the log pays the debtors (Ledger.payDebts).
 
 // A fraction is between zero and one.
 type fraction struct{ numerator, denominator int64 }
@@ -67,4 +72,74 @@ func (v *view) withhold(usable fraction, share int64, idle bool) {
 	if !idle {
 		v.spare = min(v.spare, int64(min(float64(v.free)*v.dilution, ledger.MaxUnits)))
 	}
+}
+
+// settle does a broker's part in paying a window's debts, if it has any.
+func (b *Broker) settle(a *ledger.LongAccount, w ledger.Window, ws *windowState, v view, now clock.Instant) {
+	if !v.inDebt || !b.hasBegun(w, now) || b.long.Closed(a, w) {
+		return
+	}
+	// What was granted before this broker knew of the debts may be too much, and may have been spent since.
+	unreported := slices.ContainsFunc(ws.positions, func(p position) bool { return p.mark > p.spent })
+	if unreported && (v.free < 0 || b.payment(a, w, v) > max(v.spare, 0)) {
+		b.recallAll(a, ws, now)
+	}
+	if v.spent > a.Share(w, b.region).Spent || ws.giving == 0 && min(b.payment(a, w, v), v.spare) > 0 || b.awaitsPayment(v) {
+		b.enqueue(pressing, a, ws, now)
+	}
+}
+
+// awaitsPayment reports whether the reserve has units while some region has debts. The log pays those at any change to the window.
+func (b *Broker) awaitsPayment(v view) bool { return v.inDebt && v.Reserve > 0 && !b.long.InFormat7() }
+
+// payment returns the region's part of a window's debts. It is zero while a region that should pay too is out of reach,
+// since the others would pay in its place, and be left with nothing.
+func (b *Broker) payment(a *ledger.LongAccount, w ledger.Window, v view) int64 {
+	if v.owed == 0 || v.ownLeft <= 0 || b.long.InFormat7() {
+		return 0
+	}
+	for region, share := range b.long.Divide(a, w).Shares {
+		if region != b.region && share > a.Share(w, region).Spent && b.long.OutOfReach(a, w, region) {
+			return 0
+		}
+	}
+	kept := fraction{max(v.credit-v.owed, 0), v.credit}.times(v.ownLeft)
+	return v.ownLeft - kept
+}
+
+// recallAll has every gate that can answer give back its units of a window, and say what it has spent.
+func (b *Broker) recallAll(a *ledger.LongAccount, ws *windowState, now clock.Instant) {
+	b.recall(a, ws, nil, now)
+	for i := range ws.positions {
+		if p := &ws.positions[i]; p.promised > 0 && !p.recalled && b.isResponsive(b.spenders[p.spender]) {
+			p.recalled = true
+			b.sendRecall(p.spender, a, ws)
+		}
+	}
+	b.enqueue(unsettled, a, ws, now)
+}
+
+// followEdit looks at an account whose limit may have been lowered.
+func (b *Broker) followEdit(a *ledger.LongAccount, now clock.Instant) {
+	for w := range b.long.Windows(a) {
+		if !a.InUse(w) || a.Share(w, b.region).Moved <= 0 && !hasDebts(b.long, a, w) {
+			continue // a gate that has spent more than the log knows reports that when it hears of the edit
+		}
+		ws := b.window(a, w)
+		b.settle(a, w, ws, b.viewOf(a, w, ws), now)
+		if a.Share(w, b.region).Moved > 0 {
+			b.enqueue(afterRequest, a, ws, now) // what it was sent may now be most of the limit
+		}
+	}
+}
+
+// hasDebts reports whether the log's record of a window shows any.
+func hasDebts(long *ledger.Long, a *ledger.LongAccount, w ledger.Window) bool {
+	d := long.Divide(a, w)
+	for region, s := range a.Shares(w) {
+		if d.Shares[region] < s.Spent {
+			return true
+		}
+	}
+	return d.Reserve < 0
 }

@@ -18,6 +18,8 @@ type judge struct {
 	// The windows that start by restoredAt, or soon after, were closed in the entry restoredIn.
 	restoredAt ledger.Time
 	restoredIn int
+	// faultless is set if no node is lost, cut off or slow. A lowering must then hold exactly.
+	faultless bool
 }
 
 type tenantWindow struct {
@@ -101,6 +103,9 @@ func (w *world) checkBound(k tenantWindow, r *windowRecord, cost int64) {
 	}
 	for _, a := range w.afterLowering {
 		if a.tenantWindow == k && w.now() >= a.from {
+			if w.faultless && r.allowed > a.most {
+				w.Fatalf("overspent: a call took tenant %d to %d units, over 5 s after its limit was lowered to %d\n%s", k.tenant, r.allowed, a.most, w.describe(k.tenant))
+			}
 			if a.spent += cost; a.spent > a.most {
 				w.Fatalf("overspent: tenant %d was allowed %d more units, from 5 s after its limit was lowered to %d", k.tenant, a.spent, a.most)
 			}
@@ -171,9 +176,10 @@ func (w *world) beyondShares(k tenantWindow, limit int64) (units int64) {
 	}
 	// Openings are whole grains, and the usual region can get the part of a grain that each of the others is short of.
 	regions := int64(w.Ledger.Long().Divide(a, k.Window).Regions)
-	opening := limit/regions + a.Grain
+	grain := a.GrainIn(k.Window)
+	opening := limit/regions + grain
 	if a.UsualRegion() >= 0 {
-		opening = max(opening, limit*58/100+(regions-1)*a.Grain)
+		opening = max(opening, limit*58/100+(regions-1)*grain)
 	}
 	for region, lost := range r.lostBlindly {
 		units += max(lost-opening-r.received[region], 0)

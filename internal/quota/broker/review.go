@@ -172,6 +172,7 @@ func (s *Spender) followShares(updates []*nodev1.LedgerUpdate) {
 				continue
 			}
 			s.table.Refresh(a.ID, w, a.Spent(w))
+			s.correct(a, w)
 			if s.complete && s.tracked(a, w) == nil && s.seat(a, w) > 0 {
 				s.report(a, w) // somebody uses the window, so this gate takes its seat
 			}
@@ -189,10 +190,18 @@ func (s *Spender) refreshAccount(id uint32) {
 	s.editedAt = growTo(s.editedAt, id)
 	s.editedAt[id] = s.long.Time
 	for w := range s.long.Windows(a) {
+		s.correct(a, w)
 		if s.tracked(a, w) != nil {
 			s.table.Refresh(id, w, a.Spent(w))
 			s.report(a, w)
 		}
+	}
+}
+
+// correct tells the table how a window's units differ from its limit, so that RateLimit is true.
+func (s *Spender) correct(a *ledger.LongAccount, w ledger.Window) {
+	if a.InUse(w) {
+		s.table.Correct(a.ID, w, s.long.Divide(a, w))
 	}
 }
 

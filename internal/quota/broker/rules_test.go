@@ -26,6 +26,7 @@ var rules = []rule{
 	{"2: so does what closed spenders used", "broker/view.go", " - used - marks", " - marks"},
 	{"2: and what is being given", "broker/view.go", "marks - ws.giving", "marks"},
 	{"2: regions make up for debts after a lowering", "broker/view.go", "if debts {", "if debts && false {"},
+	{"2: and settle them", "broker/debt.go", "if !v.inDebt ||", "if true ||"},
 	{"2: a spender that is closing is granted nothing", "broker/serve.go", "s != nil && !s.closing && (", "s != nil && ("},
 	{"2: a deleted account has no later windows", "broker/serve.go", " || a.ClosedFor(w)", ""},
 	{"3: a missing spender may have all the rest", "broker/view.go", "mark = max(ws.unclaimed, 0)", "mark = 0"},

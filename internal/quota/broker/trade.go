@@ -25,6 +25,8 @@ const (
 	changesInCommand = 2000
 	changesInFlight  = 8000
 	commandsInFlight = 32
+	// accountsInSweep bounds how long one turn of work keeps a waiting call from the broker.
+	accountsInSweep = 2000
 
 	// What a region has spent reaches the log after one of these delays, by the size of the limit.
 	smallSpentAfter = 2 * time.Second
@@ -50,6 +52,8 @@ const (
 	smallSpent                    // it becomes routine after smallSpentAfter
 	largeSpent                    // it becomes routine after largeSpentAfter
 	afterRequest                  // the region has asked for units, and may have too many by excessAfter
+	indebted                      // the log shows debts, which the next turn of work looks at
+	unsettled                     // gates have been asked for their marks because of debts, and are asked again if they do not answer
 	queueKinds
 )
 
@@ -77,6 +81,7 @@ func newTrades() (t trades) {
 	t.queues[smallSpent].delay = smallSpentAfter
 	t.queues[largeSpent].delay = largeSpentAfter
 	t.queues[afterRequest].delay = excessAfter
+	t.queues[unsettled].delay = Heartbeat
 	return t
 }
 
@@ -154,10 +159,11 @@ func (b *Broker) enqueue(kind queueKind, a *ledger.LongAccount, ws *windowState,
 
 // queueForLog queues a window that a gate has just reported on, if the log should hear of it. called says that calls were waiting.
 func (b *Broker) queueForLog(a *ledger.LongAccount, w ledger.Window, ws *windowState, v view, called bool, now clock.Instant) {
-	if w.Start > max(ledger.TimeOf(now.Wall), b.long.Time) {
+	if !b.hasBegun(w, now) {
 		b.queueSpent(a, w, ws, v.spent, now) // by a gate whose clock is fast
 		return
 	}
+	b.settle(a, w, ws, v, now)
 	ws.addDemand(&v, now.Mono)
 	ws.announce = called && tuning.Seat(a.Limit, a.Cost, 0, 0) > 0 && !a.InUse(w) && !a.InUse(a.Period.At(w.Start-1))
 	_, usual := ws.becomesUsual(v, now.Mono)
@@ -168,6 +174,11 @@ func (b *Broker) queueForLog(a *ledger.LongAccount, w ledger.Window, ws *windowS
 		b.enqueue(routine, a, ws, now)
 	}
 	b.queueSpent(a, w, ws, v.spent, now)
+}
+
+// hasBegun reports whether a window has begun, by this process's clock or by the log's.
+func (b *Broker) hasBegun(w ledger.Window, now clock.Instant) bool {
+	return w.Start <= max(ledger.TimeOf(now.Wall), b.long.Time)
 }
 
 // queueSpent queues a window, if the region has spent more of it than the log knows.
@@ -237,6 +248,7 @@ func (b *Broker) answerRequests(a *ledger.LongAccount, w ledger.Window, now cloc
 	v := b.viewOf(a, w, ws)
 	answered := ws.answeredThrough
 	ws.addDemand(&v, now.Mono)
+	underACall := v.inDebt && v.Held < a.Cost // what it may use, that is; it may hold more
 	v.Held += v.spare - v.free
 	for region, s := range a.Shares(w) {
 		if region != b.region && s.Want > 0 && s.Asked > answered && b.long.Time.Sub(s.Asked) < backlogFor {
@@ -244,6 +256,9 @@ func (b *Broker) answerRequests(a *ledger.LongAccount, w ledger.Window, now cloc
 			askerHas := max(b.long.Divide(a, w).Shares[region]-s.Spent, 0)
 			givers := v.ShareState
 			givers.Others = max(v.Others-askerHas, 0)
+			if yields := region < b.region; yields && s.Urgent && underACall {
+				givers.Backlog, givers.Recent = 0, 0 // it can serve none of its own calls, so it keeps nothing for them
+			}
 			ws.toGive += givers.Gift(s.Want, s.Urgent, region < b.region)
 		}
 	}
@@ -265,6 +280,14 @@ func (b *Broker) answerRequests(a *ledger.LongAccount, w ledger.Window, now cloc
 func (b *Broker) work(now clock.Instant) {
 	b.updateRunningTime(now)
 	b.chooseClosing()
+	b.sweep(now)
+	for _, kind := range []queueKind{indebted, unsettled} {
+		for left := changesInCommand; left > 0 && b.queues[kind].ready(now.Mono); left-- {
+			if a, w, ws := b.dequeue(kind); a != nil {
+				b.settle(a, w, ws, b.viewOf(a, w, ws), now)
+			}
+		}
+	}
 	b.promote(afterRecall, pressing, now)
 	b.promote(smallSpent, routine, now)
 	b.promote(largeSpent, routine, now)
@@ -311,7 +334,7 @@ func (b *Broker) dequeue(kind queueKind) (*ledger.LongAccount, ledger.Window, *w
 
 func (b *Broker) nextWork() time.Duration {
 	switch {
-	case len(b.queues[pressing].items)+len(b.queues[afterRecall].items) > 0:
+	case len(b.queues[pressing].items)+len(b.queues[afterRecall].items)+len(b.queues[indebted].items) > 0 || b.sweepLeft > 0:
 		return Tick
 	case len(b.queues[routine].items) > 0 || len(b.closing) > 0:
 		return routineEvery / 2
@@ -375,6 +398,10 @@ func (b *Broker) addChanges(c *nodev1.BrokerCommand, kind queueKind, most int, n
 func (b *Broker) nextChange(a *ledger.LongAccount, w ledger.Window, ws *windowState, now clock.Instant) *nodev1.ShareChange {
 	v, share := b.viewOf(a, w, ws), a.Share(w, b.region)
 	ws.addDemand(&v, now.Mono)
+	if payment := b.payment(a, w, v); payment > 0 && ws.giving == 0 {
+		ws.toGive += payment
+		b.enqueue(afterRequest, a, ws, now) // it may be left with most of what remains
+	}
 	c := &nodev1.ShareChange{Account: a.ID, End: int64(w.End), Spent: v.spent, Give: max(min(ws.toGive, v.spare), 0)}
 	ws.giving += c.Give
 	ws.toGive = 0
@@ -399,7 +426,7 @@ func (b *Broker) nextChange(a *ledger.LongAccount, w ledger.Window, ws *windowSt
 	}
 	announce := ws.announce && !a.InUse(w)
 	ws.announce, ws.depleted = false, false
-	if c.Give == 0 && c.Want == 0 && c.Spent <= share.Spent && !c.Usual && !announce {
+	if c.Give == 0 && c.Want == 0 && c.Spent <= share.Spent && !c.Usual && !announce && !b.awaitsPayment(v) {
 		return nil
 	}
 	return c
@@ -425,6 +452,9 @@ func (b *Broker) retireCommands(now clock.Instant) {
 				ws := b.window(a, w)
 				ws.giving = max(ws.giving-c.Give, 0)
 				b.queueSpent(a, w, ws, c.Spent, now)
+				if c.Spent > a.Share(w, b.region).Spent || hasDebts(b.long, a, w) { // the command may have been lost
+					b.enqueue(unsettled, a, ws, now)
+				}
 			}
 		}
 		b.changes -= len(b.inFlight[0].changes)

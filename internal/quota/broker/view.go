@@ -24,6 +24,10 @@ type view struct {
 	// n more units, it must then ask for arrears + n*dilution. Otherwise arrears is zero and dilution is one.
 	arrears  int64
 	dilution float64
+	// inDebt is set while some region or the reserve has less than nothing left. credit is what the rest have left,
+	// ownLeft is what this one has, and owed is how much of the credit must be given up before the debts are paid.
+	inDebt                bool
+	credit, ownLeft, owed int64
 
 	tuning.ShareState
 }
@@ -60,9 +64,11 @@ func (b *Broker) viewOf(a *ledger.LongAccount, w ledger.Window, ws *windowState)
 		IsUsual: a.UsualRegion() == b.region, HasUsual: a.UsualRegion() >= 0,
 	}
 	debts := division.Reserve < 0
+	v.ownLeft = division.Shares[b.region] - v.spent
 	for region, share := range division.Shares {
 		left := share - spent[region]
 		v.Left += left
+		v.credit += max(left, 0)
 		debts = debts || left < 0
 		if region == b.region {
 			continue
@@ -73,8 +79,9 @@ func (b *Broker) viewOf(a *ledger.LongAccount, w ledger.Window, ws *windowState)
 		}
 	}
 	v.reached = v.Left < a.Cost
+	v.inDebt, v.owed = debts, max(v.credit-v.Left, 0)
 	if debts {
-		v.withhold(usablePart(division, spent), division.Shares[b.region], inHand+ws.giving == 0)
+		v.withhold(usablePart(division, spent), division.Shares[b.region], inHand+promised+ws.giving == 0)
 	}
 	v.Held = v.free + inHand
 	v.Left -= promised

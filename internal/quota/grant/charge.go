@@ -215,6 +215,8 @@ func (t *Table) pay(d *debit, now clock.Instant, bill *Bill) {
 	w := a.period.Window(d.number)
 	if a.isBucket && !d.shadow {
 		bill.Lines = append(bill.Lines, a.bucketLine(d, true))
+	} else if a.period.Long() && !d.shadow {
+		bill.Lines = append(bill.Lines, a.longLine(d, w))
 	} else if !d.shadow {
 		bill.Lines = append(bill.Lines, Line{Index: d.index, Window: w, Limit: a.limit, Remaining: max(a.limit-b.spent-b.elsewhere, 0)})
 	}

@@ -147,6 +147,31 @@ func (t *Table) Refresh(id uint32, w ledger.Window, spent int64) {
 	})
 }
 
+// A correction is how the units of a long window differ from the account's limit.
+type correction struct {
+	number uint32 // of the window
+	lost   int64  // what crashes have taken
+}
+
+// correctionOf returns the correction of a window, which is zero if there is none.
+func (a *account) correctionOf(number uint32) correction {
+	if c := a.corrections[number%2]; c.number == number {
+		return c
+	}
+	return correction{}
+}
+
+// Correct takes in what the log says has been lost of a long window.
+func (t *Table) Correct(id uint32, w ledger.Window, d ledger.Division) {
+	t.withLong(id, w, func(a *account, b *balance) { a.corrections[b.number%2] = correction{number: b.number, lost: d.Lost} })
+}
+
+// longLine returns the line of a call that a long window has paid for.
+func (a *account) longLine(d *debit, w ledger.Window) Line {
+	b, c := d.current, a.correctionOf(d.number)
+	return Line{Index: d.index, Window: w, Limit: a.limit, Remaining: max(a.limit-c.lost-b.spent-b.elsewhere, 0)}
+}
+
 // Surrender returns the gate's position in a long window, and sets both its units and its spending to zero.
 // What it had spent counts from then on as spent elsewhere.
 func (t *Table) Surrender(id uint32, w ledger.Window) (p Position) {

@@ -112,6 +112,9 @@ type account struct {
 
 	// Until skipLenderUntil, a call that lacks units asks the holder and not the lender, which was empty or out of reach.
 	skipLenderUntil time.Duration
+
+	// corrections is for long windows, at the window's number modulo 2.
+	corrections [2]correction
 }
 
 // A balance is the gate's units of one window. The bound rests on number, units, issued and spent.
@@ -274,6 +277,7 @@ func (t *Table) FollowSlot(id uint32, slots ledger.Slots) bool {
 func (a *account) dropBalances() {
 	a.balances = [keptWindows]balance{}
 	a.awards = [keptAwards]award{}
+	a.corrections = [2]correction{}
 	a.resigned = 0
 	a.usualFrom = 0
 	a.bucket = bucket{}

@@ -1,5 +1,7 @@
 package ledger
 
+import "cmp"
+
 // This file works out each region's share of a long window. The log stores no share. It stores how each has changed (Share), and
 //
 //	share = opening under the present limit + units moved to the region - units lost there
@@ -33,7 +35,7 @@ func (l *Long) Divide(a *LongAccount, w Window) Division {
 		return d
 	}
 	d.Shares = a.openings(a.Limit, w, d.Regions)
-	d.Reserve = a.Limit - a.dealt()
+	d.Reserve = a.Limit - a.dealtIn(w, a.Limit)
 	for region, s := range a.Shares(w) {
 		lost := l.costOfLoss(a, w, region, *s)
 		d.Shares[region] += s.Moved - lost
@@ -109,5 +111,18 @@ func (a *LongAccount) openings(limit int64, w Window, regions int) [MaxRegions]i
 	if usual >= 0 && usual < regions {
 		weights[usual] = usualWeight
 	}
-	return a.apportion(a.dealtOf(limit), a.Grain, all[:regions], weights)
+	return a.apportion(a.dealtIn(w, limit), a.GrainIn(w), all[:regions], weights)
+}
+
+// dealtIn returns how much of a limit is dealt to regions when a window opens. The rest is its reserve.
+func (a *LongAccount) dealtIn(w Window, limit int64) int64 {
+	return min(limit, max(leastDealt*a.GrainIn(w), limit*longPercent/100))
+}
+
+// GrainIn returns the size of the pieces in which a window is dealt. It never changes once a broker may have opened the window.
+func (a *LongAccount) GrainIn(w Window) int64 {
+	if w.Start < Time(a.terms.GetGrainFrom()) {
+		return cmp.Or(a.terms.GetGrainBefore(), a.Grain)
+	}
+	return cmp.Or(a.terms.GetGrain(), a.Grain)
 }

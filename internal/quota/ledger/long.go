@@ -144,7 +144,7 @@ func termsInNewEpoch(t *nodev1.LongTermsRow) *nodev1.LongTermsRow {
 	if t == nil {
 		return nil
 	}
-	return &nodev1.LongTermsRow{Account: t.Account, Usual: t.Usual}
+	return &nodev1.LongTermsRow{Account: t.Account, Usual: t.Usual, Grain: t.Grain}
 }
 
 // putAccount takes in the row of any account, and keeps it if its windows are long.
@@ -220,6 +220,9 @@ func (l *Long) Accounts(from uint32) iter.Seq[*LongAccount] {
 
 // InFormat7 reports whether the cluster is in format 7 or an earlier one, and so may have nodes that know nothing of format 8.
 func (l *Long) InFormat7() bool { return l.format < 8 }
+
+// IDs returns a number above the ID of every account with long windows.
+func (l *Long) IDs() uint32 { return uint32(len(l.accounts)) }
 
 // Empty reports whether no account has long windows.
 func (l *Long) Empty() bool { return l.count == 0 }

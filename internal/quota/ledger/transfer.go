@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -75,6 +76,7 @@ func (l *Ledger) putLong(next *Account) {
 	if joins {
 		l.rememberJoining(a)
 	}
+	l.followLongCost(a)
 	l.longUpdate() // so that gates hear the log's time
 	if first {
 		l.publishRegions()
@@ -119,6 +121,8 @@ func (l *Ledger) changeShare(region int, c *nodev1.ShareChange) {
 	if c.Usual {
 		l.setUsual(a, region)
 	}
+	l.followLongCost(a) // an edit of a plan writes no row for each tenant
+	l.payDebts(a, w)
 	if c.Give > 0 || c.Want > 0 {
 		l.fillRequests(a, w)
 	}
@@ -126,6 +130,32 @@ func (l *Ledger) changeShare(region int, c *nodev1.ShareChange) {
 
 // Bounded cuts a number from another node down to one that is safe to add up.
 func Bounded(units int64) int64 { return min(max(units, 0), MaxUnits) }
+
+// payDebts moves units from the reserve to the regions that a lowering has left with less than they have spent.
+// Until that is done, other regions' shares show units that do not exist, and a crash would forfeit all that do.
+func (l *Ledger) payDebts(a *LongAccount, w Window) {
+	if l.long.InFormat7() || l.long.Closed(a, w) {
+		return
+	}
+	d := l.long.Divide(a, w)
+	var debts int64
+	for region, s := range a.Shares(w) {
+		debts += max(s.Spent-d.Shares[region], 0)
+	}
+	if debts == 0 && d.Reserve >= 0 {
+		return
+	}
+	l.moveToReserve(a, w, debts, func(region int) bool { return l.long.heldByNoGate(a, w, region) })
+	reserve := l.long.Divide(a, w).Reserve
+	for region, s := range a.Shares(w) {
+		if units := min(s.Spent-d.Shares[region], reserve); units > 0 {
+			paid := *s
+			paid.Moved += units
+			reserve -= units
+			l.putShare(a, region, paid)
+		}
+	}
+}
 
 // fillRequests serves the requests that still stand. Those of regions that are refusing calls go first.
 func (l *Ledger) fillRequests(a *LongAccount, w Window) {
@@ -170,10 +200,9 @@ func (l *Ledger) moveToReserve(a *LongAccount, w Window, units int64, from func(
 // setUsual makes a region the usual one for the windows that no broker can have opened yet. The row has room for
 // one earlier deal, so nothing changes in the few seconds in which windows of two different deals are in use.
 func (l *Ledger) setUsual(a *LongAccount, region int) {
-	from := a.Period.At(l.time.Add(NearEdge)).End
 	last := Time(a.terms.GetUsualFrom())
-	twoDealsInUse := a.Period.At(l.time.Add(-NearEdge)).Start < last && last != from
-	if a.UsualRegion() == region || twoDealsInUse {
+	from, ok := l.nextDeal(a, last)
+	if a.UsualRegion() == region || !ok {
 		return
 	}
 	l.editTerms(a, func(t *nodev1.LongTermsRow) {
@@ -182,4 +211,27 @@ func (l *Ledger) setUsual(a *LongAccount, region int) {
 		}
 		t.Usual, t.UsualFrom = uint32(region+1), int64(from)
 	})
+}
+
+// followLongCost has later windows dealt in whole calls again, if an account's cost has been edited. It works as setUsual does.
+func (l *Ledger) followLongCost(a *LongAccount) {
+	last := Time(a.terms.GetGrainFrom())
+	if l.long.InFormat7() || cmp.Or(a.terms.GetGrain(), a.Grain) == a.Cost {
+		return
+	}
+	if from, ok := l.nextDeal(a, last); ok {
+		l.editTerms(a, func(t *nodev1.LongTermsRow) {
+			if last != from {
+				t.GrainBefore = t.Grain
+			}
+			t.Grain, t.GrainFrom = a.Cost, int64(from)
+		})
+	}
+}
+
+// nextDeal returns the start of the first window that no broker can have opened. It fails if a window from before
+// the last change of the deal is still in use, and that change is too near to be replaced.
+func (l *Ledger) nextDeal(a *LongAccount, last Time) (from Time, ok bool) {
+	from = a.Period.At(l.time.Add(NearEdge)).End
+	return from, last == from || last <= a.Period.At(l.time.Add(-NearEdge)).Start
 }

@@ -487,7 +487,12 @@ type LongTermsRow struct {
 	ReopenedEnd   int64  `protobuf:"varint,9,opt,name=reopened_end,json=reopenedEnd,proto3" json:"reopened_end,omitempty"`
 	ReopenedIndex uint64 `protobuf:"varint,10,opt,name=reopened_index,json=reopenedIndex,proto3" json:"reopened_index,omitempty"`
 	// If this is set in place of `account`, the row holds the last lowering of a plan's slot, for all accounts that follow it.
-	Slot          uint32 `protobuf:"varint,12,opt,name=slot,proto3" json:"slot,omitempty"`
+	Slot uint32 `protobuf:"varint,12,opt,name=slot,proto3" json:"slot,omitempty"`
+	// The size of the pieces in which windows are dealt: for those that start at `grain_from` or later, and for earlier ones.
+	// Zero stands for the account's own.
+	Grain         int64 `protobuf:"varint,95,opt,name=grain,proto3" json:"grain,omitempty"`
+	GrainBefore   int64 `protobuf:"varint,96,opt,name=grain_before,json=grainBefore,proto3" json:"grain_before,omitempty"`
+	GrainFrom     int64 `protobuf:"varint,97,opt,name=grain_from,json=grainFrom,proto3" json:"grain_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -602,6 +607,27 @@ func (x *LongTermsRow) GetReopenedIndex() uint64 {
 func (x *LongTermsRow) GetSlot() uint32 {
 	if x != nil {
 		return x.Slot
+	}
+	return 0
+}
+
+func (x *LongTermsRow) GetGrain() int64 {
+	if x != nil {
+		return x.Grain
+	}
+	return 0
+}
+
+func (x *LongTermsRow) GetGrainBefore() int64 {
+	if x != nil {
+		return x.GrainBefore
+	}
+	return 0
+}
+
+func (x *LongTermsRow) GetGrainFrom() int64 {
+	if x != nil {
+		return x.GrainFrom
 	}
 	return 0
 }
@@ -1604,7 +1630,7 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x18\n" +
 	"\ahorizon\x18\x04 \x01(\x03R\ahorizon\x12\x1a\n" +
 	"\brecorded\x18\x05 \x01(\rR\brecorded\x12\x14\n" +
-	"\x05voted\x18\x06 \x01(\x03R\x05voted\"\xd4\x02\n" +
+	"\x05voted\x18\x06 \x01(\x03R\x05voted\"\xac\x03\n" +
 	"\fLongTermsRow\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12\x18\n" +
@@ -1619,7 +1645,11 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\freopened_end\x18\t \x01(\x03R\vreopenedEnd\x12%\n" +
 	"\x0ereopened_index\x18\n" +
 	" \x01(\x04R\rreopenedIndex\x12\x12\n" +
-	"\x04slot\x18\f \x01(\rR\x04slot\"\xba\x02\n" +
+	"\x04slot\x18\f \x01(\rR\x04slot\x12\x14\n" +
+	"\x05grain\x18_ \x01(\x03R\x05grain\x12!\n" +
+	"\fgrain_before\x18` \x01(\x03R\vgrainBefore\x12\x1d\n" +
+	"\n" +
+	"grain_from\x18a \x01(\x03R\tgrainFrom\"\xba\x02\n" +
 	"\bShareRow\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12\x10\n" +

@@ -1,0 +1,166 @@
+package broker_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tollgate/tollgate/internal/quota/grant"
+)
+
+// docs/limits.md: from 5 s after a lowering, at most the new limit more is allowed. There is no fault here.
+// The world's judge holds every call to that, and fails with "overspent".
+func TestALoweredLimitAllowsAtMostThatMuchMore(t *testing.T) {
+	const limit, cost = 100, 51
+	for _, c := range []struct {
+		name  string
+		first int64
+	}{{"control: 100 all along", limit}, {"1000 lowered to 100", 1000}} {
+		t.Run(c.name, func(t *testing.T) {
+			for seed := range uint64(20) {
+				w := newWorld(t, seed, day, 5, 1)
+				w.put(0, terms{limit: c.first})
+				w.run(time.Second)
+				w.gates[0].allows(12) // which makes that region the usual one, so that the others give it units
+				w.run(15 * time.Second)
+				w.put(0, terms{limit: limit, cost: cost})
+				w.run(6 * time.Second)
+				allowed := 0
+				for range 60 {
+					allowed += w.gates[w.IntN(5)].allows(1)
+					w.run(100 * time.Millisecond)
+				}
+				if allowed*cost > limit {
+					t.Fatalf("seed %d: %d more units were allowed, of a limit of %d", seed, allowed*cost, limit)
+				}
+			}
+		})
+	}
+}
+
+// endsWithLimitReached has a tenant call two regions 50 times a second each, with no fault. It reports whether the
+// tenant is told limit_reached within five minutes of its last allowed call, and how many calls were allowed.
+func endsWithLimitReached(t *testing.T, seed uint64, first, then int64) (bool, int64) {
+	w := newWorld(t, seed, day, 5, 1)
+	w.put(0, terms{limit: first})
+	w.run(time.Second)
+	for range 10 + w.IntN(50) {
+		w.gates[w.IntN(2)].allows(1)
+		w.run(w.upTo(500 * time.Millisecond))
+	}
+	w.run(15 * time.Second)
+	w.put(0, terms{limit: then})
+	w.run(6 * time.Second)
+	reached := false
+	for last := w.mono; !reached && w.mono-last < 5*time.Minute; w.run(w.upTo(20 * time.Millisecond)) {
+		switch w.gates[w.IntN(2)].ask(0).Outcome {
+		case grant.Paid:
+			last = w.mono
+		case grant.Reached:
+			reached = true
+		}
+	}
+	return reached, w.record(0, day.At(w.now())).allowed
+}
+
+func TestALoweredLimitEndsWithLimitReached(t *testing.T) {
+	for _, c := range []struct {
+		name  string
+		first int64
+	}{{"control: 200 all along", 200}, {"2000 lowered to 200", 2000}} {
+		t.Run(c.name, func(t *testing.T) {
+			for seed := range uint64(40) {
+				if reached, allowed := endsWithLimitReached(t, seed, c.first, 200); !reached {
+					t.Errorf("seed %d: after %d calls of 200, the tenant got nothing but share_empty for five minutes", seed, allowed)
+				}
+			}
+		})
+	}
+}
+
+// docs/limits.md: a change of cost divides a limit badly only "for the rest of any window that is then open".
+// In a later window, a tenant with no usual region can send a fifth of a small limit to any region at once.
+func TestLaterWindowsAreDealtByThePresentCost(t *testing.T) {
+	for _, c := range []struct {
+		name      string
+		firstCost int64
+	}{{"control: the cost was always 1", 1}, {"the cost was once 50", 50}} {
+		t.Run(c.name, func(t *testing.T) {
+			w := newWorld(t, 1, day, 5, 1)
+			w.put(0, terms{limit: 100, cost: c.firstCost})
+			w.run(2 * time.Second)
+			w.put(0, terms{limit: 100, cost: 1})
+			w.leap(w.now().Add(72 * time.Hour))
+			w.run(10 * time.Second)
+			for _, g := range w.gates {
+				if got := g.allows(1); got != 1 {
+					t.Errorf("three days later, the window's first call in %s was refused", g.region)
+				}
+			}
+		})
+	}
+}
+
+// docs/limits.md: what RateLimit says remains is exact for a client that stays with one gate.
+func TestRateLimitLeavesOutWhatWasForfeited(t *testing.T) {
+	for _, c := range []struct {
+		name  string
+		crash bool
+	}{{"control: no crash", false}, {"another region loses power", true}} {
+		t.Run(c.name, func(t *testing.T) {
+			w := newWorld(t, 1, day, 5, 1)
+			w.put(0, terms{limit: 100})
+			w.run(2 * time.Second)
+			if c.crash {
+				w.killRegion("west")
+			}
+			w.run(5 * time.Minute)
+			g := w.named("east/gate-0")
+			bill := g.ask(0)
+			if bill.Outcome != grant.Paid {
+				t.Fatalf("the first call was refused")
+			}
+			if said, got := bill.Lines[0].Remaining, int64(g.spendAll(0)); said != got {
+				t.Errorf("RateLimit said that %d remained, and limit_reached came after %d", said, got)
+			}
+		})
+	}
+}
+
+func TestAPowerLossAfterALoweringTakesOnlyTheUsualRegionsPart(t *testing.T) {
+	for name, lower := range map[string]func(*world){
+		"its own limit": func(w *world) { w.put(0, terms{limit: 100}) },
+		"its plan":      func(w *world) { w.putPlan(1, terms{limit: 100}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1, day, 5, 1)
+			w.putPlan(1, terms{limit: 1000})
+			w.join(0, 1)
+			w.run(time.Second)
+			w.named("west/gate-0").allows(12)
+			w.run(15 * time.Second)
+			lower(w)
+			w.run(5 * time.Second)
+			w.killRegion("west")
+			if got := w.named("east/gate-0").spendAll(0); got < 88*43/100 {
+				t.Errorf("the tenant got %d of the 88 units that were left\n%s", got, w.describe(0))
+			}
+		})
+	}
+}
+
+func TestAPlansNewCostDealsTheWindowsAfterTheTenantsNextCall(t *testing.T) {
+	w := newWorld(t, 1, day, 5, 1)
+	w.putPlan(1, terms{limit: 100, cost: 50})
+	w.join(0, 1)
+	w.putPlan(1, terms{limit: 100})
+	w.run(time.Second)
+	w.gates[0].spends(100)
+	w.reload()
+	w.leap(w.now().Add(24 * time.Hour))
+	w.run(10 * time.Second)
+	for _, g := range w.gates {
+		if got := g.allows(9); got != 9 {
+			t.Errorf("%s allowed %d of the window's first 9 calls there", g.region, got)
+		}
+	}
+}

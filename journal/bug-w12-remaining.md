@@ -1,0 +1,9 @@
+# W12: `RateLimit` leaves out what was forfeited
+
+**How it showed.** After another region lost power, the header said that 99 calls remained, and `limit_reached` came after 79.
+
+**Cause and fix.** A gate subtracted only what was spent. Its spender now tells the table what the log has written off of each long window (`Table.Correct`), and the header subtracts that too.
+
+**Test.** `TestRateLimitLeavesOutWhatWasForfeited`, which failed first.
+
+**Cost.** A gate keeps 48 bytes more for each account.
