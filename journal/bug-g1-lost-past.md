@@ -19,7 +19,9 @@ Running gates skipped the new entries up to their own index, and held leases all
 
 Comparing the log's time at an index was not enough. A gate that is behind the tail could not be checked, and the log's time stands still for the first entries after a rollback.
 
-**Tests.** `TestGatesDropAPastThatTheKeepersHaveLost`, `TestAKeeperWhoseDiskWasRolledBackKnowsAGateOfTheLostPast`, and those in `gate/past_test.go`.
+The first version of this fix took a chapter to follow its own first entry, if that entry made a version. Gates then started afresh at ordinary elections, which `leader.yaml` showed.
+
+**Tests.** `TestAChapterFollowsTheLastEntryThatWasFed`, `TestGatesDropAPastThatTheKeepersHaveLost`, `TestAKeeperWhoseDiskWasRolledBackKnowsAGateOfTheLostPast`, and those in `gate/past_test.go`.
 
 **The cost.** Format 8 has a new row of up to 20 KB, which is also in each snapshot, and proofs and asks grow by 10 bytes. Until `upgrade finish` there are no chapters, and gates must still be stopped before a vouch.
 A gate that starts afresh answers `stale` for some seconds, closes its listeners for a moment, and forfeits its units as in a crash. So does one that has missed 1,024 chapters.

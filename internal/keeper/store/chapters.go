@@ -10,7 +10,7 @@ import (
 // chaptersFormat is the first format whose log is cut into chapters. lease.Past says what they are for.
 const chaptersFormat = 8
 
-// beginChapter returns the chapter that the present entry begins, if it begins one. Call it before the entry joins the feed.
+// beginChapter returns the chapter that the present entry begins, if it begins one.
 func (t *txn) beginChapter() *nodev1.Chapter {
 	e := t.entry
 	if t.head.Format < chaptersFormat || !e.Begin && e.Term == t.head.ChapterTerm {
@@ -18,7 +18,7 @@ func (t *txn) beginChapter() *nodev1.Chapter {
 	}
 	past := t.past()
 	id := sha256.Sum256(chapters.row(number(past.Chapter()), number(e.Index), number(e.Term), number(e.Salt)))
-	c := &nodev1.Chapter{Id: numberIn(id[:]) | 1, After: feedIndex(t.head)}
+	c := &nodev1.Chapter{Id: numberIn(id[:]) | 1, After: t.lastFed}
 	t.head.ChapterTerm, t.newPast = e.Term, past.With(c)
 	t.put(chapters.row(), &nodev1.Chapters{Chapters: t.newPast})
 	return c
