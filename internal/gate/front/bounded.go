@@ -12,6 +12,8 @@ type bounded struct {
 	most int64
 	wrap func(net.Conn) net.Conn
 	open atomic.Int64
+
+	makeRoom func() // if there is one, it is first asked to close another
 }
 
 func (l *bounded) Accept() (net.Conn, error) {
@@ -19,6 +21,9 @@ func (l *bounded) Accept() (net.Conn, error) {
 		c, err := l.Listener.Accept()
 		if err != nil {
 			return nil, err
+		}
+		if l.open.Load() >= l.most && l.makeRoom != nil {
+			l.makeRoom()
 		}
 		if l.open.Load() < l.most {
 			l.open.Add(1)
@@ -33,6 +38,9 @@ type counted struct {
 	by     *bounded
 	closed atomic.Bool
 }
+
+// NetConn returns the socket, or what wraps it.
+func (c *counted) NetConn() net.Conn { return c.Conn }
 
 func (c *counted) Close() error {
 	if !c.closed.Swap(true) {

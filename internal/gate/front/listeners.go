@@ -70,17 +70,20 @@ func (f *front) open() (endpoints []endpoint, err error) {
 			health.WatchName: f.readiness.Watch(),
 		}
 		s := rpc.New(reflection.With(methods))
-		return f.guard(server{s.Serve, s.Shutdown}, pace.Conn, speaking(secure, "h2"))
+		return f.guard(server{s.Serve, s.Shutdown}, pace.Conn, nil, speaking(secure, "h2"))
 	})
-	add("debug", f.cfg.Debug, func() server { return f.guard(overHTTP(newHTTP(f.debug())), socket.Quiet, nil) })
+	add("debug", f.cfg.Debug, func() server { return f.guard(overHTTP(newHTTP(f.debug())), socket.Quiet, nil, nil) })
 	if p := f.cfg.Proxy; p != nil && err == nil {
 		var upstream *url.URL
 		upstream, err = url.Parse(p.Upstream)
 		add("proxy", p.Listen, func() server {
 			s := newHTTP(proxy.New(f.gate, trust, upstream, f.log))
-			proxy.LimitStrangers(s)
+			turns := newTurns()
+			port := proxy.NewPort(f.cfg.MaxConnections, turns.take)
+			served := overHTTP(s)
+			served.serve = func(l net.Listener) error { return port.Serve(s, l) }
 			// Not HTTP/2, in which each connection of a stranger's could keep 250 handlers waiting to send their refusals.
-			return f.guard(overHTTP(s), inTurns(), speaking(secure, "http/1.1"))
+			return f.guard(served, turns.wrap, port.MakeRoom, speaking(secure, "http/1.1"))
 		})
 	}
 	if err != nil {
@@ -101,9 +104,10 @@ func speaking(secure *tls.Config, protocols ...string) *tls.Config {
 }
 
 // guard bounds the connections of a server that cannot, and gives it TLS if there is any.
-func (f *front) guard(s server, wrap func(net.Conn) net.Conn, secure *tls.Config) server {
+func (f *front) guard(s server, wrap func(net.Conn) net.Conn, makeRoom func(), secure *tls.Config) server {
 	return server{func(l net.Listener) error {
-		l = (&bounded{Listener: l, most: int64(f.cfg.MaxConnections), wrap: wrap})
+		socket.AwaitFirstBytes(l)
+		l = (&bounded{Listener: l, most: int64(f.cfg.MaxConnections), wrap: wrap, makeRoom: makeRoom})
 		if secure != nil {
 			l = tls.NewListener(l, secure)
 		}

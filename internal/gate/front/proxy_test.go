@@ -2,6 +2,7 @@ package front_test
 
 import (
 	"bufio"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"net"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/internal/config"
+	"github.com/tollgate/tollgate/internal/policy"
 )
 
 func TestReverseProxy(t *testing.T) {
@@ -90,5 +92,122 @@ func TestTheProxyKeepsOnlySoManyConnectionsThatHaveHadNoAllow(t *testing.T) {
 	}
 	if old, newcomer := status(customer, bearer), status(dial(), bearer); old != 200 || newcomer != 200 {
 		t.Errorf("a customer got %d on its old connection, and %d on a new one", old, newcomer)
+	}
+}
+
+// proxied starts a gate that is a reverse proxy, before an API that answers with the scheme that it was told.
+func proxied(t *testing.T, tune func(*config.Gate)) *site {
+	upstream := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		io.Copy(io.Discard, r.Body)
+		w.Header().Set("Scheme", r.Header.Get("X-Forwarded-Proto"))
+	}))
+	t.Cleanup(upstream.Close)
+	return up(t, func(g *config.Gate) {
+		g.Proxy = &config.Proxy{Listen: freeAddress(t), Upstream: upstream.URL}
+		if tune != nil {
+			tune(g)
+		}
+	})
+}
+
+// A caller is one connection to the reverse proxy.
+type caller struct {
+	net.Conn
+	answers *bufio.Reader
+}
+
+func (s *site) dialProxy() caller {
+	c, err := net.Dial("tcp", s.gate.Proxy.Listen)
+	s.must(err)
+	s.Cleanup(func() { c.Close() })
+	c.SetDeadline(time.Now().Add(time.Minute))
+	if s.gate.PublicTLS == nil {
+		return caller{c, bufio.NewReader(c)}
+	}
+	secure := tls.Client(c, &tls.Config{InsecureSkipVerify: true})
+	return caller{secure, bufio.NewReader(secure)}
+}
+
+const start = "POST / HTTP/1.1\r\nHost: g\r\n"
+
+// send returns the next answer. Its status is zero if there is none.
+func (c caller) send(text string) *http.Response {
+	io.WriteString(c, text)
+	answer, err := http.ReadResponse(c.answers, nil)
+	if err != nil {
+		return new(http.Response)
+	}
+	io.Copy(io.Discard, answer.Body)
+	return answer
+}
+
+func (c caller) call(headers ...string) int {
+	return c.send(start + strings.Join(append(headers, "\r\n"), "\r\n")).StatusCode
+}
+
+// Parsed, 32 KB of tiny headers take 650 KB. That must be refused before it has all been read, and after an allow as well.
+func TestTheProxyReadsOnlySoManyHeaders(t *testing.T) {
+	for _, scheme := range []string{"http", "https"} {
+		s := proxied(t, func(g *config.Gate) {
+			if scheme == "https" {
+				g.PublicTLS = loopbackPair(t)
+			}
+		})
+		allowed := start + bearer + "\r\n"
+		c := s.dialProxy()
+		lines := strings.Repeat("\n", 20_000)
+		for _, honest := range []string{
+			allowed + strings.Repeat("A: b\r\n", 99) + "\r\n",
+			allowed + strings.Repeat("Cookie: "+strings.Repeat("c", 300)+"\r\n", 98) + "\r\n",
+			allowed + fmt.Sprintf("Content-Length: %d\r\n\r\n%s", len(lines), lines),
+		} {
+			for range 3 {
+				if got := c.send(honest); got.StatusCode != http.StatusOK || got.Header.Get("Scheme") != scheme {
+					t.Fatalf("%s: an honest call got %d %v", scheme, got.StatusCode, got.Header)
+				}
+			}
+		}
+		if got := s.dialProxy().send(allowed + strings.Repeat("A: b\r\n", 101) + "\r\n"); got.StatusCode != http.StatusRequestHeaderFieldsTooLarge {
+			t.Errorf("%s: too many headers got %d", scheme, got.StatusCode)
+		}
+		first := c.send(allowed + "\r\n" + start + strings.Repeat("a:\n", 1000)) // in one record, and with no end
+		if second := c.send(""); first.StatusCode != http.StatusOK || second.StatusCode != http.StatusRequestHeaderFieldsTooLarge {
+			t.Errorf("%s: a call got %d, and the endless head behind it %d", scheme, first.StatusCode, second.StatusCode)
+		}
+		s.stopGate()
+		s.stopKeeper()
+	}
+}
+
+func TestAConnectionWhoseKeyIsRevokedIsAStrangersAgain(t *testing.T) {
+	s := proxied(t, nil)
+	thief := s.dialProxy()
+	before := thief.call(bearer)
+	revoked := fmt.Sprint("Tollgate-Min-Version: ", s.apply(`{"revokeKey": {"id": "`+policy.HashKey([]byte(key)).String()+`"}}`))
+	if after := thief.call(bearer, revoked, "Tollgate-Max-Wait: 2000"); before != 200 || after != 401 {
+		t.Fatalf("the key got %d, and then %d", before, after)
+	}
+	for range 1024 {
+		s.dialProxy().call()
+	}
+	if got := thief.call(); got != 0 {
+		t.Errorf("its connection outlasted 1,024 strangers', and got %d", got)
+	}
+}
+
+func TestOneTenantCannotHoldAllOfTheProxysConnections(t *testing.T) {
+	const most, other = 32, "Authorization: Bearer another"
+	s := proxied(t, func(g *config.Gate) { g.MaxConnections = most })
+	s.apply(`{"putTenant": {"id": "other", "allowByDefault": true}}`, `{"putKey": {"tenant": "other", "id": "`+policy.HashKey([]byte("another")).String()+`"}}`)
+	early := s.dialProxy()
+	s.eventually("the other key works", func() bool { return early.call(other) == 200 })
+	for range 2 * most {
+		s.dialProxy().call(bearer)
+	}
+	for range 2 * most {
+		s.dialProxy().call()
+	}
+	if old, newcomer := early.call(other), s.dialProxy().call(other); old != 200 || newcomer != 200 {
+		t.Errorf("another tenant got %d on its old connection, and %d on a new one", old, newcomer)
 	}
 }

@@ -163,6 +163,7 @@ func withConnection(ctx context.Context, conn net.Conn) context.Context {
 func claimConnection(ctx context.Context, who caller) {
 	if c, ok := ctx.Value(connectionKey{}).(*connection); ok {
 		c.leaveLimiter()
+		c.listener.strangers.Remember(c.socket)
 		c.listener.assign(c, who)
 	}
 }

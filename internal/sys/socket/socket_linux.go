@@ -32,6 +32,9 @@ type conn struct {
 	in, out direction
 }
 
+// NetConn returns the socket.
+func (c *conn) NetConn() net.Conn { return c.Conn }
+
 // most bounds a call, during which the runtime cannot stop the world.
 const most = 256 << 10
 

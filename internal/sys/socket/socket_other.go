@@ -12,3 +12,9 @@ func Reserve(files int) {}
 
 // TolerateLoss changes nothing here.
 func TolerateLoss(c net.Conn) net.Conn { return c }
+
+// StageOf cannot tell here.
+func StageOf(net.Conn) Stage { return Silent }
+
+// AwaitFirstBytes does nothing here.
+func AwaitFirstBytes(net.Listener) {}

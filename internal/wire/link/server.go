@@ -56,6 +56,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 	context.AfterFunc(ctx, func() { l.Close() })
 
 	protocols := slices.Sorted(maps.Keys(s.routes))
+	socket.AwaitFirstBytes(l)
 	var strangers handshake.Limiter
 	turns := handshake.NewTurns()
 	for {
@@ -79,6 +80,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 			c, err := completeHandshake(ctx, turns.Server(under, config))
 			leave()
 			if err == nil {
+				strangers.Remember(raw)
 				err = s.allowances.run(ctx, c, under, s.routes[c.protocol()].handler)
 			}
 			if err != nil && !hungUp(err) {

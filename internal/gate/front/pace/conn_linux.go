@@ -47,6 +47,9 @@ type conn struct {
 	errno syscall.Errno
 }
 
+// NetConn returns the socket.
+func (c *conn) NetConn() net.Conn { return c.Conn }
+
 func (c *conn) Read(b []byte) (int, error) {
 	if len(b) == 0 {
 		return 0, nil

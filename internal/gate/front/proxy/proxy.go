@@ -23,7 +23,7 @@ import (
 	"github.com/tollgate/tollgate/internal/gate/front/request"
 )
 
-// New returns a handler that passes allowed calls to upstream, and refuses the rest.
+// New returns a handler that passes allowed calls to upstream, and refuses the rest. A Port must serve it.
 func New(g *gate.Gate, trust request.Trust, upstream *url.URL, log *slog.Logger) http.Handler {
 	trust.Facts = false
 	transport := http.DefaultTransport.(*http.Transport).Clone()
@@ -54,6 +54,15 @@ type exchange struct {
 var exchanges = sync.Pool{New: func() any { return new(exchange) }}
 
 func (p *proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	c := connOf(r)
+	c.expectHead(false)
+	if countHeaders(r) > maxHeaders {
+		c.distrust()
+		w.Header().Set("Connection", "close")
+		hurry(w)
+		http.Error(w, "A call may have 100 headers at most.", http.StatusRequestHeaderFieldsTooLarge)
+		return
+	}
 	x := exchanges.Get().(*exchange)
 	defer exchanges.Put(x)
 	x.request.Reset(&p.trust)
@@ -66,14 +75,33 @@ func (p *proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	x.request.Direct([]byte(r.Method), []byte(r.Host), []byte(r.RequestURI), []byte(peer))
 	x.request.Decide(p.gate, &x.answer)
 	x.answer.Public(&x.public)
+	if len(x.public.Tenant) > 0 && x.public.Reason == batch.Allowed { // a preflight is allowed with no key
+		c.trust(x.public.Tenant)
+	} else if x.public.Reason.Status() == http.StatusUnauthorized {
+		c.distrust()
+	}
+	// A stranger can time a thousand waits to end together, with more calls already read behind each.
+	c.port.takeTurn()
 	if x.public.Reason != batch.Allowed {
+		hurry(w)
 		reply.Refuse(w, &x.public, x.answer.At.Wall/1e9, x.answer.Detail())
 		return
 	}
-	if len(x.public.Tenant) > 0 { // a preflight is allowed with no key
-		keepConnection(r)
-	}
 	p.pass(w, r, x)
+}
+
+func countHeaders(r *http.Request) (n int) {
+	for _, values := range r.Header {
+		n += len(values)
+	}
+	return n
+}
+
+// hurry bounds the life of a refused call. net/http would keep it for as long as its caller sent no body, or took no answer.
+func hurry(w http.ResponseWriter) {
+	control, end := http.NewResponseController(w), time.Now().Add(peerTimeout)
+	_ = control.SetReadDeadline(end) // these fail only if the connection has
+	_ = control.SetWriteDeadline(end)
 }
 
 func (p *proxy) pass(w http.ResponseWriter, r *http.Request, x *exchange) {

@@ -1,0 +1,40 @@
+package socket
+
+import (
+	"net"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// StageOf asks the kernel, so it counts bytes that no goroutine has had the time to read. It looks under any wrapper that has NetConn.
+func StageOf(c net.Conn) (stage Stage) {
+	if wrapper, ok := c.(interface{ NetConn() net.Conn }); ok {
+		return StageOf(wrapper.NetConn())
+	}
+	control(c, func(fd int) {
+		switch info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); {
+		case err != nil || info.Data_segs_in == 0:
+		case info.Data_segs_out == 0:
+			stage = Begun
+		default:
+			stage = Answered
+		}
+	})
+	return stage
+}
+
+// AwaitFirstBytes has the kernel keep each new connection until its peer has sent something, or for about a second.
+// It is for a port whose callers speak first. A silent connection then costs the process nothing for that long.
+func AwaitFirstBytes(l net.Listener) {
+	control(l, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_DEFER_ACCEPT, 1) })
+}
+
+// control calls use if socket is an open socket.
+func control(socket any, use func(fd int)) {
+	if s, ok := socket.(syscall.Conn); ok {
+		if raw, err := s.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { use(int(fd)) })
+		}
+	}
+}

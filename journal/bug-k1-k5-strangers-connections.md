@@ -1,0 +1,19 @@
+# K1 and K5: a stranger's connections kept nodes and operators out
+
+Fixed for silent connections from any address, and for any flood that can be told from the honest peer. The last paragraph says what remains.
+
+**How it showed.** Under 20,000 silent connections a second, a restarted keeper never rejoined (K1), and an operator 100 ms away could not revoke a key (K5).
+
+**Cause.** `handshake.Limiter` holds 1,024 connections that have not authenticated, and closed the oldest whoever had sent it. An honest handshake takes a round trip, and so was always the oldest.
+
+**Fix.** The limiter serves the port for nodes, the admin port, the gRPC port and the reverse proxy. It now closes a connection of the most numerous kind, from the most crowded network.
+A kind is how far a connection has come (silent, begun or answered, by the kernel's own counts), and whether its address has authenticated before.
+Going by address alone would fail against many addresses, and behind a load balancer. Ranking the kinds would let a stranger pass for the highest, and push out all the others.
+On Linux these ports also set `TCP_DEFER_ACCEPT`, so a connection that says nothing stays in the kernel for its first second.
+
+**Tests.** `TestAFloodPushesOutOnlyItsOwnConnections` has nine floods: from one address, from whole networks, from everywhere, and from the peer's own address.
+
+**Cost.** A new connection takes a few more allocations, and one that is pushed out takes a system call. Other systems than Linux go by addresses alone.
+
+**What remains.** Thousands of whole TLS hellos a second from the peer's own address still push it out. So do those from everywhere, if the port has not seen the peer's address since its node started.
+Nothing in a first flight tells such a stranger from an operator.
