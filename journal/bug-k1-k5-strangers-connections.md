@@ -9,7 +9,8 @@ Fixed for silent connections from any address, and for any flood that can be tol
 **Fix.** The limiter serves the port for nodes, the admin port, the gRPC port and the reverse proxy. It now closes a connection of the most numerous kind, from the most crowded network.
 A kind is how far a connection has come (silent, begun or answered, by the kernel's own counts), and whether its address has authenticated before.
 Going by address alone would fail against many addresses, and behind a load balancer. Ranking the kinds would let a stranger pass for the highest, and push out all the others.
-On Linux these ports also set `TCP_DEFER_ACCEPT`, so a connection that says nothing stays in the kernel for its first second.
+On Linux the ports also set `TCP_DEFER_ACCEPT`, so a connection that says nothing stays in the kernel for its first second. The admin port does not: the kernel
+releases those in no order, and `TestSilentConnectionsLockNoOperatorOut` holds that port to closing the oldest.
 
 **Tests.** `TestAFloodPushesOutOnlyItsOwnConnections` has nine floods: from one address, from whole networks, from everywhere, and from the peer's own address.
 

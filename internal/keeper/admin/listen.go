@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/internal/config"
-	sockets "github.com/tollgate/tollgate/internal/sys/socket"
 )
 
 // Listen opens the admin address. Tokens cross it, so beyond loopback it takes TLS or a waiver.
@@ -29,7 +28,6 @@ func Listen(cfg config.Keeper, secure *tls.Config) (net.Listener, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listen for operators: %w", err)
 	}
-	sockets.AwaitFirstBytes(l)
 	return newListener(l, secure), nil
 }
 
