@@ -40,6 +40,9 @@ type keeper struct {
 	slow     bool
 	ousted   bool // an operator has asked to remove it, so it may stop
 
+	writeDelay, applyDelay time.Duration // added to each write and each batch
+	applyRate              int           // the bytes a second that its state takes; zero for any number
+
 	replica        *replica.Replica
 	state, staged  state
 	writer, reader line
@@ -128,10 +131,10 @@ func (k *keeper) do(f func(*replica.Replica)) {
 		})
 	}
 	for _, write := range out.Writes {
-		k.after(k.writer.wait(k.w.now, k.diskTime()), func() { k.write(write) })
+		k.after(k.writer.wait(k.w.now, k.diskTime()+k.writeDelay), func() { k.write(write) })
 	}
 	for _, b := range out.Batches {
-		k.after(k.reader.wait(k.w.now, k.diskTime()), func() { k.apply(b) })
+		k.after(k.reader.wait(k.w.now, k.diskTime()+k.applyTime(b)), func() { k.apply(b) })
 	}
 	if out.Wake > 0 {
 		k.after(out.Wake, func() { k.do(func(*replica.Replica) {}) })
@@ -151,6 +154,18 @@ func (k *keeper) diskTime() time.Duration {
 		return k.w.between(0, 800*time.Millisecond)
 	}
 	return k.w.between(0, 4*time.Millisecond)
+}
+
+// applyTime is how much longer than usual it is until a batch is applied. Its bytes are worked on only after those before it.
+func (k *keeper) applyTime(b *replica.Batch) time.Duration {
+	if k.applyRate == 0 {
+		return k.applyDelay
+	}
+	bytes := 0
+	for _, e := range b.Entries {
+		bytes += len(e.Payload)
+	}
+	return max(k.reader.free-k.w.now, 0) + time.Duration(bytes)*time.Second/time.Duration(k.applyRate)
 }
 
 func (k *keeper) write(w *replica.Write) {
@@ -252,6 +267,9 @@ func (n narrator) WithAttrs([]slog.Attr) slog.Handler     { return n }
 func (n narrator) WithGroup(string) slog.Handler          { return n }
 func (n narrator) Handle(_ context.Context, r slog.Record) error {
 	details := []any{n.k.name}
+	if strings.HasPrefix(r.Message, "deposing") || strings.HasPrefix(r.Message, "giving up the lead") {
+		n.k.w.tally[deposition]++
+	}
 	if r.Level > slog.LevelInfo {
 		r.Message, details = "warning", append(details, r.Message)
 	}

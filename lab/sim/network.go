@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -20,6 +21,15 @@ type network struct {
 	width   int            // the bytes a second that a bulk lane between keepers takes; zero for any number
 	stalled time.Duration  // until when they take none
 	queues  map[lane]*line // of what they have yet to take
+
+	flaws [regions][regions]flaw
+}
+
+// A flaw is what is wrong with the link from one region to another, short of a cut. Only the delay affects more than keepers' bulk lanes.
+type flaw struct {
+	delay   time.Duration
+	width   int // in place of the network's, unless zero
+	largest int // unless zero, a larger message is lost
 }
 
 type lane struct {
@@ -41,7 +51,12 @@ func newNetwork(w *world) network {
 
 // queue sends a keeper's message once its lane has had the time to take it.
 func (n *network) queue(from, to *process, s replica.Send, arrive func()) {
-	if n.width == 0 || !s.Bulk {
+	flaw := n.flaws[from.region][to.region]
+	if s.Bulk && flaw.largest != 0 && proto.Size(s.Message) > flaw.largest {
+		return
+	}
+	width := cmp.Or(flaw.width, n.width)
+	if width == 0 || !s.Bulk {
 		n.send(from, to, s.Bulk, arrive)
 		return
 	}
@@ -50,7 +65,7 @@ func (n *network) queue(from, to *process, s replica.Send, arrive func()) {
 		n.queues[l] = new(line)
 	}
 	q := n.queues[l]
-	q.free = max(q.free, n.w.now, n.stalled) + time.Duration(proto.Size(s.Message))*time.Second/time.Duration(n.width)
+	q.free = max(q.free, n.w.now, n.stalled) + time.Duration(proto.Size(s.Message))*time.Second/time.Duration(width)
 	from.after(q.free-n.w.now, func() { n.send(from, to, true, arrive) })
 }
 
@@ -60,7 +75,7 @@ func (n *network) send(from, to *process, bulk bool, arrive func()) {
 		return
 	}
 	deliver := func() { to.handle(arrive) }
-	d := n.delay[from.region][to.region] + w.between(0, 3*time.Millisecond)
+	d := n.delay[from.region][to.region] + n.flaws[from.region][to.region].delay + w.between(0, 3*time.Millisecond)
 	if n.wild && w.chance(0.1) {
 		for range w.rand.IntN(3) {
 			w.after(d+w.between(0, 2*time.Second), deliver)

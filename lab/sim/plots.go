@@ -39,6 +39,8 @@ var Plots = []Plot{
 	{"restarts", []string{"hand-over", "a deposit is delivered"}, (*world).playRestarts},
 	{"long-window", []string{"a long window is spent whole", "lowering", "hand-over"}, (*world).playLongWindow},
 	{"outage", []string{"outage"}, (*world).playOutage},
+	{"lame-minority", []string{"a disk stalls", "links slow down", "lanes are lost", deposition}, (*world).playLameMinority},
+	{"slow-everywhere", []string{"every link is slow"}, (*world).playSlowEverywhere},
 }
 
 func (w *world) playStorm() { w.rage(stormTime) }

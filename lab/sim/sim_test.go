@@ -81,13 +81,16 @@ func TestSeeds(t *testing.T) {
 // Each of these once failed. journal/bugs.md and journal/simulation.md tell how.
 func TestSeedsThatFailed(t *testing.T) {
 	for plot, seeds := range map[string][]uint64{
-		"storm":         {34, 525, 1406, 5854, 6279},
-		"members":       {17092, 20791, 21124, 21308, 44137, 45091, 51355, 53263, 77167, 81766, 91918, 93673, 265933},
-		"limit-returns": {48, 94},
-		"long-window":   {1012438, 1021468},
-		"quota":         {13, 5081214},
-		"outage":        {20, 36, 72},
-		"heirs":         {102, 1006211, 1013861, 2000428, 5005841, 5015216, 5037626, 5071961, 5074796},
+		"storm":           {34, 525, 1406, 5854, 6279},
+		"members":         {17092, 20791, 21124, 21308, 44137, 45091, 51355, 53263, 77167, 81766, 91918, 93673, 265933},
+		"limit-returns":   {48, 94},
+		"long-window":     {1012438, 1021468},
+		"quota":           {13, 5081214},
+		"outage":          {20, 36, 72},
+		"lame-minority":   {2, 403, 423, 832},
+		"slow-everywhere": {27, 56},
+		"narrow-lanes":    {38, 47, 413},
+		"heirs":           {102, 1006211, 1013861, 2000428, 5005841, 5015216, 5037626, 5071961, 5074796},
 	} {
 		for _, seed := range seeds {
 			if _, err := Run(named(t, plot), seed, nil); err != nil {

@@ -75,6 +75,7 @@ func (r *Replica) decide(m *pb.Message) {
 		if entry, ok := at.take(p); ok {
 			entry.Mine = entry.Member == r.Name && at.member(r.Name).GetNonce() == r.Nonce
 			b.Entries = append(b.Entries, entry)
+			r.observeEntry(entry)
 			if entry.Member != r.Name && len(entry.Payload) > 0 {
 				r.peer(entry.Member).awaits = entry.Index
 			} else if len(entry.Payload) > 0 {
@@ -93,6 +94,7 @@ func (r *Replica) hand(b *Batch, at place) {
 	switch me := at.member(r.Name); {
 	case me.GetNonce() == r.Nonce:
 		r.incarnation = me.Incarnation
+		r.observeTaken(me.Seq)
 		r.outbox.dropThrough(me.Seq, r.now.Mono)
 	case me == nil && r.incarnation != 0:
 		r.fail("%s was removed from the cluster; to bring it back, add it as a member and start it again", r.Name)

@@ -37,7 +37,8 @@
 //     An append of committed entries, which any peer may supply, is appended and raises the commit index.
 //     A snapshot that is only a position resets the log, and is refused if the log already has that entry or the
 //     keeper is not in its configuration. An empty append with a higher term raises the term and clears the vote,
-//     which is how a recovering keeper moves past votes that it may have forgotten (restart.go).
+//     which is how a recovering keeper moves past votes that it may have forgotten (restart.go), and how a slow
+//     leader is deposed (watch.go). Check that such an append also makes a leader step down.
 //
 //  3. A follower replays an empty append at index zero in the leader's name (tellLeader in fetch.go).
 //     Check that an append below the commit index is still answered with the commit index.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -14,6 +15,8 @@ const (
 	campaignTurn  = 600 * time.Millisecond // two round trips on the harshest network
 	campaignRetry = time.Second
 	maxPace       = 4
+	// After so many turns with no leader, any will do, even one that has been deposed or that lags.
+	choosyTurns = 6
 )
 
 // election replaces Raft's random timeouts with turns. Reports tell each voter whose log is best,
@@ -21,9 +24,13 @@ const (
 type election struct {
 	leader       string        // the one that we have heard within forgetAfter; empty while we lead
 	quiet        time.Duration // since when no leader or candidate has been heard; turns count from here
-	campaigned   time.Duration // when we last began a campaign
+	campaigned   time.Duration // when we last began a campaign, or gave way to another
 	reconfigured time.Duration // when we last proposed a change of voters
 	deaf         bool          // we lead and hear no majority, so Raft's messages are not sent
+
+	// Two voters that are in touch with different peers can have the same turn, and would split the votes again and again. So one
+	// that is polled by a better drops its own poll, and waits. It does so once for each peer and term, since the better may be unable to win.
+	givingWay bool // until our next campaign
 
 	// When links, disks or machines are so slow that an election outlasts a turn, each would cut
 	// short the last for ever. So turns grow with the elections held since anything was committed.
@@ -48,6 +55,10 @@ func (r *Replica) leader() string {
 func (r *Replica) observeElection(p *peer, m *pb.Message) {
 	e, status := &r.election, r.raft.BasicStatus()
 	switch {
+	case status.RaftState == raft.StateCandidate && e.term != status.GetTerm():
+		// Raft counts a late answer to the last campaign's poll too, so the message may be of an earlier term.
+		e.leader, e.quiet = "", r.now.Mono
+		e.term, e.held = status.GetTerm(), e.held+1
 	case m.GetTerm() != status.GetTerm():
 	case m.GetType() == pb.MsgHeartbeat || m.GetType() == pb.MsgApp:
 		if e.leader != p.name {
@@ -90,10 +101,37 @@ func (r *Replica) considerElection() {
 		return
 	}
 	turn := time.Duration(r.rank()+1) * time.Duration(e.pace()) * campaignTurn
+	if r.choosy() && (r.lately(r.watch.deposed) || r.lags()) {
+		return
+	}
 	if silence >= turn && r.now.Mono-e.campaigned >= campaignRetry && r.decided.votes(r.id) && r.maySupport(r.log.last) {
-		e.campaigned = r.now.Mono
+		e.campaigned, e.givingWay = r.now.Mono, false
 		_ = r.raft.Campaign() // cannot fail
 	}
+}
+
+// choosy reports whether there is still time to hold out for a good leader. The healthy voters, if they are a majority,
+// need nobody else: the one of them with the best log can win, however much better a slow voter's log is.
+func (r *Replica) choosy() bool {
+	return r.now.Mono-r.election.quiet < choosyTurns*time.Duration(r.election.pace())*campaignTurn
+}
+
+// heedsPoll reports whether Raft is to see a message, if it is part of the poll that comes before an election.
+// A peer that would make a bad leader gets no answer.
+func (r *Replica) heedsPoll(p *peer, m *pb.Message) bool {
+	e := &r.election
+	switch m.GetType() {
+	case pb.MsgPreVote:
+		if r.choosy() && (r.lately(p.deposed) || !r.inTouch(p)) {
+			return false
+		}
+		if r.leader() == "" && p.gaveWay != r.term() && r.comesFirst(p) {
+			p.gaveWay, e.givingWay, e.campaigned = r.term(), true, r.now.Mono
+		}
+	case pb.MsgPreVoteResp:
+		return !e.givingWay || m.GetReject()
+	}
+	return true
 }
 
 // tooSoon reports whether a campaign would be wasted: too few can vote, or one that is about to
@@ -119,32 +157,66 @@ func (r *Replica) hearsMajority() bool {
 // rank counts the voters whose turn comes before ours. In a recovery, those that wait are about to join.
 func (r *Replica) rank() (rank int) {
 	for p := range r.others() {
-		if r.inTouch(p) && r.decided.votes(p.id) && (p.report.Standing != waiting || r.standing() == recovering) &&
-			cmp.Or(p.last().compare(r.log.last), cmp.Compare(p.name, r.Name)) > 0 {
+		if r.inTouch(p) && !r.lately(p.deposed) && r.decided.votes(p.id) && (p.report.Standing != waiting || r.standing() == recovering) && r.comesFirst(p) {
 			rank++
 		}
 	}
 	return rank
 }
 
-// considerReconfiguring moves Raft's voters towards those meant to vote, through a joint
-// configuration. It leaves that only when the old majority has its start committed on disk.
-// Otherwise a replaced voter and two laggards could prove an old index for ever.
+func (r *Replica) comesFirst(p *peer) bool {
+	return cmp.Or(p.last().compare(r.log.last), cmp.Compare(p.name, r.Name)) > 0
+}
+
+// considerReconfiguring moves Raft's voters towards those meant to vote, through a joint configuration.
+//
+// It leaves that only when the old majority has its start committed on disk. Otherwise a replaced voter and two
+// laggards could prove an old index for ever. The replaced voter does not count towards that majority, because from then
+// on its disk may be lost along with any two voters'. Some old voter must be left to tell a recovery of the new one.
+//
+// So votes move one at a time. And no move begins that could not end, since it would hold up those that could.
 func (r *Replica) considerReconfiguring() {
 	if r.now.Mono-r.election.reconfigured < campaignRetry {
 		return
 	}
-	cc := new(pb.ConfChangeV2)
-	if joint := len(r.decided.conf.VotersOutgoing) > 0; joint {
-		if r.Confirmed() < r.decided.ConfIndex {
+	cc, conf := new(pb.ConfChangeV2), r.decided.conf
+	if joint := len(conf.VotersOutgoing) > 0; joint {
+		stays := func(voter uint64) bool { return slices.Contains(conf.Voters, voter) }
+		knows := func(voter uint64) bool { return r.commitOf(voter) >= r.decided.ConfIndex }
+		if r.Confirmed() < r.decided.ConfIndex || !enoughStay(conf.VotersOutgoing, stays, knows) {
 			return
 		}
 	} else {
-		cc.Transition, cc.Changes = pb.ConfChangeTransitionJointExplicit.Enum(), r.decided.reconfiguration()
+		canMove := func(where string) bool {
+			stays := func(voter uint64) bool {
+				m := r.decided.memberByID(voter)
+				return m.GetVoter() || region(m.GetName()) != where
+			}
+			return enoughStay(conf.Voters, stays, func(voter uint64) bool {
+				p := r.peerByID(voter)
+				return voter == r.id || p != nil && r.inTouch(p)
+			})
+		}
+		cc.Transition, cc.Changes = pb.ConfChangeTransitionJointExplicit.Enum(), r.decided.reconfiguration(canMove)
 		if len(cc.Changes) == 0 {
 			return
 		}
 	}
 	r.election.reconfigured = r.now.Mono
 	_ = r.raft.ProposeConfChange(cc) // if it is dropped, we try again
+}
+
+// enoughStay reports whether most of the old voters both stay and match. If too few stay for that, as
+// in a cluster of one or two regions, all that stay must match.
+func enoughStay(old []uint64, stays, match func(voter uint64) bool) bool {
+	staying, matching := 0, 0
+	for _, voter := range old {
+		if stays(voter) {
+			staying++
+			if match(voter) {
+				matching++
+			}
+		}
+	}
+	return matching >= min(len(old)/2+1, staying)
 }

@@ -30,6 +30,7 @@ type fetcher struct {
 	bulky   bool          // the last answer was over hedgeBytes, so the next request goes to one peer only
 	due     time.Duration // no request is made before this time
 	pulling bool          // set from Output.Pull until the snapshot is installed or given up; nothing is fetched meanwhile
+	source  *peer         // of the last snapshot that we began to pull
 	joined  time.Duration // until this time, after a snapshot, our reports ask peers to keep the log that we lack
 	useless uint64        // the index of the last snapshot that Raft refused; only a peer beyond it is asked again
 	told    time.Duration // when the leader last learnt how far we have got
@@ -61,7 +62,9 @@ func (r *Replica) considerFetch() {
 		return p.GetCommit() > max(committed, f.useless) && r.now.Mono >= p.fetchDue && !(p.report.Withholds && r.decided.Position == nil)
 	}
 	// What the leader could send is in its lane already, so another's is worth more.
-	p := cmp.Or(r.nearest(func(p *peer) bool { return offers(p) && p.name != r.election.leader }), r.nearest(offers))
+	// A peer that has left us without an answer comes last, or the nearest could keep us waiting for ever.
+	answers := func(p *peer) bool { return offers(p) && (p.fetchDue == 0 || r.now.Mono-p.fetchDue > avoidFor) }
+	p := cmp.Or(r.nearest(func(p *peer) bool { return answers(p) && p.name != r.election.leader }), r.nearest(answers), r.longestUnasked(offers))
 	if p == nil {
 		return
 	}
@@ -73,6 +76,16 @@ func (r *Replica) considerFetch() {
 		f.due = min(p.fetchDue, r.now.Mono+(r.now.Mono-p.echoed)+hedgeAfter)
 	}
 	r.send(p, &nodev1.PeerMessage{Kind: &nodev1.PeerMessage_Fetch{Fetch: &nodev1.Fetch{After: committed}}})
+}
+
+// longestUnasked returns the peer in touch, among those that match, that we asked for entries longest ago.
+func (r *Replica) longestUnasked(match func(*peer) bool) (best *peer) {
+	for p := range r.others() {
+		if r.inTouch(p) && match(p) && (best == nil || p.fetchDue < best.fetchDue) {
+			best = p
+		}
+	}
+	return best
 }
 
 // serveFetch answers with entries that are committed on our disk, or says that they are compacted. It does
@@ -108,7 +121,7 @@ func (r *Replica) receiveFetched(p *peer, data []byte) {
 	case m.GetIndex() != committed:
 	case m.GetType() == pb.MsgSnap:
 		r.Logger.Info("the log that we lack is compacted; pulling a snapshot", "from", p.name, "have", committed)
-		r.fetcher.pulling, r.out.Pull = true, p.name
+		r.fetcher.pulling, r.fetcher.source, r.out.Pull = true, p, p.name
 	case m.GetType() == pb.MsgApp && r.decided.Position != nil:
 		r.inject(m)
 	}
@@ -124,6 +137,9 @@ func (r *Replica) Pulled(position *nodev1.Position) {
 	ours := r.decided.GetHistory()
 	if position == nil || err != nil || ours != 0 && ours != position.History || r.leading() {
 		r.fetcher.pulling, r.fetcher.due = false, r.now.Mono+fetchTimeout
+		if p := r.fetcher.source; p != nil {
+			p.fetchDue = r.fetcher.due // as if it had not answered, so that another is asked next
+		}
 		return
 	}
 

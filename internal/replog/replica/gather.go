@@ -105,6 +105,15 @@ func (r *Replica) appendGathered() {
 // But its keeper then sends the lost one again first, which begins a new streak, and so the copies are appended after all.
 type streak struct{ term, incarnation, first, last uint64 }
 
+// appendedOf returns the last of a peer's proposals that we have appended in this term, if all before it will take effect.
+func (r *Replica) appendedOf(p *peer) uint64 {
+	s, m := p.appended, r.decided.member(p.name)
+	if s.term != r.term() || s.incarnation != m.GetIncarnation() || s.first > m.GetSeq()+1 {
+		return 0
+	}
+	return s.last
+}
+
 func (s *streak) holds(term uint64, p *nodev1.Proposal) bool {
 	return s.term == term && s.incarnation == p.Incarnation && s.first <= p.Seq && p.Seq <= s.last && p.GetBegin() == 0
 }

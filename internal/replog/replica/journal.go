@@ -115,12 +115,16 @@ func (r *Replica) write(m *pb.Message, votes []*pb.Message) {
 
 func (r *Replica) releaseWrites() {
 	if r.log.installing == 0 {
+		for _, w := range r.log.held {
+			r.watch.writes = append(r.watch.writes, begunWrite{w, r.watch.clock})
+		}
 		r.out.Writes, r.log.held = append(r.out.Writes, r.log.held...), nil
 	}
 }
 
 // Written reports that a write is durable.
 func (r *Replica) Written(w *Write) {
+	r.watch.written(w)
 	if first, _ := r.log.storage.FirstIndex(); w.Clear && w.Base.Index >= first {
 		must(r.log.storage.ApplySnapshot(snapshotAt(*w.Base, nil)))
 		r.log.bytes = 0

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -21,6 +22,7 @@ const (
 // proposal, so after any doubt it is right to send them all again.
 type outbox struct {
 	queue   []*nodev1.Proposal // not yet decided; their Seqs are consecutive, and end at lastSeq
+	began   []moment           // when each of those was submitted
 	bytes   int                // of the payloads in queue
 	lastSeq uint64
 	lastAt  time.Duration // of the last Submit
@@ -49,7 +51,7 @@ func (r *Replica) Submit(p *nodev1.Proposal) (seq uint64, err error) {
 	}
 	o.lastSeq++
 	p.Member, p.Seq = r.Name, o.lastSeq
-	o.queue = append(o.queue, p)
+	o.queue, o.began = append(o.queue, p), append(o.began, r.watch.moment)
 	o.bytes += len(p.GetPayload())
 	o.lastAt = r.now.Mono
 	return p.Seq, nil
@@ -71,7 +73,7 @@ func (o *outbox) dropThrough(seq uint64, now time.Duration) {
 	for len(o.queue) > 0 && o.queue[0].Seq <= seq {
 		o.bytes -= len(o.queue[0].GetPayload())
 		o.queue[0] = nil
-		o.queue = o.queue[1:]
+		o.queue, o.began = o.queue[1:], o.began[1:]
 		o.sent = o.sent[min(len(o.sent), 1):]
 		o.progress = now
 	}
@@ -95,7 +97,11 @@ func (r *Replica) flushOutbox() {
 	if via != nil && len(o.sent) > 0 && via.lane.carries(o.sent[0]) {
 		o.progress = r.now.Mono
 	}
-	if now := (route{via, r.term(), me.Incarnation}); now != o.route || r.now.Mono-o.progress > resendAfter {
+	now := route{via, r.term(), me.Incarnation}
+	if now != o.route {
+		r.watch.doubtRoute(o.lastSeq)
+	}
+	if now != o.route || r.now.Mono-o.progress > resendAfter {
 		o.route, o.progress = now, r.now.Mono
 		o.sent = nil
 	}
@@ -112,29 +118,59 @@ func (r *Replica) flushOutbox() {
 	}
 }
 
-// wayToLeader returns the leader if we are in touch, or else a peer that hears it, or nil if we lead.
+// wayToLeader returns the peer to send our proposals to, which is the leader or a relay, or nil if we lead.
+// It keeps to one that works, and otherwise tries each in turn.
 func (r *Replica) wayToLeader() (via *peer, ok bool) {
 	if r.leading() {
 		return nil, true
 	}
-	leads := func(p *peer) bool { return p.name == r.election.leader || p.name == p.report.Leader }
-	relays := func(p *peer) bool { return p.report.Leader != "" && p.report.Leader != r.Name }
-	via = r.nearest(leads)
-	if via != nil {
-		return via, true
+	// A keeper that has not shown its own way to work may well have none, and so comes last.
+	fit := func(p *peer) bool {
+		return r.leads(p) || p.report.Service == direct || p.report.Service == unspecified
 	}
-	via = r.outbox.route.via
-	if via != nil && r.inTouch(via) && relays(via) {
-		return via, true
+	for p := range r.others() {
+		if !r.inTouch(p) || !r.leads(p) && (p.report.Leader == "" || p.report.Leader == r.Name) {
+			continue
+		}
+		if via == nil || cmp.Or(
+			prefer(fit, p, via),
+			cmp.Compare(r.failedAt(via), r.failedAt(p)),
+			prefer(r.leads, p, via),
+			prefer(func(p *peer) bool { return p == r.outbox.route.via }, p, via),
+			// A region's keepers share its faults, so to try both would double the search.
+			prefer(func(p *peer) bool { return r.decided.votes(p.id) }, p, via),
+			cmp.Compare(p.echoed, via.echoed),
+		) > 0 {
+			via = p
+		}
 	}
-	via = r.nearest(relays)
 	return via, via != nil
 }
 
-// forward takes a peer's proposal a step nearer the log.
-func (r *Replica) forward(f *nodev1.Forward) {
-	if via, ok := r.wayToLeader(); ok && (via == nil || !f.Relayed) {
-		r.forwardVia(via, &nodev1.Forward{Proposal: f.Proposal, Relayed: true})
+// prefer returns 1 if only a is good, -1 if only b is, and otherwise 0.
+func prefer(good func(*peer) bool, a, b *peer) int {
+	switch isGood := good(a); {
+	case isGood == good(b):
+		return 0
+	case isGood:
+		return 1
+	default:
+		return -1
+	}
+}
+
+// leads reports whether a peer is the leader, by its word or by what we hear.
+func (r *Replica) leads(p *peer) bool {
+	return p.name == r.election.leader || p.name == p.report.GetLeader()
+}
+
+// forward takes a peer's proposal to the leader. It is passed on only once, so it goes straight there or nowhere.
+func (r *Replica) forward(from *peer, f *nodev1.Forward) {
+	if r.leading() {
+		r.propose(f.Proposal)
+	} else if leader := r.nearest(r.leads); leader != nil && !f.Relayed {
+		r.observeRelayed(from, f.Proposal)
+		r.forwardVia(leader, &nodev1.Forward{Proposal: f.Proposal, Relayed: true})
 	}
 }
 

@@ -73,13 +73,17 @@ func (at place) memberByID(id uint64) *nodev1.Member {
 	return find(at.GetMembers(), func(m *nodev1.Member) bool { return ID(m.Name) == id })
 }
 
-// reconfiguration returns what takes Raft's configuration to the one that the members are meant to have.
-func (at place) reconfiguration() (changes []*pb.ConfChangeSingle) {
+// reconfiguration returns what takes Raft's configuration towards the one that the members are meant to have.
+// It moves the vote of only one region, which is the first that canMove accepts.
+func (at place) reconfiguration(canMove func(region string) bool) (changes []*pb.ConfChangeSingle) {
 	change := func(how pb.ConfChangeType, id uint64) {
 		changes = append(changes, &pb.ConfChangeSingle{Type: how.Enum(), NodeId: new(id)})
 	}
+	misplaced := func(m *nodev1.Member) bool { return m.Voter != slices.Contains(at.conf.Voters, ID(m.Name)) }
+	moved := find(at.Members, func(m *nodev1.Member) bool { return misplaced(m) && canMove(region(m.Name)) })
 	for _, m := range at.Members {
 		switch id := ID(m.Name); {
+		case misplaced(m) && (moved == nil || region(m.Name) != region(moved.Name)):
 		case m.Voter && !slices.Contains(at.conf.Voters, id):
 			change(pb.ConfChangeAddNode, id)
 		case !m.Voter && !slices.Contains(at.conf.Learners, id):

@@ -88,6 +88,7 @@ type Replica struct {
 	fetcher   fetcher
 	outbox    outbox
 	gathering gathering
+	watch     watch
 }
 
 // New starts an incarnation from what is on disk: the state's position, nil if it is empty, and the log.
@@ -97,7 +98,7 @@ func New(cfg Config, now Now, at *nodev1.Position, stored Stored) (*Replica, err
 		return nil, err
 	}
 	r := &Replica{Config: cfg, id: ID(cfg.Name), now: now, decided: here, applied: here, peers: map[string]*peer{}}
-	r.election.quiet = now.Mono
+	r.election.quiet, r.watch.ticked = now.Mono, now.Mono
 	r.openJournal(stored)
 	r.raft, err = raft.NewRawNode(&raft.Config{
 		ID:                        r.id,
@@ -128,6 +129,9 @@ func (r *Replica) Tick() {
 	r.drain()
 	r.considerLostDisks()
 	r.considerRestart()
+	r.measureLag()
+	r.judgeRoute()
+	r.judgeLeader()
 	r.considerElection()
 	r.markTime()
 	r.drain()
@@ -157,7 +161,7 @@ func (r *Replica) Receive(from string, m *nodev1.PeerMessage) {
 	case *nodev1.PeerMessage_Fetched:
 		r.receiveFetched(p, m.Fetched)
 	case *nodev1.PeerMessage_Forward:
-		r.forward(m.Forward)
+		r.forward(p, m.Forward)
 	}
 }
 
@@ -185,13 +189,15 @@ func (r *Replica) Proven() time.Duration {
 func (r *Replica) Confirmed() uint64 { return min(r.committedByMajority(), r.applied.GetIndex()) }
 
 func (r *Replica) committedByMajority() uint64 {
-	known := r.applied.voters().Reached(func(voter uint64) int64 {
-		if voter == r.id {
-			return int64(r.log.commit)
-		}
-		return int64(r.peerByID(voter).GetCommit())
-	})
-	return uint64(known)
+	return uint64(r.applied.voters().Reached(func(voter uint64) int64 { return int64(r.commitOf(voter)) }))
+}
+
+// commitOf returns the commit index that a member is known to have on disk.
+func (r *Replica) commitOf(id uint64) uint64 {
+	if id == r.id {
+		return r.log.commit
+	}
+	return r.peerByID(id).GetCommit()
 }
 
 // History names the line of versions that is applied here. It is zero until the log has its first entry.
@@ -254,7 +260,7 @@ func (r *Replica) receiveRaft(p *peer, data []byte) {
 	if proto.Unmarshal(data, m) != nil || m.GetFrom() != p.id || m.GetTo() != r.id || !r.mayTakePart(m) {
 		return
 	}
-	if len(m.Entries) > 0 && r.backlogged() {
+	if len(m.Entries) > 0 && r.backlogged() || !r.heedsPoll(p, m) {
 		return
 	}
 	before := r.committed()

@@ -40,8 +40,15 @@ type peer struct {
 	late   int           // how many of its reports in a row told of commits that a majority had told of already
 
 	lane     lane
-	fetchDue time.Duration // it has been asked for entries, and is not asked again before then
+	fetchDue time.Duration // it has been asked for entries, and is not asked again before then; zero once it answers
 	appended streak        // of its proposals, while we lead
+	gaveWay  uint64        // the last term in which we let it campaign first
+
+	// watch.go explains these. Their times are by the watch's clock, and zero for never.
+	failed   failure       // the last time that our proposals went through it, and were overdue
+	relayed  relayed       // the proposal of its own that we have passed on, and that is next for the log
+	deposed  time.Duration // when it was last deposed
+	lastTook time.Duration // when a proposal of its own last took effect
 }
 
 // GetCommit returns the commit index on the peer's disk.
@@ -137,6 +144,11 @@ func (r *Replica) report(p *peer) {
 		Horizon:   r.horizon.time,
 		Era:       r.horizon.era,
 		Patient:   p.late >= patientAfter,
+		Service:   r.watch.service,
+		Lag:       int64(r.watch.peakLag),
+		Queued:    uint64(r.outbox.bytes),
+		Appended:  r.appendedOf(p),
+		Deposed:   r.deposedLeader(),
 	}}})
 }
 
@@ -157,6 +169,9 @@ func (r *Replica) receiveReport(p *peer, report *nodev1.Report) {
 		r.rounds.Answer(p.id, lease.Answer{Round: p.echoed, Commit: report.Commit, Horizon: report.Horizon, Era: report.Era})
 	}
 	r.raiseFloor(p)
+	if report.Deposed != "" && report.Term >= r.term() {
+		r.depose(report.Deposed, report.Term)
+	}
 }
 
 // judgeReport finds out whose early reports we need. An acknowledgement waits only for the nearest

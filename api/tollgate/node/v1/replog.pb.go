@@ -74,6 +74,63 @@ func (Standing) EnumDescriptor() ([]byte, []int) {
 	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{0}
 }
 
+// Service is how a keeper's own proposals fare.
+type Service int32
+
+const (
+	// The keeper is of a release that does not say.
+	Service_SERVICE_UNSPECIFIED Service = 0
+	// It leads or sends straight to the leader, and what it sends is committed in time. So it is fit to be a relay.
+	Service_SERVICE_DIRECT Service = 1
+	// It uses a relay, or has yet to see its way to the leader work.
+	Service_SERVICE_INDIRECT Service = 2
+	// Its oldest proposal is overdue.
+	Service_SERVICE_LATE Service = 3
+)
+
+// Enum value maps for Service.
+var (
+	Service_name = map[int32]string{
+		0: "SERVICE_UNSPECIFIED",
+		1: "SERVICE_DIRECT",
+		2: "SERVICE_INDIRECT",
+		3: "SERVICE_LATE",
+	}
+	Service_value = map[string]int32{
+		"SERVICE_UNSPECIFIED": 0,
+		"SERVICE_DIRECT":      1,
+		"SERVICE_INDIRECT":    2,
+		"SERVICE_LATE":        3,
+	}
+)
+
+func (x Service) Enum() *Service {
+	p := new(Service)
+	*p = x
+	return p
+}
+
+func (x Service) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Service) Descriptor() protoreflect.EnumDescriptor {
+	return file_tollgate_node_v1_replog_proto_enumTypes[1].Descriptor()
+}
+
+func (Service) Type() protoreflect.EnumType {
+	return &file_tollgate_node_v1_replog_proto_enumTypes[1]
+}
+
+func (x Service) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Service.Descriptor instead.
+func (Service) EnumDescriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{1}
+}
+
 // Position is a place in the log, with all that the log itself knows there.
 // It is stored with the state, and leads every snapshot.
 type Position struct {
@@ -927,7 +984,17 @@ type Report struct {
 	Horizon int64  `protobuf:"varint,20,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	Era     uint32 `protobuf:"varint,21,opt,name=era,proto3" json:"era,omitempty"`
 	// The sender hears from a majority before it hears from the receiver, so reports ahead of the tick are no use to it.
-	Patient       bool `protobuf:"varint,15,opt,name=patient,proto3" json:"patient,omitempty"`
+	Patient bool `protobuf:"varint,15,opt,name=patient,proto3" json:"patient,omitempty"`
+	// By the rest, keepers judge their leader and their relays. A keeper of format 7 or less neither sends nor reads them.
+	Service Service `protobuf:"varint,50,opt,name=service,proto3,enum=tollgate.node.v1.Service" json:"service,omitempty"`
+	// How far the sender's own disk or state has lately been behind, in nanoseconds.
+	Lag int64 `protobuf:"varint,51,opt,name=lag,proto3" json:"lag,omitempty"`
+	// The bytes of the sender's proposals that wait for the log.
+	Queued uint64 `protobuf:"varint,52,opt,name=queued,proto3" json:"queued,omitempty"`
+	// From a leader: it has appended the receiver's proposals, with none missing, up to this one.
+	Appended uint64 `protobuf:"varint,53,opt,name=appended,proto3" json:"appended,omitempty"`
+	// The leader of the term before `term`, if the sender left that term to be rid of it.
+	Deposed       string `protobuf:"bytes,54,opt,name=deposed,proto3" json:"deposed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1079,6 +1146,41 @@ func (x *Report) GetPatient() bool {
 		return x.Patient
 	}
 	return false
+}
+
+func (x *Report) GetService() Service {
+	if x != nil {
+		return x.Service
+	}
+	return Service_SERVICE_UNSPECIFIED
+}
+
+func (x *Report) GetLag() int64 {
+	if x != nil {
+		return x.Lag
+	}
+	return 0
+}
+
+func (x *Report) GetQueued() uint64 {
+	if x != nil {
+		return x.Queued
+	}
+	return 0
+}
+
+func (x *Report) GetAppended() uint64 {
+	if x != nil {
+		return x.Appended
+	}
+	return 0
+}
+
+func (x *Report) GetDeposed() string {
+	if x != nil {
+		return x.Deposed
+	}
+	return ""
 }
 
 // Fetch asks for the committed entries that follow an index.
@@ -1250,7 +1352,7 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\x06number\x18\a \x01(\x04R\x06number\x12\x1f\n" +
 	"\vecho_number\x18\b \x01(\x04R\n" +
 	"echoNumberB\x06\n" +
-	"\x04kind\"\xd9\x03\n" +
+	"\x04kind\"\xee\x04\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x03R\x05round\x12\x1d\n" +
@@ -1272,7 +1374,12 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\twithholds\x18\x0e \x01(\bR\twithholds\x12\x18\n" +
 	"\ahorizon\x18\x14 \x01(\x03R\ahorizon\x12\x10\n" +
 	"\x03era\x18\x15 \x01(\rR\x03era\x12\x18\n" +
-	"\apatient\x18\x0f \x01(\bR\apatient\"\x1d\n" +
+	"\apatient\x18\x0f \x01(\bR\apatient\x123\n" +
+	"\aservice\x182 \x01(\x0e2\x19.tollgate.node.v1.ServiceR\aservice\x12\x10\n" +
+	"\x03lag\x183 \x01(\x03R\x03lag\x12\x16\n" +
+	"\x06queued\x184 \x01(\x04R\x06queued\x12\x1a\n" +
+	"\bappended\x185 \x01(\x04R\bappended\x12\x18\n" +
+	"\adeposed\x186 \x01(\tR\adeposed\"\x1d\n" +
 	"\x05Fetch\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\"?\n" +
 	"\aForward\x12\x1a\n" +
@@ -1281,7 +1388,12 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\bStanding\x12\x14\n" +
 	"\x10STANDING_WAITING\x10\x00\x12\x17\n" +
 	"\x13STANDING_RECOVERING\x10\x01\x12\x14\n" +
-	"\x10STANDING_CURRENT\x10\x02B:Z8github.com/tollgate/tollgate/api/tollgate/node/v1;nodev1b\x06proto3"
+	"\x10STANDING_CURRENT\x10\x02*^\n" +
+	"\aService\x12\x17\n" +
+	"\x13SERVICE_UNSPECIFIED\x10\x00\x12\x12\n" +
+	"\x0eSERVICE_DIRECT\x10\x01\x12\x14\n" +
+	"\x10SERVICE_INDIRECT\x10\x02\x12\x10\n" +
+	"\fSERVICE_LATE\x10\x03B:Z8github.com/tollgate/tollgate/api/tollgate/node/v1;nodev1b\x06proto3"
 
 var (
 	file_tollgate_node_v1_replog_proto_rawDescOnce sync.Once
@@ -1295,37 +1407,39 @@ func file_tollgate_node_v1_replog_proto_rawDescGZIP() []byte {
 	return file_tollgate_node_v1_replog_proto_rawDescData
 }
 
-var file_tollgate_node_v1_replog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_tollgate_node_v1_replog_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_tollgate_node_v1_replog_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_tollgate_node_v1_replog_proto_goTypes = []any{
 	(Standing)(0),            // 0: tollgate.node.v1.Standing
-	(*Position)(nil),         // 1: tollgate.node.v1.Position
-	(*Timekeeping)(nil),      // 2: tollgate.node.v1.Timekeeping
-	(*Span)(nil),             // 3: tollgate.node.v1.Span
-	(*Member)(nil),           // 4: tollgate.node.v1.Member
-	(*Proposal)(nil),         // 5: tollgate.node.v1.Proposal
-	(*TimeConfirmation)(nil), // 6: tollgate.node.v1.TimeConfirmation
-	(*PeerMessage)(nil),      // 7: tollgate.node.v1.PeerMessage
-	(*Report)(nil),           // 8: tollgate.node.v1.Report
-	(*Fetch)(nil),            // 9: tollgate.node.v1.Fetch
-	(*Forward)(nil),          // 10: tollgate.node.v1.Forward
+	(Service)(0),             // 1: tollgate.node.v1.Service
+	(*Position)(nil),         // 2: tollgate.node.v1.Position
+	(*Timekeeping)(nil),      // 3: tollgate.node.v1.Timekeeping
+	(*Span)(nil),             // 4: tollgate.node.v1.Span
+	(*Member)(nil),           // 5: tollgate.node.v1.Member
+	(*Proposal)(nil),         // 6: tollgate.node.v1.Proposal
+	(*TimeConfirmation)(nil), // 7: tollgate.node.v1.TimeConfirmation
+	(*PeerMessage)(nil),      // 8: tollgate.node.v1.PeerMessage
+	(*Report)(nil),           // 9: tollgate.node.v1.Report
+	(*Fetch)(nil),            // 10: tollgate.node.v1.Fetch
+	(*Forward)(nil),          // 11: tollgate.node.v1.Forward
 }
 var file_tollgate_node_v1_replog_proto_depIdxs = []int32{
-	4,  // 0: tollgate.node.v1.Position.members:type_name -> tollgate.node.v1.Member
-	2,  // 1: tollgate.node.v1.Position.timekeeping:type_name -> tollgate.node.v1.Timekeeping
-	3,  // 2: tollgate.node.v1.Timekeeping.passed:type_name -> tollgate.node.v1.Span
-	3,  // 3: tollgate.node.v1.Timekeeping.used:type_name -> tollgate.node.v1.Span
-	4,  // 4: tollgate.node.v1.Proposal.add:type_name -> tollgate.node.v1.Member
-	6,  // 5: tollgate.node.v1.Proposal.confirm_time:type_name -> tollgate.node.v1.TimeConfirmation
-	8,  // 6: tollgate.node.v1.PeerMessage.report:type_name -> tollgate.node.v1.Report
-	9,  // 7: tollgate.node.v1.PeerMessage.fetch:type_name -> tollgate.node.v1.Fetch
-	10, // 8: tollgate.node.v1.PeerMessage.forward:type_name -> tollgate.node.v1.Forward
+	5,  // 0: tollgate.node.v1.Position.members:type_name -> tollgate.node.v1.Member
+	3,  // 1: tollgate.node.v1.Position.timekeeping:type_name -> tollgate.node.v1.Timekeeping
+	4,  // 2: tollgate.node.v1.Timekeeping.passed:type_name -> tollgate.node.v1.Span
+	4,  // 3: tollgate.node.v1.Timekeeping.used:type_name -> tollgate.node.v1.Span
+	5,  // 4: tollgate.node.v1.Proposal.add:type_name -> tollgate.node.v1.Member
+	7,  // 5: tollgate.node.v1.Proposal.confirm_time:type_name -> tollgate.node.v1.TimeConfirmation
+	9,  // 6: tollgate.node.v1.PeerMessage.report:type_name -> tollgate.node.v1.Report
+	10, // 7: tollgate.node.v1.PeerMessage.fetch:type_name -> tollgate.node.v1.Fetch
+	11, // 8: tollgate.node.v1.PeerMessage.forward:type_name -> tollgate.node.v1.Forward
 	0,  // 9: tollgate.node.v1.Report.standing:type_name -> tollgate.node.v1.Standing
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	1,  // 10: tollgate.node.v1.Report.service:type_name -> tollgate.node.v1.Service
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_replog_proto_init() }
@@ -1353,7 +1467,7 @@ func file_tollgate_node_v1_replog_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_replog_proto_rawDesc), len(file_tollgate_node_v1_replog_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,

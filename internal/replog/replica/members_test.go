@@ -1,0 +1,114 @@
+package replica
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+)
+
+// A changingWorld drives the transcripts' world by lines of text, and adds the changes of members.
+type changingWorld struct{ *world }
+
+func startChangingWorld(t *testing.T, voters string) changingWorld {
+	t.Parallel()
+	w := changingWorld{&world{t: t, now: time.Second, decided: map[[2]uint64]string{}}}
+	w.play("voters "+voters, "start "+voters, "run 4s")
+	return w
+}
+
+func (w changingWorld) play(lines ...string) {
+	for _, line := range lines {
+		words := strings.Fields(line)
+		w.do(words[0], words[1:])
+	}
+}
+
+func (w changingWorld) submit(via string, p *nodev1.Proposal) {
+	_, err := w.node(via).Submit(p)
+	w.check(err)
+}
+
+// add makes a new keeper a standby, lists it in every config from now on, and starts it.
+func (w changingWorld) add(via, name string) {
+	w.nodes = append(w.nodes, &node{name: name})
+	w.founders = append(slices.Clone(w.founders), &nodev1.Member{Name: name})
+	w.submit(via, &nodev1.Proposal{Kind: &nodev1.Proposal_Add{Add: &nodev1.Member{Name: name}}})
+	w.play("run 1s", "start "+name, "run 3s")
+}
+
+func (w changingWorld) promote(via string, names ...string) {
+	for _, name := range names {
+		w.submit(via, &nodev1.Proposal{Kind: &nodev1.Proposal_Promote{Promote: name}})
+	}
+}
+
+func (w changingWorld) proves(name string) bool {
+	n := w.node(name)
+	return n.Replica != nil && n.Proven() != 0 && n.now.Mono-n.Proven() < time.Second
+}
+
+func (w changingWorld) votersAre(via, want string) {
+	w.t.Helper()
+	var voters []string
+	for _, m := range w.node(via).Status().Members {
+		if m.Voter {
+			voters = append(voters, m.Name)
+		}
+	}
+	slices.Sort(voters)
+	if got := strings.Join(voters, " "); got != want {
+		w.t.Fatalf("the voters are %s, want %s", got, want)
+	}
+}
+
+// If it moved, only a, b and c would know. Then b and c, which may lose their disks, and a, which no
+// longer counts, could all forget it, and the five old voters would recover without all that followed.
+func TestAVoteDoesNotMoveUntilMostVotersThatStayCanKnowOfIt(t *testing.T) {
+	w := startChangingWorld(t, "a b c d e")
+	w.add("b", "a/2")
+	w.play("cut d e", "run 3s")
+	w.promote("b", "a/2")
+	w.play("run 5s")
+	w.votersAre("b", "a b c d e")
+	w.play("heal d", "run 5s")
+	w.votersAre("b", "a/2 b c d e")
+}
+
+func TestAReplacedVoterCountsUntilMostVotersThatStayKnowOfIt(t *testing.T) {
+	w := startChangingWorld(t, "a b c d e")
+	w.add("b", "a/2")
+	away := slices.DeleteFunc([]string{"c", "d", "e"}, func(name string) bool { return w.node(name).leading() })[:2]
+	w.promote("b", "a/2")
+	w.do("cut", away) // they still seem to be in touch when the move begins
+	w.play("run 5s")
+	w.votersAre("b", "a a/2 b c d e")
+	w.play("heal "+away[0], "run 3s")
+	w.votersAre("b", "a/2 b c d e")
+}
+
+func TestDeadVotersAreReplacedThoughAnotherMoveMustWait(t *testing.T) {
+	w := startChangingWorld(t, "a b c d e")
+	for _, standby := range []string{"a/2", "d/2", "e/2"} {
+		w.add("b", standby)
+	}
+	w.play("kill d e", "run 3s")
+	w.promote("b", "a/2")
+	w.play("run 2s")
+	w.promote("b", "d/2", "e/2")
+	w.play("run 10s")
+	w.votersAre("b", "a/2 b c d/2 e/2")
+}
+
+func TestTheOnlyVoterCanHandOnItsVote(t *testing.T) {
+	w := startChangingWorld(t, "a")
+	w.add("a", "a/2")
+	w.promote("a", "a/2")
+	w.play("run 5s")
+	w.votersAre("a/2", "a/2")
+	if !w.proves("a/2") {
+		t.Error("the new voter gives no proofs")
+	}
+}

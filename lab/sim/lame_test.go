@@ -1,0 +1,75 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func playSeeds(t *testing.T, seeds uint64, play func(w *world, cast []*keeper)) {
+	t.Parallel()
+	for seed := range seeds {
+		plot := Plot{Name: t.Name(), play: func(w *world) {
+			w.retain = 128 << 20
+			play(w, w.settle())
+		}}
+		if _, err := Run(plot, seed, nil); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+// The others commit without its disk, so no proposal is late. But only a leader seals changes and moves votes.
+func TestALeaderWhoseDiskOrStateStallsGivesUpTheLead(t *testing.T) {
+	playSeeds(t, 8, func(w *world, cast []*keeper) {
+		*pick(w, []*time.Duration{&cast[0].writeDelay, &cast[0].applyDelay}) = 50 * time.Second
+		if !w.until(6*time.Second, func() bool { return slices.ContainsFunc(cast[1:], (*keeper).leads) }) {
+			w.fail("no healthy voter leads: %+v", cast[1].replica.Status())
+		}
+		terms := len(w.judge.leaders)
+		w.keepRevoking(cast[1:], 30*time.Second, 3*time.Second)
+		if len(w.judge.leaders) > terms+1 {
+			w.fail("the stalled keeper goes on causing elections: %v", w.judge.leaders)
+		}
+		cast[0].writeDelay, cast[0].applyDelay = 0, 0
+		w.restart(cast[0])
+	})
+}
+
+func TestABurstOfLargeEditsDeposesNobody(t *testing.T) {
+	playSeeds(t, 6, func(w *world, cast []*keeper) {
+		if w.chance(0.5) {
+			w.net.width = 3 << 20
+		} else {
+			for _, k := range w.keepers {
+				k.applyRate = 1<<20 + w.rand.IntN(1<<19)
+			}
+		}
+		senders := pick(w, [][]*keeper{cast, cast[:1], cast[1:2], cast[3:]})
+		var waiting []revocation
+		for i := range 6 {
+			waiting = append(waiting, w.revoke(senders[i%len(senders)], 4<<20))
+		}
+		for ; len(waiting) > 0; w.wait(500 * time.Millisecond) {
+			waiting = w.pending(waiting, time.Minute)
+		}
+		w.keepRevoking(cast, 5*time.Second, 15*time.Second)
+		w.deposedNobody()
+		w.net.width = 0
+		for _, k := range w.keepers {
+			k.applyRate = 0
+		}
+	})
+}
+
+// Each leader looks too slow, and an election loses what was on its way.
+func TestAnEditThatNoLeaderCanCommitInTimeIsSavedInTheEnd(t *testing.T) {
+	playSeeds(t, 4, func(w *world, cast []*keeper) {
+		w.net.width = 100 << 10
+		for waiting := []revocation{w.revoke(pick(w, cast), 1<<20)}; len(waiting) > 0; w.wait(time.Second) {
+			waiting = w.pending(waiting, 3*time.Minute)
+		}
+		w.net.width = 0
+		w.wait(time.Minute)
+	})
+}
