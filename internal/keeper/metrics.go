@@ -72,6 +72,7 @@ func (k *keeper) measureSelf(out chan<- prometheus.Metric) {
 	k.store.View(func(v *store.View) error { totals = v.Totals(); return nil }) // a failure stops the keeper
 	gauge("tenants", "Tenants.", float64(totals.GetTenants()))
 	gauge("rules", "Rules.", float64(totals.GetRules()))
+	gauge("rule_weight", "The weight of all rules. Past 1.2 billion, tenants' own tokens have less room.", float64(k.store.RuleWeight()))
 	gauge("limits", "Limits.", float64(totals.GetLimits()))
 	gauge("keys", "Keys, roughly.", float64(totals.GetKeys()))
 	gauge("unknown_revocations", "Ids that named no key when they were revoked.", float64(totals.GetUnknownRevocations()))

@@ -29,6 +29,8 @@ const (
 	admissionFactor = 2
 	// joiningFactor slows costly commands while a keeper catches up, since only so much log can be kept for it.
 	joiningFactor = 4
+	// strainedFactor slows them while gates' leases run low, since the nodes are then slower than the estimates.
+	strainedFactor = 3
 )
 
 // A write is a command on its way to the log. Its maker sets the first group of fields, and must not touch them after start.
@@ -144,7 +146,7 @@ func (s *Service) send(ctx context.Context, w *write, ticket *fair.Ticket) (stor
 	if err != nil {
 		return store.Result{}, invalid("%w", err)
 	}
-	if ticket.AwaitTurn(ctx, func() (time.Duration, error) { return s.requestAdmission(ctx, w.cost) }) != nil {
+	if s.awaitTurn(ctx, w, ticket) != nil {
 		return store.Result{}, s.errBusy()
 	}
 	if w.follows != nil {
@@ -169,12 +171,30 @@ func (s *Service) send(ctx context.Context, w *write, ticket *fair.Ticket) (stor
 	return s.resultOf(outcome, err)
 }
 
+// awaitTurn waits for a write's turn in the whole cluster, if it needs one. Turns are given seconds ahead,
+// so if the nodes have fallen behind meanwhile, the write lets its turn pass and takes a longer one.
+func (s *Service) awaitTurn(ctx context.Context, w *write, ticket *fair.Ticket) error {
+	hurried := false // it has a turn that makes no allowance for slow nodes
+	ask := func() (time.Duration, error) {
+		factor := time.Duration(1)
+		if s.Log.Status().AwaitsJoiner {
+			factor = joiningFactor
+		} else if s.Cluster.Strained() {
+			factor = strainedFactor
+		}
+		hurried = factor == 1
+		return s.requestAdmission(ctx, w.cost*factor)
+	}
+	err := ticket.AwaitTurn(ctx, ask)
+	if err == nil && hurried && s.Cluster.Strained() {
+		err = ticket.AwaitTurn(ctx, ask)
+	}
+	return err
+}
+
 // requestAdmission asks the log for a turn for a command of some cost, and returns how soon that begins.
 // It waits for the answer even if the client hangs up, since the turn is taken either way.
 func (s *Service) requestAdmission(ctx context.Context, cost time.Duration) (time.Duration, error) {
-	if s.Log.Status().AwaitsJoiner {
-		cost *= joiningFactor
-	}
 	request, err := proto.Marshal(&nodev1.Command{Author: s.author(ctx), Kind: &nodev1.Command_AdmitNanos{AdmitNanos: int64(cost * admissionFactor)}})
 	if err != nil {
 		return 0, err

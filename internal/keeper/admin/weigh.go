@@ -76,8 +76,14 @@ func (s *Service) weighRules(ctx context.Context, w *write, most time.Duration) 
 		for i, report := range found.Rules {
 			changes[i].GetPutRule().Weight = uint32(report.Weight)
 		}
-		w.cost, err = s.cost(w.command)
-		return err
+		if w.cost, err = s.cost(w.command); err != nil {
+			return err
+		}
+		var refusal *store.Refusal
+		if err := s.read(func(v *store.View) { refusal = v.VetAllWeight(w.command) }); err != nil || refusal == nil {
+			return err
+		}
+		return connect.NewError(refusalCodes[refusal.Kind], refusal)
 	}
 	large := proto.Size(w.command) > fewRuleBytes
 	if large || who.role == roleTenant {

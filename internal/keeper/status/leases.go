@@ -50,6 +50,7 @@ func (t *GateLeases) Heard(ask *nodev1.Ask) time.Duration {
 	t.tracker.mu.Lock()
 	defer t.tracker.mu.Unlock()
 	t.ask, t.heard = ask, t.tracker.now()
+	t.tracker.noteLease(time.Duration(ask.LeaseNanos), t.heard)
 	return t.heard
 }
 
@@ -103,6 +104,7 @@ func (c *Tracker) View() *nodev1.KeeperView {
 		a.Floor = 0 // the last incarnation may have proved anything
 	}
 	past, _ := c.Tail.Past()
+	a.Strained = now < c.strainedUntil
 	newest := map[string]*GateLeases{}
 	for _, t := range c.leases {
 		t.expire(now)

@@ -57,6 +57,8 @@ type Tracker struct {
 	leases []*GateLeases    // one for each proof lane that is open, or closed lately
 	fed    map[string]int   // how many feeds each gate has from this keeper; never zero
 	peers  map[string]*peer // the other keepers, by name
+
+	strainedUntil time.Duration // as strain.go has it
 }
 
 type peer struct {

@@ -91,6 +91,7 @@ func (s *Store) Apply(entries []replog.Entry, at *nodev1.Position) ([]any, error
 	s.considerFlush(rows, at.GetTime())
 	s.head.Store(t.head)
 	s.summary.Store(s.ledger.Summary())
+	s.allWeight.Store(t.allWeight)
 	s.accounts.Store(s.ledger.NextID())
 	s.tail.extend(at.GetHistory(), t.newPast, t.updates)
 	return results, nil
@@ -107,6 +108,8 @@ type txn struct {
 	updates []update     // for the tail, from the entries so far
 	newPast lease.Past   // likewise; nil unless one of them has begun a chapter
 
+	allWeight uint64 // like head
+
 	ledger      *ledger.Ledger   // the store's own, changed in place; that is safe since a failed txn stops the keeper
 	retiring    *retirementQueue // likewise
 	absent      *absentRows      // likewise
@@ -118,6 +121,7 @@ type txn struct {
 
 func (s *Store) begin() *txn {
 	t := &txn{batch: s.db.NewIndexedBatch(), head: proto.CloneOf(s.head.Load()), ledger: s.ledger, retiring: s.retiring, absent: &s.absent, meter: s.meter}
+	t.allWeight = s.allWeight.Load()
 	t.lookup = func(key []byte) ([]byte, bool, error) {
 		if t.absent.has(key) {
 			return nil, false, nil

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 )
 
@@ -59,6 +60,26 @@ func (h tenantCount) row() []byte { return counts.row([]byte{h.mark}, []byte(h.t
 // recount writes the counts as they will be after some changes, or refuses the changes and writes
 // nothing. Only the final counts are tested, so a tenant that is at a cap can swap one rule for another.
 func (t *txn) recount(onlyTenant string, changes []*tollgatev1.Change) Result {
+	sizes := t.countsAfter(changes)
+	if r := vetCaps(onlyTenant, changes, sizes); r.Refusal != nil {
+		return r
+	}
+	if t.boundsEntries() {
+		if r := t.vetAllWeight(onlyTenant, t.allWeight, sizes); r.Refusal != nil {
+			return r
+		}
+	}
+	for h, size := range sizes {
+		if h.capKind == weightKind {
+			t.allWeight += size - t.readNumber(h.row())
+		}
+		t.set(h.row(), number(size))
+	}
+	return Result{}
+}
+
+// countsAfter returns the counts that some changes bear on, as they will be afterwards.
+func (r *reader) countsAfter(changes []*tollgatev1.Change) map[tenantCount]uint64 {
 	sizes := map[tenantCount]uint64{}
 	latest := map[string]*tollgatev1.Change{}
 	for _, c := range changes {
@@ -70,25 +91,68 @@ func (t *txn) recount(onlyTenant string, changes []*tollgatev1.Change) Result {
 				continue
 			}
 			if _, ok := sizes[h]; !ok {
-				sizes[h] = t.readNumber(h.row())
+				sizes[h] = r.readNumber(h.row())
 			}
 			row = k.table.named(tenant, name)
 			if _, ok := latest[string(row)]; !ok {
-				value, _ := t.get(row)
-				latest[string(row)] = t.changeIn(value)
+				value, _ := r.get(row)
+				latest[string(row)] = r.changeIn(value)
 			}
 			sizes[h] += k.size(c) - min(k.size(latest[string(row)]), sizes[h])
 		}
 		latest[string(row)] = c
 	}
-	if r := vetCaps(onlyTenant, changes, sizes); r.Refusal != nil {
-		return r
+	return sizes
+}
+
+// Every gate holds every tenant's rules, so their weight is bounded in all. Only tenants' tokens are held to that, so
+// an operator's changes always go through. These decide what entries do, so they can change only with the format.
+const (
+	// allWeightForLarge is about 500 MiB at each gate. Past it, only the rules of small tenants may grow.
+	// So a few tenants cannot take all the room from the rest.
+	allWeightForLarge = 1_200_000_000
+	allWeightForSmall = 2_000_000_000
+	// smallWeight is that of some 700 ordinary rules.
+	smallWeight = 1_000_000
+)
+
+// vetAllWeight refuses a tenant's token more weight, if all tenants' rules have too much. They weigh all before the edit.
+func (r *reader) vetAllWeight(onlyTenant string, all uint64, sizes map[tenantCount]uint64) Result {
+	own := tenantCount{weightKind, onlyTenant}
+	after, changed := sizes[own]
+	if onlyTenant == "" || !changed {
+		return Result{}
 	}
-	for h, size := range sizes {
-		t.set(h.row(), number(size))
+	before, most := r.readNumber(own.row()), uint64(allWeightForLarge)
+	if after <= smallWeight {
+		most = allWeightForSmall
+	}
+	if after > before && all+after-before > most {
+		return refuse(Precondition, "the cluster has no room for more rules of tenant %q: delete as much weight in the same request, or ask an operator to put them", onlyTenant)
 	}
 	return Result{}
 }
+
+// VetAllWeight makes the log's test of the weight of all rules, for a cluster whose format is too old for the log to make it.
+// It does not count the edits that are on their way.
+func (v *View) VetAllWeight(c *nodev1.Command) *Refusal {
+	tenant := c.Author.GetTenant()
+	if tenant == "" || v.Head.Format >= formatOfBounds || v.receiptIn(v.Head, editReceipt(c.Author), c.GetEdit().GetId()) != nil {
+		return nil
+	}
+	return v.vetAllWeight(tenant, v.allWeight, v.countsAfter(c.GetEdit().GetChanges())).Refusal
+}
+
+// loadAllWeight adds up the weights of all tenants' rules.
+func (v *View) loadAllWeight() (all uint64) {
+	for _, value := range v.under(tenantCount{capKind: weightKind}.row()) {
+		all += numberIn(value)
+	}
+	return all
+}
+
+// RuleWeight returns the weight of all tenants' rules together, as of the last Apply.
+func (s *Store) RuleWeight() uint64 { return s.allWeight.Load() }
 
 // vetCaps refuses counts that are over their caps, and names the last change that adds to one.
 func vetCaps(onlyTenant string, changes []*tollgatev1.Change, sizes map[tenantCount]uint64) Result {

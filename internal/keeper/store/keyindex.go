@@ -118,6 +118,7 @@ func (v *View) idPrefixes(profiles map[uint32]bool, from []byte, n int) (lowest 
 				}
 				lowest = append(lowest, uint32(e))
 			}
+			v.check(it.Error()) // the next seek would forget it
 			if len(lowest) == had {
 				continue
 			}

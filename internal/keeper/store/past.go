@@ -189,6 +189,7 @@ func (v *View) At(t Thing, version uint64) (s State) {
 		if it.SeekGE(t.pastRow(version + 1)) {
 			s.Next, value = versionIn(it.Key()), slices.Clone(it.Value())
 		}
+		v.check(it.Error()) // the next seek would forget it
 		if it.SeekLT(t.pastRow(version + 1)) {
 			previous = versionIn(it.Key())
 		}

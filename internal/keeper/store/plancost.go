@@ -126,8 +126,12 @@ func (v *View) planCost(changes []*tollgatev1.Change, most time.Duration) (cost 
 	if !putsPlan && v.Head.Totals.Plans == 0 {
 		return 0
 	}
+	kept := keptCost
+	if v.Head.Format < formatOfBounds { // each takes a read
+		kept *= 2
+	}
 	certain := func(w *planWork) time.Duration {
-		return times(w.matched, accountCost) + times(w.kept, keptCost) + times(w.bytes, 2*byteCost) // a slot that changes is sent twice
+		return times(w.matched, accountCost) + times(w.kept, kept) + times(w.bytes, 2*byteCost) // a slot that changes is sent twice
 	}
 	e := v.planEditOf(changes)
 	w := v.planWorkOf(e, func(w *planWork) bool { return certain(w) <= most })

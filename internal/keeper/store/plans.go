@@ -75,13 +75,14 @@ type planEdit struct {
 	plans   map[string]*tollgatev1.Plan // nil for one that is deleted
 	moves   map[string]move             // by tenant
 	tenants []string                    // those whose plan or own limits it changes
+	limits  map[Thing]bool              // the own limits that it puts or deletes
 }
 
 // A move is a tenant's change of plan. Either plan may be "", for none.
 type move struct{ from, to string }
 
 func (r *reader) planEditOf(changes []*tollgatev1.Change) planEdit {
-	e := planEdit{plans: map[string]*tollgatev1.Plan{}, moves: map[string]move{}}
+	e := planEdit{plans: map[string]*tollgatev1.Plan{}, moves: map[string]move{}, limits: map[Thing]bool{}}
 	for _, c := range changes {
 		switch tenant, _ := Subject(c); {
 		case c.GetPutPlan() != nil:
@@ -92,6 +93,7 @@ func (r *reader) planEditOf(changes []*tollgatev1.Change) planEdit {
 			e.moves[tenant] = move{r.Tenant(tenant).GetPlan(), c.GetPutTenant().GetPlan()}
 			e.tenants = append(e.tenants, tenant)
 		case c.GetPutLimit() != nil, c.GetDeleteLimit() != nil:
+			e.limits[ThingOf(c)] = true
 			e.tenants = append(e.tenants, tenant)
 		}
 	}
@@ -191,7 +193,7 @@ func (t *txn) editPlans(e planEdit, u *nodev1.Update) {
 	}
 	for _, id := range unswept { // vetPlans has found that these had few tenants
 		t.restartSweep(id)
-		t.sweep(id, rows.get(id), int(rows.get(id).Tenants)+1, u)
+		t.sweep(id, rows.get(id), int(rows.get(id).Tenants)+1, e.limits, u)
 	}
 	for tenant, m := range e.moves {
 		if m.from != m.to && m.to != "" {
@@ -209,7 +211,7 @@ func (t *txn) editPlans(e planEdit, u *nodev1.Update) {
 			m.to = t.Tenant(tenant).GetPlan()
 		}
 		if m != (move{}) {
-			t.matchAccounts(tenant, rows.get(m.to), u)
+			t.matchAccounts(tenant, rows.get(m.to), e.limits, u)
 		}
 	}
 
@@ -287,18 +289,23 @@ func (t *txn) removeSlot(plan string, s *nodev1.Slot) {
 }
 
 // matchAccounts gives a tenant an account for each slot of its plan, unless it has a limit of its own with that name,
-// and retires those of any other slots. The plan may be nil.
-func (t *txn) matchAccounts(tenant string, plan *nodev1.PlanRow, u *nodev1.Update) {
+// and retires those of any other slots. The plan may be nil. edited has the own limits that this entry has put or deleted.
+func (t *txn) matchAccounts(tenant string, plan *nodev1.PlanRow, edited map[Thing]bool, u *nodev1.Update) {
 	key := planAccounts.row([]byte(tenant))
 	had := new(nodev1.PlanAccounts)
 	has := &nodev1.PlanAccounts{Tenant: tenant}
 	t.read(key, had)
 	for _, s := range plan.GetSlots() {
-		if isRemoved(s) || t.has(limits.named(tenant, s.Limit.Name)) {
+		if isRemoved(s) {
+			continue
+		}
+		// A tenant that had an account for the slot had no such limit of its own. The reads would be most of the work.
+		i, own := slices.Index(had.Slots, s.Number), LimitThing(tenant, s.Limit.Name)
+		if (i < 0 || edited[own] || !t.boundsEntries()) && t.has([]byte(own)) {
 			continue
 		}
 		var id uint32
-		if i := slices.Index(had.Slots, s.Number); i >= 0 && t.follows(had.Accounts[i], s.Number) {
+		if i >= 0 && t.follows(had.Accounts[i], s.Number) {
 			id = had.Accounts[i]
 		} else {
 			terms := ledger.SlotTerms(s, t.ledger.Deal().Epoch)

@@ -49,7 +49,7 @@ func (t *txn) stagePlan(p *tollgatev1.Plan) Result {
 	if t.boundsEntries() {
 		step = sweepStep(row)
 	}
-	left := t.sweep(p.Id, row, step, u)
+	left := t.sweep(p.Id, row, step, nil, u)
 	row.StagedAt = t.entry.Time
 	t.put(planRow(p.Id), row)
 	r := t.publish(u)
@@ -67,10 +67,10 @@ func sweepStep(row *nodev1.PlanRow) int { return max(stageAccounts/max(sweepWork
 
 func (t *txn) restartSweep(plan string) { t.put(planSweeps.row([]byte(plan)), new(nodev1.PlanSweep)) }
 
-// sweep visits up to so many more tenants, and returns about how many are left. The caller must write the row.
+// sweep visits up to so many more tenants, and returns about how many are left. The caller must write the row. edited is for matchAccounts.
 //
 // The sweep's own row stays for as long as the plan has staged slots, so that tidyPlans finds those that are abandoned.
-func (t *txn) sweep(plan string, row *nodev1.PlanRow, most int, u *nodev1.Update) (left int) {
+func (t *txn) sweep(plan string, row *nodev1.PlanRow, most int, edited map[Thing]bool, u *nodev1.Update) (left int) {
 	key := planSweeps.row([]byte(plan))
 	prefix := planTenants.named(plan, "")
 	at := new(nodev1.PlanSweep)
@@ -81,7 +81,7 @@ func (t *txn) sweep(plan string, row *nodev1.PlanRow, most int, u *nodev1.Update
 		return len(tenants) < most
 	})
 	for _, tenant := range tenants {
-		t.matchAccounts(tenant, row, u)
+		t.matchAccounts(tenant, row, edited, u)
 		at.After, at.Visited = tenant, at.Visited+1
 	}
 	t.put(key, at)
@@ -129,7 +129,7 @@ func (t *txn) tidyPlans() {
 		if t.boundsEntries() {
 			step = min(step, sweepStep(row))
 		}
-		t.sweep(id, row, step, new(nodev1.Update))
+		t.sweep(id, row, step, nil, new(nodev1.Update))
 		t.put(planRow(id), row)
 		return
 	}

@@ -47,6 +47,8 @@ type Store struct {
 	summary atomic.Pointer[ledger.Summary]
 	// accounts is the ledger's NextID, for estimates.
 	accounts atomic.Uint32
+	// allWeight is the sum of the counts of weightKind.
+	allWeight atomic.Uint64
 
 	ledger    *ledger.Ledger   // only Apply and load touch it, and the log never runs those at once
 	retiring  *retirementQueue // likewise
@@ -119,6 +121,7 @@ func (s *Store) load() error {
 		s.absent = absentRows{}
 		s.summary.Store(s.ledger.Summary())
 		s.accounts.Store(s.ledger.NextID())
+		s.allWeight.Store(v.loadAllWeight())
 		s.head.Store(v.Head)
 		s.tail.replace(v.Head.Position.GetHistory(), v.past(), update{index: feedIndex(v.Head), version: v.Head.Version, time: v.Head.FeedTime})
 		return nil
@@ -140,6 +143,9 @@ func (s *Store) Position() *nodev1.Position { return s.head.Load().Position }
 // HasTenant reports whether a tenant exists. It is cheaper than a View.
 func (s *Store) HasTenant(id []byte) bool {
 	_, closer, err := s.db.Get(tenants.row(id))
+	if err != nil && !errors.Is(err, pebble.ErrNotFound) {
+		s.fail(err)
+	}
 	return err == nil && closer.Close() == nil
 }
 

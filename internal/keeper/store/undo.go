@@ -150,6 +150,7 @@ func (r *reader) untouchedSince(saved *pebble.Iterator, author *nodev1.Author, e
 		if saved.SeekGEWithLimit(thing.pastRow(e.Undoes+1), prefixEnd(thing.pastPrefix())) == pebble.IterValid && bytes.HasPrefix(saved.Key(), thing.pastPrefix()) {
 			later = versionIn(saved.Key())
 		}
+		r.check(saved.Error()) // the next seek would forget it
 		if later == 0 && thing.table() == keyRecords {
 			return refuse(Precondition, "an import has changed %s since version %d, so nothing was undone", thing, e.Undoes)
 		} else if later <= e.Undoes {

@@ -29,7 +29,8 @@ type View struct {
 	Head *nodev1.Head     // as of the same moment; its Position is nil if the store is empty
 	root *pebble.Iterator // serves look-ups, and each walk uses a clone of it
 
-	accounts int // about how many the ledger holds
+	accounts  int    // about how many the ledger holds
+	allWeight uint64 // about what all rules weigh
 
 	abandoned atomic.Bool // once it is set, every walk through the rows ends early
 }
@@ -51,7 +52,7 @@ func (s *Store) View(use func(*View) error) error {
 		return s.fail(err)
 	}
 	v := newView(root, &nodev1.Head{Format: release.Format, Totals: new(tollgatev1.Totals)})
-	v.accounts = int(s.accounts.Load())
+	v.accounts, v.allWeight = int(s.accounts.Load()), s.allWeight.Load()
 	if value, found := v.get(heads.row()); found {
 		v.Head, err = parseHead(value, release.OldestFormat)
 	}
@@ -73,7 +74,8 @@ func newView(root *pebble.Iterator, head *nodev1.Head) *View {
 		if !seekExactly(root, key) {
 			return nil, false, root.Error()
 		}
-		return slices.Clone(root.Value()), true, nil
+		value, err := root.ValueAndErr()
+		return slices.Clone(value), err == nil, err
 	}
 	return v
 }

@@ -24,8 +24,9 @@ import (
 // A Ledger is deterministic: every keeper that applies the same entries has the same one.
 // It is not safe for concurrent use.
 type Ledger struct {
-	deal     *Deal     // replaced at each change and never edited, since a Summary shares it
-	accounts []Account // by ID; one whose Period is zero does not exist
+	deal     *Deal      // replaced at each change and never edited, since a Summary shares it
+	accounts []*Account // by ID; one whose Period is zero does not exist
+	spare    []Account  // for addAccount to give out
 
 	index uint64 // of the entry being applied
 	time  Time   // the log's; it falls only when an epoch begins
@@ -59,7 +60,7 @@ func (l *Ledger) Account(id uint32) *Account {
 	if int64(id) >= int64(len(l.accounts)) || l.accounts[id].Period == 0 {
 		return nil
 	}
-	return &l.accounts[id]
+	return l.accounts[id]
 }
 
 // NextID returns the lowest ID that no account has ever had. IDs begin at 1.
@@ -129,11 +130,11 @@ func (l *Ledger) enterEpoch(e Entry) {
 
 // Create makes an account. Any earlier account with that ID must have retired (see Delete).
 func (l *Ledger) Create(id uint32, t Terms) {
-	if grown := int(id) + 1 - len(l.accounts); grown > 0 {
-		l.accounts = append(l.accounts, make([]Account, grown)...)
+	for int(id) >= len(l.accounts) {
+		l.addAccount(Account{})
 	}
 	born := l.time.Add(birthAhead)
-	l.accounts[id] = Account{ID: id, Created: l.index, Born: born, Period: t.Period, Grain: t.grain(), Shard: ShardOf(t.Tenant), count: 1}
+	*l.accounts[id] = Account{ID: id, Created: l.index, Born: born, Period: t.Period, Grain: t.grain(), Shard: ShardOf(t.Tenant), count: 1}
 	l.accounts[id].Pooled = isSlow(t.Bucket, t.Limit, t.Cost)
 	l.Edit(id, t)
 	if l.reopenNew && l.deal.Closed(t.Period.At(l.time)) {
@@ -141,10 +142,20 @@ func (l *Ledger) Create(id uint32, t Terms) {
 	}
 }
 
+// addAccount appends an account. They are kept in blocks, since to grow one slice of millions would hold up an entry for seconds.
+func (l *Ledger) addAccount(a Account) {
+	if len(l.spare) == 0 {
+		const mostInBlock = 4096
+		l.spare = make([]Account, min(len(l.accounts)+1, mostInBlock))
+	}
+	l.spare[0] = a
+	l.accounts, l.spare = append(l.accounts, &l.spare[0]), l.spare[1:]
+}
+
 // Edit changes an account's limit, cost and shadow, and brings it back if it was deleted. Gates
 // work out what that means for the open window.
 func (l *Ledger) Edit(id uint32, t Terms) {
-	a := &l.accounts[id]
+	a := l.accounts[id]
 	a.Take(t)
 	l.publish(a)
 	l.followCost(a)
@@ -165,7 +176,7 @@ func (l *Ledger) followCost(a *Account) {
 // It returns when the account retires. By then every window that it could use ended so long ago that a
 // new account for the same limit is not dealt it, so the account can be forgotten and its ID used again.
 func (l *Ledger) Delete(id uint32) (retires Time) {
-	a := &l.accounts[id]
+	a := l.accounts[id]
 	a.Closes, a.Slot = cmp.Or(a.Closes, l.time.Add(Lead)), 0 // its slot may have closed it already
 	l.publish(a)
 	const margin = 2 * earliestUse                                        // the log's time can lag, and gates take a while to hear of this entry
@@ -300,7 +311,7 @@ func (l *Ledger) seal(through uint64, horizon Time) {
 	slices.Sort(l.unsealed) // as it is after Load, so that every keeper makes the same update
 	var sealed []*Account
 	l.unsealed = slices.DeleteFunc(l.unsealed, func(id uint32) bool {
-		a := &l.accounts[id]
+		a := l.accounts[id]
 		if a.standings[a.count-1].seal(through, l.sealedHorizon) {
 			l.publish(a)
 			sealed = append(sealed, a)

@@ -183,7 +183,7 @@ func (l *Ledger) dropUnusedRosters() {
 	looked := map[Time]bool{} // the times whose rosters have been found; most accounts share a few
 	var fillTime time.Duration
 	for i := range l.accounts {
-		if a := &l.accounts[i]; a.Period != 0 && !a.Period.Long() {
+		if a := l.accounts[i]; a.Period != 0 && !a.Period.Long() {
 			fillTime = max(fillTime, a.FillTime())
 			if t := a.DealtAt(a.Period.At(old)); !looked[t] {
 				looked[t] = true

@@ -161,9 +161,9 @@ func (l *Ledger) Load(value []byte) error {
 			return fmt.Errorf("quota ledger: account %d is out of place", a.ID)
 		}
 		if len(l.accounts) == 0 {
-			l.accounts = append(l.accounts, Account{})
+			l.addAccount(Account{})
 		}
-		l.accounts = append(l.accounts, a)
+		l.addAccount(a)
 		if !a.Latest().Sealed() {
 			l.unsealed = append(l.unsealed, a.ID)
 		}

@@ -94,7 +94,7 @@ func (l *Ledger) ResolveSlots(slots Slots) {
 	}
 	l.long.takeSlots(slots)
 	for i := range l.accounts {
-		a := &l.accounts[i]
+		a := l.accounts[i]
 		if t, ok := slots[a.Slot]; ok {
 			a.Take(t)
 		}

@@ -73,10 +73,12 @@ type KeeperView struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Keeper *v1.KeeperStatus       `protobuf:"bytes,1,opt,name=keeper,proto3" json:"keeper,omitempty"`
 	// No lease from this keeper lets any gate decide on a lower version. Zero if it cannot tell.
-	Floor         uint64            `protobuf:"varint,2,opt,name=floor,proto3" json:"floor,omitempty"`
-	Gates         []*GateView       `protobuf:"bytes,3,rep,name=gates,proto3" json:"gates,omitempty"`
-	Asked         int64             `protobuf:"varint,4,opt,name=asked,proto3" json:"asked,omitempty"`
-	Activity      []*RegionActivity `protobuf:"bytes,10,rep,name=activity,proto3" json:"activity,omitempty"`
+	Floor    uint64            `protobuf:"varint,2,opt,name=floor,proto3" json:"floor,omitempty"`
+	Gates    []*GateView       `protobuf:"bytes,3,rep,name=gates,proto3" json:"gates,omitempty"`
+	Asked    int64             `protobuf:"varint,4,opt,name=asked,proto3" json:"asked,omitempty"`
+	Activity []*RegionActivity `protobuf:"bytes,10,rep,name=activity,proto3" json:"activity,omitempty"`
+	// A gate that asks this keeper for proofs has lately had less than half of its lease left.
+	Strained      bool `protobuf:"varint,55,opt,name=strained,proto3" json:"strained,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -144,6 +146,13 @@ func (x *KeeperView) GetActivity() []*RegionActivity {
 		return x.Activity
 	}
 	return nil
+}
+
+func (x *KeeperView) GetStrained() bool {
+	if x != nil {
+		return x.Strained
+	}
+	return false
 }
 
 type GateView struct {
@@ -247,7 +256,7 @@ const file_tollgate_node_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x1dtollgate/node/v1/status.proto\x12\x10tollgate.node.v1\x1a\x1ctollgate/node/v1/usage.proto\x1a\x17tollgate/v1/admin.proto\"\x1c\n" +
 	"\x04Poll\x12\x14\n" +
-	"\x05asked\x18\x01 \x01(\x03R\x05asked\"\xdb\x01\n" +
+	"\x05asked\x18\x01 \x01(\x03R\x05asked\"\xf7\x01\n" +
 	"\n" +
 	"KeeperView\x121\n" +
 	"\x06keeper\x18\x01 \x01(\v2\x19.tollgate.v1.KeeperStatusR\x06keeper\x12\x14\n" +
@@ -255,7 +264,8 @@ const file_tollgate_node_v1_status_proto_rawDesc = "" +
 	"\x05gates\x18\x03 \x03(\v2\x1a.tollgate.node.v1.GateViewR\x05gates\x12\x14\n" +
 	"\x05asked\x18\x04 \x01(\x03R\x05asked\x12<\n" +
 	"\bactivity\x18\n" +
-	" \x03(\v2 .tollgate.node.v1.RegionActivityR\bactivity\"\xe7\x01\n" +
+	" \x03(\v2 .tollgate.node.v1.RegionActivityR\bactivity\x12\x1a\n" +
+	"\bstrained\x187 \x01(\bR\bstrained\"\xe7\x01\n" +
 	"\bGateView\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1f\n" +

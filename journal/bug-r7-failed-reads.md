@@ -1,0 +1,14 @@
+# R7: a failed read during an undo split the policy
+
+**Fixed.**
+
+**How it showed.** One read failed with EIO at one keeper, as it applied an undo that had to be refused. That keeper carried the undo out, and went on with a policy that no other had.
+
+**Cause.** Pebble forgets an iterator's error at the next seek, and `untouchedSince` looked only when it closed the iterator.
+
+**Fix.** We read every use of an iterator in the product. Three sought more than once without a look in between: the test of an undo, a thing's past (`why`), and a page of a tenant's keys.
+Each now checks after each seek, so the keeper stops as it does for any other failed read. A failed read of a value in a `View`, or in `HasTenant`, also stops it, where it passed for an empty row or a missing one. No test injects those two.
+
+**Tests.** `TestAFailedReadStopsAKeeperOrChangesNothing` and `TestAFailedReadNeverGivesAWrongList` fail each read in turn. They fail without any one of the three checks.
+
+**Cost.** None.
