@@ -93,9 +93,10 @@ func (v *View) removalCost(changes []*tollgatev1.Change, most time.Duration) (co
 		seen[thing] = true
 		old := v.valueOf(thing)
 		pastBytes += len(thing) + len(old)
-		cost += times(len(old), pastByteCost)
-		if thing.table() == rules {
+		if thing.table() == rules { // whose weight counts its text
 			cost += compiler.Weight(v.changeIn(old).GetPutRule().GetWeight()).Time() / 3
+		} else {
+			cost += times(len(old), pastByteCost)
 		}
 	}
 	return cost, pastBytes

@@ -195,10 +195,14 @@ func planChange(plan int, limits []planLimit) *nodev1.Command {
 
 // putPlan does as package admin does, and as an operator does who is told to wait. A single plan must always go through in the end.
 func (s *search) putPlan(plan int, limits []planLimit) {
-	for c := planChange(plan, limits); ; {
+	for c, waits := planChange(plan, limits), 0; ; {
 		r, sent := s.send(operator, c)
 		if sent && r.Refusal == nil {
 			return
+		} else if !sent && *searchFormat < formatOfBounds && waits < 10 { // for the accounts of its last edit to retire
+			waits++
+			s.wait(time.Minute)
+			continue
 		} else if !sent || r.Refusal.Kind != Unstaged {
 			s.test.Fatalf("%s: a plan cannot be put: its estimate is %v, and the refusal %v", s.doing, s.estimate(c), r.Refusal)
 		}
