@@ -62,6 +62,21 @@ func (d *Deal) MayHideUnits(a *Account, w Window) bool {
 
 func (l *Ledger) overdue(a absence) bool { return l.time.Sub(a.since) > longestAbsence }
 
+// maxAwaitingBytes bounds the rosters that await one region, since its return sends them all again in one update.
+// That is some 300 changes among 100 gates within minutes, which a gate with a stolen key can make.
+const maxAwaitingBytes = 3 << 20
+
+// awaitedTooOften reports whether new rosters must give a region up, as they do when it is overdue.
+func (l *Ledger) awaitedTooOften(region int) bool {
+	size := 0
+	for _, r := range l.deal.rosters {
+		if r.awaits(region) >= 0 {
+			size += r.bytes
+		}
+	}
+	return size > maxAwaitingBytes && !l.long.InFormat7()
+}
+
 // absencesAmong returns the absences of a roster that follows the latest one, and lists the given gates.
 func (l *Ledger) absencesAmong(gates []*nodev1.GateRow) (all []absence) {
 	latest := l.deal.Latest()
@@ -70,7 +85,7 @@ func (l *Ledger) absencesAmong(gates []*nodev1.GateRow) (all []absence) {
 		case firstIn(gates, region) != nil:
 		case len(latest.Regions[region]) > 0:
 			all = append(all, absence{region: region, since: l.time})
-		case before >= 0 && !l.overdue(latest.absences[before]):
+		case before >= 0 && !l.overdue(latest.absences[before]) && !l.awaitedTooOften(region):
 			all = append(all, latest.absences[before])
 		}
 	}

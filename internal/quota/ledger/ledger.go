@@ -275,13 +275,15 @@ func (l *Ledger) Summary() *Summary {
 		}
 		s.LastUnsealed = max(s.LastUnsealed, c.Unsealed)
 	}
+	rosters := 0 // the weight of those that are unsealed
 	for _, r := range l.deal.rosters {
 		include(r.Change)
+		rosters += r.weightToSeal()
 	}
 	for _, id := range l.unsealed {
 		include(l.accounts[id].Latest().Change)
 	}
-	if s.Unsealed = len(l.unsealed); s.Unsealed > maxSealed {
+	if s.Unsealed = len(l.unsealed); s.Unsealed+rosters > maxSealed {
 		s.LastUnsealed = l.sealableThrough()
 	}
 	return s
@@ -290,11 +292,24 @@ func (l *Ledger) Summary() *Summary {
 // maxSealed is about how many accounts one seal should cover, since each is a row in that entry's update.
 const maxSealed = 8192
 
-// sealableThrough returns the index of the entry by which maxSealed of the unsealed accounts had been announced.
+// weightToSeal counts a roster against maxSealed. Its seal sends it and the one before it.
+func (r *Roster) weightToSeal() int {
+	if r.Sealed() {
+		return 0
+	}
+	return 2 * len(r.Gates)
+}
+
+// sealableThrough returns the index of the entry by which maxSealed of the unsealed accounts, or as much of rosters, had been announced.
 func (l *Ledger) sealableThrough() (index uint64) {
 	announced := map[uint64]int{}
 	for _, id := range l.unsealed {
 		announced[l.accounts[id].Latest().Unsealed]++
+	}
+	for _, r := range l.deal.rosters {
+		if !r.Sealed() {
+			announced[r.Unsealed] += r.weightToSeal()
+		}
 	}
 	accounts := 0
 	for _, index = range slices.Sorted(maps.Keys(announced)) {

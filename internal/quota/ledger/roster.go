@@ -43,6 +43,7 @@ type Roster struct {
 	Gates   []*Gate
 	Regions [MaxRegions][]*Gate
 
+	bytes    int       // about the size of its row; keepers act on it, so it can change only with the format
 	present  int       // how many regions have gates
 	absences []absence // those that have returned come first, in the order in which they did
 
@@ -50,6 +51,9 @@ type Roster struct {
 	byIncarnation map[uint64]*Gate
 	holders       [MaxRegions]func() *[Shards]*Gate // by shard; worked out when first needed
 }
+
+// gateRowBytes is about what a gate's numbers take in a roster's row.
+const gateRowBytes = 24
 
 func rosterOf(row *nodev1.RosterRow) *Roster {
 	r := &Roster{
@@ -62,6 +66,7 @@ func rosterOf(row *nodev1.RosterRow) *Roster {
 			Incarnation: listed.Incarnation, Number: listed.Number, Region: region, Name: listed.Name, Address: listed.Address,
 			place: len(r.Regions[region]), seed: hash(listed.Name), Owns: shardSetOf(listed.Shards),
 		}
+		r.bytes += gateRowBytes + len(listed.Name) + len(listed.Address) + len(g.Owns.Bytes())
 		r.Gates, r.Regions[region] = append(r.Gates, g), append(r.Regions[region], g)
 		r.byNumber[g.Number], r.byIncarnation[g.Incarnation] = g, g
 	}
