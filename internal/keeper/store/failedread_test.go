@@ -41,7 +41,7 @@ func TestAFailedReadStopsAKeeperOrChangesNothing(t *testing.T) {
 	must(t, r.Sync())
 
 	for name, c := range map[string]*nodev1.Command{
-		"an undo":             undo,
+		"an undo":    undo,
 		"an edit":    edit("e", `{"putKey":{"id":%q,"tenant":"acme","replaces":%q}}, {"revokeKey":{"id":%q}}, {"deleteRule":{"tenant":"acme","id":"m007"}}`, hexID(5000), hexID(1), hexID(2)),
 		"an import":  importing("second", "acme", 2000, 4000),
 		"a session":  sessionBatch(session(1, 1, epoch+3_600_000), nil),
