@@ -148,6 +148,11 @@ func (view *view) beginSearch(budget int, v *Verdict) {
 // judge runs the tenant's rules and those for all tenants. Any forbid beats every permit.
 func (view *view) judge(budget int, v *Verdict) Reason {
 	own := v.search.Judge()
+	// Which rules a search has tried when it gives up differs between gates, so only one that ends can name the first that forbids.
+	hasMoreTime := budget < slowBudget
+	if hasMoreTime && v.search.GaveUp() {
+		return Overloaded
+	}
 	if own.Effect == rules.Forbid {
 		v.Rule = append(v.Rule, own.Rule...)
 		return Rule
@@ -155,6 +160,8 @@ func (view *view) judge(budget int, v *Verdict) Reason {
 	v.search.Begin(&view.forAll, &v.facts, budget) // every call reads these, so they are in the cache
 	all := v.search.Judge()
 	switch {
+	case hasMoreTime && v.search.GaveUp():
+		return Overloaded
 	case all.Effect == rules.Forbid:
 		v.Rule, v.RuleForAll = append(v.Rule, all.Rule...), true
 		return Rule

@@ -73,6 +73,9 @@ func (c *compiler) equal(n *node, a, b *value) *expr {
 	case a.source == literal:
 		return constant(a.text == b.text && a.network == b.network)
 	case b.source == literal:
+		if a.typ == typeString {
+			c.doubtText(n, a.text, b.text)
+		}
 		return factIs(a, b)
 	case a.typ == typeString:
 		return step(opSameText, a.text, b.text)

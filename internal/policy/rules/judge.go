@@ -130,6 +130,9 @@ func (s *Search) Judge() (j Judgement) {
 	return j
 }
 
+// GaveUp reports whether the budget ran out in Judge. A forbid that it had found by then holds, but one with a lesser id may too.
+func (s *Search) GaveUp() bool { return s.budget < 0 }
+
 // hear runs a rule, unless it could not change the judgement.
 func (s *Search) hear(p program, j *Judgement) {
 	s.budget -= ruleSteps

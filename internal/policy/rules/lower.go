@@ -178,7 +178,12 @@ func (c *compiler) test(n *node) *expr {
 		return c.has(n)
 	case "like":
 		pattern := c.unquote(n, n.token, true)
-		return c.each(n, c.typed(typeString, n.args[0]), func(s *value) *expr { return matches(s, pattern) })
+		return c.each(n, c.typed(typeString, n.args[0]), func(s *value) *expr {
+			if s.source == fact {
+				c.doubtText(n, s.text, pattern)
+			}
+			return matches(s, pattern)
+		})
 	case formMethod:
 		if n.text != "getTag" {
 			return c.method(n)
@@ -297,6 +302,10 @@ func (c *compiler) entityLiteral(n *node) *value {
 	}
 	if _, ok := ParseMethod(v.text); v.typ == typeAction && !ok {
 		c.fault(n, "unrecognized action `%.40s`; use one of %s", v.text, methodList)
+	}
+	if v.typ == typeKey && (len(v.text) != 32 || strings.Trim(v.text, "0123456789abcdef") != "") { // it may be the key itself, so it is not repeated
+		c.neverTrue(n, "this names no key, so a test for it is never true; write the key's id as 32 lower-case hex digits, as `tollgate key show` gives it. "+
+			"If it is the key itself, revoke that key")
 	}
 	return v
 }

@@ -1,6 +1,45 @@
 package rules
 
-import "slices"
+import (
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/tollgate/tollgate/internal/policy/urlpath"
+)
+
+// doubtText notes a pattern, with or without wildcards, that no call's host or path can match. The name is as in Facts.text.
+func (c *compiler) doubtText(n *node, name, pattern string) {
+	switch {
+	case c.doubt != nil:
+	case name == hostTag && !mayMatchHost(pattern):
+		c.neverTrue(n, "this test of resource.host is never true; a host is in lower case, with no scheme, no port and no dot at its end")
+	case name == "" && !mayMatchPath(pattern):
+		c.neverTrue(n, "this test of resource.path is never true; a path begins with /, is decoded, and has no query, no empty segment and no dot segment")
+	}
+}
+
+func mayMatchHost(pattern string) bool {
+	allowed := "abcdefghijklmnopqrstuvwxyz0123456789.-_"
+	open := func(end string) bool { return strings.HasSuffix(pattern, end) || strings.HasSuffix(pattern, wildcard) }
+	if (strings.HasPrefix(pattern, "[") || strings.HasPrefix(pattern, wildcard)) && open("]") { // it may be an IPv6 address
+		allowed += "[:]"
+	}
+	return !strings.HasSuffix(pattern, ".") && strings.Trim(strings.ReplaceAll(pattern, wildcard, ""), allowed) == ""
+}
+
+// mayMatchPath tries the path in which each wildcard stands for a letter, which spoils no segment.
+func mayMatchPath(pattern string) bool {
+	path := strings.ReplaceAll(pattern, wildcard, "x")
+	if strings.HasPrefix(pattern, wildcard) {
+		path = "/" + path
+	}
+	if len(path) > urlpath.MaxURI/3 { // too long to try with its spaces encoded
+		return path[0] == '/' && !strings.ContainsFunc(path, unicode.IsControl)
+	}
+	normal, err := urlpath.Normalize([]byte(strings.ReplaceAll(path, " ", "%20")), new([]byte))
+	return err == nil && normal.Text == path
+}
 
 func (c *compiled) warning() string {
 	if c.doubt != nil {
