@@ -556,6 +556,12 @@ components:
             are saved already are skipped.
           format: uint64
           type: string
+        previousDigest:
+          description: |-
+            The `digest` of the batch before this one, or empty for the first. If it is set, and the import has
+            saved other keys than those, the batch fails with `already_exists`. That keeps two inputs under one id apart.
+          format: byte
+          type: string
         profiles:
           items:
             $ref: '#/components/schemas/KeyProfile'
@@ -645,6 +651,11 @@ components:
         id:
           description: The first 32 hex digits of the key's SHA-256.
           type: string
+        ifSameScopes:
+          description: |-
+            With `replaces`: the edit fails with `failed_precondition` unless the old key has just these scopes.
+            Set it if you copied them from that key, since they may have changed since you read them.
+          type: boolean
         name:
           description: For people, such as "billing job". At most 256 bytes. Gates
             never hold it.
@@ -1566,6 +1577,10 @@ components:
           type: boolean
         id:
           type: string
+        keepDefault:
+          description: 'In a putTenant: if the tenant exists, `allow_by_default` is
+            ignored, and its default stays as it is.'
+          type: boolean
         plan:
           description: The plan that the tenant is on. In a putTenant, unset leaves
             it as it is, and empty takes the tenant off its plan.

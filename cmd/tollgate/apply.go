@@ -103,7 +103,7 @@ func (c *cli) readAndCompare(ctx context.Context, dir string) ([][]manifest.Step
 }
 
 func printStep(out io.Writer, s manifest.Step) {
-	fmt.Fprintln(out, pick(s.Old == "", "add", pick(s.New == "", "delete", "change")), s.Name)
+	fmt.Fprintln(out, pick(s.Old == "", "add", pick(s.New == "", "delete", "change")), visible(s.Name))
 	if s.Old != "" {
 		fmt.Fprintln(out, indent("  - ", s.Old))
 	}

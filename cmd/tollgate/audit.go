@@ -27,6 +27,9 @@ func (c *cli) audit() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if cmd.Flags().Changed("since") && !cmd.Flags().Changed("last") {
+				most = 0
+			}
 			header := []any{"VERSION", "TIME", "ACTOR", "CHANGE", "TENANTS", "OF"}
 			maxChanges := uint32(inColumn + 1)
 			if c.json {
@@ -44,7 +47,7 @@ func (c *cli) audit() *cobra.Command {
 	c.tenantFlag(cmd, &tenant, "only changes that touch this tenant")
 	cmd.Flags().StringVar(&actor, "actor", "", "only changes by root, token:NAME or oidc:SUBJECT")
 	cmd.Flags().StringVar(&since, "since", "0", "only changes after "+sinceForms)
-	cmd.Flags().IntVarP(&most, "last", "n", 50, "how many to show, or 0 for all")
+	cmd.Flags().IntVarP(&most, "last", "n", 50, "how many to show, or 0 for all, which is the default with --since")
 	return cmd
 }
 

@@ -35,9 +35,21 @@ func (c *cli) backup() *cobra.Command {
 			if err != nil {
 				return fmt.Errorf("no backup was written: %w", err)
 			}
+			if err := syncFolder(filepath.Dir(args[0])); err != nil {
+				return fmt.Errorf("%s was written, but may not survive a loss of power: %w", args[0], err)
+			}
 			return c.print(object{"file": args[0], "version": fmt.Sprint(version), "bytes": size}, "wrote version %d to %s (%d bytes)", version, args[0], size)
 		},
 	}
+}
+
+// syncFolder makes the names in a folder durable. Tests replace it.
+var syncFolder = func(path string) error {
+	folder, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(folder.Sync(), folder.Close())
 }
 
 func (c *cli) download(ctx context.Context, w io.Writer) (version uint64, size int, err error) {

@@ -173,7 +173,10 @@ func parseKey(secret, id, expires string) (key adminclient.Key, err error) {
 	} else {
 		key.ID, err = hashKey(secret)
 	}
-	at, expiryErr := parseExpiry(expires)
+	at, expiryErr := parseExpiry(cmp.Or(expires, "never"))
+	if _, isDate := parseDate(expires); at != nil && !isDate {
+		key.Relative = expires
+	}
 	if at != nil && (at.Seconds < 1 || at.Seconds > math.MaxUint32) {
 		expiryErr = errors.New("an expiry lies between 1970 and 2106")
 	}

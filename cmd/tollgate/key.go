@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -60,16 +61,24 @@ func hashKey(key string) (policy.KeyID, error) {
 
 const expiryForms = "never, now, a time from now such as 12h or 90d, or a date such as 2030-01-31 or 2030-01-31T12:00:00Z"
 
+func parseDate(s string) (time.Time, bool) {
+	for _, layout := range []string{time.RFC3339, time.DateOnly} {
+		if t, err := time.Parse(layout, s); err == nil {
+			return t, true
+		}
+	}
+	return time.Time{}, false
+}
+
+// parseExpiry refuses the empty string, which is more likely a variable that is not set than a wish for "never".
 func parseExpiry(s string) (*timestamppb.Timestamp, error) {
-	if s == "" || s == "never" {
+	if s == "never" {
 		return nil, nil
 	} else if s == "now" {
 		return timestamppb.Now(), nil
 	}
-	for _, layout := range []string{time.RFC3339, time.DateOnly} {
-		if t, err := time.Parse(layout, s); err == nil {
-			return timestamppb.New(t), nil
-		}
+	if t, ok := parseDate(s); ok {
+		return timestamppb.New(t), nil
 	}
 	if days, err := strconv.ParseUint(strings.TrimSuffix(s, "d"), 10, 16); err == nil && strings.HasSuffix(s, "d") {
 		return timestamppb.New(time.Now().AddDate(0, 0, int(days))), nil
@@ -113,7 +122,7 @@ func (c *cli) keyCreate() *cobra.Command {
 	}
 	cmd.Flags().StringVar(&name, "name", "", "what people call it")
 	cmd.Flags().StringArrayVar(&scopes, "scope", nil, "a scope for rules to test; may be repeated")
-	cmd.Flags().StringVar(&expires, "expires", "", expiryForms)
+	cmd.Flags().StringVar(&expires, "expires", "never", expiryForms)
 	return cmd
 }
 
@@ -129,8 +138,8 @@ The rules and limits that name the old key bind the new one too, and a limit kee
 	}
 	keys := newKeyReader(cmd)
 	grace := cmd.Flags().String("grace", "24h", "how long the old key still works, at most")
-	expires := cmd.Flags().String("expires", "", "for the new key: "+expiryForms)
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+	expires := cmd.Flags().String("expires", "never", "for the new key: "+expiryForms)
+	rotate := func(cmd *cobra.Command, args []string) error {
 		oldEnd, err1 := parseExpiry(*grace)
 		newEnd, err2 := parseExpiry(*expires)
 		info, err3 := c.getKey(cmd, keys, args[0])
@@ -143,14 +152,29 @@ The rules and limits that name the old key bind the new one too, and a limit kee
 		}
 		id := key.ID().String()
 		expiry := &tollgatev1.KeyExpiry{Id: old.GetId(), ExpiresAt: oldEnd, KeepSooner: true} // it may have been expired since the read
-		version, err := c.save(cmd, expireKey(expiry), putKey(&tollgatev1.Key{
-			Id: id, Tenant: old.GetTenant(), Scopes: old.GetScopes(), ExpiresAt: newEnd, Replaces: old.GetId(), Name: old.GetName(), Hint: apikey.Hint(key.Reveal()),
-		}))
+		next := &tollgatev1.Key{
+			Id: id, Tenant: old.GetTenant(), Scopes: old.GetScopes(), IfSameScopes: true,
+			ExpiresAt: newEnd, Replaces: old.GetId(), Name: old.GetName(), Hint: apikey.Hint(key.Reveal()),
+		}
+		version, err := c.save(cmd, expireKey(expiry), putKey(next))
+		if adminclient.IsTooNew(err) && !adminclient.IsUnknown(err) { // until an upgrade is finished, the log cannot check the scopes
+			next.IfSameScopes = false
+			version, err = c.save(cmd, expireKey(expiry), putKey(next))
+		}
 		if err != nil {
 			return err
 		}
 		what := fmt.Sprintf("key %s replaces %s, which expires %s", id, old.GetId(), when(oldEnd))
 		return c.printSecret(version, what, "key", key.Reveal(), object{"id": id, "oldExpiresAt": when(oldEnd)})
+	}
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		const tries = 5
+		for range tries { // the old key's scopes may change between the read and the write
+			if err = rotate(cmd, args); connect.CodeOf(err) != connect.CodeFailedPrecondition || adminclient.IsUnknown(err) {
+				break
+			}
+		}
+		return err
 	}
 	return cmd
 }

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -36,13 +38,27 @@ func (c *cli) limitPut() *cobra.Command {
 		},
 	}
 	f := cmd.Flags()
-	f.Uint64Var(&limit.Burst, "burst", 0, "make it a token bucket that holds so many `units`, and refills at the given rate")
+	f.Var(decimal[uint64]{&limit.Burst}, "burst", "make it a token bucket that holds so many `units`, and refills at the given rate")
 	f.StringVar(&limit.Key, "key", "", "charge only calls with the key of this `id`")
 	f.StringVar(&limit.Method, "method", "", "charge only calls with this method")
 	f.StringVar(&limit.PathPrefix, "path-prefix", "", "charge only calls whose path begins so")
-	f.Uint32Var(&limit.Cost, "cost", 0, "units that one call spends (default 1)")
+	f.Var(decimal[uint32]{&limit.Cost}, "cost", "units that one call spends (default 1)")
 	f.BoolVar(&limit.Shadow, "shadow", false, "count and report, but never refuse")
 	return c.repeatable(cmd)
+}
+
+// A decimal is a flag for a number. The library's own would take 0100 for 64.
+type decimal[N uint32 | uint64] struct{ value *N }
+
+func (d decimal[N]) Type() string   { return "uint" }
+func (d decimal[N]) String() string { return fmt.Sprint(*d.value) }
+
+func (d decimal[N]) Set(text string) error {
+	n, err := strconv.ParseUint(text, 10, 64)
+	if *d.value = N(n); err != nil || uint64(*d.value) != n {
+		return errors.New("it is not a whole number, or is too large")
+	}
+	return nil
 }
 
 func (c *cli) limitDelete() *cobra.Command {

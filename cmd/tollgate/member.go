@@ -1,7 +1,9 @@
 package main
 
 import (
+	"context"
 	"errors"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -36,6 +38,9 @@ func (c *cli) member() *cobra.Command {
 			}),
 		verb("remove KEEPER", "Remove a standby", "remove eu-west/keeper-0", "is removed",
 			func(cmd *cobra.Command, args []string) error {
+				if err := c.mustBeMember(cmd.Context(), args[0]); err != nil {
+					return err
+				}
 				_, err := adminclient.Write(cmd.Context(), c.admin, adminclient.API.RemoveMember, &tollgatev1.RemoveMemberRequest{Name: args[0]})
 				return err
 			}))
@@ -45,6 +50,23 @@ To replace a keeper: add the new one, start it, promote it once "tollgate status
 and remove the old one. A keeper that has only lost its disk needs none of this: start it again.
 Gates are not members. They come and go freely.`
 	return cmd
+}
+
+// mustBeMember is mustExist for a keeper.
+func (c *cli) mustBeMember(ctx context.Context, name string) error {
+	// Status waits for no proof. Any other read brings the keeper up to date first.
+	_, err := adminclient.Call(ctx, c.admin, adminclient.API.ListReservedScopes, &tollgatev1.ListReservedScopesRequest{})
+	var status *tollgatev1.StatusResponse
+	if err == nil {
+		status, err = c.admin.Status(ctx)
+	}
+	if err == nil && !slices.ContainsFunc(status.Keepers, func(k *tollgatev1.KeeperStatus) bool { return k.Name == name }) {
+		err = errors.New("there is no keeper " + name + ": `tollgate status` lists them")
+	}
+	if err != nil {
+		return &adminclient.WriteError{Outcome: adminclient.Rejected, Err: err}
+	}
+	return nil
 }
 
 func (c *cli) vouch() *cobra.Command {

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"text/tabwriter"
 	"time"
+	"unicode"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -27,7 +28,7 @@ func (c *cli) print(v any, format string, args ...any) error {
 	if c.json {
 		return printJSON(v)
 	}
-	_, err := fmt.Printf(format+"\n", args...)
+	_, err := fmt.Println(visible(fmt.Sprintf(format, args...)))
 	return err
 }
 
@@ -35,9 +36,28 @@ func printJSON(v any) error {
 	if m, ok := v.(proto.Message); ok {
 		v = asJSON(m)
 	}
-	out := json.NewEncoder(os.Stdout)
+	var line strings.Builder
+	out := json.NewEncoder(&line)
 	out.SetEscapeHTML(false)
-	return out.Encode(v)
+	if err := out.Encode(v); err != nil {
+		return err
+	}
+	_, err := fmt.Print(visible(line.String()))
+	return err
+}
+
+// visible spells out the characters that would steer a terminal or reorder a line. Tenants write rules, and callers
+// write paths, and neither may hide anything from an operator. The escapes are JSON's, so JSON keeps its meaning.
+func visible(text string) string {
+	var shown strings.Builder
+	for _, r := range strings.ReplaceAll(text, "\r\n", "\n") {
+		if r != '\n' && r != '\t' && (unicode.IsControl(r) || r > unicode.MaxLatin1 && unicode.In(r, unicode.Bidi_Control, unicode.Zl, unicode.Zp)) {
+			fmt.Fprintf(&shown, `\u%04x`, r)
+		} else {
+			shown.WriteRune(r)
+		}
+	}
+	return shown.String()
 }
 
 // asJSON returns a message as the admin API would, with its zero values spelt out.
@@ -56,7 +76,7 @@ func (c *cli) printSaved(version uint64, what string, more object) error {
 // warn shows warnings on standard error, and adds them to the answer that --json prints.
 func (c *cli) warn(answer object, warnings []string) {
 	for _, w := range warnings {
-		fmt.Fprintln(os.Stderr, "warning:", w)
+		fmt.Fprintln(os.Stderr, "warning:", visible(w))
 		answer["warnings"] = warnings
 	}
 }
@@ -95,7 +115,7 @@ func (c *cli) printError(err error) {
 	if c.json {
 		printJSON(answer)
 	}
-	fmt.Fprintln(os.Stderr, strings.TrimSpace("tollgate: "+message+"\n"+advice))
+	fmt.Fprintln(os.Stderr, visible(strings.TrimSpace("tollgate: "+message+"\n"+advice)))
 }
 
 // A table aligns its rows on standard output when flushed.
@@ -112,7 +132,7 @@ func newTable(header ...any) table {
 func (t table) row(cells ...any) {
 	line := make([]string, len(cells))
 	for i, cell := range cells {
-		line[i] = strings.Join(strings.Fields(fmt.Sprint(cell)), " ")
+		line[i] = strings.Join(strings.Fields(visible(fmt.Sprint(cell))), " ")
 	}
 	fmt.Fprintln(t, strings.TrimRight(strings.Join(line, "\t"), "\t"))
 }
@@ -162,5 +182,5 @@ func pick(condition bool, yes, no string) string {
 }
 
 func indent(prefix, text string) string {
-	return prefix + strings.ReplaceAll(strings.TrimSpace(text), "\n", "\n"+prefix)
+	return prefix + strings.ReplaceAll(visible(strings.TrimSpace(text)), "\n", "\n"+prefix)
 }

@@ -81,7 +81,7 @@ A list of over 20,000 is saved in parts. If that stops, running it again finishe
 	return c.repeatable(cmd)
 }
 
-// errMissedKeys ends a revocation that was saved, though its file may not have named the keys that were meant. It has been explained already.
+// errMissedKeys ends a command whose changes were saved, though its file may not have named every key that was meant. It has been explained already.
 var errMissedKeys = errors.New("some lines may name no key")
 
 func revokeKey(id string) *tollgatev1.Change {

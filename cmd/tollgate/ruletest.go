@@ -76,7 +76,7 @@ func warnOfRules(states []manifest.State) (n int) {
 	for _, s := range states {
 		for _, r := range s.Rules {
 			if report, _ := rules.Check(r.Cedar); report.Warning != "" {
-				fmt.Fprintf(os.Stderr, "warning: rule %s/%s: %s\n", cmp.Or(r.Tenant, manifest.Everyone), r.Id, report.Warning)
+				fmt.Fprintf(os.Stderr, "warning: rule %s/%s: %s\n", cmp.Or(r.Tenant, manifest.Everyone), visible(r.Id), visible(report.Warning))
 				n++
 			}
 		}

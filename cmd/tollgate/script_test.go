@@ -15,6 +15,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -36,7 +37,7 @@ func TestScripts(t *testing.T) {
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"dev": startDev, "check": check, "keep": keep, "await": await, "exits": exits, "lossy": lossy, "port": port, "keys": keys,
-			"manifests": manifests,
+			"manifests": manifests, "meanwhile": meanwhile, "runbook": runbook,
 		},
 	})
 }
@@ -166,6 +167,41 @@ func lossy(ts *testscript.TestScript, _ bool, args []string) {
 	server.Start()
 	ts.Defer(server.Close)
 	ts.Setenv("LOSSY", server.URL)
+}
+
+// meanwhile ARG... sets $RACED to a proxy that runs `tollgate ARG...` just before it passes on its first change.
+func meanwhile(ts *testscript.TestScript, _ bool, args []string) {
+	target, _ := url.Parse(ts.Getenv("TOLLGATE_ADMIN"))
+	other := exec.Command("tollgate", append(args, "--admin", target.String(), "--token", ts.Getenv("TOLLGATE_TOKEN"))...)
+	other.Env = append(os.Environ(), "GORACE=atexit_sleep_ms=0")
+	race, proxy := sync.OnceValue(other.Run), httputil.NewSingleHostReverseProxy(target)
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/Apply") && race() != nil {
+			http.Error(w, "the other command failed", http.StatusForbidden)
+			return
+		}
+		proxy.ServeHTTP(w, r)
+	}))
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Start()
+	ts.Defer(server.Close)
+	ts.Setenv("RACED", server.URL)
+}
+
+// runbook STEP [OLD NEW]... runs the commands that the runbook gives for one step of a restore, with each OLD replaced.
+func runbook(ts *testscript.TestScript, _ bool, args []string) {
+	page, err := os.ReadFile("../../docs/runbook.md")
+	ts.Check(err)
+	_, section, _ := strings.Cut(string(page), "## Restoring a backup")
+	step := regexp.MustCompile(`\n` + args[0] + `\. .*(\n   .*)*`).FindString(section)
+	blocks := regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(step, -1)
+	if len(blocks) == 0 {
+		ts.Fatalf("step %s gives no commands", args[0])
+	}
+	for _, block := range blocks {
+		ts.Check(ts.Exec("sh", "-ec", strings.NewReplacer(args[1:]...).Replace(block[1])))
+	}
 }
 
 type breaking struct {

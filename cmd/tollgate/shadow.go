@@ -62,7 +62,7 @@ func printShadowRule(r *tollgatev1.ShadowRule) {
 	if r.CompleteSince != nil {
 		effect += "; counted in full since " + when(r.CompleteSince)
 	}
-	fmt.Printf("%s/%s %s\n%s\n", cmp.Or(r.Rule.Tenant, manifest.Everyone), r.Rule.Id, effect, indent("    ", r.Rule.Cedar))
+	fmt.Printf("%s/%s %s\n%s\n", cmp.Or(r.Rule.Tenant, manifest.Everyone), visible(r.Rule.Id), effect, indent("    ", r.Rule.Cedar))
 	if r.Unjudged > 0 {
 		fmt.Printf("It was not run to the end on %s, because the shadow rules took too many steps.\n", count(r.Unjudged, "call"))
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tollgate/tollgate/api/route"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/cli/adminclient"
 )
 
 func (c *cli) tenant() *cobra.Command {
@@ -35,22 +36,43 @@ func (c *cli) tenantPut() *cobra.Command {
 		if cmd.Flags().Changed("plan") {
 			tenant.Plan = plan
 		}
-		if !cmd.Flags().Changed("allow-by-default") {
-			old, err := c.admin.Tenant(cmd.Context(), tenant.Id)
-			if err != nil {
+		var old *tollgatev1.Tenant
+		var err error
+		if tenant.KeepDefault = !cmd.Flags().Changed("allow-by-default"); tenant.KeepDefault {
+			if old, err = c.admin.Tenant(cmd.Context(), tenant.Id); err != nil {
 				return err
-			} else if old != nil && tenant.Plan == nil {
-				return c.change(cmd, "tenant "+old.Id+" exists, and is left as it is")
 			}
-			tenant.AllowByDefault = old.GetAllowByDefault()
 		}
-		what := "tenant " + tenant.Id + pick(tenant.AllowByDefault, " allows what no rule forbids", " allows only what a rule permits")
+		version, err := c.saveTenant(cmd, tenant, old)
+		if err != nil {
+			return err
+		} else if old != nil && tenant.Plan == nil {
+			return c.printSaved(version, "tenant "+old.Id+" exists, and is left as it is", nil)
+		}
+		now := tenant
+		if tenant.KeepDefault { // somebody may have changed it since the first read
+			now, _ = c.admin.Tenant(cmd.Context(), tenant.Id)
+		}
+		what := "tenant " + tenant.Id + pick(now == nil, " keeps its default", pick(now.GetAllowByDefault(), " allows what no rule forbids", " allows only what a rule permits"))
 		if tenant.Plan != nil {
 			what += pick(*plan == "", ", and is on no plan", ", and is on the plan "+*plan)
 		}
-		return c.change(cmd, what, &tollgatev1.Change{Kind: &tollgatev1.Change_PutTenant{PutTenant: tenant}})
+		return c.printSaved(version, what, nil)
 	}
 	return c.repeatable(cmd)
+}
+
+// saveTenant puts a tenant. Until an upgrade is finished the log cannot keep its default, and that of old, which may be nil, must do.
+func (c *cli) saveTenant(cmd *cobra.Command, tenant, old *tollgatev1.Tenant) (uint64, error) {
+	put := &tollgatev1.Change{Kind: &tollgatev1.Change_PutTenant{PutTenant: tenant}}
+	version, err := c.save(cmd, put)
+	if !adminclient.IsTooNew(err) || adminclient.IsUnknown(err) {
+		return version, err
+	} else if old != nil && tenant.Plan == nil {
+		return c.save(cmd)
+	}
+	tenant.KeepDefault, tenant.AllowByDefault = false, old.GetAllowByDefault()
+	return c.save(cmd, put)
 }
 
 func (c *cli) tenantSuspend(verb, short string, suspended bool) *cobra.Command {

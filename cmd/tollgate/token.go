@@ -56,7 +56,7 @@ func (c *cli) tokenCreate() *cobra.Command {
 	cmd.Flags().StringVar(&role, "role", "", "read, revoke, on-call, tenant or admin")
 	cmd.RegisterFlagCompletionFunc("role", cobra.FixedCompletions([]string{"read", "revoke", "on-call", "tenant", "admin"}, cobra.ShellCompDirectiveNoFileComp))
 	c.tenantFlag(cmd, &token.Tenant, "the tenant, for the role tenant")
-	cmd.Flags().StringVar(&expires, "expires", "", expiryForms)
+	cmd.Flags().StringVar(&expires, "expires", "never", expiryForms)
 	return cmd
 }
 

@@ -55,7 +55,7 @@ func (c *cli) printUndo(answer *tollgatev1.UndoResponse) error {
 		text, changes = text+"\n"+indent("    ", describeChange(change)), append(changes, asJSON(change))
 	}
 	if !c.json {
-		fmt.Println(text)
+		fmt.Println(visible(text))
 	}
 	more := object{"undone": asJSON(old), "changes": changes}
 	c.warnings = answer.Warnings

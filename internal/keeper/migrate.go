@@ -26,6 +26,9 @@ var ErrNothingToMigrate = errors.New("the data folder holds nothing from before 
 // Migrate converts the disk of a stopped keeper from before the first release. It founds a new history, as Restore
 // does, so it is for one keeper only. The others run SetAside.
 func Migrate(cfg config.Keeper) (r Restored, err error) {
+	if err := takeBackUnfinished(cfg); err != nil {
+		return r, err
+	}
 	old, err := openOld(cfg)
 	if err != nil {
 		return r, err
@@ -37,6 +40,32 @@ func Migrate(cfg config.Keeper) (r Restored, err error) {
 	dump.Close()
 	<-dumped
 	return r, errors.Join(err, old.Close())
+}
+
+// takeBackUnfinished puts back the old data of a migration that was killed before its new state was in place.
+func takeBackUnfinished(cfg config.Keeper) error {
+	exists := func(names ...string) bool {
+		_, err := os.Stat(filepath.Join(cfg.Data, filepath.Join(names...)))
+		return err == nil
+	}
+	switch {
+	case !exists(OldDataDir):
+		return nil
+	case !exists(scratchDir) && !exists(stateDir):
+		return fmt.Errorf("this keeper's data has been set aside, and not migrated: if another keeper was migrated, start this one; "+
+			"if none was, put back what is in %s", filepath.Join(cfg.Data, OldDataDir))
+	case !exists(scratchDir):
+		return nil
+	}
+	for _, name := range []string{stateDir, logDir} { // the state first, for the reason that moveAside gives
+		if !exists(OldDataDir, name) {
+			continue
+		}
+		if err := os.Rename(filepath.Join(cfg.Data, OldDataDir, name), filepath.Join(cfg.Data, name)); err != nil {
+			return fmt.Errorf("an earlier migration was cut short, and its old data cannot be put back: %w", err)
+		}
+	}
+	return errors.Join(os.Remove(filepath.Join(cfg.Data, OldDataDir)), syncDir(cfg.Data))
 }
 
 // MigrateBackup is Migrate for a backup that was taken after every gate had stopped. The data folder must be empty.

@@ -29,6 +29,9 @@ func Restore(cfg config.Keeper, backup io.Reader) (Restored, error) {
 	return found(cfg, backup, (*store.Store).Restore, nil)
 }
 
+// scratchDir is where, in a data folder, the state of a new history is built.
+const scratchDir = "restoring"
+
 // A loader fills a store from a backup.
 type loader func(*store.Store, io.Reader, func(*nodev1.Position) *nodev1.Position) (*nodev1.VersionRange, error)
 
@@ -42,7 +45,7 @@ func found(cfg config.Keeper, backup io.Reader, load loader, makeRoom func() err
 	if makeRoom == nil && slices.ContainsFunc(held, func(e os.DirEntry) bool { return e.Name() == logDir || e.Name() == stateDir }) {
 		return Restored{}, fmt.Errorf("%s holds a keeper's data: stop every keeper, and move all their data folders aside first", cfg.Data)
 	}
-	scratch := filepath.Join(cfg.Data, "restoring")
+	scratch := filepath.Join(cfg.Data, scratchDir)
 	if err := errors.Join(os.RemoveAll(scratch), os.MkdirAll(cfg.Data, 0o700)); err != nil {
 		return Restored{}, err
 	}

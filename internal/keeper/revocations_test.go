@@ -72,6 +72,14 @@ func TestATokenRevokesOnlySoManyUnknownIDsAndEveryKey(t *testing.T) {
 	if must(t, a.call(root, "Status", `{}`, &status)); status.Totals.UnknownRevocations != most+2 {
 		t.Errorf("status counts %d unknown ids", status.Totals.UnknownRevocations)
 	}
+
+	// A list that has grown is mostly keys that are revoked already. Its new key is revoked, and its strangers are left out.
+	put(a, -1000)
+	var grown v1.ApplyResponse
+	expect(t, a.call(thief, "Apply", revoking(-3000, -900), &grown))
+	if !revoked(-1000) || revoked(-999) || !strings.Contains(fmt.Sprint(grown.Warnings), "99 ids name no key") {
+		t.Errorf("the new key is revoked: %t; a stranger is: %t; the warnings are %q", revoked(-1000), revoked(-999), grown.Warnings)
+	}
 }
 
 // Repeats change nothing, so no bound on the state would ever stop them.

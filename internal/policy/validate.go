@@ -233,6 +233,8 @@ func validLabel(field, text string, most int) error {
 
 func validReplaces(k *tollgatev1.Key) error {
 	switch {
+	case k.GetReplaces() == "" && k.GetIfSameScopes():
+		return errors.New("ifSameScopes: it goes with replaces")
 	case k.GetReplaces() == "":
 		return nil
 	case strings.EqualFold(k.Replaces, k.Id):

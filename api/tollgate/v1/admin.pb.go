@@ -350,9 +350,12 @@ type ImportRequest struct {
 	// Any digest, of up to 64 bytes, of the input up to the end of this batch. It comes back with `saved`.
 	Digest []byte `protobuf:"bytes,8,opt,name=digest,proto3" json:"digest,omitempty"`
 	// Ends the import, so that the id's next use begins afresh. Send it with no keys, once all are saved.
-	Finish        bool `protobuf:"varint,9,opt,name=finish,proto3" json:"finish,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Finish bool `protobuf:"varint,9,opt,name=finish,proto3" json:"finish,omitempty"`
+	// The `digest` of the batch before this one, or empty for the first. If it is set, and the import has
+	// saved other keys than those, the batch fails with `already_exists`. That keeps two inputs under one id apart.
+	PreviousDigest []byte `protobuf:"bytes,80,opt,name=previous_digest,json=previousDigest,proto3,oneof" json:"previous_digest,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ImportRequest) Reset() {
@@ -446,6 +449,13 @@ func (x *ImportRequest) GetFinish() bool {
 		return x.Finish
 	}
 	return false
+}
+
+func (x *ImportRequest) GetPreviousDigest() []byte {
+	if x != nil {
+		return x.PreviousDigest
+	}
+	return nil
 }
 
 // KeyProfile is what many keys have in common.
@@ -5017,7 +5027,7 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12-\n" +
 	"\achanges\x18\x02 \x03(\v2\x13.tollgate.v1.ChangeR\achanges\x12\x1a\n" +
 	"\bwarnings\x18\x03 \x03(\tR\bwarnings\x120\n" +
-	"\x06undone\x18\x04 \x01(\v2\x18.tollgate.v1.AuditRecordR\x06undone\"\x91\x02\n" +
+	"\x06undone\x18\x04 \x01(\v2\x18.tollgate.v1.AuditRecordR\x06undone\"\xd3\x02\n" +
 	"\rImportRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x123\n" +
@@ -5027,7 +5037,9 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\fkey_expiries\x18\x06 \x03(\rR\vkeyExpiries\x12\x14\n" +
 	"\x05round\x18\a \x01(\x04R\x05round\x12\x16\n" +
 	"\x06digest\x18\b \x01(\fR\x06digest\x12\x16\n" +
-	"\x06finish\x18\t \x01(\bR\x06finish\"<\n" +
+	"\x06finish\x18\t \x01(\bR\x06finish\x12,\n" +
+	"\x0fprevious_digest\x18P \x01(\fH\x00R\x0epreviousDigest\x88\x01\x01B\x12\n" +
+	"\x10_previous_digest\"<\n" +
 	"\n" +
 	"KeyProfile\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +
@@ -5657,6 +5669,7 @@ func file_tollgate_v1_admin_proto_init() {
 	file_tollgate_v1_change_proto_init()
 	file_tollgate_v1_shadow_proto_init()
 	file_tollgate_v1_usage_proto_init()
+	file_tollgate_v1_admin_proto_msgTypes[4].OneofWrappers = []any{}
 	file_tollgate_v1_admin_proto_msgTypes[10].OneofWrappers = []any{}
 	file_tollgate_v1_admin_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}

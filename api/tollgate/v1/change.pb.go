@@ -311,7 +311,9 @@ type Tenant struct {
 	// Every call of a suspended tenant is denied. Only suspendTenant and resumeTenant change this.
 	Suspended bool `protobuf:"varint,3,opt,name=suspended,proto3" json:"suspended,omitempty"`
 	// The plan that the tenant is on. In a putTenant, unset leaves it as it is, and empty takes the tenant off its plan.
-	Plan          *string `protobuf:"bytes,4,opt,name=plan,proto3,oneof" json:"plan,omitempty"`
+	Plan *string `protobuf:"bytes,4,opt,name=plan,proto3,oneof" json:"plan,omitempty"`
+	// In a putTenant: if the tenant exists, `allow_by_default` is ignored, and its default stays as it is.
+	KeepDefault   bool `protobuf:"varint,80,opt,name=keep_default,json=keepDefault,proto3" json:"keep_default,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -374,6 +376,13 @@ func (x *Tenant) GetPlan() string {
 	return ""
 }
 
+func (x *Tenant) GetKeepDefault() bool {
+	if x != nil {
+		return x.KeepDefault
+	}
+	return false
+}
+
 type TenantRef struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -433,7 +442,10 @@ type Key struct {
 	// For people, such as "billing job". At most 256 bytes. Gates never hold it.
 	Name string `protobuf:"bytes,6,opt,name=name,proto3" json:"name,omitempty"`
 	// A few characters by which its owner can recognise the key, such as its last four. At most 16 bytes.
-	Hint          string `protobuf:"bytes,7,opt,name=hint,proto3" json:"hint,omitempty"`
+	Hint string `protobuf:"bytes,7,opt,name=hint,proto3" json:"hint,omitempty"`
+	// With `replaces`: the edit fails with `failed_precondition` unless the old key has just these scopes.
+	// Set it if you copied them from that key, since they may have changed since you read them.
+	IfSameScopes  bool `protobuf:"varint,80,opt,name=if_same_scopes,json=ifSameScopes,proto3" json:"if_same_scopes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -515,6 +527,13 @@ func (x *Key) GetHint() string {
 		return x.Hint
 	}
 	return ""
+}
+
+func (x *Key) GetIfSameScopes() bool {
+	if x != nil {
+		return x.IfSameScopes
+	}
+	return false
 }
 
 type ScopeRef struct {
@@ -1127,15 +1146,16 @@ const file_tollgate_v1_change_proto_rawDesc = "" +
 	"\bput_plan\x18\r \x01(\v2\x11.tollgate.v1.PlanH\x00R\aputPlan\x127\n" +
 	"\vdelete_plan\x18\x0e \x01(\v2\x14.tollgate.v1.PlanRefH\x00R\n" +
 	"deletePlanB\x06\n" +
-	"\x04kind\"\x82\x01\n" +
+	"\x04kind\"\xa5\x01\n" +
 	"\x06Tenant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12(\n" +
 	"\x10allow_by_default\x18\x02 \x01(\bR\x0eallowByDefault\x12\x1c\n" +
 	"\tsuspended\x18\x03 \x01(\bR\tsuspended\x12\x17\n" +
-	"\x04plan\x18\x04 \x01(\tH\x00R\x04plan\x88\x01\x01B\a\n" +
+	"\x04plan\x18\x04 \x01(\tH\x00R\x04plan\x88\x01\x01\x12!\n" +
+	"\fkeep_default\x18P \x01(\bR\vkeepDefaultB\a\n" +
 	"\x05_plan\"\x1b\n" +
 	"\tTenantRef\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\xc4\x01\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\xea\x01\n" +
 	"\x03Key\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x16\n" +
@@ -1144,7 +1164,8 @@ const file_tollgate_v1_change_proto_rawDesc = "" +
 	"expires_at\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x12\x1a\n" +
 	"\breplaces\x18\x05 \x01(\tR\breplaces\x12\x12\n" +
 	"\x04name\x18\x06 \x01(\tR\x04name\x12\x12\n" +
-	"\x04hint\x18\a \x01(\tR\x04hint\" \n" +
+	"\x04hint\x18\a \x01(\tR\x04hint\x12$\n" +
+	"\x0eif_same_scopes\x18P \x01(\bR\fifSameScopes\" \n" +
 	"\bScopeRef\x12\x14\n" +
 	"\x05scope\x18\x01 \x01(\tR\x05scope\"\x18\n" +
 	"\x06KeyRef\x12\x0e\n" +

@@ -30,6 +30,8 @@ type Key struct {
 	Tenant  string
 	Scopes  []string
 	Expires uint32 // Unix seconds, or zero for never
+	// Relative is the text from which Expires was worked out, if that was a time from now. A later run knows the key by it.
+	Relative string
 }
 
 // An Import streams keys to a keeper. It holds each batch until that is saved,
@@ -47,6 +49,8 @@ type Import struct {
 	saved    *tollgatev1.ImportResponse
 	timeout  time.Duration
 	stalled  *time.Timer
+
+	unchained bool // a keeper is too old to know previous digests
 }
 
 // Import runs an import, and returns how far it came. If the input has a fault,
@@ -65,6 +69,11 @@ func (c *Client) Import(ctx context.Context, im *Import) (*tollgatev1.ImportResp
 			return im.saved, nil
 		case err == nil:
 			return im.saved, im.inputErr
+		case IsTooNew(err) && !im.unchained:
+			im.unchained = true
+			for _, batch := range im.unsaved {
+				batch.PreviousDigest = nil
+			}
 		case !passing(err):
 			return im.saved, err
 		case !c.moveOn(ctx, at):
@@ -115,6 +124,9 @@ func (im *Import) sendBatches(send func(*tollgatev1.ImportRequest), receive func
 		if im.saved != nil && answer.Round != im.saved.Round {
 			return connect.NewError(connect.CodeAlreadyExists, fmt.Errorf("another run of import %q has finished meanwhile", im.ID))
 		}
+		if !im.mayBeOurs(answer) {
+			return connect.NewError(connect.CodeAlreadyExists, fmt.Errorf("another run of import %q is saving other keys: give this one its own id", im.ID))
+		}
 		im.saved = answer
 		im.Progress(answer.Saved)
 		if !asking {
@@ -130,12 +142,32 @@ func (im *Import) sendBatches(send func(*tollgatev1.ImportRequest), receive func
 	return nil
 }
 
+// mayBeOurs reports whether the keys that an answer calls saved can be the first of this input.
+// If they go beyond what has been read, skipSaved settles that.
+func (im *Import) mayBeOurs(answer *tollgatev1.ImportResponse) bool {
+	if answer.Saved > im.read {
+		return im.inputErr == nil
+	}
+	for _, batch := range im.unsaved {
+		if answer.Saved == batch.Offset+uint64(len(batch.KeyProfiles)) {
+			return bytes.Equal(answer.Digest, batch.Digest)
+		}
+	}
+	return answer.Saved == im.saved.GetSaved() && bytes.Equal(answer.Digest, im.saved.GetDigest())
+}
+
 // nextBatch reads keys until it has a batch of those that are not saved yet.
 func (im *Import) nextBatch() *tollgatev1.ImportRequest {
 	im.stalled.Stop() // the keeper has made room, and slow input is not its fault
 	defer im.stalled.Reset(im.timeout)
 	im.skipSaved()
 	batch := &tollgatev1.ImportRequest{Id: im.ID, Round: im.saved.Round, Offset: im.read}
+	if !im.unchained {
+		batch.PreviousDigest = []byte{}
+		if im.read > 0 {
+			batch.PreviousDigest = im.digest.Sum(nil)
+		}
+	}
 	profiles, size := map[string]uint32{}, 0
 	for im.inputErr == nil && len(batch.KeyProfiles) < batchKeys && size < batchProfiles {
 		key, name := im.take()
@@ -178,7 +210,11 @@ func (im *Import) take() (key Key, profile string) {
 	im.read++
 	profile = key.Tenant + "\n" + strings.Join(key.Scopes, "\n")
 	im.encoded = append(im.encoded[:0], key.ID[:]...)
-	im.encoded = binary.BigEndian.AppendUint32(im.encoded, key.Expires)
+	if key.Relative == "" {
+		im.encoded = binary.BigEndian.AppendUint32(im.encoded, key.Expires)
+	} else { // the zero after the four is the length of no profile
+		im.encoded = fmt.Appendf(append(im.encoded, 0, 0, 0, 0, 0), "%q", key.Relative)
+	}
 	im.encoded = binary.AppendUvarint(im.encoded, uint64(len(profile)))
 	im.encoded = append(im.encoded, profile...)
 	im.digest.Write(im.encoded)

@@ -3,8 +3,11 @@ package adminclient
 import (
 	"context"
 	"errors"
+	"strings"
 
 	"connectrpc.com/connect"
+
+	"github.com/tollgate/tollgate/internal/wire/known"
 )
 
 // An Outcome is what became of a write.
@@ -47,4 +50,9 @@ func Write[Request, Response any](ctx context.Context, c *Client, method Method[
 func IsUnknown(err error) bool {
 	w, ok := errors.AsType[*WriteError](err)
 	return ok && w.Outcome == Unknown
+}
+
+// IsTooNew reports whether a keeper refused a request for a field that its release, or the cluster's format, does not have yet.
+func IsTooNew(err error) bool {
+	return refusal(err) && (strings.Contains(err.Error(), known.ErrUnknown.Error()) || strings.Contains(err.Error(), "is newer than the cluster's format"))
 }

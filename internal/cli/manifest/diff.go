@@ -42,10 +42,11 @@ func DiffPlans(have []*tollgatev1.PlanInfo, want []*tollgatev1.Plan) (steps []St
 	return steps
 }
 
-// A thing is a tenant, a rule or a limit. Two with the same text mean the same.
+// A thing is a tenant, a rule or a limit. Two with the same text and marks mean the same.
 type thing struct {
-	text        string
-	put, delete *tollgatev1.Change
+	text             string
+	shadow, byTenant bool // of a rule, whose own comments can look like the lines that stand for these
+	put, delete      *tollgatev1.Change
 }
 
 // Diff returns the steps that turn have into want, the tenant's own first.
@@ -60,7 +61,7 @@ func Diff(have, want State) []Step {
 		names := maps.Clone(before)
 		maps.Copy(names, after)
 		for _, name := range slices.Sorted(maps.Keys(names)) {
-			if b, a := before[name], after[name]; b.text != a.text || b.put == nil {
+			if b, a := before[name], after[name]; b.text != a.text || b.shadow != a.shadow || b.byTenant != a.byTenant || b.put == nil {
 				steps = append(steps, Step{Name: name, Old: b.text, New: a.text, Change: cmp.Or(a.put, b.delete)})
 			}
 		}
@@ -113,9 +114,11 @@ func (s State) rules() map[string]thing {
 			text = "// written by the tenant\n" + text
 		}
 		things["rule "+cmp.Or(r.Tenant, Everyone)+"/"+r.Id] = thing{
-			text:   text,
-			put:    &tollgatev1.Change{Kind: &tollgatev1.Change_PutRule{PutRule: r}},
-			delete: &tollgatev1.Change{Kind: &tollgatev1.Change_DeleteRule{DeleteRule: &tollgatev1.RuleRef{Tenant: r.Tenant, Id: r.Id}}},
+			text:     text,
+			shadow:   r.Shadow,
+			byTenant: r.ByTenant,
+			put:      &tollgatev1.Change{Kind: &tollgatev1.Change_PutRule{PutRule: r}},
+			delete:   &tollgatev1.Change{Kind: &tollgatev1.Change_DeleteRule{DeleteRule: &tollgatev1.RuleRef{Tenant: r.Tenant, Id: r.Id}}},
 		}
 	}
 	return things

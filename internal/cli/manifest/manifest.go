@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
@@ -101,18 +100,39 @@ func (m Manifest) names() (names []string) {
 	return names
 }
 
+// find follows symbolic links, and visits each folder once. It leaves out folders whose names begin with a dot.
 func find(root string) (paths []string, err error) {
-	err = filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
-		switch ext := filepath.Ext(path); {
-		case err != nil:
+	seen := map[string]bool{}
+	var visit func(path string) error
+	visit = func(path string) error {
+		info, err := os.Stat(path)
+		hidden, ext := path != root && filepath.Base(path)[0] == '.', filepath.Ext(path)
+		switch {
+		case err != nil && !hidden: // a link that leads nowhere may have been meant for a folder
 			return err
-		case entry.IsDir() && path != root && entry.Name()[0] == '.':
-			return fs.SkipDir
-		case !entry.IsDir() && (ext == ".yaml" || ext == ".yml"):
-			paths = append(paths, path)
+		case err != nil || !info.IsDir():
+			if ext == ".yaml" || ext == ".yml" {
+				paths = append(paths, path)
+			}
+			return nil
+		case hidden:
+			return nil
 		}
-		return nil
-	})
+		folder, err := filepath.Abs(path)
+		if err == nil {
+			folder, err = filepath.EvalSymlinks(folder)
+		}
+		if err != nil || seen[folder] {
+			return err
+		}
+		seen[folder] = true
+		entries, err := os.ReadDir(path)
+		for i := 0; i < len(entries) && err == nil; i++ {
+			err = visit(filepath.Join(path, entries[i].Name()))
+		}
+		return err
+	}
+	err = visit(root)
 	if err == nil && len(paths) == 0 {
 		err = fmt.Errorf("%s holds no .yaml file", root)
 	}

@@ -25,6 +25,8 @@ const (
 	importDepth = 32
 	// cachedProfiles bounds a stream's profileCache.
 	cachedProfiles = 500_000
+	// chainedImportFormat is the format from which the log checks a batch's previous digest.
+	chainedImportFormat = 8
 )
 
 type importStream = connect.BidiStream[v1.ImportRequest, v1.ImportResponse]
@@ -107,6 +109,8 @@ func (s *Service) packBatch(req *v1.ImportRequest, known profileCache) (*nodev1.
 		return nil, invalid("id: it has %d bytes, and may have %d", len(req.Id), maxID)
 	case len(req.Digest) > maxImportDigest:
 		return nil, invalid("digest: it has %d bytes, and may have %d", len(req.Digest), maxImportDigest)
+	case len(req.PreviousDigest) > maxImportDigest:
+		return nil, invalid("previousDigest: it has %d bytes, and may have %d", len(req.PreviousDigest), maxImportDigest)
 	case req.Finish && n > 0:
 		return nil, invalid("finish: send it in a request with no keys, once all are saved")
 	case n > maxImportKeys || len(req.Profiles) > policy.MaxChanges:
@@ -118,6 +122,9 @@ func (s *Service) packBatch(req *v1.ImportRequest, known profileCache) (*nodev1.
 	batch := &nodev1.Import{
 		Id: req.Id, Offset: req.Offset, Round: req.Round, Digest: req.Digest, Finish: req.Finish,
 		Keys: &nodev1.Keys{Ids: req.KeyIds, Profiles: req.KeyProfiles, Expiries: req.KeyExpiries},
+	}
+	if s.Store.Format() >= chainedImportFormat {
+		batch.PreviousDigest = req.PreviousDigest
 	}
 	numbers := make([]uint32, len(req.Profiles))
 	return batch, s.Store.View(func(v *store.View) error {

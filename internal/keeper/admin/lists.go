@@ -24,17 +24,15 @@ type pageRequest interface {
 	GetPageToken() string
 }
 
-// servePage calls list for the page asked for, and sets the token of the next. Only the first
-// servePage waits for a proof of its own, or a long list would cost a round trip a page.
+// servePage calls list for the page asked for, and sets the token of the next. Every page waits for a proof of
+// its own, since the page before may have come from another keeper.
 func (s *Service) servePage(ctx context.Context, req pageRequest, nextToken *string, list func(*store.View, store.Page) (next []byte)) error {
 	from, err := base64.RawURLEncoding.DecodeString(req.GetPageToken())
 	if err != nil {
 		return invalid("pageToken: give the nextPageToken of the page before")
 	}
-	if len(from) == 0 || !s.isCurrent() {
-		if err := s.prove(ctx); err != nil {
-			return err
-		}
+	if err := s.prove(ctx); err != nil {
+		return err
 	}
 	p := store.Page{From: from, Size: int(min(cmp.Or(req.GetPageSize(), defaultPageSize), maxPageSize))}
 	return s.scan(ctx, func(v *store.View) error {

@@ -19,7 +19,10 @@ const fewIDs = 128
 // countRevocations records in an edit how many of the ids that it revokes name no key, and refuses it if
 // its author may revoke no more of those. The look-ups are cold reads. Here they delay only this edit,
 // where inside the log they would delay every keeper's next entry.
-func (s *Service) countRevocations(ctx context.Context, c *nodev1.Command) error {
+//
+// If at least half of the ids name keys, but too few of those are live to make room for the rest, it takes the
+// unknown ids out of the edit, and sets leftOut to their number. Revoked keys earn no room, since they could be sent for ever.
+func (s *Service) countRevocations(ctx context.Context, c *nodev1.Command, leftOut *int) error {
 	edit, principal := c.GetEdit(), callerOf(ctx).principal()
 	if c.Author.Tenant != "" { // the store lets a tenant revoke only its own keys
 		return nil
@@ -56,6 +59,13 @@ func (s *Service) countRevocations(ctx context.Context, c *nodev1.Command) error
 			return err
 		}
 		if may || len(unknown) <= len(live) { // if another edit has raced this one, the store says to send it again
+			break
+		}
+		if proven && 2*len(unknown) <= len(ids) {
+			edit.Changes = withoutRevocationsOf(unknown, edit.Changes)
+			s.repeats.charge(principal, len(unknown))
+			*leftOut, unknown, edit.Revocations.Unknown = len(unknown), nil, 0
+			positions = revokedIDs(edit.Changes)
 			break
 		}
 		if proven {
@@ -97,6 +107,15 @@ func (s *Service) classify(ctx context.Context, ids []string) (live, unknown []s
 		}
 	}
 	return live, unknown, nil
+}
+
+// withoutRevocationsOf returns a copy of some changes that revokes none of some ids, which are in order.
+func withoutRevocationsOf(ids []string, changes []*v1.Change) []*v1.Change {
+	return slices.DeleteFunc(slices.Clone(changes), func(c *v1.Change) bool {
+		id, _ := store.ParseID(c.GetRevokeKey().GetId())
+		_, found := slices.BinarySearch(ids, string(id))
+		return found
+	})
 }
 
 func onlyRevokes(changes []*v1.Change) bool {

@@ -47,6 +47,13 @@ func (s *Service) Undo(ctx context.Context, req *connect.Request[v1.UndoRequest]
 		return nil, err
 	}
 	r.Version = saved.Msg.Version
+	// The log knows a repeat by its changes, and two edits can have the same reverse.
+	var first *v1.AuditRecord
+	if err := s.read(func(v *store.View) { first = v.AuditRecord(r.Version) }); err != nil {
+		return nil, s.errUnknown()
+	} else if first != nil && first.Undoes != edit.Undoes {
+		return nil, failure(connect.CodeAlreadyExists, "the id %q was used for another edit, at version %d: choose a new id", edit.Id, r.Version)
+	}
 	r.Warnings = append(r.Warnings, saved.Msg.Warnings...)
 	return respond(r, nil)
 }

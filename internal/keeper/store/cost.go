@@ -106,7 +106,7 @@ func (v *View) removalCost(changes []*tollgatev1.Change, most time.Duration) (co
 func (v *View) undoCost(author *nodev1.Author, e *nodev1.Edit) (cost time.Duration) {
 	if e.Undoes != 0 {
 		v.iterate(pastRows.row(), prefixEnd(pastRows.row()), func(it *pebble.Iterator) {
-			v.untouchedSince(it, author, e)
+			v.untouchedSince(it, v.Head.Format, author, e)
 			cost = times(int(it.Stats().InternalStats.PointCount), searchRowCost)
 		})
 	}

@@ -190,7 +190,11 @@ func (t *txn) writeChange(onlyTenant string, c *tollgatev1.Change, u *nodev1.Upd
 		if kind.PutTenant.Plan != nil {
 			plan = *kind.PutTenant.Plan
 		}
-		t.putTenant(tenant, kind.PutTenant.AllowByDefault, old.GetSuspended(), plan, u)
+		allow := kind.PutTenant.AllowByDefault
+		if kind.PutTenant.KeepDefault && old != nil {
+			allow = old.AllowByDefault
+		}
+		t.putTenant(tenant, allow, old.GetSuspended(), plan, u)
 	case *tollgatev1.Change_SuspendTenant, *tollgatev1.Change_ResumeTenant:
 		old := t.Tenant(tenant)
 		t.putTenant(tenant, old.GetAllowByDefault(), c.GetSuspendTenant() != nil, old.GetPlan(), u)

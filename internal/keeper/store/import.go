@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"slices"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
@@ -25,6 +26,8 @@ func (t *txn) importKeys(author *nodev1.Author, batch *nodev1.Import) Result {
 		return t.progress(receipt)
 	case isLate:
 		return refuse(Conflict, "round %d of import %q has finished: to import again, send the round that a request with no keys returns", batch.Round, batch.Id)
+	case batch.PreviousDigest != nil && !continues(batch, receipt):
+		return refuse(Conflict, "import %q has saved %d keys, which are not those that come before this batch: if another run uses that id, give this one its own", batch.Id, saved)
 	case batch.Offset > saved:
 		return refuse(Invalid, "the batch begins at key %d, but import %q has saved only %d: go on from there", batch.Offset, batch.Id, saved)
 	case batch.Offset+n <= saved:
@@ -52,6 +55,18 @@ func (t *txn) importKeys(author *nodev1.Author, batch *nodev1.Import) Result {
 	t.recordImport(author, batch.Id, u.Keys.Profiles, receipt.GetVersion())
 	t.publish(u)
 	return t.progress(next)
+}
+
+// continues reports whether a batch that names the digest before it can belong to the same input as what is saved.
+// Of a batch that ends before the last saved key the store cannot tell. Its sender can, from the digest in the answer.
+func continues(batch *nodev1.Import, r *nodev1.Receipt) bool {
+	switch end := batch.Offset + uint64(len(batch.Keys.GetProfiles())); {
+	case end < r.GetSaved():
+		return true
+	case end == r.GetSaved():
+		return bytes.Equal(batch.Digest, r.GetDigest())
+	}
+	return batch.Offset == r.GetSaved() && bytes.Equal(batch.PreviousDigest, r.GetDigest())
 }
 
 // progress says how far an import has come.
@@ -90,6 +105,9 @@ func (t *txn) putKeys(u *nodev1.Update) {
 		i := int(uint32(o))
 		key = append(key[:1], idAt(k.Ids, i)...)
 		value = appendKeyValue(value[:0], k.Profiles[i], k.Expiries[i])
+		if t.head.Format >= exactUndoFormat {
+			value = append(value, importedMark)
+		}
 		t.set(key, value)
 	}
 	entries := make([]indexEntry, len(k.Profiles))

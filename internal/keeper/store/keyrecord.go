@@ -26,12 +26,21 @@ func (r *reader) keyRecord(id []byte) keyRecord {
 	}
 	saved, _ := r.get(keyRecords.row(id))
 	k := r.keyRecordIn(saved)
-	if profile, expiry := keyValueIn(value); profile != k.Profile || expiry != k.Expiry {
+	if profile, expiry := keyValueIn(value); profile != k.Profile || expiry != k.Expiry || hasImportedMark(value) {
 		k.version = 0
 		k.Profile = profile
 		k.Expiry = expiry
 	}
 	return k
+}
+
+// importedMark ends the row of a key that an import wrote last. An import cannot afford to look for the key's
+// record, and without the mark one that left the key as it was would go unnoticed.
+const importedMark = 1
+
+func hasImportedMark(value []byte) bool {
+	profile, expiry := keyValueIn(value)
+	return len(value) > len(appendKeyValue(nil, profile, expiry))
 }
 
 func (r *reader) keyRecordIn(value []byte) keyRecord {

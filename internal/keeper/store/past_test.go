@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
@@ -162,5 +163,31 @@ func TestAnUndoLeavesARevocation(t *testing.T) {
 	undo, _ := r.undo(r.saves(keyed(`{"putKey":{"id":"K1","tenant":"a","scopes":["s"]}}, {"revokeKey":{"id":"K1"}}`)).Version)
 	if r.saves(undo); !r.key(1).Revoked || len(r.key(1).Key.Scopes) > 0 {
 		t.Errorf("the key is %v", r.key(1))
+	}
+}
+
+func TestAnUndoIsRefusedAfterAnImportThatLeftItsKeyAsItWas(t *testing.T) {
+	r := withKeys(t)
+	r.saves(keyed(`{"putKey":{"id":"K1","tenant":"a","scopes":["admin"]}}`))
+	undo, _ := r.undo(r.saves(keyed(`{"putKey":{"id":"K1","tenant":"a"}}`)).Version)
+	r.saves(importing("j", "a", 0, 2))
+	if got := r.do(undo).Refusal; got == nil || got.Kind != Precondition {
+		t.Errorf("got %v", got)
+	}
+	// An edit after the import can be undone again.
+	undo, _ = r.undo(r.saves(keyed(`{"putKey":{"id":"K1","tenant":"a","scopes":["s"]}}`)).Version)
+	r.saves(undo)
+}
+
+func TestAnUndoIsRefusedAfterADeletionWhoseRecordWasDropped(t *testing.T) {
+	r := withKeys(t)
+	r.saves(keyed(`{"putRule":{"tenant":"a","id":"r","cedar":"1"}}`))
+	undo, _ := r.undo(r.saves(keyed(`{"putRule":{"tenant":"a","id":"r","cedar":"2"}}`)).Version)
+	deletion := r.saves(keyed(`{"deleteRule":{"tenant":"a","id":"r"}}`)).Version
+	for _, row := range [][]byte{RuleThing("a", "r").pastRow(deletion), audit.row(number(deletion))} { // as trimAudit does
+		must(t, r.db.Delete(row, pebble.NoSync))
+	}
+	if got := r.do(undo).Refusal; got == nil || got.Kind != Precondition {
+		t.Errorf("got %v", got)
 	}
 }

@@ -43,8 +43,12 @@ func (t *txn) inheritances(onlyTenant string, changes []*tollgatev1.Change) (inh
 			continue
 		}
 		old, _ := ParseID(key.Replaces)
-		if profile, _ := t.profileOf(old); profile.GetTenant() != key.Tenant {
+		profile, _ := t.profileOf(old)
+		if profile.GetTenant() != key.Tenant {
 			return nil, refuse(Invalid, "changes[%d]: replaces: tenant %q has no key %x", i, key.Tenant, old)
+		}
+		if key.IfSameScopes && !slices.Equal(scopeSet(key.Scopes), profile.GetScopes()) {
+			return nil, refuse(Precondition, "changes[%d]: key %x has other scopes now: read it again", i, old)
 		}
 		lineage := t.lineage(old)
 		if former, seen := all[string(old)]; seen { // this edit has put the old key too, perhaps in place of a third

@@ -34,7 +34,7 @@ const (
 	formerIDs     table = 'f' // key id → the ids of keys that it replaced, as in its profile; only if there are any
 	keyIndex      table = 'i' // profile number (4 bytes), the first 4 bytes of a key's id → nothing
 	keyRecords    table = 'K' // key id → version, KeyRecord; not for a key that only an import has put
-	keys          table = 'k' // key id → profile number and expiry, as varints
+	keys          table = 'k' // key id → profile number and expiry, as varints, and then perhaps importedMark
 	limits        table = 'l' // tenant, 0, name → version, Change
 	minutes       table = 'm' // minute → how many sessions expire in it
 	counts        table = 'n' // a kind's mark, tenant → how much it has; or '+', tenant → what its tokens have added; or '?', account → the unknown ids that it has revoked

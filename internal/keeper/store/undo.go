@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
@@ -12,6 +13,9 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 )
+
+// exactUndoFormat is the format from which an undo notices every later import, and a deletion whose record has been dropped.
+const exactUndoFormat = 8
 
 // Reverse returns the changes that would undo the edit of a version, and says in sentences what they cannot put back.
 // They depend only on that edit and on what it found, so a request that is sent again gets the same ones.
@@ -123,7 +127,7 @@ func expireKeyChange(e *tollgatev1.KeyExpiry) *tollgatev1.Change {
 
 // VetUndo is the test that the log will make of an undo, for a caller who only wants to see it.
 func (v *View) VetUndo(author *nodev1.Author, e *nodev1.Edit) (refusal *Refusal) {
-	v.iterate(pastRows.row(), prefixEnd(pastRows.row()), func(it *pebble.Iterator) { refusal = v.untouchedSince(it, author, e).Refusal })
+	v.iterate(pastRows.row(), prefixEnd(pastRows.row()), func(it *pebble.Iterator) { refusal = v.untouchedSince(it, v.Head.Format, author, e).Refusal })
 	return refusal
 }
 
@@ -138,14 +142,16 @@ func (t *txn) vetUndo(author *nodev1.Author, e *nodev1.Edit) Result {
 		return Result{}
 	}
 	defer func() { t.check(it.Close()) }()
-	return t.untouchedSince(it, author, e)
+	return t.untouchedSince(it, t.head.Format, author, e)
 }
 
 // untouchedSince refuses an undo unless each of its things is as the undone edit left it. saved iterates over pastRows.
-func (r *reader) untouchedSince(saved *pebble.Iterator, author *nodev1.Author, e *nodev1.Edit) Result {
+func (r *reader) untouchedSince(saved *pebble.Iterator, format uint32, author *nodev1.Author, e *nodev1.Edit) Result {
+	left := sync.OnceValue(func() map[Thing]bool { return r.thingsLeftBy(e.Undoes) })
 	for _, c := range e.Changes {
 		thing := ThingOf(c)
-		later := numberIn(r.valueOf(thing)) // the version that last wrote it, even if that edit saved no past
+		value := r.valueOf(thing)
+		later := numberIn(value) // the version that last wrote it, even if that edit saved no past
 		// Without the limit, the seek would go on through every deleted row that follows.
 		if saved.SeekGEWithLimit(thing.pastRow(e.Undoes+1), prefixEnd(thing.pastPrefix())) == pebble.IterValid && bytes.HasPrefix(saved.Key(), thing.pastPrefix()) {
 			later = versionIn(saved.Key())
@@ -153,6 +159,8 @@ func (r *reader) untouchedSince(saved *pebble.Iterator, author *nodev1.Author, e
 		r.check(saved.Error()) // the next seek would forget it
 		if later == 0 && thing.table() == keyRecords {
 			return refuse(Precondition, "an import has changed %s since version %d, so nothing was undone", thing, e.Undoes)
+		} else if later == 0 && value == nil && format >= exactUndoFormat && left()[thing] {
+			return refuse(Precondition, "%s has been deleted since version %d, by %s, so nothing was undone", thing, e.Undoes, ActorAsSeenBy("", nil))
 		} else if later <= e.Undoes {
 			continue
 		}
@@ -164,6 +172,16 @@ func (r *reader) untouchedSince(saved *pebble.Iterator, author *nodev1.Author, e
 			thing, later, ActorAsSeenBy(author.GetTenant(), record))
 	}
 	return Result{}
+}
+
+// thingsLeftBy tells, of each thing that the edit of a version touched, whether it existed afterwards.
+func (r *reader) thingsLeftBy(version uint64) map[Thing]bool {
+	record, exists := new(tollgatev1.AuditRecord), map[Thing]bool{}
+	r.read(audit.row(number(version)), record)
+	for _, c := range r.changesOf(record) {
+		exists[ThingOf(c)] = c.GetDeleteRule() == nil && c.GetDeleteLimit() == nil && c.GetDeletePlan() == nil && c.GetReleaseScope() == nil
+	}
+	return exists
 }
 
 // ActorAsSeenBy names who made a record, for an operator or, if tenant is set, for that tenant's token. The record may be nil.

@@ -478,11 +478,12 @@ type Import struct {
 	Fresh []*v1.KeyProfile `protobuf:"bytes,4,rep,name=fresh,proto3" json:"fresh,omitempty"`
 	Keys  *Keys            `protobuf:"bytes,5,opt,name=keys,proto3" json:"keys,omitempty"`
 	// As in an ImportRequest.
-	Round         uint64 `protobuf:"varint,6,opt,name=round,proto3" json:"round,omitempty"`
-	Digest        []byte `protobuf:"bytes,7,opt,name=digest,proto3" json:"digest,omitempty"`
-	Finish        bool   `protobuf:"varint,8,opt,name=finish,proto3" json:"finish,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Round          uint64 `protobuf:"varint,6,opt,name=round,proto3" json:"round,omitempty"`
+	Digest         []byte `protobuf:"bytes,7,opt,name=digest,proto3" json:"digest,omitempty"`
+	Finish         bool   `protobuf:"varint,8,opt,name=finish,proto3" json:"finish,omitempty"`
+	PreviousDigest []byte `protobuf:"bytes,80,opt,name=previous_digest,json=previousDigest,proto3,oneof" json:"previous_digest,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Import) Reset() {
@@ -569,6 +570,13 @@ func (x *Import) GetFinish() bool {
 		return x.Finish
 	}
 	return false
+}
+
+func (x *Import) GetPreviousDigest() []byte {
+	if x != nil {
+		return x.PreviousDigest
+	}
+	return nil
 }
 
 type NewToken struct {
@@ -1108,7 +1116,7 @@ const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"\vRevocations\x12\x14\n" +
 	"\x05known\x18\x01 \x01(\rR\x05known\x12\x18\n" +
 	"\aunknown\x18\x02 \x01(\rR\aunknown\x12%\n" +
-	"\x0eunknown_before\x18\x03 \x01(\x04R\runknownBefore\"\xe7\x01\n" +
+	"\x0eunknown_before\x18\x03 \x01(\x04R\runknownBefore\"\xa9\x02\n" +
 	"\x06Import\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x14\n" +
@@ -1117,7 +1125,9 @@ const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"\x04keys\x18\x05 \x01(\v2\x16.tollgate.node.v1.KeysR\x04keys\x12\x14\n" +
 	"\x05round\x18\x06 \x01(\x04R\x05round\x12\x16\n" +
 	"\x06digest\x18\a \x01(\fR\x06digest\x12\x16\n" +
-	"\x06finish\x18\b \x01(\bR\x06finish\"H\n" +
+	"\x06finish\x18\b \x01(\bR\x06finish\x12,\n" +
+	"\x0fprevious_digest\x18P \x01(\fH\x00R\x0epreviousDigest\x88\x01\x01B\x12\n" +
+	"\x10_previous_digest\"H\n" +
 	"\bNewToken\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12(\n" +
 	"\x05token\x18\x02 \x01(\v2\x12.tollgate.v1.TokenR\x05token\"\xdc\x04\n" +
@@ -1243,6 +1253,7 @@ func file_tollgate_node_v1_command_proto_init() {
 		(*Command_StagePlan)(nil),
 		(*Command_RaiseFormat)(nil),
 	}
+	file_tollgate_node_v1_command_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -1,0 +1,85 @@
+package keeper
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/cli/adminclient"
+	"github.com/tollgate/tollgate/internal/policy"
+	"github.com/tollgate/tollgate/lab/knownbug"
+)
+
+func TestAnImportFailsIfAnotherWithItsIDSavesOtherKeys(t *testing.T) {
+	n := alone(t)
+	n.apply(`{"putTenant":{"id":"a"}}`)
+	client := get(adminclient.New(adminclient.Options{Addresses: []string{"http://" + n.cfg.Admin}, Token: root, Timeout: time.Minute}))(t)
+	run := func(name string, from, to int, end error, first func()) error {
+		next := from
+		_, err := client.Import(t.Context(), &adminclient.Import{ID: name, Progress: func(uint64) {}, Next: func() (adminclient.Key, error) {
+			if next == from {
+				first()
+			} else if next == to {
+				return adminclient.Key{}, end
+			}
+			next++
+			return adminclient.Key{ID: policy.KeyID(id(next)), Tenant: "a"}, nil
+		}})
+		return err
+	}
+	for _, others := range []int{5, 10, 15} {
+		name := fmt.Sprint("beside-", others)
+		err := run(name, 0, 10, io.EOF, func() {
+			expect(t, run(name, 100, 100+others, errors.New("cut short"), func() {}), "cut short")
+		})
+		expect(t, err, "already_exists")
+		expect(t, run(name, 100, 120, io.EOF, func() {})) // the other can still resume
+	}
+}
+
+func TestALaterPageIsUnavailableOnAKeeperThatIsAlone(t *testing.T) {
+	nodes := up(plan(t, three...)...)
+	nodes[0].apply(`{"putTenant":{"id":"a"}}, {"putTenant":{"id":"b"}}`)
+	var first v1.ListTenantsResponse
+	must(t, nodes[0].call(root, "ListTenants", `{"pageSize":1}`, &first))
+	nodes[1].stop()
+	must(t, nodes[0].call(root, "ListTenants", `{}`, nil)) // so that its proof is fresh
+	nodes[2].stop()
+	expect(t, nodes[0].call(root, "ListTenants", fmt.Sprintf(`{"pageToken":%q}`, first.NextPageToken), nil), "503")
+}
+
+func TestAMigrationThatWasKilledGetsItsOldDataBack(t *testing.T) {
+	n := alone(t)
+	n.stop()
+	must(t, moveAside(n.cfg))
+	if _, err := Migrate(n.cfg); err == nil || errors.Is(err, ErrNothingToMigrate) {
+		t.Errorf("with its data set aside: %v", err)
+	}
+	must(t, os.Mkdir(filepath.Join(n.cfg.Data, "restoring"), 0o700))
+	Migrate(n.cfg) // which finds data that is too new to need it
+	for name, exists := range map[string]bool{logDir: true, stateDir: true, OldDataDir: false} {
+		if _, err := os.Stat(filepath.Join(n.cfg.Data, name)); (err == nil) != exists {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestATenantCannotSpoilAKeyThatIsYetToBePut(t *testing.T) {
+	if knownbug.Shows(t, "K14", "a stranger has revoked the key") {
+		return
+	}
+	n := alone(t)
+	n.apply(`{"putTenant":{"id":"a"}}, {"putTenant":{"id":"b"}}`)
+	token := n.token(`{"name":"a","role":"ROLE_TENANT","tenant":"a"}`)
+	n.call(token, "Apply", changes(`{"putKey":{"id":%q,"tenant":"a"}}, {"revokeKey":{"id":%[1]q}}`, hexID(1)), nil) // a fix may refuse this
+	n.apply(`{"putKey":{"id":%q,"tenant":"b"}}`, hexID(1))
+	var r v1.GetKeyResponse
+	if must(t, n.call(root, "GetKey", `{"id":"`+hexID(1)+`"}`, &r)); r.Key.Revoked {
+		t.Error("a stranger has revoked the key")
+	}
+}
