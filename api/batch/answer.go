@@ -36,6 +36,8 @@ type Window struct {
 	Seconds   uint32
 	Limit     uint64
 	Remaining uint64 // an estimate
+	// NextRefill is the seconds until a token bucket gains another call, or zero. It is for a gate's headers, and is not encoded.
+	NextRefill uint32
 }
 
 // AppendAnswer adds a to a message.

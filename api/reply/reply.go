@@ -87,6 +87,9 @@ func appendPolicies(b []byte, windows []batch.Window) []byte {
 func appendRemaining(b []byte, a *batch.Answer, now int64) []byte {
 	for i, w := range a.Windows {
 		left := max(0, w.Start+int64(w.Seconds)-now)
+		if w.NextRefill != 0 {
+			left = int64(w.NextRefill)
+		}
 		if a.Reason == batch.ShareEmpty || a.Reason == batch.LimitReached && a.RetryAfter > 0 { // a transfer, or a bucket's refill, may come before the window ends
 			left = min(left, int64(a.RetryAfter))
 		}

@@ -46,6 +46,7 @@ func (g *Gate) charge(a *Answer, mayWait bool) {
 		}
 		if line.RefillSeconds != 0 { // a token bucket can hold more than one window's refill
 			w.Seconds, w.Remaining = line.RefillSeconds, uint64(line.Remaining)
+			w.NextRefill = line.NextRefill
 		}
 		a.Windows = append(a.Windows, w)
 	}

@@ -37,6 +37,8 @@ type neighbours struct {
 	opened  bool   // it has tried to listen
 	address string // where it listens; empty if it cannot
 
+	lastGone time.Duration // when a neighbour last lost all of its links; zero if none has
+
 	changed  bool // the roster has, since the diallers were last matched to it
 	diallers map[uint64]context.CancelFunc
 	links    map[uint64][]*neighbourLink // by incarnation; two, if both gates dialled
@@ -253,9 +255,10 @@ func (q *quota) serveNeighbour(ctx context.Context, conn *link.Conn, want uint64
 		q.neighbours.changed = true
 		q.wake()
 	})
-	defer q.do(func(clock.Instant) {
+	defer q.do(func(now clock.Instant) {
 		if links[incarnation] = slices.DeleteFunc(slices.Clone(links[incarnation]), func(other *neighbourLink) bool { return other == l }); len(links[incarnation]) == 0 {
 			delete(links, incarnation)
+			q.neighbours.lastGone = now.Mono
 		}
 		q.tellHolder(incarnation)
 		q.neighbours.changed = true

@@ -133,7 +133,7 @@ func (q *quota) wake() {
 	}
 }
 
-// post passes the holder's output to the lanes. What has no lane now is lost.
+// post passes the holder's output to the lanes. What has no lane now is dropped, and the holder sends again what is worth it.
 func (q *quota) post(out holder.Output) {
 	for _, p := range out.Near {
 		q.neighbours.send(p.To.Incarnation, &nodev1.QuotaBatch{Frames: []*nodev1.Frame{p.Frame}})
@@ -429,6 +429,19 @@ func (q *quota) keeperLane(ctx context.Context, k *keeper, conn *link.Conn) {
 	}
 }
 
+// drainDelay returns for how long a gate that is told to stop goes on deciding. If it is its region's last, and another has only just
+// gone, a deploy is most likely starting that one again. It then stays in the roster for long enough that no second is dealt to neither.
+func (g *Gate) drainDelay(configured time.Duration) time.Duration {
+	const justGone, joinsWithin = 10 * time.Second, 1500 * time.Millisecond
+	q := g.quota
+	q.do(func(now clock.Instant) {
+		if ns := &q.neighbours; ns.lastGone != 0 && now.Mono-ns.lastGone < justGone && !q.holder.HasSuccessor() && q.leased() {
+			configured = max(configured, ledger.Lead+joinsWithin)
+		}
+	})
+	return configured
+}
+
 // AnnounceStop tells the keepers that this gate is about to stop. Any that are stopping too then stay for its hand-over,
 // and for its last report of usage.
 //
@@ -464,9 +477,10 @@ func (g *Gate) HandOver() {
 		})
 	}
 	handedOver := q.until(handedOverWithin, func(clock.Instant) bool {
-		return q.neighbours.sent() && (q.depositing <= 0 || len(q.keepers) == 0)
+		return q.neighbours.sent() && !q.holder.Unsent() && (q.depositing <= 0 && !q.holder.Unacknowledged() || len(q.keepers) == 0)
 	})
 	q.until(time.Until(lendUntil), hasLent) // a gate that has started meanwhile counts on this one as its lender
+	q.sayFarewell()
 	q.mu.Lock()
 	links := q.neighbours.all()
 	handedOver = handedOver && q.depositing <= 0
@@ -475,6 +489,25 @@ func (g *Gate) HandOver() {
 	if !handedOver {
 		g.log.Warn("stopping before this gate's units of quota were taken over; they may be forfeited")
 	}
+}
+
+// sayFarewell tells the log, by way of every keeper in reach, that this gate will not be back with any units.
+func (q *quota) sayFarewell() {
+	q.do(func(clock.Instant) {
+		if c := q.holder.Farewell(); c != nil {
+			for _, out := range q.keepers {
+				out.Put(&nodev1.QuotaBatch{Command: c})
+			}
+		}
+	})
+	q.until(helloEvery, func(clock.Instant) bool {
+		for _, out := range q.keepers {
+			if !out.Empty() {
+				return false
+			}
+		}
+		return true
+	})
 }
 
 // until waits for a condition on the holder, and reports whether it came true in time.

@@ -99,3 +99,20 @@ func TestAGateThatHasDepositedStaysToLendToOneThatHasJustStarted(t *testing.T) {
 		}
 	})
 }
+
+func TestALastGateDrainsForLongerIfItsNeighbourHasJustGone(t *testing.T) {
+	inVirtualTime(t, func(b bench) {
+		b.starveOfUnits()
+		b.quota.do(func(now clock.Instant) {
+			b.quota.holder.SetLink(2, false, false)
+			b.quota.neighbours.lastGone = now.Mono
+		})
+		if delay := b.drainDelay(0); delay <= ledger.Lead {
+			t.Errorf("it drains for %v, and so leaves the roster at once", delay)
+		}
+		time.Sleep(time.Minute)
+		if delay := b.drainDelay(0); delay != 0 {
+			t.Errorf("a minute later it drains for %v", delay)
+		}
+	})
+}

@@ -79,10 +79,11 @@ func runOnce(ctx context.Context, cfg config.Gate, log *slog.Logger, listen func
 	}
 
 	// 1. Fail the health checks, and go on deciding while proxies notice.
-	log.Info("draining", "delay", cfg.DrainDelay)
 	front.Drain()
-	g.AnnounceStop(cfg.DrainDelay)
-	time.Sleep(cfg.DrainDelay)
+	delay := g.drainDelay(cfg.DrainDelay)
+	log.Info("draining", "delay", delay)
+	g.AnnounceStop(delay)
+	time.Sleep(delay)
 
 	// 2. Stop listening, and answer the calls in flight.
 	closeFront()

@@ -63,12 +63,13 @@ type quota struct {
 
 // An attachedGate is one quota lane from a gate. quota.mu guards its fields, except name and out, which never change.
 type attachedGate struct {
-	name    string        // from its certificate
-	hello   *nodev1.Hello // its latest; nil until the first, whose incarnation all later ones have
-	heardAt time.Duration // when it last sent anything
-	votedAt time.Duration // when its votes on a silent broker were last passed on
-	early   bool          // it is listed while it is still starting, because its region had no other gate
-	out     *outbox.Outbox
+	name         string        // from its certificate
+	hello        *nodev1.Hello // its latest; nil until the first, whose incarnation all later ones have
+	heardAt      time.Duration // when it last sent anything
+	votedAt      time.Duration // when its votes on a silent broker were last passed on
+	early        bool          // it is listed while it is still starting, because its region had no other gate
+	saidFarewell bool
+	out          *outbox.Outbox
 }
 
 func newQuota(k *keeper) *quota {
@@ -168,9 +169,12 @@ func (q *quota) enqueue(g *attachedGate, c *nodev1.QuotaCommand) {
 	}
 	for _, d := range c.Deposits {
 		if len(q.queued.Deposits) < maxQueuedDeposits && len(d.Messages) <= maxDepositBytes {
-			q.queued.Deposits = append(q.queued.Deposits, &nodev1.Deposit{Epoch: d.Epoch, Region: pki.Region(g.name), Messages: d.Messages})
+			q.queued.Deposits = append(q.queued.Deposits, &nodev1.Deposit{Epoch: d.Epoch, Region: pki.Region(g.name), Messages: d.Messages, Gate: g.hello.Incarnation})
 			q.senders = append(q.senders, g)
 		}
+	}
+	if len(c.Farewells) > 0 && g.hello.Leaving && !g.saidFarewell && len(q.queued.Farewells) < ledger.MaxGates && q.store.Format() >= 8 {
+		g.saidFarewell, q.queued.Farewells = true, append(q.queued.Farewells, g.hello.Incarnation)
 	}
 	q.wake()
 }
@@ -272,7 +276,7 @@ func (q *quota) nextCommand(summary *ledger.Summary, seal *nodev1.Seal) (c *node
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	c = new(nodev1.QuotaCommand)
-	same := func(a, b *nodev1.GateRow) bool { return a.Incarnation == b.Incarnation }
+	same := func(a, b *nodev1.GateRow) bool { return a.Incarnation == b.Incarnation && a.Loading == b.Loading }
 	if heard := q.heardGates(); !q.presenceInFlight && !slices.EqualFunc(heard, summary.Heard[q.cfg.Name], same) {
 		c.Presence = &nodev1.Presence{Gates: heard}
 		q.presenceInFlight = true
@@ -297,7 +301,9 @@ func (q *quota) nextCommand(summary *ledger.Summary, seal *nodev1.Seal) (c *node
 	if len(c.Deposits) > 0 {
 		depositor = takeFirst(&q.senders, 1)[0]
 	}
-	records += len(c.Draws) + len(c.Standings) + len(c.Scatters) + len(c.Deposits)
+	const farewellsInEntry = 8 // each sends gates a roster
+	c.Farewells = takeFirst(&q.queued.Farewells, min(room, farewellsInEntry))
+	records += len(c.Farewells) + len(c.Draws) + len(c.Standings) + len(c.Scatters) + len(c.Deposits)
 	q.inFlight += weight(c, records)
 	return c, depositor, records
 }
@@ -335,10 +341,10 @@ func (q *quota) confirmed(c *nodev1.QuotaCommand, depositor *attachedGate, recor
 
 // heardGates lists the gates that want units and are alive, in order of incarnation.
 func (q *quota) heardGates() (heard []*nodev1.GateRow) {
-	now := q.clock.Now().Mono
+	now, tellsLoading := q.clock.Now().Mono, q.store.Format() >= 8
 	for _, g := range q.gates {
 		if (g.hello.Serving || g.early) && now-g.heardAt < gateSilence {
-			heard = append(heard, &nodev1.GateRow{Incarnation: g.hello.Incarnation, Name: g.name, Address: g.hello.Address})
+			heard = append(heard, &nodev1.GateRow{Incarnation: g.hello.Incarnation, Name: g.name, Address: g.hello.Address, Loading: !g.hello.Serving && tellsLoading})
 		}
 	}
 	slices.SortFunc(heard, func(a, b *nodev1.GateRow) int { return cmp.Compare(a.Incarnation, b.Incarnation) })

@@ -18,7 +18,7 @@ import (
 
 // Keepers carry gates' quota messages between regions, so that a hundred gates need no more long links
 // than five keepers do. A relay keeps nothing, and sends each frame on at most once. A frame that it
-// cannot deliver is lost, with its units.
+// cannot deliver is lost, and the gate that sent it repeats any units that are worth that.
 
 const (
 	relayLane link.Lane = "relay"

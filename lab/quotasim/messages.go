@@ -99,6 +99,9 @@ func (p *Process) post(out holder.Output) {
 		for _, d := range out.Command.Draws {
 			d.Gate = p.Self().Incarnation // a real keeper fills this in, from the link
 		}
+		for _, d := range out.Command.Deposits {
+			d.Gate = p.Self().Incarnation
+		}
 		p.Host.Submit(out.Command)
 	}
 }

@@ -175,4 +175,7 @@ func (p *Process) HandOver() {
 		next = p.Holder.HandOver(next, p.Host.Now())
 		p.SendFrames()
 	}
+	if farewell := p.Holder.Farewell(); farewell != nil {
+		p.Host.Submit(farewell)
+	}
 }

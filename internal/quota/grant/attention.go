@@ -142,11 +142,13 @@ type Advice struct {
 	Elsewhere int64 // what other gates have spent
 	DryUntil  time.Duration
 	Reached   bool
+	InBucket  int64 // what the whole of a token bucket is likely to have
 }
 
 // Advise records a holder's advice.
 func (t *Table) Advise(id uint32, w ledger.Window, advice Advice) {
-	t.withBalance(id, w, func(_ *account, b *balance) {
+	t.withBalance(id, w, func(a *account, b *balance) {
+		a.bucket.told = advice.InBucket
 		b.elsewhere, b.dryUntil = advice.Elsewhere, advice.DryUntil
 		b.reached = advice.Reached || t.deal.Load().Closed(w)
 	})

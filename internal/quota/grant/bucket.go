@@ -26,10 +26,16 @@ import (
 //  4. Room can be lent with the units of a message, or a slow bucket's units would be dropped before the call that
 //     needs them is retried. A loan ends with its term. The borrower also gives it up when the deal changes, since
 //     the lender's room may have shrunk. A message that comes after its window brings only the units that have room.
+//
+// Rooms follow the roster and the weights, and units do not. So a gate, or a late message, may also carry a surplus: more
+// than its room, if it gives up r for each window. In a second in which anybody does that, the whole bucket gains nothing, so what is carried
+// still adds up to no more than K. Package holder moves a surplus to a gate that has room. None is carried just after an edit, which may have lowered K.
 type bucket struct {
-	at    uint32 // the latest window that units have been carried into; zero if the gate has never used the account
-	since uint32 // no room is borrowed from a message of an earlier window than this
-	lent  int64  // room that has been borrowed, less what has been lent
+	at     uint32 // the latest window that units have been carried into; zero if the gate has never used the account
+	since  uint32 // no room is borrowed from a message of an earlier window than this
+	edited uint32 // no surplus is carried into this window or an earlier one
+	told   int64  // what the holder last took the whole bucket to have; only for headers
+	lent   int64  // room that has been borrowed, less what has been lent
 	// lapsed is set if the bucket was edited while the gate could not open its windows. The gate then cannot
 	// tell which terms the windows that it missed had, and so starts empty.
 	lapsed bool
@@ -39,6 +45,8 @@ const (
 	second ledger.Period = 1
 	// roomLoanWindows is the longest term of a loan of room. All such loans end when a window's number is a multiple of it.
 	roomLoanWindows = 8
+	// allHaveHeard is the windows after an edit in which a gate can still be going by the old terms.
+	allHaveHeard = 3
 )
 
 // UseClock tells the table where its holder keeps the present time, by which it refills buckets.
@@ -80,6 +88,7 @@ func (t *Table) refill(a *account, now uint32) bool {
 		return false
 	}
 	level, n := int64(0), k.at+1 // level is what is carried into window n, before it is cut to the room
+	isNew := k.at == 0
 	switch b := &a.balances[k.at%keptWindows]; {
 	case k.lapsed:
 		n, k.lapsed = now, false
@@ -95,8 +104,12 @@ func (t *Table) refill(a *account, now uint32) bool {
 		dealChanged := !final || deal.NextChange(&a.terms, a.terms.DealtAt(second.Window(k.at))) <= w.Start
 		k.endRoomLoans(n, dealChanged)
 		room := t.room(a, opening)
-		level = min(level, room)
-		if n == now {
+		if isNew || n <= k.edited || deal.Closed(w) {
+			level = min(level, room)
+		} else {
+			level = max(min(level, room), min(level-a.terms.Limit, t.maxCarry(a)))
+		}
+		if isNew = false; n == now {
 			break
 		}
 		// The run ends at the present, at the next change of the deal, or when loans of room end.
@@ -110,6 +123,10 @@ func (t *Table) refill(a *account, now uint32) bool {
 			level, end = max(level+b.units, 0), n+1
 		case n == k.at+1 && b.number > n: // a later window has taken its place, so nobody knows what is left of it
 			end = n + 1
+		case level > room: // in each window it gains its opening, and gives up the whole refill
+			cost := a.terms.Limit - opening
+			missed := min(int64(end-n-1), (level-room)/max(cost, 1)+1)
+			level = max(level-missed*cost, room) + opening
 		default:
 			missed := min(int64(end-n-1), (room-level)/max(opening, 1)+1) // more would only overflow
 			level = min(level+missed*opening, room) + opening
@@ -138,7 +155,6 @@ func (k *bucket) endRoomLoans(n uint32, dealChanged bool) {
 
 // editBucket must be called before a bucket takes new terms or forgets old standings. It credits the windows so far by the old ones.
 func (t *Table) editBucket(a *account, next *ledger.Account) {
-	const allHaveHeard = 3 // windows after which no gate can still be lending by the old terms
 	now := secondOf(*t.holderTime)
 	k := &a.bucket
 	// A bucket fills while its limit is deleted. So only a gate that is out of touch has missed any window.
@@ -149,9 +165,13 @@ func (t *Table) editBucket(a *account, next *ledger.Account) {
 	if next.Limit != a.terms.Limit || next.Bucket != a.terms.Bucket {
 		k.lent = min(k.lent, 0)
 		k.since = now + allHaveHeard
+		k.noteEdit(now)
 		k.lapsed = k.lapsed || !refilled
 	}
 }
+
+// noteEdit is called when the bucket may just have been edited. It allows one window more for the clocks.
+func (k *bucket) noteEdit(now uint32) { k.edited = max(k.edited, now+allHaveHeard+1) }
 
 // locateInBucket is locate for a bucket. A clock that steps back goes on with the latest window.
 func (t *Table) locateInBucket(d *debit, at ledger.Time) {
@@ -203,8 +223,18 @@ func (t *Table) ReceiveInBucket(id uint32, w ledger.Window, units, room int64, n
 	room = min(room, units)
 	switch {
 	case t.canTrade(a, number, now): // the message is in time
-	case k.since <= number && number < k.at: // it is late, and brings only the units that have room
-		number, units = k.at, room
+	case number < k.at: // it is late, and brings only the units that have room or are left of a surplus
+		if number < k.since {
+			room = 0
+		}
+		if late := int64(k.at - number); number >= k.edited && late <= units/max(a.terms.Limit, 1) {
+			units = max(units-late*a.terms.Limit, room)
+		} else {
+			units = room
+		}
+		if number = k.at; units == 0 {
+			return
+		}
 	default:
 		return
 	}
@@ -222,14 +252,43 @@ func (t *Table) ReceiveInBucket(id uint32, w ledger.Window, units, room int64, n
 func (a *account) bucketLine(d *debit, paid bool) Line {
 	bucket := a.terms.Bucket
 	line := Line{Index: d.index, Window: second.Window(d.number), Limit: bucket.Burst / bucket.Unit(), RefillSeconds: bucket.Seconds}
-	if b := d.current; paid && b.units > 0 {
-		units := float64(b.units)
-		if b.issued > 0 {
-			units *= float64(a.terms.Limit) / float64(b.issued)
-		}
-		line.Remaining = min(int64(units/float64(bucket.Unit())), max(line.Limit-1, 0))
+	if paid {
+		a.bucket.told = max(a.bucket.told-a.cost, 0)
+		left := a.estimate(d.current)
+		line.Remaining = min(left/bucket.Unit(), max(line.Limit-1, 0))
+		line.NextRefill = uint32(min((a.cost-left%a.cost+a.terms.Limit-1)/a.terms.Limit, int64(bucket.Seconds)))
 	}
 	return line
+}
+
+// estimate returns what the whole bucket is likely to have. A gate that is dealt none of it goes by its holder's word.
+func (a *account) estimate(b *balance) int64 {
+	if b.issued <= 0 {
+		return max(b.units, a.bucket.told, 0)
+	}
+	return int64(min(float64(max(b.units, 0))*float64(a.terms.Limit)/float64(b.issued), float64(a.limit)))
+}
+
+// Estimate returns what a whole bucket is likely to have in a window, to judge by this gate's part.
+func (t *Table) Estimate(id uint32, w ledger.Window) (units int64) {
+	t.withBalance(id, w, func(a *account, b *balance) { units = a.estimate(b) })
+	return units
+}
+
+// Surplus returns the units of a bucket that the gate has no room of its own for, and the window that they are in.
+// ok is false if the gate may not open that window, and so can neither give nor take units.
+func (t *Table) Surplus(id uint32) (w ledger.Window, units int64, ok bool) {
+	a := t.account(id)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if !t.refill(a, secondOf(*t.holderTime)) {
+		return w, 0, false
+	}
+	b := t.balance(a, a.bucket.at)
+	if b == nil {
+		return w, 0, false
+	}
+	return second.Window(b.number), max(b.units-b.issued-partOf(max(t.maxCarry(a), 0), b.issued, a.terms.Limit), 0), true
 }
 
 // refillWait returns the seconds in which an empty bucket gains what a balance lacks of one call.

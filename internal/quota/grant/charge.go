@@ -53,6 +53,8 @@ type Line struct {
 	Remaining int64 // the most that can be left anywhere, as far as the gate has heard
 	// RefillSeconds is the operator's window if the limit is a token bucket, whose Limit is then its burst.
 	RefillSeconds uint32
+	// NextRefill is the seconds until such a bucket has gained another call, if this one was paid.
+	NextRefill uint32
 }
 
 // A debit is one account's part in a charge.

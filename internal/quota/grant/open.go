@@ -95,7 +95,7 @@ func (t *Table) opening(a *account, deal *ledger.Deal, w ledger.Window) (units i
 	}
 	units, final = deal.Opening(&a.terms, w, t.incarnation)
 	latest := a.terms.Latest()
-	noChangeAhead := final && latest.Sealed() && a.terms.Closes == 0 && w.Start >= max(latest.From, a.terms.Born, deal.StableFrom())
+	noChangeAhead := final && latest.Sealed() && a.terms.Closes == 0 && w.Start >= max(latest.From, a.terms.Born, deal.StableFrom(), a.terms.PinnedEnd())
 	if noChangeAhead && !deal.Closed(w) {
 		a.usualOpening, a.usualFrom = units, w.Start
 	}

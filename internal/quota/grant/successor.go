@@ -7,7 +7,7 @@ import "github.com/tollgate/tollgate/internal/quota/ledger"
 // issued itself. The two cancel out until the limit is edited. Four rules keep the bound:
 //
 //  1. The gate that resigns derives nothing more of that window.
-//  2. The places and what was issued for them travel in one message, so that both are lost or neither is.
+//  2. The places, the draws and what was issued for them travel in one message, so that both are lost or neither is.
 //  3. A debt from a lowering counts as issued. It was spent, and a later raise would otherwise issue it again.
 //  4. A message is received at most once, as for units.
 
@@ -15,6 +15,10 @@ import "github.com/tollgate/tollgate/internal/quota/ledger"
 type Handoff struct {
 	Places ledger.Places
 	Issued int64
+	// Drawn is the gate's draws from the reserve, which a lowering shrinks and a raise brings back.
+	Drawn int64
+	// Unplaced is the part of Issued that is not for the places. A successor that cannot take those still takes this.
+	Unplaced int64
 }
 
 // Resign gives up the gate's own place in a window, and those that it has from others. The caller must put the result
@@ -28,31 +32,45 @@ func (t *Table) Resign(id uint32, w ledger.Window) (h Handoff) {
 		// If the places of others cannot be joined to its own, they are dropped.
 		places, _ := deal.Place(&a.terms, w, t.incarnation).Join(a.awardOf(b.number).places)
 		issued, final := deal.Parts(&a.terms, w, places)
-		if places != 0 && final {
+		if !final {
+			places, issued = 0, 0
+		}
+		debt := max(-b.units, 0)
+		if !deal.InFormat7() {
+			held := a.awardOf(b.number)
+			h.Drawn, h.Unplaced = held.units, a.awarded(deal, w, held)+debt
+			h.Places, h.Issued = places, issued+h.Unplaced
+		} else if places != 0 {
+			h = Handoff{Places: places, Issued: issued + debt}
+		}
+		if h != (Handoff{}) {
 			a.resigned = b.number
-			h = Handoff{places, issued + max(-b.units, 0)}
 		}
 	})
 	return h
 }
 
 // Succeed takes what another gate has resigned. Call it after Receive has taken the same message's units.
-// It is always safe to drop a handoff: later edits then miss those places. Each place is taken once, so no sum can overflow.
+// It is always safe to drop a handoff: later edits then miss those places.
 func (t *Table) Succeed(id uint32, w ledger.Window, h Handoff) {
 	a := t.account(id)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	number := a.period.Number(w.Start)
-	b, held := &a.balances[number%keptWindows], &a.awards[number%keptAwards]
-	if h.Places.Empty() || a.period <= ledger.ShortPeriod || b.number != number || held.number > number {
+	b := &a.balances[number%keptWindows]
+	if h == (Handoff{}) || a.period <= ledger.ShortPeriod || b.number != number || number <= a.resigned {
 		return
 	}
-	places, ok := a.awardOf(number).places.Join(h.Places)
-	if !ok {
+	held := a.editAward(number)
+	if held == nil {
 		return
 	}
-	*held = award{number: number, places: places, units: a.awardOf(number).units}
-	a.hasAwards = true
-	b.issued += h.Issued
+	if places, ok := held.places.Join(h.Places); ok && !h.Places.Empty() {
+		held.places = places
+	} else {
+		h.Issued = h.Unplaced
+	}
+	held.units = min(held.units+h.Drawn, mostUnits)
+	b.issued = min(b.issued+h.Issued, 4*mostUnits)
 	b.opened = false
 }

@@ -8,11 +8,12 @@
 //   - Withdraw takes units out, for a message to another gate;
 //   - Receive puts in the units of such a message;
 //   - Give and Take do the same for a loan between neighbours (loan.go);
+//   - a lowering withholds units, and Release puts them back (lowering.go);
 //   - Resign and Succeed pass on the opening of a gate that stops, so that edits still reach it (successor.go).
 //
 // A token bucket also carries units over from one window to the next (bucket.go).
 //
-// Units in a message belong to whoever receives it. A message that is lost loses its units, and nothing
+// Units in a message belong to whoever receives it. A message may be sent again, but nothing
 // is ever refunded. So the bound holds as long as no message is received twice, which package holder sees to.
 package grant
 
@@ -143,6 +144,8 @@ type award struct {
 	number uint32        // of the window
 	places ledger.Places // of the stopped gates whose openings it has taken over
 	units  int64         // the sum of its draws from the reserve
+	// withheld is units that were taken out of the balance when the limit was lowered from withheldUnder (lowering.go).
+	withheld, withheldUnder int64
 }
 
 // awardOf returns the award of a window, which is zero if there is none.
@@ -151,6 +154,18 @@ func (a *account) awardOf(number uint32) award {
 		return held
 	}
 	return award{}
+}
+
+// editAward returns the award of a window, or nil if a later window has taken its place.
+func (a *account) editAward(number uint32) *award {
+	held := &a.awards[number%keptAwards]
+	if held.number > number {
+		return nil
+	} else if held.number < number {
+		*held = award{number: number}
+	}
+	a.hasAwards = true
+	return held
 }
 
 // New returns a table with no accounts.
@@ -218,7 +233,7 @@ func (t *Table) Apply(u *nodev1.LedgerUpdate) {
 		}
 	}
 	for _, row := range u.Accounts {
-		t.setTerms(ledger.AccountOf(row, deal.Epoch))
+		t.setTerms(ledger.AccountOf(row, deal.Epoch), u.Epoch != nil)
 	}
 	// A roster may give this gate a seat in a reserve. Calls must not see that before the draws which came first.
 	t.deal.Store(deal)
@@ -230,7 +245,8 @@ func (t *Table) Apply(u *nodev1.LedgerUpdate) {
 }
 
 // setTerms gives an account its latest row of the ledger. If the ID now stands for another limit, the account starts afresh.
-func (t *Table) setTerms(terms ledger.Account) {
+// The row of a snapshot may come after edits that the gate has not seen.
+func (t *Table) setTerms(terms ledger.Account, ofSnapshot bool) {
 	for terms.ID >= t.Len() {
 		chunks := append(*t.chunks.Load(), new(chunk)) // readers of the old slice never look past its length
 		t.chunks.Store(&chunks)
@@ -253,12 +269,18 @@ func (t *Table) setTerms(terms ledger.Account) {
 			a.balances[i].reached = false // the edit may have given another gate units
 		}
 	}
+	before, edited := a.limit, terms.Created == a.terms.Created && terms.Most() != a.limit
 	a.isBucket = terms.Bucket.Burst != 0
 	a.terms = terms
 	a.limit, a.cost = terms.Most(), terms.Cost
 	a.period, a.shadow = terms.Period, terms.Shadow
 	a.usualFrom = 0
 	a.invalidateOpenings()
+	if a.isBucket && ofSnapshot {
+		a.bucket.noteEdit(secondOf(*t.holderTime))
+	} else if edited {
+		t.followEdit(a, before)
+	}
 }
 
 // FollowSlot gives an account the terms of its slot, if that is among the given ones, and reports whether it is.
@@ -268,7 +290,7 @@ func (t *Table) FollowSlot(id uint32, slots ledger.Slots) bool {
 	if ok {
 		edited := a.terms
 		edited.Take(terms)
-		t.setTerms(edited)
+		t.setTerms(edited, false)
 	}
 	return ok
 }
@@ -311,6 +333,7 @@ func (t *Table) addAward(d *nodev1.Draw) {
 // A Holding is what this gate has and has spent of one window, and how many calls it has refused in it.
 type Holding struct {
 	Units, Spent                 int64
+	Withheld                     int64 // beside Units
 	RefusedEmpty, RefusedReached int64
 }
 
@@ -318,6 +341,9 @@ type Holding struct {
 func (t *Table) Holding(id uint32, w ledger.Window) (h Holding) {
 	t.withBalance(id, w, func(a *account, b *balance) {
 		h = Holding{Units: b.units, Spent: b.spent, RefusedEmpty: int64(b.refusedEmpty), RefusedReached: int64(b.refusedReached)}
+		if a.hasAwards {
+			h.Withheld = a.awardOf(b.number).withheld
+		}
 	})
 	return h
 }

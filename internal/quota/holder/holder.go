@@ -10,7 +10,7 @@
 // its gates report nearly every call.
 //
 // Who holds a shard has no bearing on the bound. Two gates that both think they do, or none, can only
-// refuse calls. All that this package must get right is in mail.go: units go from a balance straight into
+// refuse calls. All that this package must get right is in mail.go and resend.go: units go from a balance straight into
 // one message, and a message is received at most once.
 package holder
 
@@ -73,6 +73,11 @@ type Holder struct {
 	work   []uint32
 	hands  []tuning.Hand
 
+	rosterNews  uint32        // counts the updates that have changed any roster
+	collectStep time.Duration // the step of settleEvery in which collects were sent
+	collects    int
+	sweepFrom   uint32 // the next account that sweep is to look at; zero if it has nothing to do
+
 	handedOver uint32 // the accounts with IDs below this have been handed over
 
 	tally affinity.Tally
@@ -93,10 +98,12 @@ type neighbour struct {
 
 // An accountState is what a gate remembers of one account beside its units.
 type accountState struct {
-	share  *shareView       // nil unless this gate has acted as its holder
-	told   tuning.Demand    // what this gate last reported to the holder
-	serial int64            // of the last order from the holder
-	timed  [timerKinds]bool // set exactly while the account is in the timer of that kind
+	share              *shareView       // nil unless this gate has acted as its holder
+	told               tuning.Demand    // what this gate last reported to the holder
+	serial             int64            // of the last order from the holder
+	kept               int32            // how many of its messages are in kept frames
+	settled, settledIn uint32           // the steps that settle has taken, and Holder.rosterNews when it began
+	timed              [timerKinds]bool // set exactly while the account is in the timer of that kind
 }
 
 // Stats counts what a holder has done.
@@ -113,6 +120,8 @@ func New(table *grant.Table, params *tuning.Params) *Holder {
 	h.timers[soonTimer].delay = answerWithin + tuning.TickEvery
 	h.timers[followUpTimer].delay = followUp
 	h.timers[reviewTimer].delay = tuning.ReviewEvery
+	h.timers[settleTimer].delay = settleEvery
+	h.timers[spillTimer].delay = spillEvery
 	const assumedRoundTrip = 0.12 // seconds, until replies show better
 	for i := range h.roundTrips {
 		h.roundTrips[i] = assumedRoundTrip
@@ -153,6 +162,15 @@ func (h *Holder) Apply(u *nodev1.LedgerUpdate, now clock.Instant) {
 	if latest := h.table.Deal().Latest(); latest.Number != h.roster.Number || u.Epoch != nil {
 		h.adoptRoster(latest)
 	}
+	if len(u.Rosters) > 0 {
+		h.rosterNews++
+	}
+	for _, row := range u.Accounts {
+		h.beginSettling(row.Id)
+		if n := len(row.Standings); n > 0 && h.time().Sub(ledger.Time(row.Standings[n-1].From)) < time.Minute {
+			h.watchSurplus(row.Id)
+		}
+	}
 	for _, d := range u.Awards {
 		if s := h.accounts[d.Account].share; s != nil && d.Gate == h.table.Incarnation() {
 			s.drawUntil = 0
@@ -172,6 +190,9 @@ func (h *Holder) Install(parts []*nodev1.LedgerUpdate, now clock.Instant) {
 	whole := new(nodev1.LedgerUpdate)
 	for _, part := range parts {
 		whole.Epoch = cmp.Or(part.Epoch, whole.Epoch)
+		if format := part.Long.GetFormat(); format != 0 {
+			whole.Long = &nodev1.LongUpdate{Format: format}
+		}
 		whole.Rosters = append(whole.Rosters, part.Rosters...)
 		whole.Accounts = append(whole.Accounts, part.Accounts...)
 	}
@@ -188,8 +209,9 @@ func (h *Holder) Install(parts []*nodev1.LedgerUpdate, now clock.Instant) {
 // enterEpoch forgets all that was known of other gates, since no unit or gate's number outlives an epoch.
 func (h *Holder) enterEpoch() {
 	for i := range h.accounts {
-		h.accounts[i].share = nil
+		h.accounts[i].share, h.accounts[i].kept = nil, 0
 	}
+	h.sweepFrom = 0
 	h.me, h.neighbours = nil, nil
 	h.mail = newMail()
 }
@@ -226,6 +248,9 @@ func (h *Holder) adoptRoster(r *ledger.Roster) {
 	}
 	h.dropGoneNeighbours()
 	h.dropShares()
+	if !h.table.Deal().InFormat7() {
+		h.sweepFrom = 1
+	}
 }
 
 // dropShares forgets the accounts that another gate now holds, or every gate would in time have a view of them all.
@@ -329,7 +354,8 @@ func (h *Holder) Work(now clock.Instant, most int) (more bool) {
 	for _, id := range work {
 		h.attend(id)
 	}
-	more = !h.queue.Empty()
+	h.resend()
+	more = h.sweep(most) || !h.queue.Empty()
 	for kind := range h.timers {
 		for work = work[:0]; len(work) < most && h.timers[kind].due(now.Mono); {
 			work = append(work, h.timers[kind].pop())
@@ -346,6 +372,7 @@ func (h *Holder) Work(now clock.Instant, most int) (more bool) {
 
 // NextWork returns when a timer is next due, or zero if none is set.
 func (h *Holder) NextWork() (at time.Duration) {
+	at = h.resendAt
 	for i := range h.timers {
 		if next := h.timers[i].next(); next != 0 && (at == 0 || next < at) {
 			at = next
@@ -375,8 +402,15 @@ func (h *Holder) runTimer(kind timerKind, id uint32) {
 		h.table.Sleep(id)
 		return
 	}
-	if kind == reviewTimer {
+	switch kind {
+	case reviewTimer:
 		h.review(terms)
+		return
+	case settleTimer:
+		h.settle(terms)
+		return
+	case spillTimer:
+		h.tendSurplus(terms)
 		return
 	}
 	if kind == soonTimer {

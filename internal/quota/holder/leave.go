@@ -4,8 +4,10 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 )
@@ -40,12 +42,23 @@ func (h *Holder) Dealt(now clock.Instant) bool {
 	return h.dealtIn(h.table.Incarnation(), h.earliestSecond(now), true)
 }
 
-// CanBorrow reports whether this gate is in the roster, beside a neighbour that is dealt a part of the windows that begin now.
+// CanBorrow reports whether this gate is in the roster, and a neighbour is dealt a part of every second until it is itself.
 // A neighbour that is leaving counts, since it stays to lend for as long as it has a successor.
 func (h *Holder) CanBorrow(now clock.Instant) bool {
-	return len(h.neighbours) > 1 && h.neighbours[self].listed && slices.ContainsFunc(h.neighbours[1:], func(n *neighbour) bool {
-		return n.linked && h.dealtIn(n.gate.Incarnation, h.earliestSecond(now), true)
-	})
+	const longestWait = 10 * time.Second
+	first := h.earliestSecond(now)
+	if len(h.neighbours) < 2 || !h.neighbours[self].listed || h.roster.From.Sub(first) > longestWait {
+		return false
+	}
+	for t := first; t == first || t < h.roster.From.Add(time.Second); t = t.Add(time.Second) {
+		rosters := h.table.Deal().RostersAt(t)
+		if len(rosters) == 0 || slices.ContainsFunc(rosters, func(r *ledger.Roster) bool {
+			return !slices.ContainsFunc(h.neighbours, func(n *neighbour) bool { return n.linked && r.Find(n.gate.Incarnation) != nil })
+		}) {
+			return false
+		}
+	}
+	return true
 }
 
 // earliestSecond returns the start of the earliest second in which the true time may lie.
@@ -73,39 +86,73 @@ func (h *Holder) HandOver(from uint32, now clock.Instant) (next uint32) {
 		return 0
 	}
 	var deposit encoder
-	successor := h.HasSuccessor()
 	for next = from; next < min(from+accountsAtOnce, h.table.Len()); next++ {
 		terms := h.table.Terms(next)
+		if terms != nil && fillsSlowly(terms) {
+			h.handOverBucket(terms)
+		}
 		if terms == nil || terms.Period == 1 {
 			continue
 		}
 		open := terms.Period.At(h.time())
 		for _, w := range []ledger.Window{open, terms.Period.At(open.End)} {
-			handoff := h.table.Resign(next, w)
-			holding := h.table.Holding(next, w)
-			m := handoverOf(next, w, holding.Spent, handoff)
-			if holding.Units <= 0 && holding.Spent == 0 && handoff.Places == 0 {
-				continue
+			if !h.withholdsForGood(terms, w) {
+				h.table.Release(next, w, math.MaxInt64)
 			}
-			if holder := h.holderOf(terms); successor && holder != h.neighbours[self] {
-				h.send(holder.gate, m, w, math.MaxInt64)
-			} else {
-				m.units = h.table.Withdraw(next, w, math.MaxInt64)
-				deposit.add(&m)
+			handoff := h.table.Resign(next, w)
+			if holding := h.table.Holding(next, w); holding.Units > 0 || holding.Spent != 0 || handoff != (grant.Handoff{}) {
+				h.leaveToSuccessor(terms, w, handoverOf(next, w, holding.Spent, handoff), &deposit)
 			}
 		}
 	}
 	h.handedOver = next
-	if len(deposit.bytes) > 0 {
+	h.deposit(&deposit)
+	return next % max(h.table.Len(), 1)
+}
+
+// leaveToSuccessor sends a hand-over with all the gate's units of a window, or adds it to a deposit if no neighbour is staying.
+func (h *Holder) leaveToSuccessor(terms *ledger.Account, w ledger.Window, m message, deposit *encoder) {
+	if holder := h.holderOf(terms); holder != h.neighbours[self] {
+		h.send(holder.gate, m, w, math.MaxInt64)
+	} else {
+		m.units = h.table.Withdraw(terms.ID, w, math.MaxInt64)
+		deposit.add(&m)
+	}
+}
+
+// passOn hands over the units of a message that has come after the gate's hand-over.
+func (h *Holder) passOn(terms *ledger.Account, w ledger.Window, m *message, deposit *encoder) {
+	if fillsSlowly(terms) {
+		h.handOverBucket(terms)
+	} else if terms.Period > ledger.ShortPeriod {
+		var spent int64
+		if m.kind == handover {
+			spent = m.spent
+		}
+		h.leaveToSuccessor(terms, w, handoverOf(terms.ID, w, spent, grant.Handoff{}), deposit)
+	}
+}
+
+// deposit sends some hand-overs to the log, if there are any.
+func (h *Holder) deposit(e *encoder) {
+	if len(e.bytes) > 0 {
 		region, _, _ := strings.Cut(h.me.Name, "/")
 		c := h.logCommand()
-		c.Deposits = append(c.Deposits, &nodev1.Deposit{Epoch: h.table.Deal().Epoch, Region: region, Messages: deposit.bytes})
+		c.Deposits = append(c.Deposits, &nodev1.Deposit{Epoch: h.table.Deal().Epoch, Region: region, Messages: e.bytes})
 	}
-	return next % max(h.table.Len(), 1)
+}
+
+// Farewell returns the command by which a gate that has handed over tells the log so, or nil if the log would not understand it.
+func (h *Holder) Farewell() *nodev1.QuotaCommand {
+	if h.table.Deal().InFormat7() {
+		return nil
+	}
+	return &nodev1.QuotaCommand{Farewells: []uint64{h.table.Incarnation()}}
 }
 
 // takeHandover brings the holder's view up to date with units that it has been left. from is nil for a deposit.
 func (h *Holder) takeHandover(from *neighbour, terms *ledger.Account, w ledger.Window) {
+	h.beginSettling(terms.ID)
 	if holder := h.holderOf(terms); holder != h.neighbours[self] {
 		h.report(holder, terms, w, 0)
 	} else if s := h.accounts[terms.ID].share; s != nil && from != nil {

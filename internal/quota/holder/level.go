@@ -34,7 +34,7 @@ func (h *Holder) takeReport(from *neighbour, terms *ledger.Account, w ledger.Win
 		return
 	}
 	v := &g.windows[place]
-	v.spent = m.spent
+	v.spent, v.unsettled = m.spent, m.flags&unsettled != 0
 	// A report that crossed an order does not count that order's units, and the order will wake its calls to ask again.
 	crossed := m.serial != g.serial && h.moment().Since(g.orderedAt) < float32(answerWithin.Seconds())
 	if crossed {
@@ -58,6 +58,9 @@ func (h *Holder) order(s *shareView, i int, w ledger.Window, place int, m messag
 	m.kind, m.account = order, s.terms.ID
 	m.serial = g.serial
 	m.spent = spent - g.windows[place].spent + s.spentAbroad(place)
+	if s.terms.Bucket.Burst != 0 {
+		m.has = h.table.Estimate(s.terms.ID, w)
+	}
 	units = h.send(h.neighbours[i].gate, m, w, units)
 	g.windows[place].has += units
 	s.gates[self].windows[place].has -= units

@@ -11,13 +11,14 @@ import (
 )
 
 // mail is the messages on their way out of a gate, and what it needs to receive each only once.
-// No message is ever sent again. If one is lost, whoever was waiting for it asks anew.
+// Only units are ever sent again (resend.go). If any other message is lost, whoever was waiting for it asks anew.
 type mail struct {
 	outboxes map[uint32]*outbox   // by the number of the gate
-	filled   []*outbox            // those that hold messages
+	filled   []*outbox            // those that have something to send
 	urgent   bool                 // a call is waiting on one of those, to a neighbour
 	command  *nodev1.QuotaCommand // for the log; nil if there is nothing to send
 	inboxes  map[uint32]*inbox    // by the number of the sender
+	resendAt time.Duration        // when to look for frames to send again; zero if none is kept
 	frames   uint64               // sent so far
 }
 
@@ -27,17 +28,30 @@ func newMail() mail { return mail{outboxes: map[uint32]*outbox{}, inboxes: map[u
 // take tens of microseconds. A gate reads no further in a frame, so a sender that has more begins another.
 const maxFrameMessages = 256
 
-// An outbox holds the messages for one gate. It is in mail.filled exactly while count is above zero.
+// An outbox holds the messages for one gate.
 type outbox struct {
-	encoder           // the messages of the last frame
-	count    int      // of those
-	full     [][]byte // the messages of the frames before it
+	encoder              // the messages of the last frame
+	count    int         // of those
+	keeping  *keptFrame  // what is to be kept of that frame; nil if nothing
+	full     []fullFrame // the frames before it
+	queued   bool        // it is in mail.filled
 	gate     *ledger.Gate
 	sequence uint64 // of the last frame sent; no number is used twice for a gate in one epoch
+
+	kept     []*keptFrame // those that have been sent, in rising order
+	again    bool         // the next flush is to repeat them
+	resentAt time.Duration
+	acks     []uint64 // for the next frame
+}
+
+type fullFrame struct {
+	messages []byte
+	kept     *keptFrame // may be nil
 }
 
 func (out *outbox) endFrame() {
-	out.full = append(out.full, bytes.Clone(out.bytes))
+	out.full = append(out.full, fullFrame{bytes.Clone(out.bytes), out.keeping})
+	out.keeping = nil
 	out.bytes, out.count = out.bytes[:0], 0
 }
 
@@ -46,6 +60,10 @@ type inbox struct {
 	highest uint64        // the highest sequence number admitted
 	seen    [256]uint64   // at each index, the highest number admitted that leaves that remainder
 	used    time.Duration // when a frame last came
+
+	// A kept frame may come at any time, so those are remembered apart, for as long as the sender keeps them.
+	oldestKept uint64   // no earlier one is admitted
+	kept       []uint64 // those admitted from there on, in rising order
 }
 
 // admit reports whether a frame is new. One that is too old to tell is dropped.
@@ -61,22 +79,20 @@ func (in *inbox) admit(sequence uint64) bool {
 // send queues a message, and puts in it up to so many units from the gate's balance. It returns how many.
 func (h *Holder) send(to *ledger.Gate, m message, w ledger.Window, units int64) int64 {
 	m.end = w.End
-	if units > 0 {
+	if units > 0 && (m.kind == handover || !h.overdue(to)) {
 		m.units = h.table.Withdraw(m.account, w, units)
-		m.room = h.table.LendRoom(m.account, w, m.units)
+		if m.kind != handover && m.kind != gift {
+			m.room = h.table.LendRoom(m.account, w, m.units)
+		}
 	}
-	out := h.outboxes[to.Number]
-	if out == nil {
-		out = &outbox{gate: to, sequence: h.frames} // above any that a forgotten outbox used
-		h.outboxes[to.Number] = out
-	}
-	if out.count == 0 {
-		h.filled = append(h.filled, out)
-	} else if out.count == maxFrameMessages {
+	out := h.outboxTo(to)
+	h.queueOutbox(out)
+	if out.count == maxFrameMessages {
 		out.endFrame()
 	}
 	before := len(out.bytes)
 	out.add(&m)
+	h.keep(out, &m, w)
 	out.count++
 	size := len(out.bytes) - before
 	if before == 0 { // the message begins a frame
@@ -88,11 +104,26 @@ func (h *Holder) send(to *ledger.Gate, m message, w ledger.Window, units int64) 
 	} else {
 		h.stats.WorldRecords++
 		h.stats.WorldSize += uint64(size)
-		if !m.isAnswer() {
+		if !m.isAnswer() && m.kind < handover { // the later kinds cannot be put off, and must not starve the rest
 			h.budget.Spend(size)
 		}
 	}
 	return m.units
+}
+
+func (h *Holder) outboxTo(to *ledger.Gate) *outbox {
+	out := h.outboxes[to.Number]
+	if out == nil {
+		out = &outbox{gate: to, sequence: h.frames} // above any that a forgotten outbox used
+		h.outboxes[to.Number] = out
+	}
+	return out
+}
+
+func (h *Holder) queueOutbox(out *outbox) {
+	if !out.queued {
+		out.queued, h.filled = true, append(h.filled, out)
+	}
 }
 
 // A Parcel is a frame and the gate that it is for.
@@ -135,20 +166,35 @@ func (h *Holder) flush(far bool) (out Output) {
 			kept = append(kept, box)
 			continue
 		}
-		box.endFrame()
-		for _, messages := range box.full {
-			box.sequence++
-			h.frames++
-			p := Parcel{box.gate, &nodev1.Frame{
-				From: h.me.Number, To: box.gate.Number, Epoch: uint32(h.table.Deal().Epoch), Sequence: box.sequence, Messages: messages,
-			}}
+		post := func(f *nodev1.Frame) {
+			f.To, f.Epoch = box.gate.Number, uint32(h.table.Deal().Epoch)
 			if near {
-				out.Near = append(out.Near, p)
+				out.Near = append(out.Near, Parcel{box.gate, f})
 			} else {
-				out.Far = append(out.Far, p)
+				out.Far = append(out.Far, Parcel{box.gate, f})
 			}
 		}
+		for i := 0; box.again && i < min(len(box.kept), resentAtOnce); i++ {
+			k := box.kept[i]
+			post(&nodev1.Frame{From: k.from, Sequence: k.sequence, Messages: k.bytes, OldestKept: box.kept[0].sequence})
+		}
+		if box.count > 0 || len(box.acks) > 0 {
+			box.endFrame()
+		}
+		for _, full := range box.full {
+			box.sequence++
+			h.frames++
+			f := &nodev1.Frame{From: h.me.Number, Sequence: box.sequence, Messages: full.messages, Acks: box.acks}
+			if k := full.kept; k != nil {
+				k.from, k.sequence = f.From, f.Sequence
+				box.kept = append(box.kept, k)
+				f.OldestKept = box.kept[0].sequence
+			}
+			box.acks = nil
+			post(f)
+		}
 		box.full = nil
+		box.queued, box.again = false, false
 	}
 	h.filled, h.urgent = kept, false
 	return out
@@ -180,7 +226,11 @@ func (h *Holder) sender(f *nodev1.Frame) *ledger.Gate {
 // Receive takes in a frame that was addressed to this gate. The caller, or a keeper, has checked who sent it.
 func (h *Holder) Receive(f *nodev1.Frame, now clock.Instant) {
 	h.now = now
-	if f.Epoch != uint32(h.table.Deal().Epoch) || !h.inbox(f.From).admit(f.Sequence) {
+	if f.Epoch != uint32(h.table.Deal().Epoch) {
+		return
+	}
+	h.takeAcks(f)
+	if f.OldestKept != 0 && !h.admitKept(f) || f.OldestKept == 0 && !h.inbox(f.From).admit(f.Sequence) {
 		return
 	}
 	h.budget.Refill(h.params, h.moment(), len(h.roster.Gates))
@@ -207,15 +257,20 @@ func (h *Holder) inbox(from uint32) *inbox {
 func (h *Holder) forgetRoutes() {
 	const forgetAfter = 10 * time.Minute
 	deal := h.table.Deal()
-	maps.DeleteFunc(h.inboxes, func(from uint32, in *inbox) bool { return h.now.Mono-in.used > forgetAfter && deal.Gate(from) == nil })
+	maps.DeleteFunc(h.inboxes, func(from uint32, in *inbox) bool {
+		idle := h.now.Mono - in.used
+		return idle > forgetAfter && (in.oldestKept == 0 || idle > rememberKeptFor) && deal.Gate(from) == nil
+	})
 	maps.DeleteFunc(h.outboxes, func(number uint32, out *outbox) bool {
-		return len(out.bytes) == 0 && deal.Gate(number) == nil && h.neighbour(out.gate.Incarnation) == nil
+		return !out.queued && len(out.kept) == 0 && deal.Gate(number) == nil && h.neighbour(out.gate.Incarnation) == nil
 	})
 }
 
 // receive takes the units of up to so many messages, and acts on each. from is nil if the sender is unknown.
 func (h *Holder) receive(from *ledger.Gate, messages []byte, most int) {
 	h.prefetch(messages)
+	var deposit encoder
+	defer h.deposit(&deposit)
 	for m := range decode(messages) {
 		if most == 0 {
 			return
@@ -231,6 +286,7 @@ func (h *Holder) receive(from *ledger.Gate, messages []byte, most int) {
 		}
 		if terms.Bucket.Burst != 0 && m.units > 0 {
 			h.table.ReceiveInBucket(m.account, w, m.units, m.room, h.now)
+			h.watchSurplus(m.account)
 		} else if m.kind == handover {
 			h.table.Receive(m.account, w, m.units, m.spent, h.now)
 			h.table.Succeed(m.account, w, m.handoff())
@@ -238,6 +294,13 @@ func (h *Holder) receive(from *ledger.Gate, messages []byte, most int) {
 			h.table.Receive(m.account, w, m.units, 0, h.now)
 		}
 		if h.me == nil {
+			continue
+		}
+		if m.account < h.handedOver && (m.units > 0 || m.kind == handover) {
+			h.passOn(terms, w, m, &deposit)
+		}
+		if m.kind == collect { // a debt may be far above the limit
+			h.payDebt(from, terms, w, m.want)
 			continue
 		}
 		m.clamp(terms)
@@ -248,6 +311,8 @@ func (h *Holder) receive(from *ledger.Gate, messages []byte, most int) {
 		switch {
 		case m.kind == handover:
 			h.takeHandover(n, terms, w)
+		case m.kind == gift:
+			h.takeGift(terms, w, m)
 		case m.kind == report && n != nil:
 			h.takeReport(n, terms, w, m)
 		case m.kind == order && n != nil:

@@ -120,15 +120,19 @@ func (h *Holder) reportAndReturn(holder *neighbour, terms *ledger.Account, w led
 	account := &h.accounts[terms.ID]
 	holding := h.table.Holding(terms.ID, w)
 	units = max(min(units, holding.Units), 0)
-	if holder.leaving {
-		units = 0 // they might arrive after its hand-over
+	if holder.leaving || h.overdue(holder.gate) {
+		units = 0 // they might arrive after its hand-over, or not at all
 	}
 	if terms.ID < h.handedOver {
 		holding.Spent = 0 // its successor reports that now
 	}
 	account.told = h.table.TakeDemand(terms.ID, h.now)
+	var state flags
+	if h.hidesUnits(terms, w) {
+		state = unsettled
+	}
 	h.send(holder.gate, message{
-		kind: report, account: terms.ID, has: holding.Units - units, spent: holding.Spent,
+		kind: report, flags: state, account: terms.ID, has: holding.Units - units, spent: holding.Spent,
 		want: need + max(-holding.Units, 0), serial: account.serial, demand: account.told,
 	}, w, units)
 }
@@ -136,7 +140,7 @@ func (h *Holder) reportAndReturn(holder *neighbour, terms *ledger.Account, w led
 // takeOrder does as the holder asks. The order's units, if it brought any, are already in the table.
 func (h *Holder) takeOrder(from *neighbour, terms *ledger.Account, w ledger.Window, m *message) {
 	h.accounts[terms.ID].serial = m.serial
-	advice := grant.Advice{Elsewhere: m.spent, Reached: m.flags&reached != 0}
+	advice := grant.Advice{Elsewhere: m.spent, Reached: m.flags&reached != 0, InBucket: m.has}
 	if m.flags&dry != 0 {
 		advice.DryUntil = h.now.Mono + dryFor
 	}
@@ -213,7 +217,7 @@ func (h *Holder) Answer(survey *nodev1.Survey, now clock.Instant) {
 	for _, line := range survey.Lines {
 		if w, ok := h.table.Account(line.Account).Period.Ending(ledger.Time(line.End)); ok && w.Start <= h.time() {
 			held := h.table.Holding(line.Account, w)
-			line.Units, line.Spent = held.Units, held.Spent
+			line.Units, line.Spent = held.Units+held.Withheld, held.Spent
 			line.RefusedEmpty = held.RefusedEmpty
 			line.RefusedReached = held.RefusedReached
 		}

@@ -25,8 +25,13 @@ const (
 	// reply answers a request or a poll, or tells that a region's calls have stopped.
 	reply
 	// handover brings the units of a gate that is stopping. spent is what that gate has spent.
-	// want and has carry its grant.Handoff.
+	// want, has, serial and room carry its grant.Handoff.
 	handover
+	// collect goes from a gate that a lowering has put in debt to any other. want is what it asks for. It is new in format 8.
+	collect
+	// gift brings units, and says nothing of its sender. It is new in format 8.
+	// For a bucket, serial is how many more times any that find no room may be passed on.
+	gift
 
 	kinds
 )
@@ -47,6 +52,8 @@ const (
 	stopped
 	// established stands for Demand.Established.
 	established
+	// unsettled, in a report, says that the gate has units that are withheld, or that it has sent and may not have arrived.
+	unsettled
 )
 
 // A message is about one window of one account. Only units, room and a handoff bear on the bound. The rest is advice.
@@ -58,7 +65,7 @@ type message struct {
 
 	units  int64 // taken out of the sender's balance, for the receiver's
 	room   int64 // lent with them, if the account is a token bucket
-	has    int64 // what the sender, or its region, has left after that
+	has    int64 // what the sender, or its region, has left after that; in an order, what a whole bucket is likely to have
 	spent  int64 // in an order, what other gates have spent
 	want   int64 // units asked for; each kind says of whom
 	serial int64 // counts a holder's orders to a gate; a report names the last that the gate had
@@ -67,12 +74,12 @@ type message struct {
 
 // handoverOf returns the message, as yet without units, by which a gate that stops passes on a window.
 func handoverOf(account uint32, w ledger.Window, spent int64, h grant.Handoff) message {
-	return message{kind: handover, account: account, end: w.End, spent: spent, want: int64(h.Places), has: h.Issued}
+	return message{kind: handover, account: account, end: w.End, spent: spent, want: int64(h.Places), has: h.Issued, serial: h.Drawn, room: h.Unplaced}
 }
 
 // handoff reads what handoverOf wrote. Call it before clamp.
 func (m *message) handoff() grant.Handoff {
-	return grant.Handoff{Places: ledger.Places(m.want), Issued: m.has}
+	return grant.Handoff{Places: ledger.Places(m.want), Issued: m.has, Drawn: m.serial, Unplaced: m.room}
 }
 
 // clamp cuts a peer's figures down to what the account's limit allows, since the peer's key may have been stolen.

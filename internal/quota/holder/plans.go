@@ -12,7 +12,11 @@ func (h *Holder) EditSlots(slots ledger.Slots, from uint32, now clock.Instant) (
 	const accountsAtOnce = 1024
 	h.now = now
 	for next = from; next < min(from+accountsAtOnce, h.table.Len()); next++ {
-		if h.table.FollowSlot(next, slots) && h.accounts[next].share != nil {
+		if !h.table.FollowSlot(next, slots) {
+			continue
+		}
+		h.beginSettling(next)
+		if h.accounts[next].share != nil {
 			h.accounts[next].share.ends = [viewedWindows]ledger.Time{} // what it knew of others' balances no longer holds
 		}
 	}

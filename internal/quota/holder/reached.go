@@ -73,13 +73,13 @@ func (h *Holder) wanted(s *shareView, w ledger.Window, place int) bool {
 }
 
 // regionDry reports whether every gate of this region has answered, and together they have less than a call.
-func (h *Holder) regionDry(s *shareView, place int) bool {
+func (h *Holder) regionDry(s *shareView, w ledger.Window, place int) bool {
 	for i := 1; i < len(s.gates); i++ {
-		if v := &s.gates[i].windows[place]; v.heardAt == 0 || v.recalled || !h.responsive(h.neighbours[i]) {
+		if v := &s.gates[i].windows[place]; v.heardAt == 0 || v.recalled || v.unsettled || !h.responsive(h.neighbours[i]) {
 			return false
 		}
 	}
-	return h.knownInRegion(s, place) < s.terms.Cost
+	return h.knownInRegion(s, place) < s.terms.Cost && !h.hidesUnits(s.terms, w)
 }
 
 // spentEverywhere reports whether a window that this region seems to have nothing of should be called spent.
@@ -108,7 +108,7 @@ func (h *Holder) spentEverywhere(s *shareView, w ledger.Window, place int) bool 
 			return false
 		}
 	}
-	return h.regionDry(s, place) && !h.table.Deal().MayHideUnits(s.terms, w)
+	return h.regionDry(s, w, place) && !h.table.Deal().MayHideUnits(s.terms, w)
 }
 
 // likelySpentAbroad guesses whether other regions have emptied a bucket. The answer only chooses

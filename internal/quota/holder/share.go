@@ -17,6 +17,7 @@ const viewedWindows = 3
 type shareView struct {
 	terms      *ledger.Account // points into the table, and so follows edits
 	generation int             // the Holder's, when gates was made; shareOf renews gates if they differ
+	rosterNews uint32          // the Holder's, when shareOf last looked
 
 	// ends names the window at each place. The views at a place mean nothing unless its end is that of the window in question.
 	ends    [viewedWindows]ledger.Time
@@ -46,6 +47,7 @@ type gateWindow struct {
 	need       int64         // for calls that are waiting there; zero once it has been sent an answer
 	heardAt    tuning.Moment // zero if has is only its opening
 	recalled   bool          // it has been asked for units, and has not answered
+	unsettled  bool          // its last report said so
 	dry        bool          // its last order said that the region is dry
 }
 
@@ -82,6 +84,14 @@ func (h *Holder) shareOf(terms *ledger.Account) *shareView {
 		s.gates = make([]gateView, len(h.neighbours))
 		for i := range s.gates {
 			s.gates[i].demand.Idle = tuning.Forever
+		}
+	}
+	if s.rosterNews != h.rosterNews { // a gate may have come back with units, so no region is believed to be dry until it says so again
+		s.rosterNews, s.drySince = h.rosterNews, 0
+		for i := range s.regions {
+			for place := range s.regions[i].windows {
+				s.regions[i].windows[place].dry = false
+			}
 		}
 	}
 	if len(h.regions) > 0 {

@@ -8,6 +8,8 @@ const (
 	soonTimer     timerKind = iota // a neighbour should have answered
 	followUpTimer                  // other regions should have answered
 	reviewTimer                    // the account's steady demand is due to be considered
+	settleTimer                    // the gate is in debt, or withholds units
+	spillTimer                     // a bucket may have a surplus
 	timerKinds
 )
 

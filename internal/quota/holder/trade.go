@@ -136,6 +136,9 @@ func (h *Holder) draw(s *shareView, w ledger.Window, m *tuning.Market) {
 		return
 	}
 	_, shares := h.table.Deal().Expected(s.terms, w)
+	if s.terms.PinnedEnd() == w.End { // it was dealt by a lower limit than it has now
+		shares = h.roster.Shares(s.terms, s.terms.Expected(w))
+	}
 	if calls := h.params.Draw(m, float64(shares[h.me.Region]/s.terms.Cost)); calls > 0 {
 		c := h.logCommand()
 		units := int64(min(calls, m.Limit)) * s.terms.Cost
@@ -242,12 +245,15 @@ func (h *Holder) sendReplies(s *shareView, w ledger.Window, place int) {
 			v.owed, v.replyDue = 0, false
 			continue
 		}
+		if h.overdue(asker) {
+			units = 0
+		}
 		mine.has -= units
 		v.has += units
 		v.owed, v.replyDue = 0, false
 		has, spent := h.regionHolding(s, w, place)
 		m := message{kind: reply, account: s.terms.ID, has: has, spent: spent, demand: h.regionDemand(s)}
-		if tuning.Extended(s.terms.Period) && h.regionDry(s, place) {
+		if tuning.Extended(s.terms.Period) && units == 0 && h.regionDry(s, w, place) {
 			m.flags = dry
 		}
 		h.send(asker, m, w, units)

@@ -53,9 +53,12 @@ func (r *Roster) awaits(region int) int {
 	return slices.IndexFunc(r.absences, func(a absence) bool { return a.region == region && a.successor == 0 })
 }
 
-// MayHideUnits reports whether a region that has no gates now has had some since a window was dealt.
+// MayHideUnits reports whether a gate that is missing, or a region that has no gates now, has been there since a window was dealt.
 // Nobody can ask it what it has left, and it may yet come back with that.
 func (d *Deal) MayHideUnits(a *Account, w Window) bool {
+	if _, mayReturn := d.Missing(a, w); mayReturn {
+		return true
+	}
 	rosters, _ := d.candidates(a, w)
 	return len(rosters) > 0 && slices.ContainsFunc(d.Latest().absences, func(now absence) bool { return rosters[0].awaits(now.region) < 0 })
 }

@@ -39,6 +39,9 @@ type Account struct {
 	standings [3]Standing // in order of time; only the last can be unsealed, and the first never is
 	count     int         // how many of standings are in use; at least 1 if the account exists
 	drawn     [2]drawn    // what has been drawn from the latest two windows' reserves, at the window's number modulo 2
+
+	edits, slotEdits Edits
+	raised           int64 // only in the copy that dealing makes: what the limit has beyond the pin
 }
 
 // Weights say how a window is divided among regions. If all are zero, it is divided evenly.
@@ -149,6 +152,7 @@ func AccountOf(row *nodev1.AccountRow, epoch uint64) Account {
 		ID: row.Id, Created: row.Created, Born: Time(row.Born), Closes: Time(row.Closes), Period: Period(row.Seconds), Limit: max(row.Limit, 0),
 		Cost: max(row.Cost, 1), Grain: max(row.Grain, 1), Shadow: row.Shadow, Shard: uint16(row.Shard % Shards),
 		Slot: row.Slot, Bucket: Bucket{max(row.Burst, 0), row.BucketSeconds}, Pooled: row.Pooled,
+		edits: editsOf(row.Edits, epoch), slotEdits: editsOf(row.SlotEdits, epoch),
 	}
 	for i, s := range row.Standings[:min(len(row.Standings), len(a.standings))] {
 		a.standings[i].Change = Change{Time(s.From), s.Unsealed}
@@ -174,6 +178,7 @@ func (a *Account) EnterEpoch() {
 		a.standings = [3]Standing{latest}
 		a.count = 1
 		a.drawn = [2]drawn{}
+		a.edits, a.slotEdits = Edits{}, Edits{}
 		a.Closes = min(a.Closes, 1) // a deleted limit stays deleted
 	}
 }
@@ -183,6 +188,7 @@ func (a *Account) row(epoch uint64) *nodev1.AccountRow {
 		Id: a.ID, Epoch: epoch, Created: a.Created, Born: int64(a.Born), Closes: int64(a.Closes), Seconds: uint32(a.Period), Limit: a.Limit,
 		Cost: a.Cost, Grain: a.Grain, Shadow: a.Shadow, Shard: uint32(a.Shard),
 		Slot: a.Slot, Burst: a.Bucket.Burst, BucketSeconds: a.Bucket.Seconds, Pooled: a.Pooled,
+		Edits: a.edits.row(epoch), SlotEdits: a.slotEdits.row(epoch),
 	}
 	for _, s := range a.standings[:a.count] {
 		weights := bytes.Clone(bytes.TrimRight(s.Weights[:], "\x00"))

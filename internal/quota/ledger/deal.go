@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -23,6 +24,7 @@ type Deal struct {
 	// Epoch changes when the cluster is restored or its time is put back. Units do not outlive it.
 	Epoch uint64
 
+	format  uint32    // the cluster's, as gates have been told it; a Ledger asks its Long
 	closed  []int64   // the first and last time of each span that an earlier epoch may have used
 	rosters []*Roster // by number, which is also the order of their times
 }
@@ -32,13 +34,14 @@ const closedMargin = Lead + 3*time.Second
 
 // Update returns the deal that follows an update.
 func (d *Deal) Update(u *nodev1.LedgerUpdate) *Deal {
-	if u.Epoch == nil && len(u.Rosters) == 0 && len(u.DroppedRosters) == 0 {
+	if u.Epoch == nil && len(u.Rosters) == 0 && len(u.DroppedRosters) == 0 && u.Long.GetFormat() == 0 {
 		return d
 	}
 	next := &Deal{Epoch: d.Epoch, closed: d.closed, rosters: slices.Clone(d.rosters)}
 	if u.Epoch != nil {
 		next = &Deal{Epoch: u.Epoch.Epoch, closed: u.Epoch.Closed}
 	}
+	next.format = cmp.Or(u.Long.GetFormat(), d.format)
 	next.rosters = slices.DeleteFunc(next.rosters, func(r *Roster) bool { return slices.Contains(u.DroppedRosters, r.Number) })
 	for _, row := range u.Rosters {
 		if i, found := next.find(row.Number); found {
@@ -49,6 +52,9 @@ func (d *Deal) Update(u *nodev1.LedgerUpdate) *Deal {
 	}
 	return next
 }
+
+// InFormat7 is Long.InFormat7, for a gate.
+func (d *Deal) InFormat7() bool { return d.format < 8 }
 
 // Latest returns the newest roster, which may not be in force yet. It says who is up now.
 func (d *Deal) Latest() *Roster {
@@ -119,7 +125,7 @@ func (d *Deal) RostersAt(t Time) []*Roster {
 // candidates returns the rosters and the standings that may deal a window, or none if it is not dealt at all.
 func (d *Deal) candidates(a *Account, w Window) ([]*Roster, []Standing) {
 	rosters, standings := d.RostersAt(a.DealtAt(w)), a.standingsAt(a.DealtAt(w))
-	if d.Closed(w) || a.Predates(w) || len(rosters) == 0 || len(standings) == 0 {
+	if d.Closed(w) || a.Predates(w) || w.End < a.PinnedEnd() || len(rosters) == 0 || len(standings) == 0 {
 		return nil, nil
 	}
 	return rosters, standings
@@ -132,6 +138,7 @@ func (d *Deal) Opening(a *Account, w Window, incarnation uint64) (units int64, f
 	if len(rosters) == 0 {
 		return 0, true
 	}
+	a = a.dealing(w)
 	if len(rosters) == 1 && rosters[0].Find(incarnation) == nil {
 		if g := d.Known(incarnation); g != nil {
 			return d.newcomersPart(a, w, rosters[0], g), g.Number > rosters[0].LastGate && rosters[0].Until != 0
@@ -158,7 +165,7 @@ func (d *Deal) Expected(a *Account, w Window) (*Roster, [MaxRegions]int64) {
 		return new(Roster), [MaxRegions]int64{}
 	}
 	r := rosters[len(rosters)-1]
-	return r, r.Shares(a, standings[len(standings)-1])
+	return r, r.Shares(a.dealing(w), standings[len(standings)-1])
 }
 
 func (d *Deal) find(number uint64) (int, bool) {

@@ -13,6 +13,8 @@ import (
 const (
 	// depositWait is how long a deposit waits for its region, before a gate of another may have it.
 	depositWait = time.Minute
+	// depositSettles is how long it waits for a gate that was there before it, which may have been stopping too.
+	depositSettles = 2 * time.Second
 	// maxDeposited bounds the bytes that wait for one region. That is about half a million accounts.
 	maxDeposited = 8 << 20
 	// depositOverhead is what each deposit counts for beside its messages, so that their number is bounded too.
@@ -30,11 +32,50 @@ func (l *Ledger) deposit(d *nodev1.Deposit) {
 		return
 	}
 	l.lastDeposit++
-	l.deposits = append(l.deposits, &nodev1.Deposit{Region: d.Region, Messages: d.Messages, Number: l.lastDeposit, Time: int64(l.time)})
+	held := &nodev1.Deposit{Region: d.Region, Messages: d.Messages, Number: l.lastDeposit, Time: int64(l.time)}
+	if !l.long.InFormat7() {
+		held.Gate, held.LastGate = d.Gate, l.lastGate
+	}
+	l.deposits = append(l.deposits, held)
 	l.dirty[rowKey{depositRow, l.lastDeposit}] = true
 }
 
-// deliverOldDeposits gives the oldest deposit to any gate, if it has waited long enough.
+// deliverToHeirs gives each deposit to a gate of its region or, once it has waited long enough, to any gate. That gate must
+// have loaded the ledger. One that has not may yet take a snapshot, and a snapshot holds no deliveries.
+func (l *Ledger) deliverToHeirs() {
+	if len(l.deposits) == 0 {
+		return
+	}
+	latest, loaded := l.deal.Latest(), map[uint64]bool{}
+	for _, k := range l.keepers {
+		for _, g := range k.gates {
+			loaded[g.Incarnation] = loaded[g.Incarnation] || !g.Loading
+		}
+	}
+	for _, d := range slices.Clone(l.deposits) {
+		region, age := slices.Index(l.regionNames, d.Region), l.time.Sub(Time(d.Time))
+		isHeir := func(g *Gate) bool {
+			return loaded[g.Incarnation] && g.Incarnation != d.Gate && !latest.handedOver(g.Incarnation) &&
+				(g.Region == region && (g.Number > d.LastGate || age >= depositSettles) || age >= depositWait)
+		}
+		var heirs []*Gate
+		if region >= 0 {
+			heirs = latest.Regions[region]
+		}
+		abroad := len(heirs) == 0 && age >= depositWait && len(latest.Gates) > 0
+		if abroad {
+			heirs = latest.Gates[d.Number%uint64(len(latest.Gates)):]
+		}
+		if i := slices.IndexFunc(heirs, isHeir); i >= 0 {
+			l.deliverDeposits(heirs[i].Incarnation, func(other *nodev1.Deposit) bool { return other == d })
+			if abroad {
+				return // one is enough for an entry, since nobody waits for it
+			}
+		}
+	}
+}
+
+// deliverOldDeposits is for format 7, in which a gate is given its region's deposits as it is listed. It gives the oldest deposit to any gate, if it has waited long enough.
 func (l *Ledger) deliverOldDeposits() {
 	gates := l.deal.Latest().Gates
 	if len(l.deposits) == 0 || len(gates) == 0 || l.time.Sub(Time(l.deposits[0].Time)) < depositWait {

@@ -42,6 +42,9 @@ func (l *Ledger) followFormat(e Entry) {
 	}
 	if l.long.InFormat7() && !e.InFormat6 && !e.InFormat7 {
 		l.long.format = 8
+		if len(l.accounts) > 0 {
+			l.editsFrom = l.time
+		}
 		l.longUpdate().Format = l.long.format
 	}
 }

@@ -39,6 +39,13 @@ type Ledger struct {
 	// close a monthly limit to every tenant that signs up in the rest of that month.
 	reopenNew bool
 
+	// editsFrom is when the ledger began to keep Edits, or zero if it has for all of this epoch.
+	editsFrom Time
+	lastLoss  struct { // see lostGateSince
+		deal  *Deal
+		until Time
+	}
+
 	membership
 	deposits    []*nodev1.Deposit // units that stopping gates have left in the log, oldest first
 	lastDeposit uint64            // the number of the latest
@@ -94,7 +101,11 @@ func (l *Ledger) Begin(e Entry) {
 // End finishes an entry, and returns what gates must be told of it, or nil.
 func (l *Ledger) End() *nodev1.LedgerUpdate {
 	l.updateRoster()
-	l.deliverOldDeposits()
+	if l.long.InFormat7() {
+		l.deliverOldDeposits()
+	} else {
+		l.deliverToHeirs()
+	}
 	u := l.update
 	if u.Epoch == nil && u.Long == nil && len(u.Rosters)+len(u.DroppedRosters)+len(u.Accounts)+len(u.Awards)+len(u.Deliveries)+len(u.Slots) == 0 {
 		return nil
@@ -119,6 +130,7 @@ func (l *Ledger) enterEpoch(e Entry) {
 	}
 	l.time = e.Time
 	l.sealedHorizon = 0
+	l.editsFrom = 0
 	l.reopenNew = false
 	l.unsealed = nil
 	l.deposits = nil
@@ -156,6 +168,7 @@ func (l *Ledger) addAccount(a Account) {
 // work out what that means for the open window.
 func (l *Ledger) Edit(id uint32, t Terms) {
 	a := l.accounts[id]
+	l.recordEdit(a, t)
 	a.Take(t)
 	l.publish(a)
 	l.followCost(a)
@@ -211,6 +224,9 @@ func (l *Ledger) Apply(e Entry, c *nodev1.QuotaCommand) {
 	}
 	for _, d := range c.Deposits {
 		l.deposit(d)
+	}
+	for _, gate := range c.Farewells {
+		l.farewell(gate)
 	}
 	for _, v := range c.Votes {
 		l.vote(e, v)
@@ -297,7 +313,7 @@ func (r *Roster) weightToSeal() int {
 	if r.Sealed() {
 		return 0
 	}
-	return 2 * len(r.Gates)
+	return 2 * (len(r.Gates) + len(r.missing))
 }
 
 // sealableThrough returns the index of the entry by which maxSealed of the unsealed accounts, or as much of rosters, had been announced.

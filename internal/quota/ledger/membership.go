@@ -94,6 +94,9 @@ func (l *Ledger) updateRoster() {
 	}
 	l.addRoster(change, gates)
 	l.listSpenders(l.deal.Latest())
+	if !l.long.InFormat7() {
+		return // see deliverToHeirs
+	}
 	for _, g := range newcomers {
 		l.deliverDeposits(g.Incarnation, func(d *nodev1.Deposit) bool { return d.Region == l.regionNames[g.Region] })
 	}
@@ -103,7 +106,7 @@ func (l *Ledger) addRoster(change Change, gates []*nodev1.GateRow) {
 	number := l.deal.Latest().Number + 1
 	l.putRoster(&nodev1.RosterRow{
 		Number: number, From: int64(change.From), Unsealed: change.Unsealed, Gates: gates, LastGate: l.lastGate,
-		Absences: absenceRows(l.absencesAmong(gates)),
+		Absences: absenceRows(l.absencesAmong(gates)), Missing: l.missingAmong(gates),
 	})
 	l.recordReturns(gates)
 	if number%rostersBeforePruning == 0 {

@@ -45,7 +45,7 @@ func (d *Deal) Parts(a *Account, w Window, places Places) (units int64, final bo
 		return 0, false
 	}
 	r, s := rosters[0], standings[0]
-	share := r.Shares(a, s)[places.region()]
+	share := r.Shares(a.dealing(w), s)[places.region()]
 	for _, g := range r.Regions[places.region()] {
 		if !(places & placeOf(g)).Empty() {
 			units += r.Part(a, s, g, share)

@@ -41,6 +41,7 @@ func (d *Deal) leastBeyond(a *Account, w Window, number uint32) int64 {
 	if len(rosters) == 0 {
 		return 0
 	}
+	a = a.dealing(w)
 	least := int64(math.MaxInt64)
 	for _, r := range rosters {
 		least = min(least, r.beyond(a, max(number, 1)-1, r.returnsBefore(number)))
@@ -74,7 +75,7 @@ func (r *Roster) beyond(a *Account, lastGate uint32, returns int) int64 {
 		shared = a.Limit // no gate was up
 	}
 	newcomers := min(max(lastGate, r.LastGate)-r.LastGate, maxNewcomers)
-	return beyondSeat(shared, reserveSeats, int(newcomers)) + r.keptFor(a, returns)
+	return beyondSeat(shared, reserveSeats, int(newcomers)) + r.keptFor(a, returns) + a.raised
 }
 
 // keepsParts reports whether the roster keeps parts of an account's windows for absent regions. A short window has no reserve.

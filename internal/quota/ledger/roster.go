@@ -43,9 +43,10 @@ type Roster struct {
 	Gates   []*Gate
 	Regions [MaxRegions][]*Gate
 
-	bytes    int       // about the size of its row; keepers act on it, so it can change only with the format
-	present  int       // how many regions have gates
-	absences []absence // those that have returned come first, in the order in which they did
+	bytes    int                  // about the size of its row; keepers act on it, so it can change only with the format
+	present  int                  // how many regions have gates
+	absences []absence            // those that have returned come first, in the order in which they did
+	missing  []*nodev1.MissingRow // never edited
 
 	byNumber      map[uint32]*Gate
 	byIncarnation map[uint64]*Gate
@@ -58,7 +59,10 @@ const gateRowBytes = 24
 func rosterOf(row *nodev1.RosterRow) *Roster {
 	r := &Roster{
 		Number: row.Number, Change: Change{Time(row.From), row.Unsealed}, Until: Time(row.Until), LastGate: row.LastGate,
-		byNumber: map[uint32]*Gate{}, byIncarnation: map[uint64]*Gate{}, absences: absencesOf(row.Absences),
+		byNumber: map[uint32]*Gate{}, byIncarnation: map[uint64]*Gate{}, absences: absencesOf(row.Absences), missing: row.Missing,
+	}
+	for _, m := range row.Missing {
+		r.bytes += gateRowBytes + len(m.Name)
 	}
 	for _, listed := range row.Gates {
 		region := int(listed.Region % MaxRegions)
@@ -86,7 +90,7 @@ func rosterOf(row *nodev1.RosterRow) *Roster {
 
 func (r *Roster) row() *nodev1.RosterRow {
 	row := &nodev1.RosterRow{Number: r.Number, From: int64(r.From), Until: int64(r.Until), Unsealed: r.Unsealed, LastGate: r.LastGate}
-	row.Absences = absenceRows(r.absences)
+	row.Absences, row.Missing = absenceRows(r.absences), slices.Clone(r.missing)
 	for _, g := range r.Gates {
 		row.Gates = append(row.Gates, &nodev1.GateRow{
 			Incarnation: g.Incarnation, Name: g.Name, Address: g.Address, Number: g.Number, Region: uint32(g.Region), Shards: g.Owns.Bytes(),

@@ -16,6 +16,7 @@ type Terms struct {
 	// Slot and Closes are set only if the terms are those of a plan's limit.
 	Slot   uint32
 	Closes Time
+	edits  Edits
 }
 
 // TermsOf returns the terms of a limit.
@@ -31,6 +32,7 @@ func TermsOf(l *tollgatev1.Limit) Terms {
 func SlotTerms(s *nodev1.Slot, epoch uint64) Terms {
 	t := TermsOf(s.Limit)
 	t.Slot, t.Closes = s.Number, Time(s.Closes)
+	t.edits = editsOf(s.Edits, epoch)
 	if s.Epoch != epoch {
 		t.Closes = min(t.Closes, 1) // as in Account.EnterEpoch
 	}
@@ -45,6 +47,7 @@ func (a *Account) Take(t Terms) {
 	a.Bucket = t.Bucket
 	a.Slot = t.Slot
 	a.Closes = t.Closes
+	a.slotEdits = t.edits
 }
 
 // Slots holds the terms of some of the plans' limits, by the number of the slot.
@@ -76,8 +79,9 @@ func (s Slots) Resolve(row *nodev1.AccountRow, epoch uint64) *nodev1.AccountRow 
 }
 
 // EditSlots is Edit for every account that follows one of some slots. It must come before any Edit
-// of the same entry that makes an account follow them.
+// of the same entry that makes an account follow them. It sets the slots' Edits, which the caller must save with them.
 func (l *Ledger) EditSlots(slots []*nodev1.Slot) {
+	l.recordSlotEdits(slots)
 	if len(slots) == 0 {
 		return
 	}

@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/holder"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/lab/quotasim"
 )
@@ -272,6 +273,11 @@ func (a *adversary) deploy() {
 	}
 	for range 1 + a.IntN(4) {
 		g := one(a, a.gates)
+		if a.IntN(2) == 0 {
+			end := int64(periods[name].At(a.now).End)
+			a.command(&nodev1.QuotaCommand{Draws: []*nodev1.Draw{{Gate: g.Table.Incarnation(), Account: a.accounts[name], End: end, Units: 1000}}})
+			g.catchUp()
+		}
 		g.call(name, one(a, []int{0, 3, plenty}))
 		edit()
 		a.start(g.name)
@@ -285,6 +291,52 @@ func (a *adversary) deploy() {
 		a.settle()
 	}
 	edit()
+	a.drain(name)
+}
+
+// seesaw lowers and raises a limit, by itself or by its plan, about the start of a window. Meanwhile gates fall
+// silent and return, hear of the edits late, collect debts and draw all that there is.
+func (a *adversary) seesaw() {
+	name := one(a, a.names)
+	if a.IntN(2) == 0 && periods[name] <= 60 {
+		a.now = max(a.now, periods[name].At(a.now).End.Add(-a.upTo(2*time.Second)))
+	}
+	a.settle()
+	for range 2 + a.IntN(5) {
+		if units := one(a, []int64{7, 100, 400, 1100, 4000}); a.IntN(2) == 0 {
+			a.put(name, limit{units: units})
+		} else {
+			a.putInPlan(name, units)
+		}
+		for range a.IntN(4) {
+			one(a, []func(){a.announce, a.announce, a.lend, a.feed, a.draw, a.send, a.misdeliver, a.restartKeeper, a.reload, a.drainOne, a.drainOne})()
+			a.pass(a.upTo(700 * time.Millisecond))
+		}
+	}
+	a.settle()
+	end := int64(periods[name].At(a.now).End)
+	a.command(&nodev1.QuotaCommand{Draws: []*nodev1.Draw{{Gate: one(a, a.gates).Table.Incarnation(), Account: a.accounts[name], End: end, Units: plenty}}})
+	a.settle()
+	a.drain(name)
+}
+
+// stutter has a gate ask for units while frames are lost, so that they are sent again, and every frame comes once more afterwards.
+func (a *adversary) stutter() {
+	name, g := one(a, a.names), one(a, a.gates)
+	var seen []holder.Parcel
+	a.loses = func(p holder.Parcel) bool {
+		seen = append(seen, p)
+		return a.IntN(3) == 0
+	}
+	for range 6 {
+		g.call(name, 30)
+		a.settle()
+		a.pass(600 * time.Millisecond)
+	}
+	a.loses = nil
+	for _, p := range seen {
+		a.deliver(p)
+	}
 	a.drain(name)
 }
 
@@ -304,7 +356,7 @@ func (a *adversary) edit() {
 
 func (a *adversary) deleteOne() { a.delete(one(a, a.names)) }
 
-func (a *adversary) restartKeeper() { a.Ledger = a.Rows.Load(nil) }
+func (a *adversary) restartKeeper() { a.Ledger = a.Rows.Load(a.slotTerms()) }
 
 func (a *adversary) newEpoch() {
 	one(a, []func(){a.beginEpoch, func() { a.restore(a.backup) }, func() { a.backup = a.backUp() }})()

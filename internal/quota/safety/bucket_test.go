@@ -150,7 +150,7 @@ func playBucket(t quotasim.Tester, scene, history uint64) {
 		}
 		limit := one(a, []uint64{1, 7, 20, 100})
 		least := (2*limit + uint64(c.seconds) - 1) / uint64(c.seconds)
-		c.putBucket(limit, least*one(a, []uint64{1, 1, 2, 3, 8})+one(a, []uint64{0, 0, 1, 20}))
+		c.putBucket(limit, least*one(a, []uint64{1, 1, 2, 3, 8, 20})+one(a, []uint64{0, 0, 1, 20}))
 	}
 	edit()
 	a.accounts[perSecond] = c.account
@@ -208,10 +208,27 @@ func playBucket(t quotasim.Tester, scene, history uint64) {
 		}
 		straddle()
 	}
+	// displace takes room from gates that are full, and lets their surpluses move or lie while the others refill.
+	displace := func() {
+		rest()
+		one(a, []func(){a.announce, a.stand, a.replace, a.join})()
+		if a.seal(a.last()); a.IntN(4) == 0 {
+			edit()
+		}
+		for range a.IntN(12) {
+			a.pass(a.upTo(1500 * time.Millisecond))
+			for _, g := range a.gates {
+				g.catchUp()
+			}
+			one(a, []func(){a.send, a.send, a.deliverAll, a.misdeliver, withdraw, receive})()
+		}
+		c.spendAll()
+		straddle()
+	}
 	skew := func() { one(a, a.gates).skew = a.upTo(2*tolerance-2*time.Millisecond) - tolerance + time.Millisecond }
 	moves := []func(){a.tick, a.tick, a.feed, a.settle, rest, rest, straddle, func() { c.spendAll() }, func() { c.spend(one(a, a.gates), 1+a.IntN(20)) }}
 	for _, fault := range [][]func(){
-		{withdraw, receive}, {siphon, siphon}, {a.send, a.misdeliver}, {skew}, {a.lagLog}, {a.announce, a.sealSome}, {a.stand, a.stand},
+		{displace, displace}, {withdraw, receive}, {siphon, siphon}, {a.send, a.misdeliver}, {skew}, {a.lagLog}, {a.announce, a.sealSome}, {a.stand, a.stand},
 		{a.replace, a.join}, {a.rarely(edit)}, {a.restartKeeper, a.reload}, {a.rarely(a.rarely(a.flap))}, {a.rarely(a.beginEpoch)}, {a.rarely(a.hibernate)},
 	} {
 		if a.IntN(5) < 2 {

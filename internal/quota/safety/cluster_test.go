@@ -8,6 +8,7 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/lease"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/holder"
@@ -55,6 +56,8 @@ type cluster struct {
 	frames   []holder.Parcel        // on their way between gates
 	commands []*nodev1.QuotaCommand // on their way to the log
 
+	loses func(holder.Parcel) bool // unless it is nil, says which frames the network drops
+
 	named, timed map[window]int64 // what was allowed, by the window that gates named and by the true time
 }
 
@@ -68,7 +71,8 @@ type backup struct {
 type state struct {
 	limits   [names]limit
 	accounts [names]uint32
-	retires  [names]ledger.Time // of the accounts whose limits have been deleted
+	retires  [names]ledger.Time  // of the accounts whose limits have been deleted
+	slots    [names]*nodev1.Slot // of a plan that has each limit; never edited
 }
 
 type limit struct {
@@ -97,6 +101,8 @@ type gate struct {
 	skew time.Duration
 	// leaving is set while it is out of the roster, and still answers its neighbours.
 	leaving bool
+	// loading is set while it is listed, and has yet to follow the feed.
+	loading bool
 
 	index uint64
 	lease lease.Lease
@@ -139,7 +145,8 @@ func (c *cluster) backUp() backup { return backup{c.state, maps.Clone(c.Rows)} }
 
 func (c *cluster) restore(b backup) {
 	c.state = b.state
-	c.Log = quotasim.Log{Ledger: b.rows.Load(nil), Twin: b.rows.Load(nil), Rows: maps.Clone(b.rows)}
+	c.Ledger = b.rows.Load(nil) // for its epoch
+	c.Log = quotasim.Log{Ledger: b.rows.Load(c.slotTerms()), Twin: b.rows.Load(c.slotTerms()), Rows: maps.Clone(b.rows)}
 	c.beginEpoch()
 	c.log[c.last()].restored = true
 }
@@ -172,6 +179,28 @@ func (c *cluster) put(name int, l limit) {
 	})
 }
 
+func (c *cluster) slotTerms() ledger.Slots {
+	epoch := c.Ledger.Deal().Epoch
+	return ledger.SlotsOf(slices.DeleteFunc(slices.Clone(c.slots[:]), func(s *nodev1.Slot) bool { return s == nil }), epoch)
+}
+
+// putInPlan edits a plan's limit, which the tenant has if it is on the plan. Otherwise the tenant then joins the plan.
+func (c *cluster) putInPlan(name int, units int64) {
+	account := c.limits[name].account
+	if account == 0 {
+		return
+	}
+	slot := &nodev1.Slot{Number: uint32(name + 1), Edits: c.slots[name].GetEdits(), Limit: &tollgatev1.Limit{Limit: uint64(units), WindowSeconds: uint32(periods[name])}}
+	c.slots[name], c.limits[name] = slot, limit{account: account, units: units, cost: 1}
+	c.commit(func(l *ledger.Ledger, _ ledger.Entry) {
+		if l.Account(account).Slot == 0 {
+			l.Edit(account, ledger.SlotTerms(slot, l.Deal().Epoch))
+		} else {
+			l.EditSlots([]*nodev1.Slot{slot})
+		}
+	})
+}
+
 func (c *cluster) delete(name int) {
 	if account := c.limits[name].account; account != 0 {
 		c.limits[name] = limit{}
@@ -183,7 +212,9 @@ func (c *cluster) delete(name int) {
 func presence(gates ...*gate) *nodev1.QuotaCommand {
 	p := new(nodev1.Presence)
 	for _, g := range gates {
-		p.Gates = append(p.Gates, g.Row())
+		row := g.Row()
+		row.Loading = g.loading
+		p.Gates = append(p.Gates, row)
 	}
 	return &nodev1.QuotaCommand{Presence: p}
 }
@@ -207,8 +238,10 @@ func (c *cluster) settle() {
 		}
 		c.commands = nil
 		for _, g := range c.gates {
-			g.catchUp()
-			g.work()
+			if !g.loading {
+				g.catchUp()
+				g.work()
+			}
 		}
 		c.deliverAll()
 	}
@@ -223,7 +256,7 @@ func (c *cluster) deliverAll() {
 }
 
 func (c *cluster) deliver(p holder.Parcel) {
-	if g := c.find(p.To.Incarnation); g != nil {
+	if g := c.find(p.To.Incarnation); g != nil && (c.loses == nil || !c.loses(p)) {
 		g.Receive(nil, p.Frame)
 		g.SendFrames()
 	}
@@ -297,7 +330,7 @@ func (g *gate) follow(index uint64) {
 }
 
 func (g *gate) takeSnapshot() {
-	g.FeedSnapshot(g.Rows.Snapshot(nil))
+	g.FeedSnapshot(g.Rows.Snapshot(g.slotTerms()))
 	g.reach(g.last())
 }
 

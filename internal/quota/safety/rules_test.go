@@ -38,8 +38,12 @@ var rules = []rule{
 	{"near an edge both windows are charged", "grant/charge.go", "if d.other != nil && !d.shadow {", "if false {"},
 	{"the giver gives a unit up", "grant/table.go", "b.units -= units\n", "\n"},
 	{"a gate that has resigned derives nothing more", "grant/open.go", " || b.number <= a.resigned", ""},
-	{"a successor counts what was issued before", "grant/successor.go", "b.issued += h.Issued", ""},
-	{"a debt goes with a handoff", "grant/successor.go", "issued + max(-b.units, 0)", "issued"},
+	{"a successor counts what was issued before", "grant/successor.go", "b.issued+h.Issued", "b.issued"},
+	{"a debt goes with a handoff", "grant/successor.go", "debt := max(-b.units, 0)", "debt := int64(0)"},
+	{"so does what was issued of the draws", "grant/successor.go", "a.awarded(deal, w, held)+debt", "debt"},
+	{"a pin is as high as any earlier limit", "ledger/edits.go", "return e.ceiling\n", "return 0\n"},
+	{"a kept frame is received once", "holder/resend.go", "if found || sequence < in.oldestKept {", "if false && found {"},
+	{"a surplus pays for the whole bucket's refill", "grant/bucket.go", "level-a.terms.Limit", "level"},
 	{"a frame is received once", "holder/mail.go", "if sequence <= *slot ||", "if false &&"},
 	{"a deposit is delivered once", "ledger/deposit.go", "= true\n\t\treturn true", "= true\n\t\treturn false"},
 	{"a draw leaves the newcomers' seats", "ledger/reserve.go", "d.leastBeyond(a, w, d.Latest().LastGate+1)", "d.leastBeyond(a, w, 0)"},
@@ -99,6 +103,10 @@ func TestCountOverspentHistories(t *testing.T) { countOverspent(t, movesInHistor
 // A deploy is many moves in one, so these histories are shorter.
 func TestCountOverspentHistoriesOfDeploys(t *testing.T) {
 	countOverspent(t, movesInHistory/5, (*adversary).deploy, (*adversary).deploy)
+}
+
+func TestCountOverspentHistoriesOfEditsAndLostFrames(t *testing.T) {
+	countOverspent(t, movesInHistory/8, (*adversary).seesaw, (*adversary).seesaw, (*adversary).seesaw, (*adversary).stutter)
 }
 
 func countOverspent(t *testing.T, moves int, more ...func(*adversary)) {

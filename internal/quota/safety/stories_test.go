@@ -82,9 +82,11 @@ func TestAFrameThatArrivesTwiceCountsOnce(t *testing.T) {
 	staying.allows(perHalfHour, 50, "it has its own quarter, and its neighbour's")
 
 	c.put(perHalfHour, limit{units: 200})
+	end := int64(periods[perHalfHour].At(c.now).End)
+	c.command(&nodev1.QuotaCommand{Draws: []*nodev1.Draw{{Gate: staying.Table.Incarnation(), Account: 1, End: end, Units: 50}}})
 	staying.catchUp()
 	c.deliver(frame)
-	staying.allows(perHalfHour, 50, "it has its region's half of the raise, and nothing from the repeat")
+	staying.allows(perHalfHour, 50, "it has drawn half of the raise, and has nothing from the repeat")
 }
 
 func TestAGateThatStopsHandsOverAndOneThatIsKilledForfeits(t *testing.T) {

@@ -32,8 +32,9 @@ type Slot struct {
 	Limit *v1.Limit `protobuf:"bytes,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Zero while the limit is in force. Otherwise no window opens that starts at this time or later:
 	// it is 1 while the slot is staged, and a time of `epoch` once the limit has been removed.
-	Closes        int64  `protobuf:"varint,3,opt,name=closes,proto3" json:"closes,omitempty"`
-	Epoch         uint64 `protobuf:"fixed64,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Closes        int64       `protobuf:"varint,3,opt,name=closes,proto3" json:"closes,omitempty"`
+	Epoch         uint64      `protobuf:"fixed64,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Edits         *LimitEdits `protobuf:"bytes,85,opt,name=edits,proto3" json:"edits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -96,6 +97,90 @@ func (x *Slot) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *Slot) GetEdits() *LimitEdits {
+	if x != nil {
+		return x.Edits
+	}
+	return nil
+}
+
+// LimitEdits is what the ledger remembers of the edits to a limit of under an hour. See ledger.Edits.
+type LimitEdits struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"fixed64,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Lowered       int64                  `protobuf:"varint,2,opt,name=lowered,proto3" json:"lowered,omitempty"`
+	Ceiling       int64                  `protobuf:"varint,3,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
+	PinnedEnd     int64                  `protobuf:"varint,4,opt,name=pinned_end,json=pinnedEnd,proto3" json:"pinned_end,omitempty"`
+	Pin           int64                  `protobuf:"varint,5,opt,name=pin,proto3" json:"pin,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LimitEdits) Reset() {
+	*x = LimitEdits{}
+	mi := &file_tollgate_node_v1_plan_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LimitEdits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LimitEdits) ProtoMessage() {}
+
+func (x *LimitEdits) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_plan_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LimitEdits.ProtoReflect.Descriptor instead.
+func (*LimitEdits) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_plan_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LimitEdits) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *LimitEdits) GetLowered() int64 {
+	if x != nil {
+		return x.Lowered
+	}
+	return 0
+}
+
+func (x *LimitEdits) GetCeiling() int64 {
+	if x != nil {
+		return x.Ceiling
+	}
+	return 0
+}
+
+func (x *LimitEdits) GetPinnedEnd() int64 {
+	if x != nil {
+		return x.PinnedEnd
+	}
+	return 0
+}
+
+func (x *LimitEdits) GetPin() int64 {
+	if x != nil {
+		return x.Pin
+	}
+	return 0
+}
+
 // PlanAccounts lists all of a tenant's accounts that follow slots. The two columns are of equal length.
 type PlanAccounts struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -110,7 +195,7 @@ type PlanAccounts struct {
 
 func (x *PlanAccounts) Reset() {
 	*x = PlanAccounts{}
-	mi := &file_tollgate_node_v1_plan_proto_msgTypes[1]
+	mi := &file_tollgate_node_v1_plan_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -122,7 +207,7 @@ func (x *PlanAccounts) String() string {
 func (*PlanAccounts) ProtoMessage() {}
 
 func (x *PlanAccounts) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_plan_proto_msgTypes[1]
+	mi := &file_tollgate_node_v1_plan_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -135,7 +220,7 @@ func (x *PlanAccounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanAccounts.ProtoReflect.Descriptor instead.
 func (*PlanAccounts) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_plan_proto_rawDescGZIP(), []int{1}
+	return file_tollgate_node_v1_plan_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *PlanAccounts) GetTenant() string {
@@ -186,7 +271,7 @@ type PlanRow struct {
 
 func (x *PlanRow) Reset() {
 	*x = PlanRow{}
-	mi := &file_tollgate_node_v1_plan_proto_msgTypes[2]
+	mi := &file_tollgate_node_v1_plan_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -198,7 +283,7 @@ func (x *PlanRow) String() string {
 func (*PlanRow) ProtoMessage() {}
 
 func (x *PlanRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_plan_proto_msgTypes[2]
+	mi := &file_tollgate_node_v1_plan_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -211,7 +296,7 @@ func (x *PlanRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanRow.ProtoReflect.Descriptor instead.
 func (*PlanRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_plan_proto_rawDescGZIP(), []int{2}
+	return file_tollgate_node_v1_plan_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PlanRow) GetPlan() *v1.Plan {
@@ -268,7 +353,7 @@ type PlanSweep struct {
 
 func (x *PlanSweep) Reset() {
 	*x = PlanSweep{}
-	mi := &file_tollgate_node_v1_plan_proto_msgTypes[3]
+	mi := &file_tollgate_node_v1_plan_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -280,7 +365,7 @@ func (x *PlanSweep) String() string {
 func (*PlanSweep) ProtoMessage() {}
 
 func (x *PlanSweep) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_plan_proto_msgTypes[3]
+	mi := &file_tollgate_node_v1_plan_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -293,7 +378,7 @@ func (x *PlanSweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanSweep.ProtoReflect.Descriptor instead.
 func (*PlanSweep) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_plan_proto_rawDescGZIP(), []int{3}
+	return file_tollgate_node_v1_plan_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PlanSweep) GetAfter() string {
@@ -314,12 +399,21 @@ var File_tollgate_node_v1_plan_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_plan_proto_rawDesc = "" +
 	"\n" +
-	"\x1btollgate/node/v1/plan.proto\x12\x10tollgate.node.v1\x1a\x18tollgate/v1/change.proto\"v\n" +
+	"\x1btollgate/node/v1/plan.proto\x12\x10tollgate.node.v1\x1a\x18tollgate/v1/change.proto\"\xaa\x01\n" +
 	"\x04Slot\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12(\n" +
 	"\x05limit\x18\x02 \x01(\v2\x12.tollgate.v1.LimitR\x05limit\x12\x16\n" +
 	"\x06closes\x18\x03 \x01(\x03R\x06closes\x12\x14\n" +
-	"\x05epoch\x18\x04 \x01(\x06R\x05epoch\"n\n" +
+	"\x05epoch\x18\x04 \x01(\x06R\x05epoch\x122\n" +
+	"\x05edits\x18U \x01(\v2\x1c.tollgate.node.v1.LimitEditsR\x05edits\"\x87\x01\n" +
+	"\n" +
+	"LimitEdits\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x18\n" +
+	"\alowered\x18\x02 \x01(\x03R\alowered\x12\x18\n" +
+	"\aceiling\x18\x03 \x01(\x03R\aceiling\x12\x1d\n" +
+	"\n" +
+	"pinned_end\x18\x04 \x01(\x03R\tpinnedEnd\x12\x10\n" +
+	"\x03pin\x18\x05 \x01(\x03R\x03pin\"n\n" +
 	"\fPlanAccounts\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05slots\x18\x02 \x03(\rR\x05slots\x12\x1a\n" +
@@ -348,24 +442,26 @@ func file_tollgate_node_v1_plan_proto_rawDescGZIP() []byte {
 	return file_tollgate_node_v1_plan_proto_rawDescData
 }
 
-var file_tollgate_node_v1_plan_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_tollgate_node_v1_plan_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_tollgate_node_v1_plan_proto_goTypes = []any{
 	(*Slot)(nil),         // 0: tollgate.node.v1.Slot
-	(*PlanAccounts)(nil), // 1: tollgate.node.v1.PlanAccounts
-	(*PlanRow)(nil),      // 2: tollgate.node.v1.PlanRow
-	(*PlanSweep)(nil),    // 3: tollgate.node.v1.PlanSweep
-	(*v1.Limit)(nil),     // 4: tollgate.v1.Limit
-	(*v1.Plan)(nil),      // 5: tollgate.v1.Plan
+	(*LimitEdits)(nil),   // 1: tollgate.node.v1.LimitEdits
+	(*PlanAccounts)(nil), // 2: tollgate.node.v1.PlanAccounts
+	(*PlanRow)(nil),      // 3: tollgate.node.v1.PlanRow
+	(*PlanSweep)(nil),    // 4: tollgate.node.v1.PlanSweep
+	(*v1.Limit)(nil),     // 5: tollgate.v1.Limit
+	(*v1.Plan)(nil),      // 6: tollgate.v1.Plan
 }
 var file_tollgate_node_v1_plan_proto_depIdxs = []int32{
-	4, // 0: tollgate.node.v1.Slot.limit:type_name -> tollgate.v1.Limit
-	5, // 1: tollgate.node.v1.PlanRow.plan:type_name -> tollgate.v1.Plan
-	0, // 2: tollgate.node.v1.PlanRow.slots:type_name -> tollgate.node.v1.Slot
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	5, // 0: tollgate.node.v1.Slot.limit:type_name -> tollgate.v1.Limit
+	1, // 1: tollgate.node.v1.Slot.edits:type_name -> tollgate.node.v1.LimitEdits
+	6, // 2: tollgate.node.v1.PlanRow.plan:type_name -> tollgate.v1.Plan
+	0, // 3: tollgate.node.v1.PlanRow.slots:type_name -> tollgate.node.v1.Slot
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_plan_proto_init() }
@@ -379,7 +475,7 @@ func file_tollgate_node_v1_plan_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_plan_proto_rawDesc), len(file_tollgate_node_v1_plan_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -39,7 +39,9 @@ type QuotaCommand struct {
 	// Accounts whose open long windows an operator has reopened.
 	Reopen []uint32 `protobuf:"varint,22,rep,packed,name=reopen,proto3" json:"reopen,omitempty"`
 	// The operator has also reopened those of the accounts that are yet to be made in this epoch.
-	ReopenNew     bool `protobuf:"varint,23,opt,name=reopen_new,json=reopenNew,proto3" json:"reopen_new,omitempty"`
+	ReopenNew bool `protobuf:"varint,23,opt,name=reopen_new,json=reopenNew,proto3" json:"reopen_new,omitempty"`
+	// The incarnations of gates that have handed over all that they had.
+	Farewells     []uint64 `protobuf:"fixed64,85,rep,packed,name=farewells,proto3" json:"farewells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -149,6 +151,13 @@ func (x *QuotaCommand) GetReopenNew() bool {
 		return x.ReopenNew
 	}
 	return false
+}
+
+func (x *QuotaCommand) GetFarewells() []uint64 {
+	if x != nil {
+		return x.Farewells
+	}
+	return nil
 }
 
 type Presence struct {
@@ -448,9 +457,12 @@ type Deposit struct {
 	// Messages, as package holder encodes them.
 	Messages []byte `protobuf:"bytes,3,opt,name=messages,proto3" json:"messages,omitempty"`
 	// The ledger sets these: the deposit's number, when it was made, and the gate that gets it.
-	Number        uint64 `protobuf:"varint,4,opt,name=number,proto3" json:"number,omitempty"`
-	Time          int64  `protobuf:"varint,5,opt,name=time,proto3" json:"time,omitempty"`
-	Gate          uint64 `protobuf:"fixed64,6,opt,name=gate,proto3" json:"gate,omitempty"`
+	// Until the deposit is delivered, gate is the one that made it.
+	Number uint64 `protobuf:"varint,4,opt,name=number,proto3" json:"number,omitempty"`
+	Time   int64  `protobuf:"varint,5,opt,name=time,proto3" json:"time,omitempty"`
+	Gate   uint64 `protobuf:"fixed64,6,opt,name=gate,proto3" json:"gate,omitempty"`
+	// The highest number that any gate had been given when it was made.
+	LastGate      uint32 `protobuf:"varint,85,opt,name=last_gate,json=lastGate,proto3" json:"last_gate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -523,6 +535,13 @@ func (x *Deposit) GetTime() int64 {
 func (x *Deposit) GetGate() uint64 {
 	if x != nil {
 		return x.Gate
+	}
+	return 0
+}
+
+func (x *Deposit) GetLastGate() uint32 {
+	if x != nil {
+		return x.LastGate
 	}
 	return 0
 }
@@ -693,7 +712,9 @@ type GateRow struct {
 	Number uint32 `protobuf:"varint,4,opt,name=number,proto3" json:"number,omitempty"`
 	Region uint32 `protobuf:"varint,5,opt,name=region,proto3" json:"region,omitempty"`
 	// A bit for each shard that it owns.
-	Shards        []byte `protobuf:"bytes,6,opt,name=shards,proto3" json:"shards,omitempty"`
+	Shards []byte `protobuf:"bytes,6,opt,name=shards,proto3" json:"shards,omitempty"`
+	// Only in a Presence: it is still loading the policy, and so cannot yet be given a deposit.
+	Loading       bool `protobuf:"varint,85,opt,name=loading,proto3" json:"loading,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -770,6 +791,13 @@ func (x *GateRow) GetShards() []byte {
 	return nil
 }
 
+func (x *GateRow) GetLoading() bool {
+	if x != nil {
+		return x.Loading
+	}
+	return false
+}
+
 type RosterRow struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Number   uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
@@ -779,7 +807,9 @@ type RosterRow struct {
 	Gates    []*GateRow             `protobuf:"bytes,5,rep,name=gates,proto3" json:"gates,omitempty"`
 	LastGate uint32                 `protobuf:"varint,6,opt,name=last_gate,json=lastGate,proto3" json:"last_gate,omitempty"`
 	// Those that have returned come first, in the order in which they did.
-	Absences      []*AbsenceRow `protobuf:"bytes,7,rep,name=absences,proto3" json:"absences,omitempty"`
+	Absences []*AbsenceRow `protobuf:"bytes,7,rep,name=absences,proto3" json:"absences,omitempty"`
+	// Oldest first. Only the latest roster's list is kept up to date.
+	Missing       []*MissingRow `protobuf:"bytes,85,rep,name=missing,proto3" json:"missing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -863,6 +893,92 @@ func (x *RosterRow) GetAbsences() []*AbsenceRow {
 	return nil
 }
 
+func (x *RosterRow) GetMissing() []*MissingRow {
+	if x != nil {
+		return x.Missing
+	}
+	return nil
+}
+
+// MissingRow is a gate that has left the roster, and has not said that it handed over its units.
+type MissingRow struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Name        string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Since       int64                  `protobuf:"varint,3,opt,name=since,proto3" json:"since,omitempty"`
+	// A gate of the same name has started since, so this one is taken to be dead.
+	Replaced bool `protobuf:"varint,4,opt,name=replaced,proto3" json:"replaced,omitempty"`
+	// The reverse case: it has handed over, and is still in the roster.
+	HandedOver    bool `protobuf:"varint,5,opt,name=handed_over,json=handedOver,proto3" json:"handed_over,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MissingRow) Reset() {
+	*x = MissingRow{}
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MissingRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MissingRow) ProtoMessage() {}
+
+func (x *MissingRow) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MissingRow.ProtoReflect.Descriptor instead.
+func (*MissingRow) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *MissingRow) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *MissingRow) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *MissingRow) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *MissingRow) GetReplaced() bool {
+	if x != nil {
+		return x.Replaced
+	}
+	return false
+}
+
+func (x *MissingRow) GetHandedOver() bool {
+	if x != nil {
+		return x.HandedOver
+	}
+	return false
+}
+
 // AbsenceRow is a region that has lately had gates, and has none in a roster.
 type AbsenceRow struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -877,7 +993,7 @@ type AbsenceRow struct {
 
 func (x *AbsenceRow) Reset() {
 	*x = AbsenceRow{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[11]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +1005,7 @@ func (x *AbsenceRow) String() string {
 func (*AbsenceRow) ProtoMessage() {}
 
 func (x *AbsenceRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[11]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +1018,7 @@ func (x *AbsenceRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbsenceRow.ProtoReflect.Descriptor instead.
 func (*AbsenceRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{11}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AbsenceRow) GetRegion() uint32 {
@@ -954,13 +1070,16 @@ type AccountRow struct {
 	Burst         int64  `protobuf:"varint,31,opt,name=burst,proto3" json:"burst,omitempty"`
 	BucketSeconds uint32 `protobuf:"varint,32,opt,name=bucket_seconds,json=bucketSeconds,proto3" json:"bucket_seconds,omitempty"`
 	Pooled        bool   `protobuf:"varint,33,opt,name=pooled,proto3" json:"pooled,omitempty"`
+	// Of the account itself, and of the slot that it follows.
+	Edits         *LimitEdits `protobuf:"bytes,85,opt,name=edits,proto3" json:"edits,omitempty"`
+	SlotEdits     *LimitEdits `protobuf:"bytes,86,opt,name=slot_edits,json=slotEdits,proto3" json:"slot_edits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AccountRow) Reset() {
 	*x = AccountRow{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[12]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +1091,7 @@ func (x *AccountRow) String() string {
 func (*AccountRow) ProtoMessage() {}
 
 func (x *AccountRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[12]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +1104,7 @@ func (x *AccountRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountRow.ProtoReflect.Descriptor instead.
 func (*AccountRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{12}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AccountRow) GetId() uint32 {
@@ -1107,6 +1226,20 @@ func (x *AccountRow) GetPooled() bool {
 	return false
 }
 
+func (x *AccountRow) GetEdits() *LimitEdits {
+	if x != nil {
+		return x.Edits
+	}
+	return nil
+}
+
+func (x *AccountRow) GetSlotEdits() *LimitEdits {
+	if x != nil {
+		return x.SlotEdits
+	}
+	return nil
+}
+
 type StandingRow struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	From     int64                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
@@ -1122,7 +1255,7 @@ type StandingRow struct {
 
 func (x *StandingRow) Reset() {
 	*x = StandingRow{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[13]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1134,7 +1267,7 @@ func (x *StandingRow) String() string {
 func (*StandingRow) ProtoMessage() {}
 
 func (x *StandingRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[13]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1147,7 +1280,7 @@ func (x *StandingRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingRow.ProtoReflect.Descriptor instead.
 func (*StandingRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{13}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StandingRow) GetFrom() int64 {
@@ -1205,7 +1338,7 @@ type LedgerRow struct {
 
 func (x *LedgerRow) Reset() {
 	*x = LedgerRow{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[14]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1217,7 +1350,7 @@ func (x *LedgerRow) String() string {
 func (*LedgerRow) ProtoMessage() {}
 
 func (x *LedgerRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[14]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1230,7 +1363,7 @@ func (x *LedgerRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerRow.ProtoReflect.Descriptor instead.
 func (*LedgerRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{14}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LedgerRow) GetKind() isLedgerRow_Kind {
@@ -1378,14 +1511,16 @@ type LedgerHead struct {
 	// See QuotaCommand.reopen_new.
 	ReopenNew bool `protobuf:"varint,9,opt,name=reopen_new,json=reopenNew,proto3" json:"reopen_new,omitempty"`
 	// See LongUpdate.format.
-	Format        uint32 `protobuf:"varint,10,opt,name=format,proto3" json:"format,omitempty"`
+	Format uint32 `protobuf:"varint,10,opt,name=format,proto3" json:"format,omitempty"`
+	// When the ledger began to keep LimitEdits, or zero if it has for all of this epoch.
+	EditsFrom     int64 `protobuf:"varint,85,opt,name=edits_from,json=editsFrom,proto3" json:"edits_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LedgerHead) Reset() {
 	*x = LedgerHead{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[15]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1532,7 @@ func (x *LedgerHead) String() string {
 func (*LedgerHead) ProtoMessage() {}
 
 func (x *LedgerHead) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[15]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1545,7 @@ func (x *LedgerHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerHead.ProtoReflect.Descriptor instead.
 func (*LedgerHead) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{15}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LedgerHead) GetEpoch() *EpochRow {
@@ -1483,6 +1618,13 @@ func (x *LedgerHead) GetFormat() uint32 {
 	return 0
 }
 
+func (x *LedgerHead) GetEditsFrom() int64 {
+	if x != nil {
+		return x.EditsFrom
+	}
+	return 0
+}
+
 type KeeperRow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1494,7 +1636,7 @@ type KeeperRow struct {
 
 func (x *KeeperRow) Reset() {
 	*x = KeeperRow{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[16]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1506,7 +1648,7 @@ func (x *KeeperRow) String() string {
 func (*KeeperRow) ProtoMessage() {}
 
 func (x *KeeperRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[16]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1519,7 +1661,7 @@ func (x *KeeperRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeeperRow.ProtoReflect.Descriptor instead.
 func (*KeeperRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{16}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *KeeperRow) GetName() string {
@@ -1566,7 +1708,7 @@ type QuotaBatch struct {
 
 func (x *QuotaBatch) Reset() {
 	*x = QuotaBatch{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[17]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1578,7 +1720,7 @@ func (x *QuotaBatch) String() string {
 func (*QuotaBatch) ProtoMessage() {}
 
 func (x *QuotaBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[17]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1591,7 +1733,7 @@ func (x *QuotaBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaBatch.ProtoReflect.Descriptor instead.
 func (*QuotaBatch) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{17}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *QuotaBatch) GetHello() *Hello {
@@ -1662,7 +1804,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[18]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1674,7 +1816,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[18]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1687,7 +1829,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{18}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Tally) GetRound() int64 {
@@ -1729,7 +1871,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[19]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1741,7 +1883,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[19]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1754,7 +1896,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{19}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Hello) GetIncarnation() uint64 {
@@ -1809,14 +1951,19 @@ type Frame struct {
 	// Counts the frames from this gate to that one, so that a repeat is ignored.
 	Sequence uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Messages, as package holder encodes them.
-	Messages      []byte `protobuf:"bytes,5,opt,name=messages,proto3" json:"messages,omitempty"`
+	Messages []byte `protobuf:"bytes,5,opt,name=messages,proto3" json:"messages,omitempty"`
+	// Set if the sender keeps the frame, and sends its units again until they are acknowledged.
+	// It is the lowest sequence number that the sender still keeps for this receiver.
+	OldestKept uint64 `protobuf:"varint,85,opt,name=oldest_kept,json=oldestKept,proto3" json:"oldest_kept,omitempty"`
+	// The sequence numbers of kept frames that the sender has had from the receiver.
+	Acks          []uint64 `protobuf:"varint,86,rep,packed,name=acks,proto3" json:"acks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Frame) Reset() {
 	*x = Frame{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[20]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1828,7 +1975,7 @@ func (x *Frame) String() string {
 func (*Frame) ProtoMessage() {}
 
 func (x *Frame) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[20]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1841,7 +1988,7 @@ func (x *Frame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frame.ProtoReflect.Descriptor instead.
 func (*Frame) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{20}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Frame) GetFrom() uint32 {
@@ -1879,6 +2026,20 @@ func (x *Frame) GetMessages() []byte {
 	return nil
 }
 
+func (x *Frame) GetOldestKept() uint64 {
+	if x != nil {
+		return x.OldestKept
+	}
+	return 0
+}
+
+func (x *Frame) GetAcks() []uint64 {
+	if x != nil {
+		return x.Acks
+	}
+	return nil
+}
+
 // Loans goes from a gate to a neighbour, and returns with the answers filled in. Answers come in the order of the requests.
 type Loans struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1890,7 +2051,7 @@ type Loans struct {
 
 func (x *Loans) Reset() {
 	*x = Loans{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[21]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1902,7 +2063,7 @@ func (x *Loans) String() string {
 func (*Loans) ProtoMessage() {}
 
 func (x *Loans) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[21]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1915,7 +2076,7 @@ func (x *Loans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loans.ProtoReflect.Descriptor instead.
 func (*Loans) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{21}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Loans) GetEpoch() uint64 {
@@ -1951,7 +2112,7 @@ type Loan struct {
 
 func (x *Loan) Reset() {
 	*x = Loan{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[22]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1963,7 +2124,7 @@ func (x *Loan) String() string {
 func (*Loan) ProtoMessage() {}
 
 func (x *Loan) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[22]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1976,7 +2137,7 @@ func (x *Loan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loan.ProtoReflect.Descriptor instead.
 func (*Loan) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{22}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Loan) GetAccount() uint32 {
@@ -2046,7 +2207,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[23]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2058,7 +2219,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[23]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2071,7 +2232,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{23}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Survey) GetKeeper() string {
@@ -2137,7 +2298,7 @@ type SurveyLine struct {
 
 func (x *SurveyLine) Reset() {
 	*x = SurveyLine{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[24]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2149,7 +2310,7 @@ func (x *SurveyLine) String() string {
 func (*SurveyLine) ProtoMessage() {}
 
 func (x *SurveyLine) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[24]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2162,7 +2323,7 @@ func (x *SurveyLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyLine.ProtoReflect.Descriptor instead.
 func (*SurveyLine) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{24}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SurveyLine) GetAccount() uint32 {
@@ -2211,7 +2372,7 @@ var File_tollgate_node_v1_quota_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctollgate/node/v1/quota.proto\x12\x10tollgate.node.v1\x1a\x1btollgate/node/v1/long.proto\x1a\x1btollgate/node/v1/plan.proto\x1a\x18tollgate/v1/shadow.proto\"\xad\x04\n" +
+	"\x1ctollgate/node/v1/quota.proto\x12\x10tollgate.node.v1\x1a\x1btollgate/node/v1/long.proto\x1a\x1btollgate/node/v1/plan.proto\x1a\x18tollgate/v1/shadow.proto\"\xcb\x04\n" +
 	"\fQuotaCommand\x126\n" +
 	"\bpresence\x18\x01 \x01(\v2\x1a.tollgate.node.v1.PresenceR\bpresence\x12*\n" +
 	"\x04seal\x18\x02 \x01(\v2\x16.tollgate.node.v1.SealR\x04seal\x12?\n" +
@@ -2224,7 +2385,8 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\x05votes\x18\x15 \x03(\v2\x1c.tollgate.node.v1.BrokerVoteR\x05votes\x12\x16\n" +
 	"\x06reopen\x18\x16 \x03(\rR\x06reopen\x12\x1d\n" +
 	"\n" +
-	"reopen_new\x18\x17 \x01(\bR\treopenNew\";\n" +
+	"reopen_new\x18\x17 \x01(\bR\treopenNew\x12\x1c\n" +
+	"\tfarewells\x18U \x03(\x06R\tfarewells\";\n" +
 	"\bPresence\x12/\n" +
 	"\x05gates\x18\x01 \x03(\v2\x19.tollgate.node.v1.GateRowR\x05gates\"P\n" +
 	"\x04Seal\x12\x14\n" +
@@ -2242,14 +2404,15 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\x04gate\x18\x01 \x01(\x06R\x04gate\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\rR\aaccount\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\x03R\x03end\x12\x14\n" +
-	"\x05units\x18\x04 \x01(\x03R\x05units\"\x93\x01\n" +
+	"\x05units\x18\x04 \x01(\x03R\x05units\"\xb0\x01\n" +
 	"\aDeposit\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x1a\n" +
 	"\bmessages\x18\x03 \x01(\fR\bmessages\x12\x16\n" +
 	"\x06number\x18\x04 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04time\x18\x05 \x01(\x03R\x04time\x12\x12\n" +
-	"\x04gate\x18\x06 \x01(\x06R\x04gate\"\xa5\x03\n" +
+	"\x04gate\x18\x06 \x01(\x06R\x04gate\x12\x1b\n" +
+	"\tlast_gate\x18U \x01(\rR\blastGate\"\xa5\x03\n" +
 	"\fLedgerUpdate\x120\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x1a.tollgate.node.v1.EpochRowR\x05epoch\x125\n" +
 	"\arosters\x18\x02 \x03(\v2\x1b.tollgate.node.v1.RosterRowR\arosters\x12'\n" +
@@ -2263,14 +2426,15 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\x04long\x18\x14 \x01(\v2\x1c.tollgate.node.v1.LongUpdateR\x04long\"8\n" +
 	"\bEpochRow\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x16\n" +
-	"\x06closed\x18\x02 \x03(\x03R\x06closed\"\xa1\x01\n" +
+	"\x06closed\x18\x02 \x03(\x03R\x06closed\"\xbb\x01\n" +
 	"\aGateRow\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06number\x18\x04 \x01(\rR\x06number\x12\x16\n" +
 	"\x06region\x18\x05 \x01(\rR\x06region\x12\x16\n" +
-	"\x06shards\x18\x06 \x01(\fR\x06shards\"\xf1\x01\n" +
+	"\x06shards\x18\x06 \x01(\fR\x06shards\x12\x18\n" +
+	"\aloading\x18U \x01(\bR\aloading\"\xa9\x02\n" +
 	"\tRosterRow\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x14\n" +
@@ -2278,13 +2442,22 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\bunsealed\x18\x04 \x01(\x04R\bunsealed\x12/\n" +
 	"\x05gates\x18\x05 \x03(\v2\x19.tollgate.node.v1.GateRowR\x05gates\x12\x1b\n" +
 	"\tlast_gate\x18\x06 \x01(\rR\blastGate\x128\n" +
-	"\babsences\x18\a \x03(\v2\x1c.tollgate.node.v1.AbsenceRowR\babsences\"u\n" +
+	"\babsences\x18\a \x03(\v2\x1c.tollgate.node.v1.AbsenceRowR\babsences\x126\n" +
+	"\amissing\x18U \x03(\v2\x1c.tollgate.node.v1.MissingRowR\amissing\"\x95\x01\n" +
+	"\n" +
+	"MissingRow\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
+	"\x05since\x18\x03 \x01(\x03R\x05since\x12\x1a\n" +
+	"\breplaced\x18\x04 \x01(\bR\breplaced\x12\x1f\n" +
+	"\vhanded_over\x18\x05 \x01(\bR\n" +
+	"handedOver\"u\n" +
 	"\n" +
 	"AbsenceRow\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\rR\x06region\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x1c\n" +
 	"\tsuccessor\x18\x03 \x01(\x06R\tsuccessor\x12\x1b\n" +
-	"\tlast_gate\x18\x04 \x01(\rR\blastGate\"\xd4\x03\n" +
+	"\tlast_gate\x18\x04 \x01(\rR\blastGate\"\xc5\x04\n" +
 	"\n" +
 	"AccountRow\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
@@ -2304,7 +2477,10 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\x04slot\x18\x1e \x01(\rR\x04slot\x12\x14\n" +
 	"\x05burst\x18\x1f \x01(\x03R\x05burst\x12%\n" +
 	"\x0ebucket_seconds\x18  \x01(\rR\rbucketSeconds\x12\x16\n" +
-	"\x06pooled\x18! \x01(\bR\x06pooled\"\x8b\x01\n" +
+	"\x06pooled\x18! \x01(\bR\x06pooled\x122\n" +
+	"\x05edits\x18U \x01(\v2\x1c.tollgate.node.v1.LimitEditsR\x05edits\x12;\n" +
+	"\n" +
+	"slot_edits\x18V \x01(\v2\x1c.tollgate.node.v1.LimitEditsR\tslotEdits\"\x8b\x01\n" +
 	"\vStandingRow\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x1a\n" +
 	"\bunsealed\x18\x02 \x01(\x04R\bunsealed\x12\x18\n" +
@@ -2321,7 +2497,7 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\n" +
 	"long_terms\x18\x15 \x01(\v2\x1e.tollgate.node.v1.LongTermsRowH\x00R\tlongTerms\x122\n" +
 	"\x05share\x18\x16 \x01(\v2\x1a.tollgate.node.v1.ShareRowH\x00R\x05shareB\x06\n" +
-	"\x04kindJ\x04\b\x01\x10\x04\"\xb6\x02\n" +
+	"\x04kindJ\x04\b\x01\x10\x04\"\xd5\x02\n" +
 	"\n" +
 	"LedgerHead\x120\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x1a.tollgate.node.v1.EpochRowR\x05epoch\x12\x12\n" +
@@ -2335,7 +2511,9 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\n" +
 	"reopen_new\x18\t \x01(\bR\treopenNew\x12\x16\n" +
 	"\x06format\x18\n" +
-	" \x01(\rR\x06format\"r\n" +
+	" \x01(\rR\x06format\x12\x1d\n" +
+	"\n" +
+	"edits_from\x18U \x01(\x03R\teditsFrom\"r\n" +
 	"\tKeeperRow\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12/\n" +
@@ -2361,13 +2539,16 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\aleaving\x18\x04 \x01(\bR\aleaving\x12\x1a\n" +
 	"\bstarting\x18\t \x01(\bR\bstarting\x12\x1a\n" +
 	"\bstopping\x18\n" +
-	" \x01(\bR\bstopping\"y\n" +
+	" \x01(\bR\bstopping\"\xae\x01\n" +
 	"\x05Frame\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\rR\x02to\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\aR\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x1a\n" +
-	"\bmessages\x18\x05 \x01(\fR\bmessages\"K\n" +
+	"\bmessages\x18\x05 \x01(\fR\bmessages\x12\x1f\n" +
+	"\voldest_kept\x18U \x01(\x04R\n" +
+	"oldestKept\x12\x12\n" +
+	"\x04acks\x18V \x03(\x04R\x04acks\"K\n" +
 	"\x05Loans\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12,\n" +
 	"\x05loans\x18\x02 \x03(\v2\x16.tollgate.node.v1.LoanR\x05loans\"\xa6\x01\n" +
@@ -2408,7 +2589,7 @@ func file_tollgate_node_v1_quota_proto_rawDescGZIP() []byte {
 	return file_tollgate_node_v1_quota_proto_rawDescData
 }
 
-var file_tollgate_node_v1_quota_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_tollgate_node_v1_quota_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_tollgate_node_v1_quota_proto_goTypes = []any{
 	(*QuotaCommand)(nil),          // 0: tollgate.node.v1.QuotaCommand
 	(*Presence)(nil),              // 1: tollgate.node.v1.Presence
@@ -2421,31 +2602,33 @@ var file_tollgate_node_v1_quota_proto_goTypes = []any{
 	(*EpochRow)(nil),              // 8: tollgate.node.v1.EpochRow
 	(*GateRow)(nil),               // 9: tollgate.node.v1.GateRow
 	(*RosterRow)(nil),             // 10: tollgate.node.v1.RosterRow
-	(*AbsenceRow)(nil),            // 11: tollgate.node.v1.AbsenceRow
-	(*AccountRow)(nil),            // 12: tollgate.node.v1.AccountRow
-	(*StandingRow)(nil),           // 13: tollgate.node.v1.StandingRow
-	(*LedgerRow)(nil),             // 14: tollgate.node.v1.LedgerRow
-	(*LedgerHead)(nil),            // 15: tollgate.node.v1.LedgerHead
-	(*KeeperRow)(nil),             // 16: tollgate.node.v1.KeeperRow
-	(*QuotaBatch)(nil),            // 17: tollgate.node.v1.QuotaBatch
-	(*Tally)(nil),                 // 18: tollgate.node.v1.Tally
-	(*Hello)(nil),                 // 19: tollgate.node.v1.Hello
-	(*Frame)(nil),                 // 20: tollgate.node.v1.Frame
-	(*Loans)(nil),                 // 21: tollgate.node.v1.Loans
-	(*Loan)(nil),                  // 22: tollgate.node.v1.Loan
-	(*Survey)(nil),                // 23: tollgate.node.v1.Survey
-	(*SurveyLine)(nil),            // 24: tollgate.node.v1.SurveyLine
-	(*BrokerCommand)(nil),         // 25: tollgate.node.v1.BrokerCommand
-	(*BrokerVote)(nil),            // 26: tollgate.node.v1.BrokerVote
-	(*Slot)(nil),                  // 27: tollgate.node.v1.Slot
-	(*LongUpdate)(nil),            // 28: tollgate.node.v1.LongUpdate
-	(*RegionRow)(nil),             // 29: tollgate.node.v1.RegionRow
-	(*LongTermsRow)(nil),          // 30: tollgate.node.v1.LongTermsRow
-	(*ShareRow)(nil),              // 31: tollgate.node.v1.ShareRow
-	(*MarkRequest)(nil),           // 32: tollgate.node.v1.MarkRequest
-	(*MarkReply)(nil),             // 33: tollgate.node.v1.MarkReply
-	(*v1.ShadowRulesRequest)(nil), // 34: tollgate.v1.ShadowRulesRequest
-	(*v1.ShadowRule)(nil),         // 35: tollgate.v1.ShadowRule
+	(*MissingRow)(nil),            // 11: tollgate.node.v1.MissingRow
+	(*AbsenceRow)(nil),            // 12: tollgate.node.v1.AbsenceRow
+	(*AccountRow)(nil),            // 13: tollgate.node.v1.AccountRow
+	(*StandingRow)(nil),           // 14: tollgate.node.v1.StandingRow
+	(*LedgerRow)(nil),             // 15: tollgate.node.v1.LedgerRow
+	(*LedgerHead)(nil),            // 16: tollgate.node.v1.LedgerHead
+	(*KeeperRow)(nil),             // 17: tollgate.node.v1.KeeperRow
+	(*QuotaBatch)(nil),            // 18: tollgate.node.v1.QuotaBatch
+	(*Tally)(nil),                 // 19: tollgate.node.v1.Tally
+	(*Hello)(nil),                 // 20: tollgate.node.v1.Hello
+	(*Frame)(nil),                 // 21: tollgate.node.v1.Frame
+	(*Loans)(nil),                 // 22: tollgate.node.v1.Loans
+	(*Loan)(nil),                  // 23: tollgate.node.v1.Loan
+	(*Survey)(nil),                // 24: tollgate.node.v1.Survey
+	(*SurveyLine)(nil),            // 25: tollgate.node.v1.SurveyLine
+	(*BrokerCommand)(nil),         // 26: tollgate.node.v1.BrokerCommand
+	(*BrokerVote)(nil),            // 27: tollgate.node.v1.BrokerVote
+	(*Slot)(nil),                  // 28: tollgate.node.v1.Slot
+	(*LongUpdate)(nil),            // 29: tollgate.node.v1.LongUpdate
+	(*LimitEdits)(nil),            // 30: tollgate.node.v1.LimitEdits
+	(*RegionRow)(nil),             // 31: tollgate.node.v1.RegionRow
+	(*LongTermsRow)(nil),          // 32: tollgate.node.v1.LongTermsRow
+	(*ShareRow)(nil),              // 33: tollgate.node.v1.ShareRow
+	(*MarkRequest)(nil),           // 34: tollgate.node.v1.MarkRequest
+	(*MarkReply)(nil),             // 35: tollgate.node.v1.MarkReply
+	(*v1.ShadowRulesRequest)(nil), // 36: tollgate.v1.ShadowRulesRequest
+	(*v1.ShadowRule)(nil),         // 37: tollgate.v1.ShadowRule
 }
 var file_tollgate_node_v1_quota_proto_depIdxs = []int32{
 	1,  // 0: tollgate.node.v1.QuotaCommand.presence:type_name -> tollgate.node.v1.Presence
@@ -2455,46 +2638,49 @@ var file_tollgate_node_v1_quota_proto_depIdxs = []int32{
 	6,  // 4: tollgate.node.v1.QuotaCommand.deposits:type_name -> tollgate.node.v1.Deposit
 	9,  // 5: tollgate.node.v1.QuotaCommand.owners:type_name -> tollgate.node.v1.GateRow
 	4,  // 6: tollgate.node.v1.QuotaCommand.scatters:type_name -> tollgate.node.v1.ScatterRequest
-	25, // 7: tollgate.node.v1.QuotaCommand.broker:type_name -> tollgate.node.v1.BrokerCommand
-	26, // 8: tollgate.node.v1.QuotaCommand.votes:type_name -> tollgate.node.v1.BrokerVote
+	26, // 7: tollgate.node.v1.QuotaCommand.broker:type_name -> tollgate.node.v1.BrokerCommand
+	27, // 8: tollgate.node.v1.QuotaCommand.votes:type_name -> tollgate.node.v1.BrokerVote
 	9,  // 9: tollgate.node.v1.Presence.gates:type_name -> tollgate.node.v1.GateRow
 	8,  // 10: tollgate.node.v1.LedgerUpdate.epoch:type_name -> tollgate.node.v1.EpochRow
 	10, // 11: tollgate.node.v1.LedgerUpdate.rosters:type_name -> tollgate.node.v1.RosterRow
-	12, // 12: tollgate.node.v1.LedgerUpdate.accounts:type_name -> tollgate.node.v1.AccountRow
+	13, // 12: tollgate.node.v1.LedgerUpdate.accounts:type_name -> tollgate.node.v1.AccountRow
 	5,  // 13: tollgate.node.v1.LedgerUpdate.awards:type_name -> tollgate.node.v1.Draw
 	6,  // 14: tollgate.node.v1.LedgerUpdate.deliveries:type_name -> tollgate.node.v1.Deposit
-	27, // 15: tollgate.node.v1.LedgerUpdate.slots:type_name -> tollgate.node.v1.Slot
-	28, // 16: tollgate.node.v1.LedgerUpdate.long:type_name -> tollgate.node.v1.LongUpdate
+	28, // 15: tollgate.node.v1.LedgerUpdate.slots:type_name -> tollgate.node.v1.Slot
+	29, // 16: tollgate.node.v1.LedgerUpdate.long:type_name -> tollgate.node.v1.LongUpdate
 	9,  // 17: tollgate.node.v1.RosterRow.gates:type_name -> tollgate.node.v1.GateRow
-	11, // 18: tollgate.node.v1.RosterRow.absences:type_name -> tollgate.node.v1.AbsenceRow
-	13, // 19: tollgate.node.v1.AccountRow.standings:type_name -> tollgate.node.v1.StandingRow
-	5,  // 20: tollgate.node.v1.AccountRow.drawn:type_name -> tollgate.node.v1.Draw
-	15, // 21: tollgate.node.v1.LedgerRow.head:type_name -> tollgate.node.v1.LedgerHead
-	10, // 22: tollgate.node.v1.LedgerRow.roster:type_name -> tollgate.node.v1.RosterRow
-	12, // 23: tollgate.node.v1.LedgerRow.account:type_name -> tollgate.node.v1.AccountRow
-	16, // 24: tollgate.node.v1.LedgerRow.keeper:type_name -> tollgate.node.v1.KeeperRow
-	6,  // 25: tollgate.node.v1.LedgerRow.deposit:type_name -> tollgate.node.v1.Deposit
-	29, // 26: tollgate.node.v1.LedgerRow.region:type_name -> tollgate.node.v1.RegionRow
-	30, // 27: tollgate.node.v1.LedgerRow.long_terms:type_name -> tollgate.node.v1.LongTermsRow
-	31, // 28: tollgate.node.v1.LedgerRow.share:type_name -> tollgate.node.v1.ShareRow
-	8,  // 29: tollgate.node.v1.LedgerHead.epoch:type_name -> tollgate.node.v1.EpochRow
-	9,  // 30: tollgate.node.v1.KeeperRow.gates:type_name -> tollgate.node.v1.GateRow
-	19, // 31: tollgate.node.v1.QuotaBatch.hello:type_name -> tollgate.node.v1.Hello
-	20, // 32: tollgate.node.v1.QuotaBatch.frames:type_name -> tollgate.node.v1.Frame
-	0,  // 33: tollgate.node.v1.QuotaBatch.command:type_name -> tollgate.node.v1.QuotaCommand
-	23, // 34: tollgate.node.v1.QuotaBatch.surveys:type_name -> tollgate.node.v1.Survey
-	18, // 35: tollgate.node.v1.QuotaBatch.tally:type_name -> tollgate.node.v1.Tally
-	32, // 36: tollgate.node.v1.QuotaBatch.request:type_name -> tollgate.node.v1.MarkRequest
-	33, // 37: tollgate.node.v1.QuotaBatch.reply:type_name -> tollgate.node.v1.MarkReply
-	22, // 38: tollgate.node.v1.Loans.loans:type_name -> tollgate.node.v1.Loan
-	24, // 39: tollgate.node.v1.Survey.lines:type_name -> tollgate.node.v1.SurveyLine
-	34, // 40: tollgate.node.v1.Survey.shadows:type_name -> tollgate.v1.ShadowRulesRequest
-	35, // 41: tollgate.node.v1.Survey.shadow_rules:type_name -> tollgate.v1.ShadowRule
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	12, // 18: tollgate.node.v1.RosterRow.absences:type_name -> tollgate.node.v1.AbsenceRow
+	11, // 19: tollgate.node.v1.RosterRow.missing:type_name -> tollgate.node.v1.MissingRow
+	14, // 20: tollgate.node.v1.AccountRow.standings:type_name -> tollgate.node.v1.StandingRow
+	5,  // 21: tollgate.node.v1.AccountRow.drawn:type_name -> tollgate.node.v1.Draw
+	30, // 22: tollgate.node.v1.AccountRow.edits:type_name -> tollgate.node.v1.LimitEdits
+	30, // 23: tollgate.node.v1.AccountRow.slot_edits:type_name -> tollgate.node.v1.LimitEdits
+	16, // 24: tollgate.node.v1.LedgerRow.head:type_name -> tollgate.node.v1.LedgerHead
+	10, // 25: tollgate.node.v1.LedgerRow.roster:type_name -> tollgate.node.v1.RosterRow
+	13, // 26: tollgate.node.v1.LedgerRow.account:type_name -> tollgate.node.v1.AccountRow
+	17, // 27: tollgate.node.v1.LedgerRow.keeper:type_name -> tollgate.node.v1.KeeperRow
+	6,  // 28: tollgate.node.v1.LedgerRow.deposit:type_name -> tollgate.node.v1.Deposit
+	31, // 29: tollgate.node.v1.LedgerRow.region:type_name -> tollgate.node.v1.RegionRow
+	32, // 30: tollgate.node.v1.LedgerRow.long_terms:type_name -> tollgate.node.v1.LongTermsRow
+	33, // 31: tollgate.node.v1.LedgerRow.share:type_name -> tollgate.node.v1.ShareRow
+	8,  // 32: tollgate.node.v1.LedgerHead.epoch:type_name -> tollgate.node.v1.EpochRow
+	9,  // 33: tollgate.node.v1.KeeperRow.gates:type_name -> tollgate.node.v1.GateRow
+	20, // 34: tollgate.node.v1.QuotaBatch.hello:type_name -> tollgate.node.v1.Hello
+	21, // 35: tollgate.node.v1.QuotaBatch.frames:type_name -> tollgate.node.v1.Frame
+	0,  // 36: tollgate.node.v1.QuotaBatch.command:type_name -> tollgate.node.v1.QuotaCommand
+	24, // 37: tollgate.node.v1.QuotaBatch.surveys:type_name -> tollgate.node.v1.Survey
+	19, // 38: tollgate.node.v1.QuotaBatch.tally:type_name -> tollgate.node.v1.Tally
+	34, // 39: tollgate.node.v1.QuotaBatch.request:type_name -> tollgate.node.v1.MarkRequest
+	35, // 40: tollgate.node.v1.QuotaBatch.reply:type_name -> tollgate.node.v1.MarkReply
+	23, // 41: tollgate.node.v1.Loans.loans:type_name -> tollgate.node.v1.Loan
+	25, // 42: tollgate.node.v1.Survey.lines:type_name -> tollgate.node.v1.SurveyLine
+	36, // 43: tollgate.node.v1.Survey.shadows:type_name -> tollgate.v1.ShadowRulesRequest
+	37, // 44: tollgate.node.v1.Survey.shadow_rules:type_name -> tollgate.v1.ShadowRule
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_quota_proto_init() }
@@ -2504,7 +2690,7 @@ func file_tollgate_node_v1_quota_proto_init() {
 	}
 	file_tollgate_node_v1_long_proto_init()
 	file_tollgate_node_v1_plan_proto_init()
-	file_tollgate_node_v1_quota_proto_msgTypes[14].OneofWrappers = []any{
+	file_tollgate_node_v1_quota_proto_msgTypes[15].OneofWrappers = []any{
 		(*LedgerRow_Head)(nil),
 		(*LedgerRow_Roster)(nil),
 		(*LedgerRow_Account)(nil),
@@ -2520,7 +2706,7 @@ func file_tollgate_node_v1_quota_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_quota_proto_rawDesc), len(file_tollgate_node_v1_quota_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,76 @@
+package grant
+
+import (
+	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/tuning"
+)
+
+// A lowering takes the fall in its opening from each gate. A gate that had spent or given away more than its new opening
+// is then in debt, and the other gates have that much too many units. So the debtor collects its debt from them (package holder).
+//
+// A gate that is dead or silent collects nothing. So each gate at once withholds a part of the units that it has received
+// from others, in proportion to the lowering. What is not withheld then adds up to no more than the new limit. Debts are paid
+// from withheld units first, and the rest are released once every gate has had time to collect.
+//
+// All this only moves units or holds them back, so it cannot make a window pass the highest limit that it has had.
+
+// settles reports whether the gates set debts against units in an account's windows. The shortest windows end before they could.
+func (t *Table) settles(a *account) bool {
+	return tuning.Extended(a.period) && !a.period.Long() && !t.deal.Load().InFormat7()
+}
+
+// inUse calls use with the balances that the gate has of the open window and the next.
+func (t *Table) inUse(a *account, use func(*balance)) {
+	open := a.period.Number(ledger.TimeOf(t.holderTime.Wall))
+	for number := open; number <= open+1; number++ {
+		if a.balances[number%keptWindows].number == number {
+			use(t.balance(a, number))
+		}
+	}
+}
+
+// followEdit is called when an account's limit has changed from before.
+func (t *Table) followEdit(a *account, before int64) {
+	if !t.settles(a) {
+		return
+	}
+	t.inUse(a, func(b *balance) {
+		held := a.editAward(b.number)
+		if held == nil {
+			return
+		}
+		all := b.units + held.withheld
+		if a.limit < before {
+			received := max(b.units+b.spent-b.issued, 0)
+			b.units = min(all, max(b.units-received+partOf(received, a.limit, before), 0))
+			held.withheldUnder = max(held.withheldUnder, before)
+		} else if a.limit >= held.withheldUnder {
+			b.units = all
+		}
+		held.withheld = all - b.units
+	})
+}
+
+// Unsettled reports whether the gate is in debt, or withholds units, in a window of an account that is in use.
+func (t *Table) Unsettled(id uint32) (unsettled bool) {
+	a := t.account(id)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if t.settles(a) {
+		t.inUse(a, func(b *balance) {
+			unsettled = unsettled || b.units < 0 && !a.shadow || a.awardOf(b.number).withheld > 0
+		})
+	}
+	return unsettled
+}
+
+// Release puts up to so many withheld units back in a window's balance.
+func (t *Table) Release(id uint32, w ledger.Window, most int64) {
+	t.withBalance(id, w, func(a *account, b *balance) {
+		if units := min(most, a.awardOf(b.number).withheld); units > 0 {
+			a.editAward(b.number).withheld -= units
+			b.units += units
+			b.clearShortage(a)
+		}
+	})
+}

@@ -1,0 +1,133 @@
+package holder
+
+import (
+	"math"
+	"time"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/ledger"
+)
+
+// A gate that a lowering has put in debt collects units from the reserve and from every other gate, until it is out of debt or they have
+// none. The gates then have no more than the new limit less what was spent. grant/lowering.go has the rest of the rules.
+
+const (
+	// settleEvery is the length of a step. A debtor asks at every other one, which leaves time for the answers.
+	settleEvery = 300 * time.Millisecond
+	// settleSteps is how many steps debtors have, before withheld units are released. A lowering is promised to hold after 5 s.
+	// After those a debtor asks ever more seldom, since the window has most likely spent more than its new limit.
+	settleSteps = 15
+	// collectsInStep bounds the requests that a gate sends in a step, as when a plan is lowered for all of its tenants.
+	collectsInStep = 50_000
+)
+
+// beginSettling is called when an edit or a hand-over may have put the gate in debt, or made it withhold units.
+func (h *Holder) beginSettling(id uint32) {
+	if h.table.Terms(id) != nil && h.table.Unsettled(id) {
+		h.accounts[id].settled, h.accounts[id].settledIn = 0, h.rosterNews
+		h.schedule(settleTimer, id)
+	}
+}
+
+// settle takes one step.
+func (h *Holder) settle(terms *ledger.Account) {
+	account := &h.accounts[terms.ID]
+	if terms.ID < h.handedOver || !h.table.Unsettled(terms.ID) {
+		return
+	}
+	if step := h.now.Mono / settleEvery; step != h.collectStep {
+		h.collectStep, h.collects = step, 0
+	}
+	if h.collects >= collectsInStep {
+		h.schedule(settleTimer, terms.ID)
+		return
+	}
+	if account.settledIn != h.rosterNews { // a gate may have come back, with units or with a debt
+		account.settled, account.settledIn = 0, h.rosterNews
+	}
+	account.settled++
+	step, open := account.settled, terms.Period.At(h.time())
+	for _, w := range []ledger.Window{open, terms.Period.At(open.End)} {
+		holding := h.table.Holding(terms.ID, w)
+		asks := step%2 == 1 && step <= settleSteps || step > settleSteps && step&(step-1) == 0
+		if holding.Units < 0 && !terms.Shadow && asks {
+			h.collect(terms, w, -holding.Units, step)
+		}
+		if holding.Withheld > 0 && step >= settleSteps && h.allHaveCollected(terms, w) {
+			h.table.Release(terms.ID, w, math.MaxInt64)
+			h.announceUnits(terms, w)
+		}
+	}
+	h.schedule(settleTimer, terms.ID)
+}
+
+// allHaveCollected reports whether every gate that may be in debt in a window is there to collect.
+func (h *Holder) allHaveCollected(terms *ledger.Account, w ledger.Window) bool {
+	missing, _ := h.table.Deal().Missing(terms, w)
+	return !missing && !h.table.Deal().MayHideUnits(terms, w)
+}
+
+// withholdsForGood reports whether a gate that may be in debt in a window is dead.
+func (h *Holder) withholdsForGood(terms *ledger.Account, w ledger.Window) bool {
+	missing, mayReturn := h.table.Deal().Missing(terms, w)
+	return missing && !mayReturn
+}
+
+// collect asks for a debt. Gates that all paid the whole of it would leave themselves short, so at first each is asked for a part.
+func (h *Holder) collect(terms *ledger.Account, w ledger.Window, debt int64, step uint32) {
+	if reserve := min(h.reserve(terms, w), debt); reserve > 0 {
+		c := h.logCommand()
+		c.Draws = append(c.Draws, &nodev1.Draw{Account: terms.ID, End: int64(w.End), Units: reserve})
+		if step <= settleSteps/4 { // after that, the log may be stalled
+			debt -= reserve
+		}
+	}
+	if gates := int64(len(h.roster.Gates)); step == 1 && gates > 1 {
+		debt = (debt + gates - 2) / (gates - 1)
+	}
+	for _, g := range h.roster.Gates {
+		if debt > 0 && g.Incarnation != h.me.Incarnation {
+			h.send(g, message{kind: collect, account: terms.ID, want: debt}, w, 0)
+			h.collects++
+		}
+	}
+}
+
+// payDebt gives a debtor what it asks for, as far as this gate has it. debtor may be nil.
+func (h *Holder) payDebt(debtor *ledger.Gate, terms *ledger.Account, w ledger.Window, debt int64) {
+	holding := h.table.Holding(terms.ID, w)
+	if debtor == nil || debt <= 0 || holding.Units+holding.Withheld <= 0 || terms.Bucket.Burst != 0 || h.overdue(debtor) {
+		return
+	}
+	h.table.Release(terms.ID, w, debt)
+	h.send(debtor, message{kind: gift, account: terms.ID}, w, debt)
+	if debt > holding.Withheld {
+		h.announceUnits(terms, w)
+	}
+}
+
+// takeGift is called when a gift's units are in the table.
+func (h *Holder) takeGift(terms *ledger.Account, w ledger.Window, m *message) {
+	if fillsSlowly(terms) && m.serial > 0 {
+		h.spill(terms, min(m.serial-1, h.hops()))
+	}
+	if h.table.Holding(terms.ID, w).Units > 0 {
+		h.announceUnits(terms, w)
+	}
+}
+
+// announceUnits tells the holder, and the calls that wait, of a change in the gate's balance that they did not ask for.
+func (h *Holder) announceUnits(terms *ledger.Account, w ledger.Window) {
+	if holder := h.holderOf(terms); holder != h.neighbours[self] {
+		h.report(holder, terms, w, 0)
+	} else if h.accounts[terms.ID].share != nil {
+		h.schedule(soonTimer, terms.ID)
+	}
+	h.wake(terms.ID, w)
+}
+
+// hidesUnits reports whether the gate has units of a window that no holder counts, and that may yet be spent.
+func (h *Holder) hidesUnits(terms *ledger.Account, w ledger.Window) bool {
+	return h.sending(terms.ID) ||
+		h.accounts[terms.ID].timed[settleTimer] && h.table.Holding(terms.ID, w).Withheld > 0 && !h.withholdsForGood(terms, w)
+}

@@ -1,0 +1,123 @@
+package holder
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tollgate/tollgate/internal/quota/ledger"
+)
+
+// A gate's room in a bucket shrinks when another gate joins, when the weights change and when a loan of room ends. The units
+// beyond it are a surplus, which dwindles (grant/bucket.go). So the gate sends those round the others, and each keeps what it has room for.
+
+const (
+	// spillEvery is how often a gate looks again at a surplus that it has reason to keep.
+	spillEvery = time.Second
+	// spillAfter is how long after a change of the deal surpluses move. Until then a gate that has just started would refuse any that came late.
+	spillAfter = 2 * time.Second
+	// keepSurplusFor is how long after its last call, in seconds, a gate keeps a surplus for the next.
+	keepSurplusFor = 3
+)
+
+// fillsSlowly reports whether an account is a bucket whose units take longer to come back than a short window's.
+func fillsSlowly(terms *ledger.Account) bool { return terms.FillTime() > ledger.ShortPeriod.Duration() }
+
+// watchSurplus is called when a bucket may be about to have a surplus.
+func (h *Holder) watchSurplus(id uint32) {
+	if terms := h.table.Terms(id); terms != nil && fillsSlowly(terms) && !h.table.Deal().InFormat7() {
+		h.schedule(spillTimer, id)
+	}
+}
+
+// sweep looks at some of the buckets, once a new roster has come into force. It reports whether more are left.
+func (h *Holder) sweep(most int) (more bool) {
+	if h.sweepFrom == 0 || !h.neighbours[self].listed || h.time().Add(-spillAfter) < h.table.Deal().StableFrom() {
+		return false
+	}
+	const othersForOne = 64 // accounts that take as long to pass over as a bucket does to look at
+	for left := most * othersForOne; left > 0 && h.sweepFrom < h.table.Len(); h.sweepFrom++ {
+		left--
+		if terms := h.table.Terms(h.sweepFrom); terms != nil && fillsSlowly(terms) {
+			h.tendSurplus(terms)
+			left -= othersForOne
+		}
+	}
+	if h.sweepFrom >= h.table.Len() {
+		h.sweepFrom = 0
+	}
+	return h.sweepFrom != 0
+}
+
+// tendSurplus sends a surplus on its way, unless it is too soon to tell where there is room, or calls here may use it.
+func (h *Holder) tendSurplus(terms *ledger.Account) {
+	if !fillsSlowly(terms) || terms.Closes != 0 || !h.neighbours[self].listed { // a gate that returns sweeps
+		return
+	}
+	settled := h.time().Add(-spillAfter)
+	_, surplus, ok := h.table.Surplus(terms.ID)
+	switch latest := terms.Latest(); {
+	case !ok || !latest.Sealed() || settled < latest.From:
+	case surplus == 0 || settled < h.table.Deal().StableFrom(): // a sweep is to come
+		return
+	case h.table.Demand(terms.ID, h.now).Idle > keepSurplusFor && h.spill(terms, h.hops()):
+		return
+	}
+	h.schedule(spillTimer, terms.ID)
+}
+
+// hops returns how often a surplus is passed on, so that it comes to every gate once.
+func (h *Holder) hops() int64 { return int64(len(h.roster.Gates)) }
+
+// spill sends a bucket's surplus to the next gate that is dealt a part of it. It reports false if that gate may be dead.
+func (h *Holder) spill(terms *ledger.Account, hops int64) (done bool) {
+	w, surplus, _ := h.table.Surplus(terms.ID)
+	to := h.nextWithRoom(terms)
+	if worthless := surplus <= terms.Limit; worthless || to == nil { // it would be gone in a second
+		return true
+	}
+	if terms.Pooled {
+		hops = min(hops, int64(len(h.regions)))
+	}
+	return h.send(to, message{kind: gift, account: terms.ID, serial: hops}, w, surplus) > 0
+}
+
+// nextWithRoom returns the gate after this one, in a ring of those that are dealt a bucket. It may be nil.
+func (h *Holder) nextWithRoom(terms *ledger.Account) *ledger.Gate {
+	home, next := h.roster.Regions[h.me.Region], (*ledger.Gate)(nil)
+	place := slices.IndexFunc(home, func(g *ledger.Gate) bool { return g.Incarnation == h.me.Incarnation })
+	if terms.Pooled {
+		next = h.roster.Holder(h.me.Region, terms.Shard)
+	} else if place+1 < len(home) {
+		next = home[place+1]
+	}
+	for i := 1; i <= ledger.MaxRegions && (next == nil || next.Incarnation == h.me.Incarnation); i++ {
+		region := (h.me.Region + i) % ledger.MaxRegions
+		if next = h.roster.Holder(region, terms.Shard); next != nil && !terms.Pooled {
+			next = h.roster.Regions[region][0]
+		}
+	}
+	if next == nil || next.Incarnation == h.me.Incarnation {
+		return nil
+	}
+	return next
+}
+
+// handOverBucket gives all that a gate which stops has of a bucket to a neighbour, or else to another region.
+// It makes no deposit, since the next gate could not tell whether the bucket had been edited meanwhile.
+func (h *Holder) handOverBucket(terms *ledger.Account) {
+	w, _, ok := h.table.Surplus(terms.ID)
+	units := h.table.Holding(terms.ID, w).Units
+	if !ok || units <= terms.Limit || h.table.Deal().InFormat7() {
+		return
+	}
+	var to *ledger.Gate
+	if holder := h.holderOf(terms); holder != h.neighbours[self] {
+		to = holder.gate
+	}
+	for i := 1; i < ledger.MaxRegions && to == nil; i++ {
+		to = h.roster.Holder((h.me.Region+i)%ledger.MaxRegions, terms.Shard)
+	}
+	if to != nil {
+		h.send(to, message{kind: handover, account: terms.ID}, w, units)
+	}
+}

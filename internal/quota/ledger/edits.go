@@ -1,0 +1,147 @@
+package ledger
+
+import (
+	"slices"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+)
+
+// A raise reaches the open window because each gate derives its opening again. A gate that has gone does not, and its
+// part of the raise would be lost. So if any gate has gone since the window began, a raise pins the window: it goes on
+// being dealt by the pin, and whatever the limit has beyond that is in the reserve.
+//
+// The pin is at least as high as any limit by which a gate may have dealt that window. So gates that have not heard of it
+// derive no more than those that have, and rule 3 of Deal still holds.
+
+// Edits is what is remembered of the edits to a limit, so that its windows can be pinned. An account has its own, and
+// a copy of its slot's. So an edit of a plan writes no row for each tenant.
+type Edits struct {
+	lowered Time  // when the limit last fell
+	ceiling int64 // the highest that it may have been, in the window that was open then
+
+	pinnedEnd Time // of the latest window to be pinned; zero if none has been
+	pin       int64
+}
+
+func editsOf(row *nodev1.LimitEdits, epoch uint64) Edits {
+	if row == nil || row.Epoch != epoch {
+		return Edits{}
+	}
+	return Edits{Time(row.Lowered), row.Ceiling, Time(row.PinnedEnd), max(row.Pin, 0)}
+}
+
+func (e Edits) row(epoch uint64) *nodev1.LimitEdits {
+	if e == (Edits{}) {
+		return nil
+	}
+	return &nodev1.LimitEdits{Epoch: epoch, Lowered: int64(e.lowered), Ceiling: e.ceiling, PinnedEnd: int64(e.pinnedEnd), Pin: e.pin}
+}
+
+// ceilingOf returns the highest earlier limit by which a gate may have dealt a window, or zero.
+// It allows as much for the lag of the log's time as the retirement of an account does.
+func (e Edits) ceilingOf(w Window) int64 {
+	if e.lowered < w.Start.Add(-2*earliestUse) {
+		return 0
+	}
+	return e.ceiling
+}
+
+// PinnedEnd returns the end of the latest window to be pinned, or zero. Earlier windows are dealt no more, since their pins are forgotten.
+func (a *Account) PinnedEnd() Time { return max(a.edits.pinnedEnd, a.slotEdits.pinnedEnd) }
+
+// pinOf returns a window's pin, which never changes once it has one.
+func (a *Account) pinOf(w Window) (pin int64, pinned bool) {
+	switch w.End {
+	case a.edits.pinnedEnd:
+		return a.edits.pin, true
+	case a.slotEdits.pinnedEnd:
+		return max(a.slotEdits.pin, a.edits.ceilingOf(w)), true // it may have had a higher limit before it joined the plan
+	}
+	return 0, false
+}
+
+// dealing returns the account as it deals a window.
+func (a *Account) dealing(w Window) *Account {
+	pin, pinned := a.pinOf(w)
+	if !pinned || a.Limit <= pin {
+		return a
+	}
+	dealing := *a
+	dealing.Limit, dealing.raised = pin, a.Limit-pin
+	return &dealing
+}
+
+// keepsEdits reports whether the ledger keeps Edits for an account. Only a window of middling length has a reserve.
+func (l *Ledger) keepsEdits(a *Account) bool {
+	return !l.long.InFormat7() && a.Period > ShortPeriod && !a.Period.Long()
+}
+
+// afterEdit returns e after an edit from one limit to another. ceiling is the highest by which w, the open window, may have been dealt.
+func (l *Ledger) afterEdit(e Edits, w Window, ceiling, from, to int64) Edits {
+	remembered := l.editsFrom == 0 || l.editsFrom < w.Start.Add(-2*earliestUse)
+	if to < from {
+		e.lowered, e.ceiling = l.time, ceiling
+	} else if to > ceiling && e.pinnedEnd < w.End && remembered && l.lostGateSince(w.Start) {
+		e.pinnedEnd, e.pin = w.End, ceiling
+	}
+	return e
+}
+
+// recordEdit is called before an account takes new terms.
+func (l *Ledger) recordEdit(a *Account, t Terms) {
+	if !l.keepsEdits(a) {
+		return
+	}
+	w := a.Period.At(l.time)
+	if a.Created == l.index && a.Limit == 0 { // it is new, and no gate has dealt it by any limit
+		if t.edits.pinnedEnd == w.End {
+			a.edits.pinnedEnd, a.edits.pin = w.End, t.Limit
+		}
+		return
+	}
+	// It may be about to leave its slot, so it takes over what it needs of that one's edits.
+	if end := a.slotEdits.pinnedEnd; end > a.edits.pinnedEnd {
+		a.edits.pin, _ = a.pinOf(a.Period.At(end - 1))
+		a.edits.pinnedEnd = end
+	}
+	ceiling := max(a.Limit, a.edits.ceilingOf(w), a.slotEdits.ceilingOf(w))
+	if t.Slot != a.Slot || t.edits != a.slotEdits {
+		a.edits.lowered, a.edits.ceiling = l.time, ceiling
+	}
+	a.edits = l.afterEdit(a.edits, w, ceiling, a.Limit, t.Limit)
+}
+
+// recordSlotEdits writes into some slots what must be remembered of their edits. The accounts still have the old terms.
+func (l *Ledger) recordSlotEdits(slots []*nodev1.Slot) {
+	waiting := map[uint32]*nodev1.Slot{}
+	for _, s := range slots {
+		if l.keepsEdits(&Account{Period: TermsOf(s.Limit).Period}) {
+			waiting[s.Number] = s
+		}
+	}
+	for i := 0; i < len(l.accounts) && len(waiting) > 0; i++ {
+		a := l.accounts[i]
+		if s := waiting[a.Slot]; s != nil {
+			w := a.Period.At(l.time)
+			s.Edits = l.afterEdit(a.slotEdits, w, max(a.Limit, a.slotEdits.ceilingOf(w)), a.Limit, TermsOf(s.Limit).Limit).row(l.deal.Epoch)
+			delete(waiting, a.Slot)
+		}
+	}
+}
+
+// lostGateSince reports whether a gate that may have been dealt units since some time is not in the latest roster.
+func (l *Ledger) lostGateSince(t Time) bool {
+	if l.lastLoss.deal != l.deal { // one entry may edit thousands of limits
+		l.lastLoss.deal, l.lastLoss.until = l.deal, 0
+		latest := l.deal.Latest()
+		for _, r := range slices.Backward(l.deal.rosters) {
+			if slices.ContainsFunc(r.Gates, func(g *Gate) bool { return latest.Find(g.Incarnation) == nil }) {
+				if l.lastLoss.until = r.Until; r.Until == 0 {
+					l.lastLoss.until = 1 << 62
+				}
+				break
+			}
+		}
+	}
+	return l.lastLoss.until > t
+}

@@ -1,0 +1,77 @@
+package ledger
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+)
+
+// A gate that leaves the roster may be dead, or only paused or cut off, and then it comes back with its units. So the latest
+// roster lists the gates that have gone without saying that they had handed over. This has no bearing on the bound.
+
+// maxMissing bounds that list. The oldest are forgotten first.
+const maxMissing = 256
+
+// Missing reports whether any gate that may have had units of a window has gone with them, and whether any such gate may yet return.
+func (d *Deal) Missing(a *Account, w Window) (missing, mayReturn bool) {
+	rosters, _ := d.candidates(a, w)
+	for _, m := range d.Latest().missing {
+		if len(rosters) > 0 && !m.HandedOver && (Time(m.Since) > a.DealtAt(w) || rosters[0].Find(m.Incarnation) != nil) {
+			missing, mayReturn = true, mayReturn || !m.Replaced
+		}
+	}
+	return missing, mayReturn
+}
+
+func (r *Roster) handedOver(incarnation uint64) bool {
+	return slices.ContainsFunc(r.missing, func(m *nodev1.MissingRow) bool { return m.Incarnation == incarnation && m.HandedOver })
+}
+
+// missingAmong returns the list for a roster that follows the latest one, and has the given gates.
+func (l *Ledger) missingAmong(gates []*nodev1.GateRow) (all []*nodev1.MissingRow) {
+	if l.long.InFormat7() {
+		return nil
+	}
+	latest, listed := l.deal.Latest(), map[uint64]bool{}
+	for _, g := range gates {
+		listed[g.Incarnation] = true
+	}
+	for _, m := range latest.missing {
+		if listed[m.Incarnation] == m.HandedOver && l.time.Sub(Time(m.Since)) <= longestAbsence {
+			all = append(all, m)
+		}
+	}
+	for _, g := range latest.Gates {
+		if !listed[g.Incarnation] && !latest.handedOver(g.Incarnation) {
+			all = append(all, &nodev1.MissingRow{Incarnation: g.Incarnation, Name: g.Name, Since: int64(l.time)})
+		}
+	}
+	for _, g := range gates {
+		if g.Number <= latest.LastGate {
+			continue
+		}
+		if i := slices.IndexFunc(all, func(m *nodev1.MissingRow) bool { return m.Name == g.Name && !m.Replaced && !m.HandedOver }); i >= 0 {
+			all[i] = proto.CloneOf(all[i])
+			all[i].Replaced = true
+		}
+	}
+	return all[max(len(all)-maxMissing, 0):]
+}
+
+// farewell records that a gate has handed over.
+func (l *Ledger) farewell(incarnation uint64) {
+	latest := l.deal.Latest()
+	if l.long.InFormat7() || latest.handedOver(incarnation) {
+		return
+	}
+	row := latest.row()
+	row.Missing = slices.DeleteFunc(row.Missing, func(m *nodev1.MissingRow) bool { return m.Incarnation == incarnation })
+	if latest.Find(incarnation) != nil {
+		row.Missing = append(row.Missing, &nodev1.MissingRow{Incarnation: incarnation, Since: int64(l.time), HandedOver: true})
+	}
+	if len(row.Missing) != len(latest.missing) {
+		l.putRoster(row)
+	}
+}

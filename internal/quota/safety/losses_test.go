@@ -1,0 +1,350 @@
+package safety
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/grant"
+	"github.com/tollgate/tollgate/internal/quota/holder"
+	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/lab/knownbug"
+)
+
+// These hold an edit to its new limit, and count what can still be spent after a fault.
+
+// run lets a healthy cluster work for some time, in which a frame takes 150 ms.
+func (c *cluster) run(d time.Duration) {
+	for end := c.now.Add(d); c.now < end; {
+		c.pass(150 * time.Millisecond)
+		c.command(presence(slices.DeleteFunc(slices.Clone(c.gates), func(g *gate) bool { return g.leaving })...))
+		c.seal(c.last())
+		for _, command := range c.commands {
+			c.command(command)
+		}
+		c.commands = nil
+		c.deliverAll()
+		for _, g := range c.gates {
+			if !g.loading {
+				g.catchUp()
+				g.work()
+			}
+		}
+	}
+}
+
+// spendUnevenly has a few gates allow about so many calls, for which they fetch units. It returns how many they did.
+func (c *cluster) spendUnevenly(r *rand.Rand, calls int) (spent int) {
+	busy := []*gate{c.gates[r.IntN(len(c.gates))], c.gates[r.IntN(len(c.gates))]}
+	for range 20 {
+		spent += busy[r.IntN(2)].call(perHalfHour, min(calls/8+1, calls-spent))
+		c.run(600 * time.Millisecond)
+	}
+	return spent
+}
+
+// spendEverywhere floods every gate for some time.
+func (c *cluster) spendEverywhere(d time.Duration) (allowed int) {
+	for end := c.now.Add(d); c.now < end; c.run(300 * time.Millisecond) {
+		allowed += c.drain(perHalfHour)
+	}
+	return allowed
+}
+
+func (c *cluster) deploy() {
+	for _, g := range slices.Clone(c.gates) {
+		g.restart()
+		c.run(3 * time.Second)
+	}
+}
+
+// eachCluster plays a test on clusters of several shapes, with a limit that is the tenant's own or its plan's.
+func eachCluster(t *testing.T, seeds uint64, test func(c *cluster, r *rand.Rand, edit func(units int)) string) {
+	t.Parallel()
+	for seed := range seeds {
+		r := rand.New(rand.NewPCG(seed, 0))
+		c := newCluster(t, drawGates(r)...)
+		inPlan := r.IntN(2) == 0
+		edit := func(units int) {
+			if !inPlan || c.limits[perHalfHour].account == 0 {
+				c.put(perHalfHour, limit{units: int64(units)})
+			}
+			if inPlan {
+				c.putInPlan(perHalfHour, int64(units))
+			}
+			c.settle()
+		}
+		if failure := test(c, r, edit); failure != "" {
+			t.Errorf("seed %d: %s", seed, failure)
+		}
+	}
+}
+
+func TestALoweredWindowEndsAtItsNewLimit(t *testing.T) {
+	eachCluster(t, 100, func(c *cluster, r *rand.Rand, edit func(int)) string {
+		before := []int{200, 1000, 4000}[r.IntN(3)]
+		edit(before)
+		spent, after := c.spendUnevenly(r, r.IntN(before/2)), r.IntN(before*3/4)
+		if r.IntN(3) == 0 {
+			c.deploy()
+		}
+		edit(after)
+		c.run(5 * time.Second)
+		// Each gate's draws are rounded down when they shrink.
+		if all := spent + c.spendEverywhere(15*time.Second); all > max(after, spent) || all < after-len(c.gates) {
+			return fmt.Sprintf("%d was lowered to %d after %d calls, and the window ended at %d", before, after, spent, all)
+		}
+		return ""
+	})
+}
+
+func TestALoweringAllowsAtMostTheNewLimitMoreWhileDebtorsAreDead(t *testing.T) {
+	eachCluster(t, 30, func(c *cluster, r *rand.Rand, edit func(int)) string {
+		edit(1000)
+		w := periods[perHalfHour].At(c.now)
+		live := 2 + r.IntN(len(c.gates)-2)
+		for i, g := range slices.Clone(c.gates[live:]) {
+			to := c.gates[i%live]
+			to.Table.Receive(1, w, g.Table.Withdraw(1, w, plenty), 0, to.Now())
+			g.kill()
+		}
+		c.settle()
+		edit(100)
+		c.run(5 * time.Second)
+		if allowed := c.spendEverywhere(10 * time.Second); allowed > 100+live || allowed < 90 { // each gate's part is rounded
+			return fmt.Sprintf("1000 was lowered to 100, and %d calls were then allowed", allowed)
+		}
+		return ""
+	})
+}
+
+func TestARaiseCanBeSpentAfterGatesWereKilled(t *testing.T) {
+	eachCluster(t, 20, func(c *cluster, r *rand.Rand, edit func(int)) string {
+		edit(100)
+		for _, g := range slices.Clone(c.gates) {
+			g.kill()
+			c.start(g.name)
+			c.run(3 * time.Second)
+		}
+		edit(500)
+		c.Ledger = c.Rows.Load(c.slotTerms())
+		edit(1000)
+		if allowed, reached := c.gates[0].spend(perHalfHour, 30*time.Second); allowed != 900 || !reached {
+			return fmt.Sprintf("100 was raised to 1000, and %d calls were allowed; told limit_reached: %v", allowed, reached)
+		}
+		return ""
+	})
+}
+
+func TestDrawsComeBackWhenALoweringIsUndoneAfterADeploy(t *testing.T) {
+	eachCluster(t, 20, func(c *cluster, r *rand.Rand, edit func(int)) string {
+		edit(4000)
+		spent := c.spendUnevenly(r, 2000)
+		edit(1000)
+		c.run(time.Duration(r.IntN(5000)) * time.Millisecond)
+		c.deploy()
+		edit(4000)
+		if allowed, _ := c.gates[0].spend(perHalfHour, time.Minute); spent+allowed != 4000 {
+			return fmt.Sprintf("%d and then %d calls of 4000 were allowed", spent, allowed)
+		}
+		return ""
+	})
+}
+
+func TestLostFramesCostNoUnitsAndBringNoFalseRefusal(t *testing.T) {
+	eachCluster(t, 40, func(c *cluster, r *rand.Rand, edit func(int)) string {
+		edit(200)
+		g, oneWay := c.gates[r.IntN(len(c.gates))], r.IntN(2) == 0
+		c.loses = func(p holder.Parcel) bool {
+			if oneWay {
+				return p.Frame.OldestKept != 0 && p.To.Name[:2] == g.name[:2]
+			}
+			return r.IntN(2) == 0
+		}
+		during, reached := g.spend(perHalfHour, 10*time.Second)
+		if reached && during < 200 {
+			return fmt.Sprintf("told limit_reached after %d calls of 200", during)
+		}
+		c.loses = nil
+		if after, reached := g.spend(perHalfHour, 20*time.Second); during+after != 200 || !reached {
+			return fmt.Sprintf("%d and then %d calls of 200 were allowed; told limit_reached: %v", during, after, reached)
+		}
+		return ""
+	})
+}
+
+func TestUnitsThatComeAfterAHandOverArePassedOn(t *testing.T) {
+	c, east, west := twoRegions(t, perHalfHour)
+	spent := east.call(perHalfHour, plenty)
+	east.work()
+	c.deliverAll() // west's reply is now on its way
+	east.HandOver()
+	c.deliverAll()
+	east.kill()
+	c.start(east.name)
+	c.run(3 * time.Second)
+	if allowed, _ := west.spend(perHalfHour, 10*time.Second); spent+allowed != 100 {
+		t.Errorf("%d and then %d calls of 100 were allowed", spent, allowed)
+	}
+}
+
+func TestAWindowIsNotCalledSpentWhileAGateIsPaused(t *testing.T) {
+	c := newCluster(t, "east/gate-0", "east/gate-1", "west/gate")
+	c.put(perHalfHour, limit{units: 100})
+	c.settle()
+	paused, west := c.gates[1], c.gates[2]
+	paused.kill()
+	if allowed, reached := west.spend(perHalfHour, 2*time.Minute); allowed != 75 || reached {
+		t.Fatalf("%d calls were allowed while a gate was paused; told limit_reached: %v", allowed, reached)
+	}
+	c.gates = append(c.gates, paused)
+	if allowed, reached := west.spend(perHalfHour, 40*time.Second); allowed != 25 || !reached {
+		t.Errorf("%d calls were allowed once it was back; told limit_reached: %v", allowed, reached)
+	}
+}
+
+func TestADepositWaitsForAGateThatHasLoaded(t *testing.T) {
+	for _, listedFirst := range []bool{false, true} {
+		c, east, west := twoRegions(t, perHalfHour)
+		next := c.start("east/gate-1")
+		if next.loading = true; listedFirst {
+			c.settle()
+		}
+		east.leaving = true
+		east.HandOver()
+		east.kill()
+		for _, command := range c.commands {
+			c.command(command)
+		}
+		c.commands = nil
+		c.run(4 * time.Second)
+		next.takeSnapshot()
+		next.loading = false
+		c.run(time.Second)
+		next.allows(perHalfHour, 50, "the deposit came after its snapshot")
+		west.allows(perHalfHour, 50, "that is its half")
+	}
+}
+
+func TestAGateCannotBorrowAcrossASecondThatItsRegionIsNotDealt(t *testing.T) {
+	c := newCluster(t, "east/gate-0", "west/gate")
+	c.gates[0].leaving = true
+	c.settle()
+	c.pass(time.Second)
+	next := c.start("east/gate-1")
+	c.settle()
+	if next.Holder.SetLink(c.gates[0].Table.Incarnation(), true, true); next.Holder.CanBorrow(next.Now()) {
+		t.Error("the new gate counts on a lender whose last window ends a second before its own first")
+	}
+}
+
+// A bucket of 1,000 a day gains nothing in the time of these histories, so whatever it lacks at the end has been lost.
+func TestASlowBucketKeepsItsUnits(t *testing.T) {
+	histories := map[string]func(c *bucketCluster, r *rand.Rand) (spent int){
+		"a deploy": func(c *bucketCluster, _ *rand.Rand) int {
+			c.deploy()
+			return 0
+		},
+		"new weights": func(c *bucketCluster, _ *rand.Rand) int {
+			c.command(&nodev1.QuotaCommand{Standings: []*nodev1.StandingRequest{{Account: c.account, Weights: []byte{200, 20, 20}}}})
+			return 0
+		},
+		"refusals that are not retried": func(c *bucketCluster, r *rand.Rand) int {
+			g := c.gates[r.IntN(len(c.gates))]
+			for range 100 {
+				g.Table.Charge([]uint32{c.account}, g.Now(), false, new(grant.Bill))
+			}
+			return int(g.Table.Holding(c.account, ledger.Period(1).At(c.now)).Spent / g.Table.Account(c.account).Cost)
+		},
+		"cuts": func(c *bucketCluster, _ *rand.Rand) int {
+			for _, g := range slices.Clone(c.gates) {
+				g.kill()
+				c.run(5 * time.Second)
+				c.gates = append(c.gates, g)
+				c.run(5 * time.Second)
+			}
+			return 0
+		},
+	}
+	for name, history := range histories {
+		for seed := range uint64(8) {
+			r := rand.New(rand.NewPCG(seed, 0))
+			c := &bucketCluster{cluster: newCluster(t, drawGates(r)...), seconds: 86400}
+			c.putBucket(1000, 100)
+			c.run(6 * time.Second)
+			allowed := history(c, r)
+			c.run(20 * time.Second)
+			for _, g := range c.gates {
+				if _, surplus, _ := g.Table.Surplus(c.account); surplus > g.Table.Account(c.account).Cost {
+					t.Errorf("after %s, with seed %d, %s still has a surplus, which would dwindle", name, seed, g.name)
+				}
+			}
+			if allowed += c.spendAll(); allowed < 96 { // each region is left with a part of a call
+				t.Errorf("after %s, with seed %d, a bucket of 100 allowed %d calls", name, seed, allowed)
+			}
+		}
+	}
+}
+
+func TestEveryGateSaysThatAFullBucketIsFull(t *testing.T) {
+	c := &bucketCluster{cluster: newCluster(t, "east/gate-0", "east/gate-1"), seconds: 86400}
+	c.putBucket(1000, 100)
+	c.run(2 * time.Second)
+	for _, g := range c.gates {
+		var bill grant.Bill
+		if g.Table.Charge([]uint32{c.account}, g.Now(), true, &bill); bill.Outcome == grant.Wait {
+			g.Await(&bill)
+			c.settle()
+			g.Table.Charge([]uint32{c.account}, g.Now(), false, &bill)
+		}
+		if line := bill.Lines[0]; line.Remaining < 90 || line.NextRefill == 0 || line.NextRefill > 87 {
+			t.Errorf("%s says %+v", g.name, line)
+		}
+	}
+}
+
+func TestUnitsOnTheirWayBetweenOtherRegionsAreNotCalledSpent(t *testing.T) {
+	c := newCluster(t, "east/gate", "west/gate", "north/gate")
+	east, west, north := c.gates[0], c.gates[1], c.gates[2]
+	c.put(perHalfHour, limit{units: 90})
+	c.settle()
+	c.loses = func(p holder.Parcel) bool { return p.Frame.OldestKept != 0 && p.To.Name == west.name }
+	spent := west.call(perHalfHour, plenty)
+	c.run(time.Second)
+	spent += north.call(perHalfHour, plenty)
+	if allowed, reached := east.spend(perHalfHour, 20*time.Second); spent+allowed == 90 || reached {
+		t.Errorf("%d calls of 90 were allowed; told limit_reached: %v", spent+allowed, reached)
+	}
+}
+
+func TestARaiseThatUndoesALoweringCanBeSpentAfterGatesWereKilled(t *testing.T) {
+	if knownbug.Shows(t, "Q5", "calls were allowed of the raise") {
+		return
+	}
+	c, east, west := twoRegions(t, perHalfHour)
+	c.put(perHalfHour, limit{units: 10})
+	c.run(6 * time.Second)
+	west.kill()
+	c.start(west.name)
+	c.run(3 * time.Second)
+	c.put(perHalfHour, limit{units: 100})
+	if allowed, _ := east.spend(perHalfHour, 20*time.Second); allowed < 95 {
+		t.Errorf("the dead gate held 5 units, and only %d calls were allowed of the raise to 100", allowed)
+	}
+}
+
+func TestABucketSurvivesACleanStopOfEveryGate(t *testing.T) {
+	if knownbug.Shows(t, "K3", "an unused bucket of 100 allowed") {
+		return
+	}
+	c := &bucketCluster{cluster: newCluster(t, "east/gate"), seconds: 86400}
+	c.putBucket(1000, 100)
+	c.run(6 * time.Second)
+	c.deploy()
+	if c.run(10 * time.Second); c.spendAll() < 96 {
+		t.Errorf("an unused bucket of 100 allowed %+v", c.allows)
+	}
+}

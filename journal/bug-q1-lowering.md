@@ -1,0 +1,16 @@
+# Q1: a lowered window ended far above its new limit
+
+**Fixed, in format 8.** 1,000 that was lowered to 100 after 20 calls ended at 227. A lowering took the fall in its opening from each gate. Gates that had spent or given away
+more went into debt, and nobody set those debts against the other gates' units.
+
+- **A debtor now collects** (`holder/debts.go`). It draws what it can from the reserve and asks every other gate for the rest, eight times in 4.5 s and then ever more seldom. It begins again when a roster changes.
+- **A dead debtor collects nothing.** So at a lowering each gate withholds, in proportion, the units that it has from others (`grant/lowering.go`). What is left adds up to no more than the new limit.
+  Withheld units pay debts first. The rest are released after 4.5 s, if no gate of the window is [missing](bug-q3-p8-missing-gates.md).
+
+Both only move units or hold them back, so neither can pass the highest limit. We chose this over having every gate return its units to the log. That would refuse calls at every lowering, write a record
+for each gate and tenant, and allow nothing after a deep lowering while a gate is dead.
+
+`TestALoweredWindowEndsAtItsNewLimit` and `TestALoweringAllowsAtMostTheNewLimitMoreWhileDebtorsAreDead` show it. The adversary has a new move, `seesaw`.
+
+**Costs.** There are two new kinds of message between gates. A debtor sends one to every gate in each round, and at most 50,000 in 0.3 s, so a plan that is lowered for very many
+indebted tenants on very many gates can take longer than 5 s to hold. We did not measure that. With a dead gate, the withheld units stay withheld until the window ends, even if it had no debt.
