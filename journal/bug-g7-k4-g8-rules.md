@@ -10,4 +10,5 @@ The test is `TestEveryGateNamesTheFirstRuleThatForbids`.
 
 **Cost.** A forbidden call among thousands of rules that no index tells apart now waits its turn with the costly calls, and under a flood may get 503 in place of 403.
 
-**What is left.** If the slow budget of two million steps runs out too, a forbid that has been found still stands, and may not be the first. The other choice is to answer 503 for good to a call that is known to be forbidden.
+**What is still open.** If the slow budget of two million steps runs out too, a forbid that has been found still stands, and may not be the first. A gate that has found none by then answers 503. The other choice is to answer 503 for good to a call that is known to be forbidden.
+`TestEveryGateNamesTheFirstRuleThatForbidsAmongRulesThatTakeTooLong` shows it, and is expected to fail. Trying rules in the order of their ids would end it, and needs every bucket of the index to be sorted and merged.

@@ -37,7 +37,9 @@ func TestAnImportFailsIfAnotherWithItsIDSavesOtherKeys(t *testing.T) {
 		err := run(name, 0, 10, io.EOF, func() {
 			expect(t, run(name, 100, 100+others, errors.New("cut short"), func() {}), "cut short")
 		})
-		expect(t, err, "already_exists")
+		if expect(t, err, "already_exists"); adminclient.IsUnknown(err) {
+			t.Errorf("it tried until its time ran out: %v", err)
+		}
 		expect(t, run(name, 100, 120, io.EOF, func() {})) // the other can still resume
 	}
 }

@@ -2,27 +2,40 @@ package policy
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // Two of a tenant's forbids match a call. With 100 others that no index tells apart, which is the control, and with 3,000,
 // every gate must name the one whose id sorts first.
 func TestEveryGateNamesTheFirstRuleThatForbids(t *testing.T) {
+	checkFirstForbid(t, "/", "context has amount && context.amount == %d", 100, 3000)
+}
+
+func TestEveryGateNamesTheFirstRuleThatForbidsAmongRulesThatTakeTooLong(t *testing.T) {
+	if knownbug.Shows(t, "G8", "60 gates at one version name these rules") {
+		return
+	}
+	checkFirstForbid(t, "/"+strings.Repeat("a", 8000), `!context.session && resource.path like "*aaaaaaaaaaaaaaaa%d*"`, 3000)
+}
+
+func checkFirstForbid(t *testing.T, path, otherCondition string, counts ...int) {
 	key := []byte("a key")
 	id := HashKey(key)
-	call := &Call{Key: key, Method: []byte("POST"), URI: []byte("/"), IP: []byte("192.0.2.1")}
+	call := &Call{Key: key, Method: []byte("POST"), URI: []byte(path), IP: []byte("192.0.2.1")}
 	forbid := func(id, condition string) *tollgatev1.Change {
 		return &tollgatev1.Change{Kind: &tollgatev1.Change_PutRule{PutRule: &tollgatev1.Rule{Tenant: "acme", Id: id, Cedar: "forbid (principal, action, resource) when { " + condition + " };"}}}
 	}
-	for _, others := range []int{100, 3000} {
+	for _, others := range counts {
 		changes := []*tollgatev1.Change{
 			{Kind: &tollgatev1.Change_PutTenant{PutTenant: &tollgatev1.Tenant{Id: "acme"}}}, forbid("a", "!context.session"), forbid("b", "!context.session"),
 		}
 		for i := range others {
-			changes = append(changes, forbid(fmt.Sprint("other-", i), fmt.Sprint("context has amount && context.amount == ", i)))
+			changes = append(changes, forbid(fmt.Sprint("other-", i), fmt.Sprintf(otherCondition, i)))
 		}
 		named := map[string]int{}
 		for range 60 { // gates

@@ -74,7 +74,7 @@ func (c *Client) Import(ctx context.Context, im *Import) (*tollgatev1.ImportResp
 			for _, batch := range im.unsaved {
 				batch.PreviousDigest = nil
 			}
-		case !passing(err):
+		case !passing(err), connect.CodeOf(err) == connect.CodeAlreadyExists: // the second may be our own finding, and no keeper's refusal
 			return im.saved, err
 		case !c.moveOn(ctx, at):
 			return im.saved, &WriteError{Unknown, err}
