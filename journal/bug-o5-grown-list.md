@@ -5,4 +5,4 @@
 Only live keys earn room for unknown ids, or a thief could add those without end. So if at least half of the ids are not unknown, the keeper now saves the edit without the unknown ids, and warns of that.
 The test is the end of `TestATokenRevokesOnlySoManyUnknownIDsAndEveryKey`.
 
-**Cost.** Such an edit succeeds although it leaves out some of its changes. `key revoke -f` exits with 3 for it, as for any list with lines that name no key.
+**Cost.** Such an edit succeeds although it leaves out some of its changes. `key revoke -f` prints that warning, and the numbers of those lines.

@@ -4,8 +4,8 @@
 
 **U14.** It said "revoked 18 keys" and exited with 0 while 15 still worked, because their lines had quotes or were ids. It looked up only the first three.
 Once the revocation is saved it now looks up every id, with the new `FindUnknownKeys`, or with `GetKey` at an older keeper. It prints the numbers of the lines, and never an id,
-since an imported key may have been taken for one. With `-f` it then exits with 3, because 1 promises that nothing changed and 2 that the outcome is unknown.
-Keys that are given as arguments get the same warning and exit with 0, as before: that is how an id is revoked ahead of its import.
+since an imported key may have been taken for one. With `--raw -f` it then exits with 3, because 1 promises that nothing changed and 2 that the outcome is unknown.
+A list of ids, and keys that are given as arguments, get the same warning and exit with 0, as before: that is how an id is revoked ahead of its import.
 
 **O6.** A file of over 20,000 keys was rejected whole. It is now saved in parts, whose ids come from `--id`.
 

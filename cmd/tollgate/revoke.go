@@ -30,7 +30,7 @@ No region allows a call sent 2 s after this is saved. With --wait, the command r
 when every gate has the change or has stopped answering: no call sent after that is allowed.
 
 Revoking an id that names no key succeeds, so the command then looks up every KEY, and says which named
-none. If that is so of a list from -f, or it could not find out, it exits with 3: the rest are revoked.
+none. If that is so of a list from --raw -f, or it could not find out, it exits with 3: the rest are revoked.
 A list of over 20,000 is saved in parts. If that stops, running it again finishes it.`,
 		Example:           "  tollgate key revoke --wait " + exampleID + "\n  tollgate key revoke --wait --raw -f leaked-keys.txt",
 		ValidArgsFunction: cobra.NoFileCompletions,
@@ -73,7 +73,9 @@ A list of over 20,000 is saved in parts. If that stops, running it again finishe
 				return err
 			}
 		}
-		if *file != "" && len(warnings) > 0 {
+		// An id is well formed or refused, and revoking one that is not known yet is a thing that people mean to do.
+		// With --raw any text passes for a key, so a line that names none has most likely been mangled.
+		if *file != "" && keys.raw && len(warnings) > 0 {
 			return errMissedKeys
 		}
 		return nil
