@@ -8,6 +8,7 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/lease"
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/wire/link"
 )
@@ -161,9 +162,10 @@ func (g *Gate) takeSessionResult(b *sessionBatch, r *nodev1.SessionResult) {
 	case r.GetVersion() <= g.mirror.version():
 		g.answerSessions(b, r)
 	default:
-		// The feed is usually ahead of the acknowledgement. When it is not, a short wait spares callers a retry here.
+		// The answer names the version, so no later call may be decided here without it. Either the feed brings it, or every
+		// lease that does not cover it runs out: a proof that is asked for from now on does.
 		go func() {
-			g.waiters.await(r.Version, maxQuiet)
+			g.waiters.await(r.Version, lease.Length)
 			g.answerSessions(b, r)
 		}()
 	}

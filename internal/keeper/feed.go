@@ -53,7 +53,7 @@ func (k *keeper) serveFeed(ctx context.Context, conn *link.Conn) {
 		history = 0
 	}
 	for began := false; ctx.Err() == nil; {
-		feed, reached, grown, err := k.store.Tail().Since(history, index)
+		feed, reached, grown, err := k.store.Tail().SinceConfirmed(history, index)
 		switch {
 		case history == 0 || errors.Is(err, store.ErrBehind) || !began && k.contradicts(&follow):
 			began = true
@@ -136,7 +136,7 @@ func (k *keeper) join(ctx context.Context, conn *link.Conn, after uint64) (histo
 
 	history, index, err = k.sendSnapshot(ctx, conn, hold, after)
 	for err == nil {
-		feed, reached, _, _ := k.store.Tail().Since(history, index)
+		feed, reached, _, _ := k.store.Tail().SinceConfirmed(history, index)
 		if len(feed) == 0 { // it has caught up, or has fallen off even so
 			break
 		}
@@ -154,10 +154,15 @@ func (k *keeper) sendSnapshot(ctx context.Context, conn *link.Conn, hold *store.
 		defer release()
 		history, index = s.history, s.index
 		hold.Reach(index)
-		err = s.feed(ctx, send)
+		if err = k.awaitConfirmed(ctx, s.version); err == nil {
+			err = s.feed(ctx, send)
+		}
 	} else {
 		err = k.store.View(func(v *store.View) error {
 			history, index = v.Head.Position.GetHistory(), v.FeedIndex()
+			if err := k.awaitConfirmed(ctx, v.Head.Version); err != nil {
+				return err
+			}
 			return v.Feed(send)
 		})
 	}
@@ -168,6 +173,21 @@ func (k *keeper) sendSnapshot(ctx context.Context, conn *link.Conn, hold *store.
 	k.metrics.snapshots.Inc()
 	k.logger.Info("sent a snapshot", "gate", conn.Peer().Name, "index", index, "bytes", size, "took", time.Since(start).Round(time.Millisecond))
 	return history, index, nil
+}
+
+// awaitConfirmed waits until gates may be shown a version.
+func (k *keeper) awaitConfirmed(ctx context.Context, version uint64) error {
+	for {
+		confirmed, changed := k.store.Tail().IsConfirmed(version)
+		if confirmed {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 }
 
 // awaitProof waits until the log has a proof from the last second.

@@ -77,7 +77,7 @@ func readAsks(ctx context.Context, conn *link.Conn, leases *status.GateLeases, a
 
 func (k *keeper) prove(conn *link.Conn, leases *status.GateLeases, a ask) {
 	horizon, epoch := k.log.Horizon() // before the index, which must cover all that the horizon rests on
-	history, version := leases.Prove(a.arrived)
+	history, version := leases.Prove(a.arrived, k.log.Needed())
 	past, index := k.store.Tail().Past() // after the version, so the chapter is no earlier than the version's
 	now := k.clock.Now()
 	held := now.Mono - a.arrived

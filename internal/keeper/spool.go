@@ -31,6 +31,7 @@ const (
 // the file at its own pace, even while that is still being written. The file has no name, and goes with its last reader.
 type spool struct {
 	history, index uint64 // of the last entry in the snapshot
+	version        uint64 // of its policy
 	began          time.Time
 	file           *os.File
 	readers        int    // spools.mu guards it
@@ -103,7 +104,7 @@ func (ss *spools) begin() (*spool, error) {
 	go func() {
 		defer close(written)
 		s.finish(ss.store.View(func(v *store.View) error {
-			s.history, s.index = v.Head.Position.GetHistory(), v.FeedIndex()
+			s.history, s.index, s.version = v.Head.Position.GetHistory(), v.FeedIndex(), v.Head.Version
 			close(viewed)
 			return v.Feed(func(message []byte) error { return errors.Join(ctx.Err(), s.write(message)) })
 		}))

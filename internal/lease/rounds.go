@@ -89,3 +89,19 @@ func (r *Rounds) covered(voter, applied uint64) Answer {
 	}
 	return Answer{}
 }
+
+// Needed returns the lowest index that proves a round, which Proven has returned for these voters. Any index that is applied
+// here would be as true, but a gate must wait for the index that it is given, and the latest is not yet confirmed.
+func (r *Rounds) Needed(voters Voters, round time.Duration) uint64 {
+	// Reached finds what a majority is at or above. With the signs turned, it finds what one is at or below.
+	return uint64(-voters.Reached(func(voter uint64) int64 {
+		lowest := uint64(math.MaxInt64)
+		for _, a := range slices.Backward(r.answers[voter]) {
+			if a.Round < round {
+				break
+			}
+			lowest = min(lowest, a.Commit)
+		}
+		return -int64(lowest)
+	}))
+}

@@ -75,3 +75,20 @@ func TestAKeeperFarBehindProvesNothingUntilItCatchesUp(t *testing.T) {
 		t.Errorf("only round %d of %d is proven", proven, n)
 	}
 }
+
+func TestAProofNeedsOnlyWhatSomeMajorityHadCommitted(t *testing.T) {
+	var r lease.Rounds
+	voters := lease.Voters{{1, 2, 3, 4, 5}}
+	for voter, commit := range map[uint64]uint64{1: 30, 2: 20, 3: 10} {
+		r.Answer(voter, lease.Answer{Round: 1, Commit: 5})
+		r.Answer(voter, lease.Answer{Round: 2, Commit: commit})
+		r.Answer(voter, lease.Answer{Round: 3, Commit: 40})
+	}
+	if got := r.Needed(voters, 2); got != 30 {
+		t.Errorf("the silent voters may have confirmed 30, and the proof needs %d", got)
+	}
+	r.Answer(4, lease.Answer{Round: 3, Commit: 15})
+	if got := r.Needed(voters, 2); got != 20 {
+		t.Errorf("no majority had more than 20, and the proof needs %d", got)
+	}
+}

@@ -67,8 +67,10 @@ type Config struct {
 	// RetainBytes is roughly how much applied log is kept. Zero means 128 MiB.
 	RetainBytes int
 	// Check, if set, keeps out of the log a payload on which the machine would fail.
-	Check  func(payload []byte) error
-	Logger *slog.Logger
+	Check func(payload []byte) error
+	// Confirmed, if set, is told each time that a higher index is confirmed. It must not block, or call the log.
+	Confirmed func(index uint64)
+	Logger    *slog.Logger
 }
 
 // Log is safe for concurrent use.
@@ -96,11 +98,13 @@ type Log struct {
 	replica   *replica.Replica
 	peers     map[string]*peer
 	proposals proposals
+	confirmed uint64 // as last told
 }
 
 // A proof is what the replica has proven, with the horizon as of the same moment. It never changes.
 type proof struct {
 	at      time.Duration // as Proven returns it
+	needed  uint64        // as Needed returns it
 	horizon clock.UnixMillis
 	epoch   uint64        // to which the horizon belongs
 	changed chan struct{} // closed when a later proof replaces this one
@@ -180,10 +184,14 @@ func (l *Log) do(f func(*replica.Replica)) {
 		offer(l.fatal, out.Fatal)
 	}
 
+	if confirmed := l.replica.Confirmed(); confirmed > l.confirmed && l.Confirmed != nil {
+		l.confirmed = confirmed
+		l.Confirmed(confirmed)
+	}
 	l.proposals.confirm(l.replica.Confirmed)
 	if old, at := l.proof.Load(), l.replica.Proven(); at > old.at {
 		horizon, era := l.replica.Horizon()
-		l.proof.Store(&proof{at, horizon, Epoch(l.replica.History(), era), make(chan struct{})})
+		l.proof.Store(&proof{at, l.replica.Needed(), horizon, Epoch(l.replica.History(), era), make(chan struct{})})
 		close(old.changed)
 	}
 }
@@ -251,6 +259,9 @@ func (l *Log) Proven() (at time.Duration, changed <-chan struct{}) {
 	return p.at, p.changed
 }
 
+// Needed returns an applied index that covers every change acknowledged before any time that Proven has returned.
+func (l *Log) Needed() uint64 { return l.proof.Load().needed }
+
 // Epoch names a stretch of a cluster's life in which units of quota keep their meaning. It is not the same as a history.
 // A restore begins a new history, and so a new epoch. Putting the log's time back begins a new era, and so a new
 // epoch too, but the history goes on: versions, leases and gates' copies of the policy stay good.
@@ -305,9 +316,11 @@ func Refound(backup *nodev1.Position, keepers []Peer) *nodev1.Position {
 	now := time.Now()
 	// No log grows by a million entries a second, so the time outruns even a backup restored twice.
 	// The index is put ahead of the time only if it must be, or the next restore could fall below it.
-	index := uint64(now.Unix()) << 20
+	// Even then it goes by the time, so that two restores of one backup do not use the same versions.
+	const margin = 1 << 32
+	index := uint64(now.UnixMilli()) << 20 / 1000
 	if behind := now.UnixMilli() < backup.GetTime() || index <= backup.GetIndex(); behind {
-		index = max(index, backup.GetIndex()+1<<32)
+		index = max(index, backup.GetIndex()+margin+(index-backup.GetIndex())%margin)
 	}
 	at := replica.Genesis(random(), replica.EntryID{Term: backup.GetTerm() + 1, Index: index}, members(keepers))
 	logtime.Restore(at, backup)

@@ -241,3 +241,17 @@ func TestARestoreOutrunsItsBackupThoughTheClockIsBehind(t *testing.T) {
 		}
 	}
 }
+
+func TestTwoRestoresOfOneBackupShareNoVersion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, restoredAgo := range []time.Duration{10 * time.Minute, -10 * time.Minute} {
+			now, keepers := time.Now(), []Peer{{Name: "a/k"}}
+			backup := &nodev1.Position{Index: uint64(now.Add(-restoredAgo).Unix())<<20 + 5000, Time: now.Add(time.Hour).UnixMilli()}
+			first := Refound(backup, keepers)
+			time.Sleep(500 * time.Millisecond)
+			if second := Refound(backup, keepers); second.Index < first.Index+100_000 {
+				t.Errorf("the first restore goes on from version %d, and the second from %d", first.Index, second.Index)
+			}
+		}
+	})
+}

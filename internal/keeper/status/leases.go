@@ -54,13 +54,16 @@ func (t *GateLeases) Heard(ask *nodev1.Ask) time.Duration {
 	return t.heard
 }
 
-// Prove returns the version to prove for an ask. Choosing it and recording it are one
-// step, so that no view can miss a proof of a version lower than its own.
-func (t *GateLeases) Prove(arrived time.Duration) (history, version uint64) {
+// Prove returns the version to prove for an ask, given the index that it must cover. Choosing it and recording
+// it are one step, so that no view can miss a proof of a version lower than its own floor.
+func (t *GateLeases) Prove(arrived time.Duration, needed uint64) (history, version uint64) {
 	t.tracker.mu.Lock()
 	defer t.tracker.mu.Unlock()
-	history, version = t.tracker.Tail.Latest()
+	history, version = t.tracker.Tail.Covering(needed)
 	t.expire(t.tracker.now())
+	if n := len(t.proofs); n > 0 {
+		version = max(version, t.proofs[n-1].version) // View takes the first for the lowest
+	}
 	t.proofs = append(t.proofs, proof{version, arrived + leaseBound})
 	return history, version
 }
@@ -98,8 +101,9 @@ func (c *Tracker) View() *nodev1.KeeperView {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := c.now()
-	_, a.Floor = c.Tail.Latest()
-	a.Asked, a.Keeper.Version = int64(now), a.Floor
+	_, a.Floor = c.Tail.Covering(0) // no later proof names less
+	_, a.Keeper.Version = c.Tail.Latest()
+	a.Asked = int64(now)
 	if now-c.started < leaseBound {
 		a.Floor = 0 // the last incarnation may have proved anything
 	}

@@ -43,6 +43,7 @@ type Config struct {
 // A Tail knows the keeper's latest versions.
 type Tail interface {
 	Latest() (history, version uint64)
+	Covering(index uint64) (history, version uint64)
 	Past() (past lease.Past, index uint64)
 	Lag(version uint64, at time.Time) time.Duration
 }

@@ -20,6 +20,7 @@ import (
 type emptyTail struct{}
 
 func (emptyTail) Latest() (_, _ uint64)               { return 0, 0 }
+func (emptyTail) Covering(uint64) (_, _ uint64)       { return 0, 0 }
 func (emptyTail) Past() (lease.Past, uint64)          { return nil, 0 }
 func (emptyTail) Lag(uint64, time.Time) time.Duration { return 0 }
 

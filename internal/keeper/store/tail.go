@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"log/slog"
+	"math"
 	"sort"
 	"sync"
 	"time"
@@ -41,8 +42,10 @@ type Tail struct {
 	updates  []update   // every update since base, in order of index
 	bytes    int        // of updates; the oldest are dropped above maxBytes, or above heldFactor times that if held
 	maxBytes int
-	grown    chan struct{}    // closed, and replaced, whenever there is something new
-	holds    map[*Hold]uint64 // each keeps the updates after its index
+	grown    chan struct{} // closed, and replaced, whenever there is something new
+	// confirmed is the log's index up to which changes may be acknowledged. Gates are shown no later version: see SinceConfirmed.
+	confirmed uint64
+	holds     map[*Hold]uint64 // each keeps the updates after its index
 }
 
 // A Hold keeps the updates that a gate will need after its snapshot, and until it has caught up.
@@ -126,18 +129,61 @@ func (t *Tail) last() update {
 func (t *Tail) Since(history, index uint64) (feed [][]byte, reached uint64, grown <-chan struct{}, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	return t.since(history, index, math.MaxUint64)
+}
+
+// SinceConfirmed is Since for a gate. It stops short of the first version that is not confirmed.
+//
+// A proof covers only what is confirmed. So if a gate showed a later version, any gate could go on deciding without that
+// version for as long as no majority heard of it, and so could the same gate after a restart.
+func (t *Tail) SinceConfirmed(history, index uint64) (feed [][]byte, reached uint64, grown <-chan struct{}, err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.since(history, index, t.confirmed)
+}
+
+func (t *Tail) since(history, index, lastVersion uint64) (feed [][]byte, reached uint64, grown <-chan struct{}, err error) {
 	if history != t.history || index < t.base.index {
 		return nil, 0, nil, ErrBehind
 	}
 	size := 0
 	for _, u := range t.from(func(u update) bool { return u.index > index }) {
 		size += len(u.feed)
-		if size > readBytes && len(feed) > 0 {
+		if size > readBytes && len(feed) > 0 || u.version > lastVersion {
 			break
 		}
 		feed, index = append(feed, u.feed), u.index
 	}
 	return feed, index, t.grown, nil
+}
+
+// Confirm notes that the log is confirmed up to an index.
+func (t *Tail) Confirm(index uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.last().version > t.confirmed {
+		t.wake()
+	}
+	t.confirmed = max(t.confirmed, index)
+}
+
+// IsConfirmed reports whether a gate may be shown a version. If not, the channel is closed when it is worth asking again.
+func (t *Tail) IsConfirmed(version uint64) (confirmed bool, changed <-chan struct{}) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return version <= t.confirmed, t.grown
+}
+
+// Covering names the version at an index, or the latest that is confirmed if that is later. If the tail
+// does not reach back so far, it names the earliest that it has.
+func (t *Tail) Covering(index uint64) (history, version uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	index = max(index, t.confirmed)
+	if before := len(t.updates) - len(t.from(func(u update) bool { return u.index > index })); before > 0 {
+		return t.history, t.updates[before-1].version
+	}
+	return t.history, t.base.version
 }
 
 // Has reports whether the tail can go on from the entry with this index and time.

@@ -184,6 +184,12 @@ func (r *Replica) Proven() time.Duration {
 	return r.proven
 }
 
+// Needed returns an index, applied here, that covers every change acknowledged before the time that Proven returns.
+// The present voters' answers say nothing of what earlier voters confirmed, so it is not below the last change of voters.
+func (r *Replica) Needed() uint64 {
+	return min(max(r.rounds.Needed(r.applied.voters(), r.Proven()), r.applied.GetConfIndex()), r.applied.GetIndex())
+}
+
 // Confirmed returns the highest index that may be acknowledged: it is applied here, and a majority
 // has it committed on disk.
 func (r *Replica) Confirmed() uint64 { return min(r.committedByMajority(), r.applied.GetIndex()) }

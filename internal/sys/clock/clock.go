@@ -54,6 +54,10 @@ func New(tolerance time.Duration) *Clock {
 	return c
 }
 
+// longestStep is the most of one step that a wary clock counts. It outlasts any lease, and steps of
+// decades, if they were counted whole, would soon take Mono past the end of its range and below zero.
+const longestStep = time.Hour
+
 // NewWary returns a clock for the holder of a lease.
 //
 // When a hypervisor freezes a machine, every monotonic clock can stop, and the only trace is a
@@ -92,10 +96,10 @@ func (c *Clock) calibrate() *setting {
 		system = max(system, systemTime(t)-int64(t.Sub(c.start)+s.slept))
 	}
 	if step := system - s.system; c.wary && step > 0 {
-		s.slept, s.believed = s.slept+time.Duration(step), s.believed-step
-	} else {
-		s.system = system
+		step = min(step, int64(longestStep))
+		s.slept, s.believed, system = s.slept+time.Duration(step), s.believed-step, system-step
 	}
+	s.system = system
 	c.setting.Store(&s)
 	return &s
 }

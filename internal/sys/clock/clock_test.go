@@ -102,3 +102,20 @@ func (c *Clock) step(by time.Duration) {
 	s.system -= int64(by)
 	c.setting.Store(&s)
 }
+
+// If it did, a lease from before would last for centuries.
+func TestStepsOfDecadesNeverTakeTheMonotonicTimeBack(t *testing.T) {
+	const decades = 57 * 365 * 24 * time.Hour
+	clock := NewWary(25 * time.Millisecond)
+	first := clock.Now()
+	for last, steps := first, 1; steps <= 20; steps++ {
+		clock.step(-decades)
+		clock.Now()
+		clock.step(decades)
+		now := clock.Now()
+		if now.Mono < last.Mono+time.Minute || time.Duration(now.Wall-first.Wall).Abs() > time.Minute {
+			t.Fatalf("step %d took the clock from %v to %v", steps, last, now)
+		}
+		last = now
+	}
+}
