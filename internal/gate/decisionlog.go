@@ -118,6 +118,19 @@ func describe(c *Call, a *Answer) *decision {
 	return d
 }
 
+// run is write, except that a disk which hangs does not hold up the gate's stop.
+func (l *decisionLog) run(ctx context.Context, log *slog.Logger) {
+	written := make(chan struct{})
+	go func() {
+		defer close(written)
+		l.write(ctx, log)
+	}()
+	<-ctx.Done()
+	if err := onDisk(func() error { <-written; return nil }); err != nil {
+		log.Error("stopping before the last decisions were logged", "error", err, "decisions", len(l.backlog))
+	}
+}
+
 // write empties the backlog until ctx ends, and then once more.
 func (l *decisionLog) write(ctx context.Context, log *slog.Logger) {
 	if l.file != nil {

@@ -32,7 +32,7 @@ func (g *Gate) feedLane(ctx context.Context, k *keeper, conn *link.Conn) {
 	k.updateSigns(func(s *signs) { s.feed, s.dialled = true, g.clock.Now().Mono })
 	defer g.keepers.laneFailed(k, func(s *signs) { s.feed, s.waiting = false, false })
 	messages := readFeed(ctx, conn)
-	_, end := g.keepers.awaitTurn(ctx, k)
+	_, end := awaitTurn(ctx, k, g.keepers.choice)
 	end() // the feed outlasts the turn
 	if err := g.follow(ctx, k, conn, messages); err != nil {
 		g.log.Error("cannot use a keeper's feed", "keeper", k.Name, "error", err)
@@ -66,14 +66,19 @@ func unpack(m *nodev1.Feed) {
 }
 
 // follow applies k's feed while k is chosen, and for lingerFor after. It fails only if the feed makes no sense.
-func (g *Gate) follow(ctx context.Context, k *keeper, conn *link.Conn, messages <-chan *nodev1.Feed) error {
+func (g *Gate) follow(ctx context.Context, k *keeper, conn *link.Conn, messages <-chan *nodev1.Feed) (err error) {
 	f := &follower{Gate: g}
 	defer f.unlock()
 	defer f.abandon()
 	if !f.lock(ctx) || ctx.Err() != nil || !g.keepers.isChosen(k) || conn.Send(f.request()) != nil {
 		return nil // and the lane is dialled again
 	}
-	await := func() { k.updateSigns(func(s *signs) { s.waiting, s.fed = true, g.clock.Now().Mono }) }
+	defer func() {
+		if (ctx.Err() != nil || err != nil) && (!f.based || f.next != nil) {
+			k.updateSigns(func(s *signs) { s.brokenOff++ })
+		}
+	}()
+	await := func() { k.updateSigns(func(s *signs) { s.waiting, s.fed, s.at = true, g.clock.Now().Mono, f.at }) }
 	var lingered <-chan time.Time
 	for await(); ; {
 		chosen, changed := g.keepers.choice()

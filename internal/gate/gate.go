@@ -123,10 +123,12 @@ func (g *Gate) Run(ctx context.Context) {
 	}
 	defer running.Wait()
 	if g.decisions != nil {
-		running.Go(func() { g.decisions.write(ctx, g.log) })
+		running.Go(func() { g.decisions.run(ctx, g.log) })
 	}
 	g.mirror.withhold(true)
 	running.Go(func() { g.quota.run(ctx) })
+	running.Go(func() { g.quota.tendBroker(ctx) })
+	running.Go(func() { g.quota.awaitInheritance(ctx) })
 	running.Go(func() { g.reporter.run(ctx) })
 	g.feeding <- struct{}{} // no feed is asked for until the copy has been read
 	running.Go(func() { g.keepCopy(ctx) })
@@ -136,8 +138,11 @@ func (g *Gate) Run(ctx context.Context) {
 		if k := g.keepers.review(now, condition); k != nil {
 			g.log.Info("following a keeper", "keeper", k.Name)
 		}
-		chosen, _ := g.keepers.choice()
-		g.quota.followKeeper(chosen != nil && chosen.home && chosen.steady(now))
+		if chosen, _ := g.keepers.choice(); chosen != nil && chosen.home && chosen.steady(now) {
+			g.quota.homeBroker.follow(chosen.Name)
+		} else {
+			g.quota.homeBroker.follow("")
+		}
 		for _, k := range g.keepers.all {
 			g.dial(ctx, k, &running)
 		}
@@ -159,6 +164,7 @@ func (g *Gate) dial(ctx context.Context, k *keeper, running *sync.WaitGroup) {
 	switch {
 	case k.wanted && k.hangUp == nil:
 		ctx, k.hangUp = context.WithCancel(ctx)
+		k.updateSigns(func(s *signs) { s.sessionsDown = true })
 		for lane, use := range map[link.Lane]func(context.Context, *keeper, *link.Conn){
 			link.Proof:   g.proofLane,
 			link.Feed:    g.feedLane,

@@ -20,7 +20,7 @@ const (
 	maxQuiet        = 500 * time.Millisecond  // without a proof, or without an update that is owed
 	maxProofAge     = 1300 * time.Millisecond // since the newest proof was asked for
 	steadyAfter     = time.Second             // of health, before a keeper is relied on again
-	shunFor         = 3 * time.Second         // after its feed has starved the gate
+	shunFor         = 3 * time.Second         // after its feed has starved the gate, the first time
 )
 
 // keepers is the gate's choice among its keepers.
@@ -36,10 +36,12 @@ type keepers struct {
 	// unowedAt is the last review at which no proof was waiting for an update. A feed is
 	// blamed for its silence only from then on. Only the goroutine that reviews uses it.
 	unowedAt time.Duration
+	progress progress // likewise
 
 	mu      sync.Mutex    // guards the rest
 	chosen  *keeper       // nil until the first choice, and never again
-	changed chan struct{} // closed, and replaced, when chosen changes
+	saver   *keeper       // the one that is sent sessions, which is the chosen one unless that cannot save them
+	changed chan struct{} // closed, and replaced, when either changes
 }
 
 // A keeper is one entry of the gate's address book.
@@ -55,6 +57,8 @@ type keeper struct {
 	wanted       bool               // the gate should keep lanes open to it
 	unhealthyAt  time.Duration      // the last review at which it was not healthy
 	shunnedUntil time.Duration      // it held back an update that the lease needed, and is not healthy until then
+	failures     int                // how often it has lately been shunned for that, or for a snapshot that did not come
+	brokenOff    int                // signs.brokenOff, as last seen
 	savingUntil  time.Duration      // until then it may still answer sessions that it was sent
 	hangUp       context.CancelFunc // closes its lanes; nil while none is open or being dialled
 }
@@ -67,7 +71,20 @@ type signs struct {
 	dialled      time.Duration // since when
 	waiting      bool          // the gate follows it, and has applied all that it sent
 	fed          time.Duration // since when
+	at           uint64        // the index that its feed has reached
+	brokenOff    int           // how many of its feeds have failed before the gate had a whole policy from them
+
+	sessionsDown bool // the session lane is being dialled
+	unsaving     bool // it failed to save a batch of sessions in time, and has saved no empty one since
+	probes       int  // the empty ones that it has saved, since it last saved sessions in time
 }
+
+// proving reports whether the keeper's proofs are fresh.
+func (s signs) proving(now time.Duration) bool {
+	return s.proofs && now-s.heard <= maxQuiet && now-s.asked <= maxProofAge
+}
+
+func (s signs) saves() bool { return !s.sessionsDown && !s.unsaving }
 
 func (k *keeper) updateSigns(change func(*signs)) {
 	k.mu.Lock()
@@ -107,19 +124,35 @@ func (ks *keepers) review(now time.Duration, c condition) *keeper {
 	if !c.owed || !c.leased {
 		ks.unowedAt = now // with no lease to save, a slow feed is better than a new start
 	}
+	ks.judgeFeeds(now, current, c)
 	for _, k := range ks.all {
-		k.examine(now, ks.unowedAt)
+		k.examine(now, ks.unowedAt, k == current)
 	}
 	best := ks.choose(now, current, c)
-	ks.want(now, best)
+	saver := ks.chooseSaver(best)
+	ks.want(now, best, saver)
+	ks.mu.Lock()
+	defer ks.mu.Unlock()
+	if best != current || saver != ks.saver {
+		close(ks.changed)
+		ks.chosen, ks.saver, ks.changed = best, saver, make(chan struct{})
+	}
 	if best == current {
 		return nil
 	}
-	ks.mu.Lock()
-	defer ks.mu.Unlock()
-	close(ks.changed)
-	ks.chosen, ks.changed = best, make(chan struct{})
+	ks.progress.restart()
 	return best
+}
+
+// chooseSaver returns the keeper to send sessions to. The feed stays where it is, since all keepers fail to save during an election.
+func (ks *keepers) chooseSaver(chosen *keeper) *keeper {
+	if chosen == nil || chosen.seen().saves() {
+		return chosen
+	}
+	if i := slices.IndexFunc(ks.all, func(k *keeper) bool { return k.healthy && k.seen().saves() }); i >= 0 {
+		return ks.all[i]
+	}
+	return chosen
 }
 
 // reviewPeriod returns how often to review, just after a review. While all is well the gate
@@ -152,14 +185,14 @@ func (ks *keepers) laneFailed(k *keeper, change func(*signs)) {
 // Two will do if both are in the gate's own region, and then the traffic between regions does not grow with the
 // number of gates. But a distant keeper is slow to dial, so the gate dials one as soon as either of the two is late.
 // A keeper that the gate has left stays wanted until the last sessions that it was sent have had time to be answered.
-func (ks *keepers) want(now time.Duration, chosen *keeper) {
+func (ks *keepers) want(now time.Duration, chosen, saver *keeper) {
 	warm, atHome := 0, 0
 	for _, k := range ks.all {
-		if k == chosen {
+		if k == chosen || k == saver {
 			k.savingUntil = now + link.SessionTimeout
 		}
 		k.wanted = warm < 3 && atHome < 2 || now < k.savingUntil
-		if k.steady(now) {
+		if k.steady(now) && k.seen().saves() {
 			warm++
 			if k.home && now-k.seen().heard <= maxQuiet/2 {
 				atHome++
@@ -169,12 +202,15 @@ func (ks *keepers) want(now time.Duration, chosen *keeper) {
 }
 
 // examine decides whether k is healthy.
-func (k *keeper) examine(now, unowedAt time.Duration) {
+func (k *keeper) examine(now, unowedAt time.Duration, chosen bool) {
 	s := k.seen()
 	if s.waiting && now-max(s.fed, unowedAt) > maxQuiet {
-		k.shunnedUntil = now + shunFor
+		if chosen && k.healthy && now-s.heard <= maxQuiet/2 { // it is there, and only its feed is silent
+			k.shun(now)
+		}
+		k.shunnedUntil = max(k.shunnedUntil, now+shunFor)
 	}
-	k.healthy = s.proofs && s.feed && now-s.heard <= maxQuiet && now-s.asked <= maxProofAge && now >= k.shunnedUntil
+	k.healthy = s.feed && s.proving(now) && now >= k.shunnedUntil
 	if !k.healthy {
 		k.unhealthyAt = now
 	}
@@ -183,13 +219,16 @@ func (k *keeper) examine(now, unowedAt time.Duration) {
 func (k *keeper) steady(now time.Duration) bool { return now-k.unhealthyAt >= steadyAfter }
 
 // choose returns the keeper to follow. If the current one works, the gate moves only to a better one that is steady.
-// If it does not, the gate moves to the best that is healthy. If none is, any whose lanes are up is better than none.
+// While it is catching up, it does not go back to one that has failed it.
+// If it does not work, the gate moves to the best that is healthy. If none is, any whose lanes are up is better than none.
 func (ks *keepers) choose(now time.Duration, current *keeper, c condition) *keeper {
 	up := func(k *keeper) bool { s := k.seen(); return s.proofs && s.feed }
-	works := current != nil && (current.healthy || c.loading && current.seen().feed)
+	works := current != nil && (current.healthy || c.loading && current.seen().feed && now >= current.shunnedUntil)
+	catchingUp := c.needsSnapshot() || c.owed && !c.leased
 	for _, k := range ks.all {
 		nearer := c.loading && !c.leased && k.home && k.healthy // a distant snapshot takes far longer
-		if works && (k == current || k.steady(now) || nearer) || !works && k.healthy {
+		better := (k.steady(now) || nearer) && !(catchingUp && k.failures > 0)
+		if works && (k == current || better) || !works && k.healthy {
 			return k
 		}
 	}
@@ -215,6 +254,13 @@ func (ks *keepers) choice() (*keeper, <-chan struct{}) {
 	return ks.chosen, ks.changed
 }
 
+// saving is choice, for the keeper that is sent sessions.
+func (ks *keepers) saving() (*keeper, <-chan struct{}) {
+	ks.mu.Lock()
+	defer ks.mu.Unlock()
+	return ks.saver, ks.changed
+}
+
 func (ks *keepers) isChosen(k *keeper) bool {
 	chosen, _ := ks.choice()
 	return chosen == k
@@ -227,11 +273,11 @@ func (ks *keepers) tellsTime(k *keeper, now time.Duration) bool {
 	return chosen == nil || chosen == k || now-chosen.seen().asked > maxProofAge
 }
 
-// awaitTurn blocks until k is chosen or ctx ends. The context that it returns ends with the turn.
-func (ks *keepers) awaitTurn(ctx context.Context, k *keeper) (context.Context, context.CancelFunc) {
+// awaitTurn blocks until k is the one that choice returns, or ctx ends. The context that it returns ends with the turn.
+func awaitTurn(ctx context.Context, k *keeper, choice func() (*keeper, <-chan struct{})) (context.Context, context.CancelFunc) {
 	turn, end := context.WithCancel(ctx)
 	for turn.Err() == nil {
-		chosen, changed := ks.choice()
+		chosen, changed := choice()
 		wait := func() {
 			select {
 			case <-changed:

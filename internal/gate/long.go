@@ -34,20 +34,24 @@ const (
 )
 
 func (q *quota) newLong() *brokerlink.Driver {
-	handOvers, err := readHandOvers(q.cfg.Data)
-	if err != nil {
-		q.log.Warn("cannot read what this gate left on its disk when it stopped, so its region may forfeit its share of long windows", "error", err)
-	}
+	node := broker.NewGate(q.cfg.Name, q.table, nil)
+	node.Spender().ExpectInheritance()
 	return brokerlink.New(brokerlink.Config{
-		Node: broker.NewGate(q.cfg.Name, q.table, handOvers), Clock: q.gate.clock,
+		Node: node, Clock: q.gate.clock,
 		Submit: q.submit, Pending: q.table.LongPending(), Dial: q.dialBroker,
 	})
 }
 
 func (q *quota) submit(c *nodev1.QuotaCommand) {
+	deaf := q.deafTo(c)
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if relay := q.relay(); relay != nil {
+	relay, now := q.relay(), q.gate.Now().Mono
+	isOther := func(k *keeper) bool { return k.Name != deaf && q.keepers[k] != nil && k.seen().proving(now) }
+	if i := slices.IndexFunc(q.gate.keepers.all, isOther); deaf != "" && i >= 0 {
+		relay = q.keepers[q.gate.keepers.all[i]]
+	}
+	if relay != nil {
 		relay.Put(&nodev1.QuotaBatch{Command: c})
 	}
 }
@@ -75,16 +79,11 @@ func (q *quota) attached() (attached bool) {
 	return attached
 }
 
-// followKeeper tells the node whether the gate has a steady keeper in its own region.
-func (q *quota) followKeeper(atHome bool) {
-	if q.keeperAtHome.Swap(atHome) != atHome {
-		q.long.Do(func(n *broker.Node, _ clock.Instant) { n.SetKeeperAtHome(atHome) })
-	}
-}
-
 // handOverMarks ends the gate's part in long windows. The marks go to the disk first, so that nothing is lost if no keeper
 // is in reach, or if the gate is killed while it waits.
 func (q *quota) handOverMarks() {
+	_ = onDisk(func() error { <-q.inheritance.read; return nil }) // if it does not come, saveHandOvers fails
+	q.inherit()
 	q.long.Do(func(n *broker.Node, now clock.Instant) {
 		n.Stop()
 		n.Spender().Stop(now)
@@ -102,6 +101,7 @@ func (q *quota) handOverMarks() {
 	var unrecorded, anyLong bool
 	q.long.Read(func(n *broker.Node) { unrecorded, anyLong = len(n.Spender().HandOvers()) > 0, !n.Long().Empty() })
 	switch {
+	case !unrecorded && errors.Is(saveErr, errDiskHangs):
 	case !unrecorded:
 		q.saveHandOvers() // to shrink the file; one that stays as it is does no harm
 	case saveErr == nil:
@@ -117,33 +117,44 @@ func (q *quota) saveHandOvers() error {
 		return errors.New("the gate has no data folder")
 	}
 	saved, path := new(nodev1.HandOvers), filepath.Join(q.cfg.Data, handOverFile)
-	q.long.Read(func(n *broker.Node) { saved.Requests = n.Spender().ForDisk() })
+	waiting, read := q.inherit()
+	if !read {
+		return errDiskHangs
+	}
+	saved.History, saved.Chapter, saved.Index = q.gate.mirror.place()
+	if waiting != nil { // the gate has had no lease, and so has spent nothing
+		saved = proto.CloneOf(waiting)
+	}
+	q.long.Read(func(n *broker.Node) { saved.Requests = append(saved.Requests, n.Spender().ForDisk()...) })
 	data, err := proto.Marshal(saved)
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(q.cfg.Data, 0o700); err != nil {
-		return err
-	}
-	return renameio.WriteFile(path, binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data)), 0o600)
+	return onDisk(func() error {
+		if err := os.MkdirAll(q.cfg.Data, 0o700); err != nil {
+			return err
+		}
+		return renameio.WriteFile(path, binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data)), 0o600)
+	})
 }
 
-func readHandOvers(folder string) ([]*nodev1.MarkRequest, error) {
+// readHandOvers returns none if there is no file, or if it fails.
+func readHandOvers(folder string) (*nodev1.HandOvers, error) {
 	if folder == "" {
-		return nil, nil
+		return new(nodev1.HandOvers), nil
 	}
 	data, err := os.ReadFile(filepath.Join(folder, handOverFile))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		return new(nodev1.HandOvers), nil
 	} else if err != nil {
-		return nil, err
+		return new(nodev1.HandOvers), err
 	}
 	size, saved := len(data)-crc32.Size, new(nodev1.HandOvers)
 	if size < 0 || crc32.ChecksumIEEE(data[:size]) != binary.BigEndian.Uint32(data[size:]) {
-		return nil, fmt.Errorf("the file %s is damaged", handOverFile)
+		return new(nodev1.HandOvers), fmt.Errorf("the file %s is damaged", handOverFile)
 	}
 	if err := proto.Unmarshal(data[:size], saved); err != nil {
-		return nil, err
+		return new(nodev1.HandOvers), err
 	}
-	return saved.Requests, nil
+	return saved, nil
 }

@@ -33,13 +33,15 @@ type mirror struct {
 
 	// mu guards the rest. It is not held while an update is applied to the policy, so a large one delays no proof.
 	// It is held while reached and extended are called, so they must not call the mirror.
-	mu      sync.Mutex
-	history uint64        // of the policy; zero while the mirror holds none
-	applied uint64        // the policy's version
-	index   uint64        // of the last entry fed; above applied if the latest entries changed only the quota ledger
-	lease   lease.Lease   // counts only proofs of this history, and starts afresh with another
-	epoch   uint64        // of the quota ledger
-	horizon lease.Horizon // counts only proofs of this epoch, and starts afresh with another
+	mu       sync.Mutex
+	history  uint64        // of the policy; zero while the mirror holds none
+	applied  uint64        // the policy's version
+	index    uint64        // of the last entry fed; above applied if the latest entries changed only the quota ledger
+	lease    lease.Lease   // counts only proofs of this history, and starts afresh with another
+	proven   uint64        // the version that the newest proof of this history named
+	provenAt time.Duration // when that was asked for
+	epoch    uint64        // of the quota ledger
+	horizon  lease.Horizon // counts only proofs of this epoch, and starts afresh with another
 	// withheld hides the lease from checks, while a gate that has just started joins its neighbours.
 	withheld bool
 
@@ -102,6 +104,9 @@ func (r *mirror) follow() *nodev1.Follow {
 func (r *mirror) prove(p *nodev1.Proof) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if p.History == r.history && time.Duration(p.Asked) > r.provenAt {
+		r.proven, r.provenAt = p.Version, time.Duration(p.Asked)
+	}
 	if r.admits(p) {
 		r.count(p)
 		r.publish()
@@ -228,10 +233,15 @@ type condition struct {
 	leased  bool // and a lease, even if that is withheld from checks
 	owed    bool // a proof names a version that the feed has not brought
 	loading bool // a snapshot is on its way in
+
+	proven uint64 // the version that the newest proof named, which every feed should soon reach
 }
+
+// needsSnapshot reports whether one is on its way in, or the mirror has nothing.
+func (c condition) needsSnapshot() bool { return c.loading || !c.holds && !c.leased && !c.owed }
 
 func (r *mirror) condition(now time.Duration) condition {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return condition{holds: r.history != 0, leased: now < r.lease.Until(), owed: r.lease.Owed() || len(r.early) > 0, loading: r.loading.Load()}
+	return condition{holds: r.history != 0, leased: now < r.lease.Until(), owed: r.lease.Owed() || len(r.early) > 0, loading: r.loading.Load(), proven: r.proven}
 }

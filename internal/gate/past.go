@@ -140,3 +140,19 @@ func (r *mirror) enterPast(history uint64, past lease.Past) {
 		return past.Knows(p.Chapter)
 	})
 }
+
+// place returns how far the mirror has come. The history is zero if it has never had a policy.
+func (r *mirror) place() (history, chapter, index uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.pastOf, r.past.Chapter(), r.index
+}
+
+// lacks reports whether an earlier incarnation's place is in a past that the keepers have lost. The mirror can
+// tell once it has come as far, or has had a lease. Another history is not lost in that sense: its epoch tells it apart.
+func (r *mirror) lacks(history, chapter, index uint64) (lost, known bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	known = r.pastOf != 0 && !r.isDisowned() && (r.index >= index || r.lease.Until() != 0)
+	return history == r.pastOf && !r.past.Has(chapter, index), known
+}

@@ -58,9 +58,10 @@ type quota struct {
 	table *grant.Table
 	woken chan struct{} // the loop has something to do
 
-	long         *brokerlink.Driver // long.go; its lock may be taken while mu is held, and never the other way round
-	keeperAtHome atomic.Bool
-	markWaits    atomic.Uint64
+	long        *brokerlink.Driver // long.go; its lock may be taken while mu is held, and never the other way round
+	homeBroker  homeBroker         // homebroker.go
+	inheritance inheritance        // handoverfile.go
+	markWaits   atomic.Uint64
 
 	lenders           lenders       // loans.go
 	dialer            *link.Dialer  // of the lanes to neighbours
@@ -107,7 +108,9 @@ func newQuota(g *Gate, cfg config.Gate) *quota {
 		dialer:      link.NewDialer(g.creds),
 		lending:     link.NewPace(lendingShare * float64(runtime.GOMAXPROCS(0))),
 	}
+	q.homeBroker.changed, q.inheritance.read = make(chan struct{}, 1), make(chan struct{})
 	q.long = q.newLong()
+	go q.readInheritance()
 	return q
 }
 
@@ -403,6 +406,7 @@ func (q *quota) sendTally(now clock.Instant) {
 func (q *quota) keeperLane(ctx context.Context, k *keeper, conn *link.Conn) {
 	out := outbox.New()
 	go out.Send(ctx, conn, 0)
+	go q.keepHeard(ctx, out)
 	q.do(func(clock.Instant) {
 		q.keepers[k], q.helloDue = out, 0
 		q.neighbours.learnAddress(conn.LocalAddr())

@@ -10,15 +10,20 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/lease"
 	"github.com/tollgate/tollgate/internal/policy"
+	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/wire/link"
 )
 
 const (
 	maxSaving    = 16384                 // sessions that wait at once to start or to end
 	sessionsPace = 20 * time.Millisecond // between batches, which leaves room for 100,000 sessions a second
+
+	// A keeper that takes longer than saveWithin over a batch, or fails it, is sent no more until it has saved an empty one in time.
+	// The first of those is sent after probeAfter, which doubles until the keeper has saved real sessions again.
+	saveWithin, probeAfter = 2500 * time.Millisecond, time.Second
 )
 
-// A sessionQueue gathers the sessions that start and end into batches for the chosen keeper.
+// A sessionQueue gathers the sessions that start and end into batches for one keeper, which is usually the chosen one.
 // A batch is sent once. If no answer comes its callers try again, with new secrets; a session
 // that was saved after all is known to nobody, and expires.
 type sessionQueue struct {
@@ -37,7 +42,8 @@ type sessionBatch struct {
 	ending  map[policy.SessionID]bool
 	changes map[SessionReceiver][]*SessionChange
 
-	timeout *time.Timer // whoever stops it, or else its function, answers the batch
+	sentAt  time.Duration // when a lane took it
+	timeout *time.Timer   // whoever stops it, or else its function, answers the batch
 }
 
 func (b *sessionBatch) full() bool {
@@ -85,6 +91,10 @@ func (q *sessionQueue) openBatch() {
 		q.answer(b, nil)
 	})
 	q.unsent = append(q.unsent, b)
+	q.announce()
+}
+
+func (q *sessionQueue) announce() {
 	select {
 	case q.opened <- struct{}{}:
 	default:
@@ -107,6 +117,7 @@ func (q *sessionQueue) next(ctx context.Context) *sessionBatch {
 		case <-q.opened:
 		}
 	}
+	q.announce() // in case this lane has taken the signal that was meant for the next
 	return nil
 }
 
@@ -124,33 +135,71 @@ func (q *sessionQueue) take() *sessionBatch {
 // maxUnanswered bounds the batches that one lane remembers. The oldest of so many has timed out.
 const maxUnanswered = 2 * int(link.SessionTimeout/sessionsPace)
 
-// sessionLane sends batches whenever k is chosen, and takes their results whether it still is or not.
+// sessionLane sends batches whenever k is the saver, and takes their results whether it still is or not.
 func (g *Gate) sessionLane(ctx context.Context, k *keeper, conn *link.Conn) {
+	k.updateSigns(func(s *signs) { s.sessionsDown = false })
+	defer g.keepers.laneFailed(k, func(s *signs) { s.sessionsDown = true })
+	failed := func() { g.keepers.laneFailed(k, func(s *signs) { s.unsaving = true }) }
 	var sent [maxUnanswered]atomic.Pointer[sessionBatch] // by id, in a ring
-	var results sync.WaitGroup
-	results.Go(func() {
+	probed := make(chan bool, 1)
+	var running sync.WaitGroup
+	running.Go(func() { g.probeSessions(ctx, k, conn, probed) })
+	running.Go(func() {
 		for r := new(nodev1.SessionResult); conn.Recv(r) == nil; r = new(nodev1.SessionResult) {
 			slot := &sent[r.Id%uint64(len(sent))]
 			if b := slot.Load(); b != nil && b.message.Id == r.Id && slot.CompareAndSwap(b, nil) {
+				if r.Version == 0 {
+					failed()
+				} else if g.Now().Mono-b.sentAt < saveWithin {
+					k.updateSigns(func(s *signs) { s.probes = 0 })
+				}
 				g.takeSessionResult(b, r)
+			} else if r.Id == 0 && len(probed) == 0 {
+				probed <- r.Version != 0
 			}
 		}
 	})
 	for id := uint64(0); ctx.Err() == nil; {
-		turn, end := g.keepers.awaitTurn(ctx, k)
+		turn, end := awaitTurn(ctx, k, g.keepers.saving)
 		for b := g.sessions.next(turn); b != nil; b = g.sessions.next(turn) {
 			id++
-			b.message.Id = id
-			sent[id%uint64(len(sent))].Store(b)
+			b.message.Id, b.sentAt = id, g.Now().Mono
+			slot := &sent[id%uint64(len(sent))]
+			slot.Store(b)
+			time.AfterFunc(saveWithin, func() {
+				if slot.Load() == b {
+					failed()
+				}
+			})
 			_ = conn.Send(&b.message) // a failure ends ctx
 			time.Sleep(sessionsPace)
 		}
 		end()
 	}
-	results.Wait()
+	running.Wait()
 	for i := range sent {
-		if b := sent[i].Load(); b != nil {
+		if b := sent[i].Swap(nil); b != nil {
+			failed()
 			g.takeSessionResult(b, nil)
+		}
+	}
+}
+
+// probeSessions sends k an empty batch now and then while it is unsaving, so that no caller pays for finding out whether it still is.
+func (g *Gate) probeSessions(ctx context.Context, k *keeper, conn *link.Conn, saved <-chan bool) {
+	for clock.AwaitBeat(ctx, probeAfter) {
+		s := k.seen()
+		if !s.unsaving || !clock.Sleep(ctx, probeAfter<<min(s.probes, mostDoublings)-probeAfter) {
+			continue
+		}
+		sentAt := g.Now().Mono
+		_ = conn.Send(new(nodev1.SessionBatch)) // a failure ends ctx
+		select {
+		case ok := <-saved:
+			if ok && g.Now().Mono-sentAt < saveWithin {
+				k.updateSigns(func(s *signs) { s.unsaving, s.probes = false, s.probes+1 })
+			}
+		case <-ctx.Done():
 		}
 	}
 }

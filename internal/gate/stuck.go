@@ -1,8 +1,13 @@
 package gate
 
 import (
+	"context"
 	"sync/atomic"
 	"time"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/sys/clock"
+	"github.com/tollgate/tollgate/internal/wire/outbox"
 )
 
 // stuckAfter is how long one step of the feed or of quota may take before the gate asks to be restarted.
@@ -19,6 +24,19 @@ func (g *Gate) Stuck() (part string) {
 		return "quota loop"
 	}
 	return ""
+}
+
+// busyFor is how long quota's loop may be held up, before the gate lets itself be dropped from the roster.
+const busyFor = 10 * time.Second
+
+// keepHeard stands in for the heartbeat while quota's loop waits for the holder, until ctx ends. Any message tells a keeper
+// that the gate is alive. Otherwise a busy gate is dropped from the roster, and every other gate is the busier for that change.
+func (q *quota) keepHeard(ctx context.Context, out *outbox.Outbox) {
+	for clock.AwaitBeat(ctx, helloEvery) {
+		if held := q.round.elapsed(q.gate.Now().Mono); held > helloEvery/2 && held < busyFor && q.leased() {
+			out.Put(new(nodev1.QuotaBatch))
+		}
+	}
 }
 
 // A stopwatch lets any goroutine see how long another has been at its present step.

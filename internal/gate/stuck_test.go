@@ -4,6 +4,8 @@ import (
 	"context"
 	"log/slog"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,6 +14,7 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/config"
 	"github.com/tollgate/tollgate/internal/sys/clock"
+	"github.com/tollgate/tollgate/internal/wire/link"
 )
 
 // hangQuota keeps the holder busy until the function that it returns is called.
@@ -190,4 +193,25 @@ func TestAFeedThatGivesUpOnManyUpdatesWarnsOnceASecond(t *testing.T) {
 			b.Errorf("it warned %d times in %d s", n, seconds)
 		}
 	})
+}
+
+func TestAHolderThatHangsHoldsUpNoHeartbeat(t *testing.T) {
+	var heard atomic.Int32
+	conn := dialFake(t, link.Quota, func(_ context.Context, conn *link.Conn) {
+		for conn.Recv(new(nodev1.QuotaBatch)) == nil {
+			heard.Add(1)
+		}
+	})
+	b := newBench(t, config.Gate{})
+	b.load(1, 10)
+	b.prove(1, 10, -time.Hour)
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() { b.quota.run(t.Context()) })
+	running.Go(func() { b.quota.keeperLane(t.Context(), new(keeper), conn) })
+	eventually(t, "a heartbeat", func() bool { return heard.Load() > 0 })
+
+	defer b.hangQuota()()
+	before := heard.Load()
+	eventually(t, "heartbeats while the holder hangs", func() bool { return heard.Load() >= before+5 })
 }

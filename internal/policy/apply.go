@@ -30,12 +30,13 @@ func (p *Policy) Apply(u *nodev1.Update) error {
 	if err != nil {
 		return err
 	}
-	p.endBefore(u.GetEndedBefore())
 	keys, sessions := &overlay[keyRow]{table: p.keys}, &overlay[sessionRow]{table: p.sessions}
 	writeKeys(u, keys)
 	writeSessions(u, sessions)
 	next.patch.keys, next.patch.sessions = keys.rows, sessions.rows
+	next.patch.endedBefore = u.GetEndedBefore()
 	p.view.Store(next)
+	p.endBefore(u.GetEndedBefore())
 	p.flushPatch(next)
 	p.forget(u.GetLogTime())
 	return nil

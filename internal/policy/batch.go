@@ -104,6 +104,9 @@ func (p *Policy) readRows(view *view, verdicts []*Verdict) {
 		c.key = patched(view.patch.keys, p.keys, table.ID(v.KeyID))
 		if c.hasSession {
 			c.session = patched(view.patch.sessions, p.sessions, table.ID(c.sessionID))
+			if before := view.patch.endedBefore; before != 0 && c.session.expiry() < before {
+				c.session = view.patch.sessions[table.ID(c.sessionID)]
+			}
 		}
 		if n := int(c.key.profile()); n < len(view.profiles) {
 			prefetch.Line(&view.profiles[n])

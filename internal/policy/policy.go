@@ -58,6 +58,8 @@ type patch struct {
 	keys     map[table.ID]keyRow
 	sessions map[table.ID]sessionRow
 	tenants  map[uint32]*tenant
+
+	endedBefore clock.UnixMillis // hides the sessions in place that expire before it
 }
 
 // A profile is what many keys have in common. The zero profile is no key's.

@@ -18,6 +18,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/policy/table"
 )
 
 const (
@@ -376,6 +377,30 @@ func TestSessionsEndAtOnceWhenTheLogsTimeIsPutBack(t *testing.T) {
 	advance(t, p, &nodev1.Update{LogTime: nowMillis, EndedBefore: nowMillis + 900_000})
 	if n := p.Stats().Sessions; n != 1 {
 		t.Errorf("%d sessions are left, and only the last should be", n)
+	}
+}
+
+func TestSessionsEndWithTheVersionThatPutsTheTimeBack(t *testing.T) {
+	p, look := sample(t), func() {}
+	p.sessions.Clear()
+	p.sessions = table.New(0, func(s sessionRow) bool { look(); return p.isOver(s) }) // it is asked in the midst of the update
+	var secrets []SessionSecret
+	for range 20 {
+		secrets = append(secrets, NewSessionSecret())
+	}
+	advance(t, p, &nodev1.Update{LogTime: nowMillis, Started: sessions("acme", nowMillis+600_000, secrets...)})
+	before, wrong := p.Version(), 0
+	look = func() {
+		for _, s := range secrets {
+			v := decide(p, call("acme", "/", func(c *Call) { c.Session = []byte(s.Token(before)) }))
+			if (v.Reason == Allowed) != (v.Version == before) {
+				wrong++
+			}
+		}
+	}
+	advance(t, p, &nodev1.Update{LogTime: nowMillis, EndedBefore: nowMillis + 900_000})
+	if look(); wrong > 0 {
+		t.Errorf("%d answers were not those of their version", wrong)
 	}
 }
 

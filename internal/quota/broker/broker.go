@@ -55,6 +55,7 @@ type spenderState struct {
 
 	missing    bool // it is in Broker.missing
 	complete   bool // it has sent all of its marks, and before those any hand-overs from its gate's disk
+	inheriting bool // but it has yet to read that disk
 	final      bool // it has stopped spending, and has begun to send its hand-over
 	handedOver bool // it has sent all of its hand-over, so the broker knows exactly what it spent
 	closing    bool // it is in closings.closing: its marks are being recorded, so they no longer change

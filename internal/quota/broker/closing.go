@@ -111,7 +111,7 @@ func (b *Broker) isHopeless(missing *spenderState) bool {
 		return false
 	}
 	for _, s := range b.spenders {
-		if s.Name == missing.Name && s.complete && !s.final {
+		if s.Name == missing.Name && s.complete && !s.final && !s.inheriting {
 			return true
 		}
 	}

@@ -51,7 +51,7 @@ func (b *Broker) serve(request *nodev1.MarkRequest, now clock.Instant) *nodev1.M
 	}
 	s.sequence = request.Sequence
 	s.heardAt = b.running
-	s.final = request.Final
+	s.final, s.inheriting = request.Final, request.Inheriting
 	if request.Complete {
 		s.complete = true
 		s.handedOver = request.Final

@@ -50,6 +50,8 @@ type Spender struct {
 	handOvers []*handOver
 	// cleanStops say which earlier incarnations stopped cleanly. The log may have listed one under a number that it never heard of.
 	cleanStops []*nodev1.MarkRequest
+	// inheriting is set from ExpectInheritance until Inherit.
+	inheriting bool
 
 	// These are about the present broker. Spender.reattach resets them, apart from sequence.
 	tenure     uint64
@@ -83,6 +85,8 @@ type request struct {
 	sentAt   time.Duration
 	handOver *handOver // set if the request is a part of one
 	keys     []key     // otherwise, the windows whose marks it has
+
+	inheriting bool // it was first sent before Inherit
 }
 
 // waiters are the calls that wait for units of one window. A request asks only for those that came before it was sent.
@@ -120,6 +124,25 @@ func newSpender(table *grant.Table, long *ledger.Long, handOvers []*nodev1.MarkR
 		pending:   delayQueue[key]{delay: pendingPause},
 		reviews:   newReviews(),
 	}
+	s.takeHandOvers(handOvers)
+	return s
+}
+
+// ExpectInheritance says that the gate has yet to read its disk. Until Inherit, the broker does not take it to have found nothing there.
+func (s *Spender) ExpectInheritance() { s.inheriting = true }
+
+// Inherit takes what earlier incarnations of the gate have left on its disk.
+func (s *Spender) Inherit(handOvers []*nodev1.MarkRequest) {
+	s.inheriting = false
+	s.takeHandOvers(handOvers)
+	s.handOverUnused()
+	s.handOvers = slices.DeleteFunc(s.handOvers, s.isObsolete)
+	if s.sent != nil {
+		s.sent.inheriting = true // if it is repeated, it must not overtake the hand-overs
+	}
+}
+
+func (s *Spender) takeHandOvers(handOvers []*nodev1.MarkRequest) {
 	for _, h := range handOvers {
 		if h.Stopped != 0 {
 			s.cleanStops = append(s.cleanStops, h)
@@ -127,7 +150,6 @@ func newSpender(table *grant.Table, long *ledger.Long, handOvers []*nodev1.MarkR
 			s.handOvers = append(s.handOvers, &handOver{MarkRequest: h})
 		}
 	}
-	return s
 }
 
 // row returns the row of the gate's region, or nil if the log has yet to list the gate.
@@ -140,6 +162,9 @@ func (s *Spender) row() *nodev1.RegionRow {
 
 // Broker returns the process that requests are for, or nil.
 func (s *Spender) Broker() *nodev1.Broker { return s.row().GetBroker() }
+
+// Tenure names that process's tenure.
+func (s *Spender) Tenure() uint64 { return s.tenure }
 
 // Attached reports whether the broker has all of this gate's marks.
 func (s *Spender) Attached() bool { return s.complete }
@@ -335,6 +360,7 @@ func (s *Spender) nextRequest(now clock.Instant) *nodev1.MarkRequest {
 	} else {
 		r.Marks = s.marks(r.keys, now)
 		r.Complete = s.nextUnsent == allSent
+		r.Inheriting = s.inheriting || r.inheriting
 	}
 	s.sent = r
 	if s.table.Deal().Epoch != s.epoch {

@@ -251,6 +251,27 @@ func TestARegionThatWaitsForItsDeadGatesCanSpendTheRestOfALoweredLimit(t *testin
 	}
 }
 
+func TestABrokerWaitsForAGateThatHasYetToReadItsDisk(t *testing.T) {
+	w := newWorld(t, 1, day, 1, 1)
+	w.put(0, terms{limit: 100})
+	w.run(time.Second)
+	g, k := w.gates[0], w.keepers[0]
+	spent := g.allows(10)
+	k.kill()
+	g.stop()
+	w.run(30 * time.Second)
+	left := w.disks[g.name]
+	delete(w.disks, g.name)
+
+	w.startKeeper(k.name)
+	g = w.startGate(g.name)
+	g.Spender().ExpectInheritance()
+	w.run(time.Minute)
+	g.do(func() { g.Spender().Inherit(left) })
+	w.run(10 * time.Second)
+	g.spends(100 - spent)
+}
+
 func TestANewAccountGetsNoUnitsOfTheLastWithItsID(t *testing.T) {
 	w := newWorld(t, 1, day, 1, 1)
 	w.put(0, terms{limit: 100})

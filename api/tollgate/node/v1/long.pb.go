@@ -1195,7 +1195,9 @@ type MarkRequest struct {
 	Time int64 `protobuf:"varint,9,opt,name=time,proto3" json:"time,omitempty"`
 	// Set only on a gate's disk, in a request that is never sent. It says that this incarnation of the gate stopped,
 	// and that it spent nothing as any spender after `spender`.
-	Stopped       uint64 `protobuf:"fixed64,10,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	Stopped uint64 `protobuf:"fixed64,10,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	// The gate has yet to learn what its earlier incarnations left on its disk, so their hand-overs may still follow.
+	Inheriting    bool `protobuf:"varint,60,opt,name=inheriting,proto3" json:"inheriting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1300,10 +1302,21 @@ func (x *MarkRequest) GetStopped() uint64 {
 	return 0
 }
 
+func (x *MarkRequest) GetInheriting() bool {
+	if x != nil {
+		return x.Inheriting
+	}
+	return false
+}
+
 // HandOvers is what a gate that stops leaves on its disk: for each spender of its that is still open, a request with all of its marks.
 type HandOvers struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Requests      []*MarkRequest         `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Requests []*MarkRequest         `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	// How far the gate's feed had come. If the keepers have lost that entry, the requests mean nothing.
+	History       uint64 `protobuf:"fixed64,60,opt,name=history,proto3" json:"history,omitempty"`
+	Chapter       uint64 `protobuf:"fixed64,61,opt,name=chapter,proto3" json:"chapter,omitempty"`
+	Index         uint64 `protobuf:"varint,62,opt,name=index,proto3" json:"index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1343,6 +1356,27 @@ func (x *HandOvers) GetRequests() []*MarkRequest {
 		return x.Requests
 	}
 	return nil
+}
+
+func (x *HandOvers) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
+func (x *HandOvers) GetChapter() uint64 {
+	if x != nil {
+		return x.Chapter
+	}
+	return 0
+}
+
+func (x *HandOvers) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
 }
 
 type Mark struct {
@@ -1698,7 +1732,7 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"BrokerVote\x12\x14\n" +
 	"\x05voter\x18\x01 \x01(\x06R\x05voter\x122\n" +
 	"\anominee\x18\x02 \x01(\v2\x18.tollgate.node.v1.BrokerR\anominee\x12\x16\n" +
-	"\x06tenure\x18\x03 \x01(\x04R\x06tenure\"\x97\x02\n" +
+	"\x06tenure\x18\x03 \x01(\x04R\x06tenure\"\xb7\x02\n" +
 	"\vMarkRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\rR\x06region\x12\x16\n" +
@@ -1710,9 +1744,15 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\x05final\x18\b \x01(\bR\x05final\x12\x12\n" +
 	"\x04time\x18\t \x01(\x03R\x04time\x12\x18\n" +
 	"\astopped\x18\n" +
-	" \x01(\x06R\astopped\"F\n" +
+	" \x01(\x06R\astopped\x12\x1e\n" +
+	"\n" +
+	"inheriting\x18< \x01(\bR\n" +
+	"inheriting\"\x90\x01\n" +
 	"\tHandOvers\x129\n" +
-	"\brequests\x18\x01 \x03(\v2\x1d.tollgate.node.v1.MarkRequestR\brequests\"\xa0\x01\n" +
+	"\brequests\x18\x01 \x03(\v2\x1d.tollgate.node.v1.MarkRequestR\brequests\x12\x18\n" +
+	"\ahistory\x18< \x01(\x06R\ahistory\x12\x18\n" +
+	"\achapter\x18= \x01(\x06R\achapter\x12\x14\n" +
+	"\x05index\x18> \x01(\x04R\x05index\"\xa0\x01\n" +
 	"\x04Mark\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x14\n" +

@@ -1,0 +1,92 @@
+package gate
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/broker"
+	"github.com/tollgate/tollgate/internal/sys/clock"
+)
+
+// diskTimeout is how long a gate waits for a small file, before it goes on without.
+const diskTimeout = 2 * time.Second
+
+var errDiskHangs = errors.New("the disk does not answer")
+
+// onDisk runs use, and waits for it no longer than a disk should take. If it gives up, use may still be running.
+func onDisk(use func() error) error {
+	done := make(chan error, 1)
+	go func() { done <- use() }()
+	select {
+	case err := <-done:
+		return err
+	case <-time.After(diskTimeout):
+		return errDiskHangs
+	}
+}
+
+// An inheritance is what the gate's last stop left on its disk, on its way to the spender.
+//
+// Nothing waits for it. Until it arrives the spender says so, and the broker does not give up on the marks that it may hold.
+// It arrives only if it is of the keepers' past, since after a loss of entries its numbers may be other spenders' and accounts'.
+type inheritance struct {
+	read chan struct{} // closed once left is set
+
+	mu   sync.Mutex        // guards left, once it is set
+	left *nodev1.HandOvers // nil once the spender has it, or it has been thrown away
+}
+
+// readInheritance reads the file, however long that takes.
+func (q *quota) readInheritance() {
+	slow := time.AfterFunc(diskTimeout, func() {
+		q.log.Warn("the disk does not answer, so the gate starts without the marks that it may have left there")
+	})
+	left, err := readHandOvers(q.cfg.Data)
+	slow.Stop()
+	if err != nil {
+		q.log.Warn("cannot read what this gate left on its disk when it stopped, so its region may forfeit its share of long windows", "error", err)
+	}
+	q.inheritance.left = left
+	close(q.inheritance.read)
+}
+
+// awaitInheritance returns once the spender has what was left, or when ctx ends.
+func (q *quota) awaitInheritance(ctx context.Context) {
+	select {
+	case <-q.inheritance.read:
+	case <-ctx.Done():
+	}
+	for waiting, _ := q.inherit(); waiting != nil && clock.Sleep(ctx, reviewEvery); {
+		waiting, _ = q.inherit()
+	}
+}
+
+// inherit gives the spender what was left, if it has been read and the mirror can tell whose past it is of. It returns what is still waiting.
+func (q *quota) inherit() (waiting *nodev1.HandOvers, read bool) {
+	in := &q.inheritance
+	select {
+	case <-in.read:
+	default:
+		return nil, false
+	}
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.left == nil {
+		return nil, true
+	}
+	requests := in.left.Requests
+	if in.left.History != 0 {
+		if lost, known := q.gate.mirror.lacks(in.left.History, in.left.Chapter, in.left.Index); !known {
+			return in.left, true
+		} else if lost {
+			q.log.Warn("throwing away the marks that this gate left on its disk, since the keepers have lost the entries that they rest on")
+			requests = nil
+		}
+	}
+	q.long.Do(func(n *broker.Node, _ clock.Instant) { n.Spender().Inherit(requests) })
+	in.left = nil
+	return nil, true
+}
