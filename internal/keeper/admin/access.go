@@ -81,13 +81,15 @@ func forbidden(format string, args ...any) error {
 func (s *Service) authorize(r *http.Request) (caller, error) {
 	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") || secret == "" {
+		disownConnection(r.Context())
 		return caller{}, errToken()
 	}
 	who, err := s.identify(r.Context(), secret, r.URL.Path == rpc.AdminServiceStatusProcedure)
 	if err != nil {
+		disownConnection(r.Context())
 		return caller{}, err
 	}
-	claimConnection(r.Context(), who)
+	claimConnection(r.Context(), who, s.hasEnded)
 	who.secret = secret
 	if !who.mayCall(r.URL.Path) {
 		return caller{}, forbidden("%s has %s, which may not do this", who.actor, who.role)
@@ -160,6 +162,12 @@ func (s *Service) callerWithToken(hash []byte) (caller, error) {
 		return caller{}, errToken()
 	}
 	return caller{actor: "token:" + t.Name, role: t.Role, tenant: t.Tenant, token: hash}, nil
+}
+
+// hasEnded reports whether a named token that was once good is known to be so no longer.
+func (s *Service) hasEnded(hash []byte) bool {
+	_, err := s.callerWithToken(hash)
+	return connect.CodeOf(err) == connect.CodeUnauthenticated
 }
 
 // mayApply checks each change against the role. It cannot tell whose key an id names, so the store checks that.

@@ -126,6 +126,7 @@ func (s *Service) handler(authorize func(*http.Request) (caller, error)) http.Ha
 			r.Body = http.MaxBytesReader(w, r.Body, most)
 		}
 		ctx := context.WithValue(context.WithValue(r.Context(), callerKey{}, who), bodyKey{}, r.Body)
+		ctx = context.WithValue(ctx, controlKey{}, http.NewResponseController(w))
 		apis[most].ServeHTTP(w, r.WithContext(ctx))
 	})
 }
@@ -151,6 +152,9 @@ func (s *Service) apiUpTo(most int64) http.Handler {
 
 // bodyKey finds a request's body in its context.
 type bodyKey struct{}
+
+// controlKey finds a request's http.ResponseController in its context.
+type controlKey struct{}
 
 // stopReading closes the request's body. That is the only way to wake a stream's Receive, which ignores its context.
 func stopReading(ctx context.Context) { ctx.Value(bodyKey{}).(io.Closer).Close() }

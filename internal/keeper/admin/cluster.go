@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"slices"
 	"time"
 
@@ -127,16 +128,28 @@ func (s *Service) Backup(ctx context.Context, _ *connect.Request[v1.BackupReques
 	if err := s.addToAudit(ctx, "take a backup"); err != nil {
 		return err
 	}
-	return s.Store.View(func(v *store.View) error { return v.Dump(backupWriter{stream, v.Head.Version}) })
+	return s.Store.View(func(v *store.View) error { return v.Dump(backupWriter{ctx, s, stream, v.Head.Version}) })
 }
+
+// backupStall is how long a caller has to take each megabyte of a backup. A keeper takes only a few backups at once, so one that stalls must give up its place.
+const backupStall = time.Minute
 
 // A backupWriter sends each write as one message of a backup's stream.
 type backupWriter struct {
+	ctx     context.Context
+	service *Service
 	stream  *connect.ServerStream[v1.BackupResponse]
 	version uint64
 }
 
 func (c backupWriter) Write(p []byte) (int, error) {
+	// A keeper that is cut off never hears that a named token was revoked, so it must ask.
+	if callerOf(c.ctx).token != nil {
+		if err := c.service.reauthorize(c.ctx, rpc.AdminServiceBackupProcedure); err != nil {
+			return 0, err
+		}
+	}
+	_ = c.ctx.Value(controlKey{}).(*http.ResponseController).SetWriteDeadline(time.Now().Add(backupStall))
 	if err := c.stream.Send(&v1.BackupResponse{Chunk: p, Version: c.version}); err != nil {
 		return 0, err
 	}

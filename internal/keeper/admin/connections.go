@@ -44,20 +44,24 @@ type listener struct {
 	mu       sync.Mutex                // guards the rest
 	lastUsed map[*connection]time.Time // of the connections that count as a caller's
 	byCaller map[string]int            // how many of those each has
+	tokens   map[string]*tokenInUse    // by the hash of each named token that a connection relies on
 }
 
 // A connection does its own TLS, so that its turns are for what has been decrypted: one record can
 // hold hundreds of requests. net/http takes it for plain, and knows HTTP/2 by its preface.
 type connection struct {
-	net.Conn     // the socket, or TLS over it
-	socket       socket
-	listener     *listener
-	unstarted    *handshake.Conn // nil for plain HTTP, and once the first Read has begun the handshake
-	leaveLimiter func()          // takes it out of listener.strangers; a second call does nothing
-	reads        atomic.Int64    // how many it has made as a stranger's
+	net.Conn  // the socket, or TLS over it
+	socket    socket
+	listener  *listener
+	unstarted *handshake.Conn // nil for plain HTTP, and once the first Read has begun the handshake
+	reads     atomic.Int64    // how many it has made as a stranger's
 	// caller is the principal of the latest request. It is empty for a stranger, and nil for an admin.
 	// It changes only under listener.mu.
 	caller atomic.Pointer[string]
+
+	// listener.mu guards these.
+	leaveLimiter func() // takes it out of listener.strangers; nil unless it is there
+	releaseToken func() // ends its reliance on the token of its latest request; nil unless that was a named one
 }
 
 // A socket can be closed from anywhere without a wait. That also ends its connection's wait for a turn.
@@ -77,7 +81,7 @@ func newListener(l net.Listener, secure *tls.Config) *listener {
 		Listener: l, secure: secure, turns: fair.NewPool(readTurns, readTurnsPerCaller, math.MaxInt),
 		handshakes: handshake.NewTurns(),
 		unsent:     unsentAnswers{byCaller: map[string]*callerAnswers{}},
-		lastUsed:   map[*connection]time.Time{}, byCaller: map[string]int{},
+		lastUsed:   map[*connection]time.Time{}, byCaller: map[string]int{}, tokens: map[string]*tokenInUse{},
 	}
 }
 
@@ -145,7 +149,7 @@ func (l *listener) takeTurn(ctx context.Context, line string) bool {
 func (c *connection) CloseWrite() error { return c.Conn.(interface{ CloseWrite() error }).CloseWrite() }
 
 func (c *connection) Close() error {
-	c.leaveLimiter()
+	c.socket.cancel() // so that no request which is still running claims it again
 	c.listener.mu.Lock()
 	c.listener.forget(c)
 	c.listener.mu.Unlock() // closing TLS writes, and may wait
@@ -159,20 +163,49 @@ func withConnection(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, connectionKey{}, conn)
 }
 
-// claimConnection notes that a request's connection has shown a caller's valid token.
-func claimConnection(ctx context.Context, who caller) {
+// claimConnection notes that a request's connection has shown a caller's valid token. ended says whether a named token has since been revoked, or has expired.
+func claimConnection(ctx context.Context, who caller, ended func(hash []byte) bool) {
 	if c, ok := ctx.Value(connectionKey{}).(*connection); ok {
-		c.leaveLimiter()
 		c.listener.strangers.Remember(c.socket)
-		c.listener.assign(c, who)
+		c.listener.assign(ctx, c, who, ended)
 	}
 }
 
-// assign makes a connection a caller's. If it has just been closed, it counts until it is pushed out.
-func (l *listener) assign(c *connection, who caller) {
+// disownConnection makes a request's connection a stranger's again. Otherwise one that had ever shown an admin's token would be free of every bound.
+func disownConnection(ctx context.Context) {
+	c, ok := ctx.Value(connectionKey{}).(*connection)
+	if !ok {
+		return
+	}
+	l := c.listener
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if c.leaveLimiter == nil && c.socket.open.Err() == nil {
+		l.forget(c)
+		c.caller.Store(new(string))
+		c.leaveLimiter = l.strangers.Enter(c.socket)
+	}
+}
+
+// assign makes a connection a caller's, for a request that lasts as long as ctx.
+func (l *listener) assign(ctx context.Context, c *connection, who caller, ended func(hash []byte) bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if c.socket.open.Err() != nil {
+		return
+	}
+	if who.token != nil {
+		releaseRequest := l.rely(c, who.token, ended) // before forget, so that the token stays listed
+		context.AfterFunc(ctx, func() {
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			releaseRequest()
+		})
+	}
 	l.forget(c)
+	if who.token != nil {
+		c.releaseToken = l.rely(c, who.token, ended)
+	}
 	if who.role == roleAdmin {
 		c.caller.Store(nil)
 		return
@@ -202,8 +235,15 @@ func (l *listener) leastNeeded() (found *connection) {
 	return found
 }
 
-// forget stops counting a connection as its caller's. l.mu must be held.
+// forget stops counting a connection as a stranger's or as its caller's. l.mu must be held.
 func (l *listener) forget(c *connection) {
+	if c.leaveLimiter != nil {
+		c.leaveLimiter()
+	}
+	if c.releaseToken != nil {
+		c.releaseToken()
+	}
+	c.leaveLimiter, c.releaseToken = nil, nil
 	if _, counts := l.lastUsed[c]; !counts {
 		return
 	}

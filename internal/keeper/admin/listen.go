@@ -58,6 +58,13 @@ func Serve(ctx context.Context, l net.Listener, h http.Handler, logger *slog.Log
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetUnencryptedHTTP2(true) // a connection has already taken off any TLS
 
+	if l, ok := l.(*listener); ok {
+		var closing sync.WaitGroup
+		defer closing.Wait()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		closing.Go(func() { l.closeEnded(ctx) })
+	}
 	stopped := make(chan error, 1)
 	go func() { stopped <- server.Serve(l) }()
 	var err error
