@@ -10,6 +10,7 @@ import (
 	"github.com/tollgate/tollgate/internal/config"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/wire/link"
+	"github.com/tollgate/tollgate/internal/wire/pki"
 	"github.com/tollgate/tollgate/lab/cluster"
 )
 
@@ -61,6 +62,11 @@ func (w world) reportAllAsSpent(region string, accounts int) {
 	w.must(err)
 	stolen, err := cfg.Credentials()
 	w.must(err)
+	w.reportAllAsSpentWith(stolen, region, accounts)
+}
+
+// reportAllAsSpentWith makes that report with any credentials.
+func (w world) reportAllAsSpentWith(stolen *pki.Credentials, region string, accounts int) {
 	dial := func(lane link.Lane) *link.Conn {
 		var conn *link.Conn
 		w.eventually(func() (err error) {

@@ -134,6 +134,14 @@ func (n *Node) Lists(spender uint32) bool {
 	return n.broker != nil && n.broker.spenders[spender] != nil
 }
 
+// NameOf returns the gate that an open spender belongs to, if this process is its broker.
+func (n *Node) NameOf(spender uint32) (name string, ok bool) {
+	if !n.Lists(spender) {
+		return "", false
+	}
+	return n.broker.spenders[spender].Name, true
+}
+
 // Stop has the node name another broker to succeed it, now or whenever it comes to be the broker.
 func (n *Node) Stop() { n.stopping = true }
 

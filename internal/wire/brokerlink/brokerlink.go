@@ -226,16 +226,21 @@ func (d *Driver) Serve(ctx context.Context, conn *link.Conn) {
 		maps.DeleteFunc(d.spenders, func(_ uint32, link *outbox.Outbox) bool { return link == out })
 	})
 	for b := new(nodev1.QuotaBatch); conn.Recv(b) == nil && b.Request != nil; b = new(nodev1.QuotaBatch) {
-		d.answer(ctx, b.Request, out)
+		d.answer(ctx, conn, b.Request, out)
 	}
 }
 
 // answer serves one request. A gate may hear of a new tenure a moment before the broker does, so an early request waits for that.
-func (d *Driver) answer(ctx context.Context, request *nodev1.MarkRequest, out *outbox.Outbox) {
+func (d *Driver) answer(ctx context.Context, from *link.Conn, request *nodev1.MarkRequest, out *outbox.Outbox) {
 	const tries, pause = 50, 2 * time.Millisecond
 	for range tries {
 		early := false
 		d.Do(func(n *broker.Node, now clock.Instant) {
+			if name, listed := n.NameOf(request.Spender); listed && !speaksFor(from, name, request) {
+				// No spender has this number, so the request changes no mark. It is still answered, or a
+				// gate that was renamed would send the hand-over on its disk for ever, and nothing else.
+				request.Spender = 0
+			}
 			reply := n.Serve(request, now)
 			early = reply == nil && n.Early(request)
 			if reply == nil {
@@ -250,4 +255,10 @@ func (d *Driver) answer(ctx context.Context, request *nodev1.MarkRequest, out *o
 			return
 		}
 	}
+}
+
+// speaksFor reports whether a link may make a request for the gate called name. Gates that share a certificate
+// take their machines' names, so one of those may hand over what it finds on its disk under another name.
+func speaksFor(from *link.Conn, name string, request *nodev1.MarkRequest) bool {
+	return from.Peer().Name == name || request.Final && from.Certificate().Covers(pki.Identity{Name: name, Role: pki.Gate})
 }

@@ -35,7 +35,7 @@ func Load(loadNode func() (*pki.Credentials, error), setting string, files *conf
 	return s, nil
 }
 
-// Reload reads the files again, and uses all of them or none. Connections that are open keep what they began with.
+// Reload reads the files again, and uses all of them or none. Connections that are open keep what they began with, unless their peer's key is now revoked.
 func (s *Set) Reload() error {
 	node, public, err := s.read()
 	if err == nil {

@@ -50,6 +50,13 @@ func newConn(t *tls.Conn, peer pki.Identity) *Conn {
 	return c
 }
 
+// closeIfRevoked closes the Conn if its peer's key is ever revoked. It returns when the Conn is closed.
+func (c *Conn) closeIfRevoked(creds *pki.Credentials) {
+	if creds.AwaitRevocation(c.tls.ConnectionState().PeerCertificates[0], c.closed) {
+		c.Close()
+	}
+}
+
 // Peer returns the node at the other end.
 func (c *Conn) Peer() pki.Identity { return c.peer }
 

@@ -83,7 +83,9 @@ func open(ctx context.Context, timeout time.Duration, turns handshake.Turns, cre
 		raw.Close()
 		return nil, nil, fmt.Errorf("open %s to %s at %s: %w", lane.protocol(), name, address, err)
 	}
-	return newConn(t.Conn, want), under, nil
+	c := newConn(t.Conn, want)
+	go c.closeIfRevoked(creds)
+	return c, under, nil
 }
 
 // Redial keeps a lane up until ctx ends, calling use with each new Conn. The

@@ -81,6 +81,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 			leave()
 			if err == nil {
 				strangers.Remember(raw)
+				go c.closeIfRevoked(s.creds)
 				err = s.allowances.run(ctx, c, under, s.routes[c.protocol()].handler)
 			}
 			if err != nil && !hungUp(err) {

@@ -23,7 +23,10 @@ const (
 )
 
 // An Authority signs the certificates of one cluster. No node needs its key.
-type Authority struct{ pair tls.Certificate }
+type Authority struct {
+	pair        tls.Certificate
+	revocations []byte // those of its file, which a new node needs too
+}
 
 // NewAuthority makes an authority with a fresh key.
 func NewAuthority() (*Authority, error) {
@@ -37,7 +40,7 @@ func NewAuthority() (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Authority{pair}, nil
+	return &Authority{pair: pair}, nil
 }
 
 // LoadAuthority reads what Save wrote.
@@ -46,7 +49,11 @@ func LoadAuthority(certFile, keyFile string) (*Authority, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load the authority: %w", err)
 	}
-	return &Authority{pair}, nil
+	revocations, err := readRevocations(certFile)
+	if err != nil {
+		return nil, fmt.Errorf("load the authority: %w", err)
+	}
+	return &Authority{pair, revocations}, nil
 }
 
 // OpenAuthority loads the authority that is kept in two files. If neither exists, it makes one there.
@@ -92,7 +99,7 @@ func (a *Authority) Issue(id Identity, hosts ...string) (*Credentials, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newCredentials(pair, encodeCert(a.pair))
+	return newCredentials(pair, append(encodeCert(a.pair), a.revocations...))
 }
 
 // sign gives cert a fresh key and a signature: the authority's, or its own.

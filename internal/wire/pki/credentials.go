@@ -25,10 +25,13 @@ type contents struct {
 	roots     *x509.CertPool
 	rootsPEM  []byte
 	authority *x509.Certificate // the root that signed pair
+
+	revoked  map[string]bool // public keys, as a certificate holds them
+	replaced chan struct{}   // closed once other contents have taken the place of these
 }
 
 // Load reads credentials from PEM files. caFile may hold several authorities,
-// which is how a cluster moves from one to the next.
+// which is how a cluster moves from one to the next, and any number of revocations.
 func Load(caFile, certFile, keyFile string) (*Credentials, error) {
 	rootsPEM, err := os.ReadFile(caFile)
 	if err != nil {
@@ -58,13 +61,26 @@ func newCredentials(pair tls.Certificate, rootsPEM []byte) (*Credentials, error)
 	if err != nil {
 		return nil, err
 	}
+	revoked, err := parseRevocations(rootsPEM)
+	if err != nil {
+		return nil, err
+	} else if revoked[string(pair.Leaf.RawSubjectPublicKeyInfo)] {
+		return nil, fmt.Errorf("the key of %s is revoked: issue it a new certificate", id)
+	}
 	c := &Credentials{id: id, files: new(atomic.Pointer[contents])}
-	c.files.Store(&contents{shared: id.Shared(), pair: pair, roots: roots, rootsPEM: rootsPEM, authority: chains[0][len(chains[0])-1]})
+	c.files.Store(&contents{
+		shared: id.Shared(), pair: pair, roots: roots, rootsPEM: rootsPEM, authority: chains[0][len(chains[0])-1],
+		revoked: revoked, replaced: make(chan struct{}),
+	})
 	return c, nil
 }
 
 // Replace has connections that are made from now on use other credentials, which must be the same node's.
-func (c *Credentials) Replace(with *Credentials) { c.files.Store(with.files.Load()) }
+func (c *Credentials) Replace(with *Credentials) {
+	next := *with.files.Load()
+	next.replaced = make(chan struct{})
+	close(c.files.Swap(&next).replaced)
+}
 
 // Expiry returns when the node's certificate expires, and when that of the authority which signed it does.
 func (c *Credentials) Expiry() (own, authority time.Time) {
@@ -124,6 +140,9 @@ func (f *contents) verifyLeaf(chain [][]byte, _ [][]*x509.Certificate) error {
 	leaf, err := x509.ParseCertificate(chain[0])
 	if err == nil {
 		_, err = leaf.Verify(x509.VerifyOptions{Roots: f.roots, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}})
+	}
+	if err == nil && f.revoked[string(leaf.RawSubjectPublicKeyInfo)] {
+		return fmt.Errorf("the key of %s is revoked", leaf.Subject.CommonName)
 	}
 	return err
 }

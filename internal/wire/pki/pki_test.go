@@ -70,7 +70,7 @@ func TestAPeersChainIsNotSearchedForASigner(t *testing.T) {
 	authorityBelow := func(parent *Authority, name string) *Authority {
 		pair, err := sign(&x509.Certificate{Subject: pkix.Name{CommonName: name}, IsCA: true, BasicConstraintsValid: true}, authorityLife, parent)
 		check(t, err)
-		return &Authority{pair}
+		return &Authority{pair: pair}
 	}
 	root := authorityBelow(nil, "root")
 	middle := authorityBelow(root, "middle")
