@@ -282,11 +282,19 @@ func (call *Call) wire() *batch.Call {
 	return w
 }
 
+// maxURI is the longest that a gate takes. It would answer bad_request to a longer one, so that need not be sent.
+const maxURI = 8192
+
 // fits reports whether a call is safe to send. One huge call must not end the stream for the rest.
 func fits(c *batch.Call) bool {
+	return sizeOf(c) <= batch.MaxCall && len(c.Attrs) <= batch.MaxAttrs && len(c.URI) <= maxURI
+}
+
+// sizeOf returns no less than the bytes that a call takes in a message.
+func sizeOf(c *batch.Call) int64 {
 	n := 128 + len(c.Key) + len(c.Method) + len(c.URI) + len(c.Host) + len(c.Session) + len(c.Traceparent) // generous for tags and numbers
 	for _, a := range c.Attrs {
 		n += 16 + len(a.Name) + len(a.Value)
 	}
-	return n <= batch.MaxCall && len(c.Attrs) <= batch.MaxAttrs
+	return int64(n)
 }

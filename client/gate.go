@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/tollgate/tollgate/api/batch"
 	"github.com/tollgate/tollgate/api/reply"
 )
@@ -29,6 +31,9 @@ var (
 	errBacklog = errors.New("too many calls are waiting to be sent")
 	errSilent  = errors.New("no answer in time")
 )
+
+// Calls wait for room once this many bytes are unsent, so that a message never outgrows what a gate takes.
+const maxUnsent = batch.MaxMessage - 2*batch.MaxCall
 
 // A gate is the client's side of one gate.
 type gate struct {
@@ -82,13 +87,15 @@ type conn struct {
 	fail    context.CancelCauseFunc
 	stream  *batch.Stream // nil if it could not be dialled
 	timeout time.Duration
-	queued  chan struct{} // unsent holds calls
-	version atomic.Uint64 // the highest that the gate has decided a call at
+	queued  chan struct{}       // unsent holds calls
+	room    *semaphore.Weighted // in unsent, by sizeOf; callers get it in the order in which they came
+	version atomic.Uint64       // the highest that the gate has decided a call at
 
 	mu       sync.Mutex // guards the rest
 	lastID   uint64
 	answered uint64 // the highest id that has been answered
 	unsent   []byte
+	roomUsed int64 // by the calls in unsent
 	pending  map[uint64]pending
 }
 
@@ -102,6 +109,7 @@ func dial(ctx context.Context, address string, cfg *Config) *conn {
 	c := &conn{
 		timeout: min(max(cfg.MaxWait, 0), longestWait) + cfg.Timeout,
 		queued:  make(chan struct{}, 1),
+		room:    semaphore.NewWeighted(maxUnsent),
 		pending: map[uint64]pending{},
 	}
 	c.ctx, c.fail = context.WithCancelCause(ctx)
@@ -132,6 +140,9 @@ func (c *conn) checkWith(ctx context.Context, call *batch.Call, callers, clients
 }
 
 func (c *conn) check(ctx context.Context, call *batch.Call) (Answer, error) {
+	if err := c.awaitRoom(ctx, sizeOf(call)); err != nil {
+		return Answer{}, err
+	}
 	answer, err := c.queue(call)
 	if err != nil {
 		return Answer{}, err
@@ -149,6 +160,21 @@ func (c *conn) check(ctx context.Context, call *batch.Call) (Answer, error) {
 	}
 }
 
+// awaitRoom waits for as long as a gate may take to answer. If a full queue failed calls at once, whoever sent large ones would have everybody's refused.
+func (c *conn) awaitRoom(ctx context.Context, size int64) error {
+	if c.room.TryAcquire(size) {
+		return nil
+	}
+	waiting, cancel := context.WithTimeoutCause(c.ctx, c.timeout, errBacklog)
+	defer cancel()
+	defer context.AfterFunc(ctx, cancel)()
+	if c.room.Acquire(waiting, size) != nil {
+		return context.Cause(waiting)
+	}
+	return nil
+}
+
+// queue takes a call that has been given room.
 func (c *conn) queue(call *batch.Call) (<-chan Answer, error) {
 	if c.ctx.Err() != nil {
 		return nil, context.Cause(c.ctx)
@@ -159,9 +185,7 @@ func (c *conn) queue(call *batch.Call) (<-chan Answer, error) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.unsent) > batch.MaxMessage-2*batch.MaxCall {
-		return nil, errBacklog
-	}
+	c.roomUsed += sizeOf(call)
 	c.lastID++
 	call.ID, c.pending[c.lastID] = c.lastID, p
 	c.unsent = batch.AppendCall(c.unsent, call)
@@ -204,13 +228,21 @@ func (c *conn) send() {
 			return
 		case <-c.queued:
 		}
-		c.mu.Lock()
-		msg, c.unsent = c.unsent, msg[:0]
-		c.mu.Unlock()
+		msg = c.takeUnsent(msg[:0])
 		if len(msg) > 0 && c.stream.Send(msg) != nil {
 			return // receive learns why
 		}
 	}
+}
+
+// takeUnsent returns the calls that have gathered, and gathers the next in spare.
+func (c *conn) takeUnsent(spare []byte) (msg []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	msg, c.unsent = c.unsent, spare
+	c.room.Release(c.roomUsed)
+	c.roomUsed = 0
+	return msg
 }
 
 func (c *conn) receive() error {

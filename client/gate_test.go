@@ -1,9 +1,13 @@
 package client
 
 import (
+	"context"
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tollgate/tollgate/api/batch"
 )
@@ -44,4 +48,38 @@ func TestALateAnswerIsNotSilence(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestACallWaitsForRoomBehindAStrangersLargeOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stream := &conn{ctx: t.Context(), timeout: time.Second, pending: map[uint64]pending{}, room: semaphore.NewWeighted(maxUnsent)}
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		const strangers = 20
+		for range strangers {
+			go stream.check(ctx, &batch.Call{Session: make([]byte, 60_000)})
+		}
+		synctest.Wait()
+		honest := make(chan error, 1)
+		go func() {
+			_, err := stream.check(ctx, &batch.Call{Key: []byte("k")})
+			honest <- err
+		}()
+		for range 2 {
+			if synctest.Wait(); len(honest) > 0 {
+				t.Fatal("the call failed:", <-honest)
+			}
+			if msg := stream.takeUnsent(nil); len(msg) > batch.MaxMessage {
+				t.Fatalf("a message has %d bytes", len(msg))
+			}
+		}
+		if len(stream.pending) != strangers+1 {
+			t.Errorf("%d calls were sent", len(stream.pending))
+		}
+
+		stream.room.TryAcquire(maxUnsent)
+		if _, err := stream.check(ctx, new(batch.Call)); !errors.Is(err, errBacklog) {
+			t.Errorf("a call for which there never was room got %v", err)
+		}
+	})
 }
