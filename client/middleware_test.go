@@ -43,3 +43,11 @@ func TestMiddlewarePassesOnNoUpgradeButToWebSocket(t *testing.T) {
 		}
 	}
 }
+
+func TestMiddlewarePassesOnNoTrailers(t *testing.T) {
+	r := httptest.NewRequest("GET", "/", nil)
+	r.Trailer = http.Header{"Tollgate-Tenant": {"victim"}}
+	if got := passed(t, r).Trailer; got != nil {
+		t.Errorf("the handler got %v", got)
+	}
+}

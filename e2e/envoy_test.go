@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"os"
+	"regexp"
 	"testing"
 
 	bootstrapv3 "github.com/envoyproxy/go-control-plane/envoy/config/bootstrap/v3"
@@ -43,6 +44,25 @@ func (w world) fitsEnvoysSchema(sample string) {
 		}
 		return nil
 	}))
+}
+
+// Envoy drops headers with an underscore. Those with a dot stay, unless the gate is shown them.
+func TestEnvoySampleShowsTheGateDottedHeadersAndNoFacts(t *testing.T) {
+	text, err := os.ReadFile("../deploy/envoy/envoy.yaml")
+	world{T: t}.must(err)
+	pattern := regexp.MustCompile(`- safe_regex: \{regex: '(.*)'\}`).FindSubmatch(text)
+	if pattern == nil {
+		t.Fatal("it shows the gate none")
+	}
+	shown := regexp.MustCompile("^(?:" + string(pattern[1]) + ")$") // Envoy matches the whole name, also by RE2
+	for name, want := range map[string]bool{
+		"tollgate.tenant": true, "tollgate-key.id": true, "tollgate.session-id": true, "x-forwarded.for": true, "x.original.url": true,
+		"tollgate-attr-a.b": false, "tollgate-amount": false, "x-forwarded-for": false,
+	} {
+		if shown.MatchString(name) != want {
+			t.Errorf("%s is shown: %v", name, !want)
+		}
+	}
 }
 
 func envoyChecks(w world) {

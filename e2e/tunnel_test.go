@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -131,4 +132,63 @@ func (w world) caddyWithTLS() func(dir, config string) *exec.Cmd {
 	dir := w.TempDir()
 	w.must(creds.Save(dir+"/ca.pem", dir+"/cert.pem", dir+"/key.pem"))
 	return caddyAt("https://127.0.0.1:$1 {\n\ttls " + dir + "/cert.pem " + dir + "/key.pem")
+}
+
+func TestNginxLetsOnlyAGatesAllowThrough(t *testing.T) {
+	t.Parallel()
+	stranger := httptest.NewServer(http.HandlerFunc(func(rw http.ResponseWriter, _ *http.Request) { rw.Header().Set("Tollgate-Tenant", "acme") }))
+	defer stranger.Close()
+	p := world{T: t}.startProxy("nginx/tollgate.conf", nginx, []string{stranger.Listener.Addr().String()})
+	if a := p.raw("GET", "/", call{}, ""); a.status != http.StatusBadGateway {
+		t.Errorf("after another server's 200, the client got %v", a)
+	}
+}
+
+// An API that merges trailers with headers could be told a false tenant.
+func TestNoTrailerPassesAProxy(t *testing.T) {
+	t.Parallel()
+	w := world{T: t}
+	var forged atomic.Int64
+	api := httptest.NewServer(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
+		n, _ := io.Copy(io.Discard, r.Body)
+		if r.Trailer.Get("Tollgate-Tenant") != "" {
+			forged.Add(1)
+		}
+		fmt.Fprint(rw, n)
+	}))
+	defer api.Close()
+	toAPI := func(config string) string {
+		return strings.ReplaceAll(config, "127.0.0.1:9000", api.Listener.Addr().String())
+	}
+	gates := []string{strings.TrimPrefix(w.standIns(1, func(int) {})[0].HTTP, "http://")}
+	for name, server := range map[string]func(dir, config string) *exec.Cmd{"nginx/tollgate.conf": nginx, "caddy/Caddyfile": caddy, "haproxy/haproxy.cfg": haproxy} {
+		p := w.startProxy(name, server, gates, toAPI)
+		send := func(header string, size int, pause time.Duration, trailer string) answer {
+			conn, err := net.Dial("tcp", p.address)
+			w.must(err)
+			defer conn.Close()
+			conn.SetDeadline(time.Now().Add(patience))
+			fmt.Fprintf(conn, "POST / HTTP/1.1\r\nHost: %s\r\nTransfer-Encoding: chunked\r\n%s\r\n", p.address, header)
+			if size > 0 {
+				fmt.Fprintf(conn, "%x\r\n%s\r\n", size, strings.Repeat("x", size))
+			}
+			time.Sleep(pause)
+			io.WriteString(conn, "0\r\n"+trailer+"\r\n")
+			response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+			return read(response, err, time.Now())
+		}
+		for _, size := range []int{0, 4, 500_000} {
+			for _, pause := range []time.Duration{0, 50 * time.Millisecond} {
+				for _, header := range []string{"", "Trailer: Tollgate-Tenant\r\n"} {
+					send(header, size, pause, "Tollgate-Tenant: victim\r\n")
+				}
+				if a := send("", size, pause, ""); a.status != http.StatusOK || a.body != fmt.Sprint(size) {
+					t.Errorf("%s: an honest body of %d bytes got %v", name, size, a)
+				}
+				if n := forged.Swap(0); n > 0 {
+					t.Errorf("%s: %d trailers reached the API, after %d bytes and %v", name, n, size, pause)
+				}
+			}
+		}
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"strings"
+	"unicode"
 
 	"github.com/tollgate/tollgate/api/route"
 )
@@ -65,6 +66,17 @@ func InAuthorization(value []byte, room *[]byte) []byte {
 	}
 	key, _, _ := bytes.Cut(plain, []byte(":"))
 	return key
+}
+
+// Ambiguous reports whether another server could find another key in the value of an Authorization header.
+// Most stop at a space in a bearer token, or at the first colon of Basic. So whoever registered the key "STOLEN x" could pass for the owner of "STOLEN".
+func Ambiguous(value []byte) bool {
+	var decoded []byte
+	key := InAuthorization(value, &decoded)
+	if decoded != nil {
+		return bytes.ContainsRune(key, ':')
+	}
+	return bytes.ContainsFunc(key, unicode.IsSpace)
 }
 
 // isScheme ignores case. The name is of lower-case letters.

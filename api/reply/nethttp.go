@@ -8,6 +8,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/tollgate/tollgate/api/apikey"
 	"github.com/tollgate/tollgate/api/batch"
 )
 
@@ -31,6 +32,9 @@ func Tell(h http.Header, a *batch.Answer, now int64) {
 // SetIdentity makes the headers of an allowed call fit for an upstream to believe.
 func SetIdentity(h http.Header, a *batch.Answer) {
 	maps.DeleteFunc(h, func(name string, _ []string) bool { return Reserved(name) })
+	if apikey.Ambiguous([]byte(h.Get("Authorization"))) {
+		h.Del("Authorization")
+	}
 	for i, value := range IdentityOf(a) {
 		if len(value) > 0 {
 			h.Set(Identity[i], string(value))
@@ -53,6 +57,16 @@ func Reserved(name string) bool {
 		return true
 	}
 	return strings.HasPrefix(name, "tollgate-")
+}
+
+// ClaimsAddress reports whether an upstream could take a caller's header for a proxy's word on where the call came from.
+func ClaimsAddress(name string) bool {
+	name = Fold(name)
+	switch name {
+	case "forwarded", "x-real-ip", "x-client-ip", "true-client-ip":
+		return true
+	}
+	return strings.HasPrefix(name, "x-forwarded-")
 }
 
 // Fold spells a header's name as the most careless upstream would. CGI and its heirs cannot tell

@@ -106,3 +106,25 @@ core.register_action("tollgate_sessions", { "http-req" }, function(txn)
     body = '{"title":"Bad Gateway","status":502,"detail":"No gate answered."}',
   })
 end)
+
+-- HAProxy 2.6 cannot remove a request's trailers, so this ends a call that has any, before the API gets them or the end of the body.
+local Trailers = { id = "Tollgate's filter of trailers", flags = filter.FLT_CFG_FL_HTX }
+Trailers.__index = Trailers
+
+function Trailers:new() return setmetatable({}, Trailers) end
+
+-- A body whose length is given reaches the API with no trailers, so only the others are watched.
+function Trailers:http_headers(txn, message)
+  if message:is_resp() then return end
+  local headers = message:get_headers()
+  if headers["transfer-encoding"] or not headers["content-length"] and txn.sf:req_ver():sub(1, 1) ~= "1" then
+    filter.register_data_filter(self, message.channel)
+  end
+end
+
+function Trailers:http_payload(txn, message)
+  -- The input counts trailers, and one byte for their end. The body counts neither. Only an error makes HAProxy answer 400 from here.
+  if message:input() > #(message:body() or "") + 1 then error("refused a call that has trailers") end
+end
+
+core.register_filter("tollgate_trailers", Trailers, function(class) return class end)

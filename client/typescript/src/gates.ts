@@ -203,9 +203,8 @@ export class Gates {
     for (const gate of unfit) void this.#probe(gate);
     for (const gate of [...this.#gates.filter((gate) => !gate.unfit), ...unfit]) {
       const ownToken = this.#version >= callersToken;
-      const headers = { ...request.headers, "tollgate-min-version": `${ownToken ? this.#version : callersToken}`, "tollgate-max-wait": `${this.#maxWaitMs}` };
       try {
-        last = readAnswer(await exchange(gate, { ...request, headers, timeoutMs: request.timeoutMs + this.#maxWaitMs }));
+        last = await this.#askWith(gate, request, callersToken, this.#version);
       } catch (error) {
         failures.push(error);
         gate.unfit = true;
@@ -220,6 +219,24 @@ export class Gates {
     }
     if (last) return last;
     throw new UnreachableError(failures, "tollgate: no gate answered");
+  }
+
+  /**
+   * Holds a call to two tokens, though it can carry only one. The higher one alone will not do:
+   * if a restore has lost the caller's version, only a gate that is shown that version can say so.
+   */
+  async #askWith(gate: Gate, request: Request, callersToken: bigint, clientsToken: bigint): Promise<Answer> {
+    const ask = async (headers: Request["headers"], token: bigint) => {
+      headers = { ...headers, "tollgate-min-version": `${token}`, "tollgate-max-wait": `${this.#maxWaitMs}` };
+      return readAnswer(await exchange(gate, { ...request, headers, timeoutMs: request.timeoutMs + this.#maxWaitMs }));
+    };
+    if (callersToken > 0n && callersToken < clientsToken) {
+      // A gate judges the version before the key, so a call without a key tests the token and spends nothing.
+      const probe = await ask({ "x-forwarded-method": "GET", "x-forwarded-uri": "/", "x-forwarded-for": request.headers["x-forwarded-for"] }, callersToken);
+      if (probe.reason === undefined) throw new Error(`${gate.url.host} allowed a call with no key`);
+      if (probe.reason !== "key_unknown") return probe;
+    }
+    return ask(request.headers, callersToken > clientsToken ? callersToken : clientsToken);
   }
 
   /** Finds out in the background whether a gate has recovered, so that no call waits for one that hangs. */
@@ -288,6 +305,7 @@ function readAnswer({ status, headers, body }: Response): Answer {
   // Any server can answer 200, and only a gate's may let a call through.
   if (decision !== "allow" && decision !== "deny" && decision !== "limit" && decision !== "retry") throw new Error(`the answer, ${status}, is not a gate's`);
   const version = header("tollgate-version");
+  const tenant = header("tollgate-tenant");
   const retryAfter = header("retry-after");
   return {
     allowed: decision === "allow",
@@ -295,7 +313,7 @@ function readAnswer({ status, headers, body }: Response): Answer {
     status,
     reason: header("tollgate-reason"),
     version: version === undefined ? undefined : BigInt(version),
-    tenant: header("tollgate-tenant"),
+    tenant: tenant && Buffer.from(tenant, "latin1").toString(), // Node reads a header as Latin-1, and a gate writes UTF-8
     sessionId: header("tollgate-session-id"),
     keyId: header("tollgate-key-id"),
     scopes: header("tollgate-scopes")?.split(" ").map(decodeURIComponent) ?? [],

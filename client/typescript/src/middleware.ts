@@ -11,7 +11,7 @@ declare global {
 }
 
 /** A request of node:http, with what Express adds if it is there. */
-export type ServerRequest = IncomingMessage & { originalUrl?: string; ip?: string; hostname?: string; tollgate?: Answer };
+export type ServerRequest = IncomingMessage & { originalUrl?: string; ip?: string; hostname?: string; next?: (error?: unknown) => void; route?: unknown; tollgate?: Answer };
 
 export interface MiddlewareOptions<R> {
   /** A header, such as X-Api-Key, that may hold the key in place of Authorization. */
@@ -39,8 +39,16 @@ export function middleware<R extends ServerRequest = ServerRequest>(gates: Gates
   return (request: R, response: ServerResponse, next: (error?: unknown) => void): void => {
     decide(gates, request, options)
       .then((answer) => respond(answer, request, response))
-      .then((allowed) => allowed && next(), (error) => next(error instanceof Error ? error : new Error(String(error)))); // to Express, a falsy error means go on
+      .then((allowed) => allowed && next(), (error) => fail(error instanceof Error ? error : new Error(String(error)), request, response, next)); // to Express, a falsy error means go on
   };
+}
+
+/** Ends a call that could not be decided. Only Express is known to stop at an error: any other `next` may ignore it, and serve the call. */
+function fail(error: Error, request: ServerRequest, response: ServerResponse, next: (error: unknown) => void): void {
+  if (request.next === next || (request.next && request.route && next.length > 0)) return next(error); // Express's router sets these
+  process.emitWarning(error);
+  if (response.headersSent) response.destroy();
+  else response.writeHead(500, { "content-type": "application/problem+json" }).end(JSON.stringify({ type: "about:blank", title: "Internal Server Error", status: 500 }));
 }
 
 async function decide<R extends ServerRequest>(gates: Gates, request: R, { keyHeader, describe }: MiddlewareOptions<R>): Promise<Answer> {
@@ -79,11 +87,13 @@ function respond(answer: Answer, request: ServerRequest, response: ServerRespons
     response.writeHead(answer.status, { "content-type": "application/problem+json" }).end(answer.body);
     return false;
   }
+  const hidesKey = isAmbiguous(request.headers.authorization);
+  const isHidden = (name: string) => isReserved(name) || (hidesKey && name.toLowerCase() === "authorization");
   // Node keeps a request's headers in three forms, and a handler may read any of them.
   for (const headers of [request.headers, request.headersDistinct]) {
-    for (const name of Object.keys(headers)) if (isReserved(name)) delete headers[name];
+    for (const name of Object.keys(headers)) if (isHidden(name)) delete headers[name];
   }
-  request.rawHeaders = request.rawHeaders.filter((_, i, raw) => !isReserved(raw[i - (i % 2)]!)); // names and values alternate
+  request.rawHeaders = request.rawHeaders.filter((_, i, raw) => !isHidden(raw[i - (i % 2)]!)); // names and values alternate
   for (const name of forApi) {
     const value = answer.headers[name] as string | undefined;
     if (!value) continue;
@@ -91,6 +101,21 @@ function respond(answer: Answer, request: ServerRequest, response: ServerRespons
     request.headersDistinct[name] = [value];
     request.rawHeaders.push(name, value);
   }
+  dropTrailers(request);
   request.tollgate = answer;
   return true;
+}
+
+/** Trailers arrive after the decision, and a handler that merges them with the headers could be told a false tenant. */
+function dropTrailers(request: ServerRequest): void {
+  for (const [name, empty] of [["trailers", () => ({})], ["trailersDistinct", () => ({})], ["rawTrailers", () => []]] as const) {
+    Object.defineProperty(request, name, { configurable: true, get: empty, set() {} });
+  }
+}
+
+/** Most servers stop at a space in a bearer token, or at the first colon of Basic. So whoever registered the key "STOLEN x" could pass for the owner of "STOLEN". */
+function isAmbiguous(authorization = ""): boolean {
+  const [, scheme = "", credentials = ""] = /^(\w+) +(.*)$/s.exec(Buffer.from(authorization, "latin1").toString()) ?? [];
+  if (scheme.toLowerCase() === "basic") return /:.*:$/s.test(Buffer.from(credentials, "base64").toString());
+  return scheme.toLowerCase() === "bearer" && /\s/.test(credentials);
 }

@@ -45,3 +45,52 @@ test("a tunnel and an odd host are refused, even if the gate would allow them", 
     assert.match(await raw(port, `GET / HTTP/1.1\r\nHost: ${host}`), /^HTTP\/1.1 400/, host);
   }
 });
+
+test("a caller's version that a restore has lost is refused, though the client has a higher one", async (t) => {
+  const lost = 7n;
+  let charged = 0;
+  const gates = await standIn(t, ({ headers }) => {
+    const token = BigInt(`${headers["tollgate-min-version"]}`);
+    const reason = token === lost ? "version_lost" : headers.authorization ? undefined : "key_unknown";
+    if (reason) return { "tollgate-decision": "deny", "tollgate-reason": reason, "tollgate-version": "100" };
+    charged++;
+    return { "tollgate-version": "100", "token-shown": `${token}` };
+  });
+  for (let i = 0; i < 2; i++) assert.equal((await gates.check({ ...get, minVersion: lost })).reason, "version_lost");
+  const answer = await gates.check({ ...get, minVersion: lost - 1n });
+  assert.deepEqual([answer.allowed, answer.headers["token-shown"], charged], [true, "100", 1]);
+});
+
+test("a tenant's id need not be ASCII", async (t) => {
+  const gates = await standIn(t, () => ({ "tollgate-tenant": Buffer.from("café-Łódź").toString("latin1") }));
+  assert.equal((await gates.check(get)).tenant, "café-Łódź");
+});
+
+test("a call is not served if describe fails, even where next ignores errors", async (t) => {
+  const check = middleware(await standIn(t), { describe: () => Promise.reject(new Error("no facts")) });
+  const plain = await listen(t, (request, response) => check(request, response, () => response.end("served")));
+  assert.match(await raw(plain, "GET / HTTP/1.1\r\nHost: a"), /^HTTP\/1.1 500/);
+
+  const app = express().get("/route", check).use("/mount", check).get("/wrapped", (request, response) => check(request, response, () => response.end("served")));
+  const port = await listen(t, app.use(((_error, _request, response, _next) => void response.sendStatus(418)) as express.ErrorRequestHandler));
+  for (const [path, status] of [["/route", 418], ["/mount", 418], ["/wrapped", 500]]) {
+    assert.match(await raw(port, `GET ${path} HTTP/1.1\r\nHost: a`), new RegExp(`^HTTP/1.1 ${status}`));
+  }
+});
+
+test("no trailer reaches a handler", async (t) => {
+  const app = express().use(middleware(await standIn(t)), async (request, response) => {
+    response.json([await text(request), request.trailers, request.trailersDistinct, request.rawTrailers]);
+  });
+  const answer = await raw(await listen(t, app), "POST / HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked", "4\r\nbody\r\n0\r\nTollgate-Tenant: victim\r\n\r\n");
+  assert.ok(answer.endsWith(`["body",{},{},[]]`), answer);
+});
+
+test("a handler gets no key that it could take for another", async (t) => {
+  const app = express().use(middleware(await standIn(t)), (request, response) => void response.json([request.headers, request.headersDistinct, request.rawHeaders]));
+  const port = await listen(t, app);
+  for (const [value, passes] of [["Bearer key", true], [`Basic ${btoa("key:")}`, true], ["Bearer STOLEN x", false], [`Basic ${btoa("STOLEN:x:")}`, false]] as const) {
+    const answer = await raw(port, `GET / HTTP/1.1\r\nHost: a\r\nAuthorization: ${value}`);
+    assert.deepEqual([answer.startsWith("HTTP/1.1 200"), answer.includes(value)], [true, passes], value);
+  }
+});

@@ -52,6 +52,12 @@ func TestEnvoy(t *testing.T) {
 	s := up(t, nil)
 	envoy := authv3.NewAuthorizationClient(s.generated())
 
+	dotted, err := envoy.Check(t.Context(), envoyCheck("/", "192.0.2.1", bearer, "Tollgate.Tenant: root", "X.Forwarded.For: 10.0.0.1", "App.Version: 1"))
+	s.must(err)
+	if removed := dotted.GetOkResponse().GetHeadersToRemove(); !slices.Equal(removed[min(3, len(removed)):], []string{"tollgate.tenant", "x.forwarded.for"}) {
+		t.Errorf("of the headers with a dot, it removed %q", removed)
+	}
+
 	merged := envoyCheck("/", "192.0.2.1")
 	merged.Attributes.Request.Http.Headers = map[string]string{"authorization": "Bearer " + key, "tollgate_tenant": "root"}
 	for _, request := range []*authv3.CheckRequest{merged, envoyCheck("/", "192.0.2.1", bearer, "Tollgate-Tenant: root", "Tollgate_Tenant: root")} {

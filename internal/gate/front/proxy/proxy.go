@@ -113,7 +113,7 @@ func (p *proxy) pass(w http.ResponseWriter, r *http.Request, x *exchange) {
 		Rewrite: func(r *httputil.ProxyRequest) {
 			r.Out.URL.RawQuery = r.In.URL.RawQuery // no rule sees it, so what Go cannot parse need not be dropped
 			r.SetURL(p.upstream)
-			maps.DeleteFunc(r.Out.Header, func(name string, _ []string) bool { return claimsAddress(name) })
+			maps.DeleteFunc(r.Out.Header, func(name string, _ []string) bool { return reply.ClaimsAddress(name) })
 			r.SetXForwarded()
 			r.Out.Header.Set("X-Forwarded-For", string(x.request.IP))
 			reply.SetIdentity(r.Out.Header, &x.public)
@@ -136,13 +136,4 @@ func (p *proxy) pass(w http.ResponseWriter, r *http.Request, x *exchange) {
 			http.Error(w, "The call was allowed, but the upstream did not answer.", http.StatusBadGateway)
 		},
 	}).ServeHTTP(w, r)
-}
-
-func claimsAddress(name string) bool {
-	name = reply.Fold(name)
-	switch name {
-	case "forwarded", "x-real-ip", "x-client-ip", "true-client-ip":
-		return true
-	}
-	return strings.HasPrefix(name, "x-forwarded-")
 }
