@@ -5,12 +5,14 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/tollgate/tollgate/api/batch"
 )
 
 // scripted returns a gate whose answers come from a function, with no network between.
 func scripted(t *testing.T, answer func(*batch.Call) batch.Answer) *gate {
-	c := &conn{ctx: t.Context(), queued: make(chan struct{}, 1), pending: map[uint64]pending{}}
+	c := &conn{room: semaphore.NewWeighted(maxUnsent), ctx: t.Context(), queued: make(chan struct{}, 1), pending: map[uint64]pending{}}
 	g := &gate{tried: make(chan struct{})}
 	g.conn.Store(c)
 	close(g.tried)
