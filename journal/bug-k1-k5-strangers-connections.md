@@ -12,9 +12,12 @@ Going by address alone would fail against many addresses, and behind a load bala
 On Linux the ports also set `TCP_DEFER_ACCEPT`, so a connection that says nothing stays in the kernel for its first second. The admin port does not: the kernel
 releases those in no order, and `TestSilentConnectionsLockNoOperatorOut` holds that port to closing the oldest.
 
-**Tests.** `TestAFloodPushesOutOnlyItsOwnConnections` has nine floods: from one address, from whole networks, from everywhere, and from the peer's own address.
+A node also *knocks*: its TLS hello offers one more protocol, which is a hash of the authority's certificate. No handshake sends that certificate, so a stranger cannot copy the knock without `ca.pem` or a tap.
+Handshakes that knock wait in a limiter of their own, where not even whole hellos from the same address can push them out. Older releases pass over the knock, and are served without one.
+
+**Tests.** `TestStrangersJustLikeANodeCannotPushOutItsHandshake` shows the knock. `TestAFloodPushesOutOnlyItsOwnConnections` has nine floods: from one address, from whole networks, from everywhere, and from the peer's own address.
 
 **Cost.** A new connection takes a few more allocations, and one that is pushed out takes a system call. Other systems than Linux go by addresses alone.
 
-**What remains.** Thousands of whole TLS hellos a second from the peer's own address still push it out. So do those from everywhere, if the port has not seen the peer's address since its node started.
-Nothing in a first flight tells such a stranger from an operator.
+**What remains.** Operators and callers have no knock. Thousands of whole TLS hellos a second from such a peer's own address still push it out. So do those from everywhere, if the port has not seen the peer's address since its node started.
+Nothing in a first flight tells such a stranger from an operator. At any port, a flood that outruns the processor fills the kernel's queue, and delays everybody.

@@ -62,7 +62,7 @@ func open(ctx context.Context, timeout time.Duration, turns handshake.Turns, cre
 		want.Role, config = pki.Gate, creds.TLSToGate()
 		under.turns = make(chan struct{}, 1)
 	}
-	config.NextProtos = []string{lane.protocol()}
+	config.NextProtos = lane.offer(creds)
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		got, err := peerOf(state)
 		switch {

@@ -61,6 +61,9 @@ const (
 
 func (l Lane) protocol() string { return format + string(l) }
 
+// offer returns the protocols of a hello. A server never chooses the knock, and an old one passes over it.
+func (l Lane) offer(creds *pki.Credentials) []string { return []string{l.protocol(), creds.Knock()} }
+
 // peerOf names the other end of a handshake whose chain TLS has verified.
 func peerOf(state tls.ConnectionState) (pki.Identity, error) {
 	if len(state.PeerCertificates) == 0 {

@@ -57,7 +57,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 
 	protocols := slices.Sorted(maps.Keys(s.routes))
 	socket.AwaitFirstBytes(l)
-	var strangers handshake.Limiter
+	var strangers, knocked handshake.Limiter
 	turns := handshake.NewTurns()
 	for {
 		turns.Await()
@@ -76,11 +76,19 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 		handlers.Go(func() {
 			config := s.creds.TLS() // anew, since the certificates may have been reloaded
 			config.NextProtos, config.VerifyConnection = protocols, s.admit
+			config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+				if s.creds.HearsKnock(hello.SupportedProtos) { // so that even strangers at its own address cannot push it out
+					leave()
+					leave = knocked.Enter(raw)
+				}
+				return nil, nil
+			}
 			under := &yielding{Conn: watched{socket.Quiet(socket.TolerateLoss(raw))}}
 			c, err := completeHandshake(ctx, turns.Server(under, config))
 			leave()
 			if err == nil {
 				strangers.Remember(raw)
+				knocked.Remember(raw)
 				go c.closeIfRevoked(s.creds)
 				err = s.allowances.run(ctx, c, under, s.routes[c.protocol()].handler)
 			}

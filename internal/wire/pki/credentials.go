@@ -26,6 +26,7 @@ type contents struct {
 	rootsPEM  []byte
 	authority *x509.Certificate // the root that signed pair
 
+	knocks   []string        // of each root
 	revoked  map[string]bool // public keys, as a certificate holds them
 	replaced chan struct{}   // closed once other contents have taken the place of these
 }
@@ -70,7 +71,7 @@ func newCredentials(pair tls.Certificate, rootsPEM []byte) (*Credentials, error)
 	c := &Credentials{id: id, files: new(atomic.Pointer[contents])}
 	c.files.Store(&contents{
 		shared: id.Shared(), pair: pair, roots: roots, rootsPEM: rootsPEM, authority: chains[0][len(chains[0])-1],
-		revoked: revoked, replaced: make(chan struct{}),
+		knocks: knocksOf(rootsPEM), revoked: revoked, replaced: make(chan struct{}),
 	})
 	return c, nil
 }
