@@ -31,6 +31,10 @@ type decisionLog struct {
 	exporter *otlp.Exporter // or nil
 	backlog  chan *decision
 	dropped  atomic.Uint64
+
+	flushing sync.Mutex // guards the rest, and is held while the backlog is emptied
+	lines    bytes.Buffer
+	failing  bool
 }
 
 // A decision is one line. It names the key and the session by id, and leaves out the query,
@@ -135,39 +139,50 @@ func (l *decisionLog) run(ctx context.Context, log *slog.Logger) {
 func (l *decisionLog) write(ctx context.Context, log *slog.Logger) {
 	if l.file != nil {
 		defer l.file.close()
-		defer reload.Add(log, "the decision log", l.file.reopen)()
+		defer reload.Add(log, "the decision log", func() error { return l.rotate(log) })()
 	}
 	tick := time.NewTicker(20 * time.Millisecond) // polling spares checks the cost of waking anyone
 	defer tick.Stop()
-	var lines bytes.Buffer
-	encoder := json.NewEncoder(&lines)
-	for failing, last := false, false; !last; {
+	for last := false; !last; {
 		select {
 		case <-ctx.Done():
 			last = true
 		case <-tick.C:
 		}
-		n := len(l.backlog)
-		lines.Reset()
-		for range n {
-			d := <-l.backlog
-			if l.exporter != nil {
-				l.exporter.Log(d.forOTLP(), d.Time)
-			}
-			if l.file != nil {
-				_ = encoder.Encode(d) // into memory, of plain values
-			}
+		l.flush(log)
+	}
+}
+
+// rotate reopens the file. Calls that were decided before it go to the old one.
+func (l *decisionLog) rotate(log *slog.Logger) error {
+	l.flush(log)
+	return l.file.reopen()
+}
+
+// flush empties the backlog once.
+func (l *decisionLog) flush(log *slog.Logger) {
+	l.flushing.Lock()
+	defer l.flushing.Unlock()
+	n, encoder := len(l.backlog), json.NewEncoder(&l.lines)
+	l.lines.Reset()
+	for range n {
+		d := <-l.backlog
+		if l.exporter != nil {
+			l.exporter.Log(d.forOTLP(), d.Time)
 		}
-		if lines.Len() == 0 {
-			continue
+		if l.file != nil {
+			_ = encoder.Encode(d) // into memory, of plain values
 		}
-		if err := l.file.append(lines.Bytes()); err != nil {
-			if !failing {
-				log.Error("dropping decisions that the log cannot take", "error", err)
-			}
-			l.dropped.Add(uint64(n))
-			failing = true
+	}
+	if l.lines.Len() == 0 {
+		return
+	}
+	if err := l.file.append(l.lines.Bytes()); err != nil {
+		if !l.failing {
+			log.Error("dropping decisions that the log cannot take", "error", err)
 		}
+		l.dropped.Add(uint64(n))
+		l.failing = true
 	}
 }
 
