@@ -1164,6 +1164,11 @@ components:
             in a restore, or on its way between two gates.
           format: int64
           type: string
+        granted:
+          description: The part of `limit` that an operator has added to this one
+            window, by reopening it.
+          format: int64
+          type: string
         inBucket:
           format: int64
           type: string
@@ -1321,12 +1326,20 @@ components:
           description: With `all`, the `next` of the answer before, if there was one.
           format: int64
           type: integer
+        fromZero:
+          description: Grant each window its whole limit again, whatever was reported
+            as spent. This is for reports that a thief has forged.
+          type: boolean
         tenant:
           description: Set one of these.
           type: string
       type: object
     ReopenLimitsResponse:
       properties:
+        granted:
+          description: By how many units this request raised the windows, in all.
+          format: int64
+          type: string
         limits:
           description: How many limits have such windows, whether or not anything
             had been taken from them.
@@ -1527,6 +1540,14 @@ components:
       type: object
     StatusResponse:
       properties:
+        closedFrom:
+          description: The next span of time that the log passed through before its
+            time was put back, unless it has been reopened. Its windows allow nothing.
+          format: date-time
+          type: string
+        closedUntil:
+          format: date-time
+          type: string
         current:
           description: Whether this keeper is proven up to date. If not, it may be
             the one that is cut off.

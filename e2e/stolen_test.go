@@ -3,10 +3,12 @@ package e2e
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/config"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/wire/link"
@@ -38,10 +40,16 @@ func TestAMonthThatAThiefReportedAsSpentCanBeRepaired(t *testing.T) {
 	w.publish(putTenant("bystander", true))
 	refused()
 
-	do("limit", "put", own, "monthly-2", "20/month")
-	do("limit", "delete", own, "monthly")
-	do("plan", "put", "pro", "monthly-2=20/month")
+	do("limit", "put", own, "monthly", "20/month")
+	do("plan", "put", "pro", "monthly=20/month")
+	do("limit", "reopen", "--all", "--from-zero", "--yes")
 	w.publish(putTenant("bystander", true))
+	if audit := w.output(w.operator("us-east", "audit")); !strings.Contains(audit, "from zero, granting 40 units") {
+		t.Errorf("the audit trail does not show the grant:\n%s", audit)
+	}
+	w.ledgerShows(own, func(q []*tollgatev1.QuotaWindow) bool {
+		return q[0].Limit == 40 && q[0].Granted == 20 && q[0].Spent == 0
+	})
 	for _, key := range []string{ownKey, planKey} {
 		allowed := 0
 		w.eventually(func() error {
@@ -81,7 +89,8 @@ func (w world) reportAllAsSpentWith(stolen *pki.Credentials, region string, acco
 	defer feed.Close()
 	w.must(feed.Send(new(nodev1.Follow)))
 	var row *nodev1.RegionRow
-	for !row.GetBroker().GetKeeper() || len(row.Spenders) == 0 || len(slices.Collect(long.Accounts(0))) < accounts {
+	isStolen := func(s *nodev1.SpenderRow) bool { return s.Name == w.gate(region).Name }
+	for !row.GetBroker().GetKeeper() || !slices.ContainsFunc(row.Spenders, isStolen) || len(slices.Collect(long.Accounts(0))) < accounts {
 		var m nodev1.Feed
 		w.must(feed.Recv(&m))
 		if m.Ledger != nil {
@@ -95,7 +104,8 @@ func (w world) reportAllAsSpentWith(stolen *pki.Credentials, region string, acco
 	}
 
 	// The broker records a final report in the log for good, and gives the real gate a new spender.
-	forged := &nodev1.MarkRequest{Epoch: long.Deal.Epoch, Region: row.Region, Tenure: row.Tenure, Spender: row.Spenders[0].Number, Sequence: 1, Complete: true, Final: true}
+	spender := row.Spenders[slices.IndexFunc(row.Spenders, isStolen)].Number
+	forged := &nodev1.MarkRequest{Epoch: long.Deal.Epoch, Region: row.Region, Tenure: row.Tenure, Spender: spender, Sequence: 1, Complete: true, Final: true}
 	for a := range long.Accounts(0) {
 		forged.Marks = append(forged.Marks, &nodev1.Mark{Account: a.ID, End: int64(a.Period.At(long.Time).End), Spent: a.Limit})
 	}

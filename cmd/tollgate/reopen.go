@@ -13,16 +13,20 @@ import (
 	"github.com/tollgate/tollgate/internal/cli/adminclient"
 )
 
-const reopenWarning = `This may overspend the open windows. It gives back every unit that is not known to have been spent,
-and gates that died, or a region that is silent, may have spent some of those.`
+const reopenWarning = `This raises each open window by as many units as it has forfeited, or has in a silent region. Gates may have
+spent some of those, so a tenant may overspend its usual limit by that much. "tollgate quota" shows the grant.`
+
+const fromZeroWarning = `This grants each open window its whole limit again, so a tenant may overspend its usual limit by all that
+it has really spent. "tollgate quota" shows the grant.`
 
 func (c *cli) limitReopen() *cobra.Command {
 	request, yes := new(tollgatev1.ReopenLimitsRequest), false
 	cmd := &cobra.Command{
 		Use:   "reopen TENANT | --all",
-		Short: "Give back what crashes or a restore took from open windows of an hour or more",
-		Long: "Give back what crashes or a restore took from open windows of an hour or more.\n\n" + reopenWarning +
-			"\n\n`tollgate quota TENANT` shows what is forfeited. Shorter windows are not reopened: they soon end by themselves.",
+		Short: "Grant open windows of an hour or more what crashes or a restore took from them",
+		Long: "Grant open windows of an hour or more what crashes or a restore took from them.\n\n" + reopenWarning +
+			"\n\n`tollgate quota TENANT` shows what is forfeited. Shorter windows are not reopened: they soon end by themselves." +
+			"\nAfter the log's time was put back, --all also grants a second time the future windows that the log had passed through.",
 		Example:           "  tollgate limit reopen acme\n  tollgate limit reopen --all --yes",
 		Args:              cobra.MaximumNArgs(1),
 		ValidArgsFunction: c.completeTenant,
@@ -31,23 +35,25 @@ func (c *cli) limitReopen() *cobra.Command {
 			if (request.Tenant == "") != request.All {
 				return errors.New("name one tenant, or give --all")
 			}
-			fmt.Fprintln(os.Stderr, reopenWarning)
+			fmt.Fprintln(os.Stderr, pick(request.FromZero, fromZeroWarning, reopenWarning))
 			if !yes && !agrees("Reopen them?") {
 				return errors.New("nothing was reopened: answer y, or give --yes")
 			}
-			for limits := uint64(0); ; {
+			for limits, granted := uint64(0), int64(0); ; {
 				r, err := adminclient.Write(cmd.Context(), c.admin, adminclient.API.ReopenLimits, request)
 				if err != nil {
 					return err
 				}
-				limits, request.From = limits+r.Limits, r.Next
+				limits, granted, request.From = limits+r.Limits, granted+r.Granted, r.Next
 				if r.Next == 0 {
-					return c.printSaved(r.Version, "reopened "+count(limits, "limit"), object{"limits": limits})
+					done := "reopened " + count(limits, "limit") + pick(granted > 0, fmt.Sprintf(" with a grant of %d units", granted), "")
+					return c.printSaved(r.Version, done, object{"limits": limits, "granted": granted})
 				}
 			}
 		},
 	}
 	cmd.Flags().BoolVar(&request.All, "all", false, "reopen the windows of every tenant")
+	cmd.Flags().BoolVar(&request.FromZero, "from-zero", false, "also forget what was reported as spent, as after the theft of a gate's key")
 	cmd.Flags().BoolVar(&yes, "yes", false, "do not ask first")
 	return cmd
 }

@@ -52,6 +52,10 @@ func printStatus(s *tollgatev1.StatusResponse) error {
 	if s.ForfeitedLimits > 0 {
 		fmt.Printf("Crashes or a restore have forfeited units of %s. See `tollgate quota TENANT` and `tollgate limit reopen`.\n", count(s.ForfeitedLimits, "limit"))
 	}
+	if s.ClosedFrom != nil {
+		fmt.Printf("Limits will allow nothing in the windows from %s to %s, which the log passed through before its time was put back. See `tollgate limit reopen --all`.\n",
+			s.ClosedFrom.AsTime().Format(time.RFC3339), s.ClosedUntil.AsTime().Format(time.RFC3339))
+	}
 	for _, region := range s.SilentQuotaRegions {
 		fmt.Printf("%s is silent, and has units of hourly or longer limits that no other region can use. See `tollgate quota TENANT`.\n", region)
 	}

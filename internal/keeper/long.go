@@ -62,8 +62,9 @@ func newLongWindows(q *quota) *longWindows {
 	}
 	gauge("keeper_is_broker", "1 while this keeper hands out its region's shares of long windows.",
 		func(n *broker.Node) float64 { return oneIf(n.IsBroker()) })
-	gauge("forfeited_limits", "Limits whose open long window has lost over 3% to crashes, or was closed by a restore.",
-		func(n *broker.Node) float64 { return float64(n.Long().Forfeited()) })
+	promauto.With(q.metrics.registry).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tollgate_quota_forfeited_limits", Help: "Limits whose open long window has lost over 3% to crashes, or was closed by a restore.",
+	}, func() float64 { return float64(ledger.CountForfeited(l.record)) })
 	gauge("silent_regions", "Regions that have fallen silent with units of open long windows, which no other region can use.",
 		func(n *broker.Node) float64 { return float64(len(n.Long().SilentHolders())) })
 	return l
@@ -151,7 +152,11 @@ func (l *longWindows) relay(g *attachedGate, c *nodev1.QuotaCommand, now time.Du
 
 // mayRelay reports whether a command is from the broker that it names, and is no more than an honest one would send.
 func (l *longWindows) mayRelay(g *attachedGate, c *nodev1.BrokerCommand) bool {
-	return l.quota.store.Ledger().IsBroker(g.name, g.hello.Incarnation, c.Tenure) && !broker.Oversized(c) &&
+	entitled := l.quota.store.Ledger().IsBroker
+	if c.Testimony {
+		entitled = l.quota.store.Ledger().IsWitness
+	}
+	return entitled(g.name, g.hello.Incarnation, c.Tenure) && !broker.Oversized(c) &&
 		l.withinPace(g, brokerWeight(c), commandSpenderWeight)
 }
 

@@ -31,11 +31,11 @@ func (p *Process) Receive(from *Process, m Message) {
 	case *nodev1.Frame:
 		p.Holder.Receive(m, now)
 	case *nodev1.MarkRequest:
-		reply := p.Serve(m, now)
+		reply := p.Serve(m, from.Self().Name, now)
 		if reply == nil {
 			return
 		}
-		if p.Lists(m.Spender) {
+		if p.Lists(m.Spender, from.Self().Name) {
 			p.Spenders[m.Spender] = from
 		}
 		p.Host.Send(from, reply)

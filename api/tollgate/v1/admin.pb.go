@@ -1352,8 +1352,11 @@ type StatusResponse struct {
 	ForfeitedLimits uint64 `protobuf:"varint,30,opt,name=forfeited_limits,json=forfeitedLimits,proto3" json:"forfeited_limits,omitempty"`
 	// The regions that have fallen silent with units of such windows. No other region can use those units.
 	SilentQuotaRegions []string `protobuf:"bytes,31,rep,name=silent_quota_regions,json=silentQuotaRegions,proto3" json:"silent_quota_regions,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The next span of time that the log passed through before its time was put back, unless it has been reopened. Its windows allow nothing.
+	ClosedFrom    *timestamppb.Timestamp `protobuf:"bytes,95,opt,name=closed_from,json=closedFrom,proto3" json:"closed_from,omitempty"`
+	ClosedUntil   *timestamppb.Timestamp `protobuf:"bytes,96,opt,name=closed_until,json=closedUntil,proto3" json:"closed_until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -1459,6 +1462,20 @@ func (x *StatusResponse) GetForfeitedLimits() uint64 {
 func (x *StatusResponse) GetSilentQuotaRegions() []string {
 	if x != nil {
 		return x.SilentQuotaRegions
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetClosedFrom() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ClosedFrom
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetClosedUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ClosedUntil
 	}
 	return nil
 }
@@ -4553,7 +4570,9 @@ type ReopenLimitsRequest struct {
 	Tenant string `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	All    bool   `protobuf:"varint,2,opt,name=all,proto3" json:"all,omitempty"`
 	// With `all`, the `next` of the answer before, if there was one.
-	From          uint32 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
+	From uint32 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
+	// Grant each window its whole limit again, whatever was reported as spent. This is for reports that a thief has forged.
+	FromZero      bool `protobuf:"varint,95,opt,name=from_zero,json=fromZero,proto3" json:"from_zero,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4609,8 +4628,17 @@ func (x *ReopenLimitsRequest) GetFrom() uint32 {
 	return 0
 }
 
+func (x *ReopenLimitsRequest) GetFromZero() bool {
+	if x != nil {
+		return x.FromZero
+	}
+	return false
+}
+
 type ReopenLimitsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// By how many units this request raised the windows, in all.
+	Granted int64 `protobuf:"varint,95,opt,name=granted,proto3" json:"granted,omitempty"`
 	// How many limits have such windows, whether or not anything had been taken from them.
 	Limits uint64 `protobuf:"varint,1,opt,name=limits,proto3" json:"limits,omitempty"`
 	// A gate that has this version has the windows reopened. It is set in the last answer.
@@ -4649,6 +4677,13 @@ func (x *ReopenLimitsResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ReopenLimitsResponse.ProtoReflect.Descriptor instead.
 func (*ReopenLimitsResponse) Descriptor() ([]byte, []int) {
 	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{71}
+}
+
+func (x *ReopenLimitsResponse) GetGranted() int64 {
+	if x != nil {
+		return x.Granted
+	}
+	return 0
 }
 
 func (x *ReopenLimitsResponse) GetLimits() uint64 {
@@ -4783,6 +4818,8 @@ type QuotaWindow struct {
 	RefusedWithRoom int64 `protobuf:"varint,10,opt,name=refused_with_room,json=refusedWithRoom,proto3" json:"refused_with_room,omitempty"`
 	// On a window of an hour or more, the part of the shares that is in silent regions. It comes back if they do.
 	Unreachable int64 `protobuf:"varint,11,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
+	// The part of `limit` that an operator has added to this one window, by reopening it.
+	Granted int64 `protobuf:"varint,95,opt,name=granted,proto3" json:"granted,omitempty"`
 	// Set for a token bucket: its burst, and the whole units that are in it now, over all regions. `limit` and
 	// `window_seconds` are then its refill, shares are rounded down, and what was spent or refused is of this second alone.
 	Burst         int64 `protobuf:"varint,20,opt,name=burst,proto3" json:"burst,omitempty"`
@@ -4894,6 +4931,13 @@ func (x *QuotaWindow) GetRefusedWithRoom() int64 {
 func (x *QuotaWindow) GetUnreachable() int64 {
 	if x != nil {
 		return x.Unreachable
+	}
+	return 0
+}
+
+func (x *QuotaWindow) GetGranted() int64 {
+	if x != nil {
+		return x.Granted
 	}
 	return 0
 }
@@ -5112,7 +5156,7 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12.\n" +
 	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x14\n" +
 	"\x05actor\x18\x04 \x01(\tR\x05actor\"\x0f\n" +
-	"\rStatusRequest\"\xa0\x03\n" +
+	"\rStatusRequest\"\x9c\x04\n" +
 	"\x0eStatusResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x18\n" +
@@ -5124,7 +5168,10 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\x04time\x18\b \x01(\v2\x14.tollgate.v1.LogTimeR\x04time\x12\x16\n" +
 	"\x06format\x18\x14 \x01(\rR\x06format\x12)\n" +
 	"\x10forfeited_limits\x18\x1e \x01(\x04R\x0fforfeitedLimits\x120\n" +
-	"\x14silent_quota_regions\x18\x1f \x03(\tR\x12silentQuotaRegions\"5\n" +
+	"\x14silent_quota_regions\x18\x1f \x03(\tR\x12silentQuotaRegions\x12;\n" +
+	"\vclosed_from\x18_ \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"closedFrom\x12=\n" +
+	"\fclosed_until\x18` \x01(\v2\x1a.google.protobuf.TimestampR\vclosedUntil\"5\n" +
 	"\aRelease\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06format\x18\x02 \x01(\rR\x06format\"\xa3\x02\n" +
@@ -5341,19 +5388,21 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\rBackupRequest\"@\n" +
 	"\x0eBackupResponse\x12\x14\n" +
 	"\x05chunk\x18\x01 \x01(\fR\x05chunk\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"S\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"p\n" +
 	"\x13ReopenLimitsRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x10\n" +
 	"\x03all\x18\x02 \x01(\bR\x03all\x12\x12\n" +
-	"\x04from\x18\x03 \x01(\rR\x04from\"\\\n" +
-	"\x14ReopenLimitsResponse\x12\x16\n" +
+	"\x04from\x18\x03 \x01(\rR\x04from\x12\x1b\n" +
+	"\tfrom_zero\x18_ \x01(\bR\bfromZero\"v\n" +
+	"\x14ReopenLimitsResponse\x12\x18\n" +
+	"\agranted\x18_ \x01(\x03R\agranted\x12\x16\n" +
 	"\x06limits\x18\x01 \x01(\x04R\x06limits\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\rR\x04next\"&\n" +
 	"\fQuotaRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"C\n" +
 	"\rQuotaResponse\x122\n" +
-	"\awindows\x18\x01 \x03(\v2\x18.tollgate.v1.QuotaWindowR\awindows\"\x8e\x03\n" +
+	"\awindows\x18\x01 \x03(\v2\x18.tollgate.v1.QuotaWindowR\awindows\"\xa8\x03\n" +
 	"\vQuotaWindow\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x03R\x05limit\x12%\n" +
@@ -5366,7 +5415,8 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\arefused\x18\t \x01(\x03R\arefused\x12*\n" +
 	"\x11refused_with_room\x18\n" +
 	" \x01(\x03R\x0frefusedWithRoom\x12 \n" +
-	"\vunreachable\x18\v \x01(\x03R\vunreachable\x12\x14\n" +
+	"\vunreachable\x18\v \x01(\x03R\vunreachable\x12\x18\n" +
+	"\agranted\x18_ \x01(\x03R\agranted\x12\x14\n" +
 	"\x05burst\x18\x14 \x01(\x03R\x05burst\x12\x1b\n" +
 	"\tin_bucket\x18\x15 \x01(\x03R\binBucket\"\xe9\x01\n" +
 	"\n" +
@@ -5557,108 +5607,110 @@ var file_tollgate_v1_admin_proto_depIdxs = []int32{
 	22, // 21: tollgate.v1.StatusResponse.gates:type_name -> tollgate.v1.GateStatus
 	23, // 22: tollgate.v1.StatusResponse.totals:type_name -> tollgate.v1.Totals
 	20, // 23: tollgate.v1.StatusResponse.time:type_name -> tollgate.v1.LogTime
-	82, // 24: tollgate.v1.LogTime.log:type_name -> google.protobuf.Timestamp
-	82, // 25: tollgate.v1.LogTime.clocks:type_name -> google.protobuf.Timestamp
-	84, // 26: tollgate.v1.LogTime.ahead:type_name -> google.protobuf.Duration
-	84, // 27: tollgate.v1.LogTime.unsettled:type_name -> google.protobuf.Duration
-	84, // 28: tollgate.v1.LogTime.settles_in:type_name -> google.protobuf.Duration
-	19, // 29: tollgate.v1.KeeperStatus.release:type_name -> tollgate.v1.Release
-	19, // 30: tollgate.v1.GateStatus.release:type_name -> tollgate.v1.Release
-	79, // 31: tollgate.v1.ListTenantsResponse.tenants:type_name -> tollgate.v1.Tenant
-	28, // 32: tollgate.v1.ListKeysResponse.keys:type_name -> tollgate.v1.KeyInfo
-	82, // 33: tollgate.v1.KeyInfo.last_used:type_name -> google.protobuf.Timestamp
-	83, // 34: tollgate.v1.KeyInfo.key:type_name -> tollgate.v1.Key
-	82, // 35: tollgate.v1.KeyInfo.created_at:type_name -> google.protobuf.Timestamp
-	28, // 36: tollgate.v1.GetKeyResponse.key:type_name -> tollgate.v1.KeyInfo
-	80, // 37: tollgate.v1.ListRulesResponse.rules:type_name -> tollgate.v1.Rule
-	81, // 38: tollgate.v1.ListLimitsResponse.limits:type_name -> tollgate.v1.Limit
-	39, // 39: tollgate.v1.ListPlansResponse.plans:type_name -> tollgate.v1.PlanInfo
-	85, // 40: tollgate.v1.PlanInfo.plan:type_name -> tollgate.v1.Plan
-	44, // 41: tollgate.v1.ListSessionsResponse.sessions:type_name -> tollgate.v1.SessionInfo
-	82, // 42: tollgate.v1.SessionInfo.expires_at:type_name -> google.protobuf.Timestamp
-	47, // 43: tollgate.v1.ListAuditResponse.records:type_name -> tollgate.v1.AuditRecord
-	82, // 44: tollgate.v1.AuditRecord.time:type_name -> google.protobuf.Timestamp
-	78, // 45: tollgate.v1.AuditRecord.changes:type_name -> tollgate.v1.Change
-	0,  // 46: tollgate.v1.Token.role:type_name -> tollgate.v1.Role
-	82, // 47: tollgate.v1.Token.expires_at:type_name -> google.protobuf.Timestamp
-	48, // 48: tollgate.v1.CreateTokenRequest.token:type_name -> tollgate.v1.Token
-	48, // 49: tollgate.v1.ListTokensResponse.tokens:type_name -> tollgate.v1.Token
-	0,  // 50: tollgate.v1.WhoAmIResponse.role:type_name -> tollgate.v1.Role
-	82, // 51: tollgate.v1.ConfirmTimeRequest.now:type_name -> google.protobuf.Timestamp
-	20, // 52: tollgate.v1.ConfirmTimeResponse.time:type_name -> tollgate.v1.LogTime
-	75, // 53: tollgate.v1.QuotaResponse.windows:type_name -> tollgate.v1.QuotaWindow
-	76, // 54: tollgate.v1.QuotaWindow.shares:type_name -> tollgate.v1.QuotaShare
-	1,  // 55: tollgate.v1.AdminService.Apply:input_type -> tollgate.v1.ApplyRequest
-	5,  // 56: tollgate.v1.AdminService.Import:input_type -> tollgate.v1.ImportRequest
-	8,  // 57: tollgate.v1.AdminService.Enforce:input_type -> tollgate.v1.EnforceRequest
-	3,  // 58: tollgate.v1.AdminService.Undo:input_type -> tollgate.v1.UndoRequest
-	11, // 59: tollgate.v1.AdminService.Explain:input_type -> tollgate.v1.ExplainRequest
-	13, // 60: tollgate.v1.AdminService.Why:input_type -> tollgate.v1.WhyRequest
-	17, // 61: tollgate.v1.AdminService.Status:input_type -> tollgate.v1.StatusRequest
-	24, // 62: tollgate.v1.AdminService.ListTenants:input_type -> tollgate.v1.ListTenantsRequest
-	26, // 63: tollgate.v1.AdminService.ListKeys:input_type -> tollgate.v1.ListKeysRequest
-	29, // 64: tollgate.v1.AdminService.GetKey:input_type -> tollgate.v1.GetKeyRequest
-	31, // 65: tollgate.v1.AdminService.FindUnknownKeys:input_type -> tollgate.v1.FindUnknownKeysRequest
-	33, // 66: tollgate.v1.AdminService.ListRules:input_type -> tollgate.v1.ListRulesRequest
-	35, // 67: tollgate.v1.AdminService.ListLimits:input_type -> tollgate.v1.ListLimitsRequest
-	37, // 68: tollgate.v1.AdminService.ListPlans:input_type -> tollgate.v1.ListPlansRequest
-	40, // 69: tollgate.v1.AdminService.ListReservedScopes:input_type -> tollgate.v1.ListReservedScopesRequest
-	42, // 70: tollgate.v1.AdminService.ListSessions:input_type -> tollgate.v1.ListSessionsRequest
-	73, // 71: tollgate.v1.AdminService.Quota:input_type -> tollgate.v1.QuotaRequest
-	86, // 72: tollgate.v1.AdminService.ListUsage:input_type -> tollgate.v1.ListUsageRequest
-	87, // 73: tollgate.v1.AdminService.Traffic:input_type -> tollgate.v1.TrafficRequest
-	88, // 74: tollgate.v1.AdminService.ShadowRules:input_type -> tollgate.v1.ShadowRulesRequest
-	71, // 75: tollgate.v1.AdminService.ReopenLimits:input_type -> tollgate.v1.ReopenLimitsRequest
-	45, // 76: tollgate.v1.AdminService.ListAudit:input_type -> tollgate.v1.ListAuditRequest
-	49, // 77: tollgate.v1.AdminService.CreateToken:input_type -> tollgate.v1.CreateTokenRequest
-	51, // 78: tollgate.v1.AdminService.RevokeToken:input_type -> tollgate.v1.RevokeTokenRequest
-	53, // 79: tollgate.v1.AdminService.ListTokens:input_type -> tollgate.v1.ListTokensRequest
-	55, // 80: tollgate.v1.AdminService.WhoAmI:input_type -> tollgate.v1.WhoAmIRequest
-	57, // 81: tollgate.v1.AdminService.AddMember:input_type -> tollgate.v1.AddMemberRequest
-	59, // 82: tollgate.v1.AdminService.PromoteMember:input_type -> tollgate.v1.PromoteMemberRequest
-	61, // 83: tollgate.v1.AdminService.RemoveMember:input_type -> tollgate.v1.RemoveMemberRequest
-	63, // 84: tollgate.v1.AdminService.Vouch:input_type -> tollgate.v1.VouchRequest
-	65, // 85: tollgate.v1.AdminService.ConfirmTime:input_type -> tollgate.v1.ConfirmTimeRequest
-	67, // 86: tollgate.v1.AdminService.RaiseFormat:input_type -> tollgate.v1.RaiseFormatRequest
-	69, // 87: tollgate.v1.AdminService.Backup:input_type -> tollgate.v1.BackupRequest
-	2,  // 88: tollgate.v1.AdminService.Apply:output_type -> tollgate.v1.ApplyResponse
-	7,  // 89: tollgate.v1.AdminService.Import:output_type -> tollgate.v1.ImportResponse
-	9,  // 90: tollgate.v1.AdminService.Enforce:output_type -> tollgate.v1.EnforceResponse
-	4,  // 91: tollgate.v1.AdminService.Undo:output_type -> tollgate.v1.UndoResponse
-	12, // 92: tollgate.v1.AdminService.Explain:output_type -> tollgate.v1.ExplainResponse
-	14, // 93: tollgate.v1.AdminService.Why:output_type -> tollgate.v1.WhyResponse
-	18, // 94: tollgate.v1.AdminService.Status:output_type -> tollgate.v1.StatusResponse
-	25, // 95: tollgate.v1.AdminService.ListTenants:output_type -> tollgate.v1.ListTenantsResponse
-	27, // 96: tollgate.v1.AdminService.ListKeys:output_type -> tollgate.v1.ListKeysResponse
-	30, // 97: tollgate.v1.AdminService.GetKey:output_type -> tollgate.v1.GetKeyResponse
-	32, // 98: tollgate.v1.AdminService.FindUnknownKeys:output_type -> tollgate.v1.FindUnknownKeysResponse
-	34, // 99: tollgate.v1.AdminService.ListRules:output_type -> tollgate.v1.ListRulesResponse
-	36, // 100: tollgate.v1.AdminService.ListLimits:output_type -> tollgate.v1.ListLimitsResponse
-	38, // 101: tollgate.v1.AdminService.ListPlans:output_type -> tollgate.v1.ListPlansResponse
-	41, // 102: tollgate.v1.AdminService.ListReservedScopes:output_type -> tollgate.v1.ListReservedScopesResponse
-	43, // 103: tollgate.v1.AdminService.ListSessions:output_type -> tollgate.v1.ListSessionsResponse
-	74, // 104: tollgate.v1.AdminService.Quota:output_type -> tollgate.v1.QuotaResponse
-	89, // 105: tollgate.v1.AdminService.ListUsage:output_type -> tollgate.v1.ListUsageResponse
-	90, // 106: tollgate.v1.AdminService.Traffic:output_type -> tollgate.v1.TrafficResponse
-	91, // 107: tollgate.v1.AdminService.ShadowRules:output_type -> tollgate.v1.ShadowRulesResponse
-	72, // 108: tollgate.v1.AdminService.ReopenLimits:output_type -> tollgate.v1.ReopenLimitsResponse
-	46, // 109: tollgate.v1.AdminService.ListAudit:output_type -> tollgate.v1.ListAuditResponse
-	50, // 110: tollgate.v1.AdminService.CreateToken:output_type -> tollgate.v1.CreateTokenResponse
-	52, // 111: tollgate.v1.AdminService.RevokeToken:output_type -> tollgate.v1.RevokeTokenResponse
-	54, // 112: tollgate.v1.AdminService.ListTokens:output_type -> tollgate.v1.ListTokensResponse
-	56, // 113: tollgate.v1.AdminService.WhoAmI:output_type -> tollgate.v1.WhoAmIResponse
-	58, // 114: tollgate.v1.AdminService.AddMember:output_type -> tollgate.v1.AddMemberResponse
-	60, // 115: tollgate.v1.AdminService.PromoteMember:output_type -> tollgate.v1.PromoteMemberResponse
-	62, // 116: tollgate.v1.AdminService.RemoveMember:output_type -> tollgate.v1.RemoveMemberResponse
-	64, // 117: tollgate.v1.AdminService.Vouch:output_type -> tollgate.v1.VouchResponse
-	66, // 118: tollgate.v1.AdminService.ConfirmTime:output_type -> tollgate.v1.ConfirmTimeResponse
-	68, // 119: tollgate.v1.AdminService.RaiseFormat:output_type -> tollgate.v1.RaiseFormatResponse
-	70, // 120: tollgate.v1.AdminService.Backup:output_type -> tollgate.v1.BackupResponse
-	88, // [88:121] is the sub-list for method output_type
-	55, // [55:88] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	82, // 24: tollgate.v1.StatusResponse.closed_from:type_name -> google.protobuf.Timestamp
+	82, // 25: tollgate.v1.StatusResponse.closed_until:type_name -> google.protobuf.Timestamp
+	82, // 26: tollgate.v1.LogTime.log:type_name -> google.protobuf.Timestamp
+	82, // 27: tollgate.v1.LogTime.clocks:type_name -> google.protobuf.Timestamp
+	84, // 28: tollgate.v1.LogTime.ahead:type_name -> google.protobuf.Duration
+	84, // 29: tollgate.v1.LogTime.unsettled:type_name -> google.protobuf.Duration
+	84, // 30: tollgate.v1.LogTime.settles_in:type_name -> google.protobuf.Duration
+	19, // 31: tollgate.v1.KeeperStatus.release:type_name -> tollgate.v1.Release
+	19, // 32: tollgate.v1.GateStatus.release:type_name -> tollgate.v1.Release
+	79, // 33: tollgate.v1.ListTenantsResponse.tenants:type_name -> tollgate.v1.Tenant
+	28, // 34: tollgate.v1.ListKeysResponse.keys:type_name -> tollgate.v1.KeyInfo
+	82, // 35: tollgate.v1.KeyInfo.last_used:type_name -> google.protobuf.Timestamp
+	83, // 36: tollgate.v1.KeyInfo.key:type_name -> tollgate.v1.Key
+	82, // 37: tollgate.v1.KeyInfo.created_at:type_name -> google.protobuf.Timestamp
+	28, // 38: tollgate.v1.GetKeyResponse.key:type_name -> tollgate.v1.KeyInfo
+	80, // 39: tollgate.v1.ListRulesResponse.rules:type_name -> tollgate.v1.Rule
+	81, // 40: tollgate.v1.ListLimitsResponse.limits:type_name -> tollgate.v1.Limit
+	39, // 41: tollgate.v1.ListPlansResponse.plans:type_name -> tollgate.v1.PlanInfo
+	85, // 42: tollgate.v1.PlanInfo.plan:type_name -> tollgate.v1.Plan
+	44, // 43: tollgate.v1.ListSessionsResponse.sessions:type_name -> tollgate.v1.SessionInfo
+	82, // 44: tollgate.v1.SessionInfo.expires_at:type_name -> google.protobuf.Timestamp
+	47, // 45: tollgate.v1.ListAuditResponse.records:type_name -> tollgate.v1.AuditRecord
+	82, // 46: tollgate.v1.AuditRecord.time:type_name -> google.protobuf.Timestamp
+	78, // 47: tollgate.v1.AuditRecord.changes:type_name -> tollgate.v1.Change
+	0,  // 48: tollgate.v1.Token.role:type_name -> tollgate.v1.Role
+	82, // 49: tollgate.v1.Token.expires_at:type_name -> google.protobuf.Timestamp
+	48, // 50: tollgate.v1.CreateTokenRequest.token:type_name -> tollgate.v1.Token
+	48, // 51: tollgate.v1.ListTokensResponse.tokens:type_name -> tollgate.v1.Token
+	0,  // 52: tollgate.v1.WhoAmIResponse.role:type_name -> tollgate.v1.Role
+	82, // 53: tollgate.v1.ConfirmTimeRequest.now:type_name -> google.protobuf.Timestamp
+	20, // 54: tollgate.v1.ConfirmTimeResponse.time:type_name -> tollgate.v1.LogTime
+	75, // 55: tollgate.v1.QuotaResponse.windows:type_name -> tollgate.v1.QuotaWindow
+	76, // 56: tollgate.v1.QuotaWindow.shares:type_name -> tollgate.v1.QuotaShare
+	1,  // 57: tollgate.v1.AdminService.Apply:input_type -> tollgate.v1.ApplyRequest
+	5,  // 58: tollgate.v1.AdminService.Import:input_type -> tollgate.v1.ImportRequest
+	8,  // 59: tollgate.v1.AdminService.Enforce:input_type -> tollgate.v1.EnforceRequest
+	3,  // 60: tollgate.v1.AdminService.Undo:input_type -> tollgate.v1.UndoRequest
+	11, // 61: tollgate.v1.AdminService.Explain:input_type -> tollgate.v1.ExplainRequest
+	13, // 62: tollgate.v1.AdminService.Why:input_type -> tollgate.v1.WhyRequest
+	17, // 63: tollgate.v1.AdminService.Status:input_type -> tollgate.v1.StatusRequest
+	24, // 64: tollgate.v1.AdminService.ListTenants:input_type -> tollgate.v1.ListTenantsRequest
+	26, // 65: tollgate.v1.AdminService.ListKeys:input_type -> tollgate.v1.ListKeysRequest
+	29, // 66: tollgate.v1.AdminService.GetKey:input_type -> tollgate.v1.GetKeyRequest
+	31, // 67: tollgate.v1.AdminService.FindUnknownKeys:input_type -> tollgate.v1.FindUnknownKeysRequest
+	33, // 68: tollgate.v1.AdminService.ListRules:input_type -> tollgate.v1.ListRulesRequest
+	35, // 69: tollgate.v1.AdminService.ListLimits:input_type -> tollgate.v1.ListLimitsRequest
+	37, // 70: tollgate.v1.AdminService.ListPlans:input_type -> tollgate.v1.ListPlansRequest
+	40, // 71: tollgate.v1.AdminService.ListReservedScopes:input_type -> tollgate.v1.ListReservedScopesRequest
+	42, // 72: tollgate.v1.AdminService.ListSessions:input_type -> tollgate.v1.ListSessionsRequest
+	73, // 73: tollgate.v1.AdminService.Quota:input_type -> tollgate.v1.QuotaRequest
+	86, // 74: tollgate.v1.AdminService.ListUsage:input_type -> tollgate.v1.ListUsageRequest
+	87, // 75: tollgate.v1.AdminService.Traffic:input_type -> tollgate.v1.TrafficRequest
+	88, // 76: tollgate.v1.AdminService.ShadowRules:input_type -> tollgate.v1.ShadowRulesRequest
+	71, // 77: tollgate.v1.AdminService.ReopenLimits:input_type -> tollgate.v1.ReopenLimitsRequest
+	45, // 78: tollgate.v1.AdminService.ListAudit:input_type -> tollgate.v1.ListAuditRequest
+	49, // 79: tollgate.v1.AdminService.CreateToken:input_type -> tollgate.v1.CreateTokenRequest
+	51, // 80: tollgate.v1.AdminService.RevokeToken:input_type -> tollgate.v1.RevokeTokenRequest
+	53, // 81: tollgate.v1.AdminService.ListTokens:input_type -> tollgate.v1.ListTokensRequest
+	55, // 82: tollgate.v1.AdminService.WhoAmI:input_type -> tollgate.v1.WhoAmIRequest
+	57, // 83: tollgate.v1.AdminService.AddMember:input_type -> tollgate.v1.AddMemberRequest
+	59, // 84: tollgate.v1.AdminService.PromoteMember:input_type -> tollgate.v1.PromoteMemberRequest
+	61, // 85: tollgate.v1.AdminService.RemoveMember:input_type -> tollgate.v1.RemoveMemberRequest
+	63, // 86: tollgate.v1.AdminService.Vouch:input_type -> tollgate.v1.VouchRequest
+	65, // 87: tollgate.v1.AdminService.ConfirmTime:input_type -> tollgate.v1.ConfirmTimeRequest
+	67, // 88: tollgate.v1.AdminService.RaiseFormat:input_type -> tollgate.v1.RaiseFormatRequest
+	69, // 89: tollgate.v1.AdminService.Backup:input_type -> tollgate.v1.BackupRequest
+	2,  // 90: tollgate.v1.AdminService.Apply:output_type -> tollgate.v1.ApplyResponse
+	7,  // 91: tollgate.v1.AdminService.Import:output_type -> tollgate.v1.ImportResponse
+	9,  // 92: tollgate.v1.AdminService.Enforce:output_type -> tollgate.v1.EnforceResponse
+	4,  // 93: tollgate.v1.AdminService.Undo:output_type -> tollgate.v1.UndoResponse
+	12, // 94: tollgate.v1.AdminService.Explain:output_type -> tollgate.v1.ExplainResponse
+	14, // 95: tollgate.v1.AdminService.Why:output_type -> tollgate.v1.WhyResponse
+	18, // 96: tollgate.v1.AdminService.Status:output_type -> tollgate.v1.StatusResponse
+	25, // 97: tollgate.v1.AdminService.ListTenants:output_type -> tollgate.v1.ListTenantsResponse
+	27, // 98: tollgate.v1.AdminService.ListKeys:output_type -> tollgate.v1.ListKeysResponse
+	30, // 99: tollgate.v1.AdminService.GetKey:output_type -> tollgate.v1.GetKeyResponse
+	32, // 100: tollgate.v1.AdminService.FindUnknownKeys:output_type -> tollgate.v1.FindUnknownKeysResponse
+	34, // 101: tollgate.v1.AdminService.ListRules:output_type -> tollgate.v1.ListRulesResponse
+	36, // 102: tollgate.v1.AdminService.ListLimits:output_type -> tollgate.v1.ListLimitsResponse
+	38, // 103: tollgate.v1.AdminService.ListPlans:output_type -> tollgate.v1.ListPlansResponse
+	41, // 104: tollgate.v1.AdminService.ListReservedScopes:output_type -> tollgate.v1.ListReservedScopesResponse
+	43, // 105: tollgate.v1.AdminService.ListSessions:output_type -> tollgate.v1.ListSessionsResponse
+	74, // 106: tollgate.v1.AdminService.Quota:output_type -> tollgate.v1.QuotaResponse
+	89, // 107: tollgate.v1.AdminService.ListUsage:output_type -> tollgate.v1.ListUsageResponse
+	90, // 108: tollgate.v1.AdminService.Traffic:output_type -> tollgate.v1.TrafficResponse
+	91, // 109: tollgate.v1.AdminService.ShadowRules:output_type -> tollgate.v1.ShadowRulesResponse
+	72, // 110: tollgate.v1.AdminService.ReopenLimits:output_type -> tollgate.v1.ReopenLimitsResponse
+	46, // 111: tollgate.v1.AdminService.ListAudit:output_type -> tollgate.v1.ListAuditResponse
+	50, // 112: tollgate.v1.AdminService.CreateToken:output_type -> tollgate.v1.CreateTokenResponse
+	52, // 113: tollgate.v1.AdminService.RevokeToken:output_type -> tollgate.v1.RevokeTokenResponse
+	54, // 114: tollgate.v1.AdminService.ListTokens:output_type -> tollgate.v1.ListTokensResponse
+	56, // 115: tollgate.v1.AdminService.WhoAmI:output_type -> tollgate.v1.WhoAmIResponse
+	58, // 116: tollgate.v1.AdminService.AddMember:output_type -> tollgate.v1.AddMemberResponse
+	60, // 117: tollgate.v1.AdminService.PromoteMember:output_type -> tollgate.v1.PromoteMemberResponse
+	62, // 118: tollgate.v1.AdminService.RemoveMember:output_type -> tollgate.v1.RemoveMemberResponse
+	64, // 119: tollgate.v1.AdminService.Vouch:output_type -> tollgate.v1.VouchResponse
+	66, // 120: tollgate.v1.AdminService.ConfirmTime:output_type -> tollgate.v1.ConfirmTimeResponse
+	68, // 121: tollgate.v1.AdminService.RaiseFormat:output_type -> tollgate.v1.RaiseFormatResponse
+	70, // 122: tollgate.v1.AdminService.Backup:output_type -> tollgate.v1.BackupResponse
+	90, // [90:123] is the sub-list for method output_type
+	57, // [57:90] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_v1_admin_proto_init() }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
@@ -29,8 +30,11 @@ func (s *Service) Status(ctx context.Context, _ *connect.Request[v1.StatusReques
 	r.Format = s.Store.Format()
 	return respond(r, s.Store.View(func(v *store.View) error {
 		r.Totals = v.Totals()
+		r.ForfeitedLimits = uint64(ledger.CountForfeited(s.Long))
+		if from, until, ok := s.Store.Ledger().Deal.NextClosed(ledger.TimeOf(s.Clock.Now().Wall)); ok {
+			r.ClosedFrom, r.ClosedUntil = timestamppb.New(time.UnixMilli(int64(from))), timestamppb.New(time.UnixMilli(int64(until)))
+		}
 		s.Long(func(long *ledger.Long) {
-			r.ForfeitedLimits = uint64(long.Forfeited())
 			r.SilentQuotaRegions = long.SilentHolders()
 		})
 		return nil

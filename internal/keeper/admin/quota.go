@@ -139,8 +139,10 @@ func describeLong(w *v1.QuotaWindow, long *ledger.Long, id uint32, now ledger.Ti
 	window := a.Period.At(now)
 	division := long.Divide(a, window)
 	w.Reserve, w.Spent = max(division.Reserve, 0), 0
+	w.Limit, w.Granted = w.Limit+division.Granted, division.Granted
 	left := division.Reserve
 	for region, units := range division.Shares {
+		units -= long.InDoubt(a, window, region) // nobody can spend those, unless a dead gate's marks turn up
 		name := long.Region(region).GetName()
 		i := slices.IndexFunc(w.Shares, func(s *v1.QuotaShare) bool { return s.Region == name })
 		if name == "" { // no gate has started there, so any region may have its share

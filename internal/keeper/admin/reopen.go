@@ -1,8 +1,12 @@
 package admin
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
@@ -11,6 +15,7 @@ import (
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/sys/clock"
 )
 
 const (
@@ -20,7 +25,7 @@ const (
 	accountsInRequest = 8000
 )
 
-// ReopenLimits gives back what crashes or a restore took from open long windows.
+// ReopenLimits grants open long windows as much as crashes or a restore took from them.
 func (s *Service) ReopenLimits(ctx context.Context, req *connect.Request[v1.ReopenLimitsRequest]) (*connect.Response[v1.ReopenLimitsResponse], error) {
 	tenant := req.Msg.Tenant
 	if (tenant == "") != req.Msg.All {
@@ -32,43 +37,72 @@ func (s *Service) ReopenLimits(ctx context.Context, req *connect.Request[v1.Reop
 	r := new(v1.ReopenLimitsResponse)
 	var accounts []uint32
 	what := "reopen the long windows of every tenant"
-	if req.Msg.All {
-		accounts, r.Next = s.longAccountsFrom(req.Msg.From)
-	} else {
+	if !req.Msg.All {
 		what = "reopen the long windows of tenant " + tenant
 		var err error
 		if accounts, err = s.longAccountsOf(tenant); err != nil {
 			return nil, err
 		}
 	}
+	if req.Msg.FromZero {
+		what += " from zero"
+	}
 	// The attempt is recorded first, so that none is missing from the audit trail.
 	if err := s.addToAudit(ctx, "ask to "+what); err != nil {
 		return nil, err
 	}
+	if req.Msg.All {
+		if req.Msg.From == 0 {
+			if err := s.reopenNew(ctx); err != nil {
+				return nil, err
+			}
+		}
+		accounts, r.Next = s.longAccountsFrom(req.Msg.From)
+	}
 	var commits errgroup.Group
-	commit := func(c *nodev1.QuotaCommand) {
+	var granted atomic.Int64
+	for part := range slices.Chunk(accounts, accountsInReopening) {
+		c := &nodev1.QuotaCommand{Reopen: part}
+		if req.Msg.FromZero {
+			c = &nodev1.QuotaCommand{Restart: part}
+		}
 		commits.Go(func() error {
-			_, err := s.commit(ctx, &nodev1.Command{Kind: &nodev1.Command_Quota{Quota: c}})
+			result, err := s.commit(ctx, &nodev1.Command{Kind: &nodev1.Command_Quota{Quota: c}})
+			granted.Add(result.Granted)
 			return err
 		})
 	}
-	if req.Msg.All && req.Msg.From == 0 {
-		commit(&nodev1.QuotaCommand{ReopenNew: true})
+	err := commits.Wait()
+	r.Limits, r.Granted = uint64(len(accounts)), granted.Load()
+	if r.Granted > 0 {
+		what += fmt.Sprintf(", granting %d units", r.Granted)
 	}
-	for part := range slices.Chunk(accounts, accountsInReopening) {
-		commit(&nodev1.QuotaCommand{Reopen: part})
-	}
-	r.Limits = uint64(len(accounts))
-	if r.Next != 0 {
-		return respond(r, commits.Wait())
-	}
-	if err := commits.Wait(); err != nil {
-		return nil, err
+	if err != nil || r.Next != 0 {
+		if r.Granted > 0 {
+			err = cmp.Or(err, s.addToAudit(ctx, "in part, "+what))
+		}
+		return respond(r, err)
 	}
 	// A note is a version, so a caller can wait for gates to have all that came before it.
 	result, err := s.commit(ctx, &nodev1.Command{Kind: &nodev1.Command_Note{Note: what}})
 	r.Version = result.Version
 	return respond(r, err)
+}
+
+// reopenNew has the log reopen the accounts that are made from now on. It returns once this keeper's record of
+// long windows has every earlier one, so that no account is left out of both.
+func (s *Service) reopenNew(ctx context.Context) error {
+	_, err := s.commit(ctx, &nodev1.Command{Kind: &nodev1.Command_Quota{Quota: &nodev1.QuotaCommand{ReopenNew: true}}})
+	for err == nil {
+		behind := false
+		s.Long(func(long *ledger.Long) { behind = s.Store.Ledger().Deal.Reopened() && !long.Deal.Reopened() })
+		if !behind {
+			break
+		}
+		clock.Sleep(ctx, time.Millisecond)
+		err = ctx.Err()
+	}
+	return err
 }
 
 // longAccountsFrom returns as many accounts of long windows as one request takes. next is zero if there are no more.

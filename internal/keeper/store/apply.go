@@ -26,6 +26,7 @@ type Result struct {
 	Wait    time.Duration    // until the turn that admit has given
 	Left    int              // about how many more commands the staging of a plan will take
 	LogTime clock.UnixMillis // the settled time: a session that the command started, and that expires before this, was not saved
+	Granted int64            // the units by which a reopening raised windows
 	Refusal *Refusal         // if set, the command changed nothing
 }
 
@@ -177,7 +178,7 @@ func (t *txn) carryOut(c *nodev1.Command) Result {
 	case *nodev1.Command_AdmitNanos:
 		return t.admit(c.Author, time.Duration(kind.AdmitNanos))
 	case *nodev1.Command_Quota:
-		t.ledger.Apply(t.ledgerEntry, kind.Quota)
+		return Result{Version: t.head.Version, Granted: t.ledger.Apply(t.ledgerEntry, kind.Quota)}
 	case *nodev1.Command_RaiseFormat:
 		return t.raiseFormat(c.Author, kind.RaiseFormat)
 	case nil: // it only confirms the commands before it

@@ -30,7 +30,7 @@ func Cost(c *nodev1.Command) time.Duration {
 	for _, p := range c.GetImport().GetFresh() {
 		cost += 2*rowCost + times(len(p.Scopes), scopeCost)
 	}
-	cost += times(len(c.GetQuota().GetReopen()), 2*rowCost)
+	cost += times(len(c.GetQuota().GetReopen())+len(c.GetQuota().GetRestart()), 2*rowCost)
 	if c.GetStagePlan() != nil {
 		cost += stageAccounts * accountCost
 	}

@@ -443,6 +443,11 @@ func (a *adversary) goToEdge() {
 
 func (a *adversary) reopenOne() {
 	tenant := a.tenant()
+	if a.IntN(4) == 0 {
+		a.say("tenant %d: reopened from zero", tenant)
+		a.restart(tenant)
+		return
+	}
 	a.say("tenant %d: reopened", tenant)
 	a.reopen(tenant)
 }

@@ -20,8 +20,10 @@ type Broker struct {
 	long   *ledger.Long // the node's copy of the log's record
 	region int
 	epoch  uint64
-	tenure uint64        // the index of the entry that appointed this broker
-	began  time.Duration // when this process heard of that entry, by its monotonic clock
+	tenure uint64 // the index of the entry that appointed this broker
+	// earlierSpender is the highest number that a spender had when the tenure began.
+	earlierSpender uint32
+	began          time.Duration // when this process heard of that entry, by its monotonic clock
 
 	// latestLogTime is the latest time of the log that any request has carried. A spender leaves out of its marks the windows
 	// that are over by that time, so a broker whose own record is behind must grant nothing more of those.
@@ -43,6 +45,7 @@ type Broker struct {
 	// sweptTo is the last account that Broker.sweep looked at, and sweepLeft is how many more it is to look at.
 	sweptTo, sweepLeft uint32
 
+	doubts
 	closings
 	trades
 }
@@ -59,6 +62,11 @@ type spenderState struct {
 	final      bool // it has stopped spending, and has begun to send its hand-over
 	handedOver bool // it has sent all of its hand-over, so the broker knows exactly what it spent
 	closing    bool // it is in closings.closing: its marks are being recorded, so they no longer change
+
+	// doubted is set from when the broker stops expecting its marks, until it has them and the spender goes on (doubt.go).
+	// doubtedIn is the sequence number of the last command that said so.
+	doubted   bool
+	doubtedIn uint64
 }
 
 // A windowState is what a broker knows of one window, beside the log's record.
@@ -73,6 +81,10 @@ type windowState struct {
 	// ceiling, and falls by each mark that a missing spender reports. unclaimedSpent is the part that the log knows to be spent.
 	unclaimed, unclaimedSpent int64
 	ceiling                   int64
+	// inherited is the log's record of doubt from before this tenure, or nil. A later record may cover more spenders, and be higher.
+	inherited *nodev1.Doubt
+	// testified is the share's Testified when unclaimed was worked out.
+	testified int64
 
 	// giving is the sum of the gifts in commands that the log has neither applied nor passed over.
 	giving int64
@@ -88,6 +100,8 @@ type windowState struct {
 type position struct {
 	spender     uint32
 	spent, mark int64
+	// limit is the account's limit when the spender last reported.
+	limit int64
 	// promised is the part of the mark that was granted to calls which were waiting. It has most likely been spent by now.
 	promised int64
 	// recalled is set once the spender has been asked to give back its units, until it next reports.
@@ -99,15 +113,16 @@ func (p position) inHand() int64 { return p.mark - p.spent - p.promised }
 
 func newBroker(long *ledger.Long, region int, now clock.Instant) *Broker {
 	return &Broker{
-		long:      long,
-		region:    region,
-		epoch:     long.Deal.Epoch,
-		tenure:    long.Region(region).Tenure,
-		began:     now.Mono,
-		spenders:  map[uint32]*spenderState{},
-		closings:  closings{runningAsOf: now.Mono, mostUses: usesInClosing},
-		trades:    newTrades(),
-		sweepLeft: long.IDs(),
+		long:           long,
+		region:         region,
+		epoch:          long.Deal.Epoch,
+		tenure:         long.Region(region).Tenure,
+		earlierSpender: long.Region(region).EarlierSpender,
+		began:          now.Mono,
+		spenders:       map[uint32]*spenderState{},
+		closings:       closings{runningAsOf: now.Mono, mostUses: usesInClosing},
+		trades:         newTrades(),
+		sweepLeft:      long.IDs(),
 	}
 }
 
@@ -150,13 +165,14 @@ func (b *Broker) follow(updates []*nodev1.LedgerUpdate, now clock.Instant) {
 // sweepAgain has the broker look at every account once more, going on from where it is.
 func (b *Broker) sweepAgain() { b.sweepLeft = b.long.IDs() }
 
-// sweep looks at the next few accounts. It is for what concerns them all: a new tenure, or an edit of a plan.
+// sweep looks at the next few accounts. It is for what concerns them all: a new tenure, an edit of a plan, or a doubted spender.
 func (b *Broker) sweep(now clock.Instant) {
 	for left := accountsInSweep; left > 0 && b.sweepLeft > 0; left-- {
 		b.sweepLeft--
 		b.sweptTo = (b.sweptTo + 1) % max(b.long.IDs(), 1)
 		if a := b.long.Account(b.sweptTo); a != nil {
 			b.followEdit(a, now)
+			b.queueDoubts(a, now)
 		}
 	}
 }
@@ -177,6 +193,7 @@ func (b *Broker) window(a *ledger.LongAccount, w ledger.Window) *windowState {
 	if len(b.missing) > 0 {
 		ws.unclaimed, ws.ceiling = b.long.Exposure(a, w, b.region)
 		ws.unclaimedSpent = share.Spent - share.Used
+		ws.inherited, ws.testified = share.Doubt, share.Testified
 	}
 	b.windows[a.ID][parity(a, w)] = ws
 	return ws

@@ -57,7 +57,7 @@ func (b *Broker) followSpenders() {
 	for _, listed := range row.Spenders {
 		s := b.spenders[listed.Number]
 		if s == nil {
-			s = &spenderState{heardAt: b.running, missing: listed.Number <= row.EarlierSpender}
+			s = &spenderState{heardAt: b.running, missing: listed.Number <= b.earlierSpender, doubted: listed.Doubted != 0}
 			b.spenders[listed.Number] = s
 			if s.missing {
 				b.missing = append(b.missing, s)
@@ -110,12 +110,19 @@ func (b *Broker) isHopeless(missing *spenderState) bool {
 	if missing.inRoster() {
 		return false
 	}
+	witness := missing.Witness.GetBroker() // a broker that was only paused or cut off will send the marks itself
+	noWitness := b.long.InFormat7() || missing.Doubted != 0 && (witness == nil || b.hasReplaced(witness.Name, witness.Incarnation))
+	return noWitness && b.hasReplaced(missing.Name, 0) || b.silenceOf(missing) >= missingFor
+}
+
+// hasReplaced reports whether a gate of some name, other than the given incarnation, has reported to this broker and is spending.
+func (b *Broker) hasReplaced(name string, incarnation uint64) bool {
 	for _, s := range b.spenders {
-		if s.Name == missing.Name && s.complete && !s.final && !s.inheriting {
+		if s.Name == name && s.Incarnation != incarnation && s.complete && !s.final && !s.inheriting {
 			return true
 		}
 	}
-	return b.silenceOf(missing) >= missingFor
+	return false
 }
 
 // nextClosing counts the closing spenders' use of the next range of accounts. Missing spenders all close
@@ -151,10 +158,10 @@ func (b *Broker) finalUse(a *ledger.LongAccount, w ledger.Window, missing bool) 
 	ws := b.window(a, w)
 	use := &nodev1.FinalUse{Account: a.ID, End: int64(w.End)}
 	if missing {
-		mark, spent := b.unreportedUse(a, w, ws)
+		mark, spent, ceiling := b.unreportedUse(a, w, ws, b.missing)
 		use.Spent, use.Lost = spent, mark-spent
 		if use.Lost > 0 && !b.long.InFormat6() {
-			use.Ceiling = max(ws.ceiling, 1) // zero would mean that it was counted in format 6
+			use.Ceiling = max(ceiling, 1) // zero would mean that it was counted in format 6
 		}
 	}
 	for _, p := range ws.positions {
@@ -168,7 +175,24 @@ func (b *Broker) finalUse(a *ledger.LongAccount, w ledger.Window, missing bool) 
 			use.InHand += p.mark - p.spent
 		}
 	}
+	if use.InHand > 0 && !b.long.InFormat7() {
+		// Even the present limit is named, since it may be lowered while the command is on its way.
+		use.Held, use.HeldUnder = b.heldUnder(ws, a.Limit+1)
+		if use.Held == 0 {
+			use.Held, use.HeldUnder = b.heldUnder(ws, a.Limit)
+		}
+	}
 	return use
+}
+
+// heldUnder returns what the closing spenders had in hand when they last reported under a limit of at least so much, and the lowest of those limits.
+func (b *Broker) heldUnder(ws *windowState, least int64) (units, limit int64) {
+	for _, p := range ws.positions {
+		if s := b.spenders[p.spender]; s.closing && !s.handedOver && p.mark > p.spent && p.limit >= least {
+			units, limit = units+p.mark-p.spent, min(cmp.Or(limit, p.limit), p.limit)
+		}
+	}
+	return units, limit
 }
 
 // hasSpenders reports whether any spender that this broker has heard from is still open.

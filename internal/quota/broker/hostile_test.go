@@ -72,13 +72,17 @@ func (w *theft) brokerCommand(row *nodev1.RegionRow) *nodev1.BrokerCommand {
 	for _, m := range w.marks() {
 		c.Changes = append(c.Changes, &nodev1.ShareChange{
 			Account: m.Account, End: m.End, Spent: m.Spent, Give: m.Units, Want: m.Want, Urgent: m.Need > 0, Usual: m.Refused > 0,
+			Doubt: &nodev1.Doubt{Mark: w.number(), Spent: w.number(), Ceiling: w.number()},
 		})
-		c.Closing.Uses = append(c.Closing.Uses, &nodev1.FinalUse{Account: m.Account, End: m.End, Spent: w.number(), Lost: w.number(), Ceiling: ledger.MaxUnits})
+		c.Closing.Uses = append(c.Closing.Uses, &nodev1.FinalUse{Account: m.Account, End: m.End, Spent: w.number(), Lost: w.number(), Ceiling: ledger.MaxUnits,
+			InHand: w.number(), Held: w.number(), HeldUnder: w.number(),
+		})
 	}
 	for range min(w.IntN(3), len(row.Spenders)) {
 		s := row.Spenders[w.IntN(len(row.Spenders))]
 		c.Closing.Spenders, c.Closing.Recorded = append(c.Closing.Spenders, s.Number), append(c.Closing.Recorded, s.Recorded)
 	}
+	c.Doubted, c.Unheard, c.Testimony = c.Closing.Spenders, c.Closing.Spenders, w.IntN(10) == 0
 	if w.IntN(20) == 0 {
 		c.Successor = &nodev1.Broker{Keeper: w.IntN(2) == 0, Incarnation: w.Uint64N(4)}
 	}
@@ -113,7 +117,7 @@ func (w *theft) steal() {
 			Epoch: 1, Region: uint32(w.number()), Tenure: row.Tenure, Spender: row.LastSpender - w.Uint32N(4), Sequence: w.index,
 			Marks: w.marks(), Complete: w.IntN(2) == 0, Final: w.IntN(20) == 0,
 		}
-		w.nodes[w.IntN(2)].Serve(request, w.now)
+		w.nodes[w.IntN(2)].Serve(request, []string{"a/thief", "a/gate"}[w.IntN(2)], w.now) // gates may share a certificate
 	}
 }
 
@@ -144,6 +148,9 @@ func FuzzThief(f *testing.F) {
 				w.command(&nodev1.QuotaCommand{Presence: &nodev1.Presence{Gates: append(gates[:min(gone, 2):min(gone, 2)], gates[min(gone+1, 2):]...)}})
 			}
 			i := w.IntN(len(theftPeriods))
+			if ids := []uint32{uint32(i + 1)}; w.IntN(50) == 0 { // an operator tries to repair it
+				w.command([]*nodev1.QuotaCommand{{Reopen: ids}, {Restart: ids}}[w.IntN(2)])
+			}
 			w.nodes[0].Spender().Await(uint32(i+1), theftPeriods[i].At(ledger.TimeOf(w.now.Wall)))
 			for _, n := range w.nodes {
 				n.Work(w.now)
@@ -154,7 +161,7 @@ func FuzzThief(f *testing.F) {
 				if out.Request == nil {
 					continue
 				}
-				if reply := w.nodes[1].Serve(out.Request, w.now); reply != nil {
+				if reply := w.nodes[1].Serve(out.Request, n.Self().Name, w.now); reply != nil {
 					n.Spender().Take(reply, w.now)
 				}
 			}

@@ -37,11 +37,15 @@ type windowRecord struct {
 	// lost is what the log has written off, for a reason that the judge accepted.
 	lost int64
 	// lostBlindly is the part of lost that is for gates whose marks nobody had. received is the most that
-	// transfers have added to a share. Both are by region.
+	// transfers have added to a share, other than since the log bounded the doubt about those gates. Both are by region.
 	lostBlindly, received [ledger.MaxRegions]int64
-	// reopenedIn is the entry in which an operator last reopened it. givenBack is what had been lost by then.
+	// reopenedIn is the entry in which an operator last reopened it. givenBack is what had been lost when it last began afresh.
 	reopenedIn int
 	givenBack  int64
+	// grants are what operators have since added to the regions' shares.
+	grants [ledger.MaxRegions]*nodev1.Grant
+	// granted is the most by which the log has shown the window as raised in this epoch, and grantedEarlier the sum for earlier ones.
+	granted, grantedEarlier int64
 }
 
 // An allowance is how much more a window may allow from some time on.
@@ -95,14 +99,11 @@ func (w *world) charge(g *process, c *call, id uint32) {
 
 func (w *world) checkBound(k tenantWindow, r *windowRecord, cost int64) {
 	r.allowed, r.firstCall = r.allowed+cost, min(r.firstCall, w.now())
-	if r.reopenedIn != 0 {
-		return // the operator was warned
-	}
-	if most := w.highest(k.tenant, r.firstCall.Add(-2*time.Second)); r.allowed > most {
+	if most := w.highest(k.tenant, r.firstCall.Add(-2*time.Second)) + r.granted + r.grantedEarlier; r.allowed > most {
 		w.Fatalf("overspent: tenant %d was allowed %d units of a window whose limit was never over %d", k.tenant, r.allowed, most)
 	}
 	for _, a := range w.afterLowering {
-		if a.tenantWindow == k && w.now() >= a.from {
+		if a.tenantWindow == k && w.now() >= a.from && r.granted+r.grantedEarlier == 0 {
 			if w.faultless && r.allowed > a.most {
 				w.Fatalf("overspent: a call took tenant %d to %d units, over 5 s after its limit was lowered to %d\n%s", k.tenant, r.allowed, a.most, w.describe(k.tenant))
 			}
@@ -135,13 +136,39 @@ func (w *world) noteEdit(old, next *policy) {
 	}
 }
 
-func (w *world) noteReopened(tenant int) {
-	r := w.record(tenant, w.period.At(w.now()))
-	r.reopenedIn, r.givenBack = len(w.entries)-1, r.lost
-	clear(r.lostBlindly[:])
+// noteReopened fails unless a reopening has made up for every loss. afresh says that the whole window was opened again.
+func (w *world) noteReopened(tenant int, afresh bool) {
+	long, window := w.Ledger.Long(), w.period.At(w.now())
+	a, r := long.Account(w.policy().limits[tenant].account), w.record(tenant, window)
+	r.reopenedIn = len(w.entries) - 1
+	if afresh {
+		r.givenBack = r.lost
+		clear(r.lostBlindly[:])
+	}
+	d := long.Divide(a, window)
+	for region := range r.grants {
+		r.grants[region] = a.Share(window, region).Grant
+		d.Lost += long.InDoubt(a, window, region)
+	}
+	if d.Lost > d.Granted {
+		w.Fatalf("stranded: tenant %d was granted %d units, in place of %d\n%s", tenant, d.Granted, d.Lost, w.describe(tenant))
+	}
 }
 
-func (w *world) noteRestored() { w.restoredAt, w.restoredIn = w.now(), len(w.entries) }
+// replaced returns the least that a window's grants must be worth under some limit.
+func (r *windowRecord) replaced(limit int64) (units int64) {
+	for _, g := range r.grants {
+		units += g.GetUnits() * min(limit, g.GetUnder()) / max(g.GetUnder(), 1)
+	}
+	return units
+}
+
+func (w *world) noteRestored() {
+	w.restoredAt, w.restoredIn = w.now(), len(w.entries)
+	for _, r := range w.windows {
+		r.grantedEarlier, r.granted = r.grantedEarlier+r.granted, 0
+	}
+}
 
 // checkReached fails if a gate has said limit_reached of a window that has room for a call. The gate may go by
 // the limit that it knows, or by any later one, since its broker may be ahead of it.
@@ -156,7 +183,11 @@ func (w *world) checkReached(g *process, k tenantWindow, r *windowRecord) {
 		return
 	}
 	for _, p := range w.policies[slices.Index(w.policies, g.policy()):] {
-		if l := p.limits[k.tenant]; r.charged+lost-w.beyondShares(k, l.limit)+l.cost > l.limit {
+		l, replaced := p.limits[k.tenant], int64(0)
+		if knowsOfReopening {
+			replaced = r.replaced(l.limit)
+		}
+		if r.charged+max(lost-w.beyondShares(k, l.limit)-replaced, 0)+l.cost > l.limit {
 			return
 		}
 	}
@@ -182,21 +213,42 @@ func (w *world) beyondShares(k tenantWindow, limit int64) (units int64) {
 		opening = max(opening, limit*58/100+(regions-1)*grain)
 	}
 	for region, lost := range r.lostBlindly {
-		units += max(lost-opening-r.received[region], 0)
+		units += max(lost-opening-r.received[region]-r.grants[region].GetUnits(), 0)
 	}
 	return units
 }
 
-// noteTransfers is told of every update.
-func (w *world) noteTransfers(u *nodev1.LedgerUpdate) {
-	for _, row := range u.GetLong().GetShares() {
-		for tenant, l := range w.policy().limits {
-			if max(l.account, l.deleted) == row.Account {
-				r := w.record(tenant, w.period.At(ledger.Time(row.End)-1))
-				r.received[row.Region] = max(r.received[row.Region], row.Moved)
+// noteShares is told of every entry.
+func (w *world) noteShares() {
+	long := w.Ledger.Long()
+	for tenant, l := range w.policy().limits {
+		a := long.Account(max(l.account, l.deleted))
+		if a == nil {
+			continue
+		}
+		for window := range long.Windows(a) {
+			r := w.record(tenant, window)
+			if a.InUse(window) || a.ReopenedSince(window, 0) || a.RestartedSince(window.Start.Add(-ledger.NearEdge)) {
+				r.granted = max(r.granted, long.Divide(a, window).Granted)
+			}
+			for region, s := range a.Shares(window) {
+				if !boundsDoubt(s.Doubt, long.Region(region)) {
+					r.received[region] = max(r.received[region], s.Moved)
+				}
 			}
 		}
 	}
+}
+
+// boundsDoubt reports whether a region has doubted spenders, and a record covers them all.
+func boundsDoubt(d *nodev1.Doubt, region *nodev1.RegionRow) (bounded bool) {
+	for _, s := range region.GetSpenders() {
+		if s.Doubted != 0 && !ledger.Covers(d, s) {
+			return false
+		}
+		bounded = bounded || s.Doubted != 0
+	}
+	return bounded
 }
 
 // watchClosing returns a function to call after a command has been applied. That fails if the log has

@@ -55,8 +55,8 @@ type replicatedLog struct {
 
 	epoch  uint64
 	closed []int64
-	// inFormat6 is the format of the entries to come (upgrade_test.go).
-	inFormat6 bool
+	// inFormat6 and inFormat7 are the format of the entries to come (upgrade_test.go).
+	inFormat6, inFormat7 bool
 
 	// After a reload, the ledger that was not reloaded is kept as the twin until there are twinUntil entries.
 	twinUntil int
@@ -80,7 +80,7 @@ func (w *world) commit(k *process, apply func(*ledger.Ledger, ledger.Entry)) boo
 		return false
 	}
 	e := ledger.Entry{Index: uint64(len(w.entries)), Time: w.now(), Keeper: k.name, Incarnation: k.Self().Incarnation, Epoch: w.epoch, Closed: w.closed}
-	e.InFormat6 = w.inFormat6
+	e.InFormat6, e.InFormat7 = w.inFormat6, w.inFormat7
 	if len(w.entries) >= w.twinUntil {
 		w.Twin = nil
 	}
@@ -89,7 +89,7 @@ func (w *world) commit(k *process, apply func(*ledger.Ledger, ledger.Entry)) boo
 		w.Fatalf("%v", err)
 	}
 	w.checkFormat(u)
-	w.noteTransfers(u)
+	w.noteShares()
 	if w.entries = append(w.entries, entry{u, w.policy()}); u != nil {
 		w.after(10*time.Millisecond, func() {
 			for _, p := range slices.Concat(w.keepers, w.gates) {
@@ -207,8 +207,20 @@ func (w *world) delete(tenant int) {
 
 func (w *world) reopen(tenant int) {
 	id := w.policy().limits[tenant].account
-	if id != 0 && w.operate(*w.policy(), quotasim.Applying(&nodev1.QuotaCommand{Reopen: []uint32{id}})) {
-		w.noteReopened(tenant)
+	if id == 0 {
+		return
+	}
+	closed := w.Ledger.Long().Closed(w.Ledger.Long().Account(id), w.period.At(w.now()))
+	if w.operate(*w.policy(), quotasim.Applying(&nodev1.QuotaCommand{Reopen: []uint32{id}})) {
+		w.noteReopened(tenant, closed)
+	}
+}
+
+// restart reopens a tenant's window from zero.
+func (w *world) restart(tenant int) {
+	id := w.policy().limits[tenant].account
+	if id != 0 && w.operate(*w.policy(), quotasim.Applying(&nodev1.QuotaCommand{Restart: []uint32{id}})) {
+		w.noteReopened(tenant, true)
 	}
 }
 

@@ -10,6 +10,7 @@
 //   - When a gate stops or dies, the broker closes its spender: it records the final marks in the log. A gate that
 //     stops first lowers its marks to what it has spent. One that dies loses the few units that it had in hand.
 //   - When a broker stops or dies, the log appoints another, and every spender sends it all of its marks.
+//     A broker that was only paused or cut off still closes the gates that died meanwhile.
 //   - When both die, nobody knows what was spent, and what the region held is lost.
 //
 // # Words
@@ -17,6 +18,7 @@
 //   - A spender is open until the log has recorded its final marks, and then closed. A hand-over is the message
 //     in which a gate that stops sends those marks.
 //   - A spender is missing while a new broker lacks some of its marks.
+//   - It is doubted once the log knows that. The broker before is its witness, if no later one has heard from it.
 //   - A region's horizon is a time in the log. No broker of the region grants units of a window that begins after it.
 //   - A seat is the few units of a large limit that every gate keeps in hand, so that its first call need not wait.
 //   - A recall asks a gate to give back the units that it has in hand.
@@ -30,7 +32,8 @@
 //     is giving to another region stop counting as its own before it tells the log. (Broker.viewOf)
 //  3. A new broker assumes that the spenders it has not heard from have all that the others do not. It assumes that only
 //     of windows within their horizons, since no broker grants units of a later one. (Broker.unreportedUse)
-//  4. The log takes commands only from the present broker, and records each spender's use of each account once. (ledger/tenure.go)
+//     It may go by an earlier broker's figure for doubted spenders, since no broker grants those anything. (doubt.go)
+//  4. The log takes commands only from the present broker, or closings from a witness, and records each spender's use of each account once. (ledger/tenure.go)
 //
 // An old broker that has not heard of its successor does no harm. It can reach only spenders that the new one has not heard from.
 //
@@ -38,6 +41,7 @@
 package broker
 
 import (
+	"slices"
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
@@ -53,6 +57,8 @@ type Node struct {
 	long    *ledger.Long // the broker and the spender share it, so it is replaced only in place
 	broker  *Broker      // nil unless this process is the broker
 	spender *Spender     // nil in a keeper
+	// witnesses are the brokers that this process has been, while the log may have use for their marks.
+	witnesses []*witness
 
 	stopping     bool // see Stop
 	keeperAtHome bool // see SetKeeperAtHome
@@ -100,8 +106,10 @@ func (n *Node) Install(parts []*nodev1.LedgerUpdate, now clock.Instant) {
 // follow acts on updates that the record has taken in.
 func (n *Node) follow(now clock.Instant, updates ...*nodev1.LedgerUpdate) {
 	if n.broker != nil && !n.broker.isCurrent() {
+		n.witnesses = append(n.witnesses, &witness{Broker: n.broker, endedAt: now.Mono, steadySince: now.Mono})
 		n.broker = nil
 	}
+	n.witnesses = slices.DeleteFunc(n.witnesses, func(w *witness) bool { return !w.follow(now) })
 	for region := 0; region < ledger.MaxRegions && n.broker == nil; region++ {
 		if n.long.Region(region).GetBroker().GetIncarnation() == n.self.Incarnation {
 			n.broker = newBroker(n.long, region, now)
@@ -115,12 +123,15 @@ func (n *Node) follow(now clock.Instant, updates ...*nodev1.LedgerUpdate) {
 	}
 }
 
-// Serve answers a request from a gate of this region. It returns nil if this process is not the broker that the gate means.
-func (n *Node) Serve(request *nodev1.MarkRequest, now clock.Instant) *nodev1.MarkReply {
+// Serve answers a request from a gate of this region, whose name its link has proven. It returns nil if this process is not the broker that the gate means.
+func (n *Node) Serve(request *nodev1.MarkRequest, gate string, now clock.Instant) *nodev1.MarkReply {
+	for _, w := range n.witnesses {
+		w.hear(request, gate)
+	}
 	if n.broker == nil {
 		return nil
 	}
-	return n.broker.serve(request, now)
+	return n.broker.serve(request, gate, now)
 }
 
 // Early reports whether a request names a tenure or a spender that this node has yet to hear of.
@@ -129,14 +140,14 @@ func (n *Node) Early(request *nodev1.MarkRequest) bool {
 	return request.Epoch != n.long.Deal.Epoch || request.Tenure > row.GetTenure() || request.Spender > row.GetLastSpender()
 }
 
-// Lists reports whether this process is the broker of a spender that is open.
-func (n *Node) Lists(spender uint32) bool {
-	return n.broker != nil && n.broker.spenders[spender] != nil
+// Lists reports whether this process is the broker of a spender that is open, and is the given gate's.
+func (n *Node) Lists(spender uint32, gate string) bool {
+	return n.broker != nil && n.broker.spenders[spender] != nil && n.broker.spenders[spender].Name == gate
 }
 
 // NameOf returns the gate that an open spender belongs to, if this process is its broker.
 func (n *Node) NameOf(spender uint32) (name string, ok bool) {
-	if !n.Lists(spender) {
+	if n.broker == nil || n.broker.spenders[spender] == nil {
 		return "", false
 	}
 	return n.broker.spenders[spender].Name, true
@@ -149,10 +160,10 @@ func (n *Node) Stop() { n.stopping = true }
 func (n *Node) SetKeeperAtHome(atHome bool) { n.keeperAtHome = atHome }
 
 // Needed reports whether the process should stay up: because its hand-over has not been recorded, or because it is
-// the broker and some spender that it knows of is still open.
+// the broker or a witness, and some spender that it knows of is still open.
 func (n *Node) Needed() bool {
 	handingOver := n.spender != nil && n.spender.row() != nil && len(n.spender.handOvers) > 0
-	return handingOver || n.broker != nil && n.broker.hasSpenders()
+	return handingOver || n.broker != nil && n.broker.hasSpenders() || slices.ContainsFunc(n.witnesses, (*witness).isNeeded)
 }
 
 // Work does a bounded part of the work that is due. Call it, and then Flush, by the time that NextWork returns.
@@ -190,12 +201,20 @@ func (n *Node) Flush(now clock.Instant) (out Output) {
 	if s := n.spender; s != nil {
 		out.Request, out.Vote = s.nextRequest(now), s.nextVote(now)
 	}
+	for _, w := range n.witnesses {
+		if out.Command == nil {
+			out.Command = w.nextTestimony(now)
+		}
+	}
+	if out.Command != nil {
+		out.Command.Sender = n.self.Incarnation
+	}
 	b := n.broker
 	if b == nil {
 		return out
 	}
 	if out.Request != nil { // this gate is its own broker
-		if reply := b.serve(out.Request, now); reply != nil {
+		if reply := b.serve(out.Request, n.self.Name, now); reply != nil {
 			n.spender.Take(reply, now)
 		}
 		out.Request = nil
@@ -205,7 +224,9 @@ func (n *Node) Flush(now clock.Instant) (out Output) {
 		s.Take(out.Recalls[s.number], now)
 		delete(out.Recalls, s.number)
 	}
-	out.Command = b.nextCommand(n.successor(), now)
+	if out.Command == nil {
+		out.Command = b.nextCommand(n.successor(), now)
+	}
 	if out.Command != nil {
 		out.Command.Sender = n.self.Incarnation
 	}

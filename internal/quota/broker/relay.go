@@ -8,7 +8,7 @@ import (
 // Oversized reports whether a command holds more than a broker ever puts in one.
 func Oversized(c *nodev1.BrokerCommand) bool {
 	const mostUses = usesInClosing + 1 // the last account may have two windows
-	return len(c.Changes) > changesInCommand || len(c.Closing.GetUses()) > mostUses || len(c.Closing.GetSpenders()) > ledger.MaxSpenders
+	return max(len(c.Doubted), len(c.Unheard)) > ledger.MaxSpenders || len(c.Changes) > changesInCommand || len(c.Closing.GetUses()) > mostUses || len(c.Closing.GetSpenders()) > ledger.MaxSpenders
 }
 
 // Relay returns what a keeper should put in the log for a gate that has sent it a vote, or a command as the broker.

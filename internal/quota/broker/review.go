@@ -112,7 +112,7 @@ func (s *Spender) seat(a *ledger.LongAccount, w ledger.Window) int64 {
 	if a.Shadow {
 		return 0
 	}
-	return tuning.Seat(a.Limit, a.Cost, a.Lost(w), len(s.long.Deal.Latest().Gates))
+	return tuning.Seat(a.Limit, a.Cost, a.Unreplaced(w), len(s.long.Deal.Latest().Gates))
 }
 
 // headroom counts a window's latest calls, and returns how much the gate should have in hand.
@@ -200,7 +200,7 @@ func (s *Spender) refreshAccount(id uint32) {
 
 // correct tells the table how a window's units differ from its limit, so that RateLimit is true.
 func (s *Spender) correct(a *ledger.LongAccount, w ledger.Window) {
-	if a.InUse(w) {
+	if a.InUse(w) || a.ReopenedSince(w, 0) || a.RestartedSince(w.Start.Add(-ledger.NearEdge)) || s.long.Deal.GrantedAgain(w) {
 		s.table.Correct(a.ID, w, s.long.Divide(a, w))
 	}
 }

@@ -21,8 +21,12 @@ const (
 )
 
 // serve takes a spender's marks, and raises them as far as it asks and the region can afford. It returns nil if it ignores the request.
-func (b *Broker) serve(request *nodev1.MarkRequest, now clock.Instant) *nodev1.MarkReply {
+// gate is the name in the certificate of the link that the request came by.
+func (b *Broker) serve(request *nodev1.MarkRequest, gate string, now clock.Instant) *nodev1.MarkReply {
 	s := b.spenders[request.Spender]
+	if s != nil && s.Name != gate {
+		s = nil // a gate reports only for itself and its earlier incarnations
+	}
 	switch {
 	case request.Epoch != b.epoch || request.Tenure != b.tenure || len(request.Marks) > MaxMarks:
 		return nil
@@ -32,14 +36,16 @@ func (b *Broker) serve(request *nodev1.MarkRequest, now clock.Instant) *nodev1.M
 		return nil // a later request has overtaken it
 	}
 	b.updateRunningTime(now)
-	b.latestLogTime = max(b.latestLogTime, ledger.Time(request.Time))
+	if s != nil {
+		b.latestLogTime = max(b.latestLogTime, ledger.Time(request.Time))
+	}
 
 	// A spender that is no longer open still gets an answer, so that it stops asking, but its marks do not change.
 	open := s != nil && !s.closing && (request.Final || !s.final && s.Recorded == 0)
 	reply := &nodev1.MarkReply{Tenure: b.tenure, Sequence: request.Sequence, Time: int64(b.long.Time)}
 	for _, m := range request.Marks {
 		grant := &nodev1.MarkGrant{Shortage: nodev1.Shortage_SHORTAGE_UNAVAILABLE}
-		if a, w := find(b.long, key{m.Account, ledger.Time(m.End)}); open && a != nil && a.ID >= s.Recorded {
+		if a, w := find(b.long, key{m.Account, ledger.Time(m.End)}); open && a != nil && a.ID >= s.Recorded && !a.RestartedSince(ledger.Time(request.Time)) {
 			grant = b.serveMark(s, a, w, m, now)
 		}
 		if !request.Final {
@@ -56,6 +62,7 @@ func (b *Broker) serve(request *nodev1.MarkRequest, now clock.Instant) *nodev1.M
 		s.complete = true
 		s.handedOver = request.Final
 		s.missing = false
+		s.doubted = s.doubted && request.Final
 		b.missing = slices.DeleteFunc(b.missing, func(s *spenderState) bool { return !s.missing })
 	}
 	return reply
@@ -66,10 +73,13 @@ func (b *Broker) serveMark(s *spenderState, a *ledger.LongAccount, w ledger.Wind
 	ws := b.window(a, w)
 	spent, inHand := ledger.Bounded(m.Spent), ledger.Bounded(m.Units)
 	p := ws.setPosition(s, spent, inHand)
+	p.limit = a.Limit
 	v := b.viewOf(a, w, ws)
 	grant := &nodev1.MarkGrant{Limit: a.Limit, Elsewhere: v.spent + v.spentByOthers - spent}
 	if b.isOffLimits(s, a, w) {
 		grant.Shortage = nodev1.Shortage_SHORTAGE_UNAVAILABLE
+		b.queueSpent(a, w, ws, v.spent, now)
+		b.settle(a, w, ws, v, now)
 		return grant
 	}
 
@@ -123,7 +133,7 @@ func (b *Broker) isOffLimits(s *spenderState, a *ledger.LongAccount, w ledger.Wi
 	dealt := int64(a.DealtAt(w))
 	beyondHorizon := dealt > b.row().Horizon || s.Horizon != 0 && dealt > s.Horizon
 	// A deleted account gets no later windows, because a gate that is ahead may know its ID as that of a new account.
-	return beyondHorizon || w.OverBy(b.latestLogTime) || a.ClosedFor(w)
+	return beyondHorizon || w.OverBy(b.latestLogTime) || a.ClosedFor(w) || b.isFrozen(s) || a.RestartedSince(w.End)
 }
 
 // shortage says why a spender cannot have what it needs. If other gates have the units, it recalls them.

@@ -472,6 +472,13 @@ func (s *Spender) takeGrant(m *nodev1.Mark, g *nodev1.MarkGrant, asOf ledger.Tim
 		s.wake(k)
 		return
 	}
+	if a.RestartedSince(asOf) { // the answer may be about what was spent before
+		s.pending.push(k, now.Mono)
+		return
+	}
+	if !a.InUse(w) { // otherwise a row of the log has told the table
+		s.correct(a, w)
+	}
 	shortage := g.Shortage
 	if shortage == nodev1.Shortage_SHORTAGE_REACHED && asOf <= s.editedAt[a.ID] {
 		shortage = nodev1.Shortage_SHORTAGE_EMPTY // the broker may not have heard of the edit, and a gate that believes it asks no more

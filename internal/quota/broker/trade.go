@@ -73,6 +73,7 @@ type trades struct {
 
 type sentCommand struct {
 	sequence uint64
+	time     ledger.Time // the log's, as the broker knew it
 	changes  []*nodev1.ShareChange
 }
 
@@ -349,6 +350,10 @@ func (b *Broker) nextCommand(successor *nodev1.Broker, now clock.Instant) *nodev
 		return nil
 	}
 	c := &nodev1.BrokerCommand{Tenure: b.tenure, Sequence: b.sequence + 1}
+	if !b.long.InFormat7() {
+		c.Time = int64(b.long.Time)
+	}
+	newDoubts := b.chooseDoubted() && (b.sequence <= b.row().Applied || since >= Heartbeat)
 	if len(b.inFlight) < commandsInFlight {
 		b.addChanges(c, pressing, changesInFlight, now)
 	}
@@ -363,12 +368,13 @@ func (b *Broker) nextCommand(successor *nodev1.Broker, now clock.Instant) *nodev
 		c.Successor = successor
 		b.resignedAt = now.Mono
 	}
-	empty := len(c.Changes) == 0 && c.Closing == nil && c.Successor == nil
+	empty := len(c.Changes) == 0 && c.Closing == nil && c.Successor == nil && !newDoubts
 	if empty && (since < renewEvery || !b.needsEmptyCommand()) {
 		return nil
 	}
+	b.nameDoubted(c)
 	if len(c.Changes) > 0 {
-		b.inFlight = append(b.inFlight, sentCommand{c.Sequence, c.Changes})
+		b.inFlight = append(b.inFlight, sentCommand{c.Sequence, b.long.Time, c.Changes})
 		b.changes += len(c.Changes)
 	}
 	b.sequence, b.sentAt = c.Sequence, now.Mono
@@ -403,6 +409,7 @@ func (b *Broker) nextChange(a *ledger.LongAccount, w ledger.Window, ws *windowSt
 		b.enqueue(afterRequest, a, ws, now) // it may be left with most of what remains
 	}
 	c := &nodev1.ShareChange{Account: a.ID, End: int64(w.End), Spent: v.spent, Give: max(min(ws.toGive, v.spare), 0)}
+	c.Doubt = b.newDoubt(a, w, ws) // with any request, so that the units which that brings are never in doubt
 	ws.giving += c.Give
 	ws.toGive = 0
 
@@ -426,7 +433,7 @@ func (b *Broker) nextChange(a *ledger.LongAccount, w ledger.Window, ws *windowSt
 	}
 	announce := ws.announce && !a.InUse(w)
 	ws.announce, ws.depleted = false, false
-	if c.Give == 0 && c.Want == 0 && c.Spent <= share.Spent && !c.Usual && !announce && !b.awaitsPayment(v) {
+	if c.Give == 0 && c.Want == 0 && c.Spent <= share.Spent && !c.Usual && !announce && c.Doubt == nil && !b.awaitsPayment(v) {
 		return nil
 	}
 	return c
@@ -448,10 +455,13 @@ func (d *demand) recordRequest(c *nodev1.ShareChange, share ledger.Share, now ti
 func (b *Broker) retireCommands(now clock.Instant) {
 	for len(b.inFlight) > 0 && b.inFlight[0].sequence <= b.row().Applied {
 		for _, c := range b.inFlight[0].changes {
-			if a, w := find(b.long, key{c.Account, ledger.Time(c.End)}); a != nil {
+			if a, w := find(b.long, key{c.Account, ledger.Time(c.End)}); a != nil && !a.RestartedSince(b.inFlight[0].time) {
 				ws := b.window(a, w)
 				ws.giving = max(ws.giving-c.Give, 0)
 				b.queueSpent(a, w, ws, c.Spent, now)
+				if c.Doubt != nil && b.newDoubt(a, w, ws) != nil {
+					b.enqueue(routine, a, ws, now)
+				}
 				if c.Spent > a.Share(w, b.region).Spent || hasDebts(b.long, a, w) { // the command may have been lost
 					b.enqueue(unsettled, a, ws, now)
 				}

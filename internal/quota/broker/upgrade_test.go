@@ -8,6 +8,7 @@ import (
 
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/wire/known"
+	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
 // newWorldInFormat6 returns two regions in a cluster that has yet to be raised from that format.
@@ -22,10 +23,13 @@ func newWorldInFormat6(t *testing.T) *world {
 
 // checkFormat fails if a command or an update would stop a node that knows only the cluster's format.
 func (w *world) checkFormat(m proto.Message) {
-	if !w.inFormat6 {
+	format := uint32(6)
+	if !w.inFormat6 && !w.inFormat7 {
 		return
+	} else if !w.inFormat6 {
+		format = 7
 	}
-	if err := known.CheckIn(6, m); err != nil {
+	if err := known.CheckIn(format, m); err != nil {
 		w.Fatalf("%v: %v", err, m)
 	}
 }
@@ -94,4 +98,26 @@ func TestALossThatIsOnItsWayWhenTheFormatIsRaisedIsCountedAgain(t *testing.T) {
 		t.Errorf("the log has written off %d units, and not the dead gate's 500", lost)
 	}
 	w.named("east/gate-0").spends(50)
+}
+
+// TestNoHistoryThatIsRaisedFromFormat7OverspendsOrStrands plays histories of crashes and edits, with the raise at any point.
+func TestNoHistoryThatIsRaisedFromFormat7OverspendsOrStrands(t *testing.T) {
+	playHistories(t, max(*histories/6, 1), func(t quotasim.Tester, seed uint64, tell func(string)) {
+		a := &adversary{world: newWorld(t, seed, day, 3, 2), tell: tell, down: map[string]bool{}}
+		a.inFormat7, a.piecemeal = true, seed%2 == 1
+		a.backUp()() // only a new epoch can take the format back
+		a.leap(day.At(a.now()).End.Add(time.Hour))
+		a.run(2 * time.Second)
+		for tenant := range tenants {
+			a.put(tenant, a.terms())
+		}
+		raiseAt := a.IntN(movesInHistory)
+		for move := range movesInHistory {
+			a.inFormat7 = move < raiseAt
+			one(a, a.burst, a.burst, a.flood, a.wait, a.startOne, a.startOne, a.edit, a.killGate, a.killKeeper, a.pauseKeeper, a.killRegion, a.reload)()
+			a.run(a.upTo(300 * time.Millisecond))
+		}
+		a.calm()
+		a.spendEverything()
+	})
 }

@@ -3,6 +3,7 @@ package broker
 import (
 	"slices"
 
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/quota/tuning"
 )
@@ -41,9 +42,9 @@ func (b *Broker) viewOf(a *ledger.LongAccount, w ledger.Window, ws *windowState)
 	used := a.Share(w, b.region).Used
 
 	// marks is the most that the open spenders may have spent, and known is the least.
-	marks, known := b.unreportedUse(a, w, ws)
+	marks, known, ceiling := b.unreportedUse(a, w, ws, b.missing)
 	if marks > known { // what is in doubt counts as it will if the missing spenders never come
-		marks = known + b.long.CostOfLosing(a, w, b.region, marks-known, ws.ceiling)
+		marks = known + b.long.CostOfLosing(a, w, b.region, marks-known, ceiling)
 	}
 	var inHand, promised int64
 	for _, p := range ws.positions {
@@ -83,22 +84,53 @@ func (b *Broker) viewOf(a *ledger.LongAccount, w ledger.Window, ws *windowState)
 	if debts {
 		v.withhold(usablePart(division, spent), division.Shares[b.region], inHand+promised+ws.giving == 0)
 	}
+	if a.RestartedSince(b.long.Time) { // the log would pass over a gift
+		v.spare = 0
+	}
 	v.Held = v.free + inHand
 	v.Left -= promised
 	return v
 }
 
-// unreportedUse returns the most that the missing spenders may have spent of a window, and how much of that they are known to have.
-func (b *Broker) unreportedUse(a *ledger.LongAccount, w ledger.Window, ws *windowState) (mark, spent int64) {
-	if !b.lacksMarks(a, w, ws) {
-		return 0, 0
+// unreportedUse returns the most that those of some spenders that are missing may have spent of a window, how much of that
+// they are known to have, and the limit under which it was worked out.
+func (b *Broker) unreportedUse(a *ledger.LongAccount, w ledger.Window, ws *windowState, among []*spenderState) (mark, spent, ceiling int64) {
+	lacking := func(s *spenderState) bool { return s.missing && b.lacksMarkOf(s, a, w, ws) }
+	if !slices.ContainsFunc(among, lacking) {
+		return 0, 0, 0
 	}
 	mark = max(ws.unclaimed, 0)
-	spent = min(max(ws.unclaimedSpent, 0), mark)
-	if a.ReopenedSince(w, b.tenure) { // an operator has said to count only what is known
-		return spent, spent
+	ceiling = ws.ceiling
+	share := a.Share(w, b.region)
+	testified := share.Testified - ws.testified
+	if testified > 0 { // a witness has closed some of the spenders that the unclaimed units were for
+		most, under := b.long.Exposure(a, w, b.region)
+		for _, p := range ws.positions {
+			most -= p.mark
+		}
+		if most < mark {
+			mark, ceiling = max(most, 0), under
+		}
 	}
-	return mark, spent
+	for _, d := range [...]*nodev1.Doubt{ws.inherited, share.Doubt} {
+		if slices.ContainsFunc(among, func(s *spenderState) bool { return lacking(s) && !ledger.Covers(d, s.SpenderRow) }) {
+			continue
+		}
+		most := d.Mark
+		for _, p := range ws.positions {
+			if ledger.Covers(d, b.spenders[p.spender].SpenderRow) {
+				most -= p.mark
+			}
+		}
+		if most < mark {
+			mark, ceiling = max(most, 0), d.Ceiling
+		}
+	}
+	spent = min(max(ws.unclaimedSpent-testified, 0), mark)
+	if a.ReopenedSince(w, b.tenure) { // the window was opened afresh, or an operator has said in format 7 to count only what is known
+		return spent, spent, ceiling
+	}
+	return mark, spent, ceiling
 }
 
 // lacksMarks reports whether any spender may have a mark of a window that this broker does not know.
@@ -108,9 +140,7 @@ func (b *Broker) lacksMarks(a *ledger.LongAccount, w ledger.Window, ws *windowSt
 
 // lacksMarkOf reports whether a missing spender may have been granted units of a window, and has yet to say how many.
 func (b *Broker) lacksMarkOf(s *spenderState, a *ledger.LongAccount, w ledger.Window, ws *windowState) bool {
-	dealt := int64(a.DealtAt(w))
-	grantable := dealt <= b.row().EarlierHorizon && (s.Horizon == 0 || dealt <= s.Horizon)
-	return grantable && s.Recorded <= a.ID && ws.placeOf(s.Number) < 0
+	return ledger.MayHold(b.row(), s.SpenderRow, a, w) && ws.placeOf(s.Number) < 0
 }
 
 // placeOf returns the index of a spender's position, or -1 if it has none.

@@ -295,7 +295,7 @@ func (p *process) Submit(c *nodev1.QuotaCommand) {
 		return
 	}
 	c = k.Relay(p.Process, c, k.region == p.region && !k.stopping)
-	blind := c.Broker.GetClosing() != nil && p.ClosesMissingSpender()
+	blind := c.Broker.GetClosing() != nil && !c.Broker.Testimony && p.ClosesMissingSpender()
 	epoch := p.w.epoch
 	p.w.transmit(commitDelay, func() {
 		if epoch == p.w.epoch { // a restore ends every keeper, with what it had queued

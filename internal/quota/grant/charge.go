@@ -128,6 +128,7 @@ func (t *Table) ChargeAs(ids []uint32, shadows []bool, now clock.Instant, mayWai
 		}
 		d.mu.Unlock()
 	}
+	t.showGrants(bill)
 	if bill.Outcome.refused() {
 		bill.RetryAfter = max(bill.RetryAfter, 1)
 	}
@@ -262,7 +263,7 @@ func (t *Table) refuse(d *debit, now clock.Instant, bill *Bill) {
 		return
 	}
 	w := a.period.Window(d.number)
-	line := Line{Index: d.index, Window: w, Limit: a.limit}
+	line := Line{Index: d.index, Window: w, Limit: a.limit + a.correctionOf(d.number).granted}
 	if a.isBucket {
 		line = a.bucketLine(d, false)
 		if outcome == Reached {

@@ -33,9 +33,9 @@ func (t *Table) longBalance(a *account, number uint32) *balance {
 // longOutcome is windowOutcome, for a long window.
 func (t *Table) longOutcome(d *debit, b *balance, now clock.Instant, mayWait bool, bill *Bill) Outcome {
 	switch {
-	case b.covers(d.account):
+	case b.covers(d.account) || b.units >= d.cost && b.spent+d.cost <= d.mostOf(b):
 		return Paid
-	case b.reached || b.spent+b.elsewhere+d.cost > d.limit:
+	case b.reached || b.spent+b.elsewhere+d.cost > d.mostOf(b):
 		return Reached
 	case now.Mono < b.dryUntil && b.unavailable:
 		return Unavailable
@@ -149,8 +149,9 @@ func (t *Table) Refresh(id uint32, w ledger.Window, spent int64) {
 
 // A correction is how the units of a long window differ from the account's limit.
 type correction struct {
-	number uint32 // of the window
-	lost   int64  // what crashes have taken
+	number  uint32 // of the window
+	lost    int64  // what crashes have taken
+	granted int64  // what operators have added
 }
 
 // correctionOf returns the correction of a window, which is zero if there is none.
@@ -161,15 +162,33 @@ func (a *account) correctionOf(number uint32) correction {
 	return correction{}
 }
 
-// Correct takes in what the log says has been lost of a long window.
+// mostOf returns the most that all gates together can be known to spend of a long window.
+func (a *account) mostOf(b *balance) int64 {
+	c := a.correctionOf(b.number)
+	return a.limit + max(c.granted-c.lost, 0)
+}
+
+// showGrants raises the limit in each line of a short window that an operator has granted a second time.
+func (t *Table) showGrants(bill *Bill) {
+	deal := t.deal.Load()
+	for i := 0; deal.Reopened() && i < len(bill.Lines); i++ {
+		if line := &bill.Lines[i]; line.RefillSeconds == 0 && !line.Window.Long() && deal.GrantedAgain(line.Window) {
+			line.Limit *= 2
+		}
+	}
+}
+
+// Correct takes in what the log says has been lost of a long window, and granted.
 func (t *Table) Correct(id uint32, w ledger.Window, d ledger.Division) {
-	t.withLong(id, w, func(a *account, b *balance) { a.corrections[b.number%2] = correction{number: b.number, lost: d.Lost} })
+	t.withLong(id, w, func(a *account, b *balance) {
+		a.corrections[b.number%2] = correction{number: b.number, lost: d.Lost, granted: d.Granted}
+	})
 }
 
 // longLine returns the line of a call that a long window has paid for.
 func (a *account) longLine(d *debit, w ledger.Window) Line {
 	b, c := d.current, a.correctionOf(d.number)
-	return Line{Index: d.index, Window: w, Limit: a.limit, Remaining: max(a.limit-c.lost-b.spent-b.elsewhere, 0)}
+	return Line{Index: d.index, Window: w, Limit: a.limit + c.granted, Remaining: max(a.limit+c.granted-c.lost-b.spent-b.elsewhere, 0)}
 }
 
 // Surrender returns the gate's position in a long window, and sets both its units and its spending to zero.

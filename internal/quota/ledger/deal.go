@@ -27,6 +27,9 @@ type Deal struct {
 	format  uint32    // the cluster's, as gates have been told it; a Ledger asks its Long
 	closed  []int64   // the first and last time of each span that an earlier epoch may have used
 	rosters []*Roster // by number, which is also the order of their times
+
+	// reopenedAfter is zero until an operator reopens every limit. Closed windows that start after it are then granted a second time.
+	reopenedAfter Time
 }
 
 // closedMargin is how far past the log's time an earlier epoch may have opened windows.
@@ -34,14 +37,15 @@ const closedMargin = Lead + 3*time.Second
 
 // Update returns the deal that follows an update.
 func (d *Deal) Update(u *nodev1.LedgerUpdate) *Deal {
-	if u.Epoch == nil && len(u.Rosters) == 0 && len(u.DroppedRosters) == 0 && u.Long.GetFormat() == 0 {
+	if u.Epoch == nil && len(u.Rosters) == 0 && len(u.DroppedRosters) == 0 && u.Long.GetFormat() == 0 && u.ReopenedAfter == 0 {
 		return d
 	}
-	next := &Deal{Epoch: d.Epoch, closed: d.closed, rosters: slices.Clone(d.rosters)}
+	next := &Deal{Epoch: d.Epoch, closed: d.closed, reopenedAfter: d.reopenedAfter, rosters: slices.Clone(d.rosters)}
 	if u.Epoch != nil {
-		next = &Deal{Epoch: u.Epoch.Epoch, closed: u.Epoch.Closed}
+		next = &Deal{Epoch: u.Epoch.Epoch, closed: u.Epoch.Closed, reopenedAfter: Time(u.Epoch.ReopenedAfter)}
 	}
 	next.format = cmp.Or(u.Long.GetFormat(), d.format)
+	next.reopenedAfter = max(next.reopenedAfter, Time(u.ReopenedAfter))
 	next.rosters = slices.DeleteFunc(next.rosters, func(r *Roster) bool { return slices.Contains(u.DroppedRosters, r.Number) })
 	for _, row := range u.Rosters {
 		if i, found := next.find(row.Number); found {
@@ -86,7 +90,28 @@ func (d *Deal) Known(incarnation uint64) *Gate {
 }
 
 // Closed reports whether an earlier epoch may have used a window. Nobody knows what it spent, so nothing is dealt.
-func (d *Deal) Closed(w Window) bool {
+func (d *Deal) Closed(w Window) bool { return d.UsedEarlier(w) && !d.isReopened(w) }
+
+// GrantedAgain reports whether a window would be closed, had an operator not granted it its whole limit a second time.
+func (d *Deal) GrantedAgain(w Window) bool { return d.isReopened(w) && d.UsedEarlier(w) }
+
+// Reopened reports whether an operator has reopened every limit in this epoch.
+func (d *Deal) Reopened() bool { return d.reopenedAfter != 0 }
+
+func (d *Deal) isReopened(w Window) bool { return d.Reopened() && w.Start > d.reopenedAfter }
+
+// NextClosed returns the first span of time that ends after now and whose windows are closed. It fails if there is none.
+func (d *Deal) NextClosed(now Time) (from, until Time, ok bool) {
+	for span := range slices.Chunk(d.closed, 2) {
+		if !d.Reopened() && span[0] != 0 && Time(span[len(span)-1]) > now {
+			return Time(span[0]), Time(span[len(span)-1]), true
+		}
+	}
+	return 0, 0, false
+}
+
+// UsedEarlier reports whether an earlier epoch may have used a window, whether or not it has been reopened.
+func (d *Deal) UsedEarlier(w Window) bool {
 	for span := range slices.Chunk(d.closed, 2) {
 		if len(span) == 2 && Time(span[0]) < w.End.Add(closedMargin) && w.Start.Add(-closedMargin) <= Time(span[1]) {
 			return true

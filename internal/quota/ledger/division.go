@@ -4,7 +4,7 @@ import "cmp"
 
 // This file works out each region's share of a long window. The log stores no share. It stores how each has changed (Share), and
 //
-//	share = opening under the present limit + units moved to the region - units lost there
+//	share = opening under the present limit + units moved to the region - units lost there + an operator's grant
 //
 // So an idle tenant needs no row, and an edit of the limit changes every share without moving any unit.
 
@@ -15,7 +15,7 @@ const (
 	usualPercent = 57
 )
 
-// A Division says where the units of a window are. Shares, Reserve and Lost add up to the limit.
+// A Division says where the units of a window are. Shares, Reserve and Lost add up to the limit and Granted.
 type Division struct {
 	// Shares is the most that each region may spend in all, by region. After a lowering it can be less than the region
 	// has spent, and Reserve can be negative too.
@@ -23,6 +23,8 @@ type Division struct {
 	Reserve int64
 	// Lost is what crashes have taken from the shares.
 	Lost int64
+	// Granted is by how much operators have raised this one window, by reopening it.
+	Granted int64
 	// Regions is how many regions are dealt an opening. They are the first so many.
 	Regions int
 }
@@ -41,7 +43,16 @@ func (l *Long) Divide(a *LongAccount, w Window) Division {
 		d.Shares[region] += s.Moved - lost
 		d.Reserve -= s.Moved
 		d.Lost += lost
+		if s.Grant != nil {
+			granted, taken := grantedUnder(s.Grant, a.Limit), min(s.Grant.Taken, a.Limit)
+			d.Shares[region] += granted
+			d.Granted += granted + taken
+			d.Lost += taken
+		}
 	}
+	again := l.grantedAgain(a, w)
+	d.Granted += again
+	d.Lost += again
 	return d
 }
 
@@ -56,6 +67,7 @@ func (l *Long) costOfLoss(a *LongAccount, w Window, region int, s Share) int64 {
 	}
 	regions := l.regionsDealt(a, w)
 	shrinkage := a.openings(s.LostUnder, w, regions)[region] - a.openings(a.Limit, w, regions)[region]
+	shrinkage += grantedUnder(s.Grant, s.LostUnder) - grantedUnder(s.Grant, a.Limit)
 	return max(s.Lost-shrinkage, s.LostLately)
 }
 
@@ -76,7 +88,7 @@ func (l *Long) Exposure(a *LongAccount, w Window, region int) (units, ceiling in
 	}
 	s, ceiling := a.Share(w, region), l.ceiling(a, w)
 	opening := a.openings(ceiling, w, l.regionsDealt(a, w))[region]
-	return max(opening+s.Moved-s.Lost-s.Used, 0), ceiling
+	return max(opening+s.Grant.GetUnits()+s.Moved-s.Lost-s.Used, 0), ceiling
 }
 
 // regionsDealt returns how many regions share a window. A region that joins does not change a window that a broker

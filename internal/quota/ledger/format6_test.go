@@ -15,11 +15,15 @@ import (
 
 // Keepers of two builds apply the same entries during an upgrade, so in format 6 this ledger must make the very updates,
 // rows and shares that the older one does. The digest is what this history gives at commit 7cf4992.
-func TestFormat6IsAppliedAsItAlwaysWas(t *testing.T) {
-	const want = "9a373d59f779c2d0"
+func TestFormat6IsAppliedAsItAlwaysWas(t *testing.T) { wantDigest(t, 6, "9a373d59f779c2d0") }
+
+// The same goes for format 7, and commit bea300c.
+func TestFormat7IsAppliedAsItAlwaysWas(t *testing.T) { wantDigest(t, 7, "06b6daa69384dd73") }
+
+func wantDigest(t *testing.T, format int, want string) {
 	const accounts, plans, hour = 4, 2, Period(3600)
 	l, random, digest := New(), rand.New(rand.NewPCG(1, 1)), sha256.New()
-	e := Entry{Time: noon, Keeper: "a/keeper", Incarnation: 1, Epoch: 1, InFormat6: true}
+	e := Entry{Time: noon, Keeper: "a/keeper", Incarnation: 1, Epoch: 1, InFormat6: format == 6, InFormat7: true}
 	commit := func(apply func()) {
 		e.Index++
 		l.Begin(e)

@@ -38,6 +38,8 @@ type Ledger struct {
 	// reopenNew is set once an operator has reopened every window. Otherwise a restore would
 	// close a monthly limit to every tenant that signs up in the rest of that month.
 	reopenNew bool
+	// leaptFrom is about what the true time was when the log's last leapt, or zero. If the leap was wrong, it is put back to there.
+	leaptFrom Time
 
 	// editsFrom is when the ledger began to keep Edits, or zero if it has for all of this epoch.
 	editsFrom Time
@@ -81,6 +83,7 @@ type Entry struct {
 	Incarnation uint64  // that keeper's incarnation
 	Epoch       uint64  // as replog.Epoch has it; a new one empties the roster
 	Closed      []int64 // the first and last time of each span that an earlier epoch may have used
+	Settled     Time    // the log's time, less the leaps that are on probation; zero if there are none
 	InFormat6   bool    // the cluster has yet to be raised from that format
 	InFormat7   bool    // it has yet to be raised to format 8
 }
@@ -92,10 +95,12 @@ func (l *Ledger) Begin(e Entry) {
 		l.enterEpoch(e)
 	}
 	l.trackKeepers(e)
+	l.noteLeap(e)
 	l.time = max(l.time, e.Time)
 	l.long.Time = l.time
 	l.followFormat(e)
 	l.extendKeepersHorizon(e)
+	l.dropEndedWitnesses(e)
 }
 
 // End finishes an entry, and returns what gates must be told of it, or nil.
@@ -132,6 +137,7 @@ func (l *Ledger) enterEpoch(e Entry) {
 	l.sealedHorizon = 0
 	l.editsFrom = 0
 	l.reopenNew = false
+	l.leaptFrom = 0
 	l.unsealed = nil
 	l.deposits = nil
 	l.update.Epoch = &nodev1.EpochRow{Epoch: e.Epoch, Closed: e.Closed}
@@ -203,7 +209,8 @@ func (l *Ledger) publish(a *Account) {
 }
 
 // Apply applies a keeper's command. Gates wrote most of it, so whatever makes no sense is ignored.
-func (l *Ledger) Apply(e Entry, c *nodev1.QuotaCommand) {
+// It returns by how many units an operator's command has raised open windows.
+func (l *Ledger) Apply(e Entry, c *nodev1.QuotaCommand) (granted int64) {
 	if c.Presence != nil {
 		l.setPresence(e.Keeper, e.Incarnation, c.Presence.Gates)
 	}
@@ -234,10 +241,16 @@ func (l *Ledger) Apply(e Entry, c *nodev1.QuotaCommand) {
 	if c.Broker != nil {
 		l.applyBroker(e, c.Broker)
 	}
-	l.reopenNew = l.reopenNew || c.ReopenNew
-	for _, id := range c.Reopen {
-		l.reopen(id)
+	if c.ReopenNew {
+		l.reopenFuture()
 	}
+	for _, id := range c.Reopen {
+		granted = Bounded(granted + l.reopen(id))
+	}
+	for _, id := range c.Restart {
+		granted = Bounded(granted + l.restart(id))
+	}
+	return granted
 }
 
 // announce returns a change that this entry makes.

@@ -74,10 +74,17 @@ type Share struct {
 	// under the lower limit, so it always counts in full.
 	LostLately int64
 
+	// Doubt bounds what the region's doubted spenders may have spent (doubt.go), and Grant is what operators have added (reopen.go).
+	// Each is nil if there is none, and is replaced and never edited.
+	Doubt *nodev1.Doubt
+	Grant *nodev1.Grant
+
 	// The rest has no bearing on the bound.
 
 	// Spent is what the region is known to have spent. It includes Used, and lags by up to a minute and a half.
 	Spent int64
+	// Testified is the part of Used that witnesses have recorded, and not the broker of the time.
+	Testified int64
 	// Want is what the region has yet to get of its last request, which it made at the time Asked.
 	// Urgent says that the region was then refusing calls.
 	Want   int64
@@ -144,7 +151,7 @@ func termsInNewEpoch(t *nodev1.LongTermsRow) *nodev1.LongTermsRow {
 	if t == nil {
 		return nil
 	}
-	return &nodev1.LongTermsRow{Account: t.Account, Usual: t.Usual, Grain: t.Grain}
+	return &nodev1.LongTermsRow{Account: t.Account, Usual: t.Usual, Grain: t.Grain, LeftEnd: t.LeftEnd, LeftSpent: t.LeftSpent}
 }
 
 // putAccount takes in the row of any account, and keeps it if its windows are long.
@@ -188,7 +195,7 @@ func (l *Long) applyRows(u *nodev1.LongUpdate) {
 	for _, row := range u.GetShares() {
 		s := Share{
 			End: Time(row.End), Moved: row.Moved, Used: row.Used, Lost: row.Lost, LostUnder: row.LostUnder, LostLately: row.LostLately,
-			Spent: row.Spent, Want: row.Want, Asked: Time(row.Asked), Urgent: row.Urgent,
+			Spent: row.Spent, Want: row.Want, Asked: Time(row.Asked), Urgent: row.Urgent, Doubt: row.Doubt, Grant: row.Grant, Testified: row.Testified,
 		}
 		if row.Epoch != 0 && row.Epoch != l.Deal.Epoch {
 			s = s.inNewEpoch()
@@ -319,6 +326,14 @@ func (a *LongAccount) Spent(w Window) (units int64) {
 func (a *LongAccount) Lost(w Window) (units int64) {
 	for _, s := range a.Shares(w) {
 		units += s.Lost
+	}
+	return units
+}
+
+// Unreplaced returns what the log has written off of a window, less what operators have granted in its place.
+func (a *LongAccount) Unreplaced(w Window) (units int64) {
+	for _, s := range a.Shares(w) {
+		units += max(s.Lost-s.Grant.GetUnits(), 0)
 	}
 	return units
 }

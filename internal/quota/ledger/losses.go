@@ -1,19 +1,52 @@
 package ledger
 
+import "slices"
+
 // This file tells an operator which units of long windows a tenant cannot spend. Nothing in it bears on the bound.
 
 // expectedLossPercent is the most that the crashes of gates take of a limit, while their brokers live.
 const expectedLossPercent = 3
 
 // Forfeited returns how many limits have an open window that a restore has closed, or of which crashes have taken more
-// than expectedLossPercent.
-func (l *Long) Forfeited() (limits int) {
-	for a := range l.Accounts(0) {
-		w := a.Period.At(l.Time)
-		lostMuch := a.Lost(w) > 0 && l.Divide(a, w).Lost > a.Limit*expectedLossPercent/100
-		if a.Closes == 0 && (lostMuch || l.Closed(a, w)) {
+// than expectedLossPercent. What is in doubt counts as taken, and what an operator has granted in its place does not.
+//
+// It looks at a few thousand accounts, beginning at from. next is where to go on, or zero after the last.
+func (l *Long) Forfeited(from uint32) (limits int, next uint32) {
+	const accountsAtOnce = 2048
+	var inDoubt []int
+	for region, r := range l.regions {
+		if slices.ContainsFunc(r.GetSpenders(), isDoubted) {
+			inDoubt = append(inDoubt, region)
+		}
+	}
+	for a := range l.Accounts(from) {
+		if a.ID-from >= accountsAtOnce {
+			return limits, a.ID
+		}
+		w, lost := a.Period.At(l.Time), int64(0)
+		for _, region := range inDoubt {
+			lost += l.InDoubt(a, w, region)
+		}
+		if lost > 0 || a.Lost(w) > 0 {
+			d := l.Divide(a, w)
+			lost += d.Lost - d.Granted
+		}
+		if a.Closes == 0 && (lost > a.Limit*expectedLossPercent/100 || l.Closed(a, w)) {
 			limits++
 		}
+	}
+	return limits, 0
+}
+
+// CountForfeited adds up Forfeited for all accounts. read lends it the record for one part at a time,
+// so that no call waits long for the broker that shares it.
+func CountForfeited(read func(func(*Long))) (limits int) {
+	for from, more := uint32(0), true; more; more = from != 0 {
+		read(func(l *Long) {
+			var found int
+			found, from = l.Forfeited(from)
+			limits += found
+		})
 	}
 	return limits
 }

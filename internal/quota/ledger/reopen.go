@@ -1,15 +1,184 @@
 package ledger
 
-import nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+import (
+	"cmp"
+	"math/bits"
+	"time"
 
-// reopen gives back all of an account's open window that is not known to be spent: what crashes took, what silent
-// regions have, and what a restore closed. It is the one operation that may overspend a window, so only an operator can ask for it.
-func (l *Ledger) reopen(id uint32) {
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+)
+
+// Nobody can show that forfeited units were not spent, so they cannot be given back. An operator can grant as many new ones.
+// That raises the one window's limit, and Division.Granted says by how much.
+
+// reopen grants an account's open window as much as is neither known to be spent nor within reach: what crashes took, what is
+// in doubt, what silent regions have, and what a restore closed. It returns the amount.
+func (l *Ledger) reopen(id uint32) (granted int64) {
 	a := l.long.Account(id)
 	if a == nil {
-		return
+		return 0
 	}
 	w := a.Period.At(l.time)
+	if l.long.InFormat7() {
+		l.reopenInFormat7(a, w)
+		return 0
+	}
+	before := l.long.Divide(a, w).Granted
+	if l.long.Closed(a, w) {
+		l.reopenClosed(a, w)
+	} else {
+		l.editTerms(a, func(*nodev1.LongTermsRow) {}) // so that gates no longer take the window for spent
+		for region := range MaxRegions {
+			l.replaceLosses(a, w, region)
+		}
+		l.payDebts(a, w)
+	}
+	return l.long.Divide(a, w).Granted - before
+}
+
+// reopenClosed opens a window that an earlier epoch has used, less what that was known to have spent.
+func (l *Ledger) reopenClosed(a *LongAccount, w Window) {
+	if forgotten := a.terms.GetLeftSpent() - a.Spent(w); Time(a.terms.GetLeftEnd()) == w.End && forgotten > 0 {
+		s := a.Share(w, 0)
+		s.Used, s.Spent = s.Used+forgotten, s.Spent+forgotten
+		l.putShare(a, 0, s)
+	}
+	l.editTerms(a, func(t *nodev1.LongTermsRow) {
+		t.ReopenedEnd, t.ReopenedIndex = int64(w.End), l.index
+		t.ReopenedWhole, t.ReopenedLess = true, a.Spent(w)
+	})
+	l.clearDoubts(a, w)
+	l.coverDebts(a, w)
+}
+
+// clearDoubts records that no doubted spender has any of a window that has just been opened afresh.
+func (l *Ledger) clearDoubts(a *LongAccount, w Window) {
+	for region := range MaxRegions {
+		if s := a.Share(w, region); l.long.doubt(a, w, region) != nil {
+			s.Doubt = &nodev1.Doubt{Ceiling: a.Limit, Index: l.index}
+			l.putShare(a, region, s)
+		}
+	}
+}
+
+// replaceLosses is reopen for one region.
+func (l *Ledger) replaceLosses(a *LongAccount, w Window, region int) {
+	s, doubt := a.Share(w, region), l.long.doubt(a, w, region)
+	g := &nodev1.Grant{Units: s.Grant.GetUnits(), Under: s.Grant.GetUnder(), Least: s.Grant.GetLeast(), Taken: s.Grant.GetTaken()}
+	had, silent := grantedUnder(g, a.Limit), l.long.OutOfReach(a, w, region)
+	units, left := l.long.costOfLoss(a, w, region, s)-had, int64(0)
+	if silent {
+		left = l.long.Divide(a, w).Shares[region] - s.Spent
+	} else {
+		units += l.long.InDoubt(a, w, region)
+	}
+	if units <= 0 && left <= 0 {
+		return
+	}
+	if units > 0 {
+		g.Units, g.Under = Bounded(g.Units+units), max(g.Under, a.Limit)
+		if g.Under > a.Limit {
+			g.Least = min(had+units, g.Units)
+		}
+	}
+	if silent {
+		g.Taken = Bounded(g.Taken + max(left, 0))
+		s.Moved -= max(left+max(units, 0), 0)
+	}
+	if doubt != nil { // it is recorded now, or a later broker would count the grant as in doubt too
+		s.Doubt = &nodev1.Doubt{Mark: doubt.Mark, Spent: doubt.Spent, Ceiling: doubt.Ceiling, Index: cmp.Or(doubt.Index, l.index)}
+		if silent {
+			s.Doubt.Mark = doubt.Spent // the rest has been taken
+		}
+	}
+	s.Grant = g
+	l.putShare(a, region, s)
+}
+
+// grantedUnder returns what a grant, which may be nil, adds to a region's share under some limit. It is never less under a higher one.
+func grantedUnder(g *nodev1.Grant, limit int64) int64 {
+	if limit >= g.GetUnder() {
+		return g.GetUnits()
+	}
+	hi, lo := bits.Mul64(uint64(g.Units), uint64(limit))
+	units, _ := bits.Div64(hi, lo, uint64(g.Under))
+	return max(int64(units), g.Least)
+}
+
+// grantedAgain returns how many units of a window may be spent twice, because all of it was opened afresh.
+func (l *Long) grantedAgain(a *LongAccount, w Window) int64 {
+	restarted := Time(a.terms.GetRestarted())
+	switch {
+	case a.terms.GetReopenedWhole() && Time(a.terms.ReopenedEnd) == w.End:
+		return max(a.Limit-a.terms.ReopenedLess, 0)
+	case l.Deal.GrantedAgain(w) || restarted != 0 && w.Start <= restarted.Add(NearEdge):
+		return a.Limit
+	}
+	return 0
+}
+
+// reopenFuture reopens what no list of accounts can name: the accounts that are yet to be made, and the windows
+// that are yet to begin. Those are closed if the log passed through them before its time was put back.
+func (l *Ledger) reopenFuture() {
+	l.reopenNew = true
+	if l.long.InFormat7() || l.deal.Reopened() {
+		return
+	}
+	l.update.ReopenedAfter = int64(l.time.Add(closedMargin))
+	l.deal = l.deal.Update(&nodev1.LedgerUpdate{ReopenedAfter: l.update.ReopenedAfter})
+	l.long.setDeal(l.deal)
+	l.longUpdate()
+}
+
+// restart has an account's open window count from zero, which is a grant of its whole limit. It is for a window of which a thief
+// has forged reports. The account is made anew under the same ID, so that every broker and gate forgets those too.
+func (l *Ledger) restart(id uint32) (granted int64) {
+	old := l.long.Account(id)
+	if old == nil || old.Closes != 0 {
+		return 0
+	}
+	w := old.Period.At(l.time)
+	before := l.long.Divide(old, w).Granted
+	account := l.accounts[id]
+	account.Created, account.Born = l.index, l.time.Add(birthAhead)
+	l.publish(account)
+	l.editTerms(l.long.Account(id), func(t *nodev1.LongTermsRow) {
+		t.ReopenedEnd, t.ReopenedIndex = int64(w.End), l.index
+		t.ReopenedWhole, t.ReopenedLess, t.Restarted = true, -Bounded(before), int64(l.time)
+	})
+	l.clearDoubts(l.long.Account(id), w)
+	return account.Limit
+}
+
+// RestartedSince reports whether a node that knew this time of the log may not have heard that the account counts from zero.
+func (a *LongAccount) RestartedSince(t Time) bool {
+	return a.terms.GetRestarted() != 0 && t <= Time(a.terms.Restarted)
+}
+
+// noteLeap is called at the start of each entry, before the ledger takes its time.
+func (l *Ledger) noteLeap(e Entry) {
+	const leap = 30 * time.Minute // a shorter one cannot reach the window after next
+	if !l.long.InFormat7() && e.Time.Sub(l.time) > leap {
+		l.leaptFrom = min(l.time, cmp.Or(e.Settled, l.time))
+	}
+}
+
+// keepSpent is called before a share of the window with the given end is written. An account has room for only two windows.
+// If that share would replace one of the window that the log's time leapt out of, this keeps what was spent of that, in case the time is put back.
+func (l *Ledger) keepSpent(a *LongAccount, end Time) {
+	if l.leaptFrom == 0 {
+		return
+	}
+	left := a.Period.At(l.leaptFrom)
+	replaces := end > left.End && a.Period.Number(end-1)%2 == a.Period.Number(left.Start)%2
+	spent := a.Spent(left)
+	if replaces && spent > 0 && (Time(a.terms.GetLeftEnd()) != left.End || spent > a.terms.GetLeftSpent()) {
+		l.editTerms(a, func(t *nodev1.LongTermsRow) { t.LeftEnd, t.LeftSpent = int64(left.End), spent })
+	}
+}
+
+// reopenInFormat7 gives the units back with no record of a grant, as older nodes do.
+func (l *Ledger) reopenInFormat7(a *LongAccount, w Window) {
 	closed := l.long.Closed(a, w)
 	l.editTerms(a, func(t *nodev1.LongTermsRow) { t.ReopenedEnd, t.ReopenedIndex = int64(w.End), l.index })
 	for region, s := range a.Shares(w) {

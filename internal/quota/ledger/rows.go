@@ -75,9 +75,9 @@ func (l *Ledger) row(key rowKey) *nodev1.LedgerRow {
 		}
 	case headRow:
 		head := &nodev1.LedgerHead{
-			Epoch: &nodev1.EpochRow{Epoch: l.deal.Epoch, Closed: l.deal.closed}, Time: int64(l.time), Ticks: int64(l.ticks),
+			Epoch: &nodev1.EpochRow{Epoch: l.deal.Epoch, Closed: l.deal.closed, ReopenedAfter: int64(l.deal.reopenedAfter)}, Time: int64(l.time), Ticks: int64(l.ticks),
 			SealedHorizon: int64(l.sealedHorizon), Regions: l.regionNames, LastGate: l.lastGate, LastDeposit: l.lastDeposit, ReopenNew: l.reopenNew,
-			Format: l.long.format, EditsFrom: int64(l.editsFrom),
+			Format: l.long.format, EditsFrom: int64(l.editsFrom), LeaptFrom: int64(l.leaptFrom),
 		}
 		for _, k := range l.keepers {
 			head.Heard = append(head.Heard, int64(k.heard))
@@ -144,6 +144,7 @@ func (l *Ledger) Load(value []byte) error {
 		l.sealedHorizon = Time(head.SealedHorizon)
 		l.reopenNew = head.ReopenNew
 		l.editsFrom = Time(head.EditsFrom)
+		l.leaptFrom = Time(head.LeaptFrom)
 		l.regionNames = head.Regions
 		l.lastGate = head.LastGate
 		l.lastDeposit = head.LastDeposit

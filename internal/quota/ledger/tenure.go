@@ -173,6 +173,9 @@ func (l *Ledger) appoint(e Entry, region int, b *nodev1.Broker) {
 		b.LogIncarnation = e.Incarnation // a keeper nominates only itself
 	}
 	l.editRegion(region, func(r *nodev1.RegionRow) {
+		if r.Broker != nil && !l.long.InFormat7() {
+			r.Earlier = &nodev1.Tenure{Index: r.Tenure, Broker: r.Broker}
+		}
 		r.Tenure = l.index
 		r.Broker = b
 		r.Applied = 0
@@ -187,6 +190,10 @@ func (l *Ledger) appoint(e Entry, region int, b *nodev1.Broker) {
 
 // applyBroker applies a command of a region's present broker, unless a later one has overtaken it.
 func (l *Ledger) applyBroker(e Entry, c *nodev1.BrokerCommand) {
+	if c.Testimony {
+		l.applyTestimony(c)
+		return
+	}
 	region := slices.IndexFunc(l.long.regions[:], func(r *nodev1.RegionRow) bool {
 		return r.GetBroker() != nil && r.Tenure == c.Tenure && r.Broker.Incarnation == c.Sender && r.Applied < c.Sequence
 	})
@@ -195,13 +202,16 @@ func (l *Ledger) applyBroker(e Entry, c *nodev1.BrokerCommand) {
 	}
 	l.editRegion(region, func(r *nodev1.RegionRow) {
 		r.Applied = c.Sequence
+		l.setDoubted(r, c)
 		l.extendHorizon(r)
 	})
 	for _, change := range c.Changes {
-		l.changeShare(region, change)
+		if a := l.long.Account(change.Account); a != nil && !a.RestartedSince(Time(c.Time)) {
+			l.changeShare(region, change)
+		}
 	}
 	if c.Closing != nil {
-		l.recordClosing(region, c.Closing)
+		l.recordClosing(region, c)
 	}
 	if next := c.Successor; next.GetKeeper() && next.Name == e.Keeper {
 		l.appoint(e, region, next)
@@ -211,7 +221,8 @@ func (l *Ledger) applyBroker(e Entry, c *nodev1.BrokerCommand) {
 }
 
 // recordClosing records spenders' final use of a range of accounts, unless any of that has been recorded since the broker counted it.
-func (l *Ledger) recordClosing(region int, c *nodev1.Closing) {
+func (l *Ledger) recordClosing(region int, command *nodev1.BrokerCommand) {
+	c := command.Closing
 	if len(c.Spenders) == 0 || len(c.Spenders) != len(c.Recorded) || l.crossedTheRaise(c) {
 		return
 	}
@@ -222,11 +233,11 @@ func (l *Ledger) recordClosing(region int, c *nodev1.Closing) {
 	}
 	for _, use := range c.Uses {
 		a := l.long.Account(use.Account)
-		if a == nil {
+		if a == nil || a.RestartedSince(Time(command.Time)) {
 			continue
 		}
 		if w, ok := l.long.Window(a, Time(use.End)); ok {
-			l.recordUse(a, w, region, use)
+			l.recordUse(a, w, region, use, command.Testimony)
 		}
 	}
 	l.editRegion(region, func(r *nodev1.RegionRow) {
@@ -242,10 +253,22 @@ func (l *Ledger) recordClosing(region int, c *nodev1.Closing) {
 }
 
 // recordUse adds what some closing spenders have spent of a window, and may have spent, to their region's record.
-func (l *Ledger) recordUse(a *LongAccount, w Window, region int, use *nodev1.FinalUse) {
+func (l *Ledger) recordUse(a *LongAccount, w Window, region int, use *nodev1.FinalUse, testimony bool) {
 	s := a.Share(w, region)
+	if testimony {
+		s.Testified = Bounded(s.Testified + Bounded(use.Spent))
+	}
 	s.Used = Bounded(s.Used + Bounded(use.Spent))
 	s.Spent = max(s.Spent, s.Used)
+	inHand := Bounded(use.InHand)
+	// Units that a gate held before a lowering count as they would, had it been closed then. It dropped them if it heard of that.
+	if under := min(use.HeldUnder, l.long.ceiling(a, w)); under > a.Limit && use.Held > 0 {
+		if under > s.LostUnder {
+			s.LostLately = l.long.costOfLoss(a, w, region, s) // which excuses no earlier loss
+			s.LostUnder = under
+		}
+		inHand -= min(use.Held, inHand)
+	}
 	if use.Lost > 0 {
 		s.Lost = Bounded(s.Lost + Bounded(use.Lost))
 		// The broker says which ceiling it went by, since the ceiling may have risen while it waited for the spenders.
@@ -256,7 +279,7 @@ func (l *Ledger) recordUse(a *LongAccount, w Window, region int, use *nodev1.Fin
 		s.LostUnder, lowered = 0, l.long.peak(a, w) > a.Limit
 	}
 	if lowered {
-		s.LostLately = min(s.LostLately+Bounded(use.InHand), s.Lost)
+		s.LostLately = min(s.LostLately+inHand, s.Lost)
 	}
 	l.putShare(a, region, s)
 }

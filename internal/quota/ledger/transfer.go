@@ -28,6 +28,7 @@ func (l *Ledger) longUpdate() *nodev1.LongUpdate {
 
 // putShare replaces a region's record of a window, and tells gates.
 func (l *Ledger) putShare(a *LongAccount, region int, s Share) {
+	l.keepSpent(a, s.End)
 	a.setShare(region, s)
 	u := l.longUpdate()
 	u.Shares = append(u.Shares, s.row(a.ID, region, 0))
@@ -38,7 +39,7 @@ func (s Share) row(account uint32, region int, epoch uint64) *nodev1.ShareRow {
 	return &nodev1.ShareRow{
 		Account: account, Epoch: epoch, End: int64(s.End), Region: uint32(region),
 		Moved: s.Moved, Used: s.Used, Lost: s.Lost, LostUnder: s.LostUnder, LostLately: s.LostLately,
-		Spent: s.Spent, Want: s.Want, Asked: int64(s.Asked), Urgent: s.Urgent,
+		Spent: s.Spent, Want: s.Want, Asked: int64(s.Asked), Urgent: s.Urgent, Doubt: s.Doubt, Grant: s.Grant, Testified: s.Testified,
 	}
 }
 
@@ -106,6 +107,9 @@ func (l *Ledger) changeShare(region int, c *nodev1.ShareChange) {
 	}
 	s := a.Share(w, region)
 	s.Spent = max(s.Spent, Bounded(c.Spent))
+	if d := c.Doubt; d != nil {
+		s.Doubt = &nodev1.Doubt{Mark: Bounded(d.Mark), Spent: Bounded(min(d.Spent, d.Mark)), Ceiling: Bounded(min(d.Ceiling, l.long.ceiling(a, w))), Index: l.index}
+	}
 	if c.Give > 0 {
 		s.Moved -= min(c.Give, max(l.long.Divide(a, w).Shares[region]-s.Used, 0))
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/grant"
 )
 
 // In these stories nothing moves between the log and the gates unless a line moves it. Every call is also
@@ -160,6 +161,31 @@ func TestARestoreClosesTheOpenWindows(t *testing.T) {
 	c.pass(time.Minute)
 	c.settle()
 	east.allows(perMinute, 50, "this window began after the restore")
+}
+
+func TestAMinuteThatTheLogPassedThroughIsClosedUntilAnOperatorGrantsIt(t *testing.T) {
+	c, east, _ := twoRegions(t, perMinute)
+	c.epoch, c.closed = c.epoch+1, []int64{0, int64(c.now), int64(c.now.Add(time.Hour)), int64(c.now.Add(2 * time.Hour))}
+	c.command(new(nodev1.QuotaCommand))
+	c.settle()
+	c.pass(time.Hour)
+	c.settle()
+	east.allows(perMinute, 0, "it may have been spent while the log was ahead")
+
+	c.command(&nodev1.QuotaCommand{ReopenNew: true})
+	c.settle()
+	east.allows(perMinute, 0, "this window began before the grant")
+	c.pass(time.Minute)
+	c.settle()
+	east.allows(perMinute, 50, "the operator has granted it again")
+	for _, want := range []int64{200, 100} {
+		var bill grant.Bill
+		if east.Table.Charge([]uint32{c.limits[perMinute].account}, east.Now(), false, &bill); bill.Lines[0].Limit != want {
+			t.Errorf("the answer names a limit of %d, and not %d", bill.Lines[0].Limit, want)
+		}
+		c.pass(time.Hour)
+		c.settle()
+	}
 }
 
 func TestAnAccountThatARestoreLostLeavesNoUnitsToTheNextWithItsID(t *testing.T) {

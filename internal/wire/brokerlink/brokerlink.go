@@ -236,18 +236,19 @@ func (d *Driver) answer(ctx context.Context, from *link.Conn, request *nodev1.Ma
 	for range tries {
 		early := false
 		d.Do(func(n *broker.Node, now clock.Instant) {
-			if name, listed := n.NameOf(request.Spender); listed && !speaksFor(from, name, request) {
-				// No spender has this number, so the request changes no mark. It is still answered, or a
-				// gate that was renamed would send the hand-over on its disk for ever, and nothing else.
-				request.Spender = 0
+			gate := from.Peer().Name
+			if name, listed := n.NameOf(request.Spender); listed && speaksFor(from, name, request) {
+				gate = name
 			}
-			reply := n.Serve(request, now)
+			// A request for another gate changes no mark. It is still answered, or a gate that was renamed
+			// would send the hand-over on its disk for ever, and nothing else.
+			reply := n.Serve(request, gate, now)
 			early = reply == nil && n.Early(request)
 			if reply == nil {
 				return
 			}
 			out.Put(&nodev1.QuotaBatch{Reply: reply})
-			if n.Lists(request.Spender) {
+			if n.Lists(request.Spender, gate) {
 				d.spenders[request.Spender] = out
 			}
 		})

@@ -179,8 +179,10 @@ type RegionRow struct {
 	EarlierHorizon int64  `protobuf:"varint,8,opt,name=earlier_horizon,json=earlierHorizon,proto3" json:"earlier_horizon,omitempty"`
 	EarlierSpender uint32 `protobuf:"varint,9,opt,name=earlier_spender,json=earlierSpender,proto3" json:"earlier_spender,omitempty"`
 	// In order of number.
-	Spenders      []*SpenderRow `protobuf:"bytes,10,rep,name=spenders,proto3" json:"spenders,omitempty"`
-	LastSpender   uint32        `protobuf:"varint,11,opt,name=last_spender,json=lastSpender,proto3" json:"last_spender,omitempty"`
+	Spenders    []*SpenderRow `protobuf:"bytes,10,rep,name=spenders,proto3" json:"spenders,omitempty"`
+	LastSpender uint32        `protobuf:"varint,11,opt,name=last_spender,json=lastSpender,proto3" json:"last_spender,omitempty"`
+	// The tenure before this one.
+	Earlier       *Tenure `protobuf:"bytes,95,opt,name=earlier,proto3" json:"earlier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -299,6 +301,66 @@ func (x *RegionRow) GetLastSpender() uint32 {
 	return 0
 }
 
+func (x *RegionRow) GetEarlier() *Tenure {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
+}
+
+// Tenure names a broker that the log has since replaced.
+type Tenure struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Broker        *Broker                `protobuf:"bytes,2,opt,name=broker,proto3" json:"broker,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tenure) Reset() {
+	*x = Tenure{}
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tenure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tenure) ProtoMessage() {}
+
+func (x *Tenure) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tenure.ProtoReflect.Descriptor instead.
+func (*Tenure) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Tenure) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Tenure) GetBroker() *Broker {
+	if x != nil {
+		return x.Broker
+	}
+	return nil
+}
+
 // Broker names the process that hands out a region's shares.
 type Broker struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -315,7 +377,7 @@ type Broker struct {
 
 func (x *Broker) Reset() {
 	*x = Broker{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[2]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -327,7 +389,7 @@ func (x *Broker) String() string {
 func (*Broker) ProtoMessage() {}
 
 func (x *Broker) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[2]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -340,7 +402,7 @@ func (x *Broker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Broker.ProtoReflect.Descriptor instead.
 func (*Broker) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{2}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Broker) GetIncarnation() uint64 {
@@ -389,14 +451,18 @@ type SpenderRow struct {
 	// Its use of the accounts below this one has been recorded. It is zero until the spender begins to close.
 	Recorded uint32 `protobuf:"varint,5,opt,name=recorded,proto3" json:"recorded,omitempty"`
 	// When it last voted to replace the broker.
-	Voted         int64 `protobuf:"varint,6,opt,name=voted,proto3" json:"voted,omitempty"`
+	Voted int64 `protobuf:"varint,6,opt,name=voted,proto3" json:"voted,omitempty"`
+	// The index of the entry since which a broker has lacked its marks, or zero. Meanwhile no broker grants it anything.
+	Doubted uint64 `protobuf:"varint,95,opt,name=doubted,proto3" json:"doubted,omitempty"`
+	// If it is doubted: the last broker that can have granted it anything, unless that is unknown or has ended.
+	Witness       *Tenure `protobuf:"bytes,96,opt,name=witness,proto3" json:"witness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SpenderRow) Reset() {
 	*x = SpenderRow{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[3]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -408,7 +474,7 @@ func (x *SpenderRow) String() string {
 func (*SpenderRow) ProtoMessage() {}
 
 func (x *SpenderRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[3]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -421,7 +487,7 @@ func (x *SpenderRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpenderRow.ProtoReflect.Descriptor instead.
 func (*SpenderRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{3}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SpenderRow) GetNumber() uint32 {
@@ -466,6 +532,20 @@ func (x *SpenderRow) GetVoted() int64 {
 	return 0
 }
 
+func (x *SpenderRow) GetDoubted() uint64 {
+	if x != nil {
+		return x.Doubted
+	}
+	return 0
+}
+
+func (x *SpenderRow) GetWitness() *Tenure {
+	if x != nil {
+		return x.Witness
+	}
+	return nil
+}
+
 // LongTermsRow is what the log remembers of an account with long windows, beside its AccountRow.
 type LongTermsRow struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -490,16 +570,25 @@ type LongTermsRow struct {
 	Slot uint32 `protobuf:"varint,12,opt,name=slot,proto3" json:"slot,omitempty"`
 	// The size of the pieces in which windows are dealt: for those that start at `grain_from` or later, and for earlier ones.
 	// Zero stands for the account's own.
-	Grain         int64 `protobuf:"varint,95,opt,name=grain,proto3" json:"grain,omitempty"`
-	GrainBefore   int64 `protobuf:"varint,96,opt,name=grain_before,json=grainBefore,proto3" json:"grain_before,omitempty"`
-	GrainFrom     int64 `protobuf:"varint,97,opt,name=grain_from,json=grainFrom,proto3" json:"grain_from,omitempty"`
+	Grain       int64 `protobuf:"varint,95,opt,name=grain,proto3" json:"grain,omitempty"`
+	GrainBefore int64 `protobuf:"varint,96,opt,name=grain_before,json=grainBefore,proto3" json:"grain_before,omitempty"`
+	GrainFrom   int64 `protobuf:"varint,97,opt,name=grain_from,json=grainFrom,proto3" json:"grain_from,omitempty"`
+	// Set if the window of `reopened_end` was given a second time. That grant is its limit less `reopened_less`, which is
+	// what was known to be spent, less any earlier grants.
+	ReopenedWhole bool  `protobuf:"varint,98,opt,name=reopened_whole,json=reopenedWhole,proto3" json:"reopened_whole,omitempty"`
+	ReopenedLess  int64 `protobuf:"zigzag64,99,opt,name=reopened_less,json=reopenedLess,proto3" json:"reopened_less,omitempty"`
+	// When an operator last had the account count from zero. What a node says of it counts only if it knows a later time.
+	Restarted int64 `protobuf:"varint,100,opt,name=restarted,proto3" json:"restarted,omitempty"`
+	// What was known to be spent of the window that the log's time leapt out of, once its shares have made way for a later one's.
+	LeftEnd       int64 `protobuf:"varint,101,opt,name=left_end,json=leftEnd,proto3" json:"left_end,omitempty"`
+	LeftSpent     int64 `protobuf:"varint,102,opt,name=left_spent,json=leftSpent,proto3" json:"left_spent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LongTermsRow) Reset() {
 	*x = LongTermsRow{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[4]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -511,7 +600,7 @@ func (x *LongTermsRow) String() string {
 func (*LongTermsRow) ProtoMessage() {}
 
 func (x *LongTermsRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[4]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -524,7 +613,7 @@ func (x *LongTermsRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LongTermsRow.ProtoReflect.Descriptor instead.
 func (*LongTermsRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{4}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LongTermsRow) GetAccount() uint32 {
@@ -632,6 +721,41 @@ func (x *LongTermsRow) GetGrainFrom() int64 {
 	return 0
 }
 
+func (x *LongTermsRow) GetReopenedWhole() bool {
+	if x != nil {
+		return x.ReopenedWhole
+	}
+	return false
+}
+
+func (x *LongTermsRow) GetReopenedLess() int64 {
+	if x != nil {
+		return x.ReopenedLess
+	}
+	return 0
+}
+
+func (x *LongTermsRow) GetRestarted() int64 {
+	if x != nil {
+		return x.Restarted
+	}
+	return 0
+}
+
+func (x *LongTermsRow) GetLeftEnd() int64 {
+	if x != nil {
+		return x.LeftEnd
+	}
+	return 0
+}
+
+func (x *LongTermsRow) GetLeftSpent() int64 {
+	if x != nil {
+		return x.LeftSpent
+	}
+	return 0
+}
+
 // ShareRow is one region's share of one window. See ledger.Share.
 type ShareRow struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -649,13 +773,16 @@ type ShareRow struct {
 	Urgent        bool   `protobuf:"varint,11,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	LostLately    int64  `protobuf:"varint,12,opt,name=lost_lately,json=lostLately,proto3" json:"lost_lately,omitempty"`
 	LostUnder     int64  `protobuf:"varint,13,opt,name=lost_under,json=lostUnder,proto3" json:"lost_under,omitempty"`
+	Doubt         *Doubt `protobuf:"bytes,95,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	Grant         *Grant `protobuf:"bytes,96,opt,name=grant,proto3" json:"grant,omitempty"`
+	Testified     int64  `protobuf:"varint,97,opt,name=testified,proto3" json:"testified,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShareRow) Reset() {
 	*x = ShareRow{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[5]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -667,7 +794,7 @@ func (x *ShareRow) String() string {
 func (*ShareRow) ProtoMessage() {}
 
 func (x *ShareRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[5]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -680,7 +807,7 @@ func (x *ShareRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareRow.ProtoReflect.Descriptor instead.
 func (*ShareRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{5}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ShareRow) GetAccount() uint32 {
@@ -774,6 +901,171 @@ func (x *ShareRow) GetLostUnder() int64 {
 	return 0
 }
 
+func (x *ShareRow) GetDoubt() *Doubt {
+	if x != nil {
+		return x.Doubt
+	}
+	return nil
+}
+
+func (x *ShareRow) GetGrant() *Grant {
+	if x != nil {
+		return x.Grant
+	}
+	return nil
+}
+
+func (x *ShareRow) GetTestified() int64 {
+	if x != nil {
+		return x.Testified
+	}
+	return 0
+}
+
+// Doubt bounds what a region's doubted spenders may have spent of one window.
+type Doubt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The most that their marks add up to, and how much of that is known to be spent.
+	Mark  int64 `protobuf:"varint,1,opt,name=mark,proto3" json:"mark,omitempty"`
+	Spent int64 `protobuf:"varint,2,opt,name=spent,proto3" json:"spent,omitempty"`
+	// The limit under which `mark` was worked out.
+	Ceiling int64 `protobuf:"varint,3,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
+	// The index of the entry that recorded it. It covers the spenders that were doubted by then. The ledger sets it.
+	Index         uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Doubt) Reset() {
+	*x = Doubt{}
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Doubt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Doubt) ProtoMessage() {}
+
+func (x *Doubt) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
+func (*Doubt) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Doubt) GetMark() int64 {
+	if x != nil {
+		return x.Mark
+	}
+	return 0
+}
+
+func (x *Doubt) GetSpent() int64 {
+	if x != nil {
+		return x.Spent
+	}
+	return 0
+}
+
+func (x *Doubt) GetCeiling() int64 {
+	if x != nil {
+		return x.Ceiling
+	}
+	return 0
+}
+
+func (x *Doubt) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+// Grant is what operators have added to one window, to make up for a region's losses.
+type Grant struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The units that were added to the region's share, and the highest limit under which any were. They shrink with a
+	// lower limit, but not below `least`.
+	Units int64 `protobuf:"varint,1,opt,name=units,proto3" json:"units,omitempty"`
+	Under int64 `protobuf:"varint,2,opt,name=under,proto3" json:"under,omitempty"`
+	Least int64 `protobuf:"varint,3,opt,name=least,proto3" json:"least,omitempty"`
+	// The units that were taken from its share while it was silent, and that it may have spent.
+	Taken         int64 `protobuf:"varint,4,opt,name=taken,proto3" json:"taken,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Grant) Reset() {
+	*x = Grant{}
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Grant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Grant) ProtoMessage() {}
+
+func (x *Grant) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Grant.ProtoReflect.Descriptor instead.
+func (*Grant) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Grant) GetUnits() int64 {
+	if x != nil {
+		return x.Units
+	}
+	return 0
+}
+
+func (x *Grant) GetUnder() int64 {
+	if x != nil {
+		return x.Under
+	}
+	return 0
+}
+
+func (x *Grant) GetLeast() int64 {
+	if x != nil {
+		return x.Least
+	}
+	return 0
+}
+
+func (x *Grant) GetTaken() int64 {
+	if x != nil {
+		return x.Taken
+	}
+	return 0
+}
+
 // BrokerCommand is what a broker puts in the log.
 type BrokerCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -785,14 +1077,21 @@ type BrokerCommand struct {
 	Changes  []*ShareChange `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
 	Closing  *Closing       `protobuf:"bytes,5,opt,name=closing,proto3" json:"closing,omitempty"`
 	// Ends the tenure, and appoints this broker. A gate sets only `keeper`, to name the keeper that proposes the command.
-	Successor     *Broker `protobuf:"bytes,6,opt,name=successor,proto3" json:"successor,omitempty"`
+	Successor *Broker `protobuf:"bytes,6,opt,name=successor,proto3" json:"successor,omitempty"`
+	// All the spenders that the broker doubts, and those of them that it has never heard from.
+	Doubted []uint32 `protobuf:"varint,95,rep,packed,name=doubted,proto3" json:"doubted,omitempty"`
+	Unheard []uint32 `protobuf:"varint,96,rep,packed,name=unheard,proto3" json:"unheard,omitempty"`
+	// The sender's tenure is over. The command only closes spenders whose witness it is.
+	Testimony bool `protobuf:"varint,97,opt,name=testimony,proto3" json:"testimony,omitempty"`
+	// The log's time, as the broker knew it.
+	Time          int64 `protobuf:"varint,98,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BrokerCommand) Reset() {
 	*x = BrokerCommand{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[6]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -804,7 +1103,7 @@ func (x *BrokerCommand) String() string {
 func (*BrokerCommand) ProtoMessage() {}
 
 func (x *BrokerCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[6]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -817,7 +1116,7 @@ func (x *BrokerCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BrokerCommand.ProtoReflect.Descriptor instead.
 func (*BrokerCommand) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{6}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BrokerCommand) GetSender() uint64 {
@@ -862,6 +1161,34 @@ func (x *BrokerCommand) GetSuccessor() *Broker {
 	return nil
 }
 
+func (x *BrokerCommand) GetDoubted() []uint32 {
+	if x != nil {
+		return x.Doubted
+	}
+	return nil
+}
+
+func (x *BrokerCommand) GetUnheard() []uint32 {
+	if x != nil {
+		return x.Unheard
+	}
+	return nil
+}
+
+func (x *BrokerCommand) GetTestimony() bool {
+	if x != nil {
+		return x.Testimony
+	}
+	return false
+}
+
+func (x *BrokerCommand) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
 type ShareChange struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Account uint32                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
@@ -874,14 +1201,16 @@ type ShareChange struct {
 	Want   int64 `protobuf:"varint,5,opt,name=want,proto3" json:"want,omitempty"`
 	Urgent bool  `protobuf:"varint,6,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	// The region has become the tenant's usual one.
-	Usual         bool `protobuf:"varint,7,opt,name=usual,proto3" json:"usual,omitempty"`
+	Usual bool `protobuf:"varint,7,opt,name=usual,proto3" json:"usual,omitempty"`
+	// What the command's doubted spenders may have spent.
+	Doubt         *Doubt `protobuf:"bytes,95,opt,name=doubt,proto3" json:"doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShareChange) Reset() {
 	*x = ShareChange{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[7]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +1222,7 @@ func (x *ShareChange) String() string {
 func (*ShareChange) ProtoMessage() {}
 
 func (x *ShareChange) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[7]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +1235,7 @@ func (x *ShareChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareChange.ProtoReflect.Descriptor instead.
 func (*ShareChange) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{7}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ShareChange) GetAccount() uint32 {
@@ -958,6 +1287,13 @@ func (x *ShareChange) GetUsual() bool {
 	return false
 }
 
+func (x *ShareChange) GetDoubt() *Doubt {
+	if x != nil {
+		return x.Doubt
+	}
+	return nil
+}
+
 // Closing records some spenders' final use of a range of accounts.
 type Closing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -973,7 +1309,7 @@ type Closing struct {
 
 func (x *Closing) Reset() {
 	*x = Closing{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[8]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -985,7 +1321,7 @@ func (x *Closing) String() string {
 func (*Closing) ProtoMessage() {}
 
 func (x *Closing) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[8]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -998,7 +1334,7 @@ func (x *Closing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closing.ProtoReflect.Descriptor instead.
 func (*Closing) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{8}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Closing) GetSpenders() []uint32 {
@@ -1039,14 +1375,17 @@ type FinalUse struct {
 	// The part of `lost` that was in marks which the broker had. The rest is what missing spenders may have been granted.
 	InHand int64 `protobuf:"varint,5,opt,name=in_hand,json=inHand,proto3" json:"in_hand,omitempty"`
 	// The limit under which that rest was worked out, if there is any.
-	Ceiling       int64 `protobuf:"varint,6,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
+	Ceiling int64 `protobuf:"varint,6,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
+	// A part of `in_hand`, and a limit that the window had when the gates last reported that part.
+	Held          int64 `protobuf:"varint,95,opt,name=held,proto3" json:"held,omitempty"`
+	HeldUnder     int64 `protobuf:"varint,96,opt,name=held_under,json=heldUnder,proto3" json:"held_under,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FinalUse) Reset() {
 	*x = FinalUse{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[9]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1397,7 @@ func (x *FinalUse) String() string {
 func (*FinalUse) ProtoMessage() {}
 
 func (x *FinalUse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[9]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1410,7 @@ func (x *FinalUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalUse.ProtoReflect.Descriptor instead.
 func (*FinalUse) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{9}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FinalUse) GetAccount() uint32 {
@@ -1116,6 +1455,20 @@ func (x *FinalUse) GetCeiling() int64 {
 	return 0
 }
 
+func (x *FinalUse) GetHeld() int64 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
+}
+
+func (x *FinalUse) GetHeldUnder() int64 {
+	if x != nil {
+		return x.HeldUnder
+	}
+	return 0
+}
+
 // BrokerVote is a gate's request to replace a broker that does not answer.
 type BrokerVote struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1129,7 +1482,7 @@ type BrokerVote struct {
 
 func (x *BrokerVote) Reset() {
 	*x = BrokerVote{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[10]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1141,7 +1494,7 @@ func (x *BrokerVote) String() string {
 func (*BrokerVote) ProtoMessage() {}
 
 func (x *BrokerVote) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[10]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1154,7 +1507,7 @@ func (x *BrokerVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BrokerVote.ProtoReflect.Descriptor instead.
 func (*BrokerVote) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{10}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BrokerVote) GetVoter() uint64 {
@@ -1204,7 +1557,7 @@ type MarkRequest struct {
 
 func (x *MarkRequest) Reset() {
 	*x = MarkRequest{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[11]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1569,7 @@ func (x *MarkRequest) String() string {
 func (*MarkRequest) ProtoMessage() {}
 
 func (x *MarkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[11]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1582,7 @@ func (x *MarkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkRequest.ProtoReflect.Descriptor instead.
 func (*MarkRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{11}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MarkRequest) GetEpoch() uint64 {
@@ -1323,7 +1676,7 @@ type HandOvers struct {
 
 func (x *HandOvers) Reset() {
 	*x = HandOvers{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[12]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1688,7 @@ func (x *HandOvers) String() string {
 func (*HandOvers) ProtoMessage() {}
 
 func (x *HandOvers) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[12]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1701,7 @@ func (x *HandOvers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOvers.ProtoReflect.Descriptor instead.
 func (*HandOvers) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{12}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HandOvers) GetRequests() []*MarkRequest {
@@ -1397,7 +1750,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[13]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1409,7 +1762,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[13]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1422,7 +1775,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{13}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Mark) GetAccount() uint32 {
@@ -1491,7 +1844,7 @@ type MarkReply struct {
 
 func (x *MarkReply) Reset() {
 	*x = MarkReply{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[14]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1503,7 +1856,7 @@ func (x *MarkReply) String() string {
 func (*MarkReply) ProtoMessage() {}
 
 func (x *MarkReply) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[14]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1516,7 +1869,7 @@ func (x *MarkReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkReply.ProtoReflect.Descriptor instead.
 func (*MarkReply) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{14}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MarkReply) GetTenure() uint64 {
@@ -1568,7 +1921,7 @@ type MarkGrant struct {
 
 func (x *MarkGrant) Reset() {
 	*x = MarkGrant{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[15]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1580,7 +1933,7 @@ func (x *MarkGrant) String() string {
 func (*MarkGrant) ProtoMessage() {}
 
 func (x *MarkGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[15]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1593,7 +1946,7 @@ func (x *MarkGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkGrant.ProtoReflect.Descriptor instead.
 func (*MarkGrant) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{15}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MarkGrant) GetUnits() int64 {
@@ -1635,7 +1988,7 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\aregions\x18\x02 \x03(\v2\x1b.tollgate.node.v1.RegionRowR\aregions\x124\n" +
 	"\x05terms\x18\x03 \x03(\v2\x1e.tollgate.node.v1.LongTermsRowR\x05terms\x122\n" +
 	"\x06shares\x18\x04 \x03(\v2\x1a.tollgate.node.v1.ShareRowR\x06shares\x12\x16\n" +
-	"\x06format\x18\x05 \x01(\rR\x06format\"\xa8\x03\n" +
+	"\x06format\x18\x05 \x01(\rR\x06format\"\xdc\x03\n" +
 	"\tRegionRow\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\rR\x06region\x12\x12\n" +
 	"\x04name\x18\f \x01(\tR\x04name\x12!\n" +
@@ -1650,13 +2003,17 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\x0fearlier_spender\x18\t \x01(\rR\x0eearlierSpender\x128\n" +
 	"\bspenders\x18\n" +
 	" \x03(\v2\x1c.tollgate.node.v1.SpenderRowR\bspenders\x12!\n" +
-	"\flast_spender\x18\v \x01(\rR\vlastSpender\"\x99\x01\n" +
+	"\flast_spender\x18\v \x01(\rR\vlastSpender\x122\n" +
+	"\aearlier\x18_ \x01(\v2\x18.tollgate.node.v1.TenureR\aearlier\"P\n" +
+	"\x06Tenure\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x120\n" +
+	"\x06broker\x18\x02 \x01(\v2\x18.tollgate.node.v1.BrokerR\x06broker\"\x99\x01\n" +
 	"\x06Broker\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06keeper\x18\x05 \x01(\bR\x06keeper\x12'\n" +
-	"\x0flog_incarnation\x18\x04 \x01(\x04R\x0elogIncarnation\"\xa6\x01\n" +
+	"\x0flog_incarnation\x18\x04 \x01(\x04R\x0elogIncarnation\"\xf4\x01\n" +
 	"\n" +
 	"SpenderRow\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12 \n" +
@@ -1664,7 +2021,9 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x18\n" +
 	"\ahorizon\x18\x04 \x01(\x03R\ahorizon\x12\x1a\n" +
 	"\brecorded\x18\x05 \x01(\rR\brecorded\x12\x14\n" +
-	"\x05voted\x18\x06 \x01(\x03R\x05voted\"\xac\x03\n" +
+	"\x05voted\x18\x06 \x01(\x03R\x05voted\x12\x18\n" +
+	"\adoubted\x18_ \x01(\x04R\adoubted\x122\n" +
+	"\awitness\x18` \x01(\v2\x18.tollgate.node.v1.TenureR\awitness\"\xd0\x04\n" +
 	"\fLongTermsRow\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12\x18\n" +
@@ -1683,7 +2042,13 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\x05grain\x18_ \x01(\x03R\x05grain\x12!\n" +
 	"\fgrain_before\x18` \x01(\x03R\vgrainBefore\x12\x1d\n" +
 	"\n" +
-	"grain_from\x18a \x01(\x03R\tgrainFrom\"\xba\x02\n" +
+	"grain_from\x18a \x01(\x03R\tgrainFrom\x12%\n" +
+	"\x0ereopened_whole\x18b \x01(\bR\rreopenedWhole\x12#\n" +
+	"\rreopened_less\x18c \x01(\x12R\freopenedLess\x12\x1c\n" +
+	"\trestarted\x18d \x01(\x03R\trestarted\x12\x19\n" +
+	"\bleft_end\x18e \x01(\x03R\aleftEnd\x12\x1d\n" +
+	"\n" +
+	"left_spent\x18f \x01(\x03R\tleftSpent\"\xb6\x03\n" +
 	"\bShareRow\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12\x10\n" +
@@ -1700,14 +2065,31 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\vlost_lately\x18\f \x01(\x03R\n" +
 	"lostLately\x12\x1d\n" +
 	"\n" +
-	"lost_under\x18\r \x01(\x03R\tlostUnder\"\x81\x02\n" +
+	"lost_under\x18\r \x01(\x03R\tlostUnder\x12-\n" +
+	"\x05doubt\x18_ \x01(\v2\x17.tollgate.node.v1.DoubtR\x05doubt\x12-\n" +
+	"\x05grant\x18` \x01(\v2\x17.tollgate.node.v1.GrantR\x05grant\x12\x1c\n" +
+	"\ttestified\x18a \x01(\x03R\ttestified\"a\n" +
+	"\x05Doubt\x12\x12\n" +
+	"\x04mark\x18\x01 \x01(\x03R\x04mark\x12\x14\n" +
+	"\x05spent\x18\x02 \x01(\x03R\x05spent\x12\x18\n" +
+	"\aceiling\x18\x03 \x01(\x03R\aceiling\x12\x14\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\"_\n" +
+	"\x05Grant\x12\x14\n" +
+	"\x05units\x18\x01 \x01(\x03R\x05units\x12\x14\n" +
+	"\x05under\x18\x02 \x01(\x03R\x05under\x12\x14\n" +
+	"\x05least\x18\x03 \x01(\x03R\x05least\x12\x14\n" +
+	"\x05taken\x18\x04 \x01(\x03R\x05taken\"\xe7\x02\n" +
 	"\rBrokerCommand\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x06R\x06sender\x12\x16\n" +
 	"\x06tenure\x18\x02 \x01(\x04R\x06tenure\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x127\n" +
 	"\achanges\x18\x04 \x03(\v2\x1d.tollgate.node.v1.ShareChangeR\achanges\x123\n" +
 	"\aclosing\x18\x05 \x01(\v2\x19.tollgate.node.v1.ClosingR\aclosing\x126\n" +
-	"\tsuccessor\x18\x06 \x01(\v2\x18.tollgate.node.v1.BrokerR\tsuccessor\"\xa5\x01\n" +
+	"\tsuccessor\x18\x06 \x01(\v2\x18.tollgate.node.v1.BrokerR\tsuccessor\x12\x18\n" +
+	"\adoubted\x18_ \x03(\rR\adoubted\x12\x18\n" +
+	"\aunheard\x18` \x03(\rR\aunheard\x12\x1c\n" +
+	"\ttestimony\x18a \x01(\bR\ttestimony\x12\x12\n" +
+	"\x04time\x18b \x01(\x03R\x04time\"\xd4\x01\n" +
 	"\vShareChange\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x14\n" +
@@ -1715,19 +2097,23 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\x04give\x18\x04 \x01(\x03R\x04give\x12\x12\n" +
 	"\x04want\x18\x05 \x01(\x03R\x04want\x12\x16\n" +
 	"\x06urgent\x18\x06 \x01(\bR\x06urgent\x12\x14\n" +
-	"\x05usual\x18\a \x01(\bR\x05usual\"\x85\x01\n" +
+	"\x05usual\x18\a \x01(\bR\x05usual\x12-\n" +
+	"\x05doubt\x18_ \x01(\v2\x17.tollgate.node.v1.DoubtR\x05doubt\"\x85\x01\n" +
 	"\aClosing\x12\x1a\n" +
 	"\bspenders\x18\x01 \x03(\rR\bspenders\x12\x1a\n" +
 	"\brecorded\x18\x02 \x03(\rR\brecorded\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\rR\x04next\x12.\n" +
-	"\x04uses\x18\x04 \x03(\v2\x1a.tollgate.node.v1.FinalUseR\x04uses\"\x93\x01\n" +
+	"\x04uses\x18\x04 \x03(\v2\x1a.tollgate.node.v1.FinalUseR\x04uses\"\xc6\x01\n" +
 	"\bFinalUse\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x14\n" +
 	"\x05spent\x18\x03 \x01(\x03R\x05spent\x12\x12\n" +
 	"\x04lost\x18\x04 \x01(\x03R\x04lost\x12\x17\n" +
 	"\ain_hand\x18\x05 \x01(\x03R\x06inHand\x12\x18\n" +
-	"\aceiling\x18\x06 \x01(\x03R\aceiling\"n\n" +
+	"\aceiling\x18\x06 \x01(\x03R\aceiling\x12\x12\n" +
+	"\x04held\x18_ \x01(\x03R\x04held\x12\x1d\n" +
+	"\n" +
+	"held_under\x18` \x01(\x03R\theldUnder\"n\n" +
 	"\n" +
 	"BrokerVote\x12\x14\n" +
 	"\x05voter\x18\x01 \x01(\x06R\x05voter\x122\n" +
@@ -1792,47 +2178,56 @@ func file_tollgate_node_v1_long_proto_rawDescGZIP() []byte {
 }
 
 var file_tollgate_node_v1_long_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tollgate_node_v1_long_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_tollgate_node_v1_long_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_tollgate_node_v1_long_proto_goTypes = []any{
 	(Shortage)(0),         // 0: tollgate.node.v1.Shortage
 	(*LongUpdate)(nil),    // 1: tollgate.node.v1.LongUpdate
 	(*RegionRow)(nil),     // 2: tollgate.node.v1.RegionRow
-	(*Broker)(nil),        // 3: tollgate.node.v1.Broker
-	(*SpenderRow)(nil),    // 4: tollgate.node.v1.SpenderRow
-	(*LongTermsRow)(nil),  // 5: tollgate.node.v1.LongTermsRow
-	(*ShareRow)(nil),      // 6: tollgate.node.v1.ShareRow
-	(*BrokerCommand)(nil), // 7: tollgate.node.v1.BrokerCommand
-	(*ShareChange)(nil),   // 8: tollgate.node.v1.ShareChange
-	(*Closing)(nil),       // 9: tollgate.node.v1.Closing
-	(*FinalUse)(nil),      // 10: tollgate.node.v1.FinalUse
-	(*BrokerVote)(nil),    // 11: tollgate.node.v1.BrokerVote
-	(*MarkRequest)(nil),   // 12: tollgate.node.v1.MarkRequest
-	(*HandOvers)(nil),     // 13: tollgate.node.v1.HandOvers
-	(*Mark)(nil),          // 14: tollgate.node.v1.Mark
-	(*MarkReply)(nil),     // 15: tollgate.node.v1.MarkReply
-	(*MarkGrant)(nil),     // 16: tollgate.node.v1.MarkGrant
+	(*Tenure)(nil),        // 3: tollgate.node.v1.Tenure
+	(*Broker)(nil),        // 4: tollgate.node.v1.Broker
+	(*SpenderRow)(nil),    // 5: tollgate.node.v1.SpenderRow
+	(*LongTermsRow)(nil),  // 6: tollgate.node.v1.LongTermsRow
+	(*ShareRow)(nil),      // 7: tollgate.node.v1.ShareRow
+	(*Doubt)(nil),         // 8: tollgate.node.v1.Doubt
+	(*Grant)(nil),         // 9: tollgate.node.v1.Grant
+	(*BrokerCommand)(nil), // 10: tollgate.node.v1.BrokerCommand
+	(*ShareChange)(nil),   // 11: tollgate.node.v1.ShareChange
+	(*Closing)(nil),       // 12: tollgate.node.v1.Closing
+	(*FinalUse)(nil),      // 13: tollgate.node.v1.FinalUse
+	(*BrokerVote)(nil),    // 14: tollgate.node.v1.BrokerVote
+	(*MarkRequest)(nil),   // 15: tollgate.node.v1.MarkRequest
+	(*HandOvers)(nil),     // 16: tollgate.node.v1.HandOvers
+	(*Mark)(nil),          // 17: tollgate.node.v1.Mark
+	(*MarkReply)(nil),     // 18: tollgate.node.v1.MarkReply
+	(*MarkGrant)(nil),     // 19: tollgate.node.v1.MarkGrant
 }
 var file_tollgate_node_v1_long_proto_depIdxs = []int32{
 	2,  // 0: tollgate.node.v1.LongUpdate.regions:type_name -> tollgate.node.v1.RegionRow
-	5,  // 1: tollgate.node.v1.LongUpdate.terms:type_name -> tollgate.node.v1.LongTermsRow
-	6,  // 2: tollgate.node.v1.LongUpdate.shares:type_name -> tollgate.node.v1.ShareRow
-	3,  // 3: tollgate.node.v1.RegionRow.broker:type_name -> tollgate.node.v1.Broker
-	4,  // 4: tollgate.node.v1.RegionRow.spenders:type_name -> tollgate.node.v1.SpenderRow
-	8,  // 5: tollgate.node.v1.BrokerCommand.changes:type_name -> tollgate.node.v1.ShareChange
-	9,  // 6: tollgate.node.v1.BrokerCommand.closing:type_name -> tollgate.node.v1.Closing
-	3,  // 7: tollgate.node.v1.BrokerCommand.successor:type_name -> tollgate.node.v1.Broker
-	10, // 8: tollgate.node.v1.Closing.uses:type_name -> tollgate.node.v1.FinalUse
-	3,  // 9: tollgate.node.v1.BrokerVote.nominee:type_name -> tollgate.node.v1.Broker
-	14, // 10: tollgate.node.v1.MarkRequest.marks:type_name -> tollgate.node.v1.Mark
-	12, // 11: tollgate.node.v1.HandOvers.requests:type_name -> tollgate.node.v1.MarkRequest
-	16, // 12: tollgate.node.v1.MarkReply.grants:type_name -> tollgate.node.v1.MarkGrant
-	14, // 13: tollgate.node.v1.MarkReply.recalls:type_name -> tollgate.node.v1.Mark
-	0,  // 14: tollgate.node.v1.MarkGrant.shortage:type_name -> tollgate.node.v1.Shortage
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	6,  // 1: tollgate.node.v1.LongUpdate.terms:type_name -> tollgate.node.v1.LongTermsRow
+	7,  // 2: tollgate.node.v1.LongUpdate.shares:type_name -> tollgate.node.v1.ShareRow
+	4,  // 3: tollgate.node.v1.RegionRow.broker:type_name -> tollgate.node.v1.Broker
+	5,  // 4: tollgate.node.v1.RegionRow.spenders:type_name -> tollgate.node.v1.SpenderRow
+	3,  // 5: tollgate.node.v1.RegionRow.earlier:type_name -> tollgate.node.v1.Tenure
+	4,  // 6: tollgate.node.v1.Tenure.broker:type_name -> tollgate.node.v1.Broker
+	3,  // 7: tollgate.node.v1.SpenderRow.witness:type_name -> tollgate.node.v1.Tenure
+	8,  // 8: tollgate.node.v1.ShareRow.doubt:type_name -> tollgate.node.v1.Doubt
+	9,  // 9: tollgate.node.v1.ShareRow.grant:type_name -> tollgate.node.v1.Grant
+	11, // 10: tollgate.node.v1.BrokerCommand.changes:type_name -> tollgate.node.v1.ShareChange
+	12, // 11: tollgate.node.v1.BrokerCommand.closing:type_name -> tollgate.node.v1.Closing
+	4,  // 12: tollgate.node.v1.BrokerCommand.successor:type_name -> tollgate.node.v1.Broker
+	8,  // 13: tollgate.node.v1.ShareChange.doubt:type_name -> tollgate.node.v1.Doubt
+	13, // 14: tollgate.node.v1.Closing.uses:type_name -> tollgate.node.v1.FinalUse
+	4,  // 15: tollgate.node.v1.BrokerVote.nominee:type_name -> tollgate.node.v1.Broker
+	17, // 16: tollgate.node.v1.MarkRequest.marks:type_name -> tollgate.node.v1.Mark
+	15, // 17: tollgate.node.v1.HandOvers.requests:type_name -> tollgate.node.v1.MarkRequest
+	19, // 18: tollgate.node.v1.MarkReply.grants:type_name -> tollgate.node.v1.MarkGrant
+	17, // 19: tollgate.node.v1.MarkReply.recalls:type_name -> tollgate.node.v1.Mark
+	0,  // 20: tollgate.node.v1.MarkGrant.shortage:type_name -> tollgate.node.v1.Shortage
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_long_proto_init() }
@@ -1846,7 +2241,7 @@ func file_tollgate_node_v1_long_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_long_proto_rawDesc), len(file_tollgate_node_v1_long_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -41,7 +41,9 @@ type QuotaCommand struct {
 	// The operator has also reopened those of the accounts that are yet to be made in this epoch.
 	ReopenNew bool `protobuf:"varint,23,opt,name=reopen_new,json=reopenNew,proto3" json:"reopen_new,omitempty"`
 	// The incarnations of gates that have handed over all that they had.
-	Farewells     []uint64 `protobuf:"fixed64,85,rep,packed,name=farewells,proto3" json:"farewells,omitempty"`
+	Farewells []uint64 `protobuf:"fixed64,85,rep,packed,name=farewells,proto3" json:"farewells,omitempty"`
+	// Accounts whose open long windows are to count from zero.
+	Restart       []uint32 `protobuf:"varint,95,rep,packed,name=restart,proto3" json:"restart,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -156,6 +158,13 @@ func (x *QuotaCommand) GetReopenNew() bool {
 func (x *QuotaCommand) GetFarewells() []uint64 {
 	if x != nil {
 		return x.Farewells
+	}
+	return nil
+}
+
+func (x *QuotaCommand) GetRestart() []uint32 {
+	if x != nil {
+		return x.Restart
 	}
 	return nil
 }
@@ -557,8 +566,10 @@ type LedgerUpdate struct {
 	Awards         []*Draw       `protobuf:"bytes,5,rep,name=awards,proto3" json:"awards,omitempty"`
 	Deliveries     []*Deposit    `protobuf:"bytes,6,rep,name=deliveries,proto3" json:"deliveries,omitempty"`
 	// New terms for every account that follows one of these. They come after `accounts`.
-	Slots         []*Slot     `protobuf:"bytes,30,rep,name=slots,proto3" json:"slots,omitempty"`
-	Long          *LongUpdate `protobuf:"bytes,20,opt,name=long,proto3" json:"long,omitempty"`
+	Slots []*Slot     `protobuf:"bytes,30,rep,name=slots,proto3" json:"slots,omitempty"`
+	Long  *LongUpdate `protobuf:"bytes,20,opt,name=long,proto3" json:"long,omitempty"`
+	// If this is set, it is the new EpochRow.reopened_after.
+	ReopenedAfter int64 `protobuf:"varint,95,opt,name=reopened_after,json=reopenedAfter,proto3" json:"reopened_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -649,11 +660,20 @@ func (x *LedgerUpdate) GetLong() *LongUpdate {
 	return nil
 }
 
+func (x *LedgerUpdate) GetReopenedAfter() int64 {
+	if x != nil {
+		return x.ReopenedAfter
+	}
+	return 0
+}
+
 type EpochRow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"fixed64,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The first and last time of each span that an earlier epoch may have used.
-	Closed        []int64 `protobuf:"varint,2,rep,packed,name=closed,proto3" json:"closed,omitempty"`
+	Closed []int64 `protobuf:"varint,2,rep,packed,name=closed,proto3" json:"closed,omitempty"`
+	// If this is set, an operator has granted the windows of those spans that start after it a second time.
+	ReopenedAfter int64 `protobuf:"varint,95,opt,name=reopened_after,json=reopenedAfter,proto3" json:"reopened_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -700,6 +720,13 @@ func (x *EpochRow) GetClosed() []int64 {
 		return x.Closed
 	}
 	return nil
+}
+
+func (x *EpochRow) GetReopenedAfter() int64 {
+	if x != nil {
+		return x.ReopenedAfter
+	}
+	return 0
 }
 
 type GateRow struct {
@@ -1513,7 +1540,9 @@ type LedgerHead struct {
 	// See LongUpdate.format.
 	Format uint32 `protobuf:"varint,10,opt,name=format,proto3" json:"format,omitempty"`
 	// When the ledger began to keep LimitEdits, or zero if it has for all of this epoch.
-	EditsFrom     int64 `protobuf:"varint,85,opt,name=edits_from,json=editsFrom,proto3" json:"edits_from,omitempty"`
+	EditsFrom int64 `protobuf:"varint,85,opt,name=edits_from,json=editsFrom,proto3" json:"edits_from,omitempty"`
+	// The time that the log last leapt from, if it has in this epoch.
+	LeaptFrom     int64 `protobuf:"varint,95,opt,name=leapt_from,json=leaptFrom,proto3" json:"leapt_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1621,6 +1650,13 @@ func (x *LedgerHead) GetFormat() uint32 {
 func (x *LedgerHead) GetEditsFrom() int64 {
 	if x != nil {
 		return x.EditsFrom
+	}
+	return 0
+}
+
+func (x *LedgerHead) GetLeaptFrom() int64 {
+	if x != nil {
+		return x.LeaptFrom
 	}
 	return 0
 }
@@ -2372,7 +2408,7 @@ var File_tollgate_node_v1_quota_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctollgate/node/v1/quota.proto\x12\x10tollgate.node.v1\x1a\x1btollgate/node/v1/long.proto\x1a\x1btollgate/node/v1/plan.proto\x1a\x18tollgate/v1/shadow.proto\"\xcb\x04\n" +
+	"\x1ctollgate/node/v1/quota.proto\x12\x10tollgate.node.v1\x1a\x1btollgate/node/v1/long.proto\x1a\x1btollgate/node/v1/plan.proto\x1a\x18tollgate/v1/shadow.proto\"\xe5\x04\n" +
 	"\fQuotaCommand\x126\n" +
 	"\bpresence\x18\x01 \x01(\v2\x1a.tollgate.node.v1.PresenceR\bpresence\x12*\n" +
 	"\x04seal\x18\x02 \x01(\v2\x16.tollgate.node.v1.SealR\x04seal\x12?\n" +
@@ -2386,7 +2422,8 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\x06reopen\x18\x16 \x03(\rR\x06reopen\x12\x1d\n" +
 	"\n" +
 	"reopen_new\x18\x17 \x01(\bR\treopenNew\x12\x1c\n" +
-	"\tfarewells\x18U \x03(\x06R\tfarewells\";\n" +
+	"\tfarewells\x18U \x03(\x06R\tfarewells\x12\x18\n" +
+	"\arestart\x18_ \x03(\rR\arestart\";\n" +
 	"\bPresence\x12/\n" +
 	"\x05gates\x18\x01 \x03(\v2\x19.tollgate.node.v1.GateRowR\x05gates\"P\n" +
 	"\x04Seal\x12\x14\n" +
@@ -2412,7 +2449,7 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\x06number\x18\x04 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04time\x18\x05 \x01(\x03R\x04time\x12\x12\n" +
 	"\x04gate\x18\x06 \x01(\x06R\x04gate\x12\x1b\n" +
-	"\tlast_gate\x18U \x01(\rR\blastGate\"\xa5\x03\n" +
+	"\tlast_gate\x18U \x01(\rR\blastGate\"\xcc\x03\n" +
 	"\fLedgerUpdate\x120\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x1a.tollgate.node.v1.EpochRowR\x05epoch\x125\n" +
 	"\arosters\x18\x02 \x03(\v2\x1b.tollgate.node.v1.RosterRowR\arosters\x12'\n" +
@@ -2423,10 +2460,12 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"deliveries\x18\x06 \x03(\v2\x19.tollgate.node.v1.DepositR\n" +
 	"deliveries\x12,\n" +
 	"\x05slots\x18\x1e \x03(\v2\x16.tollgate.node.v1.SlotR\x05slots\x120\n" +
-	"\x04long\x18\x14 \x01(\v2\x1c.tollgate.node.v1.LongUpdateR\x04long\"8\n" +
+	"\x04long\x18\x14 \x01(\v2\x1c.tollgate.node.v1.LongUpdateR\x04long\x12%\n" +
+	"\x0ereopened_after\x18_ \x01(\x03R\rreopenedAfter\"_\n" +
 	"\bEpochRow\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x16\n" +
-	"\x06closed\x18\x02 \x03(\x03R\x06closed\"\xbb\x01\n" +
+	"\x06closed\x18\x02 \x03(\x03R\x06closed\x12%\n" +
+	"\x0ereopened_after\x18_ \x01(\x03R\rreopenedAfter\"\xbb\x01\n" +
 	"\aGateRow\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -2497,7 +2536,7 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\n" +
 	"long_terms\x18\x15 \x01(\v2\x1e.tollgate.node.v1.LongTermsRowH\x00R\tlongTerms\x122\n" +
 	"\x05share\x18\x16 \x01(\v2\x1a.tollgate.node.v1.ShareRowH\x00R\x05shareB\x06\n" +
-	"\x04kindJ\x04\b\x01\x10\x04\"\xd5\x02\n" +
+	"\x04kindJ\x04\b\x01\x10\x04\"\xf4\x02\n" +
 	"\n" +
 	"LedgerHead\x120\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x1a.tollgate.node.v1.EpochRowR\x05epoch\x12\x12\n" +
@@ -2513,7 +2552,9 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\x06format\x18\n" +
 	" \x01(\rR\x06format\x12\x1d\n" +
 	"\n" +
-	"edits_from\x18U \x01(\x03R\teditsFrom\"r\n" +
+	"edits_from\x18U \x01(\x03R\teditsFrom\x12\x1d\n" +
+	"\n" +
+	"leapt_from\x18_ \x01(\x03R\tleaptFrom\"r\n" +
 	"\tKeeperRow\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12/\n" +

@@ -1,0 +1,116 @@
+package ledger
+
+import (
+	"slices"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+)
+
+// A new broker that lacks a spender's marks must assume that it has all that the region holds. If only that broker knew the
+// amount, the next would work it out again, and count every unit that the region had been sent since. So the broker tells the log:
+//
+//   - that the spender is doubted. No broker grants anything to such a spender, so its marks cannot rise.
+//   - for each window, the most that all doubted spenders together may have (Share.Doubt).
+//
+// Nothing is written off yet, so a hand-over that comes late still saves it all.
+//
+// The broker before may be alive, and have the spender's marks. It is then the spender's witness, and may close it.
+
+func isDoubted(s *nodev1.SpenderRow) bool { return s.Doubted != 0 }
+
+// Covers reports whether a record of doubt, which may be nil, includes a spender's mark.
+func Covers(d *nodev1.Doubt, s *nodev1.SpenderRow) bool {
+	return isDoubted(s) && s.Doubted <= d.GetIndex()
+}
+
+// MayHold reports whether an earlier broker may have granted a spender units of a window, which the log has yet to record.
+func MayHold(r *nodev1.RegionRow, s *nodev1.SpenderRow, a *LongAccount, w Window) bool {
+	dealt := int64(a.DealtAt(w))
+	return dealt <= r.EarlierHorizon && (s.Horizon == 0 || dealt <= s.Horizon) && s.Recorded <= a.ID
+}
+
+// doubt returns what a region's doubted spenders may have spent of a window, or nil if there are none.
+func (l *Long) doubt(a *LongAccount, w Window, region int) *nodev1.Doubt {
+	r, share := l.regions[region], a.Share(w, region)
+	var d *nodev1.Doubt
+	for _, s := range r.GetSpenders() {
+		switch {
+		case !isDoubted(s) || !MayHold(r, s, a, w):
+		case Covers(share.Doubt, s):
+			d = share.Doubt
+		default:
+			mark, ceiling := l.Exposure(a, w, region)
+			return &nodev1.Doubt{Mark: mark, Spent: min(share.Spent-share.Used, mark), Ceiling: ceiling}
+		}
+	}
+	return d
+}
+
+// InDoubt returns how much of a region's share it will lose, if the marks of its doubted spenders never come.
+func (l *Long) InDoubt(a *LongAccount, w Window, region int) int64 {
+	d := l.doubt(a, w, region)
+	if d.GetMark() <= d.GetSpent() {
+		return 0
+	}
+	return l.CostOfLosing(a, w, region, d.Mark-d.Spent, d.Ceiling)
+}
+
+// setDoubted makes a region's doubted spenders those that its broker names.
+func (l *Ledger) setDoubted(r *nodev1.RegionRow, c *nodev1.BrokerCommand) {
+	doubted, unheard := slices.Sorted(slices.Values(c.Doubted)), slices.Sorted(slices.Values(c.Unheard))
+	for _, s := range r.Spenders {
+		if _, named := slices.BinarySearch(doubted, s.Number); !named || s.Number > r.EarlierSpender {
+			s.Doubted, s.Witness = 0, nil
+			continue
+		}
+		if !isDoubted(s) {
+			s.Doubted, s.Witness = l.index, r.Earlier
+		}
+		if _, named := slices.BinarySearch(unheard, s.Number); !named {
+			s.Witness = nil
+		}
+	}
+}
+
+// dropEndedWitnesses forgets the witnesses that were earlier incarnations of the keeper that wrote an entry.
+func (l *Ledger) dropEndedWitnesses(e Entry) {
+	ended := func(s *nodev1.SpenderRow) bool {
+		b := s.Witness.GetBroker()
+		return b.GetKeeper() && b.Name == e.Keeper && b.LogIncarnation != e.Incarnation
+	}
+	for region, r := range l.long.regions {
+		if !slices.ContainsFunc(r.GetSpenders(), ended) {
+			continue
+		}
+		l.editRegion(region, func(r *nodev1.RegionRow) {
+			for _, s := range r.Spenders {
+				if ended(s) {
+					s.Witness = nil
+				}
+			}
+		})
+	}
+}
+
+// applyTestimony records a closing by an earlier broker, if that is the witness of every spender in it.
+func (l *Ledger) applyTestimony(c *nodev1.BrokerCommand) {
+	for region, r := range l.long.regions {
+		other := slices.ContainsFunc(c.Closing.GetSpenders(), func(number uint32) bool {
+			witness := Spender(r, number).GetWitness()
+			return witness == nil || witness.Index != c.Tenure || witness.Broker.GetIncarnation() != c.Sender
+		})
+		if c.Closing != nil && !other {
+			l.recordClosing(region, c)
+		}
+	}
+}
+
+// IsWitness is like IsBroker, for a gate whose tenure is over and that may still close a spender.
+func (s *Summary) IsWitness(gate string, incarnation, tenure uint64) bool {
+	return slices.ContainsFunc(s.regions[:], func(r *nodev1.RegionRow) bool {
+		return slices.ContainsFunc(r.GetSpenders(), func(s *nodev1.SpenderRow) bool {
+			b := s.Witness.GetBroker()
+			return b != nil && s.Witness.Index == tenure && !b.Keeper && b.Name == gate && b.Incarnation == incarnation
+		})
+	})
+}

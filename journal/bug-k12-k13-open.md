@@ -1,0 +1,22 @@
+# K12 and K13 are open, and so is a thirteenth region
+
+## K12: a restore closes even a new tenant's month
+
+No fix keeps the bound. Take two histories with the same backup. In one, `acme` signed up after the backup and spent its month. In the other it never existed. After the restore the cluster is the same in both,
+and in both an operator puts `acme`. Whatever it allows in the second, it overspends in the first, and the first is likely, since operators repeat the changes that a restore lost.
+So only an operator can decide. `limit reopen --all` does that for all later accounts too, as a grant that is shown.
+
+`TestATenantThatSignsUpAfterARestoreHasItsMonth` is expected to fail.
+
+## K13: a long window that begins while the log has no leader gets 503
+
+No code was tried. A broker grants nothing of a window beyond its region's horizon, which only an entry moves. The log relies on that when it takes a silent region's share, and so does a new broker when it
+decides what a dead gate may have spent. The horizon could come from proofs, as it does for short windows. Both of those decisions would then have to wait for a seal, and `Long.Window`, which goes by the log's time,
+would have to follow the proofs too. A longer `BrokerLead` is no fix: a region that died just before a window would keep its share of it.
+
+`TestAWindowThatBeginsWithNoLeaderAllowsCalls` is expected to fail.
+
+## Found by reading
+
+- A region's name keeps its index for good, and there are twelve. Gates of a thirteenth name are never listed. That was not reproduced or changed.
+- Each scrape of `/metrics` walked every long account under the broker's lock. The count of forfeited limits now takes the lock for 2,048 accounts at a time.

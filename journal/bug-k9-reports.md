@@ -1,0 +1,12 @@
+# K9: a gate reports only for itself, and one command repairs a thief's windows
+
+**How it showed.** A broker believed any gate of its region about any spender. A window that a thief had reported as spent could be repaired only by renaming the limit.
+
+**Fix.** A broker takes a report only from a link that speaks for that spender's gate ([the other half of K9](bug-k9-stolen-gate-key.md)). Any other gets an answer and changes nothing.
+
+`tollgate limit reopen --from-zero` makes the account anew under the same ID, so the log, the brokers and the gates all forget the forged figures. It shows as a grant of the whole limit. Nodes hear of it
+at different times, so a report, an answer or a command counts for that account only if its sender knew a later time of the log.
+
+**Tests.** `TestAGateCannotReportForAnother` fails without the check. `TestAWindowThatAThiefHasSpentCanBeReopenedFromZero` and `TestAMonthThatAThiefReportedAsSpentCanBeRepaired` use the command, and so does the adversary.
+
+**Cost.** New fields in format 8, which the command needs. Calls on a limit that is reopened from zero get 503 for about a second.

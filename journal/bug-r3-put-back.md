@@ -1,0 +1,14 @@
+# R3: the windows that the log passed through can be granted again
+
+**Decision.** After a put-back those windows are still closed at first. `tollgate status` says when they come, and `limit reopen --all`, which the runbook now calls for, grants them again. This stands.
+
+**How it showed.** The log was 90 s ahead for 20 s. A minute after the put-back, every limited call got `limit_reached` for 31 s, with no warning and no remedy.
+
+**Why they are not simply opened.** A call that was allowed while the log was ahead named a future window, and nothing records what was spent of a short one. To open it unasked could allow twice its limit under one name.
+Gates could report which accounts they had charged, but that would spare only the tenants that were idle.
+
+**Fix.** `reopen --all` sets `Deal.reopenedAfter`. Closed windows of any length that start after that are dealt as usual, and their answers state twice the limit, as for any grant.
+
+**Tests.** `TestAMinuteThatTheLogPassedThroughIsClosedUntilAnOperatorGrantsIt` and `TestADayThatTheLogPassedThroughCanBeGrantedBeforeItComes`. Both fail without the fix.
+
+**Cost.** One field of the feed in format 8. A later restore or put-back closes those windows again, until the command is repeated.
