@@ -15,8 +15,8 @@ import (
 // highest horizon that they gave with it. Two majorities share a voter, so no proof that lacks the entry has
 // a higher one. The ledger may therefore deal the times after that horizon as the entry says.
 //
-// A voter that restarts or is replaced starts again from its clock. If it is the only one that the two
-// majorities share, the argument needs one right clock in each of them, so at most a minority may be wrong.
+// A voter that restarts has forgotten its horizon, and may be the only one that the two majorities share. So it
+// starts from the other voters' horizons, or from a bound that the log's time sets on them all (replog/replica/horizon.go).
 
 // Lead is how far ahead of its clock a voter puts its horizon. It is a little longer than a lease, so a
 // gate that may decide at all may also open the present window, with or without a leader.

@@ -72,6 +72,9 @@ func (r *Replica) decide(m *pb.Message) {
 			r.fail("entry %d, from %s: %w; %s", at.Index, p.Member, err, UpgradeAdvice)
 			return
 		}
+		if me := at.member(r.Name); p.GetBegin() == r.Nonce && me.GetIncarnation() != 0 && me.GetNonce() != r.Nonce {
+			r.horizon.observeBeginning(at.Position)
+		}
 		if entry, ok := at.take(p); ok {
 			entry.Mine = entry.Member == r.Name && at.member(r.Name).GetNonce() == r.Nonce
 			b.Entries = append(b.Entries, entry)
@@ -93,6 +96,9 @@ func (r *Replica) hand(b *Batch, at place) {
 
 	switch me := at.member(r.Name); {
 	case me.GetNonce() == r.Nonce:
+		if r.incarnation == 0 && b.Install {
+			r.horizon.observeBeginning(at.Position)
+		}
 		r.incarnation = me.Incarnation
 		r.observeTaken(me.Seq)
 		r.outbox.dropThrough(me.Seq, r.now.Mono)

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/lease"
 	"github.com/tollgate/tollgate/internal/replog/logtime"
 	"github.com/tollgate/tollgate/internal/sys/clock"
@@ -17,32 +18,58 @@ type horizon struct {
 	// kept is a seal of this era that was too far ahead to write, or zero. Later changes do not replace it, or while
 	// they keep coming none would ever be sealed.
 	kept seal
+
+	// Before this incarnation began, no horizon of this keeper's in the era of pastEra was after past. It is zero if the keeper never ran.
+	past    clock.UnixMillis
+	pastEra uint32
+	began   bool // time has been raised above what earlier incarnations may have let gates use
+}
+
+// longestLead is how far a horizon may be ahead of the log's time. It is how long short limits go on while the log stands
+// still. It is also how long after a crash of most voters the next change must wait, since they may have gone on for so long.
+const longestLead = 7 * time.Second
+
+// observeBeginning is given the position just before the entry that begins this incarnation, or else a later one.
+func (h *horizon) observeBeginning(at *nodev1.Position) {
+	h.past, h.pastEra = at.GetTime()+longestLead.Milliseconds(), at.GetTimekeeping().GetEra()
 }
 
 // raiseHorizon follows the wall clock, so limits go on working while there is no leader to move the log's
 // time. But it follows no leap that the log would hold back, since it could never come down again.
+//
+// There is none until the keeper is current. Nobody would count it, and its clock may not have been compared with the others' yet.
 func (r *Replica) raiseHorizon() {
 	h := &r.horizon
 	if era := r.applied.GetTimekeeping().GetEra(); era != h.era {
-		*h = horizon{era: era, appliedAt: h.appliedAt}
+		h.time, h.era, h.kept = 0, era, seal{}
+	}
+	if r.standing() != current || r.applied.GetIndex() < r.incarnation {
+		return
 	}
 	logTime := r.applied.GetTime()
 	now, steady := r.now.Wall/int64(time.Millisecond), logTime+(r.now.Mono-h.appliedAt).Milliseconds()
 	if now > steady+logtime.MaxStep {
-		// After an outage it is the log's time that is wrong. This keeper has forgotten its last incarnation's
-		// horizon, and a lower one could seal a change inside it. So it gives none until it can tell.
-		if h.time == 0 && !r.knowsLogTime() {
-			return
-		}
 		now = steady
 	}
-	h.time = max(h.time, max(now, logTime)+lease.Lead.Milliseconds())
+	if !h.began {
+		h.began, h.time = true, r.forgottenHorizon()
+	}
+	h.time = max(h.time, min(max(now, logTime)+lease.Lead.Milliseconds(), logTime+longestLead.Milliseconds()))
 }
 
-// knowsLogTime reports whether the applied time has either followed the clocks since this incarnation began, or been held back from them.
-func (r *Replica) knowsLogTime() bool {
-	k := r.applied.GetTimekeeping()
-	return r.incarnation != 0 && r.applied.GetIndex() >= r.incarnation && (k.GetHeld() || !k.GetAfterGap())
+// forgottenHorizon returns a time after which no gate can have opened a window on the word of this keeper's earlier
+// incarnations. The clocks cannot tell that, since they may have stepped back. A majority of the other voters can, as one of
+// them had a part in every proof. Failing that, as when most voters have restarted, there is the bound that every horizon keeps.
+func (r *Replica) forgottenHorizon() clock.UnixMillis {
+	h := &r.horizon
+	bound := r.applied.GetTime() + longestLead.Milliseconds()
+	if others, ok := r.rounds.HorizonBefore(r.applied.voters(), 0, h.era); ok {
+		return min(others, bound)
+	}
+	if h.pastEra != h.era {
+		return 0
+	}
+	return h.past
 }
 
 // Horizon returns the horizon for a gate that has all that is applied here, and the era that it belongs to.

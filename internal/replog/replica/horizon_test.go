@@ -5,6 +5,7 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/lease"
 )
 
 const usualHorizon, farHorizon = 2000, 19_000
@@ -48,4 +49,52 @@ func TestAFarSealDoesNotOutliveItsEra(t *testing.T) {
 	s.applied.Time, s.applied.Timekeeping = farHorizon, &nodev1.Timekeeping{Era: 1}
 	s.hear(&nodev1.Report{Standing: current, Commit: 1, Horizon: 2 * farHorizon, Era: 1}, voters[:3]...)
 	s.seals(1, 0, 0, "the only near horizon is of another era")
+}
+
+// givenHorizon returns the horizon that a keeper reports, relative to the true time.
+func (w changingWorld) givenHorizon(name string) time.Duration {
+	return time.Duration(w.node(name).horizon.time*int64(time.Millisecond) - w.clock().Wall)
+}
+
+// runWithClocks lets time pass while the clocks of some keepers are off.
+func (w changingWorld) runWithClocks(d, off time.Duration, names ...string) {
+	for _, name := range names {
+		w.node(name).skew = off
+	}
+	w.play("run " + d.String())
+}
+
+func TestAClockThatIsAheadAtTheStartLeavesNoHorizonAhead(t *testing.T) {
+	w := startChangingWorld(t, "a b c d e")
+	w.play("kill a", "start a")
+	w.runWithClocks(2*TickEvery, 50*time.Second, "a") // until it has heard the others' clocks
+	w.runWithClocks(3*time.Second, 0, "a")
+	if lead := w.givenHorizon("a"); lead <= 0 || lead > lease.Lead {
+		t.Errorf("its horizon is %v ahead", lead)
+	}
+}
+
+// The log stands still while gates go on opening windows. Then the voters restart with clocks that have stepped back.
+func TestARestartForgetsNoHorizonThoughTheClocksStepBack(t *testing.T) {
+	for name, restarts := range map[string][]string{"all at once": {"a b c"}, "one by one": {"a", "b", "c"}} {
+		t.Run(name, func(t *testing.T) {
+			w := startChangingWorld(t, "a b c")
+			w.losesBulk = true
+			w.play("run 20s")
+			used, _ := w.node("a").Horizon()
+			if used <= w.node("a").applied.Time+lease.Lead.Milliseconds() {
+				t.Fatal("gates did not go on without the log")
+			}
+			w.runWithClocks(TickEvery, -time.Minute, "a", "b", "c")
+			w.losesBulk = false
+			for _, names := range restarts {
+				w.play("kill "+names, "start "+names, "run 10s")
+			}
+			w.play("propose a change", "run 2s")
+			a := w.node("a")
+			if horizon, ok := a.rounds.HorizonBefore(a.applied.voters(), a.Confirmed(), 0); !ok || horizon < used {
+				t.Errorf("a change would be sealed %d ms inside the time that gates have used (known: %v)", used-horizon, ok)
+			}
+		})
+	}
 }

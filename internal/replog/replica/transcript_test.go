@@ -62,6 +62,7 @@ type world struct {
 	inFlight   []letter             // all arrive at the next step
 	decided    map[[2]uint64]string // the entry at each history and index
 	printed    strings.Builder
+	losesBulk  bool // no entry or proposal arrives
 }
 
 type letter struct {
@@ -74,9 +75,10 @@ type node struct {
 	name       string
 	disk, copy disk
 	isCut      bool
-	staged     []string // the payloads of the snapshot that it has pulled
-	toConfirm  []Entry  // its own, applied and not yet acknowledged
-	was        Status   // as last printed
+	skew       time.Duration // of its wall clock
+	staged     []string      // the payloads of the snapshot that it has pulled
+	toConfirm  []Entry       // its own, applied and not yet acknowledged
+	was        Status        // as last printed
 }
 
 // A disk holds a keeper's log and its state, which here is the list of payloads.
@@ -170,9 +172,11 @@ func (w *world) step() {
 		if n.Replica == nil {
 			continue
 		}
-		n.At(w.clock())
+		now := w.clock()
+		now.Wall += int64(n.skew)
+		n.At(now)
 		for _, l := range arriving {
-			if l.To == n.name && !n.isCut && !l.from.isCut {
+			if l.To == n.name && !n.isCut && !l.from.isCut && !(l.Bulk && w.losesBulk) {
 				n.Receive(l.from.name, l.Message)
 				w.drive(n)
 			}
