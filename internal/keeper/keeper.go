@@ -100,7 +100,8 @@ func Run(ctx context.Context, cfg config.Keeper, logger *slog.Logger, pages http
 	}
 	k.log, err = replog.Open(replog.Config{
 		Name: cfg.Name, Dir: filepath.Join(cfg.Data, logDir), Keepers: peers(cfg),
-		Credentials: k.creds, Clock: k.clock, RetainBytes: int(cfg.LogRetainBytes), Check: k.store.Check, Confirmed: k.store.Tail().Confirm, Logger: logger,
+		Credentials: k.creds, Clock: k.clock, RetainBytes: int(cfg.LogRetainBytes), Check: k.store.Check, Format: k.store.Format,
+		Confirmed: k.store.Tail().Confirm, Logger: logger,
 	}, k.store)
 	if err != nil {
 		return err

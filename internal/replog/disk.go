@@ -46,7 +46,7 @@ type disk struct {
 func openDisk(fs vfs.FS, dir string, logger *slog.Logger) (*disk, replica.Stored, error) {
 	opts := &pebble.Options{
 		FS:                 fs,
-		FormatMajorVersion: pebble.FormatNewest,
+		FormatMajorVersion: pebble.FormatValueSeparation, // a newer one could not be read after a downgrade
 		MemTableSize:       16 << 20,
 		Logger:             pebbleLogger{logger, dir},
 	}
@@ -140,8 +140,7 @@ func (d *disk) write(writes []*replica.Write) (err error) {
 	if err != nil || b.Empty() {
 		return err
 	}
-	stalled := time.AfterFunc(stallLimit, func() { d.logger.Fatalf("a write has taken %v", stallLimit) })
-	defer stalled.Stop()
+	defer afterRunningFor(stallLimit, func() { d.logger.Fatalf("a write has taken %v", stallLimit) })()
 	return b.Commit(pebble.Sync)
 }
 

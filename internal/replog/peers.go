@@ -23,9 +23,13 @@ const (
 	snapshotLane link.Lane = "snapshot"
 )
 
+// tryAddressFor is how long a keeper that has two addresses is dialled at each. It outlasts a handshake.
+const tryAddressFor = 4 * time.Second
+
 // peer is the way to another keeper. Each side dials the lanes on which it sends.
 type peer struct {
 	address          string
+	reached          time.Duration // when it was last linked there, or else when we began to try
 	control, entries lane
 	hangUp           context.CancelFunc
 	clock            clock.Sample // its clock, as of its latest report
@@ -59,31 +63,68 @@ func (l *Log) Address(name string) string {
 }
 
 func (l *Log) address(name string) string {
-	members := l.replica.Members()
-	i := slices.IndexFunc(members, func(m *nodev1.Member) bool { return m.Name == name })
-	if i < 0 {
+	addresses := l.addresses(name)
+	if p := l.peers[name]; p != nil && slices.Contains(addresses, p.address) {
+		return p.address
+	}
+	if len(addresses) == 0 {
 		return ""
 	}
-	if j := slices.IndexFunc(l.Keepers, func(k Peer) bool { return k.Name == name }); j >= 0 {
-		return l.Keepers[j].Address
-	}
-	return members[i].Address
+	return addresses[0]
 }
 
-// tendPeers keeps lanes dialled to the members, and to nobody else.
+// addresses returns where a keeper may be, with the likeliest first. There are none if it is no peer of ours.
+func (l *Log) addresses(name string) []string {
+	peers := l.replica.Peers()
+	i := slices.IndexFunc(peers, func(m *nodev1.Member) bool { return m.Name == name })
+	switch listed := l.listedAddress(name); {
+	case i < 0:
+		return nil
+	case listed == "" || listed == peers[i].Address:
+		return []string{peers[i].Address}
+	case peers[i].Moved:
+		return []string{peers[i].Address, listed}
+	default:
+		return []string{listed}
+	}
+}
+
+// listedAddress returns a keeper's address in the config, or "".
+func (l *Log) listedAddress(name string) string {
+	if i := slices.IndexFunc(l.Keepers, func(k Peer) bool { return k.Name == name }); i >= 0 {
+		return l.Keepers[i].Address
+	}
+	return ""
+}
+
+// tendPeers keeps lanes dialled to the replica's peers, and to nobody else.
 func (l *Log) tendPeers(ctx context.Context, g *errgroup.Group) {
+	now := l.Clock.Now().Mono
 	for name, p := range l.peers {
-		if p.address != l.address(name) {
+		if len(l.addresses(name)) == 0 {
 			p.hangUp()
 			delete(l.peers, name)
 		}
 	}
-	for _, m := range l.replica.Members() {
-		if m.Name == l.Name || l.peers[m.Name] != nil {
+	for _, m := range l.replica.Peers() {
+		if m.Name == l.Name {
 			continue
 		}
+		addresses := l.addresses(m.Name)
+		next := addresses[0]
+		if p := l.peers[m.Name]; p != nil {
+			if p.control.up.Load() {
+				p.reached = now
+			}
+			i := slices.Index(addresses, p.address)
+			if i >= 0 && (len(addresses) == 1 || now-p.reached < tryAddressFor) {
+				continue
+			}
+			p.hangUp()
+			next = addresses[(i+1)%len(addresses)]
+		}
 		ctx, hangUp := context.WithCancel(ctx)
-		p := &peer{address: l.address(m.Name), hangUp: hangUp}
+		p := &peer{address: next, reached: now, hangUp: hangUp}
 		l.peers[m.Name] = p
 		for name, lane := range map[link.Lane]*lane{controlLane: &p.control, entriesLane: &p.entries} {
 			lane.queue = make(chan *nodev1.PeerMessage, laneDepth)

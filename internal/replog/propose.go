@@ -89,12 +89,25 @@ func (l *Log) Propose(ctx context.Context, payload []byte) (Outcome, error) {
 	return p.Wait(ctx)
 }
 
+// formatOfMoves is the first format in which the log records that a keeper was moved.
+const formatOfMoves = 8
+
 // Add makes a keeper a standby, or moves a member to a new address.
 func (l *Log) Add(ctx context.Context, name, address string) error {
 	if err := pki.CheckName(name); err != nil {
 		return fmt.Errorf("%w: %w", ErrRefused, err)
 	}
-	return l.change(ctx, &nodev1.Proposal{Kind: &nodev1.Proposal_Add{Add: &nodev1.Member{Name: name, Address: address}}})
+	member := &nodev1.Member{Name: name, Address: address}
+	moves := slices.ContainsFunc(l.Status().Members, func(m replica.MemberStatus) bool { return m.Name == name && m.Address != address })
+	switch listed := l.listedAddress(name); {
+	case !moves:
+	case l.Format == nil || l.Format() >= formatOfMoves:
+		member.Moved = true
+	case listed != "" && listed != address:
+		return fmt.Errorf("%w: this keeper's config lists %s at %s, and until the upgrade is finished that overrides the log; "+
+			"run `tollgate upgrade finish` first, or change the address in every node's config", ErrRefused, name, listed)
+	}
+	return l.change(ctx, &nodev1.Proposal{Kind: &nodev1.Proposal_Add{Add: member}})
 }
 
 // Promote gives a standby its region's vote. The keeper that had it becomes a standby.

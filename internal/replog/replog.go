@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -60,7 +61,8 @@ type Peer struct {
 type Config struct {
 	Name string
 	Dir  string
-	// Keepers found a new cluster, this one among them. Their addresses override those in the log.
+	// Keepers found a new cluster, this one among them. Their addresses override those in the log, which may be
+	// another network's names for them. But a keeper that an operator has moved is tried at both.
 	Keepers     []Peer
 	Credentials *pki.Credentials
 	Clock       *clock.Clock
@@ -68,6 +70,8 @@ type Config struct {
 	RetainBytes int
 	// Check, if set, keeps out of the log a payload on which the machine would fail.
 	Check func(payload []byte) error
+	// Format, if set, returns the cluster's format. Otherwise it is the newest.
+	Format func() uint32
 	// Confirmed, if set, is told each time that a higher index is confirmed. It must not block, or call the log.
 	Confirmed func(index uint64)
 	Logger    *slog.Logger
@@ -82,6 +86,7 @@ type Log struct {
 	nonce   uint64 // tells this incarnation from others of the same keeper
 	machine Machine
 	disk    *disk
+	exit    func(code int) // os.Exit, except in tests
 
 	// do puts the replica's output in these without blocking. Run has one goroutine for each.
 	writes  *queue[*replica.Write]
@@ -117,7 +122,7 @@ func Open(cfg Config, machine Machine) (*Log, error) {
 		return nil, fmt.Errorf("the log in %s cannot be read: %w", cfg.Dir, Advise(err))
 	}
 	l := &Log{
-		Config: cfg, nonce: random(), machine: machine, disk: disk,
+		Config: cfg, nonce: random(), machine: machine, disk: disk, exit: os.Exit,
 		writes: newQueue[*replica.Write](), batches: newQueue[*replica.Batch](),
 		pulls: make(chan string, 1), syncs: make(chan struct{}, 1), fatal: make(chan error, 1),
 		serving: make(chan struct{}, maxSnapshotsServed), peers: map[string]*peer{},
@@ -223,12 +228,13 @@ func (l *Log) apply(batches []*replica.Batch) error {
 }
 
 func (l *Log) applyOne(b *replica.Batch) ([]any, error) {
-	// A leader that cannot apply would go on leading, and hold up everyone's changes.
-	defer time.AfterFunc(stallLimit, func() {
-		err := fmt.Errorf("the state has taken no write for %v; check its disk, then start the keeper again", stallLimit)
-		l.Logger.Error("leaving the cluster", "error", err)
-		offer(l.fatal, err)
-	}).Stop()
+	// Run would wait for ever for a machine that is stuck, so only an exit lets a supervisor start the keeper again.
+	limit := applyLimit(b)
+	defer afterRunningFor(limit, func() {
+		err := fmt.Errorf("the state has taken no write for %v; check its disk, then start the keeper again", limit)
+		l.Logger.Error("stopping", "error", err)
+		l.exit(1)
+	})()
 
 	switch {
 	case !b.Install:

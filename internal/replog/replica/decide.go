@@ -170,7 +170,7 @@ func (at place) changeMembers(p *nodev1.Proposal) error {
 	switch p := p.Kind.(type) {
 	case *nodev1.Proposal_Add:
 		if m := at.member(p.Add.GetName()); m != nil {
-			m.Address = p.Add.GetAddress()
+			m.Address, m.Moved = p.Add.GetAddress(), m.Moved || p.Add.GetMoved()
 			return nil
 		}
 		if len(at.Members) == maxMembers {

@@ -112,3 +112,39 @@ func TestTheOnlyVoterCanHandOnItsVote(t *testing.T) {
 		t.Error("the new voter gives no proofs")
 	}
 }
+
+func TestAnOldDiskCatchesUpThoughAllTheOtherKeepersAreNew(t *testing.T) {
+	w := startChangingWorld(t, "a b c")
+	w.play("back-up a")
+	for _, old := range []string{"b", "c"} {
+		w.add("a", old+"/2")
+		w.promote("a", old+"/2")
+		w.play("run 4s", "kill "+old, "run 2s")
+		w.submit("a", &nodev1.Proposal{Kind: &nodev1.Proposal_Remove{Remove: old}})
+	}
+	w.play("propose a change", "run 2s")
+	w.votersAre("a", "a b/2 c/2")
+	w.play("kill a", "put-back a", "start a", "run 10s")
+	if a := w.node("a"); !w.proves("a") || !slices.Contains(a.disk.payloads, "change") {
+		t.Errorf("it is %s", a.describe())
+	}
+}
+
+func TestAKeeperFromBeforeARestoreIsNotCurrent(t *testing.T) {
+	w := startChangingWorld(t, "a b c d e")
+	restore := func(names ...string) Status {
+		for _, name := range names {
+			w.doTo("kill", w.node(name))
+			w.node(name).disk = disk{position: Genesis(history, EntryID{9, 1 << 20}, w.founders)}
+			w.doTo("start", w.node(name))
+		}
+		w.play("run 3s")
+		return w.node("e").Status()
+	}
+	if s := restore("a", "b"); s.Standing != current || s.WaitingFor != "" {
+		t.Errorf("most voters are of its history, and it is %+v", s)
+	}
+	if s := restore("c"); s.Standing == current || !strings.Contains(s.WaitingFor, "empty its data folder") {
+		t.Errorf("most voters are of another history, and it is %+v", s)
+	}
+}

@@ -128,6 +128,7 @@ func (r *Replica) At(now Now) { r.now = now }
 func (r *Replica) Tick() {
 	r.drain()
 	r.considerLostDisks()
+	r.considerLeftBehind()
 	r.considerRestart()
 	r.measureLag()
 	r.judgeRoute()
@@ -140,7 +141,7 @@ func (r *Replica) Tick() {
 
 // Receive takes a message from a member whose name the driver has authenticated.
 func (r *Replica) Receive(from string, m *nodev1.PeerMessage) {
-	if !slices.ContainsFunc(r.Members(), named(from)) || from == r.Name {
+	if !slices.ContainsFunc(r.Peers(), named(from)) || from == r.Name {
 		return
 	}
 	p := r.peer(from)
@@ -149,6 +150,16 @@ func (r *Replica) Receive(from string, m *nodev1.PeerMessage) {
 	if p.foreign {
 		p.report, p.echoed = nil, 0 // we may have heard it while we had no history
 		return
+	}
+	if !slices.ContainsFunc(r.Members(), named(from)) {
+		// It may as well have been removed as added. So we only fetch from it, and only while it hears a leader.
+		if report := m.GetReport(); report != nil && report.Leader == "" {
+			p.report, p.echoed = nil, 0
+			return
+		}
+		if m.GetRaft() != nil {
+			return
+		}
 	}
 	p.lane.observe(m)
 	switch m := m.GetKind().(type) {
@@ -215,6 +226,20 @@ func (r *Replica) Members() []*nodev1.Member {
 		return r.Founders
 	}
 	return r.decided.Members
+}
+
+// Peers returns the keepers that this one speaks to, and itself. They are the members and, until its incarnation has begun,
+// those in its config too: its disk may be so old that none of the members on it is left. The caller must not change them.
+func (r *Replica) Peers() []*nodev1.Member {
+	peers := r.Members()
+	if r.incarnation == 0 {
+		for _, m := range r.Founders {
+			if !slices.ContainsFunc(peers, named(m.Name)) {
+				peers = append(slices.Clip(peers), m)
+			}
+		}
+	}
+	return peers
 }
 
 // drain sorts all that Raft has ready into the output.

@@ -81,10 +81,10 @@ func (r *Replica) peerByID(id uint64) *peer {
 	return nil
 }
 
-// others yields the other members, in the same order on every keeper.
+// others yields the other members, in the same order on every keeper, and then any other peers.
 func (r *Replica) others() iter.Seq[*peer] {
 	return func(yield func(*peer) bool) {
-		for _, m := range r.Members() {
+		for _, m := range r.Peers() {
 			if m.Name != r.Name && !yield(r.peer(m.Name)) {
 				return
 			}

@@ -34,6 +34,8 @@ type restart struct {
 	// empty.go explains these two.
 	vouched bool // an operator has let empty keepers copy our state, though most disks may be lost
 	alarmed bool // the loss of most disks has been logged, and still stands
+
+	stranded bool // the same goes for most voters' being of another history
 }
 
 func (r *Replica) standing() nodev1.Standing {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -46,6 +47,9 @@ func (r *Replica) Status() Status {
 		History: r.applied.GetHistory(), Incarnation: r.incarnation, Time: r.applied.GetTime(),
 		First: first, Applied: r.applied.GetIndex(), Committed: r.committed(), AwaitsJoiner: r.log.spared > 0,
 	}
+	if r.leftBehind() != "" {
+		s.Standing = waiting
+	}
 	s.CatchingUp = s.Standing != current && r.othersSuffice()
 	for _, m := range r.Members() {
 		ms := MemberStatus{Name: m.Name, Address: m.Address, Voter: r.decided.votes(ID(m.Name)), InTouch: true, Standing: s.Standing, Committed: r.log.commit}
@@ -61,8 +65,28 @@ func (r *Replica) Status() Status {
 	return s
 }
 
+// leftBehind tells the operator what to do if this keeper was current, and cannot go on because too many
+// voters are of another history now. That happens to one that was cut off or paused during a restore.
+func (r *Replica) leftBehind() (advice string) {
+	isForeign := func(p *peer) bool { return p != nil && p.foreign }
+	foreign := r.voters(isForeign)
+	if len(foreign) == 0 || r.standing() != current || r.majority(func(p *peer) bool { return !isForeign(p) }) {
+		return ""
+	}
+	return fmt.Sprintf("an operator, since %s hold another cluster's data; if they were restored from a backup, stop this keeper, empty its data folder and start it again",
+		strings.Join(foreign, ", "))
+}
+
+func (r *Replica) considerLeftBehind() {
+	advice := r.leftBehind()
+	if advice != "" && !r.restart.stranded {
+		r.Logger.Error("this keeper is of another history than the rest", "waiting_for", advice)
+	}
+	r.restart.stranded = advice != ""
+}
+
 func (r *Replica) waitingFor() string {
-	if advice := r.lostDisks(); advice != "" || r.standing() == current {
+	if advice := cmp.Or(r.leftBehind(), r.lostDisks()); advice != "" || r.standing() == current {
 		return advice
 	}
 	for p := range r.others() {

@@ -445,9 +445,11 @@ type Member struct {
 	Incarnation uint64 `protobuf:"varint,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Nonce       uint64 `protobuf:"fixed64,5,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// The last proposal of the incarnation that took effect, and the time and the term that it carried.
-	Seq           uint64 `protobuf:"varint,6,opt,name=seq,proto3" json:"seq,omitempty"`
-	Time          int64  `protobuf:"varint,7,opt,name=time,proto3" json:"time,omitempty"`
-	Term          uint64 `protobuf:"varint,8,opt,name=term,proto3" json:"term,omitempty"`
+	Seq  uint64 `protobuf:"varint,6,opt,name=seq,proto3" json:"seq,omitempty"`
+	Time int64  `protobuf:"varint,7,opt,name=time,proto3" json:"time,omitempty"`
+	Term uint64 `protobuf:"varint,8,opt,name=term,proto3" json:"term,omitempty"`
+	// An operator has given it a new address, so keepers whose configs list another try both. Since format 8.
+	Moved         bool `protobuf:"varint,50,opt,name=moved,proto3" json:"moved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -536,6 +538,13 @@ func (x *Member) GetTerm() uint64 {
 		return x.Term
 	}
 	return 0
+}
+
+func (x *Member) GetMoved() bool {
+	if x != nil {
+		return x.Moved
+	}
+	return false
 }
 
 // Proposal is the content of a log entry.
@@ -1314,7 +1323,7 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\x04used\x18\f \x03(\v2\x16.tollgate.node.v1.SpanR\x04used\"*\n" +
 	"\x04Span\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x03R\x02to\"\xbe\x01\n" +
+	"\x02to\x18\x02 \x01(\x03R\x02to\"\xd4\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
@@ -1323,7 +1332,8 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\x05nonce\x18\x05 \x01(\x06R\x05nonce\x12\x10\n" +
 	"\x03seq\x18\x06 \x01(\x04R\x03seq\x12\x12\n" +
 	"\x04time\x18\a \x01(\x03R\x04time\x12\x12\n" +
-	"\x04term\x18\b \x01(\x04R\x04term\"\xfd\x02\n" +
+	"\x04term\x18\b \x01(\x04R\x04term\x12\x14\n" +
+	"\x05moved\x182 \x01(\bR\x05moved\"\xfd\x02\n" +
 	"\bProposal\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x10\n" +

@@ -1,0 +1,50 @@
+package replog
+
+import (
+	"errors"
+	"net"
+	"testing"
+)
+
+// move stops a keeper, and gives it a new port that only its own config will know of.
+func (c *cluster) move(i int) *keeper {
+	k := c.keepers[i]
+	c.halt(k)
+	old := k.port
+	k.port = must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	c.Cleanup(func() { old.Close() })
+	k.peer.Address = k.port.Addr().String()
+	c.peers[i] = k.peer
+	return k
+}
+
+func TestAKeeperThatTheConfigsListCanBeMoved(t *testing.T) {
+	c := newCluster(t, 3)
+	c.awaitCurrent(c.keepers...)
+	moved := c.move(2)
+	c.check(c.keepers[0].Add(c.ctx, moved.Name, moved.peer.Address))
+	c.start(moved)
+	c.save(moved, 1)
+}
+
+// As behind a translation of addresses, the log's address is of no use to the others.
+func TestAMovedKeeperIsStillFoundAtTheAddressInTheConfig(t *testing.T) {
+	c := newCluster(t, 3)
+	c.awaitCurrent(c.keepers...)
+	nowhere := must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	defer nowhere.Close()
+	c.check(c.keepers[0].Add(c.ctx, c.keepers[2].Name, nowhere.Addr().String()))
+	c.halt(c.keepers...)
+	c.start(c.keepers...)
+	c.save(c.keepers[2], 1)
+}
+
+func TestAMoveThatAnOlderFormatWouldIgnoreIsRefused(t *testing.T) {
+	c := newCluster(t, 3)
+	c.awaitCurrent(c.keepers...)
+	via := c.keepers[0]
+	via.Format = func() uint32 { return formatOfMoves - 1 }
+	if err := via.Add(c.ctx, c.keepers[1].Name, "127.0.0.1:1"); !errors.Is(err, ErrRefused) {
+		t.Errorf("got %v", err)
+	}
+}

@@ -1,0 +1,12 @@
+# L4: `member add` did not move a keeper that the configs list
+
+Fixed. The log records that a keeper was moved, and the others then try its new address and the one in their configs in turn.
+
+**How it showed.** The move was saved, and the others went on dialling the old address. **Cause.** The config always overrode the log, so that keepers behind a translation of addresses can reach each other.
+
+**Why not try both for every keeper.** The log's addresses are the founder's names for the others, and may be of no use elsewhere. To try them would slow every return from a cut.
+
+**Tests.** `move_test.go` in `replog`.
+
+**Cost.** `Member.moved` is new in format 8. Until the upgrade is finished, such a move is refused, with what to do. While a moved keeper has two addresses, a link to it may take 4 s longer to come back.
+A keeper that is removed and then added under the same name is a new member and not a moved one, so the configs must list its new address, or none.
