@@ -101,7 +101,7 @@ func (l *Log) Add(ctx context.Context, name, address string) error {
 	moves := slices.ContainsFunc(l.Status().Members, func(m replica.MemberStatus) bool { return m.Name == name && m.Address != address })
 	switch listed := l.listedAddress(name); {
 	case !moves:
-	case l.Format == nil || l.Format() >= formatOfMoves:
+	case l.inFormat(formatOfMoves):
 		member.Moved = true
 	case listed != "" && listed != address:
 		return fmt.Errorf("%w: this keeper's config lists %s at %s, and until the upgrade is finished that overrides the log; "+
@@ -143,8 +143,14 @@ func (l *Log) Remove(ctx context.Context, name string) error {
 // ConfirmTime takes an operator's word that the time is about now, and moves the log's time to the
 // keepers' clocks if they agree. It goes back only if putBack is set.
 func (l *Log) ConfirmTime(ctx context.Context, now time.Time, putBack bool) error {
-	return l.change(ctx, &nodev1.Proposal{Kind: &nodev1.Proposal_ConfirmTime{ConfirmTime: &nodev1.TimeConfirmation{Now: now.UnixMilli(), PutBack: putBack}}})
+	c := &nodev1.TimeConfirmation{Now: now.UnixMilli(), PutBack: putBack, Attests: l.inFormat(FormatOfAttestedLeaps)}
+	return l.change(ctx, &nodev1.Proposal{Kind: &nodev1.Proposal_ConfirmTime{ConfirmTime: c}})
 }
+
+// FormatOfAttestedLeaps is the first format in which logtime.Attest may be used.
+const FormatOfAttestedLeaps = 8
+
+func (l *Log) inFormat(least uint32) bool { return l.Format == nil || l.Format() >= least }
 
 // change makes a proposal that the log itself carries out.
 func (l *Log) change(ctx context.Context, proposal *nodev1.Proposal) error {

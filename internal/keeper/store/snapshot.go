@@ -61,6 +61,9 @@ func (s *Store) restore(backup io.Reader, refound func(*nodev1.Position) *nodev1
 	head, err := s.stage(backup, oldestConverted, func(head *nodev1.Head) {
 		old = proto.CloneOf(head)
 		head.Format, head.Position = max(head.Format, FirstReleased), refound(head.Position)
+		if k := head.Position.GetTimekeeping(); k != nil {
+			k.Attests = head.Format >= replog.FormatOfAttestedLeaps
+		}
 		lost = &nodev1.VersionRange{After: head.Version, Before: head.Position.GetIndex()}
 		head.Version = lost.Before
 		head.Lost = append(head.Lost, lost)

@@ -86,8 +86,11 @@ func Advance(at *nodev1.Position, r Reading) {
 	case k.Restored: // a backup may be of any age, and restoring it was an operator's word
 		k.Restored = false
 		leap(k)
+		if k.Attests {
+			Attest(at)
+		}
 		beginEra(k, nil)
-	case k.AfterGap && lead > minOutage && k.Unsettled+lead <= maxOutage:
+	case k.AfterGap && lead > minOutage && k.Unsettled-k.Attested+lead <= maxOutage:
 		leap(k)
 	}
 
@@ -103,7 +106,7 @@ func Advance(at *nodev1.Position, r Reading) {
 		k.SettlesIn = max(k.SettlesIn-elapsed, 0)
 	}
 	if k.SettlesIn == 0 {
-		k.Unsettled = 0
+		k.Unsettled, k.Attested = 0, 0
 	}
 }
 
@@ -169,7 +172,7 @@ func Confirm(at *nodev1.Position, now int64, putBack bool) error {
 	default:
 		beginEra(k, k.Passed)
 		k.Steady = k.Clocks
-		k.Unsettled = 0
+		k.Unsettled, k.Attested = 0, 0
 		k.SettlesIn = 0
 		k.Passed = nil
 		k.Held = false
@@ -180,6 +183,13 @@ func Confirm(at *nodev1.Position, now int64, putBack bool) error {
 	}
 	moveTo(at, k.Clocks)
 	return nil
+}
+
+// Attest notes that an operator has answered for the leaps so far. They stay on probation, but no longer count towards
+// maxOutage, or after a leap of that length the next outage would be held, however short. It needs format 8.
+func Attest(at *nodev1.Position) {
+	k := at.Timekeeping
+	k.Attested, k.Attests = k.Unsettled, false
 }
 
 // Restore prepares the position that follows a backup. The next reading of the clocks is taken as it is.

@@ -155,6 +155,27 @@ func TestARestoreTakesTheClocksAsTheyAre(t *testing.T) {
 	}
 }
 
+func TestAShortOutageAfterTheRestoreOfAnOldBackupIsNotHeld(t *testing.T) {
+	for _, attests := range []bool{true, false} { // an older format must go on as it did
+		w := newWorld()
+		backup := w.Position
+		w.Position = new(nodev1.Position)
+		Restore(w.Position, backup)
+		w.Timekeeping.Attests = attests
+		w.outage(100 * day)
+		w.outage(2 * minute)
+		if !attests {
+			w.want(t, true, w.now-2*minute, w.now-100*day-2*minute)
+			continue
+		}
+		w.want(t, false, w.now, w.now-100*day-2*minute)
+		w.outage(maxOutage)
+		if !w.Timekeeping.Held {
+			t.Error("the restore excused later leaps too")
+		}
+	}
+}
+
 // Whatever the clocks and the operator do, no instant is lived through twice without counting as used.
 func TestNoTimeIsSpentTwice(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {

@@ -155,6 +155,9 @@ func (at place) take(p *nodev1.Proposal) (Entry, bool) {
 	refused := at.changeMembers(p)
 	if c := p.GetConfirmTime(); c != nil {
 		refused = logtime.Confirm(at.Position, c.Now, c.PutBack)
+		if refused == nil && c.Attests {
+			logtime.Attest(at.Position)
+		}
 	}
 	return Entry{
 		Index: at.Index, Member: m.Name, Incarnation: m.Incarnation, Seq: m.Seq, Payload: p.GetPayload(), Begin: m.Seq == 0, Refused: refused,

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // A changingWorld drives the transcripts' world by lines of text, and adds the changes of members.
@@ -147,4 +148,36 @@ func TestAKeeperFromBeforeARestoreIsNotCurrent(t *testing.T) {
 	if s := restore("c"); s.Standing == current || !strings.Contains(s.WaitingFor, "empty its data folder") {
 		t.Errorf("most voters are of another history, and it is %+v", s)
 	}
+}
+
+// losesFourDisksAfterTwoMoves leaves the five first voters with no word of the moves, nor of a change that followed them.
+func losesFourDisksAfterTwoMoves(t *testing.T, down string) {
+	w := startChangingWorld(t, "a b c d e")
+	w.play("back-up c d", "cut e", "run 3s")
+	w.add("c", "a/2")
+	w.add("c", "b/2")
+	w.promote("c", "a/2", "b/2")
+	w.play("run 8s", "propose c revocation", "run 2s")
+	w.votersAre("c", "a/2 b/2 c d e")
+	w.play("kill a b c d "+down, "wipe a b", "put-back c d", "run 2s", "kill e", "heal e", "start a b c d e")
+	for range 1000 {
+		clear(w.decided) // or the world would report each entry of a fork
+		w.step()
+	}
+	for _, n := range w.nodes {
+		if w.proves(n.name) && !slices.Contains(n.disk.payloads, "revocation") {
+			t.Errorf("%s lacks the revocation: %s", n.name, n.describe())
+		}
+	}
+}
+
+func TestOldVotersDoNotRecoverPastANewOneThatIsUp(t *testing.T) {
+	losesFourDisksAfterTwoMoves(t, "a/2")
+}
+
+func TestOldVotersDoNotRecoverPastNewOnesThatAreDown(t *testing.T) {
+	if knownbug.Shows(t, "L3", "lacks the revocation") {
+		return
+	}
+	losesFourDisksAfterTwoMoves(t, "a/2 b/2")
 }

@@ -152,8 +152,8 @@ func (r *Replica) Receive(from string, m *nodev1.PeerMessage) {
 		return
 	}
 	if !slices.ContainsFunc(r.Members(), named(from)) {
-		// It may as well have been removed as added. So we only fetch from it, and only while it hears a leader.
-		if report := m.GetReport(); report != nil && report.Leader == "" {
+		// It may as well have been removed as added. So we only fetch from it, and only if it hears a leader or has a better log.
+		if report := m.GetReport(); report != nil && report.Leader == "" && r.log.last.compare(EntryID{report.LastTerm, report.LastIndex}) >= 0 {
 			p.report, p.echoed = nil, 0
 			return
 		}

@@ -261,7 +261,11 @@ type Timekeeping struct {
 	// The stretches that the log's time has passed through since it was last put back.
 	Passed []*Span `protobuf:"bytes,11,rep,name=passed,proto3" json:"passed,omitempty"`
 	// The times in which earlier eras may have spent quota.
-	Used          []*Span `protobuf:"bytes,12,rep,name=used,proto3" json:"used,omitempty"`
+	Used []*Span `protobuf:"bytes,12,rep,name=used,proto3" json:"used,omitempty"`
+	// How much of `unsettled` an operator has answered for, by a restore or a confirmation. Since format 8.
+	Attested int64 `protobuf:"varint,50,opt,name=attested,proto3" json:"attested,omitempty"`
+	// With `restored`: the leap that follows is to count as `attested`. Since format 8.
+	Attests       bool `protobuf:"varint,51,opt,name=attests,proto3" json:"attests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -378,6 +382,20 @@ func (x *Timekeeping) GetUsed() []*Span {
 		return x.Used
 	}
 	return nil
+}
+
+func (x *Timekeeping) GetAttested() int64 {
+	if x != nil {
+		return x.Attested
+	}
+	return 0
+}
+
+func (x *Timekeeping) GetAttests() bool {
+	if x != nil {
+		return x.Attests
+	}
+	return false
 }
 
 // Span is a stretch of time, with both of its ends.
@@ -755,8 +773,10 @@ func (*Proposal_ConfirmTime) isProposal_Kind() {}
 type TimeConfirmation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The time by the operator's own clock, in Unix milliseconds.
-	Now           int64 `protobuf:"varint,1,opt,name=now,proto3" json:"now,omitempty"`
-	PutBack       bool  `protobuf:"varint,2,opt,name=put_back,json=putBack,proto3" json:"put_back,omitempty"`
+	Now     int64 `protobuf:"varint,1,opt,name=now,proto3" json:"now,omitempty"`
+	PutBack bool  `protobuf:"varint,2,opt,name=put_back,json=putBack,proto3" json:"put_back,omitempty"`
+	// The leap is to count as `Timekeeping.attested`. Since format 8.
+	Attests       bool `protobuf:"varint,50,opt,name=attests,proto3" json:"attests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -801,6 +821,13 @@ func (x *TimeConfirmation) GetNow() int64 {
 func (x *TimeConfirmation) GetPutBack() bool {
 	if x != nil {
 		return x.PutBack
+	}
+	return false
+}
+
+func (x *TimeConfirmation) GetAttests() bool {
+	if x != nil {
+		return x.Attests
 	}
 	return false
 }
@@ -1305,7 +1332,7 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"conf_index\x18\x05 \x01(\x04R\tconfIndex\x122\n" +
 	"\amembers\x18\x06 \x03(\v2\x18.tollgate.node.v1.MemberR\amembers\x12\x12\n" +
 	"\x04time\x18\a \x01(\x03R\x04time\x12?\n" +
-	"\vtimekeeping\x18\b \x01(\v2\x1d.tollgate.node.v1.TimekeepingR\vtimekeeping\"\xdf\x02\n" +
+	"\vtimekeeping\x18\b \x01(\v2\x1d.tollgate.node.v1.TimekeepingR\vtimekeeping\"\x95\x03\n" +
 	"\vTimekeeping\x12\x16\n" +
 	"\x06clocks\x18\x01 \x01(\x03R\x06clocks\x12\x16\n" +
 	"\x06steady\x18\x02 \x01(\x03R\x06steady\x12\x12\n" +
@@ -1320,7 +1347,9 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\x03era\x18\n" +
 	" \x01(\rR\x03era\x12.\n" +
 	"\x06passed\x18\v \x03(\v2\x16.tollgate.node.v1.SpanR\x06passed\x12*\n" +
-	"\x04used\x18\f \x03(\v2\x16.tollgate.node.v1.SpanR\x04used\"*\n" +
+	"\x04used\x18\f \x03(\v2\x16.tollgate.node.v1.SpanR\x04used\x12\x1a\n" +
+	"\battested\x182 \x01(\x03R\battested\x12\x18\n" +
+	"\aattests\x183 \x01(\bR\aattests\"*\n" +
 	"\x04Span\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x03R\x02to\"\xd4\x01\n" +
@@ -1348,10 +1377,11 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\x06remove\x18\t \x01(\tH\x00R\x06remove\x12G\n" +
 	"\fconfirm_time\x18\n" +
 	" \x01(\v2\".tollgate.node.v1.TimeConfirmationH\x00R\vconfirmTimeB\x06\n" +
-	"\x04kind\"?\n" +
+	"\x04kind\"Y\n" +
 	"\x10TimeConfirmation\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x19\n" +
-	"\bput_back\x18\x02 \x01(\bR\aputBack\"\xb6\x02\n" +
+	"\bput_back\x18\x02 \x01(\bR\aputBack\x12\x18\n" +
+	"\aattests\x182 \x01(\bR\aattests\"\xb6\x02\n" +
 	"\vPeerMessage\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\x14\n" +
 	"\x04raft\x18\x02 \x01(\fH\x00R\x04raft\x122\n" +
