@@ -12,18 +12,21 @@ import (
 )
 
 // diskTimeout is how long a gate waits for a small file, before it goes on without.
-const diskTimeout = 2 * time.Second
+// At a stop it waits saveTimeout for one that holds what would otherwise be lost.
+const diskTimeout, saveTimeout = 2 * time.Second, 10 * time.Second
 
 var errDiskHangs = errors.New("the disk does not answer")
 
 // onDisk runs use, and waits for it no longer than a disk should take. If it gives up, use may still be running.
-func onDisk(use func() error) error {
+func onDisk(use func() error) error { return onDiskWithin(diskTimeout, use) }
+
+func onDiskWithin(timeout time.Duration, use func() error) error {
 	done := make(chan error, 1)
 	go func() { done <- use() }()
 	select {
 	case err := <-done:
 		return err
-	case <-time.After(diskTimeout):
+	case <-time.After(timeout):
 		return errDiskHangs
 	}
 }

@@ -71,3 +71,23 @@ func TestMarksOfALostPastAreNotHandedOver(t *testing.T) {
 		}
 	}
 }
+
+func TestUsageIsReportedThoughTheDiskHangs(t *testing.T) {
+	dir := t.TempDir()
+	path := filepath.Join(dir, unreportedFile)
+	if err := syscall.Mkfifo(path, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	left, _ := proto.Marshal(&nodev1.UnreportedUsage{Reports: []*nodev1.UsageReport{{Id: 7}}})
+	wake := func() { os.WriteFile(path, withChecksum(left), 0o600) }
+	late := time.AfterFunc(30*time.Second, wake)
+	r := newBench(t, config.Gate{Data: dir}).reporter
+	if r.load(); !late.Stop() {
+		t.Fatal("reporting waited for the disk")
+	}
+	wake()
+	eventually(t, "the reports that were left", func() bool {
+		r.round(t.Context(), false)
+		return len(r.queue) == 1 && r.queue[0].Id == 7
+	})
+}

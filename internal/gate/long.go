@@ -130,7 +130,7 @@ func (q *quota) saveHandOvers() error {
 	if err != nil {
 		return err
 	}
-	return onDisk(func() error {
+	return onDiskWithin(saveTimeout, func() error {
 		if err := os.MkdirAll(q.cfg.Data, 0o700); err != nil {
 			return err
 		}

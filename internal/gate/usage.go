@@ -46,9 +46,10 @@ type reporter struct {
 	announce sync.Once
 	stuck    atomic.Int64 // since when no keeper has taken the reports, on the monotonic clock; or zero
 
-	unreported map[tenantHour]usage.Counts // drained, and in no report yet
-	queue      []*nodev1.UsageReport       // those that name a keeper are in doubt
-	onDisk     bool                        // the disk has reports, which the queue may have too
+	unreported map[tenantHour]usage.Counts  // drained, and in no report yet
+	queue      []*nodev1.UsageReport        // those that name a keeper are in doubt
+	left       chan *nodev1.UnreportedUsage // gives what the last stop left on the disk; nil unless that is being read
+	onDisk     bool                         // the disk has reports, which the queue may have too
 
 	last    totals // as of the last round
 	lastAt  time.Duration
@@ -113,6 +114,9 @@ func (r *reporter) holdKeeper(ctx context.Context) {
 
 // round reports what is new, and returns for how many tenants there was any.
 func (r *reporter) round(ctx context.Context, last bool) (tenants int) {
+	if len(r.left) > 0 {
+		r.takeLeft()
+	}
 	now := r.gate.clock.Now()
 	activity, tenants := r.drain(now)
 	if last || !slices.ContainsFunc(r.queue, isUnsentRows) {

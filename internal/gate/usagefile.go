@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -27,14 +28,17 @@ func (r *reporter) save() {
 	if len(r.queue) == 0 {
 		return
 	}
+	r.takeLeft()
 	for _, report := range r.queue {
 		report.Id = cmp.Or(report.Id, rand.Uint64()|1)
 	}
 	data, err := proto.Marshal(&nodev1.UnreportedUsage{Reports: r.queue})
 	if r.dir == "" {
 		err = errors.New("the gate has no data folder")
+	} else if r.left != nil {
+		err = errDiskHangs // and the file that has not been read must not be replaced
 	} else if err == nil {
-		err = atomicfile.WriteSynced(filepath.Join(r.dir, unreportedFile), withChecksum(data))
+		err = onDiskWithin(saveTimeout, func() error { return atomicfile.WriteSynced(filepath.Join(r.dir, unreportedFile), withChecksum(data)) })
 	}
 	if err != nil {
 		r.gate.log.Error("no keeper took this gate's last counts of usage, and they are lost", "error", err)
@@ -45,11 +49,31 @@ func withChecksum(data []byte) []byte {
 	return binary.BigEndian.AppendUint32(slices.Clip(data), crc32.ChecksumIEEE(data))
 }
 
-// load takes up the reports that the last stop left.
+// load takes up the reports that the last stop left. If the disk is slow to give them, reporting begins without them.
 func (r *reporter) load() {
 	if r.dir == "" {
 		return
 	}
+	left := make(chan *nodev1.UnreportedUsage, 1)
+	go func() { left <- r.read() }()
+	r.left = left
+	r.takeLeft()
+}
+
+// takeLeft queues the reports that load has asked the disk for, if they come in time.
+func (r *reporter) takeLeft() {
+	if r.left == nil {
+		return
+	}
+	select {
+	case left := <-r.left:
+		r.queue, r.onDisk, r.left = append(left.GetReports(), r.queue...), left != nil, nil
+	case <-time.After(diskTimeout):
+	}
+}
+
+// read returns nil if there is no file, or if it cannot be read.
+func (r *reporter) read() *nodev1.UnreportedUsage {
 	var left nodev1.UnreportedUsage
 	data, err := os.ReadFile(filepath.Join(r.dir, unreportedFile))
 	if body := data[:max(len(data)-crc32.Size, 0)]; err == nil && !bytes.Equal(data, withChecksum(body)) {
@@ -58,10 +82,11 @@ func (r *reporter) load() {
 		err = proto.Unmarshal(body, &left)
 	}
 	if err == nil {
-		r.queue, r.onDisk = left.Reports, true
+		return &left
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		r.gate.log.Error("cannot read the counts of usage that the last stop left", "error", err)
 	}
+	return nil
 }
 
 // forget drops the oldest of too many reports that are in doubt, and the file once all of it is delivered.
@@ -78,6 +103,6 @@ func (r *reporter) forget() {
 	}
 	if r.onDisk && !slices.ContainsFunc(r.queue, func(q *nodev1.UsageReport) bool { return q.Id != 0 }) {
 		r.onDisk = false
-		_ = os.Remove(filepath.Join(r.dir, unreportedFile)) // if it stays, it is only sent again
+		_ = onDisk(func() error { return os.Remove(filepath.Join(r.dir, unreportedFile)) }) // if it stays, it is only sent again
 	}
 }
