@@ -1828,6 +1828,26 @@ components:
           format: uint64
           type: string
       type: object
+    WriteOffUsageRequest:
+      properties:
+        from:
+          description: Bills for the time from `from` until just before `to` no longer
+            wait. Both are needed.
+          format: date-time
+          type: string
+        to:
+          format: date-time
+          type: string
+      type: object
+    WriteOffUsageResponse:
+      properties:
+        writtenOff:
+          description: In words, each period that has lost a file, and each node whose
+            counts are no longer awaited.
+          items:
+            type: string
+          type: array
+      type: object
   securitySchemes:
     adminToken:
       description: An admin token, or an ID token of the provider in admin_oidc.
@@ -2568,6 +2588,29 @@ paths:
         default:
           $ref: '#/components/responses/AdminError'
       summary: Why
+      tags:
+      - admin
+  /tollgate.v1.AdminService/WriteOffUsage:
+    post:
+      description: WriteOffUsage gives up the counts for which some periods' bills
+        are waiting, so that those succeed without them.
+      operationId: WriteOffUsage
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/WriteOffUsageRequest'
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/WriteOffUsageResponse'
+          description: A successful response.
+        default:
+          $ref: '#/components/responses/AdminError'
+      summary: WriteOffUsage
       tags:
       - admin
   /v1/check:

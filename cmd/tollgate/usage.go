@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -27,7 +28,7 @@ const exitPartial = 3
 
 func (c *cli) usage() *cobra.Command {
 	var by, from, to string
-	var all, asCSV, allowPartial bool
+	var all, asCSV, allowPartial, writeOff bool
 	cmd := &cobra.Command{
 		Use:   "usage TENANT",
 		Short: "Count a tenant's allowed, denied and limited calls, or export every tenant's",
@@ -38,7 +39,10 @@ a minute or so. --from and --to take a month, a day or an hour, as in 2027-01, 2
 2027-01-31T09, and both are included.
 
 If counts may be missing, as while a region is cut off, the command fails. With --partial it prints
-what there is, and then exits with 3 if that may not be all.`,
+what there is, and then exits with 3 if that may not be all.
+
+If the counts are gone for good, an admin can give them up with --write-off, --all, --from and --to.
+Bills for that time then succeed without them.`,
 		Example:           "  tollgate usage acme\n  tollgate usage acme --by hour --json\n  tollgate usage --all --by month --from 2027-01 --to 2027-01 --csv > january.csv",
 		Args:              cobra.MaximumNArgs(1),
 		ValidArgsFunction: c.completeTenant,
@@ -49,6 +53,8 @@ what there is, and then exits with 3 if that may not be all.`,
 				return errors.New("name a tenant, or give --all")
 			case periodLayouts[by] == "":
 				return errors.New("--by: write hour, day or month")
+			case writeOff && (!all || from == "" || to == "" || asCSV || allowPartial):
+				return errors.New("--write-off is for every tenant, and prints no rows: give it with just --all, --from and --to")
 			case asCSV && c.json:
 				return errors.New("give --csv or --json, not both")
 			}
@@ -57,6 +63,9 @@ what there is, and then exits with 3 if that may not be all.`,
 			}
 			if _, query.To, err = parsePeriod("--to", to); err != nil {
 				return err
+			}
+			if writeOff {
+				return c.writeOffUsage(cmd.Context(), &tollgatev1.WriteOffUsageRequest{From: query.From, To: query.To})
 			}
 			query.AllowPartial = allowPartial
 			var partial error
@@ -85,7 +94,17 @@ what there is, and then exits with 3 if that may not be all.`,
 	cmd.Flags().BoolVar(&all, "all", false, "every tenant that made a call")
 	cmd.Flags().BoolVar(&asCSV, "csv", false, "print comma-separated values, with a header")
 	cmd.Flags().BoolVar(&allowPartial, "partial", false, "print what there is even if counts may be missing, and then exit with 3")
+	cmd.Flags().BoolVar(&writeOff, "write-off", false, "give up the counts for which these periods' bills are waiting")
 	return cmd
+}
+
+func (c *cli) writeOffUsage(ctx context.Context, request *tollgatev1.WriteOffUsageRequest) error {
+	r, err := adminclient.Write(ctx, c.admin, adminclient.API.WriteOffUsage, request)
+	if err != nil {
+		return err
+	}
+	return c.print(object{"outcome": adminclient.Saved, "writtenOff": append([]string{}, r.WrittenOff...)},
+		"saved: wrote off %s", cmp.Or(strings.Join(r.WrittenOff, "; "), "nothing, since nothing of that time is missing now"))
 }
 
 // parsePeriod reads a month, a day or an hour. It returns nothing for an empty text.

@@ -191,6 +191,7 @@ func (f *follower) take(m *nodev1.Feed) error {
 	if m.Format != 0 && m.Format < release.OldestFormat {
 		return fmt.Errorf("the cluster is in format %d, and release %s needs format %d or later, so run the release before it", m.Format, release.Version, release.OldestFormat)
 	}
+	f.reporter.hearFormat(m.Format)
 	if err := known.Check(m); err != nil {
 		return fmt.Errorf("%w; a newer release sent it, so upgrade this gate", err)
 	}

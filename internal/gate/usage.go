@@ -17,10 +17,13 @@ import (
 const (
 	// The pause between two rounds of reports grows with the number of tenants that called, so a small gate
 	// is prompt and a busy one spends little on reporting. A crash loses what was counted since the last round.
-	shortestReportPause, reportPausePerTenant, longestReportPause = 2 * time.Second, 2 * time.Millisecond, 15 * time.Second
+	shortestReportPause, reportPausePerTenant, longestReportPause = 2 * time.Second, 2 * time.Millisecond, 14 * time.Second
 
 	// roundTime bounds a round's time with one keeper, and lastRoundTime all of the round of a gate that is stopping.
 	roundTime, lastRoundTime = 5 * time.Second, 4 * time.Second
+
+	// claimEvery is how often a gate with nothing to report says so, since a bill waits for every gate.
+	claimEvery = 10 * time.Second
 
 	reportBytes = 1 << 20 // of rows in one report
 	// maxUnreported bounds the rows that wait while no keeper takes reports: about 100 MB, or eight hours at full size.
@@ -36,15 +39,25 @@ const (
 
 // A reporter takes what the gate has counted to a keeper.
 //
-// No call may be counted twice, so a report that has been sent is bound to the keeper process that gave its ticket.
-// If no receipt comes, the report is sent there again, and never elsewhere unless that keeper refuses it.
+// From format 8 on, counts become numbered parts, which any keeper may be sent at any time (usageparts.go).
+//
+// Before that they are reports. No call may be counted twice, so one that has been sent is bound to the keeper process that
+// gave its ticket. If no receipt comes, the report is sent there again, and never elsewhere unless that keeper refuses it.
 // Later reports do not wait for it. Only run's goroutine uses the fields that are not atomic.
 type reporter struct {
 	gate     *Gate
 	dir      string // where to leave reports at a stop; empty if the gate has no disk
 	stopping chan struct{}
 	announce sync.Once
-	stuck    atomic.Int64 // since when no keeper has taken the reports, on the monotonic clock; or zero
+	stuck    atomic.Int64  // since when no keeper has taken the reports, on the monotonic clock; or zero
+	format   atomic.Uint32 // the cluster's, as last heard; or zero
+
+	backlog   *backlog
+	due       bool          // this round has yet to find a keeper for the backlog
+	takenAt   time.Duration // when the meters were last emptied
+	claimedAt time.Duration // when a keeper last took the backlog; or zero
+	tenants   int           // how many have been taken from the meters since the last report of activity
+	refused   usage.Ranking // of those
 
 	unreported map[tenantHour]usage.Counts  // drained, and in no report yet
 	queue      []*nodev1.UsageReport        // those that name a keeper are in doubt
@@ -65,7 +78,7 @@ type tenantHour struct {
 }
 
 func newReporter(g *Gate, dir string) *reporter {
-	return &reporter{gate: g, dir: dir, stopping: make(chan struct{}), unreported: map[tenantHour]usage.Counts{}}
+	return &reporter{gate: g, dir: dir, stopping: make(chan struct{}), backlog: newBacklog(dir, g.log), unreported: map[tenantHour]usage.Counts{}}
 }
 
 func (r *reporter) stuckFor() time.Duration {
@@ -86,14 +99,29 @@ func (r *reporter) run(ctx context.Context) {
 	announcing.Go(func() { r.holdKeeper(lasting) })
 
 	r.load()
+	if r.backlog.load() {
+		r.format.CompareAndSwap(0, usage.PartsFormat)
+	}
+	finishWriting := r.backlog.keepOnDisk()
 	r.lastAt = r.gate.clock.Now().Mono
+	r.takenAt = r.lastAt
 	for pause := shortestReportPause; clock.Sleep(ctx, pause); {
 		tenants := r.round(lasting, false)
-		pause = min(shortestReportPause+time.Duration(tenants)*reportPausePerTenant, longestReportPause)
+		pause = min(shortestReportPause+time.Duration(tenants)*reportPausePerTenant, r.takenAt+longestReportPause-r.gate.clock.Now().Mono)
 	}
 	r.round(lasting, true)
+	finishWriting()
 	r.save()
 }
+
+// hearFormat is told the cluster's format, or zero.
+func (r *reporter) hearFormat(format uint32) {
+	if format != 0 {
+		r.format.Store(format)
+	}
+}
+
+func (r *reporter) makesParts() bool { return r.format.Load() >= usage.PartsFormat }
 
 // holdKeeper keeps a usage lane open from the announcement of a stop until the last report is in, which makes a keeper
 // that is stopping too wait for that report. Hello.stopping does not do this. It holds a keeper only while the quota
@@ -119,9 +147,13 @@ func (r *reporter) round(ctx context.Context, last bool) (tenants int) {
 	}
 	now := r.gate.clock.Now()
 	activity, tenants := r.drain(now)
-	if last || !slices.ContainsFunc(r.queue, isUnsentRows) {
+	if r.makesParts() {
+		r.sealRows(last)
+	} else if last || !slices.ContainsFunc(r.queue, isUnsentRows) {
 		r.enqueueRows()
 	}
+	claimIsDue := r.claimedAt == 0 || now.Mono-r.claimedAt >= claimEvery
+	r.due = r.makesParts() && (last || claimIsDue || !r.backlog.isEmpty()) || r.format.Load() == 0 && claimIsDue && !last
 	if last {
 		r.keys, r.walks = policy.UseCursor{}, min(r.walks, 1)
 		r.enqueueKeyUses(now, 1<<30, lastKeyUses)
@@ -133,10 +165,10 @@ func (r *reporter) round(ctx context.Context, last bool) (tenants int) {
 	if activity != nil {
 		r.queue = slices.Insert(r.queue, 0, &nodev1.UsageReport{Activity: activity})
 	}
-	r.deliver(ctx)
+	r.deliver(ctx, last)
 
 	r.queue = slices.DeleteFunc(r.queue, func(q *nodev1.UsageReport) bool { return q.Activity != nil }) // it would be old news
-	if !slices.ContainsFunc(r.queue, isUnsentRows) {
+	if !slices.ContainsFunc(r.queue, isUnsentRows) && (r.backlog.isEmpty() || !r.due && r.makesParts()) {
 		r.stuck.Store(0)
 	} else if r.stuck.CompareAndSwap(0, int64(now.Mono)) {
 		r.gate.log.Warn("no keeper takes this gate's counts of usage; keeping them")
@@ -154,15 +186,30 @@ func (r *reporter) drain(now clock.Instant) (activity *nodev1.Activity, tenants 
 	r.last = r.gate.tallies.totals()
 	r.active = r.last != before
 	if !r.active && !wasActive {
+		r.takenAt = now.Mono
 		return nil, 0
 	}
 	r.walks = 2 // the one under way may be past a key that has just been used
+	r.takeCounts(now)
 
-	var refused usage.Ranking
+	activity = &nodev1.Activity{SpanNanos: int64(now.Mono - r.lastAt), Decisions: map[string]uint64{}, MostRefused: r.refused.List()}
+	tenants, r.tenants, r.refused = r.tenants, 0, usage.Ranking{}
+	for reason, n := range r.last.byReason {
+		activity.Decisions[policy.Reason(reason).Decision()] += n - before.byReason[reason]
+	}
+	for i, n := range r.last.latency {
+		activity.Latency = append(activity.Latency, n-before.latency[i])
+	}
+	return activity, tenants
+}
+
+// takeCounts moves what the meters have into unreported.
+func (r *reporter) takeCounts(now clock.Instant) {
 	dropped := 0
+	r.takenAt = now.Mono
 	r.gate.mirror.meters.Drain(now, func(hour usage.Hour, tenant string, t *usage.Tally) {
-		tenants++
-		refused.Offer(tenant, t)
+		r.tenants++
+		r.refused.Offer(tenant, t)
 		c, known := r.unreported[tenantHour{tenant, hour}]
 		c.Add(t.Counts())
 		if known || len(r.unreported) < maxUnreported {
@@ -174,28 +221,30 @@ func (r *reporter) drain(now clock.Instant) (activity *nodev1.Activity, tenants 
 	if dropped > 0 {
 		r.gate.log.Error("dropping counts of usage, since no keeper has taken any for too long", "tenants", dropped)
 	}
-
-	activity = &nodev1.Activity{SpanNanos: int64(now.Mono - r.lastAt), Decisions: map[string]uint64{}, MostRefused: refused.List()}
-	for reason, n := range r.last.byReason {
-		activity.Decisions[policy.Reason(reason).Decision()] += n - before.byReason[reason]
-	}
-	for i, n := range r.last.latency {
-		activity.Latency = append(activity.Latency, n-before.latency[i])
-	}
-	return activity, tenants
 }
 
-func (r *reporter) enqueueRows() {
+// packRows empties unreported into reports.
+func (r *reporter) packRows() (reports []*nodev1.UsageReport) {
 	filling := map[usage.Hour]*nodev1.UsageReport{}
 	for row, c := range r.unreported {
 		report := filling[row.hour]
 		if report == nil || len(report.Rows) >= reportBytes {
 			report = &nodev1.UsageReport{Hour: int64(row.hour)}
-			filling[row.hour], r.queue = report, append(r.queue, report)
+			filling[row.hour], reports = report, append(reports, report)
 		}
 		report.Rows = usage.AppendRow(report.Rows, row.tenant, c)
 	}
 	clear(r.unreported)
+	return reports
+}
+
+func (r *reporter) enqueueRows() { r.queue = append(r.queue, r.packRows()...) }
+
+// sealRows makes parts of unreported. While the backlog is full the rows stay where they are, and take less room, since they add up there.
+func (r *reporter) sealRows(last bool) {
+	if last || !r.backlog.isFull() {
+		r.backlog.add(r.packRows())
+	}
 }
 
 // enqueueKeyUses looks through so many places of the table of keys, and stops early once it has found about most uses.
@@ -222,7 +271,7 @@ func (r *reporter) enqueueKeyUses(now clock.Instant, places, most int) {
 
 // deliver offers the queue to the chosen keeper, and what is left to the others. Reports that are in doubt come last,
 // since their keepers are likely to be out of reach.
-func (r *reporter) deliver(ctx context.Context) {
+func (r *reporter) deliver(ctx context.Context, last bool) {
 	chosen, _ := r.gate.keepers.choice()
 	rank := func(k *keeper) int {
 		switch {
@@ -240,17 +289,21 @@ func (r *reporter) deliver(ctx context.Context) {
 	keepers := slices.SortedStableFunc(slices.Values(r.gate.keepers.all), func(a, b *keeper) int { return ranks[a] - ranks[b] })
 	for i, k := range keepers {
 		// Only rows are worth trying everywhere. The rest would keep a gate that is cut off dialling.
-		r.deliverTo(ctx, k, func(q *nodev1.UsageReport) bool { return isUnsentRows(q) || !isInDoubt(q) && i == 0 })
+		r.deliverTo(ctx, k, func(q *nodev1.UsageReport) bool { return isUnsentRows(q) || !isInDoubt(q) && i == 0 }, r.due, last)
 	}
 	for _, k := range keepers {
-		r.deliverTo(ctx, k, func(q *nodev1.UsageReport) bool { return q.Keeper == k.Name })
+		r.deliverTo(ctx, k, func(q *nodev1.UsageReport) bool { return q.Keeper == k.Name }, false, last)
 	}
 }
 
-// deliverTo sends k the reports that match, and takes those that it accepts off the queue.
-func (r *reporter) deliverTo(ctx context.Context, k *keeper, match func(*nodev1.UsageReport) bool) {
-	if !slices.ContainsFunc(r.queue, match) {
+// deliverTo sends k the reports that match, and takes those that it accepts off the queue. It may offer the backlog too.
+func (r *reporter) deliverTo(ctx context.Context, k *keeper, match func(*nodev1.UsageReport) bool, offers, last bool) {
+	if !offers && !slices.ContainsFunc(r.queue, match) {
 		return
+	}
+	if now := r.gate.clock.Now(); r.makesParts() && now.Mono-r.takenAt > longestReportPause-roundTime {
+		r.takeCounts(now) // a round among silent keepers is long, and a crash must not lose the calls that came meanwhile
+		r.sealRows(last)
 	}
 	ctx, cancel := context.WithTimeout(ctx, roundTime)
 	defer cancel()
@@ -260,15 +313,19 @@ func (r *reporter) deliverTo(ctx context.Context, k *keeper, match func(*nodev1.
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	r.queue = slices.DeleteFunc(r.queue, func(report *nodev1.UsageReport) bool { return match(report) && exchange(conn, report) })
+	r.queue = slices.DeleteFunc(r.queue, func(report *nodev1.UsageReport) bool { return match(report) && r.exchange(conn, report) })
+	if offers && r.offer(ctx, conn, last) {
+		r.due, r.claimedAt = false, r.gate.clock.Now().Mono
+	}
 }
 
 // exchange sends one report, and reports whether the keeper has done with it.
-func exchange(conn *link.Conn, report *nodev1.UsageReport) (accepted bool) {
+func (r *reporter) exchange(conn *link.Conn, report *nodev1.UsageReport) (accepted bool) {
 	var ticket nodev1.UsageTicket
 	if conn.Recv(&ticket) != nil {
 		return false
 	}
+	r.hearFormat(ticket.Format)
 	if len(report.Rows) > 0 && report.Id == 0 && !isInDoubt(report) { // all else may safely arrive twice
 		report.Ticket, report.Keeper = ticket.Number, conn.Peer().Name
 	}

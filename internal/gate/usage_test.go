@@ -9,11 +9,13 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/config"
 	"github.com/tollgate/tollgate/internal/keeper/archive"
+	"github.com/tollgate/tollgate/internal/usage"
 	"github.com/tollgate/tollgate/internal/wire/link"
 	"github.com/tollgate/tollgate/internal/wire/pki"
 )
@@ -134,4 +136,59 @@ func TestLatencyCountsEveryCheckWithItsWait(t *testing.T) {
 			t.Error(h)
 		}
 	})
+}
+
+// No keeper is in reach for an hour. A copy of the folder at any moment is what a crash would leave.
+func TestACrashLosesOnlyTheLastSecondsOfAGateThatIsCutOff(t *testing.T) {
+	inVirtualTime(t, func(b bench) {
+		dir := b.TempDir()
+		b.prove(1, 10, -2*time.Hour)
+		b.reporter = newReporter(b.Gate, dir)
+		b.must(b.take(&nodev1.Feed{Format: usage.PartsFormat, Kind: &nodev1.Feed_Update{Update: &nodev1.Update{Version: 11}}}))
+		ctx, stop := context.WithCancel(b.Context())
+		var running sync.WaitGroup
+		running.Go(func() { b.reporter.run(ctx) })
+		for calls := uint64(1); calls <= 12; calls++ {
+			b.Decide(callWith(0, 0), new(Answer))
+			time.Sleep(15 * time.Second)
+			synctest.Wait()
+			if left := callsIn(b, dir); left != calls {
+				t.Errorf("the disk has %d calls of %d", left, calls)
+			}
+			time.Sleep(5 * time.Minute)
+		}
+		stop()
+		running.Wait()
+		time.Sleep(lastRoundTime)
+	})
+}
+
+// callsIn returns the allowed calls that a gate would send if it started from a folder.
+func callsIn(b bench, dir string) (allowed uint64) {
+	left := newBacklog(dir, b.log)
+	left.load()
+	report, _ := left.next("home/keeper")
+	for _, p := range report.Parts {
+		b.must(usage.ReadRows(p.Rows, func(_ []byte, c usage.Counts) { allowed += c.Allowed }))
+	}
+	return allowed
+}
+
+func TestAGateKeepsAPartUntilItIsEntered(t *testing.T) {
+	b, dir := newBench(t, config.Gate{}), t.TempDir()
+	parts := newBacklog(dir, b.log)
+	for _, calls := range []uint64{1, 10, 100} {
+		parts.add([]*nodev1.UsageReport{{Rows: usage.AppendRow(nil, "acme", usage.Counts{Allowed: calls})}})
+	}
+	upTo := func(n uint64) []*nodev1.UsageMark { return []*nodev1.UsageMark{{Stream: parts.stream, Number: n}} }
+	b.must(parts.write())
+	parts.hear("near", &nodev1.UsageReceipt{Entered: upTo(1), Held: upTo(2)})
+	if b.must(parts.write()); callsIn(b, dir) != 110 {
+		t.Errorf("the disk has %d calls", callsIn(b, dir))
+	}
+	near, _ := parts.next("near")
+	far, _ := parts.next("far")
+	if len(near.Parts) != 1 || near.Parts[0].Follows != 2 || len(far.Parts) != 2 || far.Parts[0].Follows != 0 {
+		t.Errorf("the keeper that holds a part is sent %v, and another %v", near, far)
+	}
 }

@@ -72,6 +72,7 @@ func TestEachRoleMayDoOnlyItsPart(t *testing.T) {
 		{"CreateToken", `{"token":{"name":"more","role":"ROLE_ADMIN"}}`, ""},
 		{"RevokeToken", `{"name":"more"}`, ""},
 		{"Vouch", `{}`, ""},
+		{"WriteOffUsage", `{"from":"2001-01-01T00:00:00Z","to":"2001-01-02T00:00:00Z"}`, ""},
 		{"ConfirmTime", `{"now":"` + time.Now().Format(time.RFC3339) + `"}`, ""},
 	} {
 		if strings.Contains(c.allowed, "read") || strings.Contains(c.allowed, "revoke") {

@@ -139,8 +139,7 @@ func TestABillThatMayBeShortIsRefusedOrSaysSo(t *testing.T) {
 func TestAKeeperThatCannotSaveAReportRefusesIt(t *testing.T) {
 	n := alone(t)
 	n.apply(`{"putTenant":{"id":"acme"}}`)
-	folder := filepath.Join(n.cfg.Data, usageDir)
-	must(t, errors.Join(os.Rename(folder, folder+".aside"), os.WriteFile(folder, nil, 0o600)))
+	mend := n.breakFolder()
 	conn := n.dial("a/gate", link.Usage)
 	report := allowed(thisHour(), 1)
 	var ticket nodev1.UsageTicket
@@ -151,7 +150,7 @@ func TestAKeeperThatCannotSaveAReportRefusesIt(t *testing.T) {
 		t.Error("the report was acknowledged")
 	}
 	conn.Close()
-	must(t, errors.Join(os.Remove(folder), os.Rename(folder+".aside", folder)))
+	mend()
 	n.report(allowed(thisHour(), 10))
 	n.awaitUsage("DAY", 10)
 }

@@ -1,11 +1,13 @@
 package keeper
 
 import (
+	"context"
 	"path/filepath"
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/keeper/archive"
+	"github.com/tollgate/tollgate/internal/replog"
 	"github.com/tollgate/tollgate/internal/replog/logtime"
 )
 
@@ -17,5 +19,20 @@ func (k *keeper) openArchive() (*archive.Archive, error) {
 		Settled:    func() time.Time { return time.UnixMilli(logtime.Settled(k.store.Position())) },
 		CatchingUp: func() bool { return k.log.Status().CatchingUp },
 		Current:    func() bool { return k.log.Status().Standing == nodev1.Standing_STANDING_CURRENT },
+
+		Store:   k.store,
+		Propose: func(ctx context.Context, payload []byte) (replog.Outcome, error) { return k.log.Propose(ctx, payload) },
+		Proven:  func() time.Duration { at, _ := k.log.Proven(); return at },
+		Leased:  k.leasedGates,
 	})
+}
+
+// leasedGates returns the gates that have just told this keeper that they hold a lease.
+func (k *keeper) leasedGates() (names []string) {
+	for _, g := range k.cluster.Gates() {
+		if g.LeaseMs > 0 {
+			names = append(names, g.Name)
+		}
+	}
+	return names
 }

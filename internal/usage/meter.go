@@ -43,6 +43,11 @@ const (
 // line for even hours and one for odd hours, so a call counts in the hour of its decision, whenever it is drained.
 type Meter struct {
 	chunks [maxChunks]atomic.Pointer[chunk] // each is made by Prepare, or by a call that came sooner
+
+	// hours has, for the even lines and for the odd, the hour of the first call since the last drain, or zero.
+	// The time of the drain would not tell, since a gate can be paused for any time before it.
+	hours   [2]atomic.Int64
+	drained [2]Hour // what hours last had; only the drainer uses it
 }
 
 // A chunk's lines are outside the heap, on huge pages, since with small ones most counts would miss the TLB too.
@@ -98,7 +103,11 @@ func (m *Meter) Count(v *policy.Verdict, wall clock.UnixNanos) {
 		at.CompareAndSwap(nil, newChunk())
 	}
 	c := at.Load()
-	l := &c.lines[HourOf(wall)&1][i]
+	hour := HourOf(wall)
+	if m.hours[hour&1].Load() == 0 {
+		m.hours[hour&1].CompareAndSwap(0, int64(hour))
+	}
+	l := &c.lines[hour&1][i]
 	l.calls[column].Add(1)
 	if !l.seen.Load() && !l.seen.Swap(true) && c.naming[i].CompareAndSwap(unnamed, beingNamed) {
 		c.names[i] = v.Tenant
@@ -131,13 +140,20 @@ func (t *Tally) Refusals() map[string]uint64 {
 }
 
 // Drain takes out all that has been counted. A call that is counted meanwhile is taken now or next time, and
-// never both. The hours are right if the meter is drained at least every half hour.
+// never both.
 func (m *Meter) Drain(wall clock.UnixNanos, visit func(hour Hour, tenant string, t *Tally)) {
 	var t Tally
-	nearest := HourOf(wall - int64(30*time.Minute)) // this hour and the next are the two nearest to now
+	var hours [2]Hour
+	for i := range Hour(2) {
+		// A call that the last drain just missed has left no hour, and is of the same one as before.
+		hour := HourOf(wall-int64(30*time.Minute)) + i // these two are the nearest to now
+		m.drained[hour&1] = cmp.Or(Hour(m.hours[hour&1].Swap(0)), m.drained[hour&1])
+		hours[i] = cmp.Or(m.drained[hour&1], hour)
+	}
 	for n := range m.chunks {
 		c := m.chunks[n].Load()
-		for hour := nearest; c != nil && hour < nearest+2; hour++ {
+		for h := 0; c != nil && h < len(hours); h++ {
+			hour := hours[h]
 			for i := range chunkTenants {
 				if c.naming[i].Load() == named && c.lines[hour&1][i].take(&t) {
 					visit(hour, c.names[i], &t)

@@ -117,3 +117,19 @@ func TestThePreparedTenantsFirstCallsAllocateNothing(t *testing.T) {
 		t.Errorf("%v allocations a call", allocations)
 	}
 }
+
+// A gate decides a call in the last seconds of January, and is paused before it reports that.
+func TestAPausedGateBillsACallInItsOwnHour(t *testing.T) {
+	decided := time.Date(2027, 1, 31, 23, 59, 50, 0, time.UTC)
+	for _, pause := range []time.Duration{time.Second, 40 * time.Minute, 30 * time.Hour, 31 * time.Hour} {
+		var m Meter
+		for _, at := range []time.Time{decided, decided.Add(pause + time.Minute)} {
+			m.Count(&policy.Verdict{Reason: policy.Allowed, Tenant: "acme", TenantNumber: 1}, at.UnixNano())
+			var billed time.Time
+			m.Drain(at.Add(pause).UnixNano(), func(hour Hour, _ string, _ *Tally) { billed = hour.Start() })
+			if !billed.Equal(at.Truncate(time.Hour)) {
+				t.Errorf("after a pause of %v, a call of %v is billed in the hour of %v", pause, at, billed)
+			}
+		}
+	}
+}

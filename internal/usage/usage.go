@@ -1,8 +1,8 @@
 // Package usage counts each tenant's calls, for billing and for the console. It does no I/O.
 //
 // A gate counts in a Meter, and reports what is new to a keeper (gate/usage.go). Keepers add the reports
-// up, and copy the sums from each other (keeper/archive). None of this passes through the log, and no
-// decision depends on it. docs/usage.md has the promises.
+// up, and copy the sums from each other (keeper/archive). The log names those files, and never holds a count. No
+// decision depends on any of this. docs/usage.md has the promises.
 package usage
 
 import (
@@ -14,6 +14,12 @@ import (
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 )
+
+// PartsFormat is the first format in which the log names the files of usage, and gates send numbered parts.
+const PartsFormat = 8
+
+// How long a period is kept after it has ended.
+const KeepHours, KeepDays = 48 * time.Hour, 400 * 24 * time.Hour
 
 // Counts are one tenant's calls in some period.
 type Counts struct{ Allowed, Denied, Limited uint64 }

@@ -32,7 +32,7 @@ var (
 	seed       = flag.Uint64("seed", rand.Uint64N(1e6), "chooses the regions that are harmed, and the faults of chaos")
 	running    = flag.String("cluster", "", "the cluster.json of a running cluster: audit that, and cause no faults")
 	duration   = flag.Duration("for", 2*time.Minute, "with -cluster, how long to send traffic")
-	firstCrash = flag.Duration("first-crash", 0, "with -cluster, for how long no node crashes; usage must have every call of over a minute before that")
+	firstCrash = flag.Duration("first-crash", 0, "with -cluster, for how long no node crashes; usage must have every call of over 15 s before that")
 	clockError = flag.Duration("clock-error", 0, "how far this machine's clock may be from the gates'")
 	saved      = flag.String("judge", "", "judge this saved record again, and run nothing")
 )

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -14,11 +15,11 @@ import (
 
 const (
 	neverTwice  = "usage: no call is counted twice, or in another period"
-	nothingLost = "calls that usage owed: it has every call but those of a crash's last minute"
+	nothingLost = "calls that usage owed: it has every call but those of a gate's last 15 s before its crash"
 )
 
-// usageLoss is how much a crash may lose, and how soon a call must show.
-const usageLoss = time.Minute
+// A call must show within usageDelay. A gate's crash may lose its last usageLoss, and nothing that befalls a keeper may lose any.
+const usageDelay, usageLoss = time.Minute, 15 * time.Second
 
 // Each gate's calls of each 4 s have a tenant of their own. A report that is counted twice then cannot hide behind one that is lost.
 const billedTurn, billedTurns = 4 * time.Second, 64
@@ -80,7 +81,7 @@ func (t *traffic) readBills() {
 			last = max(last, c.Got)
 		}
 	}
-	sleep(t.ctx, last+usageLoss-now())
+	sleep(t.ctx, last+usageDelay-now())
 	inParallel(t.keepers, func(keeper node) {
 		for period := range periods {
 			b, ok := t.readBill(keeper, period)
@@ -116,12 +117,26 @@ func (t *traffic) readBill(keeper node, period string) (b bill, ok bool) {
 	}
 }
 
-// mayBeLost reports whether a call's gate, or any keeper, crashed or lost its disk within a minute of the call.
+// mayBeLost reports whether a call's own gate crashed within usageLoss of the call, not counting a pause that lasted until then.
 func (j court) mayBeLost(c *call) bool {
-	return j.CrashesFrom != 0 && c.Got+usageLoss >= j.CrashesFrom || slices.ContainsFunc(j.Faults, func(f fault) bool {
-		anotherGate := strings.Contains(f.Args[1], "/gate") && f.Args[1] != c.Node
-		return slices.Contains([]string{"kill", "wipe", "restore"}, f.Args[0]) && !anotherGate && c.Sent <= f.Done && f.Began <= c.Got+usageLoss
-	})
+	var paused instant
+	for _, f := range j.Faults {
+		if !slices.Contains([]string{"all", "leader-region", regionOf(c.Node), c.Node}, f.Args[1]) {
+			continue
+		}
+		switch f.Args[0] {
+		case "pause":
+			paused = cmp.Or(paused, f.Began)
+		case "resume":
+			paused = 0
+		case "kill":
+			if c.Sent <= f.Done && cmp.Or(paused, f.Began) <= c.Got+usageLoss {
+				return true
+			}
+			paused = 0
+		}
+	}
+	return j.CrashesFrom != 0 && c.Got+usageLoss >= j.CrashesFrom
 }
 
 func (j court) usage() {
@@ -165,8 +180,8 @@ func (j court) usage() {
 	}
 }
 
-// receipts keeps from gates the receipts of reports that keepers have counted. For over a minute nothing crashes,
-// so no call may be lost. Then keepers crash while reports are in doubt, and come back with their own disks, old ones and empty ones.
+// receipts keeps from gates the receipts of reports that keepers have counted. Keepers stop and then crash
+// while reports are in doubt, and come back with their own disks, old ones and empty ones. No gate crashes, so no call may be lost.
 func receipts(s *stage) {
 	s.splice()
 	s.configure("log_retain_bytes: 65536")

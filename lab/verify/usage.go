@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -11,12 +12,12 @@ import (
 	"github.com/tollgate/tollgate/lab/record"
 )
 
-// Counted is the promise about usage: no call counts twice, and only a crash loses any. It is
+// Counted is the promise about usage: no call counts twice, and only its own gate's crash loses any. It is
 // checked only if the record has usage, and so is not among Promises.
 const Counted Promise = "counted"
 
-// crashLoss is how much of the time before it a crash may take from usage.
-const crashLoss = int64(time.Minute)
+// crashLoss is how much of the time before it a gate's crash may take from usage. Nothing that befalls a keeper may take any.
+const crashLoss = int64(15 * time.Second)
 
 // UsageTotals compares usage with the record, over all tenants.
 type UsageTotals struct {
@@ -75,9 +76,10 @@ func (v *verifier) boundUsage(events *record.Events, blocks []record.Block, tota
 		bounds[id] = new(usageBounds)
 	}
 	put := v.tenantsPut(events)
-	crashes := slices.DeleteFunc(slices.Clone(events.Faults), func(f record.Fault) bool {
-		return !slices.Contains([]string{"kill", "wipe", "restore", "damage"}, f.Verb)
-	})
+	var crashes [][]record.Fault // by gate
+	for _, gate := range v.setup.Gates {
+		crashes = append(crashes, crashesOf(gate, events.Faults))
+	}
 	visit := func(c *record.Call) {
 		column, final := usageColumns[c.Status]
 		tenants := put[c.Key]
@@ -96,7 +98,7 @@ func (v *verifier) boundUsage(events *record.Events, blocks []record.Block, tota
 		default:
 			b := bounds[tenants[0]]
 			b.answered[column]++
-			if totals.Answered++; slices.ContainsFunc(crashes, func(f record.Fault) bool { return v.mayLose(f, c) }) {
+			if totals.Answered++; slices.ContainsFunc(crashes[c.Gate], func(f record.Fault) bool { return v.mayLose(f, c) }) {
 				totals.AtRisk++
 			} else {
 				b.least[column]++
@@ -129,9 +131,28 @@ func (v *verifier) tenantsPut(events *record.Events) map[uint32][]string {
 	return put
 }
 
-// mayLose reports whether a crash may have lost a call's count. Any gate may have reported to any keeper.
+// crashesOf returns the faults that killed a gate. If it was paused at the time, the crash begins with the pause.
+func crashesOf(gate string, faults []record.Fault) (crashes []record.Fault) {
+	region, _, _ := strings.Cut(gate, "/")
+	paused := int64(0)
+	for _, f := range faults {
+		if len(f.Targets) > 0 && !slices.Contains([]string{"all", region, gate}, f.Targets[0]) {
+			continue
+		}
+		switch f.Verb {
+		case "pause":
+			paused = cmp.Or(paused, f.Began)
+		case "resume":
+			paused = 0
+		case "kill", "damage":
+			f.Began, paused = cmp.Or(paused, f.Began), 0
+			crashes = append(crashes, f)
+		}
+	}
+	return crashes
+}
+
+// mayLose reports whether a crash of its gate may have lost a call's count.
 func (v *verifier) mayLose(crash record.Fault, c *record.Call) bool {
-	isOtherGate := func(target string) bool { return strings.Contains(target, "/gate") && target != v.setup.Gates[c.Gate] }
-	spared := len(crash.Targets) == 1 && isOtherGate(crash.Targets[0])
-	return !spared && c.Answered+v.skew >= crash.Began-crashLoss && c.Sent <= crash.Done+v.skew
+	return c.Answered+v.skew >= crash.Began-crashLoss && c.Sent <= crash.Done+v.skew
 }

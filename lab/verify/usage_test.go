@@ -20,6 +20,8 @@ func TestUsageMustLieBetweenWhatSurvivedAndWhatWasSent(t *testing.T) {
 		{"a denial as an allow", [3]uint64{3, 0, 0}, "", false},
 		{"lost in a crash", [3]uint64{1, 0, 0}, "east/gate-0", true},
 		{"lost over a minute before a crash", [3]uint64{0, 0, 0}, "east", false},
+		{"lost in a keeper's crash", [3]uint64{1, 1, 0}, "east/keeper-0", false},
+		{"lost in another region's crash", [3]uint64{1, 1, 0}, "west", false},
 		{"lost in another gate's crash", [3]uint64{1, 1, 0}, "west/gate-0", false},
 	} {
 		h, dir := newHand(), t.TempDir()

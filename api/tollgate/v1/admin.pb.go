@@ -5436,7 +5436,7 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\vROLE_TENANT\x10\x03\x12\x0e\n" +
 	"\n" +
 	"ROLE_ADMIN\x10\x04\x12\x10\n" +
-	"\fROLE_ON_CALL\x10\x052\xd7\x13\n" +
+	"\fROLE_ON_CALL\x10\x052\xaf\x14\n" +
 	"\fAdminService\x12>\n" +
 	"\x05Apply\x12\x19.tollgate.v1.ApplyRequest\x1a\x1a.tollgate.v1.ApplyResponse\x12E\n" +
 	"\x06Import\x12\x1a.tollgate.v1.ImportRequest\x1a\x1b.tollgate.v1.ImportResponse(\x010\x01\x12D\n" +
@@ -5456,7 +5456,8 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\x12ListReservedScopes\x12&.tollgate.v1.ListReservedScopesRequest\x1a'.tollgate.v1.ListReservedScopesResponse\x12S\n" +
 	"\fListSessions\x12 .tollgate.v1.ListSessionsRequest\x1a!.tollgate.v1.ListSessionsResponse\x12>\n" +
 	"\x05Quota\x12\x19.tollgate.v1.QuotaRequest\x1a\x1a.tollgate.v1.QuotaResponse\x12J\n" +
-	"\tListUsage\x12\x1d.tollgate.v1.ListUsageRequest\x1a\x1e.tollgate.v1.ListUsageResponse\x12D\n" +
+	"\tListUsage\x12\x1d.tollgate.v1.ListUsageRequest\x1a\x1e.tollgate.v1.ListUsageResponse\x12V\n" +
+	"\rWriteOffUsage\x12!.tollgate.v1.WriteOffUsageRequest\x1a\".tollgate.v1.WriteOffUsageResponse\x12D\n" +
 	"\aTraffic\x12\x1b.tollgate.v1.TrafficRequest\x1a\x1c.tollgate.v1.TrafficResponse\x12P\n" +
 	"\vShadowRules\x12\x1f.tollgate.v1.ShadowRulesRequest\x1a .tollgate.v1.ShadowRulesResponse\x12S\n" +
 	"\fReopenLimits\x12 .tollgate.v1.ReopenLimitsRequest\x1a!.tollgate.v1.ReopenLimitsResponse\x12J\n" +
@@ -5576,11 +5577,13 @@ var file_tollgate_v1_admin_proto_goTypes = []any{
 	(*durationpb.Duration)(nil),        // 84: google.protobuf.Duration
 	(*Plan)(nil),                       // 85: tollgate.v1.Plan
 	(*ListUsageRequest)(nil),           // 86: tollgate.v1.ListUsageRequest
-	(*TrafficRequest)(nil),             // 87: tollgate.v1.TrafficRequest
-	(*ShadowRulesRequest)(nil),         // 88: tollgate.v1.ShadowRulesRequest
-	(*ListUsageResponse)(nil),          // 89: tollgate.v1.ListUsageResponse
-	(*TrafficResponse)(nil),            // 90: tollgate.v1.TrafficResponse
-	(*ShadowRulesResponse)(nil),        // 91: tollgate.v1.ShadowRulesResponse
+	(*WriteOffUsageRequest)(nil),       // 87: tollgate.v1.WriteOffUsageRequest
+	(*TrafficRequest)(nil),             // 88: tollgate.v1.TrafficRequest
+	(*ShadowRulesRequest)(nil),         // 89: tollgate.v1.ShadowRulesRequest
+	(*ListUsageResponse)(nil),          // 90: tollgate.v1.ListUsageResponse
+	(*WriteOffUsageResponse)(nil),      // 91: tollgate.v1.WriteOffUsageResponse
+	(*TrafficResponse)(nil),            // 92: tollgate.v1.TrafficResponse
+	(*ShadowRulesResponse)(nil),        // 93: tollgate.v1.ShadowRulesResponse
 }
 var file_tollgate_v1_admin_proto_depIdxs = []int32{
 	78, // 0: tollgate.v1.ApplyRequest.changes:type_name -> tollgate.v1.Change
@@ -5658,56 +5661,58 @@ var file_tollgate_v1_admin_proto_depIdxs = []int32{
 	42, // 72: tollgate.v1.AdminService.ListSessions:input_type -> tollgate.v1.ListSessionsRequest
 	73, // 73: tollgate.v1.AdminService.Quota:input_type -> tollgate.v1.QuotaRequest
 	86, // 74: tollgate.v1.AdminService.ListUsage:input_type -> tollgate.v1.ListUsageRequest
-	87, // 75: tollgate.v1.AdminService.Traffic:input_type -> tollgate.v1.TrafficRequest
-	88, // 76: tollgate.v1.AdminService.ShadowRules:input_type -> tollgate.v1.ShadowRulesRequest
-	71, // 77: tollgate.v1.AdminService.ReopenLimits:input_type -> tollgate.v1.ReopenLimitsRequest
-	45, // 78: tollgate.v1.AdminService.ListAudit:input_type -> tollgate.v1.ListAuditRequest
-	49, // 79: tollgate.v1.AdminService.CreateToken:input_type -> tollgate.v1.CreateTokenRequest
-	51, // 80: tollgate.v1.AdminService.RevokeToken:input_type -> tollgate.v1.RevokeTokenRequest
-	53, // 81: tollgate.v1.AdminService.ListTokens:input_type -> tollgate.v1.ListTokensRequest
-	55, // 82: tollgate.v1.AdminService.WhoAmI:input_type -> tollgate.v1.WhoAmIRequest
-	57, // 83: tollgate.v1.AdminService.AddMember:input_type -> tollgate.v1.AddMemberRequest
-	59, // 84: tollgate.v1.AdminService.PromoteMember:input_type -> tollgate.v1.PromoteMemberRequest
-	61, // 85: tollgate.v1.AdminService.RemoveMember:input_type -> tollgate.v1.RemoveMemberRequest
-	63, // 86: tollgate.v1.AdminService.Vouch:input_type -> tollgate.v1.VouchRequest
-	65, // 87: tollgate.v1.AdminService.ConfirmTime:input_type -> tollgate.v1.ConfirmTimeRequest
-	67, // 88: tollgate.v1.AdminService.RaiseFormat:input_type -> tollgate.v1.RaiseFormatRequest
-	69, // 89: tollgate.v1.AdminService.Backup:input_type -> tollgate.v1.BackupRequest
-	2,  // 90: tollgate.v1.AdminService.Apply:output_type -> tollgate.v1.ApplyResponse
-	7,  // 91: tollgate.v1.AdminService.Import:output_type -> tollgate.v1.ImportResponse
-	9,  // 92: tollgate.v1.AdminService.Enforce:output_type -> tollgate.v1.EnforceResponse
-	4,  // 93: tollgate.v1.AdminService.Undo:output_type -> tollgate.v1.UndoResponse
-	12, // 94: tollgate.v1.AdminService.Explain:output_type -> tollgate.v1.ExplainResponse
-	14, // 95: tollgate.v1.AdminService.Why:output_type -> tollgate.v1.WhyResponse
-	18, // 96: tollgate.v1.AdminService.Status:output_type -> tollgate.v1.StatusResponse
-	25, // 97: tollgate.v1.AdminService.ListTenants:output_type -> tollgate.v1.ListTenantsResponse
-	27, // 98: tollgate.v1.AdminService.ListKeys:output_type -> tollgate.v1.ListKeysResponse
-	30, // 99: tollgate.v1.AdminService.GetKey:output_type -> tollgate.v1.GetKeyResponse
-	32, // 100: tollgate.v1.AdminService.FindUnknownKeys:output_type -> tollgate.v1.FindUnknownKeysResponse
-	34, // 101: tollgate.v1.AdminService.ListRules:output_type -> tollgate.v1.ListRulesResponse
-	36, // 102: tollgate.v1.AdminService.ListLimits:output_type -> tollgate.v1.ListLimitsResponse
-	38, // 103: tollgate.v1.AdminService.ListPlans:output_type -> tollgate.v1.ListPlansResponse
-	41, // 104: tollgate.v1.AdminService.ListReservedScopes:output_type -> tollgate.v1.ListReservedScopesResponse
-	43, // 105: tollgate.v1.AdminService.ListSessions:output_type -> tollgate.v1.ListSessionsResponse
-	74, // 106: tollgate.v1.AdminService.Quota:output_type -> tollgate.v1.QuotaResponse
-	89, // 107: tollgate.v1.AdminService.ListUsage:output_type -> tollgate.v1.ListUsageResponse
-	90, // 108: tollgate.v1.AdminService.Traffic:output_type -> tollgate.v1.TrafficResponse
-	91, // 109: tollgate.v1.AdminService.ShadowRules:output_type -> tollgate.v1.ShadowRulesResponse
-	72, // 110: tollgate.v1.AdminService.ReopenLimits:output_type -> tollgate.v1.ReopenLimitsResponse
-	46, // 111: tollgate.v1.AdminService.ListAudit:output_type -> tollgate.v1.ListAuditResponse
-	50, // 112: tollgate.v1.AdminService.CreateToken:output_type -> tollgate.v1.CreateTokenResponse
-	52, // 113: tollgate.v1.AdminService.RevokeToken:output_type -> tollgate.v1.RevokeTokenResponse
-	54, // 114: tollgate.v1.AdminService.ListTokens:output_type -> tollgate.v1.ListTokensResponse
-	56, // 115: tollgate.v1.AdminService.WhoAmI:output_type -> tollgate.v1.WhoAmIResponse
-	58, // 116: tollgate.v1.AdminService.AddMember:output_type -> tollgate.v1.AddMemberResponse
-	60, // 117: tollgate.v1.AdminService.PromoteMember:output_type -> tollgate.v1.PromoteMemberResponse
-	62, // 118: tollgate.v1.AdminService.RemoveMember:output_type -> tollgate.v1.RemoveMemberResponse
-	64, // 119: tollgate.v1.AdminService.Vouch:output_type -> tollgate.v1.VouchResponse
-	66, // 120: tollgate.v1.AdminService.ConfirmTime:output_type -> tollgate.v1.ConfirmTimeResponse
-	68, // 121: tollgate.v1.AdminService.RaiseFormat:output_type -> tollgate.v1.RaiseFormatResponse
-	70, // 122: tollgate.v1.AdminService.Backup:output_type -> tollgate.v1.BackupResponse
-	90, // [90:123] is the sub-list for method output_type
-	57, // [57:90] is the sub-list for method input_type
+	87, // 75: tollgate.v1.AdminService.WriteOffUsage:input_type -> tollgate.v1.WriteOffUsageRequest
+	88, // 76: tollgate.v1.AdminService.Traffic:input_type -> tollgate.v1.TrafficRequest
+	89, // 77: tollgate.v1.AdminService.ShadowRules:input_type -> tollgate.v1.ShadowRulesRequest
+	71, // 78: tollgate.v1.AdminService.ReopenLimits:input_type -> tollgate.v1.ReopenLimitsRequest
+	45, // 79: tollgate.v1.AdminService.ListAudit:input_type -> tollgate.v1.ListAuditRequest
+	49, // 80: tollgate.v1.AdminService.CreateToken:input_type -> tollgate.v1.CreateTokenRequest
+	51, // 81: tollgate.v1.AdminService.RevokeToken:input_type -> tollgate.v1.RevokeTokenRequest
+	53, // 82: tollgate.v1.AdminService.ListTokens:input_type -> tollgate.v1.ListTokensRequest
+	55, // 83: tollgate.v1.AdminService.WhoAmI:input_type -> tollgate.v1.WhoAmIRequest
+	57, // 84: tollgate.v1.AdminService.AddMember:input_type -> tollgate.v1.AddMemberRequest
+	59, // 85: tollgate.v1.AdminService.PromoteMember:input_type -> tollgate.v1.PromoteMemberRequest
+	61, // 86: tollgate.v1.AdminService.RemoveMember:input_type -> tollgate.v1.RemoveMemberRequest
+	63, // 87: tollgate.v1.AdminService.Vouch:input_type -> tollgate.v1.VouchRequest
+	65, // 88: tollgate.v1.AdminService.ConfirmTime:input_type -> tollgate.v1.ConfirmTimeRequest
+	67, // 89: tollgate.v1.AdminService.RaiseFormat:input_type -> tollgate.v1.RaiseFormatRequest
+	69, // 90: tollgate.v1.AdminService.Backup:input_type -> tollgate.v1.BackupRequest
+	2,  // 91: tollgate.v1.AdminService.Apply:output_type -> tollgate.v1.ApplyResponse
+	7,  // 92: tollgate.v1.AdminService.Import:output_type -> tollgate.v1.ImportResponse
+	9,  // 93: tollgate.v1.AdminService.Enforce:output_type -> tollgate.v1.EnforceResponse
+	4,  // 94: tollgate.v1.AdminService.Undo:output_type -> tollgate.v1.UndoResponse
+	12, // 95: tollgate.v1.AdminService.Explain:output_type -> tollgate.v1.ExplainResponse
+	14, // 96: tollgate.v1.AdminService.Why:output_type -> tollgate.v1.WhyResponse
+	18, // 97: tollgate.v1.AdminService.Status:output_type -> tollgate.v1.StatusResponse
+	25, // 98: tollgate.v1.AdminService.ListTenants:output_type -> tollgate.v1.ListTenantsResponse
+	27, // 99: tollgate.v1.AdminService.ListKeys:output_type -> tollgate.v1.ListKeysResponse
+	30, // 100: tollgate.v1.AdminService.GetKey:output_type -> tollgate.v1.GetKeyResponse
+	32, // 101: tollgate.v1.AdminService.FindUnknownKeys:output_type -> tollgate.v1.FindUnknownKeysResponse
+	34, // 102: tollgate.v1.AdminService.ListRules:output_type -> tollgate.v1.ListRulesResponse
+	36, // 103: tollgate.v1.AdminService.ListLimits:output_type -> tollgate.v1.ListLimitsResponse
+	38, // 104: tollgate.v1.AdminService.ListPlans:output_type -> tollgate.v1.ListPlansResponse
+	41, // 105: tollgate.v1.AdminService.ListReservedScopes:output_type -> tollgate.v1.ListReservedScopesResponse
+	43, // 106: tollgate.v1.AdminService.ListSessions:output_type -> tollgate.v1.ListSessionsResponse
+	74, // 107: tollgate.v1.AdminService.Quota:output_type -> tollgate.v1.QuotaResponse
+	90, // 108: tollgate.v1.AdminService.ListUsage:output_type -> tollgate.v1.ListUsageResponse
+	91, // 109: tollgate.v1.AdminService.WriteOffUsage:output_type -> tollgate.v1.WriteOffUsageResponse
+	92, // 110: tollgate.v1.AdminService.Traffic:output_type -> tollgate.v1.TrafficResponse
+	93, // 111: tollgate.v1.AdminService.ShadowRules:output_type -> tollgate.v1.ShadowRulesResponse
+	72, // 112: tollgate.v1.AdminService.ReopenLimits:output_type -> tollgate.v1.ReopenLimitsResponse
+	46, // 113: tollgate.v1.AdminService.ListAudit:output_type -> tollgate.v1.ListAuditResponse
+	50, // 114: tollgate.v1.AdminService.CreateToken:output_type -> tollgate.v1.CreateTokenResponse
+	52, // 115: tollgate.v1.AdminService.RevokeToken:output_type -> tollgate.v1.RevokeTokenResponse
+	54, // 116: tollgate.v1.AdminService.ListTokens:output_type -> tollgate.v1.ListTokensResponse
+	56, // 117: tollgate.v1.AdminService.WhoAmI:output_type -> tollgate.v1.WhoAmIResponse
+	58, // 118: tollgate.v1.AdminService.AddMember:output_type -> tollgate.v1.AddMemberResponse
+	60, // 119: tollgate.v1.AdminService.PromoteMember:output_type -> tollgate.v1.PromoteMemberResponse
+	62, // 120: tollgate.v1.AdminService.RemoveMember:output_type -> tollgate.v1.RemoveMemberResponse
+	64, // 121: tollgate.v1.AdminService.Vouch:output_type -> tollgate.v1.VouchResponse
+	66, // 122: tollgate.v1.AdminService.ConfirmTime:output_type -> tollgate.v1.ConfirmTimeResponse
+	68, // 123: tollgate.v1.AdminService.RaiseFormat:output_type -> tollgate.v1.RaiseFormatResponse
+	70, // 124: tollgate.v1.AdminService.Backup:output_type -> tollgate.v1.BackupResponse
+	91, // [91:125] is the sub-list for method output_type
+	57, // [57:91] is the sub-list for method input_type
 	57, // [57:57] is the sub-list for extension type_name
 	57, // [57:57] is the sub-list for extension extendee
 	0,  // [0:57] is the sub-list for field type_name

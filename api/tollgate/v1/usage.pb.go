@@ -237,6 +237,104 @@ func (x *ListUsageResponse) GetPartial() bool {
 	return false
 }
 
+type WriteOffUsageRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Bills for the time from `from` until just before `to` no longer wait. Both are needed.
+	From          *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteOffUsageRequest) Reset() {
+	*x = WriteOffUsageRequest{}
+	mi := &file_tollgate_v1_usage_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteOffUsageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteOffUsageRequest) ProtoMessage() {}
+
+func (x *WriteOffUsageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_usage_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteOffUsageRequest.ProtoReflect.Descriptor instead.
+func (*WriteOffUsageRequest) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_usage_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *WriteOffUsageRequest) GetFrom() *timestamppb.Timestamp {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *WriteOffUsageRequest) GetTo() *timestamppb.Timestamp {
+	if x != nil {
+		return x.To
+	}
+	return nil
+}
+
+type WriteOffUsageResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In words, each period that has lost a file, and each node whose counts are no longer awaited.
+	WrittenOff    []string `protobuf:"bytes,1,rep,name=written_off,json=writtenOff,proto3" json:"written_off,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteOffUsageResponse) Reset() {
+	*x = WriteOffUsageResponse{}
+	mi := &file_tollgate_v1_usage_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteOffUsageResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteOffUsageResponse) ProtoMessage() {}
+
+func (x *WriteOffUsageResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_usage_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteOffUsageResponse.ProtoReflect.Descriptor instead.
+func (*WriteOffUsageResponse) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_usage_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *WriteOffUsageResponse) GetWrittenOff() []string {
+	if x != nil {
+		return x.WrittenOff
+	}
+	return nil
+}
+
 // Usage is one tenant's calls in one period, summed over all regions. A call that was told to
 // retry, or whose key names no tenant, is not counted.
 type Usage struct {
@@ -255,7 +353,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_tollgate_v1_usage_proto_msgTypes[2]
+	mi := &file_tollgate_v1_usage_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -267,7 +365,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_usage_proto_msgTypes[2]
+	mi := &file_tollgate_v1_usage_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -280,7 +378,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_usage_proto_rawDescGZIP(), []int{2}
+	return file_tollgate_v1_usage_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Usage) GetTenant() string {
@@ -333,7 +431,7 @@ type TrafficRequest struct {
 
 func (x *TrafficRequest) Reset() {
 	*x = TrafficRequest{}
-	mi := &file_tollgate_v1_usage_proto_msgTypes[3]
+	mi := &file_tollgate_v1_usage_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -345,7 +443,7 @@ func (x *TrafficRequest) String() string {
 func (*TrafficRequest) ProtoMessage() {}
 
 func (x *TrafficRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_usage_proto_msgTypes[3]
+	mi := &file_tollgate_v1_usage_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -358,7 +456,7 @@ func (x *TrafficRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficRequest.ProtoReflect.Descriptor instead.
 func (*TrafficRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_usage_proto_rawDescGZIP(), []int{3}
+	return file_tollgate_v1_usage_proto_rawDescGZIP(), []int{5}
 }
 
 // TrafficResponse is a recent picture for people. Unlike usage it is approximate, and is not kept.
@@ -373,7 +471,7 @@ type TrafficResponse struct {
 
 func (x *TrafficResponse) Reset() {
 	*x = TrafficResponse{}
-	mi := &file_tollgate_v1_usage_proto_msgTypes[4]
+	mi := &file_tollgate_v1_usage_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -385,7 +483,7 @@ func (x *TrafficResponse) String() string {
 func (*TrafficResponse) ProtoMessage() {}
 
 func (x *TrafficResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_usage_proto_msgTypes[4]
+	mi := &file_tollgate_v1_usage_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -398,7 +496,7 @@ func (x *TrafficResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficResponse.ProtoReflect.Descriptor instead.
 func (*TrafficResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_usage_proto_rawDescGZIP(), []int{4}
+	return file_tollgate_v1_usage_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TrafficResponse) GetRegions() []*RegionTraffic {
@@ -432,7 +530,7 @@ type RegionTraffic struct {
 
 func (x *RegionTraffic) Reset() {
 	*x = RegionTraffic{}
-	mi := &file_tollgate_v1_usage_proto_msgTypes[5]
+	mi := &file_tollgate_v1_usage_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -444,7 +542,7 @@ func (x *RegionTraffic) String() string {
 func (*RegionTraffic) ProtoMessage() {}
 
 func (x *RegionTraffic) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_usage_proto_msgTypes[5]
+	mi := &file_tollgate_v1_usage_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -457,7 +555,7 @@ func (x *RegionTraffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionTraffic.ProtoReflect.Descriptor instead.
 func (*RegionTraffic) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_usage_proto_rawDescGZIP(), []int{5}
+	return file_tollgate_v1_usage_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RegionTraffic) GetRegion() string {
@@ -507,7 +605,7 @@ type RefusedTenant struct {
 
 func (x *RefusedTenant) Reset() {
 	*x = RefusedTenant{}
-	mi := &file_tollgate_v1_usage_proto_msgTypes[6]
+	mi := &file_tollgate_v1_usage_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -519,7 +617,7 @@ func (x *RefusedTenant) String() string {
 func (*RefusedTenant) ProtoMessage() {}
 
 func (x *RefusedTenant) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_usage_proto_msgTypes[6]
+	mi := &file_tollgate_v1_usage_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -532,7 +630,7 @@ func (x *RefusedTenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedTenant.ProtoReflect.Descriptor instead.
 func (*RefusedTenant) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_usage_proto_rawDescGZIP(), []int{6}
+	return file_tollgate_v1_usage_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RefusedTenant) GetTenant() string {
@@ -566,7 +664,13 @@ const file_tollgate_v1_usage_proto_rawDesc = "" +
 	"\x05usage\x18\x01 \x03(\v2\x12.tollgate.v1.UsageR\x05usage\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12%\n" +
 	"\x0esilent_keepers\x18\x03 \x03(\tR\rsilentKeepers\x12\x18\n" +
-	"\apartial\x18A \x01(\bR\apartial\"\xcb\x01\n" +
+	"\apartial\x18A \x01(\bR\apartial\"r\n" +
+	"\x14WriteOffUsageRequest\x12.\n" +
+	"\x04from\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12*\n" +
+	"\x02to\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\"8\n" +
+	"\x15WriteOffUsageResponse\x12\x1f\n" +
+	"\vwritten_off\x18\x01 \x03(\tR\n" +
+	"writtenOff\"\xcb\x01\n" +
 	"\x05Usage\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x120\n" +
 	"\x05start\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12,\n" +
@@ -615,36 +719,40 @@ func file_tollgate_v1_usage_proto_rawDescGZIP() []byte {
 }
 
 var file_tollgate_v1_usage_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tollgate_v1_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_tollgate_v1_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_tollgate_v1_usage_proto_goTypes = []any{
 	(UsagePeriod)(0),              // 0: tollgate.v1.UsagePeriod
 	(*ListUsageRequest)(nil),      // 1: tollgate.v1.ListUsageRequest
 	(*ListUsageResponse)(nil),     // 2: tollgate.v1.ListUsageResponse
-	(*Usage)(nil),                 // 3: tollgate.v1.Usage
-	(*TrafficRequest)(nil),        // 4: tollgate.v1.TrafficRequest
-	(*TrafficResponse)(nil),       // 5: tollgate.v1.TrafficResponse
-	(*RegionTraffic)(nil),         // 6: tollgate.v1.RegionTraffic
-	(*RefusedTenant)(nil),         // 7: tollgate.v1.RefusedTenant
-	nil,                           // 8: tollgate.v1.RegionTraffic.PerSecondEntry
-	nil,                           // 9: tollgate.v1.RefusedTenant.ReasonsEntry
-	(*timestamppb.Timestamp)(nil), // 10: google.protobuf.Timestamp
+	(*WriteOffUsageRequest)(nil),  // 3: tollgate.v1.WriteOffUsageRequest
+	(*WriteOffUsageResponse)(nil), // 4: tollgate.v1.WriteOffUsageResponse
+	(*Usage)(nil),                 // 5: tollgate.v1.Usage
+	(*TrafficRequest)(nil),        // 6: tollgate.v1.TrafficRequest
+	(*TrafficResponse)(nil),       // 7: tollgate.v1.TrafficResponse
+	(*RegionTraffic)(nil),         // 8: tollgate.v1.RegionTraffic
+	(*RefusedTenant)(nil),         // 9: tollgate.v1.RefusedTenant
+	nil,                           // 10: tollgate.v1.RegionTraffic.PerSecondEntry
+	nil,                           // 11: tollgate.v1.RefusedTenant.ReasonsEntry
+	(*timestamppb.Timestamp)(nil), // 12: google.protobuf.Timestamp
 }
 var file_tollgate_v1_usage_proto_depIdxs = []int32{
 	0,  // 0: tollgate.v1.ListUsageRequest.period:type_name -> tollgate.v1.UsagePeriod
-	10, // 1: tollgate.v1.ListUsageRequest.from:type_name -> google.protobuf.Timestamp
-	10, // 2: tollgate.v1.ListUsageRequest.to:type_name -> google.protobuf.Timestamp
-	3,  // 3: tollgate.v1.ListUsageResponse.usage:type_name -> tollgate.v1.Usage
-	10, // 4: tollgate.v1.Usage.start:type_name -> google.protobuf.Timestamp
-	10, // 5: tollgate.v1.Usage.end:type_name -> google.protobuf.Timestamp
-	6,  // 6: tollgate.v1.TrafficResponse.regions:type_name -> tollgate.v1.RegionTraffic
-	7,  // 7: tollgate.v1.TrafficResponse.most_refused:type_name -> tollgate.v1.RefusedTenant
-	8,  // 8: tollgate.v1.RegionTraffic.per_second:type_name -> tollgate.v1.RegionTraffic.PerSecondEntry
-	9,  // 9: tollgate.v1.RefusedTenant.reasons:type_name -> tollgate.v1.RefusedTenant.ReasonsEntry
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	12, // 1: tollgate.v1.ListUsageRequest.from:type_name -> google.protobuf.Timestamp
+	12, // 2: tollgate.v1.ListUsageRequest.to:type_name -> google.protobuf.Timestamp
+	5,  // 3: tollgate.v1.ListUsageResponse.usage:type_name -> tollgate.v1.Usage
+	12, // 4: tollgate.v1.WriteOffUsageRequest.from:type_name -> google.protobuf.Timestamp
+	12, // 5: tollgate.v1.WriteOffUsageRequest.to:type_name -> google.protobuf.Timestamp
+	12, // 6: tollgate.v1.Usage.start:type_name -> google.protobuf.Timestamp
+	12, // 7: tollgate.v1.Usage.end:type_name -> google.protobuf.Timestamp
+	8,  // 8: tollgate.v1.TrafficResponse.regions:type_name -> tollgate.v1.RegionTraffic
+	9,  // 9: tollgate.v1.TrafficResponse.most_refused:type_name -> tollgate.v1.RefusedTenant
+	10, // 10: tollgate.v1.RegionTraffic.per_second:type_name -> tollgate.v1.RegionTraffic.PerSecondEntry
+	11, // 11: tollgate.v1.RefusedTenant.reasons:type_name -> tollgate.v1.RefusedTenant.ReasonsEntry
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_v1_usage_proto_init() }
@@ -658,7 +766,7 @@ func file_tollgate_v1_usage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_v1_usage_proto_rawDesc), len(file_tollgate_v1_usage_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -8,11 +8,13 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/keeper/archive"
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/sys/clock"
+	"github.com/tollgate/tollgate/internal/usage"
 )
 
 // ListUsage counts a tenant's calls, or every tenant's, by period.
@@ -57,7 +59,7 @@ func (s *Service) usagePage(ctx context.Context, q archive.Query, from archive.C
 			return errNoTenant(q.Tenant)
 		}
 		losses := s.Archive.Losses()
-		if doubt = s.Archive.Doubt(q); doubt != nil && !allowPartial {
+		if doubt = s.Archive.Doubt(v, q); doubt != nil && !allowPartial {
 			return nil
 		}
 		rows, next, err := s.Archive.Usage(ctx, q, from)
@@ -71,6 +73,32 @@ func (s *Service) usagePage(ctx context.Context, q archive.Query, from archive.C
 		return err
 	})
 	return page, doubt, err
+}
+
+// WriteOffUsage gives up whatever some periods' bills are waiting for. If it comes back after all, it counts again.
+func (s *Service) WriteOffUsage(ctx context.Context, req *connect.Request[v1.WriteOffUsageRequest]) (*connect.Response[v1.WriteOffUsageResponse], error) {
+	from, to := req.Msg.From.AsTime(), req.Msg.To.AsTime()
+	if req.Msg.From == nil || req.Msg.To == nil || !from.Before(to) {
+		return nil, invalid("from and to: give both, and to after from")
+	}
+	if err := s.prove(ctx); err != nil {
+		return nil, err
+	}
+	var command *nodev1.UsageCommand
+	r := new(v1.WriteOffUsageResponse)
+	err := s.scan(ctx, func(v *store.View) (err error) {
+		if v.Head.Format < usage.PartsFormat {
+			return failure(connect.CodeFailedPrecondition, "this needs format %d: run `tollgate upgrade finish`", usage.PartsFormat)
+		}
+		if command, r.WrittenOff, err = s.Archive.WriteOff(v, from, to); err != nil {
+			return failure(connect.CodeUnavailable, "%s %w", s.Keeper.Name, err)
+		}
+		return nil
+	})
+	if err == nil && len(r.WrittenOff) > 0 {
+		_, err = s.commit(ctx, &nodev1.Command{Kind: &nodev1.Command_Usage{Usage: command}})
+	}
+	return respond(r, err)
 }
 
 const usageToken = "%d-%d"

@@ -1,12 +1,20 @@
 // Package archive is a keeper's history of usage: a folder of files, of which every keeper has a copy.
 //
-// A keeper adds the reports of its gates (reports.go) to sheets: one for the hour, and one for the day. A sheet has
+// A keeper adds what its gates have counted to sheets: one for the hour, and one for the day. A sheet has
 // a random id and only one writer, the process that began it, which saves it as a file with a rising version
 // (sheet.go). A period's usage is the sum of its sheets (query.go). Keepers copy from each other any file of which
 // they lack the latest version (copy.go). Copying replaces and never adds, so it can count nothing twice, whether a
 // disk is old, empty or restored. Keys' last uses are files too, which merge by taking the later day (keys.go).
 //
-// Nothing here touches the log or the store. So usage is in no snapshot, and nothing waits for it.
+// Gates send numbered parts, and keep each until the log has it (parts.go). A new version of a sheet begins as a
+// draft, which a majority of regions syncs (drafts.go). One command then names the drafts and the parts that are in
+// them (enter.go), and the store takes no part twice. Only then does a draft get its plain name. So a file with a
+// plain name always counts, wherever it came from, and the log adopts any that it does not know. The store's names
+// say what a bill must have, and its rows for gates say how far each has reported (doubt.go).
+//
+// Before format 8 the log has no part in this. A gate's report then has a ticket, and is bound to one keeper (reports.go, journal.go).
+//
+// No count is in the log or in a snapshot, and no decision, lease or vote waits for anything here.
 package archive
 
 import (
@@ -18,7 +26,10 @@ import (
 	"golang.org/x/time/rate"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/keeper/store"
+	"github.com/tollgate/tollgate/internal/replog"
 	"github.com/tollgate/tollgate/internal/sys/clock"
+	"github.com/tollgate/tollgate/internal/usage"
 	"github.com/tollgate/tollgate/internal/wire/link"
 	"github.com/tollgate/tollgate/internal/wire/pki"
 )
@@ -48,6 +59,12 @@ type Config struct {
 	CatchingUp func() bool
 	// Current reports whether the keeper has caught up with the log, and so knows who the members are.
 	Current func() bool
+
+	// Without a Store, the archive takes only reports with tickets, and needs none of the rest.
+	Store   *store.Store
+	Propose func(context.Context, []byte) (replog.Outcome, error)
+	Proven  func() time.Duration // as replog.Log has it
+	Leased  func() []string      // the gates that hold a lease now, as far as this keeper knows
 }
 
 // An Archive is safe for concurrent use.
@@ -58,6 +75,8 @@ type Archive struct {
 	keys     *lastUses
 	copier   *copier
 	journal  *journal
+	inbox    *inbox
+	writer   *writer
 	history  history
 	recent   recent
 	saving   sync.Mutex // held while sheets are saved
@@ -71,7 +90,7 @@ func Open(cfg Config) (*Archive, error) {
 		return nil, err
 	}
 	a := &Archive{Config: cfg, folder: f, intake: newIntake(cfg.IsTenant), keys: openLastUses(f), warnings: rate.Sometimes{Interval: time.Minute}}
-	a.copier = newCopier(a)
+	a.copier, a.inbox, a.writer = newCopier(a), openInbox(a), newWriter(a)
 	if a.journal, err = openJournal(f); err != nil {
 		return nil, err
 	}
@@ -89,6 +108,7 @@ func Open(cfg Config) (*Archive, error) {
 func (a *Archive) Register(s *link.Server) {
 	s.Handle(link.Usage, pki.Gate, a.serveGate)
 	s.Handle(lane, pki.Keeper, a.copier.serve)
+	s.Handle(draftLane, pki.Keeper, a.serveDrafts)
 }
 
 // Run saves and copies files until ctx ends. Call Finish before that.
@@ -97,6 +117,10 @@ func (a *Archive) Run(ctx context.Context) error {
 	defer running.Wait()
 	running.Go(func() { a.copier.run(ctx) })
 	running.Go(func() { a.checkFiles(ctx) })
+	if a.Store != nil {
+		running.Go(func() { a.writer.run(ctx) })
+		running.Go(func() { a.resolveDrafts(ctx) })
+	}
 	running.Go(func() {
 		for pause := keysPause(0); clock.Sleep(ctx, pause); {
 			size, err := a.keys.saveNext()
@@ -118,8 +142,18 @@ func (a *Archive) Finish(ctx context.Context) {
 	await(ctx, exchangeLinger, a.intake.idle)
 	a.intake.close()
 	a.save()
-	a.warn(a.keys.savePending())
+	var handing sync.WaitGroup
+	uses, err := a.keys.savePending()
+	if a.warn(err); len(uses) > 0 {
+		handing.Go(func() { a.handOverUses(ctx, uses) })
+	}
+	a.inbox.close()
+	a.writer.hurry()
+	await(ctx, exchangeLinger, func() bool { return a.inbox.isEmpty() || !a.entersParts() })
+	a.warn(a.inbox.save())
 	await(ctx, copyLinger, a.copier.copiedOrAlone)
+	a.view(a.promoteNamed)
+	handing.Wait()
 }
 
 // save writes the sheets that have changed, and returns how many rows they have.
@@ -141,6 +175,20 @@ func (a *Archive) save() (rows int) {
 	a.folder.changeCondition(func(c *condition) { c.unsaved = failed != nil })
 	a.journal.trim(a.Settled())
 	return rows
+}
+
+// format returns the cluster's format, or zero if this keeper does not know it yet.
+func (a *Archive) format() uint32 {
+	if a.Store == nil || a.Store.Position() == nil {
+		return 0
+	}
+	return a.Store.Format()
+}
+
+// view calls use with the store's state, if the cluster's format has usage in it, and reports whether that was read.
+// A failure of the store stops the keeper, which says why.
+func (a *Archive) view(use func(*store.View)) bool {
+	return a.format() >= usage.PartsFormat && a.Store.View(func(v *store.View) error { use(v); return nil }) == nil
 }
 
 func (a *Archive) warn(err error) {

@@ -127,3 +127,18 @@ func TestMixedCopiesOfAFolderKeepEveryLastUse(t *testing.T) {
 		}
 	}
 }
+
+func TestAClockThatLeapsAheadDoesNotDeleteTheHistoryAtOnce(t *testing.T) {
+	dir, now := t.TempDir(), time.Now()
+	data, _ := encodeSheet([]string{"acme"}, []usage.Counts{{Allowed: 1}})
+	for ago := range int64(30) {
+		writeFile(t, dir, key{daySheet, dayOf(now) - ago, 1}, data)
+	}
+	a := openAt(t, dir, now)
+	for range 10 {
+		a.folder.removeExpired(now.AddDate(2, 0, 0))
+	}
+	if days := billed(t, openAt(t, dir, now), v1.UsagePeriod_USAGE_PERIOD_DAY); days != 29 {
+		t.Errorf("%d days of 30 are left", days)
+	}
+}

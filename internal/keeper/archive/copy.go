@@ -50,9 +50,10 @@ type source struct {
 	// does not bring that file again, so it no longer counts as level.
 	losses uint64
 
-	caughtUp  bool      // a list has been copied while it was still fresh
-	listed    time.Time // when the list came that is being copied, or zero while the next is awaited
-	condition           // as of the last list that was copied
+	caughtUp  bool           // a list has been copied while it was still fresh
+	listed    time.Time      // when the list came that is being copied, or zero while the next is awaited
+	versions  map[key]uint64 // of the sheets that it has listed
+	condition                // as of the last list that was copied
 }
 
 func (s *source) isLevel(losses uint64) bool {
@@ -100,7 +101,7 @@ func (c *copier) run(ctx context.Context) {
 
 // follow copies what one keeper has, and then each file as it changes.
 func (c *copier) follow(ctx context.Context, conn *link.Conn) {
-	peer := &source{keeper: conn.Peer().Name, losses: c.Losses()}
+	peer := &source{keeper: conn.Peer().Name, losses: c.Losses(), versions: map[key]uint64{}}
 	defer c.update(func() { delete(c.sources, peer) })
 	var watching sync.WaitGroup
 	defer watching.Wait()
@@ -117,8 +118,13 @@ func (c *copier) follow(ctx context.Context, conn *link.Conn) {
 	list := new(nodev1.ArchiveList)
 	for after := uint64(0); conn.Send(&nodev1.ArchiveRequest{After: after}) == nil && conn.Recv(list) == nil; {
 		listed := time.Now()
-		c.update(func() { c.sources[peer], peer.listed = true, listed })
 		sheets, buckets := parseList(list.Names, c.Settled())
+		c.update(func() {
+			c.sources[peer], peer.listed = true, listed
+			for _, f := range sheets {
+				peer.versions[f.key] = f.version
+			}
+		})
 		if !c.fetchAll(ctx, conn, sheets) || !c.fetchAll(ctx, conn, buckets) {
 			return
 		}
@@ -162,6 +168,7 @@ func (c *copier) fetchAll(ctx context.Context, conn *link.Conn, files []file) (o
 
 // fetchOnce fetches a file if it is lacking. Every keeper offers each file, and only one should send it.
 func (c *copier) fetchOnce(ctx context.Context, conn *link.Conn, f file) error {
+	c.folder.promote(func(drafted file) bool { return drafted == f }) // a list names only files that count
 	for c.folder.lacks(f) {
 		mine, other := make(chan struct{}), chan struct{}(nil)
 		c.update(func() {
@@ -189,22 +196,11 @@ func (c *copier) fetch(ctx context.Context, conn *link.Conn, listed file) error 
 	if err := conn.Send(&nodev1.ArchiveRequest{File: listed.String()}); err != nil {
 		return err
 	}
-	timeout := time.AfterFunc(chunkTime, func() { conn.Close() })
-	defer timeout.Stop()
-	var data []byte
-	var chunk nodev1.ArchiveChunk
-	for more := true; more; more = len(chunk.Data) > 0 {
-		timeout.Reset(chunkTime)
-		if err := cmp.Or(conn.Recv(&chunk), c.pace.WaitN(ctx, len(chunk.Data))); err != nil {
-			return err
-		}
-		data = append(data, chunk.Data...)
-		if len(data) > maxFileBytes {
-			return errors.New("the file is too large")
-		}
+	name, data, err := receiveChunks(conn, func(bytes int) error { return c.pace.WaitN(ctx, bytes) })
+	if err != nil {
+		return err
 	}
-	var err error
-	switch f, ok := parseFile(chunk.Name); {
+	switch f, ok := parseFile(name); {
 	case !ok: // it is gone
 	case f != newFile(listed.key, f.version, data):
 		return errors.New("the file was damaged on its way")
@@ -270,12 +266,34 @@ func (c *copier) sendFile(conn *link.Conn, k key) error {
 	if err != nil {
 		return err
 	}
+	return sendChunks(conn, f.String(), data)
+}
+
+func sendChunks(conn *link.Conn, name string, data []byte) error {
 	for part := range slices.Chunk(data, chunkBytes) {
 		if err := conn.Send(&nodev1.ArchiveChunk{Data: part}); err != nil {
 			return err
 		}
 	}
-	return conn.Send(&nodev1.ArchiveChunk{Name: f.String()})
+	return conn.Send(&nodev1.ArchiveChunk{Name: name})
+}
+
+// receiveChunks reads what sendChunks sent, and calls pace with the size of each chunk.
+func receiveChunks(conn *link.Conn, pace func(bytes int) error) (name string, data []byte, err error) {
+	timeout := time.AfterFunc(chunkTime, func() { conn.Close() })
+	defer timeout.Stop()
+	var chunk nodev1.ArchiveChunk
+	for more := true; more; more = len(chunk.Data) > 0 {
+		timeout.Reset(chunkTime)
+		if err := cmp.Or(conn.Recv(&chunk), pace(len(chunk.Data))); err != nil {
+			return "", nil, err
+		}
+		data = append(data, chunk.Data...)
+		if len(data) > maxFileBytes {
+			return "", nil, errors.New("the file is too large")
+		}
+	}
+	return chunk.Name, data, nil
 }
 
 // copiedOrAlone reports whether another keeper has all the sheets that this process wrote, or none is there to copy them.

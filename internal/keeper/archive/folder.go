@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,9 +20,6 @@ import (
 	"github.com/tollgate/tollgate/internal/sys/atomicfile"
 	"github.com/tollgate/tollgate/internal/usage"
 )
-
-// How long a period is kept after it has ended.
-const keepHours, keepDays = 48 * time.Hour, 400 * 24 * time.Hour
 
 // A kind is what a file holds.
 type kind string
@@ -53,7 +51,7 @@ func (k key) span() (start, end time.Time) {
 
 func (k key) expired(now time.Time) bool {
 	_, end := k.span()
-	return k.kind == hourSheet && now.Sub(end) > keepHours || k.kind == daySheet && now.Sub(end) > keepDays
+	return k.kind == hourSheet && now.Sub(end) > usage.KeepHours || k.kind == daySheet && now.Sub(end) > usage.KeepDays
 }
 
 // A file is one version of a key. All of it is in its name, so a list of names says what a folder holds.
@@ -90,10 +88,13 @@ type folder struct {
 
 	writing sync.Mutex // held through a put, so that it can let go of mu while it waits for the disk
 
+	dayRemoved time.Time // when the files of an expired day were last removed; only removeExpired uses it
+
 	mu         sync.Mutex // guards the rest
 	files      map[key]entry
 	blocks     map[file]*blockSums // of the files whose sums have been checked
 	damaged    map[key]file        // files that were set aside, and have yet to be made good
+	drafts     map[draft]time.Time // when this process came upon each
 	generation uint64              // rises with each file that is put, and with each change of condition
 	own        uint64              // the generation of the last sheet that this process wrote
 	losses     uint64              // files that were found damaged
@@ -121,14 +122,16 @@ func openFolder(dir string, log *slog.Logger) (*folder, error) {
 		return nil, fmt.Errorf("read the folder for usage: %w", err)
 	}
 	d := &folder{
-		dir: dir, log: log, files: map[key]entry{}, blocks: map[file]*blockSums{}, damaged: map[key]file{},
+		dir: dir, log: log, files: map[key]entry{}, blocks: map[file]*blockSums{}, damaged: map[key]file{}, drafts: map[draft]time.Time{},
 		generation: 1, changed: make(chan struct{}),
 	}
 	found, used := map[key][]file{}, false
 	for _, e := range entries {
 		name, damaged := strings.CutSuffix(e.Name(), damagedSuffix)
 		f, ok := parseFile(name)
-		switch {
+		switch dr, isDraft := parseDraft(e.Name()); {
+		case isDraft:
+			d.drafts[dr] = time.Now()
 		case ok && damaged:
 			d.noteDamaged(f)
 		case ok:
@@ -383,11 +386,26 @@ func (d *folder) progress() progress {
 	return progress{d.generation, d.own, d.losses, d.changed, d.condition}
 }
 
+// removeExpired removes one day's files in an hour at most. That is far faster than days expire, and leaves
+// time to put back a clock that was wrongly confirmed as a year ahead.
 func (d *folder) removeExpired(now time.Time) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	days := map[int64]bool{}
+	for k := range d.files {
+		if k.kind == daySheet && k.expired(now) {
+			days[k.number] = true
+		}
+	}
+	removesDay, oldest := len(days) > 0 && time.Since(d.dayRemoved) > time.Hour, int64(0)
+	if removesDay {
+		d.dayRemoved, oldest = time.Now(), slices.Min(slices.Collect(maps.Keys(days)))
+		if len(days) > 2 {
+			d.log.Warn("many days of usage have expired at once, and one is deleted each hour; if the log's time is wrong, put it back", "days", len(days))
+		}
+	}
 	for k, e := range d.files {
-		if k.expired(now) {
+		if k.expired(now) && (k.kind == hourSheet || removesDay && k.number == oldest) {
 			delete(d.files, k)
 			delete(d.blocks, e.file)
 			d.remove(e.file)

@@ -136,22 +136,21 @@ func (u *lastUses) merge(bucket key, more []usage.KeyUse) (size int, err error) 
 	return len(merged), u.folder.put(newFile(bucket, 0, merged), merged, false)
 }
 
-// savePending leaves the uses that are waiting for the next start. To read them twice does no harm.
-func (u *lastUses) savePending() error {
+// savePending leaves the uses that are waiting for the next start, and returns them. To read them twice does no harm.
+func (u *lastUses) savePending() (packed []byte, err error) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	path := filepath.Join(u.folder.dir, pendingFile)
 	if u.size == 0 {
 		_ = os.Remove(path)
-		return nil
+		return nil, nil
 	}
-	var packed []byte
 	for _, uses := range u.pending {
 		for _, use := range uses {
 			packed = append(packed, use[:]...)
 		}
 	}
-	return atomicfile.WriteSynced(path, packed)
+	return packed, atomicfile.WriteSynced(path, packed)
 }
 
 var errUsesUnknown = errors.New("this keeper may lack some keys' last uses")

@@ -102,11 +102,15 @@ func (a *Archive) serveGate(ctx context.Context, conn *link.Conn) {
 			return
 		}
 		var report nodev1.UsageReport
-		if conn.Send(&nodev1.UsageTicket{Number: ticket}) != nil || conn.Recv(&report) != nil {
+		if conn.Send(&nodev1.UsageTicket{Number: ticket, Format: a.format()}) != nil || conn.Recv(&report) != nil {
 			return
 		}
 		if report.Activity != nil {
 			a.recent.add(name, report.Activity, a.Clock.Now().Mono)
+		}
+		if len(report.Streams) > 0 || report.Claim != nil {
+			conn.Send(a.inbox.take(name, conn.Certificate().Name, &report))
+			continue
 		}
 		taken := a.keys.add(report.KeyUses) && (len(report.Rows) == 0 || a.intake.take(gate, &report, a.Clock.Now().Wall, a.takesReports()))
 		conn.Send(&nodev1.UsageReceipt{Refused: !taken}) // a failure closes conn
@@ -147,6 +151,13 @@ func (in *intake) leave(gate *gateTickets, now time.Duration) {
 			delete(in.gates, name)
 		}
 	}
+}
+
+// allowance returns what a certificate that has entered may still send of untimely reports.
+func (in *intake) allowance(certificate string) *rate.Limiter {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.untimely[certificate]
 }
 
 func (in *intake) idle() bool {
@@ -198,8 +209,7 @@ func (in *intake) take(gate *gateTickets, r *nodev1.UsageReport, wall clock.Unix
 
 // addFrom is add, within what the gate may send of reports that make files of their own. Only one that is taken counts against that.
 func (in *intake) addFrom(gate *gateTickets, r *nodev1.UsageReport, wall clock.UnixNanos) bool {
-	hour := usage.Hour(r.Hour)
-	if r.Id == 0 && usage.HourOf(wall-int64(lateReports)) <= hour && hour <= usage.HourOf(wall+int64(lateReports)) {
+	if r.Id == 0 && isTimely(r.Hour, wall) {
 		return in.add(r, math.MaxInt) // there are few such hours, and other sheets must not crowd them out
 	}
 	size, now := max(len(r.Rows), leastUntimelyBytes), time.Now()
@@ -210,29 +220,42 @@ func (in *intake) addFrom(gate *gateTickets, r *nodev1.UsageReport, wall clock.U
 	return true
 }
 
+func isTimely(hour int64, wall clock.UnixNanos) bool {
+	return usage.HourOf(wall-int64(lateReports)) <= usage.Hour(hour) && usage.Hour(hour) <= usage.HourOf(wall+int64(lateReports))
+}
+
+// A row is some counts of the tenant at a place in the list of tenants.
+type row struct {
+	place  int
+	counts usage.Counts
+}
+
+// resolve reads an hour's rows. It returns none if they are malformed, and fails if there is no room for their tenants. The caller holds mu.
+func (in *intake) resolve(hour int64, packed []byte) (rows []row, room bool) {
+	room = true
+	err := usage.ReadRows(packed, func(tenant []byte, c usage.Counts) {
+		if room {
+			place, found := in.placeOf(tenant)
+			rows, room = append(rows, row{place, c}), found
+		}
+	})
+	if err != nil || hour < 0 || hour/24 > math.MaxUint16 {
+		return nil, true // no keeper would take them, so the gate had better drop them
+	}
+	return rows, room
+}
+
 // add counts all of a report's rows, or none if there is no room.
 func (in *intake) add(r *nodev1.UsageReport, maxSheets int) bool {
 	if in.closed {
 		return false
 	}
-	type row struct {
-		place  int
-		counts usage.Counts
-	}
-	var rows []row
-	full := false
-	err := usage.ReadRows(r.Rows, func(tenant []byte, c usage.Counts) {
-		if !full {
-			place, found := in.placeOf(tenant)
-			rows = append(rows, row{place, c})
-			full = !found
-		}
-	})
-	if err != nil || r.Hour < 0 || r.Hour/24 > math.MaxUint16 {
-		return true // no keeper would take it, so the gate had better drop it
+	rows, room := in.resolve(r.Hour, r.Rows)
+	if len(rows) == 0 {
+		return true
 	}
 	periods := [...]period{{hourSheet, r.Hour, r.Id}, {daySheet, int64(usage.Hour(r.Hour).Day()), r.Id}}
-	if full || in.sheets[periods[0]] == nil && len(in.sheets)+len(periods) > maxSheets {
+	if !room || in.sheets[periods[0]] == nil && len(in.sheets)+len(periods) > maxSheets {
 		return false
 	}
 	if r.Id != 0 && in.sheets[periods[0]] != nil {

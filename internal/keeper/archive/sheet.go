@@ -2,6 +2,8 @@ package archive
 
 import (
 	"encoding/binary"
+	"maps"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/klauspost/compress/zstd"
@@ -11,8 +13,9 @@ import (
 
 // A sheet's file divides its rows into shards by tenant, so that one tenant's history reads a 64th of each file:
 //
-//	file  = offset:u32 × (shards+1), shard × shards
+//	file  = offset:u32 × (shards+1), shard × shards, mark…
 //	shard = nothing, or rows as package usage has them, compressed
+//	mark  = stream:u64, the last part of it that the sheet has:u64
 const (
 	shards      = 64
 	headerBytes = 4 * (shards + 1)
@@ -64,6 +67,36 @@ func readShard(r checkedFile, shard int, visit func(tenant []byte, c usage.Count
 	}
 	if rows, err := decompressor.DecodeAll(packed, nil); err != nil || usage.ReadRows(rows, visit) != nil {
 		return errDamaged
+	}
+	return nil
+}
+
+const markBytes = 16
+
+func appendMarks(data []byte, marks map[uint64]uint64) []byte {
+	for _, stream := range slices.Sorted(maps.Keys(marks)) {
+		data = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(data, stream), marks[stream])
+	}
+	return data
+}
+
+// readMarks raises marks to those of a sheet's file.
+func readMarks(r checkedFile, marks map[uint64]uint64) error {
+	var offset [4]byte
+	if err := r.readAt(offset[:], 4*shards); err != nil {
+		return err
+	}
+	from := int64(binary.BigEndian.Uint32(offset[:]))
+	if from > r.size || (r.size-from)%markBytes != 0 {
+		return errDamaged
+	}
+	packed := make([]byte, r.size-from)
+	if err := r.readAt(packed, from); err != nil {
+		return err
+	}
+	for mark := range slices.Chunk(packed, markBytes) {
+		stream := binary.BigEndian.Uint64(mark)
+		marks[stream] = max(marks[stream], binary.BigEndian.Uint64(mark[8:]))
 	}
 	return nil
 }

@@ -2,19 +2,18 @@ package archive
 
 import (
 	"context"
-	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/wire/pki"
 )
 
-// This file says whether a keeper has the history, and whether a bill may be short.
+// This file says whether a keeper has the history.
 
 const (
 	// A keeper that is level with all whom it can reach, and yet cannot be sure of the history, waits so long for the
@@ -130,42 +129,45 @@ func (a *Archive) review() {
 		h.idleSince = time.Now()
 	}
 	switch idle := time.Since(h.idleSince); {
-	case all, isMajority(members, isWitness), idle > absentWait && slices.ContainsFunc(members, isWitness):
+	case all, isMajority(members, isWitness), idle > absentWait && slices.ContainsFunc(members, isWitness) && a.holdsNamed():
 		a.folder.setComplete()
 		h.had.Store(true)
-	case idle > absentWaitIfAllEmpty: // a dead region must not keep it waiting for ever, but no other keeper may rely on it
+	case idle > absentWaitIfAllEmpty && a.holdsNamed(): // a dead region must not keep it waiting for ever, but no other keeper may rely on it
 		h.had.Store(true)
 	}
 }
 
-// A Doubt is a reason to think that an answer would lack some counts.
-type Doubt struct {
-	Why    string   // for an operator, to follow "since"
-	Silent []string // keepers
+// holdsNamed reports whether the folder has every file that the store names.
+func (a *Archive) holdsNamed() bool {
+	var missing []file
+	a.view(func(v *store.View) { missing, _ = a.compare(v, func(key) bool { return true }) })
+	return len(missing) == 0
 }
 
-// Doubt returns nil if this keeper has every count that a query asks for, but those of the last minute.
-func (a *Archive) Doubt(q Query) *Doubt {
-	if silent := a.Silent(); len(silent) > 0 {
-		return &Doubt{"it does not have the latest from " + strings.Join(silent, ", "), silent}
-	}
-	if !a.HasHistory() {
-		return &Doubt{Why: "it is still checking and copying the history"}
-	}
-	now := a.Settled()
-	for _, f := range a.folder.unmended() {
-		if _, _, wanted := q.row(f.key, now); wanted {
-			return &Doubt{Why: fmt.Sprintf("a file for %s is damaged, and no keeper has sent a good copy (%s%s)", f.period(), f, damagedSuffix)}
+// compare returns the sheets that match and have not expired, and that the store names and the folder lacks, or the other way round.
+func (a *Archive) compare(v *store.View, match func(key) bool) (missing, unnamed []file) {
+	a.promoteNamed(v)
+	named, now := map[key]*nodev1.SheetName{}, a.Settled()
+	for name := range v.UsageSheets() {
+		if f := fileOf(name); match(f.key) && !f.expired(now) {
+			if named[f.key] = name; !name.Lost && a.folder.lacks(f) {
+				missing = append(missing, f)
+			}
 		}
 	}
-	return nil
+	files, _ := a.folder.since(0)
+	for _, f := range files {
+		if f.kind != keyBucket && match(f.key) && !f.expired(now) && store.Supersedes(f.name(), named[f.key]) {
+			unnamed = append(unnamed, f)
+		}
+	}
+	return missing, unnamed
 }
 
-// period names a sheet's hour or day, as `tollgate usage` does.
-func (k key) period() string {
-	start, _ := k.span()
-	if k.kind == hourSheet {
-		return start.Format("2006-01-02T15")
-	}
-	return start.Format(time.DateOnly)
+// unnamedDamage returns the sheets that were set aside and have not come back, and of which the store knows nothing.
+func (a *Archive) unnamedDamage(v *store.View) []file {
+	now := a.Settled()
+	return slices.DeleteFunc(a.folder.unmended(), func(f file) bool {
+		return f.kind == keyBucket || f.expired(now) || v.UsageSheet(f.name()).GetVersion() >= f.version
+	})
 }

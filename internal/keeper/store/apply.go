@@ -181,6 +181,8 @@ func (t *txn) carryOut(c *nodev1.Command) Result {
 		return Result{Version: t.head.Version, Granted: t.ledger.Apply(t.ledgerEntry, kind.Quota)}
 	case *nodev1.Command_RaiseFormat:
 		return t.raiseFormat(c.Author, kind.RaiseFormat)
+	case *nodev1.Command_Usage:
+		return t.usage(c.Author, kind.Usage)
 	case nil: // it only confirms the commands before it
 	default:
 		t.check(fmt.Errorf("the command %T is %w", kind, known.ErrUnknown))

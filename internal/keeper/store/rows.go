@@ -53,6 +53,9 @@ const (
 	reservations  table = 'v' // a reserved scope → nothing
 	pastRows      table = 'w' // a row's key, 0, version → what that row held before that edit; empty if it did not exist
 	revocations   table = 'x' // key id → version; apart from keys, so that putting one needs no read
+	usageSheets   table = 'y' // 'h' or 'd', hour or day, id → SheetName
+	usageStreams  table = 'Y' // stream → the last part that is entered, the latest day of any
+	usageNodes    table = 'z' // 'k' or 'g', name → UsageReporter
 	endOfTables   table = 0x7f
 )
 

@@ -1,4 +1,4 @@
-about: Nodes crash, and keepers come back with empty and old disks. Usage may lose only the minute before each, and counts nothing twice.
+about: Nodes crash, and keepers come back with empty and old disks. Usage may lose only a gate's last 15 s before its own crash, and counts nothing twice.
 duration: 150s
 check_usage: true
 cluster: {gates: 2}

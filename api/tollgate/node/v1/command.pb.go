@@ -41,6 +41,7 @@ type Command struct {
 	//	*Command_AdmitNanos
 	//	*Command_StagePlan
 	//	*Command_RaiseFormat
+	//	*Command_Usage
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -180,6 +181,15 @@ func (x *Command) GetRaiseFormat() uint32 {
 	return 0
 }
 
+func (x *Command) GetUsage() *UsageCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Usage); ok {
+			return x.Usage
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -228,6 +238,10 @@ type Command_RaiseFormat struct {
 	RaiseFormat uint32 `protobuf:"varint,40,opt,name=raise_format,json=raiseFormat,proto3,oneof"`
 }
 
+type Command_Usage struct {
+	Usage *UsageCommand `protobuf:"bytes,65,opt,name=usage,proto3,oneof"`
+}
+
 func (*Command_Edit) isCommand_Kind() {}
 
 func (*Command_Import) isCommand_Kind() {}
@@ -247,6 +261,8 @@ func (*Command_AdmitNanos) isCommand_Kind() {}
 func (*Command_StagePlan) isCommand_Kind() {}
 
 func (*Command_RaiseFormat) isCommand_Kind() {}
+
+func (*Command_Usage) isCommand_Kind() {}
 
 // Author is who asked for a command, and when.
 type Author struct {
@@ -1085,7 +1101,7 @@ var File_tollgate_node_v1_command_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1etollgate/node/v1/command.proto\x12\x10tollgate.node.v1\x1a\x1btollgate/node/v1/feed.proto\x1a\x1ctollgate/node/v1/quota.proto\x1a\x1dtollgate/node/v1/replog.proto\x1a\x1dtollgate/node/v1/update.proto\x1a\x17tollgate/v1/admin.proto\x1a\x18tollgate/v1/change.proto\"\x99\x04\n" +
+	"\x1etollgate/node/v1/command.proto\x12\x10tollgate.node.v1\x1a\x1btollgate/node/v1/feed.proto\x1a\x1ctollgate/node/v1/quota.proto\x1a\x1dtollgate/node/v1/replog.proto\x1a\x1dtollgate/node/v1/update.proto\x1a\x1ctollgate/node/v1/usage.proto\x1a\x17tollgate/v1/admin.proto\x1a\x18tollgate/v1/change.proto\"\xd1\x04\n" +
 	"\aCommand\x120\n" +
 	"\x06author\x18\x01 \x01(\v2\x18.tollgate.node.v1.AuthorR\x06author\x12,\n" +
 	"\x04edit\x18\x02 \x01(\v2\x16.tollgate.node.v1.EditH\x00R\x04edit\x122\n" +
@@ -1099,7 +1115,8 @@ const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"admitNanos\x122\n" +
 	"\n" +
 	"stage_plan\x18\x1e \x01(\v2\x11.tollgate.v1.PlanH\x00R\tstagePlan\x12#\n" +
-	"\fraise_format\x18( \x01(\rH\x00R\vraiseFormatB\x06\n" +
+	"\fraise_format\x18( \x01(\rH\x00R\vraiseFormat\x126\n" +
+	"\x05usage\x18A \x01(\v2\x1e.tollgate.node.v1.UsageCommandH\x00R\x05usageB\x06\n" +
 	"\x04kindJ\x04\b\b\x10\t\"`\n" +
 	"\x06Author\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x12\n" +
@@ -1200,13 +1217,14 @@ var file_tollgate_node_v1_command_proto_goTypes = []any{
 	(*SessionBatch)(nil),  // 11: tollgate.node.v1.SessionBatch
 	(*QuotaCommand)(nil),  // 12: tollgate.node.v1.QuotaCommand
 	(*v1.Plan)(nil),       // 13: tollgate.v1.Plan
-	(*v1.Change)(nil),     // 14: tollgate.v1.Change
-	(*v1.KeyProfile)(nil), // 15: tollgate.v1.KeyProfile
-	(*Keys)(nil),          // 16: tollgate.node.v1.Keys
-	(*v1.Token)(nil),      // 17: tollgate.v1.Token
-	(*Position)(nil),      // 18: tollgate.node.v1.Position
-	(*VersionRange)(nil),  // 19: tollgate.node.v1.VersionRange
-	(*v1.Totals)(nil),     // 20: tollgate.v1.Totals
+	(*UsageCommand)(nil),  // 14: tollgate.node.v1.UsageCommand
+	(*v1.Change)(nil),     // 15: tollgate.v1.Change
+	(*v1.KeyProfile)(nil), // 16: tollgate.v1.KeyProfile
+	(*Keys)(nil),          // 17: tollgate.node.v1.Keys
+	(*v1.Token)(nil),      // 18: tollgate.v1.Token
+	(*Position)(nil),      // 19: tollgate.node.v1.Position
+	(*VersionRange)(nil),  // 20: tollgate.node.v1.VersionRange
+	(*v1.Totals)(nil),     // 21: tollgate.v1.Totals
 }
 var file_tollgate_node_v1_command_proto_depIdxs = []int32{
 	1,  // 0: tollgate.node.v1.Command.author:type_name -> tollgate.node.v1.Author
@@ -1216,20 +1234,21 @@ var file_tollgate_node_v1_command_proto_depIdxs = []int32{
 	5,  // 4: tollgate.node.v1.Command.create_token:type_name -> tollgate.node.v1.NewToken
 	12, // 5: tollgate.node.v1.Command.quota:type_name -> tollgate.node.v1.QuotaCommand
 	13, // 6: tollgate.node.v1.Command.stage_plan:type_name -> tollgate.v1.Plan
-	14, // 7: tollgate.node.v1.Edit.changes:type_name -> tollgate.v1.Change
-	3,  // 8: tollgate.node.v1.Edit.revocations:type_name -> tollgate.node.v1.Revocations
-	15, // 9: tollgate.node.v1.Import.fresh:type_name -> tollgate.v1.KeyProfile
-	16, // 10: tollgate.node.v1.Import.keys:type_name -> tollgate.node.v1.Keys
-	17, // 11: tollgate.node.v1.NewToken.token:type_name -> tollgate.v1.Token
-	18, // 12: tollgate.node.v1.Head.position:type_name -> tollgate.node.v1.Position
-	19, // 13: tollgate.node.v1.Head.lost:type_name -> tollgate.node.v1.VersionRange
-	20, // 14: tollgate.node.v1.Head.totals:type_name -> tollgate.v1.Totals
-	14, // 15: tollgate.node.v1.AuditDetail.changes:type_name -> tollgate.v1.Change
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	14, // 7: tollgate.node.v1.Command.usage:type_name -> tollgate.node.v1.UsageCommand
+	15, // 8: tollgate.node.v1.Edit.changes:type_name -> tollgate.v1.Change
+	3,  // 9: tollgate.node.v1.Edit.revocations:type_name -> tollgate.node.v1.Revocations
+	16, // 10: tollgate.node.v1.Import.fresh:type_name -> tollgate.v1.KeyProfile
+	17, // 11: tollgate.node.v1.Import.keys:type_name -> tollgate.node.v1.Keys
+	18, // 12: tollgate.node.v1.NewToken.token:type_name -> tollgate.v1.Token
+	19, // 13: tollgate.node.v1.Head.position:type_name -> tollgate.node.v1.Position
+	20, // 14: tollgate.node.v1.Head.lost:type_name -> tollgate.node.v1.VersionRange
+	21, // 15: tollgate.node.v1.Head.totals:type_name -> tollgate.v1.Totals
+	15, // 16: tollgate.node.v1.AuditDetail.changes:type_name -> tollgate.v1.Change
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_command_proto_init() }
@@ -1241,6 +1260,7 @@ func file_tollgate_node_v1_command_proto_init() {
 	file_tollgate_node_v1_quota_proto_init()
 	file_tollgate_node_v1_replog_proto_init()
 	file_tollgate_node_v1_update_proto_init()
+	file_tollgate_node_v1_usage_proto_init()
 	file_tollgate_node_v1_command_proto_msgTypes[0].OneofWrappers = []any{
 		(*Command_Edit)(nil),
 		(*Command_Import)(nil),
@@ -1252,6 +1272,7 @@ func file_tollgate_node_v1_command_proto_init() {
 		(*Command_AdmitNanos)(nil),
 		(*Command_StagePlan)(nil),
 		(*Command_RaiseFormat)(nil),
+		(*Command_Usage)(nil),
 	}
 	file_tollgate_node_v1_command_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}

@@ -24,8 +24,10 @@ const (
 
 // UsageTicket is good for one report, with the process that issued it.
 type UsageTicket struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Number        uint64                 `protobuf:"fixed64,1,opt,name=number,proto3" json:"number,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Number uint64                 `protobuf:"fixed64,1,opt,name=number,proto3" json:"number,omitempty"`
+	// The cluster's format, if the keeper knows it. From format 8 on, a gate sends its counts as parts, which need no ticket.
+	Format        uint32 `protobuf:"varint,65,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -67,6 +69,13 @@ func (x *UsageTicket) GetNumber() uint64 {
 	return 0
 }
 
+func (x *UsageTicket) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
 // UsageReport is what a gate has counted since its report before.
 type UsageReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -82,8 +91,13 @@ type UsageReport struct {
 	// Tenants and their counts, as package usage encodes them.
 	Rows []byte `protobuf:"bytes,4,opt,name=rows,proto3" json:"rows,omitempty"`
 	// Keys and the days of their use, likewise.
-	KeyUses       []byte    `protobuf:"bytes,5,opt,name=key_uses,json=keyUses,proto3" json:"key_uses,omitempty"`
-	Activity      *Activity `protobuf:"bytes,6,opt,name=activity,proto3" json:"activity,omitempty"`
+	KeyUses  []byte    `protobuf:"bytes,5,opt,name=key_uses,json=keyUses,proto3" json:"key_uses,omitempty"`
+	Activity *Activity `protobuf:"bytes,6,opt,name=activity,proto3" json:"activity,omitempty"`
+	// In order within each stream.
+	Parts []*UsagePart `protobuf:"bytes,65,rep,name=parts,proto3" json:"parts,omitempty"`
+	// The last part of each stream of which the gate still has any.
+	Streams       []*UsageMark `protobuf:"bytes,66,rep,name=streams,proto3" json:"streams,omitempty"`
+	Claim         *UsageClaim  `protobuf:"bytes,67,opt,name=claim,proto3" json:"claim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -167,17 +181,230 @@ func (x *UsageReport) GetActivity() *Activity {
 	return nil
 }
 
+func (x *UsageReport) GetParts() []*UsagePart {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+func (x *UsageReport) GetStreams() []*UsageMark {
+	if x != nil {
+		return x.Streams
+	}
+	return nil
+}
+
+func (x *UsageReport) GetClaim() *UsageClaim {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
+// UsagePart is some counts of one hour. It never changes, and may be sent to any keeper any number of times.
+type UsagePart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A gate draws a new stream at each start, and numbers its parts from 1.
+	Stream uint64 `protobuf:"fixed64,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	Number uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	// The part that must be entered before this one, or zero if the gate has no earlier one left.
+	Follows uint64 `protobuf:"varint,3,opt,name=follows,proto3" json:"follows,omitempty"`
+	// As in a UsageReport.
+	Hour          int64  `protobuf:"varint,4,opt,name=hour,proto3" json:"hour,omitempty"`
+	Rows          []byte `protobuf:"bytes,5,opt,name=rows,proto3" json:"rows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsagePart) Reset() {
+	*x = UsagePart{}
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsagePart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsagePart) ProtoMessage() {}
+
+func (x *UsagePart) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsagePart.ProtoReflect.Descriptor instead.
+func (*UsagePart) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *UsagePart) GetStream() uint64 {
+	if x != nil {
+		return x.Stream
+	}
+	return 0
+}
+
+func (x *UsagePart) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *UsagePart) GetFollows() uint64 {
+	if x != nil {
+		return x.Follows
+	}
+	return 0
+}
+
+func (x *UsagePart) GetHour() int64 {
+	if x != nil {
+		return x.Hour
+	}
+	return 0
+}
+
+func (x *UsagePart) GetRows() []byte {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+// UsageMark is a place in a stream.
+type UsageMark struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stream        uint64                 `protobuf:"fixed64,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsageMark) Reset() {
+	*x = UsageMark{}
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsageMark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsageMark) ProtoMessage() {}
+
+func (x *UsageMark) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsageMark.ProtoReflect.Descriptor instead.
+func (*UsageMark) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *UsageMark) GetStream() uint64 {
+	if x != nil {
+		return x.Stream
+	}
+	return 0
+}
+
+func (x *UsageMark) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+// UsageClaim says that a report's streams have every call that the gate decided until a moment ago.
+type UsageClaim struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	AgeNanos int64                  `protobuf:"varint,1,opt,name=age_nanos,json=ageNanos,proto3" json:"age_nanos,omitempty"`
+	// The gate is stopping, and will decide no more.
+	Last          bool `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsageClaim) Reset() {
+	*x = UsageClaim{}
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsageClaim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsageClaim) ProtoMessage() {}
+
+func (x *UsageClaim) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsageClaim.ProtoReflect.Descriptor instead.
+func (*UsageClaim) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *UsageClaim) GetAgeNanos() int64 {
+	if x != nil {
+		return x.AgeNanos
+	}
+	return 0
+}
+
+func (x *UsageClaim) GetLast() bool {
+	if x != nil {
+		return x.Last
+	}
+	return false
+}
+
 type UsageReceipt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The keeper has not counted the report and never will, so the gate may take it elsewhere.
-	Refused       bool `protobuf:"varint,1,opt,name=refused,proto3" json:"refused,omitempty"`
+	// For parts it means only that this keeper may not enter them soon.
+	Refused bool `protobuf:"varint,1,opt,name=refused,proto3" json:"refused,omitempty"`
+	// For each of the report's streams, how far the log has it. The gate may forget those parts.
+	Entered []*UsageMark `protobuf:"bytes,65,rep,name=entered,proto3" json:"entered,omitempty"`
+	// And how far this keeper has it in memory. The gate need not send those again, and must keep them.
+	Held          []*UsageMark `protobuf:"bytes,66,rep,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UsageReceipt) Reset() {
 	*x = UsageReceipt{}
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[2]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -189,7 +416,7 @@ func (x *UsageReceipt) String() string {
 func (*UsageReceipt) ProtoMessage() {}
 
 func (x *UsageReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[2]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -202,7 +429,7 @@ func (x *UsageReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageReceipt.ProtoReflect.Descriptor instead.
 func (*UsageReceipt) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{2}
+	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *UsageReceipt) GetRefused() bool {
@@ -210,6 +437,20 @@ func (x *UsageReceipt) GetRefused() bool {
 		return x.Refused
 	}
 	return false
+}
+
+func (x *UsageReceipt) GetEntered() []*UsageMark {
+	if x != nil {
+		return x.Entered
+	}
+	return nil
+}
+
+func (x *UsageReceipt) GetHeld() []*UsageMark {
+	if x != nil {
+		return x.Held
+	}
+	return nil
 }
 
 // UnreportedUsage is what a gate leaves on its disk if it stops with no keeper in reach.
@@ -222,7 +463,7 @@ type UnreportedUsage struct {
 
 func (x *UnreportedUsage) Reset() {
 	*x = UnreportedUsage{}
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[3]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -234,7 +475,7 @@ func (x *UnreportedUsage) String() string {
 func (*UnreportedUsage) ProtoMessage() {}
 
 func (x *UnreportedUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[3]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -247,7 +488,7 @@ func (x *UnreportedUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnreportedUsage.ProtoReflect.Descriptor instead.
 func (*UnreportedUsage) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{3}
+	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *UnreportedUsage) GetReports() []*UsageReport {
@@ -272,7 +513,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[4]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -284,7 +525,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[4]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -297,7 +538,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{4}
+	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Activity) GetSpanNanos() int64 {
@@ -341,7 +582,7 @@ type RegionActivity struct {
 
 func (x *RegionActivity) Reset() {
 	*x = RegionActivity{}
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[5]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -353,7 +594,7 @@ func (x *RegionActivity) String() string {
 func (*RegionActivity) ProtoMessage() {}
 
 func (x *RegionActivity) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[5]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -366,7 +607,7 @@ func (x *RegionActivity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionActivity.ProtoReflect.Descriptor instead.
 func (*RegionActivity) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{5}
+	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RegionActivity) GetRegion() string {
@@ -410,7 +651,7 @@ type ArchiveRequest struct {
 
 func (x *ArchiveRequest) Reset() {
 	*x = ArchiveRequest{}
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[6]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -422,7 +663,7 @@ func (x *ArchiveRequest) String() string {
 func (*ArchiveRequest) ProtoMessage() {}
 
 func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[6]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -435,7 +676,7 @@ func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{6}
+	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ArchiveRequest) GetFile() string {
@@ -467,7 +708,7 @@ type ArchiveList struct {
 
 func (x *ArchiveList) Reset() {
 	*x = ArchiveList{}
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[7]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +720,7 @@ func (x *ArchiveList) String() string {
 func (*ArchiveList) ProtoMessage() {}
 
 func (x *ArchiveList) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[7]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +733,7 @@ func (x *ArchiveList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveList.ProtoReflect.Descriptor instead.
 func (*ArchiveList) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{7}
+	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ArchiveList) GetGeneration() uint64 {
@@ -535,7 +776,7 @@ type ArchiveChunk struct {
 
 func (x *ArchiveChunk) Reset() {
 	*x = ArchiveChunk{}
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[8]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -547,7 +788,7 @@ func (x *ArchiveChunk) String() string {
 func (*ArchiveChunk) ProtoMessage() {}
 
 func (x *ArchiveChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[8]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -560,7 +801,7 @@ func (x *ArchiveChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveChunk.ProtoReflect.Descriptor instead.
 func (*ArchiveChunk) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{8}
+	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ArchiveChunk) GetData() []byte {
@@ -577,13 +818,438 @@ func (x *ArchiveChunk) GetName() string {
 	return ""
 }
 
+// DraftReceipt answers the chunks of a draft, once that is synced to the disk.
+type DraftReceipt struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DraftReceipt) Reset() {
+	*x = DraftReceipt{}
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DraftReceipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DraftReceipt) ProtoMessage() {}
+
+func (x *DraftReceipt) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DraftReceipt.ProtoReflect.Descriptor instead.
+func (*DraftReceipt) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{12}
+}
+
+// UsageCommand changes the log's record of usage. It takes effect whole, or not at all.
+type UsageCommand struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Drafts that a majority of regions has synced, and the parts that are new in them.
+	Drafts []*SheetName `protobuf:"bytes,1,rep,name=drafts,proto3" json:"drafts,omitempty"`
+	Runs   []*UsageRun  `protobuf:"bytes,2,rep,name=runs,proto3" json:"runs,omitempty"`
+	// A command with drafts is refused in another epoch, or after this time in the log, since they may have been deleted.
+	Epoch    uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Deadline int64  `protobuf:"varint,4,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	// Files that count already, and that the log did not know of, with the last part of each stream that is in them.
+	Adopted      []*SheetName `protobuf:"bytes,5,rep,name=adopted,proto3" json:"adopted,omitempty"`
+	AdoptedMarks []*UsageMark `protobuf:"bytes,6,rep,name=adopted_marks,json=adoptedMarks,proto3" json:"adopted_marks,omitempty"`
+	// Gates whose claims this command or earlier ones have met, or that hold leases, and the keeper itself.
+	Reporters []*UsageReporter `protobuf:"bytes,7,rep,name=reporters,proto3" json:"reporters,omitempty"`
+	// Gates to forget, if they are still taken to have stopped or crashed.
+	Gone []string `protobuf:"bytes,8,rep,name=gone,proto3" json:"gone,omitempty"`
+	// An operator gives up these files, and whatever these nodes have not reported.
+	Lost          []*SheetName     `protobuf:"bytes,9,rep,name=lost,proto3" json:"lost,omitempty"`
+	LostReporters []*UsageReporter `protobuf:"bytes,10,rep,name=lost_reporters,json=lostReporters,proto3" json:"lost_reporters,omitempty"`
+	// What that is, for the audit trail.
+	Note          string `protobuf:"bytes,11,opt,name=note,proto3" json:"note,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsageCommand) Reset() {
+	*x = UsageCommand{}
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsageCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsageCommand) ProtoMessage() {}
+
+func (x *UsageCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsageCommand.ProtoReflect.Descriptor instead.
+func (*UsageCommand) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *UsageCommand) GetDrafts() []*SheetName {
+	if x != nil {
+		return x.Drafts
+	}
+	return nil
+}
+
+func (x *UsageCommand) GetRuns() []*UsageRun {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+func (x *UsageCommand) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *UsageCommand) GetDeadline() int64 {
+	if x != nil {
+		return x.Deadline
+	}
+	return 0
+}
+
+func (x *UsageCommand) GetAdopted() []*SheetName {
+	if x != nil {
+		return x.Adopted
+	}
+	return nil
+}
+
+func (x *UsageCommand) GetAdoptedMarks() []*UsageMark {
+	if x != nil {
+		return x.AdoptedMarks
+	}
+	return nil
+}
+
+func (x *UsageCommand) GetReporters() []*UsageReporter {
+	if x != nil {
+		return x.Reporters
+	}
+	return nil
+}
+
+func (x *UsageCommand) GetGone() []string {
+	if x != nil {
+		return x.Gone
+	}
+	return nil
+}
+
+func (x *UsageCommand) GetLost() []*SheetName {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
+}
+
+func (x *UsageCommand) GetLostReporters() []*UsageReporter {
+	if x != nil {
+		return x.LostReporters
+	}
+	return nil
+}
+
+func (x *UsageCommand) GetNote() string {
+	if x != nil {
+		return x.Note
+	}
+	return ""
+}
+
+// UsageRun is some parts of one stream, each of which follows the one before.
+type UsageRun struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Stream uint64                 `protobuf:"fixed64,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	// As the first part has it.
+	Follows uint64 `protobuf:"varint,2,opt,name=follows,proto3" json:"follows,omitempty"`
+	First   uint64 `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`
+	Last    uint64 `protobuf:"varint,4,opt,name=last,proto3" json:"last,omitempty"`
+	// The latest day of any of them, counted from the Unix epoch.
+	Day           int64 `protobuf:"varint,5,opt,name=day,proto3" json:"day,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsageRun) Reset() {
+	*x = UsageRun{}
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsageRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsageRun) ProtoMessage() {}
+
+func (x *UsageRun) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsageRun.ProtoReflect.Descriptor instead.
+func (*UsageRun) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *UsageRun) GetStream() uint64 {
+	if x != nil {
+		return x.Stream
+	}
+	return 0
+}
+
+func (x *UsageRun) GetFollows() uint64 {
+	if x != nil {
+		return x.Follows
+	}
+	return 0
+}
+
+func (x *UsageRun) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *UsageRun) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *UsageRun) GetDay() int64 {
+	if x != nil {
+		return x.Day
+	}
+	return 0
+}
+
+// SheetName is one version of a sheet, and is the store's row for that sheet.
+type SheetName struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Hourly bool                   `protobuf:"varint,1,opt,name=hourly,proto3" json:"hourly,omitempty"`
+	// The hour or the day, counted from the Unix epoch.
+	Number  int64  `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Id      uint64 `protobuf:"fixed64,3,opt,name=id,proto3" json:"id,omitempty"`
+	Version uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	Sum     uint64 `protobuf:"fixed64,5,opt,name=sum,proto3" json:"sum,omitempty"`
+	// An operator has written it off, so no bill waits for it.
+	Lost          bool `protobuf:"varint,6,opt,name=lost,proto3" json:"lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SheetName) Reset() {
+	*x = SheetName{}
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SheetName) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SheetName) ProtoMessage() {}
+
+func (x *SheetName) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SheetName.ProtoReflect.Descriptor instead.
+func (*SheetName) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *SheetName) GetHourly() bool {
+	if x != nil {
+		return x.Hourly
+	}
+	return false
+}
+
+func (x *SheetName) GetNumber() int64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *SheetName) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *SheetName) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *SheetName) GetSum() uint64 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
+}
+
+func (x *SheetName) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
+}
+
+// UsageReporter is the store's row for a node that may hold counts which are not entered. Times are the log's, in Unix milliseconds.
+type UsageReporter struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Keeper bool                   `protobuf:"varint,2,opt,name=keeper,proto3" json:"keeper,omitempty"`
+	// A gate has nothing left from before this time. A keeper had no file then that the log did not name.
+	Through int64 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
+	// When a gate was last seen to hold a lease.
+	Leased int64 `protobuf:"varint,4,opt,name=leased,proto3" json:"leased,omitempty"`
+	// No bill waits for it: it is a gate that has stopped cleanly, or a node that an operator has written off.
+	Done bool `protobuf:"varint,5,opt,name=done,proto3" json:"done,omitempty"`
+	// The history in which a keeper said so.
+	History       uint64 `protobuf:"varint,6,opt,name=history,proto3" json:"history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsageReporter) Reset() {
+	*x = UsageReporter{}
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsageReporter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsageReporter) ProtoMessage() {}
+
+func (x *UsageReporter) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsageReporter.ProtoReflect.Descriptor instead.
+func (*UsageReporter) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *UsageReporter) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *UsageReporter) GetKeeper() bool {
+	if x != nil {
+		return x.Keeper
+	}
+	return false
+}
+
+func (x *UsageReporter) GetThrough() int64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *UsageReporter) GetLeased() int64 {
+	if x != nil {
+		return x.Leased
+	}
+	return 0
+}
+
+func (x *UsageReporter) GetDone() bool {
+	if x != nil {
+		return x.Done
+	}
+	return false
+}
+
+func (x *UsageReporter) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
 var File_tollgate_node_v1_usage_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_usage_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctollgate/node/v1/usage.proto\x12\x10tollgate.node.v1\x1a\x17tollgate/v1/usage.proto\"%\n" +
+	"\x1ctollgate/node/v1/usage.proto\x12\x10tollgate.node.v1\x1a\x17tollgate/v1/usage.proto\"=\n" +
 	"\vUsageTicket\x12\x16\n" +
-	"\x06number\x18\x01 \x01(\x06R\x06number\"\xc8\x01\n" +
+	"\x06number\x18\x01 \x01(\x06R\x06number\x12\x16\n" +
+	"\x06format\x18A \x01(\rR\x06format\"\xe6\x02\n" +
 	"\vUsageReport\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x12\x16\n" +
 	"\x06keeper\x18\a \x01(\tR\x06keeper\x12\x0e\n" +
@@ -591,9 +1257,27 @@ const file_tollgate_node_v1_usage_proto_rawDesc = "" +
 	"\x04hour\x18\x03 \x01(\x03R\x04hour\x12\x12\n" +
 	"\x04rows\x18\x04 \x01(\fR\x04rows\x12\x19\n" +
 	"\bkey_uses\x18\x05 \x01(\fR\akeyUses\x126\n" +
-	"\bactivity\x18\x06 \x01(\v2\x1a.tollgate.node.v1.ActivityR\bactivity\"(\n" +
+	"\bactivity\x18\x06 \x01(\v2\x1a.tollgate.node.v1.ActivityR\bactivity\x121\n" +
+	"\x05parts\x18A \x03(\v2\x1b.tollgate.node.v1.UsagePartR\x05parts\x125\n" +
+	"\astreams\x18B \x03(\v2\x1b.tollgate.node.v1.UsageMarkR\astreams\x122\n" +
+	"\x05claim\x18C \x01(\v2\x1c.tollgate.node.v1.UsageClaimR\x05claim\"}\n" +
+	"\tUsagePart\x12\x16\n" +
+	"\x06stream\x18\x01 \x01(\x06R\x06stream\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
+	"\afollows\x18\x03 \x01(\x04R\afollows\x12\x12\n" +
+	"\x04hour\x18\x04 \x01(\x03R\x04hour\x12\x12\n" +
+	"\x04rows\x18\x05 \x01(\fR\x04rows\";\n" +
+	"\tUsageMark\x12\x16\n" +
+	"\x06stream\x18\x01 \x01(\x06R\x06stream\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"=\n" +
+	"\n" +
+	"UsageClaim\x12\x1b\n" +
+	"\tage_nanos\x18\x01 \x01(\x03R\bageNanos\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\bR\x04last\"\x90\x01\n" +
 	"\fUsageReceipt\x12\x18\n" +
-	"\arefused\x18\x01 \x01(\bR\arefused\"J\n" +
+	"\arefused\x18\x01 \x01(\bR\arefused\x125\n" +
+	"\aentered\x18A \x03(\v2\x1b.tollgate.node.v1.UsageMarkR\aentered\x12/\n" +
+	"\x04held\x18B \x03(\v2\x1b.tollgate.node.v1.UsageMarkR\x04held\"J\n" +
 	"\x0fUnreportedUsage\x127\n" +
 	"\areports\x18\x01 \x03(\v2\x1d.tollgate.node.v1.UsageReportR\areports\"\x89\x02\n" +
 	"\bActivity\x12\x1d\n" +
@@ -628,7 +1312,41 @@ const file_tollgate_node_v1_usage_proto_rawDesc = "" +
 	"\aunsaved\x18B \x01(\bR\aunsaved\"6\n" +
 	"\fArchiveChunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04nameB:Z8github.com/tollgate/tollgate/api/tollgate/node/v1;nodev1b\x06proto3"
+	"\x04name\x18\x02 \x01(\tR\x04name\"\x0e\n" +
+	"\fDraftReceipt\"\xfe\x03\n" +
+	"\fUsageCommand\x123\n" +
+	"\x06drafts\x18\x01 \x03(\v2\x1b.tollgate.node.v1.SheetNameR\x06drafts\x12.\n" +
+	"\x04runs\x18\x02 \x03(\v2\x1a.tollgate.node.v1.UsageRunR\x04runs\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1a\n" +
+	"\bdeadline\x18\x04 \x01(\x03R\bdeadline\x125\n" +
+	"\aadopted\x18\x05 \x03(\v2\x1b.tollgate.node.v1.SheetNameR\aadopted\x12@\n" +
+	"\radopted_marks\x18\x06 \x03(\v2\x1b.tollgate.node.v1.UsageMarkR\fadoptedMarks\x12=\n" +
+	"\treporters\x18\a \x03(\v2\x1f.tollgate.node.v1.UsageReporterR\treporters\x12\x12\n" +
+	"\x04gone\x18\b \x03(\tR\x04gone\x12/\n" +
+	"\x04lost\x18\t \x03(\v2\x1b.tollgate.node.v1.SheetNameR\x04lost\x12F\n" +
+	"\x0elost_reporters\x18\n" +
+	" \x03(\v2\x1f.tollgate.node.v1.UsageReporterR\rlostReporters\x12\x12\n" +
+	"\x04note\x18\v \x01(\tR\x04note\"x\n" +
+	"\bUsageRun\x12\x16\n" +
+	"\x06stream\x18\x01 \x01(\x06R\x06stream\x12\x18\n" +
+	"\afollows\x18\x02 \x01(\x04R\afollows\x12\x14\n" +
+	"\x05first\x18\x03 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04last\x18\x04 \x01(\x04R\x04last\x12\x10\n" +
+	"\x03day\x18\x05 \x01(\x03R\x03day\"\x8b\x01\n" +
+	"\tSheetName\x12\x16\n" +
+	"\x06hourly\x18\x01 \x01(\bR\x06hourly\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x03R\x06number\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\x06R\x02id\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x10\n" +
+	"\x03sum\x18\x05 \x01(\x06R\x03sum\x12\x12\n" +
+	"\x04lost\x18\x06 \x01(\bR\x04lost\"\x9b\x01\n" +
+	"\rUsageReporter\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06keeper\x18\x02 \x01(\bR\x06keeper\x12\x18\n" +
+	"\athrough\x18\x03 \x01(\x03R\athrough\x12\x16\n" +
+	"\x06leased\x18\x04 \x01(\x03R\x06leased\x12\x12\n" +
+	"\x04done\x18\x05 \x01(\bR\x04done\x12\x18\n" +
+	"\ahistory\x18\x06 \x01(\x04R\ahistoryB:Z8github.com/tollgate/tollgate/api/tollgate/node/v1;nodev1b\x06proto3"
 
 var (
 	file_tollgate_node_v1_usage_proto_rawDescOnce sync.Once
@@ -642,33 +1360,53 @@ func file_tollgate_node_v1_usage_proto_rawDescGZIP() []byte {
 	return file_tollgate_node_v1_usage_proto_rawDescData
 }
 
-var file_tollgate_node_v1_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_tollgate_node_v1_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_tollgate_node_v1_usage_proto_goTypes = []any{
 	(*UsageTicket)(nil),      // 0: tollgate.node.v1.UsageTicket
 	(*UsageReport)(nil),      // 1: tollgate.node.v1.UsageReport
-	(*UsageReceipt)(nil),     // 2: tollgate.node.v1.UsageReceipt
-	(*UnreportedUsage)(nil),  // 3: tollgate.node.v1.UnreportedUsage
-	(*Activity)(nil),         // 4: tollgate.node.v1.Activity
-	(*RegionActivity)(nil),   // 5: tollgate.node.v1.RegionActivity
-	(*ArchiveRequest)(nil),   // 6: tollgate.node.v1.ArchiveRequest
-	(*ArchiveList)(nil),      // 7: tollgate.node.v1.ArchiveList
-	(*ArchiveChunk)(nil),     // 8: tollgate.node.v1.ArchiveChunk
-	nil,                      // 9: tollgate.node.v1.Activity.DecisionsEntry
-	nil,                      // 10: tollgate.node.v1.RegionActivity.PerSecondEntry
-	(*v1.RefusedTenant)(nil), // 11: tollgate.v1.RefusedTenant
+	(*UsagePart)(nil),        // 2: tollgate.node.v1.UsagePart
+	(*UsageMark)(nil),        // 3: tollgate.node.v1.UsageMark
+	(*UsageClaim)(nil),       // 4: tollgate.node.v1.UsageClaim
+	(*UsageReceipt)(nil),     // 5: tollgate.node.v1.UsageReceipt
+	(*UnreportedUsage)(nil),  // 6: tollgate.node.v1.UnreportedUsage
+	(*Activity)(nil),         // 7: tollgate.node.v1.Activity
+	(*RegionActivity)(nil),   // 8: tollgate.node.v1.RegionActivity
+	(*ArchiveRequest)(nil),   // 9: tollgate.node.v1.ArchiveRequest
+	(*ArchiveList)(nil),      // 10: tollgate.node.v1.ArchiveList
+	(*ArchiveChunk)(nil),     // 11: tollgate.node.v1.ArchiveChunk
+	(*DraftReceipt)(nil),     // 12: tollgate.node.v1.DraftReceipt
+	(*UsageCommand)(nil),     // 13: tollgate.node.v1.UsageCommand
+	(*UsageRun)(nil),         // 14: tollgate.node.v1.UsageRun
+	(*SheetName)(nil),        // 15: tollgate.node.v1.SheetName
+	(*UsageReporter)(nil),    // 16: tollgate.node.v1.UsageReporter
+	nil,                      // 17: tollgate.node.v1.Activity.DecisionsEntry
+	nil,                      // 18: tollgate.node.v1.RegionActivity.PerSecondEntry
+	(*v1.RefusedTenant)(nil), // 19: tollgate.v1.RefusedTenant
 }
 var file_tollgate_node_v1_usage_proto_depIdxs = []int32{
-	4,  // 0: tollgate.node.v1.UsageReport.activity:type_name -> tollgate.node.v1.Activity
-	1,  // 1: tollgate.node.v1.UnreportedUsage.reports:type_name -> tollgate.node.v1.UsageReport
-	9,  // 2: tollgate.node.v1.Activity.decisions:type_name -> tollgate.node.v1.Activity.DecisionsEntry
-	11, // 3: tollgate.node.v1.Activity.most_refused:type_name -> tollgate.v1.RefusedTenant
-	10, // 4: tollgate.node.v1.RegionActivity.per_second:type_name -> tollgate.node.v1.RegionActivity.PerSecondEntry
-	11, // 5: tollgate.node.v1.RegionActivity.most_refused:type_name -> tollgate.v1.RefusedTenant
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	7,  // 0: tollgate.node.v1.UsageReport.activity:type_name -> tollgate.node.v1.Activity
+	2,  // 1: tollgate.node.v1.UsageReport.parts:type_name -> tollgate.node.v1.UsagePart
+	3,  // 2: tollgate.node.v1.UsageReport.streams:type_name -> tollgate.node.v1.UsageMark
+	4,  // 3: tollgate.node.v1.UsageReport.claim:type_name -> tollgate.node.v1.UsageClaim
+	3,  // 4: tollgate.node.v1.UsageReceipt.entered:type_name -> tollgate.node.v1.UsageMark
+	3,  // 5: tollgate.node.v1.UsageReceipt.held:type_name -> tollgate.node.v1.UsageMark
+	1,  // 6: tollgate.node.v1.UnreportedUsage.reports:type_name -> tollgate.node.v1.UsageReport
+	17, // 7: tollgate.node.v1.Activity.decisions:type_name -> tollgate.node.v1.Activity.DecisionsEntry
+	19, // 8: tollgate.node.v1.Activity.most_refused:type_name -> tollgate.v1.RefusedTenant
+	18, // 9: tollgate.node.v1.RegionActivity.per_second:type_name -> tollgate.node.v1.RegionActivity.PerSecondEntry
+	19, // 10: tollgate.node.v1.RegionActivity.most_refused:type_name -> tollgate.v1.RefusedTenant
+	15, // 11: tollgate.node.v1.UsageCommand.drafts:type_name -> tollgate.node.v1.SheetName
+	14, // 12: tollgate.node.v1.UsageCommand.runs:type_name -> tollgate.node.v1.UsageRun
+	15, // 13: tollgate.node.v1.UsageCommand.adopted:type_name -> tollgate.node.v1.SheetName
+	3,  // 14: tollgate.node.v1.UsageCommand.adopted_marks:type_name -> tollgate.node.v1.UsageMark
+	16, // 15: tollgate.node.v1.UsageCommand.reporters:type_name -> tollgate.node.v1.UsageReporter
+	15, // 16: tollgate.node.v1.UsageCommand.lost:type_name -> tollgate.node.v1.SheetName
+	16, // 17: tollgate.node.v1.UsageCommand.lost_reporters:type_name -> tollgate.node.v1.UsageReporter
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_usage_proto_init() }
@@ -682,7 +1420,7 @@ func file_tollgate_node_v1_usage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_usage_proto_rawDesc), len(file_tollgate_node_v1_usage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

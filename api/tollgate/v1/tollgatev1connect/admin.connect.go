@@ -73,6 +73,9 @@ const (
 	AdminServiceQuotaProcedure = "/tollgate.v1.AdminService/Quota"
 	// AdminServiceListUsageProcedure is the fully-qualified name of the AdminService's ListUsage RPC.
 	AdminServiceListUsageProcedure = "/tollgate.v1.AdminService/ListUsage"
+	// AdminServiceWriteOffUsageProcedure is the fully-qualified name of the AdminService's
+	// WriteOffUsage RPC.
+	AdminServiceWriteOffUsageProcedure = "/tollgate.v1.AdminService/WriteOffUsage"
 	// AdminServiceTrafficProcedure is the fully-qualified name of the AdminService's Traffic RPC.
 	AdminServiceTrafficProcedure = "/tollgate.v1.AdminService/Traffic"
 	// AdminServiceShadowRulesProcedure is the fully-qualified name of the AdminService's ShadowRules
@@ -146,6 +149,8 @@ type AdminServiceClient interface {
 	Quota(context.Context, *connect.Request[v1.QuotaRequest]) (*connect.Response[v1.QuotaResponse], error)
 	// ListUsage counts a tenant's calls, or every tenant's, by the hour, the day or the month.
 	ListUsage(context.Context, *connect.Request[v1.ListUsageRequest]) (*connect.Response[v1.ListUsageResponse], error)
+	// WriteOffUsage gives up the counts for which some periods' bills are waiting, so that those succeed without them.
+	WriteOffUsage(context.Context, *connect.Request[v1.WriteOffUsageRequest]) (*connect.Response[v1.WriteOffUsageResponse], error)
 	// Traffic tells what each region is deciding now, and which tenants are refused most.
 	Traffic(context.Context, *connect.Request[v1.TrafficRequest]) (*connect.Response[v1.TrafficResponse], error)
 	// ShadowRules tells what a tenant's shadow rules would have done. It asks every gate, as Quota does.
@@ -298,6 +303,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("ListUsage")),
 			connect.WithClientOptions(opts...),
 		),
+		writeOffUsage: connect.NewClient[v1.WriteOffUsageRequest, v1.WriteOffUsageResponse](
+			httpClient,
+			baseURL+AdminServiceWriteOffUsageProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("WriteOffUsage")),
+			connect.WithClientOptions(opts...),
+		),
 		traffic: connect.NewClient[v1.TrafficRequest, v1.TrafficResponse](
 			httpClient,
 			baseURL+AdminServiceTrafficProcedure,
@@ -411,6 +422,7 @@ type adminServiceClient struct {
 	listSessions       *connect.Client[v1.ListSessionsRequest, v1.ListSessionsResponse]
 	quota              *connect.Client[v1.QuotaRequest, v1.QuotaResponse]
 	listUsage          *connect.Client[v1.ListUsageRequest, v1.ListUsageResponse]
+	writeOffUsage      *connect.Client[v1.WriteOffUsageRequest, v1.WriteOffUsageResponse]
 	traffic            *connect.Client[v1.TrafficRequest, v1.TrafficResponse]
 	shadowRules        *connect.Client[v1.ShadowRulesRequest, v1.ShadowRulesResponse]
 	reopenLimits       *connect.Client[v1.ReopenLimitsRequest, v1.ReopenLimitsResponse]
@@ -516,6 +528,11 @@ func (c *adminServiceClient) Quota(ctx context.Context, req *connect.Request[v1.
 // ListUsage calls tollgate.v1.AdminService.ListUsage.
 func (c *adminServiceClient) ListUsage(ctx context.Context, req *connect.Request[v1.ListUsageRequest]) (*connect.Response[v1.ListUsageResponse], error) {
 	return c.listUsage.CallUnary(ctx, req)
+}
+
+// WriteOffUsage calls tollgate.v1.AdminService.WriteOffUsage.
+func (c *adminServiceClient) WriteOffUsage(ctx context.Context, req *connect.Request[v1.WriteOffUsageRequest]) (*connect.Response[v1.WriteOffUsageResponse], error) {
+	return c.writeOffUsage.CallUnary(ctx, req)
 }
 
 // Traffic calls tollgate.v1.AdminService.Traffic.
@@ -626,6 +643,8 @@ type AdminServiceHandler interface {
 	Quota(context.Context, *connect.Request[v1.QuotaRequest]) (*connect.Response[v1.QuotaResponse], error)
 	// ListUsage counts a tenant's calls, or every tenant's, by the hour, the day or the month.
 	ListUsage(context.Context, *connect.Request[v1.ListUsageRequest]) (*connect.Response[v1.ListUsageResponse], error)
+	// WriteOffUsage gives up the counts for which some periods' bills are waiting, so that those succeed without them.
+	WriteOffUsage(context.Context, *connect.Request[v1.WriteOffUsageRequest]) (*connect.Response[v1.WriteOffUsageResponse], error)
 	// Traffic tells what each region is deciding now, and which tenants are refused most.
 	Traffic(context.Context, *connect.Request[v1.TrafficRequest]) (*connect.Response[v1.TrafficResponse], error)
 	// ShadowRules tells what a tenant's shadow rules would have done. It asks every gate, as Quota does.
@@ -774,6 +793,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("ListUsage")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceWriteOffUsageHandler := connect.NewUnaryHandler(
+		AdminServiceWriteOffUsageProcedure,
+		svc.WriteOffUsage,
+		connect.WithSchema(adminServiceMethods.ByName("WriteOffUsage")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceTrafficHandler := connect.NewUnaryHandler(
 		AdminServiceTrafficProcedure,
 		svc.Traffic,
@@ -902,6 +927,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceQuotaHandler.ServeHTTP(w, r)
 		case AdminServiceListUsageProcedure:
 			adminServiceListUsageHandler.ServeHTTP(w, r)
+		case AdminServiceWriteOffUsageProcedure:
+			adminServiceWriteOffUsageHandler.ServeHTTP(w, r)
 		case AdminServiceTrafficProcedure:
 			adminServiceTrafficHandler.ServeHTTP(w, r)
 		case AdminServiceShadowRulesProcedure:
@@ -1011,6 +1038,10 @@ func (UnimplementedAdminServiceHandler) Quota(context.Context, *connect.Request[
 
 func (UnimplementedAdminServiceHandler) ListUsage(context.Context, *connect.Request[v1.ListUsageRequest]) (*connect.Response[v1.ListUsageResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tollgate.v1.AdminService.ListUsage is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) WriteOffUsage(context.Context, *connect.Request[v1.WriteOffUsageRequest]) (*connect.Response[v1.WriteOffUsageResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tollgate.v1.AdminService.WriteOffUsage is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) Traffic(context.Context, *connect.Request[v1.TrafficRequest]) (*connect.Response[v1.TrafficResponse], error) {

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file tollgate/v1/usage.proto.
  */
 export const file_tollgate_v1_usage: GenFile = /*@__PURE__*/
-  fileDesc("Chd0b2xsZ2F0ZS92MS91c2FnZS5wcm90bxILdG9sbGdhdGUudjEiyQEKEExpc3RVc2FnZVJlcXVlc3QSDgoGdGVuYW50GAEgASgJEigKBnBlcmlvZBgCIAEoDjIYLnRvbGxnYXRlLnYxLlVzYWdlUGVyaW9kEigKBGZyb20YAyABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wEiYKAnRvGAQgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcBISCgpwYWdlX3Rva2VuGAUgASgJEhUKDWFsbG93X3BhcnRpYWwYQSABKAgieAoRTGlzdFVzYWdlUmVzcG9uc2USIQoFdXNhZ2UYASADKAsyEi50b2xsZ2F0ZS52MS5Vc2FnZRIXCg9uZXh0X3BhZ2VfdG9rZW4YAiABKAkSFgoOc2lsZW50X2tlZXBlcnMYAyADKAkSDwoHcGFydGlhbBhBIAEoCCKdAQoFVXNhZ2USDgoGdGVuYW50GAEgASgJEikKBXN0YXJ0GAIgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcBInCgNlbmQYAyABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wEg8KB2FsbG93ZWQYBCABKAQSDgoGZGVuaWVkGAUgASgEEg8KB2xpbWl0ZWQYBiABKAQiEAoOVHJhZmZpY1JlcXVlc3QicAoPVHJhZmZpY1Jlc3BvbnNlEisKB3JlZ2lvbnMYASADKAsyGi50b2xsZ2F0ZS52MS5SZWdpb25UcmFmZmljEjAKDG1vc3RfcmVmdXNlZBgCIAMoCzIaLnRvbGxnYXRlLnYxLlJlZnVzZWRUZW5hbnQi0AEKDVJlZ2lvblRyYWZmaWMSDgoGcmVnaW9uGAEgASgJEj0KCnBlcl9zZWNvbmQYAiADKAsyKS50b2xsZ2F0ZS52MS5SZWdpb25UcmFmZmljLlBlclNlY29uZEVudHJ5EhMKC3A1MF9zZWNvbmRzGAMgASgBEhMKC3A5OV9zZWNvbmRzGAQgASgBEhQKDHA5OTlfc2Vjb25kcxgFIAEoARowCg5QZXJTZWNvbmRFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAE6AjgBIokBCg1SZWZ1c2VkVGVuYW50Eg4KBnRlbmFudBgBIAEoCRI4CgdyZWFzb25zGAIgAygLMicudG9sbGdhdGUudjEuUmVmdXNlZFRlbmFudC5SZWFzb25zRW50cnkaLgoMUmVhc29uc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoBDoCOAEqcAoLVXNhZ2VQZXJpb2QSHAoYVVNBR0VfUEVSSU9EX1VOU1BFQ0lGSUVEEAASFQoRVVNBR0VfUEVSSU9EX0hPVVIQARIUChBVU0FHRV9QRVJJT0RfREFZEAISFgoSVVNBR0VfUEVSSU9EX01PTlRIEANCOVo3Z2l0aHViLmNvbS90b2xsZ2F0ZS90b2xsZ2F0ZS9hcGkvdG9sbGdhdGUvdjE7dG9sbGdhdGV2MWIGcHJvdG8z", [file_google_protobuf_timestamp]);
+  fileDesc("Chd0b2xsZ2F0ZS92MS91c2FnZS5wcm90bxILdG9sbGdhdGUudjEiyQEKEExpc3RVc2FnZVJlcXVlc3QSDgoGdGVuYW50GAEgASgJEigKBnBlcmlvZBgCIAEoDjIYLnRvbGxnYXRlLnYxLlVzYWdlUGVyaW9kEigKBGZyb20YAyABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wEiYKAnRvGAQgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcBISCgpwYWdlX3Rva2VuGAUgASgJEhUKDWFsbG93X3BhcnRpYWwYQSABKAgieAoRTGlzdFVzYWdlUmVzcG9uc2USIQoFdXNhZ2UYASADKAsyEi50b2xsZ2F0ZS52MS5Vc2FnZRIXCg9uZXh0X3BhZ2VfdG9rZW4YAiABKAkSFgoOc2lsZW50X2tlZXBlcnMYAyADKAkSDwoHcGFydGlhbBhBIAEoCCJoChRXcml0ZU9mZlVzYWdlUmVxdWVzdBIoCgRmcm9tGAEgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcBImCgJ0bxgCIAEoCzIaLmdvb2dsZS5wcm90b2J1Zi5UaW1lc3RhbXAiLAoVV3JpdGVPZmZVc2FnZVJlc3BvbnNlEhMKC3dyaXR0ZW5fb2ZmGAEgAygJIp0BCgVVc2FnZRIOCgZ0ZW5hbnQYASABKAkSKQoFc3RhcnQYAiABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wEicKA2VuZBgDIAEoCzIaLmdvb2dsZS5wcm90b2J1Zi5UaW1lc3RhbXASDwoHYWxsb3dlZBgEIAEoBBIOCgZkZW5pZWQYBSABKAQSDwoHbGltaXRlZBgGIAEoBCIQCg5UcmFmZmljUmVxdWVzdCJwCg9UcmFmZmljUmVzcG9uc2USKwoHcmVnaW9ucxgBIAMoCzIaLnRvbGxnYXRlLnYxLlJlZ2lvblRyYWZmaWMSMAoMbW9zdF9yZWZ1c2VkGAIgAygLMhoudG9sbGdhdGUudjEuUmVmdXNlZFRlbmFudCLQAQoNUmVnaW9uVHJhZmZpYxIOCgZyZWdpb24YASABKAkSPQoKcGVyX3NlY29uZBgCIAMoCzIpLnRvbGxnYXRlLnYxLlJlZ2lvblRyYWZmaWMuUGVyU2Vjb25kRW50cnkSEwoLcDUwX3NlY29uZHMYAyABKAESEwoLcDk5X3NlY29uZHMYBCABKAESFAoMcDk5OV9zZWNvbmRzGAUgASgBGjAKDlBlclNlY29uZEVudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoAToCOAEiiQEKDVJlZnVzZWRUZW5hbnQSDgoGdGVuYW50GAEgASgJEjgKB3JlYXNvbnMYAiADKAsyJy50b2xsZ2F0ZS52MS5SZWZ1c2VkVGVuYW50LlJlYXNvbnNFbnRyeRouCgxSZWFzb25zRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgEOgI4ASpwCgtVc2FnZVBlcmlvZBIcChhVU0FHRV9QRVJJT0RfVU5TUEVDSUZJRUQQABIVChFVU0FHRV9QRVJJT0RfSE9VUhABEhQKEFVTQUdFX1BFUklPRF9EQVkQAhIWChJVU0FHRV9QRVJJT0RfTU9OVEgQA0I5WjdnaXRodWIuY29tL3RvbGxnYXRlL3RvbGxnYXRlL2FwaS90b2xsZ2F0ZS92MTt0b2xsZ2F0ZXYxYgZwcm90bzM", [file_google_protobuf_timestamp]);
 
 /**
  * @generated from message tollgate.v1.ListUsageRequest
@@ -101,6 +101,49 @@ export const ListUsageResponseSchema: GenMessage<ListUsageResponse> = /*@__PURE_
   messageDesc(file_tollgate_v1_usage, 1);
 
 /**
+ * @generated from message tollgate.v1.WriteOffUsageRequest
+ */
+export type WriteOffUsageRequest = Message<"tollgate.v1.WriteOffUsageRequest"> & {
+  /**
+   * Bills for the time from `from` until just before `to` no longer wait. Both are needed.
+   *
+   * @generated from field: google.protobuf.Timestamp from = 1;
+   */
+  from?: Timestamp;
+
+  /**
+   * @generated from field: google.protobuf.Timestamp to = 2;
+   */
+  to?: Timestamp;
+};
+
+/**
+ * Describes the message tollgate.v1.WriteOffUsageRequest.
+ * Use `create(WriteOffUsageRequestSchema)` to create a new message.
+ */
+export const WriteOffUsageRequestSchema: GenMessage<WriteOffUsageRequest> = /*@__PURE__*/
+  messageDesc(file_tollgate_v1_usage, 2);
+
+/**
+ * @generated from message tollgate.v1.WriteOffUsageResponse
+ */
+export type WriteOffUsageResponse = Message<"tollgate.v1.WriteOffUsageResponse"> & {
+  /**
+   * In words, each period that has lost a file, and each node whose counts are no longer awaited.
+   *
+   * @generated from field: repeated string written_off = 1;
+   */
+  writtenOff: string[];
+};
+
+/**
+ * Describes the message tollgate.v1.WriteOffUsageResponse.
+ * Use `create(WriteOffUsageResponseSchema)` to create a new message.
+ */
+export const WriteOffUsageResponseSchema: GenMessage<WriteOffUsageResponse> = /*@__PURE__*/
+  messageDesc(file_tollgate_v1_usage, 3);
+
+/**
  * Usage is one tenant's calls in one period, summed over all regions. A call that was told to
  * retry, or whose key names no tenant, is not counted.
  *
@@ -147,7 +190,7 @@ export type Usage = Message<"tollgate.v1.Usage"> & {
  * Use `create(UsageSchema)` to create a new message.
  */
 export const UsageSchema: GenMessage<Usage> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_usage, 2);
+  messageDesc(file_tollgate_v1_usage, 4);
 
 /**
  * @generated from message tollgate.v1.TrafficRequest
@@ -160,7 +203,7 @@ export type TrafficRequest = Message<"tollgate.v1.TrafficRequest"> & {
  * Use `create(TrafficRequestSchema)` to create a new message.
  */
 export const TrafficRequestSchema: GenMessage<TrafficRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_usage, 3);
+  messageDesc(file_tollgate_v1_usage, 5);
 
 /**
  * TrafficResponse is a recent picture for people. Unlike usage it is approximate, and is not kept.
@@ -186,7 +229,7 @@ export type TrafficResponse = Message<"tollgate.v1.TrafficResponse"> & {
  * Use `create(TrafficResponseSchema)` to create a new message.
  */
 export const TrafficResponseSchema: GenMessage<TrafficResponse> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_usage, 4);
+  messageDesc(file_tollgate_v1_usage, 6);
 
 /**
  * RegionTraffic is what the gates of one region are deciding.
@@ -230,7 +273,7 @@ export type RegionTraffic = Message<"tollgate.v1.RegionTraffic"> & {
  * Use `create(RegionTrafficSchema)` to create a new message.
  */
 export const RegionTrafficSchema: GenMessage<RegionTraffic> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_usage, 5);
+  messageDesc(file_tollgate_v1_usage, 7);
 
 /**
  * RefusedTenant counts a tenant's calls that were denied or limited.
@@ -256,7 +299,7 @@ export type RefusedTenant = Message<"tollgate.v1.RefusedTenant"> & {
  * Use `create(RefusedTenantSchema)` to create a new message.
  */
 export const RefusedTenantSchema: GenMessage<RefusedTenant> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_usage, 6);
+  messageDesc(file_tollgate_v1_usage, 8);
 
 /**
  * UsagePeriod is the time that one row of usage covers. Periods follow the calendar in UTC.

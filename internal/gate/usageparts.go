@@ -1,0 +1,288 @@
+package gate
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+	"google.golang.org/protobuf/proto"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/sys/atomicfile"
+	"github.com/tollgate/tollgate/internal/sys/clock"
+	"github.com/tollgate/tollgate/internal/usage"
+	"github.com/tollgate/tollgate/internal/wire/link"
+)
+
+const (
+	// backlogDir has a file for each part, followed by a checksum. It is made once the cluster's format has parts.
+	backlogDir = "unentered-usage"
+
+	// maxBacklogBytes, with partOverhead for each part, is a day of parts if few tenants call.
+	maxBacklogBytes, partOverhead = 64 << 20, 1 << 10
+	// streamsInReport is less than a keeper takes. A gate has a stream for each start since it last reached one.
+	streamsInReport = 512
+
+	// A gate that is stopping asks every enteredPoll whether its parts are entered, and waits lastWriteTime for a disk that hangs.
+	enteredPoll, lastWriteTime = 100 * time.Millisecond, 3 * time.Second
+)
+
+// A backlog keeps a gate's counts, as numbered parts, until the log has them. A part never changes, and the log takes
+// each number of a stream once. So it does not matter how often a part is sent, to which keeper, or from which copy of the disk.
+type backlog struct {
+	dir     string // empty if the gate has no disk
+	log     *slog.Logger
+	changed chan struct{}
+	used    atomic.Bool // the gate makes parts, so the folder should be there to tell the next start
+
+	// The reporter's goroutine has these to itself.
+	stream, made uint64
+	held         map[string]map[uint64]uint64 // how far each keeper last said that it has each stream
+
+	mu    sync.Mutex          // guards parts
+	parts []*nodev1.UsagePart // by stream, and in order; this start's come last
+
+	onDisk map[string]bool // by name; load and then the writing goroutine use it
+}
+
+func newBacklog(data string, log *slog.Logger) *backlog {
+	b := &backlog{log: log, changed: make(chan struct{}, 1), stream: rand.Uint64(), held: map[string]map[uint64]uint64{}, onDisk: map[string]bool{}}
+	if data != "" {
+		b.dir = filepath.Join(data, backlogDir)
+	}
+	return b
+}
+
+func partName(p *nodev1.UsagePart) string { return fmt.Sprintf("%016x.%d", p.Stream, p.Number) }
+
+func (b *backlog) list() []*nodev1.UsagePart {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return slices.Clone(b.parts)
+}
+
+func (b *backlog) isEmpty() bool { return len(b.list()) == 0 }
+
+func (b *backlog) isFull() bool {
+	size := 0
+	for _, p := range b.list() {
+		size += len(p.Rows) + partOverhead
+	}
+	return size >= maxBacklogBytes
+}
+
+func (b *backlog) change(edit func()) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	edit()
+	select {
+	case b.changed <- struct{}{}:
+	default:
+	}
+}
+
+// add makes a part of each report's rows.
+func (b *backlog) add(reports []*nodev1.UsageReport) {
+	if b.used.Swap(true) && len(reports) == 0 {
+		return
+	}
+	b.change(func() {
+		for _, r := range reports {
+			b.made++
+			b.parts = append(b.parts, &nodev1.UsagePart{Stream: b.stream, Number: b.made, Hour: r.Hour, Rows: r.Rows})
+		}
+	})
+}
+
+// load takes up the parts that earlier starts left, and reports whether any of those made parts.
+func (b *backlog) load() (used bool) {
+	if b.dir == "" {
+		return false
+	}
+	entries, err := os.ReadDir(b.dir)
+	var parts []*nodev1.UsagePart
+	for _, e := range entries {
+		path, p := filepath.Join(b.dir, e.Name()), new(nodev1.UsagePart)
+		data, err := os.ReadFile(path)
+		switch body := data[:max(len(data)-crc32.Size, 0)]; {
+		case strings.HasSuffix(path, ".damaged"):
+		case err == nil && bytes.Equal(data, withChecksum(body)) && proto.Unmarshal(body, p) == nil && partName(p) == e.Name():
+			parts, b.onDisk[e.Name()] = append(parts, p), true
+		case strings.HasSuffix(path, atomicfile.Suffix):
+			_ = os.Remove(path)
+		default:
+			b.log.Error("a file of usage is damaged, and its counts are lost unless a keeper has them", "file", path, "error", err)
+			_ = os.Rename(path, path+".damaged")
+		}
+	}
+	slices.SortFunc(parts, func(a, b *nodev1.UsagePart) int {
+		return cmp.Or(cmp.Compare(a.Stream, b.Stream), cmp.Compare(a.Number, b.Number))
+	})
+	b.change(func() { b.parts = parts })
+	return err == nil
+}
+
+// keepOnDisk makes the disk follow the backlog, on a goroutine of its own, so that a disk which is full or hangs holds up no report.
+// finish waits for the last parts to be written.
+func (b *backlog) keepOnDisk() (finish func()) {
+	stop, stopped := make(chan struct{}), make(chan error, 1)
+	go func() {
+		warnings := rate.Sometimes{Interval: time.Minute}
+		for {
+			select {
+			case <-b.changed:
+				if err := b.write(); err != nil && b.dir != "" {
+					warnings.Do(func() {
+						b.log.Error("cannot save counts of usage, so a crash would lose them; will try again", "error", err)
+					})
+				}
+			case <-stop:
+				stopped <- b.write()
+				return
+			}
+		}
+	}()
+	return func() {
+		close(stop)
+		err := errors.New("the disk does not answer")
+		select {
+		case err = <-stopped:
+		case <-time.After(lastWriteTime):
+		}
+		if err != nil && !b.isEmpty() {
+			b.log.Error("the log does not have this gate's last counts of usage, and they are lost unless a keeper holds them", "error", err)
+		}
+	}
+}
+
+// write saves the parts that the disk lacks, and removes those that are entered.
+func (b *backlog) write() error {
+	if b.dir == "" {
+		return errors.New("the gate has no data folder")
+	}
+	if b.used.Load() {
+		if err := b.makeDir(); err != nil {
+			return err
+		}
+	}
+	parts, entered := b.list(), maps.Clone(b.onDisk)
+	for _, p := range parts {
+		delete(entered, partName(p))
+	}
+	for name := range entered {
+		_ = os.Remove(filepath.Join(b.dir, name)) // if it stays, it is only sent again
+		delete(b.onDisk, name)
+	}
+	for _, p := range parts {
+		if b.onDisk[partName(p)] {
+			continue
+		}
+		data, err := proto.Marshal(p)
+		if err = cmp.Or(err, atomicfile.WriteSynced(filepath.Join(b.dir, partName(p)), withChecksum(data))); err != nil {
+			return err
+		}
+		b.onDisk[partName(p)] = true
+	}
+	return nil
+}
+
+// makeDir makes the folder, so that it outlasts a loss of power.
+func (b *backlog) makeDir() error {
+	if _, err := os.Stat(b.dir); err == nil {
+		return nil
+	}
+	if err := os.MkdirAll(b.dir, 0o700); err != nil {
+		return err
+	}
+	parent, err := os.Open(filepath.Dir(b.dir))
+	if err != nil {
+		return err
+	}
+	return errors.Join(parent.Sync(), parent.Close())
+}
+
+// next returns a report with the first parts that a keeper lacks, and whether it leaves out none.
+func (b *backlog) next(keeper string) (report *nodev1.UsageReport, whole bool) {
+	report, whole = new(nodev1.UsageReport), true
+	size, mark := 0, (*nodev1.UsageMark)(nil)
+	for _, p := range b.list() {
+		if mark == nil || mark.Stream != p.Stream {
+			if len(report.Streams) == streamsInReport {
+				return report, false
+			}
+			mark = &nodev1.UsageMark{Stream: p.Stream}
+			report.Streams = append(report.Streams, mark)
+		}
+		if p.Number > b.held[keeper][p.Stream] {
+			if whole = whole && size < reportBytes; whole {
+				report.Parts = append(report.Parts, &nodev1.UsagePart{Stream: p.Stream, Number: p.Number, Follows: mark.Number, Hour: p.Hour, Rows: p.Rows})
+				size += len(p.Rows) + 64 // for the rest of the part
+			}
+		}
+		mark.Number = p.Number
+	}
+	return report, whole
+}
+
+// hear forgets the parts that a receipt says are entered, and reports whether its keeper holds all the rest.
+func (b *backlog) hear(keeper string, receipt *nodev1.UsageReceipt) (holdsAll bool) {
+	byStream := func(marks []*nodev1.UsageMark) map[uint64]uint64 {
+		numbers := map[uint64]uint64{}
+		for _, m := range marks {
+			numbers[m.Stream] = m.Number
+		}
+		return numbers
+	}
+	entered, held := byStream(receipt.Entered), byStream(receipt.Held)
+	b.held[keeper] = held
+	b.change(func() {
+		b.parts = slices.DeleteFunc(b.parts, func(p *nodev1.UsagePart) bool { return p.Number <= entered[p.Stream] })
+	})
+	return !slices.ContainsFunc(b.list(), func(p *nodev1.UsagePart) bool { return p.Number > held[p.Stream] })
+}
+
+// offer gives a keeper the backlog, and reports whether there is no need to try another.
+// In the last round it waits until the log has it all, since the gate's disk may never be seen again.
+func (r *reporter) offer(ctx context.Context, conn *link.Conn, last bool) (taken bool) {
+	keeper := conn.Peer().Name
+	for {
+		var ticket nodev1.UsageTicket
+		if conn.Recv(&ticket) != nil {
+			return false
+		}
+		if r.hearFormat(ticket.Format); ticket.Format < usage.PartsFormat {
+			return !r.makesParts()
+		}
+		report, whole := r.backlog.next(keeper)
+		if whole && len(r.unreported) == 0 && !slices.ContainsFunc(r.queue, isUnsentRows) {
+			report.Claim = &nodev1.UsageClaim{AgeNanos: int64(r.gate.clock.Now().Mono - r.takenAt), Last: last}
+		}
+		var receipt nodev1.UsageReceipt
+		if conn.Send(report) != nil || conn.Recv(&receipt) != nil {
+			return false
+		}
+		holdsAll := r.backlog.hear(keeper, &receipt)
+		switch progress := len(report.Parts) > 0 && r.backlog.held[keeper][report.Parts[0].Stream] >= report.Parts[0].Number; {
+		case receipt.Refused && (holdsAll || !last || !progress): // a keeper that is stopping too saves what it holds
+			return false
+		case holdsAll && (!last || r.backlog.isEmpty()):
+			return true
+		case !progress && !clock.Sleep(ctx, enteredPoll):
+			return false
+		}
+	}
+}

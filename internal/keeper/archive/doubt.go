@@ -1,0 +1,170 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/keeper/store"
+	"github.com/tollgate/tollgate/internal/sys/clock"
+	"github.com/tollgate/tollgate/internal/usage"
+	"github.com/tollgate/tollgate/internal/wire/pki"
+)
+
+// showsWithin is how much a bill may lack at the end of a period that is still going on.
+const showsWithin = time.Minute
+
+// A Doubt is a reason to think that an answer would lack some counts.
+type Doubt struct {
+	Why    string   // for an operator, to follow "since"
+	Silent []string // keepers
+}
+
+// Doubt returns nil if this keeper has every count that a query asks for. If the query's last period is not over, that
+// leaves out the last minute. The view must have been proved.
+func (a *Archive) Doubt(v *store.View, q Query) *Doubt {
+	now := a.Settled()
+	wanted := func(k key) bool { _, _, wanted := q.row(k, now); return wanted }
+	silent := a.Silent()
+	var missing, unnamed []file
+	var late []*nodev1.UsageReporter
+	if v.Head.Format >= usage.PartsFormat {
+		silent, late = a.awaited(v, q, silent)
+		missing, unnamed = a.compare(v, wanted)
+	}
+	missing = append(missing, slices.DeleteFunc(a.unnamedDamage(v), func(f file) bool { return !wanted(f.key) })...)
+	switch {
+	case len(silent) > 0:
+		return &Doubt{"it does not have the latest from " + some(silent), silent}
+	case !a.HasHistory() && len(missing) == 0:
+		return &Doubt{Why: "it is still checking and copying the history"}
+	case len(missing) > 0:
+		return &Doubt{Why: fmt.Sprintf("a file for %s is damaged or missing, and no keeper has sent a good copy (%s)", some(periodsOf(missing)), missing[0])}
+	case len(unnamed) > 0:
+		return &Doubt{Why: fmt.Sprintf("a file for %s has yet to reach a majority of regions", some(periodsOf(unnamed)))}
+	case len(late) > 0:
+		var gates []string
+		for _, gate := range late {
+			gates = append(gates, describe(gate))
+		}
+		return &Doubt{Why: "it awaits " + some(gates)}
+	}
+	return nil
+}
+
+// awaited returns those of the silent keepers, and the gates, that may have counts for a query which the store does not know of.
+func (a *Archive) awaited(v *store.View, q Query, silent []string) (keepers []string, gates []*nodev1.UsageReporter) {
+	now := v.Head.Position.Time
+	need, over := q.end().UnixMilli(), true
+	if need > now {
+		need, over = now-showsWithin.Milliseconds(), false
+	}
+	reported := map[string]bool{} // by region
+	for _, gate := range v.UsageGates() {
+		if store.UpTo(gate, now) >= need {
+			reported[pki.Region(gate.Name)] = true
+		} else if !gate.Done && q.mayHaveCallsOf(gate, now) {
+			gates = append(gates, gate)
+		}
+	}
+
+	// A keeper that is out of reach has no count that a gate lacks, once the log has adopted its files. But its region may be cut
+	// off with it, and have gates of which the log has not heard. One that is in reach is silent because it has more to copy.
+	inReach := map[string]bool{}
+	a.copier.update(func() {
+		for s := range a.copier.sources {
+			inReach[s.keeper] = true
+		}
+	})
+	return slices.DeleteFunc(silent, func(name string) bool {
+		row := v.UsageReporter(true, name)
+		return !inReach[name] && row != nil && row.History == v.Head.Position.History &&
+			(row.Done || reported[pki.Region(name)] || over && store.UpTo(row, now) >= need)
+	}), gates
+}
+
+// mayHaveCallsOf is false for a query that begins after a silent gate's last lease. A gate is taken to be silent
+// only once the keepers would have said, several times over, that it holds another.
+func (q Query) mayHaveCallsOf(gate *nodev1.UsageReporter, now clock.UnixMillis) bool {
+	last := max(gate.Through, gate.Leased)
+	return last > now || q.start().UnixMilli() <= min(last+store.GateGoneAfter.Milliseconds(), now)
+}
+
+// start and end return the time that a query's periods cover.
+func (q Query) start() time.Time { start, _ := q.periodAt(q.From); return start }
+func (q Query) end() time.Time   { _, end := q.periodAt(q.To.Add(-time.Nanosecond)); return end }
+
+func (q Query) periodAt(t time.Time) (start, end time.Time) {
+	start = t.UTC().Truncate(24 * time.Hour)
+	switch q.Period {
+	case v1.UsagePeriod_USAGE_PERIOD_HOUR:
+		return t.Truncate(time.Hour), t.Truncate(time.Hour).Add(time.Hour)
+	case v1.UsagePeriod_USAGE_PERIOD_MONTH:
+		start = start.AddDate(0, 0, 1-start.Day())
+		return start, start.AddDate(0, 1, 0)
+	}
+	return start, start.AddDate(0, 0, 1)
+}
+
+// WriteOff returns the command that gives up all that the bills for a time are waiting for, and says in words what that is.
+func (a *Archive) WriteOff(v *store.View, from, to time.Time) (c *nodev1.UsageCommand, what []string, err error) {
+	level, busy := a.level(a.folder.progress())
+	if busy || !a.history.checked.Load() || !isMajority(a.Members(), func(m *nodev1.Member) bool { _, ok := level[m.Name]; return ok }) {
+		return nil, nil, errors.New("is still copying usage, and cannot tell yet what is lost: ask again, or ask another keeper")
+	}
+	overlaps := func(k key) bool { start, end := k.span(); return end.After(from) && start.Before(to) }
+	missing, _ := a.compare(v, overlaps)
+	missing = append(missing, slices.DeleteFunc(a.unnamedDamage(v), func(f file) bool { return !overlaps(f.key) })...)
+	c = new(nodev1.UsageCommand)
+	for _, f := range missing {
+		c.Lost = append(c.Lost, f.name())
+	}
+	for _, period := range periodsOf(missing) {
+		what = append(what, "the missing files for "+period)
+	}
+	keepers, gates := a.awaited(v, Query{From: from, To: to}, a.Silent())
+	for _, name := range keepers {
+		row := &nodev1.UsageReporter{Name: name, Keeper: true, Through: v.UsageReporter(true, name).GetThrough(), History: v.Head.Position.History}
+		c.LostReporters = append(c.LostReporters, row)
+		what = append(what, "whatever only "+name+" has")
+	}
+	for _, gate := range gates {
+		c.LostReporters, what = append(c.LostReporters, gate), append(what, describe(gate))
+	}
+	c.Note = fmt.Sprintf("write off usage from %s until %s: %s", from.UTC().Format(time.RFC3339), to.UTC().Format(time.RFC3339), some(what))
+	return c, what, nil
+}
+
+func describe(gate *nodev1.UsageReporter) string {
+	return fmt.Sprintf("the counts of %s after %s", gate.Name, time.UnixMilli(gate.Through).UTC().Format(time.RFC3339))
+}
+
+// some lists the first few of many things.
+func some(things []string) string {
+	const few = 8
+	if len(things) > few {
+		return fmt.Sprintf("%s and %d more, up to %s", strings.Join(things[:few], ", "), len(things)-few, things[len(things)-1])
+	}
+	return strings.Join(things, ", ")
+}
+
+func periodsOf(files []file) (periods []string) {
+	for _, f := range files {
+		periods = append(periods, f.period())
+	}
+	slices.Sort(periods)
+	return slices.Compact(periods)
+}
+
+// period names a sheet's hour or day, as `tollgate usage` does.
+func (k key) period() string {
+	start, _ := k.span()
+	if k.kind == hourSheet {
+		return start.Format("2006-01-02T15")
+	}
+	return start.Format(time.DateOnly)
+}

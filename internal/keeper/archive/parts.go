@@ -1,0 +1,229 @@
+package archive
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/time/rate"
+	"google.golang.org/protobuf/proto"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/keeper/store"
+	"github.com/tollgate/tollgate/internal/sys/atomicfile"
+	"github.com/tollgate/tollgate/internal/sys/clock"
+)
+
+const (
+	// A gate's key may be stolen, so these bound the memory that one certificate's parts take, and the rows that it adds
+	// to the store. A gate begins a stream each time that it starts.
+	maxHeldBytes, partOverhead = 64 << 20, 1 << 10
+	streamsPerDay              = 10_000
+	maxStreamsInReport         = 1024
+
+	// A gate is told to try other keepers too, once its part has waited here for longer than a save should take.
+	overdue = longestSavePause + 10*time.Second
+
+	// heldFile has the parts that were waiting at a clean stop, for the sake of a gate that has no disk and stopped too.
+	heldFile = "held-parts"
+)
+
+// An inbox holds gates' parts until the store has them, by way of this keeper or any other. Nothing is promised for a
+// part that is only here, since its gate still has it.
+type inbox struct {
+	*Archive
+
+	mu      sync.Mutex // guards the rest
+	closed  bool
+	streams map[uint64][]heldPart // each in order, and never empty
+	claims  map[string]*claim     // the latest of each gate
+	senders map[string]*sender    // by certificate
+}
+
+type heldPart struct {
+	*nodev1.UsagePart
+	from *sender
+	came time.Time
+}
+
+func (p heldPart) size() int { return len(p.Rows) + partOverhead }
+
+type sender struct {
+	heldBytes  int
+	newStreams *rate.Limiter
+}
+
+// A claim says that a gate has nothing left from before a time, once its streams are entered up to some marks.
+type claim struct {
+	through clock.UnixMillis
+	last    bool
+	marks   []*nodev1.UsageMark
+	came    time.Time
+}
+
+func openInbox(a *Archive) *inbox {
+	in := &inbox{Archive: a, streams: map[uint64][]heldPart{}, claims: map[string]*claim{}, senders: map[string]*sender{}}
+	data, _ := os.ReadFile(filepath.Join(a.Dir, heldFile))
+	var left nodev1.UsageReport
+	if body := data[:max(len(data)-8, 0)]; bytes.Equal(data, withSum(body)) && proto.Unmarshal(body, &left) == nil {
+		from := new(sender)
+		for _, p := range left.Parts {
+			in.streams[p.Stream] = append(in.streams[p.Stream], heldPart{p, from, time.Now()})
+		}
+	} else if len(data) > 0 {
+		a.Logger.Error("the parts of usage that the last stop left are damaged; gates that have them will send them again")
+	}
+	return in
+}
+
+func withSum(data []byte) []byte {
+	return binary.BigEndian.AppendUint64(slices.Clip(data), xxhash.Sum64(data))
+}
+
+// take holds a report's parts and its claim, and says how far its streams have come.
+func (in *inbox) take(gate, certificate string, r *nodev1.UsageReport) *nodev1.UsageReceipt {
+	receipt, entered, now := &nodev1.UsageReceipt{Refused: true}, map[uint64]uint64{}, clock.UnixMillis(0)
+	if len(r.Streams) > maxStreamsInReport || !in.view(func(v *store.View) {
+		now = v.Head.Position.Time
+		for _, s := range r.Streams {
+			entered[s.Stream] = v.UsageEntered(s.Stream)
+		}
+	}) {
+		return receipt
+	}
+	receipt.Refused = !in.entersParts() || in.writer.failing.Load()
+
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for _, p := range r.Parts {
+		// One that does not follow is left out, and the receipt tells the gate where to go on from.
+		upTo, listed := entered[p.Stream]
+		if upTo = in.heldUpTo(p.Stream, upTo); listed && p.Number > upTo && p.Follows <= upTo && !in.hold(certificate, p, upTo == 0) {
+			receipt.Refused = true
+		}
+	}
+	for stream, upTo := range entered {
+		receipt.Entered = append(receipt.Entered, &nodev1.UsageMark{Stream: stream, Number: upTo})
+		receipt.Held = append(receipt.Held, &nodev1.UsageMark{Stream: stream, Number: in.heldUpTo(stream, upTo)})
+		if slices.ContainsFunc(in.streams[stream], func(p heldPart) bool { return p.Number > upTo && time.Since(p.came) > overdue }) {
+			receipt.Refused = true
+		}
+	}
+	if c := r.Claim; c != nil && c.AgeNanos >= 0 && !in.closed {
+		if c.Last && (in.claims[gate] == nil || !in.claims[gate].last) {
+			in.writer.hurry()
+		}
+		in.claims[gate] = &claim{max(now-time.Duration(c.AgeNanos).Milliseconds(), 1), c.Last, r.Streams, time.Now()}
+	}
+	return receipt
+}
+
+func (in *inbox) heldUpTo(stream, entered uint64) uint64 {
+	if held := in.streams[stream]; len(held) > 0 {
+		return max(entered, held[len(held)-1].Number)
+	}
+	return entered
+}
+
+// hold keeps the next part of a stream, if its certificate has room for that.
+func (in *inbox) hold(certificate string, p *nodev1.UsagePart, isNewStream bool) bool {
+	if in.senders[certificate] == nil {
+		in.senders[certificate] = &sender{newStreams: rate.NewLimiter(rate.Every(24*time.Hour/streamsPerDay), streamsPerDay)}
+	}
+	part := heldPart{p, in.senders[certificate], time.Now()}
+	if in.closed || part.from.heldBytes+part.size() > maxHeldBytes || isNewStream && !part.from.newStreams.Allow() {
+		return false
+	}
+	if _, _, room := in.intake.rowsOf(p); !room {
+		return false
+	}
+	if !isTimely(p.Hour, in.Clock.Now().Wall) {
+		size := len(p.Rows)
+		if held := in.streams[p.Stream]; len(held) == 0 || held[len(held)-1].Hour != p.Hour { // so it may make new files
+			size = max(size, leastUntimelyBytes)
+		}
+		if !in.intake.allowance(certificate).AllowN(part.came, size) {
+			return false
+		}
+	}
+	part.from.heldBytes += part.size()
+	in.streams[p.Stream] = append(in.streams[p.Stream], part)
+	return true
+}
+
+// waiting lets go of the parts that the store has, and returns the rest, with the claims.
+func (in *inbox) waiting(v *store.View) (streams map[uint64][]heldPart, claims map[string]*claim) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for stream, held := range in.streams {
+		entered := v.UsageEntered(stream)
+		// The store lacks what a part follows only if its past was lost. The gate then says anew where to begin.
+		for len(held) > 0 && (held[0].Number <= entered || held[0].Follows > entered) {
+			held[0].from.heldBytes -= held[0].size()
+			held = held[1:]
+		}
+		if in.streams[stream] = slices.Clone(held); len(held) == 0 {
+			delete(in.streams, stream)
+		}
+	}
+	maps.DeleteFunc(in.claims, func(_ string, c *claim) bool { return time.Since(c.came) > store.GateGoneAfter })
+	return maps.Clone(in.streams), maps.Clone(in.claims)
+}
+
+// met lets go of claims that the store has, unless their gates have made later ones.
+func (in *inbox) met(claims map[string]*claim) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	maps.DeleteFunc(in.claims, func(gate string, c *claim) bool { return claims[gate] == c })
+}
+
+func (in *inbox) isEmpty() bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return len(in.streams)+len(in.claims) == 0
+}
+
+func (in *inbox) close() {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.closed = true
+}
+
+// save leaves the parts for the next start. To read them twice does no harm.
+func (in *inbox) save() error {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	path, left := filepath.Join(in.Dir, heldFile), new(nodev1.UsageReport)
+	if len(in.streams) == 0 {
+		_ = os.Remove(path)
+		return nil
+	}
+	for _, held := range in.streams {
+		for _, p := range held {
+			left.Parts = append(left.Parts, p.UsagePart)
+		}
+	}
+	data, err := proto.Marshal(left)
+	return cmp.Or(err, atomicfile.WriteSynced(path, withSum(data)))
+}
+
+// rowsOf is resolve for a part. It also returns the list of tenants, as far as the rows need it.
+func (in *intake) rowsOf(p *nodev1.UsagePart) (rows []row, tenants []string, room bool) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	rows, room = in.resolve(p.Hour, p.Rows)
+	return rows, in.tenants, room
+}
+
+func (in *intake) isClosed() bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.closed
+}

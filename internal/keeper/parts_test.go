@@ -1,0 +1,253 @@
+package keeper
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/usage"
+	"github.com/tollgate/tollgate/internal/wire/link"
+)
+
+// These tests send usage as a gate does from format 8 on. Each part has its own decimal digit, so a total says which was lost or counted twice.
+
+func part(number, follows, calls uint64) *nodev1.UsagePart {
+	return &nodev1.UsagePart{Stream: 7, Number: number, Follows: follows, Hour: int64(thisHour()), Rows: allowed(0, calls).Rows}
+}
+
+// send offers parts of one stream, and returns how far that is entered, and held.
+func (n *node) send(gate string, claim *nodev1.UsageClaim, parts ...*nodev1.UsagePart) (entered, held uint64) {
+	n.Helper()
+	conn := n.dial(gate, link.Usage)
+	defer conn.Close()
+	report, receipt := &nodev1.UsageReport{Parts: parts, Claim: claim}, new(nodev1.UsageReceipt)
+	if len(parts) > 0 {
+		report.Streams = []*nodev1.UsageMark{{Stream: parts[0].Stream, Number: parts[len(parts)-1].Number}}
+	}
+	must(n.TB, errors.Join(conn.Recv(new(nodev1.UsageTicket)), conn.Send(report), conn.Recv(receipt)))
+	if len(receipt.Entered) == 0 {
+		return 0, 0
+	}
+	return receipt.Entered[0].Number, receipt.Held[0].Number
+}
+
+// enter offers parts as a gate that is stopping does, until it may forget them.
+func (n *node) enter(gate string, parts ...*nodev1.UsagePart) {
+	n.Helper()
+	n.eventually(func() error {
+		if entered, _ := n.send(gate, &nodev1.UsageClaim{Last: true}, parts...); entered < parts[len(parts)-1].Number {
+			time.Sleep(100 * time.Millisecond)
+			return errors.New("the parts are not entered")
+		}
+		return nil
+	})
+}
+
+// breakFolder puts a plain file in the place of the folder of usage.
+func (n *node) breakFolder() (mend func()) {
+	folder := filepath.Join(n.cfg.Data, usageDir)
+	must(n.TB, errors.Join(os.Rename(folder, folder+".aside"), os.WriteFile(folder, nil, 0o600)))
+	return func() { must(n.TB, errors.Join(os.Remove(folder), os.Rename(folder+".aside", folder))) }
+}
+
+func (n *node) awaitRefusal(request string, parts ...string) {
+	n.Helper()
+	var err error
+	n.eventually(func() error {
+		if err = n.call(root, "ListUsage", request, nil); err == nil {
+			return errors.New("the bill succeeds")
+		}
+		for _, part := range parts {
+			if !bytes.Contains([]byte(err.Error()), []byte(part)) {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (n *node) writeOffToday() {
+	n.Helper()
+	span := fmt.Sprintf(`{"from":%q,"to":%q}`, time.Now().Add(-24*time.Hour).Format(time.RFC3339), time.Now().Add(time.Hour).Format(time.RFC3339))
+	n.eventually(func() error { return n.call(root, "WriteOffUsage", span, nil) })
+}
+
+func TestNoPartIsAcknowledgedOrBilledBeforeAMajorityHasIt(t *testing.T) {
+	nodes := up(plan(t, three...)...)
+	a, b, c := nodes[0], nodes[1], nodes[2]
+	a.apply(`{"putTenant":{"id":"acme"}}`)
+	for _, n := range nodes {
+		n.awaitUsage("DAY", 0)
+	}
+	mendB, mendC := b.breakFolder(), c.breakFolder()
+	a.send("a/gate", &nodev1.UsageClaim{Last: true}, part(1, 0, 1))
+	a.eventually(func() error { // the second pair of drafts shows that the first try is over
+		if files := len(a.usageFiles("*day.*")); files < 2 {
+			return fmt.Errorf("the keeper has %d files for the day", files)
+		}
+		return nil
+	})
+	if entered, held := a.send("a/gate", nil, part(1, 0, 1)); entered != 0 || held != 1 {
+		t.Errorf("with one good disk, the gate is told that %d parts are entered and %d held", entered, held)
+	}
+	a.awaitUsage("DAY", 0)
+
+	// Once the gate may forget it, the loss of the writer's disk costs nothing, and nor does a keeper that never had it.
+	mendB()
+	a.enter("a/gate", part(1, 0, 1))
+	a.wipe()
+	mendC()
+	for _, n := range nodes {
+		n.awaitUsage("HOUR", 1)
+		n.awaitUsage("DAY", 1)
+	}
+}
+
+func TestAPartCountsOnceWhoeverSendsItWhereverAndWhenever(t *testing.T) {
+	nodes := up(plan(t, three...)...)
+	a, b, c := nodes[0], nodes[1], nodes[2]
+	a.apply(`{"putTenant":{"id":"acme"}}`)
+	first, second, third := part(1, 0, 1), part(2, 1, 10), part(3, 2, 100)
+	for _, n := range nodes {
+		n.eventually(n.ready)
+	}
+	for _, n := range nodes { // all three race to enter it
+		n.send("a/gate", &nodev1.UsageClaim{Last: true}, first)
+	}
+	b.enter("a/renamed", first)
+
+	// The network drops a part. The next is not taken in its place, and a restart does not pass it off as counted.
+	if _, held := a.send("a/gate", nil, third); held > 1 {
+		t.Error("a part is held without the one before it")
+	}
+	a.stop()
+	up(a)
+	a.enter("a/gate", first, second, third)
+	c.enter("a/copy", first, second)
+
+	// A gate with no disk stops together with every keeper, and only the last of those has its part.
+	b.stop()
+	c.stop()
+	if _, held := a.send("a/gate", &nodev1.UsageClaim{Last: true}, part(4, 0, 1000)); held != 4 {
+		t.Error("a keeper with no majority does not hold a part")
+	}
+	a.stop()
+	for _, n := range up(nodes...) {
+		n.awaitUsage("HOUR", 1111)
+		n.awaitUsage("DAY", 1111)
+	}
+}
+
+func TestARestoredClusterAdoptsLaterFilesAndKnowsTheirParts(t *testing.T) {
+	nodes := up(plan(t, three...)...)
+	a, b := nodes[0], nodes[1]
+	a.apply(`{"putTenant":{"id":"acme"}}`)
+	a.enter("a/gate", part(1, 0, 1))
+	var backup []byte
+	for stream := get(a.grpc().Backup(t.Context(), connect.NewRequest(new(v1.BackupRequest))))(t); stream.Receive(); {
+		backup = append(backup, stream.Msg().Chunk...)
+	}
+	a.enter("a/gate", part(2, 0, 10)) // and its receipt is lost
+	kept := filepath.Join(t.TempDir(), "kept")
+	for _, n := range nodes {
+		if n.stop(); n == a {
+			must(t, os.Rename(filepath.Join(a.cfg.Data, usageDir), kept))
+		}
+		must(t, os.RemoveAll(n.cfg.Data))
+	}
+	get(Restore(a.cfg, bytes.NewReader(backup)))(t)
+	must(t, os.Rename(kept, filepath.Join(a.cfg.Data, usageDir)))
+	up(nodes...)
+	b.enter("a/gate", part(2, 0, 10), part(3, 2, 100))
+	for _, n := range nodes {
+		n.awaitUsage("DAY", 111)
+	}
+}
+
+// Only the day's file is lost, as when a disk failed between the copies of an hour and of its day.
+func TestALostFileRefusesItsBillsUntilItReturnsOrIsWrittenOff(t *testing.T) {
+	nodes := up(plan(t, three...)...)
+	a, b := nodes[0], nodes[1]
+	age(nodes, 3)
+	var path string
+	var data []byte
+	for _, n := range nodes {
+		n.awaitUsage("HOUR", 1)
+	}
+	for _, n := range nodes {
+		n.stop()
+	}
+	for _, n := range nodes {
+		days := n.usageFiles("day.*")
+		path = days[len(days)-1]
+		data = get(os.ReadFile(path))(t)
+		must(t, os.Remove(path))
+	}
+	var day usage.Day
+	get(fmt.Sscanf(filepath.Base(path), "day.%d", &day))(t)
+	for _, n := range up(nodes...) {
+		n.eventually(n.ready)
+	}
+	b.awaitUsage("HOUR", 1)
+	b.awaitRefusal(`{}`, day.Start().Format(time.DateOnly))
+	b.awaitBill(fmt.Sprintf(`{"to":%q}`, day.Start().Format(time.RFC3339)), 2)
+
+	a.writeOffToday()
+	b.awaitUsage("DAY", 2)
+	nodes[2].stop()
+	must(t, os.WriteFile(path, data, 0o600))
+	up(nodes[2])
+	b.awaitUsage("DAY", 3)
+}
+
+func TestABillWaitsForAGateThatIsBehindAndNotForAKeeperThatItDoesWithout(t *testing.T) {
+	nodes := up(plan(t, three...)...)
+	a, c := nodes[0], nodes[2]
+	a.apply(`{"putTenant":{"id":"acme"}}`)
+	c.enter("c/other", part(1, 0, 1))
+	a.send("a/gate", &nodev1.UsageClaim{AgeNanos: int64(90 * time.Second)})
+	a.awaitRefusal(`{}`, "a/gate")
+	a.awaitBill(fmt.Sprintf(`{"to":%q}`, time.Now().AddDate(0, 0, -2).Format(time.RFC3339)), 0)
+
+	// Its claim counts only with the parts that it covers.
+	a.send("a/gate", new(nodev1.UsageClaim), part(2, 0, 10))
+	a.eventually(func() error {
+		var r v1.ListUsageResponse
+		err := a.call(root, "ListUsage", `{"period":"USAGE_PERIOD_HOUR"}`, &r)
+		if err == nil && r.Usage[0].Allowed+r.Usage[len(r.Usage)-1].Allowed < 11 {
+			t.Fatalf("the bill succeeds with %v", r.Usage)
+		}
+		return err
+	})
+
+	c.stop()
+	a.send("c/gate", new(nodev1.UsageClaim))
+	a.send("b/lost", &nodev1.UsageClaim{AgeNanos: int64(90 * time.Second)})
+	a.awaitRefusal(`{}`, "b/lost")
+	a.writeOffToday()
+	a.awaitUsage("DAY", 11)
+}
+
+func TestAKeeperThatStopsHandsOverTheLastUsesThatItHasNotSaved(t *testing.T) {
+	nodes := up(plan(t, three...)...)
+	a, b := nodes[0], nodes[1]
+	a.apply(`{"putTenant":{"id":"acme"}}, {"putKey":{"id":%q,"tenant":"acme"}}`, hexID(1))
+	use := usage.NewKeyUse([16]byte(id(1)), thisHour().Day())
+	a.report(&nodev1.UsageReport{KeyUses: use[:]})
+	a.stop()
+	b.eventually(func() error {
+		var r v1.GetKeyResponse
+		if err := b.call(root, "GetKey", `{"id":"`+hexID(1)+`"}`, &r); err != nil || r.Key.LastUsed == nil {
+			return fmt.Errorf("the key is %v, %v", &r, err)
+		}
+		return nil
+	})
+}

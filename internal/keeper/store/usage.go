@@ -1,0 +1,226 @@
+package store
+
+import (
+	"iter"
+	"time"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/replog"
+	"github.com/tollgate/tollgate/internal/sys/clock"
+	"github.com/tollgate/tollgate/internal/usage"
+)
+
+// The store holds no count of usage. It says which files must exist, which parts of each gate's stream are in them,
+// and how far each gate has reported. Package archive explains the whole.
+
+const (
+	// GateGoneAfter is how long a gate must go with no lease and no word, before it is taken to have crashed.
+	GateGoneAfter = 2 * time.Minute
+	// A gate that held leases for longer than gateBacklog after its last claim has counts on its disk, so it is not forgotten.
+	gateBacklog = time.Minute
+	// leaseLag is how much later than a gate's last claim another keeper may think that it saw its lease.
+	leaseLag = 5 * time.Second
+
+	// usageSweep is how many rows of each kind one command looks at, to delete those that have expired.
+	usageSweep = 32
+)
+
+func sheetKind(hourly bool) []byte {
+	if hourly {
+		return []byte{'h'}
+	}
+	return []byte{'d'}
+}
+
+func sheetRow(s *nodev1.SheetName) []byte {
+	return usageSheets.row(sheetKind(s.Hourly), number(s.Number), number(s.Id))
+}
+
+func reporterRow(keeper bool, name string) []byte {
+	if keeper {
+		return usageNodes.row([]byte("k" + name))
+	}
+	return usageNodes.row([]byte("g" + name))
+}
+
+// UsageSheet returns the version of a sheet that the store names, or nil.
+func (r *reader) UsageSheet(of *nodev1.SheetName) *nodev1.SheetName {
+	if s := new(nodev1.SheetName); r.read(sheetRow(of), s) {
+		return s
+	}
+	return nil
+}
+
+// UsageEntered returns the last part of a stream that has been entered, or zero.
+func (r *reader) UsageEntered(stream uint64) uint64 {
+	return r.readNumber(usageStreams.row(number(stream)))
+}
+
+// UsageReporter returns the row of a keeper or a gate, or nil.
+func (r *reader) UsageReporter(keeper bool, name string) *nodev1.UsageReporter {
+	if row := new(nodev1.UsageReporter); r.read(reporterRow(keeper, name), row) {
+		return row
+	}
+	return nil
+}
+
+// UsageSheets yields the name of every sheet.
+func (v *View) UsageSheets() iter.Seq[*nodev1.SheetName] {
+	return func(yield func(*nodev1.SheetName) bool) {
+		for _, value := range v.under(usageSheets.row()) {
+			s := new(nodev1.SheetName)
+			if v.decode(value, s); !yield(s) {
+				return
+			}
+		}
+	}
+}
+
+// UsageGates returns the row of every gate that may hold counts, or did lately.
+func (v *View) UsageGates() (gates []*nodev1.UsageReporter) {
+	for _, value := range v.under(reporterRow(false, "")) {
+		row := new(nodev1.UsageReporter)
+		v.decode(value, row)
+		gates = append(gates, row)
+	}
+	return gates
+}
+
+// Epoch returns the epoch that the state has reached.
+func (v *View) Epoch() uint64 {
+	return replog.Epoch(v.Head.Position.GetHistory(), v.Head.Position.GetTimekeeping().GetEra())
+}
+
+// Supersedes reports whether a file says more than the store's name for its sheet, which may be nil.
+func Supersedes(file, named *nodev1.SheetName) bool {
+	return named == nil || file.Version > named.Version || file.Version == named.Version && named.Lost
+}
+
+// UpTo returns the time up to which a node has reported. A time that is yet to come is from before the log's was put back, and says nothing.
+func UpTo(r *nodev1.UsageReporter, now clock.UnixMillis) clock.UnixMillis {
+	if r.GetThrough() > now {
+		return 0
+	}
+	return r.GetThrough()
+}
+
+// IsGone reports whether a gate has been quiet for so long that it has stopped or crashed, and left no more than a crash may lose.
+func IsGone(gate *nodev1.UsageReporter, now clock.UnixMillis) bool {
+	last := max(gate.Through, gate.Leased)
+	return (last > now || now-last > GateGoneAfter.Milliseconds()) && (gate.Done || last-gate.Through <= gateBacklog.Milliseconds())
+}
+
+// usage carries out a command about usage. Unless it is an operator's, it makes no version, and gates hear nothing of it.
+func (t *txn) usage(author *nodev1.Author, c *nodev1.UsageCommand) Result {
+	if len(c.Drafts) > 0 && (c.Epoch != t.ledgerEntry.Epoch || t.entry.Time > c.Deadline) {
+		return refuse(Precondition, "the drafts may have been deleted")
+	}
+	for _, run := range c.Runs {
+		if entered := t.UsageEntered(run.Stream); entered < run.Follows || entered >= run.First {
+			return refuse(Conflict, "part %d of a stream is not the next after part %d", run.First, entered)
+		}
+	}
+	for _, run := range c.Runs {
+		t.advanceStream(run.Stream, run.Last, run.Day)
+	}
+	day := int64(0)
+	for _, names := range [][]*nodev1.SheetName{c.Drafts, c.Adopted} {
+		for _, s := range names {
+			if Supersedes(s, t.UsageSheet(s)) {
+				t.put(sheetRow(s), s)
+			}
+			if s.Hourly {
+				day = max(day, s.Number/24)
+			} else {
+				day = max(day, s.Number)
+			}
+		}
+	}
+	for _, mark := range c.AdoptedMarks {
+		t.advanceStream(mark.Stream, mark.Number, day)
+	}
+	for _, r := range c.Reporters {
+		t.noteReporter(r)
+	}
+	for _, name := range c.Gone {
+		if gate := t.UsageReporter(false, name); gate != nil && IsGone(gate, t.entry.Time) {
+			t.delete(reporterRow(false, name))
+		}
+	}
+	t.sweepUsage()
+	if c.Note == "" {
+		return Result{Version: t.head.Version}
+	}
+	t.writeOff(c)
+	return t.addToAudit(author, "", c.Note)
+}
+
+// advanceStream raises a stream's row. That lasts until its latest day expires, since until then an old disk could bring its parts again.
+func (t *txn) advanceStream(stream, part uint64, day int64) {
+	row := usageStreams.row(number(stream))
+	value, _ := t.get(row)
+	t.set(row, append(number(max(numberIn(value), part)), number(max(int64(numberIn(afterNumber(value))), day))...))
+}
+
+// noteReporter takes a claim, or the sight of a lease. Either may come late, by way of another keeper.
+func (t *txn) noteReporter(news *nodev1.UsageReporter) {
+	now := t.entry.Time
+	news.Through, news.Leased = min(news.Through, now), min(news.Leased, now)
+	row := t.UsageReporter(news.Keeper, news.Name)
+	switch {
+	case row == nil || news.Keeper || max(row.Through, row.Leased) > now:
+		if row = news; row.Through == 0 {
+			row.Through = row.Leased - leaseLag.Milliseconds() // it decided nothing before its first lease
+		}
+	case news.Through > row.Through || news.Through == row.Through && news.Done:
+		row.Through, row.Done = news.Through, news.Done
+	case row.Done && news.Leased > row.Through+leaseLag.Milliseconds(): // it has started again
+		row.Done = false
+	}
+	row.Leased = max(row.Leased, news.Leased)
+	t.put(reporterRow(row.Keeper, row.Name), row)
+}
+
+// writeOff marks what an operator has given up, unless there has been news of it since the keeper looked.
+func (t *txn) writeOff(c *nodev1.UsageCommand) {
+	for _, s := range c.Lost {
+		if t.UsageSheet(s).GetVersion() <= s.Version {
+			s.Lost = true
+			t.put(sheetRow(s), s)
+		}
+	}
+	for _, r := range c.LostReporters {
+		if t.UsageReporter(r.Keeper, r.Name).GetThrough() == r.Through {
+			r.Done = true
+			t.put(reporterRow(r.Keeper, r.Name), r)
+		}
+	}
+}
+
+// sweepUsage deletes a few rows that have expired. Streams are in no order of time, so each command looks at others.
+func (t *txn) sweepUsage() {
+	// A day's grace keeps the store from dropping a name that a keeper a moment behind would adopt again.
+	firstDay := max((t.entry.Settled-usage.KeepDays.Milliseconds())/(24*time.Hour).Milliseconds()-2, 0)
+	firstHour := max((t.entry.Settled-usage.KeepHours.Milliseconds())/time.Hour.Milliseconds()-2, 0)
+	var expired [][]byte
+	sweep := func(from, to []byte, isExpired func(value []byte) bool) {
+		seen := 0
+		t.scan(from, to, func(key, value []byte) bool {
+			if isExpired(value) {
+				expired = append(expired, append([]byte(nil), key...))
+			}
+			seen++
+			return seen < usageSweep
+		})
+	}
+	for hourly, first := range map[bool]int64{false: firstDay, true: firstHour} {
+		sweep(usageSheets.row(sheetKind(hourly)), usageSheets.row(sheetKind(hourly), number(first)), func([]byte) bool { return true })
+	}
+	isOver := func(value []byte) bool { return int64(numberIn(afterNumber(value))) < firstDay }
+	somewhere := usageStreams.row(hash(string(number(t.entry.Index))))
+	sweep(usageStreams.row(), somewhere, isOver)
+	sweep(somewhere, prefixEnd(usageStreams.row()), isOver)
+	for _, key := range expired {
+		t.delete(key)
+	}
+}

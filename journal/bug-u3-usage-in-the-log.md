@@ -1,0 +1,29 @@
+# U3, U5, U6, U8, P9, K11: counts that were lost or doubled between gates and keepers
+
+**Fixed from format 8 on.** The log names the files of usage, and a gate keeps its counts until it does. This also completes the fixes of U7, U9 and U10.
+
+**How it showed.** Counts were lost when a healthy keeper was replaced (U3), when a dropped report's keeper restarted (U6), and with one disk after a bill had shown them (U8). An hour outlived its day (P9).
+A gate that was cut off lost everything in a crash (K11). A gate's folder under another name counted twice (U5).
+
+**Cause.** A gate forgot a report that one keeper had, and could send it again only to that process. Nothing recorded which files ought to exist.
+
+**Fix.** The package comment of `keeper/archive` has the whole. These are the points that took thought.
+
+- A version of a sheet is a draft until the store names it, and only then gets its plain name. So a plain file always counts, and keepers copy and adopt such files as freely as before. That is how an upgrade, a restore and a folder that is put back keep their history.
+- A sheet ends with the last part of each stream that it has, and adoption raises the store's numbers to those. Otherwise a gate that missed a receipt would be counted twice after a restore.
+- After a refusal the writer goes back to the version that the store has. After an unknown outcome it never writes those sheets again, since either guess could be wrong.
+- Gates say how far they have reported, and keepers record the gates that hold leases and say nothing. A bill waits for both. One that is quiet for two minutes beside a healthy keeper is taken to have crashed, since nothing can tell that from a pause.
+- Adoption waits until a majority of regions has the file. `tollgate usage --write-off` gives up a file or a node that will not return.
+
+We did not put the counts themselves in the log, which would add a megabyte a second to it at full size, and 5 GB to every snapshot.
+
+**Tests.** `internal/keeper/parts_test.go`, `internal/keeper/store/usage_test.go`, and `TestACrashLosesOnlyTheLastSecondsOfAGateThatIsCutOff`. P9's is `TestALostFileRefusesItsBillsUntilItReturnsOrIsWrittenOff`.
+Both checkers now forgive only a gate's own last 15 s before its crash. They used to forgive every gate's last minute at any keeper's crash.
+
+**Cost.** Format 8 has a command, three tables, a lane between keepers, and new fields on the lane of usage. The admin API has `WriteOffUsage`.
+Each keeper adds an entry to the log every 4 to 30 s, even when idle, and an idle gate dials a keeper every 10 s. A gate syncs a small file for each part, and its stop waits for one entry.
+No count is entered without a majority of regions. After a gate's crash, unless it starts again, bills for the present period are refused from one minute after it until two.
+After a restore with no copy of the folder, the missing files must be written off.
+
+**What is left.** A cluster still in format 7 has only the fixes that [the other pages](bug-u4-unsaved-reports.md) describe. A folder that is put back only after gates have reported to a restored cluster can double the parts whose receipts were lost.
+A gate whose backlog passes 64 MiB keeps later counts only in memory until it stops.
