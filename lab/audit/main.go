@@ -4,7 +4,7 @@
 //	make build
 //	go run ./lab/audit                                # every scenario, side by side
 //	go run ./lab/audit -only disks,blackout
-//	go run ./lab/audit -only plans,receipts,month,upgrade  # those with plans, buckets, usage, why and undo
+//	go run ./lab/audit -only plans,receipts,history,month,upgrade  # those with plans, buckets, usage, why and undo
 //	go run ./lab/audit -cluster cluster.json -for 2m  # a running cluster, whose faults others cause
 //	go run ./lab/audit -judge out/audit/disks/record.json.gz
 package main

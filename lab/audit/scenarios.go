@@ -16,6 +16,7 @@ var scenarios = []scenario{
 	{"emptied", "normal", 2, 1, emptied, caps, nothing},
 	{"plans", "normal", 1, 2, plans, nil, platform},
 	{"receipts", "normal", 1, 1, receipts, nil, platform},
+	{"history", "normal", 1, 1, newDisks, longHistory, platform},
 	{"month", "normal", 1, 1, month, nil, monthEnd},
 	{"upgrade", "normal", 1, 2, upgrade, nil, nextRelease},
 	{"neighbour", "normal", 1, 1, neighbour, streamDetails, quiet},

@@ -84,14 +84,15 @@ func (t *traffic) readBills() {
 	sleep(t.ctx, last+usageDelay-now())
 	inParallel(t.keepers, func(keeper node) {
 		for period := range periods {
-			b, ok := t.readBill(keeper, period)
+			b, ok := t.readBill(keeper, period, t.name("billed-"))
 			t.expect("a keeper that is current gives usage", ok, true)
 			t.note(func(r *record) { r.Bills = append(r.Bills, b) })
 		}
 	})
 }
 
-func (t *traffic) readBill(keeper node, period string) (b bill, ok bool) {
+// readBill returns the rows of the tenants whose names have a prefix.
+func (c *client) readBill(keeper node, period, prefix string) (b bill, ok bool) {
 	b = bill{keeper.Name, period, map[string]counts{}}
 	for token := ""; ; {
 		var page struct {
@@ -102,11 +103,11 @@ func (t *traffic) readBill(keeper node, period string) (b bill, ok bool) {
 				Allowed, Denied, Limited int `json:",string"`
 			}
 		}
-		if t.admin(keeper, "ListUsage", map[string]string{"period": "USAGE_PERIOD_" + period, "pageToken": token}, &page).Status != 200 {
+		if c.admin(keeper, "ListUsage", map[string]string{"period": "USAGE_PERIOD_" + period, "pageToken": token}, &page).Status != 200 {
 			return b, false
 		}
 		for _, u := range page.Usage {
-			if row := rowName(u.Tenant, u.Start); strings.HasPrefix(u.Tenant, t.name("billed-")) {
+			if row := rowName(u.Tenant, u.Start); strings.HasPrefix(u.Tenant, prefix) {
 				had := b.Rows[row] // a row that came twice would be billed twice
 				b.Rows[row] = counts{had[0] + u.Allowed, had[1] + u.Denied, had[2] + u.Limited}
 			}

@@ -78,15 +78,16 @@ func (a *Archive) entersParts() bool {
 
 func (w *writer) run(ctx context.Context) {
 	defer w.offers.Wait()
-	var next time.Time // when parts are due
-	var adopted uint64 // the generation of the folder of which the store had every name
+	var next, looked time.Time // when parts are due, and when the keeper was last found fit
+	var adopted uint64         // the generation of the folder of which the store had every name
 	for hurried := false; ctx.Err() == nil; {
 		if !w.entersParts() {
 			w.inTouch = time.Time{}
 		} else {
-			if w.inTouch.IsZero() {
+			if w.inTouch.IsZero() || time.Since(looked) > draftLife { // no turn is so long, so the keeper was paused
 				w.inTouch = time.Now()
 			}
+			looked = time.Now()
 			due, generation := !time.Now().Before(next) || hurried && w.hurries.Allow(), w.folder.progress().generation
 			if due || generation != adopted {
 				all, safe := w.adopt(ctx)
