@@ -99,10 +99,7 @@ func (r *reporter) run(ctx context.Context) {
 	announcing.Go(func() { r.holdKeeper(lasting) })
 
 	r.load()
-	if r.backlog.load() {
-		r.format.CompareAndSwap(0, usage.PartsFormat)
-	}
-	finishWriting := r.backlog.keepOnDisk()
+	finishWriting := r.backlog.keepOnDisk(func() { r.format.CompareAndSwap(0, usage.PartsFormat) })
 	r.lastAt = r.gate.clock.Now().Mono
 	r.takenAt = r.lastAt
 	for pause := shortestReportPause; clock.Sleep(ctx, pause); {

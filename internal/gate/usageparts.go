@@ -37,8 +37,8 @@ const (
 	// streamsInReport is less than a keeper takes. A gate has a stream for each start since it last reached one.
 	streamsInReport = 512
 
-	// A gate that is stopping asks every enteredPoll whether its parts are entered, and waits lastWriteTime for a disk that hangs.
-	enteredPoll, lastWriteTime = 100 * time.Millisecond, 3 * time.Second
+	// enteredPoll is how often a gate that is stopping asks whether its parts are entered.
+	enteredPoll = 100 * time.Millisecond
 )
 
 // A backlog keeps a gate's counts, as numbered parts, until the log has them. A part never changes, and the log takes
@@ -47,6 +47,7 @@ type backlog struct {
 	dir     string // empty if the gate has no disk
 	log     *slog.Logger
 	changed chan struct{}
+	loading atomic.Bool // the disk may have parts that are not here yet, so the gate can claim nothing
 	used    atomic.Bool // the gate makes parts, so the folder should be there to tell the next start
 
 	// The reporter's goroutine has these to itself.
@@ -56,7 +57,7 @@ type backlog struct {
 	mu    sync.Mutex          // guards parts
 	parts []*nodev1.UsagePart // by stream, and in order; this start's come last
 
-	onDisk map[string]bool // by name; load and then the writing goroutine use it
+	onDisk map[string]bool // by name; only the goroutine of keepOnDisk uses it
 }
 
 func newBacklog(data string, log *slog.Logger) *backlog {
@@ -132,15 +133,20 @@ func (b *backlog) load() (used bool) {
 	slices.SortFunc(parts, func(a, b *nodev1.UsagePart) int {
 		return cmp.Or(cmp.Compare(a.Stream, b.Stream), cmp.Compare(a.Number, b.Number))
 	})
-	b.change(func() { b.parts = parts })
+	b.change(func() { b.parts = append(parts, b.parts...) })
 	return err == nil
 }
 
 // keepOnDisk makes the disk follow the backlog, on a goroutine of its own, so that a disk which is full or hangs holds up no report.
-// finish waits for the last parts to be written.
-func (b *backlog) keepOnDisk() (finish func()) {
+// It first loads what is there, and calls usedBefore if an earlier start made parts. finish waits for the last parts to be written.
+func (b *backlog) keepOnDisk(usedBefore func()) (finish func()) {
 	stop, stopped := make(chan struct{}), make(chan error, 1)
+	b.loading.Store(true)
 	go func() {
+		if b.load() {
+			usedBefore()
+		}
+		b.loading.Store(false)
 		warnings := rate.Sometimes{Interval: time.Minute}
 		for {
 			select {
@@ -158,10 +164,10 @@ func (b *backlog) keepOnDisk() (finish func()) {
 	}()
 	return func() {
 		close(stop)
-		err := errors.New("the disk does not answer")
+		err := errDiskHangs
 		select {
 		case err = <-stopped:
-		case <-time.After(lastWriteTime):
+		case <-time.After(saveTimeout):
 		}
 		if err != nil && !b.isEmpty() {
 			b.log.Error("the log does not have this gate's last counts of usage, and they are lost unless a keeper holds them", "error", err)
@@ -267,8 +273,9 @@ func (r *reporter) offer(ctx context.Context, conn *link.Conn, last bool) (taken
 		if r.hearFormat(ticket.Format); ticket.Format < usage.PartsFormat {
 			return !r.makesParts()
 		}
+		loading := r.backlog.loading.Load()
 		report, whole := r.backlog.next(keeper)
-		if whole && len(r.unreported) == 0 && !slices.ContainsFunc(r.queue, isUnsentRows) {
+		if whole && !loading && len(r.unreported) == 0 && !slices.ContainsFunc(r.queue, isUnsentRows) {
 			report.Claim = &nodev1.UsageClaim{AgeNanos: int64(r.gate.clock.Now().Mono - r.takenAt), Last: last}
 		}
 		var receipt nodev1.UsageReceipt
