@@ -1,6 +1,6 @@
 # K1 and K5: a stranger's connections kept nodes and operators out
 
-Fixed for silent connections from any address, and for any flood that can be told from the honest peer. The last paragraph says what remains.
+K1 is fixed. K5 is fixed for silent connections from any address, and for floods that can be told from the operator. It is open for one that is just like the operator: see the last paragraph.
 
 **How it showed.** Under 20,000 silent connections a second, a restarted keeper never rejoined (K1), and an operator 100 ms away could not revoke a key (K5).
 
@@ -15,9 +15,10 @@ releases those in no order, and `TestSilentConnectionsLockNoOperatorOut` holds t
 A node also *knocks*: its TLS hello offers one more protocol, which is a hash of the authority's certificate. No handshake sends that certificate, so a stranger cannot copy the knock without `ca.pem` or a tap.
 Handshakes that knock wait in a limiter of their own, where not even whole hellos from the same address can push them out. Older releases pass over the knock, and are served without one.
 
-**Tests.** `TestStrangersJustLikeANodeCannotPushOutItsHandshake` shows the knock. `TestAFloodPushesOutOnlyItsOwnConnections` has nine floods: from one address, from whole networks, from everywhere, and from the peer's own address.
+**Tests.** `TestStrangersJustLikeANodeCannotPushOutItsHandshake` shows the knock, and `TestAFloodFromAnOperatorsOwnAddressDoesNotPushItOut` the real admin port. `TestAFloodPushesOutOnlyItsOwnConnections` has nine floods: from one address, from whole networks, from everywhere, and from the peer's own address.
 
 **Cost.** A new connection takes a few more allocations, and one that is pushed out takes a system call. Other systems than Linux go by addresses alone.
 
 **What remains.** Operators and callers have no knock. Thousands of whole TLS hellos a second from such a peer's own address still push it out. So do those from everywhere, if the port has not seen the peer's address since its node started.
-Nothing in a first flight tells such a stranger from an operator. At any port, a flood that outruns the processor fills the kernel's queue, and delays everybody.
+Nothing in a first flight tells such a stranger from an operator, and `TestAFloodThatIsJustLikeAnOperatorDoesNotPushItOut` is expected to fail.
+We considered closing connections at random, and sparing the young ones. Each lets only a small part of the honest ones through such a flood, and the first loses some to floods that now cost none. At any port, a flood that outruns the processor fills the kernel's queue, and delays everybody.

@@ -7,6 +7,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// fewBytes is less than a request's first line, HTTP/2's preface or a TLS hello.
+const fewBytes = 16
+
 // StageOf asks the kernel, so it counts bytes that no goroutine has had the time to read. It looks under any wrapper that has NetConn.
 func StageOf(c net.Conn) (stage Stage) {
 	if wrapper, ok := c.(interface{ NetConn() net.Conn }); ok {
@@ -14,7 +17,7 @@ func StageOf(c net.Conn) (stage Stage) {
 	}
 	control(c, func(fd int) {
 		switch info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); {
-		case err != nil || info.Data_segs_in == 0:
+		case err != nil || info.Bytes_received < fewBytes:
 		case info.Data_segs_out == 0:
 			stage = Begun
 		default:

@@ -2,6 +2,7 @@ package handshake
 
 import (
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -44,9 +45,9 @@ func socketAt(t *testing.T, stage sockets.Stage) net.Conn {
 	must(err)
 	t.Cleanup(func() { client.Close(); server.Close() })
 	pass := func(from, to net.Conn) {
-		from.Write([]byte{1})
+		from.Write(make([]byte, 32))
 		to.SetDeadline(time.Now().Add(time.Minute))
-		_, err := to.Read(make([]byte, 1))
+		_, err := io.ReadFull(to, make([]byte, 32))
 		must(err)
 	}
 	if stage >= sockets.Begun {
@@ -84,7 +85,7 @@ func TestAFloodPushesOutOnlyItsOwnConnections(t *testing.T) {
 		"everywhere, and the peer is known": {honest: honest4, flood: at("%d.%d.%d.%d", 4), known: true},
 		"everywhere, in silence":            {honest: honest4, flood: at("%d.%d.%d.%d", 4), honestStage: sockets.Begun},
 		"the same address, in silence":      {honest: honest4, flood: at(honest4, 0), honestStage: sockets.Begun, known: true},
-		"the same address, with a byte":     {honest: honest4, flood: at(honest4, 0), honestStage: sockets.Answered, floodStage: sockets.Begun},
+		"the same address, with some bytes": {honest: honest4, flood: at(honest4, 0), honestStage: sockets.Answered, floodStage: sockets.Begun},
 		"the same address, and further on":  {honest: honest4, flood: at(honest4, 0), honestStage: sockets.Begun, floodStage: sockets.Answered},
 	} {
 		t.Run(name, func(t *testing.T) {
