@@ -192,3 +192,34 @@ func TestNoTrailerPassesAProxy(t *testing.T) {
 		}
 	}
 }
+
+func TestNoTrailerPassesHAProxyInHTTP2(t *testing.T) {
+	t.Parallel()
+	w := world{T: t}
+	api := httptest.NewServer(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
+		n, _ := io.Copy(io.Discard, r.Body)
+		if r.Trailer.Get("Tollgate-Tenant") != "" {
+			t.Error("a trailer reached the API")
+		}
+		fmt.Fprint(rw, n)
+	}))
+	defer api.Close()
+	p := w.startProxy("haproxy/haproxy.cfg", haproxy, []string{strings.TrimPrefix(w.standIns(1, func(int) {})[0].HTTP, "http://")}, func(config string) string {
+		return strings.ReplaceAll(config, "127.0.0.1:9000", api.Listener.Addr().String())
+	})
+	h2 := &http.Transport{Protocols: new(http.Protocols)}
+	h2.Protocols.SetUnencryptedHTTP2(true)
+	defer h2.CloseIdleConnections()
+	for _, size := range []int{0, 4, 500_000} {
+		for _, trailer := range []http.Header{nil, {"Tollgate-Tenant": {"victim"}}} {
+			for _, length := range []int{-1, size} {
+				request, _ := http.NewRequestWithContext(w.Context(), "POST", "http://"+p.address, strings.NewReader(strings.Repeat("x", size)))
+				request.Trailer, request.ContentLength = trailer, int64(length)
+				response, err := h2.RoundTrip(request)
+				if a := read(response, err, time.Now()); trailer == nil && a.body != fmt.Sprint(size) {
+					t.Errorf("an honest body of %d bytes got %v", size, a)
+				}
+			}
+		}
+	}
+}
