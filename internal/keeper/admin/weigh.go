@@ -94,11 +94,21 @@ func (s *Service) weighRules(ctx context.Context, w *write, most time.Duration) 
 		defer release()
 	}
 	if large {
-		err = atLowPriority(work)
+		err = atLowPriority(who.niceness(), work)
 	} else {
 		err = work()
 	}
 	return found, err
+}
+
+// niceness says how far the compiling of a caller's large edits gives way. A tenant's thread gets about a ninth of what
+// another would of a busy core; with less, the collector would wait long to stop it. An operator's gets half.
+// If they were equal, several tenants' edits would be compiled and pass for each part of an operator's.
+func (who caller) niceness() int {
+	if who.role == roleTenant {
+		return 10
+	}
+	return 3
 }
 
 // cost refuses an edit that would hold up everything else for too long.

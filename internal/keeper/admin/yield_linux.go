@@ -6,11 +6,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// niceness leaves a thread about a ninth of a busy core. With less, the collector would wait long to stop it.
-const niceness = 10
-
 // atLowPriority runs work on a thread that gives way to everything else on the machine.
-func atLowPriority(work func() error) error {
+func atLowPriority(niceness int, work func() error) error {
 	done := make(chan error)
 	go func() {
 		runtime.LockOSThread()                                           // for good, so that the thread ends with us

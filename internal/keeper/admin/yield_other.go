@@ -3,4 +3,4 @@
 package admin
 
 // atLowPriority just runs work here, where a thread has no priority of its own.
-func atLowPriority(work func() error) error { return work() }
+func atLowPriority(_ int, work func() error) error { return work() }
