@@ -8,6 +8,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/wire/link"
+	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // Each of these edits is estimated at over 130 ms and takes far less, so the time is that of their turns: usually 260 ms, and now three times that.
@@ -25,5 +26,20 @@ func TestCostlyEditsSlowDownWhileAnyKeepersGateIsShortOfLease(t *testing.T) {
 	// The first may go before its keeper has heard of the gate, and the last does not wait for its own turn to end.
 	if took := time.Since(began); took < 3500*time.Millisecond {
 		t.Errorf("seven edits took only %v", took)
+	}
+}
+
+// Edits are spaced out for slow nodes, but none is made smaller, and one alone can outlast a lease.
+func TestAnEditThatWouldOutlastAGatesLeaseIsNotSaved(t *testing.T) {
+	if knownbug.Shows(t, "K8", "was saved while a gate") {
+		return
+	}
+	n := alone(t)
+	n.apply(`{"putTenant":{"id":"a"}}`)
+	gate := n.dial("a/gate", link.Proof)
+	must(t, gate.Send(&nodev1.Ask{Asked: 1, LeaseNanos: int64(200 * time.Millisecond)}))
+	must(t, gate.Recv(new(nodev1.Proof)))
+	if n.call(root, "Apply", costing("a", 400), nil) == nil {
+		t.Error("an edit of 400 ms was saved while a gate had 200 ms of its lease left")
 	}
 }
