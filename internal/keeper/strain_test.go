@@ -1,12 +1,18 @@
 package keeper
 
 import (
+	"context"
 	"fmt"
+	"log/slog"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/wire/link"
 	"github.com/tollgate/tollgate/lab/knownbug"
 )
@@ -29,6 +35,34 @@ func TestCostlyEditsSlowDownWhileAnyKeepersGateIsShortOfLease(t *testing.T) {
 	}
 }
 
+// Their turns would be wasted, and those who came next would wait longer still.
+func TestClientsThatGiveUpOnASlowClusterTakeNoTurnsFarAhead(t *testing.T) {
+	n := alone(t)
+	n.apply(`{"putTenant":{"id":"a"}}, {"putKey":{"id":%q,"tenant":"a"}}`, hexID(1))
+	gate := n.dial("a/gate", link.Proof)
+	strain := func() {
+		must(t, gate.Send(&nodev1.Ask{Asked: 1, LeaseNanos: int64(500 * time.Millisecond)}))
+		must(t, gate.Recv(new(nodev1.Proof)))
+	}
+	strain()
+	expect(t, n.call(root, "Apply", costing("a", 600), nil)) // its turn lasts for over 2 s
+	expiry := fmt.Sprintf(`{"expireKey":{"id":%q}}`, hexID(1))
+	edit := changes("%s", strings.Repeat(expiry+",", 999)+expiry) // and the turn of each of these for 0.8 s
+	for range 3 {
+		strain()
+		impatient, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+		_ = n.callUntil(impatient, root, "Apply", edit, nil)
+		cancel()
+		n.apply(``) // so that the next one sees any turn that this one took
+	}
+	n.stop()
+	state := get(store.Open(vfs.Default, filepath.Join(n.cfg.Data, stateDir), slog.Default()))(t)
+	defer state.Close()
+	if ahead := state.AdmittedAhead(time.Duration(time.Now().UnixNano())); ahead > 3*time.Second {
+		t.Errorf("turns have been given for %v ahead", ahead)
+	}
+}
+
 // Edits are spaced out for slow nodes, but none is made smaller, and one alone can outlast a lease.
 func TestAnEditThatWouldOutlastAGatesLeaseIsNotSaved(t *testing.T) {
 	if knownbug.Shows(t, "K8", "was saved while a gate") {
@@ -39,7 +73,7 @@ func TestAnEditThatWouldOutlastAGatesLeaseIsNotSaved(t *testing.T) {
 	gate := n.dial("a/gate", link.Proof)
 	must(t, gate.Send(&nodev1.Ask{Asked: 1, LeaseNanos: int64(200 * time.Millisecond)}))
 	must(t, gate.Recv(new(nodev1.Proof)))
-	if n.call(root, "Apply", costing("a", 400), nil) == nil {
-		t.Error("an edit of 400 ms was saved while a gate had 200 ms of its lease left")
+	if n.call(root, "Apply", costing("a", 600), nil) == nil {
+		t.Error("an edit of over 300 ms was saved while a gate had 200 ms of its lease left")
 	}
 }

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/tollgate/tollgate/internal/keeper/fair"
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/replog"
+	"github.com/tollgate/tollgate/internal/sys/clock"
 )
 
 const (
@@ -181,6 +183,9 @@ func (s *Service) awaitTurn(ctx context.Context, w *write, ticket *fair.Ticket) 
 			factor = joiningFactor
 		} else if s.Cluster.Strained() {
 			factor = strainedFactor
+			if !s.awaitShortLine(ctx) {
+				return 0, ctx.Err()
+			}
 		}
 		hurried = factor == 1
 		return s.requestAdmission(ctx, w.cost*factor)
@@ -190,6 +195,20 @@ func (s *Service) awaitTurn(ctx context.Context, w *write, ticket *fair.Ticket) 
 		err = ticket.AwaitTurn(ctx, ask)
 	}
 	return err
+}
+
+// awaitShortLine waits until the next free turn is near, and reports whether the client is still there. The turn of a
+// client that hangs up is wasted. So if long turns were given as far ahead as clients wait, nearly all would be.
+// Each write draws its own idea of near, so that keepers seldom ask at once. After a few rounds it asks anyway.
+func (s *Service) awaitShortLine(ctx context.Context) bool {
+	const rounds, leastNear = 3, 500 * time.Millisecond
+	for range rounds {
+		excess := s.Store.AdmittedAhead(time.Duration(s.Clock.Now().Wall)) - leastNear - rand.N(3*leastNear)
+		if excess <= 0 || !clock.Sleep(ctx, excess) {
+			break
+		}
+	}
+	return ctx.Err() == nil
 }
 
 // requestAdmission asks the log for a turn for a command of some cost, and returns how soon that begins.

@@ -29,3 +29,11 @@ func (t *txn) admit(author *nodev1.Author, length time.Duration) Result {
 	t.head.AdmittedUntil = int64(now + wait + min(max(length, 0), maxAdmissionWait))
 	return Result{Version: t.head.Version, Wait: wait}
 }
+
+// AdmittedAhead returns how far past some Unix time turns have been given, as of the last Apply.
+func (s *Store) AdmittedAhead(now time.Duration) time.Duration {
+	if ahead := time.Duration(s.head.Load().AdmittedUntil) - now; ahead <= 3*maxAdmissionWait { // as in admit
+		return max(ahead, 0)
+	}
+	return 0
+}

@@ -63,6 +63,7 @@ var (
 )
 
 func TestNoAcceptedEntryDoesFarMoreThanItsEstimate(t *testing.T) {
+	t.Parallel()
 	s := &search{test: t, random: rand.New(rand.NewPCG(*searchSeed, 0)), tenants: cmp.Or(*searchTenants, 200), slowest: map[string]finding{}, largest: map[string]finding{}}
 	s.rig = open(t, vfs.NewMem())
 	s.setFormat(uint32(*searchFormat))
