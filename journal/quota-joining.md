@@ -2,7 +2,7 @@
 
 **Decision.** A gate that starts answers `stale` until it can borrow from its neighbours or, if it has none, until it is dealt units. It has a thousandth of the reserve of each window that was
 already open. A gate that stops waits until it is dealt no more, and then gives what it has to its neighbours, or leaves it in the log.
-This stands.
+This stands, but for the `stale`: a gate now decides what it can [after 1.25 s](bug-q13-returning-region.md), and only fails `/readyz` for longer.
 
 ## Starting
 
@@ -64,7 +64,7 @@ On a running cluster, five runs of the scenario at fb0478f all passed, with 98.7
 **Wrong guesses.** We thought that the returning region was dealt too little. Keeping its old weight, up to an even part, changed nothing: 10 misses in 400 against 12.
 Believing the fast count however few calls it held cured the return too, but cost `plans` up to 8% more messages between regions. Asking for a silence of half the measured round trip cost a tenant that moves half a point.
 
-**Not cured: the region takes 3 s to decide again.** `scale/plans-failover.yaml` wants `stale_up = 0`, and the verifier excuses a gate for 2 s after its start. At a fiftieth of full size it counts 186.
+**Not cured then, and [cured since](bug-q13-returning-region.md): the region takes 3 s to decide again.** `scale/plans-failover.yaml` wants `stale_up = 0`, and the verifier excuses a gate for 2 s after its start. At a fiftieth of full size it counts 186.
 
 | Option | Against it |
 |---|---|

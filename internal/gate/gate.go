@@ -125,7 +125,7 @@ func (g *Gate) Run(ctx context.Context) {
 	if g.decisions != nil {
 		running.Go(func() { g.decisions.run(ctx, g.log) })
 	}
-	g.mirror.withhold(true)
+	defer g.beginJoining().Stop()
 	running.Go(func() { g.quota.run(ctx) })
 	running.Go(func() { g.quota.tendBroker(ctx) })
 	running.Go(func() { g.quota.awaitInheritance(ctx) })
@@ -157,6 +157,13 @@ func (g *Gate) Run(ctx context.Context) {
 		case <-g.keepers.broken:
 		}
 	}
+}
+
+// beginJoining makes the gate unready until it has units. It returns the timer that lets it decide calls before that.
+func (g *Gate) beginJoining() *time.Timer {
+	g.quota.joining.Store(true)
+	g.mirror.withhold(true)
+	return time.AfterFunc(withholdFor, func() { g.mirror.withhold(false) })
 }
 
 // dial opens or closes the lanes to k, according to whether it is wanted.
@@ -198,7 +205,11 @@ func (g *Gate) Now() clock.Instant { return g.clock.Now() }
 // Ready reports whether the gate holds a lease.
 func (g *Gate) Ready() bool { return g.LeaseLeft() > 0 }
 
-// LeaseLeft returns how long the gate may go on deciding without a new proof.
+// LeaseLeft returns how long the gate may go on deciding without a new proof. It is zero while a gate that
+// has just started has no units, so that it is sent no calls, though it decides those that come.
 func (g *Gate) LeaseLeft() time.Duration {
+	if g.quota.joining.Load() {
+		return 0
+	}
 	return max(0, g.mirror.view.Load().until-g.clock.Now().Mono)
 }

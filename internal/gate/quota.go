@@ -30,7 +30,10 @@ const (
 	helloEvery = 200 * time.Millisecond
 	// servesWithoutLease is how long a gate that has lost its lease still asks to be dealt units.
 	servesWithoutLease = 2 * time.Second
-	// dealtWithin is how long a new gate holds back its first lease, while it waits to reach its neighbours or, if it has
+	// withholdFor is how long after its start a gate with no units may answer stale. One with neighbours needs less, and a proxy
+	// that does not ask /readyz then never sees it short of units. After that it decides all the calls that it can.
+	withholdFor = 1250 * time.Millisecond
+	// dealtWithin is how long after its first lease a new gate says that it is not ready, while it waits to reach its neighbours or, if it has
 	// none, to be dealt units. That usually takes under 3 s, and meanwhile clients are better off at another gate.
 	dealtWithin = 4 * time.Second
 	// dealtInAfter is about how long after a gate asks to be dealt units that it has them.
@@ -72,6 +75,7 @@ type quota struct {
 	round       stopwatch // of the loop, which takes mu and so shows when anybody keeps that
 
 	leasedUntil     atomic.Int64 // in monotonic time, though the lease be withheld
+	joining         atomic.Bool  // it has just started, and has neither units nor a lender
 	dealt           atomic.Bool  // the gate is dealt the present windows
 	waits, shadowed atomic.Uint64
 	leaseExpected   atomic.Int64 // since when the gate has expected a lease within dealtInAfter; zero if it does not
@@ -374,6 +378,7 @@ func (q *quota) greet(now clock.Instant) {
 	dealt := q.holder.Dealt(now)
 	if q.dealt.Store(dealt); !q.joined && q.firstLeased != 0 && (q.hasUnits(dealt, now) || now.Mono-q.firstLeased > dealtWithin) {
 		q.joined = true
+		q.joining.Store(false)
 		q.gate.mirror.withhold(false)
 	}
 	serving := !q.leaving && (!q.stopping || now.Mono < q.servesUntil) && q.firstLeased != 0 && now.Mono-q.lastLeased < servesWithoutLease && q.neighbours.opened

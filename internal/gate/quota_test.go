@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tollgate/tollgate/api/batch"
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/config"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
@@ -45,9 +46,9 @@ func TestAGateThatIsLeavingSaysSoOnANewLink(t *testing.T) {
 	b.must(err)
 	server, heard := link.NewServer(b.creds), make(chan *nodev1.Hello, 1)
 	server.Handle(link.Neighbour, pki.Gate, func(_ context.Context, conn *link.Conn) {
-		batch := new(nodev1.QuotaBatch)
-		conn.Recv(batch)
-		heard <- batch.Hello
+		got := new(nodev1.QuotaBatch)
+		conn.Recv(got)
+		heard <- got.Hello
 	})
 	go server.Serve(t.Context(), listener)
 	conn, err := link.Dial(t.Context(), b.creds, "home/gate", listener.Addr().String(), link.Neighbour)
@@ -113,6 +114,17 @@ func TestALastGateDrainsForLongerIfItsNeighbourHasJustGone(t *testing.T) {
 		time.Sleep(time.Minute)
 		if delay := b.drainDelay(0); delay != 0 {
 			t.Errorf("a minute later it drains for %v", delay)
+		}
+	})
+}
+
+func TestAGateThatWaitsToBeDealtUnitsDecidesAndIsNotReady(t *testing.T) {
+	inVirtualTime(t, func(b bench) {
+		defer b.beginJoining().Stop()
+		time.Sleep(1500 * time.Millisecond)
+		b.prove(1, 10, 0)
+		if b.want(callWith(0, 0), batch.Allowed, 10); b.Ready() {
+			t.Error("the gate is ready, and has no units")
 		}
 	})
 }

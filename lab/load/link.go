@@ -2,7 +2,9 @@ package load
 
 import (
 	"cmp"
+	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tollgate/tollgate/internal/wire/pki"
@@ -28,7 +30,8 @@ type line interface {
 //
 // A client uses the first of its links that is not ailing. A gate ails from when
 // its connection breaks, it falls silent, or it says that it is stale, until it
-// decides again. Meanwhile it is sent a trickle of extra calls. They tell when
+// decides again. If its connection broke it may have restarted, and must also pass
+// /readyz, as for a proxy. Meanwhile it is sent a trickle of extra calls. They tell when
 // to come back, and they are what tests a gate in the moments when it is most
 // likely to be wrong: cut off, just woken, or just started.
 type link struct {
@@ -40,6 +43,12 @@ type link struct {
 	ailing  bool
 	dialled int64
 	probed  int64
+
+	broke   bool        // its connection has, and it has not been found ready since
+	decides bool        // its last answer since then was not stale
+	asked   int64       // when /readyz was last asked
+	asking  atomic.Bool // that has yet to answer
+	ready   atomic.Bool // its last answer
 }
 
 const (
@@ -107,7 +116,24 @@ func (l *link) heard(a *answer) {
 	}
 	l.since = a.at
 	if a.reason == record.Stale || a.version != 0 {
-		l.ailing = a.reason == record.Stale
+		l.ailing = a.reason == record.Stale || l.broke
+		l.decides = a.reason != record.Stale
+	}
+}
+
+// askIfReady ends the ailing of a gate that decides again after its connection broke, once it passes /readyz.
+func (c *client) askIfReady(l *link, now int64) {
+	switch {
+	case !l.broke || !l.decides || l.asking.Load():
+	case l.ready.Swap(false):
+		l.broke, l.ailing = false, false
+	case now-l.asked >= probeEvery:
+		l.asked = now
+		l.asking.Store(true)
+		go func() {
+			l.ready.Store(c.gates[l.gate].Ready(context.Background()))
+			l.asking.Store(false)
+		}()
 	}
 }
 
@@ -152,9 +178,11 @@ func (c *client) tend(now int64) {
 	for _, l := range c.links {
 		if l.line != nil && l.line.broken() {
 			l.hangUp()
-			l.ailing = true
+			l.ailing, l.broke = true, true
+			l.decides = false
 			c.giveUp(func(p *pending) bool { return p.link == l })
 		}
+		c.askIfReady(l, now)
 		owed := l.waiting > 0 && now-l.since > silence
 		unsent := l.waiting == 0 && len(l.queue) > 0 && now-max(l.dialled, l.since) > silence
 		l.ailing = l.ailing || owed || unsent
