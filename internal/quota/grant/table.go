@@ -233,7 +233,14 @@ func (t *Table) Apply(u *nodev1.LedgerUpdate) {
 		}
 	}
 	for _, row := range u.Accounts {
-		t.setTerms(ledger.AccountOf(row, deal.Epoch), u.Epoch != nil)
+		terms := ledger.AccountOf(row, deal.Epoch)
+		var unedited ledger.Time
+		if u.Epoch != nil && deal.InFormat7() {
+			unedited = math.MaxInt64
+		} else if u.Epoch != nil {
+			unedited = terms.UneditedFrom(ledger.Time(u.EditsFrom))
+		}
+		t.setTerms(terms, unedited)
 	}
 	// A roster may give this gate a seat in a reserve. Calls must not see that before the draws which came first.
 	t.deal.Store(deal)
@@ -245,8 +252,8 @@ func (t *Table) Apply(u *nodev1.LedgerUpdate) {
 }
 
 // setTerms gives an account its latest row of the ledger. If the ID now stands for another limit, the account starts afresh.
-// The row of a snapshot may come after edits that the gate has not seen.
-func (t *Table) setTerms(terms ledger.Account, ofSnapshot bool) {
+// The row of a snapshot may come after edits that the gate has not seen. For a bucket, unedited is then a time after all of those.
+func (t *Table) setTerms(terms ledger.Account, unedited ledger.Time) {
 	for terms.ID >= t.Len() {
 		chunks := append(*t.chunks.Load(), new(chunk)) // readers of the old slice never look past its length
 		t.chunks.Store(&chunks)
@@ -276,8 +283,8 @@ func (t *Table) setTerms(terms ledger.Account, ofSnapshot bool) {
 	a.period, a.shadow = terms.Period, terms.Shadow
 	a.usualFrom = 0
 	a.invalidateOpenings()
-	if a.isBucket && ofSnapshot {
-		a.bucket.noteEdit(secondOf(*t.holderTime))
+	if a.isBucket && unedited != 0 {
+		a.bucket.noteEdit(second.Number(min(unedited, ledger.TimeOf(t.holderTime.Wall))))
 	} else if edited {
 		t.followEdit(a, before)
 	}
@@ -290,7 +297,7 @@ func (t *Table) FollowSlot(id uint32, slots ledger.Slots) bool {
 	if ok {
 		edited := a.terms
 		edited.Take(terms)
-		t.setTerms(edited, false)
+		t.setTerms(edited, 0)
 	}
 	return ok
 }

@@ -193,6 +193,7 @@ func (h *Holder) Install(parts []*nodev1.LedgerUpdate, now clock.Instant) {
 		if format := part.Long.GetFormat(); format != 0 {
 			whole.Long = &nodev1.LongUpdate{Format: format}
 		}
+		whole.EditsFrom = cmp.Or(part.EditsFrom, whole.EditsFrom)
 		whole.Rosters = append(whole.Rosters, part.Rosters...)
 		whole.Accounts = append(whole.Accounts, part.Accounts...)
 	}

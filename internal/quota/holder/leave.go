@@ -89,7 +89,7 @@ func (h *Holder) HandOver(from uint32, now clock.Instant) (next uint32) {
 	for next = from; next < min(from+accountsAtOnce, h.table.Len()); next++ {
 		terms := h.table.Terms(next)
 		if terms != nil && fillsSlowly(terms) {
-			h.handOverBucket(terms)
+			h.handOverBucket(terms, &deposit)
 		}
 		if terms == nil || terms.Period == 1 {
 			continue
@@ -123,7 +123,7 @@ func (h *Holder) leaveToSuccessor(terms *ledger.Account, w ledger.Window, m mess
 // passOn hands over the units of a message that has come after the gate's hand-over.
 func (h *Holder) passOn(terms *ledger.Account, w ledger.Window, m *message, deposit *encoder) {
 	if fillsSlowly(terms) {
-		h.handOverBucket(terms)
+		h.handOverBucket(terms, deposit)
 	} else if terms.Period > ledger.ShortPeriod {
 		var spent int64
 		if m.kind == handover {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 )
 
@@ -102,22 +103,10 @@ func (h *Holder) nextWithRoom(terms *ledger.Account) *ledger.Gate {
 	return next
 }
 
-// handOverBucket gives all that a gate which stops has of a bucket to a neighbour, or else to another region.
-// It makes no deposit, since the next gate could not tell whether the bucket had been edited meanwhile.
-func (h *Holder) handOverBucket(terms *ledger.Account) {
+// handOverBucket gives up all that a gate which stops has of a bucket. The units count as a surplus until they find room.
+func (h *Holder) handOverBucket(terms *ledger.Account, deposit *encoder) {
 	w, _, ok := h.table.Surplus(terms.ID)
-	units := h.table.Holding(terms.ID, w).Units
-	if !ok || units <= terms.Limit || h.table.Deal().InFormat7() {
-		return
-	}
-	var to *ledger.Gate
-	if holder := h.holderOf(terms); holder != h.neighbours[self] {
-		to = holder.gate
-	}
-	for i := 1; i < ledger.MaxRegions && to == nil; i++ {
-		to = h.roster.Holder((h.me.Region+i)%ledger.MaxRegions, terms.Shard)
-	}
-	if to != nil {
-		h.send(to, message{kind: handover, account: terms.ID}, w, units)
+	if ok && h.table.Holding(terms.ID, w).Units > terms.Limit && !h.table.Deal().InFormat7() {
+		h.leaveToSuccessor(terms, w, handoverOf(terms.ID, w, 0, grant.Handoff{}), deposit)
 	}
 }

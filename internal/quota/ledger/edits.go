@@ -16,7 +16,7 @@ import (
 // Edits is what is remembered of the edits to a limit, so that its windows can be pinned. An account has its own, and
 // a copy of its slot's. So an edit of a plan writes no row for each tenant.
 type Edits struct {
-	lowered Time  // when the limit last fell
+	lowered Time  // when the limit last fell or, for a bucket, changed at all
 	ceiling int64 // the highest that it may have been, in the window that was open then
 
 	pinnedEnd Time // of the latest window to be pinned; zero if none has been
@@ -71,6 +71,20 @@ func (a *Account) dealing(w Window) *Account {
 	return &dealing
 }
 
+// UneditedFrom returns a time from which every gate has gone by a bucket's present terms, or zero if they always have.
+// editsFrom is as a snapshot gives it.
+func (a *Account) UneditedFrom(editsFrom Time) Time {
+	if last := max(a.edits.lowered, a.slotEdits.lowered, editsFrom); last != 0 {
+		return last.Add(2 * earliestUse)
+	}
+	return 0
+}
+
+// editsBucket reports whether some terms change the rate or the burst of an account that is a bucket.
+func (l *Ledger) editsBucket(a *Account, t Terms) bool {
+	return !l.long.InFormat7() && a.Bucket.Burst != 0 && (a.Limit != t.Limit || a.Bucket != t.Bucket)
+}
+
 // keepsEdits reports whether the ledger keeps Edits for an account. Only a window of middling length has a reserve.
 func (l *Ledger) keepsEdits(a *Account) bool {
 	return !l.long.InFormat7() && a.Period > ShortPeriod && !a.Period.Long()
@@ -89,6 +103,11 @@ func (l *Ledger) afterEdit(e Edits, w Window, ceiling, from, to int64) Edits {
 
 // recordEdit is called before an account takes new terms.
 func (l *Ledger) recordEdit(a *Account, t Terms) {
+	if a.Bucket.Burst != 0 {
+		if a.edits.lowered = max(a.edits.lowered, a.slotEdits.lowered); l.editsBucket(a, t) {
+			a.edits.lowered = l.time
+		}
+	}
 	if !l.keepsEdits(a) {
 		return
 	}
@@ -115,17 +134,24 @@ func (l *Ledger) recordEdit(a *Account, t Terms) {
 func (l *Ledger) recordSlotEdits(slots []*nodev1.Slot) {
 	waiting := map[uint32]*nodev1.Slot{}
 	for _, s := range slots {
-		if l.keepsEdits(&Account{Period: TermsOf(s.Limit).Period}) {
+		if t := TermsOf(s.Limit); t.Bucket.Burst != 0 || l.keepsEdits(&Account{Period: t.Period}) {
 			waiting[s.Number] = s
 		}
 	}
 	for i := 0; i < len(l.accounts) && len(waiting) > 0; i++ {
 		a := l.accounts[i]
-		if s := waiting[a.Slot]; s != nil {
-			w := a.Period.At(l.time)
-			s.Edits = l.afterEdit(a.slotEdits, w, max(a.Limit, a.slotEdits.ceilingOf(w)), a.Limit, TermsOf(s.Limit).Limit).row(l.deal.Epoch)
-			delete(waiting, a.Slot)
+		s := waiting[a.Slot]
+		if s == nil {
+			continue
 		}
+		e, t, w := a.slotEdits, TermsOf(s.Limit), a.Period.At(l.time)
+		if l.editsBucket(a, t) {
+			e.lowered = l.time
+		} else if l.keepsEdits(a) {
+			e = l.afterEdit(e, w, max(a.Limit, e.ceilingOf(w)), a.Limit, t.Limit)
+		}
+		s.Edits = e.row(l.deal.Epoch)
+		delete(waiting, a.Slot)
 	}
 }
 

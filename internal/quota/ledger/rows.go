@@ -209,7 +209,7 @@ func AddToSnapshot(part *nodev1.LedgerUpdate, value []byte) error {
 	addLongRow(part.Long, &row)
 	switch kind := row.Kind.(type) {
 	case *nodev1.LedgerRow_Head:
-		part.Epoch = kind.Head.Epoch
+		part.Epoch, part.EditsFrom = kind.Head.Epoch, kind.Head.EditsFrom
 		part.Long.Time = kind.Head.Time
 		part.Long.Format = kind.Head.Format
 	case *nodev1.LedgerRow_Roster:

@@ -225,10 +225,29 @@ func playBucket(t quotasim.Tester, scene, history uint64) {
 		c.spendAll()
 		straddle()
 	}
+	// blackout stops gates cleanly, and starts others once the bucket may have been edited.
+	blackout := func() {
+		rest()
+		var names []string
+		for _, g := range slices.Clone(a.gates[a.IntN(2):]) {
+			names = append(names, g.name)
+			g.stop()
+		}
+		a.settle()
+		for range a.IntN(3) {
+			edit()
+			a.pass(a.upTo(4 * time.Second))
+		}
+		for _, name := range names {
+			a.start(name).catchUp()
+		}
+		a.run(a.upTo(5 * time.Second))
+		straddle()
+	}
 	skew := func() { one(a, a.gates).skew = a.upTo(2*tolerance-2*time.Millisecond) - tolerance + time.Millisecond }
 	moves := []func(){a.tick, a.tick, a.feed, a.settle, rest, rest, straddle, func() { c.spendAll() }, func() { c.spend(one(a, a.gates), 1+a.IntN(20)) }}
 	for _, fault := range [][]func(){
-		{displace, displace}, {withdraw, receive}, {siphon, siphon}, {a.send, a.misdeliver}, {skew}, {a.lagLog}, {a.announce, a.sealSome}, {a.stand, a.stand},
+		{displace, displace}, {blackout}, {withdraw, receive}, {siphon, siphon}, {a.send, a.misdeliver}, {skew}, {a.lagLog}, {a.announce, a.sealSome}, {a.stand, a.stand},
 		{a.replace, a.join}, {a.rarely(edit)}, {a.restartKeeper, a.reload}, {a.rarely(a.rarely(a.flap))}, {a.rarely(a.beginEpoch)}, {a.rarely(a.hibernate)},
 	} {
 		if a.IntN(5) < 2 {

@@ -337,14 +337,27 @@ func TestARaiseThatUndoesALoweringCanBeSpentAfterGatesWereKilled(t *testing.T) {
 }
 
 func TestABucketSurvivesACleanStopOfEveryGate(t *testing.T) {
-	if knownbug.Shows(t, "K3", "an unused bucket of 100 allowed") {
-		return
-	}
-	c := &bucketCluster{cluster: newCluster(t, "east/gate"), seconds: 86400}
-	c.putBucket(1000, 100)
-	c.run(6 * time.Second)
-	c.deploy()
-	if c.run(10 * time.Second); c.spendAll() < 96 {
-		t.Errorf("an unused bucket of 100 allowed %+v", c.allows)
+	for _, lowered := range []bool{false, true} {
+		names := []string{"east/gate-0", "east/gate-1", "west/gate"}
+		c := &bucketCluster{cluster: newCluster(t, names...), seconds: 86400}
+		c.putBucket(1000, 100)
+		c.run(6 * time.Second)
+		for _, g := range slices.Clone(c.gates) {
+			g.stop()
+			c.deliverAll()
+		}
+		if c.run(10 * time.Second); lowered { // the deposits must then not bring the old burst back
+			c.putBucket(1000, 10)
+			c.run(10 * time.Second)
+			c.putBucket(1000, 100)
+			c.edits = []bucketEdit{{c.now, 11, 1000.0 / 86400}} // it has had no time to gain more
+		}
+		for _, name := range names {
+			c.start(name).catchUp()
+			c.run(time.Second)
+		}
+		if c.run(10 * time.Second); c.spendAll() < 96 && !lowered {
+			t.Errorf("an unused bucket of 100 allowed %+v", c.allows)
+		}
 	}
 }

@@ -570,6 +570,8 @@ type LedgerUpdate struct {
 	Long  *LongUpdate `protobuf:"bytes,20,opt,name=long,proto3" json:"long,omitempty"`
 	// If this is set, it is the new EpochRow.reopened_after.
 	ReopenedAfter int64 `protobuf:"varint,95,opt,name=reopened_after,json=reopenedAfter,proto3" json:"reopened_after,omitempty"`
+	// Only in a snapshot. See LedgerHead.edits_from.
+	EditsFrom     int64 `protobuf:"varint,85,opt,name=edits_from,json=editsFrom,proto3" json:"edits_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -663,6 +665,13 @@ func (x *LedgerUpdate) GetLong() *LongUpdate {
 func (x *LedgerUpdate) GetReopenedAfter() int64 {
 	if x != nil {
 		return x.ReopenedAfter
+	}
+	return 0
+}
+
+func (x *LedgerUpdate) GetEditsFrom() int64 {
+	if x != nil {
+		return x.EditsFrom
 	}
 	return 0
 }
@@ -2449,7 +2458,7 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\x06number\x18\x04 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04time\x18\x05 \x01(\x03R\x04time\x12\x12\n" +
 	"\x04gate\x18\x06 \x01(\x06R\x04gate\x12\x1b\n" +
-	"\tlast_gate\x18U \x01(\rR\blastGate\"\xcc\x03\n" +
+	"\tlast_gate\x18U \x01(\rR\blastGate\"\xeb\x03\n" +
 	"\fLedgerUpdate\x120\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x1a.tollgate.node.v1.EpochRowR\x05epoch\x125\n" +
 	"\arosters\x18\x02 \x03(\v2\x1b.tollgate.node.v1.RosterRowR\arosters\x12'\n" +
@@ -2461,7 +2470,9 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"deliveries\x12,\n" +
 	"\x05slots\x18\x1e \x03(\v2\x16.tollgate.node.v1.SlotR\x05slots\x120\n" +
 	"\x04long\x18\x14 \x01(\v2\x1c.tollgate.node.v1.LongUpdateR\x04long\x12%\n" +
-	"\x0ereopened_after\x18_ \x01(\x03R\rreopenedAfter\"_\n" +
+	"\x0ereopened_after\x18_ \x01(\x03R\rreopenedAfter\x12\x1d\n" +
+	"\n" +
+	"edits_from\x18U \x01(\x03R\teditsFrom\"_\n" +
 	"\bEpochRow\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x16\n" +
 	"\x06closed\x18\x02 \x03(\x03R\x06closed\x12%\n" +
