@@ -6,8 +6,10 @@ more went into debt, and nobody set those debts against the other gates' units.
 - **A debtor now collects** (`holder/debts.go`). It draws what it can from the reserve and asks every other gate for the rest, eight times in 4.5 s and then ever more seldom. It begins again when a roster changes.
 - **A dead debtor collects nothing.** So at a lowering each gate withholds, in proportion, the units that it has from others (`grant/lowering.go`). What is left adds up to no more than the new limit.
   Withheld units pay debts first. The rest are released after 4.5 s, if no gate of the window is [missing](bug-q3-p8-missing-gates.md).
+- **Draws from the reserve shrink in proportion,** and each gate rounded its own down. So 20,000 lowered to 2,000 allowed 1,998. A gate that is left with a fraction now passes its draws to one gate, as it would on stopping.
+  Our first version did so even in debt, and the adversary overspent at once.
 
-Both only move units or hold them back, so neither can pass the highest limit. We chose this over having every gate return its units to the log. That would refuse calls at every lowering, write a record
+These only move units or hold them back, so neither can pass the highest limit. We chose this over having every gate return its units to the log. That would refuse calls at every lowering, write a record
 for each gate and tenant, and allow nothing after a deep lowering while a gate is dead.
 
 `TestALoweredWindowEndsAtItsNewLimit` and `TestALoweringAllowsAtMostTheNewLimitMoreWhileDebtorsAreDead` show it. The adversary has a new move, `seesaw`.

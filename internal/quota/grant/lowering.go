@@ -1,6 +1,8 @@
 package grant
 
 import (
+	"math/bits"
+
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/quota/tuning"
 )
@@ -51,14 +53,14 @@ func (t *Table) followEdit(a *account, before int64) {
 	})
 }
 
-// Unsettled reports whether the gate is in debt, or withholds units, in a window of an account that is in use.
+// Unsettled reports whether the gate is in debt, withholds units or has draws that are rounded down, in a window of an account that is in use.
 func (t *Table) Unsettled(id uint32) (unsettled bool) {
 	a := t.account(id)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if t.settles(a) {
 		t.inUse(a, func(b *balance) {
-			unsettled = unsettled || b.units < 0 && !a.shadow || a.awardOf(b.number).withheld > 0
+			unsettled = unsettled || b.units < 0 && !a.shadow || a.awardOf(b.number).withheld > 0 || t.roundsDraws(a, b)
 		})
 	}
 	return unsettled
@@ -73,4 +75,40 @@ func (t *Table) Release(id uint32, w ledger.Window, most int64) {
 			b.clearShortage(a)
 		}
 	})
+}
+
+// roundsDraws reports whether a lowering has shrunk the gate's draws to an amount that is not whole.
+func (t *Table) roundsDraws(a *account, b *balance) bool {
+	units, w := a.awardOf(b.number).units, a.period.Window(b.number)
+	if units <= 0 || b.number <= a.resigned {
+		return false
+	}
+	drawn, _ := a.terms.Drawn(w)
+	reserve := t.deal.Load().Reserve(&a.terms, w)
+	if drawn <= reserve || units > drawn || reserve <= 0 {
+		return false
+	}
+	hi, lo := bits.Mul64(uint64(units), uint64(reserve))
+	return bits.Rem64(hi, lo, uint64(drawn)) != 0
+}
+
+// ResignDraws is Resign for the gate's draws alone, if those are rounded down. The gate keeps the units that it has had of them.
+// The fractions are of use only together, so one gate takes over the draws of all. A gate in debt keeps its draws, since it has
+// spent what they shrank by, and a raise would issue that again to the other gate.
+func (t *Table) ResignDraws(id uint32, w ledger.Window) (h Handoff) {
+	t.withBalance(id, w, func(a *account, b *balance) {
+		deal := t.dealFor(a, w)
+		if deal == nil || !t.roundsDraws(a, b) {
+			return
+		}
+		if t.open(a, b); b.units < 0 {
+			return
+		}
+		held := a.editAward(b.number)
+		issued := a.awarded(deal, w, *held)
+		h = Handoff{Issued: issued, Drawn: held.units, Unplaced: issued}
+		held.units = 0
+		b.issued -= issued
+	})
+	return h
 }

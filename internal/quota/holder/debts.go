@@ -48,6 +48,7 @@ func (h *Holder) settle(terms *ledger.Account) {
 	account.settled++
 	step, open := account.settled, terms.Period.At(h.time())
 	for _, w := range []ledger.Window{open, terms.Period.At(open.End)} {
+		h.gatherDraws(terms, w)
 		holding := h.table.Holding(terms.ID, w)
 		asks := step%2 == 1 && step <= settleSteps || step > settleSteps && step&(step-1) == 0
 		if holding.Units < 0 && !terms.Shadow && asks {
@@ -59,6 +60,22 @@ func (h *Holder) settle(terms *ledger.Account) {
 		}
 	}
 	h.schedule(settleTimer, terms.ID)
+}
+
+// gatherDraws passes the gate's draws to the one gate that gathers them, if a lowering has left them a fraction of a unit.
+func (h *Holder) gatherDraws(terms *ledger.Account, w ledger.Window) {
+	if len(h.regions) == 0 {
+		return
+	}
+	to := h.roster.Holder(h.regions[int(terms.ID)%len(h.regions)], terms.Shard)
+	if to.Incarnation == h.me.Incarnation || h.overdue(to) {
+		return
+	}
+	if handoff := h.table.ResignDraws(terms.ID, w); handoff.Drawn > 0 {
+		m := handoverOf(terms.ID, w, 0, handoff)
+		m.flags = staying
+		h.send(to, m, w, 0)
+	}
 }
 
 // allHaveCollected reports whether every gate that may be in debt in a window is there to collect.

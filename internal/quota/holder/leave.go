@@ -125,11 +125,11 @@ func (h *Holder) passOn(terms *ledger.Account, w ledger.Window, m *message, depo
 	if fillsSlowly(terms) {
 		h.handOverBucket(terms, deposit)
 	} else if terms.Period > ledger.ShortPeriod {
-		var spent int64
+		next := handoverOf(terms.ID, w, 0, grant.Handoff{})
 		if m.kind == handover {
-			spent = m.spent
+			next = handoverOf(terms.ID, w, m.spent, m.handoff())
 		}
-		h.leaveToSuccessor(terms, w, handoverOf(terms.ID, w, spent, grant.Handoff{}), deposit)
+		h.leaveToSuccessor(terms, w, next, deposit)
 	}
 }
 
@@ -150,7 +150,7 @@ func (h *Holder) Farewell() *nodev1.QuotaCommand {
 	return &nodev1.QuotaCommand{Farewells: []uint64{h.table.Incarnation()}}
 }
 
-// takeHandover brings the holder's view up to date with units that it has been left. from is nil for a deposit.
+// takeHandover brings the holder's view up to date with units that it has been left. from is nil unless a neighbour is stopping.
 func (h *Holder) takeHandover(from *neighbour, terms *ledger.Account, w ledger.Window) {
 	h.beginSettling(terms.ID)
 	if holder := h.holderOf(terms); holder != h.neighbours[self] {

@@ -289,7 +289,9 @@ func (h *Holder) receive(from *ledger.Gate, messages []byte, most int) {
 			h.watchSurplus(m.account)
 		} else if m.kind == handover {
 			h.table.Receive(m.account, w, m.units, m.spent, h.now)
-			h.table.Succeed(m.account, w, m.handoff())
+			if m.account >= h.handedOver { // otherwise passOn has it
+				h.table.Succeed(m.account, w, m.handoff())
+			}
 		} else if m.units > 0 {
 			h.table.Receive(m.account, w, m.units, 0, h.now)
 		}
@@ -309,6 +311,8 @@ func (h *Holder) receive(from *ledger.Gate, messages []byte, most int) {
 			n = h.neighbour(from.Incarnation)
 		}
 		switch {
+		case m.kind == handover && m.flags&staying != 0:
+			h.takeHandover(nil, terms, w)
 		case m.kind == handover:
 			h.takeHandover(n, terms, w)
 		case m.kind == gift:

@@ -54,6 +54,8 @@ const (
 	established
 	// unsettled, in a report, says that the gate has units that are withheld, or that it has sent and may not have arrived.
 	unsettled
+	// staying, in a handover, says that it brings only draws, from a gate that is not stopping.
+	staying
 )
 
 // A message is about one window of one account. Only units, room and a handoff bear on the bound. The rest is advice.

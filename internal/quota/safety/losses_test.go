@@ -88,13 +88,16 @@ func TestALoweredWindowEndsAtItsNewLimit(t *testing.T) {
 		before := []int{200, 1000, 4000}[r.IntN(3)]
 		edit(before)
 		spent, after := c.spendUnevenly(r, r.IntN(before/2)), r.IntN(before*3/4)
+		for _, g := range c.gates[:r.IntN(len(c.gates))] {
+			end := int64(periods[perHalfHour].At(c.now).End)
+			c.command(&nodev1.QuotaCommand{Draws: []*nodev1.Draw{{Gate: g.Table.Incarnation(), Account: 1, End: end, Units: r.Int64N(500)}}})
+		}
 		if r.IntN(3) == 0 {
 			c.deploy()
 		}
 		edit(after)
 		c.run(5 * time.Second)
-		// Each gate's draws are rounded down when they shrink.
-		if all := spent + c.spendEverywhere(15*time.Second); all > max(after, spent) || all < after-len(c.gates) {
+		if all := spent + c.spendEverywhere(15*time.Second); all != max(after, spent) {
 			return fmt.Sprintf("%d was lowered to %d after %d calls, and the window ended at %d", before, after, spent, all)
 		}
 		return ""

@@ -41,6 +41,8 @@ var rules = []rule{
 	{"a successor counts what was issued before", "grant/successor.go", "b.issued+h.Issued", "b.issued"},
 	{"a debt goes with a handoff", "grant/successor.go", "debt := max(-b.units, 0)", "debt := int64(0)"},
 	{"so does what was issued of the draws", "grant/successor.go", "a.awarded(deal, w, held)+debt", "debt"},
+	{"a gate gives up the draws that it passes on", "grant/lowering.go", "held.units = 0", ""},
+	{"a gate in debt keeps its draws", "grant/lowering.go", "if t.open(a, b); b.units < 0 {", "if t.open(a, b); false {"},
 	{"a pin is as high as any earlier limit", "ledger/edits.go", "return e.ceiling\n", "return 0\n"},
 	{"a kept frame is received once", "holder/resend.go", "if found || sequence < in.oldestKept {", "if false && found {"},
 	{"a surplus pays for the whole bucket's refill", "grant/bucket.go", "level-a.terms.Limit", "level"},
