@@ -7,7 +7,7 @@ If any gate has gone since a window began, a raise now pins that window (`ledger
 A plan's pin is kept in its slot, so it writes no row for each tenant. `TestARaiseCanBeSpentAfterGatesWereKilled` shows it, and the adversary's `seesaw` overspends if a pin is too low.
 
 **P4.** A lowering shrinks a gate's draws from the reserve. A gate that stopped passed on the debt and not the draws, so putting the limit back gave nobody those.
-A hand-over now carries the draws. `TestDrawsComeBackWhenALoweringIsUndoneAfterADeploy` shows it.
+A hand-over now carries the draws, and the seats in the reserve of a window's first 88 newcomers, which a lowering had missed too. `TestDrawsComeBackWhenALoweringIsUndoneAfterADeploy` shows it.
 
 **Costs.** Accounts and slots have new fields. A pinned raise is usable after a draw, about 300 ms, where it was usable at once. So `TestAFrameThatArrivesTwiceCountsOnce` now draws its raise.
 After an upgrade, no window is pinned that began before the format was raised or in the four minutes after.

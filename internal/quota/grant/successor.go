@@ -7,13 +7,14 @@ import "github.com/tollgate/tollgate/internal/quota/ledger"
 // issued itself. The two cancel out until the limit is edited. Four rules keep the bound:
 //
 //  1. The gate that resigns derives nothing more of that window.
-//  2. The places, the draws and what was issued for them travel in one message, so that both are lost or neither is.
+//  2. The places, the seats, the draws and what was issued for them travel in one message, so that both are lost or neither is.
 //  3. A debt from a lowering counts as issued. It was spent, and a later raise would otherwise issue it again.
 //  4. A message is received at most once, as for units.
 
 // A Handoff is the right to derive some gates' openings of one window. The zero value passes nothing.
 type Handoff struct {
 	Places ledger.Places
+	Seats  ledger.Seats
 	Issued int64
 	// Drawn is the gate's draws from the reserve, which a lowering shrinks and a raise brings back.
 	Drawn int64
@@ -38,7 +39,12 @@ func (t *Table) Resign(id uint32, w ledger.Window) (h Handoff) {
 		debt := max(-b.units, 0)
 		if !deal.InFormat7() {
 			held := a.awardOf(b.number)
-			h.Drawn, h.Unplaced = held.units, a.awarded(deal, w, held)+debt
+			h.Seats = deal.Seats(&a.terms, w, t.incarnation).With(held.seats)
+			inSeats, known := deal.InSeats(&a.terms, w, h.Seats)
+			if !known {
+				h.Seats, inSeats = ledger.Seats{}, 0
+			}
+			h.Drawn, h.Unplaced = held.units, inSeats+a.awarded(deal, w, held)+debt
 			h.Places, h.Issued = places, issued+h.Unplaced
 		} else if places != 0 {
 			h = Handoff{Places: places, Issued: issued + debt}
@@ -70,6 +76,7 @@ func (t *Table) Succeed(id uint32, w ledger.Window, h Handoff) {
 	} else {
 		h.Issued = h.Unplaced
 	}
+	held.seats = held.seats.With(h.Seats)
 	held.units = min(held.units+h.Drawn, mostUnits)
 	b.issued = min(b.issued+h.Issued, 4*mostUnits)
 	b.opened = false

@@ -143,6 +143,7 @@ type balance struct {
 type award struct {
 	number uint32        // of the window
 	places ledger.Places // of the stopped gates whose openings it has taken over
+	seats  ledger.Seats  // likewise, of those that had joined during the window
 	units  int64         // the sum of its draws from the reserve
 	// withheld is units that were taken out of the balance when the limit was lowered from withheldUnder (lowering.go).
 	withheld, withheldUnder int64

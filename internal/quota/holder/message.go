@@ -25,7 +25,7 @@ const (
 	// reply answers a request or a poll, or tells that a region's calls have stopped.
 	reply
 	// handover brings the units of a gate that is stopping. spent is what that gate has spent.
-	// want, has, serial and room carry its grant.Handoff.
+	// want, has, serial, room and seats carry its grant.Handoff.
 	handover
 	// collect goes from a gate that a lowering has put in debt to any other. want is what it asks for. It is new in format 8.
 	collect
@@ -65,23 +65,24 @@ type message struct {
 	account uint32
 	end     ledger.Time
 
-	units  int64 // taken out of the sender's balance, for the receiver's
-	room   int64 // lent with them, if the account is a token bucket
-	has    int64 // what the sender, or its region, has left after that; in an order, what a whole bucket is likely to have
-	spent  int64 // in an order, what other gates have spent
-	want   int64 // units asked for; each kind says of whom
-	serial int64 // counts a holder's orders to a gate; a report names the last that the gate had
+	units  int64        // taken out of the sender's balance, for the receiver's
+	room   int64        // lent with them, if the account is a token bucket
+	has    int64        // what the sender, or its region, has left after that; in an order, what a whole bucket is likely to have
+	spent  int64        // in an order, what other gates have spent
+	want   int64        // units asked for; each kind says of whom
+	serial int64        // counts a holder's orders to a gate; a report names the last that the gate had
+	seats  ledger.Seats // of a handover, in format 8
 	demand tuning.Demand
 }
 
 // handoverOf returns the message, as yet without units, by which a gate that stops passes on a window.
 func handoverOf(account uint32, w ledger.Window, spent int64, h grant.Handoff) message {
-	return message{kind: handover, account: account, end: w.End, spent: spent, want: int64(h.Places), has: h.Issued, serial: h.Drawn, room: h.Unplaced}
+	return message{kind: handover, account: account, end: w.End, spent: spent, want: int64(h.Places), has: h.Issued, serial: h.Drawn, room: h.Unplaced, seats: h.Seats}
 }
 
 // handoff reads what handoverOf wrote. Call it before clamp.
 func (m *message) handoff() grant.Handoff {
-	return grant.Handoff{Places: ledger.Places(m.want), Issued: m.has, Drawn: m.serial, Unplaced: m.room}
+	return grant.Handoff{Places: ledger.Places(m.want), Issued: m.has, Drawn: m.serial, Unplaced: m.room, Seats: m.seats}
 }
 
 // clamp cuts a peer's figures down to what the account's limit allows, since the peer's key may have been stolen.
@@ -116,6 +117,8 @@ const (
 	freshField
 	freshForField
 	roomField
+	firstSeatsField // this and the next are new in format 8, and are zero before
+	secondSeatsField
 
 	fieldCount
 )
@@ -140,21 +143,23 @@ func (m *message) fields() [fieldCount]int64 {
 		flags |= established
 	}
 	return [fieldCount]int64{
-		hasField:      m.has,
-		spentField:    m.spent,
-		steadyField:   pack(d.Steady, fine),
-		midField:      pack(d.Mid, coarse),
-		fastField:     pack(d.Fast, coarse),
-		idleField:     pack(d.Idle, coarse),
-		flagsField:    int64(flags),
-		wantField:     m.want,
-		unitsField:    m.units,
-		excessField:   pack(d.Excess, coarse),
-		backlogField:  int64(d.Backlog),
-		serialField:   m.serial,
-		freshField:    int64(d.Fresh),
-		freshForField: pack(d.FreshFor, fine),
-		roomField:     m.room,
+		hasField:         m.has,
+		spentField:       m.spent,
+		steadyField:      pack(d.Steady, fine),
+		midField:         pack(d.Mid, coarse),
+		fastField:        pack(d.Fast, coarse),
+		idleField:        pack(d.Idle, coarse),
+		flagsField:       int64(flags),
+		wantField:        m.want,
+		unitsField:       m.units,
+		excessField:      pack(d.Excess, coarse),
+		backlogField:     int64(d.Backlog),
+		serialField:      m.serial,
+		freshField:       int64(d.Fresh),
+		freshForField:    pack(d.FreshFor, fine),
+		roomField:        m.room,
+		firstSeatsField:  m.seats[0],
+		secondSeatsField: m.seats[1],
 	}
 }
 
@@ -163,6 +168,7 @@ func (m *message) setFields(f *[fieldCount]int64) {
 	m.units, m.room = f[unitsField], f[roomField]
 	m.has, m.spent = f[hasField], f[spentField]
 	m.want = f[wantField]
+	m.seats = ledger.Seats{f[firstSeatsField], f[secondSeatsField]}
 	m.demand = tuning.Demand{
 		Steady:      unpack(f[steadyField], fine),
 		Mid:         unpack(f[midField], coarse),

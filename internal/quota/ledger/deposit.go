@@ -47,9 +47,10 @@ func (l *Ledger) deliverToHeirs() {
 		return
 	}
 	latest, loaded := l.deal.Latest(), map[uint64]bool{}
-	for _, k := range l.keepers {
-		for _, g := range k.gates {
-			loaded[g.Incarnation] = loaded[g.Incarnation] || !g.Loading
+	// Only this entry's writer is known to be running. After a stop of the whole cluster, other keepers' lists name gates that are gone.
+	if i, found := l.findKeeper(l.writer); found {
+		for _, g := range l.keepers[i].gates {
+			loaded[g.Incarnation] = !g.Loading
 		}
 	}
 	for _, d := range slices.Clone(l.deposits) {
@@ -64,7 +65,7 @@ func (l *Ledger) deliverToHeirs() {
 		}
 		abroad := len(heirs) == 0 && age >= depositWait && len(latest.Gates) > 0
 		if abroad {
-			heirs = latest.Gates[d.Number%uint64(len(latest.Gates)):]
+			heirs = latest.Gates
 		}
 		if i := slices.IndexFunc(heirs, isHeir); i >= 0 {
 			l.deliverDeposits(heirs[i].Incarnation, func(other *nodev1.Deposit) bool { return other == d })

@@ -28,8 +28,9 @@ type Ledger struct {
 	accounts []*Account // by ID; one whose Period is zero does not exist
 	spare    []Account  // for addAccount to give out
 
-	index uint64 // of the entry being applied
-	time  Time   // the log's; it falls only when an epoch begins
+	index  uint64 // of the entry being applied
+	writer string // the keeper that wrote it
+	time   Time   // the log's; it falls only when an epoch begins
 	// sealedHorizon is the highest horizon of any seal. No later change comes into force before it.
 	sealedHorizon Time
 	unsealed      []uint32 // the accounts that have an unsealed standing
@@ -90,7 +91,7 @@ type Entry struct {
 
 // Begin starts an entry. Put and Apply may follow, and End must.
 func (l *Ledger) Begin(e Entry) {
-	l.index = e.Index
+	l.index, l.writer = e.Index, e.Keeper
 	if e.Epoch != l.deal.Epoch {
 		l.enterEpoch(e)
 	}

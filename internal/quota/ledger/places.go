@@ -53,3 +53,65 @@ func (d *Deal) Parts(a *Account, w Window, places Places) (units int64, final bo
 	}
 	return units, true
 }
+
+// Seats is like Places, for the parts that gates have of a window's reserve because they joined after it was dealt. It has a
+// bit for the part of each region that may have returned, and then one for each of the first newcomers. Each word fits in a message.
+type Seats [2]int64
+
+const seatsInWord = 50
+
+func (s *Seats) add(bit uint32) {
+	if word := bit / seatsInWord; word < uint32(len(s)) {
+		s[word] |= 1 << (bit % seatsInWord)
+	}
+}
+
+func (s Seats) has(bit uint32) bool { return s[bit/seatsInWord]>>(bit%seatsInWord)&1 != 0 }
+
+// With returns both sets together.
+func (s Seats) With(other Seats) Seats { return Seats{s[0] | other[0], s[1] | other[1]} }
+
+// Seats returns a gate's own seats in a window.
+func (d *Deal) Seats(a *Account, w Window, incarnation uint64) (s Seats) {
+	rosters, _ := d.candidates(a, w)
+	g := d.Known(incarnation)
+	if len(rosters) != 1 || g == nil || rosters[0].Find(incarnation) != nil {
+		return s
+	}
+	if r := rosters[0]; g.Number > r.LastGate {
+		s.add(MaxRegions + g.Number - r.LastGate - 1)
+	}
+	for _, absent := range rosters[0].absences {
+		if absent.successor == incarnation {
+			s.add(uint32(absent.region))
+		}
+	}
+	return s
+}
+
+// InSeats returns the units in some seats. One counts only once its gate is known to have joined, since the draws before that may have taken it.
+func (d *Deal) InSeats(a *Account, w Window, s Seats) (units int64, final bool) {
+	if s == (Seats{}) {
+		return 0, true
+	}
+	rosters, _ := d.candidates(a, w)
+	if len(rosters) != 1 {
+		return 0, false
+	}
+	r, dealing, final := rosters[0], a.dealing(w), true
+	for bit := uint32(MaxRegions); bit < uint32(len(s))*seatsInWord; bit++ {
+		if number := r.LastGate + 1 + bit - MaxRegions; s.has(bit) && number <= d.Latest().LastGate {
+			units += r.seat(dealing, w, number)
+		} else if s.has(bit) {
+			final = false
+		}
+	}
+	for i, absent := range r.absences {
+		if s.has(uint32(absent.region)) && absent.successor != 0 {
+			units += r.returnersPart(dealing, w, i)
+		} else if s.has(uint32(absent.region)) {
+			final = false
+		}
+	}
+	return units, final
+}

@@ -52,19 +52,34 @@ func (d *Deal) leastBeyond(a *Account, w Window, number uint32) int64 {
 // newcomersPart returns what a gate has of the reserve of a window that r dealt: its seat, and its region's part if it was the
 // first to return. Draws that were made before the gate joined may have taken some of that. Those made since leave it alone.
 func (d *Deal) newcomersPart(a *Account, w Window, r *Roster, g *Gate) (units int64) {
+	units = r.seat(a, w, g.Number)
+	for i, absent := range r.absences {
+		if absent.successor == g.Incarnation {
+			units += r.returnersPart(a, w, i)
+		}
+	}
+	return units
+}
+
+// seat returns the seat of the gate with a given number.
+func (r *Roster) seat(a *Account, w Window, number uint32) int64 {
+	returns := r.returnsBefore(number)
+	return undrawn(a, w, r.beyond(a, number-1, returns), r.beyond(a, number, returns))
+}
+
+// returnersPart returns the part of the region of one of the roster's absences, which has returned.
+func (r *Roster) returnersPart(a *Account, w Window, i int) int64 {
+	lastGate := r.absences[i].lastGate
+	return undrawn(a, w, r.beyond(a, lastGate, i), r.beyond(a, lastGate, i+1))
+}
+
+// undrawn returns how much of a stretch of a window's reserve no draw has taken.
+func undrawn(a *Account, w Window, near, far int64) int64 {
 	drawn, remembered := a.Drawn(w)
 	if !remembered {
 		return 0
 	}
-	between := func(near, far int64) int64 { return max(near-max(far, drawn), 0) }
-	returns := r.returnsBefore(g.Number)
-	units = between(r.beyond(a, g.Number-1, returns), r.beyond(a, g.Number, returns))
-	for i, absent := range r.absences {
-		if absent.successor == g.Incarnation {
-			units += between(r.beyond(a, absent.lastGate, i), r.beyond(a, absent.lastGate, i+1))
-		}
-	}
-	return units
+	return max(near-max(far, drawn), 0)
 }
 
 // beyond returns how much is left of the reserve of a window that r deals, once the gates up

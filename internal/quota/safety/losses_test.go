@@ -92,7 +92,7 @@ func TestALoweredWindowEndsAtItsNewLimit(t *testing.T) {
 			end := int64(periods[perHalfHour].At(c.now).End)
 			c.command(&nodev1.QuotaCommand{Draws: []*nodev1.Draw{{Gate: g.Table.Incarnation(), Account: 1, End: end, Units: r.Int64N(500)}}})
 		}
-		if r.IntN(3) == 0 {
+		for range r.IntN(3) {
 			c.deploy()
 		}
 		edit(after)
@@ -362,5 +362,15 @@ func TestABucketSurvivesACleanStopOfEveryGate(t *testing.T) {
 		if c.run(10 * time.Second); c.spendAll() < 96 && !lowered {
 			t.Errorf("an unused bucket of 100 allowed %+v", c.allows)
 		}
+	}
+}
+
+// Keepers that stop with their gates may leave those listed, and the log's time has moved on when the first of them is back.
+func TestADepositIsNotGivenToAGateThatOnlyAStoppedKeeperLists(t *testing.T) {
+	c := newCluster(t, "east/gate-0", "east/gate-1")
+	c.command(&nodev1.QuotaCommand{Deposits: []*nodev1.Deposit{{Epoch: c.epoch, Region: "east", Gate: 1, Messages: []byte{1}}}})
+	e := ledger.Entry{Index: c.last() + 1, Time: c.now.Add(time.Minute), Keeper: "another", Incarnation: 1, Epoch: c.epoch}
+	if u, _ := c.Commit(e, func(*ledger.Ledger, ledger.Entry) {}); len(u.GetDeliveries()) > 0 {
+		t.Errorf("the log made the deliveries %v", u.Deliveries)
 	}
 }

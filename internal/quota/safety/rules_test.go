@@ -43,6 +43,7 @@ var rules = []rule{
 	{"so does what was issued of the draws", "grant/successor.go", "a.awarded(deal, w, held)+debt", "debt"},
 	{"a gate gives up the draws that it passes on", "grant/lowering.go", "held.units = 0", ""},
 	{"a gate in debt keeps its draws", "grant/lowering.go", "if t.open(a, b); b.units < 0 {", "if t.open(a, b); false {"},
+	{"and of the seats", "grant/successor.go", "inSeats+a.awarded", "0*inSeats+a.awarded"},
 	{"a pin is as high as any earlier limit", "ledger/edits.go", "return e.ceiling\n", "return 0\n"},
 	{"a kept frame is received once", "holder/resend.go", "if found || sequence < in.oldestKept {", "if false && found {"},
 	{"a surplus pays for the whole bucket's refill", "grant/bucket.go", "level-a.terms.Limit", "level"},
