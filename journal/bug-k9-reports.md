@@ -7,6 +7,8 @@
 `tollgate limit reopen --from-zero` makes the account anew under the same ID, so the log, the brokers and the gates all forget the forged figures. It shows as a grant of the whole limit. Nodes hear of it
 at different times, so a report, an answer or a command counts for that account only if its sender knew a later time of the log.
 
-**Tests.** `TestAGateCannotReportForAnother` fails without the check. `TestAWindowThatAThiefHasSpentCanBeReopenedFromZero` and `TestAMonthThatAThiefReportedAsSpentCanBeRepaired` use the command, and so does the adversary.
+A forged time of the log in one report also stopped that broker from granting anything, for the rest of its tenure. It now counts only until the thief's spender is closed.
+
+**Tests.** `TestAForgedTimeStopsABrokerOnlyUntilItsSpenderIsClosed` failed first. `TestAGateCannotReportForAnother` fails without the check. `TestAWindowThatAThiefHasSpentCanBeReopenedFromZero` and `TestAMonthThatAThiefReportedAsSpentCanBeRepaired` use the command, and so does the adversary.
 
 **Cost.** New fields in format 8, which the command needs. Calls on a limit that is reopened from zero get 503 for about a second.

@@ -1,6 +1,6 @@
 # K9: a gate's certificate could not be revoked, and a gate could report in another's name
 
-Fixed. What a thief has spent is still to be repaired as [the runbook](../docs/runbook.md#a-window-that-a-thief-has-spent) says.
+Fixed. [One command](bug-k9-reports.md) repairs what a thief has spent.
 
 **Revocation.** To shut out a stolen key took a new authority, three rounds of all nodes and a restart of each. Now `tollgate certificate revocation` prints a PEM block, which the operator appends to `ca.pem` on every node.
 On SIGHUP a node refuses that key in handshakes, in both directions, and closes its open links to it. Other links stay up, even those of another key with the same name.

@@ -6,4 +6,7 @@
 
 **Test.** `TestRateLimitLeavesOutWhatWasForfeited`, which failed first.
 
+The adversary also found an older fault of this header. If a gate's clock stepped back over an edge just after a call, that call was not reported until the next one.
+The gate now reviews the account whatever its clock says (`TestACallIsCountedThoughItsGatesClockThenStepsBackOverAnEdge`).
+
 **Cost.** A gate keeps 48 bytes more for each account.

@@ -15,4 +15,7 @@ Units that were granted to waiting calls now count as not idle, and a region tha
 **Tests.** `TestNoHistoryWithoutFaultsPassesALoweredLimit` is a new adversary, whose judge allows no call above the new limit after 5 s. It fails on the old code, and so do
 `TestAPowerLossAfterALoweringTakesOnlyTheUsualRegionsPart`, `TestALoweredLimitEndsWithLimitReached` and `TestALoweredLimitAllowsAtMostThatMuchMore`.
 
+**What the adversary found in the fix.** In one history of 33,600, a broker heard of the lowering after its gate had reported, and never told the log what was spent. It now looks at every window that it has
+marks of (`TestABrokerThatHearsOfALoweringAfterItsGateReportsWhatWasSpent`).
+
 **Cost.** A lowering writes a few rows for each window that it leaves with debts. An edit of a plan has each broker look at every long account, 2,000 at a time. The log pays debts only in format 8.

@@ -14,4 +14,7 @@ its limit less what was known to be spent, so it may show nearly twice its usual
 **Tests.** The judge used to excuse any overspend after a reopening. It now holds the window to its limit and the grants that the log has shown. `TestAReopeningIsAGrantThatRaisesOneWindow` and
 `TestAReopeningAfterAPutBackKeepsWhatWasSpentOfTheTrueDay` failed first.
 
+**What `spendable` found in the fix.** After a reopening and then a lowering, the loss shrank to nothing and the grant did not, so a limit of 10 allowed 20. A loss now costs at least the grant that replaced it
+(`TestAGrantShrinksWithALoweredLimit`).
+
 **Cost.** New fields in format 8. Until `upgrade finish`, a reopening works as before and shows no grant.

@@ -25,7 +25,7 @@ type Broker struct {
 	earlierSpender uint32
 	began          time.Duration // when this process heard of that entry, by its monotonic clock
 
-	// latestLogTime is the latest time of the log that any request has carried. A spender leaves out of its marks the windows
+	// latestLogTime is the latest time of the log that an open spender's request has carried. A spender leaves out of its marks the windows
 	// that are over by that time, so a broker whose own record is behind must grant nothing more of those.
 	latestLogTime ledger.Time
 
@@ -55,6 +55,7 @@ type spenderState struct {
 	*nodev1.SpenderRow
 	sequence uint64        // of the latest request that was served, or zero before the first
 	heardAt  time.Duration // when that came, by closings.running
+	logTime  ledger.Time   // the latest that its requests have carried
 
 	missing    bool // it is in Broker.missing
 	complete   bool // it has sent all of its marks, and before those any hand-overs from its gate's disk

@@ -53,7 +53,7 @@ func (b *Broker) followSpenders() {
 	}
 	b.missing = slices.DeleteFunc(b.missing, func(s *spenderState) bool { return !s.missing })
 	b.closing = slices.DeleteFunc(b.closing, func(s *spenderState) bool { return !s.closing })
-	b.liveGates = 0
+	b.liveGates, b.latestLogTime = 0, 0 // the entry that closed a spender is later than any time that it can truly have known
 	for _, listed := range row.Spenders {
 		s := b.spenders[listed.Number]
 		if s == nil {
@@ -64,6 +64,7 @@ func (b *Broker) followSpenders() {
 			}
 		}
 		s.SpenderRow = listed
+		b.latestLogTime = max(b.latestLogTime, s.logTime)
 		if s.inRoster() {
 			b.liveGates++
 		}

@@ -122,8 +122,9 @@ func (b *Broker) recallAll(a *ledger.LongAccount, ws *windowState, now clock.Ins
 // followEdit looks at an account whose limit may have been lowered.
 func (b *Broker) followEdit(a *ledger.LongAccount, now clock.Instant) {
 	for w := range b.long.Windows(a) {
-		if !a.InUse(w) || a.Share(w, b.region).Moved <= 0 && !hasDebts(b.long, a, w) {
-			continue // a gate that has spent more than the log knows reports that when it hears of the edit
+		reported := int(a.ID) < len(b.windows) && b.windows[a.ID][parity(a, w)] != nil // perhaps more than the log knows
+		if !reported && (!a.InUse(w) || a.Share(w, b.region).Moved <= 0 && !hasDebts(b.long, a, w)) {
+			continue
 		}
 		ws := b.window(a, w)
 		b.settle(a, w, ws, b.viewOf(a, w, ws), now)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/internal/quota/grant"
+	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // docs/limits.md: from 5 s after a lowering, at most the new limit more is allowed. There is no fault here.
@@ -163,4 +164,38 @@ func TestAPlansNewCostDealsTheWindowsAfterTheTenantsNextCall(t *testing.T) {
 			t.Errorf("%s allowed %d of the window's first 9 calls there", g.region, got)
 		}
 	}
+}
+
+// The region had been sent over half of the old limit, and the log sets only its opening against the lowering.
+func TestALoweringAfterAPowerLossLeavesWhatTheUsualRegionDidNotHold(t *testing.T) {
+	if knownbug.Shows(t, "W14", "the tenant got 0 of the 88 units") {
+		return
+	}
+	w := newWorld(t, 1, day, 5, 1)
+	w.put(0, terms{limit: 1000})
+	w.run(time.Second)
+	w.named("west/gate-0").allows(12)
+	w.run(15 * time.Second)
+	w.killRegion("west")
+	w.put(0, terms{limit: 100})
+	w.run(5 * time.Second)
+	if got := w.named("east/gate-0").spendAll(0); got < 88*43/100 {
+		t.Errorf("the tenant got %d of the 88 units that were left\n%s", got, w.describe(0))
+	}
+}
+
+func TestABrokerThatHearsOfALoweringAfterItsGateReportsWhatWasSpent(t *testing.T) {
+	w := newWorld(t, 1, day, 3, 1)
+	w.faultless = true
+	w.put(0, terms{limit: 1_000_000})
+	w.run(time.Second)
+	for range 30 { // the log hears of a large limit's calls only after a minute
+		w.named("west/gate-0").allows(100)
+		w.run(200 * time.Millisecond)
+	}
+	w.run(20 * time.Second)
+	w.named("west/keeper").deafUntil = w.mono + 300*time.Millisecond
+	w.put(0, terms{limit: 1900})
+	w.run(5 * time.Second)
+	w.named("east/gate-0").spends(0)
 }

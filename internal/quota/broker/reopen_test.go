@@ -73,8 +73,8 @@ func TestAGrantShrinksWithALoweredLimit(t *testing.T) {
 	w.put(0, terms{limit: 100})
 	w.run(6 * time.Second)
 	east := w.named("east/gate-0")
-	east.wantHeader(150, 149)
-	east.spends(149)
+	east.wantHeader(150, 99)
+	east.spends(99)
 }
 
 func TestAReopeningAfterAPutBackKeepsWhatWasSpentOfTheTrueDay(t *testing.T) {
@@ -197,4 +197,16 @@ func TestForfeitedLimitsAreCountedAFewThousandAtATime(t *testing.T) {
 	if got != accounts || turns < 3 {
 		t.Errorf("%d closed limits of %d were counted, in %d turns", got, accounts, turns)
 	}
+}
+
+func TestAForgedTimeStopsABrokerOnlyUntilItsSpenderIsClosed(t *testing.T) {
+	w := newWorld(t, 1, day, 1, 2)
+	w.put(0, terms{limit: 100})
+	w.run(time.Second)
+	honest, thief := w.gates[0], w.gates[1]
+	forged := &nodev1.MarkRequest{Epoch: w.epoch, Tenure: w.Ledger.Long().Region(0).Tenure, Spender: thief.Spender().Number(), Sequence: 1 << 40, Time: 1 << 60}
+	thief.Send(w.keepers[0].Process, forged)
+	thief.kill()
+	w.run(10 * time.Second)
+	honest.spends(100)
 }

@@ -255,13 +255,13 @@ func (s *Spender) review(now clock.Instant) {
 // handleAlert is for an account that is short of units here, or that has had its first call since its last review.
 func (s *Spender) handleAlert(id uint32, alarmed bool, now clock.Instant) {
 	a := s.long.Account(id)
-	var w ledger.Window
-	if a != nil {
-		a, w = find(s.long, key{id, a.Period.At(ledger.TimeOf(now.Wall)).End})
-	}
 	if a == nil {
 		s.table.Sleep(id)
 		return
+	}
+	w, inUse := s.long.Window(a, a.Period.At(ledger.TimeOf(now.Wall)).End)
+	if !inUse { // the clock may have stepped since the call, which must still be reported
+		w, alarmed = a.Period.At(s.long.Time), false
 	}
 	s.track(a, w)
 	if alarmed {

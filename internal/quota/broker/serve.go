@@ -37,7 +37,8 @@ func (b *Broker) serve(request *nodev1.MarkRequest, gate string, now clock.Insta
 	}
 	b.updateRunningTime(now)
 	if s != nil {
-		b.latestLogTime = max(b.latestLogTime, ledger.Time(request.Time))
+		s.logTime = max(s.logTime, ledger.Time(request.Time))
+		b.latestLogTime = max(b.latestLogTime, s.logTime)
 	}
 
 	// A spender that is no longer open still gets an answer, so that it stops asking, but its marks do not change.

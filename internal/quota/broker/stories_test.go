@@ -557,3 +557,19 @@ func (w *world) callAtRandom(gates []*process, lasts time.Duration) {
 		w.run(pause)
 	}
 }
+
+func TestACallIsCountedThoughItsGatesClockThenStepsBackOverAnEdge(t *testing.T) {
+	w := newWorld(t, 1, day, 2, 1)
+	w.put(0, terms{limit: 20000})
+	w.run(time.Second)
+	w.gates[1].allows(1) // so that every gate has a seat of the next day
+	w.leap(day.At(w.now()).End.Add(-8 * time.Second))
+	w.run(20 * time.Second)
+	w.gates[0].calls(0, 1)
+	w.gates[0].skew = -30 * time.Second
+	w.run(time.Second)
+	w.gates[0].skew = 0
+	w.run(3 * time.Minute)
+	w.gates[0], w.gates[1] = w.gates[1], w.gates[0] // the other is asked first
+	w.checkRemaining()
+}

@@ -67,8 +67,10 @@ func (l *Long) costOfLoss(a *LongAccount, w Window, region int, s Share) int64 {
 	}
 	regions := l.regionsDealt(a, w)
 	shrinkage := a.openings(s.LostUnder, w, regions)[region] - a.openings(a.Limit, w, regions)[region]
-	shrinkage += grantedUnder(s.Grant, s.LostUnder) - grantedUnder(s.Grant, a.Limit)
-	return max(s.Lost-shrinkage, s.LostLately)
+	granted := grantedUnder(s.Grant, a.Limit)
+	shrinkage += grantedUnder(s.Grant, s.LostUnder) - granted
+	cost := max(s.Lost-shrinkage, s.LostLately)
+	return max(cost, min(granted, s.Lost)) // or a grant would outlast the loss that it made up for
 }
 
 // CostOfLosing returns by how much a region's share would shrink, if it lost so many more units of an Exposure with that ceiling.
