@@ -54,6 +54,9 @@ Each of these was seen to fail with its fix taken out: the search, `TestLeavingA
 `TestNeitherALateSealNorARegionsReturnSendsRostersWithoutBound` and `TestAnUpdateCopiesATenantsLimitsOnce`. The transcript `apply-move` moves 700 tenants off a plan of 32 limits.
 We also replayed a search in format 7, of 947 batches, on the last release's store. The feed and the final rows were the same, byte for byte.
 
+On five regions of real processes, `apply` took 10,000 tenants off a plan of 32 limits in 24 s and 667 parts, and no call of a bystander's was refused. G4's edit is now refused for its estimate, so we also sent it
+to a build that admits ten times as much. It was saved, and every region went on to decide at its version. O7's edit is accepted, and the slowest revocation beside it took 0.3 s.
+
 ## Cost
 
 - **Format 8:** a field in the head, a table of overfull trails, and the log's new bounds.
