@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/wire/link"
 	"github.com/tollgate/tollgate/lab/knownbug"
@@ -23,6 +25,14 @@ func TestCostlyEditsSlowDownWhileAnyKeepersGateIsShortOfLease(t *testing.T) {
 	nodes[0].apply(`{"putTenant":{"id":"a"}}, {"putKey":{"id":%q,"tenant":"a"}}`, hexID(1))
 	expiry := fmt.Sprintf(`{"expireKey":{"id":%q}}`, hexID(1))
 	gate := nodes[1].dial("b/gate", link.Proof)
+	prove(t, gate, 0)
+	nodes[0].eventually(func() error { // until the two keepers hear each other's views
+		var status v1.StatusResponse
+		if err := nodes[0].call(root, "Status", `{}`, &status); err != nil || len(status.Gates) > 0 {
+			return err
+		}
+		return errors.New("the keeper has not heard of the gate")
+	})
 	began := time.Now()
 	for range 7 {
 		must(t, gate.Send(&nodev1.Ask{Asked: 1, LeaseNanos: int64(500 * time.Millisecond)}))
