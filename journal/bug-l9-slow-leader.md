@@ -21,7 +21,7 @@ could save no revocation, or dealt nothing to a gate that started. A voter and i
 - A keeper asked the nearest peer for entries or a snapshot again, however often that had failed. Now it asks the others first.
 
 **Wrong guesses.** A patience of 1.5 s deposed leaders that were catching up after a stall of every link, and failed `narrow-lanes`. Trying relays one by one took over 10 s
-when the leader's lanes lost only large messages. Forgetting depositions after 5 s of one's own calm never saved an entry that took 10 s to upload.
+when the leader's lanes lost only large messages. So did letting a second slow voter campaign, which won slowly and had to be deposed too. After a deposition, such a voter is now passed over. Forgetting depositions after 5 s of one's own calm never saved an entry that took 10 s to upload.
 
 **Tests.** `watch_test.go` in `replica`; in `lab/sim`, `lame_test.go` and the plots `lame-minority` and `slow-everywhere`. Half the seeds of `lame-minority` failed before.
 Now a bad leader costs 3 to 5 s, and two in a row 7 to 10 s.

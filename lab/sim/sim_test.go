@@ -87,7 +87,7 @@ func TestSeedsThatFailed(t *testing.T) {
 		"long-window":     {1012438, 1021468},
 		"quota":           {13, 5081214},
 		"outage":          {20, 36, 72},
-		"lame-minority":   {2, 403, 423, 832},
+		"lame-minority":   {2, 403, 423, 832, 50397, 51125, 52008, 53628},
 		"slow-everywhere": {27, 56},
 		"narrow-lanes":    {38, 47, 413},
 		"heirs":           {102, 1006211, 1013861, 2000428, 5005841, 5015216, 5037626, 5071961, 5074796},

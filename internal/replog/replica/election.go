@@ -17,6 +17,8 @@ const (
 	maxPace       = 4
 	// After so many turns with no leader, any will do, even one that has been deposed or that lags.
 	choosyTurns = 6
+	// slowStep is more than a round trip takes on the harshest network, or a write on a sound disk.
+	slowStep = 400 * time.Millisecond
 )
 
 // election replaces Raft's random timeouts with turns. Reports tell each voter whose log is best,
@@ -116,17 +118,37 @@ func (r *Replica) choosy() bool {
 	return r.now.Mono-r.election.quiet < choosyTurns*time.Duration(r.election.pace())*campaignTurn
 }
 
+// unfit reports whether a peer would make a bad leader. After a deposition that includes one whose link or disk is far slower
+// than most, since there is no time left for it to win slowly and be deposed in its turn.
+func (r *Replica) unfit(p *peer) bool {
+	if !r.inTouch(p) || r.lately(p.deposed) {
+		return true
+	}
+	if !r.lately(r.watch.verdict.at) {
+		return false
+	}
+	usualTrip := -r.decided.voters().Reached(func(voter uint64) int64 {
+		if other := r.peerByID(voter); other == nil {
+			return 0
+		} else if r.inTouch(other) {
+			return -int64(other.roundTrip())
+		}
+		return -int64(echoLimit)
+	})
+	return p.roundTrip() > max(slowStep, 2*time.Duration(usualTrip)) || time.Duration(p.report.Lag) > slowStep+lagRatio*r.watch.peakLag
+}
+
 // heedsPoll reports whether Raft is to see a message, if it is part of the poll that comes before an election.
 // A peer that would make a bad leader gets no answer.
 func (r *Replica) heedsPoll(p *peer, m *pb.Message) bool {
 	e := &r.election
 	switch m.GetType() {
 	case pb.MsgPreVote:
-		if r.choosy() && (r.lately(p.deposed) || !r.inTouch(p)) {
+		if r.choosy() && r.unfit(p) {
 			return false
 		}
 		if r.leader() == "" && p.gaveWay != r.term() && r.comesFirst(p) {
-			p.gaveWay, e.givingWay, e.campaigned = r.term(), true, r.now.Mono
+			p.gaveWay, e.givingWay, e.campaigned = r.term(), true, r.now.Mono+campaignRetry/2 // out of step with its next try
 		}
 	case pb.MsgPreVoteResp:
 		return !e.givingWay || m.GetReject()
@@ -157,7 +179,7 @@ func (r *Replica) hearsMajority() bool {
 // rank counts the voters whose turn comes before ours. In a recovery, those that wait are about to join.
 func (r *Replica) rank() (rank int) {
 	for p := range r.others() {
-		if r.inTouch(p) && !r.lately(p.deposed) && r.decided.votes(p.id) && (p.report.Standing != waiting || r.standing() == recovering) && r.comesFirst(p) {
+		if !r.unfit(p) && r.decided.votes(p.id) && (p.report.Standing != waiting || r.standing() == recovering) && r.comesFirst(p) {
 			rank++
 		}
 	}

@@ -61,6 +61,11 @@ func (p *peer) GetCommit() uint64 {
 
 func (p *peer) last() EntryID { return EntryID{p.report.GetLastTerm(), p.report.GetLastIndex()} }
 
+// roundTrip is for a peer that is in touch.
+func (p *peer) roundTrip() time.Duration {
+	return p.received - p.echoed - time.Duration(p.report.EchoHeld)
+}
+
 func (r *Replica) inTouch(p *peer) bool {
 	return p.echoed != 0 && r.now.Mono-p.received < silenceLimit && r.now.Mono-p.echoed < echoLimit
 }

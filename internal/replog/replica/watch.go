@@ -110,6 +110,7 @@ type commit struct {
 type verdict struct {
 	leader string
 	term   uint64
+	at     time.Duration
 }
 
 type failure struct {
@@ -387,7 +388,7 @@ func (r *Replica) depose(leader string, term uint64) {
 	if w.verdict.term >= term || r.standing() == waiting || r.decided.member(leader) == nil {
 		return
 	}
-	w.verdict = verdict{leader, term}
+	w.verdict = verdict{leader, term, w.clock}
 	w.depositions++
 	if leader == r.Name {
 		w.deposed = w.clock
