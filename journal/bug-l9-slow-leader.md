@@ -12,6 +12,7 @@ could save no revocation, or dealt nothing to a gate that started. A voter and i
 - A keeper whose oldest proposal is overdue tries another way to the leader. Reports say who is fit to relay.
 - If one voter is late and most are not served directly, they move to the next term, and pass that leader over for 20 s. A minority cannot do so.
 - A leader whose disk or state is 2 s behind, and far behind most voters', gives up the lead, and does not campaign while it lags.
+- A keeper that is out of touch with most voters blames nobody. Without that rule, a machine that starved every keeper saw three leaders deposed in vain.
 - Overdue means 2 s, and two round trips, and twice the keeper's own lag. Large entries buy time at 2 MiB/s. After two depositions with no calm between, it doubles.
 
 **Three more causes, which the new plots and a reading found.**

@@ -114,8 +114,9 @@ func (r *Replica) considerElection() {
 
 // choosy reports whether there is still time to hold out for a good leader. The healthy voters, if they are a majority,
 // need nobody else: the one of them with the best log can win, however much better a slow voter's log is.
+// One that has just been out of touch with most voters is no judge of them.
 func (r *Replica) choosy() bool {
-	return r.now.Mono-r.election.quiet < choosyTurns*time.Duration(r.election.pace())*campaignTurn
+	return r.watch.clock-r.watch.adrift > leastPatience && r.now.Mono-r.election.quiet < choosyTurns*time.Duration(r.election.pace())*campaignTurn
 }
 
 // unfit reports whether a peer would make a bad leader. After a deposition that includes one whose link or disk is far slower

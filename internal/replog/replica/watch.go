@@ -76,6 +76,7 @@ type watch struct {
 	doubted  uint64        // our last proposal from before the route changed or failed, which says nothing of it as it is now
 	prompt   bool          // a later one has been committed in time
 	service  nodev1.Service
+	adrift   time.Duration // when we were last out of touch with a majority
 	troubled time.Duration // when a proposal was last overdue, by a patience that has not been doubled
 
 	depositions int           // since the last calm
@@ -298,6 +299,10 @@ func (r *Replica) judgeRoute() {
 		for p := range r.others() {
 			p.failed = failure{} // it may have been the last leader's fault
 		}
+	}
+	if !r.majority(func(p *peer) bool { return p == nil || r.inTouch(p) }) {
+		// No leader could serve us now, as when every machine is starved.
+		w.adrift, w.reign, w.route = w.clock, r.beginTrial(), r.beginTrial()
 	}
 	base := r.patience()
 	patience, waited := r.doubled(base), r.oldestWaited(&w.reign)

@@ -204,3 +204,13 @@ func TestAPeerThatFailsUsIsNotAskedFirstAgain(t *testing.T) {
 		})
 	}
 }
+
+// When machines are starved, keepers fall out of touch with everyone, and an election would only add to the wait.
+func TestKeepersThatWereAllOutOfTouchBlameNobody(t *testing.T) {
+	w, voters := startSlowWorld(t, false)
+	for _, extra := range []time.Duration{200, 400, 600, 600, 600, 600, 600, 600, 400, 200, 0, 0, 0} {
+		w.delay = func(string, Send) time.Duration { return extra * time.Millisecond }
+		w.run(time.Second)
+	}
+	w.stillLeads(voters[0])
+}
