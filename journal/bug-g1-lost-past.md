@@ -16,12 +16,14 @@ Running gates skipped the new entries up to their own index, and held leases all
 - The gate learns of the loss from the proof if the keepers' log is no longer than its own, and otherwise from that snapshot (`gate/past.go`). `gate.Run` then deletes the copy and
   replaces the whole gate with a new incarnation. Rosters, marks and numbers of accounts all came of the lost past, and a crash is a way of forgetting them that quota already survives.
 - `Enforce` counts a gate's version only if the keepers' past has it in the gate's chapter.
+- A keeper can keep the lost past too, as a standby does that was out of touch meanwhile. We saw one give proofs and snapshots of it. It now counts no answer from a voter whose
+  incarnation its own log should have and lacks (`replica/stranded.go`), and logs that its data folder must be emptied. This part needs no format.
 
 Comparing the log's time at an index was not enough. A gate that is behind the tail could not be checked, and the log's time stands still for the first entries after a rollback.
 
 The first version of this fix took a chapter to follow its own first entry, if that entry made a version. Gates then started afresh at ordinary elections, which `leader.yaml` showed.
 
-**Tests.** `TestAChapterFollowsTheLastEntryThatWasFed`, `TestGatesDropAPastThatTheKeepersHaveLost`, `TestAKeeperWhoseDiskWasRolledBackKnowsAGateOfTheLostPast`, and those in `gate/past_test.go`.
+**Tests.** `TestAKeeperWithEntriesThatTheOthersHaveLostGivesNoProof`, `TestAChapterFollowsTheLastEntryThatWasFed`, `TestGatesDropAPastThatTheKeepersHaveLost`, `TestAKeeperWhoseDiskWasRolledBackKnowsAGateOfTheLostPast`, and those in `gate/past_test.go`.
 
 **The cost.** Format 8 has a new row of up to 20 KB, which is also in each snapshot, and proofs and asks grow by 10 bytes. Until `upgrade finish` there are no chapters, and gates must still be stopped before a vouch.
 A gate that starts afresh answers `stale` for some seconds, closes its listeners for a moment, and forfeits its units as in a crash. So does one that has missed 1,024 chapters.

@@ -75,6 +75,9 @@ func (r *Rounds) Answer(voter uint64, a Answer) {
 	r.answers[voter] = append(answers, a)
 }
 
+// Forget drops a voter's answers.
+func (r *Rounds) Forget(voter uint64) { delete(r.answers, voter) }
+
 // Proven returns the latest round that the applied index covers, given the voters at that index.
 func (r *Rounds) Proven(voters Voters, applied uint64) time.Duration {
 	return time.Duration(voters.Reached(func(voter uint64) int64 { return int64(r.covered(voter, applied).Round) }))

@@ -89,6 +89,7 @@ type Replica struct {
 	outbox    outbox
 	gathering gathering
 	watch     watch
+	stranded  bool // it has said that its log is not the others' (stranded.go)
 }
 
 // New starts an incarnation from what is on disk: the state's position, nil if it is empty, and the log.
@@ -191,6 +192,7 @@ func (r *Replica) Output() Output {
 
 // Proven returns a time such that every change acknowledged before it has been applied here.
 func (r *Replica) Proven() time.Duration {
+	r.forgetStrangers()
 	r.proven = max(r.proven, r.rounds.Proven(r.applied.voters(), r.applied.GetIndex()))
 	return r.proven
 }

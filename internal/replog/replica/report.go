@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"iter"
 	"time"
 
@@ -33,6 +34,8 @@ type peer struct {
 	report   *nodev1.Report // its latest; nil if there is none, or if it is foreign
 	received time.Duration  // when that came
 	echoed   time.Duration  // our round that the report echoes; zero if none of this incarnation
+	// currentAt is the commit index in the first answer of its present incarnation, or zero. stranded.go uses it.
+	currentAt uint64
 
 	awaits uint64        // the index of its latest entry with a payload; it cannot acknowledge that without reports
 	told   uint64        // the commit index that we last reported to it
@@ -159,7 +162,7 @@ func (r *Replica) report(p *peer) {
 
 func (r *Replica) receiveReport(p *peer, report *nodev1.Report) {
 	if report.Nonce != p.report.GetNonce() {
-		r.restart.since = r.now.Mono
+		r.restart.since, p.currentAt = r.now.Mono, 0
 	} else if report.Round < p.report.GetRound() {
 		return
 	}
@@ -171,6 +174,7 @@ func (r *Replica) receiveReport(p *peer, report *nodev1.Report) {
 	}
 	p.echoed, p.excused = min(time.Duration(report.EchoRound), r.now.Mono), false
 	if report.Standing == current {
+		p.currentAt = cmp.Or(p.currentAt, report.Commit)
 		r.rounds.Answer(p.id, lease.Answer{Round: p.echoed, Commit: report.Commit, Horizon: report.Horizon, Era: report.Era})
 	}
 	r.raiseFloor(p)
