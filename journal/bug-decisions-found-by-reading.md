@@ -7,4 +7,4 @@
 | A batch of sessions can wait out its 5 s at a change of keeper. | **Real, and [fixed](bug-o1-o3-o4-keeper-does-not-serve.md).** |
 | A gate stays with the keeper whose snapshot it is loading, even if that keeper's disk hangs. | **Real, and [fixed](bug-o1-o3-o4-keeper-does-not-serve.md).** |
 | A gate that stops waits without a deadline for its hand-over and its decision log. | **Real, and [fixed](bug-r6-hung-disk.md).** |
-| A keeper can become the broker of a gate whose config does not list it. | **Not reproduced.** A keeper is appointed only through a gate that lists it. Another gate of the region, which does not, cannot reach it and votes. If such gates are a minority, this is [the open case of O4](bug-o1-o3-o4-keeper-does-not-serve.md). |
+| A keeper can become the broker of a gate whose config does not list it. | **Not reproduced.** A keeper is appointed only through a gate that lists it. Another gate of the region, which does not, cannot reach it and votes. If such gates are a minority, they are [cut off from their broker](bug-o1-o3-o4-keeper-does-not-serve.md) until their configs list it. |

@@ -412,6 +412,8 @@ func (q *quota) keeperLane(ctx context.Context, k *keeper, conn *link.Conn) {
 	out := outbox.New()
 	go out.Send(ctx, conn, 0)
 	go q.keepHeard(ctx, out)
+	q.long.OfferDetour(k.Name, out)
+	defer q.long.Forget(out)
 	q.do(func(clock.Instant) {
 		q.keepers[k], q.helloDue = out, 0
 		q.neighbours.learnAddress(conn.LocalAddr())
@@ -423,6 +425,9 @@ func (q *quota) keeperLane(ctx context.Context, k *keeper, conn *link.Conn) {
 		}
 	})
 	for b := new(nodev1.QuotaBatch); conn.Recv(b) == nil; b = new(nodev1.QuotaBatch) {
+		if b.Reply != nil {
+			q.long.TakeDetoured(k.Name, b.Reply)
+		}
 		q.receive(b.Frames, "")
 		for _, s := range b.Surveys {
 			q.gate.answerShadows(s)

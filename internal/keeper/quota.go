@@ -102,8 +102,12 @@ func (q *quota) serveGate(ctx context.Context, conn *link.Conn) {
 		q.gates = slices.DeleteFunc(q.gates, func(other *attachedGate) bool { return other == g })
 		q.wake()
 	}()
+	defer q.long.Forget(g.out)
 	conn.LimitMessages(maxQuotaBatch)
 	for b := new(nodev1.QuotaBatch); conn.Recv(b) == nil; b = new(nodev1.QuotaBatch) {
+		if b.Request != nil {
+			q.long.ServeDetoured(ctx, conn, b.Request, g.out)
+		}
 		q.mu.Lock()
 		if q.hear(g, b.Hello) {
 			q.enqueue(g, b.Command)

@@ -1,7 +1,8 @@
 // Package brokerlink runs a broker.Node in a gate or a keeper: it gives the node a lock, a timer and its links.
 //
 // A gate keeps one link to its region's broker, and whichever process is the broker serves those links. They carry
-// nothing else, so a call that waits for a mark never waits behind the traffic of short windows.
+// nothing else, so a call that waits for a mark never waits behind the traffic of short windows. While a gate's link to a keeper
+// is down, its requests take a detour by its lane for quota.
 package brokerlink
 
 import (
@@ -24,6 +25,8 @@ const (
 	// maxCommands is how many commands may wait for the log. The node sends again whatever is dropped and still matters.
 	maxCommands = 64
 	redialPause = 50 * time.Millisecond
+	// detourAfter is how long a link may be down before the detour is taken. It is short of when a gate votes for another broker.
+	detourAfter = 200 * time.Millisecond
 )
 
 // Config is what a Driver needs of its process.
@@ -50,6 +53,8 @@ type Driver struct {
 	wakesAt  time.Duration             // when Run will next work, if nothing wakes it
 	dialled  uint64                    // the incarnation of the broker that this gate keeps a link to
 	toBroker *outbox.Outbox            // nil while that link is down
+	downAt   time.Duration             // since when
+	detours  map[string]*outbox.Outbox // a gate's lanes for quota, by keeper
 	spenders map[uint32]*outbox.Outbox // the link on which each spender last spoke to this process
 }
 
@@ -57,7 +62,7 @@ type Driver struct {
 func New(cfg Config) *Driver {
 	return &Driver{
 		cfg: cfg, region: pki.Region(cfg.Node.Self().Name), woken: make(chan struct{}, 1),
-		commands: make(chan *nodev1.QuotaCommand, maxCommands), spenders: map[uint32]*outbox.Outbox{},
+		commands: make(chan *nodev1.QuotaCommand, maxCommands), spenders: map[uint32]*outbox.Outbox{}, detours: map[string]*outbox.Outbox{},
 	}
 }
 
@@ -91,8 +96,14 @@ func (d *Driver) Needed() (needed bool) {
 
 func (d *Driver) flush(now clock.Instant) {
 	out := d.cfg.Node.Flush(now)
-	if out.Request != nil && d.toBroker != nil && d.wanted().GetIncarnation() == d.dialled {
-		d.toBroker.Put(&nodev1.QuotaBatch{Request: out.Request})
+	if wanted := d.wanted(); out.Request != nil && wanted.GetIncarnation() == d.dialled {
+		way := d.toBroker
+		if way == nil && wanted.GetKeeper() && now.Mono-d.downAt >= detourAfter {
+			way = d.detours[wanted.Name]
+		}
+		if way != nil {
+			way.Put(&nodev1.QuotaBatch{Request: out.Request})
+		}
 	}
 	for number, recalls := range out.Recalls {
 		if link := d.spenders[number]; link != nil {
@@ -148,7 +159,7 @@ func (d *Driver) Run(ctx context.Context) {
 			hangUp()
 			dialling, stop := context.WithCancel(ctx)
 			d.dialled = wanted.GetIncarnation()
-			d.toBroker = nil
+			d.toBroker, d.downAt = nil, d.cfg.Clock.Now().Mono
 			hangUp = stop
 			running.Go(func() { d.dial(dialling, wanted) })
 		}
@@ -200,9 +211,9 @@ func (d *Driver) use(ctx context.Context, conn *link.Conn) {
 	go out.Send(ctx, conn, 0)
 	// The gate speaks at once when a link comes or goes, so that it soon learns whether the broker is there.
 	setLink := func(link *outbox.Outbox) {
-		d.Do(func(n *broker.Node, _ clock.Instant) {
+		d.Do(func(n *broker.Node, now clock.Instant) {
 			if ctx.Err() == nil {
-				d.toBroker = link
+				d.toBroker, d.downAt = link, now.Mono
 				n.Spender().Probe()
 			}
 		})
@@ -222,12 +233,39 @@ func (d *Driver) Serve(ctx context.Context, conn *link.Conn) {
 	conn.LimitMessages(maxMessage)
 	out := outbox.New()
 	go out.Send(ctx, conn, 0)
-	defer d.Read(func(*broker.Node) {
-		maps.DeleteFunc(d.spenders, func(_ uint32, link *outbox.Outbox) bool { return link == out })
-	})
+	defer d.Forget(out)
 	for b := new(nodev1.QuotaBatch); conn.Recv(b) == nil && b.Request != nil; b = new(nodev1.QuotaBatch) {
 		d.answer(ctx, conn, b.Request, out)
 	}
+}
+
+// OfferDetour gives the driver of a gate a lane to a keeper, until Forget. Pass the replies that come on it to TakeDetoured.
+func (d *Driver) OfferDetour(keeper string, out *outbox.Outbox) {
+	d.Read(func(*broker.Node) { d.detours[keeper] = out })
+}
+
+// TakeDetoured takes a reply that a keeper has sent by the detour.
+func (d *Driver) TakeDetoured(keeper string, reply *nodev1.MarkReply) {
+	d.Do(func(n *broker.Node, now clock.Instant) {
+		if d.wanted().GetName() == keeper {
+			n.Spender().Take(reply, now)
+		}
+	})
+}
+
+// ServeDetoured serves a request that has come to a keeper by the detour. Call Forget when that lane ends.
+func (d *Driver) ServeDetoured(ctx context.Context, from *link.Conn, request *nodev1.MarkRequest, out *outbox.Outbox) {
+	if from.Peer().Region() == d.region {
+		d.answer(ctx, from, request, out)
+	}
+}
+
+// Forget stops using a link that has ended.
+func (d *Driver) Forget(out *outbox.Outbox) {
+	d.Read(func(*broker.Node) {
+		maps.DeleteFunc(d.spenders, func(_ uint32, link *outbox.Outbox) bool { return link == out })
+		maps.DeleteFunc(d.detours, func(_ string, link *outbox.Outbox) bool { return link == out })
+	})
 }
 
 // answer serves one request. A gate may hear of a new tenure a moment before the broker does, so an early request waits for that.
