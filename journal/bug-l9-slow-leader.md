@@ -25,7 +25,8 @@ could save no revocation, or dealt nothing to a gate that started. A voter and i
 when the leader's lanes lost only large messages. So did letting a second slow voter campaign, which won slowly and had to be deposed too. After a deposition, such a voter is now passed over. Forgetting depositions after 5 s of one's own calm never saved an entry that took 10 s to upload.
 
 **Tests.** `watch_test.go` in `replica`; in `lab/sim`, `lame_test.go` and the plots `lame-minority` and `slow-everywhere`. Half the seeds of `lame-minority` failed before.
-Now a bad leader costs 3 to 5 s, and two in a row 7 to 10 s.
+Now a bad leader costs 3 to 5 s, and two in a row 7 to 10 s, which leaves little room. Earlier versions went over 10 s in about one seed of a thousand, each time with two faulty voters.
+Those seeds are kept, and pass, and so did 1,500 fresh ones after the last change.
 
 **Cost.** Five fields in keepers' reports, which older keepers ignore. No entry changes, so this needs no format. An older keeper gives no verdict of its own and chooses relays as before, so the 10 s hold only once the healthy voters are upgraded.
 A stall of every link for over 2.5 s may now cause an election. Where no link carries 2 MiB/s, a large edit may cause several before it is saved.

@@ -395,6 +395,7 @@ func (r *Replica) depose(leader string, term uint64) {
 	}
 	w.verdict = verdict{leader, term, w.clock}
 	w.depositions++
+	r.election.held = 0 // the last election did end, so it is no reason to stretch the next
 	if leader == r.Name {
 		w.deposed = w.clock
 	} else {
