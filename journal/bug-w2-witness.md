@@ -11,6 +11,7 @@ The closing goes through the log because a keeper has no link to a gate that is 
 **Tests.** `TestABrokerThatWasOnlyPausedStillClosesAGateThatDied` failed first. `TestOnlyTheLastBrokerToHearAGateCanCloseIt` holds the bound.
 
 **What the adversary found in the fix.** With two gates missing, what the witness recorded for one was counted again in the doubt about the other (`Share.Testified`). And a witness closed a living gate while the log had no leader.
+What a witness recorded could also leave the region's total in the log too low (`TestWhatAWitnessRecordsAddsToWhatTheLivingGatesHaveSpent`).
 
 **Cost.** A new kind of command in format 8. A replaced broker keeps its marks for up to ten minutes. If a keeper dies with a gate and only the gate returns, a tenant that has used the rest gets `share_empty`
 for ten minutes, where it got `limit_reached` at once.

@@ -155,6 +155,9 @@ func (b *Broker) follow(updates []*nodev1.LedgerUpdate, now clock.Instant) {
 			}
 			if int(row.Region) != b.region {
 				b.followOtherShare(a, w, row, now)
+			} else if row.Testified > 0 { // the region may have spent more in all than this broker has told the log
+				ws := b.window(a, w)
+				b.queueSpent(a, w, ws, b.viewOf(a, w, ws).spent, now)
 			}
 			if hasDebts(b.long, a, w) {
 				b.enqueue(indebted, a, b.window(a, w), now)

@@ -247,3 +247,20 @@ func TestAGateCannotReportForAnother(t *testing.T) {
 	}
 	honest.spends(99)
 }
+
+func TestWhatAWitnessRecordsAddsToWhatTheLivingGatesHaveSpent(t *testing.T) {
+	w := newWorld(t, 1, day, 2, 2)
+	w.put(0, terms{limit: 1000})
+	w.run(time.Second)
+	w.named("east/gate-1").allows(2)
+	w.run(15 * time.Second)
+	dying := w.named("east/gate-0")
+	dying.allows(1)
+	w.named("east/keeper").cutUntil = w.mono + 15*time.Second // it alone hears of that call
+	w.run(2900 * time.Millisecond)
+	dying.kill()
+	w.run(3 * time.Minute)
+	if spent := w.Ledger.Long().Account(1).Spent(day.At(w.now())); spent != 3 {
+		t.Errorf("the log knows of %d calls, and not 3\n%s", spent, w.describe(0))
+	}
+}

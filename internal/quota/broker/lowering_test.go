@@ -199,3 +199,20 @@ func TestABrokerThatHearsOfALoweringAfterItsGateReportsWhatWasSpent(t *testing.T
 	w.run(5 * time.Second)
 	w.named("east/gate-0").spends(0)
 }
+
+func TestAShadowLimitCountsTheCallsOfAGateThatStopsBeforeTheLogListsIt(t *testing.T) {
+	if knownbug.Shows(t, "W15", "says that tenant 0 has 99 units left") {
+		return
+	}
+	w := newWorld(t, 1, day, 2, 1)
+	w.put(0, terms{limit: 100, shadow: true})
+	w.stalledUntil = w.mono + 5*time.Second
+	g := w.startGate("east/gate-1")
+	w.run(time.Second)
+	g.allows(30)
+	g.stop()
+	w.run(3 * time.Minute)
+	w.put(0, terms{limit: 100})
+	w.run(time.Second)
+	w.checkRemaining()
+}
