@@ -1,6 +1,6 @@
 # K3 and Q10: a slow bucket lost units that nobody had spent
 
-**Fixed,** for clean stops, cuts, new weights and refused calls.
+**Fixed** for clean stops, cuts, new weights and refused calls. **It is still open for a bucket that is edited during a deploy, or just before.**
 
 A gate could carry over only its room, which follows the roster and the weights. The rest vanished, and a hand-over skipped buckets. So a rolling restart emptied every bucket.
 
@@ -13,3 +13,7 @@ A gate that stops gives its units to a neighbour, or leaves them in the log. No 
 **Costs.** After each change of the roster a gate looks at every bucket that takes over 10 s to fill, and sends a message for each surplus. Most cells of the table of buckets rose, by up to 6 points. Two fell by under half a point,
 and 10 a minute with a burst of 5, changing region, fell from 50.6 to 47.4.
 A deposit dwindles at the bucket's rate while it waits, and one that is made within four minutes of an edit is dropped, since the log's time of that edit may lag.
+
+**Still open.** An edit destroys any surplus that there is just then, and a deposit that is made within four minutes of it. A bucket of 100 that was edited every 20 s during 27 clean stops kept 15.
+Without that rule the adversary overspends. A fix would have each message name the terms that it was carried under, and scale a surplus to the lowest burst since then.
+`TestABucketThatIsEditedDuringADeployKeepsItsUnits` shows it, as an expected failure.

@@ -10,4 +10,10 @@ still say that it is not ready until it has units, so proxies stay away as befor
 clients, because a region cannot be dealt a window of a second in under 2 s. A client whose connection broke now also waits for `/readyz`. That passes at the moment at which the gate used to stop answering `stale`,
 so the calls return when they did before. No bar, rate, time or seed changed, and the probes that a gate is sent meanwhile count as they did.
 
+Our first version of that change did alter the workload. Clients took version tokens from their probes of the unready gate, which had answered `stale` before, and sent them to another region.
+There 600 calls waited for those versions, and `plans-failover.yaml` missed a bar on p99.9 (46 ms against 15.7). Such probes now give no token, as they gave none before.
+
+**`plans-failover.yaml` has not yet passed whole.** In that run the gates decided after 1.7 and 1.8 s, and `stale_up` was 0. In the one run since, every other bar was met, but they took 2.1 s and `stale_up` was 13, where it had been 186.
+What is left of that time is for reading the copy of the policy and catching up, on four cores of a busy machine.
+
 **Cost.** A proxy that asks no health check and retries no 503 now sees `quota_unavailable` where it saw `stale`.

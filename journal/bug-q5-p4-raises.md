@@ -15,3 +15,5 @@ After an upgrade, no window is pinned that began before the format was raised or
 **Still open: a raise that only undoes a lowering misses a killed gate's part.** The pin cannot be below the earlier limit, because the dead gate may not have heard of the lowering,
 and may have spent its part of that limit. With a lower pin, 12 of 200 histories overspend. A fix needs each gate to tell the log that it has heard of a lowering, and what it had issued by then.
 `TestARaiseThatUndoesALoweringCanBeSpentAfterGatesWereKilled` shows it, as an expected failure.
+
+One recorded run also ended at 1,530 of 1,534, after a lowering and two raises during which whole regions stopped cleanly. We have not found the cause.

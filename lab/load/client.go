@@ -149,7 +149,9 @@ func (c *client) answered(a *answer) {
 	}
 	p.Answered, p.Status, p.Reason, p.Version = a.at, a.status, a.reason, a.version
 	p.Tenant, p.SessionID, p.Windows = a.tenant, a.session, a.allWindows()
-	c.version = max(c.version, a.version)
+	if !p.link.broke || p.link == c.preferred() { // a probe of a gate that is not yet ready is nobody's call, so it gives no token
+		c.version = max(c.version, a.version)
+	}
 	p.link.heard(a)
 	c.retryLater(p, a)
 	c.finish(p)

@@ -82,9 +82,13 @@ func (d *Driver) preferences(home, n int) (links []*link) {
 
 // route chooses the link for new calls. If all ail, that is the client's own.
 func (c *client) route(now int64) *link {
-	l := c.links[max(0, slices.IndexFunc(c.links, func(l *link) bool { return !l.ailing }))]
+	l := c.preferred()
 	c.connect(l, now)
 	return l
+}
+
+func (c *client) preferred() *link {
+	return c.links[max(0, slices.IndexFunc(c.links, func(l *link) bool { return !l.ailing }))]
 }
 
 func (c *client) connect(l *link, now int64) {

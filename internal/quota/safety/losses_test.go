@@ -374,3 +374,18 @@ func TestADepositIsNotGivenToAGateThatOnlyAStoppedKeeperLists(t *testing.T) {
 		t.Errorf("the log made the deliveries %v", u.Deliveries)
 	}
 }
+
+func TestABucketThatIsEditedDuringADeployKeepsItsUnits(t *testing.T) {
+	if knownbug.Shows(t, "K3", "an unused bucket of 99 allowed") {
+		return
+	}
+	c := &bucketCluster{cluster: newCluster(t, "east/gate"), seconds: 86400}
+	c.putBucket(1000, 100)
+	c.run(6 * time.Second)
+	c.putBucket(1000, 99)
+	c.run(6 * time.Second)
+	c.deploy()
+	if c.run(10 * time.Second); c.spendAll() < 95 {
+		t.Errorf("an unused bucket of 99 allowed %+v", c.allows)
+	}
+}
