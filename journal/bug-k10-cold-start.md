@@ -1,0 +1,23 @@
+# K10: a cold start of many gates made them stale
+
+**Partly fixed.** The heartbeat and the choice of keeper no longer wait for quota. We could not run a hundred gates, so we do not know that their cold start is cured.
+
+**How it showed.** [A cold start on 100 gates](ten-million-again.md#the-cold-start-got-worse) gave 11.6M `stale` answers. The feed has since stopped waiting for quota beyond what its lease allows.
+
+**What still waited.** Quota's loop sends the heartbeat, and it queues for the holder's lock. A keeper drops a gate from the roster after 600 ms of silence, and that change makes work for every other gate.
+The loop that chooses a keeper also took the broker's lock.
+
+**The fix.** While quota's loop is held up, each lane to a keeper sends an empty message in place of the heartbeat (`keepHeard`). It does so for 10 s at most, and only under a lease, so a gate that has hung is still dropped.
+Another goroutine tells the broker of the choice of keeper.
+
+**Test.** `TestAHolderThatHangsHoldsUpNoHeartbeat`.
+
+**The runs** were of `hundred-gates.yaml` for 40 s, with everything on four cores of a busy machine. Each is one run.
+
+| Gates | Calls a second | Cores used | `stale` |
+|---|---|---|---|
+| 20 | 10,000 | 3.4 | 0 |
+| 40 | 20,000 | all 4 | 26,186 of 808,000 calls, and the leader was deposed three times. At bea300c, 7,697. |
+| 100 | 20,000 | | We stopped it before the cluster was up. |
+
+With 40, the keepers too were starved of time, so that run says nothing of what gates wait for. We did not find out why it was worse than at bea300c. No answer was wrong in either run of this build.
