@@ -8,9 +8,10 @@
 
 **Fix.** After every start a keeper checks its files, and then waits until it is level with every member, or with a majority of regions whose folders did not begin empty (`archive/whole.go`).
 A folder that began empty holds a file `copying` until then, so a restart does not make a witness of it. A dead region holds nobody up while three others are whole.
-If they are not, as after a restore, the keeper waits until it has had nothing to copy for 5 s, or for 30 s if every folder in reach began empty. Its standing is `copying` meanwhile. It votes and gives leases as before.
+If they are not, as after a restore, the keeper waits until it has had nothing to copy for 5 s, or for 15 s if every folder in reach began empty or a file that the log names is missing.
+At first a missing file kept it waiting, and so a cluster that was restored with no usage, and with a region dead, was never ready. Its standing is `copying` meanwhile. It votes and gives leases as before.
 
-**Tests.** `TestNoSignalSaysYesBeforeAKeeperHasTheHistory` and `TestADeadRegionDoesNotKeepANewKeeperUnready`.
+**Tests.** `TestNoSignalSaysYesBeforeAKeeperHasTheHistory`, `TestADeadRegionDoesNotKeepANewKeeperUnready` and `TestAFileThatOnlyADeadRegionHasKeepsNoKeeperUnready`.
 
 **Cost.** Every start is ready later, by a few round trips and the time to read the folder once. A standby that is down or behind can no longer be promoted.
 Lists between keepers have a new flag, which older keepers ignore. An older keeper does not say that its own folder is incomplete, so finish an upgrade before you replace disks.

@@ -213,3 +213,22 @@ func TestAUsedKeyIsNeverShownAsNotSeen(t *testing.T) {
 	b.wipe()
 	awaitUse(b, true)
 }
+
+func TestAFileThatOnlyADeadRegionHasKeepsNoKeeperUnready(t *testing.T) {
+	nodes := up(plan(t, three...)...)
+	age(nodes, 2)
+	nodes[2].stop()
+	for _, n := range nodes[:2] {
+		n.stop()
+		must(t, os.RemoveAll(filepath.Join(n.cfg.Data, usageDir)))
+	}
+	for _, n := range nodes[:2] {
+		n.start()
+	}
+	for _, n := range nodes[:2] {
+		n.eventually(func() error { return n.call(root, "Vouch", `{}`, nil) })
+	}
+	nodes[0].eventually(func() error { return nodes[0].call(root, "Apply", `{}`, nil) })
+	nodes[0].eventually(nodes[0].ready)
+	expect(t, nodes[0].call(root, "ListUsage", `{}`, nil), "may be missing")
+}

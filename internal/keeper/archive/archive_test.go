@@ -142,3 +142,13 @@ func TestAClockThatLeapsAheadDoesNotDeleteTheHistoryAtOnce(t *testing.T) {
 		t.Errorf("%d days of 30 are left", days)
 	}
 }
+
+func TestAStopHandsOverUsesThatWereSavedTooLatelyToBeCopied(t *testing.T) {
+	a, use := openAt(t, t.TempDir(), time.Now()), usage.NewKeyUse(policy.KeyID{1}, 100)
+	a.keys.add(use[:])
+	_, err := a.keys.saveNext()
+	check(t, err)
+	if handed, err := a.keys.savePending(); err != nil || !slices.Equal(handed, use[:]) {
+		t.Errorf("it hands over %v, %v", handed, err)
+	}
+}

@@ -25,7 +25,9 @@ const (
 
 	// draftLife is how long the command that names a draft has to take effect. It outlasts offerTime and proposeTime.
 	draftLife, offerTime = time.Minute, 20 * time.Second
-	resolveEvery         = 250 * time.Millisecond
+	// handOverTime is enough for the most last uses that may be waiting.
+	handOverTime = 10 * time.Second
+	resolveEvery = 250 * time.Millisecond
 )
 
 // A draft is a version of a sheet that counts only if the store comes to name it. No list has it, and no bill reads it.
@@ -194,9 +196,9 @@ func (a *Archive) spread(ctx context.Context, files []offering, running *sync.Wa
 	return errFewCopies
 }
 
-// handOverUses gives the other keepers the last uses that this one has yet to save in a bucket, since it may never start again.
+// handOverUses gives the other keepers the last uses that only this one may have, since it may never start again.
 func (a *Archive) handOverUses(ctx context.Context, uses []byte) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), copyLinger) // a keeper that has been removed does this too
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), handOverTime) // a keeper that has been removed does this too
 	var offers sync.WaitGroup
 	defer offers.Wait()
 	defer cancel()

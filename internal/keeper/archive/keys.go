@@ -42,9 +42,18 @@ type lastUses struct {
 
 	mu      sync.Mutex // guards the rest
 	pending [keyBuckets][]usage.KeyUse
-	size    int // of all of pending
-	next    int // the bucket whose turn it is
+	size    int         // of all of pending
+	next    int         // the bucket whose turn it is
+	saved   []savedUses // oldest first
 }
+
+// savedUses have just been merged into a bucket, which no other keeper may have copied yet.
+type savedUses struct {
+	uses []usage.KeyUse
+	at   time.Time
+}
+
+const savedUsesKept = time.Minute
 
 func openLastUses(f *folder) *lastUses {
 	u := &lastUses{folder: f}
@@ -92,6 +101,7 @@ func (u *lastUses) add(packed []byte) bool {
 func (u *lastUses) saveNext() (size int, err error) {
 	var uses []usage.KeyUse
 	u.mu.Lock()
+	u.saved = slices.DeleteFunc(u.saved, func(s savedUses) bool { return time.Since(s.at) > savedUsesKept })
 	for i := 0; i < keyBuckets && len(uses) == 0; i++ {
 		uses, u.next = slices.Clone(u.pending[u.next]), (u.next+1)%keyBuckets
 	}
@@ -104,6 +114,7 @@ func (u *lastUses) saveNext() (size int, err error) {
 	if size, err = u.merge(bucket, uses); err == nil {
 		u.mu.Lock()
 		defer u.mu.Unlock()
+		u.saved = append(u.saved, savedUses{uses, time.Now()})
 		u.pending[bucket.number], u.size = slices.Clone(u.pending[bucket.number][len(uses):]), u.size-len(uses)
 	}
 	return size, err
@@ -136,21 +147,28 @@ func (u *lastUses) merge(bucket key, more []usage.KeyUse) (size int, err error) 
 	return len(merged), u.folder.put(newFile(bucket, 0, merged), merged, false)
 }
 
-// savePending leaves the uses that are waiting for the next start, and returns them. To read them twice does no harm.
+// savePending leaves the uses that are waiting for the next start. To read them twice does no harm.
+// It returns all that only this keeper may have, which includes those that it has just saved.
 func (u *lastUses) savePending() (packed []byte, err error) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	path := filepath.Join(u.folder.dir, pendingFile)
-	if u.size == 0 {
-		_ = os.Remove(path)
-		return nil, nil
-	}
-	for _, uses := range u.pending {
+	pack := func(uses []usage.KeyUse) {
 		for _, use := range uses {
 			packed = append(packed, use[:]...)
 		}
 	}
-	return packed, atomicfile.WriteSynced(path, packed)
+	for _, uses := range u.pending {
+		pack(uses)
+	}
+	if path := filepath.Join(u.folder.dir, pendingFile); u.size == 0 {
+		_ = os.Remove(path)
+	} else {
+		err = atomicfile.WriteSynced(path, packed)
+	}
+	for _, s := range u.saved {
+		pack(s.uses)
+	}
+	return packed, err
 }
 
 var errUsesUnknown = errors.New("this keeper may lack some keys' last uses")

@@ -17,8 +17,9 @@ import (
 
 const (
 	// A keeper that is level with all whom it can reach, and yet cannot be sure of the history, waits so long for the
-	// rest. It waits longer if every folder in reach began empty, since the history is then elsewhere if there is any.
-	absentWait, absentWaitIfAllEmpty = 5 * time.Second, 30 * time.Second
+	// rest. It waits longer if every folder in reach began empty, or if none has a file that the store names, since the
+	// history is then elsewhere if there is any. Bills that need such a file are refused all the same.
+	absentWait, absentWaitIfLacking = 5 * time.Second, 15 * time.Second
 
 	// After the check at a start, each file is checked again about once a day.
 	recheckEvery = 24 * time.Hour
@@ -132,7 +133,7 @@ func (a *Archive) review() {
 	case all, isMajority(members, isWitness), idle > absentWait && slices.ContainsFunc(members, isWitness) && a.holdsNamed():
 		a.folder.setComplete()
 		h.had.Store(true)
-	case idle > absentWaitIfAllEmpty && a.holdsNamed(): // a dead region must not keep it waiting for ever, but no other keeper may rely on it
+	case idle > absentWaitIfLacking: // a dead region must not keep it waiting for ever, but no other keeper may rely on it
 		h.had.Store(true)
 	}
 }
