@@ -10,7 +10,7 @@ A new keeper answered from a list that was minutes old (U25), and one that was c
 **Fix.** `Archive.Doubt` gives the reason why an answer may be short, and `ListUsage` refuses on any. A lane is level only on a recent list, with last uses included. Every page asks the log for a proof.
 The command also fails if an older keeper names a silent one.
 
-**Tests.** `TestABillThatMayBeShortIsRefusedOrSaysSo`, and `usage.txtar` for the exit status.
+**Tests.** `TestABillThatMayBeShortIsRefusedOrSaysSo`, `TestAKeeperIsNotLevelOnAnOldList`, and `usage.txtar` for the exit status.
 `TestUsageCountsOnceThroughRepeatsStopsAndBadDisks` read a bill while one keeper was stopped. It now allows a partial one there, and expects the same count.
 
 **Cost.** Bills are refused in faults that used to give a warning. Each page takes a round trip more. The admin API has `allowPartial` and `partial`.
