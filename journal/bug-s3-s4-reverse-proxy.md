@@ -20,3 +20,7 @@ We did not put every connection back in the limiter for each call. More than 1,0
 
 **Cost.** Each call yields once more and takes one lock, and heads are read 1 KiB at a time. We did not measure that. `OPTIONS *` now gets 400.
 A full port closes an old connection, which may be a WebSocket, where it used to refuse the new one. A valid key can still hold the memory of one allowed, unfinished call on each connection.
+
+**A second reader** found one way round the bound on headers. A single `Trailer` line can name thousands, and `net/http` keeps each name as it does a header. On 6,000 connections that took a gate to 1.6 GiB
+after the key was revoked, and past 3.6 GiB before. Those names now count among the 100, and `TestTheProxyReadsOnlySoManyHeaders` has the case.
+The largest head that is still allowed, left unfinished on 6,000 connections, took a gate to 750 MiB.

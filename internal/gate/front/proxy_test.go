@@ -170,6 +170,16 @@ func TestTheProxyReadsOnlySoManyHeaders(t *testing.T) {
 		if got := s.dialProxy().send(allowed + strings.Repeat("A: b\r\n", 101) + "\r\n"); got.StatusCode != http.StatusRequestHeaderFieldsTooLarge {
 			t.Errorf("%s: too many headers got %d", scheme, got.StatusCode)
 		}
+		var trailers []string // net/http keeps each of these names as it does a header's
+		for i := range 101 {
+			trailers = append(trailers, fmt.Sprint("T", i))
+		}
+		for n, want := range map[int]int{3: http.StatusOK, 101: http.StatusRequestHeaderFieldsTooLarge} {
+			announced := "Transfer-Encoding: chunked\r\nTrailer: " + strings.Join(trailers[:n], ",") + "\r\n\r\n0\r\n\r\n"
+			if got := s.dialProxy().send(allowed + announced); got.StatusCode != want {
+				t.Errorf("%s: a call that announces %d trailers got %d", scheme, n, got.StatusCode)
+			}
+		}
 		first := c.send(allowed + "\r\n" + start + strings.Repeat("a:\n", 1000)) // in one record, and with no end
 		if second := c.send(""); first.StatusCode != http.StatusOK || second.StatusCode != http.StatusRequestHeaderFieldsTooLarge {
 			t.Errorf("%s: a call got %d, and the endless head behind it %d", scheme, first.StatusCode, second.StatusCode)

@@ -60,7 +60,7 @@ func (p *proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		c.distrust()
 		w.Header().Set("Connection", "close")
 		hurry(w)
-		http.Error(w, "A call may have 100 headers at most.", http.StatusRequestHeaderFieldsTooLarge)
+		http.Error(w, "A call may have 100 headers and trailers at most.", http.StatusRequestHeaderFieldsTooLarge)
 		return
 	}
 	x := exchanges.Get().(*exchange)
@@ -90,7 +90,9 @@ func (p *proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	p.pass(w, r, x)
 }
 
-func countHeaders(r *http.Request) (n int) {
+// countHeaders includes the trailers that a call announces. One line can name thousands, and net/http keeps each as it does a header.
+func countHeaders(r *http.Request) int {
+	n := len(r.Trailer)
 	for _, values := range r.Header {
 		n += len(values)
 	}
