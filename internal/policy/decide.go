@@ -147,9 +147,9 @@ func (view *view) beginSearch(budget int, v *Verdict) {
 
 // judge runs the tenant's rules and those for all tenants. Any forbid beats every permit.
 func (view *view) judge(budget int, v *Verdict) Reason {
-	own := v.search.Judge()
-	// Which rules a search has tried when it gives up differs between gates, so only one that ends can name the first that forbids.
+	// Which rules a quick search has tried when it gives up differs between gates, so only one that ends can name the first that forbids.
 	hasMoreTime := budget < slowBudget
+	own := v.judgeSet(hasMoreTime)
 	if hasMoreTime && v.search.GaveUp() {
 		return Overloaded
 	}
@@ -158,7 +158,7 @@ func (view *view) judge(budget int, v *Verdict) Reason {
 		return Rule
 	}
 	v.search.Begin(&view.forAll, &v.facts, budget) // every call reads these, so they are in the cache
-	all := v.search.Judge()
+	all := v.judgeSet(hasMoreTime)
 	switch {
 	case hasMoreTime && v.search.GaveUp():
 		return Overloaded
@@ -175,6 +175,13 @@ func (view *view) judge(budget int, v *Verdict) Reason {
 		return NoRule
 	}
 	return Allowed
+}
+
+func (v *Verdict) judgeSet(hasMoreTime bool) rules.Judgement {
+	if hasMoreTime {
+		return v.search.Judge()
+	}
+	return v.search.JudgeInOrder()
 }
 
 func (view *view) findLimits(v *Verdict) {

@@ -7,7 +7,6 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // Two of a tenant's forbids match a call. With 100 others that no index tells apart, which is the control, and with 3,000,
@@ -17,9 +16,6 @@ func TestEveryGateNamesTheFirstRuleThatForbids(t *testing.T) {
 }
 
 func TestEveryGateNamesTheFirstRuleThatForbidsAmongRulesThatTakeTooLong(t *testing.T) {
-	if knownbug.Shows(t, "G8", "60 gates at one version name these rules") {
-		return
-	}
 	checkFirstForbid(t, "/"+strings.Repeat("a", 8000), `!context.session && resource.path like "*aaaaaaaaaaaaaaaa%d*"`, 3000)
 }
 

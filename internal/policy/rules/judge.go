@@ -1,6 +1,12 @@
 package rules
 
-import "github.com/tollgate/tollgate/internal/sys/prefetch"
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/tollgate/tollgate/internal/sys/prefetch"
+)
 
 // A Judgement is what a set says of a call, and the rule that says so. If several do, it is the
 // one with the least id, so that every gate names the same rule however its set was built.
@@ -128,6 +134,51 @@ func (s *Search) Judge() (j Judgement) {
 		return Judgement{Effect: Unjudged}
 	}
 	return j
+}
+
+// maxInOrder is the most rules that JudgeInOrder sorts, which takes about 3 ms.
+const maxInOrder = 1 << 14
+
+// JudgeInOrder is Judge for a call's last try. It tries the forbids and then the permits, each by id, so the steps that
+// it takes do not depend on how the set was built. It never names a rule but the first. With too many rules to sort, it
+// tries them as they come, and then one gate may give up where another, which met the first rule early, does not.
+func (s *Search) JudgeInOrder() Judgement {
+	most := 0
+	for _, p := range s.probes {
+		byGuard := s.blockAt(p.block).byGuard()
+		most += len(byGuard.bucket(p.guard)) / cellSize
+	}
+	if most > maxInOrder {
+		if j := s.Judge(); !s.GaveUp() {
+			return j
+		}
+		return Judgement{Effect: Unjudged}
+	}
+	programs := make([]program, 0, most)
+	for _, p := range s.probes {
+		b := s.blockAt(p.block)
+		byGuard := b.byGuard()
+		for offset := range byGuard.offsets(p.guard) {
+			if p.block == newest || !s.set.Older[p.block].isDeleted(offset) {
+				programs = append(programs, record(b[offset:]).program())
+			}
+		}
+	}
+	slices.SortFunc(programs, func(a, b program) int {
+		return cmp.Or(cmp.Compare(b.effect(), a.effect()), strings.Compare(a.id(), b.id()))
+	})
+	for _, p := range programs {
+		s.budget -= 1 + ruleSteps
+		if s.GaveUp() {
+			break
+		} else if p.matches(s.facts, &s.budget) {
+			return Judgement{Effect: p.effect(), Rule: p.id()}
+		}
+	}
+	if s.GaveUp() {
+		return Judgement{Effect: Unjudged}
+	}
+	return Judgement{}
 }
 
 // GaveUp reports whether the budget ran out in Judge. A forbid that it had found by then holds, but one with a lesser id may too.

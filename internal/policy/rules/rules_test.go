@@ -267,6 +267,9 @@ func TestABudgetNeverChangesAnAnswer(t *testing.T) {
 			} else if got != want {
 				t.Fatalf("%+v: %d with a budget of %d; want %d", f, got, budget, want)
 			}
+			if got, want := s.search(f, budget).JudgeInOrder(), s.Judge(f, ample); got != want && (got.Effect != Unjudged || budget > 1<<15) {
+				t.Fatalf("%+v: in order, %v with a budget of %d; want %v", f, got, budget, want)
+			}
 		}
 	})
 	if unjudged == 0 {
