@@ -12,3 +12,6 @@ if it would be rounded. A field that is `null` counts as left out, but where tha
 The tests are in `internal/config/decode_test.go`, and `cmd/tollgate/testdata/apply-names.txtar`.
 
 **Cost.** A file that relied on the old reading now means what it says: `tenant: 000123` no longer describes 83. Look with `--dry-run` first.
+
+**A second reader** compared the old reading with the new on some eighty odd files, with aliases, merges and nulls. No name changed. But `tenant: null` in a grant of `admin_oidc` kept a keeper from starting,
+and for no reason, since a role that needs a tenant is refused without one. It counts as left out again: `TestAGrantsTenantMayBeNull`.

@@ -93,3 +93,11 @@ func TestWhatIsSavedIsReadBack(t *testing.T) {
 		}
 	}
 }
+
+// Programs that write a config often give null for what is not set. A role that needs a tenant is refused without one anyway.
+func TestAGrantsTenantMayBeNull(t *testing.T) {
+	var g Grant
+	if err := Decode([]byte("{value: ops, role: admin, tenant: null}"), &g); err != nil || g != (Grant{Value: "ops", Role: "admin"}) {
+		t.Errorf("got %+v, %v", g, err)
+	}
+}

@@ -20,7 +20,7 @@ type OIDC struct {
 type Grant struct {
 	Value  string `yaml:"value" null:"refuse"`
 	Role   string `yaml:"role"` // read, revoke, on-call, tenant or admin
-	Tenant string `yaml:"tenant,omitempty" null:"refuse"`
+	Tenant string `yaml:"tenant,omitempty"`
 }
 
 func (f *file) oidc(o *OIDC) {
