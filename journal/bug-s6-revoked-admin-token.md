@@ -13,4 +13,6 @@ A connection that shows a bad token, or none, is a stranger's again. A backup ch
 **Tests.** `TestARevokedTokenLosesItsConnections` and `TestAnAdminsConnectionThatShowsABadTokenIsAStrangersAgain`. The minute, and the check at a keeper that is cut off, have no test.
 
 **Cost.** A connection that several tokens share is closed if the one that ended was its latest. A backup by a named token fails if the token expires, or its keeper is cut off, meanwhile.
-An ID token from OIDC cannot be revoked, and its connections are not closed when it expires.
+The same holds for an ID token that expires, so a long backup needs a token that outlasts it.
+
+**A second reader** found that an ID token from OIDC kept its connections, and so its backups, after it had expired. They are now closed too: see the end of `TestAnIDTokenGetsTheRoleOfItsGroup`.

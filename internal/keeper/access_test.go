@@ -183,6 +183,23 @@ func TestAnIDTokenGetsTheRoleOfItsGroup(t *testing.T) {
 	expect(t, n.call(sign(key, "other", `"on-call"`, time.Hour), "WhoAmI", `{}`, nil), "401")
 	expect(t, n.call(sign(key, "tollgate", `"on-call"`, -time.Hour), "WhoAmI", `{}`, nil), "401")
 	expect(t, n.call(sign(newKey(), "tollgate", `"on-call"`, time.Hour), "WhoAmI", `{}`, nil), "401")
+
+	// Like a named token, it loses its connections when it ends.
+	lasting, brief := n.dialAdmin(), n.dialAdmin()
+	if got := lasting.whoAmI(sign(key, "tollgate", `"on-call"`, time.Hour)); got != 200 {
+		t.Fatal("a token got", got)
+	}
+	for life := 2 * time.Second; brief.whoAmI(sign(key, "tollgate", `"on-call"`, life)) != 200; life *= 2 {
+		if life > 10*time.Second { // on a busy machine the first may expire on its way
+			t.Fatal("no short-lived token was taken")
+		}
+	}
+	if _, err := io.Copy(io.Discard, brief.answers); os.IsTimeout(err) {
+		t.Error("a connection outlived its token")
+	}
+	if got := lasting.whoAmI(sign(key, "tollgate", `"on-call"`, time.Hour)); got != 200 {
+		t.Error("the connection of a token that has not ended got", got)
+	}
 }
 
 func TestTheAPILeavesLoopbackOnlyWithTLS(t *testing.T) {

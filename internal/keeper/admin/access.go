@@ -61,6 +61,8 @@ type caller struct {
 	token  []byte // the hash of a named token; nil for any other caller
 	secret string // as it was presented, so that it can be checked again later in the request
 
+	expires time.Time // of an ID token; zero for any other caller
+
 	// doneReading lets the caller's next request be read. Call it once this one is decoded; a second call does nothing.
 	doneReading func()
 }
@@ -89,7 +91,7 @@ func (s *Service) authorize(r *http.Request) (caller, error) {
 		disownConnection(r.Context())
 		return caller{}, err
 	}
-	claimConnection(r.Context(), who, s.hasEnded)
+	claimConnection(r.Context(), who, s.mortalOf(who, secret))
 	who.secret = secret
 	if !who.mayCall(r.URL.Path) {
 		return caller{}, forbidden("%s has %s, which may not do this", who.actor, who.role)
@@ -164,10 +166,19 @@ func (s *Service) callerWithToken(hash []byte) (caller, error) {
 	return caller{actor: "token:" + t.Name, role: t.Role, tenant: t.Tenant, token: hash}, nil
 }
 
-// hasEnded reports whether a named token that was once good is known to be so no longer.
-func (s *Service) hasEnded(hash []byte) bool {
-	_, err := s.callerWithToken(hash)
-	return connect.CodeOf(err) == connect.CodeUnauthenticated
+// mortalOf returns a caller's token if that can end, and nil for the root token.
+func (s *Service) mortalOf(who caller, secret string) *mortal {
+	switch hash, expires := who.token, who.expires; {
+	case hash != nil:
+		return &mortal{string(hash), func() bool {
+			_, err := s.callerWithToken(hash)
+			return connect.CodeOf(err) == connect.CodeUnauthenticated
+		}}
+	case !expires.IsZero():
+		hash := sha256.Sum256([]byte(secret))
+		return &mortal{string(hash[:]), func() bool { return time.Now().After(expires) }} // the clock that verified it
+	}
+	return nil
 }
 
 // mayApply checks each change against the role. It cannot tell whose key an id names, so the store checks that.

@@ -44,7 +44,7 @@ type listener struct {
 	mu       sync.Mutex                // guards the rest
 	lastUsed map[*connection]time.Time // of the connections that count as a caller's
 	byCaller map[string]int            // how many of those each has
-	tokens   map[string]*tokenInUse    // by the hash of each named token that a connection relies on
+	tokens   map[string]*tokenInUse    // by the hash of each token that a connection relies on
 }
 
 // A connection does its own TLS, so that its turns are for what has been decrypted: one record can
@@ -61,7 +61,7 @@ type connection struct {
 
 	// listener.mu guards these.
 	leaveLimiter func() // takes it out of listener.strangers; nil unless it is there
-	releaseToken func() // ends its reliance on the token of its latest request; nil unless that was a named one
+	releaseToken func() // ends its reliance on the token of its latest request; nil unless that one can end
 }
 
 // A socket can be closed from anywhere without a wait. That also ends its connection's wait for a turn.
@@ -163,11 +163,11 @@ func withConnection(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, connectionKey{}, conn)
 }
 
-// claimConnection notes that a request's connection has shown a caller's valid token. ended says whether a named token has since been revoked, or has expired.
-func claimConnection(ctx context.Context, who caller, ended func(hash []byte) bool) {
+// claimConnection notes that a request's connection has shown a caller's valid token. The token is nil if it cannot end.
+func claimConnection(ctx context.Context, who caller, token *mortal) {
 	if c, ok := ctx.Value(connectionKey{}).(*connection); ok {
 		c.listener.strangers.Remember(c.socket)
-		c.listener.assign(ctx, c, who, ended)
+		c.listener.assign(ctx, c, who, token)
 	}
 }
 
@@ -188,14 +188,14 @@ func disownConnection(ctx context.Context) {
 }
 
 // assign makes a connection a caller's, for a request that lasts as long as ctx.
-func (l *listener) assign(ctx context.Context, c *connection, who caller, ended func(hash []byte) bool) {
+func (l *listener) assign(ctx context.Context, c *connection, who caller, token *mortal) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if c.socket.open.Err() != nil {
 		return
 	}
-	if who.token != nil {
-		releaseRequest := l.rely(c, who.token, ended) // before forget, so that the token stays listed
+	if token != nil {
+		releaseRequest := l.rely(c, token) // before forget, so that the token stays listed
 		context.AfterFunc(ctx, func() {
 			l.mu.Lock()
 			defer l.mu.Unlock()
@@ -203,8 +203,8 @@ func (l *listener) assign(ctx context.Context, c *connection, who caller, ended 
 		})
 	}
 	l.forget(c)
-	if who.token != nil {
-		c.releaseToken = l.rely(c, who.token, ended)
+	if token != nil {
+		c.releaseToken = l.rely(c, token)
 	}
 	if who.role == roleAdmin {
 		c.caller.Store(nil)

@@ -10,7 +10,7 @@ import (
 	"github.com/tollgate/tollgate/internal/sys/clock"
 )
 
-// This file closes the connections of a named token that has been revoked or has expired. A connection relies on the token of its
+// This file closes the connections of a token that has been revoked or has expired. A connection relies on the token of its
 // latest request, and on that of each request that is still running. So one that a portal shares among tenants outlives their old tokens.
 
 const (
@@ -20,6 +20,12 @@ const (
 	endedGrace = time.Second
 )
 
+// A mortal is a token that can end: a named one, or an ID token.
+type mortal struct {
+	hash  string
+	ended func() bool // it is known to be revoked or expired
+}
+
 type tokenInUse struct {
 	ended    func() bool
 	reliance map[*connection]int // listener.mu guards it
@@ -27,11 +33,11 @@ type tokenInUse struct {
 }
 
 // rely notes that a connection relies on a token, until release is called. l.mu must be held for both.
-func (l *listener) rely(c *connection, hash []byte, ended func(hash []byte) bool) (release func()) {
-	t := l.tokens[string(hash)]
+func (l *listener) rely(c *connection, token *mortal) (release func()) {
+	t := l.tokens[token.hash]
 	if t == nil {
-		t = &tokenInUse{ended: func() bool { return ended(hash) }, reliance: map[*connection]int{}}
-		l.tokens[string(hash)] = t
+		t = &tokenInUse{ended: token.ended, reliance: map[*connection]int{}}
+		l.tokens[token.hash] = t
 	}
 	t.reliance[c]++
 	return func() {
@@ -40,7 +46,7 @@ func (l *listener) rely(c *connection, hash []byte, ended func(hash []byte) bool
 			delete(t.reliance, c)
 		}
 		if len(t.reliance) == 0 {
-			delete(l.tokens, string(hash))
+			delete(l.tokens, token.hash)
 		}
 	}
 }

@@ -52,7 +52,7 @@ func (p *oidcProvider) identify(ctx context.Context, secret string) (caller, err
 	for _, g := range p.Grants {
 		if slices.Contains(values, any(g.Value)) {
 			role := v1.Role(v1.Role_value["ROLE_"+strings.ToUpper(strings.ReplaceAll(g.Role, "-", "_"))])
-			return caller{actor: "oidc:" + token.Subject, role: role, tenant: g.Tenant}, nil
+			return caller{actor: "oidc:" + token.Subject, role: role, tenant: g.Tenant, expires: token.Expiry}, nil
 		}
 	}
 	return caller{}, forbidden("nothing in the claim %q of %s is granted a role: see admin_oidc in the keeper's config", p.Claim, token.Subject)
