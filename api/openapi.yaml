@@ -579,6 +579,15 @@ components:
             compare it with the input's.
           format: byte
           type: string
+        firstRevoked:
+          description: The position of the first of those in the batch, from zero.
+          format: int64
+          type: integer
+        revoked:
+          description: How many keys of the batch that this answers are revoked. They
+            are saved, and stay revoked.
+          format: int64
+          type: integer
         round:
           description: How many imports with this id have finished.
           format: uint64

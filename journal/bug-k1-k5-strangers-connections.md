@@ -22,3 +22,5 @@ Handshakes that knock wait in a limiter of their own, where not even whole hello
 **What remains.** Operators and callers have no knock. Thousands of whole TLS hellos a second from such a peer's own address still push it out. So do those from everywhere, if the port has not seen the peer's address since its node started.
 Nothing in a first flight tells such a stranger from an operator, and `TestAFloodThatIsJustLikeAnOperatorDoesNotPushItOut` is expected to fail.
 We considered closing connections at random, and sparing the young ones. Each lets only a small part of the honest ones through such a flood, and the first loses some to floods that now cost none. At any port, a flood that outruns the processor fills the kernel's queue, and delays everybody.
+
+**A second reader** read the limiter for a flood that ranks above an honest peer, a loop that does not end and a cycle of locks, and found none. What remains is as stated above.

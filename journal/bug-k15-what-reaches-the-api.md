@@ -11,3 +11,5 @@ All fixed. The Envoy config has still not been run against Envoy.
 
 The proxies' configs that were copied earlier need these lines too, since a gate sees neither trailers nor another server's answer.
 The runbook's step for a stolen root token now says to revoke the tokens that the thief made.
+
+**A second reader** sent HAProxy 2.6.12 WebSockets in HTTP/1.1 and HTTP/2, chunked bodies of 20 MB to a slow API, and 12,000 calls of which a fifth had trailers. No honest call failed, no trailer passed, and its memory did not grow.

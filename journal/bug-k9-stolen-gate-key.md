@@ -15,3 +15,5 @@ Any other request is answered and changes no mark.
 
 **Cost.** Each link has one more goroutine. A gate with a certificate of its own that is renamed cannot hand over the marks that it left on its disk, so they count as a dead gate's.
 Gates that share a certificate can still take each other's names. Operators' programs read no revocations, so a keeper's stolen key still calls for a new authority.
+
+**A second reader** read the fix for a link that outlives its key's revocation, and for a report in another's name, and found only what the cost above admits.

@@ -2,7 +2,14 @@
 
 **Fixed.** Past its bound on unknown ids, a token could not revoke a list whose real keys were mostly revoked already, so its new keys went on working.
 
-Only live keys earn room for unknown ids, or a thief could add those without end. So if at least half of the ids are not unknown, the keeper now saves the edit without the unknown ids, and warns of that.
-The test is the end of `TestATokenRevokesOnlySoManyUnknownIDsAndEveryKey`.
+Only live keys made room for unknown ids. Now a key that is revoked already does too, and the list is saved whole. A thief could send the same revoked keys for ever,
+so they make room only until the token has revoked 500,000 unknown ids. An id that is revoked and never named a key makes none.
+The keeper counts such keys as known in the edit, so the log does as it did, in any format.
 
-**Cost.** Such an edit succeeds although it leaves out some of its changes. `key revoke -f` prints that warning, and the numbers of those lines.
+The tests are the end of `TestATokenRevokesOnlySoManyUnknownIDsAndEveryKey`, and `TestRevokedKeysMakeRoomOnlyUpToTwiceTheBound`.
+
+**A second reader broke the first fix,** which saved such an edit without its unknown ids, and warned. A client got 200 for a revocation that was not saved, and the key worked once it was put.
+Two ids were enough, if one was revoked already. That is worse than a refusal, so it was undone.
+
+**Cost.** One token can make every gate keep 18 MB of unknown ids, where it was 9. Past 500,000, a grown list is refused whole, as before, with the position of an unknown id.
+No keeper can save every such list whole and also bound what a thief adds.

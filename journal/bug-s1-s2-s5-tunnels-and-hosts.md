@@ -18,3 +18,5 @@ The three configs and both clients refuse them too, for gates that are not yet u
 See also `internal/policy/host_test.go`, `client/middleware_test.go` and `client/typescript/test/alone.test.ts`.
 
 **Cost.** No API behind Tollgate can serve `CONNECT`. A chain of proxies that appends to `X-Forwarded-Host` now gets 400, and its last proxy must set the header instead.
+
+**A second reader** tried other spellings of a host and of a tunnel against the code and the configs, and found none that passes. A list whose members are all the same stays refused, since a proxy may send it to its default backend.

@@ -12,3 +12,5 @@ A URI of over 8 KiB, which no gate takes, gets `bad_request` without being sent.
 **Test.** `TestACallWaitsForRoomBehindAStrangersLargeOnes`.
 
 **Cost.** Each call takes one more lock. Behind a full queue, a call turns to the next gate after 1.5 s by default, where it did so at once.
+
+**A second reader** read the fix for room that is never given back, and for a URI that a gate would take and the client refuses, and found neither.

@@ -12,3 +12,5 @@ The header `tollgate-tenant` that the middleware leaves on a request stays as No
 It now calls `next(error)` only for Express, and otherwise answers 500 itself.
 
 **Tests.** Each has one in `client/typescript/test/alone.test.ts`.
+
+**A second reader** read the second request against sessions, preflights and a change of gates, and found nothing.

@@ -8,3 +8,5 @@ An expiry such as `90d` goes into the digest as its text, so such an import can 
 The tests are `TestAnImportFailsIfAnotherWithItsIDSavesOtherKeys` and `slips.txtar`.
 
 **Cost.** One field in the log, from format 8. Before that only the command checks, which misses a batch that is longer than what the other run has saved.
+
+**A second reader** read the fix for an honest import that a change of keepers would make it refuse, and imported through a keeper of the release before. Nothing was found.

@@ -11,3 +11,5 @@ The other commands that read first are the deletions, which only check a name, `
 The tests are `race-plan.txtar`, `race-rotate.txtar` and `slips.txtar` in `cmd/tollgate/testdata`.
 
 **Cost.** Two fields in the log. Before `upgrade finish` the commands fall back to what they did, with its race. `tenant put` of a tenant that exists now counts as touching it, for `undo`.
+
+**A second reader** rotated imported keys whose scopes were unsorted and repeated, and undid a `tenant put` that kept the default. Nothing was found.

@@ -9,3 +9,5 @@
   Changing the digest would have refused an honest retry across an upgrade. The test is `undo-id.txtar`.
 
 **Cost.** One byte in the row of each imported key, before compression. An import from before format 8 has no mark.
+
+**A second reader** undid edits of imported keys, one of which changed nothing, and none was refused.

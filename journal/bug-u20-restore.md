@@ -9,3 +9,5 @@ The trail does not hold an import's keys, so the runbook says to run later impor
 `cmd/tollgate/testdata/restore.txtar` reads its commands from the runbook. It runs no `jq`, since the steps no longer have any.
 
 **Cost.** One more command. It exits with 3 if the trail had dropped records.
+
+**A second reader** replayed a trail of 45,000 revocations, and took out of `replay` in turn its revocations, its rotations and its expiries. `restore.txtar` failed each time, so it is as strict as the case that showed the bug.

@@ -89,20 +89,26 @@ func (c *cli) importKeys(cmd *cobra.Command, input io.Reader, size int64, parse 
 	})))
 	bar.SetTotal(size, false)
 	var before *uint64
-	answer, err := c.admin.Import(cmd.Context(), &adminclient.Import{ID: c.id, Next: parse(counted{input, bar}), Progress: func(n uint64) {
+	run := &adminclient.Import{ID: c.id, Next: parse(counted{input, bar}), Progress: func(n uint64) {
 		before = cmp.Or(before, &n)
 		saved.Store(n)
-	}})
+	}}
+	answer, err := c.admin.Import(cmd.Context(), run)
 	bar.Abort(true)
 	progress.Wait()
+	if run.Revoked > 0 {
+		c.warnings = append(c.warnings, fmt.Sprintf("%s of this run had been revoked, and will never work. The first is number %d of the input: "+
+			"see who revoked it in `tollgate audit`", count(run.Revoked, "key"), run.FirstRevoked+1))
+	}
 	if err != nil {
+		c.warn(object{}, c.warnings) // a later run will not send those keys again
 		return fmt.Errorf("the import stopped with %s saved: %w", count(answer.GetSaved(), "key"), err)
 	}
 	what := "imported " + count(answer.Saved, "key")
 	if *before > 0 {
 		what += fmt.Sprintf(", %d of them in an earlier run", *before)
 	}
-	return c.printSaved(answer.Version, what, object{"keys": answer.Saved, "resumedAt": *before})
+	return c.printSaved(answer.Version, what, object{"keys": answer.Saved, "resumedAt": *before, "revoked": run.Revoked})
 }
 
 type counted struct {

@@ -73,13 +73,14 @@ func TestATokenRevokesOnlySoManyUnknownIDsAndEveryKey(t *testing.T) {
 		t.Errorf("status counts %d unknown ids", status.Totals.UnknownRevocations)
 	}
 
-	// A list that has grown is mostly keys that are revoked already. Its new key is revoked, and its strangers are left out.
+	// A list that has grown is mostly keys that are revoked already. It is saved whole, as every edit is.
 	put(a, -1000)
-	var grown v1.ApplyResponse
-	expect(t, a.call(thief, "Apply", revoking(-3000, -900), &grown))
-	if !revoked(-1000) || revoked(-999) || !strings.Contains(fmt.Sprint(grown.Warnings), "99 ids name no key") {
-		t.Errorf("the new key is revoked: %t; a stranger is: %t; the warnings are %q", revoked(-1000), revoked(-999), grown.Warnings)
+	expect(t, a.call(thief, "Apply", revoking(-3000, -900), nil))
+	if put(a, -999); !revoked(-1000) || !revoked(-999) {
+		t.Errorf("the new key is revoked: %t; one that was put afterwards is: %t", revoked(-1000), revoked(-999))
 	}
+	// Ids that never named a key earn no room, though they are revoked.
+	expect(t, a.call(thief, "Apply", revoking(most-10, most+3), nil), "400", "changes[11]")
 }
 
 // Repeats change nothing, so no bound on the state would ever stop them.

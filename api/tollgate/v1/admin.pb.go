@@ -520,7 +520,11 @@ type ImportResponse struct {
 	// How many imports with this id have finished.
 	Round uint64 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
 	// The digest that came with the last batch saved. Before resuming, compare it with the input's.
-	Digest        []byte `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest []byte `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
+	// How many keys of the batch that this answers are revoked. They are saved, and stay revoked.
+	Revoked uint32 `protobuf:"varint,75,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	// The position of the first of those in the batch, from zero.
+	FirstRevoked  uint32 `protobuf:"varint,76,opt,name=first_revoked,json=firstRevoked,proto3" json:"first_revoked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -581,6 +585,20 @@ func (x *ImportResponse) GetDigest() []byte {
 		return x.Digest
 	}
 	return nil
+}
+
+func (x *ImportResponse) GetRevoked() uint32 {
+	if x != nil {
+		return x.Revoked
+	}
+	return 0
+}
+
+func (x *ImportResponse) GetFirstRevoked() uint32 {
+	if x != nil {
+		return x.FirstRevoked
+	}
+	return 0
 }
 
 type EnforceRequest struct {
@@ -5087,12 +5105,14 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"KeyProfile\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +
-	"\x06scopes\x18\x02 \x03(\tR\x06scopes\"n\n" +
+	"\x06scopes\x18\x02 \x03(\tR\x06scopes\"\xad\x01\n" +
 	"\x0eImportResponse\x12\x14\n" +
 	"\x05saved\x18\x01 \x01(\x04R\x05saved\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05round\x18\x03 \x01(\x04R\x05round\x12\x16\n" +
-	"\x06digest\x18\x04 \x01(\fR\x06digest\"*\n" +
+	"\x06digest\x18\x04 \x01(\fR\x06digest\x12\x18\n" +
+	"\arevoked\x18K \x01(\rR\arevoked\x12#\n" +
+	"\rfirst_revoked\x18L \x01(\rR\ffirstRevoked\"*\n" +
 	"\x0eEnforceRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"\x84\x01\n" +
 	"\x0fEnforceResponse\x122\n" +

@@ -50,6 +50,9 @@ type Import struct {
 	timeout  time.Duration
 	stalled  *time.Timer
 
+	// Revoked counts the keys that this run has saved and that were revoked already. If there are any, FirstRevoked is the first one's position, from zero.
+	Revoked, FirstRevoked uint64
+
 	unchained bool // a keeper is too old to know previous digests
 }
 
@@ -130,6 +133,10 @@ func (im *Import) sendBatches(send func(*tollgatev1.ImportRequest), receive func
 		im.saved = answer
 		im.Progress(answer.Saved)
 		if !asking {
+			if im.Revoked == 0 {
+				im.FirstRevoked = im.unsaved[0].Offset + uint64(answer.FirstRevoked)
+			}
+			im.Revoked += uint64(answer.Revoked)
 			im.unsaved = im.unsaved[1:]
 		}
 		for im.inputErr == nil && len(im.unsaved) < batchesAhead {

@@ -3,7 +3,6 @@ package admin
 import (
 	"context"
 	"crypto/sha256"
-	"fmt"
 	"slices"
 	"time"
 
@@ -46,14 +45,13 @@ func (s *Service) save(ctx context.Context, edit *nodev1.Edit) (*connect.Respons
 	digest := sha256.Sum256(canonical)
 	edit.Digest = digest[:]
 	callerOf(ctx).doneReading()
-	var leftOut int
 	w := &write{command: command, check: func(ctx context.Context) error {
 		if !slices.ContainsFunc(changes, isOfRule) { // weigh has already validated an edit of rules
 			if err := policy.Validate(changes); err != nil {
 				return invalid("%w", err)
 			}
 		}
-		return s.countRevocations(ctx, command, &leftOut)
+		return s.countRevocations(ctx, command)
 	}}
 	found, err := s.weigh(ctx, w)
 	if err != nil {
@@ -68,10 +66,6 @@ func (s *Service) save(ctx context.Context, edit *nodev1.Edit) (*connect.Respons
 	r, err := s.editOutcome(ctx, w)
 	if err != nil {
 		return nil, err
-	}
-	if leftOut > 0 { // it goes first, so that other warnings cannot crowd it out
-		found.Warnings = slices.Insert(found.Warnings[:min(len(found.Warnings), policy.MaxWarnings-1)], 0, fmt.Sprintf(
-			"%d ids name no key, and were not revoked, because %s may revoke no more of those. Every real key is revoked", leftOut, callerOf(ctx).actor))
 	}
 	s.warnOfAbsent(changes, r.Version, found.Warn)
 	s.warnOfRevoked(changes, r.Version, found.Warn)

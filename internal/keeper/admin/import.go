@@ -47,7 +47,11 @@ func (s *Service) Import(ctx context.Context, stream *importStream) error {
 	for w := range writes {
 		r, err := w.outcome()
 		if err == nil && failed == nil {
-			err = stream.Send(&v1.ImportResponse{Saved: r.Saved, Version: r.Version, Round: r.Round, Digest: []byte(r.Digest)})
+			answer := &v1.ImportResponse{Saved: r.Saved, Version: r.Version, Round: r.Round, Digest: []byte(r.Digest)}
+			_ = s.read(func(v *store.View) { // the batch is saved, whatever the disk says now
+				answer.Revoked, answer.FirstRevoked = v.RevokedAmong(w.command.GetImport().Keys.Ids)
+			})
+			err = stream.Send(answer)
 		}
 		if err != nil && failed == nil {
 			failed = err

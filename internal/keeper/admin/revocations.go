@@ -19,10 +19,7 @@ const fewIDs = 128
 // countRevocations records in an edit how many of the ids that it revokes name no key, and refuses it if
 // its author may revoke no more of those. The look-ups are cold reads. Here they delay only this edit,
 // where inside the log they would delay every keeper's next entry.
-//
-// If at least half of the ids name keys, but too few of those are live to make room for the rest, it takes the
-// unknown ids out of the edit, and sets leftOut to their number. Revoked keys earn no room, since they could be sent for ever.
-func (s *Service) countRevocations(ctx context.Context, c *nodev1.Command, leftOut *int) error {
+func (s *Service) countRevocations(ctx context.Context, c *nodev1.Command) error {
 	edit, principal := c.GetEdit(), callerOf(ctx).principal()
 	if c.Author.Tenant != "" { // the store lets a tenant revoke only its own keys
 		return nil
@@ -61,14 +58,14 @@ func (s *Service) countRevocations(ctx context.Context, c *nodev1.Command, leftO
 		if may || len(unknown) <= len(live) { // if another edit has raced this one, the store says to send it again
 			break
 		}
-		if proven && 2*len(unknown) <= len(ids) {
-			edit.Changes = withoutRevocationsOf(unknown, edit.Changes)
-			s.repeats.charge(principal, len(unknown))
-			*leftOut, unknown, edit.Revocations.Unknown = len(unknown), nil, 0
-			positions = revokedIDs(edit.Changes)
-			break
-		}
 		if proven {
+			earned, err := s.roomFromRevoked(ids, before, len(unknown))
+			if err != nil {
+				return err
+			} else if len(unknown) <= len(live)+earned {
+				edit.Revocations.Known += uint32(earned)
+				break
+			}
 			s.repeats.charge(principal, len(edit.Changes))
 			first := slices.MinFunc(unknown, func(a, b string) int { return positions[a] - positions[b] })
 			return invalid("changes[%d]: there is no key %x. The request names %d such ids, and %s may revoke only %d of those in all, "+
@@ -92,6 +89,23 @@ func (s *Service) countRevocations(ctx context.Context, c *nodev1.Command, leftO
 	return nil
 }
 
+// roomFromRevoked returns how many of some ids name keys that are revoked already. Each makes room for an unknown id, as a
+// live key does, since a list of leaked keys is sent again when it grows. The same ones could be sent
+// for ever, so it returns zero if the unknown ids would take their author past twice its bound.
+func (s *Service) roomFromRevoked(ids []string, before uint64, unknown int) (room int, _ error) {
+	if before+uint64(unknown) > 2*store.MaxUnknownRevocations || 2*unknown > len(ids) {
+		return 0, nil
+	}
+	err := s.read(func(v *store.View) {
+		for _, id := range ids {
+			if v.IsRevokedKey([]byte(id)) {
+				room++
+			}
+		}
+	})
+	return room, err
+}
+
 // classify returns the ids that name live keys, and those that name no key. It leaves out those that are revoked.
 func (s *Service) classify(ctx context.Context, ids []string) (live, unknown []string, _ error) {
 	states, err := s.keyStates(ctx, ids)
@@ -107,15 +121,6 @@ func (s *Service) classify(ctx context.Context, ids []string) (live, unknown []s
 		}
 	}
 	return live, unknown, nil
-}
-
-// withoutRevocationsOf returns a copy of some changes that revokes none of some ids, which are in order.
-func withoutRevocationsOf(ids []string, changes []*v1.Change) []*v1.Change {
-	return slices.DeleteFunc(slices.Clone(changes), func(c *v1.Change) bool {
-		id, _ := store.ParseID(c.GetRevokeKey().GetId())
-		_, found := slices.BinarySearch(ids, string(id))
-		return found
-	})
 }
 
 func onlyRevokes(changes []*v1.Change) bool {

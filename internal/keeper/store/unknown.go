@@ -1,6 +1,11 @@
 package store
 
 import (
+	"bytes"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 )
 
@@ -29,6 +34,39 @@ func (r *reader) KeyState(id []byte) KeyState {
 		return KeyLive
 	}
 	return KeyUnknown
+}
+
+// IsRevokedKey reports whether an id is revoked, and a tenant has a key with it.
+func (r *reader) IsRevokedKey(id []byte) bool {
+	return r.has(revocations.row(id)) && r.has(keys.row(id))
+}
+
+// RevokedAmong returns how many of a batch's ids are revoked, and the position of the first. It goes
+// through the ids and the revocations together, in order, so it seeks at most once for each of the fewer.
+func (v *View) RevokedAmong(ids []byte) (count, first uint32) {
+	v.iterate(revocations.row(), prefixEnd(revocations.row()), func(it *pebble.Iterator) {
+		if !it.First() {
+			return
+		}
+		order := make([]int, len(ids)/idSize)
+		for i := range order {
+			order[i] = i
+		}
+		slices.SortFunc(order, func(a, b int) int { return bytes.Compare(idAt(ids, a), idAt(ids, b)) })
+		row := revocations.row()
+		for _, i := range order {
+			row = append(row[:1], idAt(ids, i)...)
+			if bytes.Compare(it.Key(), row) < 0 && !it.SeekGE(row) {
+				return
+			}
+			if bytes.Equal(it.Key(), row) {
+				if count++; count == 1 || uint32(i) < first {
+					first = uint32(i)
+				}
+			}
+		}
+	})
+	return count, first
 }
 
 // RevokedAt returns the version that last revoked a key, or zero.

@@ -422,7 +422,7 @@ func (x *Edit) GetUndoes() uint64 {
 // known, the counts come from a sample.
 type Revocations struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Those of keys that exist.
+	// Those of keys that exist. If those alone are too few to make room for the unknown ids, keys that are revoked already count too.
 	Known uint32 `protobuf:"varint,1,opt,name=known,proto3" json:"known,omitempty"`
 	// Those that name no key.
 	Unknown uint32 `protobuf:"varint,2,opt,name=unknown,proto3" json:"unknown,omitempty"`
