@@ -57,6 +57,7 @@ func (p *proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	c := connOf(r)
 	c.expectHead(false)
 	if countHeaders(r) > maxHeaders {
+		r.Trailer = nil // net/http keeps the call until its body ends
 		c.distrust()
 		w.Header().Set("Connection", "close")
 		hurry(w)
