@@ -22,6 +22,7 @@ Running gates skipped the new entries up to their own index, and held leases all
 Comparing the log's time at an index was not enough. A gate that is behind the tail could not be checked, and the log's time stands still for the first entries after a rollback.
 
 The first version of this fix took a chapter to follow its own first entry, if that entry made a version. Gates then started afresh at ordinary elections, which `leader.yaml` showed.
+It also kept a waiting proof in the message that its lane reads the next one into. The race detector showed that in every test that restarts a gate, and the gate now keeps a copy.
 
 **Tests.** `TestAKeeperWithEntriesThatTheOthersHaveLostGivesNoProof`, `TestAChapterFollowsTheLastEntryThatWasFed`, `TestGatesDropAPastThatTheKeepersHaveLost`, `TestAKeeperWhoseDiskWasRolledBackKnowsAGateOfTheLostPast`, and those in `gate/past_test.go`.
 

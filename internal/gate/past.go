@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/lease"
 	"github.com/tollgate/tollgate/internal/sys/clock"
@@ -82,7 +84,7 @@ func (r *mirror) admits(p *nodev1.Proof) bool {
 	case p.FeedIndex <= r.index:
 		r.disown()
 	case r.history != 0:
-		r.early = append(r.early[max(len(r.early)+1-maxEarly, 0):], p)
+		r.early = append(r.early[max(len(r.early)+1-maxEarly, 0):], proto.CloneOf(p)) // the caller reads its next proof into p
 	}
 	return false
 }

@@ -86,6 +86,13 @@ func TestAProofWaitsForItsChapter(t *testing.T) {
 		b.must(b.take(&nodev1.Feed{Index: 21, Chapter: goesOn[2]}))
 		b.want(callWith(0, 0), batch.Allowed, 20)
 	})
+	inAChapter(t, "while its lane reads the next", func(b bench) {
+		p := &nodev1.Proof{History: 1, Chapter: goesOn.Chapter(), Version: 20, FeedIndex: 21, Asked: b.mirror.ask(b.clock).Asked}
+		b.mirror.prove(p)
+		p.Reset()
+		b.must(b.take(&nodev1.Feed{Index: 21, Chapter: goesOn[2]}))
+		b.want(callWith(0, 0), batch.Allowed, 20)
+	})
 	inAChapter(t, "that has ended since", func(b bench) {
 		b.must(b.entry(21, goesOn[2]))
 		b.proveIn(shared, 20, 25) // from a keeper that has entries which were lost
