@@ -17,6 +17,7 @@ The three configs and both clients refuse them too, for gates that are not yet u
 **Tests.** `TestNoTunnelOrOddHostPassesAProxy` runs the real nginx, Caddy and HAProxy twice: with an older config before a real gate, and with the shipped one before a gate that allows all.
 See also `internal/policy/host_test.go`, `client/middleware_test.go` and `client/typescript/test/alone.test.ts`.
 
-**Cost.** No API behind Tollgate can serve `CONNECT`. A chain of proxies that appends to `X-Forwarded-Host` now gets 400, and its last proxy must set the header instead.
+**Cost.** No API behind Tollgate can serve `CONNECT`. A chain of proxies that appends another host to `X-Forwarded-Host` now gets 400, and its last proxy must set the header instead.
 
-**A second reader** tried other spellings of a host and of a tunnel against the code and the configs, and found none that passes. A list whose members are all the same stays refused, since a proxy may send it to its default backend.
+**A second reader** tried other spellings of a host and of a tunnel against the code and the configs, and found none that passes. But a chain of proxies that each repeat the same host was refused, though it used to work. Such a list is taken again: `TestAListOfHostsCountsOnlyIfTheyAreAllTheSame`.
+Whoever picks a member gets the host that was judged. Whoever reads it whole finds no such site, as with the same host on another port.

@@ -119,7 +119,7 @@ func (r *Request) add(h header, value []byte) {
 	case authorization:
 		r.setKey(apikey.InAuthorization(value, &r.decoded))
 	case host:
-		r.Host = value // whole, so that a list is refused: a proxy copies the caller's own Host here, commas and all
+		r.Host = soleHost(value)
 	case method:
 		r.Method = value
 	case uri:
@@ -143,6 +143,20 @@ func (r *Request) add(h header, value []byte) {
 		r.Amount = value
 		r.require(len(value) > 0, errAmount)
 	}
+}
+
+// soleHost returns the host of a list in which each proxy of a chain has repeated it. It leaves any other list
+// whole, to be refused: a proxy copies the caller's own Host here, commas and all, and may route by any member.
+func soleHost(list []byte) []byte {
+	first, rest, more := bytes.Cut(list, []byte(","))
+	for first = bytes.Trim(first, " \t"); more; {
+		var next []byte
+		next, rest, more = bytes.Cut(rest, []byte(","))
+		if len(first) == 0 || !bytes.Equal(bytes.Trim(next, " \t"), first) {
+			return list
+		}
+	}
+	return first
 }
 
 // setKey refuses a second key, even an equal one: the API behind might read the one that was not checked.
