@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bufio"
+	"context"
 	"crypto/tls"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -221,5 +223,48 @@ func TestNoTrailerPassesHAProxyInHTTP2(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+// A dial that Caddy's check did not wait for can go to the API, and then join the gate's pool. That is
+// rare, so the test also holds Caddy to what rules it out: no check uses a connection that another dialled.
+func TestCaddySendsNoCheckToTheAPI(t *testing.T) {
+	w := world{T: t}
+	var strays, reused atomic.Int64
+	api := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/" {
+			strays.Add(1)
+		}
+	}))
+	defer api.Close()
+	type usedKey struct{}
+	gate := httptest.NewUnstartedServer(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
+		if r.Context().Value(usedKey{}).(*atomic.Bool).Swap(true) {
+			reused.Add(1)
+		}
+		rw.Header().Set("Tollgate-Decision", "allow")
+	}))
+	gate.Config.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
+		return context.WithValue(ctx, usedKey{}, new(atomic.Bool))
+	}
+	gate.Start()
+	defer gate.Close()
+	p := w.startProxy("caddy/Caddyfile", caddy, []string{gate.Listener.Addr().String()}, func(config string) string {
+		return strings.ReplaceAll(config, "127.0.0.1:9000", api.Listener.Addr().String())
+	})
+	var allowed atomic.Int64
+	var callers sync.WaitGroup
+	for range 50 {
+		callers.Go(func() {
+			for range 10 {
+				if p.raw("GET", "/", call{}, "").status == http.StatusOK {
+					allowed.Add(1)
+				}
+			}
+		})
+	}
+	callers.Wait()
+	if strays.Load() > 0 || reused.Load() > 0 || allowed.Load() < 2 {
+		t.Errorf("%d calls were allowed; the API got %d checks, and %d came to the gate on a used connection", allowed.Load(), strays.Load(), reused.Load())
 	}
 }
