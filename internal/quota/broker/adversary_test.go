@@ -97,6 +97,8 @@ type adversary struct {
 	tell    func(string)
 	down    map[string]bool // the names of the processes that are to be started again
 	restore func()
+	// fromZero is set if every history has reopenings, and some of those are from zero.
+	fromZero bool
 }
 
 func one[T any](a *adversary, of ...T) T { return of[a.IntN(len(of))] }
@@ -105,7 +107,14 @@ func (a *adversary) say(format string, args ...any) {
 	a.tell(time.UnixMilli(int64(a.now())).UTC().Format("Jan 2 15:04:05.000 ") + fmt.Sprintf(format, args...))
 }
 
-func playHistory(t quotasim.Tester, seed uint64, tell func(string)) {
+func playHistory(t quotasim.Tester, seed uint64, tell func(string)) { playMoves(t, seed, tell, false) }
+
+// TestNoHistoryThatReopensFromZeroOverspendsOrStrands plays the same kinds of history, with that move added.
+func TestNoHistoryThatReopensFromZeroOverspendsOrStrands(t *testing.T) {
+	playHistories(t, max(*histories/3, 1), func(t quotasim.Tester, seed uint64, tell func(string)) { playMoves(t, seed, tell, true) })
+}
+
+func playMoves(t quotasim.Tester, seed uint64, tell func(string), fromZero bool) {
 	period := []ledger.Period{3600, 86400, ledger.Month}[seed%3]
 	a := &adversary{world: newWorld(t, seed, period, []int{2, 3, 3, 5}[seed/3%4], 1+int(seed/12%3)), tell: tell, down: map[string]bool{}}
 	a.piecemeal = seed/36%2 == 1
@@ -129,6 +138,9 @@ func playHistory(t quotasim.Tester, seed uint64, tell func(string)) {
 		if a.IntN(3) == 0 {
 			moves = append(moves, kind...)
 		}
+	}
+	if a.fromZero = fromZero; fromZero {
+		moves = append(moves, a.reopenOne)
 	}
 	for range movesInHistory {
 		one(a, moves...)()
@@ -443,7 +455,7 @@ func (a *adversary) goToEdge() {
 
 func (a *adversary) reopenOne() {
 	tenant := a.tenant()
-	if a.IntN(4) == 0 {
+	if a.fromZero && a.IntN(4) == 0 {
 		a.say("tenant %d: reopened from zero", tenant)
 		a.restart(tenant)
 		return

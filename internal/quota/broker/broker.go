@@ -87,6 +87,10 @@ type windowState struct {
 	// testified is the share's Testified when unclaimed was worked out.
 	testified int64
 
+	// replaced is set once a spender has shown that the account now counts from zero, which this broker has yet to hear.
+	// That spender has forgotten its mark, so nothing more is granted.
+	replaced bool
+
 	// giving is the sum of the gifts in commands that the log has neither applied nor passed over.
 	giving int64
 

@@ -264,3 +264,27 @@ func TestWhatAWitnessRecordsAddsToWhatTheLivingGatesHaveSpent(t *testing.T) {
 		t.Errorf("the log knows of %d calls, and not 3\n%s", spent, w.describe(0))
 	}
 }
+
+func TestAGateThatIsPartlyClosedHandsTheRestOverToTheNextBroker(t *testing.T) {
+	w := newWorld(t, 1, day, 2, 1)
+	w.piecemeal = true
+	for tenant := range tenants {
+		w.put(tenant, terms{limit: 100})
+	}
+	w.run(time.Second)
+	g := w.named("east/gate-0")
+	for tenant := range tenants {
+		g.ask(tenant)
+	}
+	w.run(10 * time.Second)
+	g.pausedUntil, g.harm = w.mono+6*time.Second, silenced
+	if !w.runUntil(6*time.Second, func() bool { return w.Ledger.Long().Region(0).Spenders[0].Recorded != 0 }) {
+		t.Fatal("the paused gate was never taken for dead")
+	}
+	w.named("east/keeper").kill()
+	w.startKeeper("east/keeper")
+	w.run(15 * time.Second)
+	if got := g.spendAll(tenants - 1); got != 99 {
+		t.Errorf("the tenant got %d of the 99 units that were left\n%s", got, w.describe(tenants-1))
+	}
+}

@@ -136,6 +136,28 @@ func (w *world) noteEdit(old, next *policy) {
 	}
 }
 
+// watchReopening returns a function to call after a reopening. The bound takes the ledger's word for the size of a grant,
+// so that function fails if the grant has given back what was known to be spent, or has left more than the limit less that.
+func (w *world) watchReopening(tenant int) (check func()) {
+	long, window, l := w.Ledger.Long(), w.period.At(w.now()), w.policy().limits[tenant]
+	a := long.Account(l.account)
+	withinReach := func() int64 {
+		d := long.Divide(a, window)
+		units := d.Reserve
+		for region, share := range d.Shares {
+			units += share - long.InDoubt(a, window, region)
+		}
+		return units
+	}
+	spent, before := a.Spent(window), withinReach()
+	return func() {
+		if a.Spent(window) < spent || withinReach() > max(before, l.limit) {
+			w.Fatalf("overspent: a reopening took tenant %d from %d spent of %d to %d of %d, under a limit of %d\n%s",
+				tenant, spent, before, a.Spent(window), withinReach(), l.limit, w.describe(tenant))
+		}
+	}
+}
+
 // noteReopened fails unless a reopening has made up for every loss. afresh says that the whole window was opened again.
 func (w *world) noteReopened(tenant int, afresh bool) {
 	long, window := w.Ledger.Long(), w.period.At(w.now())

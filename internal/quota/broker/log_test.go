@@ -211,7 +211,9 @@ func (w *world) reopen(tenant int) {
 		return
 	}
 	closed := w.Ledger.Long().Closed(w.Ledger.Long().Account(id), w.period.At(w.now()))
+	check := w.watchReopening(tenant)
 	if w.operate(*w.policy(), quotasim.Applying(&nodev1.QuotaCommand{Reopen: []uint32{id}})) {
+		check()
 		w.noteReopened(tenant, closed)
 	}
 }

@@ -216,3 +216,23 @@ func TestAShadowLimitCountsTheCallsOfAGateThatStopsBeforeTheLogListsIt(t *testin
 	w.run(time.Second)
 	w.checkRemaining()
 }
+
+// Nobody pays a debt while a region that should pay too is out of reach, so the others must hold their parts back.
+func TestRegionsHoldBackTheirPartsOfADebtThatCannotBePaid(t *testing.T) {
+	w := newWorld(t, 1, day, 3, 1)
+	w.put(0, terms{limit: 900})
+	w.run(time.Second)
+	w.cut["north"] = true
+	w.run(5 * time.Second)
+	w.named("east/gate-0").calls(0, 250)
+	w.run(10 * time.Second)
+	w.put(0, terms{limit: 330})
+	w.run(6 * time.Second)
+	for _, g := range w.gates {
+		g.calls(0, 200)
+	}
+	w.run(time.Second)
+	if got := w.record(0, day.At(w.now())).allowed; got > 330 {
+		t.Errorf("the window is at %d, above its new limit of 330", got)
+	}
+}

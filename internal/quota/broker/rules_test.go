@@ -29,6 +29,7 @@ var rules = []rule{
 	{"2: and settle them", "broker/debt.go", "if !v.inDebt ||", "if true ||"},
 	{"2: a spender that is closing is granted nothing", "broker/serve.go", "s != nil && !s.closing && (", "s != nil && ("},
 	{"2: a deleted account has no later windows", "broker/serve.go", " || a.ClosedFor(w)", ""},
+	{"2: nor does one that counts from zero", "broker/serve.go", "m.Created > a.Created", "false"},
 	{"3: a missing spender may have all the rest", "broker/view.go", "mark = max(ws.unclaimed, 0)", "mark = 0"},
 	{"3: under the highest limit that the window has had", "ledger/lowering.go", "max(a.Limit, ceilingOf(a.terms, w), ceilingOf(l.slots[a.Slot], w))", "a.Limit"},
 	{"3: no broker grants units beyond its horizon", "broker/serve.go", "dealt > b.row().Horizon || s.Horizon != 0 && dealt > s.Horizon", "dealt < 0"},
@@ -58,7 +59,7 @@ func TestEveryRuleIsNeeded(t *testing.T) {
 				return
 			}
 			var out []byte
-			for _, tests := range []string{"-skip=TestEveryRule|TestTranscripts|TestAMonth|TestNoHistory|Fuzz", "-run=TestNoHistory"} { // the stories are quicker
+			for _, tests := range []string{"-skip=TestEveryRule|TestTranscripts|TestAMonth|TestAWindowThatBeginsWithNoLeader|TestNoHistory|Fuzz", "-run=TestNoHistory"} { // the stories are quicker
 				out, _ = exec.CommandContext(t.Context(), "go", "test", "-overlay", without, "-vet=off", tests, ".", "-histories=3000", "-failures=1").CombinedOutput()
 				if caught := regexp.MustCompile(`FAIL: Test\w+.*\n.*`).Find(out); caught != nil {
 					t.Logf("%s", caught)

@@ -246,8 +246,9 @@ func (s *Spender) handOverTable() {
 	h := &nodev1.MarkRequest{Epoch: s.epoch, Region: uint32(s.region), Spender: s.number, Time: int64(s.long.Time), Final: true, Complete: true}
 	for a := range s.long.Accounts(0) {
 		for w := range s.long.Windows(a) {
-			if p := s.table.Surrender(a.ID, w); p.Spent > 0 {
-				h.Marks = append(h.Marks, &nodev1.Mark{Account: a.ID, End: int64(w.End), Spent: p.Spent})
+			p := s.table.Surrender(a.ID, w)
+			if created := s.madeAnew(a, w, p); p.Spent > 0 || created != 0 && s.tracked(a, w) != nil {
+				h.Marks = append(h.Marks, &nodev1.Mark{Account: a.ID, End: int64(w.End), Spent: p.Spent, Created: created})
 			}
 		}
 	}
@@ -423,7 +424,7 @@ func (s *Spender) marks(keys []key, now clock.Instant) (marks []*nodev1.Mark) {
 		}
 		t.sentIn, t.queued = s.sequence, false
 		p := s.table.Position(a.ID, w)
-		m := &nodev1.Mark{Account: a.ID, End: int64(w.End), Spent: p.Spent, Units: p.Units}
+		m := &nodev1.Mark{Account: a.ID, End: int64(w.End), Spent: p.Spent, Units: p.Units, Created: s.madeAnew(a, w, p)}
 		if calls := s.waiting[k]; calls != nil {
 			calls.markAsked()
 			unpromised := max(p.Units-t.promised, 0)
@@ -433,6 +434,15 @@ func (s *Spender) marks(keys []key, now clock.Instant) (marks []*nodev1.Mark) {
 		marks = append(marks, m)
 	}
 	return marks
+}
+
+// madeAnew returns the Created of a position's account, if a broker that is behind could take it for the one that it replaced.
+// Otherwise it returns zero. The table hears of that before the record does.
+func (s *Spender) madeAnew(a *ledger.LongAccount, w ledger.Window, p grant.Position) uint64 {
+	if s.long.InFormat7() || p.Created == a.Created && !a.RestartedSince(w.Start.Add(-ledger.NearEdge)) {
+		return 0
+	}
+	return p.Created
 }
 
 // Take takes in a message from the broker.

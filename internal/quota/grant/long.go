@@ -75,6 +75,8 @@ type Position struct {
 	Spent, Units int64
 	// Refused counts the calls that were refused while the region was out of units.
 	Refused uint32
+	// Created is that of the account which the table has under this ID.
+	Created uint64
 }
 
 // withLong calls use with the balance of a long window, if the gate has one or may keep one.
@@ -98,9 +100,9 @@ func (t *Table) Position(id uint32, w ledger.Window) Position { return t.Lower(i
 
 // Lower gives up the gate's units of a long window beyond so many, and returns its position after that.
 func (t *Table) Lower(id uint32, w ledger.Window, keep int64) (p Position) {
-	t.withLong(id, w, func(_ *account, b *balance) {
+	t.withLong(id, w, func(a *account, b *balance) {
 		b.units = min(b.units, keep)
-		p = Position{Spent: b.spent, Units: b.units, Refused: b.refusedEmpty}
+		p = Position{Spent: b.spent, Units: b.units, Refused: b.refusedEmpty, Created: a.terms.Created}
 	})
 	return p
 }
@@ -194,8 +196,8 @@ func (a *account) longLine(d *debit, w ledger.Window) Line {
 // Surrender returns the gate's position in a long window, and sets both its units and its spending to zero.
 // What it had spent counts from then on as spent elsewhere.
 func (t *Table) Surrender(id uint32, w ledger.Window) (p Position) {
-	t.withLong(id, w, func(_ *account, b *balance) {
-		p = Position{Spent: b.spent, Units: b.units}
+	t.withLong(id, w, func(a *account, b *balance) {
+		p = Position{Spent: b.spent, Units: b.units, Created: a.terms.Created}
 		*b = balance{number: b.number, elsewhere: b.elsewhere + b.spent}
 	})
 	return p

@@ -44,10 +44,10 @@ func (l *Long) Divide(a *LongAccount, w Window) Division {
 		d.Reserve -= s.Moved
 		d.Lost += lost
 		if s.Grant != nil {
-			granted, taken := grantedUnder(s.Grant, a.Limit), min(s.Grant.Taken, a.Limit)
+			granted := grantedUnder(s.Grant, a.Limit)
 			d.Shares[region] += granted
-			d.Granted += granted + taken
-			d.Lost += taken
+			d.Granted += granted + s.Grant.Taken
+			d.Lost += s.Grant.Taken
 		}
 	}
 	again := l.grantedAgain(a, w)

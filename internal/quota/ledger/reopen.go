@@ -65,14 +65,23 @@ func (l *Ledger) clearDoubts(a *LongAccount, w Window) {
 func (l *Ledger) replaceLosses(a *LongAccount, w Window, region int) {
 	s, doubt := a.Share(w, region), l.long.doubt(a, w, region)
 	g := &nodev1.Grant{Units: s.Grant.GetUnits(), Under: s.Grant.GetUnder(), Least: s.Grant.GetLeast(), Taken: s.Grant.GetTaken()}
-	had, silent := grantedUnder(g, a.Limit), l.long.OutOfReach(a, w, region)
-	units, left := l.long.costOfLoss(a, w, region, s)-had, int64(0)
-	if silent {
-		left = l.long.Divide(a, w).Shares[region] - s.Spent
-	} else {
-		units += l.long.InDoubt(a, w, region)
+	had, inDoubt := grantedUnder(g, a.Limit), l.long.InDoubt(a, w, region)
+	lost := l.long.costOfLoss(a, w, region, s) - had
+	units := max(lost+inDoubt, 0)
+	if units > 0 {
+		units = max(min(units, l.long.unreplaced(a, w)), 0)
 	}
-	if units <= 0 && left <= 0 {
+
+	// A silent region's units are taken from it. That replaces those in doubt too, unless an earlier grant has.
+	var taken, takenFromDoubt int64
+	silent := l.long.OutOfReach(a, w, region)
+	if silent {
+		takenFromDoubt = units - min(max(lost, 0), units)
+		taken = max(l.long.Divide(a, w).Shares[region]-s.Spent-(inDoubt-takenFromDoubt), 0)
+		takenFromDoubt = min(takenFromDoubt, taken)
+		units -= takenFromDoubt
+	}
+	if units == 0 && taken == 0 {
 		return
 	}
 	if units > 0 {
@@ -82,17 +91,26 @@ func (l *Ledger) replaceLosses(a *LongAccount, w Window, region int) {
 		}
 	}
 	if silent {
-		g.Taken = Bounded(g.Taken + max(left, 0))
-		s.Moved -= max(left+max(units, 0), 0)
+		g.Taken = Bounded(g.Taken + taken)
+		s.Moved -= taken + units
 	}
 	if doubt != nil { // it is recorded now, or a later broker would count the grant as in doubt too
-		s.Doubt = &nodev1.Doubt{Mark: doubt.Mark, Spent: doubt.Spent, Ceiling: doubt.Ceiling, Index: cmp.Or(doubt.Index, l.index)}
-		if silent {
-			s.Doubt.Mark = doubt.Spent // the rest has been taken
-		}
+		mark := max(doubt.Mark-takenFromDoubt, doubt.Spent) // after a lowering, some stays in doubt under the higher limit
+		s.Doubt = &nodev1.Doubt{Mark: mark, Spent: doubt.Spent, Ceiling: doubt.Ceiling, Index: cmp.Or(doubt.Index, l.index)}
 	}
 	s.Grant = g
 	l.putShare(a, region, s)
+}
+
+// unreplaced returns what a window has lost or has in doubt, less all of its grants. A grant for a doubt that came
+// to nothing counts against later losses, so that no reopening leaves more than the limit less what is known to be spent.
+func (l *Long) unreplaced(a *LongAccount, w Window) int64 {
+	d := l.Divide(a, w)
+	units := d.Lost - d.Granted
+	for region := range MaxRegions {
+		units += l.InDoubt(a, w, region)
+	}
+	return units
 }
 
 // grantedUnder returns what a grant, which may be nil, adds to a region's share under some limit. It is never less under a higher one.
@@ -138,7 +156,9 @@ func (l *Ledger) restart(id uint32) (granted int64) {
 		return 0
 	}
 	w := old.Period.At(l.time)
-	before := l.long.Divide(old, w).Granted
+	highest := *old // earlier grants may have been spent before a lowering shrank them
+	highest.Limit = l.long.ceiling(old, w)
+	before := l.long.Divide(&highest, w).Granted
 	account := l.accounts[id]
 	account.Created, account.Born = l.index, l.time.Add(birthAhead)
 	l.publish(account)

@@ -1743,7 +1743,9 @@ type Mark struct {
 	Need int64 `protobuf:"varint,5,opt,name=need,proto3" json:"need,omitempty"`
 	Want int64 `protobuf:"varint,6,opt,name=want,proto3" json:"want,omitempty"`
 	// Calls that were refused since the last report.
-	Refused       int64 `protobuf:"varint,7,opt,name=refused,proto3" json:"refused,omitempty"`
+	Refused int64 `protobuf:"varint,7,opt,name=refused,proto3" json:"refused,omitempty"`
+	// The index of the entry that made the account, if it has been made anew under the same ID.
+	Created       uint64 `protobuf:"varint,95,opt,name=created,proto3" json:"created,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1823,6 +1825,13 @@ func (x *Mark) GetWant() int64 {
 func (x *Mark) GetRefused() int64 {
 	if x != nil {
 		return x.Refused
+	}
+	return 0
+}
+
+func (x *Mark) GetCreated() uint64 {
+	if x != nil {
+		return x.Created
 	}
 	return 0
 }
@@ -2138,7 +2147,7 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\brequests\x18\x01 \x03(\v2\x1d.tollgate.node.v1.MarkRequestR\brequests\x12\x18\n" +
 	"\ahistory\x18< \x01(\x06R\ahistory\x12\x18\n" +
 	"\achapter\x18= \x01(\x06R\achapter\x12\x14\n" +
-	"\x05index\x18> \x01(\x04R\x05index\"\xa0\x01\n" +
+	"\x05index\x18> \x01(\x04R\x05index\"\xba\x01\n" +
 	"\x04Mark\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x14\n" +
@@ -2146,7 +2155,8 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\x05units\x18\x04 \x01(\x03R\x05units\x12\x12\n" +
 	"\x04need\x18\x05 \x01(\x03R\x04need\x12\x12\n" +
 	"\x04want\x18\x06 \x01(\x03R\x04want\x12\x18\n" +
-	"\arefused\x18\a \x01(\x03R\arefused\"\xba\x01\n" +
+	"\arefused\x18\a \x01(\x03R\arefused\x12\x18\n" +
+	"\acreated\x18_ \x01(\x04R\acreated\"\xba\x01\n" +
 	"\tMarkReply\x12\x16\n" +
 	"\x06tenure\x18\x01 \x01(\x04R\x06tenure\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x123\n" +
