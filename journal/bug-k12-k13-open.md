@@ -1,4 +1,4 @@
-# K12 and K13 are open, and so is a thirteenth region
+# K12 and K13 are open
 
 ## K12: a restore closes even a new tenant's month
 
@@ -18,5 +18,5 @@ would have to follow the proofs too. A longer `BrokerLead` is no fix: a region t
 
 ## Found by reading
 
-- A region's name keeps its index for good, and there are twelve. Gates of a thirteenth name are never listed. That was not reproduced or changed.
+- A region's name kept its index for good, and there are twelve. That is [fixed](bug-thirteenth-region.md).
 - Each scrape of `/metrics` walked every long account under the broker's lock. The count of forfeited limits now takes the lock for 2,048 accounts at a time.

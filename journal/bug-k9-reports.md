@@ -12,3 +12,7 @@ A forged time of the log in one report also stopped that broker from granting an
 **Tests.** `TestAForgedTimeStopsABrokerOnlyUntilItsSpenderIsClosed` failed first. `TestAGateCannotReportForAnother` fails without the check. `TestAWindowThatAThiefHasSpentCanBeReopenedFromZero` and `TestAMonthThatAThiefReportedAsSpentCanBeRepaired` use the command, and so does the adversary.
 
 **Cost.** New fields in format 8, which the command needs. Calls on a limit that is reopened from zero get 503 for about a second.
+
+**A second reader** found that `--from-zero` could allow more than it showed. A gate that had heard of it reported nothing spent, and a broker that had not lent those units again, to a gate that had not either.
+Such a mark now names the new account (`Mark.created`, in format 8), and that broker grants no more (`TestABrokerThatIsBehindDoesNotLendAgainWhatCountsFromZero`, which failed first).
+The move had been added to the first adversary, which changed its histories. That adversary has its old moves again, and `TestNoHistoryThatReopensFromZeroOverspendsOrStrands` has the new one.

@@ -17,3 +17,5 @@ windows, so that a later raise is not lost either. We chose a bound over a provi
 
 **Cost.** New fields in format 8. Such a crash writes up to one more row for each long account, in the usual bounded commands. A gate that reaches a new broker over 2 s late is granted nothing until one more entry is committed.
 A raise that comes before the sweep has reached an account still loses the region's part of it.
+
+**A second reader** played doubts among edits, second crashes and the raise from format 7. The record held, except where [a reopening](bug-w7-r4-reopen.md) edited it.

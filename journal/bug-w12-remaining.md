@@ -10,3 +10,5 @@ The adversary also found an older fault of this header. If a gate's clock steppe
 The gate now reviews the account whatever its clock says (`TestACallIsCountedThoughItsGatesClockThenStepsBackOverAnEdge`).
 
 **Cost.** A gate keeps 48 bytes more for each account.
+
+**A second reader** read this against a restore, a put-back and the raise of the format, and found nothing.

@@ -10,3 +10,5 @@ so there the grain changes when the log next hears of the tenant's calls.
 **Tests.** `TestLaterWindowsAreDealtByThePresentCost` and `TestAPlansNewCostDealsTheWindowsAfterTheTenantsNextCall`. Both failed first.
 
 **Cost.** Three new fields in format 8, and one row for each account whose cost changes.
+
+**A second reader** read this against a restore, a put-back and the raise of the format, and found nothing.

@@ -1,11 +1,16 @@
-# W14 is open: a lowering after the usual region's power loss can leave nothing
+# W14 is partly open: a lowering after the usual region's power loss can leave nothing
 
-**How it shows.** A tenant with 1,000 makes 12 calls in one region, which is sent more units and then loses power with 419. The limit is then lowered to 100, and the tenant gets no more calls.
-`docs/limits.md` says that a lowering never makes the loss more than the region's share of the present limit. The other order was [W4](bug-w4-w9-w10-debts.md). `limit reopen` makes up for it.
+**How it showed.** A tenant with 1,000 made 12 calls in one region, which was sent more units and then lost power with 419. The limit was then lowered to 100, and the tenant got no more calls.
+The other order was [W4](bug-w4-w9-w10-debts.md).
 
-**Cause.** A lowering is set only against the region's opening (`Long.costOfLoss`), and not against the units that it had been sent. Those count in full, as if they had been spent.
+**Cause.** A lowering is set only against the region's opening (`Long.costOfLoss`), and not against the units that it had been sent. Those counted in full, as if they had been spent.
 
-**What was considered.** No code was tried. To shrink the loss in proportion makes that region's share higher under a lower limit, and the bound needs the opposite, since brokers may know different limits.
-The relief would have to go to the regions that gave the units, by no more than their openings shrink, and that must hold through rounding and the reserve.
+**Fix.** To shrink that region's loss further would make its share higher under a lower limit, and the bound needs the opposite. So when the log records the loss, it books the part beyond the region's opening
+as lost by the other regions, and adds as much to what they have been sent (`Ledger.spreadLoss`). No share changes then, and a later lowering is set against each region's part by the rule that was there already.
+`TestALoweringAfterAPowerLossLeavesWhatTheUsualRegionDidNotHold` failed first.
 
-**Test.** `TestALoweringAfterAPowerLossLeavesWhatTheUsualRegionDidNotHold` is expected to fail.
+**Cost.** In format 8, such a loss writes a row for each region. One entry does that for at most 2,048 windows.
+
+**What is open.** If the limit is lowered while the region is still down, the log records the loss afterwards, and does not spread it. `limit reopen` makes up for it, as it does if the region had a grant already.
+The log would have to know that the window really had the higher limit, where it keeps only a ceiling that may be too high. It would also have to know that the region granted none of those units after the lowering,
+and a broker can do that without writing any entry. `TestALoweringWhileTheUsualRegionIsDownLeavesWhatThatDidNotHold` is expected to fail.

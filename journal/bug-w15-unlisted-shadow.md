@@ -4,5 +4,6 @@
 if the limit is then enforced. No enforced limit is affected, since such a gate is granted nothing. The adversary's history 427476 found it, and it is older than format 8.
 
 **Cause.** A gate hands over only under a spender's number, and this one never had any. No fix was tried.
+Its next incarnation could report the calls from its disk, but a file may be read twice, and only a number lets the log count it once. To count twice would give a false `limit_reached`.
 
 **Test.** `TestAShadowLimitCountsTheCallsOfAGateThatStopsBeforeTheLogListsIt` is expected to fail.

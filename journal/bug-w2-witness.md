@@ -15,3 +15,6 @@ What a witness recorded could also leave the region's total in the log too low (
 
 **Cost.** A new kind of command in format 8. A replaced broker keeps its marks for up to ten minutes. If a keeper dies with a gate and only the gate returns, a tenant that has used the rest gets `share_empty`
 for ten minutes, where it got `limit_reached` at once.
+
+**A second reader** traced who can be a witness through three tenures and the raise of the format, played pauses and cuts among reopenings, and found nothing.
+No test failed any longer if a partly recorded gate went on as the same spender, so `TestAGateThatIsPartlyClosedHandsTheRestOverToTheNextBroker` holds that rule.

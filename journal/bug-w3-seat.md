@@ -10,3 +10,5 @@ so it cannot have spent them under the new limit. The log takes no limit above t
 **Test.** `TestADeadGatesSeatCountsAgainstTheLimitThatItWasGrantedUnder`, which failed first.
 
 **Cost.** Two fields in format 8.
+
+**A second reader** checked this against second losses, grants and a ceiling that is too high, by reading and with the adversaries, and found nothing.

@@ -19,3 +19,6 @@ Units that were granted to waiting calls now count as not idle, and a region tha
 marks of (`TestABrokerThatHearsOfALoweringAfterItsGateReportsWhatWasSpent`).
 
 **Cost.** A lowering writes a few rows for each window that it leaves with debts. An edit of a plan has each broker look at every long account, 2,000 at a time. The log pays debts only in format 8.
+
+**A second reader** played lowerings among crashes, cuts and reopenings, and found no overspend. Once debts were paid, no test failed if regions held nothing back, so `TestRegionsHoldBackTheirPartsOfADebtThatCannotBePaid` holds that rule.
+Nobody has measured whether the 5 s hold when a plan with a hundred thousand busy tenants is lowered.

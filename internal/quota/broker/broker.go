@@ -87,9 +87,9 @@ type windowState struct {
 	// testified is the share's Testified when unclaimed was worked out.
 	testified int64
 
-	// replaced is set once a spender has shown that the account now counts from zero, which this broker has yet to hear.
-	// That spender has forgotten its mark, so nothing more is granted.
-	replaced bool
+	// forgottenBy is a spender that has heard before this broker that the account counts from zero, and so has forgotten its mark.
+	// Nothing is granted while it is open. A broker that knows of its closing would know of that too, unless it lied.
+	forgottenBy *spenderState
 
 	// giving is the sum of the gifts in commands that the log has neither applied nor passed over.
 	giving int64

@@ -137,8 +137,9 @@ func (b *Broker) nextClosing() *nodev1.Closing {
 		from = min(from, s.Recorded)
 		missing = missing || s.missing
 	}
+	spread := 0
 	for a := range b.long.Accounts(from) {
-		if len(c.Uses) >= b.mostUses || a.ID-from > accountsInClosing {
+		if len(c.Uses) >= b.mostUses || spread+2 > ledger.MostSpread || a.ID-from > accountsInClosing {
 			c.Next = a.ID
 			break
 		}
@@ -148,6 +149,9 @@ func (b *Broker) nextClosing() *nodev1.Closing {
 		for w := range b.long.Windows(a) {
 			if use := b.finalUse(a, w, missing); use.Spent+use.Lost > 0 {
 				c.Uses = append(c.Uses, use)
+				if b.long.MaySpread(a, w, b.region, use) {
+					spread++
+				}
 			}
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
@@ -165,4 +166,18 @@ func TestADoubtIsGrantedOnceThoughItsRegionThenFallsSilent(t *testing.T) {
 	if allowed != 95 {
 		t.Errorf("the tenant got %d more calls, with 5 of 100 known to be spent\n%s", allowed, w.describe(0))
 	}
+}
+
+func TestAForgedReopeningStopsAWindowOnlyUntilItsSpenderIsClosed(t *testing.T) {
+	w := newWorld(t, 1, day, 1, 2)
+	w.put(0, terms{limit: 100})
+	w.run(time.Second)
+	honest, thief := w.gates[0], w.gates[1]
+	thief.Send(w.keepers[0].Process, &nodev1.MarkRequest{
+		Epoch: w.epoch, Tenure: w.Ledger.Long().Region(0).Tenure, Spender: thief.Spender().Number(), Sequence: 1 << 40,
+		Marks: []*nodev1.Mark{{Account: 1, End: int64(day.At(w.now()).End), Created: 1 << 60}},
+	})
+	thief.kill()
+	w.run(10 * time.Second)
+	honest.spends(100)
 }

@@ -166,11 +166,8 @@ func TestAPlansNewCostDealsTheWindowsAfterTheTenantsNextCall(t *testing.T) {
 	}
 }
 
-// The region had been sent over half of the old limit, and the log sets only its opening against the lowering.
+// The region had been sent over half of the old limit.
 func TestALoweringAfterAPowerLossLeavesWhatTheUsualRegionDidNotHold(t *testing.T) {
-	if knownbug.Shows(t, "W14", "the tenant got 0 of the 88 units") {
-		return
-	}
 	w := newWorld(t, 1, day, 5, 1)
 	w.put(0, terms{limit: 1000})
 	w.run(time.Second)
@@ -179,6 +176,29 @@ func TestALoweringAfterAPowerLossLeavesWhatTheUsualRegionDidNotHold(t *testing.T
 	w.killRegion("west")
 	w.put(0, terms{limit: 100})
 	w.run(5 * time.Second)
+	if got := w.named("east/gate-0").spendAll(0); got < 88*43/100 {
+		t.Errorf("the tenant got %d of the 88 units that were left\n%s", got, w.describe(0))
+	}
+}
+
+// The log records the loss only after the lowering, and then sets only the region's opening against that.
+func TestALoweringWhileTheUsualRegionIsDownLeavesWhatThatDidNotHold(t *testing.T) {
+	if knownbug.Shows(t, "W14", "the tenant got 0 of the 88 units") {
+		return
+	}
+	w := newWorld(t, 1, day, 5, 1)
+	w.put(0, terms{limit: 1000})
+	w.run(time.Second)
+	w.named("west/gate-0").allows(12)
+	w.run(15 * time.Second)
+	w.named("west/gate-0").kill()
+	w.named("west/keeper").kill()
+	w.run(10 * time.Second)
+	w.put(0, terms{limit: 100})
+	w.run(5 * time.Second)
+	w.startKeeper("west/keeper")
+	w.startGate("west/gate-0")
+	w.run(10 * time.Second)
 	if got := w.named("east/gate-0").spendAll(0); got < 88*43/100 {
 		t.Errorf("the tenant got %d of the 88 units that were left\n%s", got, w.describe(0))
 	}
@@ -219,20 +239,20 @@ func TestAShadowLimitCountsTheCallsOfAGateThatStopsBeforeTheLogListsIt(t *testin
 
 // Nobody pays a debt while a region that should pay too is out of reach, so the others must hold their parts back.
 func TestRegionsHoldBackTheirPartsOfADebtThatCannotBePaid(t *testing.T) {
-	w := newWorld(t, 1, day, 3, 1)
-	w.put(0, terms{limit: 900})
+	w := newWorld(t, 1, day, 5, 1)
+	w.put(0, terms{limit: 100})
 	w.run(time.Second)
 	w.cut["north"] = true
 	w.run(5 * time.Second)
-	w.named("east/gate-0").calls(0, 250)
+	w.named("east/gate-0").allows(9)
 	w.run(10 * time.Second)
-	w.put(0, terms{limit: 330})
+	w.put(0, terms{limit: 15})
 	w.run(6 * time.Second)
 	for _, g := range w.gates {
-		g.calls(0, 200)
+		g.calls(0, 3)
 	}
 	w.run(time.Second)
-	if got := w.record(0, day.At(w.now())).allowed; got > 330 {
-		t.Errorf("the window is at %d, above its new limit of 330", got)
+	if got := w.record(0, day.At(w.now())).allowed; got > 15 {
+		t.Errorf("the window is at %d, above its new limit of 15", got)
 	}
 }

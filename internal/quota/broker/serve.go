@@ -72,7 +72,10 @@ func (b *Broker) serve(request *nodev1.MarkRequest, gate string, now clock.Insta
 // serveMark is serve for one window.
 func (b *Broker) serveMark(s *spenderState, a *ledger.LongAccount, w ledger.Window, m *nodev1.Mark, now clock.Instant) *nodev1.MarkGrant {
 	ws := b.window(a, w)
-	if ws.replaced = ws.replaced || m.Created > a.Created; ws.replaced {
+	if m.Created > a.Created {
+		ws.forgottenBy = s
+	}
+	if ws.forgottenBy != nil && b.spenders[ws.forgottenBy.Number] != nil {
 		return &nodev1.MarkGrant{Shortage: nodev1.Shortage_SHORTAGE_UNAVAILABLE}
 	}
 	spent, inHand := ledger.Bounded(m.Spent), ledger.Bounded(m.Units)

@@ -1,6 +1,7 @@
 package broker_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -572,4 +573,30 @@ func TestACallIsCountedThoughItsGatesClockThenStepsBackOverAnEdge(t *testing.T) 
 	w.run(3 * time.Minute)
 	w.gates[0], w.gates[1] = w.gates[1], w.gates[0] // the other is asked first
 	w.checkRemaining()
+}
+
+func TestAThirteenthRegionTakesThePlaceOfOneThatIsGone(t *testing.T) {
+	w := newWorld(t, 1, day, 1, 1)
+	for region := range ledger.MaxRegions - 1 {
+		w.startGate(fmt.Sprintf("region-%d/gate-0", region))
+	}
+	w.run(3 * time.Second)
+	w.put(0, terms{limit: 120})
+	w.run(time.Second)
+	gone := w.named("region-3/gate-0")
+	gone.allows(7)
+	gone.stop()
+	w.run(5 * time.Second)
+	g := w.startGate("thirteenth/gate-0")
+	w.run(5 * time.Second)
+	if w.Ledger.Deal().Latest().Find(g.Self().Incarnation) != nil {
+		t.Fatal("it took the place of a region that may be restarting")
+	}
+	w.leap(w.now().Add(time.Hour))
+	w.run(5 * time.Second)
+	w.reload()
+	if w.Ledger.Deal().Latest().Find(g.Self().Incarnation) == nil {
+		t.Fatal("its gate was never listed")
+	}
+	g.spends(113)
 }

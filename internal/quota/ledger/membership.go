@@ -30,7 +30,7 @@ type membership struct {
 	ticks          Time     // a clock that follows the log's time, but moves by at most longestTick at one entry
 	keepers        []keeper // those that hear any gate, sorted by name
 	keepersChanged bool     // keepers has changed since the latest roster was made
-	regionNames    []string // by index; an index is never given to another region
+	regionNames    []string // by index; see regionOf
 	lastGate       uint32   // the highest number that any gate has been given
 }
 
@@ -123,9 +123,13 @@ func (l *Ledger) heardGates(latest *Roster) (gates, newcomers []*nodev1.GateRow)
 			if !ok || listed[heard.Incarnation] || len(gates) == MaxGates {
 				continue
 			}
+			known := l.deal.Known(heard.Incarnation)
+			if known != nil && l.regionNames[known.Region] != regionName(known.Name) {
+				continue // its region's index has gone to another, so it must restart
+			}
 			listed[heard.Incarnation] = true
 			g := &nodev1.GateRow{Incarnation: heard.Incarnation, Name: heard.Name, Address: heard.Address, Region: uint32(region)}
-			if known := l.deal.Known(g.Incarnation); known != nil {
+			if known != nil {
 				g.Name = known.Name
 				g.Address = known.Address
 				g.Region = uint32(known.Region)
@@ -146,14 +150,40 @@ func (l *Ledger) heardGates(latest *Roster) (gates, newcomers []*nodev1.GateRow)
 	return gates, newcomers
 }
 
-// regionOf returns the index of a gate's region. It fails if the region is new and there are too many.
+// regionOf returns the index of a gate's region. Once every index has been given out, a new region takes that of one
+// which is gone. It inherits that region's shares, with all that was spent of them or is in doubt. It fails if none is gone.
 func (l *Ledger) regionOf(gate string) (int, bool) {
-	name, _, _ := strings.Cut(gate, "/")
+	name := regionName(gate)
 	if !slices.Contains(l.regionNames, name) && len(l.regionNames) < MaxRegions {
 		l.regionNames = append(l.regionNames, name)
 	}
-	i := slices.Index(l.regionNames, name)
-	return i, i >= 0
+	if i := slices.Index(l.regionNames, name); i >= 0 || l.long.InFormat7() {
+		return i, i >= 0
+	}
+	for i := range l.regionNames {
+		if l.isGone(i) {
+			l.regionNames = slices.Clone(l.regionNames)
+			l.regionNames[i] = name
+			l.editRegion(i, func(r *nodev1.RegionRow) { r.Name = name })
+			return i, true
+		}
+	}
+	return -1, false
+}
+
+func regionName(gate string) string {
+	name, _, _ := strings.Cut(gate, "/")
+	return name
+}
+
+// isGone reports whether a region has no gates, and has been away for so long that no part of a window is kept for it.
+func (l *Ledger) isGone(region int) bool {
+	latest := l.deal.Latest()
+	if i := latest.awaits(region); len(latest.Regions[region]) > 0 || i >= 0 && !l.overdue(latest.absences[i]) {
+		return false
+	}
+	isOwn := func(g *nodev1.GateRow) bool { return regionName(g.Name) == l.regionNames[region] }
+	return !slices.ContainsFunc(l.keepers, func(k keeper) bool { return slices.ContainsFunc(k.gates, isOwn) })
 }
 
 func (l *Ledger) putRoster(row *nodev1.RosterRow) {

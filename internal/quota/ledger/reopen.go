@@ -118,9 +118,14 @@ func grantedUnder(g *nodev1.Grant, limit int64) int64 {
 	if limit >= g.GetUnder() {
 		return g.GetUnits()
 	}
-	hi, lo := bits.Mul64(uint64(g.Units), uint64(limit))
-	units, _ := bits.Div64(hi, lo, uint64(g.Under))
-	return max(int64(units), g.Least)
+	return max(mulDiv(g.Units, limit, g.Under), g.Least)
+}
+
+// mulDiv returns units*part/whole, rounded down, for a part that is no more than the whole.
+func mulDiv(units, part, whole int64) int64 {
+	hi, lo := bits.Mul64(uint64(units), uint64(part))
+	quotient, _ := bits.Div64(hi, lo, uint64(whole))
+	return int64(quotient)
 }
 
 // grantedAgain returns how many units of a window may be spent twice, because all of it was opened afresh.

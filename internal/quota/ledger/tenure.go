@@ -231,6 +231,7 @@ func (l *Ledger) recordClosing(region int, command *nodev1.BrokerCommand) {
 			return
 		}
 	}
+	spread := 0
 	for _, use := range c.Uses {
 		a := l.long.Account(use.Account)
 		if a == nil || a.RestartedSince(Time(command.Time)) {
@@ -238,6 +239,10 @@ func (l *Ledger) recordClosing(region int, command *nodev1.BrokerCommand) {
 		}
 		if w, ok := l.long.Window(a, Time(use.End)); ok {
 			l.recordUse(a, w, region, use, command.Testimony)
+			if spread < MostSpread && l.long.MaySpread(a, w, region, use) {
+				spread++
+				l.spreadLoss(a, w, region)
+			}
 		}
 	}
 	l.editRegion(region, func(r *nodev1.RegionRow) {
@@ -280,6 +285,48 @@ func (l *Ledger) recordUse(a *LongAccount, w Window, region int, use *nodev1.Fin
 	}
 	if lowered {
 		s.LostLately = min(s.LostLately+inHand, s.Lost)
+	}
+	l.putShare(a, region, s)
+}
+
+// MostSpread is how many of a closing's losses may be spread, since each writes a row for every region.
+const MostSpread = 2048
+
+// MaySpread reports whether a region's loss may include units that it had been sent.
+func (l *Long) MaySpread(a *LongAccount, w Window, region int, use *nodev1.FinalUse) bool {
+	return use.Lost > use.InHand && a.Share(w, region).Moved > 0 && !l.InFormat7()
+}
+
+// spreadLoss books what a region has lost beyond its opening as lost by the others, as if they had never sent it those units.
+// That changes no share under the present limit or a higher one. But a later lowering is set against each region's
+// own loss (costOfLoss), so it then shrinks this one too. Otherwise the loss could exceed the whole of the new limit.
+//
+// It does nothing if the loss was counted under a higher limit, which the window may never have had.
+func (l *Ledger) spreadLoss(a *LongAccount, w Window, region int) {
+	s, regions := a.Share(w, region), l.long.regionsDealt(a, w)
+	if s.LostUnder != a.Limit || s.Grant != nil || w.Start > l.time {
+		return
+	}
+	var room [MaxRegions]int64 // what a lowering could still be set against
+	var allRoom int64
+	openings := a.openings(a.Limit, w, regions)
+	for other := range regions {
+		if o := a.Share(w, other); other != region && o.LostUnder <= a.Limit && o.Grant == nil {
+			room[other] = max(openings[other]-o.Lost, 0)
+			allRoom += room[other]
+		}
+	}
+	units := min(s.Moved, s.Lost-max(openings[region], s.LostLately), allRoom)
+	if units <= 0 {
+		return
+	}
+	for other := range regions {
+		if part := mulDiv(units, room[other], allRoom); part > 0 {
+			o := a.Share(w, other)
+			o.Moved, o.Lost, o.LostUnder = o.Moved+part, o.Lost+part, a.Limit
+			s.Moved, s.Lost = s.Moved-part, s.Lost-part
+			l.putShare(a, other, o)
+		}
 	}
 	l.putShare(a, region, s)
 }

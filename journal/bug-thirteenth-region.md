@@ -1,0 +1,12 @@
+# A thirteenth region takes the place of one that is gone
+
+**How it showed.** Once a cluster had had twelve names of regions, the gates of another were never listed, and so could allow no limited call.
+
+**Cause.** A name kept its index for good.
+
+**Fix.** In format 8, when no index is free, a new region takes that of one which has had no gate for an hour (`Ledger.regionOf`). It inherits that region's shares of long windows, with all that was spent
+or is in doubt, just as that region's own new gates would. So no unit is dealt twice.
+
+**Test.** `TestAThirteenthRegionTakesThePlaceOfOneThatIsGone`, which failed first.
+
+**Cost.** A gate of the old region that was only cut off for that hour is not listed again until it restarts. A cluster still has at most twelve regions at once.
