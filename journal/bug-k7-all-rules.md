@@ -13,3 +13,5 @@ From format 8 the log makes the test. Before that, the keeper that takes the req
 **Test.** `TestAllTenantsRulesTogetherWeighOnlySoMuch`, in both formats. We did not fill a real gate to the bound.
 
 **Cost.** A new refusal, `failed_precondition`. The bound is fixed, so in a cluster whose rules honestly weigh more, only operators can add to them. `tollgate_keeper_rule_weight` shows the sum.
+
+**A second reader** compared the sum at keepers that restart and take snapshots, through edits and undos, and it agreed. 300,000 ordinary rules come to about a third of the lower bound.

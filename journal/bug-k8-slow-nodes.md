@@ -23,3 +23,5 @@ That alone made a new bug. Turns were given up to 12 s ahead, clients hung up fi
 **What is open.** Edits are spaced out, and none is made smaller. One of the largest size outlasts a lease by itself on nodes that are about four times slower than its estimate.
 `TestAnEditThatWouldOutlastAGatesLeaseIsNotSaved` shows that such an edit is still saved, and is expected to fail. A keeper could refuse large edits as too large while leases are low. We did not build that: the first edit would still pass,
 and the same request would be valid at one moment and not at the next. A cure needs a setting for the largest edit, or nodes that measure their own speed when they start.
+
+**A second reader** found that a gate which claims a low lease made a tenant's large revocation wait for a near turn, while later writes passed it. A revocation now asks for its turn at once, and keeps it: `TestARevocationDoesNotWaitForTheLineOfTurnsToShorten`. It still waits for the turns that were given before.

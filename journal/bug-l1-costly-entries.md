@@ -57,6 +57,10 @@ We also replayed a search in format 7, of 947 batches, on the last release's sto
 On five regions of real processes, `apply` took 10,000 tenants off a plan of 32 limits in 24 s and 667 parts, and no call of a bystander's was refused. G4's edit is now refused for its estimate, so we also sent it
 to a build that admits ten times as much. It was saved, and every region went on to decide at its version. O7's edit is accepted, and the slowest revocation beside it took 0.3 s.
 
+## What a second reader found
+
+[The second reading](bug-costly-entries-second-reading.md) tried large tenants, runs of plan edits, restarts and the last release's store. It mended six faults, and has newer figures for the search.
+
 ## Cost
 
 - **Format 8:** a field in the head, a table of overfull trails, and the log's new bounds.
@@ -66,6 +70,6 @@ to a build that admits ten times as much. It was saved, and every region went on
 
 ## What is not bounded
 
-- An edit of a plan passes every account in memory, as above.
-- A gate copies a tenant's whole record when it edits the tenant, and that is not charged for. It matters only if thousands of tenants have megabytes of limits each.
-- In format 7, tidying retires up to 100 tenants' accounts in an entry, a region's return sends all its rosters, and an older keeper admits edits by the older estimate.
+- An edit of a plan edits in memory every account that follows it, as above.
+- An operator's edit of many large tenants' rules is not charged for the merges that it may set off at gates.
+- In format 7, a sweep takes no account of the size of its tenants' own limits, tidying retires up to 100 tenants' accounts in an entry, a region's return sends all its rosters, and an older keeper admits edits by the older estimate.

@@ -12,3 +12,5 @@ generation's beginning by as much, and only the time for which the cluster has r
 **Tests.** `TestAChangeThatIsSentAgainAfterAnOutageTakesEffectOnce` and `TestAChangeThatIsSavedWhileTheTimeIsHeldIsRememberedForADay`.
 
 **Cost.** A field in the head. Ids are remembered for longer by the length of any outage. In format 7 keepers must agree with the older release, so the bug stays until `upgrade finish`.
+
+**A second reader** sent repeated ids through leaps, a time that is put back and the raising of the format, to keepers that restart. Their answers agreed.

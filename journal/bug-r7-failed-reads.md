@@ -12,3 +12,5 @@ Each now checks after each seek, so the keeper stops as it does for any other fa
 **Tests.** `TestAFailedReadStopsAKeeperOrChangesNothing` and `TestAFailedReadNeverGivesAWrongList` fail each read in turn. They fail without any one of the three checks.
 
 **Cost.** None.
+
+**A second reader** read the iterators that were added since, for usage and for sweeps. Each seeks once and has its error checked.

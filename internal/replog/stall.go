@@ -11,6 +11,8 @@ const (
 	stallSteps = 60
 	// longestEntry is well above what keepers admit into one entry.
 	longestEntry = time.Second
+	// longestTick is above the work that the log's time drives in an entry with no change.
+	longestTick = 50 * time.Millisecond
 )
 
 // afterRunningFor calls f once the process has run for about d, unless stop is called first. It counts the time in steps, so
@@ -41,6 +43,8 @@ func applyLimit(b *replica.Batch) time.Duration {
 	for _, e := range b.Entries {
 		if len(e.Payload) > 0 {
 			limit += longestEntry
+		} else {
+			limit += longestTick
 		}
 	}
 	return limit

@@ -37,3 +37,15 @@ func TestAKeeperExitsIfItsStateIsStuckAndNotIfItIsBusy(t *testing.T) {
 		})
 	}
 }
+
+// The log's time drives work too, such as retiring the accounts of a large plan's limits.
+func TestAKeeperThatCatchesUpOnManyTicksIsNotTakenToBeStuck(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		exits := make(chan int, 1)
+		l := &Log{Config: Config{Logger: quiet}, machine: &slowTape{takes: 2 * time.Minute}, exit: func(code int) { exits <- code }}
+		must(l.applyOne(&replica.Batch{Entries: make([]Entry, 4000)}))
+		if len(exits) > 0 {
+			t.Error("it exited, and would do so again over the same batch")
+		}
+	})
+}

@@ -56,6 +56,11 @@ func (w *write) outcome() (store.Result, error) {
 	return w.result, w.err
 }
 
+func (w *write) revokes() bool {
+	edit := w.command.GetEdit()
+	return w.command.GetRevokeToken() != "" || edit != nil && onlyRevokes(edit.Changes)
+}
+
 // commit puts a command in the log, and returns its outcome.
 func (s *Service) commit(ctx context.Context, c *nodev1.Command) (store.Result, error) {
 	w := &write{command: c, cost: store.Cost(c)}
@@ -111,8 +116,7 @@ func (s *Service) start(ctx context.Context, w *write) error {
 // queueEntryFor says where a write waits. A caller's revocations never share a flow with its other writes,
 // and an operator's small writes never share one with its large ones.
 func (who caller) queueEntryFor(w *write, size int) fair.Write {
-	edit := w.command.GetEdit()
-	revokes := w.command.GetRevokeToken() != "" || edit != nil && onlyRevokes(edit.Changes)
+	revokes := w.revokes()
 	if who.role == roleTenant {
 		place := fair.Write{Class: fair.TenantEdit, Flow: who.tenant, Cost: max(w.cost, time.Duration(size)*tenantByteCost)}
 		if revokes && w.cost < fewRevocationsCost {
@@ -175,6 +179,7 @@ func (s *Service) send(ctx context.Context, w *write, ticket *fair.Ticket) (stor
 
 // awaitTurn waits for a write's turn in the whole cluster, if it needs one. Turns are given seconds ahead,
 // so if the nodes have fallen behind meanwhile, the write lets its turn pass and takes a longer one.
+// A tenant's large revocation keeps its turn, since the gate that seems slow may be a thief's.
 func (s *Service) awaitTurn(ctx context.Context, w *write, ticket *fair.Ticket) error {
 	hurried := false // it has a turn that makes no allowance for slow nodes
 	ask := func() (time.Duration, error) {
@@ -183,7 +188,7 @@ func (s *Service) awaitTurn(ctx context.Context, w *write, ticket *fair.Ticket) 
 			factor = joiningFactor
 		} else if s.Cluster.Strained() {
 			factor = strainedFactor
-			if !s.awaitShortLine(ctx) {
+			if !s.awaitShortLine(ctx, w) {
 				return 0, ctx.Err()
 			}
 		}
@@ -191,7 +196,7 @@ func (s *Service) awaitTurn(ctx context.Context, w *write, ticket *fair.Ticket) 
 		return s.requestAdmission(ctx, w.cost*factor)
 	}
 	err := ticket.AwaitTurn(ctx, ask)
-	if err == nil && hurried && s.Cluster.Strained() {
+	if err == nil && hurried && !w.revokes() && s.Cluster.Strained() {
 		err = ticket.AwaitTurn(ctx, ask)
 	}
 	return err
@@ -200,11 +205,12 @@ func (s *Service) awaitTurn(ctx context.Context, w *write, ticket *fair.Ticket) 
 // awaitShortLine waits until the next free turn is near, and reports whether the client is still there. The turn of a
 // client that hangs up is wasted. So if long turns were given as far ahead as clients wait, nearly all would be.
 // Each write draws its own idea of near, so that keepers seldom ask at once. After a few rounds it asks anyway.
-func (s *Service) awaitShortLine(ctx context.Context) bool {
+// A revocation asks at once, so that no later write can pass it.
+func (s *Service) awaitShortLine(ctx context.Context, w *write) bool {
 	const rounds, leastNear = 3, 500 * time.Millisecond
 	for range rounds {
 		excess := s.Store.AdmittedAhead(time.Duration(s.Clock.Now().Wall)) - leastNear - rand.N(3*leastNear)
-		if excess <= 0 || !clock.Sleep(ctx, excess) {
+		if excess <= 0 || w.revokes() || !clock.Sleep(ctx, excess) {
 			break
 		}
 	}

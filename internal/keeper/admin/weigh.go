@@ -113,16 +113,24 @@ func (who caller) niceness() int {
 
 // cost refuses an edit that would hold up everything else for too long.
 func (s *Service) cost(c *nodev1.Command) (time.Duration, error) {
-	cost := store.Cost(c)
-	if err := s.Store.View(func(v *store.View) error { cost += v.StateCost(c, maxCost); return nil }); err != nil {
+	cost, overrun := store.Cost(c), time.Duration(0)
+	if err := s.Store.View(func(v *store.View) error {
+		if cost += v.StateCost(c, maxCost); cost <= maxCost {
+			overrun = v.Overrun(c)
+		}
+		return nil
+	}); err != nil {
 		return 0, connect.NewError(connect.CodeUnavailable, err)
 	}
 	if cost > maxCost {
 		return cost, invalid("too large: every node would take %v or more over these changes, and one request may take %v; send them in parts",
 			cost.Round(time.Millisecond), maxCost)
 	}
-	return cost, nil
+	return cost + min(overrun, maxOverrun), nil
 }
+
+// maxOverrun keeps the turn of one edit well short of the time for which others wait for theirs.
+const maxOverrun = time.Second
 
 func errTenantTooLarge() error {
 	return invalid("too large: a tenant's token may change at most 1,000 keys or 150 KiB of rules at once, and less of rules that weigh much; send them in parts")

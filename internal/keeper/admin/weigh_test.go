@@ -2,6 +2,8 @@ package admin
 
 import (
 	"context"
+	"fmt"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -9,11 +11,15 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/protobuf/proto"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/keeper/store"
+	"github.com/tollgate/tollgate/internal/replog"
+	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/sys/procs"
 )
 
@@ -69,4 +75,59 @@ func TestTenantsEditsAreWeighedOnOnlyHalfOfTheCores(t *testing.T) {
 			t.Error("it was not weighed once a core was free")
 		}
 	})
+}
+
+// withStore returns a service that has a store and no log, and a function that applies a command to that store.
+func withStore(t *testing.T) (*Service, func(*nodev1.Command)) {
+	state, err := store.Open(vfs.NewMem(), "state", slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { state.Close() })
+	index, now := uint64(0), time.Now().UnixMilli()
+	return New(Config{Store: state, Clock: clock.New(time.Second), Metrics: prometheus.NewRegistry()}), func(c *nodev1.Command) {
+		index++
+		payload, _ := proto.Marshal(c)
+		results, err := state.Apply([]replog.Entry{{Index: index, Time: now, Settled: now, Payload: payload}}, &nodev1.Position{History: 1, Index: index, Time: now})
+		if err != nil || results[0].(store.Result).Refusal != nil {
+			t.Fatal(results, err)
+		}
+	}
+}
+
+func editOf(changes ...*v1.Change) *nodev1.Command {
+	return &nodev1.Command{Kind: &nodev1.Command_Edit{Edit: &nodev1.Edit{Changes: changes}}}
+}
+
+func TestARevocationDoesNotWaitForTheLineOfTurnsToShorten(t *testing.T) {
+	s, apply := withStore(t)
+	for range 2 {
+		apply(&nodev1.Command{Kind: &nodev1.Command_AdmitNanos{AdmitNanos: int64(12 * time.Second)}})
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	if !s.awaitShortLine(ctx, &write{command: editOf(&v1.Change{Kind: &v1.Change_RevokeKey{RevokeKey: new(v1.KeyRef)}})}) {
+		t.Error("it waited")
+	}
+}
+
+// An edit of one plan cannot be sent in parts, so it is not refused for its cost. Its turn must be as long as that cost all the same.
+func TestAnEditOfAHugePlanIsAdmittedAndChargedInFull(t *testing.T) {
+	s, apply := withStore(t)
+	plan := &v1.Plan{Id: "p"}
+	put := editOf(&v1.Change{Kind: &v1.Change_PutPlan{PutPlan: plan}})
+	apply(put)
+	var tenants []*v1.Change
+	for n := range 24_000 {
+		tenants = append(tenants, &v1.Change{Kind: &v1.Change_PutTenant{PutTenant: &v1.Tenant{Id: fmt.Sprint(n), Plan: &plan.Id}}})
+	}
+	apply(editOf(tenants...))
+	for n := range 96 { // staged slots count, and one step of staging makes few accounts
+		plan.Limits = append(plan.Limits, &v1.Limit{Name: fmt.Sprint(n), Limit: 1, WindowSeconds: 1})
+	}
+	apply(&nodev1.Command{Kind: &nodev1.Command_StagePlan{StagePlan: plan}})
+	plan.Limits = nil
+	if cost, err := s.cost(put); err != nil || cost <= maxCost {
+		t.Errorf("an edit of 2.3 million accounts costs %v: %v", cost, err)
+	}
 }

@@ -72,7 +72,7 @@ func (v *View) StateCost(command *nodev1.Command, most time.Duration) (cost time
 		return 0 // a repeat must not be refused over the rules that it put itself
 	}
 	cost = v.rotationCost(tenant, e.Changes, most) + v.planCost(e.Changes, most) + v.mergeCost(tenant, e.Changes) + v.undoCost(command.Author, e)
-	if cost > most {
+	if cost += v.copyCost(e.Changes, most-cost); cost > most {
 		return cost
 	}
 	removal, pastBytes := v.removalCost(e.Changes, most-cost)

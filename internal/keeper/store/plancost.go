@@ -17,7 +17,7 @@ import (
 const (
 	accountCost    = 25 * time.Microsecond // to make or retire it
 	keptCost       = accountCost / keptPerAccount
-	slotEditedCost = 400 * time.Nanosecond // to edit it in memory
+	slotEditedCost = 250 * time.Nanosecond // to edit it in memory
 	passedCost     = 40 * time.Nanosecond  // to pass it, in the search for those that follow an edited slot
 
 	// keptPerAccount is how many of a tenant's accounts can be looked at and kept, in the time that it takes to make one.
@@ -31,9 +31,9 @@ const (
 type planWork struct {
 	matched int // accounts that are made or retired for the tenants that the edit names
 	swept   int // and for the other tenants of the plans that it gives new limits, unless those are staged first
-	kept    int // accounts of either kind that are only looked at
+	kept    int // accounts that are only looked at, for the tenants that the edit names
+	passed  int // and for those other tenants
 	unready int // the accounts that those new limits need
-	edited  int // accounts that may follow an edited slot
 	bytes   int // of the plans' rows, each of which is read and written whole
 }
 
@@ -70,9 +70,6 @@ func (r *reader) planWorkOf(e planEdit, goOn func(*planWork) bool) (w planWork) 
 		set, tenants := slotsAfter(row, p), int(row.GetTenants())
 		sets[id] = set
 		w.bytes += proto.Size(row)
-		if p != nil {
-			w.edited += tenants * len(row.GetSlots())
-		}
 		if unready := countUnready(row, p.GetLimits()); unready > 0 {
 			ready := 0
 			for _, s := range row.GetSlots() {
@@ -83,7 +80,7 @@ func (r *reader) planWorkOf(e planEdit, goOn func(*planWork) bool) (w planWork) 
 			made, retired := set.count-ready, len(row.GetSlots())-len(set.numbers)
 			w.unready += tenants * unready
 			w.swept += tenants * (made + retired)
-			w.kept += min(tenants, inlineAccounts) * ready
+			w.passed += tenants * ready
 		}
 		return set
 	}
@@ -142,16 +139,42 @@ func (v *View) planCost(changes []*tollgatev1.Change, most time.Duration) (cost 
 	if !putsPlan || cost > most {
 		return cost
 	}
-	passing := times(w.edited, slotEditedCost) + times(v.accounts, passedCost)
 	if w.unready <= inlineAccounts && (w.swept <= inlineSwept || v.Head.Format < formatOfBounds) { // otherwise it is refused until it has been staged
-		cost += times(w.swept, accountCost)
+		cost += times(w.swept, accountCost) + times(w.passed, kept)
 		for id, p := range e.plans {
 			if countUnready(v.plan(id), p.GetLimits()) > 0 && cost <= most {
 				cost += min(v.walkCost(planTenants.named(id, "")), mostInMemory/2) // the sweep steps over the tenants that have left
 			}
 		}
 	}
-	return cost + min(passing, mostInMemory)
+	return cost + min(v.memoryCost(e.plans), mostInMemory)
+}
+
+// memoryCost estimates the editing of the accounts that follow the slots of some plans, which are nil if they are deleted.
+// It supposes that every slot changes, since edits that are on their way may make it so.
+func (v *View) memoryCost(plans map[string]*tollgatev1.Plan) time.Duration {
+	cost := times(v.accounts, passedCost)
+	for id, p := range plans {
+		if row := v.plan(id); p != nil && row != nil {
+			cost += times(int(row.Tenants)*len(slices.DeleteFunc(row.Slots, isRemoved)), slotEditedCost)
+		}
+	}
+	return cost
+}
+
+// Overrun is the part of a command's cost that StateCost leaves out, because no smaller request could avoid it.
+// It is no reason to refuse the command. But later ones must wait for it, or gates would fall further behind with each.
+func (v *View) Overrun(c *nodev1.Command) time.Duration {
+	plans := map[string]*tollgatev1.Plan{}
+	for _, change := range c.GetEdit().GetChanges() {
+		if p := change.GetPutPlan(); p != nil {
+			plans[p.Id] = p
+		}
+	}
+	if len(plans) == 0 {
+		return 0
+	}
+	return max(v.memoryCost(plans)-mostInMemory, 0)
 }
 
 // stageCost is how much longer than usual a step of staging takes. Before formatOfBounds, a step visits as

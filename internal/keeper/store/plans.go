@@ -154,7 +154,7 @@ func (t *txn) vetPlans(e planEdit, changes []*tollgatev1.Change) Result {
 		return refuse(Invalid, "there would be %d plans, and there may be %d: give a tenant that is special limits of its own", total, maxPlans)
 	case int(t.head.Slots)+slots > policy.MaxSlot:
 		return refuseNoSlots()
-	case accounts > inlineAccounts, t.boundsEntries() && work.swept > inlineSwept:
+	case accounts > inlineAccounts, t.boundsEntries() && work.swept > inlineSwept, t.sweepsTooManyBytes(e):
 		return refuse(Unstaged, "the tenants of a plan are still being given the accounts of its new limits: send this again, with the same id")
 	case t.boundsEntries() && work.matched > maxMatched: // plans have grown since a keeper estimated its cost
 		return refuse(Invalid, "too large: these changes would make or retire over %d accounts of plans' limits; send them in parts", maxMatched)

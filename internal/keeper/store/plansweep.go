@@ -47,7 +47,7 @@ func (t *txn) stagePlan(p *tollgatev1.Plan) Result {
 	}
 	step := max(stageAccounts/lacking, 1)
 	if t.boundsEntries() {
-		step = sweepStep(row)
+		step = t.stepWithinBytes(p.Id, sweepStep(row))
 	}
 	left := t.sweep(p.Id, row, step, nil, u)
 	row.StagedAt = t.entry.Time
@@ -64,6 +64,24 @@ func unslotted(row *nodev1.PlanRow, limits []*tollgatev1.Limit) []*tollgatev1.Li
 
 // sweepStep returns how many of a plan's tenants one entry may visit.
 func sweepStep(row *nodev1.PlanRow) int { return max(stageAccounts/max(sweepWork(row), 1), 1) }
+
+// stepWithinBytes cuts the next step of a plan's sweep short at the tenant that takes it over sweptBytes.
+func (t *txn) stepWithinBytes(plan string, step int) int {
+	if !t.boundsSweptBytes() {
+		return step
+	}
+	prefix, at := planTenants.named(plan, ""), new(nodev1.PlanSweep)
+	t.read(planSweeps.row([]byte(plan)), at)
+	tenants, bytes := 0, 0
+	t.scan(planTenants.named(plan, at.After+"\x00"), prefixEnd(prefix), func(key, _ []byte) bool {
+		tenants++
+		if bytes += t.bytesToSweep(string(key[len(prefix):])); bytes > sweptBytes {
+			step = tenants
+		}
+		return tenants < step
+	})
+	return step
+}
 
 func (t *txn) restartSweep(plan string) { t.put(planSweeps.row([]byte(plan)), new(nodev1.PlanSweep)) }
 

@@ -156,12 +156,8 @@ func (s *Spender) followShares(updates []*nodev1.LedgerUpdate) {
 		for _, row := range u.Accounts {
 			s.refreshAccount(row.Id)
 		}
-		if slots := ledger.SlotsOf(u.Slots, s.epoch); len(slots) > 0 {
-			for a := range s.long.Accounts(0) {
-				if _, ok := slots[a.Slot]; ok {
-					s.refreshAccount(a.ID)
-				}
-			}
+		for a := range s.long.Following(ledger.SlotsOf(u.Slots, s.epoch)) {
+			s.refreshAccount(a.ID)
 		}
 		for _, row := range u.Long.GetTerms() {
 			s.refreshAccount(row.Account)

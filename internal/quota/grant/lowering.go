@@ -56,9 +56,9 @@ func (t *Table) followEdit(a *account, before int64) {
 // Unsettled reports whether the gate is in debt, withholds units or has draws that are rounded down, in a window of an account that is in use.
 func (t *Table) Unsettled(id uint32) (unsettled bool) {
 	a := t.account(id)
-	a.mu.Lock()
-	defer a.mu.Unlock()
 	if t.settles(a) {
+		a.mu.Lock()
+		defer a.mu.Unlock()
 		t.inUse(a, func(b *balance) {
 			unsettled = unsettled || b.units < 0 && !a.shadow || a.awardOf(b.number).withheld > 0 || t.roundsDraws(a, b)
 		})

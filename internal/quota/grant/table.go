@@ -53,8 +53,9 @@ type Table struct {
 
 	_ [64]byte // keeps the rest, which is often written, off the cache line that every charge reads
 
-	throttle    time.Duration // see SetThrottle; only the holder uses it
-	short, long attentionList // the accounts that wait for the holder, and for the spender
+	followers   ledger.Followers // only the holder uses it
+	throttle    time.Duration    // see SetThrottle; only the holder uses it
+	short, long attentionList    // the accounts that wait for the holder, and for the spender
 }
 
 const (
@@ -241,7 +242,7 @@ func (t *Table) Apply(u *nodev1.LedgerUpdate) {
 		} else if u.Epoch != nil {
 			unedited = terms.UneditedFrom(ledger.Time(u.EditsFrom))
 		}
-		t.setTerms(terms, unedited)
+		t.setTerms(&terms, unedited)
 	}
 	// A roster may give this gate a seat in a reserve. Calls must not see that before the draws which came first.
 	t.deal.Store(deal)
@@ -254,11 +255,12 @@ func (t *Table) Apply(u *nodev1.LedgerUpdate) {
 
 // setTerms gives an account its latest row of the ledger. If the ID now stands for another limit, the account starts afresh.
 // The row of a snapshot may come after edits that the gate has not seen. For a bucket, unedited is then a time after all of those.
-func (t *Table) setTerms(terms ledger.Account, unedited ledger.Time) {
+func (t *Table) setTerms(terms *ledger.Account, unedited ledger.Time) {
 	for terms.ID >= t.Len() {
 		chunks := append(*t.chunks.Load(), new(chunk)) // readers of the old slice never look past its length
 		t.chunks.Store(&chunks)
 	}
+	t.followers.Set(terms.ID, terms.Slot)
 	a := t.account(terms.ID)
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -268,7 +270,7 @@ func (t *Table) setTerms(terms ledger.Account, unedited ledger.Time) {
 		a.backlog = 0
 		a.awake = false
 	} else if a.isBucket {
-		t.editBucket(a, &terms)
+		t.editBucket(a, terms)
 	} else if terms.Period.Long() && terms.Limit < a.limit {
 		a.dropUnits()
 	}
@@ -279,7 +281,7 @@ func (t *Table) setTerms(terms ledger.Account, unedited ledger.Time) {
 	}
 	before, edited := a.limit, terms.Created == a.terms.Created && terms.Most() != a.limit
 	a.isBucket = terms.Bucket.Burst != 0
-	a.terms = terms
+	a.terms = *terms
 	a.limit, a.cost = terms.Most(), terms.Cost
 	a.period, a.shadow = terms.Period, terms.Shadow
 	a.usualFrom = 0
@@ -291,16 +293,14 @@ func (t *Table) setTerms(terms ledger.Account, unedited ledger.Time) {
 	}
 }
 
-// FollowSlot gives an account the terms of its slot, if that is among the given ones, and reports whether it is.
-func (t *Table) FollowSlot(id uint32, slots ledger.Slots) bool {
-	a := t.account(id)
-	terms, ok := slots[a.terms.Slot]
-	if ok {
-		edited := a.terms
-		edited.Take(terms)
-		t.setTerms(edited, 0)
-	}
-	return ok
+// Followers says which slot each account follows. It is good until the next Apply.
+func (t *Table) Followers() ledger.Followers { return t.followers }
+
+// FollowSlot gives an account the terms of its slot, which must be among the given ones.
+func (t *Table) FollowSlot(id uint32, slots ledger.Slots) {
+	edited := t.account(id).terms
+	edited.Take(slots[edited.Slot])
+	t.setTerms(&edited, 0)
 }
 
 // dropBalances drops the account's units. That is safe only when no window of theirs can be dealt again.

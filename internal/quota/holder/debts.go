@@ -31,7 +31,7 @@ func (h *Holder) beginSettling(id uint32) {
 
 // settle takes one step.
 func (h *Holder) settle(terms *ledger.Account) {
-	account := &h.accounts[terms.ID]
+	account := h.accounts[terms.ID]
 	if terms.ID < h.handedOver || !h.table.Unsettled(terms.ID) {
 		return
 	}

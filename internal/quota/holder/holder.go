@@ -57,7 +57,7 @@ type Holder struct {
 	// generation rises whenever a neighbour is added or removed, which makes every shareView's gates out of date.
 	generation int
 
-	accounts []accountState // by ID, and as long as the table
+	accounts []*accountState // by ID, and as long as the table
 	queue    grant.Queue    // what Work has yet to attend to, of the accounts that it last took from the table
 	timers   [timerKinds]timer
 	// waiting has an entry for each window that a call waits for. Whoever deletes an entry closes its channel.
@@ -154,7 +154,10 @@ func (h *Holder) Apply(u *nodev1.LedgerUpdate, now clock.Instant) {
 	}
 	h.table.Apply(u)
 	if more := int(h.table.Len()) - len(h.accounts); more > 0 {
-		h.accounts = append(h.accounts, make([]accountState, more)...)
+		block := make([]accountState, more) // to grow one slice of millions would hold up the feed and the calls for most of a second
+		for i := range block {
+			h.accounts = append(h.accounts, &block[i])
+		}
 	}
 	if h.table.Deal().Epoch != epoch {
 		h.enterEpoch()
@@ -257,7 +260,7 @@ func (h *Holder) adoptRoster(r *ledger.Roster) {
 // dropShares forgets the accounts that another gate now holds, or every gate would in time have a view of them all.
 func (h *Holder) dropShares() {
 	for id := range h.accounts {
-		if t := &h.accounts[id]; t.share != nil && h.roster.Holder(h.me.Region, t.share.terms.Shard) != h.me {
+		if t := h.accounts[id]; t.share != nil && h.roster.Holder(h.me.Region, t.share.terms.Shard) != h.me {
 			t.share = nil
 		}
 	}

@@ -117,7 +117,7 @@ func (h *Holder) report(holder *neighbour, terms *ledger.Account, w ledger.Windo
 // reportAndReturn is report, with up to so many units that the holder has recalled.
 func (h *Holder) reportAndReturn(holder *neighbour, terms *ledger.Account, w ledger.Window, need, units int64) {
 	h.effort.Look()
-	account := &h.accounts[terms.ID]
+	account := h.accounts[terms.ID]
 	holding := h.table.Holding(terms.ID, w)
 	units = max(min(units, holding.Units), 0)
 	if holder.leaving || h.overdue(holder.gate) {
@@ -157,7 +157,7 @@ func (h *Holder) takeOrder(from *neighbour, terms *ledger.Account, w ledger.Wind
 
 // review considers an account's steady demand. It comes round every few seconds until the calls stop.
 func (h *Holder) review(terms *ledger.Account) {
-	account := &h.accounts[terms.ID]
+	account := h.accounts[terms.ID]
 	demand := h.table.Demand(terms.ID, h.now)
 	h.tally.Note(terms, demand)
 	if holder := h.holderOf(terms); holder == h.neighbours[self] {

@@ -1,6 +1,8 @@
 package holder
 
 import (
+	"slices"
+
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 )
@@ -9,15 +11,17 @@ import (
 // the account to go on from, or zero after the last. Apply leaves the slots to this, so that calls can
 // reach the holder between its steps. It must have ended before the next update is applied.
 func (h *Holder) EditSlots(slots ledger.Slots, from uint32, now clock.Instant) (next uint32) {
-	const accountsAtOnce = 1024
-	h.now = now
-	for next = from; next < min(from+accountsAtOnce, h.table.Len()); next++ {
-		if !h.table.FollowSlot(next, slots) {
-			continue
+	const accountsAtOnce, fetchedAhead = 1024, 3
+	h.now, next = now, min(from+accountsAtOnce, h.table.Len())
+	ids := slices.AppendSeq(make([]uint32, 0, accountsAtOnce), h.table.Followers().Of(slots, from, next))
+	for i, id := range ids {
+		if i+fetchedAhead < len(ids) {
+			h.table.PrefetchWhole(ids[i+fetchedAhead])
 		}
-		h.beginSettling(next)
-		if h.accounts[next].share != nil {
-			h.accounts[next].share.ends = [viewedWindows]ledger.Time{} // what it knew of others' balances no longer holds
+		h.table.FollowSlot(id, slots)
+		h.beginSettling(id)
+		if h.accounts[id].share != nil {
+			h.accounts[id].share.ends = [viewedWindows]ledger.Time{} // what it knew of others' balances no longer holds
 		}
 	}
 	return next % max(h.table.Len(), 1)

@@ -23,7 +23,7 @@ func (h *Holder) prefetchAccounts(ids []uint32) {
 	known := func(id uint32) bool { return int64(id) < int64(len(h.accounts)) }
 	for _, id := range ids {
 		if known(id) {
-			prefetch.Value(&h.accounts[id])
+			prefetch.Value(h.accounts[id])
 			h.table.PrefetchWhole(id)
 		}
 	}

@@ -72,7 +72,7 @@ type regionWindow struct {
 
 // shareOf returns the holder's view of an account, and starts one if need be.
 func (h *Holder) shareOf(terms *ledger.Account) *shareView {
-	account := &h.accounts[terms.ID]
+	account := h.accounts[terms.ID]
 	if account.share == nil {
 		account.share = &shareView{terms: terms, generation: -1}
 	}

@@ -132,25 +132,21 @@ func (l *Ledger) recordEdit(a *Account, t Terms) {
 
 // recordSlotEdits writes into some slots what must be remembered of their edits. The accounts still have the old terms.
 func (l *Ledger) recordSlotEdits(slots []*nodev1.Slot) {
-	waiting := map[uint32]*nodev1.Slot{}
+	waiting, numbered := Slots{}, map[uint32]*nodev1.Slot{}
 	for _, s := range slots {
 		if t := TermsOf(s.Limit); t.Bucket.Burst != 0 || l.keepsEdits(&Account{Period: t.Period}) {
-			waiting[s.Number] = s
+			waiting[s.Number], numbered[s.Number] = t, s
 		}
 	}
-	for i := 0; i < len(l.accounts) && len(waiting) > 0; i++ {
-		a := l.accounts[i]
-		s := waiting[a.Slot]
-		if s == nil {
-			continue
-		}
-		e, t, w := a.slotEdits, TermsOf(s.Limit), a.Period.At(l.time)
+	for id := range l.followers.Of(waiting, 0, l.NextID()) {
+		a := l.accounts[id]
+		e, t, w := a.slotEdits, waiting[a.Slot], a.Period.At(l.time)
 		if l.editsBucket(a, t) {
 			e.lowered = l.time
 		} else if l.keepsEdits(a) {
 			e = l.afterEdit(e, w, max(a.Limit, e.ceilingOf(w)), a.Limit, t.Limit)
 		}
-		s.Edits = e.row(l.deal.Epoch)
+		numbered[a.Slot].Edits = e.row(l.deal.Epoch)
 		delete(waiting, a.Slot)
 	}
 }

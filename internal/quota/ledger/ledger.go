@@ -24,9 +24,10 @@ import (
 // A Ledger is deterministic: every keeper that applies the same entries has the same one.
 // It is not safe for concurrent use.
 type Ledger struct {
-	deal     *Deal      // replaced at each change and never edited, since a Summary shares it
-	accounts []*Account // by ID; one whose Period is zero does not exist
-	spare    []Account  // for addAccount to give out
+	deal      *Deal      // replaced at each change and never edited, since a Summary shares it
+	accounts  []*Account // by ID; one whose Period is zero does not exist
+	spare     []Account  // for addAccount to give out
+	followers Followers  // publish and Load keep it in step with accounts
 
 	index  uint64 // of the entry being applied
 	writer string // the keeper that wrote it
@@ -206,6 +207,7 @@ func (l *Ledger) Delete(id uint32) (retires Time) {
 func (l *Ledger) publish(a *Account) {
 	l.dirty[rowKey{accountRow, uint64(a.ID)}] = true
 	l.update.Accounts = append(l.update.Accounts, a.row(l.deal.Epoch))
+	l.followers.Set(a.ID, a.Slot)
 	l.putLong(a)
 }
 

@@ -42,6 +42,8 @@ type Long struct {
 	// accounts is indexed by ID, and is nil where the windows are not long. count is how many are not nil.
 	accounts []*LongAccount
 	count    int
+	// followers is in step with the accounts that are not nil.
+	followers Followers
 	// slots holds the last lowering of each plan's limit, by the number of its slot (lowering.go).
 	slots map[uint32]*nodev1.LongTermsRow
 	// periods holds every long period that any account has had.
@@ -111,12 +113,18 @@ func (l *Long) Apply(u *nodev1.LedgerUpdate) {
 
 // takeSlots gives the accounts that follow some slots their new terms.
 func (l *Long) takeSlots(slots Slots) {
-	if len(slots) == 0 {
-		return
+	for a := range l.Following(slots) {
+		a.Take(slots[l.followers[a.ID]])
 	}
-	for a := range l.Accounts(0) {
-		if t, ok := slots[a.Slot]; ok {
-			a.Take(t)
+}
+
+// Following yields the accounts with long windows that follow some slots, in order of ID.
+func (l *Long) Following(slots Slots) iter.Seq[*LongAccount] {
+	return func(yield func(*LongAccount) bool) {
+		for id := range l.followers.Of(slots, 0, l.IDs()) {
+			if a := l.accounts[id]; a != nil && !yield(a) {
+				return
+			}
 		}
 	}
 }
@@ -171,6 +179,7 @@ func (l *Long) putAccount(a Account) {
 		l.count++
 	}
 	l.accounts[a.ID].Account = a
+	l.followers.Set(a.ID, a.Slot)
 	if !slices.Contains(l.periods, a.Period) {
 		l.periods = append(l.periods, a.Period)
 	}

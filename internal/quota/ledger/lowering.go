@@ -1,6 +1,10 @@
 package ledger
 
-import nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+import (
+	"maps"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+)
 
 // A long window must remember that its limit was once higher, because gates that died with their broker may have spent
 // their region's share of that higher limit. What it remembers is a ceiling: a limit that no gate's has been above.
@@ -45,13 +49,13 @@ func (l *Ledger) rememberCeiling(a *LongAccount, next *Account) {
 
 // rememberSlots is like rememberCeiling, for all the accounts that follow some slots.
 func (l *Ledger) rememberSlots(slots Slots) {
-	seen := map[uint32]bool{}
-	for a := range l.long.Accounts(0) {
-		next, ok := slots[a.Slot]
-		if !ok || next.Limit >= a.Limit || seen[a.Slot] {
+	waiting := maps.Clone(slots)
+	maps.DeleteFunc(waiting, func(_ uint32, t Terms) bool { return !t.Period.Long() })
+	for a := range l.long.Following(waiting) {
+		delete(waiting, a.Slot) // its accounts all have one limit
+		if slots[a.Slot].Limit >= a.Limit {
 			continue
 		}
-		seen[a.Slot] = true
 		ceiling := max(a.Limit, ceilingOf(l.long.slots[a.Slot], l.long.oldestWindow(a)))
 		row := &nodev1.LongTermsRow{Slot: a.Slot, Lowered: int64(l.time), Ceiling: ceiling}
 		if l.long.InFormat6() {

@@ -166,6 +166,7 @@ func (l *Ledger) Load(value []byte) error {
 			l.addAccount(Account{})
 		}
 		l.addAccount(a)
+		l.followers.Set(a.ID, a.Slot)
 		if !a.Latest().Sealed() {
 			l.unsealed = append(l.unsealed, a.ID)
 		}

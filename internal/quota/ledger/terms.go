@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"iter"
+
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 )
@@ -78,6 +80,29 @@ func (s Slots) Resolve(row *nodev1.AccountRow, epoch uint64) *nodev1.AccountRow 
 	return a.row(epoch)
 }
 
+// Followers holds the slot that each account follows, by ID. Accounts are large, so to read millions of them for an edit
+// of one small plan would take a third of a second.
+type Followers []uint32
+
+// Set records the slot of an account, which may be zero.
+func (f *Followers) Set(id, slot uint32) {
+	if grown := int(id) + 1 - len(*f); grown > 0 {
+		*f = append(*f, make([]uint32, grown)...)
+	}
+	(*f)[id] = slot
+}
+
+// Of yields the IDs in [from, to) of the accounts that follow some slots, in order. A slot may be deleted from the map meanwhile.
+func (f Followers) Of(slots Slots, from, to uint32) iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		for id := from; id < min(to, uint32(len(f))) && len(slots) > 0; id++ {
+			if _, ok := slots[f[id]]; ok && !yield(id) {
+				return
+			}
+		}
+	}
+}
+
 // EditSlots is Edit for every account that follows one of some slots. It must come before any Edit
 // of the same entry that makes an account follow them. It sets the slots' Edits, which the caller must save with them.
 func (l *Ledger) EditSlots(slots []*nodev1.Slot) {
@@ -93,14 +118,8 @@ func (l *Ledger) EditSlots(slots []*nodev1.Slot) {
 
 // ResolveSlots gives the accounts that Load has read the present terms of their slots.
 func (l *Ledger) ResolveSlots(slots Slots) {
-	if len(slots) == 0 {
-		return
-	}
 	l.long.takeSlots(slots)
-	for i := range l.accounts {
-		a := l.accounts[i]
-		if t, ok := slots[a.Slot]; ok {
-			a.Take(t)
-		}
+	for id := range l.followers.Of(slots, 0, l.NextID()) {
+		l.accounts[id].Take(slots[l.followers[id]])
 	}
 }
