@@ -16,6 +16,7 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/policy"
+	"github.com/tollgate/tollgate/internal/quota/broker"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/holder"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
@@ -30,6 +31,7 @@ type follower struct {
 	policy *policy.Policy
 	table  *grant.Table
 	holder *holder.Holder
+	long   *broker.Node
 	at     uint64
 }
 
@@ -37,7 +39,7 @@ type follower struct {
 func (r *rig) follower() *follower {
 	f := &follower{rig: r, policy: policy.New(policy.Sizes{}), table: grant.New(1, time.Millisecond)}
 	r.t.Cleanup(f.policy.Close)
-	f.holder = holder.New(f.table, &tuning.Default)
+	f.holder, f.long = holder.New(f.table, &tuning.Default), broker.NewGate("a/gate", f.table, nil)
 	var parts []*nodev1.LedgerUpdate
 	r.view(func(v *View) {
 		f.at = v.FeedIndex()
@@ -54,6 +56,7 @@ func (r *rig) follower() *follower {
 		}))
 	})
 	f.holder.Install(parts, clock.Instant{})
+	f.long.Install(parts, clock.Instant{})
 	return f
 }
 
@@ -88,6 +91,7 @@ func (f *follower) catchUp() (took feeding) {
 				for next, more := uint32(0), len(slots) > 0; more; more = next != 0 {
 					step(func() { next = f.holder.EditSlots(slots, next, clock.Instant{}) })
 				}
+				step(func() { f.long.Apply(m.Ledger, clock.Instant{}) })
 			}
 			if m.GetUpdate() != nil {
 				must(f.t, f.policy.Apply(m.GetUpdate()))

@@ -299,7 +299,8 @@ func (t *Table) Followers() ledger.Followers { return t.followers }
 // FollowSlot gives an account the terms of its slot, which must be among the given ones.
 func (t *Table) FollowSlot(id uint32, slots ledger.Slots) {
 	edited := t.account(id).terms
-	edited.Take(slots[edited.Slot])
+	terms := slots[edited.Slot]
+	edited.Take(terms)
 	t.setTerms(&edited, 0)
 }
 

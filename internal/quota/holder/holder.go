@@ -58,7 +58,7 @@ type Holder struct {
 	generation int
 
 	accounts []*accountState // by ID, and as long as the table
-	queue    grant.Queue    // what Work has yet to attend to, of the accounts that it last took from the table
+	queue    grant.Queue     // what Work has yet to attend to, of the accounts that it last took from the table
 	timers   [timerKinds]timer
 	// waiting has an entry for each window that a call waits for. Whoever deletes an entry closes its channel.
 	waiting map[windowKey]*waiters
