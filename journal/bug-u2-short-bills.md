@@ -14,3 +14,5 @@ The command also fails if an older keeper names a silent one.
 `TestUsageCountsOnceThroughRepeatsStopsAndBadDisks` read a bill while one keeper was stopped. It now allows a partial one there, and expects the same count.
 
 **Cost.** Bills are refused in faults that used to give a warning. Each page takes a round trip more. The admin API has `allowPartial` and `partial`.
+
+**A second reader** tried restores, silent keepers and silent gates. The first two held, and [the last did not](bug-usage-silent-gate.md).

@@ -12,7 +12,7 @@ A gate that was cut off lost everything in a crash (K11). A gate's folder under 
 - A version of a sheet is a draft until the store names it, and only then gets its plain name. So a plain file always counts, and keepers copy and adopt such files as freely as before. That is how an upgrade, a restore and a folder that is put back keep their history.
 - A sheet ends with the last part of each stream that it has, and adoption raises the store's numbers to those. Otherwise a gate that missed a receipt would be counted twice after a restore.
 - After a refusal the writer goes back to the version that the store has. After an unknown outcome it never writes those sheets again, since either guess could be wrong.
-- Gates say how far they have reported, and keepers record the gates that hold leases and say nothing. A bill waits for both. One that is quiet for two minutes beside a healthy keeper is taken to have crashed, since nothing can tell that from a pause.
+- Gates say how far they have reported, and keepers record the gates that hold leases and say nothing. A bill waits for both. [A silent gate](bug-usage-silent-gate.md) is waited for unless it was seen to crash.
 - Adoption waits until a majority of regions has the file. `tollgate usage --write-off` gives up a file or a node that will not return.
 
 We did not put the counts themselves in the log, which would add a megabyte a second to it at full size, and 5 GB to every snapshot.
@@ -25,5 +25,10 @@ Each keeper adds an entry to the log every 4 to 30 s, even when idle, and an idl
 No count is entered without a majority of regions. After a gate's crash, unless it starts again, bills for the present period are refused from one minute after it until two.
 After a restore with no copy of the folder, the missing files must be written off.
 
-**What is left.** A cluster still in format 7 has only the fixes that [the other pages](bug-u4-unsaved-reports.md) describe. A folder that is put back only after gates have reported to a restored cluster can double the parts whose receipts were lost.
-A gate whose backlog passes 64 MiB keeps later counts only in memory until it stops.
+**What is left.** A cluster still in format 7 has only the fixes that [the other pages](bug-u4-unsaved-reports.md) describe. [Two cases are open](bug-u26-usage-left-open.md).
+
+**A second reader** went through refusals and unknown outcomes, drafts across a vouch and a change of era, adoption and write-offs, and found no count lost or doubled there.
+What was broken is in [the page on silent gates](bug-usage-silent-gate.md) and in [that of faults found by reading](bug-usage-found-by-reading.md).
+K11 also came back once a gate's backlog was full, which takes about six minutes if 120,000 tenants call and no keeper can enter parts. Later counts added up only in memory.
+Those sums now go to the disk too, as parts that are rewritten until there is room to send them (`TestACrashLosesOnlyTheLastSecondsOfAGateWhoseBacklogIsFull`). That costs up to 128 small syncs in a round.
+If a copy of the folder is started beside its gate just then, the older version of a part may be the one that counts.

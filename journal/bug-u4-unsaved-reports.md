@@ -12,3 +12,5 @@ A keeper refuses reports while its last save has failed, and so gates go elsewhe
 **Tests.** `TestAKeeperThatCannotSaveAReportRefusesIt` and `TestAReportThatWasTakenOutlivesACrashAndCountsOnce`.
 
 **Cost.** One synced write for each report. An older release ignores these files, so stop a keeper cleanly before you go back to one.
+
+**A second reader** read the records' replay against old disks, repeated starts and failed saves, and found nothing.

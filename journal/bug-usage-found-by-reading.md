@@ -9,5 +9,7 @@
 | A slow copy of a running keeper's folder lacked the whole of today. | `docs/usage.md` now says to link the files first. | None |
 | Mixed copies lost last uses, and a start deleted a damaged file in silence. | See [damaged files](bug-u11-damaged-files.md). | There |
 | A removed keeper took reports that nobody copied. | It cannot enter a part, so gates keep them. It refuses reports with tickets if it knows of its removal. | None |
+| A gate with a wrong clock could set a key's last use years ahead, and no later use replaced that. | A keeper takes such a use as today's. One that is in a file already shows as unknown. | `TestAGateWithAWrongClockCannotSetALastUseInTheFuture` |
+| A stolen key that always kept one late part waiting made new files at every turn, and was charged only for the first. | A part is charged as new files once a turn has had the one before it. | `TestEveryFileThatALatePartMakesIsCharged` |
 
 **Cost.** A stop waits up to 10 s for another keeper to take the last uses.

@@ -239,7 +239,14 @@ func (r *reporter) enqueueRows() { r.queue = append(r.queue, r.packRows()...) }
 
 // sealRows makes parts of unreported. While the backlog is full the rows stay where they are, and take less room, since they add up there.
 func (r *reporter) sealRows(last bool) {
-	if last || !r.backlog.isFull() {
+	switch full := r.backlog.isFull() && !last; {
+	case full:
+		r.backlog.keepSums(r.unreported)
+	case len(r.backlog.sumHours) > 0:
+		r.backlog.keepSums(r.unreported)
+		r.backlog.sealSums()
+		clear(r.unreported)
+	default:
 		r.backlog.add(r.packRows())
 	}
 }

@@ -192,3 +192,40 @@ func TestAGateKeepsAPartUntilItIsEntered(t *testing.T) {
 		t.Errorf("the keeper that holds a part is sent %v, and another %v", near, far)
 	}
 }
+
+// The gate goes on deciding while no keeper can enter its parts, as when three regions' disks are full.
+func TestACrashLosesOnlyTheLastSecondsOfAGateWhoseBacklogIsFull(t *testing.T) {
+	b, dir := newBench(t, config.Gate{}), t.TempDir()
+	r := newReporter(b.Gate, dir)
+	for rows := make([]byte, reportBytes); !r.backlog.isFull(); {
+		r.backlog.add([]*nodev1.UsageReport{{Rows: rows}})
+	}
+	for _, p := range r.backlog.list() { // to spare the test 64 MiB of writes
+		r.backlog.onDisk[partName(p)] = p
+	}
+	filled, want := r.backlog.made, uint64(0)
+	call := func(tenant string, hour usage.Hour, calls uint64) {
+		c := r.unreported[tenantHour{tenant, hour}]
+		c.Allowed, want = c.Allowed+calls, want+calls
+		r.unreported[tenantHour{tenant, hour}] = c
+		r.sealRows(false)
+		if b.must(r.backlog.write()); callsIn(b, dir) != want {
+			t.Errorf("the disk has %d calls of %d", callsIn(b, dir), want)
+		}
+	}
+	call("acme", 5, 1)
+	call("acme", 5, 10)
+	call("other", 5, 100)
+	call("acme", 4, 1000)
+	if sent := r.backlog.list(); sent[len(sent)-1].Number != filled {
+		t.Error("a part that may yet change can be sent")
+	}
+
+	entered := []*nodev1.UsageMark{{Stream: r.backlog.stream, Number: filled}}
+	r.backlog.hear("home/keeper", &nodev1.UsageReceipt{Entered: entered, Held: entered})
+	call("acme", 5, 10_000)
+	call("acme", 5, 100_000)
+	if report, whole := r.backlog.next("home/keeper"); !whole || len(report.Parts) != 4 || len(r.unreported) > 0 {
+		t.Errorf("once there is room the gate sends %v, and keeps %v", report, r.unreported)
+	}
+}

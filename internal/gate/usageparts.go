@@ -34,6 +34,8 @@ const (
 
 	// maxBacklogBytes, with partOverhead for each part, is a day of parts if few tenants call.
 	maxBacklogBytes, partOverhead = 64 << 20, 1 << 10
+	// sumShards keeps a part of sums within one report, even if a million tenants with the longest names call in one hour.
+	sumShards = 128
 	// streamsInReport is less than a keeper takes. A gate has a stream for each start since it last reached one.
 	streamsInReport = 512
 
@@ -41,7 +43,7 @@ const (
 	enteredPoll = 100 * time.Millisecond
 )
 
-// A backlog keeps a gate's counts, as numbered parts, until the log has them. A part never changes, and the log takes
+// A backlog keeps a gate's counts, as numbered parts, until the log has them. A part that may be sent never changes, and the log takes
 // each number of a stream once. So it does not matter how often a part is sent, to which keeper, or from which copy of the disk.
 type backlog struct {
 	dir     string // empty if the gate has no disk
@@ -53,15 +55,18 @@ type backlog struct {
 	// The reporter's goroutine has these to itself.
 	stream, made uint64
 	held         map[string]map[uint64]uint64 // how far each keeper last said that it has each stream
+	sumHours     []usage.Hour                 // of sums, in the order in which they came
+	sumCalls     map[uint64]uint64            // in each part of sums, by its number
 
-	mu    sync.Mutex          // guards parts
-	parts []*nodev1.UsagePart // by stream, and in order; this start's come last
+	mu    sync.Mutex                   // guards parts and sums
+	sums  map[uint64]*nodev1.UsagePart // by number; as keepSums has it
+	parts []*nodev1.UsagePart          // by stream, and in order; this start's come last
 
-	onDisk map[string]bool // by name; only the goroutine of keepOnDisk uses it
+	onDisk map[string]*nodev1.UsagePart // by name; only the goroutine of keepOnDisk uses it
 }
 
 func newBacklog(data string, log *slog.Logger) *backlog {
-	b := &backlog{log: log, changed: make(chan struct{}, 1), stream: rand.Uint64(), held: map[string]map[uint64]uint64{}, onDisk: map[string]bool{}}
+	b := &backlog{log: log, changed: make(chan struct{}, 1), stream: rand.Uint64(), held: map[string]map[uint64]uint64{}, onDisk: map[string]*nodev1.UsagePart{}}
 	if data != "" {
 		b.dir = filepath.Join(data, backlogDir)
 	}
@@ -109,6 +114,42 @@ func (b *backlog) add(reports []*nodev1.UsageReport) {
 	})
 }
 
+// keepSums puts on the disk the rows that are adding up while the backlog is full, as the parts that they will become.
+// Those are rewritten, and are not sent until sealSums or the next start. A row is always in the part of the same number,
+// so no mixture of their versions counts a call twice.
+func (b *backlog) keepSums(rows map[tenantHour]usage.Counts) {
+	sums, calls := map[uint64]*nodev1.UsagePart{}, map[uint64]uint64{}
+	for row, c := range rows {
+		if !slices.Contains(b.sumHours, row.hour) {
+			b.sumHours = append(b.sumHours, row.hour)
+		}
+		n := b.made + 1 + uint64(slices.Index(b.sumHours, row.hour))*sumShards + uint64(crc32.ChecksumIEEE([]byte(row.tenant))%sumShards)
+		if sums[n] == nil {
+			sums[n] = &nodev1.UsagePart{Stream: b.stream, Number: n, Hour: int64(row.hour)}
+		}
+		sums[n].Rows = usage.AppendRow(sums[n].Rows, row.tenant, c)
+		calls[n] += c.Allowed + c.Denied + c.Limited
+	}
+	b.change(func() {
+		for n, p := range b.sums {
+			if calls[n] == b.sumCalls[n] { // so it need not be written again
+				sums[n] = p
+			}
+		}
+		b.sums, b.sumCalls = sums, calls
+	})
+}
+
+// sealSums lets the parts of sums be sent.
+func (b *backlog) sealSums() {
+	b.change(func() {
+		for _, n := range slices.Sorted(maps.Keys(b.sums)) {
+			b.parts, b.made = append(b.parts, b.sums[n]), n
+		}
+		b.sums, b.sumCalls, b.sumHours = nil, nil, nil
+	})
+}
+
 // load takes up the parts that earlier starts left, and reports whether any of those made parts.
 func (b *backlog) load() (used bool) {
 	if b.dir == "" {
@@ -122,7 +163,7 @@ func (b *backlog) load() (used bool) {
 		switch body := data[:max(len(data)-crc32.Size, 0)]; {
 		case strings.HasSuffix(path, ".damaged"):
 		case err == nil && bytes.Equal(data, withChecksum(body)) && proto.Unmarshal(body, p) == nil && partName(p) == e.Name():
-			parts, b.onDisk[e.Name()] = append(parts, p), true
+			parts, b.onDisk[e.Name()] = append(parts, p), p
 		case strings.HasSuffix(path, atomicfile.Suffix):
 			_ = os.Remove(path)
 		default:
@@ -185,7 +226,9 @@ func (b *backlog) write() error {
 			return err
 		}
 	}
-	parts, entered := b.list(), maps.Clone(b.onDisk)
+	b.mu.Lock()
+	parts, entered := slices.AppendSeq(slices.Clone(b.parts), maps.Values(b.sums)), maps.Clone(b.onDisk)
+	b.mu.Unlock()
 	for _, p := range parts {
 		delete(entered, partName(p))
 	}
@@ -194,14 +237,14 @@ func (b *backlog) write() error {
 		delete(b.onDisk, name)
 	}
 	for _, p := range parts {
-		if b.onDisk[partName(p)] {
+		if b.onDisk[partName(p)] == p {
 			continue
 		}
 		data, err := proto.Marshal(p)
 		if err = cmp.Or(err, atomicfile.WriteSynced(filepath.Join(b.dir, partName(p)), withChecksum(data))); err != nil {
 			return err
 		}
-		b.onDisk[partName(p)] = true
+		b.onDisk[partName(p)] = p
 	}
 	return nil
 }

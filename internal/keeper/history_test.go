@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"net/http"
@@ -11,11 +12,14 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/usage"
 	"github.com/tollgate/tollgate/internal/wire/link"
+	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // These tests are about when a keeper may say that it has the history of usage.
@@ -214,21 +218,109 @@ func TestAUsedKeyIsNeverShownAsNotSeen(t *testing.T) {
 	awaitUse(b, true)
 }
 
-func TestAFileThatOnlyADeadRegionHasKeepsNoKeeperUnready(t *testing.T) {
+// awaitsAbsent is longer than a keeper waits for others that are out of reach.
+const awaitsAbsent = 18 * time.Second
+
+func TestAKeeperIsNotReadyWhileOnlyAnAbsentOneHasTheHistory(t *testing.T) {
 	nodes := up(plan(t, three...)...)
+	a, c := nodes[0], nodes[2]
 	age(nodes, 2)
-	nodes[2].stop()
+	c.enter("c/gate", part(1, 0, 10)) // by which the log has heard of that keeper
+	c.awaitUsage("DAY", 12)
+	c.stop()
 	for _, n := range nodes[:2] {
 		n.stop()
 		must(t, os.RemoveAll(filepath.Join(n.cfg.Data, usageDir)))
 	}
-	for _, n := range nodes[:2] {
+	up(nodes[:2]...)
+	for began := time.Now(); time.Since(began) < awaitsAbsent; time.Sleep(100 * time.Millisecond) {
+		if a.ready() == nil {
+			t.Fatalf("the keeper is ready with %d files", len(a.usageFiles("day.*")))
+		}
+	}
+	a.enter("a/gate", part(2, 0, 100)) // gates' counts do not wait
+	expect(t, a.call(root, "ListUsage", `{}`, nil), "may be missing")
+
+	// The operator has a way to go on, and it loses nothing if the region does return.
+	span := fmt.Sprintf(`{"from":%q,"to":%q}`, time.Now().AddDate(0, 0, -5).Format(time.RFC3339), time.Now().Add(time.Hour).Format(time.RFC3339))
+	a.eventually(func() error { return a.call(root, "WriteOffUsage", span, nil) })
+	a.eventually(a.ready)
+	up(c)
+	a.awaitUsage("DAY", 112)
+}
+
+// restoreWithout restores a backup at all keepers but the last, which is left stopped, and with the only folder of usage.
+func restoreWithout(nodes []*node, backup []byte) {
+	for _, n := range nodes {
+		n.stop()
+	}
+	rest := nodes[:len(nodes)-1]
+	for _, n := range rest {
+		must(n.TB, os.RemoveAll(n.cfg.Data))
+	}
+	get(Restore(rest[0].cfg, bytes.NewReader(backup)))(rest[0].TB)
+	for _, n := range rest {
 		n.start()
 	}
-	for _, n := range nodes[:2] {
-		n.eventually(func() error { return n.call(root, "Vouch", `{}`, nil) })
+	rest[0].eventually(func() error {
+		for _, n := range rest {
+			_ = n.call(root, "Vouch", `{}`, nil) // one that has no need of it refuses
+		}
+		return rest[0].call(root, "Apply", `{}`, nil)
+	})
+}
+
+func (n *node) backupBytes() (backup []byte) {
+	for stream := get(n.grpc().Backup(n.Context(), connect.NewRequest(new(v1.BackupRequest))))(n.TB); stream.Receive(); {
+		backup = append(backup, stream.Msg().Chunk...)
 	}
-	nodes[0].eventually(func() error { return nodes[0].call(root, "Apply", `{}`, nil) })
+	return backup
+}
+
+func TestAFileThatOnlyADeadRegionHasKeepsNoRestoredKeeperUnready(t *testing.T) {
+	nodes := up(plan(t, three...)...)
+	age(nodes, 2)
+	restoreWithout(nodes, nodes[0].backupBytes())
 	nodes[0].eventually(nodes[0].ready)
 	expect(t, nodes[0].call(root, "ListUsage", `{}`, nil), "may be missing")
+}
+
+// This is the other side of the test above, and no build can pass both. It stands for a signal that we do not have.
+func TestARestoredKeeperIsNotReadyWhileOnlyAnAbsentOneHasTheHistory(t *testing.T) {
+	if showsInParallel(t, "U26", "the keeper is ready with 0 files") {
+		return
+	}
+	nodes := up(plan(t, three...)...)
+	age(nodes, 2)
+	restoreWithout(nodes, nodes[0].backupBytes())
+	for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(100 * time.Millisecond) {
+		if nodes[0].ready() == nil {
+			t.Fatalf("the keeper is ready with %d files", len(nodes[0].usageFiles("day.*")))
+		}
+	}
+}
+
+// showsInParallel is knownbug.Shows for a test that goes on to call plan, which makes it parallel.
+func showsInParallel(t *testing.T, id, symptom string) bool {
+	if os.Getenv("TOLLGATE_KNOWN_BUGS") != "fail" {
+		t.Parallel()
+	}
+	return knownbug.Shows(t, id, symptom)
+}
+
+func TestAGateWithAWrongClockCannotSetALastUseInTheFuture(t *testing.T) {
+	n := alone(t)
+	n.apply(`{"putTenant":{"id":"acme"}}, {"putKey":{"id":%q,"tenant":"acme"}}`, hexID(1))
+	use := usage.NewKeyUse(policy.KeyID(id(1)), thisHour().Day()+3650)
+	n.report(&nodev1.UsageReport{KeyUses: use[:]})
+	var r v1.GetKeyResponse
+	n.eventually(func() error {
+		if err := n.call(root, "GetKey", `{"id":"`+hexID(1)+`"}`, &r); err != nil || r.Key.LastUsed == nil {
+			return fmt.Errorf("the key is %v, %v", &r, err)
+		}
+		return nil
+	})
+	if used := r.Key.LastUsed.AsTime(); used.After(time.Now()) {
+		t.Errorf("the key was last used on %v", used)
+	}
 }

@@ -242,7 +242,7 @@ func (k *keeper) status() *tollgatev1.KeeperStatus {
 		Release: &tollgatev1.Release{Name: release.Version, Format: release.Format},
 	}
 	if log.Standing == nodev1.Standing_STANDING_CURRENT && !k.archive.HasHistory() {
-		s.Standing, s.WaitingFor = "copying", "the history of usage; it votes and serves gates meanwhile"
+		s.Standing, s.WaitingFor = "copying", "the history of usage, or a keeper that has it; it votes and serves gates meanwhile"
 	}
 	if proven, _ := k.log.Proven(); proven > 0 {
 		s.ProofAgeMs = (k.clock.Now().Mono - proven).Milliseconds()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"testing"
 	"time"
 
@@ -250,4 +251,44 @@ func TestAKeeperThatStopsHandsOverTheLastUsesThatItHasNotSaved(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// The gate made its claim when it had the ticket. All that it has decided since is in no part yet.
+func TestAClaimThatTheNetworkHeldUpDoesNotCoverTheDelay(t *testing.T) {
+	n := alone(t)
+	n.eventually(n.ready)
+	conn := n.dial("a/gate", link.Usage)
+	must(t, conn.Recv(new(nodev1.UsageTicket)))
+	time.Sleep(4 * time.Second)
+	claim := &nodev1.UsageReport{Claim: &nodev1.UsageClaim{AgeNanos: int64(time.Hour)}}
+	must(t, errors.Join(conn.Send(claim), conn.Recv(new(nodev1.UsageReceipt))))
+	latest := time.Now().Add(-time.Hour - 4*time.Second)
+	n.awaitRefusal(`{}`, "a/gate")
+	said := regexp.MustCompile(`after (\S+Z)`).FindStringSubmatch(fmt.Sprint(n.call(root, "ListUsage", `{}`, nil)))
+	if len(said) < 2 || get(time.Parse(time.RFC3339, said[1]))(t).After(latest.Add(time.Second)) {
+		t.Errorf("the gate has reported up to %v at most, and the keeper awaits its counts %v", latest.UTC(), said)
+	}
+}
+
+// The restored cluster does not know that the second part was entered, and the gate never heard so.
+func TestAFolderThatIsPutBackLateCountsNoPartTwice(t *testing.T) {
+	if showsInParallel(t, "U27", "counts 21 calls of 11") {
+		return
+	}
+	n := alone(t)
+	n.apply(`{"putTenant":{"id":"acme"}}`)
+	backup := n.backupBytes()
+	n.enter("a/gate", part(1, 0, 1), part(2, 1, 10))
+	n.stop()
+	kept, folder := filepath.Join(t.TempDir(), "kept"), filepath.Join(n.cfg.Data, usageDir)
+	must(t, errors.Join(os.Rename(folder, kept), os.RemoveAll(n.cfg.Data)))
+	get(Restore(n.cfg, bytes.NewReader(backup)))(t)
+	up(n)
+	n.enter("a/gate", part(2, 0, 10))
+	n.stop()
+	for _, path := range get(filepath.Glob(filepath.Join(kept, "*.*")))(t) {
+		must(t, os.Rename(path, filepath.Join(folder, filepath.Base(path))))
+	}
+	up(n)
+	n.awaitUsage("DAY", 11)
 }

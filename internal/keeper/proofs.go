@@ -2,7 +2,10 @@ package keeper
 
 import (
 	"context"
+	"errors"
+	"io"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -35,10 +38,11 @@ func (k *keeper) serveProofs(ctx context.Context, conn *link.Conn) {
 	conn.LimitMessages(maxRequestBytes)
 	leases := k.cluster.Open(conn.Peer().Name)
 	defer leases.Close()
+	k.archive.GateCame(conn.Peer().Name)
 	asks := make(chan ask)
 	var reader sync.WaitGroup
 	defer reader.Wait()
-	reader.Go(func() { readAsks(ctx, conn, leases, asks) })
+	reader.Go(func() { k.noteHangUp(conn, readAsks(ctx, conn, leases, asks)) })
 
 	var waiting []ask
 	for {
@@ -61,17 +65,25 @@ func (k *keeper) serveProofs(ctx context.Context, conn *link.Conn) {
 	}
 }
 
-func readAsks(ctx context.Context, conn *link.Conn, leases *status.GateLeases, asks chan<- ask) {
+func readAsks(ctx context.Context, conn *link.Conn, leases *status.GateLeases, asks chan<- ask) error {
 	for pace := rate.NewLimiter(asksPerSecond, asksPerSecond); pace.Wait(ctx) == nil; {
 		m := new(nodev1.Ask)
-		if conn.Recv(m) != nil {
-			return
+		if err := conn.Recv(m); err != nil {
+			return err
 		}
 		select {
 		case asks <- ask{asked: m.Asked, arrived: leases.Heard(m)}:
 		case <-ctx.Done():
-			return
+			return ctx.Err()
 		}
+	}
+	return ctx.Err()
+}
+
+// noteHangUp tells the archive if an error means that the gate's end has closed the lane, as it does when the gate crashes.
+func (k *keeper) noteHangUp(conn *link.Conn, err error) {
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE) {
+		k.archive.GateHungUp(conn.Peer().Name)
 	}
 }
 
@@ -82,8 +94,9 @@ func (k *keeper) prove(conn *link.Conn, leases *status.GateLeases, a ask) {
 	now := k.clock.Now()
 	held := now.Mono - a.arrived
 	k.metrics.proofs.Observe(held.Seconds())
-	conn.Send(&nodev1.Proof{ // a failure closes conn
+	err := conn.Send(&nodev1.Proof{ // a failure closes conn
 		Asked: a.asked, Version: version, History: history, Wall: now.Wall, HeldNanos: int64(held), Sessions: k.store.Sessions(),
 		Chapter: past.Chapter(), FeedIndex: index, Epoch: epoch, Horizon: horizon,
 	})
+	k.noteHangUp(conn, err)
 }

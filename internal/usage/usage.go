@@ -99,6 +99,12 @@ func NewKeyUse(key policy.KeyID, day Day) (u KeyUse) {
 	return u
 }
 
+// On returns the same key's use on another day.
+func (u KeyUse) On(day Day) KeyUse {
+	binary.BigEndian.PutUint16(u[KeyPrefixSize:], uint16(day))
+	return u
+}
+
 // Key returns the first 8 bytes of the key's id.
 func (u KeyUse) Key() uint64 { return binary.BigEndian.Uint64(u[:]) }
 

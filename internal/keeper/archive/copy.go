@@ -24,6 +24,9 @@ const (
 	copyBytesPerSecond = 8 << 20
 	// chunkTime ends a copy from a keeper whose disk hangs. Its pings would keep the link up.
 	chunkTime = 10 * time.Second
+	// A lane asks for so many files at once, or a long history of small ones would take a round trip for each. It takes
+	// the last few of a list one by one, so that a slow lane does not hold what the others are waiting for.
+	filesAtOnce, fewFiles = 8, 32
 	// listPause gathers the files of one save, and of the copies that others make of it, into few lists.
 	listPause  = 200 * time.Millisecond
 	retryPause = time.Second
@@ -157,30 +160,47 @@ func parseList(names []string, now time.Time) (sheets, buckets []file) {
 }
 
 func (c *copier) fetchAll(ctx context.Context, conn *link.Conn, files []file) (ok bool) {
-	for _, f := range files {
-		if err := c.fetchOnce(ctx, conn, f); err != nil {
-			clock.Sleep(ctx, retryPause)
-			return false
-		}
+	err := c.fetchMany(ctx, conn, files[:max(len(files)-fewFiles, 0)])
+	for i := 0; i < len(files) && err == nil; i++ {
+		err = c.fetchOnce(ctx, conn, files[i])
 	}
-	return true
+	if err != nil {
+		clock.Sleep(ctx, retryPause)
+	}
+	return err == nil
 }
 
-// fetchOnce fetches a file if it is lacking. Every keeper offers each file, and only one should send it.
+// fetchMany fetches those of some files that are lacking, and that no other lane is fetching. Answers come in the order of the requests.
+func (c *copier) fetchMany(ctx context.Context, conn *link.Conn, files []file) (err error) {
+	var asked []file
+	for len(asked) > 0 || len(files) > 0 && err == nil {
+		if len(asked) < filesAtOnce && len(files) > 0 && err == nil {
+			if f := files[0]; c.folder.lacks(f) && c.beginFetch(f.key) == nil {
+				asked, err = append(asked, f), conn.Send(&nodev1.ArchiveRequest{File: f.String()})
+			}
+			files = files[1:]
+			continue
+		}
+		if err == nil {
+			err = c.receive(ctx, conn, asked[0])
+		}
+		c.endFetch(asked[0].key)
+		asked = asked[1:]
+	}
+	return err
+}
+
+// fetchOnce fetches a file if it is lacking.
 func (c *copier) fetchOnce(ctx context.Context, conn *link.Conn, f file) error {
 	c.folder.promote(func(drafted file) bool { return drafted == f }) // a list names only files that count
 	for c.folder.lacks(f) {
-		mine, other := make(chan struct{}), chan struct{}(nil)
-		c.update(func() {
-			other = c.fetching[f.key]
-			if other == nil {
-				c.fetching[f.key] = mine
-			}
-		})
+		other := c.beginFetch(f.key)
 		if other == nil {
-			defer close(mine)
-			defer c.update(func() { delete(c.fetching, f.key) })
-			return c.fetch(ctx, conn, f)
+			defer c.endFetch(f.key)
+			if err := conn.Send(&nodev1.ArchiveRequest{File: f.String()}); err != nil {
+				return err
+			}
+			return c.receive(ctx, conn, f)
 		}
 		select {
 		case <-other:
@@ -191,11 +211,26 @@ func (c *copier) fetchOnce(ctx context.Context, conn *link.Conn, f file) error {
 	return nil
 }
 
-// fetch copies the other keeper's latest version of a file.
-func (c *copier) fetch(ctx context.Context, conn *link.Conn, listed file) error {
-	if err := conn.Send(&nodev1.ArchiveRequest{File: listed.String()}); err != nil {
-		return err
-	}
+// beginFetch returns nil if the caller is to fetch a file, or else a channel that is closed when another lane has done with it.
+// Every keeper offers each file, and only one should send it.
+func (c *copier) beginFetch(k key) (other chan struct{}) {
+	c.update(func() {
+		if other = c.fetching[k]; other == nil {
+			c.fetching[k] = make(chan struct{})
+		}
+	})
+	return other
+}
+
+func (c *copier) endFetch(k key) {
+	c.update(func() {
+		close(c.fetching[k])
+		delete(c.fetching, k)
+	})
+}
+
+// receive takes the answer to a request for a file, which is the other keeper's latest version of it.
+func (c *copier) receive(ctx context.Context, conn *link.Conn, listed file) error {
 	name, data, err := receiveChunks(conn, func(bytes int) error { return c.pace.WaitN(ctx, bytes) })
 	if err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -60,5 +61,54 @@ func TestAKeeperIsNotLevelOnAnOldList(t *testing.T) {
 	isLevel := func() bool { return len(a.Silent()) == 0 }
 	if await(t.Context(), time.Minute, isLevel); !isLevel() {
 		t.Error("the keeper is not level after a fresh list")
+	}
+}
+
+// The other keeper answers only once it has been asked for several files, as if it were very far away.
+func TestALongHistoryIsNotCopiedAtARoundTripForEachFile(t *testing.T) {
+	t.Parallel()
+	ca, err := pki.NewAuthority()
+	check(t, err)
+	other, err := ca.Issue(pki.Identity{Name: "b/keeper", Role: pki.Keeper})
+	check(t, err)
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	a := openAt(t, t.TempDir(), time.Now())
+	a.Credentials, err = ca.Issue(pki.Identity{Name: "a/keeper", Role: pki.Keeper})
+	check(t, err)
+	a.Members = func() []*nodev1.Member { return []*nodev1.Member{{Name: "b/keeper", Address: l.Addr().String()}} }
+	a.CatchingUp = func() bool { return false }
+
+	data, _ := encodeSheet(nil, nil)
+	list := &nodev1.ArchiveList{Generation: 1}
+	for ago := range int64(2 * fewFiles) {
+		list.Names = append(list.Names, newFile(key{daySheet, dayOf(time.Now()) - ago, 1}, 1, data).String())
+	}
+	var overlapped atomic.Bool
+	lanes := link.NewServer(other)
+	lanes.Handle(lane, pki.Keeper, func(ctx context.Context, conn *link.Conn) {
+		var asked []string
+		for r := new(nodev1.ArchiveRequest); conn.Recv(r) == nil; {
+			if r.File == "" && r.After == 0 {
+				conn.Send(list)
+			} else if r.File != "" {
+				asked = append(asked, r.File)
+			}
+			if len(asked) >= 4 || overlapped.Load() {
+				overlapped.Store(true)
+				for ; len(asked) > 0; asked = asked[1:] {
+					_ = sendChunks(conn, asked[0], data)
+				}
+			}
+		}
+	})
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() { lanes.Serve(t.Context(), l) })
+	running.Go(func() { a.copier.run(t.Context()) })
+
+	hasAll := func() bool { files, _ := a.folder.since(0); return len(files) == len(list.Names) }
+	if await(t.Context(), time.Minute, hasAll); !hasAll() {
+		t.Errorf("the files were not all copied; several were asked for at once: %v", overlapped.Load())
 	}
 }

@@ -40,7 +40,7 @@ func (a *Archive) Doubt(v *store.View, q Query) *Doubt {
 	switch {
 	case len(silent) > 0:
 		return &Doubt{"it does not have the latest from " + some(silent), silent}
-	case !a.HasHistory() && len(missing) == 0:
+	case !a.hasCaughtUp() && len(missing) == 0:
 		return &Doubt{Why: "it is still checking and copying the history"}
 	case len(missing) > 0:
 		return &Doubt{Why: fmt.Sprintf("a file for %s is damaged or missing, and no keeper has sent a good copy (%s)", some(periodsOf(missing)), missing[0])}

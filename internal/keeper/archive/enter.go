@@ -18,7 +18,6 @@ import (
 	"github.com/tollgate/tollgate/internal/replog"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/usage"
-	"github.com/tollgate/tollgate/internal/wire/pki"
 )
 
 const (
@@ -44,6 +43,7 @@ type writer struct {
 	sheets  map[period]*openSheet
 	offers  sync.WaitGroup
 	inTouch time.Time // since when, without a break; or zero
+	lanes   proofLanes
 }
 
 // An openSheet is as the store last named it. Its version may be higher, since a draft's is never used again.
@@ -55,7 +55,10 @@ type openSheet struct {
 }
 
 func newWriter(a *Archive) *writer {
-	return &writer{Archive: a, wake: make(chan struct{}, 1), hurries: rate.NewLimiter(rate.Every(shortestSavePause), 16), sheets: map[period]*openSheet{}}
+	return &writer{
+		Archive: a, wake: make(chan struct{}, 1), hurries: rate.NewLimiter(rate.Every(shortestSavePause), 16), sheets: map[period]*openSheet{},
+		lanes: proofLanes{came: map[string]clock.UnixMillis{}, hungUp: map[string]clock.UnixMillis{}},
+	}
 }
 
 // hurry asks for a turn soon, since a node that is stopping waits for it.
@@ -73,7 +76,7 @@ func (a *Archive) isInTouch() bool {
 
 // entersParts reports whether this keeper is fit to. One that lacks some of the history may lack a file that has the same parts.
 func (a *Archive) entersParts() bool {
-	return a.format() >= usage.PartsFormat && a.isInTouch() && a.HasHistory()
+	return a.format() >= usage.PartsFormat && a.isInTouch() && a.hasCaughtUp()
 }
 
 func (w *writer) run(ctx context.Context) {
@@ -218,7 +221,7 @@ func (w *writer) enter(ctx context.Context, adopted bool) (pause time.Duration) 
 		return shortestSavePause
 	}
 	c := t.command
-	if len(c.Runs)+len(c.Reporters)+len(c.Gone) == 0 {
+	if len(c.Runs)+len(c.Reporters)+len(c.Gone)+len(c.Merged) == 0 {
 		w.failing.Store(false)
 		return shortestSavePause
 	}
@@ -304,7 +307,7 @@ func (w *writer) addClaims(t *turn, v *store.View, claims map[string]*claim) {
 	for gate, c := range claims {
 		if len(t.claims) < maxRows && !slices.ContainsFunc(c.marks, isOwed) {
 			t.claims[gate] = c
-			t.command.Reporters = append(t.command.Reporters, &nodev1.UsageReporter{Name: gate, Through: c.through, Done: c.last})
+			t.command.Reporters = append(t.command.Reporters, &nodev1.UsageReporter{Name: gate, Through: c.through, Done: c.last, History: v.Head.Position.History})
 		}
 	}
 }
@@ -313,26 +316,20 @@ func (w *writer) addClaims(t *turn, v *store.View, claims map[string]*claim) {
 func (w *writer) addNodes(t *turn, v *store.View, leased []string, adopted bool) {
 	c, now, self := t.command, v.Head.Position.Time, w.Credentials.Identity().Name
 	isOld := func(at clock.UnixMillis) bool { return at > now || now-at >= noteEvery.Milliseconds() }
+	for name, at := range w.lanes.arrivals(now) {
+		row := v.UsageReporter(false, name)
+		if t.claims[name] == nil && len(c.Reporters) < 2*maxRows && (row == nil || row.Done && at > row.Through+store.LeaseLag.Milliseconds()) {
+			c.Reporters = append(c.Reporters, &nodev1.UsageReporter{Name: name, Leased: at, History: v.Head.Position.History})
+		}
+	}
 	for _, name := range leased {
 		row := v.UsageReporter(false, name)
 		if t.claims[name] == nil && len(c.Reporters) < 2*maxRows && (row == nil || row.Done || isOld(max(row.Through, row.Leased))) {
-			c.Reporters = append(c.Reporters, &nodev1.UsageReporter{Name: name, Leased: now})
+			c.Reporters = append(c.Reporters, &nodev1.UsageReporter{Name: name, Leased: now, History: v.Head.Position.History})
 		}
 	}
 
-	// Only a keeper that has been beside a gate all the while can tell that it has crashed, and was not cut off with its region.
-	members := w.Members()
-	isBeside := func(gate string) bool {
-		region := pki.Region(gate)
-		return region == pki.Region(self) || !slices.ContainsFunc(members, func(m *nodev1.Member) bool { return regionOf(m) == region })
-	}
-	for _, gate := range v.UsageGates() {
-		if time.Since(w.inTouch) > store.GateGoneAfter && isBeside(gate.Name) && store.IsGone(gate, now) && len(c.Gone) < maxRows {
-			if c.Gone = append(c.Gone, gate.Name); !gate.Done {
-				w.Logger.Warn("a gate has gone without a last report, so bills no longer wait for it", "gate", gate.Name)
-			}
-		}
-	}
+	w.addGone(c, v)
 
 	row, history := v.UsageReporter(true, self), v.Head.Position.History
 	if adopted && (row == nil || row.Done || row.History != history || isOld(row.Through) || len(c.Reporters) > 0) {

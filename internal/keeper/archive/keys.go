@@ -81,6 +81,22 @@ func splitUses(packed []byte) []usage.KeyUse {
 	return uses
 }
 
+// today is by the later of two clocks, so that one which is behind makes no use seem older than it is.
+func (a *Archive) today() usage.Day {
+	return usage.HourOf(max(a.Clock.Now().Wall, a.Settled().UnixNano())).Day()
+}
+
+// notAfter gives today's date to the uses that a gate's wrong clock has put beyond tomorrow. The later day wins a merge, so they would stay.
+func notAfter(today usage.Day, packed []byte) []byte {
+	for i, use := range splitUses(packed) {
+		if use.Day() > today+1 {
+			use = use.On(today)
+			copy(packed[i*usage.KeyUseSize:], use[:])
+		}
+	}
+	return packed
+}
+
 // add takes uses from a gate, if there is room.
 func (u *lastUses) add(packed []byte) bool {
 	uses := splitUses(packed)
@@ -177,7 +193,7 @@ var errUsesUnknown = errors.New("this keeper may lack some keys' last uses")
 // is unused, if the use may be in a file that is damaged or has not been copied.
 func (a *Archive) LastUse(id policy.KeyID) (day usage.Day, used bool, err error) {
 	want, losses := usage.NewKeyUse(id, 0), a.Losses()
-	whole := a.HasHistory() && len(a.Silent()) == 0 && !slices.ContainsFunc(a.folder.unmended(), func(f file) bool { return f.key == bucketOf(want) })
+	whole := a.hasCaughtUp() && len(a.Silent()) == 0 && !slices.ContainsFunc(a.folder.unmended(), func(f file) bool { return f.key == bucketOf(want) })
 	err = a.folder.use(bucketOf(want), func(_ file, r checkedFile) (err error) {
 		sort.Search(int(r.size/usage.KeyUseSize), func(i int) bool {
 			var use usage.KeyUse
@@ -191,7 +207,9 @@ func (a *Archive) LastUse(id policy.KeyID) (day usage.Day, used bool, err error)
 		})
 		return err
 	})
-	if err == nil && !used && (!whole || a.Losses() != losses) {
+	if err == nil && used && day > a.today()+1 { // a wrong clock wrote it, and it hides every use since
+		return 0, false, errUsesUnknown
+	} else if err == nil && !used && (!whole || a.Losses() != losses) {
 		err = errUsesUnknown
 	}
 	return day, used, err

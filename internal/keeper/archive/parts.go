@@ -51,6 +51,7 @@ type heldPart struct {
 	*nodev1.UsagePart
 	from *sender
 	came time.Time
+	seen bool // a turn has had it, so a later part goes in other sheets unless its hour is timely
 }
 
 func (p heldPart) size() int { return len(p.Rows) + partOverhead }
@@ -65,17 +66,20 @@ type claim struct {
 	through clock.UnixMillis
 	last    bool
 	marks   []*nodev1.UsageMark
-	came    time.Time
+	came    time.Time // zero for one that the last stop left, until a turn has had it
 }
 
 func openInbox(a *Archive) *inbox {
 	in := &inbox{Archive: a, streams: map[uint64][]heldPart{}, claims: map[string]*claim{}, senders: map[string]*sender{}}
 	data, _ := os.ReadFile(filepath.Join(a.Dir, heldFile))
-	var left nodev1.UsageReport
+	var left nodev1.HeldUsage
 	if body := data[:max(len(data)-8, 0)]; bytes.Equal(data, withSum(body)) && proto.Unmarshal(body, &left) == nil {
 		from := new(sender)
 		for _, p := range left.Parts {
-			in.streams[p.Stream] = append(in.streams[p.Stream], heldPart{p, from, time.Now()})
+			in.streams[p.Stream] = append(in.streams[p.Stream], heldPart{UsagePart: p, from: from, came: time.Now()})
+		}
+		for _, c := range left.Stopped {
+			in.claims[c.Gate] = &claim{through: c.Through, last: true, marks: c.Streams}
 		}
 	} else if len(data) > 0 {
 		a.Logger.Error("the parts of usage that the last stop left are damaged; gates that have them will send them again")
@@ -137,7 +141,7 @@ func (in *inbox) hold(certificate string, p *nodev1.UsagePart, isNewStream bool)
 	if in.senders[certificate] == nil {
 		in.senders[certificate] = &sender{newStreams: rate.NewLimiter(rate.Every(24*time.Hour/streamsPerDay), streamsPerDay)}
 	}
-	part := heldPart{p, in.senders[certificate], time.Now()}
+	part := heldPart{UsagePart: p, from: in.senders[certificate], came: time.Now()}
 	if in.closed || part.from.heldBytes+part.size() > maxHeldBytes || isNewStream && !part.from.newStreams.Allow() {
 		return false
 	}
@@ -146,7 +150,7 @@ func (in *inbox) hold(certificate string, p *nodev1.UsagePart, isNewStream bool)
 	}
 	if !isTimely(p.Hour, in.Clock.Now().Wall) {
 		size := len(p.Rows)
-		if held := in.streams[p.Stream]; len(held) == 0 || held[len(held)-1].Hour != p.Hour { // so it may make new files
+		if held := in.streams[p.Stream]; len(held) == 0 || held[len(held)-1].Hour != p.Hour || held[len(held)-1].seen { // so it may make new files
 			size = max(size, leastUntimelyBytes)
 		}
 		if !in.intake.allowance(certificate).AllowN(part.came, size) {
@@ -171,7 +175,12 @@ func (in *inbox) waiting(v *store.View) (streams map[uint64][]heldPart, claims m
 		}
 		if in.streams[stream] = slices.Clone(held); len(held) == 0 {
 			delete(in.streams, stream)
+		} else {
+			in.streams[stream][len(held)-1].seen = true
 		}
+	}
+	for _, c := range in.claims {
+		c.came = cmp.Or(c.came, time.Now())
 	}
 	maps.DeleteFunc(in.claims, func(_ string, c *claim) bool { return time.Since(c.came) > store.GateGoneAfter })
 	return maps.Clone(in.streams), maps.Clone(in.claims)
@@ -196,12 +205,17 @@ func (in *inbox) close() {
 	in.closed = true
 }
 
-// save leaves the parts for the next start. To read them twice does no harm.
+// save leaves the parts for the next start, with the last claims of gates that have stopped. To read them twice does no harm.
 func (in *inbox) save() error {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	path, left := filepath.Join(in.Dir, heldFile), new(nodev1.UsageReport)
-	if len(in.streams) == 0 {
+	path, left := filepath.Join(in.Dir, heldFile), new(nodev1.HeldUsage)
+	for gate, c := range in.claims {
+		if c.last {
+			left.Stopped = append(left.Stopped, &nodev1.LastClaim{Gate: gate, Through: c.through, Streams: c.marks})
+		}
+	}
+	if len(in.streams)+len(left.Stopped) == 0 {
 		_ = os.Remove(path)
 		return nil
 	}

@@ -102,17 +102,21 @@ func (a *Archive) serveGate(ctx context.Context, conn *link.Conn) {
 			return
 		}
 		var report nodev1.UsageReport
+		asked := a.Clock.Now().Mono
 		if conn.Send(&nodev1.UsageTicket{Number: ticket, Format: a.format()}) != nil || conn.Recv(&report) != nil {
 			return
 		}
 		if report.Activity != nil {
 			a.recent.add(name, report.Activity, a.Clock.Now().Mono)
 		}
+		if report.Claim != nil { // the network may have held it up for any time, but the gate made it after the ticket
+			report.Claim.AgeNanos += int64(a.Clock.Now().Mono - asked)
+		}
 		if len(report.Streams) > 0 || report.Claim != nil {
 			conn.Send(a.inbox.take(name, conn.Certificate().Name, &report))
 			continue
 		}
-		taken := a.keys.add(report.KeyUses) && (len(report.Rows) == 0 || a.intake.take(gate, &report, a.Clock.Now().Wall, a.takesReports()))
+		taken := a.keys.add(notAfter(a.today(), report.KeyUses)) && (len(report.Rows) == 0 || a.intake.take(gate, &report, a.Clock.Now().Wall, a.takesReports()))
 		conn.Send(&nodev1.UsageReceipt{Refused: !taken}) // a failure closes conn
 	}
 }

@@ -28,7 +28,10 @@ const (
 // history is how far this process has come towards having all the history.
 type history struct {
 	checked atomic.Bool // every file's sum has been checked
-	had     atomic.Bool // never cleared
+	// caughtUp is set once it has copied all that it can reach. It may then enter parts and give bills, which each say what they lack.
+	caughtUp atomic.Bool
+	// whole is set once it has all the history. Until then, excused is set while nobody is known to have what it lacks.
+	whole, excused atomic.Bool
 
 	mu        sync.Mutex // guards idleSince
 	idleSince time.Time  // since when there has been nothing to copy from those in reach; or zero
@@ -99,10 +102,14 @@ func isMajority(members []*nodev1.Member, match func(*nodev1.Member) bool) bool 
 // HasHistory reports whether, since it started, this keeper has come to hold all the history of usage.
 // An operator waits for that before touching the next keeper's disk.
 func (a *Archive) HasHistory() bool {
-	if !a.history.had.Load() {
+	return a.hasCaughtUp() && (a.history.whole.Load() || a.history.excused.Load())
+}
+
+func (a *Archive) hasCaughtUp() bool {
+	if !a.history.caughtUp.Load() {
 		a.review()
 	}
-	return a.history.had.Load()
+	return a.history.caughtUp.Load()
 }
 
 // review draws what follows from the lanes as they stand. A disk may be old or partly copied without
@@ -123,26 +130,44 @@ func (a *Archive) review() {
 	h := &a.history
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if busy || !isMajority(members, isLevel) {
+	if h.whole.Load() {
+		return
+	} else if busy || !isMajority(members, isLevel) {
 		h.idleSince = time.Time{}
+		h.excused.Store(h.excused.Load() && !busy) // a keeper that has returned may bring the history
 		return
 	} else if h.idleSince.IsZero() {
 		h.idleSince = time.Now()
 	}
-	switch idle := time.Since(h.idleSince); {
-	case all, isMajority(members, isWitness), idle > absentWait && slices.ContainsFunc(members, isWitness) && a.holdsNamed():
-		a.folder.setComplete()
-		h.had.Store(true)
-	case idle > absentWaitIfLacking: // a dead region must not keep it waiting for ever, but no other keeper may rely on it
-		h.had.Store(true)
+	idle, witnessed := time.Since(h.idleSince), isMajority(members, isWitness)
+	if !all && !witnessed && idle <= absentWait {
+		return
 	}
+	lacks, absentHas := a.lacksNamed(slices.DeleteFunc(slices.Clone(members), isLevel))
+	switch {
+	case all, !lacks && slices.ContainsFunc(members, isWitness):
+		a.folder.setComplete()
+		h.whole.Store(true)
+	case witnessed, idle > absentWaitIfLacking: // a dead region must not keep a restored cluster waiting for ever, but no other keeper may rely on this one
+		h.excused.Store(!absentHas)
+	default:
+		return
+	}
+	h.caughtUp.Store(true)
 }
 
-// holdsNamed reports whether the folder has every file that the store names.
-func (a *Archive) holdsNamed() bool {
-	var missing []file
-	a.view(func(v *store.View) { missing, _ = a.compare(v, func(key) bool { return true }) })
-	return len(missing) == 0
+// lacksNamed reports whether the folder lacks a file that the store names, and if so, whether one of the absent keepers should have it.
+// One that has taken no part since a restore, or that an operator has written off, is not expected back.
+func (a *Archive) lacksNamed(absent []*nodev1.Member) (lacks, absentHas bool) {
+	a.view(func(v *store.View) {
+		missing, _ := a.compare(v, func(key) bool { return true })
+		lacks = len(missing) > 0
+		absentHas = lacks && slices.ContainsFunc(absent, func(m *nodev1.Member) bool {
+			row := v.UsageReporter(true, m.Name)
+			return row != nil && !row.Done && row.History == v.Head.Position.History
+		})
+	})
+	return lacks, absentHas
 }
 
 // compare returns the sheets that match and have not expired, and that the store names and the folder lacks, or the other way round.

@@ -8,18 +8,21 @@ import (
 	"github.com/tollgate/tollgate/internal/replog"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/usage"
+	"github.com/tollgate/tollgate/internal/wire/pki"
 )
 
 // The store holds no count of usage. It says which files must exist, which parts of each gate's stream are in them,
 // and how far each gate has reported. Package archive explains the whole.
 
 const (
-	// GateGoneAfter is how long a gate must go with no lease and no word, before it is taken to have crashed.
+	// GateGoneAfter is how long a gate must go with no lease and no word, before it may be taken to have crashed.
 	GateGoneAfter = 2 * time.Minute
 	// A gate that held leases for longer than gateBacklog after its last claim has counts on its disk, so it is not forgotten.
 	gateBacklog = time.Minute
-	// leaseLag is how much later than a gate's last claim another keeper may think that it saw its lease.
-	leaseLag = 5 * time.Second
+	// LeaseLag is how much later than a gate's last claim another keeper may think that it saw its lease.
+	LeaseLag = 5 * time.Second
+	// claimJitter is how far two claims' times can be out of order, since each is taken from the log's time as its keeper had it.
+	claimJitter = time.Second
 
 	// usageSweep is how many rows of each kind one command looks at, to delete those that have expired.
 	usageSweep = 32
@@ -104,10 +107,28 @@ func UpTo(r *nodev1.UsageReporter, now clock.UnixMillis) clock.UnixMillis {
 	return r.GetThrough()
 }
 
-// IsGone reports whether a gate has been quiet for so long that it has stopped or crashed, and left no more than a crash may lose.
-func IsGone(gate *nodev1.UsageReporter, now clock.UnixMillis) bool {
+// IsSilent reports whether nothing has been heard of a gate for GateGoneAfter.
+func IsSilent(gate *nodev1.UsageReporter, now clock.UnixMillis) bool {
 	last := max(gate.Through, gate.Leased)
-	return (last > now || now-last > GateGoneAfter.Milliseconds()) && (gate.Done || last-gate.Through <= gateBacklog.Milliseconds())
+	return last > now || now-last > GateGoneAfter.Milliseconds()
+}
+
+// IsGone reports whether a keeper may have a gate's row deleted: the gate is silent, and has stopped or can have little left.
+func IsGone(gate *nodev1.UsageReporter, now clock.UnixMillis) bool {
+	return IsSilent(gate, now) && (gate.Done || gate.Leased-gate.Through <= gateBacklog.Milliseconds())
+}
+
+// OtherGates returns the name of the row that the silent gates of a gate's region share, once they are too many. No gate can have it.
+func OtherGates(gate string) string { return pki.Region(gate) + "/(other gates)" }
+
+// mergeGate makes bills wait for a region's shared row, for all the time for which they waited for one gate's.
+func (t *txn) mergeGate(gate *nodev1.UsageReporter) {
+	t.delete(reporterRow(false, gate.Name))
+	gate.Name, gate.Leased = OtherGates(gate.Name), max(gate.Through, gate.Leased)
+	if others := t.UsageReporter(false, gate.Name); others != nil && !others.Done {
+		gate.Through, gate.Leased = min(gate.Through, others.Through), max(gate.Leased, others.Leased)
+	}
+	t.put(reporterRow(false, gate.Name), gate)
 }
 
 // usage carries out a command about usage. Unless it is an operator's, it makes no version, and gates hear nothing of it.
@@ -147,6 +168,11 @@ func (t *txn) usage(author *nodev1.Author, c *nodev1.UsageCommand) Result {
 			t.delete(reporterRow(false, name))
 		}
 	}
+	for _, name := range c.Merged {
+		if gate := t.UsageReporter(false, name); gate != nil && !gate.Done && IsSilent(gate, t.entry.Time) {
+			t.mergeGate(gate)
+		}
+	}
 	t.sweepUsage()
 	if c.Note == "" {
 		return Result{Version: t.head.Version}
@@ -170,14 +196,16 @@ func (t *txn) noteReporter(news *nodev1.UsageReporter) {
 	switch {
 	case row == nil || news.Keeper || max(row.Through, row.Leased) > now:
 		if row = news; row.Through == 0 {
-			row.Through = row.Leased - leaseLag.Milliseconds() // it decided nothing before its first lease
+			row.Through = row.Leased - LeaseLag.Milliseconds() // it decided nothing before its first lease
 		}
-	case news.Through > row.Through || news.Through == row.Through && news.Done:
+	case news.Through != 0 && max(news.Through-row.Through, row.Through-news.Through) <= claimJitter.Milliseconds():
+		row.Through, row.Done = max(row.Through, news.Through), row.Done || news.Done // a gate that starts again claims later than this
+	case news.Through > row.Through:
 		row.Through, row.Done = news.Through, news.Done
-	case row.Done && news.Leased > row.Through+leaseLag.Milliseconds(): // it has started again
+	case row.Done && news.Leased > row.Through+LeaseLag.Milliseconds(): // it has started again
 		row.Done = false
 	}
-	row.Leased = max(row.Leased, news.Leased)
+	row.Leased, row.History = max(row.Leased, news.Leased), news.History
 	t.put(reporterRow(row.Keeper, row.Name), row)
 }
 

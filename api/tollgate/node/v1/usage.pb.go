@@ -871,6 +871,8 @@ type UsageCommand struct {
 	Reporters []*UsageReporter `protobuf:"bytes,7,rep,name=reporters,proto3" json:"reporters,omitempty"`
 	// Gates to forget, if they are still taken to have stopped or crashed.
 	Gone []string `protobuf:"bytes,8,rep,name=gone,proto3" json:"gone,omitempty"`
+	// Silent gates that are to share one row with others of their region, if they are still silent.
+	Merged []string `protobuf:"bytes,65,rep,name=merged,proto3" json:"merged,omitempty"`
 	// An operator gives up these files, and whatever these nodes have not reported.
 	Lost          []*SheetName     `protobuf:"bytes,9,rep,name=lost,proto3" json:"lost,omitempty"`
 	LostReporters []*UsageReporter `protobuf:"bytes,10,rep,name=lost_reporters,json=lostReporters,proto3" json:"lost_reporters,omitempty"`
@@ -962,6 +964,13 @@ func (x *UsageCommand) GetReporters() []*UsageReporter {
 func (x *UsageCommand) GetGone() []string {
 	if x != nil {
 		return x.Gone
+	}
+	return nil
+}
+
+func (x *UsageCommand) GetMerged() []string {
+	if x != nil {
+		return x.Merged
 	}
 	return nil
 }
@@ -1164,7 +1173,7 @@ type UsageReporter struct {
 	Leased int64 `protobuf:"varint,4,opt,name=leased,proto3" json:"leased,omitempty"`
 	// No bill waits for it: it is a gate that has stopped cleanly, or a node that an operator has written off.
 	Done bool `protobuf:"varint,5,opt,name=done,proto3" json:"done,omitempty"`
-	// The history in which a keeper said so.
+	// The history in which the row was last written.
 	History       uint64 `protobuf:"varint,6,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1242,6 +1251,120 @@ func (x *UsageReporter) GetHistory() uint64 {
 	return 0
 }
 
+// HeldUsage is what a keeper that stops leaves for its next start, since the log has not taken it.
+type HeldUsage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Parts         []*UsagePart           `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"`
+	Stopped       []*LastClaim           `protobuf:"bytes,2,rep,name=stopped,proto3" json:"stopped,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeldUsage) Reset() {
+	*x = HeldUsage{}
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeldUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeldUsage) ProtoMessage() {}
+
+func (x *HeldUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeldUsage.ProtoReflect.Descriptor instead.
+func (*HeldUsage) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *HeldUsage) GetParts() []*UsagePart {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+func (x *HeldUsage) GetStopped() []*LastClaim {
+	if x != nil {
+		return x.Stopped
+	}
+	return nil
+}
+
+// A LastClaim says that a gate has stopped, and has nothing left once its streams are entered.
+type LastClaim struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Gate          string                 `protobuf:"bytes,1,opt,name=gate,proto3" json:"gate,omitempty"`
+	Through       int64                  `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
+	Streams       []*UsageMark           `protobuf:"bytes,3,rep,name=streams,proto3" json:"streams,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LastClaim) Reset() {
+	*x = LastClaim{}
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LastClaim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LastClaim) ProtoMessage() {}
+
+func (x *LastClaim) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LastClaim.ProtoReflect.Descriptor instead.
+func (*LastClaim) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *LastClaim) GetGate() string {
+	if x != nil {
+		return x.Gate
+	}
+	return ""
+}
+
+func (x *LastClaim) GetThrough() int64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *LastClaim) GetStreams() []*UsageMark {
+	if x != nil {
+		return x.Streams
+	}
+	return nil
+}
+
 var File_tollgate_node_v1_usage_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_usage_proto_rawDesc = "" +
@@ -1313,7 +1436,7 @@ const file_tollgate_node_v1_usage_proto_rawDesc = "" +
 	"\fArchiveChunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"\x0e\n" +
-	"\fDraftReceipt\"\xfe\x03\n" +
+	"\fDraftReceipt\"\x96\x04\n" +
 	"\fUsageCommand\x123\n" +
 	"\x06drafts\x18\x01 \x03(\v2\x1b.tollgate.node.v1.SheetNameR\x06drafts\x12.\n" +
 	"\x04runs\x18\x02 \x03(\v2\x1a.tollgate.node.v1.UsageRunR\x04runs\x12\x14\n" +
@@ -1322,7 +1445,8 @@ const file_tollgate_node_v1_usage_proto_rawDesc = "" +
 	"\aadopted\x18\x05 \x03(\v2\x1b.tollgate.node.v1.SheetNameR\aadopted\x12@\n" +
 	"\radopted_marks\x18\x06 \x03(\v2\x1b.tollgate.node.v1.UsageMarkR\fadoptedMarks\x12=\n" +
 	"\treporters\x18\a \x03(\v2\x1f.tollgate.node.v1.UsageReporterR\treporters\x12\x12\n" +
-	"\x04gone\x18\b \x03(\tR\x04gone\x12/\n" +
+	"\x04gone\x18\b \x03(\tR\x04gone\x12\x16\n" +
+	"\x06merged\x18A \x03(\tR\x06merged\x12/\n" +
 	"\x04lost\x18\t \x03(\v2\x1b.tollgate.node.v1.SheetNameR\x04lost\x12F\n" +
 	"\x0elost_reporters\x18\n" +
 	" \x03(\v2\x1f.tollgate.node.v1.UsageReporterR\rlostReporters\x12\x12\n" +
@@ -1346,7 +1470,14 @@ const file_tollgate_node_v1_usage_proto_rawDesc = "" +
 	"\athrough\x18\x03 \x01(\x03R\athrough\x12\x16\n" +
 	"\x06leased\x18\x04 \x01(\x03R\x06leased\x12\x12\n" +
 	"\x04done\x18\x05 \x01(\bR\x04done\x12\x18\n" +
-	"\ahistory\x18\x06 \x01(\x04R\ahistoryB:Z8github.com/tollgate/tollgate/api/tollgate/node/v1;nodev1b\x06proto3"
+	"\ahistory\x18\x06 \x01(\x04R\ahistory\"u\n" +
+	"\tHeldUsage\x121\n" +
+	"\x05parts\x18\x01 \x03(\v2\x1b.tollgate.node.v1.UsagePartR\x05parts\x125\n" +
+	"\astopped\x18\x02 \x03(\v2\x1b.tollgate.node.v1.LastClaimR\astopped\"p\n" +
+	"\tLastClaim\x12\x12\n" +
+	"\x04gate\x18\x01 \x01(\tR\x04gate\x12\x18\n" +
+	"\athrough\x18\x02 \x01(\x03R\athrough\x125\n" +
+	"\astreams\x18\x03 \x03(\v2\x1b.tollgate.node.v1.UsageMarkR\astreamsB:Z8github.com/tollgate/tollgate/api/tollgate/node/v1;nodev1b\x06proto3"
 
 var (
 	file_tollgate_node_v1_usage_proto_rawDescOnce sync.Once
@@ -1360,7 +1491,7 @@ func file_tollgate_node_v1_usage_proto_rawDescGZIP() []byte {
 	return file_tollgate_node_v1_usage_proto_rawDescData
 }
 
-var file_tollgate_node_v1_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_tollgate_node_v1_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_tollgate_node_v1_usage_proto_goTypes = []any{
 	(*UsageTicket)(nil),      // 0: tollgate.node.v1.UsageTicket
 	(*UsageReport)(nil),      // 1: tollgate.node.v1.UsageReport
@@ -1379,9 +1510,11 @@ var file_tollgate_node_v1_usage_proto_goTypes = []any{
 	(*UsageRun)(nil),         // 14: tollgate.node.v1.UsageRun
 	(*SheetName)(nil),        // 15: tollgate.node.v1.SheetName
 	(*UsageReporter)(nil),    // 16: tollgate.node.v1.UsageReporter
-	nil,                      // 17: tollgate.node.v1.Activity.DecisionsEntry
-	nil,                      // 18: tollgate.node.v1.RegionActivity.PerSecondEntry
-	(*v1.RefusedTenant)(nil), // 19: tollgate.v1.RefusedTenant
+	(*HeldUsage)(nil),        // 17: tollgate.node.v1.HeldUsage
+	(*LastClaim)(nil),        // 18: tollgate.node.v1.LastClaim
+	nil,                      // 19: tollgate.node.v1.Activity.DecisionsEntry
+	nil,                      // 20: tollgate.node.v1.RegionActivity.PerSecondEntry
+	(*v1.RefusedTenant)(nil), // 21: tollgate.v1.RefusedTenant
 }
 var file_tollgate_node_v1_usage_proto_depIdxs = []int32{
 	7,  // 0: tollgate.node.v1.UsageReport.activity:type_name -> tollgate.node.v1.Activity
@@ -1391,10 +1524,10 @@ var file_tollgate_node_v1_usage_proto_depIdxs = []int32{
 	3,  // 4: tollgate.node.v1.UsageReceipt.entered:type_name -> tollgate.node.v1.UsageMark
 	3,  // 5: tollgate.node.v1.UsageReceipt.held:type_name -> tollgate.node.v1.UsageMark
 	1,  // 6: tollgate.node.v1.UnreportedUsage.reports:type_name -> tollgate.node.v1.UsageReport
-	17, // 7: tollgate.node.v1.Activity.decisions:type_name -> tollgate.node.v1.Activity.DecisionsEntry
-	19, // 8: tollgate.node.v1.Activity.most_refused:type_name -> tollgate.v1.RefusedTenant
-	18, // 9: tollgate.node.v1.RegionActivity.per_second:type_name -> tollgate.node.v1.RegionActivity.PerSecondEntry
-	19, // 10: tollgate.node.v1.RegionActivity.most_refused:type_name -> tollgate.v1.RefusedTenant
+	19, // 7: tollgate.node.v1.Activity.decisions:type_name -> tollgate.node.v1.Activity.DecisionsEntry
+	21, // 8: tollgate.node.v1.Activity.most_refused:type_name -> tollgate.v1.RefusedTenant
+	20, // 9: tollgate.node.v1.RegionActivity.per_second:type_name -> tollgate.node.v1.RegionActivity.PerSecondEntry
+	21, // 10: tollgate.node.v1.RegionActivity.most_refused:type_name -> tollgate.v1.RefusedTenant
 	15, // 11: tollgate.node.v1.UsageCommand.drafts:type_name -> tollgate.node.v1.SheetName
 	14, // 12: tollgate.node.v1.UsageCommand.runs:type_name -> tollgate.node.v1.UsageRun
 	15, // 13: tollgate.node.v1.UsageCommand.adopted:type_name -> tollgate.node.v1.SheetName
@@ -1402,11 +1535,14 @@ var file_tollgate_node_v1_usage_proto_depIdxs = []int32{
 	16, // 15: tollgate.node.v1.UsageCommand.reporters:type_name -> tollgate.node.v1.UsageReporter
 	15, // 16: tollgate.node.v1.UsageCommand.lost:type_name -> tollgate.node.v1.SheetName
 	16, // 17: tollgate.node.v1.UsageCommand.lost_reporters:type_name -> tollgate.node.v1.UsageReporter
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	2,  // 18: tollgate.node.v1.HeldUsage.parts:type_name -> tollgate.node.v1.UsagePart
+	18, // 19: tollgate.node.v1.HeldUsage.stopped:type_name -> tollgate.node.v1.LastClaim
+	3,  // 20: tollgate.node.v1.LastClaim.streams:type_name -> tollgate.node.v1.UsageMark
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_usage_proto_init() }
@@ -1420,7 +1556,7 @@ func file_tollgate_node_v1_usage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_usage_proto_rawDesc), len(file_tollgate_node_v1_usage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
