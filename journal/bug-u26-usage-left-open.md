@@ -2,7 +2,7 @@
 
 **Open.** Each has a test that is expected to fail. Both need more than two regions' disks to fail.
 
-**U26. After a restore, a keeper is ready without history that only an unreachable keeper has.** It takes 15 s, and bills stay refused. A cluster in format 7 does the same if most regions' folders are empty.
+**U26. After a restore or a vouch, a keeper is ready without history that only an unreachable keeper has.** It takes 15 s, and bills stay refused. A cluster in format 7 does the same if most regions' folders are empty.
 An operator who then wipes the absent keeper loses the history. We tried making it wait, but a restore with a dead region was then never ready, and whoever routes by `/readyz` could not even revoke a key.
 One signal cannot mean both things. The test is `TestARestoredKeeperIsNotReadyWhileOnlyAnAbsentOneHasTheHistory`.
 

@@ -222,17 +222,21 @@ func TestAUsedKeyIsNeverShownAsNotSeen(t *testing.T) {
 const awaitsAbsent = 18 * time.Second
 
 func TestAKeeperIsNotReadyWhileOnlyAnAbsentOneHasTheHistory(t *testing.T) {
-	nodes := up(plan(t, three...)...)
-	a, c := nodes[0], nodes[2]
+	nodes := up(plan(t, "a/keeper", "b/keeper", "c/keeper", "a/standby")...)
+	c, a := nodes[2], nodes[3]
 	age(nodes, 2)
 	c.enter("c/gate", part(1, 0, 10)) // by which the log has heard of that keeper
-	c.awaitUsage("DAY", 12)
+	for _, n := range nodes {
+		n.awaitUsage("DAY", 12)
+	}
 	c.stop()
 	for _, n := range nodes[:2] {
-		n.stop()
-		must(t, os.RemoveAll(filepath.Join(n.cfg.Data, usageDir)))
+		for _, path := range n.usageFiles("day.*") {
+			must(t, os.Remove(path))
+		}
 	}
-	up(nodes[:2]...)
+	a.wipe()
+	a.eventually(func() error { return a.call(root, "Apply", `{}`, nil) })
 	for began := time.Now(); time.Since(began) < awaitsAbsent; time.Sleep(100 * time.Millisecond) {
 		if a.ready() == nil {
 			t.Fatalf("the keeper is ready with %d files", len(a.usageFiles("day.*")))
