@@ -14,6 +14,11 @@ A gate that stops gives its units to a neighbour, or leaves them in the log. No 
 and 10 a minute with a burst of 5, changing region, fell from 50.6 to 47.4.
 A deposit dwindles at the bucket's rate while it waits, and one that is made within four minutes of an edit is dropped, since the log's time of that edit may lag.
 
+**A second reader found an overspend, which is fixed.** A gate that had not heard of a higher rate kept a surplus at the old price, while the others gained the new rate. With a burst of 500, 1 a second that was raised
+to 100 allowed 708 calls at once, where the bound is 700. If an edit raises the rate and does not raise the burst by two seconds of the difference, a gate now goes by the old rate in the second in which it hears, and in the next.
+So such a raise takes up to 2 s longer. Gates of format 7 do not wait, so no surplus is carried before the format is raised. `TestASurplusAndARateThatIsRaisedKeepTheBound` and `TestNoSurplusIsCarriedInFormat7` show the two,
+and the adversary has the move `outrun`. Both adversaries now also begin in format 7, and are raised as they go.
+
 **Still open.** An edit destroys any surplus that there is just then, and a deposit that is made within four minutes of it. A bucket of 100 that was edited every 20 s during 27 clean stops kept 15.
 Without that rule the adversary overspends. A fix would have each message name the terms that it was carried under, and scale a surplus to the lowest burst since then.
 `TestABucketThatIsEditedDuringADeployKeepsItsUnits` shows it, as an expected failure.

@@ -30,12 +30,18 @@ import (
 // Rooms follow the roster and the weights, and units do not. So a gate, or a late message, may also carry a surplus: more
 // than its room, if it gives up r for each window. In a second in which anybody does that, the whole bucket gains nothing, so what is carried
 // still adds up to no more than K. Package holder moves a surplus to a gate that has room. None is carried just after an edit, which may have lowered K.
+//
+// A gate that has not heard of an edit may spend a surplus of the old K for as long as its lease lasts. So if an edit raises r and lowers K,
+// the other gates go on by the old r in the window in which they hear of it, and in the next. Gates of format 7 do not, so beside those there is no surplus.
 type bucket struct {
 	at     uint32 // the latest window that units have been carried into; zero if the gate has never used the account
 	since  uint32 // no room is borrowed from a message of an earlier window than this
 	edited uint32 // no surplus is carried into this window or an earlier one
 	told   int64  // what the holder last took the whole bucket to have; only for headers
 	lent   int64  // room that has been borrowed, less what has been lent
+	// Up to the window heldThrough, the bucket refills at no more than heldRate.
+	heldRate    int64
+	heldThrough uint32
 	// lapsed is set if the bucket was edited while the gate could not open its windows. The gate then cannot
 	// tell which terms the windows that it missed had, and so starts empty.
 	lapsed bool
@@ -55,10 +61,12 @@ func (t *Table) UseClock(now *clock.Instant) { t.holderTime = now }
 func secondOf(now clock.Instant) uint32 { return second.Number(ledger.TimeOf(now.Wall)) }
 
 // maxCarry returns K of the comment on bucket: the most that all gates together may carry over. It may be negative.
-func (t *Table) maxCarry(a *account) int64 {
-	refill := a.terms.Limit
+func (t *Table) maxCarry(a *account) int64 { return t.maxCarryBy(&a.terms) }
+
+func (t *Table) maxCarryBy(terms *ledger.Account) int64 {
+	refill := terms.Limit
 	toleranceMillis := int64((t.tolerance + time.Millisecond - 1) / time.Millisecond)
-	return a.terms.Bucket.Burst - 2*refill - (2*toleranceMillis*refill+999)/1000 // both divisions round up
+	return terms.Bucket.Burst - 2*refill - (2*toleranceMillis*refill+999)/1000 // both divisions round up
 }
 
 // room returns how much a gate may carry into a window of which it has the given opening.
@@ -104,7 +112,7 @@ func (t *Table) refill(a *account, now uint32) bool {
 		dealChanged := !final || deal.NextChange(&a.terms, a.terms.DealtAt(second.Window(k.at))) <= w.Start
 		k.endRoomLoans(n, dealChanged)
 		room := t.room(a, opening)
-		if isNew || n <= k.edited || deal.Closed(w) {
+		if isNew || n <= k.edited || deal.Closed(w) || deal.InFormat7() {
 			level = min(level, room)
 		} else {
 			level = max(min(level, room), min(level-a.terms.Limit, t.maxCarry(a)))
@@ -116,6 +124,10 @@ func (t *Table) refill(a *account, now uint32) bool {
 		end := uint32(min(ledger.Time(now), (deal.NextChange(&a.terms, a.terms.DealtAt(w))+999)/1000))
 		if k.lent != 0 {
 			end = min(end, n-n%roomLoanWindows+roomLoanWindows)
+		}
+		if n <= k.heldThrough {
+			opening, _ = t.heldOpening(a, deal, w)
+			end = n + 1
 		}
 		switch b := &a.balances[n%keptWindows]; {
 		case n == k.at+1 && b.number == n: // its units may have been moved ahead of time
@@ -143,6 +155,13 @@ func (t *Table) refill(a *account, now uint32) bool {
 	return true
 }
 
+// heldOpening is opening, for a window in which a bucket's rate is held back. Its room still goes by the whole opening.
+func (t *Table) heldOpening(a *account, deal *ledger.Deal, w ledger.Window) (units int64, final bool) {
+	terms := a.terms
+	terms.Limit = min(terms.Limit, a.bucket.heldRate)
+	return deal.Opening(&terms, w, t.incarnation)
+}
+
 // endRoomLoans ends the loans of room that do not last from the latest window that was refilled until window n.
 func (k *bucket) endRoomLoans(n uint32, dealChanged bool) {
 	if n/roomLoanWindows != k.at/roomLoanWindows {
@@ -162,6 +181,12 @@ func (t *Table) editBucket(a *account, next *ledger.Account) {
 	a.terms.Closes = 0
 	refilled := t.refill(a, now) || k.at == 0 && now <= second.Number(a.terms.Born)
 	a.terms.Closes = closes
+	if next.Limit > a.terms.Limit && (t.maxCarryBy(next) < t.maxCarry(a) || now <= k.edited) { // or an edit just before may have lowered K
+		if now > k.heldThrough || a.terms.Limit < k.heldRate {
+			k.heldRate = a.terms.Limit
+		}
+		k.heldThrough = max(now, k.at) + 1
+	}
 	if next.Limit != a.terms.Limit || next.Bucket != a.terms.Bucket {
 		k.lent = min(k.lent, 0)
 		k.since = now + allHaveHeard
@@ -227,7 +252,7 @@ func (t *Table) ReceiveInBucket(id uint32, w ledger.Window, units, room int64, n
 		if number < k.since {
 			room = 0
 		}
-		if late := int64(k.at - number); number >= k.edited && late <= units/max(a.terms.Limit, 1) {
+		if late := int64(k.at - number); number >= k.edited && !t.deal.Load().InFormat7() && late <= units/max(a.terms.Limit, 1) {
 			units = max(units-late*a.terms.Limit, room)
 		} else {
 			units = room
@@ -287,6 +312,8 @@ func (t *Table) Surplus(id uint32) (w ledger.Window, units int64, ok bool) {
 	b := t.balance(a, a.bucket.at)
 	if b == nil {
 		return w, 0, false
+	} else if b.number <= a.bucket.heldThrough { // what was issued does not show its room
+		return second.Window(b.number), 0, true
 	}
 	return second.Window(b.number), max(b.units-b.issued-partOf(max(t.maxCarry(a), 0), b.issued, a.terms.Limit), 0), true
 }

@@ -69,6 +69,9 @@ func (t *Table) open(a *account, b *balance) {
 		return
 	}
 	due, final := t.opening(a, deal, w)
+	if a.isBucket && b.number <= a.bucket.heldThrough {
+		due, final = t.heldOpening(a, deal, w)
+	}
 	if a.hasAwards {
 		held := a.awardOf(b.number)
 		due += a.awarded(deal, w, held)

@@ -40,12 +40,17 @@ type adversary struct {
 }
 
 func play(t quotasim.Tester, scene uint64, seeds []uint64, more ...func(*adversary)) {
+	playFrom(t, 8, scene, seeds, more...)
+}
+
+// playFrom is play for a cluster that begins in some format.
+func playFrom(t quotasim.Tester, format int, scene uint64, seeds []uint64, more ...func(*adversary)) {
 	a := &adversary{Rand: rand.New(rand.NewPCG(scene, 0))}
 	var gates []string
 	for range 2 + a.IntN(6) {
 		gates = append(gates, a.gateName())
 	}
-	a.cluster, a.wrongClocks = newCluster(t, gates...), a.IntN(2) == 0
+	a.cluster, a.wrongClocks = newClusterIn(t, format, gates...), a.IntN(2) == 0
 	if !a.wrongClocks && a.IntN(2) == 0 {
 		a.votersAhead = a.upTo(3 * time.Second)
 	}
@@ -338,6 +343,15 @@ func (a *adversary) stutter() {
 		a.deliver(p)
 	}
 	a.drain(name)
+}
+
+// raiseFormat takes effect with the next entry. One time in two it comes in the middle of edits, and of a gate's silence.
+func (a *adversary) raiseFormat() {
+	if a.inFormat7 && a.IntN(2) == 0 {
+		a.edit()
+		a.announce()
+	}
+	a.inFormat7 = false
 }
 
 func (a *adversary) join() {

@@ -10,6 +10,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/lease"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/lab/quotasim"
@@ -125,6 +126,14 @@ func (c *bucketCluster) receive(g *gate, i int) {
 	c.parcels = slices.Delete(c.parcels, i, i+1)
 }
 
+// giveWithoutRoom moves all of a gate's units, as a hand-over does.
+func (c *bucketCluster) giveWithoutRoom(from, to *gate) {
+	if w := ledger.Period(1).At(c.now); c.knows(from) {
+		c.parcels = append(c.parcels, parcel{w, from.Table.Withdraw(c.account, w, everything), 0, from.Table.Deal().Epoch})
+		c.receive(to, len(c.parcels)-1)
+	}
+}
+
 func TestNoHistoryOverspendsABucket(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
@@ -140,7 +149,7 @@ func playBucket(t quotasim.Tester, scene, history uint64) {
 	for range 2 + a.IntN(4) {
 		gates = append(gates, a.gateName())
 	}
-	a.cluster = newCluster(t, gates...)
+	a.cluster = newClusterIn(t, one(a, []int{7, 8, 8, 8}), gates...)
 	c := &bucketCluster{cluster: a.cluster, seconds: one(a, []uint32{1, 1, 1, 10, 60})}
 	edit := func() {
 		if c.account != 0 && a.IntN(3) == 0 { // the limit is deleted for a while
@@ -244,10 +253,47 @@ func playBucket(t quotasim.Tester, scene, history uint64) {
 		a.run(a.upTo(5 * time.Second))
 		straddle()
 	}
+	// outrun gathers a full bucket at one gate, and edits it. That gate hears nothing of the edit, and spends as its lease ends.
+	outrun := func() {
+		a.pass(one(a, []time.Duration{0, time.Minute, time.Hour}))
+		a.settle()
+		deaf, gathers := one(a, a.gates), a.IntN(2) == 0
+		gather := func() {
+			for _, g := range a.gates {
+				if g != deaf {
+					c.giveWithoutRoom(g, deaf)
+				}
+			}
+		}
+		a.now = ledger.Period(1).At(a.now).End.Add(a.upTo(time.Second))
+		a.settle()
+		gather()
+		for range 1 + a.IntN(2) {
+			burst := uint64(c.edits[len(c.edits)-1].burst)
+			if limit := burst * uint64(c.seconds) / one(a, []uint64{3, 5, 6, 10}); limit > 0 {
+				c.putBucket(limit, burst)
+			}
+		}
+		for _, wait := range []time.Duration{0, time.Second, lease.Length - time.Second - time.Millisecond} {
+			a.pass(wait)
+			for _, g := range a.gates {
+				if g != deaf {
+					g.catchUp()
+					c.spend(g, 1)
+				}
+			}
+			if gathers {
+				gather()
+			}
+		}
+		c.spendAll()
+		a.now = ledger.Period(1).At(a.now).End
+		c.spendAll()
+	}
 	skew := func() { one(a, a.gates).skew = a.upTo(2*tolerance-2*time.Millisecond) - tolerance + time.Millisecond }
-	moves := []func(){a.tick, a.tick, a.feed, a.settle, rest, rest, straddle, func() { c.spendAll() }, func() { c.spend(one(a, a.gates), 1+a.IntN(20)) }}
+	moves := []func(){a.tick, a.tick, a.feed, a.settle, a.rarely(func() { a.inFormat7 = false }), rest, rest, straddle, func() { c.spendAll() }, func() { c.spend(one(a, a.gates), 1+a.IntN(20)) }}
 	for _, fault := range [][]func(){
-		{displace, displace}, {blackout}, {withdraw, receive}, {siphon, siphon}, {a.send, a.misdeliver}, {skew}, {a.lagLog}, {a.announce, a.sealSome}, {a.stand, a.stand},
+		{displace, displace}, {outrun}, {blackout}, {withdraw, receive}, {siphon, siphon}, {a.send, a.misdeliver}, {skew}, {a.lagLog}, {a.announce, a.sealSome}, {a.stand, a.stand},
 		{a.replace, a.join}, {a.rarely(edit)}, {a.restartKeeper, a.reload}, {a.rarely(a.rarely(a.flap))}, {a.rarely(a.beginEpoch)}, {a.rarely(a.hibernate)},
 	} {
 		if a.IntN(5) < 2 {
@@ -316,5 +362,49 @@ func TestABucketThatIsPutBackWithOtherTermsKeepsItsUnits(t *testing.T) {
 	c.putBucket(1000, 200)
 	if c.settle(); c.spendAll() < 98 {
 		t.Errorf("a full bucket of 100 allowed %+v", c.allows)
+	}
+}
+
+// A gate that has not heard of a higher rate pays only the old one for its surplus, while the others gain the new one.
+func TestASurplusAndARateThatIsRaisedKeepTheBound(t *testing.T) {
+	c := &bucketCluster{cluster: newCluster(t, "a/gate", "b/gate", "c/gate", "d/gate", "e/gate"), seconds: 1}
+	deaf, others := c.gates[0], c.gates[1:]
+	c.putBucket(1, 500)
+	c.run(5 * time.Second)
+	for _, g := range others {
+		c.giveWithoutRoom(g, deaf)
+	}
+	c.now = ledger.Period(1).At(c.now).End.Add(900 * time.Millisecond)
+	for _, g := range c.gates {
+		g.catchUp()
+	}
+	c.putBucket(100, 500)
+	for _, wait := range []time.Duration{0, 1099 * time.Millisecond} {
+		c.pass(wait)
+		for _, g := range others {
+			g.catchUp()
+			c.spend(g, 1)
+		}
+	}
+	c.spendAll()
+	c.pass(2 * time.Millisecond)
+	c.spendAll()
+
+	c.settle()
+	c.pass(2 * time.Second)
+	if c.settle(); c.spendAll() < 160 {
+		t.Errorf("the new rate did not come into force: %+v", c.allows)
+	}
+}
+
+// An older gate takes a higher rate at once, so beside such gates there must be no surplus.
+func TestNoSurplusIsCarriedInFormat7(t *testing.T) {
+	c := &bucketCluster{cluster: newClusterIn(t, 7, "a/gate", "b/gate"), seconds: 1}
+	c.putBucket(1, 500)
+	c.run(5 * time.Second)
+	c.giveWithoutRoom(c.gates[1], c.gates[0])
+	c.pass(time.Second)
+	if allowed := c.spend(c.gates[0], plenty); allowed > 250 {
+		t.Errorf("a gate with half of the room allowed %d calls of a burst of 500", allowed)
 	}
 }

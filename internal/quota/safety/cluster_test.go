@@ -44,6 +44,8 @@ type cluster struct {
 	lag time.Duration // of the log's time
 	// votersAhead is how far the clocks of most voters are ahead, which shows in their horizons.
 	votersAhead time.Duration
+	// inFormat7 is set until the cluster is raised to format 8.
+	inFormat7 bool
 
 	state
 	quotasim.Log         // whose twin never restarts
@@ -109,9 +111,11 @@ type gate struct {
 }
 
 // newCluster starts gates with the given names, deals them in, and lets that come into force.
-func newCluster(t quotasim.Tester, gates ...string) *cluster {
+func newCluster(t quotasim.Tester, gates ...string) *cluster { return newClusterIn(t, 8, gates...) }
+
+func newClusterIn(t quotasim.Tester, format int, gates ...string) *cluster {
 	c := &cluster{
-		t: t, now: midnight.Add(-time.Minute), Log: quotasim.NewLog(),
+		t: t, inFormat7: format == 7, now: midnight.Add(-time.Minute), Log: quotasim.NewLog(),
 		log: make([]entry, 1), epoch: 1, named: map[window]int64{}, timed: map[window]int64{},
 	}
 	c.Twin = ledger.New()
@@ -130,7 +134,7 @@ func (c *cluster) last() uint64 { return uint64(len(c.log) - 1) }
 
 // commit appends an entry, which counts as acknowledged at once. No gate has heard of it yet.
 func (c *cluster) commit(apply func(*ledger.Ledger, ledger.Entry)) {
-	e := ledger.Entry{Index: c.last() + 1, Time: c.now.Add(-c.lag), Keeper: "keeper", Incarnation: 1, Epoch: c.epoch, Closed: c.closed}
+	e := ledger.Entry{Index: c.last() + 1, Time: c.now.Add(-c.lag), Keeper: "keeper", Incarnation: 1, Epoch: c.epoch, Closed: c.closed, InFormat7: c.inFormat7}
 	update, err := c.Commit(e, apply)
 	if err != nil {
 		c.t.Fatalf("%v", err)

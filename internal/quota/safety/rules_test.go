@@ -47,6 +47,7 @@ var rules = []rule{
 	{"a pin is as high as any earlier limit", "ledger/edits.go", "return e.ceiling\n", "return 0\n"},
 	{"a kept frame is received once", "holder/resend.go", "if found || sequence < in.oldestKept {", "if false && found {"},
 	{"a surplus pays for the whole bucket's refill", "grant/bucket.go", "level-a.terms.Limit", "level"},
+	{"a higher rate waits for the gates that have not heard of it", "grant/bucket.go", "k.heldThrough = max(now, k.at) + 1", ""},
 	{"a frame is received once", "holder/mail.go", "if sequence <= *slot ||", "if false &&"},
 	{"a deposit is delivered once", "ledger/deposit.go", "= true\n\t\treturn true", "= true\n\t\treturn false"},
 	{"a draw leaves the newcomers' seats", "ledger/reserve.go", "d.leastBeyond(a, w, d.Latest().LastGate+1)", "d.leastBeyond(a, w, 0)"},
@@ -112,14 +113,22 @@ func TestCountOverspentHistoriesOfEditsAndLostFrames(t *testing.T) {
 	countOverspent(t, movesInHistory/8, (*adversary).seesaw, (*adversary).seesaw, (*adversary).seesaw, (*adversary).stutter)
 }
 
+func TestCountOverspentHistoriesOfAnUpgrade(t *testing.T) {
+	countOverspentFrom(t, 7, movesInHistory/8, (*adversary).raiseFormat, (*adversary).deploy, (*adversary).seesaw, (*adversary).seesaw, (*adversary).stutter)
+}
+
 func countOverspent(t *testing.T, moves int, more ...func(*adversary)) {
+	countOverspentFrom(t, 8, moves, more...)
+}
+
+func countOverspentFrom(t *testing.T, format, moves int, more ...func(*adversary)) {
 	overspent := 0
 	for scene := range uint64(*histories) {
 		random, seeds := rand.New(rand.NewPCG(scene, 1)), make([]uint64, moves)
 		for i := range seeds {
 			seeds[i] = random.Uint64()
 		}
-		failure := quotasim.FailureOf(func(t quotasim.Tester) { play(t, scene, seeds, more...) })
+		failure := quotasim.FailureOf(func(t quotasim.Tester) { playFrom(t, format, scene, seeds, more...) })
 		if strings.HasPrefix(failure, "overspent") {
 			overspent++
 		}

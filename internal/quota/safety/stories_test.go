@@ -90,6 +90,24 @@ func TestAFrameThatArrivesTwiceCountsOnce(t *testing.T) {
 	staying.allows(perHalfHour, 50, "it has drawn half of the raise, and has nothing from the repeat")
 }
 
+// In format 7 no frame is kept to be sent again, and another rule turns the repeat away.
+func TestAFrameThatArrivesTwiceCountsOnceInFormat7(t *testing.T) {
+	c := newClusterIn(t, 7, "east/gate-0", "east/gate-1", "west/gate")
+	leaving, staying := c.gates[0], c.gates[1]
+	c.put(perHalfHour, limit{units: 100})
+	c.settle()
+
+	leaving.leave()
+	frame := c.frames[0]
+	c.deliver(frame)
+	staying.allows(perHalfHour, 50, "it has its own quarter, and its neighbour's")
+
+	c.put(perHalfHour, limit{units: 200})
+	staying.catchUp()
+	c.deliver(frame)
+	staying.allows(perHalfHour, 50, "it has its region's half of the raise, and nothing from the repeat")
+}
+
 func TestAGateThatStopsHandsOverAndOneThatIsKilledForfeits(t *testing.T) {
 	c, east, west := twoRegions(t, perHalfHour)
 	east.call(perHalfHour, 20)
@@ -208,6 +226,28 @@ func TestAnAccountThatARestoreLostLeavesNoUnitsToTheNextWithItsID(t *testing.T) 
 	c.settle()
 	west.allows(perMinute, 5, "east was absent when the limit was made, so half was kept for it")
 	east.allows(perMinute, 5, "it has that half alone, since the lost account was not dealt and there was nothing to deposit")
+}
+
+// On a longer window the place that goes with the units would cancel them, so this is where the rule shows.
+func TestAnAccountThatARestoreLostLeavesNoUnitsOfAShortWindow(t *testing.T) {
+	c := newCluster(t, "east/gate", "west/gate")
+	backup := c.backUp()
+	c.put(perTenSeconds, limit{units: 1000})
+	c.settle()
+	c.restore(backup)
+	c.settle()
+	c.pass(time.Minute)
+	c.settle()
+
+	c.gates[0].leave()
+	c.settle()
+	c.pass(3 * time.Second)
+	c.put(perTenSeconds, limit{units: 10})
+	c.start("east/gate").catchUp()
+	c.settle()
+	if allowed := c.drain(perTenSeconds); allowed != 10 {
+		t.Errorf("%d calls of 10 were allowed", allowed)
+	}
 }
 
 func TestANewcomerHasASeatInTheReserve(t *testing.T) {
