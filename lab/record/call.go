@@ -21,6 +21,7 @@ type Call struct {
 	Token     uint64 // Tollgate-Min-Version; zero means none
 	MaxWait   uint32 // Tollgate-Max-Wait, in milliseconds; zero means not given
 	Retry     bool   // it repeats a call that was refused
+	Probe     bool   // it is beyond the schedule, and was sent to a gate that its client is avoiding
 
 	Status    uint16 // zero if no answer came
 	Reason    Reason

@@ -20,8 +20,8 @@ const (
 	oddStatus // not the one that goes with the reason
 )
 
-// isRetry is kept beside the reason, since the byte of flags is full.
-const isRetry = 1 << 7
+// These are kept beside the reason, since the byte of flags is full.
+const isRetry, isProbe = 1 << 7, 1 << 6
 
 func flag(set bool, bit byte) byte {
 	if set {
@@ -36,7 +36,7 @@ func (k *codec) append(b []byte, c *Call) []byte {
 		flag(c.MaxWait != 0, hasWait) | flag(c.Version != 0, hasVersion) |
 		flag(c.Tenant != 0 || c.SessionID != 0 || len(c.Windows) > 0, hasGrant) |
 		flag(c.Status != c.Reason.Status(), oddStatus)
-	b = append(b, flags, byte(c.Reason)|flag(c.Retry, isRetry))
+	b = append(b, flags, byte(c.Reason)|flag(c.Retry, isRetry)|flag(c.Probe, isProbe))
 
 	scheduled := c.Scheduled / 1e3
 	b = binary.AppendVarint(b, scheduled-k.scheduled)
@@ -87,7 +87,7 @@ type decoder struct {
 
 func (d *decoder) next(c *Call) {
 	flags := d.rest[0]
-	*c = Call{Reason: Reason(d.rest[1] &^ isRetry), Retry: d.rest[1]&isRetry != 0, Windows: c.Windows[:0]}
+	*c = Call{Reason: Reason(d.rest[1] &^ (isRetry | isProbe)), Retry: d.rest[1]&isRetry != 0, Probe: d.rest[1]&isProbe != 0, Windows: c.Windows[:0]}
 	d.rest = d.rest[2:]
 
 	d.scheduled += d.signed()

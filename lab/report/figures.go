@@ -39,7 +39,7 @@ var (
 	}
 	ofCalls     = map[string]func(float64) string{"p50": duration, "p99": duration, "p99.9": duration, "late": percent}
 	ofAdmission = map[string]func(float64) string{"first_time": percent, "over_share": percent}
-	ofSpan      = map[string]func(float64) string{"of_central": percent, "refused": Count, "worst_window": percent}
+	ofSpan      = map[string]func(float64) string{"of_central": percent, "of_central_unprobed": percent, "lost_up": Count, "refused": Count, "worst_window": percent}
 	ofTenant    = map[string]func(float64) string{"later_windows": percent, "refused_for": duration}
 )
 
@@ -305,7 +305,7 @@ func (r *run) measureChanges(f figures) {
 	}
 	maps.Copy(f, figures{"stale": float64(v.Stale.Total), "stale_up": float64(v.Stale.Up), "stale_elsewhere": float64(v.Stale.Untouched)})
 	for _, recovery := range v.Recoveries {
-		if f["recovery"] = max(f["recovery"], recovery.Took.Seconds()); recovery.Never {
+		if f["recovery"] = max(f["recovery"], (recovery.Took + recovery.Unready).Seconds()); recovery.Never {
 			f["recovery"] = Late
 		}
 	}

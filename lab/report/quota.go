@@ -39,6 +39,10 @@ func (r *run) measureReplays(f figures) {
 			if sum.Central > 0 {
 				f[scoped(group, "of_central")+suffix] = float64(sum.Allowed) / float64(sum.Central)
 				f[scoped(group, "refused")+suffix] = float64(sum.Refused)
+				f[scoped(group, "lost_up")+suffix] = float64(max(sum.Central-sum.Allowed-sum.Down, 0))
+			}
+			if calls := sum.Central - sum.DownProbes; calls > 0 {
+				f[scoped(group, "of_central_unprobed")+suffix] = float64(sum.Allowed) / float64(calls)
 			}
 		}
 	}

@@ -103,6 +103,14 @@ func TestWhatFailsARun(t *testing.T) {
 	}
 }
 
+func TestOnlyTheProbesOfAGateThatIsDownAreLeftOut(t *testing.T) {
+	in := input(t, 0, "[of_central = 50%, of_central_unprobed@0s..1s = 62.5%, lost_up@0s..1s = 2]")
+	in.Verdict.Replays = map[verify.Moment]verify.Replay{{Second: start / 1e9}: {Central: 10, Allowed: 5, Refused: 1, Down: 3, DownProbes: 2}}
+	if r := build(t, in); !r.Passed {
+		t.Error(r.Failures)
+	}
+}
+
 func TestABarOnASpanSeesOnlyThatSpan(t *testing.T) {
 	in := input(t, 0, "[of_central = 75%, of_central@1s.. = 50%, crowd.refused@0s..1s = 0, of_central@0s..1s > of_central]")
 	in.Verdict.Replays = map[verify.Moment]verify.Replay{

@@ -8,11 +8,14 @@ type Replay struct {
 	Allowed int64 `json:"allowed"` // calls that the cluster allowed, retries included
 	// Refused counts the first tries that the counter allowed, and that got a 429 or quota_unavailable.
 	Refused int64 `json:"refused"`
+	// Down counts those that a gate left unanswered or found stale during a fault of its own, and DownProbes the probes among them.
+	Down       int64 `json:"down"`
+	DownProbes int64 `json:"down_probes"`
 }
 
 // Plus is the sum of two.
 func (a Replay) Plus(b Replay) Replay {
-	return Replay{a.Central + b.Central, a.Allowed + b.Allowed, a.Refused + b.Refused}
+	return Replay{a.Central + b.Central, a.Allowed + b.Allowed, a.Refused + b.Refused, a.Down + b.Down, a.DownProbes + b.DownProbes}
 }
 
 // Moment is the calls that one group of tenants sent in one second.
@@ -40,5 +43,10 @@ func (k *counter) replay(d *demand, fits bool) {
 		k.latest.Allowed++
 	} else if fits && (d.status == 429 || d.reason == record.QuotaUnavailable) {
 		k.latest.Refused++
+	} else if fits && d.down {
+		k.latest.Down++
+		if d.probe {
+			k.latest.DownProbes++
+		}
 	}
 }

@@ -46,7 +46,7 @@ type sightingKey struct {
 	refusal bool
 }
 
-type moment struct{ decided, stale int64 }
+type moment struct{ decided, stale, decidedProbes int64 }
 
 // paces counts, for each kind of call, how many took as long as a trip to another region.
 type paces [2 * kinds]struct{ calls, slow int64 }
@@ -86,6 +86,9 @@ func (w *watcher) note(c *record.Call, decided bool) {
 	}
 	if decided {
 		w.moment.decided++
+		if c.Probe {
+			w.moment.decidedProbes++
+		}
 		w.saw(c, c.Version, false)
 	} else if c.Reason == record.Stale {
 		w.moment.stale++
@@ -146,7 +149,7 @@ func (w *watcher) flushMoment() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if m := w.timeline[w.tick]; w.tick != 0 {
-		w.timeline[w.tick] = moment{m.decided + w.moment.decided, m.stale + w.moment.stale}
+		w.timeline[w.tick] = moment{m.decided + w.moment.decided, m.stale + w.moment.stale, m.decidedProbes + w.moment.decidedProbes}
 	}
 	w.moment = moment{}
 }

@@ -94,6 +94,26 @@ func (g *gate) down(at int64) bool {
 	return slices.ContainsFunc(g.outages, func(o outage) bool { return o.downs(at) })
 }
 
+// probedFor returns for how long from the first of some ticks the gate went on deciding probes, until they stopped or its next fault began.
+func (g *gate) probedFor(ticks []int64) time.Duration {
+	const longestGap = int64(500*time.Millisecond) / tick
+	first, last, end := ticks[0], ticks[0], int64(never)
+	for _, o := range g.outages {
+		if o.from > first*tick {
+			end = min(end, o.from)
+		}
+	}
+	for _, t := range ticks {
+		if t > last+longestGap || t*tick >= end {
+			break
+		}
+		if g.timeline[t].decidedProbes > 0 {
+			last = t
+		}
+	}
+	return time.Duration((last - first) * tick)
+}
+
 // measure finds the gate's recoveries, and its stale answers outside outages.
 func (g *gate) measure(r *Report) {
 	ticks := slices.Sorted(maps.Keys(g.timeline))
@@ -113,6 +133,7 @@ func (g *gate) measure(r *Report) {
 			until, ends[i], recovery.Never = after[k], after[k]*tick+grace, false
 			if o.undo == "start" {
 				back[i] = after[k] + 1
+				recovery.Unready = g.probedFor(after[k:])
 			}
 		}
 		if recovery.Took = time.Duration((until+1)*tick - o.repair.Done); o.mine {

@@ -124,6 +124,7 @@ type demand struct {
 	reason         record.Reason
 	retry          bool // the central counter had the first try, and is not handed this one
 	down           bool // it was lost to a fault on its own gate
+	probe          bool
 	tenant         *tenant
 	charges        []charge // shortest window first
 }
@@ -152,7 +153,7 @@ func (j *judge) demand(c *record.Call, r *ruling) {
 	slices.SortFunc(charges, func(a, b charge) int { return cmp.Compare(a.seconds, b.seconds) })
 	d.charges = charges[len(charges):]
 	down := (c.Status == 0 || c.Reason == record.Stale) && j.gates[c.Gate].down(max(c.Sent, c.Answered))
-	d.list = append(d.list, demand{c.Sent, c.Answered, c.Status, c.Reason, c.Retry, down, r.tenant, charges})
+	d.list = append(d.list, demand{c.Sent, c.Answered, c.Status, c.Reason, c.Retry, down, c.Probe, r.tenant, charges})
 }
 
 // counter is the central counter that the cluster is compared with. It keeps

@@ -150,6 +150,8 @@ type Recovery struct {
 	At    int64         `json:"at"`
 	Took  time.Duration `json:"took"`
 	Never bool          `json:"never"` // Took is then the time to the last call that it was sent
+	// Unready is for how much longer, after a start, its clients sent it only probes, as they do until it passes /readyz.
+	Unready time.Duration `json:"unready"`
 }
 
 // Held reports whether every promise held.
@@ -194,7 +196,11 @@ func (r *Report) Print(w io.Writer) {
 		if rec.Never {
 			outcome = "had still not decided after"
 		}
-		fmt.Fprintf(w, "%s of %s: %s %v\n", rec.Verb, rec.Gate, outcome, rec.Took.Round(time.Millisecond))
+		fmt.Fprintf(w, "%s of %s: %s %v", rec.Verb, rec.Gate, outcome, rec.Took.Round(time.Millisecond))
+		if rec.Unready > 0 {
+			fmt.Fprintf(w, ", and its clients were back %v later", rec.Unready)
+		}
+		fmt.Fprintln(w)
 	}
 }
 

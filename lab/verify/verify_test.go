@@ -358,6 +358,29 @@ func TestAdmissionIsMeasuredAgainstACentralCounter(t *testing.T) {
 	}
 }
 
+func TestAGateThatDecidesOnlyProbesHasNotRecovered(t *testing.T) {
+	h := newHand()
+	h.fault(1000, "kill", "west")
+	h.call(1001, 0).at(west).got(record.Stale)
+	h.fault(2000, "start", "west")
+	h.call(2100, 0).at(west).got(record.Stale).Probe = true
+	for at := int64(2500); at <= 6500; at += 20 {
+		h.call(at, 1).at(west).Probe = true
+	}
+	h.call(6520, 1).at(west)
+	r := h.verify(t)
+	if len(r.Recoveries) != 1 || r.Recoveries[0].Took != 510*time.Millisecond || r.Recoveries[0].Unready != 4*time.Second {
+		t.Errorf("got %+v", r.Recoveries)
+	}
+	var sum Replay
+	for _, replay := range r.Replays {
+		sum = sum.Plus(replay)
+	}
+	if sum.Down != 2 || sum.DownProbes != 1 {
+		t.Errorf("a call and a probe found the gate down, and the counts are %+v", sum)
+	}
+}
+
 func TestRevocationsPausesAndRecoveriesAreMeasured(t *testing.T) {
 	h := newHand()
 	h.change(100, 2, revoke(acmeKey))
@@ -383,7 +406,7 @@ func TestRevocationsPausesAndRecoveriesAreMeasured(t *testing.T) {
 		{r.Revocation, Revocation{7, 2, 1, 0, lag, []RevocationLag{{"change-0", ms(100), lag}}}},
 		{r.Stale, Stale{4, 2, 2, map[string]int64{"east": 1, "west": 3}}},
 		{r.Pauses, []Pause{{ms(1000), 1600 * time.Millisecond}}},
-		{r.Recoveries, []Recovery{{"west/gate-0", "heal", ms(5000), 300 * time.Millisecond, false}}},
+		{r.Recoveries, []Recovery{{"west/gate-0", "heal", ms(5000), 300 * time.Millisecond, false, 0}}},
 	} {
 		if !reflect.DeepEqual(pair[0], pair[1]) {
 			t.Errorf("got %+v, want %+v", pair[0], pair[1])

@@ -21,4 +21,5 @@ bars:
   - refused@30s..40s = 0          # the start after it
   - refused@42s..50s = 0          # from 2 s after the kill
   - refused@50s..60s = 0          # the start after that
-  - of_central@20s..40s >= 99.99% # nor may the clean ones lose calls in another way
+  - of_central_unprobed@20s..40s >= 99.99% # nor may the clean ones lose calls in another way, apart from probes of the gate while it is down
+  - lost_up@20s..40s = 0          # and the gates that are up may lose none at all
