@@ -32,6 +32,7 @@ func TestQuota(t *testing.T) {
 		"a bucket holds its burst":            world.aBucketHoldsItsBurst,
 	})
 	w.step("a gate that stops hands over its units, and one that is killed forfeits them", world.unitsOfTheDead)
+	w.step("a tenant is told that a window is spent though a killed gate is never replaced", world.unitsOfAGateThatStaysDead)
 	w.step("the share of a region that never returns is shown, and can be reopened", world.unitsOfASilentRegion)
 }
 
@@ -161,6 +162,22 @@ func (w world) unitsOfTheDead() {
 	if allowed := w.drain(as(dailyKey)); allowed != 700 {
 		w.Errorf("%d allowed of a daily limit of 700", allowed)
 	}
+}
+
+func (w world) unitsOfAGateThatStaysDead() {
+	tenant, key := w.customer()
+	w.publish(putLimit(tenant, "api", 100, lastingShortWindow()))
+	killed, g := w.gate("eu-west"), w.gate("us-east")
+	w.fault(cluster.Kill, killed.Name)
+	allowed := 0
+	for ; allowed < 100 && w.insist(g, as(key)).verdict == allow; allowed++ {
+	}
+	w.want(w.insist(g, as(key)), "limit_reached")
+	if allowed != 90 {
+		w.Errorf("%d allowed, of the 90 that were left", allowed)
+	}
+	w.fault(cluster.Start, killed.Name)
+	w.whole()
 }
 
 func (w world) unitsOfASilentRegion() {

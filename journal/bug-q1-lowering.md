@@ -16,3 +16,10 @@ for each gate and tenant, and allow nothing after a deep lowering while a gate i
 
 **Costs.** There are two new kinds of message between gates. A debtor sends one to every gate in each round, and at most 50,000 in 0.3 s, so a plan that is lowered for very many
 indebted tenants on very many gates can take longer than 5 s to hold. We did not measure that. With a dead gate, the withheld units stay withheld until the window ends, even if it had no debt.
+
+**A second reader found a case with no node lost, which is fixed.** A gate could hold the places of only one region. If it was given the deposits of two regions that had been stopped for over a minute, or stopped itself after one, a lowering
+missed the others: 300 lowered to 30 ended at 90. Such places now go as a third word of seats, which names the roster's first 50 gates (`ledger/places.go`). That costs a field in a hand-over, and 16 bytes an account.
+`TestALoweringReachesThePartsOfRegionsThatWereStoppedForOverAMinute` shows it, and the adversary has the move `abandon`.
+
+**Still open: a lowering cannot count what a dead or silent gate spent.** So the window may take up to the new limit more. The only safe guess is that the gate spent all that it had, and then a deep lowering would allow nothing,
+though that gate had most likely spent little. `TestALoweringHoldsAfterAGateThatHadSpentItsPartWasKilled` shows it, as an expected failure.

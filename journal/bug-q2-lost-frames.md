@@ -8,4 +8,9 @@ A gate that has owed an acknowledgement for 1.5 s is given no more. A gate that 
 
 `TestLostFramesCostNoUnitsAndBringNoFalseRefusal` and `TestUnitsThatComeAfterAHandOverArePassedOn` show it. The adversary's `stutter` overspends in 52 of 200 histories if a repeat is admitted.
 
-**Costs.** Frames have two new fields, and each kept frame is acknowledged. The cells of the precision table moved by 0.05 of a point at most. Units are still lost if their sender stops or dies before the cut heals.
+**Costs.** Frames have two new fields, and each kept frame is acknowledged. The cells of the precision table moved by 0.05 of a point at most.
+
+A second reader tried repeats across a raise of the format and across hand-overs, and found no unit that was received twice.
+
+**Still open: units are lost if their sender stops before the cut heals.** It cannot take them back, since it may be only the acknowledgement that was lost. A fix would leave the kept frames in the log, under their numbers,
+for the gate that they were sent to. That needs a keeper, which a sender that is cut off often lacks. `TestUnitsOutlastASenderThatStopsDuringACut` shows it, as an expected failure.

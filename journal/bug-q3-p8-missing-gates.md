@@ -11,5 +11,11 @@ no longer calls itself dry while it withholds units, or has sent some that are n
 
 `TestAWindowIsNotCalledSpentWhileAGateIsPaused` fails without the list, and also with the old belief. `TestUnitsOnTheirWayBetweenOtherRegionsAreNotCalledSpent` shows the last rule.
 
-**Costs.** Rosters and commands have a new field each, and a clean stop writes one more record. After a gate is killed and not replaced under its name, a tenant that has used the rest
-gets `share_empty` until the window ends. If gates share a name, a new one that starts while another is paused hides that one.
+**Costs.** Rosters and commands have a new field each, and a clean stop writes one more record. If gates share a name, a new one that starts while another is paused hides that one.
+
+**A second reader found that this broke a promise,** that a tenant with nothing left is told so within 20 s. After a gate was killed and not replaced under its name, the answer was `share_empty` until the window ended.
+Every 2 s, each gate now connects to the addresses of its region's missing gates. One that is paused or cut off accepts, or gives no answer. If the connection is refused, the gate tells the log that the other is dead.
+`TestAWindowIsCalledSpentOnceAMissingGateIsKnownToBeDead` and a step of `TestQuota` in `e2e` show it. It costs a field in a command. A firewall that rejects a live gate's port, while that gate also reaches no keeper, makes it seem dead.
+
+**Still open: a gate whose machine has gone gives no answer either,** and so cannot be told from one that is cut off. If no gate of its name starts, a tenant that has used the rest gets `share_empty` until the window ends.
+A timeout would bring Q3 back. `TestAWindowIsCalledSpentThoughAGatesMachineHasGone` shows it, as an expected failure.

@@ -16,4 +16,8 @@ After an upgrade, no window is pinned that began before the format was raised or
 and may have spent its part of that limit. With a lower pin, 12 of 200 histories overspend. A fix needs each gate to tell the log that it has heard of a lowering, and what it had issued by then.
 `TestARaiseThatUndoesALoweringCanBeSpentAfterGatesWereKilled` shows it, as an expected failure.
 
-One recorded run also ended at 1,530 of 1,534, after a lowering and two raises during which whole regions stopped cleanly. We have not found the cause.
+One recorded run also ended at 1,530 of 1,534, after a lowering and two raises during which whole regions stopped cleanly. That build did not yet hand over seats, and a seat of 1,200 has one unit.
+`TestRaisesAfterALoweringCanBeSpentThoughRegionsStopCleanly` plays the same edits. It ends a few calls short if seats are not handed over, and at 1,534 as the code is.
+
+A second reader tried pins across plans, lagging logs and a raise of the format, and found no overspend. `TestAFrameThatArrivesTwiceCountsOnce` still fails if a kept frame is admitted twice.
+It no longer reaches the rule for other frames, so its old text is back as `TestAFrameThatArrivesTwiceCountsOnceInFormat7`.

@@ -3,10 +3,12 @@ package gate
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net"
 	"slices"
 	"strconv"
 	"sync"
+	"syscall"
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
@@ -226,6 +228,43 @@ func (q *quota) dial(ctx context.Context, g *ledger.Gate) {
 		if unlinkedFor += pause; !clock.Sleep(ctx, pause) {
 			return
 		}
+	}
+}
+
+// lookForTheDead tells the log which of the region's missing gates have ended. Until then a tenant that has used all but their units
+// is told to retry. A gate that is paused or cut off still has its port, or gives no answer. Only a port that is closed refuses a connection.
+func (q *quota) lookForTheDead(ctx context.Context) {
+	const lookEvery, answerWithin = 2 * time.Second, time.Second
+	for clock.Sleep(ctx, lookEvery) {
+		missing := q.table.Deal().MayReturn(q.neighbours.region)
+		refused, dialer := make([]bool, len(missing)), net.Dialer{Timeout: answerWithin}
+		var dialling sync.WaitGroup
+		for i, g := range missing {
+			if g.Address == "" {
+				continue
+			}
+			dialling.Go(func() {
+				conn, err := dialer.DialContext(ctx, "tcp", g.Address)
+				if refused[i] = errors.Is(err, syscall.ECONNREFUSED); err == nil {
+					conn.Close()
+				}
+			})
+		}
+		dialling.Wait()
+		if !slices.Contains(refused, true) {
+			continue
+		}
+		q.do(func(clock.Instant) {
+			c := new(nodev1.QuotaCommand)
+			for i, g := range missing {
+				if refused[i] && !q.neighbours.linked(g.Incarnation) { // its address may be wrong, and it may have dialled
+					c.Deaths = append(c.Deaths, g.Incarnation)
+				}
+			}
+			if relay := q.relay(); relay != nil && len(c.Deaths) > 0 {
+				relay.Put(&nodev1.QuotaBatch{Command: c})
+			}
+		})
 	}
 }
 

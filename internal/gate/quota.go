@@ -304,6 +304,7 @@ func (q *quota) run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	running.Go(func() { q.long.Run(ctx) })
+	running.Go(func() { q.lookForTheDead(ctx) })
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for worked, behind := (time.Time{}), false; ; worked = time.Now() {

@@ -30,6 +30,8 @@ const (
 	tendEvery = 200 * time.Millisecond
 	// proposeEvery is the least time between two entries, so that requests go in batches.
 	proposeEvery = 20 * time.Millisecond
+	// deathsEvery is how often a gate may say that others are dead. It says so again for as long as the log does not show it.
+	deathsEvery = time.Second
 
 	// Gates ask again for what they still want, so requests beyond these bounds are dropped.
 	maxQueuedRecords   = 16384
@@ -68,6 +70,7 @@ type attachedGate struct {
 	heardAt      time.Duration // when it last sent anything
 	votedAt      time.Duration // when its votes on a silent broker were last passed on
 	early        bool          // it is listed while it is still starting, because its region had no other gate
+	deathsAfter  time.Duration // until then its word of deaths is ignored
 	saidFarewell bool
 	out          *outbox.Outbox
 }
@@ -179,6 +182,14 @@ func (q *quota) enqueue(g *attachedGate, c *nodev1.QuotaCommand) {
 	}
 	if len(c.Farewells) > 0 && g.hello.Leaving && !g.saidFarewell && len(q.queued.Farewells) < ledger.MaxGates && q.store.Format() >= 8 {
 		g.saidFarewell, q.queued.Farewells = true, append(q.queued.Farewells, g.hello.Incarnation)
+	}
+	if len(c.Deaths) > 0 && q.store.Format() >= 8 && g.heardAt >= g.deathsAfter {
+		g.deathsAfter = g.heardAt + deathsEvery
+		for _, missing := range q.store.Ledger().Deal.MayReturn(pki.Region(g.name)) {
+			if slices.Contains(c.Deaths[:min(len(c.Deaths), ledger.MaxGates)], missing.Incarnation) && !slices.Contains(q.queued.Deaths, missing.Incarnation) {
+				q.queued.Deaths = append(q.queued.Deaths, missing.Incarnation)
+			}
+		}
 	}
 	q.wake()
 }
@@ -307,7 +318,8 @@ func (q *quota) nextCommand(summary *ledger.Summary, seal *nodev1.Seal) (c *node
 	}
 	const farewellsInEntry = 8 // each sends gates a roster
 	c.Farewells = takeFirst(&q.queued.Farewells, min(room, farewellsInEntry))
-	records += len(c.Farewells) + len(c.Draws) + len(c.Standings) + len(c.Scatters) + len(c.Deposits)
+	c.Deaths = takeFirst(&q.queued.Deaths, room)
+	records += len(c.Deaths) + len(c.Farewells) + len(c.Draws) + len(c.Standings) + len(c.Scatters) + len(c.Deposits)
 	q.inFlight += weight(c, records)
 	return c, depositor, records
 }

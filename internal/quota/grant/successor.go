@@ -30,8 +30,8 @@ func (t *Table) Resign(id uint32, w ledger.Window) (h Handoff) {
 		if deal == nil || !b.opened || b.number <= a.resigned || a.period <= ledger.ShortPeriod {
 			return
 		}
-		// If the places of others cannot be joined to its own, they are dropped.
-		places, _ := deal.Place(&a.terms, w, t.incarnation).Join(a.awardOf(b.number).places)
+		// If the places of others cannot be joined to its own, they go as seats, or are dropped.
+		places, joined := deal.Place(&a.terms, w, t.incarnation).Join(a.awardOf(b.number).places)
 		issued, final := deal.Parts(&a.terms, w, places)
 		if !final {
 			places, issued = 0, 0
@@ -40,6 +40,10 @@ func (t *Table) Resign(id uint32, w ledger.Window) (h Handoff) {
 		if !deal.InFormat7() {
 			held := a.awardOf(b.number)
 			h.Seats = deal.Seats(&a.terms, w, t.incarnation).With(held.seats)
+			if !joined {
+				others, _ := deal.AsSeats(&a.terms, w, held.places)
+				h.Seats = h.Seats.With(others)
+			}
 			inSeats, known := deal.InSeats(&a.terms, w, h.Seats)
 			if !known {
 				h.Seats, inSeats = ledger.Seats{}, 0
@@ -73,6 +77,8 @@ func (t *Table) Succeed(id uint32, w ledger.Window, h Handoff) {
 	}
 	if places, ok := held.places.Join(h.Places); ok && !h.Places.Empty() {
 		held.places = places
+	} else if seats, ok := t.asSeats(a, w, h.Places); ok {
+		held.seats = held.seats.With(seats)
 	} else {
 		h.Issued = h.Unplaced
 	}
@@ -80,4 +86,11 @@ func (t *Table) Succeed(id uint32, w ledger.Window, h Handoff) {
 	held.units = min(held.units+h.Drawn, mostUnits)
 	b.issued = min(b.issued+h.Issued, 4*mostUnits)
 	b.opened = false
+}
+
+func (t *Table) asSeats(a *account, w ledger.Window, places ledger.Places) (s ledger.Seats, ok bool) {
+	if deal := t.dealFor(a, w); deal != nil && !places.Empty() {
+		return deal.AsSeats(&a.terms, w, places)
+	}
+	return s, false
 }

@@ -117,8 +117,9 @@ const (
 	freshField
 	freshForField
 	roomField
-	firstSeatsField // this and the next are new in format 8, and are zero before
+	firstSeatsField // this and the next two are new in format 8, and are zero before
 	secondSeatsField
+	thirdSeatsField
 
 	fieldCount
 )
@@ -160,6 +161,7 @@ func (m *message) fields() [fieldCount]int64 {
 		roomField:        m.room,
 		firstSeatsField:  m.seats[0],
 		secondSeatsField: m.seats[1],
+		thirdSeatsField:  m.seats[2],
 	}
 }
 
@@ -168,7 +170,7 @@ func (m *message) setFields(f *[fieldCount]int64) {
 	m.units, m.room = f[unitsField], f[roomField]
 	m.has, m.spent = f[hasField], f[spentField]
 	m.want = f[wantField]
-	m.seats = ledger.Seats{f[firstSeatsField], f[secondSeatsField]}
+	m.seats = ledger.Seats{f[firstSeatsField], f[secondSeatsField], f[thirdSeatsField]}
 	m.demand = tuning.Demand{
 		Steady:      unpack(f[steadyField], fine),
 		Mid:         unpack(f[midField], coarse),

@@ -238,6 +238,7 @@ func (l *Ledger) Apply(e Entry, c *nodev1.QuotaCommand) (granted int64) {
 	for _, gate := range c.Farewells {
 		l.farewell(gate)
 	}
+	l.recordDeaths(c.Deaths)
 	for _, v := range c.Votes {
 		l.vote(e, v)
 	}

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -72,6 +73,35 @@ func (l *Ledger) farewell(incarnation uint64) {
 		row.Missing = append(row.Missing, &nodev1.MissingRow{Incarnation: incarnation, Since: int64(l.time), HandedOver: true})
 	}
 	if len(row.Missing) != len(latest.missing) {
+		l.putRoster(row)
+	}
+}
+
+// MayReturn returns the gates of a region that are missing, and are not known to be dead.
+func (d *Deal) MayReturn(region string) (gates []*Gate) {
+	for _, m := range d.Latest().missing {
+		if !m.HandedOver && !m.Replaced && strings.HasPrefix(m.Name, region+"/") {
+			if g := d.Known(m.Incarnation); g != nil {
+				gates = append(gates, g)
+			}
+		}
+	}
+	return gates
+}
+
+// recordDeaths records that some missing gates will not return. One that does all the same is listed again, with its units.
+func (l *Ledger) recordDeaths(incarnations []uint64) {
+	if len(incarnations) == 0 || l.long.InFormat7() {
+		return
+	}
+	row, changed := l.deal.Latest().row(), false
+	for i, m := range row.Missing {
+		if !m.HandedOver && !m.Replaced && slices.Contains(incarnations, m.Incarnation) {
+			row.Missing[i], changed = proto.CloneOf(m), true
+			row.Missing[i].Replaced = true
+		}
+	}
+	if changed {
 		l.putRoster(row)
 	}
 }

@@ -56,12 +56,17 @@ func (d *Deal) Parts(a *Account, w Window, places Places) (units int64, final bo
 
 // Seats is like Places, for the parts that gates have of a window's reserve because they joined after it was dealt. It has a
 // bit for the part of each region that may have returned, and then one for each of the first newcomers. Each word fits in a message.
-type Seats [2]int64
+//
+// Places can name only one region, and a gate may be left the deposits of several. So the last word has a bit for each of the roster's first gates.
+type Seats [3]int64
 
-const seatsInWord = 50
+const (
+	seatsInWord = 50
+	placesWord  = 2
+)
 
 func (s *Seats) add(bit uint32) {
-	if word := bit / seatsInWord; word < uint32(len(s)) {
+	if word := bit / seatsInWord; word < placesWord {
 		s[word] |= 1 << (bit % seatsInWord)
 	}
 }
@@ -69,7 +74,28 @@ func (s *Seats) add(bit uint32) {
 func (s Seats) has(bit uint32) bool { return s[bit/seatsInWord]>>(bit%seatsInWord)&1 != 0 }
 
 // With returns both sets together.
-func (s Seats) With(other Seats) Seats { return Seats{s[0] | other[0], s[1] | other[1]} }
+func (s Seats) With(other Seats) Seats {
+	return Seats{s[0] | other[0], s[1] | other[1], s[2] | other[2]}
+}
+
+// AsSeats names some places in the way that can go with those of any other region. It fails if any is too far down the roster.
+// The window must be within the gate's horizon, or it might go by another roster than the gate that had the places.
+func (d *Deal) AsSeats(a *Account, w Window, places Places) (s Seats, ok bool) {
+	rosters, standings := d.candidates(a, w)
+	if len(rosters) != 1 || len(standings) != 1 || d.InFormat7() {
+		return s, false
+	}
+	for i, g := range rosters[0].Gates {
+		if g.Region != places.region() || (places & placeOf(g)).Empty() {
+			continue
+		}
+		if i >= seatsInWord {
+			return Seats{}, false
+		}
+		s[placesWord] |= 1 << i
+	}
+	return s, true
+}
 
 // Seats returns a gate's own seats in a window.
 func (d *Deal) Seats(a *Account, w Window, incarnation uint64) (s Seats) {
@@ -94,12 +120,20 @@ func (d *Deal) InSeats(a *Account, w Window, s Seats) (units int64, final bool) 
 	if s == (Seats{}) {
 		return 0, true
 	}
-	rosters, _ := d.candidates(a, w)
-	if len(rosters) != 1 {
+	rosters, standings := d.candidates(a, w)
+	if len(rosters) != 1 || s[placesWord] != 0 && len(standings) != 1 {
 		return 0, false
 	}
 	r, dealing, final := rosters[0], a.dealing(w), true
-	for bit := uint32(MaxRegions); bit < uint32(len(s))*seatsInWord; bit++ {
+	if s[placesWord] != 0 {
+		shares := r.Shares(dealing, standings[0])
+		for i, g := range r.Gates[:min(len(r.Gates), seatsInWord)] {
+			if s[placesWord]>>i&1 != 0 {
+				units += r.Part(a, standings[0], g, shares[g.Region])
+			}
+		}
+	}
+	for bit := uint32(MaxRegions); bit < placesWord*seatsInWord; bit++ {
 		if number := r.LastGate + 1 + bit - MaxRegions; s.has(bit) && number <= d.Latest().LastGate {
 			units += r.seat(dealing, w, number)
 		} else if s.has(bit) {

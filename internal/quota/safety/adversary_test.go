@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -343,6 +344,29 @@ func (a *adversary) stutter() {
 		a.deliver(p)
 	}
 	a.drain(name)
+}
+
+// abandon stops regions cleanly, for so long that others are given their deposits. Then their gates may start again.
+func (a *adversary) abandon() {
+	a.settle()
+	staying, _, _ := strings.Cut(one(a, a.gates).name, "/")
+	var stopped []string
+	for _, g := range slices.Clone(a.gates) {
+		if !strings.HasPrefix(g.name, staying+"/") {
+			stopped = append(stopped, g.name)
+			g.stop()
+			a.deliverAll()
+		}
+	}
+	a.settle()
+	a.pass(time.Minute)
+	for range 2 {
+		one(a, []func(){a.settle, a.settle, a.edit, a.drainOne})()
+		a.settle()
+	}
+	for _, name := range stopped {
+		a.start(name)
+	}
 }
 
 // raiseFormat takes effect with the next entry. One time in two it comes in the middle of edits, and of a gate's silence.

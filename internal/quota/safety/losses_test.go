@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -387,5 +388,139 @@ func TestABucketThatIsEditedDuringADeployKeepsItsUnits(t *testing.T) {
 	c.deploy()
 	if c.run(10 * time.Second); c.spendAll() < 95 {
 		t.Errorf("an unused bucket of 99 allowed %+v", c.allows)
+	}
+}
+
+func TestAWindowIsCalledSpentOnceAMissingGateIsKnownToBeDead(t *testing.T) {
+	c := newCluster(t, "east/gate-0", "east/gate-1", "west/gate")
+	c.put(perHalfHour, limit{units: 100})
+	c.settle()
+	killed, west := c.gates[1], c.gates[2]
+	killed.kill()
+	if allowed, reached := west.spend(perHalfHour, 5*time.Second); allowed != 75 || reached {
+		t.Fatalf("%d calls were allowed while a gate was missing; told limit_reached: %v", allowed, reached)
+	}
+	if gates := c.Ledger.Deal().MayReturn("west"); len(gates) != 0 {
+		t.Errorf("west may speak of %d gates of another region", len(gates))
+	}
+	for _, g := range c.Ledger.Deal().MayReturn("east") {
+		c.command(&nodev1.QuotaCommand{Deaths: []uint64{g.Incarnation}})
+	}
+	if allowed, reached := west.spend(perHalfHour, 10*time.Second); allowed != 0 || !reached {
+		t.Errorf("%d more calls were allowed; told limit_reached: %v", allowed, reached)
+	}
+}
+
+func TestALoweringHoldsAfterAGateThatHadSpentItsPartWasKilled(t *testing.T) {
+	if knownbug.Shows(t, "Q1", "the window ended at") {
+		return
+	}
+	c, east, west := twoRegions(t, perHalfHour)
+	spent := west.call(perHalfHour, 40)
+	west.kill()
+	c.start(west.name)
+	c.run(3 * time.Second)
+	c.put(perHalfHour, limit{units: 40})
+	c.run(5 * time.Second)
+	if allowed, _ := east.spend(perHalfHour, 10*time.Second); allowed > 0 {
+		t.Errorf("100 was lowered to 40 after %d calls, and the window ended at %d", spent, spent+allowed)
+	}
+}
+
+func TestALoweringReachesThePartsOfRegionsThatWereStoppedForOverAMinute(t *testing.T) {
+	c := newCluster(t, "east/gate", "west/gate", "north/gate")
+	c.put(perHalfHour, limit{units: 300})
+	c.settle()
+	for _, g := range slices.Clone(c.gates[1:]) {
+		g.leaving = true
+		c.run(3 * time.Second)
+		g.stop()
+	}
+	c.run(65 * time.Second) // east is given both deposits
+	c.start("west/gate")
+	c.start("north/gate")
+	c.run(5 * time.Second)
+	c.deploy()
+	c.put(perHalfHour, limit{units: 30})
+	c.run(5 * time.Second)
+	if allowed := c.spendEverywhere(20 * time.Second); allowed != 30 {
+		t.Errorf("300 was lowered to 30, and the window ended at %d", allowed)
+	}
+}
+
+func TestUnitsOutlastASenderThatStopsDuringACut(t *testing.T) {
+	if knownbug.Shows(t, "Q2", "calls of 100 were allowed") {
+		return
+	}
+	c, east, west := twoRegions(t, perHalfHour)
+	c.loses = func(p holder.Parcel) bool { return p.To.Name == east.name }
+	spent, _ := east.spend(perHalfHour, 3*time.Second)
+	west.restart()
+	c.loses = nil
+	if allowed, _ := east.spend(perHalfHour, 20*time.Second); spent+allowed != 100 {
+		t.Errorf("%d and then %d calls of 100 were allowed", spent, allowed)
+	}
+}
+
+// stopRegion stops all of a region's gates together, and starts them again.
+func (c *cluster) stopRegion(region string) {
+	gates := slices.DeleteFunc(slices.Clone(c.gates), func(g *gate) bool { return !strings.HasPrefix(g.name, region+"/") })
+	for _, g := range gates {
+		g.leaving = true
+	}
+	c.run(3 * time.Second)
+	for _, g := range gates {
+		g.Leaving = true
+	}
+	for _, g := range gates {
+		g.TendLinks()
+		g.HandOver()
+		c.run(600 * time.Millisecond)
+	}
+	for _, g := range gates {
+		g.kill()
+	}
+	c.run(3 * time.Second)
+	for _, g := range gates {
+		c.start(g.name).catchUp()
+	}
+	c.run(5 * time.Second)
+}
+
+// A gate that starts and stops while the limit is low has a seat with nothing in it, which a raise then fills.
+func TestRaisesAfterALoweringCanBeSpentThoughRegionsStopCleanly(t *testing.T) {
+	eachCluster(t, 40, func(c *cluster, r *rand.Rand, edit func(int)) string {
+		edit(1200)
+		spent := 0
+		mayStop := func() {
+			if r.IntN(2) == 0 {
+				c.stopRegion(fmt.Sprintf("r%d", r.IntN(3)))
+			}
+		}
+		for _, units := range []int{480, 1209, 1534} {
+			spent += c.spendUnevenly(r, r.IntN(400))
+			mayStop()
+			edit(units)
+			c.run(time.Duration(r.IntN(6000)) * time.Millisecond)
+			mayStop()
+		}
+		if spent += c.spendEverywhere(20 * time.Second); spent != 1534 {
+			return fmt.Sprintf("%d calls of 1534 were allowed", spent)
+		}
+		return ""
+	})
+}
+
+func TestAWindowIsCalledSpentThoughAGatesMachineHasGone(t *testing.T) {
+	if knownbug.Shows(t, "Q3", "was not told limit_reached") {
+		return
+	}
+	c := newCluster(t, "east/gate-0", "east/gate-1", "west/gate")
+	c.put(perHalfHour, limit{units: 100})
+	c.settle()
+	west := c.gates[2]
+	c.gates[1].kill()
+	if allowed, reached := west.spend(perHalfHour, 30*time.Second); !reached {
+		t.Errorf("after %d calls the tenant had nothing left, and was not told limit_reached", allowed)
 	}
 }

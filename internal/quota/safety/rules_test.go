@@ -44,6 +44,7 @@ var rules = []rule{
 	{"a gate gives up the draws that it passes on", "grant/lowering.go", "held.units = 0", ""},
 	{"a gate in debt keeps its draws", "grant/lowering.go", "if t.open(a, b); b.units < 0 {", "if t.open(a, b); false {"},
 	{"and of the seats", "grant/successor.go", "inSeats+a.awarded", "0*inSeats+a.awarded"},
+	{"and of places that it takes as seats", "grant/successor.go", "held.seats = held.seats.With(seats)", "held.seats, h.Issued = held.seats.With(seats), h.Unplaced"},
 	{"a pin is as high as any earlier limit", "ledger/edits.go", "return e.ceiling\n", "return 0\n"},
 	{"a kept frame is received once", "holder/resend.go", "if found || sequence < in.oldestKept {", "if false && found {"},
 	{"a surplus pays for the whole bucket's refill", "grant/bucket.go", "level-a.terms.Limit", "level"},
@@ -113,8 +114,12 @@ func TestCountOverspentHistoriesOfEditsAndLostFrames(t *testing.T) {
 	countOverspent(t, movesInHistory/8, (*adversary).seesaw, (*adversary).seesaw, (*adversary).seesaw, (*adversary).stutter)
 }
 
+func TestCountOverspentHistoriesOfRegionsThatStop(t *testing.T) {
+	countOverspent(t, movesInHistory/10, (*adversary).abandon, (*adversary).abandon, (*adversary).deploy, (*adversary).seesaw)
+}
+
 func TestCountOverspentHistoriesOfAnUpgrade(t *testing.T) {
-	countOverspentFrom(t, 7, movesInHistory/8, (*adversary).raiseFormat, (*adversary).deploy, (*adversary).seesaw, (*adversary).seesaw, (*adversary).stutter)
+	countOverspentFrom(t, 7, movesInHistory/8, (*adversary).raiseFormat, (*adversary).deploy, (*adversary).abandon, (*adversary).seesaw, (*adversary).seesaw, (*adversary).stutter)
 }
 
 func countOverspent(t *testing.T, moves int, more ...func(*adversary)) {

@@ -42,6 +42,8 @@ type QuotaCommand struct {
 	ReopenNew bool `protobuf:"varint,23,opt,name=reopen_new,json=reopenNew,proto3" json:"reopen_new,omitempty"`
 	// The incarnations of gates that have handed over all that they had.
 	Farewells []uint64 `protobuf:"fixed64,85,rep,packed,name=farewells,proto3" json:"farewells,omitempty"`
+	// The incarnations of missing gates at whose addresses a gate of their region has found that nothing listens.
+	Deaths []uint64 `protobuf:"fixed64,86,rep,packed,name=deaths,proto3" json:"deaths,omitempty"`
 	// Accounts whose open long windows are to count from zero.
 	Restart       []uint32 `protobuf:"varint,95,rep,packed,name=restart,proto3" json:"restart,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -158,6 +160,13 @@ func (x *QuotaCommand) GetReopenNew() bool {
 func (x *QuotaCommand) GetFarewells() []uint64 {
 	if x != nil {
 		return x.Farewells
+	}
+	return nil
+}
+
+func (x *QuotaCommand) GetDeaths() []uint64 {
+	if x != nil {
+		return x.Deaths
 	}
 	return nil
 }
@@ -942,7 +951,7 @@ type MissingRow struct {
 	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Name        string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Since       int64                  `protobuf:"varint,3,opt,name=since,proto3" json:"since,omitempty"`
-	// A gate of the same name has started since, so this one is taken to be dead.
+	// A gate of the same name has started since, or nothing listens at its address. So this one is taken to be dead.
 	Replaced bool `protobuf:"varint,4,opt,name=replaced,proto3" json:"replaced,omitempty"`
 	// The reverse case: it has handed over, and is still in the roster.
 	HandedOver    bool `protobuf:"varint,5,opt,name=handed_over,json=handedOver,proto3" json:"handed_over,omitempty"`
@@ -2417,7 +2426,7 @@ var File_tollgate_node_v1_quota_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctollgate/node/v1/quota.proto\x12\x10tollgate.node.v1\x1a\x1btollgate/node/v1/long.proto\x1a\x1btollgate/node/v1/plan.proto\x1a\x18tollgate/v1/shadow.proto\"\xe5\x04\n" +
+	"\x1ctollgate/node/v1/quota.proto\x12\x10tollgate.node.v1\x1a\x1btollgate/node/v1/long.proto\x1a\x1btollgate/node/v1/plan.proto\x1a\x18tollgate/v1/shadow.proto\"\xfd\x04\n" +
 	"\fQuotaCommand\x126\n" +
 	"\bpresence\x18\x01 \x01(\v2\x1a.tollgate.node.v1.PresenceR\bpresence\x12*\n" +
 	"\x04seal\x18\x02 \x01(\v2\x16.tollgate.node.v1.SealR\x04seal\x12?\n" +
@@ -2431,7 +2440,8 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\x06reopen\x18\x16 \x03(\rR\x06reopen\x12\x1d\n" +
 	"\n" +
 	"reopen_new\x18\x17 \x01(\bR\treopenNew\x12\x1c\n" +
-	"\tfarewells\x18U \x03(\x06R\tfarewells\x12\x18\n" +
+	"\tfarewells\x18U \x03(\x06R\tfarewells\x12\x16\n" +
+	"\x06deaths\x18V \x03(\x06R\x06deaths\x12\x18\n" +
 	"\arestart\x18_ \x03(\rR\arestart\";\n" +
 	"\bPresence\x12/\n" +
 	"\x05gates\x18\x01 \x03(\v2\x19.tollgate.node.v1.GateRowR\x05gates\"P\n" +
