@@ -17,3 +17,7 @@ There 600 calls waited for those versions, and `plans-failover.yaml` missed a ba
 What is left of that time is for reading the copy of the policy and catching up, on four cores of a busy machine.
 
 **Cost.** A proxy that asks no health check and retries no 503 now sees `quota_unavailable` where it saw `stale`.
+
+**A second reader judged the change to the clients, and kept it.** The calls come back when they did, and the probes of an unready gate are still judged by every promise. But it had weakened one figure: `recovery` ended at a gate's first decision,
+which no longer waits for units. A gate that never passed `/readyz` would have met `recovery <= 5s`, with its clients away for good. The record now marks probes, and after a start `recovery` lasts until they stop.
+`TestAGateThatDecidesOnlyProbesHasNotRecovered` shows it.

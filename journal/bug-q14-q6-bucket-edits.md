@@ -8,3 +8,5 @@
   It is now credited by its old terms up to the edit.
 
 `TestABucketThatIsLoweredWhileBusyRefillsAtItsNewRate` and `TestABucketThatIsPutBackWithOtherTermsKeepsItsUnits` show them, and the bucket's adversary now deletes the limit too. They cost nothing.
+
+A second reader played edits at gates that hear late, and found only the overspend that [the page on surpluses](bug-k3-q10-surplus.md) tells of.

@@ -8,3 +8,5 @@ Every gate sees every delivery in the feed, and now forgets what absent regions 
 
 **On a window of under 5 s, `limit_reached` was a guess** from the other regions' rates. It is now said only when the spending that a gate knows of fills the window, and the answer is otherwise `share_empty`.
 `TestAWindowOfASecondIsNotCalledSpentOnAGuess` shows it. The cells of the precision table moved by under 0.25 of a point, either way.
+
+A second reader read the deliveries and snapshots for a sum that counts twice, and found none.

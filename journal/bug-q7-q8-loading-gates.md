@@ -7,3 +7,5 @@
   and a deposit goes only to one that is not, by the word of the keeper that wrote the entry. One that is made while the region has such a gate goes to it after 2 s, where it had waited a minute.
 
 `TestANeighbourIsASuccessorOnlyOnceItHasGreeted` and `TestADepositWaitsForAGateThatHasLoaded` show them. They cost a field in a keeper's list of gates and one in a deposit, and the deposit arrives one entry later.
+
+A second reader played deposits across a raise of the format and to other regions, and none was delivered twice.
