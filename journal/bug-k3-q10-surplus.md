@@ -1,6 +1,6 @@
 # K3 and Q10: a slow bucket lost units that nobody had spent
 
-**Fixed** for clean stops, cuts, new weights and refused calls. **It is still open for a bucket that is edited during a deploy, or just before.**
+**Fixed** for clean stops, cuts, new weights and refused calls. **It is still open for a bucket that is edited while its units are on the move.**
 
 A gate could carry over only its room, which follows the roster and the weights. The rest vanished, and a hand-over skipped buckets. So a rolling restart emptied every bucket.
 
@@ -13,13 +13,16 @@ A gate that stops gives its units to a neighbour, or leaves them in the log. No 
 **Costs.** After each change of the roster a gate looks at every bucket that takes over 10 s to fill, and sends a message for each surplus. Most cells of the table of buckets rose, by up to 6 points. Two fell by under half a point,
 and 10 a minute with a burst of 5, changing region, fell from 50.6 to 47.4. That is not noise: four seeds gave 47.0 to 48.1, and 50.4 to 51.3 with `tendSurplus` taken out. A gate sends a surplus round after 3 s with no call,
 and that tenant's calls are 7.5 s apart, so units that used to wait at its gate until their loan of room ended have now left.
-A deposit dwindles at the bucket's rate while it waits, and one that is made within four minutes of an edit is dropped, since the log's time of that edit may lag.
+A deposit dwindles at the bucket's rate while it waits.
 
 **A second reader found an overspend, which is fixed.** A gate that had not heard of a higher rate kept a surplus at the old price, while the others gained the new rate. With a burst of 500, 1 a second that was raised
 to 100 allowed 708 calls at once, where the bound is 700. If an edit raises the rate and does not raise the burst by two seconds of the difference, a gate now goes by the old rate in the second in which it hears, and in the next.
 So such a raise takes up to 2 s longer. Gates of format 7 do not wait, so no surplus is carried before the format is raised. `TestASurplusAndARateThatIsRaisedKeepTheBound` and `TestNoSurplusIsCarriedInFormat7` show the two,
 and the adversary has the move `outrun`. Both adversaries now also begin in format 7, and are raised as they go.
 
-**Still open.** An edit destroys any surplus that there is just then, and a deposit that is made within four minutes of it. A bucket of 100 that was edited every 20 s during 27 clean stops kept 15.
-Without that rule the adversary overspends. A fix would have each message name the terms that it was carried under, and scale a surplus to the lowest burst since then.
-`TestABucketThatIsEditedDuringADeployKeepsItsUnits` shows it, as an expected failure.
+**A deposit that was made in the four minutes after an edit was dropped too, and that is fixed.** A gate that starts knows only the log's time of the edit, which may lag. The log now counts a bucket's edits, and a hand-over
+names the count that its sender has gone by for 4 s. If the receiver has the same, there has been no edit since. `TestABucketThatIsEditedJustBeforeADeployKeepsItsUnits` shows it.
+
+**Still open.** An edit destroys any surplus that there is just then or in the next 4 s, and any deposit that is waiting. Before the last fix, a bucket of 100 that was edited every 20 s during 27 clean stops kept 15.
+Without that rule the adversary overspends. A fix would have the log sum up by how much edits have lowered the burst, and each surplus pay what has been added to that sum since it was last carried.
+`TestABucketThatIsEditedWhileItsUnitsAreInTheLogKeepsThem` shows it, as an expected failure.

@@ -198,6 +198,27 @@ func (t *Table) editBucket(a *account, next *ledger.Account) {
 // noteEdit is called when the bucket may just have been edited. It allows one window more for the clocks.
 func (k *bucket) noteEdit(now uint32) { k.edited = max(k.edited, now+allHaveHeard+1) }
 
+// SettledEdition returns a bucket's edition if every gate has gone by it since before a window, and otherwise zero.
+func (t *Table) SettledEdition(id uint32, w ledger.Window) int64 {
+	a := t.account(id)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if second.Number(w.Start) <= a.bucket.edited {
+		return 0
+	}
+	return a.terms.Edition()
+}
+
+// NoteSettled takes in another gate's SettledEdition. A gate that has just taken a snapshot cannot otherwise tell how long ago the last edit was.
+func (t *Table) NoteSettled(id uint32, w ledger.Window, edition int64) {
+	a := t.account(id)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if k := &a.bucket; edition != 0 && edition == a.terms.Edition() && t.refill(a, secondOf(*t.holderTime)) {
+		k.edited = min(k.edited, second.Number(w.Start)-1)
+	}
+}
+
 // locateInBucket is locate for a bucket. A clock that steps back goes on with the latest window.
 func (t *Table) locateInBucket(d *debit, at ledger.Time) {
 	d.number = max(second.Number(at), d.bucket.at)

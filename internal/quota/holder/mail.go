@@ -285,6 +285,9 @@ func (h *Holder) receive(from *ledger.Gate, messages []byte, most int) {
 			continue
 		}
 		if terms.Bucket.Burst != 0 && m.units > 0 {
+			if m.kind == handover {
+				h.table.NoteSettled(m.account, w, m.serial)
+			}
 			h.table.ReceiveInBucket(m.account, w, m.units, m.room, h.now)
 			h.watchSurplus(m.account)
 		} else if m.kind == handover {

@@ -25,7 +25,7 @@ const (
 	// reply answers a request or a poll, or tells that a region's calls have stopped.
 	reply
 	// handover brings the units of a gate that is stopping. spent is what that gate has spent.
-	// want, has, serial, room and seats carry its grant.Handoff.
+	// want, has, serial, room and seats carry its grant.Handoff. For a bucket, serial is its grant.Table.SettledEdition.
 	handover
 	// collect goes from a gate that a lowering has put in debt to any other. want is what it asks for. It is new in format 8.
 	collect

@@ -107,6 +107,8 @@ func (h *Holder) nextWithRoom(terms *ledger.Account) *ledger.Gate {
 func (h *Holder) handOverBucket(terms *ledger.Account, deposit *encoder) {
 	w, _, ok := h.table.Surplus(terms.ID)
 	if ok && h.table.Holding(terms.ID, w).Units > terms.Limit && !h.table.Deal().InFormat7() {
-		h.leaveToSuccessor(terms, w, handoverOf(terms.ID, w, 0, grant.Handoff{}), deposit)
+		m := handoverOf(terms.ID, w, 0, grant.Handoff{})
+		m.serial = h.table.SettledEdition(terms.ID, w)
+		h.leaveToSuccessor(terms, w, m, deposit)
 	}
 }

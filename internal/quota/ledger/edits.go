@@ -17,7 +17,7 @@ import (
 // a copy of its slot's. So an edit of a plan writes no row for each tenant.
 type Edits struct {
 	lowered Time  // when the limit last fell or, for a bucket, changed at all
-	ceiling int64 // the highest that it may have been, in the window that was open then
+	ceiling int64 // the highest that it may have been, in the window that was open then; for a bucket, a count of its edits
 
 	pinnedEnd Time // of the latest window to be pinned; zero if none has been
 	pin       int64
@@ -80,6 +80,15 @@ func (a *Account) UneditedFrom(editsFrom Time) Time {
 	return 0
 }
 
+// Edition names a bucket's present terms. No later terms have the same, even if they undo an edit. It is zero if there have been too many to tell.
+func (a *Account) Edition() int64 {
+	const most = 1 << 24
+	if a.edits.ceiling >= most || a.slotEdits.ceiling >= most {
+		return 0
+	}
+	return a.edits.ceiling*most + a.slotEdits.ceiling + 1
+}
+
 // editsBucket reports whether some terms change the rate or the burst of an account that is a bucket.
 func (l *Ledger) editsBucket(a *Account, t Terms) bool {
 	return !l.long.InFormat7() && a.Bucket.Burst != 0 && (a.Limit != t.Limit || a.Bucket != t.Bucket)
@@ -106,6 +115,9 @@ func (l *Ledger) recordEdit(a *Account, t Terms) {
 	if a.Bucket.Burst != 0 {
 		if a.edits.lowered = max(a.edits.lowered, a.slotEdits.lowered); l.editsBucket(a, t) {
 			a.edits.lowered = l.time
+		}
+		if l.editsBucket(a, t) || !l.long.InFormat7() && (t.Slot != a.Slot || t.edits != a.slotEdits) {
+			a.edits.ceiling++
 		}
 	}
 	if !l.keepsEdits(a) {
@@ -142,7 +154,7 @@ func (l *Ledger) recordSlotEdits(slots []*nodev1.Slot) {
 		a := l.accounts[id]
 		e, t, w := a.slotEdits, waiting[a.Slot], a.Period.At(l.time)
 		if l.editsBucket(a, t) {
-			e.lowered = l.time
+			e.lowered, e.ceiling = l.time, e.ceiling+1
 		} else if l.keepsEdits(a) {
 			e = l.afterEdit(e, w, max(a.Limit, e.ceilingOf(w)), a.Limit, t.Limit)
 		}

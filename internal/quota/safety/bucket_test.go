@@ -237,6 +237,10 @@ func playBucket(t quotasim.Tester, scene, history uint64) {
 	// blackout stops gates cleanly, and starts others once the bucket may have been edited.
 	blackout := func() {
 		rest()
+		if a.IntN(2) == 0 {
+			edit()
+			a.run(a.upTo(7 * time.Second))
+		}
 		var names []string
 		for _, g := range slices.Clone(a.gates[a.IntN(2):]) {
 			names = append(names, g.name)

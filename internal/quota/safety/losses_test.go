@@ -376,10 +376,23 @@ func TestADepositIsNotGivenToAGateThatOnlyAStoppedKeeperLists(t *testing.T) {
 	}
 }
 
-func TestABucketThatIsEditedDuringADeployKeepsItsUnits(t *testing.T) {
+func TestABucketThatIsEditedWhileItsUnitsAreInTheLogKeepsThem(t *testing.T) {
 	if knownbug.Shows(t, "K3", "an unused bucket of 99 allowed") {
 		return
 	}
+	c := &bucketCluster{cluster: newCluster(t, "east/gate"), seconds: 86400}
+	c.putBucket(1000, 100)
+	c.run(6 * time.Second)
+	c.gates[0].stop()
+	c.run(time.Second)
+	c.putBucket(1000, 99)
+	c.start("east/gate").catchUp()
+	if c.run(10 * time.Second); c.spendAll() < 95 {
+		t.Errorf("an unused bucket of 99 allowed %+v", c.allows)
+	}
+}
+
+func TestABucketThatIsEditedJustBeforeADeployKeepsItsUnits(t *testing.T) {
 	c := &bucketCluster{cluster: newCluster(t, "east/gate"), seconds: 86400}
 	c.putBucket(1000, 100)
 	c.run(6 * time.Second)

@@ -49,6 +49,7 @@ var rules = []rule{
 	{"a kept frame is received once", "holder/resend.go", "if found || sequence < in.oldestKept {", "if false && found {"},
 	{"a surplus pays for the whole bucket's refill", "grant/bucket.go", "level-a.terms.Limit", "level"},
 	{"a higher rate waits for the gates that have not heard of it", "grant/bucket.go", "k.heldThrough = max(now, k.at) + 1", ""},
+	{"a deposit of a bucket counts only under the same terms", "grant/bucket.go", "edition == a.terms.Edition() && ", ""},
 	{"a frame is received once", "holder/mail.go", "if sequence <= *slot ||", "if false &&"},
 	{"a deposit is delivered once", "ledger/deposit.go", "= true\n\t\treturn true", "= true\n\t\treturn false"},
 	{"a draw leaves the newcomers' seats", "ledger/reserve.go", "d.leastBeyond(a, w, d.Latest().LastGate+1)", "d.leastBeyond(a, w, 0)"},
