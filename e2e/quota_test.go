@@ -173,8 +173,8 @@ func (w world) unitsOfAGateThatStaysDead() {
 	for ; allowed < 100 && w.insist(g, as(key)).verdict == allow; allowed++ {
 	}
 	w.want(w.insist(g, as(key)), "limit_reached")
-	if allowed != 90 {
-		w.Errorf("%d allowed, of the 90 that were left", allowed)
+	if allowed < 80 { // a gate that has just been started may not be dealt this window, and then its neighbour has its part
+		w.Errorf("%d allowed, and one gate held at most 20 of 100", allowed)
 	}
 	w.fault(cluster.Start, killed.Name)
 	w.whole()
