@@ -22,3 +22,6 @@
 **The cost.** A gate may follow a distant keeper for up to 96 s after its own has recovered. No format changes.
 
 **What stays.** A gate that has no lane at all to its region's broker, while most of its neighbours have, answers `quota_unavailable` under long limits. That is a cut inside the region, and the runbook has it.
+
+**A second reader** found that the longer shun could itself keep a gate with a keeper that did not serve it. After a spell in which every feed was slow, all keepers were shunned for up to 96 s.
+If the chosen one then fell silent, the gate stayed with it, though the others were well. When no keeper is healthy, the gate now takes one that is only shunned (`TestAKeeperThatIsShunnedIsBetterThanOneThatIsSilent`).

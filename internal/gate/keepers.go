@@ -57,6 +57,7 @@ type keeper struct {
 	wanted       bool               // the gate should keep lanes open to it
 	unhealthyAt  time.Duration      // the last review at which it was not healthy
 	shunnedUntil time.Duration      // it held back an update that the lease needed, and is not healthy until then
+	starvedUntil time.Duration      // its feed has lately been silent, so until then it is not even a last resort
 	failures     int                // how often it has lately been shunned for that, or for a snapshot that did not come
 	brokenOff    int                // signs.brokenOff, as last seen
 	savingUntil  time.Duration      // until then it may still answer sessions that it was sent
@@ -208,7 +209,8 @@ func (k *keeper) examine(now, unowedAt time.Duration, chosen bool) {
 		if chosen && k.healthy && now-s.heard <= maxQuiet/2 { // it is there, and only its feed is silent
 			k.shun(now)
 		}
-		k.shunnedUntil = max(k.shunnedUntil, now+shunFor)
+		k.starvedUntil = now + shunFor
+		k.shunnedUntil = max(k.shunnedUntil, k.starvedUntil)
 	}
 	k.healthy = s.feed && s.proving(now) && now >= k.shunnedUntil
 	if !k.healthy {
@@ -220,7 +222,8 @@ func (k *keeper) steady(now time.Duration) bool { return now-k.unhealthyAt >= st
 
 // choose returns the keeper to follow. If the current one works, the gate moves only to a better one that is steady.
 // While it is catching up, it does not go back to one that has failed it.
-// If it does not work, the gate moves to the best that is healthy. If none is, any whose lanes are up is better than none.
+// If it does not work, the gate moves to the best that is healthy. If none is, one that is only shunned will do,
+// and then any whose lanes are up is better than none.
 func (ks *keepers) choose(now time.Duration, current *keeper, c condition) *keeper {
 	up := func(k *keeper) bool { s := k.seen(); return s.proofs && s.feed }
 	works := current != nil && (current.healthy || c.loading && current.seen().feed && now >= current.shunnedUntil)
@@ -237,7 +240,8 @@ func (ks *keepers) choose(now time.Duration, current *keeper, c condition) *keep
 		s := k.seen()
 		return c.holds && !c.leased && s.feed && !s.proofs && now-s.dialled < maxProofAge
 	}
-	for _, promising := range []func(*keeper) bool{fresh, up} {
+	onlyShunned := func(k *keeper) bool { s := k.seen(); return s.feed && s.proving(now) && now >= k.starvedUntil }
+	for _, promising := range []func(*keeper) bool{onlyShunned, fresh, up} {
 		if current != nil && promising(current) {
 			break
 		} else if i := slices.IndexFunc(ks.all, promising); i >= 0 {

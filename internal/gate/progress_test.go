@@ -120,3 +120,31 @@ func TestSessionsGoToAKeeperThatSavesThemAndTheFeedStays(t *testing.T) {
 		want("a/k")
 	}
 }
+
+// A long shun is a preference among keepers. It must not keep a gate with one that has stopped serving it.
+func TestAKeeperThatIsShunnedIsBetterThanOneThatIsSilent(t *testing.T) {
+	for name, fail := range map[string]func(*watch){
+		"it gives no proofs": func(w *watch) { w.pass(maxQuiet+2*reviewEvery, "b/k", "c/k") },
+		"its feed is silent": func(w *watch) {
+			w.all[0].updateSigns(func(s *signs) { s.waiting, s.fed = true, w.now })
+			w.condition.owed = true
+			w.pass(maxQuiet+2*reviewEvery, "a/k", "b/k", "c/k")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWatch(t)
+			for range mostDoublings { // as after a spell in which every feed was slow
+				for _, k := range w.all {
+					k.shun(w.now)
+				}
+			}
+			w.pass(2*shunFor, "a/k", "b/k", "c/k")
+			if w.chosen.Name != "a/k" {
+				t.Fatalf("the gate has left a keeper that serves it, for %s", w.chosen.Name)
+			}
+			if fail(w); w.chosen.Name != "b/k" {
+				t.Errorf("the gate follows %s", w.chosen.Name)
+			}
+		})
+	}
+}
