@@ -16,3 +16,15 @@ The floor that `Enforce` goes by is therefore the confirmed version, and not the
 
 **The cost.** A change reaches gates up to a round trip between regions later, at about the time when it is acknowledged. So a token or a session that is carried at once to another region is more often told to retry.
 No format changes. The promise holds once every keeper is upgraded.
+
+**A second reader** found no way to a lower version, or past the floor of `Enforce`, and measured that cost. Each edit or new session was presented to the four other regions at the instant of its answer, 200 times for each build.
+
+| | Waited over 6 ms, so the default wait would not do | Longest wait |
+|---|---|---|
+| bea300c | 4% | 13 ms |
+| This fix | 71% | 88 ms |
+| With early reports to every keeper | 35% | 53 ms |
+
+Only the proposer was told of a commit at once, so every other keeper confirmed it by the reports at the tick. Now each is told at once by the peers that it needs (`TestEveryPeerIsToldOfAChangeBeforeTheTick`).
+A keeper then confirms a change about as soon as a client could bring its version there. That costs up to two more reports to each keeper for each append. In the region of the answer no call waited, in any build.
+The rest could be won back if a token released its version. But anybody can forge a token, and that would bring this bug back.

@@ -79,10 +79,8 @@ func (r *Replica) decide(m *pb.Message) {
 			entry.Mine = entry.Member == r.Name && at.member(r.Name).GetNonce() == r.Nonce
 			b.Entries = append(b.Entries, entry)
 			r.observeEntry(entry)
-			if entry.Member != r.Name && len(entry.Payload) > 0 {
-				r.peer(entry.Member).awaits = entry.Index
-			} else if len(entry.Payload) > 0 {
-				r.awaits = entry.Index
+			if len(entry.Payload) > 0 {
+				r.awaitConfirmation(entry)
 			}
 		}
 	}

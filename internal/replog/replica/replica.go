@@ -73,7 +73,7 @@ type Replica struct {
 	// incarnation is the index of the entry that began this incarnation. It is zero until that entry is
 	// decided, and then never changes: if the log names another, this keeper stops.
 	incarnation uint64
-	// awaits is the index of our latest decided entry that has a payload, and so a caller who waits for it.
+	// awaits is the index of the latest decided entry that has a payload, and so a caller or gates that wait for it to be confirmed.
 	awaits uint64
 	// outdated is set once the replica has met an entry from a newer release. It decides nothing from there on.
 	outdated bool

@@ -37,7 +37,7 @@ type peer struct {
 	// currentAt is the commit index in the first answer of its present incarnation, or zero. stranded.go uses it.
 	currentAt uint64
 
-	awaits uint64        // the index of its latest entry with a payload; it cannot acknowledge that without reports
+	awaits uint64        // the index of the latest entry with a payload; it cannot acknowledge that, or show it to gates, without reports
 	told   uint64        // the commit index that we last reported to it
 	toldAt time.Duration // when we did
 	late   int           // how many of its reports in a row told of commits that a majority had told of already
@@ -123,7 +123,18 @@ func (r *Replica) reportAll() {
 	}
 }
 
-// reportOwed reports at once to a peer that is waiting to acknowledge a change, so that it need not wait for our tick.
+// awaitConfirmation notes who waits for reports of an entry. Its proposer has a caller to answer, and every keeper has gates to show it to.
+// With early reports, no keeper confirms it later than a client could bring the version there from the proposer.
+func (r *Replica) awaitConfirmation(e Entry) {
+	r.awaits = e.Index
+	for p := range r.others() {
+		if p.name == e.Member || p.report.GetStanding() == current {
+			p.awaits = e.Index
+		}
+	}
+}
+
+// reportOwed reports at once to a peer that is waiting to confirm a change, so that it need not wait for our tick.
 func (r *Replica) reportOwed() {
 	for p := range r.others() {
 		if p.told < min(p.awaits, r.log.commit) && !p.report.GetPatient() {

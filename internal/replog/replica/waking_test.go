@@ -104,3 +104,24 @@ func TestAPatientPeerIsToldAtTheTick(t *testing.T) {
 		t.Error("the tick did not tell it")
 	}
 }
+
+// A keeper shows its gates only what is confirmed, so it waits for reports of everybody's changes, and not only of its own.
+func TestEveryPeerIsToldOfAChangeBeforeTheTick(t *testing.T) {
+	s := start(t)
+	s.restart.began = s.now.Mono // so that it takes part in Raft
+	s.hear(&nodev1.Report{Standing: current}, "c/k")
+	begin := &nodev1.Proposal{Member: "b/k", Kind: &nodev1.Proposal_Begin{Begin: 7}, Incarnation: s.decided.member("b/k").GetIncarnation()}
+	change := &nodev1.Proposal{Member: "b/k", Kind: &nodev1.Proposal_Payload{Payload: []byte("x")}, Incarnation: 2, Seq: 1}
+	s.sent = nil
+	s.Receive("b/k", fromLeader(&pb.Message{
+		Type: pb.MsgApp.Enum(), Term: new(uint64(1)), LogTerm: new(uint64(1)), Index: new(uint64(1)), Commit: new(uint64(3)),
+		Entries: []*pb.Entry{{Term: new(uint64(1)), Index: new(uint64(2)), Data: marshal(begin)}, {Term: new(uint64(1)), Index: new(uint64(3)), Data: marshal(change)}},
+	}))
+	s.work()
+	if s.decided.member("b/k").GetSeq() != 1 {
+		t.Fatal("the change did not take effect")
+	}
+	if s.lastReportTo("c/k").GetCommit() != 3 {
+		t.Error("a peer that did not propose the change must wait for the tick")
+	}
+}
