@@ -30,3 +30,9 @@ It also kept a waiting proof in the message that its lane reads the next one int
 A gate that starts afresh answers `stale` for some seconds, closes its listeners for a moment, and forfeits its units as in a crash. So does one that has missed 1,024 chapters.
 
 **What stays.** The lost changes are lost, and their versions are used again. So is what the lost entries said was drawn from a reserve, which can be dealt a second time in the windows that were open.
+A client's token from the lost past gets `version_ahead` until the new log makes a version as high, and is then honoured though its change is gone.
+Both are **open**, and `TestAVersionThatARollbackLostIsKnownToBeLost` and `TestAReserveIsNotDealtAgainAfterARollback` are expected to fail.
+After a rollback no keeper knows that anything was lost, so they have no cure there. A vouch could begin a new history, as a restore does. We did not build that, and it would forfeit every open window even when nothing was lost.
+
+**A second reader** tried, on real processes, two rollbacks to one snapshot with gates paused, killed and stopped in each lost past, and a vouch for survivors that had been cut off, with a standby left in the lost past.
+No gate allowed a revoked key or kept a lost one. Nor did any start afresh when all keepers restarted, or when the leader was wiped. `tollgate status` still calls such a standby `current`, though its lag and the age of its proof grow.

@@ -11,3 +11,5 @@
 **Test.** `TestNoCallIsDecidedBelowTheVersionOfASessionsAnswer`.
 
 **The cost.** While the feed lags, such an answer takes up to 1.4 s longer than it did.
+
+A second reader checked the wait against a change of keeper, a dropped policy and a stop, by reading, and found nothing.

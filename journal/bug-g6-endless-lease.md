@@ -9,3 +9,5 @@
 **The fix.** An hour outlasts any lease, and it would take two and a half million such steps to wrap. It costs nothing.
 
 **Test.** `TestStepsOfDecadesNeverTakeTheMonotonicTimeBack`.
+
+A second reader checked by reading that a step of over an hour still ends every lease and leaves the believed time alone, and found nothing.

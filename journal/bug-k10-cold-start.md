@@ -21,3 +21,6 @@ Another goroutine tells the broker of the choice of keeper.
 | 100 | 20,000 | | We stopped it before the cluster was up. |
 
 With 40, the keepers too were starved of time, so that run says nothing of what gates wait for. We did not find out why it was worse than at bea300c. No answer was wrong in either run of this build.
+
+**What is open.** For an update that changes a limit, the feed still waits for a busy holder, until half a second of its lease is left. `TestABusyHolderHoldsUpNoRevocation` shows that, and is expected to fail.
+Without the wait, limited calls would get `quota_unavailable` at every edit of a limit.

@@ -16,3 +16,5 @@ The deadlines of the writes at a stop have no test, since we cannot make a write
 **Tests.** `TestUsageIsReportedThoughTheDiskHangs`, `TestAGateWhoseDiskHangsStartsAndStops`, `TestABrokerWaitsForAGateThatHasYetToReadItsDisk` and `TestMarksOfALostPastAreNotHandedOver`.
 
 **The cost.** A request for marks and the file gain fields, which an older release ignores. An older broker does not wait for a slow disk.
+
+A second reader read the paths of the start and the stop, and found nothing.

@@ -13,8 +13,10 @@ import (
 	"github.com/tollgate/tollgate/api/batch"
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/config"
+	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/wire/link"
+	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // hangQuota keeps the holder busy until the function that it returns is called.
@@ -214,4 +216,25 @@ func TestAHolderThatHangsHoldsUpNoHeartbeat(t *testing.T) {
 	defer b.hangQuota()()
 	before := heard.Load()
 	eventually(t, "heartbeats while the holder hangs", func() bool { return heard.Load() >= before+5 })
+}
+
+// The wait leaves only half a second of lease, which a gate that is short of CPU can lose. See journal/bug-k10-cold-start.md.
+func TestABusyHolderHoldsUpNoRevocation(t *testing.T) {
+	if knownbug.Shows(t, "K10", "the feed waited for quota") {
+		return
+	}
+	inVirtualTime(t, func(b bench) {
+		b.load(1, 10)
+		b.prove(1, 10, 0)
+		released := make(chan struct{})
+		defer close(released)
+		b.quota.enqueue(func(clock.Instant) { <-released })
+		began, id := time.Now(), policy.HashKey([]byte(testKey))
+		row := &nodev1.AccountRow{Id: 1, Epoch: 1, Seconds: 1800, Limit: 5, Cost: 1, Grain: 1}
+		b.must(b.take(&nodev1.Feed{Kind: &nodev1.Feed_Update{Update: &nodev1.Update{Version: 11}}, Ledger: &nodev1.LedgerUpdate{Accounts: []*nodev1.AccountRow{row}}}))
+		b.must(b.update(&nodev1.Update{Version: 12, Revoked: id[:]}))
+		if took := time.Since(began); took > waitPerSecond {
+			b.Errorf("the feed waited for quota for %v, which left %v of the lease", took, b.LeaseLeft())
+		}
+	})
 }

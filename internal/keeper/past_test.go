@@ -3,10 +3,13 @@ package keeper
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
+	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/wire/link"
+	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 func TestAKeeperWhoseDiskWasRolledBackKnowsAGateOfTheLostPast(t *testing.T) {
@@ -43,5 +46,79 @@ func TestAKeeperWhoseDiskWasRolledBackKnowsAGateOfTheLostPast(t *testing.T) {
 	must(t, conn.Recv(&proof))
 	if r, applied := n.enforce(version); !applied["a/gate"] {
 		t.Errorf("a gate of the keeper's own past is not said to have applied a change: %v", r)
+	}
+}
+
+// A gate honours a token once it has that version or a later one, unless its snapshot lists the version as lost.
+func TestAVersionThatARollbackLostIsKnownToBeLost(t *testing.T) {
+	if knownbug.Shows(t, "G1", "a gate would honour the token") {
+		return
+	}
+	n := alone(t)
+	n.stop()
+	old := filepath.Join(t.TempDir(), "old")
+	must(t, os.CopyFS(old, os.DirFS(n.cfg.Data)))
+	up(n)
+	token := n.apply(`{"putTenant":{"id":"lost"}}`)
+	n.stop()
+	n.cfg.Data = old
+	up(n)
+	for n.apply(``) < token {
+	}
+
+	feed := n.dial("a/gate", link.Feed)
+	must(t, feed.Send(new(nodev1.Follow)))
+	var first nodev1.Feed
+	must(t, feed.Recv(&first))
+	s := first.GetSnapshotStart()
+	if !slices.ContainsFunc(s.GetLost(), func(r *nodev1.VersionRange) bool { return r.After < token && token < r.Before }) {
+		t.Errorf("a gate would honour the token %d at version %d, which lacks its change", token, s.GetVersion())
+	}
+}
+
+func TestAReserveIsNotDealtAgainAfterARollback(t *testing.T) {
+	if knownbug.Shows(t, "G1", "were dealt again") {
+		return
+	}
+	length := int64(3599) // in seconds, of a short window that will outlast the test
+	for length-time.Now().Unix()%length < 600 {
+		length--
+	}
+	end := (time.Now().Unix()/length + 1) * length * 1000
+	n := alone(t)
+	joins(n, "a/gate", 1)
+	n.apply(`{"putTenant":{"id":"t"}}`)
+	for name := range 2 {
+		n.apply(`{"putLimit":{"tenant":"t","name":"%d","limit":100000,"windowSeconds":%d}}`, name, length)
+	}
+	// drawAll asks for all of the first limit's reserve. The award of one unit of the second shows that the log has decided.
+	drawAll := func(gate *link.Conn) (units int64) {
+		feed := n.dial("a/gate", link.Feed)
+		must(t, feed.Send(new(nodev1.Follow)))
+		nextLedgerUpdate(t, feed)
+		draws := []*nodev1.Draw{{Account: 1, End: end, Units: 100000}, {Account: 2, End: end, Units: 1}}
+		must(t, gate.Send(&nodev1.QuotaBatch{Command: &nodev1.QuotaCommand{Draws: draws}}))
+		for {
+			if awards := nextLedgerUpdate(t, feed).Awards; len(awards) == 2 {
+				return awards[0].Units
+			} else if len(awards) == 1 {
+				return 0
+			}
+		}
+	}
+	n.stop()
+	old := filepath.Join(t.TempDir(), "old")
+	must(t, os.CopyFS(old, os.DirFS(n.cfg.Data)))
+	up(n)
+	gate, _ := joins(n, "a/gate", 2)
+	if first, second := drawAll(gate), drawAll(gate); first == 0 || second != 0 {
+		t.Fatalf("the reserve gave %d units, and then %d", first, second)
+	}
+	n.stop()
+	n.cfg.Data = old
+	up(n)
+	gate, _ = joins(n, "a/gate", 3)
+	if units := drawAll(gate); units != 0 {
+		t.Errorf("%d units were dealt again", units)
 	}
 }

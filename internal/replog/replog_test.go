@@ -17,6 +17,7 @@ import (
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/wire/link"
 	"github.com/tollgate/tollgate/internal/wire/pki"
+	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 func TestSavedChangesOutliveRestartsAndALostDisk(t *testing.T) {
@@ -240,6 +241,22 @@ func TestARestoreOutrunsItsBackupThoughTheClockIsBehind(t *testing.T) {
 			t.Errorf("a backup at %d goes on from %d", backup.Index, at.Index)
 		}
 	}
+}
+
+// journal/bug-r8-two-restores.md says why a restore cannot know better.
+func TestASecondRestoreBeginsAboveTheFirstWhateverTheClock(t *testing.T) {
+	if knownbug.Shows(t, "R8", "the second restore goes on from below the first") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		now, keepers := time.Now(), []Peer{{Name: "a/k"}}
+		backup := &nodev1.Position{Index: uint64(now.Add(-time.Minute).Unix()) << 20, Time: now.Add(10 * time.Minute).UnixMilli()}
+		first := Refound(backup, keepers)
+		time.Sleep(20 * time.Minute)
+		if second := Refound(backup, keepers); second.Index <= first.Index {
+			t.Errorf("the second restore goes on from below the first: %d after %d", second.Index, first.Index)
+		}
+	})
 }
 
 func TestTwoRestoresOfOneBackupShareNoVersion(t *testing.T) {
