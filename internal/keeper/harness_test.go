@@ -44,10 +44,16 @@ type node struct {
 	stop func()
 }
 
+// room bounds the tests whose keepers run at once. They share one process, which under the race detector does not get faster
+// with more cores. With 32 tests at once it stalled for longer than a link may be silent.
+var room = make(chan struct{}, 8)
+
 // plan configures a keeper for each name. Those that end in "standby" are standbys.
 func plan(t testing.TB, names ...string) (nodes []*node) {
 	if t, ok := t.(*testing.T); ok {
 		t.Parallel()
+		room <- struct{}{}
+		t.Cleanup(func() { <-room })
 	}
 	ca := get(pki.NewAuthority())(t)
 	var peers []config.Peer

@@ -17,7 +17,6 @@ import (
 
 // A gate that was given the older snapshot would be sent back for another, and be given the same one.
 func TestASnapshotFromBeforeAnOversizedUpdateIsNotShared(t *testing.T) {
-	t.Parallel()
 	state := get(store.Open(vfs.NewMem(), "state", slog.Default()))(t)
 	defer state.Close()
 	putPlans := func(index uint64, limits int) {

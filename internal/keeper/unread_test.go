@@ -52,7 +52,10 @@ func (c deafClient) await(t *testing.T, kind http2.FrameType, count int) bool {
 		} else if err != nil {
 			return false
 		}
-		if frame.Header().Type == kind {
+		// The keeper pings a connection that has been quiet for 15 s. That is no answer to ours, and may have come before it hung up.
+		if ping, ok := frame.(*http2.PingFrame); ok && !ping.IsAck() {
+			c.frames.WritePing(true, ping.Data)
+		} else if frame.Header().Type == kind {
 			count--
 		}
 	}
@@ -81,6 +84,9 @@ func TestACallerCanLeaveOnlySoManyAnswersUnread(t *testing.T) {
 			c := n.askDeafly(ask[0], ask[1], ask[2], requests)
 			c.await(t, http2.FrameHeaders, requests)
 			flood = append(flood, c)
+			if !modest.isOpen(t) { // which also keeps it from being closed as dead
+				t.Fatal("another tenant lost its connection")
+			}
 		}
 		held := 0
 		for _, c := range flood {
