@@ -1,0 +1,166 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"sync"
+	"time"
+)
+
+// A survivor is a cluster that loses acknowledged changes, as only an operator's remedy may make it, while its gates go on running.
+type survivor struct {
+	*player
+	keys []string // every key that has been put, whether or not that was lost
+}
+
+// playDisasters restores a backup, rolls every disk back, and vouches for a disk that is behind, in turn.
+// After each, every gate must agree with the keepers about every key, and enforce new revocations.
+func playDisasters(c *cluster) {
+	s := &survivor{player: &player{cluster: c}}
+	s.apply(c.Token, nil, putTenant("doors"), putKey(steadyKey), putKey(sessionKey))
+	time.Sleep(2 * time.Second) // until then a gate may lack the keys
+	ctx, stop := context.WithCancel(context.Background())
+	var all sync.WaitGroup
+	for _, g := range c.gates {
+		all.Go(func() {
+			every(ctx, 10*time.Millisecond, func() {
+				if e := check(&Event{Who: "steady", Key: steadyKey}, g, "", time.Second); decided(e) {
+					expect("D37 D75 a key from before every disaster is allowed, as its own tenant", e.Status == 200 && e.GotTenant == "doors", e)
+				}
+			})
+		})
+	}
+	all.Go(func() { s.revokeUrgently(ctx) })
+	disasters := []func(){s.restoreBackup, s.rollBack, s.vouchForOldDisk}
+	for n, end := int(*seed), time.Now().Add(*length); time.Now().Before(end); n++ {
+		s.edit(6)
+		disasters[n%len(disasters)]()
+		s.compare()
+	}
+	stop()
+	all.Wait()
+}
+
+// edit puts keys, each of a new tenant, and revokes every second one. It returns the last version.
+func (s *survivor) edit(n int) (version uint64) {
+	for i := range n {
+		key := fmt.Sprint("t", s.ids.Add(1), ":k")
+		s.keys, version = append(s.keys, key), s.apply(s.Token, nil, putTenant(tenantOf(key)), putKey(key))
+		if i%2 == 1 {
+			version = s.apply(s.Token, nil, object{"revokeKey": object{"id": keyID(pick(s.keys))}})
+		}
+	}
+	return version
+}
+
+// states asks the keepers what a call with each key should get.
+func (s *survivor) states() map[string]string {
+	states := map[string]string{}
+	for _, key := range s.keys {
+		var got struct{ Reason string }
+		for i := 0; i < 100 && !s.admin(new(Event), pick(s.keepers), s.Token, "Explain", object{"keyId": keyID(key), "method": "POST", "uri": "/", "ip": "203.0.113.7"}, &got, 5*time.Second); i++ {
+			time.Sleep(100 * time.Millisecond)
+		}
+		states[key] = got.Reason
+	}
+	return states
+}
+
+// compare does not wait for the gates, since one that has kept a lost past must refuse until it has the new one.
+func (s *survivor) compare() {
+	for range 2 {
+		s.edit(10)
+		time.Sleep(2 * time.Second)
+		for key, want := range s.states() {
+			for _, g := range s.gates {
+				if e := check(&Event{Who: "compare", Key: key, Text: "expected " + want}, g, "", time.Second); decided(e) {
+					expect("B4 D75 after a disaster every gate decides as the keepers do", e.Reason == want && (e.Status != 200 || e.GotTenant == tenantOf(key)), e)
+				}
+			}
+		}
+		s.settle()
+	}
+	s.keys = s.keys[len(s.keys)-8:]
+}
+
+func (s *survivor) keeperNames() (names []string) {
+	for _, k := range s.keepers {
+		names = append(names, k.Name)
+	}
+	return names
+}
+
+// spendSome spends up to n units, and gives up after 4 s without one.
+func (s *survivor) spendSome(key string, n int) (spent int) {
+	for last := time.Now(); spent < n && time.Since(last) < 4*time.Second; {
+		if check(&Event{Who: "spend", Key: key}, pick(s.gates), "", time.Second).Status == 200 {
+			spent, last = spent+1, time.Now()
+		} else {
+			time.Sleep(100 * time.Millisecond)
+		}
+	}
+	return spent
+}
+
+func (s *survivor) restoreBackup() {
+	tenant, file := fmt.Sprint("daily", s.ids.Add(1)), s.dir+"/backup"
+	s.apply(s.Token, nil, putTenant(tenant), putKey(tenant+":k"), object{"putLimit": object{"tenant": tenant, "name": "api", "limit": 100, "windowSeconds": 86400}})
+	spent := s.spendSome(tenant+":k", 30)
+	kept, _ := startSession("kept", pick(s.gates), 900)
+	saved := s.states()
+	os.Remove(file)
+	e := s.cli(program, "backup", file)
+	expect("D75 a backup can be taken under load", e.Limit == 0, e)
+	lostVersion := s.edit(6)
+	lostSession, _ := startSession("lost", pick(s.gates), 900)
+	spent += s.spendSome(tenant+":k", 20)
+	s.fault("wipe", s.keeperNames()...)
+	out, err := exec.Command(program, "restore", file, "--config", pick(s.keepers).Config).CombinedOutput()
+	expect("D75 a backup can be restored", err == nil, &Event{Text: string(out)})
+	s.fault("start", s.keeperNames()...)
+	s.settle()
+	after := s.states()
+	for key, was := range saved {
+		expect("D75 a restore brings back all that the backup had", after[key] == was, &Event{Key: key, Text: was + " became " + after[key]})
+	}
+	for _, g := range s.gates {
+		e := check(&Event{Key: steadyKey, Min: lostVersion}, g, "", time.Second)
+		expect("D11 a version from the lost range gets version_lost", e.Reason == "version_lost", e)
+		e = check(&Event{Key: sessionKey, Session: lostSession.ID}, g, lostSession.Token, time.Second)
+		expect("D11 a session from the lost range gets version_lost", e.Reason == "version_lost", e)
+		e = check(&Event{Key: sessionKey, Session: kept.ID}, g, kept.Token, time.Second)
+		expect("D75 a session from before the backup is honoured", e.Status == 200 && e.GotSession == kept.ID, e)
+	}
+	closed := s.spendSome(tenant+":k", 200)
+	expect("D32 a window from before a restore allows no call", closed == 0, &Event{Key: tenant, Limit: int64(closed)})
+	e = s.cli(program, "limit", "reopen", "--all", "--yes")
+	reopened := s.spendSome(tenant+":k", 200)
+	e.Text += fmt.Sprint(spent, " were spent before, and ", reopened, " after")
+	expect("D32 reopen gives back what is not known to be spent, and no more than the limit", e.Limit == 0 && reopened >= 100-spent && reopened <= 100, e)
+}
+
+func (s *survivor) rollBack() {
+	s.fault("stop", s.keeperNames()...)
+	for _, k := range s.keepers {
+		must(os.RemoveAll(k.Data + ".saved"))
+		must(os.CopyFS(k.Data+".saved", os.DirFS(k.Data)))
+	}
+	s.fault("start", s.keeperNames()...)
+	s.settle()
+	s.edit(6)
+	s.fault("restore", s.keeperNames()...)
+	s.fault("start", s.keeperNames()...)
+}
+
+func (s *survivor) vouchForOldDisk() {
+	names := s.keeperNames()
+	s.fault("kill", names[:2]...)
+	s.edit(6)
+	s.fault("wipe", names[2:]...)
+	s.fault("start", names...)
+	time.Sleep(5 * time.Second)
+	e := s.cli(program, "vouch", "--disk-is-intact", "--admin", s.keepers[0].Admin)
+	expect("D3 a keeper that has its disk can be vouched for", e.Limit == 0, e)
+}

@@ -1,0 +1,104 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/tollgate/tollgate/internal/config"
+	lab "github.com/tollgate/tollgate/lab/cluster"
+	"github.com/tollgate/tollgate/lab/port"
+	"github.com/tollgate/tollgate/lab/wan"
+)
+
+const (
+	program           = "bin/tollgate"
+	sessionsPerSecond = 60
+)
+
+var (
+	gateCount   = flag.Int("gates", 2, "in each region")
+	keeperCount = flag.Int("keepers", 1, "in each region; the profile members needs 2")
+	network     = flag.String("wan", "normal", "normal or harsh")
+	oldProgram  = flag.String("old", "", "the `program` of the release before, which the profile upgrade starts with")
+	retain      = flag.Int64("retain", 0, "the `bytes` of log that a keeper retains; a small number forces snapshots")
+	labDir      = flag.String("serve", "", "for the recorder's own use: run the cluster in this folder")
+	apiURL      = flag.String("api", "", "for the recorder's own use: the API behind the gates' proxies")
+)
+
+// serve runs the cluster. It has a process of its own, so that the clients' work cannot delay the network between the regions.
+func serve() {
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+	defer stop()
+	binary, err := filepath.Abs(program)
+	must(err)
+	opts := lab.Options{Dir: *labDir, Binary: binary, Keepers: *keeperCount, Gates: *gateCount, WAN: wan.Profile(*network), Crashed: func(err error) { fmt.Println(err) }}
+	if *oldProgram != "" {
+		opts.Binary, opts.Next, opts.Upgrades = *oldProgram, binary, true
+	}
+	if *profile == "clocks" {
+		opts.Binary, opts.Clocks = "", true
+	}
+	opts.Tune.Keeper = func(k *config.Keeper) { k.LogRetainBytes = *retain }
+	opts.Tune.Gate = func(g *config.Gate) {
+		listen, err := port.Reserve("")
+		must(err)
+		context.AfterFunc(ctx, listen.Release)
+		g.Proxy = &config.Proxy{Listen: listen.Address(), Upstream: *apiURL}
+		g.DecisionLog = &config.DecisionLog{Path: "decisions", Sample: 1}
+		g.SessionsPerSecond = sessionsPerSecond
+	}
+	l, err := lab.Up(ctx, opts)
+	must(err)
+	defer l.Close()
+	<-ctx.Done()
+}
+
+func up(dir, api string) (*cluster, func()) {
+	self, err := os.Executable()
+	must(err)
+	child := exec.Command(self, append(os.Args[1:], "-serve", dir, "-api", api)...)
+	child.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	child.Stdout, child.Stderr = os.Stdout, os.Stderr
+	must(child.Start())
+	down := func() {
+		child.Process.Signal(syscall.SIGTERM)
+		defer time.AfterFunc(30*time.Second, func() { child.Process.Kill() }).Stop()
+		child.Wait()
+	}
+	for range 3000 {
+		if c := open(dir); c != nil {
+			return c, down
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+	down()
+	panic("the cluster did not come up")
+}
+
+// open reads where the nodes are, and which processes they have now.
+func open(dir string) *cluster {
+	data, err := os.ReadFile(filepath.Join(dir, lab.File))
+	if err != nil {
+		return nil
+	}
+	c := &cluster{dir: dir}
+	must(json.Unmarshal(data, c))
+	for _, r := range c.Regions {
+		c.keepers, c.gates = append(c.keepers, r.Keepers...), append(c.gates, r.Gates...)
+	}
+	return c
+}
+
+func proxyAddress(g node) string {
+	cfg, err := config.LoadGate(g.Config)
+	must(err)
+	return cfg.Proxy.Listen
+}

@@ -1,0 +1,260 @@
+// The recorder starts five regions, each node its own process, and records what clients send and get while nodes
+// fail. It then checks that record against journal/promises.md. It shares no code with the lab's verifier or its audit.
+//
+// It needs nginx, Caddy, HAProxy and strace. From the root of the project, after `make build`, and
+// `npm ci && npm run build` in client/typescript:
+//
+//	go run ./lab/recorder -node lab/recorder/node.mjs -faults mixed -seed 1 -out /tmp/record.jsonl
+//	go run ./lab/recorder -faults upgrade -old OLD/tollgate -for 7m -out /tmp/record.jsonl
+//	go run ./lab/recorder -judge /tmp/record.jsonl
+//
+// It exits with 1 if any check failed. The checks follow the promises and not the known issues, so some fail in
+// every run. journal/audit-5.md says which. CI does not run it.
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+)
+
+// An Event is one request and its answer, or one fault. Times are Unix microseconds. Status 0 means no answer.
+type Event struct {
+	Kind       string
+	Who, Node  string `json:",omitempty"`
+	Sent, Got  int64
+	Status     int               `json:",omitempty"`
+	Reason     string            `json:",omitempty"`
+	Version    uint64            `json:",omitempty"`
+	Min        uint64            `json:",omitempty"` // the token that was presented, or the version to enforce
+	Key        string            `json:",omitempty"`
+	Path       string            `json:",omitempty"`
+	Session    string            `json:",omitempty"` // the id of the session that was presented, started or ended
+	GotSession string            `json:",omitempty"`
+	GotTenant  string            `json:",omitempty"`
+	Expires    int64             `json:",omitempty"`
+	Window     int64             `json:",omitempty"`
+	Limit      int64             `json:",omitempty"`
+	Left       int64             `json:",omitempty"`
+	RetryAfter int64             `json:",omitempty"`
+	ID         string            `json:",omitempty"`
+	Values     map[string]string `json:",omitempty"` // what an edit sets, or a read saw
+	Bill       map[string]int    `json:",omitempty"`
+	Names      []string          `json:",omitempty"` // silent keepers, or a client's gates
+	Text       string            `json:",omitempty"`
+	Partial    bool              `json:",omitempty"` // a bill said that counts may be missing
+	Check      string            `json:",omitempty"` // the name of a comparison that was made on the spot
+	Failed     bool              `json:",omitempty"`
+}
+
+type node struct {
+	Name, Admin, HTTP, GRPC, Data, Log, Config, Listen string
+	Pid                                                int
+}
+
+type cluster struct {
+	Token   string `json:"admin_token"`
+	Regions []struct {
+		Name           string
+		Keepers, Gates []node
+	}
+	dir, api       string
+	keepers, gates []node
+}
+
+var (
+	events   []*Event
+	eventsMu sync.Mutex
+	web      = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256}}
+	seed     = flag.Uint64("seed", 1, "of the faults")
+	profile  = flag.String("faults", "mixed", "none, reloads, floods, clean, deploys, gates, keepers, bills, replace, slow, mixed, members, clocks, copies, storm, power, vouch, disasters or upgrade")
+	length   = flag.Duration("for", 4*time.Minute, "how long faults go on")
+	nodeFile = flag.String("node", "", "the path of node.mjs; without it the TypeScript client is left out")
+)
+
+func now() int64 { return time.Now().UnixMicro() }
+
+func record(e *Event) *Event {
+	eventsMu.Lock()
+	defer eventsMu.Unlock()
+	events = append(events, e)
+	return e
+}
+
+func must(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func pick[T any](list []T) T { return list[rand.IntN(len(list))] }
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+func ms(lo, hi int) time.Duration { return time.Duration(lo+rand.IntN(hi-lo+1)) * time.Millisecond }
+
+func keyID(key string) string { sum := sha256.Sum256([]byte(key)); return hex.EncodeToString(sum[:16]) }
+
+// A key is written TENANT:NAME, so that the checker knows whose it is.
+func tenantOf(key string) string { t, _, _ := strings.Cut(key, ":"); return t }
+
+func regionOf(name string) string { r, _, _ := strings.Cut(name, "/"); return r }
+
+type object = map[string]any
+
+func exchange(e *Event, method, url string, headers map[string]string, body any, timeout time.Duration) (http.Header, []byte) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	data, _ := json.Marshal(body)
+	if body == nil {
+		data = nil
+	}
+	req, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(data))
+	must(err)
+	req.GetBody = nil
+	for k, v := range headers {
+		if v != "" {
+			req.Header.Set(k, v)
+		}
+	}
+	e.Sent = now()
+	res, err := web.Do(req)
+	if err == nil {
+		defer res.Body.Close()
+		data, err = io.ReadAll(res.Body)
+	}
+	if e.Got = now(); err != nil {
+		if strings.Contains(err.Error(), "connection refused") {
+			e.Reason = "unsent"
+		}
+		return nil, nil
+	}
+	e.Status = res.StatusCode
+	return res.Header, data
+}
+
+// admin calls a keeper, and does not record the event.
+func (c *cluster) admin(e *Event, k node, token, method string, body, into any, timeout time.Duration) bool {
+	e.Node = k.Name
+	_, data := exchange(e, "POST", k.Admin+"/tollgate.v1.AdminService/"+method,
+		map[string]string{"Authorization": "Bearer " + token, "Content-Type": "application/json"}, body, timeout)
+	var head struct {
+		Version       uint64 `json:",string"`
+		Code, Message string
+	}
+	if e.Status != 0 {
+		json.Unmarshal(data, &head)
+		e.Version, e.Reason, e.Text = head.Version, head.Code, head.Message
+	}
+	if e.Status == 200 && into != nil {
+		must(json.Unmarshal(data, into))
+	}
+	return e.Status == 200
+}
+
+// check asks a gate over HTTP. It uses POST, which net/http never repeats by itself.
+func check(e *Event, g node, sessionToken string, timeout time.Duration) *Event {
+	e.Kind, e.Node = "check", g.Name
+	if e.Path == "" {
+		e.Path = "/"
+	}
+	headers := map[string]string{"Authorization": "Bearer " + e.Key, "X-Forwarded-Method": "POST", "X-Forwarded-Uri": e.Path,
+		"X-Forwarded-For": "203.0.113.7", "Tollgate-Session": sessionToken}
+	if e.Min != 0 {
+		headers["Tollgate-Min-Version"] = fmt.Sprint(e.Min)
+	}
+	if h, _ := exchange(e, "POST", g.HTTP+"/v1/check", headers, nil, timeout); h != nil {
+		e.Reason, e.GotTenant, e.GotSession = h.Get("Tollgate-Reason"), h.Get("Tollgate-Tenant"), h.Get("Tollgate-Session-Id")
+		e.Version, _ = strconv.ParseUint(h.Get("Tollgate-Version"), 10, 64)
+		fmt.Sscanf(h.Get("Tollgate-Window"), "api=%d", &e.Window)
+		fmt.Sscanf(h.Get("RateLimit-Policy"), `"api";q=%d`, &e.Limit)
+		fmt.Sscanf(h.Get("RateLimit"), `"api";r=%d`, &e.Left)
+		fmt.Sscanf(h.Get("Retry-After"), "%d", &e.RetryAfter)
+	}
+	return record(e)
+}
+
+func main() {
+	out := flag.String("out", "record.jsonl", "where to write the record; the nodes' logs go beside it")
+	old := flag.String("judge", "", "judge this record, and start nothing")
+	flag.Parse()
+	if *labDir != "" {
+		serve()
+		return
+	}
+	if *old == "" {
+		run(*out)
+	} else {
+		f, err := os.Open(*old)
+		must(err)
+		for d := json.NewDecoder(bufio.NewReader(f)); d.More(); {
+			e := new(Event)
+			must(d.Decode(e))
+			events = append(events, e)
+		}
+	}
+	if !judge(events) {
+		os.Exit(1)
+	}
+}
+
+func run(out string) {
+	dir, err := os.MkdirTemp(filepath.Dir(out), "cluster")
+	must(err)
+	defer os.RemoveAll(dir)
+	api := serveAPI()
+	c, down := up(dir, "http://"+api)
+	c.api = api
+	func() {
+		defer down()
+		record(&Event{Kind: "run", Reason: *profile, Text: fmt.Sprint("seed ", *seed), Sent: now(), Got: now()})
+		if *profile == "disasters" {
+			playDisasters(c)
+		} else {
+			play(c)
+		}
+	}()
+	for _, n := range append(c.keepers, c.gates...) {
+		text, _ := os.ReadFile(n.Log)
+		os.MkdirAll(out+".logs", 0o755)
+		os.WriteFile(filepath.Join(out+".logs", strings.ReplaceAll(n.Name, "/", "-")+".log"), text, 0o644)
+		e := record(&Event{Kind: "log", Node: n.Name, Sent: now(), Got: now()})
+		if len(text) == 0 {
+			e.Text = "no log"
+		}
+		for line := range strings.Lines(string(text)) {
+			if strings.HasPrefix(line, "panic:") || strings.HasPrefix(line, "fatal error:") {
+				e.Text = line
+			}
+		}
+	}
+	f, err := os.Create(out)
+	must(err)
+	w := bufio.NewWriter(f)
+	eventsMu.Lock()
+	for _, e := range events {
+		json.NewEncoder(w).Encode(e)
+	}
+	must(w.Flush())
+	f.Close()
+}

@@ -1,0 +1,262 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// harm plays the faults of the chosen profile.
+func (p *player) harm(ctx context.Context) {
+	switch *profile {
+	case "storm":
+		p.storm(ctx)
+	case "upgrade":
+		p.upgrade(ctx)
+	case "replace":
+		p.replace(ctx)
+	case "vouch":
+		p.loseThreeDisks(ctx)
+	case "slow":
+		p.slowness(ctx)
+	case "floods":
+		p.floods(ctx)
+	default:
+		p.chaos(ctx)
+	}
+}
+
+// cli runs a program's command against every keeper, and gives its exit status as Limit.
+func (c *cluster) cli(binary string, words ...string) *Event {
+	var urls []string
+	for _, i := range rand.Perm(len(c.keepers)) {
+		urls = append(urls, c.keepers[i].Admin)
+	}
+	cmd := exec.Command(binary, words...)
+	cmd.Env = append(os.Environ(), "TOLLGATE_TOKEN="+c.Token, "TOLLGATE_ADMIN="+strings.Join(urls, ","))
+	e := &Event{Kind: "cli", Who: binary, ID: strings.Join(words, " "), Sent: now()}
+	out, _ := cmd.CombinedOutput()
+	e.Got, e.Limit, e.Text = now(), int64(cmd.ProcessState.ExitCode()), string(out)
+	return e
+}
+
+// expect records a comparison that is made on the spot, because it needs a file, a process or the steps of a script.
+func expect(name string, holds bool, evidence *Event) {
+	e := *evidence
+	e.Kind, e.Check, e.Failed, e.Text = "expect", name, !holds, e.Text[:min(len(e.Text), 600)]
+	if e.Sent == 0 {
+		e.Sent, e.Got = now(), now()
+	}
+	record(&e)
+}
+
+// upgrade goes forward, back and forward again, one node at a time, and finishes. It then plays ordinary faults.
+func (p *player) upgrade(ctx context.Context) {
+	roll := func(verb string, nodes ...node) {
+		for _, n := range nodes {
+			p.fault(verb, n.Name)
+			p.fault("start", n.Name)
+			p.settle()
+		}
+		p.useCommands(program)
+		p.useCommands(*oldProgram)
+	}
+	keepersFirst, gatesFirst := slices.Concat(p.keepers, p.gates), slices.Concat(p.gates, p.keepers)
+	if *seed%2 == 0 {
+		keepersFirst, gatesFirst = gatesFirst, keepersFirst
+	}
+	time.Sleep(10 * time.Second)
+	roll("upgrade")
+	roll("upgrade", keepersFirst[:3]...)
+	e := p.cli(program, "upgrade", "finish")
+	expect("D76 an upgrade cannot be finished while a node is old", e.Limit == 1, e)
+	roll("upgrade", keepersFirst[3:]...)
+	roll("downgrade", gatesFirst...)
+	roll("upgrade", gatesFirst...)
+	for range 10 {
+		if e = p.cli(program, "upgrade", "finish"); e.Limit == 0 {
+			break
+		}
+		time.Sleep(time.Second)
+	}
+	expect("D76 an upgrade can be finished once every node is new", e.Limit == 0, e)
+	record(&Event{Kind: "finished", Sent: now(), Got: now()})
+	p.useCommands(program)
+	time.Sleep(20 * time.Second)
+	p.chaos(ctx)
+}
+
+// useCommands tries what an operator may need at any stage of an upgrade, with either release's command.
+func (p *player) useCommands(binary string) {
+	key, file := fmt.Sprint("cli:", p.ids.Add(1)), p.dir+"/list.txt"
+	must(os.WriteFile(file, []byte(key+"\n"), 0o600))
+	for _, line := range []string{
+		"status", "rule check", "tenant put commanded", "key import " + file + " --tenant commanded", "key show " + keyID(key),
+		"key rotate " + keyID(key), "key revoke --wait --raw -f " + file, "key revoke --wait " + keyID(key), "key list commanded",
+		"plan put commanded api=10/1m", "limit put commanded api 10/1m", "quota commanded", "audit -n 2", "backup " + p.dir + "/backup", "usage --all",
+	} {
+		os.Remove(p.dir + "/backup")
+		e := p.cli(binary, strings.Fields(line)...)
+		expect("D76 the commands of either release work at every stage of an upgrade", e.Limit == 0, e)
+	}
+}
+
+// replace gives every keeper an empty disk in turn, and waits only until it says that it is ready.
+func (p *player) replace(ctx context.Context) {
+	for i := 0; sleep(ctx, time.Duration(i/len(p.keepers)%2*5)*time.Second); i++ {
+		name := p.keepers[i%len(p.keepers)].Name
+		if *seed%2 == 0 {
+			p.fault("stop", name)
+		}
+		p.fault("wipe", name)
+		p.fault("start", name)
+		p.settle()
+		if i%len(p.keepers) == 0 {
+			sleep(ctx, 20*time.Second)
+		}
+	}
+}
+
+// loseThreeDisks spares the leader, whose disk has every acknowledged change, so nothing may be lost by the vouch.
+func (p *player) loseThreeDisks(ctx context.Context) {
+	for sleep(ctx, 25*time.Second) {
+		leader := p.leader()
+		var lost []string
+		var kept []node
+		for _, i := range rand.Perm(len(p.keepers)) {
+			if k := p.keepers[i]; k.Name != leader && len(lost) < 3 {
+				lost = append(lost, k.Name)
+			} else {
+				kept = append(kept, k)
+			}
+		}
+		p.fault("wipe", lost...)
+		stopped := &Event{Kind: "stopped", Sent: now()}
+		p.fault("start", lost...)
+		time.Sleep(10 * time.Second)
+		stopped.Got = now()
+		record(stopped)
+		e := p.cli(program, "vouch", "--disk-is-intact", "--admin", pick(kept).Admin)
+		expect("D3 a keeper that has its disk can be vouched for", e.Limit == 0, e)
+		p.settle()
+	}
+}
+
+// slowDisk makes each of a keeper's syncs take longer, until the function that it returns is called.
+func (c *cluster) slowDisk(name string, by time.Duration) func() {
+	keepers := open(c.dir).keepers
+	pid := keepers[slices.IndexFunc(keepers, func(k node) bool { return k.Name == name })].Pid
+	tracer := exec.Command("strace", "-qq", "--follow-forks", "--output=/dev/null", "--trace=fsync,fdatasync",
+		fmt.Sprint("--inject=fsync,fdatasync:delay_enter=", by.Microseconds()), "--attach="+strconv.Itoa(pid))
+	tracer.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	must(tracer.Start())
+	record(&Event{Kind: "fault", Reason: "stall", Node: name, ID: by.String(), Sent: now(), Got: now()})
+	return func() {
+		tracer.Process.Kill()
+		tracer.Wait()
+	}
+}
+
+// slowness makes the leader, its disk or its links slow and not dead, for long enough to need a remedy.
+func (p *player) slowness(ctx context.Context) {
+	kinds := []string{"disk", "delay-out", "starve", "stall", "delay-in", "slow", "two-links", "very-slow-disk"}
+	for i := int(*seed); sleep(ctx, 4*time.Second); i++ {
+		leader := p.leader()
+		region, kind := regionOf(leader), kinds[i%len(kinds)]
+		round := &Event{Kind: "round", Reason: kind, Names: []string{region}, Sent: now()}
+		var out, in []string
+		for _, r := range p.Regions {
+			if r.Name != region {
+				out, in = append(out, region+" "+r.Name+" 1500ms"), append(in, r.Name+" "+region+" 1500ms")
+			}
+		}
+		var repair func()
+		switch kind {
+		case "disk":
+			repair = p.slowDisk(leader, 700*time.Millisecond)
+		case "very-slow-disk":
+			repair = p.slowDisk(leader, 2500*time.Millisecond)
+		case "starve", "stall":
+			p.fault(kind, leader)
+			repair = func() { p.fault("resume", leader) }
+		case "slow":
+			p.fault(kind, region)
+			repair = func() { p.fault("heal", region) }
+		default:
+			links := map[string][]string{"delay-out": out, "delay-in": in, "two-links": out[:2]}[kind]
+			p.fault("delay", links...)
+			repair = func() {
+				for _, link := range links {
+					p.fault("heal", strings.TrimSuffix(link, " 1500ms"))
+				}
+			}
+		}
+		time.Sleep(16 * time.Second)
+		round.Got = now()
+		record(round)
+		repair()
+		p.settle()
+	}
+}
+
+// floods harms no node. It moves many tenants between large plans, and floods with keys, rules, reads and connections.
+func (p *player) floods(ctx context.Context) {
+	var all sync.WaitGroup
+	defer all.Wait()
+	send := func(token string, changes []object) *Event {
+		e := &Event{Kind: "flood", Limit: int64(len(changes))}
+		p.admin(e, pick(p.keepers), token, "Apply", object{"changes": changes}, nil, 30*time.Second)
+		return record(e)
+	}
+	many := func(n int, one func(int) object) (list []object) {
+		for i := range n {
+			list = append(list, one(i))
+		}
+		return list
+	}
+	plan := func(id string, n int) object {
+		return object{"putPlan": object{"id": id, "limits": many(n, func(i int) object {
+			return object{"name": fmt.Sprint(id, i), "limit": 1000, "windowSeconds": []int{60, 3600}[i%2]}
+		})}}
+	}
+	p.apply(p.Token, nil, plan("big-a", 16), plan("big-b", 16), putTenant("flooder"))
+	flooder := p.createToken("ROLE_TENANT", "flooder")
+	all.Go(func() {
+		const tenants = 3000
+		for n := 0; sleep(ctx, time.Second); n++ {
+			id := []string{"big-a", "big-b"}[n%2]
+			// It asks for all at once, and for fewer each time that it is refused.
+			for from, size := 0, tenants; from < tenants && size > 0 && ctx.Err() == nil; {
+				part := many(min(size, tenants-from), func(i int) object { return object{"putTenant": object{"id": fmt.Sprint("mover", from+i), "plan": id}} })
+				if e := send(p.Token, part); e.Status == 200 {
+					from += size
+				} else if e.Status == 400 {
+					size = size * 2 / 3
+				}
+			}
+			send(p.Token, []object{plan(id, 17+n%8)})
+		}
+	})
+	for range 4 {
+		all.Go(func() {
+			for sleep(ctx, 200*time.Millisecond) {
+				send(flooder, many(200, func(int) object { return putKey(fmt.Sprint("flooder:", rand.IntN(50_000))) }))
+				send(flooder, many(100, func(int) object {
+					n := rand.IntN(20_000)
+					return object{"putRule": object{"tenant": "flooder", "id": fmt.Sprint("r", n), "cedar": fmt.Sprintf(`forbid (principal, action, resource) when { resource.path like "/*%d*" };`, n)}}
+				}))
+			}
+		})
+	}
+	for _, address := range []string{p.keepers[0].Listen, strings.TrimPrefix(p.keepers[1].Admin, "http://"), proxyAddress(p.gates[0])} {
+		all.Go(func() { holdConnections(ctx, address) })
+	}
+}
