@@ -97,15 +97,23 @@ func (c *cluster) reload() {
 func (p *player) searchDisks() {
 	os.Remove(p.dir + "/backup")
 	p.cli(program, "backup", p.dir+"/backup")
-	secrets := append([]string{p.Token, steadyKey, sessionKey, frontKey, "doors:hot", "imported0:", "tgs_"}, p.secrets...)
+	secrets := append([]string{p.Token, steadyKey, sessionKey, frontKey, "doors:hot", "imported0:"}, p.secrets...)
+	const prefix, telling = "tgs_", 24
+	sessions := map[string]bool{}
+	eventsMu.Lock()
+	for _, e := range events {
+		if e.Kind == "start" && e.Status == 201 {
+			sessions[e.Text[len(prefix):][:telling]] = true
+		}
+	}
+	eventsMu.Unlock()
 	search := func(place string, data []byte) {
+		const name = "D65 no secret is on a disk, or in a backup, a log or a metric"
 		for _, secret := range secrets {
-			// Four bytes turn up by chance in binary files, so a session's token needs its tail too.
-			_, rest, found := bytes.Cut(data, []byte(secret))
-			if secret == "tgs_" {
-				found = found && len(rest) > 20 && !bytes.ContainsFunc(rest[:20], func(r rune) bool { return r <= ' ' || r > '~' })
-			}
-			expect("D65 no secret is on a disk, or in a backup, a log or a metric", !found, &Event{Path: place, Key: secret})
+			expect(name, !bytes.Contains(data, []byte(secret)), &Event{Path: place, Key: secret})
+		}
+		for rest := range bytes.SplitSeq(data, []byte(prefix)) {
+			expect(name, !sessions[string(rest[:min(telling, len(rest))])], &Event{Path: place, Key: prefix})
 		}
 	}
 	backup, _ := os.ReadFile(p.dir + "/backup")

@@ -33,8 +33,9 @@ func (p *player) useBucket(ctx context.Context, b bucket) {
 	if strings.HasSuffix(b.use, "edited") {
 		all.Go(func() {
 			for sleep(ctx, ms(10_000, 30_000)) {
-				p.apply(p.Token, nil, b.put(b.burst+1))
-				p.apply(p.Token, nil, b.put(b.burst))
+				for _, burst := range []int{b.burst + 1, b.burst} {
+					p.apply(p.Token, map[string]string{"limit/" + b.name(): fmt.Sprint(burst)}, b.put(burst))
+				}
 			}
 		})
 	}
@@ -266,7 +267,7 @@ func (p *player) watchReadiness(ctx context.Context, g node) {
 			call := check(&Event{Who: "ready", Key: steadyKey}, g, "", time.Second)
 			e.Reason, e.Got = call.Reason, call.Got
 		} else {
-			e.Kind = "live"
+			e = &Event{Kind: "live", Node: g.Name}
 			exchange(e, "GET", g.HTTP+"/livez", nil, nil, time.Second)
 		}
 		record(e)
