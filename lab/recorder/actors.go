@@ -159,7 +159,7 @@ func play(c *cluster) {
 	all.Go(func() { p.revokeKeys(ctx) })
 	all.Go(func() { p.cyclePlans(ctx) })
 	for _, act := range []func(context.Context){p.replay, p.operate, p.importKeys, p.portal, p.cycleTokens,
-		p.rotate, p.burstSessions, p.watchLastUse, p.applyFiles, p.revokeUrgently, p.useProxies, p.overreach, p.intrude} {
+		p.rotate, p.burstSessions, p.watchLastUse, p.applyFiles, p.revokeUrgently, p.useProxies, p.overreach, p.intrude, p.spendCostly} {
 		all.Go(func() { act(ctx) })
 	}
 	for _, k := range c.keepers {

@@ -141,6 +141,7 @@ func judge(events []*Event) (held bool) {
 		c.judgeLimits()
 		c.judgeBuckets(byKey)
 		c.judgeForfeits(byKey)
+		c.judgeCosts(byKey)
 		c.judgeRotations()
 		c.judgeBursts()
 		c.judgeBills()
@@ -262,7 +263,7 @@ func (c *checker) judgeAnswers() {
 	starts, ends := group(c.by["start"], bySession), group(c.by["end"], bySession)
 	enforced := newFrontier(where(c.by["enforce"], func(e *Event) bool { return e.Status == 200 }), func(e *Event) uint64 { return e.Min })
 	for _, e := range c.by["check"] {
-		limited := strings.HasPrefix(e.Key, "lim-") || e.Who == "bucket" || e.Who == "rotate"
+		limited := strings.HasPrefix(e.Key, "lim-") || e.Who == "bucket" || e.Who == "rotate" || e.Who == "costly"
 		if !limited && e.Status != 0 {
 			c.test("D31 a tenant with no limit is never limited", e.Status != 429 && e.Reason != "quota_unavailable", 0, "", e)
 		}

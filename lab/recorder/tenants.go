@@ -300,3 +300,37 @@ func (c *checker) judgeForfeits(byKey map[string][]*Event) {
 		c.test("D27 tollgate quota shows as forfeited at least what was lost", lost <= q.Left, float64(lost-q.Left), fmt.Sprint(lost, " were lost"), q)
 	}
 }
+
+// A costly tenant is called costly-WINDOW. Each of its calls costs 3 of a limit of 60, and it has a shadow limit of 1.
+var costlyWindows = []int{1, 5, 10, 3600}
+
+const costlyCalls = 20
+
+func (p *player) spendCostly(ctx context.Context) {
+	var all sync.WaitGroup
+	defer all.Wait()
+	for _, window := range costlyWindows {
+		tenant := fmt.Sprint("costly-", window)
+		p.apply(p.Token, map[string]string{"key/" + tenant + ":k": "live"}, putTenant(tenant), putKey(tenant+":k"),
+			object{"putLimit": object{"tenant": tenant, "name": "api", "limit": 3 * costlyCalls, "cost": 3, "windowSeconds": window}},
+			object{"putLimit": object{"tenant": tenant, "name": "a-shadow", "limit": 1, "shadow": true, "windowSeconds": window}})
+		all.Go(func() {
+			every(ctx, time.Duration(min(window, 60))*time.Second/(2*costlyCalls), func() {
+				check(&Event{Who: "costly", Key: tenant + ":k"}, pick(p.gates), "", 2*time.Second)
+			})
+		})
+	}
+}
+
+func (c *checker) judgeCosts(byKey map[string][]*Event) {
+	for _, window := range costlyWindows {
+		spent := map[int64]int{}
+		for _, e := range where(byKey[fmt.Sprint("costly-", window, ":k")], func(e *Event) bool { return e.Status == 200 || e.Status == 429 }) {
+			c.test("D18 a shadow limit never refuses, and is in no header", e.Limit == 3*costlyCalls, 0, "", e)
+			if e.Status == 200 {
+				spent[e.Window]++
+				c.test("D15 D18 calls are charged at their cost, on windows from a second to an hour", spent[e.Window] <= costlyCalls, 0, "", e)
+			}
+		}
+	}
+}
