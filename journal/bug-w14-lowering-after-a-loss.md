@@ -7,7 +7,8 @@ The other order was [W4](bug-w4-w9-w10-debts.md).
 
 **Fix.** To shrink that region's loss further would make its share higher under a lower limit, and the bound needs the opposite. So when the log records the loss, it books the part beyond the region's opening
 as lost by the other regions, and adds as much to what they have been sent (`Ledger.spreadLoss`). No share changes then, and a later lowering is set against each region's part by the rule that was there already.
-`TestALoweringAfterAPowerLossLeavesWhatTheUsualRegionDidNotHold` failed first.
+`TestALoweringAfterAPowerLossLeavesWhatTheUsualRegionDidNotHold` failed first, and `TestNoHistoryOverspendsALossThatWasSpread` is a new adversary.
+The judge read what a region had been sent from `Moved`, which now includes this booking, so it takes the booking out again (`noteSpreading`).
 
 **Cost.** In format 8, such a loss writes a row for each region. One entry does that for at most 2,048 windows.
 

@@ -20,6 +20,8 @@ type judge struct {
 	restoredIn int
 	// faultless is set if no node is lost, cut off or slow. A lowering must then hold exactly.
 	faultless bool
+	// closingIn is the region whose spenders the entry being applied closes.
+	closingIn int
 }
 
 type tenantWindow struct {
@@ -39,6 +41,9 @@ type windowRecord struct {
 	// lostBlindly is the part of lost that is for gates whose marks nobody had. received is the most that
 	// transfers have added to a share, other than since the log bounded the doubt about those gates. Both are by region.
 	lostBlindly, received [ledger.MaxRegions]int64
+	// booked is by how much the log has raised each region's Moved and Lost alike, to spread a loss. That is no transfer.
+	// shownLost is each region's Lost after the last entry.
+	booked, shownLost [ledger.MaxRegions]int64
 	// reopenedIn is the entry in which an operator last reopened it. givenBack is what had been lost when it last began afresh.
 	reopenedIn int
 	givenBack  int64
@@ -253,12 +258,28 @@ func (w *world) noteShares() {
 			if a.InUse(window) || a.ReopenedSince(window, 0) || a.RestartedSince(window.Start.Add(-ledger.NearEdge)) {
 				r.granted = max(r.granted, long.Divide(a, window).Granted)
 			}
+			r.noteSpreading(a, window, w.closingIn)
 			for region, s := range a.Shares(window) {
 				if !boundsDoubt(s.Doubt, long.Region(region)) {
-					r.received[region] = max(r.received[region], s.Moved)
+					r.received[region] = max(r.received[region], s.Moved-r.booked[region])
 				}
 			}
 		}
+	}
+}
+
+// noteSpreading takes any new loss of a region other than home for a part of home's.
+func (r *windowRecord) noteSpreading(a *ledger.LongAccount, window ledger.Window, home int) {
+	if a.Lost(window) == 0 { // the window may have begun afresh
+		clear(r.booked[:])
+		clear(r.shownLost[:])
+	}
+	for region, s := range a.Shares(window) {
+		if units := s.Lost - r.shownLost[region]; region != home {
+			r.booked[region] += units
+			r.booked[home] -= units
+		}
+		r.shownLost[region] = s.Lost
 	}
 }
 
@@ -289,6 +310,7 @@ func (w *world) watchClosing(c *nodev1.BrokerCommand, blind bool) (check func())
 	if len(gates) == 0 {
 		return func() {}
 	}
+	w.closingIn = home
 	before := w.losses()
 	return func() {
 		for k, lost := range w.losses() {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/lab/knownbug"
+	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
 // docs/limits.md: from 5 s after a lowering, at most the new limit more is allowed. There is no fault here.
@@ -255,4 +256,39 @@ func TestRegionsHoldBackTheirPartsOfADebtThatCannotBePaid(t *testing.T) {
 	if got := w.record(0, day.At(w.now())).allowed; got > 15 {
 		t.Errorf("the window is at %d, above its new limit of 15", got)
 	}
+}
+
+// TestNoHistoryOverspendsALossThatWasSpread has regions lose power just after they have spent what they were sent,
+// between lowerings, raises and moves to a plan that once had a higher limit.
+func TestNoHistoryOverspendsALossThatWasSpread(t *testing.T) {
+	playHistories(t, max(*histories/6, 1), func(t quotasim.Tester, seed uint64, tell func(string)) {
+		a := &adversary{world: newWorld(t, seed, day, []int{2, 3, 5}[seed%3], 1), tell: tell, down: map[string]bool{}}
+		highest := one[int64](a, 100, 1000)
+		a.putPlan(1, terms{limit: 10 * highest})
+		a.join(1, 1)
+		a.putPlan(1, terms{limit: highest})
+		a.put(0, terms{limit: highest})
+		for range 6 {
+			a.run(time.Second + a.upTo(6*time.Second))
+			switch g, limit := a.gate(), highest/one[int64](a, 1, 2, 10); a.IntN(8) {
+			case 0, 1, 2:
+				a.say("limit %d", limit)
+				a.put(0, terms{limit: limit})
+			case 3:
+				one(a, func() { a.say("joins the plan"); a.join(0, 1) }, func() { a.say("reopened"); a.reopen(0) })()
+			default:
+				a.say("%s spends and loses power", g.region)
+				g.allows(12)
+				a.run(8 * time.Second)
+				g.calls(0, int(highest)/one(a, 2, 100))
+				a.run(20 * time.Millisecond)
+				a.world.killRegion(g.region)
+			}
+		}
+		a.run(6 * time.Second)
+		a.spendEverything()
+		a.put(0, terms{limit: highest})
+		a.run(time.Second)
+		a.gate().spendAll(0)
+	})
 }
