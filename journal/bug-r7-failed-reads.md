@@ -13,4 +13,4 @@ Each now checks after each seek, so the keeper stops as it does for any other fa
 
 **Cost.** None.
 
-**A second reader** read the iterators that were added since, for usage and for sweeps. Each seeks once and has its error checked.
+**A second reader** read the iterators that were added since, for usage and for sweeps. Each seeks once and has its error checked. The first test had stopped failing without the check in an undo, because a later fix in format 8 refuses that undo too. It now tries format 7 as well, and fails again.
