@@ -32,10 +32,14 @@ func named(t *testing.T, name string) Plot {
 	return Plots[i]
 }
 
+// The first takeTurns plots share out the seeds. Each later one is played as often, beside them, so
+// that a new plot takes no seed from an old one.
+const takeTurns = 15
+
 func TestSeeds(t *testing.T) {
-	plots := Plots
+	plots, later := Plots[:takeTurns], Plots[takeTurns:]
 	if *plot != "" {
-		plots = []Plot{named(t, *plot)}
+		plots, later = []Plot{named(t, *plot)}, nil
 	}
 	plotOf := func(seed uint64) Plot { return plots[seed%uint64(len(plots))] }
 	if *seed >= 0 {
@@ -51,12 +55,11 @@ func TestSeeds(t *testing.T) {
 		g     errgroup.Group
 	)
 	g.SetLimit(runtime.GOMAXPROCS(0))
-	for i := range *seeds {
+	play := func(p Plot, seed uint64) {
 		g.Go(func() error {
-			seed := *from + i
-			tally, err := Run(plotOf(seed), seed, nil)
+			tally, err := Run(p, seed, nil)
 			if err != nil {
-				t.Errorf("%v\n\tgo test ./lab/sim -run TestSeeds -plot %s -seed %d", err, plotOf(seed).Name, seed)
+				t.Errorf("%v\n\tgo test ./lab/sim -run TestSeeds -plot %s -seed %d", err, p.Name, seed)
 			}
 			mu.Lock()
 			defer mu.Unlock()
@@ -66,10 +69,18 @@ func TestSeeds(t *testing.T) {
 			return nil
 		})
 	}
+	for seed := *from; seed < *from+*seeds; seed++ {
+		play(plotOf(seed), seed)
+		for i, p := range later {
+			if uint64(i)%takeTurns == seed%takeTurns {
+				play(p, seed)
+			}
+		}
+	}
 	_ = g.Wait()
 
 	t.Log(total)
-	for _, p := range plots {
+	for _, p := range slices.Concat(plots, later) {
 		for _, rare := range p.Reaches {
 			if total[rare] == 0 {
 				t.Errorf("no seed of %s reached %q", p.Name, rare)
