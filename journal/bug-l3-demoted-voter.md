@@ -14,7 +14,15 @@ The five old voters recover without what followed. If a new voter is up and in t
 To hold the second move until every voter knows of the first would bar replacing two dead regions. And it would not be enough: after three moves, all five old voters may have old disks
 within the promise, and nothing that they hold tells that from the true past. A demoted keeper that has been removed and stays stopped cannot take part in this.
 
+**What a second reader found.** The old voters also recovered past a new one that was up, if its first answer came a moment after theirs. A recovery now waits up to 2 s for the standbys on its disk and the keepers in its config.
+
+**Why the rest stays open.** It needs lost disks in at least four regions, and also that no new voter is heard. A recovery hears one old voter in every region, and three regions knew of the first move,
+so the loss of a minority of regions' disks is always caught. With all new voters down and two others rolled back, at least four of the five present voters are at fault at once.
+If a new voter is up and no old voter's config lists it, it is not heard, so keep the configs current, as the runbook says.
+No rule for recovery can close this. Move three votes, roll all five old voters back, and stop the new ones: they then hold, and hear, exactly what they would after a power cut with three standbys dead,
+from which they must recover by themselves. A stricter rule for the second move would only put the case off to the third.
+
 **Tests.** `members_test.go` in `replica`.
 
 **Cost.** A healthy region's vote does not move while two other regions are down. `member promote` then ends with `unknown`, and the vote moves when one returns or is replaced.
-If two regions fail in the second that a move takes, no other vote moves until one of them is back. No format or protocol changes. A leader of the older release still uses the old rule.
+If two regions fail in the second that a move takes, no other vote moves until one of them is back. After a restart of most voters, a standby that is down delays the recovery until 2 s after their start. No format or protocol changes. A leader of the older release still uses the old rule.

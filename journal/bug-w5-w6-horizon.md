@@ -1,20 +1,28 @@
 # W5, W6: a voter's horizon after a restart
 
-Fixed. A horizon is never more than 7 s ahead of the log's time, and a voter that restarts works out its horizon without trusting a clock (`replog/replica/horizon.go`).
+Fixed. A horizon is never more than 30 s ahead of the log's time, and a voter that restarts works out its horizon without trusting a wall clock (`horizon.go` and `anchor.go` in `replog/replica`).
 
 **How they showed.** A keeper that started with its clock 50 s ahead kept a horizon so far ahead, and with two other voters down, gates that restarted were dealt nothing for 42 s (W5).
 After the log had stood still, and all voters had restarted with clocks that were behind, one window allowed twice its limit (W6).
 
 **Cause.** A horizon followed the clock from the first tick, before that had been compared with the others. It did so without bound while the log stood still, and was forgotten at a restart.
 
-**Fix.** A keeper has no horizon until it is current. It then starts from what a majority of the other voters reports. If too few of them are current, as after a crash of all, it starts
-7 s after the log's time before its own first entry, which no earlier horizon can have passed.
+**Fix.** A keeper has no horizon until it is current. It then also reports a floor, which no seal that counts on it may be before. The floor is the lowest of three bounds on what gates can have used:
 
-**Why 7 s.** A stall, a crash and a step back of the same length look just like a quick restart, so every such restart must pay. To save the horizon would not help, since the disk is what stalls.
-With 10 s, two seeds of the simulation failed because a tenant had not got its share back in time. An election, even after a slow leader, usually takes under 5 s.
+- What a majority of the other voters reports.
+- The log's time before its own first entry, and the machine's uptime since its last write, or 30 s if that cannot be told. This holds for an old disk too.
+- After a recovery, the highest of every voter's claims. A claim is the voter's horizon at its last write, and the uptime since. It holds only for a disk that has lost nothing, and every proof has one such.
 
-**Tests.** `TestAClockThatIsAheadAtTheStartLeavesNoHorizonAhead` and `TestARestartForgetsNoHorizonThoughTheClocksStepBack`.
+**Why the uptime.** By the disks and the wall clocks, a stall, a crash and a step back of the same length look just like a quick restart. To save the horizon would not help, since the disk is what stalls.
+The uptime tells them apart with no write during the stall. After a boot nothing tells them apart, so limits can go on only for as long as such a restart waits.
 
-**Cost.** If the log stands still for over 7 s, gates open no new window of a short limit until it moves. Before, they went on for as long as they had leases.
-After a quick restart of most voters, changes to the list of gates come into force up to 7 s after the crash, where it was about 2 s after the election.
-No format or protocol changes. The bound holds once every voter has been upgraded.
+**A wrong guess, which a second reader found.** The first fix had no uptime, so every restart paid, and the bound was 7 s to keep that short. Then short limits stopped after 7 s with no leader,
+which a slow leader's replacement can take, and which the scenario `no-leader` forbids for 25 s. The second bound alone failed six seeds of the simulation, since it counts an outage twice once the log's time has caught up.
+
+**Tests.** `horizon_test.go` in `replica` and in `lab/sim`, with old and empty disks, boots, second crashes, and steps in both directions.
+The simulation's other plots restart processes on machines that stay up, even in a power cut. With a boot they would not get their shares back in the time that they allow.
+
+**Cost.** If the log stands still for over 30 s, gates open no new window of a short limit until it moves. Before, they went on for as long as they had leases.
+If most voters' machines boot, changes to the list of gates come into force up to 30 s after the crash, and at worst 30 s after the restart.
+Off Linux that holds for every restart of most voters. With fewer boots, a voter that was away for long before the crash can put them off too, by less. Reports gain two fields and the stored hard state one, which the release before ignores, so this needs no format.
+The bound holds once every voter has been upgraded, and none is given a disk from before that.

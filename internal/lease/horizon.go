@@ -15,8 +15,8 @@ import (
 // highest horizon that they gave with it. Two majorities share a voter, so no proof that lacks the entry has
 // a higher one. The ledger may therefore deal the times after that horizon as the entry says.
 //
-// A voter that restarts has forgotten its horizon, and may be the only one that the two majorities share. So it
-// starts from the other voters' horizons, or from a bound that the log's time sets on them all (replog/replica/horizon.go).
+// A voter that restarts has forgotten its horizon, and may be the only one that the two majorities share. So it also gives
+// a floor, from the other voters' horizons or from a bound that the log's time sets on its own (replog/replica/horizon.go).
 
 // Lead is how far ahead of its clock a voter puts its horizon. It is a little longer than a lease, so a
 // gate that may decide at all may also open the present window, with or without a leader.
@@ -37,9 +37,13 @@ func (r *Rounds) Horizon(voters Voters, applied uint64, era uint32) int64 {
 func (r *Rounds) HorizonBefore(voters Voters, index uint64, era uint32) (horizon clock.UnixMillis, ok bool) {
 	// Reached finds what a majority is at or above. With the signs turned, it finds what one is at or below.
 	horizon = -voters.Reached(func(voter uint64) int64 {
-		for _, a := range r.answers[voter] {
+		answers := r.answers[voter]
+		for _, a := range answers {
 			if a.Commit >= index && a.Era == era && a.Horizon != 0 {
-				return -a.Horizon
+				if latest := answers[len(answers)-1]; latest.Era == era && latest.Horizon != 0 {
+					a.Floor = min(a.Floor, latest.Floor)
+				}
+				return -max(a.Horizon, a.Floor)
 			}
 		}
 		return -math.MaxInt64

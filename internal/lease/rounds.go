@@ -54,7 +54,9 @@ type Answer struct {
 	Commit uint64
 	// Horizon is a time in Unix milliseconds, or zero. A voter's horizons never fall within one Era. See horizon.go.
 	Horizon clock.UnixMillis
-	Era     uint32
+	// Floor covers the horizons that the voter gave before it last started, as far as any proof used them. It may fall.
+	Floor clock.UnixMillis
+	Era   uint32
 }
 
 // maxAnswers bounds what is remembered of a voter. Forgetting an answer only delays a proof.

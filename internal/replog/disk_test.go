@@ -163,3 +163,19 @@ func FuzzLoad(f *testing.F) {
 		}
 	})
 }
+
+// The replica keeps its anchor there.
+func TestTheHardStateKeepsFieldsThatRaftLacks(t *testing.T) {
+	fs, hard := vfs.NewMem(), &pb.HardState{Term: new(uint64(2))}
+	hard.ProtoReflect().SetUnknown([]byte{15 << 3, 1})
+	d, _ := mustOpen(t, fs)
+	if err := d.write([]*replica.Write{{Hard: hard}}); err != nil {
+		t.Fatal(err)
+	}
+	d.close()
+	d, stored := mustOpen(t, fs)
+	defer d.close()
+	if !proto.Equal(stored.Hard, hard) {
+		t.Errorf("it wrote %v, and read %v", hard, stored.Hard)
+	}
+}

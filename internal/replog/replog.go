@@ -129,7 +129,7 @@ func Open(cfg Config, machine Machine) (*Log, error) {
 	}
 	l.proof.Store(&proof{changed: make(chan struct{})})
 	l.replica, err = replica.New(replica.Config{
-		Name: cfg.Name, Nonce: l.nonce, Founders: members(cfg.Keepers),
+		Name: cfg.Name, Nonce: l.nonce, Boot: cfg.Clock.Boot(), Founders: members(cfg.Keepers),
 		RetainBytes: cmp.Or(cfg.RetainBytes, 128<<20), Logger: cfg.Logger,
 	}, l.now(), machine.Position(), stored)
 	if err != nil {

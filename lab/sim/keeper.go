@@ -74,7 +74,7 @@ func (k *keeper) start() {
 
 	var err error
 	k.replica, err = replica.New(replica.Config{
-		Name: k.name, Nonce: w.rand.Uint64() | 1, Founders: k.founders,
+		Name: k.name, Nonce: w.rand.Uint64() | 1, Boot: k.boot(), Founders: k.founders,
 		RetainBytes: max(pick(w, []int{10 << 10, 40 << 10, 1 << 20}), w.retain), Logger: slog.New(narrator{k}),
 	}, k.now(), k.state.at, k.disk.log)
 	if err != nil {

@@ -1,6 +1,10 @@
 package sim
 
-import "time"
+import (
+	"time"
+
+	"github.com/tollgate/tollgate/internal/sys/clock"
+)
 
 // process is what keepers and gates share: a life that can end or pause, and imperfect clocks.
 type process struct {
@@ -11,6 +15,7 @@ type process struct {
 	up      bool
 	life    int // timers of an earlier life never fire
 	born    time.Duration
+	reboots uint64
 	paused  bool
 	backlog []func()
 
@@ -30,6 +35,11 @@ func (p *process) end()   { p.up, p.life, p.paused, p.backlog = false, p.life+1,
 
 func (p *process) mono() time.Duration {
 	return time.Second + time.Duration(float64(p.w.now-p.born)*p.rate)
+}
+
+// boot is of the process's machine, which stays up from one life to the next unless a plot reboots it.
+func (p *process) boot() clock.Boot {
+	return clock.Boot{ID: 1 + p.reboots, Uptime: time.Duration(float64(p.born)*p.rate) - time.Second}
 }
 
 // trueTime undoes mono.

@@ -19,19 +19,26 @@ type horizon struct {
 	// they keep coming none would ever be sealed.
 	kept seal
 
-	// Before this incarnation began, no horizon of this keeper's in the era of pastEra was after past. It is zero if the keeper never ran.
-	past    clock.UnixMillis
-	pastEra uint32
-	began   bool // time has been raised above what earlier incarnations may have let gates use
+	// past is the log's time before this incarnation began, in the era of pastEra. It is zero if the keeper never ran.
+	past     clock.UnixMillis
+	pastEra  uint32
+	pastLead time.Duration // how far ahead of that its horizons can have been
+	// floor covers those horizons, as far as gates used them. Seals must respect it, and proofs do not use it, so unlike time it may fall.
+	floor clock.UnixMillis
+	began bool // floor has been set
 }
 
-// longestLead is how far a horizon may be ahead of the log's time. It is how long short limits go on while the log stands
-// still. It is also how long after a crash of most voters the next change must wait, since they may have gone on for so long.
-const longestLead = 7 * time.Second
+const (
+	// longestLead is how far a horizon may be ahead of the log's time, and so how long short limits go on while the log stands
+	// still. After most voters' machines have booted, the next change must wait until so long after the crash, since they may have gone on for so long.
+	longestLead = 30 * time.Second
+	// assumedLead stands in for that if the disk was last written by an earlier release, whose horizons had no bound.
+	assumedLead = 7 * time.Second
+)
 
 // observeBeginning is given the position just before the entry that begins this incarnation, or else a later one.
 func (h *horizon) observeBeginning(at *nodev1.Position) {
-	h.past, h.pastEra = at.GetTime()+longestLead.Milliseconds(), at.GetTimekeeping().GetEra()
+	h.past, h.pastEra = max(at.GetTime(), 1), at.GetTimekeeping().GetEra()
 }
 
 // raiseHorizon follows the wall clock, so limits go on working while there is no leader to move the log's
@@ -41,7 +48,10 @@ func (h *horizon) observeBeginning(at *nodev1.Position) {
 func (r *Replica) raiseHorizon() {
 	h := &r.horizon
 	if era := r.applied.GetTimekeeping().GetEra(); era != h.era {
-		h.time, h.era, h.kept = 0, era, seal{}
+		h.time, h.floor, h.era, h.kept = 0, 0, era, seal{}
+		if h.began {
+			r.anchoring.claim = emptyClaim
+		}
 	}
 	if r.standing() != current || r.applied.GetIndex() < r.incarnation {
 		return
@@ -51,25 +61,47 @@ func (r *Replica) raiseHorizon() {
 	if now > steady+logtime.MaxStep {
 		now = steady
 	}
+	wanted := max(now, logTime) + lease.Lead.Milliseconds()
 	if !h.began {
-		h.began, h.time = true, r.forgottenHorizon()
+		r.beginFloor()
+		// An earlier release ignores floors, and counts on horizons that follow the clocks across an outage.
+		wanted = max(wanted, min(h.floor, r.now.Wall/int64(time.Millisecond)+lease.Lead.Milliseconds()))
 	}
-	h.time = max(h.time, min(max(now, logTime)+lease.Lead.Milliseconds(), logTime+longestLead.Milliseconds()))
+	if h.floor > h.time {
+		r.lowerFloor()
+	}
+	r.moveAnchor(logTime, max(h.time, wanted))
+	h.time = max(h.time, min(wanted, r.latestHorizon(logTime)))
 }
 
-// forgottenHorizon returns a time after which no gate can have opened a window on the word of this keeper's earlier
-// incarnations. The clocks cannot tell that, since they may have stepped back. A majority of the other voters can, as one of
-// them had a part in every proof. Failing that, as when most voters have restarted, there is the bound that every horizon keeps.
-func (r *Replica) forgottenHorizon() clock.UnixMillis {
+// beginFloor works out a time after which no gate can have opened a window on the word of this keeper's earlier
+// incarnations. The clocks cannot tell that, since they may have stepped back. So it goes by the bounds that anchor.go explains.
+func (r *Replica) beginFloor() {
+	h, a := &r.horizon, &r.anchoring
+	h.began = true
+	if h.past == 0 || h.pastEra != h.era {
+		// It gave no horizon in this era, but may come to vote in place of a keeper that did.
+		if others, heard := r.rounds.HorizonBefore(r.applied.voters(), 0, h.era); heard {
+			h.floor = others
+		}
+		a.claim = max(h.floor, emptyClaim)
+		return
+	}
+	h.floor = h.past + h.pastLead.Milliseconds()
+	if a.claimed != noClaim {
+		h.floor = min(h.floor, max(a.claimed, h.past+lease.Lead.Milliseconds()))
+	}
+	if a.claimed != noClaim || a.claim == noClaim {
+		a.claim = h.floor
+	}
+}
+
+// lowerFloor takes the bound that a majority of the other voters gives, as one of them had a part in every proof.
+func (r *Replica) lowerFloor() {
 	h := &r.horizon
-	bound := r.applied.GetTime() + longestLead.Milliseconds()
-	if others, ok := r.rounds.HorizonBefore(r.applied.voters(), 0, h.era); ok {
-		return min(others, bound)
+	if others, heard := r.rounds.HorizonBefore(r.applied.voters(), 0, h.era); heard && others < h.floor {
+		h.floor, r.anchoring.claim = others, others
 	}
-	if h.pastEra != h.era {
-		return 0
-	}
-	return h.past
 }
 
 // Horizon returns the horizon for a gate that has all that is applied here, and the era that it belongs to.

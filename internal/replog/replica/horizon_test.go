@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -53,7 +54,8 @@ func TestAFarSealDoesNotOutliveItsEra(t *testing.T) {
 
 // givenHorizon returns the horizon that a keeper reports, relative to the true time.
 func (w changingWorld) givenHorizon(name string) time.Duration {
-	return time.Duration(w.node(name).horizon.time*int64(time.Millisecond) - w.clock().Wall)
+	h := w.node(name).horizon
+	return time.Duration(max(h.time, h.floor)*int64(time.Millisecond) - w.clock().Wall)
 }
 
 // runWithClocks lets time pass while the clocks of some keepers are off.
@@ -96,5 +98,105 @@ func TestARestartForgetsNoHorizonThoughTheClocksStepBack(t *testing.T) {
 				t.Errorf("a change would be sealed %d ms inside the time that gates have used (known: %v)", used-horizon, ok)
 			}
 		})
+	}
+}
+
+func TestAHorizonGoesOnWhileTheLogStandsStill(t *testing.T) {
+	w := startChangingWorld(t, "a b c")
+	w.losesBulk = true
+	w.play("run 28s")
+	if lead := w.givenHorizon("a"); lead < time.Second {
+		t.Errorf("its horizon is only %v ahead", lead)
+	}
+	w.play("run 1m")
+	if a := w.node("a"); a.horizon.time > a.applied.Time+longestLead.Milliseconds() {
+		t.Errorf("its horizon is %d ms after the log's time", a.horizon.time-a.applied.Time)
+	}
+}
+
+func TestARestartOfEveryKeeperPutsOffNoChangeUnlessTheMachinesBooted(t *testing.T) {
+	for _, down := range []string{"50ms", "3s", "15s"} {
+		t.Run(down, func(t *testing.T) {
+			w := startChangingWorld(t, "a b c d e")
+			w.play("kill a b c d e", "run "+down, "start a b c d e", "run 2s")
+			for _, n := range w.nodes {
+				if lead := w.givenHorizon(n.name); lead <= 0 || lead > lease.Lead {
+					t.Errorf("%s has a horizon that is %v ahead", n.name, lead)
+				}
+			}
+		})
+	}
+}
+
+func TestAKeeperWhoseMachineBootedPutsOffNoChangeOnceItHasHeardMostOthers(t *testing.T) {
+	w := startChangingWorld(t, "a b c d e")
+	w.node("a").reboots++
+	w.play("kill a b c d e", "start a b c d e")
+	for w.node("a").standing() == waiting {
+		w.step()
+	}
+	w.play("cut d e", "run 5s")
+	if lead := w.givenHorizon("a"); lead < 10*time.Second {
+		t.Fatalf("it has heard only two others, and puts changes off by only %v", lead)
+	}
+	w.play("heal d", "run 3s")
+	if lead := w.givenHorizon("a"); lead > lease.Lead {
+		t.Errorf("it has heard three others, and puts changes off by %v", lead)
+	}
+}
+
+func TestTwoLostDisksPutOffNoChange(t *testing.T) {
+	w := startChangingWorld(t, "a b c d e")
+	w.play("back-up a", "run 10s", "kill c", "run 10s", "kill a b d e", "put-back a", "wipe b", "run 1s", "start a b c d e", "run 3s")
+	for _, n := range w.nodes {
+		if lead := w.givenHorizon(n.name); lead <= 0 || lead > lease.Lead {
+			t.Errorf("%s has a horizon that is %v ahead", n.name, lead)
+		}
+	}
+}
+
+// Time moves in a stall, or the clocks step forward in it. Then every keeper crashes, and the clocks are put back.
+func TestNoHorizonIsForgottenWhateverHappensToMachinesAndDisks(t *testing.T) {
+	all := []string{"a", "b", "c", "d", "e"}
+	for name, after := range map[string]func(w changingWorld){
+		"nothing":     func(changingWorld) {},
+		"old disks":   func(w changingWorld) { w.play("put-back a b") },
+		"empty disks": func(w changingWorld) { w.play("wipe a b") },
+		"a second crash, before any is current": func(w changingWorld) {
+			w.play("start a b c d e", "run 1s", "kill a b c d e")
+		},
+		"a second crash, once all are": func(w changingWorld) {
+			w.losesBulk = false
+			w.play("start a b c d e", "run 3s", "kill a b c d e")
+		},
+		"the disks of two are lost, and then of two more": func(w changingWorld) {
+			w.losesBulk = false
+			w.play("put-back a b", "start a b c d e", "run 3s", "kill a b c d e", "wipe c d")
+		},
+		"the machines boot": func(w changingWorld) {
+			for _, n := range w.nodes {
+				n.reboots++
+			}
+		},
+	} {
+		for _, step := range []time.Duration{0, 20 * time.Second} {
+			t.Run(fmt.Sprint(name, ", ", step), func(t *testing.T) {
+				w := startChangingWorld(t, "a b c d e")
+				w.play("back-up a b", "run 2s")
+				w.losesBulk = true
+				w.runWithClocks(25*time.Second-step, step, all...)
+				used, _ := w.node("a").Horizon()
+				w.do("kill", all)
+				w.runWithClocks(TickEvery, -25*time.Second, all...)
+				after(w)
+				w.losesBulk = false
+				w.play("start a b c d e", "run 4s")
+				for _, n := range w.nodes {
+					if given := max(n.horizon.time, n.horizon.floor); given < used {
+						t.Errorf("%s has a horizon that is %d ms inside the time that gates have used", n.name, used-given)
+					}
+				}
+			})
+		}
 	}
 }

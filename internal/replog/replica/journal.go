@@ -79,7 +79,7 @@ func (r *Replica) openJournal(s Stored) {
 	hard := &pb.HardState{Term: new(max(s.Hard.GetTerm(), at.Term)), Vote: new(s.Hard.GetVote()), Commit: new(max(s.Hard.GetCommit(), at.Index))}
 	if !leadsToState {
 		s, hard.Commit = Stored{Base: at}, new(at.Index)
-		r.out.Writes = append(r.out.Writes, &Write{Clear: true, Base: &at, Hard: hard})
+		r.out.Writes = append(r.out.Writes, &Write{Clear: true, Base: &at, Hard: r.anchored(hard)})
 	}
 
 	r.log = journal{storage: storage{raft.NewMemoryStorage()}, last: s.Base, commit: hard.GetCommit()}
@@ -98,7 +98,7 @@ func (r *Replica) openJournal(s Stored) {
 func (r *Replica) write(m *pb.Message, votes []*pb.Message) {
 	w := &Write{Entries: m.Entries, then: append(votes, m.Responses...)}
 	if m.Term != nil {
-		w.Hard = &pb.HardState{Term: m.Term, Vote: m.Vote, Commit: m.Commit}
+		w.Hard = r.anchored(&pb.HardState{Term: m.Term, Vote: m.Vote, Commit: m.Commit})
 	}
 	if meta := m.GetSnapshot().GetMetadata(); meta != nil {
 		r.log.last = EntryID{meta.GetTerm(), meta.GetIndex()}
@@ -125,6 +125,7 @@ func (r *Replica) releaseWrites() {
 // Written reports that a write is durable.
 func (r *Replica) Written(w *Write) {
 	r.watch.written(w)
+	r.anchoring.written(w.Hard)
 	if first, _ := r.log.storage.FirstIndex(); w.Clear && w.Base.Index >= first {
 		must(r.log.storage.ApplySnapshot(snapshotAt(*w.Base, nil)))
 		r.log.bytes = 0

@@ -151,7 +151,7 @@ func TestAKeeperFromBeforeARestoreIsNotCurrent(t *testing.T) {
 }
 
 // losesFourDisksAfterTwoMoves leaves the five first voters with no word of the moves, nor of a change that followed them.
-func losesFourDisksAfterTwoMoves(t *testing.T, down string) {
+func losesFourDisksAfterTwoMoves(t *testing.T, down string, then ...string) {
 	w := startChangingWorld(t, "a b c d e")
 	w.play("back-up c d", "cut e", "run 3s")
 	w.add("c", "a/2")
@@ -160,6 +160,7 @@ func losesFourDisksAfterTwoMoves(t *testing.T, down string) {
 	w.play("run 8s", "propose c revocation", "run 2s")
 	w.votersAre("c", "a/2 b/2 c d e")
 	w.play("kill a b c d "+down, "wipe a b", "put-back c d", "run 2s", "kill e", "heal e", "start a b c d e")
+	w.play(then...)
 	for range 1000 {
 		clear(w.decided) // or the world would report each entry of a fork
 		w.step()
@@ -173,6 +174,10 @@ func losesFourDisksAfterTwoMoves(t *testing.T, down string) {
 
 func TestOldVotersDoNotRecoverPastANewOneThatIsUp(t *testing.T) {
 	losesFourDisksAfterTwoMoves(t, "a/2")
+}
+
+func TestOldVotersDoNotRecoverPastANewOneWhoseLinksComeUpLast(t *testing.T) {
+	losesFourDisksAfterTwoMoves(t, "a/2", "cut b/2", "run 1500ms", "heal b/2")
 }
 
 func TestOldVotersDoNotRecoverPastNewOnesThatAreDown(t *testing.T) {

@@ -24,6 +24,8 @@ type Config struct {
 	Name string
 	// Nonce is random, not zero, and drawn anew at every start.
 	Nonce uint64
+	// Boot relates Now.Mono to that of earlier incarnations on the same machine. It may be zero. See anchor.go.
+	Boot clock.Boot
 	// Founders are the members of a new cluster. Once there is a log, it says who they are.
 	Founders []*nodev1.Member
 	// RetainBytes is roughly how much applied log is kept for keepers that lag.
@@ -78,10 +80,11 @@ type Replica struct {
 	// outdated is set once the replica has met an entry from a newer release. It decides nothing from there on.
 	outdated bool
 
-	peers   map[string]*peer // by name; made on first use, and kept after a member is removed
-	rounds  lease.Rounds     // the voters' answers to our rounds of proof, only from those that are current
-	horizon horizon
-	proven  time.Duration // the latest result of Proven; it never falls
+	peers     map[string]*peer // by name; made on first use, and kept after a member is removed
+	rounds    lease.Rounds     // the voters' answers to our rounds of proof, only from those that are current
+	horizon   horizon
+	anchoring anchoring
+	proven    time.Duration // the latest result of Proven; it never falls
 
 	restart   restart
 	election  election
@@ -100,6 +103,8 @@ func New(cfg Config, now Now, at *nodev1.Position, stored Stored) (*Replica, err
 	}
 	r := &Replica{Config: cfg, id: ID(cfg.Name), now: now, decided: here, applied: here, peers: map[string]*peer{}}
 	r.election.quiet, r.watch.ticked = now.Mono, now.Mono
+	r.restart.started = now.Mono
+	r.loadAnchor(stored.Hard)
 	r.openJournal(stored)
 	r.raft, err = raft.NewRawNode(&raft.Config{
 		ID:                        r.id,

@@ -113,7 +113,7 @@ func (r *Replica) nearest(match func(*peer) bool) (best *peer) {
 func (r *Replica) reportAll() {
 	r.raiseHorizon()
 	if r.standing() == current {
-		r.rounds.Answer(r.id, lease.Answer{Round: r.now.Mono, Commit: r.log.commit, Horizon: r.horizon.time, Era: r.horizon.era})
+		r.rounds.Answer(r.id, lease.Answer{Round: r.now.Mono, Commit: r.log.commit, Horizon: r.horizon.time, Floor: r.horizon.floor, Era: r.horizon.era})
 	}
 	for p := range r.others() {
 		if r.now.Mono-p.toldAt >= recentReport {
@@ -161,6 +161,8 @@ func (r *Replica) report(p *peer) {
 		Joining:   r.fetcher.pulling || r.now.Mono < r.fetcher.joined,
 		Withholds: r.withholds(),
 		Horizon:   r.horizon.time,
+		Floor:     r.horizon.floor,
+		Claim:     r.claim(),
 		Era:       r.horizon.era,
 		Patient:   p.late >= patientAfter,
 		Service:   r.watch.service,
@@ -186,7 +188,7 @@ func (r *Replica) receiveReport(p *peer, report *nodev1.Report) {
 	p.echoed, p.excused = min(time.Duration(report.EchoRound), r.now.Mono), false
 	if report.Standing == current {
 		p.currentAt = cmp.Or(p.currentAt, report.Commit)
-		r.rounds.Answer(p.id, lease.Answer{Round: p.echoed, Commit: report.Commit, Horizon: report.Horizon, Era: report.Era})
+		r.rounds.Answer(p.id, lease.Answer{Round: p.echoed, Commit: report.Commit, Horizon: report.Horizon, Floor: report.Floor, Era: report.Era})
 	}
 	r.raiseFloor(p)
 	if report.Deposed != "" && report.Term >= r.term() {

@@ -27,6 +27,8 @@ const (
 // recovering: it moves past the highest term that any has seen, and supports only a log as good as
 // the best of theirs. While only a minority of disks is lost, that log holds every committed entry.
 type restart struct {
+	started time.Duration // when this process did
+
 	began time.Duration // when it began to recover, if it has
 	floor EntryID       // the best log of any voter
 	since time.Duration // when a peer last restarted; it may have lost what older reports relied on
@@ -102,6 +104,12 @@ func (r *Replica) considerRestart() {
 		return
 	}
 
+	for p := range r.others() {
+		if r.mayYetSpeak(p) {
+			return
+		}
+	}
+
 	term, ready := r.term(), r.decided.votes(r.id)
 	r.restart.floor = r.log.last
 	for p := range r.others() {
@@ -116,9 +124,20 @@ func (r *Replica) considerRestart() {
 	if ready && r.restart.began == 0 && !r.othersSuffice() {
 		r.Logger.Info("recovering: too few keepers are current", "best_index", r.restart.floor.Index, "vouched", len(r.voters(func(p *peer) bool { return p.excused })) > 0)
 		r.restart.began = r.now.Mono
+		r.gatherClaims()
 		r.election.quiet = r.now.Mono - campaignTurn // there is no leader to wait for
 		r.inject(&pb.Message{Type: pb.MsgApp.Enum(), Term: new(term + 1)})
 	}
+}
+
+// standbyGrace is how long a recovery waits for a keeper that is no voter, and that may be gone for good.
+const standbyGrace = 2 * time.Second
+
+// mayYetSpeak reports whether a keeper is unheard, and may only be a little slower than the voters. If our disk is
+// old, it may have become a voter since, and be the only one that knows so.
+func (r *Replica) mayYetSpeak(p *peer) bool {
+	ran := r.decided.member(r.Name).GetIncarnation() != 0 // a new or restored cluster need not wait
+	return ran && r.unheard(p) && !p.excused && r.now.Mono-max(r.restart.started, p.echoed) < standbyGrace
 }
 
 // raiseFloor takes a peer's log as the floor if it is better. It ignores a standby's, since a standby could never be elected.

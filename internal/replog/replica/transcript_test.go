@@ -76,6 +76,7 @@ type node struct {
 	disk, copy disk
 	isCut      bool
 	skew       time.Duration // of its wall clock
+	reboots    uint64        // of its machine, whose uptime is the world's time
 	staged     []string      // the payloads of the snapshot that it has pulled
 	toConfirm  []Entry       // its own, applied and not yet acknowledged
 	was        Status        // as last printed
@@ -144,6 +145,7 @@ func (w *world) doTo(command string, n *node) {
 	case "start":
 		w.starts++
 		cfg := Config{Name: n.name, Nonce: w.starts, Founders: w.founders, RetainBytes: 4 << 20, Logger: slog.New(slog.DiscardHandler)}
+		cfg.Boot.ID = 1 + n.reboots
 		r, err := New(cfg, w.clock(), n.disk.position, n.disk.clone().log)
 		w.check(err)
 		n.Replica, n.was, n.toConfirm = r, r.Status(), nil

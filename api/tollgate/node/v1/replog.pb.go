@@ -1030,7 +1030,11 @@ type Report struct {
 	// From a leader: it has appended the receiver's proposals, with none missing, up to this one.
 	Appended uint64 `protobuf:"varint,53,opt,name=appended,proto3" json:"appended,omitempty"`
 	// The leader of the term before `term`, if the sender left that term to be rid of it.
-	Deposed       string `protobuf:"bytes,54,opt,name=deposed,proto3" json:"deposed,omitempty"`
+	Deposed string `protobuf:"bytes,54,opt,name=deposed,proto3" json:"deposed,omitempty"`
+	// No seal that counts on this keeper's horizon may be before this time, which covers the horizons of its earlier incarnations.
+	Floor int64 `protobuf:"varint,105,opt,name=floor,proto3" json:"floor,omitempty"`
+	// If the sender's disk has lost nothing, no horizon that it ever gave was after both this and the log's time and its lead. Zero if it cannot tell.
+	Claim         int64 `protobuf:"varint,106,opt,name=claim,proto3" json:"claim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1219,6 +1223,20 @@ func (x *Report) GetDeposed() string {
 	return ""
 }
 
+func (x *Report) GetFloor() int64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
+func (x *Report) GetClaim() int64 {
+	if x != nil {
+		return x.Claim
+	}
+	return 0
+}
+
 // Fetch asks for the committed entries that follow an index.
 type Fetch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1392,7 +1410,7 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\x06number\x18\a \x01(\x04R\x06number\x12\x1f\n" +
 	"\vecho_number\x18\b \x01(\x04R\n" +
 	"echoNumberB\x06\n" +
-	"\x04kind\"\xee\x04\n" +
+	"\x04kind\"\x9a\x05\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x03R\x05round\x12\x1d\n" +
@@ -1419,7 +1437,9 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\x03lag\x183 \x01(\x03R\x03lag\x12\x16\n" +
 	"\x06queued\x184 \x01(\x04R\x06queued\x12\x1a\n" +
 	"\bappended\x185 \x01(\x04R\bappended\x12\x18\n" +
-	"\adeposed\x186 \x01(\tR\adeposed\"\x1d\n" +
+	"\adeposed\x186 \x01(\tR\adeposed\x12\x14\n" +
+	"\x05floor\x18i \x01(\x03R\x05floor\x12\x14\n" +
+	"\x05claim\x18j \x01(\x03R\x05claim\"\x1d\n" +
 	"\x05Fetch\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\"?\n" +
 	"\aForward\x12\x1a\n" +

@@ -1,0 +1,51 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// Every disk stalls, and gates go on without the log. Then everything crashes, and starts with clocks that are back where the
+// log stopped. The machines may have booted, and two may have lost their disks. The audit sees any window that is dealt twice.
+func TestNoWindowIsDealtTwiceAfterAStallACrashAndAStepBack(t *testing.T) {
+	t.Parallel()
+	plot := Plot{Name: t.Name(), play: func(w *world) {
+		w.startQuota()
+		w.put(w.working(), 0, 60, 1)
+		w.copyDisk()
+		w.wait(8 * time.Second)
+		stall := w.between(5*time.Second, 25*time.Second)
+		for _, k := range w.keepers {
+			k.writer.free = w.now + time.Minute
+		}
+		w.wait(stall)
+		if got := w.quota.named[window{0, w.now.Truncate(time.Second) - time.Second}].all; got < 48 {
+			w.fail("a flooded tenant got %d of its 60 units after a stall of %v", got, stall)
+		}
+
+		boots := w.chance(0.5)
+		for _, k := range w.keepers {
+			w.kill(k)
+			k.skew -= stall
+			if boots {
+				k.reboots++
+			}
+		}
+		for range w.rand.IntN(maxLost + 1) {
+			w.loseDisk()
+		}
+		for _, g := range w.gates {
+			g.kill(w.awhile())
+			g.skew -= stall
+		}
+		w.wait(40 * time.Second)
+		if got := w.quota.named[window{0, (w.now - stall).Truncate(time.Second) - time.Second}].all; got < 48 {
+			w.fail("a flooded tenant got %d of its 60 units, long after the crash", got)
+		}
+	}}
+	for seed := range uint64(6) {
+		if _, err := Run(plot, seed, nil); err != nil {
+			t.Error(err)
+		}
+	}
+}
