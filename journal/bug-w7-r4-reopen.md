@@ -19,12 +19,13 @@ its limit less what was known to be spent, so it may show nearly twice its usual
 
 **Cost.** New fields in format 8. Until `upgrade finish`, a reopening works as before and shows no grant.
 
-**A second reader** broke this in four ways, each now mended with a test in `broker/grant_test.go` that failed first.
+**A second reader** broke this in five ways, each now mended with a test in `broker/grant_test.go` that failed first.
 
 - A reopening of a silent region under a lowered limit erased all of its doubt, so a later raise gave those units back unseen. It now takes from the doubt only what it grants.
 - What was taken from a silent region was shown only up to the limit, so repeated reopenings allowed more than they showed. It is now shown in full, and a lowering does not shrink that part.
 - A doubt was granted again if its region then fell silent, which gave back what was known to be spent. A reopening now grants no more than the window's losses less all of its grants.
 - A second `--from-zero` under a lowered limit showed the first grant at its shrunken size.
+- After a raise, a reopening and a lowering, the next reopening granted too little (`Long.raiseGrant`).
 
 The judge took the ledger's word for the size of a grant, so it could not see the third. It now also checks that a reopening leaves no more than the limit less what was known to be spent.
 `TestNoHistoryOfReopeningsPassesWhatWasGranted` is a new adversary, which also raises the format from 7 among doubts and lowerings.

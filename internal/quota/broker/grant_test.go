@@ -181,3 +181,17 @@ func TestAForgedReopeningStopsAWindowOnlyUntilItsSpenderIsClosed(t *testing.T) {
 	w.run(10 * time.Second)
 	honest.spends(100)
 }
+
+// The first grant is made under a limit above that of the loss, and the second under one below it.
+func TestOneReopeningMakesUpForALossAfterARaiseAndALowering(t *testing.T) {
+	w := newWorld(t, 1, day, 5, 1)
+	w.put(0, terms{limit: 1000})
+	w.run(time.Second)
+	w.killRegion("west")
+	for _, limit := range []int64{20000, 100} {
+		w.put(0, terms{limit: limit})
+		w.reopen(0)
+	}
+	w.run(6 * time.Second)
+	w.named("east/gate-0").spends(100)
+}

@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"math/bits"
+	"sort"
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
@@ -64,9 +65,7 @@ func (l *Ledger) clearDoubts(a *LongAccount, w Window) {
 // replaceLosses is reopen for one region.
 func (l *Ledger) replaceLosses(a *LongAccount, w Window, region int) {
 	s, doubt := a.Share(w, region), l.long.doubt(a, w, region)
-	g := &nodev1.Grant{Units: s.Grant.GetUnits(), Under: s.Grant.GetUnder(), Least: s.Grant.GetLeast(), Taken: s.Grant.GetTaken()}
-	had, inDoubt := grantedUnder(g, a.Limit), l.long.InDoubt(a, w, region)
-	lost := l.long.costOfLoss(a, w, region, s) - had
+	lost, inDoubt := l.long.costOfLoss(a, w, region, s)-grantedUnder(s.Grant, a.Limit), l.long.InDoubt(a, w, region)
 	units := max(lost+inDoubt, 0)
 	if units > 0 {
 		units = max(min(units, l.long.unreplaced(a, w)), 0)
@@ -84,22 +83,38 @@ func (l *Ledger) replaceLosses(a *LongAccount, w Window, region int) {
 	if units == 0 && taken == 0 {
 		return
 	}
-	if units > 0 {
-		g.Units, g.Under = Bounded(g.Units+units), max(g.Under, a.Limit)
-		if g.Under > a.Limit {
-			g.Least = min(had+units, g.Units)
-		}
-	}
-	if silent {
-		g.Taken = Bounded(g.Taken + taken)
-		s.Moved -= taken + units
-	}
 	if doubt != nil { // it is recorded now, or a later broker would count the grant as in doubt too
 		mark := max(doubt.Mark-takenFromDoubt, doubt.Spent) // after a lowering, some stays in doubt under the higher limit
 		s.Doubt = &nodev1.Doubt{Mark: mark, Spent: doubt.Spent, Ceiling: doubt.Ceiling, Index: cmp.Or(doubt.Index, l.index)}
 	}
-	s.Grant = g
+	s.Grant = l.long.raiseGrant(a, w, region, s, doubt != nil, units)
+	if silent {
+		s.Grant.Taken = Bounded(s.Grant.Taken + taken)
+		s.Moved -= taken + units
+	}
 	l.putShare(a, region, s)
+}
+
+// raiseGrant returns a copy of a share's grant that leaves the region so many more units. After a lowering, the grant may have to rise by more,
+// since a loss is set against what the grant has shrunk by, and that becomes less. inDoubt says that the share's record of doubt counts.
+func (l *Long) raiseGrant(a *LongAccount, w Window, region int, s Share, inDoubt bool, units int64) *nodev1.Grant {
+	old := s.Grant
+	if d := s.Doubt; inDoubt && d.Mark > d.Spent {
+		s.Lost, s.LostUnder = s.Lost+d.Mark-d.Spent, max(s.LostUnder, d.Ceiling)
+	}
+	raise := func(by int64) (left int64) {
+		g := &nodev1.Grant{Units: Bounded(old.GetUnits() + by), Under: old.GetUnder(), Least: old.GetLeast(), Taken: old.GetTaken()}
+		if by > 0 && g.Under > a.Limit {
+			g.Least = min(grantedUnder(old, a.Limit)+by, g.Units)
+		} else if by > 0 {
+			g.Under = a.Limit
+		}
+		s.Grant = g
+		return grantedUnder(g, a.Limit) - l.costOfLoss(a, w, region, s)
+	}
+	wanted, most := raise(0)+units, int(old.GetUnits()-grantedUnder(old, a.Limit))
+	raise(units + int64(sort.Search(most, func(more int) bool { return raise(units+int64(more)) >= wanted })))
+	return s.Grant
 }
 
 // unreplaced returns what a window has lost or has in doubt, less all of its grants. A grant for a doubt that came
