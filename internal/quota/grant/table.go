@@ -296,10 +296,9 @@ func (t *Table) setTerms(terms *ledger.Account, unedited ledger.Time) {
 // Followers says which slot each account follows. It is good until the next Apply.
 func (t *Table) Followers() ledger.Followers { return t.followers }
 
-// FollowSlot gives an account the terms of its slot, which must be among the given ones.
-func (t *Table) FollowSlot(id uint32, slots ledger.Slots) {
+// FollowSlot gives an account the terms of its slot.
+func (t *Table) FollowSlot(id uint32, terms ledger.Terms) {
 	edited := t.account(id).terms
-	terms := slots[edited.Slot]
 	edited.Take(terms)
 	t.setTerms(&edited, 0)
 }

@@ -1,8 +1,6 @@
 package holder
 
 import (
-	"slices"
-
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 )
@@ -11,14 +9,11 @@ import (
 // the account to go on from, or zero after the last. Apply leaves the slots to this, so that calls can
 // reach the holder between its steps. It must have ended before the next update is applied.
 func (h *Holder) EditSlots(slots ledger.Slots, from uint32, now clock.Instant) (next uint32) {
-	const accountsAtOnce, fetchedAhead = 1024, 3
+	const accountsAtOnce = 1024
 	h.now, next = now, min(from+accountsAtOnce, h.table.Len())
-	ids := slices.AppendSeq(make([]uint32, 0, accountsAtOnce), h.table.Followers().Of(slots, from, next))
-	for i, id := range ids {
-		if i+fetchedAhead < len(ids) {
-			h.table.PrefetchWhole(ids[i+fetchedAhead])
-		}
-		h.table.FollowSlot(id, slots)
+	for id, terms := range h.table.Followers().Of(slots, from, next) {
+		h.table.PrefetchWhole(id + ledger.FetchAhead)
+		h.table.FollowSlot(id, *terms)
 		h.beginSettling(id)
 		if h.accounts[id].share != nil {
 			h.accounts[id].share.ends = [viewedWindows]ledger.Time{} // what it knew of others' balances no longer holds

@@ -151,8 +151,12 @@ func (l *Ledger) recordSlotEdits(slots []*nodev1.Slot) {
 		}
 	}
 	for id := range l.followers.Of(waiting, 0, l.NextID()) {
+		t, first := waiting[l.followers[id]]
+		if !first {
+			continue
+		}
 		a := l.accounts[id]
-		e, t, w := a.slotEdits, waiting[a.Slot], a.Period.At(l.time)
+		e, w := a.slotEdits, a.Period.At(l.time)
 		if l.editsBucket(a, t) {
 			e.lowered, e.ceiling = l.time, e.ceiling+1
 		} else if l.keepsEdits(a) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/sys/prefetch"
 )
 
 // A window of an hour or more outlives every process, so it is dealt to regions and not to gates. This file
@@ -113,16 +114,17 @@ func (l *Long) Apply(u *nodev1.LedgerUpdate) {
 
 // takeSlots gives the accounts that follow some slots their new terms.
 func (l *Long) takeSlots(slots Slots) {
-	for a := range l.Following(slots) {
-		a.Take(slots[l.followers[a.ID]])
+	for a, t := range l.Following(slots) {
+		a.Take(*t)
 	}
 }
 
-// Following yields the accounts with long windows that follow some slots, in order of ID.
-func (l *Long) Following(slots Slots) iter.Seq[*LongAccount] {
-	return func(yield func(*LongAccount) bool) {
-		for id := range l.followers.Of(slots, 0, l.IDs()) {
-			if a := l.accounts[id]; a != nil && !yield(a) {
+// Following yields the accounts with long windows that follow some slots, as Followers.Of does.
+func (l *Long) Following(slots Slots) iter.Seq2[*LongAccount, *Terms] {
+	return func(yield func(*LongAccount, *Terms) bool) {
+		for id, t := range l.followers.Of(slots, 0, l.IDs()) {
+			prefetch.Value(l.Account(id + FetchAhead))
+			if a := l.accounts[id]; a != nil && !yield(a, t) {
 				return
 			}
 		}

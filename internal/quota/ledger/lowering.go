@@ -52,8 +52,9 @@ func (l *Ledger) rememberSlots(slots Slots) {
 	waiting := maps.Clone(slots)
 	maps.DeleteFunc(waiting, func(_ uint32, t Terms) bool { return !t.Period.Long() })
 	for a := range l.long.Following(waiting) {
+		next, first := waiting[a.Slot]
 		delete(waiting, a.Slot) // its accounts all have one limit
-		if slots[a.Slot].Limit >= a.Limit {
+		if !first || next.Limit >= a.Limit {
 			continue
 		}
 		ceiling := max(a.Limit, ceilingOf(l.long.slots[a.Slot], l.long.oldestWindow(a)))

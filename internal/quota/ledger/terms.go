@@ -5,6 +5,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/sys/prefetch"
 )
 
 // Terms are what an operator sets of an account.
@@ -92,16 +93,33 @@ func (f *Followers) Set(id, slot uint32) {
 	(*f)[id] = slot
 }
 
-// Of yields the IDs in [from, to) of the accounts that follow some slots, in order. A slot may be deleted from the map meanwhile.
-func (f Followers) Of(slots Slots, from, to uint32) iter.Seq[uint32] {
-	return func(yield func(uint32) bool) {
+// Of yields the IDs in [from, to) of the accounts that follow some slots, in order, with their terms. Those are good until the next.
+// It ends early if the map is emptied, but may go on yielding the accounts of a slot that has been deleted from it.
+func (f Followers) Of(slots Slots, from, to uint32) iter.Seq2[uint32, *Terms] {
+	return func(yield func(uint32, *Terms) bool) {
+		if len(slots) == 0 {
+			return
+		}
+		var recent [64]struct { // by the slot's number, since a look in the map would take longer than an edit
+			slot  uint32
+			found bool
+			terms Terms
+		}
 		for id := from; id < min(to, uint32(len(f))) && len(slots) > 0; id++ {
-			if _, ok := slots[f[id]]; ok && !yield(id) {
+			r := &recent[f[id]%uint32(len(recent))]
+			if r.slot != f[id] {
+				r.slot = f[id]
+				r.terms, r.found = slots[r.slot]
+			}
+			if r.found && !yield(id, &r.terms) {
 				return
 			}
 		}
 	}
 }
+
+// FetchAhead is how many IDs ahead a pass over accounts starts to bring them into the cache.
+const FetchAhead = 8
 
 // EditSlots is Edit for every account that follows one of some slots. It must come before any Edit
 // of the same entry that makes an account follow them. It sets the slots' Edits, which the caller must save with them.
@@ -119,7 +137,8 @@ func (l *Ledger) EditSlots(slots []*nodev1.Slot) {
 // ResolveSlots gives the accounts that Load has read the present terms of their slots.
 func (l *Ledger) ResolveSlots(slots Slots) {
 	l.long.takeSlots(slots)
-	for id := range l.followers.Of(slots, 0, l.NextID()) {
-		l.accounts[id].Take(slots[l.followers[id]])
+	for id, t := range l.followers.Of(slots, 0, l.NextID()) {
+		prefetch.Value(l.accounts[min(int(id)+FetchAhead, len(l.accounts)-1)])
+		l.accounts[id].Take(*t)
 	}
 }
