@@ -10,9 +10,10 @@ So only an operator can decide. `limit reopen --all` does that for all later acc
 
 ## K13: a long window that begins while the log has no leader gets 503
 
-No code was tried. A broker grants nothing of a window beyond its region's horizon, which only an entry moves. The log relies on that when it takes a silent region's share, and so does a new broker when it
+A broker grants nothing of a window beyond its region's horizon, which only an entry moves. The log relies on that when it takes a silent region's share, and so does a new broker when it
 decides what a dead gate may have spent. The horizon could come from proofs, as it does for short windows. Both of those decisions would then have to wait for a seal, and `Long.Window`, which goes by the log's time,
 would have to follow the proofs too. A longer `BrokerLead` is no fix: a region that died just before a window would keep its share of it.
+A second reader tried a lead of 35 s. The window then opened with no leader, but a region that was cut off before it began kept its share, and `TestABrokerThatIsCutOffGrantsNothingBeyondItsHorizon` failed. It was not kept.
 
 `TestAWindowThatBeginsWithNoLeaderAllowsCalls` is expected to fail.
 
