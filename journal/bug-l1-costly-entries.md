@@ -44,7 +44,7 @@ CI runs it with 200 tenants and judges rows and bytes. These are the worst entri
 | An operator's edit with a full trail | 211 ms | 49 ms | under 1 ms | 3.1 MB |
 | A late seal | none | 53 ms | 8 ms | 0.5 MB |
 
-The first row is over the search's own bar of 1 s for a keeper and a gate together, **so the run at full size fails on it.** One plan cannot be sent in parts, so its charge is capped. The gate's share is done in steps beside
+The first row was over the search's own bar of 1 s for a keeper and a gate together, until [the second reading](bug-costly-entries-second-reading.md) made such edits quicker. One plan cannot be sent in parts, so its charge is capped. The gate's share is done in steps beside
 the feed, which waits only while its lease allows. So by reading it costs no lease, and at worst limited calls get `quota_unavailable` for a moment.
 
 ## Tests
