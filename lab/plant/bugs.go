@@ -87,6 +87,7 @@ var Bugs = []Bug{
 		Edits: []Edit{
 			{"internal/keeper/relay.go", "append(batchFor(out).Frames, f)", "append(batchFor(out).Frames, f, f)"},
 			{"internal/quota/holder/mail.go", "if sequence <= *slot ||", "if false &&"},
+			{"internal/quota/holder/resend.go", "if found || sequence < in.oldestKept {", "if found && false {"},
 		},
 	},
 	{

@@ -17,7 +17,7 @@ const idsPerRequest = 1000
 func (c *Client) UnknownKeys(ctx context.Context, ids []string) (positions []int, _ error) {
 	unknown := make([]bool, len(ids))
 	err := inParts(ctx, ids, idsPerRequest, 4, func(ctx context.Context, from int, part []string) error {
-		answer, err := Call(ctx, c, API.FindUnknownKeys, &tollgatev1.FindUnknownKeysRequest{Ids: part})
+		answer, err := Call(ctx, c, findUnknownKeys, &tollgatev1.FindUnknownKeysRequest{Ids: part})
 		for _, i := range answer.GetPositions() {
 			unknown[from+int(i)] = true
 		}
@@ -42,6 +42,15 @@ func (c *Client) UnknownKeys(ctx context.Context, ids []string) (positions []int
 		}
 	}
 	return positions, nil
+}
+
+// findUnknownKeys takes a 404 for the keeper's own answer. An older keeper sends that as plain HTTP, which Call would retry until its timeout.
+func findUnknownKeys(keeper API, ctx context.Context, r *connect.Request[tollgatev1.FindUnknownKeysRequest]) (*connect.Response[tollgatev1.FindUnknownKeysResponse], error) {
+	answer, err := keeper.FindUnknownKeys(ctx, r)
+	if connect.CodeOf(err) == connect.CodeUnimplemented {
+		err = connect.NewWireError(connect.CodeUnimplemented, err)
+	}
+	return answer, err
 }
 
 // inParts calls do for each part of a list, a few at once.
