@@ -11,3 +11,5 @@ Fixed. The limit on a write, and on applying a batch, counts only time in which 
 - The log's Pebble was opened in its newest format, so an upgrade of that library would have barred going back. The present format is now named. No test can show this until there is a newer one.
 
 **Tests.** `TestAPauseIsNotTakenForAStall` and `TestAKeeperExitsIfItsStateIsStuckAndNotIfItIsBusy`. **Cost.** A state that hangs in a large batch is given longer. Its keeper gives up the lead within seconds all the same.
+
+A second reader read the timers and their races with `stop`, and found nothing.

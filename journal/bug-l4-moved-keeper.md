@@ -10,3 +10,5 @@ Fixed. The log records that a keeper was moved, and the others then try its new 
 
 **Cost.** `Member.moved` is new in format 8. Until the upgrade is finished, such a move is refused, with what to do. While a moved keeper has two addresses, a link to it may take 4 s longer to come back.
 A keeper that is removed and then added under the same name is a new member and not a moved one, so the configs must list its new address, or none.
+
+A second reader checked by reading that `Member.moved` is written only in format 8, and found nothing.

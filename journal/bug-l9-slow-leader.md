@@ -28,5 +28,9 @@ when the leader's lanes lost only large messages. So did letting a second slow v
 Now a bad leader costs 3 to 5 s, and two in a row 7 to 10 s, which leaves little room. Earlier versions went over 10 s in about one seed of a thousand, each time with two faulty voters.
 Those seeds are kept, and pass, and so did 1,500 fresh ones after the last change.
 
+**What a second reader found.** The 10 s held against voters that flap, stutter, have disks of about a second, or go bad only once they lead, and starving every keeper deposed nobody.
+It broke when a bad leader had a large edit of its own waiting, which bought it and its bad successor 2 s each. A queue now buys 1 s, and another's none after the first deposition.
+`TestTwoBadLeadersInARowAreDeposedInTimeThoughALargeEditIsStuck` failed in ten of its twelve seeds before.
+
 **Cost.** Five fields in keepers' reports, which older keepers ignore. No entry changes, so this needs no format. An older keeper gives no verdict of its own and chooses relays as before, so the 10 s hold only once the healthy voters are upgraded.
 A stall of every link for over 2.5 s may now cause an election. Where no link carries 2 MiB/s, a large edit may cause several before it is saved.

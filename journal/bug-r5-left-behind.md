@@ -7,3 +7,5 @@ Fixed. A keeper that cannot make a majority because other voters are of another 
 It does not exit, since it is the others that may have been started from the wrong disks. It gave no proofs before, and gives none now.
 
 **Test.** `TestAKeeperFromBeforeARestoreIsNotCurrent`. **Cost.** None.
+
+A second reader checked by reading that a minority of another history changes nothing, and found no fault.

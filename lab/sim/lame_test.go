@@ -73,3 +73,34 @@ func TestAnEditThatNoLeaderCanCommitInTimeIsSavedInTheEnd(t *testing.T) {
 		w.wait(time.Minute)
 	})
 }
+
+// The first leader's large edit is never committed, and must not buy time for the second as well.
+func TestTwoBadLeadersInARowAreDeposedInTimeThoughALargeEditIsStuck(t *testing.T) {
+	playSeeds(t, 12, func(w *world, cast []*keeper) {
+		w.wait(2 * time.Second)
+
+		var waiting []revocation
+		for turn := range 2 {
+			i := -1
+			if !w.until(10*time.Second, func() bool { i = slices.IndexFunc(cast, (*keeper).leads); return i >= 0 }) {
+				w.fail("no other voter leads")
+			}
+			bad := cast[i]
+			cast = slices.Delete(cast, i, i+1)
+			for other := range regions {
+				w.net.flaws[bad.region][other].largest = 1
+			}
+			if turn == 0 {
+				w.revoke(bad, 4<<20)
+				for _, k := range cast {
+					waiting = append(waiting, w.revoke(k, 0))
+				}
+			}
+		}
+		waiting = slices.DeleteFunc(waiting, func(r revocation) bool { return !slices.Contains(cast, r.to) })
+		for ; len(waiting) > 0; w.wait(100 * time.Millisecond) {
+			waiting = w.pending(waiting, 10*time.Second)
+		}
+		w.net.flaws = [regions][regions]flaw{}
+	})
+}

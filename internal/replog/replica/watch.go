@@ -25,8 +25,9 @@ const (
 	catchUpGrace, stillFor = 1500 * time.Millisecond, 500 * time.Millisecond
 	// maxHedged is the size of the largest proposal that is sent through every relay at once.
 	maxHedged = 256 << 10
-	// A log that moves fairRate bytes a second is busy and not slow. A proposal may wait behind largestEntry with nothing to show for it.
-	fairRate, largestEntry = 2 << 20, 4 << 20
+	// A log that moves fairRate bytes a second is busy and not slow. A proposal may wait behind queueAllowed with nothing to show for it.
+	// That is half of the largest entry, and the other half fits in leastPatience.
+	fairRate, queueAllowed = 2 << 20, 2 << 20
 	// A keeper lags if it is behind by lagLimit, and lagRatio times as much again as most voters.
 	lagLimit, lagRatio = 2 * time.Second, 3
 	// assumedLag stands for that of a keeper whose release does not report it.
@@ -192,13 +193,15 @@ func (r *Replica) doubled(patience time.Duration) time.Duration {
 func (r *Replica) waited(since moment, bytes int, appended bool) time.Duration {
 	w := &r.watch
 	if appended {
+		// Another's queue may never move, and there is no time to give two bad leaders the benefit of that doubt.
+		doubtful := w.depositions > 0 && r.doubled(leastPatience) == leastPatience
 		queued := uint64(r.outbox.bytes)
 		for p := range r.others() {
-			if r.inTouch(p) {
-				queued += min(p.report.Queued, largestEntry)
+			if r.inTouch(p) && !doubtful {
+				queued += min(p.report.Queued, queueAllowed)
 			}
 		}
-		bytes += w.all - since.all + int(min(queued, largestEntry))
+		bytes += w.all - since.all + int(min(queued, queueAllowed))
 	} else {
 		bytes += w.own - since.own
 	}
