@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 )
@@ -19,7 +21,15 @@ func TestNoWindowIsDealtTwiceAfterAStallACrashAndAStepBack(t *testing.T) {
 			k.writer.free = w.now + time.Minute
 		}
 		w.wait(stall)
-		if got := w.quota.named[window{0, w.now.Truncate(time.Second) - time.Second}].all; got < 48 {
+		for _, k := range w.keepers {
+			proves := k.mono()-k.replica.Proven() < time.Second // not if the stall caught it behind the others
+			if horizon, _ := k.replica.Horizon(); proves && horizon < k.wall()/int64(time.Millisecond)+1000 {
+				w.fail("%s lets gates open no window of the next second, after a stall of %v", k.name, stall)
+			}
+		}
+		// A change that the stall caught before its seal leaves each gate the lower of its old and new parts.
+		unsealed := slices.Max(slices.Collect(maps.Values(w.quota.announced))) != 0
+		if got := w.quota.named[window{0, w.now.Truncate(time.Second) - time.Second}].all; got == 0 || got < 48 && !unsealed {
 			w.fail("a flooded tenant got %d of its 60 units after a stall of %v", got, stall)
 		}
 
