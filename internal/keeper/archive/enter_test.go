@@ -16,6 +16,7 @@ import (
 	"github.com/tollgate/tollgate/internal/replog"
 	"github.com/tollgate/tollgate/internal/usage"
 	"github.com/tollgate/tollgate/internal/wire/pki"
+	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // A rig is the archive of a cluster's only keeper, with a real store and a log whose time the test moves. The test takes the writer's turns.
@@ -104,6 +105,21 @@ func TestABillWaitsForASilentGateUnlessItHasCrashed(t *testing.T) {
 	r.pass(0)
 	if r.turn(); len(r.waitsFor()) > 0 {
 		t.Errorf("a restored cluster's bills wait for %v, which only its backup knew", r.waitsFor())
+	}
+}
+
+// A firewall resets a live gate's connections, and lets it reach no keeper. All that a keeper sees is what it sees of a crash.
+func TestABillWaitsForALiveGateWhoseConnectionsWereReset(t *testing.T) {
+	if knownbug.Shows(t, "U28", "bills wait for no gate") {
+		return
+	}
+	r := newRig(t)
+	r.claim("a/gate", new(nodev1.UsageClaim))
+	r.turn()
+	r.GateHungUp("a/gate")
+	r.pass(store.GateGoneAfter + time.Second)
+	if r.turn(); len(r.waitsFor()) == 0 {
+		t.Error("bills wait for no gate, and so lack this one's last seconds")
 	}
 }
 
