@@ -79,7 +79,11 @@ var Bugs = []Bug{
 	{
 		Name: "draw-a-newcomers-seat", Promise: verify.Bounded, Scenario: "restarts",
 		About: "a draw takes the part of a reserve that a new gate has too",
-		Edits: []Edit{{"internal/quota/ledger/reserve.go", "d.leastBeyond(a, w, d.Latest().LastGate+1)", "d.leastBeyond(a, w, 0)"}},
+		Edits: []Edit{
+			{"internal/quota/ledger/reserve.go", "d.leastBeyond(a, w, d.Latest().LastGate+1)", "d.leastBeyond(a, w, 0)"},
+			// Otherwise the seat shrinks by what was drawn of it, and the window may still end at its limit.
+			{"internal/quota/ledger/reserve.go", "max(far, drawn)", "max(far, drawn*0)"},
+		},
 	},
 	{
 		Name: "receive-a-frame-twice", Promise: verify.Bounded, Scenario: "greedy",
