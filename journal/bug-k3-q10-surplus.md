@@ -18,7 +18,9 @@ A deposit dwindles at the bucket's rate while it waits.
 **A second reader found an overspend, which is fixed.** A gate that had not heard of a higher rate kept a surplus at the old price, while the others gained the new rate. With a burst of 500, 1 a second that was raised
 to 100 allowed 708 calls at once, where the bound is 700. If an edit raises the rate and does not raise the burst by two seconds of the difference, a gate now goes by the old rate in the second in which it hears, and in the next.
 So such a raise takes up to 2 s longer. Gates of format 7 do not wait, so no surplus is carried before the format is raised. `TestASurplusAndARateThatIsRaisedKeepTheBound` and `TestNoSurplusIsCarriedInFormat7` show the two,
-and the adversary has the move `outrun`. Both adversaries now also begin in format 7, and are raised as they go.
+and the adversary has the move `outrun`. The same overspend came by a second way: a gate that had been dealt units while it loaded credited those seconds at the new rate (728 calls).
+A gate that learns of a bucket, or of an edit, from a snapshot in the four minutes after an edit now gains nothing for up to 2 s. If the bucket is new to it, or it was out of touch, it also starts empty.
+`TestAGateThatLoadsJustAfterARateIsRaisedKeepsTheBound` shows that. Both adversaries now also begin in format 7, and are raised as they go.
 
 **A deposit that was made in the four minutes after an edit was dropped too, and that is fixed.** A gate that starts knows only the log's time of the edit, which may lag. The log now counts a bucket's edits, and a hand-over
 names the count that its sender has gone by for 4 s. If the receiver has the same, there has been no edit since. `TestABucketThatIsEditedJustBeforeADeployKeepsItsUnits` shows it.

@@ -21,3 +21,5 @@ What is left of that time is for reading the copy of the policy and catching up,
 **A second reader judged the change to the clients, and kept it.** The calls come back when they did, and the probes of an unready gate are still judged by every promise. But it had weakened one figure: `recovery` ended at a gate's first decision,
 which no longer waits for units. A gate that never passed `/readyz` would have met `recovery <= 5s`, with its clients away for good. The record now marks probes, and after a start `recovery` lasts until they stop.
 `TestAGateThatDecidesOnlyProbesHasNotRecovered` shows it.
+
+One more run, on the same four cores with the machine's load above 100, missed `stale_up` by 8 and met every other bar. The gates decided after 2.0 and 2.1 s, of which 1.5 s was reading the copy, and were ready after 3.0 s. So that bar is still open.

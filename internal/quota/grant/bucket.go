@@ -198,6 +198,13 @@ func (t *Table) editBucket(a *account, next *ledger.Account) {
 // noteEdit is called when the bucket may just have been edited. It allows one window more for the clocks.
 func (k *bucket) noteEdit(now uint32) { k.edited = max(k.edited, now+allHaveHeard+1) }
 
+// holdUnknownRate is called when a snapshot may have come just after a raise of the rate, from one that the gate never knew.
+// Nor is it credited with any earlier windows that it has yet to count, such as those that it was dealt while it loaded.
+func (k *bucket) holdUnknownRate(now uint32) {
+	k.heldRate, k.heldThrough = 0, max(now, k.at)+1
+	k.lapsed = k.lapsed || k.at < now
+}
+
 // SettledEdition returns a bucket's edition if every gate has gone by it since before a window, and otherwise zero.
 func (t *Table) SettledEdition(id uint32, w ledger.Window) int64 {
 	a := t.account(id)
@@ -333,10 +340,12 @@ func (t *Table) Surplus(id uint32) (w ledger.Window, units int64, ok bool) {
 	b := t.balance(a, a.bucket.at)
 	if b == nil {
 		return w, 0, false
-	} else if b.number <= a.bucket.heldThrough { // what was issued does not show its room
-		return second.Window(b.number), 0, true
 	}
-	return second.Window(b.number), max(b.units-b.issued-partOf(max(t.maxCarry(a), 0), b.issued, a.terms.Limit), 0), true
+	w, opening := second.Window(b.number), b.issued
+	if b.number <= a.bucket.heldThrough { // what was issued does not show its room
+		opening, _ = t.deal.Load().Opening(&a.terms, w, t.incarnation)
+	}
+	return w, max(b.units-b.issued-partOf(max(t.maxCarry(a), 0), opening, a.terms.Limit), 0), true
 }
 
 // refillWait returns the seconds in which an empty bucket gains what a balance lacks of one call.

@@ -264,7 +264,8 @@ func (t *Table) setTerms(terms *ledger.Account, unedited ledger.Time) {
 	a := t.account(terms.ID)
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if terms.Created != a.terms.Created {
+	unknown, editedUnseen := terms.Created != a.terms.Created, terms.Edition() != a.terms.Edition()
+	if unknown {
 		a.dropBalances()
 		a.meter = tuning.Meter{}
 		a.backlog = 0
@@ -287,7 +288,11 @@ func (t *Table) setTerms(terms *ledger.Account, unedited ledger.Time) {
 	a.usualFrom = 0
 	a.invalidateOpenings()
 	if a.isBucket && unedited != 0 {
-		a.bucket.noteEdit(second.Number(min(unedited, ledger.TimeOf(t.holderTime.Wall))))
+		now := ledger.TimeOf(t.holderTime.Wall)
+		a.bucket.noteEdit(second.Number(min(unedited, now)))
+		if now < unedited && unedited != math.MaxInt64 && (unknown || editedUnseen) {
+			a.bucket.holdUnknownRate(second.Number(now))
+		}
 	} else if edited {
 		t.followEdit(a, before)
 	}

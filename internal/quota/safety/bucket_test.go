@@ -262,6 +262,15 @@ func playBucket(t quotasim.Tester, scene, history uint64) {
 		a.pass(one(a, []time.Duration{0, time.Minute, time.Hour}))
 		a.settle()
 		deaf, gathers := one(a, a.gates), a.IntN(2) == 0
+		if a.IntN(3) == 0 && len(a.gates) < 7 { // others are dealt units, and hear of the bucket only after the edit
+			for range 3 {
+				a.start(a.gateName()).loading = true
+			}
+			for range 6 {
+				c.spend(deaf, 1)
+				a.run(time.Second)
+			}
+		}
 		gather := func() {
 			for _, g := range a.gates {
 				if g != deaf {
@@ -282,13 +291,17 @@ func playBucket(t quotasim.Tester, scene, history uint64) {
 			a.pass(wait)
 			for _, g := range a.gates {
 				if g != deaf {
-					g.catchUp()
+					one(a, []func(){g.catchUp, g.catchUp, g.takeSnapshot})()
+					g.prove()
 					c.spend(g, 1)
 				}
 			}
 			if gathers {
 				gather()
 			}
+		}
+		for _, g := range a.gates {
+			g.loading = false
 		}
 		c.spendAll()
 		a.now = ledger.Period(1).At(a.now).End
@@ -410,5 +423,33 @@ func TestNoSurplusIsCarriedInFormat7(t *testing.T) {
 	c.pass(time.Second)
 	if allowed := c.spend(c.gates[0], plenty); allowed > 250 {
 		t.Errorf("a gate with half of the room allowed %d calls of a burst of 500", allowed)
+	}
+}
+
+// A gate that is dealt units while it loads cannot know by which rate those windows went.
+func TestAGateThatLoadsJustAfterARateIsRaisedKeepsTheBound(t *testing.T) {
+	c := &bucketCluster{cluster: newCluster(t, "a/gate"), seconds: 1}
+	deaf := c.gates[0]
+	c.putBucket(1, 500)
+	c.run(5 * time.Second)
+	for _, name := range []string{"b/gate", "c/gate", "d/gate", "e/gate"} {
+		c.start(name).loading = true
+	}
+	for range 6 { // its calls make it keep its surplus
+		c.spend(deaf, 1)
+		c.run(time.Second)
+	}
+	c.putBucket(100, 500)
+	for _, g := range c.gates[1:] {
+		g.catchUp()
+		g.loading = false
+	}
+	c.spendAll()
+	c.pass(time.Second)
+	c.spendAll()
+
+	c.run(4 * time.Second)
+	if c.spendAll() < 200 {
+		t.Errorf("the new rate did not come into force: %+v", c.allows)
 	}
 }
