@@ -20,7 +20,8 @@ to 100 allowed 708 calls at once, where the bound is 700. If an edit raises the 
 So such a raise takes up to 2 s longer. Gates of format 7 do not wait, so no surplus is carried before the format is raised. `TestASurplusAndARateThatIsRaisedKeepTheBound` and `TestNoSurplusIsCarriedInFormat7` show the two,
 and the adversary has the move `outrun`. The same overspend came by a second way: a gate that had been dealt units while it loaded credited those seconds at the new rate (728 calls).
 A gate that learns of a bucket, or of an edit, from a snapshot in the four minutes after an edit now gains nothing for up to 2 s. If the bucket is new to it, or it was out of touch, it also starts empty.
-`TestAGateThatLoadsJustAfterARateIsRaisedKeepsTheBound` shows that. Both adversaries now also begin in format 7, and are raised as they go.
+`TestAGateThatLoadsJustAfterARateIsRaisedKeepsTheBound` shows that. Format 7 records no edits, so there it is so after every snapshot: a gate's room can pass to others when the rate rises, because
+the refill is dealt in grains, and that overspends with no surplus at all. Gates of the build before this one can still do that, until they are upgraded. Both adversaries now also begin in format 7, and are raised as they go.
 
 **A deposit that was made in the four minutes after an edit was dropped too, and that is fixed.** A gate that starts knows only the log's time of the edit, which may lag. The log now counts a bucket's edits, and a hand-over
 names the count that its sender has gone by for 4 s. If the receiver has the same, there has been no edit since. `TestABucketThatIsEditedJustBeforeADeployKeepsItsUnits` shows it.

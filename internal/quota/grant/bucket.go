@@ -42,9 +42,9 @@ type bucket struct {
 	// Up to the window heldThrough, the bucket refills at no more than heldRate.
 	heldRate    int64
 	heldThrough uint32
-	// lapsed is set if the bucket was edited while the gate could not open its windows. The gate then cannot
-	// tell which terms the windows that it missed had, and so starts empty.
-	lapsed bool
+	// lapsed is zero unless the bucket was edited while the gate could not open its windows. The gate then cannot
+	// tell which terms the windows that it missed had, and so starts empty in this one, in which it heard.
+	lapsed uint32
 }
 
 const (
@@ -95,11 +95,12 @@ func (t *Table) refill(a *account, now uint32) bool {
 	if deal == nil {
 		return false
 	}
-	level, n := int64(0), k.at+1 // level is what is carried into window n, before it is cut to the room
+	k.heldThrough = min(k.heldThrough, now+2) // in case the clock was ahead when it was set
+	level, n := int64(0), k.at+1              // level is what is carried into window n, before it is cut to the room
 	isNew := k.at == 0
 	switch b := &a.balances[k.at%keptWindows]; {
-	case k.lapsed:
-		n, k.lapsed = now, false
+	case k.lapsed != 0:
+		n, k.lapsed = min(max(n, k.lapsed), now), 0
 	case k.at == 0: // a new bucket starts full
 		level, n = math.MaxInt64, min(now, second.Number(a.terms.Born))
 	case b.number == k.at: // a debt comes of a lowering, and those calls were within the old terms
@@ -191,7 +192,9 @@ func (t *Table) editBucket(a *account, next *ledger.Account) {
 		k.lent = min(k.lent, 0)
 		k.since = now + allHaveHeard
 		k.noteEdit(now)
-		k.lapsed = k.lapsed || !refilled
+		if !refilled {
+			k.lapsed = now
+		}
 	}
 }
 
@@ -202,7 +205,9 @@ func (k *bucket) noteEdit(now uint32) { k.edited = max(k.edited, now+allHaveHear
 // Nor is it credited with any earlier windows that it has yet to count, such as those that it was dealt while it loaded.
 func (k *bucket) holdUnknownRate(now uint32) {
 	k.heldRate, k.heldThrough = 0, max(now, k.at)+1
-	k.lapsed = k.lapsed || k.at < now
+	if k.at < now {
+		k.lapsed = now
+	}
 }
 
 // SettledEdition returns a bucket's edition if every gate has gone by it since before a window, and otherwise zero.

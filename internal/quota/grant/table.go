@@ -290,7 +290,7 @@ func (t *Table) setTerms(terms *ledger.Account, unedited ledger.Time) {
 	if a.isBucket && unedited != 0 {
 		now := ledger.TimeOf(t.holderTime.Wall)
 		a.bucket.noteEdit(second.Number(min(unedited, now)))
-		if now < unedited && unedited != math.MaxInt64 && (unknown || editedUnseen) {
+		if now < unedited && (unknown || editedUnseen) {
 			a.bucket.holdUnknownRate(second.Number(now))
 		}
 	} else if edited {

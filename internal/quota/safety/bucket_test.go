@@ -1,6 +1,7 @@
 package safety
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -414,6 +415,34 @@ func TestASurplusAndARateThatIsRaisedKeepTheBound(t *testing.T) {
 	}
 }
 
+// At one call a second, one gate is dealt the whole refill and has all the room. At a higher rate the others have most of it.
+func TestRoomThatARaiseMovesIsNotFilledTwiceInFormat7(t *testing.T) {
+	c := &bucketCluster{cluster: newClusterIn(t, 7), seconds: 1}
+	for i := range 8 {
+		c.start(fmt.Sprintf("r%d/gate", i)).loading = true
+	}
+	c.run(5 * time.Second)
+	c.putBucket(7, 14) // so that it is dealt in whole calls
+	c.putBucket(1, 40)
+	deaf := c.gates[slices.IndexFunc(c.gates, func(g *gate) bool {
+		units, _ := c.Ledger.Deal().Opening(c.Ledger.Account(c.account), ledger.Period(1).At(c.now), g.Table.Incarnation())
+		return units > 0
+	})]
+	deaf.loading = false
+	c.run(time.Minute)
+	c.putBucket(8, 40)
+	for _, g := range c.gates {
+		if g != deaf {
+			g.catchUp()
+		}
+	}
+	if c.spendAll() < 35 {
+		t.Fatalf("the bucket was not full: %+v", c.allows)
+	}
+	c.pass(time.Second)
+	c.spendAll()
+}
+
 // An older gate takes a higher rate at once, so beside such gates there must be no surplus.
 func TestNoSurplusIsCarriedInFormat7(t *testing.T) {
 	c := &bucketCluster{cluster: newClusterIn(t, 7, "a/gate", "b/gate"), seconds: 1}
@@ -451,5 +480,17 @@ func TestAGateThatLoadsJustAfterARateIsRaisedKeepsTheBound(t *testing.T) {
 	c.run(4 * time.Second)
 	if c.spendAll() < 200 {
 		t.Errorf("the new rate did not come into force: %+v", c.allows)
+	}
+}
+
+func TestABucketFillsFromWhenAGateLoadedIt(t *testing.T) {
+	c := &bucketCluster{cluster: newCluster(t), seconds: 1}
+	c.putBucket(1, 40)
+	c.putBucket(1, 50)
+	c.start("a/gate").catchUp()
+	c.settle()
+	c.pass(2 * time.Minute)
+	if c.settle(); c.spendAll() < 45 {
+		t.Errorf("two minutes after an edit, a bucket of 50 allowed %+v", c.allows)
 	}
 }
