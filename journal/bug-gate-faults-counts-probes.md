@@ -6,3 +6,5 @@ to a gate that is still starting. No proxy sends those, and their number follows
 The record now marks each probe. The bar keeps its span and its 99.99%, on `of_central_unprobed`, which leaves out only the probes that a gate left unanswered or `stale` while it was down. A scheduled call that is lost at the stopping gate
 counts as before, and so does a probe that is refused for quota. So that the room which the probes took cannot hide other losses, `lost_up@20s..40s = 0` is new: the gates that are up may lose no call, where they could lose up to 21.
 The workload, the faults and the other bars are as they were. `TestOnlyTheProbesOfAGateThatIsDownAreLeftOut` shows the two figures.
+
+**A second reader** found the two bars as strict as the one for every scheduled call, and stricter at the gates that are up: all that is newly excused is a probe that finds its gate down, up to 2 s after the start.

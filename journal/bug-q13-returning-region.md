@@ -23,3 +23,6 @@ which no longer waits for units. A gate that never passed `/readyz` would have m
 `TestAGateThatDecidesOnlyProbesHasNotRecovered` shows it.
 
 One more run, on the same four cores with the machine's load above 100, missed `stale_up` by 8 and met every other bar. The gates decided after 2.0 and 2.1 s, of which 1.5 s was reading the copy, and were ready after 3.0 s. So that bar is still open.
+
+**A third reader found `recovery` still weaker than before,** since clients with `stay` send no probes, so in `faults/majority.yaml` it ended at an unready gate's first decision. The record now marks every answer from a gate that
+its client has yet to find ready, and `recovery` lasts until those stop or the region's next fault begins. `TestAGateThatIsNotReadyHasNotRecoveredThoughItsClientsStay` shows it, and that scenario passed with 4.5 s against its 10.

@@ -15,3 +15,5 @@ The judge read what a region had been sent from `Moved`, which now includes this
 **What is open.** If the limit is lowered while the region is still down, the log records the loss afterwards, and does not spread it. `limit reopen` makes up for it, as it does if the region had a grant already.
 The log would have to know that the window really had the higher limit, where it keeps only a ceiling that may be too high. It would also have to know that the region granted none of those units after the lowering,
 and a broker can do that without writing any entry. `TestALoweringWhileTheUsualRegionIsDownLeavesWhatThatDidNotHold` is expected to fail.
+
+**A second reader** found the changed judge as strict as before: `checkLoss` still sees the whole loss, and in each of the package's 271 bookings a region's `Moved` rose by just what `noteSpreading` takes out, so `received` is what it was without spreading.

@@ -152,6 +152,7 @@ func (c *client) answered(a *answer) {
 	if !p.link.broke || p.link == c.preferred() { // a probe of a gate that is not yet ready is nobody's call, so it gives no token
 		c.version = max(c.version, a.version)
 	}
+	p.Unready = p.link.broke
 	p.link.heard(a)
 	c.retryLater(p, a)
 	c.finish(p)

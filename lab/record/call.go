@@ -22,6 +22,7 @@ type Call struct {
 	MaxWait   uint32 // Tollgate-Max-Wait, in milliseconds; zero means not given
 	Retry     bool   // it repeats a call that was refused
 	Probe     bool   // it is beyond the schedule, and was sent to a gate that its client is avoiding
+	Unready   bool   // its client had lost a connection to the gate, and not seen it pass /readyz since
 
 	Status    uint16 // zero if no answer came
 	Reason    Reason

@@ -21,7 +21,7 @@ const (
 )
 
 // These are kept beside the reason, since the byte of flags is full.
-const isRetry, isProbe = 1 << 7, 1 << 6
+const isRetry, isProbe, isUnready = 1 << 7, 1 << 6, 1 << 5
 
 func flag(set bool, bit byte) byte {
 	if set {
@@ -36,7 +36,7 @@ func (k *codec) append(b []byte, c *Call) []byte {
 		flag(c.MaxWait != 0, hasWait) | flag(c.Version != 0, hasVersion) |
 		flag(c.Tenant != 0 || c.SessionID != 0 || len(c.Windows) > 0, hasGrant) |
 		flag(c.Status != c.Reason.Status(), oddStatus)
-	b = append(b, flags, byte(c.Reason)|flag(c.Retry, isRetry)|flag(c.Probe, isProbe))
+	b = append(b, flags, byte(c.Reason)|flag(c.Retry, isRetry)|flag(c.Probe, isProbe)|flag(c.Unready, isUnready))
 
 	scheduled := c.Scheduled / 1e3
 	b = binary.AppendVarint(b, scheduled-k.scheduled)
@@ -87,7 +87,10 @@ type decoder struct {
 
 func (d *decoder) next(c *Call) {
 	flags := d.rest[0]
-	*c = Call{Reason: Reason(d.rest[1] &^ (isRetry | isProbe)), Retry: d.rest[1]&isRetry != 0, Probe: d.rest[1]&isProbe != 0, Windows: c.Windows[:0]}
+	*c = Call{
+		Reason: Reason(d.rest[1] &^ (isRetry | isProbe | isUnready)), Windows: c.Windows[:0],
+		Retry: d.rest[1]&isRetry != 0, Probe: d.rest[1]&isProbe != 0, Unready: d.rest[1]&isUnready != 0,
+	}
 	d.rest = d.rest[2:]
 
 	d.scheduled += d.signed()

@@ -46,7 +46,7 @@ type sightingKey struct {
 	refusal bool
 }
 
-type moment struct{ decided, stale, decidedProbes int64 }
+type moment struct{ decided, stale, unready int64 }
 
 // paces counts, for each kind of call, how many took as long as a trip to another region.
 type paces [2 * kinds]struct{ calls, slow int64 }
@@ -84,11 +84,11 @@ func (w *watcher) note(c *record.Call, decided bool) {
 		w.flushMoment()
 		w.tick = c.Sent / tick
 	}
+	if c.Unready || decided && c.Probe {
+		w.moment.unready++
+	}
 	if decided {
 		w.moment.decided++
-		if c.Probe {
-			w.moment.decidedProbes++
-		}
 		w.saw(c, c.Version, false)
 	} else if c.Reason == record.Stale {
 		w.moment.stale++
@@ -149,7 +149,7 @@ func (w *watcher) flushMoment() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if m := w.timeline[w.tick]; w.tick != 0 {
-		w.timeline[w.tick] = moment{m.decided + w.moment.decided, m.stale + w.moment.stale, m.decidedProbes + w.moment.decidedProbes}
+		w.timeline[w.tick] = moment{m.decided + w.moment.decided, m.stale + w.moment.stale, m.unready + w.moment.unready}
 	}
 	w.moment = moment{}
 }

@@ -94,8 +94,9 @@ func (g *gate) down(at int64) bool {
 	return slices.ContainsFunc(g.outages, func(o outage) bool { return o.downs(at) })
 }
 
-// probedFor returns for how long from the first of some ticks the gate went on deciding probes, until they stopped or its next fault began.
-func (g *gate) probedFor(ticks []int64) time.Duration {
+// unreadyFor returns for how long from the first of some ticks the gate went on answering clients that had yet to find it ready,
+// until that stopped or its next fault began.
+func (g *gate) unreadyFor(ticks []int64) time.Duration {
 	const longestGap = int64(500*time.Millisecond) / tick
 	first, last, end := ticks[0], ticks[0], int64(never)
 	for _, o := range g.outages {
@@ -107,7 +108,7 @@ func (g *gate) probedFor(ticks []int64) time.Duration {
 		if t > last+longestGap || t*tick >= end {
 			break
 		}
-		if g.timeline[t].decidedProbes > 0 {
+		if g.timeline[t].unready > 0 {
 			last = t
 		}
 	}
@@ -133,7 +134,7 @@ func (g *gate) measure(r *Report) {
 			until, ends[i], recovery.Never = after[k], after[k]*tick+grace, false
 			if o.undo == "start" {
 				back[i] = after[k] + 1
-				recovery.Unready = g.probedFor(after[k:])
+				recovery.Unready = g.unreadyFor(after[k:])
 			}
 		}
 		if recovery.Took = time.Duration((until+1)*tick - o.repair.Done); o.mine {

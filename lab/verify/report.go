@@ -150,7 +150,7 @@ type Recovery struct {
 	At    int64         `json:"at"`
 	Took  time.Duration `json:"took"`
 	Never bool          `json:"never"` // Took is then the time to the last call that it was sent
-	// Unready is for how much longer, after a start, its clients sent it only probes, as they do until it passes /readyz.
+	// Unready is for how much longer, after a start, its clients waited for it to pass /readyz.
 	Unready time.Duration `json:"unready"`
 }
 

@@ -381,6 +381,24 @@ func TestAGateThatDecidesOnlyProbesHasNotRecovered(t *testing.T) {
 	}
 }
 
+// Clients that stay with one gate send no probes. A spell of `stale` does not end the wait either.
+func TestAGateThatIsNotReadyHasNotRecoveredThoughItsClientsStay(t *testing.T) {
+	h := newHand()
+	h.fault(1000, "kill", "west")
+	h.fault(2000, "start", "west")
+	for at := int64(2500); at <= 6500; at += 20 {
+		if at > 3000 && at < 4000 {
+			h.call(at, 0).at(west).got(record.Stale).Unready = true
+		} else {
+			h.call(at, 1).at(west).Unready = true
+		}
+	}
+	h.call(6520, 1).at(west)
+	if r := h.verify(t); len(r.Recoveries) != 1 || r.Recoveries[0].Unready != 4*time.Second {
+		t.Errorf("got %+v", r.Recoveries)
+	}
+}
+
 func TestRevocationsPausesAndRecoveriesAreMeasured(t *testing.T) {
 	h := newHand()
 	h.change(100, 2, revoke(acmeKey))
