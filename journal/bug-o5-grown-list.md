@@ -1,6 +1,6 @@
 # O5: a list of mostly real keys was refused
 
-**Fixed.** Past its bound on unknown ids, a token could not revoke a list whose real keys were mostly revoked already, so its new keys went on working.
+**Fixed,** up to 500,000 unknown ids. Past its bound on unknown ids, a token could not revoke a list whose real keys were mostly revoked already, so its new keys went on working.
 
 Only live keys made room for unknown ids. Now a key that is revoked already does too, and the list is saved whole. A thief could send the same revoked keys for ever,
 so they make room only until the token has revoked 500,000 unknown ids. An id that is revoked and never named a key makes none.
@@ -13,3 +13,7 @@ Two ids were enough, if one was revoked already. That is worse than a refusal, s
 
 **Cost.** One token can make every gate keep 18 MB of unknown ids, where it was 9. Past 500,000, a grown list is refused whole, as before, with the position of an unknown id.
 No keeper can save every such list whole and also bound what a thief adds.
+
+**What is open** is that refusal. `TestAGrownListIsTakenHoweverManyUnknownIDsItsTokenHasRevoked` shows it, and is expected to fail.
+
+**A third reader** found the test's new last case stricter about what is saved, but it no longer watched how many unknown ids the token adds, so it now checks that count too, and is as strict as before.

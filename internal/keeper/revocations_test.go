@@ -81,6 +81,10 @@ func TestATokenRevokesOnlySoManyUnknownIDsAndEveryKey(t *testing.T) {
 	}
 	// Ids that never named a key earn no room, though they are revoked.
 	expect(t, a.call(thief, "Apply", revoking(most-10, most+3), nil), "400", "changes[11]")
+	// The grown list's 99 strangers count against the token, and the refused ones were not saved.
+	if must(t, a.call(root, "Status", `{}`, &status)); status.Totals.UnknownRevocations != most+2+99 || revoked(most+1) {
+		t.Errorf("status counts %d unknown ids; a refused one is revoked: %t", status.Totals.UnknownRevocations, revoked(most+1))
+	}
 }
 
 // Repeats change nothing, so no bound on the state would ever stop them.
