@@ -82,6 +82,7 @@ func (p proxy) refusesOddCalls(front, key string) {
 	for _, host := range []string{
 		"admin.example,shop.example", "admin.example, shop.example", "shop.example,admin.example", "admin.example,", ",admin.example",
 		"admin.example:80,shop.example", "admin.example:80,", "[admin.example]:80", "[admin.example]", "[192.0.2.1]:80", "[cafe.de]:80",
+		"shop.example,shop.example",
 	} {
 		// nginx drops all that follows a colon, for the gate and the API alike.
 		if a := send("GET", "/", host); a.status != http.StatusBadRequest && !(strings.HasPrefix(front, "nginx") && strings.Contains(host, ":80,")) {

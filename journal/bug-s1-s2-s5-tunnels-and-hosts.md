@@ -20,4 +20,7 @@ See also `internal/policy/host_test.go`, `client/middleware_test.go` and `client
 **Cost.** No API behind Tollgate can serve `CONNECT`. A chain of proxies that appends another host to `X-Forwarded-Host` now gets 400, and its last proxy must set the header instead.
 
 **A second reader** tried other spellings of a host and of a tunnel against the code and the configs, and found none that passes. But a chain of proxies that each repeat the same host was refused, though it used to work. Such a list is taken again: `TestAListOfHostsCountsOnlyIfTheyAreAllTheSame`.
-Whoever picks a member gets the host that was judged. Whoever reads it whole finds no such site, as with the same host on another port.
+Whoever picks a member gets the host that was judged.
+
+**A third reader broke that.** nginx 1.22 sends `Host: shop.example,shop.example` to its default server, which may be `admin.example`, while the gate judged `shop.example`. With a config that lacks our check of the host,
+that passed a rule which allows only the shop. nginx refuses a space in `Host`, so a list now counts only if a space follows each comma. Both tests have the case. A chain that appends with a bare comma gets 400.

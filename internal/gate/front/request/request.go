@@ -147,11 +147,12 @@ func (r *Request) add(h header, value []byte) {
 
 // soleHost returns the host of a list in which each proxy of a chain has repeated it. It leaves any other list
 // whole, to be refused: a proxy copies the caller's own Host here, commas and all, and may route by any member.
+// A space must follow each comma. nginx refuses a Host with one, but sends "a,a" to its default server and not to a.
 func soleHost(list []byte) []byte {
-	first, rest, more := bytes.Cut(list, []byte(","))
+	first, rest, more := bytes.Cut(list, []byte(", "))
 	for first = bytes.Trim(first, " \t"); more; {
 		var next []byte
-		next, rest, more = bytes.Cut(rest, []byte(","))
+		next, rest, more = bytes.Cut(rest, []byte(", "))
 		if len(first) == 0 || !bytes.Equal(bytes.Trim(next, " \t"), first) {
 			return list
 		}

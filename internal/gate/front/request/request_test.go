@@ -128,7 +128,8 @@ func FuzzHeaders(f *testing.F) {
 // The policy refuses a host that still has a comma.
 func TestAListOfHostsCountsOnlyIfTheyAreAllTheSame(t *testing.T) {
 	for list, want := range map[string]string{
-		"a.example": "a.example", "a.example, a.example": "a.example", "a:80,a:80 ,\ta:80": "a:80", "": "",
+		"a.example": "a.example", "a.example, a.example": "a.example", "a:80, a:80 , \ta:80": "a:80", "": "",
+		"a,a": "a,a", "a,a, a,a": "a,a", "a, a,a": "a, a,a", "a, b": "a, b", "a, a, b": "a, a, b", "a:80, a": "a:80, a", ", a": ", a",
 		"a,b": "a,b", "a,a,b": "a,a,b", "b,a,a": "b,a,a", "a:80,a": "a:80,a", "a,": "a,", ",a": ",a", ",": ",",
 	} {
 		if r := read(&wary, "X-Forwarded-Host: "+list); string(r.Host) != want {
