@@ -22,5 +22,10 @@ Another goroutine tells the broker of the choice of keeper.
 
 With 40, the keepers too were starved of time, so that run says nothing of what gates wait for. We did not find out why it was worse than at bea300c. No answer was wrong in either run of this build.
 
+**A second reader** repeated the run of 40 gates for 30 s, on a machine whose load was from 140 to 340, and did not find the cause either.
+At bea300c two runs had 144 and 4,022 `stale` answers, and changes paused for 1.6 s at most. Four runs of later builds had from 6,381 to 118,295, with pauses of 5 to 31 s, and a fifth did not finish.
+It is not that gates change keepers more often: they did so 1,650 to 1,950 times at bea300c, and no more in those four. The worst of them was of 474ce76, before the fixes of G2 and O1 and before keepers judged their leader.
+With five gates and cores to spare, neither build was `stale` or paused for 300 ms, and the later one took 7% more CPU.
+
 **What is open.** For an update that changes a limit, the feed still waits for a busy holder, until half a second of its lease is left. `TestABusyHolderHoldsUpNoRevocation` shows that, and is expected to fail.
 Without the wait, limited calls would get `quota_unavailable` at every edit of a limit.
