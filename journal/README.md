@@ -115,3 +115,94 @@ Start with [the proof](proof.md), [the restart rule](restart.md) and [quota](quo
 | [first-reader](first-reader.md) | Deploying from the docs alone, and what misled the reader |
 | [baseline](baseline.md) | The figures that later versions are measured against |
 | [benchmarks](benchmarks.md) | The full-size runs since then, commit by commit |
+
+## Bugs by id
+
+Readers of bea300c reproduced about a hundred bugs. Each page says how one showed, what caused it, how it was fixed, which test shows it and what the fix cost.
+[The README](../README.md#known-issues) lists those that are open, and [cost-of-the-fixes](cost-of-the-fixes.md) measures them together.
+
+- [C3: Caddy sent checks to the API](bug-c3-caddy-sends-checks-to-the-api.md)
+- [C5: `key revoke` said nothing for 30 s at an older keeper](bug-c5-revoke-at-an-older-keeper.md)
+- [Six more ways in which entries cost more than was thought](bug-costly-entries-second-reading.md)
+- [A rotation sent the last 20 ms of decisions to the new file](bug-decision-log-rotation.md)
+- [Suspicions about a gate that came from reading its code](bug-decisions-found-by-reading.md)
+- [G1: gates kept a past that the keepers had lost](bug-g1-lost-past.md)
+- [G2 and P7: a gate showed a version that later proofs did not cover](bug-g2-p7-unconfirmed-versions.md)
+- [G3 and P6: a session's answer named a version that its gate did not have](bug-g3-p6-session-answers.md)
+- [G6: steps of the wall clock made a lease endless](bug-g6-endless-lease.md)
+- [G7, K4 and G8: forbids that never match, and which forbid is named](bug-g7-k4-g8-rules.md)
+- [`gate-faults.yaml` counted the lab's own probes](bug-gate-faults-counts-probes.md)
+- [After the restore of an old backup, a short outage held the log's time](bug-held-after-a-restore.md)
+- [K1 and K5: a stranger's connections kept nodes and operators out](bug-k1-k5-strangers-connections.md)
+- [K10: a cold start of many gates made them stale](bug-k10-cold-start.md)
+- [K12 and K13 are open](bug-k12-k13-open.md)
+- [K14: a tenant can spoil a key that is yet to be put](bug-k14-claimed-id.md)
+- [K15 and others: what a caller could still get through to the API](bug-k15-what-reaches-the-api.md)
+- [K3 and Q10: a slow bucket lost units that nobody had spent](bug-k3-q10-surplus.md)
+- [K6: a gate was ready, and had neither units nor a lender](bug-k6-lender.md)
+- [K7: nothing bounded all tenants' rules together](bug-k7-all-rules.md)
+- [K8: bulk edits on slow nodes made gates stale](bug-k8-slow-nodes.md)
+- [K9: a gate reports only for itself, and one command repairs a thief's windows](bug-k9-reports.md)
+- [K9: a gate's certificate could not be revoked, and a gate could report in another's name](bug-k9-stolen-gate-key.md)
+- [L1, Q9, G4, G5, O2 and O7: one valid entry stopped every region](bug-l1-costly-entries.md)
+- [L2: a keeper that was paused for over a minute exited when it woke](bug-l2-long-pause.md)
+- [L3: a saved revocation was lost along with a demoted keeper's disk](bug-l3-demoted-voter.md)
+- [L4: `member add` did not move a keeper that the configs list](bug-l4-moved-keeper.md)
+- [L5: after a long outage, a change's id was forgotten in half an hour](bug-l5-forgotten-ids.md)
+- [L6: a keeper with an old disk ignored a cluster whose other keepers were all new](bug-l6-old-disk.md)
+- [L8, L9, L10, R1, R2: a leader, a relay or a disk that is slow and not dead](bug-l9-slow-leader.md)
+- [O1, O3 and O4: a gate stayed with a keeper that did not serve it](bug-o1-o3-o4-keeper-does-not-serve.md)
+- [O5: a list of mostly real keys was refused](bug-o5-grown-list.md)
+- [P2: a client with no token sees an older version at another gate](bug-p2-roaming-client.md)
+- [Three planted bugs were missed](bug-planted-bugs-missed.md)
+- [Q1: a lowered window ended far above its new limit](bug-q1-lowering.md)
+- [Q11: a shadow limit refused, and an enforced one allowed, at the version before an edit](bug-q11-shadow.md)
+- [Q12: a call's wait for the holder had no deadline](bug-q12-wait.md)
+- [Q13: a returning region was `stale` for 3 s](bug-q13-returning-region.md)
+- [Q14 and Q6: an edit emptied a bucket](bug-q14-q6-bucket-edits.md)
+- [Q15: a full bucket said that nothing remained for a day](bug-q15-bucket-header.md)
+- [Q2: units that were on their way during a cut were lost](bug-q2-lost-frames.md)
+- [Q3 and P8: `limit_reached` was said while units still existed](bug-q3-p8-missing-gates.md)
+- [Q4 and K2: what a stopped region had spent was counted twice](bug-q4-k2-counted-twice.md)
+- [Q5 and P4: a raise missed the parts of gates that had gone](bug-q5-p4-raises.md)
+- [Q7 and Q8: a clean stop lost units to a gate that was still loading](bug-q7-q8-loading-gates.md)
+- [R3: the windows that the log passed through can be granted again](bug-r3-put-back.md)
+- [R5: a keeper from before a restore was shown as current](bug-r5-left-behind.md)
+- [R6: a gate whose disk hung never started](bug-r6-hung-disk.md)
+- [R7: a failed read during an undo split the policy](bug-r7-failed-reads.md)
+- [R8: two restores of one backup used the same versions](bug-r8-two-restores.md)
+- [S1, S2 and S5: tunnels, and other spellings of a host](bug-s1-s2-s5-tunnels-and-hosts.md)
+- [S3 and S4: a stranger stopped a gate through its reverse proxy, and one key filled its memory](bug-s3-s4-reverse-proxy.md)
+- [S6: a revoked admin token kept what it had open](bug-s6-revoked-admin-token.md)
+- [S7: a stranger's long URIs made the Go middleware refuse honest calls](bug-s7-long-uris.md)
+- [S8, P3 and S10: the TypeScript client hid a lost version, and misspelt tenants](bug-s8-p3-s10-typescript-client.md)
+- [Two tests of weighing: one that could not fail, and one that failed by chance](bug-tests-of-weighing.md)
+- [A thirteenth region takes the place of one that is gone](bug-thirteenth-region.md)
+- [U1, P1: replacing disks one at a time erased the history of usage](bug-u1-history.md)
+- [U11, U12, U23: damaged files of usage were believed, or found late](bug-u11-damaged-files.md)
+- [U13: names and numbers changed as they were read from YAML](bug-u13-yaml.md)
+- [U14 and O6: revoking a list of keys](bug-u14-o6-revoke-list.md)
+- [U15 and U24f: two imports under one id](bug-u15-imports-under-one-id.md)
+- [U16 and U24e: commands that read and then write](bug-u16-read-then-write.md)
+- [U17: a later page of a list could be stale](bug-u17-later-pages.md)
+- [U18 and U19: undo](bug-u18-u19-undo.md)
+- [U2, U9, U10, U25, P5: bills that were short, and succeeded](bug-u2-short-bills.md)
+- [U20: a restore brought rotated and expired keys back](bug-u20-restore.md)
+- [U21: a month's row shrank as its days expired](bug-u21-month.md)
+- [U22: a paused gate billed its last calls in the wrong period](bug-u22-paused-gate.md)
+- [U24, L7 and S9: small wrong outcomes of commands](bug-u24-l7-s9-small-outcomes.md)
+- [U26, U27, U28: what is left of usage](bug-u26-usage-left-open.md)
+- [U3, U5, U6, U8, P9, K11: counts that were lost or doubled between gates and keepers](bug-u3-usage-in-the-log.md)
+- [U4, U7: a keeper acknowledged reports that were only in its memory](bug-u4-unsaved-reports.md)
+- [Usage: faults that were found by reading](bug-usage-found-by-reading.md)
+- [Bills were short of a silent gate's last calls, and succeeded](bug-usage-silent-gate.md)
+- [W1, W8 and W11: the log remembers how much is in doubt](bug-w1-w8-w11-doubt.md)
+- [W12: `RateLimit` leaves out what was forfeited](bug-w12-remaining.md)
+- [W13: a long limit's later windows are dealt by its present cost](bug-w13-grain.md)
+- [W14 is partly open: a lowering after the usual region's power loss can leave nothing](bug-w14-lowering-after-a-loss.md)
+- [W15 is open: a shadow limit misses the calls of a gate that the log never listed](bug-w15-unlisted-shadow.md)
+- [W2: a broker that was only paused closes the gate that died](bug-w2-witness.md)
+- [W3: a dead gate's seat counts against the limit that it was held under](bug-w3-seat.md)
+- [W4, W9 and W10: the debts of a lowering are paid at once](bug-w4-w9-w10-debts.md)
+- [W5, W6: a voter's horizon after a restart](bug-w5-w6-horizon.md)
+- [W7 and R4: a reopening is a grant, and keeps what was known to be spent](bug-w7-r4-reopen.md)
