@@ -9,3 +9,5 @@ After the fixes to short windows, `make plant` caught 20 of its 23 bugs at 91876
 | `overdraw-the-reserve` | We do not know. It would not show if the first draw took the whole reserve. | Unchanged. The next run allowed four times the limit, and was caught. So this plant can miss by chance. |
 
 No scenario, seed or check of the verifier changed.
+
+**A second reader** read both edits and found them sound: each takes out a second guard against the same bug, and the verifier must still notice 8 units in 5,000, where it was 4.
