@@ -110,6 +110,8 @@ Start with [the proof](proof.md), [the restart rule](restart.md) and [quota](quo
 | [audit-2](audit-2.md) | The same check, after quota moved to the gates and gates got disks |
 | [audit-3](audit-3.md) | The same check for plans, buckets, months, usage, why, undo and upgrades; and a review of the tests that changed |
 | [audit-4](audit-4.md) | The same check through an upgrade to format 7, and a bill that was short after a power cut |
+| [promises](promises.md) | The frozen list of what was promised at bea300c |
+| [audit-5](audit-5.md) | The same check against that list, through the fixes that made format 8 |
 | [attacks-3](attacks-3.md) | Tenants, lesser roles and a stolen gate key, against usage, brokers and the other new parts |
 | [attacks-4](attacks-4.md) | Strangers' TLS handshakes, and floods that end in no message |
 | [first-reader](first-reader.md) | Deploying from the docs alone, and what misled the reader |
