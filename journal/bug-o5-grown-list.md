@@ -17,3 +17,5 @@ No keeper can save every such list whole and also bound what a thief adds.
 **What is open** is that refusal. `TestAGrownListIsTakenHoweverManyUnknownIDsItsTokenHasRevoked` shows it, and is expected to fail.
 
 **A third reader** found the test's new last case stricter about what is saved, but it no longer watched how many unknown ids the token adds, so it now checks that count too, and is as strict as before.
+
+**Another reader** found the restored check in `TestATokenRevokesOnlySoManyUnknownIDsAndEveryKey` as strict as the one that it replaces: it asks for exactly 99 more unknown ids, and that a refused id is not revoked.

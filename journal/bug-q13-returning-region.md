@@ -26,3 +26,5 @@ One more run, on the same four cores with the machine's load above 100, missed `
 
 **A third reader found `recovery` still weaker than before,** since clients with `stay` send no probes, so in `faults/majority.yaml` it ended at an unready gate's first decision. The record now marks every answer from a gate that
 its client has yet to find ready, and `recovery` lasts until those stop or the region's next fault begins. `TestAGateThatIsNotReadyHasNotRecoveredThoughItsClientsStay` shows it, and that scenario passed with 4.5 s against its 10.
+
+**A fourth reader** found that change no weaker: it counts every moment that was counted before, and more. A gate that is still not ready when its region's next fault begins is charged only until then.

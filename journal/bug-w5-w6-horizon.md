@@ -29,4 +29,4 @@ The bound holds once every voter has been upgraded, and none is given a disk fro
 
 **A later reader checked the changes to the simulation.** `TestSeeds` gives each seed the plot that it had before. The test of a stall keeps its bar of 48 units on five seeds. On the sixth, which gets 39, it asks only for some, and for the horizons.
 But a power cut in `TestSeeds` keeps the machine's uptime, so it is milder than a real one, and hides what a boot costs. With a boot at every start, 300 seeds broke no promise of safety, but in 20 of them, all in `quota` and `heirs`,
-a flooded tenant got little or nothing after the calm (`quota`, seed 24, for one). We take that for the wait of 30 s after a boot. No test shows it yet.
+a flooded tenant got little or nothing after the calm (`quota`, seed 24, for one). We take that for the wait of 30 s after a boot. It is open, as [W16](bug-w16-wait-after-a-boot.md).

@@ -87,3 +87,30 @@ func TestAnEditThatWouldOutlastAGatesLeaseIsNotSaved(t *testing.T) {
 		t.Error("an edit of over 300 ms was saved while a gate had 200 ms of its lease left")
 	}
 }
+
+// A tenant's revocation that is too large for its keeper's allowance takes a turn, and so waits for the turns of everybody's edits.
+func TestATenantsRevocationOfManyKeysDoesNotWaitBehindAnothersEdit(t *testing.T) {
+	if knownbug.Shows(t, "K16", "a tenant's revocation of 400 keys took") {
+		return
+	}
+	const keys, rounds = 400, 5 // on a busy machine, one edit may use up its own turn
+	n := alone(t)
+	n.apply(`{"putTenant":{"id":"a"}}`)
+	token := n.tenant("b")
+	var puts []string
+	for key := range keys * rounds {
+		puts = append(puts, fmt.Sprintf(`{"putKey":{"id":%q,"tenant":"b"}}`, hexID(key)))
+	}
+	n.apply("%s", strings.Join(puts, ","))
+	gate := n.dial("a/gate", link.Proof)
+	for round := range rounds {
+		must(t, gate.Send(&nodev1.Ask{Asked: 1, LeaseNanos: int64(500 * time.Millisecond)}))
+		must(t, gate.Recv(new(nodev1.Proof)))
+		must(t, n.call(root, "Apply", costing("a", 600), nil))
+		began := time.Now()
+		must(t, n.call(token, "Apply", revoking(round*keys, (round+1)*keys), nil))
+		if took := time.Since(began); took > time.Second {
+			t.Fatalf("a tenant's revocation of %d keys took %v, after an edit of another tenant's rules", keys, took)
+		}
+	}
+}

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // Every disk stalls, and gates go on without the log. Then everything crashes, and starts with clocks that are back where the
@@ -56,6 +58,40 @@ func TestNoWindowIsDealtTwiceAfterAStallACrashAndAStepBack(t *testing.T) {
 	for seed := range uint64(6) {
 		if _, err := Run(plot, seed, nil); err != nil {
 			t.Error(err)
+		}
+	}
+}
+
+// Every keeper and gate is killed, and started a second later. It should not matter whether the keepers' machines booted.
+func TestShortLimitsAreDealtSoonAfterEveryMachineBoots(t *testing.T) {
+	t.Parallel()
+	if knownbug.Shows(t, "W16", `got 0 of its 60 units \S+ after a boot`) {
+		return
+	}
+	for boots, event := range []string{"a restart", "a boot"} { // the first is the control
+		plot := Plot{Name: t.Name(), play: func(w *world) {
+			lastSecond := func() uint64 { return w.quota.named[window{0, w.now.Truncate(time.Second) - time.Second}].all }
+			w.startQuota()
+			w.put(w.working(), 0, 60, 1)
+			w.wait(8 * time.Second)
+			crash := w.now
+			for _, k := range w.keepers {
+				k.end()
+				k.reboots += uint64(boots)
+				w.after(time.Second, k.start)
+			}
+			for _, g := range w.gates {
+				g.kill(time.Second)
+			}
+			w.serves(event, crash, w.keepers)
+			w.wait(2 * settlesWithin)
+			if got, at := lastSecond(), w.now-crash; got < 48 {
+				w.until(time.Minute, func() bool { return lastSecond() >= 48 })
+				w.fail("a flooded tenant got %d of its 60 units %v after %s, and %d after %v", got, at, event, lastSecond(), w.now-crash)
+			}
+		}}
+		if _, err := Run(plot, 0, nil); err != nil {
+			t.Fatal(err)
 		}
 	}
 }

@@ -537,3 +537,46 @@ func TestAWindowIsCalledSpentThoughAGatesMachineHasGone(t *testing.T) {
 		t.Errorf("after %d calls the tenant had nothing left, and was not told limit_reached", allowed)
 	}
 }
+
+// A window is used up, but for what a killed gate forfeited, and is then raised. The raise is tried at many moments, since
+// it must fall at the right point of the holders' talk. Every gate has applied it before the next call.
+func TestLimitReachedIsNotTakenBackAfterARaise(t *testing.T) {
+	if knownbug.Shows(t, "C7", "said limit_reached at [0-9]+ of 1070, and [0-9]+ more") {
+		return
+	}
+	for steps := 20; steps < 140; steps += 2 {
+		c := newCluster(t, "east/gate-0", "west/gate-0", "east/gate-1", "west/gate-1")
+		c.put(perHalfHour, limit{units: 600})
+		c.settle()
+		killed := c.gates[1]
+		killed.kill()
+		c.start(killed.name).catchUp()
+		c.run(3 * time.Second)
+
+		spent, toldAt, teller := 0, 0, ""
+		flood := func(steps int) {
+			for range steps {
+				for _, g := range c.gates {
+					spent += g.call(perHalfHour, 10)
+					var bill grant.Bill
+					switch g.Table.Charge([]uint32{c.limits[perHalfHour].account}, g.Now(), true, &bill); {
+					case bill.Outcome == grant.Paid:
+						spent++
+					case bill.Outcome == grant.Wait:
+						g.Await(&bill)
+					case bill.Outcome == grant.Reached && teller == "":
+						toldAt, teller = spent, g.name
+					}
+				}
+				c.run(150 * time.Millisecond)
+			}
+		}
+		flood(steps)
+		c.put(perHalfHour, limit{units: 1070})
+		c.settle()
+		teller = ""
+		if flood(60); teller != "" && spent > toldAt {
+			t.Errorf("with a raise after %d steps, %s said limit_reached at %d of 1070, and %d more calls were then allowed", steps, teller, toldAt, spent-toldAt)
+		}
+	}
+}
