@@ -76,8 +76,11 @@ func (p *player) upgrade(ctx context.Context) {
 	time.Sleep(10 * time.Second)
 	roll("upgrade")
 	roll("upgrade", keepersFirst[:3]...)
+	before := p.format()
 	e := p.cli(program, "upgrade", "finish")
-	expect("D76 an upgrade cannot be finished while a node is old", e.Limit == 1, e)
+	// If only gates are new, the keepers know no newer format, and the command says so.
+	refused := e.Limit == 1 || keepersFirst[0].Admin == "" && strings.HasPrefix(e.Text, "nothing to do")
+	expect("D76 an upgrade cannot be finished while a node is old", refused && p.format() == before, e)
 	roll("upgrade", keepersFirst[3:]...)
 	roll("downgrade", gatesFirst...)
 	roll("upgrade", gatesFirst...)
@@ -87,11 +90,24 @@ func (p *player) upgrade(ctx context.Context) {
 		}
 		time.Sleep(time.Second)
 	}
-	expect("D76 an upgrade can be finished once every node is new", e.Limit == 0, e)
+	expect("D76 an upgrade can be finished once every node is new", e.Limit == 0 && p.format() > before, e)
 	record(&Event{Kind: "finished", Sent: now(), Got: now()})
 	p.useCommands(program)
 	time.Sleep(20 * time.Second)
 	p.chaos(ctx)
+}
+
+// format returns the cluster's format, once a keeper that is current tells it.
+func (c *cluster) format() int {
+	var got struct {
+		Format  int
+		Current bool
+	}
+	for i := 0; i < 100 && !got.Current; i++ {
+		time.Sleep(300 * time.Millisecond)
+		c.admin(new(Event), pick(c.keepers), c.Token, "Status", object{}, &got, 5*time.Second)
+	}
+	return got.Format
 }
 
 // useCommands tries what an operator may need at any stage of an upgrade, with either release's command.
@@ -106,6 +122,7 @@ func (p *player) useCommands(binary string) {
 		os.Remove(p.dir + "/backup")
 		e := p.cli(binary, strings.Fields(line)...)
 		expect("D76 the commands of either release work at every stage of an upgrade", e.Limit == 0, e)
+		expect("D76 no command waits out its timeout during an upgrade", e.Got-e.Sent < 20*second, e)
 	}
 }
 
