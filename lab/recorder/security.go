@@ -69,6 +69,8 @@ func (p *player) intrude(ctx context.Context) {
 		conn, err := (&tls.Dialer{Config: cfg}).DialContext(bounded, "tcp", k.Listen)
 		if err == nil {
 			defer conn.Close()
+		}
+		if err == nil && cfg.MaxVersion == 0 {
 			conn.SetDeadline(time.Now().Add(20 * time.Second))
 			_, err = conn.Read(make([]byte, 1)) // in TLS 1.3 the refusal comes after the client's handshake has ended
 		}
