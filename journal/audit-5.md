@@ -11,7 +11,7 @@ Fixes were landing meanwhile, so each run names its commit, and no run is of the
 | Id | What happened | Run | At bea300c | Now |
 |---|---|---|---|---|
 | C1 | An unused bucket of 100, whose burst was put to 101 and back every 20 s, gave 15 and 0 calls after clean deploys. It gave 59 to 80 after slow links, cuts or faults of keepers. One that was not edited stayed full. | 4, 5, 9, 12, 13 | Both buckets lost units. | Open, as [K3](bug-k3-q10-surplus.md). |
-| C2 | A short window that was lowered and raised while whole regions of gates stopped cleanly ended at 1,530 of 1,534. After cuts and clean stops, another ended at 475 of 487. | 4, 19 | Larger losses, as P4. | Open. It looks like [Q2](bug-q2-lost-frames.md) or [Q5](bug-q5-p4-raises.md), but we did not find the cause. |
+| C2 | A short window that was lowered and raised while whole regions of gates stopped cleanly ended at 1,530 of 1,534. After cuts and clean stops, another ended at 475 of 487, though that one began before an upgrade was finished. | 4, 19 | Larger losses, as P4. | Open. It looks like [Q2](bug-q2-lost-frames.md) or [Q5](bug-q5-p4-raises.md), but we did not find the cause. |
 | C3 | For 1.5 s Caddy sent checks to the API, some with no key and a forged tenant. | 6 | The config had the same race. | [Fixed](bug-c3-caddy-sends-checks-to-the-api.md). It did not show again, but it had shown only once. |
 | C4 | During the largest moves between plans that are accepted, with floods of keys, rules and connections, 139 of 181,906 calls were `stale`. The slowest revocation took 1.8 s. | 7 | Not run. | Not settled. Fifteen nodes each had half a second of work, on four cores, which is the case of [K8](bug-k8-slow-nodes.md). |
 | C5 | The new `key revoke` said nothing for 30 s while every keeper was old. The revocation was saved at once. | 11 | No: a fix caused it. | [Fixed](bug-c5-revoke-at-an-older-keeper.md), and run 19 shows that. |
@@ -46,7 +46,7 @@ Windows that are open at the finish keep those faults until they end.
 | 18 | cddd94c | `-faults disasters -seed 1 -for 120s` | 128,878 | 20 |
 | 19 | cddd94c | `-faults upgrade -seed 1 -for 380s` | 832,599 | 58 |
 
-Run 1 had only the checks of edits, versions, sessions, windows and bills. `disasters` restores a backup, rolls every disk back, and vouches for a disk that is behind, all under running gates.
+A twentieth run, of `mixed` at 19c7df0, was stopped before it could be judged. Run 1 had only the checks of edits, versions, sessions, windows and bills. `disasters` restores a backup, rolls every disk back, and vouches for a disk that is behind, all under running gates.
 
 ## Whether the checks can fail
 
@@ -90,7 +90,7 @@ Six checks blamed the product for the recorder's own mistakes, and were replaced
 | B16 | Not checked | The same. |
 | B17 | Not checked | The same. |
 | D1 | Held | As B1. Writes that were synced and then dropped were played only as old disks. |
-| D2 | Held in part | Run 16, and the restarts of all five keepers in runs 2 and 18. A kill is SIGKILL, so no unsynced write was lost. |
+| D2 | Held in part | Run 16 held, and service came back after all five keepers were stopped or killed in runs 2 and 18. A kill is SIGKILL, so no unsynced write was lost. |
 | D3 | Held | Run 8: 33,340 requests, none of them decided before the vouch. |
 | D4 | Held for versions | 47,072 edits. That an edit is atomic was not checked. |
 | D5 | Held, for minutes | 108,770 tries, and 5,784 reuses of an id. |
