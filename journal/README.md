@@ -125,6 +125,7 @@ Readers of bea300c reproduced about a hundred bugs. Each page says how one showe
 
 - [C3: Caddy sent checks to the API](bug-c3-caddy-sends-checks-to-the-api.md)
 - [C5: `key revoke` said nothing for 30 s at an older keeper](bug-c5-revoke-at-an-older-keeper.md)
+- [C7: `limit_reached` is said after a raise, and then taken back](bug-c7-limit-reached-taken-back.md)
 - [Six more ways in which entries cost more than was thought](bug-costly-entries-second-reading.md)
 - [A rotation sent the last 20 ms of decisions to the new file](bug-decision-log-rotation.md)
 - [Suspicions about a gate that came from reading its code](bug-decisions-found-by-reading.md)
@@ -140,6 +141,7 @@ Readers of bea300c reproduced about a hundred bugs. Each page says how one showe
 - [K12 and K13 are open](bug-k12-k13-open.md)
 - [K14: a tenant can spoil a key that is yet to be put](bug-k14-claimed-id.md)
 - [K15 and others: what a caller could still get through to the API](bug-k15-what-reaches-the-api.md)
+- [K16: a tenant's large revocation waits behind other edits](bug-k16-tenants-revocation-waits.md)
 - [K3 and Q10: a slow bucket lost units that nobody had spent](bug-k3-q10-surplus.md)
 - [K6: a gate was ready, and had neither units nor a lender](bug-k6-lender.md)
 - [K7: nothing bounded all tenants' rules together](bug-k7-all-rules.md)
@@ -203,6 +205,7 @@ Readers of bea300c reproduced about a hundred bugs. Each page says how one showe
 - [W13: a long limit's later windows are dealt by its present cost](bug-w13-grain.md)
 - [W14 is partly open: a lowering after the usual region's power loss can leave nothing](bug-w14-lowering-after-a-loss.md)
 - [W15 is open: a shadow limit misses the calls of a gate that the log never listed](bug-w15-unlisted-shadow.md)
+- [W16: after the voters' machines boot, restarted gates wait 30 s for short limits](bug-w16-wait-after-a-boot.md)
 - [W2: a broker that was only paused closes the gate that died](bug-w2-witness.md)
 - [W3: a dead gate's seat counts against the limit that it was held under](bug-w3-seat.md)
 - [W4, W9 and W10: the debts of a lowering are paid at once](bug-w4-w9-w10-debts.md)
