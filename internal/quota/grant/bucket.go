@@ -174,7 +174,8 @@ func (k *bucket) endRoomLoans(n uint32, dealChanged bool) {
 }
 
 // editBucket must be called before a bucket takes new terms or forgets old standings. It credits the windows so far by the old ones.
-func (t *Table) editBucket(a *account, next *ledger.Account) {
+// unseen says that a snapshot may hide edits, even ones that were undone since.
+func (t *Table) editBucket(a *account, next *ledger.Account, unseen bool) {
 	now := secondOf(*t.holderTime)
 	k := &a.bucket
 	// A bucket fills while its limit is deleted. So only a gate that is out of touch has missed any window.
@@ -188,13 +189,14 @@ func (t *Table) editBucket(a *account, next *ledger.Account) {
 		}
 		k.heldThrough = max(now, k.at) + 1
 	}
-	if next.Limit != a.terms.Limit || next.Bucket != a.terms.Bucket {
+	edited := next.Limit != a.terms.Limit || next.Bucket != a.terms.Bucket
+	if edited {
 		k.lent = min(k.lent, 0)
 		k.since = now + allHaveHeard
 		k.noteEdit(now)
-		if !refilled {
-			k.lapsed = now
-		}
+	}
+	if (edited || unseen) && !refilled {
+		k.lapsed = now
 	}
 }
 

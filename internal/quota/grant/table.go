@@ -271,7 +271,7 @@ func (t *Table) setTerms(terms *ledger.Account, unedited ledger.Time) {
 		a.backlog = 0
 		a.awake = false
 	} else if a.isBucket {
-		t.editBucket(a, terms)
+		t.editBucket(a, terms, unedited == math.MaxInt64 || unedited != 0 && editedUnseen) // format 7 has no editions to tell by
 	} else if terms.Period.Long() && terms.Limit < a.limit {
 		a.dropUnits()
 	}

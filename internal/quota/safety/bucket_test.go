@@ -494,3 +494,33 @@ func TestABucketFillsFromWhenAGateLoadedIt(t *testing.T) {
 		t.Errorf("two minutes after an edit, a bucket of 50 allowed %+v", c.allows)
 	}
 }
+
+func TestAGateIsNotCreditedForALoweringThatItMissedAndThatWasUndone(t *testing.T) {
+	for _, format := range []int{7, 8} {
+		c := &bucketCluster{cluster: newClusterIn(t, format, "a/gate"), seconds: 1}
+		g := c.gates[0]
+		c.putBucket(10, 10_000)
+		c.run(5 * time.Second)
+		c.settle()
+		if c.spend(g, 20_000) < 9000 {
+			t.Fatal("the bucket did not begin full")
+		}
+		c.putBucket(1, 10_000)
+		c.pass(60 * time.Second)
+		c.putBucket(10, 10_000)
+		c.pass(250 * time.Second)
+		g.takeSnapshot()
+		g.prove()
+		g.work()
+		c.pass(3 * time.Second)
+		c.settle()
+		// Two seconds' refill may be left over from before, and two more are allowed for an edit.
+		if allowed, most := c.spend(g, 20_000), 60*1+253*10+4*10; allowed > most {
+			t.Errorf("format %d: the bucket had gained at most %d, and allowed %d", format, most, allowed)
+		}
+		c.run(3 * time.Second)
+		if c.settle(); c.spend(g, 20_000) == 0 {
+			t.Errorf("format %d: the bucket does not refill", format)
+		}
+	}
+}
