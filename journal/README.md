@@ -126,6 +126,7 @@ Readers of bea300c reproduced about a hundred bugs. Each page says how one showe
 - [C3: Caddy sent checks to the API](bug-c3-caddy-sends-checks-to-the-api.md)
 - [C5: `key revoke` said nothing for 30 s at an older keeper](bug-c5-revoke-at-an-older-keeper.md)
 - [C7: `limit_reached` is said after a raise, and then taken back](bug-c7-limit-reached-taken-back.md)
+- [C8: a bucket passed its bound after a lowering that a gate never saw](bug-c8-undone-lowering.md)
 - [Six more ways in which entries cost more than was thought](bug-costly-entries-second-reading.md)
 - [A rotation sent the last 20 ms of decisions to the new file](bug-decision-log-rotation.md)
 - [Suspicions about a gate that came from reading its code](bug-decisions-found-by-reading.md)
@@ -158,7 +159,7 @@ Readers of bea300c reproduced about a hundred bugs. Each page says how one showe
 - [O1, O3 and O4: a gate stayed with a keeper that did not serve it](bug-o1-o3-o4-keeper-does-not-serve.md)
 - [O5: a list of mostly real keys was refused](bug-o5-grown-list.md)
 - [P2: a client with no token sees an older version at another gate](bug-p2-roaming-client.md)
-- [Three planted bugs were missed](bug-planted-bugs-missed.md)
+- [Four planted bugs were missed](bug-planted-bugs-missed.md)
 - [Q1: a lowered window ended far above its new limit](bug-q1-lowering.md)
 - [Q11: a shadow limit refused, and an enforced one allowed, at the version before an edit](bug-q11-shadow.md)
 - [Q12: a call's wait for the holder had no deadline](bug-q12-wait.md)

@@ -55,7 +55,7 @@ A twentieth run, of `mixed` at 19c7df0, was stopped before it could be judged. R
   It did not fail the checks of bills in 70 s of `replace`, though it has U1. So run 6 is weak evidence about that bug.
 - **Not shown here:** the checks of D3, D18, D32, D70 and D75, of failed calls in D60 and D76, and the new checks of D54.
 
-Six checks blamed the product for the recorder's own mistakes, and were replaced. Nobody else has reviewed these changes. The table below leaves their failures out.
+Six checks blamed the product for the recorder's own mistakes, and were replaced. A second reader found two of the replacements weaker than their promises: a `/livez` that hung passed, and so did the token of a session whose answer was lost. Both are now checked, and held in one run of `mixed` (seed 21, 70 s, 203,287 checks) after the last change to the product. That run broke only B2 with no header, and B7 by units forfeited after kills. The table below leaves their failures out.
 
 | Run | The mistake | Now |
 |---|---|---|

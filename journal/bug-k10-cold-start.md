@@ -27,5 +27,8 @@ At bea300c two runs had 144 and 4,022 `stale` answers, and changes paused for 1.
 It is not that gates change keepers more often: they did so 1,650 to 1,950 times at bea300c, and no more in those four. The worst of them was of 474ce76, before the fixes of G2 and O1 and before keepers judged their leader.
 With five gates and cores to spare, neither build was `stale` or paused for 300 ms, and the later one took 7% more CPU.
 
+**The fixes made this worse, and we do not know which.** We ran the 40 gates again at ebda0c7, on four cores that ran nothing else, with seed 835145277922. The three runs had 8,776, 22,859 and 22,871 `stale` answers,
+and bea300c's had 2,170, 2,106 and 530. Both builds filled the cores, and changes paused for under 3 s. In the two worst runs, gates lost their leases over 300 times. A run at 474ce76 was already bad, though on a busy machine.
+
 **What is open.** For an update that changes a limit, the feed still waits for a busy holder, until half a second of its lease is left. `TestABusyHolderHoldsUpNoRevocation` shows that, and is expected to fail.
 Without the wait, limited calls would get `quota_unavailable` at every edit of a limit.

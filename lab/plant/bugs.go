@@ -152,6 +152,9 @@ var Bugs = []Bug{
 		Edits: []Edit{
 			{"internal/keeper/proofs.go", "waiting[covered].arrived < proven", "(waiting[covered].arrived < proven || proven == 0)"},
 			{"internal/keeper/feed.go", "proven > 0 && k.clock", "proven == 0 || k.clock"},
+			// Nor does it wait to hear that what it feeds is confirmed, which would stop it too.
+			{"internal/keeper/feed.go", "if confirmed {", "if confirmed || true {"},
+			{"internal/keeper/store/tail.go", "t.since(history, index, t.confirmed)", "t.since(history, index, ^uint64(0))"},
 		},
 	},
 }

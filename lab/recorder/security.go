@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"syscall"
@@ -95,6 +96,8 @@ func (c *cluster) reload() {
 	record(&Event{Kind: "fault", Reason: "reload", Node: "all", Sent: now(), Got: now()})
 }
 
+var wholeToken = regexp.MustCompile(`tgs_[0-9a-f]{56}`)
+
 // searchDisks looks for secrets in all that the nodes have written or show, and counts the lines of the decision logs.
 func (p *player) searchDisks() {
 	os.Remove(p.dir + "/backup")
@@ -114,6 +117,7 @@ func (p *player) searchDisks() {
 		for _, secret := range secrets {
 			expect(name, !bytes.Contains(data, []byte(secret)), &Event{Path: place, Key: secret})
 		}
+		expect(name, !wholeToken.Match(data), &Event{Path: place, Key: prefix}) // even of a session whose answer was lost
 		for rest := range bytes.SplitSeq(data, []byte(prefix)) {
 			expect(name, !sessions[string(rest[:min(telling, len(rest))])], &Event{Path: place, Key: prefix})
 		}

@@ -254,8 +254,9 @@ func (c *checker) judgeService() {
 			c.test("D72 a gate that is ready is not stale for 250 ms", e.Reason != "stale", 0, "", e)
 		}
 	}
-	for _, e := range where(c.by["live"], func(e *Event) bool { return e.Status != 0 }) {
-		c.test("D72 /livez stays 200", e.Status == 200 || c.struck(e.Node, e.Sent-100*second, e.Got, "pause"), 0, "", e)
+	for _, e := range c.by["live"] {
+		down := e.Status == 0 && c.struck(e.Node, e.Sent-second, e.Got+second, "stop", "damage", "upgrade", "downgrade", "kill", "wipe", "rollback")
+		c.test("D72 /livez stays 200", e.Status == 200 || down || c.struck(e.Node, e.Sent-100*second, e.Got, "pause"), 0, "", e)
 	}
 }
 
