@@ -150,6 +150,7 @@ Readers of bea300c reproduced about a hundred bugs. Each page says how one showe
 - [K9: a gate reports only for itself, and one command repairs a thief's windows](bug-k9-reports.md)
 - [K9: a gate's certificate could not be revoked, and a gate could report in another's name](bug-k9-stolen-gate-key.md)
 - [L1, Q9, G4, G5, O2 and O7: one valid entry stopped every region](bug-l1-costly-entries.md)
+- [L11 and W17 are open: two of 20,000 fresh seeds fail](bug-l11-w17-two-seeds.md)
 - [L2: a keeper that was paused for over a minute exited when it woke](bug-l2-long-pause.md)
 - [L3: a saved revocation was lost along with a demoted keeper's disk](bug-l3-demoted-voter.md)
 - [L4: `member add` did not move a keeper that the configs list](bug-l4-moved-keeper.md)
