@@ -14,3 +14,5 @@ Gates could report which accounts they had charged, but that would spare only th
 **Cost.** One field of the feed in format 8. A later restore or put-back closes those windows again, until the command is repeated.
 
 **A second reader** read this against a restore, a put-back and the raise of the format, and found nothing.
+
+**What is open.** Until an operator runs that command, even an idle tenant is refused. `TestADayThatTheLogPassedThroughWithNoCallIsWhole` shows it, as an expected failure.

@@ -210,3 +210,21 @@ func TestAForgedTimeStopsABrokerOnlyUntilItsSpenderIsClosed(t *testing.T) {
 	w.run(10 * time.Second)
 	honest.spends(100)
 }
+
+// No call was made while the log was ahead, but nothing records that.
+func TestADayThatTheLogPassedThroughWithNoCallIsWhole(t *testing.T) {
+	if knownbug.Shows(t, "R3", "allowed 0 more calls, and not 100") {
+		return
+	}
+	w := newWorld(t, 1, day, 2, 1)
+	w.put(0, terms{limit: 100})
+	left := w.now()
+	w.leap(left.Add(24 * time.Hour))
+	leaptTo := w.now()
+	w.run(3 * time.Second)
+	w.putBack(leaptTo, left.Add(time.Minute))
+	w.leap(leaptTo.Add(-time.Hour))
+	g := w.startGate("east/gate-1")
+	w.run(3 * time.Second)
+	g.spends(100)
+}
