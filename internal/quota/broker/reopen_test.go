@@ -213,7 +213,7 @@ func TestAForgedTimeStopsABrokerOnlyUntilItsSpenderIsClosed(t *testing.T) {
 
 // No call was made while the log was ahead, but nothing records that.
 func TestADayThatTheLogPassedThroughWithNoCallIsWhole(t *testing.T) {
-	if knownbug.Shows(t, "R3", "allowed 0 more calls, and not 100") {
+	if knownbug.Shows(t, "R3", "limit_reached, with 0 of 100 units spent") {
 		return
 	}
 	w := newWorld(t, 1, day, 2, 1)
