@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -30,7 +31,8 @@ type tape struct {
 	mu                   sync.Mutex
 	live, synced, staged reel
 	installs             int
-	staging              func() // if set, it stands for the time that a large snapshot takes
+	staging              func()                 // if set, it stands for the time that a large snapshot takes
+	applying             atomic.Pointer[func()] // likewise, for an entry with a payload
 }
 
 type reel struct {
@@ -59,6 +61,9 @@ func (m *tape) InstallSnapshot() error {
 }
 
 func (m *tape) Apply(entries []Entry, at *nodev1.Position) (values []any, _ error) {
+	if f := m.applying.Load(); f != nil && slices.ContainsFunc(entries, func(e Entry) bool { return len(e.Payload) > 0 }) {
+		(*f)()
+	}
 	m.edit(func() {
 		m.live.at = at
 		for _, e := range entries {

@@ -85,6 +85,7 @@ type Replica struct {
 	horizon   horizon
 	anchoring anchoring
 	proven    time.Duration // the latest result of Proven; it never falls
+	pledged   uint64        // likewise, of pledge
 
 	restart   restart
 	election  election
@@ -209,19 +210,19 @@ func (r *Replica) Needed() uint64 {
 }
 
 // Confirmed returns the highest index that may be acknowledged: it is applied here, and a majority
-// has it committed on disk.
+// has pledged it.
 func (r *Replica) Confirmed() uint64 { return min(r.committedByMajority(), r.applied.GetIndex()) }
 
 func (r *Replica) committedByMajority() uint64 {
 	return uint64(r.applied.voters().Reached(func(voter uint64) int64 { return int64(r.commitOf(voter)) }))
 }
 
-// commitOf returns the commit index that a member is known to have on disk.
+// commitOf returns the index that a member has pledged, and so is known to have committed on disk.
 func (r *Replica) commitOf(id uint64) uint64 {
 	if id == r.id {
-		return r.log.commit
+		return r.pledge()
 	}
-	return r.peerByID(id).GetCommit()
+	return r.peerByID(id).pledged()
 }
 
 // History names the line of versions that is applied here. It is zero until the log has its first entry.

@@ -38,7 +38,7 @@ type peer struct {
 	currentAt uint64
 
 	awaits uint64        // the index of the latest entry with a payload; it cannot acknowledge that, or show it to gates, without reports
-	told   uint64        // the commit index that we last reported to it
+	told   uint64        // the pledge that we last reported to it
 	toldAt time.Duration // when we did
 	late   int           // how many of its reports in a row told of commits that a majority had told of already
 
@@ -59,7 +59,29 @@ func (p *peer) GetCommit() uint64 {
 	if p == nil {
 		return 0
 	}
+	return max(p.report.GetCommit(), p.report.GetUnapplied())
+}
+
+// pledged returns the peer's latest pledge.
+func (p *peer) pledged() uint64 {
+	if p == nil {
+		return 0
+	}
 	return p.report.GetCommit()
+}
+
+// pledge returns the index that this keeper reports as committed. A change is acknowledged once a majority has pledged it, and
+// a proof must cover a majority's pledges. That is safe for any index that is committed on the disk, and that never falls.
+//
+// So a pledge waits until the entry is applied too. Otherwise no keeper could give a proof while they all applied a costly
+// entry, and slow machines would make every gate stale. It covers the entry that began this incarnation, and so all earlier pledges.
+func (r *Replica) pledge() uint64 {
+	index := r.log.commit
+	if r.standing() == current {
+		index = min(index, max(r.applied.GetIndex(), r.incarnation))
+	}
+	r.pledged = max(r.pledged, index)
+	return r.pledged
 }
 
 func (p *peer) last() EntryID { return EntryID{p.report.GetLastTerm(), p.report.GetLastIndex()} }
@@ -113,7 +135,7 @@ func (r *Replica) nearest(match func(*peer) bool) (best *peer) {
 func (r *Replica) reportAll() {
 	r.raiseHorizon()
 	if r.standing() == current {
-		r.rounds.Answer(r.id, lease.Answer{Round: r.now.Mono, Commit: r.log.commit, Horizon: r.horizon.time, Floor: r.horizon.floor, Era: r.horizon.era})
+		r.rounds.Answer(r.id, lease.Answer{Round: r.now.Mono, Commit: r.pledge(), Horizon: r.horizon.time, Floor: r.horizon.floor, Era: r.horizon.era})
 	}
 	for p := range r.others() {
 		if r.now.Mono-p.toldAt >= recentReport {
@@ -137,21 +159,26 @@ func (r *Replica) awaitConfirmation(e Entry) {
 // reportOwed reports at once to a peer that is waiting to confirm a change, so that it need not wait for our tick.
 func (r *Replica) reportOwed() {
 	for p := range r.others() {
-		if p.told < min(p.awaits, r.log.commit) && !p.report.GetPatient() {
+		if p.told < min(p.awaits, r.pledge()) && !p.report.GetPatient() {
 			r.report(p)
 		}
 	}
 }
 
 func (r *Replica) report(p *peer) {
-	p.told, p.toldAt = r.log.commit, r.now.Mono
+	p.told, p.toldAt = r.pledge(), r.now.Mono
+	var unapplied uint64
+	if r.log.commit > p.told {
+		unapplied = r.log.commit
+	}
 	r.send(p, &nodev1.PeerMessage{Kind: &nodev1.PeerMessage_Report{Report: &nodev1.Report{
 		Nonce:     r.Nonce,
 		Round:     int64(r.now.Mono),
 		EchoNonce: p.report.GetNonce(),
 		EchoRound: p.report.GetRound(),
 		EchoHeld:  int64(r.now.Mono - p.received),
-		Commit:    r.log.commit,
+		Commit:    p.told,
+		Unapplied: unapplied,
 		Standing:  r.standing(),
 		Term:      r.term(),
 		LastTerm:  r.log.last.Term,
@@ -202,7 +229,7 @@ func (r *Replica) receiveReport(p *peer, report *nodev1.Report) {
 func (r *Replica) judgeReport(p *peer, commit uint64) {
 	if commit > r.committedByMajority() {
 		p.late = 0
-	} else if commit > p.GetCommit() && p.GetCommit() < r.awaits {
+	} else if commit > p.pledged() && p.pledged() < r.awaits {
 		p.late++
 	}
 }

@@ -119,7 +119,7 @@ func (r *Replica) considerRestart() {
 		r.raiseFloor(p)
 		term = max(term, p.report.Term)
 		// Where there is a leader, waiting will do. And we must know the newest voters, to ask them all.
-		ready = ready && p.report.Leader == "" && p.report.Commit <= r.decided.Index
+		ready = ready && p.report.Leader == "" && p.GetCommit() <= r.decided.Index
 	}
 	if ready && r.restart.began == 0 && !r.othersSuffice() {
 		r.Logger.Info("recovering: too few keepers are current", "best_index", r.restart.floor.Index, "vouched", len(r.voters(func(p *peer) bool { return p.excused })) > 0)

@@ -1001,8 +1001,10 @@ type Report struct {
 	EchoNonce uint64 `protobuf:"fixed64,3,opt,name=echo_nonce,json=echoNonce,proto3" json:"echo_nonce,omitempty"`
 	EchoRound int64  `protobuf:"varint,4,opt,name=echo_round,json=echoRound,proto3" json:"echo_round,omitempty"`
 	EchoHeld  int64  `protobuf:"varint,5,opt,name=echo_held,json=echoHeld,proto3" json:"echo_held,omitempty"`
-	// The commit index on the sender's disk.
-	Commit    uint64   `protobuf:"varint,6,opt,name=commit,proto3" json:"commit,omitempty"`
+	// An index that is committed on the sender's disk. Proofs and acknowledgements both go by it, and it never falls.
+	Commit uint64 `protobuf:"varint,6,opt,name=commit,proto3" json:"commit,omitempty"`
+	// The commit index on the sender's disk, if that is higher, because the sender has yet to apply the rest.
+	Unapplied uint64   `protobuf:"varint,110,opt,name=unapplied,proto3" json:"unapplied,omitempty"`
 	Standing  Standing `protobuf:"varint,7,opt,name=standing,proto3,enum=tollgate.node.v1.Standing" json:"standing,omitempty"`
 	Term      uint64   `protobuf:"varint,8,opt,name=term,proto3" json:"term,omitempty"`
 	LastTerm  uint64   `protobuf:"varint,9,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
@@ -1107,6 +1109,13 @@ func (x *Report) GetEchoHeld() int64 {
 func (x *Report) GetCommit() uint64 {
 	if x != nil {
 		return x.Commit
+	}
+	return 0
+}
+
+func (x *Report) GetUnapplied() uint64 {
+	if x != nil {
+		return x.Unapplied
 	}
 	return 0
 }
@@ -1410,7 +1419,7 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\x06number\x18\a \x01(\x04R\x06number\x12\x1f\n" +
 	"\vecho_number\x18\b \x01(\x04R\n" +
 	"echoNumberB\x06\n" +
-	"\x04kind\"\x9a\x05\n" +
+	"\x04kind\"\xb8\x05\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x03R\x05round\x12\x1d\n" +
@@ -1419,7 +1428,8 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\n" +
 	"echo_round\x18\x04 \x01(\x03R\techoRound\x12\x1b\n" +
 	"\techo_held\x18\x05 \x01(\x03R\bechoHeld\x12\x16\n" +
-	"\x06commit\x18\x06 \x01(\x04R\x06commit\x126\n" +
+	"\x06commit\x18\x06 \x01(\x04R\x06commit\x12\x1c\n" +
+	"\tunapplied\x18n \x01(\x04R\tunapplied\x126\n" +
 	"\bstanding\x18\a \x01(\x0e2\x1a.tollgate.node.v1.StandingR\bstanding\x12\x12\n" +
 	"\x04term\x18\b \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlast_term\x18\t \x01(\x04R\blastTerm\x12\x1d\n" +
