@@ -1,6 +1,6 @@
 # G7, K4 and G8: forbids that never match, and which forbid is named
 
-**Fixed,** but for G8 among over 16,384 rules.
+**Fixed.**
 
 **G7 and K4.** A rule that named a key by anything but its id in lower case, or a host or a path that no call can have, was saved in silence. It now gets a warning, which never repeats the key.
 No answer changes. The test is `TestAKeyHostOrPathThatNoCallHasIsWarnedOf`.
@@ -14,8 +14,14 @@ The test is `TestEveryGateNamesTheFirstRuleThatForbids`.
 The slow path now sorts the rules that the index gives it, and tries the forbids and then the permits by id (`Search.JudgeInOrder`). The first that matches is the answer, and no other order takes fewer steps.
 The test is `TestEveryGateNamesTheFirstRuleThatForbidsAmongRulesThatTakeTooLong`.
 
-That costs a sort on the slow path. Over 16,384 rules are not sorted, since that could take as long as running them. A search that gives up names no rule, so no gate names the wrong one of that set, though it may go on to name a forbid for all tenants.
-But a call that is too costly may still get 503 at one gate and its 403 at another, and one whose forbid sorts behind two million steps now always gets 503.
-`TestEveryGateGivesOneAnswerAmongTooManyRulesToSort` shows the two answers, and is expected to fail.
+That costs a sort on the slow path, and a call whose forbid sorts behind two million steps now always gets 503.
+
+**Two more causes of 403 at one gate and 503 at another.** Over 16,384 rules were not sorted. And with any number, a gate files a rule under whichever of its guards is least crowded,
+so a costly rule could be ruled out by one gate's index and run by another. `rules/order.go` now counts steps in a way that depends only on the rules and the call.
+A rule with a choice of guards keeps all of them as a formula, and counts only if the call meets that. Among over 16,384 rules a gate first tries them unsorted, which gives the same answer if it ends, and sorts only if it does not.
+The tests are `TestEveryGateGivesOneAnswerAmongTooManyRulesToSort`, `TestACostlyRuleGivesOneAnswerHoweverItWasFiled` and `TestSetsOfTheSameRulesGiveUpOnTheSameCalls`. Each failed before.
+
+A rule with a choice takes about 10 more bytes for each guard. A call that is too costly among 100,000 rules took 40 to 60 ms of its turn on a busy machine, where it had taken up to 5 ms.
+So fewer flooding tenants can keep another's costly calls from a turn. Calls that are decided at once do not wait for those turns.
 
 **A second reader** tried some twenty hosts and paths for a false warning, and found none.

@@ -7,7 +7,6 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // Two of a tenant's forbids match a call. With 100 others that no index tells apart, which is the control, and with 3,000,
@@ -23,9 +22,6 @@ func TestEveryGateNamesTheFirstRuleThatForbidsAmongRulesThatTakeTooLong(t *testi
 // Two gates have the same rules, and too many to sort. One was sent the forbid that matches by itself, and so tries it first.
 // The other was sent it with a hundred more, as in the last part of a snapshot, and tries it late.
 func TestEveryGateGivesOneAnswerAmongTooManyRulesToSort(t *testing.T) {
-	if knownbug.Shows(t, "G8", `one gate answers rule "a", and the other overloaded`) {
-		return
-	}
 	const many, more = 17_000, 100
 	key := []byte("a key")
 	id := HashKey(key)

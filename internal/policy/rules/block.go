@@ -23,15 +23,23 @@ const (
 	blockHeader = rulesAt + 4
 )
 
-// A record is a rule as a block holds it: its size(4) guards(2) program, and then each guard(8).
+// A record is a rule as a block holds it: its size(4) guards(2) program needs, and then each guard(8).
 type record string
 
-const recordHeader = 6
+const (
+	recordHeader = 6
+	hasNeeds     = 1 << 31 // in the size
+)
 
-func newRecord(p program, guards []guard) record {
-	size := recordHeader + len(p) + 8*len(guards)
-	b := binary.LittleEndian.AppendUint32(make([]byte, 0, size), uint32(size))
+func newRecord(p program, n needs, guards []guard) record {
+	size := recordHeader + len(p) + len(n) + 8*len(guards)
+	marked := uint32(size)
+	if n != "" {
+		marked |= hasNeeds
+	}
+	b := binary.LittleEndian.AppendUint32(make([]byte, 0, size), marked)
 	b = append(binary.LittleEndian.AppendUint16(b, uint16(len(guards))), p...)
+	b = append(b, n...)
 	for _, g := range guards {
 		b = binary.LittleEndian.AppendUint64(b, uint64(g))
 	}
@@ -39,6 +47,14 @@ func newRecord(p program, guards []guard) record {
 }
 
 func (r record) program() program { return program(r[recordHeader:]) }
+
+// needs returns a string that ends with the rule's needs, or is empty if it has none beyond its guards.
+func (r record) needs() needs {
+	if read32(string(r))&hasNeeds == 0 {
+		return ""
+	}
+	return needs(r[:len(r)-8*r.guardCount()])
+}
 
 func (r record) guardCount() int { return read16(string(r[4:])) }
 
@@ -99,7 +115,7 @@ func (b Block) span() (start, end uint32) {
 }
 
 func (b Block) recordAt(offset uint32) record {
-	return record(b[offset:][:b.number(int(offset))])
+	return record(b[offset:][:read32(string(b[offset:]))&^hasNeeds])
 }
 
 // A Segment is a block that is too large to rebuild for every edit, less the rules that have been deleted from it.

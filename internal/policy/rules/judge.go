@@ -1,10 +1,6 @@
 package rules
 
 import (
-	"cmp"
-	"slices"
-	"strings"
-
 	"github.com/tollgate/tollgate/internal/sys/prefetch"
 )
 
@@ -30,6 +26,9 @@ type Search struct {
 	budget int
 	probes []probe
 
+	allowed int            // the budget at Begin
+	held    map[guard]bool // if set, probe only collects guards in it
+
 	// These describe the block that Begin has come to.
 	block   int
 	byGuard index
@@ -48,7 +47,7 @@ const newest = -1
 func (s *Search) Begin(set *Set, f *Facts, budget int) {
 	s.set = *set
 	s.facts = f
-	s.budget = budget
+	s.budget, s.allowed = budget, budget
 	s.probes = s.probes[:0]
 	for s.block = newest; s.block < len(set.Older) && s.budget >= 0; s.block++ {
 		if b := s.blockAt(s.block); b != "" {
@@ -73,6 +72,10 @@ const nearBuckets = 12
 
 // probe notes one of the call's guards.
 func (s *Search) probe(g guard) {
+	if s.held != nil {
+		s.held[g] = true
+		return
+	}
 	s.budget -= probeSteps
 	if s.byGuard.buckets > nearBuckets {
 		prefetch.Byte(s.byGuard.bytes, g.bucket(s.byGuard.buckets)*cellSize)
@@ -134,51 +137,6 @@ func (s *Search) Judge() (j Judgement) {
 		return Judgement{Effect: Unjudged}
 	}
 	return j
-}
-
-// maxInOrder is the most rules that JudgeInOrder sorts, which takes about 3 ms.
-const maxInOrder = 1 << 14
-
-// JudgeInOrder is Judge for a call's last try. It tries the forbids and then the permits, each by id, so the steps that
-// it takes do not depend on how the set was built. It never names a rule but the first. With too many rules to sort, it
-// tries them as they come, and then one gate may give up where another, which met the first rule early, does not.
-func (s *Search) JudgeInOrder() Judgement {
-	most := 0
-	for _, p := range s.probes {
-		byGuard := s.blockAt(p.block).byGuard()
-		most += len(byGuard.bucket(p.guard)) / cellSize
-	}
-	if most > maxInOrder {
-		if j := s.Judge(); !s.GaveUp() {
-			return j
-		}
-		return Judgement{Effect: Unjudged}
-	}
-	programs := make([]program, 0, most)
-	for _, p := range s.probes {
-		b := s.blockAt(p.block)
-		byGuard := b.byGuard()
-		for offset := range byGuard.offsets(p.guard) {
-			if p.block == newest || !s.set.Older[p.block].isDeleted(offset) {
-				programs = append(programs, record(b[offset:]).program())
-			}
-		}
-	}
-	slices.SortFunc(programs, func(a, b program) int {
-		return cmp.Or(cmp.Compare(b.effect(), a.effect()), strings.Compare(a.id(), b.id()))
-	})
-	for _, p := range programs {
-		s.budget -= 1 + ruleSteps
-		if s.GaveUp() {
-			break
-		} else if p.matches(s.facts, &s.budget) {
-			return Judgement{Effect: p.effect(), Rule: p.id()}
-		}
-	}
-	if s.GaveUp() {
-		return Judgement{Effect: Unjudged}
-	}
-	return Judgement{}
 }
 
 // GaveUp reports whether the budget ran out in Judge. A forbid that it had found by then holds, but one with a lesser id may too.

@@ -66,7 +66,7 @@ func (e *Editor) Put(r *Rule) {
 		guards = cover.appendTo(guards[:0])
 	}
 	slices.Sort(guards)
-	e.add(newRecord(r.program, slices.Compact(guards)))
+	e.add(newRecord(r.program, r.condition.needsBeyondCover(r.program.effect()), slices.Compact(guards)))
 }
 
 // crowd returns about how many rules are filed under a guard. It reads only the last few segments, which

@@ -1,0 +1,182 @@
+package rules
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"slices"
+	"strings"
+)
+
+// Gates that have the same rules seldom have the same set. Each has its own order of rules, and files a rule under
+// whichever of its guards was least crowded when it came. So Judge takes more steps at one gate than at another.
+// This file counts steps in a way that depends only on the rules and the call, so that all gates give up on the same calls.
+
+// maxInOrder is the most rules that JudgeInOrder sorts without first trying to do without, which takes about 3 ms.
+const maxInOrder = 1 << 14
+
+// JudgeInOrder is Judge for a call's last try. It tries the forbids and then the permits, each by id, and leaves out
+// those that any index could have ruled out. Only their steps count, so its judgement is the same however the set was built.
+// The rest of its work is bounded by the set's weight.
+func (s *Search) JudgeInOrder() Judgement {
+	most := 0
+	for _, p := range s.probes {
+		byGuard := s.blockAt(p.block).byGuard()
+		most += len(byGuard.bucket(p.guard)) / cellSize
+	}
+	if most > maxInOrder {
+		// If Judge ends, it has paid for every rule that the loop below would try.
+		if j := s.Judge(); !s.GaveUp() {
+			return j
+		}
+	}
+	programs := s.applicable(most)
+	slices.SortFunc(programs, func(a, b program) int {
+		if c := cmp.Compare(b.effect(), a.effect()); c != 0 {
+			return c
+		}
+		return strings.Compare(a.id(), b.id())
+	})
+	s.budget = s.allowed
+	for _, p := range programs {
+		s.budget -= 1 + ruleSteps
+		if s.GaveUp() {
+			break
+		} else if p.matches(s.facts, &s.budget) {
+			return Judgement{Effect: p.effect(), Rule: p.id()}
+		}
+	}
+	if s.GaveUp() {
+		return Judgement{Effect: Unjudged}
+	}
+	return Judgement{}
+}
+
+// applicable returns, once each, the rules that the call would find under whichever guards they were filed.
+func (s *Search) applicable(about int) (programs []program) {
+	if s.set.Newest == "" && len(s.set.Older) == 0 {
+		return nil
+	}
+	programs = make([]program, 0, min(about, maxInOrder))
+	held := s.guardsOfCall()
+	for i := newest; i < len(s.set.Older); i++ {
+		b := s.blockAt(i)
+		if b == "" {
+			continue
+		}
+		byGuard := b.byGuard()
+		var seen []byte // a bit for each record, as in a Segment
+		for g := range held {
+			for offset := range byGuard.offsets(g) {
+				if seen == nil {
+					seen = make([]byte, len(b)/leastRecord/8+1)
+				}
+				bit := offset / leastRecord
+				if seen[bit/8]>>(bit%8)&1 != 0 || i != newest && s.set.Older[i].isDeleted(offset) {
+					continue
+				}
+				seen[bit/8] |= 1 << (bit % 8)
+				if r := b.recordAt(offset); r.appliesTo(held) {
+					programs = append(programs, r.program())
+				}
+			}
+		}
+	}
+	return programs
+}
+
+var everyShape = shapes{
+	sizes: [sizedKinds]uint64{math.MaxUint64, math.MaxUint64, math.MaxUint64, 1<<(firstIPv6+128/rangeStep+1) - 1},
+	kinds: 1<<byID - 1<<byNothing,
+}
+
+// guardsOfCall returns every guard that is true of the call.
+func (s *Search) guardsOfCall() map[guard]bool {
+	all := Search{facts: s.facts, budget: math.MaxInt, held: map[guard]bool{}}
+	all.probeAll(everyShape)
+	return all.held
+}
+
+// appliesTo reports whether a call with some guards would find the rule, however it was filed.
+func (r record) appliesTo(held map[guard]bool) bool {
+	for g := range r.guards {
+		if held[g] {
+			met, _ := r.needs().metBy(held)
+			return met
+		}
+	}
+	return false
+}
+
+// needs says which guards a call must have for a rule to match. It is in postfix, and is read from its end.
+type needs string
+
+const (
+	needsTheImpossible = iota
+	needsGuard         // which is the 8 bytes before
+	needsBoth
+	needsEither
+)
+
+// metBy evaluates the last formula in n, and returns what comes before that.
+func (n needs) metBy(held map[guard]bool) (met bool, rest needs) {
+	if n == "" {
+		return true, ""
+	}
+	rest, last := n[:len(n)-1], n[len(n)-1]
+	switch last {
+	case needsGuard:
+		at := len(rest) - 8
+		return held[guard(read64(string(rest[at:])))], rest[:at]
+	case needsBoth, needsEither:
+		b, rest := rest.metBy(held)
+		a, rest := rest.metBy(held)
+		return a && b || last == needsEither && (a || b), rest
+	}
+	return false, rest
+}
+
+// needsBeyondCover returns what a rule needs, if cover has a choice. Otherwise the guards under which it is filed say it all.
+func (e *expr) needsBeyondCover(effect Effect) needs {
+	var w needsWriter
+	if !w.write(e, effect) || !w.hasChoice {
+		return ""
+	}
+	return needs(w.bytes)
+}
+
+type needsWriter struct {
+	bytes     []byte
+	hasChoice bool
+}
+
+// write adds a formula that is met just if every cover of e has a guard that holds. So it must follow the cases of cover.
+// If e has no cover it adds nothing, and returns false.
+func (w *needsWriter) write(e *expr, effect Effect) bool {
+	switch start := len(w.bytes); {
+	case e == no:
+		w.bytes = append(w.bytes, needsTheImpossible)
+		return true
+	case e.otherwise == no:
+		a := w.write(e.cond, effect)
+		b := !(effect == Forbid && e.cond.mayFail) && w.write(e.then, effect)
+		if a && b {
+			w.bytes, w.hasChoice = append(w.bytes, needsBoth), true
+		}
+		return a || b
+	case e.then == yes:
+		if !w.write(e.cond, effect) || !w.write(e.otherwise, effect) {
+			w.bytes = w.bytes[:start]
+			return false
+		}
+		w.bytes = append(w.bytes, needsEither)
+		return true
+	}
+	for i, g := range e.guards {
+		w.bytes = append(binary.LittleEndian.AppendUint64(w.bytes, uint64(g)), needsGuard)
+		if i > 0 {
+			w.bytes, w.hasChoice = append(w.bytes, needsBoth), true
+		}
+	}
+	return len(e.guards) > 0
+}
