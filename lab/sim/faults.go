@@ -168,10 +168,12 @@ func (w *world) goWild() {
 func (w *world) upsetGate() {
 	g := pick(w, w.gates)
 	if w.chance(0.5) {
+		w.note("kill and start", g.name)
 		g.end()
 		g.start()
 		return
 	}
+	w.note("pause", g.name)
 	g.paused = true
 	w.after(w.awhile(), g.resume)
 }

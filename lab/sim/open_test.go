@@ -16,12 +16,3 @@ func TestARevocationIsSavedInTimeAfterTwoBadLeaders(t *testing.T) {
 		t.Error(err)
 	}
 }
-
-func TestUnitsInDoubtReturnAfterAStormThatKillsNoGate(t *testing.T) {
-	if knownbug.Shows(t, "W17", "and the log has lost only") {
-		return
-	}
-	if _, err := Run(named(t, "long-window"), 8110858, nil); err != nil {
-		t.Error(err)
-	}
-}

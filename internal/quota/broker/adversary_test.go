@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tollgate/tollgate/internal/quota/broker"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/lab/quotasim"
 )
@@ -169,7 +168,8 @@ func (a *adversary) calm() {
 		a.startOne()
 	}
 	a.run(8 * time.Second)
-	if !a.runUntil(broker.MissingFor+10*time.Second, func() bool { return !a.awaitsVanishedGate() }) {
+	// Every process is back, so whoever could have a dead gate's marks can say so.
+	if !a.runUntil(20*time.Second, func() bool { return !a.awaitsVanishedGate() }) {
 		a.Fatalf("stranded: a broker still waits for a gate that has gone\n%s", a.describe(0))
 	}
 	if w := a.period.At(a.now()); w.End.Sub(a.now()) < 5*time.Minute {

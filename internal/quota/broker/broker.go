@@ -23,7 +23,8 @@ type Broker struct {
 	tenure uint64 // the index of the entry that appointed this broker
 	// earlierSpender is the highest number that a spender had when the tenure began.
 	earlierSpender uint32
-	began          time.Duration // when this process heard of that entry, by its monotonic clock
+	earlier        *nodev1.Tenure // the tenure before, or nil
+	began          time.Duration  // when this process heard of that entry, by its monotonic clock
 
 	// latestLogTime is the latest time of the log that an open spender's request has carried. A spender leaves out of its marks the windows
 	// that are over by that time, so a broker whose own record is behind must grant nothing more of those.
@@ -123,6 +124,7 @@ func newBroker(long *ledger.Long, region int, now clock.Instant) *Broker {
 		epoch:          long.Deal.Epoch,
 		tenure:         long.Region(region).Tenure,
 		earlierSpender: long.Region(region).EarlierSpender,
+		earlier:        long.Region(region).Earlier,
 		began:          now.Mono,
 		spenders:       map[uint32]*spenderState{},
 		closings:       closings{runningAsOf: now.Mono, mostUses: usesInClosing},

@@ -104,6 +104,9 @@ type witness struct {
 	testifiedAt time.Duration
 	// The log has been heard without a break from steadySince until heardLogAt, both by the monotonic clock.
 	steadySince, heardLogAt time.Duration
+	// latestTenure is the region's present one, which the witness first heard of at latestTenureAt.
+	latestTenure   uint64
+	latestTenureAt ledger.Time
 }
 
 // longestLogSilence is longer than the log is silent about long windows, while it has a leader.
@@ -124,16 +127,62 @@ func (w *witness) follow(now clock.Instant) bool {
 	}
 	w.heardLogAt = now.Mono
 	w.followSpenders()
-	return w.row().Earlier.GetIndex() == w.tenure && now.Mono-w.endedAt < missingFor || w.isNeeded()
+	return now.Mono-w.endedAt < missingFor && w.mayBeNamed() || w.isNeeded()
+}
+
+// mayBeNamed reports whether the log may yet make this broker a spender's witness. It can until a later one has had all of that spender's marks,
+// which the log does not show. So a few tenures are kept while any of their spenders is missed, or the present broker is too new to have said.
+func (w *witness) mayBeNamed() bool {
+	r := w.row()
+	if r.Tenure != w.latestTenure {
+		w.latestTenure, w.latestTenureAt = r.Tenure, w.long.Time
+	}
+	const saidWithin = 30 * time.Second
+	return r.Earlier.GetIndex() == w.tenure || w.long.Time.Sub(w.latestTenureAt) < saidWithin ||
+		slices.ContainsFunc(r.Spenders, func(s *nodev1.SpenderRow) bool { return s.Witness.GetIndex() > w.tenure })
 }
 
 func (w *witness) isNeeded() bool {
 	for _, s := range w.spenders {
-		if w.isWitnessOf(s) {
+		if s.Witness.GetIndex() == w.tenure {
 			return true
 		}
 	}
 	return false
+}
+
+// keptWitnesses is how many of its past tenures a process remembers, while none of the region's gates is missed.
+const keptWitnesses = 4
+
+func (w *witness) missesAGate() bool {
+	return slices.ContainsFunc(w.row().Spenders, func(s *nodev1.SpenderRow) bool { return s.Horizon != 0 || s.Doubted != 0 })
+}
+
+// nextExcuse returns a command that says which spenders' marks this process lacks, though the log takes it for their witness.
+// Otherwise the present broker would wait for those for missingFor, and the units could be neither spent nor written off.
+func (n *Node) nextExcuse(now clock.Instant) (c *nodev1.BrokerCommand) {
+	if now.Mono-n.excusedAt < 2*Heartbeat {
+		return nil
+	}
+	n.excusedAt = now.Mono
+	for region := range ledger.MaxRegions {
+		for _, listed := range n.long.Region(region).GetSpenders() {
+			tenure := listed.Witness.GetIndex()
+			if listed.Witness.GetBroker().GetIncarnation() != n.self.Incarnation || c != nil && c.Tenure != tenure {
+				continue
+			}
+			i := slices.IndexFunc(n.witnesses, func(w *witness) bool { return w.tenure == tenure })
+			if i >= 0 && !n.witnesses[i].spenders[listed.Number].missing {
+				continue
+			}
+			c = cmp.Or(c, &nodev1.BrokerCommand{Tenure: tenure, Testimony: true})
+			c.Doubted = append(c.Doubted, listed.Number)
+			if i >= 0 && n.witnesses[i].spenders[listed.Number].sequence == 0 {
+				c.Unheard, c.Earlier = append(c.Unheard, listed.Number), n.witnesses[i].earlier
+			}
+		}
+	}
+	return c
 }
 
 // hear notes that a gate which has not heard of the next broker is alive.

@@ -59,6 +59,7 @@ type Node struct {
 	spender *Spender     // nil in a keeper
 	// witnesses are the brokers that this process has been, while the log may have use for their marks.
 	witnesses []*witness
+	excusedAt time.Duration // when nextExcuse last looked
 
 	stopping     bool // see Stop
 	keeperAtHome bool // see SetKeeperAtHome
@@ -110,6 +111,9 @@ func (n *Node) follow(now clock.Instant, updates ...*nodev1.LedgerUpdate) {
 		n.broker = nil
 	}
 	n.witnesses = slices.DeleteFunc(n.witnesses, func(w *witness) bool { return !w.follow(now) })
+	if len(n.witnesses) > keptWitnesses && !n.witnesses[0].missesAGate() {
+		n.witnesses = slices.Delete(n.witnesses, 0, 1)
+	}
 	for region := 0; region < ledger.MaxRegions && n.broker == nil; region++ {
 		if n.long.Region(region).GetBroker().GetIncarnation() == n.self.Incarnation {
 			n.broker = newBroker(n.long, region, now)
@@ -205,6 +209,9 @@ func (n *Node) Flush(now clock.Instant) (out Output) {
 		if out.Command == nil {
 			out.Command = w.nextTestimony(now)
 		}
+	}
+	if out.Command == nil {
+		out.Command = n.nextExcuse(now)
 	}
 	if out.Command != nil {
 		out.Command.Sender = n.self.Incarnation

@@ -1,6 +1,8 @@
 package broker
 
 import (
+	"google.golang.org/protobuf/proto"
+
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 )
@@ -8,7 +10,8 @@ import (
 // Oversized reports whether a command holds more than a broker ever puts in one.
 func Oversized(c *nodev1.BrokerCommand) bool {
 	const mostUses = usesInClosing + 1 // the last account may have two windows
-	return max(len(c.Doubted), len(c.Unheard)) > ledger.MaxSpenders || len(c.Changes) > changesInCommand || len(c.Closing.GetUses()) > mostUses || len(c.Closing.GetSpenders()) > ledger.MaxSpenders
+	const mostTenureBytes = 1024       // a name and an address, which the log may copy for each spender
+	return proto.Size(c.Earlier) > mostTenureBytes || max(len(c.Doubted), len(c.Unheard)) > ledger.MaxSpenders || len(c.Changes) > changesInCommand || len(c.Closing.GetUses()) > mostUses || len(c.Closing.GetSpenders()) > ledger.MaxSpenders
 }
 
 // Relay returns what a keeper should put in the log for a gate that has sent it a vote, or a command as the broker.

@@ -3,6 +3,7 @@ package broker_test
 import (
 	"errors"
 	"flag"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -37,6 +38,7 @@ var rules = []rule{
 	{"3: a doubted spender is granted nothing", "broker/serve.go", " || b.isFrozen(s)", ""},
 	{"3: a record of doubt covers only those that were doubted by then", "ledger/doubt.go", "isDoubted(s) && s.Doubted <= d.GetIndex()", "d != nil"},
 	{"4: only the last broker to hear a spender is its witness", "ledger/tenure.go", "r.Broker != nil && !l.long", "r.Broker != nil && r.Earlier == nil && !l.long"},
+	{"4: and it passes that on only if it never heard it", "broker/doubt.go", "i >= 0 && n.witnesses[i].spenders[listed.Number].sequence == 0", "i >= 0"},
 	{"4: the log takes no command of an earlier broker", "ledger/tenure.go", "r.Tenure == c.Tenure && r.Broker.Incarnation == c.Sender", "r.Tenure >= c.Tenure && e.Keeper == r.Name+\"/keeper\""},
 	{"4: or one that it has applied or passed over", "ledger/tenure.go", " && r.Applied < c.Sequence", ""},
 	{"4: it records what a dead gate may have spent", "ledger/tenure.go", "Bounded(s.Lost + Bounded(use.Lost))", "s.Lost"},
@@ -59,7 +61,7 @@ func TestEveryRuleIsNeeded(t *testing.T) {
 				return
 			}
 			var out []byte
-			for _, tests := range []string{"-skip=TestEveryRule|TestTranscripts|TestAMonth|TestAWindowThatBeginsWithNoLeader|TestNoHistory|Fuzz", "-run=TestNoHistory"} { // the stories are quicker
+			for _, tests := range []string{"-skip=TestEveryRule|TestTranscripts|TestAMonth|TestNoHistory|Fuzz" + expectedFailures(t), "-run=TestNoHistory"} { // the stories are quicker
 				out, _ = exec.CommandContext(t.Context(), "go", "test", "-overlay", without, "-vet=off", tests, ".", "-histories=3000", "-failures=1").CombinedOutput()
 				if caught := regexp.MustCompile(`FAIL: Test\w+.*\n.*`).Find(out); caught != nil {
 					t.Logf("%s", caught)
@@ -78,4 +80,20 @@ func (r rule) overlay(t *testing.T) string {
 		t.Fatal(err)
 	}
 	return edited.Path()
+}
+
+// expectedFailures returns "|" and the name of each test that shows a known bug. Such a test also fails if a missing rule
+// hides that bug or changes its symptom, which says nothing about the rule.
+func expectedFailures(t *testing.T) (names string) {
+	files, _ := filepath.Glob("*_test.go")
+	for _, file := range files {
+		source, err := os.ReadFile(file)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, match := range regexp.MustCompile(`func (Test\w+)\(.*\n\s*if knownbug\.`).FindAllSubmatch(source, -1) {
+			names += "|" + string(match[1])
+		}
+	}
+	return names
 }

@@ -15,6 +15,7 @@ import (
 // Nothing is written off yet, so a hand-over that comes late still saves it all.
 //
 // The broker before may be alive, and have the spender's marks. It is then the spender's witness, and may close it.
+// If it lacked them too, it says so, and the part passes to the broker before that one.
 
 func isDoubted(s *nodev1.SpenderRow) bool { return s.Doubted != 0 }
 
@@ -95,14 +96,31 @@ func (l *Ledger) dropEndedWitnesses(e Entry) {
 // applyTestimony records a closing by an earlier broker, if that is the witness of every spender in it.
 func (l *Ledger) applyTestimony(c *nodev1.BrokerCommand) {
 	for region, r := range l.long.regions {
-		other := slices.ContainsFunc(c.Closing.GetSpenders(), func(number uint32) bool {
+		other := func(number uint32) bool {
 			witness := Spender(r, number).GetWitness()
 			return witness == nil || witness.Index != c.Tenure || witness.Broker.GetIncarnation() != c.Sender
-		})
-		if c.Closing != nil && !other {
+		}
+		if c.Closing != nil && !slices.ContainsFunc(c.Closing.Spenders, other) {
 			l.recordClosing(region, c)
+		} else if lacked := slices.DeleteFunc(slices.Clone(c.Doubted), other); len(lacked) > 0 {
+			l.excuseWitness(region, lacked, c)
 		}
 	}
+}
+
+// excuseWitness is for a witness that lacks the marks of some spenders. If it never heard one, it granted that one nothing,
+// so the broker before it is the witness. Otherwise there is none.
+func (l *Ledger) excuseWitness(region int, spenders []uint32, c *nodev1.BrokerCommand) {
+	unheard := slices.Sorted(slices.Values(c.Unheard))
+	l.editRegion(region, func(r *nodev1.RegionRow) {
+		for _, number := range spenders {
+			s := Spender(r, number)
+			s.Witness = nil
+			if _, named := slices.BinarySearch(unheard, number); named && c.Earlier.GetBroker() != nil && c.Earlier.Index < c.Tenure {
+				s.Witness = c.Earlier
+			}
+		}
+	})
 }
 
 // IsWitness is like IsBroker, for a gate whose tenure is over and that may still close a spender.

@@ -1081,8 +1081,10 @@ type BrokerCommand struct {
 	// All the spenders that the broker doubts, and those of them that it has never heard from.
 	Doubted []uint32 `protobuf:"varint,95,rep,packed,name=doubted,proto3" json:"doubted,omitempty"`
 	Unheard []uint32 `protobuf:"varint,96,rep,packed,name=unheard,proto3" json:"unheard,omitempty"`
-	// The sender's tenure is over. The command only closes spenders whose witness it is.
+	// The sender's tenure is over. The command only closes spenders whose witness it is, or says that it lacks the marks of those in `doubted`.
 	Testimony bool `protobuf:"varint,97,opt,name=testimony,proto3" json:"testimony,omitempty"`
+	// In a testimony, the tenure before the sender's. It becomes the witness of those in `unheard`.
+	Earlier *Tenure `protobuf:"bytes,160,opt,name=earlier,proto3" json:"earlier,omitempty"`
 	// The log's time, as the broker knew it.
 	Time          int64 `protobuf:"varint,98,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1180,6 +1182,13 @@ func (x *BrokerCommand) GetTestimony() bool {
 		return x.Testimony
 	}
 	return false
+}
+
+func (x *BrokerCommand) GetEarlier() *Tenure {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
 }
 
 func (x *BrokerCommand) GetTime() int64 {
@@ -2087,7 +2096,7 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\x05units\x18\x01 \x01(\x03R\x05units\x12\x14\n" +
 	"\x05under\x18\x02 \x01(\x03R\x05under\x12\x14\n" +
 	"\x05least\x18\x03 \x01(\x03R\x05least\x12\x14\n" +
-	"\x05taken\x18\x04 \x01(\x03R\x05taken\"\xe7\x02\n" +
+	"\x05taken\x18\x04 \x01(\x03R\x05taken\"\x9c\x03\n" +
 	"\rBrokerCommand\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x06R\x06sender\x12\x16\n" +
 	"\x06tenure\x18\x02 \x01(\x04R\x06tenure\x12\x1a\n" +
@@ -2097,7 +2106,8 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\tsuccessor\x18\x06 \x01(\v2\x18.tollgate.node.v1.BrokerR\tsuccessor\x12\x18\n" +
 	"\adoubted\x18_ \x03(\rR\adoubted\x12\x18\n" +
 	"\aunheard\x18` \x03(\rR\aunheard\x12\x1c\n" +
-	"\ttestimony\x18a \x01(\bR\ttestimony\x12\x12\n" +
+	"\ttestimony\x18a \x01(\bR\ttestimony\x123\n" +
+	"\aearlier\x18\xa0\x01 \x01(\v2\x18.tollgate.node.v1.TenureR\aearlier\x12\x12\n" +
 	"\x04time\x18b \x01(\x03R\x04time\"\xd4\x01\n" +
 	"\vShareChange\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x10\n" +
@@ -2225,19 +2235,20 @@ var file_tollgate_node_v1_long_proto_depIdxs = []int32{
 	11, // 10: tollgate.node.v1.BrokerCommand.changes:type_name -> tollgate.node.v1.ShareChange
 	12, // 11: tollgate.node.v1.BrokerCommand.closing:type_name -> tollgate.node.v1.Closing
 	4,  // 12: tollgate.node.v1.BrokerCommand.successor:type_name -> tollgate.node.v1.Broker
-	8,  // 13: tollgate.node.v1.ShareChange.doubt:type_name -> tollgate.node.v1.Doubt
-	13, // 14: tollgate.node.v1.Closing.uses:type_name -> tollgate.node.v1.FinalUse
-	4,  // 15: tollgate.node.v1.BrokerVote.nominee:type_name -> tollgate.node.v1.Broker
-	17, // 16: tollgate.node.v1.MarkRequest.marks:type_name -> tollgate.node.v1.Mark
-	15, // 17: tollgate.node.v1.HandOvers.requests:type_name -> tollgate.node.v1.MarkRequest
-	19, // 18: tollgate.node.v1.MarkReply.grants:type_name -> tollgate.node.v1.MarkGrant
-	17, // 19: tollgate.node.v1.MarkReply.recalls:type_name -> tollgate.node.v1.Mark
-	0,  // 20: tollgate.node.v1.MarkGrant.shortage:type_name -> tollgate.node.v1.Shortage
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	3,  // 13: tollgate.node.v1.BrokerCommand.earlier:type_name -> tollgate.node.v1.Tenure
+	8,  // 14: tollgate.node.v1.ShareChange.doubt:type_name -> tollgate.node.v1.Doubt
+	13, // 15: tollgate.node.v1.Closing.uses:type_name -> tollgate.node.v1.FinalUse
+	4,  // 16: tollgate.node.v1.BrokerVote.nominee:type_name -> tollgate.node.v1.Broker
+	17, // 17: tollgate.node.v1.MarkRequest.marks:type_name -> tollgate.node.v1.Mark
+	15, // 18: tollgate.node.v1.HandOvers.requests:type_name -> tollgate.node.v1.MarkRequest
+	19, // 19: tollgate.node.v1.MarkReply.grants:type_name -> tollgate.node.v1.MarkGrant
+	17, // 20: tollgate.node.v1.MarkReply.recalls:type_name -> tollgate.node.v1.Mark
+	0,  // 21: tollgate.node.v1.MarkGrant.shortage:type_name -> tollgate.node.v1.Shortage
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_long_proto_init() }
