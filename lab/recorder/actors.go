@@ -159,7 +159,8 @@ func play(c *cluster) {
 	all.Go(func() { p.revokeKeys(ctx) })
 	all.Go(func() { p.cyclePlans(ctx) })
 	for _, act := range []func(context.Context){p.replay, p.operate, p.importKeys, p.portal, p.cycleTokens,
-		p.rotate, p.burstSessions, p.watchLastUse, p.applyFiles, p.revokeUrgently, p.useProxies, p.overreach, p.intrude, p.spendCostly} {
+		p.rotate, p.burstSessions, p.watchLastUse, p.applyFiles, p.revokeUrgently, p.useProxies, p.overreach, p.intrude, p.spendCostly,
+		p.useCedar, p.askWhy, p.pry, p.liftRevocations, p.askAhead, p.spendTwoLimits} {
 		all.Go(func() { act(ctx) })
 	}
 	for _, k := range c.keepers {
@@ -220,6 +221,7 @@ func play(c *cluster) {
 	for _, b := range buckets {
 		all.Go(func() { p.emptyBucket(b) })
 	}
+	all.Go(func() { p.drain(limited{name: "double"}, c.gates[0]) })
 	all.Go(p.lastLook)
 	all.Go(func() { time.Sleep(35 * time.Second) })
 	all.Wait()

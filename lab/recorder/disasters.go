@@ -164,3 +164,62 @@ func (s *survivor) vouchForOldDisk() {
 	e := s.cli(program, "vouch", "--disk-is-intact", "--admin", s.keepers[0].Admin)
 	expect("D3 a keeper that has its disk can be vouched for", e.Limit == 0, e)
 }
+
+// playLeaps steps the clocks of one region, of two and of all, by an hour or a month, and puts them right again.
+func playLeaps(c *cluster) {
+	s := &survivor{player: &player{cluster: c}}
+	const limit = 100
+	s.apply(c.Token, nil, putTenant("doors"), putKey(sessionKey), putTenant("daily"), putKey("daily:k"), object{"putLimit": object{"tenant": "daily", "name": "api", "limit": limit, "windowSeconds": 86400}})
+	time.Sleep(3 * time.Second)
+	session, _ := startSession("kept", pick(s.gates), 3000)
+	leap := func(by string, restart bool, regions ...string) {
+		for _, r := range regions {
+			s.fault("skew", r+" "+by)
+		}
+		if restart {
+			s.fault("stop", regions...)
+			s.fault("start", regions...)
+		}
+		time.Sleep(8 * time.Second)
+		var got struct {
+			Time struct {
+				Log  time.Time
+				Held bool
+			}
+		}
+		e := &Event{ID: fmt.Sprint(regions, by, restart)}
+		s.admin(e, pick(s.keepers), s.Token, "Status", object{}, &got, 5*time.Second)
+		e.Text = fmt.Sprint(got.Time)
+		expect("D74 the log's time follows no leap of the clocks", time.Since(got.Time.Log).Abs() < 90*time.Second, e)
+		expect("D74 the log's time is held for a leap of all clocks, and not of a few", got.Time.Held == (regions[0] == "all" && by[0] != '-'), e)
+		key := fmt.Sprint("doors:", s.ids.Add(1))
+		s.apply(s.Token, nil, putKey(key))
+		began := time.Now()
+		s.apply(s.Token, nil, object{"revokeKey": object{"id": keyID(key)}})
+		expect("D74 changes go on during a leap", time.Since(began) < 5*time.Second, e)
+		time.Sleep(2 * time.Second)
+		for _, g := range s.gates {
+			call := check(&Event{Key: key, Text: e.ID}, g, "", time.Second)
+			expect("D74 revocations hold during a leap", call.Reason == "key_revoked", call)
+		}
+		s.spendSome("daily:k", 10)
+		for _, r := range regions {
+			s.fault("skew", r+" 0s")
+		}
+		time.Sleep(8 * time.Second)
+		for _, g := range s.gates {
+			call := check(&Event{Key: sessionKey, Session: session.ID, Text: e.ID}, g, session.Token, time.Second)
+			expect("D74 a session outlasts a leap", call.Status == 200, call)
+		}
+	}
+	leap("720h", false, regionOf(s.leader()))
+	leap("720h", true, regionOf(s.leader()))
+	leap("-720h", true, regionOf(s.leader()))
+	leap("720h", true, s.Regions[1].Name, s.Regions[3].Name)
+	leap("720h", false, "all")
+	leap("-1h", false, "all")
+	leap("720h", true, "all")
+	s.spendSome("daily:k", 2*limit)
+	allows := where(events, func(e *Event) bool { return e.Key == "daily:k" && e.Status == 200 })
+	note("D74 wrong clocks neither overspend a window nor lose its units", len(allows) == limit, fmt.Sprint(len(allows), " were allowed"))
+}

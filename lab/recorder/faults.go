@@ -175,10 +175,12 @@ var profiles = map[string][]string{
 	"bills":   {"wipe", "restore", "spoil", "spoil", "spoil-live", "kill-keeper", "long-pause", "cut"},
 	"mixed": {"kill-gate", "stop-gate", "pause-gate", "kill-keeper", "pause-keeper", "stop-keeper", "wipe", "restore", "spoil",
 		"kill-region", "pause-region", "cut", "cut-out", "cut-in", "cut-link", "slow", "delay"},
-	"members": {"promote", "promote", "promote-kill", "kill-keeper", "kill-both", "wipe", "restore", "cut", "pause-keeper"}, // needs -keepers 2
-	"clocks":  {"skew", "skew", "skew-restart", "skew-restart", "starve-gate", "starve-keeper", "starve-region"},
-	"copies":  {"orphan", "orphan", "orphan-all", "old-gates", "old-gates", "old-region", "restore"},
-	"power":   {"kill-all", "kill-keepers", "stop-all", "pause-all", "wipe", "restore", "kill-region"},
+	"members":  {"promote", "promote", "promote-kill", "kill-keeper", "kill-both", "wipe", "restore", "cut", "pause-keeper"}, // needs -keepers 2
+	"renewals": {"renew", "renew", "promote-kill", "kill-keeper", "wipe"},                                                    // the same
+	"disks":    {"full", "corrupt", "corrupt"},
+	"clocks":   {"skew", "skew", "skew-restart", "skew-restart", "starve-gate", "starve-keeper", "starve-region"},
+	"copies":   {"orphan", "orphan", "orphan-all", "old-gates", "old-gates", "old-region", "restore"},
+	"power":    {"kill-all", "kill-keepers", "stop-all", "pause-all", "wipe", "restore", "kill-region"},
 }
 
 // chaos harms one or two regions in each round, or all in the profile "power", and repairs them before the next.
@@ -234,6 +236,16 @@ func (c *cluster) chaos(ctx context.Context) {
 			c.fault("promote", c.Regions[order[0]].Keepers[voter[order[0]]].Name)
 			if kind == "promote-kill" {
 				do("kill", "start", c.Regions[order[0]].Keepers[r.IntN(2)].Name)
+			}
+		case "full", "corrupt":
+			c.breakDisk(r, kind, keepers[0])
+		case "renew": // the voter is demoted and removed, runs on for a while, and is added again with an empty disk
+			voter[order[0]] ^= 1
+			c.fault("promote", c.Regions[order[0]].Keepers[voter[order[0]]].Name)
+			c.fault("remove", keepers[0])
+			time.Sleep(hold)
+			for _, verb := range []string{"wipe", "add", "start"} {
+				c.fault(verb, keepers[0])
 			}
 		case "skew", "skew-restart":
 			for _, region := range regions {

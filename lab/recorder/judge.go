@@ -128,27 +128,36 @@ func (c *checker) struck(node string, from, to int64, verbs ...string) bool {
 	})
 }
 
+func bySending(a, b *Event) int { return cmp.Compare(a.Sent, b.Sent) }
+
 func judge(events []*Event) (held bool) {
-	slices.SortStableFunc(events, func(a, b *Event) int { return cmp.Compare(a.Sent, b.Sent) })
+	slices.SortStableFunc(events, bySending)
 	c := &checker{by: group(events, func(e *Event) string { return e.Kind }), tallies: map[string]*tally{}, model: map[string][]write{}}
-	if *profile = c.by["run"][0].Reason; *profile != "disasters" { // those lose changes, which the model cannot follow
-		byKey := group(c.by["check"], func(e *Event) string { return e.Key })
+	if *profile = c.by["run"][0].Reason; ownScripts[*profile] == nil {
 		c.judgeEdits()
+		c.judgeUndos()
+		c.judgeCedar()
+		c.judgeWhys()
 		c.judgeReads()
 		c.judgeAnswers()
+		c.judgeWaits()
 		c.judgeVersions()
 		c.judgeClients()
+		c.judgeBursts()
+		c.judgeOperators()
+		c.judgeService()
+		c.judgeDecisionLogs()
+	}
+	if ownScripts[*profile] == nil && *profile != "thief" { // a thief may spoil limits and usage
+		byKey := group(c.by["check"], func(e *Event) string { return e.Key })
 		c.judgeLimits()
 		c.judgeBuckets(byKey)
 		c.judgeForfeits(byKey)
 		c.judgeCosts(byKey)
+		c.judgeTwoLimits(byKey["double:k"])
 		c.judgeRotations()
-		c.judgeBursts()
 		c.judgeBills()
 		c.judgeLastUse()
-		c.judgeOperators()
-		c.judgeService()
-		c.judgeDecisionLogs()
 	}
 	for _, e := range c.by["expect"] {
 		c.test(e.Check, !e.Failed, 0, "", e)
@@ -263,7 +272,7 @@ func (c *checker) judgeAnswers() {
 	starts, ends := group(c.by["start"], bySession), group(c.by["end"], bySession)
 	enforced := newFrontier(where(c.by["enforce"], func(e *Event) bool { return e.Status == 200 }), func(e *Event) uint64 { return e.Min })
 	for _, e := range c.by["check"] {
-		limited := strings.HasPrefix(e.Key, "lim-") || e.Who == "bucket" || e.Who == "rotate" || e.Who == "costly"
+		limited := e.limited()
 		if !limited && e.Status != 0 {
 			c.test("D31 a tenant with no limit is never limited", e.Status != 429 && e.Reason != "quota_unavailable", 0, "", e)
 		}
@@ -281,7 +290,7 @@ func (c *checker) judgeAnswers() {
 		if e.Min > 0 {
 			c.test("B3 D8 no decision is below its token", e.Version >= e.Min, 0, "", e)
 		}
-		if e.Who == "files" {
+		if e.Who == "files" || e.Who == "nosy" || e.Who == "risen" { // the model does not follow these
 			continue
 		}
 		want := c.expected(e)

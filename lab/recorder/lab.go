@@ -43,7 +43,7 @@ func serve() {
 	if *oldProgram != "" {
 		opts.Binary, opts.Next, opts.Upgrades = *oldProgram, binary, true
 	}
-	if *profile == "clocks" {
+	if *profile == "clocks" || *profile == "leaps" {
 		opts.Binary, opts.Clocks = "", true
 	}
 	opts.Tune.Keeper = func(k *config.Keeper) { k.LogRetainBytes = *retain }

@@ -26,6 +26,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -58,7 +59,12 @@ type Event struct {
 	Text       string            `json:",omitempty"`
 	Partial    bool              `json:",omitempty"` // a bill said that counts may be missing
 	Check      string            `json:",omitempty"` // the name of a comparison that was made on the spot
-	Failed     bool              `json:",omitempty"`
+	Failed     bool              `json:",omitempty"` // that comparison, or of a check the body
+}
+
+// limited reports whether a check's tenant has a limit.
+func (e *Event) limited() bool {
+	return slices.ContainsFunc([]string{"lim-", "bucket-", "rotated:", "costly-", "double:", "nosy:"}, func(prefix string) bool { return strings.HasPrefix(e.Key, prefix) })
 }
 
 type node struct {
@@ -81,10 +87,13 @@ var (
 	eventsMu sync.Mutex
 	web      = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256}}
 	seed     = flag.Uint64("seed", 1, "of the faults")
-	profile  = flag.String("faults", "mixed", "none, reloads, floods, clean, deploys, gates, keepers, bills, replace, slow, mixed, members, clocks, copies, storm, power, vouch, disasters or upgrade")
+	profile  = flag.String("faults", "mixed", "none, reloads, floods, clean, deploys, gates, keepers, bills, replace, slow, mixed, members, clocks, copies, storm, power, renewals, disks, far, thief, vouch, upgrade, disasters, leaps or crowds")
 	length   = flag.Duration("for", 4*time.Minute, "how long faults go on")
 	nodeFile = flag.String("node", "", "the path of node.mjs; without it the TypeScript client is left out")
 )
+
+// These profiles have clients of their own, and make their comparisons on the spot.
+var ownScripts = map[string]func(*cluster){"disasters": playDisasters, "leaps": playLeaps, "crowds": playCrowds}
 
 func now() int64 { return time.Now().UnixMicro() }
 
@@ -183,13 +192,22 @@ func check(e *Event, g node, sessionToken string, timeout time.Duration) *Event 
 	if e.Min != 0 {
 		headers["Tollgate-Min-Version"] = fmt.Sprint(e.Min)
 	}
-	if h, _ := exchange(e, "POST", g.HTTP+"/v1/check", headers, nil, timeout); h != nil {
+	if h, body := exchange(e, "POST", g.HTTP+"/v1/check", headers, nil, timeout); h != nil {
 		e.Reason, e.GotTenant, e.GotSession = h.Get("Tollgate-Reason"), h.Get("Tollgate-Tenant"), h.Get("Tollgate-Session-Id")
 		e.Version, _ = strconv.ParseUint(h.Get("Tollgate-Version"), 10, 64)
 		fmt.Sscanf(h.Get("Tollgate-Window"), "api=%d", &e.Window)
 		fmt.Sscanf(h.Get("RateLimit-Policy"), `"api";q=%d`, &e.Limit)
 		fmt.Sscanf(h.Get("RateLimit"), `"api";r=%d`, &e.Left)
 		fmt.Sscanf(h.Get("Retry-After"), "%d", &e.RetryAfter)
+		if e.ID = h.Get("Tollgate-Decision-Id"); e.Status != 200 {
+			var problem struct {
+				Status        int
+				Title, Reason string
+				ID            string `json:"decision_id"`
+			}
+			json.Unmarshal(body, &problem)
+			e.Failed = problem.Status != e.Status || problem.Title == "" || problem.Reason != e.Reason || problem.ID != e.ID || bytes.Contains(body, []byte(e.Key))
+		}
 	}
 	return record(e)
 }
@@ -228,8 +246,8 @@ func run(out string) {
 	func() {
 		defer down()
 		record(&Event{Kind: "run", Reason: *profile, Text: fmt.Sprint("seed ", *seed), Sent: now(), Got: now()})
-		if *profile == "disasters" {
-			playDisasters(c)
+		if script := ownScripts[*profile]; script != nil {
+			script(c)
 		} else {
 			play(c)
 		}

@@ -3,9 +3,11 @@ package main
 import (
 	"context"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -29,6 +31,10 @@ func (p *player) harm(ctx context.Context) {
 		p.slowness(ctx)
 	case "floods":
 		p.floods(ctx)
+	case "far":
+		p.moveApart(ctx)
+	case "thief":
+		p.steal(ctx)
 	default:
 		p.chaos(ctx)
 	}
@@ -276,4 +282,51 @@ func (p *player) floods(ctx context.Context) {
 	for _, address := range []string{p.keepers[0].Listen, strings.TrimPrefix(p.keepers[1].Admin, "http://"), proxyAddress(p.gates[0])} {
 		all.Go(func() { holdConnections(ctx, address) })
 	}
+}
+
+// importOne imports one key for its tenant.
+func (p *player) importOne(key string) *Event {
+	file := p.dir + "/one.txt"
+	must(os.WriteFile(file, []byte(key+"\n"), 0o600))
+	return p.cli(program, "key", "import", file, "--tenant", tenantOf(key), "--timeout", "3s")
+}
+
+// breakDisk makes a keeper's syncs fail as on a full disk, or flips bits in its files. It then does as the runbook says.
+func (c *cluster) breakDisk(r *rand.Rand, how, name string) {
+	find := func() node {
+		keepers := open(c.dir).keepers
+		return keepers[slices.IndexFunc(keepers, func(k node) bool { return k.Name == name })]
+	}
+	k := find()
+	before, _ := os.ReadFile(k.Log)
+	record(&Event{Kind: "fault", Reason: "wipe", Node: name, ID: how, Sent: now(), Got: now()})
+	if how == "full" {
+		tracer := exec.Command("strace", "-qq", "--follow-forks", "--output=/dev/null", "--trace=fsync,fdatasync", "--inject=fsync,fdatasync:error=ENOSPC", "--attach="+strconv.Itoa(k.Pid))
+		tracer.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+		must(tracer.Start())
+		defer tracer.Wait()
+		defer tracer.Process.Kill()
+	} else {
+		c.fault([]string{"stop", "kill"}[r.IntN(2)], name)
+		filepath.WalkDir(k.Data, func(path string, _ fs.DirEntry, _ error) error {
+			if data, _ := os.ReadFile(path); len(data) > 0 && r.IntN(3) == 0 {
+				data[r.IntN(len(data))] ^= 1 << r.IntN(8)
+				must(os.WriteFile(path, data, 0o600))
+			}
+			return nil
+		})
+		c.fault("start", name)
+	}
+	time.Sleep(8 * time.Second)
+	after, _ := os.ReadFile(k.Log)
+	pid := find().Pid
+	stopped, said := pid == 0 || syscall.Kill(pid, 0) != nil, string(after[len(before):])
+	if how == "full" || stopped { // damage that is not read, or is at the end of the log, need not stop it
+		expect("D40 a keeper whose disk is "+how+" stops, and says so", stopped && strings.Contains(said, how), &Event{Node: name, Text: said[max(0, len(said)-600):]})
+	}
+	if how != "full" {
+		c.fault("wipe", name)
+	}
+	c.fault("kill", name)
+	c.fault("start", name)
 }

@@ -225,6 +225,9 @@ func (c *checker) judgeService() {
 		}
 	}
 	for _, e := range c.by["check"] {
+		if *profile == "thief" && e.Node != "" && e.Node != "us-east/gate-0" {
+			c.test("D67 a thief costs no other gate its lease", e.Reason != "stale", 0, "", e)
+		}
 		if unharmed && e.Node != "" {
 			c.test("D68 D69 with no fault, no gate is stale", e.Reason != "stale", 0, "", e)
 		}
