@@ -13,6 +13,7 @@ import (
 type survivor struct {
 	*player
 	keys []string // every key that has been put, whether or not that was lost
+	lost uint64   // a version that the last disaster lost
 }
 
 // playDisasters restores a backup, rolls every disk back, and vouches for a disk that is behind, in turn.
@@ -82,6 +83,10 @@ func (s *survivor) compare() {
 		}
 		s.settle()
 	}
+	for _, g := range s.gates {
+		e := check(&Event{Key: steadyKey, Min: s.lost}, g, "", time.Second)
+		expect("B3 D11 no token of a lost change is honoured, after a restore, a rollback or a vouch", e.Status != 200, e)
+	}
 	s.keys = s.keys[len(s.keys)-8:]
 }
 
@@ -113,7 +118,7 @@ func (s *survivor) restoreBackup() {
 	os.Remove(file)
 	e := s.cli(program, "backup", file)
 	expect("D75 a backup can be taken under load", e.Limit == 0, e)
-	lostVersion := s.edit(6)
+	s.lost = s.edit(6)
 	lostSession, _ := startSession("lost", pick(s.gates), 900)
 	spent += s.spendSome(tenant+":k", 20)
 	s.fault("wipe", s.keeperNames()...)
@@ -126,7 +131,7 @@ func (s *survivor) restoreBackup() {
 		expect("D75 a restore brings back all that the backup had", after[key] == was, &Event{Key: key, Text: was + " became " + after[key]})
 	}
 	for _, g := range s.gates {
-		e := check(&Event{Key: steadyKey, Min: lostVersion}, g, "", time.Second)
+		e := check(&Event{Key: steadyKey, Min: s.lost}, g, "", time.Second)
 		expect("D11 a version from the lost range gets version_lost", e.Reason == "version_lost", e)
 		e = check(&Event{Key: sessionKey, Session: lostSession.ID}, g, lostSession.Token, time.Second)
 		expect("D11 a session from the lost range gets version_lost", e.Reason == "version_lost", e)
@@ -149,7 +154,7 @@ func (s *survivor) rollBack() {
 	}
 	s.fault("start", s.keeperNames()...)
 	s.settle()
-	s.edit(6)
+	s.lost = s.edit(6)
 	s.fault("restore", s.keeperNames()...)
 	s.fault("start", s.keeperNames()...)
 }
@@ -157,7 +162,7 @@ func (s *survivor) rollBack() {
 func (s *survivor) vouchForOldDisk() {
 	names := s.keeperNames()
 	s.fault("kill", names[:2]...)
-	s.edit(6)
+	s.lost = s.edit(6)
 	s.fault("wipe", names[2:]...)
 	s.fault("start", names...)
 	time.Sleep(5 * time.Second)

@@ -460,6 +460,9 @@ func (c *checker) judgeLimits() {
 					}
 					note := fmt.Sprint("at most ", most, " of ", limit, " were spent, ", (e.Sent-w.acked)/1000, " ms after that limit was acknowledged")
 					name := map[bool]string{false: "D25 D20 limit_reached is said only of a spent window, with no crash", true: "B7 limit_reached is said only of a spent window, after a fault"}[crashed]
+					if crashed && !c.struck("any gate", start-10*second, e.Got, "kill") {
+						name += " that killed no gate"
+					}
 					c.test(name+kind, most >= limit, float64(limit-most)/float64(limit), note, e)
 					end := start + span
 					c.test("D25 its Retry-After is the end of the window", e.Got+e.RetryAfter*second >= end-25e3 && e.Sent+e.RetryAfter*second <= end+1100e3, 0, "", e)

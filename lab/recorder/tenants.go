@@ -258,7 +258,10 @@ func (c *checker) judgeService() {
 		}
 	}
 	for _, e := range c.by["live"] {
-		down := e.Status == 0 && c.struck(e.Node, e.Sent-second, e.Got+second, "stop", "damage", "upgrade", "downgrade", "kill", "wipe", "rollback")
+		down := e.Status == 0 && slices.ContainsFunc(c.by["fault"], func(f *Event) bool { // from its end until a second after its start
+			ended := slices.Contains([]string{"stop", "damage", "upgrade", "downgrade", "kill"}, f.Reason) && slices.Contains([]string{"all", e.Node, regionOf(e.Node)}, f.Node)
+			return ended && f.Sent <= e.Got && (e.Sent-second < f.Got || !c.struck(e.Node, f.Got, e.Sent-second, "start"))
+		})
 		c.test("D72 /livez stays 200", e.Status == 200 || down || c.struck(e.Node, e.Sent-100*second, e.Got, "pause"), 0, "", e)
 	}
 }
@@ -302,6 +305,13 @@ func (c *checker) judgeForfeits(byKey map[string][]*Event) {
 		}
 		lost := q.Limit - int64(len(where(calls, func(e *Event) bool { return e.Status == 200 || e.Status == 0 && e.Reason != "unsent" })))
 		c.test("D27 tollgate quota shows as forfeited at least what was lost", lost <= q.Left, float64(lost-q.Left), fmt.Sprint(lost, " were lost"), q)
+		if kills := where(c.by["fault"], func(f *Event) bool { return f.Reason == "kill" }); *profile == "gates" { // where no broker dies
+			bound := q.Limit * 3 / 100
+			for _, f := range kills {
+				bound += int64(len(where(calls, func(e *Event) bool { return e.Node == f.Node && e.Sent < f.Got && e.Sent > f.Sent-10*second })))
+			}
+			c.test("D27 a killed gate forfeits at most 10 s of its calls, and 3% in all", lost <= bound, float64(lost-bound), fmt.Sprint(lost, " were lost, and the bound is ", bound), q)
+		}
 	}
 }
 
