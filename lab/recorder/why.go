@@ -167,7 +167,7 @@ func (p *player) liftRevocations(ctx context.Context) {
 		if n%2 == 0 {
 			p.apply(p.Token, nil, putKey(key))
 		}
-		version := p.apply(p.Token, nil, object{"revokeKey": object{"id": keyID(key)}}, putTenant("risen"))
+		version := p.apply(p.Token, map[string]string{"key/" + key: "revoked"}, object{"revokeKey": object{"id": keyID(key)}}, putTenant("risen"))
 		for _, lift := range []object{putKey(key), {"expireKey": object{"id": keyID(key)}}, {"putKey": object{"id": keyID(key), "tenant": "risen", "replaces": keyID("risen:k")}}, nil} {
 			e := &Event{}
 			if lift == nil {
