@@ -1,13 +1,17 @@
-# K16: a tenant's large revocation waits behind other edits
+# K16: a tenant's large revocation waited behind other edits
 
-**Open.** No revocation should wait 1 s behind edits (D68). No fix has been tried.
+**Fixed in format 8.** No revocation should wait 1 s behind edits (D68).
 
-**How it shows.** While a gate reports a low lease, an operator makes one large edit of a tenant's rules. Another tenant's token then revokes 400 keys, and that takes 2.8 s.
+**How it showed.** While a gate reported a low lease, an operator made one large edit of a tenant's rules. Another tenant's token then revoked 400 keys, and that took 2.8 s.
 
-**Cause.** A tenant's revocation of more than about ten keys queues as one of its edits (`queueEntryFor` in `keeper/admin`). If it costs over half of what is left of its keeper's allowance, it takes a turn in the whole cluster,
-after every turn that has been given. Turns are three times as long while any gate reports a low lease.
+**Cause.** A tenant's revocation of more than about ten keys queued as one of its edits. So it shared their window at its keeper, was held back by the time that they had taken,
+and took its turn in the whole cluster after every turn that had been given. [The fix of K8](bug-k8-slow-nodes.md) made those turns three times as long while any gate reports a low lease.
 
-With one keeper and an unused allowance, revocations of 20 and of 200 keys did not wait. Keepers divide the allowance, so by our reading about 60 keys are enough among five, and about ten once tenants' edits have used it up.
-An operator's revocations take no turn, and nor do a tenant's of up to about ten keys.
+**Fix.** Such revocations are a class of their own in `keeper/fair`, and have their own line of turns in the log (`admitRevocation`). They cannot go with no turn, since each key is a cold read
+at every keeper, and all keepers could send a thousand at once. A revocation's turn may overlap an edit's that was given earlier, and later edits wait that much longer. While both kinds wait, each gets half of the time.
 
-**Test.** `TestATenantsRevocationOfManyKeysDoesNotWaitBehindAnothersEdit` in `keeper` is expected to fail.
+**Tests.** `TestAlone_ATenantsRevocationOfManyKeysDoesNotWaitBehindAnothersEdit` failed before. It is the same test as then, and now runs alone, since it times a request.
+`TestARevocationsTurnWaitsForNoEditAndNeitherKindStarvesTheOther` and `TestLargeRevocationsAreHeldBackByTheirOwnTimeAndNotByEdits` cover the two halves in virtual time.
+
+**Cost.** Format 8 gains a command and a field of the head. Until `upgrade finish`, these revocations queue as before. A flood of them can double the wait of an operator's large edit.
+Their allowance is a third of that of edits, so among five keepers a revocation of over some 20 keys takes one more round of the log. They still wait for each other, and for their own tenant's rate.

@@ -88,11 +88,8 @@ func TestAnEditThatWouldOutlastAGatesLeaseIsNotSaved(t *testing.T) {
 	}
 }
 
-// A tenant's revocation that is too large for its keeper's allowance takes a turn, and so waits for the turns of everybody's edits.
-func TestATenantsRevocationOfManyKeysDoesNotWaitBehindAnothersEdit(t *testing.T) {
-	if knownbug.Shows(t, "K16", "a tenant's revocation of 400 keys took") {
-		return
-	}
+// A tenant's revocation that is too large for its keeper's allowance takes a turn, which must not wait for those of edits.
+func TestAlone_ATenantsRevocationOfManyKeysDoesNotWaitBehindAnothersEdit(t *testing.T) {
 	const keys, rounds = 400, 5 // on a busy machine, one edit may use up its own turn
 	n := alone(t)
 	n.apply(`{"putTenant":{"id":"a"}}`)

@@ -75,7 +75,11 @@ var _ tollgatev1connect.AdminServiceHandler = (*Service)(nil)
 // New returns the service. Call it before the log runs.
 func New(cfg Config) *Service {
 	queue := fair.NewQueue(func() int { return len(cfg.Log.Status().Members) })
-	cfg.Store.SetMeter(queue.Applied)
+	cfg.Store.SetMeter(func(tenant string, logged time.Time, took time.Duration, revokes bool) {
+		if queue.Applied(tenant, logged, took); revokes {
+			queue.AppliedRevocation(logged, took)
+		}
+	})
 	return &Service{
 		Config: cfg, surveys: fair.NewPool(maxSurveys, 1, 4), oidc: newOIDCProvider(cfg.Keeper.AdminOIDC),
 		queue: queue, pools: newPools(), backups: semaphore.NewWeighted(2),

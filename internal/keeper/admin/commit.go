@@ -33,6 +33,9 @@ const (
 	joiningFactor = 4
 	// strainedFactor slows them while gates' leases run low, since the nodes are then slower than the estimates.
 	strainedFactor = 3
+
+	// revocationTurnsFormat is the first in which tenants' large revocations have turns of their own.
+	revocationTurnsFormat = 8
 )
 
 // A write is a command on its way to the log. Its maker sets the first group of fields, and must not touch them after start.
@@ -82,7 +85,7 @@ func (s *Service) start(ctx context.Context, w *write) error {
 	}
 
 	who := callerOf(ctx)
-	place := who.queueEntryFor(w, size)
+	place := who.queueEntryFor(w, size, s.Store.Format())
 	if who.role == roleTenant && place.Cost > fair.TenantBurst {
 		return errTenantTooLarge()
 	}
@@ -115,7 +118,7 @@ func (s *Service) start(ctx context.Context, w *write) error {
 
 // queueEntryFor says where a write waits. A caller's revocations never share a flow with its other writes,
 // and an operator's small writes never share one with its large ones.
-func (who caller) queueEntryFor(w *write, size int) fair.Write {
+func (who caller) queueEntryFor(w *write, size int, format uint32) fair.Write {
 	revokes := w.revokes()
 	if who.role == roleTenant {
 		place := fair.Write{Class: fair.TenantEdit, Flow: who.tenant, Cost: max(w.cost, time.Duration(size)*tenantByteCost)}
@@ -123,6 +126,9 @@ func (who caller) queueEntryFor(w *write, size int) fair.Write {
 			place.Class = fair.TenantRevocation
 		} else if revokes {
 			place.Flow += "\x00revocations"
+			if format >= revocationTurnsFormat {
+				place.Class = fair.TenantLargeRevocation
+			}
 		}
 		return place
 	}
@@ -193,7 +199,7 @@ func (s *Service) awaitTurn(ctx context.Context, w *write, ticket *fair.Ticket) 
 			}
 		}
 		hurried = factor == 1
-		return s.requestAdmission(ctx, w.cost*factor)
+		return s.requestAdmission(ctx, ticket.Class, w.cost*factor)
 	}
 	err := ticket.AwaitTurn(ctx, ask)
 	if err == nil && hurried && !w.revokes() && s.Cluster.Strained() {
@@ -219,8 +225,13 @@ func (s *Service) awaitShortLine(ctx context.Context, w *write) bool {
 
 // requestAdmission asks the log for a turn for a command of some cost, and returns how soon that begins.
 // It waits for the answer even if the client hangs up, since the turn is taken either way.
-func (s *Service) requestAdmission(ctx context.Context, cost time.Duration) (time.Duration, error) {
-	request, err := proto.Marshal(&nodev1.Command{Author: s.author(ctx), Kind: &nodev1.Command_AdmitNanos{AdmitNanos: int64(cost * admissionFactor)}})
+func (s *Service) requestAdmission(ctx context.Context, class fair.Class, cost time.Duration) (time.Duration, error) {
+	length := int64(cost * admissionFactor)
+	c := &nodev1.Command{Author: s.author(ctx), Kind: &nodev1.Command_AdmitNanos{AdmitNanos: length}}
+	if class == fair.TenantLargeRevocation {
+		c.Kind = &nodev1.Command_AdmitRevocationNanos{AdmitRevocationNanos: length}
+	}
+	request, err := proto.Marshal(c)
 	if err != nil {
 		return 0, err
 	}

@@ -34,6 +34,16 @@ func (q *Queue) Applied(tenant string, logged time.Time, took time.Duration) {
 	m.all = later(m.all, from).Add(took * time.Second / tenantsRate)
 }
 
+// AppliedRevocation is called besides Applied if the command only revoked keys. Large revocations
+// are held back by the time that revocations have taken, and never by that of edits.
+func (q *Queue) AppliedRevocation(logged time.Time, took time.Duration) {
+	l := q.lines[TenantLargeRevocation]
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := time.Now()
+	l.measured.all = later(l.measured.all, now.Add(-max(now.Sub(logged), 0))).Add(took * time.Second / tenantsRate)
+}
+
 // tenantMayWrite returns the time from which a tenant is within its burst.
 func (m *measured) tenantMayWrite(tenant string) time.Time {
 	return m.byTenant[tenant].Add(-timeToEarn(TenantBurst))

@@ -62,3 +62,28 @@ func TestReplayedCommandsHoldNobodyBack(t *testing.T) {
 		c.takesAtMost(t, 2*round, Write{Class: TenantEdit, Flow: "a", Cost: ms})
 	})
 }
+
+func TestLargeRevocationsAreHeldBackByTheirOwnTimeAndNotByEdits(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		wait := func() time.Duration {
+			began := time.Now()
+			ticket, err := c.queues[0].Admit(c.running, Write{TenantLargeRevocation, "a", 50 * ms})
+			if err != nil {
+				t.Fatal(err)
+			}
+			ticket.Done()
+			return time.Since(began)
+		}
+		edit, err := c.queues[0].Admit(c.running, Write{TenantEdit, "b", TenantBurst}) // which fills its window
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer edit.Done()
+		if c.queues[0].Applied("b", time.Now(), 2*time.Second); wait() > 0 {
+			t.Error("a revocation waited for edits")
+		}
+		if c.queues[0].AppliedRevocation(time.Now(), 2*time.Second); wait() < 3*time.Second {
+			t.Error("a revocation went at once, though others had just taken 2 s")
+		}
+	})
+}

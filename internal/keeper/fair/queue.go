@@ -29,6 +29,7 @@ const (
 	TenantRevocation
 	OperatorEdit
 	TenantEdit
+	TenantLargeRevocation
 	classes
 )
 
@@ -56,6 +57,8 @@ var shares = [classes]share{
 	TenantRevocation:   {allowance: 75 * ms, window: 30 * ms, inLog: 30 * ms, leastCharge: ms / 4},
 	OperatorEdit:       {allowance: 150 * ms, window: 510 * ms, inLog: 170 * ms, clusterWide: true},
 	TenantEdit:         {allowance: 75 * ms, window: TenantBurst, inLog: TenantBurst, clusterWide: true, leastCharge: 2 * ms},
+
+	TenantLargeRevocation: {allowance: 25 * ms, window: TenantBurst, inLog: TenantBurst, clusterWide: true, leastCharge: 2 * ms},
 }
 
 const (
@@ -122,7 +125,7 @@ type line struct {
 	admitted  time.Duration        // the part of the window that is taken
 	unspent   *rate.Limiter        // the allowance
 	paidUntil map[string]time.Time // by tenant: when its rate will have earned all that it has been charged
-	measured  measured             // stays empty except in the line of TenantEdit
+	measured  measured             // stays empty except in the lines of TenantEdit and TenantLargeRevocation
 	recheck   *time.Timer          // nil unless it is running
 }
 

@@ -177,6 +177,8 @@ func (t *txn) carryOut(c *nodev1.Command) Result {
 		return t.stagePlan(kind.StagePlan)
 	case *nodev1.Command_AdmitNanos:
 		return t.admit(c.Author, time.Duration(kind.AdmitNanos))
+	case *nodev1.Command_AdmitRevocationNanos:
+		return t.admitRevocation(c.Author, time.Duration(kind.AdmitRevocationNanos))
 	case *nodev1.Command_Quota:
 		return Result{Version: t.head.Version, Granted: t.ledger.Apply(t.ledgerEntry, kind.Quota)}
 	case *nodev1.Command_RaiseFormat:

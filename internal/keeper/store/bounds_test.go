@@ -78,6 +78,22 @@ func TestAdmittedTurnsFollowOneAnother(t *testing.T) {
 	}
 }
 
+func TestARevocationsTurnWaitsForNoEditAndNeitherKindStarvesTheOther(t *testing.T) {
+	const turn = 250 * time.Millisecond
+	r := open(t, vfs.NewMem())
+	edit := func(length time.Duration) time.Duration {
+		return r.saves(&nodev1.Command{Author: &nodev1.Author{Time: r.time}, Kind: &nodev1.Command_AdmitNanos{AdmitNanos: int64(length)}}).Wait
+	}
+	revocation := func() time.Duration {
+		return r.saves(&nodev1.Command{Author: &nodev1.Author{Time: r.time}, Kind: &nodev1.Command_AdmitRevocationNanos{AdmitRevocationNanos: int64(turn)}}).Wait
+	}
+	got := []time.Duration{edit(2 * turn), revocation(), edit(0), revocation(), revocation(), revocation(), edit(turn)}
+	// The revocations leave a gap after each of the first two, which is the edit's time. The last edit waits for all that was given.
+	if want := []time.Duration{0, 0, 3 * turn, 2 * turn, 4 * turn, 5 * turn, 6 * turn}; fmt.Sprint(got) != fmt.Sprint(want) {
+		t.Errorf("the waits were %v; want %v", got, want)
+	}
+}
+
 func TestAReadStopsWhenItsReaderLeaves(t *testing.T) {
 	r := open(t, vfs.NewMem())
 	r.saves(putTenant("a"))

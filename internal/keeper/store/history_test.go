@@ -57,7 +57,7 @@ func TestAnEditOfRulesIsChargedForTheMergeThatItMaySetOff(t *testing.T) {
 func TestTheMeterIsToldOfTenantsCommandsEvenIfTheyAreRefused(t *testing.T) {
 	r := open(t, vfs.NewMem())
 	var told []string
-	r.SetMeter(func(tenant string, _ time.Time, _ time.Duration) { told = append(told, tenant) })
+	r.SetMeter(func(tenant string, _ time.Time, _ time.Duration, _ bool) { told = append(told, tenant) })
 	r.saves(putTenant("t"))
 	r.saves(by(&nodev1.Author{Tenant: "t"}, edit("", `{"putKey":{"id":%q,"tenant":"t"}}`, hexID(1))))
 	r.do(by(&nodev1.Author{Tenant: "u"}, edit("", `{"revokeKey":{"id":%q}}`, hexID(1))))

@@ -39,6 +39,7 @@ type Command struct {
 	//	*Command_Note
 	//	*Command_Quota
 	//	*Command_AdmitNanos
+	//	*Command_AdmitRevocationNanos
 	//	*Command_StagePlan
 	//	*Command_RaiseFormat
 	//	*Command_Usage
@@ -163,6 +164,15 @@ func (x *Command) GetAdmitNanos() int64 {
 	return 0
 }
 
+func (x *Command) GetAdmitRevocationNanos() int64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_AdmitRevocationNanos); ok {
+			return x.AdmitRevocationNanos
+		}
+	}
+	return 0
+}
+
 func (x *Command) GetStagePlan() *v1.Plan {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_StagePlan); ok {
@@ -228,6 +238,11 @@ type Command_AdmitNanos struct {
 	AdmitNanos int64 `protobuf:"varint,9,opt,name=admit_nanos,json=admitNanos,proto3,oneof"`
 }
 
+type Command_AdmitRevocationNanos struct {
+	// The same for a tenant's large revocation, whose turn waits only for others of its kind.
+	AdmitRevocationNanos int64 `protobuf:"varint,170,opt,name=admit_revocation_nanos,json=admitRevocationNanos,proto3,oneof"`
+}
+
 type Command_StagePlan struct {
 	// Gives some of a plan's tenants the accounts that they lack, so that the plan can be put like this. It changes no answer.
 	StagePlan *v1.Plan `protobuf:"bytes,30,opt,name=stage_plan,json=stagePlan,proto3,oneof"`
@@ -257,6 +272,8 @@ func (*Command_Note) isCommand_Kind() {}
 func (*Command_Quota) isCommand_Kind() {}
 
 func (*Command_AdmitNanos) isCommand_Kind() {}
+
+func (*Command_AdmitRevocationNanos) isCommand_Kind() {}
 
 func (*Command_StagePlan) isCommand_Kind() {}
 
@@ -665,6 +682,8 @@ type Head struct {
 	Swept uint64 `protobuf:"varint,9,opt,name=swept,proto3" json:"swept,omitempty"`
 	// The log's time, in Unix nanoseconds, up to which every turn has been given to a costly command.
 	AdmittedUntil int64 `protobuf:"varint,12,opt,name=admitted_until,json=admittedUntil,proto3" json:"admitted_until,omitempty"`
+	// The same, for the turns of tenants' large revocations.
+	RevocationsAdmittedUntil int64 `protobuf:"varint,170,opt,name=revocations_admitted_until,json=revocationsAdmittedUntil,proto3" json:"revocations_admitted_until,omitempty"`
 	// The last entry that gates are told of. It is above `version` if that entry changed only the ledger.
 	FeedIndex uint64 `protobuf:"varint,20,opt,name=feed_index,json=feedIndex,proto3" json:"feed_index,omitempty"`
 	// The log's time at that entry.
@@ -778,6 +797,13 @@ func (x *Head) GetSwept() uint64 {
 func (x *Head) GetAdmittedUntil() int64 {
 	if x != nil {
 		return x.AdmittedUntil
+	}
+	return 0
+}
+
+func (x *Head) GetRevocationsAdmittedUntil() int64 {
+	if x != nil {
+		return x.RevocationsAdmittedUntil
 	}
 	return 0
 }
@@ -1101,7 +1127,7 @@ var File_tollgate_node_v1_command_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1etollgate/node/v1/command.proto\x12\x10tollgate.node.v1\x1a\x1btollgate/node/v1/feed.proto\x1a\x1ctollgate/node/v1/quota.proto\x1a\x1dtollgate/node/v1/replog.proto\x1a\x1dtollgate/node/v1/update.proto\x1a\x1ctollgate/node/v1/usage.proto\x1a\x17tollgate/v1/admin.proto\x1a\x18tollgate/v1/change.proto\"\xd1\x04\n" +
+	"\x1etollgate/node/v1/command.proto\x12\x10tollgate.node.v1\x1a\x1btollgate/node/v1/feed.proto\x1a\x1ctollgate/node/v1/quota.proto\x1a\x1dtollgate/node/v1/replog.proto\x1a\x1dtollgate/node/v1/update.proto\x1a\x1ctollgate/node/v1/usage.proto\x1a\x17tollgate/v1/admin.proto\x1a\x18tollgate/v1/change.proto\"\x8a\x05\n" +
 	"\aCommand\x120\n" +
 	"\x06author\x18\x01 \x01(\v2\x18.tollgate.node.v1.AuthorR\x06author\x12,\n" +
 	"\x04edit\x18\x02 \x01(\v2\x16.tollgate.node.v1.EditH\x00R\x04edit\x122\n" +
@@ -1112,7 +1138,8 @@ const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"\x04note\x18\a \x01(\tH\x00R\x04note\x126\n" +
 	"\x05quota\x18\x14 \x01(\v2\x1e.tollgate.node.v1.QuotaCommandH\x00R\x05quota\x12!\n" +
 	"\vadmit_nanos\x18\t \x01(\x03H\x00R\n" +
-	"admitNanos\x122\n" +
+	"admitNanos\x127\n" +
+	"\x16admit_revocation_nanos\x18\xaa\x01 \x01(\x03H\x00R\x14admitRevocationNanos\x122\n" +
 	"\n" +
 	"stage_plan\x18\x1e \x01(\v2\x11.tollgate.v1.PlanH\x00R\tstagePlan\x12#\n" +
 	"\fraise_format\x18( \x01(\rH\x00R\vraiseFormat\x126\n" +
@@ -1147,7 +1174,7 @@ const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"\x10_previous_digest\"H\n" +
 	"\bNewToken\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12(\n" +
-	"\x05token\x18\x02 \x01(\v2\x12.tollgate.v1.TokenR\x05token\"\xdc\x04\n" +
+	"\x05token\x18\x02 \x01(\v2\x12.tollgate.v1.TokenR\x05token\"\x9b\x05\n" +
 	"\x04Head\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x126\n" +
 	"\bposition\x18\x02 \x01(\v2\x1a.tollgate.node.v1.PositionR\bposition\x12\x18\n" +
@@ -1160,7 +1187,8 @@ const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"generation\x12)\n" +
 	"\x10generation_began\x18\b \x01(\x03R\x0fgenerationBegan\x12\x14\n" +
 	"\x05swept\x18\t \x01(\x04R\x05swept\x12%\n" +
-	"\x0eadmitted_until\x18\f \x01(\x03R\radmittedUntil\x12\x1d\n" +
+	"\x0eadmitted_until\x18\f \x01(\x03R\radmittedUntil\x12=\n" +
+	"\x1arevocations_admitted_until\x18\xaa\x01 \x01(\x03R\x18revocationsAdmittedUntil\x12\x1d\n" +
 	"\n" +
 	"feed_index\x18\x14 \x01(\x04R\tfeedIndex\x12\x1b\n" +
 	"\tfeed_time\x18\x15 \x01(\x03R\bfeedTime\x12\x14\n" +
@@ -1270,6 +1298,7 @@ func file_tollgate_node_v1_command_proto_init() {
 		(*Command_Note)(nil),
 		(*Command_Quota)(nil),
 		(*Command_AdmitNanos)(nil),
+		(*Command_AdmitRevocationNanos)(nil),
 		(*Command_StagePlan)(nil),
 		(*Command_RaiseFormat)(nil),
 		(*Command_Usage)(nil),
