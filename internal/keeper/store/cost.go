@@ -1,7 +1,6 @@
 package store
 
 import (
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -71,7 +70,7 @@ func (v *View) StateCost(command *nodev1.Command, most time.Duration) (cost time
 	if e == nil || v.receiptIn(v.Head, editReceipt(command.Author), e.Id) != nil {
 		return 0 // a repeat must not be refused over the rules that it put itself
 	}
-	cost = v.rotationCost(tenant, e.Changes, most) + v.planCost(e.Changes, most) + v.mergeCost(tenant, e.Changes) + v.undoCost(command.Author, e)
+	cost = v.rotationCost(tenant, e.Changes, most) + v.planCost(e.Changes, most) + v.mergeCost(tenant, e.Changes, most) + v.undoCost(command.Author, e)
 	if cost += v.copyCost(e.Changes, most-cost); cost > most {
 		return cost
 	}
@@ -114,15 +113,24 @@ func (v *View) undoCost(author *nodev1.Author, e *nodev1.Edit) (cost time.Durati
 	return cost
 }
 
-// mergeCost is what gates take if a tenant's edit sets off a merge of its rules. Few edits do, but a keeper cannot
-// tell which, and tenants could arrange for theirs to come together. An operator's edits are spared the charge.
-func (v *View) mergeCost(tenant string, changes []*tollgatev1.Change) time.Duration {
-	if tenant == "" || !slices.ContainsFunc(changes, func(c *tollgatev1.Change) bool { return ruleKind.name(c) != "" }) {
-		return 0
+// mergeCost is what gates take if an edit sets off a merge of the rules of each tenant whose rules it changes. Few edits do, but a
+// keeper cannot tell which, and tenants could arrange for theirs to come together. An operator's edit is spared the
+// charge for its largest, which is under 30 ms, or each small change of a large tenant's rules would have to take a turn.
+func (v *View) mergeCost(onlyTenant string, changes []*tollgatev1.Change, most time.Duration) (cost time.Duration) {
+	seen, spared := map[string]bool{}, time.Duration(0)
+	for _, c := range changes {
+		tenant, _ := Subject(c)
+		if ruleKind.name(c) == "" || seen[tenant] || cost-spared > most {
+			continue
+		}
+		seen[tenant] = true
+		weight, count := v.readNumber(tenantCount{weightKind, tenant}.row()), v.readNumber(tenantCount{ruleKind, tenant}.row())
+		merge := compiler.Weight(weight).MergeTime(int(count))
+		if cost += merge; onlyTenant == "" {
+			spared = max(spared, merge)
+		}
 	}
-	weight, _ := v.get(tenantCount{weightKind, tenant}.row())
-	count, _ := v.get(tenantCount{ruleKind, tenant}.row())
-	return compiler.Weight(numberIn(weight)).MergeTime(int(numberIn(count)))
+	return cost - spared
 }
 
 func times(n int, each time.Duration) time.Duration { return time.Duration(n) * each }
