@@ -113,6 +113,9 @@ func openStore(cfg config.Keeper, logger *slog.Logger) (*store.Store, error) {
 	if err := os.MkdirAll(cfg.Data, 0o700); err != nil {
 		return nil, fmt.Errorf("make the data folder: %w", err)
 	}
+	if err := refuseUnfinishedRestore(cfg); err != nil {
+		return nil, err
+	}
 	return store.Open(vfs.Default, filepath.Join(cfg.Data, stateDir), logger)
 }
 

@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -83,5 +85,21 @@ func TestATenantCannotSpoilAKeyThatIsYetToBePut(t *testing.T) {
 	var r v1.GetKeyResponse
 	if must(t, n.call(root, "GetKey", `{"id":"`+hexID(1)+`"}`, &r)); r.Key.Revoked {
 		t.Error("a stranger has revoked the key")
+	}
+}
+
+// Were all keepers started after that, they would found an empty cluster.
+func TestAKeeperDoesNotStartOnWhatAKilledRestoreLeft(t *testing.T) {
+	n := plan(t, "a/keeper")[0]
+	must(t, os.MkdirAll(filepath.Join(n.cfg.Data, scratchDir), 0o700))
+	state, err := openStore(n.cfg, slog.Default())
+	if err == nil {
+		state.Close()
+	}
+	if err == nil || !strings.Contains(err.Error(), "cut short") {
+		t.Fatalf("the keeper's state opened with %v", err)
+	}
+	if _, err := os.Stat(filepath.Join(n.cfg.Data, stateDir)); err == nil {
+		t.Error("the keeper left a state, over which no backup can be restored")
 	}
 }

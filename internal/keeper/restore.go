@@ -32,6 +32,19 @@ func Restore(cfg config.Keeper, backup io.Reader) (Restored, error) {
 // scratchDir is where, in a data folder, the state of a new history is built.
 const scratchDir = "restoring"
 
+// refuseUnfinishedRestore fails if a restore or a migration was killed before its state was in place. The keeper
+// would take its disk for empty, and with the others, whose disks were emptied for the restore, would found an empty cluster.
+func refuseUnfinishedRestore(cfg config.Keeper) error {
+	scratch := filepath.Join(cfg.Data, scratchDir)
+	if _, err := os.Stat(scratch); err != nil {
+		return nil
+	}
+	if _, err := os.Stat(filepath.Join(cfg.Data, stateDir)); !errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	return fmt.Errorf("a restore or a migration is under way, or was cut short: let it finish, or run it again. If this keeper is to copy another instead, delete %s", scratch)
+}
+
 // A loader fills a store from a backup.
 type loader func(*store.Store, io.Reader, func(*nodev1.Position) *nodev1.Position) (*nodev1.VersionRange, error)
 
