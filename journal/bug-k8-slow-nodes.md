@@ -1,6 +1,6 @@
 # K8: bulk edits on slow nodes made gates stale
 
-**Partly fixed, and open for nodes that are many times slower than the estimates.**
+**Partly fixed, and open for gates that are many times slower than the estimates.**
 
 **How it showed.** The audit's `costly` gave `stale` answers and slow revocations whenever its fifteen nodes were short of cores.
 
@@ -20,7 +20,18 @@ That alone made a new bug. Turns were given up to 12 s ahead, clients hung up fi
 
 **Cost.** A field in keepers' views, which older ones ignore. Large edits and imports go at a third of their pace while any gate is short of lease. That includes a gate in a slow region, and one whose key is stolen.
 
-**What is open.** Edits are spaced out, and none is made smaller. One of the largest size outlasts a lease by itself on nodes that are about four times slower than its estimate.
+**Slow keepers no longer cost a lease.** `TestTenThousandKeysAreRevokedAtOnce` failed on busy cores, with every gate `stale` for 0.6 s. Under the race detector each keeper takes 0.5 s over that edit, and more when it is starved.
+Voters reported an entry as soon as it was committed on their disks, and no keeper could give a proof until it had applied the entry. So the keepers' time came out of every lease. That was so at bea300c too.
+
+Now a voter reports an entry only once it has also applied it (`Replica.pledge`). Acknowledgements go by the same reports, so the 2 s begin later, and proofs go on meanwhile. A keeper that is slower than the majority still gives none for the difference.
+The real commit index goes in a new field, for fetching and for recovery. A keeper of bea300c ignores that field, and uses the lower number for both proofs and acknowledgements, which is as safe.
+
+`TestProofsGoOnWhileEveryKeeperAppliesACostlyEntry` fails without this. We also ran the test that had failed, unchanged, on eight cores with fourteen busy loops, and both builds side by side.
+Before the fix it failed, and gates lost their leases 21 times in two runs. After it both runs passed, and no gate lost its lease.
+
+**That costs** the time that the other voters take to apply a change, before it is acknowledged. They do so while they write the commit index, so an ordinary change does not wait. A voter whose state has stalled no longer helps to acknowledge anything.
+
+**What is open.** Edits are spaced out, and none is made smaller. One of the largest size outlasts a lease by itself at a gate that is many times slower than its estimate. That gate must then refuse, since the edit has been acknowledged.
 `TestAnEditThatWouldOutlastAGatesLeaseIsNotSaved` shows that such an edit is still saved, and is expected to fail. A keeper could refuse large edits as too large while leases are low. We did not build that: the first edit would still pass,
 and the same request would be valid at one moment and not at the next. A cure needs a setting for the largest edit, or nodes that measure their own speed when they start.
 

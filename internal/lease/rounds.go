@@ -34,8 +34,8 @@ func (v Voters) Reached(value func(voter uint64) int64) int64 {
 // Rounds is a keeper's half of a proof, which needs no leader.
 //
 // A round is named by the keeper's monotonic time as it began. Each voter answers the latest round
-// it has seen with the commit index on its disk. A change is acknowledged only once a majority has
-// it committed on disk, and two majorities meet. So when a majority has answered a round with
+// it has seen with an index that is committed on its disk. A change is acknowledged only once a majority has
+// named an index that covers it, and two majorities meet. So when a majority has answered a round with
 // indexes that the keeper has applied, it has applied every change acknowledged before that round.
 //
 // Asking which answers are covered, in place of waiting for the highest of the first majority, has
@@ -48,7 +48,7 @@ type Rounds struct {
 	answers map[uint64][]Answer // for each voter, with rising rounds
 }
 
-// An Answer says that, some time after Round began, Commit was the index on a voter's disk.
+// An Answer says that, some time after Round began, Commit was the highest index that a voter had named.
 type Answer struct {
 	Round  time.Duration
 	Commit uint64
