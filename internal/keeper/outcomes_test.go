@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -101,5 +102,29 @@ func TestAKeeperDoesNotStartOnWhatAKilledRestoreLeft(t *testing.T) {
 	}
 	if _, err := os.Stat(filepath.Join(n.cfg.Data, stateDir)); err == nil {
 		t.Error("the keeper left a state, over which no backup can be restored")
+	}
+}
+
+func TestOnlyAnOperatorIsToldWhichKeeperIsUnavailable(t *testing.T) {
+	nodes := up(plan(t, three...)...)
+	n := nodes[0]
+	token := n.tenant("t")
+	must(t, n.call(token, "ListKeys", `{}`, nil)) // so that its proof is fresh
+	nodes[1].stop()
+	nodes[2].stop()
+	var asking sync.WaitGroup
+	ask := func(token, method, body string, named bool) {
+		asking.Go(func() {
+			err := n.call(token, method, body, nil)
+			if err == nil || !strings.Contains(err.Error(), "503") || strings.Contains(err.Error(), n.cfg.Name) != named {
+				t.Errorf("%s, where the keeper is to be named: %v: %v", method, named, err)
+			}
+		})
+	}
+	for range 2 { // by the second time, the keeper can no longer check a named token
+		ask(token, "ListKeys", `{}`, false)
+		ask(token, "Apply", changes(`{"putKey":{"id":%q,"tenant":"t"}}`, hexID(1)), false)
+		ask(root, "ListKeys", `{}`, true)
+		asking.Wait()
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/hex"
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -214,6 +215,24 @@ func (who caller) tenantToRead(tenant string) (string, error) {
 		return "", forbidden("%s may read only tenant %q", who.actor, who.tenant)
 	}
 	return who.tenant, nil
+}
+
+// withholdName takes this keeper's name out of an error, unless the caller is known to be an operator. The name
+// tells of a region and a node. Only errors of unavailability give it, and others may quote what the caller sent.
+func (s *Service) withholdName(who caller, err error) error {
+	e, ok := errors.AsType[*connect.Error](err)
+	if isOperator := who.actor != "" && who.role != roleTenant; isOperator || !ok || e.Code() != connect.CodeUnavailable {
+		return err
+	}
+	return failure(e.Code(), "%s", strings.ReplaceAll(e.Message(), s.Keeper.Name, "this keeper"))
+}
+
+// withholdingName is the interceptor that calls withholdName.
+func (s *Service) withholdingName(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
+		res, err := next(ctx, req)
+		return res, s.withholdName(callerOf(ctx), err)
+	}
 }
 
 // maySee reports whether the caller may know of a key.

@@ -110,7 +110,7 @@ func (s *Service) handler(authorize func(*http.Request) (caller, error)) http.Ha
 			err = invalid("too large: the request has %d bytes, and at most %d are read; send the changes in parts", r.ContentLength, most)
 		}
 		if err != nil {
-			refusals.Write(w, r, err)
+			refusals.Write(w, r, s.withholdName(who, err))
 			return
 		}
 		switch r.Header.Get("Content-Type") {
@@ -121,7 +121,7 @@ func (s *Service) handler(authorize func(*http.Request) (caller, error)) http.Ha
 		if who.role != roleAdmin { // an import has no bound on its size or its time, and only an admin may send one
 			var finished func()
 			if who.doneReading, finished, err = s.awaitCapacity(r, who); err != nil {
-				refusals.Write(w, r, err)
+				refusals.Write(w, r, s.withholdName(who, err))
 				return
 			}
 			defer finished()
@@ -148,6 +148,7 @@ func (s *Service) apiUpTo(most int64) http.Handler {
 		connect.WithReadMaxBytes(int(most)), connect.WithCompressMinBytes(maxAdminRequest),
 		connect.WithInterceptors(
 			connect.UnaryInterceptorFunc(s.measure),
+			connect.UnaryInterceptorFunc(s.withholdingName),
 			connect.UnaryInterceptorFunc(s.retryAfterShutdown),
 			connect.UnaryInterceptorFunc(s.reauthorizing),
 		))
