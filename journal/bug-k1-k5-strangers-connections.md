@@ -1,6 +1,6 @@
 # K1 and K5: a stranger's connections kept nodes and operators out
 
-K1 is fixed. K5 is fixed for silent connections from any address, and for floods that can be told from the operator. It is open for one that is just like the operator: see the last paragraph.
+K1 is fixed. K5 is fixed for silent connections from any address, for floods that can be told from the operator, and for the `tollgate` command with the cluster's `ca.pem`. It is open for other clients under a flood that is just like them: see "What remains".
 
 **How it showed.** Under 20,000 silent connections a second, a restarted keeper never rejoined (K1), and an operator 100 ms away could not revoke a key (K5).
 
@@ -15,12 +15,15 @@ releases those in no order, and `TestSilentConnectionsLockNoOperatorOut` holds t
 A node also *knocks*: its TLS hello offers one more protocol, which is a hash of the authority's certificate. No handshake sends that certificate, so a stranger cannot copy the knock without `ca.pem` or a tap.
 Handshakes that knock wait in a limiter of their own, where not even whole hellos from the same address can push them out. Older releases pass over the knock, and are served without one.
 
+The `tollgate` command knocks at the admin port in the same way, if it is given `ca.pem`. Its word is another hash, so a tap on an operator's network does not give away the nodes' knock.
+`TestAFloodOfHellosDoesNotPushOutACommandThatHasTheAuthority` failed before. It costs a second limiter, so the port may hold 2,048 connections that have shown no token.
+
 **Tests.** `TestStrangersJustLikeANodeCannotPushOutItsHandshake` shows the knock, and `TestAFloodFromAnOperatorsOwnAddressDoesNotPushItOut` the real admin port. `TestAFloodPushesOutOnlyItsOwnConnections` has nine floods: from one address, from whole networks, from everywhere, and from the peer's own address.
 
 **Cost.** A new connection takes a few more allocations, and one that is pushed out takes a system call. Other systems than Linux go by addresses alone.
 
-**What remains.** Operators and callers have no knock. Thousands of whole TLS hellos a second from such a peer's own address still push it out. So do those from everywhere, if the port has not seen the peer's address since its node started.
-Nothing in a first flight tells such a stranger from an operator, and `TestAFloodThatIsJustLikeAnOperatorDoesNotPushItOut` is expected to fail.
+**What remains.** Callers of a gate, other clients of the admin API, and anybody who uses plain HTTP have no knock. Thousands of whole TLS hellos a second from such a peer's own address still push it out. So do those from everywhere, if the port has not seen the peer's address since its node started.
+Nothing in a first flight tells such a stranger from them, so a port with bounded memory must close some of each, and `TestAFloodThatIsJustLikeAnOperatorDoesNotPushItOut` is expected to fail.
 We considered closing connections at random, and sparing the young ones. Each lets only a small part of the honest ones through such a flood, and the first loses some to floods that now cost none. At any port, a flood that outruns the processor fills the kernel's queue, and delays everybody.
 
 **A second reader** read the limiter for a flood that ranks above an honest peer, a loop that does not end and a cycle of locks, and found none. What remains is as stated above.

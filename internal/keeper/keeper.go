@@ -81,7 +81,7 @@ func Run(ctx context.Context, cfg config.Keeper, logger *slog.Logger, pages http
 		return fmt.Errorf("listen for other nodes: %w", err)
 	}
 	defer nodes.Close()
-	operators, err := admin.Listen(cfg, k.certs.Public())
+	operators, err := admin.Listen(cfg, k.certs.Public(), k.creds.HearsOperator)
 	if err != nil {
 		return err
 	}

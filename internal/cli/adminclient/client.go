@@ -20,6 +20,7 @@ import (
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/api/tollgate/v1/tollgatev1connect"
 	"github.com/tollgate/tollgate/internal/sys/clock"
+	"github.com/tollgate/tollgate/internal/wire/pki"
 )
 
 // API is the admin API of one keeper.
@@ -84,7 +85,7 @@ func newTransport(ca string) (*http.Transport, error) {
 	if err != nil || !roots.AppendCertsFromPEM(pem) {
 		return nil, errors.Join(fmt.Errorf("cannot trust %s: it should hold PEM certificates", ca), err)
 	}
-	t.TLSClientConfig = &tls.Config{RootCAs: roots}
+	t.TLSClientConfig = &tls.Config{RootCAs: roots, NextProtos: append([]string{"h2"}, pki.OperatorKnocks(pem)...)}
 	return t, nil
 }
 

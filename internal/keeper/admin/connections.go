@@ -37,6 +37,7 @@ type listener struct {
 	net.Listener
 	secure     *tls.Config       // nil for plain HTTP
 	strangers  handshake.Limiter // holds the connections that have shown no valid token
+	knocked    handshake.Limiter // holds those of them that knocked, where no stranger who cannot knock pushes them out
 	handshakes handshake.Turns
 	turns      *fair.Pool // see connection.Read
 	unsent     unsentAnswers
@@ -60,7 +61,7 @@ type connection struct {
 	caller atomic.Pointer[string]
 
 	// listener.mu guards these.
-	leaveLimiter func() // takes it out of listener.strangers; nil unless it is there
+	leaveLimiter func() // takes it out of listener.strangers or listener.knocked; nil unless it is in one
 	releaseToken func() // ends its reliance on the token of its latest request; nil unless that one can end
 }
 
@@ -113,7 +114,7 @@ func (l *listener) Accept() (net.Conn, error) {
 func (c *connection) Read(p []byte) (int, error) {
 	if server := c.unstarted; server != nil {
 		c.unstarted = nil
-		_ = server.Complete(context.Background()) // the next line returns any failure
+		_ = server.Complete(withConnection(context.Background(), c)) // the next line returns any failure
 	}
 	n, err := c.Conn.Read(p)
 	if notTLS, ok := errors.AsType[tls.RecordHeaderError](err); ok && notTLS.Conn != nil {
@@ -163,10 +164,26 @@ func withConnection(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, connectionKey{}, conn)
 }
 
+// setApart moves the connection of a handshake to the limiter of those that have knocked.
+func setApart(ctx context.Context) {
+	c, ok := ctx.Value(connectionKey{}).(*connection)
+	if !ok {
+		return
+	}
+	l := c.listener
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if c.leaveLimiter != nil && c.socket.open.Err() == nil {
+		c.leaveLimiter()
+		c.leaveLimiter = l.knocked.Enter(c.socket)
+	}
+}
+
 // claimConnection notes that a request's connection has shown a caller's valid token. The token is nil if it cannot end.
 func claimConnection(ctx context.Context, who caller, token *mortal) {
 	if c, ok := ctx.Value(connectionKey{}).(*connection); ok {
 		c.listener.strangers.Remember(c.socket)
+		c.listener.knocked.Remember(c.socket)
 		c.listener.assign(ctx, c, who, token)
 	}
 }

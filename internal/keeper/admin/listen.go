@@ -14,13 +14,20 @@ import (
 )
 
 // Listen opens the admin address. Tokens cross it, so beyond loopback it takes TLS or a waiver.
-func Listen(cfg config.Keeper, secure *tls.Config) (net.Listener, error) {
+// knocks reports whether the protocols of a hello show that its sender has the authority's certificate.
+func Listen(cfg config.Keeper, secure *tls.Config, knocks func(protocols []string) bool) (net.Listener, error) {
 	address, err := net.ResolveTCPAddr("tcp", cfg.Admin)
 	if err != nil {
 		return nil, fmt.Errorf("admin: %w", err)
 	}
 	if secure != nil {
 		secure.NextProtos = []string{"h2", "http/1.1"}
+		secure.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			if knocks(hello.SupportedProtos) {
+				setApart(hello.Context())
+			}
+			return nil, nil
+		}
 	} else if !address.IP.IsLoopback() && !cfg.Plaintext {
 		return nil, fmt.Errorf("admin: %s is beyond loopback, and tokens would cross the network in the clear: set admin_tls, or plaintext: true", cfg.Admin)
 	}

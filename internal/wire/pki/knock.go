@@ -30,3 +30,23 @@ func (c *Credentials) Knock() string { return knockOf(c.files.Load().authority.R
 func (c *Credentials) HearsKnock(protocols []string) bool {
 	return slices.ContainsFunc(c.files.Load().knocks, func(knock string) bool { return slices.Contains(protocols, knock) })
 }
+
+// An operator knocks at the admin port with another word, since its hello may cross networks that no node's does.
+func operatorKnock(knock string) string {
+	return fmt.Sprintf("tollgate/operator/%.16x", sha256.Sum256([]byte(knock)))
+}
+
+// OperatorKnocks returns the words that an operator who trusts some authorities offers. It goes by the first few, so that a hello stays short.
+func OperatorKnocks(rootsPEM []byte) (words []string) {
+	const few = 4
+	knocks := knocksOf(rootsPEM)
+	for _, knock := range knocks[:min(len(knocks), few)] {
+		words = append(words, operatorKnock(knock))
+	}
+	return words
+}
+
+// HearsOperator is HearsKnock for the admin port.
+func (c *Credentials) HearsOperator(protocols []string) bool {
+	return slices.ContainsFunc(c.files.Load().knocks, func(knock string) bool { return slices.Contains(protocols, operatorKnock(knock)) })
+}
