@@ -11,8 +11,9 @@ import (
 // is then in debt, and the other gates have that much too many units. So the debtor collects its debt from them (package holder).
 //
 // A gate that is dead or silent collects nothing. So each gate at once withholds a part of the units that it has received
-// from others, in proportion to the lowering. What is not withheld then adds up to no more than the new limit. Debts are paid
-// from withheld units first, and the rest are released once every gate has had time to collect.
+// from others: as large a part as any giver's own source has shrunk by. What is not withheld then adds up to no more than the new limit.
+// Debts are paid from withheld units first, and the rest are released once every gate has had time to collect.
+// Until then a withheld unit stays withheld wherever it is sent, and so is one that was on its way during the lowering.
 //
 // All this only moves units or holds them back, so it cannot make a window pass the highest limit that it has had.
 
@@ -44,7 +45,7 @@ func (t *Table) followEdit(a *account, before int64) {
 		all := b.units + held.withheld
 		if a.limit < before {
 			received := max(b.units+b.spent-b.issued, 0)
-			b.units = min(all, max(b.units-received+partOf(received, a.limit, before), 0))
+			b.units = min(all, max(b.units-received+t.deal.Load().Shrink(&a.terms, a.period.Window(b.number), before, received), 0))
 			held.withheldUnder = max(held.withheldUnder, before)
 		} else if a.limit >= held.withheldUnder {
 			b.units = all
@@ -77,6 +78,31 @@ func (t *Table) Release(id uint32, w ledger.Window, most int64) {
 	})
 }
 
+// Withhold takes up to so many units, which have just been received, out of a window's balance. They are withheld for
+// a lowering from the limit under, so nothing is if that has been undone. Those that have paid a debt are no longer there to take.
+func (t *Table) Withhold(id uint32, w ledger.Window, most, under int64) (some bool) {
+	t.withBalance(id, w, func(a *account, b *balance) {
+		if units := min(most, b.units); units > 0 && a.limit < under && t.settles(a) {
+			if held := a.editAward(b.number); held != nil {
+				held.withheld, held.withheldUnder = min(held.withheld+units, mostUnits), max(held.withheldUnder, under)
+				b.units, some = b.units-units, true
+			}
+		}
+	})
+	return some
+}
+
+// WithdrawWithheld is Withdraw, for withheld units. It also returns the limit that they are withheld under.
+func (t *Table) WithdrawWithheld(id uint32, w ledger.Window, most int64) (units, under int64) {
+	t.withBalance(id, w, func(a *account, b *balance) {
+		if units = max(min(most, a.awardOf(b.number).withheld), 0); units > 0 {
+			held := a.editAward(b.number)
+			held.withheld, under = held.withheld-units, held.withheldUnder
+		}
+	})
+	return units, under
+}
+
 // roundsDraws reports whether a lowering has shrunk the gate's draws to an amount that is not whole.
 func (t *Table) roundsDraws(a *account, b *balance) bool {
 	units, w := a.awardOf(b.number).units, a.period.Window(b.number)
@@ -90,6 +116,12 @@ func (t *Table) roundsDraws(a *account, b *balance) bool {
 	}
 	hi, lo := bits.Mul64(uint64(units), uint64(reserve))
 	return bits.Rem64(hi, lo, uint64(drawn)) != 0
+}
+
+// HasFraction reports whether ResignDraws would pass anything on.
+func (t *Table) HasFraction(id uint32, w ledger.Window) (has bool) {
+	t.withBalance(id, w, func(a *account, b *balance) { has = b.units >= 0 && t.roundsDraws(a, b) })
+	return has
 }
 
 // ResignDraws is Resign for the gate's draws alone, if those are rounded down. The gate keeps the units that it has had of them.

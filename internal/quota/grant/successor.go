@@ -55,6 +55,7 @@ func (t *Table) Resign(id uint32, w ledger.Window) (h Handoff) {
 		}
 		if h != (Handoff{}) {
 			a.resigned = b.number
+			b.units += debt // or units that are still on their way would pay it a second time
 		}
 	})
 	return h

@@ -64,11 +64,8 @@ func (h *Holder) settle(terms *ledger.Account) {
 
 // gatherDraws passes the gate's draws to the one gate that gathers them, if a lowering has left them a fraction of a unit.
 func (h *Holder) gatherDraws(terms *ledger.Account, w ledger.Window) {
-	if len(h.regions) == 0 {
-		return
-	}
-	to := h.roster.Holder(h.regions[int(terms.ID)%len(h.regions)], terms.Shard)
-	if to.Incarnation == h.me.Incarnation || h.overdue(to) {
+	to := h.gatherer(terms)
+	if to == nil || h.overdue(to) {
 		return
 	}
 	if handoff := h.table.ResignDraws(terms.ID, w); handoff.Drawn > 0 {
@@ -76,6 +73,16 @@ func (h *Holder) gatherDraws(terms *ledger.Account, w ledger.Window) {
 		m.flags = staying
 		h.send(to, m, w, 0)
 	}
+}
+
+// gatherer returns the gate that gathers an account's draws, or nil if that is this one.
+func (h *Holder) gatherer(terms *ledger.Account) *ledger.Gate {
+	if len(h.regions) > 0 {
+		if g := h.roster.Holder(h.regions[int(terms.ID)%len(h.regions)], terms.Shard); g.Incarnation != h.me.Incarnation {
+			return g
+		}
+	}
+	return nil
 }
 
 // allHaveCollected reports whether every gate that may be in debt in a window is there to collect.
@@ -116,10 +123,43 @@ func (h *Holder) payDebt(debtor *ledger.Gate, terms *ledger.Account, w ledger.Wi
 	if debtor == nil || debt <= 0 || holding.Units+holding.Withheld <= 0 || terms.Bucket.Burst != 0 || h.overdue(debtor) {
 		return
 	}
-	h.table.Release(terms.ID, w, debt)
 	h.send(debtor, message{kind: gift, account: terms.ID}, w, debt)
 	if debt > holding.Withheld {
 		h.announceUnits(terms, w)
+	}
+}
+
+// load takes up to so many units out of the gate's balance, for a message. A hand-over or a gift takes withheld units first.
+func (h *Holder) load(m *message, w ledger.Window, most int64) {
+	terms := h.table.Terms(m.account)
+	if terms == nil || terms.Period <= 1 || h.table.Deal().InFormat7() {
+		m.units = h.table.Withdraw(m.account, w, most)
+		return
+	}
+	if m.kind == handover || m.kind == gift {
+		m.withheld, m.withheldUnder = h.table.WithdrawWithheld(m.account, w, most)
+	}
+	if m.units = m.withheld + h.table.Withdraw(m.account, w, most-m.withheld); m.units > 0 && terms.Period > ledger.ShortPeriod {
+		m.limit = terms.Limit
+	}
+}
+
+// withholdReceived is called when a message's units are in the table. It withholds those that the sender did, and those
+// that it would have had to if it had heard of a lowering.
+func (h *Holder) withholdReceived(terms *ledger.Account, w ledger.Window, m *message) {
+	if terms.Bucket.Burst != 0 {
+		return
+	}
+	most, under := min(m.withheld, m.units), m.withheldUnder
+	if m.limit > terms.Limit {
+		received := m.units
+		if m.kind == handover { // its own opening shrinks here
+			received = max(m.units+m.spent-m.handoff().Issued, most)
+		}
+		most, under = min(received, m.units), max(under, m.limit)
+	}
+	if most > 0 && h.table.Withhold(terms.ID, w, most, under) || m.kind == handover {
+		h.beginSettling(terms.ID)
 	}
 }
 
@@ -145,6 +185,9 @@ func (h *Holder) announceUnits(terms *ledger.Account, w ledger.Window) {
 
 // hidesUnits reports whether the gate has units of a window that no holder counts, and that may yet be spent.
 func (h *Holder) hidesUnits(terms *ledger.Account, w ledger.Window) bool {
-	return h.sending(terms.ID) ||
-		h.accounts[terms.ID].timed[settleTimer] && h.table.Holding(terms.ID, w).Withheld > 0 && !h.withholdsForGood(terms, w)
+	if h.sending(terms.ID) {
+		return true
+	}
+	return h.accounts[terms.ID].timed[settleTimer] &&
+		(h.table.Holding(terms.ID, w).Withheld > 0 && !h.withholdsForGood(terms, w) || h.table.HasFraction(terms.ID, w) && h.gatherer(terms) != nil)
 }

@@ -78,7 +78,9 @@ type Holder struct {
 	collects    int
 	sweepFrom   uint32 // the next account that sweep is to look at; zero if it has nothing to do
 
-	handedOver uint32 // the accounts with IDs below this have been handed over
+	// Until inheritingUntil, an order may have been sent before its holder knew of a hand-over that this gate has had.
+	inheritingUntil time.Duration
+	handedOver      uint32 // the accounts with IDs below this have been handed over
 
 	tally affinity.Tally
 	mail
@@ -90,6 +92,7 @@ type neighbour struct {
 	gate    *ledger.Gate
 	listed  bool // it is in the latest roster, and is not leaving
 	leaving bool // it has said that it has had its last call, and is sent no units
+	left    bool // it has at some time said so, and what it has spent is for its successor to report
 	linked  bool // messages can be sent to it
 	// awaited is when it was first sent something that it has not answered, or zero. If answerWithin passes,
 	// the holder manages without it until avoidUntil. Any frame from it clears both.
@@ -138,6 +141,9 @@ func (h *Holder) Apply(u *nodev1.LedgerUpdate, now clock.Instant) {
 	epoch := h.table.Deal().Epoch
 	for _, row := range u.Accounts {
 		terms := h.table.Terms(row.Id)
+		if terms != nil && (terms.Limit != row.Limit || u.Epoch != nil) {
+			h.accounts[row.Id].settled = 0
+		}
 		if terms == nil || h.accounts[row.Id].share == nil {
 			continue
 		}
@@ -169,7 +175,9 @@ func (h *Holder) Apply(u *nodev1.LedgerUpdate, now clock.Instant) {
 		h.rosterNews++
 	}
 	for _, row := range u.Accounts {
-		h.beginSettling(row.Id)
+		if !h.accounts[row.Id].timed[settleTimer] { // to begin again at each draw or change of weights might never end
+			h.beginSettling(row.Id)
+		}
 		if n := len(row.Standings); n > 0 && h.time().Sub(ledger.Time(row.Standings[n-1].From)) < time.Minute {
 			h.watchSurplus(row.Id)
 		}
@@ -284,7 +292,7 @@ func (h *Holder) SetLink(incarnation uint64, linked, leaving bool) {
 		h.generation++
 	}
 	if n := h.neighbour(incarnation); n != nil && n != h.neighbours[self] {
-		n.linked, n.leaving = linked, leaving
+		n.linked, n.leaving, n.left = linked, leaving, n.left || leaving
 		n.listed = n.listed && !leaving
 		h.dropGoneNeighbours()
 	}
@@ -402,6 +410,10 @@ func (h *Holder) attend(id uint32) {
 func (h *Holder) runTimer(kind timerKind, id uint32) {
 	h.accounts[id].timed[kind] = false
 	terms := h.table.Terms(id)
+	if terms != nil && h.me == nil && kind == settleTimer {
+		h.schedule(kind, id) // a hand-over can come before the roster that lists this gate
+		return
+	}
 	if terms == nil || h.me == nil {
 		h.table.Sleep(id)
 		return

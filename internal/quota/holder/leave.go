@@ -96,11 +96,8 @@ func (h *Holder) HandOver(from uint32, now clock.Instant) (next uint32) {
 		}
 		open := terms.Period.At(h.time())
 		for _, w := range []ledger.Window{open, terms.Period.At(open.End)} {
-			if !h.withholdsForGood(terms, w) {
-				h.table.Release(next, w, math.MaxInt64)
-			}
 			handoff := h.table.Resign(next, w)
-			if holding := h.table.Holding(next, w); holding.Units > 0 || holding.Spent != 0 || handoff != (grant.Handoff{}) {
+			if holding := h.table.Holding(next, w); holding.Units > 0 || holding.Withheld > 0 || holding.Spent != 0 || handoff != (grant.Handoff{}) {
 				h.leaveToSuccessor(terms, w, handoverOf(next, w, holding.Spent, handoff), &deposit)
 			}
 		}
@@ -115,7 +112,7 @@ func (h *Holder) leaveToSuccessor(terms *ledger.Account, w ledger.Window, m mess
 	if holder := h.holderOf(terms); holder != h.neighbours[self] {
 		h.send(holder.gate, m, w, math.MaxInt64)
 	} else {
-		m.units = h.table.Withdraw(terms.ID, w, math.MaxInt64)
+		h.load(&m, w, math.MaxInt64)
 		deposit.add(&m)
 	}
 }
@@ -152,15 +149,26 @@ func (h *Holder) Farewell() *nodev1.QuotaCommand {
 
 // takeHandover brings the holder's view up to date with units that it has been left. from is nil unless a neighbour is stopping.
 func (h *Holder) takeHandover(from *neighbour, terms *ledger.Account, w ledger.Window) {
-	h.beginSettling(terms.ID)
+	if from != nil {
+		h.inheritingUntil = h.now.Mono + followUp
+	}
 	if holder := h.holderOf(terms); holder != h.neighbours[self] {
 		h.report(holder, terms, w, 0)
 	} else if s := h.accounts[terms.ID].share; s != nil && from != nil {
 		if place, ok := h.placeOf(h.shareOf(terms), w); ok {
-			s.gates[slices.Index(h.neighbours, from)].windows[place] = gateWindow{heardAt: h.moment()}
+			s.gates[slices.Index(h.neighbours, from)].windows[place] = gateWindow{heardAt: h.moment(), stamp: h.stamp(terms, w)}
 		}
 	}
 	h.wake(terms.ID, w)
+}
+
+// forgetSpendingOfLeavers forgets what the gates that are stopping have spent. Their successors may report it at any moment, and it would count twice.
+func (h *Holder) forgetSpendingOfLeavers(s *shareView, place int) {
+	for i, n := range h.neighbours {
+		if n.left || i == self && s.terms.ID < h.handedOver {
+			s.gates[i].windows[place].spent = 0
+		}
+	}
 }
 
 // forgetSpendingOfAbsent is called with every deposit that is delivered, to whichever gate. A deposit says what its gate had

@@ -40,9 +40,12 @@ func (h *Holder) takeReport(from *neighbour, terms *ledger.Account, w ledger.Win
 	if crossed {
 		v.has = max(v.has-m.units, 0)
 		v.recalled = v.recalled && m.units == 0
+		if m.stamp == 0 {
+			v.stamp = 0 // it has units, whatever it said before
+		}
 	} else {
 		g.serial = m.serial
-		v.has, v.heardAt = m.has, h.moment()
+		v.has, v.heardAt, v.stamp = m.has, h.moment(), m.stamp
 		v.need = max(v.need, m.want)
 		v.recalled = false
 	}
@@ -58,6 +61,9 @@ func (h *Holder) order(s *shareView, i int, w ledger.Window, place int, m messag
 	m.kind, m.account = order, s.terms.ID
 	m.serial = g.serial
 	m.spent = spent - g.windows[place].spent + s.spentAbroad(place)
+	if m.flags&reached != 0 {
+		m.stamp = h.stamp(s.terms, w)
+	}
 	if s.terms.Bucket.Burst != 0 {
 		m.has = h.table.Estimate(s.terms.ID, w)
 	}

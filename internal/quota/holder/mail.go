@@ -80,7 +80,7 @@ func (in *inbox) admit(sequence uint64) bool {
 func (h *Holder) send(to *ledger.Gate, m message, w ledger.Window, units int64) int64 {
 	m.end = w.End
 	if units > 0 && (m.kind == handover || !h.overdue(to)) {
-		m.units = h.table.Withdraw(m.account, w, units)
+		h.load(&m, w, units)
 		if m.kind != handover && m.kind != gift {
 			m.room = h.table.LendRoom(m.account, w, m.units)
 		}
@@ -297,6 +297,9 @@ func (h *Holder) receive(from *ledger.Gate, messages []byte, most int) {
 			}
 		} else if m.units > 0 {
 			h.table.Receive(m.account, w, m.units, 0, h.now)
+		}
+		if h.withholdReceived(terms, w, m); m.units > 0 || m.kind == report && m.has >= terms.Cost {
+			h.accounts[m.account].share.noteGain()
 		}
 		if h.me == nil {
 			continue

@@ -131,8 +131,12 @@ func (h *Holder) reportAndReturn(holder *neighbour, terms *ledger.Account, w led
 	if h.hidesUnits(terms, w) {
 		state = unsettled
 	}
+	var stamp ledger.Stamp
+	if holding.Units-units < terms.Cost {
+		stamp = h.stamp(terms, w)
+	}
 	h.send(holder.gate, message{
-		kind: report, flags: state, account: terms.ID, has: holding.Units - units, spent: holding.Spent,
+		kind: report, flags: state, stamp: stamp, account: terms.ID, has: holding.Units - units, spent: holding.Spent,
 		want: need + max(-holding.Units, 0), serial: account.serial, demand: account.told,
 	}, w, units)
 }
@@ -140,7 +144,10 @@ func (h *Holder) reportAndReturn(holder *neighbour, terms *ledger.Account, w led
 // takeOrder does as the holder asks. The order's units, if it brought any, are already in the table.
 func (h *Holder) takeOrder(from *neighbour, terms *ledger.Account, w ledger.Window, m *message) {
 	h.accounts[terms.ID].serial = m.serial
-	advice := grant.Advice{Elsewhere: m.spent, Reached: m.flags&reached != 0, InBucket: m.has}
+	advice := grant.Advice{Elsewhere: m.spent, Reached: m.flags&reached != 0 && m.stamp == h.stamp(terms, w), InBucket: m.has}
+	if h.now.Mono < h.inheritingUntil && terms.Period > 1 {
+		advice.Elsewhere = 0
+	}
 	if m.flags&dry != 0 {
 		advice.DryUntil = h.now.Mono + dryFor
 	}

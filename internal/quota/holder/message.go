@@ -70,9 +70,12 @@ type message struct {
 	has    int64        // what the sender, or its region, has left after that; in an order, what a whole bucket is likely to have
 	spent  int64        // in an order, what other gates have spent
 	want   int64        // units asked for; each kind says of whom
-	serial int64        // counts a holder's orders to a gate; a report names the last that the gate had
+	serial int64        // counts a holder's orders to a gate; a report names the last that the gate had; in a dry reply, see noteGain
 	seats  ledger.Seats // of a handover, in format 8
-	demand tuning.Demand
+	// withheld is how many of units the sender withheld, since a lowering from withheldUnder. limit is the one that it knew as it gave the units up.
+	withheld, withheldUnder, limit int64
+	stamp                          ledger.Stamp // of the sender's ledger, if the message says that a gate, a region or the window has no units
+	demand                         tuning.Demand
 }
 
 // handoverOf returns the message, as yet without units, by which a gate that stops passes on a window.
@@ -117,9 +120,13 @@ const (
 	freshField
 	freshForField
 	roomField
-	firstSeatsField // this and the next two are new in format 8, and are zero before
+	firstSeatsField // this and the rest are new in format 8, and are zero before
 	secondSeatsField
 	thirdSeatsField
+	stampField
+	limitField
+	withheldField
+	withheldUnderField
 
 	fieldCount
 )
@@ -144,24 +151,28 @@ func (m *message) fields() [fieldCount]int64 {
 		flags |= established
 	}
 	return [fieldCount]int64{
-		hasField:         m.has,
-		spentField:       m.spent,
-		steadyField:      pack(d.Steady, fine),
-		midField:         pack(d.Mid, coarse),
-		fastField:        pack(d.Fast, coarse),
-		idleField:        pack(d.Idle, coarse),
-		flagsField:       int64(flags),
-		wantField:        m.want,
-		unitsField:       m.units,
-		excessField:      pack(d.Excess, coarse),
-		backlogField:     int64(d.Backlog),
-		serialField:      m.serial,
-		freshField:       int64(d.Fresh),
-		freshForField:    pack(d.FreshFor, fine),
-		roomField:        m.room,
-		firstSeatsField:  m.seats[0],
-		secondSeatsField: m.seats[1],
-		thirdSeatsField:  m.seats[2],
+		hasField:           m.has,
+		spentField:         m.spent,
+		steadyField:        pack(d.Steady, fine),
+		midField:           pack(d.Mid, coarse),
+		fastField:          pack(d.Fast, coarse),
+		idleField:          pack(d.Idle, coarse),
+		flagsField:         int64(flags),
+		wantField:          m.want,
+		unitsField:         m.units,
+		excessField:        pack(d.Excess, coarse),
+		backlogField:       int64(d.Backlog),
+		serialField:        m.serial,
+		freshField:         int64(d.Fresh),
+		freshForField:      pack(d.FreshFor, fine),
+		roomField:          m.room,
+		firstSeatsField:    m.seats[0],
+		secondSeatsField:   m.seats[1],
+		thirdSeatsField:    m.seats[2],
+		stampField:         int64(m.stamp),
+		limitField:         m.limit,
+		withheldField:      m.withheld,
+		withheldUnderField: m.withheldUnder,
 	}
 }
 
@@ -169,7 +180,8 @@ func (m *message) setFields(f *[fieldCount]int64) {
 	m.flags, m.serial = flags(f[flagsField]), f[serialField]
 	m.units, m.room = f[unitsField], f[roomField]
 	m.has, m.spent = f[hasField], f[spentField]
-	m.want = f[wantField]
+	m.want, m.stamp = f[wantField], ledger.Stamp(f[stampField])
+	m.limit, m.withheld, m.withheldUnder = f[limitField], f[withheldField], f[withheldUnderField]
 	m.seats = ledger.Seats{f[firstSeatsField], f[secondSeatsField], f[thirdSeatsField]}
 	m.demand = tuning.Demand{
 		Steady:      unpack(f[steadyField], fine),

@@ -10,9 +10,28 @@ import (
 // This file decides when a window is called spent. A client that is told so stays away until the window ends, and a
 // holder's view may be wrong: for example, it takes a restarted neighbour to have nothing. So on an extended window
 // the holder asks first. Each holder asks its own neighbours, and tells other regions that it is dry only once they have all said so.
+//
+// An edit, a draw or a delivery gives units to gates that have said they had none, and each gate hears of it at another time.
+// So every such word carries a ledger.Stamp, and counts only while the gate that has it is at the same one.
+
+// stamp returns the gate's stamp of a window. It is zero for one that is too short to ask about.
+func (h *Holder) stamp(terms *ledger.Account, w ledger.Window) ledger.Stamp {
+	if !tuning.Extended(terms.Period) {
+		return 0
+	}
+	return h.table.Deal().Stamp(terms, w)
+}
 
 // doubtAfter is how long, in seconds, a region that is refusing believes that a gate or another region has nothing.
 const doubtAfter = 1.0
+
+// noteGain is called when units reach this region, or one of its gates says that it has some. s may be nil.
+// A region that says twice that it is dry, with the same count of gains, has had no units to pass on in between.
+func (s *shareView) noteGain() {
+	if s != nil {
+		s.gains, s.drySince = s.gains+1, 0
+	}
+}
 
 // shouldAskAgain reports whether a gate or a region that said it had nothing, at saidAt, should no longer be believed.
 func (h *Holder) shouldAskAgain(s *shareView, saidAt tuning.Moment) bool {
@@ -45,10 +64,12 @@ func (h *Holder) askNeighbours(s *shareView, w ledger.Window, place int) {
 	if len(s.gates) == 1 || !h.seemsEmpty(s, place) || !h.wanted(s, w, place) {
 		return
 	}
+	stamp := h.stamp(s.terms, w)
 	for i := 1; i < len(s.gates); i++ {
 		g, v := &s.gates[i], &s.gates[i].windows[place]
 		justAsked := v.recalled && h.moment().Since(g.orderedAt) < float32(answerWithin.Seconds())
-		if (v.recalled || h.shouldAskAgain(s, v.heardAt)) && !justAsked && h.responsive(h.neighbours[i]) {
+		outdated := v.stamp != stamp && h.moment().Since(v.heardAt) > float32(followUp.Seconds())
+		if (v.recalled || outdated || h.shouldAskAgain(s, v.heardAt)) && !justAsked && h.responsive(h.neighbours[i]) {
 			h.order(s, i, w, place, message{want: s.terms.Cost}, 0)
 			v.recalled = true
 			h.expectAnswer(h.neighbours[i])
@@ -74,8 +95,9 @@ func (h *Holder) wanted(s *shareView, w ledger.Window, place int) bool {
 
 // regionDry reports whether every gate of this region has answered, and together they have less than a call.
 func (h *Holder) regionDry(s *shareView, w ledger.Window, place int) bool {
+	stamp := h.stamp(s.terms, w)
 	for i := 1; i < len(s.gates); i++ {
-		if v := &s.gates[i].windows[place]; v.heardAt == 0 || v.recalled || v.unsettled || !h.responsive(h.neighbours[i]) {
+		if v := &s.gates[i].windows[place]; v.heardAt == 0 || v.stamp != stamp || v.recalled || v.unsettled || !h.responsive(h.neighbours[i]) {
 			return false
 		}
 	}
@@ -91,8 +113,9 @@ func (h *Holder) spentEverywhere(s *shareView, w ledger.Window, place int) bool 
 		// There is no time to ask. Such a window is called spent only by the sum of what is known to be spent (package grant).
 		return s.terms.Bucket.Burst != 0 && h.likelySpentAbroad(s, w, place)
 	}
+	stamp := h.stamp(s.terms, w)
 	for _, region := range h.regions {
-		if v := &s.regions[region].windows[place]; region != h.me.Region && (v.has >= s.terms.Cost || !v.dry) {
+		if v := &s.regions[region].windows[place]; region != h.me.Region && (v.has >= s.terms.Cost || !v.dry || v.stamp != stamp) {
 			s.drySince = 0
 			return false
 		}

@@ -28,6 +28,7 @@ type shareView struct {
 	busyUntil    time.Duration // another region has needed units, and none are claimed back until then
 	drawUntil    time.Duration // a draw is on its way until then
 	drySince     time.Duration // when every other region was first known to be dry; zero if one is not
+	gains        uint8         // counts the times that the region is seen to have units; see noteGain
 	strikes      int           // the evidence so far that the account should be scattered or gathered
 
 	weightsState
@@ -46,6 +47,7 @@ type gateWindow struct {
 	has, spent int64         // as last reported, and has includes the units that were sent to it since
 	need       int64         // for calls that are waiting there; zero once it has been sent an answer
 	heardAt    tuning.Moment // zero if has is only its opening
+	stamp      ledger.Stamp  // of its last report
 	recalled   bool          // it has been asked for units, and has not answered
 	unsettled  bool          // its last report said so
 	dry        bool          // its last order said that the region is dry
@@ -66,6 +68,8 @@ type regionWindow struct {
 	askedAt    tuning.Moment // zero once it has answered
 	heardAt    tuning.Moment // zero if has is only its opening
 	repliedAt  tuning.Moment // when it last replied to this region
+	stamp      ledger.Stamp  // of that reply
+	gains      uint8         // likewise
 	replyDue   bool          // it has asked, and has not been answered
 	dry        bool          // its last reply said that it had asked all of its gates, and was dry
 }
@@ -247,6 +251,7 @@ func (h *Holder) rebalance(s *shareView, w ledger.Window) {
 	own := h.table.Holding(s.terms.ID, w)
 	mine := &s.gates[self].windows[place]
 	mine.has, mine.spent = own.Units, own.Spent
+	h.forgetSpendingOfLeavers(s, place)
 	h.level(s, w, place)
 	h.askNeighbours(s, w, place)
 	h.sendReplies(s, w, place)

@@ -166,7 +166,10 @@ func (h *Holder) takeFromOtherRegion(from *ledger.Gate, terms *ledger.Account, w
 	v.spent = m.spent
 	v.heardAt = r.heardAt
 	if m.isAnswer() {
-		v.repliedAt, v.dry = r.heardAt, m.flags&dry != 0
+		if !v.dry || m.flags&dry == 0 || v.stamp != m.stamp || v.gains != uint8(m.serial) {
+			s.drySince = 0
+		}
+		v.repliedAt, v.dry, v.stamp, v.gains = r.heardAt, m.flags&dry != 0, m.stamp, uint8(m.serial)
 	} else if m.has >= terms.Cost {
 		v.dry = false
 	}
@@ -254,7 +257,7 @@ func (h *Holder) sendReplies(s *shareView, w ledger.Window, place int) {
 		has, spent := h.regionHolding(s, w, place)
 		m := message{kind: reply, account: s.terms.ID, has: has, spent: spent, demand: h.regionDemand(s)}
 		if tuning.Extended(s.terms.Period) && units == 0 && h.regionDry(s, w, place) {
-			m.flags = dry
+			m.flags, m.stamp, m.serial = dry, h.stamp(s.terms, w), int64(s.gains)
 		}
 		h.send(asker, m, w, units)
 	}

@@ -54,9 +54,12 @@ func (r *Roster) awaits(region int) int {
 }
 
 // MayHideUnits reports whether a gate that is missing, or a region that has no gates now, has been there since a window was dealt.
-// Nobody can ask it what it has left, and it may yet come back with that.
+// Nobody can ask it what it has left, and it may yet come back with that. A deposit that waits counts too.
 func (d *Deal) MayHideUnits(a *Account, w Window) bool {
 	if _, mayReturn := d.Missing(a, w); mayReturn {
+		return true
+	}
+	if at := d.Latest().deposited; at != 0 && at.Add(Lead) >= w.Start {
 		return true
 	}
 	rosters, _ := d.candidates(a, w)

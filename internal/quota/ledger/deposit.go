@@ -76,6 +76,19 @@ func (l *Ledger) deliverToHeirs() {
 	}
 }
 
+// showDeposits has the latest roster say whether any deposit waits, since no gate may call a window spent whose units could be in one.
+func (l *Ledger) showDeposits() {
+	var newest Time
+	if n := len(l.deposits); n > 0 {
+		newest = Period(1).At(Time(l.deposits[n-1].Time)).End
+	}
+	if latest := l.deal.Latest(); latest.deposited != newest {
+		row := latest.row()
+		row.Deposited = int64(newest)
+		l.reviseRoster(row)
+	}
+}
+
 // deliverOldDeposits is for format 7, in which a gate is given its region's deposits as it is listed. It gives the oldest deposit to any gate, if it has waited long enough.
 func (l *Ledger) deliverOldDeposits() {
 	gates := l.deal.Latest().Gates

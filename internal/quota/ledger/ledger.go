@@ -112,6 +112,7 @@ func (l *Ledger) End() *nodev1.LedgerUpdate {
 		l.deliverOldDeposits()
 	} else {
 		l.deliverToHeirs()
+		l.showDeposits()
 	}
 	u := l.update
 	if u.Epoch == nil && u.Long == nil && len(u.Rosters)+len(u.DroppedRosters)+len(u.Accounts)+len(u.Awards)+len(u.Deliveries)+len(u.Slots) == 0 {

@@ -106,7 +106,7 @@ func (l *Ledger) addRoster(change Change, gates []*nodev1.GateRow) {
 	number := l.deal.Latest().Number + 1
 	l.putRoster(&nodev1.RosterRow{
 		Number: number, From: int64(change.From), Unsealed: change.Unsealed, Gates: gates, LastGate: l.lastGate,
-		Absences: absenceRows(l.absencesAmong(gates)), Missing: l.missingAmong(gates),
+		Absences: absenceRows(l.absencesAmong(gates)), Missing: l.missingAmong(gates), Deposited: int64(l.deal.Latest().deposited),
 	})
 	l.recordReturns(gates)
 	if number%rostersBeforePruning == 0 {

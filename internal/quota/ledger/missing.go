@@ -73,7 +73,7 @@ func (l *Ledger) farewell(incarnation uint64) {
 		row.Missing = append(row.Missing, &nodev1.MissingRow{Incarnation: incarnation, Since: int64(l.time), HandedOver: true})
 	}
 	if len(row.Missing) != len(latest.missing) {
-		l.putRoster(row)
+		l.reviseRoster(row)
 	}
 }
 
@@ -102,6 +102,11 @@ func (l *Ledger) recordDeaths(incarnations []uint64) {
 		}
 	}
 	if changed {
-		l.putRoster(row)
+		l.reviseRoster(row)
 	}
+}
+
+func (l *Ledger) reviseRoster(latest *nodev1.RosterRow) {
+	latest.Revision++
+	l.putRoster(latest)
 }

@@ -48,6 +48,9 @@ type Roster struct {
 	absences []absence            // those that have returned come first, in the order in which they did
 	missing  []*nodev1.MissingRow // never edited
 
+	deposited Time   // about when the newest deposit that still waits was made; zero if none waits
+	revision  uint32 // how often missing or deposited has changed
+
 	byNumber      map[uint32]*Gate
 	byIncarnation map[uint64]*Gate
 	holders       [MaxRegions]func() *[Shards]*Gate // by shard; worked out when first needed
@@ -60,6 +63,7 @@ func rosterOf(row *nodev1.RosterRow) *Roster {
 	r := &Roster{
 		Number: row.Number, Change: Change{Time(row.From), row.Unsealed}, Until: Time(row.Until), LastGate: row.LastGate,
 		byNumber: map[uint32]*Gate{}, byIncarnation: map[uint64]*Gate{}, absences: absencesOf(row.Absences), missing: row.Missing,
+		deposited: Time(row.Deposited), revision: row.Revision,
 	}
 	for _, m := range row.Missing {
 		r.bytes += gateRowBytes + len(m.Name)
@@ -91,6 +95,7 @@ func rosterOf(row *nodev1.RosterRow) *Roster {
 func (r *Roster) row() *nodev1.RosterRow {
 	row := &nodev1.RosterRow{Number: r.Number, From: int64(r.From), Until: int64(r.Until), Unsealed: r.Unsealed, LastGate: r.LastGate}
 	row.Absences, row.Missing = absenceRows(r.absences), slices.Clone(r.missing)
+	row.Deposited, row.Revision = int64(r.deposited), r.revision
 	for _, g := range r.Gates {
 		row.Gates = append(row.Gates, &nodev1.GateRow{
 			Incarnation: g.Incarnation, Name: g.Name, Address: g.Address, Number: g.Number, Region: uint32(g.Region), Shards: g.Owns.Bytes(),

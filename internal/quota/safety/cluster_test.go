@@ -105,6 +105,8 @@ type gate struct {
 	leaving bool
 	// loading is set while it is listed, and has yet to follow the feed.
 	loading bool
+	// paused is set while it does nothing, and so has no links.
+	paused bool
 
 	index uint64
 	lease lease.Lease
@@ -305,7 +307,7 @@ func (g *gate) Find(incarnation uint64) *quotasim.Process {
 	return nil
 }
 
-func (g *gate) Linked(*quotasim.Process) bool { return true }
+func (g *gate) Linked(other *quotasim.Process) bool { return !other.Host.(*gate).paused }
 
 // Send has a lender answer at once, by its own clock and its own copy of the ledger. lab/sim delays loans too.
 func (g *gate) Send(to *quotasim.Process, m quotasim.Message) { to.Receive(g.Process, m) }

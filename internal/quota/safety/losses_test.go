@@ -541,9 +541,6 @@ func TestAWindowIsCalledSpentThoughAGatesMachineHasGone(t *testing.T) {
 // A window is used up, but for what a killed gate forfeited, and is then raised. The raise is tried at many moments, since
 // it must fall at the right point of the holders' talk. Every gate has applied it before the next call.
 func TestLimitReachedIsNotTakenBackAfterARaise(t *testing.T) {
-	if knownbug.Shows(t, "C7", "said limit_reached at [0-9]+ of 1070, and [0-9]+ more") {
-		return
-	}
 	for steps := 20; steps < 140; steps += 2 {
 		c := newCluster(t, "east/gate-0", "west/gate-0", "east/gate-1", "west/gate-1")
 		c.put(perHalfHour, limit{units: 600})

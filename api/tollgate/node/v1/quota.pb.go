@@ -854,7 +854,11 @@ type RosterRow struct {
 	// Those that have returned come first, in the order in which they did.
 	Absences []*AbsenceRow `protobuf:"bytes,7,rep,name=absences,proto3" json:"absences,omitempty"`
 	// Oldest first. Only the latest roster's list is kept up to date.
-	Missing       []*MissingRow `protobuf:"bytes,85,rep,name=missing,proto3" json:"missing,omitempty"`
+	Missing []*MissingRow `protobuf:"bytes,85,rep,name=missing,proto3" json:"missing,omitempty"`
+	// The second in which the newest deposit that still waits was made, or zero. It too is kept up to date only in the latest roster.
+	Deposited int64 `protobuf:"varint,140,opt,name=deposited,proto3" json:"deposited,omitempty"`
+	// How often those two have changed.
+	Revision      uint32 `protobuf:"varint,141,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -943,6 +947,20 @@ func (x *RosterRow) GetMissing() []*MissingRow {
 		return x.Missing
 	}
 	return nil
+}
+
+func (x *RosterRow) GetDeposited() int64 {
+	if x != nil {
+		return x.Deposited
+	}
+	return 0
+}
+
+func (x *RosterRow) GetRevision() uint32 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
 }
 
 // MissingRow is a gate that has left the roster, and has not said that it handed over its units.
@@ -2494,7 +2512,7 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\x06number\x18\x04 \x01(\rR\x06number\x12\x16\n" +
 	"\x06region\x18\x05 \x01(\rR\x06region\x12\x16\n" +
 	"\x06shards\x18\x06 \x01(\fR\x06shards\x12\x18\n" +
-	"\aloading\x18U \x01(\bR\aloading\"\xa9\x02\n" +
+	"\aloading\x18U \x01(\bR\aloading\"\xe5\x02\n" +
 	"\tRosterRow\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x14\n" +
@@ -2503,7 +2521,9 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\x05gates\x18\x05 \x03(\v2\x19.tollgate.node.v1.GateRowR\x05gates\x12\x1b\n" +
 	"\tlast_gate\x18\x06 \x01(\rR\blastGate\x128\n" +
 	"\babsences\x18\a \x03(\v2\x1c.tollgate.node.v1.AbsenceRowR\babsences\x126\n" +
-	"\amissing\x18U \x03(\v2\x1c.tollgate.node.v1.MissingRowR\amissing\"\x95\x01\n" +
+	"\amissing\x18U \x03(\v2\x1c.tollgate.node.v1.MissingRowR\amissing\x12\x1d\n" +
+	"\tdeposited\x18\x8c\x01 \x01(\x03R\tdeposited\x12\x1b\n" +
+	"\brevision\x18\x8d\x01 \x01(\rR\brevision\"\x95\x01\n" +
 	"\n" +
 	"MissingRow\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x12\n" +

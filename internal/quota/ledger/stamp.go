@@ -1,0 +1,22 @@
+package ledger
+
+// A Stamp stands for all in the ledger that can give a gate units of one window: the limit, the draws, the gates that have
+// joined or returned, and the deposits. A gate's word that it has no units is good only for a gate that has the same stamp.
+// It has no bearing on the bound.
+type Stamp uint32
+
+// Stamp returns the stamp of a window. It is zero in format 7, whose messages have no room for one.
+func (d *Deal) Stamp(a *Account, w Window) Stamp {
+	if d.InFormat7() {
+		return 0
+	}
+	drawn, _ := a.Drawn(w)
+	latest, sum := d.Latest(), uint64(0)
+	for _, n := range [...]int64{
+		a.Limit, a.Cost, int64(a.edits.lowered), int64(a.slotEdits.lowered), drawn, int64(latest.Number), int64(latest.revision), int64(latest.Unsealed),
+	} {
+		sum = (sum ^ uint64(n)) * 0x9e3779b97f4a7c15
+		sum ^= sum >> 32
+	}
+	return Stamp(sum)>>4 | 1 // four bytes in a message
+}

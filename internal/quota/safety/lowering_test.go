@@ -1,0 +1,78 @@
+package safety
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+)
+
+// Units are drawn and moved in any way at all. Gates die, fall silent or stop before and after each of several lowerings.
+func TestNoLoweringAllowsMoreThanTheNewLimitMore(t *testing.T) {
+	eachCluster(t, 2**forecasts, func(c *cluster, r *rand.Rand, edit func(int)) string {
+		limit, story := []int{100, 1000, 2000, 4000}[r.IntN(4)], ""
+		edit(limit)
+		w := periods[perHalfHour].At(c.now)
+		var silent []*gate
+		var stopped []string
+		some := func() *gate { return c.gates[r.IntN(len(c.gates))] }
+		loseGates := func() {
+			for range r.IntN(3) {
+				if len(c.gates) <= 2 {
+					return
+				}
+				g, to := some(), some()
+				if r.IntN(3) > 0 {
+					to.Table.Receive(1, w, g.Table.Withdraw(1, w, plenty), 0, to.Now())
+				}
+				switch r.IntN(4) {
+				case 0:
+					g.leave()
+					stopped = append(stopped, g.name)
+				case 1:
+					silent = append(silent, g)
+					fallthrough
+				default:
+					g.kill()
+				}
+				c.settle()
+			}
+		}
+		for range 1 + r.IntN(3) {
+			for range r.IntN(3) {
+				c.command(&nodev1.QuotaCommand{Draws: []*nodev1.Draw{{Gate: some().Table.Incarnation(), Account: 1, End: int64(w.End), Units: r.Int64N(3000)}}})
+				c.settle()
+			}
+			for range r.IntN(4) {
+				to := some()
+				to.Table.Receive(1, w, some().Table.Withdraw(1, w, plenty), 0, to.Now())
+			}
+			loseGates()
+			if r.IntN(4) == 0 {
+				edit(limit + r.IntN(limit))
+			}
+			story += fmt.Sprint(limit, " to ")
+			limit = 1 + r.IntN(limit)
+			edit(limit)
+			c.run(time.Duration(r.IntN(6000)) * time.Millisecond)
+			for _, name := range stopped {
+				c.start(name).catchUp()
+			}
+			stopped = nil
+			if r.IntN(2) == 0 {
+				slices.Clone(c.gates)[r.IntN(len(c.gates))].restart()
+			}
+		}
+		c.run(5 * time.Second)
+		allowed := c.spendEverywhere(3 * time.Second)
+		c.gates = append(c.gates, silent...)
+		c.settle()
+		if allowed += c.spendEverywhere(8 * time.Second); allowed > limit {
+			return fmt.Sprintf("the limit went from %s%d, and %d calls were then allowed", story, limit, allowed)
+		}
+		return ""
+	})
+}

@@ -1,0 +1,344 @@
+package safety
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/grant"
+	"github.com/tollgate/tollgate/internal/quota/holder"
+	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/lab/knownbug"
+)
+
+var (
+	forecasts     = flag.Uint64("weathers", 100, "how many histories each test of ordinary faults plays")
+	firstForecast = flag.Uint64("first-weather", 0, "the seed of the first of those")
+)
+
+// A weather is a cluster under ordinary faults, in which frames, commands and the feed all take time. The adversary
+// looks only for an overspend. This also judges each limit_reached, and what could be spent in the end.
+type weather struct {
+	*cluster
+	*rand.Rand
+	flights  []flight
+	cutUntil map[string]ledger.Time // by region
+	lives    map[*gate]*life
+	inPlan   bool
+
+	edited       uint64 // the index of the last edit
+	spent        int
+	told         string // who first said limit_reached since that edit
+	wrong, story string
+	killedSome   bool
+}
+
+// A flight is a frame or a command on its way.
+type flight struct {
+	due     ledger.Time
+	from    string // a region
+	parcel  holder.Parcel
+	command *nodev1.QuotaCommand
+}
+
+type life struct {
+	lag                  time.Duration // of its feed
+	heard                ledger.Time   // by the log
+	pausedUntil          ledger.Time
+	stopsAt, handedOver  ledger.Time
+	busy, restarts, gone bool
+}
+
+const weatherStep = 50 * time.Millisecond
+
+func regionOf(name string) string {
+	region, _, _ := strings.Cut(name, "/")
+	return region
+}
+
+func newWeather(t *testing.T, seed uint64) *weather {
+	r := rand.New(rand.NewPCG(seed, 7))
+	w := &weather{cluster: newCluster(t, drawGates(r)...), Rand: r, cutUntil: map[string]ledger.Time{}, lives: map[*gate]*life{}, inPlan: r.IntN(2) == 0}
+	for _, g := range w.gates {
+		w.bear(g)
+	}
+	w.put(perHalfHour, limit{units: w.someLimit()})
+	w.settle()
+	return w
+}
+
+func (w *weather) someLimit() int64 { return []int64{30, 100, 480, 600, 1070, 1534, 3000}[w.IntN(7)] }
+
+func (w *weather) bear(g *gate) {
+	w.lives[g] = &life{lag: time.Duration(w.IntN(400)) * time.Millisecond, heard: w.now, busy: w.IntN(2) == 0}
+}
+
+func (w *weather) isCut(region string) bool { return w.now < w.cutUntil[region] }
+
+func (w *weather) after(most time.Duration) ledger.Time {
+	return w.now.Add(time.Duration(w.Int64N(int64(most))))
+}
+
+// note adds to the story that a failure tells, with what each gate has, withholds and has spent.
+func (w *weather) note(format string, args ...any) {
+	open := periods[perHalfHour].At(w.now)
+	w.story += fmt.Sprintf("\n%v %s; spent %d, reserve %d;", w.now.Sub(midnight), fmt.Sprintf(format, args...), w.spent, w.Ledger.Deal().Drawable(w.Ledger.Account(1), open))
+	for _, g := range w.gates {
+		if g.Table.Terms(1) != nil {
+			h := g.Table.Holding(1, open)
+			w.story += fmt.Sprintf(" %s %d+%d/%d", strings.Replace(g.name, "/gate-", ".", 1), h.Units, h.Withheld, h.Spent)
+		}
+	}
+}
+
+func (w *weather) edit(units int64) {
+	w.note("the limit becomes %d", units)
+	if w.inPlan {
+		w.putInPlan(perHalfHour, units)
+	} else {
+		w.put(perHalfHour, limit{units: units})
+	}
+	w.edited, w.told = w.last(), ""
+}
+
+func (w *weather) editAtRandom() { w.edit(w.someLimit()) }
+
+func (w *weather) raise() { w.edit(w.limits[perHalfHour].units + []int64{1, 20, 470}[w.IntN(3)]) }
+
+func (w *weather) cut() {
+	if !slices.ContainsFunc(w.gates, func(g *gate) bool { return w.isCut(regionOf(g.name)) }) {
+		if region := fmt.Sprint("r", w.IntN(3)); w.canLoseKeeper(region) {
+			w.cutUntil[region] = w.after(8 * time.Second)
+			w.note("%s is cut off until %v", region, w.cutUntil[region].Sub(midnight))
+		}
+	}
+}
+
+// canLoseKeeper reports whether a region has no gate that is stopping, or else has one that stays. A gate that has
+// neither a keeper nor a neighbour can leave its units with nobody.
+func (w *weather) canLoseKeeper(region string) bool {
+	return !slices.ContainsFunc(w.gates, func(g *gate) bool { return regionOf(g.name) == region && g.leaving })
+}
+
+func (w *weather) pause() {
+	if g := w.gates[w.IntN(len(w.gates))]; w.canLoseKeeper(regionOf(g.name)) {
+		w.lives[g].pausedUntil = w.after(6 * time.Second)
+		w.note("%s is paused until %v", g.name, w.lives[g].pausedUntil.Sub(midnight))
+	}
+}
+
+func (w *weather) crash() {
+	if g := w.gates[w.IntN(len(w.gates))]; !g.leaving && !w.isCut(regionOf(g.name)) {
+		g.kill()
+		w.killedSome = true
+		w.replace(g)
+	}
+}
+
+func (w *weather) replace(g *gate) {
+	w.note("%s has gone", g.name)
+	next := w.start(g.name)
+	w.bear(next)
+	w.lives[next].heard, next.paused, w.lives[next].pausedUntil = 0, true, w.after(3*time.Second)
+}
+
+// stopOne stops a gate cleanly, or one time in three all of its region's.
+func (w *weather) stopOne() {
+	first, all := w.gates[w.IntN(len(w.gates))], w.IntN(3) == 0
+	for _, g := range w.gates {
+		if region := regionOf(g.name); region == regionOf(first.name) && (all || g == first) && !g.paused && !g.leaving && !w.isCut(region) {
+			g.leaving, w.lives[g].stopsAt = true, w.now.Add(3*time.Second)
+		}
+	}
+}
+
+// step lets a moment pass.
+func (w *weather) step() {
+	w.pass(weatherStep)
+	w.tendLog()
+	flights := w.flights
+	w.flights = nil
+	for _, f := range flights {
+		if f.due > w.now {
+			w.flights = append(w.flights, f)
+		} else if f.command != nil {
+			w.command(f.command)
+		} else if to := w.find(f.parcel.To.Incarnation); to != nil && !to.paused && (regionOf(to.name) == f.from || !w.isCut(f.from) && !w.isCut(regionOf(to.name))) {
+			to.Receive(nil, f.parcel.Frame)
+		}
+	}
+	for _, g := range slices.Clone(w.gates) {
+		l := w.lives[g]
+		if g.paused = w.now < l.pausedUntil; g.paused {
+			continue
+		}
+		if !w.isCut(regionOf(g.name)) {
+			l.heard = w.now
+			w.feed(g, l.lag)
+		}
+		if l.busy && !g.Leaving && w.IntN(3) == 0 {
+			w.callAt(g, 1+w.IntN(8))
+		}
+		g.work()
+		w.goOnStopping(g, l)
+		w.launch(g)
+	}
+}
+
+// tendLog lists the gates that have been heard lately, and reports those that have died.
+func (w *weather) tendLog() {
+	if w.now/ledger.Time(weatherStep/time.Millisecond)%3 != 0 {
+		return
+	}
+	c := presence(slices.DeleteFunc(slices.Clone(w.gates), func(g *gate) bool { return g.leaving || w.now.Sub(w.lives[g].heard) > time.Second })...)
+	for _, region := range []string{"r0", "r1", "r2"} {
+		for _, g := range w.Ledger.Deal().MayReturn(region) {
+			if w.find(g.Incarnation) == nil && w.IntN(12) == 0 {
+				c.Deaths = append(c.Deaths, g.Incarnation)
+			}
+		}
+	}
+	w.command(c)
+	w.seal(w.last())
+}
+
+func (w *weather) feed(g *gate, lag time.Duration) {
+	index := g.index
+	for index < w.last() && w.log[index+1].at.Add(lag) <= w.now {
+		index++
+	}
+	g.follow(index)
+	g.prove()
+}
+
+// goOnStopping takes a gate through the steps of package gate's HandOver.
+func (w *weather) goOnStopping(g *gate, l *life) {
+	switch {
+	case !g.leaving || w.now < l.stopsAt:
+	case !g.Leaving:
+		g.Leaving = true
+	case l.handedOver == 0:
+		l.handedOver = w.now
+		w.note("%s hands over", g.name)
+		for next := uint32(1); next != 0; g.SendFrames() {
+			next = g.Holder.HandOver(next, g.Now())
+		}
+	case w.now.Sub(l.handedOver) > 3*time.Second || w.now.Sub(l.handedOver) > 400*time.Millisecond && !g.Holder.Unacknowledged():
+		g.Submit(g.Holder.Farewell())
+		g.kill()
+		w.replace(g)
+	}
+}
+
+// launch sends what a gate has just made.
+func (w *weather) launch(g *gate) {
+	from := regionOf(g.name)
+	for _, p := range w.frames {
+		due := w.now
+		if regionOf(p.To.Name) != from {
+			due = w.after(150 * time.Millisecond)
+		}
+		w.flights = append(w.flights, flight{due: due, from: from, parcel: p})
+	}
+	for _, c := range w.commands {
+		if !w.isCut(from) {
+			w.flights = append(w.flights, flight{due: w.now.Add(150 * time.Millisecond), command: c})
+		}
+	}
+	w.frames, w.commands = nil, nil
+}
+
+// callAt makes some calls, and judges the answers.
+func (w *weather) callAt(g *gate, calls int) {
+	if g.Now().Mono >= g.lease.Until() {
+		return
+	}
+	allowed := g.call(perHalfHour, calls)
+	if allowed < calls {
+		// This is the call that has waited for a neighbour.
+		var bill grant.Bill
+		if g.Table.Charge([]uint32{1}, g.Now(), false, &bill); bill.Outcome == grant.Paid {
+			allowed++
+		} else if bill.Outcome == grant.Reached && g.index >= w.edited && w.told == "" {
+			w.spent, allowed = w.spent+allowed, 0
+			w.told = fmt.Sprintf("%s said limit_reached at %d of %d, at %v", g.name, w.spent, w.limits[perHalfHour].units, w.now.Sub(midnight))
+			w.note("%s says limit_reached", g.name)
+		}
+	}
+	if allowed > 0 && w.told != "" && int64(w.spent) < w.limits[perHalfHour].units && w.wrong == "" {
+		w.wrong = fmt.Sprintf("%s, and %s allowed a call at %v", w.told, g.name, w.now.Sub(midnight))
+	}
+	w.spent += allowed
+}
+
+func (w *weather) wait(d time.Duration) {
+	for end := w.now.Add(d); w.now < end; {
+		w.step()
+	}
+}
+
+// play has some faults happen, lets them end, and then calls every gate until the tenant has been told limit_reached.
+func (w *weather) play(faults ...func()) {
+	for range 3 + w.IntN(10) {
+		w.wait(time.Duration(w.IntN([]int{500, 3000, 8000}[w.IntN(3)])) * time.Millisecond)
+		faults[w.IntN(len(faults))]()
+		if l := w.lives[w.gates[w.IntN(len(w.gates))]]; w.IntN(2) == 0 {
+			l.busy = !l.busy
+		}
+	}
+	w.wait(12 * time.Second)
+	for _, l := range w.lives {
+		l.busy = true
+	}
+	for idle, before := 0, -1; idle < 20 && (idle < 3 || w.told == ""); idle++ {
+		if w.spent != before {
+			idle, before = 0, w.spent
+		}
+		w.wait(time.Second)
+	}
+}
+
+func eachWeather(t *testing.T, faults func(*weather) []func()) {
+	t.Parallel()
+	for seed := *firstForecast; seed < *firstForecast+*forecasts; seed++ {
+		w := newWeather(t, seed)
+		w.play(faults(w)...)
+		w.note("the end")
+		switch limit := w.limits[perHalfHour].units; {
+		case w.wrong != "":
+			t.Errorf("seed %d: %s%s", seed, w.wrong, w.story)
+		case w.told == "":
+			t.Errorf("seed %d: the tenant was not told limit_reached, at %d of %d%s", seed, w.spent, limit, w.story)
+		case int64(w.spent) < limit && !w.killedSome:
+			t.Errorf("seed %d: no gate was killed, and the window ended at %d of %d%s", seed, w.spent, limit, w.story)
+		}
+	}
+}
+
+func TestLimitReachedIsFinalThroughKillsCutsAndRaises(t *testing.T) {
+	eachWeather(t, func(w *weather) []func() { return []func(){w.crash, w.cut, w.pause, w.raise, w.raise} })
+}
+
+func TestLimitReachedIsFinalThroughEveryFaultAndEdit(t *testing.T) {
+	eachWeather(t, func(w *weather) []func() {
+		return []func(){w.crash, w.cut, w.pause, w.stopOne, w.raise, w.editAtRandom}
+	})
+}
+
+func TestEditsAndCleanStopsCostNoUnit(t *testing.T) {
+	eachWeather(t, func(w *weather) []func() { return []func(){w.stopOne, w.stopOne, w.raise, w.editAtRandom} })
+}
+
+func TestCleanStopsDuringCutsAndPausesCostNoUnit(t *testing.T) {
+	if knownbug.Shows(t, "Q2", "no gate was killed") {
+		return
+	}
+	eachWeather(t, func(w *weather) []func() {
+		return []func(){w.stopOne, w.stopOne, w.cut, w.cut, w.pause, w.raise, w.editAtRandom}
+	})
+}
