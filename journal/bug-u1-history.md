@@ -11,11 +11,11 @@ A folder that began empty holds a file `copying` until then, so a restart does n
 If they are not, as after a restore, the keeper waits until it has had nothing to copy for 5 s, or for 15 s if every folder in reach began empty or a file that the log names is missing.
 At first a missing file kept it waiting, and so a cluster that was restored with no usage, and with a region dead, was never ready. Its standing is `copying` meanwhile. It votes and gives leases as before.
 
-**Tests.** `TestNoSignalSaysYesBeforeAKeeperHasTheHistory`, `TestADeadRegionDoesNotKeepANewKeeperUnready` and `TestAFileThatOnlyADeadRegionHasKeepsNoRestoredKeeperUnready`.
+**Tests.** `TestNoSignalSaysYesBeforeAKeeperHasTheHistory`, `TestADeadRegionDoesNotKeepANewKeeperUnready` and `TestARestoredKeeperIsNotReadyWhileOnlyAnAbsentOneHasTheHistory`.
 
 **A second reader** found that the 15 s applied in any cluster, and that a majority of used folders was enough even if it lacked named files. A keeper was then ready for good, while only an absent one had the history.
 It now waits while it lacks a named file and a keeper of the present history is absent, until that returns or the files are written off (`TestAKeeperIsNotReadyWhileOnlyAnAbsentOneHasTheHistory`). It enters gates' parts meanwhile.
-The 15 s [remain after a restore](bug-u26-usage-left-open.md), but the keeper is unready again while it copies from one that has returned. The test of a dead region had only deleted folders, and now makes the restore that it was written for.
+That [now holds after a restore too](bug-u26-usage-left-open.md). The test of a dead region had only deleted folders, and now makes the restore that it was written for.
 The copy also took a round trip for each file, which was 50 s for 1,962 small ones, so the reproduction never reached its last three disks. A lane now asks for eight at once (`TestALongHistoryIsNotCopiedAtARoundTripForEachFile`).
 
 **Cost.** Every start is ready later, by a few round trips and the time to read the folder once. A standby that is down or behind can no longer be promoted.

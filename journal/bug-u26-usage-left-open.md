@@ -1,15 +1,56 @@
-# U26, U27, U28: what is left of usage
+# U26, U27, U28: what was left of usage
 
-**Open.** Each has a test that is expected to fail. The first two need more than two regions' disks to fail.
+**Fixed in format 8,** with two more faults of the same kinds.
 
-**U26. After a restore or a vouch, a keeper is ready without history that only an unreachable keeper has.** It takes 15 s, and bills stay refused. A cluster in format 7 does the same if most regions' folders are empty.
-An operator who then wipes the absent keeper loses the history. We tried making it wait, but a restore with a dead region was then never ready, and whoever routes by `/readyz` could not even revoke a key.
-One signal cannot mean both things. The test is `TestARestoredKeeperIsNotReadyWhileOnlyAnAbsentOneHasTheHistory`.
+## U26. After a restore, a keeper was ready without history that only an unreachable keeper had
 
-**U27. A folder of usage that returns only after gates have reported to a restored cluster can count their last parts twice.** These are the parts that the old cluster had entered and not yet acknowledged, which is a few seconds for each gate.
-The folder may be one that an operator puts back late, or that of a region which was out of reach. A sheet has only sums, so a part cannot be taken out of it afterwards.
-Gates could drop such parts at a restore, but that would lose calls in the ordinary restore, which now loses none. The test is `TestAFolderThatIsPutBackLateCountsNoPartTwice`.
+**Cause.** It waited only for keepers of the present history, so that a dead region could not keep a restored cluster unready.
 
-**U28. A live gate whose connections are reset, and which then reaches no keeper for two minutes, is taken to have crashed.** Bills succeed without its last 20 s at most, and rise when it returns. After a restore or a vouch they likewise stop waiting for a gate that stays silent for two minutes.
-A keeper sees nothing else of [a real crash](bug-usage-silent-gate.md), so the only fix is to have every crash wait for a write-off. We did not do that, since bills would then never come back by themselves.
-The test is `TestABillWaitsForALiveGateWhoseConnectionsWereReset`.
+**Fix.** A keeper that lacks a named file is not ready while any keeper is absent, until that returns or is written off. In format 7 it waits if every folder in reach began empty.
+A backup does not name later files, so a restored keeper is also not `current`, and cannot be promoted, while a keeper from before the restore is absent. That alone does not fail `/readyz`, since it is so after every restore with a dead region, even with no usage at all.
+Nothing but an operator waits for either signal: the keeper votes, gives leases and takes revocations, and the chart's services route to unready keepers.
+
+**Tests.** `TestARestoredKeeperIsNotReadyWhileOnlyAnAbsentOneHasTheHistory` and `TestARestoredKeeperIsNotCurrentWhileAnAbsentOneMayHaveLaterUsage`.
+`TestAFileThatOnlyADeadRegionHasKeepsNoRestoredKeeperUnready` asked for the bug, in the same setting as the first. That test now has its two checks: the bill is refused, and the keeper becomes ready, though only after a write-off.
+
+**Cost.** A restore with a dead region needs `tollgate usage --write-off` before its keepers are `current`. Its bills needed that already.
+
+## U27. A folder that returned after a restore counted gates' last parts twice
+
+**Cause.** The restored log had forgotten that those parts were entered, so it entered them again, and a part cannot be taken out of a sum. A vouch or a rollback did the same.
+
+**Fix.** A keeper adds a part to a sum only if it has been in touch ever since the gate made it, so at most one past does that. Any other part goes in an itemized sheet, and a bill counts it once, and only if no sum has it (`archive/items.go`).
+Sheets now list their parts as runs. A stamp of the history would not have done, since a vouch and a rollback keep theirs. The rule assumes that most voters cannot lose their past and be back in service within 3 s.
+
+**Tests.** `TestAFolderThatIsPutBackLateCountsNoPartTwice`, `TestAPartCountsOnceWhicheverPastsEnteredIt` and `TestOnlyAPartFromBeforeABreakInTouchMakesFilesOfItsOwn`.
+
+**Cost.** Parts that were waiting through a cut, an outage or a gate's crash make two more files at each turn, and are charged to their certificate as late reports. Parts have two more fields.
+
+## U28. A live gate was taken to have crashed
+
+**Cause.** A hang-up and two minutes of silence were taken for a crash, and so was silence after a restore. A firewall or a proxy shows a keeper just the same.
+
+**Fix.** No keeper infers a crash. Bills wait until the gate reports under its name, or is written off. A row from a backup holds up every later period, since its gate may have run for days after it.
+So a clean stop must always be recorded: a gate that stops before it has heard the format now makes a last claim too, and one that came before format 8 gets no row for that.
+
+**Tests.** `TestABillWaitsForASilentGateUntilItReturnsOrIsWrittenOff` and `TestAGateThatStopsAtOnceStillOffersALastClaim`. The first replaces the expected failure, and also `TestABillWaitsForASilentGateUnlessItHasCrashed`, which asked for the opposite of the same events.
+The store's test, now `TestOnlyAGateThatHasStoppedIsForgotten`, likewise expects a crashed gate to stay.
+
+**Cost.** If a gate crashes and nothing starts it again under its name, bills that cover the crash are refused until an admin writes it off. They used to come back after two minutes.
+
+## A copy of a live gate's folder lost counts if its backlog was full
+
+**Cause.** The sums that add up then were rewritten under the same numbers, so the copy's older version was entered in place of the gate's.
+
+**Fix.** Each such sum is a cumulative stream, numbered by its calls. The log takes a later one after an earlier, and a bill counts the largest. Rows now fill one sum after another, so the test of a full backlog expects three parts where two tenants' hashes made four.
+
+**Tests.** `TestACopyOfTheFolderTakesNothingFromAGateWhoseBacklogIsFull` and `TestTheLatestOfACumulativeStreamCounts`.
+
+## A gate that lost a long backlog left its bills silently short
+
+**Cause.** A gate that came back with an empty or damaged folder, or that had dropped counts for want of room, claimed to have nothing left. That answered for all the time in which it had not reported.
+
+**Fix.** The store notes when a gate goes on holding leases for over a minute after its last claim, and a claim says when its gate may have lost counts. If that came later, the time is kept in the region's shared row, which only a write-off ends.
+A gate cannot tell that its disk is an old one, nor that the last start failed to write to it.
+
+**Tests.** `TestABillWaitsForAWriteOffIfAGateHasLostItsBacklog` and `TestAGateSaysWhatAKeeperCannotKnowOfItsParts`.

@@ -12,7 +12,7 @@ A gate that was cut off lost everything in a crash (K11). A gate's folder under 
 - A version of a sheet is a draft until the store names it, and only then gets its plain name. So a plain file always counts, and keepers copy and adopt such files as freely as before. That is how an upgrade, a restore and a folder that is put back keep their history.
 - A sheet ends with the last part of each stream that it has, and adoption raises the store's numbers to those. Otherwise a gate that missed a receipt would be counted twice after a restore.
 - After a refusal the writer goes back to the version that the store has. After an unknown outcome it never writes those sheets again, since either guess could be wrong.
-- Gates say how far they have reported, and keepers record the gates that hold leases and say nothing. A bill waits for both. [A silent gate](bug-usage-silent-gate.md) is waited for unless it was seen to crash.
+- Gates say how far they have reported, and keepers record the gates that hold leases and say nothing. A bill waits for both. [A silent gate](bug-usage-silent-gate.md) is waited for.
 - Adoption waits until a majority of regions has the file. `tollgate usage --write-off` gives up a file or a node that will not return.
 
 We did not put the counts themselves in the log, which would add a megabyte a second to it at full size, and 5 GB to every snapshot.
@@ -22,13 +22,12 @@ Both checkers now forgive only a gate's own last 15 s before its crash. They use
 
 **Cost.** Format 8 has a command, three tables, a lane between keepers, and new fields on the lane of usage. The admin API has `WriteOffUsage`.
 Each keeper adds an entry to the log every 4 to 30 s, even when idle, and an idle gate dials a keeper every 10 s. A gate syncs a small file for each part, and its stop waits for one entry.
-No count is entered without a majority of regions. After a gate's crash, unless it starts again, bills for the present period are refused from one minute after it until two.
+No count is entered without a majority of regions. After a gate's crash, bills that cover it are refused until it starts again or is written off.
 After a restore with no copy of the folder, the missing files must be written off.
 
-**What is left.** A cluster still in format 7 has only the fixes that [the other pages](bug-u4-unsaved-reports.md) describe. [Two cases are open](bug-u26-usage-left-open.md).
+**What is left.** A cluster still in format 7 has only the fixes that [the other pages](bug-u4-unsaved-reports.md) describe. [Four more cases](bug-u26-usage-left-open.md) were fixed later.
 
 **A second reader** went through refusals and unknown outcomes, drafts across a vouch and a change of era, adoption and write-offs, and found no count lost or doubled there.
 What was broken is in [the page on silent gates](bug-usage-silent-gate.md) and in [that of faults found by reading](bug-usage-found-by-reading.md).
 K11 also came back once a gate's backlog was full, which takes about six minutes if 120,000 tenants call and no keeper can enter parts. Later counts added up only in memory.
-Those sums now go to the disk too, as parts that are rewritten until there is room to send them (`TestACrashLosesOnlyTheLastSecondsOfAGateWhoseBacklogIsFull`). That costs up to 128 small syncs in a round.
-If a copy of the folder is started beside its gate just then, the older version of a part may be the one that counts.
+Those sums now go to the disk too, as parts that are rewritten until there is room to send them (`TestACrashLosesOnlyTheLastSecondsOfAGateWhoseBacklogIsFull`). That costs a sync in each round for each megabyte of them.

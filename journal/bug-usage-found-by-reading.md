@@ -13,3 +13,6 @@
 | A stolen key that always kept one late part waiting made new files at every turn, and was charged only for the first. | A part is charged as new files once a turn has had the one before it. | `TestEveryFileThatALatePartMakesIsCharged` |
 
 **Cost.** A stop waits up to 10 s for another keeper to take the last uses.
+
+**Calls that were billed in 2029.** With every region's clock 20,000 hours ahead, and the log's time held, calls were billed on the day that all the clocks showed. We left that, since no choice is always right.
+The keepers see just the same after a real outage of that length, and the held time is then the wrong one. One gate's clock, or one region's, moves no call.

@@ -1,6 +1,6 @@
 # Bills were short of a silent gate's last calls, and succeeded
 
-**Fixed.** A bill waits for a silent gate unless a keeper saw it crash.
+**Fixed.** A bill waits for a silent gate. The exception below, for one that a keeper saw hang up, was wrong, and [has been taken out](bug-u26-usage-left-open.md).
 
 **How it showed.** A gate that was paused, or cut off from every keeper, still had its last seconds. After two minutes it was taken to have crashed, so bills succeeded without those calls, and rose when it returned.
 
@@ -22,6 +22,3 @@ Four smaller gaps were closed with it.
 
 **Cost.** The loss of a gate's machine looks like a cut. So does a crash that no keeper of its region saw, or one after which that keeper restarts within two minutes.
 Bills that cover that moment are then refused until a gate starts under the same name, or an admin writes it off. Format 8's command has one more field.
-
-**What is left ([U28](bug-u26-usage-left-open.md)).** A fault that closes a live gate's connections at the keeper and then keeps it from every keeper for two minutes, such as a firewall that answers with resets, still looks like a crash.
-After a restore or a vouch, bills wait only two minutes for a gate that has not been heard of since, and what it has on its disk is added when it starts.

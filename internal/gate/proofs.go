@@ -13,6 +13,7 @@ import (
 
 // proofLane asks k for proofs, chosen or not, and takes in those that come.
 func (g *Gate) proofLane(ctx context.Context, k *keeper, conn *link.Conn) {
+	g.reporter.awaited.Store(true)
 	defer g.keepers.laneFailed(k, func(s *signs) { s.proofs = false })
 	go g.ask(ctx, conn)
 	for p := new(nodev1.Proof); conn.Recv(p) == nil; {

@@ -51,11 +51,14 @@ type reporter struct {
 	announce sync.Once
 	stuck    atomic.Int64  // since when no keeper has taken the reports, on the monotonic clock; or zero
 	format   atomic.Uint32 // the cluster's, as last heard; or zero
+	awaited  atomic.Bool   // the gate has asked a keeper for proofs, so bills wait for its last claim
 
 	backlog   *backlog
 	due       bool          // this round has yet to find a keeper for the backlog
 	takenAt   time.Duration // when the meters were last emptied
 	claimedAt time.Duration // when a keeper last took the backlog; or zero
+	startedAt time.Duration
+	droppedAt time.Duration // when counts were last dropped; or zero
 	tenants   int           // how many have been taken from the meters since the last report of activity
 	refused   usage.Ranking // of those
 
@@ -78,7 +81,10 @@ type tenantHour struct {
 }
 
 func newReporter(g *Gate, dir string) *reporter {
-	return &reporter{gate: g, dir: dir, stopping: make(chan struct{}), backlog: newBacklog(dir, g.log), unreported: map[tenantHour]usage.Counts{}}
+	r := &reporter{gate: g, dir: dir, stopping: make(chan struct{}), backlog: newBacklog(dir, g.log), unreported: map[tenantHour]usage.Counts{}}
+	r.startedAt = g.clock.Now().Mono
+	r.backlog.now = func() time.Duration { return g.clock.Now().Mono }
+	return r
 }
 
 func (r *reporter) stuckFor() time.Duration {
@@ -150,7 +156,7 @@ func (r *reporter) round(ctx context.Context, last bool) (tenants int) {
 		r.enqueueRows()
 	}
 	claimIsDue := r.claimedAt == 0 || now.Mono-r.claimedAt >= claimEvery
-	r.due = r.makesParts() && (last || claimIsDue || !r.backlog.isEmpty()) || r.format.Load() == 0 && claimIsDue && !last
+	r.due = r.makesParts() && (last || claimIsDue || !r.backlog.isEmpty()) || r.format.Load() == 0 && claimIsDue && (!last || r.awaited.Load())
 	if last {
 		r.keys, r.walks = policy.UseCursor{}, min(r.walks, 1)
 		r.enqueueKeyUses(now, 1<<30, lastKeyUses)
@@ -216,6 +222,7 @@ func (r *reporter) takeCounts(now clock.Instant) {
 		}
 	})
 	if dropped > 0 {
+		r.droppedAt = now.Mono
 		r.gate.log.Error("dropping counts of usage, since no keeper has taken any for too long", "tenants", dropped)
 	}
 }
@@ -242,7 +249,7 @@ func (r *reporter) sealRows(last bool) {
 	switch full := r.backlog.isFull() && !last; {
 	case full:
 		r.backlog.keepSums(r.unreported)
-	case len(r.backlog.sumHours) > 0:
+	case len(r.backlog.sumOf) > 0:
 		r.backlog.keepSums(r.unreported)
 		r.backlog.sealSums()
 		clear(r.unreported)

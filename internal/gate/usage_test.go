@@ -225,7 +225,86 @@ func TestACrashLosesOnlyTheLastSecondsOfAGateWhoseBacklogIsFull(t *testing.T) {
 	r.backlog.hear("home/keeper", &nodev1.UsageReceipt{Entered: entered, Held: entered})
 	call("acme", 5, 10_000)
 	call("acme", 5, 100_000)
-	if report, whole := r.backlog.next("home/keeper"); !whole || len(report.Parts) != 4 || len(r.unreported) > 0 {
+	if report, whole := r.backlog.next("home/keeper"); !whole || len(report.Parts) != 3 || len(r.unreported) > 0 {
 		t.Errorf("once there is room the gate sends %v, and keeps %v", report, r.unreported)
 	}
+}
+
+// The copy is taken while the backlog is full, and its parts are entered first. A keeper takes only a part that is beyond its stream's last.
+func TestACopyOfTheFolderTakesNothingFromAGateWhoseBacklogIsFull(t *testing.T) {
+	b, dir := newBench(t, config.Gate{}), t.TempDir()
+	r := newReporter(b.Gate, dir)
+	r.backlog.add(nil)
+	entered, billed := map[uint64]uint64{}, map[[2]uint64]uint64{}
+	enter := func(from *backlog) {
+		report, _ := from.next("home/keeper")
+		for _, p := range report.Parts {
+			if p.Number <= entered[p.Stream] {
+				continue
+			}
+			at := [2]uint64{p.Stream, p.Number}
+			if entered[p.Stream] = p.Number; p.Cumulative {
+				at[1] = 0
+			}
+			billed[at] = 0
+			b.must(usage.ReadRows(p.Rows, func(_ []byte, c usage.Counts) { billed[at] += c.Allowed }))
+		}
+	}
+	r.unreported[tenantHour{"acme", 5}] = usage.Counts{Allowed: 1}
+	r.backlog.keepSums(r.unreported)
+	b.must(r.backlog.write())
+	copied := newBacklog(dir, b.log)
+	copied.load()
+	enter(copied)
+
+	r.unreported[tenantHour{"acme", 5}] = usage.Counts{Allowed: 11}
+	r.unreported[tenantHour{"other", 5}] = usage.Counts{Allowed: 100}
+	r.sealRows(false)
+	enter(r.backlog)
+	total := uint64(0)
+	for _, calls := range billed {
+		total += calls
+	}
+	if total != 111 {
+		t.Errorf("the bill has %d calls of 111", total)
+	}
+}
+
+func TestAGateSaysWhatAKeeperCannotKnowOfItsParts(t *testing.T) {
+	b, dir := newBench(t, config.Gate{}), t.TempDir()
+	start := func() *reporter {
+		r := newReporter(b.Gate, dir)
+		r.backlog.load()
+		r.backlog.add([]*nodev1.UsageReport{{Rows: usage.AppendRow(nil, "acme", usage.Counts{Allowed: 1})}})
+		b.must(r.backlog.write())
+		return r
+	}
+	first := start()
+	if first.claim(false).ForgotNanos == 0 {
+		t.Error("a gate with an empty disk answers for its earlier starts")
+	}
+	second := start()
+	if second.claim(false).ForgotNanos != 0 {
+		t.Error("a gate with its disk does not answer for its earlier starts")
+	}
+	if report, _ := second.backlog.next("home/keeper"); report.Parts[0].AgeNanos != 0 || report.Parts[1].AgeNanos == 0 {
+		t.Errorf("only a part of this start has an age, and the gate sends %v", report)
+	}
+	b.must(os.Truncate(filepath.Join(dir, backlogDir, partName(first.backlog.list()[0])), 1))
+	for range 2 {
+		if start().claim(false).ForgotNanos == 0 {
+			t.Error("a gate with a damaged part answers for its earlier starts")
+		}
+	}
+}
+
+// A keeper notes a gate that asks for proofs, which may be before the gate has heard the cluster's format.
+func TestAGateThatStopsAtOnceStillOffersALastClaim(t *testing.T) {
+	inVirtualTime(t, func(b bench) {
+		r := newReporter(b.Gate, "")
+		r.awaited.Store(true)
+		if r.round(b.Context(), true); !r.due {
+			t.Error("the gate looks for no keeper, so bills would wait for it")
+		}
+	})
 }

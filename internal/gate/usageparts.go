@@ -34,8 +34,8 @@ const (
 
 	// maxBacklogBytes, with partOverhead for each part, is a day of parts if few tenants call.
 	maxBacklogBytes, partOverhead = 64 << 20, 1 << 10
-	// sumShards keeps a part of sums within one report, even if a million tenants with the longest names call in one hour.
-	sumShards = 128
+	// countsBytes is the most that a row takes besides its tenant's name, however far its counts rise.
+	countsBytes = 32
 	// streamsInReport is less than a keeper takes. A gate has a stream for each start since it last reached one.
 	streamsInReport = 512
 
@@ -50,30 +50,45 @@ type backlog struct {
 	log     *slog.Logger
 	changed chan struct{}
 	loading atomic.Bool // the disk may have parts that are not here yet, so the gate can claim nothing
+	intact  atomic.Bool // the disk had the backlog of an earlier start, and no damaged file of it
 	used    atomic.Bool // the gate makes parts, so the folder should be there to tell the next start
 
 	// The reporter's goroutine has these to itself.
 	stream, made uint64
 	held         map[string]map[uint64]uint64 // how far each keeper last said that it has each stream
-	sumHours     []usage.Hour                 // of sums, in the order in which they came
-	sumCalls     map[uint64]uint64            // in each part of sums, by its number
+	madeAt       map[uint64]time.Duration     // of this stream's parts, by number
+	now          func() time.Duration         // if it is nil, parts have no age
+	sumOf        map[tenantHour]*sum
+	filling      map[usage.Hour]*sum
 
 	mu    sync.Mutex                   // guards parts and sums
-	sums  map[uint64]*nodev1.UsagePart // by number; as keepSums has it
-	parts []*nodev1.UsagePart          // by stream, and in order; this start's come last
+	sums  map[uint64]*nodev1.UsagePart // by stream; as keepSums has it
+	parts []*nodev1.UsagePart          // by stream, and in order
 
 	onDisk map[string]*nodev1.UsagePart // by name; only the goroutine of keepOnDisk uses it
 }
 
+// A sum is a cumulative stream, to which some rows of one hour belong.
+type sum struct {
+	stream uint64
+	bytes  int // the most that its rows can take
+}
+
 func newBacklog(data string, log *slog.Logger) *backlog {
 	b := &backlog{log: log, changed: make(chan struct{}, 1), stream: rand.Uint64(), held: map[string]map[uint64]uint64{}, onDisk: map[string]*nodev1.UsagePart{}}
+	b.madeAt = map[uint64]time.Duration{}
 	if data != "" {
 		b.dir = filepath.Join(data, backlogDir)
 	}
 	return b
 }
 
-func partName(p *nodev1.UsagePart) string { return fmt.Sprintf("%016x.%d", p.Stream, p.Number) }
+func partName(p *nodev1.UsagePart) string {
+	if p.Cumulative { // so that each replaces the last in one step
+		return fmt.Sprintf("%016x.sum", p.Stream)
+	}
+	return fmt.Sprintf("%016x.%d", p.Stream, p.Number)
+}
 
 func (b *backlog) list() []*nodev1.UsagePart {
 	b.mu.Lock()
@@ -108,45 +123,54 @@ func (b *backlog) add(reports []*nodev1.UsageReport) {
 	}
 	b.change(func() {
 		for _, r := range reports {
-			b.made++
+			if b.made++; b.now != nil {
+				b.madeAt[b.made] = b.now()
+			}
 			b.parts = append(b.parts, &nodev1.UsagePart{Stream: b.stream, Number: b.made, Hour: r.Hour, Rows: r.Rows})
 		}
 	})
 }
 
-// keepSums puts on the disk the rows that are adding up while the backlog is full, as the parts that they will become.
-// Those are rewritten, and are not sent until sealSums or the next start. A row is always in the part of the same number,
-// so no mixture of their versions counts a call twice.
+// keepSums puts on the disk the rows that are adding up while the backlog is full. They are not sent until sealSums or the next start.
+// A row is always in the same cumulative stream, whose part is numbered by its calls. So if a copy of the disk sends an earlier
+// one, the later is still taken, and replaces it.
 func (b *backlog) keepSums(rows map[tenantHour]usage.Counts) {
-	sums, calls := map[uint64]*nodev1.UsagePart{}, map[uint64]uint64{}
+	if b.sumOf == nil {
+		b.sumOf, b.filling = map[tenantHour]*sum{}, map[usage.Hour]*sum{}
+	}
+	sums := map[uint64]*nodev1.UsagePart{}
 	for row, c := range rows {
-		if !slices.Contains(b.sumHours, row.hour) {
-			b.sumHours = append(b.sumHours, row.hour)
+		s := b.sumOf[row]
+		if s == nil {
+			if s = b.filling[row.hour]; s == nil || s.bytes >= reportBytes {
+				s = &sum{stream: rand.Uint64()}
+			}
+			s.bytes += len(row.tenant) + countsBytes
+			b.sumOf[row], b.filling[row.hour] = s, s
 		}
-		n := b.made + 1 + uint64(slices.Index(b.sumHours, row.hour))*sumShards + uint64(crc32.ChecksumIEEE([]byte(row.tenant))%sumShards)
-		if sums[n] == nil {
-			sums[n] = &nodev1.UsagePart{Stream: b.stream, Number: n, Hour: int64(row.hour)}
+		p := sums[s.stream]
+		if p == nil {
+			p = &nodev1.UsagePart{Stream: s.stream, Hour: int64(row.hour), Cumulative: true}
+			sums[s.stream] = p
 		}
-		sums[n].Rows = usage.AppendRow(sums[n].Rows, row.tenant, c)
-		calls[n] += c.Allowed + c.Denied + c.Limited
+		p.Rows = usage.AppendRow(p.Rows, row.tenant, c)
+		p.Number += c.Allowed + c.Denied + c.Limited
 	}
 	b.change(func() {
-		for n, p := range b.sums {
-			if calls[n] == b.sumCalls[n] { // so it need not be written again
-				sums[n] = p
+		for stream, p := range b.sums {
+			if sums[stream].GetNumber() == p.Number { // so it need not be written again
+				sums[stream] = p
 			}
 		}
-		b.sums, b.sumCalls = sums, calls
+		b.sums = sums
 	})
 }
 
-// sealSums lets the parts of sums be sent.
+// sealSums lets the parts of sums be sent. They go first, so that this start's own stream stays in one piece.
 func (b *backlog) sealSums() {
 	b.change(func() {
-		for _, n := range slices.Sorted(maps.Keys(b.sums)) {
-			b.parts, b.made = append(b.parts, b.sums[n]), n
-		}
-		b.sums, b.sumCalls, b.sumHours = nil, nil, nil
+		b.parts = append(slices.Collect(maps.Values(b.sums)), b.parts...)
+		b.sums, b.sumOf, b.filling = nil, nil, nil
 	})
 }
 
@@ -157,11 +181,13 @@ func (b *backlog) load() (used bool) {
 	}
 	entries, err := os.ReadDir(b.dir)
 	var parts []*nodev1.UsagePart
+	intact := err == nil
 	for _, e := range entries {
 		path, p := filepath.Join(b.dir, e.Name()), new(nodev1.UsagePart)
 		data, err := os.ReadFile(path)
 		switch body := data[:max(len(data)-crc32.Size, 0)]; {
 		case strings.HasSuffix(path, ".damaged"):
+			intact = false
 		case err == nil && bytes.Equal(data, withChecksum(body)) && proto.Unmarshal(body, p) == nil && partName(p) == e.Name():
 			parts, b.onDisk[e.Name()] = append(parts, p), p
 		case strings.HasSuffix(path, atomicfile.Suffix):
@@ -169,8 +195,10 @@ func (b *backlog) load() (used bool) {
 		default:
 			b.log.Error("a file of usage is damaged, and its counts are lost unless a keeper has them", "file", path, "error", err)
 			_ = os.Rename(path, path+".damaged")
+			intact = false
 		}
 	}
+	b.intact.Store(intact)
 	slices.SortFunc(parts, func(a, b *nodev1.UsagePart) int {
 		return cmp.Or(cmp.Compare(a.Stream, b.Stream), cmp.Compare(a.Number, b.Number))
 	})
@@ -278,7 +306,11 @@ func (b *backlog) next(keeper string) (report *nodev1.UsageReport, whole bool) {
 		}
 		if p.Number > b.held[keeper][p.Stream] {
 			if whole = whole && size < reportBytes; whole {
-				report.Parts = append(report.Parts, &nodev1.UsagePart{Stream: p.Stream, Number: p.Number, Follows: mark.Number, Hour: p.Hour, Rows: p.Rows})
+				sent := &nodev1.UsagePart{Stream: p.Stream, Number: p.Number, Follows: mark.Number, Hour: p.Hour, Rows: p.Rows, Cumulative: p.Cumulative}
+				if at, known := b.madeAt[p.Number]; known && p.Stream == b.stream {
+					sent.AgeNanos = int64(max(b.now()-at, 1))
+				}
+				report.Parts = append(report.Parts, sent)
 				size += len(p.Rows) + 64 // for the rest of the part
 			}
 		}
@@ -298,10 +330,21 @@ func (b *backlog) hear(keeper string, receipt *nodev1.UsageReceipt) (holdsAll bo
 	}
 	entered, held := byStream(receipt.Entered), byStream(receipt.Held)
 	b.held[keeper] = held
+	maps.DeleteFunc(b.madeAt, func(number uint64, _ time.Duration) bool { return number <= entered[b.stream] })
 	b.change(func() {
 		b.parts = slices.DeleteFunc(b.parts, func(p *nodev1.UsagePart) bool { return p.Number <= entered[p.Stream] })
 	})
 	return !slices.ContainsFunc(b.list(), func(p *nodev1.UsagePart) bool { return p.Number > held[p.Stream] })
+}
+
+// claim says that the backlog has every call until the meters were last emptied, unless some were lost.
+func (r *reporter) claim(last bool) *nodev1.UsageClaim {
+	now := r.gate.clock.Now().Mono
+	c := &nodev1.UsageClaim{AgeNanos: int64(now - r.takenAt), Last: last}
+	if r.droppedAt != 0 || !r.backlog.intact.Load() {
+		c.ForgotNanos = int64(max(now-max(r.startedAt, r.droppedAt), 1))
+	}
+	return c
 }
 
 // offer gives a keeper the backlog, and reports whether there is no need to try another.
@@ -319,7 +362,7 @@ func (r *reporter) offer(ctx context.Context, conn *link.Conn, last bool) (taken
 		loading := r.backlog.loading.Load()
 		report, whole := r.backlog.next(keeper)
 		if whole && !loading && len(r.unreported) == 0 && !slices.ContainsFunc(r.queue, isUnsentRows) {
-			report.Claim = &nodev1.UsageClaim{AgeNanos: int64(r.gate.clock.Now().Mono - r.takenAt), Last: last}
+			report.Claim = r.claim(last)
 		}
 		var receipt nodev1.UsageReceipt
 		if conn.Send(report) != nil || conn.Recv(&receipt) != nil {

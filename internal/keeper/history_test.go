@@ -19,7 +19,6 @@ import (
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/usage"
 	"github.com/tollgate/tollgate/internal/wire/link"
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // These tests are about when a keeper may say that it has the history of usage.
@@ -281,35 +280,54 @@ func (n *node) backupBytes() (backup []byte) {
 	return backup
 }
 
-func TestAFileThatOnlyADeadRegionHasKeepsNoRestoredKeeperUnready(t *testing.T) {
-	nodes := up(plan(t, three...)...)
-	age(nodes, 2)
-	restoreWithout(nodes, nodes[0].backupBytes())
-	nodes[0].eventually(nodes[0].ready)
-	expect(t, nodes[0].call(root, "ListUsage", `{}`, nil), "may be missing")
-}
-
-// This is the other side of the test above, and no build can pass both. It stands for a signal that we do not have.
 func TestARestoredKeeperIsNotReadyWhileOnlyAnAbsentOneHasTheHistory(t *testing.T) {
-	if showsInParallel(t, "U26", "the keeper is ready with 0 files") {
-		return
-	}
 	nodes := up(plan(t, three...)...)
+	a := nodes[0]
 	age(nodes, 2)
-	restoreWithout(nodes, nodes[0].backupBytes())
+	restoreWithout(nodes, a.backupBytes())
 	for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(100 * time.Millisecond) {
-		if nodes[0].ready() == nil {
-			t.Fatalf("the keeper is ready with %d files", len(nodes[0].usageFiles("day.*")))
+		if a.ready() == nil {
+			t.Fatalf("the keeper is ready with %d files", len(a.usageFiles("day.*")))
 		}
 	}
+	a.apply(`{"revokeKey":{"id":%q}}`, hexID(1)) // nothing else waits
+	expect(t, a.call(root, "ListUsage", `{}`, nil), "may be missing")
+
+	// A dead region does not keep it unready for ever, and nothing is lost if that does return.
+	span := fmt.Sprintf(`{"from":%q,"to":%q}`, time.Now().AddDate(0, 0, -5).Format(time.RFC3339), time.Now().Add(time.Hour).Format(time.RFC3339))
+	a.eventually(func() error { return a.call(root, "WriteOffUsage", span, nil) })
+	a.eventually(a.ready)
+	nodes[2].start()
+	a.awaitUsage("DAY", 2)
 }
 
-// showsInParallel is knownbug.Shows for a test that goes on to call plan, which makes it parallel.
-func showsInParallel(t *testing.T, id, symptom string) bool {
-	if os.Getenv("TOLLGATE_KNOWN_BUGS") != "fail" {
-		t.Parallel()
+// The backup names no file that is missing, so only the absence of a keeper from before it says that there may be more.
+func TestARestoredKeeperIsNotCurrentWhileAnAbsentOneMayHaveLaterUsage(t *testing.T) {
+	nodes := up(plan(t, three...)...)
+	a, c := nodes[0], nodes[2]
+	a.apply(`{"putTenant":{"id":"acme"}}`)
+	c.enter("c/gate", &nodev1.UsagePart{Stream: 1, Number: 1}) // by which the log has heard of that keeper
+	backup := a.backupBytes()
+	c.enter("c/gate", part(1, 0, 1))
+	c.awaitUsage("DAY", 1)
+	restoreWithout(nodes, backup)
+	current := func() error {
+		var r v1.StatusResponse
+		err := a.call(root, "Status", `{}`, &r)
+		if err == nil && !slices.ContainsFunc(r.Keepers, func(k *v1.KeeperStatus) bool { return k.Name == a.cfg.Name && k.Standing == "current" }) {
+			err = errors.New("not current")
+		}
+		return err
 	}
-	return knownbug.Shows(t, id, symptom)
+	a.eventually(a.ready)
+	for began := time.Now(); time.Since(began) < 2*time.Second; time.Sleep(100 * time.Millisecond) {
+		if current() == nil {
+			t.Fatalf("the keeper is current with %d files", len(a.usageFiles("day.*")))
+		}
+	}
+	c.start()
+	a.eventually(current)
+	a.awaitUsage("DAY", 1)
 }
 
 func TestAGateWithAWrongClockCannotSetALastUseInTheFuture(t *testing.T) {

@@ -244,8 +244,12 @@ func (k *keeper) status() *tollgatev1.KeeperStatus {
 		WaitingFor: log.WaitingFor, Leader: log.Leader, ProofAgeMs: -1, DiskBytes: k.store.DiskBytes(),
 		Release: &tollgatev1.Release{Name: release.Version, Format: release.Format},
 	}
-	if log.Standing == nodev1.Standing_STANDING_CURRENT && !k.archive.HasHistory() {
-		s.Standing, s.WaitingFor = "copying", "the history of usage, or a keeper that has it; it votes and serves gates meanwhile"
+	if log.Standing == nodev1.Standing_STANDING_CURRENT {
+		if absent := k.archive.AbsentSinceRestore(); len(absent) > 0 {
+			s.Standing, s.WaitingFor = "copying", "the usage that "+strings.Join(absent, ", ")+" had before the restore, or its write-off; it votes and serves gates meanwhile"
+		} else if !k.archive.HasHistory() {
+			s.Standing, s.WaitingFor = "copying", "the history of usage, or a keeper that has it; it votes and serves gates meanwhile"
+		}
 	}
 	if proven, _ := k.log.Proven(); proven > 0 {
 		s.ProofAgeMs = (k.clock.Now().Mono - proven).Milliseconds()

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"sync"
 	"testing"
 	"time"
 
@@ -24,6 +25,9 @@ func part(number, follows, calls uint64) *nodev1.UsagePart {
 	return &nodev1.UsagePart{Stream: 7, Number: number, Follows: follows, Hour: int64(thisHour()), Rows: allowed(0, calls).Rows}
 }
 
+// firstSent stands for the time at which a gate made each part, by test, stream and number.
+var firstSent sync.Map
+
 // send offers parts of one stream, and returns how far that is entered, and held.
 func (n *node) send(gate string, claim *nodev1.UsageClaim, parts ...*nodev1.UsagePart) (entered, held uint64) {
 	n.Helper()
@@ -33,7 +37,12 @@ func (n *node) send(gate string, claim *nodev1.UsageClaim, parts ...*nodev1.Usag
 	if len(parts) > 0 {
 		report.Streams = []*nodev1.UsageMark{{Stream: parts[0].Stream, Number: parts[len(parts)-1].Number}}
 	}
-	must(n.TB, errors.Join(conn.Recv(new(nodev1.UsageTicket)), conn.Send(report), conn.Recv(receipt)))
+	must(n.TB, conn.Recv(new(nodev1.UsageTicket)))
+	for _, p := range parts {
+		made, _ := firstSent.LoadOrStore([...]any{n.TB, p.Stream, p.Number}, time.Now())
+		p.AgeNanos = int64(time.Since(made.(time.Time))) + 1
+	}
+	must(n.TB, errors.Join(conn.Send(report), conn.Recv(receipt)))
 	if len(receipt.Entered) == 0 {
 		return 0, 0
 	}
@@ -272,12 +281,11 @@ func TestAClaimThatTheNetworkHeldUpDoesNotCoverTheDelay(t *testing.T) {
 
 // The restored cluster does not know that the second part was entered, and the gate never heard so.
 func TestAFolderThatIsPutBackLateCountsNoPartTwice(t *testing.T) {
-	if showsInParallel(t, "U27", "counts 21 calls of 11") {
-		return
-	}
 	n := alone(t)
 	n.apply(`{"putTenant":{"id":"acme"}}`)
 	backup := n.backupBytes()
+	n.eventually(n.ready)
+	time.Sleep(time.Second) // so that it has seen itself in touch, and adds the parts to a sum
 	n.enter("a/gate", part(1, 0, 1), part(2, 1, 10))
 	n.stop()
 	kept, folder := filepath.Join(t.TempDir(), "kept"), filepath.Join(n.cfg.Data, usageDir)

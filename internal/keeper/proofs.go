@@ -2,10 +2,7 @@ package keeper
 
 import (
 	"context"
-	"errors"
-	"io"
 	"sync"
-	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -42,7 +39,7 @@ func (k *keeper) serveProofs(ctx context.Context, conn *link.Conn) {
 	asks := make(chan ask)
 	var reader sync.WaitGroup
 	defer reader.Wait()
-	reader.Go(func() { k.noteHangUp(conn, readAsks(ctx, conn, leases, asks)) })
+	reader.Go(func() { readAsks(ctx, conn, leases, asks) })
 
 	var waiting []ask
 	for {
@@ -65,25 +62,17 @@ func (k *keeper) serveProofs(ctx context.Context, conn *link.Conn) {
 	}
 }
 
-func readAsks(ctx context.Context, conn *link.Conn, leases *status.GateLeases, asks chan<- ask) error {
+func readAsks(ctx context.Context, conn *link.Conn, leases *status.GateLeases, asks chan<- ask) {
 	for pace := rate.NewLimiter(asksPerSecond, asksPerSecond); pace.Wait(ctx) == nil; {
 		m := new(nodev1.Ask)
-		if err := conn.Recv(m); err != nil {
-			return err
+		if conn.Recv(m) != nil {
+			return
 		}
 		select {
 		case asks <- ask{asked: m.Asked, arrived: leases.Heard(m)}:
 		case <-ctx.Done():
-			return ctx.Err()
+			return
 		}
-	}
-	return ctx.Err()
-}
-
-// noteHangUp tells the archive if an error means that the gate's end has closed the lane, as it does when the gate crashes.
-func (k *keeper) noteHangUp(conn *link.Conn, err error) {
-	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE) {
-		k.archive.GateHungUp(conn.Peer().Name)
 	}
 }
 
@@ -94,9 +83,8 @@ func (k *keeper) prove(conn *link.Conn, leases *status.GateLeases, a ask) {
 	now := k.clock.Now()
 	held := now.Mono - a.arrived
 	k.metrics.proofs.Observe(held.Seconds())
-	err := conn.Send(&nodev1.Proof{ // a failure closes conn
+	conn.Send(&nodev1.Proof{ // a failure closes conn
 		Asked: a.asked, Version: version, History: history, Wall: now.Wall, HeldNanos: int64(held), Sessions: k.store.Sessions(),
 		Chapter: past.Chapter(), FeedIndex: index, Epoch: epoch, Horizon: horizon,
 	})
-	k.noteHangUp(conn, err)
 }

@@ -11,6 +11,7 @@
 // them (enter.go), and the store takes no part twice. Only then does a draft get its plain name. So a file with a
 // plain name always counts, wherever it came from, and the log adopts any that it does not know. The store's names
 // say what a bill must have, and its rows for gates say how far each has reported (doubt.go).
+// A part that a lost past may have entered is kept apart from the sums, so that it counts once if that past's files return (items.go).
 //
 // Before format 8 the log has no part in this. A gate's report then has a ticket, and is bound to one keeper (reports.go, journal.go).
 //
@@ -78,6 +79,7 @@ type Archive struct {
 	inbox    *inbox
 	writer   *writer
 	history  history
+	touch    touch
 	recent   recent
 	saving   sync.Mutex // held while sheets are saved
 	warnings rate.Sometimes
@@ -120,6 +122,11 @@ func (a *Archive) Run(ctx context.Context) error {
 	if a.Store != nil {
 		running.Go(func() { a.writer.run(ctx) })
 		running.Go(func() { a.resolveDrafts(ctx) })
+		running.Go(func() {
+			for clock.AwaitBeat(ctx, lookEvery) {
+				a.inTouchSince()
+			}
+		})
 	}
 	running.Go(func() {
 		for pause := keysPause(0); clock.Sleep(ctx, pause); {

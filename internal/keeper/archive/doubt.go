@@ -67,7 +67,7 @@ func (a *Archive) awaited(v *store.View, q Query, silent []string) (keepers []st
 	for _, gate := range v.UsageGates() {
 		if store.UpTo(gate, now) >= need {
 			reported[pki.Region(gate.Name)] = true
-		} else if !gate.Done && q.mayHaveCallsOf(gate, now) {
+		} else if !gate.Done && (gate.History != v.Head.Position.History || q.mayHaveCallsOf(gate, now)) { // a backup does not know its last lease
 			gates = append(gates, gate)
 		}
 	}

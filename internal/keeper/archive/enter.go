@@ -40,10 +40,9 @@ type writer struct {
 	hurries *rate.Limiter // each turn writes whole sheets, so gates may not ask for many
 	failing atomic.Bool   // the last turn could not enter its parts
 
-	sheets  map[period]*openSheet
-	offers  sync.WaitGroup
-	inTouch time.Time // since when, without a break; or zero
-	lanes   proofLanes
+	sheets map[period]*openSheet
+	offers sync.WaitGroup
+	lanes  proofLanes
 }
 
 // An openSheet is as the store last named it. Its version may be higher, since a draft's is never used again.
@@ -51,13 +50,14 @@ type openSheet struct {
 	key     key
 	version uint64
 	counts  []usage.Counts // by the tenant's place
-	marks   map[uint64]uint64
+	items   [shards][]byte // in place of counts, if it is itemized
+	runs    runs
 }
 
 func newWriter(a *Archive) *writer {
 	return &writer{
 		Archive: a, wake: make(chan struct{}, 1), hurries: rate.NewLimiter(rate.Every(shortestSavePause), 16), sheets: map[period]*openSheet{},
-		lanes: proofLanes{came: map[string]clock.UnixMillis{}, hungUp: map[string]clock.UnixMillis{}},
+		lanes: proofLanes{came: map[string]clock.UnixMillis{}},
 	}
 }
 
@@ -81,16 +81,10 @@ func (a *Archive) entersParts() bool {
 
 func (w *writer) run(ctx context.Context) {
 	defer w.offers.Wait()
-	var next, looked time.Time // when parts are due, and when the keeper was last found fit
-	var adopted uint64         // the generation of the folder of which the store had every name
+	var next time.Time // when parts are due
+	var adopted uint64 // the generation of the folder of which the store had every name
 	for hurried := false; ctx.Err() == nil; {
-		if !w.entersParts() {
-			w.inTouch = time.Time{}
-		} else {
-			if w.inTouch.IsZero() || time.Since(looked) > draftLife { // no turn is so long, so the keeper was paused
-				w.inTouch = time.Now()
-			}
-			looked = time.Now()
+		if w.entersParts() {
 			due, generation := !time.Now().Before(next) || hurried && w.hurries.Allow(), w.folder.progress().generation
 			if due || generation != adopted {
 				all, safe := w.adopt(ctx)
@@ -154,13 +148,13 @@ func (w *writer) adopt(ctx context.Context) (all, safe bool) {
 	c, marks, members := new(nodev1.UsageCommand), map[uint64]uint64{}, w.Members()
 	safe = true
 	for _, listed := range unnamed {
-		own := map[uint64]uint64{}
+		own := runs{}
 		err := w.folder.use(listed.key, func(f file, r checkedFile) error {
-			err := readMarks(r, own)
+			err := readRuns(r, own)
 			if err == nil && len(c.Adopted) < maxRows && len(marks) < maxRows && w.isSpread(f, members) {
 				c.Adopted = append(c.Adopted, f.name())
-				for stream, number := range own {
-					marks[stream] = max(marks[stream], number)
+				for stream, rs := range own {
+					marks[stream] = max(marks[stream], rs[len(rs)-1].last)
 				}
 			}
 			return err
@@ -199,6 +193,9 @@ type turn struct {
 	sheets  map[period]*openSheet // copies, with the parts added
 	tenants []string
 	claims  map[string]*claim // those that the command meets
+
+	inTouchSince time.Duration
+	itemBytes    int
 }
 
 // enter takes one turn, and returns how long to pause. adopted says that the store names every file in the folder.
@@ -208,12 +205,12 @@ func (w *writer) enter(ctx context.Context, adopted bool) (pause time.Duration) 
 		start, end := s.key.span()
 		return now.Sub(end) > lateReports || start.Sub(now) > lateReports
 	})
-	t, leased := &turn{command: new(nodev1.UsageCommand), sheets: map[period]*openSheet{}}, w.Leased()
+	t, leased := &turn{command: new(nodev1.UsageCommand), sheets: map[period]*openSheet{}, inTouchSince: w.inTouchSince()}, w.Leased()
 	if !w.view(func(v *store.View) {
 		t.command.Epoch, t.command.Deadline = v.Epoch(), v.Head.Position.Time+draftLife.Milliseconds()
 		streams, claims := w.inbox.waiting(v)
-		for _, held := range streams {
-			w.addParts(t, held)
+		for stream, held := range streams {
+			w.addParts(t, held, v.UsageEntered(stream))
 		}
 		w.addClaims(t, v, claims)
 		w.addNodes(t, v, leased, adopted)
@@ -227,7 +224,9 @@ func (w *writer) enter(ctx context.Context, adopted bool) (pause time.Duration) 
 	}
 
 	rows, err := w.draft(ctx, t)
-	if w.warn(err); err == nil {
+	if w.warn(err); err == nil && len(c.Drafts) > 0 && w.inTouchSince() != t.inTouchSince {
+		err = errRefused // its sums have parts that must now be itemized
+	} else if err == nil {
 		if err = w.propose(ctx, c); err != nil && err != errRefused {
 			// The command may yet take effect. A later version that lacked its parts would then erase them, so these sheets are written no more.
 			maps.DeleteFunc(w.sheets, func(p period, _ *openSheet) bool { return t.sheets[p] != nil })
@@ -236,6 +235,7 @@ func (w *writer) enter(ctx context.Context, adopted bool) (pause time.Duration) 
 	w.failing.Store(err != nil && err != errRefused)
 	switch err {
 	case nil:
+		maps.DeleteFunc(t.sheets, func(_ period, s *openSheet) bool { return s.version == itemized })
 		maps.Copy(w.sheets, t.sheets)
 		w.inbox.met(t.claims)
 		w.view(func(v *store.View) {
@@ -249,12 +249,16 @@ func (w *writer) enter(ctx context.Context, adopted bool) (pause time.Duration) 
 }
 
 // addParts adds as many of one stream's parts as there is room for.
-func (w *writer) addParts(t *turn, held []heldPart) {
+func (w *writer) addParts(t *turn, held []heldPart, entered uint64) {
 	run := &nodev1.UsageRun{Stream: held[0].Stream, Follows: held[0].Follows, First: held[0].Number}
 	for _, p := range held {
 		rows, tenants, room := w.intake.rowsOf(p.UsagePart)
 		periods := [...]period{{kind: hourSheet, number: p.Hour}, {kind: daySheet, number: p.Hour / 24}}
-		crowded := t.sheets[periods[0]] == nil && len(t.sheets) >= maxOpenSheets && !isTimely(p.Hour, w.Clock.Now().Wall)
+		isItem := p.isItem(t.inTouchSince)
+		if isItem {
+			periods[0].id, periods[1].id = itemized, itemized
+		}
+		crowded := t.sheets[periods[0]] == nil && len(t.sheets) >= maxOpenSheets && !isTimely(p.Hour, w.Clock.Now().Wall) || isItem && t.itemBytes > maxItemBytes
 		if !room || crowded || len(t.command.Runs) >= maxRows {
 			break
 		}
@@ -267,14 +271,24 @@ func (w *writer) addParts(t *turn, held []heldPart) {
 				w.Logger.Error("dropping counts of usage, since their day has expired", "day", key(periods[1]).period())
 			})
 		}
+		var items [shards][]byte
+		if isItem {
+			items, t.itemBytes = itemsOf(p, rows, tenants), t.itemBytes+p.size()
+		}
 		for _, at := range periods {
-			if !key(at).expired(w.Settled()) {
-				s := w.sheetIn(t, at)
-				s.counts = append(s.counts, make([]usage.Counts, len(tenants)-len(s.counts))...)
-				for _, row := range rows {
-					s.counts[row.place].Add(row.counts)
+			if key(at).expired(w.Settled()) {
+				continue
+			}
+			s := w.sheetIn(t, at)
+			if s.runs.add(p.Stream, entered, p.Number); isItem {
+				for shard, item := range items {
+					s.items[shard] = append(s.items[shard], item...)
 				}
-				s.marks[p.Stream] = p.Number
+				continue
+			}
+			s.counts = append(s.counts, make([]usage.Counts, len(tenants)-len(s.counts))...)
+			for _, row := range rows {
+				s.counts[row.place].Add(row.counts)
 			}
 		}
 	}
@@ -286,10 +300,12 @@ func (w *writer) addParts(t *turn, held []heldPart) {
 // sheetIn returns a turn's next version of a period's sheet.
 func (w *writer) sheetIn(t *turn, at period) *openSheet {
 	if t.sheets[at] == nil {
-		s := &openSheet{key: key{at.kind, at.number, rand.Uint64()}, version: 1, marks: map[uint64]uint64{}}
-		if last := w.sheets[at]; last != nil {
+		s := &openSheet{key: key{at.kind, at.number, rand.Uint64()}, version: 1, runs: runs{}}
+		if at.id == itemized {
+			s.version = itemized
+		} else if last := w.sheets[at]; last != nil {
 			last.version++
-			s = &openSheet{last.key, last.version, slices.Clone(last.counts), maps.Clone(last.marks)}
+			s = &openSheet{key: last.key, version: last.version, counts: slices.Clone(last.counts), runs: maps.Clone(last.runs)}
 		}
 		t.sheets[at] = s
 	}
@@ -307,7 +323,7 @@ func (w *writer) addClaims(t *turn, v *store.View, claims map[string]*claim) {
 	for gate, c := range claims {
 		if len(t.claims) < maxRows && !slices.ContainsFunc(c.marks, isOwed) {
 			t.claims[gate] = c
-			t.command.Reporters = append(t.command.Reporters, &nodev1.UsageReporter{Name: gate, Through: c.through, Done: c.last, History: v.Head.Position.History})
+			t.command.Reporters = append(t.command.Reporters, &nodev1.UsageReporter{Name: gate, Through: c.through, Done: c.last, Forgot: c.forgot, History: v.Head.Position.History})
 		}
 	}
 }
@@ -342,7 +358,10 @@ func (w *writer) draft(ctx context.Context, t *turn) (rows int, err error) {
 	var files []offering
 	for _, s := range t.sheets {
 		data, n := encodeSheet(t.tenants, s.counts)
-		data = appendMarks(data, s.marks)
+		if s.version == itemized {
+			data = packShards(&s.items)
+		}
+		data = appendRuns(data, s.runs)
 		dr := draft{newFile(s.key, s.version, data), t.command.Epoch, t.command.Deadline}
 		if err := w.folder.putDraft(dr, data); err != nil {
 			return 0, err

@@ -16,7 +16,6 @@ import (
 	"github.com/tollgate/tollgate/internal/replog"
 	"github.com/tollgate/tollgate/internal/usage"
 	"github.com/tollgate/tollgate/internal/wire/pki"
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // A rig is the archive of a cluster's only keeper, with a real store and a log whose time the test moves. The test takes the writer's turns.
@@ -43,7 +42,6 @@ func newRig(t *testing.T) *rig {
 		return replog.Outcome{Value: r.apply(payload)}, nil
 	}
 	r.history.checked.Store(true)
-	r.writer.inTouch = time.Now().Add(-time.Hour)
 	r.intake.enter("a/gate", "a/gates")
 	r.pass(0)
 	return r
@@ -80,46 +78,71 @@ func (r *rig) waitsFor() (names []string) {
 	return names
 }
 
-func TestABillWaitsForASilentGateUnlessItHasCrashed(t *testing.T) {
+// A keeper sees the same of a gate that has crashed as of one whose connections a firewall resets.
+func TestABillWaitsForASilentGateUntilItReturnsOrIsWrittenOff(t *testing.T) {
 	r := newRig(t)
-	for _, gate := range []string{"a/behind", "a/crashed", "a/moved", "a/paused", "a/returned"} {
+	for _, gate := range []string{"a/lost", "a/reset", "a/returned", "a/stopped"} {
 		r.claim(gate, new(nodev1.UsageClaim))
 	}
 	r.turn()
 	r.pass(10 * time.Second)
-	for _, gate := range []string{"a/crashed", "a/moved", "a/returned"} {
-		r.GateHungUp(gate)
-	}
-	r.GateCame("a/returned") // and is then paused
-	r.pass(30 * time.Second)
-	r.GateHungUp("a/behind") // with counts on its disk that no keeper took
-	r.claim("a/moved", new(nodev1.UsageClaim))
+	r.claim("a/stopped", &nodev1.UsageClaim{Last: true})
 	r.turn()
-	r.pass(store.GateGoneAfter + time.Second)
-	r.turn()
-	if got := r.waitsFor(); !slices.Equal(got, []string{"a/behind", "a/moved", "a/paused", "a/returned"}) {
-		t.Errorf("bills wait for %v", got)
+	awaits := func(when string, want ...string) {
+		t.Helper()
+		if r.turn(); !slices.Equal(r.waitsFor(), want) {
+			t.Errorf("%s, bills wait for %v", when, r.waitsFor())
+		}
 	}
+	r.pass(time.Hour)
+	awaits("after an hour", "a/lost", "a/reset", "a/returned")
+	r.claim("a/returned", &nodev1.UsageClaim{Last: true})
+	awaits("once one is back", "a/lost", "a/reset")
 
+	// The gates may have gone on for days after the backup.
 	r.position.History++
-	r.pass(0)
-	if r.turn(); len(r.waitsFor()) > 0 {
-		t.Errorf("a restored cluster's bills wait for %v, which only its backup knew", r.waitsFor())
-	}
+	r.pass(72 * time.Hour)
+	awaits("after a restore", "a/lost", "a/reset")
+	now := time.UnixMilli(r.position.Time)
+	r.writeOff(now.Add(-time.Hour), now)
+	awaits("after a write-off")
 }
 
-// A firewall resets a live gate's connections, and lets it reach no keeper. All that a keeper sees is what it sees of a crash.
-func TestABillWaitsForALiveGateWhoseConnectionsWereReset(t *testing.T) {
-	if knownbug.Shows(t, "U28", "bills wait for no gate") {
-		return
-	}
-	r := newRig(t)
-	r.claim("a/gate", new(nodev1.UsageClaim))
-	r.turn()
-	r.GateHungUp("a/gate")
-	r.pass(store.GateGoneAfter + time.Second)
-	if r.turn(); len(r.waitsFor()) == 0 {
-		t.Error("bills wait for no gate, and so lack this one's last seconds")
+func (r *rig) writeOff(from, to time.Time) {
+	var c *nodev1.UsageCommand
+	var err error
+	r.view(func(v *store.View) { c, _, err = r.WriteOff(v, from, to) })
+	check(r.t, err)
+	check(r.t, r.writer.propose(r.t.Context(), c))
+}
+
+// Each gate holds leases for ten minutes in which none of its reports arrives, or is down for as long.
+func TestABillWaitsForAWriteOffIfAGateHasLostItsBacklog(t *testing.T) {
+	for name, c := range map[string]struct {
+		leased, forgot time.Duration
+		lost           bool
+	}{
+		"it kept its disk":                          {leased: 10 * time.Minute},
+		"it lost its disk":                          {leased: 10 * time.Minute, forgot: time.Second, lost: true},
+		"it had no backlog to lose":                 {forgot: time.Second},
+		"it has had the backlog only since a start": {leased: 5 * time.Minute, forgot: 5 * time.Minute},
+	} {
+		r := newRig(t)
+		r.claim("a/gate", new(nodev1.UsageClaim))
+		r.turn()
+		r.pass(10*time.Minute - c.leased)
+		r.Leased = func() []string { return []string{"a/gate"} }
+		for range c.leased / noteEvery {
+			r.turn()
+			r.pass(noteEvery)
+		}
+		r.claim("a/gate", &nodev1.UsageClaim{ForgotNanos: int64(c.forgot)})
+		if r.turn(); (len(r.waitsFor()) > 0) != c.lost {
+			t.Errorf("%s, and bills wait for %v", name, r.waitsFor())
+		}
+		if r.writeOff(time.Unix(0, 0), time.Now().AddDate(0, 0, 1)); len(r.waitsFor()) > 0 {
+			t.Errorf("%s, and after a write-off bills wait for %v", name, r.waitsFor())
+		}
 	}
 }
 

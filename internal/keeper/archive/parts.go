@@ -51,7 +51,8 @@ type heldPart struct {
 	*nodev1.UsagePart
 	from *sender
 	came time.Time
-	seen bool // a turn has had it, so a later part goes in other sheets unless its hour is timely
+	made time.Duration // by this keeper's monotonic clock, or earlier; zero if that is not known
+	seen bool          // a turn has had it, so a later part goes in other sheets unless its hour is timely
 }
 
 func (p heldPart) size() int { return len(p.Rows) + partOverhead }
@@ -65,6 +66,7 @@ type sender struct {
 type claim struct {
 	through clock.UnixMillis
 	last    bool
+	forgot  clock.UnixMillis // as UsageReporter has it
 	marks   []*nodev1.UsageMark
 	came    time.Time // zero for one that the last stop left, until a turn has had it
 }
@@ -79,7 +81,7 @@ func openInbox(a *Archive) *inbox {
 			in.streams[p.Stream] = append(in.streams[p.Stream], heldPart{UsagePart: p, from: from, came: time.Now()})
 		}
 		for _, c := range left.Stopped {
-			in.claims[c.Gate] = &claim{through: c.Through, last: true, marks: c.Streams}
+			in.claims[c.Gate] = &claim{through: c.Through, last: true, forgot: c.Forgot, marks: c.Streams}
 		}
 	} else if len(data) > 0 {
 		a.Logger.Error("the parts of usage that the last stop left are damaged; gates that have them will send them again")
@@ -124,7 +126,10 @@ func (in *inbox) take(gate, certificate string, r *nodev1.UsageReport) *nodev1.U
 		if c.Last && (in.claims[gate] == nil || !in.claims[gate].last) {
 			in.writer.hurry()
 		}
-		in.claims[gate] = &claim{max(now-time.Duration(c.AgeNanos).Milliseconds(), 1), c.Last, r.Streams, time.Now()}
+		in.claims[gate] = &claim{through: max(now-time.Duration(c.AgeNanos).Milliseconds(), 1), last: c.Last, marks: r.Streams, came: time.Now()}
+		if c.ForgotNanos > 0 {
+			in.claims[gate].forgot = max(now-time.Duration(c.ForgotNanos).Milliseconds(), 1)
+		}
 	}
 	return receipt
 }
@@ -142,15 +147,21 @@ func (in *inbox) hold(certificate string, p *nodev1.UsagePart, isNewStream bool)
 		in.senders[certificate] = &sender{newStreams: rate.NewLimiter(rate.Every(24*time.Hour/streamsPerDay), streamsPerDay)}
 	}
 	part := heldPart{UsagePart: p, from: in.senders[certificate], came: time.Now()}
+	if p.AgeNanos > 0 {
+		part.made = in.Clock.Now().Mono - time.Duration(p.AgeNanos)
+	}
 	if in.closed || part.from.heldBytes+part.size() > maxHeldBytes || isNewStream && !part.from.newStreams.Allow() {
 		return false
 	}
 	if _, _, room := in.intake.rowsOf(p); !room {
 		return false
 	}
-	if !isTimely(p.Hour, in.Clock.Now().Wall) {
-		size := len(p.Rows)
-		if held := in.streams[p.Stream]; len(held) == 0 || held[len(held)-1].Hour != p.Hour || held[len(held)-1].seen { // so it may make new files
+	if since := in.inTouchSince(); part.isItem(since) || !isTimely(p.Hour, in.Clock.Now().Wall) {
+		size, held := len(p.Rows), in.streams[p.Stream]
+		if part.isItem(since) {
+			size = part.size()
+		}
+		if n := len(held) - 1; n < 0 || held[n].Hour != p.Hour || held[n].seen || held[n].isItem(since) != part.isItem(since) { // so it may make new files
 			size = max(size, leastUntimelyBytes)
 		}
 		if !in.intake.allowance(certificate).AllowN(part.came, size) {
@@ -212,7 +223,7 @@ func (in *inbox) save() error {
 	path, left := filepath.Join(in.Dir, heldFile), new(nodev1.HeldUsage)
 	for gate, c := range in.claims {
 		if c.last {
-			left.Stopped = append(left.Stopped, &nodev1.LastClaim{Gate: gate, Through: c.through, Streams: c.marks})
+			left.Stopped = append(left.Stopped, &nodev1.LastClaim{Gate: gate, Through: c.through, Forgot: c.forgot, Streams: c.marks})
 		}
 	}
 	if len(in.streams)+len(left.Stopped) == 0 {

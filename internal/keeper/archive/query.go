@@ -33,6 +33,7 @@ type Cursor struct {
 type span struct {
 	start, end time.Time
 	sheets     []key
+	hasItems   bool // some of them are itemized
 }
 
 // Usage returns a page of rows, in order of time. next is nil after the last page.
@@ -82,6 +83,7 @@ func (a *Archive) spans(q Query) []*span {
 		if start, end, wanted := q.row(f.key, now); wanted {
 			s := cmp.Or(spans[start.Unix()], &span{start: start, end: end})
 			spans[start.Unix()], s.sheets = s, append(s.sheets, f.key)
+			s.hasItems = s.hasItems || f.version == itemized
 		}
 	}
 	return slices.SortedFunc(maps.Values(spans), func(a, b *span) int { return a.start.Compare(b.start) })
@@ -99,9 +101,22 @@ func (a *Archive) sum(s *span, shard int, only string) (rows []*v1.Usage, err er
 		}
 		sums[string(tenant)].Add(c)
 	}
+	items, summed := map[itemRow]usage.Counts{}, runs{}
 	for _, k := range s.sheets {
-		if err := a.folder.use(k, func(_ file, r checkedFile) error { return readShard(r, shard, add) }); err != nil {
+		if err := a.folder.use(k, func(f file, r checkedFile) error {
+			if f.version == itemized {
+				return readItems(r, shard, items)
+			} else if !s.hasItems {
+				return readShard(r, shard, add)
+			}
+			return cmp.Or(readShard(r, shard, add), readRuns(r, summed))
+		}); err != nil {
 			return nil, err
+		}
+	}
+	for row, c := range items {
+		if !summed.has(row.stream, row.number) {
+			add([]byte(row.tenant), c)
 		}
 	}
 	start, end := timestamppb.New(s.start), timestamppb.New(s.end)

@@ -112,6 +112,11 @@ func (a *Archive) serveGate(ctx context.Context, conn *link.Conn) {
 		if report.Claim != nil { // the network may have held it up for any time, but the gate made it after the ticket
 			report.Claim.AgeNanos += int64(a.Clock.Now().Mono - asked)
 		}
+		for _, p := range report.Parts {
+			if p.AgeNanos > 0 {
+				p.AgeNanos += int64(a.Clock.Now().Mono - asked)
+			}
+		}
 		if len(report.Streams) > 0 || report.Claim != nil {
 			conn.Send(a.inbox.take(name, conn.Certificate().Name, &report))
 			continue

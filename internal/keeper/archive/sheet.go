@@ -13,9 +13,9 @@ import (
 
 // A sheet's file divides its rows into shards by tenant, so that one tenant's history reads a 64th of each file:
 //
-//	file  = offset:u32 × (shards+1), shard × shards, mark…
-//	shard = nothing, or rows as package usage has them, compressed
-//	mark  = stream:u64, the last part of it that the sheet has:u64
+//	file  = offset:u32 × (shards+1), shard × shards, run…
+//	shard = nothing, or rows as package usage has them, compressed; an itemized sheet has items there (items.go)
+//	run   = stream:u64, first:u64, last:u64; the sheet has every part between those that is of its period
 const (
 	shards      = 64
 	headerBytes = 4 * (shards + 1)
@@ -40,7 +40,11 @@ func encodeSheet(tenants []string, counts []usage.Counts) (data []byte, rows int
 			rows++
 		}
 	}
-	data = make([]byte, headerBytes)
+	return packShards(&plain), rows
+}
+
+func packShards(plain *[shards][]byte) []byte {
+	data := make([]byte, headerBytes)
 	for i, shard := range plain {
 		binary.BigEndian.PutUint32(data[4*i:], uint32(len(data)))
 		if len(shard) > 0 {
@@ -48,55 +52,93 @@ func encodeSheet(tenants []string, counts []usage.Counts) (data []byte, rows int
 		}
 	}
 	binary.BigEndian.PutUint32(data[4*shards:], uint32(len(data)))
-	return data, rows
+	return data
 }
 
 // readShard calls visit with each row in one shard of a sheet's file.
 func readShard(r checkedFile, shard int, visit func(tenant []byte, c usage.Counts)) error {
+	rows, err := unpackShard(r, shard)
+	if err == nil && usage.ReadRows(rows, visit) != nil {
+		return errDamaged
+	}
+	return err
+}
+
+func unpackShard(r checkedFile, shard int) ([]byte, error) {
 	var offsets [8]byte
 	if err := r.readAt(offsets[:], 4*int64(shard)); err != nil {
-		return err
+		return nil, err
 	}
 	from, to := binary.BigEndian.Uint32(offsets[:]), binary.BigEndian.Uint32(offsets[4:])
 	if from < headerBytes || from > to || to > maxFileBytes {
-		return errDamaged
+		return nil, errDamaged
 	}
 	packed := make([]byte, to-from)
 	if err := r.readAt(packed, int64(from)); err != nil {
-		return err
+		return nil, err
 	}
-	if rows, err := decompressor.DecodeAll(packed, nil); err != nil || usage.ReadRows(rows, visit) != nil {
-		return errDamaged
+	plain, err := decompressor.DecodeAll(packed, nil)
+	if err != nil {
+		return nil, errDamaged
 	}
-	return nil
+	return plain, nil
 }
 
-const markBytes = 16
+const (
+	runBytes = 24
+	// runsKept bounds a sheet's runs of one stream, which has a new one whenever its gate returns from another keeper.
+	runsKept = 16
+)
 
-func appendMarks(data []byte, marks map[uint64]uint64) []byte {
-	for _, stream := range slices.Sorted(maps.Keys(marks)) {
-		data = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(data, stream), marks[stream])
+// A run is the parts of a stream from first to last.
+type run struct{ first, last uint64 }
+
+// runs says which parts a sheet has, by stream. A copy of the map may share its slices.
+type runs map[uint64][]run
+
+// add notes a part, in a turn at whose start its stream was entered up to some part.
+func (rs runs) add(stream, entered, number uint64) {
+	own := slices.Clone(rs[stream])
+	if n := len(own); n > 0 && own[n-1].last >= entered {
+		own[n-1].last = number
+	} else if own = append(own, run{number, number}); len(own) > runsKept {
+		own[1].first, own = own[0].first, own[1:]
+	}
+	rs[stream] = own
+}
+
+func (rs runs) has(stream, number uint64) bool {
+	return slices.ContainsFunc(rs[stream], func(r run) bool { return r.first <= number && number <= r.last })
+}
+
+func appendRuns(data []byte, rs runs) []byte {
+	for _, stream := range slices.Sorted(maps.Keys(rs)) {
+		for _, r := range rs[stream] {
+			for _, n := range [...]uint64{stream, r.first, r.last} {
+				data = binary.BigEndian.AppendUint64(data, n)
+			}
+		}
 	}
 	return data
 }
 
-// readMarks raises marks to those of a sheet's file.
-func readMarks(r checkedFile, marks map[uint64]uint64) error {
+// readRuns adds those of a sheet's file to rs.
+func readRuns(r checkedFile, rs runs) error {
 	var offset [4]byte
 	if err := r.readAt(offset[:], 4*shards); err != nil {
 		return err
 	}
 	from := int64(binary.BigEndian.Uint32(offset[:]))
-	if from > r.size || (r.size-from)%markBytes != 0 {
+	if from > r.size || (r.size-from)%runBytes != 0 {
 		return errDamaged
 	}
 	packed := make([]byte, r.size-from)
 	if err := r.readAt(packed, from); err != nil {
 		return err
 	}
-	for mark := range slices.Chunk(packed, markBytes) {
-		stream := binary.BigEndian.Uint64(mark)
-		marks[stream] = max(marks[stream], binary.BigEndian.Uint64(mark[8:]))
+	for b := range slices.Chunk(packed, runBytes) {
+		stream := binary.BigEndian.Uint64(b)
+		rs[stream] = append(rs[stream], run{binary.BigEndian.Uint64(b[8:]), binary.BigEndian.Uint64(b[16:])})
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/sys/clock"
+	"github.com/tollgate/tollgate/internal/usage"
 	"github.com/tollgate/tollgate/internal/wire/pki"
 )
 
@@ -32,6 +33,8 @@ type history struct {
 	caughtUp atomic.Bool
 	// whole is set once it has all the history. Until then, excused is set while nobody is known to have what it lacks.
 	whole, excused atomic.Bool
+	// metAll is set once it has been level with every member at once.
+	metAll atomic.Bool
 
 	mu        sync.Mutex // guards idleSince
 	idleSince time.Time  // since when there has been nothing to copy from those in reach; or zero
@@ -105,6 +108,21 @@ func (a *Archive) HasHistory() bool {
 	return a.hasCaughtUp() && (a.history.whole.Load() || a.history.excused.Load())
 }
 
+// AbsentSinceRestore returns the keepers from before a restore whose files this one has not seen. They may have the only copies of
+// files that are later than the backup, and that it so does not name. That lasts until they return or are written off.
+func (a *Archive) AbsentSinceRestore() (absent []string) {
+	if !a.history.metAll.Load() {
+		silent := a.Silent()
+		a.view(func(v *store.View) {
+			absent = slices.DeleteFunc(silent, func(name string) bool {
+				row := v.UsageReporter(true, name)
+				return row == nil || row.History == v.Head.Position.History
+			})
+		})
+	}
+	return absent
+}
+
 func (a *Archive) hasCaughtUp() bool {
 	if !a.history.caughtUp.Load() {
 		a.review()
@@ -125,6 +143,7 @@ func (a *Archive) review() {
 	all := !slices.ContainsFunc(members, func(m *nodev1.Member) bool { return !isLevel(m) })
 	if all && len(members) > 1 {
 		a.folder.mendBuckets(p.losses)
+		a.history.metAll.Store(true)
 	}
 
 	h := &a.history
@@ -148,23 +167,24 @@ func (a *Archive) review() {
 	case all, !lacks && slices.ContainsFunc(members, isWitness):
 		a.folder.setComplete()
 		h.whole.Store(true)
-	case witnessed, idle > absentWaitIfLacking: // a dead region must not keep a restored cluster waiting for ever, but no other keeper may rely on this one
-		h.excused.Store(!absentHas)
+	case witnessed, idle > absentWaitIfLacking: // no other keeper may rely on this one
+		// Before format 8 the store names no file, so if every folder in reach began empty, the history may all be with the absent.
+		h.excused.Store(!absentHas && a.format() >= usage.PartsFormat)
 	default:
 		return
 	}
 	h.caughtUp.Store(true)
 }
 
-// lacksNamed reports whether the folder lacks a file that the store names, and if so, whether one of the absent keepers should have it.
-// One that has taken no part since a restore, or that an operator has written off, is not expected back.
+// lacksNamed reports whether the folder lacks a file that the store names, and if so, whether one of the absent keepers may have it.
+// One that an operator has written off is not expected back.
 func (a *Archive) lacksNamed(absent []*nodev1.Member) (lacks, absentHas bool) {
 	a.view(func(v *store.View) {
 		missing, _ := a.compare(v, func(key) bool { return true })
 		lacks = len(missing) > 0
 		absentHas = lacks && slices.ContainsFunc(absent, func(m *nodev1.Member) bool {
 			row := v.UsageReporter(true, m.Name)
-			return row != nil && !row.Done && row.History == v.Head.Position.History
+			return !row.GetDone() || row.History != v.Head.Position.History
 		})
 	})
 	return lacks, absentHas

@@ -15,9 +15,9 @@ import (
 // and how far each gate has reported. Package archive explains the whole.
 
 const (
-	// GateGoneAfter is how long a gate must go with no lease and no word, before it may be taken to have crashed.
+	// GateGoneAfter is how long a gate must go with no lease and no word, before it counts as silent.
 	GateGoneAfter = 2 * time.Minute
-	// A gate that held leases for longer than gateBacklog after its last claim has counts on its disk, so it is not forgotten.
+	// A gate that goes on holding leases for longer than gateBacklog after its last claim has more unentered than a crash may lose.
 	gateBacklog = time.Minute
 	// LeaseLag is how much later than a gate's last claim another keeper may think that it saw its lease.
 	LeaseLag = 5 * time.Second
@@ -113,12 +113,13 @@ func IsSilent(gate *nodev1.UsageReporter, now clock.UnixMillis) bool {
 	return last > now || now-last > GateGoneAfter.Milliseconds()
 }
 
-// IsGone reports whether a keeper may have a gate's row deleted: the gate is silent, and has stopped or can have little left.
+// IsGone reports whether a keeper may have a gate's row deleted: the gate is silent, and has stopped or been written off.
 func IsGone(gate *nodev1.UsageReporter, now clock.UnixMillis) bool {
-	return IsSilent(gate, now) && (gate.Done || gate.Leased-gate.Through <= gateBacklog.Milliseconds())
+	return IsSilent(gate, now) && gate.Done
 }
 
-// OtherGates returns the name of the row that the silent gates of a gate's region share, once they are too many. No gate can have it.
+// OtherGates returns the name of the row that the silent gates of a gate's region share once they are too many, and that
+// stands for a backlog which a gate has lost. No gate can have it.
 func OtherGates(gate string) string { return pki.Region(gate) + "/(other gates)" }
 
 // mergeGate makes bills wait for a region's shared row, for all the time for which they waited for one gate's.
@@ -192,7 +193,8 @@ func (t *txn) advanceStream(stream, part uint64, day int64) {
 func (t *txn) noteReporter(news *nodev1.UsageReporter) {
 	now := t.entry.Time
 	news.Through, news.Leased = min(news.Through, now), min(news.Leased, now)
-	row := t.UsageReporter(news.Keeper, news.Name)
+	row, forgot := t.UsageReporter(news.Keeper, news.Name), news.Forgot
+	news.Forgot = 0
 	switch {
 	case row == nil || news.Keeper || max(row.Through, row.Leased) > now:
 		if row = news; row.Through == 0 {
@@ -201,9 +203,15 @@ func (t *txn) noteReporter(news *nodev1.UsageReporter) {
 	case news.Through != 0 && max(news.Through-row.Through, row.Through-news.Through) <= claimJitter.Milliseconds():
 		row.Through, row.Done = max(row.Through, news.Through), row.Done || news.Done // a gate that starts again claims later than this
 	case news.Through > row.Through:
-		row.Through, row.Done = news.Through, news.Done
+		if !row.Done && row.Behind != 0 && row.Behind < forgot { // its backlog is gone, so the claim does not answer for that time
+			t.mergeGate(&nodev1.UsageReporter{Name: row.Name, Through: row.Through, Leased: min(row.Leased, forgot), History: row.History})
+		}
+		row.Through, row.Done, row.Behind = news.Through, news.Done, 0
 	case row.Done && news.Leased > row.Through+LeaseLag.Milliseconds(): // it has started again
-		row.Done = false
+		row.Done, row.Behind = false, 0
+	case row.Behind == 0 && news.Leased-row.Through > gateBacklog.Milliseconds() &&
+		news.Leased-row.Leased > LeaseLag.Milliseconds() && news.Leased-row.Leased <= gateBacklog.Milliseconds():
+		row.Behind = news.Leased
 	}
 	row.Leased, row.History = max(row.Leased, news.Leased), news.History
 	t.put(reporterRow(row.Keeper, row.Name), row)

@@ -58,7 +58,7 @@ func TestAStreamIsRememberedForAsLongAsItsDay(t *testing.T) {
 	}
 }
 
-func TestOnlyAGateThatCanHaveLittleLeftIsForgotten(t *testing.T) {
+func TestOnlyAGateThatHasStoppedIsForgotten(t *testing.T) {
 	r := open(t, vfs.NewMem())
 	tell := func(news ...*nodev1.UsageReporter) { r.saves(aboutUsage(&nodev1.UsageCommand{Reporters: news})) }
 	left := func() (names []string) {
@@ -83,7 +83,7 @@ func TestOnlyAGateThatCanHaveLittleLeftIsForgotten(t *testing.T) {
 		t.Errorf("at first bills wait for %v", got)
 	}
 	r.pass(GateGoneAfter + time.Second)
-	if got := left(); !slices.Equal(got, []string{"blocked", "mute"}) {
+	if got := left(); !slices.Equal(got, []string{"blocked", "crashed", "mute"}) {
 		t.Errorf("later they wait for %v", got)
 	}
 }

@@ -211,8 +211,12 @@ type UsagePart struct {
 	// The part that must be entered before this one, or zero if the gate has no earlier one left.
 	Follows uint64 `protobuf:"varint,3,opt,name=follows,proto3" json:"follows,omitempty"`
 	// As in a UsageReport.
-	Hour          int64  `protobuf:"varint,4,opt,name=hour,proto3" json:"hour,omitempty"`
-	Rows          []byte `protobuf:"bytes,5,opt,name=rows,proto3" json:"rows,omitempty"`
+	Hour int64  `protobuf:"varint,4,opt,name=hour,proto3" json:"hour,omitempty"`
+	Rows []byte `protobuf:"bytes,5,opt,name=rows,proto3" json:"rows,omitempty"`
+	// How long ago the gate made it, or zero if that is not known, as for a part from a disk. Only this differs from one sending to the next.
+	AgeNanos int64 `protobuf:"varint,130,opt,name=age_nanos,json=ageNanos,proto3" json:"age_nanos,omitempty"`
+	// The part has all that the earlier parts of its stream have, and replaces them.
+	Cumulative    bool `protobuf:"varint,131,opt,name=cumulative,proto3" json:"cumulative,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -282,6 +286,20 @@ func (x *UsagePart) GetRows() []byte {
 	return nil
 }
 
+func (x *UsagePart) GetAgeNanos() int64 {
+	if x != nil {
+		return x.AgeNanos
+	}
+	return 0
+}
+
+func (x *UsagePart) GetCumulative() bool {
+	if x != nil {
+		return x.Cumulative
+	}
+	return false
+}
+
 // UsageMark is a place in a stream.
 type UsageMark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -340,7 +358,9 @@ type UsageClaim struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	AgeNanos int64                  `protobuf:"varint,1,opt,name=age_nanos,json=ageNanos,proto3" json:"age_nanos,omitempty"`
 	// The gate is stopping, and will decide no more.
-	Last          bool `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	Last bool `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	// If it is set, the gate may have lost counts that were not entered so long ago, as when it started without its disk.
+	ForgotNanos   int64 `protobuf:"varint,130,opt,name=forgot_nanos,json=forgotNanos,proto3" json:"forgot_nanos,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -387,6 +407,13 @@ func (x *UsageClaim) GetLast() bool {
 		return x.Last
 	}
 	return false
+}
+
+func (x *UsageClaim) GetForgotNanos() int64 {
+	if x != nil {
+		return x.ForgotNanos
+	}
+	return 0
 }
 
 type UsageReceipt struct {
@@ -869,7 +896,7 @@ type UsageCommand struct {
 	AdoptedMarks []*UsageMark `protobuf:"bytes,6,rep,name=adopted_marks,json=adoptedMarks,proto3" json:"adopted_marks,omitempty"`
 	// Gates whose claims this command or earlier ones have met, or that hold leases, and the keeper itself.
 	Reporters []*UsageReporter `protobuf:"bytes,7,rep,name=reporters,proto3" json:"reporters,omitempty"`
-	// Gates to forget, if they are still taken to have stopped or crashed.
+	// Gates to forget, if they have stopped or been written off, and are still silent.
 	Gone []string `protobuf:"bytes,8,rep,name=gone,proto3" json:"gone,omitempty"`
 	// Silent gates that are to share one row with others of their region, if they are still silent.
 	Merged []string `protobuf:"bytes,65,rep,name=merged,proto3" json:"merged,omitempty"`
@@ -1174,7 +1201,11 @@ type UsageReporter struct {
 	// No bill waits for it: it is a gate that has stopped cleanly, or a node that an operator has written off.
 	Done bool `protobuf:"varint,5,opt,name=done,proto3" json:"done,omitempty"`
 	// The history in which the row was last written.
-	History       uint64 `protobuf:"varint,6,opt,name=history,proto3" json:"history,omitempty"`
+	History uint64 `protobuf:"varint,6,opt,name=history,proto3" json:"history,omitempty"`
+	// When a gate was first seen to go on holding leases long after `through`, or zero.
+	Behind int64 `protobuf:"varint,130,opt,name=behind,proto3" json:"behind,omitempty"`
+	// Only in a command: when the gate may have lost what was not entered, as its claim says; or zero.
+	Forgot        int64 `protobuf:"varint,131,opt,name=forgot,proto3" json:"forgot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1251,6 +1282,20 @@ func (x *UsageReporter) GetHistory() uint64 {
 	return 0
 }
 
+func (x *UsageReporter) GetBehind() int64 {
+	if x != nil {
+		return x.Behind
+	}
+	return 0
+}
+
+func (x *UsageReporter) GetForgot() int64 {
+	if x != nil {
+		return x.Forgot
+	}
+	return 0
+}
+
 // HeldUsage is what a keeper that stops leaves for its next start, since the log has not taken it.
 type HeldUsage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1310,6 +1355,7 @@ type LastClaim struct {
 	Gate          string                 `protobuf:"bytes,1,opt,name=gate,proto3" json:"gate,omitempty"`
 	Through       int64                  `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
 	Streams       []*UsageMark           `protobuf:"bytes,3,rep,name=streams,proto3" json:"streams,omitempty"`
+	Forgot        int64                  `protobuf:"varint,130,opt,name=forgot,proto3" json:"forgot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1365,6 +1411,13 @@ func (x *LastClaim) GetStreams() []*UsageMark {
 	return nil
 }
 
+func (x *LastClaim) GetForgot() int64 {
+	if x != nil {
+		return x.Forgot
+	}
+	return 0
+}
+
 var File_tollgate_node_v1_usage_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_usage_proto_rawDesc = "" +
@@ -1383,20 +1436,25 @@ const file_tollgate_node_v1_usage_proto_rawDesc = "" +
 	"\bactivity\x18\x06 \x01(\v2\x1a.tollgate.node.v1.ActivityR\bactivity\x121\n" +
 	"\x05parts\x18A \x03(\v2\x1b.tollgate.node.v1.UsagePartR\x05parts\x125\n" +
 	"\astreams\x18B \x03(\v2\x1b.tollgate.node.v1.UsageMarkR\astreams\x122\n" +
-	"\x05claim\x18C \x01(\v2\x1c.tollgate.node.v1.UsageClaimR\x05claim\"}\n" +
+	"\x05claim\x18C \x01(\v2\x1c.tollgate.node.v1.UsageClaimR\x05claim\"\xbc\x01\n" +
 	"\tUsagePart\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x06R\x06stream\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
 	"\afollows\x18\x03 \x01(\x04R\afollows\x12\x12\n" +
 	"\x04hour\x18\x04 \x01(\x03R\x04hour\x12\x12\n" +
-	"\x04rows\x18\x05 \x01(\fR\x04rows\";\n" +
+	"\x04rows\x18\x05 \x01(\fR\x04rows\x12\x1c\n" +
+	"\tage_nanos\x18\x82\x01 \x01(\x03R\bageNanos\x12\x1f\n" +
+	"\n" +
+	"cumulative\x18\x83\x01 \x01(\bR\n" +
+	"cumulative\";\n" +
 	"\tUsageMark\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x06R\x06stream\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06number\"=\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"a\n" +
 	"\n" +
 	"UsageClaim\x12\x1b\n" +
 	"\tage_nanos\x18\x01 \x01(\x03R\bageNanos\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\bR\x04last\"\x90\x01\n" +
+	"\x04last\x18\x02 \x01(\bR\x04last\x12\"\n" +
+	"\fforgot_nanos\x18\x82\x01 \x01(\x03R\vforgotNanos\"\x90\x01\n" +
 	"\fUsageReceipt\x12\x18\n" +
 	"\arefused\x18\x01 \x01(\bR\arefused\x125\n" +
 	"\aentered\x18A \x03(\v2\x1b.tollgate.node.v1.UsageMarkR\aentered\x12/\n" +
@@ -1463,21 +1521,24 @@ const file_tollgate_node_v1_usage_proto_rawDesc = "" +
 	"\x02id\x18\x03 \x01(\x06R\x02id\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x10\n" +
 	"\x03sum\x18\x05 \x01(\x06R\x03sum\x12\x12\n" +
-	"\x04lost\x18\x06 \x01(\bR\x04lost\"\x9b\x01\n" +
+	"\x04lost\x18\x06 \x01(\bR\x04lost\"\xcd\x01\n" +
 	"\rUsageReporter\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06keeper\x18\x02 \x01(\bR\x06keeper\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\x03R\athrough\x12\x16\n" +
 	"\x06leased\x18\x04 \x01(\x03R\x06leased\x12\x12\n" +
 	"\x04done\x18\x05 \x01(\bR\x04done\x12\x18\n" +
-	"\ahistory\x18\x06 \x01(\x04R\ahistory\"u\n" +
+	"\ahistory\x18\x06 \x01(\x04R\ahistory\x12\x17\n" +
+	"\x06behind\x18\x82\x01 \x01(\x03R\x06behind\x12\x17\n" +
+	"\x06forgot\x18\x83\x01 \x01(\x03R\x06forgot\"u\n" +
 	"\tHeldUsage\x121\n" +
 	"\x05parts\x18\x01 \x03(\v2\x1b.tollgate.node.v1.UsagePartR\x05parts\x125\n" +
-	"\astopped\x18\x02 \x03(\v2\x1b.tollgate.node.v1.LastClaimR\astopped\"p\n" +
+	"\astopped\x18\x02 \x03(\v2\x1b.tollgate.node.v1.LastClaimR\astopped\"\x89\x01\n" +
 	"\tLastClaim\x12\x12\n" +
 	"\x04gate\x18\x01 \x01(\tR\x04gate\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x03R\athrough\x125\n" +
-	"\astreams\x18\x03 \x03(\v2\x1b.tollgate.node.v1.UsageMarkR\astreamsB:Z8github.com/tollgate/tollgate/api/tollgate/node/v1;nodev1b\x06proto3"
+	"\astreams\x18\x03 \x03(\v2\x1b.tollgate.node.v1.UsageMarkR\astreams\x12\x17\n" +
+	"\x06forgot\x18\x82\x01 \x01(\x03R\x06forgotB:Z8github.com/tollgate/tollgate/api/tollgate/node/v1;nodev1b\x06proto3"
 
 var (
 	file_tollgate_node_v1_usage_proto_rawDescOnce sync.Once

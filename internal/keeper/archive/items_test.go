@@ -1,0 +1,123 @@
+package archive
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/usage"
+)
+
+// enter has some parts of a stream entered, in one turn. Fresh ones were made while the keeper was in touch.
+func (r *rig) enter(fresh bool, parts ...*nodev1.UsagePart) {
+	report := new(nodev1.UsageReport)
+	for i, p := range parts {
+		if p = proto.CloneOf(p); fresh {
+			p.AgeNanos = 1
+		}
+		if i > 0 {
+			p.Follows = parts[i-1].Number
+		}
+		report.Parts, report.Streams = append(report.Parts, p), []*nodev1.UsageMark{{Stream: p.Stream, Number: p.Number}}
+	}
+	r.touch.since, r.touch.proven = 1, r.Clock.Now().Mono+time.Hour
+	r.Proven = func() time.Duration { return r.Clock.Now().Mono + time.Hour }
+	r.inbox.take("a/gate", "a/gates", report)
+	r.turn()
+}
+
+func (r *rig) copyFrom(other *rig) {
+	files, _ := other.folder.since(0)
+	for _, f := range files {
+		_, data, err := other.folder.read(f.key)
+		check(r.t, err)
+		check(r.t, r.folder.put(f, data, false))
+	}
+}
+
+func (r *rig) expectBills(when string, want uint64) {
+	r.t.Helper()
+	for _, period := range []v1.UsagePeriod{v1.UsagePeriod_USAGE_PERIOD_HOUR, v1.UsagePeriod_USAGE_PERIOD_DAY, v1.UsagePeriod_USAGE_PERIOD_MONTH} {
+		if got := billed(r.t, r.Archive, period); got != want {
+			r.t.Errorf("%s, the bill by %v has %b calls of %b", when, period, got, want)
+		}
+	}
+}
+
+// Each rig is a past that knows nothing of the others, and only the first was there when the parts were made. Its sheets have gaps, where
+// another keeper entered parts in files that never return. Each part has its own bit.
+func TestAPartCountsOnceWhicheverPastsEnteredIt(t *testing.T) {
+	hour := usage.HourOf(time.Now().UnixNano())
+	for seed := range uint64(10) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		all, want := newRig(t), uint64(0)
+		for past := range 3 {
+			r := newRig(t)
+			for n := uint64(1); n < 20; {
+				var parts []*nodev1.UsagePart
+				calls := uint64(0)
+				for end := n + 1 + random.Uint64N(3); n < end; n++ {
+					rows := usage.AppendRow(usage.AppendRow(nil, "acme", usage.Counts{Allowed: 1 << n}), "other", usage.Counts{Allowed: 1 << (n + 24)})
+					parts, calls = append(parts, &nodev1.UsagePart{Stream: 1, Number: n, Hour: int64(hour) - int64(n%2), Rows: rows}), calls|1<<n|1<<(n+24)
+				}
+				if random.IntN(2) == 0 {
+					check(t, r.writer.propose(t.Context(), &nodev1.UsageCommand{AdoptedMarks: []*nodev1.UsageMark{{Stream: 1, Number: n - 1}}}))
+				} else {
+					r.enter(past == 0, parts...)
+					want |= calls
+				}
+			}
+			all.copyFrom(r)
+			all.expectBills("with another past's files", want)
+		}
+	}
+}
+
+func TestOnlyAPartFromBeforeABreakInTouchMakesFilesOfItsOwn(t *testing.T) {
+	r, number := newRig(t), uint64(0)
+	part := func(age time.Duration) *nodev1.UsagePart {
+		number++
+		return &nodev1.UsagePart{Stream: 1, Number: number, AgeNanos: int64(age), Hour: int64(usage.HourOf(time.Now().UnixNano())), Rows: usage.AppendRow(nil, "acme", usage.Counts{Allowed: 1})}
+	}
+	expect := func(want int) {
+		t.Helper()
+		files, _ := r.folder.since(0)
+		for _, f := range files {
+			if f.version == itemized {
+				want--
+			}
+		}
+		if want != 0 {
+			t.Errorf("after part %d the files are %v", number, files)
+		}
+	}
+	r.enter(true, part(0))
+	expect(0)
+	r.enter(false, part(time.Hour))
+	expect(2)
+
+	p := part(1)
+	r.inbox.take("a/gate", "a/gates", &nodev1.UsageReport{Parts: []*nodev1.UsagePart{p}, Streams: []*nodev1.UsageMark{{Stream: 1, Number: number}}})
+	r.touch.proven = r.Clock.Now().Mono - inTouchFor
+	r.turn()
+	expect(4)
+	r.expectBills("at the end", 3)
+}
+
+// A copy of a gate's folder has an early version of a sum, and the gate goes on adding to it.
+func TestTheLatestOfACumulativeStreamCounts(t *testing.T) {
+	hour := int64(usage.HourOf(time.Now().UnixNano()))
+	sum := func(calls uint64) *nodev1.UsagePart {
+		return &nodev1.UsagePart{Stream: 1, Number: calls, Hour: hour, Cumulative: true, Rows: usage.AppendRow(nil, "acme", usage.Counts{Allowed: calls})}
+	}
+	r := newRig(t)
+	r.enter(false, sum(1))
+	r.expectBills("with the copy's", 1)
+	r.enter(false, sum(111))
+	r.enter(false, sum(11))
+	r.expectBills("with the gate's own, and another copy's", 111)
+}
