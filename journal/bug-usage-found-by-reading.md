@@ -11,6 +11,7 @@
 | A removed keeper took reports that nobody copied. | It cannot enter a part, so gates keep them. It refuses reports with tickets if it knows of its removal. | None |
 | A gate with a wrong clock could set a key's last use years ahead, and no later use replaced that. | A keeper takes such a use as today's. One that is in a file already shows as unknown. | `TestAGateWithAWrongClockCannotSetALastUseInTheFuture` |
 | A stolen key that always kept one late part waiting made new files at every turn, and was charged only for the first. | A part is charged as new files once a turn has had the one before it. | `TestEveryFileThatALatePartMakesIsCharged` |
+| A part of an expired day was never acknowledged if it was alone in its stream, since the stream's row expired at once. Its gate sent it for ever. | The row lasts from the day on which it is entered. | `TestAPartOfAnExpiredDayIsAcknowledged` |
 
 **Cost.** A stop waits up to 10 s for another keeper to take the last uses.
 

@@ -251,6 +251,7 @@ func (w *writer) enter(ctx context.Context, adopted bool) (pause time.Duration) 
 // addParts adds as many of one stream's parts as there is room for.
 func (w *writer) addParts(t *turn, held []heldPart, entered uint64) {
 	run := &nodev1.UsageRun{Stream: held[0].Stream, Follows: held[0].Follows, First: held[0].Number}
+	run.Day = int64(usage.HourOf(w.Settled().UnixNano()).Day()) // or the stream's row could expire before its gate has heard
 	for _, p := range held {
 		rows, tenants, room := w.intake.rowsOf(p.UsagePart)
 		periods := [...]period{{kind: hourSheet, number: p.Hour}, {kind: daySheet, number: p.Hour / 24}}

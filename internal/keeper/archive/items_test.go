@@ -121,3 +121,13 @@ func TestTheLatestOfACumulativeStreamCounts(t *testing.T) {
 	r.enter(false, sum(11))
 	r.expectBills("with the gate's own, and another copy's", 111)
 }
+
+// As from a gate's disk that has lain for years. If the store dropped the stream's row at once, the gate would send it for ever.
+func TestAPartOfAnExpiredDayIsAcknowledged(t *testing.T) {
+	r := newRig(t)
+	r.enter(false, &nodev1.UsagePart{Stream: 1, Number: 1, Hour: 24, Rows: usage.AppendRow(nil, "acme", usage.Counts{Allowed: 1})})
+	receipt := r.inbox.take("a/gate", "a/gates", &nodev1.UsageReport{Streams: []*nodev1.UsageMark{{Stream: 1, Number: 1}}})
+	if receipt.Entered[0].Number != 1 {
+		t.Errorf("the gate is told %v", receipt)
+	}
+}

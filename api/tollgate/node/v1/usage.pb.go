@@ -1031,7 +1031,7 @@ type UsageRun struct {
 	Follows uint64 `protobuf:"varint,2,opt,name=follows,proto3" json:"follows,omitempty"`
 	First   uint64 `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`
 	Last    uint64 `protobuf:"varint,4,opt,name=last,proto3" json:"last,omitempty"`
-	// The latest day of any of them, counted from the Unix epoch.
+	// The latest day of any of them, or today if that is later, counted from the Unix epoch.
 	Day           int64 `protobuf:"varint,5,opt,name=day,proto3" json:"day,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
