@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -72,4 +73,57 @@ func (s *stage) awaitBill(keeper node) map[string]counts {
 		}
 	}
 	return nil
+}
+
+// unsynced is the fourth audit's failing run. A real earlier build is upgraded, the format is raised, and 11 s later all five regions
+// lose power. One machine cannot drop a process's unsynced writes, so it undoes those that usage has.
+func unsynced(s *stage) {
+	s.wait(20)
+	for _, node := range slices.Concat(s.keepers, s.gates) {
+		s.do("upgrade", node.Name)
+		s.repair()
+	}
+	copied := map[string]bool{}
+	for _, keeper := range s.keepers {
+		for _, path := range s.usageFiles(keeper) {
+			copied[filepath.Base(path)] = true
+		}
+	}
+	s.run("tollgate", "upgrade", "finish", "--admin", s.keepers[0].Admin, "--token", s.token)
+	s.wait(11)
+	s.billsFrom = now()
+	s.do("kill", "all")
+
+	// Format 6 synced a file only at its writer. Format 8 syncs a draft, but not the renaming by which that comes to count.
+	whole, emptied := map[string]bool{}, 0
+	for _, i := range s.rand.Perm(len(s.keepers)) {
+		for _, path := range s.usageFiles(s.keepers[i]) {
+			switch name := filepath.Base(path); {
+			case copied[name] && whole[name]:
+				s.err, emptied = errors.Join(s.err, os.Truncate(path, 0)), emptied+1
+			case copied[name]:
+				whole[name] = true
+			case !strings.HasPrefix(name, "keys.") && !hasEarlierVersion(copied, name):
+				s.err = errors.Join(s.err, os.Rename(path, filepath.Join(filepath.Dir(path), "draft.0-0."+name)))
+			}
+		}
+	}
+	s.expect("lost writes were put to the test", emptied >= 20, true)
+	s.repair()
+	s.wait(70) // so that bills are read which must have every call from before the power cut
+}
+
+// hasEarlierVersion reports whether a file is a later version of one among some names.
+func hasEarlierVersion(names map[string]bool, name string) bool {
+	sheet := strings.Join(strings.Split(name, ".")[:3], ".")
+	return slices.ContainsFunc(slices.Collect(maps.Keys(names)), func(other string) bool { return strings.HasPrefix(other, sheet) })
+}
+
+// usageFiles returns a keeper's sheets and files of last uses.
+func (s *stage) usageFiles(keeper node) (paths []string) {
+	for _, kind := range []string{"hour", "day", "keys"} {
+		more, _ := filepath.Glob(filepath.Join(s.dir, keeper.Name, "data", "usage", kind+".*[0-9a-f][0-9a-f][0-9a-f][0-9a-f]"))
+		paths = append(paths, more...)
+	}
+	return paths
 }

@@ -5,6 +5,7 @@
 //	go run ./lab/audit                                # every scenario, side by side
 //	go run ./lab/audit -only disks,blackout
 //	go run ./lab/audit -only plans,receipts,history,month,upgrade  # those with plans, buckets, usage, why and undo
+//	go run ./lab/audit -only unsynced -earlier old/tollgate  # an upgrade from a real build of format 6 or 7, and then a power cut
 //	go run ./lab/audit -cluster cluster.json -for 2m  # a running cluster, whose faults others cause
 //	go run ./lab/audit -judge out/audit/disks/record.json.gz
 package main
@@ -27,6 +28,7 @@ import (
 
 var (
 	bin        = flag.String("bin", "bin", "the folder with tollgate and tollgate-lab")
+	earlier    = flag.String("earlier", "", "a tollgate of an earlier format; without it, the scenario that upgrades from one is left out")
 	out        = flag.String("out", "out/audit", "where records and the nodes' folders go")
 	only       = flag.String("only", "", "the scenarios to run, separated by commas; by default, all")
 	seed       = flag.Uint64("seed", rand.Uint64N(1e6), "chooses the regions that are harmed, and the faults of chaos")
@@ -59,7 +61,7 @@ func run(ctx context.Context) bool {
 		return report("running", r, err)
 	}
 	chosen := slices.DeleteFunc(slices.Clone(scenarios), func(s scenario) bool {
-		return *only != "" && !slices.Contains(strings.Split(*only, ","), s.name)
+		return s.needs == earlierBuild && *earlier == "" || *only != "" && !slices.Contains(strings.Split(*only, ","), s.name)
 	})
 	fmt.Printf("%d scenarios, seed %d, records in %s\n", len(chosen), *seed, *out)
 	var failed atomic.Bool

@@ -105,6 +105,9 @@ func (r *record) shift(by time.Duration) {
 	for i := range r.Reads {
 		move(&r.Reads[i].exchange)
 	}
+	for i := range r.Interim {
+		move(&r.Interim[i].exchange)
+	}
 	for i := range r.Fences {
 		r.Fences[i].At += by
 	}

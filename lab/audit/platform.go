@@ -32,6 +32,7 @@ func (t *traffic) sell() {
 	t.every(1500*time.Millisecond, 6, t.raceUndos)
 	t.every(500*time.Millisecond, 4, t.pry)
 	t.every(20*time.Millisecond, 1000, t.callBilled)
+	t.every(time.Second, 4, t.readInterimBill)
 }
 
 // closeBooks asks what can be asked only of a cluster that is whole again.

@@ -87,6 +87,18 @@ func TestEachLieAboutThePlatformIsCaught(t *testing.T) {
 		{asPolicySays, func(r *record) { add(r, limitedBy(smallBucket, 31, 5)) }}, // as if the undo had lifted the revocation
 		{neverTwice, func(r *record) { r.Bills[0].Rows[hour] = counts{6, 2, 0} }},
 		{neverTwice, func(r *record) { r.Bills[0].Rows["k 2027-01-15T09:00:00Z"] = counts{1, 0, 0} }},
+		{neverShort, func(r *record) {
+			r.Interim = []interimBill{{at("a/keeper", 90, 200), map[string]counts{"k": {4, 2, 0}}}}
+		}},
+		{neverFalls, func(r *record) {
+			r.Interim = []interimBill{{at("a/keeper", 40, 200), map[string]counts{"k": {5, 2, 0}}}, {at("b/keeper", 41, 200), map[string]counts{"k": {5, 1, 0}}}}
+		}},
+		{neverFalls, func(r *record) {
+			r.Interim = []interimBill{{at("a/keeper", 40, 200), map[string]counts{"k": {6, 2, 0}}}}
+		}},
+		{addsUp, func(r *record) {
+			r.Bills = append(r.Bills, bill{"a/keeper", "DAY", map[string]counts{"k 2027-01-15T00:00:00Z": {5, 1, 0}}})
+		}},
 		{nothingLost, func(r *record) { // a stop is no excuse, and nor is a crash of over a minute later
 			r.Bills[0].Rows[hour] = counts{4, 2, 0}
 			r.Faults = []fault{{[]string{"stop", "all"}, epoch + 50*time.Second, epoch + 51*time.Second}, {[]string{"kill", "all"}, epoch + 82*time.Second, epoch + 83*time.Second}}

@@ -29,6 +29,7 @@ type record struct {
 	Whys     []why
 	Glimpses []glimpse
 	Bills    []bill
+	Interim  []interimBill
 	Billed   map[string]int // calls that were sent for each tenant whose usage is checked, answered or not
 
 	Calm        bool          // nothing was harmed

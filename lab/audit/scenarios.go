@@ -19,6 +19,7 @@ var scenarios = []scenario{
 	{"history", "normal", 1, 1, newDisks, longHistory, platform},
 	{"month", "normal", 1, 1, month, nil, monthEnd},
 	{"upgrade", "normal", 1, 2, upgrade, nil, nextRelease},
+	{"unsynced", "normal", 1, 1, unsynced, nil, earlierBuild},
 	{"neighbour", "normal", 1, 1, neighbour, streamDetails, quiet},
 	{"costly", "normal", 2, 1, costly, takeover, quiet},
 }

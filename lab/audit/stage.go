@@ -34,10 +34,11 @@ const (
 	hunger       // short windows that are spent in full
 	quiet        // the machine to itself, since it holds the cluster to a time
 
-	// These three have the traffic of platform.go as well.
+	// These have the traffic of platform.go as well.
 	platform
-	monthEnd    // clocks that are about to reach the end of a month
-	nextRelease // a release to upgrade to
+	monthEnd     // clocks that are about to reach the end of a month
+	nextRelease  // a release to upgrade to
+	earlierBuild // one to upgrade from, which -earlier names
 )
 
 // A stage is a cluster that a script may harm. After its first failure it does nothing.
@@ -52,6 +53,7 @@ type stage struct {
 
 	losingReceipts atomic.Bool
 	lostReceipts   atomic.Int64
+	billsFrom      instant       // when the cluster came to have a format in which bills are whole
 	shift          time.Duration // how far the cluster's clocks are ahead of the client's
 }
 
@@ -63,7 +65,8 @@ func (sc scenario) play(ctx context.Context) (*record, error) {
 		return nil, err
 	}
 	up := exec.CommandContext(ctx, filepath.Join(*bin, "tollgate-lab"), "up", "--dir", dir, "--wan", sc.wan, "--keepers", fmt.Sprint(sc.keepers), "--gates", fmt.Sprint(sc.gates))
-	up.Args = append(up.Args, map[need][]string{monthEnd: {"--clocks"}, nextRelease: {"--upgrades"}}[sc.needs]...)
+	up.Args = append(up.Args, map[need][]string{monthEnd: {"--clocks"}, nextRelease: {"--upgrades"},
+		earlierBuild: {"--upgrades", "--binary", *earlier, "--next", filepath.Join(*bin, "tollgate")}}[sc.needs]...)
 	up.Stderr = os.Stderr
 	up.Cancel = func() error { return up.Process.Signal(syscall.SIGTERM) }
 	if err := up.Start(); err != nil {
@@ -89,6 +92,7 @@ func (sc scenario) play(ctx context.Context) (*record, error) {
 		sc.script(s)
 		s.wait(3)
 	})
+	r.Interim = slices.DeleteFunc(r.Interim, func(b interimBill) bool { return b.Sent < s.billsFrom })
 	r.shift(s.shift)
 	r.Calm = len(r.Faults) == 0
 	if sc.epilogue != nil {

@@ -16,6 +16,9 @@ import (
 const (
 	neverTwice  = "usage: no call is counted twice, or in another period"
 	nothingLost = "calls that usage owed: it has every call but those of a gate's last 15 s before its crash"
+	neverShort  = "usage: a bill that succeeds during the faults has every call of over a minute before"
+	neverFalls  = "usage: no bill shows less than an earlier one, at any keeper"
+	addsUp      = "usage: hours add up to their day, and days to their month"
 )
 
 // A call must show within usageDelay. A gate's crash may lose its last usageLoss, and nothing that befalls a keeper may lose any.
@@ -89,6 +92,94 @@ func (t *traffic) readBills() {
 			t.note(func(r *record) { r.Bills = append(r.Bills, b) })
 		}
 	})
+}
+
+// An interimBill is one that succeeded while there were calls and faults. It has each tenant's total.
+type interimBill struct {
+	exchange
+	Totals map[string]counts
+}
+
+func (t *traffic) readInterimBill() {
+	keeper, sent := pick(t.keepers...), now()
+	if b, ok := t.readBill(keeper, pick("HOUR", "DAY", "MONTH"), t.name("billed-")); ok {
+		read := interimBill{exchange{Node: keeper.Name, Sent: sent, Got: now(), Status: 200}, b.totals()}
+		t.note(func(r *record) { r.Interim = append(r.Interim, read) })
+	}
+}
+
+func (b bill) totals() map[string]counts {
+	totals := map[string]counts{}
+	for row, c := range b.Rows {
+		tenant, _, _ := strings.Cut(row, " ")
+		totals[tenant] = totals[tenant].plus(c)
+	}
+	return totals
+}
+
+func (c counts) plus(o counts) counts { return counts{c[0] + o[0], c[1] + o[1], c[2] + o[2]} }
+func (c counts) covers(o counts) bool { return c[0] >= o[0] && c[1] >= o[1] && c[2] >= o[2] }
+
+// shortOf returns the tenants for which some totals are less than others.
+func shortOf(got, least map[string]counts) (short []string) {
+	for tenant, want := range least {
+		if !got[tenant].covers(want) {
+			short = append(short, fmt.Sprint(tenant, " has ", got[tenant], " of ", want))
+		}
+	}
+	return short
+}
+
+// interimBills holds each to the calls before it, and to the bills before it. The last bills, which may have no call twice, bound them from above.
+func (j court) interimBills() {
+	owed := slices.DeleteFunc(slices.Clone(j.Calls), func(c *call) bool {
+		return j.Billed[c.Key] == 0 || !c.decided() || c.reason() == "key_unknown" || j.mayBeLost(c)
+	})
+	for _, b := range j.Interim {
+		least := map[string]counts{}
+		for _, c := range owed {
+			if c.Got+usageDelay+revocationBound < b.Sent { // a keeper goes by the log's time, which is as old as its proof
+				var one counts
+				one[countedAs[c.Status]] = 1
+				least[c.Key] = least[c.Key].plus(one)
+			}
+		}
+		if short := shortOf(b.Totals, least); len(least) > 0 {
+			j.hold(neverShort, len(short) == 0, b.exchange, short)
+		}
+		shown := map[string]counts{}
+		for _, earlier := range j.Interim {
+			for tenant, c := range earlier.Totals {
+				if had := shown[tenant]; earlier.Got < b.Sent {
+					shown[tenant] = counts{max(had[0], c[0]), max(had[1], c[1]), max(had[2], c[2])}
+				}
+			}
+		}
+		short := shortOf(b.Totals, shown)
+		for _, last := range j.Bills {
+			short = append(short, shortOf(last.totals(), b.Totals)...)
+		}
+		j.hold(neverFalls, len(short) == 0, b.exchange, short)
+	}
+}
+
+// billsAddUp compares each keeper's last bills by different periods.
+func (j court) billsAddUp() {
+	for _, fine := range j.Bills {
+		for _, coarse := range j.Bills {
+			if fine.Keeper != coarse.Keeper || coarse.Period != map[string]string{"HOUR": "DAY", "DAY": "MONTH"}[fine.Period] {
+				continue
+			}
+			sums := map[string]counts{}
+			for row, c := range fine.Rows {
+				tenant, start, _ := strings.Cut(row, " ")
+				at, _ := time.Parse(time.RFC3339, start)
+				row = rowName(tenant, periods[coarse.Period](instant(at.UnixNano())))
+				sums[row] = sums[row].plus(c)
+			}
+			j.hold(addsUp, maps.Equal(sums, coarse.Rows), fine.Keeper, fine.Period, coarse.Period)
+		}
+	}
 }
 
 // readBill returns the rows of the tenants whose names have a prefix.
