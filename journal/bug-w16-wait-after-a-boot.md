@@ -1,13 +1,25 @@
-# W16: after the voters' machines boot, restarted gates wait 30 s for short limits
+# W16: what the fix of W6 cost after a boot, and with no leader
 
-**Open.** It is the price of [W6's fix](bug-w5-w6-horizon.md), and it breaks the promise that service returns within seconds of starting every keeper (D2, D71).
+**Fixed, but for two cases that no fix can serve together.** After a loss of power, gates that restart wait until 30 s after it. And short limits stop once most voters' disks have stalled for 30 s. The first breaks D2 and D71 if the machines are back sooner.
 
-**How it shows.** In the simulation, every keeper and gate is killed, and started a second later. If the keepers' machines stay up, a flooded tenant has its share of a limit of 60 a second at the test's first look.
-If they boot, the keepers save and the gates have leases, but the tenant gets nothing at that look, 17 s after the crash. It has its 60 after 31 s.
-With a boot at every start, 20 of 300 seeds of `TestSeeds` starved a tenant after the calm, all in the plots `quota` and `heirs` (`quota`, seed 24, for one). We take those for the same wait.
+**How it showed.** [W6's fix](bug-w5-w6-horizon.md) kept every horizon within 30 s of the log's time, and a voter whose machine had booted assumed the worst. So short limits stopped after 30 s with no leader.
+After a boot, even a clean one, restarted gates were dealt nothing for up to 30 s from the restart. So were gates that had stayed up, since a keeper's restart drops them from a roster, and nothing was sealed meanwhile.
 
-**Cause.** After a boot, a voter cannot tell a quick restart from a stall, a crash and a step back of its clock. So it assumes that gates have opened windows up to 30 s past the log's time, and no new list of gates comes into force before then.
+**Fix** (`anchor.go` and `horizon.go` in `replog/replica`).
 
-**What was tried.** A bound of 7 s made the wait short, but stopped short limits after 7 s with no leader. With no wait at all, a window can be dealt twice. We chose the bound on a limit.
+- A voter writes a ceiling with its hard state, 30 s ahead, and gives no horizon past the one on its disk. While the log stands still it writes one every 15 s. So limits go on for as long as most disks work, and the wait counts from the last write.
+- A keeper that stops cleanly lowers its ceiling to its last horizon, so a boot after that costs nothing.
+- Once every voter has answered, a seal is written though it is up to 34 s ahead. Gates that stayed up then go on by their old parts.
+- The log's time no longer bounds a horizon. So a voter that has booted, or was down for 30 s, counts towards no seal until it has heard a majority of the other voters, or every voter's claim.
 
-**Test.** `TestShortLimitsAreDealtSoonAfterEveryMachineBoots` in `lab/sim` is expected to fail. Its first round, with no boot, is the control.
+**Why the rest cannot be fixed.** Take two histories. In one, every disk stalls at time T, gates go on for S seconds, every machine loses power, and they boot with clocks that say T + D. In the other, the power is lost at T and returns D later.
+The disks, the clocks and the uptimes are the same in both, so the cluster does the same in both. If D is less than S, whatever it deals of the windows up to T + S is dealt twice in the first.
+So it must wait after a power cut for as long as it goes on in a stall. The scenario `no-leader` demands 25 s of stall, to which a horizon adds 2 s. A bound of 7 s was tried, and failed that scenario.
+A process or a disk that outlives both faults, such as a gate's, could tell the histories apart. We did not build that: it fails when the gates lose power too, and it would rest the bound on gates' folders, which may be copied.
+
+**Tests.** `TestAHorizonGoesOnWhileTheLogStandsStill`, `TestABootAfterACleanStopPutsOffNoChange` and `TestNoHistoryForgetsAHorizon`, an adversary, are in `replica`. The first used to demand the stop after 30 s, which `TestAHorizonStopsLongAfterTheDisksHave` now does.
+`TestShortLimitsGoOnForAsLongAsThereIsNoLeader` and `TestShortLimitsGoOnAfterABootThatNeedsNoWait` are in `lab/sim`. `TestShortLimitsAreDealtSoonAfterEveryMachineBoots` shows what is left, and is expected to fail.
+
+A power cut in the simulation now boots the machines, except in the older plots of quota. Those keep their time limits, which a boot cannot meet. The new plot `boots` plays their storm with real boots, and judges shares from 30 s after the last power cut.
+
+**Cost.** One more write at a clean stop. Reports gain a field, which older keepers ignore. If a voter rejoins without ever hearing a third other voter, and two regions then die, no change to the list of gates comes into force until one returns.

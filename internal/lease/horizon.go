@@ -2,6 +2,7 @@ package lease
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tollgate/tollgate/internal/sys/clock"
@@ -16,7 +17,7 @@ import (
 // a higher one. The ledger may therefore deal the times after that horizon as the entry says.
 //
 // A voter that restarts has forgotten its horizon, and may be the only one that the two majorities share. So it also gives
-// a floor, from the other voters' horizons or from a bound that the log's time sets on its own (replog/replica/horizon.go).
+// a floor, from the other voters' horizons or from what it wrote down before it gave its own (replog/replica/horizon.go).
 
 // Lead is how far ahead of its clock a voter puts its horizon. It is a little longer than a lease, so a
 // gate that may decide at all may also open the present window, with or without a leader.
@@ -49,6 +50,16 @@ func (r *Rounds) HorizonBefore(voters Voters, index uint64, era uint32) (horizon
 		return -math.MaxInt64
 	})
 	return horizon, horizon != 0 && horizon != math.MaxInt64
+}
+
+// AllHaveHorizons reports whether every voter counts towards HorizonBefore.
+func (r *Rounds) AllHaveHorizons(voters Voters, index uint64, era uint32) bool {
+	for _, voter := range slices.Concat(voters[:]...) {
+		if _, ok := r.HorizonBefore(Voters{{voter}}, index, era); !ok {
+			return false
+		}
+	}
+	return true
 }
 
 // A Horizon is a gate's half of the above: the latest time that proofs allow it, on what it has applied.

@@ -159,7 +159,14 @@ func (l *Log) Run(ctx context.Context) error {
 		return nil
 	})
 	err := g.Wait()
-	l.do(func(*replica.Replica) { l.proposals.stop() })
+	var last *replica.Write
+	l.do(func(r *replica.Replica) {
+		l.proposals.stop()
+		last = r.Stop()
+	})
+	if err == nil && last != nil {
+		_ = l.disk.write([]*replica.Write{last}) // without it, this stop only looks like a crash
+	}
 	return err
 }
 

@@ -70,11 +70,36 @@ func (w *world) kill(k *keeper) {
 
 func (w *world) crash() { w.kill(w.victim()) }
 
+// powerCut boots every keeper's machine. Gates that restart must then wait for their shares (W16), and only the plot `boots` allows for that.
+// So the other plots of quota, whose bar is higher, have every keeper killed on machines that stay up.
 func (w *world) powerCut() {
 	w.note("power cut")
 	for _, k := range w.keepers {
 		w.kill(k)
+		if w.quota == nil || w.boots {
+			k.reboots++
+			w.powerLost = w.now
+		}
 	}
+}
+
+// reboot stops some keepers cleanly, and boots their machines.
+func (w *world) reboot() {
+	share := pick(w, []float64{0.3, 1})
+	for _, k := range w.keepers {
+		if k.up && !k.paused && w.chance(share) {
+			w.rebootCleanly(k)
+		}
+	}
+}
+
+func (w *world) rebootCleanly(k *keeper) {
+	w.note("reboot", k.name)
+	if last := k.replica.Stop(); last != nil {
+		k.disk.log.Hard = last.Hard
+	}
+	k.reboots++
+	w.kill(k)
 }
 
 func (w *world) copyDisk() {

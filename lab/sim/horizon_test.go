@@ -62,6 +62,87 @@ func TestNoWindowIsDealtTwiceAfterAStallACrashAndAStepBack(t *testing.T) {
 	}
 }
 
+// No entry gets through for minutes, though the disks work. Then the power is cut, and the clocks come back where the log stopped.
+func TestShortLimitsGoOnForAsLongAsThereIsNoLeader(t *testing.T) {
+	t.Parallel()
+	plot := Plot{Name: t.Name(), play: func(w *world) {
+		w.startQuota()
+		w.put(w.working(), 0, 60, 1)
+		w.copyDisk()
+		w.wait(12 * time.Second)
+		stop, still := w.now, 75*time.Second
+		for from := range regions {
+			for to := range regions {
+				w.net.flaws[from][to].largest = 1
+			}
+		}
+		w.wait(still)
+		if got := w.quota.named[window{0, w.now.Truncate(time.Second) - time.Second}].all; got < 48 {
+			w.fail("a flooded tenant got %d of its 60 units after %v with no entry", got, still)
+		}
+		for _, k := range w.keepers {
+			if k.lastSaved > stop+time.Second {
+				w.fail("the log did not stand still")
+			}
+			w.kill(k)
+			k.skew -= still
+			k.reboots++
+		}
+		for range maxLost {
+			w.loseDisk()
+		}
+		for _, g := range w.gates {
+			g.kill(w.awhile())
+			g.skew -= still
+		}
+		w.net.flaws = [regions][regions]flaw{}
+		w.wait(still + longestStall + 5*time.Second)
+		if got := w.quota.named[window{0, (w.now - still).Truncate(time.Second) - time.Second}].all; got < 48 {
+			w.fail("a flooded tenant got %d of its 60 units, long after the crash", got)
+		}
+	}}
+	for seed := range uint64(2) {
+		if _, err := Run(plot, seed, nil); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestShortLimitsGoOnAfterABootThatNeedsNoWait(t *testing.T) {
+	t.Parallel()
+	for name, boot := range map[string]func(w *world){
+		"a power cut that the gates outlive": (*world).powerCut,
+		"a clean stop of everything": func(w *world) {
+			for _, k := range w.keepers {
+				w.rebootCleanly(k)
+			}
+			for _, g := range w.gates {
+				g.kill(time.Second)
+			}
+		},
+	} {
+		plot := Plot{Name: t.Name(), play: func(w *world) {
+			w.boots = true
+			w.startQuota()
+			w.put(w.working(), 0, 60, 1)
+			w.wait(8 * time.Second)
+			crash := w.now
+			boot(w)
+			w.serves(name, crash, w.keepers)
+			for w.wait(settlesWithin); w.now < crash+longestStall+settlesWithin; w.wait(time.Second) {
+				if got := w.quota.named[window{0, w.now.Truncate(time.Second) - time.Second}].all; got < 48 {
+					w.fail("a flooded tenant got %d of its 60 units %v after %s", got, w.now-crash, name)
+				}
+			}
+		}}
+		for seed := range uint64(3) {
+			if _, err := Run(plot, seed, nil); err != nil {
+				t.Error(err)
+			}
+		}
+	}
+}
+
 // Every keeper and gate is killed, and started a second later. It should not matter whether the keepers' machines booted.
 func TestShortLimitsAreDealtSoonAfterEveryMachineBoots(t *testing.T) {
 	t.Parallel()

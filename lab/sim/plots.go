@@ -41,6 +41,7 @@ var Plots = []Plot{
 	{"outage", []string{"outage"}, (*world).playOutage},
 	{"lame-minority", []string{"a disk stalls", "links slow down", "lanes are lost", deposition}, (*world).playLameMinority},
 	{"slow-everywhere", []string{"every link is slow"}, (*world).playSlowEverywhere},
+	{"boots", []string{"power cut", "reboot", "full window"}, (*world).playBoots},
 }
 
 func (w *world) playStorm() { w.rage(stormTime) }

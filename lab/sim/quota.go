@@ -19,6 +19,8 @@ const (
 	// A flooded tenant must get fairPart of its limit, from settlesWithin after the cluster has recovered.
 	fairPart      = 0.8
 	settlesWithin = 7 * time.Second
+	// longestStall is how long gates go on while disks stall, and so how long after a power cut their windows may have been used.
+	longestStall = 30 * time.Second
 )
 
 // accounts are the limits that operators edit. The second tenant pays two at once, the third calls only in
@@ -45,16 +47,27 @@ func (w *world) playQuota() {
 	w.quotaStorm()
 }
 
-func (w *world) quotaStorm() {
+// playBoots is playQuota on machines that boot.
+func (w *world) playBoots() {
+	w.boots = true
+	w.addGates(w.rand.IntN(regions), w.rand.IntN(regions))
+	w.startQuota()
+	w.quotaStorm(w.powerCut, w.reboot)
+}
+
+func (w *world) quotaStorm(more ...func()) {
 	via := w.working()
 	for account, a := range accounts[:stormAccounts] {
 		w.put(via, account, pick(w, a.limits), pick(w, []uint32{1, 1, 3}))
 	}
-	w.rage(12*time.Second, w.editLimit, w.editLimit, w.editLimit, w.stopGate, w.killGate, w.stepGateClock, w.moveCalls)
+	w.rage(12*time.Second, append([]func(){w.editLimit, w.editLimit, w.editLimit, w.stopGate, w.killGate, w.stepGateClock, w.moveCalls}, more...)...)
 	for _, k := range w.keepers {
 		k.skew %= tolerance
 	}
 	w.recover()
+	if w.powerLost != 0 { // getsItsShare waits for the rest
+		w.wait(max(w.powerLost+longestStall-settlesWithin-w.now, 0))
+	}
 	w.getsItsShare(pick(w, []uint64{40, 100}))
 }
 

@@ -45,6 +45,9 @@ type world struct {
 	retain   int                          // the least log that a keeper retains, in bytes
 	calm     bool
 	calmAt   time.Duration
+
+	boots     bool          // a power cut boots the machines, though the plot has limits
+	powerLost time.Duration // when one last did
 }
 
 // Run plays one seed of a plot. If story is not nil, it is told what happens.

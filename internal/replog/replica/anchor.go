@@ -15,35 +15,52 @@ import (
 // An anchor lets a keeper that restarts tell how far its horizons can have run, with no trust in a wall clock.
 //
 // By the disks and the wall clocks, a quick restart looks just like a long stall of the disks, a crash, and a step back of the
-// clocks. Only the machine's uptime tells them apart. So each write of Raft's hard state carries an anchor, and until
-// the machine boots again, a horizon that leads the log's time by more than lease.Lead keeps within two bounds.
+// clocks. Only the machine's uptime tells them apart. So each write of Raft's hard state carries an anchor, and
+// a horizon that leads the log's time by more than lease.Lead keeps within two bounds.
 type anchor struct {
 	boot uint64
 	// The first is that it leads by no more than lease.Lead and the uptime since this one. This only moves forward, so an old disk
-	// gives a bound that is looser and still true. But time that the log has caught up with counts twice.
+	// gives a bound that is looser and still true. But time that the log has caught up with counts twice, and a boot ends the bound.
 	uptime time.Duration
-	// The second is this time and the uptime. It is tight, and is called the keeper's claim. But it moves both ways, so it is true only if the
-	// disk has lost nothing. That is so for one voter in every proof, and so a recovery, which hears them all, can take the highest claim.
-	origin clock.UnixMillis
+	// The second is tight, and is called the keeper's claim. But it moves both ways, so it is true only if the disk has
+	// lost nothing. That is so for one voter in every proof, and so whoever hears them all can take the highest claim.
+	pledge
+}
+
+// A pledge is the second bound. A horizon of its era is after neither its ceiling nor, until the machine boots, its origin and the uptime.
+type pledge struct {
+	origin, ceiling clock.UnixMillis
+	era             uint32
+}
+
+// A claim covers the horizons that a keeper has given in an era.
+type claim struct {
+	time clock.UnixMillis
+	era  uint32
 }
 
 const (
-	noClaim      = 0 // the keeper cannot tell, or its release does not say
+	noClaim      = 0 // an earlier release runs the keeper, or wrote its disk
 	emptyClaim   = 1 // it has given no horizon from this disk
-	anyOrigin    = math.MaxInt64 / 2
+	anyTime      = math.MaxInt64 / 2
 	anchorField  = 105 // Raft's hard state has no such field. An earlier release ignores it, and drops it with its first write.
-	anchorLength = 24
+	anchorLength = 40
+
+	// renewAfter is how long the log may stand still before the anchor gets a write of its own.
+	renewAfter = longestLead / 2
 )
 
 // anchoring is what a keeper knows of its anchor.
 type anchoring struct {
 	next *anchor // for the next write; nil until a disk that an earlier release wrote has one
-	// One change of the origin is written at a time, and meanwhile the horizon keeps to both the old and the new.
-	wanted, durable clock.UnixMillis
+	// One change of the pledge is written at a time, and meanwhile the horizon keeps to both the old and the new.
+	wanted, durable pledge
 	writing         *pb.HardState
+	queued, saved   *pb.HardState // the latest hard state that has been given to the disk, and the latest that is on it
+	stopped         bool          // the horizon rises no more
 
-	claim   clock.UnixMillis // for this keeper's earlier incarnations
-	claimed clock.UnixMillis // the highest of all voters' as a recovery began, or noClaim
+	claim   claim   // for this keeper's earlier incarnations
+	claimed []claim // every voter's, as a recovery began
 }
 
 func (r *Replica) uptime() time.Duration { return r.Boot.Uptime + r.now.Mono }
@@ -54,28 +71,42 @@ func (r *Replica) isAnchored() bool {
 	return a != nil && r.Boot.ID != 0 && a.boot == r.Boot.ID && a.uptime <= r.uptime()
 }
 
-// longestLeadNow returns the first bound.
-func (r *Replica) longestLeadNow() time.Duration {
-	if !r.isAnchored() {
-		return longestLead
+// firstBound returns how far a horizon may lead the log's time, or zero if that is over longestLead, and so of no use to a restart.
+func (r *Replica) firstBound() time.Duration {
+	if r.isAnchored() {
+		if lead := lease.Lead + r.uptime() - r.anchoring.next.uptime; lead <= longestLead {
+			return lead
+		}
 	}
-	return min(lease.Lead+r.uptime()-r.anchoring.next.uptime, longestLead)
+	return 0
 }
 
 // latestHorizon returns the latest that both bounds allow.
 func (r *Replica) latestHorizon(logTime clock.UnixMillis) clock.UnixMillis {
-	origin := r.anchoring.durable
+	latest := r.allowedBy(r.anchoring.durable)
 	if r.anchoring.writing != nil {
-		origin = min(origin, r.anchoring.next.origin)
+		latest = min(latest, r.allowedBy(r.anchoring.next.pledge))
 	}
-	return min(logTime+r.longestLeadNow().Milliseconds(), max(logTime+lease.Lead.Milliseconds(), origin+r.uptime().Milliseconds()))
+	if lead := r.firstBound(); lead != 0 {
+		latest = min(latest, logTime+lead.Milliseconds())
+	}
+	return max(latest, logTime+lease.Lead.Milliseconds())
+}
+
+func (r *Replica) allowedBy(p pledge) clock.UnixMillis {
+	if p.era != r.horizon.era && p.ceiling != anyTime {
+		return 0
+	}
+	return min(p.origin+r.uptime().Milliseconds(), p.ceiling)
 }
 
 // moveAnchor brings the anchor as near as it can be, while it still covers a horizon, the floor and the claim.
-func (r *Replica) moveAnchor(logTime, horizon clock.UnixMillis) {
-	a, lead := &r.anchoring, time.Duration(max(horizon, r.horizon.floor)-logTime)*time.Millisecond
+// The ceiling leaves room to go on from now, should the disk stall.
+func (r *Replica) moveAnchor(logTime, now, horizon clock.UnixMillis) {
+	a := &r.anchoring
+	lead := time.Duration(min(max(horizon, r.horizon.floor)-logTime, 2*longestLead.Milliseconds())) * time.Millisecond
 	uptime := r.uptime() - max(lead-lease.Lead, 0)
-	a.wanted = max(horizon, a.claim) - r.uptime().Milliseconds()
+	a.wanted = pledge{max(horizon, a.claim.time) - r.uptime().Milliseconds(), max(now+longestLead.Milliseconds(), r.claim().time), r.horizon.era}
 	if r.isAnchored() {
 		a.next.uptime = max(a.next.uptime, uptime)
 	} else if a.next == nil || a.writing == nil {
@@ -83,40 +114,65 @@ func (r *Replica) moveAnchor(logTime, horizon clock.UnixMillis) {
 	}
 }
 
+// renewAnchor writes the anchor alone while the log stands still, so that limits go on for as long as the disk works.
+func (r *Replica) renewAnchor() {
+	a := &r.anchoring
+	moved := max(a.wanted.ceiling-a.durable.ceiling, a.durable.ceiling-a.wanted.ceiling) >= renewAfter.Milliseconds()
+	if r.horizon.began && !a.stopped && a.writing == nil && moved && r.now.Mono-r.horizon.appliedAt >= renewAfter {
+		r.log.held = append(r.log.held, &Write{Hard: r.anchored(again(a.queued))})
+		r.releaseWrites()
+	}
+}
+
+// Stop is for a keeper that stops cleanly, once the driver has dropped all other writes. It returns a last one, or nil.
+// That says just how far the horizon got, so that a boot which follows puts off no change.
+func (r *Replica) Stop() *Write {
+	a := &r.anchoring
+	if a.stopped = true; !r.horizon.began {
+		return nil
+	}
+	a.wanted.ceiling, a.writing = r.claim().time, nil
+	return &Write{Hard: r.anchored(again(a.saved))}
+}
+
+func again(hard *pb.HardState) *pb.HardState {
+	return &pb.HardState{Term: new(hard.GetTerm()), Vote: new(hard.GetVote()), Commit: new(hard.GetCommit())}
+}
+
 // loadAnchor reads the anchor from the hard state on disk, and works out how far earlier incarnations can have run.
 func (r *Replica) loadAnchor(hard *pb.HardState) {
 	a := &r.anchoring
-	a.next, a.durable = new(anchor), anyOrigin
+	a.next, a.queued, a.saved = new(anchor), hard, hard
 	if hard.GetTerm() != 0 {
 		unknown := hard.ProtoReflect().GetUnknown()
 		field, _, n := protowire.ConsumeTag(unknown)
 		value, _ := protowire.ConsumeBytes(unknown[max(n, 0):])
 		if field != anchorField || len(value) != anchorLength {
-			a.next, r.horizon.pastLead = nil, assumedLead
+			a.next, a.durable, r.horizon.pastLead = nil, pledge{origin: anyTime, ceiling: anyTime}, assumedLead
 			return
 		}
-		word := binary.BigEndian.Uint64
-		*a.next = anchor{word(value), time.Duration(word(value[8:])), int64(word(value[16:]))}
+		word := func(i int) uint64 { return binary.BigEndian.Uint64(value[8*i:]) }
+		*a.next = anchor{word(0), time.Duration(word(1)), pledge{int64(word(2)), int64(word(3)), uint32(word(4))}}
 	}
-	r.horizon.pastLead = r.longestLeadNow()
-	if r.isAnchored() {
-		a.durable, a.claim = a.next.origin, max(a.next.origin+r.uptime().Milliseconds(), emptyClaim)
-	} else if *a.next == (anchor{}) {
-		a.durable, a.claim = 0, emptyClaim
+	r.horizon.pastLead, a.durable = r.firstBound(), a.next.pledge
+	if !r.isAnchored() {
+		a.durable.origin = anyTime
 	}
+	a.claim = claim{max(min(a.durable.origin+r.uptime().Milliseconds(), a.durable.ceiling), emptyClaim), a.durable.era}
 }
 
 // anchored adds the anchor to a hard state that is about to be written.
 func (r *Replica) anchored(hard *pb.HardState) *pb.HardState {
 	a := &r.anchoring
-	if a.next == nil {
+	if a.queued = hard; a.next == nil {
 		return hard
 	}
 	if r.horizon.began && a.writing == nil {
-		a.next.origin, a.writing = a.wanted, hard
+		a.next.pledge, a.writing = a.wanted, hard
+		a.next.ceiling = max(a.next.ceiling, r.horizon.time)
 	}
 	var value []byte
-	for _, word := range []uint64{a.next.boot, uint64(a.next.uptime), uint64(a.next.origin)} {
+	for _, word := range []uint64{a.next.boot, uint64(a.next.uptime), uint64(a.next.origin), uint64(a.next.ceiling), uint64(a.next.era)} {
 		value = binary.BigEndian.AppendUint64(value, word)
 	}
 	hard.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, anchorField, protowire.BytesType), value))
@@ -124,24 +180,47 @@ func (r *Replica) anchored(hard *pb.HardState) *pb.HardState {
 }
 
 func (a *anchoring) written(hard *pb.HardState) {
-	if hard != nil && hard == a.writing {
-		a.durable, a.writing = a.next.origin, nil
+	if hard == nil {
+		return
+	}
+	if a.saved = hard; hard == a.writing {
+		a.durable, a.writing = a.next.pledge, nil
 	}
 }
 
-// claim returns a time that covers every horizon which this keeper has given, if its disk has lost nothing.
-func (r *Replica) claim() clock.UnixMillis { return max(r.anchoring.claim, r.horizon.time) }
+// claim covers every horizon which this keeper has given, if its disk has lost nothing.
+func (r *Replica) claim() claim {
+	c := r.anchoring.claim
+	return claim{max(c.time, r.horizon.time), c.era}
+}
 
-// gatherClaims is called as a recovery begins, when every voter has been heard or excused.
-func (r *Replica) gatherClaims() {
-	highest := r.claim()
+// claims returns every voter's claim, or nil if one has been neither heard nor excused.
+func (r *Replica) claims() []claim {
+	claims := []claim{r.claim()}
 	for p := range r.others() {
-		if highest == noClaim || r.isVoter(p) && !p.excused && p.report.GetClaim() == noClaim {
-			return
+		if !r.isVoter(p) || p.excused {
+			continue
 		}
-		if r.isVoter(p) && !p.excused {
-			highest = max(highest, p.report.Claim)
+		if p.echoed == 0 {
+			return nil
+		}
+		claims = append(claims, claim{p.report.Claim, p.report.ClaimEra})
+	}
+	return claims
+}
+
+// claimedFloor returns the floor that every voter's claims give.
+func (h *horizon) claimedFloor(claims []claim) clock.UnixMillis {
+	if claims == nil {
+		return unknownFloor
+	}
+	floor := h.past + lease.Lead.Milliseconds()
+	for _, c := range claims {
+		if c.time == noClaim {
+			floor = max(floor, h.past+assumedLead.Milliseconds())
+		} else if c.era >= h.era {
+			floor = max(floor, c.time)
 		}
 	}
-	r.anchoring.claimed = highest
+	return floor
 }

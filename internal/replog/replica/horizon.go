@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
@@ -22,18 +23,20 @@ type horizon struct {
 	// past is the log's time before this incarnation began, in the era of pastEra. It is zero if the keeper never ran.
 	past     clock.UnixMillis
 	pastEra  uint32
-	pastLead time.Duration // how far ahead of that its horizons can have been
+	pastLead time.Duration // how far ahead of that its horizons can have been; zero if it cannot tell
 	// floor covers those horizons, as far as gates used them. Seals must respect it, and proofs do not use it, so unlike time it may fall.
 	floor clock.UnixMillis
 	began bool // floor has been set
 }
 
 const (
-	// longestLead is how far a horizon may be ahead of the log's time, and so how long short limits go on while the log stands
-	// still. After most voters' machines have booted, the next change must wait until so long after the crash, since they may have gone on for so long.
+	// longestLead is how far a horizon may be ahead of a voter's last write, and so how long short limits go on while most disks
+	// stall. After most voters' machines have lost power, the next change must wait until so long after that, since they may have gone on for so long.
 	longestLead = 30 * time.Second
 	// assumedLead stands in for that if the disk was last written by an earlier release, whose horizons had no bound.
 	assumedLead = 7 * time.Second
+	// unknownFloor keeps a voter from counting towards a seal, until it has heard enough of the others.
+	unknownFloor = math.MaxInt64
 )
 
 // observeBeginning is given the position just before the entry that begins this incarnation, or else a later one.
@@ -47,10 +50,13 @@ func (h *horizon) observeBeginning(at *nodev1.Position) {
 // There is none until the keeper is current. Nobody would count it, and its clock may not have been compared with the others' yet.
 func (r *Replica) raiseHorizon() {
 	h := &r.horizon
+	if r.anchoring.stopped {
+		return
+	}
 	if era := r.applied.GetTimekeeping().GetEra(); era != h.era {
 		h.time, h.floor, h.era, h.kept = 0, 0, era, seal{}
 		if h.began {
-			r.anchoring.claim = emptyClaim
+			r.anchoring.claim = claim{emptyClaim, era}
 		}
 	}
 	if r.standing() != current || r.applied.GetIndex() < r.incarnation {
@@ -70,7 +76,7 @@ func (r *Replica) raiseHorizon() {
 	if h.floor > h.time {
 		r.lowerFloor()
 	}
-	r.moveAnchor(logTime, max(h.time, wanted))
+	r.moveAnchor(logTime, min(max(now, logTime), steady), max(h.time, wanted))
 	h.time = max(h.time, min(wanted, r.latestHorizon(logTime)))
 }
 
@@ -84,23 +90,33 @@ func (r *Replica) beginFloor() {
 		if others, heard := r.rounds.HorizonBefore(r.applied.voters(), 0, h.era); heard {
 			h.floor = others
 		}
-		a.claim = max(h.floor, emptyClaim)
+		a.claim = claim{max(h.floor, emptyClaim), h.era}
 		return
 	}
-	h.floor = h.past + h.pastLead.Milliseconds()
-	if a.claimed != noClaim {
-		h.floor = min(h.floor, max(a.claimed, h.past+lease.Lead.Milliseconds()))
+	h.floor = h.claimedFloor(a.claimed)
+	if h.pastLead != 0 {
+		h.floor = min(h.floor, h.past+h.pastLead.Milliseconds())
 	}
-	if a.claimed != noClaim || a.claim == noClaim {
-		a.claim = h.floor
+	switch {
+	case a.claimed != nil || a.claim.time == noClaim:
+		a.claim.time = h.floor
+	case a.claim.era < h.era:
+		a.claim.time = emptyClaim
 	}
+	a.claim.era = h.era
 }
 
 // lowerFloor takes the bound that a majority of the other voters gives, as one of them had a part in every proof.
+// Those may be waiting for each other to tell, so it also takes the bound that all claims give.
 func (r *Replica) lowerFloor() {
 	h := &r.horizon
-	if others, heard := r.rounds.HorizonBefore(r.applied.voters(), 0, h.era); heard && others < h.floor {
-		h.floor, r.anchoring.claim = others, others
+	floor := h.claimedFloor(r.claims())
+	if others, heard := r.rounds.HorizonBefore(r.applied.voters(), 0, h.era); heard {
+		floor = min(floor, others)
+	}
+	if floor != unknownFloor {
+		h.floor = min(h.floor, floor)
+		r.anchoring.claim.time = h.floor
 	}
 }
 
@@ -125,6 +141,7 @@ const longestSealLead = 2 * lease.Lead
 // It returns no time that is far ahead. The first majority to answer may include a voter whose clock has been
 // ahead, and a seal at that voter's horizon would put off every later change too, even once the other voters are back.
 // So such a seal is kept until another voter gives a lower horizon, or until the log's time comes near it.
+// Once every voter has answered there is no lower one to wait for, and gates that were up all along need the seal to go on by their old parts.
 func (r *Replica) Seal(latest uint64) (through uint64, horizon clock.UnixMillis) {
 	through = min(latest, r.Confirmed())
 	horizon, ok := r.rounds.HorizonBefore(r.applied.voters(), through, r.horizon.era)
@@ -132,7 +149,8 @@ func (r *Replica) Seal(latest uint64) (through uint64, horizon clock.UnixMillis)
 		return 0, 0
 	}
 	near := r.applied.GetTime() + longestSealLead.Milliseconds()
-	if horizon <= near {
+	final := horizon <= near+longestLead.Milliseconds() && r.rounds.AllHaveHorizons(r.applied.voters(), through, r.horizon.era)
+	if horizon <= near || final {
 		r.horizon.kept = seal{}
 		return through, horizon
 	}

@@ -1,13 +1,18 @@
 package replica
 
 import (
+	"flag"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/lease"
 )
+
+var horizonSeeds = flag.Int("horizon-seeds", 2, "how many more histories TestNoHistoryForgetsAHorizon plays")
 
 const usualHorizon, farHorizon = 2000, 19_000
 
@@ -55,7 +60,7 @@ func TestAFarSealDoesNotOutliveItsEra(t *testing.T) {
 // givenHorizon returns the horizon that a keeper reports, relative to the true time.
 func (w changingWorld) givenHorizon(name string) time.Duration {
 	h := w.node(name).horizon
-	return time.Duration(max(h.time, h.floor)*int64(time.Millisecond) - w.clock().Wall)
+	return time.Duration(min(max(h.time, h.floor), 1<<42)*int64(time.Millisecond) - w.clock().Wall)
 }
 
 // runWithClocks lets time pass while the clocks of some keepers are off.
@@ -108,9 +113,156 @@ func TestAHorizonGoesOnWhileTheLogStandsStill(t *testing.T) {
 	if lead := w.givenHorizon("a"); lead < time.Second {
 		t.Errorf("its horizon is only %v ahead", lead)
 	}
+	for range 300 {
+		w.play("run 1s")
+		if given, _ := w.node("a").Horizon(); given < w.clock().Wall/int64(time.Millisecond)+1000 {
+			t.Fatalf("gates can open no window of the next second, after %v", w.now)
+		}
+	}
+}
+
+func TestAHorizonStopsLongAfterTheDisksHave(t *testing.T) {
+	w := startChangingWorld(t, "a b c")
+	w.play("stall a b c", "run 27s")
+	if lead := w.givenHorizon("a"); lead < time.Second {
+		t.Errorf("its horizon is only %v ahead", lead)
+	}
 	w.play("run 1m")
 	if a := w.node("a"); a.horizon.time > a.applied.Time+longestLead.Milliseconds() {
 		t.Errorf("its horizon is %d ms after the log's time", a.horizon.time-a.applied.Time)
+	}
+}
+
+func TestABootAfterACleanStopPutsOffNoChange(t *testing.T) {
+	w := startChangingWorld(t, "a b c d e")
+	w.play("stop a b c d e", "boot a b c d e", "run 1s", "start a b c d e", "run 2s")
+	for _, n := range w.nodes {
+		if lead := w.givenHorizon(n.name); lead <= 0 || lead > lease.Lead {
+			t.Errorf("%s has a horizon that is %v ahead", n.name, lead)
+		}
+	}
+}
+
+func TestAPowerCutPutsOffNoChangeForLongerThanAStallCanHaveLasted(t *testing.T) {
+	w := startChangingWorld(t, "a b c d e")
+	w.play("kill a b c d e", "boot a b c d e", "run 27s", "start a b c d", "run 1s", "start e", "run 2s")
+	for _, n := range w.nodes {
+		if lead := w.givenHorizon(n.name); lead <= 0 || lead > lease.Lead {
+			t.Errorf("%s has a horizon that is %v ahead", n.name, lead)
+		}
+	}
+}
+
+// A voter that slept through the putting back of the log's time has a ceiling from the wrong time on its disk.
+func TestAClaimOfAnEarlierEraPutsOffNoChange(t *testing.T) {
+	w := startChangingWorld(t, "a b c d e")
+	all := []string{"a", "b", "c", "d", "e"}
+	w.play("kill a b c d e", "start a b c d e")
+	w.runWithClocks(5*time.Second, 24*time.Hour, all...)
+	w.play("stop e")
+	w.runWithClocks(3*time.Second, 0, all...)
+	_, err := w.node("a").Submit(&nodev1.Proposal{Kind: &nodev1.Proposal_ConfirmTime{ConfirmTime: &nodev1.TimeConfirmation{Now: w.clock().Wall / 1e6, PutBack: true}}})
+	w.check(err)
+	w.play("run 3s", "stop a b c d", "boot a b c d e", "start a b c d e", "run 4s")
+	for _, n := range w.nodes {
+		if lead := w.givenHorizon(n.name); n.horizon.era != 1 || lead <= 0 || lead > lease.Lead {
+			t.Errorf("%s has a horizon of era %d that is %v ahead", n.name, n.horizon.era, lead)
+		}
+	}
+}
+
+// Gates go on for long without the log. Then clocks step, and keepers stop, crash, boot and lose disks, in any order and while they are cut off.
+func TestNoHistoryForgetsAHorizon(t *testing.T) {
+	seeds := []uint64{35} // which fails if a voter that has heard too few others takes its horizons to have kept near the log's time
+	for seed := range uint64(*horizonSeeds) {
+		seeds = append(seeds, 100+seed)
+	}
+	for _, seed := range seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { playHorizons(t, seed) })
+	}
+}
+
+func playHorizons(t *testing.T, seed uint64) {
+	random, w := rand.New(rand.NewPCG(seed, 0)), startChangingWorld(t, "a b c d e")
+	w.play("back-up a b c d e")
+	used, lost := int64(0), map[*node]bool{}
+	run := func(d time.Duration) {
+		for end := w.now + d; w.now < end; {
+			w.step()
+			for _, n := range w.nodes {
+				if n.Replica == nil || !n.horizon.began {
+					continue
+				}
+				if horizon, _ := n.Horizon(); n.now.Mono-n.Proven() < time.Second {
+					used = max(used, horizon)
+				}
+				// Its disk is as good as the others' once that covers what it has learned of its past.
+				lost[n] = lost[n] && (n.horizon.floor > n.anchoring.claim.time || n.allowedBy(n.anchoring.durable) < n.horizon.floor || n.stalled)
+			}
+		}
+	}
+	check := func() {
+		before := used
+		var latest lease.Rounds
+		run(3 * TickEvery)
+		for _, n := range w.nodes {
+			if n.Replica != nil && n.standing() == current {
+				latest.Answer(n.id, lease.Answer{Round: 1, Horizon: n.horizon.time, Floor: n.horizon.floor})
+			}
+		}
+		voters := lease.Voters{{ID("a"), ID("b"), ID("c"), ID("d"), ID("e")}}
+		if horizon, ok := latest.HorizonBefore(voters, 0, 0); ok && horizon < before {
+			t.Fatalf("seed %d: a change could be sealed %d ms inside the time that gates have used", seed, before-horizon)
+		}
+	}
+	for range 12 {
+		w.losesBulk = random.IntN(2) == 0
+		for _, n := range w.nodes {
+			n.isCut, n.stalled = random.IntN(5) == 0, n.stalled || random.IntN(12) == 0
+		}
+		run([]time.Duration{time.Second, 3 * time.Second, 45 * time.Second}[random.IntN(3)])
+		check()
+		step, share := []time.Duration{0, 0, -50 * time.Second, 20 * time.Second}[random.IntN(4)], random.IntN(6)
+		for _, n := range w.nodes {
+			if n.skew += step; random.IntN(5) >= share {
+				continue
+			}
+			if random.IntN(3) == 0 {
+				w.doTo("back-up", n)
+			}
+			if n.stalled || random.IntN(3) > 0 {
+				w.doTo("kill", n)
+			} else {
+				w.doTo("stop", n)
+			}
+			n.reboots += random.Uint64N(2)
+			if others := slices.DeleteFunc(slices.Clone(w.nodes), func(o *node) bool { return o == n || !lost[o] }); len(others) < 2 && random.IntN(2) == 0 {
+				w.doTo([]string{"wipe", "put-back"}[random.IntN(2)], n)
+				lost[n] = true
+			}
+			w.doTo("start", n)
+		}
+		w.losesBulk = false
+		for range 8 {
+			check()
+		}
+		for _, n := range w.nodes {
+			n.isCut = n.isCut && random.IntN(2) == 0
+		}
+		for range 20 {
+			check()
+		}
+	}
+	for _, n := range w.nodes {
+		if n.isCut = false; n.stalled {
+			w.play("kill "+n.name, "start "+n.name)
+		}
+	}
+	run(15 * time.Second)
+	for _, n := range w.nodes {
+		if !n.horizon.began || n.horizon.floor == unknownFloor {
+			t.Fatalf("seed %d: %s counts towards no seal, though it hears every voter", seed, n.name)
+		}
 	}
 }
 

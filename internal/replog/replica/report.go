@@ -134,6 +134,7 @@ func (r *Replica) nearest(match func(*peer) bool) (best *peer) {
 
 func (r *Replica) reportAll() {
 	r.raiseHorizon()
+	r.renewAnchor()
 	if r.standing() == current {
 		r.rounds.Answer(r.id, lease.Answer{Round: r.now.Mono, Commit: r.pledge(), Horizon: r.horizon.time, Floor: r.horizon.floor, Era: r.horizon.era})
 	}
@@ -189,7 +190,8 @@ func (r *Replica) report(p *peer) {
 		Withholds: r.withholds(),
 		Horizon:   r.horizon.time,
 		Floor:     r.horizon.floor,
-		Claim:     r.claim(),
+		Claim:     r.claim().time,
+		ClaimEra:  r.claim().era,
 		Era:       r.horizon.era,
 		Patient:   p.late >= patientAfter,
 		Service:   r.watch.service,

@@ -22,6 +22,9 @@ import (
 //	voters a b c     name the founders of a new cluster, each in a region of its own
 //	start a ...      start keepers from whatever their disks hold
 //	kill a ...       stop them, and keep their disks
+//	stop a ...       the same, but cleanly
+//	stall a ...      let no write finish until they next start
+//	boot a ...       boot the machines of stopped keepers
 //	wipe a ...       empty the disks of stopped keepers
 //	back-up a        copy a keeper's disk
 //	put-back a       replace a stopped keeper's disk with that copy
@@ -76,6 +79,7 @@ type node struct {
 	disk, copy disk
 	isCut      bool
 	skew       time.Duration // of its wall clock
+	stalled    bool          // its disk finishes no write
 	reboots    uint64        // of its machine, whose uptime is the world's time
 	staged     []string      // the payloads of the snapshot that it has pulled
 	toConfirm  []Entry       // its own, applied and not yet acknowledged
@@ -148,9 +152,18 @@ func (w *world) doTo(command string, n *node) {
 		cfg.Boot.ID = 1 + n.reboots
 		r, err := New(cfg, w.clock(), n.disk.position, n.disk.clone().log)
 		w.check(err)
-		n.Replica, n.was, n.toConfirm = r, r.Status(), nil
+		n.Replica, n.was, n.toConfirm, n.stalled = r, r.Status(), nil, false
 	case "kill":
 		n.Replica = nil
+	case "stop":
+		if last := n.Stop(); last != nil {
+			n.disk.write(last)
+		}
+		n.Replica = nil
+	case "stall":
+		n.stalled = true
+	case "boot":
+		n.reboots++
 	case "wipe":
 		n.disk = disk{}
 	case "back-up":
@@ -200,8 +213,10 @@ func (w *world) drive(n *node) {
 			w.printVote(n, s)
 		}
 		for _, write := range out.Writes {
-			n.disk.write(write)
-			n.Written(write)
+			if !n.stalled {
+				n.disk.write(write)
+				n.Written(write)
+			}
 		}
 		for _, b := range out.Batches {
 			w.apply(n, b)

@@ -1036,7 +1036,9 @@ type Report struct {
 	// No seal that counts on this keeper's horizon may be before this time, which covers the horizons of its earlier incarnations.
 	Floor int64 `protobuf:"varint,105,opt,name=floor,proto3" json:"floor,omitempty"`
 	// If the sender's disk has lost nothing, no horizon that it ever gave was after both this and the log's time and its lead. Zero if it cannot tell.
-	Claim         int64 `protobuf:"varint,106,opt,name=claim,proto3" json:"claim,omitempty"`
+	Claim int64 `protobuf:"varint,106,opt,name=claim,proto3" json:"claim,omitempty"`
+	// The era of those horizons.
+	ClaimEra      uint32 `protobuf:"varint,150,opt,name=claim_era,json=claimEra,proto3" json:"claim_era,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1246,6 +1248,13 @@ func (x *Report) GetClaim() int64 {
 	return 0
 }
 
+func (x *Report) GetClaimEra() uint32 {
+	if x != nil {
+		return x.ClaimEra
+	}
+	return 0
+}
+
 // Fetch asks for the committed entries that follow an index.
 type Fetch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1419,7 +1428,7 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\x06number\x18\a \x01(\x04R\x06number\x12\x1f\n" +
 	"\vecho_number\x18\b \x01(\x04R\n" +
 	"echoNumberB\x06\n" +
-	"\x04kind\"\xb8\x05\n" +
+	"\x04kind\"\xd6\x05\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x03R\x05round\x12\x1d\n" +
@@ -1449,7 +1458,8 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\bappended\x185 \x01(\x04R\bappended\x12\x18\n" +
 	"\adeposed\x186 \x01(\tR\adeposed\x12\x14\n" +
 	"\x05floor\x18i \x01(\x03R\x05floor\x12\x14\n" +
-	"\x05claim\x18j \x01(\x03R\x05claim\"\x1d\n" +
+	"\x05claim\x18j \x01(\x03R\x05claim\x12\x1c\n" +
+	"\tclaim_era\x18\x96\x01 \x01(\rR\bclaimEra\"\x1d\n" +
 	"\x05Fetch\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\"?\n" +
 	"\aForward\x12\x1a\n" +
