@@ -15,6 +15,7 @@ import (
 	"github.com/tollgate/tollgate/internal/config"
 	lab "github.com/tollgate/tollgate/lab/cluster"
 	"github.com/tollgate/tollgate/lab/port"
+	"github.com/tollgate/tollgate/lab/skew"
 	"github.com/tollgate/tollgate/lab/wan"
 )
 
@@ -44,7 +45,9 @@ func serve() {
 		opts.Binary, opts.Next, opts.Upgrades = *oldProgram, binary, true
 	}
 	if *profile == "clocks" || *profile == "leaps" {
-		opts.Binary, opts.Clocks = "", true
+		if opts.Clocks = true; skew.Check(binary) != nil {
+			opts.Binary = "" // the lab builds one whose clock can be stepped
+		}
 	}
 	opts.Tune.Keeper = func(k *config.Keeper) { k.LogRetainBytes = *retain }
 	opts.Tune.Gate = func(g *config.Gate) {

@@ -43,6 +43,15 @@ func randomCondition(depth int) string {
 		`principal in Tenant::"cedar"`, fmt.Sprintf(`principal == Key::%q`, keyID(cedarKey))})
 }
 
+func putCedarKey(expiry string) (value string, change object) {
+	scopes := pick([][]string{{}, {"s1"}, {"s1", "s2"}})
+	key := object{"id": keyID(cedarKey), "tenant": "cedar", "scopes": scopes}
+	if expiry != "" {
+		key["expiresAt"] = expiry
+	}
+	return strings.Join(scopes, " ") + "|" + expiry, object{"putKey": key}
+}
+
 func randomChange() (register, value string, change object) {
 	switch id := fmt.Sprint("r", rand.IntN(cedarRules)); rand.IntN(12) {
 	case 0:
@@ -52,13 +61,8 @@ func randomChange() (register, value string, change object) {
 		verb := pick([]string{"suspendTenant", "resumeTenant", "resumeTenant", "resumeTenant", "resumeTenant"})
 		return "tenant#suspended", fmt.Sprint(verb == "suspendTenant"), object{verb: object{"id": "cedar"}}
 	case 2:
-		scopes, expiry := pick([][]string{{}, {"s1"}, {"s1", "s2"}}), ""
-		key := object{"id": keyID(cedarKey), "tenant": "cedar", "scopes": scopes}
-		if rand.IntN(3) == 0 {
-			expiry = time.Now().Add(ms(1000, 3000)).UTC().Format(time.RFC3339)
-			key["expiresAt"] = expiry
-		}
-		return "key", strings.Join(scopes, " ") + "|" + expiry, object{"putKey": key}
+		value, change = putCedarKey("")
+		return "key", value, change
 	case 3:
 		n := fmt.Sprint(1 + rand.IntN(1000))
 		return "limit", n, object{"putLimit": object{"tenant": "cedar", "name": "api", "limit": n, "windowSeconds": 60, "method": "TRACE"}}
@@ -81,6 +85,15 @@ func (p *player) useCedar(ctx context.Context) {
 	for range 2 {
 		all.Go(func() { p.editAndUndo(ctx) })
 	}
+	all.Go(func() {
+		for sleep(ctx, ms(3000, 6000)) {
+			for _, expiry := range []string{time.Now().Add(1500 * time.Millisecond).UTC().Format(time.RFC3339), ""} {
+				value, change := putCedarKey(expiry)
+				p.apply(p.Token, map[string]string{"cedar/key": value}, change)
+				time.Sleep(2 * time.Second)
+			}
+		}
+	})
 	all.Go(func() { every(ctx, 100*time.Millisecond, p.readCedar) })
 	sleep(ctx, 2*time.Second)
 	for _, g := range p.gates {
