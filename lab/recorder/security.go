@@ -65,11 +65,15 @@ func (p *player) intrude(ctx context.Context) {
 	must(err)
 	every(ctx, time.Second, func() {
 		k, cfg := pick(p.keepers), pick([]*tls.Config{{InsecureSkipVerify: true}, {InsecureSkipVerify: true, MaxVersion: tls.VersionTLS12, Certificates: []tls.Certificate{stolen}}})
+		cfg.NextProtos = []string{"tollgate/1/proof"}
 		bounded, cancel := context.WithTimeout(ctx, 2*time.Second)
 		defer cancel()
 		conn, err := (&tls.Dialer{Config: cfg}).DialContext(bounded, "tcp", k.Listen)
 		if err == nil {
 			defer conn.Close()
+			if conn.(*tls.Conn).ConnectionState().PeerCertificates[0].Equal(stolen.Leaf) {
+				return // this is our own thief, in a dead keeper's place
+			}
 		}
 		if err == nil && cfg.MaxVersion == 0 {
 			conn.SetDeadline(time.Now().Add(20 * time.Second))
