@@ -19,6 +19,7 @@ func playCrowds(c *cluster) {
 	p.steadyTraffic()
 	p.hotTenant()
 	p.revocationStorm()
+	p.fillSessions()
 }
 
 // steadyTraffic plays some cells of the tables in docs/limits.md for two whole minutes, and times every call.
@@ -147,6 +148,23 @@ func (p *player) hotTenant() {
 		fmt.Sprint(fewCalls, " calls a second took ", fewBytes, " bytes a second, and ", calls, " took ", bytes))
 	for start, n := range allows {
 		note("B16 a hot tenant's window holds", n <= limit, fmt.Sprint(clock(start*second), " allowed ", n))
+	}
+}
+
+// fillSessions asks every gate for more sessions than the cluster may hold.
+func (p *player) fillSessions() {
+	p.apply(p.Token, nil, putTenant("doors"), putKey(sessionKey))
+	time.Sleep(2 * time.Second)
+	first, _ := startSession("first", p.gates[0], 900)
+	ctx, stop := context.WithTimeout(context.Background(), 40*time.Second)
+	defer stop()
+	every(ctx, 2*time.Millisecond, func() { startSession("more", pick(p.gates), 900) })
+	made := where(events, func(e *Event) bool { return e.Kind == "start" && e.Status == 201 })
+	old := where(made, func(e *Event) bool { return e.Got < made[len(made)-1].Sent-2*second })
+	note("D36 max_sessions holds, but for the sessions of the last 2 s", len(old) <= fewSessions && len(made) > fewSessions/2, fmt.Sprint(len(made), " were made"))
+	for _, g := range p.gates {
+		e := check(&Event{Key: sessionKey, Session: first.ID}, g, first.Token, time.Second)
+		expect("D36 a session goes on while the cluster is full", e.Status == 200, e)
 	}
 }
 

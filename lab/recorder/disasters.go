@@ -12,15 +12,16 @@ import (
 // A survivor is a cluster that loses acknowledged changes, as only an operator's remedy may make it, while its gates go on running.
 type survivor struct {
 	*player
-	keys []string // every key that has been put, whether or not that was lost
-	lost uint64   // a version that the last disaster lost
+	keys     []string // every key that has been put, whether or not that was lost
+	lost     uint64   // a version that the last disaster lost
+	billable int      // calls of the tenant "once"
 }
 
 // playDisasters restores a backup, rolls every disk back, and vouches for a disk that is behind, in turn.
 // After each, every gate must agree with the keepers about every key, and enforce new revocations.
 func playDisasters(c *cluster) {
 	s := &survivor{player: &player{cluster: c}}
-	s.apply(c.Token, nil, putTenant("doors"), putKey(steadyKey), putKey(sessionKey))
+	s.apply(c.Token, nil, putTenant("doors"), putKey(steadyKey), putKey(sessionKey), putTenant("once"), putKey("once:k"))
 	time.Sleep(2 * time.Second) // until then a gate may lack the keys
 	ctx, stop := context.WithCancel(context.Background())
 	var all sync.WaitGroup
@@ -37,6 +38,7 @@ func playDisasters(c *cluster) {
 	disasters := []func(){s.restoreBackup, s.rollBack, s.vouchForOldDisk}
 	for n, end := int(*seed), time.Now().Add(*length); time.Now().Before(end); n++ {
 		s.edit(6)
+		s.makeBillable()
 		disasters[n%len(disasters)]()
 		s.compare()
 	}
@@ -87,7 +89,40 @@ func (s *survivor) compare() {
 		e := check(&Event{Key: steadyKey, Min: s.lost}, g, "", time.Second)
 		expect("B3 D11 no token of a lost change is honoured, after a restore, a rollback or a vouch", e.Status != 200, e)
 	}
+	s.compareBills()
 	s.keys = s.keys[len(s.keys)-8:]
+}
+
+// compareBills asks only that no call is counted twice, since a disaster may lose some.
+func (s *survivor) compareBills() {
+	for _, k := range s.keepers {
+		var got struct {
+			Usage []struct {
+				Allowed int `json:",string"`
+			}
+		}
+		e := new(Event)
+		if s.admin(e, k, s.Token, "ListUsage", object{"tenant": "once", "allowPartial": true}, &got, 8*time.Second) {
+			billed := 0
+			for _, row := range got.Usage {
+				billed += row.Allowed
+			}
+			e.Text = fmt.Sprint(billed, " were billed of ", s.billable)
+			expect("D51 no call is counted twice after a disaster", billed <= s.billable, e)
+		}
+	}
+}
+
+// makeBillable sends some calls to every gate, and no more until the disaster is over, so that a count too many shows.
+func (s *survivor) makeBillable() {
+	for range 20 {
+		for _, g := range s.gates {
+			if e := check(&Event{Key: "once:k"}, g, "", time.Second); e.Status == 200 || e.Status == 0 {
+				s.billable++
+			}
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
 }
 
 func (s *survivor) keeperNames() (names []string) {
@@ -121,9 +156,13 @@ func (s *survivor) restoreBackup() {
 	s.lost = s.edit(6)
 	lostSession, _ := startSession("lost", pick(s.gates), 900)
 	spent += s.spendSome(tenant+":k", 20)
+	s.fault("kill", s.keeperNames()...)
+	usage, restored := fmt.Sprint(s.dir, "/usage", s.ids.Add(1)), pick(s.keepers)
+	must(os.CopyFS(usage, os.DirFS(restored.Data+"/usage")))
 	s.fault("wipe", s.keeperNames()...)
-	out, err := exec.Command(program, "restore", file, "--config", pick(s.keepers).Config).CombinedOutput()
+	out, err := exec.Command(program, "restore", file, "--config", restored.Config).CombinedOutput()
 	expect("D75 a backup can be restored", err == nil, &Event{Text: string(out)})
+	must(os.CopyFS(restored.Data+"/usage", os.DirFS(usage)))
 	s.fault("start", s.keeperNames()...)
 	s.settle()
 	after := s.states()

@@ -478,6 +478,7 @@ func (c *checker) judgeLimits() {
 // counts bounds one tenant's bill, by what its client saw.
 type counts struct {
 	most, owed int
+	whole      int // the calls that no crash of their gate excuses
 	last       int64
 }
 
@@ -491,6 +492,9 @@ func (c *checker) judgeBills() {
 		}
 		if e.Status == 200 && !c.struck(e.Node, e.Sent, e.Got+15*second, "kill") && !c.struck("any keeper", e.Sent, e.Got+45*second, "kill", "wipe", "restore", "spoil") {
 			n.owed++
+		}
+		if e.Status == 200 && !c.struck(e.Node, e.Sent, e.Got+15*second, "kill") && !c.struck(e.Node, e.Sent, 1<<62, "old-copy", "damage") {
+			n.whole++
 		}
 	}
 	finals := where(c.by["last-bill"], func(e *Event) bool { return e.Status == 200 })
@@ -547,6 +551,17 @@ func (c *checker) judgeBillsOfOneKind(sent map[string]*counts, bills, finals []*
 				if highest[t] == nil || n > highest[t].Bill[t] {
 					highest[t] = e
 				}
+			}
+		}
+	}
+	for _, e := range where(bills, func(e *Event) bool { return !e.Partial }) {
+		for t, n := range sent {
+			if (e.Key == "" || e.Key == t) && n.last+60*second < e.Sent {
+				note := ""
+				if e.Bill[t] < n.whole {
+					note = fmt.Sprint(t, " ending ", clock(n.last), " has ", e.Bill[t], " of ", n.whole)
+				}
+				c.test("B7 D53 a bill that succeeds has every call of over a minute ago, but for a killed gate's last 15 s", note == "", float64(n.whole-e.Bill[t]), note, e)
 			}
 		}
 	}

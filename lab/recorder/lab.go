@@ -22,6 +22,7 @@ import (
 const (
 	program           = "bin/tollgate"
 	sessionsPerSecond = 60
+	fewSessions       = 2000 // max_sessions, in the profile crowds
 )
 
 var (
@@ -56,7 +57,9 @@ func serve() {
 		context.AfterFunc(ctx, listen.Release)
 		g.Proxy = &config.Proxy{Listen: listen.Address(), Upstream: *apiURL}
 		g.DecisionLog = &config.DecisionLog{Path: "decisions", Sample: 1}
-		g.SessionsPerSecond = sessionsPerSecond
+		if g.SessionsPerSecond = sessionsPerSecond; *profile == "crowds" {
+			g.MaxSessions = fewSessions
+		}
 	}
 	l, err := lab.Up(ctx, opts)
 	must(err)

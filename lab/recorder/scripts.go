@@ -33,6 +33,8 @@ func (p *player) harm(ctx context.Context) {
 		p.floods(ctx)
 	case "far":
 		p.moveApart(ctx)
+	case "exile":
+		p.exile(ctx)
 	case "thief":
 		p.steal(ctx)
 	default:
@@ -282,6 +284,32 @@ func (p *player) floods(ctx context.Context) {
 	for _, address := range []string{p.keepers[0].Listen, strings.TrimPrefix(p.keepers[1].Admin, "http://"), proxyAddress(p.gates[0])} {
 		all.Go(func() { holdConnections(ctx, address) })
 	}
+	for sleep(ctx, 5*time.Second) {
+		for _, n := range slices.Concat(p.keepers, p.gates) {
+			var size, resident int64
+			text, _ := os.ReadFile(fmt.Sprint("/proc/", n.Pid, "/statm"))
+			fmt.Sscan(string(text), &size, &resident)
+			resident *= int64(os.Getpagesize())
+			expect("D69 no node takes 1 GiB under floods", resident > 0 && resident < 1<<30, &Event{Node: n.Name, Limit: resident})
+		}
+	}
+}
+
+// exile keeps a region cut off, and a gate of another paused, for the whole run. Their keepers restart meanwhile.
+func (p *player) exile(ctx context.Context) {
+	cut, paused := p.Regions[*seed%5], p.Regions[(*seed+1)%5]
+	sleep(ctx, 15*time.Second)
+	p.fault("cut", cut.Name)
+	p.fault("pause", paused.Gates[0].Name)
+	sleep(ctx, 10*time.Second)
+	for _, k := range []node{cut.Keepers[0], paused.Keepers[0]} {
+		p.fault("kill", k.Name)
+		p.fault("start", k.Name)
+	}
+	<-ctx.Done()
+	p.fault("heal", cut.Name)
+	p.fault("resume", paused.Gates[0].Name)
+	p.settle()
 }
 
 // importOne imports one key for its tenant.
