@@ -6,7 +6,7 @@ Only live keys made room for unknown ids. Now a key that is revoked already does
 so they make room only until the token has revoked 500,000 unknown ids. An id that is revoked and never named a key makes none.
 The keeper counts such keys as known in the edit, so the log does as it did, in any format.
 
-The tests are the end of `TestATokenRevokesOnlySoManyUnknownIDsAndEveryKey`, and `TestRevokedKeysMakeRoomOnlyUpToTwiceTheBound`.
+The tests are the end of `TestAlone_ATokenRevokesOnlySoManyUnknownIDsAndEveryKey`, and `TestRevokedKeysMakeRoomOnlyUpToTwiceTheBound`.
 
 **A second reader broke the first fix,** which saved such an edit without its unknown ids, and warned. A client got 200 for a revocation that was not saved, and the key worked once it was put.
 Two ids were enough, if one was revoked already. That is worse than a refusal, so it was undone.
@@ -18,4 +18,4 @@ No keeper can save every such list whole and also bound what a thief adds.
 
 **A third reader** found the test's new last case stricter about what is saved, but it no longer watched how many unknown ids the token adds, so it now checks that count too, and is as strict as before.
 
-**Another reader** found the restored check in `TestATokenRevokesOnlySoManyUnknownIDsAndEveryKey` as strict as the one that it replaces: it asks for exactly 99 more unknown ids, and that a refused id is not revoked.
+**Another reader** found the restored check in `TestAlone_ATokenRevokesOnlySoManyUnknownIDsAndEveryKey` as strict as the one that it replaces: it asks for exactly 99 more unknown ids, and that a refused id is not revoked.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -160,9 +161,12 @@ func lossy(ts *testscript.TestScript, _ bool, args []string) {
 		} else if strings.HasSuffix(path, "/Import") && seen.Add(1) <= n {
 			r.Body = &breaking{r.Body, 2}
 		}
+		r.Body = endingRequest{r.Body, r.Request.Context().Value(requestBody{}).(io.Closer)}
 		return nil
 	}
-	server := httptest.NewUnstartedServer(proxy)
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		proxy.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), requestBody{}, r.Body)))
+	}))
 	server.Config.Protocols = h2c
 	server.Start()
 	ts.Defer(server.Close)
@@ -202,6 +206,21 @@ func runbook(ts *testscript.TestScript, _ bool, args []string) {
 	for _, block := range blocks {
 		ts.Check(ts.Exec("sh", "-ec", strings.NewReplacer(args[1:]...).Replace(block[1])))
 	}
+}
+
+// requestBody finds a request's own body in its context.
+type requestBody struct{}
+
+// An endingRequest is an answer that ends its request when it is closed. Otherwise Go's proxy would not
+// finish an answer that the keeper has ended until the client had ended its stream, and each would wait for the other.
+type endingRequest struct {
+	io.ReadCloser
+	request io.Closer
+}
+
+func (e endingRequest) Close() error {
+	e.request.Close()
+	return e.ReadCloser.Close()
 }
 
 type breaking struct {

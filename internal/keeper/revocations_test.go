@@ -17,7 +17,8 @@ func revoking(from, to int) string {
 	return changes("%s", strings.Join(all, ","))
 }
 
-func TestATokenRevokesOnlySoManyUnknownIDsAndEveryKey(t *testing.T) {
+// Three keepers each apply 25 edits of 10,000 ids, which fills the cores, and each edit has 16 s.
+func TestAlone_ATokenRevokesOnlySoManyUnknownIDsAndEveryKey(t *testing.T) {
 	const most, batch = 250_000, 10_000
 	nodes := up(plan(t, three...)...)
 	a, b := nodes[0], nodes[1]

@@ -97,6 +97,10 @@ type bearer struct {
 func (b bearer) RoundTrip(r *http.Request) (*http.Response, error) {
 	r = r.Clone(r.Context())
 	r.Header.Set("Authorization", "Bearer "+b.token)
+	if body := r.Body; body != nil && r.GetBody == nil {
+		// While the transport waits for a stream's next message, it does not notice that the context has ended.
+		context.AfterFunc(r.Context(), func() { body.Close() })
+	}
 	return b.next.RoundTrip(r)
 }
 
