@@ -150,13 +150,13 @@ func (l *longWindows) relay(g *attachedGate, c *nodev1.QuotaCommand, now time.Du
 	}
 }
 
-// mayRelay reports whether a command is from the broker that it names, and is no more than an honest one would send.
+// mayRelay reports whether a command is from the broker that it names, unless any gate may send it, and is no more than an honest one would send.
 func (l *longWindows) mayRelay(g *attachedGate, c *nodev1.BrokerCommand) bool {
 	entitled := l.quota.store.Ledger().IsBroker
 	if c.Testimony {
 		entitled = l.quota.store.Ledger().IsWitness
 	}
-	return entitled(g.name, g.hello.Incarnation, c.Tenure) && !broker.Oversized(c) &&
+	return (c.Unlisted != nil || entitled(g.name, g.hello.Incarnation, c.Tenure)) && !broker.Oversized(c) &&
 		l.withinPace(g, brokerWeight(c), commandSpenderWeight)
 }
 
@@ -176,7 +176,7 @@ func brokerWeight(c *nodev1.BrokerCommand) int {
 }
 
 func brokerRecords(c *nodev1.BrokerCommand) int {
-	return len(c.GetChanges()) + len(c.GetClosing().GetUses())
+	return len(c.GetChanges()) + len(c.GetClosing().GetUses()) + len(c.GetUnlisted().GetMarks())
 }
 
 // submit puts a command in the log, unless too much is on its way already.

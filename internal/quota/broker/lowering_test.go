@@ -222,9 +222,6 @@ func TestABrokerThatHearsOfALoweringAfterItsGateReportsWhatWasSpent(t *testing.T
 }
 
 func TestAShadowLimitCountsTheCallsOfAGateThatStopsBeforeTheLogListsIt(t *testing.T) {
-	if knownbug.Shows(t, "W15", "says that tenant 0 has 99 units left") {
-		return
-	}
 	w := newWorld(t, 1, day, 2, 1)
 	w.put(0, terms{limit: 100, shadow: true})
 	w.stalledUntil = w.mono + 5*time.Second

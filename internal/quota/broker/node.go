@@ -166,7 +166,7 @@ func (n *Node) SetKeeperAtHome(atHome bool) { n.keeperAtHome = atHome }
 // Needed reports whether the process should stay up: because its hand-over has not been recorded, or because it is
 // the broker or a witness, and some spender that it knows of is still open.
 func (n *Node) Needed() bool {
-	handingOver := n.spender != nil && n.spender.row() != nil && len(n.spender.handOvers) > 0
+	handingOver := n.spender != nil && (n.spender.row() != nil && len(n.spender.handOvers) > 0 || n.spender.hasUnlisted())
 	return handingOver || n.broker != nil && n.broker.hasSpenders() || slices.ContainsFunc(n.witnesses, (*witness).isNeeded)
 }
 
@@ -203,7 +203,7 @@ type Output struct {
 // Flush returns what is ready to be sent.
 func (n *Node) Flush(now clock.Instant) (out Output) {
 	if s := n.spender; s != nil {
-		out.Request, out.Vote = s.nextRequest(now), s.nextVote(now)
+		out.Request, out.Vote, out.Command = s.nextRequest(now), s.nextVote(now), s.nextUnlisted(now)
 	}
 	for _, w := range n.witnesses {
 		if out.Command == nil {

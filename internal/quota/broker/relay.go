@@ -11,7 +11,7 @@ import (
 func Oversized(c *nodev1.BrokerCommand) bool {
 	const mostUses = usesInClosing + 1 // the last account may have two windows
 	const mostTenureBytes = 1024       // a name and an address, which the log may copy for each spender
-	return proto.Size(c.Earlier) > mostTenureBytes || max(len(c.Doubted), len(c.Unheard)) > ledger.MaxSpenders || len(c.Changes) > changesInCommand || len(c.Closing.GetUses()) > mostUses || len(c.Closing.GetSpenders()) > ledger.MaxSpenders
+	return len(c.Unlisted.GetMarks()) > tableMarks || proto.Size(c.Earlier) > mostTenureBytes || max(len(c.Doubted), len(c.Unheard)) > ledger.MaxSpenders || len(c.Changes) > changesInCommand || len(c.Closing.GetUses()) > mostUses || len(c.Closing.GetSpenders()) > ledger.MaxSpenders
 }
 
 // Relay returns what a keeper should put in the log for a gate that has sent it a vote, or a command as the broker.
@@ -20,6 +20,10 @@ func Relay(c *nodev1.QuotaCommand, gate, keeper *nodev1.Broker) *nodev1.QuotaCom
 	relayed := &nodev1.QuotaCommand{Broker: c.Broker}
 	if c.Broker != nil {
 		c.Broker.Sender = gate.Incarnation
+	}
+	if u := c.Broker.GetUnlisted(); u != nil {
+		u.Sender = gate.Name
+		relayed.Broker = &nodev1.BrokerCommand{Sender: gate.Incarnation, Unlisted: u}
 	}
 	if c.Broker.GetSuccessor().GetKeeper() {
 		c.Broker.Successor = keeper

@@ -50,6 +50,9 @@ type Spender struct {
 	handOvers []*handOver
 	// cleanStops say which earlier incarnations stopped cleanly. The log may have listed one under a number that it never heard of.
 	cleanStops []*nodev1.MarkRequest
+	// unlisted holds the marks of incarnations that stopped with no number, and unlistedAt is when some were last sent (unlisted.go).
+	unlisted   []*nodev1.MarkRequest
+	unlistedAt time.Duration
 	// inheriting is set from ExpectInheritance until Inherit.
 	inheriting bool
 
@@ -144,7 +147,9 @@ func (s *Spender) Inherit(handOvers []*nodev1.MarkRequest) {
 
 func (s *Spender) takeHandOvers(handOvers []*nodev1.MarkRequest) {
 	for _, h := range handOvers {
-		if h.Stopped != 0 {
+		if h.Stopped != 0 && len(h.Marks) > 0 {
+			s.unlisted = append(s.unlisted, h)
+		} else if h.Stopped != 0 {
 			s.cleanStops = append(s.cleanStops, h)
 		} else {
 			s.handOvers = append(s.handOvers, &handOver{MarkRequest: h})
@@ -187,6 +192,7 @@ func (s *Spender) follow(updates []*nodev1.LedgerUpdate, now clock.Instant) {
 		s.handOverUnused()
 	}
 	s.handOvers = slices.DeleteFunc(s.handOvers, s.isObsolete)
+	s.unlisted = slices.DeleteFunc(s.unlisted, s.isCounted)
 	if tenure := s.row().GetTenure(); tenure != s.tenure || number != s.number {
 		s.tenure = tenure
 		s.reattach(now)
@@ -243,6 +249,14 @@ func (s *Spender) reattach(now clock.Instant) {
 
 // handOverTable takes every mark out of the table, lowered to what was spent, and makes a hand-over of them.
 func (s *Spender) handOverTable() {
+	h := s.surrenderTable()
+	if s.table.Deal().Epoch == s.epoch { // otherwise the table had forgotten them
+		s.handOvers = append(s.handOvers, &handOver{MarkRequest: h})
+	}
+	s.number, s.tracks = 0, nil
+}
+
+func (s *Spender) surrenderTable() *nodev1.MarkRequest {
 	h := &nodev1.MarkRequest{Epoch: s.epoch, Region: uint32(s.region), Spender: s.number, Time: int64(s.long.Time), Final: true, Complete: true}
 	for a := range s.long.Accounts(0) {
 		for w := range s.long.Windows(a) {
@@ -252,10 +266,7 @@ func (s *Spender) handOverTable() {
 			}
 		}
 	}
-	if s.table.Deal().Epoch == s.epoch { // otherwise the table had forgotten them
-		s.handOvers = append(s.handOvers, &handOver{MarkRequest: h})
-	}
-	s.number, s.tracks = 0, nil
+	return h
 }
 
 // Stop ends the gate's spending for good, and begins its hand-over.
@@ -263,6 +274,8 @@ func (s *Spender) Stop(now clock.Instant) {
 	s.stopped = true
 	if s.number != 0 {
 		s.handOverTable()
+	} else {
+		s.keepUnlisted()
 	}
 	const mostStops = 16 // they pile up only while the gate is stopped again and again before the log has listed it
 	s.cleanStops = append(s.cleanStops, &nodev1.MarkRequest{Stopped: s.table.Incarnation(), Epoch: s.epoch, Spender: s.lastNumber})
@@ -278,7 +291,7 @@ func (s *Spender) HandOvers() (handOvers []*nodev1.MarkRequest) {
 	for _, h := range s.handOvers {
 		handOvers = append(handOvers, h.MarkRequest)
 	}
-	return handOvers
+	return append(handOvers, s.unlisted...)
 }
 
 // Await asks for the units that a call lacks. The channel is closed when the call should be charged again.

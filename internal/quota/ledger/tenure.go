@@ -190,6 +190,10 @@ func (l *Ledger) appoint(e Entry, region int, b *nodev1.Broker) {
 
 // applyBroker applies a command of a region's present broker, unless a later one has overtaken it.
 func (l *Ledger) applyBroker(e Entry, c *nodev1.BrokerCommand) {
+	if c.Unlisted != nil {
+		l.countUnlisted(c.Unlisted)
+		return
+	}
 	if c.Testimony {
 		l.applyTestimony(c)
 		return

@@ -182,9 +182,12 @@ type RegionRow struct {
 	Spenders    []*SpenderRow `protobuf:"bytes,10,rep,name=spenders,proto3" json:"spenders,omitempty"`
 	LastSpender uint32        `protobuf:"varint,11,opt,name=last_spender,json=lastSpender,proto3" json:"last_spender,omitempty"`
 	// The tenure before this one.
-	Earlier       *Tenure `protobuf:"bytes,95,opt,name=earlier,proto3" json:"earlier,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Earlier *Tenure `protobuf:"bytes,95,opt,name=earlier,proto3" json:"earlier,omitempty"`
+	// The last few gates that have reported an UnlistedUse, and the latest `time` of any that has been dropped from that list.
+	Unlisted        []*UnlistedRow `protobuf:"bytes,160,rep,name=unlisted,proto3" json:"unlisted,omitempty"`
+	UnlistedThrough int64          `protobuf:"varint,161,opt,name=unlisted_through,json=unlistedThrough,proto3" json:"unlisted_through,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RegionRow) Reset() {
@@ -306,6 +309,20 @@ func (x *RegionRow) GetEarlier() *Tenure {
 		return x.Earlier
 	}
 	return nil
+}
+
+func (x *RegionRow) GetUnlisted() []*UnlistedRow {
+	if x != nil {
+		return x.Unlisted
+	}
+	return nil
+}
+
+func (x *RegionRow) GetUnlistedThrough() int64 {
+	if x != nil {
+		return x.UnlistedThrough
+	}
+	return 0
 }
 
 // Tenure names a broker that the log has since replaced.
@@ -1085,6 +1102,8 @@ type BrokerCommand struct {
 	Testimony bool `protobuf:"varint,97,opt,name=testimony,proto3" json:"testimony,omitempty"`
 	// In a testimony, the tenure before the sender's. It becomes the witness of those in `unheard`.
 	Earlier *Tenure `protobuf:"bytes,160,opt,name=earlier,proto3" json:"earlier,omitempty"`
+	// Any gate may send this, in a command that has nothing else.
+	Unlisted *UnlistedUse `protobuf:"bytes,161,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
 	// The log's time, as the broker knew it.
 	Time          int64 `protobuf:"varint,98,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1187,6 +1206,13 @@ func (x *BrokerCommand) GetTestimony() bool {
 func (x *BrokerCommand) GetEarlier() *Tenure {
 	if x != nil {
 		return x.Earlier
+	}
+	return nil
+}
+
+func (x *BrokerCommand) GetUnlisted() *UnlistedUse {
+	if x != nil {
+		return x.Unlisted
 	}
 	return nil
 }
@@ -1556,7 +1582,7 @@ type MarkRequest struct {
 	// The log's time, as the gate knew it when it read the marks. It has left out the windows that were over by then.
 	Time int64 `protobuf:"varint,9,opt,name=time,proto3" json:"time,omitempty"`
 	// Set only on a gate's disk, in a request that is never sent. It says that this incarnation of the gate stopped,
-	// and that it spent nothing as any spender after `spender`.
+	// and that it spent nothing as any spender after `spender`. If there are marks, they are instead for an UnlistedUse.
 	Stopped uint64 `protobuf:"fixed64,10,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	// The gate has yet to learn what its earlier incarnations left on its disk, so their hand-overs may still follow.
 	Inheriting    bool `protobuf:"varint,60,opt,name=inheriting,proto3" json:"inheriting,omitempty"`
@@ -1995,6 +2021,155 @@ func (x *MarkGrant) GetShortage() Shortage {
 	return Shortage_SHORTAGE_UNSPECIFIED
 }
 
+// What shadow limits counted at a gate that stopped with no spender's number.
+type UnlistedUse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The keeper that proposes the command sets the sender's name.
+	Sender string `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
+	// The incarnation that stopped, and the epoch and the log's time as it knew them.
+	Incarnation uint64 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Epoch       uint64 `protobuf:"fixed64,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Time        int64  `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`
+	// Some of its marks, and how many come before those.
+	Marks         []*Mark `protobuf:"bytes,5,rep,name=marks,proto3" json:"marks,omitempty"`
+	After         uint32  `protobuf:"varint,6,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnlistedUse) Reset() {
+	*x = UnlistedUse{}
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnlistedUse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnlistedUse) ProtoMessage() {}
+
+func (x *UnlistedUse) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnlistedUse.ProtoReflect.Descriptor instead.
+func (*UnlistedUse) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *UnlistedUse) GetSender() string {
+	if x != nil {
+		return x.Sender
+	}
+	return ""
+}
+
+func (x *UnlistedUse) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *UnlistedUse) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *UnlistedUse) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *UnlistedUse) GetMarks() []*Mark {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
+func (x *UnlistedUse) GetAfter() uint32 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+// How many of such a gate's marks the log has counted.
+type UnlistedRow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Time          int64                  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
+	Counted       uint32                 `protobuf:"varint,3,opt,name=counted,proto3" json:"counted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnlistedRow) Reset() {
+	*x = UnlistedRow{}
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnlistedRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnlistedRow) ProtoMessage() {}
+
+func (x *UnlistedRow) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnlistedRow.ProtoReflect.Descriptor instead.
+func (*UnlistedRow) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *UnlistedRow) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *UnlistedRow) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *UnlistedRow) GetCounted() uint32 {
+	if x != nil {
+		return x.Counted
+	}
+	return 0
+}
+
 var File_tollgate_node_v1_long_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_long_proto_rawDesc = "" +
@@ -2006,7 +2181,7 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\aregions\x18\x02 \x03(\v2\x1b.tollgate.node.v1.RegionRowR\aregions\x124\n" +
 	"\x05terms\x18\x03 \x03(\v2\x1e.tollgate.node.v1.LongTermsRowR\x05terms\x122\n" +
 	"\x06shares\x18\x04 \x03(\v2\x1a.tollgate.node.v1.ShareRowR\x06shares\x12\x16\n" +
-	"\x06format\x18\x05 \x01(\rR\x06format\"\xdc\x03\n" +
+	"\x06format\x18\x05 \x01(\rR\x06format\"\xc4\x04\n" +
 	"\tRegionRow\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\rR\x06region\x12\x12\n" +
 	"\x04name\x18\f \x01(\tR\x04name\x12!\n" +
@@ -2022,7 +2197,9 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\bspenders\x18\n" +
 	" \x03(\v2\x1c.tollgate.node.v1.SpenderRowR\bspenders\x12!\n" +
 	"\flast_spender\x18\v \x01(\rR\vlastSpender\x122\n" +
-	"\aearlier\x18_ \x01(\v2\x18.tollgate.node.v1.TenureR\aearlier\"P\n" +
+	"\aearlier\x18_ \x01(\v2\x18.tollgate.node.v1.TenureR\aearlier\x12:\n" +
+	"\bunlisted\x18\xa0\x01 \x03(\v2\x1d.tollgate.node.v1.UnlistedRowR\bunlisted\x12*\n" +
+	"\x10unlisted_through\x18\xa1\x01 \x01(\x03R\x0funlistedThrough\"P\n" +
 	"\x06Tenure\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x120\n" +
 	"\x06broker\x18\x02 \x01(\v2\x18.tollgate.node.v1.BrokerR\x06broker\"\x99\x01\n" +
@@ -2096,7 +2273,7 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\x05units\x18\x01 \x01(\x03R\x05units\x12\x14\n" +
 	"\x05under\x18\x02 \x01(\x03R\x05under\x12\x14\n" +
 	"\x05least\x18\x03 \x01(\x03R\x05least\x12\x14\n" +
-	"\x05taken\x18\x04 \x01(\x03R\x05taken\"\x9c\x03\n" +
+	"\x05taken\x18\x04 \x01(\x03R\x05taken\"\xd8\x03\n" +
 	"\rBrokerCommand\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x06R\x06sender\x12\x16\n" +
 	"\x06tenure\x18\x02 \x01(\x04R\x06tenure\x12\x1a\n" +
@@ -2107,7 +2284,8 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\adoubted\x18_ \x03(\rR\adoubted\x12\x18\n" +
 	"\aunheard\x18` \x03(\rR\aunheard\x12\x1c\n" +
 	"\ttestimony\x18a \x01(\bR\ttestimony\x123\n" +
-	"\aearlier\x18\xa0\x01 \x01(\v2\x18.tollgate.node.v1.TenureR\aearlier\x12\x12\n" +
+	"\aearlier\x18\xa0\x01 \x01(\v2\x18.tollgate.node.v1.TenureR\aearlier\x12:\n" +
+	"\bunlisted\x18\xa1\x01 \x01(\v2\x1d.tollgate.node.v1.UnlistedUseR\bunlisted\x12\x12\n" +
 	"\x04time\x18b \x01(\x03R\x04time\"\xd4\x01\n" +
 	"\vShareChange\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x10\n" +
@@ -2177,7 +2355,18 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\x05units\x18\x01 \x01(\x03R\x05units\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x03R\x05limit\x12\x1c\n" +
 	"\telsewhere\x18\x03 \x01(\x03R\telsewhere\x126\n" +
-	"\bshortage\x18\x04 \x01(\x0e2\x1a.tollgate.node.v1.ShortageR\bshortage*~\n" +
+	"\bshortage\x18\x04 \x01(\x0e2\x1a.tollgate.node.v1.ShortageR\bshortage\"\xb5\x01\n" +
+	"\vUnlistedUse\x12\x16\n" +
+	"\x06sender\x18\x01 \x01(\tR\x06sender\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x06R\x05epoch\x12\x12\n" +
+	"\x04time\x18\x04 \x01(\x03R\x04time\x12,\n" +
+	"\x05marks\x18\x05 \x03(\v2\x16.tollgate.node.v1.MarkR\x05marks\x12\x14\n" +
+	"\x05after\x18\x06 \x01(\rR\x05after\"]\n" +
+	"\vUnlistedRow\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x12\n" +
+	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x18\n" +
+	"\acounted\x18\x03 \x01(\rR\acounted*~\n" +
 	"\bShortage\x12\x18\n" +
 	"\x14SHORTAGE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10SHORTAGE_PENDING\x10\x01\x12\x12\n" +
@@ -2198,7 +2387,7 @@ func file_tollgate_node_v1_long_proto_rawDescGZIP() []byte {
 }
 
 var file_tollgate_node_v1_long_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tollgate_node_v1_long_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_tollgate_node_v1_long_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_tollgate_node_v1_long_proto_goTypes = []any{
 	(Shortage)(0),         // 0: tollgate.node.v1.Shortage
 	(*LongUpdate)(nil),    // 1: tollgate.node.v1.LongUpdate
@@ -2220,6 +2409,8 @@ var file_tollgate_node_v1_long_proto_goTypes = []any{
 	(*Mark)(nil),          // 17: tollgate.node.v1.Mark
 	(*MarkReply)(nil),     // 18: tollgate.node.v1.MarkReply
 	(*MarkGrant)(nil),     // 19: tollgate.node.v1.MarkGrant
+	(*UnlistedUse)(nil),   // 20: tollgate.node.v1.UnlistedUse
+	(*UnlistedRow)(nil),   // 21: tollgate.node.v1.UnlistedRow
 }
 var file_tollgate_node_v1_long_proto_depIdxs = []int32{
 	2,  // 0: tollgate.node.v1.LongUpdate.regions:type_name -> tollgate.node.v1.RegionRow
@@ -2228,27 +2419,30 @@ var file_tollgate_node_v1_long_proto_depIdxs = []int32{
 	4,  // 3: tollgate.node.v1.RegionRow.broker:type_name -> tollgate.node.v1.Broker
 	5,  // 4: tollgate.node.v1.RegionRow.spenders:type_name -> tollgate.node.v1.SpenderRow
 	3,  // 5: tollgate.node.v1.RegionRow.earlier:type_name -> tollgate.node.v1.Tenure
-	4,  // 6: tollgate.node.v1.Tenure.broker:type_name -> tollgate.node.v1.Broker
-	3,  // 7: tollgate.node.v1.SpenderRow.witness:type_name -> tollgate.node.v1.Tenure
-	8,  // 8: tollgate.node.v1.ShareRow.doubt:type_name -> tollgate.node.v1.Doubt
-	9,  // 9: tollgate.node.v1.ShareRow.grant:type_name -> tollgate.node.v1.Grant
-	11, // 10: tollgate.node.v1.BrokerCommand.changes:type_name -> tollgate.node.v1.ShareChange
-	12, // 11: tollgate.node.v1.BrokerCommand.closing:type_name -> tollgate.node.v1.Closing
-	4,  // 12: tollgate.node.v1.BrokerCommand.successor:type_name -> tollgate.node.v1.Broker
-	3,  // 13: tollgate.node.v1.BrokerCommand.earlier:type_name -> tollgate.node.v1.Tenure
-	8,  // 14: tollgate.node.v1.ShareChange.doubt:type_name -> tollgate.node.v1.Doubt
-	13, // 15: tollgate.node.v1.Closing.uses:type_name -> tollgate.node.v1.FinalUse
-	4,  // 16: tollgate.node.v1.BrokerVote.nominee:type_name -> tollgate.node.v1.Broker
-	17, // 17: tollgate.node.v1.MarkRequest.marks:type_name -> tollgate.node.v1.Mark
-	15, // 18: tollgate.node.v1.HandOvers.requests:type_name -> tollgate.node.v1.MarkRequest
-	19, // 19: tollgate.node.v1.MarkReply.grants:type_name -> tollgate.node.v1.MarkGrant
-	17, // 20: tollgate.node.v1.MarkReply.recalls:type_name -> tollgate.node.v1.Mark
-	0,  // 21: tollgate.node.v1.MarkGrant.shortage:type_name -> tollgate.node.v1.Shortage
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	21, // 6: tollgate.node.v1.RegionRow.unlisted:type_name -> tollgate.node.v1.UnlistedRow
+	4,  // 7: tollgate.node.v1.Tenure.broker:type_name -> tollgate.node.v1.Broker
+	3,  // 8: tollgate.node.v1.SpenderRow.witness:type_name -> tollgate.node.v1.Tenure
+	8,  // 9: tollgate.node.v1.ShareRow.doubt:type_name -> tollgate.node.v1.Doubt
+	9,  // 10: tollgate.node.v1.ShareRow.grant:type_name -> tollgate.node.v1.Grant
+	11, // 11: tollgate.node.v1.BrokerCommand.changes:type_name -> tollgate.node.v1.ShareChange
+	12, // 12: tollgate.node.v1.BrokerCommand.closing:type_name -> tollgate.node.v1.Closing
+	4,  // 13: tollgate.node.v1.BrokerCommand.successor:type_name -> tollgate.node.v1.Broker
+	3,  // 14: tollgate.node.v1.BrokerCommand.earlier:type_name -> tollgate.node.v1.Tenure
+	20, // 15: tollgate.node.v1.BrokerCommand.unlisted:type_name -> tollgate.node.v1.UnlistedUse
+	8,  // 16: tollgate.node.v1.ShareChange.doubt:type_name -> tollgate.node.v1.Doubt
+	13, // 17: tollgate.node.v1.Closing.uses:type_name -> tollgate.node.v1.FinalUse
+	4,  // 18: tollgate.node.v1.BrokerVote.nominee:type_name -> tollgate.node.v1.Broker
+	17, // 19: tollgate.node.v1.MarkRequest.marks:type_name -> tollgate.node.v1.Mark
+	15, // 20: tollgate.node.v1.HandOvers.requests:type_name -> tollgate.node.v1.MarkRequest
+	19, // 21: tollgate.node.v1.MarkReply.grants:type_name -> tollgate.node.v1.MarkGrant
+	17, // 22: tollgate.node.v1.MarkReply.recalls:type_name -> tollgate.node.v1.Mark
+	0,  // 23: tollgate.node.v1.MarkGrant.shortage:type_name -> tollgate.node.v1.Shortage
+	17, // 24: tollgate.node.v1.UnlistedUse.marks:type_name -> tollgate.node.v1.Mark
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_long_proto_init() }
@@ -2262,7 +2456,7 @@ func file_tollgate_node_v1_long_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_long_proto_rawDesc), len(file_tollgate_node_v1_long_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

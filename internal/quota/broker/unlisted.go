@@ -1,0 +1,48 @@
+package broker
+
+import (
+	"slices"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/sys/clock"
+)
+
+// This file reports what shadow limits counted at a gate that stopped with no spender's number. See ledger/unlisted.go.
+
+// keepUnlisted is Spender.handOverTable, for such a gate.
+func (s *Spender) keepUnlisted() {
+	h := s.surrenderTable()
+	if len(h.Marks) > 0 && !s.long.InFormat7() && s.table.Deal().Epoch == s.epoch {
+		s.unlisted = append(s.unlisted, &nodev1.MarkRequest{Stopped: s.table.Incarnation(), Epoch: h.Epoch, Time: h.Time, Marks: h.Marks})
+	}
+}
+
+// isCounted reports whether the log has no more use for such marks. The record may be older than they are, as in isObsolete.
+func (s *Spender) isCounted(h *nodev1.MarkRequest) bool {
+	if h.Epoch != s.epoch {
+		return s.lastNumber != 0
+	}
+	counted, ok := s.long.UnlistedCounted(h.Stopped, ledger.Time(h.Time))
+	return !ok || counted >= len(h.Marks)
+}
+
+// hasUnlisted reports whether there are such marks that the log may yet take.
+func (s *Spender) hasUnlisted() bool { return slices.ContainsFunc(s.unlisted, s.maySend) }
+
+func (s *Spender) maySend(h *nodev1.MarkRequest) bool {
+	return h.Epoch == s.epoch && !s.long.InFormat7() && !s.isCounted(h)
+}
+
+// nextUnlisted returns a command with the next of those marks, if one is due.
+func (s *Spender) nextUnlisted(now clock.Instant) *nodev1.BrokerCommand {
+	i := slices.IndexFunc(s.unlisted, s.maySend)
+	if i < 0 || now.Mono-s.unlistedAt < Heartbeat {
+		return nil
+	}
+	s.unlistedAt = now.Mono
+	h := s.unlisted[i]
+	counted, _ := s.long.UnlistedCounted(h.Stopped, ledger.Time(h.Time))
+	marks := h.Marks[counted:min(counted+s.mostMarks, len(h.Marks))]
+	return &nodev1.BrokerCommand{Unlisted: &nodev1.UnlistedUse{Incarnation: h.Stopped, Epoch: h.Epoch, Time: h.Time, Marks: marks, After: uint32(counted)}}
+}

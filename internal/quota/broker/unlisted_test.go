@@ -1,0 +1,74 @@
+package broker_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+)
+
+// stopUnlisted starts a gate while the log has no leader, has it allow so many calls of each tenant, and stops it before there is one.
+func (w *world) stopUnlisted(name string, calls int) {
+	w.stalledUntil = w.mono + time.Hour
+	g := w.startGate(name)
+	w.run(time.Second)
+	for tenant := range tenants {
+		g.calls(tenant, calls)
+	}
+	w.disks[name] = g.Leave()
+	g.kill()
+	w.run(time.Second)
+	w.stalledUntil = 0
+}
+
+func (w *world) wantSpent(want int64) {
+	for id := range uint32(tenants) {
+		if got := w.Ledger.Long().Account(id + 1).Spent(day.At(w.now())); got != want {
+			w.Fatalf("the log has counted %d calls of tenant %d, and not %d", got, id, want)
+		}
+	}
+}
+
+func TestTheCallsOfAGateThatWasNeverListedAreCountedOnceFromAnyDisk(t *testing.T) {
+	for seed := range uint64(8) {
+		w := newWorld(t, seed, day, 2, 1)
+		w.piecemeal = seed%2 == 1
+		for tenant := range tenants {
+			w.put(tenant, terms{limit: 100, shadow: true})
+		}
+		w.stopUnlisted("east/gate-1", 30)
+		disk := slices.Clone(w.disks["east/gate-1"])
+		w.loss, w.disorder = 0.05, 0.4
+		for _, name := range []string{"east/gate-1", "west/gate-1", "east/gate-2"} {
+			w.disks[name] = disk
+			w.startGate(name)
+			w.run(w.upTo(2 * time.Second))
+			w.reload()
+		}
+		w.run(10 * time.Second)
+		w.loss, w.disorder = 0, 0
+		w.run(10 * time.Second)
+		w.wantSpent(30)
+		w.put(0, terms{limit: 100})
+		w.run(5 * time.Second)
+		w.gates[0].spends(70)
+	}
+}
+
+func TestADiskThatTheLogHasForgottenIsNotCountedAgain(t *testing.T) {
+	const gates = 40
+	w := newWorld(t, 1, day, 2, 1)
+	for tenant := range tenants {
+		w.put(tenant, terms{limit: 100, shadow: true})
+	}
+	for i := range gates {
+		name := fmt.Sprintf("east/gate-%d", i+1)
+		w.stopUnlisted(name, 1)
+		g := w.startGate(name)
+		w.run(2 * time.Second)
+		g.kill() // which leaves its disk as it was
+	}
+	w.startGate("east/gate-1")
+	w.run(5 * time.Second)
+	w.wantSpent(gates)
+}
