@@ -1,4 +1,6 @@
-# W14 is partly open: a lowering after the usual region's power loss can leave nothing
+# W14: a lowering after the usual region's power loss left nothing
+
+**Fixed, in format 8.**
 
 **How it showed.** A tenant with 1,000 made 12 calls in one region, which was sent more units and then lost power with 419. The limit was then lowered to 100, and the tenant got no more calls.
 The other order was [W4](bug-w4-w9-w10-debts.md).
@@ -12,8 +14,13 @@ The judge read what a region had been sent from `Moved`, which now includes this
 
 **Cost.** In format 8, such a loss writes a row for each region. One entry does that for at most 2,048 windows.
 
-**What is open.** If the limit is lowered while the region is still down, the log records the loss afterwards, and does not spread it. `limit reopen` makes up for it, as it does if the region had a grant already.
-The log would have to know that the window really had the higher limit, where it keeps only a ceiling that may be too high. It would also have to know that the region granted none of those units after the lowering,
-and a broker can do that without writing any entry. `TestALoweringWhileTheUsualRegionIsDownLeavesWhatThatDidNotHold` is expected to fail.
+**If the limit is lowered while the region is down,** the log records the loss afterwards. To spread it, the log must know that the window really had the higher limit, and that the region lent none of those units after the lowering.
+So a broker tells the log which limit it lends under (`Share.LentUnder`). Under a lower one it lends only the region's opening, beyond what the log knows to be spent, until it has said so again. A crash costs that opening in any case.
+`TestALoweringWhileTheUsualRegionIsDownLeavesWhatThatDidNotHold` failed first. `TestWhatARegionLentAfterALoweringIsNotLentAgainAfterItsPowerLoss` and the adversary `TestNoHistoryOverspendsALossAroundALowering` hold the bound.
+
+That costs a field in a share's row, and at a lowering one more row for each region that has been sent units. A tenant that takes more than the region's opening within that one commit gets `share_empty` until then.
+
+**A loss still counts in full** if the broker heard of the lowering and told the log so, since its gates may then have spent the units under the new limit. The same holds if a surviving gate
+of that region is lent units while the loss is in doubt, or if an operator has granted the region units in that window.
 
 **A second reader** found the changed judge as strict as before: `checkLoss` still sees the whole loss, and in each of the package's 271 bookings a region's `Moved` rose by just what `noteSpreading` takes out, so `received` is what it was without spreading.

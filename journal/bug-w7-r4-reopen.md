@@ -29,3 +29,6 @@ its limit less what was known to be spent, so it may show nearly twice its usual
 
 The judge took the ledger's word for the size of a grant, so it could not see the third. It now also checks that a reopening leaves no more than the limit less what was known to be spent.
 `TestNoHistoryOfReopeningsPassesWhatWasGranted` is a new adversary, which also raises the format from 7 among doubts and lowerings.
+
+**Not a bug.** If a reopened region with units in doubt then falls silent, a tenant that has used everything gets `share_empty` and not `limit_reached`. That is the right answer, since a late hand-over can still bring those units.
+`TestAReopenedRegionThatFallsSilentWithUnitsInDoubtIsNotCalledSpent` shows that it does.

@@ -127,7 +127,10 @@ func (b *Broker) followEdit(a *ledger.LongAccount, now clock.Instant) {
 			continue
 		}
 		ws := b.window(a, w)
-		b.settle(a, w, ws, b.viewOf(a, w, ws), now)
+		v := b.viewOf(a, w, ws)
+		if b.settle(a, w, ws, v, now); v.unheard {
+			b.enqueue(routine, a, ws, now)
+		}
 		if a.Share(w, b.region).Moved > 0 {
 			b.enqueue(afterRequest, a, ws, now) // what it was sent may now be most of the limit
 		}

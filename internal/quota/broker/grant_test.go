@@ -5,6 +5,7 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
@@ -194,4 +195,32 @@ func TestOneReopeningMakesUpForALossAfterARaiseAndALowering(t *testing.T) {
 	}
 	w.run(6 * time.Second)
 	w.named("east/gate-0").spends(100)
+}
+
+// The grant stands in for units that are still in doubt. They may turn up, so limit_reached would be taken back.
+func TestAReopenedRegionThatFallsSilentWithUnitsInDoubtIsNotCalledSpent(t *testing.T) {
+	w := newWorld(t, 1, day, 2, 2)
+	w.put(0, terms{limit: 100})
+	w.run(time.Second)
+	stopped, east := w.named("west/gate-0"), w.named("east/gate-0")
+	w.named("west/keeper").kill()
+	w.disks[stopped.name] = stopped.Leave()
+	stopped.kill()
+	w.run(8 * time.Second)
+	w.reopen(0)
+	w.cut["west"] = true
+	w.run(8 * time.Second)
+	w.reopen(0)
+	allowed := 0
+	for range 300 {
+		allowed += east.allows(1)
+		w.run(100 * time.Millisecond)
+	}
+	if outcome := east.ask(0).Outcome; allowed != 100 || outcome != grant.Empty {
+		t.Fatalf("the tenant got %d calls of 100, and then outcome %d\n%s", allowed, outcome, w.describe(0))
+	}
+	clear(w.cut)
+	w.startGate(stopped.name)
+	w.run(8 * time.Second)
+	east.spends(50)
 }

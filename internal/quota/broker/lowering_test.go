@@ -1,11 +1,11 @@
 package broker_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/tollgate/tollgate/internal/quota/grant"
-	"github.com/tollgate/tollgate/lab/knownbug"
 	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
@@ -182,11 +182,8 @@ func TestALoweringAfterAPowerLossLeavesWhatTheUsualRegionDidNotHold(t *testing.T
 	}
 }
 
-// The log records the loss only after the lowering, and then sets only the region's opening against that.
+// The log records the loss only after the lowering.
 func TestALoweringWhileTheUsualRegionIsDownLeavesWhatThatDidNotHold(t *testing.T) {
-	if knownbug.Shows(t, "W14", "the tenant got 0 of the 88 units") {
-		return
-	}
 	w := newWorld(t, 1, day, 5, 1)
 	w.put(0, terms{limit: 1000})
 	w.run(time.Second)
@@ -288,4 +285,86 @@ func TestNoHistoryOverspendsALossThatWasSpread(t *testing.T) {
 		a.run(time.Second)
 		a.gate().spendAll(0)
 	})
+}
+
+// TestNoHistoryOverspendsALossAroundALowering has a region that was sent units lose power just before or after a lowering.
+// Its broker may know of that and be unable to tell the log, and its gates may go on spending.
+func TestNoHistoryOverspendsALossAroundALowering(t *testing.T) {
+	playHistories(t, max(*histories/3, 1), func(t quotasim.Tester, seed uint64, tell func(string)) {
+		a := &adversary{world: newWorld(t, seed, day, []int{2, 3, 5, 5}[seed%4], 1+int(seed/4%2)), tell: tell, down: map[string]bool{}}
+		highest := one[int64](a, 300, 1000, 1900)
+		a.putPlan(1, terms{limit: one(a, highest, 10*highest)})
+		a.putPlan(1, terms{limit: highest})
+		a.join(0, 1)
+		a.run(time.Second)
+		for range 1 + a.IntN(2) {
+			g := a.gate()
+			if other := a.gate().region; other != g.region && a.IntN(2) == 0 {
+				a.cut[other] = true // so no debt is paid, and the region keeps what it was sent
+				a.run(4 * time.Second)
+			}
+			g.allows(12)
+			a.run(one(a, 8*time.Second, 15*time.Second))
+			edit := func() {
+				limit := highest / one[int64](a, 1, 2, 4, 10, 10)
+				a.say("limit %d", limit)
+				one(a, func() { a.put(0, terms{limit: limit}) }, func() { a.putPlan(1, terms{limit: limit}) })()
+			}
+			spend := func() {
+				a.say("calls in %s", g.region)
+				for _, other := range slices.Clone(a.gates) {
+					if other.region == g.region {
+						other.calls(0, int(highest)/one(a, 2, 10, 50))
+					}
+				}
+			}
+			muteLog := func() { // the feed of the last entry still arrives
+				a.stalledUntil = a.mono + a.upTo(12*time.Second)
+				a.say("no leader for %v", a.stalledUntil-a.mono)
+			}
+			for range a.IntN(3) {
+				edit()
+				one(a, muteLog, muteLog, a.deafen, a.killKeeper, func() {})()
+				for range a.IntN(one(a, 2, 16, 16)) {
+					g.calls(0, int(seed/8%3))
+					a.run(500 * time.Millisecond)
+				}
+				spend()
+				a.run(a.upTo(one(a, 20*time.Millisecond, time.Second)))
+			}
+			a.say("%s loses power", g.region)
+			for _, p := range slices.Concat(a.gates, a.keepers) {
+				if p.region == g.region && (p == g || !p.IsGate() || a.IntN(3) > 0) {
+					a.kill(p)
+				}
+			}
+			for range 6 {
+				one(a, edit, spend, a.wait, a.startOne, a.startOne, a.reload)()
+				a.run(a.upTo(time.Second))
+			}
+			a.calm()
+		}
+		a.spendEverything()
+		a.put(0, terms{limit: highest})
+		a.run(time.Second)
+		a.gate().spendAll(0)
+	})
+}
+
+// The region's gate spends all that it can under the new limit, and the log hears nothing of that before the power fails.
+func TestWhatARegionLentAfterALoweringIsNotLentAgainAfterItsPowerLoss(t *testing.T) {
+	w := newWorld(t, 1, day, 5, 1)
+	w.put(0, terms{limit: 1000})
+	w.cut["north"] = true // so no debt is paid, and the region keeps what it was sent
+	w.run(5 * time.Second)
+	w.named("west/gate-0").allows(12)
+	w.run(15 * time.Second)
+	w.named("west/keeper").deafUntil = w.mono + 5*time.Second // nor has it time to give that back
+	w.put(0, terms{limit: 100})
+	w.stalledUntil = w.mono + 7*time.Second
+	w.run(5500 * time.Millisecond)
+	w.named("west/gate-0").allows(100)
+	clear(w.cut)
+	w.killRegion("west")
+	w.named("east/gate-0").spendAll(0)
 }

@@ -96,13 +96,14 @@ func (b *Broker) serveMark(s *spenderState, a *ledger.LongAccount, w ledger.Wind
 		fairPart := tuning.FairHeadroom(v.free-need+inHand, b.liveGates)
 		wanted += max(min(ledger.Bounded(m.Want), fairPart-inHand), 0)
 	}
-	wholeCalls := (inHand + min(wanted, v.free)) / a.Cost
+	wholeCalls := (inHand + min(wanted, v.lendable)) / a.Cost
 	grant.Units = max(wholeCalls*a.Cost-inHand, 0)
 	p.mark += grant.Units
 	p.promised = min(grant.Units, need)
 
 	// Bring the view up to date, which is cheaper than working it out again.
 	v.free -= grant.Units
+	v.lendable -= grant.Units
 	v.Held -= p.promised
 	v.Left -= p.promised
 	v.promised += p.promised
@@ -158,7 +159,7 @@ func (b *Broker) shortage(a *ledger.LongAccount, w ledger.Window, ws *windowStat
 		}
 	}
 	recalled := b.recall(a, ws, asker, now)
-	if v.free+recalled >= a.Cost {
+	if v.free+recalled >= a.Cost && (v.lendable == v.free || v.lendable+recalled >= a.Cost) {
 		return nodev1.Shortage_SHORTAGE_PENDING
 	}
 	return nodev1.Shortage_SHORTAGE_EMPTY

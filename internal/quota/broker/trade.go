@@ -166,6 +166,9 @@ func (b *Broker) queueForLog(a *ledger.LongAccount, w ledger.Window, ws *windowS
 	}
 	b.settle(a, w, ws, v, now)
 	ws.addDemand(&v, now.Mono)
+	if v.unheard && b.statesLimit(a, w, ws, v) {
+		b.enqueue(pressing, a, ws, now)
+	}
 	ws.announce = called && tuning.Seat(a.Limit, a.Cost, 0, 0) > 0 && !a.InUse(w) && !a.InUse(a.Period.At(w.Start-1))
 	_, usual := ws.becomesUsual(v, now.Mono)
 	switch want, soon := b.unitsToRequest(a, w, ws, v, now); {
@@ -431,12 +434,23 @@ func (b *Broker) nextChange(a *ledger.LongAccount, w ledger.Window, ws *windowSt
 		c.Urgent = v.Backlog > 0
 		ws.recordRequest(c, share, now.Mono)
 	}
-	announce := ws.announce && !a.InUse(w)
+	if (share.Moved > 0 || c.Want > 0) && share.LentUnder != a.Limit && b.statesLimit(a, w, ws, v) {
+		c.LendsUnder = a.Limit
+	}
+	announce := ws.announce && !a.InUse(w) || v.unheard && c.LendsUnder > 0
 	ws.announce, ws.depleted = false, false
 	if c.Give == 0 && c.Want == 0 && c.Spent <= share.Spent && !c.Usual && !announce && c.Doubt == nil && !b.awaitsPayment(v) {
 		return nil
 	}
 	return c
+}
+
+// statesLimit reports whether the log should be told which limit the broker goes by. After a lowering, that makes whatever
+// missing spenders have count in full against the new limit. So a broker that lacks marks waits until calls need it.
+func (b *Broker) statesLimit(a *ledger.LongAccount, w ledger.Window, ws *windowState, v view) bool {
+	lowered := a.Share(w, b.region).LentUnder > a.Limit
+	needed := v.unheard && v.Backlog > 0 && v.free >= a.Cost
+	return !b.long.InFormat7() && a.Limit > 0 && (!lowered || needed || !b.lacksMarks(a, w, ws))
 }
 
 // recordRequest remembers that the region has asked for units, and sets the pause before it may ask again.

@@ -15,6 +15,10 @@ type view struct {
 	// free is what the broker may grant, and spare what it may give to another region.
 	// They differ only after a lowering, when they can also be negative.
 	free, spare int64
+	// lendable is the part of free that may be granted at once. It is less only while unheard is set, which is
+	// from a lowering until the log has heard that the broker knows of it (ledger.Share.LentUnder).
+	lendable int64
+	unheard  bool
 
 	spent         int64 // what this region is known to have spent
 	spentByOthers int64 // and the other regions
@@ -33,7 +37,7 @@ type view struct {
 	tuning.ShareState
 }
 
-// viewOf works out how a window stands. The bound rests only on the first value that it gives to view.free.
+// viewOf works out how a window stands. The bound rests only on the first value that it gives to view.free, and after a lowering on view.lendable.
 func (b *Broker) viewOf(a *ledger.LongAccount, w ledger.Window, ws *windowState) view {
 	var spent [ledger.MaxRegions]int64
 	for region, s := range a.Shares(w) {
@@ -88,6 +92,10 @@ func (b *Broker) viewOf(a *ledger.LongAccount, w ledger.Window, ws *windowState)
 		v.spare = 0
 	}
 	v.Held = v.free + inHand
+	v.lendable = v.free
+	if most, ok := b.long.LendableUnheard(a, w, b.region); ok {
+		v.lendable, v.unheard = min(v.free, most-used-marks), true
+	}
 	v.Left -= promised
 	return v
 }

@@ -76,6 +76,9 @@ type Share struct {
 	// LostLately is the part of Lost that gates had in hand while the limit was below LostUnder. They may have spent it
 	// under the lower limit, so it always counts in full.
 	LostLately int64
+	// LentUnder is a limit that the window has had, and that the region's broker last said it went by. Under a lower one, a broker lends
+	// no more than LendableUnheard until it has said so. That is how the log knows that a loss is from before a lowering (spreadLoss).
+	LentUnder int64
 
 	// Doubt bounds what the region's doubted spenders may have spent (doubt.go), and Grant is what operators have added (reopen.go).
 	// Each is nil if there is none, and is replaced and never edited.
@@ -207,6 +210,7 @@ func (l *Long) applyRows(u *nodev1.LongUpdate) {
 		s := Share{
 			End: Time(row.End), Moved: row.Moved, Used: row.Used, Lost: row.Lost, LostUnder: row.LostUnder, LostLately: row.LostLately,
 			Spent: row.Spent, Want: row.Want, Asked: Time(row.Asked), Urgent: row.Urgent, Doubt: row.Doubt, Grant: row.Grant, Testified: row.Testified,
+			LentUnder: row.LentUnder,
 		}
 		if row.Epoch != 0 && row.Epoch != l.Deal.Epoch {
 			s = s.inNewEpoch()

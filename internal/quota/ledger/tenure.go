@@ -305,29 +305,33 @@ func (l *Long) MaySpread(a *LongAccount, w Window, region int, use *nodev1.Final
 // That changes no share under the present limit or a higher one. But a later lowering is set against each region's
 // own loss (costOfLoss), so it then shrinks this one too. Otherwise the loss could exceed the whole of the new limit.
 //
-// It does nothing if the loss was counted under a higher limit, which the window may never have had.
+// The lowering may have come first. The loss is then booked under the limit that the region's broker last went by, since no gate was lent
+// more than the region's opening after that. The ceiling would not do, as the window may never have had that limit.
 func (l *Ledger) spreadLoss(a *LongAccount, w Window, region int) {
 	s, regions := a.Share(w, region), l.long.regionsDealt(a, w)
-	if s.LostUnder != a.Limit || s.Grant != nil || w.Start > l.time {
+	if s.LostUnder < a.Limit || s.Grant != nil || w.Start > l.time {
 		return
 	}
 	var room [MaxRegions]int64 // what a lowering could still be set against
 	var allRoom int64
-	openings := a.openings(a.Limit, w, regions)
+	under := max(a.Limit, min(s.LentUnder, s.LostUnder))
+	openings := a.openings(under, w, regions)
 	for other := range regions {
-		if o := a.Share(w, other); other != region && o.LostUnder <= a.Limit && o.Grant == nil {
+		o := a.Share(w, other)
+		lostUnderLess := o.Lost > 0 && o.LostUnder < under && a.Limit < under // which the higher limit must not excuse
+		if other != region && o.LostUnder <= under && !lostUnderLess && o.Grant == nil {
 			room[other] = max(openings[other]-o.Lost, 0)
 			allRoom += room[other]
 		}
 	}
-	units := min(s.Moved, s.Lost-max(openings[region], s.LostLately), allRoom)
+	units := min(s.Moved, s.Lost-max(a.openings(s.LostUnder, w, regions)[region], s.LostLately), allRoom)
 	if units <= 0 {
 		return
 	}
 	for other := range regions {
 		if part := mulDiv(units, room[other], allRoom); part > 0 {
 			o := a.Share(w, other)
-			o.Moved, o.Lost, o.LostUnder = o.Moved+part, o.Lost+part, a.Limit
+			o.Moved, o.Lost, o.LostUnder = o.Moved+part, o.Lost+part, under
 			s.Moved, s.Lost = s.Moved-part, s.Lost-part
 			l.putShare(a, other, o)
 		}

@@ -40,6 +40,7 @@ func (s Share) row(account uint32, region int, epoch uint64) *nodev1.ShareRow {
 		Account: account, Epoch: epoch, End: int64(s.End), Region: uint32(region),
 		Moved: s.Moved, Used: s.Used, Lost: s.Lost, LostUnder: s.LostUnder, LostLately: s.LostLately,
 		Spent: s.Spent, Want: s.Want, Asked: int64(s.Asked), Urgent: s.Urgent, Doubt: s.Doubt, Grant: s.Grant, Testified: s.Testified,
+		LentUnder: s.LentUnder,
 	}
 }
 
@@ -109,6 +110,9 @@ func (l *Ledger) changeShare(region int, c *nodev1.ShareChange) {
 	s.Spent = max(s.Spent, Bounded(c.Spent))
 	if d := c.Doubt; d != nil {
 		s.Doubt = &nodev1.Doubt{Mark: Bounded(d.Mark), Spent: Bounded(min(d.Spent, d.Mark)), Ceiling: Bounded(min(d.Ceiling, l.long.ceiling(a, w))), Index: l.index}
+	}
+	if c.LendsUnder > 0 {
+		s.LentUnder = min(c.LendsUnder, a.Limit)
 	}
 	if c.Give > 0 {
 		s.Moved -= min(c.Give, max(l.long.Divide(a, w).Shares[region]-s.Used, 0))

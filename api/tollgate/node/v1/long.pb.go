@@ -793,6 +793,7 @@ type ShareRow struct {
 	Doubt         *Doubt `protobuf:"bytes,95,opt,name=doubt,proto3" json:"doubt,omitempty"`
 	Grant         *Grant `protobuf:"bytes,96,opt,name=grant,proto3" json:"grant,omitempty"`
 	Testified     int64  `protobuf:"varint,97,opt,name=testified,proto3" json:"testified,omitempty"`
+	LentUnder     int64  `protobuf:"varint,160,opt,name=lent_under,json=lentUnder,proto3" json:"lent_under,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -935,6 +936,13 @@ func (x *ShareRow) GetGrant() *Grant {
 func (x *ShareRow) GetTestified() int64 {
 	if x != nil {
 		return x.Testified
+	}
+	return 0
+}
+
+func (x *ShareRow) GetLentUnder() int64 {
+	if x != nil {
+		return x.LentUnder
 	}
 	return 0
 }
@@ -1238,7 +1246,9 @@ type ShareChange struct {
 	// The region has become the tenant's usual one.
 	Usual bool `protobuf:"varint,7,opt,name=usual,proto3" json:"usual,omitempty"`
 	// What the command's doubted spenders may have spent.
-	Doubt         *Doubt `protobuf:"bytes,95,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	Doubt *Doubt `protobuf:"bytes,95,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	// The limit under which the broker lends the units that the region is sent, or zero if it has nothing new to say.
+	LendsUnder    int64 `protobuf:"varint,160,opt,name=lends_under,json=lendsUnder,proto3" json:"lends_under,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1327,6 +1337,13 @@ func (x *ShareChange) GetDoubt() *Doubt {
 		return x.Doubt
 	}
 	return nil
+}
+
+func (x *ShareChange) GetLendsUnder() int64 {
+	if x != nil {
+		return x.LendsUnder
+	}
+	return 0
 }
 
 // Closing records some spenders' final use of a range of accounts.
@@ -2243,7 +2260,7 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\trestarted\x18d \x01(\x03R\trestarted\x12\x19\n" +
 	"\bleft_end\x18e \x01(\x03R\aleftEnd\x12\x1d\n" +
 	"\n" +
-	"left_spent\x18f \x01(\x03R\tleftSpent\"\xb6\x03\n" +
+	"left_spent\x18f \x01(\x03R\tleftSpent\"\xd6\x03\n" +
 	"\bShareRow\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12\x10\n" +
@@ -2263,7 +2280,9 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"lost_under\x18\r \x01(\x03R\tlostUnder\x12-\n" +
 	"\x05doubt\x18_ \x01(\v2\x17.tollgate.node.v1.DoubtR\x05doubt\x12-\n" +
 	"\x05grant\x18` \x01(\v2\x17.tollgate.node.v1.GrantR\x05grant\x12\x1c\n" +
-	"\ttestified\x18a \x01(\x03R\ttestified\"a\n" +
+	"\ttestified\x18a \x01(\x03R\ttestified\x12\x1e\n" +
+	"\n" +
+	"lent_under\x18\xa0\x01 \x01(\x03R\tlentUnder\"a\n" +
 	"\x05Doubt\x12\x12\n" +
 	"\x04mark\x18\x01 \x01(\x03R\x04mark\x12\x14\n" +
 	"\x05spent\x18\x02 \x01(\x03R\x05spent\x12\x18\n" +
@@ -2286,7 +2305,7 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\ttestimony\x18a \x01(\bR\ttestimony\x123\n" +
 	"\aearlier\x18\xa0\x01 \x01(\v2\x18.tollgate.node.v1.TenureR\aearlier\x12:\n" +
 	"\bunlisted\x18\xa1\x01 \x01(\v2\x1d.tollgate.node.v1.UnlistedUseR\bunlisted\x12\x12\n" +
-	"\x04time\x18b \x01(\x03R\x04time\"\xd4\x01\n" +
+	"\x04time\x18b \x01(\x03R\x04time\"\xf6\x01\n" +
 	"\vShareChange\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x14\n" +
@@ -2295,7 +2314,9 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\x04want\x18\x05 \x01(\x03R\x04want\x12\x16\n" +
 	"\x06urgent\x18\x06 \x01(\bR\x06urgent\x12\x14\n" +
 	"\x05usual\x18\a \x01(\bR\x05usual\x12-\n" +
-	"\x05doubt\x18_ \x01(\v2\x17.tollgate.node.v1.DoubtR\x05doubt\"\x85\x01\n" +
+	"\x05doubt\x18_ \x01(\v2\x17.tollgate.node.v1.DoubtR\x05doubt\x12 \n" +
+	"\vlends_under\x18\xa0\x01 \x01(\x03R\n" +
+	"lendsUnder\"\x85\x01\n" +
 	"\aClosing\x12\x1a\n" +
 	"\bspenders\x18\x01 \x03(\rR\bspenders\x12\x1a\n" +
 	"\brecorded\x18\x02 \x03(\rR\brecorded\x12\x12\n" +
