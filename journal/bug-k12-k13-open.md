@@ -4,7 +4,7 @@
 
 No fix keeps the bound. Take two histories with the same backup. In one, `acme` signed up after the backup and spent its month. In the other it never existed. After the restore the cluster is the same in both,
 and in both an operator puts `acme`. Whatever it allows in the second, it overspends in the first, and the first is likely, since operators repeat the changes that a restore lost.
-So only an operator can decide. `limit reopen --all` does that for all later accounts too, as a grant that is shown.
+A limit with a new name or a new size is no different, since the lost history may have had that too. So only an operator can decide. `limit reopen --all` does that for all later accounts too, as a grant that is shown.
 
 `TestATenantThatSignsUpAfterARestoreHasItsMonth` is expected to fail.
 
@@ -14,6 +14,13 @@ A broker grants nothing of a window beyond its region's horizon, which only an e
 decides what a dead gate may have spent. The horizon could come from proofs, as it does for short windows. Both of those decisions would then have to wait for a seal, and `Long.Window`, which goes by the log's time,
 would have to follow the proofs too. A longer `BrokerLead` is no fix: a region that died just before a window would keep its share of it.
 A second reader tried a lead of 35 s. The window then opened with no leader, but a region that was cut off before it began kept its share, and `TestABrokerThatIsCutOffGrantsNothingBeyondItsHorizon` failed. It was not kept.
+
+**The second attempt took the horizon from proofs.** A broker lent up to 30 s beyond its horizon to a gate whose proof covered the window, and the log took a gate to have units of any window that a roster dealt it.
+The window then opened with no leader, and a region that was cut off still lost its share in time. But a cluster that was killed 10 s before a window forfeited all of it (`TestAClusterThatIsKilledTenSecondsBeforeAWindowLosesNoneOfIt`).
+On its disks that cluster is the same as one that lost its leader then, spent the new window, and was killed afterwards. To lose a month is worse than to get 503 until there is a leader, so it was not kept.
+
+What is left to try is to have a majority of voters save a horizon past the window's start before any proof carries it, and to have seals report the saved horizons. That changes the log's own protocol,
+must allow for lost disks, and would not help when it is the disks that stall.
 
 `TestAWindowThatBeginsWithNoLeaderAllowsCalls` is expected to fail.
 

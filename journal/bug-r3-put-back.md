@@ -16,3 +16,8 @@ Gates could report which accounts they had charged, but that would spare only th
 **A second reader** read this against a restore, a put-back and the raise of the format, and found nothing.
 
 **What is open.** Until an operator runs that command, even an idle tenant is refused. `TestADayThatTheLogPassedThroughWithNoCallIsWhole` shows it, as an expected failure.
+
+**The second attempt closed only the long windows of which the log had a record of use.** The idle tenant then had its day. But calls reach the log up to 90 s late, so a day that was spent
+just before the put-back was dealt again, and allowed 101 of 100 (`TestADayThatWasSpentJustBeforeAPutBackIsNotDealtAgain`). It was not kept.
+To be safe, a broker would have to wait for an entry before it lent anything of a window that follows a leap. Every tenant's first call after a long outage would then be refused,
+and short windows and the tenants that did call would still need the command.

@@ -228,3 +228,22 @@ func TestADayThatTheLogPassedThroughWithNoCallIsWhole(t *testing.T) {
 	w.run(3 * time.Second)
 	g.spends(100)
 }
+
+// The log has no record of these calls when its time is put back, so a record of use cannot say which days are whole (R3).
+func TestADayThatWasSpentJustBeforeAPutBackIsNotDealtAgain(t *testing.T) {
+	w := newWorld(t, 1, day, 2, 1)
+	w.put(0, terms{limit: 100})
+	left := w.now()
+	w.leap(left.Add(24 * time.Hour))
+	leaptTo := w.now()
+	w.run(3 * time.Second)
+	if got := w.gates[0].allows(5); got != 5 {
+		t.Fatalf("%d of 5 calls were allowed while the log was ahead", got)
+	}
+	w.putBack(leaptTo, left.Add(time.Minute))
+	w.leap(leaptTo.Add(-time.Hour))
+	g := w.startGate("east/gate-1")
+	w.run(3 * time.Second)
+	w.record(0, day.At(leaptTo)).lost = 95 // so that the judge accepts limit_reached
+	g.spendAll(0)
+}

@@ -600,3 +600,22 @@ func TestAThirteenthRegionTakesThePlaceOfOneThatIsGone(t *testing.T) {
 	}
 	g.spends(113)
 }
+
+// Nothing on a disk tells this from a cluster that had no leader across the edge and was killed after it (K13).
+func TestAClusterThatIsKilledTenSecondsBeforeAWindowLosesNoneOfIt(t *testing.T) {
+	w := newWorld(t, 1, day, 5, 1)
+	w.put(0, terms{limit: 100})
+	w.leap(day.At(w.now()).End.Add(-15 * time.Second))
+	w.run(5 * time.Second)
+	for _, region := range regionNames[:5] {
+		w.named(region + "/gate-0").kill()
+		w.named(region + "/keeper").kill()
+	}
+	w.run(15 * time.Second)
+	for _, region := range regionNames[:5] {
+		w.startKeeper(region + "/keeper")
+		w.startGate(region + "/gate-0")
+	}
+	w.run(10 * time.Second)
+	w.gates[0].spends(100)
+}
