@@ -1,6 +1,6 @@
 # U26, U27, U28: what was left of usage
 
-**Fixed in format 8,** with two more faults of the same kinds.
+**Fixed in format 8,** with more faults of the same kinds.
 
 ## U26. After a restore, a keeper was ready without history that only an unreachable keeper had
 
@@ -54,3 +54,18 @@ The store's test, now `TestOnlyAGateThatHasStoppedIsForgotten`, likewise expects
 A gate cannot tell that its disk is an old one, nor that the last start failed to write to it.
 
 **Tests.** `TestABillWaitsForAWriteOffIfAGateHasLostItsBacklog` and `TestAGateSaysWhatAKeeperCannotKnowOfItsParts`.
+
+## Bills did not wait for a gate that had only just started
+
+**Cause.** A gate that started again within 5 s of a clean stop, and was cut off before its first claim, was taken for the one that had stopped. And a new gate has no row until a keeper's next turn, so the bill for a period that had just ended could lack it.
+
+**Fix.** A gate's first ask and its claims name its start. For a minute after a period ends, its bill waits until every keeper has taken a turn since.
+
+**Tests.** `TestABillWaitsForAGateThatStartsAgainAtOnce` and `TestTheBillForAnHourWaitsForAGateThatCameInItsLastSecond`.
+
+**Cost.** That bill can come about 20 s later, or a minute while a keeper is down. Asks, claims and rows have a new field.
+
+## The checkers
+
+The audit read bills only once the faults were over. It now reads one every second, and holds each that succeeds to every call of over a minute before, and to every earlier bill. It also checks that hours add up to days, and days to months.
+Its scenario `unsynced` upgrades a real earlier build under traffic, raises the format, kills every node 11 s later, and undoes the writes of usage that would not have been synced. It needs `-earlier`, so CI does not run it.

@@ -33,8 +33,9 @@ func (g *Gate) proofLane(ctx context.Context, k *keeper, conn *link.Conn) {
 
 // ask never waits for an answer, so a distant keeper's proofs come as often as a near one's.
 func (g *Gate) ask(ctx context.Context, conn *link.Conn) {
-	for {
+	for start := g.reporter.backlog.stream; ; start = 0 {
 		ask := g.mirror.ask(g.clock)
+		ask.Start = start
 		ask.LeaseNanos, ask.Release, ask.Format = int64(g.LeaseLeft()), release.Version, release.Format
 		if conn.Send(ask) != nil || !clock.AwaitBeat(ctx, lease.AskEvery) {
 			return

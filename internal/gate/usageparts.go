@@ -47,6 +47,7 @@ const (
 // each number of a stream once. So it does not matter how often a part is sent, to which keeper, or from which copy of the disk.
 type backlog struct {
 	dir     string // empty if the gate has no disk
+	stream  uint64 // of this start
 	log     *slog.Logger
 	changed chan struct{}
 	loading atomic.Bool // the disk may have parts that are not here yet, so the gate can claim nothing
@@ -54,12 +55,12 @@ type backlog struct {
 	used    atomic.Bool // the gate makes parts, so the folder should be there to tell the next start
 
 	// The reporter's goroutine has these to itself.
-	stream, made uint64
-	held         map[string]map[uint64]uint64 // how far each keeper last said that it has each stream
-	madeAt       map[uint64]time.Duration     // of this stream's parts, by number
-	now          func() time.Duration         // if it is nil, parts have no age
-	sumOf        map[tenantHour]*sum
-	filling      map[usage.Hour]*sum
+	made    uint64
+	held    map[string]map[uint64]uint64 // how far each keeper last said that it has each stream
+	madeAt  map[uint64]time.Duration     // of this stream's parts, by number
+	now     func() time.Duration         // if it is nil, parts have no age
+	sumOf   map[tenantHour]*sum
+	filling map[usage.Hour]*sum
 
 	mu    sync.Mutex                   // guards parts and sums
 	sums  map[uint64]*nodev1.UsagePart // by stream; as keepSums has it
@@ -340,7 +341,7 @@ func (b *backlog) hear(keeper string, receipt *nodev1.UsageReceipt) (holdsAll bo
 // claim says that the backlog has every call until the meters were last emptied, unless some were lost.
 func (r *reporter) claim(last bool) *nodev1.UsageClaim {
 	now := r.gate.clock.Now().Mono
-	c := &nodev1.UsageClaim{AgeNanos: int64(now - r.takenAt), Last: last}
+	c := &nodev1.UsageClaim{AgeNanos: int64(now - r.takenAt), Last: last, Start: r.backlog.stream}
 	if r.droppedAt != 0 || !r.backlog.intact.Load() {
 		c.ForgotNanos = int64(max(now-max(r.startedAt, r.droppedAt), 1))
 	}

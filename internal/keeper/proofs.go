@@ -9,6 +9,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/keeper/status"
+	"github.com/tollgate/tollgate/internal/usage"
 	"github.com/tollgate/tollgate/internal/wire/link"
 )
 
@@ -35,11 +36,10 @@ func (k *keeper) serveProofs(ctx context.Context, conn *link.Conn) {
 	conn.LimitMessages(maxRequestBytes)
 	leases := k.cluster.Open(conn.Peer().Name)
 	defer leases.Close()
-	k.archive.GateCame(conn.Peer().Name)
 	asks := make(chan ask)
 	var reader sync.WaitGroup
 	defer reader.Wait()
-	reader.Go(func() { readAsks(ctx, conn, leases, asks) })
+	reader.Go(func() { k.readAsks(ctx, conn, leases, asks) })
 
 	var waiting []ask
 	for {
@@ -62,11 +62,15 @@ func (k *keeper) serveProofs(ctx context.Context, conn *link.Conn) {
 	}
 }
 
-func readAsks(ctx context.Context, conn *link.Conn, leases *status.GateLeases, asks chan<- ask) {
-	for pace := rate.NewLimiter(asksPerSecond, asksPerSecond); pace.Wait(ctx) == nil; {
+func (k *keeper) readAsks(ctx context.Context, conn *link.Conn, leases *status.GateLeases, asks chan<- ask) {
+	pace := rate.NewLimiter(asksPerSecond, asksPerSecond)
+	for first := true; pace.Wait(ctx) == nil; first = false {
 		m := new(nodev1.Ask)
 		if conn.Recv(m) != nil {
 			return
+		}
+		if first && m.Format >= usage.PartsFormat { // an older gate makes no claim, and decides nothing in that format
+			k.archive.GateCame(conn.Peer().Name, m.Start)
 		}
 		select {
 		case asks <- ask{asked: m.Asked, arrived: leases.Heard(m)}:

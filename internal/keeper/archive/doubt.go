@@ -52,6 +52,8 @@ func (a *Archive) Doubt(v *store.View, q Query) *Doubt {
 			gates = append(gates, describe(gate))
 		}
 		return &Doubt{Why: "it awaits " + some(gates)}
+	case a.mayLackGates(v, q):
+		return &Doubt{Why: "the period has only just ended, and a keeper has yet to say which gates came in it"}
 	}
 	return nil
 }
@@ -85,6 +87,16 @@ func (a *Archive) awaited(v *store.View, q Query, silent []string) (keepers []st
 		return !inReach[name] && row != nil && row.History == v.Head.Position.History &&
 			(row.Done || reported[pki.Region(name)] || over && store.UpTo(row, now) >= need)
 	}), gates
+}
+
+// mayLackGates reports whether a gate may have started so late in a query's time that it has no row yet.
+// Each keeper's turn gives rows to the gates that it has seen, and one that is in touch takes a turn within showsWithin.
+func (a *Archive) mayLackGates(v *store.View, q Query) bool {
+	now, end := v.Head.Position.Time, q.end().UnixMilli()
+	return v.Head.Format >= usage.PartsFormat && end <= now && now-end < showsWithin.Milliseconds() && slices.ContainsFunc(a.Members(), func(m *nodev1.Member) bool {
+		row := v.UsageReporter(true, m.Name)
+		return !row.GetDone() && store.UpTo(row, now) < end
+	})
 }
 
 // mayHaveCallsOf is false for a query that begins after a silent gate's last lease. A gate is taken to be silent

@@ -57,7 +57,7 @@ type openSheet struct {
 func newWriter(a *Archive) *writer {
 	return &writer{
 		Archive: a, wake: make(chan struct{}, 1), hurries: rate.NewLimiter(rate.Every(shortestSavePause), 16), sheets: map[period]*openSheet{},
-		lanes: proofLanes{came: map[string]clock.UnixMillis{}},
+		lanes: proofLanes{came: map[string]arrival{}},
 	}
 }
 
@@ -324,7 +324,7 @@ func (w *writer) addClaims(t *turn, v *store.View, claims map[string]*claim) {
 	for gate, c := range claims {
 		if len(t.claims) < maxRows && !slices.ContainsFunc(c.marks, isOwed) {
 			t.claims[gate] = c
-			t.command.Reporters = append(t.command.Reporters, &nodev1.UsageReporter{Name: gate, Through: c.through, Done: c.last, Forgot: c.forgot, History: v.Head.Position.History})
+			t.command.Reporters = append(t.command.Reporters, &nodev1.UsageReporter{Name: gate, Through: c.through, Done: c.last, Forgot: c.forgot, Start: c.start, History: v.Head.Position.History})
 		}
 	}
 }
@@ -333,10 +333,13 @@ func (w *writer) addClaims(t *turn, v *store.View, claims map[string]*claim) {
 func (w *writer) addNodes(t *turn, v *store.View, leased []string, adopted bool) {
 	c, now, self := t.command, v.Head.Position.Time, w.Credentials.Identity().Name
 	isOld := func(at clock.UnixMillis) bool { return at > now || now-at >= noteEvery.Milliseconds() }
-	for name, at := range w.lanes.arrivals(now) {
-		row := v.UsageReporter(false, name)
-		if t.claims[name] == nil && len(c.Reporters) < 2*maxRows && (row == nil || row.Done && at > row.Through+store.LeaseLag.Milliseconds()) {
-			c.Reporters = append(c.Reporters, &nodev1.UsageReporter{Name: name, Leased: at, History: v.Head.Position.History})
+	for name, came := range w.lanes.arrivals(now) {
+		row, news := v.UsageReporter(false, name), &nodev1.UsageReporter{Name: name, Leased: came.at, Start: came.start, History: v.Head.Position.History}
+		if claim := t.claims[name]; claim != nil {
+			row = &nodev1.UsageReporter{Through: claim.through, Done: claim.last, Start: claim.start}
+		}
+		if len(c.Reporters) < 2*maxRows && (row == nil || store.HasRestarted(row, news)) {
+			c.Reporters = append(c.Reporters, news)
 		}
 	}
 	for _, name := range leased {

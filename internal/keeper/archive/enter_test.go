@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/replog"
 	"github.com/tollgate/tollgate/internal/usage"
@@ -148,7 +149,7 @@ func TestABillWaitsForAWriteOffIfAGateHasLostItsBacklog(t *testing.T) {
 
 func TestABillWaitsForAGateThatIsPausedBeforeItsFirstClaim(t *testing.T) {
 	r := newRig(t)
-	r.GateCame("a/gate")
+	r.GateCame("a/gate", 1)
 	r.pass(10 * time.Second)
 	r.turn()
 	if r.pass(time.Minute); len(r.waitsFor()) != 1 {
@@ -229,5 +230,51 @@ func TestEveryFileThatALatePartMakesIsCharged(t *testing.T) {
 	files, _ := r.folder.since(0)
 	if days := strings.Count(fmt.Sprint(files), "day."); days != allowed {
 		t.Errorf("an allowance for %d days' files has made %d", allowed, days)
+	}
+}
+
+// It decides calls for a second, and is cut off before its first claim.
+func TestABillWaitsForAGateThatStartsAgainAtOnce(t *testing.T) {
+	for _, turnBetween := range []bool{true, false} {
+		r := newRig(t)
+		r.GateCame("a/again", 1)
+		r.GateCame("a/stopped", 1)
+		r.claim("a/again", &nodev1.UsageClaim{Last: true, Start: 1})
+		r.claim("a/stopped", &nodev1.UsageClaim{Last: true, Start: 1})
+		if turnBetween {
+			r.turn()
+		}
+		r.pass(time.Second / 2)
+		r.GateCame("a/again", 2)
+		r.turn()
+		r.pass(time.Hour)
+		if r.turn(); !slices.Equal(r.waitsFor(), []string{"a/again"}) {
+			t.Errorf("bills wait for %v", r.waitsFor())
+		}
+	}
+}
+
+func TestTheBillForAnHourWaitsForAGateThatCameInItsLastSecond(t *testing.T) {
+	r := newRig(t)
+	end := time.UnixMilli(r.position.Time).Truncate(time.Hour).Add(2 * time.Hour)
+	isWhole := func() (whole bool) {
+		r.view(func(v *store.View) {
+			whole = r.Doubt(v, Query{Period: v1.UsagePeriod_USAGE_PERIOD_HOUR, From: end.Add(-time.Hour), To: end}) == nil
+		})
+		return whole
+	}
+	r.pass(end.Sub(time.UnixMilli(r.position.Time)) - 2*time.Second)
+	r.turn()
+	r.pass(time.Second)
+	r.GateCame("a/gate", 1)
+	if r.pass(2 * time.Second); isWhole() {
+		t.Error("the bill succeeds before the gate has a row")
+	}
+	if r.turn(); isWhole() {
+		t.Error("the bill succeeds before the gate has reported")
+	}
+	r.claim("a/gate", new(nodev1.UsageClaim))
+	if r.turn(); !isWhole() {
+		t.Error("the bill is refused after that")
 	}
 }

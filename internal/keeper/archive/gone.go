@@ -26,34 +26,39 @@ const (
 	maxSilentGates = 256
 )
 
-// proofLanes has the log's time at which gates opened their lanes for proofs.
+// proofLanes has the gates that have lately opened lanes for proofs, by name.
 type proofLanes struct {
 	mu   sync.Mutex
-	came map[string]clock.UnixMillis
+	came map[string]arrival
 }
 
-func forgetOlder(times map[string]clock.UnixMillis, age time.Duration, now clock.UnixMillis) {
-	maps.DeleteFunc(times, func(_ string, at clock.UnixMillis) bool { return at > now || now-at > age.Milliseconds() })
+type arrival struct {
+	at    clock.UnixMillis // in the log's time
+	start uint64
 }
 
-// GateCame is told that a gate has opened a lane for proofs.
-func (a *Archive) GateCame(name string) {
+func forgetOld(came map[string]arrival, now clock.UnixMillis) {
+	maps.DeleteFunc(came, func(_ string, a arrival) bool { return a.at > now || now-a.at > arrivalsKept.Milliseconds() })
+}
+
+// GateCame is told that some start of a gate has made its first ask on a lane for proofs.
+func (a *Archive) GateCame(name string, start uint64) {
 	if a.format() < usage.PartsFormat { // it could stop without a last claim
 		return
 	}
 	l, now := &a.writer.lanes, a.Store.Position().GetTime()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	forgetOlder(l.came, arrivalsKept, now)
-	l.came[name] = now
+	forgetOld(l.came, now)
+	l.came[name] = arrival{now, start}
 }
 
-// arrivals returns the gates that have lately come, and when. One may have decided calls and lost its lease between two turns.
-func (l *proofLanes) arrivals(now clock.UnixMillis) map[string]clock.UnixMillis {
+// arrivals returns the gates that have lately come. One may have decided calls and lost its lease between two turns.
+func (l *proofLanes) arrivals(now clock.UnixMillis) map[string]arrival {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	came := maps.Clone(l.came) // the view that gave now may be older than the latest
-	forgetOlder(came, arrivalsKept, now)
+	forgetOld(came, now)
 	return came
 }
 

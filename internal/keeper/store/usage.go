@@ -118,6 +118,13 @@ func IsGone(gate *nodev1.UsageReporter, now clock.UnixMillis) bool {
 	return IsSilent(gate, now) && gate.Done
 }
 
+// HasRestarted reports whether the sight of a gate shows that it has started again since it stopped.
+// Just after the stop only the number of its start can show that, since the sight may be of the one before.
+func HasRestarted(row, sight *nodev1.UsageReporter) bool {
+	isAnother := sight.Start != 0 && sight.Start != row.Start
+	return row.Done && (sight.Leased > row.Through+LeaseLag.Milliseconds() || isAnother && sight.Leased >= row.Through-claimJitter.Milliseconds())
+}
+
 // OtherGates returns the name of the row that the silent gates of a gate's region share once they are too many, and that
 // stands for a backlog which a gate has lost. No gate can have it.
 func OtherGates(gate string) string { return pki.Region(gate) + "/(other gates)" }
@@ -202,12 +209,15 @@ func (t *txn) noteReporter(news *nodev1.UsageReporter) {
 		}
 	case news.Through != 0 && max(news.Through-row.Through, row.Through-news.Through) <= claimJitter.Milliseconds():
 		row.Through, row.Done = max(row.Through, news.Through), row.Done || news.Done // a gate that starts again claims later than this
+		if news.Done {
+			row.Start = news.Start
+		}
 	case news.Through > row.Through:
 		if !row.Done && row.Behind != 0 && row.Behind < forgot { // its backlog is gone, so the claim does not answer for that time
 			t.mergeGate(&nodev1.UsageReporter{Name: row.Name, Through: row.Through, Leased: min(row.Leased, forgot), History: row.History})
 		}
-		row.Through, row.Done, row.Behind = news.Through, news.Done, 0
-	case row.Done && news.Leased > row.Through+LeaseLag.Milliseconds(): // it has started again
+		row.Through, row.Done, row.Start, row.Behind = news.Through, news.Done, news.Start, 0
+	case HasRestarted(row, news):
 		row.Done, row.Behind = false, 0
 	case row.Behind == 0 && news.Leased-row.Through > gateBacklog.Milliseconds() &&
 		news.Leased-row.Leased > LeaseLag.Milliseconds() && news.Leased-row.Leased <= gateBacklog.Milliseconds():

@@ -34,7 +34,9 @@ type Ask struct {
 	Format  uint32 `protobuf:"varint,11,opt,name=format,proto3" json:"format,omitempty"`
 	// The chapter that the gate has come to. Its version counts only if the keepers' past has it in that chapter.
 	// A gate of a release before format 8 names none, here or in Follow.
-	Chapter       *uint64 `protobuf:"fixed64,60,opt,name=chapter,proto3,oneof" json:"chapter,omitempty"`
+	Chapter *uint64 `protobuf:"fixed64,60,opt,name=chapter,proto3,oneof" json:"chapter,omitempty"`
+	// In a lane's first ask, a number that tells this start of the gate from others, as its UsageClaim has it.
+	Start         uint64 `protobuf:"fixed64,130,opt,name=start,proto3" json:"start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -107,6 +109,13 @@ func (x *Ask) GetFormat() uint32 {
 func (x *Ask) GetChapter() uint64 {
 	if x != nil && x.Chapter != nil {
 		return *x.Chapter
+	}
+	return 0
+}
+
+func (x *Ask) GetStart() uint64 {
+	if x != nil {
+		return x.Start
 	}
 	return 0
 }
@@ -1263,7 +1272,7 @@ var File_tollgate_node_v1_feed_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x1btollgate/node/v1/feed.proto\x12\x10tollgate.node.v1\x1a\x1ctollgate/node/v1/quota.proto\x1a\x1dtollgate/node/v1/update.proto\"\xb3\x01\n" +
+	"\x1btollgate/node/v1/feed.proto\x12\x10tollgate.node.v1\x1a\x1ctollgate/node/v1/quota.proto\x1a\x1dtollgate/node/v1/update.proto\"\xca\x01\n" +
 	"\x03Ask\x12\x14\n" +
 	"\x05asked\x18\x01 \x01(\x03R\x05asked\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1f\n" +
@@ -1272,7 +1281,8 @@ const file_tollgate_node_v1_feed_proto_rawDesc = "" +
 	"\arelease\x18\n" +
 	" \x01(\tR\arelease\x12\x16\n" +
 	"\x06format\x18\v \x01(\rR\x06format\x12\x1d\n" +
-	"\achapter\x18< \x01(\x06H\x00R\achapter\x88\x01\x01B\n" +
+	"\achapter\x18< \x01(\x06H\x00R\achapter\x88\x01\x01\x12\x15\n" +
+	"\x05start\x18\x82\x01 \x01(\x06R\x05startB\n" +
 	"\n" +
 	"\b_chapter\"\x89\x02\n" +
 	"\x05Proof\x12\x14\n" +

@@ -360,7 +360,9 @@ type UsageClaim struct {
 	// The gate is stopping, and will decide no more.
 	Last bool `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
 	// If it is set, the gate may have lost counts that were not entered so long ago, as when it started without its disk.
-	ForgotNanos   int64 `protobuf:"varint,130,opt,name=forgot_nanos,json=forgotNanos,proto3" json:"forgot_nanos,omitempty"`
+	ForgotNanos int64 `protobuf:"varint,130,opt,name=forgot_nanos,json=forgotNanos,proto3" json:"forgot_nanos,omitempty"`
+	// Tells this start of the gate from others.
+	Start         uint64 `protobuf:"fixed64,131,opt,name=start,proto3" json:"start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -412,6 +414,13 @@ func (x *UsageClaim) GetLast() bool {
 func (x *UsageClaim) GetForgotNanos() int64 {
 	if x != nil {
 		return x.ForgotNanos
+	}
+	return 0
+}
+
+func (x *UsageClaim) GetStart() uint64 {
+	if x != nil {
+		return x.Start
 	}
 	return 0
 }
@@ -1205,7 +1214,9 @@ type UsageReporter struct {
 	// When a gate was first seen to go on holding leases long after `through`, or zero.
 	Behind int64 `protobuf:"varint,130,opt,name=behind,proto3" json:"behind,omitempty"`
 	// Only in a command: when the gate may have lost what was not entered, as its claim says; or zero.
-	Forgot        int64 `protobuf:"varint,131,opt,name=forgot,proto3" json:"forgot,omitempty"`
+	Forgot int64 `protobuf:"varint,131,opt,name=forgot,proto3" json:"forgot,omitempty"`
+	// The start of the gate that made the claim, or that came for proofs; or zero.
+	Start         uint64 `protobuf:"fixed64,132,opt,name=start,proto3" json:"start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1296,6 +1307,13 @@ func (x *UsageReporter) GetForgot() int64 {
 	return 0
 }
 
+func (x *UsageReporter) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
 // HeldUsage is what a keeper that stops leaves for its next start, since the log has not taken it.
 type HeldUsage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1356,6 +1374,7 @@ type LastClaim struct {
 	Through       int64                  `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
 	Streams       []*UsageMark           `protobuf:"bytes,3,rep,name=streams,proto3" json:"streams,omitempty"`
 	Forgot        int64                  `protobuf:"varint,130,opt,name=forgot,proto3" json:"forgot,omitempty"`
+	Start         uint64                 `protobuf:"fixed64,131,opt,name=start,proto3" json:"start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1418,6 +1437,13 @@ func (x *LastClaim) GetForgot() int64 {
 	return 0
 }
 
+func (x *LastClaim) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
 var File_tollgate_node_v1_usage_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_usage_proto_rawDesc = "" +
@@ -1449,12 +1475,13 @@ const file_tollgate_node_v1_usage_proto_rawDesc = "" +
 	"cumulative\";\n" +
 	"\tUsageMark\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x06R\x06stream\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06number\"a\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"x\n" +
 	"\n" +
 	"UsageClaim\x12\x1b\n" +
 	"\tage_nanos\x18\x01 \x01(\x03R\bageNanos\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\bR\x04last\x12\"\n" +
-	"\fforgot_nanos\x18\x82\x01 \x01(\x03R\vforgotNanos\"\x90\x01\n" +
+	"\fforgot_nanos\x18\x82\x01 \x01(\x03R\vforgotNanos\x12\x15\n" +
+	"\x05start\x18\x83\x01 \x01(\x06R\x05start\"\x90\x01\n" +
 	"\fUsageReceipt\x12\x18\n" +
 	"\arefused\x18\x01 \x01(\bR\arefused\x125\n" +
 	"\aentered\x18A \x03(\v2\x1b.tollgate.node.v1.UsageMarkR\aentered\x12/\n" +
@@ -1521,7 +1548,7 @@ const file_tollgate_node_v1_usage_proto_rawDesc = "" +
 	"\x02id\x18\x03 \x01(\x06R\x02id\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x10\n" +
 	"\x03sum\x18\x05 \x01(\x06R\x03sum\x12\x12\n" +
-	"\x04lost\x18\x06 \x01(\bR\x04lost\"\xcd\x01\n" +
+	"\x04lost\x18\x06 \x01(\bR\x04lost\"\xe4\x01\n" +
 	"\rUsageReporter\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06keeper\x18\x02 \x01(\bR\x06keeper\x12\x18\n" +
@@ -1530,15 +1557,17 @@ const file_tollgate_node_v1_usage_proto_rawDesc = "" +
 	"\x04done\x18\x05 \x01(\bR\x04done\x12\x18\n" +
 	"\ahistory\x18\x06 \x01(\x04R\ahistory\x12\x17\n" +
 	"\x06behind\x18\x82\x01 \x01(\x03R\x06behind\x12\x17\n" +
-	"\x06forgot\x18\x83\x01 \x01(\x03R\x06forgot\"u\n" +
+	"\x06forgot\x18\x83\x01 \x01(\x03R\x06forgot\x12\x15\n" +
+	"\x05start\x18\x84\x01 \x01(\x06R\x05start\"u\n" +
 	"\tHeldUsage\x121\n" +
 	"\x05parts\x18\x01 \x03(\v2\x1b.tollgate.node.v1.UsagePartR\x05parts\x125\n" +
-	"\astopped\x18\x02 \x03(\v2\x1b.tollgate.node.v1.LastClaimR\astopped\"\x89\x01\n" +
+	"\astopped\x18\x02 \x03(\v2\x1b.tollgate.node.v1.LastClaimR\astopped\"\xa0\x01\n" +
 	"\tLastClaim\x12\x12\n" +
 	"\x04gate\x18\x01 \x01(\tR\x04gate\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x03R\athrough\x125\n" +
 	"\astreams\x18\x03 \x03(\v2\x1b.tollgate.node.v1.UsageMarkR\astreams\x12\x17\n" +
-	"\x06forgot\x18\x82\x01 \x01(\x03R\x06forgotB:Z8github.com/tollgate/tollgate/api/tollgate/node/v1;nodev1b\x06proto3"
+	"\x06forgot\x18\x82\x01 \x01(\x03R\x06forgot\x12\x15\n" +
+	"\x05start\x18\x83\x01 \x01(\x06R\x05startB:Z8github.com/tollgate/tollgate/api/tollgate/node/v1;nodev1b\x06proto3"
 
 var (
 	file_tollgate_node_v1_usage_proto_rawDescOnce sync.Once
