@@ -116,7 +116,7 @@ func (q *quota) saveHandOvers() error {
 	if q.cfg.Data == "" {
 		return errors.New("the gate has no data folder")
 	}
-	saved, path := new(nodev1.HandOvers), filepath.Join(q.cfg.Data, handOverFile)
+	saved := new(nodev1.HandOvers)
 	waiting, read := q.inherit()
 	if !read {
 		return errDiskHangs
@@ -126,24 +126,30 @@ func (q *quota) saveHandOvers() error {
 		saved = proto.CloneOf(waiting)
 	}
 	q.long.Read(func(n *broker.Node) { saved.Requests = append(saved.Requests, n.Spender().ForDisk()...) })
+	return onDiskWithin(saveTimeout, func() error { return writeChecked(q.cfg.Data, handOverFile, saved) })
+}
+
+func writeChecked(folder, name string, saved *nodev1.HandOvers) error {
 	data, err := proto.Marshal(saved)
 	if err != nil {
 		return err
 	}
-	return onDiskWithin(saveTimeout, func() error {
-		if err := os.MkdirAll(q.cfg.Data, 0o700); err != nil {
-			return err
-		}
-		return renameio.WriteFile(path, binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data)), 0o600)
-	})
+	if err := os.MkdirAll(folder, 0o700); err != nil {
+		return err
+	}
+	return renameio.WriteFile(filepath.Join(folder, name), binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data)), 0o600)
 }
 
 // readHandOvers returns none if there is no file, or if it fails.
 func readHandOvers(folder string) (*nodev1.HandOvers, error) {
+	return readChecked(folder, handOverFile)
+}
+
+func readChecked(folder, name string) (*nodev1.HandOvers, error) {
 	if folder == "" {
 		return new(nodev1.HandOvers), nil
 	}
-	data, err := os.ReadFile(filepath.Join(folder, handOverFile))
+	data, err := os.ReadFile(filepath.Join(folder, name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return new(nodev1.HandOvers), nil
 	} else if err != nil {
@@ -151,7 +157,7 @@ func readHandOvers(folder string) (*nodev1.HandOvers, error) {
 	}
 	size, saved := len(data)-crc32.Size, new(nodev1.HandOvers)
 	if size < 0 || crc32.ChecksumIEEE(data[:size]) != binary.BigEndian.Uint32(data[size:]) {
-		return new(nodev1.HandOvers), fmt.Errorf("the file %s is damaged", handOverFile)
+		return new(nodev1.HandOvers), fmt.Errorf("the file %s is damaged", name)
 	}
 	if err := proto.Unmarshal(data[:size], saved); err != nil {
 		return new(nodev1.HandOvers), err

@@ -64,6 +64,7 @@ type quota struct {
 	long        *brokerlink.Driver // long.go; its lock may be taken while mu is held, and never the other way round
 	homeBroker  homeBroker         // homebroker.go
 	inheritance inheritance        // handoverfile.go
+	depositFile depositFile        // depositfile.go
 	markWaits   atomic.Uint64
 
 	lenders           lenders       // loans.go
@@ -100,7 +101,7 @@ type quota struct {
 	stopping    bool          // it has been told to stop, and may still be deciding
 	servesUntil time.Duration // once it is stopping
 	leaving     bool          // it has had its last call
-	depositing  int           // deposits that no keeper has said are saved
+	depositing  int           // deposits of format 7 that no keeper has said are saved
 }
 
 func newQuota(g *Gate, cfg config.Gate) *quota {
@@ -153,7 +154,11 @@ func (q *quota) post(out holder.Output) {
 		b.Frames = append(b.Frames, p.Frame)
 	}
 	if relay := q.relay(); relay != nil {
-		q.depositing += len(out.Command.GetDeposits())
+		for _, d := range out.Command.GetDeposits() {
+			if d.Serial == 0 {
+				q.depositing++
+			}
+		}
 		relay.Put(b)
 	}
 }
@@ -305,6 +310,7 @@ func (q *quota) run(ctx context.Context) {
 	defer running.Wait()
 	running.Go(func() { q.long.Run(ctx) })
 	running.Go(func() { q.lookForTheDead(ctx) })
+	running.Go(func() { q.inheritDeposits(ctx) })
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for worked, behind := (time.Time{}), false; ; worked = time.Now() {
@@ -494,6 +500,7 @@ func (g *Gate) HandOver() {
 	handedOver := q.until(handedOverWithin, func(clock.Instant) bool {
 		return q.neighbours.sent() && !q.holder.Unsent() && (q.depositing <= 0 && !q.holder.Unacknowledged() || len(q.keepers) == 0)
 	})
+	handedOver = q.closeHolder(handedOver)
 	q.until(time.Until(lendUntil), hasLent) // a gate that has started meanwhile counts on this one as its lender
 	q.sayFarewell()
 	q.mu.Lock()

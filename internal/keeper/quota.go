@@ -55,7 +55,7 @@ type quota struct {
 	mu       sync.Mutex          // guards the rest; nothing that holds it blocks
 	gates    []*attachedGate     // the open lanes whose gates have said hello
 	queued   nodev1.QuotaCommand // gates' requests that have yet to be proposed
-	senders  []*attachedGate     // senders[i] sent queued.Deposits[i]
+	senders  []*attachedGate     // senders[i] sent queued.Deposits[i], and is nil if the feed will tell it
 	inFlight int                 // the weight of the entries that are proposed and not yet confirmed
 	// The log keeps trying with what it has been given, so there is never more than one of each of these in it.
 	presenceInFlight, sealInFlight bool
@@ -175,7 +175,9 @@ func (q *quota) enqueue(g *attachedGate, c *nodev1.QuotaCommand) {
 		}
 	}
 	for _, d := range c.Deposits {
-		if len(q.queued.Deposits) < maxQueuedDeposits && len(d.Messages) <= maxDepositBytes {
+		if d.Serial != 0 {
+			q.enqueueNumbered(g, d)
+		} else if len(q.queued.Deposits) < maxQueuedDeposits && len(d.Messages) <= maxDepositBytes {
 			q.queued.Deposits = append(q.queued.Deposits, &nodev1.Deposit{Epoch: d.Epoch, Region: pki.Region(g.name), Messages: d.Messages, Gate: g.hello.Incarnation})
 			q.senders = append(q.senders, g)
 		}
@@ -192,6 +194,23 @@ func (q *quota) enqueue(g *attachedGate, c *nodev1.QuotaCommand) {
 		}
 	}
 	q.wake()
+}
+
+// enqueueNumbered takes a deposit that the gate sends until the log has taken it. It may be from an earlier gate of the same name.
+func (q *quota) enqueueNumbered(g *attachedGate, d *nodev1.Deposit) {
+	maker := q.store.Ledger().Deal.Known(d.Gate)
+	isSame := func(queued *nodev1.Deposit) bool { return queued.Gate == d.Gate && queued.Serial == d.Serial }
+	if q.store.Format() < 8 || len(q.queued.Deposits) >= maxQueuedDeposits || slices.ContainsFunc(q.queued.Deposits, isSame) {
+		return
+	}
+	copied := &nodev1.Deposit{Gate: d.Gate, Serial: d.Serial} // the ledger only tells the gate to give up, if it too knows no such maker
+	if maker != nil && maker.Name == g.name && proto.Size(d) <= maxDepositBytes {
+		copied.Epoch, copied.Region, copied.GateNumber = d.Epoch, pki.Region(g.name), d.GateNumber
+		copied.Messages, copied.Receiver, copied.Frame, copied.Receipts = d.Messages, d.Receiver, d.Frame, d.Receipts
+	}
+	if maker == nil || maker.Name == g.name {
+		q.queued.Deposits, q.senders = append(q.queued.Deposits, copied), append(q.senders, nil)
+	}
 }
 
 // hearTally takes a gate's tally, and queues new owners for its region's shards if the tallies call for them.

@@ -100,7 +100,9 @@ func (p *Process) post(out holder.Output) {
 			d.Gate = p.Self().Incarnation // a real keeper fills this in, from the link
 		}
 		for _, d := range out.Command.Deposits {
-			d.Gate = p.Self().Incarnation
+			if d.Serial == 0 {
+				d.Gate = p.Self().Incarnation
+			}
 		}
 		p.Host.Submit(out.Command)
 	}

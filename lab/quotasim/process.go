@@ -169,7 +169,14 @@ func (p *Process) Leave() []*nodev1.MarkRequest {
 	return p.Spender().ForDisk()
 }
 
-// HandOver is the last step: the gate sends its units of short windows to its neighbours, or to the log.
+// Close may follow HandOver. It returns the deposits for the disk.
+func (p *Process) Close() []*nodev1.Deposit {
+	p.Holder.Close(p.Host.Now())
+	p.SendFrames()
+	return p.Holder.Untaken()
+}
+
+// HandOver is the next step: the gate sends its units of short windows to its neighbours, or to the log.
 func (p *Process) HandOver() {
 	for next := uint32(1); next != 0; {
 		next = p.Holder.HandOver(next, p.Host.Now())

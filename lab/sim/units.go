@@ -138,6 +138,7 @@ func (g *gate) stop(downFor time.Duration) {
 		}
 		g.w.note("hand-over", g.name, "to a neighbour:", q.Holder.HasSuccessor())
 		q.HandOver()
+		q.Close()
 		g.kill(downFor)
 	}
 	g.after(20*time.Millisecond, try)

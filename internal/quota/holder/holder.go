@@ -84,6 +84,7 @@ type Holder struct {
 
 	tally affinity.Tally
 	mail
+	deposits
 	stats Stats
 }
 
@@ -191,9 +192,10 @@ func (h *Holder) Apply(u *nodev1.LedgerUpdate, now clock.Instant) {
 	for _, d := range u.Deliveries {
 		h.forgetSpendingOfAbsent(d.Messages)
 		if d.Gate == h.table.Incarnation() {
-			h.receive(nil, d.Messages, maxDepositMessages)
+			h.takeDelivery(d)
 		}
 	}
+	h.forgetTaken(u.Taken)
 }
 
 // Install takes in a snapshot of the ledger as one change, so that no balance is derived from half of it.
@@ -367,6 +369,7 @@ func (h *Holder) Work(now clock.Instant, most int) (more bool) {
 		h.attend(id)
 	}
 	h.resend()
+	h.redeposit()
 	more = h.sweep(most) || !h.queue.Empty()
 	for kind := range h.timers {
 		for work = work[:0]; len(work) < most && h.timers[kind].due(now.Mono); {
@@ -384,7 +387,9 @@ func (h *Holder) Work(now clock.Instant, most int) (more bool) {
 
 // NextWork returns when a timer is next due, or zero if none is set.
 func (h *Holder) NextWork() (at time.Duration) {
-	at = h.resendAt
+	if at = h.resendAt; h.redepositAt != 0 && (at == 0 || h.redepositAt < at) {
+		at = h.redepositAt
+	}
 	for i := range h.timers {
 		if next := h.timers[i].next(); next != 0 && (at == 0 || next < at) {
 			at = next

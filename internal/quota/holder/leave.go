@@ -3,7 +3,6 @@ package holder
 import (
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
@@ -20,6 +19,8 @@ const (
 	accountsAtOnce = 4096
 	// maxDepositMessages is what one deposit can hold: two windows of each of those accounts.
 	maxDepositMessages = 2 * accountsAtOnce
+	// maxDepositBytes is half of what a keeper takes, and so leaves room for one more message.
+	maxDepositBytes = 128 << 10
 )
 
 // HasSuccessor reports whether a neighbour is staying, and can be sent this gate's units.
@@ -88,6 +89,9 @@ func (h *Holder) HandOver(from uint32, now clock.Instant) (next uint32) {
 	var deposit encoder
 	for next = from; next < min(from+accountsAtOnce, h.table.Len()); next++ {
 		terms := h.table.Terms(next)
+		if terms != nil && (fillsSlowly(terms) || terms.Period > ledger.ShortPeriod) {
+			h.mayBeSentUnits = true
+		}
 		if terms != nil && fillsSlowly(terms) {
 			h.handOverBucket(terms, &deposit)
 		}
@@ -113,7 +117,10 @@ func (h *Holder) leaveToSuccessor(terms *ledger.Account, w ledger.Window, m mess
 		h.send(holder.gate, m, w, math.MaxInt64)
 	} else {
 		h.load(&m, w, math.MaxInt64)
-		deposit.add(&m)
+		if deposit.add(&m); len(deposit.bytes) > maxDepositBytes {
+			h.deposit(deposit)
+			*deposit = encoder{}
+		}
 	}
 }
 
@@ -130,18 +137,10 @@ func (h *Holder) passOn(terms *ledger.Account, w ledger.Window, m *message, depo
 	}
 }
 
-// deposit sends some hand-overs to the log, if there are any.
-func (h *Holder) deposit(e *encoder) {
-	if len(e.bytes) > 0 {
-		region, _, _ := strings.Cut(h.me.Name, "/")
-		c := h.logCommand()
-		c.Deposits = append(c.Deposits, &nodev1.Deposit{Epoch: h.table.Deal().Epoch, Region: region, Messages: e.bytes})
-	}
-}
-
 // Farewell returns the command by which a gate that has handed over tells the log so, or nil if the log would not understand it.
+// It is nil after Close too, since the log then waits for the last deposit.
 func (h *Holder) Farewell() *nodev1.QuotaCommand {
-	if h.table.Deal().InFormat7() {
+	if h.table.Deal().InFormat7() || h.closed {
 		return nil
 	}
 	return &nodev1.QuotaCommand{Farewells: []uint64{h.table.Incarnation()}}

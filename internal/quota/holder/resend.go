@@ -96,6 +96,9 @@ func (h *Holder) resend() {
 	for _, number := range slices.Sorted(maps.Keys(h.outboxes)) { // in order, so that a simulation repeats
 		out := h.outboxes[number]
 		h.forgetKept(out, func(k *keptFrame) bool { return k.until < h.now.Mono })
+		if len(out.kept) > 0 && h.me != nil && h.table.Deal().Latest().HasStopped(out.gate.Incarnation) {
+			h.depositKept(out)
+		}
 		if len(out.kept) > 0 || out.queued {
 			h.resendAt = h.now.Mono + resendEvery/2
 		}
@@ -114,20 +117,24 @@ func (h *Holder) overdue(g *ledger.Gate) bool {
 }
 
 // Unacknowledged reports whether any units may still be on their way to a gate of the roster.
-func (h *Holder) Unacknowledged() bool { return h.awaitsAck(func(*keptFrame) bool { return true }) }
+func (h *Holder) Unacknowledged() bool {
+	return h.awaitsAck(false, func(*keptFrame) bool { return true })
+}
 
-func (h *Holder) awaitsAck(match func(*keptFrame) bool) bool {
+func (h *Holder) awaitsAck(orStopped bool, match func(*keptFrame) bool) bool {
 	for _, out := range h.outboxes {
-		if h.roster.Find(out.gate.Incarnation) != nil && (slices.ContainsFunc(out.kept, match) || out.keeping != nil && match(out.keeping)) {
-			return true
+		if slices.ContainsFunc(out.kept, match) || out.keeping != nil && match(out.keeping) {
+			if to := out.gate.Incarnation; h.roster.Find(to) != nil || orStopped && h.table.Deal().Latest().HasStopped(to) {
+				return true
+			}
 		}
 	}
 	return false
 }
 
-// sending reports whether units of an account may still be on their way to a gate of the roster.
+// sending reports whether units of an account may still be on their way to a gate of the roster, or to the log.
 func (h *Holder) sending(id uint32) bool {
-	return h.accounts[id].kept > 0 && h.awaitsAck(func(k *keptFrame) bool { return slices.Contains(k.accounts, id) })
+	return len(h.untaken) > 0 || h.accounts[id].kept > 0 && h.awaitsAck(true, func(k *keptFrame) bool { return slices.Contains(k.accounts, id) })
 }
 
 // takeAcks forgets the frames that another gate has had.
@@ -143,6 +150,9 @@ func (h *Holder) takeAcks(f *nodev1.Frame) {
 
 // admitKept acknowledges a kept frame, and reports whether it is new. If the gate cannot take the units yet, it waits for a repeat.
 func (h *Holder) admitKept(f *nodev1.Frame) bool {
+	if h.closed {
+		return false
+	}
 	in := h.inbox(f.From)
 	if f.OldestKept > in.oldestKept {
 		in.oldestKept = f.OldestKept

@@ -22,6 +22,15 @@ const (
 )
 
 func (l *Ledger) deposit(d *nodev1.Deposit) {
+	if d.Serial != 0 {
+		l.depositOnce(d)
+	} else {
+		l.holdDeposit(d)
+	}
+}
+
+// holdDeposit reports false if it has no room for a deposit, or no use for it.
+func (l *Ledger) holdDeposit(d *nodev1.Deposit) bool {
 	size := len(d.Messages)
 	for _, held := range l.deposits {
 		if held.Region == d.Region {
@@ -29,7 +38,7 @@ func (l *Ledger) deposit(d *nodev1.Deposit) {
 		}
 	}
 	if d.Epoch != l.deal.Epoch || size > maxDeposited || !slices.Contains(l.regionNames, d.Region) {
-		return
+		return false
 	}
 	l.lastDeposit++
 	held := &nodev1.Deposit{Region: d.Region, Messages: d.Messages, Number: l.lastDeposit, Time: int64(l.time)}
@@ -38,6 +47,19 @@ func (l *Ledger) deposit(d *nodev1.Deposit) {
 	}
 	l.deposits = append(l.deposits, held)
 	l.dirty[rowKey{depositRow, l.lastDeposit}] = true
+	return true
+}
+
+// loadedGates returns the gates that can be given a delivery. Only this entry's writer is known to be running.
+// After a stop of the whole cluster, other keepers' lists name gates that are gone.
+func (l *Ledger) loadedGates() map[uint64]bool {
+	loaded := map[uint64]bool{}
+	if i, found := l.findKeeper(l.writer); found {
+		for _, g := range l.keepers[i].gates {
+			loaded[g.Incarnation] = !g.Loading
+		}
+	}
+	return loaded
 }
 
 // deliverToHeirs gives each deposit to a gate of its region or, once it has waited long enough, to any gate. That gate must
@@ -46,13 +68,7 @@ func (l *Ledger) deliverToHeirs() {
 	if len(l.deposits) == 0 {
 		return
 	}
-	latest, loaded := l.deal.Latest(), map[uint64]bool{}
-	// Only this entry's writer is known to be running. After a stop of the whole cluster, other keepers' lists name gates that are gone.
-	if i, found := l.findKeeper(l.writer); found {
-		for _, g := range l.keepers[i].gates {
-			loaded[g.Incarnation] = !g.Loading
-		}
-	}
+	latest, loaded := l.deal.Latest(), l.loadedGates()
 	for _, d := range slices.Clone(l.deposits) {
 		region, age := slices.Index(l.regionNames, d.Region), l.time.Sub(Time(d.Time))
 		isHeir := func(g *Gate) bool {
@@ -77,12 +93,13 @@ func (l *Ledger) deliverToHeirs() {
 }
 
 // showDeposits has the latest roster say whether any deposit waits, since no gate may call a window spent whose units could be in one.
+// A delivery revises the roster too, and so changes every Stamp.
 func (l *Ledger) showDeposits() {
 	var newest Time
 	if n := len(l.deposits); n > 0 {
 		newest = Period(1).At(Time(l.deposits[n-1].Time)).End
 	}
-	if latest := l.deal.Latest(); latest.deposited != newest {
+	if latest := l.deal.Latest(); latest.deposited != newest || len(l.update.Deliveries) > 0 {
 		row := latest.row()
 		row.Deposited = int64(newest)
 		l.reviseRoster(row)

@@ -51,8 +51,10 @@ type Ledger struct {
 	}
 
 	membership
-	deposits    []*nodev1.Deposit // units that stopping gates have left in the log, oldest first
-	lastDeposit uint64            // the number of the latest
+	deposits    []*nodev1.Deposit               // units that stopping gates have left in the log, oldest first
+	frames      []*nodev1.Deposit               // those that are for one gate (depositor.go)
+	lastDeposit uint64                          // the number of the latest
+	depositors  map[uint64]*nodev1.DepositorRow // by incarnation
 
 	update *nodev1.LedgerUpdate // what gates have yet to be told
 	dirty  map[rowKey]bool      // the rows that have yet to be saved
@@ -60,7 +62,7 @@ type Ledger struct {
 
 // New returns the ledger of an empty log.
 func New() *Ledger {
-	return &Ledger{deal: new(Deal), long: NewLong(), update: new(nodev1.LedgerUpdate), dirty: map[rowKey]bool{}}
+	return &Ledger{deal: new(Deal), long: NewLong(), update: new(nodev1.LedgerUpdate), dirty: map[rowKey]bool{}, depositors: map[uint64]*nodev1.DepositorRow{}}
 }
 
 // Deal returns the present deal.
@@ -111,11 +113,12 @@ func (l *Ledger) End() *nodev1.LedgerUpdate {
 	if l.long.InFormat7() {
 		l.deliverOldDeposits()
 	} else {
+		l.deliverFrames()
 		l.deliverToHeirs()
 		l.showDeposits()
 	}
 	u := l.update
-	if u.Epoch == nil && u.Long == nil && len(u.Rosters)+len(u.DroppedRosters)+len(u.Accounts)+len(u.Awards)+len(u.Deliveries)+len(u.Slots) == 0 {
+	if u.Epoch == nil && u.Long == nil && len(u.Rosters)+len(u.DroppedRosters)+len(u.Accounts)+len(u.Awards)+len(u.Deliveries)+len(u.Taken)+len(u.Slots) == 0 {
 		return nil
 	}
 	l.update = new(nodev1.LedgerUpdate)
@@ -127,9 +130,13 @@ func (l *Ledger) enterEpoch(e Entry) {
 	for _, r := range l.deal.rosters {
 		l.dirty[rowKey{rosterRow, r.Number}] = true
 	}
-	for _, d := range l.deposits {
+	for _, d := range slices.Concat(l.deposits, l.frames) {
 		l.dirty[rowKey{depositRow, d.Number}] = true
 	}
+	for gate := range l.depositors {
+		l.dirty[rowKey{depositorRow, gate}] = true
+	}
+	clear(l.depositors)
 	for i := range l.accounts {
 		l.accounts[i].EnterEpoch()
 	}
@@ -142,7 +149,7 @@ func (l *Ledger) enterEpoch(e Entry) {
 	l.reopenNew = false
 	l.leaptFrom = 0
 	l.unsealed = nil
-	l.deposits = nil
+	l.deposits, l.frames = nil, nil
 	l.update.Epoch = &nodev1.EpochRow{Epoch: e.Epoch, Closed: e.Closed}
 	l.deal = l.deal.Update(&nodev1.LedgerUpdate{Epoch: l.update.Epoch})
 	l.putRoster(&nodev1.RosterRow{Number: 1, LastGate: l.lastGate})

@@ -238,4 +238,5 @@ func (l *Ledger) dropUnusedRosters() {
 	}
 	l.deal = l.deal.Update(&nodev1.LedgerUpdate{DroppedRosters: dropped})
 	l.update.DroppedRosters = append(l.update.DroppedRosters, dropped...)
+	l.forgetDepositors()
 }

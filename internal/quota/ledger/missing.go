@@ -26,6 +26,12 @@ func (d *Deal) Missing(a *Account, w Window) (missing, mayReturn bool) {
 	return missing, mayReturn
 }
 
+// HasStopped reports whether a gate has said its farewell, or has been missing for so long that it is forgotten.
+func (r *Roster) HasStopped(incarnation uint64) bool {
+	listed := r.Find(incarnation) != nil || slices.ContainsFunc(r.missing, func(m *nodev1.MissingRow) bool { return m.Incarnation == incarnation })
+	return !listed || r.handedOver(incarnation)
+}
+
 func (r *Roster) handedOver(incarnation uint64) bool {
 	return slices.ContainsFunc(r.missing, func(m *nodev1.MissingRow) bool { return m.Incarnation == incarnation && m.HandedOver })
 }

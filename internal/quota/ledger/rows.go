@@ -27,6 +27,7 @@ const (
 	longTermsRow
 	shareRow
 	slotTermsRow
+	depositorRow
 )
 
 // shareKey names the row of a region's share, in the even or the odd windows of an account.
@@ -90,8 +91,14 @@ func (l *Ledger) row(key rowKey) *nodev1.LedgerRow {
 	case accountRow:
 		return &nodev1.LedgerRow{Kind: &nodev1.LedgerRow_Account{Account: l.accounts[key.number].row(l.deal.Epoch)}}
 	case depositRow:
-		if i := slices.IndexFunc(l.deposits, func(d *nodev1.Deposit) bool { return d.Number == key.number }); i >= 0 {
-			return &nodev1.LedgerRow{Kind: &nodev1.LedgerRow_Deposit{Deposit: l.deposits[i]}}
+		for _, held := range [][]*nodev1.Deposit{l.deposits, l.frames} {
+			if i := slices.IndexFunc(held, func(d *nodev1.Deposit) bool { return d.Number == key.number }); i >= 0 {
+				return &nodev1.LedgerRow{Kind: &nodev1.LedgerRow_Deposit{Deposit: held[i]}}
+			}
+		}
+	case depositorRow:
+		if row := l.depositors[key.number]; row != nil {
+			return &nodev1.LedgerRow{Kind: &nodev1.LedgerRow_Depositor{Depositor: row}}
 		}
 	case regionRow:
 		if r := l.long.regions[key.number]; r != nil {
@@ -172,7 +179,13 @@ func (l *Ledger) Load(value []byte) error {
 		}
 		l.long.putAccount(a)
 	case *nodev1.LedgerRow_Deposit:
-		l.deposits = append(l.deposits, kind.Deposit)
+		if kind.Deposit.Frame != nil {
+			l.frames = append(l.frames, kind.Deposit)
+		} else {
+			l.deposits = append(l.deposits, kind.Deposit)
+		}
+	case *nodev1.LedgerRow_Depositor:
+		l.depositors[kind.Depositor.Gate] = kind.Depositor
 	default:
 		var u nodev1.LongUpdate
 		if !addLongRow(&u, &row) {

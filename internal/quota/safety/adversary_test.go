@@ -346,6 +346,52 @@ func (a *adversary) stutter() {
 	a.drain(name)
 }
 
+// desert stops gates while frames are lost, or only their acknowledgements. Frames and deposits then come late, in any order, and again.
+func (a *adversary) desert() {
+	name := one(a, a.names)
+	var frames []holder.Parcel
+	var commands []*nodev1.QuotaCommand
+	deaf := one(a, a.gates).name
+	a.loses = func(p holder.Parcel) bool {
+		frames = append(frames, p)
+		return p.To.Name == deaf || a.IntN(3) == 0
+	}
+	for range 2 + a.IntN(4) {
+		for range 2 {
+			one(a, a.gates).call(name, one(a, []int{30, plenty}))
+			a.settle()
+			a.pass(a.upTo(time.Second))
+		}
+		g := one(a, a.gates)
+		g.stop()
+		for _, p := range frames { // it has closed, and is still running
+			if p.To.Incarnation == g.Table.Incarnation() {
+				g.Receive(nil, p.Frame)
+			}
+		}
+		g.SendFrames()
+		if commands = append(commands, a.commands...); a.IntN(2) == 0 {
+			a.commands = nil
+		}
+		a.start(g.name)
+	}
+	a.loses = nil
+	for range 2 {
+		for _, i := range a.Perm(len(commands)) {
+			if deposits := commands[i].Deposits; len(deposits) > 0 && deposits[0].Serial != 0 && deposits[len(deposits)-1].Serial != 0 {
+				a.command(commands[i])
+			}
+			one(a, []func(){a.restartKeeper, a.feed, a.settle, a.tick})()
+		}
+		for _, p := range frames {
+			a.deliver(p)
+		}
+		a.pass(2 * time.Second)
+		a.settle()
+	}
+	a.drain(name)
+}
+
 // abandon stops regions cleanly, for so long that others are given their deposits. Then their gates may start again.
 func (a *adversary) abandon() {
 	a.settle()

@@ -55,8 +55,9 @@ type cluster struct {
 
 	gates    []*gate
 	started  uint64
-	frames   []holder.Parcel        // on their way between gates
-	commands []*nodev1.QuotaCommand // on their way to the log
+	disks    map[string][]*nodev1.Deposit // by the gate's name; each start reads it again, as if from an old disk
+	frames   []holder.Parcel              // on their way between gates
+	commands []*nodev1.QuotaCommand       // on their way to the log
 
 	loses func(holder.Parcel) bool // unless it is nil, says which frames the network drops
 
@@ -118,7 +119,7 @@ func newCluster(t quotasim.Tester, gates ...string) *cluster { return newCluster
 func newClusterIn(t quotasim.Tester, format int, gates ...string) *cluster {
 	c := &cluster{
 		t: t, inFormat7: format == 7, now: midnight.Add(-time.Minute), Log: quotasim.NewLog(),
-		log: make([]entry, 1), epoch: 1, named: map[window]int64{}, timed: map[window]int64{},
+		disks: map[string][]*nodev1.Deposit{}, log: make([]entry, 1), epoch: 1, named: map[window]int64{}, timed: map[window]int64{},
 	}
 	c.Twin = ledger.New()
 	for _, name := range gates {
@@ -281,6 +282,7 @@ func (c *cluster) start(name string) *gate {
 	c.started++
 	g := &gate{cluster: c, name: name}
 	g.Process = quotasim.NewGate(g, name, c.started, &tuning.Default, nil)
+	g.Holder.Inherit(c.disks[name], g.Now())
 	c.gates = append(c.gates, g)
 	return g
 }
@@ -293,6 +295,7 @@ func (g *gate) kill() {
 func (g *gate) stop() {
 	g.TendLinks()
 	g.HandOver()
+	g.disks[g.name] = g.Close()
 	g.kill()
 }
 

@@ -462,9 +462,6 @@ func TestALoweringReachesThePartsOfRegionsThatWereStoppedForOverAMinute(t *testi
 }
 
 func TestUnitsOutlastASenderThatStopsDuringACut(t *testing.T) {
-	if knownbug.Shows(t, "Q2", "calls of 100 were allowed") {
-		return
-	}
 	c, east, west := twoRegions(t, perHalfHour)
 	c.loses = func(p holder.Parcel) bool { return p.To.Name == east.name }
 	spent, _ := east.spend(perHalfHour, 3*time.Second)

@@ -52,6 +52,9 @@ var rules = []rule{
 	{"a deposit of a bucket counts only under the same terms", "grant/bucket.go", "edition == a.terms.Edition() && ", ""},
 	{"a frame is received once", "holder/mail.go", "if sequence <= *slot ||", "if false &&"},
 	{"a deposit is delivered once", "ledger/deposit.go", "= true\n\t\treturn true", "= true\n\t\treturn false"},
+	{"and is taken once", "ledger/depositor.go", "if isNew && ", "if (isNew || true) && "},
+	{"a frame that was admitted is not reclaimed", "ledger/depositor.go", "if i >= 0 && (d.Frame", "if false && (d.Frame"},
+	{"a gate that has given its receipts admits no more", "holder/resend.go", "if h.closed {", "if false {"},
 	{"a draw leaves the newcomers' seats", "ledger/reserve.go", "d.leastBeyond(a, w, d.Latest().LastGate+1)", "d.leastBeyond(a, w, 0)"},
 	{"a draw leaves the parts of regions that have returned", "ledger/reserve.go", "r.returnsBefore(number))", "0)"},
 	{"an absent region's part is dealt to nobody else", "ledger/roster.go", "-r.keptFor(a, 0)", ""},
@@ -117,6 +120,10 @@ func TestCountOverspentHistoriesOfEditsAndLostFrames(t *testing.T) {
 
 func TestCountOverspentHistoriesOfRegionsThatStop(t *testing.T) {
 	countOverspent(t, movesInHistory/10, (*adversary).abandon, (*adversary).abandon, (*adversary).deploy, (*adversary).seesaw)
+}
+
+func TestCountOverspentHistoriesOfStopsDuringCuts(t *testing.T) {
+	countOverspent(t, movesInHistory/16, (*adversary).desert, (*adversary).desert, (*adversary).desert, (*adversary).seesaw)
 }
 
 func TestCountOverspentHistoriesOfAnUpgrade(t *testing.T) {

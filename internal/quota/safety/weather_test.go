@@ -13,7 +13,6 @@ import (
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/holder"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 var (
@@ -112,21 +111,14 @@ func (w *weather) raise() { w.edit(w.limits[perHalfHour].units + []int64{1, 20, 
 
 func (w *weather) cut() {
 	if !slices.ContainsFunc(w.gates, func(g *gate) bool { return w.isCut(regionOf(g.name)) }) {
-		if region := fmt.Sprint("r", w.IntN(3)); w.canLoseKeeper(region) {
-			w.cutUntil[region] = w.after(8 * time.Second)
-			w.note("%s is cut off until %v", region, w.cutUntil[region].Sub(midnight))
-		}
+		region := fmt.Sprint("r", w.IntN(3))
+		w.cutUntil[region] = w.after(8 * time.Second)
+		w.note("%s is cut off until %v", region, w.cutUntil[region].Sub(midnight))
 	}
 }
 
-// canLoseKeeper reports whether a region has no gate that is stopping, or else has one that stays. A gate that has
-// neither a keeper nor a neighbour can leave its units with nobody.
-func (w *weather) canLoseKeeper(region string) bool {
-	return !slices.ContainsFunc(w.gates, func(g *gate) bool { return regionOf(g.name) == region && g.leaving })
-}
-
 func (w *weather) pause() {
-	if g := w.gates[w.IntN(len(w.gates))]; w.canLoseKeeper(regionOf(g.name)) {
+	if g := w.gates[w.IntN(len(w.gates))]; !g.leaving {
 		w.lives[g].pausedUntil = w.after(6 * time.Second)
 		w.note("%s is paused until %v", g.name, w.lives[g].pausedUntil.Sub(midnight))
 	}
@@ -151,7 +143,7 @@ func (w *weather) replace(g *gate) {
 func (w *weather) stopOne() {
 	first, all := w.gates[w.IntN(len(w.gates))], w.IntN(3) == 0
 	for _, g := range w.gates {
-		if region := regionOf(g.name); region == regionOf(first.name) && (all || g == first) && !g.paused && !g.leaving && !w.isCut(region) {
+		if regionOf(g.name) == regionOf(first.name) && (all || g == first) && !g.paused && !g.leaving {
 			g.leaving, w.lives[g].stopsAt = true, w.now.Add(3*time.Second)
 		}
 	}
@@ -229,7 +221,7 @@ func (w *weather) goOnStopping(g *gate, l *life) {
 			next = g.Holder.HandOver(next, g.Now())
 		}
 	case w.now.Sub(l.handedOver) > 3*time.Second || w.now.Sub(l.handedOver) > 400*time.Millisecond && !g.Holder.Unacknowledged():
-		g.Submit(g.Holder.Farewell())
+		w.disks[g.name] = g.Close()
 		g.kill()
 		w.replace(g)
 	}
@@ -335,9 +327,6 @@ func TestEditsAndCleanStopsCostNoUnit(t *testing.T) {
 }
 
 func TestCleanStopsDuringCutsAndPausesCostNoUnit(t *testing.T) {
-	if knownbug.Shows(t, "Q2", "no gate was killed") {
-		return
-	}
 	eachWeather(t, func(w *weather) []func() {
 		return []func(){w.stopOne, w.stopOne, w.cut, w.cut, w.pause, w.raise, w.editAtRandom}
 	})

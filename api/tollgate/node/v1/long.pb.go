@@ -1719,9 +1719,11 @@ type HandOvers struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Requests []*MarkRequest         `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
 	// How far the gate's feed had come. If the keepers have lost that entry, the requests mean nothing.
-	History       uint64 `protobuf:"fixed64,60,opt,name=history,proto3" json:"history,omitempty"`
-	Chapter       uint64 `protobuf:"fixed64,61,opt,name=chapter,proto3" json:"chapter,omitempty"`
-	Index         uint64 `protobuf:"varint,62,opt,name=index,proto3" json:"index,omitempty"`
+	History uint64 `protobuf:"fixed64,60,opt,name=history,proto3" json:"history,omitempty"`
+	Chapter uint64 `protobuf:"fixed64,61,opt,name=chapter,proto3" json:"chapter,omitempty"`
+	Index   uint64 `protobuf:"varint,62,opt,name=index,proto3" json:"index,omitempty"`
+	// Each is a Deposit that the log has yet to take. They are in a file of their own.
+	Deposits      [][]byte `protobuf:"bytes,140,rep,name=deposits,proto3" json:"deposits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1782,6 +1784,13 @@ func (x *HandOvers) GetIndex() uint64 {
 		return x.Index
 	}
 	return 0
+}
+
+func (x *HandOvers) GetDeposits() [][]byte {
+	if x != nil {
+		return x.Deposits
+	}
+	return nil
 }
 
 type Mark struct {
@@ -2351,12 +2360,13 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	" \x01(\x06R\astopped\x12\x1e\n" +
 	"\n" +
 	"inheriting\x18< \x01(\bR\n" +
-	"inheriting\"\x90\x01\n" +
+	"inheriting\"\xad\x01\n" +
 	"\tHandOvers\x129\n" +
 	"\brequests\x18\x01 \x03(\v2\x1d.tollgate.node.v1.MarkRequestR\brequests\x12\x18\n" +
 	"\ahistory\x18< \x01(\x06R\ahistory\x12\x18\n" +
 	"\achapter\x18= \x01(\x06R\achapter\x12\x14\n" +
-	"\x05index\x18> \x01(\x04R\x05index\"\xba\x01\n" +
+	"\x05index\x18> \x01(\x04R\x05index\x12\x1b\n" +
+	"\bdeposits\x18\x8c\x01 \x03(\fR\bdeposits\"\xba\x01\n" +
 	"\x04Mark\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x14\n" +

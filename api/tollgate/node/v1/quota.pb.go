@@ -480,7 +480,19 @@ type Deposit struct {
 	Time   int64  `protobuf:"varint,5,opt,name=time,proto3" json:"time,omitempty"`
 	Gate   uint64 `protobuf:"fixed64,6,opt,name=gate,proto3" json:"gate,omitempty"`
 	// The highest number that any gate had been given when it was made.
-	LastGate      uint32 `protobuf:"varint,85,opt,name=last_gate,json=lastGate,proto3" json:"last_gate,omitempty"`
+	LastGate uint32 `protobuf:"varint,85,opt,name=last_gate,json=lastGate,proto3" json:"last_gate,omitempty"`
+	// The rest is new in format 8. If serial is set, the log takes the deposit once, however often it is sent.
+	// Then gate and gate_number name the gate that made it, though a later gate of that name may be the one that sends it.
+	Serial     uint64 `protobuf:"varint,140,opt,name=serial,proto3" json:"serial,omitempty"`
+	GateNumber uint32 `protobuf:"varint,141,opt,name=gate_number,json=gateNumber,proto3" json:"gate_number,omitempty"`
+	// If this is set, the messages are the units of a kept frame that the gate with this incarnation has not acknowledged.
+	Receiver uint64 `protobuf:"fixed64,142,opt,name=receiver,proto3" json:"receiver,omitempty"`
+	// That frame, without its messages.
+	Frame *Frame `protobuf:"bytes,143,opt,name=frame,proto3" json:"frame,omitempty"`
+	// The ledger sets this while the receiver has been given the frame, and has stayed in the roster.
+	Delivered bool `protobuf:"varint,144,opt,name=delivered,proto3" json:"delivered,omitempty"`
+	// If this is set, the deposit is the gate's last, and has no messages.
+	Receipts      *Receipts `protobuf:"bytes,145,opt,name=receipts,proto3" json:"receipts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -564,6 +576,241 @@ func (x *Deposit) GetLastGate() uint32 {
 	return 0
 }
 
+func (x *Deposit) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *Deposit) GetGateNumber() uint32 {
+	if x != nil {
+		return x.GateNumber
+	}
+	return 0
+}
+
+func (x *Deposit) GetReceiver() uint64 {
+	if x != nil {
+		return x.Receiver
+	}
+	return 0
+}
+
+func (x *Deposit) GetFrame() *Frame {
+	if x != nil {
+		return x.Frame
+	}
+	return nil
+}
+
+func (x *Deposit) GetDelivered() bool {
+	if x != nil {
+		return x.Delivered
+	}
+	return false
+}
+
+func (x *Deposit) GetReceipts() *Receipts {
+	if x != nil {
+		return x.Receipts
+	}
+	return nil
+}
+
+// Receipts says which kept frames a gate has admitted. It will admit no more.
+type Receipts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Senders       []*FrameReceipt        `protobuf:"bytes,1,rep,name=senders,proto3" json:"senders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Receipts) Reset() {
+	*x = Receipts{}
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Receipts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Receipts) ProtoMessage() {}
+
+func (x *Receipts) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Receipts.ProtoReflect.Descriptor instead.
+func (*Receipts) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Receipts) GetSenders() []*FrameReceipt {
+	if x != nil {
+		return x.Senders
+	}
+	return nil
+}
+
+type FrameReceipt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	From  uint32                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	// Every frame before this counts as admitted.
+	OldestKept    uint64   `protobuf:"varint,2,opt,name=oldest_kept,json=oldestKept,proto3" json:"oldest_kept,omitempty"`
+	Admitted      []uint64 `protobuf:"varint,3,rep,packed,name=admitted,proto3" json:"admitted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FrameReceipt) Reset() {
+	*x = FrameReceipt{}
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FrameReceipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FrameReceipt) ProtoMessage() {}
+
+func (x *FrameReceipt) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FrameReceipt.ProtoReflect.Descriptor instead.
+func (*FrameReceipt) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *FrameReceipt) GetFrom() uint32 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *FrameReceipt) GetOldestKept() uint64 {
+	if x != nil {
+		return x.OldestKept
+	}
+	return 0
+}
+
+func (x *FrameReceipt) GetAdmitted() []uint64 {
+	if x != nil {
+		return x.Admitted
+	}
+	return nil
+}
+
+// DepositorRow is what the ledger remembers of a gate that has made deposits.
+type DepositorRow struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Gate  uint64                 `protobuf:"fixed64,1,opt,name=gate,proto3" json:"gate,omitempty"`
+	// It has taken every serial up to through, and those in beyond.
+	Through uint64   `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
+	Beyond  []uint64 `protobuf:"varint,3,rep,packed,name=beyond,proto3" json:"beyond,omitempty"`
+	// The serial of the gate's last deposit, when that was taken, and its receipts for as long as those are of use.
+	Last          uint64    `protobuf:"varint,4,opt,name=last,proto3" json:"last,omitempty"`
+	Closed        int64     `protobuf:"varint,5,opt,name=closed,proto3" json:"closed,omitempty"`
+	Receipts      *Receipts `protobuf:"bytes,6,opt,name=receipts,proto3" json:"receipts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DepositorRow) Reset() {
+	*x = DepositorRow{}
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DepositorRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DepositorRow) ProtoMessage() {}
+
+func (x *DepositorRow) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DepositorRow.ProtoReflect.Descriptor instead.
+func (*DepositorRow) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *DepositorRow) GetGate() uint64 {
+	if x != nil {
+		return x.Gate
+	}
+	return 0
+}
+
+func (x *DepositorRow) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *DepositorRow) GetBeyond() []uint64 {
+	if x != nil {
+		return x.Beyond
+	}
+	return nil
+}
+
+func (x *DepositorRow) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *DepositorRow) GetClosed() int64 {
+	if x != nil {
+		return x.Closed
+	}
+	return 0
+}
+
+func (x *DepositorRow) GetReceipts() *Receipts {
+	if x != nil {
+		return x.Receipts
+	}
+	return nil
+}
+
 // LedgerUpdate tells gates what one entry changed in the ledger, or is a part of a snapshot.
 type LedgerUpdate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -580,14 +827,16 @@ type LedgerUpdate struct {
 	// If this is set, it is the new EpochRow.reopened_after.
 	ReopenedAfter int64 `protobuf:"varint,95,opt,name=reopened_after,json=reopenedAfter,proto3" json:"reopened_after,omitempty"`
 	// Only in a snapshot. See LedgerHead.edits_from.
-	EditsFrom     int64 `protobuf:"varint,85,opt,name=edits_from,json=editsFrom,proto3" json:"edits_from,omitempty"`
+	EditsFrom int64 `protobuf:"varint,85,opt,name=edits_from,json=editsFrom,proto3" json:"edits_from,omitempty"`
+	// The deposits that need not be sent again. Only gate and serial are set.
+	Taken         []*Deposit `protobuf:"bytes,140,rep,name=taken,proto3" json:"taken,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LedgerUpdate) Reset() {
 	*x = LedgerUpdate{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[7]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -599,7 +848,7 @@ func (x *LedgerUpdate) String() string {
 func (*LedgerUpdate) ProtoMessage() {}
 
 func (x *LedgerUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[7]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -612,7 +861,7 @@ func (x *LedgerUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerUpdate.ProtoReflect.Descriptor instead.
 func (*LedgerUpdate) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{7}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LedgerUpdate) GetEpoch() *EpochRow {
@@ -685,6 +934,13 @@ func (x *LedgerUpdate) GetEditsFrom() int64 {
 	return 0
 }
 
+func (x *LedgerUpdate) GetTaken() []*Deposit {
+	if x != nil {
+		return x.Taken
+	}
+	return nil
+}
+
 type EpochRow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"fixed64,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -698,7 +954,7 @@ type EpochRow struct {
 
 func (x *EpochRow) Reset() {
 	*x = EpochRow{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[8]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +966,7 @@ func (x *EpochRow) String() string {
 func (*EpochRow) ProtoMessage() {}
 
 func (x *EpochRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[8]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +979,7 @@ func (x *EpochRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRow.ProtoReflect.Descriptor instead.
 func (*EpochRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{8}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *EpochRow) GetEpoch() uint64 {
@@ -766,7 +1022,7 @@ type GateRow struct {
 
 func (x *GateRow) Reset() {
 	*x = GateRow{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[9]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -778,7 +1034,7 @@ func (x *GateRow) String() string {
 func (*GateRow) ProtoMessage() {}
 
 func (x *GateRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[9]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -791,7 +1047,7 @@ func (x *GateRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateRow.ProtoReflect.Descriptor instead.
 func (*GateRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{9}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GateRow) GetIncarnation() uint64 {
@@ -865,7 +1121,7 @@ type RosterRow struct {
 
 func (x *RosterRow) Reset() {
 	*x = RosterRow{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[10]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +1133,7 @@ func (x *RosterRow) String() string {
 func (*RosterRow) ProtoMessage() {}
 
 func (x *RosterRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[10]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +1146,7 @@ func (x *RosterRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterRow.ProtoReflect.Descriptor instead.
 func (*RosterRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{10}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RosterRow) GetNumber() uint64 {
@@ -979,7 +1235,7 @@ type MissingRow struct {
 
 func (x *MissingRow) Reset() {
 	*x = MissingRow{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[11]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1247,7 @@ func (x *MissingRow) String() string {
 func (*MissingRow) ProtoMessage() {}
 
 func (x *MissingRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[11]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1260,7 @@ func (x *MissingRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingRow.ProtoReflect.Descriptor instead.
 func (*MissingRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{11}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MissingRow) GetIncarnation() uint64 {
@@ -1056,7 +1312,7 @@ type AbsenceRow struct {
 
 func (x *AbsenceRow) Reset() {
 	*x = AbsenceRow{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[12]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1324,7 @@ func (x *AbsenceRow) String() string {
 func (*AbsenceRow) ProtoMessage() {}
 
 func (x *AbsenceRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[12]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1337,7 @@ func (x *AbsenceRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbsenceRow.ProtoReflect.Descriptor instead.
 func (*AbsenceRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{12}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AbsenceRow) GetRegion() uint32 {
@@ -1142,7 +1398,7 @@ type AccountRow struct {
 
 func (x *AccountRow) Reset() {
 	*x = AccountRow{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[13]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1410,7 @@ func (x *AccountRow) String() string {
 func (*AccountRow) ProtoMessage() {}
 
 func (x *AccountRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[13]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1423,7 @@ func (x *AccountRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountRow.ProtoReflect.Descriptor instead.
 func (*AccountRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{13}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AccountRow) GetId() uint32 {
@@ -1318,7 +1574,7 @@ type StandingRow struct {
 
 func (x *StandingRow) Reset() {
 	*x = StandingRow{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[14]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1330,7 +1586,7 @@ func (x *StandingRow) String() string {
 func (*StandingRow) ProtoMessage() {}
 
 func (x *StandingRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[14]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,7 +1599,7 @@ func (x *StandingRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingRow.ProtoReflect.Descriptor instead.
 func (*StandingRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{14}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StandingRow) GetFrom() int64 {
@@ -1394,6 +1650,7 @@ type LedgerRow struct {
 	//	*LedgerRow_Region
 	//	*LedgerRow_LongTerms
 	//	*LedgerRow_Share
+	//	*LedgerRow_Depositor
 	Kind          isLedgerRow_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1401,7 +1658,7 @@ type LedgerRow struct {
 
 func (x *LedgerRow) Reset() {
 	*x = LedgerRow{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[15]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1670,7 @@ func (x *LedgerRow) String() string {
 func (*LedgerRow) ProtoMessage() {}
 
 func (x *LedgerRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[15]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1683,7 @@ func (x *LedgerRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerRow.ProtoReflect.Descriptor instead.
 func (*LedgerRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{15}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LedgerRow) GetKind() isLedgerRow_Kind {
@@ -1508,6 +1765,15 @@ func (x *LedgerRow) GetShare() *ShareRow {
 	return nil
 }
 
+func (x *LedgerRow) GetDepositor() *DepositorRow {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerRow_Depositor); ok {
+			return x.Depositor
+		}
+	}
+	return nil
+}
+
 type isLedgerRow_Kind interface {
 	isLedgerRow_Kind()
 }
@@ -1544,6 +1810,10 @@ type LedgerRow_Share struct {
 	Share *ShareRow `protobuf:"bytes,22,opt,name=share,proto3,oneof"`
 }
 
+type LedgerRow_Depositor struct {
+	Depositor *DepositorRow `protobuf:"bytes,140,opt,name=depositor,proto3,oneof"`
+}
+
 func (*LedgerRow_Head) isLedgerRow_Kind() {}
 
 func (*LedgerRow_Roster) isLedgerRow_Kind() {}
@@ -1559,6 +1829,8 @@ func (*LedgerRow_Region) isLedgerRow_Kind() {}
 func (*LedgerRow_LongTerms) isLedgerRow_Kind() {}
 
 func (*LedgerRow_Share) isLedgerRow_Kind() {}
+
+func (*LedgerRow_Depositor) isLedgerRow_Kind() {}
 
 type LedgerHead struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1585,7 +1857,7 @@ type LedgerHead struct {
 
 func (x *LedgerHead) Reset() {
 	*x = LedgerHead{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[16]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1597,7 +1869,7 @@ func (x *LedgerHead) String() string {
 func (*LedgerHead) ProtoMessage() {}
 
 func (x *LedgerHead) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[16]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1610,7 +1882,7 @@ func (x *LedgerHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerHead.ProtoReflect.Descriptor instead.
 func (*LedgerHead) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{16}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LedgerHead) GetEpoch() *EpochRow {
@@ -1708,7 +1980,7 @@ type KeeperRow struct {
 
 func (x *KeeperRow) Reset() {
 	*x = KeeperRow{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[17]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1720,7 +1992,7 @@ func (x *KeeperRow) String() string {
 func (*KeeperRow) ProtoMessage() {}
 
 func (x *KeeperRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[17]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1733,7 +2005,7 @@ func (x *KeeperRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeeperRow.ProtoReflect.Descriptor instead.
 func (*KeeperRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{17}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *KeeperRow) GetName() string {
@@ -1780,7 +2052,7 @@ type QuotaBatch struct {
 
 func (x *QuotaBatch) Reset() {
 	*x = QuotaBatch{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[18]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +2064,7 @@ func (x *QuotaBatch) String() string {
 func (*QuotaBatch) ProtoMessage() {}
 
 func (x *QuotaBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[18]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +2077,7 @@ func (x *QuotaBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaBatch.ProtoReflect.Descriptor instead.
 func (*QuotaBatch) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{18}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *QuotaBatch) GetHello() *Hello {
@@ -1876,7 +2148,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[19]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1888,7 +2160,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[19]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1901,7 +2173,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{19}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Tally) GetRound() int64 {
@@ -1943,7 +2215,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[20]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1955,7 +2227,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[20]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1968,7 +2240,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{20}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Hello) GetIncarnation() uint64 {
@@ -2035,7 +2307,7 @@ type Frame struct {
 
 func (x *Frame) Reset() {
 	*x = Frame{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[21]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2047,7 +2319,7 @@ func (x *Frame) String() string {
 func (*Frame) ProtoMessage() {}
 
 func (x *Frame) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[21]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2060,7 +2332,7 @@ func (x *Frame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frame.ProtoReflect.Descriptor instead.
 func (*Frame) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{21}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Frame) GetFrom() uint32 {
@@ -2123,7 +2395,7 @@ type Loans struct {
 
 func (x *Loans) Reset() {
 	*x = Loans{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[22]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2135,7 +2407,7 @@ func (x *Loans) String() string {
 func (*Loans) ProtoMessage() {}
 
 func (x *Loans) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[22]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2148,7 +2420,7 @@ func (x *Loans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loans.ProtoReflect.Descriptor instead.
 func (*Loans) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{22}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Loans) GetEpoch() uint64 {
@@ -2184,7 +2456,7 @@ type Loan struct {
 
 func (x *Loan) Reset() {
 	*x = Loan{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[23]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2196,7 +2468,7 @@ func (x *Loan) String() string {
 func (*Loan) ProtoMessage() {}
 
 func (x *Loan) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[23]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2209,7 +2481,7 @@ func (x *Loan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loan.ProtoReflect.Descriptor instead.
 func (*Loan) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{23}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Loan) GetAccount() uint32 {
@@ -2279,7 +2551,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[24]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2291,7 +2563,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[24]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2304,7 +2576,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{24}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Survey) GetKeeper() string {
@@ -2370,7 +2642,7 @@ type SurveyLine struct {
 
 func (x *SurveyLine) Reset() {
 	*x = SurveyLine{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[25]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2382,7 +2654,7 @@ func (x *SurveyLine) String() string {
 func (*SurveyLine) ProtoMessage() {}
 
 func (x *SurveyLine) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[25]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2395,7 +2667,7 @@ func (x *SurveyLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyLine.ProtoReflect.Descriptor instead.
 func (*SurveyLine) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{25}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SurveyLine) GetAccount() uint32 {
@@ -2478,7 +2750,7 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\x04gate\x18\x01 \x01(\x06R\x04gate\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\rR\aaccount\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\x03R\x03end\x12\x14\n" +
-	"\x05units\x18\x04 \x01(\x03R\x05units\"\xb0\x01\n" +
+	"\x05units\x18\x04 \x01(\x03R\x05units\"\x90\x03\n" +
 	"\aDeposit\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x1a\n" +
@@ -2486,7 +2758,28 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\x06number\x18\x04 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04time\x18\x05 \x01(\x03R\x04time\x12\x12\n" +
 	"\x04gate\x18\x06 \x01(\x06R\x04gate\x12\x1b\n" +
-	"\tlast_gate\x18U \x01(\rR\blastGate\"\xeb\x03\n" +
+	"\tlast_gate\x18U \x01(\rR\blastGate\x12\x17\n" +
+	"\x06serial\x18\x8c\x01 \x01(\x04R\x06serial\x12 \n" +
+	"\vgate_number\x18\x8d\x01 \x01(\rR\n" +
+	"gateNumber\x12\x1b\n" +
+	"\breceiver\x18\x8e\x01 \x01(\x06R\breceiver\x12.\n" +
+	"\x05frame\x18\x8f\x01 \x01(\v2\x17.tollgate.node.v1.FrameR\x05frame\x12\x1d\n" +
+	"\tdelivered\x18\x90\x01 \x01(\bR\tdelivered\x127\n" +
+	"\breceipts\x18\x91\x01 \x01(\v2\x1a.tollgate.node.v1.ReceiptsR\breceipts\"D\n" +
+	"\bReceipts\x128\n" +
+	"\asenders\x18\x01 \x03(\v2\x1e.tollgate.node.v1.FrameReceiptR\asenders\"_\n" +
+	"\fFrameReceipt\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\rR\x04from\x12\x1f\n" +
+	"\voldest_kept\x18\x02 \x01(\x04R\n" +
+	"oldestKept\x12\x1a\n" +
+	"\badmitted\x18\x03 \x03(\x04R\badmitted\"\xb8\x01\n" +
+	"\fDepositorRow\x12\x12\n" +
+	"\x04gate\x18\x01 \x01(\x06R\x04gate\x12\x18\n" +
+	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x16\n" +
+	"\x06beyond\x18\x03 \x03(\x04R\x06beyond\x12\x12\n" +
+	"\x04last\x18\x04 \x01(\x04R\x04last\x12\x16\n" +
+	"\x06closed\x18\x05 \x01(\x03R\x06closed\x126\n" +
+	"\breceipts\x18\x06 \x01(\v2\x1a.tollgate.node.v1.ReceiptsR\breceipts\"\x9d\x04\n" +
 	"\fLedgerUpdate\x120\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x1a.tollgate.node.v1.EpochRowR\x05epoch\x125\n" +
 	"\arosters\x18\x02 \x03(\v2\x1b.tollgate.node.v1.RosterRowR\arosters\x12'\n" +
@@ -2500,7 +2793,8 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\x04long\x18\x14 \x01(\v2\x1c.tollgate.node.v1.LongUpdateR\x04long\x12%\n" +
 	"\x0ereopened_after\x18_ \x01(\x03R\rreopenedAfter\x12\x1d\n" +
 	"\n" +
-	"edits_from\x18U \x01(\x03R\teditsFrom\"_\n" +
+	"edits_from\x18U \x01(\x03R\teditsFrom\x120\n" +
+	"\x05taken\x18\x8c\x01 \x03(\v2\x19.tollgate.node.v1.DepositR\x05taken\"_\n" +
 	"\bEpochRow\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x16\n" +
 	"\x06closed\x18\x02 \x03(\x03R\x06closed\x12%\n" +
@@ -2566,7 +2860,7 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\bunsealed\x18\x02 \x01(\x04R\bunsealed\x12\x18\n" +
 	"\aweights\x18\x03 \x01(\fR\aweights\x12\x1c\n" +
 	"\tscattered\x18\x04 \x01(\rR\tscattered\x12\x14\n" +
-	"\x05grain\x18\x05 \x01(\x03R\x05grain\"\xd8\x03\n" +
+	"\x05grain\x18\x05 \x01(\x03R\x05grain\"\x99\x04\n" +
 	"\tLedgerRow\x122\n" +
 	"\x04head\x18\x04 \x01(\v2\x1c.tollgate.node.v1.LedgerHeadH\x00R\x04head\x125\n" +
 	"\x06roster\x18\x05 \x01(\v2\x1b.tollgate.node.v1.RosterRowH\x00R\x06roster\x128\n" +
@@ -2576,7 +2870,8 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\x06region\x18\x14 \x01(\v2\x1b.tollgate.node.v1.RegionRowH\x00R\x06region\x12?\n" +
 	"\n" +
 	"long_terms\x18\x15 \x01(\v2\x1e.tollgate.node.v1.LongTermsRowH\x00R\tlongTerms\x122\n" +
-	"\x05share\x18\x16 \x01(\v2\x1a.tollgate.node.v1.ShareRowH\x00R\x05shareB\x06\n" +
+	"\x05share\x18\x16 \x01(\v2\x1a.tollgate.node.v1.ShareRowH\x00R\x05share\x12?\n" +
+	"\tdepositor\x18\x8c\x01 \x01(\v2\x1e.tollgate.node.v1.DepositorRowH\x00R\tdepositorB\x06\n" +
 	"\x04kindJ\x04\b\x01\x10\x04\"\xf4\x02\n" +
 	"\n" +
 	"LedgerHead\x120\n" +
@@ -2671,7 +2966,7 @@ func file_tollgate_node_v1_quota_proto_rawDescGZIP() []byte {
 	return file_tollgate_node_v1_quota_proto_rawDescData
 }
 
-var file_tollgate_node_v1_quota_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_tollgate_node_v1_quota_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_tollgate_node_v1_quota_proto_goTypes = []any{
 	(*QuotaCommand)(nil),          // 0: tollgate.node.v1.QuotaCommand
 	(*Presence)(nil),              // 1: tollgate.node.v1.Presence
@@ -2680,37 +2975,40 @@ var file_tollgate_node_v1_quota_proto_goTypes = []any{
 	(*ScatterRequest)(nil),        // 4: tollgate.node.v1.ScatterRequest
 	(*Draw)(nil),                  // 5: tollgate.node.v1.Draw
 	(*Deposit)(nil),               // 6: tollgate.node.v1.Deposit
-	(*LedgerUpdate)(nil),          // 7: tollgate.node.v1.LedgerUpdate
-	(*EpochRow)(nil),              // 8: tollgate.node.v1.EpochRow
-	(*GateRow)(nil),               // 9: tollgate.node.v1.GateRow
-	(*RosterRow)(nil),             // 10: tollgate.node.v1.RosterRow
-	(*MissingRow)(nil),            // 11: tollgate.node.v1.MissingRow
-	(*AbsenceRow)(nil),            // 12: tollgate.node.v1.AbsenceRow
-	(*AccountRow)(nil),            // 13: tollgate.node.v1.AccountRow
-	(*StandingRow)(nil),           // 14: tollgate.node.v1.StandingRow
-	(*LedgerRow)(nil),             // 15: tollgate.node.v1.LedgerRow
-	(*LedgerHead)(nil),            // 16: tollgate.node.v1.LedgerHead
-	(*KeeperRow)(nil),             // 17: tollgate.node.v1.KeeperRow
-	(*QuotaBatch)(nil),            // 18: tollgate.node.v1.QuotaBatch
-	(*Tally)(nil),                 // 19: tollgate.node.v1.Tally
-	(*Hello)(nil),                 // 20: tollgate.node.v1.Hello
-	(*Frame)(nil),                 // 21: tollgate.node.v1.Frame
-	(*Loans)(nil),                 // 22: tollgate.node.v1.Loans
-	(*Loan)(nil),                  // 23: tollgate.node.v1.Loan
-	(*Survey)(nil),                // 24: tollgate.node.v1.Survey
-	(*SurveyLine)(nil),            // 25: tollgate.node.v1.SurveyLine
-	(*BrokerCommand)(nil),         // 26: tollgate.node.v1.BrokerCommand
-	(*BrokerVote)(nil),            // 27: tollgate.node.v1.BrokerVote
-	(*Slot)(nil),                  // 28: tollgate.node.v1.Slot
-	(*LongUpdate)(nil),            // 29: tollgate.node.v1.LongUpdate
-	(*LimitEdits)(nil),            // 30: tollgate.node.v1.LimitEdits
-	(*RegionRow)(nil),             // 31: tollgate.node.v1.RegionRow
-	(*LongTermsRow)(nil),          // 32: tollgate.node.v1.LongTermsRow
-	(*ShareRow)(nil),              // 33: tollgate.node.v1.ShareRow
-	(*MarkRequest)(nil),           // 34: tollgate.node.v1.MarkRequest
-	(*MarkReply)(nil),             // 35: tollgate.node.v1.MarkReply
-	(*v1.ShadowRulesRequest)(nil), // 36: tollgate.v1.ShadowRulesRequest
-	(*v1.ShadowRule)(nil),         // 37: tollgate.v1.ShadowRule
+	(*Receipts)(nil),              // 7: tollgate.node.v1.Receipts
+	(*FrameReceipt)(nil),          // 8: tollgate.node.v1.FrameReceipt
+	(*DepositorRow)(nil),          // 9: tollgate.node.v1.DepositorRow
+	(*LedgerUpdate)(nil),          // 10: tollgate.node.v1.LedgerUpdate
+	(*EpochRow)(nil),              // 11: tollgate.node.v1.EpochRow
+	(*GateRow)(nil),               // 12: tollgate.node.v1.GateRow
+	(*RosterRow)(nil),             // 13: tollgate.node.v1.RosterRow
+	(*MissingRow)(nil),            // 14: tollgate.node.v1.MissingRow
+	(*AbsenceRow)(nil),            // 15: tollgate.node.v1.AbsenceRow
+	(*AccountRow)(nil),            // 16: tollgate.node.v1.AccountRow
+	(*StandingRow)(nil),           // 17: tollgate.node.v1.StandingRow
+	(*LedgerRow)(nil),             // 18: tollgate.node.v1.LedgerRow
+	(*LedgerHead)(nil),            // 19: tollgate.node.v1.LedgerHead
+	(*KeeperRow)(nil),             // 20: tollgate.node.v1.KeeperRow
+	(*QuotaBatch)(nil),            // 21: tollgate.node.v1.QuotaBatch
+	(*Tally)(nil),                 // 22: tollgate.node.v1.Tally
+	(*Hello)(nil),                 // 23: tollgate.node.v1.Hello
+	(*Frame)(nil),                 // 24: tollgate.node.v1.Frame
+	(*Loans)(nil),                 // 25: tollgate.node.v1.Loans
+	(*Loan)(nil),                  // 26: tollgate.node.v1.Loan
+	(*Survey)(nil),                // 27: tollgate.node.v1.Survey
+	(*SurveyLine)(nil),            // 28: tollgate.node.v1.SurveyLine
+	(*BrokerCommand)(nil),         // 29: tollgate.node.v1.BrokerCommand
+	(*BrokerVote)(nil),            // 30: tollgate.node.v1.BrokerVote
+	(*Slot)(nil),                  // 31: tollgate.node.v1.Slot
+	(*LongUpdate)(nil),            // 32: tollgate.node.v1.LongUpdate
+	(*LimitEdits)(nil),            // 33: tollgate.node.v1.LimitEdits
+	(*RegionRow)(nil),             // 34: tollgate.node.v1.RegionRow
+	(*LongTermsRow)(nil),          // 35: tollgate.node.v1.LongTermsRow
+	(*ShareRow)(nil),              // 36: tollgate.node.v1.ShareRow
+	(*MarkRequest)(nil),           // 37: tollgate.node.v1.MarkRequest
+	(*MarkReply)(nil),             // 38: tollgate.node.v1.MarkReply
+	(*v1.ShadowRulesRequest)(nil), // 39: tollgate.v1.ShadowRulesRequest
+	(*v1.ShadowRule)(nil),         // 40: tollgate.v1.ShadowRule
 }
 var file_tollgate_node_v1_quota_proto_depIdxs = []int32{
 	1,  // 0: tollgate.node.v1.QuotaCommand.presence:type_name -> tollgate.node.v1.Presence
@@ -2718,51 +3016,57 @@ var file_tollgate_node_v1_quota_proto_depIdxs = []int32{
 	3,  // 2: tollgate.node.v1.QuotaCommand.standings:type_name -> tollgate.node.v1.StandingRequest
 	5,  // 3: tollgate.node.v1.QuotaCommand.draws:type_name -> tollgate.node.v1.Draw
 	6,  // 4: tollgate.node.v1.QuotaCommand.deposits:type_name -> tollgate.node.v1.Deposit
-	9,  // 5: tollgate.node.v1.QuotaCommand.owners:type_name -> tollgate.node.v1.GateRow
+	12, // 5: tollgate.node.v1.QuotaCommand.owners:type_name -> tollgate.node.v1.GateRow
 	4,  // 6: tollgate.node.v1.QuotaCommand.scatters:type_name -> tollgate.node.v1.ScatterRequest
-	26, // 7: tollgate.node.v1.QuotaCommand.broker:type_name -> tollgate.node.v1.BrokerCommand
-	27, // 8: tollgate.node.v1.QuotaCommand.votes:type_name -> tollgate.node.v1.BrokerVote
-	9,  // 9: tollgate.node.v1.Presence.gates:type_name -> tollgate.node.v1.GateRow
-	8,  // 10: tollgate.node.v1.LedgerUpdate.epoch:type_name -> tollgate.node.v1.EpochRow
-	10, // 11: tollgate.node.v1.LedgerUpdate.rosters:type_name -> tollgate.node.v1.RosterRow
-	13, // 12: tollgate.node.v1.LedgerUpdate.accounts:type_name -> tollgate.node.v1.AccountRow
-	5,  // 13: tollgate.node.v1.LedgerUpdate.awards:type_name -> tollgate.node.v1.Draw
-	6,  // 14: tollgate.node.v1.LedgerUpdate.deliveries:type_name -> tollgate.node.v1.Deposit
-	28, // 15: tollgate.node.v1.LedgerUpdate.slots:type_name -> tollgate.node.v1.Slot
-	29, // 16: tollgate.node.v1.LedgerUpdate.long:type_name -> tollgate.node.v1.LongUpdate
-	9,  // 17: tollgate.node.v1.RosterRow.gates:type_name -> tollgate.node.v1.GateRow
-	12, // 18: tollgate.node.v1.RosterRow.absences:type_name -> tollgate.node.v1.AbsenceRow
-	11, // 19: tollgate.node.v1.RosterRow.missing:type_name -> tollgate.node.v1.MissingRow
-	14, // 20: tollgate.node.v1.AccountRow.standings:type_name -> tollgate.node.v1.StandingRow
-	5,  // 21: tollgate.node.v1.AccountRow.drawn:type_name -> tollgate.node.v1.Draw
-	30, // 22: tollgate.node.v1.AccountRow.edits:type_name -> tollgate.node.v1.LimitEdits
-	30, // 23: tollgate.node.v1.AccountRow.slot_edits:type_name -> tollgate.node.v1.LimitEdits
-	16, // 24: tollgate.node.v1.LedgerRow.head:type_name -> tollgate.node.v1.LedgerHead
-	10, // 25: tollgate.node.v1.LedgerRow.roster:type_name -> tollgate.node.v1.RosterRow
-	13, // 26: tollgate.node.v1.LedgerRow.account:type_name -> tollgate.node.v1.AccountRow
-	17, // 27: tollgate.node.v1.LedgerRow.keeper:type_name -> tollgate.node.v1.KeeperRow
-	6,  // 28: tollgate.node.v1.LedgerRow.deposit:type_name -> tollgate.node.v1.Deposit
-	31, // 29: tollgate.node.v1.LedgerRow.region:type_name -> tollgate.node.v1.RegionRow
-	32, // 30: tollgate.node.v1.LedgerRow.long_terms:type_name -> tollgate.node.v1.LongTermsRow
-	33, // 31: tollgate.node.v1.LedgerRow.share:type_name -> tollgate.node.v1.ShareRow
-	8,  // 32: tollgate.node.v1.LedgerHead.epoch:type_name -> tollgate.node.v1.EpochRow
-	9,  // 33: tollgate.node.v1.KeeperRow.gates:type_name -> tollgate.node.v1.GateRow
-	20, // 34: tollgate.node.v1.QuotaBatch.hello:type_name -> tollgate.node.v1.Hello
-	21, // 35: tollgate.node.v1.QuotaBatch.frames:type_name -> tollgate.node.v1.Frame
-	0,  // 36: tollgate.node.v1.QuotaBatch.command:type_name -> tollgate.node.v1.QuotaCommand
-	24, // 37: tollgate.node.v1.QuotaBatch.surveys:type_name -> tollgate.node.v1.Survey
-	19, // 38: tollgate.node.v1.QuotaBatch.tally:type_name -> tollgate.node.v1.Tally
-	34, // 39: tollgate.node.v1.QuotaBatch.request:type_name -> tollgate.node.v1.MarkRequest
-	35, // 40: tollgate.node.v1.QuotaBatch.reply:type_name -> tollgate.node.v1.MarkReply
-	23, // 41: tollgate.node.v1.Loans.loans:type_name -> tollgate.node.v1.Loan
-	25, // 42: tollgate.node.v1.Survey.lines:type_name -> tollgate.node.v1.SurveyLine
-	36, // 43: tollgate.node.v1.Survey.shadows:type_name -> tollgate.v1.ShadowRulesRequest
-	37, // 44: tollgate.node.v1.Survey.shadow_rules:type_name -> tollgate.v1.ShadowRule
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	29, // 7: tollgate.node.v1.QuotaCommand.broker:type_name -> tollgate.node.v1.BrokerCommand
+	30, // 8: tollgate.node.v1.QuotaCommand.votes:type_name -> tollgate.node.v1.BrokerVote
+	12, // 9: tollgate.node.v1.Presence.gates:type_name -> tollgate.node.v1.GateRow
+	24, // 10: tollgate.node.v1.Deposit.frame:type_name -> tollgate.node.v1.Frame
+	7,  // 11: tollgate.node.v1.Deposit.receipts:type_name -> tollgate.node.v1.Receipts
+	8,  // 12: tollgate.node.v1.Receipts.senders:type_name -> tollgate.node.v1.FrameReceipt
+	7,  // 13: tollgate.node.v1.DepositorRow.receipts:type_name -> tollgate.node.v1.Receipts
+	11, // 14: tollgate.node.v1.LedgerUpdate.epoch:type_name -> tollgate.node.v1.EpochRow
+	13, // 15: tollgate.node.v1.LedgerUpdate.rosters:type_name -> tollgate.node.v1.RosterRow
+	16, // 16: tollgate.node.v1.LedgerUpdate.accounts:type_name -> tollgate.node.v1.AccountRow
+	5,  // 17: tollgate.node.v1.LedgerUpdate.awards:type_name -> tollgate.node.v1.Draw
+	6,  // 18: tollgate.node.v1.LedgerUpdate.deliveries:type_name -> tollgate.node.v1.Deposit
+	31, // 19: tollgate.node.v1.LedgerUpdate.slots:type_name -> tollgate.node.v1.Slot
+	32, // 20: tollgate.node.v1.LedgerUpdate.long:type_name -> tollgate.node.v1.LongUpdate
+	6,  // 21: tollgate.node.v1.LedgerUpdate.taken:type_name -> tollgate.node.v1.Deposit
+	12, // 22: tollgate.node.v1.RosterRow.gates:type_name -> tollgate.node.v1.GateRow
+	15, // 23: tollgate.node.v1.RosterRow.absences:type_name -> tollgate.node.v1.AbsenceRow
+	14, // 24: tollgate.node.v1.RosterRow.missing:type_name -> tollgate.node.v1.MissingRow
+	17, // 25: tollgate.node.v1.AccountRow.standings:type_name -> tollgate.node.v1.StandingRow
+	5,  // 26: tollgate.node.v1.AccountRow.drawn:type_name -> tollgate.node.v1.Draw
+	33, // 27: tollgate.node.v1.AccountRow.edits:type_name -> tollgate.node.v1.LimitEdits
+	33, // 28: tollgate.node.v1.AccountRow.slot_edits:type_name -> tollgate.node.v1.LimitEdits
+	19, // 29: tollgate.node.v1.LedgerRow.head:type_name -> tollgate.node.v1.LedgerHead
+	13, // 30: tollgate.node.v1.LedgerRow.roster:type_name -> tollgate.node.v1.RosterRow
+	16, // 31: tollgate.node.v1.LedgerRow.account:type_name -> tollgate.node.v1.AccountRow
+	20, // 32: tollgate.node.v1.LedgerRow.keeper:type_name -> tollgate.node.v1.KeeperRow
+	6,  // 33: tollgate.node.v1.LedgerRow.deposit:type_name -> tollgate.node.v1.Deposit
+	34, // 34: tollgate.node.v1.LedgerRow.region:type_name -> tollgate.node.v1.RegionRow
+	35, // 35: tollgate.node.v1.LedgerRow.long_terms:type_name -> tollgate.node.v1.LongTermsRow
+	36, // 36: tollgate.node.v1.LedgerRow.share:type_name -> tollgate.node.v1.ShareRow
+	9,  // 37: tollgate.node.v1.LedgerRow.depositor:type_name -> tollgate.node.v1.DepositorRow
+	11, // 38: tollgate.node.v1.LedgerHead.epoch:type_name -> tollgate.node.v1.EpochRow
+	12, // 39: tollgate.node.v1.KeeperRow.gates:type_name -> tollgate.node.v1.GateRow
+	23, // 40: tollgate.node.v1.QuotaBatch.hello:type_name -> tollgate.node.v1.Hello
+	24, // 41: tollgate.node.v1.QuotaBatch.frames:type_name -> tollgate.node.v1.Frame
+	0,  // 42: tollgate.node.v1.QuotaBatch.command:type_name -> tollgate.node.v1.QuotaCommand
+	27, // 43: tollgate.node.v1.QuotaBatch.surveys:type_name -> tollgate.node.v1.Survey
+	22, // 44: tollgate.node.v1.QuotaBatch.tally:type_name -> tollgate.node.v1.Tally
+	37, // 45: tollgate.node.v1.QuotaBatch.request:type_name -> tollgate.node.v1.MarkRequest
+	38, // 46: tollgate.node.v1.QuotaBatch.reply:type_name -> tollgate.node.v1.MarkReply
+	26, // 47: tollgate.node.v1.Loans.loans:type_name -> tollgate.node.v1.Loan
+	28, // 48: tollgate.node.v1.Survey.lines:type_name -> tollgate.node.v1.SurveyLine
+	39, // 49: tollgate.node.v1.Survey.shadows:type_name -> tollgate.v1.ShadowRulesRequest
+	40, // 50: tollgate.node.v1.Survey.shadow_rules:type_name -> tollgate.v1.ShadowRule
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_quota_proto_init() }
@@ -2772,7 +3076,7 @@ func file_tollgate_node_v1_quota_proto_init() {
 	}
 	file_tollgate_node_v1_long_proto_init()
 	file_tollgate_node_v1_plan_proto_init()
-	file_tollgate_node_v1_quota_proto_msgTypes[15].OneofWrappers = []any{
+	file_tollgate_node_v1_quota_proto_msgTypes[18].OneofWrappers = []any{
 		(*LedgerRow_Head)(nil),
 		(*LedgerRow_Roster)(nil),
 		(*LedgerRow_Account)(nil),
@@ -2781,6 +3085,7 @@ func file_tollgate_node_v1_quota_proto_init() {
 		(*LedgerRow_Region)(nil),
 		(*LedgerRow_LongTerms)(nil),
 		(*LedgerRow_Share)(nil),
+		(*LedgerRow_Depositor)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2788,7 +3093,7 @@ func file_tollgate_node_v1_quota_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_quota_proto_rawDesc), len(file_tollgate_node_v1_quota_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

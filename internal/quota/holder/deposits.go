@@ -1,0 +1,125 @@
+package holder
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/sys/clock"
+)
+
+// In format 8 a deposit has a serial, and the log takes each once (ledger/depositor.go). So the gate sends it until it hears that it has been taken.
+
+const (
+	// redepositEvery is how long the log may take none of the gate's deposits, before some are sent again.
+	redepositEvery = time.Second
+	// redepositAtOnce is well within what a keeper queues.
+	redepositAtOnce = 64
+)
+
+// deposits is what a gate owes the log. Unlike mail, it is kept when an epoch begins, since some of it may be inherited before the first.
+type deposits struct {
+	untaken     []*nodev1.Deposit // never edited
+	serial      uint64            // of the last that this gate has made
+	redepositAt time.Duration     // zero if untaken is empty
+	// mayBeSentUnits is set if the hand-over met an account whose frames are kept. closed is set by Close.
+	mayBeSentUnits, closed bool
+}
+
+// deposit sends some hand-overs to the log, if there are any.
+func (h *Holder) deposit(e *encoder) {
+	if len(e.bytes) > 0 {
+		h.makeDeposit(&nodev1.Deposit{Messages: e.bytes})
+	}
+}
+
+func (h *Holder) makeDeposit(d *nodev1.Deposit) {
+	d.Epoch = h.table.Deal().Epoch
+	d.Region, _, _ = strings.Cut(h.me.Name, "/")
+	if !h.table.Deal().InFormat7() {
+		h.serial++
+		d.Serial, d.Gate, d.GateNumber = h.serial, h.me.Incarnation, h.me.Number
+		if h.untaken = append(h.untaken, d); h.redepositAt == 0 {
+			h.redepositAt = h.now.Mono + redepositEvery
+		}
+	}
+	c := h.logCommand()
+	c.Deposits = append(c.Deposits, d)
+}
+
+// depositKept leaves to the log all the frames that are kept for a gate.
+func (h *Holder) depositKept(out *outbox) {
+	for _, k := range out.kept {
+		f := &nodev1.Frame{From: k.from, Sequence: k.sequence, OldestKept: out.kept[0].sequence}
+		h.makeDeposit(&nodev1.Deposit{Messages: k.bytes, Receiver: out.gate.Incarnation, Frame: f})
+	}
+	h.forgetKept(out, func(*keptFrame) bool { return true })
+}
+
+// Close is the last step of a stop. The gate admits no more kept frames, and deposits its receipts and the frames that it
+// still keeps. Call it after HandOver and a Flush, once those have had time to be acknowledged.
+func (h *Holder) Close(now clock.Instant) {
+	h.now = now
+	if h.me == nil || h.closed || !h.mayBeSentUnits || h.table.Deal().InFormat7() {
+		return
+	}
+	h.closed = true
+	for _, number := range slices.Sorted(maps.Keys(h.outboxes)) {
+		h.depositKept(h.outboxes[number])
+	}
+	receipts := new(nodev1.Receipts)
+	for _, from := range slices.Sorted(maps.Keys(h.inboxes)) {
+		if in := h.inboxes[from]; in.oldestKept != 0 {
+			receipts.Senders = append(receipts.Senders, &nodev1.FrameReceipt{From: from, OldestKept: in.oldestKept, Admitted: slices.Clone(in.kept)})
+		}
+	}
+	h.makeDeposit(&nodev1.Deposit{Receipts: receipts})
+}
+
+// Untaken returns the deposits that the log is not known to have taken. A gate that stops leaves them for its next incarnation.
+func (h *Holder) Untaken() []*nodev1.Deposit { return slices.Clone(h.untaken) }
+
+// Inherit has the gate send the deposits that an earlier incarnation has left.
+func (h *Holder) Inherit(left []*nodev1.Deposit, now clock.Instant) {
+	for _, d := range left {
+		if d.Serial != 0 {
+			h.untaken, h.redepositAt = append(h.untaken, d), now.Mono
+		}
+	}
+}
+
+// forgetTaken forgets the deposits that the log has taken.
+func (h *Holder) forgetTaken(taken []*nodev1.Deposit) {
+	for _, t := range taken {
+		if i := slices.IndexFunc(h.untaken, func(d *nodev1.Deposit) bool { return d.Gate == t.Gate && d.Serial == t.Serial }); i >= 0 {
+			h.untaken, h.redepositAt = slices.Delete(h.untaken, i, i+1), h.now.Mono+redepositEvery
+		}
+	}
+}
+
+func (h *Holder) redeposit() {
+	if h.redepositAt == 0 || h.now.Mono < h.redepositAt {
+		return
+	}
+	if deal := h.table.Deal(); deal.Epoch != 0 {
+		h.untaken = slices.DeleteFunc(h.untaken, func(d *nodev1.Deposit) bool { return d.Epoch != deal.Epoch })
+		if len(h.untaken) > 0 && !deal.InFormat7() {
+			c := h.logCommand()
+			c.Deposits = append(c.Deposits, h.untaken[:min(len(h.untaken), redepositAtOnce)]...)
+		}
+	}
+	if h.redepositAt = 0; len(h.untaken) > 0 {
+		h.redepositAt = h.now.Mono + redepositEvery
+	}
+}
+
+// takeDelivery takes a deposit that the log has given this gate.
+func (h *Holder) takeDelivery(d *nodev1.Deposit) {
+	if f := d.Frame; f == nil {
+		h.receive(nil, d.Messages, maxDepositMessages)
+	} else {
+		h.Receive(&nodev1.Frame{From: f.From, Epoch: f.Epoch, Sequence: f.Sequence, OldestKept: f.OldestKept, Messages: d.Messages}, h.now)
+	}
+}
