@@ -75,7 +75,7 @@ func (t *Table) open(a *account, b *balance) {
 	if a.hasAwards {
 		held := a.awardOf(b.number)
 		due += a.awarded(deal, w, held)
-		inSeats, known := deal.InSeats(&a.terms, w, held.seats)
+		inSeats, known := deal.InSeats(&a.terms, w, t.seatsOf(a, b.number))
 		due, final = due+inSeats, final && known
 		if held.places != 0 {
 			parts, sealed := deal.Parts(&a.terms, w, held.places)

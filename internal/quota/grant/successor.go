@@ -30,7 +30,7 @@ func (t *Table) Resign(id uint32, w ledger.Window) (h Handoff) {
 		if deal == nil || !b.opened || b.number <= a.resigned || a.period <= ledger.ShortPeriod {
 			return
 		}
-		// If the places of others cannot be joined to its own, they go as seats, or are dropped.
+		// If the places of others cannot be joined to its own, they go as seats.
 		places, joined := deal.Place(&a.terms, w, t.incarnation).Join(a.awardOf(b.number).places)
 		issued, final := deal.Parts(&a.terms, w, places)
 		if !final {
@@ -39,7 +39,7 @@ func (t *Table) Resign(id uint32, w ledger.Window) (h Handoff) {
 		debt := max(-b.units, 0)
 		if !deal.InFormat7() {
 			held := a.awardOf(b.number)
-			h.Seats = deal.Seats(&a.terms, w, t.incarnation).With(held.seats)
+			h.Seats = deal.Seats(&a.terms, w, t.incarnation).With(t.seatsOf(a, b.number))
 			if !joined {
 				others, _ := deal.AsSeats(&a.terms, w, held.places)
 				h.Seats = h.Seats.With(others)
@@ -79,11 +79,11 @@ func (t *Table) Succeed(id uint32, w ledger.Window, h Handoff) {
 	if places, ok := held.places.Join(h.Places); ok && !h.Places.Empty() {
 		held.places = places
 	} else if seats, ok := t.asSeats(a, w, h.Places); ok {
-		held.seats = held.seats.With(seats)
+		h.Seats = h.Seats.With(seats)
 	} else {
 		h.Issued = h.Unplaced
 	}
-	held.seats = held.seats.With(h.Seats)
+	t.addSeats(a, held, h.Seats)
 	held.units = min(held.units+h.Drawn, mostUnits)
 	b.issued = min(b.issued+h.Issued, 4*mostUnits)
 	b.opened = false
@@ -94,4 +94,36 @@ func (t *Table) asSeats(a *account, w ledger.Window, places ledger.Places) (s le
 		return deal.AsSeats(&a.terms, w, places)
 	}
 	return s, false
+}
+
+// farSeats has an entry beside each of an account's awards.
+type farSeats [keptAwards]struct {
+	number uint32 // of the window
+	seats  string
+}
+
+// seatsOf returns the seats that the gate has taken over in a window.
+func (t *Table) seatsOf(a *account, number uint32) ledger.Seats {
+	s := ledger.Seats{Near: a.awardOf(number).seats}
+	if a.hasFarSeats && a.awards[number%keptAwards].number == number {
+		all, _ := t.farSeats.Load(a)
+		if far := all.(*farSeats)[number%keptAwards]; far.number == number {
+			s.Far = far.seats
+		}
+	}
+	return s
+}
+
+func (t *Table) addSeats(a *account, held *award, more ledger.Seats) {
+	s := t.seatsOf(a, held.number).With(more)
+	if held.seats = s.Near; s.Far == "" {
+		return
+	}
+	if !a.hasFarSeats {
+		a.hasFarSeats = true
+		t.farSeats.Store(a, new(farSeats))
+	}
+	all, _ := t.farSeats.Load(a)
+	far := &all.(*farSeats)[held.number%keptAwards]
+	far.number, far.seats = held.number, s.Far
 }

@@ -53,6 +53,9 @@ type Table struct {
 
 	_ [64]byte // keeps the rest, which is often written, off the cache line that every charge reads
 
+	// farSeats has the seats that an award has no room for, as a farSeats by *account. An entry is guarded by the account's lock.
+	farSeats sync.Map
+
 	followers   ledger.Followers // only the holder uses it
 	throttle    time.Duration    // see SetThrottle; only the holder uses it
 	short, long attentionList    // the accounts that wait for the holder, and for the spender
@@ -103,7 +106,7 @@ type account struct {
 	hasAwards    bool   // it has at some time had an award, so open must read awards
 	isBucket     bool
 	throttled    bool // until quietUntil, not even a low balance queues it
-	_            [1]byte
+	hasFarSeats  bool // its entry in Table.farSeats is of use
 
 	// A window's balance and award are at its number, modulo the array's length. A later window
 	// takes the place of an earlier one, and never the other way round.
@@ -144,7 +147,7 @@ type balance struct {
 type award struct {
 	number uint32        // of the window
 	places ledger.Places // of the stopped gates whose openings it has taken over
-	seats  ledger.Seats  // likewise, of those that had joined during the window
+	seats  [3]int64      // likewise, of those that had joined during the window; see seatsOf
 	units  int64         // the sum of its draws from the reserve
 	// withheld is units that were taken out of the balance when the limit was lowered from withheldUnder (lowering.go).
 	withheld, withheldUnder int64
@@ -313,7 +316,7 @@ func (a *account) dropBalances() {
 	a.balances = [keptWindows]balance{}
 	a.awards = [keptAwards]award{}
 	a.corrections = [2]correction{}
-	a.resigned = 0
+	a.resigned, a.hasFarSeats = 0, false
 	a.usualFrom = 0
 	a.bucket = bucket{}
 }

@@ -127,6 +127,7 @@ const (
 	limitField
 	withheldField
 	withheldUnderField
+	farSeatsField // is a length, and so many bytes follow the fields
 
 	fieldCount
 )
@@ -166,13 +167,14 @@ func (m *message) fields() [fieldCount]int64 {
 		freshField:         int64(d.Fresh),
 		freshForField:      pack(d.FreshFor, fine),
 		roomField:          m.room,
-		firstSeatsField:    m.seats[0],
-		secondSeatsField:   m.seats[1],
-		thirdSeatsField:    m.seats[2],
+		firstSeatsField:    m.seats.Near[0],
+		secondSeatsField:   m.seats.Near[1],
+		thirdSeatsField:    m.seats.Near[2],
 		stampField:         int64(m.stamp),
 		limitField:         m.limit,
 		withheldField:      m.withheld,
 		withheldUnderField: m.withheldUnder,
+		farSeatsField:      int64(len(m.seats.Far)),
 	}
 }
 
@@ -182,7 +184,7 @@ func (m *message) setFields(f *[fieldCount]int64) {
 	m.has, m.spent = f[hasField], f[spentField]
 	m.want, m.stamp = f[wantField], ledger.Stamp(f[stampField])
 	m.limit, m.withheld, m.withheldUnder = f[limitField], f[withheldField], f[withheldUnderField]
-	m.seats = ledger.Seats{f[firstSeatsField], f[secondSeatsField], f[thirdSeatsField]}
+	m.seats.Near = [...]int64{f[firstSeatsField], f[secondSeatsField], f[thirdSeatsField]}
 	m.demand = tuning.Demand{
 		Steady:      unpack(f[steadyField], fine),
 		Mid:         unpack(f[midField], coarse),
@@ -221,6 +223,7 @@ func (e *encoder) add(m *message) {
 			e.bytes = binary.AppendUvarint(e.bytes, uint64(min(field, maxField)))
 		}
 	}
+	e.bytes = append(e.bytes, m.seats.Far...)
 }
 
 // decode yields the messages of a run, up to the first that is damaged. Each is good until the next.
@@ -250,6 +253,11 @@ func decode(run []byte) iter.Seq[*message] {
 			seconds := base + (int64(zigzag>>1) ^ -int64(zigzag&1))
 			m = message{kind: kind(head % (1 << kindBits)), account: uint32(account), end: ledger.Time(seconds) * 1000}
 			m.setFields(&fields)
+			if size := fields[farSeatsField]; size > int64(min(len(rest), ledger.MaxFarSeats)) {
+				return
+			} else if size > 0 {
+				m.seats.Far, rest = string(rest[:size]), rest[size:]
+			}
 			if damaged || m.kind >= kinds || account > math.MaxUint32 || !yield(&m) {
 				return
 			}

@@ -1,9 +1,11 @@
 package ledger
 
+import "slices"
+
 // Places names some gates of one region, by their places in the roster that deals a window. A gate that stops passes
 // its place to a successor, so that an edit of the limit still reaches its part of the window.
 //
-// The low bits are the region, and each of the others is a place. So a gate past the first 28 of its region has none.
+// The low bits are the region, and each of the others is a place. So a gate past the first 28 of its region has none, and goes as a seat.
 type Places uint32
 
 const regionBits = 4
@@ -55,30 +57,84 @@ func (d *Deal) Parts(a *Account, w Window, places Places) (units int64, final bo
 }
 
 // Seats is like Places, for the parts that gates have of a window's reserve because they joined after it was dealt. It has a
-// bit for the part of each region that may have returned, and then one for each of the first newcomers. Each word fits in a message.
+// bit for the part of each region that may have returned, and then one for each newcomer.
 //
-// Places can name only one region, and a gate may be left the deposits of several. So the last word has a bit for each of the roster's first gates.
-type Seats [3]int64
+// Places can name only the first gates of one region, and a gate may be left the deposits of several. So Seats has a bit for each gate of the roster too.
+type Seats struct {
+	// Near has the first 100 seats in two words, and the roster's first 50 gates in the third. Each word fits in a message.
+	Near [3]int64
+	// Far has the bits of the rest, a seat's and a gate's by turns. It is empty in most clusters.
+	Far string
+}
 
 const (
 	seatsInWord = 50
 	placesWord  = 2
+	// MaxFarSeats is the greatest length of Seats.Far.
+	MaxFarSeats = 2 * MaxGates / 8
 )
+
+func (s *Seats) addFar(bit uint32) {
+	far := make([]byte, max(len(s.Far), int(bit/8)+1))
+	copy(far, s.Far)
+	far[bit/8] |= 1 << (bit % 8)
+	s.Far = string(far)
+}
+
+func (s Seats) hasFar(bit uint32) bool {
+	return int(bit/8) < len(s.Far) && s.Far[bit/8]>>(bit%8)&1 != 0
+}
 
 func (s *Seats) add(bit uint32) {
 	if word := bit / seatsInWord; word < placesWord {
-		s[word] |= 1 << (bit % seatsInWord)
+		s.Near[word] |= 1 << (bit % seatsInWord)
+	} else {
+		s.addFar(2 * (bit - placesWord*seatsInWord))
 	}
 }
 
-func (s Seats) has(bit uint32) bool { return s[bit/seatsInWord]>>(bit%seatsInWord)&1 != 0 }
+func (s Seats) has(bit uint32) bool {
+	if word := bit / seatsInWord; word < placesWord {
+		return s.Near[word]>>(bit%seatsInWord)&1 != 0
+	}
+	return s.hasFar(2 * (bit - placesWord*seatsInWord))
+}
+
+// addGate adds the gate at an index of the roster.
+func (s *Seats) addGate(i int) {
+	if i < seatsInWord {
+		s.Near[placesWord] |= 1 << i
+	} else {
+		s.addFar(2*uint32(i-seatsInWord) + 1)
+	}
+}
+
+func (s Seats) hasGate(i int) bool {
+	if i < seatsInWord {
+		return s.Near[placesWord]>>i&1 != 0
+	}
+	return s.hasFar(2*uint32(i-seatsInWord) + 1)
+}
 
 // With returns both sets together.
 func (s Seats) With(other Seats) Seats {
-	return Seats{s[0] | other[0], s[1] | other[1], s[2] | other[2]}
+	for i := range s.Near {
+		s.Near[i] |= other.Near[i]
+	}
+	if s.Far == "" || other.Far == "" {
+		s.Far += other.Far
+		return s
+	}
+	far := make([]byte, max(len(s.Far), len(other.Far)))
+	copy(far, s.Far)
+	for i := range len(other.Far) {
+		far[i] |= other.Far[i]
+	}
+	s.Far = string(far)
+	return s
 }
 
-// AsSeats names some places in the way that can go with those of any other region. It fails if any is too far down the roster.
+// AsSeats names some places in the way that can go with those of any other region.
 // The window must be within the gate's horizon, or it might go by another roster than the gate that had the places.
 func (d *Deal) AsSeats(a *Account, w Window, places Places) (s Seats, ok bool) {
 	rosters, standings := d.candidates(a, w)
@@ -86,13 +142,9 @@ func (d *Deal) AsSeats(a *Account, w Window, places Places) (s Seats, ok bool) {
 		return s, false
 	}
 	for i, g := range rosters[0].Gates {
-		if g.Region != places.region() || (places & placeOf(g)).Empty() {
-			continue
+		if g.Region == places.region() && !(places & placeOf(g)).Empty() {
+			s.addGate(i)
 		}
-		if i >= seatsInWord {
-			return Seats{}, false
-		}
-		s[placesWord] |= 1 << i
 	}
 	return s, true
 }
@@ -101,10 +153,16 @@ func (d *Deal) AsSeats(a *Account, w Window, places Places) (s Seats, ok bool) {
 func (d *Deal) Seats(a *Account, w Window, incarnation uint64) (s Seats) {
 	rosters, _ := d.candidates(a, w)
 	g := d.Known(incarnation)
-	if len(rosters) != 1 || g == nil || rosters[0].Find(incarnation) != nil {
+	if len(rosters) != 1 || g == nil {
 		return s
 	}
-	if r := rosters[0]; g.Number > r.LastGate {
+	if listed := rosters[0].Find(incarnation); listed != nil {
+		if placeOf(listed) == 0 {
+			s.addGate(slices.Index(rosters[0].Gates, listed))
+		}
+		return s
+	}
+	if r := rosters[0]; g.Number > r.LastGate && g.Number-r.LastGate <= maxNewcomers {
 		s.add(MaxRegions + g.Number - r.LastGate - 1)
 	}
 	for _, absent := range rosters[0].absences {
@@ -121,19 +179,20 @@ func (d *Deal) InSeats(a *Account, w Window, s Seats) (units int64, final bool) 
 		return 0, true
 	}
 	rosters, standings := d.candidates(a, w)
-	if len(rosters) != 1 || s[placesWord] != 0 && len(standings) != 1 {
+	mayHaveGates := s.Near[placesWord] != 0 || s.Far != ""
+	if len(rosters) != 1 || mayHaveGates && len(standings) != 1 {
 		return 0, false
 	}
 	r, dealing, final := rosters[0], a.dealing(w), true
-	if s[placesWord] != 0 {
+	if mayHaveGates {
 		shares := r.Shares(dealing, standings[0])
-		for i, g := range r.Gates[:min(len(r.Gates), seatsInWord)] {
-			if s[placesWord]>>i&1 != 0 {
+		for i, g := range r.Gates {
+			if s.hasGate(i) {
 				units += r.Part(a, standings[0], g, shares[g.Region])
 			}
 		}
 	}
-	for bit := uint32(MaxRegions); bit < placesWord*seatsInWord; bit++ {
+	for bit := uint32(MaxRegions); bit < MaxRegions+maxNewcomers; bit++ {
 		if number := r.LastGate + 1 + bit - MaxRegions; s.has(bit) && number <= d.Latest().LastGate {
 			units += r.seat(dealing, w, number)
 		} else if s.has(bit) {

@@ -415,6 +415,16 @@ func (a *adversary) abandon() {
 	}
 }
 
+// crowd starts so many gates that the later ones have no place, and their seats are far ones. They are dealt the next windows.
+func (a *adversary) crowd() {
+	for len(a.gates) < 56 {
+		a.start(fmt.Sprintf("r%d/gate-%d", a.IntN(4)/3, len(a.gates)))
+	}
+	a.settle()
+	a.pass(one(a, []time.Duration{0, time.Minute}))
+	a.settle()
+}
+
 // raiseFormat takes effect with the next entry. One time in two it comes in the middle of edits, and of a gate's silence.
 func (a *adversary) raiseFormat() {
 	if a.inFormat7 && a.IntN(2) == 0 {

@@ -44,7 +44,7 @@ var rules = []rule{
 	{"a gate gives up the draws that it passes on", "grant/lowering.go", "held.units = 0", ""},
 	{"a gate in debt keeps its draws", "grant/lowering.go", "if t.open(a, b); b.units < 0 {", "if t.open(a, b); false {"},
 	{"and of the seats", "grant/successor.go", "inSeats+a.awarded", "0*inSeats+a.awarded"},
-	{"and of places that it takes as seats", "grant/successor.go", "held.seats = held.seats.With(seats)", "held.seats, h.Issued = held.seats.With(seats), h.Unplaced"},
+	{"and of places that it takes as seats", "grant/successor.go", "h.Seats = h.Seats.With(seats)", "h.Seats, h.Issued = h.Seats.With(seats), h.Unplaced"},
 	{"a pin is as high as any earlier limit", "ledger/edits.go", "return e.ceiling\n", "return 0\n"},
 	{"a kept frame is received once", "holder/resend.go", "if found || sequence < in.oldestKept {", "if false && found {"},
 	{"a surplus pays for the whole bucket's refill", "grant/bucket.go", "level-a.terms.Limit", "level"},
@@ -124,6 +124,18 @@ func TestCountOverspentHistoriesOfRegionsThatStop(t *testing.T) {
 
 func TestCountOverspentHistoriesOfStopsDuringCuts(t *testing.T) {
 	countOverspent(t, movesInHistory/16, (*adversary).desert, (*adversary).desert, (*adversary).desert, (*adversary).seesaw)
+}
+
+// These histories are slow, so there are a tenth as many.
+func TestCountOverspentHistoriesOfManyGates(t *testing.T) {
+	for scene := range uint64(*histories / 10) {
+		a := &adversary{Rand: rand.New(rand.NewPCG(scene, 2)), cluster: newCluster(t, "r0/gate", "r2/gate"), names: []int{perMinute}}
+		a.edit()
+		a.crowd()
+		for range 6 {
+			one(a, []func(){a.deploy, a.deploy, a.abandon, a.seesaw, a.replace})()
+		}
+	}
 }
 
 func TestCountOverspentHistoriesOfAnUpgrade(t *testing.T) {
