@@ -17,7 +17,6 @@ import (
 	"github.com/tollgate/tollgate/internal/sys/atomicfile"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/wire/link"
-	"github.com/tollgate/tollgate/internal/wire/pki"
 )
 
 const (
@@ -233,5 +232,3 @@ func (a *Archive) serveDrafts(_ context.Context, conn *link.Conn) {
 		}
 	}
 }
-
-func regionOf(m *nodev1.Member) string { return pki.Region(m.Name) }
