@@ -46,6 +46,7 @@ func TestGatesDropAPastThatTheKeepersHaveLost(t *testing.T) {
 	for _, g := range w.Gates() {
 		w.want(w.decide(g, as(stolen).at(version)), "key_revoked")
 		w.want(w.decide(g, as(lostKey)), "key_unknown")
+		w.want(w.decide(g, as(newcomersKey).at(reached)), "version_lost")
 		if a := w.decide(g, as(newcomersKey)); a.status != http.StatusForbidden {
 			t.Errorf("%s answered the key of a tenant that allows nothing with %v", g.Name, a)
 		}

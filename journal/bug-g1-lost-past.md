@@ -29,10 +29,35 @@ It also kept a waiting proof in the message that its lane reads the next one int
 **The cost.** Format 8 has a new row of up to 20 KB, which is also in each snapshot, and proofs and asks grow by 10 bytes. Until `upgrade finish` there are no chapters, and gates must still be stopped before a vouch.
 A gate that starts afresh answers `stale` for some seconds, closes its listeners for a moment, and forfeits its units as in a crash. So does one that has missed 1,024 chapters.
 
-**What stays.** The lost changes are lost, and their versions are used again. So is what the lost entries said was drawn from a reserve, which can be dealt a second time in the windows that were open.
-A client's token from the lost past gets `version_ahead` until the new log makes a version as high, and is then honoured though its change is gone.
-Both are **open**, and `TestAVersionThatARollbackLostIsKnownToBeLost` and `TestAReserveIsNotDealtAgainAfterARollback` are expected to fail.
-After a rollback no keeper knows that anything was lost, so they have no cure there. A vouch could begin a new history, as a restore does. We did not build that, and it would forfeit every open window even when nothing was lost.
+## Lost versions, and what they drew
+
+At first the lost versions were used again, so a token from them was honoured once the new log was as long. What they had drawn from a reserve could be dealt again too.
+
+**Versions: fixed, from format 8** (`replica/skip.go`). Entries are lost only when most voters restart, and a leader knows when it has been elected by such a recovery. Its first entry makes versions skip to a number that goes by the time,
+as a restore does. The chapter that it begins names the skipped range, and gates answer `version_lost` to a token in it. This needs no knowledge of a loss, since after an ordinary power cut nobody holds such a token.
+
+**Units: fixed if most disks are known to be lost.** When a vouch lets empty voters copy a minority of disks, the same entry begins a new era, which closes every open window as a restore does.
+The survivors cannot show that they have every entry: voters that died at once look just like voters that were cut off from them, went on, and died later. A vouch that only excuses absent voters closes nothing.
+
+**Units: open after a rollback.** `TestAReserveIsNotDealtAgainAfterARollback` is expected to fail. Take one cluster that is stopped for an hour, and another that runs for that hour, has its gates killed, and is rolled back.
+Every node then holds and hears the same in both. In the first, the reserve must be dealt, since stopped keepers may cost a long window nothing. In the second it must not be. So no rule can be right in both.
+A gate that survives does know, and it forfeits its own units, with its region's share of long windows. We do not let its word close every window, since a stolen gate key could then do so after any power cut, and the reserve may be dealt before it is heard.
+
+**Two narrow cases stay.** A skipped range is forgotten after 1,024 chapters. And if the old disks hold entries that were never committed, and that the lost past replaced, those few indexes come before the skip.
+
+**Tests.** `skip_test.go` in `replica`, `TestAVersionThatARollbackLostIsKnownToBeLost`, `TestAReserveIsNotDealtAgainAfterAVouchForADiskThatIsBehind`, `TestARunningGateRefusesTheVersionsThatARecoverySkipped` and `TestACopyKeepsTheVersionsThatARecoverySkipped`.
+
+**The cost.** After the first restart of most voters, versions have 16 digits. After a vouch for a minority of disks, limited tenants get 429 until their windows end or an operator reopens them, even if nothing was lost.
+Format 8 has new fields in the position, in a leader's first entry and in a chapter, and reports have one that older keepers ignore.
+
+## A stranded keeper called itself current
+
+**Fixed.** A keeper that had kept the lost past gave no proofs, but `status` called it `current`, and it could be promoted. One that returned when the others' log was longer than its own never found out.
+It now also compares the leader's appends with what it has committed. Once it knows, it counts as waiting, says what to do, and gives nobody its entries.
+Its answer to an append could also tell the leader of an index beyond the leader's log, and a heartbeat then made it panic after its disk had been emptied. A leader now ignores such an answer.
+`TestAStandbyWithEntriesThatTheOthersHaveLostIsNotCurrent` shows all three. No format changes.
+
+## Other checks
 
 **A second reader** tried, on real processes, two rollbacks to one snapshot with gates paused, killed and stopped in each lost past, and a vouch for survivors that had been cut off, with a standby left in the lost past.
-No gate allowed a revoked key or kept a lost one. Nor did any start afresh when all keepers restarted, or when the leader was wiped. `tollgate status` still calls such a standby `current`, though its lag and the age of its proof grow.
+No gate allowed a revoked key or kept a lost one. Nor did any start afresh when all keepers restarted, or when the leader was wiped.

@@ -1,8 +1,23 @@
-# L11 is open: two of 20,000 fresh seeds fail
+# L11: a change took over 10 s to be saved after two bad leaders
 
-**Open, with no fix tried yet.** At ebda0c7 we played the seeds from 8,100,000 to 8,119,999. Two failed, and neither overspent a window or lost a change. L11 is an expected failure in `lab/sim/open_test.go`.
+**Fixed.** A fetched answer no longer ends a campaign, and the second bad leader and both elections take less time.
 
-**L11: a change took over 10 s to be saved** (`lame-minority`, seed 8110845). The leader was deposed after 3 s, and the other faulty voter was elected and deposed in turn.
-The next election took 2.4 s and three terms. A healthy keeper then led, 9.3 s after the change was sent, which left too little time. [The fix for slow leaders](bug-l9-slow-leader.md) has little room when there are two.
+**How it showed.** In one of 20,000 simulated runs (`lame-minority`, seed 8110845, at ebda0c7), two faulty voters led one after the other. The next election took 2.4 s and three terms.
+With two bad leaders in every run, on the longest links, 42 runs of 3,000 took over 10 s, and the worst 11 s.
 
-**W17** (`long-window`, seed 8110858) is [fixed](bug-w17-witness-without-marks.md).
+**The cause.** A deposed leader often has the highest commit index, so the others fetch from it. Fetched entries go into Raft as a leader's append, which turns a candidate into a follower.
+Each such answer cost a second. And with no such accident the two trials, the two elections and the commit already took about 8.7 s.
+
+**The fix.**
+
+- A candidate puts off fetched entries that its log may hold already, for 0.8 s at most, unless a peer hears a leader (`replica/fetch.go`).
+- After a deposition the first turn comes in 0.3 s, and not 0.6 s.
+- The second leader's patience is 1.5 s and two round trips, and not 2 s. The first and the third keep theirs.
+
+Such runs now mostly take 7 to 8 s. The worst of 1,500 took 9.0 s, with a second leader that still served one healthy voter.
+
+**Tests.** `TestEntriesThatArriveLateDoNotEndACampaign` and `TestTwoBadLeadersInARowLeaveTimeToSpare`, which allows 9 s.
+
+**The cost.** A sound leader that follows a deposed one, and is slow in its first seconds, is deposed half a second sooner. A candidate's proofs can be 0.8 s late. No format changes.
+
+W17, which the same run of seeds found, has [its own page](bug-w17-witness-without-marks.md).

@@ -1,6 +1,6 @@
 # L3: a saved revocation was lost along with a demoted keeper's disk
 
-Fixed for one move of a vote, and open for several. A voter that gives up its vote no longer counts among those that must know of the move.
+Fixed for one move of a vote, and for several if the demoted keepers' disks are empty. It is open if those are rolled back. A voter that gives up its vote no longer counts among those that must know of the move.
 
 **How it showed.** A vote moved while two regions were away. Then two voters and the demoted keeper lost their disks. The five old voters recovered under the old list, without a revocation.
 
@@ -9,20 +9,24 @@ Fixed for one move of a vote, and open for several. A voter that gives up its vo
 **Fix.** It ends only when a majority of the old voters, all of which stay, has it committed on disk (`considerReconfiguring`). So votes move one region at a time.
 A move that could not end does not begin, or it would hold up the replacement of the dead voters that it waits for. In a cluster of one or two regions, all that stay must know.
 
-**What is still open.** Two votes move while a third voter is away. Then the other two old voters are rolled back, both demoted keepers are emptied and started, and both new voters are down.
-The five old voters recover without what followed. If a new voter is up and in their configs, they now catch up from it instead (see [L6](bug-l6-old-disk.md)).
+**Several moves.** Two votes move while a third voter is away. Then the other two old voters are rolled back, both demoted keepers are emptied and started, and both new voters are down.
+The five old voters recovered without what followed. If a new voter is up and in their configs, they now catch up from it instead (see [L6](bug-l6-old-disk.md)).
 To hold the second move until every voter knows of the first would bar replacing two dead regions. And it would not be enough: after three moves, all five old voters may have old disks
 within the promise, and nothing that they hold tells that from the true past. A demoted keeper that has been removed and stays stopped cannot take part in this.
 
 **What a second reader found.** The old voters also recovered past a new one that was up, if its first answer came a moment after theirs. A recovery now waits up to 2 s for the standbys on its disk and the keepers in its config.
 
-**Why the rest stays open.** It needs lost disks in at least four regions, and also that no new voter is heard. A recovery hears one old voter in every region, and three regions knew of the first move,
+**Asking when it cannot be known.** We first argued that no rule could help, and that was too strong: empty disks can be seen. If two voters are empty, and another keeper of each one's region is silent, those may have taken their votes.
+The others now withhold their state and do not recover, until one of those keepers is heard or an operator vouches (`possibleSuccessors` in `replica/empty.go`).
+
+**Why the rest stays open.** `TestOldVotersThatAllHaveOldDisksDoNotRecoverPastNewOnesThatAreDown` is expected to fail. It needs a demoted keeper's old disk, lost disks in at least four regions, and that no new voter is heard. A recovery hears one old voter in every region, and three regions knew of the first move,
 so the loss of a minority of regions' disks is always caught. With all new voters down and two others rolled back, at least four of the five present voters are at fault at once.
 If a new voter is up and no old voter's config lists it, it is not heard, so keep the configs current, as the runbook says.
 No rule for recovery can close this. Move three votes, roll all five old voters back, and stop the new ones: they then hold, and hear, exactly what they would after a power cut with three standbys dead,
 from which they must recover by themselves. A stricter rule for the second move would only put the case off to the third.
+Nor can the configs decide it. A silent keeper that they list and the disk does not may as well have been removed as added, and to wait for it would leave a cluster with stale configs down after every power cut.
 
 **Tests.** `members_test.go` in `replica`.
 
 **Cost.** A healthy region's vote does not move while two other regions are down. `member promote` then ends with `unknown`, and the vote moves when one returns or is replaced.
-If two regions fail in the second that a move takes, no other vote moves until one of them is back. After a restart of most voters, a standby that is down delays the recovery until 2 s after their start. No format or protocol changes. A leader of the older release still uses the old rule.
+If two regions fail in the second that a move takes, no other vote moves until one of them is back. After a restart of most voters, a standby that is down delays the recovery until 2 s after their start. If two voters are empty and the standbys of both are down as well, that recovery needs a vouch. No format or protocol changes. A leader of the older release still uses the old rule.

@@ -25,7 +25,7 @@ could save no revocation, or dealt nothing to a gate that started. A voter and i
 when the leader's lanes lost only large messages. So did letting a second slow voter campaign, which won slowly and had to be deposed too. After a deposition, such a voter is now passed over. Forgetting depositions after 5 s of one's own calm never saved an entry that took 10 s to upload.
 
 **Tests.** `watch_test.go` in `replica`; in `lab/sim`, `lame_test.go` and the plots `lame-minority` and `slow-everywhere`. Half the seeds of `lame-minority` failed before.
-Now a bad leader costs 3 to 5 s, and two in a row 7 to 10 s, which leaves little room. Earlier versions went over 10 s in about one seed of a thousand, each time with two faulty voters.
+Now a bad leader costs 3 to 5 s, and two in a row [7 to 9 s](bug-l11-w17-two-seeds.md). Earlier versions went over 10 s in about one seed of a thousand, each time with two faulty voters.
 Those seeds are kept, and pass, and so did 1,500 fresh ones after the last change.
 
 **What a second reader found.** The 10 s held against voters that flap, stutter, have disks of about a second, or go bad only once they lead, and starving every keeper deposed nobody.

@@ -10,8 +10,13 @@
 
 **Test.** `TestTwoRestoresOfOneBackupShareNoVersion`.
 
-**What stays.** With such a clock, the part that goes by the time wraps every 68 minutes, so a second restore may begin below the first. It then uses other versions, unless it falls on the same moment of that cycle.
-A token from the first gets `version_ahead` and not `version_lost`, and running gates say that they must be restarted. A restore has nothing but the backup and the clock to go by.
+**A clock that is behind.** The part that goes by the time wraps every 68 minutes, so a second restore could begin below the first. A token from the first then got `version_ahead`, and running gates had to be restarted.
+From format 8, the first leader of a restored cluster [skips versions](bug-g1-lost-past.md#lost-versions-and-what-they-drew) once more, by the majority's clock, if the restore is over a minute behind that. So the restoring machine's clock may be decades behind.
+`TestASecondRestoreGoesOnAboveTheFirstThoughItsMachinesClockIsBehind` shows that. Versions then go on from above the number that `restore` prints.
 
-That is **open**, and `TestASecondRestoreBeginsAboveTheFirstWhateverTheClock` is expected to fail. A second reader found that it also happens when the clock passes the backup's time between the two restores, since the margin then falls away.
-A margin that never wraps would put versions days ahead of the time, and the next restore of an older backup would then fall below those.
+**What stays open.** `TestASecondRestoreBeginsAboveTheFirstWhateverTheClock` is expected to fail. The margin can put a restore up to 137 minutes ahead of its backup's version. That is ahead of the true time if the backup's version was itself
+set by the time so lately, by a restore or a recovery. A clock that is ahead, at a restore or at a recovery, does the same. A later restore with a right clock may then fall below it.
+
+We tried a version that rises steadily with a slow clock, to meet the time's. It needs room between the backup's version and its time, and in just these cases that room is less than the margin.
+To keep the margin even when the clock looks right would put a restore of a recent backup above a later one of an older backup, with no wrong clock at all.
+And nothing can help a clock that was ahead: a restore has only the backup and the clocks, and neither tells of the earlier restore.

@@ -77,6 +77,7 @@ func (c *cli) vouch() *cobra.Command {
 		Long: `A keeper cannot tell that its own disk is old, so after a start it waits to hear from others.
 If too many are gone for good, vouch for each keeper that remains, and it stops waiting.
 If most have lost their disks, vouch for one that has not, and the others copy it.
+That closes every open window of quota, until you run "tollgate limit reopen --all".
 
 Vouching for a disk that was emptied or restored from a copy can lose saved changes,
 revocations among them. If the missing keepers can be started, start them instead.

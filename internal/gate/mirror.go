@@ -2,6 +2,7 @@ package gate
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -50,17 +51,17 @@ type mirror struct {
 
 // A view is what a check reads. It never changes, though its policy moves forward.
 type view struct {
-	policy *policy.Policy // closed, if the mirror holds none
-	meter  *usage.Meter   // counts by that policy's numbers of tenants
-	until  time.Duration  // the end of the lease
-	lost   []*nodev1.VersionRange
-	idKey  *refusal.Key // seals the ids of refusals; nil until there has been a policy
+	policy *policy.Policy         // closed, if the mirror holds none
+	meter  *usage.Meter           // counts by that policy's numbers of tenants
+	until  time.Duration          // the end of the lease
+	lost   []*nodev1.VersionRange // in rising order
+	idKey  *refusal.Key           // seals the ids of refusals; nil until there has been a policy
 }
 
-// hasLost reports whether a restore has lost the changes that a token may stand for.
+// hasLost reports whether a restore or a recovery has lost the changes that a token may stand for.
 func (v *view) hasLost(token uint64) bool {
-	for _, r := range v.lost {
-		if r.After < token && token < r.Before {
+	for i := len(v.lost) - 1; token != 0 && i >= 0 && token < v.lost[i].Before; i-- {
+		if v.lost[i].After < token {
 			return true
 		}
 	}
@@ -128,6 +129,9 @@ func (r *mirror) apply(m *nodev1.Feed, applyLedger func(u *nodev1.LedgerUpdate, 
 	if have := r.follow().After; index <= have {
 		return fmt.Errorf("sent entry %d to a gate that has %d", index, have)
 	}
+	if lost := m.Chapter.GetLost(); lost != nil {
+		r.lose(lost)
+	}
 	// Outside the lock: a large update must not hold up proofs for the version before it.
 	if m.Ledger != nil {
 		applyLedger(m.Ledger, u != nil)
@@ -149,6 +153,15 @@ func (r *mirror) apply(m *nodev1.Feed, applyLedger func(u *nodev1.LedgerUpdate, 
 	r.enterChapter(m.Chapter)
 	r.advance(max(r.applied, u.GetVersion()), index)
 	return nil
+}
+
+// lose has checks refuse some versions. It comes before the policy moves past them.
+func (r *mirror) lose(lost *nodev1.VersionRange) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	v := *r.view.Load()
+	v.lost = append(slices.Clip(v.lost), lost)
+	r.view.Store(&v)
 }
 
 // skipTo records that an entry's change to the ledger has been applied, though its policy could not be.

@@ -142,3 +142,19 @@ func TestTwoFeedsOfTwoPastsAreNotMixed(t *testing.T) {
 		b.wantDisowned(false)
 	})
 }
+
+func TestARunningGateRefusesTheVersionsThatARecoverySkipped(t *testing.T) {
+	inAChapter(t, "twice", func(b bench) {
+		past := shared
+		for i, lost := range []*nodev1.VersionRange{{After: 20, Before: 1000}, {After: 1000, Before: 2000}} {
+			past = past.With(&nodev1.Chapter{Id: 300 + uint64(i), After: lost.After, Lost: lost})
+			b.must(b.entry(lost.Before, past[len(past)-1]))
+		}
+		b.proveIn(past, 2000, 2000)
+		for token, want := range map[uint64]batch.Reason{
+			0: batch.Allowed, 20: batch.Allowed, 21: batch.VersionLost, 999: batch.VersionLost, 1000: batch.Allowed, 1001: batch.VersionLost, 2000: batch.Allowed,
+		} {
+			b.want(callWith(token, 0), want, 2000)
+		}
+	})
+}

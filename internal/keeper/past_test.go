@@ -1,13 +1,16 @@
 package keeper
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/wire/link"
 	"github.com/tollgate/tollgate/lab/knownbug"
 )
@@ -51,9 +54,6 @@ func TestAKeeperWhoseDiskWasRolledBackKnowsAGateOfTheLostPast(t *testing.T) {
 
 // A gate honours a token once it has that version or a later one, unless its snapshot lists the version as lost.
 func TestAVersionThatARollbackLostIsKnownToBeLost(t *testing.T) {
-	if knownbug.Shows(t, "G1", "a gate would honour the token") {
-		return
-	}
 	n := alone(t)
 	n.stop()
 	old := filepath.Join(t.TempDir(), "old")
@@ -119,6 +119,58 @@ func TestAReserveIsNotDealtAgainAfterARollback(t *testing.T) {
 	up(n)
 	gate, _ = joins(n, "a/gate", 3)
 	if units := drawAll(gate); units != 0 {
+		t.Errorf("%d units were dealt again", units)
+	}
+}
+
+func TestAReserveIsNotDealtAgainAfterAVouchForADiskThatIsBehind(t *testing.T) {
+	length := int64(3599) // in seconds, of a short window that will outlast the test
+	for length-time.Now().Unix()%length < 600 {
+		length--
+	}
+	end := (time.Now().Unix()/length + 1) * length * 1000
+	all := up(plan(t, "a/keeper", "b/keeper", "c/keeper")...)
+	behind, others := all[0], all[1:]
+	joins(behind, "a/gate", 1)
+	behind.apply(`{"putTenant":{"id":"t"}},{"putLimit":{"tenant":"t","name":"n","limit":100000,"windowSeconds":%d}}`, length)
+	behind.stop()
+
+	// drawAll asks for all of the reserve, and returns what the log gives within some time.
+	drawAll := func(n *node, name string, within time.Duration) int64 {
+		gate, _ := joins(n, name, 2)
+		feed := n.dial(name, link.Feed)
+		must(t, feed.Send(new(nodev1.Follow)))
+		nextLedgerUpdate(t, feed)
+		draws := []*nodev1.Draw{{Gate: 2, Account: 1, End: end, Units: 100000}}
+		must(t, gate.Send(&nodev1.QuotaBatch{Command: &nodev1.QuotaCommand{Draws: draws}}))
+		defer time.AfterFunc(within, func() { feed.Close() }).Stop()
+		for m := new(nodev1.Feed); feed.Recv(m) == nil; {
+			if awards := m.Ledger.GetAwards(); len(awards) > 0 {
+				return awards[0].Units
+			}
+		}
+		return 0
+	}
+	if drawAll(others[0], "b/gate", time.Minute) == 0 {
+		t.Fatal("the reserve gave nothing")
+	}
+	for _, n := range others {
+		n.stop()
+	}
+	for _, n := range others {
+		n.cfg.Data = t.TempDir()
+		n.start()
+	}
+	behind.start()
+	behind.eventually(func() error {
+		var s v1.StatusResponse
+		if err := behind.call(root, "Status", `{}`, &s); err != nil || !strings.Contains(s.String(), "have lost their disks") {
+			return fmt.Errorf("%v: %v", err, &s)
+		}
+		return behind.call(root, "Vouch", `{}`, nil)
+	})
+	behind.eventually(func() error { return behind.call(root, "Apply", `{}`, nil) })
+	if units := drawAll(behind, "a/gate", 2*time.Second); units != 0 {
 		t.Errorf("%d units were dealt again", units)
 	}
 }

@@ -39,7 +39,7 @@ var reasons = [Reasons]struct {
 	Stale:            {"stale", 503, "retry", "The gate cannot confirm that its policy is current."},
 	VersionAhead:     {"version_ahead", 503, "retry", "The gate has not reached the version asked for."},
 	SessionAhead:     {"session_ahead", 503, "retry", "The session has not reached this gate."},
-	VersionLost:      {"version_lost", 401, "deny", "The token names a version that a restore from backup has lost."},
+	VersionLost:      {"version_lost", 401, "deny", "The token names a version that a restore, or the loss of most disks, has lost."},
 	KeyUnknown:       {"key_unknown", 401, "deny", "The key is missing or unknown."},
 	KeyRevoked:       {"key_revoked", 401, "deny", "The key has been revoked."},
 	KeyExpired:       {"key_expired", 401, "deny", "The key has expired."},

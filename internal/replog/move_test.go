@@ -27,6 +27,22 @@ func TestAKeeperThatTheConfigsListCanBeMoved(t *testing.T) {
 	c.save(moved, 1)
 }
 
+func TestAKeeperThatIsRemovedCanBeAddedAgainAtANewAddress(t *testing.T) {
+	c := newCluster(t, 3)
+	via := c.keepers[0]
+	standby := c.prepare("r0/standby", true)
+	c.halt(c.keepers[:3]...)
+	c.start(c.keepers[:3]...) // so that their configs list it
+	c.awaitCurrent(c.keepers[:3]...)
+	c.check(via.Add(c.ctx, standby.peer.Name, standby.peer.Address))
+	c.check(via.Remove(c.ctx, standby.peer.Name))
+
+	c.move(3)
+	c.check(via.Add(c.ctx, standby.peer.Name, standby.peer.Address))
+	c.start(standby)
+	c.awaitCurrent(standby)
+}
+
 // As behind a translation of addresses, the log's address is of no use to the others.
 func TestAMovedKeeperIsStillFoundAtTheAddressInTheConfig(t *testing.T) {
 	c := newCluster(t, 3)

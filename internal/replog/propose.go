@@ -101,6 +101,9 @@ func (l *Log) Add(ctx context.Context, name, address string) error {
 	moves := slices.ContainsFunc(l.Status().Members, func(m replica.MemberStatus) bool { return m.Name == name && m.Address != address })
 	switch listed := l.listedAddress(name); {
 	case !moves:
+		// If it was removed, the configs may still list its old address.
+		isNew := !slices.ContainsFunc(l.Status().Members, func(m replica.MemberStatus) bool { return m.Name == name })
+		member.Moved = isNew && listed != "" && listed != address && l.inFormat(formatOfMoves)
 	case l.inFormat(formatOfMoves):
 		member.Moved = true
 	case listed != "" && listed != address:

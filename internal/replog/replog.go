@@ -11,6 +11,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,7 +36,13 @@ type (
 // UpgradeAdvice is what to tell the operator of a keeper that has met something from a newer release.
 const UpgradeAdvice = replica.UpgradeAdvice
 
+// formatOfSkips is the first format in which a recovery skips versions.
+const formatOfSkips = 8
+
 // Machine is the state that the log builds. An error from it, a failed snapshot aside, stops the keeper.
+//
+// It knows each entry by its version, which is above Raft's index once a recovery has skipped some (replica/skip.go).
+// So the indexes in its entries are versions, as are those of Config.Confirmed, Needed and Seal. Those in a position are not.
 type Machine interface {
 	// Position returns where the state stands, or nil if it is empty.
 	Position() *nodev1.Position
@@ -131,6 +138,7 @@ func Open(cfg Config, machine Machine) (*Log, error) {
 	l.replica, err = replica.New(replica.Config{
 		Name: cfg.Name, Nonce: l.nonce, Boot: cfg.Clock.Boot(), Founders: members(cfg.Keepers),
 		RetainBytes: cmp.Or(cfg.RetainBytes, 128<<20), Logger: cfg.Logger,
+		MaySkip: func() bool { return l.inFormat(formatOfSkips) },
 	}, l.now(), machine.Position(), stored)
 	if err != nil {
 		disk.close()
@@ -196,14 +204,14 @@ func (l *Log) do(f func(*replica.Replica)) {
 		offer(l.fatal, out.Fatal)
 	}
 
-	if confirmed := l.replica.Confirmed(); confirmed > l.confirmed && l.Confirmed != nil {
+	if confirmed := l.replica.VersionAtMost(l.replica.Confirmed()); confirmed > l.confirmed && l.Confirmed != nil {
 		l.confirmed = confirmed
 		l.Confirmed(confirmed)
 	}
 	l.proposals.confirm(l.replica.Confirmed)
 	if old, at := l.proof.Load(), l.replica.Proven(); at > old.at {
 		horizon, era := l.replica.Horizon()
-		l.proof.Store(&proof{at, l.replica.Needed(), horizon, Epoch(l.replica.History(), era), make(chan struct{})})
+		l.proof.Store(&proof{at, l.replica.VersionAtLeast(l.replica.Needed()), horizon, Epoch(l.replica.History(), era), make(chan struct{})})
 		close(old.changed)
 	}
 }
@@ -245,7 +253,11 @@ func (l *Log) applyOne(b *replica.Batch) ([]any, error) {
 
 	switch {
 	case !b.Install:
-		return l.machine.Apply(b.Entries, b.Position)
+		entries := slices.Clone(b.Entries)
+		for i := range entries {
+			entries[i].Index += entries[i].Skipped
+		}
+		return l.machine.Apply(entries, b.Position)
 	case b.Position.History != 0:
 		return nil, l.machine.InstallSnapshot()
 	}
@@ -289,8 +301,9 @@ func (l *Log) Horizon() (horizon clock.UnixMillis, epoch uint64) {
 // Seal returns a seal for the quota ledger's changes up to an index, or for as many as it can. It may be nil.
 func (l *Log) Seal(latest uint64) (seal *nodev1.Seal) {
 	l.do(func(r *replica.Replica) {
-		if through, horizon := r.Seal(latest); through != 0 {
+		if through, horizon := r.Seal(r.IndexAtLeast(latest)); through != 0 {
 			_, era := r.Horizon()
+			through = min(r.VersionAtMost(through), latest)
 			seal = &nodev1.Seal{Epoch: Epoch(r.History(), era), Through: through, Horizon: horizon}
 		}
 	})
@@ -326,15 +339,7 @@ func (l *Log) Vouch() { l.do((*replica.Replica).Vouch) }
 // above any that an earlier one can have reached. Restore one keeper; the others, with empty disks,
 // copy it.
 func Refound(backup *nodev1.Position, keepers []Peer) *nodev1.Position {
-	now := time.Now()
-	// No log grows by a million entries a second, so the time outruns even a backup restored twice.
-	// The index is put ahead of the time only if it must be, or the next restore could fall below it.
-	// Even then it goes by the time, so that two restores of one backup do not use the same versions.
-	const margin = 1 << 32
-	index := uint64(now.UnixMilli()) << 20 / 1000
-	if behind := now.UnixMilli() < backup.GetTime() || index <= backup.GetIndex(); behind {
-		index = max(index, backup.GetIndex()+margin+(index-backup.GetIndex())%margin)
-	}
+	index := replica.VersionAfter(backup, time.Now().UnixMilli())
 	at := replica.Genesis(random(), replica.EntryID{Term: backup.GetTerm() + 1, Index: index}, members(keepers))
 	logtime.Restore(at, backup)
 	return at

@@ -11,6 +11,7 @@ import (
 
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/api/tollgate/v1/tollgatev1connect"
+	"github.com/tollgate/tollgate/internal/config"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 )
 
@@ -87,12 +88,24 @@ func (c *Cluster) enroll(ctx context.Context) error {
 	}
 	for _, k := range c.Keepers() {
 		if !slices.ContainsFunc(status.Msg.Keepers, func(s *tollgatev1.KeeperStatus) bool { return s.Name == k.Name }) {
-			if _, err := admin.AddMember(ctx, connect.NewRequest(&tollgatev1.AddMemberRequest{Name: k.Name, Address: k.Listen})); err != nil {
+			if _, err := admin.AddMember(ctx, c.Keepers()[0].adding(k)); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// adding asks a keeper to add another at the address in its own config. Any other would count as a move, and keepers would dial it past the emulated network.
+func (k Keeper) adding(other Keeper) *connect.Request[tollgatev1.AddMemberRequest] {
+	request := &tollgatev1.AddMemberRequest{Name: other.Name}
+	cfg, _ := config.LoadKeeper(k.Config) // without an address, the request is refused
+	for _, p := range cfg.Keepers {
+		if p.Name == other.Name {
+			request.Address = p.Address
+		}
+	}
+	return connect.NewRequest(request)
 }
 
 // changeMember does as an operator would: it asks the leader, and again while the outcome is unknown.
@@ -118,7 +131,7 @@ func (c *Cluster) changeMember(ctx context.Context, f Fault) error {
 		case Remove:
 			_, err = admin.RemoveMember(ctx, connect.NewRequest(&tollgatev1.RemoveMemberRequest{Name: k.Name}))
 		default:
-			_, err = admin.AddMember(ctx, connect.NewRequest(&tollgatev1.AddMemberRequest{Name: k.Name, Address: k.Listen}))
+			_, err = admin.AddMember(ctx, keepers[leader].adding(k))
 		}
 		if connect.CodeOf(err) != connect.CodeUnavailable || !clock.Sleep(ctx, 100*time.Millisecond) {
 			return err

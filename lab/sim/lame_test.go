@@ -74,6 +74,43 @@ func TestAnEditThatNoLeaderCanCommitInTimeIsSavedInTheEnd(t *testing.T) {
 	})
 }
 
+// Each of two leaders loses large messages from the moment that it leads, on the longest links. The second is found out only by its own trial.
+func TestTwoBadLeadersInARowLeaveTimeToSpare(t *testing.T) {
+	playSeeds(t, 40, func(w *world, cast []*keeper) {
+		for a := range regions {
+			for b := range a {
+				d := w.between(100*time.Millisecond, 150*time.Millisecond)
+				w.net.delay[a][b], w.net.delay[b][a] = d, d
+			}
+		}
+		w.wait(2 * time.Second)
+
+		var waiting []revocation
+		for turn := range 2 {
+			i := -1
+			for end := w.now + 10*time.Second; i < 0; w.wait(20 * time.Millisecond) {
+				if i = slices.IndexFunc(cast, (*keeper).leads); w.now > end {
+					w.fail("no other voter leads")
+				}
+			}
+			for other := range regions {
+				w.net.flaws[other][cast[i].region].largest = 1400
+			}
+			cast = slices.Delete(cast, i, i+1)
+			if turn == 0 {
+				for _, k := range cast {
+					waiting = append(waiting, w.revoke(k, 3000))
+				}
+			}
+		}
+		waiting = slices.DeleteFunc(waiting, func(r revocation) bool { return !slices.Contains(cast, r.to) })
+		for ; len(waiting) > 0; w.wait(100 * time.Millisecond) {
+			waiting = w.pending(waiting, 9*time.Second)
+		}
+		w.net.flaws = [regions][regions]flaw{}
+	})
+}
+
 // The first leader's large edit is never committed, and must not buy time for the second as well.
 func TestTwoBadLeadersInARowAreDeposedInTimeThoughALargeEditIsStuck(t *testing.T) {
 	playSeeds(t, 12, func(w *world, cast []*keeper) {

@@ -250,6 +250,9 @@ func (l *loader) apply(ctx context.Context, messages <-chan []message, rows chan
 				l.Index, l.Time = indexOf(m.Feed), m.Time
 				if m.Chapter != nil {
 					l.Start.Chapters = lease.Past(l.Start.Chapters).With(m.Chapter)
+					if m.Chapter.Lost != nil {
+						l.Start.Lost = append(l.Start.Lost, m.Chapter.Lost)
+					}
 				}
 			}
 			if m.Ledger != nil && replaying {

@@ -66,7 +66,7 @@ func (s *Store) Apply(entries []replog.Entry, at *nodev1.Position) ([]any, error
 	defer t.batch.Close()
 	results := make([]any, len(entries))
 	for i, e := range entries {
-		t.entry, t.lastFed = e, feedIndex(t.head)
+		t.entry, t.lastFed, t.lastVersion = e, feedIndex(t.head), t.head.Version
 		t.dropExpired()
 		t.beginEntry(at.GetHistory())
 		if len(e.Payload) > 0 {
@@ -117,6 +117,7 @@ type txn struct {
 	ledgerEntry ledger.Entry     // the present entry, as the ledger takes it
 	published   *nodev1.Update   // by the present entry, if it has made a version
 	lastFed     uint64           // the feed's index before the present entry
+	lastVersion uint64           // the version before it
 	raised      uint32           // the new format, if the present entry has raised it
 }
 

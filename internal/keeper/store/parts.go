@@ -69,7 +69,7 @@ func (v *View) feed(send func([]byte) error, rows ...source) (err error) {
 	}
 	totals := v.Totals()
 	write(&nodev1.Feed{Index: v.FeedIndex(), Time: v.Head.FeedTime, Format: v.Head.Format, Kind: &nodev1.Feed_SnapshotStart{SnapshotStart: &nodev1.SnapshotStart{
-		History: v.Head.Position.GetHistory(), Version: v.Head.Version, Lost: v.Head.Lost, Chapters: v.past(),
+		History: v.Head.Position.GetHistory(), Version: v.Head.Version, Lost: v.lost(), Chapters: v.past(),
 		Keys: totals.Keys, Sessions: totals.Sessions,
 	}}})
 	for part := range v.LedgerParts {

@@ -80,6 +80,11 @@ func Advance(at *nodev1.Position, r Reading) {
 	elapsed := measure(k, r)
 	k.Clocks, k.Steady = r.Clocks, k.Steady+elapsed
 
+	if k.AfterLoss && r.Fresh {
+		k.AfterLoss = false
+		beginEra(k, nil)
+	}
+
 	switch lead := k.Clocks - k.Steady; {
 	case k.Restored && !r.Fresh:
 		return
@@ -204,6 +209,15 @@ func Restore(at, backup *nodev1.Position) {
 	}
 }
 
+// Lose begins an era because entries may have been lost, and with them what they dealt. It needs format 8.
+func Lose(at *nodev1.Position) {
+	if at.Timekeeping == nil {
+		at.Timekeeping = &nodev1.Timekeeping{Steady: at.Time}
+	}
+	at.Timekeeping.Era++
+	at.Timekeeping.AfterLoss = true
+}
+
 // Settled returns the time by which to delete things. It is the log's time, less the leaps that are on probation.
 func Settled(at *nodev1.Position) int64 {
 	if k := at.GetTimekeeping(); k != nil {
@@ -221,9 +235,9 @@ func Ahead(at *nodev1.Position) int64 {
 }
 
 // Used returns the times in which an earlier era may have spent quota that this one knows nothing of.
-// After a restore that is all time, until the clocks have been read. The result is never changed in place.
+// After a restore or a loss that is all time, until the clocks have been read. The result is never changed in place.
 func Used(at *nodev1.Position) Spans {
-	if at.GetTimekeeping().GetRestored() {
+	if k := at.GetTimekeeping(); k.GetRestored() || k.GetAfterLoss() {
 		return Spans{{To: math.MaxInt64}}
 	}
 	return at.GetTimekeeping().GetUsed()

@@ -28,6 +28,9 @@ type Entry struct {
 	Term uint64 // of the leader that appended it
 	Salt uint64 // differs between logs that have gone separate ways: it is made of a new incarnation's nonce and the leader's clock
 
+	// Its version is Index and Skipped. Resumed is the version from which the log went on after its last skip, or zero.
+	Skipped, Resumed uint64
+
 	// Package logtime explains these.
 	Time    clock.UnixMillis // the log's time, which never falls within an era
 	Settled clock.UnixMillis // the time by which to delete things
@@ -74,6 +77,9 @@ func (r *Replica) decide(m *pb.Message) {
 		}
 		if me := at.member(r.Name); p.GetBegin() == r.Nonce && me.GetIncarnation() != 0 && me.GetNonce() != r.Nonce {
 			r.horizon.observeBeginning(at.Position)
+		}
+		if p.Recovery != nil {
+			at.recover(p.Recovery)
 		}
 		if entry, ok := at.take(p); ok {
 			entry.Mine = entry.Member == r.Name && at.member(r.Name).GetNonce() == r.Nonce
@@ -159,7 +165,7 @@ func (at place) take(p *nodev1.Proposal) (Entry, bool) {
 	}
 	return Entry{
 		Index: at.Index, Member: m.Name, Incarnation: m.Incarnation, Seq: m.Seq, Payload: p.GetPayload(), Begin: m.Seq == 0, Refused: refused,
-		Term: at.Term, Salt: p.GetBegin() ^ uint64(p.Stamp),
+		Term: at.Term, Salt: p.GetBegin() ^ uint64(p.Stamp), Skipped: at.Skipped, Resumed: at.SkippedAt + at.Skipped,
 		Time: at.Time, Settled: logtime.Settled(at.Position), Era: at.Timekeeping.GetEra(), Used: logtime.Used(at.Position),
 	}, true
 }
@@ -177,7 +183,7 @@ func (at place) changeMembers(p *nodev1.Proposal) error {
 		if len(at.Members) == maxMembers {
 			return errors.New("the cluster has as many keepers as it can; remove a standby first")
 		}
-		at.Members = append(at.Members, &nodev1.Member{Name: p.Add.GetName(), Address: p.Add.GetAddress()})
+		at.Members = append(at.Members, &nodev1.Member{Name: p.Add.GetName(), Address: p.Add.GetAddress(), Moved: p.Add.GetMoved()})
 
 	case *nodev1.Proposal_Promote:
 		// A recovery must hear from whoever is meant to vote, and one that never ran may have no way to join.

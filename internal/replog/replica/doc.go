@@ -20,6 +20,7 @@
 // A history is one line of versions, named by a random number. A restore from a backup begins another,
 // and keepers of two histories ignore each other. An era is a part of a history in which the log's time
 // never falls. Quota starts afresh when either changes, and calls the pair an epoch (replog.Epoch).
+// An entry's version is its index, until a recovery skips some (skip.go).
 //
 // # Where this goes beyond the library
 //

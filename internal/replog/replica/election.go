@@ -15,6 +15,8 @@ const (
 	campaignTurn  = 600 * time.Millisecond // two round trips on the harshest network
 	campaignRetry = time.Second
 	maxPace       = 4
+	// campaignLength is how long a candidate puts off what it has fetched. That is a turn, and its writes.
+	campaignLength = 800 * time.Millisecond
 	// After so many turns with no leader, any will do, even one that has been deposed or that lags.
 	choosyTurns = 6
 	// slowStep is more than a round trip takes on the harshest network, or a write on a sound disk.
@@ -110,6 +112,14 @@ func (r *Replica) considerElection() {
 		e.campaigned, e.givingWay = r.now.Mono, false
 		_ = r.raft.Campaign() // cannot fail
 	}
+}
+
+// campaigning reports whether we have just begun a campaign that may yet be won.
+func (r *Replica) campaigning() bool {
+	e, state := &r.election, r.raft.BasicStatus().RaftState
+	hearsLeader := func(p *peer) bool { return p.report.Leader != "" && p.report.Term >= r.term() }
+	return (state == raft.StatePreCandidate || state == raft.StateCandidate) && !e.givingWay &&
+		r.now.Mono-e.campaigned < campaignLength && r.nearest(hearsLeader) == nil
 }
 
 // choosy reports whether there is still time to hold out for a good leader. The healthy voters, if they are a majority,

@@ -12,7 +12,37 @@ import (
 
 // withholds reports whether an empty keeper must not copy our state.
 func (r *Replica) withholds() bool {
-	return r.decided.Position != nil && !r.restart.vouched && !r.mostDisksRemain()
+	return r.decided.Position != nil && (!r.restart.vouched && !r.mostDisksRemain() || len(r.possibleSuccessors()) > 0)
+}
+
+// possibleSuccessors returns the silent keepers that may have taken the votes of two or more voters whose disks may be empty.
+//
+// A keeper that has handed on its vote may lose its disk along with any two voters. One such move is always remembered by a
+// voter that stayed (considerReconfiguring). Two may not be, and then only the new voters know what followed. So the empty
+// disks stay empty, and there is no recovery, until all but one of those have been heard, or an operator has vouched.
+func (r *Replica) possibleSuccessors() (names []string) {
+	if r.decided.Position == nil || r.mostAreCurrent() {
+		return nil
+	}
+	regions := 0
+	for voter := range r.others() {
+		if !r.decided.votes(voter.id) || r.decided.member(voter.name).GetIncarnation() == 0 || !r.unheard(voter) && !voter.empty() {
+			continue
+		}
+		before := len(names)
+		for p := range r.others() {
+			if p != voter && region(p.name) == region(voter.name) && r.unheard(p) && !p.excused {
+				names = append(names, p.name)
+			}
+		}
+		if len(names) > before {
+			regions++
+		}
+	}
+	if regions < 2 {
+		return nil
+	}
+	return names
 }
 
 // mostDisksRemain reports whether a majority of voters is known to have lost nothing. A voter that has never
@@ -54,9 +84,26 @@ func (r *Replica) lostDisks() (advice string) {
 
 func (r *Replica) considerLostDisks() {
 	r.restart.vouched = r.restart.vouched && !r.mostDisksRemain() // an operator vouches for one loss, not for the next
+	r.considerLoss()
 	advice := r.lostDisks()
 	if advice != "" && !r.restart.alarmed {
 		r.Logger.Error("a majority of disks is lost", "waiting_for", advice)
 	}
 	r.restart.alarmed = advice != ""
+}
+
+// considerLoss notes that an empty voter may now copy our state, though the disks that remain may lack saved changes.
+// Reports carry that to whoever is elected, and its first entry closes the open windows of quota (skip.go).
+func (r *Replica) considerLoss() {
+	emptied := func(p *peer) bool {
+		return p.report != nil && r.now.Mono-p.received < silenceLimit && p.empty() && r.decided.member(p.name).GetIncarnation() != 0
+	}
+	switch {
+	case r.decided.Position == nil:
+	case r.mostAreCurrent():
+		r.restart.losses = 0
+	case r.restart.vouched && r.restart.losses == 0 && r.maySkip() && !r.mostDisksRemain() && len(r.voters(emptied)) > 0:
+		r.Logger.Warn("going on without most disks, so every open window of quota will be closed; `tollgate limit reopen --all` opens them again")
+		r.restart.losses = r.decided.Losses + 1
+	}
 }

@@ -34,6 +34,7 @@ type fetcher struct {
 	joined  time.Duration // until this time, after a snapshot, our reports ask peers to keep the log that we lack
 	useless uint64        // the index of the last snapshot that Raft refused; only a peer beyond it is asked again
 	told    time.Duration // when the leader last learnt how far we have got
+	held    *pb.Message   // entries that wait for our campaign to end; nothing is fetched meanwhile
 }
 
 // observeLeaderCommit is called when a leader has raised our commit index. On a link that loses packets it may do so
@@ -50,6 +51,16 @@ func (r *Replica) observeLeaderCommit() {
 // considerFetch asks a peer for entries if one reports more than we have, and no leader is bringing them.
 func (r *Replica) considerFetch() {
 	f := &r.fetcher
+	if f.held != nil {
+		if r.campaigning() {
+			return
+		}
+		if !r.leading() && !f.pulling && f.held.GetIndex() == r.committed() {
+			r.inject(f.held)
+			r.drain()
+		}
+		f.held = nil
+	}
 	if f.pulling || r.now.Mono < max(f.due, f.led+fetchAfter) || r.leading() {
 		return
 	}
@@ -93,7 +104,7 @@ func (r *Replica) longestUnasked(match func(*peer) bool) (best *peer) {
 func (r *Replica) serveFetch(p *peer, f *nodev1.Fetch) {
 	last, _ := r.log.storage.LastIndex()
 	through := min(r.log.commit, last)
-	if f.After >= through || p.lane.carries(p.lane.fetched) || p.lane.carries(p.lane.append) && p.report.GetStanding() != waiting {
+	if f.After >= through || r.stranded || p.lane.carries(p.lane.fetched) || p.lane.carries(p.lane.append) && p.report.GetStanding() != waiting {
 		return
 	}
 	m := &pb.Message{Type: pb.MsgSnap.Enum(), Index: new(f.After)}
@@ -122,6 +133,8 @@ func (r *Replica) receiveFetched(p *peer, data []byte) {
 	case m.GetType() == pb.MsgSnap:
 		r.Logger.Info("the log that we lack is compacted; pulling a snapshot", "from", p.name, "have", committed)
 		r.fetcher.pulling, r.fetcher.source, r.out.Pull = true, p, p.name
+	case m.GetType() == pb.MsgApp && r.campaigning() && m.GetCommit() <= r.log.last.Index:
+		r.fetcher.held = m // to Raft it is a leader's append, which would end a campaign that our log may be good enough for
 	case m.GetType() == pb.MsgApp && r.decided.Position != nil:
 		r.inject(m)
 	}
@@ -155,7 +168,7 @@ func (r *Replica) Pulled(position *nodev1.Position) {
 		r.releaseWrites()
 		return
 	}
-	r.fetcher.joined = r.now.Mono + catchUpTime
+	r.fetcher.joined, r.stranding = r.now.Mono+catchUpTime, stranding{}
 	r.hand(&Batch{Install: true, Position: position}, at)
 }
 

@@ -58,3 +58,32 @@ func TestAFetchWithNoAnswerGoesToAnotherPeerOnceThisOneIsCurrent(t *testing.T) {
 		t.Errorf("it asked %v", asked)
 	}
 }
+
+// To Raft, fetched entries are a leader's append.
+func TestEntriesThatArriveLateDoNotEndACampaign(t *testing.T) {
+	w := startChangingWorld(t, "a b c")
+	n := w.node("a")
+	if n.leading() {
+		n = w.node("b")
+	}
+	for n.committed() == n.log.last.Index {
+		w.step()
+	}
+	committed := n.committed()
+	entries, err := n.log.storage.Entries(committed+1, n.log.last.Index+1, fetchBytes)
+	w.check(err)
+	term, _ := n.log.storage.Term(committed)
+	answer := &pb.Message{Type: pb.MsgApp.Enum(), Term: new(n.term()), Index: &committed, LogTerm: &term, Entries: entries, Commit: new(n.log.last.Index)}
+
+	w.play("cut a b c")
+	for !n.campaigning() {
+		w.step()
+	}
+	n.Receive("c", &nodev1.PeerMessage{History: n.History(), Kind: &nodev1.PeerMessage_Fetched{Fetched: marshal(answer)}})
+	if w.step(); !n.campaigning() {
+		t.Error("it gave up its campaign")
+	}
+	if w.play("run 1s"); n.committed() == committed {
+		t.Error("it never took the entries")
+	}
+}

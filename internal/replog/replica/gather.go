@@ -90,6 +90,9 @@ func (r *Replica) appendGathered() {
 	if len(entries) == 0 {
 		return
 	}
+	if r.opened != r.term() {
+		entries[0].Data = append(entries[0].Data, marshal(&nodev1.Proposal{Recovery: r.recovery()})...)
+	}
 	err := r.raft.Step(&pb.Message{Type: pb.MsgProp.Enum(), From: new(r.id), Entries: entries})
 	if errors.Is(err, raft.ErrProposalDropped) {
 		for from, appended := range before {
@@ -97,6 +100,8 @@ func (r *Replica) appendGathered() {
 		}
 	} else if err != nil {
 		r.fail("proposing: %w", err)
+	} else if r.leading() {
+		r.opened = r.term()
 	}
 }
 

@@ -151,15 +151,15 @@ func TestAKeeperFromBeforeARestoreIsNotCurrent(t *testing.T) {
 }
 
 // losesFourDisksAfterTwoMoves leaves the five first voters with no word of the moves, nor of a change that followed them.
-func losesFourDisksAfterTwoMoves(t *testing.T, down string, then ...string) {
+func losesFourDisksAfterTwoMoves(t *testing.T, loseDemoted, down string, then ...string) changingWorld {
 	w := startChangingWorld(t, "a b c d e")
-	w.play("back-up c d", "cut e", "run 3s")
+	w.play("back-up a b c d", "cut e", "run 3s")
 	w.add("c", "a/2")
 	w.add("c", "b/2")
 	w.promote("c", "a/2", "b/2")
 	w.play("run 8s", "propose c revocation", "run 2s")
 	w.votersAre("c", "a/2 b/2 c d e")
-	w.play("kill a b c d "+down, "wipe a b", "put-back c d", "run 2s", "kill e", "heal e", "start a b c d e")
+	w.play("kill a b c d "+down, loseDemoted+" a b", "put-back c d", "run 2s", "kill e", "heal e", "start a b c d e")
 	w.play(then...)
 	for range 1000 {
 		clear(w.decided) // or the world would report each entry of a fork
@@ -170,19 +170,50 @@ func losesFourDisksAfterTwoMoves(t *testing.T, down string, then ...string) {
 			t.Errorf("%s lacks the revocation: %s", n.name, n.describe())
 		}
 	}
+	return w
 }
 
 func TestOldVotersDoNotRecoverPastANewOneThatIsUp(t *testing.T) {
-	losesFourDisksAfterTwoMoves(t, "a/2")
+	losesFourDisksAfterTwoMoves(t, "wipe", "a/2")
 }
 
 func TestOldVotersDoNotRecoverPastANewOneWhoseLinksComeUpLast(t *testing.T) {
-	losesFourDisksAfterTwoMoves(t, "a/2", "cut b/2", "run 1500ms", "heal b/2")
+	losesFourDisksAfterTwoMoves(t, "wipe", "a/2", "cut b/2", "run 1500ms", "heal b/2")
+}
+
+func TestOldVotersWithOldDisksDoNotRecoverPastANewOneWhoseLinksComeUpLast(t *testing.T) {
+	losesFourDisksAfterTwoMoves(t, "put-back", "a/2", "cut b/2", "run 1500ms", "heal b/2")
 }
 
 func TestOldVotersDoNotRecoverPastNewOnesThatAreDown(t *testing.T) {
+	w := losesFourDisksAfterTwoMoves(t, "wipe", "a/2 b/2", "run 4s", "kill a b c d e", "start a c d e", "run 4s", "start b")
+	if advice := w.node("c").Status().WaitingFor; !strings.HasPrefix(advice, "a/2, b/2, which") {
+		t.Errorf("it waits for %s", advice)
+	}
+	w.play("start a/2 b/2", "run 10s")
+	if c := w.node("c"); !w.proves("c") || !slices.Contains(c.disk.payloads, "revocation") {
+		t.Errorf("the new voters are back, and it is %s", c.describe())
+	}
+}
+
+func TestAVouchEndsTheWaitForStandbysThatNeverVoted(t *testing.T) {
+	w := startChangingWorld(t, "a b c d e")
+	w.add("c", "a/2")
+	w.add("c", "b/2")
+	w.play("kill a b c d e a/2 b/2", "wipe a", "start a b c d e", "run 6s")
+	if !w.proves("a") {
+		t.Fatalf("one disk is lost, and it is %s", w.node("a").describe())
+	}
+	w.play("kill a b c d e", "wipe a b", "start a b c d e", "run 5s", "vouch c", "run 5s")
+	if a := w.node("a"); !w.proves("a") || a.disk.position.Losses != 0 {
+		t.Errorf("it is %s, at %v", a.describe(), a.disk.position)
+	}
+}
+
+// They hold, and hear, just what they would after a power cut. journal/bug-l3-demoted-voter.md has the argument.
+func TestOldVotersThatAllHaveOldDisksDoNotRecoverPastNewOnesThatAreDown(t *testing.T) {
 	if knownbug.Shows(t, "L3", "lacks the revocation") {
 		return
 	}
-	losesFourDisksAfterTwoMoves(t, "a/2 b/2")
+	losesFourDisksAfterTwoMoves(t, "put-back", "a/2 b/2")
 }

@@ -30,7 +30,9 @@ type Config struct {
 	Founders []*nodev1.Member
 	// RetainBytes is roughly how much applied log is kept for keepers that lag.
 	RetainBytes int
-	Logger      *slog.Logger
+	// MaySkip, if set, reports whether the cluster's format lets a recovery skip versions (skip.go). Otherwise it does.
+	MaySkip func() bool
+	Logger  *slog.Logger
 }
 
 // Now is the driver's time.
@@ -92,8 +94,9 @@ type Replica struct {
 	fetcher   fetcher
 	outbox    outbox
 	gathering gathering
+	opened    uint64 // the last term in which we have appended a proposal
 	watch     watch
-	stranded  bool // it has said that its log is not the others' (stranded.go)
+	stranding
 }
 
 // New starts an incarnation from what is on disk: the state's position, nil if it is empty, and the log.
@@ -136,6 +139,7 @@ func (r *Replica) Tick() {
 	r.drain()
 	r.considerLostDisks()
 	r.considerLeftBehind()
+	r.forgetStrangers()
 	r.considerRestart()
 	r.measureLag()
 	r.judgeRoute()
@@ -296,8 +300,14 @@ func (r *Replica) sendRaft(p *peer, m *pb.Message) {
 
 func (r *Replica) receiveRaft(p *peer, data []byte) {
 	m := new(pb.Message)
-	if proto.Unmarshal(data, m) != nil || m.GetFrom() != p.id || m.GetTo() != r.id || !r.mayTakePart(m) {
+	if proto.Unmarshal(data, m) != nil || m.GetFrom() != p.id || m.GetTo() != r.id {
 		return
+	}
+	if r.observeAppend(m); !r.mayTakePart(m) {
+		return
+	}
+	if m.GetType() == pb.MsgAppResp && !m.GetReject() && m.GetIndex() > r.log.last.Index {
+		return // it is a stranded keeper's commit index, which Raft would hold it to even once its disk is emptied
 	}
 	if len(m.Entries) > 0 && r.backlogged() || !r.heedsPoll(p, m) {
 		return

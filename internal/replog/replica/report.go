@@ -199,6 +199,7 @@ func (r *Replica) report(p *peer) {
 		Queued:    uint64(r.outbox.bytes),
 		Appended:  r.appendedOf(p),
 		Deposed:   r.deposedLeader(),
+		Losses:    r.restart.losses,
 	}}})
 }
 
@@ -220,6 +221,9 @@ func (r *Replica) receiveReport(p *peer, report *nodev1.Report) {
 		r.rounds.Answer(p.id, lease.Answer{Round: p.echoed, Commit: report.Commit, Horizon: report.Horizon, Floor: report.Floor, Era: report.Era})
 	}
 	r.raiseFloor(p)
+	if report.Losses > r.restart.losses && (r.decided.Position == nil || !r.mostAreCurrent()) {
+		r.restart.losses = report.Losses
+	}
 	if report.Deposed != "" && report.Term >= r.term() {
 		r.depose(report.Deposed, report.Term)
 	}

@@ -33,15 +33,18 @@ type restart struct {
 	floor EntryID       // the best log of any voter
 	since time.Duration // when a peer last restarted; it may have lost what older reports relied on
 
-	// empty.go explains these two.
-	vouched bool // an operator has let empty keepers copy our state, though most disks may be lost
-	alarmed bool // the loss of most disks has been logged, and still stands
+	// empty.go explains these three.
+	losses  uint32 // what the position's count of losses is to become, or zero
+	vouched bool   // an operator has let empty keepers copy our state, though most disks may be lost
+	alarmed bool   // the loss of most disks has been logged, and still stands
 
 	stranded bool // the same goes for most voters' being of another history
 }
 
 func (r *Replica) standing() nodev1.Standing {
 	switch {
+	case r.stranded:
+		return waiting
 	case r.incarnation != 0 && r.log.commit >= r.incarnation:
 		return current
 	case r.restart.began != 0:
@@ -75,6 +78,7 @@ func (r *Replica) Vouch() {
 	for p := range r.others() {
 		p.excused = !r.inTouch(p)
 	}
+	r.considerLoss()
 }
 
 // voters returns the names of the other voters, present or meant to be, that match.
@@ -96,7 +100,7 @@ func (r *Replica) unheard(p *peer) bool { return p.echoed <= r.restart.since }
 
 // considerRestart begins a recovery, or founds the cluster, once every voter has been heard and waiting will not do.
 func (r *Replica) considerRestart() {
-	if r.standing() == current || len(r.voters(func(p *peer) bool { return r.unheard(p) && !p.excused })) > 0 {
+	if r.standing() == current || r.stranded || len(r.voters(func(p *peer) bool { return r.unheard(p) && !p.excused })) > 0 {
 		return
 	}
 	if r.decided.Position == nil {
@@ -104,6 +108,9 @@ func (r *Replica) considerRestart() {
 		return
 	}
 
+	if len(r.possibleSuccessors()) > 0 {
+		return
+	}
 	for p := range r.others() {
 		if r.mayYetSpeak(p) {
 			return

@@ -50,7 +50,7 @@ func (r *Replica) Status() Status {
 	if r.leftBehind() != "" {
 		s.Standing = waiting
 	}
-	s.CatchingUp = s.Standing != current && r.othersSuffice()
+	s.CatchingUp = s.Standing != current && !r.stranded && r.othersSuffice()
 	for _, m := range r.Members() {
 		ms := MemberStatus{Name: m.Name, Address: m.Address, Voter: r.decided.votes(ID(m.Name)), InTouch: true, Standing: s.Standing, Committed: r.log.commit}
 		if m.Name != r.Name {
@@ -86,6 +86,9 @@ func (r *Replica) considerLeftBehind() {
 }
 
 func (r *Replica) waitingFor() string {
+	if r.stranded {
+		return strandedAdvice
+	}
 	if advice := cmp.Or(r.leftBehind(), r.lostDisks()); advice != "" || r.standing() == current {
 		return advice
 	}
@@ -99,6 +102,9 @@ func (r *Replica) waitingFor() string {
 		return "a snapshot"
 	case r.othersSuffice():
 		return "the log's tail"
+	case len(unheard) == 0 && len(r.possibleSuccessors()) > 0:
+		return fmt.Sprintf("%s, which may have taken the votes of keepers whose disks are empty; start them, or, if they never did, run `tollgate vouch` on this keeper",
+			strings.Join(r.possibleSuccessors(), ", "))
 	case len(unheard) == 0:
 		return "an election"
 	case r.decided.Position == nil:

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"strings"
 	"testing"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
@@ -17,5 +18,30 @@ func TestAKeeperWithEntriesThatTheOthersHaveLostGivesNoProof(t *testing.T) {
 		if proven := s.Proven() != 0; proven != proves {
 			t.Errorf("its log has the voters' incarnations: %v; it gives a proof: %v", proves, proven)
 		}
+	}
+}
+
+// The others' log is shorter than its own when it returns early, and longer when it returns late.
+func TestAStandbyWithEntriesThatTheOthersHaveLostIsNotCurrent(t *testing.T) {
+	for _, away := range []string{"4s", "30s"} {
+		t.Run(away, func(t *testing.T) {
+			w := startChangingWorld(t, "a b c")
+			w.add("a", "a/2")
+			w.play("back-up a b c", "propose a lost", "run 10s", "cut a/2", "kill a b c", "put-back a b c")
+			clear(w.decided)
+			w.play("start a b c", "run "+away, "heal a/2", "run 3s")
+			if s := w.node("a/2").Status(); s.Standing == current || !strings.Contains(s.WaitingFor, "empty its data folder") || w.proves("a/2") {
+				t.Errorf("it is %s", w.node("a/2").describe())
+			}
+			for _, m := range w.node("a").Status().Members {
+				if isCurrent := m.Standing == current; isCurrent == (m.Name == "a/2") {
+					t.Errorf("a voter takes %s to be %v", m.Name, m.Standing)
+				}
+			}
+			w.play("kill a/2", "wipe a/2", "start a/2", "run 3s")
+			if !w.proves("a/2") {
+				t.Errorf("with an empty disk it is %s", w.node("a/2").describe())
+			}
+		})
 	}
 }

@@ -20,6 +20,8 @@ const (
 	// leastPatience is how long a proposal may take where links and disks take no time. Two bad leaders in a row,
 	// and the elections after them, must fit in 10 s.
 	leastPatience = 2 * time.Second
+	// secondPatience takes its place for the second. To depose that one in vain costs an election, and patience then doubles.
+	secondPatience = 1500 * time.Millisecond
 	// A proposal may take catchUpGrace longer if the leader has appended it, and the log has taken an entry within stillFor.
 	// Then the leader is working through a queue, as after a stall of every link, and an election would only lengthen that.
 	catchUpGrace, stillFor = 1500 * time.Millisecond, 500 * time.Millisecond
@@ -179,7 +181,11 @@ func (r *Replica) patience() time.Duration {
 		}
 		return int64(r.now.Mono)
 	})
-	return leastPatience + 2*min(r.now.Mono-time.Duration(echoed), echoLimit) + 2*r.watch.peakLag
+	least := leastPatience
+	if r.hurried() {
+		least = secondPatience
+	}
+	return least + 2*min(r.now.Mono-time.Duration(echoed), echoLimit) + 2*r.watch.peakLag
 }
 
 // doubled stretches patience once leaders have been deposed in vain. Otherwise an entry that no leader could commit in time would never be.
@@ -188,13 +194,18 @@ func (r *Replica) doubled(patience time.Duration) time.Duration {
 	return patience << min(max(r.watch.depositions+1-max(minority, 1), 0), maxDoublings)
 }
 
+// hurried reports whether a leader has just been deposed, and the minority that may be at fault has more voters.
+func (r *Replica) hurried() bool {
+	return r.watch.depositions > 0 && r.doubled(leastPatience) == leastPatience
+}
+
 // waited returns how long a proposal of some size has waited since a moment, less the time that large entries account for.
 // It waits behind our own on the way to the leader, and behind everyone's once the leader has appended it.
 func (r *Replica) waited(since moment, bytes int, appended bool) time.Duration {
 	w := &r.watch
 	if appended {
 		// Another's queue may never move, and there is no time to give two bad leaders the benefit of that doubt.
-		doubtful := w.depositions > 0 && r.doubled(leastPatience) == leastPatience
+		doubtful := r.hurried()
 		queued := uint64(r.outbox.bytes)
 		for p := range r.others() {
 			if r.inTouch(p) && !doubtful {
@@ -405,7 +416,8 @@ func (r *Replica) depose(leader string, term uint64) {
 		r.peer(leader).deposed = w.clock
 	}
 	if term > r.term() {
-		r.election.leader, r.election.quiet = "", r.now.Mono
+		// Nobody need wait to forget this leader, so the first turn comes once reports have told whose log is best.
+		r.election.leader, r.election.quiet = "", r.now.Mono-campaignTurn/2
 		r.inject(&pb.Message{Type: pb.MsgApp.Enum(), Term: new(term)})
 	}
 }

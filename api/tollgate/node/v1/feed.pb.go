@@ -491,7 +491,9 @@ type Chapter struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The index of the last entry that gates were told of before it.
-	After         uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	After uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	// The versions that the log skipped as it began, since a past that was lost may have used them.
+	Lost          *VersionRange `protobuf:"bytes,120,opt,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -538,6 +540,13 @@ func (x *Chapter) GetAfter() uint64 {
 		return x.After
 	}
 	return 0
+}
+
+func (x *Chapter) GetLost() *VersionRange {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
 }
 
 // Chapters is the row in which a keeper lists the latest, oldest first.
@@ -1319,10 +1328,11 @@ const file_tollgate_node_v1_feed_proto_rawDesc = "" +
 	"\x04time\x18\a \x01(\x03R\x04time\x12\x16\n" +
 	"\x06format\x18\x0f \x01(\rR\x06format\x123\n" +
 	"\achapter\x18< \x01(\v2\x19.tollgate.node.v1.ChapterR\achapterB\x06\n" +
-	"\x04kind\"/\n" +
+	"\x04kind\"c\n" +
 	"\aChapter\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\x04R\x05after\"A\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\x122\n" +
+	"\x04lost\x18x \x01(\v2\x1e.tollgate.node.v1.VersionRangeR\x04lost\"A\n" +
 	"\bChapters\x125\n" +
 	"\bchapters\x18\x01 \x03(\v2\x19.tollgate.node.v1.ChapterR\bchapters\"D\n" +
 	"\n" +
@@ -1415,22 +1425,23 @@ var file_tollgate_node_v1_feed_proto_depIdxs = []int32{
 	7,  // 3: tollgate.node.v1.Feed.part:type_name -> tollgate.node.v1.Part
 	18, // 4: tollgate.node.v1.Feed.ledger:type_name -> tollgate.node.v1.LedgerUpdate
 	4,  // 5: tollgate.node.v1.Feed.chapter:type_name -> tollgate.node.v1.Chapter
-	4,  // 6: tollgate.node.v1.Chapters.chapters:type_name -> tollgate.node.v1.Chapter
-	18, // 7: tollgate.node.v1.LedgerFeed.ledger:type_name -> tollgate.node.v1.LedgerUpdate
-	8,  // 8: tollgate.node.v1.Part.key_gaps:type_name -> tollgate.node.v1.Column
-	8,  // 9: tollgate.node.v1.Part.key_profiles:type_name -> tollgate.node.v1.Column
-	8,  // 10: tollgate.node.v1.Part.key_expiries:type_name -> tollgate.node.v1.Column
-	8,  // 11: tollgate.node.v1.Part.session_gaps:type_name -> tollgate.node.v1.Column
-	11, // 12: tollgate.node.v1.SnapshotStart.lost:type_name -> tollgate.node.v1.VersionRange
-	4,  // 13: tollgate.node.v1.SnapshotStart.chapters:type_name -> tollgate.node.v1.Chapter
-	16, // 14: tollgate.node.v1.SavedTail.entries:type_name -> tollgate.node.v1.SavedTail.Entry
-	19, // 15: tollgate.node.v1.SessionBatch.start:type_name -> tollgate.node.v1.Sessions
-	19, // 16: tollgate.node.v1.SessionBatch.end:type_name -> tollgate.node.v1.Sessions
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	11, // 6: tollgate.node.v1.Chapter.lost:type_name -> tollgate.node.v1.VersionRange
+	4,  // 7: tollgate.node.v1.Chapters.chapters:type_name -> tollgate.node.v1.Chapter
+	18, // 8: tollgate.node.v1.LedgerFeed.ledger:type_name -> tollgate.node.v1.LedgerUpdate
+	8,  // 9: tollgate.node.v1.Part.key_gaps:type_name -> tollgate.node.v1.Column
+	8,  // 10: tollgate.node.v1.Part.key_profiles:type_name -> tollgate.node.v1.Column
+	8,  // 11: tollgate.node.v1.Part.key_expiries:type_name -> tollgate.node.v1.Column
+	8,  // 12: tollgate.node.v1.Part.session_gaps:type_name -> tollgate.node.v1.Column
+	11, // 13: tollgate.node.v1.SnapshotStart.lost:type_name -> tollgate.node.v1.VersionRange
+	4,  // 14: tollgate.node.v1.SnapshotStart.chapters:type_name -> tollgate.node.v1.Chapter
+	16, // 15: tollgate.node.v1.SavedTail.entries:type_name -> tollgate.node.v1.SavedTail.Entry
+	19, // 16: tollgate.node.v1.SessionBatch.start:type_name -> tollgate.node.v1.Sessions
+	19, // 17: tollgate.node.v1.SessionBatch.end:type_name -> tollgate.node.v1.Sessions
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_feed_proto_init() }

@@ -145,8 +145,13 @@ type Position struct {
 	ConfIndex uint64    `protobuf:"varint,5,opt,name=conf_index,json=confIndex,proto3" json:"conf_index,omitempty"`
 	Members   []*Member `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
 	// The log's time, in Unix milliseconds.
-	Time          int64        `protobuf:"varint,7,opt,name=time,proto3" json:"time,omitempty"`
-	Timekeeping   *Timekeeping `protobuf:"bytes,8,opt,name=timekeeping,proto3" json:"timekeeping,omitempty"`
+	Time        int64        `protobuf:"varint,7,opt,name=time,proto3" json:"time,omitempty"`
+	Timekeeping *Timekeeping `protobuf:"bytes,8,opt,name=timekeeping,proto3" json:"timekeeping,omitempty"`
+	// From the entry at `skipped_at` on, an entry's version is its index and `skipped`. Since format 8.
+	Skipped   uint64 `protobuf:"varint,120,opt,name=skipped,proto3" json:"skipped,omitempty"`
+	SkippedAt uint64 `protobuf:"varint,121,opt,name=skipped_at,json=skippedAt,proto3" json:"skipped_at,omitempty"`
+	// How often the log has gone on although most disks were known to be lost. Since format 8.
+	Losses        uint32 `protobuf:"varint,122,opt,name=losses,proto3" json:"losses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -237,6 +242,27 @@ func (x *Position) GetTimekeeping() *Timekeeping {
 	return nil
 }
 
+func (x *Position) GetSkipped() uint64 {
+	if x != nil {
+		return x.Skipped
+	}
+	return 0
+}
+
+func (x *Position) GetSkippedAt() uint64 {
+	if x != nil {
+		return x.SkippedAt
+	}
+	return 0
+}
+
+func (x *Position) GetLosses() uint32 {
+	if x != nil {
+		return x.Losses
+	}
+	return 0
+}
+
 // Timekeeping is how the log checks the keepers' clocks. Package logtime explains it. Times are in milliseconds.
 type Timekeeping struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -265,7 +291,9 @@ type Timekeeping struct {
 	// How much of `unsettled` an operator has answered for, by a restore or a confirmation. Since format 8.
 	Attested int64 `protobuf:"varint,50,opt,name=attested,proto3" json:"attested,omitempty"`
 	// With `restored`: the leap that follows is to count as `attested`. Since format 8.
-	Attests       bool `protobuf:"varint,51,opt,name=attests,proto3" json:"attests,omitempty"`
+	Attests bool `protobuf:"varint,51,opt,name=attests,proto3" json:"attests,omitempty"`
+	// Entries may have been lost, and the clocks have not been read since. Since format 8.
+	AfterLoss     bool `protobuf:"varint,120,opt,name=after_loss,json=afterLoss,proto3" json:"after_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -394,6 +422,13 @@ func (x *Timekeeping) GetAttested() int64 {
 func (x *Timekeeping) GetAttests() bool {
 	if x != nil {
 		return x.Attests
+	}
+	return false
+}
+
+func (x *Timekeeping) GetAfterLoss() bool {
+	if x != nil {
+		return x.AfterLoss
 	}
 	return false
 }
@@ -577,6 +612,8 @@ type Proposal struct {
 	Term uint64 `protobuf:"varint,11,opt,name=term,proto3" json:"term,omitempty"`
 	// The leader's monotonic time as it appended the entry, in milliseconds.
 	Stamp int64 `protobuf:"varint,12,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// A leader that a recovery has elected adds this to its first entry. Since format 8.
+	Recovery *Recovery `protobuf:"bytes,120,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	// With none of these, a proposal only marks the time.
 	//
 	// Types that are valid to be assigned to Kind:
@@ -662,6 +699,13 @@ func (x *Proposal) GetStamp() int64 {
 		return x.Stamp
 	}
 	return 0
+}
+
+func (x *Proposal) GetRecovery() *Recovery {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
 }
 
 func (x *Proposal) GetKind() isProposal_Kind {
@@ -769,6 +813,61 @@ func (*Proposal_Remove) isProposal_Kind() {}
 
 func (*Proposal_ConfirmTime) isProposal_Kind() {}
 
+// Recovery says that most voters have restarted, so that the entries before it may not be all that there were.
+type Recovery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The leader's wall time, in Unix milliseconds.
+	Time int64 `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
+	// If this is above `Position.losses`, most disks are known to be lost.
+	Losses        uint32 `protobuf:"varint,2,opt,name=losses,proto3" json:"losses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recovery) Reset() {
+	*x = Recovery{}
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recovery) ProtoMessage() {}
+
+func (x *Recovery) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
+func (*Recovery) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Recovery) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *Recovery) GetLosses() uint32 {
+	if x != nil {
+		return x.Losses
+	}
+	return 0
+}
+
 // TimeConfirmation is an operator's word that the keepers' clocks are right.
 type TimeConfirmation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -783,7 +882,7 @@ type TimeConfirmation struct {
 
 func (x *TimeConfirmation) Reset() {
 	*x = TimeConfirmation{}
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[5]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +894,7 @@ func (x *TimeConfirmation) String() string {
 func (*TimeConfirmation) ProtoMessage() {}
 
 func (x *TimeConfirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[5]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +907,7 @@ func (x *TimeConfirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeConfirmation.ProtoReflect.Descriptor instead.
 func (*TimeConfirmation) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{5}
+	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TimeConfirmation) GetNow() int64 {
@@ -854,7 +953,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[6]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -866,7 +965,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[6]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -879,7 +978,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{6}
+	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PeerMessage) GetHistory() uint64 {
@@ -1038,14 +1137,16 @@ type Report struct {
 	// If the sender's disk has lost nothing, no horizon that it ever gave was after both this and the log's time and its lead. Zero if it cannot tell.
 	Claim int64 `protobuf:"varint,106,opt,name=claim,proto3" json:"claim,omitempty"`
 	// The era of those horizons.
-	ClaimEra      uint32 `protobuf:"varint,150,opt,name=claim_era,json=claimEra,proto3" json:"claim_era,omitempty"`
+	ClaimEra uint32 `protobuf:"varint,150,opt,name=claim_era,json=claimEra,proto3" json:"claim_era,omitempty"`
+	// What `Position.losses` is to become, since an operator has vouched after the loss of most disks. Otherwise zero.
+	Losses        uint32 `protobuf:"varint,120,opt,name=losses,proto3" json:"losses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[7]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1158,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[7]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1171,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{7}
+	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Report) GetNonce() uint64 {
@@ -1255,6 +1356,13 @@ func (x *Report) GetClaimEra() uint32 {
 	return 0
 }
 
+func (x *Report) GetLosses() uint32 {
+	if x != nil {
+		return x.Losses
+	}
+	return 0
+}
+
 // Fetch asks for the committed entries that follow an index.
 type Fetch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1265,7 +1373,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[8]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1385,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[8]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1398,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{8}
+	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Fetch) GetAfter() uint64 {
@@ -1312,7 +1420,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[9]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1432,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[9]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1445,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{9}
+	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Forward) GetProposal() []byte {
@@ -1358,7 +1466,7 @@ var File_tollgate_node_v1_replog_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\n" +
-	"\x1dtollgate/node/v1/replog.proto\x12\x10tollgate.node.v1\"\x8a\x02\n" +
+	"\x1dtollgate/node/v1/replog.proto\x12\x10tollgate.node.v1\"\xdb\x02\n" +
 	"\bPosition\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -1368,7 +1476,11 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"conf_index\x18\x05 \x01(\x04R\tconfIndex\x122\n" +
 	"\amembers\x18\x06 \x03(\v2\x18.tollgate.node.v1.MemberR\amembers\x12\x12\n" +
 	"\x04time\x18\a \x01(\x03R\x04time\x12?\n" +
-	"\vtimekeeping\x18\b \x01(\v2\x1d.tollgate.node.v1.TimekeepingR\vtimekeeping\"\x95\x03\n" +
+	"\vtimekeeping\x18\b \x01(\v2\x1d.tollgate.node.v1.TimekeepingR\vtimekeeping\x12\x18\n" +
+	"\askipped\x18x \x01(\x04R\askipped\x12\x1d\n" +
+	"\n" +
+	"skipped_at\x18y \x01(\x04R\tskippedAt\x12\x16\n" +
+	"\x06losses\x18z \x01(\rR\x06losses\"\xb4\x03\n" +
 	"\vTimekeeping\x12\x16\n" +
 	"\x06clocks\x18\x01 \x01(\x03R\x06clocks\x12\x16\n" +
 	"\x06steady\x18\x02 \x01(\x03R\x06steady\x12\x12\n" +
@@ -1385,7 +1497,9 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\x06passed\x18\v \x03(\v2\x16.tollgate.node.v1.SpanR\x06passed\x12*\n" +
 	"\x04used\x18\f \x03(\v2\x16.tollgate.node.v1.SpanR\x04used\x12\x1a\n" +
 	"\battested\x182 \x01(\x03R\battested\x12\x18\n" +
-	"\aattests\x183 \x01(\bR\aattests\"*\n" +
+	"\aattests\x183 \x01(\bR\aattests\x12\x1d\n" +
+	"\n" +
+	"after_loss\x18x \x01(\bR\tafterLoss\"*\n" +
 	"\x04Span\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x03R\x02to\"\xd4\x01\n" +
@@ -1398,14 +1512,15 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\x03seq\x18\x06 \x01(\x04R\x03seq\x12\x12\n" +
 	"\x04time\x18\a \x01(\x03R\x04time\x12\x12\n" +
 	"\x04term\x18\b \x01(\x04R\x04term\x12\x14\n" +
-	"\x05moved\x182 \x01(\bR\x05moved\"\xfd\x02\n" +
+	"\x05moved\x182 \x01(\bR\x05moved\"\xb5\x03\n" +
 	"\bProposal\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x10\n" +
 	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12\x12\n" +
 	"\x04time\x18\x04 \x01(\x03R\x04time\x12\x12\n" +
 	"\x04term\x18\v \x01(\x04R\x04term\x12\x14\n" +
-	"\x05stamp\x18\f \x01(\x03R\x05stamp\x12\x1a\n" +
+	"\x05stamp\x18\f \x01(\x03R\x05stamp\x126\n" +
+	"\brecovery\x18x \x01(\v2\x1a.tollgate.node.v1.RecoveryR\brecovery\x12\x1a\n" +
 	"\apayload\x18\x05 \x01(\fH\x00R\apayload\x12\x16\n" +
 	"\x05begin\x18\x06 \x01(\x06H\x00R\x05begin\x12,\n" +
 	"\x03add\x18\a \x01(\v2\x18.tollgate.node.v1.MemberH\x00R\x03add\x12\x1a\n" +
@@ -1413,7 +1528,10 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\x06remove\x18\t \x01(\tH\x00R\x06remove\x12G\n" +
 	"\fconfirm_time\x18\n" +
 	" \x01(\v2\".tollgate.node.v1.TimeConfirmationH\x00R\vconfirmTimeB\x06\n" +
-	"\x04kind\"Y\n" +
+	"\x04kind\"6\n" +
+	"\bRecovery\x12\x12\n" +
+	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x16\n" +
+	"\x06losses\x18\x02 \x01(\rR\x06losses\"Y\n" +
 	"\x10TimeConfirmation\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x19\n" +
 	"\bput_back\x18\x02 \x01(\bR\aputBack\x12\x18\n" +
@@ -1428,7 +1546,7 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\x06number\x18\a \x01(\x04R\x06number\x12\x1f\n" +
 	"\vecho_number\x18\b \x01(\x04R\n" +
 	"echoNumberB\x06\n" +
-	"\x04kind\"\xd6\x05\n" +
+	"\x04kind\"\xee\x05\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x03R\x05round\x12\x1d\n" +
@@ -1459,7 +1577,8 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\adeposed\x186 \x01(\tR\adeposed\x12\x14\n" +
 	"\x05floor\x18i \x01(\x03R\x05floor\x12\x14\n" +
 	"\x05claim\x18j \x01(\x03R\x05claim\x12\x1c\n" +
-	"\tclaim_era\x18\x96\x01 \x01(\rR\bclaimEra\"\x1d\n" +
+	"\tclaim_era\x18\x96\x01 \x01(\rR\bclaimEra\x12\x16\n" +
+	"\x06losses\x18x \x01(\rR\x06losses\"\x1d\n" +
 	"\x05Fetch\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\"?\n" +
 	"\aForward\x12\x1a\n" +
@@ -1488,7 +1607,7 @@ func file_tollgate_node_v1_replog_proto_rawDescGZIP() []byte {
 }
 
 var file_tollgate_node_v1_replog_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tollgate_node_v1_replog_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_tollgate_node_v1_replog_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_tollgate_node_v1_replog_proto_goTypes = []any{
 	(Standing)(0),            // 0: tollgate.node.v1.Standing
 	(Service)(0),             // 1: tollgate.node.v1.Service
@@ -1497,29 +1616,31 @@ var file_tollgate_node_v1_replog_proto_goTypes = []any{
 	(*Span)(nil),             // 4: tollgate.node.v1.Span
 	(*Member)(nil),           // 5: tollgate.node.v1.Member
 	(*Proposal)(nil),         // 6: tollgate.node.v1.Proposal
-	(*TimeConfirmation)(nil), // 7: tollgate.node.v1.TimeConfirmation
-	(*PeerMessage)(nil),      // 8: tollgate.node.v1.PeerMessage
-	(*Report)(nil),           // 9: tollgate.node.v1.Report
-	(*Fetch)(nil),            // 10: tollgate.node.v1.Fetch
-	(*Forward)(nil),          // 11: tollgate.node.v1.Forward
+	(*Recovery)(nil),         // 7: tollgate.node.v1.Recovery
+	(*TimeConfirmation)(nil), // 8: tollgate.node.v1.TimeConfirmation
+	(*PeerMessage)(nil),      // 9: tollgate.node.v1.PeerMessage
+	(*Report)(nil),           // 10: tollgate.node.v1.Report
+	(*Fetch)(nil),            // 11: tollgate.node.v1.Fetch
+	(*Forward)(nil),          // 12: tollgate.node.v1.Forward
 }
 var file_tollgate_node_v1_replog_proto_depIdxs = []int32{
 	5,  // 0: tollgate.node.v1.Position.members:type_name -> tollgate.node.v1.Member
 	3,  // 1: tollgate.node.v1.Position.timekeeping:type_name -> tollgate.node.v1.Timekeeping
 	4,  // 2: tollgate.node.v1.Timekeeping.passed:type_name -> tollgate.node.v1.Span
 	4,  // 3: tollgate.node.v1.Timekeeping.used:type_name -> tollgate.node.v1.Span
-	5,  // 4: tollgate.node.v1.Proposal.add:type_name -> tollgate.node.v1.Member
-	7,  // 5: tollgate.node.v1.Proposal.confirm_time:type_name -> tollgate.node.v1.TimeConfirmation
-	9,  // 6: tollgate.node.v1.PeerMessage.report:type_name -> tollgate.node.v1.Report
-	10, // 7: tollgate.node.v1.PeerMessage.fetch:type_name -> tollgate.node.v1.Fetch
-	11, // 8: tollgate.node.v1.PeerMessage.forward:type_name -> tollgate.node.v1.Forward
-	0,  // 9: tollgate.node.v1.Report.standing:type_name -> tollgate.node.v1.Standing
-	1,  // 10: tollgate.node.v1.Report.service:type_name -> tollgate.node.v1.Service
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	7,  // 4: tollgate.node.v1.Proposal.recovery:type_name -> tollgate.node.v1.Recovery
+	5,  // 5: tollgate.node.v1.Proposal.add:type_name -> tollgate.node.v1.Member
+	8,  // 6: tollgate.node.v1.Proposal.confirm_time:type_name -> tollgate.node.v1.TimeConfirmation
+	10, // 7: tollgate.node.v1.PeerMessage.report:type_name -> tollgate.node.v1.Report
+	11, // 8: tollgate.node.v1.PeerMessage.fetch:type_name -> tollgate.node.v1.Fetch
+	12, // 9: tollgate.node.v1.PeerMessage.forward:type_name -> tollgate.node.v1.Forward
+	0,  // 10: tollgate.node.v1.Report.standing:type_name -> tollgate.node.v1.Standing
+	1,  // 11: tollgate.node.v1.Report.service:type_name -> tollgate.node.v1.Service
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_replog_proto_init() }
@@ -1535,7 +1656,7 @@ func file_tollgate_node_v1_replog_proto_init() {
 		(*Proposal_Remove)(nil),
 		(*Proposal_ConfirmTime)(nil),
 	}
-	file_tollgate_node_v1_replog_proto_msgTypes[6].OneofWrappers = []any{
+	file_tollgate_node_v1_replog_proto_msgTypes[7].OneofWrappers = []any{
 		(*PeerMessage_Raft)(nil),
 		(*PeerMessage_Report)(nil),
 		(*PeerMessage_Fetch)(nil),
@@ -1548,7 +1669,7 @@ func file_tollgate_node_v1_replog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_replog_proto_rawDesc), len(file_tollgate_node_v1_replog_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,94 @@
+package replica
+
+import (
+	"time"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/replog/logtime"
+	"github.com/tollgate/tollgate/internal/sys/clock"
+)
+
+// After most voters have restarted, nobody can tell whether their disks were rolled back. If they were, the indexes that come
+// next have been used before, and clients hold them as tokens. So after every recovery the versions skip ahead, to a number that
+// goes by the time. Gates refuse a token that was skipped. If nothing was lost there is no such token, so that costs nothing.
+//
+// Raft's indexes go on as they were. An entry's version is its index and all that has been skipped, and only the state sees that.
+//
+// The lost entries may also have dealt units of quota. To close the open windows does cost something, so that
+// is done only if most disks are known to be lost, and an operator has vouched for the rest (empty.go).
+
+// VersionAfter returns a version above any that a log can have reached from a position, by the time now.
+func VersionAfter(at *nodev1.Position, now clock.UnixMillis) uint64 {
+	// The version is put ahead of the time only if it must be, or the next one, from an older position, could fall below it.
+	// Even then it goes by the time, so that two logs which go on from one position do not use the same versions.
+	const margin = 1 << 32
+	last, version := at.GetIndex()+at.GetSkipped(), versionAt(now)
+	if behind := now < at.GetTime() || version <= last; behind {
+		version = max(version, last+margin+(version-last)%margin)
+	}
+	return version
+}
+
+// versionAt outruns every log, since none grows by a million entries a second.
+func versionAt(t clock.UnixMillis) uint64 { return uint64(max(t, 0)) << 20 / 1000 }
+
+// recovery returns what a leader adds to the first entry of its term, or nil if nothing can have been lost.
+func (r *Replica) recovery() *nodev1.Recovery {
+	// A voter that has never run, as in a new or restored history, had nothing to lose.
+	restarted := func(p *peer) bool {
+		name, nonce := r.Name, r.Nonce
+		if p != nil {
+			name, nonce = p.name, p.report.GetNonce()
+		}
+		m := r.decided.member(name)
+		return nonce != 0 && m.GetIncarnation() != 0 && m.GetNonce() != nonce
+	}
+	now := r.now.Wall / int64(time.Millisecond)
+	recovered := !r.mostAreCurrent() && (restarted(nil) || len(r.voters(restarted)) > 0)
+	// A restore went by one machine's clock, and ours is the majority's. If that one was behind, an earlier restore may be above it.
+	restored := r.decided.GetTimekeeping().GetRestored() && VersionAfter(r.decided.Position, now) == versionAt(now) &&
+		r.decided.Index+r.decided.Skipped < versionAt(now-time.Minute.Milliseconds())
+	if !r.maySkip() || !recovered && !restored {
+		return nil
+	}
+	return &nodev1.Recovery{Time: now, Losses: r.restart.losses}
+}
+
+func (r *Replica) maySkip() bool { return r.MaySkip == nil || r.MaySkip() }
+
+// mostAreCurrent reports whether a majority of voters is current, and so has lost nothing.
+func (r *Replica) mostAreCurrent() bool {
+	return r.majority(func(p *peer) bool {
+		if p == nil {
+			return r.standing() == current
+		}
+		return r.inTouch(p) && p.report.Standing == current
+	})
+}
+
+// recover applies a recovery to the position, which has reached its entry.
+func (at place) recover(c *nodev1.Recovery) {
+	at.Skipped, at.SkippedAt = VersionAfter(at.Position, c.Time)-at.Index, at.Index
+	if c.Losses > at.Losses {
+		at.Losses = c.Losses
+		logtime.Lose(at.Position)
+	}
+}
+
+// VersionAtMost returns a version that is not above that of an applied entry. It is exact from the last skip on.
+func (r *Replica) VersionAtMost(index uint64) uint64 {
+	if index < r.applied.GetSkippedAt() {
+		return index
+	}
+	return index + r.applied.GetSkipped()
+}
+
+// VersionAtLeast returns an applied version that is not below that of an applied entry. It is exact from the last skip on.
+func (r *Replica) VersionAtLeast(index uint64) uint64 {
+	return max(index, r.applied.GetSkippedAt()) + r.applied.GetSkipped()
+}
+
+// IndexAtLeast returns an index that is not below that of a version. It is exact from the last skip on.
+func (r *Replica) IndexAtLeast(version uint64) uint64 {
+	return max(version, r.VersionAtLeast(0)) - r.applied.GetSkipped()
+}
