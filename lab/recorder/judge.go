@@ -128,6 +128,14 @@ func (c *checker) struck(node string, from, to int64, verbs ...string) bool {
 	})
 }
 
+// between reports whether an event met its node after a fault with one of some verbs, and no later than a second after the repair.
+func (c *checker) between(e *Event, repair string, verbs ...string) bool {
+	return slices.ContainsFunc(c.by["fault"], func(f *Event) bool {
+		harmed := slices.Contains(verbs, f.Reason) && slices.Contains([]string{"all", e.Node, regionOf(e.Node)}, f.Node)
+		return harmed && f.Sent <= e.Got && (e.Sent-second < f.Got || !c.struck(e.Node, f.Got, e.Sent-second, repair))
+	})
+}
+
 func bySending(a, b *Event) int { return cmp.Compare(a.Sent, b.Sent) }
 
 func judge(events []*Event) (held bool) {

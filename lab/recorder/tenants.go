@@ -258,11 +258,8 @@ func (c *checker) judgeService() {
 		}
 	}
 	for _, e := range c.by["live"] {
-		down := e.Status == 0 && slices.ContainsFunc(c.by["fault"], func(f *Event) bool { // from its end until a second after its start
-			ended := slices.Contains([]string{"stop", "damage", "upgrade", "downgrade", "kill"}, f.Reason) && slices.Contains([]string{"all", e.Node, regionOf(e.Node)}, f.Node)
-			return ended && f.Sent <= e.Got && (e.Sent-second < f.Got || !c.struck(e.Node, f.Got, e.Sent-second, "start"))
-		})
-		c.test("D72 /livez stays 200", e.Status == 200 || down || c.struck(e.Node, e.Sent-100*second, e.Got, "pause"), 0, "", e)
+		down := c.between(e, "start", "stop", "damage", "upgrade", "downgrade", "kill") || c.between(e, "resume", "pause")
+		c.test("D72 /livez stays 200", e.Status == 200 || e.Status == 0 && down, 0, "", e)
 	}
 }
 

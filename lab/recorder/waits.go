@@ -44,6 +44,9 @@ func (c *checker) judgeWaits() {
 			if len(overtook) >= 3 {
 				waited = overtook[len(overtook)-3]
 			}
+			if waited > slack && c.between(e, "resume", "pause", "starve") {
+				continue // a gate that wakes reads its connections in any order
+			}
 			note := fmt.Sprint("it waited ", waited/1000, " ms")
 			switch {
 			case e.Kind == "ahead" && e.ID != "":
