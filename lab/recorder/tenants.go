@@ -72,6 +72,11 @@ func (c *checker) judgeBuckets(byKey map[string][]*Event) {
 			}
 			c.test("D16 no span of time has more than a bucket's burst and refill", worst <= 0, worst, fmt.Sprint(worst, " too many"), first, last)
 		}
+		for _, e := range where(byKey[b.name()+":k"], func(e *Event) bool { return e.Reason == "limit_reached" && !strings.HasSuffix(b.use, "edited") }) {
+			// Until a second before its Retry-After ends, the refill is less than a call. One more may be made up of parts.
+			later := where(allows, func(a *Event) bool { return a.Sent > e.Got && a.Got < e.Sent+(e.RetryAfter-1)*second })
+			c.test("B7 D25 a bucket that says limit_reached has no calls left", len(later) <= 1, float64(len(later)), fmt.Sprint(len(later), " more were allowed within its Retry-After"), e)
+		}
 		// The burst less a second's refill is the most that is promised at once.
 		if strings.HasPrefix(b.use, "idle") && len(byKey[b.name()+":k"]) > 0 && *profile != "upgrade" {
 			name := "B7 an unused bucket is still full after "
