@@ -48,12 +48,12 @@ The store's test, now `TestOnlyAGateThatHasStoppedIsForgotten`, likewise expects
 
 ## A gate that lost a long backlog left its bills silently short
 
-**Cause.** A gate that came back with an empty or damaged folder, or that had dropped counts for want of room, claimed to have nothing left. That answered for all the time in which it had not reported.
+**Cause.** A gate that came back with an empty, old, full or damaged disk, or that had dropped counts for want of room, claimed to have nothing left. That answered for all the time in which it had not reported.
 
-**Fix.** The store notes when a gate goes on holding leases for over a minute after its last claim, and a claim says when its gate may have lost counts. If that came later, the time is kept in the region's shared row, which only a write-off ends.
-A gate cannot tell that its disk is an old one, nor that the last start failed to write to it.
+**Fix.** A gate's asks for proofs name its latest unentered part of over 15 s ago, and keepers note that in its row every 20 s. If a later claim comes and the part is not entered, the time is kept in the region's shared row, which only a write-off ends.
+We first had the gate say whether it had found its disk, but it cannot tell that a disk is old.
 
-**Tests.** `TestABillWaitsForAWriteOffIfAGateHasLostItsBacklog` and `TestAGateSaysWhatAKeeperCannotKnowOfItsParts`.
+**Tests.** `TestABillWaitsForAWriteOffIfAGateHasLostItsBacklog` and `TestAGateSaysHowOldItsPartsAre`.
 
 ## Bills did not wait for a gate that had only just started
 

@@ -35,7 +35,8 @@ func (g *Gate) proofLane(ctx context.Context, k *keeper, conn *link.Conn) {
 func (g *Gate) ask(ctx context.Context, conn *link.Conn) {
 	for start := g.reporter.backlog.stream; ; start = 0 {
 		ask := g.mirror.ask(g.clock)
-		ask.Start = start
+		owed := g.reporter.backlog.owed.Load()
+		ask.Start, ask.OwedStream, ask.OwedNumber = start, owed.GetStream(), owed.GetNumber()
 		ask.LeaseNanos, ask.Release, ask.Format = int64(g.LeaseLeft()), release.Version, release.Format
 		if conn.Send(ask) != nil || !clock.AwaitBeat(ctx, lease.AskEvery) {
 			return

@@ -57,8 +57,6 @@ type reporter struct {
 	due       bool          // this round has yet to find a keeper for the backlog
 	takenAt   time.Duration // when the meters were last emptied
 	claimedAt time.Duration // when a keeper last took the backlog; or zero
-	startedAt time.Duration
-	droppedAt time.Duration // when counts were last dropped; or zero
 	tenants   int           // how many have been taken from the meters since the last report of activity
 	refused   usage.Ranking // of those
 
@@ -82,7 +80,6 @@ type tenantHour struct {
 
 func newReporter(g *Gate, dir string) *reporter {
 	r := &reporter{gate: g, dir: dir, stopping: make(chan struct{}), backlog: newBacklog(dir, g.log), unreported: map[tenantHour]usage.Counts{}}
-	r.startedAt = g.clock.Now().Mono
 	r.backlog.now = func() time.Duration { return g.clock.Now().Mono }
 	return r
 }
@@ -222,7 +219,7 @@ func (r *reporter) takeCounts(now clock.Instant) {
 		}
 	})
 	if dropped > 0 {
-		r.droppedAt = now.Mono
+		r.backlog.dropped = &nodev1.UsageMark{Stream: ^r.backlog.stream, Number: 1}
 		r.gate.log.Error("dropping counts of usage, since no keeper has taken any for too long", "tenants", dropped)
 	}
 }
@@ -256,6 +253,7 @@ func (r *reporter) sealRows(last bool) {
 	default:
 		r.backlog.add(r.packRows())
 	}
+	r.backlog.reviewOwed()
 }
 
 // enqueueKeyUses looks through so many places of the table of keys, and stops early once it has found about most uses.

@@ -270,31 +270,34 @@ func TestACopyOfTheFolderTakesNothingFromAGateWhoseBacklogIsFull(t *testing.T) {
 	}
 }
 
-func TestAGateSaysWhatAKeeperCannotKnowOfItsParts(t *testing.T) {
-	b, dir := newBench(t, config.Gate{}), t.TempDir()
-	start := func() *reporter {
-		r := newReporter(b.Gate, dir)
-		r.backlog.load()
-		r.backlog.add([]*nodev1.UsageReport{{Rows: usage.AppendRow(nil, "acme", usage.Counts{Allowed: 1})}})
+func TestAGateSaysHowOldItsPartsAre(t *testing.T) {
+	b, dir, now := newBench(t, config.Gate{}), t.TempDir(), time.Duration(0)
+	var r *reporter
+	call := func(after time.Duration) {
+		now += after
+		r.unreported[tenantHour{"acme", 5}] = usage.Counts{Allowed: 1}
+		r.sealRows(false)
 		b.must(r.backlog.write())
-		return r
 	}
-	first := start()
-	if first.claim(false).ForgotNanos == 0 {
-		t.Error("a gate with an empty disk answers for its earlier starts")
+	for range 2 {
+		r = newReporter(b.Gate, dir)
+		r.backlog.now = func() time.Duration { return now }
+		r.backlog.load()
+		call(0)
 	}
-	second := start()
-	if second.claim(false).ForgotNanos != 0 {
-		t.Error("a gate with its disk does not answer for its earlier starts")
-	}
-	if report, _ := second.backlog.next("home/keeper"); report.Parts[0].AgeNanos != 0 || report.Parts[1].AgeNanos == 0 {
+	call(10 * time.Second)
+	if report, _ := r.backlog.next("home/keeper"); report.Parts[0].AgeNanos != 0 || report.Parts[1].AgeNanos != int64(10*time.Second) {
 		t.Errorf("only a part of this start has an age, and the gate sends %v", report)
 	}
-	b.must(os.Truncate(filepath.Join(dir, backlogDir, partName(first.backlog.list()[0])), 1))
-	for range 2 {
-		if start().claim(false).ForgotNanos == 0 {
-			t.Error("a gate with a damaged part answers for its earlier starts")
-		}
+	if owed := r.backlog.owed.Load(); owed != nil {
+		t.Errorf("the gate owes %v, which a crash may lose", owed)
+	}
+	if call(10 * time.Second); r.backlog.owed.Load().GetNumber() != 1 {
+		t.Errorf("the gate owes %v, and not its first part", r.backlog.owed.Load())
+	}
+	r.backlog.hear("home/keeper", &nodev1.UsageReceipt{Entered: []*nodev1.UsageMark{{Stream: r.backlog.stream, Number: 3}}})
+	if call(time.Minute); r.backlog.owed.Load() != nil {
+		t.Errorf("the gate owes %v, which is entered", r.backlog.owed.Load())
 	}
 }
 

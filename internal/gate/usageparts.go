@@ -39,6 +39,9 @@ const (
 	// streamsInReport is less than a keeper takes. A gate has a stream for each start since it last reached one.
 	streamsInReport = 512
 
+	// crashLoss is how much of its last counts a gate's crash may lose.
+	crashLoss = 15 * time.Second
+
 	// enteredPoll is how often a gate that is stopping asks whether its parts are entered.
 	enteredPoll = 100 * time.Millisecond
 )
@@ -51,14 +54,17 @@ type backlog struct {
 	log     *slog.Logger
 	changed chan struct{}
 	loading atomic.Bool // the disk may have parts that are not here yet, so the gate can claim nothing
-	intact  atomic.Bool // the disk had the backlog of an earlier start, and no damaged file of it
 	used    atomic.Bool // the gate makes parts, so the folder should be there to tell the next start
+	// owed is the latest part that is older than crashLoss, and that is not known to be entered; or nil. Asks name it, so the log can tell if it is lost.
+	owed atomic.Pointer[nodev1.UsageMark]
 
 	// The reporter's goroutine has these to itself.
 	made    uint64
 	held    map[string]map[uint64]uint64 // how far each keeper last said that it has each stream
 	madeAt  map[uint64]time.Duration     // of this stream's parts, by number
-	now     func() time.Duration         // if it is nil, parts have no age
+	now     func() time.Duration
+	recent  []madePart        // that are yet to become owed, in order
+	dropped *nodev1.UsageMark // a part that was never made, which stands for counts that had no room; or nil
 	sumOf   map[tenantHour]*sum
 	filling map[usage.Hour]*sum
 
@@ -69,6 +75,11 @@ type backlog struct {
 	onDisk map[string]*nodev1.UsagePart // by name; only the goroutine of keepOnDisk uses it
 }
 
+type madePart struct {
+	at   time.Duration
+	mark *nodev1.UsageMark
+}
+
 // A sum is a cumulative stream, to which some rows of one hour belong.
 type sum struct {
 	stream uint64
@@ -77,7 +88,7 @@ type sum struct {
 
 func newBacklog(data string, log *slog.Logger) *backlog {
 	b := &backlog{log: log, changed: make(chan struct{}, 1), stream: rand.Uint64(), held: map[string]map[uint64]uint64{}, onDisk: map[string]*nodev1.UsagePart{}}
-	b.madeAt = map[uint64]time.Duration{}
+	b.madeAt, b.now = map[uint64]time.Duration{}, func() time.Duration { return 0 }
 	if data != "" {
 		b.dir = filepath.Join(data, backlogDir)
 	}
@@ -124,9 +135,8 @@ func (b *backlog) add(reports []*nodev1.UsageReport) {
 	}
 	b.change(func() {
 		for _, r := range reports {
-			if b.made++; b.now != nil {
-				b.madeAt[b.made] = b.now()
-			}
+			b.made++
+			b.madeAt[b.made] = b.noteMade(b.stream, b.made)
 			b.parts = append(b.parts, &nodev1.UsagePart{Stream: b.stream, Number: b.made, Hour: r.Hour, Rows: r.Rows})
 		}
 	})
@@ -163,8 +173,28 @@ func (b *backlog) keepSums(rows map[tenantHour]usage.Counts) {
 				sums[stream] = p
 			}
 		}
+		for stream, p := range sums {
+			if p != b.sums[stream] {
+				b.noteMade(stream, p.Number)
+			}
+		}
 		b.sums = sums
 	})
+}
+
+// noteMade returns the time.
+func (b *backlog) noteMade(stream, number uint64) time.Duration {
+	b.recent = append(b.recent, madePart{b.now(), &nodev1.UsageMark{Stream: stream, Number: number}})
+	return b.recent[len(b.recent)-1].at
+}
+
+// reviewOwed brings owed up to date.
+func (b *backlog) reviewOwed() {
+	owed := b.owed.Load()
+	for ; len(b.recent) > 0 && b.now()-b.recent[0].at > crashLoss; b.recent = b.recent[1:] {
+		owed = b.recent[0].mark
+	}
+	b.owed.Store(cmp.Or(b.dropped, owed))
 }
 
 // sealSums lets the parts of sums be sent. They go first, so that this start's own stream stays in one piece.
@@ -182,13 +212,11 @@ func (b *backlog) load() (used bool) {
 	}
 	entries, err := os.ReadDir(b.dir)
 	var parts []*nodev1.UsagePart
-	intact := err == nil
 	for _, e := range entries {
 		path, p := filepath.Join(b.dir, e.Name()), new(nodev1.UsagePart)
 		data, err := os.ReadFile(path)
 		switch body := data[:max(len(data)-crc32.Size, 0)]; {
 		case strings.HasSuffix(path, ".damaged"):
-			intact = false
 		case err == nil && bytes.Equal(data, withChecksum(body)) && proto.Unmarshal(body, p) == nil && partName(p) == e.Name():
 			parts, b.onDisk[e.Name()] = append(parts, p), p
 		case strings.HasSuffix(path, atomicfile.Suffix):
@@ -196,10 +224,8 @@ func (b *backlog) load() (used bool) {
 		default:
 			b.log.Error("a file of usage is damaged, and its counts are lost unless a keeper has them", "file", path, "error", err)
 			_ = os.Rename(path, path+".damaged")
-			intact = false
 		}
 	}
-	b.intact.Store(intact)
 	slices.SortFunc(parts, func(a, b *nodev1.UsagePart) int {
 		return cmp.Or(cmp.Compare(a.Stream, b.Stream), cmp.Compare(a.Number, b.Number))
 	})
@@ -332,20 +358,17 @@ func (b *backlog) hear(keeper string, receipt *nodev1.UsageReceipt) (holdsAll bo
 	entered, held := byStream(receipt.Entered), byStream(receipt.Held)
 	b.held[keeper] = held
 	maps.DeleteFunc(b.madeAt, func(number uint64, _ time.Duration) bool { return number <= entered[b.stream] })
+	b.recent = slices.DeleteFunc(b.recent, func(p madePart) bool { return p.mark.Number <= entered[p.mark.Stream] })
 	b.change(func() {
 		b.parts = slices.DeleteFunc(b.parts, func(p *nodev1.UsagePart) bool { return p.Number <= entered[p.Stream] })
 	})
-	return !slices.ContainsFunc(b.list(), func(p *nodev1.UsagePart) bool { return p.Number > held[p.Stream] })
-}
-
-// claim says that the backlog has every call until the meters were last emptied, unless some were lost.
-func (r *reporter) claim(last bool) *nodev1.UsageClaim {
-	now := r.gate.clock.Now().Mono
-	c := &nodev1.UsageClaim{AgeNanos: int64(now - r.takenAt), Last: last, Start: r.backlog.stream}
-	if r.droppedAt != 0 || !r.backlog.intact.Load() {
-		c.ForgotNanos = int64(max(now-max(r.startedAt, r.droppedAt), 1))
+	if owed := b.owed.Load(); owed.GetNumber() <= entered[owed.GetStream()] {
+		b.owed.Store(nil)
+	} else if owed == b.dropped && !b.isFull() { // keepers enter parts again, so they have noted it
+		b.owed.Store(nil)
+		b.dropped = nil
 	}
-	return c
+	return !slices.ContainsFunc(b.list(), func(p *nodev1.UsagePart) bool { return p.Number > held[p.Stream] })
 }
 
 // offer gives a keeper the backlog, and reports whether there is no need to try another.
@@ -363,7 +386,7 @@ func (r *reporter) offer(ctx context.Context, conn *link.Conn, last bool) (taken
 		loading := r.backlog.loading.Load()
 		report, whole := r.backlog.next(keeper)
 		if whole && !loading && len(r.unreported) == 0 && !slices.ContainsFunc(r.queue, isUnsentRows) {
-			report.Claim = r.claim(last)
+			report.Claim = &nodev1.UsageClaim{AgeNanos: int64(r.gate.clock.Now().Mono - r.takenAt), Last: last, Start: r.backlog.stream}
 		}
 		var receipt nodev1.UsageReceipt
 		if conn.Send(report) != nil || conn.Recv(&receipt) != nil {

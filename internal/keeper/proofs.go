@@ -72,6 +72,9 @@ func (k *keeper) readAsks(ctx context.Context, conn *link.Conn, leases *status.G
 		if first && m.Format >= usage.PartsFormat { // an older gate makes no claim, and decides nothing in that format
 			k.archive.GateCame(conn.Peer().Name, m.Start)
 		}
+		if m.OwedNumber != 0 {
+			k.archive.GateOwes(conn.Peer().Name, m.OwedStream, m.OwedNumber)
+		}
 		select {
 		case asks <- ask{asked: m.Asked, arrived: leases.Heard(m)}:
 		case <-ctx.Done():

@@ -57,7 +57,7 @@ type openSheet struct {
 func newWriter(a *Archive) *writer {
 	return &writer{
 		Archive: a, wake: make(chan struct{}, 1), hurries: rate.NewLimiter(rate.Every(shortestSavePause), 16), sheets: map[period]*openSheet{},
-		lanes: proofLanes{came: map[string]arrival{}},
+		lanes: proofLanes{came: map[string]arrival{}, owed: map[string][]*nodev1.OwedPart{}},
 	}
 }
 
@@ -324,7 +324,7 @@ func (w *writer) addClaims(t *turn, v *store.View, claims map[string]*claim) {
 	for gate, c := range claims {
 		if len(t.claims) < maxRows && !slices.ContainsFunc(c.marks, isOwed) {
 			t.claims[gate] = c
-			t.command.Reporters = append(t.command.Reporters, &nodev1.UsageReporter{Name: gate, Through: c.through, Done: c.last, Forgot: c.forgot, Start: c.start, History: v.Head.Position.History})
+			t.command.Reporters = append(t.command.Reporters, &nodev1.UsageReporter{Name: gate, Through: c.through, Done: c.last, Start: c.start, History: v.Head.Position.History})
 		}
 	}
 }
@@ -342,10 +342,11 @@ func (w *writer) addNodes(t *turn, v *store.View, leased []string, adopted bool)
 			c.Reporters = append(c.Reporters, news)
 		}
 	}
+	owed := w.lanes.takeOwed()
 	for _, name := range leased {
 		row := v.UsageReporter(false, name)
 		if t.claims[name] == nil && len(c.Reporters) < 2*maxRows && (row == nil || row.Done || isOld(max(row.Through, row.Leased))) {
-			c.Reporters = append(c.Reporters, &nodev1.UsageReporter{Name: name, Leased: now, History: v.Head.Position.History})
+			c.Reporters = append(c.Reporters, &nodev1.UsageReporter{Name: name, Leased: now, Owed: owed[name], History: v.Head.Position.History})
 		}
 	}
 

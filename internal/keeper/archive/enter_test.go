@@ -117,32 +117,33 @@ func (r *rig) writeOff(from, to time.Time) {
 	check(r.t, r.writer.propose(r.t.Context(), c))
 }
 
-// Each gate holds leases for ten minutes in which none of its reports arrives, or is down for as long.
+// The gate holds leases for ten minutes in which none of its reports arrives, and then crashes. It returns with all of its parts,
+// with an old or full disk, or with an empty one.
 func TestABillWaitsForAWriteOffIfAGateHasLostItsBacklog(t *testing.T) {
-	for name, c := range map[string]struct {
-		leased, forgot time.Duration
-		lost           bool
-	}{
-		"it kept its disk":                          {leased: 10 * time.Minute},
-		"it lost its disk":                          {leased: 10 * time.Minute, forgot: time.Second, lost: true},
-		"it had no backlog to lose":                 {forgot: time.Second},
-		"it has had the backlog only since a start": {leased: 5 * time.Minute, forgot: 5 * time.Minute},
-	} {
+	const made = 30
+	for _, kept := range []uint64{made, 10, 0} {
 		r := newRig(t)
 		r.claim("a/gate", new(nodev1.UsageClaim))
 		r.turn()
-		r.pass(10*time.Minute - c.leased)
 		r.Leased = func() []string { return []string{"a/gate"} }
-		for range c.leased / noteEvery {
-			r.turn()
+		var parts []*nodev1.UsagePart
+		for n := uint64(1); n <= made; n++ {
 			r.pass(noteEvery)
+			r.GateOwes("a/gate", 1, n)
+			r.turn()
+			parts = append(parts, &nodev1.UsagePart{Stream: 1, Number: n})
 		}
-		r.claim("a/gate", &nodev1.UsageClaim{ForgotNanos: int64(c.forgot)})
-		if r.turn(); (len(r.waitsFor()) > 0) != c.lost {
-			t.Errorf("%s, and bills wait for %v", name, r.waitsFor())
+		r.pass(time.Minute)
+		r.enter(false, parts[:kept]...)
+		r.claim("a/gate", new(nodev1.UsageClaim))
+		if r.turn(); (len(r.waitsFor()) > 0) != (kept < made) {
+			t.Errorf("the gate has kept %d parts, and bills wait for %v", kept, r.waitsFor())
 		}
-		if r.writeOff(time.Unix(0, 0), time.Now().AddDate(0, 0, 1)); len(r.waitsFor()) > 0 {
-			t.Errorf("%s, and after a write-off bills wait for %v", name, r.waitsFor())
+		r.writeOff(time.Unix(0, 0), time.Now().AddDate(0, 0, 1))
+		r.pass(10 * time.Second)
+		r.claim("a/gate", new(nodev1.UsageClaim))
+		if r.turn(); len(r.waitsFor()) > 0 {
+			t.Errorf("the gate has kept %d parts, and after a write-off bills wait for %v", kept, r.waitsFor())
 		}
 	}
 }

@@ -30,6 +30,7 @@ const (
 type proofLanes struct {
 	mu   sync.Mutex
 	came map[string]arrival
+	owed map[string][]*nodev1.OwedPart // the latest that each has named since the last turn
 }
 
 type arrival struct {
@@ -51,6 +52,26 @@ func (a *Archive) GateCame(name string, start uint64) {
 	defer l.mu.Unlock()
 	forgetOld(l.came, now)
 	l.came[name] = arrival{now, start}
+}
+
+// GateOwes is told of the part that a gate's ask names. So the log can hear of a backlog even while no report gets through.
+func (a *Archive) GateOwes(name string, stream, number uint64) {
+	if !a.isInTouch() { // its time may be far behind
+		return
+	}
+	l, now := &a.writer.lanes, a.Store.Position().GetTime()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.owed[name] != nil || len(l.owed) < 2*maxRows {
+		l.owed[name] = []*nodev1.OwedPart{{Stream: stream, Number: number, At: now}}
+	}
+}
+
+func (l *proofLanes) takeOwed() (owed map[string][]*nodev1.OwedPart) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	owed, l.owed = l.owed, map[string][]*nodev1.OwedPart{}
+	return owed
 }
 
 // arrivals returns the gates that have lately come. One may have decided calls and lost its lease between two turns.

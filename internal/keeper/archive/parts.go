@@ -66,7 +66,6 @@ type sender struct {
 type claim struct {
 	through clock.UnixMillis
 	last    bool
-	forgot  clock.UnixMillis // as UsageReporter has it
 	start   uint64
 	marks   []*nodev1.UsageMark
 	came    time.Time // zero for one that the last stop left, until a turn has had it
@@ -82,7 +81,7 @@ func openInbox(a *Archive) *inbox {
 			in.streams[p.Stream] = append(in.streams[p.Stream], heldPart{UsagePart: p, from: from, came: time.Now()})
 		}
 		for _, c := range left.Stopped {
-			in.claims[c.Gate] = &claim{through: c.Through, last: true, forgot: c.Forgot, start: c.Start, marks: c.Streams}
+			in.claims[c.Gate] = &claim{through: c.Through, last: true, start: c.Start, marks: c.Streams}
 		}
 	} else if len(data) > 0 {
 		a.Logger.Error("the parts of usage that the last stop left are damaged; gates that have them will send them again")
@@ -128,9 +127,6 @@ func (in *inbox) take(gate, certificate string, r *nodev1.UsageReport) *nodev1.U
 			in.writer.hurry()
 		}
 		in.claims[gate] = &claim{through: max(now-time.Duration(c.AgeNanos).Milliseconds(), 1), last: c.Last, start: c.Start, marks: r.Streams, came: time.Now()}
-		if c.ForgotNanos > 0 {
-			in.claims[gate].forgot = max(now-time.Duration(c.ForgotNanos).Milliseconds(), 1)
-		}
 	}
 	return receipt
 }
@@ -224,7 +220,7 @@ func (in *inbox) save() error {
 	path, left := filepath.Join(in.Dir, heldFile), new(nodev1.HeldUsage)
 	for gate, c := range in.claims {
 		if c.last {
-			left.Stopped = append(left.Stopped, &nodev1.LastClaim{Gate: gate, Through: c.through, Forgot: c.forgot, Start: c.start, Streams: c.marks})
+			left.Stopped = append(left.Stopped, &nodev1.LastClaim{Gate: gate, Through: c.through, Start: c.start, Streams: c.marks})
 		}
 	}
 	if len(in.streams)+len(left.Stopped) == 0 {

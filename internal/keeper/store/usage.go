@@ -2,6 +2,7 @@ package store
 
 import (
 	"iter"
+	"slices"
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
@@ -17,8 +18,8 @@ import (
 const (
 	// GateGoneAfter is how long a gate must go with no lease and no word, before it counts as silent.
 	GateGoneAfter = 2 * time.Minute
-	// A gate that goes on holding leases for longer than gateBacklog after its last claim has more unentered than a crash may lose.
-	gateBacklog = time.Minute
+	// maxOwed bounds the parts that a gate's row names, of which it has one for each stream. The latest are kept.
+	maxOwed = 8
 	// LeaseLag is how much later than a gate's last claim another keeper may think that it saw its lease.
 	LeaseLag = 5 * time.Second
 	// claimJitter is how far two claims' times can be out of order, since each is taken from the log's time as its keeper had it.
@@ -132,7 +133,7 @@ func OtherGates(gate string) string { return pki.Region(gate) + "/(other gates)"
 // mergeGate makes bills wait for a region's shared row, for all the time for which they waited for one gate's.
 func (t *txn) mergeGate(gate *nodev1.UsageReporter) {
 	t.delete(reporterRow(false, gate.Name))
-	gate.Name, gate.Leased = OtherGates(gate.Name), max(gate.Through, gate.Leased)
+	gate.Name, gate.Leased, gate.Owed = OtherGates(gate.Name), max(gate.Through, gate.Leased), nil
 	if others := t.UsageReporter(false, gate.Name); others != nil && !others.Done {
 		gate.Through, gate.Leased = min(gate.Through, others.Through), max(gate.Leased, others.Leased)
 	}
@@ -200,8 +201,8 @@ func (t *txn) advanceStream(stream, part uint64, day int64) {
 func (t *txn) noteReporter(news *nodev1.UsageReporter) {
 	now := t.entry.Time
 	news.Through, news.Leased = min(news.Through, now), min(news.Leased, now)
-	row, forgot := t.UsageReporter(news.Keeper, news.Name), news.Forgot
-	news.Forgot = 0
+	row, owed := t.UsageReporter(news.Keeper, news.Name), news.Owed
+	news.Owed = nil
 	switch {
 	case row == nil || news.Keeper || max(row.Through, row.Leased) > now:
 		if row = news; row.Through == 0 {
@@ -213,18 +214,30 @@ func (t *txn) noteReporter(news *nodev1.UsageReporter) {
 			row.Start = news.Start
 		}
 	case news.Through > row.Through:
-		if !row.Done && row.Behind != 0 && row.Behind < forgot { // its backlog is gone, so the claim does not answer for that time
-			t.mergeGate(&nodev1.UsageReporter{Name: row.Name, Through: row.Through, Leased: min(row.Leased, forgot), History: row.History})
-		}
-		row.Through, row.Done, row.Start, row.Behind = news.Through, news.Done, news.Start, 0
+		t.keepLostBacklog(row, news.Through)
+		row.Through, row.Done, row.Start = news.Through, news.Done, news.Start
 	case HasRestarted(row, news):
-		row.Done, row.Behind = false, 0
-	case row.Behind == 0 && news.Leased-row.Through > gateBacklog.Milliseconds() &&
-		news.Leased-row.Leased > LeaseLag.Milliseconds() && news.Leased-row.Leased <= gateBacklog.Milliseconds():
-		row.Behind = news.Leased
+		row.Done = false
 	}
+	for _, part := range owed {
+		row.Owed = append(slices.DeleteFunc(row.Owed, func(p *nodev1.OwedPart) bool { return p.Stream == part.Stream && p.At <= part.At }), part)
+	}
+	row.Owed = slices.DeleteFunc(row.Owed, func(p *nodev1.OwedPart) bool {
+		return p.At < row.Through || p.At > now || t.UsageEntered(p.Stream) >= p.Number
+	})
+	row.Owed = row.Owed[max(len(row.Owed)-maxOwed, 0):]
 	row.Leased, row.History = max(row.Leased, news.Leased), news.History
 	t.put(reporterRow(row.Keeper, row.Name), row)
+}
+
+// keepLostBacklog is told that a gate claims to have nothing left from before a time. If a part that it had by then is not entered,
+// it has lost that, as with its disk. Bills for that time must then go on waiting, until they are written off.
+func (t *txn) keepLostBacklog(gate *nodev1.UsageReporter, through clock.UnixMillis) {
+	for _, p := range gate.Owed {
+		if !gate.Done && p.At < through && t.UsageEntered(p.Stream) < p.Number {
+			t.mergeGate(&nodev1.UsageReporter{Name: gate.Name, Through: gate.Through, Leased: p.At, History: gate.History})
+		}
+	}
 }
 
 // writeOff marks what an operator has given up, unless there has been news of it since the keeper looked.

@@ -36,7 +36,10 @@ type Ask struct {
 	// A gate of a release before format 8 names none, here or in Follow.
 	Chapter *uint64 `protobuf:"fixed64,60,opt,name=chapter,proto3,oneof" json:"chapter,omitempty"`
 	// In a lane's first ask, a number that tells this start of the gate from others, as its UsageClaim has it.
-	Start         uint64 `protobuf:"fixed64,130,opt,name=start,proto3" json:"start,omitempty"`
+	Start uint64 `protobuf:"fixed64,130,opt,name=start,proto3" json:"start,omitempty"`
+	// The latest part of usage that is too old for a crash to lose, and that the gate has not heard to be entered; or zeros.
+	OwedStream    uint64 `protobuf:"fixed64,131,opt,name=owed_stream,json=owedStream,proto3" json:"owed_stream,omitempty"`
+	OwedNumber    uint64 `protobuf:"varint,132,opt,name=owed_number,json=owedNumber,proto3" json:"owed_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -116,6 +119,20 @@ func (x *Ask) GetChapter() uint64 {
 func (x *Ask) GetStart() uint64 {
 	if x != nil {
 		return x.Start
+	}
+	return 0
+}
+
+func (x *Ask) GetOwedStream() uint64 {
+	if x != nil {
+		return x.OwedStream
+	}
+	return 0
+}
+
+func (x *Ask) GetOwedNumber() uint64 {
+	if x != nil {
+		return x.OwedNumber
 	}
 	return 0
 }
@@ -1281,7 +1298,7 @@ var File_tollgate_node_v1_feed_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x1btollgate/node/v1/feed.proto\x12\x10tollgate.node.v1\x1a\x1ctollgate/node/v1/quota.proto\x1a\x1dtollgate/node/v1/update.proto\"\xca\x01\n" +
+	"\x1btollgate/node/v1/feed.proto\x12\x10tollgate.node.v1\x1a\x1ctollgate/node/v1/quota.proto\x1a\x1dtollgate/node/v1/update.proto\"\x8e\x02\n" +
 	"\x03Ask\x12\x14\n" +
 	"\x05asked\x18\x01 \x01(\x03R\x05asked\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1f\n" +
@@ -1291,7 +1308,11 @@ const file_tollgate_node_v1_feed_proto_rawDesc = "" +
 	" \x01(\tR\arelease\x12\x16\n" +
 	"\x06format\x18\v \x01(\rR\x06format\x12\x1d\n" +
 	"\achapter\x18< \x01(\x06H\x00R\achapter\x88\x01\x01\x12\x15\n" +
-	"\x05start\x18\x82\x01 \x01(\x06R\x05startB\n" +
+	"\x05start\x18\x82\x01 \x01(\x06R\x05start\x12 \n" +
+	"\vowed_stream\x18\x83\x01 \x01(\x06R\n" +
+	"owedStream\x12 \n" +
+	"\vowed_number\x18\x84\x01 \x01(\x04R\n" +
+	"owedNumberB\n" +
 	"\n" +
 	"\b_chapter\"\x89\x02\n" +
 	"\x05Proof\x12\x14\n" +

@@ -359,8 +359,6 @@ type UsageClaim struct {
 	AgeNanos int64                  `protobuf:"varint,1,opt,name=age_nanos,json=ageNanos,proto3" json:"age_nanos,omitempty"`
 	// The gate is stopping, and will decide no more.
 	Last bool `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
-	// If it is set, the gate may have lost counts that were not entered so long ago, as when it started without its disk.
-	ForgotNanos int64 `protobuf:"varint,130,opt,name=forgot_nanos,json=forgotNanos,proto3" json:"forgot_nanos,omitempty"`
 	// Tells this start of the gate from others.
 	Start         uint64 `protobuf:"fixed64,131,opt,name=start,proto3" json:"start,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -409,13 +407,6 @@ func (x *UsageClaim) GetLast() bool {
 		return x.Last
 	}
 	return false
-}
-
-func (x *UsageClaim) GetForgotNanos() int64 {
-	if x != nil {
-		return x.ForgotNanos
-	}
-	return 0
 }
 
 func (x *UsageClaim) GetStart() uint64 {
@@ -1211,10 +1202,8 @@ type UsageReporter struct {
 	Done bool `protobuf:"varint,5,opt,name=done,proto3" json:"done,omitempty"`
 	// The history in which the row was last written.
 	History uint64 `protobuf:"varint,6,opt,name=history,proto3" json:"history,omitempty"`
-	// When a gate was first seen to go on holding leases long after `through`, or zero.
-	Behind int64 `protobuf:"varint,130,opt,name=behind,proto3" json:"behind,omitempty"`
-	// Only in a command: when the gate may have lost what was not entered, as its claim says; or zero.
-	Forgot int64 `protobuf:"varint,131,opt,name=forgot,proto3" json:"forgot,omitempty"`
+	// Parts that a gate has said it has. If a later claim comes without one of them, that has been lost.
+	Owed []*OwedPart `protobuf:"bytes,130,rep,name=owed,proto3" json:"owed,omitempty"`
 	// The start of the gate that made the claim, or that came for proofs; or zero.
 	Start         uint64 `protobuf:"fixed64,132,opt,name=start,proto3" json:"start,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1293,23 +1282,77 @@ func (x *UsageReporter) GetHistory() uint64 {
 	return 0
 }
 
-func (x *UsageReporter) GetBehind() int64 {
+func (x *UsageReporter) GetOwed() []*OwedPart {
 	if x != nil {
-		return x.Behind
+		return x.Owed
 	}
-	return 0
-}
-
-func (x *UsageReporter) GetForgot() int64 {
-	if x != nil {
-		return x.Forgot
-	}
-	return 0
+	return nil
 }
 
 func (x *UsageReporter) GetStart() uint64 {
 	if x != nil {
 		return x.Start
+	}
+	return 0
+}
+
+// An OwedPart is one that a gate had at some time in the log, when it was already too old for a crash to lose.
+type OwedPart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stream        uint64                 `protobuf:"fixed64,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	At            int64                  `protobuf:"varint,3,opt,name=at,proto3" json:"at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OwedPart) Reset() {
+	*x = OwedPart{}
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OwedPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OwedPart) ProtoMessage() {}
+
+func (x *OwedPart) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OwedPart.ProtoReflect.Descriptor instead.
+func (*OwedPart) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *OwedPart) GetStream() uint64 {
+	if x != nil {
+		return x.Stream
+	}
+	return 0
+}
+
+func (x *OwedPart) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *OwedPart) GetAt() int64 {
+	if x != nil {
+		return x.At
 	}
 	return 0
 }
@@ -1325,7 +1368,7 @@ type HeldUsage struct {
 
 func (x *HeldUsage) Reset() {
 	*x = HeldUsage{}
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[17]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1380,7 @@ func (x *HeldUsage) String() string {
 func (*HeldUsage) ProtoMessage() {}
 
 func (x *HeldUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[17]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1393,7 @@ func (x *HeldUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldUsage.ProtoReflect.Descriptor instead.
 func (*HeldUsage) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{17}
+	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HeldUsage) GetParts() []*UsagePart {
@@ -1373,7 +1416,6 @@ type LastClaim struct {
 	Gate          string                 `protobuf:"bytes,1,opt,name=gate,proto3" json:"gate,omitempty"`
 	Through       int64                  `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
 	Streams       []*UsageMark           `protobuf:"bytes,3,rep,name=streams,proto3" json:"streams,omitempty"`
-	Forgot        int64                  `protobuf:"varint,130,opt,name=forgot,proto3" json:"forgot,omitempty"`
 	Start         uint64                 `protobuf:"fixed64,131,opt,name=start,proto3" json:"start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1381,7 +1423,7 @@ type LastClaim struct {
 
 func (x *LastClaim) Reset() {
 	*x = LastClaim{}
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[18]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1435,7 @@ func (x *LastClaim) String() string {
 func (*LastClaim) ProtoMessage() {}
 
 func (x *LastClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[18]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1448,7 @@ func (x *LastClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastClaim.ProtoReflect.Descriptor instead.
 func (*LastClaim) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{18}
+	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LastClaim) GetGate() string {
@@ -1428,13 +1470,6 @@ func (x *LastClaim) GetStreams() []*UsageMark {
 		return x.Streams
 	}
 	return nil
-}
-
-func (x *LastClaim) GetForgot() int64 {
-	if x != nil {
-		return x.Forgot
-	}
-	return 0
 }
 
 func (x *LastClaim) GetStart() uint64 {
@@ -1475,12 +1510,11 @@ const file_tollgate_node_v1_usage_proto_rawDesc = "" +
 	"cumulative\";\n" +
 	"\tUsageMark\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x06R\x06stream\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06number\"x\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"T\n" +
 	"\n" +
 	"UsageClaim\x12\x1b\n" +
 	"\tage_nanos\x18\x01 \x01(\x03R\bageNanos\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\bR\x04last\x12\"\n" +
-	"\fforgot_nanos\x18\x82\x01 \x01(\x03R\vforgotNanos\x12\x15\n" +
+	"\x04last\x18\x02 \x01(\bR\x04last\x12\x15\n" +
 	"\x05start\x18\x83\x01 \x01(\x06R\x05start\"\x90\x01\n" +
 	"\fUsageReceipt\x12\x18\n" +
 	"\arefused\x18\x01 \x01(\bR\arefused\x125\n" +
@@ -1548,25 +1582,27 @@ const file_tollgate_node_v1_usage_proto_rawDesc = "" +
 	"\x02id\x18\x03 \x01(\x06R\x02id\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x10\n" +
 	"\x03sum\x18\x05 \x01(\x06R\x03sum\x12\x12\n" +
-	"\x04lost\x18\x06 \x01(\bR\x04lost\"\xe4\x01\n" +
+	"\x04lost\x18\x06 \x01(\bR\x04lost\"\xe3\x01\n" +
 	"\rUsageReporter\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06keeper\x18\x02 \x01(\bR\x06keeper\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\x03R\athrough\x12\x16\n" +
 	"\x06leased\x18\x04 \x01(\x03R\x06leased\x12\x12\n" +
 	"\x04done\x18\x05 \x01(\bR\x04done\x12\x18\n" +
-	"\ahistory\x18\x06 \x01(\x04R\ahistory\x12\x17\n" +
-	"\x06behind\x18\x82\x01 \x01(\x03R\x06behind\x12\x17\n" +
-	"\x06forgot\x18\x83\x01 \x01(\x03R\x06forgot\x12\x15\n" +
-	"\x05start\x18\x84\x01 \x01(\x06R\x05start\"u\n" +
+	"\ahistory\x18\x06 \x01(\x04R\ahistory\x12/\n" +
+	"\x04owed\x18\x82\x01 \x03(\v2\x1a.tollgate.node.v1.OwedPartR\x04owed\x12\x15\n" +
+	"\x05start\x18\x84\x01 \x01(\x06R\x05start\"J\n" +
+	"\bOwedPart\x12\x16\n" +
+	"\x06stream\x18\x01 \x01(\x06R\x06stream\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x0e\n" +
+	"\x02at\x18\x03 \x01(\x03R\x02at\"u\n" +
 	"\tHeldUsage\x121\n" +
 	"\x05parts\x18\x01 \x03(\v2\x1b.tollgate.node.v1.UsagePartR\x05parts\x125\n" +
-	"\astopped\x18\x02 \x03(\v2\x1b.tollgate.node.v1.LastClaimR\astopped\"\xa0\x01\n" +
+	"\astopped\x18\x02 \x03(\v2\x1b.tollgate.node.v1.LastClaimR\astopped\"\x87\x01\n" +
 	"\tLastClaim\x12\x12\n" +
 	"\x04gate\x18\x01 \x01(\tR\x04gate\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x03R\athrough\x125\n" +
-	"\astreams\x18\x03 \x03(\v2\x1b.tollgate.node.v1.UsageMarkR\astreams\x12\x17\n" +
-	"\x06forgot\x18\x82\x01 \x01(\x03R\x06forgot\x12\x15\n" +
+	"\astreams\x18\x03 \x03(\v2\x1b.tollgate.node.v1.UsageMarkR\astreams\x12\x15\n" +
 	"\x05start\x18\x83\x01 \x01(\x06R\x05startB:Z8github.com/tollgate/tollgate/api/tollgate/node/v1;nodev1b\x06proto3"
 
 var (
@@ -1581,7 +1617,7 @@ func file_tollgate_node_v1_usage_proto_rawDescGZIP() []byte {
 	return file_tollgate_node_v1_usage_proto_rawDescData
 }
 
-var file_tollgate_node_v1_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_tollgate_node_v1_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_tollgate_node_v1_usage_proto_goTypes = []any{
 	(*UsageTicket)(nil),      // 0: tollgate.node.v1.UsageTicket
 	(*UsageReport)(nil),      // 1: tollgate.node.v1.UsageReport
@@ -1600,11 +1636,12 @@ var file_tollgate_node_v1_usage_proto_goTypes = []any{
 	(*UsageRun)(nil),         // 14: tollgate.node.v1.UsageRun
 	(*SheetName)(nil),        // 15: tollgate.node.v1.SheetName
 	(*UsageReporter)(nil),    // 16: tollgate.node.v1.UsageReporter
-	(*HeldUsage)(nil),        // 17: tollgate.node.v1.HeldUsage
-	(*LastClaim)(nil),        // 18: tollgate.node.v1.LastClaim
-	nil,                      // 19: tollgate.node.v1.Activity.DecisionsEntry
-	nil,                      // 20: tollgate.node.v1.RegionActivity.PerSecondEntry
-	(*v1.RefusedTenant)(nil), // 21: tollgate.v1.RefusedTenant
+	(*OwedPart)(nil),         // 17: tollgate.node.v1.OwedPart
+	(*HeldUsage)(nil),        // 18: tollgate.node.v1.HeldUsage
+	(*LastClaim)(nil),        // 19: tollgate.node.v1.LastClaim
+	nil,                      // 20: tollgate.node.v1.Activity.DecisionsEntry
+	nil,                      // 21: tollgate.node.v1.RegionActivity.PerSecondEntry
+	(*v1.RefusedTenant)(nil), // 22: tollgate.v1.RefusedTenant
 }
 var file_tollgate_node_v1_usage_proto_depIdxs = []int32{
 	7,  // 0: tollgate.node.v1.UsageReport.activity:type_name -> tollgate.node.v1.Activity
@@ -1614,10 +1651,10 @@ var file_tollgate_node_v1_usage_proto_depIdxs = []int32{
 	3,  // 4: tollgate.node.v1.UsageReceipt.entered:type_name -> tollgate.node.v1.UsageMark
 	3,  // 5: tollgate.node.v1.UsageReceipt.held:type_name -> tollgate.node.v1.UsageMark
 	1,  // 6: tollgate.node.v1.UnreportedUsage.reports:type_name -> tollgate.node.v1.UsageReport
-	19, // 7: tollgate.node.v1.Activity.decisions:type_name -> tollgate.node.v1.Activity.DecisionsEntry
-	21, // 8: tollgate.node.v1.Activity.most_refused:type_name -> tollgate.v1.RefusedTenant
-	20, // 9: tollgate.node.v1.RegionActivity.per_second:type_name -> tollgate.node.v1.RegionActivity.PerSecondEntry
-	21, // 10: tollgate.node.v1.RegionActivity.most_refused:type_name -> tollgate.v1.RefusedTenant
+	20, // 7: tollgate.node.v1.Activity.decisions:type_name -> tollgate.node.v1.Activity.DecisionsEntry
+	22, // 8: tollgate.node.v1.Activity.most_refused:type_name -> tollgate.v1.RefusedTenant
+	21, // 9: tollgate.node.v1.RegionActivity.per_second:type_name -> tollgate.node.v1.RegionActivity.PerSecondEntry
+	22, // 10: tollgate.node.v1.RegionActivity.most_refused:type_name -> tollgate.v1.RefusedTenant
 	15, // 11: tollgate.node.v1.UsageCommand.drafts:type_name -> tollgate.node.v1.SheetName
 	14, // 12: tollgate.node.v1.UsageCommand.runs:type_name -> tollgate.node.v1.UsageRun
 	15, // 13: tollgate.node.v1.UsageCommand.adopted:type_name -> tollgate.node.v1.SheetName
@@ -1625,14 +1662,15 @@ var file_tollgate_node_v1_usage_proto_depIdxs = []int32{
 	16, // 15: tollgate.node.v1.UsageCommand.reporters:type_name -> tollgate.node.v1.UsageReporter
 	15, // 16: tollgate.node.v1.UsageCommand.lost:type_name -> tollgate.node.v1.SheetName
 	16, // 17: tollgate.node.v1.UsageCommand.lost_reporters:type_name -> tollgate.node.v1.UsageReporter
-	2,  // 18: tollgate.node.v1.HeldUsage.parts:type_name -> tollgate.node.v1.UsagePart
-	18, // 19: tollgate.node.v1.HeldUsage.stopped:type_name -> tollgate.node.v1.LastClaim
-	3,  // 20: tollgate.node.v1.LastClaim.streams:type_name -> tollgate.node.v1.UsageMark
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	17, // 18: tollgate.node.v1.UsageReporter.owed:type_name -> tollgate.node.v1.OwedPart
+	2,  // 19: tollgate.node.v1.HeldUsage.parts:type_name -> tollgate.node.v1.UsagePart
+	19, // 20: tollgate.node.v1.HeldUsage.stopped:type_name -> tollgate.node.v1.LastClaim
+	3,  // 21: tollgate.node.v1.LastClaim.streams:type_name -> tollgate.node.v1.UsageMark
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_usage_proto_init() }
@@ -1646,7 +1684,7 @@ func file_tollgate_node_v1_usage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_usage_proto_rawDesc), len(file_tollgate_node_v1_usage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
