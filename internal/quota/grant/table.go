@@ -364,6 +364,15 @@ func (t *Table) Holding(id uint32, w ledger.Window) (h Holding) {
 	return h
 }
 
+// HasSpent reports whether the gate has spent any of a window. Unlike Holding, it opens nothing.
+func (t *Table) HasSpent(id uint32, w ledger.Window) bool {
+	a := t.account(id)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	number := a.period.Number(w.Start)
+	return a.balances[number%keptWindows].number == number && a.balances[number%keptWindows].spent > 0
+}
+
 // withBalance calls use with a window's balance, if the gate has one or may open it.
 func (t *Table) withBalance(id uint32, w ledger.Window, use func(*account, *balance)) {
 	a := t.account(id)

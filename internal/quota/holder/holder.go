@@ -126,6 +126,7 @@ func New(table *grant.Table, params *tuning.Params) *Holder {
 	h.timers[reviewTimer].delay = tuning.ReviewEvery
 	h.timers[settleTimer].delay = settleEvery
 	h.timers[spillTimer].delay = spillEvery
+	h.timers[tellTimer].delay = tellEvery
 	const assumedRoundTrip = 0.12 // seconds, until replies show better
 	for i := range h.roundTrips {
 		h.roundTrips[i] = assumedRoundTrip
@@ -144,6 +145,7 @@ func (h *Holder) Apply(u *nodev1.LedgerUpdate, now clock.Instant) {
 		terms := h.table.Terms(row.Id)
 		if terms != nil && (terms.Limit != row.Limit || u.Epoch != nil) {
 			h.accounts[row.Id].settled = 0
+			h.tellAgain(terms)
 		}
 		if terms == nil || h.accounts[row.Id].share == nil {
 			continue
@@ -429,6 +431,9 @@ func (h *Holder) runTimer(kind timerKind, id uint32) {
 		return
 	case settleTimer:
 		h.settle(terms)
+		return
+	case tellTimer:
+		h.tell(terms)
 		return
 	case spillTimer:
 		h.tendSurplus(terms)

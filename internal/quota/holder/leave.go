@@ -148,7 +148,7 @@ func (h *Holder) Farewell() *nodev1.QuotaCommand {
 
 // takeHandover brings the holder's view up to date with units that it has been left. from is nil unless a neighbour is stopping.
 func (h *Holder) takeHandover(from *neighbour, terms *ledger.Account, w ledger.Window) {
-	if from != nil {
+	if h.tellLater(terms); from != nil {
 		h.inheritingUntil = h.now.Mono + followUp
 	}
 	if holder := h.holderOf(terms); holder != h.neighbours[self] {

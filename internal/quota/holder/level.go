@@ -34,6 +34,9 @@ func (h *Holder) takeReport(from *neighbour, terms *ledger.Account, w ledger.Win
 		return
 	}
 	v := &g.windows[place]
+	if v.spent != m.spent {
+		h.tellLater(terms)
+	}
 	v.spent, v.unsettled = m.spent, m.flags&unsettled != 0
 	// A report that crossed an order does not count that order's units, and the order will wake its calls to ask again.
 	crossed := m.serial != g.serial && h.moment().Since(g.orderedAt) < float32(answerWithin.Seconds())

@@ -167,6 +167,7 @@ func (h *Holder) review(terms *ledger.Account) {
 	account := h.accounts[terms.ID]
 	demand := h.table.Demand(terms.ID, h.now)
 	h.tally.Note(terms, demand)
+	h.tellLater(terms)
 	if holder := h.holderOf(terms); holder == h.neighbours[self] {
 		s := h.shareOf(terms)
 		h.manage(s)

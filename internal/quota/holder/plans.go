@@ -15,6 +15,7 @@ func (h *Holder) EditSlots(slots ledger.Slots, from uint32, now clock.Instant) (
 		h.table.PrefetchWhole(id + ledger.FetchAhead)
 		h.table.FollowSlot(id, *terms)
 		h.beginSettling(id)
+		h.tellAgain(h.table.Terms(id))
 		if h.accounts[id].share != nil {
 			h.accounts[id].share.ends = [viewedWindows]ledger.Time{} // what it knew of others' balances no longer holds
 		}

@@ -31,6 +31,8 @@ type shareView struct {
 	gains        uint8         // counts the times that the region is seen to have units; see noteGain
 	strikes      int           // the evidence so far that the account should be scattered or gathered
 
+	toldAbroad, toldAtHome int64 // the spending that tell last passed on: this region's, and everybody's
+
 	weightsState
 }
 
@@ -129,6 +131,7 @@ func (h *Holder) placeOf(s *shareView, w ledger.Window) (place int, ok bool) {
 	}
 	carry := s.guessCarry(w)
 	s.ends[place], s.drySince = w.End, 0
+	s.toldAbroad, s.toldAtHome = 0, 0
 	roster, shares := h.table.Deal().Expected(s.terms, w)
 	for region := range s.regions {
 		r := &s.regions[region]

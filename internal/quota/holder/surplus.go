@@ -30,7 +30,7 @@ func (h *Holder) watchSurplus(id uint32) {
 	}
 }
 
-// sweep looks at some of the buckets, once a new roster has come into force. It reports whether more are left.
+// sweep looks at some of the accounts, once a new roster has come into force. It reports whether more are left.
 func (h *Holder) sweep(most int) (more bool) {
 	if h.sweepFrom == 0 || !h.neighbours[self].listed || h.time().Add(-spillAfter) < h.table.Deal().StableFrom() {
 		return false
@@ -41,6 +41,8 @@ func (h *Holder) sweep(most int) (more bool) {
 		if terms := h.table.Terms(h.sweepFrom); terms != nil && fillsSlowly(terms) {
 			h.tendSurplus(terms)
 			left -= othersForOne
+		} else {
+			h.tellAgain(terms)
 		}
 	}
 	if h.sweepFrom >= h.table.Len() {

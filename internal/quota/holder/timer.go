@@ -10,6 +10,7 @@ const (
 	reviewTimer                    // the account's steady demand is due to be considered
 	settleTimer                    // the gate is in debt, or withholds units
 	spillTimer                     // a bucket may have a surplus
+	tellTimer                      // the gate knows of spending that others may not
 	timerKinds
 )
 

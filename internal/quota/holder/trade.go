@@ -162,6 +162,9 @@ func (h *Holder) takeFromOtherRegion(from *ledger.Gate, terms *ledger.Account, w
 		return
 	}
 	v := &r.windows[place]
+	if v.spent != m.spent {
+		h.tellLater(terms)
+	}
 	v.has = m.has
 	v.spent = m.spent
 	v.heardAt = r.heardAt

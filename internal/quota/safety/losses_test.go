@@ -574,3 +574,52 @@ func TestLimitReachedIsNotTakenBackAfterARaise(t *testing.T) {
 		}
 	}
 }
+
+// The log cannot tell this story from that of TestARaiseThatUndoesALoweringCanBeSpentAfterGatesWereKilled.
+func TestARaiseDoesNotDealAgainWhatAKilledDebtorHadSpent(t *testing.T) {
+	c, east, west := twoRegions(t, perHalfHour)
+	spent := west.call(perHalfHour, 50)
+	c.put(perHalfHour, limit{units: 10})
+	c.run(6 * time.Second)
+	west.kill()
+	c.start(west.name)
+	c.run(3 * time.Second)
+	c.put(perHalfHour, limit{units: 100})
+	c.settle()
+	if allowed, _ := east.spend(perHalfHour, 20*time.Second); spent+allowed < 95 { // call fails the test above 100
+		t.Errorf("%d and then %d calls of 100 were allowed", spent, allowed)
+	}
+}
+
+func TestADrawOutlastsAGateThatIsCutOffAndStopsBeforeItHearsOfIt(t *testing.T) {
+	if knownbug.Shows(t, "Q2", "calls of 4000 were allowed") {
+		return
+	}
+	c, east, west := twoRegions(t, perHalfHour)
+	c.put(perHalfHour, limit{units: 4000})
+	c.settle()
+	end := int64(periods[perHalfHour].At(c.now).End)
+	c.command(&nodev1.QuotaCommand{Draws: []*nodev1.Draw{{Gate: west.Table.Incarnation(), Account: 1, End: end, Units: 100}}})
+	west.stop()
+	c.start(west.name).catchUp()
+	c.run(5 * time.Second)
+	if allowed, _ := east.spend(perHalfHour, time.Minute); allowed != 4000 {
+		t.Errorf("%d calls of 4000 were allowed", allowed)
+	}
+}
+
+// This is the row kill-all-gates of tollgate-lab spendable, whose bar is 97%.
+func TestAnIdleTenantKeepsItsWindowWhenEveryGateIsKilled(t *testing.T) {
+	if knownbug.Shows(t, "Q16", "calls of 100 were allowed") {
+		return
+	}
+	c, east, west := twoRegions(t, perHalfHour)
+	east.kill()
+	west.kill()
+	east = c.start(east.name)
+	c.start(west.name)
+	c.run(3 * time.Second)
+	if allowed, _ := east.spend(perHalfHour, 20*time.Second); allowed < 97 {
+		t.Errorf("%d calls of 100 were allowed", allowed)
+	}
+}

@@ -299,3 +299,31 @@ func TestAWindowOfASecondIsNotCalledSpentOnAGuess(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryGateLearnsWhatWasSpentThoughNoUnitsMove(t *testing.T) {
+	eachCluster(t, 10, func(c *cluster, r *rand.Rand, edit func(int)) string {
+		units := 20_000
+		edit(units)
+		spent := 0
+		for range 10 {
+			spent += c.gates[r.IntN(len(c.gates))].call(perHalfHour, 3)
+			c.run(time.Duration(r.IntN(10)) * time.Second)
+		}
+		if r.IntN(2) == 0 {
+			c.deploy()
+		}
+		if r.IntN(2) == 0 {
+			units++
+			edit(units)
+		}
+		c.run(90 * time.Second)
+		for _, g := range c.gates {
+			var bill grant.Bill
+			g.Table.Charge([]uint32{1}, g.Now(), false, &bill)
+			if bill.Outcome == grant.Paid && bill.Lines[0].Remaining != int64(units-spent-1) {
+				return fmt.Sprintf("after %d calls of %d, %s says that %d remain", spent+1, units, g.name, bill.Lines[0].Remaining)
+			}
+		}
+		return ""
+	})
+}

@@ -1,0 +1,68 @@
+package holder
+
+import (
+	"time"
+
+	"github.com/tollgate/tollgate/internal/quota/ledger"
+)
+
+// A gate hears what others have spent when units move. A tenant that is well within its limit moves none, so its RateLimit
+// header would count only one gate's calls. On a window of some minutes, spending is therefore passed on for its own sake:
+// from a gate to its holder, from there to the other regions' holders, and from each holder to its gates. It is only advice.
+
+// tellEvery is how long each of those three steps waits, so that it speaks for many calls at once.
+const tellEvery = 20 * time.Second
+
+// tellLater is called when the gate knows of spending that others may not.
+func (h *Holder) tellLater(terms *ledger.Account) {
+	if terms.Period > ledger.MediumPeriod && !h.table.Deal().InFormat7() {
+		h.schedule(tellTimer, terms.ID)
+	}
+}
+
+// tellAgain is called when other gates may have forgotten what they were told, or may be new.
+func (h *Holder) tellAgain(terms *ledger.Account) {
+	if terms == nil || terms.Period <= ledger.MediumPeriod {
+		return
+	}
+	if s := h.accounts[terms.ID].share; s != nil {
+		s.toldAbroad, s.toldAtHome = 0, 0
+		h.tellLater(terms)
+	} else if h.table.HasSpent(terms.ID, terms.Period.At(h.time())) {
+		h.tellLater(terms)
+	}
+}
+
+func (h *Holder) tell(terms *ledger.Account) {
+	w := terms.Period.At(h.time())
+	if terms.ID < h.handedOver || !h.neighbours[self].listed { // a gate that returns sweeps
+		return
+	}
+	if holder := h.holderOf(terms); holder != h.neighbours[self] {
+		if h.table.HasSpent(terms.ID, w) {
+			h.report(holder, terms, w, 0)
+		}
+		return
+	}
+	if h.budget.Low() { // trades come first
+		h.tellLater(terms)
+		return
+	}
+	s := h.shareOf(terms)
+	h.manage(s)
+	place, _ := h.placeOf(s, w)
+	has, spent := h.regionHolding(s, w, place)
+	for _, region := range h.regions {
+		if region != h.me.Region && spent > 0 && spent != s.toldAbroad {
+			h.send(h.roster.Holder(region, terms.Shard), message{kind: poll, account: terms.ID, has: has, spent: spent, demand: h.regionDemand(s)}, w, 0)
+		}
+	}
+	all := spent + s.spentAbroad(place)
+	for i := 1; i < len(s.gates); i++ {
+		// A gate that is told that the region is dry asks again by itself.
+		if all != s.toldAtHome && h.neighbours[i].listed && h.responsive(h.neighbours[i]) && !s.gates[i].windows[place].dry {
+			h.order(s, i, w, place, message{}, 0)
+		}
+	}
+	s.toldAbroad, s.toldAtHome = spent, all
+}
