@@ -1,14 +1,23 @@
-# C7: `limit_reached` is said after a raise, and then taken back
+# C7 and C9: `limit_reached` was said, and then taken back
 
-**Open.** `limit_reached` means that retrying will not help (D25, B7). This is what is left of P8. No fix has been tried.
+**Fixed, in format 8.** `limit_reached` means that retrying will not help (D25, B7). This was what was left of P8.
 
-**How it showed.** On real processes (`go run ./lab/recorder -faults copies -seed 3`), gates were killed or given old disks, and a limit was raised while another region was cut off.
-A window of 30 minutes said `limit_reached` for about 3 s at 577 of 1,070, and then allowed 65 more calls.
+**How it showed.** On real processes (`go run ./lab/recorder -faults copies -seed 3`), a window of 30 minutes said `limit_reached` at 577 of 1,070 after kills, a raise and a cut, and then allowed 65 more calls (C7).
+Another said it at 2,489 of 2,774 after a kill and a lowering, and a clean stop then freed 61 more (C9).
 
-**Test.** `TestLimitReachedIsNotTakenBackAfterARaise` in `quota/safety` is expected to fail. One of four gates is killed and replaced, the rest of a window of 600 is spent, and the limit is raised to 1,070.
-For 5 of 60 moments of the raise, a gate that has applied it says `limit_reached`, at 450 to 472 calls, and about 450 more are then allowed. A like story with no killed gate did not show it.
+**Causes.** We wrote a simulation in which frames, commands and each gate's feed take time, and which judges every refusal (`quota/safety/weather_test.go`). It found six.
 
-**The test shows the same wrong answer, but perhaps not the same cause.** It cuts off no region, and where we timed such stories the answer lasted for under half a second.
-Some 6,000 random histories of kills, pauses, cuts and a raise gave one case, which had no cut either.
+| Cause | Fix |
+|---|---|
+| A gate's word that it had no units was still believed after a raise, a draw or a delivery had given it some. This is C7. | Each such word carries a stamp of the ledger (`ledger/stamp.go`), and counts only at the same stamp. The latest roster also says whether a deposit waits. |
+| Units that were withheld for a dead debtor became spendable in a hand-over. This is C9. | They [stay withheld](bug-q1-lowering.md). |
+| What a stopping gate had spent counted twice for a moment, as its own and as its successor's. | A holder forgets it once that gate says that it is leaving. |
+| A report that crossed an order said that units were no longer withheld, and its count of them was ignored. | The holder asks again. |
+| A region that had had units between its two words that it was dry was believed. | The word carries a count of the region's gains, which must be the same both times. |
+| Fractions of draws that had yet to be gathered made one more unit. | A gate that has any is not dry. |
 
-**Cause.** It is not established. An edit clears a gate's own mark that the window is spent. We suspect that a holder sets it again, from what other gates said before the raise (`spentEverywhere` in `quota/holder`).
+**Tests.** `TestLimitReachedIsNotTakenBackAfterARaise`, `TestLimitReachedIsFinalThroughKillsCutsAndRaises` and `TestWhatAStoppedGateSpentCountsOnceAtAHolderThatIsNotItsSuccessor` fail without their fixes. The last three causes each showed in about one history of 1,000, so after a change run some thousands, with `-weathers`.
+`limit_reached` can still be taken back if a gate that was wrongly found dead returns, or if a gate starts late with [a deposit on its disk](bug-q2-lost-frames.md) after its port was found closed.
+
+**Costs.** A message that says "no units" is about five bytes longer. Rosters have two new fields, and are sent again at each delivery. After a draw or a change of the roster, `limit_reached` takes a second or two longer.
+No window is called spent while a deposit waits that may have units of it, which is a minute at most while any gate is up.

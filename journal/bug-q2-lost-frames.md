@@ -12,5 +12,15 @@ A gate that has owed an acknowledgement for 1.5 s is given no more. A gate that 
 
 A second reader tried repeats across a raise of the format and across hand-overs, and found no unit that was received twice.
 
-**Still open: units are lost if their sender stops before the cut heals.** It cannot take them back, since it may be only the acknowledgement that was lost. A fix would leave the kept frames in the log, under their numbers,
-for the gate that they were sent to. That needs a keeper, which a sender that is cut off often lacks. `TestUnitsOutlastASenderThatStopsDuringACut` shows it, as an expected failure.
+**Units were also lost if either gate stopped before the cut healed, or if a region's last gate stopped with no keeper in reach.** The second cost whole windows in the rows `sigterm-keepers-first` and `sigterm-shuffled` of `spendable --window 30m`. Both are fixed, in format 8.
+
+- A deposit has a serial, and the log takes each once (`ledger/depositor.go`). So a gate sends it until the feed says that it is taken. What is left goes in the file `deposits`, which the gate's next incarnation sends (`gate/depositfile.go`).
+- A gate deposits the kept frames that it can no longer repeat. The log passes each to its receiver, which admits a number once by whichever way it comes.
+- A gate that stops then admits no more, and deposits its receipts. A frame that those do not list becomes an ordinary deposit.
+
+This also ends two silent losses: a deposit is split before it is too large for a keeper, and one that the log has no room for is sent again.
+`TestUnitsOutlastASenderThatStopsDuringACut` and `TestCleanStopsDuringCutsAndPausesCostNoUnit` failed before. The adversary's `desert` attacks it, and every start reads an old file again.
+It costs a row for each gate that has stopped, fields in deposits and in the feed, and at each clean stop a write to the disk and one more commit. With no keeper in reach, a stop takes up to a second longer.
+
+**Still open: a gate that is cut off, and stops before the cut heals, loses what the log gave it just before.** That is a draw or a delivery that it had not heard of, and it showed in 3 of 3,000 histories of stops during cuts.
+The log does not remember who drew what. A fix would keep each award until its gate has confirmed it. `TestADrawOutlastsAGateThatIsCutOffAndStopsBeforeItHearsOfIt` shows it, as an expected failure.

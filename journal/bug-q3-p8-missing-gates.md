@@ -18,4 +18,7 @@ Every 2 s, each gate now connects to the addresses of its region's missing gates
 `TestAWindowIsCalledSpentOnceAMissingGateIsKnownToBeDead` and a step of `TestQuota` in `e2e` show it. It costs a field in a command. A firewall that rejects a live gate's port, while that gate also reaches no keeper, makes it seem dead.
 
 **Still open: a gate whose machine has gone gives no answer either,** and so cannot be told from one that is cut off. If no gate of its name starts, a tenant that has used the rest gets `share_empty` until the window ends.
-A timeout would bring Q3 back. `TestAWindowIsCalledSpentThoughAGatesMachineHasGone` shows it, as an expected failure.
+`TestAWindowIsCalledSpentThoughAGatesMachineHasGone` shows it, as an expected failure.
+
+**No fix is possible.** That test and `TestAWindowIsNotCalledSpentWhileAGateIsPaused` play the same history for 30 s, and differ only in whether the gate then comes back. So the answer in those 30 s is the same in both.
+If it is `limit_reached`, the gate that returns must either allow calls, which makes that answer false, or throw its units away, so that a pause costs units. Only `share_empty` is true in both.

@@ -7,17 +7,25 @@ If any gate has gone since a window began, a raise now pins that window (`ledger
 A plan's pin is kept in its slot, so it writes no row for each tenant. `TestARaiseCanBeSpentAfterGatesWereKilled` shows it, and the adversary's `seesaw` overspends if a pin is too low.
 
 **P4.** A lowering shrinks a gate's draws from the reserve. A gate that stopped passed on the debt and not the draws, so putting the limit back gave nobody those.
-A hand-over now carries the draws, and the seats in the reserve of a window's first 88 newcomers, which a lowering had missed too. `TestDrawsComeBackWhenALoweringIsUndoneAfterADeploy` shows it.
+A hand-over now carries the draws, and the newcomers' seats in the reserve, which a lowering had missed too. `TestDrawsComeBackWhenALoweringIsUndoneAfterADeploy` shows it.
 
 **Costs.** Accounts and slots have new fields. A pinned raise is usable after a draw, about 300 ms, where it was usable at once. So `TestAFrameThatArrivesTwiceCountsOnce` now draws its raise.
 After an upgrade, no window is pinned that began before the format was raised or in the four minutes after.
 
 **Still open: a raise that only undoes a lowering misses a killed gate's part.** The pin cannot be below the earlier limit, because the dead gate may not have heard of the lowering,
-and may have spent its part of that limit. With a lower pin, 12 of 200 histories overspend. A fix needs each gate to tell the log that it has heard of a lowering, and what it had issued by then.
+and may have spent its part of that limit. We made two attempts.
+
+1. Pin at the lowered limit. Then 12 of 200 histories overspend.
+2. Do so only if every gate stayed in the roster for 5 s after the lowering, and so has heard of it. That passes the test below, and the adversary found nothing. But a gate that has heard may be in debt, and a story allowed 140 of 100.
+   It is now `TestARaiseDoesNotDealAgainWhatAKilledDebtorHadSpent`.
+
+The log is the same in that story and in the bug's. So a fix needs every gate to tell the log, after each lowering, in which accounts it is in debt. We have not built that. The tenant loses no more than the kill would have cost it with no lowering.
 `TestARaiseThatUndoesALoweringCanBeSpentAfterGatesWereKilled` shows it, as an expected failure.
 
 One recorded run also ended at 1,530 of 1,534, after a lowering and two raises during which whole regions stopped cleanly. That build did not yet hand over seats, and a seat of 1,200 has one unit.
 `TestRaisesAfterALoweringCanBeSpentThoughRegionsStopCleanly` plays the same edits. It ends a few calls short if seats are not handed over, and at 1,534 as the code is.
+**That symptom (C2) had a second cause, which is fixed too.** A gate that stopped in debt passed the debt on, and kept it as well. Units that it had asked for then paid it a second time, so 480 ended at 414.
+`TestEditsAndCleanStopsCostNoUnit` showed it in 5 of 2,400 histories, the first being seed 21.
 
 A second reader tried pins across plans, lagging logs and a raise of the format, and found no overspend. `TestAFrameThatArrivesTwiceCountsOnce` still fails if a kept frame is admitted twice.
 It no longer reaches the rule for other frames, so its old text is back as `TestAFrameThatArrivesTwiceCountsOnceInFormat7`.

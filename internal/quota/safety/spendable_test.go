@@ -327,3 +327,24 @@ func TestEveryGateLearnsWhatWasSpentThoughNoUnitsMove(t *testing.T) {
 		return ""
 	})
 }
+
+// The gate that stops has no link to the holder, so its successor is a third gate, which then reports to the holder.
+func TestWhatAStoppedGateSpentCountsOnceAtAHolderThatIsNotItsSuccessor(t *testing.T) {
+	c := newCluster(t, "east/gate-0", "east/gate-1", "east/gate-2")
+	c.put(perMinute, limit{units: 300})
+	c.settle()
+	holder := c.find(c.Ledger.Deal().Latest().Holder(0, c.Ledger.Account(1).Shard).Incarnation)
+	leaver := c.gates[slices.IndexFunc(c.gates, func(g *gate) bool { return g != holder })]
+	spent := leaver.call(perMinute, 90)
+	c.run(time.Second)
+	leaver.leaving, leaver.Leaving = true, true
+	c.settle()
+	leaver.Holder.SetLink(holder.Table.Incarnation(), false, false)
+	leaver.HandOver()
+	c.deliverAll()
+	c.deliverAll()
+	var bill grant.Bill
+	if holder.Table.Charge([]uint32{1}, holder.Now(), false, &bill); bill.Lines[0].Remaining != int64(300-spent-1) {
+		t.Errorf("%d are said to remain after %d calls", bill.Lines[0].Remaining, spent+1)
+	}
+}

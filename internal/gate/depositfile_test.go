@@ -1,0 +1,72 @@
+package gate
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/config"
+	"github.com/tollgate/tollgate/internal/sys/clock"
+)
+
+func (b bench) untaken() (n int) {
+	b.quota.do(func(clock.Instant) { n = len(b.quota.holder.Untaken()) })
+	return n
+}
+
+// leaveDeposit stops a gate that has no keeper, at an index in chapter 100, and returns its data folder.
+func leaveDeposit(t *testing.T, index uint64) (folder string) {
+	folder = t.TempDir()
+	b := newBench(t, config.Gate{Data: folder})
+	b.load(1, 10)
+	b.must(b.entry(index, shared[1]))
+	b.quota.do(func(now clock.Instant) {
+		b.quota.holder.Inherit([]*nodev1.Deposit{{Gate: 7, Serial: 1, Messages: []byte{1}}}, now)
+	})
+	b.quota.closeHolder(false)
+	return folder
+}
+
+func TestADepositThatNoKeeperTookIsSentByTheNextGate(t *testing.T) {
+	folder := leaveDeposit(t, 15)
+	b := newBench(t, config.Gate{Data: folder})
+	b.load(1, 10)
+	b.must(b.entry(20, shared[1]))
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer cancel()
+	running.Go(func() { b.quota.inheritDeposits(ctx) })
+	eventually(t, "the deposit to be read", func() bool { return b.untaken() == 1 })
+
+	b.quota.apply(&nodev1.LedgerUpdate{Taken: []*nodev1.Deposit{{Gate: 7, Serial: 1}}}, true)
+	eventually(t, "the file to be removed", func() bool {
+		_, err := os.Stat(filepath.Join(folder, depositFileName))
+		return os.IsNotExist(err)
+	})
+}
+
+func TestADepositOfALostPastIsNotSent(t *testing.T) {
+	b := newBench(t, config.Gate{Data: leaveDeposit(t, 16)})
+	b.load(1, 10)
+	b.must(b.entry(15, forked[1]))
+	b.must(b.entry(30, forked[2]))
+	ctx, cancel := context.WithCancel(t.Context())
+	done := make(chan struct{})
+	defer func() { cancel(); <-done }()
+	go func() { b.quota.inheritDeposits(ctx); close(done) }()
+	eventually(t, "the file to be read", func() bool {
+		if b.untaken() > 0 {
+			t.Fatal("the gate sends a deposit from entries that the keepers have lost")
+		}
+		select {
+		case <-done:
+			return true
+		default:
+			return false
+		}
+	})
+}

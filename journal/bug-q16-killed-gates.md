@@ -1,0 +1,20 @@
+# Q16: rows of `spendable` that windows of 30 minutes miss
+
+`tollgate-lab spendable` has the same bars for every length of window. With `--window 30m`, 19 of its 28 rows were met. Three more now are, and six are **open.**
+
+| Rows | Cause | State |
+|---|---|---|
+| `sigterm-keepers-first`, `sigterm-shuffled` | A region's last gate had no keeper to leave its units with. | [Fixed](bug-q2-lost-frames.md). |
+| `ratelimit` | Gates heard of each other's spending only when units moved. | Fixed, in format 8. |
+| `kill-30`, `crash-loop`, `kill-all-gates`, `power-cut`, `reopen` | A killed gate takes all that it was dealt, and `limit reopen` raises only long windows. | Open. |
+| `killed-at-edge` | The window is dealt by a roster of dead gates, since the log stood still. | Open. |
+
+**The header.** On a window of over two minutes, spending now goes from gate to holder, to the other regions and to their gates, 20 s at each step (`holder/tell.go`). `TestEveryGateLearnsWhatWasSpentThoughNoUnitsMove` shows it.
+It costs a message to each region and neighbour every 20 s for each such limit that is in use, and waits while trades need the bytes.
+
+**The kills.** A gate spends what it is dealt without telling anybody. So nobody can tell a dead gate that spent its part from one that had no call, and to deal that part again would break the limit.
+The bars of 97% can be met only if a gate asks before it spends, as it does on long windows. `TestAnIdleTenantKeepsItsWindowWhenEveryGateIsKilled` shows it, as an expected failure.
+
+**We tried that,** by making every window of ten minutes or more a long one. All six rows were then met, in one run each.
+We did not keep it. Every node must agree on which kind a window is, so an upgrade needs a mark on each account, and plans that have accounts of both kinds. And such windows would get the costs of long ones:
+503 for up to 3 s when a keeper dies, and when a window begins with no leader, which would be up to six times as often.
