@@ -6,6 +6,7 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/wire/link"
 )
 
@@ -61,5 +62,37 @@ func TestAGateCannotDrawOnALongWindow(t *testing.T) {
 	}
 	if len(awards) != 1 || awards[0].Account != draws[1].Account {
 		t.Errorf("the ledger awarded %v, and only the short window's draw is due", awards)
+	}
+}
+
+// Such a gate is neither a broker nor a spender, and its keeper must relay the report all the same.
+func TestAGateThatTheLogNeverListedCanReportItsShadowCalls(t *testing.T) {
+	if left := time.Until(time.Now().Truncate(24 * time.Hour).Add(24 * time.Hour)); left < time.Minute {
+		time.Sleep(left + time.Second)
+	}
+	n := alone(t)
+	joins(n, "a/listed", 1)
+	n.apply(`{"putTenant":{"id":"t"}}`)
+	n.apply(`{"putLimit":{"tenant":"t","name":"day","limit":100,"windowSeconds":86400,"shadow":true}}`)
+	feed := n.dial("a/unlisted", link.Feed)
+	must(t, feed.Send(new(nodev1.Follow)))
+	long := ledger.NewLong()
+	for long.Account(1) == nil || long.Time == 0 {
+		long.Apply(nextLedgerUpdate(t, feed))
+	}
+
+	day := long.Account(1).Period.At(long.Time)
+	use := &nodev1.UnlistedUse{Incarnation: 2, Epoch: long.Deal.Epoch, Time: int64(long.Time), Marks: []*nodev1.Mark{{Account: 1, End: int64(day.End), Spent: 30}}}
+	gate := n.dial("a/unlisted", link.Quota)
+	go gate.Drain()
+	for began := time.Now(); long.Account(1).Spent(day) == 0 && time.Since(began) < time.Minute; {
+		must(t, gate.Send(&nodev1.QuotaBatch{Hello: &nodev1.Hello{Incarnation: 2}, Command: &nodev1.QuotaCommand{Broker: &nodev1.BrokerCommand{Unlisted: use}}}))
+		n.apply(`{"putLimit":{"tenant":"t","name":"day","limit":%d,"windowSeconds":86400,"shadow":true}}`, long.Account(1).Limit+1) // so that an update comes
+		for limit := long.Account(1).Limit; long.Account(1).Limit == limit; {
+			long.Apply(nextLedgerUpdate(t, feed))
+		}
+	}
+	if spent := long.Account(1).Spent(day); spent != 30 {
+		t.Errorf("the log has counted %d calls, and not 30", spent)
 	}
 }
