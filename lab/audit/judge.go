@@ -51,7 +51,7 @@ func judge(r *record) *verdict {
 			}
 		}
 	}
-	for _, check := range []func(){j.undone, j.saved, j.ordered, j.reads, j.forward, j.revoked, j.bounded, j.sessions, j.sameAnswer, j.local, j.caughtUp, j.forms,
+	for _, check := range []func(){j.undone, j.saved, j.ordered, j.reads, j.forward, j.revoked, j.bounded, j.refusals, j.sessions, j.sameAnswer, j.local, j.caughtUp, j.forms,
 		j.plans, j.buckets, j.months, j.shadows, j.explained, j.discreet, j.usage, j.interimBills, j.billsAddUp} {
 		check()
 	}

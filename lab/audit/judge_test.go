@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -113,6 +114,36 @@ func TestEachLieIsCaught(t *testing.T) {
 		lie(r)
 		if v := judge(r); !strings.Contains(v.String(), ": "+claim) {
 			t.Errorf("missed a lie against %q:\n%v", claim, v)
+		}
+	}
+}
+
+func TestEachLieAboutAWindowsRoomIsCaught(t *testing.T) {
+	// The limit is two a minute. The calls at 2 s and 4 s spend it, and the one at 5 s is told so.
+	spent := func() *record {
+		r := honest()
+		r.Calm, r.Edits[0].Changes[3].PutLimit.Limit = true, 2
+		post := r.Calls[0].question
+		r.Calls = []*call{answered(post, 2, 2, 200, ""), answered(post, 4, 2, 200, ""), answered(post, 5, 2, 429, "limit_reached")}
+		for i, c := range r.Calls {
+			c.Header["RateLimit-Policy"], c.Header["RateLimit"] = `"api";q=2;w=60`, fmt.Sprintf(`"api";r=%d`, max(1-i, 0))
+		}
+		r.Calls[2].Header["Retry-After"] = "56"
+		return r
+	}
+	if v := judge(spent()); len(v.broken) > 0 {
+		t.Fatal(v)
+	}
+	for claim, lie := range map[string]func(*record){
+		reachedWhenSpent: func(r *record) { r.Calls = slices.Delete(r.Calls, 1, 2) },
+		reachedIsFinal:   func(r *record) { r.Calm, r.Calls[1].exchange = false, at("a/gate", 6, 200) },
+		waitsToTheEnd:    func(r *record) { r.Calls[2].Header["Retry-After"] = "54" },
+		remainsNotLow:    func(r *record) { r.Calls[0].Header["RateLimit"] = `"api";r=0` },
+	} {
+		r := spent()
+		lie(r)
+		if v := judge(r); len(v.broken) != 1 || v.broken[claim] == 0 {
+			t.Errorf("a lie against %q gave:\n%v", claim, v)
 		}
 	}
 }

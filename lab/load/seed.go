@@ -29,6 +29,7 @@ type Seeder struct {
 	Scenario *scenario.Scenario
 	Data     *data.Set
 	Cluster  *cluster.Cluster
+	Used     bool // see record.Setup
 	// Step announces a long step, and returns the function that counts its progress.
 	Step func(name string, total int) (advance func(n int))
 	// Bystanders is set by Policy.
@@ -84,7 +85,7 @@ func (s *Seeder) Finish(ctx context.Context, dir string, clockError time.Duratio
 		return err
 	}
 	setup := &record.Setup{
-		Seed: s.Data.Seed, ClockError: clockError, Version: s.version.Load(),
+		Seed: s.Data.Seed, ClockError: clockError, Used: s.Used, Version: s.version.Load(),
 		Policy: slices.Concat(s.Data.Tenants(), s.Data.Rules(), plans, limits), Keys: s.Data.Keys(), Attrs: data.Attrs,
 	}
 	for _, shape := range s.Data.Shapes {

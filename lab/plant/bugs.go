@@ -60,8 +60,9 @@ var Bugs = []Bug{
 	},
 	{
 		Name: "overdraw-the-reserve", Promise: verify.Bounded, Scenario: "greedy",
-		About: "the ledger remembers only the last draw from a reserve",
-		Edits: []Edit{{"internal/quota/ledger/ledger.go", "drawn{w.End, before + units}", "drawn{w.End, before*0 + units}"}},
+		// To forget only the earlier draws would do nothing whenever the first took the whole reserve.
+		About: "the ledger remembers only half of each draw from a reserve",
+		Edits: []Edit{{"internal/quota/ledger/ledger.go", "drawn{w.End, before + units}", "drawn{w.End, before + (units+1)/2}"}},
 	},
 	{
 		Name: "skip-the-seal", Promise: verify.Bounded, Scenario: "restarts",
@@ -133,6 +134,16 @@ var Bugs = []Bug{
 		Name: "expire-early", Promise: verify.SameAnswer, Scenario: "calm",
 		About: "keys expire a second early",
 		Edits: []Edit{{"internal/policy/row.go", "nowMillis >= expiry*1000", "nowMillis >= expiry*1000-1000"}},
+	},
+	{
+		Name: "give-up-early", Promise: verify.SameAnswer, Scenario: "spent",
+		About: "a region that is out of units says that the window is spent",
+		Edits: []Edit{{"internal/quota/grant/charge.go", "\t}\n\treturn Empty\n", "\t}\n\treturn Reached\n"}},
+	},
+	{
+		Name: "never-give-up", Promise: verify.SameAnswer, Scenario: "spent",
+		About: "a window is never said to be spent",
+		Edits: []Edit{{"internal/quota/grant/charge.go", "max(bill.Outcome, t.outcomeOf(d, now, mayWait, bill))", "max(bill.Outcome, min(t.outcomeOf(d, now, mayWait, bill), Empty))"}},
 	},
 	{
 		Name: "prove-each-session", Promise: verify.Local, Scenario: "calm",

@@ -40,6 +40,8 @@ type Setup struct {
 	// ClockError bounds how far the clock of any writer is from true time.
 	// It is zero when writers and nodes share a machine.
 	ClockError time.Duration
+	// Used is set if the cluster ran before the record began, so that the windows which were open then may not be whole.
+	Used bool
 
 	// The initial data, all of it saved at Version, which every gate must
 	// have applied before the first call.

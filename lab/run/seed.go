@@ -53,7 +53,7 @@ func (o Options) seed(ctx context.Context, s *scenario.Scenario, c *cluster.Clus
 }
 
 func (o Options) seeder(s *scenario.Scenario, seed uint64, c *cluster.Cluster) *load.Seeder {
-	return &load.Seeder{Scenario: s, Data: data.New(s, seed), Cluster: c, Step: o.step}
+	return &load.Seeder{Scenario: s, Data: data.New(s, seed), Cluster: c, Used: o.Cluster != nil || o.Data != "", Step: o.step}
 }
 
 // fill is the slow part of seeding, and the part that can be saved.

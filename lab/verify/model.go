@@ -42,6 +42,8 @@ type tenant struct {
 	plan      cell[*plan]
 	limits    []*namedLimit
 	unlimited Admission // calls that no limit matched
+
+	suspectedAt int64 // the second in which its last suspect was sent
 }
 
 // keyState is a key at one version. Its tenant is nil if it is unknown.

@@ -12,6 +12,7 @@ import (
 
 // outage is the time from a fault to its repair.
 type outage struct {
+	verb   string
 	target string
 	undo   string // the verb that repairs it
 	mine   bool   // it struck the gate itself
@@ -67,7 +68,7 @@ func (g *gate) suffer(f record.Fault, target string) {
 	case "delay":
 		mine = false // it slows one link, and both of its ends still reach a majority
 	}
-	o := outage{target, undo[f.Verb], mine, f.Began, f}
+	o := outage{f.Verb, target, undo[f.Verb], mine, f.Began, f}
 	if o.undo != "" {
 		o.repair = record.Fault{Began: never, Done: never}
 	}

@@ -32,6 +32,7 @@ type ledger struct {
 	seconds int64 // for months, that of the longest
 	months  bool
 	bucket
+	unnamed
 	windows map[int64]*window // by start
 	recent  *window
 }
@@ -45,6 +46,9 @@ type window struct {
 	central int64
 	over    bool // the central counter refused a call for it
 	groups  []group
+
+	lastSent, lastAnswered int64             // of the allows that named it
+	putOff                 map[uint32]putOff // by gate
 }
 
 // group is the calls that fall in the same windows. Whether they were within
@@ -120,6 +124,7 @@ const shards = 128
 // demand is a call that the policy allows, if its limits do.
 type demand struct {
 	sent, answered int64
+	gate           uint32
 	status         uint16
 	reason         record.Reason
 	retry          bool // the central counter had the first try, and is not handed this one
@@ -153,7 +158,7 @@ func (j *judge) demand(c *record.Call, r *ruling) {
 	slices.SortFunc(charges, func(a, b charge) int { return cmp.Compare(a.seconds, b.seconds) })
 	d.charges = charges[len(charges):]
 	down := (c.Status == 0 || c.Reason == record.Stale) && j.gates[c.Gate].down(max(c.Sent, c.Answered))
-	d.list = append(d.list, demand{c.Sent, c.Answered, c.Status, c.Reason, c.Retry, down, c.Probe, r.tenant, charges})
+	d.list = append(d.list, demand{c.Sent, c.Answered, c.Gate, c.Status, c.Reason, c.Retry, down, c.Probe, r.tenant, charges})
 }
 
 // counter is the central counter that the cluster is compared with. It keeps
@@ -161,6 +166,9 @@ func (j *judge) demand(c *record.Call, r *ruling) {
 type counter struct {
 	waiting []demand
 	windows []*window
+
+	refusals []demand // those told limit_reached, until every call that was sent before the answer has been counted
+	suspects []suspect
 
 	replays  map[Moment]*Replay
 	latest   *Replay // that of latestAt, which is likely to be needed next
@@ -172,7 +180,7 @@ func (k *counter) take(d *demands) {
 }
 
 // count handles, in order, the demands sent before a time.
-func (k *counter) count(before, clockError int64) {
+func (k *counter) count(v *verifier, before int64) {
 	due := 0
 	for i, d := range k.waiting {
 		if d.sent < before {
@@ -184,7 +192,8 @@ func (k *counter) count(before, clockError int64) {
 	for i := range due {
 		d := &k.waiting[i]
 		k.replay(d, !d.retry && k.admit(d))
-		d.spend(clockError)
+		k.noteRefusals(v, d)
+		d.spend(int64(v.setup.ClockError))
 	}
 	k.waiting = slices.Delete(k.waiting, 0, due)
 }

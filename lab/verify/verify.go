@@ -45,6 +45,9 @@ type verifier struct {
 	changes  *changes
 	model    *model
 	gates    []*gate
+	spells   []spell
+	skewed   int64 // when a clock was first set wrong, or never
+	began    int64 // when the first call was sent
 	counters [shards]counter
 }
 
@@ -58,6 +61,9 @@ func Run(ctx context.Context, dir string, opts Options) (*Report, error) {
 	blocks, err := record.ListBlocks(dir)
 	if err != nil {
 		return nil, err
+	}
+	if len(blocks) > 0 {
+		v.began = blocks[0].First
 	}
 	judges := make([]*judge, runtime.GOMAXPROCS(0))
 	for i := range judges {
@@ -85,6 +91,7 @@ func Run(ctx context.Context, dir string, opts Options) (*Report, error) {
 	v.checkOrder()
 	v.checkDoubts(r, riddles)
 	v.checkWindows(r, opts.Watch)
+	v.checkRefusals(r)
 	v.changes.measure(r)
 	r.Promises = v.list()
 	return r, v.checkUsage(dir, blocks, r)
@@ -108,6 +115,7 @@ func prepare(dir string) (*verifier, error) {
 	for _, name := range setup.Gates {
 		v.gates = append(v.gates, newGate(name, events.Faults))
 	}
+	v.spells, v.skewed = findSpells(v.gates)
 	v.changes = v.readChanges(events)
 	if v.model, err = newModel(setup, v.changes); err != nil {
 		return nil, err
@@ -147,7 +155,7 @@ func (v *verifier) judgeAll(ctx context.Context, blocks []record.Block, judges [
 			for _, j := range judges {
 				v.counters[shard].take(&j.demands[shard])
 			}
-			v.counters[shard].count(horizon, int64(v.setup.ClockError))
+			v.counters[shard].count(v, horizon)
 		})
 		if progress != nil {
 			progress(done, total)

@@ -342,7 +342,7 @@ func TestAdmissionIsMeasuredAgainstACentralCounter(t *testing.T) {
 	// The next is over it.
 	for i := range int64(3) {
 		allow(1100 + i)
-		h.call(1200+i, 1).got(record.LimitReached)
+		h.call(1200+i, 1).got(record.ShareEmpty)
 	}
 	r := h.verify(t)
 	expect(t, r)

@@ -1,0 +1,11 @@
+# The verifier did not judge which 429 is right
+
+**Fixed.** It took `limit_reached` and `share_empty` for the same answer, so it could not have seen K2, Q4 or P8. [The verifier](../docs/verifier.md#which-429-is-right) has the rules, which are in `lab/verify/refusals.go`.
+
+**That it can fail.** `TestOnlyOneOfTheTwo429sIsRight` has 16 pairs of records that differ in one thing, of which one must pass and the other fail. Two new plants, `give-up-early` and `never-give-up`, are caught on real processes, and their scenario passes without them.
+
+**One record in a test was wrong.** `TestAdmissionIsMeasuredAgainstACentralCounter` had `limit_reached` after three allows of four. It now has `share_empty`, and its figures are unchanged.
+
+**What it cannot see.** Buckets are not judged. Any kill excuses any loss in the windows that it touches, unless a later call is allowed. A wrong `limit_reached` within 2 s of an edit passes, and so would most of C7.
+
+**The audit has the like.** `lab/audit/refusals.go` takes four checks from the recorder: `limit_reached` only of a spent window, no allow after it, its `Retry-After`, and that `RateLimit` never says too little. `TestEachLieAboutAWindowsRoomIsCaught` shows that each can fail.
