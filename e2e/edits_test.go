@@ -21,7 +21,7 @@ import (
 	"github.com/tollgate/tollgate/lab/flood"
 )
 
-// That a revocation takes under a second meanwhile is a speed, and a bar of lab/scenarios/faults/flood-edits.yaml.
+// No revocation waits a second behind edits, to be saved or to reach the gate.
 func TestAlone_NoEditsCostALeaseOrDelayARevocation(t *testing.T) {
 	// With one gate, what is measured is one node's work, and not five on the same cores.
 	w := upAlone(t, cluster.Options{Binary: clustertest.Plain(t), Env: []string{"GOMAXPROCS=2"}})
@@ -50,13 +50,14 @@ func TestAlone_NoEditsCostALeaseOrDelayARevocation(t *testing.T) {
 			editing = false
 		case <-time.After(100 * time.Millisecond):
 		}
+		began := time.Now()
 		version := w.apply(region, revokeKey(stolen[i%len(stolen)]))
 		acknowledged := time.Now()
 		w.want(w.decide(w.gate(region), as(stolen[i%len(stolen)]).at(version)), "key_revoked")
-		slowest = max(slowest, time.Since(acknowledged))
+		slowest = max(slowest, acknowledged.Sub(began), time.Since(acknowledged))
 	}
 	w.undisturbed(stop())
-	if w.Logf("a revocation took at most %v from its acknowledgement to the gate", slowest); slowest > bound {
+	if w.Logf("a revocation took at most %v to be acknowledged, or from then to reach the gate", slowest); slowest > time.Second {
 		w.Fail()
 	}
 }

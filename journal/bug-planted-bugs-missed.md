@@ -9,7 +9,10 @@ After the fixes to short windows, `make plant` caught 20 of its 23 bugs at 91876
 | `overdraw-the-reserve` | We do not know. It would not show if the first draw took the whole reserve. | Unchanged. The next run allowed four times the limit, and was caught. So this plant can miss by chance. |
 
 At ebda0c7 those three were caught, and `trust-an-old-disk` was missed. Since [G2](bug-g2-p7-unconfirmed-versions.md), a keeper feeds only what it has heard to be confirmed, which stopped that bug too.
-The plant now takes that out as well, and is caught with 152 violations. Nobody else has read this last edit.
+The plant now takes that out as well, and is caught with 152 violations. [A second reader](bug-loosened-limits.md#changes-that-had-no-second-reader) found that sound.
+
+**`overdraw-the-reserve` no longer hangs on chance.** A draw is for 3 s of a region's calls, and the scenario's reserve is 950 units at 1,000 calls a second, so the first draw can be all of it. To forget earlier draws then does nothing.
+The plant now remembers half of each draw, which overdraws by about the reserve whatever the draws are. That is a smaller excess than before.
 
 No scenario, seed or check of the verifier changed.
 

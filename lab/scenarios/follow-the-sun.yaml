@@ -15,5 +15,5 @@ bars:
   - first_time >= 99.8%
   - 1m.first_time >= 99.8%
   - over_share >= 95%
-  - p99.9 < allowed_tail
+  - p99.9 < 5ms
   - stale = 0

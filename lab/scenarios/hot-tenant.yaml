@@ -13,7 +13,7 @@ changes: {rate: 50}
 
 bars:
   - hot.worst_window >= 98%
-  - crowd.p99.9 < allowed_tail
+  - crowd.p99.9 < 5ms
   - worst_calm_second_p99 < 5ms
   - crowd.first_time >= 99.8%
   - stale = 0

@@ -17,6 +17,7 @@ changes: {rate: 50}
 
 bars:
   - of_central >= 99.85%
+  - first_time >= 99.85%
   - warm.first_time >= 99.85%
   - counts = 1
   - region_records_per_second <= 250k    # a tenth of the first design's
@@ -25,7 +26,7 @@ bars:
   - busiest_holder <= 2
   - edge_p99_excess < 0.5ms
   - warm.p99.9 < warm.allowed_tail
-  - p99.9 < allowed_cold_tail
+  - p99.9 < 5ms
   - stale = 0
 bars_with_gates:
   1: [waited = 0]

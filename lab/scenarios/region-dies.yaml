@@ -21,10 +21,10 @@ bars:
   - stale_elsewhere = 0
   - pause <= 2s
   - recovery <= 20s
-  - us-east.p99.9 < allowed_tail
-  - us-west.p99.9 < allowed_tail
-  - ap-south.p99.9 < allowed_tail
-  - ap-east.p99.9 < allowed_tail
+  - us-east.p99.9 < 5ms
+  - us-west.p99.9 < 5ms
+  - ap-south.p99.9 < 5ms
+  - ap-east.p99.9 < 5ms
   - us-east.worst_calm_second_p99 < 5ms
   - us-west.worst_calm_second_p99 < 5ms
   - ap-south.worst_calm_second_p99 < 5ms

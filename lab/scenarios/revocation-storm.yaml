@@ -11,7 +11,7 @@ changes:
 
 bars:
   - allows_after_100ms = 0
-  - crowd.p99.9 < allowed_tail
+  - crowd.p99.9 < 5ms
   - worst_calm_second_p99 < 5ms
   - crowd.first_time >= 99.8%
   - stale = 0

@@ -9,7 +9,7 @@ traffic:
 changes: {rate: 50}
 
 bars:
-  - p99.9 < allowed_tail
+  - p99.9 < 5ms
   - first_time >= 99.8%
   - over_share >= 95%
   - stale = 0

@@ -17,7 +17,9 @@ func TestNoWindowIsDealtTwiceAfterAStallACrashAndAStepBack(t *testing.T) {
 		w.startQuota()
 		w.put(w.working(), 0, 60, 1)
 		w.copyDisk()
-		w.wait(8 * time.Second)
+		w.wait(7 * time.Second)
+		earlier := maps.Clone(w.quota.announced)
+		w.wait(time.Second)
 		stall := w.between(5*time.Second, 25*time.Second)
 		for _, k := range w.keepers {
 			k.writer.free = w.now + time.Minute
@@ -29,8 +31,13 @@ func TestNoWindowIsDealtTwiceAfterAStallACrashAndAStepBack(t *testing.T) {
 				w.fail("%s lets gates open no window of the next second, after a stall of %v", k.name, stall)
 			}
 		}
-		// A change that the stall caught before its seal leaves each gate the lower of its old and new parts.
-		unsealed := slices.Max(slices.Collect(maps.Values(w.quota.announced))) != 0
+		// The next test has the same bar for a change that was announced in the last second before the stall, and not sealed.
+		unsealed := false
+		for c, index := range w.quota.announced {
+			if unsealed = unsealed || index != 0; index != 0 && index == earlier[c] {
+				w.fail("the change in entry %d was not sealed in the second before the stall", index)
+			}
+		}
 		if got := w.quota.named[window{0, w.now.Truncate(time.Second) - time.Second}].all; got == 0 || got < 48 && !unsealed {
 			w.fail("a flooded tenant got %d of its 60 units after a stall of %v", got, stall)
 		}
@@ -172,6 +179,36 @@ func TestShortLimitsAreDealtSoonAfterEveryMachineBoots(t *testing.T) {
 			}
 		}}
 		if _, err := Run(plot, 0, nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+// Until a change of weights is sealed, each gate has only the lower of its old and new parts.
+func TestAStallCostsNothingThoughItCatchesAChangeOfShares(t *testing.T) {
+	if knownbug.Shows(t, "V1", `got \d+ of its 60 units during a stall`) {
+		return
+	}
+	plot := Plot{Name: t.Name(), play: func(w *world) {
+		w.startQuota()
+		w.put(w.working(), 0, 60, 1)
+		w.wait(8 * time.Second)
+		w.quota.busy = [regions]float64{1} // all of the calls move to one region
+		for end := w.now + 2*time.Minute; slices.Max(slices.Collect(maps.Values(w.quota.announced))) == 0; w.wait(10 * time.Millisecond) {
+			if w.now > end {
+				w.fail("the weights did not follow the calls")
+			}
+		}
+		for _, k := range w.keepers {
+			k.writer.free = w.now + 15*time.Second
+		}
+		w.wait(10 * time.Second)
+		if got := w.quota.named[window{0, w.now.Truncate(time.Second) - time.Second}].all; got < 48 {
+			w.fail("a flooded tenant got %d of its 60 units during a stall", got)
+		}
+	}}
+	for seed := range uint64(6) {
+		if _, err := Run(plot, seed, nil); err != nil {
 			t.Fatal(err)
 		}
 	}

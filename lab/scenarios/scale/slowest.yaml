@@ -24,5 +24,5 @@ faults:
 bars:                           # where nothing dies; the report has the others' seconds, with the calls that were refused
   - us-east.p99.9 < allowed_tail
   - eu-west.p99.9 < allowed_tail
-  - us-east.worst_calm_second_p99 < 5ms
-  - eu-west.worst_calm_second_p99 < 5ms
+  - us-east.worst_second_p99 < 5ms
+  - eu-west.worst_second_p99 < 5ms

@@ -1,0 +1,36 @@
+# Limits of tests that had been loosened after a failure
+
+**Three are restored, and one was wrong.** Two small faults that loosened tests had hidden are open, as V1 and V2.
+
+| Commits | What was loosened | Now |
+|---|---|---|
+| 76db88a | `TestAlone_NoEditsCostALeaseOrDelayARevocation` gave a revocation 2 s to reach the gate, and any time to be saved. | Restored to 1 s for each. That is a promise (D68), and no mere speed. |
+| 4addd97, 7b58ab0 | `p99.9 < 5ms` followed the machine's floor, and `first_time` was judged only when warm. | Restored in every scenario that had them, for the whole run. `plans` keeps its warm bars too. It misses both of the old ones, as the README's table shows. |
+| 4ee47eb, 8db4ba1 | Two cells of the precision table could be 0.2 of a point under their bars. | One has its bar again, and meets it. The other is V2. |
+| 9f19d09, 838e152 | A killed region may forfeit 200 units of 1,000, where it was 30, and a killed gate 70 of 700, where it was 10. | The old limits were wrong. |
+
+**Why they were wrong.** They belong to a design that refused honest bursts. We promise that a region allows a fifth of a small limit at once, with no wait for another region (D29). Take two runs in which that region then dies.
+In one it has just allowed that fifth, and in the other nothing. The other regions have heard the same in both, so to keep the bound they must withhold the fifth in both. The region's own disk cannot settle it, since a disk may be an old copy.
+A gate's tenth is the same case with ten gates. For a daily limit, whose broker outlives the gate, `TestQuota` allows no loss at all.
+
+## V1: a stall of the log can cost a third of a short limit
+
+**Open.** If the log stands still between the announcement of new weights and their seal, each gate has only the lower of its old and new parts, since it cannot know which holds elsewhere.
+A flooded tenant got 39 of 60 a second until the log moved. That happened in two seeds of 30. No fix has been tried.
+
+Commit 4387cc2 had excused this in `TestNoWindowIsDealtTwiceAfterAStallACrashAndAStepBack`, which made that test weaker in two ways. The case had no bar, and a change that was never sealed would have excused every seed.
+The test now fails unless the change was announced in the last second before the stall. `TestAStallCostsNothingThoughItCatchesAChangeOfShares` aims a stall at such a change, has the old bar of 48, and is expected to fail.
+
+## V2: one cell of the precision table misses its bar
+
+**Open.** Tenants with 10 calls a second, who send 15 evenly to all regions, get 89.93% of what a central counter allows, against 90. A call at a window's edge once slept until the edge had passed, and [is now refused](loans.md).
+`TestTenCallsASecondThatAreOverTheLimitEverywhereMeetTheirBar` has the old bar, and is expected to fail. No fix has been tried.
+
+## Changes that had no second reader
+
+| Change | Verdict |
+|---|---|
+| dbce034: `trust-an-old-disk` also feeds what is not confirmed. | Sound. That can only put a gate ahead, so it cannot itself be what is caught under *caught up*. The scenario and the verifier are unchanged, and a new run found 152 violations. |
+| dbce034: the recorder looks for any whole session token on disks. | Stricter. It adds a check, and its 56 digits are a token's length. |
+| dbce034: the recorder fails a `/livez` that gets no answer. | Stricter, since those were left out before. It still excuses any answer for 100 s after a pause began, and asks only when `/readyz` has failed. |
+| 4387cc2 | Weaker. See V1. |
