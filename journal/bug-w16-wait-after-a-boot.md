@@ -21,5 +21,6 @@ A process or a disk that outlives both faults, such as a gate's, could tell the 
 `TestShortLimitsGoOnForAsLongAsThereIsNoLeader` and `TestShortLimitsGoOnAfterABootThatNeedsNoWait` are in `lab/sim`. `TestShortLimitsAreDealtSoonAfterEveryMachineBoots` shows what is left, and is expected to fail.
 
 A power cut in the simulation now boots the machines, except in the older plots of quota. Those keep their time limits, which a boot cannot meet. The new plot `boots` plays their storm with real boots, and judges shares from 30 s after the last power cut.
+A copy of a disk that is put back after a boot counts as a power cut at the time of the copy, since nothing tells them apart. That plot found that a clean stop just after a crash kept the wait, and that a second crash lengthened it. Both are fixed.
 
 **Cost.** One more write at a clean stop. Reports gain a field, which older keepers ignore. If a voter rejoins without ever hearing a third other voter, and two regions then die, no change to the list of gates comes into force until one returns.

@@ -97,6 +97,7 @@ func TestSeedsThatFailed(t *testing.T) {
 		"limit-returns":   {48, 94},
 		"long-window":     {1012438, 1021468},
 		"quota":           {13, 5081214},
+		"boots":           {9100202, 9200106, 9200236, 9200349},
 		"outage":          {20, 36, 72},
 		"lame-minority":   {2, 403, 423, 832, 50397, 51125, 52008, 53628, 61007, 8110845},
 		"slow-everywhere": {27, 56},

@@ -30,6 +30,7 @@ type anchor struct {
 // A pledge is the second bound. A horizon of its era is after neither its ceiling nor, until the machine boots, its origin and the uptime.
 type pledge struct {
 	origin, ceiling clock.UnixMillis
+	past            clock.UnixMillis // the claim for earlier incarnations, which is kept apart so that it does not grow with the uptime
 	era             uint32
 }
 
@@ -44,7 +45,7 @@ const (
 	emptyClaim   = 1 // it has given no horizon from this disk
 	anyTime      = math.MaxInt64 / 2
 	anchorField  = 105 // Raft's hard state has no such field. An earlier release ignores it, and drops it with its first write.
-	anchorLength = 40
+	anchorLength = 48
 
 	// renewAfter is how long the log may stand still before the anchor gets a write of its own.
 	renewAfter = longestLead / 2
@@ -106,7 +107,7 @@ func (r *Replica) moveAnchor(logTime, now, horizon clock.UnixMillis) {
 	a := &r.anchoring
 	lead := time.Duration(min(max(horizon, r.horizon.floor)-logTime, 2*longestLead.Milliseconds())) * time.Millisecond
 	uptime := r.uptime() - max(lead-lease.Lead, 0)
-	a.wanted = pledge{max(horizon, a.claim.time) - r.uptime().Milliseconds(), max(now+longestLead.Milliseconds(), r.claim().time), r.horizon.era}
+	a.wanted = pledge{horizon - r.uptime().Milliseconds(), now + longestLead.Milliseconds(), a.claim.time, r.horizon.era}
 	if r.isAnchored() {
 		a.next.uptime = max(a.next.uptime, uptime)
 	} else if a.next == nil || a.writing == nil {
@@ -117,7 +118,7 @@ func (r *Replica) moveAnchor(logTime, now, horizon clock.UnixMillis) {
 // renewAnchor writes the anchor alone while the log stands still, so that limits go on for as long as the disk works.
 func (r *Replica) renewAnchor() {
 	a := &r.anchoring
-	moved := max(a.wanted.ceiling-a.durable.ceiling, a.durable.ceiling-a.wanted.ceiling) >= renewAfter.Milliseconds()
+	moved := a.wanted.ceiling-a.durable.ceiling >= renewAfter.Milliseconds() || a.durable.ceiling == anyTime || a.durable.era != a.wanted.era
 	if r.horizon.began && !a.stopped && a.writing == nil && moved && r.now.Mono-r.horizon.appliedAt >= renewAfter {
 		r.log.held = append(r.log.held, &Write{Hard: r.anchored(again(a.queued))})
 		r.releaseWrites()
@@ -128,10 +129,14 @@ func (r *Replica) renewAnchor() {
 // That says just how far the horizon got, so that a boot which follows puts off no change.
 func (r *Replica) Stop() *Write {
 	a := &r.anchoring
-	if a.stopped = true; !r.horizon.began {
+	if a.stopped = true; a.next == nil || a.saved.GetTerm() == 0 {
 		return nil
 	}
-	a.wanted.ceiling, a.writing = r.claim().time, nil
+	if r.horizon.began {
+		a.wanted.ceiling, a.writing = r.horizon.time, nil
+	} else { // it may have crashed before, and after a boot the uptime no longer tells how long ago
+		a.next.ceiling = min(a.next.ceiling, a.claim.time)
+	}
 	return &Write{Hard: r.anchored(again(a.saved))}
 }
 
@@ -152,13 +157,13 @@ func (r *Replica) loadAnchor(hard *pb.HardState) {
 			return
 		}
 		word := func(i int) uint64 { return binary.BigEndian.Uint64(value[8*i:]) }
-		*a.next = anchor{word(0), time.Duration(word(1)), pledge{int64(word(2)), int64(word(3)), uint32(word(4))}}
+		*a.next = anchor{word(0), time.Duration(word(1)), pledge{int64(word(2)), int64(word(3)), int64(word(4)), uint32(word(5))}}
 	}
 	r.horizon.pastLead, a.durable = r.firstBound(), a.next.pledge
 	if !r.isAnchored() {
 		a.durable.origin = anyTime
 	}
-	a.claim = claim{max(min(a.durable.origin+r.uptime().Milliseconds(), a.durable.ceiling), emptyClaim), a.durable.era}
+	a.claim = claim{max(min(a.durable.origin+r.uptime().Milliseconds(), a.durable.ceiling), a.durable.past, emptyClaim), a.durable.era}
 }
 
 // anchored adds the anchor to a hard state that is about to be written.
@@ -172,7 +177,7 @@ func (r *Replica) anchored(hard *pb.HardState) *pb.HardState {
 		a.next.ceiling = max(a.next.ceiling, r.horizon.time)
 	}
 	var value []byte
-	for _, word := range []uint64{a.next.boot, uint64(a.next.uptime), uint64(a.next.origin), uint64(a.next.ceiling), uint64(a.next.era)} {
+	for _, word := range []uint64{a.next.boot, uint64(a.next.uptime), uint64(a.next.origin), uint64(a.next.ceiling), uint64(a.next.past), uint64(a.next.era)} {
 		value = binary.BigEndian.AppendUint64(value, word)
 	}
 	hard.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, anchorField, protowire.BytesType), value))

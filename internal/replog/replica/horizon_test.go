@@ -135,6 +135,7 @@ func TestAHorizonStopsLongAfterTheDisksHave(t *testing.T) {
 
 func TestABootAfterACleanStopPutsOffNoChange(t *testing.T) {
 	w := startChangingWorld(t, "a b c d e")
+	w.play("kill a", "start a") // which stops before it is current again
 	w.play("stop a b c d e", "boot a b c d e", "run 1s", "start a b c d e", "run 2s")
 	for _, n := range w.nodes {
 		if lead := w.givenHorizon(n.name); lead <= 0 || lead > lease.Lead {
@@ -197,7 +198,7 @@ func playHorizons(t *testing.T, seed uint64) {
 					used = max(used, horizon)
 				}
 				// Its disk is as good as the others' once that covers what it has learned of its past.
-				lost[n] = lost[n] && (n.horizon.floor > n.anchoring.claim.time || n.allowedBy(n.anchoring.durable) < n.horizon.floor || n.stalled)
+				lost[n] = lost[n] && (n.horizon.floor > n.anchoring.claim.time || max(n.allowedBy(n.anchoring.durable), n.anchoring.durable.past) < n.horizon.floor || n.stalled)
 			}
 		}
 	}
