@@ -4,3 +4,5 @@
 
 An older keeper answers `FindUnknownKeys` with a plain 404. The client took that for a fault on the way, and retried it before it fell back to `GetKey`. It now falls back at once.
 `TestAnOlderKeeperIsAskedOnlyOnceForAMethodThatItLacks` shows it. The fix costs nothing.
+
+A second reader read the fix, and found nothing. A 404 from anything else only leads to `GetKey`, which is retried as before, and the fallback overwrites every answer that a newer keeper had given.

@@ -1,12 +1,12 @@
 # K3 and Q10: a slow bucket lost units that nobody had spent
 
-**Fixed** for clean stops, cuts, new weights and refused calls. **It is still open for a bucket that is edited while its units are on the move.**
+**Fixed** for clean stops, cuts, new weights, refused calls and edits. **It is still open for a burst that is lowered steeply while its units are on the move.**
 
 A gate could carry over only its room, which follows the roster and the weights. The rest vanished, and a hand-over skipped buckets. So a rolling restart emptied every bucket.
 
 A gate or a late message may now carry a surplus, beyond its room, if it gives up the whole bucket's refill for each second (`grant/bucket.go`). In such a second the bucket as a whole gains nothing, so what is
 carried stays within the bound. For 1,000 a day that is a unit in 86 s, which is ample time to send the surplus round the gates until it finds room (`holder/surplus.go`, in format 8).
-A gate that stops gives its units to a neighbour, or leaves them in the log. No surplus outlives an edit, since the burst may have been lowered. A gate that starts cannot have seen the edit, so the account's row records it.
+A gate that stops gives its units to a neighbour, or leaves them in the log.
 
 `TestASlowBucketKeepsItsUnits` and `TestABucketSurvivesACleanStopOfEveryGate` show it. The bucket's adversary has two new moves, `displace` and `blackout`, and overspends without the price, the price of a late message or the rule about edits.
 
@@ -19,13 +19,19 @@ A deposit dwindles at the bucket's rate while it waits.
 to 100 allowed 708 calls at once, where the bound is 700. If an edit raises the rate and does not raise the burst by two seconds of the difference, a gate now goes by the old rate in the second in which it hears, and in the next.
 So such a raise takes up to 2 s longer. Gates of format 7 do not wait, so no surplus is carried before the format is raised. `TestASurplusAndARateThatIsRaisedKeepTheBound` and `TestNoSurplusIsCarriedInFormat7` show the two,
 and the adversary has the move `outrun`. The same overspend came by a second way: a gate that had been dealt units while it loaded credited those seconds at the new rate (728 calls).
-A gate that learns of a bucket, or of an edit, from a snapshot in the four minutes after an edit now gains nothing for up to 2 s. If the bucket is new to it, or it was out of touch, it also starts empty.
+A gate that learns of a bucket, or of an edit, from a snapshot in the four minutes after an edit now gains nothing for up to 2 s. If the bucket is new to it, it also starts empty.
 `TestAGateThatLoadsJustAfterARateIsRaisedKeepsTheBound` shows that. Format 7 records no edits, so there it is so after every snapshot: a gate's room can pass to others when the rate rises, because
 the refill is dealt in grains, and that overspends with no surplus at all. Gates of the build before this one can still do that, until they are upgraded. Both adversaries now also begin in format 7, and are raised as they go.
 
 **A deposit that was made in the four minutes after an edit was dropped too, and that is fixed.** A gate that starts knows only the log's time of the edit, which may lag. The log now counts a bucket's edits, and a hand-over
 names the count that its sender has gone by for 4 s. If the receiver has the same, there has been no edit since. `TestABucketThatIsEditedJustBeforeADeployKeepsItsUnits` shows it.
 
-**Still open.** An edit destroys any surplus that there is just then or in the next 4 s, and any deposit that is waiting. Before the last fix, a bucket of 100 that was edited every 20 s during 27 clean stops kept 15.
-Without that rule the adversary overspends. A fix would have the log sum up by how much edits have lowered the burst, and each surplus pay what has been added to that sum since it was last carried.
-`TestABucketThatIsEditedWhileItsUnitsAreInTheLogKeepsThem` shows it, as an expected failure.
+**An edit destroyed every unit that was on the move, and that is fixed.** So did an edit that a gate missed during a cut. The log now keeps a toll for each bucket (`ledger/toll.go`): the sum of what edits have taken from its burst,
+with a few seconds' refill for the gates that hear late, and the sum of what they have taken from its rate. A surplus, a late message, a deposit and a gate that was out of touch each pay what the toll has gained since they set out.
+One payment brings the whole bucket within its new burst, so the rest can be kept. `grant/bucket.go` has the argument. The old rule remains for edits from format 7, and once a toll is full.
+`TestASlowBucketKeepsItsUnitsWhateverMovesAtAnEdit` and `TestABucketThatIsEditedWhileItsUnitsAreInTheLogKeepsThem` show it. The adversary has the new moves `squeeze` and `miss`, and edits through plans.
+Of 300 histories, 48 overspend if a surplus pays no toll, 24 if a late message pays none, and 4 if a gate forgets its debt before all have heard. Format 8 gains two fields in a limit's edits, and two in a gate's message.
+
+**Still open.** Each lot of units pays the whole of a lowering, since it cannot tell whether another has. So 100 lowered to 50 while two deposits of 50 wait keeps nothing, where 50 would be right. Lots of 20 are lost to any lowering of 20 or more.
+To scale a lot in proportion would overspend: a gate that is half full keeps all that it has, so another's surplus of 75 would make 62 of a burst of 50. To scale every gate's units too is safe, but then every lowering takes units from a bucket that is partly spent.
+`TestABucketThatIsHalvedWhileAllItsUnitsAreInTheLogKeepsHalf` shows it, as an expected failure.

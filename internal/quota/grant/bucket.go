@@ -29,21 +29,29 @@ import (
 //
 // Rooms follow the roster and the weights, and units do not. So a gate, or a late message, may also carry a surplus: more
 // than its room, if it gives up r for each window. In a second in which anybody does that, the whole bucket gains nothing, so what is carried
-// still adds up to no more than K. Package holder moves a surplus to a gate that has room. None is carried just after an edit, which may have lowered K.
+// still adds up to no more than K. Package holder moves a surplus to a gate that has room.
+//
+// An edit may lower K, and adds at least as much to the bucket's toll (ledger.Toll). A surplus lasts only if it pays all of that. Whoever has seen
+// it paid knows that the whole bucket is within the new K, and need not pay again. Nor need a gate that is within its room once all have heard,
+// since in that window every surplus has paid, or will when it is next counted. A late message pays for the edits that its sender had not seen paid.
+// It also pays for each window at the highest rate that there can have been. So does a gate that was out of touch at an edit.
 //
 // A gate that has not heard of an edit may spend a surplus of the old K for as long as its lease lasts. So if an edit raises r and lowers K,
 // the other gates go on by the old r in the window in which they hear of it, and in the next. Gates of format 7 do not, so beside those there is no surplus.
 type bucket struct {
 	at     uint32 // the latest window that units have been carried into; zero if the gate has never used the account
 	since  uint32 // no room is borrowed from a message of an earlier window than this
-	edited uint32 // no surplus is carried into this window or an earlier one
-	told   int64  // what the holder last took the whole bucket to have; only for headers
-	lent   int64  // room that has been borrowed, less what has been lent
+	edited uint32 // up to this window, some gates may not have heard of the latest edit
+	// untolled is edited for the edits that the toll may lack. No surplus is carried into that window or an earlier one.
+	untolled uint32
+	paid     ledger.Toll // the gate's units owe what the toll has beyond this
+	told     int64       // what the holder last took the whole bucket to have; only for headers
+	lent     int64       // room that has been borrowed, less what has been lent
 	// Up to the window heldThrough, the bucket refills at no more than heldRate.
 	heldRate    int64
 	heldThrough uint32
 	// lapsed is zero unless the bucket was edited while the gate could not open its windows. The gate then cannot
-	// tell which terms the windows that it missed had, and so starts empty in this one, in which it heard.
+	// tell which terms the windows that it missed had, and so gains nothing until this one, in which it heard.
 	lapsed uint32
 }
 
@@ -97,10 +105,13 @@ func (t *Table) refill(a *account, now uint32) bool {
 	}
 	k.heldThrough = min(k.heldThrough, now+2) // in case the clock was ahead when it was set
 	level, n := int64(0), k.at+1              // level is what is carried into window n, before it is cut to the room
-	isNew := k.at == 0
+	isNew, toll := k.at == 0, a.terms.Toll()
 	switch b := &a.balances[k.at%keptWindows]; {
 	case k.lapsed != 0:
 		n, k.lapsed = min(max(n, k.lapsed), now), 0
+		if k.at != 0 && b.number == k.at {
+			level = t.afterJourney(a, b.units, k.at, n, k.paid)
+		}
 	case k.at == 0: // a new bucket starts full
 		level, n = math.MaxInt64, min(now, second.Number(a.terms.Born))
 	case b.number == k.at: // a debt comes of a lowering, and those calls were within the old terms
@@ -113,10 +124,13 @@ func (t *Table) refill(a *account, now uint32) bool {
 		dealChanged := !final || deal.NextChange(&a.terms, a.terms.DealtAt(second.Window(k.at))) <= w.Start
 		k.endRoomLoans(n, dealChanged)
 		room := t.room(a, opening)
-		if isNew || n <= k.edited || deal.Closed(w) || deal.InFormat7() {
+		if isNew || n <= k.untolled || deal.Closed(w) || deal.InFormat7() {
 			level = min(level, room)
 		} else {
-			level = max(min(level, room), min(level-a.terms.Limit, t.maxCarry(a)))
+			level = max(min(level, room), min(level-a.terms.Limit-max(toll.Minus(k.paid).Units, 0), t.maxCarry(a)))
+		}
+		if level > room || n > k.edited {
+			k.paid = toll
 		}
 		if isNew = false; n == now {
 			break
@@ -125,6 +139,9 @@ func (t *Table) refill(a *account, now uint32) bool {
 		end := uint32(min(ledger.Time(now), (deal.NextChange(&a.terms, a.terms.DealtAt(w))+999)/1000))
 		if k.lent != 0 {
 			end = min(end, n-n%roomLoanWindows+roomLoanWindows)
+		}
+		if k.paid != toll {
+			end = min(end, k.edited+1)
 		}
 		if n <= k.heldThrough {
 			opening, _ = t.heldOpening(a, deal, w)
@@ -156,6 +173,18 @@ func (t *Table) refill(a *account, now uint32) bool {
 	return true
 }
 
+// afterJourney returns what is left in one window of units that have had no room since an earlier one. If any are, they have paid the toll.
+func (t *Table) afterJourney(a *account, units int64, from, to uint32, paid ledger.Toll) int64 {
+	owed, windows := a.terms.Toll().Minus(paid), int64(to-from)
+	units -= max(owed.Units, 0)
+	rate := max(a.terms.Limit+max(owed.Slowing, 0), 1)
+	if from < a.bucket.untolled || t.deal.Load().InFormat7() || units < 0 || windows > units/rate {
+		return 0
+	}
+	a.bucket.paid = a.terms.Toll()
+	return units - windows*rate
+}
+
 // heldOpening is opening, for a window in which a bucket's rate is held back. Its room still goes by the whole opening.
 func (t *Table) heldOpening(a *account, deal *ledger.Deal, w ledger.Window) (units int64, final bool) {
 	terms := a.terms
@@ -182,6 +211,9 @@ func (t *Table) editBucket(a *account, next *ledger.Account, unseen bool) {
 	closes := a.terms.Closes
 	a.terms.Closes = 0
 	refilled := t.refill(a, now) || k.at == 0 && now <= second.Number(a.terms.Born)
+	if h := t.horizon.Load(); !refilled && k.lapsed == 0 && min(h.Deal, h.Lease) > 0 {
+		t.refill(a, min(second.Number(min(h.Deal, h.Lease)), now))
+	}
 	a.terms.Closes = closes
 	if next.Limit > a.terms.Limit && (t.maxCarryBy(next) < t.maxCarry(a) || now <= k.edited) { // or an edit just before may have lowered K
 		if now > k.heldThrough || a.terms.Limit < k.heldRate {
@@ -189,19 +221,24 @@ func (t *Table) editBucket(a *account, next *ledger.Account, unseen bool) {
 		}
 		k.heldThrough = max(now, k.at) + 1
 	}
-	edited := next.Limit != a.terms.Limit || next.Bucket != a.terms.Bucket
-	if edited {
-		k.lent = min(k.lent, 0)
-		k.since = now + allHaveHeard
-		k.noteEdit(now)
+	tolled := next.Toll().Minus(a.terms.Toll()).Units
+	if !unseen && tolled == 0 && next.Limit == a.terms.Limit && next.Bucket == a.terms.Bucket {
+		return
 	}
-	if (edited || unseen) && !refilled {
+	k.lent = min(k.lent, 0)
+	k.since = now + allHaveHeard
+	k.noteEdit(now, t.deal.Load().InFormat7() || next.Toll().Full() || tolled < max(a.terms.Bucket.Burst-next.Bucket.Burst, 0))
+	if !refilled {
 		k.lapsed = now
 	}
 }
 
 // noteEdit is called when the bucket may just have been edited. It allows one window more for the clocks.
-func (k *bucket) noteEdit(now uint32) { k.edited = max(k.edited, now+allHaveHeard+1) }
+func (k *bucket) noteEdit(now uint32, untolled bool) {
+	if k.edited = max(k.edited, now+allHaveHeard+1); untolled {
+		k.untolled = max(k.untolled, now+allHaveHeard+1)
+	}
+}
 
 // holdUnknownRate is called when a snapshot may have come just after a raise of the rate, from one that the gate never knew.
 // Nor is it credited with any earlier windows that it has yet to count, such as those that it was dealt while it loaded.
@@ -230,6 +267,7 @@ func (t *Table) NoteSettled(id uint32, w ledger.Window, edition int64) {
 	defer a.mu.Unlock()
 	if k := &a.bucket; edition != 0 && edition == a.terms.Edition() && t.refill(a, secondOf(*t.holderTime)) {
 		k.edited = min(k.edited, second.Number(w.Start)-1)
+		k.untolled = min(k.untolled, k.edited)
 	}
 }
 
@@ -274,8 +312,17 @@ func (t *Table) LendRoom(id uint32, w ledger.Window, units int64) (room int64) {
 	return room
 }
 
-// ReceiveInBucket is Receive for a bucket, with the room that was lent.
-func (t *Table) ReceiveInBucket(id uint32, w ledger.Window, units, room int64, now clock.Instant) {
+// TollPaid returns the toll that goes with a bucket's units. Call it before they are withdrawn, since a call may settle it for those that stay.
+func (t *Table) TollPaid(id uint32) ledger.Toll {
+	a := t.account(id)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	t.refill(a, secondOf(*t.holderTime))
+	return a.bucket.paid
+}
+
+// ReceiveInBucket is Receive for a bucket, with the room that was lent and the toll that was paid.
+func (t *Table) ReceiveInBucket(id uint32, w ledger.Window, units, room int64, paid ledger.Toll, now clock.Instant) {
 	a := t.account(id)
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -287,16 +334,15 @@ func (t *Table) ReceiveInBucket(id uint32, w ledger.Window, units, room int64, n
 		if number < k.since {
 			room = 0
 		}
-		if late := int64(k.at - number); number >= k.edited && !t.deal.Load().InFormat7() && late <= units/max(a.terms.Limit, 1) {
-			units = max(units-late*a.terms.Limit, room)
-		} else {
-			units = room
-		}
+		units = max(t.afterJourney(a, units, number, k.at, paid), room)
 		if number = k.at; units == 0 {
 			return
 		}
 	default:
 		return
+	}
+	if toll := a.terms.Toll(); number == k.at && paid.Units >= toll.Units {
+		k.paid = toll
 	}
 	if b := t.balance(a, number); b != nil {
 		b.units = min(b.units+units, 2*a.limit) // only a forged message meets these bounds

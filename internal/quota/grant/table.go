@@ -239,13 +239,13 @@ func (t *Table) Apply(u *nodev1.LedgerUpdate) {
 	}
 	for _, row := range u.Accounts {
 		terms := ledger.AccountOf(row, deal.Epoch)
-		var unedited ledger.Time
+		var unedited, tolled ledger.Time
 		if u.Epoch != nil && deal.InFormat7() {
-			unedited = math.MaxInt64
+			unedited, tolled = math.MaxInt64, math.MaxInt64
 		} else if u.Epoch != nil {
-			unedited = terms.UneditedFrom(ledger.Time(u.EditsFrom))
+			unedited, tolled = terms.UneditedFrom(ledger.Time(u.EditsFrom)), terms.TolledFrom(ledger.Time(u.EditsFrom))
 		}
-		t.setTerms(&terms, unedited)
+		t.setTerms(&terms, unedited, tolled)
 	}
 	// A roster may give this gate a seat in a reserve. Calls must not see that before the draws which came first.
 	t.deal.Store(deal)
@@ -257,8 +257,9 @@ func (t *Table) Apply(u *nodev1.LedgerUpdate) {
 }
 
 // setTerms gives an account its latest row of the ledger. If the ID now stands for another limit, the account starts afresh.
-// The row of a snapshot may come after edits that the gate has not seen. For a bucket, unedited is then a time after all of those.
-func (t *Table) setTerms(terms *ledger.Account, unedited ledger.Time) {
+// The row of a snapshot may come after edits that the gate has not seen. For a bucket, unedited is then a time after all of those,
+// and tolled one after all that its toll may lack.
+func (t *Table) setTerms(terms *ledger.Account, unedited, tolled ledger.Time) {
 	for terms.ID >= t.Len() {
 		chunks := append(*t.chunks.Load(), new(chunk)) // readers of the old slice never look past its length
 		t.chunks.Store(&chunks)
@@ -274,7 +275,8 @@ func (t *Table) setTerms(terms *ledger.Account, unedited ledger.Time) {
 		a.backlog = 0
 		a.awake = false
 	} else if a.isBucket {
-		t.editBucket(a, terms, unedited == math.MaxInt64 || unedited != 0 && editedUnseen) // format 7 has no editions to tell by
+		noEditions := t.deal.Load().InFormat7() || terms.Edition() == 0 // by the format that the gate knew until now
+		t.editBucket(a, terms, unedited != 0 && (editedUnseen || noEditions))
 	} else if terms.Period.Long() && terms.Limit < a.limit {
 		a.dropUnits()
 	}
@@ -292,7 +294,13 @@ func (t *Table) setTerms(terms *ledger.Account, unedited ledger.Time) {
 	a.invalidateOpenings()
 	if a.isBucket && unedited != 0 {
 		now := ledger.TimeOf(t.holderTime.Wall)
-		a.bucket.noteEdit(second.Number(min(unedited, now)))
+		a.bucket.noteEdit(second.Number(min(unedited, now)), false)
+		if tolled != 0 {
+			a.bucket.noteEdit(second.Number(min(tolled, now)), true)
+		}
+		if unknown && unedited > terms.Born { // it cannot tell by which terms it was dealt the windows before
+			a.bucket.lapsed = second.Number(min(unedited, now))
+		}
 		if now < unedited && (unknown || editedUnseen) {
 			a.bucket.holdUnknownRate(second.Number(now))
 		}
@@ -308,7 +316,7 @@ func (t *Table) Followers() ledger.Followers { return t.followers }
 func (t *Table) FollowSlot(id uint32, terms ledger.Terms) {
 	edited := t.account(id).terms
 	edited.Take(terms)
-	t.setTerms(&edited, 0)
+	t.setTerms(&edited, 0, 0)
 }
 
 // dropBalances drops the account's units. That is safe only when no window of theirs can be dealt again.

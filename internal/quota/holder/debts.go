@@ -133,6 +133,9 @@ func (h *Holder) payDebt(debtor *ledger.Gate, terms *ledger.Account, w ledger.Wi
 func (h *Holder) load(m *message, w ledger.Window, most int64) {
 	terms := h.table.Terms(m.account)
 	if terms == nil || terms.Period <= 1 || h.table.Deal().InFormat7() {
+		if terms != nil && terms.Bucket.Burst != 0 {
+			m.paid = h.table.TollPaid(m.account)
+		}
 		m.units = h.table.Withdraw(m.account, w, most)
 		return
 	}

@@ -288,7 +288,7 @@ func (h *Holder) receive(from *ledger.Gate, messages []byte, most int) {
 			if m.kind == handover {
 				h.table.NoteSettled(m.account, w, m.serial)
 			}
-			h.table.ReceiveInBucket(m.account, w, m.units, m.room, h.now)
+			h.table.ReceiveInBucket(m.account, w, m.units, m.room, m.paid, h.now)
 			h.watchSurplus(m.account)
 		} else if m.kind == handover {
 			h.table.Receive(m.account, w, m.units, m.spent, h.now)

@@ -58,7 +58,7 @@ const (
 	staying
 )
 
-// A message is about one window of one account. Only units, room and a handoff bear on the bound. The rest is advice.
+// A message is about one window of one account. Only units, room, a toll and a handoff bear on the bound. The rest is advice.
 type message struct {
 	kind    kind
 	flags   flags
@@ -67,6 +67,7 @@ type message struct {
 
 	units  int64        // taken out of the sender's balance, for the receiver's
 	room   int64        // lent with them, if the account is a token bucket
+	paid   ledger.Toll  // for them, likewise
 	has    int64        // what the sender, or its region, has left after that; in an order, what a whole bucket is likely to have
 	spent  int64        // in an order, what other gates have spent
 	want   int64        // units asked for; each kind says of whom
@@ -128,6 +129,8 @@ const (
 	withheldField
 	withheldUnderField
 	farSeatsField // is a length, and so many bytes follow the fields
+	tollField
+	slowingField
 
 	fieldCount
 )
@@ -175,6 +178,8 @@ func (m *message) fields() [fieldCount]int64 {
 		withheldField:      m.withheld,
 		withheldUnderField: m.withheldUnder,
 		farSeatsField:      int64(len(m.seats.Far)),
+		tollField:          m.paid.Units,
+		slowingField:       m.paid.Slowing,
 	}
 }
 
@@ -185,6 +190,7 @@ func (m *message) setFields(f *[fieldCount]int64) {
 	m.want, m.stamp = f[wantField], ledger.Stamp(f[stampField])
 	m.limit, m.withheld, m.withheldUnder = f[limitField], f[withheldField], f[withheldUnderField]
 	m.seats.Near = [...]int64{f[firstSeatsField], f[secondSeatsField], f[thirdSeatsField]}
+	m.paid = ledger.Toll{Units: f[tollField], Slowing: f[slowingField]}
 	m.demand = tuning.Demand{
 		Steady:      unpack(f[steadyField], fine),
 		Mid:         unpack(f[midField], coarse),

@@ -65,7 +65,7 @@ func (h *Holder) keep(out *outbox, m *message, w ledger.Window) {
 	if m.kind == handover || m.kind == gift {
 		k.add(m)
 	} else {
-		k.add(&message{kind: gift, account: m.account, end: m.end, units: m.units, limit: m.limit})
+		k.add(&message{kind: gift, account: m.account, end: m.end, units: m.units, limit: m.limit, paid: m.paid})
 	}
 	k.accounts, k.until = append(k.accounts, m.account), max(k.until, h.now.Mono+keepFor)
 	h.accounts[m.account].kept++

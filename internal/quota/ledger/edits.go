@@ -21,20 +21,25 @@ type Edits struct {
 
 	pinnedEnd Time // of the latest window to be pinned; zero if none has been
 	pin       int64
+
+	toll Toll // of a bucket; an account's own is what it has beyond its slot's, and may be negative
 }
 
 func editsOf(row *nodev1.LimitEdits, epoch uint64) Edits {
 	if row == nil || row.Epoch != epoch {
 		return Edits{}
 	}
-	return Edits{Time(row.Lowered), row.Ceiling, Time(row.PinnedEnd), max(row.Pin, 0)}
+	return Edits{Time(row.Lowered), row.Ceiling, Time(row.PinnedEnd), max(row.Pin, 0), Toll{row.Toll, row.Slowing}}
 }
 
 func (e Edits) row(epoch uint64) *nodev1.LimitEdits {
 	if e == (Edits{}) {
 		return nil
 	}
-	return &nodev1.LimitEdits{Epoch: epoch, Lowered: int64(e.lowered), Ceiling: e.ceiling, PinnedEnd: int64(e.pinnedEnd), Pin: e.pin}
+	return &nodev1.LimitEdits{
+		Epoch: epoch, Lowered: int64(e.lowered), Ceiling: e.ceiling, PinnedEnd: int64(e.pinnedEnd), Pin: e.pin,
+		Toll: e.toll.Units, Slowing: e.toll.Slowing,
+	}
 }
 
 // ceilingOf returns the highest earlier limit by which a gate may have dealt a window, or zero.
@@ -118,6 +123,7 @@ func (l *Ledger) recordEdit(a *Account, t Terms) {
 		}
 		if l.editsBucket(a, t) || !l.long.InFormat7() && (t.Slot != a.Slot || t.edits != a.slotEdits) {
 			a.edits.ceiling++
+			a.edits.toll = a.Toll().after(a.TollFor(t.Limit, t.Bucket.Burst)).Minus(t.edits.toll)
 		}
 	}
 	if !l.keepsEdits(a) {
@@ -159,6 +165,7 @@ func (l *Ledger) recordSlotEdits(slots []*nodev1.Slot) {
 		e, w := a.slotEdits, a.Period.At(l.time)
 		if l.editsBucket(a, t) {
 			e.lowered, e.ceiling = l.time, e.ceiling+1
+			e.toll = e.toll.after(a.TollFor(t.Limit, t.Bucket.Burst))
 		} else if l.keepsEdits(a) {
 			e = l.afterEdit(e, w, max(a.Limit, e.ceilingOf(w)), a.Limit, t.Limit)
 		}

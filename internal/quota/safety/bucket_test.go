@@ -1,6 +1,7 @@
 package safety
 
 import (
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -22,6 +23,7 @@ type bucketCluster struct {
 	*cluster
 	account uint32
 	seconds uint32
+	plan    int // whose slot the next edit makes it follow; zero for none
 	edits   []bucketEdit
 	allows  []allows
 	parcels []parcel
@@ -33,8 +35,9 @@ type bucketEdit struct {
 }
 
 type allows struct {
-	at    ledger.Time
-	calls int
+	at       ledger.Time
+	calls    int
+	refilled float64 // by then, in all
 }
 
 // A parcel is units on their way between two gates.
@@ -42,21 +45,31 @@ type parcel struct {
 	window      ledger.Window
 	units, room int64
 	epoch       uint64
+	paid        ledger.Toll
 }
 
 func (c *bucketCluster) putBucket(limit, burst uint64) {
-	terms, fresh := ledger.TermsOf(&tollgatev1.Limit{Tenant: "t", Limit: limit, WindowSeconds: c.seconds, Burst: burst}), c.account == 0
+	put := &tollgatev1.Limit{Tenant: "t", Limit: limit, WindowSeconds: c.seconds, Burst: burst}
+	terms, fresh := ledger.TermsOf(put), c.account == 0
+	var slot *nodev1.Slot
+	if c.plan != 0 {
+		slot = &nodev1.Slot{Number: uint32(c.plan), Edits: c.slots[c.plan].GetEdits(), Limit: put}
+		c.slots[c.plan], terms = slot, ledger.SlotTerms(slot, c.Ledger.Deal().Epoch)
+	}
 	if fresh {
 		c.account = c.Ledger.NextID()
 	}
 	c.commit(func(l *ledger.Ledger, _ ledger.Entry) {
 		if fresh {
 			l.Create(c.account, terms)
+		} else if slot != nil && l.Account(c.account).Slot == slot.Number {
+			l.EditSlots([]*nodev1.Slot{slot})
 		} else {
 			l.Edit(c.account, terms)
 		}
 	})
 	c.edits = append(c.edits, bucketEdit{c.now, float64(burst), float64(limit) / float64(c.seconds)})
+	c.allows = append(c.allows, allows{c.now, 0, c.refilled()}) // so that a span begins here
 }
 
 // spend makes up to so many calls at a gate, and returns how many were allowed.
@@ -72,7 +85,7 @@ func (c *bucketCluster) spend(g *gate, calls int) (allowed int) {
 		}
 	}
 	if allowed > 0 {
-		c.allows = append(c.allows, allows{c.now, allowed})
+		c.allows = append(c.allows, allows{c.now, allowed, c.refilled()})
 		c.checkSpans()
 	}
 	return allowed
@@ -85,18 +98,50 @@ func (c *bucketCluster) spendAll() (allowed int) {
 	return allowed
 }
 
-// checkSpans checks those that end now. An edit holds from the first second that begins 2 s after it, and a span
-// that the terms changed in may have two seconds' refill more than the highest of them give.
+// refilled returns all that the bucket can have gained so far. While gates may go by either of two rates, the higher counts.
+func (c *bucketCluster) refilled() (calls float64) {
+	ends, times := make([]ledger.Time, len(c.edits)), []ledger.Time{c.now}
+	for i, e := range c.edits {
+		if ends[i] = c.now; i+1 < len(c.edits) {
+			ends[i] = min(ledger.Period(1).At(c.edits[i+1].at.Add(2*time.Second)-1).End.Add(tolerance), c.now)
+		}
+		times = append(times, e.at, ends[i])
+	}
+	slices.Sort(times)
+	for j, from := range times[:len(times)-1] {
+		rate := 0.0
+		for i, e := range c.edits {
+			if e.at <= from && from < ends[i] {
+				rate = max(rate, e.rate)
+			}
+		}
+		calls += rate * times[j+1].Sub(from).Seconds()
+	}
+	return calls
+}
+
+// checkSpans checks those that end now. An edit holds from the first second that begins 2 s after it. A span that
+// the terms changed in may have the burst that it began with, each moment's refill, and two seconds more at the highest rate.
 func (c *bucketCluster) checkSpans() {
-	next := len(c.edits) - 1
+	next, first := len(c.edits)-1, len(c.edits)-1 // the edits that may be in force as the span begins
 	spent, margin, most := 0, 0.0, c.edits[next]
 	for _, a := range slices.Backward(c.allows) {
 		for ; next > 0 && c.edits[next].at.Add(2*time.Second) > ledger.Period(1).At(a.at.Add(-tolerance)).Start; next-- {
 			earlier := c.edits[next-1]
 			most.burst, most.rate, margin = max(most.burst, earlier.burst), max(most.rate, earlier.rate), 2
 		}
-		span := c.now.Sub(a.at).Seconds()
-		if spent += a.calls; float64(spent) > most.burst+most.rate*(span+margin)+1e-6 {
+		for first > 0 && c.edits[first].at > a.at {
+			first--
+		}
+		burst := 0.0
+		for _, e := range c.edits[next : max(first, next)+1] {
+			burst = max(burst, e.burst)
+		}
+		if a.at.Sub(c.edits[0].at) <= 2*time.Second { // a new bucket is full by any terms that it soon gets
+			burst = most.burst
+		}
+		span, refill := c.now.Sub(a.at).Seconds(), c.allows[len(c.allows)-1].refilled-a.refilled
+		if spent += a.calls; float64(spent) > burst+refill+most.rate*margin+1e-4 {
 			c.t.Fatalf("overspent: %d calls in %.3f s, with the terms %+v", spent, span, c.edits[next:])
 		}
 	}
@@ -115,14 +160,15 @@ func (c *bucketCluster) withdraw(g *gate, offset time.Duration, most int64) bool
 		return false
 	}
 	w := ledger.Period(1).At(c.now.Add(offset))
+	paid := g.Table.TollPaid(c.account)
 	units := g.Table.Withdraw(c.account, w, most)
-	c.parcels = append(c.parcels, parcel{w, units, g.Table.LendRoom(c.account, w, units), g.Table.Deal().Epoch})
+	c.parcels = append(c.parcels, parcel{w, units, g.Table.LendRoom(c.account, w, units), g.Table.Deal().Epoch, paid})
 	return true
 }
 
 func (c *bucketCluster) receive(g *gate, i int) {
 	if p := c.parcels[i]; c.knows(g) && p.epoch == g.Table.Deal().Epoch {
-		g.Table.ReceiveInBucket(c.account, p.window, p.units, p.room, g.Now())
+		g.Table.ReceiveInBucket(c.account, p.window, p.units, p.room, p.paid, g.Now())
 	}
 	c.parcels = slices.Delete(c.parcels, i, i+1)
 }
@@ -130,7 +176,7 @@ func (c *bucketCluster) receive(g *gate, i int) {
 // giveWithoutRoom moves all of a gate's units, as a hand-over does.
 func (c *bucketCluster) giveWithoutRoom(from, to *gate) {
 	if w := ledger.Period(1).At(c.now); c.knows(from) {
-		c.parcels = append(c.parcels, parcel{w, from.Table.Withdraw(c.account, w, everything), 0, from.Table.Deal().Epoch})
+		c.parcels = append(c.parcels, parcel{w, from.Table.Withdraw(c.account, w, everything), 0, from.Table.Deal().Epoch, from.Table.TollPaid(c.account)})
 		c.receive(to, len(c.parcels)-1)
 	}
 }
@@ -143,6 +189,21 @@ func TestNoHistoryOverspendsABucket(t *testing.T) {
 		}
 	})
 }
+
+// TestCountOverspentHistoriesOfBuckets plays the same histories on every run, and goes on after one that fails.
+func TestCountOverspentHistoriesOfBuckets(t *testing.T) {
+	t.Parallel()
+	overspent := 0
+	for scene := range uint64(*histories / 2) {
+		if failure := quotasim.FailureOf(func(t quotasim.Tester) { playBucket(t, scene, *bucketRun) }); failure != "" {
+			overspent++
+			t.Errorf("history %d: %s", scene, failure)
+		}
+	}
+	t.Logf("%d of %d histories overspend", overspent, *histories/2)
+}
+
+var bucketRun = flag.Uint64("bucket-run", 0, "which set of histories TestCountOverspentHistoriesOfBuckets plays")
 
 func playBucket(t quotasim.Tester, scene, history uint64) {
 	a := &adversary{Rand: rand.New(rand.NewPCG(scene, history)), names: []int{perSecond}}
@@ -308,10 +369,91 @@ func playBucket(t quotasim.Tester, scene, history uint64) {
 		a.now = ledger.Period(1).At(a.now).End
 		c.spendAll()
 	}
+	// reshape edits the rate, the burst or both, and often undoes an earlier edit.
+	reshape := func() {
+		like := c.edits[len(c.edits)-1-a.IntN(min(len(c.edits), 2))]
+		limit, burst := uint64(like.rate*float64(c.seconds)+0.5), uint64(like.burst)
+		switch a.IntN(5) {
+		case 0:
+			limit = one(a, []uint64{1, 7, 100})
+		case 1:
+			burst = burst * one(a, []uint64{50, 70, 90}) / 100
+		case 2:
+			burst = one(a, []uint64{300, 1000})
+		}
+		if a.IntN(4) == 0 {
+			c.plan = a.IntN(3)
+		}
+		c.putBucket(limit, max(burst, (2*limit+uint64(c.seconds)-1)/uint64(c.seconds)))
+	}
+	// miss has a gate out of touch, in the roster or out of it, while the bucket is edited. It may never have heard of the bucket.
+	miss := func() {
+		a.settle()
+		g := one(a, a.gates)
+		seesaw := a.IntN(2) == 0 // the rate falls and returns, in a bucket that is too deep to fill meanwhile
+		if seesaw {
+			c.putBucket(7*uint64(c.seconds), 4000)
+			a.settle()
+		}
+		if c.spendAll(); a.IntN(4) == 0 {
+			g = a.start(a.gateName())
+		}
+		g.loading, g.leaving = true, a.IntN(2) == 0
+		for i := range 1 + a.IntN(3) {
+			if seesaw {
+				c.putBucket([]uint64{1, 7 * uint64(c.seconds)}[i%2], 4000)
+			} else {
+				reshape()
+			}
+			a.settle()
+			a.pass(one(a, []time.Duration{time.Second, 5 * time.Second, time.Minute, 5 * time.Minute}))
+			if a.settle(); a.IntN(6) == 0 {
+				c.spendAll()
+			}
+			a.inFormat7 = a.inFormat7 && a.IntN(4) > 0
+		}
+		g.loading, g.leaving = false, false
+		one(a, []func(){g.catchUp, g.takeSnapshot})()
+		a.settle()
+		c.spendAll()
+		straddle()
+	}
+	// squeeze edits a full bucket whose units are on the move. Gates hear of it one by one, and units go on moving meanwhile.
+	squeeze := func() {
+		c.putBucket(one(a, []uint64{1, 7}), one(a, []uint64{300, 1000}))
+		a.settle()
+		a.pass(24 * time.Hour)
+		a.settle()
+		move := func() {
+			one(a, []func(){withdraw, receive, a.send, a.announce, a.stand, a.sealSome, func() { c.giveWithoutRoom(one(a, a.gates), one(a, a.gates)) }})()
+		}
+		for range a.IntN(4) {
+			one(a, []func(){move, move, a.replace})()
+		}
+		for range 1 + a.IntN(2) {
+			reshape()
+			for range a.IntN(12) {
+				a.pass(a.upTo(600 * time.Millisecond))
+				one(a, a.gates).catchUp()
+				move()
+				move()
+			}
+		}
+		for range a.IntN(8) {
+			a.pass(time.Second)
+			a.settle()
+		}
+		c.spendAll()
+		for len(c.parcels) > 0 {
+			receive()
+			c.spendAll()
+		}
+		straddle()
+	}
 	skew := func() { one(a, a.gates).skew = a.upTo(2*tolerance-2*time.Millisecond) - tolerance + time.Millisecond }
 	moves := []func(){a.tick, a.tick, a.feed, a.settle, a.rarely(func() { a.inFormat7 = false }), rest, rest, straddle, func() { c.spendAll() }, func() { c.spend(one(a, a.gates), 1+a.IntN(20)) }}
 	for _, fault := range [][]func(){
-		{displace, displace}, {outrun}, {blackout}, {withdraw, receive}, {siphon, siphon}, {a.send, a.misdeliver}, {skew}, {a.lagLog}, {a.announce, a.sealSome}, {a.stand, a.stand},
+		{displace, displace}, {outrun}, {blackout}, {miss}, {squeeze}, {withdraw, receive}, {siphon, siphon}, {a.send, a.misdeliver}, {skew}, {a.lagLog}, {a.announce, a.sealSome}, {a.stand, a.stand},
 		{a.replace, a.join}, {a.rarely(edit)}, {a.restartKeeper, a.reload}, {a.rarely(a.rarely(a.flap))}, {a.rarely(a.beginEpoch)}, {a.rarely(a.hibernate)},
 	} {
 		if a.IntN(5) < 2 {
@@ -523,4 +665,58 @@ func TestAGateIsNotCreditedForALoweringThatItMissedAndThatWasUndone(t *testing.T
 			t.Errorf("format %d: the bucket does not refill", format)
 		}
 	}
+}
+
+// Format 7 counts no edits, so a snapshot of format 8 does not show those that came before the raise.
+func TestAGateIsNotCreditedForALoweringThatItMissedBeforeTheFormatWasRaised(t *testing.T) {
+	c := &bucketCluster{cluster: newClusterIn(t, 7, "a/gate"), seconds: 1}
+	g := c.gates[0]
+	c.putBucket(10, 4000)
+	c.run(5 * time.Second)
+	c.spendAll()
+	c.putBucket(1, 4000)
+	c.pass(5 * time.Minute)
+	c.putBucket(10, 4000)
+	c.inFormat7 = false
+	c.command(new(nodev1.QuotaCommand))
+	c.pass(5 * time.Second)
+	g.takeSnapshot()
+	c.run(3 * time.Second)
+	if c.spendAll() == 0 {
+		t.Error("the bucket does not refill")
+	}
+}
+
+// A gate that was dealt a bucket's first window starts its part full, but only by the terms of that time.
+func TestAGateThatMissedABucketsBirthIsNotCreditedByLaterTerms(t *testing.T) {
+	c := &bucketCluster{cluster: newCluster(t, "a/gate", "b/gate"), seconds: 1}
+	deaf := c.gates[1]
+	deaf.loading = true
+	c.putBucket(1, 10)
+	c.run(5 * time.Second)
+	c.putBucket(1, 4000)
+	c.settle()
+	c.pass(5 * time.Minute)
+	deaf.takeSnapshot()
+	deaf.loading = false
+	if c.settle(); c.spendAll() > 10+310 {
+		t.Errorf("a bucket of 10 that gained a call a second for five minutes allowed %+v", c.allows)
+	}
+}
+
+// While the units are on their way, the gates refill at a rate that is gone when they arrive.
+func TestUnitsThatComeLatePayForARateThatWasRaisedAndLoweredMeanwhile(t *testing.T) {
+	c := &bucketCluster{cluster: newCluster(t, "a/gate", "b/gate"), seconds: 1}
+	c.putBucket(1, 4000)
+	c.run(5 * time.Second)
+	c.withdraw(c.gates[0], 0, everything)
+	c.putBucket(20, 4000)
+	c.run(200 * time.Second)
+	c.putBucket(1, 4000)
+	c.run(5 * time.Second)
+	if c.spendAll() < 3800 {
+		t.Fatalf("the bucket did not refill: %+v", c.allows)
+	}
+	c.receive(c.gates[1], 0)
+	c.spendAll()
 }

@@ -377,9 +377,6 @@ func TestADepositIsNotGivenToAGateThatOnlyAStoppedKeeperLists(t *testing.T) {
 }
 
 func TestABucketThatIsEditedWhileItsUnitsAreInTheLogKeepsThem(t *testing.T) {
-	if knownbug.Shows(t, "K3", "an unused bucket of 99 allowed") {
-		return
-	}
 	c := &bucketCluster{cluster: newCluster(t, "east/gate"), seconds: 86400}
 	c.putBucket(1000, 100)
 	c.run(6 * time.Second)
@@ -389,6 +386,95 @@ func TestABucketThatIsEditedWhileItsUnitsAreInTheLogKeepsThem(t *testing.T) {
 	c.start("east/gate").catchUp()
 	if c.run(10 * time.Second); c.spendAll() < 95 {
 		t.Errorf("an unused bucket of 99 allowed %+v", c.allows)
+	}
+}
+
+func TestASlowBucketKeepsItsUnitsWhateverMovesAtAnEdit(t *testing.T) {
+	faults := map[string]func(c *bucketCluster, edit func()){
+		"a deploy": func(c *bucketCluster, edit func()) {
+			for _, g := range slices.Clone(c.gates) {
+				g.leaving = true
+				c.run(3 * time.Second)
+				g.stop()
+				edit()
+				c.start(g.name).catchUp()
+				c.run(3 * time.Second)
+			}
+		},
+		"a stop of every gate": func(c *bucketCluster, edit func()) {
+			gates := slices.Clone(c.gates)
+			for _, g := range gates {
+				g.stop()
+				c.deliverAll()
+			}
+			c.run(time.Second)
+			edit()
+			for _, g := range gates {
+				c.start(g.name).catchUp()
+			}
+		},
+		"new weights": func(c *bucketCluster, edit func()) {
+			c.command(&nodev1.QuotaCommand{Standings: []*nodev1.StandingRequest{{Account: c.account, Weights: []byte{200, 20, 20}}}})
+			c.run(3 * time.Second)
+			edit()
+		},
+		"a cut": func(c *bucketCluster, edit func()) {
+			g := c.gates[0]
+			g.kill()
+			c.run(5 * time.Second)
+			edit()
+			c.run(5 * time.Second)
+			c.gates = append(c.gates, g)
+		},
+		"a slow link, and then a snapshot": func(c *bucketCluster, edit func()) {
+			g := c.gates[0]
+			g.loading = true
+			c.run(5 * time.Second)
+			edit()
+			c.run(5 * time.Second)
+			g.takeSnapshot()
+			g.loading = false
+		},
+	}
+	edits := map[string]func(c *bucketCluster, n uint64){
+		"a higher burst": func(c *bucketCluster, n uint64) { c.putBucket(1000, 100+50*n) },
+		"another rate":   func(c *bucketCluster, n uint64) { c.putBucket(1000-500*(n%2), 100) },
+		"another plan":   func(c *bucketCluster, n uint64) { c.plan = int(1 + n%2); c.putBucket(1000+n, 100) },
+		"its plan":       func(c *bucketCluster, n uint64) { c.plan = 1; c.putBucket(999, 100+n); c.putBucket(1000+n, 100+n) },
+	}
+	for fault, play := range faults {
+		for name, edit := range edits {
+			for seed := range uint64(3) {
+				c, n := &bucketCluster{cluster: newCluster(t, drawGates(rand.New(rand.NewPCG(seed, 0)))...), seconds: 86400}, uint64(0)
+				c.putBucket(1000, 100)
+				c.run(6 * time.Second)
+				play(c, func() { n++; edit(c, n) })
+				c.run(20 * time.Second)
+				if allowed := c.spendAll(); allowed < 94 { // each region is left with a part of a call, and units dwindle while they wait
+					t.Errorf("after %s during %s, with seed %d, a bucket of 100 allowed %d calls", name, fault, seed, allowed)
+				}
+			}
+		}
+	}
+}
+
+// Each lot of units on the move pays for the whole of a lowering, since it cannot tell whether any other has.
+func TestABucketThatIsHalvedWhileAllItsUnitsAreInTheLogKeepsHalf(t *testing.T) {
+	if knownbug.Shows(t, "K3", "an unused bucket of 50 allowed") {
+		return
+	}
+	c := &bucketCluster{cluster: newCluster(t, "east/gate", "west/gate"), seconds: 86400}
+	c.putBucket(1000, 100)
+	c.run(6 * time.Second)
+	for _, g := range slices.Clone(c.gates) {
+		g.stop()
+	}
+	c.run(time.Second)
+	c.putBucket(1000, 50)
+	c.start("east/gate").catchUp()
+	c.start("west/gate").catchUp()
+	if c.run(10 * time.Second); c.spendAll() < 47 {
+		t.Errorf("an unused bucket of 50 allowed %+v", c.allows)
 	}
 }
 

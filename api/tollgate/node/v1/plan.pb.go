@@ -106,12 +106,15 @@ func (x *Slot) GetEdits() *LimitEdits {
 
 // LimitEdits is what the ledger remembers of the edits to a limit of under an hour. See ledger.Edits.
 type LimitEdits struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"fixed64,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Lowered       int64                  `protobuf:"varint,2,opt,name=lowered,proto3" json:"lowered,omitempty"`
-	Ceiling       int64                  `protobuf:"varint,3,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
-	PinnedEnd     int64                  `protobuf:"varint,4,opt,name=pinned_end,json=pinnedEnd,proto3" json:"pinned_end,omitempty"`
-	Pin           int64                  `protobuf:"varint,5,opt,name=pin,proto3" json:"pin,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Epoch     uint64                 `protobuf:"fixed64,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Lowered   int64                  `protobuf:"varint,2,opt,name=lowered,proto3" json:"lowered,omitempty"`
+	Ceiling   int64                  `protobuf:"varint,3,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
+	PinnedEnd int64                  `protobuf:"varint,4,opt,name=pinned_end,json=pinnedEnd,proto3" json:"pinned_end,omitempty"`
+	Pin       int64                  `protobuf:"varint,5,opt,name=pin,proto3" json:"pin,omitempty"`
+	// For a bucket: see ledger.Toll.
+	Toll          int64 `protobuf:"zigzag64,150,opt,name=toll,proto3" json:"toll,omitempty"`
+	Slowing       int64 `protobuf:"zigzag64,151,opt,name=slowing,proto3" json:"slowing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -177,6 +180,20 @@ func (x *LimitEdits) GetPinnedEnd() int64 {
 func (x *LimitEdits) GetPin() int64 {
 	if x != nil {
 		return x.Pin
+	}
+	return 0
+}
+
+func (x *LimitEdits) GetToll() int64 {
+	if x != nil {
+		return x.Toll
+	}
+	return 0
+}
+
+func (x *LimitEdits) GetSlowing() int64 {
+	if x != nil {
+		return x.Slowing
 	}
 	return 0
 }
@@ -405,7 +422,7 @@ const file_tollgate_node_v1_plan_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\v2\x12.tollgate.v1.LimitR\x05limit\x12\x16\n" +
 	"\x06closes\x18\x03 \x01(\x03R\x06closes\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x06R\x05epoch\x122\n" +
-	"\x05edits\x18U \x01(\v2\x1c.tollgate.node.v1.LimitEditsR\x05edits\"\x87\x01\n" +
+	"\x05edits\x18U \x01(\v2\x1c.tollgate.node.v1.LimitEditsR\x05edits\"\xb7\x01\n" +
 	"\n" +
 	"LimitEdits\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x18\n" +
@@ -413,7 +430,9 @@ const file_tollgate_node_v1_plan_proto_rawDesc = "" +
 	"\aceiling\x18\x03 \x01(\x03R\aceiling\x12\x1d\n" +
 	"\n" +
 	"pinned_end\x18\x04 \x01(\x03R\tpinnedEnd\x12\x10\n" +
-	"\x03pin\x18\x05 \x01(\x03R\x03pin\"n\n" +
+	"\x03pin\x18\x05 \x01(\x03R\x03pin\x12\x13\n" +
+	"\x04toll\x18\x96\x01 \x01(\x12R\x04toll\x12\x19\n" +
+	"\aslowing\x18\x97\x01 \x01(\x12R\aslowing\"n\n" +
 	"\fPlanAccounts\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05slots\x18\x02 \x03(\rR\x05slots\x12\x1a\n" +
