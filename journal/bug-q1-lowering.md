@@ -15,7 +15,7 @@ for each gate and tenant, and allow nothing after a deep lowering while a gate i
 `TestALoweredWindowEndsAtItsNewLimit` and `TestALoweringAllowsAtMostTheNewLimitMoreWhileDebtorsAreDead` show it. The adversary has a new move, `seesaw`.
 
 **Costs.** There are two new kinds of message between gates. A debtor sends one to every gate in each round, and at most 50,000 in 0.3 s, so a plan that is lowered for very many
-indebted tenants on very many gates can take longer than 5 s to hold. We did not measure that. With a dead gate, the withheld units stay withheld until the window ends, even if it had no debt.
+indebted tenants on very many gates can take longer than 5 s to hold. We did not measure that.
 
 **A second reader found a case with no node lost, which is fixed.** A gate could hold the places of only one region. If it was given the deposits of two regions that had been stopped for over a minute, or stopped itself after one, a lowering
 missed the others: 300 lowered to 30 ended at 90. Such places now go as seats (`ledger/places.go`). That costs a field in a hand-over, and 16 bytes an account.
@@ -29,13 +29,17 @@ Seats at first named only a roster's first 50 gates and a window's first 88 newc
 - Units that were in a frame or a deposit during the lowering were never withheld. A message now carries its sender's limit.
 - Every draw and change of weights began the 4.5 s again, so withheld units could stay so for good with no fault. Only an edit, a hand-over or a roster does now.
 
-`TestNoLoweringAllowsMoreThanTheNewLimitMore` shows it. It costs three fields in messages. With a dead gate, more stays withheld than before: all that a gate has from others, if the lowering has emptied the reserve.
+`TestNoLoweringAllowsMoreThanTheNewLimitMore` shows it. It costs three fields in messages.
+
+**Withholding cost far more than the dead gate had held (C12), which is fixed.** On real processes, one kill in another region and a lowering to 480 ended a window at 215, since nothing was released while any gate was missing.
+A gate now goes on withholding only the most that the missing gates can owe, and one gate gathers that if they are dead (`MostOwed`). `TestALoweringAfterAKillCostsNoMoreThanTheDeadGateWasDealt` shows it.
+That most also counts the gates that stopped before the death, and all that the draws have shrunk by, since the dead gate may have held those.
 
 **Why it holds.** Call a gate's opening, seats and draws its source. After a lowering the sources and the reserve add up to the new limit. Let s be the least factor by which any source shrank.
 A gate may use at most its new source, less all that it gave away, plus s times what it received. What was received was given out of some gate's old source, and s times that is no more than the same gate's new source.
-So each new source is counted once, whether its gate is alive or not, and what can still be spent is at most the new limit. A second lowering starts from a state in which that is true.
+So each new source is counted once, whether its gate is alive or not, and what can still be spent is at most the new limit. Later the live debtors have collected, so only a missing gate can be in debt, and that much stays withheld. A second lowering starts from a state in which that is true.
 
 **Still open, and no fix is possible: a lowering cannot count what a dead or silent gate spent.** Take two gates with 50 of 100 each. One dies, and the limit is lowered to 40. In one history it had spent nothing, and in the other 40,
 in the moment before it died. No call waits on another node, so the survivors see the same in both, and allow the same number n. The second window then ends at 40 + n, so only n = 0 holds the new limit.
 But in the first history n = 0 refuses a tenant that has spent nothing, because of a gate whose part of the new limit is only 20. So "never above the new limit" and "a crash costs only what the dead gate held" exclude each other.
-What we allow is the survivors' parts of the new limit, which is the least that the second rule permits. `TestALoweringHoldsAfterAGateThatHadSpentItsPartWasKilled` shows it, as an expected failure.
+We keep to the second. `TestALoweringHoldsAfterAGateThatHadSpentItsPartWasKilled` shows it, as an expected failure.

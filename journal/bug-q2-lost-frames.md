@@ -24,3 +24,4 @@ It costs a row for each gate that has stopped, fields in deposits and in the fee
 
 **Still open: a gate that is cut off, and stops before the cut heals, loses what the log gave it just before.** That is a draw or a delivery that it had not heard of, and it showed in 3 of 3,000 histories of stops during cuts.
 The log does not remember who drew what. A fix would keep each award until its gate has confirmed it. `TestADrawOutlastsAGateThatIsCutOffAndStopsBeforeItHearsOfIt` shows it, as an expected failure.
+Such a gate also loses its part of a window that begins in the first seconds of the cut. It is still in that roster, but may not open the window, and so cannot hand it over. A recorded run ended at 60 of 100 that way.

@@ -12,7 +12,7 @@ import (
 //
 // A gate that is dead or silent collects nothing. So each gate at once withholds a part of the units that it has received
 // from others: as large a part as any giver's own source has shrunk by. What is not withheld then adds up to no more than the new limit.
-// Debts are paid from withheld units first, and the rest are released once every gate has had time to collect.
+// Debts are paid from withheld units first, and the rest are released once every gate has had time to collect, but for the most that missing gates may owe.
 // Until then a withheld unit stays withheld wherever it is sent, and so is one that was on its way during the lowering.
 //
 // All this only moves units or holds them back, so it cannot make a window pass the highest limit that it has had.

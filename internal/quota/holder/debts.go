@@ -1,7 +1,6 @@
 package holder
 
 import (
-	"math"
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
@@ -54,12 +53,35 @@ func (h *Holder) settle(terms *ledger.Account) {
 		if holding.Units < 0 && !terms.Shadow && asks {
 			h.collect(terms, w, -holding.Units, step)
 		}
-		if holding.Withheld > 0 && step >= settleSteps && h.allHaveCollected(terms, w) {
-			h.table.Release(terms.ID, w, math.MaxInt64)
-			h.announceUnits(terms, w)
+		if holding.Withheld > 0 && step >= settleSteps {
+			h.release(terms, w, holding.Withheld)
 		}
 	}
 	h.schedule(settleTimer, terms.ID)
+}
+
+// release is called once the debtors that are there have had time to collect. The gate goes on withholding only what those that are missing
+// may owe. That is needed once and not at each gate, so if they are dead, one gate gathers it.
+func (h *Holder) release(terms *ledger.Account, w ledger.Window, withheld int64) {
+	if spare := h.spareOf(terms, w, withheld); spare > 0 {
+		h.table.Release(terms.ID, w, spare)
+		h.announceUnits(terms, w)
+	} else if to := h.gatherer(terms); to != nil && h.withholdsForGood(terms, w) {
+		if !h.overdue(to) {
+			h.send(to, message{kind: gift, account: terms.ID}, w, withheld)
+		}
+	}
+}
+
+// spareOf returns how many of some withheld units no missing gate can need.
+func (h *Holder) spareOf(terms *ledger.Account, w ledger.Window, withheld int64) int64 {
+	if h.allHaveCollected(terms, w) {
+		return withheld
+	}
+	if owed, ok := h.table.Deal().MostOwed(terms, w); ok {
+		return withheld - owed
+	}
+	return 0
 }
 
 // gatherDraws passes the gate's draws to the one gate that gathers them, if a lowering has left them a fraction of a unit.
@@ -75,7 +97,7 @@ func (h *Holder) gatherDraws(terms *ledger.Account, w ledger.Window) {
 	}
 }
 
-// gatherer returns the gate that gathers an account's draws, or nil if that is this one.
+// gatherer returns the gate that gathers an account's draws and withheld units, or nil if that is this one.
 func (h *Holder) gatherer(terms *ledger.Account) *ledger.Gate {
 	if len(h.regions) > 0 {
 		if g := h.roster.Holder(h.regions[int(terms.ID)%len(h.regions)], terms.Shard); g.Incarnation != h.me.Incarnation {
@@ -191,6 +213,12 @@ func (h *Holder) hidesUnits(terms *ledger.Account, w ledger.Window) bool {
 	if h.sending(terms.ID) {
 		return true
 	}
-	return h.accounts[terms.ID].timed[settleTimer] &&
-		(h.table.Holding(terms.ID, w).Withheld > 0 && !h.withholdsForGood(terms, w) || h.table.HasFraction(terms.ID, w) && h.gatherer(terms) != nil)
+	if !h.accounts[terms.ID].timed[settleTimer] {
+		return false
+	}
+	withheld := h.table.Holding(terms.ID, w).Withheld
+	if h.gatherer(terms) != nil {
+		return withheld > 0 || h.table.HasFraction(terms.ID, w)
+	}
+	return withheld > 0 && (!h.withholdsForGood(terms, w) || h.spareOf(terms, w, withheld) > 0)
 }

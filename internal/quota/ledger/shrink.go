@@ -1,6 +1,11 @@
 package ledger
 
-import "math/bits"
+import (
+	"math/bits"
+	"slices"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+)
 
 // Shrink scales some units of a window, which a gate has from others, for a lowering of the limit from before. They may have come out of
 // any gate's opening, seat or draws, and a lowering shrinks each of those by another factor. So it takes the smallest factor.
@@ -42,4 +47,46 @@ func (d *Deal) Shrink(a *Account, w Window, before, units int64) (kept int64) {
 		kept -= int64(d.Latest().LastGate-rosters[0].LastGate) + int64(len(rosters[0].Gates)) // each gate rounds its own draws down
 	}
 	return max(kept, 0)
+}
+
+// MostOwed returns the most that the gates which are missing can be in debt in a window. That is all by which lowerings have shrunk
+// their sources, and those of the gates that may have handed over to them. It fails if that cannot be told, or a deposit may hold a debt.
+func (d *Deal) MostOwed(a *Account, w Window) (units int64, ok bool) {
+	rosters, standings := d.candidates(a, w)
+	earlier, latest := *a, d.Latest()
+	earlier.Limit = max(a.edits.ceilingOf(w), a.slotEdits.ceilingOf(w))
+	if len(rosters) != 1 || len(standings) != 1 || earlier.Limit == 0 || latest.deposited != 0 {
+		return 0, false
+	}
+	// A gate that was listed after all of the missing ones is alive, or has handed over to one that is.
+	accounted := map[uint32]bool{}
+	for _, r := range slices.Backward(d.rosters) {
+		if slices.ContainsFunc(latest.missing, func(m *nodev1.MissingRow) bool { return !m.HandedOver && r.Find(m.Incarnation) != nil }) {
+			break
+		}
+		for _, g := range r.Gates {
+			accounted[g.Number] = true
+		}
+	}
+	r, s, now, then := rosters[0], standings[0], a.dealing(w), earlier.dealing(w)
+	shares, earlierShares := r.Shares(now, s), r.Shares(then, s)
+	for _, g := range r.Gates {
+		if !accounted[g.Number] {
+			units += max(r.Part(a, s, g, earlierShares[g.Region])-r.Part(a, s, g, shares[g.Region]), 0)
+		}
+	}
+	for number := r.LastGate + 1; number <= min(latest.LastGate, r.LastGate+maxNewcomers); number++ {
+		if !accounted[number] {
+			units += max(r.seat(then, w, number)-r.seat(now, w, number), 0)
+		}
+	}
+	for i, absent := range r.absences {
+		if g := d.Known(absent.successor); absent.successor != 0 && (g == nil || !accounted[g.Number]) {
+			units += max(r.returnersPart(then, w, i)-r.returnersPart(now, w, i), 0)
+		}
+	}
+	if drawn, _ := a.Drawn(w); drawn > d.Reserve(a, w) { // the log does not remember whose draws they are
+		units += max(min(drawn, d.Reserve(&earlier, w))-d.Reserve(a, w), 0) + int64(len(latest.missing))
+	}
+	return units, true
 }

@@ -76,3 +76,29 @@ func TestNoLoweringAllowsMoreThanTheNewLimitMore(t *testing.T) {
 		return ""
 	})
 }
+
+// The tenant calls only in one region, so nearly all that it has left is withheld at the lowering.
+func TestALoweringAfterAKillCostsNoMoreThanTheDeadGateWasDealt(t *testing.T) {
+	eachCluster(t, 20, func(c *cluster, r *rand.Rand, edit func(int)) string {
+		edit(1000)
+		w, home, dead := periods[perHalfHour].At(c.now), c.gates[0], c.gates[1]
+		part := int(dead.Table.Holding(1, w).Units)
+		for _, g := range c.gates[2:] {
+			to := []*gate{home, c.gates[2]}[r.IntN(2)]
+			to.Table.Receive(1, w, g.Table.Withdraw(1, w, plenty), 0, to.Now())
+		}
+		spent := home.call(perHalfHour, 300)
+		dead.kill()
+		c.start(dead.name)
+		c.run(3 * time.Second)
+		edit(700)
+		if r.IntN(2) == 0 {
+			c.gates[1].restart()
+		}
+		allowed, reached := home.spend(perHalfHour, 30*time.Second)
+		if spent += allowed; spent < 700-part || spent > 700 || !reached {
+			return fmt.Sprintf("the dead gate had %d, and a window of 700 ended at %d; told limit_reached: %v", part, spent, reached)
+		}
+		return ""
+	})
+}
