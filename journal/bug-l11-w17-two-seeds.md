@@ -16,7 +16,10 @@ Each such answer cost a second. And with no such accident the two trials, the tw
 
 Such runs now mostly take 7 to 8 s. The worst of 1,500 took 9.0 s, with a second leader that still served one healthy voter.
 
-**Tests.** `TestEntriesThatArriveLateDoNotEndACampaign` and `TestTwoBadLeadersInARowLeaveTimeToSpare`, which allows 9 s.
+**A second cause** showed in one of 4,000 fresh seeds (9102763). The leader was cut off, and a voter with slow links won slowly, lost its majority, and won again. Such a voter was passed over only after a deposition,
+and there had been none. It is now passed over in every election, if a majority is more than twice as near.
+
+**Tests.** `TestEntriesThatArriveLateDoNotEndACampaign`, `TestAVoterWithSlowLinksIsPassedOverWhenTheLeaderIsLost` and `TestTwoBadLeadersInARowLeaveTimeToSpare`, which allows 9 s.
 
 **The cost.** A sound leader that follows a deposed one, and is slow in its first seconds, is deposed half a second sooner. A candidate's proofs can be 0.8 s late. No format changes.
 

@@ -111,6 +111,20 @@ func TestTwoBadLeadersInARowLeaveTimeToSpare(t *testing.T) {
 	})
 }
 
+// The slow voter has the first turn. No leader is deposed, since the first is cut off and the slow one would lose its majority by itself.
+func TestAVoterWithSlowLinksIsPassedOverWhenTheLeaderIsLost(t *testing.T) {
+	playSeeds(t, 8, func(w *world, cast []*keeper) {
+		slow := slices.MaxFunc(cast[1:], func(a, b *keeper) int { return a.region - b.region })
+		for other := range regions {
+			w.net.flaws[other][slow.region].delay = 650 * time.Millisecond
+		}
+		w.connect(cast[1:])
+		healthy := slices.DeleteFunc(cast[1:], func(k *keeper) bool { return k == slow })
+		w.keepRevoking(healthy, 3*time.Second, 4*time.Second)
+		w.net.flaws = [regions][regions]flaw{}
+	})
+}
+
 // The first leader's large edit is never committed, and must not buy time for the second as well.
 func TestTwoBadLeadersInARowAreDeposedInTimeThoughALargeEditIsStuck(t *testing.T) {
 	playSeeds(t, 12, func(w *world, cast []*keeper) {

@@ -129,14 +129,14 @@ func (r *Replica) choosy() bool {
 	return r.watch.clock-r.watch.adrift > leastPatience && r.now.Mono-r.election.quiet < choosyTurns*time.Duration(r.election.pace())*campaignTurn
 }
 
-// unfit reports whether a peer would make a bad leader. After a deposition that includes one whose link or disk is far slower
-// than most, since there is no time left for it to win slowly and be deposed in its turn.
+// unfit reports whether a peer would make a bad leader. That includes one whose link is far slower than most, which would win slowly,
+// and might lose its majority and win again. After a deposition there is no time left for one with a slow disk either.
 func (r *Replica) unfit(p *peer) bool {
 	if !r.inTouch(p) || r.lately(p.deposed) {
 		return true
 	}
-	if !r.lately(r.watch.verdict.at) {
-		return false
+	if r.lately(r.watch.verdict.at) && time.Duration(p.report.Lag) > slowStep+lagRatio*r.watch.peakLag {
+		return true
 	}
 	usualTrip := -r.decided.voters().Reached(func(voter uint64) int64 {
 		if other := r.peerByID(voter); other == nil {
@@ -146,7 +146,7 @@ func (r *Replica) unfit(p *peer) bool {
 		}
 		return -int64(echoLimit)
 	})
-	return p.roundTrip() > max(slowStep, 2*time.Duration(usualTrip)) || time.Duration(p.report.Lag) > slowStep+lagRatio*r.watch.peakLag
+	return p.roundTrip() > max(slowStep, 2*time.Duration(usualTrip))
 }
 
 // heedsPoll reports whether Raft is to see a message, if it is part of the poll that comes before an election.
