@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -491,6 +492,7 @@ func (g *Gate) HandOver() {
 	lendUntil := time.Now().Add(dealtOutWithin)
 	hasLent := func(now clock.Instant) bool { return !q.holder.HasSuccessor() || q.holder.DealtOut(now) }
 	q.until(dealtOutWithin, hasLent)
+	q.awaitLastWindows(lendUntil)
 	for next := uint32(1); next != 0; {
 		q.do(func(now clock.Instant) {
 			next = q.holder.HandOver(next, now)
@@ -510,6 +512,25 @@ func (g *Gate) HandOver() {
 	finishAll(links, time.Second)
 	if !handedOver {
 		g.log.Warn("stopping before this gate's units of quota were taken over; they may be forfeited")
+	}
+}
+
+// awaitLastWindows waits if a window is about to begin, until the gate can hand over its part of that or knows that it has none.
+// A gate that has only just asked to leave is still dealt windows that begin a little beyond its horizon.
+func (q *quota) awaitLastWindows(deadline time.Time) {
+	const leavesWithin = 2 * time.Second // the log's two entries for a change of roster
+	var edges []ledger.Time
+	known := func(clock.Instant) bool {
+		edges = slices.DeleteFunc(edges, q.holder.KnowsItsPartAt)
+		return len(edges) == 0 || !q.leased()
+	}
+	var done bool
+	q.do(func(now clock.Instant) {
+		edges = q.holder.Edges(now, ledger.TimeOf(now.Wall).Add(ledger.Lead+leavesWithin))
+		done = known(now)
+	})
+	if !done {
+		q.until(min(time.Until(deadline), leavesWithin+time.Second/2), known)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/tollgate/tollgate/api/batch"
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/config"
+	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/wire/link"
@@ -99,6 +100,38 @@ func TestAGateThatHasDepositedStaysToLendToOneThatHasJustStarted(t *testing.T) {
 			t.Errorf("the gate ended after %v, while it was still dealt the region's units", time.Since(began))
 		}
 	})
+}
+
+// The log hears that the gate is leaving only after its last call, so it is still dealt a window that begins just beyond its horizon.
+func TestALastGateHandsOverAWindowThatBeginsAsItLeaves(t *testing.T) {
+	for _, c := range []struct {
+		beginsIn time.Duration
+		waits    bool
+	}{{2300 * time.Millisecond, true}, {30 * time.Second, false}} {
+		inVirtualTime(t, func(b bench) {
+			b.starveOfUnits()
+			q := b.quota
+			q.do(func(clock.Instant) { q.holder.SetLink(2, false, false) })
+			now := func() ledger.Time { return ledger.TimeOf(b.Now().Wall) }
+			next := ledger.Period(60).At(now().Add(time.Minute))
+			time.Sleep(next.Start.Sub(now()) - c.beginsIn)
+			prove := func() {
+				b.prove(1, 11, 0)
+				q.table.SetHorizon(grant.Horizon{Epoch: 1, Deal: now().Add(ledger.Lead), Lease: now().Add(ledger.Lead)})
+			}
+			prove()
+			defer time.AfterFunc(500*time.Millisecond, prove).Stop()
+			began := time.Now()
+			b.HandOver()
+			if took := time.Since(began); !c.waits && took >= 500*time.Millisecond {
+				t.Errorf("far from a window's start, the hand-over took %v", took)
+			}
+			time.Sleep(time.Second)
+			if prove(); q.table.Holding(1, next).Units != 0 {
+				t.Errorf("the gate ended with %d units of a window that began %v after its last call", q.table.Holding(1, next).Units, c.beginsIn)
+			}
+		})
+	}
 }
 
 func TestALastGateDrainsForLongerIfItsNeighbourHasJustGone(t *testing.T) {

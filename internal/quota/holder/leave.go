@@ -78,6 +78,27 @@ func (h *Holder) dealtIn(incarnation uint64, t ledger.Time, all bool) bool {
 	return found > 0 && (!all || found == len(rosters))
 }
 
+// Edges returns the times from now until some other at which windows begin that HandOver would give away.
+func (h *Holder) Edges(now clock.Instant, until ledger.Time) (edges []ledger.Time) {
+	seen := map[ledger.Period]bool{1: true}
+	for id := uint32(1); id < h.table.Len(); id++ {
+		if terms := h.table.Terms(id); terms != nil && !terms.Period.Long() && !seen[terms.Period] {
+			seen[terms.Period] = true
+			for t := terms.Period.At(ledger.TimeOf(now.Wall)).End; t <= until; t = terms.Period.At(t).End {
+				edges = append(edges, t)
+			}
+		}
+	}
+	slices.Sort(edges)
+	return slices.Compact(edges)
+}
+
+// KnowsItsPartAt reports whether this gate is dealt nothing of a window that begins at t, or can open all that it is dealt.
+func (h *Holder) KnowsItsPartAt(t ledger.Time) bool {
+	horizon := h.table.Horizon()
+	return !h.dealtIn(h.table.Incarnation(), t, false) || t <= min(horizon.Deal, horizon.Lease) && len(h.table.Deal().RostersAt(t)) == 1
+}
+
 // HandOver gives away the gate's units of some accounts, beginning at from. They go to each account's
 // holder, or into a deposit if no neighbour is staying. It returns the account to go on from, or zero
 // after the last. Call it only once, after the gate's last charge.
