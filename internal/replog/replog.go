@@ -103,6 +103,7 @@ type Log struct {
 	fatal   chan error
 
 	serving chan struct{}         // holds a value for each snapshot that is being sent
+	staged  atomic.Bool           // the last pull was from another keeper
 	proof   atomic.Pointer[proof] // never nil; replaced under mu, and read without it
 
 	// mu guards the rest. Use the replica only through do, which holds mu and does no I/O.
@@ -258,10 +259,10 @@ func (l *Log) applyOne(b *replica.Batch) ([]any, error) {
 			entries[i].Index += entries[i].Skipped
 		}
 		return l.machine.Apply(entries, b.Position)
-	case b.Position.History != 0:
+	case b.Position.History != 0 || l.staged.Load(): // even a new cluster's state has a format, which must be its founder's
 		return nil, l.machine.InstallSnapshot()
 	}
-	// The cluster is only just founded, so the snapshot is a position and nothing more.
+	// This keeper has only just founded the cluster, so the snapshot is a position and nothing more.
 	if _, err := l.machine.Apply(nil, b.Position); err != nil {
 		return nil, err
 	}

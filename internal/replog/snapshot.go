@@ -45,6 +45,7 @@ func (l *Log) serveSnapshot(_ context.Context, c *link.Conn) {
 }
 
 func (l *Log) pull(ctx context.Context, from string) error {
+	l.staged.Store(from != l.Name)
 	if from == l.Name {
 		l.do(func(r *replica.Replica) { r.Pulled(r.Found()) })
 		return nil
