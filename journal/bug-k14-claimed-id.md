@@ -8,5 +8,16 @@ A key never reaches a keeper, and a hash cannot be checked without it, so the lo
 
 Each way out gives up a promise: that revocation is for ever, that a keeper never sees a key, or that a tenant's token can put its own keys by their ids.
 
+**A second reader looked for a way round this,** and found none.
+
+- **Let a tenant's revocation bind only its own key.** The first history then allows a stolen key again, which breaks D13. That promise does not ask whose key it is.
+- **Ask for proof that the tenant has the key.** The other half of its SHA-256 would do, and a gate could check that later, so the argument above is too quick to say that a hash cannot be checked.
+  But a `putKey` with only an id must go on working, so a thief leaves the proof out, and is then just like every client that exists today.
+- **Go by whether the key was ever used.** A key can be stolen and revoked before its first call, and a crash can lose a last use.
+- **Refuse the operator's later `putKey`.** The key is just as dead, and the contract says that this succeeds.
+
+A claim gains nothing else that lasts. The operator's `putKey` replaces the key's tenant, scopes and expiry, and a key that was rotated from the claimed one stands for it only while both are the same tenant's.
+To be safe from it, put a key before its id is shown to anybody.
+
 **What was mended** is the silence. An edit that put such a key was warned of, and an import was not. A keeper now says how many keys of each batch are revoked, and `key import` warns with the place of the first.
 The test is `cmd/tollgate/testdata/import-revoked.txtar`. It costs two fields in the answer, a sort of each batch, and at most one seek for each of its keys. We did not measure that.

@@ -16,6 +16,10 @@ No keeper can save every such list whole and also bound what a thief adds.
 
 **What is open** is that refusal. `TestAGrownListIsTakenHoweverManyUnknownIDsItsTokenHasRevoked` shows it, and is expected to fail.
 
+**No fix can end that and keep gates' memory bounded (D69).** Suppose that every list of which half are real keys is saved whole. A thief with a token that can revoke sends 10,000 revoked keys and 10,000 random ids, again and again.
+Each request is just like an honest list that has grown. Each id must stay revoked for ever (D13), and a gate decides from memory, so every gate grows without bound. To save a part of the list is the first fix, which was worse.
+So there must be a last list, and only its place can move. A count of the live keys that each token has revoked would move it further out, and was not built, since another token already has a count of its own.
+
 **A third reader** found the test's new last case stricter about what is saved, but it no longer watched how many unknown ids the token adds, so it now checks that count too, and is as strict as before.
 
 **Another reader** found the restored check in `TestAlone_ATokenRevokesOnlySoManyUnknownIDsAndEveryKey` as strict as the one that it replaces: it asks for exactly 99 more unknown ids, and that a refused id is not revoked.
