@@ -10,7 +10,7 @@ The trail does not hold an import's keys, so the runbook says to run later impor
 
 **Why no `jq` line stands beside it.** The case that showed the bug read such a line from the runbook, and gave its ids to `key revoke`. No line of that form leaves every key as dead as it was, since it can only revoke a key or leave it alone.
 Take a key that was rotated an hour ago with the usual grace of a day. If the line leaves it out, it never expires, which is this bug. If the line lists it, it is revoked for ever 23 hours early, while its owner still uses it.
-Nor can a list of ids take away a scope, suspend a tenant or end a token. So that case now runs `replay` in place of the line, with the same checks.
+Nor can a list of ids take away a scope, suspend a tenant or end a token. So `restore.txtar`, which runs `replay` and makes the same checks, takes the place of that case.
 
 **Cost.** One more command. It exits with 3 if the trail had dropped records.
 
