@@ -21,7 +21,7 @@ The outside check listed these without reproducing them. Those about [gates](bug
 | The feed and the heartbeat wait for a busy holder. | Real. [K10](bug-k10-cold-start.md) says how it stands. |
 | A deposit that is saved just after the next gate has joined waits a minute. | [Fixed in format 8](bug-q7-q8-loading-gates.md). |
 | A keeper drops a deposit of over 256 KiB. A last gate loses a window that begins 2 s after it stops. | [Fixed](bug-k17-deposits.md). |
-| The log drops a region's deposits beyond 8 MB. | Real, and [open](bug-k17-deposits.md). |
+| The log drops a region's deposits beyond 8 MB. | Real, and [open for a gate with no disk](bug-k17-deposits.md). |
 | A wait for a loan does not count towards a call's 100 ms. | [Fixed](bug-q12-wait.md). |
 | nginx takes any 2xx for an allow. A key with a space or a colon can pass for another at the API. Both were seen by hand. | [Fixed](bug-k15-what-reaches-the-api.md). |
 | Envoy passes on dotted headers. The runbook overlooks the tokens that a thief has made. | [Fixed](bug-k15-what-reaches-the-api.md), though nothing has run on a real Envoy. |

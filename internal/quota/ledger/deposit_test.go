@@ -7,20 +7,31 @@ import (
 	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
-// The last gate of a region hands over five limits of each of 120,000 tenants, in deposits of 4,096 accounts at 16 bytes each.
-func TestTheLogKeepsAllThatALastGateDeposits(t *testing.T) {
+// manyDeposits is five limits of each of 120,000 tenants, in deposits of 4,096 accounts.
+const manyDeposits = 5*120_000/4096 + 1
+
+// depositMany has a region's last gate hand those over, at 16 bytes an account.
+func depositMany(t *testing.T) (kept, confirmed int) {
+	l := inUse(t)
+	for serial := range uint64(manyDeposits) {
+		d := &nodev1.Deposit{Epoch: 1, Region: "b", Gate: 2, GateNumber: l.deal.Known(2).Number, Serial: serial + 1, Messages: make([]byte, 4096*16)}
+		confirmed += len(l.command(t, &nodev1.QuotaCommand{Deposits: []*nodev1.Deposit{d}}).GetTaken())
+	}
+	return int(l.lastDeposit), confirmed
+}
+
+// A gate keeps the others on its disk, and sends them again.
+func TestTheLogConfirmsOnlyTheDepositsThatItKeeps(t *testing.T) {
+	if kept, confirmed := depositMany(t); kept != confirmed || kept == 0 {
+		t.Errorf("the log kept %d deposits, and confirmed %d", kept, confirmed)
+	}
+}
+
+func TestTheLogKeepsAllThatALastGateWithNoDiskDeposits(t *testing.T) {
 	if knownbug.Shows(t, "K17", "the log kept [0-9]+ of 147 deposits") {
 		return
 	}
-	const deposits = 5*120_000/4096 + 1
-	l := inUse(t)
-	kept := 0
-	for range deposits {
-		before := l.lastDeposit
-		l.command(t, &nodev1.QuotaCommand{Deposits: []*nodev1.Deposit{{Epoch: 1, Region: "b", Gate: 2, Messages: make([]byte, 4096*16)}}})
-		kept += int(l.lastDeposit - before)
-	}
-	if kept != deposits {
-		t.Errorf("the log kept %d of %d deposits", kept, deposits)
+	if kept, _ := depositMany(t); kept != manyDeposits {
+		t.Errorf("the log kept %d of %d deposits", kept, manyDeposits)
 	}
 }
