@@ -109,6 +109,9 @@ func (h *Holder) spentEverywhere(s *shareView, w ledger.Window, place int) bool 
 	if h.reserve(s.terms, w) >= s.terms.Cost || h.now.Mono < s.drawUntil {
 		return false
 	}
+	if needsCensus(s.terms) {
+		return s.census != nil && h.now.Mono < h.censusOf(s).emptyUntil
+	}
 	if !tuning.Extended(s.terms.Period) {
 		// There is no time to ask. Such a window is called spent only by the sum of what is known to be spent (package grant).
 		return s.terms.Bucket.Burst != 0 && h.likelySpentAbroad(s, w, place)
@@ -135,7 +138,7 @@ func (h *Holder) spentEverywhere(s *shareView, w ledger.Window, place int) bool 
 }
 
 // likelySpentAbroad guesses whether other regions have emptied a bucket. The answer only chooses
-// between two refusals, and neither sends a client away for longer than one call takes to refill.
+// between two refusals, and neither sends a client away for longer than one call takes to refill, which is 10 s at most (see census.go).
 func (h *Holder) likelySpentAbroad(s *shareView, w ledger.Window, place int) bool {
 	for _, region := range h.regions {
 		r := &s.regions[region]

@@ -29,6 +29,7 @@ type shareView struct {
 	drawUntil    time.Duration // a draw is on its way until then
 	drySince     time.Duration // when every other region was first known to be dry; zero if one is not
 	gains        uint8         // counts the times that the region is seen to have units; see noteGain
+	census       *census       // nil unless a slow bucket has been refusing calls
 	strikes      int           // the evidence so far that the account should be scattered or gathered
 
 	toldAbroad, toldAtHome int64 // the spending that tell last passed on: this region's, and everybody's

@@ -78,7 +78,9 @@ func (h *Holder) reserve(terms *ledger.Account, w ledger.Window) int64 {
 // trade asks the reserve and other regions for units, if this region may run short.
 func (h *Holder) trade(s *shareView, w ledger.Window, place int) {
 	if s.terms.SlowBucket() {
-		h.topUp(s, w, place)
+		if h.topUp(s, w, place); needsCensus(s.terms) {
+			h.countBucket(s, w, place)
+		}
 		return
 	}
 	cost := s.terms.Cost
@@ -169,6 +171,7 @@ func (h *Holder) takeFromOtherRegion(from *ledger.Gate, terms *ledger.Account, w
 	v.spent = m.spent
 	v.heardAt = r.heardAt
 	if m.isAnswer() {
+		s.census.note(from.Region, m)
 		if !v.dry || m.flags&dry == 0 || v.stamp != m.stamp || v.gains != uint8(m.serial) {
 			s.drySince = 0
 		}
@@ -261,6 +264,8 @@ func (h *Holder) sendReplies(s *shareView, w ledger.Window, place int) {
 		m := message{kind: reply, account: s.terms.ID, has: has, spent: spent, demand: h.regionDemand(s)}
 		if tuning.Extended(s.terms.Period) && units == 0 && h.regionDry(s, w, place) {
 			m.flags, m.stamp, m.serial = dry, h.stamp(s.terms, w), int64(s.gains)
+		} else if needsCensus(s.terms) {
+			m.serial = int64(s.gains)
 		}
 		h.send(asker, m, w, units)
 	}

@@ -709,3 +709,45 @@ func TestAnIdleTenantKeepsItsWindowWhenEveryGateIsKilled(t *testing.T) {
 		t.Errorf("%d calls of 100 were allowed", allowed)
 	}
 }
+
+// One client empties a bucket of 1,000 a day at random gates. limit_reached would send it away for 86 s.
+func TestASlowBucketIsCalledEmptyOnlyOnceItIs(t *testing.T) { emptyAtRandomGates(t, 1000, 86400) }
+
+func TestABucketOfTenAMinuteIsCalledEmptyOnlyOnceItIs(t *testing.T) {
+	if knownbug.Shows(t, "C11", "was called empty after") {
+		return
+	}
+	emptyAtRandomGates(t, 10, 60)
+}
+
+func emptyAtRandomGates(t *testing.T, limit uint64, seconds uint32) {
+	for seed := range uint64(20) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		c := &bucketCluster{cluster: newCluster(t, drawGates(r)...), seconds: seconds}
+		c.putBucket(limit, 100)
+		c.run(6 * time.Second)
+		allowed, began, lastAllowed := 0, c.now, c.now
+		for {
+			g := c.gates[r.IntN(len(c.gates))]
+			var bill grant.Bill
+			if g.Table.Charge([]uint32{c.account}, g.Now(), true, &bill); bill.Outcome == grant.Wait {
+				g.Await(&bill)
+				c.settle()
+				g.Table.Charge([]uint32{c.account}, g.Now(), false, &bill)
+			}
+			if bill.Outcome == grant.Reached {
+				break
+			} else if bill.Outcome == grant.Paid {
+				allowed, lastAllowed = allowed+1, c.now
+			} else if c.now.Sub(lastAllowed) > 20*time.Second {
+				t.Fatalf("with seed %d, a bucket that had allowed %d calls was not called empty in 20 s", seed, allowed)
+			}
+			c.settle()
+			c.pass(time.Duration(r.IntN(300)) * time.Millisecond)
+			c.settle()
+		}
+		if left := c.spendAll(); allowed < 100 || left > 0 {
+			t.Errorf("with seed %d, a bucket of 100 was called empty after %d calls in %v, and then allowed %d", seed, allowed, c.now.Sub(began), left)
+		}
+	}
+}
