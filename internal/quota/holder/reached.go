@@ -109,7 +109,7 @@ func (h *Holder) spentEverywhere(s *shareView, w ledger.Window, place int) bool 
 	if h.reserve(s.terms, w) >= s.terms.Cost || h.now.Mono < s.drawUntil {
 		return false
 	}
-	if needsCensus(s.terms) {
+	if needsCensus(s.terms) && len(h.regions) > 1 {
 		return s.census != nil && h.now.Mono < h.censusOf(s).emptyUntil
 	}
 	if !tuning.Extended(s.terms.Period) {
