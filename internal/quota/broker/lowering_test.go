@@ -368,3 +368,19 @@ func TestWhatARegionLentAfterALoweringIsNotLentAgainAfterItsPowerLoss(t *testing
 	w.killRegion("west")
 	w.named("east/gate-0").spendAll(0)
 }
+
+// The window's ceiling is the plan's old limit, which this tenant never had.
+func TestALossIsNotSpreadUnderALimitThatThePlanHadBeforeTheTenantJoined(t *testing.T) {
+	w := newWorld(t, 1, day, 5, 1)
+	w.putPlan(1, terms{limit: 1000})
+	w.join(1, 1)
+	w.putPlan(1, terms{limit: 100})
+	w.join(0, 1)
+	w.run(time.Second)
+	w.named("west/gate-0").allows(12)
+	w.run(15 * time.Second)
+	w.named("west/gate-0").calls(0, 40)
+	w.run(20 * time.Millisecond)
+	w.killRegion("west")
+	w.named("east/gate-0").spendAll(0)
+}

@@ -619,3 +619,33 @@ func TestAClusterThatIsKilledTenSecondsBeforeAWindowLosesNoneOfIt(t *testing.T) 
 	w.run(10 * time.Second)
 	w.gates[0].spends(100)
 }
+
+// The repeat has told the broker that the gate holds nothing, so the units of the first answer have gone to another gate.
+func TestALateAnswerToAnEarlierRequestRaisesNoMark(t *testing.T) {
+	w := newWorld(t, 1, day, 1, 2)
+	w.put(0, terms{limit: 100})
+	w.run(time.Second)
+	slow, keeper := w.gates[0], w.keepers[0]
+	slow.unlinkedUntil, slow.harm = w.mono+time.Hour, silenced
+	slow.pausedUntil = w.mono + 3*broker.Heartbeat // so that it sends only what this test delivers
+	w.run(10 * time.Millisecond)
+	askFor50 := func() *nodev1.MarkRequest {
+		for range 50 {
+			slow.Spender().Await(1, day.At(w.now()))
+		}
+		return slow.Flush(slow.Now()).Request
+	}
+	late := keeper.Serve(askFor50(), slow.name, keeper.Now())
+	if len(late.GetGrants()) != 1 || late.Grants[0].Units < 50 {
+		t.Fatalf("the first request was answered with %v", late)
+	}
+	w.run(broker.Heartbeat)
+	slow.Work(slow.Now()) // its calls give up
+	keeper.Serve(slow.Flush(slow.Now()).Request, slow.name, keeper.Now())
+	w.run(broker.Heartbeat)
+	askFor50() // which is lost
+	slow.Spender().Take(late, slow.Now())
+	w.run(broker.Heartbeat)
+	slow.calls(0, 50)
+	w.gates[1].allows(100)
+}
