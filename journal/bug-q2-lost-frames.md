@@ -22,6 +22,9 @@ This also ends two silent losses: a deposit is split before it is too large for 
 `TestUnitsOutlastASenderThatStopsDuringACut` and `TestCleanStopsDuringCutsAndPausesCostNoUnit` failed before. The adversary's `desert` attacks it, and every start reads an old file again.
 It costs a row for each gate that has stopped, fields in deposits and in the feed, and at each clean stop a write to the disk and one more commit. With no keeper in reach, a stop takes up to a second longer.
 
-**Still open: a gate that is cut off, and stops before the cut heals, loses what the log gave it just before.** That is a draw or a delivery that it had not heard of, and it showed in 3 of 3,000 histories of stops during cuts.
-The log does not remember who drew what. A fix would keep each award until its gate has confirmed it. `TestADrawOutlastsAGateThatIsCutOffAndStopsBeforeItHearsOfIt` shows it, as an expected failure.
-Such a gate also loses its part of a window that begins in the first seconds of the cut. It is still in that roster, but may not open the window, and so cannot hand it over. A recorded run ended at 60 of 100 that way.
+**A gate that stopped while it was cut off also lost the draws and deliveries that it had not heard of, which is fixed.** The ledger now keeps a record of each for 10 s, or an hour if the gate has left the roster.
+The gate's receipts name the last that it had, and later ones go to another gate (`ledger/given.go`). `TestADrawOutlastsAGateThatIsCutOffAndStopsBeforeItHearsOfIt` failed before. It costs a row for each gate that an entry gives anything.
+
+**Still open: such a gate cannot hand over what it never knew was its own.** That is its part of a window that begins in the first seconds of the cut, or a delivery if it never heard that it was listed.
+A recorded run ended at 60 of 100 by the first, and the second showed in one of 3,000 histories. Neither fix above reaches them, since the gate may not open that window, and has no number to make a deposit under.
+A fix would put the gate's last horizon in its receipts, and have the roster name an heir for its later windows. We have not tried it. `TestAGateThatStopsDuringACutPassesOnAWindowThatItCouldNotOpen` shows it, as an expected failure.

@@ -56,9 +56,10 @@ type Table struct {
 	// farSeats has the seats that an award has no room for, as a farSeats by *account. An entry is guarded by the account's lock.
 	farSeats sync.Map
 
-	followers   ledger.Followers // only the holder uses it
-	throttle    time.Duration    // see SetThrottle; only the holder uses it
-	short, long attentionList    // the accounts that wait for the holder, and for the spender
+	followers     ledger.Followers // only the holder uses it
+	refusesAwards bool             // only the holder uses it
+	throttle      time.Duration    // see SetThrottle; only the holder uses it
+	short, long   attentionList    // the accounts that wait for the holder, and for the spender
 }
 
 const (
@@ -250,11 +251,14 @@ func (t *Table) Apply(u *nodev1.LedgerUpdate) {
 	// A roster may give this gate a seat in a reserve. Calls must not see that before the draws which came first.
 	t.deal.Store(deal)
 	for _, d := range u.Awards {
-		if d.Gate == t.incarnation {
+		if d.Gate == t.incarnation && !t.refusesAwards {
 			t.addAward(d)
 		}
 	}
 }
+
+// RefuseAwards has the gate ignore all later awards, which the log may then give to another.
+func (t *Table) RefuseAwards() { t.refusesAwards = true }
 
 // setTerms gives an account its latest row of the ledger. If the ID now stands for another limit, the account starts afresh.
 // The row of a snapshot may come after edits that the gate has not seen. For a bucket, unedited is then a time after all of those,

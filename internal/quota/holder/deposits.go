@@ -23,6 +23,7 @@ const (
 type deposits struct {
 	untaken     []*nodev1.Deposit // never edited
 	serial      uint64            // of the last that this gate has made
+	given       uint64            // of the last update that had awards or deliveries
 	redepositAt time.Duration     // zero if untaken is empty
 	// mayBeSentUnits is set if the hand-over met an account whose frames are kept. closed is set by Close.
 	mayBeSentUnits, closed bool
@@ -58,7 +59,7 @@ func (h *Holder) depositKept(out *outbox) {
 	h.forgetKept(out, func(*keptFrame) bool { return true })
 }
 
-// Close is the last step of a stop. The gate admits no more kept frames, and deposits its receipts and the frames that it
+// Close is the last step of a stop. The gate takes no more kept frames, awards or deliveries, and deposits its receipts and the frames that it
 // still keeps. Call it after HandOver and a Flush, once those have had time to be acknowledged.
 func (h *Holder) Close(now clock.Instant) {
 	h.now = now
@@ -66,10 +67,11 @@ func (h *Holder) Close(now clock.Instant) {
 		return
 	}
 	h.closed = true
+	h.table.RefuseAwards()
 	for _, number := range slices.Sorted(maps.Keys(h.outboxes)) {
 		h.depositKept(h.outboxes[number])
 	}
-	receipts := new(nodev1.Receipts)
+	receipts := &nodev1.Receipts{Given: h.given}
 	for _, from := range slices.Sorted(maps.Keys(h.inboxes)) {
 		if in := h.inboxes[from]; in.oldestKept != 0 {
 			receipts.Senders = append(receipts.Senders, &nodev1.FrameReceipt{From: from, OldestKept: in.oldestKept, Admitted: slices.Clone(in.kept)})
@@ -117,6 +119,9 @@ func (h *Holder) redeposit() {
 
 // takeDelivery takes a deposit that the log has given this gate.
 func (h *Holder) takeDelivery(d *nodev1.Deposit) {
+	if h.closed {
+		return // the log gives it to another gate
+	}
 	if f := d.Frame; f == nil {
 		h.receive(nil, d.Messages, maxDepositMessages)
 	} else {

@@ -198,6 +198,7 @@ func (h *Holder) Apply(u *nodev1.LedgerUpdate, now clock.Instant) {
 		}
 	}
 	h.forgetTaken(u.Taken)
+	h.given = cmp.Or(u.Given, h.given)
 }
 
 // Install takes in a snapshot of the ledger as one change, so that no balance is derived from half of it.

@@ -53,6 +53,7 @@ type Ledger struct {
 	membership
 	deposits    []*nodev1.Deposit               // units that stopping gates have left in the log, oldest first
 	frames      []*nodev1.Deposit               // those that are for one gate (depositor.go)
+	given       []*nodev1.Deposit               // what gates may not have heard of yet (given.go)
 	lastDeposit uint64                          // the number of the latest
 	depositors  map[uint64]*nodev1.DepositorRow // by incarnation
 
@@ -114,7 +115,9 @@ func (l *Ledger) End() *nodev1.LedgerUpdate {
 		l.deliverOldDeposits()
 	} else {
 		l.deliverFrames()
+		l.giveAgain()
 		l.deliverToHeirs()
+		l.recordGiven()
 		l.showDeposits()
 	}
 	u := l.update
@@ -130,7 +133,7 @@ func (l *Ledger) enterEpoch(e Entry) {
 	for _, r := range l.deal.rosters {
 		l.dirty[rowKey{rosterRow, r.Number}] = true
 	}
-	for _, d := range slices.Concat(l.deposits, l.frames) {
+	for _, d := range slices.Concat(l.deposits, l.frames, l.given) {
 		l.dirty[rowKey{depositRow, d.Number}] = true
 	}
 	for gate := range l.depositors {
@@ -149,7 +152,7 @@ func (l *Ledger) enterEpoch(e Entry) {
 	l.reopenNew = false
 	l.leaptFrom = 0
 	l.unsealed = nil
-	l.deposits, l.frames = nil, nil
+	l.deposits, l.frames, l.given = nil, nil, nil
 	l.update.Epoch = &nodev1.EpochRow{Epoch: e.Epoch, Closed: e.Closed}
 	l.deal = l.deal.Update(&nodev1.LedgerUpdate{Epoch: l.update.Epoch})
 	l.putRoster(&nodev1.RosterRow{Number: 1, LastGate: l.lastGate})

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -91,8 +92,8 @@ func (l *Ledger) row(key rowKey) *nodev1.LedgerRow {
 	case accountRow:
 		return &nodev1.LedgerRow{Kind: &nodev1.LedgerRow_Account{Account: l.accounts[key.number].row(l.deal.Epoch)}}
 	case depositRow:
-		for _, held := range [][]*nodev1.Deposit{l.deposits, l.frames} {
-			if i := slices.IndexFunc(held, func(d *nodev1.Deposit) bool { return d.Number == key.number }); i >= 0 {
+		for _, held := range [][]*nodev1.Deposit{l.deposits, l.frames, l.given} {
+			if i, found := slices.BinarySearchFunc(held, key.number, func(d *nodev1.Deposit, number uint64) int { return cmp.Compare(d.Number, number) }); found {
 				return &nodev1.LedgerRow{Kind: &nodev1.LedgerRow_Deposit{Deposit: held[i]}}
 			}
 		}
@@ -179,7 +180,9 @@ func (l *Ledger) Load(value []byte) error {
 		}
 		l.long.putAccount(a)
 	case *nodev1.LedgerRow_Deposit:
-		if kind.Deposit.Frame != nil {
+		if kind.Deposit.Given {
+			l.given = append(l.given, kind.Deposit)
+		} else if kind.Deposit.Frame != nil {
 			l.frames = append(l.frames, kind.Deposit)
 		} else {
 			l.deposits = append(l.deposits, kind.Deposit)

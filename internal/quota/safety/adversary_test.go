@@ -363,7 +363,18 @@ func (a *adversary) desert() {
 			a.pass(a.upTo(time.Second))
 		}
 		g := one(a, a.gates)
+		for range a.IntN(3) { // it may or may not hear of a draw
+			end := int64(periods[name].At(a.now).End)
+			a.command(&nodev1.QuotaCommand{Draws: []*nodev1.Draw{{Gate: g.Table.Incarnation(), Account: a.accounts[name], End: end, Units: 300}}})
+			if a.IntN(2) == 0 {
+				g.catchUp()
+			}
+		}
 		g.stop()
+		if a.IntN(2) == 0 {
+			g.catchUp()
+			a.lendBetween(g, one(a, a.gates), name)
+		}
 		for _, p := range frames { // it has closed, and is still running
 			if p.To.Incarnation == g.Table.Incarnation() {
 				g.Receive(nil, p.Frame)

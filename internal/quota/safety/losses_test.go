@@ -678,9 +678,6 @@ func TestARaiseDoesNotDealAgainWhatAKilledDebtorHadSpent(t *testing.T) {
 }
 
 func TestADrawOutlastsAGateThatIsCutOffAndStopsBeforeItHearsOfIt(t *testing.T) {
-	if knownbug.Shows(t, "Q2", "calls of 4000 were allowed") {
-		return
-	}
 	c, east, west := twoRegions(t, perHalfHour)
 	c.put(perHalfHour, limit{units: 4000})
 	c.settle()
@@ -749,5 +746,23 @@ func emptyAtRandomGates(t *testing.T, limit uint64, seconds uint32) {
 		if left := c.spendAll(); allowed < 100 || left > 0 {
 			t.Errorf("with seed %d, a bucket of 100 was called empty after %d calls in %v, and then allowed %d", seed, allowed, c.now.Sub(began), left)
 		}
+	}
+}
+
+func TestAGateThatStopsDuringACutPassesOnAWindowThatItCouldNotOpen(t *testing.T) {
+	if knownbug.Shows(t, "Q2", "calls of 100 were allowed") {
+		return
+	}
+	c, east, west := twoRegions(t, perMinute)
+	c.now = periods[perMinute].At(c.now).End.Add(-3 * time.Second)
+	c.settle()
+	c.pass(2 * time.Second) // west hears no more, and is dropped too late for the next window
+	c.command(presence(east))
+	c.pass(3 * time.Second)
+	west.stop()
+	c.start(west.name).catchUp()
+	c.run(5 * time.Second)
+	if allowed, _ := east.spend(perMinute, 20*time.Second); allowed != 100 {
+		t.Errorf("%d calls of 100 were allowed", allowed)
 	}
 }

@@ -58,6 +58,7 @@ var rules = []rule{
 	{"and is taken once", "ledger/depositor.go", "if isNew && ", "if (isNew || true) && "},
 	{"a frame that was admitted is not reclaimed", "ledger/depositor.go", "if i >= 0 && (d.Frame", "if false && (d.Frame"},
 	{"a gate that has given its receipts admits no more", "holder/resend.go", "if h.closed {", "if false {"},
+	{"what a gate has heard of is not given again", "ledger/given.go", "d.Number <= receipts.Given", "false"},
 	{"a draw leaves the newcomers' seats", "ledger/reserve.go", "d.leastBeyond(a, w, d.Latest().LastGate+1)", "d.leastBeyond(a, w, 0)"},
 	{"a draw leaves the parts of regions that have returned", "ledger/reserve.go", "r.returnsBefore(number))", "0)"},
 	{"an absent region's part is dealt to nobody else", "ledger/roster.go", "-r.keptFor(a, 0)", ""},

@@ -492,7 +492,10 @@ type Deposit struct {
 	// The ledger sets this while the receiver has been given the frame, and has stayed in the roster.
 	Delivered bool `protobuf:"varint,144,opt,name=delivered,proto3" json:"delivered,omitempty"`
 	// If this is set, the deposit is the gate's last, and has no messages.
-	Receipts      *Receipts `protobuf:"bytes,145,opt,name=receipts,proto3" json:"receipts,omitempty"`
+	Receipts *Receipts `protobuf:"bytes,145,opt,name=receipts,proto3" json:"receipts,omitempty"`
+	// Only in a saved row: it is the ledger's record that one entry gave the gate these messages, or these awards.
+	Given         bool    `protobuf:"varint,146,opt,name=given,proto3" json:"given,omitempty"`
+	Awards        []*Draw `protobuf:"bytes,147,rep,name=awards,proto3" json:"awards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -618,10 +621,26 @@ func (x *Deposit) GetReceipts() *Receipts {
 	return nil
 }
 
+func (x *Deposit) GetGiven() bool {
+	if x != nil {
+		return x.Given
+	}
+	return false
+}
+
+func (x *Deposit) GetAwards() []*Draw {
+	if x != nil {
+		return x.Awards
+	}
+	return nil
+}
+
 // Receipts says which kept frames a gate has admitted. It will admit no more.
 type Receipts struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Senders       []*FrameReceipt        `protobuf:"bytes,1,rep,name=senders,proto3" json:"senders,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Senders []*FrameReceipt        `protobuf:"bytes,1,rep,name=senders,proto3" json:"senders,omitempty"`
+	// The last LedgerUpdate.given that the gate has had. It takes no later award or delivery.
+	Given         uint64 `protobuf:"varint,2,opt,name=given,proto3" json:"given,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -661,6 +680,13 @@ func (x *Receipts) GetSenders() []*FrameReceipt {
 		return x.Senders
 	}
 	return nil
+}
+
+func (x *Receipts) GetGiven() uint64 {
+	if x != nil {
+		return x.Given
+	}
+	return 0
 }
 
 type FrameReceipt struct {
@@ -829,7 +855,9 @@ type LedgerUpdate struct {
 	// Only in a snapshot. See LedgerHead.edits_from.
 	EditsFrom int64 `protobuf:"varint,85,opt,name=edits_from,json=editsFrom,proto3" json:"edits_from,omitempty"`
 	// The deposits that need not be sent again. Only gate and serial are set.
-	Taken         []*Deposit `protobuf:"bytes,140,rep,name=taken,proto3" json:"taken,omitempty"`
+	Taken []*Deposit `protobuf:"bytes,140,rep,name=taken,proto3" json:"taken,omitempty"`
+	// Set if there are awards or deliveries. It rises from one such update to the next.
+	Given         uint64 `protobuf:"varint,141,opt,name=given,proto3" json:"given,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -939,6 +967,13 @@ func (x *LedgerUpdate) GetTaken() []*Deposit {
 		return x.Taken
 	}
 	return nil
+}
+
+func (x *LedgerUpdate) GetGiven() uint64 {
+	if x != nil {
+		return x.Given
+	}
+	return 0
 }
 
 type EpochRow struct {
@@ -2750,7 +2785,7 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\x04gate\x18\x01 \x01(\x06R\x04gate\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\rR\aaccount\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\x03R\x03end\x12\x14\n" +
-	"\x05units\x18\x04 \x01(\x03R\x05units\"\x90\x03\n" +
+	"\x05units\x18\x04 \x01(\x03R\x05units\"\xd8\x03\n" +
 	"\aDeposit\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x1a\n" +
@@ -2765,9 +2800,12 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\breceiver\x18\x8e\x01 \x01(\x06R\breceiver\x12.\n" +
 	"\x05frame\x18\x8f\x01 \x01(\v2\x17.tollgate.node.v1.FrameR\x05frame\x12\x1d\n" +
 	"\tdelivered\x18\x90\x01 \x01(\bR\tdelivered\x127\n" +
-	"\breceipts\x18\x91\x01 \x01(\v2\x1a.tollgate.node.v1.ReceiptsR\breceipts\"D\n" +
+	"\breceipts\x18\x91\x01 \x01(\v2\x1a.tollgate.node.v1.ReceiptsR\breceipts\x12\x15\n" +
+	"\x05given\x18\x92\x01 \x01(\bR\x05given\x12/\n" +
+	"\x06awards\x18\x93\x01 \x03(\v2\x16.tollgate.node.v1.DrawR\x06awards\"Z\n" +
 	"\bReceipts\x128\n" +
-	"\asenders\x18\x01 \x03(\v2\x1e.tollgate.node.v1.FrameReceiptR\asenders\"_\n" +
+	"\asenders\x18\x01 \x03(\v2\x1e.tollgate.node.v1.FrameReceiptR\asenders\x12\x14\n" +
+	"\x05given\x18\x02 \x01(\x04R\x05given\"_\n" +
 	"\fFrameReceipt\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x1f\n" +
 	"\voldest_kept\x18\x02 \x01(\x04R\n" +
@@ -2779,7 +2817,7 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\x06beyond\x18\x03 \x03(\x04R\x06beyond\x12\x12\n" +
 	"\x04last\x18\x04 \x01(\x04R\x04last\x12\x16\n" +
 	"\x06closed\x18\x05 \x01(\x03R\x06closed\x126\n" +
-	"\breceipts\x18\x06 \x01(\v2\x1a.tollgate.node.v1.ReceiptsR\breceipts\"\x9d\x04\n" +
+	"\breceipts\x18\x06 \x01(\v2\x1a.tollgate.node.v1.ReceiptsR\breceipts\"\xb4\x04\n" +
 	"\fLedgerUpdate\x120\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x1a.tollgate.node.v1.EpochRowR\x05epoch\x125\n" +
 	"\arosters\x18\x02 \x03(\v2\x1b.tollgate.node.v1.RosterRowR\arosters\x12'\n" +
@@ -2794,7 +2832,8 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\x0ereopened_after\x18_ \x01(\x03R\rreopenedAfter\x12\x1d\n" +
 	"\n" +
 	"edits_from\x18U \x01(\x03R\teditsFrom\x120\n" +
-	"\x05taken\x18\x8c\x01 \x03(\v2\x19.tollgate.node.v1.DepositR\x05taken\"_\n" +
+	"\x05taken\x18\x8c\x01 \x03(\v2\x19.tollgate.node.v1.DepositR\x05taken\x12\x15\n" +
+	"\x05given\x18\x8d\x01 \x01(\x04R\x05given\"_\n" +
 	"\bEpochRow\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x16\n" +
 	"\x06closed\x18\x02 \x03(\x03R\x06closed\x12%\n" +
@@ -3023,50 +3062,51 @@ var file_tollgate_node_v1_quota_proto_depIdxs = []int32{
 	12, // 9: tollgate.node.v1.Presence.gates:type_name -> tollgate.node.v1.GateRow
 	24, // 10: tollgate.node.v1.Deposit.frame:type_name -> tollgate.node.v1.Frame
 	7,  // 11: tollgate.node.v1.Deposit.receipts:type_name -> tollgate.node.v1.Receipts
-	8,  // 12: tollgate.node.v1.Receipts.senders:type_name -> tollgate.node.v1.FrameReceipt
-	7,  // 13: tollgate.node.v1.DepositorRow.receipts:type_name -> tollgate.node.v1.Receipts
-	11, // 14: tollgate.node.v1.LedgerUpdate.epoch:type_name -> tollgate.node.v1.EpochRow
-	13, // 15: tollgate.node.v1.LedgerUpdate.rosters:type_name -> tollgate.node.v1.RosterRow
-	16, // 16: tollgate.node.v1.LedgerUpdate.accounts:type_name -> tollgate.node.v1.AccountRow
-	5,  // 17: tollgate.node.v1.LedgerUpdate.awards:type_name -> tollgate.node.v1.Draw
-	6,  // 18: tollgate.node.v1.LedgerUpdate.deliveries:type_name -> tollgate.node.v1.Deposit
-	31, // 19: tollgate.node.v1.LedgerUpdate.slots:type_name -> tollgate.node.v1.Slot
-	32, // 20: tollgate.node.v1.LedgerUpdate.long:type_name -> tollgate.node.v1.LongUpdate
-	6,  // 21: tollgate.node.v1.LedgerUpdate.taken:type_name -> tollgate.node.v1.Deposit
-	12, // 22: tollgate.node.v1.RosterRow.gates:type_name -> tollgate.node.v1.GateRow
-	15, // 23: tollgate.node.v1.RosterRow.absences:type_name -> tollgate.node.v1.AbsenceRow
-	14, // 24: tollgate.node.v1.RosterRow.missing:type_name -> tollgate.node.v1.MissingRow
-	17, // 25: tollgate.node.v1.AccountRow.standings:type_name -> tollgate.node.v1.StandingRow
-	5,  // 26: tollgate.node.v1.AccountRow.drawn:type_name -> tollgate.node.v1.Draw
-	33, // 27: tollgate.node.v1.AccountRow.edits:type_name -> tollgate.node.v1.LimitEdits
-	33, // 28: tollgate.node.v1.AccountRow.slot_edits:type_name -> tollgate.node.v1.LimitEdits
-	19, // 29: tollgate.node.v1.LedgerRow.head:type_name -> tollgate.node.v1.LedgerHead
-	13, // 30: tollgate.node.v1.LedgerRow.roster:type_name -> tollgate.node.v1.RosterRow
-	16, // 31: tollgate.node.v1.LedgerRow.account:type_name -> tollgate.node.v1.AccountRow
-	20, // 32: tollgate.node.v1.LedgerRow.keeper:type_name -> tollgate.node.v1.KeeperRow
-	6,  // 33: tollgate.node.v1.LedgerRow.deposit:type_name -> tollgate.node.v1.Deposit
-	34, // 34: tollgate.node.v1.LedgerRow.region:type_name -> tollgate.node.v1.RegionRow
-	35, // 35: tollgate.node.v1.LedgerRow.long_terms:type_name -> tollgate.node.v1.LongTermsRow
-	36, // 36: tollgate.node.v1.LedgerRow.share:type_name -> tollgate.node.v1.ShareRow
-	9,  // 37: tollgate.node.v1.LedgerRow.depositor:type_name -> tollgate.node.v1.DepositorRow
-	11, // 38: tollgate.node.v1.LedgerHead.epoch:type_name -> tollgate.node.v1.EpochRow
-	12, // 39: tollgate.node.v1.KeeperRow.gates:type_name -> tollgate.node.v1.GateRow
-	23, // 40: tollgate.node.v1.QuotaBatch.hello:type_name -> tollgate.node.v1.Hello
-	24, // 41: tollgate.node.v1.QuotaBatch.frames:type_name -> tollgate.node.v1.Frame
-	0,  // 42: tollgate.node.v1.QuotaBatch.command:type_name -> tollgate.node.v1.QuotaCommand
-	27, // 43: tollgate.node.v1.QuotaBatch.surveys:type_name -> tollgate.node.v1.Survey
-	22, // 44: tollgate.node.v1.QuotaBatch.tally:type_name -> tollgate.node.v1.Tally
-	37, // 45: tollgate.node.v1.QuotaBatch.request:type_name -> tollgate.node.v1.MarkRequest
-	38, // 46: tollgate.node.v1.QuotaBatch.reply:type_name -> tollgate.node.v1.MarkReply
-	26, // 47: tollgate.node.v1.Loans.loans:type_name -> tollgate.node.v1.Loan
-	28, // 48: tollgate.node.v1.Survey.lines:type_name -> tollgate.node.v1.SurveyLine
-	39, // 49: tollgate.node.v1.Survey.shadows:type_name -> tollgate.v1.ShadowRulesRequest
-	40, // 50: tollgate.node.v1.Survey.shadow_rules:type_name -> tollgate.v1.ShadowRule
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	5,  // 12: tollgate.node.v1.Deposit.awards:type_name -> tollgate.node.v1.Draw
+	8,  // 13: tollgate.node.v1.Receipts.senders:type_name -> tollgate.node.v1.FrameReceipt
+	7,  // 14: tollgate.node.v1.DepositorRow.receipts:type_name -> tollgate.node.v1.Receipts
+	11, // 15: tollgate.node.v1.LedgerUpdate.epoch:type_name -> tollgate.node.v1.EpochRow
+	13, // 16: tollgate.node.v1.LedgerUpdate.rosters:type_name -> tollgate.node.v1.RosterRow
+	16, // 17: tollgate.node.v1.LedgerUpdate.accounts:type_name -> tollgate.node.v1.AccountRow
+	5,  // 18: tollgate.node.v1.LedgerUpdate.awards:type_name -> tollgate.node.v1.Draw
+	6,  // 19: tollgate.node.v1.LedgerUpdate.deliveries:type_name -> tollgate.node.v1.Deposit
+	31, // 20: tollgate.node.v1.LedgerUpdate.slots:type_name -> tollgate.node.v1.Slot
+	32, // 21: tollgate.node.v1.LedgerUpdate.long:type_name -> tollgate.node.v1.LongUpdate
+	6,  // 22: tollgate.node.v1.LedgerUpdate.taken:type_name -> tollgate.node.v1.Deposit
+	12, // 23: tollgate.node.v1.RosterRow.gates:type_name -> tollgate.node.v1.GateRow
+	15, // 24: tollgate.node.v1.RosterRow.absences:type_name -> tollgate.node.v1.AbsenceRow
+	14, // 25: tollgate.node.v1.RosterRow.missing:type_name -> tollgate.node.v1.MissingRow
+	17, // 26: tollgate.node.v1.AccountRow.standings:type_name -> tollgate.node.v1.StandingRow
+	5,  // 27: tollgate.node.v1.AccountRow.drawn:type_name -> tollgate.node.v1.Draw
+	33, // 28: tollgate.node.v1.AccountRow.edits:type_name -> tollgate.node.v1.LimitEdits
+	33, // 29: tollgate.node.v1.AccountRow.slot_edits:type_name -> tollgate.node.v1.LimitEdits
+	19, // 30: tollgate.node.v1.LedgerRow.head:type_name -> tollgate.node.v1.LedgerHead
+	13, // 31: tollgate.node.v1.LedgerRow.roster:type_name -> tollgate.node.v1.RosterRow
+	16, // 32: tollgate.node.v1.LedgerRow.account:type_name -> tollgate.node.v1.AccountRow
+	20, // 33: tollgate.node.v1.LedgerRow.keeper:type_name -> tollgate.node.v1.KeeperRow
+	6,  // 34: tollgate.node.v1.LedgerRow.deposit:type_name -> tollgate.node.v1.Deposit
+	34, // 35: tollgate.node.v1.LedgerRow.region:type_name -> tollgate.node.v1.RegionRow
+	35, // 36: tollgate.node.v1.LedgerRow.long_terms:type_name -> tollgate.node.v1.LongTermsRow
+	36, // 37: tollgate.node.v1.LedgerRow.share:type_name -> tollgate.node.v1.ShareRow
+	9,  // 38: tollgate.node.v1.LedgerRow.depositor:type_name -> tollgate.node.v1.DepositorRow
+	11, // 39: tollgate.node.v1.LedgerHead.epoch:type_name -> tollgate.node.v1.EpochRow
+	12, // 40: tollgate.node.v1.KeeperRow.gates:type_name -> tollgate.node.v1.GateRow
+	23, // 41: tollgate.node.v1.QuotaBatch.hello:type_name -> tollgate.node.v1.Hello
+	24, // 42: tollgate.node.v1.QuotaBatch.frames:type_name -> tollgate.node.v1.Frame
+	0,  // 43: tollgate.node.v1.QuotaBatch.command:type_name -> tollgate.node.v1.QuotaCommand
+	27, // 44: tollgate.node.v1.QuotaBatch.surveys:type_name -> tollgate.node.v1.Survey
+	22, // 45: tollgate.node.v1.QuotaBatch.tally:type_name -> tollgate.node.v1.Tally
+	37, // 46: tollgate.node.v1.QuotaBatch.request:type_name -> tollgate.node.v1.MarkRequest
+	38, // 47: tollgate.node.v1.QuotaBatch.reply:type_name -> tollgate.node.v1.MarkReply
+	26, // 48: tollgate.node.v1.Loans.loans:type_name -> tollgate.node.v1.Loan
+	28, // 49: tollgate.node.v1.Survey.lines:type_name -> tollgate.node.v1.SurveyLine
+	39, // 50: tollgate.node.v1.Survey.shadows:type_name -> tollgate.v1.ShadowRulesRequest
+	40, // 51: tollgate.node.v1.Survey.shadow_rules:type_name -> tollgate.v1.ShadowRule
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_quota_proto_init() }
