@@ -15,3 +15,5 @@ An operator's thread now has a niceness of 3, and tenants' keep 10.
 | After, 4 runs | 1.1 to 1.4 s | 3 to 6 |
 
 We came near the failure, and did not see it again. The cost is that an operator's large edit takes half as much of a busy core as any other thread, where it took a ninth.
+
+**A second reader** took out `Prepay`, and then the tenants' pool, and each time the test for it failed. `TestManyTenantsCannotHoldUpAnOperatorsLargeEdit` passed 24 runs of 24 under the race detector, on three cores that two other packages' tests were filling.

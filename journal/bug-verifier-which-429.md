@@ -8,4 +8,6 @@
 
 **What it cannot see.** Buckets are not judged. Any kill excuses any loss in the windows that it touches, unless a later call is allowed. A wrong `limit_reached` within 2 s of an edit passes, and so would most of C7.
 
+On real processes it found nothing in three runs of mixed faults with 1,500 tenants, which had 250,000 `limit_reached` answers.
+
 **The audit has the like.** `lab/audit/refusals.go` takes four checks from the recorder: `limit_reached` only of a spent window, no allow after it, its `Retry-After`, and that `RateLimit` never says too little. `TestEachLieAboutAWindowsRoomIsCaught` shows that each can fail.
