@@ -179,6 +179,7 @@ var profiles = map[string][]string{
 	"renewals": {"renew", "renew", "promote-kill", "kill-keeper", "wipe"},                                                    // the same
 	"disks":    {"full", "corrupt", "corrupt"},
 	"clocks":   {"skew", "skew", "skew-restart", "skew-restart", "starve-gate", "starve-keeper", "starve-region"},
+	"partings": {"orphan", "orphan", "orphan-all", "cut", "stop-gates"}, // no gate is killed
 	"copies":   {"orphan", "orphan", "orphan-all", "old-gates", "old-gates", "old-region", "restore"},
 	"power":    {"kill-all", "kill-keepers", "stop-all", "pause-all", "wipe", "restore", "kill-region"},
 }
