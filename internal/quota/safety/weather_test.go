@@ -46,11 +46,11 @@ type flight struct {
 }
 
 type life struct {
-	lag                  time.Duration // of its feed
-	heard                ledger.Time   // by the log
-	pausedUntil          ledger.Time
-	stopsAt, handedOver  ledger.Time
-	busy, restarts, gone bool
+	lag                 time.Duration // of its feed
+	heard               ledger.Time   // by the log
+	pausedUntil         ledger.Time
+	stopsAt, handedOver ledger.Time
+	busy                bool
 }
 
 const weatherStep = 50 * time.Millisecond
