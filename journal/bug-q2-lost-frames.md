@@ -25,6 +25,6 @@ It costs a row for each gate that has stopped, fields in deposits and in the fee
 **A gate that stopped while it was cut off also lost the draws and deliveries that it had not heard of, which is fixed.** The ledger now keeps a record of each for 10 s, or an hour if the gate has left the roster.
 The gate's receipts name the last that it had, and later ones go to another gate (`ledger/given.go`). `TestADrawOutlastsAGateThatIsCutOffAndStopsBeforeItHearsOfIt` failed before. It costs a row for each gate that an entry gives anything.
 
-**Still open: such a gate cannot hand over what it never knew was its own.** That is its part of a window that begins in the first seconds of the cut, or a delivery if it never heard that it was listed.
-A recorded run ended at 60 of 100 by the first, and the second showed in one of 3,000 histories. Neither fix above reaches them, since the gate may not open that window, and has no number to make a deposit under.
+**Still open: such a gate cannot hand over what it never knew was its own.** That is its part of a window that begins during the cut or just after it, or a delivery if it never heard that it was listed.
+Recorded runs ended at 60 and 80 of 100 by what seems to be the first, and one of those windows began 9 s into the cut. The second showed in one of 3,000 histories. Neither fix above reaches them, since the gate may not open that window, and has no number to make a deposit under.
 A fix would put the gate's last horizon in its receipts, and have the roster name an heir for its later windows. We have not tried it. `TestAGateThatStopsDuringACutPassesOnAWindowThatItCouldNotOpen` shows it, as an expected failure.
