@@ -21,4 +21,4 @@ The copy also took a round trip for each file, which was 50 s for 1,962 small on
 **Cost.** Every start is ready later, by a few round trips and the time to read the folder once. A standby that is down or behind can no longer be promoted.
 Lists between keepers have a new flag, which older keepers ignore. An older keeper does not say that its own folder is incomplete, so finish an upgrade before you replace disks.
 
-**A later reader** found `TestAFileThatOnlyADeadRegionHasKeepsNoRestoredKeeperUnready` as strict for a restore as the test that it replaced, since it keeps both checks. That test's own case, folders wiped with no restore, now has the opposite test.
+**A later reader** found `TestAFileThatOnlyADeadRegionHasKeepsNoRestoredKeeperUnready` as strict for a restore as the test that it replaced, since it keeps both checks. That test's own case, folders wiped with no restore, now has the opposite test. The fix of U26 has since replaced it.

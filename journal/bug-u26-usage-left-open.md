@@ -69,3 +69,9 @@ We first had the gate say whether it had found its disk, but it cannot tell that
 
 The audit read bills only once the faults were over. It now reads one every second, and holds each that succeeds to every call of over a minute before, and to every earlier bill. It also checks that hours add up to days, and days to months.
 Its scenario `unsynced` upgrades a real earlier build under traffic, raises the format, kills every node 11 s later, and undoes the writes of usage that would not have been synced. It needs `-earlier`, so CI does not run it.
+
+## What no keeper can know
+
+- Two gates that run under one name at once look like one that crashed and started again, so either's claim answers for the other's last seconds.
+- A gate that is lost with its disk, and with the keeper that held its parts, loses what was not entered. By the pauses, that is up to 45 s at full size. The bill is refused only if a keeper had noted the backlog.
+- After a restore, nothing records a gate that began after the backup, so no bill waits for it until it is heard.
