@@ -16,3 +16,6 @@ It now sends rules with the same estimate. Its bar of 3.5 s is unchanged, and wi
 
 **`TestATokenRevokesOnlySoManyUnknownIDsAndEveryKey` did the same.** Three keepers in one process apply 250,000 revocations, which took 100 to 156 s and starved the tests beside it.
 It is now named `TestAlone_…`, as [the rule for such tests](busy-tests.md) says. Nothing else in it changed.
+
+**`TestTheFeedDoesNotWaitForUpdatesThatOnlyMoveUnits` failed once, and the test was wrong.** It noted the horizon just after a proof, while the goroutine of the update before could still be ending. That goroutine then set the proof's horizon, as it should.
+The test now waits for the queue to be idle before it notes the horizon, and checks all that it did.

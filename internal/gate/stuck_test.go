@@ -136,6 +136,11 @@ func TestTheFeedDoesNotWaitForUpdatesThatOnlyMoveUnits(t *testing.T) {
 	newHotPath(b)
 	b.quota.apply(new(nodev1.LedgerUpdate), true)
 	b.prove(1, 10, -time.Hour)
+	eventually(t, "that proof's horizon to pass through the queue", func() bool {
+		b.quota.ledgerQueue.mu.Lock()
+		defer b.quota.ledgerQueue.mu.Unlock()
+		return !b.quota.ledgerQueue.draining
+	})
 	horizon := b.quota.table.Horizon()
 
 	release, fed := b.hangQuota(), make(chan error, 1)
