@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -190,7 +191,7 @@ func (c *cluster) chaos(ctx context.Context) {
 	between := func(lo, hi int) time.Duration { return time.Duration(lo+r.IntN(hi-lo+1)) * time.Millisecond }
 	c.fault("save", "all")
 	voter := make([]int, len(c.Regions))
-	for kinds := profiles[*profile]; sleep(ctx, between(500, 4000)); c.settle() {
+	for kinds := profiles[cmp.Or(*then, *profile)]; sleep(ctx, between(500, 4000)); c.settle() {
 		order := r.Perm(len(c.Regions))
 		if leader := regionOf(c.leader()); r.IntN(2) == 0 {
 			for i, n := range order {

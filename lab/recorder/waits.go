@@ -15,7 +15,7 @@ func (p *player) askAhead(ctx context.Context) {
 		g, wait := pick(p.gates), pick([]string{"", "", "10000"})
 		e := &Event{Kind: "ahead", Node: g.Name, ID: wait}
 		h, _ := exchange(e, "POST", g.HTTP+"/v1/check", map[string]string{"Authorization": "Bearer " + steadyKey, "X-Forwarded-Method": "POST", "X-Forwarded-Uri": "/",
-			"X-Forwarded-For": "203.0.113.7", "Tollgate-Min-Version": "100000000", "Tollgate-Max-Wait": wait}, nil, 5*time.Second)
+			"X-Forwarded-For": "203.0.113.7", "Tollgate-Min-Version": "9000000000000000", "Tollgate-Max-Wait": wait}, nil, 5*time.Second)
 		e.Reason = h.Get("Tollgate-Reason")
 		record(e)
 	})
