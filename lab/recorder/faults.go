@@ -181,6 +181,7 @@ var profiles = map[string][]string{
 	"disks":    {"full", "corrupt", "corrupt"},
 	"clocks":   {"skew", "skew", "skew-restart", "skew-restart", "starve-gate", "starve-keeper", "starve-region"},
 	"partings": {"orphan", "orphan", "orphan-all", "cut", "stop-gates"}, // no gate is killed
+	"naps":     {"pause-all"},
 	"copies":   {"orphan", "orphan", "orphan-all", "old-gates", "old-gates", "old-region", "restore"},
 	"power":    {"kill-all", "kill-keepers", "stop-all", "pause-all", "wipe", "restore", "kill-region"},
 }

@@ -87,7 +87,7 @@ var (
 	eventsMu sync.Mutex
 	web      = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256}}
 	seed     = flag.Uint64("seed", 1, "of the faults")
-	profile  = flag.String("faults", "mixed", "none, reloads, floods, clean, deploys, gates, keepers, bills, replace, slow, mixed, members, clocks, partings, copies, storm, power, renewals, disks, far, exile, thief, vouch, upgrade, disasters, leaps or crowds")
+	profile  = flag.String("faults", "mixed", "none, reloads, floods, clean, deploys, gates, keepers, bills, replace, slow, mixed, members, clocks, partings, naps, copies, storm, power, renewals, disks, far, exile, thief, vouch, upgrade, disasters, leaps or crowds")
 	then     = flag.String("then", "", "the `profile` of the faults that follow an upgrade, if not its own")
 	length   = flag.Duration("for", 4*time.Minute, "how long faults go on")
 	nodeFile = flag.String("node", "", "the path of node.mjs; without it the TypeScript client is left out")
