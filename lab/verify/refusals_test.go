@@ -59,6 +59,24 @@ var refusalTwins = map[string]func(h *hand, good bool){
 		h.fault(1500, "cut", "west")
 		h.call(2000, 1).got(record.LimitReached)
 	},
+	"a gate that is silent to its broker forfeits units of a long window": func(h *hand, good bool) {
+		h.initially(putLimit("long", 100, pick[uint32](good, 3600, 1800)))
+		call{h.calls[0]}.charged("long", 0)
+		h.fault(1500, "pause", "west")
+		h.call(6000, 1).got(record.LimitReached)
+	},
+	"a gate that is stopped forfeits none of it": func(h *hand, good bool) {
+		h.initially(putLimit("long", 100, 3600))
+		call{h.calls[0]}.charged("long", 0)
+		h.fault(1500, pick(good, "cut", "stop"), "west")
+		h.call(6000, 1).got(record.LimitReached)
+	},
+	"a gate is not taken for dead at once": func(h *hand, good bool) {
+		h.initially(putLimit("long", 100, 3600))
+		call{h.calls[0]}.charged("long", 0)
+		h.fault(1500, "pause", "west")
+		h.call(pick[int64](good, 6000, 3000), 1).got(record.LimitReached)
+	},
 	"what was forfeited does not come back": func(h *hand, good bool) {
 		h.fault(1500, "kill", "west")
 		h.call(2000, 1).got(record.LimitReached)
