@@ -4,7 +4,7 @@
 
 | Commits | What was loosened | Now |
 |---|---|---|
-| 76db88a | `TestAlone_NoEditsCostALeaseOrDelayARevocation` gave a revocation 2 s to reach the gate, and any time to be saved. | Restored to 1 s for each. That is a promise (D68), and no mere speed. |
+| 76db88a | `TestAlone_NoEditsCostALeaseOrDelayARevocation` gave a revocation 2 s to reach the gate, and any time to be saved. | Restored to 1 s for each. That is a promise (D68), and no mere speed. A second reader measured 353 ms on 16 cores, and 0.6 to 1.3 s on three that other tests were filling. |
 | 4addd97, 7b58ab0 | `p99.9 < 5ms` followed the machine's floor, and `first_time` was judged only when warm. | Restored in every scenario that had them, for the whole run. `plans` keeps its warm bars too. It misses both of the old ones, as the README's table shows. |
 | 4ee47eb, 8db4ba1 | Two cells of the precision table could be 0.2 of a point under their bars. | One has its bar again, and meets it. The other is V2. |
 | 9f19d09, 838e152 | A killed region may forfeit 200 units of 1,000, where it was 30, and a killed gate 70 of 700, where it was 10. | The old limits were wrong. |
@@ -13,13 +13,27 @@
 In one it has just allowed that fifth, and in the other nothing. The other regions have heard the same in both, so to keep the bound they must withhold the fifth in both. The region's own disk cannot settle it, since a disk may be an old copy.
 A gate's tenth is the same case with ten gates. For a daily limit, whose broker outlives the gate, `TestQuota` allows no loss at all.
 
-## V1: a stall of the log can cost a third of a short limit
+## V1: a stall of the log can cost much of a short limit
 
 **Open.** If the log stands still between the announcement of new weights and their seal, each gate has only the lower of its old and new parts, since it cannot know which holds elsewhere.
-A flooded tenant got 39 of 60 a second until the log moved. That happened in two seeds of 30. No fix has been tried.
+A flooded tenant got 39 of 60 a second until the log moved. That happened in two seeds of 30. A tenant whose calls had just moved to one region got 6 of 30, which is that region's old part.
+
+**The log alone cannot fix it.** Some entry is the first to give a gate its higher part of every later window, and any entry can be slow to reach the others. So before it they must already go by their lower parts, for as long as the log stands still.
+
+**What we tried, and took out.** Each proof carried the seal that its keeper would write, and a gate with such a proof took its new part of windows from 2 s after the announced time. That was for weights only, on windows of up to 10 s.
+The real seal may name a later time, so gates that had it kept to the lower part between those two times. We wired this into the simulation only, and stalled the disks for 15 s under a tenant that makes 40 calls a second.
+
+| Mean of 12 seeds | As it is | With the attempt |
+|---|---|---|
+| Calls allowed in the tenth second of a stall that caught the change | 26.5 | 39.3 |
+| Calls allowed in the 7 s after a stall, if the change was asked for during it | 274 | 250 |
+
+It passed the test below, and 200 seeds of the plot `quota` overspent nothing. But it moves the loss to every change that is asked for during a stall, and a stall lasts far longer than the moment in which it can catch a change. It does nothing for buckets or rosters.
+To avoid that loss, a seal would also have to prove that no gate went ahead of it: that a majority gave horizons past the early time while it still lacked the announcement. We have not built that.
 
 Commit 4387cc2 had excused this in `TestNoWindowIsDealtTwiceAfterAStallACrashAndAStepBack`, which made that test weaker in two ways. The case had no bar, and a change that was never sealed would have excused every seed.
-The test now fails unless the change was announced in the last second before the stall. `TestAStallCostsNothingThoughItCatchesAChangeOfShares` aims a stall at such a change, has the old bar of 48, and is expected to fail.
+The test now fails unless the change was announced in the last second before the stall. `TestAStallCostsNothingThoughItCatchesAChangeOfShares` aims a stall at such a change, has the old bar of 80%, and is expected to fail.
+A second reader found that it could never have passed: it asked for 48 calls of a tenant that makes about 40. Its limit is now 30, and it waits until the change is confirmed, since a real gate sees it no sooner.
 
 ## V2: one cell of the precision table misses its bar
 

@@ -6,6 +6,7 @@ We ran the tests that use real time under the race detector, several copies at o
 and that proxy does not finish an answer while it still waits for the request's next message. The command's timeout then cancelled a context that nobody was watching, since Go's HTTP/2 client does not look at it while it waits for the same thing.
 The client now closes a stream's body when its context ends. `TestAnImportThatStallsEndsAtItsTimeout` failed without that. The tests' proxy now ends the request when the answer ends, and `import-proxy.txtar` hung without that.
 Behind a proxy like Go's, a refused import still says only that its outcome is unknown, after the timeout. We did not learn why the keeper had ended it. The fix costs nothing.
+A second reader tried seven kinds of stall, from a silent socket to half a message, with few keys and with endless ones. Each import ended at its timeout.
 
 **`TestScripts/keys` found the gate `stale` after its import.** A keeper gave no proof while it applied a batch, which took seconds on a starved core. That was the product, and proofs now go on meanwhile.
 Before that change the gate lost its lease in four runs of eight. After it, the import cost no lease in 16. The script is unchanged. One run that shared three cores with all the other scripts lost its lease before the import, so starving can still fail it.
@@ -13,9 +14,10 @@ Before that change the gate lost its lease in four runs of eight. After it, the 
 **`TestCostlyEditsSlowDownWhileAnyKeepersGateIsShortOfLease` had an edit time out after 16 s.** The test was wrong. It wanted edits that take far less than their estimate, and used 1,000 expiries of one key.
 Under the race detector, Pebble takes a stack trace for every read of a table on disk. So from the first flush each such edit took 2 to 8 s, and the test would have passed with no pacing at all.
 It now sends rules with the same estimate. Its bar of 3.5 s is unchanged, and with or without the detector it fails if keepers take no notice of a low lease.
+A second reader found the estimate 8% higher than before, which made the bar easier, and brought it back.
 
 **`TestATokenRevokesOnlySoManyUnknownIDsAndEveryKey` did the same.** Three keepers in one process apply 250,000 revocations, which took 100 to 156 s and starved the tests beside it.
 It is now named `TestAlone_…`, as [the rule for such tests](busy-tests.md) says. Nothing else in it changed.
 
 **`TestTheFeedDoesNotWaitForUpdatesThatOnlyMoveUnits` failed once, and the test was wrong.** It noted the horizon just after a proof, while the goroutine of the update before could still be ending. That goroutine then set the proof's horizon, as it should.
-The test now waits for the queue to be idle before it notes the horizon, and checks all that it did.
+The test now waits for the queue to be idle before it notes the horizon, and checks all that it did. A second reader saw it fail when a horizon is let past the queue.

@@ -36,7 +36,7 @@ func TestCostlyEditsSlowDownWhileAnyKeepersGateIsShortOfLease(t *testing.T) {
 	for range 7 {
 		must(t, gate.Send(&nodev1.Ask{Asked: 1, LeaseNanos: int64(500 * time.Millisecond)}))
 		must(t, gate.Recv(new(nodev1.Proof)))
-		must(t, nodes[0].call(root, "Apply", costing("a", 180), nil))
+		must(t, nodes[0].call(root, "Apply", costing("a", 165), nil))
 	}
 	// The first may go before its keeper has heard of the gate, and the last does not wait for its own turn to end.
 	if took := time.Since(began); took < 3500*time.Millisecond {

@@ -185,16 +185,21 @@ func TestShortLimitsAreDealtSoonAfterEveryMachineBoots(t *testing.T) {
 }
 
 // Until a change of weights is sealed, each gate has only the lower of its old and new parts.
+// One region makes about 40 calls a second, so the limit must be lower than that.
 func TestAStallCostsNothingThoughItCatchesAChangeOfShares(t *testing.T) {
-	if knownbug.Shows(t, "V1", `got \d+ of its 60 units during a stall`) {
+	if knownbug.Shows(t, "V1", `got \d+ of its 30 units during a stall`) {
 		return
 	}
 	plot := Plot{Name: t.Name(), play: func(w *world) {
 		w.startQuota()
-		w.put(w.working(), 0, 60, 1)
+		w.put(w.working(), 0, 30, 1)
 		w.wait(8 * time.Second)
 		w.quota.busy = [regions]float64{1} // all of the calls move to one region
-		for end := w.now + 2*time.Minute; slices.Max(slices.Collect(maps.Values(w.quota.announced))) == 0; w.wait(10 * time.Millisecond) {
+		shown := func(k *keeper) bool {    // a real keeper feeds its gates only what is confirmed
+			index := slices.Max(slices.Collect(maps.Values(w.quota.announced)))
+			return index != 0 && k.replica.Confirmed() >= index
+		}
+		for end := w.now + 2*time.Minute; !slices.ContainsFunc(w.keepers, shown); w.wait(10 * time.Millisecond) {
 			if w.now > end {
 				w.fail("the weights did not follow the calls")
 			}
@@ -203,8 +208,8 @@ func TestAStallCostsNothingThoughItCatchesAChangeOfShares(t *testing.T) {
 			k.writer.free = w.now + 15*time.Second
 		}
 		w.wait(10 * time.Second)
-		if got := w.quota.named[window{0, w.now.Truncate(time.Second) - time.Second}].all; got < 48 {
-			w.fail("a flooded tenant got %d of its 60 units during a stall", got)
+		if got := w.quota.named[window{0, w.now.Truncate(time.Second) - time.Second}].all; got < 24 {
+			w.fail("a flooded tenant got %d of its 30 units during a stall", got)
 		}
 	}}
 	for seed := range uint64(6) {
