@@ -8,6 +8,10 @@ A limit with a new name or a new size is no different, since the lost history ma
 
 `TestATenantThatSignsUpAfterARestoreHasItsMonth` is expected to fail.
 
+**A second reader** looked for a way to tell the two histories apart. The old disks, the gates' copies and a saved audit trail may each lack the last changes, so they can show that a tenant existed, and never that it did not.
+If `restore` reopened by default, it would break the bound and the promise that a restore closes every window. If it asked, it would stall the scripts that run it, and the answer would be the same grant as `limit reopen --all`.
+So the proof stands. But `restore` did not say that later tenants are closed too, and with `--json` it did not name the command to run. It now does both (`deployment.txtar`).
+
 ## K13: a long window that begins while the log has no leader gets 503
 
 A broker grants nothing of a window beyond its region's horizon, which only an entry moves. The log relies on that when it takes a silent region's share, and so does a new broker when it

@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -14,10 +15,13 @@ const restored = `restored version %d into %s
 
 Every change made after that version is lost, revocations among them: revoke those keys again.
 Versions go on from %d, and tokens from the lost range are refused.
-Every window that is open now stays closed: its calls get 429 until it ends. To reopen those of an
-hour or more, which may overspend them, run "tollgate limit reopen --all" once the keepers are up,
-and before you start the gates.
+%s
 Empty the data folder of every other keeper, and only then start them all.`
+
+const closedByRestore = `Every window that is open now stays closed: its calls get 429 until it ends, which may be a month away.
+That holds even for the tenants and limits that you add later. To reopen those of an hour or more,
+which may overspend them, run "tollgate limit reopen --all" once the keepers are up,
+and before you start the gates.`
 
 func (c *cli) restore() *cobra.Command {
 	cmd := &cobra.Command{
@@ -44,7 +48,10 @@ This is not for one lost disk. A keeper that starts empty catches up by itself.`
 		if err != nil {
 			return err
 		}
-		return c.print(object{"version": fmt.Sprint(r.Version), "next": fmt.Sprint(r.Next)}, restored, r.Version, cfg.Data, r.Next)
+		if c.json {
+			fmt.Fprintln(os.Stderr, closedByRestore)
+		}
+		return c.print(object{"version": fmt.Sprint(r.Version), "next": fmt.Sprint(r.Next)}, restored, r.Version, cfg.Data, r.Next, closedByRestore)
 	}
 	return cmd
 }
