@@ -13,3 +13,9 @@ Otherwise there is none, and the units are written off once the gate is back. A 
 after the calm and not ten minutes. `TestAWitnessThatHeardPartOfAGatesMarksNamesNoEarlierOne` holds the bound.
 
 **Cost.** One field of a broker's command, in format 8. A process that is the broker again and again keeps the marks of four tenures for 30 s, and of more while a gate is missed.
+
+**A second reader** traced the witness through three tenures, lost and repeated excuses, and the raise of the format, and found no overspend. But a thief that was a witness could name a tenure of another region as the one before its own,
+and the keeper or gate that it named then crashed on a spender that it had never had. Such a process now says nothing. `TestAForgedExcuseDoesNotCrashAWitnessOfAnotherRegion` failed first.
+
+A keeper with no feed for a minute can be appointed dozens of times, and it then took half a second to excuse each of those tenures. It now answers for all of them at once.
+`TestAKeeperThatWasAppointedManyTimesSoonClosesAGateThatItFirstKnew` failed first. Tenures that pass between processes still take a command each.

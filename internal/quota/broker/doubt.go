@@ -172,7 +172,8 @@ func (n *Node) nextExcuse(now clock.Instant) (c *nodev1.BrokerCommand) {
 				continue
 			}
 			i := slices.IndexFunc(n.witnesses, func(w *witness) bool { return w.tenure == tenure })
-			if i >= 0 && !n.witnesses[i].spenders[listed.Number].missing {
+			// Only a forged excuse can name a tenure of another region.
+			if i >= 0 && (n.witnesses[i].region != region || !n.witnesses[i].spenders[listed.Number].missing) {
 				continue
 			}
 			c = cmp.Or(c, &nodev1.BrokerCommand{Tenure: tenure, Testimony: true})
@@ -182,7 +183,18 @@ func (n *Node) nextExcuse(now clock.Instant) (c *nodev1.BrokerCommand) {
 			}
 		}
 	}
+	// A process that was appointed again and again answers for all of those tenures at once, and not in a command for each.
+	for _, w := range slices.Backward(n.witnesses) {
+		if w.tenure == c.GetEarlier().GetIndex() && !slices.ContainsFunc(c.Unheard, w.mayHaveGranted) {
+			c.Earlier = w.earlier
+		}
+	}
 	return c
+}
+
+func (w *witness) mayHaveGranted(spender uint32) bool {
+	s := w.spenders[spender]
+	return s == nil || !s.missing || s.sequence != 0
 }
 
 // hear notes that a gate which has not heard of the next broker is alive.

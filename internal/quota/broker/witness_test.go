@@ -130,3 +130,54 @@ func TestAWitnessThatHeardPartOfAGatesMarksNamesNoEarlierOne(t *testing.T) {
 		t.Errorf("the dead gate was closed by a broker that may not know its marks, or still has a witness: %v", s)
 	}
 }
+
+// The thief is a witness in the east. It names the west's keeper as the broker before it, and that has never had such a spender.
+func TestAForgedExcuseDoesNotCrashAWitnessOfAnotherRegion(t *testing.T) {
+	w := newWorld(t, 1, day, 3, 3)
+	w.put(0, terms{limit: 100})
+	dying := w.startGate("east/gate-3")
+	w.run(2 * time.Second)
+	dying.kill()
+	west := w.Ledger.Long().Region(1)
+	w.named("west/keeper").pausedUntil = w.mono + 2*time.Second
+	var thief *process
+	for range 2 {
+		row := w.Ledger.Long().Region(0)
+		thief = w.processes[row.Broker.Incarnation]
+		thief.pausedUntil, thief.harm = w.mono+time.Minute, silenced
+		w.runUntil(5*time.Second, func() bool { return w.Ledger.Long().Region(0).Tenure != row.Tenure })
+		w.run(50 * time.Millisecond)
+	}
+	numbers := []uint32{dying.Spender().Number()}
+	witness := func() *nodev1.Tenure { return ledger.Spender(w.Ledger.Long().Region(0), numbers[0]).GetWitness() }
+	if !w.runUntil(5*time.Second, func() bool { return witness().GetBroker().GetName() == thief.name }) {
+		t.Fatalf("the witness is %v", witness())
+	}
+	thief.Submit(&nodev1.QuotaCommand{Broker: &nodev1.BrokerCommand{
+		Tenure: witness().Index, Testimony: true, Doubted: numbers, Unheard: numbers, Earlier: &nodev1.Tenure{Index: west.Tenure, Broker: west.Broker},
+	}})
+	w.run(3 * time.Second)
+	if w.named("west/gate-0").allows(1) != 1 {
+		t.Error("the west refused a call")
+	}
+}
+
+// The keeper has no feed, so the gate that lives votes against it again and again, and it is appointed each time.
+func TestAKeeperThatWasAppointedManyTimesSoonClosesAGateThatItFirstKnew(t *testing.T) {
+	w := newWorld(t, 1, day, 2, 1)
+	w.put(0, terms{limit: 100})
+	w.run(time.Second)
+	dying, keeper := w.named("east/gate-0"), w.named("east/keeper")
+	dying.allows(3)
+	w.run(15 * time.Second)
+	keeper.deafUntil = w.mono + time.Hour
+	dying.kill()
+	w.startGate(dying.name)
+	w.run(time.Minute)
+	keeper.deafUntil = 0
+	w.run(10 * time.Second)
+	if s := ledger.Spender(w.Ledger.Long().Region(0), dying.Spender().Number()); s != nil {
+		t.Fatalf("the dead gate is still open: %v", s)
+	}
+	w.named("west/gate-0").spends(97)
+}
