@@ -1,6 +1,6 @@
 # W14: a lowering after the usual region's power loss left nothing
 
-**Fixed, in format 8.**
+**Fixed in format 8, apart from three cases that are open.**
 
 **How it showed.** A tenant with 1,000 made 12 calls in one region, which was sent more units and then lost power with 419. The limit was then lowered to 100, and the tenant got no more calls.
 The other order was [W4](bug-w4-w9-w10-debts.md).
@@ -22,5 +22,17 @@ That costs a field in a share's row, and at a lowering one more row for each reg
 
 **A loss still counts in full** if the broker heard of the lowering and told the log so, since its gates may then have spent the units under the new limit. The same holds if a surviving gate
 of that region is lent units while the loss is in doubt, or if an operator has granted the region units in that window.
+`TestALossJustAfterAConfirmedLoweringLeavesTheOtherRegionsPart` and the two tests after it show those, as expected failures.
+In each, 1,000 lowered to 500 ends at 181. The first has no fix: the log is the same whether or not the gates spent those units under the new limit, and to deal them again would allow more than the new limit more.
+The other two need a record of the limit for each doubt and each grant. We have not tried that, since the simpler rule above overspent twice.
 
-**A second reader** found the changed judge as strict as before: `checkLoss` still sees the whole loss, and in each of the package's 271 bookings a region's `Moved` rose by just what `noteSpreading` takes out, so `received` is what it was without spreading.
+**A second reader broke the bound in two ways, which are fixed.** Each allowed more than the new limit more after a lowering.
+
+- A broker's word that it lends under 1,000 reached the log after a lowering and a raise, of which the broker had heard only the first. It lent freely under the lower limit, and after a second lowering its loss was spread.
+  A broker now goes by the highest limit that its commands on their way name (`windowState.stated`). `TestWhatALaggingBrokerLentAmidEditsIsNotLentAgainAfterItsPowerLoss` failed first.
+- A region that had lost its opening, and had been sent more, lent an opening again and lost power again. The log charged it for only one. What it has lost now counts against what it may lend unheard.
+  `TestARegionThatHasLostItsOpeningDoesNotLendItAgainUnheard` failed first. Such a region says `share_empty` for the one commit that it takes to tell the log.
+
+`TestNoHistoryOfEditsAndRepeatedLossesOverspends` is a new adversary for both.
+
+**An earlier reader** found the changed judge as strict as before: `checkLoss` still sees the whole loss, and in each of the package's 271 bookings a region's `Moved` rose by just what `noteSpreading` takes out, so `received` is what it was without spreading.

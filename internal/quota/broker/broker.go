@@ -94,6 +94,9 @@ type windowState struct {
 
 	// giving is the sum of the gifts in commands that the log has neither applied nor passed over.
 	giving int64
+	// stated is the highest limit that such commands say the broker lends under. statedIn is the sequence number of the last of them.
+	stated   int64
+	statedIn uint64
 
 	// The rest has no bearing on the bound.
 
@@ -161,7 +164,8 @@ func (b *Broker) follow(updates []*nodev1.LedgerUpdate, now clock.Instant) {
 			}
 			if int(row.Region) != b.region {
 				b.followOtherShare(a, w, row, now)
-			} else if row.Testified > 0 { // the region may have spent more in all than this broker has told the log
+			} else if row.Testified > 0 || row.Used > 0 && len(b.row().Unlisted) > 0 {
+				// Another process has recorded some use, so the region may have spent more in all than this broker has told the log.
 				ws := b.window(a, w)
 				b.queueSpent(a, w, ws, b.viewOf(a, w, ws).spent, now)
 			}

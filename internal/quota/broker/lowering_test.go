@@ -1,11 +1,13 @@
 package broker_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/tollgate/tollgate/internal/quota/grant"
+	"github.com/tollgate/tollgate/lab/knownbug"
 	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
@@ -383,4 +385,221 @@ func TestALossIsNotSpreadUnderALimitThatThePlanHadBeforeTheTenantJoined(t *testi
 	w.run(20 * time.Millisecond)
 	w.killRegion("west")
 	w.named("east/gate-0").spendAll(0)
+}
+
+// The broker's word that it lends under 1,000 reaches the log after a lowering and a raise. The broker has heard only of the lowering.
+func TestWhatALaggingBrokerLentAmidEditsIsNotLentAgainAfterItsPowerLoss(t *testing.T) {
+	w := newWorld(t, 1, day, 5, 1)
+	g, keeper := w.named("west/gate-0"), w.named("west/keeper")
+	w.put(0, terms{limit: 1000})
+	w.cut["north"] = true // so no debt is paid, and the region keeps what it was sent
+	w.run(5 * time.Second)
+	g.allows(12)
+	w.run(15 * time.Second)
+	w.put(0, terms{limit: 200})
+	w.run(500 * time.Millisecond)
+	w.put(0, terms{limit: 1000})
+	w.run(20 * time.Millisecond)
+	g.allows(1)
+	if !w.runUntil(10*time.Second, func() bool { return keeper.IsStatingLimit(1000) }) {
+		t.Fatal("the broker never told the log of the raise")
+	}
+	w.put(0, terms{limit: 200})
+	w.run(20 * time.Millisecond)
+	keeper.deafUntil = w.mono + time.Hour
+	w.put(0, terms{limit: 1000})
+	w.run(commitDelay)
+	w.put(0, terms{limit: 200})
+	w.stalledUntil = w.mono + 7*time.Second
+	w.run(5500 * time.Millisecond)
+	g.allows(200)
+	clear(w.cut)
+	w.killRegion("west")
+	w.named("east/gate-0").spendAll(0)
+}
+
+// The region spends its opening before each of two losses of power, and the log never hears that a broker knows of the lowering.
+func TestARegionThatHasLostItsOpeningDoesNotLendItAgainUnheard(t *testing.T) {
+	w := newWorld(t, 1, day, 5, 1)
+	first := w.named("west/gate-0")
+	w.put(0, terms{limit: 1000})
+	w.run(time.Second)
+	first.allows(12)
+	w.run(15 * time.Second)
+	w.put(0, terms{limit: 500})
+	w.stalledUntil = w.mono + 7*time.Second
+	w.run(5500 * time.Millisecond)
+	first.allows(200)
+	first.kill()
+	w.named("west/keeper").kill()
+
+	w.startKeeper("west/keeper")
+	second := w.startGate("west/gate-1")
+	w.run(10 * time.Second)
+	second.calls(0, 100) // these are refused, and the other regions send units
+	w.run(time.Second)
+	w.startGate(first.name)
+	if !w.runUntil(5*time.Second, func() bool { return w.record(0, day.At(w.now())).lost > 0 }) {
+		t.Fatal("the first gate was never written off")
+	}
+	w.stalledUntil = w.mono + 3*time.Second
+	w.run(50 * time.Millisecond)
+	second.allows(200)
+	second.kill()
+	w.killRegion("west")
+	w.startGate(second.name)
+	w.run(8 * time.Second)
+	w.named("east/gate-0").spendAll(0)
+}
+
+// TestNoHistoryOfEditsAndRepeatedLossesOverspends has one region lose power again and again. Each time, it first spends
+// all that it can while the log hears nothing from it, after edits that come quicker than its broker's commands.
+func TestNoHistoryOfEditsAndRepeatedLossesOverspends(t *testing.T) {
+	playHistories(t, max(*histories/6, 1), func(t quotasim.Tester, seed uint64, tell func(string)) {
+		a := &adversary{world: newWorld(t, seed, day, []int{3, 5, 5, 5}[seed%4], 1+int(seed/4%2)), tell: tell, down: map[string]bool{}}
+		a.putPlan(1, terms{limit: 1000})
+		a.join(0, 1)
+		a.cut["north"] = a.IntN(2) == 0
+		a.run(5 * time.Second)
+		a.named("west/gate-0").allows(12)
+		a.run(15 * time.Second)
+		low := one[int64](a, 100, 200, 500)
+		edit := func(limit int64) {
+			a.say("limit %d", limit)
+			one(a, func() { a.put(0, terms{limit: limit}) }, func() { a.putPlan(1, terms{limit: limit}); a.join(0, 1) })()
+		}
+		inWest := func() []*process {
+			return slices.DeleteFunc(slices.Concat(a.gates, a.keepers), func(p *process) bool { return p.region != "west" })
+		}
+		spend := func(calls int) {
+			for _, p := range inWest() {
+				if p.IsGate() {
+					a.say("%d calls at %s", calls, p.name)
+					p.calls(0, calls)
+				}
+			}
+		}
+		for turn := range 1 + a.IntN(3) {
+			if turn == 0 || a.IntN(3) == 0 {
+				for range one(a, 0, 2, 6) {
+					edit(one(a, low, low, 700, 1000, 1000))
+					spend(one(a, 0, 1, 150))
+					a.run(a.upTo(one(a, 40*time.Millisecond, 2*commitDelay)))
+					if keeper := a.named("west/keeper"); keeper != nil && a.IntN(5) == 0 {
+						a.say("no feed to %s", keeper.name)
+						keeper.deafUntil = a.mono + time.Hour
+					}
+				}
+				edit(low)
+				a.stalledUntil = a.mono + 7*time.Second
+				a.run(5200 * time.Millisecond)
+			}
+			a.stalledUntil = max(a.stalledUntil, a.mono+time.Second)
+			a.run(50 * time.Millisecond)
+			for range 3 {
+				spend(int(low) / one(a, 3, 10))
+				a.run(120 * time.Millisecond)
+			}
+			for _, p := range inWest() {
+				if p.IsGate() && a.IntN(4) > 0 || !p.IsGate() && a.IntN(8) > 0 {
+					a.kill(p)
+				}
+			}
+			for _, name := range []string{"west/keeper", fmt.Sprint("west/gate-", 2+turn)} {
+				delete(a.down, name)
+				a.startNamed(name)
+			}
+			a.run(10 * time.Second)
+			spend(one(a, 0, 100, 100))
+			a.run(a.upTo(2 * time.Second))
+			lost := a.record(0, day.At(a.now())).lost
+			for len(a.down) > 0 {
+				a.startOne()
+			}
+			a.runUntil(5*time.Second, func() bool { return a.record(0, day.At(a.now())).lost > lost })
+		}
+		a.calm()
+		a.spendEverything()
+		edit(1000)
+		a.run(time.Second)
+		a.spendEverything()
+	})
+}
+
+// loseAroundALowering plays a story in which the west loses power, and 1,000 is lowered to 500. The other regions' part must be left.
+func loseAroundALowering(t *testing.T, story func(*world)) {
+	w := newWorld(t, 1, day, 5, 1)
+	w.put(0, terms{limit: 1000})
+	w.run(time.Second)
+	story(w)
+	w.run(5 * time.Second)
+	w.startKeeper("west/keeper")
+	w.startGate("west/gate-0")
+	w.run(10 * time.Second)
+	w.named("east/gate-0").spendAll(0)
+	if got := w.record(0, day.At(w.now())).allowed; got < 500*43/100 {
+		t.Errorf("the tenant got %d calls in all, of a limit of 500\n%s", got, w.describe(0))
+	}
+}
+
+func (w *world) makeWestUsual() {
+	w.named("west/gate-0").allows(12)
+	w.run(15 * time.Second)
+}
+
+func (w *world) killWest() {
+	w.named("west/gate-0").kill()
+	w.named("west/keeper").kill()
+}
+
+// This is the control of the three tests below.
+func TestALossJustBeforeALoweringLeavesTheOtherRegionsPart(t *testing.T) {
+	loseAroundALowering(t, func(w *world) {
+		w.makeWestUsual()
+		w.killWest()
+		w.put(0, terms{limit: 500})
+	})
+}
+
+func TestALossJustAfterAConfirmedLoweringLeavesTheOtherRegionsPart(t *testing.T) {
+	if knownbug.Shows(t, "W14", "calls in all, of a limit of 500") {
+		return
+	}
+	loseAroundALowering(t, func(w *world) {
+		w.makeWestUsual()
+		w.put(0, terms{limit: 500})
+		w.runUntil(time.Second, func() bool { return w.Ledger.Long().Account(1).Share(day.At(w.now()), 1).LentUnder == 500 })
+		w.killWest()
+	})
+}
+
+func TestALossWithASurvivingGateAndALoweringLeavesTheOtherRegionsPart(t *testing.T) {
+	if knownbug.Shows(t, "W14", "calls in all, of a limit of 500") {
+		return
+	}
+	loseAroundALowering(t, func(w *world) {
+		survivor := w.startGate("west/gate-1")
+		w.makeWestUsual()
+		w.killWest()
+		w.run(10 * time.Second)
+		w.put(0, terms{limit: 500})
+		for range 5 {
+			w.run(time.Second)
+			survivor.allows(1)
+		}
+	})
+}
+
+func TestALossWithAGrantAndALoweringLeavesTheOtherRegionsPart(t *testing.T) {
+	if knownbug.Shows(t, "W14", "calls in all, of a limit of 500") {
+		return
+	}
+	loseAroundALowering(t, func(w *world) {
+		w.killRegion("west")
+		w.reopen(0)
+		w.run(time.Second)
+		w.makeWestUsual()
+		w.killWest()
+		w.put(0, terms{limit: 500})
+	})
 }

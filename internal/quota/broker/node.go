@@ -73,7 +73,7 @@ func NewKeeper(name string, incarnation uint64) *Node {
 // NewGate returns the node of a gate. handOvers are what earlier incarnations of the gate have left on its disk.
 func NewGate(name string, table *grant.Table, handOvers []*nodev1.MarkRequest) *Node {
 	n := &Node{self: &nodev1.Broker{Incarnation: table.Incarnation(), Name: name}, long: ledger.NewLong()}
-	n.spender = newSpender(table, n.long, handOvers)
+	n.spender = newSpender(name, table, n.long, handOvers)
 	return n
 }
 

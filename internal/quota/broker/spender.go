@@ -37,6 +37,7 @@ const (
 // The marks themselves are in the table, where calls spend them. The log knows them under the spender's number. If the broker
 // takes the gate for dead and closes that number, the gate empties its table into a hand-over, and goes on under a new number.
 type Spender struct {
+	name  string // of the gate
 	table *grant.Table
 	long  *ledger.Long
 
@@ -118,8 +119,9 @@ func (g *group) wake() {
 	*g = group{}
 }
 
-func newSpender(table *grant.Table, long *ledger.Long, handOvers []*nodev1.MarkRequest) *Spender {
+func newSpender(name string, table *grant.Table, long *ledger.Long, handOvers []*nodev1.MarkRequest) *Spender {
 	s := &Spender{
+		name:      name,
 		table:     table,
 		long:      long,
 		mostMarks: tableMarks,

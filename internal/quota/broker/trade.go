@@ -11,7 +11,7 @@ import (
 )
 
 // This file is what a broker says to the log: what its region has spent, what it asks for and what it gives.
-// Only the few lines that count windowState.giving bear on the bound.
+// Only the few lines that count windowState.giving and windowState.stated bear on the bound.
 
 const (
 	// Tick is the least time between two of a node's batches, unless a call is waiting.
@@ -442,7 +442,18 @@ func (b *Broker) nextChange(a *ledger.LongAccount, w ledger.Window, ws *windowSt
 	if c.Give == 0 && c.Want == 0 && c.Spent <= share.Spent && !c.Usual && !announce && c.Doubt == nil && !b.awaitsPayment(v) {
 		return nil
 	}
+	if c.LendsUnder > 0 {
+		ws.stated, ws.statedIn = max(b.stating(ws), c.LendsUnder), b.sequence+1
+	}
 	return c
+}
+
+// stating returns windowState.stated, or zero once the log has applied or passed over those commands.
+func (b *Broker) stating(ws *windowState) int64 {
+	if ws.statedIn <= b.row().Applied {
+		return 0
+	}
+	return ws.stated
 }
 
 // statesLimit reports whether the log should be told which limit the broker goes by. After a lowering, that makes whatever

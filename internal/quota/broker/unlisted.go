@@ -14,16 +14,18 @@ import (
 func (s *Spender) keepUnlisted() {
 	h := s.surrenderTable()
 	if len(h.Marks) > 0 && !s.long.InFormat7() && s.table.Deal().Epoch == s.epoch {
-		s.unlisted = append(s.unlisted, &nodev1.MarkRequest{Stopped: s.table.Incarnation(), Epoch: h.Epoch, Time: h.Time, Marks: h.Marks})
+		s.unlisted = append(s.unlisted, &nodev1.MarkRequest{Gate: s.name, Stopped: s.table.Incarnation(), Epoch: h.Epoch, Time: h.Time, Marks: h.Marks})
 	}
 }
 
 // isCounted reports whether the log has no more use for such marks. The record may be older than they are, as in isObsolete.
 func (s *Spender) isCounted(h *nodev1.MarkRequest) bool {
-	if h.Epoch != s.epoch {
+	if h.Gate != s.name { // the disk was another gate's, and the log could not tell a repeat
+		return true
+	} else if h.Epoch != s.epoch {
 		return s.lastNumber != 0
 	}
-	counted, ok := s.long.UnlistedCounted(h.Stopped, ledger.Time(h.Time))
+	counted, ok := s.long.UnlistedCounted(s.name, h.Stopped, ledger.Time(h.Time))
 	return !ok || counted >= len(h.Marks)
 }
 
@@ -42,7 +44,7 @@ func (s *Spender) nextUnlisted(now clock.Instant) *nodev1.BrokerCommand {
 	}
 	s.unlistedAt = now.Mono
 	h := s.unlisted[i]
-	counted, _ := s.long.UnlistedCounted(h.Stopped, ledger.Time(h.Time))
+	counted, _ := s.long.UnlistedCounted(s.name, h.Stopped, ledger.Time(h.Time))
 	marks := h.Marks[counted:min(counted+s.mostMarks, len(h.Marks))]
 	return &nodev1.BrokerCommand{Unlisted: &nodev1.UnlistedUse{Incarnation: h.Stopped, Epoch: h.Epoch, Time: h.Time, Marks: marks, After: uint32(counted)}}
 }

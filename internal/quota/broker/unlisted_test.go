@@ -5,6 +5,9 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // stopUnlisted starts a gate while the log has no leader, has it allow so many calls of each tenant, and stops it before there is one.
@@ -71,4 +74,70 @@ func TestADiskThatTheLogHasForgottenIsNotCountedAgain(t *testing.T) {
 	w.startGate("east/gate-1")
 	w.run(5 * time.Second)
 	w.wantSpent(gates)
+}
+
+// shadowWorld returns two regions, in which every tenant has a shadow limit.
+func shadowWorld(t *testing.T) *world {
+	w := newWorld(t, 1, day, 2, 1)
+	for tenant := range tenants {
+		w.put(tenant, terms{limit: 100, shadow: true})
+	}
+	return w
+}
+
+// forgeUnlisted sends the log a report of no calls, for some incarnation.
+func (g *process) forgeUnlisted(incarnation uint64) {
+	use := &nodev1.UnlistedUse{Incarnation: incarnation, Epoch: g.w.epoch, Time: int64(g.w.Ledger.Long().Time), Marks: make([]*nodev1.Mark, tenants)}
+	g.Submit(&nodev1.QuotaCommand{Broker: &nodev1.BrokerCommand{Unlisted: use}})
+	g.w.run(2 * commitDelay)
+}
+
+func TestAGateCannotReportForAnotherThatWasNeverListed(t *testing.T) {
+	w := shadowWorld(t)
+	w.stopUnlisted("east/gate-1", 30)
+	w.run(time.Second)
+	w.named("east/gate-0").forgeUnlisted(w.disks["east/gate-1"][0].Stopped)
+	w.startGate("east/gate-1")
+	w.run(5 * time.Second)
+	w.wantSpent(30)
+}
+
+// reportBehind has a gate's report reach the log after 33 later ones from some region.
+func reportBehind(t *testing.T, region string) {
+	w := shadowWorld(t)
+	w.stopUnlisted("east/gate-1", 30)
+	w.run(time.Second)
+	for i := range uint64(33) {
+		w.named(region + "/gate-0").forgeUnlisted(i + 1)
+	}
+	w.startGate("east/gate-1")
+	w.run(5 * time.Second)
+	w.wantSpent(30)
+}
+
+func TestAnotherRegionsReportsDoNotCrowdOutAGateThatWasNeverListed(t *testing.T) {
+	reportBehind(t, "west")
+}
+
+func TestItsOwnRegionsReportsDoNotCrowdOutAGateThatWasNeverListed(t *testing.T) {
+	if knownbug.Shows(t, "W15", "the log has counted 0 calls of tenant 0, and not 30") {
+		return
+	}
+	reportBehind(t, "east")
+}
+
+// The broker's command says what the region has spent in all, and was made before the broker heard of the report.
+func TestTheCallsOfAGateThatWasNeverListedAddToThoseThatAreOnTheirWayToTheLog(t *testing.T) {
+	for lead := time.Duration(0); lead < 6*time.Second; lead += commitDelay * 2 / 3 {
+		w := shadowWorld(t)
+		w.stopUnlisted("east/gate-1", 30)
+		w.run(5 * time.Second)
+		for tenant := range tenants {
+			w.named("east/gate-0").calls(tenant, 5)
+		}
+		w.run(lead)
+		w.startGate("east/gate-1")
+		w.run(15 * time.Second)
+		w.wantSpent(35)
+	}
 }

@@ -93,7 +93,7 @@ func (b *Broker) viewOf(a *ledger.LongAccount, w ledger.Window, ws *windowState)
 	}
 	v.Held = v.free + inHand
 	v.lendable = v.free
-	if most, ok := b.long.LendableUnheard(a, w, b.region); ok {
+	if most, ok := b.long.LendableUnheard(a, w, b.region, b.stating(ws)); ok {
 		v.lendable, v.unheard = min(v.free, most-used-marks), true
 	}
 	v.Left -= promised

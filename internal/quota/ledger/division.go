@@ -142,11 +142,13 @@ func (a *LongAccount) GrainIn(w Window) int64 {
 }
 
 // LendableUnheard returns the most that a region's spenders may have in all, spent or in hand, while the log has yet to hear
-// that its broker knows of a lowering. It is what a crash would cost the region in any case. ok is false if there is no such bound.
-func (l *Long) LendableUnheard(a *LongAccount, w Window, region int) (units int64, ok bool) {
+// that its broker knows of a lowering. It is what a crash would cost the region in any case, which is its opening only once.
+// stating is the highest limit that the broker's commands on their way name, since one of those may yet become LentUnder.
+// ok is false if there is no such bound.
+func (l *Long) LendableUnheard(a *LongAccount, w Window, region int, stating int64) (units int64, ok bool) {
 	s := a.Share(w, region)
-	if s.Moved <= 0 || s.LentUnder <= a.Limit {
+	if s.Moved <= 0 || max(s.LentUnder, stating) <= a.Limit {
 		return 0, false
 	}
-	return s.Spent + a.openings(a.Limit, w, l.regionsDealt(a, w))[region], true
+	return s.Spent + a.openings(a.Limit, w, l.regionsDealt(a, w))[region] - l.costOfLoss(a, w, region, s), true
 }

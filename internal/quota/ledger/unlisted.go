@@ -15,27 +15,32 @@ const keptUnlisted = 32
 
 // UnlistedCounted returns how many of a stopped gate's marks the log has counted. stopped is the log's time as that gate knew it.
 // It fails if the log will count no more, because it could not tell a repeat.
-func (l *Long) UnlistedCounted(incarnation uint64, stopped Time) (marks int, ok bool) {
-	if region, i := l.findUnlisted(incarnation); i >= 0 {
-		return int(l.regions[region].Unlisted[i].Counted), true
+func (l *Long) UnlistedCounted(gate string, incarnation uint64, stopped Time) (marks int, ok bool) {
+	region := slices.IndexFunc(l.regions[:], func(r *nodev1.RegionRow) bool { return r.GetName() == regionName(gate) })
+	if region < 0 {
+		return 0, true
 	}
-	return 0, !slices.ContainsFunc(l.regions[:], func(r *nodev1.RegionRow) bool { return Time(r.GetUnlistedThrough()) >= stopped })
+	r := l.regions[region]
+	if u := findUnlisted(r, gate, incarnation); u != nil {
+		return int(u.Counted), true
+	}
+	return 0, Time(r.GetUnlistedThrough()) < stopped
 }
 
-// findUnlisted looks in every region, since a disk can be moved. The index is -1 if no region has the gate.
-func (l *Long) findUnlisted(incarnation uint64) (region, index int) {
-	for region, r := range l.regions {
-		if i := slices.IndexFunc(r.GetUnlisted(), func(u *nodev1.UnlistedRow) bool { return u.Incarnation == incarnation }); i >= 0 {
-			return region, i
+// findUnlisted goes by a gate's name too, which its link has proven, so that no gate can report for another. It may return nil.
+func findUnlisted(r *nodev1.RegionRow, gate string, incarnation uint64) *nodev1.UnlistedRow {
+	for _, u := range r.GetUnlisted() {
+		if u.Gate == gate && u.Incarnation == incarnation {
+			return u
 		}
 	}
-	return 0, -1
+	return nil
 }
 
 // countUnlisted counts some of such a gate's marks as used by its region, if they are the next.
 func (l *Ledger) countUnlisted(u *nodev1.UnlistedUse) {
 	region := slices.Index(l.regionNames, regionName(u.Sender))
-	counted, ok := l.long.UnlistedCounted(u.Incarnation, Time(u.Time))
+	counted, ok := l.long.UnlistedCounted(u.Sender, u.Incarnation, Time(u.Time))
 	if region < 0 || !ok || counted != int(u.After) || u.Epoch != l.deal.Epoch || Time(u.Time) > l.time {
 		return
 	}
@@ -50,13 +55,14 @@ func (l *Ledger) countUnlisted(u *nodev1.UnlistedUse) {
 			l.putShare(a, region, s)
 		}
 	}
-	row := &nodev1.UnlistedRow{Incarnation: u.Incarnation, Time: u.Time, Counted: u.After + uint32(len(u.Marks))}
-	if region, i := l.long.findUnlisted(u.Incarnation); i >= 0 {
-		l.editRegion(region, func(r *nodev1.RegionRow) { r.Unlisted[i].Counted = row.Counted })
-		return
-	}
 	l.editRegion(region, func(r *nodev1.RegionRow) {
-		if r.Unlisted = append(r.Unlisted, row); len(r.Unlisted) > keptUnlisted {
+		row := findUnlisted(r, u.Sender, u.Incarnation)
+		if row == nil {
+			row = &nodev1.UnlistedRow{Gate: u.Sender, Incarnation: u.Incarnation, Time: u.Time}
+			r.Unlisted = append(r.Unlisted, row)
+		}
+		row.Counted += uint32(len(u.Marks))
+		if len(r.Unlisted) > keptUnlisted {
 			r.UnlistedThrough, r.Unlisted = max(r.UnlistedThrough, r.Unlisted[0].Time), r.Unlisted[1:]
 		}
 	})

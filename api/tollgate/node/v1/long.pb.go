@@ -1602,7 +1602,9 @@ type MarkRequest struct {
 	// and that it spent nothing as any spender after `spender`. If there are marks, they are instead for an UnlistedUse.
 	Stopped uint64 `protobuf:"fixed64,10,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	// The gate has yet to learn what its earlier incarnations left on its disk, so their hand-overs may still follow.
-	Inheriting    bool `protobuf:"varint,60,opt,name=inheriting,proto3" json:"inheriting,omitempty"`
+	Inheriting bool `protobuf:"varint,60,opt,name=inheriting,proto3" json:"inheriting,omitempty"`
+	// Set only with `stopped` and marks. It is the name of that gate, which alone may report them.
+	Gate          string `protobuf:"bytes,210,opt,name=gate,proto3" json:"gate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1712,6 +1714,13 @@ func (x *MarkRequest) GetInheriting() bool {
 		return x.Inheriting
 	}
 	return false
+}
+
+func (x *MarkRequest) GetGate() string {
+	if x != nil {
+		return x.Gate
+	}
+	return ""
 }
 
 // HandOvers is what a gate that stops leaves on its disk: for each spender of its that is still open, a request with all of its marks.
@@ -2141,6 +2150,7 @@ type UnlistedRow struct {
 	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Time          int64                  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
 	Counted       uint32                 `protobuf:"varint,3,opt,name=counted,proto3" json:"counted,omitempty"`
+	Gate          string                 `protobuf:"bytes,210,opt,name=gate,proto3" json:"gate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2194,6 +2204,13 @@ func (x *UnlistedRow) GetCounted() uint32 {
 		return x.Counted
 	}
 	return 0
+}
+
+func (x *UnlistedRow) GetGate() string {
+	if x != nil {
+		return x.Gate
+	}
+	return ""
 }
 
 var File_tollgate_node_v1_long_proto protoreflect.FileDescriptor
@@ -2345,7 +2362,7 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"BrokerVote\x12\x14\n" +
 	"\x05voter\x18\x01 \x01(\x06R\x05voter\x122\n" +
 	"\anominee\x18\x02 \x01(\v2\x18.tollgate.node.v1.BrokerR\anominee\x12\x16\n" +
-	"\x06tenure\x18\x03 \x01(\x04R\x06tenure\"\xb7\x02\n" +
+	"\x06tenure\x18\x03 \x01(\x04R\x06tenure\"\xcc\x02\n" +
 	"\vMarkRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\rR\x06region\x12\x16\n" +
@@ -2360,7 +2377,8 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	" \x01(\x06R\astopped\x12\x1e\n" +
 	"\n" +
 	"inheriting\x18< \x01(\bR\n" +
-	"inheriting\"\xad\x01\n" +
+	"inheriting\x12\x13\n" +
+	"\x04gate\x18\xd2\x01 \x01(\tR\x04gate\"\xad\x01\n" +
 	"\tHandOvers\x129\n" +
 	"\brequests\x18\x01 \x03(\v2\x1d.tollgate.node.v1.MarkRequestR\brequests\x12\x18\n" +
 	"\ahistory\x18< \x01(\x06R\ahistory\x12\x18\n" +
@@ -2393,11 +2411,12 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\x05epoch\x18\x03 \x01(\x06R\x05epoch\x12\x12\n" +
 	"\x04time\x18\x04 \x01(\x03R\x04time\x12,\n" +
 	"\x05marks\x18\x05 \x03(\v2\x16.tollgate.node.v1.MarkR\x05marks\x12\x14\n" +
-	"\x05after\x18\x06 \x01(\rR\x05after\"]\n" +
+	"\x05after\x18\x06 \x01(\rR\x05after\"r\n" +
 	"\vUnlistedRow\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x18\n" +
-	"\acounted\x18\x03 \x01(\rR\acounted*~\n" +
+	"\acounted\x18\x03 \x01(\rR\acounted\x12\x13\n" +
+	"\x04gate\x18\xd2\x01 \x01(\tR\x04gate*~\n" +
 	"\bShortage\x12\x18\n" +
 	"\x14SHORTAGE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10SHORTAGE_PENDING\x10\x01\x12\x12\n" +
