@@ -1767,6 +1767,11 @@ components:
     VouchRequest:
       type: object
     VouchResponse:
+      properties:
+        closesWindows:
+          description: Most disks are missing. So once an empty keeper has copied
+            this one, every open window of quota is closed, as after a restore.
+          type: boolean
       type: object
     WhoAmIRequest:
       type: object

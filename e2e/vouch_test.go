@@ -62,7 +62,9 @@ func TestTheLossOfThreeDisksWaitsForAnOperator(t *testing.T) {
 		}
 	}
 
-	w.output(w.operator(kept[1], "vouch", "--disk-is-intact"))
+	if said := w.output(w.operator(kept[1], "vouch", "--disk-is-intact")); !strings.Contains(said, "tollgate limit reopen --all") {
+		t.Errorf("the command does not say that the open windows are closed:\n%s", said)
+	}
 	w.whole()
 	w.remembers(h)
 }

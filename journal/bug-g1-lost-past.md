@@ -43,11 +43,17 @@ The survivors cannot show that they have every entry: voters that died at once l
 Every node then holds and hears the same in both. In the first, the reserve must be dealt, since stopped keepers may cost a long window nothing. In the second it must not be. So no rule can be right in both.
 A gate that survives does know, and it forfeits its own units, with its region's share of long windows. We do not let its word close every window, since a stolen gate key could then do so after any power cut, and the reserve may be dealt before it is heard.
 
-**Two narrow cases stay.** A skipped range is forgotten after 1,024 chapters. And if the old disks hold entries that were never committed, and that the lost past replaced, those few indexes come before the skip.
+**Versions: one narrow case is open.** An old disk may end in entries that its leader could not commit, and that the lost past replaced. The recovery commits them before its skip, so those few versions have two meanings.
+`TestNoVersionIsUsedAgainThoughAnOldDiskEndsInUncommittedEntries` is expected to fail. To call them lost too would be wrong after every ordinary power cut, since a retry of such an edit is answered with its version.
+Nor can they be dropped or numbered anew, since a keeper that is not heard in the recovery may have applied them.
+
+**What a second reader found.** `Enforce` called a lost version enforced, since the log had passed it, and `why` explained its calls by another policy. Both now answer `failed_precondition`, and `Enforce` does so after a restore too
+(`TestAVersionThatARollbackLostIsNeitherEnforcedNorExplained`). A skipped range was forgotten with its chapter, and is now kept for good, in about 20 bytes (`TestSkippedVersionsAreRememberedLongerThanTheirChapter`).
+And `vouch` did not say that it [closes the open windows](bug-c14-vouch-closes-windows.md).
 
 **Tests.** `skip_test.go` in `replica`, `TestAVersionThatARollbackLostIsKnownToBeLost`, `TestAReserveIsNotDealtAgainAfterAVouchForADiskThatIsBehind`, `TestARunningGateRefusesTheVersionsThatARecoverySkipped` and `TestACopyKeepsTheVersionsThatARecoverySkipped`.
 
-**The cost.** After the first restart of most voters, versions have 16 digits. After a vouch for a minority of disks, limited tenants get 429 until their windows end or an operator reopens them, even if nothing was lost.
+**The cost.** After the first restart of most voters, versions have 16 digits. After a vouch for a minority of disks, limited tenants get 429 until their windows end or an operator reopens them, even if nothing was lost ([C14](bug-c14-vouch-closes-windows.md)).
 Format 8 has new fields in the position, in a leader's first entry and in a chapter, and reports have one that older keepers ignore.
 
 ## A stranded keeper called itself current

@@ -69,6 +69,11 @@ func (c *cli) mustBeMember(ctx context.Context, name string) error {
 	return nil
 }
 
+const closedWindows = `
+Most disks are missing, and nobody knows what their last changes dealt. So once an empty keeper has copied this one,
+every open window of quota is closed, and its calls get 429 until it ends. Token buckets start empty.
+To open the windows of an hour or more, which may overspend them, run "tollgate limit reopen --all" before you start the gates.`
+
 func (c *cli) vouch() *cobra.Command {
 	var sure bool
 	cmd := &cobra.Command{
@@ -77,7 +82,7 @@ func (c *cli) vouch() *cobra.Command {
 		Long: `A keeper cannot tell that its own disk is old, so after a start it waits to hear from others.
 If too many are gone for good, vouch for each keeper that remains, and it stops waiting.
 If most have lost their disks, vouch for one that has not, and the others copy it.
-That closes every open window of quota, until you run "tollgate limit reopen --all".
+That closes every open window of quota. "tollgate limit reopen --all" opens those of an hour or more.
 
 Vouching for a disk that was emptied or restored from a copy can lose saved changes,
 revocations among them. If the missing keepers can be started, start them instead.
@@ -89,10 +94,12 @@ Use the root token or OIDC: a waiting keeper cannot tell whether a named token h
 			if !sure || strings.Contains(c.address, ",") {
 				return errors.New("read `tollgate vouch --help`, then name exactly one keeper with --admin and add --disk-is-intact")
 			}
-			if _, err := adminclient.Write(cmd.Context(), c.admin, adminclient.API.Vouch, &tollgatev1.VouchRequest{}); err != nil {
+			answer, err := adminclient.Write(cmd.Context(), c.admin, adminclient.API.Vouch, &tollgatev1.VouchRequest{})
+			if err != nil {
 				return err
 			}
-			return c.print(object{"vouched": c.address}, "vouched for the keeper at %s; watch it with `tollgate status`", c.address)
+			return c.print(object{"vouched": c.address, "closesWindows": answer.ClosesWindows},
+				"vouched for the keeper at %s; watch it with `tollgate status`%s", c.address, pick(answer.ClosesWindows, closedWindows, ""))
 		},
 	}
 	cmd.Flags().BoolVar(&sure, "disk-is-intact", false, "confirm that this keeper's disk is just as the keeper left it")

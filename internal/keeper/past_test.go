@@ -9,9 +9,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tollgate/tollgate/api/batch"
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/wire/link"
+	"github.com/tollgate/tollgate/internal/wire/refusal"
 	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
@@ -73,6 +75,35 @@ func TestAVersionThatARollbackLostIsKnownToBeLost(t *testing.T) {
 	s := first.GetSnapshotStart()
 	if !slices.ContainsFunc(s.GetLost(), func(r *nodev1.VersionRange) bool { return r.After < token && token < r.Before }) {
 		t.Errorf("a gate would honour the token %d at version %d, which lacks its change", token, s.GetVersion())
+	}
+}
+
+// The log has gone far past that version, and yet its change is in force nowhere.
+func TestAVersionThatARollbackLostIsNeitherEnforcedNorExplained(t *testing.T) {
+	n := alone(t)
+	kept := n.apply(`{"putTenant":{"id":"t"}}`)
+	n.stop()
+	old := filepath.Join(t.TempDir(), "old")
+	must(t, os.CopyFS(old, os.DirFS(n.cfg.Data)))
+	up(n)
+	lost := n.apply(`{"revokeKey":{"id":%q}}`, hexID(1))
+	key := refusal.NewKey(prove(t, n.dial("a/gate", link.Proof), 0).History)
+	n.stop()
+	n.cfg.Data = old
+	up(n)
+	latest := n.apply(``)
+
+	enforce := func(version uint64) error {
+		return n.call(root, "Enforce", fmt.Sprintf(`{"version":%d}`, version), nil)
+	}
+	why := func(version uint64) error {
+		sealed := key.Seal(nil, &refusal.Refusal{Version: version, Reason: batch.KeyUnknown, Key: [16]byte(id(1))})
+		return n.call(root, "Why", fmt.Sprintf(`{"id":%q}`, sealed), nil)
+	}
+	for _, ask := range []func(uint64) error{enforce, why} {
+		expect(t, ask(lost), "failed_precondition", "was lost")
+		must(t, ask(kept))
+		must(t, ask(latest))
 	}
 }
 
@@ -162,13 +193,17 @@ func TestAReserveIsNotDealtAgainAfterAVouchForADiskThatIsBehind(t *testing.T) {
 		n.start()
 	}
 	behind.start()
+	var vouched v1.VouchResponse
 	behind.eventually(func() error {
 		var s v1.StatusResponse
 		if err := behind.call(root, "Status", `{}`, &s); err != nil || !strings.Contains(s.String(), "have lost their disks") {
 			return fmt.Errorf("%v: %v", err, &s)
 		}
-		return behind.call(root, "Vouch", `{}`, nil)
+		return behind.call(root, "Vouch", `{}`, &vouched)
 	})
+	if !vouched.ClosesWindows {
+		t.Error("the operator is not told that the open windows will be closed")
+	}
 	behind.eventually(func() error { return behind.call(root, "Apply", `{}`, nil) })
 	if units := drawAll(behind, "a/gate", 2*time.Second); units != 0 {
 		t.Errorf("%d units were dealt again", units)

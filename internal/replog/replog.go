@@ -334,7 +334,14 @@ func (l *Log) Status() (s Status) {
 }
 
 // Vouch takes an operator's word that the disks of the voters now up hold every saved change.
-func (l *Log) Vouch() { l.do((*replica.Replica).Vouch) }
+// It reports whether most are missing, so that the open windows of quota will be closed.
+func (l *Log) Vouch() (closesWindows bool) {
+	l.do(func(r *replica.Replica) {
+		r.Vouch()
+		closesWindows = r.ClosesWindows()
+	})
+	return closesWindows
+}
 
 // Refound returns the position from which a restored backup goes on: a new history, at an index
 // above any that an earlier one can have reached. Restore one keeper; the others, with empty disks,

@@ -4254,7 +4254,9 @@ func (*VouchRequest) Descriptor() ([]byte, []int) {
 }
 
 type VouchResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Most disks are missing. So once an empty keeper has copied this one, every open window of quota is closed, as after a restore.
+	ClosesWindows bool `protobuf:"varint,195,opt,name=closes_windows,json=closesWindows,proto3" json:"closes_windows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4287,6 +4289,13 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
 	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{63}
+}
+
+func (x *VouchResponse) GetClosesWindows() bool {
+	if x != nil {
+		return x.ClosesWindows
+	}
+	return false
 }
 
 type ConfirmTimeRequest struct {
@@ -5392,8 +5401,9 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\x13RemoveMemberRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x16\n" +
 	"\x14RemoveMemberResponse\"\x0e\n" +
-	"\fVouchRequest\"\x0f\n" +
-	"\rVouchResponse\"]\n" +
+	"\fVouchRequest\"7\n" +
+	"\rVouchResponse\x12&\n" +
+	"\x0ecloses_windows\x18\xc3\x01 \x01(\bR\rclosesWindows\"]\n" +
 	"\x12ConfirmTimeRequest\x12,\n" +
 	"\x03now\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x03now\x12\x19\n" +
 	"\bput_back\x18\x02 \x01(\bR\aputBack\"?\n" +

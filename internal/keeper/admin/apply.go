@@ -11,6 +11,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/policy"
 )
 
@@ -87,6 +88,12 @@ func (s *Service) Enforce(ctx context.Context, req *connect.Request[v1.EnforceRe
 		} else if version > r.Version {
 			return nil, invalid("version: there is no version %d yet; the latest is %d", version, r.Version)
 		}
+	}
+	lost := false
+	if err := s.read(func(v *store.View) { lost = v.HasLost(version) }); err != nil {
+		return nil, err
+	} else if lost {
+		return nil, failure(connect.CodeFailedPrecondition, "version %d was lost, in a restore or with most keepers' disks: make its change again", version)
 	}
 	r, err := s.Cluster.Enforce(ctx, version)
 	if err == nil && callerOf(ctx).role == roleTenant { // a tenant is told nothing of the cluster

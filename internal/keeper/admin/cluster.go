@@ -115,8 +115,7 @@ func (s *Service) addToAudit(ctx context.Context, what string) error {
 // Vouch ends this keeper's wait for other voters. There is no log to record that in yet.
 func (s *Service) Vouch(ctx context.Context, _ *connect.Request[v1.VouchRequest]) (*connect.Response[v1.VouchResponse], error) {
 	s.Logger.Warn("an operator vouches for this keeper's disk", "actor", callerOf(ctx).actor)
-	s.Log.Vouch()
-	return respond(new(v1.VouchResponse), nil)
+	return respond(&v1.VouchResponse{ClosesWindows: s.Log.Vouch()}, nil)
 }
 
 // Backup streams the whole state.

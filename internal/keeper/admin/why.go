@@ -36,6 +36,9 @@ func (s *Service) Why(ctx context.Context, req *connect.Request[v1.WhyRequest]) 
 		if id.Version > v.Head.Version { // a gate can be fed a change before it is acknowledged
 			return failure(connect.CodeUnavailable, "%s has yet to reach version %d, which decided that call: try again", s.Keeper.Name, id.Version)
 		}
+		if v.HasLost(id.Version) {
+			return failure(connect.CodeFailedPrecondition, "version %d, which decided that call, was lost with most keepers' disks", id.Version)
+		}
 		q := inquiry{WhyResponse: r, view: v, id: id, who: who, tenant: v.Profile(id.Profile).Tenant}
 		if who.role == roleTenant && q.owner() != who.tenant {
 			return failure(connect.CodeNotFound, "that call was not made with a key of tenant %q", who.tenant)
@@ -113,7 +116,7 @@ func (q *inquiry) answer() {
 	case batch.SessionInvalid:
 		q.Summary = "The call's session was unknown, had ended or expired, or belonged to another key."
 	case batch.VersionLost:
-		q.Summary = "The call's token named a version that a restore from backup had lost."
+		q.Summary = "The call's token named a version that a restore from backup, or the loss of most disks, had lost."
 	case batch.TenantSuspended:
 		q.Summary = fmt.Sprintf("Tenant %q was suspended.", q.tenant)
 		q.noteTenantEdit("was suspended", (*v1.Tenant).GetSuspended)

@@ -18,7 +18,8 @@ func (t *txn) beginChapter() *nodev1.Chapter {
 	if t.head.Format < chaptersFormat || !e.Begin && e.Term == t.head.ChapterTerm {
 		return nil
 	}
-	past := t.past()
+	row := t.chapters()
+	past := lease.Past(row.Chapters)
 	id := sha256.Sum256(chapters.row(number(past.Chapter()), number(e.Index), number(e.Term), number(e.Salt)))
 	c := &nodev1.Chapter{Id: numberIn(id[:]) | 1, After: t.lastFed}
 	if t.lastVersion < e.Resumed { // a skip is the first entry of its term
@@ -28,25 +29,37 @@ func (t *txn) beginChapter() *nodev1.Chapter {
 		}
 	}
 	t.head.ChapterTerm, t.newPast = e.Term, past.With(c)
-	t.put(chapters.row(), &nodev1.Chapters{Chapters: t.newPast})
+	if len(t.newPast) == len(past) && past[0].Lost != nil { // the oldest chapter is forgotten, but a token may be kept for ever
+		row.Lost = append(row.Lost, past[0].Lost)
+	}
+	row.Chapters = t.newPast
+	t.put(chapters.row(), row)
 	return c
 }
 
 // past returns the latest chapters of the log.
-func (r *reader) past() lease.Past {
+func (r *reader) past() lease.Past { return r.chapters().Chapters }
+
+func (r *reader) chapters() *nodev1.Chapters {
 	row := new(nodev1.Chapters)
 	r.read(chapters.row(), row)
-	return row.Chapters
+	return row
 }
 
 // lost returns the versions that restores and recoveries have skipped, in rising order.
 func (v *View) lost() []*nodev1.VersionRange {
-	lost := slices.Clone(v.Head.Lost)
-	for _, c := range v.past() {
+	row := v.chapters()
+	lost := slices.Concat(v.Head.Lost, row.Lost)
+	for _, c := range row.Chapters {
 		if c.Lost != nil {
 			lost = append(lost, c.Lost)
 		}
 	}
 	slices.SortFunc(lost, func(a, b *nodev1.VersionRange) int { return cmp.Compare(a.Before, b.Before) })
 	return lost
+}
+
+// HasLost reports whether a restore or a recovery has skipped a version. If it was ever used, its change is gone.
+func (v *View) HasLost(version uint64) bool {
+	return slices.ContainsFunc(v.lost(), func(r *nodev1.VersionRange) bool { return r.After < version && version < r.Before })
 }

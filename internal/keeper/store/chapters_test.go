@@ -41,3 +41,22 @@ func TestAChapterFollowsTheLastEntryThatWasFed(t *testing.T) {
 		t.Errorf("six terms made %d chapters", chapters)
 	}
 }
+
+func TestSkippedVersionsAreRememberedLongerThanTheirChapter(t *testing.T) {
+	r := open(t, vfs.NewMem())
+	const resumed = 1000
+	note := &nodev1.Command{Kind: &nodev1.Command_Note{Note: "a change"}}
+	kept := r.saves(note).Version
+	r.index = resumed - 1
+	for term := range uint64(1100) {
+		e := r.entry(note)
+		e.Term, e.Resumed = term+1, resumed
+		r.apply(e)
+	}
+	must(t, r.View(func(v *View) error {
+		if lost := v.lost(); len(lost) != 1 || lost[0].After != kept || lost[0].Before != resumed {
+			t.Errorf("gates are told that %v is lost", lost)
+		}
+		return nil
+	}))
+}

@@ -92,6 +92,14 @@ func (r *Replica) considerLostDisks() {
 	r.restart.alarmed = advice != ""
 }
 
+// ClosesWindows reports whether, after a vouch, the open windows of quota will be closed once an empty voter has copied our state.
+func (r *Replica) ClosesWindows() bool { return r.restart.losses != 0 || r.vouchedForFew() }
+
+// vouchedForFew reports whether an operator has let empty voters copy a minority of disks, in a format that records it.
+func (r *Replica) vouchedForFew() bool {
+	return r.restart.vouched && r.maySkip() && !r.mostDisksRemain()
+}
+
 // considerLoss notes that an empty voter may now copy our state, though the disks that remain may lack saved changes.
 // Reports carry that to whoever is elected, and its first entry closes the open windows of quota (skip.go).
 func (r *Replica) considerLoss() {
@@ -102,8 +110,8 @@ func (r *Replica) considerLoss() {
 	case r.decided.Position == nil:
 	case r.mostAreCurrent():
 		r.restart.losses = 0
-	case r.restart.vouched && r.restart.losses == 0 && r.maySkip() && !r.mostDisksRemain() && len(r.voters(emptied)) > 0:
-		r.Logger.Warn("going on without most disks, so every open window of quota will be closed; `tollgate limit reopen --all` opens them again")
+	case r.restart.losses == 0 && r.vouchedForFew() && len(r.voters(emptied)) > 0:
+		r.Logger.Warn("going on without most disks, so every open window of quota will be closed; `tollgate limit reopen --all` opens those of an hour or more")
 		r.restart.losses = r.decided.Losses + 1
 	}
 }

@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"maps"
 	"testing"
 	"time"
 
 	"github.com/tollgate/tollgate/internal/replog/logtime"
+	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 func (w changingWorld) version(name string) uint64 {
@@ -35,6 +37,36 @@ func TestNoVersionIsUsedAgainAfterRollbacksOfEveryDisk(t *testing.T) {
 		w.play("kill a b c", "put-back a b c", "start a b c", "run 5s")
 		if at := w.node("a").disk.position; !w.proves("a") || at.SkippedAt+at.Skipped <= reached {
 			t.Fatalf("the lost past reached version %d, and the log is at %v", reached, at)
+		}
+	}
+}
+
+// The leader's backup ends in entries that it could not commit. The lost past replaced them, and the recovery commits them before its skip.
+func TestNoVersionIsUsedAgainThoughAnOldDiskEndsInUncommittedEntries(t *testing.T) {
+	if knownbug.Shows(t, "G1", "has two meanings") {
+		return
+	}
+	w := startChangingWorld(t, "a b c")
+	var leader string
+	var others []string
+	for _, n := range w.nodes {
+		if n.leading() {
+			leader = n.name
+		} else {
+			others = append(others, n.name)
+		}
+	}
+	w.play("cut " + leader)
+	for range 40 {
+		w.play("propose " + leader + " uncommitted")
+	}
+	w.play("run 200ms", "back-up a b c", "run 2s", "propose "+others[0]+" lost", "run 200ms", "heal "+leader, "run 2s")
+	before := maps.Clone(w.decided)
+	clear(w.decided)
+	w.play("kill a b c", "put-back a b c", "start a b c", "run 5s")
+	for entry, was := range before {
+		if is, used := w.decided[entry]; used && is != was && entry[1] < w.node("a").disk.position.SkippedAt {
+			t.Fatalf("version %d has two meanings: %s, and %s", entry[1], was, is)
 		}
 	}
 }
@@ -78,6 +110,55 @@ func TestOpenWindowsAreClosedOnlyWhenMostDisksAreKnownToBeLost(t *testing.T) {
 				t.Errorf("a later power cut took the log from %v to %v", at, now)
 			}
 		})
+	}
+}
+
+func TestAVouchSaysWhetherItClosesTheOpenWindows(t *testing.T) {
+	for name, c := range map[string]struct {
+		script []string
+		closes bool
+	}{
+		"three disks are lost":       {[]string{"wipe c d e", "start a b c d e"}, true},
+		"and those are yet to start": {[]string{"wipe c d e", "start a b"}, true},
+		"two are away":               {[]string{"start a b c"}, false},
+		"two are lost":               {[]string{"wipe d e", "start a b c d e"}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := startChangingWorld(t, "a b c d e")
+			w.play("kill a b c d e")
+			w.play(append(c.script, "run 5s")...)
+			w.play("vouch a")
+			said := w.node("a").ClosesWindows()
+			for _, n := range w.nodes {
+				if n.Replica == nil {
+					w.play("start " + n.name)
+				}
+			}
+			w.play("run 8s")
+			if closed := len(logtime.Used(w.node("a").disk.position)) > 0; !w.proves("a") || said != c.closes || closed != c.closes {
+				t.Errorf("it said %v, and the log is at %v", said, w.node("a").disk.position)
+			}
+		})
+	}
+}
+
+// It hears just what it would had the others been cut off from it, gone on, and lost their disks later.
+func TestAVouchForTheLeadersOwnDiskClosesNoWindow(t *testing.T) {
+	if knownbug.Shows(t, "C14", "nothing was lost") {
+		return
+	}
+	w := startChangingWorld(t, "a b c")
+	var leader, others string
+	for _, n := range w.nodes {
+		if n.leading() {
+			leader = n.name
+		} else {
+			others += " " + n.name
+		}
+	}
+	w.play("kill"+others, "wipe"+others, "run 3s", "start"+others, "run 5s", "vouch "+leader, "run 8s")
+	if used := logtime.Used(w.node(leader).disk.position); len(used) > 0 {
+		t.Errorf("nothing was lost, and the windows of %v are closed", used)
 	}
 }
 

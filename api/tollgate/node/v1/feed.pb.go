@@ -568,8 +568,10 @@ func (x *Chapter) GetLost() *VersionRange {
 
 // Chapters is the row in which a keeper lists the latest, oldest first.
 type Chapters struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Chapters      []*Chapter             `protobuf:"bytes,1,rep,name=chapters,proto3" json:"chapters,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Chapters []*Chapter             `protobuf:"bytes,1,rep,name=chapters,proto3" json:"chapters,omitempty"`
+	// The versions that were skipped by chapters too old to be listed.
+	Lost          []*VersionRange `protobuf:"bytes,195,rep,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -607,6 +609,13 @@ func (*Chapters) Descriptor() ([]byte, []int) {
 func (x *Chapters) GetChapters() []*Chapter {
 	if x != nil {
 		return x.Chapters
+	}
+	return nil
+}
+
+func (x *Chapters) GetLost() []*VersionRange {
+	if x != nil {
+		return x.Lost
 	}
 	return nil
 }
@@ -1353,9 +1362,10 @@ const file_tollgate_node_v1_feed_proto_rawDesc = "" +
 	"\aChapter\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x122\n" +
-	"\x04lost\x18x \x01(\v2\x1e.tollgate.node.v1.VersionRangeR\x04lost\"A\n" +
+	"\x04lost\x18x \x01(\v2\x1e.tollgate.node.v1.VersionRangeR\x04lost\"v\n" +
 	"\bChapters\x125\n" +
-	"\bchapters\x18\x01 \x03(\v2\x19.tollgate.node.v1.ChapterR\bchapters\"D\n" +
+	"\bchapters\x18\x01 \x03(\v2\x19.tollgate.node.v1.ChapterR\bchapters\x123\n" +
+	"\x04lost\x18\xc3\x01 \x03(\v2\x1e.tollgate.node.v1.VersionRangeR\x04lost\"D\n" +
 	"\n" +
 	"LedgerFeed\x126\n" +
 	"\x06ledger\x18\x05 \x01(\v2\x1e.tollgate.node.v1.LedgerUpdateR\x06ledger\"\xe7\x02\n" +
@@ -1448,21 +1458,22 @@ var file_tollgate_node_v1_feed_proto_depIdxs = []int32{
 	4,  // 5: tollgate.node.v1.Feed.chapter:type_name -> tollgate.node.v1.Chapter
 	11, // 6: tollgate.node.v1.Chapter.lost:type_name -> tollgate.node.v1.VersionRange
 	4,  // 7: tollgate.node.v1.Chapters.chapters:type_name -> tollgate.node.v1.Chapter
-	18, // 8: tollgate.node.v1.LedgerFeed.ledger:type_name -> tollgate.node.v1.LedgerUpdate
-	8,  // 9: tollgate.node.v1.Part.key_gaps:type_name -> tollgate.node.v1.Column
-	8,  // 10: tollgate.node.v1.Part.key_profiles:type_name -> tollgate.node.v1.Column
-	8,  // 11: tollgate.node.v1.Part.key_expiries:type_name -> tollgate.node.v1.Column
-	8,  // 12: tollgate.node.v1.Part.session_gaps:type_name -> tollgate.node.v1.Column
-	11, // 13: tollgate.node.v1.SnapshotStart.lost:type_name -> tollgate.node.v1.VersionRange
-	4,  // 14: tollgate.node.v1.SnapshotStart.chapters:type_name -> tollgate.node.v1.Chapter
-	16, // 15: tollgate.node.v1.SavedTail.entries:type_name -> tollgate.node.v1.SavedTail.Entry
-	19, // 16: tollgate.node.v1.SessionBatch.start:type_name -> tollgate.node.v1.Sessions
-	19, // 17: tollgate.node.v1.SessionBatch.end:type_name -> tollgate.node.v1.Sessions
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	11, // 8: tollgate.node.v1.Chapters.lost:type_name -> tollgate.node.v1.VersionRange
+	18, // 9: tollgate.node.v1.LedgerFeed.ledger:type_name -> tollgate.node.v1.LedgerUpdate
+	8,  // 10: tollgate.node.v1.Part.key_gaps:type_name -> tollgate.node.v1.Column
+	8,  // 11: tollgate.node.v1.Part.key_profiles:type_name -> tollgate.node.v1.Column
+	8,  // 12: tollgate.node.v1.Part.key_expiries:type_name -> tollgate.node.v1.Column
+	8,  // 13: tollgate.node.v1.Part.session_gaps:type_name -> tollgate.node.v1.Column
+	11, // 14: tollgate.node.v1.SnapshotStart.lost:type_name -> tollgate.node.v1.VersionRange
+	4,  // 15: tollgate.node.v1.SnapshotStart.chapters:type_name -> tollgate.node.v1.Chapter
+	16, // 16: tollgate.node.v1.SavedTail.entries:type_name -> tollgate.node.v1.SavedTail.Entry
+	19, // 17: tollgate.node.v1.SessionBatch.start:type_name -> tollgate.node.v1.Sessions
+	19, // 18: tollgate.node.v1.SessionBatch.end:type_name -> tollgate.node.v1.Sessions
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_feed_proto_init() }
