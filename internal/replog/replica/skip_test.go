@@ -2,6 +2,7 @@ package replica
 
 import (
 	"maps"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +13,18 @@ import (
 func (w changingWorld) version(name string) uint64 {
 	at := w.node(name).disk.position
 	return at.Index + at.Skipped
+}
+
+// leaderAndOthers puts a space before each of the others' names.
+func (w changingWorld) leaderAndOthers() (leader, others string) {
+	for _, n := range w.nodes {
+		if n.leading() {
+			leader = n.name
+		} else {
+			others += " " + n.name
+		}
+	}
+	return leader, others
 }
 
 func TestVersionsAreSkippedOnlyWhenMostVotersHaveRestarted(t *testing.T) {
@@ -41,26 +54,34 @@ func TestNoVersionIsUsedAgainAfterRollbacksOfEveryDisk(t *testing.T) {
 	}
 }
 
+func TestVersionsAreSkippedThoughTheLeaderSleptThroughARollback(t *testing.T) {
+	w := startChangingWorld(t, "a b c")
+	leader, others := w.leaderAndOthers()
+	n := w.node(leader)
+	asleep := n.Replica
+	w.play("back-up"+others, "kill "+leader, "run 5s")
+	reached := max(w.version("a"), w.version("b"))
+	clear(w.decided)
+	w.play("kill"+others, "put-back"+others, "start"+others)
+	n.Replica = asleep
+	w.play("run 8s")
+	if at := n.disk.position; !w.proves(leader) || at.SkippedAt+at.Skipped <= reached {
+		t.Errorf("the lost past reached version %d, and the log is at %v", reached, at)
+	}
+}
+
 // The leader's backup ends in entries that it could not commit. The lost past replaced them, and the recovery commits them before its skip.
 func TestNoVersionIsUsedAgainThoughAnOldDiskEndsInUncommittedEntries(t *testing.T) {
 	if knownbug.Shows(t, "G1", "has two meanings") {
 		return
 	}
 	w := startChangingWorld(t, "a b c")
-	var leader string
-	var others []string
-	for _, n := range w.nodes {
-		if n.leading() {
-			leader = n.name
-		} else {
-			others = append(others, n.name)
-		}
-	}
+	leader, others := w.leaderAndOthers()
 	w.play("cut " + leader)
 	for range 40 {
 		w.play("propose " + leader + " uncommitted")
 	}
-	w.play("run 200ms", "back-up a b c", "run 2s", "propose "+others[0]+" lost", "run 200ms", "heal "+leader, "run 2s")
+	w.play("run 200ms", "back-up a b c", "run 2s", "propose "+strings.Fields(others)[0]+" lost", "run 200ms", "heal "+leader, "run 2s")
 	before := maps.Clone(w.decided)
 	clear(w.decided)
 	w.play("kill a b c", "put-back a b c", "start a b c", "run 5s")
@@ -148,14 +169,7 @@ func TestAVouchForTheLeadersOwnDiskClosesNoWindow(t *testing.T) {
 		return
 	}
 	w := startChangingWorld(t, "a b c")
-	var leader, others string
-	for _, n := range w.nodes {
-		if n.leading() {
-			leader = n.name
-		} else {
-			others += " " + n.name
-		}
-	}
+	leader, others := w.leaderAndOthers()
 	w.play("kill"+others, "wipe"+others, "run 3s", "start"+others, "run 5s", "vouch "+leader, "run 8s")
 	if used := logtime.Used(w.node(leader).disk.position); len(used) > 0 {
 		t.Errorf("nothing was lost, and the windows of %v are closed", used)
