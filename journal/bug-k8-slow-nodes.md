@@ -29,7 +29,14 @@ The real commit index goes in a new field, for fetching and for recovery. A keep
 `TestProofsGoOnWhileEveryKeeperAppliesACostlyEntry` fails without this. We also ran the test that had failed, unchanged, on eight cores with fourteen busy loops, and both builds side by side.
 Before the fix it failed, and gates lost their leases 21 times in two runs. After it both runs passed, and no gate lost its lease.
 
-**That costs** the time that the other voters take to apply a change, before it is acknowledged. They do so while they write the commit index, so an ordinary change does not wait. A voter whose state has stalled no longer helps to acknowledge anything.
+**That costs** the time that the other voters take to apply a change, before it is acknowledged. They do so while they write the commit index, so an ordinary change does not wait.
+
+**A second reader found a new stall in that.** With a bare majority up, every proof names an entry as soon as the quickest keeper has applied it. But gates are shown it only once it is confirmed, and that now waited for the slowest.
+So one slow or stalled state held up every change and every gate's lease, where it had held up only its own keeper's. A voter now pledges at its tick whatever a proof can no longer do without (`pledgeWhatProofsNeed`),
+and takes a peer for gone after a second of silence. `TestASlowStateInABareMajorityHoldsUpOnlyItsOwnKeeper` passes with no holding back at all, and failed until this was mended. `TestAPledgeIsHeldBackOnlyWhileAProofCanDoWithoutIt` has the rule in virtual time.
+
+The reader found no way to a proof that lacks an acknowledged change, or to a wrong seal, across restarts, snapshots, moves of votes and keepers of bea300c. Each of those needs only that a pledge is on the disk and never falls.
+One cost is from reading alone. A proof's horizon holds only with all that its keeper has applied. So if a keeper applies an edit some 2 s sooner than the majority, its proofs renew leases but open no new short windows until the majority catches up.
 
 **What is open.** Edits are spaced out, and none is made smaller. One of the largest size outlasts a lease by itself at a gate that is many times slower than its estimate. That gate must then refuse, since the edit has been acknowledged.
 `TestAnEditThatWouldOutlastAGatesLeaseIsNotSaved` shows that such an edit is still saved, and is expected to fail. A keeper could refuse large edits as too large while leases are low. We did not build that: the first edit would still pass,

@@ -68,3 +68,25 @@ func TestProofsGoOnWhileEveryKeeperAppliesACostlyEntry(t *testing.T) {
 	c.saved += "costly"
 	c.holds(c.keepers...)
 }
+
+// With a bare majority up, every proof names the entry once the quicker keeper has applied it. Gates are shown only
+// what is confirmed, so if the slower keeper still held back its pledge, no gate anywhere could renew its lease.
+func TestASlowStateInABareMajorityHoldsUpOnlyItsOwnKeeper(t *testing.T) {
+	c := newCluster(t, 3)
+	c.awaitCurrent(c.keepers...)
+	quick, slow := c.keepers[0], c.keepers[1]
+	c.halt(c.keepers[2])
+	c.save(quick, 1)
+	c.holds(quick, slow)
+
+	finished := make(chan struct{})
+	defer close(finished)
+	slow.tape.applying.Store(new(func() { <-finished }))
+	ctx, cancel := context.WithTimeout(c.ctx, 20*time.Second)
+	defer cancel()
+	if _, err := must(quick.Submit([]byte("costly"))).Wait(ctx); err != nil {
+		t.Fatalf("proofs name %d, which is not confirmed: %v", quick.Needed(), err)
+	}
+	c.saved += "costly"
+	c.holds(quick)
+}

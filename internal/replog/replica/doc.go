@@ -12,7 +12,7 @@
 //   - committed: Raft knows that a majority holds it.
 //   - decided: the replica has worked out whether it takes effect, and has handed it to the driver (decide.go).
 //   - applied: the driver has put it in the state.
-//   - confirmed: a majority has pledged it, which each does once it is applied there and committed on disk. Only now may it be acknowledged.
+//   - confirmed: a majority has pledged it, which each does once it is committed on disk and, as a rule, applied there. Only now may it be acknowledged.
 //
 // # Incarnations, histories and eras
 //

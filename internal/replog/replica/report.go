@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"iter"
+	"math"
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
@@ -16,6 +17,8 @@ const (
 	// A peer is in touch while its reports arrive, and echo ours.
 	silenceLimit = 400 * time.Millisecond
 	echoLimit    = time.Second
+	// goneAfter is the silence, by the watch's clock, after which a peer is not expected to help with proofs. It is well within a lease.
+	goneAfter = time.Second
 
 	// patientAfter is how many of a peer's reports in a row must come too late to help acknowledge
 	// a change, before we ask it to save them for its ticks. It is enough that jitter never decides.
@@ -33,6 +36,7 @@ type peer struct {
 
 	report   *nodev1.Report // its latest; nil if there is none, or if it is foreign
 	received time.Duration  // when that came
+	heard    time.Duration  // the same, by the watch's clock
 	echoed   time.Duration  // our round that the report echoes; zero if none of this incarnation
 	// currentAt is the commit index in the first answer of its present incarnation, or zero. stranded.go uses it.
 	currentAt uint64
@@ -82,6 +86,22 @@ func (r *Replica) pledge() uint64 {
 	}
 	r.pledged = max(r.pledged, index)
 	return r.pledged
+}
+
+// pledgeWhatProofsNeed stops holding back an entry that no proof can do without, because too few of the voters that are up
+// have yet to pledge it. Gates are not shown it until it is confirmed, so our slow state would make every other keeper's gates stale.
+func (r *Replica) pledgeWhatProofsNeed() {
+	// Reached finds what a majority is at or above. With the signs turned, it finds what one is at or below.
+	needed := -r.applied.voters().Reached(func(voter uint64) int64 {
+		p := r.peerByID(voter)
+		if voter == r.id || p != nil && p.report.GetStanding() == current && r.watch.clock-p.heard < goneAfter {
+			return -int64(r.commitOf(voter))
+		}
+		return -math.MaxInt64
+	})
+	if needed != math.MaxInt64 {
+		r.pledged = max(r.pledged, min(uint64(needed), r.log.commit))
+	}
 }
 
 func (p *peer) last() EntryID { return EntryID{p.report.GetLastTerm(), p.report.GetLastIndex()} }
@@ -136,6 +156,7 @@ func (r *Replica) reportAll() {
 	r.raiseHorizon()
 	r.renewAnchor()
 	if r.standing() == current {
+		r.pledgeWhatProofsNeed()
 		r.rounds.Answer(r.id, lease.Answer{Round: r.now.Mono, Commit: r.pledge(), Horizon: r.horizon.time, Floor: r.horizon.floor, Era: r.horizon.era})
 	}
 	for p := range r.others() {
@@ -210,7 +231,7 @@ func (r *Replica) receiveReport(p *peer, report *nodev1.Report) {
 		return
 	}
 	r.judgeReport(p, report.Commit)
-	p.report, p.received = report, r.now.Mono
+	p.report, p.received, p.heard = report, r.now.Mono, r.watch.clock
 	p.echoed = 0
 	if report.EchoNonce != r.Nonce {
 		return

@@ -1,0 +1,36 @@
+package replica
+
+import (
+	"testing"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+)
+
+// This keeper has entries 2 and 3 committed on its disk, and has applied neither. b/k and c/k have applied them and one more.
+func TestAPledgeIsHeldBackOnlyWhileAProofCanDoWithoutIt(t *testing.T) {
+	s := start(t)
+	s.incarnation, s.log.commit = 1, 3
+	pledgesAfterHearing := func(slow ...string) uint64 {
+		for end := s.now.Mono + goneAfter; s.now.Mono <= end; s.pass(TickEvery) {
+			for _, name := range slow {
+				s.Receive(name, s.reporting(history, &nodev1.Report{Standing: current, Commit: 1}))
+			}
+			for _, name := range voters[:2] {
+				s.Receive(name, s.reporting(history, &nodev1.Report{Standing: current, Commit: 4}))
+			}
+		}
+		return s.lastReportTo("b/k").GetCommit()
+	}
+	if got := pledgesAfterHearing("d/k", "e/k"); got != 1 {
+		t.Errorf("it pledged %d, though it and two others can give proofs of 1", got)
+	}
+	s.At(Now{Mono: s.now.Mono + 10*goneAfter})
+	s.Receive("b/k", s.reporting(history, &nodev1.Report{Standing: current, Commit: 4}))
+	s.Receive("c/k", s.reporting(history, &nodev1.Report{Standing: current, Commit: 4}))
+	if s.pass(TickEvery); s.pledge() != 1 {
+		t.Error("it took two voters for gone, because it was paused itself")
+	}
+	if got := pledgesAfterHearing("d/k"); got != 3 {
+		t.Errorf("with one of those two gone it pledged %d; want all that is on its disk", got)
+	}
+}
