@@ -6,3 +6,5 @@ The admin API now says "this keeper" unless the caller is known to be an operato
 The test is `TestOnlyAnOperatorIsToldWhichKeeperIsUnavailable`, which failed before.
 
 **Cost.** An operator's named token is not told the name either, by a keeper that cannot confirm that the token still stands.
+
+**A second reader** read every error of the admin API that names a node. All are `unavailable`, and the one that names other nodes, about usage, has its own text for tenants.

@@ -25,3 +25,6 @@ A rule with a choice takes about 10 more bytes for each guard. A call that is to
 So fewer flooding tenants can keep another's costly calls from a turn. Calls that are decided at once do not wait for those turns.
 
 **A second reader** tried some twenty hosts and paths for a false warning, and found none.
+
+**Another reader** judged 120,000 random calls, each by four sets of the same rules that were filed in different ways. Every answer was cedar-go's and bea300c's, and all four sets gave up at the same step. No call took more steps than at bea300c.
+The slowest last try that it could build took 68 ms, among 100,000 rules with ids of 250 bytes.

@@ -21,3 +21,5 @@ To be safe from it, put a key before its id is shown to anybody.
 
 **What was mended** is the silence. An edit that put such a key was warned of, and an import was not. A keeper now says how many keys of each batch are revoked, and `key import` warns with the place of the first.
 The test is `cmd/tollgate/testdata/import-revoked.txtar`. It costs two fields in the answer, a sort of each batch, and at most one seek for each of its keys. We did not measure that.
+
+**A third reader** agrees. The two histories give the log the same entries, and D13 and the frozen `putKey` fix the answer in one of them.

@@ -13,3 +13,6 @@ Both tests failed before. Such a stop takes up to 2.5 s longer. Windows of one s
 (`TestTheLogConfirmsOnlyTheDepositsThatItKeeps`). A gate with no disk still loses them. `TestTheLogKeepsAllThatALastGateWithNoDiskDeposits` shows that, and is expected to fail.
 No fix has been built for it. Some bound must stay, since a stolen gate key can deposit, and a higher one only moves the point at which units are lost.
 The real fix is to leave out the accounts that the gate never touched, and to hand their places over in one record, from which the heir derives their openings. That changes how windows are derived, so it needs the adversaries.
+
+**A second reader** read `awaitLastWindows` for a wait with no end and for a window that it skips, and found neither. It also weighed a bound that grows with the number of accounts, and did not build that.
+Gates that stop together each deposit every account, so the bound would have to grow with their number too, which a stolen key can raise.

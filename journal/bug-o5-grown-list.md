@@ -23,3 +23,6 @@ So there must be a last list, and only its place can move. A count of the live k
 **A third reader** found the test's new last case stricter about what is saved, but it no longer watched how many unknown ids the token adds, so it now checks that count too, and is as strict as before.
 
 **Another reader** found the restored check in `TestAlone_ATokenRevokesOnlySoManyUnknownIDsAndEveryKey` as strict as the one that it replaces: it asks for exactly 99 more unknown ids, and that a refused id is not revoked.
+
+**A reader of the argument** found a gap in it, and agrees with its end. Gates need not hold an id that names no key, since they refuse such a key anyway, though with another reason. But keepers would then have to keep each id
+for ever, so their disks and every backup would grow without bound instead.

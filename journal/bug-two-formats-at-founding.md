@@ -6,3 +6,5 @@
 
 **Fix.** It now installs that snapshot like any other (`applyOne` in `replog`). The same three keepers then all ran in format 7. `TestANewClusterBeginsWithItsFoundersState` failed before.
 If the founder is the newer one, older keepers refuse its snapshot and say that they need an upgrade, as they did before. No format or protocol changes.
+
+**A second reader** founded clusters of three real keepers in five mixes with bea300c. Each took its founder's format, and no keeper stopped.

@@ -7,3 +7,5 @@ So one edit of a hundred large tenants was estimated at 5 ms, though its merges 
 It is only an estimate before the log, so no format changes. The test is `TestAnOperatorsEditOfManyLargeTenantsIsChargedForTheirMerges`, which failed before. It checks the estimate, and times no gate.
 
 **Cost.** An edit of the rules of over some 18 of the largest tenants, or 150 of 1,500 rules each, is refused as too large. `tollgate apply` then sends it in parts.
+
+**A second reader** looked for a tenant learning another's weight from the charge, and for a command that cannot split such an edit. Rights are checked first, and `apply` splits by tenant. An `undo` is not split, so it is refused if the edit's tenants have since grown past that bound.

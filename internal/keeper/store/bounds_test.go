@@ -12,6 +12,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 func TestATenantsTokensAddOnlySoMuch(t *testing.T) {
@@ -91,6 +92,24 @@ func TestARevocationsTurnWaitsForNoEditAndNeitherKindStarvesTheOther(t *testing.
 	// The revocations leave a gap after each of the first two, which is the edit's time. The last edit waits for all that was given.
 	if want := []time.Duration{0, 0, 3 * turn, 2 * turn, 4 * turn, 5 * turn, 6 * turn}; fmt.Sprint(got) != fmt.Sprint(want) {
 		t.Errorf("the waits were %v; want %v", got, want)
+	}
+}
+
+// One tenant fills both of its windows at each of five keepers.
+func TestATenantsLargeRevocationDoesNotWaitForAnothersFlood(t *testing.T) {
+	if knownbug.Shows(t, "K16", "an honest revocation waits for") {
+		return
+	}
+	const turn = int64(300 * time.Millisecond)
+	r := open(t, vfs.NewMem())
+	by := func(tenant string) *nodev1.Author { return &nodev1.Author{Time: r.time, Tenant: tenant} }
+	revocation := &nodev1.Command_AdmitRevocationNanos{AdmitRevocationNanos: turn}
+	for range 5 {
+		r.saves(&nodev1.Command{Author: by("flood"), Kind: &nodev1.Command_AdmitNanos{AdmitNanos: turn}})
+		r.saves(&nodev1.Command{Author: by("flood"), Kind: revocation})
+	}
+	if wait := r.saves(&nodev1.Command{Author: by("honest"), Kind: revocation}).Wait; wait >= time.Second {
+		t.Errorf("an honest revocation waits for %v", wait)
 	}
 }
 
