@@ -27,3 +27,5 @@ Nothing in a first flight tells such a stranger from them, so a port with bounde
 We considered closing connections at random, and sparing the young ones. Each lets only a small part of the honest ones through such a flood, and the first loses some to floods that now cost none. At any port, a flood that outruns the processor fills the kernel's queue, and delays everybody.
 
 **A second reader** read the limiter for a flood that ranks above an honest peer, a loop that does not end and a cycle of locks, and found none. What remains is as stated above.
+
+**Another reader** ran the command with and without `ca.pem` against keepers of both releases, a reverse proxy and a TLS tunnel that knows no ALPN, and all worked. It knocks only for the first four certificates of its file.

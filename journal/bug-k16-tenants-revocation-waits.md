@@ -12,6 +12,7 @@ at every keeper, and all keepers could send a thousand at once. A revocation's t
 
 **Tests.** `TestAlone_ATenantsRevocationOfManyKeysDoesNotWaitBehindAnothersEdit` failed before. It is the same test as then, and now runs alone, since it times a request.
 `TestARevocationsTurnWaitsForNoEditAndNeitherKindStarvesTheOther` and `TestLargeRevocationsAreHeldBackByTheirOwnTimeAndNotByEdits` cover the two halves in virtual time.
+A second reader ran the first under the race detector, on two cores with twelve busy loops. The revocations took 0.4 to 0.8 s of the 1 s allowed.
 
 **Cost.** Format 8 gains a command and a field of the head. Until `upgrade finish`, these revocations queue as before. A flood of them can double the wait of an operator's large edit.
 Their allowance is a third of that of edits, so among five keepers a revocation of over some 20 keys takes one more round of the log. They still wait for each other, and for their own tenant's rate.

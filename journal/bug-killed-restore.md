@@ -4,3 +4,5 @@
 
 A keeper that has that folder and no state now refuses to start, and says to run the command again or to delete the folder. The others wait for it, since a cluster is founded only once every voter has been heard.
 That covers a killed `migrate` too. `TestAKeeperDoesNotStartOnWhatAKilledRestoreLeft` failed before. It costs nothing.
+
+**A second reader** killed a real `restore` half way and started all three keepers. That one refused, the others waited, and a second `restore` brought every tenant back.
