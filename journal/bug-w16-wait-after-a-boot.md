@@ -24,3 +24,10 @@ A power cut in the simulation now boots the machines, except in the older plots 
 A copy of a disk that is put back after a boot counts as a power cut at the time of the copy, since nothing tells them apart. That plot found that a clean stop just after a crash kept the wait, and that a second crash lengthened it. Both are fixed.
 
 **Cost.** One more write at a clean stop. Reports gain a field, which older keepers ignore. If a voter rejoins without ever hearing a third other voter, and two regions then die, no change to the list of gates comes into force until one returns.
+
+**A second reader found that a change of voters could forget a horizon, and that is fixed.** Every clock stepped back while the log stood still, those of three voters last. A standby then took the vote of one of the three,
+and with the other two voters it would have sealed a change 25 s inside the time that gates had used. The build before these fixes had the same hole. A standby now has no floor until it votes, and then takes one from the voters that have committed its promotion.
+So it counts towards no seal for a round trip or so. `TestAStandbyThatTakesAVoteTakesOverItsHorizon` shows it.
+
+That reader also ran real keepers of both builds through promotions, a crash and a stop of all, a wiped disk and a downgrade. No limit was passed, and shares came back after each.
+The test of stalled disks has its 28 s back. The plot `boots` had excused any old disk from the time of the latest copy. It now goes by the copy that was put back, and only if its machine has booted since.

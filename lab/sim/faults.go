@@ -103,9 +103,10 @@ func (w *world) rebootCleanly(k *keeper) {
 }
 
 func (w *world) copyDisk() {
-	w.copiedAt = w.now
 	for _, k := range w.keepers {
-		k.copies = append(k.copies, k.disk.copy())
+		d := k.disk.copy()
+		d.copiedAt, d.reboots = w.now, k.reboots
+		k.copies = append(k.copies, d)
 	}
 }
 
@@ -119,9 +120,7 @@ func (w *world) loseDiskOf(k *keeper) {
 	k.lost, k.disk = true, disk{}
 	if len(k.copies) > 0 && w.chance(0.6) {
 		k.disk = pick(w, k.copies).copy()
-		if w.boots { // after a boot, it looks like a loss of power as the copy was made
-			w.powerLost = max(w.powerLost, w.copiedAt)
-		}
+		k.putBack = append(k.putBack, k.disk)
 		w.note("old disk", k.name, k.disk.log.Hard.GetCommit())
 	} else {
 		w.note("empty disk", k.name)

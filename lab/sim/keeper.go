@@ -28,6 +28,9 @@ type state struct {
 type disk struct {
 	log   replica.Stored
 	state state
+	// These are set in a copy: when it was made, and how often the machine had booted by then.
+	copiedAt time.Duration
+	reboots  uint64
 }
 
 // keeper drives a replica as package replog does.
@@ -36,7 +39,8 @@ type keeper struct {
 	founders []*nodev1.Member
 	disk     disk
 	copies   []disk
-	lost     bool // its disk was emptied or rolled back, and it is not current yet
+	putBack  []disk // those of them that have been
+	lost     bool   // its disk was emptied or rolled back, and it is not current yet
 	slow     bool
 	ousted   bool // an operator has asked to remove it, so it may stop
 

@@ -63,6 +63,11 @@ func (w *world) quotaStorm(more ...func()) {
 	w.rage(12*time.Second, append([]func(){w.editLimit, w.editLimit, w.editLimit, w.stopGate, w.killGate, w.stepGateClock, w.moveCalls}, more...)...)
 	for _, k := range w.keepers {
 		k.skew %= tolerance
+		for _, d := range k.putBack {
+			if w.boots && d.reboots != k.reboots { // after a boot, it looks like a loss of power as the copy was made
+				w.powerLost = max(w.powerLost, d.copiedAt)
+			}
+		}
 	}
 	w.recover()
 	if w.powerLost != 0 { // getsItsShare waits for the rest

@@ -48,7 +48,6 @@ type world struct {
 
 	boots     bool          // a power cut boots the machines, though the plot has limits
 	powerLost time.Duration // when one last did
-	copiedAt  time.Duration // when the disks were last copied
 }
 
 // Run plays one seed of a plot. If story is not nil, it is told what happens.

@@ -206,7 +206,7 @@ func (r *Replica) claims() []claim {
 		if !r.isVoter(p) || p.excused {
 			continue
 		}
-		if p.echoed == 0 {
+		if p.echoed == 0 || p.pledged() < r.horizon.promoted {
 			return nil
 		}
 		claims = append(claims, claim{p.report.Claim, p.report.ClaimEra})
@@ -219,10 +219,14 @@ func (h *horizon) claimedFloor(claims []claim) clock.UnixMillis {
 	if claims == nil {
 		return unknownFloor
 	}
-	floor := h.past + lease.Lead.Milliseconds()
+	past := h.past
+	if h.pastEra != h.era { // the log's time may have been put back since
+		past = 0
+	}
+	floor := past + lease.Lead.Milliseconds()
 	for _, c := range claims {
 		if c.time == noClaim {
-			floor = max(floor, h.past+assumedLead.Milliseconds())
+			floor = max(floor, past+assumedLead.Milliseconds())
 		} else if c.era >= h.era {
 			floor = max(floor, c.time)
 		}

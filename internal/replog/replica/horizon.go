@@ -27,6 +27,10 @@ type horizon struct {
 	// floor covers those horizons, as far as gates used them. Seals must respect it, and proofs do not use it, so unlike time it may fall.
 	floor clock.UnixMillis
 	began bool // floor has been set
+	// A standby may take the vote of a keeper whose horizons were later than its own. So it has no floor until it votes, and
+	// then takes one from voters that have committed the index promoted, as their horizons cover every proof by the old voters.
+	standsBy bool
+	promoted uint64
 }
 
 const (
@@ -73,7 +77,12 @@ func (r *Replica) raiseHorizon() {
 		// An earlier release ignores floors, and counts on horizons that follow the clocks across an outage.
 		wanted = max(wanted, min(h.floor, r.now.Wall/int64(time.Millisecond)+lease.Lead.Milliseconds()))
 	}
-	if h.floor > h.time {
+	if h.standsBy {
+		h.promoted = r.applied.GetIndex()
+	}
+	if h.standsBy = !r.applied.votes(r.id); h.standsBy {
+		h.floor = unknownFloor
+	} else if h.floor > h.time {
 		r.lowerFloor()
 	}
 	r.moveAnchor(logTime, min(max(now, logTime), steady), max(h.time, wanted))
@@ -86,7 +95,7 @@ func (r *Replica) beginFloor() {
 	h, a := &r.horizon, &r.anchoring
 	h.began = true
 	if h.past == 0 || h.pastEra != h.era {
-		// It gave no horizon in this era, but may come to vote in place of a keeper that did.
+		// It gave no horizon in this era, but may have come to vote in place of a keeper that did.
 		if others, heard := r.rounds.HorizonBefore(r.applied.voters(), 0, h.era); heard {
 			h.floor = others
 		}
@@ -111,7 +120,7 @@ func (r *Replica) beginFloor() {
 func (r *Replica) lowerFloor() {
 	h := &r.horizon
 	floor := h.claimedFloor(r.claims())
-	if others, heard := r.rounds.HorizonBefore(r.applied.voters(), 0, h.era); heard {
+	if others, heard := r.rounds.HorizonBefore(r.applied.voters(), h.promoted, h.era); heard {
 		floor = min(floor, others)
 	}
 	if floor != unknownFloor {

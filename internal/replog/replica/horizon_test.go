@@ -123,7 +123,7 @@ func TestAHorizonGoesOnWhileTheLogStandsStill(t *testing.T) {
 
 func TestAHorizonStopsLongAfterTheDisksHave(t *testing.T) {
 	w := startChangingWorld(t, "a b c")
-	w.play("stall a b c", "run 27s")
+	w.play("stall a b c", "run 28s")
 	if lead := w.givenHorizon("a"); lead < time.Second {
 		t.Errorf("its horizon is only %v ahead", lead)
 	}
@@ -351,5 +351,37 @@ func TestNoHorizonIsForgottenWhateverHappensToMachinesAndDisks(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// Every clock steps back while the log stands still, and those of three voters do so last. The standby that takes
+// the vote of one of them is then in a majority with the two voters that never let gates run so far.
+func TestAStandbyThatTakesAVoteTakesOverItsHorizon(t *testing.T) {
+	for name, before := range map[string][]string{
+		"at once":         nil,
+		"after a restart": {"kill a/2", "start a/2", "run 2s"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := startChangingWorld(t, "a b c d e")
+			w.add("b", "a/2")
+			w.losesBulk = true
+			w.runWithClocks(25*time.Second, -time.Minute, "d", "e", "a/2")
+			used, _ := w.node("a").Horizon()
+			w.runWithClocks(TickEvery, -time.Minute, "a", "b", "c")
+			w.losesBulk = false
+			w.play("run 2s")
+			w.play(before...)
+			w.promote("d", "a/2")
+			w.play("run 2s")
+			w.votersAre("d", "a/2 b c d e")
+			w.play("cut a b c", "run 2s", "propose d change", "run 2s")
+			d := w.node("d")
+			if used <= d.horizon.time {
+				t.Fatal("gates did not run ahead")
+			}
+			if horizon, ok := d.rounds.HorizonBefore(d.applied.voters(), d.Confirmed(), 0); !ok || horizon < used {
+				t.Errorf("a change would be sealed %d ms inside the time that gates have used (known: %v)", used-horizon, ok)
+			}
+		})
 	}
 }
