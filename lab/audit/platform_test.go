@@ -73,6 +73,14 @@ func TestEachLieAboutThePlatformIsCaught(t *testing.T) {
 			r.Calls[1] = limitedBy(monthly(0), 7.1, 2)
 		}},
 		{bucketBound, func(r *record) { add(r, limitedBy(smallBucket, 21.9, 3)) }},
+		{bucketBound, func(r *record) { // as if a higher burst had filled the bucket
+			deep := limit{Name: "api", Limit: 1, Seconds: 1, Burst: 20}
+			r.Edits[3].Changes = append(r.Edits[3].Changes[:1:1], putPlan("b", deep))
+			r.Undos, r.Calls = nil, r.Calls[:len(r.Calls)-1]
+			for range 10 {
+				add(r, limitedBy(deep, 27, 4))
+			}
+		}},
 		{shadowIgnored, func(r *record) { add(r, answered(plain("k"), 5, 2, 403, "rule")) }},
 		{whyRule, func(r *record) { reword(r, "DELETE", "POST") }},
 		{"why: it names the change", func(r *record) { reword(r, `[{"version":"1"}]`, `[{"version":"2"}]`) }},
