@@ -21,3 +21,7 @@
 
 **The judge did hide overspending, and is stricter now.** A span may have the burst that it began with, and each moment's refill at the rate of that moment. Only the two seconds of margin go by the highest rate. A span also begins at each edit.
 The old judge passes both histories above.
+
+**A third reader found one more way, which is fixed.** A gate that loaded just after a burst was lowered from 1,000 to 300 borrowed room from a gate that had not heard, and the bucket allowed 392 calls at once.
+A gate that sees an edit borrows no room for 3 s, but this one had never known the old burst. It now does the same. `TestAGateThatLoadsJustAfterALoweringBorrowsNoRoomOfTheOldBurst` shows it.
+The audit's judge of buckets now has the stricter rule too.

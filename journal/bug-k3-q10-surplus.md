@@ -35,3 +35,5 @@ Of 300 histories, 48 overspend if a surplus pays no toll, 24 if a late message p
 **Still open.** Each lot of units pays the whole of a lowering, since it cannot tell whether another has. So 100 lowered to 50 while two deposits of 50 wait keeps nothing, where 50 would be right. Lots of 20 are lost to any lowering of 20 or more.
 To scale a lot in proportion would overspend: a gate that is half full keeps all that it has, so another's surplus of 75 would make 62 of a burst of 50. To scale every gate's units too is safe, but then every lowering takes units from a bucket that is partly spent.
 `TestABucketThatIsHalvedWhileAllItsUnitsAreInTheLogKeepsHalf` shows it, as an expected failure.
+
+A second reader followed tolls through plan moves, deletions, full tolls, snapshots and new epochs, and found no way to escape one. That reader did find [an overspend by lent room](bug-c8-undone-lowering.md), and mended [a loss at stops during a cut](bug-c13-bucket-stop-in-a-cut.md).

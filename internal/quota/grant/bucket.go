@@ -211,8 +211,8 @@ func (t *Table) editBucket(a *account, next *ledger.Account, unseen bool) {
 	closes := a.terms.Closes
 	a.terms.Closes = 0
 	refilled := t.refill(a, now) || k.at == 0 && now <= second.Number(a.terms.Born)
-	if h := t.horizon.Load(); !refilled && k.lapsed == 0 && min(h.Deal, h.Lease) > 0 {
-		t.refill(a, min(second.Number(min(h.Deal, h.Lease)), now))
+	if !refilled {
+		t.refillToHorizon(a, now)
 	}
 	a.terms.Closes = closes
 	if next.Limit > a.terms.Limit && (t.maxCarryBy(next) < t.maxCarry(a) || now <= k.edited) { // or an edit just before may have lowered K
@@ -231,6 +231,47 @@ func (t *Table) editBucket(a *account, next *ledger.Account, unseen bool) {
 	if !refilled {
 		k.lapsed = now
 	}
+}
+
+// refillToHorizon credits a gate that is out of touch with the windows that it may still open.
+func (t *Table) refillToHorizon(a *account, now uint32) {
+	if h := t.horizon.Load(); a.bucket.lapsed == 0 && min(h.Deal, h.Lease) > 0 {
+		t.refill(a, min(second.Number(min(h.Deal, h.Lease)), now))
+	}
+}
+
+// A Lot is units of a bucket that have had no room since a window. They pay for their journey when they are received.
+type Lot struct {
+	Window ledger.Window
+	Units  int64
+	Paid   ledger.Toll
+}
+
+// With returns two lots as one, which pays for the longer journey and the higher toll. Either may be the zero Lot.
+func (l Lot) With(other Lot) Lot {
+	if l.Units == 0 {
+		return other
+	} else if other.Units == 0 {
+		return l
+	}
+	if other.Window.Start < l.Window.Start {
+		l.Window = other.Window
+	}
+	l.Units = min(l.Units+other.Units, mostUnits)
+	l.Paid = ledger.Toll{Units: min(l.Paid.Units, other.Paid.Units), Slowing: min(l.Paid.Slowing, other.Paid.Slowing)}
+	return l
+}
+
+// Abandon is Withdraw for a gate that stops while it is out of touch. It takes all the units of the last window that the gate may open.
+func (t *Table) Abandon(id uint32) (l Lot) {
+	a := t.account(id)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	t.refillToHorizon(a, secondOf(*t.holderTime))
+	if b := &a.balances[a.bucket.at%keptWindows]; b.number == a.bucket.at && b.units > 0 {
+		l, b.units = Lot{second.Window(b.number), b.units, a.bucket.paid}, 0
+	}
+	return l
 }
 
 // noteEdit is called when the bucket may just have been edited. It allows one window more for the clocks.
@@ -322,7 +363,8 @@ func (t *Table) TollPaid(id uint32) ledger.Toll {
 }
 
 // ReceiveInBucket is Receive for a bucket, with the room that was lent and the toll that was paid.
-func (t *Table) ReceiveInBucket(id uint32, w ledger.Window, units, room int64, paid ledger.Toll, now clock.Instant) {
+// If the gate is too far out of touch to count the units, it takes none, and they may be offered again.
+func (t *Table) ReceiveInBucket(id uint32, w ledger.Window, units, room int64, paid ledger.Toll, now clock.Instant) (later bool) {
 	a := t.account(id)
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -336,10 +378,10 @@ func (t *Table) ReceiveInBucket(id uint32, w ledger.Window, units, room int64, p
 		}
 		units = max(t.afterJourney(a, units, number, k.at, paid), room)
 		if number = k.at; units == 0 {
-			return
+			return false
 		}
 	default:
-		return
+		return k.at < secondOf(now) && number <= secondOf(now)
 	}
 	if toll := a.terms.Toll(); number == k.at && paid.Units >= toll.Units {
 		k.paid = toll
@@ -351,6 +393,7 @@ func (t *Table) ReceiveInBucket(id uint32, w ledger.Window, units, room int64, p
 			k.lent = min(k.lent+room, a.limit)
 		}
 	}
+	return false
 }
 
 // bucketLine returns a bucket's line of a bill, in the operator's units. The gate knows only its own part

@@ -302,8 +302,9 @@ func (t *Table) setTerms(terms *ledger.Account, unedited, tolled ledger.Time) {
 		if tolled != 0 {
 			a.bucket.noteEdit(second.Number(min(tolled, now)), true)
 		}
-		if unknown && unedited > terms.Born { // it cannot tell by which terms it was dealt the windows before
+		if unknown && unedited > terms.Born { // it cannot tell by which terms it was dealt the windows before, nor by which a lender goes
 			a.bucket.lapsed = second.Number(min(unedited, now))
+			a.bucket.since = a.bucket.lapsed + allHaveHeard
 		}
 		if now < unedited && (unknown || editedUnseen) {
 			a.bucket.holdUnknownRate(second.Number(now))

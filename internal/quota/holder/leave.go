@@ -138,10 +138,14 @@ func (h *Holder) leaveToSuccessor(terms *ledger.Account, w ledger.Window, m mess
 		h.send(holder.gate, m, w, math.MaxInt64)
 	} else {
 		h.load(&m, w, math.MaxInt64)
-		if deposit.add(&m); len(deposit.bytes) > maxDepositBytes {
-			h.deposit(deposit)
-			*deposit = encoder{}
-		}
+		h.addToDeposit(&m, deposit)
+	}
+}
+
+func (h *Holder) addToDeposit(m *message, deposit *encoder) {
+	if deposit.add(m); len(deposit.bytes) > maxDepositBytes {
+		h.deposit(deposit)
+		*deposit = encoder{}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 )
@@ -13,6 +14,8 @@ import (
 // mail is the messages on their way out of a gate, and what it needs to receive each only once.
 // Only units are ever sent again (resend.go). If any other message is lost, whoever was waiting for it asks anew.
 type mail struct {
+	parked map[uint32]grant.Lot // by account; see park
+
 	outboxes map[uint32]*outbox   // by the number of the gate
 	filled   []*outbox            // those that have something to send
 	urgent   bool                 // a call is waiting on one of those, to a neighbour
@@ -22,7 +25,9 @@ type mail struct {
 	frames   uint64               // sent so far
 }
 
-func newMail() mail { return mail{outboxes: map[uint32]*outbox{}, inboxes: map[uint32]*inbox{}} }
+func newMail() mail {
+	return mail{parked: map[uint32]grant.Lot{}, outboxes: map[uint32]*outbox{}, inboxes: map[uint32]*inbox{}}
+}
 
 // maxFrameMessages bounds the time for which one frame keeps a holder busy, whoever sent it. A message can
 // take tens of microseconds. A gate reads no further in a frame, so a sender that has more begins another.
@@ -288,7 +293,9 @@ func (h *Holder) receive(from *ledger.Gate, messages []byte, most int) {
 			if m.kind == handover {
 				h.table.NoteSettled(m.account, w, m.serial)
 			}
-			h.table.ReceiveInBucket(m.account, w, m.units, m.room, m.paid, h.now)
+			if h.table.ReceiveInBucket(m.account, w, m.units, m.room, m.paid, h.now) {
+				h.park(terms, grant.Lot{Window: w, Units: m.units, Paid: m.paid})
+			}
 			h.watchSurplus(m.account)
 		} else if m.kind == handover {
 			h.table.Receive(m.account, w, m.units, m.spent, h.now)

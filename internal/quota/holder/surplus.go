@@ -56,6 +56,7 @@ func (h *Holder) tendSurplus(terms *ledger.Account) {
 	if !fillsSlowly(terms) || terms.Closes != 0 || !h.neighbours[self].listed { // a gate that returns sweeps
 		return
 	}
+	h.unpark(terms)
 	settled := h.time().Add(-spillAfter)
 	_, surplus, ok := h.table.Surplus(terms.ID)
 	switch latest := terms.Latest(); {
@@ -107,10 +108,42 @@ func (h *Holder) nextWithRoom(terms *ledger.Account) *ledger.Gate {
 
 // handOverBucket gives up all that a gate which stops has of a bucket. The units count as a surplus until they find room.
 func (h *Holder) handOverBucket(terms *ledger.Account, deposit *encoder) {
+	if h.table.Deal().InFormat7() {
+		return
+	}
+	h.unpark(terms)
 	w, _, ok := h.table.Surplus(terms.ID)
-	if ok && h.table.Holding(terms.ID, w).Units > terms.Limit && !h.table.Deal().InFormat7() {
+	if ok && h.table.Holding(terms.ID, w).Units > terms.Limit {
 		m := handoverOf(terms.ID, w, 0, grant.Handoff{})
 		m.serial = h.table.SettledEdition(terms.ID, w)
 		h.leaveToSuccessor(terms, w, m, deposit)
+	} else if !ok && terms.Closes == 0 { // it is out of touch, and so are its neighbours, most likely
+		if l := h.table.Abandon(terms.ID).With(h.takeParked(terms)); l.Units > terms.Limit {
+			m := handoverOf(terms.ID, l.Window, 0, grant.Handoff{})
+			m.units, m.paid = l.Units, l.Paid
+			h.addToDeposit(&m, deposit)
+		}
+	}
+}
+
+// park keeps units that have come while the gate is out of touch, until it can count them or stops.
+func (h *Holder) park(terms *ledger.Account, l grant.Lot) {
+	if fillsSlowly(terms) && terms.Closes == 0 && !h.table.Deal().InFormat7() {
+		h.parked[terms.ID] = l.With(h.takeParked(terms))
+	}
+}
+
+// takeParked removes the units that park has kept, and returns them unless the ID has since passed to another limit.
+func (h *Holder) takeParked(terms *ledger.Account) grant.Lot {
+	l := h.parked[terms.ID]
+	if delete(h.parked, terms.ID); l.Units == 0 || terms.Predates(l.Window) {
+		return grant.Lot{}
+	}
+	return l
+}
+
+func (h *Holder) unpark(terms *ledger.Account) {
+	if l := h.takeParked(terms); l.Units > 0 && h.table.ReceiveInBucket(terms.ID, l.Window, l.Units, 0, l.Paid, h.now) {
+		h.park(terms, l)
 	}
 }

@@ -203,6 +203,18 @@ func TestCountOverspentHistoriesOfBuckets(t *testing.T) {
 	t.Logf("%d of %d histories overspend", overspent, *histories/2)
 }
 
+// From this number on, histories also have gates that stop while they are out of touch.
+const withDesertions = 1 << 32
+
+func TestNoStopDuringACutOverspendsABucket(t *testing.T) {
+	t.Parallel()
+	for scene := range uint64(*histories / 2) {
+		if failure := quotasim.FailureOf(func(t quotasim.Tester) { playBucket(t, scene, withDesertions+*bucketRun) }); failure != "" {
+			t.Errorf("history %d: %s", scene, failure)
+		}
+	}
+}
+
 var bucketRun = flag.Uint64("bucket-run", 0, "which set of histories TestCountOverspentHistoriesOfBuckets plays")
 
 func playBucket(t quotasim.Tester, scene, history uint64) {
@@ -460,7 +472,52 @@ func playBucket(t quotasim.Tester, scene, history uint64) {
 			moves = append(moves, fault...)
 		}
 	}
-	for range 120 {
+	// desert has gates fall out of touch with a full bucket, which may then be edited. They are sent units, and stop or return.
+	desert := func() {
+		c.putBucket(one(a, []uint64{1, 7}), one(a, []uint64{300, 1000}))
+		a.settle()
+		a.pass(24 * time.Hour)
+		a.settle()
+		if a.IntN(2) == 0 && len(a.gates) < 7 { // it is dealt units, and has never heard of the bucket
+			a.start(a.gateName()).loading = true
+			a.run(4 * time.Second)
+		}
+		for _, g := range a.gates {
+			if a.IntN(2) == 0 {
+				g.loading, g.leaving = true, a.IntN(2) == 0
+			}
+		}
+		for range a.IntN(10) {
+			switch g := one(a, a.gates); a.IntN(6) {
+			case 0:
+				reshape()
+			case 1:
+				g.stop()
+				a.start(g.name).loading = a.IntN(2) == 0
+			case 2:
+				g.follow(a.last())
+			case 3:
+				g.catchUp()
+				c.withdraw(one(a, a.gates), 0, everything)
+				if len(c.parcels) > 0 {
+					c.receive(g, len(c.parcels)-1)
+				}
+			default:
+				a.run(a.upTo(3 * time.Second))
+			}
+		}
+		for _, g := range a.gates {
+			g.loading, g.leaving = false, false
+		}
+		a.run(a.upTo(8 * time.Second))
+		c.spendAll()
+		straddle()
+	}
+	length := 120
+	if history >= withDesertions {
+		moves, length = append(moves, slices.Repeat([]func(){desert}, len(moves)/2)...), 30
+	}
+	for range length {
 		one(a, moves)()
 	}
 }
@@ -719,4 +776,31 @@ func TestUnitsThatComeLatePayForARateThatWasRaisedAndLoweredMeanwhile(t *testing
 	}
 	c.receive(c.gates[1], 0)
 	c.spendAll()
+}
+
+// The lender has not heard of a lowering, and the borrower has never known the burst that the room was a part of.
+func TestAGateThatLoadsJustAfterALoweringBorrowsNoRoomOfTheOldBurst(t *testing.T) {
+	c := &bucketCluster{cluster: newCluster(t, "a/gate", "b/gate"), seconds: 1}
+	deaf := c.gates[0]
+	c.putBucket(3, 1000)
+	newcomer := c.start("c/gate")
+	newcomer.loading = true
+	c.run(time.Minute)
+	c.now = ledger.Period(8).At(c.now).End
+	c.settle()
+	c.putBucket(3, 300)
+	c.gates[1].catchUp()
+	newcomer.catchUp()
+	newcomer.loading = false
+	c.withdraw(deaf, 0, everything)
+	c.receive(newcomer, 0)
+	for range 4 {
+		c.pass(time.Second)
+		for _, g := range c.gates {
+			g.catchUp()
+		}
+	}
+	if c.spendAll() < 190 {
+		t.Errorf("the bucket was not full: %+v", c.allows)
+	}
 }

@@ -49,6 +49,8 @@ var rules = []rule{
 	{"a kept frame is received once", "holder/resend.go", "if found || sequence < in.oldestKept {", "if false && found {"},
 	{"a surplus pays for the whole bucket's refill", "grant/bucket.go", "level-a.terms.Limit", "level"},
 	{"a higher rate waits for the gates that have not heard of it", "grant/bucket.go", "k.heldThrough = max(now, k.at) + 1", ""},
+	{"a deposit of a bucket settles only the same terms", "grant/bucket.go", "edition == a.terms.Edition() && ", ""},
+	{"a gate that has just loaded borrows no room", "grant/table.go", "a.bucket.since = a.bucket.lapsed + allHaveHeard", ""},
 	{"a surplus pays the toll of an edit", "grant/bucket.go", "-max(toll.Minus(k.paid).Units, 0)", ""},
 	{"so do units that come late", "grant/bucket.go", "units -= max(owed.Units, 0)", ""},
 	{"and they pay for the highest rate on their way", "grant/bucket.go", "+max(owed.Slowing, 0)", ""},

@@ -1,0 +1,71 @@
+package safety
+
+import (
+	"testing"
+	"time"
+)
+
+// A gate that is out of touch may open no window of the present second, and so can neither give nor take units in it.
+func TestASlowBucketKeepsItsUnitsThoughGatesStopDuringACut(t *testing.T) {
+	cut := func(gates ...*gate) {
+		for _, g := range gates {
+			g.loading, g.leaving = true, true
+		}
+		gates[0].run(8 * time.Second)
+	}
+	heal := func(g *gate) { g.loading, g.leaving = false, false }
+	for name, history := range map[string]func(c *bucketCluster, first, second *gate){
+		"both gates of a region stop": func(c *bucketCluster, first, second *gate) {
+			cut(first, second)
+			first.stop()
+			second.stop()
+			c.start(first.name)
+			c.start(second.name)
+		},
+		"the burst is raised meanwhile": func(c *bucketCluster, first, second *gate) {
+			cut(first, second)
+			c.putBucket(1000, 200)
+			first.stop()
+			second.stop()
+			c.start(first.name)
+		},
+		"one stops, and its neighbour is cut off": func(c *bucketCluster, first, second *gate) {
+			second.loading = true
+			c.run(3 * time.Second)
+			first.stop()
+			c.run(3 * time.Second)
+			heal(second)
+		},
+		"that neighbour then stops too": func(c *bucketCluster, first, second *gate) {
+			second.loading = true
+			c.run(3 * time.Second)
+			first.stop()
+			c.run(3 * time.Second)
+			second.stop()
+			c.start(second.name)
+		},
+		"a deposit comes before the first lease": func(c *bucketCluster, first, second *gate) {
+			first.stop()
+			c.run(time.Second)
+			second.stop()
+			c.run(time.Second)
+			next := c.start(first.name)
+			next.loading = true
+			next.follow(c.last())
+			c.run(3 * time.Second)
+			next.follow(c.last())
+			heal(next)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := &bucketCluster{cluster: newCluster(t, "east/gate-0", "east/gate-1", "west/gate-0"), seconds: 86400}
+			c.putBucket(1000, 100)
+			c.run(6 * time.Second)
+			history(c, c.gates[0], c.gates[1])
+			c.run(20 * time.Second)
+			if allowed := c.spendAll(); allowed < 98 { // each region is left with a part of a call
+				t.Errorf("a bucket of 100 allowed %d calls", allowed)
+			}
+		})
+	}
+}
