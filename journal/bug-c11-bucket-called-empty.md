@@ -1,15 +1,22 @@
 # C11: a bucket said `limit_reached` while it had units
 
-**Fixed for buckets that take over 10 s to gain a call. It is open for faster ones.**
+**Fixed.**
 
 **How it showed.** One client emptied a bucket of 1,000 a day at random gates, with no fault. It was told `limit_reached`, with a `Retry-After` of 86 s, after 88 of 100 calls.
 
 **Cause.** A holder guessed what other regions had left, from old views and their rates of calls.
 
-**Fix.** A region that is refusing calls of such a bucket asks every other region what it has (`holder/census.go`). The bucket is called empty only if two rounds find less than a call in all, and no region has gained units between them.
+**Fix.** A region that is refusing calls of a bucket that takes 5 s or more to gain one asks every other region what it has (`holder/census.go`). The bucket is called empty only if two rounds find less than a call in all, and no region has gained units between them.
 That holds until the refill can have made a call, or the roster or the terms change. Until then the answer is `share_empty`. `TestASlowBucketIsCalledEmptyOnlyOnceItIs` shows it.
 
 **Cost.** `limit_reached` comes about a second later. A region that refuses sends two requests to each other region for each call that the bucket gains, or two a second while units remain that it cannot get. The requests are of a kind that older gates answer.
 
-**Still open.** A faster bucket still guesses. A count takes a second and is good for less than one call's refill, so a flooded bucket of 10 a minute would be counted nearly all the time, out of the budget that moves other tenants' units. We have not measured that.
-`TestABucketOfTenAMinuteIsCalledEmptyOnlyOnceItIs` is expected to fail. Nor does a count include a region that is cut off and has left the roster.
+**A second reader fixed the rest.** The first fix left faster buckets guessing, and left out a region that was cut off.
+
+- Nothing is guessed now. A bucket that gains a call in under 5 s would do so before a count was of use, so its refusals are `share_empty`, as on a window of a second. A lone region still says `limit_reached`.
+- No bucket is called empty while a missing gate or a waiting deposit may have units of it.
+- After a count that finds less than a call, there is no other until the bucket has gained one.
+
+`TestABucketOfTenAMinuteIsCalledEmptyOnlyOnceItIs`, `TestAFastBucketIsNotCalledEmptyByAGuess` and `TestABucketIsNotCalledEmptyWhileARegionThatIsCutOffHasUnits` show these.
+A tenant that is really over a fast bucket is now told to retry after 1 s, where it was told up to 5 s. So is one whose slow bucket is within 3 s of its next call.
+The cells of the table of buckets moved by at most 0.4 of a point, except for two that rose by about 1.

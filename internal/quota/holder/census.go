@@ -6,8 +6,9 @@ import (
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 )
 
-// A client that is told that a bucket is empty stays away until it gains a call. If that takes long, a guess will not do. So a region
-// that is refusing calls asks every other what it has. Units may be on their way between two of them, so it asks twice.
+// A client that is told that a bucket is empty stays away until it gains a call. So a guess will not do, and a region that is refusing
+// calls asks every other what it has. Units may be on their way between two of them, so it asks twice.
+// A bucket that would gain a call before the count was of any use is never called empty, unless there is only one region.
 
 const (
 	// censusPause is the time between two rounds of a census, and censusTimeout is how long one may take.
@@ -37,9 +38,24 @@ type censusBasis struct {
 	rosterNews uint32
 }
 
-// needsCensus reports whether an account is a bucket that takes longer to gain a call than a short window lasts.
+// needsCensus reports whether an account is a bucket that takes long enough to gain a call for a count to be of use.
 func needsCensus(terms *ledger.Account) bool {
-	return terms.SlowBucket() && terms.Cost > int64(ledger.ShortPeriod)*terms.Limit
+	const shortestWait = 5 // seconds
+	return terms.SlowBucket() && terms.Cost >= shortestWait*terms.Limit
+}
+
+// staysEmpty returns how long a bucket surely has no call, after a census that finds so many units. It may be negative.
+func staysEmpty(terms *ledger.Account, units int64) time.Duration {
+	const day = 24 * 60 * 60
+	return time.Duration(min((terms.Cost-units)/terms.Limit, day))*time.Second - censusAge
+}
+
+// emptyEverywhere is spentEverywhere for a bucket.
+func (h *Holder) emptyEverywhere(s *shareView) bool {
+	if h.table.Deal().MayHideFromBucket(s.terms, h.time()) {
+		return false
+	}
+	return len(h.regions) <= 1 || needsCensus(s.terms) && s.census != nil && h.now.Mono < h.censusOf(s).emptyUntil
 }
 
 func (h *Holder) censusOf(s *shareView) *census {
@@ -59,7 +75,7 @@ func (c *census) note(region int, m *message) {
 // countBucket moves a census on, if the region has no call to give and is refusing some.
 func (h *Holder) countBucket(s *shareView, w ledger.Window, place int) {
 	total := h.knownInRegion(s, place)
-	if total >= s.terms.Cost || h.regionDemand(s).Backlog == 0 {
+	if staysEmpty(s.terms, total) <= 0 || h.regionDemand(s).Backlog == 0 || h.table.Deal().MayHideFromBucket(s.terms, h.time()) {
 		return
 	}
 	c, now := h.censusOf(s), h.now.Mono
@@ -90,11 +106,10 @@ func (h *Holder) countBucket(s *shareView, w ledger.Window, place int) {
 		}
 	}
 	empty := total < s.terms.Cost && !h.hidesUnits(s.terms, w)
-	if empty && c.wasEmpty && c.gains == c.lastGains {
-		const day = 24 * 60 * 60
-		c.emptyUntil = now + time.Duration(min((s.terms.Cost-total)/s.terms.Limit, day))*time.Second - censusAge
-		empty = false // the next census starts afresh
+	c.askedAt, c.nextAt = 0, now+censusPause
+	if lasts := staysEmpty(s.terms, total); empty && (lasts <= 0 || c.wasEmpty && c.gains == c.lastGains) {
+		c.emptyUntil, c.nextAt = now+lasts, max(c.nextAt, now+lasts+censusAge) // no count is of use until the next call has been gained
+		empty = false                                                          // that one starts afresh
 	}
 	c.wasEmpty, c.lastGains = empty, c.gains
-	c.askedAt, c.nextAt = 0, now+censusPause
 }

@@ -109,12 +109,12 @@ func (h *Holder) spentEverywhere(s *shareView, w ledger.Window, place int) bool 
 	if h.reserve(s.terms, w) >= s.terms.Cost || h.now.Mono < s.drawUntil {
 		return false
 	}
-	if needsCensus(s.terms) && len(h.regions) > 1 {
-		return s.census != nil && h.now.Mono < h.censusOf(s).emptyUntil
+	if s.terms.Bucket.Burst != 0 {
+		return h.emptyEverywhere(s)
 	}
 	if !tuning.Extended(s.terms.Period) {
 		// There is no time to ask. Such a window is called spent only by the sum of what is known to be spent (package grant).
-		return s.terms.Bucket.Burst != 0 && h.likelySpentAbroad(s, w, place)
+		return false
 	}
 	stamp := h.stamp(s.terms, w)
 	for _, region := range h.regions {
@@ -135,18 +135,4 @@ func (h *Holder) spentEverywhere(s *shareView, w ledger.Window, place int) bool 
 		}
 	}
 	return h.regionDry(s, w, place) && !h.table.Deal().MayHideUnits(s.terms, w)
-}
-
-// likelySpentAbroad guesses whether other regions have emptied a bucket. The answer only chooses
-// between two refusals, and neither sends a client away for longer than one call takes to refill, which is 10 s at most (see census.go).
-func (h *Holder) likelySpentAbroad(s *shareView, w ledger.Window, place int) bool {
-	for _, region := range h.regions {
-		r := &s.regions[region]
-		v := &r.windows[place]
-		likelySpent := int64(float64(r.demand.Steady)*h.elapsed(w, v.heardAt)) * s.terms.Cost
-		if region != h.me.Region && v.has-likelySpent >= s.terms.Cost {
-			return false
-		}
-	}
-	return true
 }

@@ -66,6 +66,14 @@ func (d *Deal) MayHideUnits(a *Account, w Window) bool {
 	return len(rosters) > 0 && slices.ContainsFunc(d.Latest().absences, func(now absence) bool { return rosters[0].awaits(now.region) < 0 })
 }
 
+// MayHideFromBucket is MayHideUnits for a bucket. Units that have no room dwindle, so none last for longer than it takes to fill.
+func (d *Deal) MayHideFromBucket(a *Account, now Time) bool {
+	latest, since := d.Latest(), now.Add(-a.FillTime()-2*Lead)
+	return latest.deposited != 0 && latest.deposited > since || slices.ContainsFunc(latest.missing, func(m *nodev1.MissingRow) bool {
+		return !m.HandedOver && !m.Replaced && Time(m.Since) > since
+	})
+}
+
 func (l *Ledger) overdue(a absence) bool { return l.time.Sub(a.since) > longestAbsence }
 
 // maxAwaitingBytes bounds the rosters that await one region, since its return sends them all again in one update.

@@ -3,6 +3,9 @@ package safety
 import (
 	"testing"
 	"time"
+
+	"github.com/tollgate/tollgate/internal/quota/grant"
+	"github.com/tollgate/tollgate/internal/quota/holder"
 )
 
 // A gate that is out of touch may open no window of the present second, and so can neither give nor take units in it.
@@ -67,5 +70,53 @@ func TestASlowBucketKeepsItsUnitsThoughGatesStopDuringACut(t *testing.T) {
 				t.Errorf("a bucket of 100 allowed %d calls", allowed)
 			}
 		})
+	}
+}
+
+// drainBucket calls a gate for some time, and reports whether it was told that the bucket is empty.
+func (c *bucketCluster) drainBucket(g *gate, d time.Duration) (reached bool) {
+	for end := c.now.Add(d); c.now < end; c.run(150 * time.Millisecond) {
+		var bill grant.Bill
+		if g.Table.Charge([]uint32{c.account}, g.Now(), true, &bill); bill.Outcome == grant.Wait {
+			g.Await(&bill)
+			c.settle()
+			g.Table.Charge([]uint32{c.account}, g.Now(), false, &bill)
+		}
+		reached = reached || bill.Outcome == grant.Reached
+	}
+	return reached
+}
+
+func TestABucketIsNotCalledEmptyWhileARegionThatIsCutOffHasUnits(t *testing.T) {
+	for _, names := range [][]string{{"east/gate", "west/gate"}, {"east/gate", "west/gate", "north/gate"}} {
+		c := &bucketCluster{cluster: newCluster(t, names...), seconds: 86400}
+		east, west := c.gates[0], c.gates[1]
+		c.putBucket(1000, 30)
+		c.run(6 * time.Second)
+		west.kill()
+		c.run(5 * time.Second)
+		if c.drainBucket(east, 20*time.Second) {
+			t.Errorf("with %d regions, the bucket was called empty during the cut", len(names))
+		}
+		c.gates = append(c.gates, west)
+		if !c.drainBucket(east, 20*time.Second) {
+			t.Errorf("with %d regions, the bucket was not called empty after the cut", len(names))
+		}
+	}
+}
+
+// The west's calls have stopped, but the east takes them to have gone on.
+func TestAFastBucketIsNotCalledEmptyByAGuess(t *testing.T) {
+	c := &bucketCluster{cluster: newCluster(t, "east/gate", "west/gate"), seconds: 1}
+	east, west := c.gates[0], c.gates[1]
+	c.putBucket(1, 20)
+	c.run(6 * time.Second)
+	c.drainBucket(west, 10*time.Second)
+	c.drainBucket(east, 10*time.Second)
+	c.loses = func(holder.Parcel) bool { return true }
+	for range 200 {
+		if c.drainBucket(east, 150*time.Millisecond) && c.spend(west, 1) > 0 {
+			t.Fatal("the bucket was called empty, and then allowed a call in the same instant")
+		}
 	}
 }

@@ -710,12 +710,7 @@ func TestAnIdleTenantKeepsItsWindowWhenEveryGateIsKilled(t *testing.T) {
 // One client empties a bucket of 1,000 a day at random gates. limit_reached would send it away for 86 s.
 func TestASlowBucketIsCalledEmptyOnlyOnceItIs(t *testing.T) { emptyAtRandomGates(t, 1000, 86400) }
 
-func TestABucketOfTenAMinuteIsCalledEmptyOnlyOnceItIs(t *testing.T) {
-	if knownbug.Shows(t, "C11", "was called empty after") {
-		return
-	}
-	emptyAtRandomGates(t, 10, 60)
-}
+func TestABucketOfTenAMinuteIsCalledEmptyOnlyOnceItIs(t *testing.T) { emptyAtRandomGates(t, 10, 60) }
 
 func emptyAtRandomGates(t *testing.T, limit uint64, seconds uint32) {
 	for seed := range uint64(20) {
