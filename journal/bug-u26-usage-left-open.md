@@ -1,6 +1,6 @@
 # U26, U27, U28: what was left of usage
 
-**Fixed in format 8,** with more faults of the same kinds.
+**Fixed in format 8,** with more faults of the same kinds. [U29 to U31](#what-no-keeper-can-know) are open.
 
 ## U26. After a restore, a keeper was ready without history that only an unreachable keeper had
 
@@ -20,7 +20,11 @@ Nothing but an operator waits for either signal: the keeper votes, gives leases 
 **Cause.** The restored log had forgotten that those parts were entered, so it entered them again, and a part cannot be taken out of a sum. A vouch or a rollback did the same.
 
 **Fix.** A keeper adds a part to a sum only if it has been in touch ever since the gate made it, so at most one past does that. Any other part goes in an itemized sheet, and a bill counts it once, and only if no sum has it (`archive/items.go`).
-Sheets now list their parts as runs. A stamp of the history would not have done, since a vouch and a rollback keep theirs. The rule assumes that most voters cannot lose their past and be back in service within 3 s.
+Sheets now list their parts as runs. A stamp of the history would not have done, since a vouch and a rollback keep theirs. A break in touch is 3 s without a proof, or any recovery that the keeper has applied. So the rule assumes only that no past is lost and back in service while one command is on its way.
+
+**A second reader found that this fix lost counts.** A sum's run of parts could span an item, which bills then left out for good, with no warning. An outage of 3 s was enough, if a part from before it and one from after it came in one turn.
+Runs were also joined once a stream had 16 of them, so a bill could fall. A run now has only consecutive parts, and none are joined. Each keeper lets one certificate add 100,000 runs a day beyond those 16, which bounds a thief.
+The tests are `TestNoSumHidesAPartThatWasItemizedBetweenItsOwn` and `TestTheRunsThatOneCertificateAddsToSheetsAreBounded`.
 
 **Tests.** `TestAFolderThatIsPutBackLateCountsNoPartTwice`, `TestAPartCountsOnceWhicheverPastsEnteredIt` and `TestOnlyAPartFromBeforeABreakInTouchMakesFilesOfItsOwn`.
 
@@ -30,13 +34,28 @@ Sheets now list their parts as runs. A stamp of the history would not have done,
 
 **Cause.** A hang-up and two minutes of silence were taken for a crash, and so was silence after a restore. A firewall or a proxy shows a keeper just the same.
 
-**Fix.** No keeper infers a crash. Bills wait until the gate reports under its name, or is written off. A row from a backup holds up every later period, since its gate may have run for days after it.
+**Fix.** No keeper infers a crash from silence or a reset. Bills wait until the gate reports under its name, or is written off. A row from a backup holds up every later period, since its gate may have run for days after it.
 So a clean stop must always be recorded: a gate that stops before it has heard the format now makes a last claim too, and one that came before format 8 gets no row for that.
 
 **Tests.** `TestABillWaitsForASilentGateUntilItReturnsOrIsWrittenOff` and `TestAGateThatStopsAtOnceStillOffersALastClaim`. The first replaces the expected failure, and also `TestABillWaitsForASilentGateUnlessItHasCrashed`, which asked for the opposite of the same events.
 The store's test, now `TestOnlyAGateThatHasStoppedIsForgotten`, likewise expects a crashed gate to stay.
 
-**Cost.** If a gate crashes and nothing starts it again under its name, bills that cover the crash are refused until an admin writes it off. They used to come back after two minutes.
+**A second reader found that too dear,** since every `kill -9` of a gate with a random name then needed an operator. A gate now holds a lifeline to the keepers of its region, which ends with a FIN only if its process dies (`link/lifeline.go`).
+If the log then has all but its last 15 s, the keeper records that as its last claim. We did not dial the gate instead, since a firewall refuses a dial just as an empty port does, and a dead pod's address answers nothing.
+The tests are those in `lifeline_test.go`, `TestAGateHoldsALifelineAndDoesNotSeemToDieWhenItStops` and `TestBillsStopWaitingForADeadGateOnlyIfItHadLittleLeft`.
+
+**Cost.** Format 8 has one more lane, with four pings a second. If nothing starts a gate again under its name, bills still need a write-off when no keeper saw it die with little left.
+That is so if its machine is lost, if its keeper dies with it, if it reaches its keeper through a proxy or NAT, if it was paused or the log was stopped, or if it had started again only a moment before.
+
+## Clean stops that held up bills for good
+
+A second reader found these. Each needed a write-off, or in the last case left a bill short. The tests are in `archive/enter_test.go`.
+
+| Fault | Fix | Test |
+|---|---|---|
+| A keeper dropped a last claim that it had not entered within two minutes, as in a cut. | It keeps one for as long as it has its parts. | `TestACleanStopIsRecordedHoweverLongItsKeeperCannotEnterIt` |
+| A keeper that is out of touch dates a claim too early. The log ignored such a last claim, or took an earlier claim for a restart. | The row names the start that has stopped, in a new field, and no news of that start changes it. | `TestACleanStopIsRecordedByAKeeperWhoseTimeIsBehind` |
+| Another keeper's copy of a last claim, entered late, answered for the gate's next start. | The same. | `TestASecondCopyOfALastClaimDoesNotAnswerForTheNextStart` |
 
 ## A copy of a live gate's folder lost counts if its backlog was full
 
@@ -72,6 +91,9 @@ Its scenario `unsynced` upgrades a real earlier build under traffic, raises the 
 
 ## What no keeper can know
 
-- Two gates that run under one name at once look like one that crashed and started again, so either's claim answers for the other's last seconds.
-- A gate that is lost with its disk, and with the keeper that held its parts, loses what was not entered. By the pauses, that is up to 45 s at full size. The bill is refused only if a keeper had noted the backlog.
-- After a restore, nothing records a gate that began after the backup, so no bill waits for it until it is heard.
+**These are open.** Each has a test in `archive/unknown_test.go` that is expected to fail.
+
+- **U29.** A gate that is lost with its disk, and with the keeper that held its parts, loses what was not entered. By the pauses, that is up to 45 s at full size. If a gate then starts under its name, the bill is refused only if a keeper had noted the backlog.
+  One fix is left to try. Keepers would note when each start last held a lease, and the row would keep the earlier start's times until its claims come within 15 s of that, or a new start shows that it has its folder.
+- **U30.** Two gates that run under one name at once look like one whose machine was lost and replaced, so either's claim answers for the other's last seconds. A row for each start would mend that, but every such replacement would then need a write-off.
+- **U31.** After a restore or a rollback, nothing records a gate that began after the backup, so no bill waits for it until it is heard. The keepers hold and hear the same as if it had never run, so no fix is possible.

@@ -2,6 +2,7 @@ package gate
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
@@ -14,8 +15,13 @@ import (
 // proofLane asks k for proofs, chosen or not, and takes in those that come.
 func (g *Gate) proofLane(ctx context.Context, k *keeper, conn *link.Conn) {
 	g.reporter.awaited.Store(true)
+	var lifeline sync.WaitGroup
+	defer lifeline.Wait() // or the process could end first, and its stop would look like a crash
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	defer g.keepers.laneFailed(k, func(s *signs) { s.proofs = false })
 	go g.ask(ctx, conn)
+	holdLifeline := sync.OnceFunc(func() { lifeline.Go(func() { g.reporter.holdLifeline(ctx, k) }) })
 	for p := new(nodev1.Proof); conn.Recv(p) == nil; {
 		now, asked := g.clock.Now().Mono, time.Duration(p.Asked)
 		if asked > now {
@@ -27,6 +33,9 @@ func (g *Gate) proofLane(ctx context.Context, k *keeper, conn *link.Conn) {
 		}
 		g.allowance.live.Store(p.Sessions)
 		g.mirror.prove(p)
+		if p.Chapter != 0 || g.reporter.makesParts() { // either shows a format that has lifelines
+			holdLifeline()
+		}
 		k.updateSigns(func(s *signs) { s.proofs, s.heard, s.asked = true, now, asked })
 	}
 }

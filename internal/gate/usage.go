@@ -25,6 +25,8 @@ const (
 	// claimEvery is how often a gate with nothing to report says so, since a bill waits for every gate.
 	claimEvery = 10 * time.Second
 
+	lifelinePause = time.Second // before one that has failed is opened again
+
 	reportBytes = 1 << 20 // of rows in one report
 	// maxUnreported bounds the rows that wait while no keeper takes reports: about 100 MB, or eight hours at full size.
 	maxUnreported = 1 << 20
@@ -137,6 +139,17 @@ func (r *reporter) holdKeeper(ctx context.Context) {
 			defer context.AfterFunc(ctx, func() { conn.Close() })()
 			conn.Drain()
 		}
+	}
+}
+
+// holdLifeline lets a keeper see this gate die, so that bills need not wait for its return. Those of its own region
+// are enough, if there are any.
+func (r *reporter) holdLifeline(ctx context.Context, k *keeper) {
+	if !k.home && slices.ContainsFunc(r.gate.keepers.all, func(k *keeper) bool { return k.home }) {
+		return
+	}
+	for again := true; again; again = clock.Sleep(ctx, lifelinePause) {
+		link.HoldLifeline(ctx, r.gate.creds, k.Name, k.Address, r.backlog.stream)
 	}
 }
 

@@ -39,9 +39,6 @@ const (
 	// streamsInReport is less than a keeper takes. A gate has a stream for each start since it last reached one.
 	streamsInReport = 512
 
-	// crashLoss is how much of its last counts a gate's crash may lose.
-	crashLoss = 15 * time.Second
-
 	// enteredPoll is how often a gate that is stopping asks whether its parts are entered.
 	enteredPoll = 100 * time.Millisecond
 )
@@ -55,7 +52,7 @@ type backlog struct {
 	changed chan struct{}
 	loading atomic.Bool // the disk may have parts that are not here yet, so the gate can claim nothing
 	used    atomic.Bool // the gate makes parts, so the folder should be there to tell the next start
-	// owed is the latest part that is older than crashLoss, and that is not known to be entered; or nil. Asks name it, so the log can tell if it is lost.
+	// owed is the latest part that is older than usage.CrashLoss, and that is not known to be entered; or nil. Asks name it, so the log can tell if it is lost.
 	owed atomic.Pointer[nodev1.UsageMark]
 
 	// The reporter's goroutine has these to itself.
@@ -191,7 +188,7 @@ func (b *backlog) noteMade(stream, number uint64) time.Duration {
 // reviewOwed brings owed up to date.
 func (b *backlog) reviewOwed() {
 	owed := b.owed.Load()
-	for ; len(b.recent) > 0 && b.now()-b.recent[0].at > crashLoss; b.recent = b.recent[1:] {
+	for ; len(b.recent) > 0 && b.now()-b.recent[0].at > usage.CrashLoss; b.recent = b.recent[1:] {
 		owed = b.recent[0].mark
 	}
 	b.owed.Store(cmp.Or(b.dropped, owed))

@@ -18,6 +18,9 @@ import (
 // PartsFormat is the first format in which the log names the files of usage, and gates send numbered parts.
 const PartsFormat = 8
 
+// CrashLoss is how much of its last counts a gate's crash may lose.
+const CrashLoss = 15 * time.Second
+
 // How long a period is kept after it has ended.
 const KeepHours, KeepDays = 48 * time.Hour, 400 * 24 * time.Hour
 

@@ -109,6 +109,7 @@ func Open(cfg Config) (*Archive, error) {
 // Register takes gates' reports, and serves files to other keepers.
 func (a *Archive) Register(s *link.Server) {
 	s.Handle(link.Usage, pki.Gate, a.serveGate)
+	s.Handle(link.Lifeline, pki.Gate, a.serveLifeline)
 	s.Handle(lane, pki.Keeper, a.copier.serve)
 	s.Handle(draftLane, pki.Keeper, a.serveDrafts)
 }

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -57,7 +58,7 @@ type openSheet struct {
 func newWriter(a *Archive) *writer {
 	return &writer{
 		Archive: a, wake: make(chan struct{}, 1), hurries: rate.NewLimiter(rate.Every(shortestSavePause), 16), sheets: map[period]*openSheet{},
-		lanes: proofLanes{came: map[string]arrival{}, owed: map[string][]*nodev1.OwedPart{}},
+		lanes: proofLanes{came: map[string]arrival{}, owed: map[string][]*nodev1.OwedPart{}, died: map[string]death{}},
 	}
 }
 
@@ -193,6 +194,7 @@ type turn struct {
 	sheets  map[period]*openSheet // copies, with the parts added
 	tenants []string
 	claims  map[string]*claim // those that the command meets
+	deaths  map[string]death  // those that it records
 
 	inTouchSince time.Duration
 	itemBytes    int
@@ -209,8 +211,8 @@ func (w *writer) enter(ctx context.Context, adopted bool) (pause time.Duration) 
 	if !w.view(func(v *store.View) {
 		t.command.Epoch, t.command.Deadline = v.Epoch(), v.Head.Position.Time+draftLife.Milliseconds()
 		streams, claims := w.inbox.waiting(v)
-		for stream, held := range streams {
-			w.addParts(t, held, v.UsageEntered(stream))
+		for _, held := range streams {
+			w.addParts(t, held)
 		}
 		w.addClaims(t, v, claims)
 		w.addNodes(t, v, leased, adopted)
@@ -238,6 +240,7 @@ func (w *writer) enter(ctx context.Context, adopted bool) (pause time.Duration) 
 		maps.DeleteFunc(t.sheets, func(_ period, s *openSheet) bool { return s.version == itemized })
 		maps.Copy(w.sheets, t.sheets)
 		w.inbox.met(t.claims)
+		w.lanes.recorded(t.deaths)
 		w.view(func(v *store.View) {
 			w.promoteNamed(v)
 			w.inbox.waiting(v)
@@ -249,7 +252,7 @@ func (w *writer) enter(ctx context.Context, adopted bool) (pause time.Duration) 
 }
 
 // addParts adds as many of one stream's parts as there is room for.
-func (w *writer) addParts(t *turn, held []heldPart, entered uint64) {
+func (w *writer) addParts(t *turn, held []heldPart) {
 	run := &nodev1.UsageRun{Stream: held[0].Stream, Follows: held[0].Follows, First: held[0].Number}
 	run.Day = int64(usage.HourOf(w.Settled().UnixNano()).Day()) // or the stream's row could expire before its gate has heard
 	for _, p := range held {
@@ -260,7 +263,7 @@ func (w *writer) addParts(t *turn, held []heldPart, entered uint64) {
 			periods[0].id, periods[1].id = itemized, itemized
 		}
 		crowded := t.sheets[periods[0]] == nil && len(t.sheets) >= maxOpenSheets && !isTimely(p.Hour, w.Clock.Now().Wall) || isItem && t.itemBytes > maxItemBytes
-		if !room || crowded || len(t.command.Runs) >= maxRows {
+		if !room || crowded || len(t.command.Runs) >= maxRows || !isItem && w.needsExtraRun(t, periods[:], p) && !p.from.extraRuns.Allow() {
 			break
 		}
 		if run.Last, t.tenants = p.Number, tenants; len(rows) == 0 {
@@ -281,7 +284,7 @@ func (w *writer) addParts(t *turn, held []heldPart, entered uint64) {
 				continue
 			}
 			s := w.sheetIn(t, at)
-			if s.runs.add(p.Stream, entered, p.Number); isItem {
+			if s.runs.add(p.Stream, p.Number); isItem {
 				for shard, item := range items {
 					s.items[shard] = append(s.items[shard], item...)
 				}
@@ -296,6 +299,14 @@ func (w *writer) addParts(t *turn, held []heldPart, entered uint64) {
 	if run.Last != 0 {
 		t.command.Runs = append(t.command.Runs, run)
 	}
+}
+
+// needsExtraRun reports whether a part would give a sheet more than freeRuns of its stream.
+func (w *writer) needsExtraRun(t *turn, periods []period, p heldPart) bool {
+	return slices.ContainsFunc(periods, func(at period) bool {
+		s := cmp.Or(t.sheets[at], w.sheets[at])
+		return s != nil && len(s.runs[p.Stream]) >= freeRuns && !s.runs.leadUpTo(p.Stream, p.Number)
+	})
 }
 
 // sheetIn returns a turn's next version of a period's sheet.
@@ -324,7 +335,11 @@ func (w *writer) addClaims(t *turn, v *store.View, claims map[string]*claim) {
 	for gate, c := range claims {
 		if len(t.claims) < maxRows && !slices.ContainsFunc(c.marks, isOwed) {
 			t.claims[gate] = c
-			t.command.Reporters = append(t.command.Reporters, &nodev1.UsageReporter{Name: gate, Through: c.through, Done: c.last, Start: c.start, History: v.Head.Position.History})
+			news := &nodev1.UsageReporter{Name: gate, Through: c.through, Done: c.last, Start: c.start, History: v.Head.Position.History}
+			if c.last {
+				news.Stopped = c.start
+			}
+			t.command.Reporters = append(t.command.Reporters, news)
 		}
 	}
 }
@@ -350,6 +365,7 @@ func (w *writer) addNodes(t *turn, v *store.View, leased []string, adopted bool)
 		}
 	}
 
+	w.addDeaths(t, v)
 	w.addGone(c, v)
 
 	row, history := v.UsageReporter(true, self), v.Head.Position.History

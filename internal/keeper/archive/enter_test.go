@@ -52,7 +52,7 @@ func (r *rig) apply(payload []byte) any {
 	p := &r.position
 	p.Index++
 	entry := replog.Entry{Index: p.Index, Member: "a/keeper", Time: p.Time, Settled: p.Time, Payload: payload}
-	results, err := r.Store.Apply([]replog.Entry{entry}, &nodev1.Position{History: p.History, Index: p.Index, Time: p.Time})
+	results, err := r.Store.Apply([]replog.Entry{entry}, &nodev1.Position{History: p.History, Index: p.Index, Time: p.Time, Skipped: p.Skipped})
 	check(r.t, err)
 	return results[0]
 }
@@ -79,7 +79,7 @@ func (r *rig) waitsFor() (names []string) {
 	return names
 }
 
-// A keeper sees the same of a gate that has crashed as of one whose connections a firewall resets.
+// No lifeline has shown any of these gates to be dead. One is lost with its machine, and a firewall resets the connections of another.
 func TestABillWaitsForASilentGateUntilItReturnsOrIsWrittenOff(t *testing.T) {
 	r := newRig(t)
 	for _, gate := range []string{"a/lost", "a/reset", "a/returned", "a/stopped"} {
@@ -277,5 +277,99 @@ func TestTheBillForAnHourWaitsForAGateThatCameInItsLastSecond(t *testing.T) {
 	r.claim("a/gate", new(nodev1.UsageClaim))
 	if r.turn(); !isWhole() {
 		t.Error("the bill is refused after that")
+	}
+}
+
+// Its keeper takes no turn during the cut, or takes many in which the parts cannot be entered.
+func TestACleanStopIsRecordedHoweverLongItsKeeperCannotEnterIt(t *testing.T) {
+	for _, failedTurns := range []int{0, 2} {
+		r := newRig(t)
+		r.claim("a/gate", &nodev1.UsageClaim{Start: 1})
+		r.turn()
+		r.pass(10 * time.Second)
+		r.inbox.take("a/gate", "a/gates", &nodev1.UsageReport{
+			Parts: []*nodev1.UsagePart{{Stream: 1, Number: 1}}, Streams: []*nodev1.UsageMark{{Stream: 1, Number: 1}}, Claim: &nodev1.UsageClaim{Last: true, Start: 1},
+		})
+		propose := r.Propose
+		r.Propose = func(context.Context, []byte) (replog.Outcome, error) { return replog.Outcome{}, replog.ErrBusy }
+		for range failedTurns {
+			r.turn()
+		}
+		r.Propose, r.inbox.claims["a/gate"].came = propose, time.Now().Add(-time.Hour)
+		r.pass(time.Hour)
+		if r.turn(); len(r.waitsFor()) > 0 {
+			t.Errorf("after %d failed turns, bills wait for %v", failedTurns, r.waitsFor())
+		}
+	}
+}
+
+// A keeper that is out of touch dates a claim by the last time that it heard of. So a last claim may seem older than
+// one that another keeper took before it, and the two may reach the log in either order.
+func TestACleanStopIsRecordedByAKeeperWhoseTimeIsBehind(t *testing.T) {
+	for _, lastIsFirst := range []bool{true, false} {
+		r := newRig(t)
+		r.claim("a/gate", &nodev1.UsageClaim{Start: 1})
+		r.turn()
+		r.pass(time.Minute)
+		claims := []*nodev1.UsageClaim{{Start: 1}, {Start: 1, Last: true, AgeNanos: int64(30 * time.Second)}}
+		if lastIsFirst {
+			slices.Reverse(claims)
+		}
+		for _, c := range claims {
+			r.claim("a/gate", c)
+			r.turn()
+		}
+		r.pass(10 * time.Second)
+		r.GateCame("a/gate", 1)
+		r.turn()
+		if r.pass(time.Hour); len(r.waitsFor()) > 0 {
+			t.Errorf("bills wait for %v (the last claim came first: %v)", r.waitsFor(), lastIsFirst)
+		}
+	}
+}
+
+// A gate offers its last claim to every keeper until one can enter it, and the others enter theirs when they can.
+func TestASecondCopyOfALastClaimDoesNotAnswerForTheNextStart(t *testing.T) {
+	r := newRig(t)
+	r.claim("a/gate", &nodev1.UsageClaim{Start: 1, Last: true})
+	r.turn()
+	r.GateCame("a/gate", 2)
+	r.turn()
+	r.pass(time.Hour)
+	r.claim("a/gate", &nodev1.UsageClaim{Start: 1, Last: true, AgeNanos: int64(time.Hour)})
+	if r.turn(); len(r.waitsFor()) != 1 {
+		t.Errorf("bills wait for %v", r.waitsFor())
+	}
+}
+
+func TestBillsStopWaitingForADeadGateOnlyIfItHadLittleLeft(t *testing.T) {
+	r := newRig(t)
+	names := []string{"a/behind", "a/dead", "a/earlier", "a/held", "a/replaced", "a/replaced-at-once", "a/replaced-elsewhere"}
+	for _, gate := range names {
+		r.claim(gate, &nodev1.UsageClaim{Start: 1})
+	}
+	r.turn()
+	r.pass(time.Minute)
+	for _, gate := range []string{"a/dead", "a/replaced", "a/replaced-at-once", "a/replaced-elsewhere"} {
+		r.claim(gate, &nodev1.UsageClaim{Start: 1})
+	}
+	r.claim("a/earlier", &nodev1.UsageClaim{Start: 2}) // the lifeline that ends is of the start before
+	r.GateCame("a/new", 1)
+	r.turn()
+	r.pass(10 * time.Second)
+	r.GateCame("a/replaced-at-once", 2)
+	for _, gate := range append(names, "a/new") {
+		r.gateDied(gate, 1)
+	}
+	r.GateCame("a/replaced", 2)
+	history := r.position.History
+	check(t, r.writer.propose(t.Context(), &nodev1.UsageCommand{Reporters: []*nodev1.UsageReporter{{Name: "a/held", Through: r.position.Time - 2000, Start: 1, History: history}}}))
+	r.turn()
+	check(t, r.writer.propose(t.Context(), &nodev1.UsageCommand{Reporters: []*nodev1.UsageReporter{{Name: "a/replaced-elsewhere", Leased: r.position.Time + 1, Start: 2, History: history}}}))
+	r.turn()
+	clear(r.writer.lanes.died) // their times do not move with the log's here
+	r.pass(time.Hour)
+	if r.turn(); !slices.Equal(r.waitsFor(), []string{"a/behind", "a/earlier", "a/replaced", "a/replaced-at-once", "a/replaced-elsewhere"}) {
+		t.Errorf("bills wait for %v", r.waitsFor())
 	}
 }

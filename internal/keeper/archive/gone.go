@@ -2,6 +2,7 @@ package archive
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"slices"
 	"sync"
@@ -11,17 +12,21 @@ import (
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/usage"
+	"github.com/tollgate/tollgate/internal/wire/link"
 	"github.com/tollgate/tollgate/internal/wire/pki"
 )
 
 // This file keeps the rows of the gates that bills wait for.
 //
-// Nothing that a keeper can see shows that a gate has crashed. One that is paused or cut off is silent too, and a firewall or a proxy
-// closes its connections just as its death would. So bills wait until it claims again, under the same name, or is written off.
+// A gate that is paused or cut off is as silent as one that has crashed, and still has its last counts. So bills wait until it claims
+// again, under the same name, or is written off. They stop waiting by themselves only if its lifeline shows that its process has died,
+// and the log has all of its calls but those that a crash may lose.
 
 const (
 	// arrivalsKept outlasts the pause between two turns, and ends before the row of a gate that has stopped is deleted.
 	arrivalsKept = time.Minute
+	// deathsKept is how long a death waits for the gate's last parts to be entered, in a keeper's time in touch.
+	deathsKept = 10 * time.Minute
 	// maxSilentGates bounds the rows of one region's silent gates. Any more share a row, which only a write-off ends.
 	maxSilentGates = 256
 )
@@ -31,10 +36,16 @@ type proofLanes struct {
 	mu   sync.Mutex
 	came map[string]arrival
 	owed map[string][]*nodev1.OwedPart // the latest that each has named since the last turn
+	died map[string]death
 }
 
 type arrival struct {
 	at    clock.UnixMillis // in the log's time
+	start uint64
+}
+
+type death struct {
+	at    time.Duration // on the monotonic clock, since the log's time stands still while this keeper is out of touch
 	start uint64
 }
 
@@ -52,6 +63,55 @@ func (a *Archive) GateCame(name string, start uint64) {
 	defer l.mu.Unlock()
 	forgetOld(l.came, now)
 	l.came[name] = arrival{now, start}
+	if l.died[name].start != start { // bills now wait for the new start
+		delete(l.died, name)
+	}
+}
+
+func (a *Archive) serveLifeline(_ context.Context, conn *link.Conn) {
+	if start, died := conn.WatchLifeline(); died {
+		a.gateDied(conn.Peer().Name, start)
+	}
+}
+
+func (a *Archive) gateDied(name string, start uint64) {
+	l := &a.writer.lanes
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if came, ok := l.came[name]; start != 0 && (!ok || came.start == start) && len(l.died) < 2*maxRows {
+		l.died[name] = death{a.Clock.Now().Mono, start}
+		a.writer.hurry()
+	}
+}
+
+// addDeaths adds a last claim for each gate that has died with no more unentered than a crash may lose.
+func (w *writer) addDeaths(t *turn, v *store.View) {
+	l, mono := &w.lanes, w.Clock.Now().Mono
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	t.deaths = map[string]death{}
+	for name, d := range l.died {
+		at, row := v.Head.Position.Time-(mono-d.at).Milliseconds(), v.UsageReporter(false, name)
+		through, start := row.GetThrough(), row.GetStart()
+		if claim := t.claims[name]; claim != nil && claim.through > through {
+			through, start = claim.through, claim.start
+		}
+		switch {
+		case mono-max(d.at, t.inTouchSince) > deathsKept, row.GetLeased() > at+store.LeaseLag.Milliseconds(): // the second is a later start's lease
+			delete(l.died, name)
+		case start != d.start || at-through > usage.CrashLoss.Milliseconds(): // another keeper may yet enter a later claim
+		case len(t.command.Reporters) < 2*maxRows:
+			t.command.Reporters = append(t.command.Reporters, &nodev1.UsageReporter{Name: name, Through: max(at, through), Done: true, Start: start, History: v.Head.Position.History})
+			t.deaths[name] = d
+		}
+	}
+}
+
+// recorded lets go of deaths that the store has, so that none is later taken to answer for a gate's next start.
+func (l *proofLanes) recorded(deaths map[string]death) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	maps.DeleteFunc(l.died, func(name string, d death) bool { return deaths[name] == d })
 }
 
 // GateOwes is told of the part that a gate's ask names. So the log can hear of a backlog even while no report gets through.

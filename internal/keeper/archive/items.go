@@ -33,18 +33,20 @@ type touch struct {
 	mu     sync.Mutex
 	since  time.Duration // on the monotonic clock
 	proven time.Duration // as last seen
+	skip   uint64        // likewise, the versions that the log has skipped, which change at every recovery
 }
 
-// inTouchSince returns since when this keeper has been in touch without a break. It sees a break in any long time between two calls.
+// inTouchSince returns since when this keeper has been in touch without a break. It sees a break in any long time between two calls,
+// and in a recovery, however quick.
 func (a *Archive) inTouchSince() time.Duration {
 	t := &a.touch
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	now := a.Clock.Now().Mono
-	if t.proven == 0 || now-t.proven >= inTouchFor {
+	now, skip := a.Clock.Now().Mono, a.Store.Position().GetSkipped()
+	if t.proven == 0 || now-t.proven >= inTouchFor || skip != t.skip {
 		t.since = now
 	}
-	t.proven = a.Proven()
+	t.proven, t.skip = a.Proven(), skip
 	return t.since
 }
 

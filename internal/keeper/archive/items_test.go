@@ -1,10 +1,12 @@
 package archive
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
@@ -106,6 +108,14 @@ func TestOnlyAPartFromBeforeABreakInTouchMakesFilesOfItsOwn(t *testing.T) {
 	r.turn()
 	expect(4)
 	r.expectBills("at the end", 3)
+
+	p = part(1)
+	r.touch.since = 1
+	r.inbox.take("a/gate", "a/gates", &nodev1.UsageReport{Parts: []*nodev1.UsagePart{p}, Streams: []*nodev1.UsageMark{{Stream: 1, Number: number}}})
+	r.position.Skipped = 1 << 40 // most voters have restarted, and were back at once
+	r.pass(0)
+	r.turn()
+	expect(6)
 }
 
 // A copy of a gate's folder has an early version of a sum, and the gate goes on adding to it.
@@ -130,4 +140,38 @@ func TestAPartOfAnExpiredDayIsAcknowledged(t *testing.T) {
 	if receipt.Entered[0].Number != 1 {
 		t.Errorf("the gate is told %v", receipt)
 	}
+}
+
+// Nothing is lost here: the keeper is only out of touch for a moment, as in an election, while its sums stay open.
+func TestNoSumHidesAPartThatWasItemizedBetweenItsOwn(t *testing.T) {
+	for _, inOneTurn := range []bool{true, false} {
+		r, number := newRig(t), uint64(0)
+		part := func(age time.Duration) *nodev1.UsagePart {
+			number++
+			rows := usage.AppendRow(nil, "acme", usage.Counts{Allowed: 1 << (number - 1)})
+			return &nodev1.UsagePart{Stream: 1, Number: number, AgeNanos: int64(age), Hour: int64(usage.HourOf(time.Now().UnixNano())), Rows: rows}
+		}
+		r.enter(false, part(1))
+		for range freeRuns + 4 {
+			if inOneTurn {
+				r.enter(false, part(0), part(1))
+			} else {
+				r.enter(false, part(0))
+				r.enter(false, part(1))
+			}
+		}
+		r.expectBills(fmt.Sprintf("with both kinds in one turn (%v)", inOneTurn), 1<<number-1)
+	}
+}
+
+// A stolen key has its parts entered here and elsewhere by turns, and each time the sheets must name one more run.
+func TestTheRunsThatOneCertificateAddsToSheetsAreBounded(t *testing.T) {
+	r, hour := newRig(t), int64(usage.HourOf(time.Now().UnixNano()))
+	r.inbox.senders["a/gates"] = newSender()
+	r.inbox.senders["a/gates"].extraRuns = rate.NewLimiter(0, 2)
+	for n := uint64(1); n < 4*freeRuns; n += 2 {
+		r.enter(true, &nodev1.UsagePart{Stream: 1, Number: n, Hour: hour, Rows: usage.AppendRow(nil, "acme", usage.Counts{Allowed: 1})})
+		check(t, r.writer.propose(t.Context(), &nodev1.UsageCommand{AdoptedMarks: []*nodev1.UsageMark{{Stream: 1, Number: n + 1}}}))
+	}
+	r.expectBills("with no allowance left", freeRuns+2)
 }

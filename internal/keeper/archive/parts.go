@@ -27,6 +27,8 @@ const (
 	maxHeldBytes, partOverhead = 64 << 20, 1 << 10
 	streamsPerDay              = 10_000
 	maxStreamsInReport         = 1024
+	// These bound the runs that it adds to sheets of sums. A stream begins one whenever its gate returns from another keeper or an outage.
+	freeRuns, extraRunsPerDay = 16, 100_000
 
 	// A gate is told to try other keepers too, once its part has waited here for longer than a save should take.
 	overdue = longestSavePause + 10*time.Second
@@ -60,6 +62,12 @@ func (p heldPart) size() int { return len(p.Rows) + partOverhead }
 type sender struct {
 	heldBytes  int
 	newStreams *rate.Limiter
+	extraRuns  *rate.Limiter
+}
+
+func newSender() *sender {
+	daily := func(n int) *rate.Limiter { return rate.NewLimiter(rate.Every(24*time.Hour/time.Duration(n)), n) }
+	return &sender{newStreams: daily(streamsPerDay), extraRuns: daily(extraRunsPerDay)}
 }
 
 // A claim says that a gate has nothing left from before a time, once its streams are entered up to some marks.
@@ -76,7 +84,7 @@ func openInbox(a *Archive) *inbox {
 	data, _ := os.ReadFile(filepath.Join(a.Dir, heldFile))
 	var left nodev1.HeldUsage
 	if body := data[:max(len(data)-8, 0)]; bytes.Equal(data, withSum(body)) && proto.Unmarshal(body, &left) == nil {
-		from := new(sender)
+		from := newSender()
 		for _, p := range left.Parts {
 			in.streams[p.Stream] = append(in.streams[p.Stream], heldPart{UsagePart: p, from: from, came: time.Now()})
 		}
@@ -141,7 +149,7 @@ func (in *inbox) heldUpTo(stream, entered uint64) uint64 {
 // hold keeps the next part of a stream, if its certificate has room for that.
 func (in *inbox) hold(certificate string, p *nodev1.UsagePart, isNewStream bool) bool {
 	if in.senders[certificate] == nil {
-		in.senders[certificate] = &sender{newStreams: rate.NewLimiter(rate.Every(24*time.Hour/streamsPerDay), streamsPerDay)}
+		in.senders[certificate] = newSender()
 	}
 	part := heldPart{UsagePart: p, from: in.senders[certificate], came: time.Now()}
 	if p.AgeNanos > 0 {
@@ -190,7 +198,11 @@ func (in *inbox) waiting(v *store.View) (streams map[uint64][]heldPart, claims m
 	for _, c := range in.claims {
 		c.came = cmp.Or(c.came, time.Now())
 	}
-	maps.DeleteFunc(in.claims, func(_ string, c *claim) bool { return time.Since(c.came) > store.GateGoneAfter })
+	isMissing := func(m *nodev1.UsageMark) bool { return in.heldUpTo(m.Stream, v.UsageEntered(m.Stream)) < m.Number }
+	maps.DeleteFunc(in.claims, func(_ string, c *claim) bool {
+		// No other claim will follow a last one, so that is kept for as long as this keeper has all that it takes to meet it.
+		return time.Since(c.came) > store.GateGoneAfter && (!c.last || slices.ContainsFunc(c.marks, isMissing))
+	})
 	return maps.Clone(in.streams), maps.Clone(in.claims)
 }
 

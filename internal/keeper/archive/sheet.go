@@ -15,7 +15,7 @@ import (
 //
 //	file  = offset:u32 × (shards+1), shard × shards, run…
 //	shard = nothing, or rows as package usage has them, compressed; an itemized sheet has items there (items.go)
-//	run   = stream:u64, first:u64, last:u64; the sheet has every part between those that is of its period
+//	run   = stream:u64, first:u64, last:u64; the sheet has those parts, and every one between them
 const (
 	shards      = 64
 	headerBytes = 4 * (shards + 1)
@@ -84,11 +84,7 @@ func unpackShard(r checkedFile, shard int) ([]byte, error) {
 	return plain, nil
 }
 
-const (
-	runBytes = 24
-	// runsKept bounds a sheet's runs of one stream, which has a new one whenever its gate returns from another keeper.
-	runsKept = 16
-)
+const runBytes = 24
 
 // A run is the parts of a stream from first to last.
 type run struct{ first, last uint64 }
@@ -96,15 +92,21 @@ type run struct{ first, last uint64 }
 // runs says which parts a sheet has, by stream. A copy of the map may share its slices.
 type runs map[uint64][]run
 
-// add notes a part, in a turn at whose start its stream was entered up to some part.
-func (rs runs) add(stream, entered, number uint64) {
+// add notes a part. A run never spans a part that went elsewhere,
+// since that may be an item, and a bill would then leave it out.
+func (rs runs) add(stream, number uint64) {
 	own := slices.Clone(rs[stream])
-	if n := len(own); n > 0 && own[n-1].last >= entered {
-		own[n-1].last = number
-	} else if own = append(own, run{number, number}); len(own) > runsKept {
-		own[1].first, own = own[0].first, own[1:]
+	if rs.leadUpTo(stream, number) {
+		own[len(own)-1].last = number
+	} else {
+		own = append(own, run{number, number})
 	}
 	rs[stream] = own
+}
+
+func (rs runs) leadUpTo(stream, number uint64) bool {
+	own := rs[stream]
+	return len(own) > 0 && own[len(own)-1].last == number-1
 }
 
 func (rs runs) has(stream, number uint64) bool {

@@ -114,7 +114,7 @@ func IsSilent(gate *nodev1.UsageReporter, now clock.UnixMillis) bool {
 	return last > now || now-last > GateGoneAfter.Milliseconds()
 }
 
-// IsGone reports whether a keeper may have a gate's row deleted: the gate is silent, and has stopped or been written off.
+// IsGone reports whether a keeper may have a gate's row deleted: the gate is silent, and has stopped, died or been written off.
 func IsGone(gate *nodev1.UsageReporter, now clock.UnixMillis) bool {
 	return IsSilent(gate, now) && gate.Done
 }
@@ -122,6 +122,9 @@ func IsGone(gate *nodev1.UsageReporter, now clock.UnixMillis) bool {
 // HasRestarted reports whether the sight of a gate shows that it has started again since it stopped.
 // Just after the stop only the number of its start can show that, since the sight may be of the one before.
 func HasRestarted(row, sight *nodev1.UsageReporter) bool {
+	if sight.Start != 0 && sight.Start == row.Stopped {
+		return false
+	}
 	isAnother := sight.Start != 0 && sight.Start != row.Start
 	return row.Done && (sight.Leased > row.Through+LeaseLag.Milliseconds() || isAnother && sight.Leased >= row.Through-claimJitter.Milliseconds())
 }
@@ -208,6 +211,9 @@ func (t *txn) noteReporter(news *nodev1.UsageReporter) {
 		if row = news; row.Through == 0 {
 			row.Through = row.Leased - LeaseLag.Milliseconds() // it decided nothing before its first lease
 		}
+	case news.Start != 0 && news.Start == row.Stopped: // that start has said all that it will, whatever time this has
+	case news.Stopped != 0 && news.Stopped == row.Start && news.Through <= row.Through: // a keeper that is out of touch has dated it
+		row.Done = true
 	case news.Through != 0 && max(news.Through-row.Through, row.Through-news.Through) <= claimJitter.Milliseconds():
 		row.Through, row.Done = max(row.Through, news.Through), row.Done || news.Done // a gate that starts again claims later than this
 		if news.Done {
@@ -218,6 +224,9 @@ func (t *txn) noteReporter(news *nodev1.UsageReporter) {
 		row.Through, row.Done, row.Start = news.Through, news.Done, news.Start
 	case HasRestarted(row, news):
 		row.Done = false
+	}
+	if row.Done && news.Stopped != 0 && news.Stopped == row.Start {
+		row.Stopped = news.Stopped
 	}
 	for _, part := range owed {
 		row.Owed = append(slices.DeleteFunc(row.Owed, func(p *nodev1.OwedPart) bool { return p.Stream == part.Stream && p.At <= part.At }), part)

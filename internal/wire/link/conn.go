@@ -26,6 +26,8 @@ type Conn struct {
 	peer   pki.Identity
 	shared *sharedLane // nil unless the peer has a shared certificate; set before any handler runs
 
+	resets *net.TCPConn // nil except at the gate's end of a lifeline, which Close resets
+
 	closing sync.Once
 	closed  chan struct{}
 
@@ -46,7 +48,9 @@ type Conn struct {
 
 func newConn(t *tls.Conn, peer pki.Identity) *Conn {
 	c := &Conn{tls: t, peer: peer, closed: make(chan struct{}), reader: bufio.NewReader(t), maxIn: MaxMessage, pings: rate.NewLimiter(pingsPerSecond, pingBurst)}
-	go c.keepAlive()
+	if peer.Role != pki.Gate || c.protocol() != Lifeline.protocol() {
+		go c.keepAlive()
+	}
 	return c
 }
 
@@ -159,6 +163,9 @@ func (c *Conn) admit(size int) error {
 func (c *Conn) Close() error {
 	c.closing.Do(func() {
 		close(c.closed)
+		if c.resets != nil {
+			_ = c.resets.SetLinger(0) // it fails only if the socket is closed
+		}
 		c.tls.NetConn().Close() // closing TLS would write, and might wait
 	})
 	return nil

@@ -84,6 +84,9 @@ func open(ctx context.Context, timeout time.Duration, turns handshake.Turns, cre
 		return nil, nil, fmt.Errorf("open %s to %s at %s: %w", lane.protocol(), name, address, err)
 	}
 	c := newConn(t.Conn, want)
+	if lane == Lifeline {
+		c.resets = raw.(*net.TCPConn)
+	}
 	go c.closeIfRevoked(creds)
 	return c, under, nil
 }

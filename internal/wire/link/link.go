@@ -26,6 +26,8 @@ const (
 	Quota   Lane = "quota"
 	Usage   Lane = "usage" // dialled for each round of reports, so an idle gate has none
 	Marks   Lane = "marks"
+	// Lifeline carries nothing, and is there for the way in which it ends (lifeline.go).
+	Lifeline Lane = "lifeline"
 )
 
 // The lanes between two gates of one region. NeighbourMarks is for a gate that is the region's broker.

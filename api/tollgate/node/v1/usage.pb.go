@@ -480,6 +480,61 @@ func (x *UsageReceipt) GetHeld() []*UsageMark {
 	return nil
 }
 
+// LifelineHello is the one message on a lifeline (package link).
+type LifelineHello struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The address of the gate's own socket.
+	Address string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	// As its UsageClaim has it.
+	Start         uint64 `protobuf:"fixed64,2,opt,name=start,proto3" json:"start,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LifelineHello) Reset() {
+	*x = LifelineHello{}
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LifelineHello) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LifelineHello) ProtoMessage() {}
+
+func (x *LifelineHello) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LifelineHello.ProtoReflect.Descriptor instead.
+func (*LifelineHello) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *LifelineHello) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *LifelineHello) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
 // UnreportedUsage is what a gate leaves on its disk if it stops with no keeper in reach.
 type UnreportedUsage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -490,7 +545,7 @@ type UnreportedUsage struct {
 
 func (x *UnreportedUsage) Reset() {
 	*x = UnreportedUsage{}
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[6]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -502,7 +557,7 @@ func (x *UnreportedUsage) String() string {
 func (*UnreportedUsage) ProtoMessage() {}
 
 func (x *UnreportedUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[6]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -515,7 +570,7 @@ func (x *UnreportedUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnreportedUsage.ProtoReflect.Descriptor instead.
 func (*UnreportedUsage) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{6}
+	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *UnreportedUsage) GetReports() []*UsageReport {
@@ -540,7 +595,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[7]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -552,7 +607,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[7]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -565,7 +620,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{7}
+	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Activity) GetSpanNanos() int64 {
@@ -609,7 +664,7 @@ type RegionActivity struct {
 
 func (x *RegionActivity) Reset() {
 	*x = RegionActivity{}
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[8]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -621,7 +676,7 @@ func (x *RegionActivity) String() string {
 func (*RegionActivity) ProtoMessage() {}
 
 func (x *RegionActivity) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[8]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -634,7 +689,7 @@ func (x *RegionActivity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionActivity.ProtoReflect.Descriptor instead.
 func (*RegionActivity) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{8}
+	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RegionActivity) GetRegion() string {
@@ -678,7 +733,7 @@ type ArchiveRequest struct {
 
 func (x *ArchiveRequest) Reset() {
 	*x = ArchiveRequest{}
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[9]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -690,7 +745,7 @@ func (x *ArchiveRequest) String() string {
 func (*ArchiveRequest) ProtoMessage() {}
 
 func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[9]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -703,7 +758,7 @@ func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{9}
+	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ArchiveRequest) GetFile() string {
@@ -735,7 +790,7 @@ type ArchiveList struct {
 
 func (x *ArchiveList) Reset() {
 	*x = ArchiveList{}
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[10]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +802,7 @@ func (x *ArchiveList) String() string {
 func (*ArchiveList) ProtoMessage() {}
 
 func (x *ArchiveList) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[10]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +815,7 @@ func (x *ArchiveList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveList.ProtoReflect.Descriptor instead.
 func (*ArchiveList) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{10}
+	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ArchiveList) GetGeneration() uint64 {
@@ -803,7 +858,7 @@ type ArchiveChunk struct {
 
 func (x *ArchiveChunk) Reset() {
 	*x = ArchiveChunk{}
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[11]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -815,7 +870,7 @@ func (x *ArchiveChunk) String() string {
 func (*ArchiveChunk) ProtoMessage() {}
 
 func (x *ArchiveChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[11]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -828,7 +883,7 @@ func (x *ArchiveChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveChunk.ProtoReflect.Descriptor instead.
 func (*ArchiveChunk) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{11}
+	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ArchiveChunk) GetData() []byte {
@@ -854,7 +909,7 @@ type DraftReceipt struct {
 
 func (x *DraftReceipt) Reset() {
 	*x = DraftReceipt{}
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[12]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -866,7 +921,7 @@ func (x *DraftReceipt) String() string {
 func (*DraftReceipt) ProtoMessage() {}
 
 func (x *DraftReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[12]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -879,7 +934,7 @@ func (x *DraftReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DraftReceipt.ProtoReflect.Descriptor instead.
 func (*DraftReceipt) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{12}
+	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{13}
 }
 
 // UsageCommand changes the log's record of usage. It takes effect whole, or not at all.
@@ -911,7 +966,7 @@ type UsageCommand struct {
 
 func (x *UsageCommand) Reset() {
 	*x = UsageCommand{}
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[13]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +978,7 @@ func (x *UsageCommand) String() string {
 func (*UsageCommand) ProtoMessage() {}
 
 func (x *UsageCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[13]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +991,7 @@ func (x *UsageCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageCommand.ProtoReflect.Descriptor instead.
 func (*UsageCommand) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{13}
+	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *UsageCommand) GetDrafts() []*SheetName {
@@ -1039,7 +1094,7 @@ type UsageRun struct {
 
 func (x *UsageRun) Reset() {
 	*x = UsageRun{}
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[14]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1106,7 @@ func (x *UsageRun) String() string {
 func (*UsageRun) ProtoMessage() {}
 
 func (x *UsageRun) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[14]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1119,7 @@ func (x *UsageRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRun.ProtoReflect.Descriptor instead.
 func (*UsageRun) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{14}
+	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *UsageRun) GetStream() uint64 {
@@ -1119,7 +1174,7 @@ type SheetName struct {
 
 func (x *SheetName) Reset() {
 	*x = SheetName{}
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[15]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1131,7 +1186,7 @@ func (x *SheetName) String() string {
 func (*SheetName) ProtoMessage() {}
 
 func (x *SheetName) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[15]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1144,7 +1199,7 @@ func (x *SheetName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SheetName.ProtoReflect.Descriptor instead.
 func (*SheetName) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{15}
+	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SheetName) GetHourly() bool {
@@ -1198,21 +1253,23 @@ type UsageReporter struct {
 	Through int64 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
 	// When a gate was last seen to hold a lease.
 	Leased int64 `protobuf:"varint,4,opt,name=leased,proto3" json:"leased,omitempty"`
-	// No bill waits for it: it is a gate that has stopped cleanly, or a node that an operator has written off.
+	// No bill waits for it: it is a gate that has stopped cleanly or was seen to die, or a node that an operator has written off.
 	Done bool `protobuf:"varint,5,opt,name=done,proto3" json:"done,omitempty"`
 	// The history in which the row was last written.
 	History uint64 `protobuf:"varint,6,opt,name=history,proto3" json:"history,omitempty"`
 	// Parts that a gate has said it has. If a later claim comes without one of them, that has been lost.
 	Owed []*OwedPart `protobuf:"bytes,130,rep,name=owed,proto3" json:"owed,omitempty"`
 	// The start of the gate that made the claim, or that came for proofs; or zero.
-	Start         uint64 `protobuf:"fixed64,132,opt,name=start,proto3" json:"start,omitempty"`
+	Start uint64 `protobuf:"fixed64,132,opt,name=start,proto3" json:"start,omitempty"`
+	// The latest start that has made its last claim, or zero. Any other news of that start is from before.
+	Stopped       uint64 `protobuf:"fixed64,200,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UsageReporter) Reset() {
 	*x = UsageReporter{}
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[16]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1281,7 @@ func (x *UsageReporter) String() string {
 func (*UsageReporter) ProtoMessage() {}
 
 func (x *UsageReporter) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[16]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1294,7 @@ func (x *UsageReporter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageReporter.ProtoReflect.Descriptor instead.
 func (*UsageReporter) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{16}
+	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UsageReporter) GetName() string {
@@ -1296,6 +1353,13 @@ func (x *UsageReporter) GetStart() uint64 {
 	return 0
 }
 
+func (x *UsageReporter) GetStopped() uint64 {
+	if x != nil {
+		return x.Stopped
+	}
+	return 0
+}
+
 // An OwedPart is one that a gate had at some time in the log, when it was already too old for a crash to lose.
 type OwedPart struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1308,7 +1372,7 @@ type OwedPart struct {
 
 func (x *OwedPart) Reset() {
 	*x = OwedPart{}
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[17]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1384,7 @@ func (x *OwedPart) String() string {
 func (*OwedPart) ProtoMessage() {}
 
 func (x *OwedPart) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[17]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1397,7 @@ func (x *OwedPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwedPart.ProtoReflect.Descriptor instead.
 func (*OwedPart) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{17}
+	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *OwedPart) GetStream() uint64 {
@@ -1368,7 +1432,7 @@ type HeldUsage struct {
 
 func (x *HeldUsage) Reset() {
 	*x = HeldUsage{}
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[18]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1380,7 +1444,7 @@ func (x *HeldUsage) String() string {
 func (*HeldUsage) ProtoMessage() {}
 
 func (x *HeldUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[18]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1393,7 +1457,7 @@ func (x *HeldUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldUsage.ProtoReflect.Descriptor instead.
 func (*HeldUsage) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{18}
+	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *HeldUsage) GetParts() []*UsagePart {
@@ -1423,7 +1487,7 @@ type LastClaim struct {
 
 func (x *LastClaim) Reset() {
 	*x = LastClaim{}
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[19]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1435,7 +1499,7 @@ func (x *LastClaim) String() string {
 func (*LastClaim) ProtoMessage() {}
 
 func (x *LastClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[19]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1448,7 +1512,7 @@ func (x *LastClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastClaim.ProtoReflect.Descriptor instead.
 func (*LastClaim) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{19}
+	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LastClaim) GetGate() string {
@@ -1519,7 +1583,10 @@ const file_tollgate_node_v1_usage_proto_rawDesc = "" +
 	"\fUsageReceipt\x12\x18\n" +
 	"\arefused\x18\x01 \x01(\bR\arefused\x125\n" +
 	"\aentered\x18A \x03(\v2\x1b.tollgate.node.v1.UsageMarkR\aentered\x12/\n" +
-	"\x04held\x18B \x03(\v2\x1b.tollgate.node.v1.UsageMarkR\x04held\"J\n" +
+	"\x04held\x18B \x03(\v2\x1b.tollgate.node.v1.UsageMarkR\x04held\"?\n" +
+	"\rLifelineHello\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\x06R\x05start\"J\n" +
 	"\x0fUnreportedUsage\x127\n" +
 	"\areports\x18\x01 \x03(\v2\x1d.tollgate.node.v1.UsageReportR\areports\"\x89\x02\n" +
 	"\bActivity\x12\x1d\n" +
@@ -1582,7 +1649,7 @@ const file_tollgate_node_v1_usage_proto_rawDesc = "" +
 	"\x02id\x18\x03 \x01(\x06R\x02id\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x10\n" +
 	"\x03sum\x18\x05 \x01(\x06R\x03sum\x12\x12\n" +
-	"\x04lost\x18\x06 \x01(\bR\x04lost\"\xe3\x01\n" +
+	"\x04lost\x18\x06 \x01(\bR\x04lost\"\xfe\x01\n" +
 	"\rUsageReporter\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06keeper\x18\x02 \x01(\bR\x06keeper\x12\x18\n" +
@@ -1591,7 +1658,8 @@ const file_tollgate_node_v1_usage_proto_rawDesc = "" +
 	"\x04done\x18\x05 \x01(\bR\x04done\x12\x18\n" +
 	"\ahistory\x18\x06 \x01(\x04R\ahistory\x12/\n" +
 	"\x04owed\x18\x82\x01 \x03(\v2\x1a.tollgate.node.v1.OwedPartR\x04owed\x12\x15\n" +
-	"\x05start\x18\x84\x01 \x01(\x06R\x05start\"J\n" +
+	"\x05start\x18\x84\x01 \x01(\x06R\x05start\x12\x19\n" +
+	"\astopped\x18\xc8\x01 \x01(\x06R\astopped\"J\n" +
 	"\bOwedPart\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x06R\x06stream\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x0e\n" +
@@ -1617,7 +1685,7 @@ func file_tollgate_node_v1_usage_proto_rawDescGZIP() []byte {
 	return file_tollgate_node_v1_usage_proto_rawDescData
 }
 
-var file_tollgate_node_v1_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_tollgate_node_v1_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_tollgate_node_v1_usage_proto_goTypes = []any{
 	(*UsageTicket)(nil),      // 0: tollgate.node.v1.UsageTicket
 	(*UsageReport)(nil),      // 1: tollgate.node.v1.UsageReport
@@ -1625,46 +1693,47 @@ var file_tollgate_node_v1_usage_proto_goTypes = []any{
 	(*UsageMark)(nil),        // 3: tollgate.node.v1.UsageMark
 	(*UsageClaim)(nil),       // 4: tollgate.node.v1.UsageClaim
 	(*UsageReceipt)(nil),     // 5: tollgate.node.v1.UsageReceipt
-	(*UnreportedUsage)(nil),  // 6: tollgate.node.v1.UnreportedUsage
-	(*Activity)(nil),         // 7: tollgate.node.v1.Activity
-	(*RegionActivity)(nil),   // 8: tollgate.node.v1.RegionActivity
-	(*ArchiveRequest)(nil),   // 9: tollgate.node.v1.ArchiveRequest
-	(*ArchiveList)(nil),      // 10: tollgate.node.v1.ArchiveList
-	(*ArchiveChunk)(nil),     // 11: tollgate.node.v1.ArchiveChunk
-	(*DraftReceipt)(nil),     // 12: tollgate.node.v1.DraftReceipt
-	(*UsageCommand)(nil),     // 13: tollgate.node.v1.UsageCommand
-	(*UsageRun)(nil),         // 14: tollgate.node.v1.UsageRun
-	(*SheetName)(nil),        // 15: tollgate.node.v1.SheetName
-	(*UsageReporter)(nil),    // 16: tollgate.node.v1.UsageReporter
-	(*OwedPart)(nil),         // 17: tollgate.node.v1.OwedPart
-	(*HeldUsage)(nil),        // 18: tollgate.node.v1.HeldUsage
-	(*LastClaim)(nil),        // 19: tollgate.node.v1.LastClaim
-	nil,                      // 20: tollgate.node.v1.Activity.DecisionsEntry
-	nil,                      // 21: tollgate.node.v1.RegionActivity.PerSecondEntry
-	(*v1.RefusedTenant)(nil), // 22: tollgate.v1.RefusedTenant
+	(*LifelineHello)(nil),    // 6: tollgate.node.v1.LifelineHello
+	(*UnreportedUsage)(nil),  // 7: tollgate.node.v1.UnreportedUsage
+	(*Activity)(nil),         // 8: tollgate.node.v1.Activity
+	(*RegionActivity)(nil),   // 9: tollgate.node.v1.RegionActivity
+	(*ArchiveRequest)(nil),   // 10: tollgate.node.v1.ArchiveRequest
+	(*ArchiveList)(nil),      // 11: tollgate.node.v1.ArchiveList
+	(*ArchiveChunk)(nil),     // 12: tollgate.node.v1.ArchiveChunk
+	(*DraftReceipt)(nil),     // 13: tollgate.node.v1.DraftReceipt
+	(*UsageCommand)(nil),     // 14: tollgate.node.v1.UsageCommand
+	(*UsageRun)(nil),         // 15: tollgate.node.v1.UsageRun
+	(*SheetName)(nil),        // 16: tollgate.node.v1.SheetName
+	(*UsageReporter)(nil),    // 17: tollgate.node.v1.UsageReporter
+	(*OwedPart)(nil),         // 18: tollgate.node.v1.OwedPart
+	(*HeldUsage)(nil),        // 19: tollgate.node.v1.HeldUsage
+	(*LastClaim)(nil),        // 20: tollgate.node.v1.LastClaim
+	nil,                      // 21: tollgate.node.v1.Activity.DecisionsEntry
+	nil,                      // 22: tollgate.node.v1.RegionActivity.PerSecondEntry
+	(*v1.RefusedTenant)(nil), // 23: tollgate.v1.RefusedTenant
 }
 var file_tollgate_node_v1_usage_proto_depIdxs = []int32{
-	7,  // 0: tollgate.node.v1.UsageReport.activity:type_name -> tollgate.node.v1.Activity
+	8,  // 0: tollgate.node.v1.UsageReport.activity:type_name -> tollgate.node.v1.Activity
 	2,  // 1: tollgate.node.v1.UsageReport.parts:type_name -> tollgate.node.v1.UsagePart
 	3,  // 2: tollgate.node.v1.UsageReport.streams:type_name -> tollgate.node.v1.UsageMark
 	4,  // 3: tollgate.node.v1.UsageReport.claim:type_name -> tollgate.node.v1.UsageClaim
 	3,  // 4: tollgate.node.v1.UsageReceipt.entered:type_name -> tollgate.node.v1.UsageMark
 	3,  // 5: tollgate.node.v1.UsageReceipt.held:type_name -> tollgate.node.v1.UsageMark
 	1,  // 6: tollgate.node.v1.UnreportedUsage.reports:type_name -> tollgate.node.v1.UsageReport
-	20, // 7: tollgate.node.v1.Activity.decisions:type_name -> tollgate.node.v1.Activity.DecisionsEntry
-	22, // 8: tollgate.node.v1.Activity.most_refused:type_name -> tollgate.v1.RefusedTenant
-	21, // 9: tollgate.node.v1.RegionActivity.per_second:type_name -> tollgate.node.v1.RegionActivity.PerSecondEntry
-	22, // 10: tollgate.node.v1.RegionActivity.most_refused:type_name -> tollgate.v1.RefusedTenant
-	15, // 11: tollgate.node.v1.UsageCommand.drafts:type_name -> tollgate.node.v1.SheetName
-	14, // 12: tollgate.node.v1.UsageCommand.runs:type_name -> tollgate.node.v1.UsageRun
-	15, // 13: tollgate.node.v1.UsageCommand.adopted:type_name -> tollgate.node.v1.SheetName
+	21, // 7: tollgate.node.v1.Activity.decisions:type_name -> tollgate.node.v1.Activity.DecisionsEntry
+	23, // 8: tollgate.node.v1.Activity.most_refused:type_name -> tollgate.v1.RefusedTenant
+	22, // 9: tollgate.node.v1.RegionActivity.per_second:type_name -> tollgate.node.v1.RegionActivity.PerSecondEntry
+	23, // 10: tollgate.node.v1.RegionActivity.most_refused:type_name -> tollgate.v1.RefusedTenant
+	16, // 11: tollgate.node.v1.UsageCommand.drafts:type_name -> tollgate.node.v1.SheetName
+	15, // 12: tollgate.node.v1.UsageCommand.runs:type_name -> tollgate.node.v1.UsageRun
+	16, // 13: tollgate.node.v1.UsageCommand.adopted:type_name -> tollgate.node.v1.SheetName
 	3,  // 14: tollgate.node.v1.UsageCommand.adopted_marks:type_name -> tollgate.node.v1.UsageMark
-	16, // 15: tollgate.node.v1.UsageCommand.reporters:type_name -> tollgate.node.v1.UsageReporter
-	15, // 16: tollgate.node.v1.UsageCommand.lost:type_name -> tollgate.node.v1.SheetName
-	16, // 17: tollgate.node.v1.UsageCommand.lost_reporters:type_name -> tollgate.node.v1.UsageReporter
-	17, // 18: tollgate.node.v1.UsageReporter.owed:type_name -> tollgate.node.v1.OwedPart
+	17, // 15: tollgate.node.v1.UsageCommand.reporters:type_name -> tollgate.node.v1.UsageReporter
+	16, // 16: tollgate.node.v1.UsageCommand.lost:type_name -> tollgate.node.v1.SheetName
+	17, // 17: tollgate.node.v1.UsageCommand.lost_reporters:type_name -> tollgate.node.v1.UsageReporter
+	18, // 18: tollgate.node.v1.UsageReporter.owed:type_name -> tollgate.node.v1.OwedPart
 	2,  // 19: tollgate.node.v1.HeldUsage.parts:type_name -> tollgate.node.v1.UsagePart
-	19, // 20: tollgate.node.v1.HeldUsage.stopped:type_name -> tollgate.node.v1.LastClaim
+	20, // 20: tollgate.node.v1.HeldUsage.stopped:type_name -> tollgate.node.v1.LastClaim
 	3,  // 21: tollgate.node.v1.LastClaim.streams:type_name -> tollgate.node.v1.UsageMark
 	22, // [22:22] is the sub-list for method output_type
 	22, // [22:22] is the sub-list for method input_type
@@ -1684,7 +1753,7 @@ func file_tollgate_node_v1_usage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_usage_proto_rawDesc), len(file_tollgate_node_v1_usage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
