@@ -49,10 +49,11 @@ That is so if its machine is lost, if its keeper dies with it, if it reaches its
 
 ## Clean stops that held up bills for good
 
-A second reader found these. Each needed a write-off, or in the last case left a bill short. The tests are in `archive/enter_test.go`.
+A second reader found these. Each needed a write-off, or in the last case left a bill short.
 
 | Fault | Fix | Test |
 |---|---|---|
+| A gate that stopped in a cut spent the 4 s of its last round on the round before, dialling other regions. So its own keeper got neither its last claim nor its last counts. | A stop ends that dialling. | `TestAGateThatStopsInACutLeavesItsLastClaimWithItsOwnKeeper` |
 | A keeper dropped a last claim that it had not entered within two minutes, as in a cut. | It keeps one for as long as it has its parts. | `TestACleanStopIsRecordedHoweverLongItsKeeperCannotEnterIt` |
 | A keeper that is out of touch dates a claim too early. The log ignored such a last claim, or took an earlier claim for a restart. | The row names the start that has stopped, in a new field, and no news of that start changes it. | `TestACleanStopIsRecordedByAKeeperWhoseTimeIsBehind` |
 | Another keeper's copy of a last claim, entered late, answered for the gate's next start. | The same. | `TestASecondCopyOfALastClaimDoesNotAnswerForTheNextStart` |

@@ -55,6 +55,8 @@ type reporter struct {
 	format   atomic.Uint32 // the cluster's, as last heard; or zero
 	awaited  atomic.Bool   // the gate has asked a keeper for proofs, so bills wait for its last claim
 
+	alive context.Context // ends when the gate stops
+
 	backlog   *backlog
 	due       bool          // this round has yet to find a keeper for the backlog
 	takenAt   time.Duration // when the meters were last emptied
@@ -81,7 +83,7 @@ type tenantHour struct {
 }
 
 func newReporter(g *Gate, dir string) *reporter {
-	r := &reporter{gate: g, dir: dir, stopping: make(chan struct{}), backlog: newBacklog(dir, g.log), unreported: map[tenantHour]usage.Counts{}}
+	r := &reporter{gate: g, dir: dir, stopping: make(chan struct{}), alive: context.Background(), backlog: newBacklog(dir, g.log), unreported: map[tenantHour]usage.Counts{}}
 	r.backlog.now = func() time.Duration { return g.clock.Now().Mono }
 	return r
 }
@@ -103,6 +105,7 @@ func (r *reporter) run(ctx context.Context) {
 	context.AfterFunc(ctx, func() { time.AfterFunc(lastRoundTime, cancel) })
 	announcing.Go(func() { r.holdKeeper(lasting) })
 
+	r.alive = ctx
 	r.load()
 	finishWriting := r.backlog.keepOnDisk(func() { r.format.CompareAndSwap(0, usage.PartsFormat) })
 	r.lastAt = r.gate.clock.Now().Mono
@@ -329,7 +332,12 @@ func (r *reporter) deliverTo(ctx context.Context, k *keeper, match func(*nodev1.
 	}
 	ctx, cancel := context.WithTimeout(ctx, roundTime)
 	defer cancel()
-	conn, err := link.Dial(ctx, r.gate.creds, k.Name, k.Address, link.Usage)
+	dialling, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	if !last { // or keepers that are out of reach would use up the time of the last round
+		defer context.AfterFunc(r.alive, giveUp)()
+	}
+	conn, err := link.Dial(dialling, r.gate.creds, k.Name, k.Address, link.Usage)
 	if err != nil {
 		return
 	}

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -355,5 +356,52 @@ func TestAGateHoldsALifelineAndDoesNotSeemToDieWhenItStops(t *testing.T) {
 		t.Fatal("the gate opens no lifeline")
 	} else if start := <-heard; start != b.reporter.backlog.stream {
 		t.Errorf("the lifeline names the start %x, and claims name %x", start, b.reporter.backlog.stream)
+	}
+}
+
+// The gate's region is cut off. Its own keeper holds what it is sent but cannot enter it, so each round goes on to the others,
+// and waits for their handshakes. The stop comes as the first of those begins.
+func TestAGateThatStopsInACutLeavesItsLastClaimWithItsOwnKeeper(t *testing.T) {
+	b := newBench(t, config.Gate{})
+	ca, err := pki.NewAuthority()
+	b.must(err)
+	b.creds, err = ca.Issue(pki.Identity{Name: "home/gate", Role: pki.Gate})
+	b.must(err)
+	creds, err := ca.Issue(pki.Identity{Name: "home/keeper", Role: pki.Keeper})
+	b.must(err)
+	var peers []config.Peer
+	var listeners []net.Listener
+	for _, region := range []string{"home", "b", "c", "d", "e"} {
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		b.must(err)
+		defer l.Close()
+		peers, listeners = append(peers, config.Peer{Name: region + "/keeper", Address: l.Addr().String()}), append(listeners, l)
+	}
+	b.keepers = newKeepers("home", peers)
+
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	var claimed atomic.Bool
+	lanes := link.NewServer(creds)
+	lanes.Handle(link.Usage, pki.Gate, func(_ context.Context, conn *link.Conn) {
+		if report := new(nodev1.UsageReport); conn.Send(&nodev1.UsageTicket{Format: usage.PartsFormat}) == nil && conn.Recv(report) == nil {
+			claimed.CompareAndSwap(false, report.Claim.GetLast())
+			conn.Send(&nodev1.UsageReceipt{Refused: !claimed.Load()})
+			conn.Drain()
+		}
+	})
+	running.Go(func() { lanes.Serve(t.Context(), listeners[0]) })
+	alive, stop := context.WithCancel(t.Context())
+	defer stop()
+	running.Go(func() {
+		if conn, err := listeners[1].Accept(); err == nil {
+			stop()
+			io.Copy(io.Discard, conn)
+			conn.Close()
+		}
+	})
+	b.reporter.hearFormat(usage.PartsFormat)
+	if b.reporter.run(alive); !claimed.Load() {
+		t.Error("the keeper has no last claim, so bills would wait for the gate")
 	}
 }
