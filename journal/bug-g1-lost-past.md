@@ -67,3 +67,7 @@ Its answer to an append could also tell the leader of an index beyond the leader
 
 **A second reader** tried, on real processes, two rollbacks to one snapshot with gates paused, killed and stopped in each lost past, and a vouch for survivors that had been cut off, with a standby left in the lost past.
 No gate allowed a revoked key or kept a lost one. Nor did any start afresh when all keepers restarted, or when the leader was wiped.
+
+**Another** attacked the skip on real processes, under load: eight restarts of most or all voters, some in the midst of a recovery; power cuts while mixed with format 7's release, after going back to it, and during `upgrade finish`; and two restores of a backup taken after two skips.
+No acknowledged token or session was refused as lost, and no revocation was late. Nothing tested the translation to versions in `Needed` and `Seal`, and `TestProofsAndSealsGoByVersionsAfterEachRecovery` now does.
+No keeper called itself stranded in those runs' `status`, nor in 500 fresh seeds of the simulation.

@@ -24,3 +24,6 @@ and there had been none. It is now passed over in every election, if a majority 
 **The cost.** A sound leader that follows a deposed one, and is slow in its first seconds, is deposed half a second sooner. A candidate's proofs can be 0.8 s late. No format changes.
 
 W17, which the same run of seeds found, has [its own page](bug-w17-witness-without-marks.md).
+
+**A second reader** cut the leader off in 300 simulated networks whose round trips were each 40 to 150 ms or 400 to 680 ms, with and without the passing over of slow voters. Every election ended.
+A change was saved in 2.1 s at the median with it, and 2.5 s without. The worst took 5.2 s both ways.

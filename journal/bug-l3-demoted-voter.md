@@ -30,3 +30,5 @@ Nor can the configs decide it. A silent keeper that they list and the disk does 
 
 **Cost.** A healthy region's vote does not move while two other regions are down. `member promote` then ends with `unknown`, and the vote moves when one returns or is replaced.
 If two regions fail in the second that a move takes, no other vote moves until one of them is back. After a restart of most voters, a standby that is down delays the recovery until 2 s after their start. If two voters are empty and the standbys of both are down as well, that recovery needs a vouch. No format or protocol changes. A leader of the older release still uses the old rule.
+
+**A second reader** looked, by reading, for other cases in which the wait for standbys holds up a recovery that needed no vouch before, and found none. Its test fails without it.

@@ -20,3 +20,5 @@ set by the time so lately, by a restore or a recovery. A clock that is ahead, at
 We tried a version that rises steadily with a slow clock, to meet the time's. It needs room between the backup's version and its time, and in just these cases that room is less than the margin.
 To keep the margin even when the clock looks right would put a restore of a recent backup above a later one of an older backup, with no wrong clock at all.
 And nothing can help a clock that was ahead: a restore has only the backup and the clocks, and neither tells of the earlier restore.
+
+**A second reader** restored, twice, a backup that was taken after two recoveries, with power cuts in between. With right clocks each restore went on above all before it, and every lost token got `version_lost`.
