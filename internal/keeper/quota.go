@@ -15,6 +15,7 @@ import (
 	"github.com/tollgate/tollgate/internal/quota/affinity"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/sys/clock"
+	"github.com/tollgate/tollgate/internal/wire/known"
 	"github.com/tollgate/tollgate/internal/wire/link"
 	"github.com/tollgate/tollgate/internal/wire/outbox"
 	"github.com/tollgate/tollgate/internal/wire/pki"
@@ -128,7 +129,7 @@ func (q *quota) hear(g *attachedGate, hello *nodev1.Hello) bool {
 	switch {
 	case hello == nil || len(hello.Address) > maxAddress:
 	case g.hello == nil:
-		if known := q.store.Ledger().Deal.Known(hello.Incarnation); known != nil && known.Name != g.name {
+		if listed := q.store.Ledger().Deal.Known(hello.Incarnation); listed != nil && listed.Name != g.name {
 			return false // it claims to be another gate
 		}
 		g.hello, q.gates = hello, append(q.gates, g)
@@ -204,7 +205,8 @@ func (q *quota) enqueueNumbered(g *attachedGate, d *nodev1.Deposit) {
 		return
 	}
 	copied := &nodev1.Deposit{Gate: d.Gate, Serial: d.Serial} // the ledger only tells the gate to give up, if it too knows no such maker
-	if maker != nil && maker.Name == g.name && proto.Size(d) <= maxDepositBytes {
+	// An unknown field in a frame or in receipts would make the log refuse the whole entry, with other gates' requests.
+	if maker != nil && maker.Name == g.name && proto.Size(d) <= maxDepositBytes && known.Check(d) == nil {
 		copied.Epoch, copied.Region, copied.GateNumber = d.Epoch, pki.Region(g.name), d.GateNumber
 		copied.Messages, copied.Receiver, copied.Frame, copied.Receipts = d.Messages, d.Receiver, d.Frame, d.Receipts
 	}
