@@ -17,7 +17,7 @@ Another said it at 2,489 of 2,774 after a kill and a lowering, and a clean stop 
 | Fractions of draws that had yet to be gathered made one more unit. | A gate that has any is not dry. |
 
 **Tests.** `TestLimitReachedIsNotTakenBackAfterARaise`, `TestLimitReachedIsFinalThroughKillsCutsAndRaises` and `TestWhatAStoppedGateSpentCountsOnceAtAHolderThatIsNotItsSuccessor` fail without their fixes. The last three causes each showed in about one history of 1,000, so after a change run some thousands, with `-weathers`.
-`limit_reached` can still be taken back if a gate that was wrongly found dead returns, or if a gate starts late with [a deposit on its disk](bug-q2-lost-frames.md) after its port was found closed.
+`limit_reached` can still be taken back if a gate that was found dead comes back with units, which is [Q17](bug-q17-back-from-the-dead.md).
 
 **Costs.** A message that says "no units" is about five bytes longer. Rosters have two new fields, and are sent again at each delivery. After a draw or a change of the roster, `limit_reached` takes a second or two longer.
 No window is called spent while a deposit waits that may have units of it, which is a minute at most while any gate is up.

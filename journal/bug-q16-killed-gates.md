@@ -16,5 +16,6 @@ It costs a message to each region and neighbour every 20 s for each such limit t
 The bars of 97% can be met only if a gate asks before it spends, as it does on long windows. `TestAnIdleTenantKeepsItsWindowWhenEveryGateIsKilled` shows it, as an expected failure.
 
 **We tried that,** by making every window of ten minutes or more a long one. All six rows were then met, in one run each.
-We did not keep it. Every node must agree on which kind a window is, so an upgrade needs a mark on each account, and plans that have accounts of both kinds. And such windows would get the costs of long ones:
+We did not keep it, and will not. Windows of under an hour are promised to go on with no leader, and long ones do not, so the change would take that service from every window of ten minutes or more.
+There were other costs too. Every node must agree on which kind a window is, so an upgrade needs a mark on each account, and plans that have accounts of both kinds. And such windows would get the costs of long ones:
 503 for up to 3 s when a keeper dies, and when a window begins with no leader, which would be up to six times as often.

@@ -1,6 +1,6 @@
 # Q2: units that were on their way during a cut were lost
 
-**Fixed, in format 8.** A giver withdrew its units and sent them once. A keeper with no route, or a link that broke, dropped the frame, and the asker asked again. A cut of 3 s cost up to two thirds of a window.
+**Fixed, in format 8,** but for the narrow case at the end. A giver withdrew its units and sent them once. A keeper with no route, or a link that broke, dropped the frame, and the asker asked again. A cut of 3 s cost up to two thirds of a window.
 
 A gate now keeps each frame that carries units of a window of over 10 s, or of a bucket that takes that long to fill, and sends it again every second until it is acknowledged or the window ends (`holder/resend.go`).
 A repeat has the same number and only the units. The receiver remembers such numbers for as long as the sender keeps them, and does not acknowledge a frame whose account it has yet to hear of.
@@ -25,6 +25,22 @@ It costs a row for each gate that has stopped, fields in deposits and in the fee
 **A gate that stopped while it was cut off also lost the draws and deliveries that it had not heard of, which is fixed.** The ledger now keeps a record of each for 10 s, or an hour if the gate has left the roster.
 The gate's receipts name the last that it had, and later ones go to another gate (`ledger/given.go`). `TestADrawOutlastsAGateThatIsCutOffAndStopsBeforeItHearsOfIt` failed before. It costs a row for each gate that an entry gives anything.
 
-**Still open: such a gate cannot hand over what it never knew was its own.** That is its part of a window that begins during the cut or just after it, or a delivery if it never heard that it was listed.
-Recorded runs ended at 60 and 80 of 100 by what seems to be the first, and one of those windows began 9 s into the cut. The second showed in one of 3,000 histories. Neither fix above reaches them, since the gate may not open that window, and has no number to make a deposit under.
-A fix would put the gate's last horizon in its receipts, and have the roster name an heir for its later windows. We have not tried it. `TestAGateThatStopsDuringACutPassesOnAWindowThatItCouldNotOpen` shows it, as an expected failure.
+**Such a gate also lost its part of the windows that it could not open, which is fixed.** Those began during the cut, or belonged to a limit that was made during it. Recorded runs ended at 60 and 80 of 100.
+If the keepers had stopped first, a window that began before the cluster was started again was lost whole.
+A gate that stops before it knows that it is out of the roster now renounces every window beyond the furthest horizon that it has had, and says so in one message of its deposit (`grant/unopened.go`).
+The gate that is given the deposit waits until the roster has moved on, and then derives those openings as it would after a hand-over (`holder/unopened.go`). The ledger is as it was.
+`TestAGateThatStopsDuringACutPassesOnAWindowThatItCouldNotOpen` and the first three tests of `safety/partings_test.go` failed before. The adversary's `slip` attacks it.
+It costs such a stop a deposit, and the heir a pass over its accounts. Until the heir has made that, no window is called spent.
+
+**A second reader found three more faults, which are fixed.**
+
+- **A slow bucket could be overspent,** by 198 calls of a burst of 100. A frame had arrived, its acknowledgement was lost, and it lay in the file `deposits` for four hours. By then its receiver had forgotten it, and took it again.
+  A gate now empties a frame that is over an hour old before it sends it to the log. `TestAFrameThatLayOnADiskForHoursIsNotReceivedAgain` shows it.
+- A gate with a copy of another's folder sent that one's deposits again and again, since no keeper takes them from it. Meanwhile it never said that it was dry. It now drops them (`TestAGateWithACopyOfAnothersFolderStillCallsAWindowSpent`).
+- A deposit with an unknown field, from a stolen key, made the log refuse the whole entry, with other gates' draws and the keeper's list of gates. A keeper now leaves it out (`TestADepositWithAnUnknownFieldDoesNotSpoilItsEntry`).
+
+By reading, an old file does no harm after a restore, a new era or a crash. After a rollback of most disks a deposit can be delivered again, which is the open part of [G1](bug-g1-lost-past.md).
+
+**Still open: a gate that never heard that it was listed loses what it was given.** It must be cut off between the entry that lists it and that entry's arrival, and be stopped before the cut heals. That showed in one of 3,000 histories.
+It has no number to make a deposit under. (Nor does a gate make one if it knows of no limit of 10 s to an hour, so it loses its part of the cluster's first, if that is made during the cut.) A fix would have the ledger take receipts with no number from such a gate, which would renounce every window. We have not tried it.
+`TestAGateThatStopsBeforeItHearsThatItIsListedPassesOnWhatItWasGiven` shows it, as an expected failure.

@@ -17,7 +17,12 @@ type Horizon struct {
 }
 
 // SetHorizon replaces the horizon. Every update that its proof covers must have been applied.
-func (t *Table) SetHorizon(h Horizon) { t.horizon.Store(&h) }
+func (t *Table) SetHorizon(h Horizon) {
+	t.reachMu.Lock()
+	defer t.reachMu.Unlock()
+	t.reach.Start = max(t.reach.Start, min(h.Deal, h.Lease))
+	t.horizon.Store(&h)
+}
 
 // Horizon returns the present horizon.
 func (t *Table) Horizon() Horizon { return *t.horizon.Load() }
@@ -28,6 +33,9 @@ func (t *Table) dealFor(a *account, w ledger.Window) *ledger.Deal {
 	h := t.horizon.Load()
 	deal := t.deal.Load()
 	if h.Epoch != deal.Epoch || w.Start > h.Lease || w.Start > h.Deal {
+		return nil
+	}
+	if r := t.renounced.Load(); r != nil && r.Excludes(&a.terms, w) {
 		return nil
 	}
 	usual := a.usualFrom != 0 && w.Start >= a.usualFrom // an earlier window has passed the next test under the same terms

@@ -9,7 +9,8 @@
 //   - Receive puts in the units of such a message;
 //   - Give and Take do the same for a loan between neighbours (loan.go);
 //   - a lowering withholds units, and Release puts them back (lowering.go);
-//   - Resign and Succeed pass on the opening of a gate that stops, so that edits still reach it (successor.go).
+//   - Resign and Succeed pass on the opening of a gate that stops, so that edits still reach it (successor.go);
+//   - Renounce and Adopt do the same for the windows that it could not open (unopened.go).
 //
 // A token bucket also carries units over from one window to the next (bucket.go).
 //
@@ -34,7 +35,7 @@ import (
 // Charge, Prefetch, SetHorizon and the methods in loan.go may be called from any goroutine. The methods in long.go
 // are for the gate's spender, which also has a queue of its own. The rest are for the holder, which calls them one at a time.
 //
-// Each account has a lock of its own, and the table has no other. No method waits while it holds one,
+// Each account has a lock of its own, and a call takes no other. No method waits while it holds one,
 // except that Charge takes the locks of all of a call's accounts in order.
 type Table struct {
 	incarnation uint64
@@ -44,6 +45,8 @@ type Table struct {
 	// deal is stored before any horizon that depends on it, and so must be read after the horizon.
 	deal    atomic.Pointer[ledger.Deal]
 	horizon atomic.Pointer[Horizon]
+	// renounced is nil until Renounce, and must be read after the horizon too.
+	renounced atomic.Pointer[Reach]
 	// chunks holds the accounts by ID. It only grows, and an account never moves, so its lock stays where it is.
 	chunks atomic.Pointer[[]*chunk]
 
@@ -55,6 +58,10 @@ type Table struct {
 
 	// farSeats has the seats that an award has no room for, as a farSeats by *account. An entry is guarded by the account's lock.
 	farSeats sync.Map
+
+	// reachMu guards reach.Start, and is held while horizon or renounced is stored. Only the holder uses reach.Created.
+	reachMu sync.Mutex
+	reach   Reach
 
 	followers     ledger.Followers // only the holder uses it
 	refusesAwards bool             // only the holder uses it
@@ -269,6 +276,7 @@ func (t *Table) setTerms(terms *ledger.Account, unedited, tolled ledger.Time) {
 		t.chunks.Store(&chunks)
 	}
 	t.followers.Set(terms.ID, terms.Slot)
+	t.reach.Created = max(t.reach.Created, terms.Created)
 	a := t.account(terms.ID)
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 )
@@ -17,6 +19,8 @@ const (
 	redepositEvery = time.Second
 	// redepositAtOnce is well within what a keeper queues.
 	redepositAtOnce = 64
+	// depositFramesFor is how long after its window a frame may be sent to the log. With the hour that it may wait there, that is well within rememberKeptFor.
+	depositFramesFor = time.Hour
 )
 
 // deposits is what a gate owes the log. Unlike mail, it is kept when an epoch begins, since some of it may be inherited before the first.
@@ -106,7 +110,8 @@ func (h *Holder) redeposit() {
 		return
 	}
 	if deal := h.table.Deal(); deal.Epoch != 0 {
-		h.untaken = slices.DeleteFunc(h.untaken, func(d *nodev1.Deposit) bool { return d.Epoch != deal.Epoch })
+		h.untaken = slices.DeleteFunc(h.untaken, func(d *nodev1.Deposit) bool { return d.Epoch != deal.Epoch || h.isAnothers(d) })
+		h.emptyOldFrames()
 		if len(h.untaken) > 0 && !deal.InFormat7() {
 			c := h.logCommand()
 			c.Deposits = append(c.Deposits, h.untaken[:min(len(h.untaken), redepositAtOnce)]...)
@@ -114,6 +119,29 @@ func (h *Holder) redeposit() {
 	}
 	if h.redepositAt = 0; len(h.untaken) > 0 {
 		h.redepositAt = h.now.Mono + redepositEvery
+	}
+}
+
+// isAnothers reports whether a deposit was made under another name, as one from a copied folder is. No keeper would take it from this gate.
+func (h *Holder) isAnothers(d *nodev1.Deposit) bool {
+	maker := h.table.Deal().Known(d.Gate)
+	return maker != nil && h.me != nil && maker.Name != h.me.Name
+}
+
+// emptyOldFrames takes the units out of the frames that are next to be sent, if their receivers could forget in time whether they had them.
+// The deposits are still made, since the log says a gate's farewell only once it has all of its serials.
+func (h *Holder) emptyOldFrames() {
+	for i, d := range h.untaken[:min(len(h.untaken), redepositAtOnce)] {
+		if d.Frame == nil {
+			continue
+		}
+		for m := range decode(d.Messages) {
+			if h.time().Sub(m.end) > depositFramesFor {
+				h.untaken[i] = proto.CloneOf(d)
+				h.untaken[i].Messages = nil
+				break
+			}
+		}
 	}
 }
 

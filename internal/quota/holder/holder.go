@@ -82,6 +82,8 @@ type Holder struct {
 	inheritingUntil time.Duration
 	handedOver      uint32 // the accounts with IDs below this have been handed over
 
+	unopened []*unopened // what stopped gates have left to this one, and it has yet to adopt
+
 	tally affinity.Tally
 	mail
 	deposits
@@ -228,7 +230,7 @@ func (h *Holder) enterEpoch() {
 	for i := range h.accounts {
 		h.accounts[i].share, h.accounts[i].kept = nil, 0
 	}
-	h.sweepFrom = 0
+	h.sweepFrom, h.unopened = 0, nil
 	h.me, h.neighbours = nil, nil
 	h.mail = newMail()
 }
@@ -374,6 +376,7 @@ func (h *Holder) Work(now clock.Instant, most int) (more bool) {
 	h.resend()
 	h.redeposit()
 	more = h.sweep(most) || !h.queue.Empty()
+	more = h.adoptUnopened(most) || more
 	for kind := range h.timers {
 		for work = work[:0]; len(work) < most && h.timers[kind].due(now.Mono); {
 			work = append(work, h.timers[kind].pop())

@@ -108,6 +108,9 @@ func (h *Holder) HandOver(from uint32, now clock.Instant) (next uint32) {
 		return 0
 	}
 	var deposit encoder
+	if h.handedOver == 0 {
+		h.leaveUnopened(&deposit)
+	}
 	for next = from; next < min(from+accountsAtOnce, h.table.Len()); next++ {
 		terms := h.table.Terms(next)
 		if terms != nil && (fillsSlowly(terms) || terms.Period > ledger.ShortPeriod) {

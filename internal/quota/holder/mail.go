@@ -282,6 +282,9 @@ func (h *Holder) receive(from *ledger.Gate, messages []byte, most int) {
 		}
 		most--
 		terms := h.table.Terms(m.account)
+		if m.kind == handover && m.account == 0 && from == nil {
+			h.takeUnopened(m, &deposit)
+		}
 		if terms == nil {
 			continue
 		}

@@ -26,6 +26,7 @@ const (
 	reply
 	// handover brings the units of a gate that is stopping. spent is what that gate has spent.
 	// want, has, serial, room and seats carry its grant.Handoff. For a bucket, serial is its grant.Table.SettledEdition.
+	// One for account zero is about the windows that a gate could not open (unopened.go).
 	handover
 	// collect goes from a gate that a lowering has put in debt to any other. want is what it asks for. It is new in format 8.
 	collect

@@ -132,9 +132,9 @@ func (h *Holder) awaitsAck(orStopped bool, match func(*keptFrame) bool) bool {
 	return false
 }
 
-// sending reports whether units of an account may still be on their way to a gate of the roster, or to the log.
+// sending reports whether units of an account may still be on their way to a gate of the roster, to the log, or from a stopped gate to this one.
 func (h *Holder) sending(id uint32) bool {
-	return len(h.untaken) > 0 || h.accounts[id].kept > 0 && h.awaitsAck(true, func(k *keptFrame) bool { return slices.Contains(k.accounts, id) })
+	return len(h.untaken)+len(h.unopened) > 0 || h.accounts[id].kept > 0 && h.awaitsAck(true, func(k *keptFrame) bool { return slices.Contains(k.accounts, id) })
 }
 
 // takeAcks forgets the frames that another gate has had.

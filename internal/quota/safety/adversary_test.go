@@ -403,6 +403,32 @@ func (a *adversary) desert() {
 	a.drain(name)
 }
 
+// slip stops gates that are out of touch as a window begins, or as a limit is made. They may hear again before they exit, and their heirs may stop too.
+func (a *adversary) slip() {
+	name := one(a, a.names)
+	a.settle()
+	a.now = max(a.now, periods[name].At(a.now).End.Add(-a.upTo(5*time.Second)))
+	var left []*gate
+	for range 2 + a.IntN(4) {
+		for range a.IntN(5) {
+			one(a, []func(){a.feed, a.feed, a.announce, a.sealSome, a.edit, a.drainOne, a.drainOne, a.send, a.settle, a.stepClock})()
+			a.pass(a.upTo(1500 * time.Millisecond))
+		}
+		g := one(a, a.gates)
+		g.stop()
+		left = append(left, g)
+		a.start(g.name)
+		a.run(a.upTo(4 * time.Second))
+	}
+	for _, g := range left {
+		g.catchUp()
+		g.work()
+		a.lendBetween(g, one(a, a.gates), name)
+	}
+	a.run(3 * time.Second)
+	a.drain(name)
+}
+
 // abandon stops regions cleanly, for so long that others are given their deposits. Then their gates may start again.
 func (a *adversary) abandon() {
 	a.settle()

@@ -745,9 +745,6 @@ func emptyAtRandomGates(t *testing.T, limit uint64, seconds uint32) {
 }
 
 func TestAGateThatStopsDuringACutPassesOnAWindowThatItCouldNotOpen(t *testing.T) {
-	if knownbug.Shows(t, "Q2", "calls of 100 were allowed") {
-		return
-	}
 	c, east, west := twoRegions(t, perMinute)
 	c.now = periods[perMinute].At(c.now).End.Add(-3 * time.Second)
 	c.settle()

@@ -61,6 +61,9 @@ var rules = []rule{
 	{"a frame that was admitted is not reclaimed", "ledger/depositor.go", "if i >= 0 && (d.Frame", "if false && (d.Frame"},
 	{"a gate that has given its receipts admits no more", "holder/resend.go", "if h.closed {", "if false {"},
 	{"what a gate has heard of is not given again", "ledger/given.go", "d.Number <= receipts.Given", "false"},
+	{"a gate opens nothing that it has renounced", "grant/open.go", "r != nil && r.Excludes", "false && r.Excludes"},
+	{"only what it renounced is adopted", "holder/unopened.go", "u.reach.Excludes(terms, w) && ", ""},
+	{"a frame is not sent once its receiver may have forgotten it", "holder/deposits.go", "> depositFramesFor", "> 1000*depositFramesFor"},
 	{"a draw leaves the newcomers' seats", "ledger/reserve.go", "d.leastBeyond(a, w, d.Latest().LastGate+1)", "d.leastBeyond(a, w, 0)"},
 	{"a draw leaves the parts of regions that have returned", "ledger/reserve.go", "r.returnsBefore(number))", "0)"},
 	{"an absent region's part is dealt to nobody else", "ledger/roster.go", "-r.keptFor(a, 0)", ""},
@@ -130,6 +133,10 @@ func TestCountOverspentHistoriesOfRegionsThatStop(t *testing.T) {
 
 func TestCountOverspentHistoriesOfStopsDuringCuts(t *testing.T) {
 	countOverspent(t, movesInHistory/16, (*adversary).desert, (*adversary).desert, (*adversary).desert, (*adversary).seesaw)
+}
+
+func TestCountOverspentHistoriesOfStopsAsWindowsBegin(t *testing.T) {
+	countOverspent(t, movesInHistory/20, (*adversary).slip, (*adversary).slip, (*adversary).slip)
 }
 
 // These histories are slow, so there are a tenth as many.

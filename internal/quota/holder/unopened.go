@@ -1,0 +1,102 @@
+package holder
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tollgate/tollgate/internal/quota/grant"
+	"github.com/tollgate/tollgate/internal/quota/ledger"
+)
+
+// A gate that stops before it has heard that it is out of the roster may be dealt more windows. That is so if it is cut off, or if the
+// keepers stopped first. It leaves those in a deposit (grant/unopened.go). The heir waits until the roster has moved on, and then adopts them.
+
+const (
+	// adoptWithin is how long an heir waits for that. Meanwhile it calls no window spent.
+	adoptWithin = 10 * time.Minute
+	// maxUnopened bounds what a stolen key can make a gate remember.
+	maxUnopened = ledger.MaxGates
+)
+
+// unopened is the windows that one stopped gate could not open.
+type unopened struct {
+	gate  uint64
+	reach grant.Reach
+	next  uint32 // the accounts with lower IDs have been adopted
+	until time.Duration
+}
+
+func (u *unopened) message(now ledger.Time) *message {
+	return &message{
+		kind: handover, end: now, has: int64(u.reach.Start), want: int64(u.reach.Created), spent: int64(u.next),
+		serial: int64(u.gate >> 32), room: int64(u.gate & math.MaxUint32),
+	}
+}
+
+// leaveUnopened begins a hand-over. It also passes on what this gate has not yet adopted of others'.
+func (h *Holder) leaveUnopened(deposit *encoder) {
+	for _, u := range h.unopened {
+		deposit.add(u.message(h.time()))
+	}
+	h.unopened = nil
+	if me := h.table.Incarnation(); !h.table.Deal().InFormat7() && !h.knowsAllDealtTo(me) {
+		if own := (unopened{gate: me, reach: h.table.Renounce(), next: 1}); h.hasWindowsToPassOn() {
+			deposit.add(own.message(h.time()))
+		}
+	}
+}
+
+// hasWindowsToPassOn reports whether any limit's windows are long enough to be adopted. Without one, a stop needs no deposit.
+func (h *Holder) hasWindowsToPassOn() bool {
+	for id := uint32(1); id < h.table.Len(); id++ {
+		if terms := h.table.Terms(id); terms != nil && terms.Period > ledger.ShortPeriod {
+			return true
+		}
+	}
+	return false
+}
+
+// knowsAllDealtTo reports whether a gate has left the roster, and this one is in touch and can open every window that that one was dealt.
+func (h *Holder) knowsAllDealtTo(incarnation uint64) bool {
+	horizon, deal := h.table.Horizon(), h.table.Deal()
+	return horizon.Epoch == deal.Epoch && deal.Latest().Find(incarnation) == nil && max(deal.StableFrom(), h.time()) <= min(horizon.Deal, horizon.Lease)
+}
+
+func (h *Holder) takeUnopened(m *message, deposit *encoder) {
+	u := &unopened{
+		gate: uint64(m.serial)<<32 | uint64(m.room), reach: grant.Reach{Start: ledger.Time(m.has), Created: uint64(m.want)},
+		next: uint32(m.spent), until: h.now.Mono + adoptWithin,
+	}
+	if h.handedOver != 0 {
+		deposit.add(u.message(h.time()))
+	} else if len(h.unopened) < maxUnopened {
+		h.unopened = append(h.unopened, u)
+	}
+}
+
+// adoptUnopened looks at some accounts, for one of the gates whose windows can be adopted now. It reports whether there was any.
+func (h *Holder) adoptUnopened(most int) (more bool) {
+	h.unopened = slices.DeleteFunc(h.unopened, func(u *unopened) bool { return u.next >= h.table.Len() || u.until < h.now.Mono })
+	i := slices.IndexFunc(h.unopened, func(u *unopened) bool { return h.knowsAllDealtTo(u.gate) })
+	if i < 0 || h.me == nil {
+		return false
+	}
+	const othersForOne = 16 // accounts that take as long to pass over as one does to adopt
+	for u, left := h.unopened[i], most*othersForOne; left > 0 && u.next < h.table.Len(); u.next++ {
+		left--
+		terms := h.table.Terms(u.next)
+		if terms == nil {
+			continue
+		}
+		open := terms.Period.At(h.time())
+		for _, w := range []ledger.Window{open, terms.Period.At(open.End)} {
+			if u.reach.Excludes(terms, w) && h.table.Adopt(terms.ID, w, u.gate) {
+				h.accounts[terms.ID].share.noteGain()
+				h.takeHandover(nil, terms, w)
+				left -= othersForOne
+			}
+		}
+	}
+	return true
+}
