@@ -97,7 +97,7 @@ func TestAGateThatHearsAgainAfterItsHandOverOpensNoWindowThatItPassedOn(t *testi
 	east.Table.Receive(1, w, west.Table.Withdraw(1, w, plenty), 0, east.Now())
 	c.startAgain([]*gate{west})
 	c.run(5 * time.Second)
-	if allowed, _ := east.spend(perMinute, 20*time.Second); allowed != 100 { // call fails the test above 100
+	if allowed := c.drain(perMinute); allowed != 100 { // call fails the test above 100
 		t.Errorf("%d calls of 100 were allowed", allowed)
 	}
 }
