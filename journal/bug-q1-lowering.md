@@ -43,3 +43,5 @@ So each new source is counted once, whether its gate is alive or not, and what c
 in the moment before it died. No call waits on another node, so the survivors see the same in both, and allow the same number n. The second window then ends at 40 + n, so only n = 0 holds the new limit.
 But in the first history n = 0 refuses a tenant that has spent nothing, because of a gate whose part of the new limit is only 20. So "never above the new limit" and "a crash costs only what the dead gate held" exclude each other.
 We keep to the second. `TestALoweringHoldsAfterAGateThatHadSpentItsPartWasKilled` shows it, as an expected failure.
+
+A second reader checked `MostOwed` by reading, for debts that pass by hand-overs, deposits and gathered draws, and found no case that it misses.

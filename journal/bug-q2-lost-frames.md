@@ -42,5 +42,5 @@ It costs such a stop a deposit, and the heir a pass over its accounts. Until the
 By reading, an old file does no harm after a restore, a new era or a crash. After a rollback of most disks a deposit can be delivered again, which is the open part of [G1](bug-g1-lost-past.md).
 
 **Still open: a gate that never heard that it was listed loses what it was given.** It must be cut off between the entry that lists it and that entry's arrival, and be stopped before the cut heals. That showed in one of 3,000 histories.
-It has no number to make a deposit under. (Nor does a gate make one if it knows of no limit of 10 s to an hour, so it loses its part of the cluster's first, if that is made during the cut.) A fix would have the ledger take receipts with no number from such a gate, which would renounce every window. We have not tried it.
+It has no number to make a deposit under. (Nor does a gate make one if it knows of no limit of 10 s to an hour, so it loses its part of the cluster's first, if that is made during the cut.) A fix would have the ledger take receipts with no number from such a gate, which would renounce every window. We have not tried it. Such a gate may not yet have read its file `deposits`, and must not write over it.
 `TestAGateThatStopsBeforeItHearsThatItIsListedPassesOnWhatItWasGiven` shows it, as an expected failure.
