@@ -39,6 +39,7 @@ A second reader found that it could never have passed: it asked for 48 calls of 
 
 **Open.** Tenants with 10 calls a second, who send 15 evenly to all regions, get 89.93% of what a central counter allows, against 90. A call at a window's edge once slept until the edge had passed, and [is now refused](loans.md).
 `TestTenCallsASecondThatAreOverTheLimitEverywhereMeetTheirBar` has the old bar, and is expected to fail. No fix has been tried.
+The miss is real, and no luck of the seed: twelve samples of other sizes gave 89.86 to 90.07, with a mean of 89.92.
 
 ## Changes that had no second reader
 
