@@ -804,3 +804,31 @@ func TestAGateThatLoadsJustAfterALoweringBorrowsNoRoomOfTheOldBurst(t *testing.T
 		t.Errorf("the bucket was not full: %+v", c.allows)
 	}
 }
+
+// If the hand-over were taken to show that all have heard of the lowering, units from a gate that has not would pay no toll.
+func TestAHandOverFromBeforeAnEditSettlesNothing(t *testing.T) {
+	c := &bucketCluster{cluster: newCluster(t, "a/gate", "b/gate", "c/gate", "d/gate"), seconds: 1}
+	deaf, heir := c.gates[0], c.gates[1]
+	c.putBucket(1, 1000)
+	c.run(10 * time.Second)
+	w := ledger.Period(1).At(c.now)
+	edition := deaf.Table.SettledEdition(c.account, w)
+	c.putBucket(1, 300)
+	for _, g := range c.gates[1:] {
+		g.catchUp()
+	}
+	heir.Table.NoteSettled(c.account, w, edition)
+	c.pass(time.Second)
+	heir.catchUp()
+	c.spend(heir, 1)
+	c.giveWithoutRoom(deaf, heir)
+	for range 4 {
+		c.pass(time.Second)
+		for _, g := range c.gates {
+			g.catchUp()
+		}
+	}
+	if c.spendAll() < 190 {
+		t.Errorf("the bucket was not full: %+v", c.allows)
+	}
+}
