@@ -31,3 +31,7 @@ So it counts towards no seal for a round trip or so. `TestAStandbyThatTakesAVote
 
 That reader also ran real keepers of both builds through promotions, a crash and a stop of all, a wiped disk and a downgrade. No limit was passed, and shares came back after each.
 The test of stalled disks has its 28 s back. The plot `boots` had excused any old disk from the time of the latest copy. It now goes by the copy that was put back, and only if its machine has booted since.
+
+**One clock that stepped ahead just before an outage put every change off, and that is fixed** (`quota`, seed 9065). Its keeper's claim covered the time on its clock, which its horizon had not been allowed to reach.
+`TestAClockThatStepsJustBeforeEveryKeeperStopsPutsOffNoChange` shows it. **It is open if the clock was ahead for long enough that the horizon did get there.** Every voter takes the highest claim,
+since two others may have given the same horizon and now have old disks. `TestAClockThatWasFastForLongBeforeEveryKeeperStopsPutsOffNoChange` is expected to fail.

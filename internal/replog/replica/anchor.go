@@ -107,6 +107,9 @@ func (r *Replica) moveAnchor(logTime, now, horizon clock.UnixMillis) {
 	a := &r.anchoring
 	lead := time.Duration(min(max(horizon, r.horizon.floor)-logTime, 2*longestLead.Milliseconds())) * time.Millisecond
 	uptime := r.uptime() - max(lead-lease.Lead, 0)
+	if allowed := r.firstBound(); allowed != 0 { // every voter may come to wait for the claim, so it covers no more than can be given
+		horizon = max(min(horizon, logTime+allowed.Milliseconds()), r.horizon.time)
+	}
 	a.wanted = pledge{horizon - r.uptime().Milliseconds(), now + longestLead.Milliseconds(), a.claim.time, r.horizon.era}
 	if r.isAnchored() {
 		a.next.uptime = max(a.next.uptime, uptime)

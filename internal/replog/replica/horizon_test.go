@@ -10,6 +10,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/lease"
+	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 var horizonSeeds = flag.Int("horizon-seeds", 2, "how many more histories TestNoHistoryForgetsAHorizon plays")
@@ -383,5 +384,30 @@ func TestAStandbyThatTakesAVoteTakesOverItsHorizon(t *testing.T) {
 				t.Errorf("a change would be sealed %d ms inside the time that gates have used (known: %v)", used-horizon, ok)
 			}
 		})
+	}
+}
+
+// A horizon follows a step only as fast as the uptime passes. Every voter takes the highest claim after an outage, so a claim must not run ahead of that.
+func TestAClockThatStepsJustBeforeEveryKeeperStopsPutsOffNoChange(t *testing.T) {
+	stopAllAfterAFastClock(t, TickEvery)
+}
+
+func TestAClockThatWasFastForLongBeforeEveryKeeperStopsPutsOffNoChange(t *testing.T) {
+	if knownbug.Shows(t, "W16", "has a horizon that is") {
+		return
+	}
+	stopAllAfterAFastClock(t, 25*time.Second)
+}
+
+func stopAllAfterAFastClock(t *testing.T, fastFor time.Duration) {
+	w := startChangingWorld(t, "a b c d e")
+	w.runWithClocks(fastFor, 20*time.Second, "e")
+	w.play("propose a change", "run 200ms", "kill e", "stop a b c d", "boot a b c d")
+	w.runWithClocks(time.Second, 0, "e")
+	w.play("start a b c d e", "run 2s")
+	for _, n := range w.nodes {
+		if lead := w.givenHorizon(n.name); lead <= 0 || lead > lease.Lead+time.Second {
+			t.Errorf("%s has a horizon that is %v ahead", n.name, lead)
+		}
 	}
 }
