@@ -15,6 +15,8 @@ Nothing but an operator waits for either signal: the keeper votes, gives leases 
 
 **Cost.** A restore with a dead region needs `tollgate usage --write-off` before its keepers are `current`. Its bills needed that already.
 
+A second reader went through restores with absent, removed and written-off keepers, by reading, and found nothing. The branch for format 7 has no test.
+
 ## U27. A folder that returned after a restore counted gates' last parts twice
 
 **Cause.** The restored log had forgotten that those parts were entered, so it entered them again, and a part cannot be taken out of a sum. A vouch or a rollback did the same.
@@ -22,7 +24,7 @@ Nothing but an operator waits for either signal: the keeper votes, gives leases 
 **Fix.** A keeper adds a part to a sum only if it has been in touch ever since the gate made it, so at most one past does that. Any other part goes in an itemized sheet, and a bill counts it once, and only if no sum has it (`archive/items.go`).
 Sheets now list their parts as runs. A stamp of the history would not have done, since a vouch and a rollback keep theirs. A break in touch is 3 s without a proof, or any recovery that the keeper has applied. So the rule assumes only that no past is lost and back in service while one command is on its way.
 
-**A second reader found that this fix lost counts.** A sum's run of parts could span an item, which bills then left out for good, with no warning. An outage of 3 s was enough, if a part from before it and one from after it came in one turn.
+**A second reader found that this fix lost counts,** and so did the recorder (C15). A sum's run of parts could span an item, which bills then left out for good, with no warning. An outage of 3 s was enough, if a part from before it and one from after it came in one turn.
 Runs were also joined once a stream had 16 of them, so a bill could fall. A run now has only consecutive parts, and none are joined. Each keeper lets one certificate add 100,000 runs a day beyond those 16, which bounds a thief.
 The tests are `TestNoSumHidesAPartThatWasItemizedBetweenItsOwn` and `TestTheRunsThatOneCertificateAddsToSheetsAreBounded`.
 
