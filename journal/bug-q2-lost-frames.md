@@ -30,11 +30,13 @@ If the keepers had stopped first, a window that began before the cluster was sta
 A gate that stops before it knows that it is out of the roster now renounces every window beyond the furthest horizon that it has had, and says so in one message of its deposit (`grant/unopened.go`).
 The gate that is given the deposit waits until the roster has moved on, and then derives those openings as it would after a hand-over (`holder/unopened.go`). The ledger is as it was.
 `TestAGateThatStopsDuringACutPassesOnAWindowThatItCouldNotOpen` and the first three tests of `safety/partings_test.go` failed before. The adversary's `slip` attacks it.
+Our first version overspent on real processes, with 3,710 calls of 3,500. It sent an entry's index in one field, which cut it short once versions had skipped, and no simulation skips.
+`TestAnHeirAdoptsOnlyWhatWasRenouncedThoughVersionsHaveSkipped` shows that.
 It costs such a stop a deposit, and the heir a pass over its accounts. Until the heir has made that, no window is called spent.
 
 **A second reader found three more faults, which are fixed.**
 
-- **A slow bucket could be overspent,** by 198 calls of a burst of 100. A frame had arrived, its acknowledgement was lost, and it lay in the file `deposits` for four hours. By then its receiver had forgotten it, and took it again.
+- **A slow bucket could be overspent,** with 198 calls of a burst of 100. A frame had arrived, its acknowledgement was lost, and it lay in the file `deposits` for four hours. By then its receiver had forgotten it, and took it again.
   A gate now empties a frame that is over an hour old before it sends it to the log. `TestAFrameThatLayOnADiskForHoursIsNotReceivedAgain` shows it.
 - A gate with a copy of another's folder sent that one's deposits again and again, since no keeper takes them from it. Meanwhile it never said that it was dry. It now drops them (`TestAGateWithACopyOfAnothersFolderStillCallsAWindowSpent`).
 - A deposit with an unknown field, from a stolen key, made the log refuse the whole entry, with other gates' draws and the keeper's list of gates. A keeper now leaves it out (`TestADepositWithAnUnknownFieldDoesNotSpoilItsEntry`).

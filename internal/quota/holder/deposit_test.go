@@ -47,3 +47,36 @@ func TestNoDepositIsTooLargeForAKeeper(t *testing.T) {
 		t.Errorf("%d units were deposited, of %d", deposited, held)
 	}
 }
+
+// An account's Created is beyond what one field of a message holds, once versions have skipped at a restore or a restart of most voters.
+func TestAnHeirAdoptsOnlyWhatWasRenouncedThoughVersionsHaveSkipped(t *testing.T) {
+	const leaver, heir, skipped = 1<<63 | 5, 7, 1_886_561_729_067_308
+	gates := []*nodev1.GateRow{{Incarnation: leaver, Number: 1, Name: "a/gate"}, {Incarnation: heir, Number: 2, Name: "b/gate", Region: 1}}
+	account := func(id uint32, created uint64) []*nodev1.AccountRow {
+		return []*nodev1.AccountRow{{Id: id, Epoch: 1, Created: created, Seconds: 60, Limit: 100}}
+	}
+	start := func(incarnation uint64) *Holder {
+		h := New(grant.New(incarnation, 25*time.Millisecond), &tuning.Default)
+		h.Apply(&nodev1.LedgerUpdate{
+			Epoch: &nodev1.EpochRow{Epoch: 1}, Long: &nodev1.LongUpdate{Format: 8},
+			Rosters: []*nodev1.RosterRow{{Number: 1, LastGate: 2, Gates: gates}}, Accounts: account(1, skipped),
+		}, at(0))
+		h.table.SetHorizon(horizonAt(noon))
+		return h
+	}
+	from, to := start(leaver), start(heir)
+	from.HandOver(1, at(0))
+	to.Apply(&nodev1.LedgerUpdate{
+		Accounts:   account(2, skipped+1),
+		Rosters:    []*nodev1.RosterRow{{Number: 2, From: int64(noon.Add(time.Second)), LastGate: 2, Gates: gates[1:]}},
+		Deliveries: []*nodev1.Deposit{{Gate: heir, Messages: from.Flush().Command.Deposits[0].Messages}},
+	}, at(5*time.Second))
+	to.table.SetHorizon(horizonAt(noon.Add(5 * time.Second)))
+	for to.Work(at(5*time.Second), 64) {
+	}
+	for id := uint32(1); id <= 2; id++ {
+		if units := to.table.Holding(id, ledger.Period(60).At(noon)).Units; units != 100 {
+			t.Errorf("the heir has %d units of account %d, whose limit is 100", units, id)
+		}
+	}
+}

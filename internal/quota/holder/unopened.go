@@ -27,9 +27,11 @@ type unopened struct {
 	until time.Duration
 }
 
+// message sends the incarnation and the index in halves, since either can be above maxField.
 func (u *unopened) message(now ledger.Time) *message {
 	return &message{
-		kind: handover, end: now, has: int64(u.reach.Start), want: int64(u.reach.Created), spent: int64(u.next),
+		kind: handover, end: now, has: int64(u.reach.Start), spent: int64(u.next),
+		want: int64(u.reach.Created >> 32), limit: int64(u.reach.Created & math.MaxUint32),
 		serial: int64(u.gate >> 32), room: int64(u.gate & math.MaxUint32),
 	}
 }
@@ -65,7 +67,7 @@ func (h *Holder) knowsAllDealtTo(incarnation uint64) bool {
 
 func (h *Holder) takeUnopened(m *message, deposit *encoder) {
 	u := &unopened{
-		gate: uint64(m.serial)<<32 | uint64(m.room), reach: grant.Reach{Start: ledger.Time(m.has), Created: uint64(m.want)},
+		gate: uint64(m.serial)<<32 | uint64(m.room), reach: grant.Reach{Start: ledger.Time(m.has), Created: uint64(m.want)<<32 | uint64(m.limit)},
 		next: uint32(m.spent), until: h.now.Mono + adoptWithin,
 	}
 	if h.handedOver != 0 {
