@@ -19,5 +19,7 @@ A second reader found the estimate 8% higher than before, which made the bar eas
 **`TestATokenRevokesOnlySoManyUnknownIDsAndEveryKey` did the same.** Three keepers in one process apply 250,000 revocations, which took 100 to 156 s and starved the tests beside it.
 It is now named `TestAlone_…`, as [the rule for such tests](busy-tests.md) says. Nothing else in it changed.
 
+**`TestOnlyAnAdminsRequestMayBeLarge` timed out once in the same way,** on three busy cores, over its one edit of 20,000 revocations. The test takes 5 s alone, and took 27 s beside the rest of its package in `make test`. It too has only been renamed.
+
 **`TestTheFeedDoesNotWaitForUpdatesThatOnlyMoveUnits` failed once, and the test was wrong.** It noted the horizon just after a proof, while the goroutine of the update before could still be ending. That goroutine then set the proof's horizon, as it should.
 The test now waits for the queue to be idle before it notes the horizon, and checks all that it did. A second reader saw it fail when a horizon is let past the queue.

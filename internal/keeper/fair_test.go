@@ -98,7 +98,8 @@ func TestAlone_ATenantsOwnEditsDoNotHoldUpItsRevocation(t *testing.T) {
 	}
 }
 
-func TestOnlyAnAdminsRequestMayBeLarge(t *testing.T) {
+// Its last edit revokes 20,000 ids and has 16 s. Under the race detector that takes over 2 s with the cores to itself.
+func TestAlone_OnlyAnAdminsRequestMayBeLarge(t *testing.T) {
 	n := alone(t)
 	revoker := n.token(`{"name":"r","role":"ROLE_REVOKE"}`)
 	expect(t, n.post(revoker, "gzip", bytes.NewReader(emptyChanges(15<<20))), "larger than")
