@@ -4,7 +4,7 @@
 
 | Commits | What was loosened | Now |
 |---|---|---|
-| 76db88a | `TestAlone_NoEditsCostALeaseOrDelayARevocation` gave a revocation 2 s to reach the gate, and any time to be saved. | Restored to 1 s for each. That is a promise (D68), and no mere speed. A second reader measured 353 ms on 16 cores, and 0.6 to 1.3 s on three that other tests were filling. |
+| 76db88a | `TestAlone_NoEditsCostALeaseOrDelayARevocation` gave a revocation 2 s to reach the gate, and any time to be saved. | Restored to 1 s for each. That is a promise (D68), and no mere speed. A second reader measured 353 ms on 16 cores, at most 444 ms in four runs on three, and 0.6 to 1.3 s when other tests filled those three. |
 | 4addd97, 7b58ab0 | `p99.9 < 5ms` followed the machine's floor, and `first_time` was judged only when warm. | Restored in every scenario that had them, for the whole run. `plans` keeps its warm bars too. It misses both of the old ones, as the README's table shows. |
 | 4ee47eb, 8db4ba1 | Two cells of the precision table could be 0.2 of a point under their bars. | One has its bar again, and meets it. The other is V2. |
 | 9f19d09, 838e152 | A killed region may forfeit 200 units of 1,000, where it was 30, and a killed gate 70 of 700, where it was 10. | The old limits were wrong. |
