@@ -729,6 +729,8 @@ func emptyAtRandomGates(t *testing.T, limit uint64, seconds uint32) {
 			}
 			if bill.Outcome == grant.Reached {
 				break
+			} else if allowed > 1000 {
+				t.Fatalf("with seed %d, a bucket of 100 never runs out", seed)
 			} else if bill.Outcome == grant.Paid {
 				allowed, lastAllowed = allowed+1, c.now
 			} else if c.now.Sub(lastAllowed) > 20*time.Second {
