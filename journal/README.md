@@ -123,13 +123,18 @@ Start with [the proof](proof.md), [the restart rule](restart.md) and [quota](quo
 Readers of bea300c reproduced about a hundred bugs. Each page says how one showed, what caused it, how it was fixed, which test shows it and what the fix cost.
 [The README](../README.md#known-issues) lists those that are open, and [cost-of-the-fixes](cost-of-the-fixes.md) measures them together.
 
+- [C10: a tenant's token was told a keeper's name](bug-c10-keepers-name.md)
+- [C11: a bucket said `limit_reached` while it had units](bug-c11-bucket-called-empty.md)
+- [C13: a slow bucket lost the units of gates that stopped during a cut](bug-c13-bucket-stop-in-a-cut.md)
+- [C14: a vouch closes the open windows even if nothing was lost](bug-c14-vouch-closes-windows.md)
 - [C3: Caddy sent checks to the API](bug-c3-caddy-sends-checks-to-the-api.md)
 - [C5: `key revoke` said nothing for 30 s at an older keeper](bug-c5-revoke-at-an-older-keeper.md)
-- [C7: `limit_reached` is said after a raise, and then taken back](bug-c7-limit-reached-taken-back.md)
+- [C7 and C9: `limit_reached` was said, and then taken back](bug-c7-limit-reached-taken-back.md)
 - [C8: a bucket passed its bound after a lowering that a gate never saw](bug-c8-undone-lowering.md)
 - [Six more ways in which entries cost more than was thought](bug-costly-entries-second-reading.md)
 - [A rotation sent the last 20 ms of decisions to the new file](bug-decision-log-rotation.md)
 - [Suspicions about a gate that came from reading its code](bug-decisions-found-by-reading.md)
+- [What came of each suspicion that came from reading](bug-found-by-reading.md)
 - [G1: gates kept a past that the keepers had lost](bug-g1-lost-past.md)
 - [G2 and P7: a gate showed a version that later proofs did not cover](bug-g2-p7-unconfirmed-versions.md)
 - [G3 and P6: a session's answer named a version that its gate did not have](bug-g3-p6-session-answers.md)
@@ -142,21 +147,25 @@ Readers of bea300c reproduced about a hundred bugs. Each page says how one showe
 - [K12 and K13 are open](bug-k12-k13-open.md)
 - [K14: a tenant can spoil a key that is yet to be put](bug-k14-claimed-id.md)
 - [K15 and others: what a caller could still get through to the API](bug-k15-what-reaches-the-api.md)
-- [K16: a tenant's large revocation waits behind other edits](bug-k16-tenants-revocation-waits.md)
+- [K16: a tenant's large revocation waited behind other edits](bug-k16-tenants-revocation-waits.md)
+- [K17: what a region's last gate lost as it stopped](bug-k17-deposits.md)
 - [K3 and Q10: a slow bucket lost units that nobody had spent](bug-k3-q10-surplus.md)
 - [K6: a gate was ready, and had neither units nor a lender](bug-k6-lender.md)
 - [K7: nothing bounded all tenants' rules together](bug-k7-all-rules.md)
 - [K8: bulk edits on slow nodes made gates stale](bug-k8-slow-nodes.md)
 - [K9: a gate reports only for itself, and one command repairs a thief's windows](bug-k9-reports.md)
 - [K9: a gate's certificate could not be revoked, and a gate could report in another's name](bug-k9-stolen-gate-key.md)
+- [A keeper that was removed, and added at a new address, was not dialled there](bug-keeper-added-again.md)
+- [Keepers founded an empty cluster after a restore was killed](bug-killed-restore.md)
 - [L1, Q9, G4, G5, O2 and O7: one valid entry stopped every region](bug-l1-costly-entries.md)
-- [L11 and W17 are open: two of 20,000 fresh seeds fail](bug-l11-w17-two-seeds.md)
+- [L11: a change took over 10 s to be saved after two bad leaders](bug-l11-w17-two-seeds.md)
 - [L2: a keeper that was paused for over a minute exited when it woke](bug-l2-long-pause.md)
 - [L3: a saved revocation was lost along with a demoted keeper's disk](bug-l3-demoted-voter.md)
 - [L4: `member add` did not move a keeper that the configs list](bug-l4-moved-keeper.md)
 - [L5: after a long outage, a change's id was forgotten in half an hour](bug-l5-forgotten-ids.md)
 - [L6: a keeper with an old disk ignored a cluster whose other keepers were all new](bug-l6-old-disk.md)
 - [L8, L9, L10, R1, R2: a leader, a relay or a disk that is slow and not dead](bug-l9-slow-leader.md)
+- [Limits of tests that had been loosened after a failure](bug-loosened-limits.md)
 - [O1, O3 and O4: a gate stayed with a keeper that did not serve it](bug-o1-o3-o4-keeper-does-not-serve.md)
 - [O5: a list of mostly real keys was refused](bug-o5-grown-list.md)
 - [P2: a client with no token sees an older version at another gate](bug-p2-roaming-client.md)
@@ -167,6 +176,8 @@ Readers of bea300c reproduced about a hundred bugs. Each page says how one showe
 - [Q13: a returning region was `stale` for 3 s](bug-q13-returning-region.md)
 - [Q14 and Q6: an edit emptied a bucket](bug-q14-q6-bucket-edits.md)
 - [Q15: a full bucket said that nothing remained for a day](bug-q15-bucket-header.md)
+- [Q16: rows of `spendable` that windows of 30 minutes miss](bug-q16-killed-gates.md)
+- [Q17: `limit_reached` is taken back if a gate that was found dead comes back with units](bug-q17-back-from-the-dead.md)
 - [Q2: units that were on their way during a cut were lost](bug-q2-lost-frames.md)
 - [Q3 and P8: `limit_reached` was said while units still existed](bug-q3-p8-missing-gates.md)
 - [Q4 and K2: what a stopped region had spent was counted twice](bug-q4-k2-counted-twice.md)
@@ -183,7 +194,9 @@ Readers of bea300c reproduced about a hundred bugs. Each page says how one showe
 - [S7: a stranger's long URIs made the Go middleware refuse honest calls](bug-s7-long-uris.md)
 - [S8, P3 and S10: the TypeScript client hid a lost version, and misspelt tenants](bug-s8-p3-s10-typescript-client.md)
 - [Two tests of weighing: one that could not fail, and one that failed by chance](bug-tests-of-weighing.md)
+- [Tests that failed by chance, and an import that hung](bug-tests-that-fail-by-chance.md)
 - [A thirteenth region takes the place of one that is gone](bug-thirteenth-region.md)
+- [A cluster that was founded with two releases began in two formats](bug-two-formats-at-founding.md)
 - [U1, P1: replacing disks one at a time erased the history of usage](bug-u1-history.md)
 - [U11, U12, U23: damaged files of usage were believed, or found late](bug-u11-damaged-files.md)
 - [U13: names and numbers changed as they were read from YAML](bug-u13-yaml.md)
@@ -197,17 +210,20 @@ Readers of bea300c reproduced about a hundred bugs. Each page says how one showe
 - [U21: a month's row shrank as its days expired](bug-u21-month.md)
 - [U22: a paused gate billed its last calls in the wrong period](bug-u22-paused-gate.md)
 - [U24, L7 and S9: small wrong outcomes of commands](bug-u24-l7-s9-small-outcomes.md)
-- [U26, U27, U28: what is left of usage](bug-u26-usage-left-open.md)
+- [U26, U27, U28: what was left of usage](bug-u26-usage-left-open.md)
 - [U3, U5, U6, U8, P9, K11: counts that were lost or doubled between gates and keepers](bug-u3-usage-in-the-log.md)
 - [U4, U7: a keeper acknowledged reports that were only in its memory](bug-u4-unsaved-reports.md)
+- [An operator's edit of many large tenants' rules was not charged for their merges](bug-uncharged-merges.md)
 - [Usage: faults that were found by reading](bug-usage-found-by-reading.md)
 - [Bills were short of a silent gate's last calls, and succeeded](bug-usage-silent-gate.md)
+- [The verifier did not judge which 429 is right](bug-verifier-which-429.md)
 - [W1, W8 and W11: the log remembers how much is in doubt](bug-w1-w8-w11-doubt.md)
 - [W12: `RateLimit` leaves out what was forfeited](bug-w12-remaining.md)
 - [W13: a long limit's later windows are dealt by its present cost](bug-w13-grain.md)
-- [W14 is partly open: a lowering after the usual region's power loss can leave nothing](bug-w14-lowering-after-a-loss.md)
-- [W15 is open: a shadow limit misses the calls of a gate that the log never listed](bug-w15-unlisted-shadow.md)
-- [W16: after the voters' machines boot, restarted gates wait 30 s for short limits](bug-w16-wait-after-a-boot.md)
+- [W14: a lowering after the usual region's power loss left nothing](bug-w14-lowering-after-a-loss.md)
+- [W15: a shadow limit missed the calls of a gate that the log never listed](bug-w15-unlisted-shadow.md)
+- [W16: what the fix of W6 cost after a boot, and with no leader](bug-w16-wait-after-a-boot.md)
+- [W17: a broker waited ten minutes for a witness that had no marks](bug-w17-witness-without-marks.md)
 - [W2: a broker that was only paused closes the gate that died](bug-w2-witness.md)
 - [W3: a dead gate's seat counts against the limit that it was held under](bug-w3-seat.md)
 - [W4, W9 and W10: the debts of a lowering are paid at once](bug-w4-w9-w10-debts.md)
