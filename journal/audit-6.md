@@ -17,8 +17,8 @@ Fixes were landing meanwhile, so each run names its commit. Every node was a pro
 | C12 | One gate of another region was killed, and a window was lowered from 1,200 to 480. It allowed no more calls, and ended at 215. | 12 | [Fixed](bug-q1-lowering.md). We did not run that case again. |
 | C13 | An unused bucket of 100 that was never edited gave 40, after whole regions of gates had stopped cleanly during cuts. | 20, 27 | [Fixed](bug-c13-bucket-stop-in-a-cut.md). It was full in run 34, which had the same seed. |
 | C14 | Three disks were emptied, and the leader's intact one was vouched for. No change was lost, but every open window was closed, as a day's at 56 of 200, and unused buckets were empty. | 23 | [Open](bug-c14-vouch-closes-windows.md). It is the price of G1's fix. |
-| C16 | A window of 30 minutes was lowered from 1,200 to 600 while a region was cut off and its gates were stopping cleanly. Half a minute later it said `limit_reached` at 506. No gate was killed. | 34 | Open, and no test shows it. We did not find the cause. It may be units that stay [withheld](bug-q1-lowering.md). |
-| C17 | After 144 faults of keepers and links, with no gate harmed, a raised window of 30 minutes said `limit_reached` at 3,315 of 3,344. | 35 | Open, and no test shows it. We did not find the cause. |
+| C16 | A window of 30 minutes was lowered from 1,200 to 600 while a region was cut off and its gates were stopping cleanly. Half a minute later it said `limit_reached` at 506. No gate was killed. | 34 | [Open](bug-c16-listed-after-its-farewell.md). A test now shows a likely cause. |
+| C17 | After 144 faults of keepers and links, with no gate harmed, a raised window of 30 minutes said `limit_reached` at 3,315 of 3,344. | 35 | [Open](bug-c17-draw-missed-by-a-snapshot.md). A test now shows a likely cause. |
 | Q2 | A region's gates stopped cleanly during a cut, and started again as it healed. Windows that began just then lost that region's fifth, also those of ten minutes. | 13, 20 | [Open](bug-q2-lost-frames.md). Run 34, with the same faults, still lost up to 7 units of one minute's windows. |
 | K3 | An unused bucket of 100, whose burst went to 101 and back, gave 57 to 79 after slow links, cuts or faults of keepers. After [its fix](bug-k3-q10-surplus.md) it gave 92 to 98 after deploys, pauses or wrong clocks. | 4, 10, 15, 16, 30, 31, 34 | Open in part. |
 | Q1 | Lowered hours reached 968 and 963 of 960, after kills. A region that returned from a cut allowed one more call on a window that was lowered far below its spending. | 2, 12, 10 | [Open](bug-q1-lowering.md). |
