@@ -112,6 +112,7 @@ Start with [the proof](proof.md), [the restart rule](restart.md) and [quota](quo
 | [audit-4](audit-4.md) | The same check through an upgrade to format 7, and a bill that was short after a power cut |
 | [promises](promises.md) | The frozen list of what was promised at bea300c |
 | [audit-5](audit-5.md) | The same check against that list, through the fixes that made format 8 |
+| [audit-6](audit-6.md) | That check again, aimed at the promises that the fifth left out |
 | [attacks-3](attacks-3.md) | Tenants, lesser roles and a stolen gate key, against usage, brokers and the other new parts |
 | [attacks-4](attacks-4.md) | Strangers' TLS handshakes, and floods that end in no message |
 | [first-reader](first-reader.md) | Deploying from the docs alone, and what misled the reader |
@@ -127,6 +128,8 @@ Readers of bea300c reproduced about a hundred bugs. Each page says how one showe
 - [C11: a bucket said `limit_reached` while it had units](bug-c11-bucket-called-empty.md)
 - [C13: a slow bucket lost the units of gates that stopped during a cut](bug-c13-bucket-stop-in-a-cut.md)
 - [C14: a vouch closes the open windows even if nothing was lost](bug-c14-vouch-closes-windows.md)
+- [C16: a lowered window ends short after a clean stop during a cut](bug-c16-listed-after-its-farewell.md)
+- [C17: a gate that takes a snapshot loses the draws that it had not heard of](bug-c17-draw-missed-by-a-snapshot.md)
 - [C3: Caddy sent checks to the API](bug-c3-caddy-sends-checks-to-the-api.md)
 - [C5: `key revoke` said nothing for 30 s at an older keeper](bug-c5-revoke-at-an-older-keeper.md)
 - [C7 and C9: `limit_reached` was said, and then taken back](bug-c7-limit-reached-taken-back.md)

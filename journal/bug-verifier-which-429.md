@@ -12,6 +12,7 @@ On real processes it found nothing in three runs of mixed faults with 1,500 tena
 
 **A second reader found one false alarm.** A gate that is paused for 3 s forfeits what it had in hand of a long window, as [limits.md](../docs/limits.md#windows-of-an-hour-or-more) says, and the verifier took that for a wrong answer.
 It is now excused, for windows of an hour or more only, and three more pairs of records show where the excuse ends. A later allow in that window is still a violation.
+A third reader found the excuse wider than it need be: it covers any cut of a gate's region, and any size of loss. The verifier judged no 429 before, so nothing is weaker than it was.
 The reader found none in runs with hundreds of tenants over their limits, through edits, a region's death and mixed faults.
 
 **The audit has the like.** `lab/audit/refusals.go` takes four checks from the recorder: `limit_reached` only of a spent window, no allow after it, its `Retry-After`, and that `RateLimit` never says too little. `TestEachLieAboutAWindowsRoomIsCaught` shows that each can fail.
