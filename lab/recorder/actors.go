@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/client"
+	"github.com/tollgate/tollgate/lab/port"
 )
 
 const (
@@ -23,6 +24,7 @@ const (
 	billSlice  = 5 * time.Second // each gate's calls of each slice have a tenant of their own
 	sessionKey = "doors:sessions"
 	steadyKey  = "doors:steady"
+	scarce     = "/scarce" // a billed tenant may call this once a day
 )
 
 // An edit is one request to Apply, with the values that it gives to the registers of the checker's model.
@@ -93,6 +95,12 @@ func limitedTenants() (all []limited) {
 			}
 		}
 	}
+	// Many short windows open and close during the faults. A large limit has most of its units in the reserve.
+	for _, l := range []limited{{"", "spread", "fixed", 15, 100}, {"", "home", "fixed", 20, 1100}, {"", "spread", "swings", 20, 200}, {"", "spread", "swings", 30, 1500},
+		{"", "home", "swings", 900, 400}, {"", "spread", "swings", 900, 3000}, {"", "spread", "swings", 86400, 3000}, {"", "home", "swings", 86400, 300}, {"", "spread", "fixed", 86400, 5000}} {
+		l.name = fmt.Sprintf("lim-%d-%d-%s-%s", l.window, l.size, l.place, l.edits)
+		all = append(all, l)
+	}
 	return all
 }
 
@@ -122,7 +130,10 @@ func (p *player) createToken(role, tenant string) string {
 }
 
 func play(c *cluster) {
-	p := &player{cluster: c}
+	p, started := &player{cluster: c}, time.Now()
+	if *giantTenants > 0 {
+		p.loadGiants()
+	}
 	values, changes := map[string]string{}, []object{putTenant("doors"), putTenant("planned")}
 	addKey := func(key string) { values["key/"+key], changes = "live", append(changes, putKey(key)) }
 	addKey(sessionKey)
@@ -130,7 +141,8 @@ func play(c *cluster) {
 	slices := int(*length/billSlice) + 1
 	for i := range len(c.gates) * slices {
 		t := billTenant(i%len(c.gates), i/len(c.gates))
-		changes = append(changes, putTenant(t))
+		changes = append(changes, putTenant(t), object{"putRule": object{"tenant": t, "id": "shut", "cedar": `forbid (principal, action, resource) when { resource.path == "/shut" };`}},
+			object{"putLimit": object{"tenant": t, "name": "scarce", "limit": 1, "windowSeconds": 86400, "pathPrefix": scarce}})
 		addKey(t + ":k")
 	}
 	for _, l := range limitedTenants() {
@@ -174,6 +186,9 @@ func play(c *cluster) {
 					p.bill("bill", k, "root", c.Token, billTenant(rand.IntN(len(c.gates)), 0), period)
 				default:
 					p.bill("bill", k, "root", c.Token, "", period)
+					if period == "HOUR" && time.Now().Hour() != started.Hour() {
+						p.bill("ended-bill", k, "root", c.Token, "", period)
+					}
 				}
 			})
 		})
@@ -184,8 +199,8 @@ func play(c *cluster) {
 		all.Go(func() { p.stay(ctx, g) })
 		all.Go(func() { p.watchReadiness(ctx, g) })
 		all.Go(func() {
-			every(faults, 200*time.Millisecond, func() {
-				check(&Event{Who: "bill", Key: billTenant(i, min(slices-1, int(time.Since(began)/billSlice))) + ":k"}, g, "", 2*time.Second)
+			every(faults, 130*time.Millisecond, func() {
+				check(&Event{Who: "bill", Path: pick([]string{"/", "/", "/", "/", "/shut", scarce}), Key: billTenant(i, min(slices-1, int(time.Since(began)/billSlice))) + ":k"}, g, "", 2*time.Second)
 			})
 		})
 	}
@@ -210,6 +225,10 @@ func play(c *cluster) {
 		all.Go(func() { p.useBucket(ctx, b) })
 	}
 
+	if *giantTenants > 0 {
+		all.Go(func() { p.reshapeGiants(faults) })
+	}
+
 	p.harm(faults)
 	time.Sleep(6 * time.Second)
 	stop()
@@ -222,6 +241,9 @@ func play(c *cluster) {
 		all.Go(func() { p.emptyBucket(b) })
 	}
 	all.Go(func() { p.drain(limited{name: "double"}, c.gates[0]) })
+	if *giantTenants > 0 {
+		all.Go(p.drainGiants)
+	}
 	all.Go(p.lastLook)
 	all.Go(func() { time.Sleep(35 * time.Second) })
 	all.Wait()
@@ -357,11 +379,16 @@ func (p *player) bill(kind string, k node, who, token, tenant, period string) bo
 	if kind == "bill" && rand.IntN(4) == 0 {
 		request["allowPartial"] = true
 	}
+	if kind == "ended-bill" {
+		end := time.Now().Truncate(time.Hour)
+		request["to"], e.Window = end, end.Unix()
+	}
 	for page, first := "", true; ok && (first || page != ""); first = false {
 		var got struct {
 			Usage []struct {
-				Tenant  string
-				Allowed int `json:",string"`
+				Tenant                   string
+				Start                    time.Time
+				Allowed, Denied, Limited int `json:",string"`
 			}
 			SilentKeepers []string
 			NextPageToken string
@@ -373,7 +400,11 @@ func (p *player) bill(kind string, k node, who, token, tenant, period string) bo
 		expect("D54 a bill is partial only if that was asked for", !got.Partial || request["allowPartial"] != nil, &Event{Node: k.Name})
 		for _, row := range got.Usage {
 			if strings.HasPrefix(row.Tenant, "bill-") {
-				e.Bill[row.Tenant] += row.Allowed
+				for column, n := range map[string]int{"": row.Allowed, " denied": row.Denied, " limited": row.Limited} {
+					if e.Bill[row.Tenant+column] += n; kind == "last-bill" && period == "HOUR" && n > 0 {
+						record(&Event{Kind: "hour", Node: k.Name, Key: row.Tenant + column, Window: row.Start.Unix(), Limit: int64(n), Sent: e.Sent, Got: e.Got})
+					}
+				}
 			}
 		}
 		e.Names, page = append(e.Names, got.SilentKeepers...), got.NextPageToken
@@ -500,14 +531,24 @@ func (p *player) goClient(ctx context.Context, who string, gates []node, own int
 
 // nodeClients runs node.mjs, which reads the hot key on its input and writes events on its output.
 func (p *player) nodeClients(ctx context.Context) {
-	cmd := exec.Command("node", *nodeFile, p.dir+"/cluster.json")
+	listen, err := port.Reserve("")
+	must(err)
+	defer listen.Release()
+	var odd sync.WaitGroup
+	stopping, stop := context.WithCancel(context.Background())
+	odd.Go(func() {
+		defer stop()
+		p.callThrough(ctx, "the TypeScript middleware", listen.Address(), p.Regions[3].Gates)
+	})
+	defer odd.Wait()
+	cmd := exec.Command("node", *nodeFile, p.dir+"/cluster.json", listen.Address())
 	cmd.Stderr = os.Stderr
 	in, _ := cmd.StdinPipe()
 	out, _ := cmd.StdoutPipe()
 	must(cmd.Start())
 	go func() {
 		defer in.Close()
-		for sleep(ctx, 20*time.Millisecond) {
+		for sleep(stopping, 20*time.Millisecond) {
 			fmt.Fprintln(in, *p.hot.Load())
 		}
 	}()
@@ -527,10 +568,14 @@ func (p *player) spend(ctx context.Context, l limited, n int) {
 	if l.place == "home" {
 		gates = p.Regions[n%len(p.Regions)].Gates
 	}
-	every(ctx, 55*time.Second/time.Duration(l.size), func() { check(&Event{Who: "spend", Key: l.name + ":k"}, pick(gates), "", 2*time.Second) })
+	every(ctx, time.Duration(min(55, l.window*3/4))*time.Second/time.Duration(l.size), func() { check(&Event{Who: "spend", Key: l.name + ":k"}, pick(gates), "", 2*time.Second) })
 }
 
 func (p *player) editLimit(ctx context.Context, l limited) {
+	for l.edits == "swings" && sleep(ctx, pick([]time.Duration{ms(0, 1500), ms(6000, 15000), ms(6000, 15000)})) {
+		n := l.size * (30 + rand.IntN(130)) / 100
+		p.apply(p.Token, map[string]string{"limit/" + l.name: strconv.Itoa(n)}, l.put(n)...)
+	}
 	for n := l.size; l.edits != "fixed" && sleep(ctx, ms(8000, 70000)); {
 		if l.edits == "raised" || rand.IntN(2) == 0 || n < l.size/4 {
 			n += l.size/4 + rand.IntN(l.size/2)
@@ -583,27 +628,32 @@ func (p *player) lastLook() {
 	p.tries.Wait()
 	p.countAll(past)
 	for _, k := range p.keepers {
-		trail := &Event{Kind: "trail", Node: k.Name, Values: map[string]string{}, Sent: now(), Status: 200}
-		for page, failed := "", 0; ; {
-			var got struct {
-				Records       []struct{ ID, Version string }
-				NextPageToken string
-			}
-			if !p.admin(new(Event), k, p.Token, "ListAudit", object{"pageSize": 1000, "pageToken": page, "maxChanges": 1}, &got, 20*time.Second) {
-				if failed++; failed == 5 {
-					trail.Status = 0
-					break
-				}
-				continue
-			}
-			for _, r := range got.Records {
-				trail.Values[r.ID] = strings.TrimSpace(trail.Values[r.ID] + " " + r.Version)
-			}
-			if page = got.NextPageToken; page == "" {
+		record(p.trail(k))
+	}
+}
+
+// trail gives the versions of each id in a keeper's audit trail.
+func (p *player) trail(k node) *Event {
+	trail := &Event{Kind: "trail", Node: k.Name, Values: map[string]string{}, Sent: now(), Status: 200}
+	for page, failed := "", 0; ; {
+		var got struct {
+			Records       []struct{ ID, Version string }
+			NextPageToken string
+		}
+		if !p.admin(new(Event), k, p.Token, "ListAudit", object{"pageSize": 1000, "pageToken": page, "maxChanges": 1}, &got, 20*time.Second) {
+			if failed++; failed == 5 {
+				trail.Status = 0
 				break
 			}
+			continue
 		}
-		trail.Got = now()
-		record(trail)
+		for _, r := range got.Records {
+			trail.Values[r.ID] = strings.TrimSpace(trail.Values[r.ID] + " " + r.Version)
+		}
+		if page = got.NextPageToken; page == "" {
+			break
+		}
 	}
+	trail.Got = now()
+	return trail
 }

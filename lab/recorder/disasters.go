@@ -149,7 +149,7 @@ func (s *survivor) restoreBackup() {
 	s.apply(s.Token, nil, putTenant(tenant), putKey(tenant+":k"), object{"putLimit": object{"tenant": tenant, "name": "api", "limit": 100, "windowSeconds": 86400}})
 	spent := s.spendSome(tenant+":k", 30)
 	kept, _ := startSession("kept", pick(s.gates), 900)
-	saved := s.states()
+	saved, trail := s.states(), s.trail(pick(s.keepers))
 	os.Remove(file)
 	e := s.cli(program, "backup", file)
 	expect("D75 a backup can be taken under load", e.Limit == 0, e)
@@ -166,6 +166,10 @@ func (s *survivor) restoreBackup() {
 	s.fault("start", s.keeperNames()...)
 	s.settle()
 	after := s.states()
+	restoredTrail := s.trail(pick(s.keepers))
+	for id, version := range trail.Values {
+		expect("D50 a backup has the audit trail", id == "" || restoredTrail.Values[id] == version, &Event{ID: id, Text: version + " became " + restoredTrail.Values[id]})
+	}
 	for key, was := range saved {
 		expect("D75 a restore brings back all that the backup had", after[key] == was, &Event{Key: key, Text: was + " became " + after[key]})
 	}

@@ -164,6 +164,7 @@ func judge(events []*Event) (held bool) {
 		c.judgeCosts(byKey)
 		c.judgeTwoLimits(byKey["double:k"])
 		c.judgeRotations()
+		c.judgeGiants()
 		c.judgeBills()
 		c.judgeLastUse()
 	}
@@ -298,7 +299,7 @@ func (c *checker) judgeAnswers() {
 		if e.Min > 0 {
 			c.test("B3 D8 no decision is below its token", e.Version >= e.Min, 0, "", e)
 		}
-		if e.Who == "files" || e.Who == "nosy" || e.Who == "risen" { // the model does not follow these
+		if e.Who == "files" || e.Who == "nosy" || e.Who == "risen" || e.Who == "imported" { // the model does not follow these
 			continue
 		}
 		want := c.expected(e)
@@ -402,7 +403,7 @@ func (c *checker) judgeLimits() {
 		if _, err := fmt.Sscanf(key, "lim-%d", &length); err != nil {
 			continue
 		}
-		kind, writes := map[bool]string{true: " (under an hour)", false: " (an hour)"}[length < 3600], c.model["limit/"+tenantOf(key)]
+		kind, writes := map[bool]string{true: " (under an hour)", false: " (an hour or more)"}[length < 3600], c.model["limit/"+tenantOf(key)]
 		size := func(w write) int64 { n, _ := strconv.ParseInt(w.value, 10, 64); return n }
 		span := length * second
 		windows := map[int64][]*Event{}
@@ -485,26 +486,60 @@ func (c *checker) judgeLimits() {
 
 // counts bounds one tenant's bill, by what its client saw.
 type counts struct {
-	most, owed int
-	whole      int // the calls that no crash of their gate excuses
-	last       int64
+	most  []*Event
+	whole []*Event // the calls that no crash of their gate excuses
+	owed  int
+	last  int64
+}
+
+// covers reports whether a bill was asked for the tenant of a cell, which is written as the tenant and then any column but that of allows.
+func covers(bill *Event, cell string) bool {
+	tenant, _, _ := strings.Cut(cell, " ")
+	return bill.Key == "" || bill.Key == tenant
+}
+
+func (c *checker) judgeHours(sent map[string]*counts) {
+	if *profile == "clocks" {
+		return
+	}
+	for _, row := range c.by["hour"] {
+		start := row.Window * second
+		inside := where(sent[row.Key].most, func(e *Event) bool { return e.Sent < start+3600*second+25e3 && (e.Got > start-25e3 || e.Status == 0) })
+		c.test("D51 each call counts in its own hour", row.Limit <= int64(len(inside)), 0, fmt.Sprint(len(inside), " were made"), row)
+	}
+	for _, e := range where(c.by["ended-bill"], func(e *Event) bool { return e.Status == 200 }) {
+		note := ""
+		for cell, n := range sent {
+			if made := len(where(n.whole, func(call *Event) bool { return call.Got < e.Window*second-25e3 })); e.Bill[cell] < made {
+				note = fmt.Sprint(cell, " has ", e.Bill[cell], " of ", made)
+			}
+		}
+		c.test("B7 a bill for an hour that has ended has every call, but for a killed gate's last 15 s", note == "", 0, note, e)
+	}
 }
 
 func (c *checker) judgeBills() {
 	sent := map[string]*counts{}
 	for _, e := range where(c.by["check"], func(e *Event) bool { return e.Who == "bill" }) {
-		n := cmp.Or(sent[tenantOf(e.Key)], new(counts))
-		sent[tenantOf(e.Key)], n.last = n, max(n.last, e.Got)
-		if e.Status == 200 || e.Status == 0 && e.Reason != "unsent" {
-			n.most++
-		}
-		if e.Status == 200 && !c.struck(e.Node, e.Sent, e.Got+15*second, "kill") && !c.struck("any keeper", e.Sent, e.Got+45*second, "kill", "wipe", "restore", "spoil") {
-			n.owed++
-		}
-		if e.Status == 200 && !c.struck(e.Node, e.Sent, e.Got+15*second, "kill") && !c.struck(e.Node, e.Sent, 1<<62, "old-copy", "damage") {
-			n.whole++
+		for column, status := range map[string]int{"": 200, " denied": 403, " limited": 429} {
+			n := cmp.Or(sent[tenantOf(e.Key)+column], new(counts))
+			sent[tenantOf(e.Key)+column], n.last = n, max(n.last, e.Got)
+			possible := map[int]bool{200: e.Path != "/shut", 403: e.Path == "/shut", 429: e.Path == scarce}[status]
+			if e.Status == status || e.Status == 0 && e.Reason != "unsent" && possible {
+				n.most = append(n.most, e)
+			}
+			if e.Status != status || c.struck(e.Node, e.Sent, e.Got+15*second, "kill") {
+				continue
+			}
+			if !c.struck("any keeper", e.Sent, e.Got+45*second, "kill", "wipe", "restore", "spoil") {
+				n.owed++
+			}
+			if !c.struck(e.Node, e.Sent, 1<<62, "old-copy", "damage") {
+				n.whole = append(n.whole, e)
+			}
 		}
 	}
+	c.judgeHours(sent)
 	finals := where(c.by["last-bill"], func(e *Event) bool { return e.Status == 200 })
 	if c.test("D55 every keeper gives a bill at the end", len(group(finals, func(e *Event) string { return e.Node })) == len(c.by["trail"]), 0, ""); len(finals) == 0 {
 		return
@@ -534,7 +569,7 @@ func (c *checker) judgeBillsOfOneKind(sent map[string]*counts, bills, finals []*
 	shown := map[string]int64{} // since when some bill has shown a tenant's final count
 	for _, e := range bills {
 		for t, n := range e.Bill {
-			c.test("D51 no call is counted twice", sent[t] != nil && n <= sent[t].most, 0, fmt.Sprint(t, " has ", n), e)
+			c.test("D51 no call is counted twice", sent[t] != nil && n <= len(sent[t].most), 0, fmt.Sprint(t, " has ", n), e)
 			c.test("D55 no call that a bill has shown is lost", n <= final[t], float64(n-final[t]), fmt.Sprint(t, " had ", n, " and ends with ", final[t]), e)
 			if n == final[t] && (shown[t] == 0 || e.Got < shown[t]) {
 				shown[t] = e.Got
@@ -546,7 +581,7 @@ func (c *checker) judgeBillsOfOneKind(sent map[string]*counts, bills, finals []*
 		for _, e := range its {
 			short := ""
 			for t, before := range highest {
-				if (e.Key == "" || e.Key == t) && before.Got < e.Sent && e.Bill[t] < before.Bill[t] {
+				if covers(e, t) && before.Got < e.Sent && e.Bill[t] < before.Bill[t] {
 					short = t
 				}
 			}
@@ -564,19 +599,19 @@ func (c *checker) judgeBillsOfOneKind(sent map[string]*counts, bills, finals []*
 	}
 	for _, e := range where(bills, func(e *Event) bool { return !e.Partial }) {
 		for t, n := range sent {
-			if (e.Key == "" || e.Key == t) && n.last+60*second < e.Sent {
+			if covers(e, t) && n.last+60*second < e.Sent {
 				note := ""
-				if e.Bill[t] < n.whole {
-					note = fmt.Sprint(t, " ending ", clock(n.last), " has ", e.Bill[t], " of ", n.whole)
+				if e.Bill[t] < len(n.whole) {
+					note = fmt.Sprint(t, " ending ", clock(n.last), " has ", e.Bill[t], " of ", len(n.whole))
 				}
-				c.test("B7 D53 a bill that succeeds has every call of over a minute ago, but for a killed gate's last 15 s", note == "", float64(n.whole-e.Bill[t]), note, e)
+				c.test("B7 D53 a bill that succeeds has every call of over a minute ago, but for a killed gate's last 15 s", note == "", float64(len(n.whole)-e.Bill[t]), note, e)
 			}
 		}
 	}
 	for _, e := range bills {
 		lacks, of := 0, 0
 		for t, n := range final {
-			if (e.Key == "" || e.Key == t) && sent[t] != nil && sent[t].last+60*second < e.Sent && shown[t]+10*second < e.Sent {
+			if covers(e, t) && sent[t] != nil && sent[t].last+60*second < e.Sent && shown[t]+10*second < e.Sent {
 				lacks, of = lacks+max(0, n-e.Bill[t]), of+n
 			}
 		}

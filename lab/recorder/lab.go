@@ -59,6 +59,8 @@ func serve() {
 		g.DecisionLog = &config.DecisionLog{Path: "decisions", Sample: 1}
 		if g.SessionsPerSecond = sessionsPerSecond; *profile == "crowds" {
 			g.MaxSessions = fewSessions
+		} else if *profile == "details" {
+			tuneForDetails(g)
 		}
 	}
 	l, err := lab.Up(ctx, opts)

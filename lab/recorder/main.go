@@ -64,7 +64,7 @@ type Event struct {
 
 // limited reports whether a check's tenant has a limit.
 func (e *Event) limited() bool {
-	return slices.ContainsFunc([]string{"lim-", "bucket-", "rotated:", "costly-", "double:", "nosy:"}, func(prefix string) bool { return strings.HasPrefix(e.Key, prefix) })
+	return e.Path == scarce || slices.ContainsFunc([]string{"lim-", "bucket-", "rotated:", "costly-", "double:", "nosy:", "giant-"}, func(prefix string) bool { return strings.HasPrefix(e.Key, prefix) })
 }
 
 type node struct {
@@ -87,14 +87,14 @@ var (
 	eventsMu sync.Mutex
 	web      = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256}}
 	seed     = flag.Uint64("seed", 1, "of the faults")
-	profile  = flag.String("faults", "mixed", "none, reloads, floods, clean, deploys, gates, keepers, bills, replace, slow, mixed, members, clocks, partings, naps, copies, storm, power, renewals, disks, far, exile, thief, vouch, upgrade, disasters, leaps or crowds")
+	profile  = flag.String("faults", "mixed", "none, reloads, floods, clean, deploys, gates, keepers, bills, replace, slow, mixed, members, clocks, partings, naps, tangles, knots, snarls, copies, storm, power, renewals, disks, far, exile, thief, vouch, upgrade, disasters, leaps, details or crowds")
 	then     = flag.String("then", "", "the `profile` of the faults that follow an upgrade, if not its own")
 	length   = flag.Duration("for", 4*time.Minute, "how long faults go on")
 	nodeFile = flag.String("node", "", "the path of node.mjs; without it the TypeScript client is left out")
 )
 
 // These profiles have clients of their own, and make their comparisons on the spot.
-var ownScripts = map[string]func(*cluster){"disasters": playDisasters, "leaps": playLeaps, "crowds": playCrowds}
+var ownScripts = map[string]func(*cluster){"disasters": playDisasters, "leaps": playLeaps, "crowds": playCrowds, "details": playDetails}
 
 func now() int64 { return time.Now().UnixMicro() }
 
@@ -199,6 +199,9 @@ func check(e *Event, g node, sessionToken string, timeout time.Duration) *Event 
 		fmt.Sscanf(h.Get("Tollgate-Window"), "api=%d", &e.Window)
 		fmt.Sscanf(h.Get("RateLimit-Policy"), `"api";q=%d`, &e.Limit)
 		fmt.Sscanf(h.Get("RateLimit"), `"api";r=%d`, &e.Left)
+		if e.Who == "giant" {
+			e.Names = []string{h.Get("RateLimit-Policy"), h.Get("Tollgate-Window")}
+		}
 		fmt.Sscanf(h.Get("Retry-After"), "%d", &e.RetryAfter)
 		if e.ID = h.Get("Tollgate-Decision-Id"); e.Status != 200 {
 			var problem struct {

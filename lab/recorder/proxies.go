@@ -6,8 +6,10 @@ import (
 	"crypto/rand"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"os"
 	"os/exec"
@@ -20,6 +22,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/tollgate/tollgate/client"
 	"github.com/tollgate/tollgate/lab/port"
 )
 
@@ -35,14 +38,34 @@ func serveAPI() string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(err)
 	go http.Serve(listener, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasPrefix(r.URL.Path, "/collector") {
+			collect(r)
+			return
+		}
 		if r.Method == "CONNECT" {
 			r.Body = http.NoBody
 		}
 		io.Copy(io.Discard, r.Body)
-		record(&Event{Kind: "api", ID: r.Header.Get("Call"), Sent: now(), Got: now(), Reason: r.Method, Path: r.RequestURI, Node: r.Host,
-			GotTenant: strings.Join(r.Header.Values("Tollgate-Tenant"), ","), Who: strings.Join(r.Header.Values("X-Forwarded-For"), ","), Text: fmt.Sprint(r.Header, r.Trailer)})
+		recordReached(r)
+		if asked := r.Header.Values("Upgrade"); asked != nil {
+			conn, buffered, err := http.NewResponseController(w).Hijack()
+			must(err)
+			defer conn.Close()
+			conn.SetDeadline(time.Now().Add(time.Second))
+			// Of several protocols it takes the one that carries further calls.
+			protocol := map[bool]string{false: asked[0], true: "h2c"}[strings.Contains(fmt.Sprint(asked), "h2c")]
+			fmt.Fprintf(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", protocol)
+			if _, err := buffered.ReadByte(); err == nil {
+				record(&Event{Kind: "tunnel", ID: r.Header.Get("Call"), Reason: protocol, Sent: now(), Got: now()})
+			}
+		}
 	}))
 	return listener.Addr().String()
+}
+
+func recordReached(r *http.Request) {
+	record(&Event{Kind: "api", ID: r.Header.Get("Call"), Sent: now(), Got: now(), Reason: r.Method, Path: r.RequestURI, Node: r.Host,
+		GotTenant: strings.Join(r.Header.Values("Tollgate-Tenant"), ","), Who: strings.Join(r.Header.Values("X-Forwarded-For"), ","), Text: fmt.Sprint(r.Header, r.Trailer)})
 }
 
 // startProxy runs a real proxy with the shipped config, in which only addresses and paths are changed.
@@ -121,7 +144,9 @@ var (
 		"http://shop.example/admin", "http://admin.example/", "http://admin.example", "//admin.example/", "shop.example:80", "*", "admin", "/?/../admin", "/#/../admin", "/tollgate/sessions/../../admin", "/admin/../tollgate/check"}
 	oddHeaders = []string{"Tollgate-Tenant: forged", "Tollgate_Tenant: forged", "tollgate.tenant: forged", "Tollgate-Session-Id: forged", "Tollgate-Key-Id: forged", "Tollgate-Scopes: forged", "X-Forwarded-For: 10.0.0.1", "X_Forwarded_For: forged", "X-Real-Ip: forged", "Forwarded: for=forged",
 		"X-Forwarded-Uri: /forged", "X-Forwarded-Method: forged", "X-Forwarded-Host: forged", "X-HTTP-Method-Override: forged", "X-Original-URL: /forged", "Tollgate-Amount: 1", "Tollgate-Attr-Role: admin",
-		"Connection: Tollgate-Tenant, X-Forwarded-For, X-Forwarded-Host", "Connection: Upgrade, HTTP2-Settings\r\nUpgrade: h2c\r\nHTTP2-Settings: AAMAAABkAAQAAP__", "Connection: Upgrade\r\nUpgrade: websocket", "Authorization: Bearer " + steadyKey, "Expect: 100-continue"}
+		"Connection: Tollgate-Tenant, X-Forwarded-For, X-Forwarded-Host", "Connection: Upgrade, HTTP2-Settings\r\nUpgrade: h2c\r\nHTTP2-Settings: AAMAAABkAAQAAP__", "Connection: Upgrade\r\nUpgrade: websocket", "Authorization: Bearer " + steadyKey, "Expect: 100-continue",
+		"Connection: Upgrade\r\nUpgrade: websocket, h2c", "Connection: Upgrade\r\nUpgrade: websocket\r\nUpgrade: h2c", "Connection: Upgrade\r\nUpgrade: h2c\r\nUpgrade: websocket", "Upgrade: h2c", "Connection: upgrade\r\nUpgrade: WebSocket",
+		"Tollgate-Min-Version: 9000000000000000", "Tollgate-Min-Version: 18446744073709551615", "Tollgate-Min-Version: 100000000"}
 )
 
 // oddRequest mixes the ways of disguising a call. What it smuggles has no key, and so must never reach the API.
@@ -151,26 +176,53 @@ func (p *player) useProxies(ctx context.Context) {
 			address, stop = p.startProxy(name, gates)
 			defer stop()
 		}
-		listed := &Event{Kind: "proxy", Who: name}
-		for _, g := range gates {
-			listed.Names = append(listed.Names, g.Name)
-		}
-		record(listed)
-		all.Go(func() {
-			sleep(ctx, 4*time.Second)
-			every(ctx, 30*time.Millisecond, func() {
-				e := &Event{Kind: pick([]string{"honest", "odd"}), Who: name, ID: fmt.Sprint(name, p.ids.Add(1))}
-				if e.Kind == "honest" {
-					raw(e, address, fmt.Sprintf("%s /v1/a?b HTTP/1.1\r\nHost: shop.example\r\nCall: %s\r\nAuthorization: Bearer %s\r\nContent-Length: 2\r\n\r\n{}", pick([]string{"POST", "PUT"}), e.ID, frontKey), "")
-					return
-				}
-				var smuggled string
-				e.Text, smuggled = oddRequest(e.ID)
-				raw(e, address, e.Text, smuggled)
-			})
-		})
+		all.Go(func() { p.callThrough(ctx, name, address, gates) })
 	}
+	address, stop := serveMiddleware(p.Regions[4].Gates)
+	defer stop()
+	p.callThrough(ctx, "the Go middleware", address, p.Regions[4].Gates)
 	all.Wait()
+}
+
+// serveMiddleware is an API behind the Go client's middleware, which promises to remove only our own headers.
+func serveMiddleware(gates []node) (address string, stop func()) {
+	var cfg client.Config
+	for _, g := range gates {
+		cfg.Gates = append(cfg.Gates, client.Gate{GRPC: g.GRPC})
+	}
+	c, err := client.New(cfg)
+	must(err)
+	server := httptest.NewServer(c.Middleware(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		io.Copy(io.Discard, r.Body)
+		maps.DeleteFunc(r.Header, func(name string, _ []string) bool {
+			return name != "Call" && !strings.HasPrefix(strings.ToLower(name), "tollgate")
+		})
+		r.Header.Set("X-Forwarded-For", clientAddress)
+		recordReached(r)
+	}), nil))
+	return server.Listener.Addr().String(), func() {
+		server.Close()
+		c.Close()
+	}
+}
+
+func (p *player) callThrough(ctx context.Context, name, address string, gates []node) {
+	listed := &Event{Kind: "proxy", Who: name}
+	for _, g := range gates {
+		listed.Names = append(listed.Names, g.Name)
+	}
+	record(listed)
+	sleep(ctx, 4*time.Second)
+	every(ctx, 40*time.Millisecond, func() {
+		e := &Event{Kind: pick([]string{"honest", "odd"}), Who: name, ID: fmt.Sprint("call", p.ids.Add(1))}
+		if e.Kind == "honest" {
+			raw(e, address, fmt.Sprintf("%s /v1/a?b HTTP/1.1\r\nHost: shop.example\r\nCall: %s\r\nAuthorization: Bearer %s\r\nContent-Length: 2\r\n\r\n{}", pick([]string{"POST", "PUT"}), e.ID, frontKey), "")
+			return
+		}
+		var smuggled string
+		e.Text, smuggled = oddRequest(e.ID)
+		raw(e, address, e.Text, smuggled)
+	})
 }
 
 // forbidden reads a call as a lax API would, and reports whether the rules forbid that.
@@ -196,11 +248,17 @@ func (c *checker) judgeProxies(healthy func(gate string, e *Event, token uint64)
 		c.test("D43 D60 no forbidden or unchecked call reaches the API through "+via, !forbidden(e) && e.GotTenant != "", 0, "", evidence...)
 		c.test("D61 the API sees no forged value through "+via, e.GotTenant == tenantOf(frontKey) && e.Who == clientAddress && !strings.Contains(e.Text, "forged"), 0, "", evidence...)
 	}
+	for _, e := range c.by["tunnel"] {
+		c.test("D61 the only tunnel to the API is a WebSocket", strings.EqualFold(e.Reason, "websocket"), 0, "", append(sent[e.ID], e)...)
+	}
 	for _, proxy := range c.by["proxy"] {
 		for _, e := range where(c.by["honest"], func(e *Event) bool { return e.Who == proxy.Who }) {
 			n := len(reached[e.ID])
 			c.test("D60 the API gets each allowed call once, and no refused one", n == 1 && (e.Status == 200 || e.Status == 0) || n == 0 && e.Status != 200, 0, fmt.Sprint(n, " reached it"), e)
 			c.test("D60 no call fails while one gate is healthy, through "+e.Who, e.Status == 200 || !slices.ContainsFunc(proxy.Names, func(g string) bool { return healthy(g, e, 0) }), 0, "", e)
+			if strings.HasSuffix(e.Who, "middleware") && e.Status != 200 {
+				c.test("D57 D58 a middleware that gets no allow for an honest call answers 503", e.Status == 503, 0, "", e)
+			}
 			if c.upgrading(e) && e.Who != "gate" {
 				c.test("D76 no call through a proxy fails during an upgrade", e.Status == 200, 0, "", e)
 			}

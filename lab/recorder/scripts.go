@@ -19,6 +19,8 @@ import (
 // harm plays the faults of the chosen profile.
 func (p *player) harm(ctx context.Context) {
 	switch *profile {
+	case "tangles", "knots", "snarls":
+		p.tangle(ctx, tangles[*profile])
 	case "storm":
 		p.storm(ctx)
 	case "upgrade":
@@ -102,7 +104,11 @@ func (p *player) upgrade(ctx context.Context) {
 	record(&Event{Kind: "finished", Sent: now(), Got: now()})
 	p.useCommands(program)
 	time.Sleep(20 * time.Second)
-	p.chaos(ctx)
+	if tangles[*then] != nil {
+		p.tangle(ctx, tangles[*then])
+	} else {
+		p.chaos(ctx)
+	}
 }
 
 // format returns the cluster's format, once a keeper that is current tells it.

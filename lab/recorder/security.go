@@ -63,21 +63,30 @@ func (p *player) intrude(ctx context.Context) {
 	dir := filepath.Dir(p.gates[0].Config)
 	stolen, err := tls.LoadX509KeyPair(filepath.Join(dir, "cert.pem"), filepath.Join(dir, "key.pem"))
 	must(err)
+	lane := []string{"tollgate/1/proof"}
+	// Were the lane's name wrong, every stranger would be refused for that alone.
+	conn, err := tls.Dial("tcp", p.keepers[0].Listen, &tls.Config{InsecureSkipVerify: true, NextProtos: lane, Certificates: []tls.Certificate{stolen}})
+	if expect("the lane that a stranger asks for is one that a gate can open", err == nil && conn.ConnectionState().NegotiatedProtocol == lane[0], &Event{Text: fmt.Sprint(err)}); err == nil {
+		conn.Close()
+	}
 	every(ctx, time.Second, func() {
 		k, cfg := pick(p.keepers), pick([]*tls.Config{{InsecureSkipVerify: true}, {InsecureSkipVerify: true, MaxVersion: tls.VersionTLS12, Certificates: []tls.Certificate{stolen}}})
-		cfg.NextProtos = []string{"tollgate/1/proof"}
+		cfg.NextProtos = lane
 		bounded, cancel := context.WithTimeout(ctx, 2*time.Second)
 		defer cancel()
 		conn, err := (&tls.Dialer{Config: cfg}).DialContext(bounded, "tcp", k.Listen)
 		if err == nil {
 			defer conn.Close()
-			if conn.(*tls.Conn).ConnectionState().PeerCertificates[0].Equal(stolen.Leaf) {
+			if *profile == "thief" && conn.(*tls.Conn).ConnectionState().PeerCertificates[0].Equal(stolen.Leaf) {
 				return // this is our own thief, in a dead keeper's place
 			}
 		}
 		if err == nil && cfg.MaxVersion == 0 {
 			conn.SetDeadline(time.Now().Add(20 * time.Second))
 			_, err = conn.Read(make([]byte, 1)) // in TLS 1.3 the refusal comes after the client's handshake has ended
+			if *profile == "none" {             // a keeper that took the link, and then closed it for its silence, would pass the other check
+				expect("D66 a stranger is refused by TLS itself", strings.Contains(fmt.Sprint(err), "remote error: tls"), &Event{Node: k.Name, Text: fmt.Sprint(err)})
+			}
 		}
 		expect("D66 a stranger opens no link", err != nil && (conn == nil || !os.IsTimeout(err)), &Event{Node: k.Name, Text: fmt.Sprint(err)})
 	})

@@ -9,14 +9,18 @@ import (
 	"time"
 )
 
+// No change gets either of these versions. A recovery skips the first.
+const skippable, unreachable = 1e8, 9e15
+
 // askAhead presents a version that will not come, and records as ID the wait that it allows.
 func (p *player) askAhead(ctx context.Context) {
 	every(ctx, 100*time.Millisecond, func() {
 		g, wait := pick(p.gates), pick([]string{"", "", "10000"})
-		e := &Event{Kind: "ahead", Node: g.Name, ID: wait}
+		e := &Event{Kind: "ahead", Node: g.Name, ID: wait, Min: pick([]uint64{skippable, unreachable})}
 		h, _ := exchange(e, "POST", g.HTTP+"/v1/check", map[string]string{"Authorization": "Bearer " + steadyKey, "X-Forwarded-Method": "POST", "X-Forwarded-Uri": "/",
-			"X-Forwarded-For": "203.0.113.7", "Tollgate-Min-Version": "9000000000000000", "Tollgate-Max-Wait": wait}, nil, 5*time.Second)
+			"X-Forwarded-For": "203.0.113.7", "Tollgate-Min-Version": fmt.Sprint(e.Min), "Tollgate-Max-Wait": wait}, nil, 5*time.Second)
 		e.Reason = h.Get("Tollgate-Reason")
+		fmt.Sscan(h.Get("Tollgate-Version"), &e.Version)
 		record(e)
 	})
 }
@@ -45,10 +49,12 @@ func (c *checker) judgeWaits() {
 				waited = overtook[len(overtook)-3]
 			}
 			if waited > slack && c.between(e, "resume", "pause", "starve") {
-				continue // a gate that wakes reads its connections in any order
+				waited = 0 // a gate that wakes reads its connections in any order
 			}
 			note := fmt.Sprint("it waited ", waited/1000, " ms")
 			switch {
+			case e.Kind == "ahead" && e.Min == skippable && e.Reason == "version_lost":
+				c.test("B3 D11 a version is called lost only once the log has skipped it", e.Version > e.Min && waited <= 2*second+slack, 0, note, e)
 			case e.Kind == "ahead" && e.ID != "":
 				c.test("D38 Tollgate-Max-Wait is capped at 2 s", waited <= 2*second+slack && !decided(e), float64(waited), note, e)
 			case e.Kind == "ahead":

@@ -1,0 +1,120 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+// What may befall each gate of a region in the profiles that tangle faults.
+var tangles = map[string][]string{
+	"tangles": {"stop"},
+	"knots":   {"stop", "stop", "pause", "starve", "damage"},
+	"snarls":  {"stop", "kill", "kill", "pause"},
+}
+
+// tangle harms two regions at a time. Each one's links, keepers and gates fail and are repaired independently, so the faults
+// overlap in every order. Meanwhile the other regions' gates are deployed without rest.
+func (c *cluster) tangle(ctx context.Context, ofGates []string) {
+	c.fault("save", "all")
+	var lanes sync.WaitGroup
+	var busy sync.Map
+	for lane := range uint64(3) {
+		lanes.Go(func() {
+			r := rand.New(rand.NewPCG(*seed, lane))
+			for sleep(ctx, time.Duration(r.IntN(3000))*time.Millisecond) {
+				n := r.IntN(len(c.Regions))
+				if leader := regionOf(c.leader()); r.IntN(3) == 0 {
+					n = slices.IndexFunc(c.keepers, func(k node) bool { return regionOf(k.Name) == leader }) / *keeperCount
+				}
+				region := c.Regions[n]
+				if _, taken := busy.LoadOrStore(n, true); taken {
+					continue
+				}
+				if lane == 0 {
+					for _, g := range region.Gates {
+						c.fault("stop", g.Name)
+						c.fault("start", g.Name)
+						awaitReady(g)
+					}
+				} else {
+					c.tangleRegion(r, n, ofGates)
+					awaitReady(slices.Concat(region.Keepers, region.Gates)...)
+				}
+				busy.Delete(n)
+			}
+		})
+	}
+	lanes.Wait()
+	c.settle()
+}
+
+func (c *cluster) tangleRegion(r *rand.Rand, n int, ofGates []string) {
+	var parts sync.WaitGroup
+	defer parts.Wait()
+	region := c.Regions[n]
+	harm := func(target string, verbs ...string) {
+		r := rand.New(rand.NewPCG(r.Uint64(), 0))
+		wait := func(most ...int) { time.Sleep(time.Duration(r.IntN(most[r.IntN(len(most))])) * time.Millisecond) }
+		parts.Go(func() {
+			for range r.IntN(3) {
+				wait(300, 5000)
+				verb, repair := verbs[r.IntN(len(verbs))], "start"
+				switch verb {
+				case "slow-disk":
+					mend := c.slowDisk(target, time.Duration(100+r.IntN(2000))*time.Millisecond)
+					wait(8000)
+					mend()
+					continue
+				case "promote":
+					e := &Event{Kind: "fault"}
+					if c.admin(e, pick(c.keepers), c.Token, "PromoteMember", object{"name": target}, nil, 6*time.Second) {
+						e.Reason, e.Node = verb, target
+						record(e)
+					}
+					continue
+				case "pause", "stall", "starve":
+					repair = "resume"
+				case "cut", "cut-in", "cut-out", "slow":
+					repair = "heal"
+				}
+				c.fault(verb, target)
+				wait(300, 4000, 9000)
+				c.fault(repair, target)
+				if strings.Contains(target, "keeper") {
+					time.Sleep(300 * time.Millisecond) // its process must be there for the next fault
+				}
+			}
+		})
+	}
+	harm(region.Name, "cut", "cut", "cut-in", "cut-out", "slow")
+	for _, k := range region.Keepers {
+		verbs := []string{"stop", "kill", "pause", "wipe", "restore", "stall", "starve", "slow-disk"}
+		if len(region.Keepers) > 1 {
+			verbs = append(verbs, "promote", "promote", "promote")
+		}
+		harm(k.Name, verbs...)
+	}
+	for _, g := range region.Gates {
+		harm(g.Name, ofGates...)
+	}
+}
+
+// awaitReady is settle for some nodes, while others may be down.
+func awaitReady(nodes ...node) {
+	e := &Event{Kind: "settle", Sent: now()}
+	for _, n := range nodes {
+		for probe := new(Event); probe.Status != 200; time.Sleep(20 * time.Millisecond) {
+			if exchange(probe, "GET", n.Admin+n.HTTP+"/readyz", nil, nil, time.Second); now()-e.Sent > 60*second && probe.Status != 200 {
+				e.Text += fmt.Sprint(n.Name, " is not ready; ")
+				break
+			}
+		}
+	}
+	e.Got = now()
+	record(e)
+}
