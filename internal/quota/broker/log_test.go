@@ -55,6 +55,10 @@ type replicatedLog struct {
 
 	epoch  uint64
 	closed []int64
+	// skipped is by how much recoveries have put versions ahead of the number of entries.
+	skipped uint64
+	// skipsEvery is how many entries come between two recoveries, or zero if there are none.
+	skipsEvery int
 	// inFormat6 and inFormat7 are the format of the entries to come (upgrade_test.go).
 	inFormat6, inFormat7 bool
 
@@ -79,7 +83,10 @@ func (w *world) commit(k *process, apply func(*ledger.Ledger, ledger.Entry)) boo
 	if w.mono < w.stalledUntil {
 		return false
 	}
-	e := ledger.Entry{Index: uint64(len(w.entries)), Time: w.now(), Keeper: k.name, Incarnation: k.Self().Incarnation, Epoch: w.epoch, Closed: w.closed}
+	if w.skipsEvery > 0 && len(w.entries)%w.skipsEvery == 0 && !w.inFormat6 && !w.inFormat7 {
+		w.skipVersions()
+	}
+	e := ledger.Entry{Index: uint64(len(w.entries)) + w.skipped, Time: w.now(), Keeper: k.name, Incarnation: k.Self().Incarnation, Epoch: w.epoch, Closed: w.closed}
 	e.InFormat6, e.InFormat7 = w.inFormat6, w.inFormat7
 	if len(w.entries) >= w.twinUntil {
 		w.Twin = nil
@@ -228,6 +235,11 @@ func (w *world) restart(tenant int) {
 
 func (w *world) snapshot() *nodev1.LedgerUpdate {
 	return w.Save().Snapshot(w.slots(w.entries[len(w.entries)-1].policy))
+}
+
+// skipVersions does as a recovery does, after which versions have 16 digits. Their lower 32 bits then start again from zero.
+func (w *world) skipVersions() {
+	w.skipped = (max(w.skipped, uint64(w.now())<<20/1000)>>32+2)<<32 - uint64(len(w.entries))
 }
 
 // compact has every process that is behind skip the entries that it lacks.

@@ -25,26 +25,31 @@ func (s *Spender) isCounted(h *nodev1.MarkRequest) bool {
 	} else if h.Epoch != s.epoch {
 		return s.lastNumber != 0
 	}
-	counted, ok := s.long.UnlistedCounted(s.name, h.Stopped, ledger.Time(h.Time))
-	return !ok || counted >= len(h.Marks)
+	counted, _ := s.long.UnlistedCounted(s.name, h.Stopped)
+	inUse := func(m *nodev1.Mark) bool { return !ledger.Window{End: ledger.Time(m.End)}.OverBy(s.long.Time) }
+	return counted >= len(h.Marks) || !slices.ContainsFunc(h.Marks[counted:], inUse)
 }
 
 // hasUnlisted reports whether there are such marks that the log may yet take.
 func (s *Spender) hasUnlisted() bool { return slices.ContainsFunc(s.unlisted, s.maySend) }
 
 func (s *Spender) maySend(h *nodev1.MarkRequest) bool {
-	return h.Epoch == s.epoch && !s.long.InFormat7() && !s.isCounted(h)
+	_, room := s.long.UnlistedCounted(s.name, h.Stopped)
+	return room && h.Epoch == s.epoch && !s.long.InFormat7() && !s.isCounted(h)
 }
 
 // nextUnlisted returns a command with the next of those marks, if one is due.
 func (s *Spender) nextUnlisted(now clock.Instant) *nodev1.BrokerCommand {
-	i := slices.IndexFunc(s.unlisted, s.maySend)
-	if i < 0 || now.Mono-s.unlistedAt < Heartbeat {
+	if len(s.unlisted) == 0 || now.Mono-s.unlistedAt < Heartbeat {
 		return nil
 	}
 	s.unlistedAt = now.Mono
+	i := slices.IndexFunc(s.unlisted, s.maySend)
+	if i < 0 {
+		return nil
+	}
 	h := s.unlisted[i]
-	counted, _ := s.long.UnlistedCounted(s.name, h.Stopped, ledger.Time(h.Time))
+	counted, _ := s.long.UnlistedCounted(s.name, h.Stopped)
 	marks := h.Marks[counted:min(counted+s.mostMarks, len(h.Marks))]
 	return &nodev1.BrokerCommand{Unlisted: &nodev1.UnlistedUse{Incarnation: h.Stopped, Epoch: h.Epoch, Time: h.Time, Marks: marks, After: uint32(counted)}}
 }

@@ -7,7 +7,8 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
-	"github.com/tollgate/tollgate/lab/knownbug"
+	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
 // stopUnlisted starts a gate while the log has no leader, has it allow so many calls of each tenant, and stops it before there is one.
@@ -58,7 +59,7 @@ func TestTheCallsOfAGateThatWasNeverListedAreCountedOnceFromAnyDisk(t *testing.T
 	}
 }
 
-func TestADiskThatTheLogHasForgottenIsNotCountedAgain(t *testing.T) {
+func TestAnOldDiskIsNotCountedAgainAfterManyOtherReports(t *testing.T) {
 	const gates = 40
 	w := newWorld(t, 1, day, 2, 1)
 	for tenant := range tenants {
@@ -120,9 +121,6 @@ func TestAnotherRegionsReportsDoNotCrowdOutAGateThatWasNeverListed(t *testing.T)
 }
 
 func TestItsOwnRegionsReportsDoNotCrowdOutAGateThatWasNeverListed(t *testing.T) {
-	if knownbug.Shows(t, "W15", "the log has counted 0 calls of tenant 0, and not 30") {
-		return
-	}
 	reportBehind(t, "east")
 }
 
@@ -139,5 +137,59 @@ func TestTheCallsOfAGateThatWasNeverListedAddToThoseThatAreOnTheirWayToTheLog(t 
 		w.startGate("east/gate-1")
 		w.run(15 * time.Second)
 		w.wantSpent(35)
+	}
+}
+
+// The gates all know the same time of the log, and the first name's disk ends with 40 reports.
+func TestEveryGateThatStopsInOneStallIsCounted(t *testing.T) {
+	const gates = 40
+	w := shadowWorld(t)
+	for i := range gates {
+		w.stopUnlisted("east/gate-1", 1)
+		w.stopUnlisted(fmt.Sprintf("east/gate-%d", i+2), 1)
+	}
+	for i := range gates + 1 {
+		w.startGate(fmt.Sprintf("east/gate-%d", i+1))
+	}
+	w.run(20 * time.Second)
+	w.wantSpent(2 * gates)
+}
+
+func TestAThiefsReportsFillOnlyItsOwnRoom(t *testing.T) {
+	w := shadowWorld(t)
+	w.stopUnlisted("east/gate-1", 30)
+	before := len(w.Save())
+	for i := range uint64(20_000) {
+		use := &nodev1.UnlistedUse{Sender: "east/gate-0", Incarnation: i + 1, Epoch: w.epoch}
+		w.commit(w.keepers[0], quotasim.Applying(&nodev1.QuotaCommand{Broker: &nodev1.BrokerCommand{Unlisted: use}}))
+	}
+	if grown := len(w.Save()) - before; grown > 1100 {
+		t.Errorf("one gate has made the ledger hold %d more rows", grown)
+	}
+	w.startGate("east/gate-1")
+	w.run(5 * time.Second)
+	w.wantSpent(30)
+}
+
+// A month's report must outlast the hour for which any is kept, and a later report then takes only the place of one that has lapsed.
+func TestAReportIsRememberedUntilItsWindowsAreOver(t *testing.T) {
+	w := newWorld(t, 1, ledger.Month, 2, 1)
+	w.put(0, terms{limit: 100, shadow: true})
+	w.stopUnlisted("east/gate-1", 30)
+	w.named("east/gate-0").forgeUnlisted(1)
+	for range 3 {
+		g := w.startGate("east/gate-1")
+		w.run(3 * time.Second)
+		g.kill() // which leaves its disk as it was
+		w.leap(w.now().Add(72 * time.Hour))
+		w.named("east/gate-0").forgeUnlisted(w.Uint64())
+		w.reload()
+		w.compact()
+	}
+	if got := w.Ledger.Long().Account(1).Spent(ledger.Month.At(w.now())); got != 30 {
+		t.Errorf("the log has counted %d calls, and not 30", got)
+	}
+	if rows := len(w.snapshot().Long.Unlisted); rows != 2 {
+		t.Errorf("the ledger has %d rows of reports, where 2 would do", rows)
 	}
 }

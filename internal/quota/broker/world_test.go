@@ -87,6 +87,7 @@ func newWorld(t quotasim.Tester, seed uint64, period ledger.Period, regions, gat
 		processes: map[uint64]*process{}, disks: map[string][]*nodev1.MarkRequest{}, cut: map[string]bool{},
 		replicatedLog: newLog(period), judge: judge{windows: map[tenantWindow]*windowRecord{}},
 	}
+	w.skipsEvery = []int{0, 101, 0, 7, 503}[seed%5]
 	for region := range regions {
 		w.startKeeper(regionNames[region] + "/keeper")
 		for i := range gates {

@@ -47,6 +47,8 @@ type Long struct {
 	followers Followers
 	// slots holds the last lowering of each plan's limit, by the number of its slot (lowering.go).
 	slots map[uint32]*nodev1.LongTermsRow
+	// unlisted is indexed by region, and then by place (unlisted.go). A row is replaced and never edited.
+	unlisted [MaxRegions][]*nodev1.UnlistedRow
 	// periods holds every long period that any account has had.
 	periods []Period
 	// format is zero until the ledger has left format 6 in this epoch (format6.go). From then on it is the cluster's format.
@@ -195,6 +197,9 @@ func (l *Long) applyRows(u *nodev1.LongUpdate) {
 	l.Time = max(l.Time, Time(u.GetTime()))
 	for _, row := range u.GetRegions() {
 		l.regions[row.Region%MaxRegions] = row
+	}
+	for _, row := range u.GetUnlisted() {
+		l.putUnlisted(row)
 	}
 	for _, row := range u.GetTerms() {
 		if row.Epoch != 0 && row.Epoch != l.Deal.Epoch {

@@ -29,6 +29,7 @@ const (
 	shareRow
 	slotTermsRow
 	depositorRow
+	unlistedRow
 )
 
 // shareKey names the row of a region's share, in the even or the odd windows of an account.
@@ -105,6 +106,8 @@ func (l *Ledger) row(key rowKey) *nodev1.LedgerRow {
 		if r := l.long.regions[key.number]; r != nil {
 			return &nodev1.LedgerRow{Kind: &nodev1.LedgerRow_Region{Region: r}}
 		}
+	case unlistedRow:
+		return &nodev1.LedgerRow{Kind: &nodev1.LedgerRow_Unlisted{Unlisted: l.long.unlisted[key.number/unlistedInRegion][key.number%unlistedInRegion]}}
 	case longTermsRow:
 		if a := l.long.Account(uint32(key.number)); a != nil {
 			return l.termsRow(a.terms)
@@ -206,6 +209,8 @@ func addLongRow(u *nodev1.LongUpdate, row *nodev1.LedgerRow) bool {
 		u.Regions = append(u.Regions, kind.Region)
 	case *nodev1.LedgerRow_LongTerms:
 		u.Terms = append(u.Terms, kind.LongTerms)
+	case *nodev1.LedgerRow_Unlisted:
+		u.Unlisted = append(u.Unlisted, kind.Unlisted)
 	case *nodev1.LedgerRow_Share:
 		u.Shares = append(u.Shares, kind.Share)
 	default:

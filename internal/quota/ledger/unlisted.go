@@ -2,48 +2,73 @@ package ledger
 
 import (
 	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 )
 
 // A gate needs no units for a shadow limit, so it counts calls even before the log lists it as a spender. If it stops then,
 // it has no number under which to hand them over, and it tells the log itself. That may be repeated, from a disk of any age,
-// so the log remembers the last few such gates, and takes no report that is as old as one that it has forgotten.
+// so the log remembers each report until all of its windows are over. A repeat then counts for nothing.
 
-// keptUnlisted is how many of those a region's row holds.
-const keptUnlisted = 32
+// These bound what a stolen key can make the ledger hold. The log forgets no report to make room, so a further one waits on its gate's disk.
+const unlistedOfGate, unlistedInRegion = 1024, 16384
 
-// UnlistedCounted returns how many of a stopped gate's marks the log has counted. stopped is the log's time as that gate knew it.
-// It fails if the log will count no more, because it could not tell a repeat.
-func (l *Long) UnlistedCounted(gate string, incarnation uint64, stopped Time) (marks int, ok bool) {
+// UnlistedCounted returns how many of a stopped gate's marks the log has counted. It fails if the log has no room for that gate's report.
+func (l *Long) UnlistedCounted(gate string, incarnation uint64) (marks int, ok bool) {
 	region := slices.IndexFunc(l.regions[:], func(r *nodev1.RegionRow) bool { return r.GetName() == regionName(gate) })
 	if region < 0 {
 		return 0, true
 	}
-	r := l.regions[region]
-	if u := findUnlisted(r, gate, incarnation); u != nil {
-		return int(u.Counted), true
-	}
-	return 0, Time(r.GetUnlistedThrough()) < stopped
+	row := l.unlistedRow(region, gate, incarnation)
+	return int(row.GetCounted()), row != nil
 }
 
-// findUnlisted goes by a gate's name too, which its link has proven, so that no gate can report for another. It may return nil.
-func findUnlisted(r *nodev1.RegionRow, gate string, incarnation uint64) *nodev1.UnlistedRow {
-	for _, u := range r.GetUnlisted() {
-		if u.Gate == gate && u.Incarnation == incarnation {
-			return u
+// HasUnlisted reports whether any such gate of a region has ever reported.
+func (l *Long) HasUnlisted(region int) bool { return len(l.unlisted[region]) > 0 }
+
+// unlistedRow returns the row of a report, or a new one, or nil if there is no room for that.
+// It goes by a gate's name too, which its link has proven, so that no gate can report for another.
+func (l *Long) unlistedRow(region int, gate string, incarnation uint64) *nodev1.UnlistedRow {
+	free, ofGate := len(l.unlisted[region]), 0
+	for place, row := range l.unlisted[region] {
+		switch {
+		case row.GetEpoch() != l.Deal.Epoch || Window{End: Time(row.GetEnd())}.OverBy(l.Time):
+			free = min(free, place)
+		case row.GetGate() != gate:
+		case row.GetIncarnation() == incarnation:
+			return row
+		default:
+			ofGate++
 		}
 	}
-	return nil
+	if ofGate >= unlistedOfGate || free >= unlistedInRegion {
+		return nil
+	}
+	return &nodev1.UnlistedRow{Region: uint32(region), Place: uint32(free), Epoch: l.Deal.Epoch, Gate: gate, Incarnation: incarnation}
+}
+
+func (l *Long) putUnlisted(row *nodev1.UnlistedRow) {
+	rows, place := &l.unlisted[row.Region%MaxRegions], int(row.Place%unlistedInRegion)
+	*rows = append(*rows, make([]*nodev1.UnlistedRow, max(place+1-len(*rows), 0))...)
+	(*rows)[place] = row
 }
 
 // countUnlisted counts some of such a gate's marks as used by its region, if they are the next.
 func (l *Ledger) countUnlisted(u *nodev1.UnlistedUse) {
 	region := slices.Index(l.regionNames, regionName(u.Sender))
-	counted, ok := l.long.UnlistedCounted(u.Sender, u.Incarnation, Time(u.Time))
-	if region < 0 || !ok || counted != int(u.After) || u.Epoch != l.deal.Epoch || Time(u.Time) > l.time {
+	if region < 0 || u.Epoch != l.deal.Epoch || Time(u.Time) > l.time || l.long.InFormat7() {
 		return
 	}
+	row := l.long.unlistedRow(region, u.Sender, u.Incarnation)
+	if row == nil || row.Counted != u.After {
+		return
+	}
+	row = proto.CloneOf(row)
+	row.Counted += uint32(len(u.Marks))
+	row.End = max(row.End, int64(l.time.Add(time.Hour))) // so that the gate hears of it, even if no mark counts
 	for _, m := range u.Marks {
 		a := l.long.Account(m.Account)
 		if a == nil || a.RestartedSince(Time(u.Time)) {
@@ -53,17 +78,10 @@ func (l *Ledger) countUnlisted(u *nodev1.UnlistedUse) {
 			s := a.Share(w, region)
 			s.Used, s.Spent = Bounded(s.Used+Bounded(m.Spent)), Bounded(s.Spent+Bounded(m.Spent))
 			l.putShare(a, region, s)
+			row.End = max(row.End, m.End)
 		}
 	}
-	l.editRegion(region, func(r *nodev1.RegionRow) {
-		row := findUnlisted(r, u.Sender, u.Incarnation)
-		if row == nil {
-			row = &nodev1.UnlistedRow{Gate: u.Sender, Incarnation: u.Incarnation, Time: u.Time}
-			r.Unlisted = append(r.Unlisted, row)
-		}
-		row.Counted += uint32(len(u.Marks))
-		if len(r.Unlisted) > keptUnlisted {
-			r.UnlistedThrough, r.Unlisted = max(r.UnlistedThrough, r.Unlisted[0].Time), r.Unlisted[1:]
-		}
-	})
+	l.long.putUnlisted(row)
+	l.longUpdate().Unlisted = append(l.longUpdate().Unlisted, row)
+	l.dirty[rowKey{unlistedRow, uint64(region)*unlistedInRegion + uint64(row.Place)}] = true
 }

@@ -90,7 +90,8 @@ type LongUpdate struct {
 	Terms   []*LongTermsRow `protobuf:"bytes,3,rep,name=terms,proto3" json:"terms,omitempty"`
 	Shares  []*ShareRow     `protobuf:"bytes,4,rep,name=shares,proto3" json:"shares,omitempty"`
 	// Set in each update with which the ledger enters a format after 6, and then in every snapshot.
-	Format        uint32 `protobuf:"varint,5,opt,name=format,proto3" json:"format,omitempty"`
+	Format        uint32         `protobuf:"varint,5,opt,name=format,proto3" json:"format,omitempty"`
+	Unlisted      []*UnlistedRow `protobuf:"bytes,260,rep,name=unlisted,proto3" json:"unlisted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -160,6 +161,13 @@ func (x *LongUpdate) GetFormat() uint32 {
 	return 0
 }
 
+func (x *LongUpdate) GetUnlisted() []*UnlistedRow {
+	if x != nil {
+		return x.Unlisted
+	}
+	return nil
+}
+
 // RegionRow says who may spend a region's shares.
 type RegionRow struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -182,12 +190,9 @@ type RegionRow struct {
 	Spenders    []*SpenderRow `protobuf:"bytes,10,rep,name=spenders,proto3" json:"spenders,omitempty"`
 	LastSpender uint32        `protobuf:"varint,11,opt,name=last_spender,json=lastSpender,proto3" json:"last_spender,omitempty"`
 	// The tenure before this one.
-	Earlier *Tenure `protobuf:"bytes,95,opt,name=earlier,proto3" json:"earlier,omitempty"`
-	// The last few gates that have reported an UnlistedUse, and the latest `time` of any that has been dropped from that list.
-	Unlisted        []*UnlistedRow `protobuf:"bytes,160,rep,name=unlisted,proto3" json:"unlisted,omitempty"`
-	UnlistedThrough int64          `protobuf:"varint,161,opt,name=unlisted_through,json=unlistedThrough,proto3" json:"unlisted_through,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	Earlier       *Tenure `protobuf:"bytes,95,opt,name=earlier,proto3" json:"earlier,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RegionRow) Reset() {
@@ -309,20 +314,6 @@ func (x *RegionRow) GetEarlier() *Tenure {
 		return x.Earlier
 	}
 	return nil
-}
-
-func (x *RegionRow) GetUnlisted() []*UnlistedRow {
-	if x != nil {
-		return x.Unlisted
-	}
-	return nil
-}
-
-func (x *RegionRow) GetUnlistedThrough() int64 {
-	if x != nil {
-		return x.UnlistedThrough
-	}
-	return 0
 }
 
 // Tenure names a broker that the log has since replaced.
@@ -2146,11 +2137,16 @@ func (x *UnlistedUse) GetAfter() uint32 {
 
 // How many of such a gate's marks the log has counted.
 type UnlistedRow struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Time          int64                  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
-	Counted       uint32                 `protobuf:"varint,3,opt,name=counted,proto3" json:"counted,omitempty"`
-	Gate          string                 `protobuf:"bytes,210,opt,name=gate,proto3" json:"gate,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Counted     uint32                 `protobuf:"varint,3,opt,name=counted,proto3" json:"counted,omitempty"`
+	Gate        string                 `protobuf:"bytes,210,opt,name=gate,proto3" json:"gate,omitempty"`
+	// The gate's region, and the row's place among that region's. A later row takes the place of one that has lapsed.
+	Region uint32 `protobuf:"varint,260,opt,name=region,proto3" json:"region,omitempty"`
+	Place  uint32 `protobuf:"varint,261,opt,name=place,proto3" json:"place,omitempty"`
+	// The row lapses with this epoch, or once a window that ends at this time is over.
+	Epoch         uint64 `protobuf:"fixed64,262,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	End           int64  `protobuf:"varint,263,opt,name=end,proto3" json:"end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2192,13 +2188,6 @@ func (x *UnlistedRow) GetIncarnation() uint64 {
 	return 0
 }
 
-func (x *UnlistedRow) GetTime() int64 {
-	if x != nil {
-		return x.Time
-	}
-	return 0
-}
-
 func (x *UnlistedRow) GetCounted() uint32 {
 	if x != nil {
 		return x.Counted
@@ -2213,18 +2202,47 @@ func (x *UnlistedRow) GetGate() string {
 	return ""
 }
 
+func (x *UnlistedRow) GetRegion() uint32 {
+	if x != nil {
+		return x.Region
+	}
+	return 0
+}
+
+func (x *UnlistedRow) GetPlace() uint32 {
+	if x != nil {
+		return x.Place
+	}
+	return 0
+}
+
+func (x *UnlistedRow) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *UnlistedRow) GetEnd() int64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
 var File_tollgate_node_v1_long_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\n" +
-	"\x1btollgate/node/v1/long.proto\x12\x10tollgate.node.v1\"\xd9\x01\n" +
+	"\x1btollgate/node/v1/long.proto\x12\x10tollgate.node.v1\"\x95\x02\n" +
 	"\n" +
 	"LongUpdate\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x125\n" +
 	"\aregions\x18\x02 \x03(\v2\x1b.tollgate.node.v1.RegionRowR\aregions\x124\n" +
 	"\x05terms\x18\x03 \x03(\v2\x1e.tollgate.node.v1.LongTermsRowR\x05terms\x122\n" +
 	"\x06shares\x18\x04 \x03(\v2\x1a.tollgate.node.v1.ShareRowR\x06shares\x12\x16\n" +
-	"\x06format\x18\x05 \x01(\rR\x06format\"\xc4\x04\n" +
+	"\x06format\x18\x05 \x01(\rR\x06format\x12:\n" +
+	"\bunlisted\x18\x84\x02 \x03(\v2\x1d.tollgate.node.v1.UnlistedRowR\bunlisted\"\xdc\x03\n" +
 	"\tRegionRow\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\rR\x06region\x12\x12\n" +
 	"\x04name\x18\f \x01(\tR\x04name\x12!\n" +
@@ -2240,9 +2258,7 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\bspenders\x18\n" +
 	" \x03(\v2\x1c.tollgate.node.v1.SpenderRowR\bspenders\x12!\n" +
 	"\flast_spender\x18\v \x01(\rR\vlastSpender\x122\n" +
-	"\aearlier\x18_ \x01(\v2\x18.tollgate.node.v1.TenureR\aearlier\x12:\n" +
-	"\bunlisted\x18\xa0\x01 \x03(\v2\x1d.tollgate.node.v1.UnlistedRowR\bunlisted\x12*\n" +
-	"\x10unlisted_through\x18\xa1\x01 \x01(\x03R\x0funlistedThrough\"P\n" +
+	"\aearlier\x18_ \x01(\v2\x18.tollgate.node.v1.TenureR\aearlier\"P\n" +
 	"\x06Tenure\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x120\n" +
 	"\x06broker\x18\x02 \x01(\v2\x18.tollgate.node.v1.BrokerR\x06broker\"\x99\x01\n" +
@@ -2411,12 +2427,15 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\x05epoch\x18\x03 \x01(\x06R\x05epoch\x12\x12\n" +
 	"\x04time\x18\x04 \x01(\x03R\x04time\x12,\n" +
 	"\x05marks\x18\x05 \x03(\v2\x16.tollgate.node.v1.MarkR\x05marks\x12\x14\n" +
-	"\x05after\x18\x06 \x01(\rR\x05after\"r\n" +
+	"\x05after\x18\x06 \x01(\rR\x05after\"\xb8\x01\n" +
 	"\vUnlistedRow\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x12\n" +
-	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x18\n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\acounted\x18\x03 \x01(\rR\acounted\x12\x13\n" +
-	"\x04gate\x18\xd2\x01 \x01(\tR\x04gate*~\n" +
+	"\x04gate\x18\xd2\x01 \x01(\tR\x04gate\x12\x17\n" +
+	"\x06region\x18\x84\x02 \x01(\rR\x06region\x12\x15\n" +
+	"\x05place\x18\x85\x02 \x01(\rR\x05place\x12\x15\n" +
+	"\x05epoch\x18\x86\x02 \x01(\x06R\x05epoch\x12\x11\n" +
+	"\x03end\x18\x87\x02 \x01(\x03R\x03end*~\n" +
 	"\bShortage\x12\x18\n" +
 	"\x14SHORTAGE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10SHORTAGE_PENDING\x10\x01\x12\x12\n" +
@@ -2466,10 +2485,10 @@ var file_tollgate_node_v1_long_proto_depIdxs = []int32{
 	2,  // 0: tollgate.node.v1.LongUpdate.regions:type_name -> tollgate.node.v1.RegionRow
 	6,  // 1: tollgate.node.v1.LongUpdate.terms:type_name -> tollgate.node.v1.LongTermsRow
 	7,  // 2: tollgate.node.v1.LongUpdate.shares:type_name -> tollgate.node.v1.ShareRow
-	4,  // 3: tollgate.node.v1.RegionRow.broker:type_name -> tollgate.node.v1.Broker
-	5,  // 4: tollgate.node.v1.RegionRow.spenders:type_name -> tollgate.node.v1.SpenderRow
-	3,  // 5: tollgate.node.v1.RegionRow.earlier:type_name -> tollgate.node.v1.Tenure
-	21, // 6: tollgate.node.v1.RegionRow.unlisted:type_name -> tollgate.node.v1.UnlistedRow
+	21, // 3: tollgate.node.v1.LongUpdate.unlisted:type_name -> tollgate.node.v1.UnlistedRow
+	4,  // 4: tollgate.node.v1.RegionRow.broker:type_name -> tollgate.node.v1.Broker
+	5,  // 5: tollgate.node.v1.RegionRow.spenders:type_name -> tollgate.node.v1.SpenderRow
+	3,  // 6: tollgate.node.v1.RegionRow.earlier:type_name -> tollgate.node.v1.Tenure
 	4,  // 7: tollgate.node.v1.Tenure.broker:type_name -> tollgate.node.v1.Broker
 	3,  // 8: tollgate.node.v1.SpenderRow.witness:type_name -> tollgate.node.v1.Tenure
 	8,  // 9: tollgate.node.v1.ShareRow.doubt:type_name -> tollgate.node.v1.Doubt

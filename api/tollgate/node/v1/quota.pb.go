@@ -1686,6 +1686,7 @@ type LedgerRow struct {
 	//	*LedgerRow_LongTerms
 	//	*LedgerRow_Share
 	//	*LedgerRow_Depositor
+	//	*LedgerRow_Unlisted
 	Kind          isLedgerRow_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1809,6 +1810,15 @@ func (x *LedgerRow) GetDepositor() *DepositorRow {
 	return nil
 }
 
+func (x *LedgerRow) GetUnlisted() *UnlistedRow {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerRow_Unlisted); ok {
+			return x.Unlisted
+		}
+	}
+	return nil
+}
+
 type isLedgerRow_Kind interface {
 	isLedgerRow_Kind()
 }
@@ -1849,6 +1859,10 @@ type LedgerRow_Depositor struct {
 	Depositor *DepositorRow `protobuf:"bytes,140,opt,name=depositor,proto3,oneof"`
 }
 
+type LedgerRow_Unlisted struct {
+	Unlisted *UnlistedRow `protobuf:"bytes,260,opt,name=unlisted,proto3,oneof"`
+}
+
 func (*LedgerRow_Head) isLedgerRow_Kind() {}
 
 func (*LedgerRow_Roster) isLedgerRow_Kind() {}
@@ -1866,6 +1880,8 @@ func (*LedgerRow_LongTerms) isLedgerRow_Kind() {}
 func (*LedgerRow_Share) isLedgerRow_Kind() {}
 
 func (*LedgerRow_Depositor) isLedgerRow_Kind() {}
+
+func (*LedgerRow_Unlisted) isLedgerRow_Kind() {}
 
 type LedgerHead struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2899,7 +2915,7 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\bunsealed\x18\x02 \x01(\x04R\bunsealed\x12\x18\n" +
 	"\aweights\x18\x03 \x01(\fR\aweights\x12\x1c\n" +
 	"\tscattered\x18\x04 \x01(\rR\tscattered\x12\x14\n" +
-	"\x05grain\x18\x05 \x01(\x03R\x05grain\"\x99\x04\n" +
+	"\x05grain\x18\x05 \x01(\x03R\x05grain\"\xd7\x04\n" +
 	"\tLedgerRow\x122\n" +
 	"\x04head\x18\x04 \x01(\v2\x1c.tollgate.node.v1.LedgerHeadH\x00R\x04head\x125\n" +
 	"\x06roster\x18\x05 \x01(\v2\x1b.tollgate.node.v1.RosterRowH\x00R\x06roster\x128\n" +
@@ -2910,7 +2926,8 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\n" +
 	"long_terms\x18\x15 \x01(\v2\x1e.tollgate.node.v1.LongTermsRowH\x00R\tlongTerms\x122\n" +
 	"\x05share\x18\x16 \x01(\v2\x1a.tollgate.node.v1.ShareRowH\x00R\x05share\x12?\n" +
-	"\tdepositor\x18\x8c\x01 \x01(\v2\x1e.tollgate.node.v1.DepositorRowH\x00R\tdepositorB\x06\n" +
+	"\tdepositor\x18\x8c\x01 \x01(\v2\x1e.tollgate.node.v1.DepositorRowH\x00R\tdepositor\x12<\n" +
+	"\bunlisted\x18\x84\x02 \x01(\v2\x1d.tollgate.node.v1.UnlistedRowH\x00R\bunlistedB\x06\n" +
 	"\x04kindJ\x04\b\x01\x10\x04\"\xf4\x02\n" +
 	"\n" +
 	"LedgerHead\x120\n" +
@@ -3044,10 +3061,11 @@ var file_tollgate_node_v1_quota_proto_goTypes = []any{
 	(*RegionRow)(nil),             // 34: tollgate.node.v1.RegionRow
 	(*LongTermsRow)(nil),          // 35: tollgate.node.v1.LongTermsRow
 	(*ShareRow)(nil),              // 36: tollgate.node.v1.ShareRow
-	(*MarkRequest)(nil),           // 37: tollgate.node.v1.MarkRequest
-	(*MarkReply)(nil),             // 38: tollgate.node.v1.MarkReply
-	(*v1.ShadowRulesRequest)(nil), // 39: tollgate.v1.ShadowRulesRequest
-	(*v1.ShadowRule)(nil),         // 40: tollgate.v1.ShadowRule
+	(*UnlistedRow)(nil),           // 37: tollgate.node.v1.UnlistedRow
+	(*MarkRequest)(nil),           // 38: tollgate.node.v1.MarkRequest
+	(*MarkReply)(nil),             // 39: tollgate.node.v1.MarkReply
+	(*v1.ShadowRulesRequest)(nil), // 40: tollgate.v1.ShadowRulesRequest
+	(*v1.ShadowRule)(nil),         // 41: tollgate.v1.ShadowRule
 }
 var file_tollgate_node_v1_quota_proto_depIdxs = []int32{
 	1,  // 0: tollgate.node.v1.QuotaCommand.presence:type_name -> tollgate.node.v1.Presence
@@ -3089,24 +3107,25 @@ var file_tollgate_node_v1_quota_proto_depIdxs = []int32{
 	35, // 36: tollgate.node.v1.LedgerRow.long_terms:type_name -> tollgate.node.v1.LongTermsRow
 	36, // 37: tollgate.node.v1.LedgerRow.share:type_name -> tollgate.node.v1.ShareRow
 	9,  // 38: tollgate.node.v1.LedgerRow.depositor:type_name -> tollgate.node.v1.DepositorRow
-	11, // 39: tollgate.node.v1.LedgerHead.epoch:type_name -> tollgate.node.v1.EpochRow
-	12, // 40: tollgate.node.v1.KeeperRow.gates:type_name -> tollgate.node.v1.GateRow
-	23, // 41: tollgate.node.v1.QuotaBatch.hello:type_name -> tollgate.node.v1.Hello
-	24, // 42: tollgate.node.v1.QuotaBatch.frames:type_name -> tollgate.node.v1.Frame
-	0,  // 43: tollgate.node.v1.QuotaBatch.command:type_name -> tollgate.node.v1.QuotaCommand
-	27, // 44: tollgate.node.v1.QuotaBatch.surveys:type_name -> tollgate.node.v1.Survey
-	22, // 45: tollgate.node.v1.QuotaBatch.tally:type_name -> tollgate.node.v1.Tally
-	37, // 46: tollgate.node.v1.QuotaBatch.request:type_name -> tollgate.node.v1.MarkRequest
-	38, // 47: tollgate.node.v1.QuotaBatch.reply:type_name -> tollgate.node.v1.MarkReply
-	26, // 48: tollgate.node.v1.Loans.loans:type_name -> tollgate.node.v1.Loan
-	28, // 49: tollgate.node.v1.Survey.lines:type_name -> tollgate.node.v1.SurveyLine
-	39, // 50: tollgate.node.v1.Survey.shadows:type_name -> tollgate.v1.ShadowRulesRequest
-	40, // 51: tollgate.node.v1.Survey.shadow_rules:type_name -> tollgate.v1.ShadowRule
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	37, // 39: tollgate.node.v1.LedgerRow.unlisted:type_name -> tollgate.node.v1.UnlistedRow
+	11, // 40: tollgate.node.v1.LedgerHead.epoch:type_name -> tollgate.node.v1.EpochRow
+	12, // 41: tollgate.node.v1.KeeperRow.gates:type_name -> tollgate.node.v1.GateRow
+	23, // 42: tollgate.node.v1.QuotaBatch.hello:type_name -> tollgate.node.v1.Hello
+	24, // 43: tollgate.node.v1.QuotaBatch.frames:type_name -> tollgate.node.v1.Frame
+	0,  // 44: tollgate.node.v1.QuotaBatch.command:type_name -> tollgate.node.v1.QuotaCommand
+	27, // 45: tollgate.node.v1.QuotaBatch.surveys:type_name -> tollgate.node.v1.Survey
+	22, // 46: tollgate.node.v1.QuotaBatch.tally:type_name -> tollgate.node.v1.Tally
+	38, // 47: tollgate.node.v1.QuotaBatch.request:type_name -> tollgate.node.v1.MarkRequest
+	39, // 48: tollgate.node.v1.QuotaBatch.reply:type_name -> tollgate.node.v1.MarkReply
+	26, // 49: tollgate.node.v1.Loans.loans:type_name -> tollgate.node.v1.Loan
+	28, // 50: tollgate.node.v1.Survey.lines:type_name -> tollgate.node.v1.SurveyLine
+	40, // 51: tollgate.node.v1.Survey.shadows:type_name -> tollgate.v1.ShadowRulesRequest
+	41, // 52: tollgate.node.v1.Survey.shadow_rules:type_name -> tollgate.v1.ShadowRule
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_quota_proto_init() }
@@ -3126,6 +3145,7 @@ func file_tollgate_node_v1_quota_proto_init() {
 		(*LedgerRow_LongTerms)(nil),
 		(*LedgerRow_Share)(nil),
 		(*LedgerRow_Depositor)(nil),
+		(*LedgerRow_Unlisted)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
