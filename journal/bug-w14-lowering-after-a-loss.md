@@ -1,6 +1,6 @@
 # W14: a lowering after the usual region's power loss left nothing
 
-**Fixed in format 8, apart from three cases that are open.**
+**Fixed in format 8.**
 
 **How it showed.** A tenant with 1,000 made 12 calls in one region, which was sent more units and then lost power with 419. The limit was then lowered to 100, and the tenant got no more calls.
 The other order was [W4](bug-w4-w9-w10-debts.md).
@@ -20,11 +20,16 @@ So a broker tells the log which limit it lends under (`Share.LentUnder`). Under 
 
 That costs a field in a share's row, and at a lowering one more row for each region that has been sent units. A tenant that takes more than the region's opening within that one commit gets `share_empty` until then.
 
-**A loss still counts in full** if the broker heard of the lowering and told the log so, since its gates may then have spent the units under the new limit. The same holds if a surviving gate
-of that region is lent units while the loss is in doubt, or if an operator has granted the region units in that window.
-`TestALossJustAfterAConfirmedLoweringLeavesTheOtherRegionsPart` and the two tests after it show those, as expected failures.
-In each, 1,000 lowered to 500 ends at 181. The first has no fix: the log is the same whether or not the gates spent those units under the new limit, and to deal them again would allow more than the new limit more.
-The other two need a record of the limit for each doubt and each grant. We have not tried that, since the simpler rule above overspent twice.
+**Three more cases ended at 181, when 1,000 was lowered to 500.** `TestALossJustAfterAConfirmedLoweringLeavesTheOtherRegionsPart` and the two tests after it failed first.
+
+- The power failed just after the broker had told the log of the lowering. The loss must then count in full, since gates may have spent it under the new limit. So the broker now gives back the region's excess in that same command,
+  and first pays its part of any debts. What a crash takes after that is what the region kept for the new limit.
+- A surviving gate was lent units under the new limit while the loss was in doubt. No broker lends to a doubted gate, so the record of doubt now keeps the limit that the broker went by until then (`Long.doubtedUnder`), and the loss is spread under that.
+  Whatever other gates have lost since still counts in full. A broker that lacks marks tells the log of a lowering only together with that record, so up to 2 s later.
+- The region had a grant. Its loss is now spread beyond its opening and its grant together.
+
+`TestNoHistoryOfDoubtsAndGrantsOverspendsALoweredLimit` is a new adversary, whose judge holds a lowering in windows with grants too. It overspends if either guard of the second case is taken out.
+The cost is two fields of a record of doubt. A tenant that takes more than its region's opening gets `share_empty` for about a second after a lowering that leaves debts.
 
 **A second reader broke the bound in two ways, which are fixed.** Each allowed more than the new limit more after a lowering.
 
@@ -34,5 +39,7 @@ The other two need a record of the limit for each doubt and each grant. We have 
   `TestARegionThatHasLostItsOpeningDoesNotLendItAgainUnheard` failed first. Such a region says `share_empty` for the one commit that it takes to tell the log.
 
 `TestNoHistoryOfEditsAndRepeatedLossesOverspends` is a new adversary for both.
+
+**A third reader** traced both mends through lost commands, replaced brokers and skipped versions, and played 6,000 fresh histories of that adversary. It found no overspend.
 
 **An earlier reader** found the changed judge as strict as before: `checkLoss` still sees the whole loss, and in each of the package's 271 bookings a region's `Moved` rose by just what `noteSpreading` takes out, so `received` is what it was without spreading.

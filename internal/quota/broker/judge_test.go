@@ -20,6 +20,8 @@ type judge struct {
 	restoredIn int
 	// faultless is set if no node is lost, cut off or slow. A lowering must then hold exactly.
 	faultless bool
+	// judgesGrants is set if no window is opened afresh. A lowering must then hold in a window with grants too, but for those.
+	judgesGrants bool
 	// closingIn is the region whose spenders the entry being applied closes.
 	closingIn int
 }
@@ -108,7 +110,11 @@ func (w *world) checkBound(k tenantWindow, r *windowRecord, cost int64) {
 		w.Fatalf("overspent: tenant %d was allowed %d units of a window whose limit was never over %d", k.tenant, r.allowed, most)
 	}
 	for _, a := range w.afterLowering {
-		if a.tenantWindow == k && w.now() >= a.from && r.granted+r.grantedEarlier == 0 {
+		if a.tenantWindow == k && w.now() >= a.from && r.granted+r.grantedEarlier > 0 && w.judgesGrants {
+			if a.spent += cost; a.spent > a.most+w.grantedUnder(k, a.most) {
+				w.Fatalf("overspent: tenant %d was allowed %d more units, from 5 s after its limit was lowered to %d, with a grant of %d", k.tenant, a.spent, a.most, w.grantedUnder(k, a.most))
+			}
+		} else if a.tenantWindow == k && w.now() >= a.from && r.granted+r.grantedEarlier == 0 {
 			if w.faultless && r.allowed > a.most {
 				w.Fatalf("overspent: a call took tenant %d to %d units, over 5 s after its limit was lowered to %d\n%s", k.tenant, r.allowed, a.most, w.describe(k.tenant))
 			}
@@ -117,6 +123,13 @@ func (w *world) checkBound(k tenantWindow, r *windowRecord, cost int64) {
 			}
 		}
 	}
+}
+
+// grantedUnder returns what the log shows a window's grants to be worth under some limit.
+func (w *world) grantedUnder(k tenantWindow, limit int64) int64 {
+	a := *w.Ledger.Long().Account(w.policy().limits[k.tenant].account)
+	a.Limit = limit
+	return w.Ledger.Long().Divide(&a, k.Window).Granted
 }
 
 // highest returns the highest limit that a tenant has had since the given time.

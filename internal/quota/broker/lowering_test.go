@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/internal/quota/grant"
-	"github.com/tollgate/tollgate/lab/knownbug"
 	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
@@ -562,9 +561,6 @@ func TestALossJustBeforeALoweringLeavesTheOtherRegionsPart(t *testing.T) {
 }
 
 func TestALossJustAfterAConfirmedLoweringLeavesTheOtherRegionsPart(t *testing.T) {
-	if knownbug.Shows(t, "W14", "calls in all, of a limit of 500") {
-		return
-	}
 	loseAroundALowering(t, func(w *world) {
 		w.makeWestUsual()
 		w.put(0, terms{limit: 500})
@@ -574,9 +570,6 @@ func TestALossJustAfterAConfirmedLoweringLeavesTheOtherRegionsPart(t *testing.T)
 }
 
 func TestALossWithASurvivingGateAndALoweringLeavesTheOtherRegionsPart(t *testing.T) {
-	if knownbug.Shows(t, "W14", "calls in all, of a limit of 500") {
-		return
-	}
 	loseAroundALowering(t, func(w *world) {
 		survivor := w.startGate("west/gate-1")
 		w.makeWestUsual()
@@ -591,9 +584,6 @@ func TestALossWithASurvivingGateAndALoweringLeavesTheOtherRegionsPart(t *testing
 }
 
 func TestALossWithAGrantAndALoweringLeavesTheOtherRegionsPart(t *testing.T) {
-	if knownbug.Shows(t, "W14", "calls in all, of a limit of 500") {
-		return
-	}
 	loseAroundALowering(t, func(w *world) {
 		w.killRegion("west")
 		w.reopen(0)
@@ -601,5 +591,93 @@ func TestALossWithAGrantAndALoweringLeavesTheOtherRegionsPart(t *testing.T) {
 		w.makeWestUsual()
 		w.killWest()
 		w.put(0, terms{limit: 500})
+	})
+}
+
+// The first gate spends the region's opening unheard, and the survivor then dies with units that it was lent under the new limit.
+func TestWhatASurvivorLostUnderALoweredLimitIsNotSpreadWithAnEarlierDoubt(t *testing.T) {
+	w := newWorld(t, 1, day, 5, 1)
+	w.put(0, terms{limit: 1000})
+	survivor := w.startGate("west/gate-1")
+	w.run(time.Second)
+	w.makeWestUsual()
+	w.put(0, terms{limit: 500})
+	w.stalledUntil = w.mono + 7*time.Second
+	w.run(5500 * time.Millisecond)
+	w.named("west/gate-0").allows(200)
+	w.killWest()
+	w.startKeeper("west/keeper")
+	w.run(10 * time.Second)
+	for range 3 { // the first are refused, and the other regions send units
+		w.run(700 * time.Millisecond)
+		survivor.calls(0, 20)
+	}
+	w.run(nearDelay * 5 / 2)
+	survivor.kill()
+	w.run(5 * time.Second)
+	w.startGate(survivor.name)
+	w.startGate("west/gate-0")
+	w.run(10 * time.Second)
+	w.named("east/gate-0").spendAll(0)
+}
+
+// TestNoHistoryOfDoubtsAndGrantsOverspendsALoweredLimit has a region's gates die one by one, with or without their broker, just after
+// they have spent all that they can. The survivors are lent units while the earlier losses are in doubt, and an operator may make up for those.
+func TestNoHistoryOfDoubtsAndGrantsOverspendsALoweredLimit(t *testing.T) {
+	playHistories(t, max(*histories/6, 1), func(t quotasim.Tester, seed uint64, tell func(string)) {
+		a := &adversary{world: newWorld(t, seed, day, []int{3, 5, 5}[seed%3], 1), tell: tell, down: map[string]bool{}}
+		a.judgesGrants = true
+		a.put(0, terms{limit: 1000})
+		for _, region := range regionNames[:3] {
+			if seed%2 == 1 && a.IntN(2) == 0 {
+				a.world.killRegion(region)
+				a.reopen(0)
+			}
+		}
+		for i := range 3 {
+			a.startGate(fmt.Sprint("west/gate-", i+1))
+		}
+		a.cut["north"] = a.IntN(4) == 0
+		a.run(5 * time.Second)
+		a.makeWestUsual()
+		low := one[int64](a, 200, 500, 500)
+		edit := func(limit int64) {
+			a.say("limit %d", limit)
+			a.put(0, terms{limit: limit})
+		}
+		for turn := range 2 + a.IntN(3) {
+			if turn == 0 && a.IntN(4) > 0 || a.IntN(5) == 0 {
+				edit(one(a, low, low, low, low, 1000))
+				a.stalledUntil = a.mono + one(a, 0, 7*time.Second, 7*time.Second)
+				a.run(5200 * time.Millisecond)
+			}
+			west := slices.DeleteFunc(slices.Clone(a.gates), func(g *process) bool { return g.region != "west" })
+			g, calls := one(a, west...), int(low)/one(a, 3, 5, 25)
+			a.say("%d calls at %s, a few times", calls, g.name)
+			for range a.IntN(3) {
+				g.calls(0, calls)
+				a.run(one(a, 120*time.Millisecond, 700*time.Millisecond))
+			}
+			g.calls(0, calls)
+			a.run(nearDelay * 5 / 2)
+			one(a, a.kill, a.kill, a.pause)(g)
+			if keeper := a.named("west/keeper"); keeper != nil && (turn == 0 || a.IntN(3) == 0) {
+				keeper.kill()
+				a.run(a.upTo(2 * time.Second))
+				a.startKeeper(keeper.name)
+			}
+			a.run(one(a, a.upTo(3*time.Second), 8*time.Second))
+			one(a, a.startOne, a.reload, func() {}, func() {
+				if seed%2 == 1 {
+					a.say("reopened")
+					a.reopen(0)
+				}
+			})()
+		}
+		a.calm()
+		a.spendEverything()
+		edit(1000)
+		a.run(time.Second)
+		a.spendEverything()
 	})
 }

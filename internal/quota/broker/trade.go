@@ -2,6 +2,7 @@ package broker
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
@@ -411,6 +412,10 @@ func (b *Broker) nextChange(a *ledger.LongAccount, w ledger.Window, ws *windowSt
 		ws.toGive += payment
 		b.enqueue(afterRequest, a, ws, now) // it may be left with most of what remains
 	}
+	if v.unheard && b.statesLimit(a, w, ws, v) { // once the log has heard, a crash costs all that the region keeps
+		excess, _ := v.Excess()
+		ws.toGive = max(ws.toGive, excess)
+	}
 	c := &nodev1.ShareChange{Account: a.ID, End: int64(w.End), Spent: v.spent, Give: max(min(ws.toGive, v.spare), 0)}
 	c.Doubt = b.newDoubt(a, w, ws) // with any request, so that the units which that brings are never in doubt
 	ws.giving += c.Give
@@ -457,11 +462,14 @@ func (b *Broker) stating(ws *windowState) int64 {
 }
 
 // statesLimit reports whether the log should be told which limit the broker goes by. After a lowering, that makes whatever
-// missing spenders have count in full against the new limit. So a broker that lacks marks waits until calls need it.
+// missing spenders have count in full against the new limit, unless the log has their doubt. So a broker that lacks marks waits
+// until it has doubted those spenders, and calls need it. It also waits until it has paid its part of any debts, so as to give back its excess in the same command.
 func (b *Broker) statesLimit(a *ledger.LongAccount, w ledger.Window, ws *windowState, v view) bool {
 	lowered := a.Share(w, b.region).LentUnder > a.Limit
 	needed := v.unheard && v.Backlog > 0 && v.free >= a.Cost
-	return !b.long.InFormat7() && a.Limit > 0 && (!lowered || needed || !b.lacksMarks(a, w, ws))
+	awaited := slices.ContainsFunc(b.missing, func(s *spenderState) bool { return !s.doubted && b.lacksMarkOf(s, a, w, ws) })
+	harmless := !b.lacksMarks(a, w, ws) && !(v.unheard && b.payment(a, w, v) > 0)
+	return !b.long.InFormat7() && a.Limit > 0 && (!lowered || needed && !awaited || harmless)
 }
 
 // recordRequest remembers that the region has asked for units, and sets the pause before it may ask again.

@@ -86,6 +86,7 @@ func (l *Ledger) replaceLosses(a *LongAccount, w Window, region int) {
 	if doubt != nil { // it is recorded now, or a later broker would count the grant as in doubt too
 		mark := max(doubt.Mark-takenFromDoubt, doubt.Spent) // after a lowering, some stays in doubt under the higher limit
 		s.Doubt = &nodev1.Doubt{Mark: mark, Spent: doubt.Spent, Ceiling: doubt.Ceiling, Index: cmp.Or(doubt.Index, l.index)}
+		s.Doubt.LentUnder, s.Doubt.Lost = l.long.doubtedUnder(a, w, region)
 	}
 	s.Grant = l.long.raiseGrant(a, w, region, s, doubt != nil, units)
 	if silent {

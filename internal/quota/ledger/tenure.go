@@ -245,7 +245,7 @@ func (l *Ledger) recordClosing(region int, command *nodev1.BrokerCommand) {
 			l.recordUse(a, w, region, use, command.Testimony)
 			if spread < MostSpread && l.long.MaySpread(a, w, region, use) {
 				spread++
-				l.spreadLoss(a, w, region)
+				l.spreadLoss(a, w, region, use)
 			}
 		}
 	}
@@ -301,30 +301,35 @@ func (l *Long) MaySpread(a *LongAccount, w Window, region int, use *nodev1.Final
 	return use.Lost > use.InHand && a.Share(w, region).Moved > 0 && !l.InFormat7()
 }
 
-// spreadLoss books what a region has lost beyond its opening as lost by the others, as if they had never sent it those units.
+// spreadLoss books what a region has lost beyond its opening and its grant as lost by the others, as if they had never sent it those units.
 // That changes no share under the present limit or a higher one. But a later lowering is set against each region's
 // own loss (costOfLoss), so it then shrinks this one too. Otherwise the loss could exceed the whole of the new limit.
 //
 // The lowering may have come first. The loss is then booked under the limit that the region's broker last went by, since no gate was lent
 // more than the region's opening after that. The ceiling would not do, as the window may never have had that limit.
-func (l *Ledger) spreadLoss(a *LongAccount, w Window, region int) {
+func (l *Ledger) spreadLoss(a *LongAccount, w Window, region int, use *nodev1.FinalUse) {
 	s, regions := a.Share(w, region), l.long.regionsDealt(a, w)
-	if s.LostUnder < a.Limit || s.Grant != nil || w.Start > l.time {
+	if s.LostUnder < a.Limit || w.Start > l.time {
 		return
 	}
 	var room [MaxRegions]int64 // what a lowering could still be set against
 	var allRoom int64
-	under := max(a.Limit, min(s.LentUnder, s.LostUnder))
+	lentUnder, lostBefore := l.long.doubtedUnder(a, w, region)
+	under := max(a.Limit, min(lentUnder, s.LostUnder))
 	openings := a.openings(under, w, regions)
 	for other := range regions {
 		o := a.Share(w, other)
 		lostUnderLess := o.Lost > 0 && o.LostUnder < under && a.Limit < under // which the higher limit must not excuse
-		if other != region && o.LostUnder <= under && !lostUnderLess && o.Grant == nil {
-			room[other] = max(openings[other]-o.Lost, 0)
+		if other != region && o.LostUnder <= under && !lostUnderLess {
+			room[other] = max(openings[other]+grantedUnder(o.Grant, under)-o.Lost, 0)
 			allRoom += room[other]
 		}
 	}
-	units := min(s.Moved, s.Lost-max(a.openings(s.LostUnder, w, regions)[region], s.LostLately), allRoom)
+	kept := a.openings(s.LostUnder, w, regions)[region] + s.Grant.GetUnits()
+	if lentUnder > s.LentUnder { // what the other spenders have lost meanwhile may have been spent under the lower limit
+		kept += max(s.Lost-lostBefore-Bounded(use.Lost-Bounded(use.InHand)), 0)
+	}
+	units := min(s.Moved, s.Lost-max(kept, s.LostLately), allRoom)
 	if units <= 0 {
 		return
 	}

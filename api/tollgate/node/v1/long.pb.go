@@ -947,7 +947,10 @@ type Doubt struct {
 	// The limit under which `mark` was worked out.
 	Ceiling int64 `protobuf:"varint,3,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
 	// The index of the entry that recorded it. It covers the spenders that were doubted by then. The ledger sets it.
-	Index         uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	Index uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	// The share's `lent_under` and `lost` when a record first covered those spenders. The ledger sets them.
+	LentUnder     int64 `protobuf:"varint,260,opt,name=lent_under,json=lentUnder,proto3" json:"lent_under,omitempty"`
+	Lost          int64 `protobuf:"varint,261,opt,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1006,6 +1009,20 @@ func (x *Doubt) GetCeiling() int64 {
 func (x *Doubt) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
+	}
+	return 0
+}
+
+func (x *Doubt) GetLentUnder() int64 {
+	if x != nil {
+		return x.LentUnder
+	}
+	return 0
+}
+
+func (x *Doubt) GetLost() int64 {
+	if x != nil {
+		return x.Lost
 	}
 	return 0
 }
@@ -2324,12 +2341,15 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\x05grant\x18` \x01(\v2\x17.tollgate.node.v1.GrantR\x05grant\x12\x1c\n" +
 	"\ttestified\x18a \x01(\x03R\ttestified\x12\x1e\n" +
 	"\n" +
-	"lent_under\x18\xa0\x01 \x01(\x03R\tlentUnder\"a\n" +
+	"lent_under\x18\xa0\x01 \x01(\x03R\tlentUnder\"\x96\x01\n" +
 	"\x05Doubt\x12\x12\n" +
 	"\x04mark\x18\x01 \x01(\x03R\x04mark\x12\x14\n" +
 	"\x05spent\x18\x02 \x01(\x03R\x05spent\x12\x18\n" +
 	"\aceiling\x18\x03 \x01(\x03R\aceiling\x12\x14\n" +
-	"\x05index\x18\x04 \x01(\x04R\x05index\"_\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x1e\n" +
+	"\n" +
+	"lent_under\x18\x84\x02 \x01(\x03R\tlentUnder\x12\x13\n" +
+	"\x04lost\x18\x85\x02 \x01(\x03R\x04lost\"_\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05units\x18\x01 \x01(\x03R\x05units\x12\x14\n" +
 	"\x05under\x18\x02 \x01(\x03R\x05under\x12\x14\n" +
