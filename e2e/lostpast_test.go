@@ -3,6 +3,7 @@ package e2e
 import (
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/tollgate/tollgate/lab/cluster"
 )
@@ -14,7 +15,8 @@ func TestGatesDropAPastThatTheKeepersHaveLost(t *testing.T) {
 	regions := w.besides()
 	gate := func(i int) string { return w.gate(regions[i]).Name }
 	_, stolen := w.customer()
-	lostKey, newcomersKey := newKey(), newKey()
+	lostKey, newcomersKey, limitedKey, today := newKey(), newKey(), newKey(), time.Now().UTC().Day()
+	w.publish(putTenant("limited", true), putKey("limited", limitedKey), putLimit("limited", "daily", 1000, 86400))
 	w.fault(cluster.Save, cluster.All)
 
 	w.apply(regions[0], putTenant("bank", true), putKey("bank", lostKey, "admin"), putLimit("bank", "daily", 1000, 86400))
@@ -57,4 +59,11 @@ func TestGatesDropAPastThatTheKeepersHaveLost(t *testing.T) {
 	fresh := newKey()
 	w.publish(putTenant("fresh", true), putKey("fresh", fresh), putLimit("fresh", "daily", 1000, 86400))
 	w.everywhere(as(fresh), allow)
+
+	// The gates have told the keepers of the loss, and nobody knows what the lost past dealt of an older limit.
+	for _, g := range w.Gates() {
+		if a := w.decide(g, as(limitedKey)); a.verdict == allow && time.Now().UTC().Day() == today {
+			t.Errorf("%s allows a call in a window that the lost past may have dealt", g.Name)
+		}
+	}
 }

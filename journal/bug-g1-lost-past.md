@@ -39,22 +39,28 @@ as a restore does. The chapter that it begins names the skipped range, and gates
 **Units: fixed if most disks are known to be lost.** When a vouch lets empty voters copy a minority of disks, the same entry begins a new era, which closes every open window as a restore does.
 The survivors cannot show that they have every entry: voters that died at once look just like voters that were cut off from them, went on, and died later. A vouch that only excuses absent voters closes nothing.
 
-**Units: open after a rollback.** `TestAReserveIsNotDealtAgainAfterARollback` is expected to fail. Take one cluster that is stopped for an hour, and another that runs for that hour, has its gates killed, and is rolled back.
-Every node then holds and hears the same in both. In the first, the reserve must be dealt, since stopped keepers may cost a long window nothing. In the second it must not be. So no rule can be right in both.
-A gate that survives does know, and it forfeits its own units, with its region's share of long windows. We do not let its word close every window, since a stolen gate key could then do so after any power cut, and the reserve may be dealt before it is heard.
+**Units: fixed after a rollback, if any node outlives it** (`replica/witness.go`). A gate, the copy on a gate's disk, or a keeper that is at a version which a recovery skipped is a witness that entries were lost.
+The log then closes every open window. A keeper gives such a gate no proof and no snapshot until that is saved, since either makes the gate drop its evidence.
+One closing covers all that was lost before it, so a second witness undoes no `limit reopen`, and a stolen gate key can close the windows once for each recovery. It could already report each of them spent.
+No operator has asked for this closing, so long limits that are made after it are opened as by `limit reopen --all`, with a grant that is shown. Otherwise a thief could close the month of every tenant to come.
 
-**Versions: one narrow case is open.** An old disk may end in entries that its leader could not commit, and that the lost past replaced. The recovery commits them before its skip, so those few versions have two meanings.
-`TestNoVersionIsUsedAgainThoughAnOldDiskEndsInUncommittedEntries` is expected to fail. To call them lost too would be wrong after every ordinary power cut, since a retry of such an edit is answered with its version.
-Nor can they be dropped or numbered anew, since a keeper that is not heard in the recovery may have applied them.
+**Units: what no fix can reach.** `TestAReserveIsNotDealtAgainAfterARollback` is expected to fail. Take one cluster that is stopped for an hour, and another that runs for that hour, and then has every node's disk rolled back or emptied.
+Every node then holds and hears the same in both. In the first, the reserve must be dealt, since stopped keepers may cost a long window nothing. In the second it must not be. So no rule can be right in both.
+The same holds for as long as the only witnesses are down or cut off. Clients hold lost versions too, but anybody can make up such a token, so it cannot be let close a window.
+
+**Versions: fixed for an old disk's uncommitted entries too.** An old disk may end in entries that its leader could not commit, and that the lost past replaced. The recovery commits them before its skip, so their versions had two meanings.
+They can be neither called lost nor numbered anew, since a retry is answered with such a version, and a keeper that is not heard may have applied them. So the entries that replaced them have other versions from the start:
+every term skips 131,072, which is as many proposals as can wait for one leader. Those gaps are not called lost until a recovery follows, which lists the last 16.
+That covers the reverse case, in which the old disk has a new leader's uncommitted entries and the lost past went on with its predecessor's.
 
 **What a second reader found.** `Enforce` called a lost version enforced, since the log had passed it, and `why` explained its calls by another policy. Both now answer `failed_precondition`, and `Enforce` does so after a restore too
 (`TestAVersionThatARollbackLostIsNeitherEnforcedNorExplained`). A skipped range was forgotten with its chapter, and is now kept for good, in about 20 bytes (`TestSkippedVersionsAreRememberedLongerThanTheirChapter`).
 And `vouch` did not say that it [closes the open windows](bug-c14-vouch-closes-windows.md).
 
-**Tests.** `skip_test.go` in `replica`, `TestAVersionThatARollbackLostIsKnownToBeLost`, `TestAReserveIsNotDealtAgainAfterAVouchForADiskThatIsBehind`, `TestARunningGateRefusesTheVersionsThatARecoverySkipped` and `TestACopyKeepsTheVersionsThatARecoverySkipped`.
+**Tests.** `skip_test.go` and `witness_test.go` in `replica`, `TestAReserveIsNotDealtAgainAfterARollbackThatAGateOutlives`, `TestAGateThatOutlivesAPowerCutClosesNoWindow`, `TestARecoveryCallsLostWhatTheElectionsBeforeItSkipped`, `TestAVersionThatARollbackLostIsKnownToBeLost`, `TestAReserveIsNotDealtAgainAfterAVouchForADiskThatIsBehind`, `TestARunningGateRefusesTheVersionsThatARecoverySkipped` and `TestACopyKeepsTheVersionsThatARecoverySkipped`.
 
-**The cost.** After the first restart of most voters, versions have 16 digits. After a vouch for a minority of disks, limited tenants get 429 until their windows end or an operator reopens them, even if nothing was lost ([C14](bug-c14-vouch-closes-windows.md)).
-Format 8 has new fields in the position, in a leader's first entry and in a chapter, and reports have one that older keepers ignore.
+**The cost.** Versions jump at each election, and after the first restart of most voters they have 16 digits. A rollback that is found out closes the open windows, though its lost changes may have dealt nothing. After a vouch for a minority of disks, limited tenants get 429 until their windows end or an operator reopens them, even if nothing was lost ([C14](bug-c14-vouch-closes-windows.md)).
+Format 8 has new fields in the position, in a leader's first entry and in a chapter, and reports and asks have some that older keepers ignore.
 
 ## A stranded keeper called itself current
 
@@ -62,6 +68,9 @@ Format 8 has new fields in the position, in a leader's first entry and in a chap
 It now also compares the leader's appends with what it has committed. Once it knows, it counts as waiting, says what to do, and gives nobody its entries.
 Its answer to an append could also tell the leader of an index beyond the leader's log, and a heartbeat then made it panic after its disk had been emptied. A leader now ignores such an answer.
 `TestAStandbyWithEntriesThatTheOthersHaveLostIsNotCurrent` shows all three. No format changes.
+
+One that restarted while the others' log was longer still never found out, and said for ever that it waited for the log's tail. It answers no append, so the leader's never reached back to its entries.
+It now compares what it fetches with what it has committed, and believes a majority of voters that differ from it. The same test shows that.
 
 ## Other checks
 

@@ -2,7 +2,6 @@ package gate
 
 import (
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -129,8 +128,8 @@ func (r *mirror) apply(m *nodev1.Feed, applyLedger func(u *nodev1.LedgerUpdate, 
 	if have := r.follow().After; index <= have {
 		return fmt.Errorf("sent entry %d to a gate that has %d", index, have)
 	}
-	if lost := m.Chapter.GetLost(); lost != nil {
-		r.lose(lost)
+	if m.Chapter.GetLost() != nil {
+		r.lose(m.Chapter)
 	}
 	// Outside the lock: a large update must not hold up proofs for the version before it.
 	if m.Ledger != nil {
@@ -156,11 +155,11 @@ func (r *mirror) apply(m *nodev1.Feed, applyLedger func(u *nodev1.LedgerUpdate, 
 }
 
 // lose has checks refuse some versions. It comes before the policy moves past them.
-func (r *mirror) lose(lost *nodev1.VersionRange) {
+func (r *mirror) lose(c *nodev1.Chapter) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	v := *r.view.Load()
-	v.lost = append(slices.Clip(v.lost), lost)
+	v.lost = lease.WithLost(v.lost, c)
 	r.view.Store(&v)
 }
 

@@ -68,7 +68,7 @@ func (r *mirror) ask(c *clock.Clock) *nodev1.Ask {
 	} else if r.chapteredAt == 0 {
 		r.chapteredAt = now
 	}
-	return &nodev1.Ask{Asked: int64(now), Version: r.applied, Chapter: new(r.past.Chapter())}
+	return &nodev1.Ask{Asked: int64(now), Version: r.applied, Chapter: new(r.past.Chapter()), History: r.pastOf, FeedIndex: r.index}
 }
 
 // admits reports whether a proof is of the mirror's past. It keeps one that may yet prove to be. The caller holds mu.

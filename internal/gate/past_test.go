@@ -147,14 +147,19 @@ func TestARunningGateRefusesTheVersionsThatARecoverySkipped(t *testing.T) {
 	inAChapter(t, "twice", func(b bench) {
 		past := shared
 		for i, lost := range []*nodev1.VersionRange{{After: 20, Before: 1000}, {After: 1000, Before: 2000}} {
-			past = past.With(&nodev1.Chapter{Id: 300 + uint64(i), After: lost.After, Lost: lost})
+			gaps := []*nodev1.VersionRange{{After: uint64(10 - 5*i), Before: uint64(12 - 5*i)}}
+			past = past.With(&nodev1.Chapter{Id: 300 + uint64(i), After: lost.After, Lost: lost, Gaps: gaps})
 			b.must(b.entry(lost.Before, past[len(past)-1]))
 		}
 		b.proveIn(past, 2000, 2000)
 		for token, want := range map[uint64]batch.Reason{
 			0: batch.Allowed, 20: batch.Allowed, 21: batch.VersionLost, 999: batch.VersionLost, 1000: batch.Allowed, 1001: batch.VersionLost, 2000: batch.Allowed,
+			6: batch.VersionLost, 10: batch.Allowed, 11: batch.VersionLost, 12: batch.Allowed,
 		} {
 			b.want(callWith(token, 0), want, 2000)
+		}
+		if ask := b.mirror.ask(b.clock); ask.History == 0 || ask.FeedIndex != 2000 {
+			b.Errorf("a keeper could not tell from %v whether the gate's past was lost", ask)
 		}
 	})
 }

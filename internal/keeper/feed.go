@@ -40,7 +40,7 @@ func (k *keeper) serveFeed(ctx context.Context, conn *link.Conn) {
 	drain.Go(func() { conn.Drain() })
 	// A keeper that is empty, or still in a history that a restore has ended, must not replace
 	// what a gate holds.
-	if k.awaitProof(ctx) != nil {
+	if k.awaitProof(ctx) != nil || k.hearWitness(ctx, conn, follow.History, follow.After) != nil {
 		return
 	}
 	history, index := follow.History, follow.After
@@ -72,6 +72,16 @@ func (k *keeper) serveFeed(ctx context.Context, conn *link.Conn) {
 			return
 		}
 	}
+}
+
+// hearWitness has the log close the open windows of quota if a gate, or the copy on its disk, has come to an entry that was lost.
+// It comes before any proof or snapshot, since those make the gate drop that past, and it may be the only node that has it.
+func (k *keeper) hearWitness(ctx context.Context, conn *link.Conn, history, index uint64) error {
+	ours, _ := k.store.Tail().Latest()
+	if past, _ := k.store.Tail().Past(); history != ours || !past.Skipped(index) {
+		return nil
+	}
+	return k.log.Witness(ctx, conn.Peer().Name, index)
 }
 
 // contradicts reports whether the tail has come as far as a gate has, and by other entries.

@@ -107,10 +107,63 @@ func TestAVersionThatARollbackLostIsNeitherEnforcedNorExplained(t *testing.T) {
 	}
 }
 
+// The keeper holds and hears just what it would after a power cut.
 func TestAReserveIsNotDealtAgainAfterARollback(t *testing.T) {
 	if knownbug.Shows(t, "G1", "were dealt again") {
 		return
 	}
+	drawsAroundARollback(t, func(*node, *nodev1.Proof) {})
+}
+
+func TestAReserveIsNotDealtAgainAfterARollbackThatAGateOutlives(t *testing.T) {
+	follows := func(n *node, follow *nodev1.Follow) {
+		feed := n.dial("a/gate", link.Feed)
+		must(n, feed.Send(follow))
+		must(n, feed.Recv(new(nodev1.Feed)))
+	}
+	for name, speaks := range map[string]func(n *node, lost *nodev1.Proof){
+		"it asks for a proof": func(n *node, lost *nodev1.Proof) {
+			conn := n.dial("a/gate", link.Proof)
+			must(n, conn.Send(&nodev1.Ask{Asked: 1, History: lost.History, FeedIndex: lost.FeedIndex, Chapter: &lost.Chapter}))
+			must(n, conn.Recv(new(nodev1.Proof)))
+		},
+		"it asks for the feed": func(n *node, lost *nodev1.Proof) {
+			follows(n, &nodev1.Follow{History: lost.History, After: lost.FeedIndex, Chapter: &lost.Chapter})
+		},
+		"only the copy on its disk is left": func(n *node, lost *nodev1.Proof) {
+			follows(n, &nodev1.Follow{History: lost.History, After: lost.FeedIndex, Chapter: &lost.Chapter, CopyTime: new(int64(1))})
+		},
+	} {
+		t.Run(name, func(t *testing.T) { drawsAroundARollback(t, speaks) })
+	}
+}
+
+func TestAGateThatOutlivesAPowerCutClosesNoWindow(t *testing.T) {
+	n := alone(t)
+	n.apply(`{"putTenant":{"id":"t"}}`)
+	joins(n, "a/gate", 1) // so that the last entry fed is no version
+	before := prove(t, n.dial("a/gate", link.Proof), 0)
+	n.stop()
+	up(n)
+	version := n.apply(``)
+	conn := n.dial("a/gate", link.Proof)
+	for _, ask := range []*nodev1.Ask{
+		{History: before.History, FeedIndex: before.FeedIndex},
+		{History: before.History, FeedIndex: version + 1000},
+		{History: before.History + 1, FeedIndex: version - 1000},
+		{},
+	} {
+		must(t, conn.Send(ask))
+		must(t, conn.Recv(new(nodev1.Proof)))
+	}
+	n.apply(``)
+	if after := prove(t, conn, 1); after.Epoch != before.Epoch {
+		t.Errorf("the epoch went from %d to %d", before.Epoch, after.Epoch)
+	}
+}
+
+// drawsAroundARollback has a gate draw all of a reserve in a past that is then lost. Another asks for the same units once something has been said of that past.
+func drawsAroundARollback(t *testing.T, speaks func(n *node, lost *nodev1.Proof)) {
 	length := int64(3599) // in seconds, of a short window that will outlast the test
 	for length-time.Now().Unix()%length < 600 {
 		length--
@@ -123,19 +176,23 @@ func TestAReserveIsNotDealtAgainAfterARollback(t *testing.T) {
 		n.apply(`{"putLimit":{"tenant":"t","name":"%d","limit":100000,"windowSeconds":%d}}`, name, length)
 	}
 	// drawAll asks for all of the first limit's reserve. The award of one unit of the second shows that the log has decided.
+	// If the windows are closed there is no such award, so it then waits only for a while.
 	drawAll := func(gate *link.Conn) (units int64) {
 		feed := n.dial("a/gate", link.Feed)
 		must(t, feed.Send(new(nodev1.Follow)))
-		nextLedgerUpdate(t, feed)
+		if len(nextLedgerUpdate(t, feed).GetEpoch().GetClosed()) > 0 {
+			defer time.AfterFunc(time.Second, func() { feed.Close() }).Stop()
+		}
 		draws := []*nodev1.Draw{{Account: 1, End: end, Units: 100000}, {Account: 2, End: end, Units: 1}}
 		must(t, gate.Send(&nodev1.QuotaBatch{Command: &nodev1.QuotaCommand{Draws: draws}}))
-		for {
-			if awards := nextLedgerUpdate(t, feed).Awards; len(awards) == 2 {
+		for m := new(nodev1.Feed); feed.Recv(m) == nil; {
+			if awards := m.Ledger.GetAwards(); len(awards) == 2 {
 				return awards[0].Units
 			} else if len(awards) == 1 {
-				return 0
+				break
 			}
 		}
+		return 0
 	}
 	n.stop()
 	old := filepath.Join(t.TempDir(), "old")
@@ -145,9 +202,11 @@ func TestAReserveIsNotDealtAgainAfterARollback(t *testing.T) {
 	if first, second := drawAll(gate), drawAll(gate); first == 0 || second != 0 {
 		t.Fatalf("the reserve gave %d units, and then %d", first, second)
 	}
+	lost := prove(t, n.dial("a/gate", link.Proof), 0)
 	n.stop()
 	n.cfg.Data = old
 	up(n)
+	speaks(n, lost)
 	gate, _ = joins(n, "a/gate", 3)
 	if units := drawAll(gate); units != 0 {
 		t.Errorf("%d units were dealt again", units)

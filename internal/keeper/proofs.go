@@ -28,6 +28,8 @@ const (
 type ask struct {
 	asked   int64         // the gate's time
 	arrived time.Duration // ours
+
+	history, index uint64 // how far the gate's feed has come
 }
 
 // serveProofs answers an ask once the log has proven a time after its arrival. The state then
@@ -49,7 +51,12 @@ func (k *keeper) serveProofs(ctx context.Context, conn *link.Conn) {
 			covered++
 		}
 		if covered > 0 { // the latest gives the longest lease, so the others need no answer
-			k.prove(conn, leases, waiting[covered-1])
+			a := waiting[covered-1]
+			if k.hearWitness(ctx, conn, a.history, a.index) != nil {
+				conn.Close()
+				return
+			}
+			k.prove(conn, leases, a)
 			waiting = waiting[covered:]
 		}
 		select {
@@ -76,7 +83,7 @@ func (k *keeper) readAsks(ctx context.Context, conn *link.Conn, leases *status.G
 			k.archive.GateOwes(conn.Peer().Name, m.OwedStream, m.OwedNumber)
 		}
 		select {
-		case asks <- ask{asked: m.Asked, arrived: leases.Heard(m)}:
+		case asks <- ask{asked: m.Asked, arrived: leases.Heard(m), history: m.History, index: m.FeedIndex}:
 		case <-ctx.Done():
 			return
 		}

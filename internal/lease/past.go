@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -51,4 +52,16 @@ func (p Past) Has(chapter, index uint64) bool {
 		end = c.GetAfter()
 	}
 	return len(p) == 0 && chapter == 0
+}
+
+// Skipped reports whether a recovery has skipped an index, which no feed of this past can then have come to.
+func (p Past) Skipped(index uint64) bool {
+	return slices.ContainsFunc(p, func(c *nodev1.Chapter) bool { return c.GetAfter() < index && index < c.GetLost().GetBefore() })
+}
+
+// WithLost returns a new list, in rising order, that also has the versions which a recovery's chapter calls lost.
+func WithLost(lost []*nodev1.VersionRange, c *nodev1.Chapter) []*nodev1.VersionRange {
+	lost = append(slices.Concat(lost, c.Gaps), c.Lost)
+	slices.SortFunc(lost, func(a, b *nodev1.VersionRange) int { return cmp.Compare(a.Before, b.Before) })
+	return lost
 }

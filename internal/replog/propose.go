@@ -150,6 +150,18 @@ func (l *Log) ConfirmTime(ctx context.Context, now time.Time, putBack bool) erro
 	return l.change(ctx, &nodev1.Proposal{Kind: &nodev1.Proposal_ConfirmTime{ConfirmTime: c}})
 }
 
+// Witness takes a gate's word that it has come to a version which a recovery skipped. It returns once the open
+// windows of quota have been closed on that account, now or earlier (replica/witness.go).
+func (l *Log) Witness(ctx context.Context, gate string, version uint64) error {
+	heeds := false
+	l.do(func(r *replica.Replica) { heeds = r.Heeds(version) })
+	if !heeds {
+		return nil
+	}
+	l.Logger.Error(replica.LossAdvice, "witness", gate)
+	return l.change(ctx, &nodev1.Proposal{Kind: &nodev1.Proposal_Witness{Witness: version}})
+}
+
 // FormatOfAttestedLeaps is the first format in which logtime.Attest may be used.
 const FormatOfAttestedLeaps = 8
 

@@ -41,7 +41,7 @@ const formatOfSkips = 8
 
 // Machine is the state that the log builds. An error from it, a failed snapshot aside, stops the keeper.
 //
-// It knows each entry by its version, which is above Raft's index once a recovery has skipped some (replica/skip.go).
+// It knows each entry by its version, which is above Raft's index once an election has skipped some (replica/skip.go).
 // So the indexes in its entries are versions, as are those of Config.Confirmed, Needed and Seal. Those in a position are not.
 type Machine interface {
 	// Position returns where the state stands, or nil if it is empty.

@@ -288,13 +288,13 @@ func TestTwoGatesDoNotShareAFolder(t *testing.T) {
 func TestACopyKeepsTheVersionsThatARecoverySkipped(t *testing.T) {
 	inVirtualTime(t, 1, func(r *rig) {
 		r.run(5, time.Second)
-		chapter := &nodev1.Chapter{Id: 7, After: 5, Lost: &nodev1.VersionRange{After: 5, Before: 6}}
+		chapter := &nodev1.Chapter{Id: 7, After: 5, Lost: &nodev1.VersionRange{After: 5, Before: 6}, Gaps: []*nodev1.VersionRange{{After: 2, Before: 3}}}
 		r.mu.Lock()
 		r.feed = append(r.feed, &nodev1.Feed{Time: 1006, Chapter: chapter, Kind: &nodev1.Feed_Update{Update: &nodev1.Update{Version: 6}}})
 		r.mu.Unlock()
 		r.apply(r.feed[5])
 		r.stop()
-		if c := r.load(r.crashed()); c == nil || len(c.Start.Lost) != 1 {
+		if c := r.load(r.crashed()); c == nil || len(c.Start.Lost) != 2 {
 			t.Errorf("the copy is %v", c)
 		}
 	})

@@ -251,7 +251,7 @@ func (l *loader) apply(ctx context.Context, messages <-chan []message, rows chan
 				if m.Chapter != nil {
 					l.Start.Chapters = lease.Past(l.Start.Chapters).With(m.Chapter)
 					if m.Chapter.Lost != nil {
-						l.Start.Lost = append(l.Start.Lost, m.Chapter.Lost)
+						l.Start.Lost = lease.WithLost(l.Start.Lost, m.Chapter)
 					}
 				}
 			}

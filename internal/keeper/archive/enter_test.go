@@ -52,7 +52,7 @@ func (r *rig) apply(payload []byte) any {
 	p := &r.position
 	p.Index++
 	entry := replog.Entry{Index: p.Index, Member: "a/keeper", Time: p.Time, Settled: p.Time, Payload: payload}
-	results, err := r.Store.Apply([]replog.Entry{entry}, &nodev1.Position{History: p.History, Index: p.Index, Time: p.Time, Skipped: p.Skipped})
+	results, err := r.Store.Apply([]replog.Entry{entry}, &nodev1.Position{History: p.History, Index: p.Index, Time: p.Time, Resumed: p.Resumed})
 	check(r.t, err)
 	return results[0]
 }

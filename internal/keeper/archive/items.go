@@ -33,7 +33,7 @@ type touch struct {
 	mu     sync.Mutex
 	since  time.Duration // on the monotonic clock
 	proven time.Duration // as last seen
-	skip   uint64        // likewise, the versions that the log has skipped, which change at every recovery
+	skip   uint64        // likewise, the version from which the log went on after its last recovery
 }
 
 // inTouchSince returns since when this keeper has been in touch without a break. It sees a break in any long time between two calls,
@@ -42,7 +42,7 @@ func (a *Archive) inTouchSince() time.Duration {
 	t := &a.touch
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	now, skip := a.Clock.Now().Mono, a.Store.Position().GetSkipped()
+	now, skip := a.Clock.Now().Mono, a.Store.Position().GetResumed()
 	if t.proven == 0 || now-t.proven >= inTouchFor || skip != t.skip {
 		t.since = now
 	}

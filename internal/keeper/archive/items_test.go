@@ -112,7 +112,7 @@ func TestOnlyAPartFromBeforeABreakInTouchMakesFilesOfItsOwn(t *testing.T) {
 	p = part(1)
 	r.touch.since = 1
 	r.inbox.take("a/gate", "a/gates", &nodev1.UsageReport{Parts: []*nodev1.UsagePart{p}, Streams: []*nodev1.UsageMark{{Stream: 1, Number: number}}})
-	r.position.Skipped = 1 << 40 // most voters have restarted, and were back at once
+	r.position.Resumed = 1 << 40 // most voters have restarted, and were back at once
 	r.pass(0)
 	r.turn()
 	expect(6)

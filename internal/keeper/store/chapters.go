@@ -12,6 +12,10 @@ import (
 // chaptersFormat is the first format whose log is cut into chapters. lease.Past says what they are for.
 const chaptersFormat = 8
 
+// keptGaps is how many elections before a recovery have their skipped versions called lost. Only one whose leader had committed
+// nothing when the disks were copied matters, since the lost past may then have gone on with an earlier leader's entries.
+const keptGaps = 16
+
 // beginChapter returns the chapter that the present entry begins, if it begins one.
 func (t *txn) beginChapter() *nodev1.Chapter {
 	e := t.entry
@@ -24,13 +28,16 @@ func (t *txn) beginChapter() *nodev1.Chapter {
 	c := &nodev1.Chapter{Id: numberIn(id[:]) | 1, After: t.lastFed}
 	if t.lastVersion < e.Resumed { // a skip is the first entry of its term
 		c.Lost = &nodev1.VersionRange{After: t.lastVersion, Before: e.Index}
+		c.Gaps, row.Gaps = row.Gaps, nil
 		if t.published == nil { // so that a client whose token is refused is given a higher one
 			t.publish(new(nodev1.Update))
 		}
+	} else if e.Term != t.head.ChapterTerm && t.head.ChapterTerm != 0 {
+		row.Gaps = append(row.Gaps[max(len(row.Gaps)+1-keptGaps, 0):], &nodev1.VersionRange{After: t.lastVersion, Before: e.Index})
 	}
 	t.head.ChapterTerm, t.newPast = e.Term, past.With(c)
 	if len(t.newPast) == len(past) && past[0].Lost != nil { // the oldest chapter is forgotten, but a token may be kept for ever
-		row.Lost = append(row.Lost, past[0].Lost)
+		row.Lost = lease.WithLost(row.Lost, past[0])
 	}
 	row.Chapters = t.newPast
 	t.put(chapters.row(), row)
@@ -52,7 +59,7 @@ func (v *View) lost() []*nodev1.VersionRange {
 	lost := slices.Concat(v.Head.Lost, row.Lost)
 	for _, c := range row.Chapters {
 		if c.Lost != nil {
-			lost = append(lost, c.Lost)
+			lost = append(append(lost, c.Gaps...), c.Lost)
 		}
 	}
 	slices.SortFunc(lost, func(a, b *nodev1.VersionRange) int { return cmp.Compare(a.Before, b.Before) })

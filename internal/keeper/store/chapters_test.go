@@ -60,3 +60,35 @@ func TestSkippedVersionsAreRememberedLongerThanTheirChapter(t *testing.T) {
 		return nil
 	}))
 }
+
+// The new leader had committed nothing when the disks were copied, and the lost past went on with its predecessor's entries.
+func TestARecoveryCallsLostWhatTheElectionsBeforeItSkipped(t *testing.T) {
+	r := open(t, vfs.NewMem())
+	saves := func(index, term, resumed uint64) {
+		r.index = index - 1
+		e := r.entry(&nodev1.Command{Kind: &nodev1.Command_Note{Note: "a change"}})
+		e.Term, e.Resumed = term, resumed
+		r.apply(e)
+	}
+	areLost := func(want map[uint64]bool) {
+		t.Helper()
+		must(t, r.View(func(v *View) error {
+			for version, lost := range want {
+				if v.HasLost(version) != lost {
+					t.Errorf("version %d is lost: %v, by %v", version, !lost, v.lost())
+				}
+			}
+			return nil
+		}))
+	}
+	saves(100, 1, 0)
+	saves(1000, 2, 0)
+	areLost(map[uint64]bool{101: false})
+	saves(5000, 3, 5000)
+	for _, elections := range []uint64{0, 1100} {
+		for term := range elections {
+			saves(6000+2*term, 4+term, 5000)
+		}
+		areLost(map[uint64]bool{100: false, 101: true, 999: true, 1000: false, 1001: true, 5000: false, 5001: false})
+	}
+}

@@ -20,7 +20,7 @@ func (s *Store) Ledger() *ledger.Summary { return s.summary.Load() }
 func (t *txn) beginEntry(history uint64) {
 	e := t.entry
 	t.ledgerEntry = ledger.Entry{Index: e.Index, Time: ledger.Time(e.Time), Keeper: e.Member, Incarnation: e.Incarnation, Epoch: replog.Epoch(history, e.Era)}
-	t.ledgerEntry.Settled = ledger.Time(e.Settled)
+	t.ledgerEntry.Settled, t.ledgerEntry.OpensNew = ledger.Time(e.Settled), e.Witnessed
 	t.ledgerEntry.InFormat6 = t.head.Format <= 6
 	t.ledgerEntry.InFormat7 = t.head.Format <= 7
 	for _, span := range e.Used {

@@ -38,7 +38,7 @@ type Ledger struct {
 
 	long *Long // the shares of windows of an hour or more
 	// reopenNew is set once an operator has reopened every window. Otherwise a restore would
-	// close a monthly limit to every tenant that signs up in the rest of that month.
+	// close a monthly limit to every tenant that signs up in the rest of that month. Entry.OpensNew sets it too.
 	reopenNew bool
 	// leaptFrom is about what the true time was when the log's last leapt, or zero. If the leap was wrong, it is put back to there.
 	leaptFrom Time
@@ -88,6 +88,7 @@ type Entry struct {
 	Incarnation uint64  // that keeper's incarnation
 	Epoch       uint64  // as replog.Epoch has it; a new one empties the roster
 	Closed      []int64 // the first and last time of each span that an earlier epoch may have used
+	OpensNew    bool    // those spans do not close the long limits that are made in this epoch
 	Settled     Time    // the log's time, less the leaps that are on probation; zero if there are none
 	InFormat6   bool    // the cluster has yet to be raised from that format
 	InFormat7   bool    // it has yet to be raised to format 8
@@ -149,7 +150,7 @@ func (l *Ledger) enterEpoch(e Entry) {
 	l.time = e.Time
 	l.sealedHorizon = 0
 	l.editsFrom = 0
-	l.reopenNew = false
+	l.reopenNew = e.OpensNew
 	l.leaptFrom = 0
 	l.unsealed = nil
 	l.deposits, l.frames, l.given = nil, nil, nil

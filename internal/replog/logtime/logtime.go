@@ -180,7 +180,7 @@ func Confirm(at *nodev1.Position, now int64, putBack bool) error {
 		k.Unsettled, k.Attested = 0, 0
 		k.SettlesIn = 0
 		k.Passed = nil
-		k.Held = false
+		k.Held, k.Witnessed = false, false
 		at.Time = k.Clocks
 		for _, m := range at.Members { // a keeper that is down would go on counting towards the wrong time
 			m.Time = min(m.Time, k.Clocks)
@@ -210,12 +210,12 @@ func Restore(at, backup *nodev1.Position) {
 }
 
 // Lose begins an era because entries may have been lost, and with them what they dealt. It needs format 8.
-func Lose(at *nodev1.Position) {
+func Lose(at *nodev1.Position, witnessed bool) {
 	if at.Timekeeping == nil {
 		at.Timekeeping = &nodev1.Timekeeping{Steady: at.Time}
 	}
 	at.Timekeeping.Era++
-	at.Timekeeping.AfterLoss = true
+	at.Timekeeping.AfterLoss, at.Timekeeping.Witnessed = true, witnessed
 }
 
 // Settled returns the time by which to delete things. It is the log's time, less the leaps that are on probation.

@@ -28,7 +28,7 @@ type Entry struct {
 	Term uint64 // of the leader that appended it
 	Salt uint64 // differs between logs that have gone separate ways: it is made of a new incarnation's nonce and the leader's clock
 
-	// Its version is Index and Skipped. Resumed is the version from which the log went on after its last skip, or zero.
+	// Its version is Index and Skipped. Resumed is the version from which the log went on after its last recovery, or zero.
 	Skipped, Resumed uint64
 
 	// Package logtime explains these.
@@ -36,6 +36,8 @@ type Entry struct {
 	Settled clock.UnixMillis // the time by which to delete things
 	Era     uint32           // rises when the time is put back, and after a restore
 	Used    logtime.Spans    // the times in which earlier eras may have spent quota
+
+	Witnessed bool // the era began on a witness's word (witness.go)
 }
 
 // Batch takes the state to a position, by entries or by installing the staged snapshot.
@@ -46,6 +48,8 @@ type Batch struct {
 
 	to   place         // Position, with its configuration decoded
 	then []*pb.Message // for Raft, once the batch is applied
+
+	skips []skip // that its entries make
 }
 
 // UpgradeAdvice is what to tell the operator of a keeper that has met something from a newer release.
@@ -78,8 +82,8 @@ func (r *Replica) decide(m *pb.Message) {
 		if me := at.member(r.Name); p.GetBegin() == r.Nonce && me.GetIncarnation() != 0 && me.GetNonce() != r.Nonce {
 			r.horizon.observeBeginning(at.Position)
 		}
-		if p.Recovery != nil {
-			at.recover(p.Recovery)
+		if at.skip(p) {
+			b.skips = append(b.skips, lastSkip(at.Position))
 		}
 		if entry, ok := at.take(p); ok {
 			entry.Mine = entry.Member == r.Name && at.member(r.Name).GetNonce() == r.Nonce
@@ -116,6 +120,7 @@ func (r *Replica) hand(b *Batch, at place) {
 // Applied reports that the state has reached a batch's position, and durably so for a snapshot.
 func (r *Replica) Applied(b *Batch) {
 	r.applied = b.to
+	r.applySkips(b)
 	r.horizon.appliedAt = r.now.Mono
 	r.raiseHorizon()
 	for _, m := range b.then {
@@ -151,6 +156,9 @@ func (at place) take(p *nodev1.Proposal) (Entry, bool) {
 	}
 
 	m.Time, m.Term = p.Time, p.Term
+	if at.heeds(p.GetWitness()) {
+		at.closeWindows(true)
+	}
 	logtime.Advance(at.Position, logtime.Reading{
 		Clocks: at.voters().Reached(func(voter uint64) int64 { return at.memberByID(voter).GetTime() }),
 		Fresh:  at.voters().Reached(func(voter uint64) int64 { return int64(at.memberByID(voter).GetTerm()) }) >= int64(at.Term),
@@ -165,8 +173,9 @@ func (at place) take(p *nodev1.Proposal) (Entry, bool) {
 	}
 	return Entry{
 		Index: at.Index, Member: m.Name, Incarnation: m.Incarnation, Seq: m.Seq, Payload: p.GetPayload(), Begin: m.Seq == 0, Refused: refused,
-		Term: at.Term, Salt: p.GetBegin() ^ uint64(p.Stamp), Skipped: at.Skipped, Resumed: at.SkippedAt + at.Skipped,
+		Term: at.Term, Salt: p.GetBegin() ^ uint64(p.Stamp), Skipped: at.Skipped, Resumed: at.Resumed,
 		Time: at.Time, Settled: logtime.Settled(at.Position), Era: at.Timekeeping.GetEra(), Used: logtime.Used(at.Position),
+		Witnessed: at.Timekeeping.GetWitnessed(),
 	}, true
 }
 

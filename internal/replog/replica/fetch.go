@@ -133,6 +133,9 @@ func (r *Replica) receiveFetched(p *peer, data []byte) {
 	case m.GetType() == pb.MsgSnap:
 		r.Logger.Info("the log that we lack is compacted; pulling a snapshot", "from", p.name, "have", committed)
 		r.fetcher.pulling, r.fetcher.source, r.out.Pull = true, p, p.name
+	case m.GetType() == pb.MsgApp && r.decided.Position != nil && r.contradicts(p, m):
+		r.fetcher.due = 0
+		return // as if it had not answered, so that another is asked next
 	case m.GetType() == pb.MsgApp && r.campaigning() && m.GetCommit() <= r.log.last.Index:
 		r.fetcher.held = m // to Raft it is a leader's append, which would end a campaign that our log may be good enough for
 	case m.GetType() == pb.MsgApp && r.decided.Position != nil:

@@ -91,7 +91,7 @@ func (r *Replica) appendGathered() {
 		return
 	}
 	if r.opened != r.term() {
-		entries[0].Data = append(entries[0].Data, marshal(&nodev1.Proposal{Recovery: r.recovery()})...)
+		entries[0].Data = append(entries[0].Data, marshal(r.opening())...)
 	}
 	err := r.raft.Step(&pb.Message{Type: pb.MsgProp.Enum(), From: new(r.id), Entries: entries})
 	if errors.Is(err, raft.ErrProposalDropped) {

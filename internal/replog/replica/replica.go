@@ -81,6 +81,10 @@ type Replica struct {
 	awaits uint64
 	// outdated is set once the replica has met an entry from a newer release. It decides nothing from there on.
 	outdated bool
+	// skips are the latest that have been applied, oldest first. There is always one, which may be of nothing.
+	skips []skip
+	// witnessed is the version of the last keeper with a lost past that we have told the log of.
+	witnessed uint64
 
 	peers     map[string]*peer // by name; made on first use, and kept after a member is removed
 	rounds    lease.Rounds     // the voters' answers to our rounds of proof, only from those that are current
@@ -107,7 +111,7 @@ func New(cfg Config, now Now, at *nodev1.Position, stored Stored) (*Replica, err
 	}
 	r := &Replica{Config: cfg, id: ID(cfg.Name), now: now, decided: here, applied: here, peers: map[string]*peer{}}
 	r.election.quiet, r.watch.ticked = now.Mono, now.Mono
-	r.restart.started = now.Mono
+	r.restart.started, r.skips = now.Mono, []skip{lastSkip(at)}
 	r.loadAnchor(stored.Hard)
 	r.openJournal(stored)
 	r.raft, err = raft.NewRawNode(&raft.Config{

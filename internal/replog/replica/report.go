@@ -40,6 +40,7 @@ type peer struct {
 	echoed   time.Duration  // our round that the report echoes; zero if none of this incarnation
 	// currentAt is the commit index in the first answer of its present incarnation, or zero. stranded.go uses it.
 	currentAt uint64
+	differs   bool // its present incarnation has committed another entry than we have, at some index
 
 	awaits uint64        // the index of the latest entry with a payload; it cannot acknowledge that, or show it to gates, without reports
 	told   uint64        // the pledge that we last reported to it
@@ -221,12 +222,14 @@ func (r *Replica) report(p *peer) {
 		Appended:  r.appendedOf(p),
 		Deposed:   r.deposedLeader(),
 		Losses:    r.restart.losses,
+		Version:   r.decided.GetIndex() + r.decided.GetSkipped(),
+		Stranded:  r.stranded,
 	}}})
 }
 
 func (r *Replica) receiveReport(p *peer, report *nodev1.Report) {
 	if report.Nonce != p.report.GetNonce() {
-		r.restart.since, p.currentAt = r.now.Mono, 0
+		r.restart.since, p.currentAt, p.differs = r.now.Mono, 0, false
 	} else if report.Round < p.report.GetRound() {
 		return
 	}
@@ -242,6 +245,7 @@ func (r *Replica) receiveReport(p *peer, report *nodev1.Report) {
 		r.rounds.Answer(p.id, lease.Answer{Round: p.echoed, Commit: report.Commit, Horizon: report.Horizon, Floor: report.Floor, Era: report.Era})
 	}
 	r.raiseFloor(p)
+	r.hearWitness(p)
 	if report.Losses > r.restart.losses && (r.decided.Position == nil || !r.mostAreCurrent()) {
 		r.restart.losses = report.Losses
 	}

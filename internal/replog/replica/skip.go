@@ -1,10 +1,11 @@
 package replica
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
-	"github.com/tollgate/tollgate/internal/replog/logtime"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 )
 
@@ -14,8 +15,14 @@ import (
 //
 // Raft's indexes go on as they were. An entry's version is its index and all that has been skipped, and only the state sees that.
 //
-// The lost entries may also have dealt units of quota. To close the open windows does cost something, so that
-// is done only if most disks are known to be lost, and an operator has vouched for the rest (empty.go).
+// An old disk may end in entries that were never committed, and that a later leader replaced. A recovery commits them before its
+// skip. So every other term skips a little too, and the entries that replaced them had other versions.
+//
+// The lost entries may also have dealt units of quota. To close the open windows does cost something, so that is done only if most
+// disks are known to be lost, and an operator has vouched for the rest (empty.go), or if a node still has such entries (witness.go).
+
+// termGap is how many versions are skipped for each term. It is as many proposals as can be waiting for one leader.
+const termGap = maxMembers * maxQueued
 
 // VersionAfter returns a version above any that a log can have reached from a position, by the time now.
 func VersionAfter(at *nodev1.Position, now clock.UnixMillis) uint64 {
@@ -32,7 +39,13 @@ func VersionAfter(at *nodev1.Position, now clock.UnixMillis) uint64 {
 // versionAt outruns every log, since none grows by a million entries a second.
 func versionAt(t clock.UnixMillis) uint64 { return uint64(max(t, 0)) << 20 / 1000 }
 
-// recovery returns what a leader adds to the first entry of its term, or nil if nothing can have been lost.
+// opening returns what a leader adds to the first entry of its term.
+func (r *Replica) opening() *nodev1.Proposal {
+	recovery := r.recovery()
+	return &nodev1.Proposal{Recovery: recovery, OpensTerm: recovery == nil && r.maySkip()}
+}
+
+// recovery returns nil if nothing can have been lost.
 func (r *Replica) recovery() *nodev1.Recovery {
 	// A voter that has never run, as in a new or restored history, had nothing to lose.
 	restarted := func(p *peer) bool {
@@ -66,29 +79,64 @@ func (r *Replica) mostAreCurrent() bool {
 	})
 }
 
-// recover applies a recovery to the position, which has reached its entry.
-func (at place) recover(c *nodev1.Recovery) {
-	at.Skipped, at.SkippedAt = VersionAfter(at.Position, c.Time)-at.Index, at.Index
-	if c.Losses > at.Losses {
-		at.Losses = c.Losses
-		logtime.Lose(at.Position)
+// skip applies the opening of a term to the position, which has reached its entry. It reports whether versions were skipped.
+func (at place) skip(p *nodev1.Proposal) bool {
+	switch last := cmp.Or(at.SkippedTerm, at.Timekeeping.GetTerm()); {
+	case p.Recovery != nil:
+		at.LeftOff, at.Resumed = at.Index-1+at.Skipped, VersionAfter(at.Position, p.Recovery.Time)
+		at.Skipped = at.Resumed - at.Index
+		if p.Recovery.Losses > at.Losses {
+			at.Losses = p.Recovery.Losses
+			at.closeWindows(false)
+		}
+	case p.OpensTerm && last != 0:
+		at.Skipped += termGap * (at.Term - last)
+	default:
+		return false
 	}
+	at.SkippedAt, at.SkippedTerm = at.Index, at.Term
+	return true
 }
 
-// VersionAtMost returns a version that is not above that of an applied entry. It is exact from the last skip on.
+// A skip says that from an index on, and until the next skip, versions are so much above indexes.
+type skip struct{ at, by uint64 }
+
+func lastSkip(at *nodev1.Position) skip { return skip{at.GetSkippedAt(), at.GetSkipped()} }
+
+// keptSkips is how many a replica remembers. A proof may name an entry from before the last few elections.
+const keptSkips = 16
+
+// applySkips notes the skips of a batch that has been applied.
+func (r *Replica) applySkips(b *Batch) {
+	if b.Install {
+		r.skips = []skip{lastSkip(b.Position)}
+	}
+	r.skips = append(r.skips, b.skips...)
+	r.skips = r.skips[max(len(r.skips)-keptSkips, 0):]
+}
+
+// VersionAtMost returns a version that is not above that of an applied entry. It is exact from the oldest skip that is remembered.
 func (r *Replica) VersionAtMost(index uint64) uint64 {
-	if index < r.applied.GetSkippedAt() {
-		return index
+	for _, s := range slices.Backward(r.skips) {
+		if index >= s.at {
+			return index + s.by
+		}
 	}
-	return index + r.applied.GetSkipped()
+	return index
 }
 
-// VersionAtLeast returns an applied version that is not below that of an applied entry. It is exact from the last skip on.
+// VersionAtLeast returns an applied version that is not below that of an applied entry. It is exact as VersionAtMost is.
 func (r *Replica) VersionAtLeast(index uint64) uint64 {
-	return max(index, r.applied.GetSkippedAt()) + r.applied.GetSkipped()
+	return r.VersionAtMost(max(index, r.skips[0].at))
 }
 
-// IndexAtLeast returns an index that is not below that of a version. It is exact from the last skip on.
+// IndexAtLeast returns an index that is not below that of a version. It is exact as VersionAtMost is.
 func (r *Replica) IndexAtLeast(version uint64) uint64 {
-	return max(version, r.VersionAtLeast(0)) - r.applied.GetSkipped()
+	index := max(version, r.VersionAtLeast(0)) - r.skips[0].by
+	for _, s := range r.skips[1:] {
+		if index >= s.at {
+			index = max(version, s.at+s.by) - s.by
+		}
+	}
+	return index
 }

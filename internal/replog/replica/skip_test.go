@@ -1,7 +1,7 @@
 package replica
 
 import (
-	"maps"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -27,16 +27,16 @@ func (w changingWorld) leaderAndOthers() (leader, others string) {
 	return leader, others
 }
 
-func TestVersionsAreSkippedOnlyWhenMostVotersHaveRestarted(t *testing.T) {
+func TestVersionsGoByTheTimeOnlyOnceMostVotersHaveRestarted(t *testing.T) {
 	w := startChangingWorld(t, "a b c d e")
 	for _, pair := range []string{"a b", "c d", "e a", "d e"} {
 		w.play("kill "+pair, "run 3s", "start "+pair, "run 3s")
 	}
-	if skipped := w.node("a").disk.position.Skipped; skipped != 0 {
-		t.Errorf("%d versions were skipped, though most voters ran throughout", skipped)
+	if at := w.node("a").disk.position; at.Resumed != 0 || at.Skipped > termGap*at.Term {
+		t.Errorf("most voters ran throughout, and the log is at %v", at)
 	}
 	w.play("kill a b c", "start a b c", "run 5s")
-	if at := w.node("e").disk.position; at.Skipped == 0 || at.Losses != 0 || at.Timekeeping.Era != 0 {
+	if at := w.node("e").disk.position; at.Resumed == 0 || at.Losses != 0 || at.Timekeeping.Era != 0 {
 		t.Errorf("after a recovery the log is at %v", at)
 	}
 }
@@ -48,7 +48,7 @@ func TestNoVersionIsUsedAgainAfterRollbacksOfEveryDisk(t *testing.T) {
 		reached := w.version("a")
 		clear(w.decided)
 		w.play("kill a b c", "put-back a b c", "start a b c", "run 5s")
-		if at := w.node("a").disk.position; !w.proves("a") || at.SkippedAt+at.Skipped <= reached {
+		if at := w.node("a").disk.position; !w.proves("a") || at.Resumed <= reached {
 			t.Fatalf("the lost past reached version %d, and the log is at %v", reached, at)
 		}
 	}
@@ -65,30 +65,61 @@ func TestVersionsAreSkippedThoughTheLeaderSleptThroughARollback(t *testing.T) {
 	w.play("kill"+others, "put-back"+others, "start"+others)
 	n.Replica = asleep
 	w.play("run 8s")
-	if at := n.disk.position; !w.proves(leader) || at.SkippedAt+at.Skipped <= reached {
+	if at := n.disk.position; !w.proves(leader) || at.Resumed <= reached {
 		t.Errorf("the lost past reached version %d, and the log is at %v", reached, at)
 	}
 }
 
 // The leader's backup ends in entries that it could not commit. The lost past replaced them, and the recovery commits them before its skip.
 func TestNoVersionIsUsedAgainThoughAnOldDiskEndsInUncommittedEntries(t *testing.T) {
-	if knownbug.Shows(t, "G1", "has two meanings") {
-		return
-	}
 	w := startChangingWorld(t, "a b c")
+	meanings, tail := map[uint64]string{}, 0
+	w.applies = func(e Entry) {
+		version, is := e.Index+e.Skipped, fmt.Sprintf("%s %d %d %q", e.Member, e.Incarnation, e.Seq, e.Payload)
+		if was, used := meanings[version]; used && was != is {
+			t.Fatalf("version %d has two meanings: %s, and %s", version, was, is)
+		}
+		if meanings[version] = is; string(e.Payload) == "uncommitted" {
+			tail++
+		}
+	}
 	leader, others := w.leaderAndOthers()
 	w.play("cut " + leader)
 	for range 40 {
 		w.play("propose " + leader + " uncommitted")
 	}
 	w.play("run 200ms", "back-up a b c", "run 2s", "propose "+strings.Fields(others)[0]+" lost", "run 200ms", "heal "+leader, "run 2s")
-	before := maps.Clone(w.decided)
+	reached := w.version(leader)
 	clear(w.decided)
+	tail = 0
 	w.play("kill a b c", "put-back a b c", "start a b c", "run 5s")
-	for entry, was := range before {
-		if is, used := w.decided[entry]; used && is != was && entry[1] < w.node("a").disk.position.SkippedAt {
-			t.Fatalf("version %d has two meanings: %s, and %s", entry[1], was, is)
+	if at := w.node("a").disk.position; tail != 3*40 || at.Resumed <= reached {
+		t.Errorf("%d of the old entries were applied; the lost past reached version %d, and the log is at %v", tail, reached, at)
+	}
+}
+
+// A proof or a seal may name an entry from before the last election, and must still name its very version.
+func TestIndexesAndVersionsTranslateExactlyAcrossElections(t *testing.T) {
+	w := startChangingWorld(t, "a b c d e")
+	versions := map[uint64]uint64{}
+	w.applies = func(e Entry) { versions[e.Index] = e.Index + e.Skipped }
+	for range 3 {
+		leader, _ := w.leaderAndOthers()
+		w.play("run 1s", "cut "+leader, "run 3s", "heal "+leader, "run 2s")
+	}
+	w.applies = nil
+	w.play("run 1s")
+	a := w.node("a")
+	if a.applied.Skipped < 3*termGap {
+		t.Fatalf("after three elections the log is at %v", a.applied.Position)
+	}
+	for index, version := range versions {
+		if a.VersionAtMost(index) != version || a.VersionAtLeast(index) != version || a.IndexAtLeast(version) != index {
+			t.Fatalf("entry %d has version %d, and is translated by %v", index, version, a.skips)
 		}
+	}
+	if at := a.applied; a.IndexAtLeast(at.SkippedAt+at.Skipped-1) != at.SkippedAt {
+		t.Errorf("a version that was skipped is taken for an earlier entry's, by %v", a.skips)
 	}
 }
 

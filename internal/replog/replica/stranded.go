@@ -56,6 +56,20 @@ func (r *Replica) observeAppend(m *pb.Message) {
 	}
 }
 
+// contradicts reports whether committed entries that we have fetched follow another entry than we have committed. A keeper that
+// waits answers no append, so the leader's may never reach back so far. But one peer may be the stranded one, so it takes most voters.
+func (r *Replica) contradicts(p *peer, m *pb.Message) bool {
+	if term, err := r.log.storage.Term(m.GetIndex()); err != nil || m.GetIndex() > r.log.commit || term == m.GetLogTerm() {
+		return false
+	}
+	p.differs = true
+	if r.majority(func(p *peer) bool { return p != nil && p.differs }) {
+		r.forked = true
+		r.strand()
+	}
+	return true
+}
+
 func (r *Replica) strand() {
 	if !r.stranded {
 		r.Logger.Error("this keeper has changes that the others have lost, and gives no proofs; stop it, empty its data folder, and start it again")

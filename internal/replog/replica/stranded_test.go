@@ -23,13 +23,20 @@ func TestAKeeperWithEntriesThatTheOthersHaveLostGivesNoProof(t *testing.T) {
 
 // The others' log is shorter than its own when it returns early, and longer when it returns late.
 func TestAStandbyWithEntriesThatTheOthersHaveLostIsNotCurrent(t *testing.T) {
-	for _, away := range []string{"4s", "30s"} {
-		t.Run(away, func(t *testing.T) {
+	for name, away := range map[string][]string{
+		"4s":                {"run 4s"},
+		"30s":               {"run 30s"},
+		"4s, and restarts":  {"run 4s", "kill a/2", "start a/2"},
+		"30s, and restarts": {"run 30s", "kill a/2", "start a/2"},
+	} {
+		t.Run(name, func(t *testing.T) {
 			w := startChangingWorld(t, "a b c")
 			w.add("a", "a/2")
 			w.play("back-up a b c", "propose a lost", "run 10s", "cut a/2", "kill a b c", "put-back a b c")
 			clear(w.decided)
-			w.play("start a b c", "run "+away, "heal a/2", "run 3s")
+			w.play("start a b c")
+			w.play(away...)
+			w.play("heal a/2", "run 3s")
 			if s := w.node("a/2").Status(); s.Standing == current || !strings.Contains(s.WaitingFor, "empty its data folder") || w.proves("a/2") {
 				t.Errorf("it is %s", w.node("a/2").describe())
 			}

@@ -66,6 +66,8 @@ type world struct {
 	decided    map[[2]uint64]string // the entry at each history and index
 	printed    strings.Builder
 	losesBulk  bool // no entry or proposal arrives
+
+	applies func(Entry) // if set, is told of each entry that any keeper applies
 }
 
 type letter struct {
@@ -250,6 +252,9 @@ func (w *world) apply(n *node, b *Batch) {
 			w.t.Errorf("%s applied %s at index %d, where another applied %s", n.name, entry, e.Index, other)
 		}
 		w.decided[at] = entry
+		if w.applies != nil {
+			w.applies(e)
+		}
 		switch {
 		case e.Begin && e.Mine:
 			w.print(n, "applies the entry that begins its incarnation")

@@ -38,8 +38,11 @@ type Ask struct {
 	// In a lane's first ask, a number that tells this start of the gate from others, as its UsageClaim has it.
 	Start uint64 `protobuf:"fixed64,130,opt,name=start,proto3" json:"start,omitempty"`
 	// The latest part of usage that is too old for a crash to lose, and that the gate has not heard to be entered; or zeros.
-	OwedStream    uint64 `protobuf:"fixed64,131,opt,name=owed_stream,json=owedStream,proto3" json:"owed_stream,omitempty"`
-	OwedNumber    uint64 `protobuf:"varint,132,opt,name=owed_number,json=owedNumber,proto3" json:"owed_number,omitempty"`
+	OwedStream uint64 `protobuf:"fixed64,131,opt,name=owed_stream,json=owedStream,proto3" json:"owed_stream,omitempty"`
+	OwedNumber uint64 `protobuf:"varint,132,opt,name=owed_number,json=owedNumber,proto3" json:"owed_number,omitempty"`
+	// The history that the gate has followed, and the index of the last entry that it was fed.
+	History       uint64 `protobuf:"fixed64,220,opt,name=history,proto3" json:"history,omitempty"`
+	FeedIndex     uint64 `protobuf:"varint,221,opt,name=feed_index,json=feedIndex,proto3" json:"feed_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -133,6 +136,20 @@ func (x *Ask) GetOwedStream() uint64 {
 func (x *Ask) GetOwedNumber() uint64 {
 	if x != nil {
 		return x.OwedNumber
+	}
+	return 0
+}
+
+func (x *Ask) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
+func (x *Ask) GetFeedIndex() uint64 {
+	if x != nil {
+		return x.FeedIndex
 	}
 	return 0
 }
@@ -510,7 +527,9 @@ type Chapter struct {
 	// The index of the last entry that gates were told of before it.
 	After uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
 	// The versions that the log skipped as it began, since a past that was lost may have used them.
-	Lost          *VersionRange `protobuf:"bytes,120,opt,name=lost,proto3" json:"lost,omitempty"`
+	Lost *VersionRange `protobuf:"bytes,120,opt,name=lost,proto3" json:"lost,omitempty"`
+	// With `lost`: the versions that were skipped at the latest elections before it, which that past may have used too.
+	Gaps          []*VersionRange `protobuf:"bytes,220,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -566,12 +585,21 @@ func (x *Chapter) GetLost() *VersionRange {
 	return nil
 }
 
+func (x *Chapter) GetGaps() []*VersionRange {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
 // Chapters is the row in which a keeper lists the latest, oldest first.
 type Chapters struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Chapters []*Chapter             `protobuf:"bytes,1,rep,name=chapters,proto3" json:"chapters,omitempty"`
 	// The versions that were skipped by chapters too old to be listed.
-	Lost          []*VersionRange `protobuf:"bytes,195,rep,name=lost,proto3" json:"lost,omitempty"`
+	Lost []*VersionRange `protobuf:"bytes,195,rep,name=lost,proto3" json:"lost,omitempty"`
+	// What the next recovery's chapter is to have as its `gaps`.
+	Gaps          []*VersionRange `protobuf:"bytes,220,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -616,6 +644,13 @@ func (x *Chapters) GetChapters() []*Chapter {
 func (x *Chapters) GetLost() []*VersionRange {
 	if x != nil {
 		return x.Lost
+	}
+	return nil
+}
+
+func (x *Chapters) GetGaps() []*VersionRange {
+	if x != nil {
+		return x.Gaps
 	}
 	return nil
 }
@@ -1307,7 +1342,7 @@ var File_tollgate_node_v1_feed_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x1btollgate/node/v1/feed.proto\x12\x10tollgate.node.v1\x1a\x1ctollgate/node/v1/quota.proto\x1a\x1dtollgate/node/v1/update.proto\"\x8e\x02\n" +
+	"\x1btollgate/node/v1/feed.proto\x12\x10tollgate.node.v1\x1a\x1ctollgate/node/v1/quota.proto\x1a\x1dtollgate/node/v1/update.proto\"\xc9\x02\n" +
 	"\x03Ask\x12\x14\n" +
 	"\x05asked\x18\x01 \x01(\x03R\x05asked\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1f\n" +
@@ -1321,7 +1356,10 @@ const file_tollgate_node_v1_feed_proto_rawDesc = "" +
 	"\vowed_stream\x18\x83\x01 \x01(\x06R\n" +
 	"owedStream\x12 \n" +
 	"\vowed_number\x18\x84\x01 \x01(\x04R\n" +
-	"owedNumberB\n" +
+	"owedNumber\x12\x19\n" +
+	"\ahistory\x18\xdc\x01 \x01(\x06R\ahistory\x12\x1e\n" +
+	"\n" +
+	"feed_index\x18\xdd\x01 \x01(\x04R\tfeedIndexB\n" +
 	"\n" +
 	"\b_chapter\"\x89\x02\n" +
 	"\x05Proof\x12\x14\n" +
@@ -1358,14 +1396,16 @@ const file_tollgate_node_v1_feed_proto_rawDesc = "" +
 	"\x04time\x18\a \x01(\x03R\x04time\x12\x16\n" +
 	"\x06format\x18\x0f \x01(\rR\x06format\x123\n" +
 	"\achapter\x18< \x01(\v2\x19.tollgate.node.v1.ChapterR\achapterB\x06\n" +
-	"\x04kind\"c\n" +
+	"\x04kind\"\x98\x01\n" +
 	"\aChapter\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x122\n" +
-	"\x04lost\x18x \x01(\v2\x1e.tollgate.node.v1.VersionRangeR\x04lost\"v\n" +
+	"\x04lost\x18x \x01(\v2\x1e.tollgate.node.v1.VersionRangeR\x04lost\x123\n" +
+	"\x04gaps\x18\xdc\x01 \x03(\v2\x1e.tollgate.node.v1.VersionRangeR\x04gaps\"\xab\x01\n" +
 	"\bChapters\x125\n" +
 	"\bchapters\x18\x01 \x03(\v2\x19.tollgate.node.v1.ChapterR\bchapters\x123\n" +
-	"\x04lost\x18\xc3\x01 \x03(\v2\x1e.tollgate.node.v1.VersionRangeR\x04lost\"D\n" +
+	"\x04lost\x18\xc3\x01 \x03(\v2\x1e.tollgate.node.v1.VersionRangeR\x04lost\x123\n" +
+	"\x04gaps\x18\xdc\x01 \x03(\v2\x1e.tollgate.node.v1.VersionRangeR\x04gaps\"D\n" +
 	"\n" +
 	"LedgerFeed\x126\n" +
 	"\x06ledger\x18\x05 \x01(\v2\x1e.tollgate.node.v1.LedgerUpdateR\x06ledger\"\xe7\x02\n" +
@@ -1457,23 +1497,25 @@ var file_tollgate_node_v1_feed_proto_depIdxs = []int32{
 	18, // 4: tollgate.node.v1.Feed.ledger:type_name -> tollgate.node.v1.LedgerUpdate
 	4,  // 5: tollgate.node.v1.Feed.chapter:type_name -> tollgate.node.v1.Chapter
 	11, // 6: tollgate.node.v1.Chapter.lost:type_name -> tollgate.node.v1.VersionRange
-	4,  // 7: tollgate.node.v1.Chapters.chapters:type_name -> tollgate.node.v1.Chapter
-	11, // 8: tollgate.node.v1.Chapters.lost:type_name -> tollgate.node.v1.VersionRange
-	18, // 9: tollgate.node.v1.LedgerFeed.ledger:type_name -> tollgate.node.v1.LedgerUpdate
-	8,  // 10: tollgate.node.v1.Part.key_gaps:type_name -> tollgate.node.v1.Column
-	8,  // 11: tollgate.node.v1.Part.key_profiles:type_name -> tollgate.node.v1.Column
-	8,  // 12: tollgate.node.v1.Part.key_expiries:type_name -> tollgate.node.v1.Column
-	8,  // 13: tollgate.node.v1.Part.session_gaps:type_name -> tollgate.node.v1.Column
-	11, // 14: tollgate.node.v1.SnapshotStart.lost:type_name -> tollgate.node.v1.VersionRange
-	4,  // 15: tollgate.node.v1.SnapshotStart.chapters:type_name -> tollgate.node.v1.Chapter
-	16, // 16: tollgate.node.v1.SavedTail.entries:type_name -> tollgate.node.v1.SavedTail.Entry
-	19, // 17: tollgate.node.v1.SessionBatch.start:type_name -> tollgate.node.v1.Sessions
-	19, // 18: tollgate.node.v1.SessionBatch.end:type_name -> tollgate.node.v1.Sessions
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	11, // 7: tollgate.node.v1.Chapter.gaps:type_name -> tollgate.node.v1.VersionRange
+	4,  // 8: tollgate.node.v1.Chapters.chapters:type_name -> tollgate.node.v1.Chapter
+	11, // 9: tollgate.node.v1.Chapters.lost:type_name -> tollgate.node.v1.VersionRange
+	11, // 10: tollgate.node.v1.Chapters.gaps:type_name -> tollgate.node.v1.VersionRange
+	18, // 11: tollgate.node.v1.LedgerFeed.ledger:type_name -> tollgate.node.v1.LedgerUpdate
+	8,  // 12: tollgate.node.v1.Part.key_gaps:type_name -> tollgate.node.v1.Column
+	8,  // 13: tollgate.node.v1.Part.key_profiles:type_name -> tollgate.node.v1.Column
+	8,  // 14: tollgate.node.v1.Part.key_expiries:type_name -> tollgate.node.v1.Column
+	8,  // 15: tollgate.node.v1.Part.session_gaps:type_name -> tollgate.node.v1.Column
+	11, // 16: tollgate.node.v1.SnapshotStart.lost:type_name -> tollgate.node.v1.VersionRange
+	4,  // 17: tollgate.node.v1.SnapshotStart.chapters:type_name -> tollgate.node.v1.Chapter
+	16, // 18: tollgate.node.v1.SavedTail.entries:type_name -> tollgate.node.v1.SavedTail.Entry
+	19, // 19: tollgate.node.v1.SessionBatch.start:type_name -> tollgate.node.v1.Sessions
+	19, // 20: tollgate.node.v1.SessionBatch.end:type_name -> tollgate.node.v1.Sessions
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_feed_proto_init() }

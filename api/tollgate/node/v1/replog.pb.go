@@ -151,7 +151,14 @@ type Position struct {
 	Skipped   uint64 `protobuf:"varint,120,opt,name=skipped,proto3" json:"skipped,omitempty"`
 	SkippedAt uint64 `protobuf:"varint,121,opt,name=skipped_at,json=skippedAt,proto3" json:"skipped_at,omitempty"`
 	// How often the log has gone on although most disks were known to be lost. Since format 8.
-	Losses        uint32 `protobuf:"varint,122,opt,name=losses,proto3" json:"losses,omitempty"`
+	Losses uint32 `protobuf:"varint,122,opt,name=losses,proto3" json:"losses,omitempty"`
+	// The last recovery skipped the versions between these two. Since format 8, like the rest.
+	LeftOff uint64 `protobuf:"varint,223,opt,name=left_off,json=leftOff,proto3" json:"left_off,omitempty"`
+	Resumed uint64 `protobuf:"varint,220,opt,name=resumed,proto3" json:"resumed,omitempty"`
+	// The term of the entry at `skipped_at`.
+	SkippedTerm uint64 `protobuf:"varint,221,opt,name=skipped_term,json=skippedTerm,proto3" json:"skipped_term,omitempty"`
+	// The version at which the open windows of quota were last closed because entries were lost.
+	ClosedAt      uint64 `protobuf:"varint,222,opt,name=closed_at,json=closedAt,proto3" json:"closed_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -263,6 +270,34 @@ func (x *Position) GetLosses() uint32 {
 	return 0
 }
 
+func (x *Position) GetLeftOff() uint64 {
+	if x != nil {
+		return x.LeftOff
+	}
+	return 0
+}
+
+func (x *Position) GetResumed() uint64 {
+	if x != nil {
+		return x.Resumed
+	}
+	return 0
+}
+
+func (x *Position) GetSkippedTerm() uint64 {
+	if x != nil {
+		return x.SkippedTerm
+	}
+	return 0
+}
+
+func (x *Position) GetClosedAt() uint64 {
+	if x != nil {
+		return x.ClosedAt
+	}
+	return 0
+}
+
 // Timekeeping is how the log checks the keepers' clocks. Package logtime explains it. Times are in milliseconds.
 type Timekeeping struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -293,7 +328,9 @@ type Timekeeping struct {
 	// With `restored`: the leap that follows is to count as `attested`. Since format 8.
 	Attests bool `protobuf:"varint,51,opt,name=attests,proto3" json:"attests,omitempty"`
 	// Entries may have been lost, and the clocks have not been read since. Since format 8.
-	AfterLoss     bool `protobuf:"varint,120,opt,name=after_loss,json=afterLoss,proto3" json:"after_loss,omitempty"`
+	AfterLoss bool `protobuf:"varint,120,opt,name=after_loss,json=afterLoss,proto3" json:"after_loss,omitempty"`
+	// This era began on a witness's word that entries were lost, and not on an operator's. Since format 8.
+	Witnessed     bool `protobuf:"varint,220,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -429,6 +466,13 @@ func (x *Timekeeping) GetAttests() bool {
 func (x *Timekeeping) GetAfterLoss() bool {
 	if x != nil {
 		return x.AfterLoss
+	}
+	return false
+}
+
+func (x *Timekeeping) GetWitnessed() bool {
+	if x != nil {
+		return x.Witnessed
 	}
 	return false
 }
@@ -614,6 +658,8 @@ type Proposal struct {
 	Stamp int64 `protobuf:"varint,12,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// A leader that a recovery has elected adds this to its first entry. Since format 8.
 	Recovery *Recovery `protobuf:"bytes,120,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	// Any other leader adds this to its first entry. Since format 8.
+	OpensTerm bool `protobuf:"varint,221,opt,name=opens_term,json=opensTerm,proto3" json:"opens_term,omitempty"`
 	// With none of these, a proposal only marks the time.
 	//
 	// Types that are valid to be assigned to Kind:
@@ -624,6 +670,7 @@ type Proposal struct {
 	//	*Proposal_Promote
 	//	*Proposal_Remove
 	//	*Proposal_ConfirmTime
+	//	*Proposal_Witness
 	Kind          isProposal_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -708,6 +755,13 @@ func (x *Proposal) GetRecovery() *Recovery {
 	return nil
 }
 
+func (x *Proposal) GetOpensTerm() bool {
+	if x != nil {
+		return x.OpensTerm
+	}
+	return false
+}
+
 func (x *Proposal) GetKind() isProposal_Kind {
 	if x != nil {
 		return x.Kind
@@ -769,6 +823,15 @@ func (x *Proposal) GetConfirmTime() *TimeConfirmation {
 	return nil
 }
 
+func (x *Proposal) GetWitness() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Proposal_Witness); ok {
+			return x.Witness
+		}
+	}
+	return 0
+}
+
 type isProposal_Kind interface {
 	isProposal_Kind()
 }
@@ -801,6 +864,11 @@ type Proposal_ConfirmTime struct {
 	ConfirmTime *TimeConfirmation `protobuf:"bytes,10,opt,name=confirm_time,json=confirmTime,proto3,oneof"`
 }
 
+type Proposal_Witness struct {
+	// A node has come to this version in a past that the log has lost. Since format 8.
+	Witness uint64 `protobuf:"varint,220,opt,name=witness,proto3,oneof"`
+}
+
 func (*Proposal_Payload) isProposal_Kind() {}
 
 func (*Proposal_Begin) isProposal_Kind() {}
@@ -812,6 +880,8 @@ func (*Proposal_Promote) isProposal_Kind() {}
 func (*Proposal_Remove) isProposal_Kind() {}
 
 func (*Proposal_ConfirmTime) isProposal_Kind() {}
+
+func (*Proposal_Witness) isProposal_Kind() {}
 
 // Recovery says that most voters have restarted, so that the entries before it may not be all that there were.
 type Recovery struct {
@@ -1139,7 +1209,10 @@ type Report struct {
 	// The era of those horizons.
 	ClaimEra uint32 `protobuf:"varint,150,opt,name=claim_era,json=claimEra,proto3" json:"claim_era,omitempty"`
 	// What `Position.losses` is to become, since an operator has vouched after the loss of most disks. Otherwise zero.
-	Losses        uint32 `protobuf:"varint,120,opt,name=losses,proto3" json:"losses,omitempty"`
+	Losses uint32 `protobuf:"varint,120,opt,name=losses,proto3" json:"losses,omitempty"`
+	// The version that the sender's log has come to, and whether it knows that the others have lost that past.
+	Version       uint64 `protobuf:"varint,220,opt,name=version,proto3" json:"version,omitempty"`
+	Stranded      bool   `protobuf:"varint,221,opt,name=stranded,proto3" json:"stranded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1363,6 +1436,20 @@ func (x *Report) GetLosses() uint32 {
 	return 0
 }
 
+func (x *Report) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Report) GetStranded() bool {
+	if x != nil {
+		return x.Stranded
+	}
+	return false
+}
+
 // Fetch asks for the committed entries that follow an index.
 type Fetch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1466,7 +1553,7 @@ var File_tollgate_node_v1_replog_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\n" +
-	"\x1dtollgate/node/v1/replog.proto\x12\x10tollgate.node.v1\"\xdb\x02\n" +
+	"\x1dtollgate/node/v1/replog.proto\x12\x10tollgate.node.v1\"\xd4\x03\n" +
 	"\bPosition\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -1480,7 +1567,11 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\askipped\x18x \x01(\x04R\askipped\x12\x1d\n" +
 	"\n" +
 	"skipped_at\x18y \x01(\x04R\tskippedAt\x12\x16\n" +
-	"\x06losses\x18z \x01(\rR\x06losses\"\xb4\x03\n" +
+	"\x06losses\x18z \x01(\rR\x06losses\x12\x1a\n" +
+	"\bleft_off\x18\xdf\x01 \x01(\x04R\aleftOff\x12\x19\n" +
+	"\aresumed\x18\xdc\x01 \x01(\x04R\aresumed\x12\"\n" +
+	"\fskipped_term\x18\xdd\x01 \x01(\x04R\vskippedTerm\x12\x1c\n" +
+	"\tclosed_at\x18\xde\x01 \x01(\x04R\bclosedAt\"\xd3\x03\n" +
 	"\vTimekeeping\x12\x16\n" +
 	"\x06clocks\x18\x01 \x01(\x03R\x06clocks\x12\x16\n" +
 	"\x06steady\x18\x02 \x01(\x03R\x06steady\x12\x12\n" +
@@ -1499,7 +1590,8 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\battested\x182 \x01(\x03R\battested\x12\x18\n" +
 	"\aattests\x183 \x01(\bR\aattests\x12\x1d\n" +
 	"\n" +
-	"after_loss\x18x \x01(\bR\tafterLoss\"*\n" +
+	"after_loss\x18x \x01(\bR\tafterLoss\x12\x1d\n" +
+	"\twitnessed\x18\xdc\x01 \x01(\bR\twitnessed\"*\n" +
 	"\x04Span\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x03R\x02to\"\xd4\x01\n" +
@@ -1512,7 +1604,7 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\x03seq\x18\x06 \x01(\x04R\x03seq\x12\x12\n" +
 	"\x04time\x18\a \x01(\x03R\x04time\x12\x12\n" +
 	"\x04term\x18\b \x01(\x04R\x04term\x12\x14\n" +
-	"\x05moved\x182 \x01(\bR\x05moved\"\xb5\x03\n" +
+	"\x05moved\x182 \x01(\bR\x05moved\"\xf2\x03\n" +
 	"\bProposal\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x10\n" +
@@ -1520,14 +1612,17 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\x04time\x18\x04 \x01(\x03R\x04time\x12\x12\n" +
 	"\x04term\x18\v \x01(\x04R\x04term\x12\x14\n" +
 	"\x05stamp\x18\f \x01(\x03R\x05stamp\x126\n" +
-	"\brecovery\x18x \x01(\v2\x1a.tollgate.node.v1.RecoveryR\brecovery\x12\x1a\n" +
+	"\brecovery\x18x \x01(\v2\x1a.tollgate.node.v1.RecoveryR\brecovery\x12\x1e\n" +
+	"\n" +
+	"opens_term\x18\xdd\x01 \x01(\bR\topensTerm\x12\x1a\n" +
 	"\apayload\x18\x05 \x01(\fH\x00R\apayload\x12\x16\n" +
 	"\x05begin\x18\x06 \x01(\x06H\x00R\x05begin\x12,\n" +
 	"\x03add\x18\a \x01(\v2\x18.tollgate.node.v1.MemberH\x00R\x03add\x12\x1a\n" +
 	"\apromote\x18\b \x01(\tH\x00R\apromote\x12\x18\n" +
 	"\x06remove\x18\t \x01(\tH\x00R\x06remove\x12G\n" +
 	"\fconfirm_time\x18\n" +
-	" \x01(\v2\".tollgate.node.v1.TimeConfirmationH\x00R\vconfirmTimeB\x06\n" +
+	" \x01(\v2\".tollgate.node.v1.TimeConfirmationH\x00R\vconfirmTime\x12\x1b\n" +
+	"\awitness\x18\xdc\x01 \x01(\x04H\x00R\awitnessB\x06\n" +
 	"\x04kind\"6\n" +
 	"\bRecovery\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x16\n" +
@@ -1546,7 +1641,7 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\x06number\x18\a \x01(\x04R\x06number\x12\x1f\n" +
 	"\vecho_number\x18\b \x01(\x04R\n" +
 	"echoNumberB\x06\n" +
-	"\x04kind\"\xee\x05\n" +
+	"\x04kind\"\xa6\x06\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x03R\x05round\x12\x1d\n" +
@@ -1578,7 +1673,9 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\x05floor\x18i \x01(\x03R\x05floor\x12\x14\n" +
 	"\x05claim\x18j \x01(\x03R\x05claim\x12\x1c\n" +
 	"\tclaim_era\x18\x96\x01 \x01(\rR\bclaimEra\x12\x16\n" +
-	"\x06losses\x18x \x01(\rR\x06losses\"\x1d\n" +
+	"\x06losses\x18x \x01(\rR\x06losses\x12\x19\n" +
+	"\aversion\x18\xdc\x01 \x01(\x04R\aversion\x12\x1b\n" +
+	"\bstranded\x18\xdd\x01 \x01(\bR\bstranded\"\x1d\n" +
 	"\x05Fetch\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\"?\n" +
 	"\aForward\x12\x1a\n" +
@@ -1655,6 +1752,7 @@ func file_tollgate_node_v1_replog_proto_init() {
 		(*Proposal_Promote)(nil),
 		(*Proposal_Remove)(nil),
 		(*Proposal_ConfirmTime)(nil),
+		(*Proposal_Witness)(nil),
 	}
 	file_tollgate_node_v1_replog_proto_msgTypes[7].OneofWrappers = []any{
 		(*PeerMessage_Raft)(nil),
