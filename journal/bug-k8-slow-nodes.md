@@ -36,7 +36,7 @@ So one slow or stalled state held up every change and every gate's lease, where 
 and takes a peer for gone after a second of silence. `TestASlowStateInABareMajorityHoldsUpOnlyItsOwnKeeper` passes with no holding back at all, and failed until this was mended. `TestAPledgeIsHeldBackOnlyWhileAProofCanDoWithoutIt` has the rule in virtual time.
 
 The reader found no way to a proof that lacks an acknowledged change, or to a wrong seal, across restarts, snapshots, moves of votes and keepers of bea300c. Each of those needs only that a pledge is on the disk and never falls.
-One cost is from reading alone. A proof's horizon holds only with all that its keeper has applied. So if a keeper applies an edit some 2 s sooner than the majority, its proofs renew leases but open no new short windows until the majority catches up.
+That reader also suspected that a keeper which applies an edit long before the others gives proofs that are of no use. It did, and that is [K18](bug-k18-keeper-ahead.md), which is fixed.
 
 **What is open.** Edits are spaced out, and none is made smaller. One of the largest size outlasts a lease by itself at a gate that is many times slower than its estimate. That gate must then refuse, since the edit has been acknowledged.
 `TestAnEditThatWouldOutlastAGatesLeaseIsNotSaved` shows that such an edit is still saved, and is expected to fail. A keeper could refuse large edits as too large while leases are low. We did not build that: the first edit would still pass,

@@ -118,6 +118,7 @@ func (r *mirror) count(p *nodev1.Proof) {
 	r.lease.Prove(time.Duration(p.Asked), p.Version)
 	if p.Epoch == r.epoch {
 		r.horizon.Prove(p.Horizon, p.FeedIndex)
+		r.horizon.Prove(p.ConfirmedHorizon, p.ConfirmedIndex)
 	}
 }
 

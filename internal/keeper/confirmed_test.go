@@ -2,9 +2,12 @@ package keeper
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
 	"math"
 	"net"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -17,6 +20,7 @@ import (
 	"github.com/tollgate/tollgate/internal/keeper/fair"
 	"github.com/tollgate/tollgate/internal/keeper/status"
 	"github.com/tollgate/tollgate/internal/keeper/store"
+	"github.com/tollgate/tollgate/internal/lease"
 	"github.com/tollgate/tollgate/internal/replog"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/wire/link"
@@ -26,15 +30,28 @@ import (
 // unconfirming runs a keeper's log and its feed, and leaves it to the test to tell the tail what is confirmed.
 func unconfirming(t *testing.T) (*node, *keeper) {
 	n := plan(t, "a/keeper")[0]
+	k := bare(t, n, func(s *store.Store) replog.Machine { return s }, false)
+	must(t, k.log.Prove(t.Context()))
+	return n, k
+}
+
+// bare runs a keeper's log, its feed and its proofs, and nothing else.
+func bare(t *testing.T, n *node, machine func(*store.Store) replog.Machine, confirms bool) *keeper {
 	k := &keeper{cfg: n.cfg, logger: slog.Default(), clock: clock.New(time.Second), snapshots: fair.NewPool(maxSnapshots, snapshotsPerGate, math.MaxInt)}
 	k.creds = get(n.ca.Issue(pki.Identity{Name: n.cfg.Name, Role: pki.Keeper}))(t)
 	k.store = get(store.Open(vfs.Default, t.TempDir(), k.logger))(t)
-	k.log = get(replog.Open(replog.Config{Name: n.cfg.Name, Dir: t.TempDir(), Keepers: peers(n.cfg), Credentials: k.creds, Clock: k.clock, Logger: k.logger}, k.store))(t)
+	cfg := replog.Config{Name: n.cfg.Name, Dir: t.TempDir(), Keepers: peers(n.cfg), Credentials: k.creds, Clock: k.clock, Logger: k.logger}
+	if confirms {
+		cfg.Confirmed = k.store.Tail().Confirm
+	}
+	k.log = get(replog.Open(cfg, machine(k.store)))(t)
 	k.spools = &spools{store: k.store, dir: t.TempDir()}
 	k.cluster = status.New(status.Config{Credentials: k.creds, Clock: k.clock, Tail: k.store.Tail(), Self: func() *v1.KeeperStatus { return new(v1.KeeperStatus) }})
 	k.metrics = newMetrics(k)
 	lanes, listener := link.NewServer(k.creds), get(net.Listen("tcp", n.cfg.Listen))(t)
 	lanes.Handle(link.Feed, pki.Gate, k.serveFeed)
+	lanes.Handle(link.Proof, pki.Gate, k.serveProofs)
+	k.log.Register(lanes)
 	var running sync.WaitGroup
 	running.Go(func() { k.log.Run(t.Context()) })
 	running.Go(func() { lanes.Serve(t.Context(), listener) })
@@ -43,8 +60,7 @@ func unconfirming(t *testing.T) (*node, *keeper) {
 		listener.Close()
 		k.store.Close()
 	})
-	must(t, k.log.Prove(t.Context()))
-	return n, k
+	return k
 }
 
 func TestAGateIsShownNoVersionUntilItIsConfirmed(t *testing.T) {
@@ -80,5 +96,67 @@ func TestAGateIsShownNoVersionUntilItIsConfirmed(t *testing.T) {
 		if version := <-shown; version != second {
 			t.Errorf("a gate was sent version %d, want %d", version, second)
 		}
+	}
+}
+
+// A slowStore applies no entry that has a payload until finish is closed.
+type slowStore struct {
+	*store.Store
+	finish <-chan struct{}
+}
+
+func (s slowStore) Apply(entries []replog.Entry, at *nodev1.Position) ([]any, error) {
+	if slices.ContainsFunc(entries, func(e replog.Entry) bool { return len(e.Payload) > 0 }) {
+		<-s.finish
+	}
+	return s.Store.Apply(entries, at)
+}
+
+// The quick keeper may not show its gates the entry, so neither their leases nor their windows must wait for it.
+func TestLeasesAndWindowsGoOnThoughOneKeeperAppliesAnEditLongBeforeTheOthers(t *testing.T) {
+	nodes, finish := plan(t, "a/keeper", "b/keeper", "c/keeper"), make(chan struct{})
+	defer close(finish)
+	keepers := []*keeper{bare(t, nodes[0], func(s *store.Store) replog.Machine { return s }, true)}
+	for _, n := range nodes[1:] {
+		keepers = append(keepers, bare(t, n, func(s *store.Store) replog.Machine { return slowStore{s, finish} }, true))
+	}
+	for _, k := range keepers {
+		nodes[0].eventually(func() error {
+			if s := k.log.Status(); s.Standing != nodev1.Standing_STANDING_CURRENT {
+				return fmt.Errorf("%s is %v", k.cfg.Name, s.Standing)
+			}
+			return nil
+		})
+	}
+	quick, tail := keepers[0], keepers[0].store.Tail()
+	history, before := tail.Latest()
+	get(quick.log.Submit(get(proto.Marshal(&nodev1.Command{Kind: &nodev1.Command_Sessions{Sessions: new(nodev1.SessionBatch)}}))(t)))(t)
+	nodes[0].eventually(func() error {
+		if _, version := tail.Latest(); version == before {
+			return errors.New("the quick keeper has not applied the entry")
+		}
+		return nil
+	})
+
+	var leased lease.Lease
+	var gate lease.Horizon
+	conn, began := nodes[0].dial("a/gate", link.Proof), time.Now()
+	for {
+		renewed, opens := leased.Until() > lease.Length+time.Second, gate.Time() > began.Add(lease.Lead+time.Second).UnixMilli()
+		if renewed && opens {
+			break
+		} else if time.Since(began) > 20*time.Second {
+			t.Fatalf("after 20 s of proofs, the gate has renewed its lease: %v, and can open a new window: %v", renewed, opens)
+		}
+		var p nodev1.Proof
+		must(t, conn.Send(&nodev1.Ask{Asked: int64(time.Since(began))}))
+		must(t, conn.Recv(&p))
+		_, shown, _, err := tail.SinceConfirmed(history, before)
+		must(t, err)
+		leased.Apply(shown)
+		leased.Prove(time.Duration(p.Asked), p.Version)
+		gate.Apply(shown)
+		gate.Prove(p.Horizon, p.FeedIndex)
+		gate.Prove(p.ConfirmedHorizon, p.ConfirmedIndex)
 	}
 }

@@ -91,14 +91,18 @@ func (k *keeper) readAsks(ctx context.Context, conn *link.Conn, leases *status.G
 }
 
 func (k *keeper) prove(conn *link.Conn, leases *status.GateLeases, a ask) {
-	horizon, epoch := k.log.Horizon() // before the index, which must cover all that the horizon rests on
+	horizons := k.log.Horizons() // before the indexes, which must cover all that the horizons rest on
 	history, version := leases.Prove(a.arrived, k.log.Needed())
 	past, index := k.store.Tail().Past() // after the version, so the chapter is no earlier than the version's
 	now := k.clock.Now()
 	held := now.Mono - a.arrived
 	k.metrics.proofs.Observe(held.Seconds())
-	conn.Send(&nodev1.Proof{ // a failure closes conn
+	proof := &nodev1.Proof{
 		Asked: a.asked, Version: version, History: history, Wall: now.Wall, HeldNanos: int64(held), Sessions: k.store.Sessions(),
-		Chapter: past.Chapter(), FeedIndex: index, Epoch: epoch, Horizon: horizon,
-	})
+		Chapter: past.Chapter(), FeedIndex: index, Epoch: horizons.Epoch, Horizon: horizons.Applied,
+	}
+	if confirmed := k.store.Tail().IndexThrough(horizons.ConfirmedIndex); confirmed < index {
+		proof.ConfirmedIndex, proof.ConfirmedHorizon = confirmed, horizons.Confirmed
+	}
+	conn.Send(proof) // a failure closes conn
 }

@@ -116,11 +116,10 @@ type Log struct {
 
 // A proof is what the replica has proven, with the horizon as of the same moment. It never changes.
 type proof struct {
-	at      time.Duration // as Proven returns it
-	needed  uint64        // as Needed returns it
-	horizon clock.UnixMillis
-	epoch   uint64        // to which the horizon belongs
-	changed chan struct{} // closed when a later proof replaces this one
+	at       time.Duration // as Proven returns it
+	needed   uint64        // as Needed returns it
+	horizons Horizons
+	changed  chan struct{} // closed when a later proof replaces this one
 }
 
 // Open loads the log from disk. Nothing happens until Run.
@@ -211,8 +210,7 @@ func (l *Log) do(f func(*replica.Replica)) {
 	}
 	l.proposals.confirm(l.replica.Confirmed)
 	if old, at := l.proof.Load(), l.replica.Proven(); at > old.at {
-		horizon, era := l.replica.Horizon()
-		l.proof.Store(&proof{at, l.replica.VersionAtLeast(l.replica.Needed()), horizon, Epoch(l.replica.History(), era), make(chan struct{})})
+		l.proof.Store(&proof{at, l.replica.VersionAtLeast(l.replica.Needed()), horizonsOf(l.replica), make(chan struct{})})
 		close(old.changed)
 	}
 }
@@ -293,11 +291,24 @@ func (l *Log) Needed() uint64 { return l.proof.Load().needed }
 // epoch too, but the history goes on: versions, leases and gates' copies of the policy stay good.
 func Epoch(history uint64, era uint32) uint64 { return history + uint64(era) }
 
-// Horizon returns the latest time at which a gate may open windows of quota, once it has all that the machine has now.
-func (l *Log) Horizon() (horizon clock.UnixMillis, epoch uint64) {
-	p := l.proof.Load()
-	return p.horizon, p.epoch
+// Horizons are the latest times at which a gate may open one epoch's windows of quota.
+type Horizons struct {
+	Epoch uint64
+	// Applied holds once the gate has all that the machine has now.
+	Applied clock.UnixMillis
+	// Confirmed holds once it has the entries up to ConfirmedIndex.
+	Confirmed      clock.UnixMillis
+	ConfirmedIndex uint64
 }
+
+func horizonsOf(r *replica.Replica) Horizons {
+	applied, era := r.Horizon()
+	confirmed, index := r.ConfirmedHorizon()
+	return Horizons{Epoch(r.History(), era), applied, confirmed, r.VersionAtLeast(index)}
+}
+
+// Horizons returns those of the latest proof.
+func (l *Log) Horizons() Horizons { return l.proof.Load().horizons }
 
 // Seal returns a seal for the quota ledger's changes up to an index, or for as many as it can. It may be nil.
 func (l *Log) Seal(latest uint64) (seal *nodev1.Seal) {

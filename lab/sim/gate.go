@@ -39,12 +39,14 @@ func (g *gate) ask(k *keeper) {
 	answer := func(version uint64) {
 		horizon, epoch := k.horizon()
 		feedIndex := k.state.feedIndex
+		confirmedHorizon, confirmed := k.replica.ConfirmedHorizon()
 		net.send(&k.process, &g.process, false, func() {
 			if g.life != life {
 				return
 			}
 			if g.lease.Prove(asked, version); g.quota != nil {
 				g.quota.Prove(ledger.Time(horizon), epoch, feedIndex)
+				g.quota.Prove(ledger.Time(confirmedHorizon), epoch, confirmed)
 				g.publishHorizon()
 			}
 		})

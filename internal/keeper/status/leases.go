@@ -61,8 +61,9 @@ func (t *GateLeases) Prove(arrived time.Duration, needed uint64) (history, versi
 	defer t.tracker.mu.Unlock()
 	history, version = t.tracker.Tail.Covering(needed)
 	t.expire(t.tracker.now())
-	if n := len(t.proofs); n > 0 {
-		version = max(version, t.proofs[n-1].version) // View takes the first for the lowest
+	// View takes the first for the lowest. A keeper that was ahead of the others may go back to a version that gates can be shown.
+	for i := range t.proofs {
+		t.proofs[i].version = min(t.proofs[i].version, version)
 	}
 	t.proofs = append(t.proofs, proof{version, arrived + leaseBound})
 	return history, version

@@ -179,11 +179,22 @@ func (t *Tail) IsConfirmed(version uint64) (confirmed bool, changed <-chan struc
 func (t *Tail) Covering(index uint64) (history, version uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	index = max(index, t.confirmed)
+	return t.history, t.through(max(index, t.confirmed)).version
+}
+
+// IndexThrough returns how far a gate must have followed the feed to have every update up to an index of the log.
+func (t *Tail) IndexThrough(index uint64) uint64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.through(index).index
+}
+
+// through returns the last update that is not after an index, or else the earliest that the tail has.
+func (t *Tail) through(index uint64) update {
 	if before := len(t.updates) - len(t.from(func(u update) bool { return u.index > index })); before > 0 {
-		return t.history, t.updates[before-1].version
+		return t.updates[before-1]
 	}
-	return t.history, t.base.version
+	return t.base
 }
 
 // Has reports whether the tail can go on from the entry with this index and time.

@@ -135,6 +135,13 @@ func (r *Replica) Horizon() (horizon clock.UnixMillis, era uint32) {
 	return r.rounds.Horizon(r.applied.voters(), r.applied.GetIndex(), era), era
 }
 
+// ConfirmedHorizon is Horizon for a gate that has only what it needs for a lease, or what is confirmed if that is more. It also
+// returns that index. The rest is not shown to gates, which can last for seconds if this keeper is quicker than the others.
+func (r *Replica) ConfirmedHorizon() (horizon clock.UnixMillis, index uint64) {
+	index = max(r.Needed(), r.Confirmed()) // so the voters at that index are the present ones
+	return r.rounds.Horizon(r.applied.voters(), index, r.applied.GetTimekeeping().GetEra()), index
+}
+
 // A seal says that no gate which lacks the entry at through can use a time after horizon. That stays true for the whole era.
 type seal struct {
 	through uint64

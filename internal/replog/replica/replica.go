@@ -92,6 +92,7 @@ type Replica struct {
 	anchoring anchoring
 	proven    time.Duration // the latest result of Proven; it never falls
 	pledged   uint64        // likewise, of pledge
+	lead      lead
 
 	restart   restart
 	election  election
@@ -207,7 +208,7 @@ func (r *Replica) Output() Output {
 // Proven returns a time such that every change acknowledged before it has been applied here.
 func (r *Replica) Proven() time.Duration {
 	r.forgetStrangers()
-	r.proven = max(r.proven, r.rounds.Proven(r.applied.voters(), r.applied.GetIndex()))
+	r.proven = max(r.proven, r.usefulRound())
 	return r.proven
 }
 

@@ -156,6 +156,7 @@ func (r *Replica) nearest(match func(*peer) bool) (best *peer) {
 func (r *Replica) reportAll() {
 	r.raiseHorizon()
 	r.renewAnchor()
+	r.observeLead()
 	if r.standing() == current {
 		r.pledgeWhatProofsNeed()
 		r.rounds.Answer(r.id, lease.Answer{Round: r.now.Mono, Commit: r.pledge(), Horizon: r.horizon.time, Floor: r.horizon.floor, Era: r.horizon.era})

@@ -68,6 +68,7 @@ type world struct {
 	losesBulk  bool // no entry or proposal arrives
 
 	applies func(Entry) // if set, is told of each entry that any keeper applies
+	stepped func()      // if set, is called whenever a replica has done something
 }
 
 type letter struct {
@@ -82,10 +83,12 @@ type node struct {
 	isCut      bool
 	skew       time.Duration // of its wall clock
 	stalled    bool          // its disk finishes no write
-	reboots    uint64        // of its machine, whose uptime is the world's time
-	staged     []string      // the payloads of the snapshot that it has pulled
-	toConfirm  []Entry       // its own, applied and not yet acknowledged
-	was        Status        // as last printed
+	slow       bool          // its state applies nothing
+	unapplied  []*Batch
+	reboots    uint64   // of its machine, whose uptime is the world's time
+	staged     []string // the payloads of the snapshot that it has pulled
+	toConfirm  []Entry  // its own, applied and not yet acknowledged
+	was        Status   // as last printed
 }
 
 // A disk holds a keeper's log and its state, which here is the list of payloads.
@@ -220,14 +223,20 @@ func (w *world) drive(n *node) {
 				n.Written(write)
 			}
 		}
-		for _, b := range out.Batches {
-			w.apply(n, b)
+		if n.unapplied = append(n.unapplied, out.Batches...); !n.slow {
+			out.Batches, n.unapplied = n.unapplied, nil
+			for _, b := range out.Batches {
+				w.apply(n, b)
+			}
 		}
 		if out.Pull != "" {
 			w.pull(n, w.node(out.Pull))
 		}
 		busy = len(out.Writes) > 0 || len(out.Batches) > 0 || out.Pull != ""
 		w.printChanges(n)
+	}
+	if w.stepped != nil {
+		w.stepped()
 	}
 }
 

@@ -171,9 +171,13 @@ type Proof struct {
 	Epoch     uint64 `protobuf:"fixed64,11,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Horizon   int64  `protobuf:"varint,12,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	// The keeper's latest chapter. The proof is good only for a gate whose past has `feed_index` in that chapter.
-	Chapter       uint64 `protobuf:"fixed64,60,opt,name=chapter,proto3" json:"chapter,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Chapter uint64 `protobuf:"fixed64,60,opt,name=chapter,proto3" json:"chapter,omitempty"`
+	// A second horizon, which holds from an earlier place in the feed. Gates are not shown `feed_index` until it is confirmed.
+	// Both are zero if there is no such place.
+	ConfirmedIndex   uint64 `protobuf:"varint,250,opt,name=confirmed_index,json=confirmedIndex,proto3" json:"confirmed_index,omitempty"`
+	ConfirmedHorizon int64  `protobuf:"varint,251,opt,name=confirmed_horizon,json=confirmedHorizon,proto3" json:"confirmed_horizon,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Proof) Reset() {
@@ -272,6 +276,20 @@ func (x *Proof) GetHorizon() int64 {
 func (x *Proof) GetChapter() uint64 {
 	if x != nil {
 		return x.Chapter
+	}
+	return 0
+}
+
+func (x *Proof) GetConfirmedIndex() uint64 {
+	if x != nil {
+		return x.ConfirmedIndex
+	}
+	return 0
+}
+
+func (x *Proof) GetConfirmedHorizon() int64 {
+	if x != nil {
+		return x.ConfirmedHorizon
 	}
 	return 0
 }
@@ -1361,7 +1379,7 @@ const file_tollgate_node_v1_feed_proto_rawDesc = "" +
 	"\n" +
 	"feed_index\x18\xdd\x01 \x01(\x04R\tfeedIndexB\n" +
 	"\n" +
-	"\b_chapter\"\x89\x02\n" +
+	"\b_chapter\"\xe1\x02\n" +
 	"\x05Proof\x12\x14\n" +
 	"\x05asked\x18\x01 \x01(\x03R\x05asked\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x18\n" +
@@ -1375,7 +1393,9 @@ const file_tollgate_node_v1_feed_proto_rawDesc = "" +
 	" \x01(\x04R\tfeedIndex\x12\x14\n" +
 	"\x05epoch\x18\v \x01(\x06R\x05epoch\x12\x18\n" +
 	"\ahorizon\x18\f \x01(\x03R\ahorizon\x12\x18\n" +
-	"\achapter\x18< \x01(\x06R\achapter\"\xad\x01\n" +
+	"\achapter\x18< \x01(\x06R\achapter\x12(\n" +
+	"\x0fconfirmed_index\x18\xfa\x01 \x01(\x04R\x0econfirmedIndex\x12,\n" +
+	"\x11confirmed_horizon\x18\xfb\x01 \x01(\x03R\x10confirmedHorizon\"\xad\x01\n" +
 	"\x06Follow\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12 \n" +
