@@ -20,3 +20,16 @@ That holds until the refill can have made a call, or the roster or the terms cha
 `TestABucketOfTenAMinuteIsCalledEmptyOnlyOnceItIs`, `TestAFastBucketIsNotCalledEmptyByAGuess` and `TestABucketIsNotCalledEmptyWhileARegionThatIsCutOffHasUnits` show these.
 A tenant that is really over a fast bucket is now told to retry after 1 s, where it was told up to 5 s. So is one whose slow bucket is within 3 s of its next call.
 The cells of the table of buckets moved by at most 0.4 of a point, except for two that rose by about 1.
+
+**A third reader broke it, and that is mended.** A region's answer was its holder's guess, and left out any gate that was paused, slow or out of touch. A lone region was not counted at all.
+So with several gates in a region, a full bucket of 100 could be called empty at its first call. That happened in 216 of 900 histories, in which a neighbour's answer takes 100 ms.
+
+- An answer now counts only if each gate of that region has reported since the round before, can open the present second, and has no units parked or on their way (`countRegion`). A lone region is counted like any other.
+- Lots of up to a second's refill are not waited for, since those move all the time while calls are refused. So the count can be short by a few seconds' refill.
+- `Retry-After` went by the gate's own part, so it was 86 s when the bucket would have a call in 10. It now goes by the count.
+
+The three tests `TestABucketIsCalledEmptyOnlyOnceItIs…` in `safety/census_test.go` show the first, and pass 2,500 histories each. They leave out [Q17](bug-q17-back-from-the-dead.md), which also reaches buckets:
+6 of 1,800 histories with clean stops showed that. `TestAnEmptyBucketSaysWhenItWillHaveACall` shows the last.
+
+**That costs** one more round, so `limit_reached` comes half a second later, and an order and a report for each gate in each round. A lone region with several gates now refuses a fast bucket with `share_empty`.
+Older gates never say that they have counted, so no bucket is called empty during an upgrade. Cells of the table of buckets moved by up to 0.9 of a point, which is noise: their means over eight other seeds moved by -0.24 to +0.40.

@@ -444,8 +444,8 @@ func (t *Table) Surplus(id uint32) (w ledger.Window, units int64, ok bool) {
 	return w, max(b.units-b.issued-partOf(max(t.maxCarry(a), 0), opening, a.terms.Limit), 0), true
 }
 
-// refillWait returns the seconds in which an empty bucket gains what a balance lacks of one call.
+// refillWait returns the seconds in which an empty bucket gains what it lacks of one call.
 func (a *account) refillWait(b *balance) uint32 {
-	lacking := a.cost - max(b.units, 0)
+	lacking := a.cost - max(b.units, a.bucket.told, 0)
 	return uint32(min(max((lacking+a.terms.Limit-1)/a.terms.Limit, 1), math.MaxInt32))
 }

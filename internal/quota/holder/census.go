@@ -4,17 +4,21 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/tuning"
 )
 
 // A client that is told that a bucket is empty stays away until it gains a call. So a guess will not do, and a region that is refusing
 // calls asks every other what it has. Units may be on their way between two of them, so it asks twice.
-// A bucket that would gain a call before the count was of any use is never called empty, unless there is only one region.
+// A holder's view of its own gates is a guess too. So an answer counts only if every gate of the region has just said what it has.
+// A bucket that would gain a call before the count was of any use is never called empty, unless there is only one gate.
 
 const (
 	// censusPause is the time between two rounds of a census, and censusTimeout is how long one may take.
 	censusPause, censusTimeout = 500 * time.Millisecond, time.Second
 	// censusAge is how old the answers of a round can be.
 	censusAge = 2 * time.Second
+	// A gate is asked for its count again after recountAfter seconds, and the count is believed for countLasts.
+	recountAfter, countLasts = 0.25, 1.0
 )
 
 // A census is a holder's count of a whole bucket.
@@ -24,12 +28,65 @@ type census struct {
 	nextAt  time.Duration // when another may begin
 
 	answered [ledger.MaxRegions]bool
+	unsure   bool // some answer of this round did not rest on every gate's count
 	has      [ledger.MaxRegions]int64
 	gains    [ledger.MaxRegions]uint8 // see noteGain
 
 	wasEmpty   bool                     // the last round found less than a call
 	lastGains  [ledger.MaxRegions]uint8 // of that round
 	emptyUntil time.Duration            // the bucket has no call until then
+	found      int64                    // what the census that showed this found, at foundAt
+	foundAt    time.Duration
+}
+
+// isCrumb reports whether a message brings no more of a bucket than a second's refill. While calls are refused, each gate's
+// refill is always on its way somewhere. A census that waited for those units too would never end.
+func isCrumb(terms *ledger.Account, m *message) bool {
+	return needsCensus(terms) && m.kind != handover && m.units <= terms.Limit
+}
+
+// A gateCount is what a gate last said that it has of a bucket.
+type gateCount struct {
+	has     int64
+	at      tuning.Moment // zero if it could not tell, or has been sent units since
+	askedAt tuning.Moment
+	awaited bool          // it has not reported since then
+	givenAt tuning.Moment // when it was last sent units
+}
+
+// take takes in a report, which may have crossed an order.
+func (c *gateCount) take(m *message, crossed bool, now tuning.Moment) {
+	if c.has, c.at, c.awaited = m.has, now, false; m.flags&unsettled != 0 || crossed && c.givenAt != 0 && now.Since(c.givenAt) < countLasts {
+		c.at = 0
+	}
+}
+
+// countRegion returns what the region has of a bucket, and whether that rests on every gate's word. It asks them again, for the next round.
+func (h *Holder) countRegion(s *shareView) (units int64, sure bool) {
+	w, now := s.terms.Period.At(h.time()), h.moment()
+	place, _ := h.placeOf(s, w)
+	units, sure = max(h.table.Holding(s.terms.ID, w).Units, 0), !h.hidesUnits(s.terms, w)
+	for i := 1; i < len(s.gates); i++ {
+		c := &s.gates[i].count
+		due := c.askedAt == 0 || now.Since(c.askedAt) > recountAfter
+		if due && c.awaited { // or two rounds could go by one count
+			c.at = 0
+		}
+		units, sure = units+c.has, sure && c.at != 0 && now.Since(c.at) <= countLasts
+		if due {
+			c.askedAt, c.awaited = now, true
+		}
+		if due && h.neighbours[i].linked {
+			h.order(s, i, w, place, message{flags: watch}, 0) // which is answered at once
+		}
+	}
+	return units, sure
+}
+
+// hidesFromCensus reports whether the gate may have more of a bucket than its balance of a window shows.
+func (h *Holder) hidesFromCensus(terms *ledger.Account, w ledger.Window) bool {
+	present, _, inTouch := h.table.Surplus(terms.ID)
+	return !inTouch || present != w || h.parked[terms.ID].Units > 0
 }
 
 // A censusBasis is what must stay as it is for a census to count.
@@ -51,11 +108,22 @@ func staysEmpty(terms *ledger.Account, units int64) time.Duration {
 }
 
 // emptyEverywhere is spentEverywhere for a bucket.
-func (h *Holder) emptyEverywhere(s *shareView) bool {
+func (h *Holder) emptyEverywhere(s *shareView, w ledger.Window) bool {
 	if h.table.Deal().MayHideFromBucket(s.terms, h.time()) {
 		return false
 	}
-	return len(h.regions) <= 1 || needsCensus(s.terms) && s.census != nil && h.now.Mono < h.censusOf(s).emptyUntil
+	if len(h.roster.Gates) <= 1 && len(h.neighbours) == 1 {
+		return !h.hidesUnits(s.terms, w)
+	}
+	return needsCensus(s.terms) && s.census != nil && h.now.Mono < h.censusOf(s).emptyUntil
+}
+
+// inBucket returns what a whole bucket is likely to have. Once it has been counted, Retry-After goes by this.
+func (h *Holder) inBucket(s *shareView, w ledger.Window) int64 {
+	if c := s.census; c != nil && h.now.Mono < c.emptyUntil {
+		return c.found + s.terms.Limit*int64((h.now.Mono-c.foundAt)/time.Second)
+	}
+	return h.table.Estimate(s.terms.ID, w)
 }
 
 func (h *Holder) censusOf(s *shareView) *census {
@@ -69,6 +137,7 @@ func (h *Holder) censusOf(s *shareView) *census {
 func (c *census) note(region int, m *message) {
 	if c != nil {
 		c.answered[region], c.has[region], c.gains[region] = true, m.has, uint8(m.serial)
+		c.unsure = c.unsure || m.flags&dry == 0
 	}
 }
 
@@ -90,7 +159,9 @@ func (h *Holder) countBucket(s *shareView, w ledger.Window, place int) {
 		if now < c.nextAt || h.budget.Empty() {
 			return
 		}
-		c.askedAt, c.answered = now, [ledger.MaxRegions]bool{}
+		own, sure := h.countRegion(s)
+		c.askedAt, c.answered, c.unsure = now, [ledger.MaxRegions]bool{}, !sure
+		c.has[h.me.Region] = own
 		for _, region := range h.regions {
 			if region != h.me.Region {
 				m := message{kind: request, account: s.terms.ID, has: total, demand: h.regionDemand(s)}
@@ -98,6 +169,7 @@ func (h *Holder) countBucket(s *shareView, w ledger.Window, place int) {
 			}
 		}
 	}
+	total = max(total, c.has[h.me.Region])
 	for _, region := range h.regions {
 		if region == h.me.Region {
 			c.gains[region] = s.gains
@@ -105,11 +177,12 @@ func (h *Holder) countBucket(s *shareView, w ledger.Window, place int) {
 			return
 		}
 	}
-	empty := total < s.terms.Cost && !h.hidesUnits(s.terms, w)
+	empty := total < s.terms.Cost && !c.unsure && !h.hidesUnits(s.terms, s.terms.Period.At(h.time()))
 	c.askedAt, c.nextAt = 0, now+censusPause
 	if lasts := staysEmpty(s.terms, total); empty && (lasts <= 0 || c.wasEmpty && c.gains == c.lastGains) {
 		c.emptyUntil, c.nextAt = now+lasts, max(c.nextAt, now+lasts+censusAge) // no count is of use until the next call has been gained
-		empty = false                                                          // that one starts afresh
+		c.found, c.foundAt = total, now
+		empty = false // that one starts afresh
 	}
 	c.wasEmpty, c.lastGains = empty, c.gains
 }

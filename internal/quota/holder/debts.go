@@ -210,7 +210,7 @@ func (h *Holder) announceUnits(terms *ledger.Account, w ledger.Window) {
 
 // hidesUnits reports whether the gate has units of a window that no holder counts, and that may yet be spent.
 func (h *Holder) hidesUnits(terms *ledger.Account, w ledger.Window) bool {
-	if h.sending(terms.ID) {
+	if h.sending(terms.ID) || terms.SlowBucket() && h.hidesFromCensus(terms, w) {
 		return true
 	}
 	if !h.accounts[terms.ID].timed[settleTimer] {

@@ -308,7 +308,7 @@ func (h *Holder) receive(from *ledger.Gate, messages []byte, most int) {
 		} else if m.units > 0 {
 			h.table.Receive(m.account, w, m.units, 0, h.now)
 		}
-		if h.withholdReceived(terms, w, m); m.units > 0 || m.kind == report && m.has >= terms.Cost {
+		if h.withholdReceived(terms, w, m); m.units > 0 && !isCrumb(terms, m) || m.kind == report && m.has >= terms.Cost {
 			h.accounts[m.account].share.noteGain()
 		}
 		if h.me == nil {

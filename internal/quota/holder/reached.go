@@ -110,7 +110,7 @@ func (h *Holder) spentEverywhere(s *shareView, w ledger.Window, place int) bool 
 		return false
 	}
 	if s.terms.Bucket.Burst != 0 {
-		return h.emptyEverywhere(s)
+		return h.emptyEverywhere(s, w)
 	}
 	if !tuning.Extended(s.terms.Period) {
 		// There is no time to ask. Such a window is called spent only by the sum of what is known to be spent (package grant).

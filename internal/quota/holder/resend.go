@@ -42,7 +42,7 @@ func (h *Holder) keepFor(terms *ledger.Account, w ledger.Window) time.Duration {
 // A keptFrame is the units of a frame that has yet to be acknowledged.
 type keptFrame struct {
 	encoder
-	accounts []uint32 // one for each message, which is counted in its accountState.kept
+	accounts []uint32 // one for each message that is no crumb, which is counted in its accountState.kept
 	from     uint32   // the gate's number when it was first sent, by which the receiver knows a repeat
 	sequence uint64
 	sentAt   time.Duration // first
@@ -67,8 +67,10 @@ func (h *Holder) keep(out *outbox, m *message, w ledger.Window) {
 	} else {
 		k.add(&message{kind: gift, account: m.account, end: m.end, units: m.units, limit: m.limit, paid: m.paid})
 	}
-	k.accounts, k.until = append(k.accounts, m.account), max(k.until, h.now.Mono+keepFor)
-	h.accounts[m.account].kept++
+	if k.until = max(k.until, h.now.Mono+keepFor); !isCrumb(h.table.Terms(m.account), m) {
+		k.accounts = append(k.accounts, m.account)
+		h.accounts[m.account].kept++
+	}
 	if h.resendAt == 0 {
 		h.resendAt = h.now.Mono + resendEvery
 	}

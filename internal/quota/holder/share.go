@@ -43,6 +43,7 @@ type gateView struct {
 	heardAt   tuning.Moment
 	serial    int64 // of the last order to it; a report that names another was sent before that order came
 	orderedAt tuning.Moment
+	count     gateCount // of a bucket
 	windows   [viewedWindows]gateWindow
 }
 

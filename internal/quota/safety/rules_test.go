@@ -51,6 +51,8 @@ var rules = []rule{
 	{"a higher rate waits for the gates that have not heard of it", "grant/bucket.go", "k.heldThrough = max(now, k.at) + 1", ""},
 	{"a deposit of a bucket settles only the same terms", "grant/bucket.go", "edition == a.terms.Edition() && ", ""},
 	{"a gate that has just loaded borrows no room", "grant/table.go", "a.bucket.since = a.bucket.lapsed + allHaveHeard", ""},
+	{"an abandoned lot leaves its gate", "grant/bucket.go", "a.bucket.paid}, 0", "a.bucket.paid}, b.units"},
+	{"a parked lot is taken once", "holder/surplus.go", "delete(h.parked, terms.ID); ", ""},
 	{"a surplus pays the toll of an edit", "grant/bucket.go", "-max(toll.Minus(k.paid).Units, 0)", ""},
 	{"so do units that come late", "grant/bucket.go", "units -= max(owed.Units, 0)", ""},
 	{"and they pay for the highest rate on their way", "grant/bucket.go", "+max(owed.Slowing, 0)", ""},

@@ -29,6 +29,7 @@ type weather struct {
 	cutUntil map[string]ledger.Time // by region
 	lives    map[*gate]*life
 	inPlan   bool
+	noDeaths bool // no gate is taken for dead before another starts under its name
 
 	edited       uint64 // the index of the last edit
 	spent        int
@@ -85,7 +86,7 @@ func (w *weather) after(most time.Duration) ledger.Time {
 
 // note adds to the story that a failure tells, with what each gate has, withholds and has spent.
 func (w *weather) note(format string, args ...any) {
-	open := periods[perHalfHour].At(w.now)
+	open := w.Ledger.Account(1).Period.At(w.now)
 	w.story += fmt.Sprintf("\n%v %s; spent %d, reserve %d;", w.now.Sub(midnight), fmt.Sprintf(format, args...), w.spent, w.Ledger.Deal().Drawable(w.Ledger.Account(1), open))
 	for _, g := range w.gates {
 		if g.Table.Terms(1) != nil {
@@ -190,7 +191,7 @@ func (w *weather) tendLog() {
 	c := presence(slices.DeleteFunc(slices.Clone(w.gates), func(g *gate) bool { return g.leaving || w.now.Sub(w.lives[g].heard) > time.Second })...)
 	for _, region := range []string{"r0", "r1", "r2"} {
 		for _, g := range w.Ledger.Deal().MayReturn(region) {
-			if w.find(g.Incarnation) == nil && w.IntN(12) == 0 {
+			if w.find(g.Incarnation) == nil && w.IntN(12) == 0 && !w.noDeaths {
 				c.Deaths = append(c.Deaths, g.Incarnation)
 			}
 		}
