@@ -46,6 +46,10 @@ The store's test, now `TestOnlyAGateThatHasStoppedIsForgotten`, likewise expects
 If the log then has all but its last 15 s, the keeper records that as its last claim. We did not dial the gate instead, since a firewall refuses a dial just as an empty port does, and a dead pod's address answers nothing.
 The tests are those in `lifeline_test.go`, `TestAGateHoldsALifelineAndDoesNotSeemToDieWhenItStops` and `TestBillsStopWaitingForADeadGateOnlyIfItHadLittleLeft`.
 
+**A third reader found one way for such a bill to be short, which is fixed.** A death was dated by the log's time, which stands still for up to 30 s while most voters' disks stall and gates go on deciding.
+The keeper now adds how far the log is behind its own clock. `TestBillsWaitForAGateThatDiesLongAfterTheLogHasStalled` failed before.
+By reading, no path closes a live gate's lifeline with a FIN, and a keeper that is paused or out of touch can only date a death too late, so that bills wait.
+
 **Cost.** Format 8 has one more lane, with four pings a second. If nothing starts a gate again under its name, bills still need a write-off when no keeper saw it die with little left.
 That is so if its machine is lost, if its keeper dies with it, if it reaches its keeper through a proxy or NAT, if it was paused or the log was stopped, or if it had started again only a moment before.
 

@@ -373,3 +373,18 @@ func TestBillsStopWaitingForADeadGateOnlyIfItHadLittleLeft(t *testing.T) {
 		t.Errorf("bills wait for %v", r.waitsFor())
 	}
 }
+
+// While most voters' disks stall, proofs go on and so gates decide, but the log's time stands still.
+func TestBillsWaitForAGateThatDiesLongAfterTheLogHasStalled(t *testing.T) {
+	r := newRig(t)
+	r.pass(-25 * time.Second)
+	r.claim("a/gate", &nodev1.UsageClaim{Start: 1})
+	r.turn()
+	r.gateDied("a/gate", 1)
+	r.turn()
+	clear(r.writer.lanes.died) // its time does not move with the log's here
+	r.pass(time.Hour)
+	if r.turn(); len(r.waitsFor()) == 0 {
+		t.Error("bills do not wait for a gate that died with 25 s of calls unentered")
+	}
+}

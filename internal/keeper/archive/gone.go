@@ -86,7 +86,9 @@ func (a *Archive) gateDied(name string, start uint64) {
 
 // addDeaths adds a last claim for each gate that has died with no more unentered than a crash may lose.
 func (w *writer) addDeaths(t *turn, v *store.View) {
-	l, mono := &w.lanes, w.Clock.Now().Mono
+	l, now := &w.lanes, w.Clock.Now()
+	// The log's time stands still while most voters' disks stall, though proofs go on and gates decide.
+	mono, lag := now.Mono, max(time.Unix(0, now.Wall).UnixMilli()-v.Head.Position.Time, 0)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	t.deaths = map[string]death{}
@@ -99,7 +101,7 @@ func (w *writer) addDeaths(t *turn, v *store.View) {
 		switch {
 		case mono-max(d.at, t.inTouchSince) > deathsKept, row.GetLeased() > at+store.LeaseLag.Milliseconds(): // the second is a later start's lease
 			delete(l.died, name)
-		case start != d.start || at-through > usage.CrashLoss.Milliseconds(): // another keeper may yet enter a later claim
+		case start != d.start || at+lag-through > usage.CrashLoss.Milliseconds(): // another keeper may yet enter a later claim
 		case len(t.command.Reporters) < 2*maxRows:
 			t.command.Reporters = append(t.command.Reporters, &nodev1.UsageReporter{Name: name, Through: max(at, through), Done: true, Start: start, History: v.Head.Position.History})
 			t.deaths[name] = d
