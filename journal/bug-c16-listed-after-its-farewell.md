@@ -1,6 +1,6 @@
 # C16: a lowered window ends short after a clean stop during a cut
 
-**Open.** We found it too late to attack a fix. A test shows a cause that fits the record, but the record cannot prove that it was the cause there.
+**Fixed, in format 8.** No roster lists a gate again once it has said that it has stopped. That cause fits the record, but the record cannot prove that it was the cause there.
 
 **How it showed.** In run 34 of [the sixth audit](audit-6.md), regions were cut off in turn while their gates stopped cleanly. No gate was killed. A window that was lowered from 1,200 to 600 said `limit_reached` at 506.
 Four more windows did the same, at 611 of 720, 337 of 348, 50 of 56 and 102 of 116. All five were of limits that the run both lowers and raises. The first was later raised to 1,444 and allowed exactly that, so its units were held back, and not lost.
@@ -15,13 +15,19 @@ Four more windows did the same, at 611 of 720, 337 of 348, 50 of 56 and 102 of 1
 The limit holds. A raise to the earlier limit frees the units, and later windows are whole.
 
 **What the record shows, and what it does not.** After each of the first three heals, the new gates followed another region's keeper for over a second. Two tenants were first told `limit_reached` within half a second of each other, which points to the roster and not to one account.
-The record has no entries of the log, so we did not see the old list arrive, or which came first. In virtual time, 250 histories with the run's first three cuts and its lowering all ended at 600. Those have one keeper, whose list is never late, as do the other tests of `quota/safety`.
+The record has no entries of the log, so we did not see the old list arrive, or which came first. In virtual time, 250 histories with the run's first three cuts and its lowering all ended at 600. Those had one keeper, whose list was never late.
 
-**Test.** `TestALoweringCostsNoUnitThoughAKeepersOldListNamesAGateThatStoppedCleanly` puts the old list in the log by hand, and is an expected failure. It ends at 450 of 600, and at exactly 1,444 after a raise.
-`TestALoweringCostsNoUnitAfterACleanStopDuringACut` is the same story without that list, and passes.
+**The fix.** A gate's receipts, or its farewell, leave a mark in its row of `depositors`, and `heardGates` passes over a gate that has one. The mark lasts for an hour, and for as long as any roster lists the gate.
+It names the gate, so that a stolen key cannot bar another's incarnation. It would not be enough for a keeper to give up an old list, since the entry may already be with the leader.
 
-**A design for the fix.** The ledger already remembers that all of a gate's deposits are in: its row in `depositors` has `Last` set, and `Through` has reached it. That row lasts for as long as any roster knows the gate.
-In format 8, `heardGates` in `ledger/membership.go` should pass over such a gate. It has closed and can never serve again, so leaving it out cannot overspend. That also keeps a dead gate from being dealt a part of new windows.
-With that one condition both tests pass. We ran nothing else with it, and have not kept it.
-A farewell that came as a command, with no receipts, should leave the same mark. Then let the adversary and the weather deliver lists late, from several keepers, and run `-faults partings -seed 1` again.
-It would not be enough for a keeper to give up an old list, since the entry may already be with the leader.
+A list can also come between a gate's hand-over and its receipts. The weather found that in 4 of 1,200 histories: the gate became the first of its region to return, and took that region's part of a window with it.
+So every gate that stops now renounces the windows that it could not open, and those that were dealt after it had left the roster. That word goes with its receipts.
+The ledger passes it to an heir only if a roster that the gate had not heard of lists it, so an ordinary stop costs nothing more.
+
+A gate that had made a deposit in an earlier epoch was taken for killed too, since the ledger waited for serials that it had forgotten. A gate now counts them from one in each epoch.
+
+**Tests.** These failed before: `TestALoweringCostsNoUnitThoughAKeepersOldListNamesAGateThatStoppedCleanly`, `TestKeepersOldListsCostNoUnit`, the cases with lists in `TestNoUnitIsLostToASnapshotAnOldListOrAStop`,
+`TestAGateThatMadeADepositInAnEarlierEpochIsNotTakenForKilled` and the keeper's `TestAGateThatSaidItStoppedIsNotListedByALaterWord`.
+The adversary has the new moves `haunt`, `blink` and `skip`, the last of which makes versions jump to 16 digits. They found no overspend.
+
+**Costs.** A field in each row of `depositors` and two in a deposit. Such a row is kept for at least an hour, and the receipts are about 40 bytes longer.

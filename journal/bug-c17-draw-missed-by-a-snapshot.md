@@ -1,25 +1,30 @@
 # C17: a gate that takes a snapshot loses the draws that it had not heard of
 
-**Open, and no fix has been tried.** We found it too late to attack one. A test shows a cause that fits the record, but the record cannot prove that it was the cause there.
+**Fixed, in format 8.** A snapshot now carries what the log has lately given each gate. That cause fits the record, but the record cannot prove that it was the cause there.
 
 **How it showed.** In run 35 of [the sixth audit](audit-6.md), only keepers and links failed, and keepers kept just 64 KiB of log. A window of 30 minutes was raised three times, and said `limit_reached` at 3,315 of 3,344.
 The gate's own count was right, since its last `RateLimit` header said that 29 were left.
 
 **The cause.** The log takes a draw out of the reserve, and tells the gate in that one entry's update. A gate whose keeper no longer has the entries that it lacks is sent a snapshot.
-That says how much has been drawn, but not by whom, and `Holder.Install` takes no awards from it. So the units are neither in the reserve nor at any gate. Every gate truly says that it is dry, and the window is called spent.
+That said how much had been drawn, but not by whom. So the units were neither in the reserve nor at any gate. Every gate truly said that it was dry, and the window was called spent.
 
-The ledger [keeps a record of each award](bug-q2-lost-frames.md), but uses it only if the gate stops. By reading, a deposit that is delivered in the entries which a snapshot skips is lost in the same way.
-The limit holds, and the next window is whole. It should be rare with the default `log_retain_bytes` of 128 MiB.
+Deposits and frames that were delivered in the skipped entries were lost in the same way.
 
 **What the record shows, and what it does not.** The second raise refilled the reserve. One region was cut off in one direction 1.6 s later, and both of its gates loaded a snapshot when the cut healed.
 Those were the only snapshots that a running gate loaded in the whole run. The record has no entries of the log, so we did not see the draw itself.
 
-**Test.** `TestADrawOutlastsACutAfterWhichItsGateTakesASnapshot` is an expected failure, and ends at 1,050 of 1,200.
-`TestADrawOutlastsACutAfterWhichItsGateFollowsTheFeed` is the same story without the snapshot, and passes.
+**The fix.** The ledger already [kept a numbered record](bug-q2-lost-frames.md) of each award and delivery, and a gate remembers the last number that it has had.
+A snapshot now has those records, and the frames that have been delivered. The gate takes its own records after that number, and admits each frame once as it always does (`missedAmong` in `holder/deposits.go`).
 
-**A design for the fix.** The records in `ledger/given.go` are numbered, and a gate remembers the last number that it has had, in `Holder.given`.
-In format 8, a snapshot should carry the records of its gate. `Install` should take those with a higher number, as it would from the feed, and then set `given` to the snapshot's last number.
-A record is now dropped after 10 s if its gate is in the roster. A gate can be listed again before its snapshot is made, so the record should stay until the gate has reported that number, or for the hour.
+The records must then last for as long as they are needed, and three things had dropped them early.
 
-This fix can overspend if a record is taken twice, so attack that first: two snapshots in a row, a snapshot with the updates that follow it, a copy from disk, a stop just after one, and a new epoch.
-The weather in `quota/safety` judges what could be spent, but its running gates never take a snapshot. It should have that fault.
+- A record went once it was 10 s old and its gate was listed, even for a moment by [an old list](bug-c16-listed-after-its-farewell.md). The gate must now have been listed for 10 s on end.
+- Those 10 s were of the log's time, which leaps after an outage. They are now counted in ticks.
+- Other gates' draws could crowd it out. Gates that are out of the roster now have room of their own.
+
+An award that a gate heard of between its hand-over and its receipts was lost too. A gate now refuses awards from the start of its hand-over, and the log gives them to another.
+
+**Tests.** These failed before: `TestADrawOutlastsACutAfterWhichItsGateTakesASnapshot`, `TestSnapshotsAtRunningGatesCostNoUnit`, and the cases with snapshots and draws in `TestNoUnitIsLostToASnapshotAnOldListOrAStop`.
+A record that is taken twice would overspend. So the adversary's `straggle` mixes snapshots, the feed, stops, restores and the reuse of an account's ID. It found no overspend.
+
+**Costs.** A record has two more fields, and a snapshot has the last 10 s of them. Units are still lost if gates that are out of the roster have over 4,096 records, or 16 MB of them.

@@ -1,6 +1,6 @@
 # Q2: units that were on their way during a cut were lost
 
-**Fixed, in format 8,** but for the narrow case at the end. A giver withdrew its units and sent them once. A keeper with no route, or a link that broke, dropped the frame, and the asker asked again. A cut of 3 s cost up to two thirds of a window.
+**Fixed, in format 8.** A giver withdrew its units and sent them once. A keeper with no route, or a link that broke, dropped the frame, and the asker asked again. A cut of 3 s cost up to two thirds of a window.
 
 A gate now keeps each frame that carries units of a window of over 10 s, or of a bucket that takes that long to fill, and sends it again every second until it is acknowledged or the window ends (`holder/resend.go`).
 A repeat has the same number and only the units. The receiver remembers such numbers for as long as the sender keeps them, and does not acknowledge a frame whose account it has yet to hear of.
@@ -22,13 +22,13 @@ This also ends two silent losses: a deposit is split before it is too large for 
 `TestUnitsOutlastASenderThatStopsDuringACut` and `TestCleanStopsDuringCutsAndPausesCostNoUnit` failed before. The adversary's `desert` attacks it, and every start reads an old file again.
 It costs a row for each gate that has stopped, fields in deposits and in the feed, and at each clean stop a write to the disk and one more commit. With no keeper in reach, a stop takes up to a second longer.
 
-**A gate that stopped while it was cut off also lost the draws and deliveries that it had not heard of, which is fixed.** The ledger now keeps a record of each for 10 s, or an hour if the gate has left the roster.
+**A gate that stopped while it was cut off also lost the draws and deliveries that it had not heard of, which is fixed.** The ledger now keeps a record of each until the gate has been in the roster for 10 s on end, or for an hour.
 The gate's receipts name the last that it had, and later ones go to another gate (`ledger/given.go`). `TestADrawOutlastsAGateThatIsCutOffAndStopsBeforeItHearsOfIt` failed before. It costs a row for each gate that an entry gives anything.
 
 **Such a gate also lost its part of the windows that it could not open, which is fixed.** Those began during the cut, or belonged to a limit that was made during it. Recorded runs ended at 60 and 80 of 100.
 If the keepers had stopped first, a window that began before the cluster was started again was lost whole.
-A gate that stops before it knows that it is out of the roster now renounces every window beyond the furthest horizon that it has had, and says so in one message of its deposit (`grant/unopened.go`).
-The gate that is given the deposit waits until the roster has moved on, and then derives those openings as it would after a hand-over (`holder/unopened.go`). The ledger is as it was.
+A gate that stops before it knows that it is out of the roster now renounces every window beyond the furthest horizon that it has had, and says so in one message of its last deposit (`grant/unopened.go`).
+The gate that is given the deposit waits until the roster has moved on, and then derives those openings as it would after a hand-over (`holder/unopened.go`).
 `TestAGateThatStopsDuringACutPassesOnAWindowThatItCouldNotOpen` and the first three tests of `safety/partings_test.go` failed before. The adversary's `slip` attacks it.
 Our first version overspent on real processes, with 3,710 calls of 3,500. It sent an entry's index in one field, which cut it short once versions had skipped, and no simulation skips.
 `TestAnHeirAdoptsOnlyWhatWasRenouncedThoughVersionsHaveSkipped` shows that.
@@ -43,6 +43,13 @@ It costs such a stop a deposit, and the heir a pass over its accounts. Until the
 
 By reading, an old file does no harm after a restore, a new era or a crash. After a rollback of most disks a deposit can be delivered again, which is the open part of [G1](bug-g1-lost-past.md).
 
-**Still open: a gate that never heard that it was listed loses what it was given.** It must be cut off between the entry that lists it and that entry's arrival, and be stopped before the cut heals. That showed in one of 3,000 histories.
-It has no number to make a deposit under. (Nor does a gate make one if it knows of no limit of 10 s to an hour, so it loses its part of the cluster's first, if that is made during the cut.) A fix would have the ledger take receipts with no number from such a gate, which would renounce every window. We have not tried it. Such a gate may not yet have read its file `deposits`, and must not write over it.
-`TestAGateThatStopsBeforeItHearsThatItIsListedPassesOnWhatItWasGiven` shows it, as an expected failure.
+**A gate that never heard that it was listed lost what it was given, which is fixed.** It had no number to make a deposit under. It now sends receipts under its name, which renounce every window, even if it has yet to load the ledger.
+If no roster has listed it by then, [none will](bug-c16-listed-after-its-farewell.md). Until it has a number it admits no kept frame, so it has no units of its own to lose, and the sender repeats the frame a second later.
+It may not yet have read its file `deposits`, so it adds to that file and does not write over it.
+`TestAGateThatStopsBeforeItHearsThatItIsListedPassesOnWhatItWasGiven` and `TestAGateThatStopsAsItStartsKeepsTheDepositsOfItsLastStop` failed before. The adversary's `blink` attacks it.
+
+**A third reader found three more losses in that hand-over, which are fixed.** Each has a test in `safety/unspent_test.go` that failed before.
+
+- A gate that knew of no limit of 10 s to an hour made no deposit, and so lost its part of the cluster's first. Now every stop that is out of touch makes one, which costs a write to the disk.
+- A gate neither opened nor renounced a limit that it had heard of, if no proof had come since. Its reach now also says by when its windows were dealt.
+- A gate that had given up its lease to load a snapshot could open nothing, and so handed nothing over. A gate that stops now goes by the furthest horizon that it has had.

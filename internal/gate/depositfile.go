@@ -23,6 +23,8 @@ type depositFile struct {
 	mu sync.Mutex // is held while the file is changed
 	// written is set once this gate has left its own deposits there.
 	written bool
+	// inherited is set once the holder has what the last stop left there. quota.mu guards it.
+	inherited bool
 }
 
 // inheritDeposits gives the holder what the gate's last stop left, and removes the file once the log has taken it all.
@@ -61,7 +63,10 @@ func (q *quota) inheritDeposits(ctx context.Context) {
 			deposits = append(deposits, d)
 		}
 	}
-	q.do(func(now clock.Instant) { q.holder.Inherit(deposits, now) })
+	q.do(func(now clock.Instant) {
+		q.holder.Inherit(deposits, now)
+		q.depositFile.inherited = true
+	})
 	for taken := false; !taken; q.do(func(clock.Instant) { taken = len(q.holder.Untaken()) == 0 }) {
 		if !clock.Sleep(ctx, reviewEvery) {
 			return
@@ -81,17 +86,18 @@ func (q *quota) inheritDeposits(ctx context.Context) {
 // It reports whether the gate's units are safe. delivered says whether all that it had sent before has arrived.
 func (q *quota) closeHolder(delivered bool) (safe bool) {
 	var untaken []*nodev1.Deposit
+	var inherited bool
 	q.do(func(now clock.Instant) {
 		q.post(q.holder.Flush())
 		q.holder.Close(now)
 		q.post(q.holder.Flush())
-		untaken = q.holder.Untaken()
+		untaken, inherited = q.holder.Untaken(), q.depositFile.inherited
 	})
 	if len(untaken) == 0 {
 		return delivered
 	}
 	// They go to the disk first, since the gate may be killed while it waits.
-	saveErr := q.saveDeposits(untaken)
+	onlyOwn, saveErr := q.saveDeposits(untaken, inherited)
 	wait := handedOverWithin
 	if !delivered && saveErr == nil {
 		wait = time.Second // it has waited once already
@@ -103,7 +109,7 @@ func (q *quota) closeHolder(delivered bool) (safe bool) {
 	switch {
 	case saveErr != nil:
 		return len(untaken) == 0
-	case len(untaken) == 0:
+	case len(untaken) == 0 && onlyOwn:
 		_ = onDisk(func() error { return os.Remove(filepath.Join(q.cfg.Data, depositFileName)) })
 	default:
 		q.log.Info("left units of quota on the disk; start this gate again with the same data folder", "folder", q.cfg.Data)
@@ -111,23 +117,39 @@ func (q *quota) closeHolder(delivered bool) (safe bool) {
 	return true
 }
 
-func (q *quota) saveDeposits(deposits []*nodev1.Deposit) error {
+// saveDeposits writes the file. Unless the holder has inherited what was there, that stays. onlyOwn reports that there was none.
+func (q *quota) saveDeposits(deposits []*nodev1.Deposit, inherited bool) (onlyOwn bool, err error) {
 	if q.cfg.Data == "" {
-		return errors.New("the gate has no data folder")
+		return false, errors.New("the gate has no data folder")
 	}
 	saved := new(nodev1.HandOvers)
 	saved.History, saved.Chapter, saved.Index = q.gate.mirror.place()
 	for _, d := range deposits {
 		data, err := proto.Marshal(d)
 		if err != nil {
-			return err
+			return false, err
 		}
 		saved.Deposits = append(saved.Deposits, data)
 	}
-	return onDisk(func() error {
+	err = onDisk(func() error {
 		q.depositFile.mu.Lock()
 		defer q.depositFile.mu.Unlock()
-		q.depositFile.written = true
+		if q.depositFile.written = true; !inherited {
+			q.addEarlierDeposits(saved)
+		}
 		return writeChecked(q.cfg.Data, depositFileName, saved)
 	})
+	return err == nil && len(saved.Deposits) == len(deposits), err
+}
+
+func (q *quota) addEarlierDeposits(saved *nodev1.HandOvers) {
+	left, _ := readChecked(q.cfg.Data, depositFileName) // a damaged file is forfeited anyway
+	lost, known := q.gate.mirror.lacks(left.History, left.Chapter, left.Index)
+	if len(left.Deposits) == 0 || lost && known {
+		return
+	}
+	if saved.Deposits = append(left.Deposits, saved.Deposits...); !known {
+		// The gate has had no lease, so its own deposits rest on no entry. The next must still ask whether the earlier ones are of a lost past.
+		saved.History, saved.Chapter, saved.Index = left.History, left.Chapter, left.Index
+	}
 }

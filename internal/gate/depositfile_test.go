@@ -70,3 +70,16 @@ func TestADepositOfALostPastIsNotSent(t *testing.T) {
 		}
 	})
 }
+
+// The gate is stopped before it has a policy, and so before it could tell whether to send what it found.
+func TestAGateThatStopsAsItStartsKeepsTheDepositsOfItsLastStop(t *testing.T) {
+	folder := leaveDeposit(t, 15)
+	brief := newBench(t, config.Gate{Data: folder})
+	brief.quota.do(func(now clock.Instant) { brief.quota.holder.HandOver(1, now) })
+	brief.quota.closeHolder(false)
+
+	left, err := readChecked(folder, depositFileName)
+	if err != nil || len(left.Deposits) != 2 || left.Index != 15 {
+		t.Errorf("the file has %d deposits that rest on entry %d, and should have both gates' on entry 15; error: %v", len(left.Deposits), left.Index, err)
+	}
+}

@@ -99,6 +99,7 @@ type quota struct {
 	firstLeased time.Duration
 	lastLeased  time.Duration
 	joined      bool
+	applied     bool          // it has at some time asked to be dealt units
 	stopping    bool          // it has been told to stop, and may still be deciding
 	servesUntil time.Duration // once it is stopping
 	leaving     bool          // it has had its last call
@@ -115,6 +116,7 @@ func newQuota(g *Gate, cfg config.Gate) *quota {
 		lending:     link.NewPace(lendingShare * float64(runtime.GOMAXPROCS(0))),
 	}
 	q.homeBroker.changed, q.inheritance.read = make(chan struct{}, 1), make(chan struct{})
+	q.holder.SetName(cfg.Name)
 	q.long = q.newLong()
 	go q.readInheritance()
 	return q
@@ -391,6 +393,7 @@ func (q *quota) greet(now clock.Instant) {
 	}
 	serving := !q.leaving && (!q.stopping || now.Mono < q.servesUntil) && q.firstLeased != 0 && now.Mono-q.lastLeased < servesWithoutLease && q.neighbours.opened
 	starting := q.neighbours.opened && q.starting(now.Mono)
+	q.applied = q.applied || serving || starting
 	if serving == q.hello.Serving && starting == q.hello.Starting && q.stopping == q.hello.Stopping && q.leaving == q.hello.Leaving && now.Mono < q.helloDue {
 		return
 	}
@@ -495,6 +498,10 @@ func (g *Gate) HandOver() {
 	q.awaitLastWindows(lendUntil)
 	for next := uint32(1); next != 0; {
 		q.do(func(now clock.Instant) {
+			if !q.applied && q.table.Deal().Known(q.table.Incarnation()) == nil { // no roster can come to list it
+				next = 0
+				return
+			}
 			next = q.holder.HandOver(next, now)
 			q.post(q.holder.Flush())
 		})

@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -75,4 +76,32 @@ func TestADepositWithAnUnknownFieldDoesNotSpoilItsEntry(t *testing.T) {
 		}
 	}
 	t.Error("the new weights that were queued with the deposit were lost")
+}
+
+// A gate that stops before any roster lists it can show only its name.
+func TestAGateThatSaidItStoppedIsNotListedByALaterWord(t *testing.T) {
+	n := alone(t)
+	successor, _ := joins(n, "a/gate", 1)
+	thief, _ := joins(n, "a/thief", 2)
+	feed, _ := followLedger(n)
+	stopped := func(gate uint64, name string) *nodev1.Deposit {
+		return &nodev1.Deposit{Gate: gate, Name: name, Serial: 1, Receipts: new(nodev1.Receipts)}
+	}
+	must(t, successor.Send(depositsOf(stopped(3, "a/gate"))))
+	untilTaken(t, feed, 3, 1)
+	must(t, thief.Send(depositsOf(stopped(4, "a/victim"), stopped(5, "a/thief"))))
+	untilTaken(t, feed, 5, 1)
+
+	late := n.dial("a/gate", link.Quota)
+	must(t, late.Send(&nodev1.QuotaBatch{Hello: &nodev1.Hello{Incarnation: 3, Serving: true}, Command: &nodev1.QuotaCommand{Deposits: []*nodev1.Deposit{{Gate: 99, Serial: 1}}}}))
+	updates := untilTaken(t, feed, 99, 1)
+	for _, u := range updates {
+		for _, r := range u.Rosters {
+			if slices.ContainsFunc(r.Gates, func(g *nodev1.GateRow) bool { return g.Incarnation == 3 }) {
+				t.Error("the gate that had stopped was listed")
+			}
+		}
+	}
+	joins(n, "a/victim", 4) // the thief's word of these two counts for nothing
+	joins(n, "a/victim", 5)
 }

@@ -183,7 +183,7 @@ func (q *quota) enqueue(g *attachedGate, c *nodev1.QuotaCommand) {
 			q.senders = append(q.senders, g)
 		}
 	}
-	if len(c.Farewells) > 0 && g.hello.Leaving && !g.saidFarewell && len(q.queued.Farewells) < ledger.MaxGates && q.store.Format() >= 8 {
+	if len(c.Farewells) > 0 && g.hello.Leaving && !g.saidFarewell && len(q.queued.Farewells) < ledger.MaxGates && q.store.Format() >= 8 && q.isListedAsItself(g) {
 		g.saidFarewell, q.queued.Farewells = true, append(q.queued.Farewells, g.hello.Incarnation)
 	}
 	if len(c.Deaths) > 0 && q.store.Format() >= 8 && g.heardAt >= g.deathsAfter {
@@ -197,6 +197,12 @@ func (q *quota) enqueue(g *attachedGate, c *nodev1.QuotaCommand) {
 	q.wake()
 }
 
+// isListedAsItself reports whether a roster has a gate's incarnation under its name. A gate can claim one that this keeper has yet to see listed.
+func (q *quota) isListedAsItself(g *attachedGate) bool {
+	listed := q.store.Ledger().Deal.Known(g.hello.Incarnation)
+	return listed != nil && listed.Name == g.name
+}
+
 // enqueueNumbered takes a deposit that the gate sends until the log has taken it. It may be from an earlier gate of the same name.
 func (q *quota) enqueueNumbered(g *attachedGate, d *nodev1.Deposit) {
 	maker := q.store.Ledger().Deal.Known(d.Gate)
@@ -206,7 +212,11 @@ func (q *quota) enqueueNumbered(g *attachedGate, d *nodev1.Deposit) {
 	}
 	copied := &nodev1.Deposit{Gate: d.Gate, Serial: d.Serial} // the ledger only tells the gate to give up, if it too knows no such maker
 	// An unknown field in a frame or in receipts would make the log refuse the whole entry, with other gates' requests.
-	if maker != nil && maker.Name == g.name && proto.Size(d) <= maxDepositBytes && known.Check(d) == nil {
+	isOwn := maker != nil && maker.Name == g.name || maker == nil && d.Name == g.name && d.GateNumber == 0 // the ledger checks that name again
+	if isOwn && proto.Size(d) <= maxDepositBytes && known.Check(d) == nil {
+		if copied.Roster = d.Roster; d.Name != "" {
+			copied.Name = g.name
+		}
 		copied.Epoch, copied.Region, copied.GateNumber = d.Epoch, pki.Region(g.name), d.GateNumber
 		copied.Messages, copied.Receiver, copied.Frame, copied.Receipts = d.Messages, d.Receiver, d.Frame, d.Receipts
 	}

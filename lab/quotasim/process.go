@@ -57,10 +57,12 @@ func NewKeeper(host Host, name string, incarnation uint64) *Process {
 // NewGate returns the process of a gate. handOvers are what its earlier incarnations have left on its disk.
 func NewGate(host Host, name string, incarnation uint64, params *tuning.Params, handOvers []*nodev1.MarkRequest) *Process {
 	table := grant.New(incarnation, Tolerance)
-	return &Process{
+	p := &Process{
 		Node: broker.NewGate(name, table, handOvers), Host: host, Spenders: map[uint32]*Process{},
 		Table: table, Holder: holder.New(table, params),
 	}
+	p.Holder.SetName(name)
+	return p
 }
 
 // IsGate reports whether the process is a gate, and not a keeper.

@@ -21,6 +21,14 @@ func (t *Table) SetHorizon(h Horizon) {
 	t.reachMu.Lock()
 	defer t.reachMu.Unlock()
 	t.reach.Start = max(t.reach.Start, min(h.Deal, h.Lease))
+	t.reach.Dealt = max(t.reach.Dealt, h.Deal)
+	if h.Epoch != t.furthest.Epoch {
+		t.furthest = h
+	}
+	t.furthest.Deal, t.furthest.Lease = max(t.furthest.Deal, h.Deal), max(t.furthest.Lease, h.Lease)
+	if t.renounced.Load() != nil {
+		h = t.furthest
+	}
 	t.horizon.Store(&h)
 }
 
@@ -33,9 +41,6 @@ func (t *Table) dealFor(a *account, w ledger.Window) *ledger.Deal {
 	h := t.horizon.Load()
 	deal := t.deal.Load()
 	if h.Epoch != deal.Epoch || w.Start > h.Lease || w.Start > h.Deal {
-		return nil
-	}
-	if r := t.renounced.Load(); r != nil && r.Excludes(&a.terms, w) {
 		return nil
 	}
 	usual := a.usualFrom != 0 && w.Start >= a.usualFrom // an earlier window has passed the next test under the same terms
@@ -103,6 +108,9 @@ func (t *Table) open(a *account, b *balance) {
 
 // opening returns the units that the deal gives this gate of a window. It keeps the account's usualOpening, since deriving one is slow.
 func (t *Table) opening(a *account, deal *ledger.Deal, w ledger.Window) (units int64, final bool) {
+	if t.hasRenounced(a, w) {
+		return 0, true
+	}
 	if a.usualFrom != 0 && deal.StableFrom() <= a.usualFrom && a.usualFrom <= w.Start && !deal.Closed(w) {
 		return a.usualOpening, true
 	}

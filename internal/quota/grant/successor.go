@@ -30,8 +30,12 @@ func (t *Table) Resign(id uint32, w ledger.Window) (h Handoff) {
 		if deal == nil || !b.opened || b.number <= a.resigned || a.period <= ledger.ShortPeriod {
 			return
 		}
+		var own Handoff
+		if !t.hasRenounced(a, w) {
+			own = Handoff{Places: deal.Place(&a.terms, w, t.incarnation), Seats: deal.Seats(&a.terms, w, t.incarnation)}
+		}
 		// If the places of others cannot be joined to its own, they go as seats.
-		places, joined := deal.Place(&a.terms, w, t.incarnation).Join(a.awardOf(b.number).places)
+		places, joined := own.Places.Join(a.awardOf(b.number).places)
 		issued, final := deal.Parts(&a.terms, w, places)
 		if !final {
 			places, issued = 0, 0
@@ -39,7 +43,7 @@ func (t *Table) Resign(id uint32, w ledger.Window) (h Handoff) {
 		debt := max(-b.units, 0)
 		if !deal.InFormat7() {
 			held := a.awardOf(b.number)
-			h.Seats = deal.Seats(&a.terms, w, t.incarnation).With(t.seatsOf(a, b.number))
+			h.Seats = own.Seats.With(t.seatsOf(a, b.number))
 			if !joined {
 				others, _ := deal.AsSeats(&a.terms, w, held.places)
 				h.Seats = h.Seats.With(others)

@@ -59,9 +59,10 @@ type Table struct {
 	// farSeats has the seats that an award has no room for, as a farSeats by *account. An entry is guarded by the account's lock.
 	farSeats sync.Map
 
-	// reachMu guards reach.Start, and is held while horizon or renounced is stored. Only the holder uses reach.Created.
-	reachMu sync.Mutex
-	reach   Reach
+	// reachMu guards furthest and the times of reach, and is held while horizon or renounced is stored. Only the holder uses reach.Created.
+	reachMu  sync.Mutex
+	reach    Reach
+	furthest Horizon // of all that the gate has had in the latest epoch
 
 	followers     ledger.Followers // only the holder uses it
 	refusesAwards bool             // only the holder uses it
@@ -357,14 +358,10 @@ func (t *Table) addAward(d *nodev1.Draw) {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	number := a.period.Number(ledger.Time(d.End) - 1)
-	held := &a.awards[number%keptAwards]
-	if held.number != number {
-		*held = award{number: number}
+	if held := a.editAward(a.period.Number(ledger.Time(d.End) - 1)); held != nil {
+		held.units += d.Units
+		a.invalidateOpenings()
 	}
-	held.units += d.Units
-	a.hasAwards = true
-	a.invalidateOpenings()
 }
 
 // A Holding is what this gate has and has spent of one window, and how many calls it has refused in it.

@@ -5,28 +5,45 @@ import "github.com/tollgate/tollgate/internal/quota/ledger"
 // A gate that stops while it is out of touch is dealt windows that it cannot open, and so cannot resign. It names them all at once
 // instead, by how far it could ever see, and one other gate derives its openings of those. Three rules keep the bound:
 //
-//  1. The gate has opened no window beyond its reach, so nothing of those has been issued.
-//  2. It never opens one afterwards, whatever it hears.
+//  1. The gate has had no opening of a window beyond its reach, so nothing of those has been issued.
+//  2. It never derives one afterwards, whatever it hears.
 //  3. The log gives its word to one gate, once, and that gate adopts each account once.
 
-// A Reach bounds the windows that a gate may have opened.
+// A Reach bounds the windows of which a gate may have had an opening.
 type Reach struct {
 	Start   ledger.Time // none of them starts later
+	Dealt   ledger.Time // none is dealt later
 	Created uint64      // and none is of an account that was made by a later entry
 }
 
 // Excludes reports whether a window is beyond the reach, and is long enough to be passed on.
 func (r Reach) Excludes(a *ledger.Account, w ledger.Window) bool {
-	return a.Period > ledger.ShortPeriod && !a.Period.Long() && (w.Start > r.Start || a.Created > r.Created)
+	return a.Period > ledger.ShortPeriod && !a.Period.Long() && (w.Start > r.Start || a.DealtAt(w) > r.Dealt || a.Created > r.Created)
 }
 
-// Renounce gives up every window that the gate could not yet have opened. Call it only once, and put the result in one deposit or lose it.
+// Renounce gives up every window that the gate could not yet have opened, or that was dealt after it had left the roster. A late list
+// of gates may still give it its region's part of those. Call it only once, and put the result in one deposit or lose it.
 func (t *Table) Renounce() Reach {
 	t.reachMu.Lock()
 	defer t.reachMu.Unlock()
-	reach := t.reach
+	reach, furthest := t.reach, t.furthest
+	reach.Dealt = min(reach.Dealt, t.Deal().UnlistedFrom(t.incarnation)-1)
 	t.renounced.Store(&reach)
+	t.horizon.Store(&furthest) // a gate that is loading a snapshot has given up its lease, and must still hand over
 	return reach
+}
+
+func (t *Table) hasRenounced(a *account, w ledger.Window) bool {
+	r := t.renounced.Load()
+	return r != nil && r.Excludes(&a.terms, w)
+}
+
+// RenounceAll is Renounce for a gate that has never been in a roster that it knew of, and so has had no opening of any window.
+func (t *Table) RenounceAll() Reach {
+	t.reachMu.Lock()
+	defer t.reachMu.Unlock()
+	t.renounced.Store(new(Reach))
+	return Reach{}
 }
 
 // Adopt takes over a stopped gate's opening of a window that it has renounced, and reports whether it had one.

@@ -66,10 +66,12 @@ func TestAnHeirAdoptsOnlyWhatWasRenouncedThoughVersionsHaveSkipped(t *testing.T)
 	}
 	from, to := start(leaver), start(heir)
 	from.HandOver(1, at(0))
+	from.Close(at(0))
+	deposits := from.Flush().Command.Deposits
 	to.Apply(&nodev1.LedgerUpdate{
 		Accounts:   account(2, skipped+1),
 		Rosters:    []*nodev1.RosterRow{{Number: 2, From: int64(noon.Add(time.Second)), LastGate: 2, Gates: gates[1:]}},
-		Deliveries: []*nodev1.Deposit{{Gate: heir, Messages: from.Flush().Command.Deposits[0].Messages}},
+		Deliveries: []*nodev1.Deposit{{Gate: heir, Messages: deposits[0].Messages}, {Gate: heir, Messages: deposits[1].Messages}},
 	}, at(5*time.Second))
 	to.table.SetHorizon(horizonAt(noon.Add(5 * time.Second)))
 	for to.Work(at(5*time.Second), 64) {

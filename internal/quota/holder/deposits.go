@@ -31,27 +31,68 @@ type deposits struct {
 	redepositAt time.Duration     // zero if untaken is empty
 	// mayBeSentUnits is set if the hand-over met an account whose frames are kept. closed is set by Close.
 	mayBeSentUnits, closed bool
+	// refusesGiven is set once the gate takes no more awards, nor deliveries but for frames. The log gives those to another gate.
+	refusesGiven bool
+	last         nodev1.Deposit // what the hand-over has left for Close to deposit
 }
 
 // deposit sends some hand-overs to the log, if there are any.
 func (h *Holder) deposit(e *encoder) {
-	if len(e.bytes) > 0 {
+	if len(e.bytes) > 0 && h.me != nil {
 		h.makeDeposit(&nodev1.Deposit{Messages: e.bytes})
 	}
 }
 
 func (h *Holder) makeDeposit(d *nodev1.Deposit) {
 	d.Epoch = h.table.Deal().Epoch
-	d.Region, _, _ = strings.Cut(h.me.Name, "/")
-	if !h.table.Deal().InFormat7() {
+	if h.me == nil {
+		d.Name = h.name
+	} else {
+		d.Region, _, _ = strings.Cut(h.me.Name, "/")
+	}
+	if h.numbersDeposits() {
 		h.serial++
-		d.Serial, d.Gate, d.GateNumber = h.serial, h.me.Incarnation, h.me.Number
+		if d.Serial, d.Gate = h.serial, h.table.Incarnation(); h.me != nil {
+			d.GateNumber = h.me.Number
+		}
 		if h.untaken = append(h.untaken, d); h.redepositAt == 0 {
 			h.redepositAt = h.now.Mono + redepositEvery
 		}
 	}
 	c := h.logCommand()
 	c.Deposits = append(c.Deposits, d)
+}
+
+// numbersDeposits reports whether the cluster is in format 8, or may be because the gate has yet to load the ledger.
+func (h *Holder) numbersDeposits() bool {
+	return !h.table.Deal().InFormat7() || h.table.Deal().Epoch == 0
+}
+
+func (h *Holder) refuseGiven() {
+	h.refusesGiven = true
+	h.table.RefuseAwards()
+}
+
+// missedAmong returns an update with what the entries that a snapshot has skipped gave this gate. A frame is admitted once, however it comes.
+func (h *Holder) missedAmong(records []*nodev1.Deposit) *nodev1.LedgerUpdate {
+	u, me := &nodev1.LedgerUpdate{Given: h.given}, h.table.Incarnation()
+	for _, d := range records {
+		switch {
+		case d.Frame != nil && d.Receiver == me:
+			u.Deliveries = append(u.Deliveries, &nodev1.Deposit{Gate: me, Messages: d.Messages, Frame: d.Frame})
+		case d.Given && d.Gate == me && d.Number > h.given:
+			u.Given = max(u.Given, d.Number)
+			for _, award := range d.Awards {
+				if h.table.Terms(award.Account).Honours(award, d, h.time()) {
+					u.Awards = append(u.Awards, award)
+				}
+			}
+			if len(d.Messages) > 0 {
+				u.Deliveries = append(u.Deliveries, &nodev1.Deposit{Gate: me, Messages: d.Messages})
+			}
+		}
+	}
+	return u
 }
 
 // depositKept leaves to the log all the frames that are kept for a gate.
@@ -67,11 +108,11 @@ func (h *Holder) depositKept(out *outbox) {
 // still keeps. Call it after HandOver and a Flush, once those have had time to be acknowledged.
 func (h *Holder) Close(now clock.Instant) {
 	h.now = now
-	if h.me == nil || h.closed || !h.mayBeSentUnits || h.table.Deal().InFormat7() {
+	if h.closed || !h.mayBeSentUnits || !h.numbersDeposits() {
 		return
 	}
 	h.closed = true
-	h.table.RefuseAwards()
+	h.refuseGiven()
 	for _, number := range slices.Sorted(maps.Keys(h.outboxes)) {
 		h.depositKept(h.outboxes[number])
 	}
@@ -81,7 +122,7 @@ func (h *Holder) Close(now clock.Instant) {
 			receipts.Senders = append(receipts.Senders, &nodev1.FrameReceipt{From: from, OldestKept: in.oldestKept, Admitted: slices.Clone(in.kept)})
 		}
 	}
-	h.makeDeposit(&nodev1.Deposit{Receipts: receipts})
+	h.makeDeposit(&nodev1.Deposit{Receipts: receipts, Messages: h.last.Messages, Roster: h.last.Roster})
 }
 
 // Untaken returns the deposits that the log is not known to have taken. A gate that stops leaves them for its next incarnation.
@@ -110,7 +151,9 @@ func (h *Holder) redeposit() {
 		return
 	}
 	if deal := h.table.Deal(); deal.Epoch != 0 {
-		h.untaken = slices.DeleteFunc(h.untaken, func(d *nodev1.Deposit) bool { return d.Epoch != deal.Epoch || h.isAnothers(d) })
+		h.untaken = slices.DeleteFunc(h.untaken, func(d *nodev1.Deposit) bool {
+			return d.Epoch != deal.Epoch && (d.Epoch != 0 || deal.InFormat7()) || h.isAnothers(d)
+		})
 		h.emptyOldFrames()
 		if len(h.untaken) > 0 && !deal.InFormat7() {
 			c := h.logCommand()
@@ -125,7 +168,7 @@ func (h *Holder) redeposit() {
 // isAnothers reports whether a deposit was made under another name, as one from a copied folder is. No keeper would take it from this gate.
 func (h *Holder) isAnothers(d *nodev1.Deposit) bool {
 	maker := h.table.Deal().Known(d.Gate)
-	return maker != nil && h.me != nil && maker.Name != h.me.Name
+	return maker != nil && h.me != nil && maker.Name != h.me.Name || d.Name != "" && d.Name != h.name
 }
 
 // emptyOldFrames takes the units out of the frames that are next to be sent, if their receivers could forget in time whether they had them.
@@ -147,7 +190,7 @@ func (h *Holder) emptyOldFrames() {
 
 // takeDelivery takes a deposit that the log has given this gate.
 func (h *Holder) takeDelivery(d *nodev1.Deposit) {
-	if h.closed {
+	if h.refusesGiven && d.Frame == nil {
 		return // the log gives it to another gate
 	}
 	if f := d.Frame; f == nil {

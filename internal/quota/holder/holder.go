@@ -43,6 +43,7 @@ const self = 0
 // A Holder is one gate's part in moving units. It is not safe for concurrent use.
 // Each method takes the present time, and Flush returns the messages that they have made.
 type Holder struct {
+	name   string // the gate's
 	table  *grant.Table
 	params *tuning.Params
 	now    clock.Instant // as given to the method that is running; the table reads it too
@@ -136,6 +137,9 @@ func New(table *grant.Table, params *tuning.Params) *Holder {
 	return h
 }
 
+// SetName tells the holder its gate's name, which it needs if it stops before any roster has.
+func (h *Holder) SetName(name string) { h.name = name }
+
 // Stats returns the counts so far.
 func (h *Holder) Stats() Stats { return h.stats }
 
@@ -200,13 +204,17 @@ func (h *Holder) Apply(u *nodev1.LedgerUpdate, now clock.Instant) {
 		}
 	}
 	h.forgetTaken(u.Taken)
-	h.given = cmp.Or(u.Given, h.given)
+	if !h.refusesGiven {
+		h.given = cmp.Or(u.Given, h.given)
+	}
 }
 
 // Install takes in a snapshot of the ledger as one change, so that no balance is derived from half of it.
 func (h *Holder) Install(parts []*nodev1.LedgerUpdate, now clock.Instant) {
 	whole := new(nodev1.LedgerUpdate)
+	var records []*nodev1.Deposit
 	for _, part := range parts {
+		records = append(records, part.Records...)
 		whole.Epoch = cmp.Or(part.Epoch, whole.Epoch)
 		if format := part.Long.GetFormat(); format != 0 {
 			whole.Long = &nodev1.LongUpdate{Format: format}
@@ -220,6 +228,7 @@ func (h *Holder) Install(parts []*nodev1.LedgerUpdate, now clock.Instant) {
 		whole.Accounts = append(whole.Accounts, &nodev1.AccountRow{Id: id})
 	}
 	h.Apply(whole, now)
+	h.Apply(h.missedAmong(records), now)
 	for i := range h.accounts { // it may have missed a delivery
 		h.forgetAbsent(h.accounts[i].share)
 	}
@@ -232,6 +241,7 @@ func (h *Holder) enterEpoch() {
 	}
 	h.sweepFrom, h.unopened = 0, nil
 	h.me, h.neighbours = nil, nil
+	h.serial, h.given = 0, 0 // the ledger has forgotten both, and a restore numbers its records from an earlier point
 	h.mail = newMail()
 }
 
@@ -245,6 +255,8 @@ func (h *Holder) adoptRoster(r *ledger.Roster) {
 	}
 	if me := r.Find(h.table.Incarnation()); me != nil {
 		h.me = me
+	} else if h.me == nil { // a snapshot may have skipped the rosters that listed it
+		h.me = h.table.Deal().Known(h.table.Incarnation())
 	}
 	if h.me == nil {
 		return

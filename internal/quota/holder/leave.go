@@ -105,6 +105,7 @@ func (h *Holder) KnowsItsPartAt(t ledger.Time) bool {
 func (h *Holder) HandOver(from uint32, now clock.Instant) (next uint32) {
 	h.now = now
 	if h.me == nil {
+		h.leaveUnlisted()
 		return 0
 	}
 	var deposit encoder

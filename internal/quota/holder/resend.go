@@ -161,10 +161,10 @@ func (h *Holder) admitKept(f *nodev1.Frame) bool {
 		first, _ := slices.BinarySearch(in.kept, in.oldestKept)
 		in.kept = in.kept[first:]
 	}
-	if len(in.kept) >= maxRemembered || !h.canTake(f.Messages) {
+	if len(in.kept) >= maxRemembered || h.me == nil || !h.canTake(f.Messages) {
 		return false
 	}
-	if from := h.sender(f); from != nil && h.me != nil {
+	if from := h.sender(f); from != nil {
 		out := h.outboxTo(from)
 		out.acks = append(out.acks, f.Sequence)
 		h.queueOutbox(out)

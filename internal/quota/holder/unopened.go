@@ -10,7 +10,7 @@ import (
 )
 
 // A gate that stops before it has heard that it is out of the roster may be dealt more windows. That is so if it is cut off, or if the
-// keepers stopped first. It leaves those in a deposit (grant/unopened.go). The heir waits until the roster has moved on, and then adopts them.
+// keepers stopped first. It leaves those in its last deposit (grant/unopened.go). The heir waits until the roster has moved on, and then adopts them.
 
 const (
 	// adoptWithin is how long an heir waits for that. Meanwhile it calls no window spent.
@@ -30,7 +30,7 @@ type unopened struct {
 // message sends the incarnation and the index in halves, since either can be above maxField.
 func (u *unopened) message(now ledger.Time) *message {
 	return &message{
-		kind: handover, end: now, has: int64(u.reach.Start), spent: int64(u.next),
+		kind: handover, end: now, has: int64(u.reach.Start), withheld: int64(u.reach.Dealt), spent: int64(u.next),
 		want: int64(u.reach.Created >> 32), limit: int64(u.reach.Created & math.MaxUint32),
 		serial: int64(u.gate >> 32), room: int64(u.gate & math.MaxUint32),
 	}
@@ -42,21 +42,33 @@ func (h *Holder) leaveUnopened(deposit *encoder) {
 		deposit.add(u.message(h.time()))
 	}
 	h.unopened = nil
-	if me := h.table.Incarnation(); !h.table.Deal().InFormat7() && !h.knowsAllDealtTo(me) {
-		if own := (unopened{gate: me, reach: h.table.Renounce(), next: 1}); h.hasWindowsToPassOn() {
-			deposit.add(own.message(h.time()))
-		}
+	if h.table.Deal().InFormat7() {
+		return
+	}
+	h.refuseGiven() // an award would come too late for its window's hand-over
+	h.renounce(h.table.Renounce())
+	if h.knowsAllDealtTo(h.table.Incarnation()) {
+		h.last.Roster = h.roster.Number
+	} else {
+		h.mayBeSentUnits = true // even of a limit that it has not heard of
 	}
 }
 
-// hasWindowsToPassOn reports whether any limit's windows are long enough to be adopted. Without one, a stop needs no deposit.
-func (h *Holder) hasWindowsToPassOn() bool {
-	for id := uint32(1); id < h.table.Len(); id++ {
-		if terms := h.table.Terms(id); terms != nil && terms.Period > ledger.ShortPeriod {
-			return true
-		}
+// leaveUnlisted is the whole stop of a gate that has not heard that it is listed. It has no units, but the log may have dealt or given it some.
+func (h *Holder) leaveUnlisted() {
+	if h.handedOver == 0 && !h.closed && h.numbersDeposits() {
+		h.renounce(h.table.RenounceAll())
+		h.mayBeSentUnits = true
+		h.Close(h.now)
 	}
-	return false
+}
+
+// renounce has the gate's last deposit pass on the windows beyond a reach. After that deposit no roster lists the gate.
+func (h *Holder) renounce(reach grant.Reach) {
+	var e encoder
+	own := unopened{gate: h.table.Incarnation(), reach: reach, next: 1}
+	e.add(own.message(h.time()))
+	h.last.Messages = e.bytes
 }
 
 // knowsAllDealtTo reports whether a gate has left the roster, and this one is in touch and can open every window that that one was dealt.
@@ -67,8 +79,8 @@ func (h *Holder) knowsAllDealtTo(incarnation uint64) bool {
 
 func (h *Holder) takeUnopened(m *message, deposit *encoder) {
 	u := &unopened{
-		gate: uint64(m.serial)<<32 | uint64(m.room), reach: grant.Reach{Start: ledger.Time(m.has), Created: uint64(m.want)<<32 | uint64(m.limit)},
-		next: uint32(m.spent), until: h.now.Mono + adoptWithin,
+		gate: uint64(m.serial)<<32 | uint64(m.room), next: uint32(m.spent), until: h.now.Mono + adoptWithin,
+		reach: grant.Reach{Start: ledger.Time(m.has), Dealt: ledger.Time(m.withheld), Created: uint64(m.want)<<32 | uint64(m.limit)},
 	}
 	if h.handedOver != 0 {
 		deposit.add(u.message(h.time()))

@@ -128,6 +128,20 @@ func (d *Deal) StableFrom() Time {
 	return math.MaxInt64
 }
 
+// UnlistedFrom returns a time from which no roster that has been announced lists a gate. It is the end of time if it knows of none.
+func (d *Deal) UnlistedFrom(incarnation uint64) Time {
+	from, next := Time(math.MaxInt64), d.Latest().Number
+	for _, r := range slices.Backward(d.rosters) {
+		if r.Find(incarnation) != nil || r.Number != next { // one that has been dropped may have listed it
+			break
+		}
+		if next--; r.Sealed() {
+			from = r.From
+		}
+	}
+	return from
+}
+
 // RostersAt returns the roster in force at t. While a change is not sealed, it returns all that may turn out to be.
 func (d *Deal) RostersAt(t Time) []*Roster {
 	end := len(d.rosters)

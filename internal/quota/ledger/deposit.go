@@ -63,7 +63,7 @@ func (l *Ledger) loadedGates() map[uint64]bool {
 }
 
 // deliverToHeirs gives each deposit to a gate of its region or, once it has waited long enough, to any gate. That gate must
-// have loaded the ledger. One that has not may yet take a snapshot, and a snapshot holds no deliveries.
+// have loaded the ledger, or the units would wait for it.
 func (l *Ledger) deliverToHeirs() {
 	if len(l.deposits) == 0 {
 		return
@@ -72,7 +72,7 @@ func (l *Ledger) deliverToHeirs() {
 	for _, d := range slices.Clone(l.deposits) {
 		region, age := slices.Index(l.regionNames, d.Region), l.time.Sub(Time(d.Time))
 		isHeir := func(g *Gate) bool {
-			return loaded[g.Incarnation] && g.Incarnation != d.Gate && !latest.handedOver(g.Incarnation) &&
+			return loaded[g.Incarnation] && g.Incarnation != d.Gate && !l.hasStopped(g.Incarnation, g.Name) &&
 				(g.Region == region && (g.Number > d.LastGate || age >= depositSettles) || age >= depositWait)
 		}
 		var heirs []*Gate

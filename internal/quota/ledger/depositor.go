@@ -16,10 +16,15 @@ import (
 // A gate also deposits the kept frames that it can no longer repeat, because it or the receiver is stopping. Nobody knows yet whether
 // those arrived. So the ledger passes such a frame to its receiver, which admits each number once. If the receiver has
 // stopped, its last deposit has said which frames it admitted. Any other becomes an ordinary deposit.
+//
+// A keeper's list of gates can reach the log long after it was made. So the ledger also remembers which gates have stopped, and never lists
+// one again. It would be dealt units that nobody can spend, and then be taken for killed.
 
 const (
 	// keepFramesFor is how long a frame waits for its receiver, and receipts for a frame. By then the window has ended.
 	keepFramesFor = time.Hour
+	// keepStoppedFor is how long a gate is remembered to have stopped. By then every window that it was dealt has ended.
+	keepStoppedFor = time.Hour + time.Minute
 	// keepDeliveredFor is how long a frame is kept once it has been delivered. Its receiver may have been cut off just then.
 	keepDeliveredFor = 10 * time.Minute
 
@@ -28,22 +33,33 @@ const (
 	maxFramesBytes  = 32 << 20
 	maxReceiptBytes = 8 << 20
 	maxOutOfTurn    = 1024
+	maxDepositors   = 4096 // beyond it, none is remembered that no roster lists
 )
 
 // depositOnce takes a deposit that has a serial, unless it has before. If there is no room for it, the gate is not told and will send it again.
 func (l *Ledger) depositOnce(d *nodev1.Deposit) {
 	g := l.deal.Known(d.Gate)
-	if l.long.InFormat7() || g != nil && d.Epoch != l.deal.Epoch {
+	unlisted := d.Name != "" && d.GateNumber == 0 && d.Receipts != nil
+	if l.long.InFormat7() || g != nil && d.Epoch != l.deal.Epoch && !(unlisted && d.Epoch == 0) {
 		return
+	}
+	if unlisted && g == nil && l.depositors[d.Gate] == nil { // a list that names it may be on its way
+		if l.forgetDepositors(); len(l.depositors) < maxDepositors {
+			l.markStopped(d.Gate, d.Name)
+		}
 	}
 	row := l.depositors[d.Gate]
 	isNew := d.Serial > row.GetThrough() && !slices.Contains(row.GetBeyond(), d.Serial)
-	if isNew && g != nil && g.Number == d.GateNumber {
+	if isNew && g != nil && (g.Number == d.GateNumber || unlisted && g.Name == d.Name) {
 		if len(row.GetBeyond()) >= maxOutOfTurn && d.Serial != row.Through+1 {
 			return
 		}
 		switch {
 		case d.Receipts != nil:
+			if !l.holdRenounced(d, g) {
+				return
+			}
+			l.markStopped(g.Incarnation, g.Name)
 		case d.Frame != nil:
 			l.holdFrame(d, g)
 		case !l.holdDeposit(d):
@@ -52,6 +68,22 @@ func (l *Ledger) depositOnce(d *nodev1.Deposit) {
 		l.recordTaken(d)
 	}
 	l.update.Taken = append(l.update.Taken, &nodev1.Deposit{Gate: d.Gate, Serial: d.Serial})
+}
+
+// holdRenounced holds the messages of a gate's last deposit, unless it was dealt nothing that it had not heard of. It fails if there is no room.
+func (l *Ledger) holdRenounced(d *nodev1.Deposit, g *Gate) (done bool) {
+	unheard := slices.ContainsFunc(l.deal.rosters, func(r *Roster) bool { return r.Number > d.Roster && r.Find(d.Gate) != nil })
+	return len(d.Messages) == 0 || !unheard || l.holdDeposit(&nodev1.Deposit{Epoch: l.deal.Epoch, Region: regionName(g.Name), Messages: d.Messages, Gate: d.Gate})
+}
+
+func (l *Ledger) markStopped(gate uint64, name string) {
+	row := l.editDepositor(gate)
+	row.Stopped, row.Closed = name, int64(l.time)
+}
+
+// hasStopped asks for the name too, since any gate can claim an incarnation that no roster lists.
+func (l *Ledger) hasStopped(gate uint64, name string) bool {
+	return name != "" && l.depositors[gate].GetStopped() == name
 }
 
 func (l *Ledger) editDepositor(gate uint64) *nodev1.DepositorRow {
@@ -71,7 +103,7 @@ func (l *Ledger) recordTaken(d *nodev1.Deposit) {
 		row.Through, row.Beyond = row.Through+1, row.Beyond[1:]
 	}
 	if d.Receipts != nil && row.Last == 0 {
-		row.Last, row.Closed = d.Serial, int64(l.time)
+		row.Last = d.Serial
 		if l.forgetDepositors()+proto.Size(d.Receipts) <= maxReceiptBytes {
 			row.Receipts = proto.CloneOf(d.Receipts)
 		}
@@ -81,10 +113,12 @@ func (l *Ledger) recordTaken(d *nodev1.Deposit) {
 	}
 }
 
-// forgetDepositors drops the gates whose deposits would be refused anyway, and old receipts. It returns the size of those that are left.
+// forgetDepositors drops the gates whose deposits would be refused anyway and that no list can still name, and old receipts. It returns the size of those that are left.
 func (l *Ledger) forgetDepositors() (size int) {
+	crowded := len(l.depositors) >= maxDepositors
 	for _, gate := range slices.Collect(maps.Keys(l.depositors)) {
-		if row := l.depositors[gate]; l.deal.Known(gate) == nil {
+		row := l.depositors[gate]
+		if (crowded || l.time.Sub(Time(row.Closed)) > keepStoppedFor) && l.deal.Known(gate) == nil {
 			l.editDepositor(gate)
 			delete(l.depositors, gate)
 		} else if row.Receipts != nil && l.time.Sub(Time(row.Closed)) > keepFramesFor {

@@ -7,15 +7,18 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 )
 
-// A gate that is cut off may stop before it hears of an award or a delivery. So the ledger keeps a record of each for a
-// while, under a number that the update carries. A gate's receipts name the last that it had, and any later one is given to another gate.
+// A gate that is cut off may stop, or need a snapshot, before it hears of an award or a delivery. So the ledger keeps a record of each for a
+// while, under a number that the update carries. A gate takes from a snapshot the records after the last that it had.
+// Its receipts name that one too, and any later one is given to another gate.
 
 const (
-	// heardWithin is how long a record is kept if its gate is in the roster. One that is so far behind has no lease, and is not listed.
+	// heardWithin is how long a record is kept while its gate stays in the roster. One that is so far behind has no lease, and is not
+	// listed for long. It is counted in ticks, since the log's time leaps after an outage.
 	heardWithin = 10 * time.Second
-	// Beyond these the oldest records are dropped, which can only lose units.
+	// Beyond these the oldest records are dropped, which can only lose units. The gates that are out of the roster
+	// have as much room again, so that a busy cluster does not crowd out the records that are most likely needed.
 	maxGiven      = 4096
-	maxGivenBytes = 32 << 20
+	maxGivenBytes = 16 << 20
 )
 
 // giveAgain drops the records that are of no more use, and passes on what a gate has stopped without.
@@ -30,11 +33,11 @@ func (l *Ledger) giveAgain() {
 		case age > keepFramesFor:
 			done = true
 		case receipts == nil:
-			done = age > heardWithin && latest.Find(d.Gate) != nil
+			done = l.mustHaveHeard(d, latest.Find(d.Gate) != nil)
 		case d.Number <= receipts.Given:
 			done = true
 		case len(d.Awards) > 0:
-			done = l.awardAgain(d.Awards)
+			done = l.awardAgain(d)
 		default:
 			done = l.holdDeposit(&nodev1.Deposit{Epoch: l.deal.Epoch, Region: d.Region, Messages: d.Messages})
 		}
@@ -45,15 +48,31 @@ func (l *Ledger) giveAgain() {
 	})
 }
 
-// awardAgain gives some awards to a gate that is running, if there is one. They count as drawn already.
-func (l *Ledger) awardAgain(awards []*nodev1.Draw) (done bool) {
+// mustHaveHeard notes whether a record's gate is listed, and reports whether it has been for long enough.
+func (l *Ledger) mustHaveHeard(d *nodev1.Deposit, listed bool) bool {
+	if listed != (d.ListedSince != 0) {
+		if d.ListedSince = 0; listed {
+			d.ListedSince = int64(l.ticks)
+		}
+		l.dirty[rowKey{depositRow, d.Number}] = true
+	}
+	return listed && l.ticks.Sub(Time(d.ListedSince)) > heardWithin
+}
+
+// Honours reports whether an award in a record is still of use. The account's ID may since have gone to another limit. a may be nil.
+func (a *Account) Honours(award *nodev1.Draw, record *nodev1.Deposit, now Time) bool {
+	return a != nil && a.Created <= record.Index && Time(award.End) > now
+}
+
+// awardAgain gives a record's awards to a gate that is running, if there is one. They count as drawn already.
+func (l *Ledger) awardAgain(record *nodev1.Deposit) (done bool) {
 	latest, loaded := l.deal.Latest(), l.loadedGates()
-	i := slices.IndexFunc(latest.Gates, func(g *Gate) bool { return loaded[g.Incarnation] && l.depositors[g.Incarnation].GetLast() == 0 })
+	i := slices.IndexFunc(latest.Gates, func(g *Gate) bool { return loaded[g.Incarnation] && !l.hasStopped(g.Incarnation, g.Name) })
 	if i < 0 || len(l.update.Awards) > maxGiven {
 		return false
 	}
-	for _, d := range awards {
-		if Time(d.End) > l.time {
+	for _, d := range record.Awards {
+		if l.Account(d.Account).Honours(d, record, l.time) {
 			l.update.Awards = append(l.update.Awards, &nodev1.Draw{Gate: latest.Gates[i].Incarnation, Account: d.Account, End: d.End, Units: d.Units})
 		}
 	}
@@ -68,7 +87,7 @@ func (l *Ledger) recordGiven() {
 	}
 	record := func(gate uint64) *nodev1.Deposit {
 		l.lastDeposit++
-		d := &nodev1.Deposit{Given: true, Gate: gate, Number: l.lastDeposit, Time: int64(l.time)}
+		d := &nodev1.Deposit{Given: true, Gate: gate, Number: l.lastDeposit, Time: int64(l.time), Index: l.index, ListedSince: int64(l.ticks)}
 		l.given, l.update.Given, l.dirty[rowKey{depositRow, d.Number}] = append(l.given, d), d.Number, true
 		return d
 	}
@@ -85,13 +104,22 @@ func (l *Ledger) recordGiven() {
 			d.Region, d.Messages = regionName(g.Name), delivery.Messages
 		}
 	}
-	first, size := len(l.given), 0
-	for ; first > 0 && len(l.given)-first < maxGiven && size < maxGivenBytes; first-- {
+	l.trimGiven()
+}
+
+func (l *Ledger) trimGiven() {
+	var listed, unlisted struct{ records, bytes int }
+	for i, d := range slices.Backward(l.given) {
+		kept := &listed
+		if d.ListedSince == 0 {
+			kept = &unlisted
+		}
+		if kept.records >= maxGiven || kept.bytes >= maxGivenBytes {
+			l.given[i], l.dirty[rowKey{depositRow, d.Number}] = nil, true
+		}
 		const awardBytes = 100
-		size += len(l.given[first-1].Messages) + awardBytes*len(l.given[first-1].Awards)
+		kept.records++
+		kept.bytes += len(d.Messages) + awardBytes*len(d.Awards)
 	}
-	for _, d := range l.given[:first] {
-		l.dirty[rowKey{depositRow, d.Number}] = true
-	}
-	l.given = slices.Delete(l.given, 0, first)
+	l.given = slices.DeleteFunc(l.given, func(d *nodev1.Deposit) bool { return d == nil })
 }

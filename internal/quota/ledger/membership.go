@@ -120,7 +120,7 @@ func (l *Ledger) heardGates(latest *Roster) (gates, newcomers []*nodev1.GateRow)
 	for _, k := range l.keepers {
 		for _, heard := range k.gates {
 			region, ok := l.regionOf(heard.Name)
-			if !ok || listed[heard.Incarnation] || len(gates) == MaxGates {
+			if !ok || listed[heard.Incarnation] || len(gates) == MaxGates || l.hasStopped(heard.Incarnation, heard.Name) {
 				continue
 			}
 			known := l.deal.Known(heard.Incarnation)

@@ -73,6 +73,9 @@ func (l *Ledger) farewell(incarnation uint64) {
 	if l.long.InFormat7() || latest.handedOver(incarnation) {
 		return
 	}
+	if g := l.deal.Known(incarnation); g != nil {
+		l.markStopped(incarnation, g.Name)
+	}
 	row := latest.row()
 	row.Missing = slices.DeleteFunc(row.Missing, func(m *nodev1.MissingRow) bool { return m.Incarnation == incarnation })
 	if latest.Find(incarnation) != nil {

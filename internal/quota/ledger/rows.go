@@ -238,6 +238,10 @@ func AddToSnapshot(part *nodev1.LedgerUpdate, value []byte) error {
 		part.Rosters = append(part.Rosters, kind.Roster)
 	case *nodev1.LedgerRow_Account:
 		part.Accounts = append(part.Accounts, kind.Account)
+	case *nodev1.LedgerRow_Deposit:
+		if kind.Deposit.Given || kind.Deposit.Delivered { // there are none before format 8
+			part.Records = append(part.Records, kind.Deposit)
+		}
 	}
 	return nil
 }

@@ -429,6 +429,100 @@ func (a *adversary) slip() {
 	a.drain(name)
 }
 
+func (a *adversary) skip() { a.skipVersions(a.Rand) }
+
+// haunt has another keeper's old list name gates that have gone, or that have only just started.
+func (a *adversary) haunt() {
+	named := slices.DeleteFunc(slices.Clone(a.everStarted), func(*gate) bool { return a.IntN(2) == 0 })
+	a.commitBy("late", quotasim.Applying(presence(named...)))
+	for range a.IntN(4) {
+		one(a, []func(){a.feed, a.sealSome, a.settle, a.tick, a.drainOne})()
+	}
+	a.commitBy("late", quotasim.Applying(presence()))
+}
+
+// straggle gives a gate draws and deposits. It hears of them from the feed, from one snapshot after another, or not at all, and may stop at any stage.
+func (a *adversary) straggle() {
+	name, g := one(a, a.names), one(a, a.gates)
+	a.settle()
+	draw := func() {
+		end := int64(periods[name].At(a.now.Add(a.upTo(time.Second))).End)
+		a.command(&nodev1.QuotaCommand{Draws: []*nodev1.Draw{{Gate: g.Table.Incarnation(), Account: a.accounts[name], End: end, Units: 100}}})
+	}
+	leaveDeposit := func() {
+		if other := one(a, a.gates); other != g {
+			other.stop()
+			a.start(other.name)
+			for _, c := range a.commands {
+				a.command(c)
+			}
+			a.commands = nil
+			a.pass(2 * time.Second)
+			a.command(presence(a.gates...))
+		}
+	}
+	for range 3 + a.IntN(10) {
+		one(a, []func(){
+			draw, draw, draw, leaveDeposit, g.takeSnapshot, g.takeSnapshot, g.catchUp, func() { g.follow(g.index + min(a.last()-g.index, 1)) },
+			g.work, a.edit, a.announce, a.restartKeeper, a.tick, a.rarely(a.newEpoch), a.rarely(a.reuse),
+		})()
+	}
+	if a.IntN(2) == 0 {
+		g.TendLinks()
+		g.HandOver()
+		one(a, []func(){draw, g.takeSnapshot, g.catchUp})()
+		one(a, []func(){draw, g.takeSnapshot, g.catchUp})()
+		a.disks[g.name] = g.Close()
+		g.kill()
+		g.takeSnapshot()
+		g.prove()
+		a.lendBetween(g, a.start(g.name), name)
+	}
+	a.run(3 * time.Second)
+	a.drawAll(name)
+}
+
+// drawAll empties the reserve and then the gates, so that any unit too many shows.
+func (a *adversary) drawAll(name int) {
+	end := int64(periods[name].At(a.now).End)
+	a.command(&nodev1.QuotaCommand{Draws: []*nodev1.Draw{{Gate: one(a, a.gates).Table.Incarnation(), Account: a.accounts[name], End: end, Units: plenty}}})
+	a.settle()
+	a.drain(name)
+}
+
+// reuse deletes a limit, and puts one once its account may have retired.
+func (a *adversary) reuse() {
+	a.deleteOne()
+	a.pass(one(a, []time.Duration{3 * time.Minute, 10 * time.Minute}))
+	a.edit()
+}
+
+// blink starts a gate and stops it at once. It may or may not have loaded the ledger, been listed, or heard of that.
+func (a *adversary) blink() {
+	name, old := one(a, a.names), one(a, a.gates)
+	if a.IntN(2) == 0 {
+		old.stop()
+	}
+	g := a.start(old.name)
+	list := func() { a.command(presence(a.gates...)) }
+	for range a.IntN(6) {
+		one(a, []func(){g.catchUp, list, list, a.send, a.sealSome, a.tick, a.sleep, a.edit, a.haunt, func() { g.call(name, plenty) }})()
+	}
+	g.TendLinks()
+	g.HandOver()
+	one(a, []func(){g.catchUp, list, a.tick})()
+	a.disks[g.name] = g.Close()
+	g.kill()
+	a.start(g.name)
+	one(a, []func(){a.haunt, a.settle, a.rarely(a.flap)})()
+	g.catchUp()
+	a.lendBetween(g, one(a, a.gates), name)
+	a.run(4 * time.Second)
+	if a.drawAll(name); len(a.gates) > 8 {
+		one(a, a.gates).kill()
+	}
+}
+
 // abandon stops regions cleanly, for so long that others are given their deposits. Then their gates may start again.
 func (a *adversary) abandon() {
 	a.settle()

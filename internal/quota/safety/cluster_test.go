@@ -3,6 +3,7 @@ package safety
 import (
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"runtime/debug"
 	"slices"
 	"time"
@@ -52,12 +53,15 @@ type cluster struct {
 	log          []entry // by index
 	closed       []int64
 	epoch        uint64
+	skipped      uint64 // how far the next entry's version is above its index
 
 	gates    []*gate
 	started  uint64
 	disks    map[string][]*nodev1.Deposit // by the gate's name; each start reads it again, as if from an old disk
 	frames   []holder.Parcel              // on their way between gates
 	commands []*nodev1.QuotaCommand       // on their way to the log
+
+	everStarted []*gate
 
 	loses func(holder.Parcel) bool // unless it is nil, says which frames the network drops
 
@@ -86,6 +90,7 @@ type limit struct {
 
 type entry struct {
 	at       ledger.Time
+	version  uint64 // the index, as the ledger was told it
 	update   *nodev1.LedgerUpdate
 	limits   [names]limit
 	restored bool        // gates can get past it only by a snapshot
@@ -136,17 +141,24 @@ func (c *cluster) pass(d time.Duration) { c.now = c.now.Add(d) }
 func (c *cluster) last() uint64 { return uint64(len(c.log) - 1) }
 
 // commit appends an entry, which counts as acknowledged at once. No gate has heard of it yet.
-func (c *cluster) commit(apply func(*ledger.Ledger, ledger.Entry)) {
-	e := ledger.Entry{Index: c.last() + 1, Time: c.now.Add(-c.lag), Keeper: "keeper", Incarnation: 1, Epoch: c.epoch, Closed: c.closed, InFormat7: c.inFormat7}
+func (c *cluster) commit(apply func(*ledger.Ledger, ledger.Entry)) { c.commitBy("keeper", apply) }
+
+func (c *cluster) commitBy(keeper string, apply func(*ledger.Ledger, ledger.Entry)) {
+	e := ledger.Entry{Index: c.last() + 1 + c.skipped, Time: c.now.Add(-c.lag), Keeper: keeper, Incarnation: 1, Epoch: c.epoch, Closed: c.closed, InFormat7: c.inFormat7}
 	update, err := c.Commit(e, apply)
 	if err != nil {
 		c.t.Fatalf("%v", err)
 	}
 	c.Save()
-	c.log = append(c.log, entry{at: c.now, update: update, limits: c.limits})
+	c.log = append(c.log, entry{at: c.now, version: e.Index, update: update, limits: c.limits})
 }
 
 func (c *cluster) command(command *nodev1.QuotaCommand) { c.commit(quotasim.Applying(command)) }
+
+// skipVersions is what the log does after a recovery. Versions then have 16 digits, and any low bits.
+func (c *cluster) skipVersions(r *rand.Rand) {
+	c.skipped = max(c.skipped, uint64(c.now)*1000) + r.Uint64N(1<<33)
+}
 
 func (c *cluster) backUp() backup { return backup{c.state, maps.Clone(c.Rows)} }
 
@@ -228,7 +240,7 @@ func presence(gates ...*gate) *nodev1.QuotaCommand {
 
 // seal seals the entries up to an index, with the lowest horizon that package lease could give.
 func (c *cluster) seal(through uint64) {
-	s := &nodev1.Seal{Epoch: c.epoch, Through: through}
+	s := &nodev1.Seal{Epoch: c.epoch, Through: c.log[through].version}
 	for _, e := range c.log[:through] {
 		s.Horizon = max(s.Horizon, int64(e.horizon))
 	}
@@ -283,7 +295,7 @@ func (c *cluster) start(name string) *gate {
 	g := &gate{cluster: c, name: name}
 	g.Process = quotasim.NewGate(g, name, c.started, &tuning.Default, nil)
 	g.Holder.Inherit(c.disks[name], g.Now())
-	c.gates = append(c.gates, g)
+	c.gates, c.everStarted = append(c.gates, g), append(c.everStarted, g)
 	return g
 }
 

@@ -103,9 +103,6 @@ func TestAGateThatHearsAgainAfterItsHandOverOpensNoWindowThatItPassedOn(t *testi
 }
 
 func TestAGateThatStopsBeforeItHearsThatItIsListedPassesOnWhatItWasGiven(t *testing.T) {
-	if knownbug.Shows(t, "Q2", "calls of 100 were allowed") {
-		return
-	}
 	c, east, west := twoRegions(t, perHalfHour)
 	west.stop()
 	c.run(time.Second)
@@ -195,5 +192,59 @@ func TestLimitReachedIsFinalThoughAGateThatWasFoundDeadReturns(t *testing.T) {
 	c.gates = append(c.gates, west)
 	if more := c.spendEverywhere(10 * time.Second); reached && more > 0 {
 		t.Errorf("the gates said limit_reached, and then allowed %d calls", more)
+	}
+}
+
+// The log's time lags, so the roster is announced for a window that the gate has opened. The seal then moves it past that window.
+func TestAGateRenouncesNoWindowByARosterThatIsNotSealed(t *testing.T) {
+	c, east, west := twoRegions(t, perMinute)
+	w := periods[perMinute].At(periods[perMinute].At(c.now).End)
+	c.now, c.lag = w.Start.Add(-time.Second), 3*time.Second
+	c.settle()
+	east.Table.Receive(1, w, west.Table.Withdraw(1, w, plenty), 0, east.Now())
+	c.command(presence(east))
+	west.follow(c.last())
+	west.stop()
+	left := c.disks[west.name]
+	c.commands, c.disks[west.name] = nil, left[len(left)-1:] // its debt is in an earlier deposit, which may come later
+	c.start(west.name).catchUp()
+	c.run(8 * time.Second)
+	c.drain(perMinute) // which fails the test if the window is overspent
+}
+
+func TestASnapshotGivesNoDrawOfAnEarlierAccountWithTheSameID(t *testing.T) {
+	c := newCluster(t, "east/gate")
+	g := c.gates[0]
+	c.put(perMinute, limit{units: 4000})
+	c.delete(perMinute)
+	c.pass(10 * time.Minute)
+	c.settle()
+	c.command(&nodev1.QuotaCommand{Draws: []*nodev1.Draw{{Gate: g.Table.Incarnation(), Account: 1, End: int64(periods[perMinute].At(c.now).End), Units: 50}}})
+	if c.put(perHalfHour, limit{units: 100}); c.accounts[perHalfHour] != 1 {
+		t.Fatal("the new limit has another ID")
+	}
+	g.takeSnapshot()
+	c.run(3 * time.Second)
+	if held := g.Table.Holding(1, periods[perHalfHour].At(c.now)); held.Units != 100 {
+		t.Errorf("the gate has %d units of 100", held.Units)
+	}
+}
+
+func TestAGateThatHearsOfADrawAfterItsReceiptsDoesNotLendIt(t *testing.T) {
+	c := newCluster(t, "east/gate", "west/gate")
+	east, west := c.gates[0], c.gates[1]
+	c.put(perMinute, limit{units: 4000})
+	c.settle()
+	w := periods[perMinute].At(periods[perMinute].At(c.now).End)
+	c.now = w.Start
+	c.command(&nodev1.QuotaCommand{Draws: []*nodev1.Draw{{Gate: west.Table.Incarnation(), Account: 1, End: int64(w.End), Units: plenty}}})
+	west.stop()
+	west.catchUp()
+	east.catchUp()
+	east.Table.Receive(1, w, west.Table.Withdraw(1, w, plenty), 0, east.Now())
+	c.start(west.name).catchUp()
+	c.run(8 * time.Second)
+	if allowed := c.drain(perMinute); allowed != 4000 {
+		t.Errorf("%d calls of 4000 were allowed", allowed)
 	}
 }

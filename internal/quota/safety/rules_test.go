@@ -63,7 +63,13 @@ var rules = []rule{
 	{"a frame that was admitted is not reclaimed", "ledger/depositor.go", "if i >= 0 && (d.Frame", "if false && (d.Frame"},
 	{"a gate that has given its receipts admits no more", "holder/resend.go", "if h.closed {", "if false {"},
 	{"what a gate has heard of is not given again", "ledger/given.go", "d.Number <= receipts.Given", "false"},
-	{"a gate opens nothing that it has renounced", "grant/open.go", "r != nil && r.Excludes", "false && r.Excludes"},
+	{"a gate opens nothing that it has renounced", "grant/open.go", "if t.hasRenounced(a, w) {", "if false {"},
+	{"only a sealed roster narrows a reach", "ledger/deal.go", "next--; r.Sealed() {", "next--; true {"},
+	{"a snapshot gives only what the gate has not had", "holder/deposits.go", " && d.Number > h.given:", ":"},
+	{"and the gate remembers what it gave", "holder/deposits.go", "u.Given = max(u.Given, d.Number)", ""},
+	{"an award is not for a later account of the same ID", "ledger/given.go", "a.Created <= record.Index && ", ""},
+	{"a gate takes no award that its receipts leave out", "holder/deposits.go", "h.table.RefuseAwards()", ""},
+	{"nor such a delivery", "holder/deposits.go", "h.refusesGiven && d.Frame == nil", "false"},
 	{"only what it renounced is adopted", "holder/unopened.go", "u.reach.Excludes(terms, w) && ", ""},
 	{"a frame is not sent once its receiver may have forgotten it", "holder/deposits.go", "> depositFramesFor", "> 1000*depositFramesFor"},
 	{"a draw leaves the newcomers' seats", "ledger/reserve.go", "d.leastBeyond(a, w, d.Latest().LastGate+1)", "d.leastBeyond(a, w, 0)"},
@@ -139,6 +145,16 @@ func TestCountOverspentHistoriesOfStopsDuringCuts(t *testing.T) {
 
 func TestCountOverspentHistoriesOfStopsAsWindowsBegin(t *testing.T) {
 	countOverspent(t, movesInHistory/20, (*adversary).slip, (*adversary).slip, (*adversary).slip)
+}
+
+func TestCountOverspentHistoriesOfSnapshots(t *testing.T) {
+	countOverspent(t, movesInHistory/25, (*adversary).straggle, (*adversary).straggle, (*adversary).straggle, (*adversary).straggle, (*adversary).skip, (*adversary).haunt)
+}
+
+func TestCountOverspentHistoriesOfOldListsAndSkippedVersions(t *testing.T) {
+	skipping := func(move func(*adversary)) func(*adversary) { return func(a *adversary) { a.skip(); move(a) } }
+	countOverspent(t, movesInHistory/25, (*adversary).blink, (*adversary).blink, (*adversary).haunt, (*adversary).haunt,
+		skipping((*adversary).slip), skipping((*adversary).desert), skipping((*adversary).seesaw), skipping((*adversary).deploy))
 }
 
 // These histories are slow, so there are a tenth as many.

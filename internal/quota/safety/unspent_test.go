@@ -5,6 +5,7 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/holder"
 	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
@@ -32,9 +33,6 @@ func TestADrawOutlastsACutAfterWhichItsGateFollowsTheFeed(t *testing.T) {
 
 // The gate's keeper no longer has the entries that the gate lacks.
 func TestADrawOutlastsACutAfterWhichItsGateTakesASnapshot(t *testing.T) {
-	if knownbug.Shows(t, "C17", "said limit_reached after") {
-		return
-	}
 	testDrawDuringCut(t, (*gate).takeSnapshot)
 }
 
@@ -61,9 +59,6 @@ func TestALoweringCostsNoUnitAfterACleanStopDuringACut(t *testing.T) {
 
 // The gate's keeper made that list during the cut, and it reaches the log after the gate's deposits, which went by another keeper.
 func TestALoweringCostsNoUnitThoughAKeepersOldListNamesAGateThatStoppedCleanly(t *testing.T) {
-	if knownbug.Shows(t, "C16", "said limit_reached after") {
-		return
-	}
 	testLoweringAfterACleanStop(t, true)
 }
 
@@ -98,5 +93,203 @@ func testLoweringAfterACleanStop(t *testing.T, listedAgain bool) {
 	c.put(perHalfHour, limit{units: 1444})
 	if allowed += c.spendEverywhere(20 * time.Second); allowed != 1444 {
 		t.Errorf("after a raise, %d calls of 1444 were allowed", allowed)
+	}
+}
+
+// Each history is of a limit of 1200, in the east and the west. It returns how many calls it has allowed.
+func TestNoUnitIsLostToASnapshotAnOldListOrAStop(t *testing.T) {
+	deaf := func(g *gate) { g.loading, g.leaving = true, true }
+	resume := func(g *gate) {
+		g.takeSnapshot()
+		g.loading, g.leaving = false, false
+	}
+	submit := func(c *cluster) {
+		for _, command := range c.commands {
+			c.command(command)
+		}
+		c.commands = nil
+	}
+	// nextWindow begins one that is dealt without the gates that are leaving.
+	nextWindow := func(c *cluster) {
+		c.now = periods[perHalfHour].At(c.now).End.Add(-5 * time.Second)
+		c.run(6 * time.Second)
+	}
+	for name, history := range map[string]func(c *cluster, east, west *gate) int{
+		"a snapshot skips a delivery": func(c *cluster, east, west *gate) int {
+			west.stop()
+			submit(c)
+			heir := c.start(west.name)
+			heir.catchUp()
+			c.command(presence(east, heir))
+			heir.takeSnapshot()
+			return 0
+		},
+		"a snapshot skips a frame": func(c *cluster, _, west *gate) int {
+			heir := c.start("west/heir")
+			west.leaving = true
+			c.run(time.Second)
+			west.stop()
+			c.frames = nil
+			submit(c)
+			heir.takeSnapshot()
+			return 0
+		},
+		"an old list names a gate that has yet to hear of its draw": func(c *cluster, _, west *gate) int {
+			allowed := west.drawWhileDeaf()
+			deaf(west)
+			c.run(30 * time.Second)
+			c.command(presence(c.gates...))
+			c.run(time.Second)
+			resume(west)
+			return allowed
+		},
+		"the log stalls before a gate hears of its draw": func(c *cluster, _, west *gate) int {
+			allowed := west.drawWhileDeaf()
+			c.pass(time.Minute)
+			c.run(time.Second)
+			resume(west)
+			return allowed
+		},
+		"other gates draw thousands of times meanwhile": func(c *cluster, east, west *gate) int {
+			allowed := west.drawWhileDeaf()
+			deaf(west)
+			c.put(perMinute, limit{units: 1e7})
+			c.run(3 * time.Second)
+			draw := &nodev1.Draw{Gate: east.Table.Incarnation(), Account: 2, End: int64(periods[perMinute].At(c.now).End), Units: 1}
+			for range 4200 {
+				c.command(&nodev1.QuotaCommand{Draws: []*nodev1.Draw{draw}})
+			}
+			resume(west)
+			return allowed
+		},
+		"a gate hears of a draw after its hand-over": func(c *cluster, _, west *gate) int {
+			allowed := west.drawWhileDeaf()
+			west.HandOver()
+			west.catchUp()
+			c.disks[west.name] = west.Close()
+			west.kill()
+			c.start(west.name)
+			return allowed
+		},
+		"an old list gives a gate its region's part after its hand-over": func(c *cluster, east, west *gate) int {
+			west.leaving = true
+			nextWindow(c)
+			west.stop()
+			c.command(presence(east, west))
+			c.start(west.name)
+			return 0
+		},
+		"a gate stops before it has loaded the ledger": func(c *cluster, east, west *gate) int {
+			west.stop()
+			nextWindow(c)
+			early := c.start(west.name)
+			early.loading = true
+			c.command(presence(east, early))
+			early.stop()
+			c.commands = nil // its successor sends the deposit
+			c.start(west.name)
+			return 0
+		},
+		"a gate is listed only after it has stopped": func(c *cluster, east, west *gate) int {
+			west.stop()
+			nextWindow(c)
+			brief := c.start(west.name)
+			brief.catchUp()
+			brief.stop()
+			submit(c)
+			c.command(presence(east, brief))
+			c.start(west.name)
+			return 0
+		},
+		"a gate stops while it has given up its lease to load a snapshot": func(c *cluster, _, west *gate) int {
+			nextWindow(c)
+			west.PublishHorizon(0)
+			west.stop()
+			c.start(west.name)
+			return 0
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, "east/gate", "west/gate")
+			c.put(perHalfHour, limit{units: 1200})
+			c.settle()
+			allowed := history(c, c.gates[0], c.gates[1])
+			if allowed += c.spendEverywhere(20 * time.Second); allowed != 1200 {
+				t.Errorf("%d calls of 1200 were allowed", allowed)
+			}
+		})
+	}
+}
+
+func TestAGateThatStopsDuringACutPassesOnTheClustersFirstLimit(t *testing.T) {
+	c := newCluster(t, "east/gate", "west/gate")
+	c.startAgain(c.cutAndStop("west", 9*time.Second, func() { c.put(perHalfHour, limit{units: 100}) }))
+	if allowed := c.spendEverywhere(20 * time.Second); allowed != 100 {
+		t.Errorf("%d calls of 100 were allowed", allowed)
+	}
+}
+
+// The gate's feed comes back before its proofs do.
+func TestAGateThatStopsPassesOnALimitThatItHeardOfAndCouldNotOpen(t *testing.T) {
+	c, _, west := twoRegions(t, perMinute)
+	c.startAgain(c.cutAndStop("west", 9*time.Second, func() {
+		c.put(perHalfHour, limit{units: 100})
+		west.follow(c.last())
+	}))
+	if allowed := c.spendEverywhere(20 * time.Second); allowed != 100 {
+		t.Errorf("%d calls of 100 were allowed", allowed)
+	}
+}
+
+// A gate deposits the frames that it keeps for one that has stopped. The log waits for all of a gate's serials, and forgets them with the epoch.
+func TestAGateThatMadeADepositInAnEarlierEpochIsNotTakenForKilled(t *testing.T) {
+	c, _, west := twoRegions(t, perHalfHour)
+	deaf := c.start("west/deaf")
+	c.run(time.Second)
+	west.call(perHalfHour, 1)
+	c.loses = func(p holder.Parcel) bool { return p.To.Name == deaf.name }
+	deaf.call(perHalfHour, plenty)
+	c.run(time.Second)
+	deaf.stop()
+	c.run(3 * time.Second)
+	c.beginEpoch()
+	c.run(3 * time.Second)
+	west.TendLinks()
+	for next := uint32(1); next != 0; {
+		next = west.Holder.HandOver(next, west.Now())
+	}
+	west.Close()
+	west.kill()
+	if c.run(time.Second); len(c.Ledger.Deal().MayReturn("west")) > 0 {
+		t.Error("the gate stopped cleanly, and is missing")
+	}
+}
+
+// callsAcrossAnEdge makes five calls 10 ms before a minute by the gate's clock, which is so far off, and then spends that minute.
+func callsAcrossAnEdge(t *testing.T, skew time.Duration) (inTheMinute int) {
+	c := newCluster(t, "east/gate")
+	g := c.gates[0]
+	c.put(perMinute, limit{units: 100})
+	g.skew, c.now = skew, periods[perMinute].At(c.now).End.Add(-10*time.Millisecond-skew)
+	c.settle()
+	g.call(perMinute, 5)
+	c.run(time.Second)
+	allowed, _ := g.spend(perMinute, 10*time.Second)
+	return allowed
+}
+
+// The gate's clock is slow, so those five calls are in the minute. It sees just what it does in the next test.
+func TestCallsJustBeforeAnEdgeCountInTheNextWindowIfTheClockIsSlow(t *testing.T) {
+	if allowed := callsAcrossAnEdge(t, -20*time.Millisecond); allowed != 95 {
+		t.Errorf("%d more calls were allowed, after 5 of 100", allowed)
+	}
+}
+
+func TestCallsJustBeforeAnEdgeCostTheNextWindowNothingIfTheClockIsRight(t *testing.T) {
+	if knownbug.Shows(t, "Q18", "95 calls of 100 were allowed") {
+		return
+	}
+	if allowed := callsAcrossAnEdge(t, 0); allowed != 100 {
+		t.Errorf("%d calls of 100 were allowed", allowed)
 	}
 }

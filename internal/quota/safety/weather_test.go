@@ -1,6 +1,7 @@
 package safety
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -13,6 +14,7 @@ import (
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/holder"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
 var (
@@ -30,6 +32,8 @@ type weather struct {
 	lives    map[*gate]*life
 	inPlan   bool
 	noDeaths bool // no gate is taken for dead before another starts under its name
+	// edge is when the window that is judged begins, or zero if it is the one that the history begins in.
+	edge ledger.Time
 
 	edited       uint64 // the index of the last edit
 	spent        int
@@ -44,6 +48,7 @@ type flight struct {
 	from    string // a region
 	parcel  holder.Parcel
 	command *nodev1.QuotaCommand
+	keeper  string // that writes the command, unless it is the usual one
 }
 
 type life struct {
@@ -52,6 +57,7 @@ type life struct {
 	pausedUntil         ledger.Time
 	stopsAt, handedOver ledger.Time
 	busy                bool
+	needsSnapshot       bool // its keeper no longer has the entries that it lacks
 }
 
 const weatherStep = 50 * time.Millisecond
@@ -118,6 +124,55 @@ func (w *weather) cut() {
 	}
 }
 
+// cutWithOldList is a cut whose keeper has just proposed a list of gates. That reaches the log after the cut, and the keeper then withdraws it.
+func (w *weather) cutWithOldList() {
+	w.cut()
+	for _, region := range []string{"r0", "r1", "r2"} {
+		if w.isCut(region) {
+			heard := slices.DeleteFunc(slices.Clone(w.gates), func(g *gate) bool { return regionOf(g.name) != region || g.paused || g.Leaving })
+			due := w.cutUntil[region].Add(time.Duration(w.IntN(4000)) * time.Millisecond)
+			w.note("the keeper of %s makes a list that arrives at %v", region, due.Sub(midnight))
+			w.flights = append(w.flights,
+				flight{due: due, keeper: region, command: presence(heard...)},
+				flight{due: due.Add(time.Duration(w.IntN(1500)) * time.Millisecond), keeper: region, command: presence()})
+		}
+	}
+}
+
+// forgetEntries has some gates take a snapshot when they next hear from the log.
+func (w *weather) forgetEntries() {
+	for _, g := range w.gates {
+		w.lives[g].needsSnapshot = w.IntN(4) > 0
+	}
+}
+
+// cutAndForget and pauseAndForget outlast what keepers retain of the log. They may come just after a raise, when gates draw.
+func (w *weather) cutAndForget() { w.forgetDuring(w.cut) }
+
+func (w *weather) pauseAndForget() { w.forgetDuring(w.pause) }
+
+func (w *weather) forgetDuring(fault func()) {
+	if w.IntN(2) == 0 {
+		w.raise()
+		w.wait(time.Duration(w.IntN(1500)) * time.Millisecond)
+	}
+	fault()
+	w.forgetEntries()
+}
+
+// recover has versions skip, as they do when the keepers recover with nothing lost.
+func (w *weather) recover() { w.skipVersions(w.Rand) }
+
+// beginNearEdge moves to shortly before the next window, so that it begins amid the faults.
+func (w *weather) beginNearEdge() {
+	w.edge = periods[perHalfHour].At(w.now).End
+	w.now = w.edge.Add(-time.Duration(60+w.IntN(300)) * weatherStep)
+	for _, l := range w.lives {
+		l.heard = w.now
+	}
+	w.settle()
+}
+
 func (w *weather) pause() {
 	if g := w.gates[w.IntN(len(w.gates))]; !g.leaving {
 		w.lives[g].pausedUntil = w.after(6 * time.Second)
@@ -152,7 +207,10 @@ func (w *weather) stopOne() {
 
 // step lets a moment pass.
 func (w *weather) step() {
-	w.pass(weatherStep)
+	if w.pass(weatherStep); w.now == w.edge {
+		w.spent, w.told = 0, ""
+		w.note("the window begins")
+	}
 	w.tendLog()
 	flights := w.flights
 	w.flights = nil
@@ -160,7 +218,7 @@ func (w *weather) step() {
 		if f.due > w.now {
 			w.flights = append(w.flights, f)
 		} else if f.command != nil {
-			w.command(f.command)
+			w.commitBy(cmp.Or(f.keeper, "keeper"), quotasim.Applying(f.command))
 		} else if to := w.find(f.parcel.To.Incarnation); to != nil && !to.paused && (regionOf(to.name) == f.from || !w.isCut(f.from) && !w.isCut(regionOf(to.name))) {
 			to.Receive(nil, f.parcel.Frame)
 		}
@@ -201,6 +259,10 @@ func (w *weather) tendLog() {
 }
 
 func (w *weather) feed(g *gate, lag time.Duration) {
+	if l := w.lives[g]; l.needsSnapshot {
+		l.needsSnapshot = false
+		g.takeSnapshot()
+	}
 	index := g.index
 	for index < w.last() && w.log[index+1].at.Add(lag) <= w.now {
 		index++
@@ -248,7 +310,7 @@ func (w *weather) launch(g *gate) {
 
 // callAt makes some calls, and judges the answers.
 func (w *weather) callAt(g *gate, calls int) {
-	if g.Now().Mono >= g.lease.Until() {
+	if g.Now().Mono >= g.lease.Until() || w.now == w.edge { // a call at the edge is charged to both windows
 		return
 	}
 	allowed := g.call(perHalfHour, calls)
@@ -284,7 +346,7 @@ func (w *weather) play(faults ...func()) {
 			l.busy = !l.busy
 		}
 	}
-	w.wait(12 * time.Second)
+	w.wait(max(w.edge.Sub(w.now), 12*time.Second))
 	for _, l := range w.lives {
 		l.busy = true
 	}
@@ -330,5 +392,23 @@ func TestEditsAndCleanStopsCostNoUnit(t *testing.T) {
 func TestCleanStopsDuringCutsAndPausesCostNoUnit(t *testing.T) {
 	eachWeather(t, func(w *weather) []func() {
 		return []func(){w.stopOne, w.stopOne, w.cut, w.cut, w.pause, w.raise, w.editAtRandom}
+	})
+}
+
+func TestKeepersOldListsCostNoUnit(t *testing.T) {
+	eachWeather(t, func(w *weather) []func() {
+		if w.IntN(2) == 0 {
+			w.beginNearEdge()
+		}
+		return []func(){w.stopOne, w.stopOne, w.cutWithOldList, w.cutWithOldList, w.recover, w.editAtRandom}
+	})
+}
+
+func TestSnapshotsAtRunningGatesCostNoUnit(t *testing.T) {
+	eachWeather(t, func(w *weather) []func() {
+		if w.IntN(2) == 0 {
+			w.beginNearEdge()
+		}
+		return []func(){w.stopOne, w.cutAndForget, w.cutAndForget, w.pauseAndForget, w.forgetEntries, w.cutWithOldList, w.recover, w.editAtRandom}
 	})
 }

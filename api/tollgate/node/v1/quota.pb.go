@@ -491,11 +491,18 @@ type Deposit struct {
 	Frame *Frame `protobuf:"bytes,143,opt,name=frame,proto3" json:"frame,omitempty"`
 	// The ledger sets this while the receiver has been given the frame, and has stayed in the roster.
 	Delivered bool `protobuf:"varint,144,opt,name=delivered,proto3" json:"delivered,omitempty"`
-	// If this is set, the deposit is the gate's last, and has no messages.
+	// If this is set, the deposit is the gate's last. Its messages, if any, renounce the windows that the gate could not open.
 	Receipts *Receipts `protobuf:"bytes,145,opt,name=receipts,proto3" json:"receipts,omitempty"`
 	// Only in a saved row: it is the ledger's record that one entry gave the gate these messages, or these awards.
-	Given         bool    `protobuf:"varint,146,opt,name=given,proto3" json:"given,omitempty"`
-	Awards        []*Draw `protobuf:"bytes,147,rep,name=awards,proto3" json:"awards,omitempty"`
+	Given  bool    `protobuf:"varint,146,opt,name=given,proto3" json:"given,omitempty"`
+	Awards []*Draw `protobuf:"bytes,147,rep,name=awards,proto3" json:"awards,omitempty"`
+	// In such a record: the index of that entry, and the tick since which the gate has been in the roster, or zero while it is not.
+	Index       uint64 `protobuf:"varint,240,opt,name=index,proto3" json:"index,omitempty"`
+	ListedSince int64  `protobuf:"varint,241,opt,name=listed_since,json=listedSince,proto3" json:"listed_since,omitempty"`
+	// With receipts: if this is set, the gate has handed over all that it was dealt up to this roster, which does not list it.
+	Roster uint64 `protobuf:"varint,242,opt,name=roster,proto3" json:"roster,omitempty"`
+	// With receipts: the name of a gate that never heard that it was listed. It has no gate_number, and no epoch if it never loaded the ledger.
+	Name          string `protobuf:"bytes,243,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -635,6 +642,34 @@ func (x *Deposit) GetAwards() []*Draw {
 	return nil
 }
 
+func (x *Deposit) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Deposit) GetListedSince() int64 {
+	if x != nil {
+		return x.ListedSince
+	}
+	return 0
+}
+
+func (x *Deposit) GetRoster() uint64 {
+	if x != nil {
+		return x.Roster
+	}
+	return 0
+}
+
+func (x *Deposit) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 // Receipts says which kept frames a gate has admitted. It will admit no more.
 type Receipts struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -758,9 +793,11 @@ type DepositorRow struct {
 	Through uint64   `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
 	Beyond  []uint64 `protobuf:"varint,3,rep,packed,name=beyond,proto3" json:"beyond,omitempty"`
 	// The serial of the gate's last deposit, when that was taken, and its receipts for as long as those are of use.
-	Last          uint64    `protobuf:"varint,4,opt,name=last,proto3" json:"last,omitempty"`
-	Closed        int64     `protobuf:"varint,5,opt,name=closed,proto3" json:"closed,omitempty"`
-	Receipts      *Receipts `protobuf:"bytes,6,opt,name=receipts,proto3" json:"receipts,omitempty"`
+	Last     uint64    `protobuf:"varint,4,opt,name=last,proto3" json:"last,omitempty"`
+	Closed   int64     `protobuf:"varint,5,opt,name=closed,proto3" json:"closed,omitempty"`
+	Receipts *Receipts `protobuf:"bytes,6,opt,name=receipts,proto3" json:"receipts,omitempty"`
+	// The gate's name, once it has said that it has stopped. No later roster lists it.
+	Stopped       string `protobuf:"bytes,240,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -837,6 +874,13 @@ func (x *DepositorRow) GetReceipts() *Receipts {
 	return nil
 }
 
+func (x *DepositorRow) GetStopped() string {
+	if x != nil {
+		return x.Stopped
+	}
+	return ""
+}
+
 // LedgerUpdate tells gates what one entry changed in the ledger, or is a part of a snapshot.
 type LedgerUpdate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -857,7 +901,9 @@ type LedgerUpdate struct {
 	// The deposits that need not be sent again. Only gate and serial are set.
 	Taken []*Deposit `protobuf:"bytes,140,rep,name=taken,proto3" json:"taken,omitempty"`
 	// Set if there are awards or deliveries. It rises from one such update to the next.
-	Given         uint64 `protobuf:"varint,141,opt,name=given,proto3" json:"given,omitempty"`
+	Given uint64 `protobuf:"varint,141,opt,name=given,proto3" json:"given,omitempty"`
+	// Only in a snapshot: the ledger's records of awards and deliveries, and the frames that it has delivered.
+	Records       []*Deposit `protobuf:"bytes,240,rep,name=records,proto3" json:"records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -974,6 +1020,13 @@ func (x *LedgerUpdate) GetGiven() uint64 {
 		return x.Given
 	}
 	return 0
+}
+
+func (x *LedgerUpdate) GetRecords() []*Deposit {
+	if x != nil {
+		return x.Records
+	}
+	return nil
 }
 
 type EpochRow struct {
@@ -2801,7 +2854,7 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\x04gate\x18\x01 \x01(\x06R\x04gate\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\rR\aaccount\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\x03R\x03end\x12\x14\n" +
-	"\x05units\x18\x04 \x01(\x03R\x05units\"\xd8\x03\n" +
+	"\x05units\x18\x04 \x01(\x03R\x05units\"\xc1\x04\n" +
 	"\aDeposit\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x1a\n" +
@@ -2818,7 +2871,11 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\tdelivered\x18\x90\x01 \x01(\bR\tdelivered\x127\n" +
 	"\breceipts\x18\x91\x01 \x01(\v2\x1a.tollgate.node.v1.ReceiptsR\breceipts\x12\x15\n" +
 	"\x05given\x18\x92\x01 \x01(\bR\x05given\x12/\n" +
-	"\x06awards\x18\x93\x01 \x03(\v2\x16.tollgate.node.v1.DrawR\x06awards\"Z\n" +
+	"\x06awards\x18\x93\x01 \x03(\v2\x16.tollgate.node.v1.DrawR\x06awards\x12\x15\n" +
+	"\x05index\x18\xf0\x01 \x01(\x04R\x05index\x12\"\n" +
+	"\flisted_since\x18\xf1\x01 \x01(\x03R\vlistedSince\x12\x17\n" +
+	"\x06roster\x18\xf2\x01 \x01(\x04R\x06roster\x12\x13\n" +
+	"\x04name\x18\xf3\x01 \x01(\tR\x04name\"Z\n" +
 	"\bReceipts\x128\n" +
 	"\asenders\x18\x01 \x03(\v2\x1e.tollgate.node.v1.FrameReceiptR\asenders\x12\x14\n" +
 	"\x05given\x18\x02 \x01(\x04R\x05given\"_\n" +
@@ -2826,14 +2883,15 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x1f\n" +
 	"\voldest_kept\x18\x02 \x01(\x04R\n" +
 	"oldestKept\x12\x1a\n" +
-	"\badmitted\x18\x03 \x03(\x04R\badmitted\"\xb8\x01\n" +
+	"\badmitted\x18\x03 \x03(\x04R\badmitted\"\xd3\x01\n" +
 	"\fDepositorRow\x12\x12\n" +
 	"\x04gate\x18\x01 \x01(\x06R\x04gate\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x16\n" +
 	"\x06beyond\x18\x03 \x03(\x04R\x06beyond\x12\x12\n" +
 	"\x04last\x18\x04 \x01(\x04R\x04last\x12\x16\n" +
 	"\x06closed\x18\x05 \x01(\x03R\x06closed\x126\n" +
-	"\breceipts\x18\x06 \x01(\v2\x1a.tollgate.node.v1.ReceiptsR\breceipts\"\xb4\x04\n" +
+	"\breceipts\x18\x06 \x01(\v2\x1a.tollgate.node.v1.ReceiptsR\breceipts\x12\x19\n" +
+	"\astopped\x18\xf0\x01 \x01(\tR\astopped\"\xea\x04\n" +
 	"\fLedgerUpdate\x120\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x1a.tollgate.node.v1.EpochRowR\x05epoch\x125\n" +
 	"\arosters\x18\x02 \x03(\v2\x1b.tollgate.node.v1.RosterRowR\arosters\x12'\n" +
@@ -2849,7 +2907,8 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\n" +
 	"edits_from\x18U \x01(\x03R\teditsFrom\x120\n" +
 	"\x05taken\x18\x8c\x01 \x03(\v2\x19.tollgate.node.v1.DepositR\x05taken\x12\x15\n" +
-	"\x05given\x18\x8d\x01 \x01(\x04R\x05given\"_\n" +
+	"\x05given\x18\x8d\x01 \x01(\x04R\x05given\x124\n" +
+	"\arecords\x18\xf0\x01 \x03(\v2\x19.tollgate.node.v1.DepositR\arecords\"_\n" +
 	"\bEpochRow\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x16\n" +
 	"\x06closed\x18\x02 \x03(\x03R\x06closed\x12%\n" +
@@ -3091,41 +3150,42 @@ var file_tollgate_node_v1_quota_proto_depIdxs = []int32{
 	31, // 20: tollgate.node.v1.LedgerUpdate.slots:type_name -> tollgate.node.v1.Slot
 	32, // 21: tollgate.node.v1.LedgerUpdate.long:type_name -> tollgate.node.v1.LongUpdate
 	6,  // 22: tollgate.node.v1.LedgerUpdate.taken:type_name -> tollgate.node.v1.Deposit
-	12, // 23: tollgate.node.v1.RosterRow.gates:type_name -> tollgate.node.v1.GateRow
-	15, // 24: tollgate.node.v1.RosterRow.absences:type_name -> tollgate.node.v1.AbsenceRow
-	14, // 25: tollgate.node.v1.RosterRow.missing:type_name -> tollgate.node.v1.MissingRow
-	17, // 26: tollgate.node.v1.AccountRow.standings:type_name -> tollgate.node.v1.StandingRow
-	5,  // 27: tollgate.node.v1.AccountRow.drawn:type_name -> tollgate.node.v1.Draw
-	33, // 28: tollgate.node.v1.AccountRow.edits:type_name -> tollgate.node.v1.LimitEdits
-	33, // 29: tollgate.node.v1.AccountRow.slot_edits:type_name -> tollgate.node.v1.LimitEdits
-	19, // 30: tollgate.node.v1.LedgerRow.head:type_name -> tollgate.node.v1.LedgerHead
-	13, // 31: tollgate.node.v1.LedgerRow.roster:type_name -> tollgate.node.v1.RosterRow
-	16, // 32: tollgate.node.v1.LedgerRow.account:type_name -> tollgate.node.v1.AccountRow
-	20, // 33: tollgate.node.v1.LedgerRow.keeper:type_name -> tollgate.node.v1.KeeperRow
-	6,  // 34: tollgate.node.v1.LedgerRow.deposit:type_name -> tollgate.node.v1.Deposit
-	34, // 35: tollgate.node.v1.LedgerRow.region:type_name -> tollgate.node.v1.RegionRow
-	35, // 36: tollgate.node.v1.LedgerRow.long_terms:type_name -> tollgate.node.v1.LongTermsRow
-	36, // 37: tollgate.node.v1.LedgerRow.share:type_name -> tollgate.node.v1.ShareRow
-	9,  // 38: tollgate.node.v1.LedgerRow.depositor:type_name -> tollgate.node.v1.DepositorRow
-	37, // 39: tollgate.node.v1.LedgerRow.unlisted:type_name -> tollgate.node.v1.UnlistedRow
-	11, // 40: tollgate.node.v1.LedgerHead.epoch:type_name -> tollgate.node.v1.EpochRow
-	12, // 41: tollgate.node.v1.KeeperRow.gates:type_name -> tollgate.node.v1.GateRow
-	23, // 42: tollgate.node.v1.QuotaBatch.hello:type_name -> tollgate.node.v1.Hello
-	24, // 43: tollgate.node.v1.QuotaBatch.frames:type_name -> tollgate.node.v1.Frame
-	0,  // 44: tollgate.node.v1.QuotaBatch.command:type_name -> tollgate.node.v1.QuotaCommand
-	27, // 45: tollgate.node.v1.QuotaBatch.surveys:type_name -> tollgate.node.v1.Survey
-	22, // 46: tollgate.node.v1.QuotaBatch.tally:type_name -> tollgate.node.v1.Tally
-	38, // 47: tollgate.node.v1.QuotaBatch.request:type_name -> tollgate.node.v1.MarkRequest
-	39, // 48: tollgate.node.v1.QuotaBatch.reply:type_name -> tollgate.node.v1.MarkReply
-	26, // 49: tollgate.node.v1.Loans.loans:type_name -> tollgate.node.v1.Loan
-	28, // 50: tollgate.node.v1.Survey.lines:type_name -> tollgate.node.v1.SurveyLine
-	40, // 51: tollgate.node.v1.Survey.shadows:type_name -> tollgate.v1.ShadowRulesRequest
-	41, // 52: tollgate.node.v1.Survey.shadow_rules:type_name -> tollgate.v1.ShadowRule
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	6,  // 23: tollgate.node.v1.LedgerUpdate.records:type_name -> tollgate.node.v1.Deposit
+	12, // 24: tollgate.node.v1.RosterRow.gates:type_name -> tollgate.node.v1.GateRow
+	15, // 25: tollgate.node.v1.RosterRow.absences:type_name -> tollgate.node.v1.AbsenceRow
+	14, // 26: tollgate.node.v1.RosterRow.missing:type_name -> tollgate.node.v1.MissingRow
+	17, // 27: tollgate.node.v1.AccountRow.standings:type_name -> tollgate.node.v1.StandingRow
+	5,  // 28: tollgate.node.v1.AccountRow.drawn:type_name -> tollgate.node.v1.Draw
+	33, // 29: tollgate.node.v1.AccountRow.edits:type_name -> tollgate.node.v1.LimitEdits
+	33, // 30: tollgate.node.v1.AccountRow.slot_edits:type_name -> tollgate.node.v1.LimitEdits
+	19, // 31: tollgate.node.v1.LedgerRow.head:type_name -> tollgate.node.v1.LedgerHead
+	13, // 32: tollgate.node.v1.LedgerRow.roster:type_name -> tollgate.node.v1.RosterRow
+	16, // 33: tollgate.node.v1.LedgerRow.account:type_name -> tollgate.node.v1.AccountRow
+	20, // 34: tollgate.node.v1.LedgerRow.keeper:type_name -> tollgate.node.v1.KeeperRow
+	6,  // 35: tollgate.node.v1.LedgerRow.deposit:type_name -> tollgate.node.v1.Deposit
+	34, // 36: tollgate.node.v1.LedgerRow.region:type_name -> tollgate.node.v1.RegionRow
+	35, // 37: tollgate.node.v1.LedgerRow.long_terms:type_name -> tollgate.node.v1.LongTermsRow
+	36, // 38: tollgate.node.v1.LedgerRow.share:type_name -> tollgate.node.v1.ShareRow
+	9,  // 39: tollgate.node.v1.LedgerRow.depositor:type_name -> tollgate.node.v1.DepositorRow
+	37, // 40: tollgate.node.v1.LedgerRow.unlisted:type_name -> tollgate.node.v1.UnlistedRow
+	11, // 41: tollgate.node.v1.LedgerHead.epoch:type_name -> tollgate.node.v1.EpochRow
+	12, // 42: tollgate.node.v1.KeeperRow.gates:type_name -> tollgate.node.v1.GateRow
+	23, // 43: tollgate.node.v1.QuotaBatch.hello:type_name -> tollgate.node.v1.Hello
+	24, // 44: tollgate.node.v1.QuotaBatch.frames:type_name -> tollgate.node.v1.Frame
+	0,  // 45: tollgate.node.v1.QuotaBatch.command:type_name -> tollgate.node.v1.QuotaCommand
+	27, // 46: tollgate.node.v1.QuotaBatch.surveys:type_name -> tollgate.node.v1.Survey
+	22, // 47: tollgate.node.v1.QuotaBatch.tally:type_name -> tollgate.node.v1.Tally
+	38, // 48: tollgate.node.v1.QuotaBatch.request:type_name -> tollgate.node.v1.MarkRequest
+	39, // 49: tollgate.node.v1.QuotaBatch.reply:type_name -> tollgate.node.v1.MarkReply
+	26, // 50: tollgate.node.v1.Loans.loans:type_name -> tollgate.node.v1.Loan
+	28, // 51: tollgate.node.v1.Survey.lines:type_name -> tollgate.node.v1.SurveyLine
+	40, // 52: tollgate.node.v1.Survey.shadows:type_name -> tollgate.v1.ShadowRulesRequest
+	41, // 53: tollgate.node.v1.Survey.shadow_rules:type_name -> tollgate.v1.ShadowRule
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_quota_proto_init() }
