@@ -15,4 +15,4 @@ Units that reach a gate which is out of touch are kept until it can count them, 
 
 **Cost.** None in format or protocol. The deposit waits in the gate's folder until the gate starts again, and dwindles at the bucket's rate meanwhile.
 
-**A second reader** followed a parked or abandoned lot through merges, a new epoch, a reused ID, a deletion and a clock that steps back, and found no overspend. `TestEveryRuleIsNeeded` now takes out the two rules that such a lot leaves where it was.
+**A second reader** followed a parked or abandoned lot through merges, a new epoch, a reused ID, a deletion and a clock that steps back, and found no overspend. `TestEveryRuleIsNeeded` now takes out the two rules that such a lot leaves where it was. No test had caught the loss of one, and `TestAGateThatHasAbandonedItsUnitsHandsThemOverNoMore` now does.

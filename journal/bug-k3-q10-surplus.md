@@ -1,6 +1,6 @@
 # K3 and Q10: a slow bucket lost units that nobody had spent
 
-**Fixed** for clean stops, cuts, new weights, refused calls and edits. **It is still open for a burst that is lowered steeply while its units are on the move.**
+**Fixed** for clean stops, cuts, new weights, refused calls and edits. **It is still open for a bucket that is partly spent, and whose burst is lowered while its units are on the move.**
 
 A gate could carry over only its room, which follows the roster and the weights. The rest vanished, and a hand-over skipped buckets. So a rolling restart emptied every bucket.
 
@@ -32,8 +32,19 @@ One payment brings the whole bucket within its new burst, so the rest can be kep
 `TestASlowBucketKeepsItsUnitsWhateverMovesAtAnEdit` and `TestABucketThatIsEditedWhileItsUnitsAreInTheLogKeepsThem` show it. The adversary has the new moves `squeeze` and `miss`, and edits through plans.
 Of 300 histories, 48 overspend if a surplus pays no toll, 24 if a late message pays none, and 4 if a gate forgets its debt before all have heard. Format 8 gains two fields in a limit's edits, and two in a gate's message.
 
-**Still open.** Each lot of units pays the whole of a lowering, since it cannot tell whether another has. So 100 lowered to 50 while two deposits of 50 wait keeps nothing, where 50 would be right. Lots of 20 are lost to any lowering of 20 or more.
-To scale a lot in proportion would overspend: a gate that is half full keeps all that it has, so another's surplus of 75 would make 62 of a burst of 50. To scale every gate's units too is safe, but then every lowering takes units from a bucket that is partly spent.
-`TestABucketThatIsHalvedWhileAllItsUnitsAreInTheLogKeepsHalf` shows it, as an expected failure.
+**Each lot paid the whole of a lowering, and that is fixed for deploys and cuts (also seen as C19).** So 100 lowered to 50 while two deposits of 50 waited kept nothing, and on real nodes six edits between 100 and 101 left 79.
+The log now looks at its roster as it takes a lowering. If a gate is missing, a deposit waits or the roster is under 10 s old, every unit of the bucket shrinks in proportion to the burst, wherever it is, and no lot pays for the lowering (`Toll.Shrink`).
+So a full bucket stays full. Either rule keeps the bound, so the log's choice between them cannot break it. Format 8 gains a field in a limit's edits, and one in a gate's message.
+`TestABucketThatIsHalvedWhileAllItsUnitsAreInTheLogKeepsHalf` and `TestABucketThatIsLoweredDuringADeployStaysFull` show it. `TestNoLoweringDuringADeployOverspendsABucket` mixes the two rules, and found nothing in 12,000 histories.
+
+**Still open.** A bucket that is partly spent loses the same part of its units, where it should lose only those above the new burst. So one of 100 that has 50 left, and is halved during a deploy, keeps 25.
+That is the worst case, a quarter of the old burst. It is also a cost of the fix, since such a bucket lost nothing before if none of its units happened to be moving.
+`TestAHalfEmptyBucketThatIsHalvedDuringADeployKeepsItsUnits` shows it, as an expected failure. A lot that moves with no change of the roster, as after new weights, still pays the whole of a lowering. We made two attempts to do better.
+
+1. Shrink only the units that are on the move. Then 28 of 300 histories overspend, since a gate that is half full keeps all that it has.
+2. Shrink at every lowering, so that no lot ever pays. That is safe, but it takes units from every bucket that is partly spent: `TestAHalfEmptyBucketThatIsHalvedWhileAllIsCalmKeepsItsUnits` fails.
+
+No rule can be exact unless gates count the whole bucket first. Halve a burst of 100 that is in two lots. Of 25 and 25, each must keep 25. Of 75 and 0, the first must keep 50. But neither lot can tell those from 75 and 25, which would then keep 75.
+A count would have to hold every lot back until every gate had answered, which in a cut is until it heals. That refuses more calls than the loss does.
 
 A second reader followed tolls through plan moves, deletions, full tolls, snapshots and new epochs, and found no way to escape one. That reader did find [an overspend by lent room](bug-c8-undone-lowering.md), and mended [a loss at stops during a cut](bug-c13-bucket-stop-in-a-cut.md).

@@ -36,6 +36,9 @@ import (
 // since in that window every surplus has paid, or will when it is next counted. A late message pays for the edits that its sender had not seen paid.
 // It also pays for each window at the highest rate that there can have been. So does a gate that was out of touch at an edit.
 //
+// Many lots would each pay the whole of a lowering. So during a deploy or a cut the log has all units shrink with the burst instead,
+// which also brings the whole bucket within the new K. A gate shrinks its own as it hears, and those of a message if their sender had not heard.
+//
 // A gate that has not heard of an edit may spend a surplus of the old K for as long as its lease lasts. So if an edit raises r and lowers K,
 // the other gates go on by the old r in the window in which they hear of it, and in the next. Gates of format 7 do not, so beside those there is no surplus.
 type bucket struct {
@@ -221,13 +224,16 @@ func (t *Table) editBucket(a *account, next *ledger.Account, unseen bool) {
 		}
 		k.heldThrough = max(now, k.at) + 1
 	}
-	tolled := next.Toll().Minus(a.terms.Toll()).Units
-	if !unseen && tolled == 0 && next.Limit == a.terms.Limit && next.Bucket == a.terms.Bucket {
+	owed := next.Toll().Minus(a.terms.Toll())
+	for i := range a.balances {
+		a.balances[i].units = owed.Shrunk(a.balances[i].units)
+	}
+	if !unseen && owed.Units == 0 && next.Limit == a.terms.Limit && next.Bucket == a.terms.Bucket {
 		return
 	}
 	k.lent = min(k.lent, 0)
 	k.since = now + allHaveHeard
-	k.noteEdit(now, t.deal.Load().InFormat7() || next.Toll().Full() || tolled < max(a.terms.Bucket.Burst-next.Bucket.Burst, 0))
+	k.noteEdit(now, t.deal.Load().InFormat7() || next.Toll().Full() || owed.Units < max(owed.Shrunk(a.terms.Bucket.Burst)-next.Bucket.Burst, 0))
 	if !refilled {
 		k.lapsed = now
 	}
@@ -258,7 +264,7 @@ func (l Lot) With(other Lot) Lot {
 		l.Window = other.Window
 	}
 	l.Units = min(l.Units+other.Units, mostUnits)
-	l.Paid = ledger.Toll{Units: min(l.Paid.Units, other.Paid.Units), Slowing: min(l.Paid.Slowing, other.Paid.Slowing)}
+	l.Paid = ledger.Toll{Units: min(l.Paid.Units, other.Paid.Units), Slowing: min(l.Paid.Slowing, other.Paid.Slowing), Shrink: min(l.Paid.Shrink, other.Paid.Shrink)}
 	return l
 }
 
@@ -269,7 +275,7 @@ func (t *Table) Abandon(id uint32) (l Lot) {
 	defer a.mu.Unlock()
 	t.refillToHorizon(a, secondOf(*t.holderTime))
 	if b := &a.balances[a.bucket.at%keptWindows]; b.number == a.bucket.at && b.units > 0 {
-		l, b.units = Lot{second.Window(b.number), b.units, a.bucket.paid}, 0
+		l, b.units = Lot{second.Window(b.number), b.units, a.tollPaid()}, 0
 	}
 	return l
 }
@@ -359,7 +365,13 @@ func (t *Table) TollPaid(id uint32) ledger.Toll {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	t.refill(a, secondOf(*t.holderTime))
-	return a.bucket.paid
+	return a.tollPaid()
+}
+
+func (a *account) tollPaid() ledger.Toll {
+	paid := a.bucket.paid
+	paid.Shrink = a.terms.Toll().Shrink // see editBucket
+	return paid
 }
 
 // ReceiveInBucket is Receive for a bucket, with the room that was lent and the toll that was paid.
@@ -369,6 +381,7 @@ func (t *Table) ReceiveInBucket(id uint32, w ledger.Window, units, room int64, p
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	k, number := &a.bucket, second.Number(w.Start)
+	units = a.terms.Toll().Minus(paid).Shrunk(units)
 	room = min(room, units)
 	switch {
 	case t.canTrade(a, number, now): // the message is in time

@@ -132,6 +132,7 @@ const (
 	farSeatsField // is a length, and so many bytes follow the fields
 	tollField
 	slowingField
+	shrinkField
 
 	fieldCount
 )
@@ -181,6 +182,7 @@ func (m *message) fields() [fieldCount]int64 {
 		farSeatsField:      int64(len(m.seats.Far)),
 		tollField:          m.paid.Units,
 		slowingField:       m.paid.Slowing,
+		shrinkField:        m.paid.Shrink,
 	}
 }
 
@@ -191,7 +193,7 @@ func (m *message) setFields(f *[fieldCount]int64) {
 	m.want, m.stamp = f[wantField], ledger.Stamp(f[stampField])
 	m.limit, m.withheld, m.withheldUnder = f[limitField], f[withheldField], f[withheldUnderField]
 	m.seats.Near = [...]int64{f[firstSeatsField], f[secondSeatsField], f[thirdSeatsField]}
-	m.paid = ledger.Toll{Units: f[tollField], Slowing: f[slowingField]}
+	m.paid = ledger.Toll{Units: f[tollField], Slowing: f[slowingField], Shrink: f[shrinkField]}
 	m.demand = tuning.Demand{
 		Steady:      unpack(f[steadyField], fine),
 		Mid:         unpack(f[midField], coarse),

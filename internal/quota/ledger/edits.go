@@ -29,7 +29,7 @@ func editsOf(row *nodev1.LimitEdits, epoch uint64) Edits {
 	if row == nil || row.Epoch != epoch {
 		return Edits{}
 	}
-	return Edits{Time(row.Lowered), row.Ceiling, Time(row.PinnedEnd), max(row.Pin, 0), Toll{row.Toll, row.Slowing}}
+	return Edits{Time(row.Lowered), row.Ceiling, Time(row.PinnedEnd), max(row.Pin, 0), Toll{row.Toll, row.Slowing, row.Shrink}}
 }
 
 func (e Edits) row(epoch uint64) *nodev1.LimitEdits {
@@ -38,7 +38,7 @@ func (e Edits) row(epoch uint64) *nodev1.LimitEdits {
 	}
 	return &nodev1.LimitEdits{
 		Epoch: epoch, Lowered: int64(e.lowered), Ceiling: e.ceiling, PinnedEnd: int64(e.pinnedEnd), Pin: e.pin,
-		Toll: e.toll.Units, Slowing: e.toll.Slowing,
+		Toll: e.toll.Units, Slowing: e.toll.Slowing, Shrink: e.toll.Shrink,
 	}
 }
 
@@ -123,7 +123,7 @@ func (l *Ledger) recordEdit(a *Account, t Terms) {
 		}
 		if l.editsBucket(a, t) || !l.long.InFormat7() && (t.Slot != a.Slot || t.edits != a.slotEdits) {
 			a.edits.ceiling++
-			a.edits.toll = a.Toll().after(a.TollFor(t.Limit, t.Bucket.Burst)).Minus(t.edits.toll)
+			a.edits.toll = a.Toll().after(l.tollFor(a, t.Limit, t.Bucket.Burst)).Minus(t.edits.toll)
 		}
 	}
 	if !l.keepsEdits(a) {
@@ -165,7 +165,7 @@ func (l *Ledger) recordSlotEdits(slots []*nodev1.Slot) {
 		e, w := a.slotEdits, a.Period.At(l.time)
 		if l.editsBucket(a, t) {
 			e.lowered, e.ceiling = l.time, e.ceiling+1
-			e.toll = e.toll.after(a.TollFor(t.Limit, t.Bucket.Burst))
+			e.toll = e.toll.after(l.tollFor(a, t.Limit, t.Bucket.Burst))
 		} else if l.keepsEdits(a) {
 			e = l.afterEdit(e, w, max(a.Limit, e.ceilingOf(w)), a.Limit, t.Limit)
 		}

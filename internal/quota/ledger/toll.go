@@ -1,5 +1,13 @@
 package ledger
 
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+)
+
 // A Toll sums up what a bucket's edits have taken away. Units that are on the move remember the toll at which they set out,
 // and pay the difference when they arrive. So they need not know what the edits were. grant/bucket.go says why that keeps the bound.
 type Toll struct {
@@ -7,18 +15,37 @@ type Toll struct {
 	Units int64
 	// Slowing is by how much they have lowered the rate. So no rate since an earlier toll was above the present one by more than the difference.
 	Slowing int64
+	// Shrink is the sum of the parts, of wholeShrink, that lowerings have taken from all of the bucket's units, wherever those were.
+	// Units leaves those lowerings out. Each lot must pay the whole of that, so it suits only a bucket whose units are at rest.
+	Shrink int64
+}
+
+const wholeShrink = 1 << 24
+
+// Shrunk returns what is left of some units, for a toll that is the difference of two. To add the parts takes more than to multiply them.
+func (t Toll) Shrunk(units int64) int64 {
+	if units <= 0 || t.Shrink <= 0 {
+		return units
+	}
+	hi, lo := bits.Mul64(uint64(units), uint64(max(wholeShrink-t.Shrink, 0)))
+	left, _ := bits.Div64(hi, lo, wholeShrink)
+	return int64(left)
 }
 
 // fullToll is more than a toll can count, and less than a message can carry.
 const fullToll = 1 << 49
 
 // Full reports whether the toll has stopped counting.
-func (t Toll) Full() bool { return t.Units >= fullToll }
+func (t Toll) Full() bool { return max(t.Units, t.Shrink) >= fullToll }
 
-func (t Toll) plus(u Toll) Toll { return Toll{t.Units + u.Units, t.Slowing + u.Slowing} }
+func (t Toll) plus(u Toll) Toll {
+	return Toll{t.Units + u.Units, t.Slowing + u.Slowing, t.Shrink + u.Shrink}
+}
 
 // Minus returns what has been added since an earlier toll.
-func (t Toll) Minus(u Toll) Toll { return Toll{t.Units - u.Units, t.Slowing - u.Slowing} }
+func (t Toll) Minus(u Toll) Toll {
+	return Toll{t.Units - u.Units, t.Slowing - u.Slowing, t.Shrink - u.Shrink}
+}
 
 // after returns the toll that follows an edit.
 func (t Toll) after(edit Toll) Toll {
@@ -36,8 +63,8 @@ func (a *Account) Toll() Toll {
 	return a.edits.toll.plus(a.slotEdits.toll)
 }
 
-// TollFor returns what an edit to some rate and burst adds.
-func (a *Account) TollFor(rate, burst int64) Toll {
+// tollFor returns what an edit of a bucket to some rate and burst adds.
+func (l *Ledger) tollFor(a *Account, rate, burst int64) Toll {
 	if rate == a.Limit && burst >= a.Bucket.Burst {
 		return Toll{}
 	}
@@ -45,7 +72,31 @@ func (a *Account) TollFor(rate, burst int64) Toll {
 		keptBack = 3 // seconds of refill, at most, by which what is carried over is less than the burst
 		unheard  = 5 // windows in which some gates may still go by the old terms, with one to spare
 	)
-	return Toll{max(a.Bucket.Burst-burst, 0) + keptBack*max(rate-a.Limit, 0) + unheard*max(rate, a.Limit), max(a.Limit-rate, 0)}
+	toll := Toll{Units: keptBack*max(rate-a.Limit, 0) + unheard*max(rate, a.Limit), Slowing: max(a.Limit-rate, 0)}
+	lowered := max(a.Bucket.Burst-burst, 0)
+	if lowered == 0 || !l.mayBeMoving(a) {
+		toll.Units += lowered
+		return toll
+	}
+	hi, lo := bits.Mul64(uint64(lowered), wholeShrink)
+	part, rest := bits.Div64(hi, lo, uint64(a.Bucket.Burst))
+	toll.Shrink = int64(part + min(rest, 1))
+	toll.Units += keptBack * a.Limit // what is kept back shrinks too
+	return toll
+}
+
+// mayBeMoving reports whether a deploy or a cut has left a bucket's units away from their room. The bound holds whatever it says.
+func (l *Ledger) mayBeMoving(a *Account) bool {
+	const (
+		findRoomWithin = 10 * time.Second // of a new roster
+		restartWithin  = 5 * time.Minute  // of a gate that is taken for dead, and may have units on its disk
+	)
+	latest := l.deal.Latest()
+	changed := !latest.Sealed() || a.Born < latest.From && l.time.Sub(latest.From) < findRoomWithin
+	gone := slices.ContainsFunc(latest.missing, func(m *nodev1.MissingRow) bool {
+		return !m.HandedOver && a.Born < Time(m.Since) && l.time.Sub(Time(m.Since)) < restartWithin
+	})
+	return a.FillTime() > ShortPeriod.Duration() && (changed || gone || l.deal.MayHideFromBucket(a, l.time))
 }
 
 // TolledFrom is UneditedFrom for the edits that the toll may lack.

@@ -215,6 +215,18 @@ func TestNoStopDuringACutOverspendsABucket(t *testing.T) {
 	}
 }
 
+// From this number on, they also have lowerings while gates come and go.
+const withShrinking = 2 * withDesertions
+
+func TestNoLoweringDuringADeployOverspendsABucket(t *testing.T) {
+	t.Parallel()
+	for scene := range uint64(*histories / 2) {
+		if failure := quotasim.FailureOf(func(t quotasim.Tester) { playBucket(t, scene, withShrinking+*bucketRun) }); failure != "" {
+			t.Errorf("history %d: %s", scene, failure)
+		}
+	}
+}
+
 var bucketRun = flag.Uint64("bucket-run", 0, "which set of histories TestCountOverspentHistoriesOfBuckets plays")
 
 func playBucket(t quotasim.Tester, scene, history uint64) {
@@ -513,8 +525,64 @@ func playBucket(t quotasim.Tester, scene, history uint64) {
 		c.spendAll()
 		straddle()
 	}
+	// shrink lowers a full bucket again and again, while gates stop, start and fall out of touch, and hear of it one by one.
+	// A calm may come between, so that lowerings which shrink all units are mixed with those that each lot pays for.
+	shrink := func() {
+		c.putBucket(one(a, []uint64{1, 7}), 1000)
+		a.settle()
+		a.pass(24 * time.Hour)
+		a.settle()
+		var stopped []string
+		lower := func() {
+			last := c.edits[len(c.edits)-1]
+			if a.IntN(4) == 0 {
+				c.plan = a.IntN(3)
+			}
+			c.putBucket(uint64(last.rate*float64(c.seconds)+0.5), max(uint64(last.burst)*one(a, []uint64{30, 50, 80, 99, 120})/100, 200))
+		}
+		stop := func() {
+			if g := one(a, a.gates); len(a.gates) > 1 {
+				g.stop()
+				stopped = append(stopped, g.name)
+			}
+		}
+		start := func() {
+			if len(stopped) > 0 {
+				a.start(stopped[0]).loading, stopped = a.IntN(3) == 0, stopped[1:]
+			}
+		}
+		cut := func() { g := one(a, a.gates); g.loading, g.leaving = a.IntN(2) == 0, a.IntN(3) == 0 }
+		hear := func() { g := one(a, a.gates); one(a, []func(){g.catchUp, g.catchUp, g.takeSnapshot})() }
+		give := func() { c.giveWithoutRoom(one(a, a.gates), one(a, a.gates)) }
+		wait := func() {
+			a.run(one(a, []time.Duration{150 * time.Millisecond, time.Second, 3 * time.Second, 13 * time.Second}))
+		}
+		for range 4 + a.IntN(16) {
+			one(a, []func(){lower, lower, reshape, stop, stop, start, cut, hear, hear, give, withdraw, receive, a.send, a.announce, wait, a.rarely(a.beginEpoch)})()
+		}
+		for len(stopped) > 0 {
+			start()
+		}
+		if a.IntN(2) == 0 { // those in touch are drained before the others return
+			a.run(3 * time.Second)
+			c.spendAll()
+		}
+		for _, g := range a.gates {
+			g.loading, g.leaving = false, false
+		}
+		for range 4 {
+			a.run(a.upTo(2 * time.Second))
+			c.spendAll()
+		}
+		for len(c.parcels) > 0 {
+			receive()
+			c.spendAll()
+		}
+	}
 	length := 120
-	if history >= withDesertions {
+	if history >= withShrinking {
+		moves, length = append(moves, slices.Repeat([]func(){shrink}, len(moves))...), 12
+	} else if history >= withDesertions {
 		moves, length = append(moves, slices.Repeat([]func(){desert}, len(moves)/2)...), 30
 	}
 	for range length {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/holder"
+	"github.com/tollgate/tollgate/internal/quota/ledger"
 )
 
 // A gate that is out of touch may open no window of the present second, and so can neither give nor take units in it.
@@ -118,5 +119,20 @@ func TestAFastBucketIsNotCalledEmptyByAGuess(t *testing.T) {
 		if c.drainBucket(east, 150*time.Millisecond) && c.spend(west, 1) > 0 {
 			t.Fatal("the bucket was called empty, and then allowed a call in the same instant")
 		}
+	}
+}
+
+// The gate has left its units in the log, and is then in touch again for long enough to pass on what else it is sent.
+func TestAGateThatHasAbandonedItsUnitsHandsThemOverNoMore(t *testing.T) {
+	c := &bucketCluster{cluster: newCluster(t, "east/gate", "west/gate"), seconds: 86400}
+	east := c.gates[0]
+	c.putBucket(1000, 100)
+	c.run(6 * time.Second)
+	east.loading, east.leaving = true, true
+	c.run(8 * time.Second)
+	east.HandOver()
+	east.catchUp()
+	if left := east.Table.Holding(c.account, ledger.Period(1).At(c.now)).Units; left >= east.Table.Terms(c.account).Cost {
+		t.Errorf("it still has %d calls", left/east.Table.Terms(c.account).Cost)
 	}
 }

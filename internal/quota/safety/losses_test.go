@@ -458,11 +458,7 @@ func TestASlowBucketKeepsItsUnitsWhateverMovesAtAnEdit(t *testing.T) {
 	}
 }
 
-// Each lot of units on the move pays for the whole of a lowering, since it cannot tell whether any other has.
 func TestABucketThatIsHalvedWhileAllItsUnitsAreInTheLogKeepsHalf(t *testing.T) {
-	if knownbug.Shows(t, "K3", "an unused bucket of 50 allowed") {
-		return
-	}
 	c := &bucketCluster{cluster: newCluster(t, "east/gate", "west/gate"), seconds: 86400}
 	c.putBucket(1000, 100)
 	c.run(6 * time.Second)
@@ -758,5 +754,75 @@ func TestAGateThatStopsDuringACutPassesOnAWindowThatItCouldNotOpen(t *testing.T)
 	c.run(5 * time.Second)
 	if allowed, _ := east.spend(perMinute, 20*time.Second); allowed != 100 {
 		t.Errorf("%d calls of 100 were allowed", allowed)
+	}
+}
+
+// If each lot of units paid for each lowering, a deploy would cost many times what the edits take.
+func TestABucketThatIsLoweredDuringADeployStaysFull(t *testing.T) {
+	for name, bursts := range map[string][]uint64{"a little, and often": {101, 100}, "steeply": {60}} {
+		for seed := range uint64(6) {
+			c := &bucketCluster{cluster: newCluster(t, drawGates(rand.New(rand.NewPCG(seed, 0)))...), seconds: 86400}
+			c.plan = int(seed % 2)
+			c.putBucket(1000, 100)
+			c.run(6 * time.Second)
+			away := c.gates[len(c.gates)-1]
+			away.loading, away.leaving = true, true
+			gates := slices.Clone(c.gates)
+			for _, g := range gates {
+				g.stop()
+				c.deliverAll()
+			}
+			c.run(time.Second)
+			for range 3 {
+				for _, burst := range bursts {
+					c.putBucket(1000, burst)
+				}
+			}
+			for _, g := range gates {
+				c.start(g.name).catchUp()
+			}
+			c.run(20 * time.Second)
+			// Each region is left with a part of a call, and each lowering by one takes one.
+			if allowed, want := c.spendAll(), int(bursts[len(bursts)-1])-3*len(bursts); allowed < want {
+				t.Errorf("lowered %s, with seed %d, the bucket allowed %d calls; want %d", name, seed, allowed, want)
+			}
+		}
+	}
+}
+
+// The log cannot tell how full a bucket is, so during a deploy a lowering takes the same part of its units as of its burst.
+func TestAHalfEmptyBucketThatIsHalvedDuringADeployKeepsItsUnits(t *testing.T) {
+	if knownbug.Shows(t, "K3", "of the 50 that were left") {
+		return
+	}
+	c := &bucketCluster{cluster: newCluster(t, "east/gate", "west/gate"), seconds: 86400}
+	c.putBucket(1000, 100)
+	c.run(6 * time.Second)
+	for _, g := range slices.Clone(c.gates) {
+		c.spend(g, 25)
+		g.stop()
+	}
+	c.run(time.Second)
+	c.putBucket(1000, 50)
+	c.start("east/gate").catchUp()
+	c.start("west/gate").catchUp()
+	c.run(10 * time.Second)
+	if allowed := c.spendAll(); allowed < 47 {
+		t.Errorf("the bucket allowed %d calls of the 50 that were left", allowed)
+	}
+}
+
+func TestAHalfEmptyBucketThatIsHalvedWhileAllIsCalmKeepsItsUnits(t *testing.T) {
+	c := &bucketCluster{cluster: newCluster(t, "east/gate", "west/gate"), seconds: 86400}
+	c.putBucket(1000, 100)
+	c.run(time.Second)
+	c.deploy()
+	c.run(20 * time.Second)
+	for _, g := range c.gates {
+		c.spend(g, 25)
+	}
+	c.putBucket(1000, 50)
+	if c.run(10 * time.Second); c.spendAll() < 47 {
+		t.Errorf("the bucket allowed %+v", c.allows)
 	}
 }

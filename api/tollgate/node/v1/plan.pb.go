@@ -115,6 +115,7 @@ type LimitEdits struct {
 	// For a bucket: see ledger.Toll.
 	Toll          int64 `protobuf:"zigzag64,150,opt,name=toll,proto3" json:"toll,omitempty"`
 	Slowing       int64 `protobuf:"zigzag64,151,opt,name=slowing,proto3" json:"slowing,omitempty"`
+	Shrink        int64 `protobuf:"zigzag64,250,opt,name=shrink,proto3" json:"shrink,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -194,6 +195,13 @@ func (x *LimitEdits) GetToll() int64 {
 func (x *LimitEdits) GetSlowing() int64 {
 	if x != nil {
 		return x.Slowing
+	}
+	return 0
+}
+
+func (x *LimitEdits) GetShrink() int64 {
+	if x != nil {
+		return x.Shrink
 	}
 	return 0
 }
@@ -422,7 +430,7 @@ const file_tollgate_node_v1_plan_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\v2\x12.tollgate.v1.LimitR\x05limit\x12\x16\n" +
 	"\x06closes\x18\x03 \x01(\x03R\x06closes\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x06R\x05epoch\x122\n" +
-	"\x05edits\x18U \x01(\v2\x1c.tollgate.node.v1.LimitEditsR\x05edits\"\xb7\x01\n" +
+	"\x05edits\x18U \x01(\v2\x1c.tollgate.node.v1.LimitEditsR\x05edits\"\xd0\x01\n" +
 	"\n" +
 	"LimitEdits\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x18\n" +
@@ -432,7 +440,8 @@ const file_tollgate_node_v1_plan_proto_rawDesc = "" +
 	"pinned_end\x18\x04 \x01(\x03R\tpinnedEnd\x12\x10\n" +
 	"\x03pin\x18\x05 \x01(\x03R\x03pin\x12\x13\n" +
 	"\x04toll\x18\x96\x01 \x01(\x12R\x04toll\x12\x19\n" +
-	"\aslowing\x18\x97\x01 \x01(\x12R\aslowing\"n\n" +
+	"\aslowing\x18\x97\x01 \x01(\x12R\aslowing\x12\x17\n" +
+	"\x06shrink\x18\xfa\x01 \x01(\x12R\x06shrink\"n\n" +
 	"\fPlanAccounts\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05slots\x18\x02 \x03(\rR\x05slots\x12\x1a\n" +
