@@ -10,9 +10,15 @@ In the second case they may have started gates and dealt them all of any window.
 **Why it is not narrower.**
 
 - Short windows, and limits with no reserve, are not safe either. The lost changes may have raised a limit, or dealt a window to other gates than the surviving disk lists.
-- The gates cannot bear witness. One that only the lost past listed may be dead, and nobody knows of it.
-- A window that begins 5 s after the vouch is open already. One that began while the cluster waited for the operator is closed, and need not be if the empty keepers were seen before it began.
-  But lost changes may have moved their votes to standbys that went on for longer. So we left that, and `limit reopen --all` overspends such a window by nothing if the cluster was indeed down.
+- Gates can show that something was lost, and since [G1's last fix](bug-g1-lost-past.md#lost-versions-and-what-they-drew) they do. They cannot show that nothing was. We tried letting a vouch close nothing unless a witness spoke.
+  `TestAReserveIsNotDealtAgainAfterAVouchForADiskThatIsBehind` then dealt a reserve twice. Every gate that the surviving disk lists has seen nothing later there, and the gate that drew the units was listed only by the lost past.
+- Nor does it help to know that the three died, even from a last message. An operator may have started them again and vouched for them while the survivors were cut off, as the runbook says to.
+- A window that begins 5 s after the vouch is open already. One that began while the cluster waited for the operator is closed too, since lost changes may have moved the three votes to keepers that the survivors do not know, and that ran until the vouch.
+  `limit reopen --all` overspends such a window by nothing if the cluster was indeed down.
+- A running gate that has seen nothing lost could safely keep the units that it has in hand. We did not build that. It needs units to outlive an epoch, which every part of quota assumes that they never do,
+  and it would give back only part of the short windows that are still open when the operator has vouched.
+
+**Where the survivors can tell, it is fixed.** With an even number of voters, half of the disks are in every majority, so the other half saved nothing alone. A vouch then closes nothing (`TestAVouchForHalfOfTheDisksClosesNoWindow`).
 
 **What was fixed.** Only the keeper's log and the command's help told of it, and the help promised that `limit reopen --all` opens every window. It opens those of an hour or more.
 Shorter ones stay closed until they end, and token buckets start empty. The answer to `Vouch` has a new field, `closes_windows`, and the command prints all this if it is set.

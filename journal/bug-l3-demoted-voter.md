@@ -11,7 +11,8 @@ A move that could not end does not begin, or it would hold up the replacement of
 
 **Several moves.** Two votes move while a third voter is away. Then the other two old voters are rolled back, both demoted keepers are emptied and started, and both new voters are down.
 The five old voters recovered without what followed. If a new voter is up and in their configs, they now catch up from it instead (see [L6](bug-l6-old-disk.md)).
-To hold the second move until every voter knows of the first would bar replacing two dead regions. And it would not be enough: after three moves, all five old voters may have old disks
+To hold the second move until every voter that stays knows of the first would close the case of two moves. But take a region that is away while one dead voter is replaced, and then another dies.
+No more than two regions are ever down, and that rule would bar the second repair. And it would not be enough: after three moves, all five old voters may have old disks
 within the promise, and nothing that they hold tells that from the true past. A demoted keeper that has been removed and stays stopped cannot take part in this.
 
 **What a second reader found.** The old voters also recovered past a new one that was up, if its first answer came a moment after theirs. A recovery now waits up to 2 s for the standbys on its disk and the keepers in its config.
@@ -32,3 +33,6 @@ Nor can the configs decide it. A silent keeper that they list and the disk does 
 If two regions fail in the second that a move takes, no other vote moves until one of them is back. After a restart of most voters, a standby that is down delays the recovery until 2 s after their start. If two voters are empty and the standbys of both are down as well, that recovery needs a vouch. No format or protocol changes. A leader of the older release still uses the old rule.
 
 **A second reader** looked, by reading, for other cases in which the wait for standbys holds up a recovery that needed no vouch before, and found none. Its test fails without it.
+
+**A third reader** checked the argument. It had said that the stricter rule would bar replacing two dead regions, which is so only in the case now given above. The rest holds, since the old voters' disks and configs may all be from before the first move.
+A gate that outlives such a recovery now [makes the keepers log the loss](bug-g1-lost-past.md#lost-versions-and-what-they-drew). Its word cannot be let stop a recovery, or a stolen gate key could keep the cluster down after any power cut.

@@ -14,11 +14,17 @@
 From format 8, the first leader of a restored cluster [skips versions](bug-g1-lost-past.md#lost-versions-and-what-they-drew) once more, by the majority's clock, if the restore is over a minute behind that. So the restoring machine's clock may be decades behind.
 `TestASecondRestoreGoesOnAboveTheFirstThoughItsMachinesClockIsBehind` shows that. Versions then go on from above the number that `restore` prints.
 
-**What stays open.** `TestASecondRestoreBeginsAboveTheFirstWhateverTheClock` is expected to fail. The margin can put a restore up to 137 minutes ahead of its backup's version. That is ahead of the true time if the backup's version was itself
-set by the time so lately, by a restore or a recovery. A clock that is ahead, at a restore or at a recovery, does the same. A later restore with a right clock may then fall below it.
+**One wrong clock.** The restoring machine's clock could put a restore ahead of the true time, so that a later one fell below it. It did so if it was ahead, and by the margin if it was behind a backup whose version went by the time.
+We had argued that nothing could help, and had overlooked the other keepers' clocks. From format 8, that clock is believed only if it is within ten minutes after the backup's time.
+Otherwise the history begins at a version that the backup alone gives, and the first leader skips by the majority's clock before any call is decided. `restore` prints the least version from which the cluster goes on.
+`TestARestoreOnAMachineWhoseClockIsWrongLeavesRoomForTheNext` and `TestARestoreOnAMachineWhoseClockIsWrongGoesByTheKeepersClocks` show it.
+
+**What stays open.** `TestASecondRestoreBeginsAboveTheFirstWhateverTheClock` is expected to fail. If most keepers' clocks are behind the backup's time, the leader adds the same margin.
+That is ahead of the true time if the backup's version was itself set by the time within the last two hours or so. Most clocks being ahead, at a restore or at a recovery, does the same. A later restore with right clocks may then fall below it.
 
 We tried a version that rises steadily with a slow clock, to meet the time's. It needs room between the backup's version and its time, and in just these cases that room is less than the margin.
 To keep the margin even when the clock looks right would put a restore of a recent backup above a later one of an older backup, with no wrong clock at all.
-And nothing can help a clock that was ahead: a restore has only the backup and the clocks, and neither tells of the earlier restore.
+And nothing can help once most clocks were ahead: a later restore has only the backup and the clocks, and neither tells of the earlier one.
+One clock alone can still put a restore ahead of another, but only if both are made within ten minutes of the backup. That is the price of printing the very version when a backup is fresh.
 
 **A second reader** restored, twice, a backup that was taken after two recoveries, with power cuts in between. With right clocks each restore went on above all before it, and every lost token got `version_lost`.

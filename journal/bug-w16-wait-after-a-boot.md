@@ -15,7 +15,9 @@ After a boot, even a clean one, restarted gates were dealt nothing for up to 30 
 **Why the rest cannot be fixed.** Take two histories. In one, every disk stalls at time T, gates go on for S seconds, every machine loses power, and they boot with clocks that say T + D. In the other, the power is lost at T and returns D later.
 The disks, the clocks and the uptimes are the same in both, so the cluster does the same in both. If D is less than S, whatever it deals of the windows up to T + S is dealt twice in the first.
 So it must wait after a power cut for as long as it goes on in a stall. The scenario `no-leader` demands 25 s of stall, to which a horizon adds 2 s. A bound of 7 s was tried, and failed that scenario.
-A process or a disk that outlives both faults, such as a gate's, could tell the histories apart. We did not build that: it fails when the gates lose power too, and it would rest the bound on gates' folders, which may be copied.
+No witness changes that. A gate or a keeper that stays up may have been cut off for those S seconds, and so knows only how long the others were away by its own clock.
+If its machine was frozen for as long, that is D in both histories, and promise 4 makes no exception for a frozen machine. A gate's disk that notes its horizon is the same in both if it stalled too, or was rolled back.
+The voters whose disks still work could note the others' horizons, but at most two of them work in a stall, and any two disks may be lost.
 
 **Tests.** `TestAHorizonGoesOnWhileTheLogStandsStill`, `TestABootAfterACleanStopPutsOffNoChange` and `TestNoHistoryForgetsAHorizon`, an adversary, are in `replica`. The first used to demand the stop after 30 s, which `TestAHorizonStopsLongAfterTheDisksHave` now does.
 `TestShortLimitsGoOnForAsLongAsThereIsNoLeader` and `TestShortLimitsGoOnAfterABootThatNeedsNoWait` are in `lab/sim`. `TestShortLimitsAreDealtSoonAfterEveryMachineBoots` shows what is left, and is expected to fail.
@@ -33,5 +35,8 @@ That reader also ran real keepers of both builds through promotions, a crash and
 The test of stalled disks has its 28 s back. The plot `boots` had excused any old disk from the time of the latest copy. It now goes by the copy that was put back, and only if its machine has booted since.
 
 **One clock that stepped ahead just before an outage put every change off, and that is fixed** (`quota`, seed 9065). Its keeper's claim covered the time on its clock, which its horizon had not been allowed to reach.
-`TestAClockThatStepsJustBeforeEveryKeeperStopsPutsOffNoChange` shows it. **It is open if the clock was ahead for long enough that the horizon did get there.** Every voter takes the highest claim,
-since two others may have given the same horizon and now have old disks. `TestAClockThatWasFastForLongBeforeEveryKeeperStopsPutsOffNoChange` is expected to fail.
+`TestAClockThatStepsJustBeforeEveryKeeperStopsPutsOffNoChange` shows it. It was still so if the clock had been ahead for long enough that the horizon did get there. Every voter must take the highest claim,
+since two others may have given the same horizon and now have old disks.
+
+**That is fixed too.** A proof takes the lowest horizon of a majority, so one that is ahead of most voters' is of no use to anybody. A voter now gives none that is over a second ahead of both the log's time and most voters' clocks, which it has from their reports.
+A lower horizon is always safe, and no format changes. `TestAClockThatWasFastForLongBeforeEveryKeeperStopsPutsOffNoChange` shows it, and `TestHorizonsFollowAStepOfMostClocksThoughTheLogStandsStill` shows that a majority is still followed.

@@ -14,7 +14,7 @@ import (
 const restored = `restored version %d into %s
 
 Every change made after that version is lost, revocations among them: revoke those keys again.
-Versions go on from %d, and tokens from the lost range are refused.
+Versions go on from %d or above, and tokens from the lost range are refused.
 %s
 Empty the data folder of every other keeper, and only then start them all.`
 

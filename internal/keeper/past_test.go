@@ -1,13 +1,17 @@
 package keeper
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/tollgate/tollgate/api/batch"
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
@@ -266,5 +270,43 @@ func TestAReserveIsNotDealtAgainAfterAVouchForADiskThatIsBehind(t *testing.T) {
 	behind.eventually(func() error { return behind.call(root, "Apply", `{}`, nil) })
 	if units := drawAll(behind, "a/gate", 2*time.Second); units != 0 {
 		t.Errorf("%d units were dealt again", units)
+	}
+}
+
+func TestARestoreOnAMachineWhoseClockIsWrongGoesByTheKeepersClocks(t *testing.T) {
+	n := alone(t)
+	n.stop()
+	up(n) // from here on, versions go by the time
+	kept := n.apply(`{"putTenant":{"id":"kept"}}`)
+	var backup []byte
+	stream := get(n.grpc().Backup(t.Context(), connect.NewRequest(new(v1.BackupRequest))))(t)
+	for stream.Receive() {
+		backup = append(backup, stream.Msg().Chunk...)
+	}
+	must(t, stream.Err())
+	lost := []uint64{n.apply(`{"putTenant":{"id":"lost"}}`)}
+
+	restore := func(t *testing.T) { get(Restore(n.cfg, bytes.NewReader(backup)))(t) }
+	for _, year := range []int{2000, 2200, 0} { // by the restoring machine's clock, unless that is right
+		n.stop()
+		must(t, os.RemoveAll(n.cfg.Data))
+		if year == 0 {
+			restore(t)
+		} else {
+			synctest.Test(t, func(t *testing.T) {
+				time.Sleep(time.Until(time.Date(year, 1, 1, 0, 0, 0, 0, time.UTC)))
+				restore(t)
+			})
+		}
+		up(n)
+		version := n.apply(`{"putTenant":{"id":"lost"}}`)
+		start := n.follow(0, 0)().GetSnapshotStart()
+		isLost := func(token uint64) bool {
+			return slices.ContainsFunc(start.GetLost(), func(r *nodev1.VersionRange) bool { return r.After < token && token < r.Before })
+		}
+		if isLost(kept) || isLost(version) || slices.ContainsFunc(lost, func(token uint64) bool { return !isLost(token) }) {
+			t.Fatalf("at version %d, with %d kept and %d lost, a gate is told that %v is lost", version, kept, lost, start.GetLost())
+		}
+		lost = append(lost, version)
 	}
 }

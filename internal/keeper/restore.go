@@ -20,7 +20,7 @@ import (
 // Restored says where a restored cluster goes on from. Versions between the two are lost.
 type Restored struct {
 	Version uint64 // the backup's
-	Next    uint64 // above any that the cluster can have reached since
+	Next    uint64 // the first of the new history, from which the keepers may skip further by their own clocks
 }
 
 // Restore makes a keeper's empty data folder the start of a new history, from a backup.

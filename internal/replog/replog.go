@@ -20,7 +20,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
-	"github.com/tollgate/tollgate/internal/replog/logtime"
 	"github.com/tollgate/tollgate/internal/replog/replica"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/wire/pki"
@@ -355,13 +354,10 @@ func (l *Log) Vouch() (closesWindows bool) {
 }
 
 // Refound returns the position from which a restored backup goes on: a new history, at an index
-// above any that an earlier one can have reached. Restore one keeper; the others, with empty disks,
+// above any that an earlier one can have reached, or else with a skip to come. Restore one keeper; the others, with empty disks,
 // copy it.
 func Refound(backup *nodev1.Position, keepers []Peer) *nodev1.Position {
-	index := replica.VersionAfter(backup, time.Now().UnixMilli())
-	at := replica.Genesis(random(), replica.EntryID{Term: backup.GetTerm() + 1, Index: index}, members(keepers))
-	logtime.Restore(at, backup)
-	return at
+	return replica.Refound(random(), backup, time.Now().UnixMilli(), members(keepers))
 }
 
 func (l *Log) now() replica.Now {

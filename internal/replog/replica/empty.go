@@ -97,7 +97,17 @@ func (r *Replica) ClosesWindows() bool { return r.restart.losses != 0 || r.vouch
 
 // vouchedForFew reports whether an operator has let empty voters copy a minority of disks, in a format that records it.
 func (r *Replica) vouchedForFew() bool {
-	return r.restart.vouched && r.maySkip() && !r.mostDisksRemain()
+	return r.restart.vouched && r.maySkip() && !r.mostDisksRemain() && !r.halfOfDisksRemain()
+}
+
+// halfOfDisksRemain reports whether every majority of an even number of voters has one that has lost nothing. The
+// others can then have saved no change by themselves. That goes by our own list of voters, so it must be the newest.
+func (r *Replica) halfOfDisksRemain() bool {
+	isBehind := len(r.voters(func(p *peer) bool { return p.GetCommit() > r.decided.Index })) > 0 || r.log.commit > r.decided.Index
+	if isBehind || len(r.decided.conf.VotersOutgoing) > 0 {
+		return false
+	}
+	return !r.majority(func(p *peer) bool { return p != nil && (r.unheard(p) || p.empty()) })
 }
 
 // considerLoss notes that an empty voter may now copy our state, though the disks that remain may lack saved changes.

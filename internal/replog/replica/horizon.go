@@ -49,7 +49,8 @@ func (h *horizon) observeBeginning(at *nodev1.Position) {
 }
 
 // raiseHorizon follows the wall clock, so limits go on working while there is no leader to move the log's
-// time. But it follows no leap that the log would hold back, since it could never come down again.
+// time. But it follows no leap that the log would hold back, since it could never come down again. Nor does it follow a clock
+// that is ahead of most voters'. No proof would use such a horizon, and after an outage every voter would have to wait for it (anchor.go).
 //
 // There is none until the keeper is current. Nobody would count it, and its clock may not have been compared with the others' yet.
 func (r *Replica) raiseHorizon() {
@@ -71,6 +72,7 @@ func (r *Replica) raiseHorizon() {
 	if now > steady+logtime.MaxStep {
 		now = steady
 	}
+	now = min(now, max(steady, r.majorityClock())+echoLimit.Milliseconds())
 	wanted := max(now, logTime) + lease.Lead.Milliseconds()
 	if !h.began {
 		r.beginFloor()
@@ -87,6 +89,18 @@ func (r *Replica) raiseHorizon() {
 	}
 	r.moveAnchor(logTime, min(max(now, logTime), steady), max(h.time, wanted))
 	h.time = max(h.time, min(wanted, r.latestHorizon(logTime)))
+}
+
+// majorityClock returns the time that most voters' clocks have reached. It is behind by as long as their reports took.
+func (r *Replica) majorityClock() clock.UnixMillis {
+	return r.applied.voters().Reached(func(voter uint64) int64 {
+		if voter == r.id {
+			return r.now.Wall
+		} else if p := r.peerByID(voter); p != nil && p.report != nil {
+			return p.report.Wall + int64(r.now.Mono-p.received)
+		}
+		return 0
+	}) / int64(time.Millisecond)
 }
 
 // beginFloor works out a time after which no gate can have opened a window on the word of this keeper's earlier

@@ -10,7 +10,6 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/lease"
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 var horizonSeeds = flag.Int("horizon-seeds", 2, "how many more histories TestNoHistoryForgetsAHorizon plays")
@@ -393,9 +392,6 @@ func TestAClockThatStepsJustBeforeEveryKeeperStopsPutsOffNoChange(t *testing.T) 
 }
 
 func TestAClockThatWasFastForLongBeforeEveryKeeperStopsPutsOffNoChange(t *testing.T) {
-	if knownbug.Shows(t, "W16", "has a horizon that is") {
-		return
-	}
 	stopAllAfterAFastClock(t, 25*time.Second)
 }
 
@@ -409,5 +405,19 @@ func stopAllAfterAFastClock(t *testing.T, fastFor time.Duration) {
 		if lead := w.givenHorizon(n.name); lead <= 0 || lead > lease.Lead+time.Second {
 			t.Errorf("%s has a horizon that is %v ahead", n.name, lead)
 		}
+	}
+}
+
+func TestHorizonsFollowAStepOfMostClocksThoughTheLogStandsStill(t *testing.T) {
+	w := startChangingWorld(t, "a b c d e")
+	w.losesBulk = true
+	w.runWithClocks(5*time.Second, 10*time.Second, "a", "b", "c")
+	w.runWithClocks(5*time.Second, 30*time.Second, "c")
+	if given, _ := w.node("d").Horizon(); given < w.clock().Wall/int64(time.Millisecond)+lease.Lead.Milliseconds()-100 {
+		t.Errorf("gates can open no window of the next second")
+	}
+	w.play("run 1m") // a step is followed once the disks have a ceiling for it
+	if a, c := w.givenHorizon("a"), w.givenHorizon("c"); a < 11*time.Second || c > a+echoLimit {
+		t.Errorf("most clocks are 10 s ahead; the horizon of one is %v ahead, and that of a faster one %v", a, c)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/replog/logtime"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 )
 
@@ -30,10 +31,35 @@ func VersionAfter(at *nodev1.Position, now clock.UnixMillis) uint64 {
 	// Even then it goes by the time, so that two logs which go on from one position do not use the same versions.
 	const margin = 1 << 32
 	last, version := at.GetIndex()+at.GetSkipped(), versionAt(now)
-	if behind := now < at.GetTime() || version <= last; behind {
+	if isBehind(at, now) {
 		version = max(version, last+margin+(version-last)%margin)
 	}
 	return version
+}
+
+func isBehind(at *nodev1.Position, now clock.UnixMillis) bool {
+	return now < at.GetTime() || versionAt(now) <= at.GetIndex()+at.GetSkipped()
+}
+
+// Refound returns the position at which a new history goes on from a backup, by the clock of the machine that restores it.
+//
+// A wrong clock could put the version ahead of the true time, and so above a later restore's. So if the backup's format allows,
+// that clock is believed only if it is a little after the backup's time. Otherwise the history begins at a
+// version that the backup alone gives, and its first leader skips by the majority's clock.
+func Refound(history uint64, backup *nodev1.Position, now clock.UnixMillis, founders []*nodev1.Member) *nodev1.Position {
+	const believedFor = 10 * time.Minute
+	index, leftOff := VersionAfter(backup, now), uint64(0)
+	switch last := backup.GetIndex() + backup.GetSkipped(); {
+	case backup.GetSkippedTerm() == 0:
+	case isBehind(backup, now):
+		index, leftOff = last, last
+	case now > backup.Time+believedFor.Milliseconds():
+		index, leftOff = max(last, versionAt(backup.Time)), last
+	}
+	at := Genesis(history, EntryID{backup.GetTerm() + 1, index}, founders)
+	at.LeftOff = leftOff
+	logtime.Restore(at, backup)
+	return at
 }
 
 // versionAt outruns every log, since none grows by a million entries a second.
@@ -61,7 +87,8 @@ func (r *Replica) recovery() *nodev1.Recovery {
 	// A restore went by one machine's clock, and ours is the majority's. If that one was behind, an earlier restore may be above it.
 	restored := r.decided.GetTimekeeping().GetRestored() && VersionAfter(r.decided.Position, now) == versionAt(now) &&
 		r.decided.Index+r.decided.Skipped < versionAt(now-time.Minute.Milliseconds())
-	if !r.maySkip() || !recovered && !restored {
+	leftToUs := r.decided.GetLeftOff() != 0 && r.decided.Resumed == 0 // by Refound
+	if !r.maySkip() || !recovered && !restored && !leftToUs {
 		return nil
 	}
 	return &nodev1.Recovery{Time: now, Losses: r.restart.losses}
@@ -79,7 +106,7 @@ func (r *Replica) mostAreCurrent() bool {
 	})
 }
 
-// skip applies the opening of a term to the position, which has reached its entry. It reports whether versions were skipped.
+// skip applies the opening of a term to the position, which has reached its entry. It reports whether the entry has one.
 func (at place) skip(p *nodev1.Proposal) bool {
 	switch last := cmp.Or(at.SkippedTerm, at.Timekeeping.GetTerm()); {
 	case p.Recovery != nil:
@@ -89,8 +116,8 @@ func (at place) skip(p *nodev1.Proposal) bool {
 			at.Losses = p.Recovery.Losses
 			at.closeWindows(false)
 		}
-	case p.OpensTerm && last != 0:
-		at.Skipped += termGap * (at.Term - last)
+	case p.OpensTerm:
+		at.Skipped += termGap * (at.Term - cmp.Or(last, at.Term))
 	default:
 		return false
 	}

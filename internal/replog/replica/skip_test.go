@@ -194,6 +194,27 @@ func TestAVouchSaysWhetherItClosesTheOpenWindows(t *testing.T) {
 	}
 }
 
+// Every majority of four voters includes one of the two that remain.
+func TestAVouchForHalfOfTheDisksClosesNoWindow(t *testing.T) {
+	for name, c := range map[string]struct {
+		voters, lost string
+		closes       bool
+	}{
+		"one of two": {"a b", "b", false}, "two of four": {"a b c d", "c d", false}, "three of four": {"a b c d", "b c d", true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := startChangingWorld(t, c.voters)
+			w.play("propose b saved", "run 1s", "kill "+c.lost, "wipe "+c.lost, "run 3s", "start "+c.lost, "run 5s", "vouch a")
+			said := w.node("a").ClosesWindows()
+			w.play("run 8s")
+			b := w.node("b")
+			if closed := len(logtime.Used(b.disk.position)) > 0; !w.proves("b") || len(b.disk.payloads) != 1 || closed != c.closes || said != c.closes {
+				t.Errorf("it said %v, and is %s, at %v", said, b.describe(), b.disk.position)
+			}
+		})
+	}
+}
+
 // It hears just what it would had the others been cut off from it, gone on, and lost their disks later.
 func TestAVouchForTheLeadersOwnDiskClosesNoWindow(t *testing.T) {
 	if knownbug.Shows(t, "C14", "nothing was lost") {
@@ -219,6 +240,27 @@ func TestASecondRestoreGoesOnAboveTheFirstThoughItsMachinesClockIsBehind(t *test
 		w.play("start a b c", "run 5s")
 		if at := w.node("b").disk.position; !w.proves("b") || w.version("b") <= reached {
 			t.Fatalf("the last history reached version %d, and the log is at %v", reached, at)
+		}
+	}
+}
+
+// The backup's version goes by the time, so even a margin above it would be ahead of the true time.
+func TestARestoreOnAMachineWhoseClockIsWrongLeavesRoomForTheNext(t *testing.T) {
+	w := startChangingWorld(t, "a b c")
+	w.play("kill a b c", "start a b c", "run 5s")
+	backup := w.node("a").disk.position
+	for i, behind := range []time.Duration{time.Hour, 0, time.Minute, 24 * time.Hour, 0, -time.Hour, -time.Hour, 0, -365 * 24 * time.Hour, 0} {
+		w.play("run 2s")
+		reached := w.version("b")
+		w.play("kill a b c", "wipe a b c")
+		w.node("a").disk.position = Refound(history+uint64(i), backup, (w.clock().Wall-int64(behind))/1e6, w.founders)
+		w.applies = func(e Entry) {
+			if version := e.Index + e.Skipped; version <= reached {
+				t.Fatalf("the last history reached version %d, and restore %d uses %d", reached, i, version)
+			}
+		}
+		if w.play("start a b c", "run 5s"); !w.proves("b") {
+			t.Fatalf("it is %s", w.node("b").describe())
 		}
 	}
 }

@@ -194,6 +194,7 @@ func (w *world) step() {
 		}
 		now := w.clock()
 		now.Wall += int64(n.skew)
+		now.System = now.Wall
 		n.At(now)
 		for _, l := range arriving {
 			if l.To == n.name && !n.isCut && !l.from.isCut && !(l.Bulk && w.losesBulk) {

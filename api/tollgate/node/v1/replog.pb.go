@@ -152,7 +152,8 @@ type Position struct {
 	SkippedAt uint64 `protobuf:"varint,121,opt,name=skipped_at,json=skippedAt,proto3" json:"skipped_at,omitempty"`
 	// How often the log has gone on although most disks were known to be lost. Since format 8.
 	Losses uint32 `protobuf:"varint,122,opt,name=losses,proto3" json:"losses,omitempty"`
-	// The last recovery skipped the versions between these two. Since format 8, like the rest.
+	// The last recovery skipped the versions between these two. A restore sets only the first, if it leaves
+	// its skip to the first leader. Since format 8, like the rest.
 	LeftOff uint64 `protobuf:"varint,223,opt,name=left_off,json=leftOff,proto3" json:"left_off,omitempty"`
 	Resumed uint64 `protobuf:"varint,220,opt,name=resumed,proto3" json:"resumed,omitempty"`
 	// The term of the entry at `skipped_at`.
