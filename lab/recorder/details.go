@@ -156,11 +156,13 @@ func (p *player) testRules() {
 rules:
   a: permit (principal, action, resource) when { resource.path like "/a*" };
   b: forbid (principal, action, resource) when { resource.path like "*/b" };
-  c: forbid (principal, action, resource) when { resource.path == "/ac" && context.amount > 5 };
+  c: forbid (principal, action, resource) when { resource.path == "/ac" && context has amount && context.amount > 5 };
 `
 	write := func(tests string) { must(os.WriteFile(dir+"/tested.yaml", []byte(policy+tests), 0o600)) }
 	write("")
-	p.cli(program, "apply", "-f", dir)
+	if e := p.cli(program, "apply", "-f", dir); e.Limit != 0 {
+		panic(e.Text)
+	}
 	p.apply(p.Token, nil, putKey("tested:k"))
 	time.Sleep(2 * time.Second)
 	for _, path := range []string{"/", "/a", "/%61", "/a/b", "/a/%62", "/ac", "/a?/b", "/A", "/a/b/", "/a%2Fb", "/a/../b"} {
@@ -253,6 +255,7 @@ func (p *player) listenBeyondLoopback() {
 		{"gate", p.gates[0].Config, p.gates[0].GRPC}, {"keeper", p.keepers[0].Config, strings.TrimPrefix(p.keepers[0].Admin, "http://")}} {
 		text, err := os.ReadFile(l.config)
 		must(err)
+		text = bytes.ReplaceAll(text, []byte("plaintext: true"), nil)
 		must(os.WriteFile(l.config+".open", bytes.ReplaceAll(text, []byte(l.address), []byte("192.0.2.1:7480")), 0o600))
 		e := p.cli(program, l.role, "--config", l.config+".open")
 		expect("D66 no listener goes beyond loopback without TLS or plaintext", e.Limit != 0 && strings.Contains(e.Text, "plaintext"), e)

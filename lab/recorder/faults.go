@@ -188,11 +188,14 @@ var profiles = map[string][]string{
 
 // chaos harms one or two regions in each round, or all in the profile "power", and repairs them before the next.
 func (c *cluster) chaos(ctx context.Context) {
-	r := rand.New(rand.NewPCG(*seed, 0))
-	between := func(lo, hi int) time.Duration { return time.Duration(lo+r.IntN(hi-lo+1)) * time.Millisecond }
 	c.fault("save", "all")
+	c.playRounds(ctx, rand.New(rand.NewPCG(*seed, 0)), profiles[cmp.Or(*then, *profile)])
+}
+
+func (c *cluster) playRounds(ctx context.Context, r *rand.Rand, kinds []string) {
+	between := func(lo, hi int) time.Duration { return time.Duration(lo+r.IntN(hi-lo+1)) * time.Millisecond }
 	voter := make([]int, len(c.Regions))
-	for kinds := profiles[cmp.Or(*then, *profile)]; sleep(ctx, between(500, 4000)); c.settle() {
+	for ; sleep(ctx, between(500, 4000)); c.settle() {
 		order := r.Perm(len(c.Regions))
 		if leader := regionOf(c.leader()); r.IntN(2) == 0 {
 			for i, n := range order {

@@ -138,7 +138,8 @@ func (c *checker) between(e *Event, repair string, verbs ...string) bool {
 
 func bySending(a, b *Event) int { return cmp.Compare(a.Sent, b.Sent) }
 
-func judge(events []*Event) (held bool) {
+// examine makes every check of a record.
+func examine(events []*Event) *checker {
 	slices.SortStableFunc(events, bySending)
 	c := &checker{by: group(events, func(e *Event) string { return e.Kind }), tallies: map[string]*tally{}, model: map[string][]write{}}
 	if *profile = c.by["run"][0].Reason; ownScripts[*profile] == nil {
@@ -174,7 +175,12 @@ func judge(events []*Event) (held bool) {
 	for _, e := range append(c.by["settle"], c.by["log"]...) {
 		c.test("D71 every node is ready within a minute of a repair, and none exits or panics", e.Text == "", 0, "", e)
 	}
-	faults := map[string]int{}
+	return c
+}
+
+// judge prints the verdict.
+func judge(events []*Event) (held bool) {
+	c, faults := examine(events), map[string]int{}
 	for _, f := range c.by["fault"] {
 		if c.test("the lab played each fault", f.Text == "", 0, "", f); !slices.Contains([]string{"start", "resume", "heal", "save"}, f.Reason) {
 			faults[f.Reason]++
@@ -471,6 +477,9 @@ func (c *checker) judgeLimits() {
 					name := map[bool]string{false: "D25 D20 limit_reached is said only of a spent window, with no crash", true: "B7 limit_reached is said only of a spent window, after a fault"}[crashed]
 					if crashed && !c.struck("any gate", start-10*second, e.Got, "kill") {
 						name += " that killed no gate"
+					}
+					if slices.ContainsFunc(writes, func(next write) bool { return next.version > e.Version && next.sent < e.Got && size(next) <= most }) {
+						name = "B13 D25 limit_reached is true of the limit that it names, while a lowering is on its way"
 					}
 					c.test(name+kind, most >= limit, float64(limit-most)/float64(limit), note, e)
 					end := start + span

@@ -21,6 +21,8 @@ func (p *player) harm(ctx context.Context) {
 	switch *profile {
 	case "tangles", "knots", "snarls":
 		p.tangle(ctx, tangles[*profile])
+	case "splits":
+		p.split(ctx)
 	case "storm":
 		p.storm(ctx)
 	case "upgrade":
@@ -70,11 +72,17 @@ func expect(name string, holds bool, evidence *Event) {
 
 // upgrade goes forward, back and forward again, one node at a time, and finishes. It then plays ordinary faults.
 func (p *player) upgrade(ctx context.Context) {
+	r := rand.New(rand.NewPCG(*seed, 1))
+	p.fault("save", "all")
 	roll := func(verb string, nodes ...node) {
 		for _, n := range nodes {
 			p.fault(verb, n.Name)
 			p.fault("start", n.Name)
-			p.settle()
+			if p.settle(); *amid != "" && r.IntN(3) == 0 {
+				once, stop := context.WithTimeout(ctx, 4*time.Second)
+				p.playRounds(once, r, profiles[*amid])
+				stop()
+			}
 		}
 		p.useCommands(program)
 		p.useCommands(*oldProgram)

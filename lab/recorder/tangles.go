@@ -13,8 +13,8 @@ import (
 // What may befall each gate of a region in the profiles that tangle faults.
 var tangles = map[string][]string{
 	"tangles": {"stop"},
-	"knots":   {"stop", "stop", "pause", "starve", "damage"},
-	"snarls":  {"stop", "kill", "kill", "pause"},
+	"knots":   {"stop", "stop", "pause", "starve"},
+	"snarls":  {"stop", "kill", "kill", "pause", "damage"},
 }
 
 // tangle harms two regions at a time. Each one's links, keepers and gates fail and are repaired independently, so the faults
@@ -101,6 +101,38 @@ func (c *cluster) tangleRegion(r *rand.Rand, n int, ofGates []string) {
 	}
 	for _, g := range region.Gates {
 		harm(g.Name, ofGates...)
+	}
+}
+
+// split often leaves no majority: it cuts any set of links, or holds three keepers up, at times for over 30 s. Gates are deployed meanwhile.
+func (c *cluster) split(ctx context.Context) {
+	for r := rand.New(rand.NewPCG(*seed, 0)); sleep(ctx, time.Duration(r.IntN(8000))*time.Millisecond); c.settle() {
+		verb, repair, targets := "cut", "heal", []string{}
+		switch order, kind := r.Perm(len(c.Regions)), r.IntN(4); kind {
+		case 0:
+			verb, repair = []string{"pause", "stall", "starve"}[r.IntN(3)], "resume"
+			for _, n := range order[:3] {
+				targets = append(targets, c.Regions[n].Keepers[0].Name)
+			}
+		default:
+			for i, a := range order {
+				for j, b := range order[:i] {
+					// The sides are of two and three, or of two, two and one, or there are none.
+					if []bool{1: i < 2 != (j < 2), 2: i/2 != j/2, 3: r.IntN(2) == 0}[kind] {
+						targets = append(targets, c.Regions[a].Name+" "+c.Regions[b].Name)
+					}
+				}
+			}
+		}
+		end := time.Now().Add(time.Duration(r.IntN([]int{4000, 12_000, 45_000}[r.IntN(3)])) * time.Millisecond)
+		c.fault(verb, targets...)
+		for r.IntN(3) > 0 && time.Now().Before(end) {
+			g := c.gates[r.IntN(len(c.gates))]
+			c.fault("stop", g.Name)
+			c.fault("start", g.Name)
+		}
+		time.Sleep(time.Until(end))
+		c.fault(repair, targets...)
 	}
 }
 

@@ -1,0 +1,70 @@
+package main
+
+import (
+	"slices"
+	"strings"
+	"testing"
+)
+
+// Each case is a small record that keeps a promise, and an edit of it that breaks that promise.
+func TestADoctoredRecordFailsItsCheck(t *testing.T) {
+	const at, gate = 1000 * 86400 * second, "eu-west/gate-0"
+	one := func(e Event) []*Event {
+		if e.Sent == 0 {
+			e.Sent, e.Got = at+10*second, at+10*second+1000
+		}
+		return []*Event{&e}
+	}
+	many := func(n int, e Event) (events []*Event) {
+		for range n {
+			events = append(events, one(e)...)
+		}
+		return events
+	}
+	steady := Event{Kind: "check", Node: gate, Key: steadyKey, Status: 200}
+	stale := func(e *Event) { e.Status, e.Reason = 503, "stale" }
+	giant := Event{Kind: "check", Who: "giant", Key: "giant-0:0", Status: 200, Version: 2, Names: []string{`"day";q=30;w=86400`, "day=0"}}
+	spentGiant := giant
+	spentGiant.Status, spentGiant.Reason = 429, "limit_reached"
+	giants := func() []*Event {
+		return slices.Concat(one(Event{Kind: "apply", ID: "e", Status: 200, Version: 1, Values: map[string]string{"plan/giants": "day/86400"}}), one(spentGiant), many(giantLimit, giant))
+	}
+	billed := func(last Event) []*Event {
+		return slices.Concat(one(Event{Kind: "check", Who: "bill", Key: "bill-0-0:k", Path: "/shut", Status: 403}), one(last))
+	}
+	for _, test := range []struct {
+		check, profile string
+		record         []*Event
+		doctor         func(last *Event)
+	}{
+		{"D18 D26 calls that one limit refuses", "none", many(doubleAll, Event{Kind: "check", Key: "double:k", Status: 200, Window: 1}), func(e *Event) { e.Status = 429 }},
+		{"D67 a thief costs no other gate", "thief", one(steady), stale},
+		{"D70 no gate is stale over round trips", "far", append(one(Event{Kind: "far", Sent: at, Got: at + 60*second}), one(steady)...), stale},
+		{"D24 an answer's limits", "none", giants(), func(e *Event) { e.Names = []string{`"a";q=30;w=60, "day";q=30;w=86400`, "a=0,day=0"} }},
+		{"B7 D26 a large plan says", "none", giants(), stale},
+		{"D15 D19 no window of a large plan", "none", append(giants(), one(spentGiant)...), func(e *Event) { *e = giant }},
+		{"D51 each call counts in its own hour", "none", billed(Event{Kind: "hour", Key: "bill-0-0 denied", Window: at / second, Limit: 1}), func(e *Event) { e.Window += 3600 }},
+		{"B7 a bill for an hour that has ended", "none", billed(Event{Kind: "ended-bill", Status: 200, Window: at/second + 3600, Bill: map[string]int{"bill-0-0 denied": 1}}), func(e *Event) { e.Bill = nil }},
+		{"D61 the only tunnel", "none", one(Event{Kind: "tunnel", Reason: "WebSocket"}), func(e *Event) { e.Reason = "h2c" }},
+		{"D57 D58 a middleware", "none", append(one(Event{Kind: "proxy", Who: "the Go middleware"}), one(Event{Kind: "honest", Who: "the Go middleware", Status: 503})...), func(e *Event) { e.Status = 500 }},
+		{"B3 D11 a version is called lost", "none", one(Event{Kind: "ahead", Node: gate, Status: 401, Reason: "version_lost", Min: skippable, Version: skippable + 1}), func(e *Event) { e.Version = 7 }},
+		{"D39 a call waits at most 5 ms for a version", "none", slices.Concat(one(Event{Kind: "fault", Reason: "pause", Node: gate, Sent: at, Got: at}), many(3, steady),
+			one(Event{Kind: "ahead", Node: gate, Status: 503, Sent: at + second, Got: at + 20*second})), func(e *Event) { e.Status = 200 }},
+	} {
+		count := func() (cases, failures int) {
+			for name, tally := range examine(append(one(Event{Kind: "run", Reason: test.profile}), test.record...)).tallies {
+				if strings.HasPrefix(name, test.check) {
+					cases, failures = cases+tally.cases, failures+len(tally.bad)
+				}
+			}
+			return cases, failures
+		}
+		if cases, failures := count(); cases == 0 || failures > 0 {
+			t.Errorf("%s: the true record failed %d of %d cases", test.check, failures, cases)
+		}
+		test.doctor(test.record[len(test.record)-1])
+		if _, failures := count(); failures == 0 {
+			t.Errorf("%s: the doctored record passed", test.check)
+		}
+	}
+}
