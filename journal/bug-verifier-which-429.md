@@ -10,8 +10,8 @@
 
 On real processes it found nothing in three runs of mixed faults with 1,500 tenants, which had 250,000 `limit_reached` answers.
 
-**A second reader found one false alarm.** A gate that is paused for 3 s forfeits what it had in hand of a long window, as [limits.md](../docs/limits.md#windows-of-an-hour-or-more) says, and the verifier took that for a wrong answer.
-It is now excused, for windows of an hour or more only, and three more pairs of records show where the excuse ends. A later allow in that window is still a violation.
+**A second reader found what seemed a false alarm.** A gate that was paused for 3 s forfeited what it had in hand of a long window, and the verifier took that for a wrong answer.
+It was excused at first, but the verifier had been right, and [the product is fixed](bug-w18-paused-gate.md). Only a silence of ten minutes, or a stop in the midst of one, is still excused. Five pairs of records show where that ends. A later allow in that window is still a violation.
 A third reader found the excuse wider than it need be: it covers any cut of a gate's region, and any size of loss. The verifier judged no 429 before, so nothing is weaker than it was.
 The reader found none in runs with hundreds of tenants over their limits, through edits, a region's death and mixed faults.
 

@@ -80,10 +80,9 @@ var Rows = []Row{
 		fault: func(t *trial) { t.killInTurn(10, victimGate) }},
 	{Name: "kill-all-gates", About: "Every gate is killed at once", loss: killedGates,
 		fault: func(t *trial) { t.restart(cluster.Kill, t.gatesIn(cluster.All)...) }},
-	{Name: "gate-pauses", About: "A gate is paused for 15 s, and so may be taken for dead", loss: killedGates,
+	{Name: "gate-pauses", About: "A gate is paused for 15 s",
 		fault: func(t *trial) {
 			t.inject(cluster.Pause, victimGate)
-			t.chargeKills(victimGate)
 			t.sleep(15 * time.Second)
 			t.inject(cluster.Resume, victimGate)
 		}},

@@ -21,8 +21,8 @@ const (
 	resentAbove = 10
 	// brokeredFrom is the shortest window, in seconds, whose units a broker lends to gates.
 	brokeredFrom = 3600
-	// silentFor is how soon after a fault a broker may take a gate for dead. That is 3 s from when it last heard the gate.
-	silentFor = int64(2 * time.Second)
+	// awaitedFor is how long the log waits for a silent gate to say what it spent of such a window.
+	awaitedFor = int64(10 * time.Minute)
 	// toldWithin is how soon a client that retries must be told that its window is spent.
 	toldWithin = int64(20 * time.Second)
 	// retryGap is the longest pause between two calls of a client that is still retrying.
@@ -69,12 +69,16 @@ func (v *verifier) troubled(start, until int64) (fault, crash bool) {
 	return fault, crash
 }
 
-// silenced reports whether a broker may have taken a gate for dead in a window, up to a time, because the gate was paused or cut off.
-func (v *verifier) silenced(start, until int64) bool {
+// givenUp reports whether the log may have taken a gate for dead in a window, up to a time, though it was only paused or cut off.
+// That is so if it was silent for too long, or stopped before it had been heard again, since its port then closed as a killed gate's does.
+func (v *verifier) givenUp(start, until int64) bool {
 	return slices.ContainsFunc(v.gates, func(g *gate) bool {
 		return slices.ContainsFunc(g.outages, func(o outage) bool {
-			silences := o.mine && (o.undo == "resume" || o.undo == "heal")
-			return silences && o.from+silentFor <= until+v.skew && o.repair.Done+afterRepair >= start*1e9
+			// A cut of a whole region leaves a gate its broker.
+			silences := o.mine && (o.undo == "resume" || o.undo == "heal" && o.target == g.name)
+			end := min(o.repair.Done+afterRepair, until+v.skew)
+			stopped := slices.ContainsFunc(g.outages, func(s outage) bool { return s.mine && s.undo == "start" && o.from <= s.from && s.from <= end })
+			return silences && o.repair.Done+afterRepair >= start*1e9 && (stopped || o.from+awaitedFor <= end)
 		})
 	})
 }
@@ -272,7 +276,7 @@ func (v *verifier) checkSuspect(s suspect) {
 		lines = append(lines, fmt.Sprintf("limit %q, the %d s from %s: at most %d units of %d were spent", w.Name, w.seconds, clock(w.start*1e9), w.spent, w.units))
 		lowered := slices.ContainsFunc(terms, func(t write[*limit]) bool { return w.spent+w.cost > t.value.units })
 		fault, crash := v.troubled(w.start, s.answered)
-		crash = crash || w.seconds >= brokeredFrom && v.silenced(w.start, s.answered)
+		crash = crash || w.seconds >= brokeredFrom && v.givenUp(w.start, s.answered)
 		if !lowered && !crash && !(fault && w.seconds <= resentAbove) && !(v.setup.Used && w.start*1e9 < v.began) {
 			continue
 		}

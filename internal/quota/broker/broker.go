@@ -164,7 +164,7 @@ func (b *Broker) follow(updates []*nodev1.LedgerUpdate, now clock.Instant) {
 			}
 			if int(row.Region) != b.region {
 				b.followOtherShare(a, w, row, now)
-			} else if row.Testified > 0 || row.Used > 0 && b.long.HasUnlisted(b.region) {
+			} else if row.Testified > 0 || row.Used > 0 && (b.long.HasUnlisted(b.region) || len(b.row().Absentees) > 0) {
 				// Another process has recorded some use, so the region may have spent more in all than this broker has told the log.
 				ws := b.window(a, w)
 				b.queueSpent(a, w, ws, b.viewOf(a, w, ws).spent, now)

@@ -15,7 +15,7 @@ import (
 
 const (
 	// deadAfter is how long a gate that has left the roster may be silent, before its marks are taken as final.
-	// If it is alive after all, it loses what it had in hand and goes on as a new spender.
+	// If it is alive after all, it goes on as a new spender, and gives back what it had in hand (absentee.go).
 	deadAfter = 3 * time.Second
 	// missingFor is how long a missing spender is waited for. Its gate may have stopped with its marks on its disk,
 	// and giving up on it costs all that the region held. Meanwhile the region asks the others for units.
@@ -136,19 +136,24 @@ func (b *Broker) nextClosing() *nodev1.Closing {
 		c.Recorded = append(c.Recorded, s.Recorded)
 		from = min(from, s.Recorded)
 		missing = missing || s.missing
+		if !s.missing && !s.handedOver && b.long.MayReturn(s.SpenderRow) {
+			c.Absentees = append(c.Absentees, s.Number)
+		}
 	}
-	spread := 0
+	spread, holdings := 0, 0
 	for a := range b.long.Accounts(from) {
-		if len(c.Uses) >= b.mostUses || spread+2 > ledger.MostSpread || a.ID-from > accountsInClosing {
+		if max(len(c.Uses), holdings) >= b.mostUses || spread+2 > ledger.MostSpread || a.ID-from > accountsInClosing {
 			c.Next = a.ID
 			break
 		}
-		if !missing && (int(a.ID) >= len(b.windows) || b.windows[a.ID] == [2]*windowState{}) {
+		if unasked := a.Shadow && len(c.Absentees) > 0; !missing && !unasked && (int(a.ID) >= len(b.windows) || b.windows[a.ID] == [2]*windowState{}) {
 			continue // no spender has reported on this account
 		}
 		for w := range b.long.Windows(a) {
-			if use := b.finalUse(a, w, missing); use.Spent+use.Lost > 0 {
-				c.Uses = append(c.Uses, use)
+			use := b.finalUse(a, w, missing)
+			use.Holdings = b.holdings(a, w, c.Absentees)
+			if use.Spent+use.Lost > 0 || len(use.Holdings) > 0 {
+				c.Uses, holdings = append(c.Uses, use), holdings+len(use.Holdings)
 				if b.long.MaySpread(a, w, b.region, use) {
 					spread++
 				}
@@ -188,6 +193,21 @@ func (b *Broker) finalUse(a *ledger.LongAccount, w ledger.Window, missing bool) 
 		}
 	}
 	return use
+}
+
+// holdings returns the parts of a window of which some absentees may know more than the broker. A shadow limit spends without asking.
+func (b *Broker) holdings(a *ledger.LongAccount, w ledger.Window, absentees []uint32) (all []*nodev1.Holding) {
+	ws := b.window(a, w)
+	for _, number := range absentees {
+		var p position
+		if i := ws.placeOf(number); i >= 0 {
+			p = ws.positions[i]
+		}
+		if p.mark > p.spent || a.Shadow && a.ID >= b.spenders[number].Recorded {
+			all = append(all, &nodev1.Holding{Spender: number, Spent: p.spent, Units: p.mark - p.spent})
+		}
+	}
+	return all
 }
 
 // heldUnder returns what the closing spenders had in hand when they last reported under a limit of at least so much, and the lowest of those limits.

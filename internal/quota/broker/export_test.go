@@ -52,7 +52,7 @@ func (n *Node) OvertakeRequestsOf(spender uint32) { n.broker.spenders[spender].s
 // AddFootprint counts what the node keeps in memory, by kind.
 func (n *Node) AddFootprint(f map[string]int) {
 	if n.spender != nil {
-		f["hand-overs in memory"] += len(n.spender.handOvers) + len(n.spender.cleanStops)
+		f["hand-overs in memory"] += len(n.spender.handOvers) + len(n.spender.returning) + len(n.spender.cleanStops)
 	}
 	if n.broker == nil {
 		return

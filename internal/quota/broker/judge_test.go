@@ -20,6 +20,8 @@ type judge struct {
 	restoredIn int
 	// faultless is set if no node is lost, cut off or slow. A lowering must then hold exactly.
 	faultless bool
+	// lossless is set if no gate ends. No loss then excuses limit_reached, since every gate comes back.
+	lossless bool
 	// judgesGrants is set if no window is opened afresh. A lowering must then hold in a window with grants too, but for those.
 	judgesGrants bool
 	// closingIn is the region whose spenders the entry being applied closes.
@@ -217,6 +219,9 @@ func (w *world) checkReached(g *process, k tenantWindow, r *windowRecord) {
 	if knowsOfReopening {
 		lost -= r.givenBack
 	}
+	if w.lossless {
+		lost = 0
+	}
 	// The log remembers one reopening of an account, so that of the next window closes this one again for its last seconds.
 	open := knowsOfReopening && r.reopenedIn >= w.restoredIn && w.record(k.tenant, w.period.At(k.End)).reopenedIn == 0
 	if w.restoredIn != 0 && k.Start <= w.restoredAt.Add(5*time.Second) && !open {
@@ -311,6 +316,9 @@ func boundsDoubt(d *nodev1.Doubt, region *nodev1.RegionRow) (bounded bool) {
 // written off units with no fault to excuse it, or more than the fault does.
 func (w *world) watchClosing(c *nodev1.BrokerCommand, blind bool) (check func()) {
 	long, sender := w.Ledger.Long(), w.processes[c.GetSender()]
+	if c.GetUnlisted().GetAbsentee() != 0 {
+		return w.watchReturn(sender)
+	}
 	var gates []*process
 	var home int
 	for region := range ledger.MaxRegions {
@@ -330,6 +338,21 @@ func (w *world) watchClosing(c *nodev1.BrokerCommand, blind bool) (check func())
 			if lost -= before[k]; lost > 0 {
 				w.checkLoss(k, lost, gates, home, blind)
 			}
+		}
+	}
+}
+
+// watchReturn is like watchClosing, for a gate that gives back what was written off. Those units then excuse nothing.
+func (w *world) watchReturn(sender *process) (check func()) {
+	for region := range ledger.MaxRegions {
+		if w.Ledger.Long().Region(region).GetName() == sender.region {
+			w.closingIn = region
+		}
+	}
+	before := w.losses()
+	return func() {
+		for k, lost := range w.losses() {
+			w.record(k.tenant, k.Window).lost -= before[k] - lost
 		}
 	}
 }

@@ -9,6 +9,7 @@
 //
 //   - When a gate stops or dies, the broker closes its spender: it records the final marks in the log. A gate that
 //     stops first lowers its marks to what it has spent. One that dies loses the few units that it had in hand.
+//     One that was only silent is closed too, and gives those back when it returns.
 //   - When a broker stops or dies, the log appoints another, and every spender sends it all of its marks.
 //     A broker that was only paused or cut off still closes the gates that died meanwhile.
 //   - When both die, nobody knows what was spent, and what the region held is lost.
@@ -19,6 +20,7 @@
 //     in which a gate that stops sends those marks.
 //   - A spender is missing while a new broker lacks some of its marks.
 //   - It is doubted once the log knows that. The broker before is its witness, if no later one has heard from it.
+//   - An absentee is a spender that was closed for its silence, and may yet say what it spent. A holding is its part of a window.
 //   - A region's horizon is a time in the log. No broker of the region grants units of a window that begins after it.
 //   - A seat is the few units of a large limit that every gate keeps in hand, so that its first call need not wait.
 //   - A recall asks a gate to give back the units that it has in hand.
@@ -166,7 +168,7 @@ func (n *Node) SetKeeperAtHome(atHome bool) { n.keeperAtHome = atHome }
 // Needed reports whether the process should stay up: because its hand-over has not been recorded, or because it is
 // the broker or a witness, and some spender that it knows of is still open.
 func (n *Node) Needed() bool {
-	handingOver := n.spender != nil && (n.spender.row() != nil && len(n.spender.handOvers) > 0 || n.spender.hasUnlisted())
+	handingOver := n.spender != nil && (n.spender.row() != nil && len(n.spender.handOvers)+len(n.spender.returning) > 0 || n.spender.hasUnlisted())
 	return handingOver || n.broker != nil && n.broker.hasSpenders() || slices.ContainsFunc(n.witnesses, (*witness).isNeeded)
 }
 
@@ -204,6 +206,9 @@ type Output struct {
 func (n *Node) Flush(now clock.Instant) (out Output) {
 	if s := n.spender; s != nil {
 		out.Request, out.Vote, out.Command = s.nextRequest(now), s.nextVote(now), s.nextUnlisted(now)
+		if out.Command == nil {
+			out.Command = s.nextReturn(now)
+		}
 	}
 	for _, w := range n.witnesses {
 		if out.Command == nil {

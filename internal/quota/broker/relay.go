@@ -11,6 +11,13 @@ import (
 func Oversized(c *nodev1.BrokerCommand) bool {
 	const mostUses = usesInClosing + 1 // the last account may have two windows
 	const mostTenureBytes = 1024       // a name and an address, which the log may copy for each spender
+	holdings := 0
+	for _, use := range c.Closing.GetUses() {
+		holdings += len(use.GetHoldings())
+	}
+	if holdings > usesInClosing+2*ledger.MaxSpenders || len(c.Closing.GetAbsentees()) > ledger.MaxSpenders {
+		return true
+	}
 	return len(c.Unlisted.GetMarks()) > tableMarks || proto.Size(c.Earlier) > mostTenureBytes || max(len(c.Doubted), len(c.Unheard)) > ledger.MaxSpenders || len(c.Changes) > changesInCommand || len(c.Closing.GetUses()) > mostUses || len(c.Closing.GetSpenders()) > ledger.MaxSpenders
 }
 

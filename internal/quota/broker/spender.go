@@ -49,6 +49,9 @@ type Spender struct {
 	stopped bool
 	// handOvers are the final marks of this gate's earlier spenders, until the log has closed those.
 	handOvers []*handOver
+	// returning holds those that the log closed first, while it waits to hear what they spent. returnedAt is when it was last told (absentee.go).
+	returning  []*nodev1.MarkRequest
+	returnedAt time.Duration
 	// cleanStops say which earlier incarnations stopped cleanly. The log may have listed one under a number that it never heard of.
 	cleanStops []*nodev1.MarkRequest
 	// unlisted holds the marks of incarnations that stopped with no number, and unlistedAt is when some were last sent (unlisted.go).
@@ -141,7 +144,7 @@ func (s *Spender) Inherit(handOvers []*nodev1.MarkRequest) {
 	s.inheriting = false
 	s.takeHandOvers(handOvers)
 	s.handOverUnused()
-	s.handOvers = slices.DeleteFunc(s.handOvers, s.isObsolete)
+	s.dropObsolete()
 	if s.sent != nil {
 		s.sent.inheriting = true // if it is repeated, it must not overtake the hand-overs
 	}
@@ -193,7 +196,7 @@ func (s *Spender) follow(updates []*nodev1.LedgerUpdate, now clock.Instant) {
 		s.findNumber()
 		s.handOverUnused()
 	}
-	s.handOvers = slices.DeleteFunc(s.handOvers, s.isObsolete)
+	s.dropObsolete()
 	s.unlisted = slices.DeleteFunc(s.unlisted, s.isCounted)
 	if tenure := s.row().GetTenure(); tenure != s.tenure || number != s.number {
 		s.tenure = tenure
@@ -293,7 +296,7 @@ func (s *Spender) HandOvers() (handOvers []*nodev1.MarkRequest) {
 	for _, h := range s.handOvers {
 		handOvers = append(handOvers, h.MarkRequest)
 	}
-	return append(handOvers, s.unlisted...)
+	return slices.Concat(handOvers, s.returning, s.unlisted)
 }
 
 // Await asks for the units that a call lacks. The channel is closed when the call should be charged again.

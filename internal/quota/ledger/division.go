@@ -90,6 +90,10 @@ func (l *Long) Exposure(a *LongAccount, w Window, region int) (units, ceiling in
 	}
 	s, ceiling := a.Share(w, region), l.ceiling(a, w)
 	opening := a.openings(ceiling, w, l.regionsDealt(a, w))[region]
+	if ceilingOf(a.terms, w) > 0 || ceilingOf(l.slots[a.Slot], w) > 0 {
+		// A lowering may have excused the absentees' loss, and a broker may then have lent as if there were none.
+		s.Lost -= l.Returnable(s, region)
+	}
 	return max(opening+s.Grant.GetUnits()+s.Moved-s.Lost-s.Used, 0), ceiling
 }
 

@@ -107,6 +107,7 @@ func (l *Ledger) Begin(e Entry) {
 	l.followFormat(e)
 	l.extendKeepersHorizon(e)
 	l.dropEndedWitnesses(e)
+	l.dropAbsentees(func(a *nodev1.AbsenteeRow) bool { return l.time.Sub(Time(a.Since)) > AbsentFor })
 }
 
 // End finishes an entry, and returns what gates must be told of it, or nil.
@@ -251,6 +252,9 @@ func (l *Ledger) Apply(e Entry, c *nodev1.QuotaCommand) (granted int64) {
 		l.farewell(gate)
 	}
 	l.recordDeaths(c.Deaths)
+	l.dropAbsentees(func(a *nodev1.AbsenteeRow) bool {
+		return slices.Contains(c.Deaths, a.Incarnation) && !l.long.listsName(a.Name)
+	})
 	for _, v := range c.Votes {
 		l.vote(e, v)
 	}

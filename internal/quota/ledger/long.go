@@ -86,6 +86,8 @@ type Share struct {
 	// Each is nil if there is none, and is replaced and never edited.
 	Doubt *nodev1.Doubt
 	Grant *nodev1.Grant
+	// Holdings are the parts of Lost that their gates may yet give back (absentee.go). The list is replaced and never edited.
+	Holdings []*nodev1.Holding
 
 	// The rest has no bearing on the bound.
 
@@ -215,7 +217,7 @@ func (l *Long) applyRows(u *nodev1.LongUpdate) {
 		s := Share{
 			End: Time(row.End), Moved: row.Moved, Used: row.Used, Lost: row.Lost, LostUnder: row.LostUnder, LostLately: row.LostLately,
 			Spent: row.Spent, Want: row.Want, Asked: Time(row.Asked), Urgent: row.Urgent, Doubt: row.Doubt, Grant: row.Grant, Testified: row.Testified,
-			LentUnder: row.LentUnder,
+			LentUnder: row.LentUnder, Holdings: row.Holdings,
 		}
 		if row.Epoch != 0 && row.Epoch != l.Deal.Epoch {
 			s = s.inNewEpoch()

@@ -190,6 +190,10 @@ func (l *Ledger) appoint(e Entry, region int, b *nodev1.Broker) {
 
 // applyBroker applies a command of a region's present broker, unless a later one has overtaken it.
 func (l *Ledger) applyBroker(e Entry, c *nodev1.BrokerCommand) {
+	if c.Unlisted.GetAbsentee() != 0 {
+		l.takeBack(c.Unlisted)
+		return
+	}
 	if c.Unlisted != nil {
 		l.countUnlisted(c.Unlisted)
 		return
@@ -235,6 +239,7 @@ func (l *Ledger) recordClosing(region int, command *nodev1.BrokerCommand) {
 			return
 		}
 	}
+	l.listAbsentees(region, c)
 	spread := 0
 	for _, use := range c.Uses {
 		a := l.long.Account(use.Account)
@@ -283,6 +288,7 @@ func (l *Ledger) recordUse(a *LongAccount, w Window, region int, use *nodev1.Fin
 		// The broker says which ceiling it went by, since the ceiling may have risen while it waited for the spenders.
 		s.LostUnder = max(s.LostUnder, a.Limit, min(use.Ceiling, l.long.ceiling(a, w)))
 	}
+	s.Holdings = l.long.withHoldings(region, s, use.Holdings)
 	lowered := s.LostUnder > a.Limit
 	if l.long.InFormat6() {
 		s.LostUnder, lowered = 0, l.long.peak(a, w) > a.Limit
@@ -329,7 +335,8 @@ func (l *Ledger) spreadLoss(a *LongAccount, w Window, region int, use *nodev1.Fi
 	if lentUnder > s.LentUnder { // what the other spenders have lost meanwhile may have been spent under the lower limit
 		kept += max(s.Lost-lostBefore-Bounded(use.Lost-Bounded(use.InHand)), 0)
 	}
-	units := min(s.Moved, s.Lost-max(kept, s.LostLately), allRoom)
+	kept = max(kept, s.LostLately) + l.long.Returnable(s, region) // so that as much is left once absentees have returned
+	units := min(s.Moved, s.Lost-kept, allRoom)
 	if units <= 0 {
 		return
 	}

@@ -40,7 +40,7 @@ func (s Share) row(account uint32, region int, epoch uint64) *nodev1.ShareRow {
 		Account: account, Epoch: epoch, End: int64(s.End), Region: uint32(region),
 		Moved: s.Moved, Used: s.Used, Lost: s.Lost, LostUnder: s.LostUnder, LostLately: s.LostLately,
 		Spent: s.Spent, Want: s.Want, Asked: int64(s.Asked), Urgent: s.Urgent, Doubt: s.Doubt, Grant: s.Grant, Testified: s.Testified,
-		LentUnder: s.LentUnder,
+		LentUnder: s.LentUnder, Holdings: s.Holdings,
 	}
 }
 

@@ -190,7 +190,9 @@ type RegionRow struct {
 	Spenders    []*SpenderRow `protobuf:"bytes,10,rep,name=spenders,proto3" json:"spenders,omitempty"`
 	LastSpender uint32        `protobuf:"varint,11,opt,name=last_spender,json=lastSpender,proto3" json:"last_spender,omitempty"`
 	// The tenure before this one.
-	Earlier       *Tenure `protobuf:"bytes,95,opt,name=earlier,proto3" json:"earlier,omitempty"`
+	Earlier *Tenure `protobuf:"bytes,95,opt,name=earlier,proto3" json:"earlier,omitempty"`
+	// The spenders that were closed for their silence, and whose gates may yet say what they spent. Oldest first.
+	Absentees     []*AbsenteeRow `protobuf:"bytes,260,rep,name=absentees,proto3" json:"absentees,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -316,6 +318,145 @@ func (x *RegionRow) GetEarlier() *Tenure {
 	return nil
 }
 
+func (x *RegionRow) GetAbsentees() []*AbsenteeRow {
+	if x != nil {
+		return x.Absentees
+	}
+	return nil
+}
+
+// AbsenteeRow is what the log remembers of such a spender.
+type AbsenteeRow struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Number      uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Incarnation uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Name        string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	// When it was closed.
+	Since         int64 `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AbsenteeRow) Reset() {
+	*x = AbsenteeRow{}
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AbsenteeRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AbsenteeRow) ProtoMessage() {}
+
+func (x *AbsenteeRow) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AbsenteeRow.ProtoReflect.Descriptor instead.
+func (*AbsenteeRow) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *AbsenteeRow) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *AbsenteeRow) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *AbsenteeRow) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *AbsenteeRow) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+// Holding is what the log has recorded of one absentee's part in a window.
+type Holding struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Spender uint32                 `protobuf:"varint,1,opt,name=spender,proto3" json:"spender,omitempty"`
+	// What it was known to have spent, and the rest of its mark, which was written off.
+	Spent         int64 `protobuf:"varint,2,opt,name=spent,proto3" json:"spent,omitempty"`
+	Units         int64 `protobuf:"varint,3,opt,name=units,proto3" json:"units,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Holding) Reset() {
+	*x = Holding{}
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Holding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Holding) ProtoMessage() {}
+
+func (x *Holding) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Holding.ProtoReflect.Descriptor instead.
+func (*Holding) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Holding) GetSpender() uint32 {
+	if x != nil {
+		return x.Spender
+	}
+	return 0
+}
+
+func (x *Holding) GetSpent() int64 {
+	if x != nil {
+		return x.Spent
+	}
+	return 0
+}
+
+func (x *Holding) GetUnits() int64 {
+	if x != nil {
+		return x.Units
+	}
+	return 0
+}
+
 // Tenure names a broker that the log has since replaced.
 type Tenure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -327,7 +468,7 @@ type Tenure struct {
 
 func (x *Tenure) Reset() {
 	*x = Tenure{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[2]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -339,7 +480,7 @@ func (x *Tenure) String() string {
 func (*Tenure) ProtoMessage() {}
 
 func (x *Tenure) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[2]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -352,7 +493,7 @@ func (x *Tenure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenure.ProtoReflect.Descriptor instead.
 func (*Tenure) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{2}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Tenure) GetIndex() uint64 {
@@ -385,7 +526,7 @@ type Broker struct {
 
 func (x *Broker) Reset() {
 	*x = Broker{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[3]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -397,7 +538,7 @@ func (x *Broker) String() string {
 func (*Broker) ProtoMessage() {}
 
 func (x *Broker) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[3]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -410,7 +551,7 @@ func (x *Broker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Broker.ProtoReflect.Descriptor instead.
 func (*Broker) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{3}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Broker) GetIncarnation() uint64 {
@@ -470,7 +611,7 @@ type SpenderRow struct {
 
 func (x *SpenderRow) Reset() {
 	*x = SpenderRow{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[4]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -482,7 +623,7 @@ func (x *SpenderRow) String() string {
 func (*SpenderRow) ProtoMessage() {}
 
 func (x *SpenderRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[4]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,7 +636,7 @@ func (x *SpenderRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpenderRow.ProtoReflect.Descriptor instead.
 func (*SpenderRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{4}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SpenderRow) GetNumber() uint32 {
@@ -596,7 +737,7 @@ type LongTermsRow struct {
 
 func (x *LongTermsRow) Reset() {
 	*x = LongTermsRow{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[5]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +749,7 @@ func (x *LongTermsRow) String() string {
 func (*LongTermsRow) ProtoMessage() {}
 
 func (x *LongTermsRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[5]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +762,7 @@ func (x *LongTermsRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LongTermsRow.ProtoReflect.Descriptor instead.
 func (*LongTermsRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{5}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LongTermsRow) GetAccount() uint32 {
@@ -769,29 +910,30 @@ type ShareRow struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Account uint32                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
 	// In a saved row, the epoch in which it was written.
-	Epoch         uint64 `protobuf:"fixed64,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	End           int64  `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
-	Region        uint32 `protobuf:"varint,4,opt,name=region,proto3" json:"region,omitempty"`
-	Moved         int64  `protobuf:"zigzag64,5,opt,name=moved,proto3" json:"moved,omitempty"`
-	Used          int64  `protobuf:"varint,6,opt,name=used,proto3" json:"used,omitempty"`
-	Lost          int64  `protobuf:"varint,7,opt,name=lost,proto3" json:"lost,omitempty"`
-	Spent         int64  `protobuf:"varint,8,opt,name=spent,proto3" json:"spent,omitempty"`
-	Want          int64  `protobuf:"varint,9,opt,name=want,proto3" json:"want,omitempty"`
-	Asked         int64  `protobuf:"varint,10,opt,name=asked,proto3" json:"asked,omitempty"`
-	Urgent        bool   `protobuf:"varint,11,opt,name=urgent,proto3" json:"urgent,omitempty"`
-	LostLately    int64  `protobuf:"varint,12,opt,name=lost_lately,json=lostLately,proto3" json:"lost_lately,omitempty"`
-	LostUnder     int64  `protobuf:"varint,13,opt,name=lost_under,json=lostUnder,proto3" json:"lost_under,omitempty"`
-	Doubt         *Doubt `protobuf:"bytes,95,opt,name=doubt,proto3" json:"doubt,omitempty"`
-	Grant         *Grant `protobuf:"bytes,96,opt,name=grant,proto3" json:"grant,omitempty"`
-	Testified     int64  `protobuf:"varint,97,opt,name=testified,proto3" json:"testified,omitempty"`
-	LentUnder     int64  `protobuf:"varint,160,opt,name=lent_under,json=lentUnder,proto3" json:"lent_under,omitempty"`
+	Epoch         uint64     `protobuf:"fixed64,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	End           int64      `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
+	Region        uint32     `protobuf:"varint,4,opt,name=region,proto3" json:"region,omitempty"`
+	Moved         int64      `protobuf:"zigzag64,5,opt,name=moved,proto3" json:"moved,omitempty"`
+	Used          int64      `protobuf:"varint,6,opt,name=used,proto3" json:"used,omitempty"`
+	Lost          int64      `protobuf:"varint,7,opt,name=lost,proto3" json:"lost,omitempty"`
+	Spent         int64      `protobuf:"varint,8,opt,name=spent,proto3" json:"spent,omitempty"`
+	Want          int64      `protobuf:"varint,9,opt,name=want,proto3" json:"want,omitempty"`
+	Asked         int64      `protobuf:"varint,10,opt,name=asked,proto3" json:"asked,omitempty"`
+	Urgent        bool       `protobuf:"varint,11,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	LostLately    int64      `protobuf:"varint,12,opt,name=lost_lately,json=lostLately,proto3" json:"lost_lately,omitempty"`
+	LostUnder     int64      `protobuf:"varint,13,opt,name=lost_under,json=lostUnder,proto3" json:"lost_under,omitempty"`
+	Doubt         *Doubt     `protobuf:"bytes,95,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	Grant         *Grant     `protobuf:"bytes,96,opt,name=grant,proto3" json:"grant,omitempty"`
+	Testified     int64      `protobuf:"varint,97,opt,name=testified,proto3" json:"testified,omitempty"`
+	LentUnder     int64      `protobuf:"varint,160,opt,name=lent_under,json=lentUnder,proto3" json:"lent_under,omitempty"`
+	Holdings      []*Holding `protobuf:"bytes,260,rep,name=holdings,proto3" json:"holdings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShareRow) Reset() {
 	*x = ShareRow{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[6]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +945,7 @@ func (x *ShareRow) String() string {
 func (*ShareRow) ProtoMessage() {}
 
 func (x *ShareRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[6]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +958,7 @@ func (x *ShareRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareRow.ProtoReflect.Descriptor instead.
 func (*ShareRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{6}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ShareRow) GetAccount() uint32 {
@@ -938,6 +1080,13 @@ func (x *ShareRow) GetLentUnder() int64 {
 	return 0
 }
 
+func (x *ShareRow) GetHoldings() []*Holding {
+	if x != nil {
+		return x.Holdings
+	}
+	return nil
+}
+
 // Doubt bounds what a region's doubted spenders may have spent of one window.
 type Doubt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -957,7 +1106,7 @@ type Doubt struct {
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[7]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1118,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[7]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1131,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{7}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Doubt) GetMark() int64 {
@@ -1043,7 +1192,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[8]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +1204,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[8]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1068,7 +1217,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{8}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Grant) GetUnits() int64 {
@@ -1128,7 +1277,7 @@ type BrokerCommand struct {
 
 func (x *BrokerCommand) Reset() {
 	*x = BrokerCommand{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[9]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1289,7 @@ func (x *BrokerCommand) String() string {
 func (*BrokerCommand) ProtoMessage() {}
 
 func (x *BrokerCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[9]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1302,7 @@ func (x *BrokerCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BrokerCommand.ProtoReflect.Descriptor instead.
 func (*BrokerCommand) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{9}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BrokerCommand) GetSender() uint64 {
@@ -1263,7 +1412,7 @@ type ShareChange struct {
 
 func (x *ShareChange) Reset() {
 	*x = ShareChange{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[10]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1424,7 @@ func (x *ShareChange) String() string {
 func (*ShareChange) ProtoMessage() {}
 
 func (x *ShareChange) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[10]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1437,7 @@ func (x *ShareChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareChange.ProtoReflect.Descriptor instead.
 func (*ShareChange) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{10}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ShareChange) GetAccount() uint32 {
@@ -1361,15 +1510,17 @@ type Closing struct {
 	Spenders []uint32 `protobuf:"varint,1,rep,packed,name=spenders,proto3" json:"spenders,omitempty"`
 	Recorded []uint32 `protobuf:"varint,2,rep,packed,name=recorded,proto3" json:"recorded,omitempty"`
 	// The first account that is not in the range, or zero if the range goes to the end.
-	Next          uint32      `protobuf:"varint,3,opt,name=next,proto3" json:"next,omitempty"`
-	Uses          []*FinalUse `protobuf:"bytes,4,rep,name=uses,proto3" json:"uses,omitempty"`
+	Next uint32      `protobuf:"varint,3,opt,name=next,proto3" json:"next,omitempty"`
+	Uses []*FinalUse `protobuf:"bytes,4,rep,name=uses,proto3" json:"uses,omitempty"`
+	// Those of the spenders whose marks the broker has, and whose gates may be alive.
+	Absentees     []uint32 `protobuf:"varint,260,rep,packed,name=absentees,proto3" json:"absentees,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Closing) Reset() {
 	*x = Closing{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[11]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1532,7 @@ func (x *Closing) String() string {
 func (*Closing) ProtoMessage() {}
 
 func (x *Closing) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[11]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1545,7 @@ func (x *Closing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closing.ProtoReflect.Descriptor instead.
 func (*Closing) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{11}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Closing) GetSpenders() []uint32 {
@@ -1425,6 +1576,13 @@ func (x *Closing) GetUses() []*FinalUse {
 	return nil
 }
 
+func (x *Closing) GetAbsentees() []uint32 {
+	if x != nil {
+		return x.Absentees
+	}
+	return nil
+}
+
 type FinalUse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Account uint32                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
@@ -1437,15 +1595,17 @@ type FinalUse struct {
 	// The limit under which that rest was worked out, if there is any.
 	Ceiling int64 `protobuf:"varint,6,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
 	// A part of `in_hand`, and a limit that the window had when the gates last reported that part.
-	Held          int64 `protobuf:"varint,95,opt,name=held,proto3" json:"held,omitempty"`
-	HeldUnder     int64 `protobuf:"varint,96,opt,name=held_under,json=heldUnder,proto3" json:"held_under,omitempty"`
+	Held      int64 `protobuf:"varint,95,opt,name=held,proto3" json:"held,omitempty"`
+	HeldUnder int64 `protobuf:"varint,96,opt,name=held_under,json=heldUnder,proto3" json:"held_under,omitempty"`
+	// The absentees' parts of `spent` and of `in_hand`.
+	Holdings      []*Holding `protobuf:"bytes,260,rep,name=holdings,proto3" json:"holdings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FinalUse) Reset() {
 	*x = FinalUse{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[12]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1617,7 @@ func (x *FinalUse) String() string {
 func (*FinalUse) ProtoMessage() {}
 
 func (x *FinalUse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[12]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1630,7 @@ func (x *FinalUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalUse.ProtoReflect.Descriptor instead.
 func (*FinalUse) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{12}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FinalUse) GetAccount() uint32 {
@@ -1529,6 +1689,13 @@ func (x *FinalUse) GetHeldUnder() int64 {
 	return 0
 }
 
+func (x *FinalUse) GetHoldings() []*Holding {
+	if x != nil {
+		return x.Holdings
+	}
+	return nil
+}
+
 // BrokerVote is a gate's request to replace a broker that does not answer.
 type BrokerVote struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1542,7 +1709,7 @@ type BrokerVote struct {
 
 func (x *BrokerVote) Reset() {
 	*x = BrokerVote{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[13]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1554,7 +1721,7 @@ func (x *BrokerVote) String() string {
 func (*BrokerVote) ProtoMessage() {}
 
 func (x *BrokerVote) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[13]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1567,7 +1734,7 @@ func (x *BrokerVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BrokerVote.ProtoReflect.Descriptor instead.
 func (*BrokerVote) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{13}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BrokerVote) GetVoter() uint64 {
@@ -1619,7 +1786,7 @@ type MarkRequest struct {
 
 func (x *MarkRequest) Reset() {
 	*x = MarkRequest{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[14]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1631,7 +1798,7 @@ func (x *MarkRequest) String() string {
 func (*MarkRequest) ProtoMessage() {}
 
 func (x *MarkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[14]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +1811,7 @@ func (x *MarkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkRequest.ProtoReflect.Descriptor instead.
 func (*MarkRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{14}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MarkRequest) GetEpoch() uint64 {
@@ -1747,7 +1914,7 @@ type HandOvers struct {
 
 func (x *HandOvers) Reset() {
 	*x = HandOvers{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[15]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +1926,7 @@ func (x *HandOvers) String() string {
 func (*HandOvers) ProtoMessage() {}
 
 func (x *HandOvers) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[15]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +1939,7 @@ func (x *HandOvers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOvers.ProtoReflect.Descriptor instead.
 func (*HandOvers) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{15}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HandOvers) GetRequests() []*MarkRequest {
@@ -1830,7 +1997,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[16]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1842,7 +2009,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[16]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1855,7 +2022,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{16}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Mark) GetAccount() uint32 {
@@ -1931,7 +2098,7 @@ type MarkReply struct {
 
 func (x *MarkReply) Reset() {
 	*x = MarkReply{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[17]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1943,7 +2110,7 @@ func (x *MarkReply) String() string {
 func (*MarkReply) ProtoMessage() {}
 
 func (x *MarkReply) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[17]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1956,7 +2123,7 @@ func (x *MarkReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkReply.ProtoReflect.Descriptor instead.
 func (*MarkReply) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{17}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MarkReply) GetTenure() uint64 {
@@ -2008,7 +2175,7 @@ type MarkGrant struct {
 
 func (x *MarkGrant) Reset() {
 	*x = MarkGrant{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[18]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2020,7 +2187,7 @@ func (x *MarkGrant) String() string {
 func (*MarkGrant) ProtoMessage() {}
 
 func (x *MarkGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[18]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2033,7 +2200,7 @@ func (x *MarkGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkGrant.ProtoReflect.Descriptor instead.
 func (*MarkGrant) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{18}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MarkGrant) GetUnits() int64 {
@@ -2064,7 +2231,7 @@ func (x *MarkGrant) GetShortage() Shortage {
 	return Shortage_SHORTAGE_UNSPECIFIED
 }
 
-// What shadow limits counted at a gate that stopped with no spender's number.
+// What shadow limits counted at a gate that stopped with no spender's number, or what an absentee really spent.
 type UnlistedUse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The keeper that proposes the command sets the sender's name.
@@ -2074,15 +2241,17 @@ type UnlistedUse struct {
 	Epoch       uint64 `protobuf:"fixed64,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Time        int64  `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`
 	// Some of its marks, and how many come before those.
-	Marks         []*Mark `protobuf:"bytes,5,rep,name=marks,proto3" json:"marks,omitempty"`
-	After         uint32  `protobuf:"varint,6,opt,name=after,proto3" json:"after,omitempty"`
+	Marks []*Mark `protobuf:"bytes,5,rep,name=marks,proto3" json:"marks,omitempty"`
+	After uint32  `protobuf:"varint,6,opt,name=after,proto3" json:"after,omitempty"`
+	// The absentee's number. If it is set and there are no marks, the gate has no more to say of that spender.
+	Absentee      uint32 `protobuf:"varint,260,opt,name=absentee,proto3" json:"absentee,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UnlistedUse) Reset() {
 	*x = UnlistedUse{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[19]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2094,7 +2263,7 @@ func (x *UnlistedUse) String() string {
 func (*UnlistedUse) ProtoMessage() {}
 
 func (x *UnlistedUse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[19]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2107,7 +2276,7 @@ func (x *UnlistedUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnlistedUse.ProtoReflect.Descriptor instead.
 func (*UnlistedUse) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{19}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *UnlistedUse) GetSender() string {
@@ -2152,6 +2321,13 @@ func (x *UnlistedUse) GetAfter() uint32 {
 	return 0
 }
 
+func (x *UnlistedUse) GetAbsentee() uint32 {
+	if x != nil {
+		return x.Absentee
+	}
+	return 0
+}
+
 // How many of such a gate's marks the log has counted.
 type UnlistedRow struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -2170,7 +2346,7 @@ type UnlistedRow struct {
 
 func (x *UnlistedRow) Reset() {
 	*x = UnlistedRow{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[20]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2182,7 +2358,7 @@ func (x *UnlistedRow) String() string {
 func (*UnlistedRow) ProtoMessage() {}
 
 func (x *UnlistedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[20]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2195,7 +2371,7 @@ func (x *UnlistedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnlistedRow.ProtoReflect.Descriptor instead.
 func (*UnlistedRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{20}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *UnlistedRow) GetIncarnation() uint64 {
@@ -2259,7 +2435,7 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\x05terms\x18\x03 \x03(\v2\x1e.tollgate.node.v1.LongTermsRowR\x05terms\x122\n" +
 	"\x06shares\x18\x04 \x03(\v2\x1a.tollgate.node.v1.ShareRowR\x06shares\x12\x16\n" +
 	"\x06format\x18\x05 \x01(\rR\x06format\x12:\n" +
-	"\bunlisted\x18\x84\x02 \x03(\v2\x1d.tollgate.node.v1.UnlistedRowR\bunlisted\"\xdc\x03\n" +
+	"\bunlisted\x18\x84\x02 \x03(\v2\x1d.tollgate.node.v1.UnlistedRowR\bunlisted\"\x9a\x04\n" +
 	"\tRegionRow\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\rR\x06region\x12\x12\n" +
 	"\x04name\x18\f \x01(\tR\x04name\x12!\n" +
@@ -2275,7 +2451,17 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\bspenders\x18\n" +
 	" \x03(\v2\x1c.tollgate.node.v1.SpenderRowR\bspenders\x12!\n" +
 	"\flast_spender\x18\v \x01(\rR\vlastSpender\x122\n" +
-	"\aearlier\x18_ \x01(\v2\x18.tollgate.node.v1.TenureR\aearlier\"P\n" +
+	"\aearlier\x18_ \x01(\v2\x18.tollgate.node.v1.TenureR\aearlier\x12<\n" +
+	"\tabsentees\x18\x84\x02 \x03(\v2\x1d.tollgate.node.v1.AbsenteeRowR\tabsentees\"q\n" +
+	"\vAbsenteeRow\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\rR\x06number\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12\x14\n" +
+	"\x05since\x18\x04 \x01(\x03R\x05since\"O\n" +
+	"\aHolding\x12\x18\n" +
+	"\aspender\x18\x01 \x01(\rR\aspender\x12\x14\n" +
+	"\x05spent\x18\x02 \x01(\x03R\x05spent\x12\x14\n" +
+	"\x05units\x18\x03 \x01(\x03R\x05units\"P\n" +
 	"\x06Tenure\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x120\n" +
 	"\x06broker\x18\x02 \x01(\v2\x18.tollgate.node.v1.BrokerR\x06broker\"\x99\x01\n" +
@@ -2319,7 +2505,7 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\trestarted\x18d \x01(\x03R\trestarted\x12\x19\n" +
 	"\bleft_end\x18e \x01(\x03R\aleftEnd\x12\x1d\n" +
 	"\n" +
-	"left_spent\x18f \x01(\x03R\tleftSpent\"\xd6\x03\n" +
+	"left_spent\x18f \x01(\x03R\tleftSpent\"\x8e\x04\n" +
 	"\bShareRow\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12\x10\n" +
@@ -2341,7 +2527,8 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\x05grant\x18` \x01(\v2\x17.tollgate.node.v1.GrantR\x05grant\x12\x1c\n" +
 	"\ttestified\x18a \x01(\x03R\ttestified\x12\x1e\n" +
 	"\n" +
-	"lent_under\x18\xa0\x01 \x01(\x03R\tlentUnder\"\x96\x01\n" +
+	"lent_under\x18\xa0\x01 \x01(\x03R\tlentUnder\x126\n" +
+	"\bholdings\x18\x84\x02 \x03(\v2\x19.tollgate.node.v1.HoldingR\bholdings\"\x96\x01\n" +
 	"\x05Doubt\x12\x12\n" +
 	"\x04mark\x18\x01 \x01(\x03R\x04mark\x12\x14\n" +
 	"\x05spent\x18\x02 \x01(\x03R\x05spent\x12\x18\n" +
@@ -2378,12 +2565,13 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\x05usual\x18\a \x01(\bR\x05usual\x12-\n" +
 	"\x05doubt\x18_ \x01(\v2\x17.tollgate.node.v1.DoubtR\x05doubt\x12 \n" +
 	"\vlends_under\x18\xa0\x01 \x01(\x03R\n" +
-	"lendsUnder\"\x85\x01\n" +
+	"lendsUnder\"\xa4\x01\n" +
 	"\aClosing\x12\x1a\n" +
 	"\bspenders\x18\x01 \x03(\rR\bspenders\x12\x1a\n" +
 	"\brecorded\x18\x02 \x03(\rR\brecorded\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\rR\x04next\x12.\n" +
-	"\x04uses\x18\x04 \x03(\v2\x1a.tollgate.node.v1.FinalUseR\x04uses\"\xc6\x01\n" +
+	"\x04uses\x18\x04 \x03(\v2\x1a.tollgate.node.v1.FinalUseR\x04uses\x12\x1d\n" +
+	"\tabsentees\x18\x84\x02 \x03(\rR\tabsentees\"\xfe\x01\n" +
 	"\bFinalUse\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x14\n" +
@@ -2393,7 +2581,8 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\aceiling\x18\x06 \x01(\x03R\aceiling\x12\x12\n" +
 	"\x04held\x18_ \x01(\x03R\x04held\x12\x1d\n" +
 	"\n" +
-	"held_under\x18` \x01(\x03R\theldUnder\"n\n" +
+	"held_under\x18` \x01(\x03R\theldUnder\x126\n" +
+	"\bholdings\x18\x84\x02 \x03(\v2\x19.tollgate.node.v1.HoldingR\bholdings\"n\n" +
 	"\n" +
 	"BrokerVote\x12\x14\n" +
 	"\x05voter\x18\x01 \x01(\x06R\x05voter\x122\n" +
@@ -2440,14 +2629,15 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\x05units\x18\x01 \x01(\x03R\x05units\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x03R\x05limit\x12\x1c\n" +
 	"\telsewhere\x18\x03 \x01(\x03R\telsewhere\x126\n" +
-	"\bshortage\x18\x04 \x01(\x0e2\x1a.tollgate.node.v1.ShortageR\bshortage\"\xb5\x01\n" +
+	"\bshortage\x18\x04 \x01(\x0e2\x1a.tollgate.node.v1.ShortageR\bshortage\"\xd2\x01\n" +
 	"\vUnlistedUse\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\tR\x06sender\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x06R\x05epoch\x12\x12\n" +
 	"\x04time\x18\x04 \x01(\x03R\x04time\x12,\n" +
 	"\x05marks\x18\x05 \x03(\v2\x16.tollgate.node.v1.MarkR\x05marks\x12\x14\n" +
-	"\x05after\x18\x06 \x01(\rR\x05after\"\xb8\x01\n" +
+	"\x05after\x18\x06 \x01(\rR\x05after\x12\x1b\n" +
+	"\babsentee\x18\x84\x02 \x01(\rR\babsentee\"\xb8\x01\n" +
 	"\vUnlistedRow\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\acounted\x18\x03 \x01(\rR\acounted\x12\x13\n" +
@@ -2476,62 +2666,67 @@ func file_tollgate_node_v1_long_proto_rawDescGZIP() []byte {
 }
 
 var file_tollgate_node_v1_long_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tollgate_node_v1_long_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_tollgate_node_v1_long_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_tollgate_node_v1_long_proto_goTypes = []any{
 	(Shortage)(0),         // 0: tollgate.node.v1.Shortage
 	(*LongUpdate)(nil),    // 1: tollgate.node.v1.LongUpdate
 	(*RegionRow)(nil),     // 2: tollgate.node.v1.RegionRow
-	(*Tenure)(nil),        // 3: tollgate.node.v1.Tenure
-	(*Broker)(nil),        // 4: tollgate.node.v1.Broker
-	(*SpenderRow)(nil),    // 5: tollgate.node.v1.SpenderRow
-	(*LongTermsRow)(nil),  // 6: tollgate.node.v1.LongTermsRow
-	(*ShareRow)(nil),      // 7: tollgate.node.v1.ShareRow
-	(*Doubt)(nil),         // 8: tollgate.node.v1.Doubt
-	(*Grant)(nil),         // 9: tollgate.node.v1.Grant
-	(*BrokerCommand)(nil), // 10: tollgate.node.v1.BrokerCommand
-	(*ShareChange)(nil),   // 11: tollgate.node.v1.ShareChange
-	(*Closing)(nil),       // 12: tollgate.node.v1.Closing
-	(*FinalUse)(nil),      // 13: tollgate.node.v1.FinalUse
-	(*BrokerVote)(nil),    // 14: tollgate.node.v1.BrokerVote
-	(*MarkRequest)(nil),   // 15: tollgate.node.v1.MarkRequest
-	(*HandOvers)(nil),     // 16: tollgate.node.v1.HandOvers
-	(*Mark)(nil),          // 17: tollgate.node.v1.Mark
-	(*MarkReply)(nil),     // 18: tollgate.node.v1.MarkReply
-	(*MarkGrant)(nil),     // 19: tollgate.node.v1.MarkGrant
-	(*UnlistedUse)(nil),   // 20: tollgate.node.v1.UnlistedUse
-	(*UnlistedRow)(nil),   // 21: tollgate.node.v1.UnlistedRow
+	(*AbsenteeRow)(nil),   // 3: tollgate.node.v1.AbsenteeRow
+	(*Holding)(nil),       // 4: tollgate.node.v1.Holding
+	(*Tenure)(nil),        // 5: tollgate.node.v1.Tenure
+	(*Broker)(nil),        // 6: tollgate.node.v1.Broker
+	(*SpenderRow)(nil),    // 7: tollgate.node.v1.SpenderRow
+	(*LongTermsRow)(nil),  // 8: tollgate.node.v1.LongTermsRow
+	(*ShareRow)(nil),      // 9: tollgate.node.v1.ShareRow
+	(*Doubt)(nil),         // 10: tollgate.node.v1.Doubt
+	(*Grant)(nil),         // 11: tollgate.node.v1.Grant
+	(*BrokerCommand)(nil), // 12: tollgate.node.v1.BrokerCommand
+	(*ShareChange)(nil),   // 13: tollgate.node.v1.ShareChange
+	(*Closing)(nil),       // 14: tollgate.node.v1.Closing
+	(*FinalUse)(nil),      // 15: tollgate.node.v1.FinalUse
+	(*BrokerVote)(nil),    // 16: tollgate.node.v1.BrokerVote
+	(*MarkRequest)(nil),   // 17: tollgate.node.v1.MarkRequest
+	(*HandOvers)(nil),     // 18: tollgate.node.v1.HandOvers
+	(*Mark)(nil),          // 19: tollgate.node.v1.Mark
+	(*MarkReply)(nil),     // 20: tollgate.node.v1.MarkReply
+	(*MarkGrant)(nil),     // 21: tollgate.node.v1.MarkGrant
+	(*UnlistedUse)(nil),   // 22: tollgate.node.v1.UnlistedUse
+	(*UnlistedRow)(nil),   // 23: tollgate.node.v1.UnlistedRow
 }
 var file_tollgate_node_v1_long_proto_depIdxs = []int32{
 	2,  // 0: tollgate.node.v1.LongUpdate.regions:type_name -> tollgate.node.v1.RegionRow
-	6,  // 1: tollgate.node.v1.LongUpdate.terms:type_name -> tollgate.node.v1.LongTermsRow
-	7,  // 2: tollgate.node.v1.LongUpdate.shares:type_name -> tollgate.node.v1.ShareRow
-	21, // 3: tollgate.node.v1.LongUpdate.unlisted:type_name -> tollgate.node.v1.UnlistedRow
-	4,  // 4: tollgate.node.v1.RegionRow.broker:type_name -> tollgate.node.v1.Broker
-	5,  // 5: tollgate.node.v1.RegionRow.spenders:type_name -> tollgate.node.v1.SpenderRow
-	3,  // 6: tollgate.node.v1.RegionRow.earlier:type_name -> tollgate.node.v1.Tenure
-	4,  // 7: tollgate.node.v1.Tenure.broker:type_name -> tollgate.node.v1.Broker
-	3,  // 8: tollgate.node.v1.SpenderRow.witness:type_name -> tollgate.node.v1.Tenure
-	8,  // 9: tollgate.node.v1.ShareRow.doubt:type_name -> tollgate.node.v1.Doubt
-	9,  // 10: tollgate.node.v1.ShareRow.grant:type_name -> tollgate.node.v1.Grant
-	11, // 11: tollgate.node.v1.BrokerCommand.changes:type_name -> tollgate.node.v1.ShareChange
-	12, // 12: tollgate.node.v1.BrokerCommand.closing:type_name -> tollgate.node.v1.Closing
-	4,  // 13: tollgate.node.v1.BrokerCommand.successor:type_name -> tollgate.node.v1.Broker
-	3,  // 14: tollgate.node.v1.BrokerCommand.earlier:type_name -> tollgate.node.v1.Tenure
-	20, // 15: tollgate.node.v1.BrokerCommand.unlisted:type_name -> tollgate.node.v1.UnlistedUse
-	8,  // 16: tollgate.node.v1.ShareChange.doubt:type_name -> tollgate.node.v1.Doubt
-	13, // 17: tollgate.node.v1.Closing.uses:type_name -> tollgate.node.v1.FinalUse
-	4,  // 18: tollgate.node.v1.BrokerVote.nominee:type_name -> tollgate.node.v1.Broker
-	17, // 19: tollgate.node.v1.MarkRequest.marks:type_name -> tollgate.node.v1.Mark
-	15, // 20: tollgate.node.v1.HandOvers.requests:type_name -> tollgate.node.v1.MarkRequest
-	19, // 21: tollgate.node.v1.MarkReply.grants:type_name -> tollgate.node.v1.MarkGrant
-	17, // 22: tollgate.node.v1.MarkReply.recalls:type_name -> tollgate.node.v1.Mark
-	0,  // 23: tollgate.node.v1.MarkGrant.shortage:type_name -> tollgate.node.v1.Shortage
-	17, // 24: tollgate.node.v1.UnlistedUse.marks:type_name -> tollgate.node.v1.Mark
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	8,  // 1: tollgate.node.v1.LongUpdate.terms:type_name -> tollgate.node.v1.LongTermsRow
+	9,  // 2: tollgate.node.v1.LongUpdate.shares:type_name -> tollgate.node.v1.ShareRow
+	23, // 3: tollgate.node.v1.LongUpdate.unlisted:type_name -> tollgate.node.v1.UnlistedRow
+	6,  // 4: tollgate.node.v1.RegionRow.broker:type_name -> tollgate.node.v1.Broker
+	7,  // 5: tollgate.node.v1.RegionRow.spenders:type_name -> tollgate.node.v1.SpenderRow
+	5,  // 6: tollgate.node.v1.RegionRow.earlier:type_name -> tollgate.node.v1.Tenure
+	3,  // 7: tollgate.node.v1.RegionRow.absentees:type_name -> tollgate.node.v1.AbsenteeRow
+	6,  // 8: tollgate.node.v1.Tenure.broker:type_name -> tollgate.node.v1.Broker
+	5,  // 9: tollgate.node.v1.SpenderRow.witness:type_name -> tollgate.node.v1.Tenure
+	10, // 10: tollgate.node.v1.ShareRow.doubt:type_name -> tollgate.node.v1.Doubt
+	11, // 11: tollgate.node.v1.ShareRow.grant:type_name -> tollgate.node.v1.Grant
+	4,  // 12: tollgate.node.v1.ShareRow.holdings:type_name -> tollgate.node.v1.Holding
+	13, // 13: tollgate.node.v1.BrokerCommand.changes:type_name -> tollgate.node.v1.ShareChange
+	14, // 14: tollgate.node.v1.BrokerCommand.closing:type_name -> tollgate.node.v1.Closing
+	6,  // 15: tollgate.node.v1.BrokerCommand.successor:type_name -> tollgate.node.v1.Broker
+	5,  // 16: tollgate.node.v1.BrokerCommand.earlier:type_name -> tollgate.node.v1.Tenure
+	22, // 17: tollgate.node.v1.BrokerCommand.unlisted:type_name -> tollgate.node.v1.UnlistedUse
+	10, // 18: tollgate.node.v1.ShareChange.doubt:type_name -> tollgate.node.v1.Doubt
+	15, // 19: tollgate.node.v1.Closing.uses:type_name -> tollgate.node.v1.FinalUse
+	4,  // 20: tollgate.node.v1.FinalUse.holdings:type_name -> tollgate.node.v1.Holding
+	6,  // 21: tollgate.node.v1.BrokerVote.nominee:type_name -> tollgate.node.v1.Broker
+	19, // 22: tollgate.node.v1.MarkRequest.marks:type_name -> tollgate.node.v1.Mark
+	17, // 23: tollgate.node.v1.HandOvers.requests:type_name -> tollgate.node.v1.MarkRequest
+	21, // 24: tollgate.node.v1.MarkReply.grants:type_name -> tollgate.node.v1.MarkGrant
+	19, // 25: tollgate.node.v1.MarkReply.recalls:type_name -> tollgate.node.v1.Mark
+	0,  // 26: tollgate.node.v1.MarkGrant.shortage:type_name -> tollgate.node.v1.Shortage
+	19, // 27: tollgate.node.v1.UnlistedUse.marks:type_name -> tollgate.node.v1.Mark
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_long_proto_init() }
@@ -2545,7 +2740,7 @@ func file_tollgate_node_v1_long_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_long_proto_rawDesc), len(file_tollgate_node_v1_long_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

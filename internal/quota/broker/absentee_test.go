@@ -1,0 +1,222 @@
+package broker_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/grant"
+	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/lab/quotasim"
+)
+
+// withAbsentee returns a world in which a gate of the west was paused with units in hand, some of them spent, and has been written off.
+func withAbsentee(t *testing.T, gates int) (*world, *process) {
+	w := newWorld(t, 1, day, 2, gates)
+	w.put(0, terms{limit: 1000})
+	w.run(time.Second)
+	g := w.named("west/gate-0")
+	g.allows(60)
+	g.pausedUntil, g.harm = w.mono+time.Minute, silenced
+	w.run(6 * time.Second)
+	if w.Ledger.Long().Account(1).Lost(day.At(w.now())) == 0 {
+		t.Fatal("nothing was written off")
+	}
+	return w, g
+}
+
+// spendUntilRefused calls a gate for some seconds, and returns the last outcome.
+func (g *process) spendUntilRefused(tenant int) (last grant.Outcome) {
+	for range 10 {
+		for last = grant.Paid; last == grant.Paid; {
+			last = g.ask(tenant).Outcome
+		}
+		g.w.run(time.Second)
+	}
+	return last
+}
+
+func TestAPauseCostsNoUnitOnceItIsOver(t *testing.T) {
+	w, _ := withAbsentee(t, 2)
+	east := w.named("east/gate-0")
+	if got := east.spendUntilRefused(0); got != grant.Empty {
+		t.Errorf("while a paused gate had units, the tenant got outcome %d, and was not told to retry", got)
+	}
+	w.reload()
+	w.run(time.Minute)
+	east.spendAll(0)
+	if got := w.record(0, day.At(w.now())).allowed; got != 1000 {
+		t.Errorf("the tenant got %d calls of 1000", got)
+	}
+}
+
+func TestAGateThatStopsAfterItWasWrittenOffLeavesItsUnitsOnItsDisk(t *testing.T) {
+	w, g := withAbsentee(t, 1)
+	w.disks[g.name] = g.Leave()
+	g.end()
+	w.startGate(g.name)
+	w.run(3 * time.Second)
+	w.named("east/gate-0").spends(940)
+}
+
+func TestAnAbsenteeIsGivenUp(t *testing.T) {
+	for name, c := range map[string]struct {
+		gates int
+		story func(*world, *process)
+	}{
+		"once a neighbour finds its port closed": {2, func(_ *world, g *process) { g.kill() }},
+		"once a gate of its name starts":         {1, func(w *world, g *process) { g.kill(); w.startGate(g.name) }},
+		"after ten minutes":                      {1, func(w *world, _ *process) { w.leap(w.now().Add(ledger.AbsentFor)) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, g := withAbsentee(t, c.gates)
+			c.story(w, g)
+			w.run(3 * time.Second)
+			east := w.named("east/gate-0")
+			east.spendAll(0)
+			w.run(time.Minute)
+			east.spends(0)
+		})
+	}
+}
+
+func TestOnlyItsOwnGateGivesBackAnAbsenteesUnits(t *testing.T) {
+	w, g := withAbsentee(t, 2)
+	window := day.At(w.now())
+	lost := w.Ledger.Long().Account(1).Lost(window)
+	for _, marks := range [][]*nodev1.Mark{{{Account: 1, End: int64(window.End)}}, nil} {
+		use := &nodev1.UnlistedUse{Epoch: w.epoch, Absentee: g.Spender().Number(), Marks: marks}
+		w.named("west/gate-1").Submit(&nodev1.QuotaCommand{Broker: &nodev1.BrokerCommand{Unlisted: use}})
+		w.run(time.Second)
+	}
+	if got := w.Ledger.Long().Account(1).Lost(window); got != lost {
+		t.Errorf("another gate took the loss from %d to %d", lost, got)
+	}
+	w.run(time.Minute)
+	w.named("east/gate-0").spends(940)
+}
+
+func TestAShadowLimitCountsTheCallsOfAGateThatWasPaused(t *testing.T) {
+	w := shadowWorld(t)
+	w.run(time.Second)
+	g := w.named("west/gate-0")
+	for tenant := range tenants {
+		g.calls(tenant, 30)
+	}
+	g.pausedUntil, g.harm = w.mono+10*time.Second, silenced
+	w.run(20 * time.Second)
+	w.wantSpent(30)
+}
+
+// TestNoHistoryOfPausesAndCutsLosesAUnit has every fault but the end of a gate. No tenant may be told limit_reached before it has had its whole limit.
+func TestNoHistoryOfPausesAndCutsLosesAUnit(t *testing.T) {
+	playHistories(t, max(*histories/6, 1), func(t quotasim.Tester, seed uint64, tell func(string)) {
+		a := &adversary{world: newWorld(t, seed, day, []int{2, 3, 5}[seed%3], 1+int(seed/3%3)), tell: tell, down: map[string]bool{}}
+		a.lossless, a.piecemeal = true, seed/9%2 == 1
+		for tenant := range tenants {
+			a.put(tenant, a.terms())
+		}
+		a.run(time.Second)
+		spendAndFallSilent := func() {
+			g := a.gate()
+			for tenant := range tenants {
+				g.calls(tenant, one(a, 1, 40))
+				a.run(a.upTo(4 * nearDelay))
+				g.calls(tenant, one(a, 0, 1, 5))
+			}
+			a.pause(g)
+		}
+		moves := []func(){a.burst, a.flood, a.wait, a.wait, a.startOne, spendAndFallSilent}
+		for _, kind := range [][]func(){
+			{a.spoilNetwork}, {a.cutRegion}, {a.cutOne, a.unlink}, {a.stallLog}, {a.deafen, a.compact}, {a.reload},
+			{a.stopKeeper, a.addKeeper}, {a.killKeeper, a.pauseKeeper}, {a.edit},
+		} {
+			if a.IntN(3) == 0 {
+				moves = append(moves, kind...)
+			}
+		}
+		for range movesInHistory / 2 {
+			one(a, moves...)()
+			a.run(a.upTo(300 * time.Millisecond))
+		}
+		a.calm()
+		a.spendEverything()
+	})
+}
+
+// The lowering excuses the paused gate's loss, so the region lends its whole new share. That dies with a second gate and the broker.
+func TestUnitsThatALoweringExcusedAreNotGivenBackOutOfALaterLoss(t *testing.T) {
+	w := newWorld(t, 1, day, 5, 2)
+	w.put(0, terms{limit: 1000})
+	w.run(time.Second)
+	paused := w.named("west/gate-1")
+	paused.calls(0, 4)
+	paused.pausedUntil, paused.harm = w.mono+30*time.Second, silenced
+	w.run(6 * time.Second)
+	w.put(0, terms{limit: 500})
+	w.stalledUntil = w.mono + 7*time.Second
+	w.run(5500 * time.Millisecond)
+	w.named("west/gate-0").allows(200)
+	w.killWest()
+	w.startKeeper("west/keeper")
+	w.startGate("west/gate-0")
+	w.run(40 * time.Second)
+	w.named("east/gate-0").spendAll(0)
+}
+
+// TestNoHistoryOfAbsenteesAndLossesOverspends has gates of one region written off with units in hand, and return at any time
+// among lowerings, raises and losses of the region's other gates with their broker.
+func TestNoHistoryOfAbsenteesAndLossesOverspends(t *testing.T) {
+	playHistories(t, max(*histories/6, 1), func(t quotasim.Tester, seed uint64, tell func(string)) {
+		a := &adversary{world: newWorld(t, seed, day, []int{2, 5, 5}[seed%3], 1), tell: tell, down: map[string]bool{}}
+		a.judgesGrants = true
+		a.put(0, terms{limit: 1000})
+		for i := range 3 {
+			a.startGate(fmt.Sprint("west/gate-", i+1))
+		}
+		a.run(2 * time.Second)
+		if a.IntN(2) == 0 {
+			a.makeWestUsual()
+		}
+		spend := func() *process {
+			g := one(a, slices.DeleteFunc(slices.Clone(a.gates), func(g *process) bool { return g.region != "west" })...)
+			calls := one(a, 20, 60, 200)
+			a.say("%d calls at %s", calls, g.name)
+			if a.IntN(3) > 0 {
+				g.allows(calls)
+			} else {
+				g.calls(0, calls)
+			}
+			return g
+		}
+		pause := func() {
+			g := spend()
+			g.pausedUntil, g.harm = max(g.pausedUntil, a.mono+4*time.Second+a.upTo(40*time.Second)), max(g.harm, silenced)
+			a.say("pause %s for %v", g.name, g.pausedUntil-a.mono)
+		}
+		edit := func() {
+			limit := one[int64](a, 200, 500, 500, 1000)
+			a.say("limit %d", limit)
+			a.put(0, terms{limit: limit})
+			a.stalledUntil = a.mono + one(a, 0, 7*time.Second)
+		}
+		crash := func() {
+			a.stalledUntil = max(a.stalledUntil, a.mono+time.Second)
+			a.kill(spend())
+			a.named("west/keeper").kill()
+			a.startKeeper("west/keeper")
+		}
+		reopen := func() { a.say("reopened"); a.reopen(0) }
+		for _, move := range []func(){pause, edit, one(a, crash, crash, pause), one(a, edit, a.startOne, reopen, a.reload), one(a, crash, a.startOne, edit), a.startOne} {
+			move()
+			a.run(one(a, 5200*time.Millisecond, 5200*time.Millisecond, a.upTo(12*time.Second)))
+		}
+		a.calm()
+		a.spendEverything()
+		a.put(0, terms{limit: 1000})
+		a.run(time.Second)
+		a.spendEverything()
+	})
+}

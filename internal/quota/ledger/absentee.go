@@ -1,0 +1,126 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+)
+
+// A broker closes a gate that has been silent for a few seconds, since only the broker has its marks, and writes off what it had in hand.
+// But the gate may only be paused or cut off. So the log lists it as an absentee, and keeps its part of each loss as a holding.
+// A gate that finds itself closed spends no more under that number, and tells the log what it really spent. Each holding then
+// counts as it would have after a hand-over, and is deleted, so that happens once.
+
+// AbsentFor is how long an absentee is waited for, unless it is known to be dead. Meanwhile a tenant that has spent
+// the rest is told to retry. After that it is told that its window is spent, so no units may come back.
+const AbsentFor = 10 * time.Minute
+
+// Absentee finds an absentee in a region's row, or returns nil.
+func Absentee(r *nodev1.RegionRow, number uint32) *nodev1.AbsenteeRow {
+	for _, a := range r.GetAbsentees() {
+		if a.Number == number {
+			return a
+		}
+	}
+	return nil
+}
+
+// MayReturn reports whether a silent spender's gate may be alive, or may have left its marks to a later gate of its name.
+func (l *Long) MayReturn(s *nodev1.SpenderRow) bool {
+	dead := slices.ContainsFunc(l.Deal.Latest().missing, func(m *nodev1.MissingRow) bool { return m.Incarnation == s.Incarnation && m.Replaced })
+	return !l.InFormat7() && (!dead || l.listsName(s.Name))
+}
+
+// listsName reports whether the roster has a gate of some name. That gate answers for the absentees of its name.
+func (l *Long) listsName(name string) bool {
+	return slices.ContainsFunc(l.Deal.Latest().Gates, func(g *Gate) bool { return g.Name == name })
+}
+
+// Returnable returns how much of a region's loss its absentees may yet give back.
+func (l *Long) Returnable(s Share, region int) (units int64) {
+	for _, h := range s.Holdings {
+		if Absentee(l.regions[region], h.Spender) != nil {
+			units += h.Units
+		}
+	}
+	return min(units, s.Lost)
+}
+
+// Holding returns the place of an absentee's holding in a share, or -1.
+func (s Share) Holding(spender uint32) int {
+	return slices.IndexFunc(s.Holdings, func(h *nodev1.Holding) bool { return h.Spender == spender })
+}
+
+// withHoldings returns a share's holdings with some more, and without those whose gates are no longer waited for.
+func (l *Long) withHoldings(region int, s Share, more []*nodev1.Holding) []*nodev1.Holding {
+	var kept Share
+	for _, h := range slices.Concat(s.Holdings, more) {
+		if Absentee(l.regions[region], h.GetSpender()) != nil && kept.Holding(h.Spender) < 0 {
+			kept.Holdings = append(kept.Holdings, &nodev1.Holding{Spender: h.Spender, Spent: Bounded(h.Spent), Units: Bounded(h.Units)})
+		}
+	}
+	return kept.Holdings
+}
+
+// listAbsentees is called before a closing is recorded. Only the first part of one lists a spender, so one that is dropped never comes back.
+func (l *Ledger) listAbsentees(region int, c *nodev1.Closing) {
+	r := l.long.regions[region]
+	var added []*nodev1.AbsenteeRow
+	for _, s := range r.Spenders {
+		named := slices.Contains(c.Absentees, s.Number) && slices.Contains(c.Spenders, s.Number)
+		if named && s.Recorded == 0 && len(r.Absentees)+len(added) < mostAbsentees && l.long.MayReturn(s) {
+			added = append(added, &nodev1.AbsenteeRow{Number: s.Number, Incarnation: s.Incarnation, Name: s.Name, Since: int64(l.time)})
+		}
+	}
+	if len(added) > 0 {
+		l.editRegionQuietly(region, func(r *nodev1.RegionRow) { r.Absentees = append(r.Absentees, added...) })
+	}
+}
+
+// mostAbsentees bounds a region's list, and so a share's holdings. The roster remembers as many missing gates.
+const mostAbsentees = maxMissing
+
+// dropAbsentees stops waiting for some absentees. Their holdings are lost for good.
+func (l *Ledger) dropAbsentees(drop func(*nodev1.AbsenteeRow) bool) {
+	for region, r := range l.long.regions {
+		if slices.ContainsFunc(r.GetAbsentees(), drop) {
+			l.editRegion(region, func(r *nodev1.RegionRow) { r.Absentees = slices.DeleteFunc(r.Absentees, drop) })
+		}
+	}
+}
+
+// takeBack records what an absentee really spent of some windows. Only a gate of its name may say that.
+func (l *Ledger) takeBack(u *nodev1.UnlistedUse) {
+	region := slices.Index(l.regionNames, regionName(u.Sender))
+	if region < 0 || u.Epoch != l.deal.Epoch {
+		return
+	}
+	r := l.long.regions[region]
+	if a := Absentee(r, u.Absentee); a == nil || a.Name != u.Sender || Spender(r, u.Absentee) != nil {
+		return
+	}
+	if len(u.Marks) == 0 {
+		l.dropAbsentees(func(a *nodev1.AbsenteeRow) bool { return a.Number == u.Absentee && a.Name == u.Sender })
+	}
+	for _, m := range u.Marks {
+		a := l.long.Account(m.GetAccount())
+		if a == nil {
+			continue
+		}
+		w, ok := l.long.Window(a, Time(m.End))
+		if !ok || a.Share(w, region).Holding(u.Absentee) < 0 {
+			continue
+		}
+		s := a.Share(w, region)
+		i := s.Holding(u.Absentee)
+		if h := s.Holdings[i]; !a.RestartedSince(Time(u.Time)) {
+			more := max(Bounded(m.Spent)-h.Spent, 0)
+			s.Used, s.Spent = Bounded(s.Used+more), Bounded(s.Spent+more)
+			s.Lost = max(s.Lost-h.Units, 0)
+			s.LostLately = min(s.LostLately, s.Lost)
+		}
+		s.Holdings = slices.Concat(s.Holdings[:i], s.Holdings[i+1:])
+		l.putShare(a, region, s)
+	}
+}

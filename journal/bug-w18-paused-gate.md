@@ -1,0 +1,24 @@
+# W18: a pause or a cut of one gate cost units of a long window
+
+**Fixed in format 8.**
+
+**How it showed.** A gate that was silent to its broker for 3 s counted as killed. What it had in hand stayed forfeited after it was back, and its tenants were told `limit_reached` with those units unspent.
+A shadow limit missed its last calls too. [The verifier](bug-verifier-which-429.md) called that a wrong answer, and was given an excuse for it.
+
+**Cause.** The log recorded only the sum of a closing, so it had no use for the hand-over that the gate made on its return.
+
+**Fix** (`ledger/absentee.go`, `broker/absentee.go`). The broker still closes the gate after 3 s. To wait longer would risk the region's whole share, if the gate were dead and the broker died too.
+But the log now lists the gate as an absentee, and keeps its part of each loss as a holding. The gate, or the next of its name with its disk, says what it really spent. Each holding is then taken back and deleted, so a repeat does nothing.
+While holdings could pay for a call, the answer is `share_empty`.
+
+A lowering can excuse such a loss, and the broker then lends as if there were none. So in a window that has been lowered, a later crash of a gate with its broker counts the holdings as lent too (`Long.Exposure`).
+Without that, the adversary passed a lowered limit.
+
+**What cannot be helped.** A silent gate cannot be told from one whose machine is gone, and a tenant must be told at some time that its window is spent. So the log gives an absentee up after ten minutes,
+as it does a missing gate, or once a neighbour finds its port closed. No units come back after that. The verifier excuses only those two cases.
+
+**Tests.** `TestAPauseCostsNoUnitOnceItIsOver`, `TestAShadowLimitCountsTheCallsOfAGateThatWasPaused` and the adversary `TestNoHistoryOfPausesAndCutsLosesAUnit` fail without the fix.
+`TestNoHistoryOfAbsenteesAndLossesOverspends` and `TestUnitsThatALoweringExcusedAreNotGivenBackOutOfALaterLoss` hold the bound. The row `gate-pauses` of `spendable` now wants every unit.
+
+**Cost.** New fields in a region's row, a share's row and a closing. A return writes one more row for each window that the gate had units of. Closing a gate that may be alive writes a row for each long shadow limit.
+After a kill that no neighbour sees, a tenant that has spent the rest gets `share_empty` for ten minutes, or until a gate of that name starts.
