@@ -74,8 +74,8 @@ func (v *verifier) troubled(start, until int64) (fault, crash bool) {
 func (v *verifier) givenUp(start, until int64) bool {
 	return slices.ContainsFunc(v.gates, func(g *gate) bool {
 		return slices.ContainsFunc(g.outages, func(o outage) bool {
-			// A cut of a whole region leaves a gate its broker.
-			silences := o.mine && (o.undo == "resume" || o.undo == "heal" && o.target == g.name)
+			// A fault of a whole region does not part a gate from its broker.
+			silences := o.mine && o.target == g.name && (o.undo == "resume" || o.undo == "heal")
 			end := min(o.repair.Done+afterRepair, until+v.skew)
 			stopped := slices.ContainsFunc(g.outages, func(s outage) bool { return s.mine && s.undo == "start" && o.from <= s.from && s.from <= end })
 			return silences && o.repair.Done+afterRepair >= start*1e9 && (stopped || o.from+awaitedFor <= end)

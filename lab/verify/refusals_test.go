@@ -62,36 +62,41 @@ var refusalTwins = map[string]func(h *hand, good bool){
 	"a gate that is paused for ten minutes forfeits units of a long window": func(h *hand, good bool) {
 		h.initially(putLimit("long", 100, pick[uint32](good, 3600, 1800)))
 		call{h.calls[0]}.charged("long", 0)
-		h.fault(1500, "pause", "west")
+		h.fault(1500, "pause", h.Gates[west])
 		h.call(602_000, 1).got(record.LimitReached)
 	},
 	"it is not taken for dead before that": func(h *hand, good bool) {
 		h.initially(putLimit("long", 100, 3600))
 		call{h.calls[0]}.charged("long", 0)
-		h.fault(1500, "pause", "west")
+		h.fault(1500, "pause", h.Gates[west])
 		h.call(pick[int64](good, 602_000, 600_000), 1).got(record.LimitReached)
 	},
 	"nor if it is back in time": func(h *hand, good bool) {
 		h.initially(putLimit("long", 100, 3600))
 		call{h.calls[0]}.charged("long", 0)
-		h.fault(1500, "pause", "west")
-		h.fault(pick[int64](good, 601_000, 500_000), "resume", "west")
+		h.fault(1500, "pause", h.Gates[west])
+		h.fault(pick[int64](good, 601_000, 500_000), "resume", h.Gates[west])
 		h.call(700_000, 1).got(record.LimitReached)
 	},
-	"nor if its region is cut off or stopped": func(h *hand, good bool) {
+	"nor if its broker is cut off with it": func(h *hand, good bool) {
 		h.initially(putLimit("long", 100, 3600))
 		call{h.calls[0]}.charged("long", 0)
-		h.fault(1500, pick(good, "pause", "cut"), "west")
-		h.fault(1600, pick(good, "finish", "stop"), "west")
+		h.fault(1500, "cut", pick(good, h.Gates[west], "west"))
 		h.call(602_000, 1).got(record.LimitReached)
 	},
 	"a gate that stops before it is heard again is taken for dead": func(h *hand, good bool) {
 		h.initially(putLimit("long", 100, 3600))
 		call{h.calls[0]}.charged("long", 0)
-		h.fault(1500, "pause", "west")
-		h.fault(8000, "resume", "west")
-		h.fault(pick[int64](good, 9000, 19_000), "stop", "west")
+		h.fault(1500, "pause", h.Gates[west])
+		h.fault(8000, "resume", h.Gates[west])
+		h.fault(pick[int64](good, 9000, 19_000), "stop", h.Gates[west])
 		h.call(30_000, 1).got(record.LimitReached)
+	},
+	"a gate that is only stopped forfeits none of it": func(h *hand, good bool) {
+		h.initially(putLimit("long", 100, 3600))
+		call{h.calls[0]}.charged("long", 0)
+		h.fault(1500, pick(good, "cut", "stop"), h.Gates[west])
+		h.call(602_000, 1).got(record.LimitReached)
 	},
 	"what was forfeited does not come back": func(h *hand, good bool) {
 		h.fault(1500, "kill", "west")
