@@ -200,7 +200,11 @@ func (w world) unitsOfASilentRegion() {
 	for range 100 {
 		w.want(w.insist(w.gate("us-east"), as(key)), allow)
 	}
-	w.want(w.insist(w.gate("us-east"), as(key)), "limit_reached")
+	refusal := w.insist(w.gate("us-east"), as(key))
+	w.want(refusal, "limit_reached")
+	if policy := refusal.Get("RateLimit-Policy"); !strings.Contains(policy, ";q=120;") {
+		w.Errorf("RateLimit-Policy is %s, and does not show the grant of 20", policy)
+	}
 	if warned() {
 		w.Errorf("status says %q after every limit was reopened", warning)
 	}

@@ -40,9 +40,13 @@ func (g *Gate) charge(a *Answer, mayWait bool) {
 	}
 	for _, line := range b.Lines {
 		limit := &a.Limits[line.Index]
+		if lowered := line.RefillSeconds == 0 && uint64(line.Limit-line.Granted) < limit.Units; lowered && a.Reason == policy.LimitReached {
+			a.Reason, a.RetryAfter = policy.ShareEmpty, 1 // the table has an edit before the policy does, and the answer's version may have room
+		}
+		units := limit.Units + uint64(line.Granted)
 		w := batch.Window{
 			Name: limit.Name, Start: int64(line.Window.Start / 1000), Seconds: uint32((line.Window.End - line.Window.Start) / 1000),
-			Limit: limit.Units, Remaining: min(uint64(line.Remaining), limit.Units),
+			Limit: units, Remaining: min(uint64(line.Remaining), units),
 		}
 		if line.RefillSeconds != 0 { // a token bucket can hold more than one window's refill
 			w.Seconds, w.Remaining = line.RefillSeconds, uint64(line.Remaining)

@@ -87,3 +87,48 @@ func TestTheWaitForALoanCountsTowardsACallsDeadline(t *testing.T) {
 		}
 	})
 }
+
+// withDailyLimit gives acme 100 calls a day at version 11, and has the table take the limit for the given one.
+func (b bench) withDailyLimit(inTable int64) ledger.Window {
+	limit := &tollgatev1.Limit{Tenant: "acme", Name: "api", Limit: 100, WindowSeconds: 86400}
+	b.must(b.update(&nodev1.Update{
+		Version: 11, LimitAccounts: []uint32{1}, Changes: []*tollgatev1.Change{{Kind: &tollgatev1.Change_PutLimit{PutLimit: limit}}},
+	}))
+	time.Sleep(time.Second) // away from the window's edge
+	table, at := b.quota.table, ledger.TimeOf(b.Now().Wall)
+	row := &nodev1.AccountRow{Id: 1, Epoch: 1, Seconds: 86400, Limit: inTable, Cost: 1, Grain: 1}
+	table.Apply(&nodev1.LedgerUpdate{Epoch: &nodev1.EpochRow{Epoch: 1}, Accounts: []*nodev1.AccountRow{row}})
+	table.SetLongUntil(at)
+	b.quota.dealt.Store(true)
+	return ledger.Period(86400).At(at)
+}
+
+func TestAnAnswerShowsWhatAnOperatorHasGranted(t *testing.T) {
+	inVirtualTime(t, func(b bench) {
+		day, table := b.withDailyLimit(100), b.quota.table
+		table.Correct(1, day, ledger.Division{Granted: 20})
+		table.Grant(1, day, grant.Answer{Epoch: 1, Limit: 100, Units: 1, Advice: grant.Advice{Reached: true}})
+		for _, want := range []struct {
+			reason    policy.Reason
+			remaining uint64
+		}{{policy.Allowed, 119}, {policy.LimitReached, 0}} {
+			var a Answer
+			if b.Decide(callWith(0, 0), &a); a.Reason != want.reason || a.Windows[0].Limit != 120 || a.Windows[0].Remaining != want.remaining {
+				t.Errorf("got %q with %+v; want %q with %d left of 120", a.Reason, a.Windows, want.reason, want.remaining)
+			}
+		}
+	})
+}
+
+// The answer's version has room for the call, and only a lowering that the policy has yet to show has none.
+func TestAWindowIsNotCalledSpentByALimitOfALaterVersion(t *testing.T) {
+	for inTable, want := range map[int64]policy.Reason{50: policy.ShareEmpty, 100: policy.LimitReached} {
+		inVirtualTime(t, func(b bench) {
+			b.quota.table.Refresh(1, b.withDailyLimit(inTable), inTable)
+			var a Answer
+			if b.Decide(callWith(0, 0), &a); a.Reason != want || (a.RetryAfter == 1) != (want == policy.ShareEmpty) {
+				t.Errorf("with %d spent of the version's 100, got %q and a wait of %d s", inTable, a.Reason, a.RetryAfter)
+			}
+		})
+	}
+}

@@ -50,6 +50,7 @@ type Line struct {
 	Index     int // among the accounts that were charged
 	Window    ledger.Window
 	Limit     int64
+	Granted   int64 // the part of Limit that operators have added to this one window
 	Remaining int64 // the most that can be left anywhere, as far as the gate has heard
 	// RefillSeconds is the operator's window if the limit is a token bucket, whose Limit is then its burst.
 	RefillSeconds uint32
@@ -263,7 +264,8 @@ func (t *Table) refuse(d *debit, now clock.Instant, bill *Bill) {
 		return
 	}
 	w := a.period.Window(d.number)
-	line := Line{Index: d.index, Window: w, Limit: a.limit + a.correctionOf(d.number).granted}
+	granted := a.correctionOf(d.number).granted
+	line := Line{Index: d.index, Window: w, Limit: a.limit + granted, Granted: granted}
 	if a.isBucket {
 		line = a.bucketLine(d, false)
 		if outcome == Reached {

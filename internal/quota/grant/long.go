@@ -175,7 +175,8 @@ func (t *Table) showGrants(bill *Bill) {
 	deal := t.deal.Load()
 	for i := 0; deal.Reopened() && i < len(bill.Lines); i++ {
 		if line := &bill.Lines[i]; line.RefillSeconds == 0 && !line.Window.Long() && deal.GrantedAgain(line.Window) {
-			line.Limit *= 2
+			line.Granted = line.Limit
+			line.Limit += line.Granted
 		}
 	}
 }
@@ -190,7 +191,7 @@ func (t *Table) Correct(id uint32, w ledger.Window, d ledger.Division) {
 // longLine returns the line of a call that a long window has paid for.
 func (a *account) longLine(d *debit, w ledger.Window) Line {
 	b, c := d.current, a.correctionOf(d.number)
-	return Line{Index: d.index, Window: w, Limit: a.limit + c.granted, Remaining: max(a.limit+c.granted-c.lost-b.spent-b.elsewhere, 0)}
+	return Line{Index: d.index, Window: w, Limit: a.limit + c.granted, Granted: c.granted, Remaining: max(a.limit+c.granted-c.lost-b.spent-b.elsewhere, 0)}
 }
 
 // Surrender returns the gate's position in a long window, and sets both its units and its spending to zero.
