@@ -1,9 +1,10 @@
-# W18: a pause or a cut of one gate cost units of a long window
+# W18 and C22: a pause or a cut of one gate cost units of a long window
 
 **Fixed in format 8.**
 
 **How it showed.** A gate that was silent to its broker for 3 s counted as killed. What it had in hand stayed forfeited after it was back, and its tenants were told `limit_reached` with those units unspent.
-A shadow limit missed its last calls too. [The verifier](bug-verifier-which-429.md) called that a wrong answer, and was given an excuse for it.
+A shadow limit missed its last calls too. And a later lowering excused the loss with those calls in it, so a limit of 840 allowed 841 with no node lost (C22).
+[The verifier](bug-verifier-which-429.md) called that a wrong answer, and was given an excuse for it.
 
 **Cause.** The log recorded only the sum of a closing, so it had no use for the hand-over that the gate made on its return.
 
@@ -16,8 +17,9 @@ Without that, the adversary passed a lowered limit.
 
 **What cannot be helped.** A silent gate cannot be told from one whose machine is gone, and a tenant must be told at some time that its window is spent. So the log gives an absentee up after ten minutes,
 as it does a missing gate, or once a neighbour finds its port closed. No units come back after that. The verifier excuses only those two cases.
+Against a thief, a share keeps at most 32 holdings. So if more of a region's gates than that are absent at once with units of one window, the others' are lost.
 
-**Tests.** `TestAPauseCostsNoUnitOnceItIsOver`, `TestAShadowLimitCountsTheCallsOfAGateThatWasPaused` and the adversary `TestNoHistoryOfPausesAndCutsLosesAUnit` fail without the fix.
+**Tests.** `TestAPauseCostsNoUnitOnceItIsOver`, `TestAShadowLimitCountsTheCallsOfAGateThatWasPaused`, `TestALoweringCountsWhatAGateSpentJustBeforeAPause` and the adversary `TestNoHistoryOfPausesAndCutsLosesAUnit` fail without the fix.
 `TestNoHistoryOfAbsenteesAndLossesOverspends` and `TestUnitsThatALoweringExcusedAreNotGivenBackOutOfALaterLoss` hold the bound. The row `gate-pauses` of `spendable` now wants every unit.
 
 **Cost.** New fields in a region's row, a share's row and a closing. A return writes one more row for each window that the gate had units of. Closing a gate that may be alive writes a row for each long shadow limit.

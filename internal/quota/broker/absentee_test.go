@@ -220,3 +220,13 @@ func TestNoHistoryOfAbsenteesAndLossesOverspends(t *testing.T) {
 		a.spendEverything()
 	})
 }
+
+// The lowering excuses what was written off, and some of that had been spent.
+func TestALoweringCountsWhatAGateSpentJustBeforeAPause(t *testing.T) {
+	w, _ := withAbsentee(t, 2)
+	w.run(time.Minute)
+	w.faultless = true
+	w.put(0, terms{limit: 700})
+	w.run(5 * time.Second)
+	w.named("east/gate-0").spends(640)
+}

@@ -56,7 +56,7 @@ func (s Share) Holding(spender uint32) int {
 func (l *Long) withHoldings(region int, s Share, more []*nodev1.Holding) []*nodev1.Holding {
 	var kept Share
 	for _, h := range slices.Concat(s.Holdings, more) {
-		if Absentee(l.regions[region], h.GetSpender()) != nil && kept.Holding(h.Spender) < 0 {
+		if len(kept.Holdings) < mostHoldings && Absentee(l.regions[region], h.GetSpender()) != nil && kept.Holding(h.Spender) < 0 {
 			kept.Holdings = append(kept.Holdings, &nodev1.Holding{Spender: h.Spender, Spent: Bounded(h.Spent), Units: Bounded(h.Units)})
 		}
 	}
@@ -78,8 +78,12 @@ func (l *Ledger) listAbsentees(region int, c *nodev1.Closing) {
 	}
 }
 
-// mostAbsentees bounds a region's list, and so a share's holdings. The roster remembers as many missing gates.
-const mostAbsentees = maxMissing
+const (
+	// mostAbsentees bounds a region's list. The roster remembers as many missing gates.
+	mostAbsentees = maxMissing
+	// mostHoldings bounds a share's row, which a broker with a stolen key could otherwise swell for every account.
+	mostHoldings = 32
+)
 
 // dropAbsentees stops waiting for some absentees. Their holdings are lost for good.
 func (l *Ledger) dropAbsentees(drop func(*nodev1.AbsenteeRow) bool) {

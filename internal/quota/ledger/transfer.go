@@ -112,6 +112,7 @@ func (l *Ledger) changeShare(region int, c *nodev1.ShareChange) {
 		s.Doubt = &nodev1.Doubt{Mark: Bounded(d.Mark), Spent: Bounded(min(d.Spent, d.Mark)), Ceiling: Bounded(min(d.Ceiling, l.long.ceiling(a, w))), Index: l.index}
 		s.Doubt.LentUnder, s.Doubt.Lost = l.long.doubtedUnder(a, w, region)
 	}
+	s.Holdings = l.long.withHoldings(region, s, nil)
 	if c.LendsUnder > 0 {
 		s.LentUnder = min(c.LendsUnder, a.Limit)
 	}
