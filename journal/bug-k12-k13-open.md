@@ -12,6 +12,8 @@ A limit with a new name or a new size is no different, since the lost history ma
 If `restore` reopened by default, it would break the bound and the promise that a restore closes every window. If it asked, it would stall the scripts that run it, and the answer would be the same grant as `limit reopen --all`.
 So the proof stands. But `restore` did not say that later tenants are closed too, and with `--json` it did not name the command to run. It now does both (`deployment.txtar`).
 
+**A third reader** looked for an account that the lost history cannot have had, and found none. Operators choose tenants' ids and limits' names, and a limit on a new key may have been put for the same key before.
+
 ## K13: a long window that begins while the log has no leader gets 503
 
 A broker grants nothing of a window beyond its region's horizon, which only an entry moves. The log relies on that when it takes a silent region's share, and so does a new broker when it
@@ -23,8 +25,11 @@ A second reader tried a lead of 35 s. The window then opened with no leader, but
 The window then opened with no leader, and a region that was cut off still lost its share in time. But a cluster that was killed 10 s before a window forfeited all of it (`TestAClusterThatIsKilledTenSecondsBeforeAWindowLosesNoneOfIt`).
 On its disks that cluster is the same as one that lost its leader then, spent the new window, and was killed afterwards. To lose a month is worse than to get 503 until there is a leader, so it was not kept.
 
-What is left to try is to have a majority of voters save a horizon past the window's start before any proof carries it, and to have seals report the saved horizons. That changes the log's own protocol,
-must allow for lost disks, and would not help when it is the disks that stall.
+**The third attempt supposed that a majority of voters had saved a horizon past the window's start,** which would tell those two clusters apart, and had brokers lend by it. The window opened with no leader, but it allowed 101 of 100.
+An entry that the old leader had stamped before the window was committed after it had begun, and dealt it anew (`TestAnEntryThatOutlastsAStallDoesNotDealAnOpenWindowAnew`). We tried only the brokers' side, and did not keep it.
+Every rule that goes by the log's time would have to wait for a seal: the usual region, the grain, a lowering's ceiling, the regions that are dealt, and a silent region's share.
+
+If it is the disks that stall, no fix is possible. Nothing can be saved then, so the two clusters of the second attempt are the same, and one must choose between these 503s and forfeiting a window that no call has touched.
 
 `TestAWindowThatBeginsWithNoLeaderAllowsCalls` is expected to fail.
 

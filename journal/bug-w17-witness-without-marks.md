@@ -19,3 +19,5 @@ and the keeper or gate that it named then crashed on a spender that it had never
 
 A keeper with no feed for a minute can be appointed dozens of times, and it then took half a second to excuse each of those tenures. It now answers for all of them at once.
 `TestAKeeperThatWasAppointedManyTimesSoonClosesAGateThatItFirstKnew` failed first. Tenures that pass between processes still take a command each.
+
+**A third reader** read both mends, and found nothing. A witness skips only its own tenures that never heard the gate, and stops at the first that may have granted it units. The witnesses' adversaries also passed with versions that skip.

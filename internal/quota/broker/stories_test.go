@@ -11,6 +11,7 @@ import (
 	"github.com/tollgate/tollgate/internal/quota/broker"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
 // Each of these histories once overspent or stranded a limit, or would without a rule that random histories seldom put to the test.
@@ -648,4 +649,30 @@ func TestALateAnswerToAnEarlierRequestRaisesNoMark(t *testing.T) {
 	w.run(broker.Heartbeat)
 	slow.calls(0, 50)
 	w.gates[1].allows(100)
+}
+
+// The old leader had stamped an entry that makes the west the usual region, and the next leader commits it after the window has begun.
+// So it would not be enough for voters to save a horizon past the window's start, if brokers then lent by that (K13).
+func TestAnEntryThatOutlastsAStallDoesNotDealAnOpenWindowAnew(t *testing.T) {
+	w := newWorld(t, 1, day, 5, 1)
+	w.put(0, terms{limit: 100})
+	end := day.At(w.now()).End
+	w.leap(end.Add(-20 * time.Second))
+	w.run(time.Second)
+	stamped, west := w.now(), w.Ledger.Long().Region(1)
+	w.stalledUntil = w.mono + time.Hour
+	w.run(21 * time.Second)
+	for _, g := range w.gates {
+		g.allows(20)
+	}
+	origin := w.origin
+	w.origin, w.stalledUntil = origin+stamped-w.now(), 0
+	w.commit(w.named("west/keeper"), quotasim.Applying(&nodev1.QuotaCommand{Broker: &nodev1.BrokerCommand{
+		Sender: west.Broker.Incarnation, Tenure: west.Tenure, Sequence: west.Applied + 1, Changes: []*nodev1.ShareChange{{Account: 1, End: int64(end), Usual: true}},
+	}}))
+	w.origin = origin
+	w.run(commitDelay / 2)
+	w.named("west/gate-0").allows(40)
+	w.run(5 * time.Second)
+	w.named("west/gate-0").spendAll(0)
 }
