@@ -31,7 +31,11 @@ A copy of a disk that is put back after a boot counts as a power cut at the time
 and with the other two voters it would have sealed a change 25 s inside the time that gates had used. The build before these fixes had the same hole. A standby now has no floor until it votes, and then takes one from the voters that have committed its promotion.
 So it counts towards no seal for a round trip or so. `TestAStandbyThatTakesAVoteTakesOverItsHorizon` shows it.
 
-That reader also ran real keepers of both builds through promotions, a crash and a stop of all, a wiped disk and a downgrade. No limit was passed, and shares came back after each.
+**A third reader broke that, and it is fixed from format 8.** The standby died as it was promoted, and so took nothing over. Then every keeper restarted, and the other two that had run ahead lost their disks.
+The demoted keeper's claim was no longer asked for, and a change was sealed 21 s inside used time. The entry that ends a move of a vote now records the old voters' horizon in the position, and no seal of that era is earlier.
+`TestAHorizonOutlastsTheMoveOfAVoteToAStandbyThatDies` shows it, and that a standby which only restarts was safe already. If most old voters do not know their own horizons, the move ends without one, or dead voters could not be replaced.
+
+The second reader also ran real keepers of both builds through promotions, a crash and a stop of all, a wiped disk and a downgrade. No limit was passed, and shares came back after each.
 The test of stalled disks has its 28 s back. The plot `boots` had excused any old disk from the time of the latest copy. It now goes by the copy that was put back, and only if its machine has booted since.
 
 **One clock that stepped ahead just before an outage put every change off, and that is fixed** (`quota`, seed 9065). Its keeper's claim covered the time on its clock, which its horizon had not been allowed to reach.

@@ -68,6 +68,7 @@ func (r *Replica) decide(m *pb.Message) {
 		cc := new(pb.ConfChangeV2)
 		if e.GetType() == pb.EntryConfChangeV2 && proto.Unmarshal(e.Data, cc) == nil {
 			at.setConf(r.raft.ApplyConfChange(cc))
+			at.keepHorizon(cc.Context)
 			continue
 		}
 		p := new(nodev1.Proposal)

@@ -219,6 +219,7 @@ func (r *Replica) considerReconfiguring() {
 		if r.Confirmed() < r.decided.ConfIndex || !enoughStay(conf.VotersOutgoing, stays, knows) {
 			return
 		}
+		cc.Context = r.outgoingHorizon()
 	} else {
 		canMove := func(where string) bool {
 			stays := func(voter uint64) bool {

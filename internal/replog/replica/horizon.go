@@ -4,6 +4,8 @@ import (
 	"math"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/lease"
 	"github.com/tollgate/tollgate/internal/replog/logtime"
@@ -143,6 +145,32 @@ func (r *Replica) lowerFloor() {
 	}
 }
 
+// outgoingHorizon returns what the log is to keep as a vote leaves a keeper. That keeper's claim will no longer be asked for, two
+// other disks may be lost, and its successor may die before it has taken a floor. It returns nil if too few old voters know their own.
+func (r *Replica) outgoingHorizon() []byte {
+	horizon, ok := r.rounds.HorizonBefore(lease.Voters{r.decided.conf.VotersOutgoing}, r.decided.ConfIndex, r.horizon.era)
+	if !ok || !r.maySkip() {
+		return nil
+	}
+	return marshal(&nodev1.PastHorizon{Time: horizon, Era: r.horizon.era})
+}
+
+// keepHorizon applies the result of outgoingHorizon to the position.
+func (at place) keepHorizon(data []byte) {
+	h := new(nodev1.PastHorizon)
+	if proto.Unmarshal(data, h) == nil && h.Era == at.Timekeeping.GetEra() && h.Time > at.pastHorizon() {
+		at.PastHorizon = h
+	}
+}
+
+// pastHorizon returns the time that earlier lists of voters may have let gates reach in this era, or zero.
+func (at place) pastHorizon() clock.UnixMillis {
+	if at.GetPastHorizon().GetEra() != at.GetTimekeeping().GetEra() {
+		return 0
+	}
+	return at.GetPastHorizon().GetTime()
+}
+
 // Horizon returns the horizon for a gate that has all that is applied here, and the era that it belongs to.
 func (r *Replica) Horizon() (horizon clock.UnixMillis, era uint32) {
 	era = r.applied.GetTimekeeping().GetEra()
@@ -178,6 +206,7 @@ func (r *Replica) Seal(latest uint64) (through uint64, horizon clock.UnixMillis)
 	if !ok {
 		return 0, 0
 	}
+	horizon = max(horizon, r.applied.pastHorizon())
 	near := r.applied.GetTime() + longestSealLead.Milliseconds()
 	final := horizon <= near+longestLead.Milliseconds() && r.rounds.AllHaveHorizons(r.applied.voters(), through, r.horizon.era)
 	if horizon <= near || final {

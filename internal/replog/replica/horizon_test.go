@@ -421,3 +421,39 @@ func TestHorizonsFollowAStepOfMostClocksThoughTheLogStandsStill(t *testing.T) {
 		t.Errorf("most clocks are 10 s ahead; the horizon of one is %v ahead, and that of a faster one %v", a, c)
 	}
 }
+
+// The clocks do as in TestAStandbyThatTakesAVoteTakesOverItsHorizon. But the standby dies as it is promoted, and so takes nothing over.
+func TestAHorizonOutlastsTheMoveOfAVoteToAStandbyThatDies(t *testing.T) {
+	for name, then := range map[string][]string{
+		"it restarts":                         {"start a/2", "run 2s", "cut b c"},
+		"all restart, and two disks are lost": {"kill a b c d e", "wipe b c", "start a/2 b c d e"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := startChangingWorld(t, "a b c d e")
+			w.add("b", "a/2")
+			w.losesBulk = true
+			w.runWithClocks(25*time.Second, -time.Minute, "d", "e", "a/2")
+			used, _ := w.node("a").Horizon()
+			w.runWithClocks(TickEvery, -time.Minute, "a", "b", "c")
+			w.losesBulk = false
+			w.play("run 2s", "kill a/2")
+			w.promote("d", "a/2")
+			w.play("run 3s")
+			w.votersAre("d", "a/2 b c d e")
+			w.play(then...)
+			w.play("run 5s", "propose d change", "run 2s")
+			d := w.node("d")
+			if used <= d.horizon.time || !slices.Contains(d.disk.payloads, "change") {
+				t.Fatalf("gates did not run ahead, or it is %s", d.describe())
+			}
+			if through, horizon := d.Seal(d.Confirmed()); through != 0 && horizon < used {
+				t.Errorf("a change is sealed %d ms inside the time that gates have used", used-horizon)
+			}
+			w.runWithClocks(time.Second, -30*time.Second, "a/2", "b", "c", "d", "e") // no seal is written far ahead of the log's time
+			w.play("heal b c", "run 2s")
+			if through, horizon := d.Seal(d.Confirmed()); through == 0 || horizon < used {
+				t.Errorf("with every voter up, a change is sealed through %d, and %d ms after the time that gates have used", through, horizon-used)
+			}
+		})
+	}
+}

@@ -159,7 +159,9 @@ type Position struct {
 	// The term of the entry at `skipped_at`.
 	SkippedTerm uint64 `protobuf:"varint,221,opt,name=skipped_term,json=skippedTerm,proto3" json:"skipped_term,omitempty"`
 	// The version at which the open windows of quota were last closed because entries were lost.
-	ClosedAt      uint64 `protobuf:"varint,222,opt,name=closed_at,json=closedAt,proto3" json:"closed_at,omitempty"`
+	ClosedAt uint64 `protobuf:"varint,222,opt,name=closed_at,json=closedAt,proto3" json:"closed_at,omitempty"`
+	// What the voters before the last move of a vote had given.
+	PastHorizon   *PastHorizon `protobuf:"bytes,224,opt,name=past_horizon,json=pastHorizon,proto3" json:"past_horizon,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -299,6 +301,67 @@ func (x *Position) GetClosedAt() uint64 {
 	return 0
 }
 
+func (x *Position) GetPastHorizon() *PastHorizon {
+	if x != nil {
+		return x.PastHorizon
+	}
+	return nil
+}
+
+// PastHorizon is a time after which no gate can have opened a window on the word of an earlier list of voters.
+// The entry that ends a joint configuration has it as its context. Since format 8.
+type PastHorizon struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Time          int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
+	Era           uint32                 `protobuf:"varint,2,opt,name=era,proto3" json:"era,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PastHorizon) Reset() {
+	*x = PastHorizon{}
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PastHorizon) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PastHorizon) ProtoMessage() {}
+
+func (x *PastHorizon) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PastHorizon.ProtoReflect.Descriptor instead.
+func (*PastHorizon) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PastHorizon) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *PastHorizon) GetEra() uint32 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
 // Timekeeping is how the log checks the keepers' clocks. Package logtime explains it. Times are in milliseconds.
 type Timekeeping struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -338,7 +401,7 @@ type Timekeeping struct {
 
 func (x *Timekeeping) Reset() {
 	*x = Timekeeping{}
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[1]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -350,7 +413,7 @@ func (x *Timekeeping) String() string {
 func (*Timekeeping) ProtoMessage() {}
 
 func (x *Timekeeping) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[1]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -363,7 +426,7 @@ func (x *Timekeeping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timekeeping.ProtoReflect.Descriptor instead.
 func (*Timekeeping) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{1}
+	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Timekeeping) GetClocks() int64 {
@@ -489,7 +552,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[2]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -501,7 +564,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[2]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -514,7 +577,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{2}
+	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Span) GetFrom() int64 {
@@ -554,7 +617,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[3]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -566,7 +629,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[3]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -579,7 +642,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{3}
+	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Member) GetName() string {
@@ -679,7 +742,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[4]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -691,7 +754,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[4]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -704,7 +767,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{4}
+	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Proposal) GetMember() string {
@@ -897,7 +960,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[5]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +972,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[5]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +985,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{5}
+	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Recovery) GetTime() int64 {
@@ -953,7 +1016,7 @@ type TimeConfirmation struct {
 
 func (x *TimeConfirmation) Reset() {
 	*x = TimeConfirmation{}
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[6]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +1028,7 @@ func (x *TimeConfirmation) String() string {
 func (*TimeConfirmation) ProtoMessage() {}
 
 func (x *TimeConfirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[6]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +1041,7 @@ func (x *TimeConfirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeConfirmation.ProtoReflect.Descriptor instead.
 func (*TimeConfirmation) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{6}
+	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TimeConfirmation) GetNow() int64 {
@@ -1024,7 +1087,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[7]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1099,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[7]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1112,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{7}
+	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PeerMessage) GetHistory() uint64 {
@@ -1220,7 +1283,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[8]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1295,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[8]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1308,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{8}
+	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Report) GetNonce() uint64 {
@@ -1461,7 +1524,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[9]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1536,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[9]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,7 +1549,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{9}
+	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Fetch) GetAfter() uint64 {
@@ -1508,7 +1571,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[10]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1583,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_replog_proto_msgTypes[10]
+	mi := &file_tollgate_node_v1_replog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1533,7 +1596,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{10}
+	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Forward) GetProposal() []byte {
@@ -1554,7 +1617,7 @@ var File_tollgate_node_v1_replog_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\n" +
-	"\x1dtollgate/node/v1/replog.proto\x12\x10tollgate.node.v1\"\xd4\x03\n" +
+	"\x1dtollgate/node/v1/replog.proto\x12\x10tollgate.node.v1\"\x97\x04\n" +
 	"\bPosition\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -1572,7 +1635,11 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\bleft_off\x18\xdf\x01 \x01(\x04R\aleftOff\x12\x19\n" +
 	"\aresumed\x18\xdc\x01 \x01(\x04R\aresumed\x12\"\n" +
 	"\fskipped_term\x18\xdd\x01 \x01(\x04R\vskippedTerm\x12\x1c\n" +
-	"\tclosed_at\x18\xde\x01 \x01(\x04R\bclosedAt\"\xd3\x03\n" +
+	"\tclosed_at\x18\xde\x01 \x01(\x04R\bclosedAt\x12A\n" +
+	"\fpast_horizon\x18\xe0\x01 \x01(\v2\x1d.tollgate.node.v1.PastHorizonR\vpastHorizon\"3\n" +
+	"\vPastHorizon\x12\x12\n" +
+	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x10\n" +
+	"\x03era\x18\x02 \x01(\rR\x03era\"\xd3\x03\n" +
 	"\vTimekeeping\x12\x16\n" +
 	"\x06clocks\x18\x01 \x01(\x03R\x06clocks\x12\x16\n" +
 	"\x06steady\x18\x02 \x01(\x03R\x06steady\x12\x12\n" +
@@ -1705,40 +1772,42 @@ func file_tollgate_node_v1_replog_proto_rawDescGZIP() []byte {
 }
 
 var file_tollgate_node_v1_replog_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tollgate_node_v1_replog_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_tollgate_node_v1_replog_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_tollgate_node_v1_replog_proto_goTypes = []any{
 	(Standing)(0),            // 0: tollgate.node.v1.Standing
 	(Service)(0),             // 1: tollgate.node.v1.Service
 	(*Position)(nil),         // 2: tollgate.node.v1.Position
-	(*Timekeeping)(nil),      // 3: tollgate.node.v1.Timekeeping
-	(*Span)(nil),             // 4: tollgate.node.v1.Span
-	(*Member)(nil),           // 5: tollgate.node.v1.Member
-	(*Proposal)(nil),         // 6: tollgate.node.v1.Proposal
-	(*Recovery)(nil),         // 7: tollgate.node.v1.Recovery
-	(*TimeConfirmation)(nil), // 8: tollgate.node.v1.TimeConfirmation
-	(*PeerMessage)(nil),      // 9: tollgate.node.v1.PeerMessage
-	(*Report)(nil),           // 10: tollgate.node.v1.Report
-	(*Fetch)(nil),            // 11: tollgate.node.v1.Fetch
-	(*Forward)(nil),          // 12: tollgate.node.v1.Forward
+	(*PastHorizon)(nil),      // 3: tollgate.node.v1.PastHorizon
+	(*Timekeeping)(nil),      // 4: tollgate.node.v1.Timekeeping
+	(*Span)(nil),             // 5: tollgate.node.v1.Span
+	(*Member)(nil),           // 6: tollgate.node.v1.Member
+	(*Proposal)(nil),         // 7: tollgate.node.v1.Proposal
+	(*Recovery)(nil),         // 8: tollgate.node.v1.Recovery
+	(*TimeConfirmation)(nil), // 9: tollgate.node.v1.TimeConfirmation
+	(*PeerMessage)(nil),      // 10: tollgate.node.v1.PeerMessage
+	(*Report)(nil),           // 11: tollgate.node.v1.Report
+	(*Fetch)(nil),            // 12: tollgate.node.v1.Fetch
+	(*Forward)(nil),          // 13: tollgate.node.v1.Forward
 }
 var file_tollgate_node_v1_replog_proto_depIdxs = []int32{
-	5,  // 0: tollgate.node.v1.Position.members:type_name -> tollgate.node.v1.Member
-	3,  // 1: tollgate.node.v1.Position.timekeeping:type_name -> tollgate.node.v1.Timekeeping
-	4,  // 2: tollgate.node.v1.Timekeeping.passed:type_name -> tollgate.node.v1.Span
-	4,  // 3: tollgate.node.v1.Timekeeping.used:type_name -> tollgate.node.v1.Span
-	7,  // 4: tollgate.node.v1.Proposal.recovery:type_name -> tollgate.node.v1.Recovery
-	5,  // 5: tollgate.node.v1.Proposal.add:type_name -> tollgate.node.v1.Member
-	8,  // 6: tollgate.node.v1.Proposal.confirm_time:type_name -> tollgate.node.v1.TimeConfirmation
-	10, // 7: tollgate.node.v1.PeerMessage.report:type_name -> tollgate.node.v1.Report
-	11, // 8: tollgate.node.v1.PeerMessage.fetch:type_name -> tollgate.node.v1.Fetch
-	12, // 9: tollgate.node.v1.PeerMessage.forward:type_name -> tollgate.node.v1.Forward
-	0,  // 10: tollgate.node.v1.Report.standing:type_name -> tollgate.node.v1.Standing
-	1,  // 11: tollgate.node.v1.Report.service:type_name -> tollgate.node.v1.Service
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	6,  // 0: tollgate.node.v1.Position.members:type_name -> tollgate.node.v1.Member
+	4,  // 1: tollgate.node.v1.Position.timekeeping:type_name -> tollgate.node.v1.Timekeeping
+	3,  // 2: tollgate.node.v1.Position.past_horizon:type_name -> tollgate.node.v1.PastHorizon
+	5,  // 3: tollgate.node.v1.Timekeeping.passed:type_name -> tollgate.node.v1.Span
+	5,  // 4: tollgate.node.v1.Timekeeping.used:type_name -> tollgate.node.v1.Span
+	8,  // 5: tollgate.node.v1.Proposal.recovery:type_name -> tollgate.node.v1.Recovery
+	6,  // 6: tollgate.node.v1.Proposal.add:type_name -> tollgate.node.v1.Member
+	9,  // 7: tollgate.node.v1.Proposal.confirm_time:type_name -> tollgate.node.v1.TimeConfirmation
+	11, // 8: tollgate.node.v1.PeerMessage.report:type_name -> tollgate.node.v1.Report
+	12, // 9: tollgate.node.v1.PeerMessage.fetch:type_name -> tollgate.node.v1.Fetch
+	13, // 10: tollgate.node.v1.PeerMessage.forward:type_name -> tollgate.node.v1.Forward
+	0,  // 11: tollgate.node.v1.Report.standing:type_name -> tollgate.node.v1.Standing
+	1,  // 12: tollgate.node.v1.Report.service:type_name -> tollgate.node.v1.Service
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_replog_proto_init() }
@@ -1746,7 +1815,7 @@ func file_tollgate_node_v1_replog_proto_init() {
 	if File_tollgate_node_v1_replog_proto != nil {
 		return
 	}
-	file_tollgate_node_v1_replog_proto_msgTypes[4].OneofWrappers = []any{
+	file_tollgate_node_v1_replog_proto_msgTypes[5].OneofWrappers = []any{
 		(*Proposal_Payload)(nil),
 		(*Proposal_Begin)(nil),
 		(*Proposal_Add)(nil),
@@ -1755,7 +1824,7 @@ func file_tollgate_node_v1_replog_proto_init() {
 		(*Proposal_ConfirmTime)(nil),
 		(*Proposal_Witness)(nil),
 	}
-	file_tollgate_node_v1_replog_proto_msgTypes[7].OneofWrappers = []any{
+	file_tollgate_node_v1_replog_proto_msgTypes[8].OneofWrappers = []any{
 		(*PeerMessage_Raft)(nil),
 		(*PeerMessage_Report)(nil),
 		(*PeerMessage_Fetch)(nil),
@@ -1768,7 +1837,7 @@ func file_tollgate_node_v1_replog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_replog_proto_rawDesc), len(file_tollgate_node_v1_replog_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
