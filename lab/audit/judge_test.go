@@ -146,6 +146,21 @@ func TestEachLieAboutAWindowsRoomIsCaught(t *testing.T) {
 			t.Errorf("a lie against %q gave:\n%v", claim, v)
 		}
 	}
+
+	// The false limit_reached, at 5 s, is excused only if it came from a process of an earlier build.
+	for _, c := range []struct {
+		earlier  bool
+		upgraded string
+		started  time.Duration
+		excused  bool
+	}{{true, "a/gate", 5500, true}, {true, "b/gate", 4500, true}, {true, "a/gate", 4500, false}, {false, "a/gate", 5500, false}} {
+		r, started := spent(), epoch+c.started*time.Millisecond
+		r.Calm, r.Earlier, r.Calls[1].exchange = false, c.earlier, at("a/gate", 6, 200)
+		r.Faults = []fault{{[]string{"start", "all"}, epoch, epoch}, {[]string{"upgrade", c.upgraded}, started - 2, started - 1}, {[]string{"start", "all"}, started, started + time.Second}}
+		if v := judge(r); (v.broken[reachedIsFinal] == 0) != c.excused {
+			t.Errorf("%+v gave:\n%v", c, v)
+		}
+	}
 }
 
 func TestABusyMomentExcusesNoOther(t *testing.T) {

@@ -37,6 +37,7 @@ type record struct {
 	Stepped     bool          // the client's clock stepped, so it says nothing about the gates'
 	ClockError  time.Duration // between the client and the gates
 	CrashesFrom instant       // if others cause the faults, from when any node may crash
+	Earlier     bool          // each node ran an earlier build until it was upgraded
 	Platform    bool          // the traffic had plans, buckets and the rest of platform.go
 	Stuck       []string      // what did not come back after a repair
 }

@@ -135,10 +135,27 @@ func (j court) roomOf(w window, spent spending, answers []charge, slack time.Dur
 		if j.Calm {
 			j.hold(reachedWhenSpent, full, a.call, room)
 		}
-		j.hold(reachedIsFinal, full || lastAllow.call == nil || lastAllow.Sent <= a.Got, a.call, lastAllow.call)
+		if !j.isOfEarlierBuild(a.call) { // which made no such promise
+			j.hold(reachedIsFinal, full || lastAllow.call == nil || lastAllow.Sent <= a.Got, a.call, lastAllow.call)
+		}
 		if seconds, err := strconv.Atoi(a.Header["Retry-After"]); err == nil {
 			wait := time.Duration(seconds) * time.Second
 			j.hold(waitsToTheEnd, a.Got+slack+wait >= w.end() && a.Sent-slack+wait <= w.end()+time.Second+edge, a.call, w)
 		}
 	}
+}
+
+// isOfEarlierBuild reports whether an answer came before its gate could have started on the build that is being audited.
+// An upgrade only stops a node, and the next start runs the new build.
+func (j court) isOfEarlierBuild(c *call) bool {
+	isUpgraded := false
+	for _, f := range j.Faults {
+		if !slices.Contains([]string{"all", regionOf(c.Node), c.Node}, f.Args[1]) {
+			continue
+		}
+		if isUpgraded = isUpgraded || f.Args[0] == "upgrade"; isUpgraded && f.Args[0] == "start" {
+			return j.Earlier && c.Got < f.Began
+		}
+	}
+	return j.Earlier
 }

@@ -94,7 +94,7 @@ func (sc scenario) play(ctx context.Context) (*record, error) {
 	})
 	r.Interim = slices.DeleteFunc(r.Interim, func(b interimBill) bool { return b.Sent < s.billsFrom })
 	r.shift(s.shift)
-	r.Calm = len(r.Faults) == 0
+	r.Calm, r.Earlier = len(r.Faults) == 0, sc.needs == earlierBuild
 	if sc.epilogue != nil {
 		// Its edits are no part of the history that the judge replays.
 		s.client, _ = newClient(ctx, filepath.Join(dir, "cluster.json"))
