@@ -12,23 +12,33 @@ import (
 // "us-east/keeper-0 by hour", each tenant's allowed, denied and limited calls over all periods.
 type Usage map[string]map[string][3]uint64
 
-// WriteUsage adds usage to a record.
-func WriteUsage(dir string, u Usage) error {
+// A Bill is each tenant's calls over all periods, as one keeper gave them during a run.
+type Bill struct {
+	Source    string
+	Sent, Got int64
+	Calls     map[string][3]uint64
+}
+
+// WriteUsage adds usage to a record, with the bills that succeeded before it settled, in order.
+func WriteUsage(dir string, u Usage, bills ...Bill) error {
 	f, err := create(dir, "usage")
 	if err != nil {
 		return err
 	}
-	return errors.Join(gob.NewEncoder(f).Encode(u), f.Close())
+	e := gob.NewEncoder(f)
+	return errors.Join(e.Encode(u), e.Encode(bills), f.Close())
 }
 
 // ReadUsage reads what WriteUsage wrote, or returns nil if the run did not ask.
-func ReadUsage(dir string) (u Usage, err error) {
+func ReadUsage(dir string) (u Usage, bills []Bill, err error) {
 	f, err := os.Open(filepath.Join(dir, "usage"))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		return nil, nil, nil
 	} else if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer f.Close()
-	return u, gob.NewDecoder(f).Decode(&u)
+	d := gob.NewDecoder(f)
+	err = errors.Join(d.Decode(&u), d.Decode(&bills))
+	return u, bills, err
 }

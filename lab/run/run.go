@@ -102,10 +102,15 @@ func (o Options) exercise(ctx context.Context, s *scenario.Scenario) (crashes, e
 		return nil, err
 	}
 	defer release()
-	if err := Drive(ctx, o, nil, time.Time{}); err != nil || !s.CheckUsage {
+	if !s.CheckUsage {
+		return nil, Drive(ctx, o, nil, time.Time{})
+	}
+	bills := o.watchBills(ctx)
+	defer bills()
+	if err := Drive(ctx, o, nil, time.Time{}); err != nil {
 		return nil, err
 	}
-	return nil, o.recordUsage(ctx)
+	return nil, o.recordUsage(ctx, bills)
 }
 
 func (o Options) up(ctx context.Context, s *scenario.Scenario, dir string) (*cluster.Lab, error) {

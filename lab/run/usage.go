@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"reflect"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -18,8 +19,29 @@ import (
 // for usageQuiet, which is longer than a gate and then a keeper ever pause.
 const usageDeadline, usageQuiet = 3 * time.Minute, 50 * time.Second
 
+// billEvery is the pause between two bills that are read during a run.
+const billEvery = 5 * time.Second
+
+// watchBills asks each keeper in turn for a bill. The function that it returns ends that, and returns those that succeeded.
+func (o Options) watchBills(ctx context.Context) func() []record.Bill {
+	ctx, stop := context.WithCancel(ctx)
+	var bills []record.Bill
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		for i, keepers := 0, o.Cluster.Keepers(); load.SleepUntil(ctx, record.Now()+int64(billEvery)) == nil; i++ {
+			k, sent := keepers[i%len(keepers)], record.Now()
+			asking, cancel := context.WithTimeout(ctx, 2*billEvery)
+			if calls, err := o.export(asking, k, tollgatev1.UsagePeriod_USAGE_PERIOD_DAY); err == nil {
+				bills = append(bills, record.Bill{Source: k.Name, Sent: sent, Got: record.Now(), Calls: calls})
+			}
+			cancel()
+		}
+	})
+	return func() []record.Bill { stop(); watching.Wait(); return bills }
+}
+
 // recordUsage waits for usage to settle, and records what every keeper says of it.
-func (o Options) recordUsage(ctx context.Context) error {
+func (o Options) recordUsage(ctx context.Context, bills func() []record.Bill) error {
 	o.say("waiting for usage to settle")
 	var last record.Usage
 	for began, changed := time.Now(), time.Now(); ; {
@@ -31,7 +53,7 @@ func (o Options) recordUsage(ctx context.Context) error {
 			return err
 		} else if late || time.Since(changed) > usageQuiet {
 			o.say("usage last changed %v after the traffic", changed.Sub(began).Round(time.Second))
-			return record.WriteUsage(o.path(recordDir), last)
+			return record.WriteUsage(o.path(recordDir), last, bills()...)
 		}
 		if err := load.SleepUntil(ctx, record.Now()+int64(5*time.Second)); err != nil {
 			return err

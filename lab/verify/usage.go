@@ -19,25 +19,30 @@ const Counted Promise = "counted"
 // crashLoss is how much of the time before it a gate's crash may take from usage. Nothing that befalls a keeper may take any.
 const crashLoss = int64(15 * time.Second)
 
+// showsWithin is how old a call must be for a bill to have it. A keeper goes by the log's time, which is as old as its proof.
+const showsWithin = int64(time.Minute + 2*time.Second)
+
 // UsageTotals compares usage with the record, over all tenants.
 type UsageTotals struct {
 	Answered uint64 `json:"answered"` // calls that clients saw allowed, denied or limited, with a key that has a tenant
 	AtRisk   uint64 `json:"at_risk"`  // of those, the calls that a crash may have lost
 	Unsure   uint64 `json:"unsure"`   // further calls that may have counted, such as those that got no answer
 	Counted  uint64 `json:"counted"`  // the least that any keeper reports
+	Bills    int    `json:"bills"`    // that succeeded before usage settled
 }
 
 // A usageBounds is the least and the most that one tenant's allowed, denied and limited calls may be.
 type usageBounds struct {
 	least, answered [3]uint64
-	unsure          uint64 // may count as any of the three
+	unsure          uint64            // may count as any of the three
+	dueBy           map[int][3]uint64 // the calls of least, by the first bill that must have them
 }
 
 var usageColumns = map[uint16]int{200: 0, 401: 1, 403: 1, 429: 2}
 
 // checkUsage adds a finding about usage to the report, if the record has any.
 func (v *verifier) checkUsage(dir string, blocks []record.Block, r *Report) error {
-	reported, err := record.ReadUsage(dir)
+	reported, bills, err := record.ReadUsage(dir)
 	if reported == nil || err != nil {
 		return err
 	}
@@ -45,8 +50,8 @@ func (v *verifier) checkUsage(dir string, blocks []record.Block, r *Report) erro
 	if err != nil {
 		return err
 	}
-	r.Usage = &UsageTotals{Counted: never}
-	bounds, err := v.boundUsage(events, blocks, r.Usage)
+	r.Usage = &UsageTotals{Counted: never, Bills: len(bills)}
+	bounds, err := v.boundUsage(events, blocks, bills, r.Usage)
 	f := Finding{Promise: Counted}
 	for _, source := range slices.Sorted(maps.Keys(reported)) {
 		total := uint64(0)
@@ -66,14 +71,44 @@ func (v *verifier) checkUsage(dir string, blocks []record.Block, r *Report) erro
 		}
 		r.Usage.Counted = min(r.Usage.Counted, total)
 	}
+	for tenant, b := range bounds {
+		checkBills(&f, tenant, b, bills, reported)
+	}
 	r.Promises = append(r.Promises, f)
 	return err
 }
 
-func (v *verifier) boundUsage(events *record.Events, blocks []record.Block, totals *UsageTotals) (map[string]*usageBounds, error) {
+// checkBills holds each bill of the run to the calls before it and to the bill before it, and the settled usage to the last.
+func checkBills(f *Finding, tenant string, b *usageBounds, bills []record.Bill, settled record.Usage) {
+	hold := func(source string, got, least [3]uint64, why string) {
+		if f.Checked++; got[0] >= least[0] && got[1] >= least[1] && got[2] >= least[2] {
+			return
+		}
+		if f.Violations++; len(f.Stories) < storiesOfAKind {
+			f.Stories = append(f.Stories, fmt.Sprintf("A bill is short.\n%s has %v allowed, denied and limited calls for %s, but %s %v.", source, got, tenant, why, least))
+		}
+	}
+	var due, shown [3]uint64
+	for i, bill := range bills {
+		for column, calls := range b.dueBy[i] {
+			due[column] += calls
+		}
+		source := fmt.Sprintf("Bill %d, from %s,", i+1, bill.Source)
+		hold(source, bill.Calls[tenant], due, "over a minute before it clients had seen")
+		hold(source, bill.Calls[tenant], shown, "the bill before had")
+		shown = bill.Calls[tenant]
+	}
+	for source, calls := range settled {
+		if len(bills) > 0 {
+			hold(source, calls[tenant], shown, "an earlier bill had")
+		}
+	}
+}
+
+func (v *verifier) boundUsage(events *record.Events, blocks []record.Block, bills []record.Bill, totals *UsageTotals) (map[string]*usageBounds, error) {
 	bounds := map[string]*usageBounds{}
 	for id := range v.model.tenants {
-		bounds[id] = new(usageBounds)
+		bounds[id] = &usageBounds{dueBy: map[int][3]uint64{}}
 	}
 	put := v.tenantsPut(events)
 	var crashes [][]record.Fault // by gate
@@ -102,6 +137,10 @@ func (v *verifier) boundUsage(events *record.Events, blocks []record.Block, tota
 				totals.AtRisk++
 			} else {
 				b.least[column]++
+				first := sort.Search(len(bills), func(i int) bool { return bills[i].Sent > c.Answered+showsWithin+v.skew })
+				due := b.dueBy[first]
+				due[column]++
+				b.dueBy[first] = due
 			}
 		}
 	}

@@ -12,17 +12,22 @@ func TestUsageMustLieBetweenWhatSurvivedAndWhatWasSent(t *testing.T) {
 		usage [3]uint64
 		crash string
 		good  bool
+		bills [][3]uint64 // at 65 s and at 75 s
 	}{
-		{"exact", [3]uint64{2, 1, 0}, "", true},
-		{"with the unanswered call", [3]uint64{3, 1, 0}, "", true},
-		{"with that call twice", [3]uint64{3, 1, 1}, "", false},
-		{"a call lost", [3]uint64{1, 1, 0}, "", false},
-		{"a denial as an allow", [3]uint64{3, 0, 0}, "", false},
-		{"lost in a crash", [3]uint64{1, 0, 0}, "east/gate-0", true},
-		{"lost over a minute before a crash", [3]uint64{0, 0, 0}, "east", false},
-		{"lost in a keeper's crash", [3]uint64{1, 1, 0}, "east/keeper-0", false},
-		{"lost in another region's crash", [3]uint64{1, 1, 0}, "west", false},
-		{"lost in another gate's crash", [3]uint64{1, 1, 0}, "west/gate-0", false},
+		{"exact", [3]uint64{2, 1, 0}, "", true, nil},
+		{"with the unanswered call", [3]uint64{3, 1, 0}, "", true, nil},
+		{"with that call twice", [3]uint64{3, 1, 1}, "", false, nil},
+		{"a call lost", [3]uint64{1, 1, 0}, "", false, nil},
+		{"a denial as an allow", [3]uint64{3, 0, 0}, "", false, nil},
+		{"lost in a crash", [3]uint64{1, 0, 0}, "east/gate-0", true, nil},
+		{"lost over a minute before a crash", [3]uint64{0, 0, 0}, "east", false, nil},
+		{"lost in a keeper's crash", [3]uint64{1, 1, 0}, "east/keeper-0", false, nil},
+		{"lost in another region's crash", [3]uint64{1, 1, 0}, "west", false, nil},
+		{"lost in another gate's crash", [3]uint64{1, 1, 0}, "west/gate-0", false, nil},
+		{"bills that lack only their last minute", [3]uint64{2, 1, 0}, "", true, [][3]uint64{{1, 0, 0}, {1, 0, 0}}},
+		{"a bill that lacks an older call", [3]uint64{2, 1, 0}, "", false, [][3]uint64{{0, 0, 0}, {1, 0, 0}}},
+		{"a bill that falls", [3]uint64{2, 1, 0}, "", false, [][3]uint64{{2, 0, 0}, {1, 0, 0}}},
+		{"a bill that falls at the end", [3]uint64{2, 1, 0}, "", false, [][3]uint64{{1, 0, 0}, {3, 1, 0}}},
 	} {
 		h, dir := newHand(), t.TempDir()
 		calls, err := record.NewCallWriter(dir, "hand")
@@ -42,7 +47,12 @@ func TestUsageMustLieBetweenWhatSurvivedAndWhatWasSent(t *testing.T) {
 		if c.crash != "" {
 			events.Fault(record.Fault{Verb: "kill", Targets: []string{c.crash}, Began: ms(80_000), Done: ms(80_001)})
 		}
-		for _, err := range []error{calls.Close(), events.Close(), record.WriteSetup(dir, &h.Setup), record.WriteUsage(dir, record.Usage{"k": {"acme": c.usage}})} {
+		var bills []record.Bill
+		for i, calls := range c.bills {
+			sent := ms(65_000 + int64(i)*10_000)
+			bills = append(bills, record.Bill{Source: "k", Sent: sent, Got: sent, Calls: map[string][3]uint64{"acme": calls}})
+		}
+		for _, err := range []error{calls.Close(), events.Close(), record.WriteSetup(dir, &h.Setup), record.WriteUsage(dir, record.Usage{"k": {"acme": c.usage}}, bills...)} {
 			if err != nil {
 				t.Fatal(err)
 			}
