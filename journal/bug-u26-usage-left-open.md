@@ -1,6 +1,6 @@
 # U26, U27, U28: what was left of usage
 
-**Fixed in format 8,** with more faults of the same kinds. [U29 to U31](#what-no-keeper-can-know) are open.
+**Fixed in format 8,** with more faults of the same kinds. U29 to U31 have [a page of their own](bug-u29-u30-u31-starts.md), which replaces what this one says of a gate's row and its starts.
 
 ## U26. After a restore, a keeper was ready without history that only an unreachable keeper had
 
@@ -15,7 +15,7 @@ Nothing but an operator waits for either signal: the keeper votes, gives leases 
 
 **Cost.** A restore with a dead region needs `tollgate usage --write-off` before its keepers are `current`. Its bills needed that already.
 
-A second reader went through restores with absent, removed and written-off keepers, by reading, and found nothing. The branch for format 7 has no test.
+A second reader went through restores with absent, removed and written-off keepers, by reading, and found nothing. The branch for format 7 has `TestBeforeFormat8NoKeeperHasTheHistoryWhileEveryFolderInReachBeganEmpty`.
 
 ## U27. A folder that returned after a restore counted gates' last parts twice
 
@@ -27,6 +27,7 @@ Sheets now list their parts as runs. A stamp of the history would not have done,
 **A second reader found that this fix lost counts,** and so did the recorder (C15). A sum's run of parts could span an item, which bills then left out for good, with no warning. An outage of 3 s was enough, if a part from before it and one from after it came in one turn.
 Runs were also joined once a stream had 16 of them, so a bill could fall. A run now has only consecutive parts, and none are joined. Each keeper lets one certificate add 100,000 runs a day beyond those 16, which bounds a thief.
 The tests are `TestNoSumHidesAPartThatWasItemizedBetweenItsOwn` and `TestTheRunsThatOneCertificateAddsToSheetsAreBounded`.
+A third reader mixed sums, items and gaps at random over two hours' sheets, with refused commands, unknown outcomes and a second past, and found nothing (`TestSumsAndItemsInAnyOrderCountEachPartOnce`).
 
 **Tests.** `TestAFolderThatIsPutBackLateCountsNoPartTwice`, `TestAPartCountsOnceWhicheverPastsEnteredIt` and `TestOnlyAPartFromBeforeABreakInTouchMakesFilesOfItsOwn`.
 
@@ -45,6 +46,7 @@ The store's test, now `TestOnlyAGateThatHasStoppedIsForgotten`, likewise expects
 **A second reader found that too dear,** since every `kill -9` of a gate with a random name then needed an operator. A gate now holds a lifeline to the keepers of its region, which ends with a FIN only if its process dies (`link/lifeline.go`).
 If the log then has all but its last 15 s, the keeper records that as its last claim. We did not dial the gate instead, since a firewall refuses a dial just as an empty port does, and a dead pod's address answers nothing.
 The tests are those in `lifeline_test.go`, `TestAGateHoldsALifelineAndDoesNotSeemToDieWhenItStops` and `TestBillsStopWaitingForADeadGateOnlyIfItHadLittleLeft`.
+A third reader found no other way to end a lifeline with a FIN, by reading. But a dead gate's last asks or claim, read late by a keeper that was paused, made bills wait for it again. They no longer do (`TestLateNewsOfADeadGateHoldsUpNoBill`).
 
 **A third reader found one way for such a bill to be short, which is fixed.** A death was dated by the log's time, which stands still for up to 30 s while most voters' disks stall and gates go on deciding.
 The keeper now adds how far the log is behind its own clock. `TestBillsWaitForAGateThatDiesLongAfterTheLogHasStalled` failed before.
@@ -95,12 +97,6 @@ We first had the gate say whether it had found its disk, but it cannot tell that
 
 The audit read bills only once the faults were over. It now reads one every second, and holds each that succeeds to every call of over a minute before, and to every earlier bill. It also checks that hours add up to days, and days to months.
 Its scenario `unsynced` upgrades a real earlier build under traffic, raises the format, kills every node 11 s later, and undoes the writes of usage that would not have been synced. It needs `-earlier`, so CI does not run it.
+It failed at first, since it held gates that still ran the earlier build to a promise about `limit_reached` which that build did not keep. That one check now leaves out the answers that came before a gate's first start after its upgrade.
 
-## What no keeper can know
-
-**These are open.** Each has a test in `archive/unknown_test.go` that is expected to fail.
-
-- **U29.** A gate that is lost with its disk, and with the keeper that held its parts, loses what was not entered. By the pauses, that is up to 45 s at full size. If a gate then starts under its name, the bill is refused only if a keeper had noted the backlog.
-  One fix is left to try. Keepers would note when each start last held a lease, and the row would keep the earlier start's times until its claims come within 15 s of that, or a new start shows that it has its folder.
-- **U30.** Two gates that run under one name at once look like one whose machine was lost and replaced, so either's claim answers for the other's last seconds. A row for each start would mend that, but every such replacement would then need a write-off.
-- **U31.** After a restore or a rollback, nothing records a gate that began after the backup, so no bill waits for it until it is heard. The keepers hold and hear the same as if it had never run, so no fix is possible.
+The lab's verifier likewise holds a bill from every 5 s of a run to the calls and the bills before it.

@@ -20,6 +20,7 @@ func (g *Gate) proofLane(ctx context.Context, k *keeper, conn *link.Conn) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer g.keepers.laneFailed(k, func(s *signs) { s.proofs = false })
+	defer g.reporter.loseSightOf(k)
 	go g.ask(ctx, conn)
 	holdLifeline := sync.OnceFunc(func() { lifeline.Go(func() { g.reporter.holdLifeline(ctx, k) }) })
 	for p := new(nodev1.Proof); conn.Recv(p) == nil; {
@@ -44,7 +45,7 @@ func (g *Gate) proofLane(ctx context.Context, k *keeper, conn *link.Conn) {
 func (g *Gate) ask(ctx context.Context, conn *link.Conn) {
 	for start := g.reporter.backlog.stream; ; start = 0 {
 		ask := g.mirror.ask(g.clock)
-		owed := g.reporter.backlog.owed.Load()
+		owed := g.reporter.backlog.owes()
 		ask.Start, ask.OwedStream, ask.OwedNumber = start, owed.GetStream(), owed.GetNumber()
 		ask.LeaseNanos, ask.Release, ask.Format = int64(g.LeaseLeft()), release.Version, release.Format
 		if conn.Send(ask) != nil || !clock.AwaitBeat(ctx, lease.AskEvery) {

@@ -54,6 +54,7 @@ type reporter struct {
 	stuck    atomic.Int64  // since when no keeper has taken the reports, on the monotonic clock; or zero
 	format   atomic.Uint32 // the cluster's, as last heard; or zero
 	awaited  atomic.Bool   // the gate has asked a keeper for proofs, so bills wait for its last claim
+	usesLost atomic.Bool   // a keeper may have crashed with last uses that it had not saved
 
 	alive context.Context // ends when the gate stops
 
@@ -74,6 +75,7 @@ type reporter struct {
 	active  bool // there were calls between the last two rounds
 	keys    policy.UseCursor
 	walks   int // through all keys, that are still needed to find every use
+	repeats int // how many of those also report the uses that have been reported before
 	keysDay usage.Day
 }
 
@@ -109,7 +111,7 @@ func (r *reporter) run(ctx context.Context) {
 	r.load()
 	finishWriting := r.backlog.keepOnDisk(func() { r.format.CompareAndSwap(0, usage.PartsFormat) })
 	r.lastAt = r.gate.clock.Now().Mono
-	r.takenAt = r.lastAt
+	r.takenAt, r.backlog.sealedAt = r.lastAt, r.lastAt
 	for pause := shortestReportPause; clock.Sleep(ctx, pause); {
 		tenants := r.round(lasting, false)
 		pause = min(shortestReportPause+time.Duration(tenants)*reportPausePerTenant, r.takenAt+longestReportPause-r.gate.clock.Now().Mono)
@@ -171,9 +173,12 @@ func (r *reporter) round(ctx context.Context, last bool) (tenants int) {
 	claimIsDue := r.claimedAt == 0 || now.Mono-r.claimedAt >= claimEvery
 	r.due = r.makesParts() && (last || claimIsDue || !r.backlog.isEmpty()) || r.format.Load() == 0 && claimIsDue && (!last || r.awaited.Load())
 	if last {
-		r.keys, r.walks = policy.UseCursor{}, min(r.walks, 1)
+		r.keys, r.walks, r.repeats = policy.UseCursor{}, min(r.walks, 1), 0 // which would crowd out new uses
 		r.enqueueKeyUses(now, 1<<30, lastKeyUses)
 	} else if !slices.ContainsFunc(r.queue, func(q *nodev1.UsageReport) bool { return len(q.KeyUses) > 0 }) {
+		if r.usesLost.Swap(false) {
+			r.walks, r.repeats = 2, 2
+		}
 		seconds := min(now.Mono-r.lastAt, longestReportPause).Seconds()
 		r.enqueueKeyUses(now, int(seconds*keyPlacesPerSecond), int(seconds*keyUsesPerSecond))
 	}
@@ -235,7 +240,7 @@ func (r *reporter) takeCounts(now clock.Instant) {
 		}
 	})
 	if dropped > 0 {
-		r.backlog.dropped = &nodev1.UsageMark{Stream: ^r.backlog.stream, Number: 1}
+		r.backlog.change(func() { r.backlog.dropped = &nodev1.UsageMark{Stream: ^r.backlog.stream, Number: 1} })
 		r.gate.log.Error("dropping counts of usage, since no keeper has taken any for too long", "tenants", dropped)
 	}
 }
@@ -269,7 +274,16 @@ func (r *reporter) sealRows(last bool) {
 	default:
 		r.backlog.add(r.packRows())
 	}
-	r.backlog.reviewOwed()
+	r.backlog.sealedAt = r.backlog.now()
+	r.backlog.owes() // which keeps its list short while no ask is made
+}
+
+// loseSightOf is told that a lane to a keeper has ended. A keeper saves last uses only minutes after its receipt, and a key is reported
+// once a day. So the gate reports today's again, in case the keeper has crashed.
+func (r *reporter) loseSightOf(k *keeper) {
+	if k.hasUses.Swap(false) {
+		r.usesLost.Store(true)
+	}
 }
 
 // enqueueKeyUses looks through so many places of the table of keys, and stops early once it has found about most uses.
@@ -284,8 +298,8 @@ func (r *reporter) enqueueKeyUses(now clock.Instant, places, most int) {
 	}
 	p := r.gate.mirror.view.Load().policy
 	for ; r.walks > 0 && places > 0 && len(uses) < most*usage.KeyUseSize; places -= keyPlacesAtOnce {
-		if p.TakeUses(&r.keys, keyPlacesAtOnce, r.gate.clock.Now().Wall, take) {
-			r.walks--
+		if p.TakeUses(&r.keys, keyPlacesAtOnce, r.gate.clock.Now().Wall, r.repeats > 0, take) {
+			r.walks, r.repeats = r.walks-1, max(r.repeats-1, 0)
 			break
 		}
 	}
@@ -343,7 +357,12 @@ func (r *reporter) deliverTo(ctx context.Context, k *keeper, match func(*nodev1.
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	r.queue = slices.DeleteFunc(r.queue, func(report *nodev1.UsageReport) bool { return match(report) && r.exchange(conn, report) })
+	r.queue = slices.DeleteFunc(r.queue, func(report *nodev1.UsageReport) bool {
+		if match(report) && len(report.KeyUses) > 0 {
+			k.hasUses.Store(true)
+		}
+		return match(report) && r.exchange(conn, report)
+	})
 	if offers && r.offer(ctx, conn, last) {
 		r.due, r.claimedAt = false, r.gate.clock.Now().Mono
 	}

@@ -292,15 +292,17 @@ func TestAGateSaysHowOldItsPartsAre(t *testing.T) {
 	if report, _ := r.backlog.next("home/keeper"); report.Parts[0].AgeNanos != 0 || report.Parts[1].AgeNanos != int64(10*time.Second) {
 		t.Errorf("only a part of this start has an age, and the gate sends %v", report)
 	}
-	if owed := r.backlog.owed.Load(); owed != nil {
+	if owed := r.backlog.owes(); owed != nil {
 		t.Errorf("the gate owes %v, which a crash may lose", owed)
 	}
-	if call(10 * time.Second); r.backlog.owed.Load().GetNumber() != 1 {
-		t.Errorf("the gate owes %v, and not its first part", r.backlog.owed.Load())
+	// The second part may have calls from just after the first was made.
+	if now += usage.CrashLoss - 11*time.Second; r.backlog.owes().GetNumber() != 2 {
+		t.Errorf("a second before a crash could lose too much, the gate owes %v", r.backlog.owes())
 	}
+	call(10 * time.Second)
 	r.backlog.hear("home/keeper", &nodev1.UsageReceipt{Entered: []*nodev1.UsageMark{{Stream: r.backlog.stream, Number: 3}}})
-	if call(time.Minute); r.backlog.owed.Load() != nil {
-		t.Errorf("the gate owes %v, which is entered", r.backlog.owed.Load())
+	if call(time.Minute); r.backlog.owes() != nil {
+		t.Errorf("the gate owes %v, which is entered", r.backlog.owes())
 	}
 }
 
@@ -403,5 +405,52 @@ func TestAGateThatStopsInACutLeavesItsLastClaimWithItsOwnKeeper(t *testing.T) {
 	b.reporter.hearFormat(usage.PartsFormat)
 	if b.reporter.run(alive); !claimed.Load() {
 		t.Error("the keeper has no last claim, so bills would wait for the gate")
+	}
+}
+
+// The keeper takes the use, and then its lane for proofs ends, as in a crash.
+func TestAKeysUseIsReportedAgainIfItsKeeperMayHaveCrashed(t *testing.T) {
+	if left := time.Until(time.Now().Truncate(24 * time.Hour).Add(24 * time.Hour)); left < 20*time.Second {
+		time.Sleep(left + time.Second) // a gate repeats only today's uses
+	}
+	b := newBench(t, config.Gate{})
+	ca, err := pki.NewAuthority()
+	b.must(err)
+	b.creds, err = ca.Issue(pki.Identity{Name: "home/gate", Role: pki.Gate})
+	b.must(err)
+	creds, err := ca.Issue(pki.Identity{Name: "home/keeper", Role: pki.Keeper})
+	b.must(err)
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	b.must(err)
+	b.keepers = newKeepers("home", []config.Peer{{Name: "home/keeper", Address: l.Addr().String()}})
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	var uses atomic.Int64
+	lanes := link.NewServer(creds)
+	lanes.Handle(link.Proof, pki.Gate, func(context.Context, *link.Conn) {})
+	lanes.Handle(link.Usage, pki.Gate, func(_ context.Context, conn *link.Conn) {
+		for report := new(nodev1.UsageReport); conn.Send(new(nodev1.UsageTicket)) == nil && conn.Recv(report) == nil; conn.Send(new(nodev1.UsageReceipt)) {
+			uses.Add(int64(len(report.KeyUses) / usage.KeyUseSize))
+		}
+	})
+	running.Go(func() { lanes.Serve(t.Context(), l) })
+	b.load(1, 10)
+	b.prove(1, 10, -time.Hour)
+	b.Decide(callWith(0, 0), new(Answer))
+	reported := func() int64 { // until the gate has nothing more to say
+		for r := b.reporter; ; {
+			if r.round(t.Context(), false); r.walks == 0 && len(r.queue) == 0 {
+				return uses.Swap(0)
+			}
+		}
+	}
+	if first, then := reported(), reported(); first == 0 || then != 0 {
+		t.Fatalf("the use is reported %d times, and then %d", first, then)
+	}
+	k := b.keepers.all[0]
+	alive, stop := context.WithCancel(t.Context())
+	link.Redial(alive, b.creds, k.Name, k.Address, link.Proof, func(ctx context.Context, c *link.Conn) { b.proofLane(ctx, k, c); stop() })
+	if again, then := reported(), reported(); again == 0 || then != 0 {
+		t.Errorf("after the crash it is reported %d times, and then %d", again, then)
 	}
 }

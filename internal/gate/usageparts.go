@@ -39,6 +39,10 @@ const (
 	// streamsInReport is less than a keeper takes. A gate has a stream for each start since it last reached one.
 	streamsInReport = 512
 
+	// A part is owed once its oldest call is owedAfter old, which leaves keepers time to note it before a crash may no longer lose it.
+	// It is never owed before the disk has had savedWithin to take it.
+	owedAfter, savedWithin = usage.CrashLoss - 2*time.Second, 200 * time.Millisecond
+
 	// enteredPoll is how often a gate that is stopping asks whether its parts are entered.
 	enteredPoll = 100 * time.Millisecond
 )
@@ -52,29 +56,29 @@ type backlog struct {
 	changed chan struct{}
 	loading atomic.Bool // the disk may have parts that are not here yet, so the gate can claim nothing
 	used    atomic.Bool // the gate makes parts, so the folder should be there to tell the next start
-	// owed is the latest part that is older than usage.CrashLoss, and that is not known to be entered; or nil. Asks name it, so the log can tell if it is lost.
-	owed atomic.Pointer[nodev1.UsageMark]
 
 	// The reporter's goroutine has these to itself.
-	made    uint64
-	held    map[string]map[uint64]uint64 // how far each keeper last said that it has each stream
-	madeAt  map[uint64]time.Duration     // of this stream's parts, by number
-	now     func() time.Duration
-	recent  []madePart        // that are yet to become owed, in order
-	dropped *nodev1.UsageMark // a part that was never made, which stands for counts that had no room; or nil
-	sumOf   map[tenantHour]*sum
-	filling map[usage.Hour]*sum
+	made     uint64
+	held     map[string]map[uint64]uint64 // how far each keeper last said that it has each stream
+	madeAt   map[uint64]time.Duration     // of this stream's parts, by number
+	now      func() time.Duration
+	sealedAt time.Duration // when counts were last made into parts, so the next have no earlier call
+	sumOf    map[tenantHour]*sum
+	filling  map[usage.Hour]*sum
 
-	mu    sync.Mutex                   // guards parts and sums
-	sums  map[uint64]*nodev1.UsagePart // by stream; as keepSums has it
-	parts []*nodev1.UsagePart          // by stream, and in order
+	mu      sync.Mutex                   // guards this group
+	sums    map[uint64]*nodev1.UsagePart // by stream; as keepSums has it
+	parts   []*nodev1.UsagePart          // by stream, and in order
+	recent  []madePart                   // that are yet to become owed, in order
+	owed    *nodev1.UsageMark            // the latest that has, unless it is known to be entered; or nil
+	dropped *nodev1.UsageMark            // a part that was never made, which stands for counts that had no room; or nil
 
 	onDisk map[string]*nodev1.UsagePart // by name; only the goroutine of keepOnDisk uses it
 }
 
 type madePart struct {
-	at   time.Duration
-	mark *nodev1.UsageMark
+	owedAt time.Duration
+	mark   *nodev1.UsageMark
 }
 
 // A sum is a cumulative stream, to which some rows of one hour belong.
@@ -179,19 +183,21 @@ func (b *backlog) keepSums(rows map[tenantHour]usage.Counts) {
 	})
 }
 
-// noteMade returns the time.
+// noteMade returns the time. The caller holds mu.
 func (b *backlog) noteMade(stream, number uint64) time.Duration {
-	b.recent = append(b.recent, madePart{b.now(), &nodev1.UsageMark{Stream: stream, Number: number}})
-	return b.recent[len(b.recent)-1].at
+	now := b.now()
+	b.recent = append(b.recent, madePart{max(b.sealedAt+owedAfter, now+savedWithin), &nodev1.UsageMark{Stream: stream, Number: number}})
+	return now
 }
 
-// reviewOwed brings owed up to date.
-func (b *backlog) reviewOwed() {
-	owed := b.owed.Load()
-	for ; len(b.recent) > 0 && b.now()-b.recent[0].at > usage.CrashLoss; b.recent = b.recent[1:] {
-		owed = b.recent[0].mark
+// owes returns the part that asks for proofs are to name, so that the log can tell if it is lost; or nil.
+func (b *backlog) owes() *nodev1.UsageMark {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for ; len(b.recent) > 0 && b.now() >= b.recent[0].owedAt; b.recent = b.recent[1:] {
+		b.owed = b.recent[0].mark
 	}
-	b.owed.Store(cmp.Or(b.dropped, owed))
+	return cmp.Or(b.dropped, b.owed)
 }
 
 // sealSums lets the parts of sums be sent. They go first, so that this start's own stream stays in one piece.
@@ -355,15 +361,15 @@ func (b *backlog) hear(keeper string, receipt *nodev1.UsageReceipt) (holdsAll bo
 	entered, held := byStream(receipt.Entered), byStream(receipt.Held)
 	b.held[keeper] = held
 	maps.DeleteFunc(b.madeAt, func(number uint64, _ time.Duration) bool { return number <= entered[b.stream] })
-	b.recent = slices.DeleteFunc(b.recent, func(p madePart) bool { return p.mark.Number <= entered[p.mark.Stream] })
 	b.change(func() {
+		b.recent = slices.DeleteFunc(b.recent, func(p madePart) bool { return p.mark.Number <= entered[p.mark.Stream] })
 		b.parts = slices.DeleteFunc(b.parts, func(p *nodev1.UsagePart) bool { return p.Number <= entered[p.Stream] })
+		if b.owed.GetNumber() <= entered[b.owed.GetStream()] {
+			b.owed = nil
+		}
 	})
-	if owed := b.owed.Load(); owed.GetNumber() <= entered[owed.GetStream()] {
-		b.owed.Store(nil)
-	} else if owed == b.dropped && !b.isFull() { // keepers enter parts again, so they have noted it
-		b.owed.Store(nil)
-		b.dropped = nil
+	if b.owes() != nil && !b.isFull() { // keepers enter parts again, so they have noted any that were dropped
+		b.change(func() { b.dropped = nil })
 	}
 	return !slices.ContainsFunc(b.list(), func(p *nodev1.UsagePart) bool { return p.Number > held[p.Stream] })
 }

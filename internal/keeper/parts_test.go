@@ -300,3 +300,48 @@ func TestAFolderThatIsPutBackLateCountsNoPartTwice(t *testing.T) {
 	up(n)
 	n.awaitUsage("DAY", 11)
 }
+
+// The gate's first start names a part in its asks, and is lost with it. The second starts with an empty disk.
+func TestAPartThatAnAskNamedIsAwaitedFromAGateThatHasBeenReplaced(t *testing.T) {
+	n := alone(t)
+	n.apply(`{"putTenant":{"id":"acme"}}`)
+	n.eventually(n.ready)
+	n.send("a/gate", &nodev1.UsageClaim{AgeNanos: int64(time.Hour), Start: 1})
+	n.awaitRefusal(`{}`, "a/gate")
+	conn := n.dial("a/gate", link.Proof)
+	must(t, errors.Join(conn.Send(&nodev1.Ask{Asked: 1, Format: usage.PartsFormat, Start: 1}), conn.Recv(new(nodev1.Proof))))
+	for range 3 {
+		must(t, errors.Join(conn.Send(&nodev1.Ask{Asked: 2, Format: usage.PartsFormat, OwedStream: 7, OwedNumber: 1}), conn.Recv(new(nodev1.Proof))))
+	}
+	conn.Close()
+	for began := time.Now(); time.Since(began) < 6*time.Second; time.Sleep(time.Second) {
+		n.send("a/gate", &nodev1.UsageClaim{Start: 2})
+	}
+	n.awaitRefusal(`{}`, "a/gate")
+	n.eventually(func() error {
+		n.send("a/gate", &nodev1.UsageClaim{Start: 2}, part(1, 0, 1))
+		return n.call(root, "ListUsage", `{}`, nil)
+	})
+}
+
+// The keeper's state is rolled back to before the gate began, and its folder of usage is not.
+func TestABillWaitsForAGateThatARollbackHasForgotten(t *testing.T) {
+	n := alone(t)
+	n.apply(`{"putTenant":{"id":"acme"}}`)
+	n.stop()
+	old := filepath.Join(t.TempDir(), "old")
+	must(t, os.CopyFS(old, os.DirFS(n.cfg.Data)))
+	up(n)
+	n.send("a/gate", &nodev1.UsageClaim{AgeNanos: int64(time.Hour), Start: 1})
+	n.eventually(func() error {
+		if len(n.usageFiles("gates.????????????????")) == 0 {
+			return errors.New("the folder has no list of gates")
+		}
+		return nil
+	})
+	n.stop()
+	must(t, errors.Join(os.RemoveAll(filepath.Join(old, usageDir)), os.Rename(filepath.Join(n.cfg.Data, usageDir), filepath.Join(old, usageDir))))
+	must(t, errors.Join(os.RemoveAll(n.cfg.Data), os.Rename(old, n.cfg.Data)))
+	up(n)
+	n.awaitRefusal(`{}`, "a/gate")
+}

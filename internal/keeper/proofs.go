@@ -71,16 +71,17 @@ func (k *keeper) serveProofs(ctx context.Context, conn *link.Conn) {
 
 func (k *keeper) readAsks(ctx context.Context, conn *link.Conn, leases *status.GateLeases, asks chan<- ask) {
 	pace := rate.NewLimiter(asksPerSecond, asksPerSecond)
+	start := uint64(0)
 	for first := true; pace.Wait(ctx) == nil; first = false {
 		m := new(nodev1.Ask)
 		if conn.Recv(m) != nil {
 			return
 		}
-		if first && m.Format >= usage.PartsFormat { // an older gate makes no claim, and decides nothing in that format
-			k.archive.GateCame(conn.Peer().Name, m.Start)
+		if first {
+			start = m.Start
 		}
-		if m.OwedNumber != 0 {
-			k.archive.GateOwes(conn.Peer().Name, m.OwedStream, m.OwedNumber)
+		if m.Format >= usage.PartsFormat && (first || m.LeaseNanos > 0 || m.OwedNumber != 0) { // an older gate makes no claim, and decides nothing in that format
+			k.archive.GateAsked(conn.Peer().Name, start, m.OwedStream, m.OwedNumber)
 		}
 		select {
 		case asks <- ask{asked: m.Asked, arrived: leases.Heard(m), history: m.History, index: m.FeedIndex}:

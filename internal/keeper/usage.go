@@ -23,16 +23,5 @@ func (k *keeper) openArchive() (*archive.Archive, error) {
 		Store:   k.store,
 		Propose: func(ctx context.Context, payload []byte) (replog.Outcome, error) { return k.log.Propose(ctx, payload) },
 		Proven:  func() time.Duration { at, _ := k.log.Proven(); return at },
-		Leased:  k.leasedGates,
 	})
-}
-
-// leasedGates returns the gates that have just told this keeper that they hold a lease.
-func (k *keeper) leasedGates() (names []string) {
-	for _, g := range k.cluster.Gates() {
-		if g.LeaseMs > 0 {
-			names = append(names, g.Name)
-		}
-	}
-	return names
 }

@@ -30,10 +30,10 @@ func (p *Policy) RecordUse(v *Verdict, wall clock.UnixNanos) {
 type UseCursor = table.MarkCursor
 
 // TakeUses looks through the next so many places of the table of keys, and passes on each use that it has not passed
-// on before, with its day. It reports whether it has nothing more for now. One goroutine may call it, beside the writer.
+// on before, or every use if again is set, with its day. It reports whether it has nothing more for now. One goroutine may call it, beside the writer.
 //
 // A mark tells only today from yesterday, so the whole table must be looked through at least once a day.
-func (p *Policy) TakeUses(c *UseCursor, places int, wall clock.UnixNanos, take func(key KeyID, day int64)) (ended bool) {
+func (p *Policy) TakeUses(c *UseCursor, places int, wall clock.UnixNanos, again bool, take func(key KeyID, day int64)) (ended bool) {
 	today := wall / day
 	if (wall+int64(time.Second))/day != today {
 		return true // tomorrow's first marks may be made meanwhile, and would pass for yesterday's
@@ -43,7 +43,7 @@ func (p *Policy) TakeUses(c *UseCursor, places int, wall clock.UnixNanos, take f
 		if marks&^reportedMark != usedOn(today) {
 			used--
 		}
-		if marks&reportedMark == 0 {
+		if again || marks&reportedMark == 0 {
 			take(KeyID(id), used)
 		}
 		if used < today {

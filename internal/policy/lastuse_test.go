@@ -30,7 +30,7 @@ func TestAKeysUseIsTakenOnceADayWithItsDay(t *testing.T) {
 	expect := func(from *Policy, on int64, want string) {
 		t.Helper()
 		got := ""
-		for c := new(UseCursor); !from.TakeUses(c, 100, on*day, func(key KeyID, day int64) { got += fmt.Sprint(key == HashKey([]byte("7")), day) }); {
+		for c := new(UseCursor); !from.TakeUses(c, 100, on*day, false, func(key KeyID, day int64) { got += fmt.Sprint(key == HashKey([]byte("7")), day) }); {
 		}
 		if got != want {
 			t.Errorf("on day %d: got %q, want %q", on, got, want)

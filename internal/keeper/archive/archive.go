@@ -10,7 +10,7 @@
 // draft, which a majority of regions syncs (drafts.go). One command then names the drafts and the parts that are in
 // them (enter.go), and the store takes no part twice. Only then does a draft get its plain name. So a file with a
 // plain name always counts, wherever it came from, and the log adopts any that it does not know. The store's names
-// say what a bill must have, and its rows for gates say how far each has reported (doubt.go).
+// say what a bill must have, and its rows for gates say how far each has reported (doubt.go, gone.go, roster.go).
 // A part that a lost past may have entered is kept apart from the sums, so that it counts once if that past's files return (items.go).
 //
 // Before format 8 the log has no part in this. A gate's report then has a ticket, and is bound to one keeper (reports.go, journal.go).
@@ -65,7 +65,6 @@ type Config struct {
 	Store   *store.Store
 	Propose func(context.Context, []byte) (replog.Outcome, error)
 	Proven  func() time.Duration // as replog.Log has it
-	Leased  func() []string      // the gates that hold a lease now, as far as this keeper knows
 }
 
 // An Archive is safe for concurrent use.
@@ -80,6 +79,7 @@ type Archive struct {
 	writer   *writer
 	history  history
 	touch    touch
+	rosters  rosters
 	recent   recent
 	saving   sync.Mutex // held while sheets are saved
 	warnings rate.Sometimes
@@ -93,6 +93,7 @@ func Open(cfg Config) (*Archive, error) {
 	}
 	a := &Archive{Config: cfg, folder: f, intake: newIntake(cfg.IsTenant), keys: openLastUses(f), warnings: rate.Sometimes{Interval: time.Minute}}
 	a.copier, a.inbox, a.writer = newCopier(a), openInbox(a), newWriter(a)
+	a.readRosters()
 	if a.journal, err = openJournal(f); err != nil {
 		return nil, err
 	}
@@ -122,6 +123,7 @@ func (a *Archive) Run(ctx context.Context) error {
 	running.Go(func() { a.checkFiles(ctx) })
 	if a.Store != nil {
 		running.Go(func() { a.writer.run(ctx) })
+		running.Go(func() { a.writer.keepNoting(ctx) })
 		running.Go(func() { a.resolveDrafts(ctx) })
 		running.Go(func() {
 			for clock.AwaitBeat(ctx, lookEvery) {

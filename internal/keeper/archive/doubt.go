@@ -52,6 +52,8 @@ func (a *Archive) Doubt(v *store.View, q Query) *Doubt {
 			gates = append(gates, describe(gate))
 		}
 		return &Doubt{Why: "it awaits " + some(gates)}
+	case v.Head.Format >= usage.PartsFormat && (len(a.lostRosters(v)) > 0 || a.gapSinceBackup(v) != nil):
+		return &Doubt{Why: "it has yet to record what a restore may have lost"}
 	case a.mayLackGates(v, q):
 		return &Doubt{Why: "the period has only just ended, and a keeper has yet to say which gates came in it"}
 	}
@@ -69,7 +71,7 @@ func (a *Archive) awaited(v *store.View, q Query, silent []string) (keepers []st
 	for _, gate := range v.UsageGates() {
 		if store.UpTo(gate, now) >= need {
 			reported[pki.Region(gate.Name)] = true
-		} else if !gate.Done && (gate.History != v.Head.Position.History || q.mayHaveCallsOf(gate, now)) { // a backup does not know its last lease
+		} else if !v.IsOver(gate, now) && (gate.History != v.Head.Position.History || q.mayHaveCallsOf(gate, now)) { // a backup does not know its last lease
 			gates = append(gates, gate)
 		}
 	}
@@ -83,7 +85,7 @@ func (a *Archive) awaited(v *store.View, q Query, silent []string) (keepers []st
 		}
 	})
 	return slices.DeleteFunc(silent, func(name string) bool {
-		row := v.UsageReporter(true, name)
+		row := v.UsageKeeper(name)
 		return !inReach[name] && row != nil && row.History == v.Head.Position.History &&
 			(row.Done || reported[pki.Region(name)] || over && store.UpTo(row, now) >= need)
 	}), gates
@@ -94,7 +96,7 @@ func (a *Archive) awaited(v *store.View, q Query, silent []string) (keepers []st
 func (a *Archive) mayLackGates(v *store.View, q Query) bool {
 	now, end := v.Head.Position.Time, q.end().UnixMilli()
 	return v.Head.Format >= usage.PartsFormat && end <= now && now-end < showsWithin.Milliseconds() && slices.ContainsFunc(a.Members(), func(m *nodev1.Member) bool {
-		row := v.UsageReporter(true, m.Name)
+		row := v.UsageKeeper(m.Name)
 		return !row.GetDone() && store.UpTo(row, now) < end
 	})
 }
@@ -140,9 +142,14 @@ func (a *Archive) WriteOff(v *store.View, from, to time.Time) (c *nodev1.UsageCo
 	}
 	keepers, gates := a.awaited(v, Query{From: from, To: to}, a.Silent())
 	for _, name := range keepers {
-		row := &nodev1.UsageReporter{Name: name, Keeper: true, Through: v.UsageReporter(true, name).GetThrough(), History: v.Head.Position.History}
+		row := &nodev1.UsageReporter{Name: name, Keeper: true, Through: v.UsageKeeper(name).GetThrough(), History: v.Head.Position.History}
 		c.LostReporters = append(c.LostReporters, row)
 		what = append(what, "whatever only "+name+" has")
+	}
+	if gap := a.gapSinceBackup(v); gap != nil { // no turn has recorded it yet, and none would once the files are written off
+		if c.Reporters = append(c.Reporters, gap); (Query{From: from, To: to}).end().UnixMilli() > gap.Through {
+			gates = append(gates, gap)
+		}
 	}
 	for _, gate := range gates {
 		c.LostReporters, what = append(c.LostReporters, gate), append(what, describe(gate))

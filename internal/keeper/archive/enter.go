@@ -58,7 +58,7 @@ type openSheet struct {
 func newWriter(a *Archive) *writer {
 	return &writer{
 		Archive: a, wake: make(chan struct{}, 1), hurries: rate.NewLimiter(rate.Every(shortestSavePause), 16), sheets: map[period]*openSheet{},
-		lanes: proofLanes{came: map[string]arrival{}, owed: map[string][]*nodev1.OwedPart{}, died: map[string]death{}},
+		lanes: proofLanes{seen: byStart[*sight]{}, died: byStart[time.Duration]{}},
 	}
 }
 
@@ -87,13 +87,14 @@ func (w *writer) run(ctx context.Context) {
 	for hurried := false; ctx.Err() == nil; {
 		if w.entersParts() {
 			due, generation := !time.Now().Before(next) || hurried && w.hurries.Allow(), w.folder.progress().generation
-			if due || generation != adopted {
+			if (due || generation != adopted) && w.recallGates(ctx) {
 				all, safe := w.adopt(ctx)
 				if adopted = 0; all {
 					adopted = generation
 				}
 				if due && safe {
 					next, hurried = time.Now().Add(w.enter(ctx, all)), false
+					w.warn(w.saveRoster())
 				}
 			}
 		}
@@ -193,8 +194,8 @@ type turn struct {
 	command *nodev1.UsageCommand
 	sheets  map[period]*openSheet // copies, with the parts added
 	tenants []string
-	claims  map[string]*claim // those that the command meets
-	deaths  map[string]death  // those that it records
+	claims  map[gateStart]*claim // those that the command meets
+	deaths  []gateStart          // those that it records
 
 	inTouchSince time.Duration
 	itemBytes    int
@@ -207,7 +208,7 @@ func (w *writer) enter(ctx context.Context, adopted bool) (pause time.Duration) 
 		start, end := s.key.span()
 		return now.Sub(end) > lateReports || start.Sub(now) > lateReports
 	})
-	t, leased := &turn{command: new(nodev1.UsageCommand), sheets: map[period]*openSheet{}, inTouchSince: w.inTouchSince()}, w.Leased()
+	t := &turn{command: new(nodev1.UsageCommand), sheets: map[period]*openSheet{}, inTouchSince: w.inTouchSince()}
 	if !w.view(func(v *store.View) {
 		t.command.Epoch, t.command.Deadline = v.Epoch(), v.Head.Position.Time+draftLife.Milliseconds()
 		streams, claims := w.inbox.waiting(v)
@@ -215,7 +216,7 @@ func (w *writer) enter(ctx context.Context, adopted bool) (pause time.Duration) 
 			w.addParts(t, held)
 		}
 		w.addClaims(t, v, claims)
-		w.addNodes(t, v, leased, adopted)
+		w.addNodes(t, v, adopted)
 	}) {
 		return shortestSavePause
 	}
@@ -325,50 +326,33 @@ func (w *writer) sheetIn(t *turn, at period) *openSheet {
 }
 
 // addClaims adds the claims whose parts are all in the store, or in this command.
-func (w *writer) addClaims(t *turn, v *store.View, claims map[string]*claim) {
+func (w *writer) addClaims(t *turn, v *store.View, claims map[gateStart]*claim) {
 	adding := map[uint64]uint64{}
 	for _, run := range t.command.Runs {
 		adding[run.Stream] = run.Last
 	}
 	isOwed := func(m *nodev1.UsageMark) bool { return max(adding[m.Stream], v.UsageEntered(m.Stream)) < m.Number }
-	t.claims = map[string]*claim{}
+	t.claims = map[gateStart]*claim{}
 	for gate, c := range claims {
 		if len(t.claims) < maxRows && !slices.ContainsFunc(c.marks, isOwed) {
 			t.claims[gate] = c
-			news := &nodev1.UsageReporter{Name: gate, Through: c.through, Done: c.last, Start: c.start, History: v.Head.Position.History}
-			if c.last {
-				news.Stopped = c.start
-			}
-			t.command.Reporters = append(t.command.Reporters, news)
+			t.command.Reporters = append(t.command.Reporters, &nodev1.UsageReporter{
+				Name: gate.name, Start: gate.start, Through: c.through, Claimed: c.through, Done: c.last, Stopped: c.last && gate.start != 0, History: v.Head.Position.History,
+			})
 		}
 	}
 }
 
 // addNodes adds the gates that decide calls and make no claim, those that are gone, and this keeper.
-func (w *writer) addNodes(t *turn, v *store.View, leased []string, adopted bool) {
+func (w *writer) addNodes(t *turn, v *store.View, adopted bool) {
 	c, now, self := t.command, v.Head.Position.Time, w.Credentials.Identity().Name
 	isOld := func(at clock.UnixMillis) bool { return at > now || now-at >= noteEvery.Milliseconds() }
-	for name, came := range w.lanes.arrivals(now) {
-		row, news := v.UsageReporter(false, name), &nodev1.UsageReporter{Name: name, Leased: came.at, Start: came.start, History: v.Head.Position.History}
-		if claim := t.claims[name]; claim != nil {
-			row = &nodev1.UsageReporter{Through: claim.through, Done: claim.last, Start: claim.start}
-		}
-		if len(c.Reporters) < 2*maxRows && (row == nil || store.HasRestarted(row, news)) {
-			c.Reporters = append(c.Reporters, news)
-		}
-	}
-	owed := w.lanes.takeOwed()
-	for _, name := range leased {
-		row := v.UsageReporter(false, name)
-		if t.claims[name] == nil && len(c.Reporters) < 2*maxRows && (row == nil || row.Done || isOld(max(row.Through, row.Leased))) {
-			c.Reporters = append(c.Reporters, &nodev1.UsageReporter{Name: name, Leased: now, Owed: owed[name], History: v.Head.Position.History})
-		}
-	}
-
+	w.addSights(c, v, true)
 	w.addDeaths(t, v)
+	w.addGap(c, v)
 	w.addGone(c, v)
 
-	row, history := v.UsageReporter(true, self), v.Head.Position.History
+	row, history := v.UsageKeeper(self), v.Head.Position.History
 	if adopted && (row == nil || row.Done || row.History != history || isOld(row.Through) || len(c.Reporters) > 0) {
 		c.Reporters = append(c.Reporters, &nodev1.UsageReporter{Name: self, Keeper: true, Through: now, History: history})
 	}

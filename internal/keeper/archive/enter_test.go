@@ -37,7 +37,7 @@ func newRig(t *testing.T) *rig {
 	check(t, err)
 	t.Cleanup(func() { r.Store.Close() })
 	r.Members = func() []*nodev1.Member { return []*nodev1.Member{{Name: "a/keeper", Voter: true}} }
-	r.Current, r.Leased = func() bool { return true }, func() []string { return nil }
+	r.Current = func() bool { return true }
 	r.Proven = func() time.Duration { return r.Clock.Now().Mono + time.Second }
 	r.Propose = func(_ context.Context, payload []byte) (replog.Outcome, error) {
 		return replog.Outcome{Value: r.apply(payload)}, nil
@@ -62,7 +62,14 @@ func (r *rig) pass(d time.Duration) {
 	r.apply(nil)
 }
 
-func (r *rig) turn() { r.writer.enter(r.t.Context(), true) }
+func (r *rig) turn() {
+	if r.writer.recallGates(r.t.Context()) {
+		r.writer.enter(r.t.Context(), true)
+		check(r.t, r.writer.saveRoster())
+	}
+}
+
+func (r *rig) came(gate string, start uint64) { r.GateAsked(gate, start, 0, 0) }
 
 func (r *rig) claim(gate string, c *nodev1.UsageClaim) {
 	r.inbox.take(gate, "a/gates", &nodev1.UsageReport{Claim: c})
@@ -125,11 +132,10 @@ func TestABillWaitsForAWriteOffIfAGateHasLostItsBacklog(t *testing.T) {
 		r := newRig(t)
 		r.claim("a/gate", new(nodev1.UsageClaim))
 		r.turn()
-		r.Leased = func() []string { return []string{"a/gate"} }
 		var parts []*nodev1.UsagePart
 		for n := uint64(1); n <= made; n++ {
 			r.pass(noteEvery)
-			r.GateOwes("a/gate", 1, n)
+			r.GateAsked("a/gate", 0, 1, n)
 			r.turn()
 			parts = append(parts, &nodev1.UsagePart{Stream: 1, Number: n})
 		}
@@ -150,7 +156,7 @@ func TestABillWaitsForAWriteOffIfAGateHasLostItsBacklog(t *testing.T) {
 
 func TestABillWaitsForAGateThatIsPausedBeforeItsFirstClaim(t *testing.T) {
 	r := newRig(t)
-	r.GateCame("a/gate", 1)
+	r.came("a/gate", 1)
 	r.pass(10 * time.Second)
 	r.turn()
 	if r.pass(time.Minute); len(r.waitsFor()) != 1 {
@@ -238,15 +244,15 @@ func TestEveryFileThatALatePartMakesIsCharged(t *testing.T) {
 func TestABillWaitsForAGateThatStartsAgainAtOnce(t *testing.T) {
 	for _, turnBetween := range []bool{true, false} {
 		r := newRig(t)
-		r.GateCame("a/again", 1)
-		r.GateCame("a/stopped", 1)
+		r.came("a/again", 1)
+		r.came("a/stopped", 1)
 		r.claim("a/again", &nodev1.UsageClaim{Last: true, Start: 1})
 		r.claim("a/stopped", &nodev1.UsageClaim{Last: true, Start: 1})
 		if turnBetween {
 			r.turn()
 		}
 		r.pass(time.Second / 2)
-		r.GateCame("a/again", 2)
+		r.came("a/again", 2)
 		r.turn()
 		r.pass(time.Hour)
 		if r.turn(); !slices.Equal(r.waitsFor(), []string{"a/again"}) {
@@ -267,14 +273,14 @@ func TestTheBillForAnHourWaitsForAGateThatCameInItsLastSecond(t *testing.T) {
 	r.pass(end.Sub(time.UnixMilli(r.position.Time)) - 2*time.Second)
 	r.turn()
 	r.pass(time.Second)
-	r.GateCame("a/gate", 1)
+	r.came("a/gate", 1)
 	if r.pass(2 * time.Second); isWhole() {
 		t.Error("the bill succeeds before the gate has a row")
 	}
 	if r.turn(); isWhole() {
 		t.Error("the bill succeeds before the gate has reported")
 	}
-	r.claim("a/gate", new(nodev1.UsageClaim))
+	r.claim("a/gate", &nodev1.UsageClaim{Start: 1})
 	if r.turn(); !isWhole() {
 		t.Error("the bill is refused after that")
 	}
@@ -295,7 +301,7 @@ func TestACleanStopIsRecordedHoweverLongItsKeeperCannotEnterIt(t *testing.T) {
 		for range failedTurns {
 			r.turn()
 		}
-		r.Propose, r.inbox.claims["a/gate"].came = propose, time.Now().Add(-time.Hour)
+		r.Propose, r.inbox.claims["a/gate"][1].came = propose, time.Now().Add(-time.Hour)
 		r.pass(time.Hour)
 		if r.turn(); len(r.waitsFor()) > 0 {
 			t.Errorf("after %d failed turns, bills wait for %v", failedTurns, r.waitsFor())
@@ -320,7 +326,7 @@ func TestACleanStopIsRecordedByAKeeperWhoseTimeIsBehind(t *testing.T) {
 			r.turn()
 		}
 		r.pass(10 * time.Second)
-		r.GateCame("a/gate", 1)
+		r.came("a/gate", 1)
 		r.turn()
 		if r.pass(time.Hour); len(r.waitsFor()) > 0 {
 			t.Errorf("bills wait for %v (the last claim came first: %v)", r.waitsFor(), lastIsFirst)
@@ -333,7 +339,7 @@ func TestASecondCopyOfALastClaimDoesNotAnswerForTheNextStart(t *testing.T) {
 	r := newRig(t)
 	r.claim("a/gate", &nodev1.UsageClaim{Start: 1, Last: true})
 	r.turn()
-	r.GateCame("a/gate", 2)
+	r.came("a/gate", 2)
 	r.turn()
 	r.pass(time.Hour)
 	r.claim("a/gate", &nodev1.UsageClaim{Start: 1, Last: true, AgeNanos: int64(time.Hour)})
@@ -354,14 +360,14 @@ func TestBillsStopWaitingForADeadGateOnlyIfItHadLittleLeft(t *testing.T) {
 		r.claim(gate, &nodev1.UsageClaim{Start: 1})
 	}
 	r.claim("a/earlier", &nodev1.UsageClaim{Start: 2}) // the lifeline that ends is of the start before
-	r.GateCame("a/new", 1)
+	r.came("a/new", 1)
 	r.turn()
 	r.pass(10 * time.Second)
-	r.GateCame("a/replaced-at-once", 2)
+	r.came("a/replaced-at-once", 2)
 	for _, gate := range append(names, "a/new") {
 		r.gateDied(gate, 1)
 	}
-	r.GateCame("a/replaced", 2)
+	r.came("a/replaced", 2)
 	history := r.position.History
 	check(t, r.writer.propose(t.Context(), &nodev1.UsageCommand{Reporters: []*nodev1.UsageReporter{{Name: "a/held", Through: r.position.Time - 2000, Start: 1, History: history}}}))
 	r.turn()

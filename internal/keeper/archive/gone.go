@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"iter"
 	"maps"
 	"slices"
 	"sync"
@@ -18,53 +19,169 @@ import (
 
 // This file keeps the rows of the gates that bills wait for.
 //
-// A gate that is paused or cut off is as silent as one that has crashed, and still has its last counts. So bills wait until it claims
-// again, under the same name, or is written off. They stop waiting by themselves only if its lifeline shows that its process has died,
-// and the log has all of its calls but those that a crash may lose.
+// Each start of a gate has a row. One that is paused or cut off is as silent as one that has crashed, and still has its last counts.
+// So bills wait until it claims again or is written off. They stop waiting by themselves only if the log has all of its calls but those
+// that a crash may lose, and either its lifeline shows that its process has died, or a later start has taken its name (store.IsOver).
 
 const (
-	// arrivalsKept outlasts the pause between two turns, and ends before the row of a gate that has stopped is deleted.
-	arrivalsKept = time.Minute
+	// sightsKept outlasts the pause between two turns, and ends before the row of a gate that has stopped is deleted.
+	sightsKept = time.Minute
+	// urgentEvery is how often a keeper looks for news that cannot wait for a turn, and contestedEvery how often
+	// the log hears that a start is still running beside a later one.
+	urgentEvery, contestedEvery = 500 * time.Millisecond, time.Second
 	// deathsKept is how long a death waits for the gate's last parts to be entered, in a keeper's time in touch.
 	deathsKept = 10 * time.Minute
 	// maxSilentGates bounds the rows of one region's silent gates. Any more share a row, which only a write-off ends.
 	maxSilentGates = 256
 )
 
-// proofLanes has the gates that have lately opened lanes for proofs, by name.
+// A gateStart is one run of a gate's process.
+type gateStart struct {
+	name  string
+	start uint64
+}
+
+// byStart has a value for each start of each gate. A stolen key can make up starts, so it keeps only so many of one name.
+type byStart[T any] map[string]map[uint64]T
+
+func (b byStart[T]) put(g gateStart, value T) {
+	if b[g.name] == nil {
+		b[g.name] = map[uint64]T{}
+	}
+	starts := b[g.name]
+	starts[g.start] = value
+	for start := range starts {
+		if len(starts) > store.MaxStarts && start != g.start {
+			delete(starts, start)
+		}
+	}
+}
+
+func (b byStart[T]) all() iter.Seq2[gateStart, T] {
+	return func(yield func(gateStart, T) bool) {
+		for name, starts := range b {
+			for start, value := range starts {
+				if !yield(gateStart{name, start}, value) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (b byStart[T]) deleteFunc(del func(gateStart, T) bool) {
+	for name, starts := range b {
+		if maps.DeleteFunc(starts, func(start uint64, value T) bool { return del(gateStart{name, start}, value) }); len(starts) == 0 {
+			delete(b, name)
+		}
+	}
+}
+
+// proofLanes has what gates' asks and lifelines have lately shown.
 type proofLanes struct {
-	mu   sync.Mutex
-	came map[string]arrival
-	owed map[string][]*nodev1.OwedPart // the latest that each has named since the last turn
-	died map[string]death
+	mu   sync.Mutex // guards the rest, and each sight
+	seen byStart[*sight]
+	died byStart[time.Duration] // on the monotonic clock, since the log's time stands still while this keeper is out of touch
 }
 
-type arrival struct {
-	at    clock.UnixMillis // in the log's time
-	start uint64
+// A sight has the first and the latest ask of one start, in the log's time.
+type sight struct {
+	first, last clock.UnixMillis
+	owed        *nodev1.OwedPart // the latest that it has named; or nil
+	noted       bool             // the store has a row for it, and knows of owed
 }
 
-type death struct {
-	at    time.Duration // on the monotonic clock, since the log's time stands still while this keeper is out of touch
-	start uint64
-}
-
-func forgetOld(came map[string]arrival, now clock.UnixMillis) {
-	maps.DeleteFunc(came, func(_ string, a arrival) bool { return a.at > now || now-a.at > arrivalsKept.Milliseconds() })
-}
-
-// GateCame is told that some start of a gate has made its first ask on a lane for proofs.
-func (a *Archive) GateCame(name string, start uint64) {
+// GateAsked is told of a lane's first ask for proofs, and of each that shows a lease or names an owed part.
+func (a *Archive) GateAsked(name string, start, owedStream, owedNumber uint64) {
 	if a.format() < usage.PartsFormat { // it could stop without a last claim
 		return
 	}
 	l, now := &a.writer.lanes, a.Store.Position().GetTime()
+	owes := owedNumber != 0 && a.isInTouch() // or its time may be far behind
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	forgetOld(l.came, now)
-	l.came[name] = arrival{now, start}
-	if l.died[name].start != start { // bills now wait for the new start
-		delete(l.died, name)
+	s := l.seen[name][start]
+	if s == nil {
+		s = &sight{first: now}
+		l.seen.put(gateStart{name, start}, s)
+	}
+	if s.last = now; owes {
+		s.noted = s.noted && s.owed.GetStream() == owedStream && s.owed.GetNumber() == owedNumber
+		s.owed = &nodev1.OwedPart{Stream: owedStream, Number: owedNumber, At: now}
+	}
+}
+
+// keepNoting tells the log of new starts and of owed parts at once. A turn can be 30 s away, and by then
+// this keeper and the gate may both be lost, with all that they knew.
+func (w *writer) keepNoting(ctx context.Context) {
+	for clock.AwaitBeat(ctx, urgentEvery) {
+		w.noteUrgent(ctx)
+	}
+}
+
+func (w *writer) noteUrgent(ctx context.Context) {
+	if c := new(nodev1.UsageCommand); w.lanes.mayBeUrgent() && w.isInTouch() {
+		if w.view(func(v *store.View) { w.addSights(c, v, false) }); len(c.Reporters) > 0 {
+			_ = w.propose(ctx, c) // the next look shows what came of it
+		}
+	}
+}
+
+func (l *proofLanes) mayBeUrgent() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for gate, s := range l.seen.all() {
+		if !s.noted || len(l.seen[gate.name]) > 1 {
+			return true
+		}
+	}
+	return false
+}
+
+// addSights adds what the store lacks of the gates' asks. Only a turn says that a gate which makes no claims still holds a lease.
+func (w *writer) addSights(c *nodev1.UsageCommand, v *store.View, inTurn bool) {
+	now := v.Head.Position.Time
+	for gate, s := range w.lanes.sights(w.Store.Position().GetTime(), inTurn) {
+		row, news := v.UsageGate(gate.name, gate.start), &nodev1.UsageReporter{Name: gate.name, Start: gate.start, Began: s.first, Leased: s.last, History: v.Head.Position.History}
+		if s.owed != nil && s.owed.At >= row.GetThrough() && v.IsUnentered(s.owed) && !store.Owes(row, s.owed) && !row.GetDone() {
+			news.Owed = []*nodev1.OwedPart{s.owed}
+		}
+		last, isLater := max(row.GetThrough(), row.GetLeased()), func(other *nodev1.UsageReporter) bool { return other.Began > row.Began }
+		switch {
+		case len(c.Reporters) >= 2*maxRows:
+		case row == nil && s.noted && now-s.last >= inTouchFor.Milliseconds(): // the store has let go of it
+		case row == nil, news.Owed != nil, store.HasReturned(row, s.last),
+			!row.Done && inTurn && (last > now || s.last-last >= noteEvery.Milliseconds()),
+			!row.Done && s.last-row.Leased >= contestedEvery.Milliseconds() && slices.ContainsFunc(v.UsageStarts(gate.name), isLater):
+			c.Reporters = append(c.Reporters, news)
+		default:
+			w.lanes.setNoted(gate, s.owed)
+		}
+	}
+}
+
+// sights forgets the old ones, and returns all the rest, or only those that may be urgent.
+func (l *proofLanes) sights(now clock.UnixMillis, all bool) map[gateStart]sight {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.seen.deleteFunc(func(_ gateStart, s *sight) bool {
+		isOld := s.last-now > sightsKept.Milliseconds() || now-s.last > sightsKept.Milliseconds() // the first, if the log's time is put back
+		return isOld && (s.noted || s.owed == nil || s.last > now)
+	})
+	sights := map[gateStart]sight{}
+	for gate, s := range l.seen.all() {
+		if all || !s.noted || len(l.seen[gate.name]) > 1 {
+			sights[gate] = *s
+		}
+	}
+	return sights
+}
+
+func (l *proofLanes) setNoted(gate gateStart, owed *nodev1.OwedPart) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if s := l.seen[gate.name][gate.start]; s != nil && s.owed.GetStream() == owed.GetStream() && s.owed.GetNumber() == owed.GetNumber() {
+		s.noted = true
 	}
 }
 
@@ -78,8 +195,8 @@ func (a *Archive) gateDied(name string, start uint64) {
 	l := &a.writer.lanes
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if came, ok := l.came[name]; start != 0 && (!ok || came.start == start) && len(l.died) < 2*maxRows {
-		l.died[name] = death{a.Clock.Now().Mono, start}
+	if start != 0 && len(l.died) < 2*maxRows {
+		l.died.put(gateStart{name, start}, a.Clock.Now().Mono)
 		a.writer.hurry()
 	}
 }
@@ -91,58 +208,26 @@ func (w *writer) addDeaths(t *turn, v *store.View) {
 	mono, lag := now.Mono, max(time.Unix(0, now.Wall).UnixMilli()-v.Head.Position.Time, 0)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	t.deaths = map[string]death{}
-	for name, d := range l.died {
-		at, row := v.Head.Position.Time-(mono-d.at).Milliseconds(), v.UsageReporter(false, name)
-		through, start := row.GetThrough(), row.GetStart()
-		if claim := t.claims[name]; claim != nil && claim.through > through {
-			through, start = claim.through, claim.start
+	l.died.deleteFunc(func(_ gateStart, at time.Duration) bool { return mono-max(at, t.inTouchSince) > deathsKept })
+	for gate, died := range l.died.all() {
+		at, through := v.Head.Position.Time-(mono-died).Milliseconds(), v.UsageGate(gate.name, gate.start).GetThrough()
+		if claim := t.claims[gate]; claim != nil {
+			through = max(through, claim.through)
 		}
-		switch {
-		case mono-max(d.at, t.inTouchSince) > deathsKept, row.GetLeased() > at+store.LeaseLag.Milliseconds(): // the second is a later start's lease
-			delete(l.died, name)
-		case start != d.start || at+lag-through > usage.CrashLoss.Milliseconds(): // another keeper may yet enter a later claim
-		case len(t.command.Reporters) < 2*maxRows:
-			t.command.Reporters = append(t.command.Reporters, &nodev1.UsageReporter{Name: name, Through: max(at, through), Done: true, Start: start, History: v.Head.Position.History})
-			t.deaths[name] = d
+		if at+lag-through <= usage.CrashLoss.Milliseconds() && len(t.command.Reporters) < 2*maxRows { // or else another keeper may yet enter a later claim
+			t.command.Reporters = append(t.command.Reporters, &nodev1.UsageReporter{
+				Name: gate.name, Start: gate.start, Through: max(at, through), Done: true, Died: true, History: v.Head.Position.History,
+			})
+			t.deaths = append(t.deaths, gate)
 		}
 	}
 }
 
-// recorded lets go of deaths that the store has, so that none is later taken to answer for a gate's next start.
-func (l *proofLanes) recorded(deaths map[string]death) {
+// recorded lets go of deaths that the store has.
+func (l *proofLanes) recorded(deaths []gateStart) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	maps.DeleteFunc(l.died, func(name string, d death) bool { return deaths[name] == d })
-}
-
-// GateOwes is told of the part that a gate's ask names. So the log can hear of a backlog even while no report gets through.
-func (a *Archive) GateOwes(name string, stream, number uint64) {
-	if !a.isInTouch() { // its time may be far behind
-		return
-	}
-	l, now := &a.writer.lanes, a.Store.Position().GetTime()
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.owed[name] != nil || len(l.owed) < 2*maxRows {
-		l.owed[name] = []*nodev1.OwedPart{{Stream: stream, Number: number, At: now}}
-	}
-}
-
-func (l *proofLanes) takeOwed() (owed map[string][]*nodev1.OwedPart) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	owed, l.owed = l.owed, map[string][]*nodev1.OwedPart{}
-	return owed
-}
-
-// arrivals returns the gates that have lately come. One may have decided calls and lost its lease between two turns.
-func (l *proofLanes) arrivals(now clock.UnixMillis) map[string]arrival {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	came := maps.Clone(l.came) // the view that gave now may be older than the latest
-	forgetOld(came, now)
-	return came
+	l.died.deleteFunc(func(gate gateStart, _ time.Duration) bool { return slices.Contains(deaths, gate) })
 }
 
 // addGone adds the gates whose rows are to be deleted, or merged.
@@ -150,9 +235,12 @@ func (w *writer) addGone(c *nodev1.UsageCommand, v *store.View) {
 	now, silent := v.Head.Position.Time, map[string][]*nodev1.UsageReporter{} // by region
 	for _, gate := range v.UsageGates() {
 		switch region := pki.Region(gate.Name); {
-		case store.IsGone(gate, now) && len(c.Gone) < maxRows:
-			c.Gone = append(c.Gone, gate.Name)
-		case store.IsSilent(gate, now) && !gate.Done:
+		case !store.IsSilent(gate, now):
+		case v.IsOver(gate, now):
+			if len(c.Gone) < maxRows {
+				c.Gone = append(c.Gone, gate.Name)
+			}
+		default:
 			silent[region] = append(silent[region], gate)
 		}
 	}

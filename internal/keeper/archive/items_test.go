@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -11,6 +12,8 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/keeper/store"
+	"github.com/tollgate/tollgate/internal/replog"
 	"github.com/tollgate/tollgate/internal/usage"
 )
 
@@ -161,6 +164,52 @@ func TestNoSumHidesAPartThatWasItemizedBetweenItsOwn(t *testing.T) {
 			}
 		}
 		r.expectBills(fmt.Sprintf("with both kinds in one turn (%v)", inOneTurn), 1<<number-1)
+	}
+}
+
+// One past sums, itemizes and leaves parts to other keepers at random, over two hours' sheets, and some of its commands are refused
+// or have no known outcome. Another past then itemizes them all again. No bill may fall on the way.
+func TestSumsAndItemsInAnyOrderCountEachPartOnce(t *testing.T) {
+	hour := int64(usage.HourOf(time.Now().UnixNano()))
+	for seed := range uint64(10) {
+		random, r, again, want := rand.New(rand.NewPCG(seed, 1)), newRig(t), newRig(t), uint64(0)
+		propose := r.Propose
+		r.Propose = func(ctx context.Context, payload []byte) (replog.Outcome, error) {
+			switch random.IntN(6) {
+			case 0:
+				return replog.Outcome{}, replog.ErrBusy
+			case 1:
+				_, _ = propose(ctx, payload)
+				return replog.Outcome{}, replog.ErrUnknown
+			}
+			return propose(ctx, payload)
+		}
+		var all []*nodev1.UsagePart
+		for n := uint64(1); n < 24; {
+			first, calls := len(all), uint64(0)
+			for end := n + 1 + random.Uint64N(4); n < end; n++ {
+				rows := usage.AppendRow(nil, "acme", usage.Counts{Allowed: 1 << n})
+				all, calls = append(all, &nodev1.UsagePart{Stream: 1, Number: n, Hour: hour - random.Int64N(2), AgeNanos: random.Int64N(2), Rows: rows}), calls|1<<n
+			}
+			if random.IntN(4) == 0 {
+				r.Propose, propose = propose, r.Propose
+				check(t, r.writer.propose(t.Context(), &nodev1.UsageCommand{AdoptedMarks: []*nodev1.UsageMark{{Stream: 1, Number: n - 1}}}))
+				r.Propose, propose = propose, r.Propose
+				continue
+			}
+			for entered := uint64(0); entered < n-1; {
+				r.enter(false, all[first:]...)
+				r.view(func(v *store.View) { entered = v.UsageEntered(1); r.promoteNamed(v) })
+			}
+			want |= calls
+			r.expectBills(fmt.Sprint("with seed ", seed), want)
+		}
+		for _, p := range all {
+			p.AgeNanos, want = 0, want|1<<p.Number
+		}
+		again.enter(false, all...)
+		r.copyFrom(again)
+		r.expectBills(fmt.Sprint("with another past's files, and seed ", seed), want)
 	}
 }
 

@@ -45,7 +45,7 @@ type inbox struct {
 	mu      sync.Mutex // guards the rest
 	closed  bool
 	streams map[uint64][]heldPart // each in order, and never empty
-	claims  map[string]*claim     // the latest of each gate
+	claims  byStart[*claim]       // the latest of each
 	senders map[string]*sender    // by certificate
 }
 
@@ -74,13 +74,12 @@ func newSender() *sender {
 type claim struct {
 	through clock.UnixMillis
 	last    bool
-	start   uint64
 	marks   []*nodev1.UsageMark
 	came    time.Time // zero for one that the last stop left, until a turn has had it
 }
 
 func openInbox(a *Archive) *inbox {
-	in := &inbox{Archive: a, streams: map[uint64][]heldPart{}, claims: map[string]*claim{}, senders: map[string]*sender{}}
+	in := &inbox{Archive: a, streams: map[uint64][]heldPart{}, claims: byStart[*claim]{}, senders: map[string]*sender{}}
 	data, _ := os.ReadFile(filepath.Join(a.Dir, heldFile))
 	var left nodev1.HeldUsage
 	if body := data[:max(len(data)-8, 0)]; bytes.Equal(data, withSum(body)) && proto.Unmarshal(body, &left) == nil {
@@ -89,7 +88,7 @@ func openInbox(a *Archive) *inbox {
 			in.streams[p.Stream] = append(in.streams[p.Stream], heldPart{UsagePart: p, from: from, came: time.Now()})
 		}
 		for _, c := range left.Stopped {
-			in.claims[c.Gate] = &claim{through: c.Through, last: true, start: c.Start, marks: c.Streams}
+			in.claims.put(gateStart{c.Gate, c.Start}, &claim{through: c.Through, last: true, marks: c.Streams})
 		}
 	} else if len(data) > 0 {
 		a.Logger.Error("the parts of usage that the last stop left are damaged; gates that have them will send them again")
@@ -131,10 +130,11 @@ func (in *inbox) take(gate, certificate string, r *nodev1.UsageReport) *nodev1.U
 		}
 	}
 	if c := r.Claim; c != nil && c.AgeNanos >= 0 && !in.closed {
-		if c.Last && (in.claims[gate] == nil || !in.claims[gate].last) {
+		if before := in.claims[gate][c.Start]; c.Last && (before == nil || !before.last) {
 			in.writer.hurry()
 		}
-		in.claims[gate] = &claim{through: max(now-time.Duration(c.AgeNanos).Milliseconds(), 1), last: c.Last, start: c.Start, marks: r.Streams, came: time.Now()}
+		through := max(now-time.Duration(c.AgeNanos).Milliseconds(), 1)
+		in.claims.put(gateStart{gate, c.Start}, &claim{through: through, last: c.Last, marks: r.Streams, came: time.Now()})
 	}
 	return receipt
 }
@@ -179,7 +179,7 @@ func (in *inbox) hold(certificate string, p *nodev1.UsagePart, isNewStream bool)
 }
 
 // waiting lets go of the parts that the store has, and returns the rest, with the claims.
-func (in *inbox) waiting(v *store.View) (streams map[uint64][]heldPart, claims map[string]*claim) {
+func (in *inbox) waiting(v *store.View) (streams map[uint64][]heldPart, claims map[gateStart]*claim) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	for stream, held := range in.streams {
@@ -195,22 +195,22 @@ func (in *inbox) waiting(v *store.View) (streams map[uint64][]heldPart, claims m
 			in.streams[stream][len(held)-1].seen = true
 		}
 	}
-	for _, c := range in.claims {
+	for _, c := range in.claims.all() {
 		c.came = cmp.Or(c.came, time.Now())
 	}
 	isMissing := func(m *nodev1.UsageMark) bool { return in.heldUpTo(m.Stream, v.UsageEntered(m.Stream)) < m.Number }
-	maps.DeleteFunc(in.claims, func(_ string, c *claim) bool {
+	in.claims.deleteFunc(func(_ gateStart, c *claim) bool {
 		// No other claim will follow a last one, so that is kept for as long as this keeper has all that it takes to meet it.
 		return time.Since(c.came) > store.GateGoneAfter && (!c.last || slices.ContainsFunc(c.marks, isMissing))
 	})
-	return maps.Clone(in.streams), maps.Clone(in.claims)
+	return maps.Clone(in.streams), maps.Collect(in.claims.all())
 }
 
 // met lets go of claims that the store has, unless their gates have made later ones.
-func (in *inbox) met(claims map[string]*claim) {
+func (in *inbox) met(claims map[gateStart]*claim) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	maps.DeleteFunc(in.claims, func(gate string, c *claim) bool { return claims[gate] == c })
+	in.claims.deleteFunc(func(gate gateStart, c *claim) bool { return claims[gate] == c })
 }
 
 func (in *inbox) isEmpty() bool {
@@ -230,9 +230,9 @@ func (in *inbox) save() error {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	path, left := filepath.Join(in.Dir, heldFile), new(nodev1.HeldUsage)
-	for gate, c := range in.claims {
+	for gate, c := range in.claims.all() {
 		if c.last {
-			left.Stopped = append(left.Stopped, &nodev1.LastClaim{Gate: gate, Through: c.through, Start: c.start, Streams: c.marks})
+			left.Stopped = append(left.Stopped, &nodev1.LastClaim{Gate: gate.name, Through: c.through, Start: gate.start, Streams: c.marks})
 		}
 	}
 	if len(in.streams)+len(left.Stopped) == 0 {

@@ -115,7 +115,7 @@ func (a *Archive) AbsentSinceRestore() (absent []string) {
 		silent := a.Silent()
 		a.view(func(v *store.View) {
 			absent = slices.DeleteFunc(silent, func(name string) bool {
-				row := v.UsageReporter(true, name)
+				row := v.UsageKeeper(name)
 				return row == nil || row.History == v.Head.Position.History
 			})
 		})
@@ -183,7 +183,7 @@ func (a *Archive) lacksNamed(absent []*nodev1.Member) (lacks, absentHas bool) {
 		missing, _ := a.compare(v, func(key) bool { return true })
 		lacks = len(missing) > 0
 		absentHas = lacks && slices.ContainsFunc(absent, func(m *nodev1.Member) bool {
-			row := v.UsageReporter(true, m.Name)
+			row := v.UsageKeeper(m.Name)
 			return !row.GetDone() || row.History != v.Head.Position.History
 		})
 	})

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"time"
@@ -24,6 +25,10 @@ const (
 	LeaseLag = 5 * time.Second
 	// claimJitter is how far two claims' times can be out of order, since each is taken from the log's time as its keeper had it.
 	claimJitter = time.Second
+	// heardFor is how long a start that has been replaced must go unheard, before it is taken to have ended.
+	heardFor = 3 * time.Second
+	// MaxStarts bounds the rows of one gate.
+	MaxStarts = 16
 
 	// usageSweep is how many rows of each kind one command looks at, to delete those that have expired.
 	usageSweep = 32
@@ -40,12 +45,15 @@ func sheetRow(s *nodev1.SheetName) []byte {
 	return usageSheets.row(sheetKind(s.Hourly), number(s.Number), number(s.Id))
 }
 
-func reporterRow(keeper bool, name string) []byte {
-	if keeper {
-		return usageNodes.row([]byte("k" + name))
+// reporterRow returns the key of a keeper's row, or of one start of a gate.
+func reporterRow(r *nodev1.UsageReporter) []byte {
+	if r.Keeper {
+		return usageNodes.row([]byte("k" + r.Name))
 	}
-	return usageNodes.row([]byte("g" + name))
+	return append(startRows(r.Name), number(r.Start)...)
 }
+
+func startRows(gate string) []byte { return usageNodes.row([]byte("g" + gate + "\x00")) }
 
 // UsageSheet returns the version of a sheet that the store names, or nil.
 func (r *reader) UsageSheet(of *nodev1.SheetName) *nodev1.SheetName {
@@ -60,9 +68,18 @@ func (r *reader) UsageEntered(stream uint64) uint64 {
 	return r.readNumber(usageStreams.row(number(stream)))
 }
 
-// UsageReporter returns the row of a keeper or a gate, or nil.
-func (r *reader) UsageReporter(keeper bool, name string) *nodev1.UsageReporter {
-	if row := new(nodev1.UsageReporter); r.read(reporterRow(keeper, name), row) {
+// UsageKeeper returns the row of a keeper, or nil.
+func (r *reader) UsageKeeper(name string) *nodev1.UsageReporter {
+	return r.usageReporter(&nodev1.UsageReporter{Name: name, Keeper: true})
+}
+
+// UsageGate returns the row of one start of a gate, or nil.
+func (r *reader) UsageGate(name string, start uint64) *nodev1.UsageReporter {
+	return r.usageReporter(&nodev1.UsageReporter{Name: name, Start: start})
+}
+
+func (r *reader) usageReporter(of *nodev1.UsageReporter) *nodev1.UsageReporter {
+	if row := new(nodev1.UsageReporter); r.read(reporterRow(of), row) {
 		return row
 	}
 	return nil
@@ -80,9 +97,24 @@ func (v *View) UsageSheets() iter.Seq[*nodev1.SheetName] {
 	}
 }
 
-// UsageGates returns the row of every gate that may hold counts, or did lately.
-func (v *View) UsageGates() (gates []*nodev1.UsageReporter) {
-	for _, value := range v.under(reporterRow(false, "")) {
+// UsageGates returns the row of every start of a gate that may hold counts, or did lately.
+func (v *View) UsageGates() []*nodev1.UsageReporter { return v.reporters(usageNodes.row([]byte("g"))) }
+
+// UsageStarts returns those of one gate.
+func (v *View) UsageStarts(gate string) []*nodev1.UsageReporter { return v.reporters(startRows(gate)) }
+
+func (t *txn) usageStarts(gate string) (starts []*nodev1.UsageReporter) {
+	t.scan(startRows(gate), prefixEnd(startRows(gate)), func(_, value []byte) bool {
+		row := new(nodev1.UsageReporter)
+		t.decode(value, row)
+		starts = append(starts, row)
+		return true
+	})
+	return starts
+}
+
+func (v *View) reporters(prefix []byte) (gates []*nodev1.UsageReporter) {
+	for _, value := range v.under(prefix) {
 		row := new(nodev1.UsageReporter)
 		v.decode(value, row)
 		gates = append(gates, row)
@@ -114,19 +146,19 @@ func IsSilent(gate *nodev1.UsageReporter, now clock.UnixMillis) bool {
 	return last > now || now-last > GateGoneAfter.Milliseconds()
 }
 
-// IsGone reports whether a keeper may have a gate's row deleted: the gate is silent, and has stopped, died or been written off.
-func IsGone(gate *nodev1.UsageReporter, now clock.UnixMillis) bool {
-	return IsSilent(gate, now) && gate.Done
+// IsOver reports whether no bill need wait for a start of a gate. It has stopped, died or been written off,
+// or else another has taken its place, and it has left nothing but what a crash may lose.
+func (r *reader) IsOver(gate *nodev1.UsageReporter, now clock.UnixMillis) bool {
+	isHeard := gate.Leased <= now && now-gate.Leased < heardFor.Milliseconds()
+	return gate.Done || gate.Replaced && !gate.Shared && !isHeard && !slices.ContainsFunc(gate.Owed, r.IsUnentered)
 }
 
-// HasRestarted reports whether the sight of a gate shows that it has started again since it stopped.
-// Just after the stop only the number of its start can show that, since the sight may be of the one before.
-func HasRestarted(row, sight *nodev1.UsageReporter) bool {
-	if sight.Start != 0 && sight.Start == row.Stopped {
-		return false
-	}
-	isAnother := sight.Start != 0 && sight.Start != row.Start
-	return row.Done && (sight.Leased > row.Through+LeaseLag.Milliseconds() || isAnother && sight.Leased >= row.Through-claimJitter.Milliseconds())
+// IsUnentered reports whether the store lacks a part.
+func (r *reader) IsUnentered(p *nodev1.OwedPart) bool { return r.UsageEntered(p.Stream) < p.Number }
+
+// HasReturned reports whether the sight of a gate's lease shows that it is running, though it was written off.
+func HasReturned(row *nodev1.UsageReporter, leased clock.UnixMillis) bool {
+	return row.Done && !row.Stopped && !row.Died && leased > row.Through+LeaseLag.Milliseconds()
 }
 
 // OtherGates returns the name of the row that the silent gates of a gate's region share once they are too many, and that
@@ -135,12 +167,11 @@ func OtherGates(gate string) string { return pki.Region(gate) + "/(other gates)"
 
 // mergeGate makes bills wait for a region's shared row, for all the time for which they waited for one gate's.
 func (t *txn) mergeGate(gate *nodev1.UsageReporter) {
-	t.delete(reporterRow(false, gate.Name))
-	gate.Name, gate.Leased, gate.Owed = OtherGates(gate.Name), max(gate.Through, gate.Leased), nil
-	if others := t.UsageReporter(false, gate.Name); others != nil && !others.Done {
-		gate.Through, gate.Leased = min(gate.Through, others.Through), max(gate.Leased, others.Leased)
+	row := &nodev1.UsageReporter{Name: OtherGates(gate.Name), Through: gate.Through, Leased: max(gate.Through, gate.Leased), History: gate.History}
+	if others := t.usageReporter(row); others != nil && !others.Done {
+		row.Through, row.Leased = min(row.Through, others.Through), max(row.Leased, others.Leased)
 	}
-	t.put(reporterRow(false, gate.Name), gate)
+	t.put(reporterRow(row), row)
 }
 
 // usage carries out a command about usage. Unless it is an operator's, it makes no version, and gates hear nothing of it.
@@ -176,13 +207,18 @@ func (t *txn) usage(author *nodev1.Author, c *nodev1.UsageCommand) Result {
 		t.noteReporter(r)
 	}
 	for _, name := range c.Gone {
-		if gate := t.UsageReporter(false, name); gate != nil && IsGone(gate, t.entry.Time) {
-			t.delete(reporterRow(false, name))
+		for _, gate := range t.usageStarts(name) {
+			if IsSilent(gate, t.entry.Time) && t.IsOver(gate, t.entry.Time) {
+				t.delete(reporterRow(gate))
+			}
 		}
 	}
 	for _, name := range c.Merged {
-		if gate := t.UsageReporter(false, name); gate != nil && !gate.Done && IsSilent(gate, t.entry.Time) {
-			t.mergeGate(gate)
+		for _, gate := range t.usageStarts(name) {
+			if IsSilent(gate, t.entry.Time) && !t.IsOver(gate, t.entry.Time) {
+				t.delete(reporterRow(gate))
+				t.mergeGate(gate)
+			}
 		}
 	}
 	t.sweepUsage()
@@ -200,50 +236,107 @@ func (t *txn) advanceStream(stream, part uint64, day int64) {
 	t.set(row, append(number(max(numberIn(value), part)), number(max(int64(numberIn(afterNumber(value))), day))...))
 }
 
-// noteReporter takes a claim, or the sight of a lease. Either may come late, by way of another keeper.
+// noteReporter takes a claim, a death, or the sight of a lease, which has no Through. Each may come late, by way of another keeper.
 func (t *txn) noteReporter(news *nodev1.UsageReporter) {
 	now := t.entry.Time
-	news.Through, news.Leased = min(news.Through, now), min(news.Leased, now)
-	row, owed := t.UsageReporter(news.Keeper, news.Name), news.Owed
+	news.Through, news.Leased, news.Claimed = min(news.Through, now), min(news.Leased, now), min(news.Claimed, now)
+	if news.Keeper {
+		t.put(reporterRow(news), news)
+		return
+	}
+	row, owed := t.usageReporter(news), news.Owed
 	news.Owed = nil
 	switch {
-	case row == nil || news.Keeper || max(row.Through, row.Leased) > now:
+	case row == nil || max(row.Through, row.Leased) > now:
 		if row = news; row.Through == 0 {
-			row.Through = row.Leased - LeaseLag.Milliseconds() // it decided nothing before its first lease
+			row.Through = min(cmp.Or(row.Began, now), row.Leased) - LeaseLag.Milliseconds() // it decided nothing before its first lease
 		}
-	case news.Start != 0 && news.Start == row.Stopped: // that start has said all that it will, whatever time this has
-	case news.Stopped != 0 && news.Stopped == row.Start && news.Through <= row.Through: // a keeper that is out of touch has dated it
-		row.Done = true
-	case news.Through != 0 && max(news.Through-row.Through, row.Through-news.Through) <= claimJitter.Milliseconds():
-		row.Through, row.Done = max(row.Through, news.Through), row.Done || news.Done // a gate that starts again claims later than this
-		if news.Done {
-			row.Start = news.Start
-		}
-	case news.Through > row.Through:
-		t.keepLostBacklog(row, news.Through)
-		row.Through, row.Done, row.Start = news.Through, news.Done, news.Start
-	case HasRestarted(row, news):
+		row.Began = now // and not the keeper's time, which may be behind
+	case row.Stopped, row.Died && news.Through <= row.Through+LeaseLag.Milliseconds():
+	case news.Stopped || news.Through > row.Through+claimJitter.Milliseconds(): // a keeper that is out of touch may have dated a last claim
+		t.keepLostBacklog(row, news.Claimed)
+		row.Through, row.Done, row.Stopped, row.Died = max(row.Through, news.Through), news.Done, news.Stopped, news.Died
+	case news.Through >= row.Through-claimJitter.Milliseconds():
+		t.keepLostBacklog(row, news.Claimed)
+		row.Through, row.Done, row.Died = max(row.Through, news.Through), row.Done || news.Done, row.Died || news.Died
+	case HasReturned(row, news.Leased):
 		row.Done = false
 	}
-	if row.Done && news.Stopped != 0 && news.Stopped == row.Start {
-		row.Stopped = news.Stopped
+	if news.Claimed > row.Claimed {
+		row.Claimed, row.Replaced, row.Shared = news.Claimed, false, false
 	}
-	for _, part := range owed {
-		row.Owed = append(slices.DeleteFunc(row.Owed, func(p *nodev1.OwedPart) bool { return p.Stream == part.Stream && p.At <= part.At }), part)
-	}
-	row.Owed = slices.DeleteFunc(row.Owed, func(p *nodev1.OwedPart) bool {
-		return p.At < row.Through || p.At > now || t.UsageEntered(p.Stream) >= p.Number
-	})
-	row.Owed = row.Owed[max(len(row.Owed)-maxOwed, 0):]
 	row.Leased, row.History = max(row.Leased, news.Leased), news.History
-	t.put(reporterRow(row.Keeper, row.Name), row)
+	t.addOwed(row, owed)
+	t.put(reporterRow(row), row)
+	t.compareStarts(row.Name)
+}
+
+// addOwed also drops the parts that are entered, or that a claim has answered for.
+func (t *txn) addOwed(gate *nodev1.UsageReporter, owed []*nodev1.OwedPart) {
+	for _, part := range owed {
+		if !Owes(gate, part) {
+			gate.Owed = append(slices.DeleteFunc(gate.Owed, func(p *nodev1.OwedPart) bool { return p.Stream == part.Stream }), part)
+		}
+	}
+	gate.Owed = slices.DeleteFunc(gate.Owed, func(p *nodev1.OwedPart) bool { return p.At < gate.Through || p.At > t.entry.Time || !t.IsUnentered(p) })
+	gate.Owed = gate.Owed[max(len(gate.Owed)-maxOwed, 0):]
+}
+
+// Owes reports whether a gate's row names a part, or a later one of its stream.
+func Owes(gate *nodev1.UsageReporter, part *nodev1.OwedPart) bool {
+	return slices.ContainsFunc(gate.GetOwed(), func(p *nodev1.OwedPart) bool { return p.Stream == part.Stream && p.Number >= part.Number })
+}
+
+// compareStarts finds which starts of a gate have been replaced, and which have run side by side. Began is never too
+// early, and Claimed never too late, so a start that ended before the next one began is never taken to have shared its name.
+func (t *txn) compareStarts(gate string) {
+	starts, now := t.usageStarts(gate), t.entry.Time
+	if len(starts) < 2 {
+		return
+	}
+	for _, s := range starts {
+		if s.Began = min(s.Began, now); s.Claimed > now { // the log's time has been put back
+			s.Claimed = 0
+		}
+	}
+	for _, s := range starts {
+		for _, other := range starts {
+			switch {
+			case other == s || other.Claimed <= s.Began:
+			case s.Claimed <= other.Began:
+				s.Replaced = true
+			case !other.Done || s.Claimed <= other.Through:
+				s.Shared = true
+			}
+		}
+	}
+	if len(starts) > MaxStarts {
+		starts = t.dropStart(starts)
+	}
+	for _, s := range starts {
+		t.put(reporterRow(s), s)
+	}
+}
+
+// dropStart deletes a row that is over, or else the oldest, for which the next oldest then stands too.
+func (t *txn) dropStart(starts []*nodev1.UsageReporter) []*nodev1.UsageReporter {
+	slices.SortStableFunc(starts, func(a, b *nodev1.UsageReporter) int { return cmp.Compare(a.Began, b.Began) })
+	i := slices.IndexFunc(starts, func(s *nodev1.UsageReporter) bool { return t.IsOver(s, t.entry.Time) })
+	if oldest, next := starts[0], starts[1]; i < 0 && (oldest.Shared || slices.ContainsFunc(oldest.Owed, t.IsUnentered)) {
+		t.mergeGate(oldest)
+	} else if i < 0 {
+		next.Through, next.Leased = min(oldest.Through, next.Through), max(oldest.Through, oldest.Leased, next.Through, next.Leased)
+	}
+	i = max(i, 0)
+	t.delete(reporterRow(starts[i]))
+	return slices.Delete(starts, i, i+1)
 }
 
 // keepLostBacklog is told that a gate claims to have nothing left from before a time. If a part that it had by then is not entered,
-// it has lost that, as with its disk. Bills for that time must then go on waiting, until they are written off.
+// it has lost that, as when it had no room. Bills for that time must then go on waiting, until they are written off.
 func (t *txn) keepLostBacklog(gate *nodev1.UsageReporter, through clock.UnixMillis) {
 	for _, p := range gate.Owed {
-		if !gate.Done && p.At < through && t.UsageEntered(p.Stream) < p.Number {
+		if !gate.Done && p.At < through && t.IsUnentered(p) {
 			t.mergeGate(&nodev1.UsageReporter{Name: gate.Name, Through: gate.Through, Leased: p.At, History: gate.History})
 		}
 	}
@@ -258,9 +351,9 @@ func (t *txn) writeOff(c *nodev1.UsageCommand) {
 		}
 	}
 	for _, r := range c.LostReporters {
-		if t.UsageReporter(r.Keeper, r.Name).GetThrough() == r.Through {
+		if t.usageReporter(r).GetThrough() == r.Through {
 			r.Done = true
-			t.put(reporterRow(r.Keeper, r.Name), r)
+			t.put(reporterRow(r), r)
 		}
 	}
 }

@@ -37,7 +37,7 @@ type Ask struct {
 	Chapter *uint64 `protobuf:"fixed64,60,opt,name=chapter,proto3,oneof" json:"chapter,omitempty"`
 	// In a lane's first ask, a number that tells this start of the gate from others, as its UsageClaim has it.
 	Start uint64 `protobuf:"fixed64,130,opt,name=start,proto3" json:"start,omitempty"`
-	// The latest part of usage that is too old for a crash to lose, and that the gate has not heard to be entered; or zeros.
+	// The latest part of usage with calls that are about to be too old for a crash to lose, and that the gate has not heard to be entered; or zeros.
 	OwedStream uint64 `protobuf:"fixed64,131,opt,name=owed_stream,json=owedStream,proto3" json:"owed_stream,omitempty"`
 	OwedNumber uint64 `protobuf:"varint,132,opt,name=owed_number,json=owedNumber,proto3" json:"owed_number,omitempty"`
 	// The history that the gate has followed, and the index of the last entry that it was fed.

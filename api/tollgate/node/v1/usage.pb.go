@@ -951,7 +951,7 @@ type UsageCommand struct {
 	AdoptedMarks []*UsageMark `protobuf:"bytes,6,rep,name=adopted_marks,json=adoptedMarks,proto3" json:"adopted_marks,omitempty"`
 	// Gates whose claims this command or earlier ones have met, or that hold leases, and the keeper itself.
 	Reporters []*UsageReporter `protobuf:"bytes,7,rep,name=reporters,proto3" json:"reporters,omitempty"`
-	// Gates to forget, if they have stopped or been written off, and are still silent.
+	// Gates whose starts are to be forgotten, if no bill waits for them, and they are still silent.
 	Gone []string `protobuf:"bytes,8,rep,name=gone,proto3" json:"gone,omitempty"`
 	// Silent gates that are to share one row with others of their region, if they are still silent.
 	Merged []string `protobuf:"bytes,65,rep,name=merged,proto3" json:"merged,omitempty"`
@@ -1244,7 +1244,8 @@ func (x *SheetName) GetLost() bool {
 	return false
 }
 
-// UsageReporter is the store's row for a node that may hold counts which are not entered. Times are the log's, in Unix milliseconds.
+// UsageReporter is the store's row for a keeper, or for one start of a gate, that may hold counts which are not entered.
+// Times are the log's, in Unix milliseconds.
 type UsageReporter struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1259,10 +1260,19 @@ type UsageReporter struct {
 	History uint64 `protobuf:"varint,6,opt,name=history,proto3" json:"history,omitempty"`
 	// Parts that a gate has said it has. If a later claim comes without one of them, that has been lost.
 	Owed []*OwedPart `protobuf:"bytes,130,rep,name=owed,proto3" json:"owed,omitempty"`
-	// The start of the gate that made the claim, or that came for proofs; or zero.
+	// Tells this start of the gate from others.
 	Start uint64 `protobuf:"fixed64,132,opt,name=start,proto3" json:"start,omitempty"`
-	// The latest start that has made its last claim, or zero. Any other news of that start is from before.
-	Stopped       uint64 `protobuf:"fixed64,200,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	// It has made its last claim. Any other news of it is from before.
+	Stopped bool `protobuf:"varint,200,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	// A keeper saw it die, so only a later claim can show that it is alive.
+	Died bool `protobuf:"varint,230,opt,name=died,proto3" json:"died,omitempty"`
+	// It had begun by this time, and was still running at the time of its latest claim.
+	Began   int64 `protobuf:"varint,231,opt,name=began,proto3" json:"began,omitempty"`
+	Claimed int64 `protobuf:"varint,232,opt,name=claimed,proto3" json:"claimed,omitempty"`
+	// A later start has claimed under its name.
+	Replaced bool `protobuf:"varint,233,opt,name=replaced,proto3" json:"replaced,omitempty"`
+	// Another start has run under its name at the same time, so no later start is known to be its own successor.
+	Shared        bool `protobuf:"varint,234,opt,name=shared,proto3" json:"shared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1353,14 +1363,49 @@ func (x *UsageReporter) GetStart() uint64 {
 	return 0
 }
 
-func (x *UsageReporter) GetStopped() uint64 {
+func (x *UsageReporter) GetStopped() bool {
 	if x != nil {
 		return x.Stopped
+	}
+	return false
+}
+
+func (x *UsageReporter) GetDied() bool {
+	if x != nil {
+		return x.Died
+	}
+	return false
+}
+
+func (x *UsageReporter) GetBegan() int64 {
+	if x != nil {
+		return x.Began
 	}
 	return 0
 }
 
-// An OwedPart is one that a gate had at some time in the log, when it was already too old for a crash to lose.
+func (x *UsageReporter) GetClaimed() int64 {
+	if x != nil {
+		return x.Claimed
+	}
+	return 0
+}
+
+func (x *UsageReporter) GetReplaced() bool {
+	if x != nil {
+		return x.Replaced
+	}
+	return false
+}
+
+func (x *UsageReporter) GetShared() bool {
+	if x != nil {
+		return x.Shared
+	}
+	return false
+}
+
+// An OwedPart is one that a gate had at some time in the log, when some of its calls were about to be too old for a crash to lose.
 type OwedPart struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stream        uint64                 `protobuf:"fixed64,1,opt,name=stream,proto3" json:"stream,omitempty"`
@@ -1474,6 +1519,75 @@ func (x *HeldUsage) GetStopped() []*LastClaim {
 	return nil
 }
 
+// A Roster is a keeper's copy, in its folder, of the rows of the gates that bills were waiting for at one place in the log.
+type Roster struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	History       uint64                 `protobuf:"fixed64,1,opt,name=history,proto3" json:"history,omitempty"`
+	Chapter       uint64                 `protobuf:"fixed64,2,opt,name=chapter,proto3" json:"chapter,omitempty"`
+	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	Gates         []*UsageReporter       `protobuf:"bytes,4,rep,name=gates,proto3" json:"gates,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Roster) Reset() {
+	*x = Roster{}
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Roster) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Roster) ProtoMessage() {}
+
+func (x *Roster) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Roster.ProtoReflect.Descriptor instead.
+func (*Roster) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Roster) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
+func (x *Roster) GetChapter() uint64 {
+	if x != nil {
+		return x.Chapter
+	}
+	return 0
+}
+
+func (x *Roster) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Roster) GetGates() []*UsageReporter {
+	if x != nil {
+		return x.Gates
+	}
+	return nil
+}
+
 // A LastClaim says that a gate has stopped, and has nothing left once its streams are entered.
 type LastClaim struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1487,7 +1601,7 @@ type LastClaim struct {
 
 func (x *LastClaim) Reset() {
 	*x = LastClaim{}
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[20]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1613,7 @@ func (x *LastClaim) String() string {
 func (*LastClaim) ProtoMessage() {}
 
 func (x *LastClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[20]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1626,7 @@ func (x *LastClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastClaim.ProtoReflect.Descriptor instead.
 func (*LastClaim) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{20}
+	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LastClaim) GetGate() string {
@@ -1649,7 +1763,7 @@ const file_tollgate_node_v1_usage_proto_rawDesc = "" +
 	"\x02id\x18\x03 \x01(\x06R\x02id\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x10\n" +
 	"\x03sum\x18\x05 \x01(\x06R\x03sum\x12\x12\n" +
-	"\x04lost\x18\x06 \x01(\bR\x04lost\"\xfe\x01\n" +
+	"\x04lost\x18\x06 \x01(\bR\x04lost\"\xfb\x02\n" +
 	"\rUsageReporter\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06keeper\x18\x02 \x01(\bR\x06keeper\x12\x18\n" +
@@ -1659,14 +1773,24 @@ const file_tollgate_node_v1_usage_proto_rawDesc = "" +
 	"\ahistory\x18\x06 \x01(\x04R\ahistory\x12/\n" +
 	"\x04owed\x18\x82\x01 \x03(\v2\x1a.tollgate.node.v1.OwedPartR\x04owed\x12\x15\n" +
 	"\x05start\x18\x84\x01 \x01(\x06R\x05start\x12\x19\n" +
-	"\astopped\x18\xc8\x01 \x01(\x06R\astopped\"J\n" +
+	"\astopped\x18\xc8\x01 \x01(\bR\astopped\x12\x13\n" +
+	"\x04died\x18\xe6\x01 \x01(\bR\x04died\x12\x15\n" +
+	"\x05began\x18\xe7\x01 \x01(\x03R\x05began\x12\x19\n" +
+	"\aclaimed\x18\xe8\x01 \x01(\x03R\aclaimed\x12\x1b\n" +
+	"\breplaced\x18\xe9\x01 \x01(\bR\breplaced\x12\x17\n" +
+	"\x06shared\x18\xea\x01 \x01(\bR\x06shared\"J\n" +
 	"\bOwedPart\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x06R\x06stream\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02at\x18\x03 \x01(\x03R\x02at\"u\n" +
 	"\tHeldUsage\x121\n" +
 	"\x05parts\x18\x01 \x03(\v2\x1b.tollgate.node.v1.UsagePartR\x05parts\x125\n" +
-	"\astopped\x18\x02 \x03(\v2\x1b.tollgate.node.v1.LastClaimR\astopped\"\x87\x01\n" +
+	"\astopped\x18\x02 \x03(\v2\x1b.tollgate.node.v1.LastClaimR\astopped\"\x89\x01\n" +
+	"\x06Roster\x12\x18\n" +
+	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\x18\n" +
+	"\achapter\x18\x02 \x01(\x06R\achapter\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x125\n" +
+	"\x05gates\x18\x04 \x03(\v2\x1f.tollgate.node.v1.UsageReporterR\x05gates\"\x87\x01\n" +
 	"\tLastClaim\x12\x12\n" +
 	"\x04gate\x18\x01 \x01(\tR\x04gate\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x03R\athrough\x125\n" +
@@ -1685,7 +1809,7 @@ func file_tollgate_node_v1_usage_proto_rawDescGZIP() []byte {
 	return file_tollgate_node_v1_usage_proto_rawDescData
 }
 
-var file_tollgate_node_v1_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_tollgate_node_v1_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_tollgate_node_v1_usage_proto_goTypes = []any{
 	(*UsageTicket)(nil),      // 0: tollgate.node.v1.UsageTicket
 	(*UsageReport)(nil),      // 1: tollgate.node.v1.UsageReport
@@ -1707,10 +1831,11 @@ var file_tollgate_node_v1_usage_proto_goTypes = []any{
 	(*UsageReporter)(nil),    // 17: tollgate.node.v1.UsageReporter
 	(*OwedPart)(nil),         // 18: tollgate.node.v1.OwedPart
 	(*HeldUsage)(nil),        // 19: tollgate.node.v1.HeldUsage
-	(*LastClaim)(nil),        // 20: tollgate.node.v1.LastClaim
-	nil,                      // 21: tollgate.node.v1.Activity.DecisionsEntry
-	nil,                      // 22: tollgate.node.v1.RegionActivity.PerSecondEntry
-	(*v1.RefusedTenant)(nil), // 23: tollgate.v1.RefusedTenant
+	(*Roster)(nil),           // 20: tollgate.node.v1.Roster
+	(*LastClaim)(nil),        // 21: tollgate.node.v1.LastClaim
+	nil,                      // 22: tollgate.node.v1.Activity.DecisionsEntry
+	nil,                      // 23: tollgate.node.v1.RegionActivity.PerSecondEntry
+	(*v1.RefusedTenant)(nil), // 24: tollgate.v1.RefusedTenant
 }
 var file_tollgate_node_v1_usage_proto_depIdxs = []int32{
 	8,  // 0: tollgate.node.v1.UsageReport.activity:type_name -> tollgate.node.v1.Activity
@@ -1720,10 +1845,10 @@ var file_tollgate_node_v1_usage_proto_depIdxs = []int32{
 	3,  // 4: tollgate.node.v1.UsageReceipt.entered:type_name -> tollgate.node.v1.UsageMark
 	3,  // 5: tollgate.node.v1.UsageReceipt.held:type_name -> tollgate.node.v1.UsageMark
 	1,  // 6: tollgate.node.v1.UnreportedUsage.reports:type_name -> tollgate.node.v1.UsageReport
-	21, // 7: tollgate.node.v1.Activity.decisions:type_name -> tollgate.node.v1.Activity.DecisionsEntry
-	23, // 8: tollgate.node.v1.Activity.most_refused:type_name -> tollgate.v1.RefusedTenant
-	22, // 9: tollgate.node.v1.RegionActivity.per_second:type_name -> tollgate.node.v1.RegionActivity.PerSecondEntry
-	23, // 10: tollgate.node.v1.RegionActivity.most_refused:type_name -> tollgate.v1.RefusedTenant
+	22, // 7: tollgate.node.v1.Activity.decisions:type_name -> tollgate.node.v1.Activity.DecisionsEntry
+	24, // 8: tollgate.node.v1.Activity.most_refused:type_name -> tollgate.v1.RefusedTenant
+	23, // 9: tollgate.node.v1.RegionActivity.per_second:type_name -> tollgate.node.v1.RegionActivity.PerSecondEntry
+	24, // 10: tollgate.node.v1.RegionActivity.most_refused:type_name -> tollgate.v1.RefusedTenant
 	16, // 11: tollgate.node.v1.UsageCommand.drafts:type_name -> tollgate.node.v1.SheetName
 	15, // 12: tollgate.node.v1.UsageCommand.runs:type_name -> tollgate.node.v1.UsageRun
 	16, // 13: tollgate.node.v1.UsageCommand.adopted:type_name -> tollgate.node.v1.SheetName
@@ -1733,13 +1858,14 @@ var file_tollgate_node_v1_usage_proto_depIdxs = []int32{
 	17, // 17: tollgate.node.v1.UsageCommand.lost_reporters:type_name -> tollgate.node.v1.UsageReporter
 	18, // 18: tollgate.node.v1.UsageReporter.owed:type_name -> tollgate.node.v1.OwedPart
 	2,  // 19: tollgate.node.v1.HeldUsage.parts:type_name -> tollgate.node.v1.UsagePart
-	20, // 20: tollgate.node.v1.HeldUsage.stopped:type_name -> tollgate.node.v1.LastClaim
-	3,  // 21: tollgate.node.v1.LastClaim.streams:type_name -> tollgate.node.v1.UsageMark
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	21, // 20: tollgate.node.v1.HeldUsage.stopped:type_name -> tollgate.node.v1.LastClaim
+	17, // 21: tollgate.node.v1.Roster.gates:type_name -> tollgate.node.v1.UsageReporter
+	3,  // 22: tollgate.node.v1.LastClaim.streams:type_name -> tollgate.node.v1.UsageMark
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_usage_proto_init() }
@@ -1753,7 +1879,7 @@ func file_tollgate_node_v1_usage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_usage_proto_rawDesc), len(file_tollgate_node_v1_usage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,168 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/keeper/store"
+	"github.com/tollgate/tollgate/internal/sys/atomicfile"
+)
+
+// A restore or a rollback makes the store forget the gates that began in the past which it loses, though they may still hold counts.
+// So each keeper lists in its folder the gates that bills wait for. If it finds a list from a lost past, it gives those gates rows again.
+
+// rosterPrefix is followed by the history, so a restored keeper's list does not replace one that is put back.
+const rosterPrefix = "gates."
+
+// rosterGrain is how far behind the list may say that a gate has reported. Bills that far back then wait for it too.
+const rosterGrain = time.Hour
+
+type rosters struct {
+	mu    sync.Mutex                // guards files, which only the writer changes
+	files map[string]*nodev1.Roster // by path
+}
+
+func (a *Archive) readRosters() {
+	a.rosters.files = map[string]*nodev1.Roster{}
+	entries, _ := os.ReadDir(a.Dir) // the folder has just been read
+	for _, e := range entries {
+		var history uint64
+		if _, err := fmt.Sscanf(e.Name(), rosterPrefix+"%x", &history); err != nil || filepath.Base(a.rosterPath(history)) != e.Name() {
+			continue
+		}
+		path, r := a.rosterPath(history), new(nodev1.Roster)
+		data, _ := os.ReadFile(path)
+		if body := data[:max(len(data)-8, 0)]; bytes.Equal(data, withSum(body)) && proto.Unmarshal(body, r) == nil {
+			a.rosters.files[path] = r
+		} else {
+			a.Logger.Error("a list of the gates that may hold counts of usage is damaged; after a restore, bills may not wait for all of them", "file", path)
+			_ = os.Remove(path)
+		}
+	}
+}
+
+func (a *Archive) rosterPath(history uint64) string {
+	return filepath.Join(a.Dir, fmt.Sprintf("%s%016x", rosterPrefix, history))
+}
+
+// lostRosters returns the lists that are from a past which the store does not have, by path. The view must be current.
+func (a *Archive) lostRosters(v *store.View) map[string]*nodev1.Roster {
+	a.rosters.mu.Lock()
+	defer a.rosters.mu.Unlock()
+	lost := map[string]*nodev1.Roster{}
+	past, _ := a.Store.Tail().Past()
+	for path, r := range a.rosters.files {
+		isForgotten := len(past) > 0 && r.Index < past[0].After // so is its chapter, which shows nothing
+		if r.History != v.Head.Position.History || !past.Has(r.Chapter, r.Index) && !isForgotten {
+			lost[path] = r
+		}
+	}
+	return lost
+}
+
+// recallGates gives rows to the gates of lost pasts, and reports whether none is left.
+func (w *writer) recallGates(ctx context.Context) bool {
+	var lost map[string]*nodev1.Roster
+	var gates []*nodev1.UsageReporter
+	if !w.view(func(v *store.View) {
+		lost = w.lostRosters(v)
+		for _, r := range lost {
+			for _, g := range r.Gates {
+				if !v.UsageGate(g.Name, g.Start).GetDone() { // with no history, its row holds up every later period, as a backup's does
+					gates = append(gates, &nodev1.UsageReporter{Name: g.Name, Start: g.Start, Began: g.Through, Leased: max(g.Through, g.Leased), Shared: g.Shared, Owed: g.Owed})
+				}
+			}
+		}
+	}) {
+		return false
+	}
+	for some := range slices.Chunk(gates, maxRows) {
+		if w.propose(ctx, &nodev1.UsageCommand{Reporters: some}) != nil {
+			return false
+		}
+	}
+	for path := range lost {
+		_ = os.Remove(path) // if it stays, the next start only recalls them again
+		w.rosters.mu.Lock()
+		delete(w.rosters.files, path)
+		w.rosters.mu.Unlock()
+	}
+	return true
+}
+
+// saveRoster writes the list, unless it is much the same as the last.
+func (w *writer) saveRoster() error {
+	r, isLost := new(nodev1.Roster), true
+	w.view(func(v *store.View) {
+		past, index := w.Store.Tail().Past()
+		r.History, r.Chapter, r.Index, isLost = v.Head.Position.History, past.Chapter(), index, len(w.lostRosters(v)) > 0
+		r.Gates = slices.DeleteFunc(v.UsageGates(), func(g *nodev1.UsageReporter) bool { return v.IsOver(g, v.Head.Position.Time) })
+	})
+	path := w.rosterPath(r.History)
+	isSame := func(a, b *nodev1.UsageReporter) bool {
+		return a.Name == b.Name && a.Start == b.Start && a.Shared == b.Shared && a.Through/rosterGrain.Milliseconds() == b.Through/rosterGrain.Milliseconds()
+	}
+	if isLost || slices.EqualFunc(r.Gates, w.rosters.files[path].GetGates(), isSame) {
+		return nil
+	}
+	data, err := proto.Marshal(r)
+	if err == nil {
+		err = atomicfile.WriteSynced(path, withSum(data))
+	}
+	if err == nil {
+		w.rosters.mu.Lock()
+		defer w.rosters.mu.Unlock()
+		w.rosters.files[path] = r
+	}
+	return err
+}
+
+// sinceBackup names the row that stands for all that was entered between a backup and its restore. No gate can have that name.
+const sinceBackup = "(every gate, until the restore)"
+
+// gapSinceBackup returns that row, if no keeper has taken a turn since a restore, and the folder lacks a file that the backup names.
+// The folder is then older than the backup, or empty, so it also lacks any later files, which nothing names.
+func (a *Archive) gapSinceBackup(v *store.View) *nodev1.UsageReporter {
+	now, backedUp := v.Head.Position.Time, int64(0)
+	for _, m := range a.Members() {
+		row := v.UsageKeeper(m.Name)
+		if row.GetHistory() == v.Head.Position.History {
+			return nil
+		}
+		backedUp = max(backedUp, row.GetThrough())
+	}
+	row := v.UsageGate(sinceBackup, 0)
+	if backedUp == 0 || row.GetHistory() == v.Head.Position.History {
+		return nil
+	} else if missing, _ := a.compare(v, func(key) bool { return true }); len(missing) == 0 {
+		return nil
+	}
+	gap := &nodev1.UsageReporter{Name: sinceBackup, Through: min(backedUp, now) - showsWithin.Milliseconds(), Leased: now, History: v.Head.Position.History}
+	if row != nil && !row.Done { // from an earlier restore
+		gap.Through = row.Through
+	}
+	return gap
+}
+
+// addGap makes bills wait for that row, until it is written off or a folder turns up with every file that the store names.
+func (w *writer) addGap(c *nodev1.UsageCommand, v *store.View) {
+	if gap := w.gapSinceBackup(v); gap != nil {
+		c.Reporters = append(c.Reporters, gap)
+	} else if row := v.UsageGate(sinceBackup, 0); row != nil && !row.Done {
+		for name := range v.UsageSheets() {
+			if f := fileOf(name); !f.expired(w.Settled()) && w.folder.lacks(f) {
+				return
+			}
+		}
+		c.Reporters = append(c.Reporters, &nodev1.UsageReporter{Name: sinceBackup, Through: row.Through, Done: true, History: v.Head.Position.History})
+	}
+}

@@ -1,0 +1,311 @@
+package archive
+
+import (
+	"context"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/keeper/store"
+	"github.com/tollgate/tollgate/internal/replog"
+	"github.com/tollgate/tollgate/lab/knownbug"
+)
+
+// These tests are about which starts of a gate a bill waits for.
+
+func (r *rig) expectWait() {
+	r.t.Helper()
+	if r.turn(); len(r.waitsFor()) == 0 {
+		r.t.Error("bills wait for no gate")
+	}
+}
+
+// runs has a start come, and make a claim a moment later.
+func (r *rig) runs(start uint64) {
+	r.came("a/gate", start)
+	r.writer.noteUrgent(r.t.Context())
+	r.pass(2 * time.Second)
+	r.claim("a/gate", &nodev1.UsageClaim{Start: start})
+	r.turn()
+}
+
+func (r *rig) stops(start uint64) {
+	r.pass(time.Second)
+	r.claim("a/gate", &nodev1.UsageClaim{Start: start, Last: true})
+	r.turn()
+}
+
+// awaitedStarts returns those that the bill for the time until now waits for.
+func (r *rig) awaitedStarts() (starts []uint64) {
+	r.view(func(v *store.View) {
+		_, gates := r.awaited(v, Query{From: time.Unix(0, 0), To: time.Now().AddDate(1, 0, 0)}, nil)
+		for _, gate := range gates {
+			starts = append(starts, gate.Start)
+		}
+	})
+	return starts
+}
+
+func (r *rig) expectAwaited(when string, want ...uint64) {
+	r.t.Helper()
+	r.pass(time.Hour)
+	if r.turn(); !slices.Equal(r.awaitedStarts(), want) {
+		r.t.Errorf("%s, bills wait for the starts %v, and not for %v", when, r.awaitedStarts(), want)
+	}
+}
+
+// restart loses all that the keeper has in memory of its gates.
+func (r *rig) restart() {
+	r.inbox, r.writer = openInbox(r.Archive), newWriter(r.Archive)
+	r.readRosters()
+}
+
+// For 18 s the gate's parts go to another keeper, which is lost with it before its next turn. The gate returns with an empty disk.
+// This keeper goes on, or loses power a second after the gate's ask, long before a turn of its own.
+func TestABillWaitsForAGateThatIsLostWithItsDiskAndItsKeeper(t *testing.T) {
+	for _, losesPower := range []bool{false, true} {
+		r := newRig(t)
+		r.runs(1)
+		r.pass(18 * time.Second)
+		if r.GateAsked("a/gate", 1, 1, 1); losesPower {
+			r.writer.noteUrgent(t.Context())
+			r.restart()
+		}
+		r.turn()
+		r.pass(time.Minute)
+		r.runs(2)
+		r.stops(2)
+		r.expectAwaited("with the part lost", 1)
+		r.enter(false, &nodev1.UsagePart{Stream: 1, Number: 1})
+		r.expectAwaited("once a keeper that was slow has entered it")
+	}
+}
+
+func TestAnOwedPartIsNotedHoweverLongTheLogTakesNothing(t *testing.T) {
+	r := newRig(t)
+	r.runs(1)
+	r.pass(18 * time.Second)
+	r.GateAsked("a/gate", 1, 1, 1)
+	propose := r.Propose
+	r.Propose = func(context.Context, []byte) (replog.Outcome, error) { return replog.Outcome{}, replog.ErrBusy }
+	r.pass(time.Hour)
+	r.turn()
+	r.Propose = propose
+	r.runs(2)
+	r.stops(2)
+	r.expectAwaited("with the part lost", 1)
+	r.writeOff(time.Unix(0, 0), time.Now().AddDate(0, 0, 1))
+	r.expectAwaited("after a write-off")
+	r.expectAwaited("once its row is deleted")
+}
+
+// The first is cut off with its last counts. The second stops cleanly, and so does a third that follows it.
+func TestABillWaitsForEachOfTwoGatesUnderOneName(t *testing.T) {
+	r := newRig(t)
+	for _, c := range []*nodev1.UsageClaim{{Start: 1}, {Start: 2}, {Start: 1}, {Start: 2, Last: true}} {
+		r.pass(5 * time.Second)
+		r.claim("a/gate", c)
+		r.turn()
+	}
+	r.expectAwaited("after the second", 1)
+	r.runs(3)
+	r.stops(3)
+	r.expectAwaited("after the third", 1)
+	r.stops(1)
+	r.expectAwaited("once the first is back")
+}
+
+// The first has made no claim since the second began, but it still asks for proofs.
+func TestAGateThatIsStillHeardHasNotBeenReplaced(t *testing.T) {
+	r := newRig(t)
+	r.runs(1)
+	r.pass(time.Minute)
+	r.runs(2)
+	for range 5 {
+		r.pass(2 * time.Second)
+		r.came("a/gate", 1)
+		if r.writer.noteUrgent(t.Context()); !slices.Equal(r.awaitedStarts(), []uint64{1}) {
+			t.Fatalf("bills wait for the starts %v", r.awaitedStarts())
+		}
+	}
+}
+
+// A deploy starts the second before it stops the first. Much later the second is killed with its keeper, and starts again.
+func TestAGateThatOnceSharedItsNameCanBeReplaced(t *testing.T) {
+	r := newRig(t)
+	r.runs(1)
+	r.runs(2)
+	r.runs(1)
+	r.stops(1)
+	r.runs(2)
+	r.runs(3)
+	r.stops(3)
+	r.expectAwaited("at the end")
+}
+
+// Each start is killed unseen, stopped or seen to die, with little left, and some claims come late by way of another keeper.
+func TestStartsThatFollowEachOtherNeedNoWriteOffAndFewRows(t *testing.T) {
+	for seed := range uint64(20) {
+		r, random := newRig(t), rand.New(rand.NewPCG(seed, 0))
+		var late []*nodev1.UsageReporter
+		starts := 1 + random.Uint64N(3*store.MaxStarts)
+		for start := uint64(1); start <= starts; start++ {
+			r.came("a/gate", start)
+			r.writer.noteUrgent(t.Context())
+			r.pass(time.Duration(random.IntN(3000)) * time.Millisecond)
+			switch now := r.position.Time; random.IntN(1 + int(seed%5)) {
+			case 1:
+				r.runs(start)
+			case 2:
+				r.stops(start)
+			case 3:
+				late = append(late, &nodev1.UsageReporter{Name: "a/gate", Start: start, Through: now, Claimed: now, History: r.position.History})
+			case 4:
+				r.gateDied("a/gate", start)
+				r.turn()
+				clear(r.writer.lanes.died) // their times do not move with the log's here
+			}
+			r.view(func(v *store.View) {
+				if rows := len(v.UsageGates()); rows > store.MaxStarts {
+					t.Fatalf("seed %d: the gate has %d rows", seed, rows)
+				}
+			})
+		}
+		r.runs(starts + 1)
+		check(t, r.writer.propose(t.Context(), &nodev1.UsageCommand{Reporters: late}))
+		r.stops(starts + 1)
+		r.expectAwaited("at the end")
+	}
+}
+
+// Its lifeline ends, and a keeper that was paused then reads its last asks, and a claim that it dates a little later.
+func TestLateNewsOfADeadGateHoldsUpNoBill(t *testing.T) {
+	r := newRig(t)
+	r.runs(1)
+	r.gateDied("a/gate", 1)
+	r.turn()
+	r.pass(30 * time.Second)
+	r.came("a/gate", 1)
+	r.claim("a/gate", &nodev1.UsageClaim{Start: 1, AgeNanos: int64(28 * time.Second)})
+	r.turn()
+	r.expectAwaited("at the end")
+}
+
+// restoredFrom returns a rig with the state from before any gate began, and with another's folder.
+func restoredFrom(lost *rig) *rig {
+	r := newRig(lost.t)
+	r.position.History++
+	r.pass(time.Hour)
+	paths, err := filepath.Glob(filepath.Join(lost.Dir, "*"))
+	check(r.t, err)
+	for _, path := range paths {
+		data, err := os.ReadFile(path)
+		check(r.t, err)
+		check(r.t, os.WriteFile(filepath.Join(r.Dir, filepath.Base(path)), data, 0o600))
+	}
+	r.restart()
+	return r
+}
+
+func TestABillWaitsForASilentGateThatBeganAfterTheBackup(t *testing.T) {
+	lost := newRig(t)
+	lost.claim("a/stopped", &nodev1.UsageClaim{Start: 7})
+	lost.runs(1)
+	lost.claim("a/stopped", &nodev1.UsageClaim{Start: 7, Last: true})
+	lost.turn()
+	r := restoredFrom(lost)
+	r.view(func(v *store.View) {
+		if r.Doubt(v, Query{From: time.Unix(0, 0), To: time.Now().AddDate(1, 0, 0)}) == nil {
+			t.Error("a bill succeeds before the keeper's first turn")
+		}
+	})
+	r.expectAwaited("after the restore", 1)
+	r.runs(2)
+	r.stops(2)
+	r.expectAwaited("once the gate has started again")
+	r.restart()
+	r.expectAwaited("after the keeper's next start")
+}
+
+// The backup names one file, of a day long past. What was entered after it is in no file that is left.
+func TestABillForTheTimeSinceABackupIsRefusedIfTheFolderIsLost(t *testing.T) {
+	for _, how := range []string{"put back", "written off", "written off at once"} {
+		r := newRig(t)
+		began := time.UnixMilli(r.position.Time)
+		data, _ := encodeSheet(nil, nil)
+		named := newFile(key{daySheet, dayOf(began) - 5, 1}, 1, data)
+		r.turn()
+		check(t, r.writer.propose(t.Context(), &nodev1.UsageCommand{Adopted: []*nodev1.SheetName{named.name()}}))
+		r.position.History++
+		r.pass(72 * time.Hour)
+		expect := func(when string, whole bool) {
+			t.Helper()
+			r.view(func(v *store.View) {
+				if doubt := r.Doubt(v, Query{From: began.AddDate(0, 0, 1), To: began.AddDate(0, 0, 1).Add(time.Second)}); (doubt == nil) != whole {
+					t.Errorf("%s, the doubt about the day after the backup is %v", when, doubt)
+				}
+			})
+		}
+		if expect("at first", false); how != "written off at once" {
+			r.turn()
+			r.pass(time.Hour)
+			r.turn()
+		}
+		if expect("later", false); how == "put back" {
+			check(t, r.folder.put(named, data, false))
+		} else {
+			r.writeOff(began.AddDate(0, 0, -6), began.AddDate(0, 0, -3))
+			r.turn()
+			expect("once the named file is written off", false)
+			r.writeOff(began, began.AddDate(0, 0, 3))
+		}
+		r.turn()
+		expect("at the end", true)
+	}
+}
+
+// The keeper is away while the gate stops and is forgotten.
+func TestAListOfGatesThatIsOnlyOldHoldsUpNoBill(t *testing.T) {
+	r := newRig(t)
+	r.runs(1)
+	path := r.rosterPath(r.position.History)
+	old, err := os.ReadFile(path)
+	check(t, err)
+	r.stops(1)
+	r.expectAwaited("after the stop")
+	check(t, os.WriteFile(path, old, 0o600))
+	r.restart()
+	r.expectAwaited("with the old list")
+}
+
+// The last two show bills that are short of counts of which no keeper can have a sign.
+
+// The first is cut off with its last seconds. Keepers see the same if its machine is lost, and bills must then come back by themselves.
+func TestABillWaitsForAGateThatIsReplacedWhileItIsCutOff(t *testing.T) {
+	if knownbug.Shows(t, "U30", "bills wait for no gate") {
+		return
+	}
+	r := newRig(t)
+	r.runs(1)
+	r.pass(time.Minute)
+	r.runs(2)
+	r.stops(2)
+	r.pass(time.Hour)
+	r.expectWait()
+}
+
+// The only copy of the folder is from before the gate began.
+func TestABillWaitsForASilentGateThatBeganAfterEveryCopyOfTheFolder(t *testing.T) {
+	if knownbug.Shows(t, "U31", "bills wait for no gate") {
+		return
+	}
+	lost := newRig(t)
+	lost.turn()
+	r := restoredFrom(lost)
+	lost.runs(1)
+	r.expectWait()
+}

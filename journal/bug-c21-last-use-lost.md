@@ -1,0 +1,12 @@
+# C21: a key in use stayed "not seen" after its keeper crashed
+
+**Fixed.**
+
+**Cause.** A keeper saves keys' last uses minutes after its receipt, and a gate reports each key once a day. So a crash in between hid the key until the next day.
+
+**Fix.** When a gate's lane for proofs ends, to a keeper that it has sent uses, it reports all of today's again. We did not make the receipt wait, since with many keys a save can be an hour away.
+
+**Test.** `TestAKeysUseIsReportedAgainIfItsKeeperMayHaveCrashed`.
+
+**Cost.** After a keeper's restart or a cut, a gate repeats each of the day's keys up to twice, within its usual 2,000 a second. New uses wait their turn among those.
+A use is still lost if the gate stops, or the day ends, before the repeat. `docs/usage.md` calls "not seen" a hint for that reason.

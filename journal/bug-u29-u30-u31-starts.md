@@ -1,0 +1,47 @@
+# U29, U30, U31: bills that did not wait for a gate, and were short
+
+**U29 is fixed in format 8. U30 and U31 are fixed wherever keepers can have any sign,** and [the rest](#what-no-keeper-can-know) is open, with no fix possible.
+
+**Cause.** The store had one row for each gate's name. So any claim under that name answered for every process that had had it, and a restore forgot the rows since the backup.
+
+## U29. A gate that was lost with its disk and its keeper
+
+It lost up to 45 s, and its successor's claim ended the wait. Keepers noted an owed part only at a turn, and only once the part itself was 15 s old.
+
+**Fix.** Each start of a gate has a row. A gate's asks name a part once its oldest call is 13 s old, and each of the three keepers that it asks tells the log within half a second, outside its turns.
+A later start ends the wait for an earlier one only once those parts are entered, from the folder or by any keeper. So a gate with no folder needs a write-off only if such a part is really lost.
+We did not compare leases with claims, as we had planned. An idle gate's claims can be 16 s apart in the log, so that would have refused bills that lack nothing.
+
+**Tests.** `TestABillWaitsForAGateThatIsLostWithItsDiskAndItsKeeper`, `TestAnOwedPartIsNotedHoweverLongTheLogTakesNothing`, `TestAPartThatAnAskNamedIsAwaitedFromAGateThatHasBeenReplaced` and `TestStartsThatFollowEachOtherNeedNoWriteOffAndFewRows`.
+`TestAGateSaysHowOldItsPartsAre` now expects a part to be named sooner.
+
+## U30. Two gates under one name
+
+**Fix.** If each of two starts has claimed since the other began, they have run side by side, and no other start answers for either. One that keepers still hear is not replaced either.
+A row's beginning is never dated too early, nor a claim too late, so late news cannot make a restart look like that.
+
+**Tests.** `TestABillWaitsForEachOfTwoGatesUnderOneName`, `TestAGateThatIsStillHeardHasNotBeenReplaced` and `TestAGateThatOnceSharedItsNameCanBeReplaced`.
+
+## U31. A gate that began after the backup
+
+We had said that no fix was possible, which was wrong: the folder of usage outlasts the state.
+
+**Fix.** Each keeper lists there the gates that bills wait for. If it finds a list from a past that the log has lost, those gates get rows again (`archive/roster.go`).
+A restore with no folder was worse, since the bills for the days after the backup succeeded with nothing in them. If a file that the backup names is missing, those now wait for a folder or a write-off.
+
+**Tests.** `TestABillWaitsForASilentGateThatBeganAfterTheBackup`, `TestABillWaitsForAGateThatARollbackHasForgotten`, `TestAListOfGatesThatIsOnlyOldHoldsUpNoBill` and `TestABillForTheTimeSinceABackupIsRefusedIfTheFolderIsLost`.
+
+## Cost
+
+Format 8's rows have five more fields and another key, and the folder has one more file. A gate has at most 16 rows.
+A keeper adds up to two small entries a second to the log, while gates start or their parts wait over 13 s, which is usual with very many tenants.
+A write-off is needed if one of two gates under one name is killed unseen. It is also needed after a restore, if an old list names a gate that has since stopped for good.
+
+## What no keeper can know
+
+Each has a test in `archive/starts_test.go` that is expected to fail.
+
+- **U30.** A gate is cut off, and another starts under its name before the first has claimed again. Bills then lack the first one's last 15 s at most, and rise if it returns.
+  Every node hears just what it would if the first one's machine had been lost and replaced. Bills must then come back by themselves, without those 15 s. No rule can do both.
+- **U31.** After a restore, the only folder is an old copy that has every file that the backup names. Nothing is left of what came after that copy, nor of the gates that began since.
+  The backup and the folder are just what they would be if the cluster had stopped when the copy was made. Its bills are then whole, and must succeed.
