@@ -1,12 +1,12 @@
 # Limits of tests that had been loosened after a failure
 
-**Three are restored, and one was wrong.** Two small faults that loosened tests had hidden are open, as V1 and V2.
+**Three are restored, and one was wrong.** Loosened tests had hidden two small faults. V1 is open, and V2 is fixed.
 
 | Commits | What was loosened | Now |
 |---|---|---|
 | 76db88a | `TestAlone_NoEditsCostALeaseOrDelayARevocation` gave a revocation 2 s to reach the gate, and any time to be saved. | Restored to 1 s for each. That is a promise (D68), and no mere speed. A second reader measured 353 ms on 16 cores, at most 444 ms in four runs on three, and 0.6 to 1.3 s when other tests filled those three. |
 | 4addd97, 7b58ab0 | `p99.9 < 5ms` followed the machine's floor, and `first_time` was judged only when warm. | Restored in every scenario that had them, for the whole run. `plans` keeps its warm bars too. It misses both of the old ones, as the README's table shows. |
-| 4ee47eb, 8db4ba1 | Two cells of the precision table could be 0.2 of a point under their bars. | One has its bar again, and meets it. The other is V2. |
+| 4ee47eb, 8db4ba1 | Two cells of the precision table could be 0.2 of a point under their bars. | Both have their bars again, and meet them. One was V2. |
 | 9f19d09, 838e152 | A killed region may forfeit 200 units of 1,000, where it was 30, and a killed gate 70 of 700, where it was 10. | The old limits were wrong. |
 
 **Why they were wrong.** They belong to a design that refused honest bursts. We promise that a region allows a fifth of a small limit at once, with no wait for another region (D29). Take two runs in which that region then dies.
@@ -35,11 +35,15 @@ Commit 4387cc2 had excused this in `TestNoWindowIsDealtTwiceAfterAStallACrashAnd
 The test now fails unless the change was announced in the last second before the stall. `TestAStallCostsNothingThoughItCatchesAChangeOfShares` aims a stall at such a change, has the old bar of 80%, and is expected to fail.
 A second reader found that it could never have passed: it asked for 48 calls of a tenant that makes about 40. Its limit is now 30, and it waits until the change is confirmed, since a real gate sees it no sooner.
 
-## V2: one cell of the precision table misses its bar
+## V2: one cell of the precision table missed its bar
 
-**Open.** Tenants with 10 calls a second, who send 15 evenly to all regions, get 89.93% of what a central counter allows, against 90. A call at a window's edge once slept until the edge had passed, and [is now refused](loans.md).
-`TestTenCallsASecondThatAreOverTheLimitEverywhereMeetTheirBar` has the old bar, and is expected to fail. No fix has been tried.
-The miss is real, and no luck of the seed: twelve samples of other sizes gave 89.86 to 90.07, with a mean of 89.92.
+**Fixed.** Tenants with 10 calls a second, who send 15 evenly to all regions, got 89.93% of what a central counter allows, against 90. A call at a window's edge once slept until the edge had passed, and [is now refused](loans.md).
+
+No constant of `tuning.Params` helped: 24 changes of about a third gave 89.75 to 89.99. The lever was noise. Each region's rate rests on some tens of calls, so units went to the region that had been lucky, and true rates would give 90.5.
+On a short window, a holder now pulls the regions' rates towards their mean, as far as chance explains how they differ (`Market.smooth`). The cell gets 90.30, and the mean of eight samples rose from 89.94 to 90.22.
+`TestTenCallsASecondThatAreOverTheLimitEverywhereMeetTheirBar` fails without it, and the table excuses no cell any more. We have not measured it on a running cluster.
+
+**Cost.** A few operations for each trade. The other two cells of 10 a second that are spread evenly rose by over half a point, and no cell of either table fell by more than 0.2. It cannot affect the bound.
 
 ## Changes that had no second reader
 
@@ -49,3 +53,8 @@ The miss is real, and no luck of the seed: twelve samples of other sizes gave 89
 | dbce034: the recorder looks for any whole session token on disks. | Stricter. It adds a check, and its 56 digits are a token's length. |
 | dbce034: the recorder fails a `/livez` that gets no answer. | Stricter, since those were left out before. It still excuses any answer for 100 s after a pause began, and asks only when `/readyz` has failed. |
 | 4387cc2 | Weaker. See V1. |
+| 6a62b4d: V1's test has a limit of 30, and stalls once the change is confirmed. | Sound. The bar is still 80%, the old one could not be met, and it fails on the bug. |
+| dae801b: the audit's judge of buckets. | Stricter. It takes the lower of the old bound and a new one, over the old spans and more. |
+| 4255092: the golden table of buckets. | Sound. The test is unchanged and has no bars, and a fall of 0.4 is within what another seed does. |
+| a3594b0, 36d357f: the rules of `TestEveryRuleIsNeeded`. | As strict. The rule that was dropped is back with the same text, and none other has gone. |
+| 0b071cd, ebc9343: the plot `boots`. | Sound. The older plots of quota are as they were. The new one judges the bound throughout, and waits only before it judges shares: until 30 s after a power cut, or after the copy of a disk that was put back across a boot. That wait is W16. |

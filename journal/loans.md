@@ -29,7 +29,7 @@ The calls of one turn of a stream wait together, with no goroutine. Over HTTP an
 account wait between looks, for up to 250 ms. In virtual time on `plans`, that took the looks of a cold start from 931,000 a second to 606,000, and those of a warm cluster from 472,000 to 343,000.
 Admission did not change. We first tried never to follow calls, which cost tenants that change region a further point.
 
-Two cells of the precision table fell under their bars, both for 10 a second spread evenly: to 86.40% against 86.5, and to 89.81% against 90. One has since recovered, and the other is [a known issue](bug-loosened-limits.md).
+Two cells of the precision table fell under their bars, both for 10 a second spread evenly: to 86.40% against 86.5, and to 89.81% against 90. Both have [since recovered](bug-loosened-limits.md).
 On a running cluster, on an overloaded machine, one run of `quota/precision-seconds.yaml` missed 7 of its 44 bars. Six were within half a point. The seventh, 25 a second spread evenly at 80%, got 93.85% against 94.5.
 
 The machine was not the cause. Three runs at fb0478f on calm cores missed 7, 8 and 6 bars, and 91611f4 missed 10, 10 and 8 with the same seeds. At fb0478f two cells were more than half a point under:

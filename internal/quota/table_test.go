@@ -13,7 +13,6 @@ import (
 
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/quota/tuning"
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 var update = flag.Bool("update", false, "rewrite testdata/table.txt")
@@ -27,19 +26,11 @@ type cell struct {
 	bar    float64
 }
 
-// missedCell is the one cell that is under its bar. The bars were set when a call that found the last window
-// spent slept until the edge had passed. That took up to 25 ms, so it is now refused.
-var missedCell = cell{limit: 10, period: 1, use: 1.5, place: even, bar: 90}
-
-// missedBy is how far it may be under.
-const missedBy = 0.2
-
+// This cell of the table was long under its bar, since units went to whichever region had been lucky.
 func TestTenCallsASecondThatAreOverTheLimitEverywhereMeetTheirBar(t *testing.T) {
-	if knownbug.Shows(t, "V2", "and the bar is 90") {
-		return
-	}
-	if got := missedCell.play(&tuning.Default).percent(); got < missedCell.bar {
-		t.Errorf("the tenants got %.2f%%, and the bar is %g", got, missedCell.bar)
+	c := cell{limit: 10, period: 1, use: 1.5, place: even, bar: 90}
+	if got := c.play(&tuning.Default).percent(); got < c.bar {
+		t.Errorf("the tenants got %.2f%%, and the bar is %g", got, c.bar)
 	}
 }
 
@@ -125,7 +116,7 @@ func table(params *tuning.Params) (text string, misses []string) {
 		fmt.Fprintf(&b, "%-10s%5.0f%%", fmt.Sprintf("%d/%ds", row[0].limit, row[0].period), 100*row[0].use)
 		for j, c := range row {
 			got := results[i][j].percent()
-			if fmt.Fprintf(&b, "%9.2f", got); got < c.bar && (c != missedCell || got < c.bar-missedBy) {
+			if fmt.Fprintf(&b, "%9.2f", got); got < c.bar {
 				misses = append(misses, fmt.Sprintf("%+v got %.2f", c, got))
 			}
 		}

@@ -67,6 +67,9 @@ func (p *Params) forecast(m *Market, surging int) {
 	}
 	m.clump = float64(clumpOf(float32(excess / (total + 1e-9))))
 
+	if !Extended(m.Period) {
+		m.smooth(rates[:len(m.Regions)], total)
+	}
 	if surging != m.Here && p.moved(m, surging) {
 		rates[surging] = max(rates[surging], float64(m.Regions[m.Here].Demand.Mid))
 		rates[m.Here] = 0
@@ -87,6 +90,24 @@ func (p *Params) forecast(m *Market, surging int) {
 			o.backlog = float64(r.Demand.Backlog)
 		}
 		m.outlooks[i] = o
+	}
+}
+
+// smooth pulls the regions' rates towards their mean, as far as chance could explain how they differ. At a few calls a second
+// each is off by a tenth, and units would go to the region that has been lucky.
+func (m *Market) smooth(rates []float64, total float64) {
+	mean, squares := total/float64(len(rates)), 0.0
+	for _, rate := range rates {
+		squares += (rate - mean) * (rate - mean)
+	}
+	// If the rates were equal, squares would come to half of this on average, and to more one time in ten.
+	slow, _ := spans(m.Period)
+	byChance := float64(len(rates)-1) * mean * m.clump / float64(slow)
+	if squares > 0 {
+		pull := min(byChance/squares, 1)
+		for i, rate := range rates {
+			rates[i] = rate + (mean-rate)*pull*pull // squared, so that rates which really differ are left alone
+		}
 	}
 }
 
