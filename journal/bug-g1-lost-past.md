@@ -57,6 +57,9 @@ That covers the reverse case, in which the old disk has a new leader's uncommitt
 (`TestAVersionThatARollbackLostIsNeitherEnforcedNorExplained`). A skipped range was forgotten with its chapter, and is now kept for good, in about 20 bytes (`TestSkippedVersionsAreRememberedLongerThanTheirChapter`).
 And `vouch` did not say that it [closes the open windows](bug-c14-vouch-closes-windows.md).
 
+**A third reader** found that `key revoke --wait` took that answer for silence, waited 2 s, and said "enforced everywhere". It now fails with exit code 2 (`TestARevocationThatTheKeepersHaveLostIsNotCalledEnforced`).
+`undo` finds no edit at a lost version, which is right.
+
 **Tests.** `skip_test.go` and `witness_test.go` in `replica`, `TestAReserveIsNotDealtAgainAfterARollbackThatAGateOutlives`, `TestAGateThatOutlivesAPowerCutClosesNoWindow`, `TestARecoveryCallsLostWhatTheElectionsBeforeItSkipped`, `TestAVersionThatARollbackLostIsKnownToBeLost`, `TestAReserveIsNotDealtAgainAfterAVouchForADiskThatIsBehind`, `TestARunningGateRefusesTheVersionsThatARecoverySkipped` and `TestACopyKeepsTheVersionsThatARecoverySkipped`.
 
 **The cost.** Versions jump at each election, and after the first restart of most voters they have 16 digits. A rollback that is found out closes the open windows, though its lost changes may have dealt nothing. After a vouch for a minority of disks, limited tenants get 429 until their windows end or an operator reopens them, even if nothing was lost ([C14](bug-c14-vouch-closes-windows.md)).

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
@@ -150,8 +151,12 @@ func (c *cli) enforce(ctx context.Context, version uint64) (*tollgatev1.EnforceR
 	start := time.Now()
 	asking, cancel := context.WithTimeout(ctx, 2*revocationBound)
 	defer cancel()
-	if answer, err := adminclient.Call(asking, c.admin, adminclient.API.Enforce, &tollgatev1.EnforceRequest{Version: version}); err == nil {
+	answer, err := adminclient.Call(asking, c.admin, adminclient.API.Enforce, &tollgatev1.EnforceRequest{Version: version})
+	if err == nil {
 		return answer, nil
+	}
+	if code := connect.CodeOf(err); code == connect.CodeFailedPrecondition || code == connect.CodeInvalidArgument { // the log lacks that version
+		return nil, &adminclient.WriteError{Outcome: adminclient.Unknown, Err: fmt.Errorf("saved at version %d, but the keepers no longer have it: %w", version, err)}
 	}
 	select {
 	case <-ctx.Done():
