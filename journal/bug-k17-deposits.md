@@ -1,6 +1,6 @@
 # K17: what a region's last gate lost as it stopped
 
-**Two causes are fixed, and the third is open for a gate with no disk.** Readings found all three. None can overspend a limit.
+**Two causes are fixed, and the third is fixed unless the whole cluster stops, or a hand-over is of about a million accounts.** Readings found all three. None can overspend a limit.
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
@@ -9,10 +9,17 @@
 
 Both tests failed before. Such a stop takes up to 2.5 s longer. Windows of one second are never handed over, so a region whose last gate has not drained still has its part of them for about 2 s.
 
-**What is open.** The log keeps 8 MB of deposits for a region. It dropped the rest, and told the gate that they were saved. In format 8 it confirms only those that it keeps, and the gate [keeps the others on its disk](bug-q2-lost-frames.md)
-(`TestTheLogConfirmsOnlyTheDepositsThatItKeeps`). A gate with no disk still loses them. `TestTheLogKeepsAllThatALastGateWithNoDiskDeposits` shows that, and is expected to fail.
-No fix has been built for it. Some bound must stay, since a stolen gate key can deposit, and a higher one only moves the point at which units are lost.
-The real fix is to leave out the accounts that the gate never touched, and to hand their places over in one record, from which the heir derives their openings. That changes how windows are derived, so it needs the adversaries.
+**The third cause.** The log keeps 8 MB of deposits for a region. It dropped the rest, and told the gate that they were saved. In format 8 it confirms only those that it keeps, and the gate [keeps the others on its disk](bug-q2-lost-frames.md).
+`TestTheLogConfirmsOnlyTheDepositsThatItKeeps` shows that: without the fix the log keeps 120 and confirms 147.
+
+A gate with no disk still lost them. So once 6 MB wait for a region, the log now gives the oldest to a gate of another, as it would have after a minute (`makeRoom`). `TestDepositsThatFillTheirRegionsRoomGoToAnother` fails without that.
+Each deposit is still delivered once, so the bound is not touched. The cost is that the region must ask for those units when it returns. The two older tests now have no gate in any other region, since the log would otherwise never be full.
+
+**What is open,** for a gate with no disk. If no region has a gate left, all beyond 8 MB is lost: `TestTheLogKeepsAllThatALastGateWithNoDiskDeposits` shows that, and is expected to fail.
+By reading, a keeper also queues only 256 deposits, which is about a million accounts, and the gate does not stay for long enough to send many more.
+
+The first attempt was the one above. The second raised the bound to 64 MB. That passes the test, but only moves the point at which units are lost, and a stolen gate key could then make every keeper hold eight times as much. Some bound must stay for that reason.
+To leave out the accounts that the gate never touched would move the point too, and not at all where every tenant has calls. An account with calls needs a record of what is left of it, so no bounded log can hold every hand-over.
 
 **A second reader** read `awaitLastWindows` for a wait with no end and for a window that it skips, and found neither. It also weighed a bound that grows with the number of accounts, and did not build that.
 Gates that stop together each deposit every account, so the bound would have to grow with their number too, which a stolen key can raise.

@@ -17,6 +17,8 @@ const (
 	depositSettles = 2 * time.Second
 	// maxDeposited bounds the bytes that wait for one region. That is about half a million accounts.
 	maxDeposited = 8 << 20
+	// crowdedAbove is how many of those may wait for their own region, while a gate of another could take them.
+	crowdedAbove = maxDeposited * 3 / 4
 	// depositOverhead is what each deposit counts for beside its messages, so that their number is bounded too.
 	depositOverhead = 4 << 10
 )
@@ -88,6 +90,26 @@ func (l *Ledger) deliverToHeirs() {
 			if abroad {
 				return // one is enough for an entry, since nobody waits for it
 			}
+		}
+	}
+}
+
+// makeRoom gives a region's oldest deposits to a gate of another, if they have nearly filled its room. A gate with no disk would lose the rest.
+func (l *Ledger) makeRoom() {
+	if len(l.deposits) == 0 {
+		return
+	}
+	waiting := map[string]int{}
+	for _, d := range slices.Backward(slices.Clone(l.deposits)) {
+		if waiting[d.Region] += len(d.Messages) + depositOverhead; waiting[d.Region] <= crowdedAbove {
+			continue
+		}
+		gates, loaded := l.deal.Latest().Gates, l.loadedGates()
+		i := slices.IndexFunc(gates, func(g *Gate) bool {
+			return loaded[g.Incarnation] && regionName(g.Name) != d.Region && !l.hasStopped(g.Incarnation, g.Name)
+		})
+		if i >= 0 {
+			l.deliverDeposits(gates[i].Incarnation, func(other *nodev1.Deposit) bool { return other == d })
 		}
 	}
 }

@@ -119,6 +119,7 @@ func (l *Ledger) End() *nodev1.LedgerUpdate {
 		l.deliverFrames()
 		l.giveAgain()
 		l.deliverToHeirs()
+		l.makeRoom()
 		l.recordGiven()
 		l.showDeposits()
 	}
