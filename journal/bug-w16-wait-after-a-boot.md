@@ -44,3 +44,8 @@ since two others may have given the same horizon and now have old disks.
 
 **That is fixed too.** A proof takes the lowest horizon of a majority, so one that is ahead of most voters' is of no use to anybody. A voter now gives none that is over a second ahead of both the log's time and most voters' clocks, which it has from their reports.
 A lower horizon is always safe, and no format changes. `TestAClockThatWasFastForLongBeforeEveryKeeperStopsPutsOffNoChange` shows it, and `TestHorizonsFollowAStepOfMostClocksThoughTheLogStandsStill` shows that a majority is still followed.
+
+**Seed 9101141 of `heirs`** gave a tenant half of its limit after the calm, at c5480f7, and nobody knew why. Three voters had restarted in a storm and joined while there was a leader, so none had taken the claims as a recovery does.
+Each had a floor that was loose by about 10 s, and could lower it only on the word of three others, of which two were waiting likewise. So the rosters were sealed 11 s after the calm.
+The rule that a voter also takes the bound of all claims fixed that: on that commit the seed passes with this page's fix, and fails with the fix less that rule.
+The rule had no test in `replica`, and now has `TestThreeVotersThatMissedARecoveryDoNotWaitForEachOthersFloors`.

@@ -457,3 +457,21 @@ func TestAHorizonOutlastsTheMoveOfAVoteToAStandbyThatDies(t *testing.T) {
 		})
 	}
 }
+
+// A voter that joins while there is a leader takes no claims as it does so. In a storm three can come to do that, and
+// each then hears only two others that know their own horizons.
+func TestThreeVotersThatMissedARecoveryDoNotWaitForEachOthersFloors(t *testing.T) {
+	w := startChangingWorld(t, "a b c d e")
+	w.play("stop a b c d e", "boot c d e", "start a b c d e")
+	for range 300 {
+		w.step()
+		for _, n := range w.nodes[2:] {
+			n.anchoring.claimed = nil
+		}
+	}
+	for _, n := range w.nodes {
+		if lead := w.givenHorizon(n.name); lead <= 0 || lead > lease.Lead {
+			t.Errorf("%s has a horizon that is %v ahead", n.name, lead)
+		}
+	}
+}
