@@ -1,4 +1,4 @@
-# C21: a key in use stayed "not seen" after its keeper crashed
+# C21, C24: a key in use stayed "not seen" after its keeper crashed or restarted
 
 **Fixed.**
 
@@ -10,3 +10,8 @@
 
 **Cost.** After a keeper's restart or a cut, a gate repeats each of the day's keys up to twice, within its usual 2,000 a second. New uses wait their turn among those.
 A use is still lost if the gate stops, or the day ends, before the repeat. `docs/usage.md` calls "not seen" a hint for that reason.
+
+## C24
+
+A keeper saves its 64 buckets of uses in turn, seconds apart, and each start began again with the first. So keepers that restarted every 20 s never came to the later ones.
+A start now goes on where a clean stop left off, and at a random bucket after a crash (`TestEveryBucketOfLastUsesHasItsTurnThoughTheKeeperRestartsOften`). That costs nothing.

@@ -152,3 +152,26 @@ func TestAStopHandsOverUsesThatWereSavedTooLatelyToBeCopied(t *testing.T) {
 		t.Errorf("it hands over %v, %v", handed, err)
 	}
 }
+
+// Gates report a key of each bucket at every start, and the keeper stops after it has saved eight buckets.
+func TestEveryBucketOfLastUsesHasItsTurnThoughTheKeeperRestartsOften(t *testing.T) {
+	dir := t.TempDir()
+	var uses []byte
+	for bucket := range byte(keyBuckets) {
+		use := usage.NewKeyUse([16]byte{bucket}, 1)
+		uses = append(uses, use[:]...)
+	}
+	for range keyBuckets / 8 {
+		keys := openAt(t, dir, time.Now()).keys
+		keys.add(uses)
+		for range 8 {
+			_, err := keys.saveNext()
+			check(t, err)
+		}
+		_, err := keys.savePending()
+		check(t, err)
+	}
+	if files, _ := openAt(t, dir, time.Now()).folder.since(0); len(files) != keyBuckets {
+		t.Errorf("%d buckets have been saved", len(files))
+	}
+}

@@ -3,6 +3,7 @@ package archive
 import (
 	"bytes"
 	"errors"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -56,9 +57,10 @@ type savedUses struct {
 const savedUsesKept = time.Minute
 
 func openLastUses(f *folder) *lastUses {
-	u := &lastUses{folder: f}
-	if left, err := os.ReadFile(filepath.Join(f.dir, pendingFile)); err == nil {
+	u := &lastUses{folder: f, next: rand.N(keyBuckets)} // so keepers that crash often do not always leave the same buckets till last
+	if left, err := os.ReadFile(filepath.Join(f.dir, pendingFile)); err == nil && len(left) >= usage.KeyUseSize {
 		u.add(left)
+		u.next = int(bucketOf(usage.KeyUse(left)).number)
 	}
 	for _, spare := range f.spares {
 		if data, err := os.ReadFile(f.path(spare)); err == nil {
@@ -173,8 +175,8 @@ func (u *lastUses) savePending() (packed []byte, err error) {
 			packed = append(packed, use[:]...)
 		}
 	}
-	for _, uses := range u.pending {
-		pack(uses)
+	for i := range keyBuckets { // in their turns, which the next start goes on with
+		pack(u.pending[(u.next+i)%keyBuckets])
 	}
 	if path := filepath.Join(u.folder.dir, pendingFile); u.size == 0 {
 		_ = os.Remove(path)
