@@ -185,6 +185,7 @@ func TestStartsThatFollowEachOtherNeedNoWriteOffAndFewRows(t *testing.T) {
 // Its lifeline ends, and a keeper that was paused then reads its last asks, and a claim that it dates a little later.
 func TestLateNewsOfADeadGateHoldsUpNoBill(t *testing.T) {
 	r := newRig(t)
+	r.pass(time.Hour) // so that the log does not seem to have stalled, however slow the test is
 	r.runs(1)
 	r.gateDied("a/gate", 1)
 	r.turn()
