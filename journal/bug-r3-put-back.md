@@ -21,3 +21,6 @@ Gates could report which accounts they had charged, but that would spare only th
 just before the put-back was dealt again, and allowed 101 of 100 (`TestADayThatWasSpentJustBeforeAPutBackIsNotDealtAgain`). It was not kept.
 To be safe, a broker would have to wait for an entry before it lent anything of a window that follows a leap. Every tenant's first call after a long outage would then be refused,
 and short windows and the tenants that did call would still need the command.
+
+**A third reader** found no safe fix that ends the need for that command. A window that was spent under its name has nothing left, so its tenant is refused until an operator grants more, whatever the log records.
+Only idle tenants could be spared, and only if every gate of the old era reported before its marks were dropped. We did not build that.

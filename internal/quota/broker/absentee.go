@@ -28,7 +28,7 @@ func (s *Spender) dropObsolete() {
 // nextReturn returns a command about an absentee of this gate's name, if one is due. It has no marks once the log has had them all,
 // or if that gate died and left none.
 func (s *Spender) nextReturn(now clock.Instant) *nodev1.BrokerCommand {
-	if now.Mono-s.returnedAt < Heartbeat || s.inheriting {
+	if now.Mono-s.returnedAt < Heartbeat {
 		return nil
 	}
 	for _, a := range s.row().GetAbsentees() {
@@ -38,8 +38,8 @@ func (s *Spender) nextReturn(now clock.Instant) *nodev1.BrokerCommand {
 		use := &nodev1.UnlistedUse{Epoch: s.epoch, Absentee: a.Number}
 		if i := slices.IndexFunc(s.returning, func(h *nodev1.MarkRequest) bool { return h.Spender == a.Number }); i >= 0 {
 			use.Time, use.Marks = s.returning[i].Time, s.heldMarks(s.returning[i])
-		} else if a.Incarnation != s.table.Incarnation() && s.long.Deal.Latest().Find(a.Incarnation) != nil {
-			continue // two gates have one name, and the other is back
+		} else if s.inheriting || a.Incarnation != s.table.Incarnation() && s.long.Deal.Latest().Find(a.Incarnation) != nil {
+			continue // the marks may be on the disk, or with another gate of this name that is back
 		}
 		s.returnedAt = now.Mono
 		return &nodev1.BrokerCommand{Unlisted: use}

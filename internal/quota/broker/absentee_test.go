@@ -230,3 +230,22 @@ func TestALoweringCountsWhatAGateSpentJustBeforeAPause(t *testing.T) {
 	w.run(5 * time.Second)
 	w.named("east/gate-0").spends(640)
 }
+
+func TestAnAbsenteeIsNotGivenUpByAGateThatHasYetToReadItsDisk(t *testing.T) {
+	w, g := withAbsentee(t, 1)
+	disk := g.Leave()
+	g.end()
+	next := w.startGate(g.name)
+	next.Spender().ExpectInheritance()
+	w.run(5 * time.Second)
+	next.Spender().Inherit(disk)
+	w.run(time.Second)
+	w.named("east/gate-0").spends(940)
+}
+
+func TestAGateWhoseDiskHangsGivesBackItsOwnUnits(t *testing.T) {
+	w, g := withAbsentee(t, 1)
+	g.Spender().ExpectInheritance()
+	w.run(time.Minute)
+	w.named("east/gate-0").spends(940)
+}
