@@ -82,6 +82,12 @@ func (w *theft) brokerCommand(row *nodev1.RegionRow) *nodev1.BrokerCommand {
 		s := row.Spenders[w.IntN(len(row.Spenders))]
 		c.Closing.Spenders, c.Closing.Recorded = append(c.Closing.Spenders, s.Number), append(c.Closing.Recorded, s.Recorded)
 	}
+	c.Closing.Absentees = c.Closing.Spenders
+	for _, use := range c.Closing.Uses {
+		for _, number := range c.Closing.Spenders {
+			use.Holdings = append(use.Holdings, &nodev1.Holding{Spender: number, Spent: use.Held, Units: use.InHand})
+		}
+	}
 	c.Doubted, c.Unheard, c.Testimony = c.Closing.Spenders, c.Closing.Spenders, w.IntN(10) == 0
 	if w.IntN(20) == 0 {
 		c.Successor = &nodev1.Broker{Keeper: w.IntN(2) == 0, Incarnation: w.Uint64N(4)}
@@ -102,7 +108,15 @@ func (w *theft) steal() {
 			}})
 		}
 	case 1, 2:
-		w.command(Relay(&nodev1.QuotaCommand{Broker: w.brokerCommand(row)}, thief, keeper.Self()))
+		c := w.brokerCommand(row)
+		w.command(Relay(&nodev1.QuotaCommand{Broker: c}, thief, keeper.Self()))
+		for _, a := range row.Absentees {
+			use := &nodev1.UnlistedUse{Epoch: 1, Absentee: a.Number}
+			for _, change := range c.Changes {
+				use.Marks = append(use.Marks, &nodev1.Mark{Account: change.Account, End: change.End, Spent: change.Spent})
+			}
+			w.command(Relay(&nodev1.QuotaCommand{Broker: &nodev1.BrokerCommand{Unlisted: use}}, thief, keeper.Self()))
+		}
 	case 3:
 		reply := &nodev1.MarkReply{Tenure: row.Tenure, Recalls: w.marks()}
 		if sent := gate.spender.sent; sent != nil {

@@ -52,12 +52,23 @@ func (s Share) Holding(spender uint32) int {
 	return slices.IndexFunc(s.Holdings, func(h *nodev1.Holding) bool { return h.Spender == spender })
 }
 
+// holdingsOf returns the holdings of a final use, cut down to its own loss. So a thief cannot take back what others have lost.
+func holdingsOf(use *nodev1.FinalUse) (all []*nodev1.Holding) {
+	lost := Bounded(use.Lost)
+	for _, h := range use.Holdings {
+		units := min(Bounded(h.GetUnits()), lost)
+		lost -= units
+		all = append(all, &nodev1.Holding{Spender: h.GetSpender(), Spent: Bounded(h.GetSpent()), Units: units})
+	}
+	return all
+}
+
 // withHoldings returns a share's holdings with some more, and without those whose gates are no longer waited for.
 func (l *Long) withHoldings(region int, s Share, more []*nodev1.Holding) []*nodev1.Holding {
 	var kept Share
 	for _, h := range slices.Concat(s.Holdings, more) {
-		if len(kept.Holdings) < mostHoldings && Absentee(l.regions[region], h.GetSpender()) != nil && kept.Holding(h.Spender) < 0 {
-			kept.Holdings = append(kept.Holdings, &nodev1.Holding{Spender: h.Spender, Spent: Bounded(h.Spent), Units: Bounded(h.Units)})
+		if len(kept.Holdings) < mostHoldings && Absentee(l.regions[region], h.Spender) != nil && kept.Holding(h.Spender) < 0 {
+			kept.Holdings = append(kept.Holdings, h)
 		}
 	}
 	return kept.Holdings

@@ -288,7 +288,7 @@ func (l *Ledger) recordUse(a *LongAccount, w Window, region int, use *nodev1.Fin
 		// The broker says which ceiling it went by, since the ceiling may have risen while it waited for the spenders.
 		s.LostUnder = max(s.LostUnder, a.Limit, min(use.Ceiling, l.long.ceiling(a, w)))
 	}
-	s.Holdings = l.long.withHoldings(region, s, use.Holdings)
+	s.Holdings = l.long.withHoldings(region, s, holdingsOf(use))
 	lowered := s.LostUnder > a.Limit
 	if l.long.InFormat6() {
 		s.LostUnder, lowered = 0, l.long.peak(a, w) > a.Limit
