@@ -18,6 +18,9 @@ import (
 // showsWithin is how much a bill may lack at the end of a period that is still going on.
 const showsWithin = time.Minute
 
+// callerAhead is how far a caller's clock may be ahead, when it asks for a period that it takes to have ended.
+const callerAhead = 5 * time.Second
+
 // A Doubt is a reason to think that an answer would lack some counts.
 type Doubt struct {
 	Why    string   // for an operator, to follow "since"
@@ -54,6 +57,8 @@ func (a *Archive) Doubt(v *store.View, q Query) *Doubt {
 		return &Doubt{Why: "it awaits " + some(gates)}
 	case v.Head.Format >= usage.PartsFormat && (len(a.lostRosters(v)) > 0 || a.gapSinceBackup(v) != nil):
 		return &Doubt{Why: "it has yet to record what a restore may have lost"}
+	case a.isEnding(v, q):
+		return &Doubt{Why: "the period is only just ending"}
 	case a.mayLackGates(v, q):
 		return &Doubt{Why: "the period has only just ended, and a keeper has yet to say which gates came in it"}
 	}
@@ -89,6 +94,12 @@ func (a *Archive) awaited(v *store.View, q Query, silent []string) (keepers []st
 		return !inReach[name] && row != nil && row.History == v.Head.Position.History &&
 			(row.Done || reported[pki.Region(name)] || over && store.UpTo(row, now) >= need)
 	}), gates
+}
+
+// isEnding reports whether a query's time is still going on by the log, though its caller may take it to be over, and so expect every call.
+func (a *Archive) isEnding(v *store.View, q Query) bool {
+	now, end := v.Head.Position.Time, q.end().UnixMilli()
+	return v.Head.Format >= usage.PartsFormat && now < end && end <= max(now, time.Unix(0, a.Clock.Now().Wall).UnixMilli())+callerAhead.Milliseconds()
 }
 
 // mayLackGates reports whether a gate may have started so late in a query's time that it has no row yet.

@@ -394,3 +394,29 @@ func TestBillsWaitForAGateThatDiesLongAfterTheLogHasStalled(t *testing.T) {
 		t.Error("bills do not wait for a gate that died with 25 s of calls unentered")
 	}
 }
+
+// A job asks for the last hour as soon as its own clock says that it is over. The log's time is a moment behind, or has stalled.
+func TestTheBillForAnHourIsRefusedWhileOnlyTheLogHasYetToSeeItEnd(t *testing.T) {
+	for _, isStalled := range []bool{false, true} {
+		r := newRig(t)
+		end, behind := time.Now().Truncate(time.Hour).Add(2*time.Hour), time.Second
+		if isStalled {
+			end, behind = end.Add(-3*time.Hour), time.Minute
+		}
+		r.pass(end.Add(-behind).Sub(time.UnixMilli(r.position.Time)))
+		isWhole := func(to time.Time) (whole bool) {
+			r.claim("a/gate", new(nodev1.UsageClaim))
+			r.turn()
+			r.view(func(v *store.View) {
+				whole = r.Doubt(v, Query{Period: v1.UsagePeriod_USAGE_PERIOD_HOUR, From: end.Add(-time.Hour), To: to}) == nil
+			})
+			return whole
+		}
+		if isWhole(end) || !isWhole(end.AddDate(0, 0, 1)) {
+			t.Errorf("%v before its end by the log, the hour's bill succeeds, or one that goes on is refused", behind)
+		}
+		if r.pass(2 * behind); !isWhole(end) {
+			t.Error("the bill is refused once the gate has reported")
+		}
+	}
+}

@@ -1,0 +1,13 @@
+# C25: a bill that was asked for as its period ended lacked its last seconds
+
+**Fixed.**
+
+**How it showed.** A bill up to 18:00, sent 4 ms after that, succeeded with 4,314 calls of 4,551.
+
+**Cause.** The log's time is a little behind, or far behind if it has stalled. By that time the period was still going on, and such a bill may lack its last minute.
+
+**Fix.** A bill is refused from 5 s before its period's end, by the log or by the keeper's clock, until every gate has reported past that end.
+
+**Test.** `TestTheBillForAnHourIsRefusedWhileOnlyTheLogHasYetToSeeItEnd`.
+
+**Cost.** Those 5 s. A keeper whose clock is far ahead refuses bills that end before the time that it shows.
