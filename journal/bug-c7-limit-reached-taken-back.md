@@ -16,7 +16,11 @@ Another said it at 2,489 of 2,774 after a kill and a lowering, and a clean stop 
 | A region that had had units between its two words that it was dry was believed. | The word carries a count of the region's gains, which must be the same both times. |
 | Fractions of draws that had yet to be gathered made one more unit. | A gate that has any is not dry. |
 
-**Tests.** `TestLimitReachedIsNotTakenBackAfterARaise`, `TestLimitReachedIsFinalThroughKillsCutsAndRaises` and `TestWhatAStoppedGateSpentCountsOnceAtAHolderThatIsNotItsSuccessor` fail without their fixes. The last three causes each showed in about one history of 1,000, so after a change run some thousands, with `-weathers`.
+**Tests.** `TestLimitReachedIsNotTakenBackAfterARaise`, `TestLimitReachedIsFinalThroughKillsCutsAndRaises` and `TestWhatAStoppedGateSpentCountsOnceAtAHolderThatIsNotItsSuccessor` fail without their fixes. The weather hardly ever meets the last three causes, so each has a test of its own in `holder/reached_test.go`, which fails without its rule.
+
+**A second reader found a seventh cause, which is fixed.** A gate whose feed had stalled could not open a new window, and its word that it had no units was believed.
+A gate is now not dry while a proof or a seal may yet give it units. `TestAWindowIsNotCalledSpentOnTheWordOfAGateThatCannotOpenIt` failed before. The weather met it once in 3,000 histories, so after a change run some thousands, with `-weathers`.
+
 `limit_reached` can still be taken back if a gate that was found dead comes back with units, which is [Q17](bug-q17-back-from-the-dead.md).
 
 **Costs.** A message that says "no units" is about five bytes longer. Rosters have two new fields, and are sent again at each delivery. After a draw or a change of the roster, `limit_reached` takes a second or two longer.

@@ -41,7 +41,9 @@ So each new source is counted once, whether its gate is alive or not, and what c
 
 **Still open, and no fix is possible: a lowering cannot count what a dead or silent gate spent.** Take two gates with 50 of 100 each. One dies, and the limit is lowered to 40. In one history it had spent nothing, and in the other 40,
 in the moment before it died. No call waits on another node, so the survivors see the same in both, and allow the same number n. The second window then ends at 40 + n, so only n = 0 holds the new limit.
-But in the first history n = 0 refuses a tenant that has spent nothing, because of a gate whose part of the new limit is only 20. So "never above the new limit" and "a crash costs only what the dead gate held" exclude each other.
+But in the first history n = 0 refuses a tenant that has spent nothing, because of a gate whose part of the new limit is only 20. So "never above the new limit" and "a crash costs only the dead gate's part of that limit" exclude each other.
+We tried the first: while a gate was missing, a lowering withheld all of each gate's units, and released only those that the missing could not owe. The window above then held at 40.
+But a limit of 1,000 that was lowered to 100 allowed an idle tenant nothing in 12 of 30 histories, and at most 66 calls in any. That is [W14](bug-w14-lowering-after-a-loss.md) for every kill, and `TestALoweringAllowsAtMostTheNewLimitMoreWhileDebtorsAreDead` fails.
 We keep to the second. `TestALoweringHoldsAfterAGateThatHadSpentItsPartWasKilled` shows it, as an expected failure.
 
 A second reader checked `MostOwed` by reading, for debts that pass by hand-overs, deposits and gathered draws, and found no case that it misses.

@@ -53,3 +53,8 @@ It may not yet have read its file `deposits`, so it adds to that file and does n
 - A gate that knew of no limit of 10 s to an hour made no deposit, and so lost its part of the cluster's first. Now every stop that is out of touch makes one, which costs a write to the disk.
 - A gate neither opened nor renounced a limit that it had heard of, if no proof had come since. Its reach now also says by when its windows were dealt.
 - A gate that had given up its lease to load a snapshot could open nothing, and so handed nothing over. A gate that stops now goes by the furthest horizon that it has had.
+
+**A gate that stopped before a seal lost the rest of its opening, which is fixed.** While a change is not sealed, a gate has only the least that it may turn out to be dealt, and could name no place to hand over.
+That cost units in 9 of 1,000 histories with slow seals and gates that stop just after they start. Such a gate now names itself by its number, and its heir derives that gate's opening (`Undecided` in `ledger/places.go`).
+`TestAGateThatStopsBeforeASealPassesOnWhatItTurnsOutToBeDealt` and `TestFaultsThatOverlapCostNoUnit` failed before. The adversary's `waver` attacks it, and found no overspend in 3,000 histories.
+It costs one more field in a hand-over, which names at most 32 such gates.

@@ -113,6 +113,10 @@ func (q *quota) closeHolder(delivered bool) (safe bool) {
 		_ = onDisk(func() error { return os.Remove(filepath.Join(q.cfg.Data, depositFileName)) })
 	default:
 		q.log.Info("left units of quota on the disk; start this gate again with the same data folder", "folder", q.cfg.Data)
+		q.do(func(clock.Instant) {
+			q.neighbours.sendAll(&nodev1.QuotaBatch{Hello: &nodev1.Hello{Incarnation: q.table.Incarnation(), Leaving: true, LeftDeposits: true}})
+		})
+		q.until(helloEvery, func(clock.Instant) bool { return q.neighbours.sent() })
 	}
 	return true
 }

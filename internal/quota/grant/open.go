@@ -50,6 +50,19 @@ func (t *Table) dealFor(a *account, w ledger.Window) *ledger.Deal {
 	return deal
 }
 
+// AwaitsOpening reports whether a proof or a seal may yet give the gate units of a window.
+func (t *Table) AwaitsOpening(id uint32, w ledger.Window) bool {
+	a := t.account(id)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	deal := t.dealFor(a, w)
+	if deal == nil {
+		return true
+	}
+	_, undecided := deal.Undecided(&a.terms, w, t.incarnation)
+	return undecided
+}
+
 // balance returns the balance of a window, and opens it if need be. It returns nil if the window is
 // beyond the horizon, or if a later one has taken its place. A window that was forgotten must stay
 // shut, or it would be opened a second time when a clock steps back.

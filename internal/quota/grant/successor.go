@@ -30,31 +30,32 @@ func (t *Table) Resign(id uint32, w ledger.Window) (h Handoff) {
 		if deal == nil || !b.opened || b.number <= a.resigned || a.period <= ledger.ShortPeriod {
 			return
 		}
+		if !deal.InFormat7() {
+			t.open(a, b) // a change may have been announced since, and no more must have been issued than the sums below find
+		}
 		var own Handoff
-		if !t.hasRenounced(a, w) {
+		switch seats, undecided := deal.Undecided(&a.terms, w, t.incarnation); {
+		case t.hasRenounced(a, w): // another gate adopts it
+		case undecided && !deal.InFormat7():
+			own.Seats = seats
+		default:
 			own = Handoff{Places: deal.Place(&a.terms, w, t.incarnation), Seats: deal.Seats(&a.terms, w, t.incarnation)}
 		}
-		// If the places of others cannot be joined to its own, they go as seats.
-		places, joined := own.Places.Join(a.awardOf(b.number).places)
+		// If the places of others cannot be joined to its own, they go as seats. Whatever is not final goes with what open has issued of it.
+		held := a.awardOf(b.number)
+		places, joined := own.Places.Join(held.places)
 		issued, final := deal.Parts(&a.terms, w, places)
-		if !final {
-			places, issued = 0, 0
-		}
 		debt := max(-b.units, 0)
 		if !deal.InFormat7() {
-			held := a.awardOf(b.number)
 			h.Seats = own.Seats.With(t.seatsOf(a, b.number))
 			if !joined {
 				others, _ := deal.AsSeats(&a.terms, w, held.places)
 				h.Seats = h.Seats.With(others)
 			}
-			inSeats, known := deal.InSeats(&a.terms, w, h.Seats)
-			if !known {
-				h.Seats, inSeats = ledger.Seats{}, 0
-			}
+			inSeats, _ := deal.InSeats(&a.terms, w, h.Seats)
 			h.Drawn, h.Unplaced = held.units, inSeats+a.awarded(deal, w, held)+debt
 			h.Places, h.Issued = places, issued+h.Unplaced
-		} else if places != 0 {
+		} else if places != 0 && final {
 			h = Handoff{Places: places, Issued: issued + debt}
 		}
 		if h != (Handoff{}) {
@@ -104,6 +105,7 @@ func (t *Table) asSeats(a *account, w ledger.Window, places ledger.Places) (s le
 type farSeats [keptAwards]struct {
 	number uint32 // of the window
 	seats  string
+	gates  string
 }
 
 // seatsOf returns the seats that the gate has taken over in a window.
@@ -112,7 +114,7 @@ func (t *Table) seatsOf(a *account, number uint32) ledger.Seats {
 	if a.hasFarSeats && a.awards[number%keptAwards].number == number {
 		all, _ := t.farSeats.Load(a)
 		if far := all.(*farSeats)[number%keptAwards]; far.number == number {
-			s.Far = far.seats
+			s.Far, s.Gates = far.seats, far.gates
 		}
 	}
 	return s
@@ -120,7 +122,7 @@ func (t *Table) seatsOf(a *account, number uint32) ledger.Seats {
 
 func (t *Table) addSeats(a *account, held *award, more ledger.Seats) {
 	s := t.seatsOf(a, held.number).With(more)
-	if held.seats = s.Near; s.Far == "" {
+	if held.seats = s.Near; s.Far == "" && s.Gates == "" {
 		return
 	}
 	if !a.hasFarSeats {
@@ -129,5 +131,5 @@ func (t *Table) addSeats(a *account, held *award, more ledger.Seats) {
 	}
 	all, _ := t.farSeats.Load(a)
 	far := &all.(*farSeats)[held.number%keptAwards]
-	far.number, far.seats = held.number, s.Far
+	far.number, far.seats, far.gates = held.number, s.Far, s.Gates
 }

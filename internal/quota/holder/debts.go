@@ -5,6 +5,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/quota/tuning"
 )
 
 // A gate that a lowering has put in debt collects units from the reserve and from every other gate, until it is out of debt or they have
@@ -208,9 +209,12 @@ func (h *Holder) announceUnits(terms *ledger.Account, w ledger.Window) {
 	h.wake(terms.ID, w)
 }
 
-// hidesUnits reports whether the gate has units of a window that no holder counts, and that may yet be spent.
+// hidesUnits reports whether the gate has or awaits units of a window that no holder counts, and that may yet be spent.
 func (h *Holder) hidesUnits(terms *ledger.Account, w ledger.Window) bool {
 	if h.sending(terms.ID) || terms.SlowBucket() && h.hidesFromCensus(terms, w) {
+		return true
+	}
+	if tuning.Extended(terms.Period) && h.table.AwaitsOpening(terms.ID, w) {
 		return true
 	}
 	if !h.accounts[terms.ID].timed[settleTimer] {

@@ -133,6 +133,7 @@ const (
 	tollField
 	slowingField
 	shrinkField
+	seatGatesField // is a length, and so many bytes follow the far seats
 
 	fieldCount
 )
@@ -180,6 +181,7 @@ func (m *message) fields() [fieldCount]int64 {
 		withheldField:      m.withheld,
 		withheldUnderField: m.withheldUnder,
 		farSeatsField:      int64(len(m.seats.Far)),
+		seatGatesField:     int64(len(m.seats.Gates)),
 		tollField:          m.paid.Units,
 		slowingField:       m.paid.Slowing,
 		shrinkField:        m.paid.Shrink,
@@ -233,6 +235,7 @@ func (e *encoder) add(m *message) {
 		}
 	}
 	e.bytes = append(e.bytes, m.seats.Far...)
+	e.bytes = append(e.bytes, m.seats.Gates...)
 }
 
 // decode yields the messages of a run, up to the first that is damaged. Each is good until the next.
@@ -266,6 +269,11 @@ func decode(run []byte) iter.Seq[*message] {
 				return
 			} else if size > 0 {
 				m.seats.Far, rest = string(rest[:size]), rest[size:]
+			}
+			if size := fields[seatGatesField]; size > int64(min(len(rest), ledger.MaxSeatGates)) {
+				return
+			} else if size > 0 {
+				m.seats.Gates, rest = string(rest[:size]), rest[size:]
 			}
 			if damaged || m.kind >= kinds || account > math.MaxUint32 || !yield(&m) {
 				return

@@ -1,6 +1,9 @@
 package ledger
 
-import "slices"
+import (
+	"encoding/binary"
+	"slices"
+)
 
 // Places names some gates of one region, by their places in the roster that deals a window. A gate that stops passes
 // its place to a successor, so that an edit of the limit still reaches its part of the window.
@@ -65,6 +68,9 @@ type Seats struct {
 	Near [3]int64
 	// Far has the bits of the rest, a seat's and a gate's by turns. It is empty in most clusters.
 	Far string
+	// Gates has the numbers of gates that stopped before they knew which roster or weights deal the window, in four bytes each.
+	// Each stands for that gate's whole opening, whatever it turns out to be.
+	Gates string
 }
 
 const (
@@ -72,6 +78,9 @@ const (
 	placesWord  = 2
 	// MaxFarSeats is the greatest length of Seats.Far.
 	MaxFarSeats = 2 * MaxGates / 8
+	// MaxSeatGates is that of Seats.Gates. The openings of any more are lost.
+	MaxSeatGates = 32 * numberBytes
+	numberBytes  = 4
 )
 
 func (s *Seats) addFar(bit uint32) {
@@ -116,8 +125,24 @@ func (s Seats) hasGate(i int) bool {
 	return s.hasFar(2*uint32(i-seatsInWord) + 1)
 }
 
+func (s Seats) numbers() (all []uint32) {
+	for rest := []byte(s.Gates); len(rest) >= numberBytes; rest = rest[numberBytes:] {
+		all = append(all, binary.BigEndian.Uint32(rest))
+	}
+	return all
+}
+
+func (s *Seats) addNumber(number uint32) {
+	if len(s.Gates) < MaxSeatGates && !slices.Contains(s.numbers(), number) {
+		s.Gates = string(binary.BigEndian.AppendUint32([]byte(s.Gates), number))
+	}
+}
+
 // With returns both sets together.
 func (s Seats) With(other Seats) Seats {
+	for _, number := range other.numbers() {
+		s.addNumber(number)
+	}
 	for i := range s.Near {
 		s.Near[i] |= other.Near[i]
 	}
@@ -173,8 +198,32 @@ func (d *Deal) Seats(a *Account, w Window, incarnation uint64) (s Seats) {
 	return s
 }
 
+// Undecided returns a gate by its number, if a change that is not sealed leaves its place or its part of a window open.
+func (d *Deal) Undecided(a *Account, w Window, incarnation uint64) (s Seats, ok bool) {
+	rosters, standings := d.candidates(a, w)
+	if len(rosters) <= 1 && len(standings) <= 1 {
+		return s, false
+	}
+	if g := d.Known(incarnation); g != nil {
+		s.addNumber(g.Number)
+	}
+	return s, s.Gates != ""
+}
+
 // InSeats returns the units in some seats. One counts only once its gate is known to have joined, since the draws before that may have taken it.
 func (d *Deal) InSeats(a *Account, w Window, s Seats) (units int64, final bool) {
+	units, final = d.inBits(a, w, Seats{Near: s.Near, Far: s.Far})
+	for _, number := range s.numbers() {
+		opening, known := int64(0), false
+		if i := slices.IndexFunc(d.rosters, func(r *Roster) bool { return r.byNumber[number] != nil }); i >= 0 {
+			opening, known = d.Opening(a, w, d.rosters[i].byNumber[number].Incarnation)
+		}
+		units, final = units+opening, final && known
+	}
+	return units, final
+}
+
+func (d *Deal) inBits(a *Account, w Window, s Seats) (units int64, final bool) {
 	if s == (Seats{}) {
 		return 0, true
 	}

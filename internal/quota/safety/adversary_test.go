@@ -523,6 +523,38 @@ func (a *adversary) blink() {
 	}
 }
 
+// waver stops gates, and then their heirs, while changes that bear on the next window wait for their seals. Those may move them past it.
+func (a *adversary) waver() {
+	name := one(a, a.names)
+	a.now = max(a.now, periods[name].At(a.now).End.Add(-ledger.Lead-a.upTo(time.Second)))
+	a.settle()
+	lag := a.lag
+	a.lag = one(a, []time.Duration{0, 3 * time.Second})
+	if a.IntN(2) == 0 {
+		one(a, []func(){a.announce, a.stand})()
+	}
+	a.pass(time.Second)
+	for _, g := range a.gates {
+		g.catchUp()
+	}
+	for range 4 + a.IntN(12) {
+		one(a, []func(){a.announce, a.stand, a.feed, a.feed, a.lend, a.lend, a.send, a.deliverAll, a.tick, a.drainOne, a.rarely(a.sealSome), a.rarely(a.edit), a.join, func() {
+			g := one(a, a.gates)
+			g.leaving = true
+			g.stop()
+			a.deliverAll()
+			a.start(g.name).catchUp()
+		}})()
+	}
+	a.lag = lag
+	a.run(5 * time.Second)
+	if a.drawAll(name); a.IntN(2) == 0 {
+		a.edit()
+		a.run(time.Second)
+		a.drawAll(name)
+	}
+}
+
 // abandon stops regions cleanly, for so long that others are given their deposits. Then their gates may start again.
 func (a *adversary) abandon() {
 	a.settle()

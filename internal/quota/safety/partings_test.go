@@ -248,3 +248,20 @@ func TestAGateThatHearsOfADrawAfterItsReceiptsDoesNotLendIt(t *testing.T) {
 		t.Errorf("%d calls of 4000 were allowed", allowed)
 	}
 }
+
+// The gate had the whole of its opening before the roster was announced, and hands those units over. The seal then leaves it that opening.
+func TestAnOpeningThatBecomesUndecidedIsNotIssuedAgainToAnHeir(t *testing.T) {
+	c, east, west := twoRegions(t, perMinute)
+	w := periods[perMinute].At(periods[perMinute].At(c.now).End)
+	c.now, c.lag = w.Start.Add(-time.Second), 3*time.Second
+	west.catchUp()
+	west.Table.Holding(1, w)
+	c.command(presence(east))
+	west.follow(c.last())
+	west.stop()
+	c.start(west.name).catchUp()
+	c.run(8 * time.Second)
+	if allowed := c.drain(perMinute); allowed != 100 {
+		t.Errorf("%d calls of 100 were allowed", allowed)
+	}
+}

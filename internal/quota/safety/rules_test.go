@@ -66,6 +66,8 @@ var rules = []rule{
 	{"a gate that has given its receipts admits no more", "holder/resend.go", "if h.closed {", "if false {"},
 	{"what a gate has heard of is not given again", "ledger/given.go", "d.Number <= receipts.Given", "false"},
 	{"a gate opens nothing that it has renounced", "grant/open.go", "if t.hasRenounced(a, w) {", "if false {"},
+	{"a gate resigns by what it has now been issued", "grant/successor.go", "t.open(a, b) //", "//"},
+	{"and what was issued of an opening that is undecided", "grant/successor.go", "w, h.Seats)", "w, ledger.Seats{Near: h.Seats.Near, Far: h.Seats.Far})"},
 	{"only a sealed roster narrows a reach", "ledger/deal.go", "next--; r.Sealed() {", "next--; true {"},
 	{"a snapshot gives only what the gate has not had", "holder/deposits.go", " && d.Number > h.given:", ":"},
 	{"and the gate remembers what it gave", "holder/deposits.go", "u.Given = max(u.Given, d.Number)", ""},
@@ -157,6 +159,10 @@ func TestCountOverspentHistoriesOfOldListsAndSkippedVersions(t *testing.T) {
 	skipping := func(move func(*adversary)) func(*adversary) { return func(a *adversary) { a.skip(); move(a) } }
 	countOverspent(t, movesInHistory/25, (*adversary).blink, (*adversary).blink, (*adversary).haunt, (*adversary).haunt,
 		skipping((*adversary).slip), skipping((*adversary).desert), skipping((*adversary).seesaw), skipping((*adversary).deploy))
+}
+
+func TestCountOverspentHistoriesOfStopsBeforeASeal(t *testing.T) {
+	countOverspent(t, movesInHistory/25, (*adversary).waver, (*adversary).waver, (*adversary).waver, (*adversary).waver, (*adversary).skip)
 }
 
 // These histories are slow, so there are a tenth as many.

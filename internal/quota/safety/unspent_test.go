@@ -6,6 +6,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/quota/holder"
+	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
@@ -291,5 +292,54 @@ func TestCallsJustBeforeAnEdgeCostTheNextWindowNothingIfTheClockIsRight(t *testi
 	}
 	if allowed := callsAcrossAnEdge(t, 0); allowed != 100 {
 		t.Errorf("%d calls of 100 were allowed", allowed)
+	}
+}
+
+// The gate has had a proof that reaches the window, but not the seal of a change that comes into force before it.
+func TestAGateThatStopsBeforeASealPassesOnWhatItTurnsOutToBeDealt(t *testing.T) {
+	for name, change := range map[string]func(*cluster) *nodev1.QuotaCommand{
+		"another gate leaves": func(c *cluster) *nodev1.QuotaCommand {
+			c.gates[2].stop()
+			return presence(c.gates...)
+		},
+		"its region's weight rises": func(*cluster) *nodev1.QuotaCommand {
+			return &nodev1.QuotaCommand{Standings: []*nodev1.StandingRequest{{Account: 1, Weights: []byte{1, 8, 1}}}}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, "east/gate", "west/gate", "west/other")
+			west := c.gates[1]
+			c.put(perHalfHour, limit{units: 600})
+			c.settle()
+			c.now = periods[perHalfHour].At(c.now).End.Add(-ledger.Lead - 200*time.Millisecond)
+			c.command(change(c))
+			announced := c.last()
+			c.pass(300 * time.Millisecond)
+			west.catchUp()
+			west.stop()
+			c.seal(announced)
+			c.start(west.name)
+			c.run(3 * time.Second)
+			if allowed := c.spendEverywhere(20 * time.Second); allowed != 600 {
+				t.Errorf("%d calls of 600 were allowed", allowed)
+			}
+		})
+	}
+}
+
+// The gate still answers its neighbour, and has no units only because it cannot open the window yet.
+func TestAWindowIsNotCalledSpentOnTheWordOfAGateThatCannotOpenIt(t *testing.T) {
+	for deaf := range 2 {
+		c := newCluster(t, "east/gate-0", "east/gate-1")
+		c.put(perHalfHour, limit{units: 100})
+		c.run(time.Second)
+		behind, other := c.gates[deaf], c.gates[1-deaf]
+		behind.loading, c.now = true, periods[perHalfHour].At(c.now).End.Add(time.Second)
+		c.run(time.Second)
+		allowed, reached := other.spend(perHalfHour, 5*time.Second)
+		behind.loading = false
+		if more := c.spendEverywhere(5 * time.Second); reached || allowed+more != 100 {
+			t.Errorf("limit_reached was said: %v, after %d calls; and then %d more were allowed", reached, allowed, more)
+		}
 	}
 }

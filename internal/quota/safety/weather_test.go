@@ -34,6 +34,8 @@ type weather struct {
 	noDeaths bool // no gate is taken for dead before another starts under its name
 	// edge is when the window that is judged begins, or zero if it is the one that the history begins in.
 	edge ledger.Time
+	// sealsAfter is how long a change waits for its seal.
+	sealsAfter time.Duration
 
 	edited       uint64 // the index of the last edit
 	spent        int
@@ -57,7 +59,8 @@ type life struct {
 	pausedUntil         ledger.Time
 	stopsAt, handedOver ledger.Time
 	busy                bool
-	needsSnapshot       bool // its keeper no longer has the entries that it lacks
+	deafUntil           ledger.Time // until then it is heard, and hears nothing of the log
+	needsSnapshot       bool        // its keeper no longer has the entries that it lacks
 }
 
 const weatherStep = 50 * time.Millisecond
@@ -160,6 +163,36 @@ func (w *weather) forgetDuring(fault func()) {
 	w.forgetEntries()
 }
 
+// cutAnother cuts a region off, though others may be already.
+func (w *weather) cutAnother() {
+	region := fmt.Sprint("r", w.IntN(3))
+	w.cutUntil[region] = max(w.cutUntil[region], w.after(8*time.Second))
+	w.note("%s is cut off until %v", region, w.cutUntil[region].Sub(midnight))
+}
+
+func (w *weather) deafen() {
+	g := w.gates[w.IntN(len(w.gates))]
+	w.lives[g].deafUntil = w.after(6 * time.Second)
+	w.note("%s is deaf until %v", g.name, w.lives[g].deafUntil.Sub(midnight))
+}
+
+// stopNewest stops the gate that started last, with no time to leave the roster.
+func (w *weather) stopNewest() {
+	g := w.gates[len(w.gates)-1]
+	for l := w.lives[g]; w.now <= l.pausedUntil; {
+		w.step()
+	}
+	if w.wait(time.Duration(w.IntN(600)) * time.Millisecond); !g.leaving {
+		g.leaving, w.lives[g].stopsAt = true, w.now
+	}
+}
+
+// reweigh changes the regions' shares, as holders do.
+func (w *weather) reweigh() {
+	w.note("the weights change")
+	w.command(&nodev1.QuotaCommand{Standings: []*nodev1.StandingRequest{{Account: 1, Weights: []byte{byte(w.IntN(256)), byte(w.IntN(256)), byte(w.IntN(256))}}}})
+}
+
 // recover has versions skip, as they do when the keepers recover with nothing lost.
 func (w *weather) recover() { w.skipVersions(w.Rand) }
 
@@ -229,8 +262,9 @@ func (w *weather) step() {
 			continue
 		}
 		if !w.isCut(regionOf(g.name)) {
-			l.heard = w.now
-			w.feed(g, l.lag)
+			if l.heard = w.now; w.now >= l.deafUntil {
+				w.feed(g, l.lag)
+			}
 		}
 		if l.busy && !g.Leaving && w.IntN(3) == 0 {
 			w.callAt(g, 1+w.IntN(8))
@@ -255,7 +289,11 @@ func (w *weather) tendLog() {
 		}
 	}
 	w.command(c)
-	w.seal(w.last())
+	through := w.last()
+	for w.log[through].at.Add(w.sealsAfter) > w.now {
+		through--
+	}
+	w.seal(through)
 }
 
 func (w *weather) feed(g *gate, lag time.Duration) {
@@ -410,5 +448,13 @@ func TestSnapshotsAtRunningGatesCostNoUnit(t *testing.T) {
 			w.beginNearEdge()
 		}
 		return []func(){w.stopOne, w.cutAndForget, w.cutAndForget, w.pauseAndForget, w.forgetEntries, w.cutWithOldList, w.recover, w.editAtRandom}
+	})
+}
+
+func TestFaultsThatOverlapCostNoUnit(t *testing.T) {
+	eachWeather(t, func(w *weather) []func() {
+		w.beginNearEdge()
+		w.sealsAfter = time.Duration(w.IntN(1500)) * time.Millisecond
+		return []func(){w.stopOne, w.stopOne, w.stopNewest, w.stopNewest, w.cutAnother, w.cutAnother, w.deafen, w.reweigh, w.pause, w.editAtRandom}
 	})
 }

@@ -2312,7 +2312,9 @@ type Hello struct {
 	// It is loading the policy, and expects to serve within about the time that a new roster takes to come into force.
 	Starting bool `protobuf:"varint,9,opt,name=starting,proto3" json:"starting,omitempty"`
 	// It has been told to stop. It may go on serving for a while before it is leaving.
-	Stopping      bool `protobuf:"varint,10,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	Stopping bool `protobuf:"varint,10,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	// Only to a neighbour, and in format 8: it has left deposits on its disk, which its next incarnation will send.
+	LeftDeposits  bool `protobuf:"varint,240,opt,name=left_deposits,json=leftDeposits,proto3" json:"left_deposits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2385,6 +2387,13 @@ func (x *Hello) GetStarting() bool {
 func (x *Hello) GetStopping() bool {
 	if x != nil {
 		return x.Stopping
+	}
+	return false
+}
+
+func (x *Hello) GetLeftDeposits() bool {
+	if x != nil {
+		return x.LeftDeposits
 	}
 	return false
 }
@@ -3023,7 +3032,7 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\x05Tally\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x03R\x05round\x12\x16\n" +
 	"\x06called\x18\x02 \x03(\x06R\x06called\x12\x12\n" +
-	"\x04busy\x18\x03 \x03(\x06R\x04busy\"\xaf\x01\n" +
+	"\x04busy\x18\x03 \x03(\x06R\x04busy\"\xd5\x01\n" +
 	"\x05Hello\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x18\n" +
@@ -3031,7 +3040,8 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\aleaving\x18\x04 \x01(\bR\aleaving\x12\x1a\n" +
 	"\bstarting\x18\t \x01(\bR\bstarting\x12\x1a\n" +
 	"\bstopping\x18\n" +
-	" \x01(\bR\bstopping\"\xae\x01\n" +
+	" \x01(\bR\bstopping\x12$\n" +
+	"\rleft_deposits\x18\xf0\x01 \x01(\bR\fleftDeposits\"\xae\x01\n" +
 	"\x05Frame\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\rR\x02to\x12\x14\n" +
