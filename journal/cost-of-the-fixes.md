@@ -1,8 +1,41 @@
 # What the fixes cost in speed
 
-This page only records a measurement. **With no faults, the fixes up to 82b4e31 cost nothing that it can show.** It is not at full size, and later fixes are not in it.
+This page only records measurements. **At full size the fixes up to 1e562c5 cost 7% of the decisions that a CPU-second makes, and tenants over their limit get 0.4 of a point less of it.**
+That takes them just under the 95% that a run needs in order to count. We have not traced either cost to single fixes.
 
-The scenario is `plans` with 1M keys, 100,000 sessions and 1M calls a second, as in [performance](../docs/performance.md). It ran for 36 s with seed 7, alternately with bea300c, on a 32-core machine that ran nothing else.
+## At full size
+
+The lab of 1e562c5 drove that commit and bea300c in turn, on a virtual AMD EPYC with 32 cores that ran nothing else. Its host was shared, and was busy during the first pair of runs and the last run.
+Each build first had one run that seeded its data, which is left out.
+
+```sh
+bin/tollgate-lab run plans --duration 40s --warm-up 20s --promises-only --data /tmp/seeded-COMMIT --binary COMMIT/bin/tollgate
+```
+
+| Three runs of each, at 2M calls a second | bea300c | 1e562c5 |
+|---|---|---|
+| **The whole run, from a cold start** | | |
+| Thousand decisions a CPU-second | 127, 133, 133 | 122, 124, 124 |
+| p99.9 in the worst region, ms | 194, 17.4, 19.7 | 190, 35.3, 463 |
+| The floor's p99.9, ms | 16.8, 7.3, 6.6 | 14.3, 10.4, 32.3 |
+| Within-limit calls allowed first time, % | 99.58, 99.60, 99.62 | 99.58, 99.59, 99.52 |
+| What tenants over their limit got of it, % | 92.8, 92.9, 92.8 | 92.5, 92.5, 92.2 |
+| **Warm, after 20 s** | | |
+| Thousand decisions a CPU-second | 141, 151, 151 | 138, 143, 137 |
+| p99.9, ms | 20.5, 9.3, 10.9 | 15.6, 9.7, 156 |
+| The floor's p99.9, ms | 7.7, 4.8, 5.3 | 6.9, 5.8, 32.5 |
+| Within-limit calls allowed first time, % | 99.94 in each | 99.94 in each |
+| What tenants over their limit got of it, % | 95.33, 95.29, 95.01 | 94.94, 94.72, 94.71 |
+| **The verdict** | | |
+| Wrongful allows, wrongful refusals and `stale` answers | 0 | 0 |
+| Violations of "same answer" | 148, 154, 163 | 0 |
+| Does the run count? | Yes | No |
+
+We did not keep the records, so we cannot say what bea300c's violations were. The verifier now judges which 429 is right, which that build [often got wrong](bug-q3-p8-missing-gates.md).
+
+## An earlier commit, with fewer keys
+
+With 1M keys, 100,000 sessions and 1M calls a second, the fixes up to 82b4e31 cost nothing that could be measured. These runs took 36 s with seed 7.
 
 | Three runs of each | bea300c | 82b4e31 |
 |---|---|---|
