@@ -38,7 +38,7 @@ So a full bucket stays full. Either rule keeps the bound, so the log's choice be
 `TestABucketThatIsHalvedWhileAllItsUnitsAreInTheLogKeepsHalf` and `TestABucketThatIsLoweredDuringADeployStaysFull` show it. `TestNoLoweringDuringADeployOverspendsABucket` mixes the two rules, and found nothing in 12,000 histories.
 
 **Still open.** A bucket that is partly spent loses the same part of its units, where it should lose only those above the new burst. So one of 100 that has 50 left, and is halved during a deploy, keeps 25.
-That is the worst case, a quarter of the old burst. It is also a cost of the fix, since such a bucket lost nothing before if none of its units happened to be moving.
+That is the worst case, a quarter of the old burst. A full bucket of 100 that is raised to 101 and put back loses one, so eight such edits during deploys left 90 on real nodes. The log cannot rule out that it had refilled, since its time may lag. It is also a cost of the fix, since such a bucket lost nothing before if none of its units happened to be moving.
 `TestAHalfEmptyBucketThatIsHalvedDuringADeployKeepsItsUnits` shows it, as an expected failure. A lot that moves with no change of the roster, as after new weights, still pays the whole of a lowering. We made two attempts to do better.
 
 1. Shrink only the units that are on the move. Then 28 of 300 histories overspend, since a gate that is half full keeps all that it has.

@@ -20,7 +20,7 @@ A flooded tenant got 39 of 60 a second until the log moved. That happened in two
 
 **The log alone cannot fix it.** Some entry is the first to give a gate its higher part of every later window, and any entry can be slow to reach the others. So before it they must already go by their lower parts, for as long as the log stands still.
 
-**What we tried, and took out.** Each proof carried the seal that its keeper would write, and a gate with such a proof took its new part of windows from 2 s after the announced time. That was for weights only, on windows of up to 10 s.
+**The first attempt.** Each proof carried the seal that its keeper would write, and a gate with such a proof took its new part of windows from 2 s after the announced time. That was for weights only, on windows of up to 10 s.
 The real seal may name a later time, so gates that had it kept to the lower part between those two times. We wired this into the simulation only, and stalled the disks for 15 s under a tenant that makes 40 calls a second.
 
 | Mean of 12 seeds | As it is | With the attempt |
@@ -29,7 +29,23 @@ The real seal may name a later time, so gates that had it kept to the lower part
 | Calls allowed in the 7 s after a stall, if the change was asked for during it | 274 | 250 |
 
 It passed the test below, and 200 seeds of the plot `quota` overspent nothing. But it moves the loss to every change that is asked for during a stall, and a stall lasts far longer than the moment in which it can catch a change. It does nothing for buckets or rosters.
-To avoid that loss, a seal would also have to prove that no gate went ahead of it: that a majority gave horizons past the early time while it still lacked the announcement. We have not built that.
+
+**The second attempt** added three rules to that, again in the simulation only.
+
+1. A gate goes ahead only if its proof's seal is before the early time.
+2. A real seal carries the horizon that a majority gave while it lacked the announcement. If that is past the early time, no gate went ahead, and the old parts hold until the seal's time.
+3. A gate whose announcement is not yet confirmed keeps its old part, up to [the horizon of a gate that lacks it](bug-k18-keeper-ahead.md).
+
+| Calls allowed in 22 s, over 12 seeds, if the stall begins | As it is | With rules 1 and 2 | With all three |
+|---|---|---|---|
+| As the announcement is first applied | 7,451 | 7,451 | 10,365 |
+| 100 ms later | 7,784 | 9,860 | 10,069 |
+| 300 ms later | 8,552 | 10,203 | 10,203 |
+| Before the change is asked for | 10,530 | 10,530 | 10,601 |
+
+So that does cure new weights on windows of up to 10 s, and 300 seeds of the simulation's plots overspent nothing. It does nothing for rosters, buckets or longer windows, or when the voters that are up are evenly split over the announcement.
+**We did not keep it.** It adds two ways for a gate to take its higher part without a seal, which is the rule that the bound on every short window rests on, and the adversaries have no model of either.
+What it saves is some refusals, during a stall of over 4 s, of the few tenants whose weights changed in the half second before it.
 
 Commit 4387cc2 had excused this in `TestNoWindowIsDealtTwiceAfterAStallACrashAndAStepBack`, which made that test weaker in two ways. The case had no bar, and a change that was never sealed would have excused every seed.
 The test now fails unless the change was announced in the last second before the stall. `TestAStallCostsNothingThoughItCatchesAChangeOfShares` aims a stall at such a change, has the old bar of 80%, and is expected to fail.

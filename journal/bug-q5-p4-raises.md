@@ -19,7 +19,10 @@ and may have spent its part of that limit. We made two attempts.
 2. Do so only if every gate stayed in the roster for 5 s after the lowering, and so has heard of it. That passes the test below, and the adversary found nothing. But a gate that has heard may be in debt, and a story allowed 140 of 100.
    It is now `TestARaiseDoesNotDealAgainWhatAKilledDebtorHadSpent`.
 
-The log is the same in that story and in the bug's. So a fix needs every gate to tell the log, after each lowering, in which accounts it is in debt. We have not built that. The tenant loses no more than the kill would have cost it with no lowering.
+The log is the same in that story and in the bug's. So a fix needs every gate to tell the log, after each lowering, in which accounts it is in debt.
+Another reader repeated the first attempt (13 of 200 histories, and 140 of 100 in the story), and tried the best case of that fix: the test itself told the log when no gate was in debt, and the log then forgot the earlier limit.
+That passes the test below, and 5,000 histories overspent nothing. But it helps only if no gate had gone earlier in the window, the tenant had spent less than the lowered limit, and the kill comes after every gate's word is in the log.
+Real gates would have to send that word for each account of a plan, and one that is late or wrong breaks the bound. We did not build that for so narrow a case. The tenant loses no more than the kill would have cost it with no lowering.
 `TestARaiseThatUndoesALoweringCanBeSpentAfterGatesWereKilled` shows it, as an expected failure.
 
 One recorded run also ended at 1,530 of 1,534, after a lowering and two raises during which whole regions stopped cleanly. That build did not yet hand over seats, and a seat of 1,200 has one unit.
