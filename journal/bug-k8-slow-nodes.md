@@ -38,6 +38,9 @@ and takes a peer for gone after a second of silence. `TestASlowStateInABareMajor
 The reader found no way to a proof that lacks an acknowledged change, or to a wrong seal, across restarts, snapshots, moves of votes and keepers of bea300c. Each of those needs only that a pledge is on the disk and never falls.
 That reader also suspected that a keeper which applies an edit long before the others gives proofs that are of no use. It did, and that is [K18](bug-k18-keeper-ahead.md), which is fixed.
 
+**A third reader found the same stall behind a cut in one direction.** A voter whose reports arrived counted as up, though it heard nothing and so could help with no proof. With two such voters, one slow state again held up every change.
+A peer now counts only while its reports echo new rounds. `TestAPledgeIsNotHeldBackForVotersThatCannotHear` failed before. That reader also went through joint majorities and restarts, and found nothing more.
+
 **What is open.** Edits are spaced out, and none is made smaller. One of the largest size outlasts a lease by itself at a gate that is many times slower than its estimate. That gate must then refuse, since the edit has been acknowledged.
 `TestAnEditThatWouldOutlastAGatesLeaseIsNotSaved` shows that such an edit is still saved, and is expected to fail. A keeper could refuse large edits as too large while leases are low. We did not build that: the first edit would still pass,
 and the same request would be valid at one moment and not at the next. A cure needs a setting for the largest edit, or nodes that measure their own speed when they start.

@@ -34,3 +34,24 @@ func TestAPledgeIsHeldBackOnlyWhileAProofCanDoWithoutIt(t *testing.T) {
 		t.Errorf("with one of those two gone it pledged %d; want all that is on its disk", got)
 	}
 }
+
+// d/k and e/k are cut off one way: their reports arrive, and they hear nothing. No proof can rest on them.
+func TestAPledgeIsNotHeldBackForVotersThatCannotHear(t *testing.T) {
+	s := start(t)
+	s.incarnation, s.log.commit = 1, 3
+	s.pass(TickEvery)
+	for lastHeard := s.now.Mono; s.now.Mono <= lastHeard+2*goneAfter; s.pass(TickEvery) {
+		for _, name := range voters[2:] {
+			s.Receive(name, s.reporting(history, &nodev1.Report{Standing: current, Commit: 1, EchoRound: int64(lastHeard)}))
+		}
+		for _, name := range voters[:2] {
+			s.Receive(name, s.reporting(history, &nodev1.Report{Standing: current, Commit: 4}))
+		}
+		if s.now.Mono < lastHeard+goneAfter/2 && s.pledge() != 1 {
+			t.Fatalf("it pledged %d, while they could still help", s.pledge())
+		}
+	}
+	if got := s.lastReportTo("b/k").GetCommit(); got != 3 {
+		t.Errorf("it pledged %d; want all that is on its disk", got)
+	}
+}
