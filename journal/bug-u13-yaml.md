@@ -15,3 +15,11 @@ The tests are in `internal/config/decode_test.go`, and `cmd/tollgate/testdata/ap
 
 **A second reader** compared the old reading with the new on some eighty odd files, with aliases, merges and nulls. No name changed. But `tenant: null` in a grant of `admin_oidc` kept a keeper from starting,
 and for no reason, since a role that needs a tenant is refused without one. It counts as left out again: `TestAGrantsTenantMayBeNull`.
+
+**A third reader (S27)** compared our reading of 60,000 generated files with another parser's, and mended three faults of the library.
+
+- In a map of rules, limits or plans, an entry that was merged with `<<` replaced the map's own, if it came later. So `apply` saved another rule than the file meant.
+- A tab inside a scalar with no quotes was dropped, so `limit: 1<tab>0` was 10. Some spaces and empty lines in a scalar of several lines were dropped too.
+- In a file from Windows, a quoted scalar of several lines kept its line breaks, and had more.
+
+The tests are `TestAMapsOwnEntryWinsOverAMergedOne` and `TestWhiteSpaceInAScalarIsReadAsYAMLSays`. Fourteen files still differ in more than the space around a value. They have a lone `?`, an anchor with no key, or an escaped space at the end of a line.

@@ -8,6 +8,7 @@ import (
 	"math/big"
 	"reflect"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -25,8 +26,9 @@ import (
 // written, so 000123 and 1.10 stay as they are. A number is decimal unless it begins with 0x, 0o or 0b, and is never rounded.
 // A field that is null counts as left out, unless it has the tag `null:"refuse"`, which is for names that could be "null".
 func Decode(source []byte, v any) error {
-	tokens := lexer.Tokenize(strings.TrimPrefix(string(source), "\ufeff"))
-	begun, ended := false, false
+	// The library takes the end of a line from Windows for two, inside quotes.
+	tokens := lexer.Tokenize(strings.ReplaceAll(strings.TrimPrefix(string(source), "\ufeff"), "\r\n", "\n"))
+	begun, ended, inBlock := false, false, false
 	for _, t := range tokens {
 		if t.Type == token.CommentType {
 			continue
@@ -35,7 +37,10 @@ func Decode(source []byte, v any) error {
 		if ended || begun && t.Type == token.DocumentHeaderType || t.Type == token.TagType {
 			return faultAt(t, "write one document, with no tags")
 		}
-		begun, ended = true, t.Type == token.DocumentEndType
+		if !inBlock {
+			reread(t)
+		}
+		begun, ended, inBlock = true, t.Type == token.DocumentEndType, t.Type == token.LiteralType || t.Type == token.FoldedType
 	}
 	parsed, err := parser.Parse(tokens, 0)
 	if err != nil {
@@ -52,6 +57,31 @@ func Decode(source []byte, v any) error {
 		return yaml.NodeToValue(body, v, yaml.Strict())
 	}
 	return nil
+}
+
+var (
+	lineBreaks = regexp.MustCompile(`[ \t]*\n[ \t\n]*`)
+	anySpace   = strings.NewReplacer(" ", "", "\t", "", "\n", "")
+)
+
+// reread gives a scalar in single quotes, or in none, the white space that was written. The library drops a tab inside
+// a line, and some of the spaces in a scalar of several lines.
+func reread(t *token.Token) {
+	text := strings.Trim(t.Origin, " \t\n")
+	if !strings.ContainsAny(text, "\t\n") || t.Type == token.DoubleQuoteType {
+		return
+	}
+	if t.Type == token.SingleQuoteType {
+		text = strings.ReplaceAll(strings.TrimSuffix(strings.TrimPrefix(text, "'"), "'"), "''", "'")
+	}
+	text = lineBreaks.ReplaceAllStringFunc(text, func(gap string) string {
+		return cmp.Or(strings.Repeat("\n", strings.Count(gap, "\n")-1), " ")
+	})
+	if text != t.Value && anySpace.Replace(text) == anySpace.Replace(t.Value) {
+		if t.Value = text; t.Type != token.SingleQuoteType {
+			t.Type = token.StringType // with its tab, it is no number or truth value
+		}
+	}
 }
 
 func faultAt(t *token.Token, advice string) error {
@@ -143,7 +173,11 @@ func (a anchors) retypeMapping(n *ast.MappingNode, into reflect.Type) (ast.Node,
 		if err := a.retypeEntry(&entry, into); err != nil {
 			return nil, err
 		}
-		mapping.Values = append(mapping.Values, &entry)
+		if entry.Key.IsMergeKey() { // the library lets the later entry win, where YAML lets a map's own
+			mapping.Values = slices.Insert(mapping.Values, 0, &entry)
+		} else {
+			mapping.Values = append(mapping.Values, &entry)
+		}
 	}
 	return &mapping, nil
 }

@@ -101,3 +101,34 @@ func TestAGrantsTenantMayBeNull(t *testing.T) {
 		t.Errorf("got %+v, %v", g, err)
 	}
 }
+
+func TestAMapsOwnEntryWinsOverAMergedOne(t *testing.T) {
+	for _, source := range []string{"map:\n  a: own\n  <<: {a: merged, b: merged}", "map:\n  <<: {a: merged, b: merged}\n  a: own"} {
+		var got sample
+		if err := Decode([]byte(source), &got); err != nil || !reflect.DeepEqual(got.Map, map[string]string{"a": "own", "b": "merged"}) {
+			t.Errorf("%q is read as %v, %v", source, got.Map, err)
+		}
+	}
+}
+
+func TestWhiteSpaceInAScalarIsReadAsYAMLSays(t *testing.T) {
+	for source, want := range map[string]string{
+		"name: a\tb\t# c":              "a\tb",
+		"name: 'a\r\n  b'\r\n":         "a b",
+		"name: \"a\r\n\r\n  b\"":       "a\nb",
+		"name: 'a\n  ''b'' c'":         "a 'b' c",
+		"name: 'a\n  '' b'":            "a ' b",
+		"name: a\n  \n  \n  b":         "a\n\nb",
+		"name: |\r\n  a\tb\r\n  c\r\n": "a\tb\nc\n",
+	} {
+		var got sample
+		if err := Decode([]byte(source), &got); err != nil || got.Name != want {
+			t.Errorf("%q is read as %q, %v", source, got.Name, err)
+		}
+	}
+	for _, source := range []string{"count: 1\t0", "on: tr\tue"} {
+		if err := Decode([]byte(source), new(sample)); err == nil {
+			t.Errorf("%q is taken", source)
+		}
+	}
+}
