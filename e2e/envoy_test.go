@@ -57,6 +57,7 @@ func TestEnvoySampleShowsTheGateDottedHeadersAndNoFacts(t *testing.T) {
 	shown := regexp.MustCompile("^(?:" + string(pattern[1]) + ")$") // Envoy matches the whole name, also by RE2
 	for name, want := range map[string]bool{
 		"tollgate.tenant": true, "tollgate-key.id": true, "tollgate.session-id": true, "x-forwarded.for": true, "x.original.url": true,
+		"tollgate~tenant": true, "tollgate-key+id": true, "x-forwarded|for": true, "x!original^url": true, "tollgate-attr-a~b": false,
 		"tollgate-attr-a.b": false, "tollgate-amount": false, "x-forwarded-for": false,
 	} {
 		if shown.MatchString(name) != want {

@@ -365,6 +365,9 @@ func (p proxy) spoofing() {
 	} {
 		lies = lies.with(name, "forged", "forged")
 	}
+	for _, sign := range "!#$%&'*+^`|~" { // the other signs that a header's name may hold
+		lies = lies.with("X-Original"+string(sign)+"URL", "forged")
+	}
 	for _, c := range []call{lies, lies.with("Connection", "upgrade, Tollgate-Tenant, X-Forwarded-For", "Tollgate-Tenant")} {
 		a := p.call("GET", "/open", c)
 		e, _ := reached(a)

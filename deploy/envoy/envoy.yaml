@@ -68,8 +68,8 @@ static_resources:
                           - exact: tollgate-max-wait
                           - exact: origin
                           - exact: access-control-request-method
-                          # Some servers read . as -. The gate has these removed, and reads nothing in them.
-                          - safe_regex: {regex: '([a-z]+\..*|(x|true)-.*\..*|tollgate-(key|session)\.id)'}
+                          # Some servers read . and every other sign as -. The gate has these removed, and reads nothing in them.
+                          - safe_regex: {regex: '(([a-z]+|(x|true)-.*)[!-,.^-`|~].*|tollgate-(key|session)[!-,.^-`|~]id)'}
                           #key_header - exact: x-api-key
                       # Repeated headers stay apart, so that the gate can refuse them.
                       encode_raw_headers: true

@@ -150,7 +150,7 @@ export class Gates {
     if (!isPlainHost(call.host)) return ownRefusal(400, "bad_request", "The host is not one name or one address, with or without a port.");
     const headers: Request["headers"] = {
       ...call.headers,
-      authorization: call.key ? `Bearer ${call.key}` : call.authorization,
+      authorization: call.key ? bearer(call.key) : call.authorization,
       "x-forwarded-method": call.method,
       "x-forwarded-uri": call.uri,
       "x-forwarded-host": call.host,
@@ -181,7 +181,7 @@ export class Gates {
   }
 
   async #changeSession(method: string, key: string, token?: string, body?: string): Promise<Answer> {
-    const headers = { authorization: `Bearer ${key}`, "tollgate-session": token };
+    const headers = { authorization: bearer(key), "tollgate-session": token };
     const answer = await this.#ask({ method, path: "/v1/sessions", headers, body, timeoutMs: sessionWaitMs + this.#timeoutMs });
     if (!answer.allowed) throw new RefusedError(answer);
     return answer;
@@ -259,6 +259,11 @@ export function ownRefusal(status: 400 | 503, reason: string, detail: string): A
 /** @internal Reports whether a host, if there is one, can be read in only one way. */
 export function isPlainHost(host = ""): boolean {
   return /^([\w.-]*|\[[\da-f.]*:[\da-f.:]*\])(:\d*)?$/i.test(host);
+}
+
+/** A key's id is the hash of its UTF-8, and Node writes a header as Latin-1. */
+function bearer(key: string): string {
+  return `Bearer ${Buffer.from(key).toString("latin1")}`;
 }
 
 function isSendable(headers: Request["headers"]): boolean {

@@ -1,3 +1,4 @@
+import { isUtf8 } from "node:buffer";
 import type { IncomingMessage, ServerResponse } from "node:http";
 import { type Answer, type Call, type Gates, isPlainHost, ownRefusal, UnreachableError } from "./gates.js";
 
@@ -25,8 +26,8 @@ const forApi = ["tollgate-tenant", "tollgate-session-id", "tollgate-key-id", "to
 const forCaller = /^(tollgate-|ratelimit|retry-after$|www-authenticate$)/;
 /** A caller's headers that could pass for ours, or make a later handler serve another method or path than the one that was decided. */
 const reserved = /^(tollgate-|x-http-method|x-method-override$|x-original-url$|x-rewrite-url$)/;
-/** Some servers read _ and . as -. */
-const isReserved = (name: string) => reserved.test(name.toLowerCase().replace(/[_.]/g, "-"));
+/** Some servers read _, . and every other sign as -. */
+const isReserved = (name: string) => reserved.test(name.toLowerCase().replace(/[^a-z0-9]/g, "-"));
 
 /**
  * Returns middleware for Express, or for any server that calls `(request, response, next)`. It lets only allowed
@@ -58,8 +59,10 @@ async function decide<R extends ServerRequest>(gates: Gates, request: R, { keyHe
   if (tokens[0] && !/^\d{1,20}$/.test(tokens[0])) return ownRefusal(400, "bad_request", "Tollgate-Min-Version is not a version: send back a Tollgate-Version as it came.");
   // Express cuts a host at its first colon, so the gate would not see all that a later handler may read.
   if (all("host").length > 1 || !isPlainHost(all("host")[0])) return ownRefusal(400, "bad_request", "Send one Host, with one name or one address.");
+  const inHeader = Buffer.from(all(keyHeader)[0] ?? "", "latin1"); // as Node has read it
+  if (!isUtf8(inHeader)) return ownRefusal(400, "bad_request", "The key is not printable.");
   const call: Call = {
-    key: all(keyHeader)[0],
+    key: inHeader.toString() || undefined,
     authorization: all("authorization")[0],
     method: request.method ?? "",
     uri: request.originalUrl ?? request.url ?? "", // Express takes the path of a mount off request.url

@@ -66,6 +66,17 @@ test("a tenant's id need not be ASCII", async (t) => {
   assert.equal((await gates.check(get)).tenant, "café-Łódź");
 });
 
+test("a key need not be ASCII", async (t) => {
+  const key = "clé-Łódź";
+  const gates = await standIn(t, (request) => (Buffer.from(request.headers.authorization ?? "", "latin1").toString() === `Bearer ${key}` ? {} : { "tollgate-decision": "deny" }));
+  assert.ok((await gates.check({ ...get, key })).allowed);
+  await gates.endSession(key, "token");
+  const port = await listen(t, express().use(middleware(gates, { keyHeader: "X-Api-Key" }), (_, response) => void response.end("served")));
+  for (const header of [`X-Api-Key: ${key}`, `Authorization: Bearer ${key}`]) {
+    assert.match(await raw(port, `GET / HTTP/1.1\r\nHost: a\r\n${header}`), /served$/, header);
+  }
+});
+
 test("a call is not served if describe fails, even where next ignores errors", async (t) => {
   const check = middleware(await standIn(t), { describe: () => Promise.reject(new Error("no facts")) });
   const plain = await listen(t, (request, response) => check(request, response, () => response.end("served")));
@@ -76,6 +87,13 @@ test("a call is not served if describe fails, even where next ignores errors", a
   for (const [path, status] of [["/route", 418], ["/mount", 418], ["/wrapped", 500]]) {
     assert.match(await raw(port, `GET ${path} HTTP/1.1\r\nHost: a`), new RegExp(`^HTTP/1.1 ${status}`));
   }
+});
+
+test("no other spelling of a tenant's header reaches a handler", async (t) => {
+  const app = express().use(middleware(await standIn(t)), (request, response) => void response.json([request.headers, request.headersDistinct, request.rawHeaders]));
+  const lies = [..."_.!#$%&'*+^`|~"].map((sign) => `Tollgate${sign}Tenant: victim\r\nX${sign}Original${sign}URL: /victim`);
+  const answer = await raw(await listen(t, app), `GET / HTTP/1.1\r\nHost: a\r\n${lies.join("\r\n")}`);
+  assert.ok(answer.includes("acme") && !answer.includes("victim"), answer);
 });
 
 test("no trailer reaches a handler", async (t) => {

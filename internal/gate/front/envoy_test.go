@@ -52,9 +52,9 @@ func TestEnvoy(t *testing.T) {
 	s := up(t, nil)
 	envoy := authv3.NewAuthorizationClient(s.generated())
 
-	dotted, err := envoy.Check(t.Context(), envoyCheck("/", "192.0.2.1", bearer, "Tollgate.Tenant: root", "X.Forwarded.For: 10.0.0.1", "App.Version: 1"))
+	dotted, err := envoy.Check(t.Context(), envoyCheck("/", "192.0.2.1", bearer, "Tollgate.Tenant: root", "X.Forwarded.For: 10.0.0.1", "X~Real~Ip: 10.0.0.1", "App.Version: 1"))
 	s.must(err)
-	if removed := dotted.GetOkResponse().GetHeadersToRemove(); !slices.Equal(removed[min(3, len(removed)):], []string{"tollgate.tenant", "x.forwarded.for"}) {
+	if removed := dotted.GetOkResponse().GetHeadersToRemove(); !slices.Equal(removed[min(3, len(removed)):], []string{"tollgate.tenant", "x.forwarded.for", "x~real~ip"}) {
 		t.Errorf("of the headers with a dot, it removed %q", removed)
 	}
 

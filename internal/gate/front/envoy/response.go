@@ -39,8 +39,8 @@ func (r *response) reset() { r.removals = r.removals[:0] }
 // Envoy removes after it sets, so those that an allow may set are left to it.
 func (r *response) removeIfReserved(name []byte) {
 	isIt := func(ours string) bool { return bytes.EqualFold(name, []byte(ours)) }
-	isDotted := bytes.IndexByte(name, '.') >= 0 // Envoy looks after the addresses in headers, but not in those spelled so
-	if reply.Reserved(string(name)) && !slices.ContainsFunc(reply.Identity[:], isIt) || isDotted && reply.ClaimsAddress(string(name)) {
+	hasSign := bytes.ContainsAny(name, ".!#$%&'*+^`|~") // Envoy looks after the addresses in headers, but not in those spelled so
+	if reply.Reserved(string(name)) && !slices.ContainsFunc(reply.Identity[:], isIt) || hasSign && reply.ClaimsAddress(string(name)) {
 		r.removals = appendField(r.removals, okRemove, name)
 	}
 }
