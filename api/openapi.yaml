@@ -660,6 +660,11 @@ components:
         id:
           description: The first 32 hex digits of the key's SHA-256.
           type: string
+        ifNoWider:
+          description: |-
+            The edit fails with `failed_precondition` unless the key is this tenant's already, has all of these scopes, and expires no sooner.
+            Set it if you only mean to take something away from a key that you have read.
+          type: boolean
         ifSameScopes:
           description: |-
             With `replaces`: the edit fails with `failed_precondition` unless the old key has just these scopes.

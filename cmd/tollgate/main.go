@@ -33,6 +33,12 @@ func main() {
 	if errors.Is(err, errMissedKeys) {
 		os.Exit(exitMissed)
 	}
+	if c.admin.Wrote() && !adminclient.IsUnknown(err) { // it is no longer true that nothing changed
+		if w, ok := errors.AsType[*adminclient.WriteError](err); ok {
+			err = w.Err
+		}
+		err = &adminclient.WriteError{Outcome: adminclient.Unknown, Err: fmt.Errorf("it stopped after saving a change: %w", err)}
+	}
 	if !errors.Is(err, errNoLeader) {
 		c.printError(err)
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -40,18 +39,21 @@ It exits with 3 if the trail had dropped some records, since what those did cann
 			if err != nil {
 				return err
 			}
-			changes, err := c.changesFor(cmd.Context(), lost)
-			if err != nil {
-				return err
-			}
 			tokens, err := adminclient.Collect(c.admin.Tokens(cmd.Context()))
 			if err != nil {
 				return err
 			}
 			tokens = slices.DeleteFunc(tokens, func(t *tollgatev1.Token) bool { return t.Version > lost.tokens[t.Name] })
-			version, err := c.saveReplay(cmd.Context(), changes, tokens)
+			changes, version, err := c.replayChanges(cmd.Context(), lost)
 			if err != nil {
 				return err
+			}
+			for _, t := range tokens { // these go last, in case the command is using one of them
+				answer, err := adminclient.Write(cmd.Context(), c.admin, adminclient.API.RevokeToken, &tollgatev1.RevokeTokenRequest{Name: t.Name})
+				if err != nil && connect.CodeOf(err) != connect.CodeNotFound {
+					return err
+				}
+				version = max(version, answer.GetVersion())
 			}
 			c.warnings = lost.gaps
 			what := fmt.Sprintf("repeated %s, and revoked %s", count(len(changes), "change"), count(len(tokens), "token"))
@@ -186,7 +188,7 @@ func (c *cli) changeOfKey(ctx context.Context, id string, put *tollgatev1.Key, e
 		if key.Tenant != put.Tenant { // it had gone to another tenant, so it must not work for this one
 			expiry = timestamppb.Now()
 		} else if len(kept) < len(key.Scopes) {
-			key.Scopes, key.ExpiresAt = kept, sooner(key.ExpiresAt, expiry)
+			key.Scopes, key.ExpiresAt, key.IfNoWider = kept, sooner(key.ExpiresAt, expiry), true
 			return putKey(key), nil
 		}
 	}
@@ -196,26 +198,36 @@ func (c *cli) changeOfKey(ctx context.Context, id string, put *tollgatev1.Key, e
 	return expireKey(&tollgatev1.KeyExpiry{Id: id, ExpiresAt: expiry, KeepSooner: true}), nil
 }
 
-// saveReplay revokes the tokens last, in case it is using one of them.
-func (c *cli) saveReplay(ctx context.Context, changes []*tollgatev1.Change, tokens []*tollgatev1.Token) (version uint64, err error) {
+// replayChanges works out the changes and saves them. It begins again if a key has lost something since it was read.
+func (c *cli) replayChanges(ctx context.Context, lost *losses) (changes []*tollgatev1.Change, version uint64, err error) {
+	const tries = 5
+	for range tries {
+		if changes, err = c.changesFor(ctx, lost); err != nil {
+			break
+		}
+		if version, err = c.saveReplay(ctx, changes); connect.CodeOf(err) != connect.CodeFailedPrecondition {
+			break
+		}
+	}
+	return changes, version, err
+}
+
+func (c *cli) saveReplay(ctx context.Context, changes []*tollgatev1.Change) (version uint64, _ error) {
 	a := &applier{admin: c.admin}
-	defer func() {
-		if w, ok := errors.AsType[*adminclient.WriteError](err); ok && a.parts > 0 { // it is no longer true that nothing changed
-			err = &adminclient.WriteError{Outcome: adminclient.Unknown, Err: fmt.Errorf("stopped with %d of %d changes saved: %w", a.saved.Load(), len(changes), w.Err)}
-		}
-	}()
 	for from := 0; from == 0 || from < len(changes); from += partChanges { // with no changes, one empty edit gives a version
-		if err := a.send(ctx, changes[from:min(from+partChanges, len(changes))]); err != nil {
+		part := changes[from:min(from+partChanges, len(changes))]
+		err := a.send(ctx, part)
+		if adminclient.IsTooNew(err) { // until an upgrade is finished, the log cannot check a key
+			for _, change := range part {
+				if key := change.GetPutKey(); key != nil {
+					key.IfNoWider = false
+				}
+			}
+			err = a.send(ctx, part)
+		}
+		if err != nil {
 			return 0, err
 		}
 	}
-	version = a.version
-	for _, t := range tokens {
-		answer, err := adminclient.Write(ctx, c.admin, adminclient.API.RevokeToken, &tollgatev1.RevokeTokenRequest{Name: t.Name})
-		if err != nil && connect.CodeOf(err) != connect.CodeNotFound {
-			return 0, err
-		}
-		version = max(version, answer.GetVersion())
-	}
-	return version, nil
+	return a.version, nil
 }

@@ -32,7 +32,7 @@ when every gate has the change or has stopped answering: no call sent after that
 
 Revoking an id that names no key succeeds, so the command then looks up every KEY, and says which named
 none. If that is so of a list from --raw -f, or it could not find out, it exits with 3: the rest are revoked.
-A list of over 20,000 is saved in parts. If that stops, running it again finishes it.`,
+A list of over 20,000, or 1,000 with a tenant's token, is saved in parts. If that stops, running it again finishes it.`,
 		Example:           "  tollgate key revoke --wait " + exampleID + "\n  tollgate key revoke --wait --raw -f leaked-keys.txt",
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}
@@ -130,11 +130,16 @@ func readKeyList(keys *keyReader, args []string, file string) (list []listedKey,
 // saveInParts saves changes in order, in as few edits as will hold them, and returns the version of the last.
 // The id of each part comes from that of the whole, so a second run with --id goes on where the first stopped.
 func (c *cli) saveInParts(cmd *cobra.Command, changes []*tollgatev1.Change) (version uint64, err error) {
-	saved := min(len(changes), policy.MaxChanges)
-	if version, err = c.save(cmd, changes[:saved]...); err != nil {
+	most := min(len(changes), policy.MaxChanges)
+	if version, err = c.save(cmd, changes[:most]...); isTooLarge(err) && most > partChanges { // as for a tenant's token
+		most = partChanges
+		version, err = c.save(cmd, changes[:most]...)
+	}
+	if err != nil {
 		return 0, err
 	}
-	for part := range slices.Chunk(changes[saved:], policy.MaxChanges) {
+	saved := most
+	for part := range slices.Chunk(changes[saved:], most) {
 		id := fmt.Sprintf("%s/from-%d", cmp.Or(c.id, strings.ToLower(rand.Text())), saved)
 		answer, err := adminclient.Write(cmd.Context(), c.admin, adminclient.API.Apply, &tollgatev1.ApplyRequest{Id: id, Changes: part})
 		if err != nil { // it is no longer true that nothing changed

@@ -38,7 +38,7 @@ func TestScripts(t *testing.T) {
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"dev": startDev, "check": check, "keep": keep, "await": await, "exits": exits, "lossy": lossy, "port": port, "keys": keys,
-			"manifests": manifests, "meanwhile": meanwhile, "runbook": runbook,
+			"manifests": manifests, "meanwhile": meanwhile, "runbook": runbook, "refusing": refusing,
 		},
 	})
 }
@@ -191,6 +191,26 @@ func meanwhile(ts *testscript.TestScript, _ bool, args []string) {
 	server.Start()
 	ts.Defer(server.Close)
 	ts.Setenv("RACED", server.URL)
+}
+
+// refusing METHOD CODE sets $REFUSING to a proxy that refuses one method with that code, as a keeper would.
+func refusing(ts *testscript.TestScript, _ bool, args []string) {
+	target, _ := url.Parse(ts.Getenv("TOLLGATE_ADMIN"))
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !strings.HasSuffix(r.URL.Path, "/"+args[0]) {
+			proxy.ServeHTTP(w, r)
+			return
+		}
+		w.Header().Set("Content-Type", "application/json")
+		w.WriteHeader(http.StatusBadRequest)
+		fmt.Fprintf(w, `{"code":%q,"message":"the keeper says no"}`, args[1])
+	}))
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Start()
+	ts.Defer(server.Close)
+	ts.Setenv("REFUSING", server.URL)
 }
 
 // runbook STEP [OLD NEW]... runs the commands that the runbook gives for one step of a restore, with each OLD replaced.

@@ -445,7 +445,10 @@ type Key struct {
 	Hint string `protobuf:"bytes,7,opt,name=hint,proto3" json:"hint,omitempty"`
 	// With `replaces`: the edit fails with `failed_precondition` unless the old key has just these scopes.
 	// Set it if you copied them from that key, since they may have changed since you read them.
-	IfSameScopes  bool `protobuf:"varint,80,opt,name=if_same_scopes,json=ifSameScopes,proto3" json:"if_same_scopes,omitempty"`
+	IfSameScopes bool `protobuf:"varint,80,opt,name=if_same_scopes,json=ifSameScopes,proto3" json:"if_same_scopes,omitempty"`
+	// The edit fails with `failed_precondition` unless the key is this tenant's already, has all of these scopes, and expires no sooner.
+	// Set it if you only mean to take something away from a key that you have read.
+	IfNoWider     bool `protobuf:"varint,280,opt,name=if_no_wider,json=ifNoWider,proto3" json:"if_no_wider,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -532,6 +535,13 @@ func (x *Key) GetHint() string {
 func (x *Key) GetIfSameScopes() bool {
 	if x != nil {
 		return x.IfSameScopes
+	}
+	return false
+}
+
+func (x *Key) GetIfNoWider() bool {
+	if x != nil {
+		return x.IfNoWider
 	}
 	return false
 }
@@ -1155,7 +1165,7 @@ const file_tollgate_v1_change_proto_rawDesc = "" +
 	"\fkeep_default\x18P \x01(\bR\vkeepDefaultB\a\n" +
 	"\x05_plan\"\x1b\n" +
 	"\tTenantRef\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\xea\x01\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\x8b\x02\n" +
 	"\x03Key\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x16\n" +
@@ -1165,7 +1175,8 @@ const file_tollgate_v1_change_proto_rawDesc = "" +
 	"\breplaces\x18\x05 \x01(\tR\breplaces\x12\x12\n" +
 	"\x04name\x18\x06 \x01(\tR\x04name\x12\x12\n" +
 	"\x04hint\x18\a \x01(\tR\x04hint\x12$\n" +
-	"\x0eif_same_scopes\x18P \x01(\bR\fifSameScopes\" \n" +
+	"\x0eif_same_scopes\x18P \x01(\bR\fifSameScopes\x12\x1f\n" +
+	"\vif_no_wider\x18\x98\x02 \x01(\bR\tifNoWider\" \n" +
 	"\bScopeRef\x12\x14\n" +
 	"\x05scope\x18\x01 \x01(\tR\x05scope\"\x18\n" +
 	"\x06KeyRef\x12\x0e\n" +

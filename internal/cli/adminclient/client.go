@@ -39,6 +39,7 @@ type Client struct {
 	keepers []API
 	at      atomic.Int32
 	timeout time.Duration
+	wrote   atomic.Bool
 }
 
 const (
@@ -103,6 +104,9 @@ func (b bearer) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	return b.next.RoundTrip(r)
 }
+
+// Wrote reports whether any Write has been saved, or any Import has finished.
+func (c *Client) Wrote() bool { return c != nil && c.wrote.Load() }
 
 // Keeper returns the keeper in use, for a call that must not be retried.
 func (c *Client) Keeper() API { return c.keepers[c.at.Load()] }

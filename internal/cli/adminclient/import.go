@@ -69,6 +69,7 @@ func (c *Client) Import(ctx context.Context, im *Import) (*tollgatev1.ImportResp
 		err := im.stream(ctx, c.keepers[at])
 		switch {
 		case err == nil && im.inputErr == io.EOF:
+			c.wrote.Store(true)
 			return im.saved, nil
 		case err == nil:
 			return im.saved, im.inputErr

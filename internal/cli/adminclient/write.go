@@ -43,6 +43,7 @@ func Write[Request, Response any](ctx context.Context, c *Client, method Method[
 	if err != nil {
 		return nil, &WriteError{outcome, err}
 	}
+	c.wrote.Store(true)
 	return response, nil
 }
 

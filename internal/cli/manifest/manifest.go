@@ -106,7 +106,7 @@ func find(root string) (paths []string, err error) {
 	var visit func(path string) error
 	visit = func(path string) error {
 		info, err := os.Stat(path)
-		hidden, ext := path != root && filepath.Base(path)[0] == '.', filepath.Ext(path)
+		hidden, ext := path != root && filepath.Base(path)[0] == '.', strings.ToLower(filepath.Ext(path))
 		switch {
 		case err != nil && !hidden: // a link that leads nowhere may have been meant for a folder
 			return err

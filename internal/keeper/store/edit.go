@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"math"
+	"slices"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -76,7 +77,7 @@ const maxKeyReads = 1000
 
 // mustRead reports whether a change depends on what its key is now.
 func mustRead(onlyTenant string, c *tollgatev1.Change) bool {
-	return c.GetExpireKey() != nil || c.GetPutKey().GetReplaces() != "" || onlyTenant != "" && (c.GetPutKey() != nil || c.GetRevokeKey() != nil)
+	return c.GetExpireKey() != nil || c.GetPutKey().GetReplaces() != "" || c.GetPutKey().GetIfNoWider() || onlyTenant != "" && (c.GetPutKey() != nil || c.GetRevokeKey() != nil)
 }
 
 // vet refuses changes that name a tenant or a key that does not exist, or a key that is not the author's.
@@ -110,6 +111,9 @@ func (t *txn) vet(onlyTenant string, changes []*tollgatev1.Change) Result {
 					return r
 				}
 			}
+			if key := c.GetPutKey(); key.GetIfNoWider() && t.widens(key, id) {
+				return refuse(Precondition, "changes[%d]: this would give key %x more than it has now: read it again", i, id)
+			}
 		}
 		if c.GetPutKey() != nil {
 			knownKeys[string(id)] = true
@@ -127,6 +131,13 @@ func (t *txn) vetKey(onlyTenant string, i int, c *tollgatev1.Change, id []byte) 
 		return refuse(Invalid, "changes[%d]: unknown key %x", i, id)
 	}
 	return Result{}
+}
+
+// widens reports whether putting a key would let it do anything that it cannot do now.
+func (t *txn) widens(key *tollgatev1.Key, id []byte) bool {
+	profile, expiry := t.profileOf(id)
+	return profile.GetTenant() != key.Tenant || outlasts(expiryOf(key.ExpiresAt), expiry) ||
+		slices.ContainsFunc(key.Scopes, func(scope string) bool { return !slices.Contains(profile.Scopes, scope) })
 }
 
 // Subject returns the tenant and the key that a change names, where it names them.
