@@ -23,3 +23,5 @@ To be safe from it, put a key before its id is shown to anybody.
 The test is `cmd/tollgate/testdata/import-revoked.txtar`. It costs two fields in the answer, a sort of each batch, and at most one seek for each of its keys. We did not measure that.
 
 **A third reader** agrees. The two histories give the log the same entries, and D13 and the frozen `putKey` fix the answer in one of them.
+
+**A fourth reader** tried the claim with no revocation, where the owner's own token is then refused. The two histories are again the same to the log, and a tenant's token must not take another's key. The argument holds.

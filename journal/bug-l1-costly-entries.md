@@ -71,5 +71,4 @@ to a build that admits ten times as much. It was saved, and every region went on
 ## What is not bounded
 
 - An edit of a plan edits in memory every account that follows it, as above.
-- An operator's edit of many large tenants' rules is not charged for the merges that it may set off at gates.
 - In format 7, a sweep takes no account of the size of its tenants' own limits, tidying retires up to 100 tenants' accounts in an entry, a region's return sends all its rosters, and an older keeper admits edits by the older estimate.

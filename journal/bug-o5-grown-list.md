@@ -26,3 +26,5 @@ So there must be a last list, and only its place can move. A count of the live k
 
 **A reader of the argument** found a gap in it, and agrees with its end. Gates need not hold an id that names no key, since they refuse such a key anyway, though with another reason. But keepers would then have to keep each id
 for ever, so their disks and every backup would grow without bound instead.
+
+**A last reader** checked that the thief's requests can be just like an honest token's from its very first, so that no count of a token's past tells them apart. The argument holds.
