@@ -1,4 +1,4 @@
-# S20 and S21: other signs in a header's name, and keys that are not ASCII
+# S20, S21 and S28: other signs in a header's name, and two faults of the TypeScript client
 
 **Fixed.**
 
@@ -8,6 +8,8 @@ The tests are `TestProxies`, `TestEnvoy`, `TestEnvoySampleShowsTheGateDottedHead
 
 **S21.** The TypeScript client wrote a key as Latin-1, and its id is the hash of its UTF-8. So a call or a session with the key `clé` got 400. The test is in `alone.test.ts`.
 Code that took such a key from Node's headers itself, and gave it as `key`, must now decode it first, or use `authorization`.
+
+**S28.** The TypeScript admin client took the new `FindUnknownKeys` for a write, and so tried no other keeper. It is a read now, and `alone.test.ts` has the test.
 
 **What held.** We sent 637 odd requests through the gate's proxy and the real nginx, Caddy and HAProxy, and through the last two in HTTP/2 as well, and judged the bytes that the API got. They varied the method, the target, the host,
 the names of headers, `Connection`, upgrades and the framing of bodies. No other brought the API a forbidden method, path or host, a false tenant or a second call.

@@ -1,6 +1,7 @@
-import { randomUUID } from "node:crypto";
+import { createHash, randomUUID } from "node:crypto";
+import { isIP } from "node:net";
 import { setTimeout as sleep } from "node:timers/promises";
-import type { SecureContextOptions } from "node:tls";
+import { connect, type SecureContextOptions } from "node:tls";
 import { type Client, Code, ConnectError, createClient, type Interceptor, type Transport } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-node";
 import { timestampFromDate } from "@bufbuild/protobuf/wkt";
@@ -59,7 +60,7 @@ export function createAdmin(options: AdminOptions): Admin {
 }
 
 /** Methods that change nothing, and those whose `id` makes a second copy harmless. Any other is sent once at most. */
-const reads = /^(List|Get|Explain$|Why$|Status$|WhoAmI$|Quota$|Traffic$|ShadowRules$|Enforce$)/;
+const reads = /^(List|Get|Find|Explain$|Why$|Status$|WhoAmI$|Quota$|Traffic$|ShadowRules$|Enforce$)/;
 const withId = /^(Apply|Undo)$/;
 
 /** A keeper waits 4 s for a majority. Tries get longer once every keeper has been slow, since a large edit may take 16 s. */
@@ -73,7 +74,7 @@ function failover({ urls, token, tls, timeoutMs: defaultTimeoutMs = 30_000 }: Ad
     request.header.set("Authorization", `Bearer ${typeof token === "string" ? token : await token()}`);
     return next(request);
   };
-  const keepers = urls.map((baseUrl) => createConnectTransport({ baseUrl, httpVersion: "2", nodeOptions: tls, interceptors: [bearer] }));
+  const keepers = urls.map((baseUrl) => createConnectTransport({ baseUrl, httpVersion: "2", nodeOptions: knocking(baseUrl, tls), interceptors: [bearer] }));
   let current = 0;
 
   return {
@@ -106,6 +107,22 @@ function failover({ urls, token, tls, timeoutMs: defaultTimeoutMs = 30_000 }: Ad
       }
     },
   };
+}
+
+/**
+ * Has the TLS hello offer a hash of each authority, so that a keeper holds the handshake apart from a flood of strangers'.
+ * The words must agree with OperatorKnocks in internal/wire/pki. Node offers only h2 on a connection that it makes itself.
+ */
+function knocking(url: string, tls?: SecureContextOptions) {
+  const hash = (...parts: (string | Buffer)[]) => parts.reduce((sum, part) => sum.update(part), createHash("sha256")).digest("hex").slice(0, 32);
+  const authorities = [...[tls?.ca].flat().join("\n").matchAll(/-----BEGIN CERTIFICATE-----([^-]*)-----END/g)].slice(0, 4);
+  const words = authorities.map(([, der]) => `tollgate/operator/${hash(`tollgate/knock/${hash("tollgate knock", Buffer.from(der!, "base64"))}`)}`);
+  if (words.length === 0 || !url.startsWith("https:")) return tls;
+  const createConnection = ({ hostname, port }: URL) => {
+    const host = hostname.replace(/^\[|\]$/g, "");
+    return connect({ host, port: Number(port || 443), servername: isIP(host) ? undefined : host, ...tls, ALPNProtocols: ["h2", ...words] });
+  };
+  return { ...tls, createConnection };
 }
 
 /** Reports whether a keeper itself said no. Connect gives a broken connection one of the other codes. */

@@ -2,11 +2,12 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import http from "node:http";
+import http2 from "node:http2";
 import net, { type AddressInfo } from "node:net";
 import { text } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
 import express from "express";
-import { Gates, middleware } from "../src/index.js";
+import { createAdmin, Gates, middleware } from "../src/index.js";
 
 const get = { method: "GET", uri: "/", ip: "192.0.2.1", key: "k" };
 
@@ -111,4 +112,25 @@ test("a handler gets no key that it could take for another", async (t) => {
     const answer = await raw(port, `GET / HTTP/1.1\r\nHost: a\r\nAuthorization: ${value}`);
     assert.deepEqual([answer.startsWith("HTTP/1.1 200"), answer.includes(value)], [true, passes], value);
   }
+});
+
+test("an admin client that has the authority knocks in its hello", async (t) => {
+  let hello = "";
+  const server = net.createServer((socket) => socket.once("data", (bytes) => ((hello = bytes.toString("latin1")), socket.destroy()))).listen(0, "127.0.0.1");
+  t.after(() => server.close());
+  await once(server, "listening");
+  const ca = Buffer.from("-----BEGIN CERTIFICATE-----\nAAAA\n-----END CERTIFICATE-----\n");
+  const admin = createAdmin({ urls: [`https://127.0.0.1:${(server.address() as AddressInfo).port}`], token: "t", tls: { ca } });
+  await assert.rejects(admin.revokeToken({ name: "sent only once" }));
+  assert.ok(hello.includes("tollgate/operator/ebbc30a3892c2f6cdc63caf3006a4946"));
+});
+
+test("a look-up of keys is tried again, as every read is", async (t) => {
+  let tries = 0;
+  const server = http2.createServer((_, response) => void response.writeHead(++tries === 1 ? 503 : 200, { "content-type": "application/proto" }).end());
+  server.on("session", (session) => t.after(() => session.destroy())).listen(0, "127.0.0.1");
+  t.after(() => server.close());
+  await once(server, "listening");
+  await createAdmin({ urls: [`http://127.0.0.1:${(server.address() as AddressInfo).port}`], token: "t" }).findUnknownKeys({});
+  assert.equal(tries, 2);
 });
