@@ -93,3 +93,52 @@ func TestAnAdminsConnectionThatShowsABadTokenIsAStrangersAgain(t *testing.T) {
 		t.Errorf("it outlasted 1,024 strangers, and got %d", got)
 	}
 }
+
+// The keeper would never hear that the token had been revoked.
+func TestABackupByANamedTokenEndsWhenItsKeeperIsCutOff(t *testing.T) {
+	nodes := up(plan(t, three...)...)
+	token := nodes[0].token(`{"name":"ann","role":"ROLE_ADMIN"}`)
+	backup := nodes[0].dialAdmin()
+	io.WriteString(backup, http2.ClientPreface)
+	frames := http2.NewFramer(backup, backup.answers)
+	frames.ReadMetaHeaders = hpack.NewDecoder(4096, nil)
+	frames.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 0})
+	var block bytes.Buffer
+	for _, f := range [][2]string{
+		{":method", "POST"}, {":scheme", "http"}, {":authority", "k"}, {":path", "/tollgate.v1.AdminService/Backup"},
+		{"authorization", "Bearer " + token}, {"content-type", "application/grpc"},
+	} {
+		hpack.NewEncoder(&block).WriteField(hpack.HeaderField{Name: f[0], Value: f[1], Sensitive: true})
+	}
+	frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: block.Bytes(), EndHeaders: true})
+	frames.WriteData(1, true, make([]byte, 5))
+	status := func() string {
+		for {
+			frame, err := frames.ReadFrame()
+			if err != nil { // on a busy machine, the keeper may give the connection up first
+				return err.Error()
+			}
+			switch f := frame.(type) {
+			case *http2.PingFrame:
+				frames.WritePing(true, f.Data)
+			case *http2.MetaHeadersFrame:
+				for _, field := range f.Fields {
+					if field.Name == "grpc-status" {
+						return field.Value
+					}
+				}
+				return ""
+			}
+		}
+	}
+	if status() != "" {
+		t.Fatal("the backup did not begin")
+	}
+	nodes[1].stop()
+	nodes[2].stop()
+	time.Sleep(2 * time.Second)
+	frames.WriteWindowUpdate(1, 1<<20)
+	if status() == "0" {
+		t.Error("the backup was finished")
+	}
+}
