@@ -1,6 +1,6 @@
 # K16: a tenant's large revocation waited behind other edits
 
-**Fixed in format 8 for edits alone, and open under a flood of large revocations.** No revocation should wait 1 s behind edits (D68).
+**Fixed in format 8 for edits and for one tenant's flood, and open when several tenants flood together.** No revocation should wait 1 s behind edits (D68).
 
 **How it showed.** While a gate reported a low lease, an operator made one large edit of a tenant's rules. Another tenant's token then revoked 400 keys, and that took 2.8 s.
 
@@ -17,13 +17,27 @@ A second reader ran the first under the race detector, on two cores with twelve 
 **Cost.** Format 8 gains a command and a field of the head. Until `upgrade finish`, these revocations queue as before. A flood of them can double the wait of an operator's large edit.
 Their allowance is a third of that of edits, so among five keepers a revocation of over some 20 keys takes one more round of the log. They still wait for each other, and for their own tenant's rate.
 
-**What is open.** A second reader played the two lines of turns in a model, with every keeper's windows kept full, as one tenant can keep them. The work that nodes get over time is no more than before, so gates keep their leases.
-But the line of revocations is served in order, and leaves gaps for edits. So another tenant's large revocation waits longer under that flood than it did, and so does an operator's large edit. Operators' revocations and small writes take no turn.
+## One tenant's flood
 
-| The longest wait for a turn, among five keepers | Either, before | A tenant's revocation | An operator's edit |
-|---|---|---|---|
-| As a rule | 1.5 s | 2.7 s | 3.3 s |
-| While a gate is short of lease | 5.1 s | 8.7 s | 10.5 s |
-| While a keeper joins | 6.9 s | 11.7 s | Over 12 s, so it is refused and must be sent again |
+**How it showed.** The first fix made this worse. A line of turns is served in order, and one tenant could fill its window at every keeper, in both lines. With five keepers in one process,
+another tenant's revocation of 400 keys then took 3.5 to 4.5 s, and an operator's large edit 3.2 s.
 
-`TestATenantsLargeRevocationDoesNotWaitForAnothersFlood` shows the first row, and is expected to fail. Without the gaps a flood would starve every edit. A cure needs the log to bound the turns that one tenant holds, which was not built.
+**Fix.** The log now bounds the turns that one tenant holds in each line, to that of its largest write (`hold`). A write past that is told when to ask again, and gives up its keeper's window meanwhile (`fair.PutOff`).
+It keeps its place in its own flow, since an import's batches must follow each other. In the same run the revocation took 0.06 to 0.43 s, and the edit 0.64 to 0.94 s. The flood was still served.
+
+Edits are held to that bound only while revocations have turns. We first held them always, and `TestAlone_AFewTenantsCannotShutOutAnOperatorsEdits` then failed under the race detector on three cores: a suspension took 55 s.
+A profile of a run that passed showed 45% more work in each second, probably since a shorter line serves more small edits and each write that is put off asks again. We did not trace the stall itself.
+A flood of edits alone is now served exactly as before. One of both kinds still brings that extra work.
+
+**Tests.** `TestATenantsLargeRevocationDoesNotWaitForAnothersFlood`, `TestOneTenantNeverHoldsMoreThanATurnOfEachKind` and `TestATenantsTurnsEndThoughTheLogsTimeStandsStill` fail without the bound.
+`TestATenantsEditsArePutOffOnlyWhileRevocationsHaveTurns` has the exception, and `TestAWriteThatIsPutOffLeavesTheWindowAndKeepsItsPlaceInItsFlow` has the keeper's half.
+
+**Cost.** One more field of the head in format 8. A tenant that sends large writes to several keepers at once has them saved one after another, and each try takes a round of the log.
+
+## What is open
+
+Five tenants that flood together can still fill both lines. By a model, a sixth's large revocation then waits 2.7 s for its turn, and an operator's large edit 3.3 s. Those waits are three times as long while a gate is short of lease,
+and four times while a keeper joins, when the edit can be refused and must be sent again. Operators' revocations and small writes take no turn.
+`TestATenantsLargeRevocationDoesNotWaitForTheFloodsOfSeveral` shows it, and is expected to fail.
+
+No order of turns can promise every tenant 1 s. Six tenants that each revoke 1,000 keys at one moment need 1.9 s of turns, nothing says which of them is honest, and one must be last. Shorter turns would cost gates their leases.

@@ -238,6 +238,9 @@ func (s *Service) requestAdmission(ctx context.Context, class fair.Class, cost t
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), majorityTimeout)
 	defer cancel()
 	turn, err := s.resultOf(s.Log.Propose(ctx, request))
+	if turn.AskAgain {
+		return 0, fair.PutOff(turn.Wait)
+	}
 	return turn.Wait, err
 }
 

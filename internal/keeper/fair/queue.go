@@ -9,6 +9,7 @@ package fair
 import (
 	"context"
 	"errors"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -104,6 +105,7 @@ func NewQueue(keepers func() int) *Queue {
 		q.lines[class] = &line{
 			share: s, keepers: keepers, room: semaphore.NewWeighted(int64(s.inLog)),
 			unspent: rate.NewLimiter(rate.Limit(s.allowance), int(s.allowance)), paidUntil: map[string]time.Time{},
+			putOff:   map[string]time.Time{},
 			measured: measured{byTenant: map[string]time.Time{}},
 		}
 	}
@@ -125,6 +127,8 @@ type line struct {
 	admitted  time.Duration        // the part of the window that is taken
 	unspent   *rate.Limiter        // the allowance
 	paidUntil map[string]time.Time // by tenant: when its rate will have earned all that it has been charged
+	putOff    map[string]time.Time // by flow: until when the log will give it no turn
+	joined    uint64               // how many writes have come
 	measured  measured             // stays empty except in the lines of TenantEdit and TenantLargeRevocation
 	recheck   *time.Timer          // nil unless it is running
 }
@@ -134,7 +138,8 @@ type Ticket struct {
 	Write
 	line      *line
 	charge    time.Duration
-	prepaid   bool // Prepay has charged its tenant's rate
+	prepaid   bool   // Prepay has charged its tenant's rate
+	number    uint64 // in the order of coming
 	rank      time.Duration
 	notBefore time.Time  // by its tenant's rate
 	verdict   chan error // gets one value, when it leaves the line
@@ -162,11 +167,15 @@ func (q *Queue) admit(ctx context.Context, w Write, prepaid bool) (*Ticket, erro
 	if err := l.join(t); err != nil {
 		return nil, err
 	}
-	defer context.AfterFunc(ctx, func() { l.leave(t, ctx.Err()) })()
-	if err := <-t.verdict; err != nil {
+	if err := t.awaitVerdict(ctx); err != nil {
 		return nil, err
 	}
 	return t, nil
+}
+
+func (t *Ticket) awaitVerdict(ctx context.Context) error {
+	defer context.AfterFunc(ctx, func() { t.line.leave(t, ctx.Err()) })()
+	return <-t.verdict
 }
 
 func (l *line) join(t *Ticket) error {
@@ -178,6 +187,25 @@ func (l *line) join(t *Ticket) error {
 	if l.measured.tenantMayWrite(t.Flow).After(time.Now().Add(maxRateWait)) {
 		return ErrTooFast
 	}
+	l.joined++
+	t.number = l.joined
+	l.insert(t)
+	return nil
+}
+
+// rejoin takes a write out of the window, and has its flow wait in the line for a time. Other flows can use the window meanwhile.
+func (l *line) rejoin(t *Ticket, wait time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := time.Now()
+	maps.DeleteFunc(l.putOff, func(_ string, until time.Time) bool { return !until.After(now) })
+	l.putOff[t.Flow] = now.Add(wait)
+	l.admitted -= t.Cost
+	t.inWindow = false
+	l.insert(t)
+}
+
+func (l *line) insert(t *Ticket) {
 	t.rank = l.served + t.charge
 	for _, other := range l.waiting {
 		if other.Flow == t.Flow {
@@ -189,12 +217,18 @@ func (l *line) join(t *Ticket) error {
 		at--
 	}
 	l.waiting = slices.Insert(l.waiting, at, t)
+	// One that rejoins goes before the later writes of its flow, which may have to follow it into the log.
+	for i := at - 1; i >= 0; i-- {
+		if other := l.waiting[i]; other.Flow == t.Flow && other.number > t.number {
+			l.waiting[i], l.waiting[at], t.rank, other.rank = t, other, other.rank, t.rank
+			at = i
+		}
+	}
 	l.backlog += t.charge
 	l.serve()
 	for l.backlog > maxBacklog {
 		l.remove(len(l.waiting)-1, ErrFull)
 	}
-	return nil
 }
 
 // chargeTenant sets the time at which the tenant's rate allows a write, unless that is too far off.
@@ -250,6 +284,9 @@ func (l *line) serve() {
 		case t.Cost <= unspent/2: // it leaves as much as it takes, so that a smaller write always finds some
 			l.unspent.AllowN(now, int(t.Cost)*keepers)
 			unspent -= t.Cost
+		case l.putOff[t.Flow].After(now):
+			i++
+			continue
 		case windowOpen && (l.admitted == 0 || l.admitted+t.Cost <= l.window):
 			l.admitted += t.Cost
 			t.inWindow = true
@@ -273,14 +310,26 @@ func (l *line) serve() {
 	}
 }
 
+// A PutOff is the error of a write that is given no turn, because its tenant holds too many. It says how long those last.
+type PutOff time.Duration
+
+func (PutOff) Error() string { return "the tenant holds too many turns" }
+
 // AwaitTurn waits until it is the write's turn in the whole cluster. If the write needs one, it calls
 // askLog, which reserves the next free stretch of every node's time and says how soon that begins.
+// If that returns a PutOff, the write waits in the line again, and then asks again.
 func (t *Ticket) AwaitTurn(ctx context.Context, askLog func() (time.Duration, error)) error {
 	if !t.inWindow || !t.line.clusterWide || ctx.Err() != nil {
 		return ctx.Err()
 	}
 	wait, err := askLog()
-	if err != nil {
+	if putOff, ok := errors.AsType[PutOff](err); ok {
+		t.line.rejoin(t, time.Duration(putOff))
+		if err := t.awaitVerdict(ctx); err != nil {
+			return err
+		}
+		return t.AwaitTurn(ctx, askLog)
+	} else if err != nil {
 		return err
 	}
 	if wait > 0 {

@@ -244,3 +244,43 @@ func TestTenantsWhoseMergesComeTogetherLeaveTheNodesLittleToApply(t *testing.T) 
 		}
 	})
 }
+
+func TestAWriteThatIsPutOffLeavesTheWindowAndKeepsItsPlaceInItsFlow(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		began, asked := time.Now(), make(chan string, 10)
+		send := func(ctx context.Context, flow, name string, cost time.Duration, answers ...error) {
+			c.senders.Go(func() {
+				ticket, err := c.queues[0].AdmitPrepaid(ctx, Write{Class: TenantLargeRevocation, Flow: flow, Cost: cost})
+				if err != nil {
+					t.Error(err)
+					return
+				}
+				defer ticket.Done()
+				err = ticket.AwaitTurn(ctx, func() (_ time.Duration, err error) {
+					asked <- fmt.Sprint(name, " ", time.Since(began).Truncate(round))
+					time.Sleep(round)
+					err, answers = answers[0], answers[1:]
+					return 0, err
+				})
+				if !errors.Is(err, ctx.Err()) {
+					t.Errorf("%s: %v", name, err)
+				}
+			})
+			synctest.Wait()
+		}
+		impatient, cancel := context.WithTimeout(c.running, 20*round)
+		defer cancel()
+		send(c.running, "flood", "first", TenantBurst, PutOff(5*round), nil)
+		send(impatient, "flood", "second", TenantBurst/2, PutOff(time.Minute))
+		send(c.running, "honest", "honest", TenantBurst, nil)
+		c.senders.Wait()
+		close(asked)
+		var got []string
+		for line := range asked {
+			got = append(got, line)
+		}
+		if want := []string{"first 0s", "honest 200ms", "first 1.2s", "second 1.4s"}; !slices.Equal(got, want) || time.Since(began) != 20*round {
+			t.Errorf("they asked at %q, and ended after %v; want %q", got, time.Since(began), want)
+		}
+	})
+}

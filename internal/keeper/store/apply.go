@@ -19,15 +19,16 @@ import (
 
 // A Result is the value of an entry that holds a command.
 type Result struct {
-	Version uint64
-	Saved   uint64           // the keys of an import, so far
-	Round   uint64           // of an import
-	Digest  string           // of an import's input, so far
-	Wait    time.Duration    // until the turn that admit has given
-	Left    int              // about how many more commands the staging of a plan will take
-	LogTime clock.UnixMillis // the settled time: a session that the command started, and that expires before this, was not saved
-	Granted int64            // the units by which a reopening raised windows
-	Refusal *Refusal         // if set, the command changed nothing
+	Version  uint64
+	Saved    uint64           // the keys of an import, so far
+	Round    uint64           // of an import
+	Digest   string           // of an import's input, so far
+	Wait     time.Duration    // until the turn that admit has given
+	AskAgain bool             // admit has given no turn, since the tenant holds too many: Wait is until those end
+	Left     int              // about how many more commands the staging of a plan will take
+	LogTime  clock.UnixMillis // the settled time: a session that the command started, and that expires before this, was not saved
+	Granted  int64            // the units by which a reopening raised windows
+	Refusal  *Refusal         // if set, the command changed nothing
 }
 
 // A Refusal is why a command was turned down.

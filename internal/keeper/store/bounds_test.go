@@ -97,9 +97,6 @@ func TestARevocationsTurnWaitsForNoEditAndNeitherKindStarvesTheOther(t *testing.
 
 // One tenant fills both of its windows at each of five keepers.
 func TestATenantsLargeRevocationDoesNotWaitForAnothersFlood(t *testing.T) {
-	if knownbug.Shows(t, "K16", "an honest revocation waits for") {
-		return
-	}
 	const turn = int64(300 * time.Millisecond)
 	r := open(t, vfs.NewMem())
 	by := func(tenant string) *nodev1.Author { return &nodev1.Author{Time: r.time, Tenant: tenant} }
@@ -107,6 +104,83 @@ func TestATenantsLargeRevocationDoesNotWaitForAnothersFlood(t *testing.T) {
 	for range 5 {
 		r.saves(&nodev1.Command{Author: by("flood"), Kind: &nodev1.Command_AdmitNanos{AdmitNanos: turn}})
 		r.saves(&nodev1.Command{Author: by("flood"), Kind: revocation})
+	}
+	if wait := r.saves(&nodev1.Command{Author: by("honest"), Kind: revocation}).Wait; wait >= time.Second {
+		t.Errorf("an honest revocation waits for %v", wait)
+	}
+}
+
+// One tenant asks for turns of both kinds whenever it may, and a turn is long, as while a gate is short of lease.
+func TestOneTenantNeverHoldsMoreThanATurnOfEachKind(t *testing.T) {
+	for _, turn := range []time.Duration{maxHeld / 8, maxHeld, 3 * maxHeld} {
+		r := open(t, vfs.NewMem())
+		given := map[bool]time.Duration{}
+		const step, steps = 50 * time.Millisecond, 200
+		for range steps {
+			for _, revocation := range []bool{true, false} { // edits are held only while revocations have turns
+				c := &nodev1.Command{Author: &nodev1.Author{Time: r.time, Tenant: "flood"}, Kind: &nodev1.Command_AdmitNanos{AdmitNanos: int64(turn)}}
+				if revocation {
+					c.Kind = &nodev1.Command_AdmitRevocationNanos{AdmitRevocationNanos: int64(turn)}
+				}
+				for range 2 {
+					if got := r.saves(c); !got.AskAgain {
+						given[revocation] += turn
+					} else if got.Wait <= 0 {
+						t.Fatalf("it is to ask again in %v", got.Wait)
+					}
+				}
+			}
+			now, most := time.Duration(r.time)*time.Millisecond, max(turn, maxHeld)
+			if edit, revocation := r.AdmittedAhead(now), waitFor(r.head.Load().RevocationsAdmittedUntil, now); edit > 3*most || revocation > 2*most {
+				t.Fatalf("behind turns of %v, another's edit would wait %v, and its revocation %v", turn, edit, revocation)
+			}
+			r.pass(step)
+		}
+		if given[false] < steps*step/4 || given[true] < steps*step/4 {
+			t.Errorf("with turns of %v, its edits got only %v, and its revocations %v", turn, given[false], given[true])
+		}
+	}
+}
+
+func TestATenantsEditsArePutOffOnlyWhileRevocationsHaveTurns(t *testing.T) {
+	r := open(t, vfs.NewMem())
+	by := func(tenant string) *nodev1.Author { return &nodev1.Author{Time: r.time, Tenant: tenant} }
+	secondIsPutOff := func() bool {
+		edit := &nodev1.Command{Author: by("a"), Kind: &nodev1.Command_AdmitNanos{AdmitNanos: int64(maxHeld)}}
+		r.saves(edit)
+		return r.saves(edit).AskAgain
+	}
+	before := secondIsPutOff()
+	r.saves(&nodev1.Command{Author: by("b"), Kind: &nodev1.Command_AdmitRevocationNanos{AdmitRevocationNanos: int64(maxHeld)}})
+	during := secondIsPutOff()
+	r.pass(2 * revocationsLinger)
+	if after := secondIsPutOff(); before || !during || after {
+		t.Errorf("before, during and after a revocation's turn: %v, %v, %v", before, during, after)
+	}
+}
+
+func TestATenantsTurnsEndThoughTheLogsTimeStandsStill(t *testing.T) {
+	r := open(t, vfs.NewMem())
+	ask := func(behind time.Duration) Result {
+		return r.saves(&nodev1.Command{Author: &nodev1.Author{Time: r.time - behind.Milliseconds(), Tenant: "a"}, Kind: &nodev1.Command_AdmitRevocationNanos{AdmitRevocationNanos: int64(maxHeld)}})
+	}
+	if first, second, third := ask(30*time.Second), ask(30*time.Second), ask(29*time.Second); first.AskAgain || !second.AskAgain || third.AskAgain {
+		t.Errorf("got %+v, %+v and %+v; want only the second put off", first, second, third)
+	}
+}
+
+// The turns of five tenants are all that the nodes can apply in that time, and nothing says which of the six is honest.
+func TestATenantsLargeRevocationDoesNotWaitForTheFloodsOfSeveral(t *testing.T) {
+	if knownbug.Shows(t, "K16", "an honest revocation waits for") {
+		return
+	}
+	const turn = int64(300 * time.Millisecond)
+	r := open(t, vfs.NewMem())
+	by := func(tenant any) *nodev1.Author { return &nodev1.Author{Time: r.time, Tenant: fmt.Sprint(tenant)} }
+	revocation := &nodev1.Command_AdmitRevocationNanos{AdmitRevocationNanos: turn}
+	for tenant := range 5 {
+		r.saves(&nodev1.Command{Author: by(tenant), Kind: &nodev1.Command_AdmitNanos{AdmitNanos: turn}})
+		r.saves(&nodev1.Command{Author: by(tenant), Kind: revocation})
 	}
 	if wait := r.saves(&nodev1.Command{Author: by("honest"), Kind: revocation}).Wait; wait >= time.Second {
 		t.Errorf("an honest revocation waits for %v", wait)

@@ -684,6 +684,8 @@ type Head struct {
 	AdmittedUntil int64 `protobuf:"varint,12,opt,name=admitted_until,json=admittedUntil,proto3" json:"admitted_until,omitempty"`
 	// The same, for the turns of tenants' large revocations.
 	RevocationsAdmittedUntil int64 `protobuf:"varint,170,opt,name=revocations_admitted_until,json=revocationsAdmittedUntil,proto3" json:"revocations_admitted_until,omitempty"`
+	// The tenants that have the most of those two lines. Since format 8.
+	HeldTurns []*HeldTurns `protobuf:"bytes,280,rep,name=held_turns,json=heldTurns,proto3" json:"held_turns,omitempty"`
 	// The last entry that gates are told of. It is above `version` if that entry changed only the ledger.
 	FeedIndex uint64 `protobuf:"varint,20,opt,name=feed_index,json=feedIndex,proto3" json:"feed_index,omitempty"`
 	// The log's time at that entry.
@@ -808,6 +810,13 @@ func (x *Head) GetRevocationsAdmittedUntil() int64 {
 	return 0
 }
 
+func (x *Head) GetHeldTurns() []*HeldTurns {
+	if x != nil {
+		return x.HeldTurns
+	}
+	return nil
+}
+
 func (x *Head) GetFeedIndex() uint64 {
 	if x != nil {
 		return x.FeedIndex
@@ -857,6 +866,76 @@ func (x *Head) GetChapterTerm() uint64 {
 	return 0
 }
 
+// HeldTurns is what one tenant has been given in one line of turns, since it last had none there.
+type HeldTurns struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Tenant      string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Revocations bool                   `protobuf:"varint,2,opt,name=revocations,proto3" json:"revocations,omitempty"`
+	// In nanoseconds: their length together, and the Unix time at which the last of them ends.
+	Length        int64 `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
+	Until         int64 `protobuf:"varint,4,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeldTurns) Reset() {
+	*x = HeldTurns{}
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeldTurns) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeldTurns) ProtoMessage() {}
+
+func (x *HeldTurns) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeldTurns.ProtoReflect.Descriptor instead.
+func (*HeldTurns) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *HeldTurns) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *HeldTurns) GetRevocations() bool {
+	if x != nil {
+		return x.Revocations
+	}
+	return false
+}
+
+func (x *HeldTurns) GetLength() int64 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+func (x *HeldTurns) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
 // Receipt remembers the answer to an Edit, or how far an Import has come.
 type Receipt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -872,7 +951,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[7]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +963,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[7]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +976,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{7}
+	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Receipt) GetVersion() uint64 {
@@ -944,7 +1023,7 @@ type KeyRecord struct {
 
 func (x *KeyRecord) Reset() {
 	*x = KeyRecord{}
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[8]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +1035,7 @@ func (x *KeyRecord) String() string {
 func (*KeyRecord) ProtoMessage() {}
 
 func (x *KeyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[8]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +1048,7 @@ func (x *KeyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRecord.ProtoReflect.Descriptor instead.
 func (*KeyRecord) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{8}
+	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *KeyRecord) GetProfile() uint32 {
@@ -1020,7 +1099,7 @@ type AuditAccount struct {
 
 func (x *AuditAccount) Reset() {
 	*x = AuditAccount{}
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[9]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1111,7 @@ func (x *AuditAccount) String() string {
 func (*AuditAccount) ProtoMessage() {}
 
 func (x *AuditAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[9]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1124,7 @@ func (x *AuditAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditAccount.ProtoReflect.Descriptor instead.
 func (*AuditAccount) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{9}
+	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AuditAccount) GetBytes() uint64 {
@@ -1081,7 +1160,7 @@ type AuditDetail struct {
 
 func (x *AuditDetail) Reset() {
 	*x = AuditDetail{}
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[10]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1093,7 +1172,7 @@ func (x *AuditDetail) String() string {
 func (*AuditDetail) ProtoMessage() {}
 
 func (x *AuditDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[10]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1106,7 +1185,7 @@ func (x *AuditDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditDetail.ProtoReflect.Descriptor instead.
 func (*AuditDetail) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{10}
+	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AuditDetail) GetChanges() []*v1.Change {
@@ -1174,7 +1253,7 @@ const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"\x10_previous_digest\"H\n" +
 	"\bNewToken\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12(\n" +
-	"\x05token\x18\x02 \x01(\v2\x12.tollgate.v1.TokenR\x05token\"\x9b\x05\n" +
+	"\x05token\x18\x02 \x01(\v2\x12.tollgate.v1.TokenR\x05token\"\xd8\x05\n" +
 	"\x04Head\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x126\n" +
 	"\bposition\x18\x02 \x01(\v2\x1a.tollgate.node.v1.PositionR\bposition\x12\x18\n" +
@@ -1188,7 +1267,9 @@ const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"\x10generation_began\x18\b \x01(\x03R\x0fgenerationBegan\x12\x14\n" +
 	"\x05swept\x18\t \x01(\x04R\x05swept\x12%\n" +
 	"\x0eadmitted_until\x18\f \x01(\x03R\radmittedUntil\x12=\n" +
-	"\x1arevocations_admitted_until\x18\xaa\x01 \x01(\x03R\x18revocationsAdmittedUntil\x12\x1d\n" +
+	"\x1arevocations_admitted_until\x18\xaa\x01 \x01(\x03R\x18revocationsAdmittedUntil\x12;\n" +
+	"\n" +
+	"held_turns\x18\x98\x02 \x03(\v2\x1b.tollgate.node.v1.HeldTurnsR\theldTurns\x12\x1d\n" +
 	"\n" +
 	"feed_index\x18\x14 \x01(\x04R\tfeedIndex\x12\x1b\n" +
 	"\tfeed_time\x18\x15 \x01(\x03R\bfeedTime\x12\x14\n" +
@@ -1197,7 +1278,12 @@ const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"\raudit_trimmed\x187 \x01(\x03R\fauditTrimmed\x12\x1c\n" +
 	"\tunsettled\x188 \x01(\x03R\tunsettled\x12!\n" +
 	"\fchapter_term\x18< \x01(\x04R\vchapterTermJ\x04\b\n" +
-	"\x10\vJ\x04\b\v\x10\f\"g\n" +
+	"\x10\vJ\x04\b\v\x10\f\"s\n" +
+	"\tHeldTurns\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12 \n" +
+	"\vrevocations\x18\x02 \x01(\bR\vrevocations\x12\x16\n" +
+	"\x06length\x18\x03 \x01(\x03R\x06length\x12\x14\n" +
+	"\x05until\x18\x04 \x01(\x03R\x05until\"g\n" +
 	"\aReceipt\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x14\n" +
@@ -1229,7 +1315,7 @@ func file_tollgate_node_v1_command_proto_rawDescGZIP() []byte {
 	return file_tollgate_node_v1_command_proto_rawDescData
 }
 
-var file_tollgate_node_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_tollgate_node_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_tollgate_node_v1_command_proto_goTypes = []any{
 	(*Command)(nil),       // 0: tollgate.node.v1.Command
 	(*Author)(nil),        // 1: tollgate.node.v1.Author
@@ -1238,45 +1324,47 @@ var file_tollgate_node_v1_command_proto_goTypes = []any{
 	(*Import)(nil),        // 4: tollgate.node.v1.Import
 	(*NewToken)(nil),      // 5: tollgate.node.v1.NewToken
 	(*Head)(nil),          // 6: tollgate.node.v1.Head
-	(*Receipt)(nil),       // 7: tollgate.node.v1.Receipt
-	(*KeyRecord)(nil),     // 8: tollgate.node.v1.KeyRecord
-	(*AuditAccount)(nil),  // 9: tollgate.node.v1.AuditAccount
-	(*AuditDetail)(nil),   // 10: tollgate.node.v1.AuditDetail
-	(*SessionBatch)(nil),  // 11: tollgate.node.v1.SessionBatch
-	(*QuotaCommand)(nil),  // 12: tollgate.node.v1.QuotaCommand
-	(*v1.Plan)(nil),       // 13: tollgate.v1.Plan
-	(*UsageCommand)(nil),  // 14: tollgate.node.v1.UsageCommand
-	(*v1.Change)(nil),     // 15: tollgate.v1.Change
-	(*v1.KeyProfile)(nil), // 16: tollgate.v1.KeyProfile
-	(*Keys)(nil),          // 17: tollgate.node.v1.Keys
-	(*v1.Token)(nil),      // 18: tollgate.v1.Token
-	(*Position)(nil),      // 19: tollgate.node.v1.Position
-	(*VersionRange)(nil),  // 20: tollgate.node.v1.VersionRange
-	(*v1.Totals)(nil),     // 21: tollgate.v1.Totals
+	(*HeldTurns)(nil),     // 7: tollgate.node.v1.HeldTurns
+	(*Receipt)(nil),       // 8: tollgate.node.v1.Receipt
+	(*KeyRecord)(nil),     // 9: tollgate.node.v1.KeyRecord
+	(*AuditAccount)(nil),  // 10: tollgate.node.v1.AuditAccount
+	(*AuditDetail)(nil),   // 11: tollgate.node.v1.AuditDetail
+	(*SessionBatch)(nil),  // 12: tollgate.node.v1.SessionBatch
+	(*QuotaCommand)(nil),  // 13: tollgate.node.v1.QuotaCommand
+	(*v1.Plan)(nil),       // 14: tollgate.v1.Plan
+	(*UsageCommand)(nil),  // 15: tollgate.node.v1.UsageCommand
+	(*v1.Change)(nil),     // 16: tollgate.v1.Change
+	(*v1.KeyProfile)(nil), // 17: tollgate.v1.KeyProfile
+	(*Keys)(nil),          // 18: tollgate.node.v1.Keys
+	(*v1.Token)(nil),      // 19: tollgate.v1.Token
+	(*Position)(nil),      // 20: tollgate.node.v1.Position
+	(*VersionRange)(nil),  // 21: tollgate.node.v1.VersionRange
+	(*v1.Totals)(nil),     // 22: tollgate.v1.Totals
 }
 var file_tollgate_node_v1_command_proto_depIdxs = []int32{
 	1,  // 0: tollgate.node.v1.Command.author:type_name -> tollgate.node.v1.Author
 	2,  // 1: tollgate.node.v1.Command.edit:type_name -> tollgate.node.v1.Edit
 	4,  // 2: tollgate.node.v1.Command.import:type_name -> tollgate.node.v1.Import
-	11, // 3: tollgate.node.v1.Command.sessions:type_name -> tollgate.node.v1.SessionBatch
+	12, // 3: tollgate.node.v1.Command.sessions:type_name -> tollgate.node.v1.SessionBatch
 	5,  // 4: tollgate.node.v1.Command.create_token:type_name -> tollgate.node.v1.NewToken
-	12, // 5: tollgate.node.v1.Command.quota:type_name -> tollgate.node.v1.QuotaCommand
-	13, // 6: tollgate.node.v1.Command.stage_plan:type_name -> tollgate.v1.Plan
-	14, // 7: tollgate.node.v1.Command.usage:type_name -> tollgate.node.v1.UsageCommand
-	15, // 8: tollgate.node.v1.Edit.changes:type_name -> tollgate.v1.Change
+	13, // 5: tollgate.node.v1.Command.quota:type_name -> tollgate.node.v1.QuotaCommand
+	14, // 6: tollgate.node.v1.Command.stage_plan:type_name -> tollgate.v1.Plan
+	15, // 7: tollgate.node.v1.Command.usage:type_name -> tollgate.node.v1.UsageCommand
+	16, // 8: tollgate.node.v1.Edit.changes:type_name -> tollgate.v1.Change
 	3,  // 9: tollgate.node.v1.Edit.revocations:type_name -> tollgate.node.v1.Revocations
-	16, // 10: tollgate.node.v1.Import.fresh:type_name -> tollgate.v1.KeyProfile
-	17, // 11: tollgate.node.v1.Import.keys:type_name -> tollgate.node.v1.Keys
-	18, // 12: tollgate.node.v1.NewToken.token:type_name -> tollgate.v1.Token
-	19, // 13: tollgate.node.v1.Head.position:type_name -> tollgate.node.v1.Position
-	20, // 14: tollgate.node.v1.Head.lost:type_name -> tollgate.node.v1.VersionRange
-	21, // 15: tollgate.node.v1.Head.totals:type_name -> tollgate.v1.Totals
-	15, // 16: tollgate.node.v1.AuditDetail.changes:type_name -> tollgate.v1.Change
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	17, // 10: tollgate.node.v1.Import.fresh:type_name -> tollgate.v1.KeyProfile
+	18, // 11: tollgate.node.v1.Import.keys:type_name -> tollgate.node.v1.Keys
+	19, // 12: tollgate.node.v1.NewToken.token:type_name -> tollgate.v1.Token
+	20, // 13: tollgate.node.v1.Head.position:type_name -> tollgate.node.v1.Position
+	21, // 14: tollgate.node.v1.Head.lost:type_name -> tollgate.node.v1.VersionRange
+	22, // 15: tollgate.node.v1.Head.totals:type_name -> tollgate.v1.Totals
+	7,  // 16: tollgate.node.v1.Head.held_turns:type_name -> tollgate.node.v1.HeldTurns
+	16, // 17: tollgate.node.v1.AuditDetail.changes:type_name -> tollgate.v1.Change
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_command_proto_init() }
@@ -1310,7 +1398,7 @@ func file_tollgate_node_v1_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_command_proto_rawDesc), len(file_tollgate_node_v1_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
