@@ -18,7 +18,7 @@ The outside check listed these without reproducing them. Those about [gates](bug
 | Gates of a thirteenth region are never listed. | [Fixed](bug-thirteenth-region.md). |
 | `reopen --all` misses a limit that is made while it runs. | [Fixed](bug-w7-r4-reopen.md), with no test. |
 | A scrape of `/metrics` holds the broker's lock for long. | [Fixed](bug-k12-k13-open.md). |
-| The feed and the heartbeat wait for a busy holder. | Real. [K10](bug-k10-cold-start.md) says how it stands. |
+| The feed and the heartbeat wait for a busy holder. | Real, and [fixed](bug-k10-cold-start.md). |
 | A deposit that is saved just after the next gate has joined waits a minute. | [Fixed in format 8](bug-q7-q8-loading-gates.md). |
 | A keeper drops a deposit of over 256 KiB. A last gate loses a window that begins 2 s after it stops. | [Fixed](bug-k17-deposits.md). |
 | The log drops a region's deposits beyond 8 MB. | Real, and [open for a gate with no disk](bug-k17-deposits.md). |

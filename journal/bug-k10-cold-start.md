@@ -1,44 +1,53 @@
-# K10: a cold start of many gates made them stale
+# K10: gates that were short of processor time made their keepers shorter of it
 
-**Partly fixed.** The heartbeat and the choice of keeper no longer wait for quota. We could not run a hundred gates, so we do not know that their cold start is cured.
+**The feed and the heartbeat no longer wait for quota, and gates no longer turn a slow cluster into a stale one.** A cluster that has far too few cores still goes `stale`, as it must: its keepers then take longer over a proof than a lease lasts.
+We could not run a hundred gates, so we have not repeated [the cold start that first showed this](ten-million-again.md#the-cold-start-got-worse).
 
-**How it showed.** [A cold start on 100 gates](ten-million-again.md#the-cold-start-got-worse) gave 11.6M `stale` answers. The feed has since stopped waiting for quota beyond what its lease allows.
+## Late keepers were dialled by everybody
 
-**What still waited.** Quota's loop sends the heartbeat, and it queues for the holder's lock. A keeper drops a gate from the roster after 600 ms of silence, and that change makes work for every other gate.
-The loop that chooses a keeper also took the broker's lock.
+**How it showed.** We ran `hundred-gates.yaml --gates 8 --duration 40s --seed 835145277922`, which is 40 gates and ten keepers, on four cores. From 1 to 22% of calls were `stale`, where bea300c had about 1% or less.
+We first blamed the tenth more CPU that our fixes take. Then we had every node log, each second, how old its proofs were, which keepers it had dialled, and how many of them it had shunned.
 
-**The fix.** While quota's loop is held up, each lane to a keeper sends an empty message in place of the heartbeat (`keepHeard`). It does so for 10 s at most, and only under a lease, so a gate that has hung is still dropped.
-Another goroutine tells the broker of the choice of keeper.
+**The cause.** A gate dialled keepers until it had three that had been healthy for a second. A keeper that was being dialled, or was a little late, did not count. So one proof that was 250 ms late made a gate dial all ten, with four lanes each.
+That was 1,300 handshakes at once, and then five times the asks, pings and heartbeats, most of them between regions. Keepers spent a quarter of their time on handshakes. Proofs came later still, so no gate ever hung up again.
+In both builds every gate had all ten keepers dialled from the first second of load to the last. Two such clusters on the same four cores had no lease for twelve minutes, until we stopped them.
 
-**Test.** `TestAHolderThatHangsHoldsUpNoHeartbeat`.
+At bea300c, proofs settled at 0.9 to 1.3 s old in that state, just inside a lease. Ours reached 1.7 s. Beside the CPU, [the fix of O1](bug-o1-o3-o4-keeper-does-not-serve.md) had added to the loop in two ways.
+A keeper that could not save sessions did not count either, and in a slow log none can. And a keeper that was only behind another for a moment was shunned for twice as long each time, so up to 29 of the 40 gates followed a distant one, against 7.
 
-**The runs** were of `hundred-gates.yaml` for 40 s, with everything on four cores of a busy machine. Each is one run.
+**The fix** is in `gate/keepers.go`.
 
-| Gates | Calls a second | Cores used | `stale` |
+- A gate stops at four keepers, counting those that are late or that it has dialled in the last 3 s. It takes distant spares from different regions, so any two regions may still be lost.
+- It dials more if those are silent for a second, if it has shunned them all, or if none has served it for 10 s.
+- It keeps a spare for 3 s after it last wanted it, so that the next hiccup costs no handshakes.
+- A keeper whose feed has brought all that its own proofs name is left for 3 s, as before O1, and never for longer.
+
+| `stale` answers of 800,000, in runs that took turns on a busy machine | | | |
 |---|---|---|---|
-| 20 | 10,000 | 3.4 | 0 |
-| 40 | 20,000 | all 4 | 26,186 of 808,000 calls, and the leader was deposed three times. At bea300c, 7,697. |
-| 100 | 20,000 | | We stopped it before the cluster was up. |
+| bea300c | 6,061 | 9,763 | |
+| Before this fix | 103,127 | 70,356 | 53,638 |
+| With the first three rules | 0 | 49,357 | 1,161 |
 
-With 40, the keepers too were starved of time, so that run says nothing of what gates wait for. We did not find out why it was worse than at bea300c. No answer was wrong in either run of this build.
+In the run with 49,357, half of the gates had shunned their own region's keepers, which led to the fourth rule. With all four, we ran 25 gates on three cores beside the same of bea300c, three times.
+No call was `stale` in either, but gates of bea300c lost their leases 45, 47 and 98 times while the keys were imported or under load, and ours never did.
 
-**A second reader** repeated the run of 40 gates for 30 s, on a machine whose load was from 140 to 340, and did not find the cause either.
-At bea300c two runs had 144 and 4,022 `stale` answers, and changes paused for 1.6 s at most. Four runs of later builds had from 6,381 to 118,295, with pauses of 5 to 31 s, and a fifth did not finish.
-It is not that gates change keepers more often: they did so 1,650 to 1,950 times at bea300c, and no more in those four. The worst of them was of 474ce76, before the fixes of G2 and O1 and before keepers judged their leader.
-With five gates and cores to spare, neither build was `stale` or paused for 300 ms, and the later one took 7% more CPU.
+**Tests.** `TestAGateWhoseKeepersAreAllLateDialsOnlyTwoMore`, the three that follow it, and `TestAKeeperThatIsBehindTheOthersNowAndThenIsNotShunnedForLonger`. The reproductions of O1, O3 and O4 still pass.
 
-**The fixes made this worse.** We ran the 40 gates again at ebda0c7, on four cores that ran nothing else, with seed 835145277922. The three runs had 8,776, 22,859 and 22,871 `stale` answers,
-and bea300c's had 2,170, 2,106 and 530. Both builds filled the cores, and changes paused for under 3 s. In the two worst runs, gates lost their leases over 300 times. A run at 474ce76 was already bad, though on a busy machine.
+**The cost.** A gate that can reach none of its first four keepers dials the others up to 3 s later than it did. One whose nearest other region has lost its voter may follow the next region's, and not the nearer standby.
 
-Three more runs of each, at 7325595, had 13,323, 99,312 and 174,195 `stale` answers against 132, 1,505 and 6,016. Those ran side by side, on four cores each.
+**What did not help.** We gave a handshake up to four times as long after one had timed out. On two cores the 50 nodes then took 39 s to start, against 20 s without it and 52 s before any of this, in one run each.
+It would also delay the end of a cut behind a proxy that swallows bytes, so we left it out. With the bound of four alone, while shunned keepers did not count towards it, one run had 150,882 `stale` answers.
 
-**The likely cause is the CPU that the fixes take.** Both builds fill the four cores in that run, so a little more work makes every queue grow. We profiled both side by side with 30 gates and room to spare.
-The keepers took 13% more, and the gates 6%. No one function accounts for it. The largest parts are the copying and syncing of usage, the judging of the leader, and the earlier reports of G2's fix.
-We also logged why each lease ended in one starved run. A third ended for want of any proof, since keepers' reports to each other were seconds late. In over half, the gate had a proof and its feed was behind.
-At the keeper that we watched, a proof seldom named a version that was not yet confirmed, so G2's wait does not seem to be the cause. We keep those fixes, and this is their cost.
+## The feed and the heartbeat waited for quota
 
-**Starvation also feeds itself, in both builds.** A gate that trusts no keeper dials them all, and a handshake that takes 3 s is begun again at once. One start of 40 gates on a crowded machine took 116 s that way.
-We did not add a pause, because a cut looks the same to a gate, and it must be back a second after the cut heals.
+**The heartbeat.** Quota's loop sends it, and queues for the holder's lock. A keeper drops a gate from the roster after 600 ms of silence, which makes work for every other gate.
+While that loop is held up, each lane now sends an empty message in its place (`keepHeard`). It does so for 10 s at most, and only under a lease, so a gate that has hung is still dropped. The test is `TestAHolderThatHangsHoldsUpNoHeartbeat`.
 
-**What is open.** For an update that changes a limit, the feed still waits for a busy holder, until half a second of its lease is left. `TestABusyHolderHoldsUpNoRevocation` shows that, and is expected to fail.
-Without the wait, limited calls would get `quota_unavailable` at every edit of a limit.
+**The feed** waited for every edit of a limit until half a second of its lease was left, so that the policy never named a limit that the table lacked. If it gave up, every limited call was refused.
+Now it never waits. It marks the accounts and the plans' slots that an edit touches, before checks can see that version (`gate/limitedits.go`). Only the calls to those limits wait, for 100 ms or for as long as they asked to wait for a version, and then get `quota_unavailable`.
+A snapshot or a new epoch marks every account. So no call is charged by terms that are older than its version, and the horizon still moves only behind the queue, as before.
+
+`TestABusyHolderHoldsUpNoRevocation` was expected to fail, and now asks for no wait at all. The other tests in `limitedits_test.go` show who does wait. They replace three tests of how long the feed waited.
+
+**The cost** is eight bytes for each account, and that wait. An edit of a plan takes the holder about 30 ms for 120,000 accounts, by our estimate, and the calls of that plan's tenants now wait for it, where the feed did.
+The queue still holds 32,768 steps at most. That is minutes of a holder that has hung, and `/livez` has failed long before.

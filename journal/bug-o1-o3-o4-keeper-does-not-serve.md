@@ -12,6 +12,7 @@
   so a keeper that is tried again is found out while the last feed still lingers.
 - **A snapshot** may be silent for 4 s, and may not break off. That also covers a keeper whose disk hangs midway. A gate that is catching up does not go back to a keeper that has failed it.
 - **Against flapping,** a keeper is shunned for 3 s, and twice as long at each repeat, up to 96 s. The time that a feed is given also doubles with each keeper that fails in a row, so a large update arrives even if every link is slow.
+  A keeper that is only behind the others is [never shunned for longer](bug-k10-cold-start.md).
 - **Sessions** go to the best keeper whose lane is up, and which saved its last batch within 2.5 s. One that failed is tried again with empty batches, so no caller pays for that. The feed does not move.
   A batch could also miss the signal for a new keeper's lane, and wait out its 5 s. The old lane now passes that signal on.
 - **Marks** go by the lane for quota while their own is down (`wire/brokerlink`). That serves one gate among many, whose vote would move no broker.

@@ -18,11 +18,16 @@ var quotaReasons = [...]policy.Reason{
 // lacking units. It goes by the instant at which the lease was checked.
 func (g *Gate) charge(a *Answer, mayWait bool) {
 	b := &a.bill
+	a.lacksEdit = 0
 	if b.Outcome = grant.Paid; a.Reason != policy.Allowed || len(a.Limits) == 0 {
 		return
 	}
-	if g.quota.ledgerQueue.behind() { // the table may not know the limits that the policy names
-		a.Reason, a.RetryAfter = policy.QuotaUnavailable, 1
+	if edit := g.quota.edits.lackedBy(a.Limits); edit != 0 {
+		if mayWait {
+			a.lacksEdit = edit
+		} else {
+			a.Reason, a.RetryAfter = policy.QuotaUnavailable, 1
+		}
 		return
 	}
 	a.accounts, a.shadows = a.accounts[:0], a.shadows[:0]
@@ -58,7 +63,7 @@ func (g *Gate) charge(a *Answer, mayWait bool) {
 
 // lacksUnits reports whether the answer is not final, because the call may have its units in a moment.
 func (a *Answer) lacksUnits() bool {
-	return a.bill.Outcome == grant.Wait || a.bill.Outcome == grant.Borrow
+	return a.bill.Outcome == grant.Wait || a.bill.Outcome == grant.Borrow || a.lacksEdit != 0
 }
 
 // Borrows reports whether a check that is not done lacks only units that a neighbour may lend. In place of Wait,
@@ -95,6 +100,20 @@ func (g *Gate) Resume(c *Call, a *Answer) (done bool) {
 	return true
 }
 
+// awaitEdit waits until the table has an edit of the call's limits. To the caller that is a part of the gate's reaching a version,
+// so one that asks to wait longer for a version waits as long for this.
+func (g *Gate) awaitEdit(c *Call, a *Answer) {
+	deadline := max(a.At.Mono+holder.Timeout, a.arrived+c.maxWait())
+	for a.lacksEdit != 0 {
+		g.quota.edits.await(a.lacksEdit, deadline-g.clock.Now().Mono)
+		g.judgeAside(c, a)
+		if g.charge(a, true); a.lacksEdit != 0 && a.At.Mono >= deadline {
+			g.quota.edits.warn(g.quota.log, a.At.Mono)
+			g.charge(a, false)
+		}
+	}
+}
+
 // awaitUnits decides a call afresh each time that it may have its units, until it has waited too long.
 func (g *Gate) awaitUnits(c *Call, a *Answer) {
 	// Other calls may take the units that come, or the call may lack those of several limits in turn.
@@ -111,7 +130,9 @@ func (g *Gate) awaitUnits(c *Call, a *Answer) {
 	expired := time.NewTimer(deadline - g.clock.Now().Mono)
 	defer expired.Stop()
 	for round := 1; a.lacksUnits(); round++ {
-		if woken := g.askForUnits(a, expired.C); woken == nil {
+		if a.lacksEdit != 0 {
+			g.quota.edits.await(a.lacksEdit, deadline-g.clock.Now().Mono)
+		} else if woken := g.askForUnits(a, expired.C); woken == nil {
 			deadline = 0
 		} else {
 			select {

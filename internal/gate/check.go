@@ -54,6 +54,8 @@ type Answer struct {
 	accounts []uint32
 	shadows  []bool // parallel to accounts
 	bill     grant.Bill
+
+	lacksEdit uint64 // the edit of its limits that the table must have before the call is charged, or zero
 }
 
 // Check decides a call. now is any reading of the gate's clock since the call arrived, such as the
@@ -96,7 +98,7 @@ func (g *Gate) chargeAndFinish(c *Call, a *Answer) (done bool) {
 }
 
 // Wait finishes a check that Check could not. It blocks for LongestWait at most for a version,
-// for as long as costly rules take, and then for holder.Timeout at most for units.
+// for as long as costly rules take, for an edit of its limits (awaitEdit), and then for holder.Timeout at most for units.
 func (g *Gate) Wait(c *Call, a *Answer) {
 	if a.ahead() {
 		g.waiters.await(a.Needs, c.maxWait())
@@ -107,6 +109,9 @@ func (g *Gate) Wait(c *Call, a *Answer) {
 	if a.ahead() || a.costly() {
 		g.judgeAside(c, a)
 		g.charge(a, true)
+	}
+	if a.lacksEdit != 0 {
+		g.awaitEdit(c, a)
 	}
 	if a.lacksUnits() {
 		g.awaitUnits(c, a)

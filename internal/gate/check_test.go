@@ -75,6 +75,7 @@ func (b bench) start(history, version uint64, lost ...*nodev1.VersionRange) {
 func (b bench) load(history, version uint64, lost ...*nodev1.VersionRange) {
 	b.start(history, version, lost...)
 	b.must(b.install())
+	b.awaitHolder()
 }
 
 func (b bench) prove(history, version uint64, askedAgo time.Duration) {

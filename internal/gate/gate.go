@@ -144,7 +144,7 @@ func (g *Gate) Run(ctx context.Context) {
 			g.quota.homeBroker.follow("")
 		}
 		for _, k := range g.keepers.all {
-			g.dial(ctx, k, &running)
+			g.dial(ctx, k, k.kept(now), &running)
 		}
 		if ready != g.Ready() {
 			ready = !ready
@@ -166,10 +166,10 @@ func (g *Gate) beginJoining() *time.Timer {
 	return time.AfterFunc(withholdFor, func() { g.mirror.withhold(false) })
 }
 
-// dial opens or closes the lanes to k, according to whether it is wanted.
-func (g *Gate) dial(ctx context.Context, k *keeper, running *sync.WaitGroup) {
+// dial opens or closes the lanes to k.
+func (g *Gate) dial(ctx context.Context, k *keeper, open bool, running *sync.WaitGroup) {
 	switch {
-	case k.wanted && k.hangUp == nil:
+	case open && k.hangUp == nil:
 		ctx, k.hangUp = context.WithCancel(ctx)
 		k.updateSigns(func(s *signs) { s.sessionsDown = true })
 		for lane, use := range map[link.Lane]func(context.Context, *keeper, *link.Conn){
@@ -182,7 +182,7 @@ func (g *Gate) dial(ctx context.Context, k *keeper, running *sync.WaitGroup) {
 				link.Redial(ctx, g.creds, k.Name, k.Address, lane, func(ctx context.Context, c *link.Conn) { use(ctx, k, c) })
 			})
 		}
-	case !k.wanted && k.hangUp != nil:
+	case !open && k.hangUp != nil:
 		k.hangUp()
 		k.hangUp = nil
 	}

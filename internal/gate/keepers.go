@@ -24,6 +24,15 @@ const (
 	shunFor         = 3 * time.Second         // after its feed has starved the gate, the first time
 )
 
+// These bound how many keepers a gate dials when its own are slow. journal/bug-k10-cold-start.md says why.
+const (
+	mostInHand = 4                // keepers that work, or that may be about to
+	lateFor    = time.Second      // without a proof, until a keeper is no longer just late
+	dialWithin = 3 * time.Second  // for a first proof, from the farthest keeper
+	widenEvery = 10 * time.Second // while no keeper serves the gate, it takes one more in hand
+	keepFor    = 3 * time.Second  // after a keeper is last wanted; lanes cost about as much in that time as dialling them does
+)
+
 // keepers is the gate's choice among its keepers.
 //
 // When a keeper falls silent, about 1.5 s of lease is left. A distant keeper takes 0.6 s to dial
@@ -33,11 +42,13 @@ const (
 // Nothing here bears on safety. Any keeper's proof is good, and any keeper's feed.
 type keepers struct {
 	all    []*keeper     // best first; the list never changes
+	spares []*keeper     // the same, in the order in which they are dialled: those at home, then the best of each other region, then the rest
 	broken chan struct{} // has a value if a lane has failed, so that a review is due at once
 	// unowedAt is the last review at which no proof was waiting for an update. A feed is
 	// blamed for its silence only from then on. Only the goroutine that reviews uses it.
 	unowedAt time.Duration
-	progress progress // likewise
+	progress progress      // likewise
+	servedAt time.Duration // likewise; the last review at which some keeper was healthy and saved sessions
 
 	mu      sync.Mutex    // guards the rest
 	chosen  *keeper       // nil until the first choice, and never again
@@ -58,6 +69,8 @@ type keeper struct {
 	// Only the goroutine that reviews uses these.
 	healthy      bool               // its lanes are up, its proofs are fresh, and it is not shunned
 	wanted       bool               // the gate should keep lanes open to it
+	wantedAt     time.Duration      // the last review at which it was
+	dialledAt    time.Duration      // the review at which it came to be, after keepFor or more
 	unhealthyAt  time.Duration      // the last review at which it was not healthy
 	shunnedUntil time.Duration      // it held back an update that the lease needed, and is not healthy until then
 	starvedUntil time.Duration      // its feed has lately been silent, so until then it is not even a last resort
@@ -71,6 +84,7 @@ type keeper struct {
 type signs struct {
 	proofs       bool          // the proof lane is up, and has brought a proof
 	heard, asked time.Duration // when the newest proof came, and when it was asked for
+	named        uint64        // the version that it named
 	feed         bool          // the feed lane is up
 	dialled      time.Duration // since when
 	waiting      bool          // the gate follows it, and has applied all that it sent
@@ -87,6 +101,10 @@ type signs struct {
 func (s signs) proving(now time.Duration) bool {
 	return s.proofs && now-s.heard <= maxQuiet && now-s.asked <= maxProofAge
 }
+
+// fedAllItHas reports whether the keeper's feed has brought all that its own proofs name. If the gate is owed more, the
+// keeper is only behind another for the moment, as each is in turn when they are all short of time.
+func (s signs) fedAllItHas() bool { return s.named != 0 && s.at >= s.named }
 
 func (s signs) saves() bool { return !s.sessionsDown && !s.unsaving }
 
@@ -119,6 +137,15 @@ func newKeepers(home string, peers []config.Peer) *keepers {
 		return n
 	}
 	slices.SortFunc(ks.all, func(a, b *keeper) int { return cmp.Or(rank(a)-rank(b), cmp.Compare(a.Name, b.Name)) })
+	var rest []*keeper
+	for i, k := range ks.all {
+		if k.home || i == 0 || pki.Region(k.Name) != pki.Region(ks.all[i-1].Name) {
+			ks.spares = append(ks.spares, k)
+		} else {
+			rest = append(rest, k)
+		}
+	}
+	ks.spares = append(ks.spares, rest...)
 	return ks
 }
 
@@ -189,27 +216,59 @@ func (ks *keepers) laneFailed(k *keeper, change func(*signs)) {
 // Two will do if both are in the gate's own region, and then the traffic between regions does not grow with the
 // number of gates. But a distant keeper is slow to dial, so the gate dials one as soon as either of the two is late.
 // A keeper that the gate has left stays wanted until the last sessions that it was sent have had time to be answered.
+//
+// Keepers are also late when they, or the gate, are short of processor time. If every gate then dialled every keeper, the handshakes
+// and the asks would keep them so. So a gate stops at mostInHand, counting those that are only late or are still being dialled.
+// No more than two of those are at home, so they are in three regions at least, and any two regions may still be lost.
 func (ks *keepers) want(now time.Duration, chosen, saver *keeper) {
-	warm, atHome := 0, 0
-	for _, k := range ks.all {
+	if ks.servedAt == 0 || slices.ContainsFunc(ks.all, func(k *keeper) bool { return k.healthy && k.seen().saves() }) {
+		ks.servedAt = now
+	}
+	warm, atHome, room := 0, 0, mostInHand+int((now-ks.servedAt)/widenEvery)
+	allShunned := true // of those in hand
+	for i, k := range ks.spares {
 		if k == chosen || k == saver {
 			k.savingUntil = now + link.SessionTimeout
 		}
-		k.wanted = warm < 3 && atHome < 2 || now < k.savingUntil
-		if k.steady(now) && k.seen().saves() {
+		k.setWanted(now, warm < 3 && atHome < 2 && (room > 0 || allShunned) || now < k.savingUntil)
+		s := k.seen()
+		isWarm := k.steady(now) && s.saves()
+		if isWarm {
 			warm++
-			if k.home && now-k.seen().heard <= maxQuiet/2 {
+			if k.home && now-s.heard <= maxQuiet/2 {
 				atHome++
 			}
 		}
+		if (isWarm || k.mayServeSoon(now, s)) && (!k.home || i < 2) {
+			room, allShunned = room-1, allShunned && now < k.shunnedUntil
+		}
 	}
+}
+
+func (k *keeper) setWanted(now time.Duration, wanted bool) {
+	if wanted && !k.kept(now) {
+		k.dialledAt = now
+	}
+	if k.wanted = wanted; wanted {
+		k.wantedAt = now
+	}
+}
+
+// kept reports whether k's lanes should be open.
+func (k *keeper) kept(now time.Duration) bool {
+	return k.wanted || k.wantedAt != 0 && now-k.wantedAt < keepFor
+}
+
+// mayServeSoon reports whether k is still being dialled, or gives proofs, however late.
+func (k *keeper) mayServeSoon(now time.Duration, s signs) bool {
+	return k.wanted && (now-k.dialledAt < dialWithin || s.proofs && s.feed && now-s.heard <= lateFor)
 }
 
 // examine decides whether k is healthy.
 func (k *keeper) examine(now, unowedAt time.Duration, chosen bool) {
 	s := k.seen()
 	if s.waiting && now-max(s.fed, unowedAt) > maxQuiet {
-		if chosen && k.healthy && now-s.heard <= maxQuiet/2 { // it is there, and only its feed is silent
+		if chosen && k.healthy && now-s.heard <= maxQuiet/2 && !s.fedAllItHas() { // it is there, and only its feed is silent
 			k.shun(now)
 		}
 		k.starvedUntil = now + shunFor

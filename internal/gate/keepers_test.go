@@ -160,3 +160,73 @@ func TestAKeeperThatWasLeftIsKeptUntilItsSessionsAreAnswered(t *testing.T) {
 	w.pass(link.SessionTimeout, "a/k", "b/k", "c/k", "d/k")
 	w.want("a/k", "a/k b/k c/k")
 }
+
+// newWideWatch reviews five regions of two keepers, for a gate that has settled on the two at home.
+func newWideWatch(t *testing.T) *watch {
+	var peers []config.Peer
+	for _, region := range "abcde" {
+		peers = append(peers, config.Peer{Name: string(region) + "/k"}, config.Peer{Name: string(region) + "/l", Standby: true})
+	}
+	w := &watch{T: t, keepers: newKeepers("a", peers), now: reviewEvery, condition: condition{leased: true}}
+	w.pass(reviewEvery, "a/k", "a/l")
+	w.want("a/k", "a/k a/l b/k c/k")
+	w.pass(time.Minute, "a/k", "a/l")
+	w.want("a/k", "a/k a/l")
+	return w
+}
+
+// starve lets time go by, while every keeper that is wanted gives a proof now and then, and each is old.
+func (w *watch) starve(d time.Duration) {
+	for end := w.now + d; w.now < end; w.pass(maxQuiet + 4*reviewEvery) {
+		for _, k := range w.all {
+			if k.wanted {
+				k.updateSigns(func(s *signs) { s.proofs, s.feed, s.heard, s.asked = true, true, w.now, w.now-time.Second })
+			}
+		}
+	}
+}
+
+func TestAGateWhoseKeepersAreAllLateDialsOnlyTwoMore(t *testing.T) {
+	w := newWideWatch(t)
+	w.pass(maxQuiet/2 + 2*reviewEvery)
+	w.want("a/k", "a/k a/l b/k c/k")
+	w.starve(time.Minute)
+	w.want("a/k", "a/k a/l b/k c/k")
+	for _, k := range w.all {
+		k.updateSigns(func(s *signs) { s.unsaving = true }) // as in an election
+	}
+	w.starve(widenEvery / 2)
+	w.want("a/k", "a/k a/l b/k c/k")
+	w.starve(widenEvery)
+	w.want("a/k", "a/k a/l b/k c/k d/k")
+}
+
+func TestAGateWhoseKeepersAreSilentDialsEveryOne(t *testing.T) {
+	w := newWideWatch(t)
+	w.pass(lateFor + 2*reviewEvery)
+	w.want("a/k", "a/k a/l b/k c/k d/k e/k")
+	w.pass(dialWithin + reviewEvery)
+	w.want("a/k", "a/k a/l b/k b/l c/k c/l d/k d/l e/k e/l")
+}
+
+func TestAGateThatHasShunnedAllItsKeepersDialsAnother(t *testing.T) {
+	w := newWideWatch(t)
+	w.starve(2 * dialWithin)
+	for _, k := range w.spares[:mostInHand] {
+		k.shun(w.now)
+	}
+	w.starve(time.Second)
+	w.want("d/k", "a/k a/l b/k c/k d/k")
+}
+
+func TestASpareIsNotHungUpOnBetweenTwoHiccups(t *testing.T) {
+	w := newWideWatch(t)
+	spare := w.spares[2]
+	w.pass(maxQuiet/2 + 2*reviewEvery)
+	if w.pass(keepFor/2, "a/k", "a/l"); spare.wanted || !spare.kept(w.now) {
+		t.Errorf("wanted: %v; kept: %v", spare.wanted, spare.kept(w.now))
+	}
+	if w.pass(keepFor, "a/k", "a/l"); spare.kept(w.now) {
+		t.Error("a distant spare is kept for ever")
+	}
+}

@@ -3,19 +3,12 @@ package gate
 import (
 	"runtime"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 )
 
 const (
-	// leaseMargin is the part of its lease that the feed keeps back when it waits for quota. It is more than
-	// the notice that /readyz gives, so the gate stays ready.
-	leaseMargin = 500 * time.Millisecond
-	// waitPerSecond is how long the feed waits for quota in any one second, in all, when it has no lease to spare.
-	waitPerSecond = 200 * time.Millisecond
 	// maxQueuedSteps is minutes of a busy cluster's updates. Beyond it the feed waits, but /livez has long since failed.
 	maxQueuedSteps = 1 << 15
 	// stepsAtOnce is how many steps are taken before waiting calls are let at the holder.
@@ -28,16 +21,9 @@ const (
 // another goroutine applies them in order. Horizons go through the same queue. To quota, a long queue therefore looks
 // like a slow feed, which cannot break the bound.
 //
-// The feed does wait for an update that changes a limit, so that the policy never names a limit that the table lacks. It waits
-// only while its lease allows. If it goes on sooner, quota is behind: limited calls get quota_unavailable until that update is applied.
+// The policy may thus name a limit that the table has yet to hear of. Calls to that limit wait for it, and the feed does not: see limitEdits.
 type ledgerQueue struct {
-	overdue atomic.Int32  // updates that the feed has given up waiting for, and that have yet to be applied
-	places  chan struct{} // one is taken for each step that has yet to be finished
-
-	// Gate.feeding guards these three.
-	second time.Duration // of monotonic time, in which the feed last began to wait
-	waited time.Duration // in that second
-	warned bool          // in that second
+	places chan struct{} // one is taken for each step that has yet to be finished
 
 	mu       sync.Mutex     // guards the rest, and is never held while a step runs
 	steps    []ledgerStep   // those that the goroutine has yet to take
@@ -47,8 +33,6 @@ type ledgerQueue struct {
 
 // A ledgerStep runs on the holder. If it has more to do, others are let at the holder before it runs again.
 type ledgerStep func(now clock.Instant) (more bool)
-
-func (l *ledgerQueue) behind() bool { return l.overdue.Load() > 0 }
 
 // enqueue has update run on the holder, after all earlier ones.
 func (q *quota) enqueue(update func(now clock.Instant)) {
@@ -114,39 +98,5 @@ func (q *quota) runSteps(steps []ledgerStep) {
 		if len(steps) > 0 {
 			runtime.Gosched()
 		}
-	}
-}
-
-// awaitQueue returns when all that is queued has been applied, or else with quota behind.
-func (q *quota) awaitQueue() {
-	l := &q.ledgerQueue
-	if !l.behind() {
-		applied := make(chan struct{})
-		q.enqueue(func(clock.Instant) { close(applied) })
-		if q.waitWhileLeaseAllows(applied) {
-			return
-		}
-		if !l.warned {
-			l.warned = true
-			q.log.Warn("quota is behind the feed: limited calls get quota_unavailable until it has caught up")
-		}
-	}
-	l.overdue.Add(1)
-	q.enqueue(func(clock.Instant) { l.overdue.Add(-1) })
-}
-
-// waitWhileLeaseAllows reports whether done was closed in time.
-func (q *quota) waitWhileLeaseAllows(done <-chan struct{}) bool {
-	l, began := &q.ledgerQueue, q.gate.Now().Mono
-	if second := began.Truncate(time.Second); second != l.second {
-		l.second = second
-		l.waited, l.warned = 0, false
-	}
-	defer func() { l.waited += q.gate.Now().Mono - began }()
-	select {
-	case <-done:
-		return true
-	case <-time.After(max(q.gate.LeaseLeft()-leaseMargin, waitPerSecond-l.waited)):
-		return false
 	}
 }

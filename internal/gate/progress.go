@@ -73,7 +73,11 @@ func (ks *keepers) judgeFeeds(now time.Duration, current *keeper, c condition) {
 		}
 	}
 	if current != nil && ks.progress.stalled(now, current.seen(), c) && now >= current.shunnedUntil {
-		current.shun(now)
+		if !c.needsSnapshot() && current.seen().fedAllItHas() {
+			current.shunnedUntil = now + shunFor
+		} else {
+			current.shun(now)
+		}
 		ks.progress.failed++
 		ks.progress.restart()
 	}

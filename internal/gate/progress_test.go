@@ -148,3 +148,19 @@ func TestAKeeperThatIsShunnedIsBetterThanOneThatIsSilent(t *testing.T) {
 		})
 	}
 }
+
+// When all keepers are short of time, each in turn is behind the others. A gate that held that against them would end up far from home.
+func TestAKeeperThatIsBehindTheOthersNowAndThenIsNotShunnedForLonger(t *testing.T) {
+	w := newWatch(t)
+	for round := range uint64(6) {
+		version := 10 * (round + 1)
+		w.all[0].updateSigns(func(s *signs) { s.waiting, s.fed, s.at, s.named = true, w.now, version, version })
+		w.condition = condition{holds: true, leased: true, owed: true, proven: version + 1}
+		w.pass(maxQuiet+2*reviewEvery, "a/k", "b/k", "c/k")
+		w.want("b/k", "a/k b/k c/k d/k")
+		w.all[0].updateSigns(func(s *signs) { s.waiting = false })
+		w.condition = condition{holds: true, leased: true}
+		w.pass(shunFor+steadyAfter+2*reviewEvery, "a/k", "b/k", "c/k")
+		w.want("a/k", "a/k b/k c/k")
+	}
+}

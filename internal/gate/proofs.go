@@ -37,7 +37,7 @@ func (g *Gate) proofLane(ctx context.Context, k *keeper, conn *link.Conn) {
 		if p.Chapter != 0 || g.reporter.makesParts() { // either shows a format that has lifelines
 			holdLifeline()
 		}
-		k.updateSigns(func(s *signs) { s.proofs, s.heard, s.asked = true, now, asked })
+		k.updateSigns(func(s *signs) { s.proofs, s.heard, s.asked, s.named = true, now, asked, p.Version })
 	}
 }
 

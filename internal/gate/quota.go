@@ -74,6 +74,7 @@ type quota struct {
 	loanRecords, lent atomic.Uint64 // the loans that this gate has asked for, and those that it has answered
 
 	ledgerQueue ledgerQueue
+	edits       limitEdits
 	round       stopwatch // of the loop, which takes mu and so shows when anybody keeps that
 
 	leasedUntil     atomic.Int64 // in monotonic time, though the lease be withheld
@@ -179,7 +180,7 @@ func (q *quota) relay() *outbox.Outbox {
 	return nil
 }
 
-// apply queues an update of the ledger. If the policy changes with it, or the terms of many accounts do, it also waits for it.
+// apply queues an update of the ledger. If the policy changes with it, or the terms of many accounts do, calls to those accounts wait for it.
 func (q *quota) apply(u *nodev1.LedgerUpdate, withPolicy bool) {
 	// The broker's node comes last, since it acts on what the table has made of the update.
 	applyLong := func(clock.Instant) { q.long.Do(func(n *broker.Node, now clock.Instant) { n.Apply(u, now) }) }
@@ -197,7 +198,7 @@ func (q *quota) apply(u *nodev1.LedgerUpdate, withPolicy bool) {
 		q.enqueue(applyLong)
 	}
 	if withPolicy || len(u.Slots) > 0 || u.Epoch != nil {
-		q.awaitQueue()
+		q.finishInTurn(q.edits.begin(u))
 	}
 }
 
@@ -214,7 +215,7 @@ func (q *quota) editSlots(edited []*nodev1.Slot) {
 	})
 }
 
-// install replaces the ledger with a snapshot and the updates that followed it, and waits for that.
+// install replaces the ledger with a snapshot and the updates that followed it. Every call to a limit waits for that.
 func (q *quota) install(snapshot, updates []*nodev1.LedgerUpdate) {
 	q.enqueue(func(now clock.Instant) {
 		q.holder.Install(snapshot, now)
@@ -225,8 +226,11 @@ func (q *quota) install(snapshot, updates []*nodev1.LedgerUpdate) {
 	for _, u := range updates {
 		q.apply(u, false)
 	}
-	q.awaitQueue()
+	q.finishInTurn(q.edits.beginForAll())
 }
+
+// finishInTurn lets the calls that wait for an edit go on, once all that is queued has been applied.
+func (q *quota) finishInTurn(edit uint64) { q.enqueue(func(clock.Instant) { q.edits.finish(edit) }) }
 
 func (q *quota) setHorizon(epoch uint64, horizon int64, leaseUntil time.Duration) {
 	if q.leasedUntil.Swap(int64(leaseUntil)) == 0 && leaseUntil != 0 {

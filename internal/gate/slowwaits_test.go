@@ -33,6 +33,7 @@ func (b bench) starveOfUnits() {
 			}}},
 		},
 	}))
+	b.awaitHolder()
 	b.quota.do(func(clock.Instant) { b.quota.holder.SetLink(neighbour, true, false) })
 	time.Sleep(time.Second) // away from the window's edge
 	b.prove(1, 11, -time.Hour)

@@ -2,8 +2,6 @@ package gate
 
 import (
 	"context"
-	"log/slog"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,10 +11,8 @@ import (
 	"github.com/tollgate/tollgate/api/batch"
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/config"
-	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/wire/link"
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // hangQuota keeps the holder busy until the function that it returns is called.
@@ -28,6 +24,19 @@ func (b bench) hangQuota() (release func()) {
 	})
 	<-hung
 	return func() { close(released) }
+}
+
+// applyLedger returns when the holder has an update.
+func (b bench) applyLedger(u *nodev1.LedgerUpdate) {
+	b.quota.apply(u, true)
+	b.awaitHolder()
+}
+
+// awaitHolder returns when the holder has all that is queued.
+func (b bench) awaitHolder() {
+	applied := make(chan struct{})
+	b.quota.enqueue(func(clock.Instant) { close(applied) })
+	<-applied
 }
 
 func eventually(t testing.TB, what string, holds func() bool) {
@@ -43,7 +52,7 @@ func TestAHolderThatHangsCostsOnlyLimitedCalls(t *testing.T) {
 	b := newBench(t, config.Gate{})
 	b.load(1, 10)
 	newHotPath(b)
-	b.quota.apply(new(nodev1.LedgerUpdate), true) // so that the holder hears of the accounts that were put in its table
+	b.applyLedger(new(nodev1.LedgerUpdate)) // so that the holder hears of the accounts that were put in its table
 	check := func(uri string) (reason batch.Reason, version uint64) {
 		c, a := callWith(0, -1), new(Answer)
 		c.URI = []byte(uri)
@@ -78,24 +87,10 @@ func TestAHolderThatHangsCostsOnlyLimitedCalls(t *testing.T) {
 	}
 
 	release()
-	eventually(t, "quota to catch up", func() bool { return !b.quota.ledgerQueue.behind() })
+	eventually(t, "quota to catch up", func() bool { return !b.quota.edits.pending() })
 	if reason, _ := check("/ample"); reason == batch.QuotaUnavailable || b.quota.table.Terms(1).Limit != 20 {
 		t.Errorf("after catching up a call got %v, and the limit is %d", reason, b.quota.table.Terms(1).Limit)
 	}
-}
-
-func TestTheFeedStopsWaitingForQuotaBeforeItsLeaseRunsOut(t *testing.T) {
-	inVirtualTime(t, func(b bench) {
-		b.load(1, 10)
-		b.prove(1, 10, 0)
-		released := make(chan struct{})
-		defer close(released)
-		b.quota.enqueue(func(clock.Instant) { <-released })
-		b.quota.awaitQueue()
-		if left := b.LeaseLeft(); left != leaseMargin {
-			b.Errorf("the feed went on with %v of its lease left", left)
-		}
-	})
 }
 
 func TestAGateWhoseFeedIsStuckSaysSo(t *testing.T) {
@@ -134,7 +129,7 @@ func TestTheFeedDoesNotWaitForUpdatesThatOnlyMoveUnits(t *testing.T) {
 	b := newBench(t, config.Gate{})
 	b.load(1, 10)
 	newHotPath(b)
-	b.quota.apply(new(nodev1.LedgerUpdate), true)
+	b.applyLedger(new(nodev1.LedgerUpdate))
 	b.prove(1, 10, -time.Hour)
 	eventually(t, "that proof's horizon to pass through the queue", func() bool {
 		b.quota.ledgerQueue.mu.Lock()
@@ -167,41 +162,6 @@ func TestTheFeedDoesNotWaitForUpdatesThatOnlyMoveUnits(t *testing.T) {
 	eventually(t, "the horizon to move", func() bool { return b.quota.table.Horizon() != horizon })
 }
 
-func TestManySlowUpdatesDoNotHoldUpAFeedThatHasNoLeaseToSpare(t *testing.T) {
-	inVirtualTime(t, func(b bench) {
-		const updates, each = 100, 50 * time.Millisecond
-		time.Sleep(b.LeaseLeft())
-		began := time.Now()
-		for range updates {
-			b.quota.enqueue(func(clock.Instant) { time.Sleep(each) })
-			b.quota.awaitQueue()
-		}
-		if took := time.Since(began); took > time.Second {
-			b.Errorf("the feed waited for %v", took)
-		}
-		if time.Sleep(updates * each); b.quota.ledgerQueue.behind() {
-			b.Error("quota has not caught up")
-		}
-	})
-}
-
-// A gate that catches up after a restart spends each second's wait early, and then gives up on every update.
-func TestAFeedThatGivesUpOnManyUpdatesWarnsOnceASecond(t *testing.T) {
-	inVirtualTime(t, func(b bench) {
-		const seconds, each = 3, 10 * time.Millisecond
-		var log strings.Builder
-		b.quota.log = slog.New(slog.NewTextHandler(&log, nil))
-		time.Sleep(b.LeaseLeft())
-		for began := time.Now(); time.Since(began) < seconds*time.Second; time.Sleep(2 * each) {
-			b.quota.enqueue(func(clock.Instant) { time.Sleep(each) })
-			b.quota.awaitQueue()
-		}
-		if n := strings.Count(log.String(), "quota is behind"); n == 0 || n > seconds+1 {
-			b.Errorf("it warned %d times in %d s", n, seconds)
-		}
-	})
-}
-
 func TestAHolderThatHangsHoldsUpNoHeartbeat(t *testing.T) {
 	var heard atomic.Int32
 	conn := dialFake(t, link.Quota, func(_ context.Context, conn *link.Conn) {
@@ -221,25 +181,4 @@ func TestAHolderThatHangsHoldsUpNoHeartbeat(t *testing.T) {
 	defer b.hangQuota()()
 	before := heard.Load()
 	eventually(t, "heartbeats while the holder hangs", func() bool { return heard.Load() >= before+5 })
-}
-
-// The wait leaves only half a second of lease, which a gate that is short of CPU can lose. See journal/bug-k10-cold-start.md.
-func TestABusyHolderHoldsUpNoRevocation(t *testing.T) {
-	if knownbug.Shows(t, "K10", "the feed waited for quota") {
-		return
-	}
-	inVirtualTime(t, func(b bench) {
-		b.load(1, 10)
-		b.prove(1, 10, 0)
-		released := make(chan struct{})
-		defer close(released)
-		b.quota.enqueue(func(clock.Instant) { <-released })
-		began, id := time.Now(), policy.HashKey([]byte(testKey))
-		row := &nodev1.AccountRow{Id: 1, Epoch: 1, Seconds: 1800, Limit: 5, Cost: 1, Grain: 1}
-		b.must(b.take(&nodev1.Feed{Kind: &nodev1.Feed_Update{Update: &nodev1.Update{Version: 11}}, Ledger: &nodev1.LedgerUpdate{Accounts: []*nodev1.AccountRow{row}}}))
-		b.must(b.update(&nodev1.Update{Version: 12, Revoked: id[:]}))
-		if took := time.Since(began); took > waitPerSecond {
-			b.Errorf("the feed waited for quota for %v, which left %v of the lease", took, b.LeaseLeft())
-		}
-	})
 }

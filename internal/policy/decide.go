@@ -186,15 +186,16 @@ func (v *Verdict) judgeSet(hasMoreTime bool) rules.Judgement {
 
 func (view *view) findLimits(v *Verdict) {
 	for l := v.caller.tenant.limits(); l != ""; l = l.rest() {
-		spec, inForce := l, true
+		spec, inForce, slot := l, true, uint32(0)
 		if l.isOfSlot() {
-			s := &view.slots[l.slot()]
+			slot = l.slot()
+			s := &view.slots[slot]
 			spec, inForce = s.limit, s.inForce
 		}
 		if inForce && spec.charges(&v.facts) {
 			from := len(v.names)
 			v.names = append(v.names, l.name()...)
-			v.Limits = append(v.Limits, Limit{l.account(), v.names[from:len(v.names):len(v.names)], spec.units(), spec.shadow()})
+			v.Limits = append(v.Limits, Limit{l.account(), slot, v.names[from:len(v.names):len(v.names)], spec.units(), spec.shadow()})
 		}
 	}
 }

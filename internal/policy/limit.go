@@ -14,6 +14,7 @@ import (
 // A Limit is one that a call must be charged to. Quota knows all else about it by its account.
 type Limit struct {
 	Account uint32
+	Slot    uint32 // of the plan whose limit it is, or zero
 	Name    []byte // good until the verdict is reused
 	// Units is the limit as of the verdict's version. The account may already have a later one.
 	Units uint64

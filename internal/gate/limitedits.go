@@ -1,0 +1,115 @@
+package gate
+
+import (
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/policy"
+)
+
+// limitEdits knows which limits the policy has a later edit of than quota's table has.
+//
+// A call must never be charged by terms that are older than its version: the account may even be another limit's still.
+// The feed could see to that by waiting for the holder, but then revocations and the lease would wait too. So it numbers each edit,
+// and marks the accounts and the plans' slots that the edit touches before checks can see its version. Only their calls wait.
+//
+// Only the holder of Gate.feeding begins edits, and the ledgerQueue finishes them in the same order.
+type limitEdits struct {
+	begun, finished atomic.Uint64 // the numbers of the latest such edits
+	all             atomic.Uint64 // of the latest that touches every account
+	accounts, slots editMarks
+
+	waiters  waiters      // by the number of the edit
+	warnedAt atomic.Int64 // the second of monotonic time, plus one
+}
+
+// begin marks what an update touches, and returns the number of that edit.
+func (e *limitEdits) begin(u *nodev1.LedgerUpdate) (edit uint64) {
+	if u.Epoch != nil {
+		return e.beginForAll()
+	}
+	edit = e.begun.Add(1)
+	for _, row := range u.Accounts {
+		e.accounts.set(row.Id, edit)
+	}
+	for _, row := range u.Long.GetTerms() {
+		e.accounts.set(row.Account, edit)
+	}
+	for _, row := range u.Long.GetShares() {
+		e.accounts.set(row.Account, edit)
+	}
+	for _, s := range u.Slots {
+		e.slots.set(s.Number, edit)
+	}
+	return edit
+}
+
+func (e *limitEdits) beginForAll() (edit uint64) {
+	edit = e.begun.Add(1)
+	e.all.Store(edit)
+	return edit
+}
+
+func (e *limitEdits) finish(edit uint64) {
+	e.finished.Store(edit)
+	e.waiters.reach(edit)
+}
+
+func (e *limitEdits) pending() bool { return e.finished.Load() < e.begun.Load() }
+
+// lackedBy returns the latest edit of some limits if that is not finished, and otherwise zero. Call it after reading the policy.
+func (e *limitEdits) lackedBy(limits []policy.Limit) (edit uint64) {
+	if !e.pending() {
+		return 0
+	}
+	edit = e.all.Load()
+	for i := range limits {
+		edit = max(edit, e.accounts.get(limits[i].Account), e.slots.get(limits[i].Slot))
+	}
+	if edit <= e.finished.Load() {
+		return 0
+	}
+	return edit
+}
+
+// await returns once an edit is finished, or after the timeout.
+func (e *limitEdits) await(edit uint64, timeout time.Duration) { e.waiters.await(edit, timeout) }
+
+// warn says, once a second at most, that a call has waited in vain.
+func (e *limitEdits) warn(log *slog.Logger, now time.Duration) {
+	if second := int64(now/time.Second) + 1; e.warnedAt.Swap(second) != second {
+		log.Warn("quota is behind the feed: calls to limits that have just been edited get quota_unavailable until it has caught up")
+	}
+}
+
+// editMarks holds the number of the latest edit of each account, or of each slot. It has one writer, and readers take no lock.
+type editMarks struct {
+	byID atomic.Pointer[[]atomic.Uint64]
+}
+
+func (m *editMarks) load() []atomic.Uint64 {
+	if marks := m.byID.Load(); marks != nil {
+		return *marks
+	}
+	return nil
+}
+
+func (m *editMarks) get(id uint32) uint64 {
+	if marks := m.load(); int(id) < len(marks) {
+		return marks[id].Load()
+	}
+	return 0
+}
+
+func (m *editMarks) set(id uint32, edit uint64) {
+	if marks := m.load(); int(id) >= len(marks) {
+		grown := make([]atomic.Uint64, int(id)+int(id)/4+1)
+		for i := range marks {
+			grown[i].Store(marks[i].Load())
+		}
+		m.byID.Store(&grown)
+	}
+	m.load()[id].Store(edit)
+}
