@@ -13,7 +13,7 @@ Fixes were landing meanwhile, so each run names its commit, and no run is of the
 | C1 | An unused bucket of 100, whose burst was put to 101 and back every 20 s, gave 15 and 0 calls after clean deploys. It gave 59 to 80 after slow links, cuts or faults of keepers. One that was not edited stayed full. | 4, 5, 9, 12, 13 | Both buckets lost units. | Open, as [K3](bug-k3-q10-surplus.md). |
 | C2 | A short window that was lowered and raised while whole regions of gates stopped cleanly ended at 1,530 of 1,534. After cuts and clean stops, another ended at 475 of 487, though that one began before an upgrade was finished. | 4, 19 | Larger losses, as P4. | Open. It looks like [Q2](bug-q2-lost-frames.md) or [Q5](bug-q5-p4-raises.md), but we did not find the cause. |
 | C3 | For 1.5 s Caddy sent checks to the API, some with no key and a forged tenant. | 6 | The config had the same race. | [Fixed](bug-c3-caddy-sends-checks-to-the-api.md). It did not show again, but it had shown only once. |
-| C4 | During the largest moves between plans that are accepted, with floods of keys, rules and connections, 139 of 181,906 calls were `stale`. The slowest revocation took 1.8 s. | 7 | Not run. | Not settled. Fifteen nodes each had half a second of work, on four cores, which is the case of [K8](bug-k8-slow-nodes.md). |
+| C4 | During the largest moves between plans that are accepted, with floods of keys, rules and connections, 139 of 181,906 calls were `stale`. The slowest revocation took 1.8 s. | 7 | Not run. | Not settled. Fifteen nodes each had half a second of work, on four cores, which is the case of [K8](bug-k8-slow-nodes.md). A later run, after K8's fixes, had none. |
 | C5 | The new `key revoke` said nothing for 30 s while every keeper was old. The revocation was saved at once. | 11 | No: a fix caused it. | [Fixed](bug-c5-revoke-at-an-older-keeper.md), and run 19 shows that. |
 | C6 | After gates were killed, an hour's window that was lowered ended at 125 of 121. | The second run with planted bugs, none of which touched windows | As Q1. | Open, as [Q1](bug-q1-lowering.md). |
 | C7 | After gates were killed or given old disks, and a raise while another region was cut off, a window said `limit_reached` at 577 of 1,070, and then allowed 65 more calls. | 15 | As P8. | Open. We did not find the cause, and no test shows it. |

@@ -10,7 +10,7 @@ We first blamed the tenth more CPU that our fixes take. Then we had every node l
 
 **The cause.** A gate dialled keepers until it had three that had been healthy for a second. A keeper that was being dialled, or was a little late, did not count. So one proof that was 250 ms late made a gate dial all ten, with four lanes each.
 That was 1,300 handshakes at once, and then five times the asks, pings and heartbeats, most of them between regions. Keepers spent a quarter of their time on handshakes. Proofs came later still, so no gate ever hung up again.
-In both builds every gate had all ten keepers dialled from the first second of load to the last. Two such clusters on the same four cores had no lease for twelve minutes, until we stopped them.
+In both builds most gates had all ten keepers dialled for as long as the load lasted. Two such clusters on the same four cores had no lease for twelve minutes, until we stopped them.
 
 At bea300c, proofs settled at 0.9 to 1.3 s old in that state, just inside a lease. Ours reached 1.7 s. Beside the CPU, [the fix of O1](bug-o1-o3-o4-keeper-does-not-serve.md) had added to the loop in two ways.
 A keeper that could not save sessions did not count either, and in a slow log none can. And a keeper that was only behind another for a moment was shunned for twice as long each time, so up to 29 of the 40 gates followed a distant one, against 7.
@@ -29,7 +29,7 @@ A keeper that could not save sessions did not count either, and in a slow log no
 | With the first three rules | 0 | 49,357 | 1,161 |
 
 In the run with 49,357, half of the gates had shunned their own region's keepers, which led to the fourth rule. With all four, we ran 25 gates on three cores beside the same of bea300c, three times.
-No call was `stale` in either, but gates of bea300c lost their leases 45, 47 and 98 times while the keys were imported or under load, and ours never did.
+No call was `stale` in either, but gates of bea300c lost their leases 45, 47 and 98 times, counting the import of keys before the calls, and ours never did.
 
 **Tests.** `TestAGateWhoseKeepersAreAllLateDialsOnlyTwoMore`, the three that follow it, and `TestAKeeperThatIsBehindTheOthersNowAndThenIsNotShunnedForLonger`. The reproductions of O1, O3 and O4 still pass.
 

@@ -1,6 +1,6 @@
 # K8: bulk edits on slow nodes made gates stale
 
-**Partly fixed, and open for gates that are many times slower than the estimates.**
+**Fixed for keepers, and for every tenant but those whose rules are edited.** A gate that is many times slower than the estimates still refuses those for a while.
 
 **How it showed.** The audit's `costly` gave `stale` answers and slow revocations whenever its fifteen nodes were short of cores.
 
@@ -41,8 +41,22 @@ That reader also suspected that a keeper which applies an edit long before the o
 **A third reader found the same stall behind a cut in one direction.** A voter whose reports arrived counted as up, though it heard nothing and so could help with no proof. With two such voters, one slow state again held up every change.
 A peer now counts only while its reports echo new rounds. `TestAPledgeIsNotHeldBackForVotersThatCannotHear` failed before. That reader also went through joint majorities and restarts, and found nothing more.
 
-**What is open.** Edits are spaced out, and none is made smaller. One of the largest size outlasts a lease by itself at a gate that is many times slower than its estimate. That gate must then refuse, since the edit has been acknowledged.
-`TestAnEditThatWouldOutlastAGatesLeaseIsNotSaved` shows that such an edit is still saved, and is expected to fail. A keeper could refuse large edits as too large while leases are low. We did not build that: the first edit would still pass,
-and the same request would be valid at one moment and not at the next. A cure needs a setting for the largest edit, or nodes that measure their own speed when they start.
+**A slow gate no longer loses its lease over tenants' rules.** Edits are spaced out, and none is made smaller, so one of the largest outlasted a lease by itself at a very slow gate. Every tenant was then `stale`.
+Now an update is late once it has taken 200 ms and under 500 ms of the lease is left. The gate then moves to its version without the tenants' changes of rules that it has not made, and makes those in the background,
+between later updates (`policy/postponed.go`). Until it has made all of a tenant's, that tenant's calls get `overloaded`, unless the key is dead. So every decision is still the one that its version gives, and the 2 s hold.
+
+We stopped one real gate for 29 ms in every 30, and put 9,720 rules with thirty wildcards for one of two tenants. Before, both had 17 `stale` answers of about 290. After, the gate kept its lease, the other tenant was refused nothing, and the edited one had 49 `overloaded`.
+The tests are `TestASlowGateKeepsItsLeaseThroughALargeEditOfRules`, and those in `policy/postponed_test.go`, which compare a policy that is often late with one that never is.
+
+**That costs** the edited tenant more than before, since its refusals begin half a second before the lease would have ended. With 12,000 plain rules it had 21, where the lease had just lasted. The gate stays ready meanwhile, so a proxy that does not retry a 503 passes those on.
+
+**What is open.** The edited tenant is refused until the gate has its rules. If the rules are those for all tenants, or 4 MB are postponed already, the gate goes `stale` as before.
+No gate can do better: 2 s after the acknowledgement it may not decide by the old rules, and it does not have the new ones. So only the keepers could prevent this, in one of two ways.
+They could hold back the acknowledgement until gates are done, but then one slow or lying gate would delay every revocation behind it. Or they could refuse the edit by the speed that gates report,
+but then one such gate would refuse everybody's honest edits, and a request would be valid at one moment and not at the next. We built neither. `TestAnEditThatWouldOutlastAGatesLeaseIsNotSaved` shows that such an edit is saved, and is expected to fail.
+
+**C4 no longer shows.** [The fifth audit](audit-5.md) had 139 `stale` answers during the largest moves between plans, on four cores. We ran the same `-faults floods -for 90s` on four cores with these fixes and [K10's](bug-k10-cold-start.md),
+and none of 245,172 calls was `stale`. That is one run. Keepers' time no longer comes out of the lease, and a gate now applies such a move's accounts beside its feed. Twenty calls to long limits got `quota_unavailable`,
+and 10 of 537 revocations took over 1.5 s to be acknowledged.
 
 **A second reader** found that a gate which claims a low lease made a tenant's large revocation wait for a near turn, while later writes passed it. A revocation now asks for its turn at once, and keeps it: `TestARevocationDoesNotWaitForTheLineOfTurnsToShorten`. It still waits for the turns that were given before.

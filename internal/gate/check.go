@@ -182,6 +182,8 @@ func (g *Gate) checkLease(view *view, test test, c *Call, after clock.Instant, a
 		a.refuse(a.Reason, nil)
 	case a.costly():
 		a.refuse(a.Reason, errCostly)
+	case a.Reason == policy.Overloaded:
+		a.refuse(a.Reason, a.Fault)
 	}
 }
 

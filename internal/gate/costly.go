@@ -23,7 +23,9 @@ const (
 
 var errCostly = errors.New("the rules for this call take too long to run: make them fewer, or have each require a path, a key or an address")
 
-func (a *Answer) costly() bool { return a.Reason == policy.Overloaded }
+func (a *Answer) costly() bool {
+	return a.Reason == policy.Overloaded && a.Fault != policy.ErrRulesPostponed
+}
 
 type costlyTurns struct {
 	cores chan struct{} // holds a value for each costly call that is running

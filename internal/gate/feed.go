@@ -25,6 +25,9 @@ const (
 	// lingerFor is how long a feed goes on after the gate has chosen another keeper. When packets are lost, every
 	// feed stalls now and then, and the one that was left often recovers before the new one has begun.
 	lingerFor = 10 * time.Second
+	// An update is late once it has taken slowUpdate, and under leaseMargin of the lease is left. That is
+	// more than the notice that /readyz gives, so the gate stays ready.
+	slowUpdate, leaseMargin = 200 * time.Millisecond, 500 * time.Millisecond
 )
 
 // feedLane stays silent until k is chosen, and then follows it.
@@ -234,6 +237,15 @@ func (f *follower) apply(m *nodev1.Feed) error {
 	}
 	f.copy.Append(m)
 	return nil
+}
+
+// updateDeadline is the mirror's deadline. A gate that has no lease to save takes its time, so that it is not ready before it can serve every tenant.
+func (g *Gate) updateDeadline() (late func() bool) {
+	if !g.Ready() {
+		return nil
+	}
+	began := g.Now().Mono
+	return func() bool { return g.Now().Mono-began > slowUpdate && g.LeaseLeft() < leaseMargin }
 }
 
 func (f *follower) begin(s *nodev1.SnapshotStart, index uint64) error {

@@ -2,7 +2,10 @@ package gate
 
 import (
 	"context"
+	"fmt"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -101,5 +104,40 @@ func TestTwoFeedsApplyEachUpdateOnce(t *testing.T) {
 		if b.load(2, 20); b.mirror.holds(other.base) {
 			b.Error("a feed of one history may go on over a snapshot of another")
 		}
+	})
+}
+
+// The gate here takes 10 ms over each step of an edit, and so would take 4 s over all of it.
+func TestASlowGateKeepsItsLeaseThroughALargeEditOfRules(t *testing.T) {
+	inVirtualTime(t, func(b bench) {
+		b.mirror.deadline = func() func() bool {
+			late := b.updateDeadline()
+			return func() bool {
+				if !late() {
+					time.Sleep(10 * time.Millisecond)
+				}
+				return late()
+			}
+		}
+		edit := &nodev1.Update{Version: 11}
+		for i := range 200 {
+			r := &tollgatev1.Rule{Tenant: "acme", Id: fmt.Sprint(i), Cedar: "forbid (principal, action, resource);"}
+			edit.Changes = append(edit.Changes, &tollgatev1.Change{Kind: &tollgatev1.Change_PutRule{PutRule: r}})
+		}
+		if b.must(b.update(edit)); b.LeaseLeft() < leaseMargin*4/5 {
+			b.Errorf("the edit left %v of the lease", b.LeaseLeft())
+		}
+		synctest.Wait()
+		b.want(callWith(0, 0), batch.Rule, 11)
+	})
+}
+
+func TestACallWhoseRulesArePostponedIsToldToRetry(t *testing.T) {
+	inVirtualTime(t, func(b bench) {
+		r := &tollgatev1.Rule{Tenant: "acme", Id: "r", Cedar: "forbid (principal, action, resource);"}
+		edit := &nodev1.Update{Version: 11, Changes: []*tollgatev1.Change{{Kind: &tollgatev1.Change_PutRule{PutRule: r}}}}
+		_, err := b.mirror.view.Load().policy.ApplyInTime(edit, func() bool { return true })
+		b.must(err)
+		b.want(callWith(0, 0), batch.Overloaded, 0)
 	})
 }

@@ -27,6 +27,9 @@ type mirror struct {
 	// extended is told of each new horizon and end of the lease, before checks can see that lease.
 	extended func(epoch uint64, horizon clock.UnixMillis, until time.Duration)
 
+	// deadline, if set, is called as an update is begun. What it returns, unless that is nil, says when the update has become late.
+	deadline func() (late func() bool)
+
 	meters usage.Meters // of this policy, and of those that it has lately replaced
 
 	_ [64]byte // keeps what follows off the cache line that every check reads
@@ -138,7 +141,7 @@ func (r *mirror) apply(m *nodev1.Feed, applyLedger func(u *nodev1.LedgerUpdate, 
 	}
 	if u != nil {
 		v := r.view.Load()
-		if err := v.policy.Apply(u); err != nil {
+		if err := r.applyTo(v.policy, u); err != nil {
 			r.drop()
 			r.skipTo(index, m.Chapter)
 			return fmt.Errorf("version %d: %w", u.Version, err)
@@ -153,6 +156,22 @@ func (r *mirror) apply(m *nodev1.Feed, applyLedger func(u *nodev1.LedgerUpdate, 
 	r.enterChapter(m.Chapter)
 	r.advance(max(r.applied, u.GetVersion()), index)
 	return nil
+}
+
+// applyTo applies an update. If that becomes late, tenants' changes of rules are finished in the background, and their calls are refused meanwhile.
+func (r *mirror) applyTo(p *policy.Policy, u *nodev1.Update) error {
+	var late func() bool
+	if r.deadline != nil && len(u.Changes) > 0 {
+		late = r.deadline()
+	}
+	fellBehind, err := p.ApplyInTime(u, late)
+	if fellBehind {
+		go func() {
+			for p.CatchUp() {
+			}
+		}()
+	}
+	return err
 }
 
 // lose has checks refuse some versions. It comes before the policy moves past them.

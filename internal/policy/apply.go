@@ -24,9 +24,14 @@ var ErrClosed = errors.New("the policy is closed")
 // Apply takes the policy to the update's version: a reader sees all of the update
 // or none of it. An update that is malformed or goes backward changes nothing.
 func (p *Policy) Apply(u *nodev1.Update) error {
-	p.writer.Lock()
-	defer p.writer.Unlock()
-	next, err := p.draft(Part{Update: u})
+	_, err := p.ApplyInTime(u, nil)
+	return err
+}
+
+// apply needs p.writer to be held.
+func (p *Policy) apply(part Part) error {
+	u := part.Update
+	next, err := p.draft(part)
 	if err != nil {
 		return err
 	}
@@ -56,11 +61,15 @@ func (p *Policy) Load(u *nodev1.Update) error {
 type Part struct {
 	Update   *nodev1.Update
 	compiled []*rules.Rule // one for each of the update's first changes; nil where that puts no rule
+	late     func() bool   // as ApplyInTime takes it, or nil
+	overdue  bool          // its changes are those that were postponed
 }
 
 // Compile returns an update with its first rules compiled, which LoadApart then need not do. It touches no policy,
 // so it can run while earlier parts are loaded. A compiled rule is large, so keep only a few parts waiting.
-func Compile(u *nodev1.Update) Part { return Part{u, compileSome(u.GetChanges())} }
+func Compile(u *nodev1.Update) Part {
+	return Part{Update: u, compiled: compileSome(u.GetChanges(), nil)}
+}
 
 // LoadApart is Load in two steps, since compiling rules and filling tables are about equal work. It loads all but
 // the update's keys and sessions, and returns a function that loads those, or nil if there are none. One other

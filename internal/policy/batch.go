@@ -48,6 +48,9 @@ func (p *Policy) conclude(calls []*Call, wall clock.UnixNanos, budget int, verdi
 			continue
 		}
 		v.Reason = view.identify(calls[i].MinVersion, wall, v)
+		if v.Reason == Allowed && view.unready != nil && view.unready[v.caller.profile.tenant] {
+			v.Reason, v.Fault = Overloaded, ErrRulesPostponed
+		}
 		if v.Reason == Allowed {
 			view.beginSearch(budget, v)
 			known = append(known, v)

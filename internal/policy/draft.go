@@ -22,6 +22,8 @@ type names struct {
 
 func newNames() names { return names{map[[digest.Size]byte]uint32{}, map[string]uint32{}} }
 
+func (n names) numberOf(tenant string) uint32 { return n.tenantNumbers[digest.Of([]byte(tenant))] }
+
 // A draft is the next view while it is private to the writer. It shares the
 // last view's slices, but only appends to them, beyond where readers look.
 type draft struct {
@@ -31,6 +33,12 @@ type draft struct {
 	forAllRules *rules.Editor // nil until they change
 	shadowEdits map[uint32]shadowEdit
 	logTime     clock.UnixMillis
+
+	// postponed.go has these.
+	postponed     *postponed // nil if nothing may be
+	late          func() bool
+	ownsUnready   bool // it is no longer the last view's map
+	keepsCompiled bool // a compiled rule is large, so only the first update to be postponed keeps those that it has
 }
 
 type tenantEdit struct {
@@ -50,6 +58,9 @@ func (p *Policy) draft(part Part) (*view, error) {
 	}
 	d := &draft{view: *last, names: p.names, logTime: u.GetLogTime()}
 	d.version = u.GetVersion()
+	if !part.overdue && (part.late != nil || len(p.postponed.changes) > 0) {
+		d.postponed, d.late, d.keepsCompiled = &p.postponed, part.late, len(p.postponed.changes) == 0
+	}
 	used := d.current.Used()
 	d.change(u.GetChanges(), u.GetLimitAccounts(), part.compiled)
 	d.putSlots(u.GetSlots())
@@ -77,10 +88,14 @@ func misplaced(c *tollgatev1.Change) bool {
 func (d *draft) change(changes []*tollgatev1.Change, accounts []uint32, compiled []*rules.Rule) {
 	for i, c := range changes {
 		if len(compiled) == 0 {
-			compiled = compileSome(changes[i:])
+			compiled = compileSome(changes[i:], d.mustWait)
 		}
 		rule := compiled[0]
 		compiled = compiled[1:]
+		if skipped := rule == nil && c.GetPutRule() != nil; skipped || d.mustWait(c) {
+			d.postpone(c, rule)
+			continue
+		}
 		switch c := c.GetKind().(type) {
 		case *tollgatev1.Change_PutTenant:
 			d.edit(c.PutTenant.GetId()).tenantFlags = tenantFlags{c.PutTenant.GetAllowByDefault(), c.PutTenant.GetSuspended()}
@@ -127,8 +142,8 @@ func (d *draft) putRule(spec *tollgatev1.Rule, rule *rules.Rule) {
 
 // compileSome compiles the rules among the first changes: not all, as until it is filed a rule may
 // take a hundred times its text. Parsing is most of the cost of a snapshot, so a large batch is
-// spread over half of the cores.
-func compileSome(changes []*tollgatev1.Change) []*rules.Rule {
+// spread over half of the cores. It leaves out the changes that skip picks, if that is not nil.
+func compileSome(changes []*tollgatev1.Change, skip func(*tollgatev1.Change) bool) []*rules.Rule {
 	n, size := 0, 0
 	for ; n < len(changes) && size < 512<<10; n++ {
 		size += len(changes[n].GetPutRule().GetCedar())
@@ -138,7 +153,7 @@ func compileSome(changes []*tollgatev1.Change) []*rules.Rule {
 	var next atomic.Int64
 	work := func() {
 		for i := next.Add(1) - 1; i < int64(len(changes)); i = next.Add(1) - 1 {
-			if r := changes[i].GetPutRule(); r != nil {
+			if r := changes[i].GetPutRule(); r != nil && (skip == nil || !skip(changes[i])) {
 				compiled[i] = rules.Compile(r.GetId(), r.GetCedar())
 			}
 		}

@@ -34,11 +34,12 @@ type Policy struct {
 	// shadowsByID has each tenant's latest shadow rules by its id, for reports. Calls find them in the view.
 	shadowsByID sync.Map
 
-	_       [64]byte   // keeps the writer's fields off the readers' cache line
-	writer  sync.Mutex // guards the rest; readers never take it
-	names   names
-	logTime clock.UnixMillis
-	swept   int64 // the log time at which sessions were last swept
+	_         [64]byte   // keeps the writer's fields off the readers' cache line
+	writer    sync.Mutex // guards the rest; readers never take it
+	names     names
+	postponed postponed
+	logTime   clock.UnixMillis
+	swept     int64 // the log time at which sessions were last swept
 }
 
 // A view is one version. Nothing in it changes once it is published, except in tenants' pointers.
@@ -50,6 +51,7 @@ type view struct {
 	forAll   rules.Set
 	slots    []slot // the limits of plans, by number
 	shadows  shadows
+	unready  map[uint32]bool // the tenants, by number, some of whose changes of rules are postponed; nil if there are none
 	patch    patch
 	storage
 }
