@@ -21,6 +21,9 @@ Another said it at 2,489 of 2,774 after a kill and a lowering, and a clean stop 
 **A second reader found a seventh cause, which is fixed.** A gate whose feed had stalled could not open a new window, and its word that it had no units was believed.
 A gate is now not dry while a proof or a seal may yet give it units. `TestAWindowIsNotCalledSpentOnTheWordOfAGateThatCannotOpenIt` failed before. The weather met it once in 3,000 histories, so after a change run some thousands, with `-weathers`.
 
+**And an eighth, which is fixed.** A region that had sent its withheld units to the gate that gathers them still believed that gate's earlier word that it was dry. It now asks twice again, once it has nothing withheld or on its way.
+`TestALoweringAfterAKillDoesNotChargeTheDeadGateWithOthersDraws` fails without that.
+
 `limit_reached` can still be taken back if a gate that was found dead comes back with units, which is [Q17](bug-q17-back-from-the-dead.md).
 
 **Costs.** A message that says "no units" is about five bytes longer. Rosters have two new fields, and are sent again at each delivery. After a draw or a change of the roster, `limit_reached` takes a second or two longer.

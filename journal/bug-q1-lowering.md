@@ -35,6 +35,10 @@ Seats at first named only a roster's first 50 gates and a window's first 88 newc
 A gate now goes on withholding only the most that the missing gates can owe, and one gate gathers that if they are dead (`MostOwed`). `TestALoweringAfterAKillCostsNoMoreThanTheDeadGateWasDealt` shows it.
 That most also counts the gates that stopped before the death, and all that the draws have shrunk by, since the dead gate may have held those.
 
+**That still charged the dead gate with the draws of live ones, which is fixed.** On real processes a window of 480 ended at 329, where the dead gate had been dealt about 120.
+While a gate is missing, the others now pass their shrunken draws to the gate that gathers, which leaves those out of what may be owed. That costs a message for each gate that has drawn.
+`TestALoweringAfterAKillDoesNotChargeTheDeadGateWithOthersDraws` failed before. We did not rerun the case on real processes.
+
 **Why it holds.** Call a gate's opening, seats and draws its source. After a lowering the sources and the reserve add up to the new limit. Let s be the least factor by which any source shrank.
 A gate may use at most its new source, less all that it gave away, plus s times what it received. What was received was given out of some gate's old source, and s times that is no more than the same gate's new source.
 So each new source is counted once, whether its gate is alive or not, and what can still be spent is at most the new limit. Later the live debtors have collected, so only a missing gate can be in debt, and that much stays withheld. A second lowering starts from a state in which that is true.

@@ -104,6 +104,7 @@ func (t *Table) WithdrawWithheld(id uint32, w ledger.Window, most int64) (units,
 }
 
 // roundsDraws reports whether a lowering has shrunk the gate's draws to an amount that is not whole.
+// While a gate is missing any shrinking counts, since draws that are not gathered are taken to be that gate's, and so to be owed.
 func (t *Table) roundsDraws(a *account, b *balance) bool {
 	units, w := a.awardOf(b.number).units, a.period.Window(b.number)
 	if units <= 0 || b.number <= a.resigned {
@@ -111,8 +112,11 @@ func (t *Table) roundsDraws(a *account, b *balance) bool {
 	}
 	drawn, _ := a.terms.Drawn(w)
 	reserve := t.deal.Load().Reserve(&a.terms, w)
-	if drawn <= reserve || units > drawn || reserve <= 0 {
+	if drawn <= reserve || units > drawn {
 		return false
+	}
+	if missing, _ := t.deal.Load().Missing(&a.terms, w); missing || reserve <= 0 {
+		return missing
 	}
 	hi, lo := bits.Mul64(uint64(units), uint64(reserve))
 	return bits.Rem64(hi, lo, uint64(drawn)) != 0

@@ -368,6 +368,7 @@ func (t *Table) addAward(d *nodev1.Draw) {
 type Holding struct {
 	Units, Spent                 int64
 	Withheld                     int64 // beside Units
+	Drawn                        int64 // from the reserve, before any lowering shrank it
 	RefusedEmpty, RefusedReached int64
 }
 
@@ -376,7 +377,7 @@ func (t *Table) Holding(id uint32, w ledger.Window) (h Holding) {
 	t.withBalance(id, w, func(a *account, b *balance) {
 		h = Holding{Units: b.units, Spent: b.spent, RefusedEmpty: int64(b.refusedEmpty), RefusedReached: int64(b.refusedReached)}
 		if a.hasAwards {
-			h.Withheld = a.awardOf(b.number).withheld
+			h.Withheld, h.Drawn = a.awardOf(b.number).withheld, a.awardOf(b.number).units
 		}
 	})
 	return h

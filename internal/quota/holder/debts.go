@@ -79,13 +79,13 @@ func (h *Holder) spareOf(terms *ledger.Account, w ledger.Window, withheld int64)
 	if h.allHaveCollected(terms, w) {
 		return withheld
 	}
-	if owed, ok := h.table.Deal().MostOwed(terms, w); ok {
+	if owed, ok := h.table.Deal().MostOwed(terms, w, h.table.Holding(terms.ID, w).Drawn); ok {
 		return withheld - owed
 	}
 	return 0
 }
 
-// gatherDraws passes the gate's draws to the one gate that gathers them, if a lowering has left them a fraction of a unit.
+// gatherDraws passes the gate's draws to the one gate that gathers them, if a lowering has left them a fraction of a unit or a gate is missing.
 func (h *Holder) gatherDraws(terms *ledger.Account, w ledger.Window) {
 	to := h.gatherer(terms)
 	if to == nil || h.overdue(to) {

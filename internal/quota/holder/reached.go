@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tollgate/tollgate/internal/quota/ledger"
@@ -122,6 +123,11 @@ func (h *Holder) spentEverywhere(s *shareView, w ledger.Window, place int) bool 
 			s.drySince = 0
 			return false
 		}
+	}
+	// Units that this region withholds or has sent may reach another after it has said that it is dry.
+	if h.hidesUnits(s.terms, w) || slices.ContainsFunc(s.gates[1:], func(g gateView) bool { return g.windows[place].unsettled }) {
+		s.drySince = 0
+		return false
 	}
 	// Units may be on their way between two regions that both say they have none. So the rest of an extended
 	// window is called forfeited only once every region has said so twice.

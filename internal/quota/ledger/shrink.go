@@ -51,7 +51,8 @@ func (d *Deal) Shrink(a *Account, w Window, before, units int64) (kept int64) {
 
 // MostOwed returns the most that the gates which are missing can be in debt in a window. That is all by which lowerings have shrunk
 // their sources, and those of the gates that may have handed over to them. It fails if that cannot be told, or a deposit may hold a debt.
-func (d *Deal) MostOwed(a *Account, w Window) (units int64, ok bool) {
+// ownDraws is the draws that the asker holds, which are therefore no missing gate's.
+func (d *Deal) MostOwed(a *Account, w Window, ownDraws int64) (units int64, ok bool) {
 	rosters, standings := d.candidates(a, w)
 	earlier, latest := *a, d.Latest()
 	earlier.Limit = max(a.edits.ceilingOf(w), a.slotEdits.ceilingOf(w))
@@ -85,8 +86,11 @@ func (d *Deal) MostOwed(a *Account, w Window) (units int64, ok bool) {
 			units += max(r.returnersPart(then, w, i)-r.returnersPart(now, w, i), 0)
 		}
 	}
-	if drawn, _ := a.Drawn(w); drawn > d.Reserve(a, w) { // the log does not remember whose draws they are
-		units += max(min(drawn, d.Reserve(&earlier, w))-d.Reserve(a, w), 0) + int64(len(latest.missing))
+	if drawn, _ := a.Drawn(w); drawn > max(d.Reserve(a, w), ownDraws) { // the log does not remember whose draws they are
+		reserve, others := max(d.Reserve(a, w), 0), drawn-ownDraws
+		hi, lo := bits.Mul64(uint64(others), uint64(reserve))
+		left, _ := bits.Div64(hi, lo, uint64(max(drawn, 1)))
+		units += max(min(min(drawn, d.Reserve(&earlier, w))-reserve, others-int64(left)), 0) + int64(len(latest.missing))
 	}
 	return units, true
 }

@@ -102,3 +102,29 @@ func TestALoweringAfterAKillCostsNoMoreThanTheDeadGateWasDealt(t *testing.T) {
 		return ""
 	})
 }
+
+// The reserve has been drawn by gates that are alive, so the dead one can owe nothing of it.
+func TestALoweringAfterAKillDoesNotChargeTheDeadGateWithOthersDraws(t *testing.T) {
+	eachCluster(t, 20, func(c *cluster, r *rand.Rand, edit func(int)) string {
+		edit(1200)
+		w, home, dead := periods[perHalfHour].At(c.now), c.gates[0], c.gates[1]
+		part := int(dead.Table.Holding(1, w).Units)
+		for _, g := range []*gate{home, c.gates[2]} {
+			c.command(&nodev1.QuotaCommand{Draws: []*nodev1.Draw{{Gate: g.Table.Incarnation(), Account: 1, End: int64(w.End), Units: 75}}})
+			g.catchUp()
+		}
+		for _, g := range c.gates[2:] {
+			home.Table.Receive(1, w, g.Table.Withdraw(1, w, plenty), 0, home.Now())
+		}
+		spent := home.call(perHalfHour, 200)
+		dead.kill()
+		c.start(dead.name)
+		c.run(3 * time.Second)
+		edit(700)
+		allowed, reached := home.spend(perHalfHour, 30*time.Second)
+		if spent += allowed; spent < 700-part || spent > 700 || !reached {
+			return fmt.Sprintf("the dead gate had %d, and a window of 700 ended at %d; told limit_reached: %v", part, spent, reached)
+		}
+		return ""
+	})
+}
