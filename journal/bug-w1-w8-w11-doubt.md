@@ -16,6 +16,6 @@ windows, so that a later raise is not lost either. We chose a bound over a provi
 **What the adversary found in the fix.** A raise in the first 2 s of a tenure was lost, so the sweep now begins as soon as the living gates have reported. What a doubted gate reported on its return did not reach the log.
 
 **Cost.** New fields in format 8. Such a crash writes up to one more row for each long account, in the usual bounded commands. A gate that reaches a new broker over 2 s late is granted nothing until one more entry is committed.
-A raise that comes before the sweep has reached an account still loses the region's part of it.
+A raise that comes before the sweep has reached an account lost the region's part of it, which is [W19](bug-w19-raise-while-down.md).
 
 **A second reader** played doubts among edits, second crashes and the raise from format 7. The record held, except where [a reopening](bug-w7-r4-reopen.md) edited it.

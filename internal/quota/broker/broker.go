@@ -205,7 +205,7 @@ func (b *Broker) window(a *ledger.LongAccount, w ledger.Window) *windowState {
 		demand:  demand{counted: share.Spent, streakFrom: share.Spent, othersSpent: a.Spent(w) - share.Spent},
 	}
 	if len(b.missing) > 0 {
-		ws.unclaimed, ws.ceiling = b.long.Exposure(a, w, b.region)
+		ws.unclaimed, ws.ceiling = b.long.EarlierExposure(a, w, b.region)
 		ws.unclaimedSpent = share.Spent - share.Used
 		ws.inherited, ws.testified = share.Doubt, share.Testified
 	}

@@ -122,7 +122,7 @@ func (w *world) commitCommand(k *process, sender string, c *nodev1.QuotaCommand,
 
 // sendPresence has a keeper write its regular entry, with the gates that it hears if those have changed.
 func (w *world) sendPresence(k *process) {
-	if k.isCut() {
+	if k.isCut() || k.region == w.unheard {
 		return
 	}
 	var heard []*nodev1.GateRow
@@ -151,7 +151,7 @@ func (w *world) sendPresence(k *process) {
 
 // operate commits an operator's change through any keeper that can, and reports whether one could.
 func (w *world) operate(next policy, apply func(*ledger.Ledger, ledger.Entry)) bool {
-	i := slices.IndexFunc(w.keepers, func(k *process) bool { return k.running() && !k.isCut() })
+	i := slices.IndexFunc(w.keepers, func(k *process) bool { return k.running() && !k.isCut() && k.region != w.unheard })
 	if i < 0 || w.mono < w.stalledUntil {
 		return false
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/internal/quota/grant"
+	"github.com/tollgate/tollgate/lab/knownbug"
 	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
@@ -680,4 +681,128 @@ func TestNoHistoryOfDoubtsAndGrantsOverspendsALoweredLimit(t *testing.T) {
 		a.run(time.Second)
 		a.spendEverything()
 	})
+}
+
+func TestARaiseWhileARegionIsDownCanBeSpentInFull(t *testing.T) {
+	for name, raise := range map[string]func(*world){
+		"its own limit": func(w *world) { w.put(0, terms{limit: 1000}) },
+		"its plan":      func(w *world) { w.putPlan(1, terms{limit: 1000}) },
+		"another plan":  func(w *world) { w.putPlan(2, terms{limit: 1000}); w.join(0, 2) },
+		"twice":         func(w *world) { w.put(0, terms{limit: 500}); w.run(time.Second); w.put(0, terms{limit: 1000}) },
+		"its plan twice": func(w *world) {
+			w.putPlan(1, terms{limit: 500})
+			w.run(time.Second)
+			w.putPlan(1, terms{limit: 1000})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1, day, 5, 1)
+			w.putPlan(1, terms{limit: 100})
+			w.join(0, 1)
+			w.run(5 * time.Second)
+			w.killWest()
+			w.run(10 * time.Second)
+			raise(w)
+			w.reload()
+			w.run(5 * time.Second)
+			w.startKeeper("west/keeper")
+			w.startGate("west/gate-0")
+			w.run(10 * time.Second)
+			w.named("east/gate-0").spends(980)
+		})
+	}
+}
+
+// TestNoHistoryOfRaisesInASilentRegionOverspends has a region go on hearing the log, which no longer hears it. It spends all
+// that it can among edits and moves between plans, and then loses power.
+func TestNoHistoryOfRaisesInASilentRegionOverspends(t *testing.T) {
+	playHistories(t, max(*histories/6, 1), func(t quotasim.Tester, seed uint64, tell func(string)) {
+		a := &adversary{world: newWorld(t, seed, day, []int{2, 5}[seed%2], 1), tell: tell, down: map[string]bool{}}
+		edit := func() {
+			limit, plan := terms{limit: one[int64](a, 100, 100, 300, 600, 1000)}, 1+a.Uint32N(plans)
+			one(a, func() { a.say("limit %d", limit.limit); a.put(0, limit) },
+				func() { a.say("plan %d: %d", plan, limit.limit); a.putPlan(plan, limit) },
+				func() { a.say("joins plan %d", plan); a.join(0, plan) })()
+		}
+		for plan := range uint32(plans) {
+			a.putPlan(plan+1, terms{limit: one[int64](a, 100, 100, 300)})
+			a.join(1+int(plan), plan+1)
+		}
+		a.join(0, 1)
+		spend := func() {
+			if g := a.named("west/gate-0"); g != nil {
+				a.say("the west allows %d", g.allows(200))
+			}
+		}
+		for range 1 + a.IntN(2) {
+			one(a, edit, a.wait)()
+			a.run(time.Second)
+			a.say("the log no longer hears the west")
+			a.unheard = "west"
+			for range a.IntN(5) {
+				a.run(one(a, time.Second, 6*time.Second))
+				edit()
+				a.run(100 * time.Millisecond)
+				spend()
+			}
+			a.say("the west loses power")
+			a.killWest()
+			a.unheard = ""
+			for range a.IntN(4) {
+				one(a, edit, edit, a.wait, a.reload)()
+			}
+			a.startKeeper("west/keeper")
+			a.startGate("west/gate-0")
+			for range a.IntN(4) {
+				a.run(a.upTo(time.Second))
+				edit()
+			}
+			one(a, spend, a.wait)()
+		}
+		a.calm()
+		a.gates[0].spendAll(0)
+		a.put(0, terms{limit: 1000})
+		a.run(time.Second)
+		a.gates[0].spendAll(0)
+	})
+}
+
+// The plan had 100 when the west lost power, and the tenant had 500.
+func TestAPlansRaiseDoesNotHideWhatATenantSpentBeforeItJoined(t *testing.T) {
+	w := newWorld(t, 1, day, 5, 1)
+	w.putPlan(1, terms{limit: 100})
+	w.join(1, 1)
+	w.put(0, terms{limit: 500})
+	w.run(time.Second)
+	w.named("west/gate-0").allows(100)
+	w.killWest()
+	w.run(10 * time.Second)
+	w.putPlan(1, terms{limit: 500})
+	w.join(0, 1)
+	w.startKeeper("west/keeper")
+	w.startGate("west/gate-0")
+	w.run(10 * time.Second)
+	w.named("east/gate-0").spendAll(0)
+}
+
+// The log remembers one raise, and keeps the one that the first region has missed.
+func TestARaiseWhileASecondRegionIsDownCanBeSpentInFull(t *testing.T) {
+	if knownbug.Shows(t, "W19", "more calls, and not 940") {
+		return
+	}
+	w := newWorld(t, 1, day, 5, 1)
+	w.put(0, terms{limit: 100})
+	w.run(5 * time.Second)
+	for i, region := range []string{"west", "north"} {
+		w.named(region + "/gate-0").kill()
+		w.named(region + "/keeper").kill()
+		w.run(10 * time.Second)
+		w.put(0, terms{limit: []int64{200, 1000}[i]})
+	}
+	for _, region := range []string{"west", "north"} {
+		w.startKeeper(region + "/keeper")
+		w.startGate(region + "/gate-0")
+	}
+	w.run(10 * time.Second)
+	w.named("east/gate-0").spends(940)
 }

@@ -140,6 +140,9 @@ func (ws *windowState) setPosition(s *spenderState, spent, inHand int64) *positi
 func (b *Broker) isOffLimits(s *spenderState, a *ledger.LongAccount, w ledger.Window) bool {
 	dealt := int64(a.DealtAt(w))
 	beyondHorizon := dealt > b.row().Horizon || s.Horizon != 0 && dealt > s.Horizon
+	if b.long.RaisedAfter(a, ledger.Time(b.row().Horizon)) {
+		return true
+	}
 	// A deleted account gets no later windows, because a gate that is ahead may know its ID as that of a new account.
 	return beyondHorizon || w.OverBy(b.latestLogTime) || a.ClosedFor(w) || b.isFrozen(s) || a.RestartedSince(w.End)
 }

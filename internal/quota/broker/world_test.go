@@ -50,6 +50,9 @@ type world struct {
 	piecemeal bool
 	cut       map[string]bool // the regions that are cut off from the rest
 
+	// unheard is a region that gets the feed, and of which nothing reaches the log.
+	unheard string
+
 	// trace, if it is set, is told of every message and entry that has anything to say.
 	trace func(from, to string, m proto.Message)
 
@@ -292,7 +295,7 @@ func (p *process) flush() {
 
 func (p *process) Submit(c *nodev1.QuotaCommand) {
 	k := p.relay()
-	if k == nil {
+	if k == nil || p.region == p.w.unheard {
 		return
 	}
 	c = k.Relay(p.Process, c, k.region == p.region && !k.stopping)

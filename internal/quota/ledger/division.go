@@ -85,10 +85,14 @@ func (l *Long) CostOfLosing(a *LongAccount, w Window, region int, units, ceiling
 // Exposure returns the most that a region's open spenders can have been granted of a window, under any limit that
 // it may have had. It also returns the highest of those limits.
 func (l *Long) Exposure(a *LongAccount, w Window, region int) (units, ceiling int64) {
+	return l.exposureUnder(l.ceiling(a, w), a, w, region)
+}
+
+func (l *Long) exposureUnder(ceiling int64, a *LongAccount, w Window, region int) (units, under int64) {
 	if l.Closed(a, w) {
 		return 0, 0
 	}
-	s, ceiling := a.Share(w, region), l.ceiling(a, w)
+	s := a.Share(w, region)
 	opening := a.openings(ceiling, w, l.regionsDealt(a, w))[region]
 	if ceilingOf(a.terms, w) > 0 || ceilingOf(l.slots[a.Slot], w) > 0 {
 		// A lowering may have excused the absentees' loss, and a broker may then have lent as if there were none.

@@ -42,6 +42,7 @@ func (l *Ledger) rememberCeiling(a *LongAccount, next *Account) {
 		return
 	}
 	ceiling := l.long.ceiling(a, l.long.oldestWindow(a))
+	l.rememberRaise(a, next, ceiling)
 	if next.Limit < a.Limit || next.Slot != a.Slot && next.Limit < ceiling {
 		l.editTerms(a, func(t *nodev1.LongTermsRow) { t.Lowered, t.Ceiling = int64(l.time), ceiling })
 	}
@@ -54,11 +55,17 @@ func (l *Ledger) rememberSlots(slots Slots) {
 	for a := range l.long.Following(waiting) {
 		next, first := waiting[a.Slot]
 		delete(waiting, a.Slot) // its accounts all have one limit
-		if !first || next.Limit >= a.Limit {
+		old := l.long.slots[a.Slot]
+		raised := first && next.Limit > a.Limit && l.recordsRaiseAfter(old)
+		if !raised && (!first || next.Limit >= a.Limit) {
 			continue
 		}
-		ceiling := max(a.Limit, ceilingOf(l.long.slots[a.Slot], l.long.oldestWindow(a)))
-		row := &nodev1.LongTermsRow{Slot: a.Slot, Lowered: int64(l.time), Ceiling: ceiling}
+		ceiling := max(a.Limit, ceilingOf(old, l.long.oldestWindow(a)))
+		row := &nodev1.LongTermsRow{Slot: a.Slot, Lowered: int64(l.time), Ceiling: ceiling, Raised: old.GetRaised(), RaisedFrom: old.GetRaisedFrom()}
+		if raised {
+			row.Lowered, row.Ceiling = old.GetLowered(), old.GetCeiling()
+			row.Raised, row.RaisedFrom = int64(l.time), ceiling
+		}
 		if l.long.InFormat6() {
 			row = l.slotRowInFormat6(a)
 		}

@@ -729,8 +729,11 @@ type LongTermsRow struct {
 	// When an operator last had the account count from zero. What a node says of it counts only if it knows a later time.
 	Restarted int64 `protobuf:"varint,100,opt,name=restarted,proto3" json:"restarted,omitempty"`
 	// What was known to be spent of the window that the log's time leapt out of, once its shares have made way for a later one's.
-	LeftEnd       int64 `protobuf:"varint,101,opt,name=left_end,json=leftEnd,proto3" json:"left_end,omitempty"`
-	LeftSpent     int64 `protobuf:"varint,102,opt,name=left_spent,json=leftSpent,proto3" json:"left_spent,omitempty"`
+	LeftEnd   int64 `protobuf:"varint,101,opt,name=left_end,json=leftEnd,proto3" json:"left_end,omitempty"`
+	LeftSpent int64 `protobuf:"varint,102,opt,name=left_spent,json=leftSpent,proto3" json:"left_spent,omitempty"`
+	// When the limit was raised while some region's horizon had passed, and the ceiling until then.
+	Raised        int64 `protobuf:"varint,260,opt,name=raised,proto3" json:"raised,omitempty"`
+	RaisedFrom    int64 `protobuf:"varint,261,opt,name=raised_from,json=raisedFrom,proto3" json:"raised_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -901,6 +904,20 @@ func (x *LongTermsRow) GetLeftEnd() int64 {
 func (x *LongTermsRow) GetLeftSpent() int64 {
 	if x != nil {
 		return x.LeftSpent
+	}
+	return 0
+}
+
+func (x *LongTermsRow) GetRaised() int64 {
+	if x != nil {
+		return x.Raised
+	}
+	return 0
+}
+
+func (x *LongTermsRow) GetRaisedFrom() int64 {
+	if x != nil {
+		return x.RaisedFrom
 	}
 	return 0
 }
@@ -2480,7 +2497,7 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\brecorded\x18\x05 \x01(\rR\brecorded\x12\x14\n" +
 	"\x05voted\x18\x06 \x01(\x03R\x05voted\x12\x18\n" +
 	"\adoubted\x18_ \x01(\x04R\adoubted\x122\n" +
-	"\awitness\x18` \x01(\v2\x18.tollgate.node.v1.TenureR\awitness\"\xd0\x04\n" +
+	"\awitness\x18` \x01(\v2\x18.tollgate.node.v1.TenureR\awitness\"\x8b\x05\n" +
 	"\fLongTermsRow\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12\x18\n" +
@@ -2505,7 +2522,10 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\trestarted\x18d \x01(\x03R\trestarted\x12\x19\n" +
 	"\bleft_end\x18e \x01(\x03R\aleftEnd\x12\x1d\n" +
 	"\n" +
-	"left_spent\x18f \x01(\x03R\tleftSpent\"\x8e\x04\n" +
+	"left_spent\x18f \x01(\x03R\tleftSpent\x12\x17\n" +
+	"\x06raised\x18\x84\x02 \x01(\x03R\x06raised\x12 \n" +
+	"\vraised_from\x18\x85\x02 \x01(\x03R\n" +
+	"raisedFrom\"\x8e\x04\n" +
 	"\bShareRow\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12\x10\n" +

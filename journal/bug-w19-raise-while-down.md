@@ -1,0 +1,18 @@
+# W19: a raise lost the part of a region that was down
+
+**Fixed in format 8, apart from the cases at the end, which are open.**
+
+**How it showed.** A region lost power with 20 units of 100. The limit was raised to 1,000 before it was back, and the tenant then got 800 calls, where a crash should cost only what the dead nodes held.
+
+**Cause.** A new broker assumed that the missing gates had the region's share of the highest limit. It had to, since a broker that the log cannot hear may still hear of a raise, and lend it.
+
+**Fix** (`ledger/raise.go`). If some region is past its horizon, the log records the time of a raise and the ceiling until then, for the account or for its plan.
+A broker lends nothing of such an account until its own horizon has passed that time, so the next one can go by the old ceiling.
+
+**Tests.** `TestARaiseWhileARegionIsDownCanBeSpentInFull` failed first. `TestNoHistoryOfRaisesInASilentRegionOverspends` is a new adversary, in which a region hears the log and is not heard.
+
+**Cost.** Two fields of a row of terms, and one such row for each raise while a region is silent. A region that returns gives 503 for the accounts that were raised meanwhile, until the log has had one entry of its broker's.
+
+**What a raise can still lose.** A raise can be spent as soon as it reaches a region, so one that comes within 5 s of that region's last word may have been spent there, and its part is forfeited.
+The same holds if the region's next broker is replaced before it has [recorded its doubt](bug-w1-w8-w11-doubt.md), or if the account had already been raised during the silence of another region that is still down.
+The first cannot be helped while a raise is lent at once. For the last, the log would have to remember a raise for each region. `TestARaiseWhileASecondRegionIsDownCanBeSpentInFull` is expected to fail.
