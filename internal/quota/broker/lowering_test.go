@@ -774,6 +774,7 @@ func TestAPlansRaiseDoesNotHideWhatATenantSpentBeforeItJoined(t *testing.T) {
 	w.join(1, 1)
 	w.put(0, terms{limit: 500})
 	w.run(time.Second)
+	w.stalledUntil = w.mono + time.Second // so that the west is sent no more
 	w.named("west/gate-0").allows(100)
 	w.killWest()
 	w.run(10 * time.Second)
