@@ -135,7 +135,7 @@ func (j court) roomOf(w window, spent spending, answers []charge, slack time.Dur
 		if j.Calm {
 			j.hold(reachedWhenSpent, full, a.call, room)
 		}
-		if !j.isOfEarlierBuild(a.call) { // which made no such promise
+		if !j.isOfEarlierBuild(a.call) { // which broke this promise, and cannot be mended here
 			j.hold(reachedIsFinal, full || lastAllow.call == nil || lastAllow.Sent <= a.Got, a.call, lastAllow.call)
 		}
 		if seconds, err := strconv.Atoi(a.Header["Retry-After"]); err == nil {
