@@ -28,8 +28,9 @@ So with several gates in a region, a full bucket of 100 could be called empty at
 - Lots of up to a second's refill are not waited for, since those move all the time while calls are refused. So the count can be short by a few seconds' refill.
 - `Retry-After` went by the gate's own part, so it was 86 s when the bucket would have a call in 10. It now goes by the count.
 
-The three tests `TestABucketIsCalledEmptyOnlyOnceItIs…` in `safety/census_test.go` show the first, and pass 2,500 histories each. They leave out [Q17](bug-q17-back-from-the-dead.md), which also reaches buckets:
+The three tests `TestABucketIsCalledEmptyOnlyOnceItIs…` in `safety/census_test.go` show the first, and pass 10,000 histories each. They leave out [Q17](bug-q17-back-from-the-dead.md), which also reaches buckets:
 6 of 1,800 histories with clean stops showed that. `TestAnEmptyBucketSaysWhenItWillHaveACall` shows the last.
+At first no count could end on slow links, if the client called only once a second. `TestAPatientClientIsToldThatABucketIsEmpty` shows that. In histories 1644 and 7088, gates that all acted as the holder passed units round between their counts, so a gate that has sent a whole call in the last 2 s now gives no count. Parts of a call can still slip past in that way, and the next call then comes sooner than was said. In history 6475 a deposit reached a gate just after its count, so none now begins within 2 s of a change of the roster.
 
-**That costs** one more round, so `limit_reached` comes half a second later, and an order and a report for each gate in each round. A lone region with several gates now refuses a fast bucket with `share_empty`.
-Older gates never say that they have counted, so no bucket is called empty during an upgrade. Cells of the table of buckets moved by up to 0.9 of a point, which is noise: their means over eight other seeds moved by -0.24 to +0.40.
+**That costs** one more round and those 2 s, so `limit_reached` comes up to 3 s later, and an order and a report for each gate in each round. A lone region with several gates now refuses a fast bucket with `share_empty`.
+Older gates never say that they have counted, so no bucket is called empty during an upgrade. Cells of the table of buckets moved by up to about a point, which is noise: after the first of these changes, their means over eight other seeds had moved by -0.24 to +0.40.

@@ -135,3 +135,31 @@ func TestTheTableOfBuckets(t *testing.T) {
 		t.Errorf("the table has changed. If that is meant, run this test with -update.\n%s", got)
 	}
 }
+
+// A client that obeys Retry-After calls once a second, so the rounds of a count are far apart.
+func TestAPatientClientIsToldThatABucketIsEmpty(t *testing.T) {
+	for seed := range uint64(20) {
+		w := newWorld(2, &tuning.Default, seed)
+		w.slowness = time.Duration(seed%4) * 75 * time.Millisecond
+		w.runTo(time.Second)
+		account, g := bucket{1000, 86400, 20}.create(w), w.gates[w.rand.IntN(regions)][w.rand.IntN(2)]
+		w.runTo(5 * time.Second)
+		allowed, lastAllowed, outcome := 0, w.now, grant.Paid
+		for outcome != grant.Reached && w.now-lastAllowed < 10*time.Second {
+			g.call(account, func(o grant.Outcome) { outcome = o })
+			if w.runTo(w.now + 110*time.Millisecond); outcome == grant.Paid {
+				allowed, lastAllowed = allowed+1, w.now
+			} else {
+				w.runTo(w.now + time.Second)
+			}
+		}
+		left, terms := int64(0), w.Ledger.Account(account)
+		for _, g := range slices.Concat(w.gates[:]...) {
+			g.Holder.Work(g.Now(), 0) // which tells the table the time
+			left += g.Table.Holding(account, terms.Period.At(w.time())).Units
+		}
+		if allowed < 19 || outcome != grant.Reached || left >= terms.Cost { // units dwindle as they move, so the last call may lack a little
+			t.Errorf("with seed %d, the client got %d calls of 20, and then outcome %v with %d left", seed, allowed, outcome, left/terms.Cost)
+		}
+	}
+}

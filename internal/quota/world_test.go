@@ -41,6 +41,8 @@ type world struct {
 	now    time.Duration
 	agenda quotasim.Agenda
 	rand   *rand.Rand
+	// slowness is added to the time that a frame takes between two regions.
+	slowness time.Duration
 
 	quotasim.Log
 	index      uint64
@@ -255,7 +257,7 @@ func (g *gate) SendFrame(p holder.Parcel, far bool) {
 	}
 	to, delay := g.Find(p.To.Incarnation), nearDelay
 	if far {
-		delay = oneWay(g.region, to.Host.(*gate).region)
+		delay = oneWay(g.region, to.Host.(*gate).region) + g.world.slowness
 	}
 	g.world.deliver(delay, g.Process, to, p.Frame)
 }

@@ -3,6 +3,7 @@ package holder
 import (
 	"time"
 
+	"github.com/tollgate/tollgate/internal/lease"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/quota/tuning"
 )
@@ -18,7 +19,7 @@ const (
 	// censusAge is how old the answers of a round can be.
 	censusAge = 2 * time.Second
 	// A gate is asked for its count again after recountAfter seconds, and the count is believed for countLasts.
-	recountAfter, countLasts = 0.25, 1.0
+	recountAfter, countLasts = 0.25, 2.0
 )
 
 // A census is a holder's count of a whole bucket.
@@ -48,15 +49,13 @@ func isCrumb(terms *ledger.Account, m *message) bool {
 // A gateCount is what a gate last said that it has of a bucket.
 type gateCount struct {
 	has     int64
-	at      tuning.Moment // zero if it could not tell, or has been sent units since
+	at      tuning.Moment // zero if it could not tell
 	askedAt tuning.Moment
-	awaited bool          // it has not reported since then
-	givenAt tuning.Moment // when it was last sent units
+	awaited bool // it has not reported since then
 }
 
-// take takes in a report, which may have crossed an order.
-func (c *gateCount) take(m *message, crossed bool, now tuning.Moment) {
-	if c.has, c.at, c.awaited = m.has, now, false; m.flags&unsettled != 0 || crossed && c.givenAt != 0 && now.Since(c.givenAt) < countLasts {
+func (c *gateCount) take(m *message, now tuning.Moment) {
+	if c.has, c.at, c.awaited = m.has, now, false; m.flags&unsettled != 0 {
 		c.at = 0
 	}
 }
@@ -84,9 +83,11 @@ func (h *Holder) countRegion(s *shareView) (units int64, sure bool) {
 }
 
 // hidesFromCensus reports whether the gate may have more of a bucket than its balance of a window shows.
+// So it does for a while after it has sent a whole call away. Gates are not counted at one instant, and units could otherwise slip past them all.
 func (h *Holder) hidesFromCensus(terms *ledger.Account, w ledger.Window) bool {
 	present, _, inTouch := h.table.Surplus(terms.ID)
-	return !inTouch || present != w || h.parked[terms.ID].Units > 0
+	gaveAt := h.accounts[terms.ID].gaveAt
+	return !inTouch || present != w || gaveAt != 0 && h.moment().Since(gaveAt) < countLasts || h.parked[terms.ID].Units > 0
 }
 
 // A censusBasis is what must stay as it is for a census to count.
@@ -128,7 +129,7 @@ func (h *Holder) inBucket(s *shareView, w ledger.Window) int64 {
 
 func (h *Holder) censusOf(s *shareView) *census {
 	if basis := (censusBasis{s.terms.Limit, s.terms.Cost, h.rosterNews}); s.census == nil || s.census.basis != basis {
-		s.census = &census{basis: basis}
+		s.census = &census{basis: basis, nextAt: h.rosterNewsAt + lease.Length} // a gate whose feed lags may be about to be given a deposit
 	}
 	return s.census
 }

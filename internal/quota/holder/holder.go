@@ -74,10 +74,11 @@ type Holder struct {
 	work   []uint32
 	hands  []tuning.Hand
 
-	rosterNews  uint32        // counts the updates that have changed any roster
-	collectStep time.Duration // the step of settleEvery in which collects were sent
-	collects    int
-	sweepFrom   uint32 // the next account that sweep is to look at; zero if it has nothing to do
+	rosterNews   uint32        // counts the updates that have changed any roster
+	rosterNewsAt time.Duration // when the last of those came
+	collectStep  time.Duration // the step of settleEvery in which collects were sent
+	collects     int
+	sweepFrom    uint32 // the next account that sweep is to look at; zero if it has nothing to do
 
 	// Until inheritingUntil, an order may have been sent before its holder knew of a hand-over that this gate has had.
 	inheritingUntil time.Duration
@@ -109,6 +110,7 @@ type accountState struct {
 	told               tuning.Demand    // what this gate last reported to the holder
 	serial             int64            // of the last order from the holder
 	kept               int32            // how many of its messages are in kept frames
+	gaveAt             tuning.Moment    // when it last sent a whole call of a bucket; see hidesFromCensus
 	settled, settledIn uint32           // the steps that settle has taken, and Holder.rosterNews when it began
 	timed              [timerKinds]bool // set exactly while the account is in the timer of that kind
 }
@@ -181,7 +183,7 @@ func (h *Holder) Apply(u *nodev1.LedgerUpdate, now clock.Instant) {
 		h.adoptRoster(latest)
 	}
 	if len(u.Rosters) > 0 {
-		h.rosterNews++
+		h.rosterNews, h.rosterNewsAt = h.rosterNews+1, now.Mono
 	}
 	for _, row := range u.Accounts {
 		if !h.accounts[row.Id].timed[settleTimer] { // to begin again at each draw or change of weights might never end

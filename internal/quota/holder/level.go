@@ -40,7 +40,7 @@ func (h *Holder) takeReport(from *neighbour, terms *ledger.Account, w ledger.Win
 	v.spent, v.unsettled = m.spent, m.flags&unsettled != 0
 	// A report that crossed an order does not count that order's units, and the order will wake its calls to ask again.
 	crossed := m.serial != g.serial && h.moment().Since(g.orderedAt) < float32(answerWithin.Seconds())
-	g.count.take(m, crossed, h.moment())
+	g.count.take(m, h.moment())
 	if crossed {
 		v.has = max(v.has-m.units, 0)
 		v.recalled = v.recalled && m.units == 0
@@ -71,9 +71,7 @@ func (h *Holder) order(s *shareView, i int, w ledger.Window, place int, m messag
 	if s.terms.Bucket.Burst != 0 {
 		m.has = h.inBucket(s, w)
 	}
-	if units = h.send(h.neighbours[i].gate, m, w, units); units > 0 {
-		g.count.at, g.count.givenAt = 0, h.moment()
-	}
+	units = h.send(h.neighbours[i].gate, m, w, units)
 	g.windows[place].has += units
 	s.gates[self].windows[place].has -= units
 	g.windows[place].dry = m.flags&dry != 0

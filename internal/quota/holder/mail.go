@@ -86,6 +86,9 @@ func (h *Holder) send(to *ledger.Gate, m message, w ledger.Window, units int64) 
 	m.end = w.End
 	if units > 0 && (m.kind == handover || !h.overdue(to)) {
 		h.load(&m, w, units)
+		if terms := h.table.Terms(m.account); terms != nil && needsCensus(terms) && m.units >= terms.Cost {
+			h.accounts[m.account].gaveAt = h.moment()
+		}
 		if m.kind != handover && m.kind != gift {
 			m.room = h.table.LendRoom(m.account, w, m.units)
 		}

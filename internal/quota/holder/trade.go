@@ -266,9 +266,9 @@ func (h *Holder) sendReplies(s *shareView, w ledger.Window, place int) {
 			m.flags, m.stamp, m.serial = dry, h.stamp(s.terms, w), int64(s.gains)
 		} else if needsCensus(s.terms) {
 			m.serial = int64(s.gains)
-			if r.demand.Backlog > 0 && units == 0 && has < s.terms.Cost {
+			if r.demand.Backlog > 0 && isCrumb(s.terms, &message{units: units}) && has < s.terms.Cost {
 				if counted, sure := h.countRegion(s); sure {
-					m.flags, m.has = dry, counted
+					m.flags, m.has = dry, max(counted-units, 0)
 				}
 			}
 		}

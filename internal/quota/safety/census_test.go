@@ -69,7 +69,11 @@ func (d *drought) callAt(g *gate) {
 
 func eachDrought(t *testing.T, faults func(*weather) []func()) {
 	t.Parallel()
-	for seed := *firstForecast; seed < *firstForecast+*forecasts; seed++ {
+	seeds := []uint64{1644, 6475, 7088} // which have failed
+	for i := range *forecasts {
+		seeds = append(seeds, *firstForecast+i)
+	}
+	for _, seed := range seeds {
 		d := newDrought(t, seed)
 		for range 3 + d.IntN(6) {
 			d.callers[one(&adversary{Rand: d.Rand}, d.gates)] = d.IntN(3) > 0
