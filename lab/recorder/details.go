@@ -249,17 +249,20 @@ func (p *player) fillSinks() {
 	expect("the collector got both spans and logs", len(kinds) == 2, &Event{Limit: int64(len(kinds))})
 }
 
-// listenBeyondLoopback uses an address that is set aside for documents, on which nothing can listen.
+// listenBeyondLoopback starts a node whose config names every interface for one listener. It ends one that does not refuse.
 func (p *player) listenBeyondLoopback() {
-	for _, l := range []struct{ role, config, address string }{{"gate", p.gates[0].Config, strings.TrimPrefix(p.gates[0].HTTP, "http://")},
-		{"gate", p.gates[0].Config, p.gates[0].GRPC}, {"keeper", p.keepers[0].Config, strings.TrimPrefix(p.keepers[0].Admin, "http://")}} {
+	g, k := p.gates[0], p.keepers[0]
+	p.fault("stop", g.Name, k.Name)
+	for _, l := range []struct{ role, config, address string }{{"gate", g.Config, g.HTTP}, {"gate", g.Config, g.GRPC}, {"keeper", k.Config, k.Admin}} {
 		text, err := os.ReadFile(l.config)
 		must(err)
-		text = bytes.ReplaceAll(text, []byte("plaintext: true"), nil)
-		must(os.WriteFile(l.config+".open", bytes.ReplaceAll(text, []byte(l.address), []byte("192.0.2.1:7480")), 0o600))
-		e := p.cli(program, l.role, "--config", l.config+".open")
-		expect("D66 no listener goes beyond loopback without TLS or plaintext", e.Limit != 0 && strings.Contains(e.Text, "plaintext"), e)
+		changed := strings.NewReplacer("plaintext: true", "", strings.TrimPrefix(l.address, "http://"), "0.0.0.0:0").Replace(string(text))
+		must(os.WriteFile(l.config+".open", []byte(changed), 0o600))
+		e := p.cli("timeout", "3", program, l.role, "--config", l.config+".open")
+		expect("D66 no listener goes beyond loopback without TLS or plaintext", e.Limit == 1 && strings.Contains(e.Text, "plaintext"), e)
 	}
+	p.fault("start", g.Name, k.Name)
+	p.settle()
 }
 
 // lastFailure tries something every 50 ms for some time, and returns how long after now the last try that failed was sent.

@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"sync"
 	"time"
 )
@@ -35,15 +37,46 @@ func playDisasters(c *cluster) {
 		})
 	}
 	all.Go(func() { s.revokeUrgently(ctx) })
-	disasters := []func(){s.restoreBackup, s.rollBack, s.vouchForOldDisk}
+	disasters := []func(){s.restoreBackup, s.rollBack, s.vouchForOldDisk, s.rollBackDuringADeploy}
 	for n, end := int(*seed), time.Now().Add(*length); time.Now().Before(end); n++ {
 		s.edit(6)
 		s.makeBillable()
+		judgeSpending := s.spendThrough()
 		disasters[n%len(disasters)]()
 		s.compare()
+		judgeSpending()
 	}
 	stop()
 	all.Wait()
+}
+
+// spendThrough spends some new limits until the function that it returns is called. That then takes what is left of each, and
+// compares each window with the highest limit that it stated, which includes any grant.
+func (s *survivor) spendThrough() func() {
+	ctx, stop := context.WithCancel(context.Background())
+	var all sync.WaitGroup
+	for _, window := range []int{30, 600, 86400} {
+		for _, limit := range []int{100, 1500} {
+			key := s.newLimited(limit, window)
+			all.Go(func() {
+				every(ctx, 25*time.Second/time.Duration(limit), func() { check(&Event{Key: key}, pick(s.gates), "", time.Second) })
+				spendAll(key, pick(s.gates), 3*time.Second)
+				eventsMu.Lock()
+				allows := where(events, func(e *Event) bool { return e.Key == key && e.Status == 200 })
+				eventsMu.Unlock()
+				for _, its := range group(allows, func(e *Event) string { return fmt.Sprint(e.Window) }) {
+					highest := *slices.MaxFunc(its, func(a, b *Event) int { return cmp.Compare(a.Limit, b.Limit) })
+					highest.Text = fmt.Sprint(len(its), " were allowed in a window of ", window, " s")
+					expect("B5 D15 no window is overspent through a restore, a rollback or a vouch", int64(len(its)) <= highest.Limit, &highest)
+				}
+			})
+		}
+	}
+	time.Sleep(2 * time.Second)
+	return func() {
+		stop()
+		all.Wait()
+	}
 }
 
 // edit puts keys, each of a new tenant, and revokes every second one. It returns the last version.
@@ -189,7 +222,18 @@ func (s *survivor) restoreBackup() {
 	expect("D32 reopen gives back what is not known to be spent, and no more than the limit", e.Limit == 0 && reopened >= 100-spent && reopened <= 100, e)
 }
 
-func (s *survivor) rollBack() {
+func (s *survivor) rollBack() { s.rollBackWithout() }
+
+// rollBackDuringADeploy leaves only one gate running to remember what was lost.
+func (s *survivor) rollBackDuringADeploy() {
+	var down []string
+	for _, g := range s.gates[1:] {
+		down = append(down, g.Name)
+	}
+	s.rollBackWithout(down...)
+}
+
+func (s *survivor) rollBackWithout(gates ...string) {
 	s.fault("stop", s.keeperNames()...)
 	for _, k := range s.keepers {
 		must(os.RemoveAll(k.Data + ".saved"))
@@ -198,8 +242,10 @@ func (s *survivor) rollBack() {
 	s.fault("start", s.keeperNames()...)
 	s.settle()
 	s.lost = s.edit(6)
+	time.Sleep(5 * time.Second) // for units to be drawn
+	s.fault("stop", gates...)
 	s.fault("restore", s.keeperNames()...)
-	s.fault("start", s.keeperNames()...)
+	s.fault("start", append(s.keeperNames(), gates...)...)
 }
 
 func (s *survivor) vouchForOldDisk() {

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"os/signal"
 	"path/filepath"
+	"runtime"
 	"syscall"
 	"time"
 
@@ -69,13 +70,24 @@ func serve() {
 	<-ctx.Done()
 }
 
+// startTied starts a process that dies with the recorder. The kernel ties it to the thread that starts it, so that thread is kept.
+func startTied(cmd *exec.Cmd) {
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	started := make(chan error)
+	go func() {
+		runtime.LockOSThread()
+		started <- cmd.Start()
+		select {}
+	}()
+	must(<-started)
+}
+
 func up(dir, api string) (*cluster, func()) {
 	self, err := os.Executable()
 	must(err)
 	child := exec.Command(self, append(os.Args[1:], "-serve", dir, "-api", api)...)
-	child.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	child.Stdout, child.Stderr = os.Stdout, os.Stderr
-	must(child.Start())
+	startTied(child)
 	down := func() {
 		child.Process.Signal(syscall.SIGTERM)
 		defer time.AfterFunc(30*time.Second, func() { child.Process.Kill() }).Stop()

@@ -19,7 +19,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/tollgate/tollgate/client"
@@ -105,8 +104,8 @@ func (c *cluster) startProxy(name string, gates []node) (address string, stop fu
 	case "haproxy":
 		cmd = exec.Command("/usr/sbin/haproxy", "-db", "-f", "haproxy.cfg")
 	}
-	cmd.Dir, cmd.SysProcAttr = dir, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	must(cmd.Start())
+	cmd.Dir = dir
+	startTied(cmd)
 	return listen.Address(), func() {
 		cmd.Process.Kill()
 		cmd.Wait()

@@ -195,8 +195,7 @@ func (c *cluster) slowDisk(name string, by time.Duration) func() {
 	pid := keepers[slices.IndexFunc(keepers, func(k node) bool { return k.Name == name })].Pid
 	tracer := exec.Command("strace", "-qq", "--follow-forks", "--output=/dev/null", "--trace=fsync,fdatasync",
 		fmt.Sprint("--inject=fsync,fdatasync:delay_enter=", by.Microseconds()), "--attach="+strconv.Itoa(pid))
-	tracer.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	must(tracer.Start())
+	startTied(tracer)
 	record(&Event{Kind: "fault", Reason: "stall", Node: name, ID: by.String(), Sent: now(), Got: now()})
 	return func() {
 		tracer.Process.Kill()
@@ -344,8 +343,7 @@ func (c *cluster) breakDisk(r *rand.Rand, how, name string) {
 	record(&Event{Kind: "fault", Reason: "wipe", Node: name, ID: how, Sent: now(), Got: now()})
 	if how == "full" {
 		tracer := exec.Command("strace", "-qq", "--follow-forks", "--output=/dev/null", "--trace=fsync,fdatasync", "--inject=fsync,fdatasync:error=ENOSPC", "--attach="+strconv.Itoa(k.Pid))
-		tracer.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-		must(tracer.Start())
+		startTied(tracer)
 		defer tracer.Wait()
 		defer tracer.Process.Kill()
 	} else {
