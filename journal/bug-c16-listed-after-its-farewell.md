@@ -29,5 +29,6 @@ A gate that had made a deposit in an earlier epoch was taken for killed too, sin
 **Tests.** These failed before: `TestALoweringCostsNoUnitThoughAKeepersOldListNamesAGateThatStoppedCleanly`, `TestKeepersOldListsCostNoUnit`, the cases with lists in `TestNoUnitIsLostToASnapshotAnOldListOrAStop`,
 `TestAGateThatMadeADepositInAnEarlierEpochIsNotTakenForKilled` and the keeper's `TestAGateThatSaidItStoppedIsNotListedByALaterWord`.
 The adversary has the new moves `haunt`, `blink` and `skip`, the last of which makes versions jump to 16 digits. They found no overspend.
+On real processes, `-faults partings -seed 1` then said `limit_reached` only of windows that were spent.
 
 **Costs.** A field in each row of `depositors` and two in a deposit. Such a row is kept for at least an hour, and the receipts are about 40 bytes longer.

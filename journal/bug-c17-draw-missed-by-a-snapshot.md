@@ -26,5 +26,6 @@ An award that a gate heard of between its hand-over and its receipts was lost to
 
 **Tests.** These failed before: `TestADrawOutlastsACutAfterWhichItsGateTakesASnapshot`, `TestSnapshotsAtRunningGatesCostNoUnit`, and the cases with snapshots and draws in `TestNoUnitIsLostToASnapshotAnOldListOrAStop`.
 A record that is taken twice would overspend. So the adversary's `straggle` mixes snapshots, the feed, stops, restores and the reuse of an account's ID. It found no overspend.
+A rerun of run 35 on real processes had no window that ended short, but no running gate took a snapshot in it.
 
 **Costs.** A record has two more fields, and a snapshot has the last 10 s of them. Units are still lost if gates that are out of the roster have over 4,096 records, or 16 MB of them.
