@@ -213,12 +213,15 @@ func refusing(ts *testscript.TestScript, _ bool, args []string) {
 	ts.Setenv("REFUSING", server.URL)
 }
 
-// runbook STEP [OLD NEW]... runs the commands that the runbook gives for one step of a restore, with each OLD replaced.
+// runbook STEP [OLD NEW]... runs the commands that the runbook gives for one step of a restore, or under one of its headings, with each OLD replaced.
 func runbook(ts *testscript.TestScript, _ bool, args []string) {
 	page, err := os.ReadFile("../../docs/runbook.md")
 	ts.Check(err)
 	_, section, _ := strings.Cut(string(page), "## Restoring a backup")
 	step := regexp.MustCompile(`\n` + args[0] + `\. .*(\n   .*)*`).FindString(section)
+	if _, rest, ok := strings.Cut(section, "\n### "+args[0]+"\n"); ok {
+		step, _, _ = strings.Cut(rest, "\n#")
+	}
 	blocks := regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(step, -1)
 	if len(blocks) == 0 {
 		ts.Fatalf("step %s gives no commands", args[0])
