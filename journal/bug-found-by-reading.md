@@ -7,7 +7,7 @@ The outside check listed these without reproducing them. Those about [gates](bug
 | A late seal, or a region's return, outgrows the feed. | [Fixed](bug-l1-costly-entries.md). |
 | Every edit of a plan walks all accounts. | [Fixed](bug-costly-entries-second-reading.md). |
 | Nothing bounds all tenants' rules together. | [Fixed](bug-k7-all-rules.md). |
-| The limit on applying covers a whole batch. A keeper whose state is stuck never exits. The log's Pebble is opened in its newest format. | [Fixed](bug-l2-long-pause.md). The last has no test. |
+| The limit on applying covers a whole batch. A keeper whose state is stuck never exits. The log's Pebble is opened in its newest format. | [Fixed](bug-l2-long-pause.md). |
 | A new cluster takes its format from each keeper's own release. | [Fixed](bug-two-formats-at-founding.md). |
 | A keeper whose snapshot fails asks the same peer again. | [Fixed](bug-l9-slow-leader.md). |
 | The log's time is held after the restore of an old backup. | [Fixed](bug-held-after-a-restore.md). |
@@ -16,7 +16,7 @@ The outside check listed these without reproducing them. Those about [gates](bug
 | An undo misses a later deletion whose record has been dropped. | [Fixed in format 8](bug-u18-u19-undo.md). |
 | A region's vote can be added, and never taken away. | True, and no promise is broken: it is a command that we lack. The vote can [move to a keeper anywhere](../docs/runbook.md#a-dead-region), and one more voter never lowers the number of regions that may fail. |
 | Gates of a thirteenth region are never listed. | [Fixed](bug-thirteenth-region.md). |
-| `reopen --all` misses a limit that is made while it runs. | [Fixed](bug-w7-r4-reopen.md), with no test. |
+| `reopen --all` misses a limit that is made while it runs. | [Fixed](bug-w7-r4-reopen.md). |
 | A scrape of `/metrics` holds the broker's lock for long. | [Fixed](bug-k12-k13-open.md). |
 | The feed and the heartbeat wait for a busy holder. | Real, and [fixed](bug-k10-cold-start.md). |
 | A deposit that is saved just after the next gate has joined waits a minute. | [Fixed in format 8](bug-q7-q8-loading-gates.md). |

@@ -8,7 +8,7 @@ Fixed. The limit on a write, and on applying a batch, counts only time in which 
 
 - The limit on applying covered a whole batch, so a keeper that caught up on many costly entries could exit. Each change in a batch now adds a second.
 - A keeper whose state was stuck said that it was leaving, and then waited for ever for the stuck call. It now exits, as it does when the log's disk is stuck.
-- The log's Pebble was opened in its newest format, so an upgrade of that library would have barred going back. The present format is now named. No test can show this until there is a newer one.
+- The log's Pebble was opened in its newest format, so an upgrade of that library would have barred going back. The present format is now named. `TestTheLogStaysInAFormatOfPebblesThatEarlierReleasesRead` holds it. With a copy of Pebble that had one format more, it failed without the fix and passed with it.
 
 **Tests.** `TestAPauseIsNotTakenForAStall` and `TestAKeeperExitsIfItsStateIsStuckAndNotIfItIsBusy`. **Cost.** A state that hangs in a large batch is given longer. Its keeper gives up the lead within seconds all the same.
 

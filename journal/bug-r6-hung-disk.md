@@ -11,7 +11,7 @@ So a slow disk forfeits nothing, unless it takes over ten minutes. A file that h
 
 The file now also says how far the gate's feed had come, and is thrown away if [the keepers have lost that entry](bug-g1-lost-past.md). Its numbers could by then be another spender's.
 
-The deadlines of the writes at a stop have no test, since we cannot make a write hang in one.
+The four tests in `gate/hungstop_test.go` hang the writes of usage, marks, deposits and decisions at a stop, by a pipe or a lock. Each fails without its deadline.
 
 **Tests.** `TestUsageIsReportedThoughTheDiskHangs`, `TestAGateWhoseDiskHangsStartsAndStops`, `TestABrokerWaitsForAGateThatHasYetToReadItsDisk` and `TestMarksOfALostPastAreNotHandedOver`.
 

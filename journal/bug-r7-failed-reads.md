@@ -7,9 +7,10 @@
 **Cause.** Pebble forgets an iterator's error at the next seek, and `untouchedSince` looked only when it closed the iterator.
 
 **Fix.** We read every use of an iterator in the product. Three sought more than once without a look in between: the test of an undo, a thing's past (`why`), and a page of a tenant's keys.
-Each now checks after each seek, so the keeper stops as it does for any other failed read. A failed read of a value in a `View`, or in `HasTenant`, also stops it, where it passed for an empty row or a missing one. No test injects those two.
+Each now checks after each seek, so the keeper stops as it does for any other failed read. A failed read of a value in a `View`, or in `HasTenant`, also stops it, where it passed for an empty row or a missing one.
 
 **Tests.** `TestAFailedReadStopsAKeeperOrChangesNothing` and `TestAFailedReadNeverGivesAWrongList` fail each read in turn. They fail without any one of the three checks.
+`TestAFailedReadIsNotTakenForAMissingTenant` and `TestAValueThatCannotBeReadIsNotTakenForAnEmptyOne` fail without the other two.
 
 **Cost.** None.
 

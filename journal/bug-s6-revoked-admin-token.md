@@ -10,7 +10,7 @@ Fixed. A keeper closes a named token's connections within 2 s of its end.
 One second after it finds that one has ended, it closes those connections. That second lets requests be told why they fail.
 A connection that shows a bad token, or none, is a stranger's again. A backup checks a named token before each megabyte, since a keeper that is cut off hears of no revocation, and gives its caller a minute to take each.
 
-**Tests.** `TestARevokedTokenLosesItsConnections` and `TestAnAdminsConnectionThatShowsABadTokenIsAStrangersAgain`. `TestABackupByANamedTokenEndsWhenItsKeeperIsCutOff` fails without the check. The minute has no test.
+**Tests.** `TestARevokedTokenLosesItsConnections` and `TestAnAdminsConnectionThatShowsABadTokenIsAStrangersAgain`. `TestABackupByANamedTokenEndsWhenItsKeeperIsCutOff` fails without the check. `TestABackupsClientHasAMinuteForEachPart` fails without the deadline.
 
 **Cost.** A connection that several tokens share is closed if the one that ended was its latest. A backup by a named token fails if the token expires, or its keeper is cut off, meanwhile.
 The same holds for an ID token that expires, so a long backup needs a token that outlasts it.

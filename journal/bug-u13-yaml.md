@@ -23,3 +23,5 @@ and for no reason, since a role that needs a tenant is refused without one. It c
 - In a file from Windows, a quoted scalar of several lines kept its line breaks, and had more.
 
 The tests are `TestAMapsOwnEntryWinsOverAMergedOne` and `TestWhiteSpaceInAScalarIsReadAsYAMLSays`. Fourteen files still differ in more than the space around a value. They have a lone `?`, an anchor with no key, or an escaped space at the end of a line.
+
+**A fourth reader** tried two dozen files with nested and repeated merges, tabs in lists, block scalars behind anchors and comments, and bare carriage returns. Each was read rightly or refused.

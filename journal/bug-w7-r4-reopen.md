@@ -9,7 +9,7 @@
 **Fix.** The loss stays, and `Share.Grant` adds as much. `Division.Granted` is added to the limit in `tollgate quota` and `RateLimit-Policy`, and the audit trail has the sum. A window that a restore closed is granted
 its limit less what was known to be spent, so it may show nearly twice its usual limit. A lowering shrinks a grant in proportion. After a leap, an account's row of terms keeps what was spent of the window that the log left.
 
-`reopen --all` also listed the accounts before it had the log reopen new ones, so one that was made in between stayed closed. It now lists them after. That was found by reading, and has no test.
+`reopen --all` also listed the accounts before it had the log reopen new ones, so one that was made in between stayed closed. It now lists them after. `TestReopeningAllMissesNoLimitThatIsMadeMeanwhile` fails with the old order, and also if the keeper does not wait for its own record to catch up.
 
 **Tests.** The judge used to excuse any overspend after a reopening. It now holds the window to its limit and the grants that the log has shown. `TestAReopeningIsAGrantThatRaisesOneWindow` and
 `TestAReopeningAfterAPutBackKeepsWhatWasSpentOfTheTrueDay` failed first.

@@ -40,6 +40,8 @@ type inheritance struct {
 
 	mu   sync.Mutex        // guards left, once it is set
 	left *nodev1.HandOvers // nil once the spender has it, or it has been thrown away
+
+	writing sync.Mutex // held while the file is replaced
 }
 
 // readInheritance reads the file, however long that takes.

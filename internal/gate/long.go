@@ -126,7 +126,11 @@ func (q *quota) saveHandOvers() error {
 		saved = proto.CloneOf(waiting)
 	}
 	q.long.Read(func(n *broker.Node) { saved.Requests = append(saved.Requests, n.Spender().ForDisk()...) })
-	return onDiskWithin(saveTimeout, func() error { return writeChecked(q.cfg.Data, handOverFile, saved) })
+	return onDiskWithin(saveTimeout, func() error {
+		q.inheritance.writing.Lock()
+		defer q.inheritance.writing.Unlock()
+		return writeChecked(q.cfg.Data, handOverFile, saved)
+	})
 }
 
 func writeChecked(folder, name string, saved *nodev1.HandOvers) error {

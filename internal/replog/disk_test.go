@@ -179,3 +179,13 @@ func TestTheHardStateKeepsFieldsThatRaftLacks(t *testing.T) {
 		t.Errorf("it wrote %v, and read %v", hard, stored.Hard)
 	}
 }
+
+// Pebble raises a folder to the format that it is given, and the release before could then not open it.
+func TestTheLogStaysInAFormatOfPebblesThatEarlierReleasesRead(t *testing.T) {
+	const knownToFormat7 = 24
+	d, _ := mustOpen(t, vfs.NewMem())
+	defer d.close()
+	if got := d.db.FormatMajorVersion(); got > knownToFormat7 {
+		t.Errorf("the log is in Pebble's format %d, and a keeper that goes back reads at most %d", got, knownToFormat7)
+	}
+}

@@ -1,11 +1,14 @@
 package archive
 
 import (
+	"errors"
 	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -14,6 +17,8 @@ import (
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/usage"
+	"github.com/tollgate/tollgate/internal/wire/link"
+	"github.com/tollgate/tollgate/internal/wire/pki"
 )
 
 func check(t *testing.T, err error) {
@@ -173,5 +178,45 @@ func TestEveryBucketOfLastUsesHasItsTurnThoughTheKeeperRestartsOften(t *testing.
 	}
 	if files, _ := openAt(t, dir, time.Now()).folder.since(0); len(files) != keyBuckets {
 		t.Errorf("%d buckets have been saved", len(files))
+	}
+}
+
+// No other keeper copies the folder of one that has been removed, so a gate must keep its counts for another.
+func TestAKeeperThatHasBeenRemovedTakesNoReport(t *testing.T) {
+	ca, err := pki.NewAuthority()
+	check(t, err)
+	gate, err := ca.Issue(pki.Identity{Name: "a/gate", Role: pki.Gate})
+	check(t, err)
+	for member, wantRefused := range map[string]bool{"a/keeper": false, "b/keeper": true} {
+		a := openAt(t, t.TempDir(), time.Now())
+		a.Credentials, err = ca.Issue(pki.Identity{Name: "a/keeper", Role: pki.Keeper})
+		check(t, err)
+		a.Members = func() []*nodev1.Member { return []*nodev1.Member{{Name: member}} }
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		check(t, err)
+		lanes := link.NewServer(a.Credentials)
+		lanes.Handle(link.Usage, pki.Gate, a.serveGate)
+		var running sync.WaitGroup
+		t.Cleanup(running.Wait)
+		running.Go(func() { lanes.Serve(t.Context(), l) })
+
+		var receipt nodev1.UsageReceipt
+		report := func() error {
+			conn, err := link.Dial(t.Context(), gate, "a/keeper", l.Addr().String(), link.Usage)
+			if err != nil {
+				return err
+			}
+			defer conn.Close()
+			var ticket nodev1.UsageTicket
+			if err := conn.Recv(&ticket); err != nil {
+				return err
+			}
+			rows := usage.AppendRow(nil, "acme", usage.Counts{Allowed: 1})
+			return errors.Join(conn.Send(&nodev1.UsageReport{Ticket: ticket.Number, Hour: int64(usage.HourOf(time.Now().UnixNano())), Rows: rows}), conn.Recv(&receipt))
+		}
+		await(t.Context(), time.Minute, func() bool { err = report(); return err == nil }) // a link does not wait for a busy machine
+		if check(t, err); receipt.Refused != wantRefused {
+			t.Errorf("where the only member is %s, a/keeper answered %v", member, &receipt)
+		}
 	}
 }

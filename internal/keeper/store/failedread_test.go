@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -139,5 +140,65 @@ func TestAFailedReadNeverGivesAWrongList(t *testing.T) {
 			}
 			reads = max(reads, count.Load())
 		}
+	}
+}
+
+// failingReads returns a disk whose files of some kind cannot be read, once failing is set.
+func failingReads(disk vfs.FS, suffix string, failing *atomic.Bool) vfs.FS {
+	return errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if failing.Load() && op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, suffix) {
+			return syscall.EIO
+		}
+		return nil
+	}))
+}
+
+// Usage is dropped if it is of no tenant, so a keeper that cannot tell must stop.
+func TestAFailedReadIsNotTakenForAMissingTenant(t *testing.T) {
+	t.Parallel()
+	disk := vfs.NewCrashableMem()
+	r := open(t, disk)
+	const count = 2000 // so that they fill blocks which a start does not read
+	for n := range count {
+		r.saves(putTenant(fmt.Sprintf("%064d", n)))
+	}
+	must(t, r.Sync())
+	var failing atomic.Bool
+	keeper := open(t, failingReads(disk.CrashClone(vfs.CrashCloneCfg{}), ".sst", &failing))
+	for began := time.Now(); !keeper.db.Metrics().Table.InitialStatsCollectionComplete && time.Since(began) < 5*time.Second; {
+		time.Sleep(time.Millisecond) // Pebble's own reads are not the ones to fail
+	}
+	failing.Store(true)
+	defer failing.Store(false)
+	if keeper.HasTenant(fmt.Appendf(nil, "%064d", count/2)) {
+		t.Fatal("the tenant was not read from the disk")
+	}
+	select {
+	case <-keeper.Failed():
+	default:
+		t.Error("the keeper goes on as if it had no such tenant")
+	}
+}
+
+// Pebble may keep a value apart from its key, and then reads it only when it is asked for. The store does not have it do that now.
+func TestAValueThatCannotBeReadIsNotTakenForAnEmptyOne(t *testing.T) {
+	t.Parallel()
+	var failing atomic.Bool
+	options := &pebble.Options{FS: failingReads(vfs.NewMem(), ".blob", &failing), FormatMajorVersion: pebble.FormatValueSeparation}
+	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 1, MaxBlobReferenceDepth: 1}
+	}
+	db, err := pebble.Open("state", options)
+	must(t, err)
+	defer db.Close()
+	must(t, db.Set([]byte("row"), []byte("its value"), nil))
+	must(t, db.Flush())
+	root, err := db.NewIter(nil)
+	must(t, err)
+	defer root.Close()
+	failing.Store(true)
+	v := newView(root, new(nodev1.Head))
+	if value, found := v.get([]byte("row")); found || v.err == nil {
+		t.Errorf("got %q, %v, and the error %v", value, found, v.err)
 	}
 }

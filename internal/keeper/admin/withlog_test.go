@@ -1,0 +1,167 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/base64"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/protobuf/proto"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	rpc "github.com/tollgate/tollgate/api/tollgate/v1/tollgatev1connect"
+	"github.com/tollgate/tollgate/internal/config"
+	"github.com/tollgate/tollgate/internal/keeper/store"
+	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/replog"
+	"github.com/tollgate/tollgate/internal/sys/clock"
+	"github.com/tollgate/tollgate/internal/wire/pki"
+)
+
+// withLog returns the service of a keeper that is its cluster's only one, and a function that saves a command there.
+func withLog(t *testing.T) (*Service, func(*nodev1.Command)) {
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	const name = "a/keeper"
+	logger, now := slog.New(slog.DiscardHandler), clock.New(time.Second)
+	authority, err := pki.NewAuthority()
+	check(err)
+	credentials, err := authority.Issue(pki.Identity{Name: name, Role: pki.Keeper})
+	check(err)
+	state, err := store.Open(vfs.NewMem(), "state", logger)
+	check(err)
+	log, err := replog.Open(replog.Config{
+		Name: name, Dir: t.TempDir(), Keepers: []replog.Peer{{Name: name, Address: "127.0.0.1:1"}}, Credentials: credentials, Clock: now, Logger: logger,
+	}, state)
+	check(err)
+	s := New(Config{Keeper: config.Keeper{AdminTokenSHA256: config.HashToken("root")}, Store: state, Log: log, Clock: now, Metrics: prometheus.NewRegistry()})
+	var running sync.WaitGroup
+	running.Go(func() { log.Run(t.Context()) })
+	t.Cleanup(func() {
+		running.Wait()
+		state.Close()
+	})
+	check(log.Prove(t.Context()))
+	return s, func(c *nodev1.Command) {
+		c.Author = &nodev1.Author{Actor: "root"}
+		payload, _ := proto.Marshal(c)
+		_, err := s.resultOf(log.Propose(t.Context(), payload))
+		check(err)
+	}
+}
+
+// The log reopens the limits that are made after it is told to. Every earlier one must be in the keeper's list.
+func TestReopeningAllMissesNoLimitThatIsMadeMeanwhile(t *testing.T) {
+	s, save := withLog(t)
+	record, made := ledger.NewLong(), uint64(0)
+	makeLimit := func() {
+		made++
+		save(editOf(&v1.Change{Kind: &v1.Change_PutLimit{PutLimit: &v1.Limit{Tenant: "a", Name: fmt.Sprint("l", made), Limit: 10, WindowSeconds: 86400}}}))
+	}
+	catchUp := func() {
+		record = ledger.NewLong()
+		_ = s.read(func(v *store.View) { // if it fails, the list is short
+			for part := range v.LedgerParts {
+				record.Apply(part)
+			}
+		})
+	}
+	save(editOf(&v1.Change{Kind: &v1.Change_PutTenant{PutTenant: &v1.Tenant{Id: "a"}}}))
+	makeLimit()
+	catchUp()
+	makeLimit()
+	// The keeper's record lags behind its store, and somebody makes a limit after each look at it, for as long as that matters.
+	looks := 0
+	s.Long = func(look func(*ledger.Long)) {
+		look(record)
+		if looks++; looks%3 == 0 {
+			catchUp()
+		}
+		if !s.Store.Ledger().Deal.Reopened() {
+			makeLimit()
+		}
+	}
+	ctx := context.WithValue(t.Context(), callerKey{}, caller{actor: "root", role: roleAdmin})
+	for {
+		answer, err := s.ReopenLimits(ctx, connect.NewRequest(&v1.ReopenLimitsRequest{All: true}))
+		if connect.CodeOf(err) == connect.CodeUnavailable { // the disk is slow
+			continue
+		} else if err != nil {
+			t.Fatal(err)
+		}
+		if answer.Msg.Limits != made {
+			t.Errorf("%d limits were reopened, of %d", answer.Msg.Limits, made)
+		}
+		return
+	}
+}
+
+// A stallingClient takes a few writes, and then no more. It does not wait for its deadline, and only notes whether there is one.
+type stallingClient struct {
+	*httptest.ResponseRecorder
+	deadlines []time.Duration // how far ahead each was set
+	stalled   bool
+}
+
+func (c *stallingClient) SetWriteDeadline(at time.Time) error {
+	c.deadlines = append(c.deadlines, time.Until(at))
+	return nil
+}
+
+func (c *stallingClient) Write(p []byte) (int, error) {
+	if c.stalled = c.Body.Len() > 2<<20; c.stalled {
+		return 0, os.ErrDeadlineExceeded
+	}
+	return c.ResponseRecorder.Write(p)
+}
+
+// A keeper takes only two backups at once, so a client that stops reading must not keep its place.
+func TestABackupsClientHasAMinuteForEachPart(t *testing.T) {
+	s, save := withLog(t)
+	save(editOf(&v1.Change{Kind: &v1.Change_PutTenant{PutTenant: &v1.Tenant{Id: "a"}}}))
+	for n := range 8 {
+		save(editOf(&v1.Change{Kind: &v1.Change_PutRule{PutRule: &v1.Rule{Tenant: "a", Id: fmt.Sprint(n), Cedar: noise(512 << 10)}}}))
+	}
+	_, handler := s.Handler()
+	for stalls := 0; stalls < 3; {
+		r := httptest.NewRequest(http.MethodPost, rpc.AdminServiceBackupProcedure, bytes.NewReader(make([]byte, 5)))
+		r.Header.Set("Authorization", "Bearer root")
+		r.Header.Set("Content-Type", "application/connect+proto")
+		client := &stallingClient{ResponseRecorder: httptest.NewRecorder()}
+		if handler.ServeHTTP(client, r); !client.stalled {
+			if answer := client.Body.String(); !strings.Contains(answer, "with the same id") { // which a slow disk can cause
+				t.Fatalf("after %d stalls, a backup got %d bytes: %.200q", stalls, len(answer), answer)
+			}
+			continue
+		}
+		stalls++
+		if len(client.deadlines) < 2 || slices.Max(client.deadlines) > time.Minute || slices.Max(client.deadlines) < 30*time.Second {
+			t.Fatalf("for %d bytes the deadlines were %v; want a new minute for each megabyte", client.Body.Len(), client.deadlines)
+		}
+	}
+}
+
+// noise returns text that does not compress well.
+func noise(size int) string {
+	b := make([]byte, size*3/4)
+	rand.Read(b)
+	return base64.StdEncoding.EncodeToString(b)
+}
