@@ -1,6 +1,7 @@
 # K10: gates that were short of processor time made their keepers shorter of it
 
-**The feed and the heartbeat no longer wait for quota, and gates no longer turn a slow cluster into a stale one.** A cluster that has far too few cores still goes `stale`, as it must: its keepers then take longer over a proof than a lease lasts.
+**Partly fixed.** The feed and the heartbeat no longer wait for quota, and gates no longer answer a slow keeper by dialling every keeper.
+With 40 gates on four full cores, most runs now have fewer `stale` answers than bea300c has. About one in three still tips over, and is then worse than bea300c.
 We could not run a hundred gates, so we have not repeated [the cold start that first showed this](ten-million-again.md#the-cold-start-got-worse).
 
 ## Late keepers were dialled by everybody
@@ -17,26 +18,36 @@ A keeper that could not save sessions did not count either, and in a slow log no
 
 **The fix** is in `gate/keepers.go`.
 
-- A gate stops at four keepers, counting those that are late or that it has dialled in the last 3 s. It takes distant spares from different regions, so any two regions may still be lost.
-- It dials more if those are silent for a second, if it has shunned them all, or if none has served it for 10 s.
+- A gate stops at four keepers, counting those whose lanes are up or that it has dialled in the last 3 s. It takes distant spares from different regions, so any two regions may still be lost.
+- It dials more if their lanes fail, if every one is shunned or has given no proof for a second, or if none has served it for 10 s.
 - It keeps a spare for 3 s after it last wanted it, so that the next hiccup costs no handshakes.
 - A keeper whose feed has brought all that its own proofs name is left for 3 s, as before O1, and never for longer.
 
-| `stale` answers of 800,000, in runs that took turns on a busy machine | | | |
-|---|---|---|---|
-| bea300c | 6,061 | 9,763 | |
-| Before this fix | 103,127 | 70,356 | 53,638 |
-| With the first three rules | 0 | 49,357 | 1,161 |
+| Build | `stale` answers of 800,000, in each run. The runs took turns, on a busy machine. |
+|---|---|
+| bea300c | 6,061; 9,763; 3,671; 23,741 |
+| Before this fix | 103,127; 70,356; 53,638 |
+| Earlier forms of it, in which a keeper stopped counting after a second without a proof | 0; 49,357; 1,161; 889; 40,004; 155 |
+| As it stands | 0; 0; 71,427; 56,531 |
 
-In the run with 49,357, half of the gates had shunned their own region's keepers, which led to the fourth rule. With all four, we ran 25 gates on three cores beside the same of bea300c, three times.
+With one of the earlier forms, we also ran 25 gates on three cores beside the same of bea300c, three times.
 No call was `stale` in either, but gates of bea300c lost their leases 45, 47 and 98 times, counting the import of keys before the calls, and ours never did.
 
-**Tests.** `TestAGateWhoseKeepersAreAllLateDialsOnlyTwoMore`, the three that follow it, and `TestAKeeperThatIsBehindTheOthersNowAndThenIsNotShunnedForLonger`. The reproductions of O1, O3 and O4 still pass.
+**Tests.** `TestAGateWhoseKeepersAreAllLateDialsOnlyTwoMore`, the four that follow it, and `TestAKeeperThatIsBehindTheOthersNowAndThenIsNotShunnedForLonger`. The reproductions of O1, O3 and O4 still pass.
 
 **The cost.** A gate that can reach none of its first four keepers dials the others up to 3 s later than it did. One whose nearest other region has lost its voter may follow the next region's, and not the nearer standby.
 
 **What did not help.** We gave a handshake up to four times as long after one had timed out. On two cores the 50 nodes then took 39 s to start, against 20 s without it and 52 s before any of this, in one run each.
 It would also delay the end of a cut behind a proxy that swallows bytes, so we left it out. With the bound of four alone, while shunned keepers did not count towards it, one run had 150,882 `stale` answers.
+
+**What is open.** The cores are full in that run whatever gates dial, and a run tips over once keepers take over a second for a proof. Changes then pause too, for 6 to 21 s against 2 to 9 s at bea300c. We measured two reasons why it is then worse than it was.
+
+- Keepers take 13% more CPU than at bea300c, and gates 6%, in no one function. We did not try to win that back.
+- Since G2's fix a keeper sends a version only once it has heard that it is confirmed. So a quicker spare's proof is of no use until the gate's own keeper has caught up, which cost up to 450 ms of the lease.
+  `TestAGateCanUseASparesProofOfAVersionThatItsOwnKeeperHasApplied` shows that, and is expected to fail. A gate could pass on the spare's word, for its own feed alone. To see the most that this could gain, we had keepers send without waiting.
+  The 450 ms were gone, and two runs still had 15,721 and 41,951 `stale` answers. So we did not build it.
+
+We keep the fixes that cost this, since the bugs that they end were wrong answers and lost data.
 
 ## The feed and the heartbeat waited for quota
 

@@ -225,12 +225,12 @@ func (ks *keepers) want(now time.Duration, chosen, saver *keeper) {
 		ks.servedAt = now
 	}
 	warm, atHome, room := 0, 0, mostInHand+int((now-ks.servedAt)/widenEvery)
-	allShunned := true // of those in hand
+	hopeless := true // all those in hand are shunned, or have stopped giving proofs
 	for i, k := range ks.spares {
 		if k == chosen || k == saver {
 			k.savingUntil = now + link.SessionTimeout
 		}
-		k.setWanted(now, warm < 3 && atHome < 2 && (room > 0 || allShunned) || now < k.savingUntil)
+		k.setWanted(now, warm < 3 && atHome < 2 && (room > 0 || hopeless) || now < k.savingUntil)
 		s := k.seen()
 		isWarm := k.steady(now) && s.saves()
 		if isWarm {
@@ -239,8 +239,10 @@ func (ks *keepers) want(now time.Duration, chosen, saver *keeper) {
 				atHome++
 			}
 		}
-		if (isWarm || k.mayServeSoon(now, s)) && (!k.home || i < 2) {
-			room, allShunned = room-1, allShunned && now < k.shunnedUntil
+		dialling := now-k.dialledAt < dialWithin
+		if (isWarm || k.wanted && (dialling || s.proofs && s.feed)) && (!k.home || i < 2) {
+			room--
+			hopeless = hopeless && (now < k.shunnedUntil || !dialling && now-s.heard > lateFor)
 		}
 	}
 }
@@ -257,11 +259,6 @@ func (k *keeper) setWanted(now time.Duration, wanted bool) {
 // kept reports whether k's lanes should be open.
 func (k *keeper) kept(now time.Duration) bool {
 	return k.wanted || k.wantedAt != 0 && now-k.wantedAt < keepFor
-}
-
-// mayServeSoon reports whether k is still being dialled, or gives proofs, however late.
-func (k *keeper) mayServeSoon(now time.Duration, s signs) bool {
-	return k.wanted && (now-k.dialledAt < dialWithin || s.proofs && s.feed && now-s.heard <= lateFor)
 }
 
 // examine decides whether k is healthy.

@@ -204,9 +204,24 @@ func TestAGateWhoseKeepersAreAllLateDialsOnlyTwoMore(t *testing.T) {
 func TestAGateWhoseKeepersAreSilentDialsEveryOne(t *testing.T) {
 	w := newWideWatch(t)
 	w.pass(lateFor + 2*reviewEvery)
+	w.want("a/k", "a/k a/l b/k c/k")
+	for _, k := range w.all[:2] {
+		k.updateSigns(func(s *signs) { *s = signs{} }) // their lanes have timed out
+	}
+	w.pass(reviewEvery)
 	w.want("a/k", "a/k a/l b/k c/k d/k e/k")
 	w.pass(dialWithin + reviewEvery)
 	w.want("a/k", "a/k a/l b/k b/l c/k c/l d/k d/l e/k e/l")
+}
+
+// Keepers that are cut off from the majority keep their lanes open.
+func TestAGateWhoseKeepersAllStopGivingProofsDialsAnother(t *testing.T) {
+	w := newWideWatch(t)
+	w.starve(2 * dialWithin)
+	w.pass(2*lateFor, "c/k")
+	w.want("c/k", "a/k a/l b/k c/k")
+	w.pass(lateFor + 2*reviewEvery)
+	w.want("c/k", "a/k a/l b/k c/k d/k")
 }
 
 func TestAGateThatHasShunnedAllItsKeepersDialsAnother(t *testing.T) {

@@ -25,6 +25,7 @@ import (
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/wire/link"
 	"github.com/tollgate/tollgate/internal/wire/pki"
+	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // unconfirming runs a keeper's log and its feed, and leaves it to the test to tell the tail what is confirmed.
@@ -158,5 +159,32 @@ func TestLeasesAndWindowsGoOnThoughOneKeeperAppliesAnEditLongBeforeTheOthers(t *
 		gate.Apply(shown)
 		gate.Prove(p.Horizon, p.FeedIndex)
 		gate.Prove(p.ConfirmedHorizon, p.ConfirmedIndex)
+	}
+}
+
+// When keepers are short of time, each in turn is late to hear what is confirmed. See journal/bug-k10-cold-start.md.
+func TestAGateCanUseASparesProofOfAVersionThatItsOwnKeeperHasApplied(t *testing.T) {
+	if knownbug.Shows(t, "K10", "its own keeper held back") {
+		return
+	}
+	nodes := plan(t, "a/keeper", "b/keeper", "c/keeper")
+	var keepers []*keeper
+	for i, n := range nodes {
+		keepers = append(keepers, bare(t, n, func(s *store.Store) replog.Machine { return s }, i > 0))
+	}
+	own, spare := keepers[0], keepers[1]
+	for _, k := range keepers {
+		must(t, k.log.Prove(t.Context()))
+	}
+	history, before := own.store.Tail().Latest()
+	get(spare.log.Propose(t.Context(), get(proto.Marshal(&nodev1.Command{Kind: &nodev1.Command_Sessions{Sessions: new(nodev1.SessionBatch)}}))(t)))(t)
+	var p nodev1.Proof
+	conn := nodes[1].dial("a/gate", link.Proof)
+	must(t, conn.Send(&nodev1.Ask{Asked: 1}))
+	must(t, conn.Recv(&p))
+	must(t, own.log.Prove(t.Context()))
+	_, shown, _, err := own.store.Tail().SinceConfirmed(history, before)
+	if must(t, err); shown < p.Version {
+		t.Errorf("a gate needs version %d to use a spare's proof, and its own keeper held back all after %d", p.Version, shown)
 	}
 }
