@@ -1,7 +1,7 @@
 # K10: gates that were short of processor time made their keepers shorter of it
 
 **Partly fixed.** The feed and the heartbeat no longer wait for quota, and gates no longer answer a slow keeper by dialling every keeper.
-With 40 gates on four full cores, most runs now have fewer `stale` answers than bea300c has. About one in three still tips over, and is then worse than bea300c.
+With 40 gates on four full cores, six runs of ten had fewer `stale` answers than any of bea300c. The other four tipped over, and were worse than any.
 We could not run a hundred gates, so we have not repeated [the cold start that first showed this](ten-million-again.md#the-cold-start-got-worse).
 
 ## Late keepers were dialled by everybody
