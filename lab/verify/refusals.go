@@ -21,6 +21,8 @@ const (
 	resentAbove = 10
 	// brokeredFrom is the shortest window, in seconds, whose units a broker lends to gates.
 	brokeredFrom = 3600
+	// silentFor is how soon after a fault a broker may take a gate for dead. That is 3 s from when it last heard the gate.
+	silentFor = int64(2 * time.Second)
 	// awaitedFor is how long the log waits for a silent gate to say what it spent of such a window.
 	awaitedFor = int64(10 * time.Minute)
 	// toldWithin is how soon a client that retries must be told that its window is spent.
@@ -78,7 +80,8 @@ func (v *verifier) givenUp(start, until int64) bool {
 			silences := o.mine && o.target == g.name && (o.undo == "resume" || o.undo == "heal")
 			end := min(o.repair.Done+afterRepair, until+v.skew)
 			stopped := slices.ContainsFunc(g.outages, func(s outage) bool { return s.mine && s.undo == "start" && o.from <= s.from && s.from <= end })
-			return silences && o.repair.Done+afterRepair >= start*1e9 && (stopped || o.from+awaitedFor <= end)
+			givenUp := stopped && o.from+silentFor <= until+v.skew || o.from+awaitedFor <= end
+			return silences && givenUp && o.repair.Done+afterRepair >= start*1e9
 		})
 	})
 }

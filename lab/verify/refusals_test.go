@@ -92,6 +92,13 @@ var refusalTwins = map[string]func(h *hand, good bool){
 		h.fault(pick[int64](good, 9000, 19_000), "stop", h.Gates[west])
 		h.call(30_000, 1).got(record.LimitReached)
 	},
+	"but not at once": func(h *hand, good bool) {
+		h.initially(putLimit("long", 100, 3600))
+		call{h.calls[0]}.charged("long", 0)
+		h.fault(1500, "cut", h.Gates[west])
+		h.fault(1600, "stop", h.Gates[west])
+		h.call(pick[int64](good, 6000, 3000), 1).got(record.LimitReached)
+	},
 	"a gate that is only stopped forfeits none of it": func(h *hand, good bool) {
 		h.initially(putLimit("long", 100, 3600))
 		call{h.calls[0]}.charged("long", 0)

@@ -9,6 +9,7 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/lab/knownbug"
 	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
@@ -248,4 +249,88 @@ func TestAGateWhoseDiskHangsGivesBackItsOwnUnits(t *testing.T) {
 	g.Spender().ExpectInheritance()
 	w.run(time.Minute)
 	w.named("east/gate-0").spends(940)
+}
+
+func TestRateLimitCountsWhatAPausedGateMayGiveBack(t *testing.T) {
+	w, _ := withAbsentee(t, 2)
+	if got := w.named("east/gate-0").ask(0).Lines[0].Remaining; got < 939 {
+		t.Errorf("RateLimit says that %d calls remain, and the tenant can make 939", got)
+	}
+}
+
+// The lowering has excused the dead gate's loss, so its return could give the tenant nothing.
+func TestATenantDoesNotWaitForAnAbsenteeThatHasNothingToGiveBack(t *testing.T) {
+	w, g := withAbsentee(t, 1)
+	g.kill()
+	w.put(0, terms{limit: 500})
+	w.run(5 * time.Second)
+	w.killRegion("east") // so that no gate can tell by itself that the window is spent
+	w.named("east/gate-0").spendAll(0)
+}
+
+// The paused gate's loss is still on the books when the region loses power, having spent its new opening unheard.
+// Its return must not leave the region's loss below that opening.
+func TestAnAbsenteesUnitsAreNotSpreadWithALaterLoss(t *testing.T) {
+	w := newWorld(t, 1, day, 5, 2)
+	w.put(0, terms{limit: 1000})
+	w.run(time.Second)
+	w.makeWestUsual()
+	paused := w.named("west/gate-1")
+	paused.calls(0, 40)
+	w.run(nearDelay * 3 / 2)
+	paused.pausedUntil, paused.harm = w.mono+40*time.Second, silenced
+	w.run(6 * time.Second)
+	w.put(0, terms{limit: 500})
+	w.stalledUntil = w.mono + 7*time.Second
+	w.run(5500 * time.Millisecond)
+	w.named("west/gate-0").allows(200)
+	w.killWest()
+	w.startKeeper("west/keeper")
+	w.startGate("west/gate-0")
+	w.run(40 * time.Second)
+	w.named("east/gate-0").spendAll(0)
+	if got := w.record(0, day.At(w.now())).allowed; got > 500 {
+		t.Errorf("the tenant got %d calls in all, of a limit of 500\n%s", got, w.describe(0))
+	}
+}
+
+// The log gives an absentee up, so that a tenant whose gate is gone for good is told at last that its window is spent.
+func TestASilenceOfAnyLengthOrOfManyGatesCostsNoUnit(t *testing.T) {
+	for name, story := range map[string]func(*testing.T) *world{
+		"over ten minutes": func(t *testing.T) *world {
+			w, _ := withAbsentee(t, 2)
+			w.leap(w.now().Add(ledger.AbsentFor))
+			return w
+		},
+		"a stop before it is heard": func(t *testing.T) *world {
+			w, g := withAbsentee(t, 2)
+			w.disks[g.name] = g.Leave()
+			g.end()
+			w.run(3 * time.Second)
+			w.startGate(g.name)
+			return w
+		},
+		"33 gates": func(t *testing.T) *world {
+			w := newWorld(t, 1, day, 2, 33)
+			w.put(0, terms{limit: 20000})
+			w.run(time.Second)
+			w.named("west/gate-0").allows(1)
+			w.run(5 * time.Second) // every gate takes its seat
+			for _, g := range w.gates[33:] {
+				g.pausedUntil, g.harm = w.mono+10*time.Second, silenced
+			}
+			return w
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if knownbug.Shows(t, "W18", "units stay written off") {
+				return
+			}
+			w := story(t)
+			w.run(time.Minute)
+			if lost := w.Ledger.Long().Account(1).Lost(day.At(w.now())); lost > 0 {
+				t.Errorf("%d units stay written off, though every gate is back", lost)
+			}
+		})
+	}
 }

@@ -197,7 +197,9 @@ func (s *Spender) refreshAccount(id uint32) {
 // correct tells the table how a window's units differ from its limit, so that RateLimit is true.
 func (s *Spender) correct(a *ledger.LongAccount, w ledger.Window) {
 	if a.InUse(w) || a.ReopenedSince(w, 0) || a.RestartedSince(w.Start.Add(-ledger.NearEdge)) || s.long.Deal.GrantedAgain(w) {
-		s.table.Correct(a.ID, w, s.long.Divide(a, w))
+		d := s.long.Divide(a, w)
+		d.Lost -= s.long.Regainable(a, w) // since what remains may be given as too high, and never as too low
+		s.table.Correct(a.ID, w, d)
 	}
 }
 

@@ -40,12 +40,8 @@ type view struct {
 // viewOf works out how a window stands. The bound rests only on the first value that it gives to view.free, and after a lowering on view.lendable.
 func (b *Broker) viewOf(a *ledger.LongAccount, w ledger.Window, ws *windowState) view {
 	var spent [ledger.MaxRegions]int64
-	var returnable int64
 	for region, s := range a.Shares(w) {
 		spent[region] = s.Spent
-		if len(s.Holdings) > 0 {
-			returnable += b.long.Returnable(*s, region)
-		}
 	}
 	used := a.Share(w, b.region).Used
 
@@ -87,7 +83,7 @@ func (b *Broker) viewOf(a *ledger.LongAccount, w ledger.Window, ws *windowState)
 			v.Others += left
 		}
 	}
-	v.reached = v.Left+returnable < a.Cost
+	v.reached = v.Left < a.Cost && v.Left+b.long.Regainable(a, w) < a.Cost
 	v.inDebt, v.owed = debts, max(v.credit-v.Left, 0)
 	if debts {
 		v.withhold(usablePart(division, spent), division.Shares[b.region], inHand+promised+ws.giving == 0)

@@ -47,6 +47,24 @@ func (l *Long) Returnable(s Share, region int) (units int64) {
 	return min(units, s.Lost)
 }
 
+// Regainable returns by how much a window's shares would grow, if every absentee gave all of its holdings back.
+// That is less than the holdings once a lowering has excused them.
+func (l *Long) Regainable(a *LongAccount, w Window) (units int64) {
+	for region, s := range a.Shares(w) {
+		if len(s.Holdings) > 0 {
+			units += l.costOfLoss(a, w, region, *s) - l.costOfLoss(a, w, region, s.regaining(l.Returnable(*s, region)))
+		}
+	}
+	return units
+}
+
+// regaining returns a share with so many units taken off its loss.
+func (s Share) regaining(units int64) Share {
+	s.Lost = max(s.Lost-units, 0)
+	s.LostLately = min(s.LostLately, s.Lost)
+	return s
+}
+
 // Holding returns the place of an absentee's holding in a share, or -1.
 func (s Share) Holding(spender uint32) int {
 	return slices.IndexFunc(s.Holdings, func(h *nodev1.Holding) bool { return h.Spender == spender })
@@ -132,8 +150,7 @@ func (l *Ledger) takeBack(u *nodev1.UnlistedUse) {
 		if h := s.Holdings[i]; !a.RestartedSince(Time(u.Time)) {
 			more := max(Bounded(m.Spent)-h.Spent, 0)
 			s.Used, s.Spent = Bounded(s.Used+more), Bounded(s.Spent+more)
-			s.Lost = max(s.Lost-h.Units, 0)
-			s.LostLately = min(s.LostLately, s.Lost)
+			s = s.regaining(h.Units)
 		}
 		s.Holdings = slices.Concat(s.Holdings[:i], s.Holdings[i+1:])
 		l.putShare(a, region, s)
