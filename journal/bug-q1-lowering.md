@@ -37,7 +37,7 @@ That most also counts the gates that stopped before the death, and all that the 
 
 **That still charged the dead gate with the draws of live ones, which is fixed.** On real processes a window of 480 ended at 329, where the dead gate had been dealt about 120.
 While a gate is missing, the others now pass their shrunken draws to the gate that gathers, which leaves those out of what may be owed. That costs a message for each gate that has drawn.
-`TestALoweringAfterAKillDoesNotChargeTheDeadGateWithOthersDraws` failed before. We did not rerun the case on real processes.
+`TestALoweringAfterAKillDoesNotChargeTheDeadGateWithOthersDraws` failed before. On real processes that window now ends at 375, which is 480 less the 105 that the dead gate was dealt. A tenant that called everywhere ended at 425.
 
 **Why it holds.** Call a gate's opening, seats and draws its source. After a lowering the sources and the reserve add up to the new limit. Let s be the least factor by which any source shrank.
 A gate may use at most its new source, less all that it gave away, plus s times what it received. What was received was given out of some gate's old source, and s times that is no more than the same gate's new source.

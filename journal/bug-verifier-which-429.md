@@ -11,7 +11,7 @@
 On real processes it found nothing in three runs of mixed faults with 1,500 tenants, which had 250,000 `limit_reached` answers.
 
 **A second reader found what seemed a false alarm.** A gate that was paused for 3 s forfeited what it had in hand of a long window, and the verifier took that for a wrong answer.
-It was excused at first, but the verifier had been right, and [the product is fixed](bug-w18-paused-gate.md). Only a silence of ten minutes, or a stop in the midst of one, is still excused. Six pairs of records show where that ends. A later allow in that window is still a violation.
+It was excused at first, but the verifier had been right, and [the product is fixed](bug-w18-paused-gate.md). Only a silence of ten minutes, or a stop in the midst of one, is still excused. Seven pairs of records show where that ends. Another reader found the new excuse narrower than the old but for the first 2 s of a silence, which are now judged again. A later allow in that window is still a violation.
 A third reader found the excuse wider than it need be: it covers any cut of a gate's region, and any size of loss. The verifier judged no 429 before, so nothing is weaker than it was.
 The reader found none in runs with hundreds of tenants over their limits, through edits, a region's death and mixed faults.
 

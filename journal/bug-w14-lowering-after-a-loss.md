@@ -42,4 +42,6 @@ The cost is two fields of a record of doubt. A tenant that takes more than its r
 
 **A third reader** traced both mends through lost commands, replaced brokers and skipped versions, and played 6,000 fresh histories of that adversary. It found no overspend.
 
+**A fourth reader** found that the second of the three later cases overspent if [a paused gate returned](bug-w18-paused-gate.md) meanwhile, which is fixed. It then played 6,000 histories of returns amid doubts, grants and lowerings, and found no overspend.
+
 **An earlier reader** found the changed judge as strict as before: `checkLoss` still sees the whole loss, and in each of the package's 271 bookings a region's `Moved` rose by just what `noteSpreading` takes out, so `received` is what it was without spreading.

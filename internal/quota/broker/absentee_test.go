@@ -334,3 +334,96 @@ func TestASilenceOfAnyLengthOrOfManyGatesCostsNoUnit(t *testing.T) {
 		})
 	}
 }
+
+// The record of doubt remembers what the region had lost by then, and the paused gate then gives that back.
+// What the survivor loses afterwards must still count in full.
+func TestAnAbsenteesReturnDoesNotHideWhatASurvivorLostUnderALoweredLimit(t *testing.T) {
+	w := newWorld(t, 1, day, 5, 1)
+	w.put(0, terms{limit: 1000})
+	survivor, paused := w.startGate("west/gate-1"), w.startGate("west/gate-2")
+	w.run(time.Second)
+	w.makeWestUsual()
+	paused.calls(0, 60)
+	w.run(nearDelay * 3 / 2)
+	paused.pausedUntil, paused.harm = w.mono+20*time.Second, silenced
+	w.run(6 * time.Second)
+	w.put(0, terms{limit: 500})
+	w.stalledUntil = w.mono + 7*time.Second
+	w.run(5500 * time.Millisecond)
+	w.named("west/gate-0").allows(200)
+	w.killWest()
+	w.startKeeper("west/keeper")
+	w.run(15 * time.Second)
+	for range 3 { // the first are refused, and the other regions send units
+		w.run(700 * time.Millisecond)
+		survivor.calls(0, 20)
+	}
+	w.run(nearDelay * 5 / 2)
+	survivor.kill()
+	w.run(5 * time.Second)
+	w.startGate(survivor.name)
+	w.startGate("west/gate-0")
+	w.run(10 * time.Second)
+	w.named("east/gate-0").spendAll(0)
+}
+
+// TestNoHistoryOfReturnsAmidDoubtsOverspends has a region's gates paused with many units in hand, and woken at chosen moments:
+// before or after a lowering that the log does not hear of from their broker, a loss that stays in doubt, and the loss of a survivor.
+func TestNoHistoryOfReturnsAmidDoubtsOverspends(t *testing.T) {
+	playHistories(t, max(*histories/10, 1), func(t quotasim.Tester, seed uint64, tell func(string)) {
+		a := &adversary{world: newWorld(t, seed, day, []int{3, 5, 5}[seed%3], 1), tell: tell, down: map[string]bool{}}
+		a.judgesGrants = true
+		a.putPlan(1, terms{limit: 1000})
+		a.join(0, 1)
+		for i := range 5 {
+			a.startGate(fmt.Sprint("west/gate-", i+1))
+		}
+		a.run(2 * time.Second)
+		a.makeWestUsual()
+		low := one[int64](a, 200, 500, 500)
+		// spend leaves a gate with units in hand, which it may have spent unreported.
+		spend := func() *process {
+			g := one(a, slices.DeleteFunc(slices.Clone(a.gates), func(g *process) bool { return g.region != "west" || !g.running() })...)
+			calls := int(low) / one(a, 3, 8, 25)
+			a.say("%d calls at %s, a few times", calls, g.name)
+			for range one(a, 0, 0, 2, 3) {
+				g.calls(0, calls)
+				a.run(700 * time.Millisecond)
+			}
+			g.calls(0, calls)
+			a.run(one(a, nearDelay*3/2, nearDelay*5/2, nearDelay*5/2))
+			return g
+		}
+		pause := func() {
+			g := spend()
+			a.say("pause %s", g.name)
+			g.pausedUntil, g.harm = a.mono+one(a, 15*time.Second, 25*time.Second, 40*time.Second, time.Minute), silenced
+		}
+		edit := func() {
+			limit := terms{limit: one(a, low, low, low, 1000)}
+			a.say("limit %d", limit.limit)
+			one(a, func() { a.put(0, limit) }, func() { a.putPlan(1, limit) })()
+			a.stalledUntil = a.mono + one(a, 0, 9*time.Second, 9*time.Second)
+		}
+		kill := func() { a.kill(spend()) }
+		crash := func() {
+			kill()
+			a.named("west/keeper").kill()
+			a.startKeeper("west/keeper")
+		}
+		reopen := func() { a.say("reopened"); a.reopen(0) }
+		moves := []func(){pause, edit, crash, one(a, a.wait, a.reload, edit, reopen, a.startOne), one(a, kill, kill, crash, pause), one(a, kill, pause, edit, a.wait)}
+		if i, j := a.IntN(len(moves)), a.IntN(len(moves)); seed%2 == 1 {
+			moves[i], moves[j] = moves[j], moves[i]
+		}
+		for _, move := range moves {
+			move()
+			a.run(one(a, 5200*time.Millisecond, 5200*time.Millisecond, a.upTo(12*time.Second)))
+		}
+		a.calm()
+		a.spendEverything()
+		a.put(0, terms{limit: 1000})
+		a.run(time.Second)
+		a.spendEverything()
+	})
+}

@@ -55,6 +55,7 @@ var rules = []rule{
 	{"4: an absentee gives back only what it did not spend", "ledger/absentee.go", "Bounded(s.Used+more), Bounded(s.Spent+more)", "s.Used, Bounded(s.Spent+0*more)"},
 	{"4: and not out of a later loss, if a lowering had excused its own", "ledger/division.go", "s.Lost -= l.Returnable(s, region)", "s.Lost -= 0"},
 	{"4: or out of one that was spread", "ledger/tenure.go", " + l.long.Returnable(s, region)", ""},
+	{"4: and its return hides no later loss", "ledger/absentee.go", "max(s.Doubt.Lost-h.Units, 0)", "s.Doubt.Lost + 0"},
 	{"4: a loss in format 6 keeps its limit when the format is raised", "ledger/format6.go", "l.peak(a, a.Period.At(s.End-1))", "0"},
 	{"4: and one that crosses the raise is counted again", "ledger/tenure.go", " || l.crossedTheRaise(c)", ""},
 	{"4: a gate that is partly recorded spends no more as that spender", "broker/spender.go", "(listed == nil || listed.Recorded != 0)", "(listed == nil)"},

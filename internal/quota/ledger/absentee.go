@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 )
 
@@ -151,6 +153,10 @@ func (l *Ledger) takeBack(u *nodev1.UnlistedUse) {
 			more := max(Bounded(m.Spent)-h.Spent, 0)
 			s.Used, s.Spent = Bounded(s.Used+more), Bounded(s.Spent+more)
 			s = s.regaining(h.Units)
+			if s.Doubt.GetLost() > 0 { // or these units would hide as many that the region has lost since that record (spreadLoss)
+				s.Doubt = proto.CloneOf(s.Doubt)
+				s.Doubt.Lost = max(s.Doubt.Lost-h.Units, 0)
+			}
 		}
 		s.Holdings = slices.Concat(s.Holdings[:i], s.Holdings[i+1:])
 		l.putShare(a, region, s)
