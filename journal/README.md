@@ -130,6 +130,9 @@ Readers of bea300c reproduced about a hundred bugs. Each page says how one showe
 - [C14: a vouch closes the open windows even if nothing was lost](bug-c14-vouch-closes-windows.md)
 - [C16: a lowered window ends short after a clean stop during a cut](bug-c16-listed-after-its-farewell.md)
 - [C17: a gate that takes a snapshot loses the draws that it had not heard of](bug-c17-draw-missed-by-a-snapshot.md)
+- [C20: `limit_reached` went by a limit of a later version](bug-c20-limit-of-a-later-version.md)
+- [C21, C24: a key in use stayed "not seen" after its keeper crashed or restarted](bug-c21-last-use-lost.md)
+- [C25: a bill that was asked for as its period ended lacked its last seconds](bug-c25-bill-at-the-hour.md)
 - [C3: Caddy sent checks to the API](bug-c3-caddy-sends-checks-to-the-api.md)
 - [C5: `key revoke` said nothing for 30 s at an older keeper](bug-c5-revoke-at-an-older-keeper.md)
 - [C7 and C9: `limit_reached` was said, and then taken back](bug-c7-limit-reached-taken-back.md)
@@ -146,12 +149,13 @@ Readers of bea300c reproduced about a hundred bugs. Each page says how one showe
 - [`gate-faults.yaml` counted the lab's own probes](bug-gate-faults-counts-probes.md)
 - [After the restore of an old backup, a short outage held the log's time](bug-held-after-a-restore.md)
 - [K1 and K5: a stranger's connections kept nodes and operators out](bug-k1-k5-strangers-connections.md)
-- [K10: a cold start of many gates made them stale](bug-k10-cold-start.md)
+- [K10: gates that were short of processor time made their keepers shorter of it](bug-k10-cold-start.md)
 - [K12 and K13 are open](bug-k12-k13-open.md)
 - [K14: a tenant can spoil a key that is yet to be put](bug-k14-claimed-id.md)
 - [K15 and others: what a caller could still get through to the API](bug-k15-what-reaches-the-api.md)
 - [K16: a tenant's large revocation waited behind other edits](bug-k16-tenants-revocation-waits.md)
 - [K17: what a region's last gate lost as it stopped](bug-k17-deposits.md)
+- [K18: a keeper that applied an edit long before the others gave useless proofs](bug-k18-keeper-ahead.md)
 - [K3 and Q10: a slow bucket lost units that nobody had spent](bug-k3-q10-surplus.md)
 - [K6: a gate was ready, and had neither units nor a lender](bug-k6-lender.md)
 - [K7: nothing bounded all tenants' rules together](bug-k7-all-rules.md)
@@ -181,6 +185,7 @@ Readers of bea300c reproduced about a hundred bugs. Each page says how one showe
 - [Q15: a full bucket said that nothing remained for a day](bug-q15-bucket-header.md)
 - [Q16: rows of `spendable` that windows of 30 minutes miss](bug-q16-killed-gates.md)
 - [Q17: `limit_reached` is taken back if a gate that was found dead comes back with units](bug-q17-back-from-the-dead.md)
+- [Q18: a call at the edge of a window is charged to both windows](bug-q18-charged-twice.md)
 - [Q2: units that were on their way during a cut were lost](bug-q2-lost-frames.md)
 - [Q3 and P8: `limit_reached` was said while units still existed](bug-q3-p8-missing-gates.md)
 - [Q4 and K2: what a stopped region had spent was counted twice](bug-q4-k2-counted-twice.md)
@@ -192,6 +197,8 @@ Readers of bea300c reproduced about a hundred bugs. Each page says how one showe
 - [R7: a failed read during an undo split the policy](bug-r7-failed-reads.md)
 - [R8: two restores of one backup used the same versions](bug-r8-two-restores.md)
 - [S1, S2 and S5: tunnels, and other spellings of a host](bug-s1-s2-s5-tunnels-and-hosts.md)
+- [S20, S21 and S28: other signs in a header's name, and two faults of the TypeScript client](bug-s20-header-signs.md)
+- [S22 to S26: more commands that did not do what they said](bug-s22-commands.md)
 - [S3 and S4: a stranger stopped a gate through its reverse proxy, and one key filled its memory](bug-s3-s4-reverse-proxy.md)
 - [S6: a revoked admin token kept what it had open](bug-s6-revoked-admin-token.md)
 - [S7: a stranger's long URIs made the Go middleware refuse honest calls](bug-s7-long-uris.md)
@@ -214,6 +221,7 @@ Readers of bea300c reproduced about a hundred bugs. Each page says how one showe
 - [U22: a paused gate billed its last calls in the wrong period](bug-u22-paused-gate.md)
 - [U24, L7 and S9: small wrong outcomes of commands](bug-u24-l7-s9-small-outcomes.md)
 - [U26, U27, U28: what was left of usage](bug-u26-usage-left-open.md)
+- [U29, U30, U31: bills that did not wait for a gate, and were short](bug-u29-u30-u31-starts.md)
 - [U3, U5, U6, U8, P9, K11: counts that were lost or doubled between gates and keepers](bug-u3-usage-in-the-log.md)
 - [U4, U7: a keeper acknowledged reports that were only in its memory](bug-u4-unsaved-reports.md)
 - [An operator's edit of many large tenants' rules was not charged for their merges](bug-uncharged-merges.md)
@@ -227,6 +235,8 @@ Readers of bea300c reproduced about a hundred bugs. Each page says how one showe
 - [W15: a shadow limit missed the calls of a gate that the log never listed](bug-w15-unlisted-shadow.md)
 - [W16: what the fix of W6 cost after a boot, and with no leader](bug-w16-wait-after-a-boot.md)
 - [W17: a broker waited ten minutes for a witness that had no marks](bug-w17-witness-without-marks.md)
+- [W18 and C22: a pause or a cut of one gate cost units of a long window](bug-w18-paused-gate.md)
+- [W19: a raise lost the part of a region that was down](bug-w19-raise-while-down.md)
 - [W2: a broker that was only paused closes the gate that died](bug-w2-witness.md)
 - [W3: a dead gate's seat counts against the limit that it was held under](bug-w3-seat.md)
 - [W4, W9 and W10: the debts of a lowering are paid at once](bug-w4-w9-w10-debts.md)
