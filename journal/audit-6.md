@@ -14,7 +14,7 @@ Fixes were landing meanwhile, so each run names its commit. Every node was a pro
 | C9 | After a gate was killed and a short window was lowered, it said `limit_reached` at 2,489 of 2,774. A clean stop of a gate then freed 61 more calls. | 2 | [Fixed with C7](bug-c7-limit-reached-taken-back.md). Run 18 had the same faults, and did not show it. Nor did run 13 show C7. |
 | C10 | Every `unavailable` error told a tenant's token the keeper's name and region. | 4, 5 | [Fixed](bug-c10-keepers-name.md). Only the older release's keepers did so afterwards. |
 | C11 | With no fault, a slow bucket said `limit_reached`, with a `Retry-After` of 84 s, when 11 of its 100 calls were left. | 1, 6, 10, 15, 16 | [Fixed](bug-c11-bucket-called-empty.md), and not seen since. |
-| C12 | One gate of another region was killed, and a window was lowered from 1,200 to 480. It allowed no more calls, and ended at 215. | 12 | [Fixed](bug-q1-lowering.md). Run 12's seed does not fix its edits, so we played that case alone at 3d9435b. A tenant that called everywhere ended at 418, and one that called one region at 329. |
+| C12 | One gate of another region was killed, and a window was lowered from 1,200 to 480. It allowed no more calls, and ended at 215. | 12 | [Fixed](bug-q1-lowering.md). Run 12's seed does not fix its edits, so we played that case alone at 3d9435b. A tenant that called everywhere ended at 418, and one that called one region at 329. After a further fix they ended at 425 and 375, so neither lost more than the dead gate's 105. |
 | C13 | An unused bucket of 100 that was never edited gave 40, after whole regions of gates had stopped cleanly during cuts. | 20, 27 | [Fixed](bug-c13-bucket-stop-in-a-cut.md). It was full in run 34, which had the same seed. |
 | C14 | Three disks were emptied, and the leader's intact one was vouched for. No change was lost, but every open window was closed, as a day's at 56 of 200, and unused buckets were empty. | 23 | [Open](bug-c14-vouch-closes-windows.md). It is the price of G1's fix. |
 | C16 | A window of 30 minutes was lowered from 1,200 to 600 while a region was cut off and its gates were stopping cleanly. Half a minute later it said `limit_reached` at 506. No gate was killed. | 34 | [Open](bug-c16-listed-after-its-farewell.md). A test now shows a likely cause. |

@@ -689,6 +689,15 @@ func TestARaiseWhileARegionIsDownCanBeSpentInFull(t *testing.T) {
 		"its plan":      func(w *world) { w.putPlan(1, terms{limit: 1000}) },
 		"another plan":  func(w *world) { w.putPlan(2, terms{limit: 1000}); w.join(0, 2) },
 		"twice":         func(w *world) { w.put(0, terms{limit: 500}); w.run(time.Second); w.put(0, terms{limit: 1000}) },
+		"its plan, and then its own": func(w *world) {
+			w.putPlan(1, terms{limit: 500})
+			w.run(time.Second)
+			w.put(0, terms{limit: 1000})
+		},
+		"its plan, which it then leaves": func(w *world) {
+			w.putPlan(1, terms{limit: 1000})
+			w.put(0, terms{limit: 1000})
+		},
 		"its plan twice": func(w *world) {
 			w.putPlan(1, terms{limit: 500})
 			w.run(time.Second)
@@ -786,11 +795,24 @@ func TestAPlansRaiseDoesNotHideWhatATenantSpentBeforeItJoined(t *testing.T) {
 	w.named("east/gate-0").spendAll(0)
 }
 
-// The log remembers one raise, and keeps the one that the first region has missed.
-func TestARaiseWhileASecondRegionIsDownCanBeSpentInFull(t *testing.T) {
-	if knownbug.Shows(t, "W19", "more calls, and not 940") {
+// The region's broker may have heard of the raise and lent it, for all that the log knows.
+func TestARaiseJustAfterARegionHasLostPowerCanBeSpentInFull(t *testing.T) {
+	if knownbug.Shows(t, "W19", "more calls, and not 980") {
 		return
 	}
+	w := newWorld(t, 1, day, 5, 1)
+	w.put(0, terms{limit: 100})
+	w.run(5 * time.Second)
+	w.killWest()
+	w.run(time.Second)
+	w.put(0, terms{limit: 1000})
+	w.startKeeper("west/keeper")
+	w.startGate("west/gate-0")
+	w.run(10 * time.Second)
+	w.named("east/gate-0").spends(980)
+}
+
+func TestARaiseWhileASecondRegionIsDownCanBeSpentInFull(t *testing.T) {
 	w := newWorld(t, 1, day, 5, 1)
 	w.put(0, terms{limit: 100})
 	w.run(5 * time.Second)
@@ -806,4 +828,71 @@ func TestARaiseWhileASecondRegionIsDownCanBeSpentInFull(t *testing.T) {
 	}
 	w.run(10 * time.Second)
 	w.named("east/gate-0").spends(940)
+}
+
+// The plan had 100 when it was raised, and the tenant had had 1,000 before it joined.
+func TestAPlansRaiseDoesNotHideWhatATenantSpentUnderItsOwnHigherLimit(t *testing.T) {
+	for _, leaves := range []bool{false, true} {
+		w := newWorld(t, 1, day, 5, 1)
+		w.putPlan(1, terms{limit: 100})
+		w.put(0, terms{limit: 1000})
+		w.run(time.Second)
+		w.named("west/gate-0").allows(200)
+		w.killWest()
+		w.join(0, 1)
+		w.run(10 * time.Second)
+		if w.putPlan(1, terms{limit: 1000}); leaves {
+			w.put(0, terms{limit: 1000})
+		}
+		w.startKeeper("west/keeper")
+		w.startGate("west/gate-0")
+		w.run(10 * time.Second)
+		w.named("east/gate-0").spendAll(0)
+	}
+}
+
+// TestNoHistoryOfRaisesInOverlappingOutagesOverspends has several regions fall silent in turn, spend all that they can, and lose power.
+// They return in any order, among edits and moves between plans.
+func TestNoHistoryOfRaisesInOverlappingOutagesOverspends(t *testing.T) {
+	playHistories(t, max(*histories/10, 1), func(t quotasim.Tester, seed uint64, tell func(string)) {
+		a := &adversary{world: newWorld(t, seed, day, []int{3, 5}[seed%2], 1), tell: tell, down: map[string]bool{}}
+		edit := func() {
+			limit, plan := terms{limit: one[int64](a, 100, 100, 300, 600, 1000)}, 1+a.Uint32N(plans)
+			editPlan := func() { a.say("plan %d: %d", plan, limit.limit); a.putPlan(plan, limit) }
+			join := func() { a.say("joins plan %d", plan); a.join(0, plan) }
+			one(a, editPlan, editPlan, join, join, func() { a.say("limit %d", limit.limit); a.put(0, limit) })()
+		}
+		for plan := range uint32(plans) {
+			a.putPlan(plan+1, terms{limit: 100})
+			a.join(1+int(plan), plan+1)
+		}
+		a.join(0, 1)
+		for range 2 + a.IntN(3) {
+			region := one(a, regionNames[1:3]...)
+			for _, name := range []string{region + "/keeper", region + "/gate-0"} {
+				delete(a.down, name)
+				a.startNamed(name)
+			}
+			a.run(one(a, a.upTo(2*time.Second), 4*time.Second))
+			a.say("the log no longer hears the %s", region)
+			a.unheard = region
+			for range a.IntN(5) {
+				a.run(one(a, 0, time.Second, 6*time.Second))
+				edit()
+				a.run(100 * time.Millisecond)
+				a.say("it allows %d", a.named(region+"/gate-0").allows(200))
+			}
+			a.kill(a.named(region + "/gate-0"))
+			a.kill(a.named(region + "/keeper"))
+			a.unheard = ""
+			for range a.IntN(5) {
+				one(a, edit, edit, edit, a.wait, a.wait, a.reload)()
+			}
+		}
+		a.calm()
+		a.gates[0].spendAll(0)
+		a.put(0, terms{limit: a.highest(0, 0)})
+		a.run(time.Second)
+		a.gates[0].spendAll(0)
+	})
 }

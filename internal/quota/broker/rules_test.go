@@ -39,6 +39,7 @@ var rules = []rule{
 	{"3: no broker grants units beyond its horizon", "broker/serve.go", "dealt > b.row().Horizon || s.Horizon != 0 && dealt > s.Horizon", "dealt < 0"},
 	{"3: or of a limit that was raised beyond it", "broker/serve.go", "if b.long.RaisedAfter(", "if false && b.long.RaisedAfter("},
 	{"3: a plan's raise says nothing of a tenant that joined later", "ledger/raise.go", "if joinsLate ||", "if joinsLate && false ||"},
+	{"3: or of the limit that it had before it joined", "ledger/raise.go", "max(r.Ceiling, ceilingOf(a.terms, w))", "r.Ceiling"},
 	{"3: or of a window that a spender has forgotten", "broker/serve.go", " || w.OverBy(b.latestLogTime)", ""},
 	{"3: a doubted spender is granted nothing", "broker/serve.go", " || b.isFrozen(s)", ""},
 	{"3: a record of doubt covers only those that were doubted by then", "ledger/doubt.go", "isDoubted(s) && s.Doubted <= d.GetIndex()", "d != nil"},

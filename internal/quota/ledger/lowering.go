@@ -56,15 +56,15 @@ func (l *Ledger) rememberSlots(slots Slots) {
 		next, first := waiting[a.Slot]
 		delete(waiting, a.Slot) // its accounts all have one limit
 		old := l.long.slots[a.Slot]
-		raised := first && next.Limit > a.Limit && l.recordsRaiseAfter(old)
+		raised := first && next.Limit > a.Limit && l.recordsRaiseAfter(old.GetRaises())
 		if !raised && (!first || next.Limit >= a.Limit) {
 			continue
 		}
 		ceiling := max(a.Limit, ceilingOf(old, l.long.oldestWindow(a)))
-		row := &nodev1.LongTermsRow{Slot: a.Slot, Lowered: int64(l.time), Ceiling: ceiling, Raised: old.GetRaised(), RaisedFrom: old.GetRaisedFrom()}
+		row := &nodev1.LongTermsRow{Slot: a.Slot, Lowered: int64(l.time), Ceiling: ceiling, Raises: old.GetRaises()}
 		if raised {
 			row.Lowered, row.Ceiling = old.GetLowered(), old.GetCeiling()
-			row.Raised, row.RaisedFrom = int64(l.time), ceiling
+			row.Raises = l.long.neededOf(l.withRaise(row.Raises, ceiling))
 		}
 		if l.long.InFormat6() {
 			row = l.slotRowInFormat6(a)

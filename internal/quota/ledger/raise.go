@@ -10,37 +10,85 @@ import (
 // hear the feed. So the log records a raise that comes after some region's horizon, and no broker lends units of that account until
 // its own horizon has passed the raise. The region's next broker can then go by the ceiling from before it.
 
-// recordsRaiseAfter reports whether a raise should replace the one in a row, which may be nil. It does so only while some region
-// is past its horizon, and not if the one in the row came after that horizon too.
-func (l *Ledger) recordsRaiseAfter(row *nodev1.LongTermsRow) bool {
-	silentSince := func(t Time) bool {
-		return slices.ContainsFunc(l.long.regions[:], func(r *nodev1.RegionRow) bool {
-			return r.GetTenure() != 0 && len(r.Spenders) > 0 && Time(r.Horizon) < t
-		})
+// lastRaise returns the time of the last of some raises, or zero.
+func lastRaise(raises []*nodev1.Raise) Time {
+	if len(raises) == 0 {
+		return 0
 	}
-	return !l.long.InFormat7() && silentSince(l.time) && !silentSince(Time(row.GetRaised()))
+	return Time(raises[len(raises)-1].Time)
 }
 
-// rememberRaise is called before an account changes. A slot's record says nothing of an account that joins later, so that gets its own.
+// firstAfter returns the first of some raises that came after a horizon, or nil.
+func firstAfter(raises []*nodev1.Raise, horizon int64) *nodev1.Raise {
+	if i := slices.IndexFunc(raises, func(r *nodev1.Raise) bool { return r.Time > horizon }); i >= 0 {
+		return raises[i]
+	}
+	return nil
+}
+
+// recordsRaiseAfter reports whether a raise should be added to some others: if a region is past its horizon, and has missed none of those.
+func (l *Ledger) recordsRaiseAfter(raises []*nodev1.Raise) bool {
+	return !l.long.InFormat7() && slices.ContainsFunc(l.long.regions[:], func(r *nodev1.RegionRow) bool {
+		return r.GetTenure() != 0 && len(r.Spenders) > 0 && Time(r.Horizon) < l.time && Time(r.Horizon) >= lastRaise(raises)
+	})
+}
+
+func (l *Ledger) withRaise(raises []*nodev1.Raise, ceiling int64) []*nodev1.Raise {
+	return append(slices.Clip(raises), &nodev1.Raise{Time: int64(l.time), Ceiling: ceiling})
+}
+
+// neededOf returns those of some raises that a region's broker, or its next, would go by. It always keeps the last, which stops brokers from lending.
+func (l *Long) neededOf(raises []*nodev1.Raise) (needed []*nodev1.Raise) {
+	for i, raise := range raises {
+		needs := func(r *nodev1.RegionRow) bool {
+			return r != nil && (firstAfter(raises, r.Horizon) == raise || firstAfter(raises, r.EarlierHorizon) == raise)
+		}
+		if i == len(raises)-1 || slices.ContainsFunc(l.regions[:], needs) {
+			needed = append(needed, raise)
+		}
+	}
+	return needed
+}
+
+// raisesOf returns an account's own raises, and then its slot's later ones. It has followed the slot since before those,
+// or it would have been given one of its own when it joined. The rest came before a window, and so before any of it could be lent.
+func (l *Long) raisesOf(a *LongAccount, w Window) []*nodev1.Raise {
+	raises := slices.Clip(a.terms.GetRaises())
+	since := max(w.Start, lastRaise(raises))
+	for _, r := range l.slots[a.Slot].GetRaises() {
+		if Time(r.Time) > since {
+			raises = append(raises, &nodev1.Raise{Time: r.Time, Ceiling: max(r.Ceiling, ceilingOf(a.terms, w))})
+		}
+	}
+	return raises
+}
+
+// rememberRaise is called before an account changes. One that leaves a slot takes that one's raises with it.
+// A slot's raises say nothing of an account that joins later, so that gets one of its own.
 func (l *Ledger) rememberRaise(a *LongAccount, next *Account, ceiling int64) {
-	joinsLate := next.Slot != a.Slot && Time(l.long.slots[next.Slot].GetRaised()) > max(l.long.oldestWindow(a).Start, Time(a.terms.GetRaised()))
-	if joinsLate || next.Limit > a.Limit && l.recordsRaiseAfter(a.terms) {
-		l.editTerms(a, func(t *nodev1.LongTermsRow) { t.Raised, t.RaisedFrom = int64(l.time), ceiling })
+	w, raises, moves := l.long.oldestWindow(a), a.terms.GetRaises(), next.Slot != a.Slot
+	if moves {
+		raises = l.long.raisesOf(a, w)
+	}
+	joinsLate := moves && lastRaise(l.long.slots[next.Slot].GetRaises()) > max(w.Start, lastRaise(raises))
+	if joinsLate || next.Limit > a.Limit && l.recordsRaiseAfter(raises) {
+		raises = l.withRaise(raises, ceiling)
+	}
+	if len(raises) > len(a.terms.GetRaises()) {
+		l.editTerms(a, func(t *nodev1.LongTermsRow) { t.Raises = l.long.neededOf(raises) })
 	}
 }
 
 // RaisedAfter reports whether the log has recorded a raise of an account after some horizon.
 func (l *Long) RaisedAfter(a *LongAccount, horizon Time) bool {
-	return Time(max(a.terms.GetRaised(), l.slots[a.Slot].GetRaised())) > horizon
+	return max(lastRaise(a.terms.GetRaises()), lastRaise(l.slots[a.Slot].GetRaises())) > horizon
 }
 
 // EarlierExposure is Exposure, for a broker that has yet to lend or give any of the window. It leaves out a raise that no earlier broker can have lent.
 func (l *Long) EarlierExposure(a *LongAccount, w Window, region int) (units, ceiling int64) {
-	ceiling, horizon := l.ceiling(a, w), l.regions[region].GetEarlierHorizon()
-	if slot := l.slots[a.Slot]; a.terms.GetRaised() > horizon {
-		ceiling = min(ceiling, a.terms.RaisedFrom)
-	} else if slot.GetRaised() > horizon {
-		ceiling = min(ceiling, max(slot.RaisedFrom, ceilingOf(a.terms, w)))
+	ceiling = l.ceiling(a, w)
+	if r := firstAfter(l.raisesOf(a, w), l.regions[region].GetEarlierHorizon()); r != nil {
+		ceiling = min(ceiling, r.Ceiling)
 	}
 	return l.exposureUnder(ceiling, a, w, region)
 }

@@ -731,9 +731,8 @@ type LongTermsRow struct {
 	// What was known to be spent of the window that the log's time leapt out of, once its shares have made way for a later one's.
 	LeftEnd   int64 `protobuf:"varint,101,opt,name=left_end,json=leftEnd,proto3" json:"left_end,omitempty"`
 	LeftSpent int64 `protobuf:"varint,102,opt,name=left_spent,json=leftSpent,proto3" json:"left_spent,omitempty"`
-	// When the limit was raised while some region's horizon had passed, and the ceiling until then.
-	Raised        int64 `protobuf:"varint,260,opt,name=raised,proto3" json:"raised,omitempty"`
-	RaisedFrom    int64 `protobuf:"varint,261,opt,name=raised_from,json=raisedFrom,proto3" json:"raised_from,omitempty"`
+	// The raises that came after some region's horizon, oldest first.
+	Raises        []*Raise `protobuf:"bytes,300,rep,name=raises,proto3" json:"raises,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -908,16 +907,62 @@ func (x *LongTermsRow) GetLeftSpent() int64 {
 	return 0
 }
 
-func (x *LongTermsRow) GetRaised() int64 {
+func (x *LongTermsRow) GetRaises() []*Raise {
 	if x != nil {
-		return x.Raised
+		return x.Raises
+	}
+	return nil
+}
+
+// Raise says that no broker whose horizon is before `time` has lent units under a limit above `ceiling`.
+type Raise struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Time          int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
+	Ceiling       int64                  `protobuf:"varint,2,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Raise) Reset() {
+	*x = Raise{}
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Raise) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Raise) ProtoMessage() {}
+
+func (x *Raise) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Raise.ProtoReflect.Descriptor instead.
+func (*Raise) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Raise) GetTime() int64 {
+	if x != nil {
+		return x.Time
 	}
 	return 0
 }
 
-func (x *LongTermsRow) GetRaisedFrom() int64 {
+func (x *Raise) GetCeiling() int64 {
 	if x != nil {
-		return x.RaisedFrom
+		return x.Ceiling
 	}
 	return 0
 }
@@ -950,7 +995,7 @@ type ShareRow struct {
 
 func (x *ShareRow) Reset() {
 	*x = ShareRow{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[8]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1007,7 @@ func (x *ShareRow) String() string {
 func (*ShareRow) ProtoMessage() {}
 
 func (x *ShareRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[8]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1020,7 @@ func (x *ShareRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareRow.ProtoReflect.Descriptor instead.
 func (*ShareRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{8}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ShareRow) GetAccount() uint32 {
@@ -1123,7 +1168,7 @@ type Doubt struct {
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[9]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1135,7 +1180,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[9]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1148,7 +1193,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{9}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Doubt) GetMark() int64 {
@@ -1209,7 +1254,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[10]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1266,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[10]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1279,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{10}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Grant) GetUnits() int64 {
@@ -1294,7 +1339,7 @@ type BrokerCommand struct {
 
 func (x *BrokerCommand) Reset() {
 	*x = BrokerCommand{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[11]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1351,7 @@ func (x *BrokerCommand) String() string {
 func (*BrokerCommand) ProtoMessage() {}
 
 func (x *BrokerCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[11]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1364,7 @@ func (x *BrokerCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BrokerCommand.ProtoReflect.Descriptor instead.
 func (*BrokerCommand) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{11}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BrokerCommand) GetSender() uint64 {
@@ -1429,7 +1474,7 @@ type ShareChange struct {
 
 func (x *ShareChange) Reset() {
 	*x = ShareChange{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[12]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1486,7 @@ func (x *ShareChange) String() string {
 func (*ShareChange) ProtoMessage() {}
 
 func (x *ShareChange) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[12]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1499,7 @@ func (x *ShareChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareChange.ProtoReflect.Descriptor instead.
 func (*ShareChange) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{12}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ShareChange) GetAccount() uint32 {
@@ -1537,7 +1582,7 @@ type Closing struct {
 
 func (x *Closing) Reset() {
 	*x = Closing{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[13]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1594,7 @@ func (x *Closing) String() string {
 func (*Closing) ProtoMessage() {}
 
 func (x *Closing) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[13]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1607,7 @@ func (x *Closing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closing.ProtoReflect.Descriptor instead.
 func (*Closing) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{13}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Closing) GetSpenders() []uint32 {
@@ -1622,7 +1667,7 @@ type FinalUse struct {
 
 func (x *FinalUse) Reset() {
 	*x = FinalUse{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[14]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1634,7 +1679,7 @@ func (x *FinalUse) String() string {
 func (*FinalUse) ProtoMessage() {}
 
 func (x *FinalUse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[14]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1647,7 +1692,7 @@ func (x *FinalUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalUse.ProtoReflect.Descriptor instead.
 func (*FinalUse) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{14}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FinalUse) GetAccount() uint32 {
@@ -1726,7 +1771,7 @@ type BrokerVote struct {
 
 func (x *BrokerVote) Reset() {
 	*x = BrokerVote{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[15]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1738,7 +1783,7 @@ func (x *BrokerVote) String() string {
 func (*BrokerVote) ProtoMessage() {}
 
 func (x *BrokerVote) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[15]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1751,7 +1796,7 @@ func (x *BrokerVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BrokerVote.ProtoReflect.Descriptor instead.
 func (*BrokerVote) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{15}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BrokerVote) GetVoter() uint64 {
@@ -1803,7 +1848,7 @@ type MarkRequest struct {
 
 func (x *MarkRequest) Reset() {
 	*x = MarkRequest{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[16]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1815,7 +1860,7 @@ func (x *MarkRequest) String() string {
 func (*MarkRequest) ProtoMessage() {}
 
 func (x *MarkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[16]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1828,7 +1873,7 @@ func (x *MarkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkRequest.ProtoReflect.Descriptor instead.
 func (*MarkRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{16}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MarkRequest) GetEpoch() uint64 {
@@ -1931,7 +1976,7 @@ type HandOvers struct {
 
 func (x *HandOvers) Reset() {
 	*x = HandOvers{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[17]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1943,7 +1988,7 @@ func (x *HandOvers) String() string {
 func (*HandOvers) ProtoMessage() {}
 
 func (x *HandOvers) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[17]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1956,7 +2001,7 @@ func (x *HandOvers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOvers.ProtoReflect.Descriptor instead.
 func (*HandOvers) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{17}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HandOvers) GetRequests() []*MarkRequest {
@@ -2014,7 +2059,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[18]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2026,7 +2071,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[18]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2039,7 +2084,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{18}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Mark) GetAccount() uint32 {
@@ -2115,7 +2160,7 @@ type MarkReply struct {
 
 func (x *MarkReply) Reset() {
 	*x = MarkReply{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[19]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2127,7 +2172,7 @@ func (x *MarkReply) String() string {
 func (*MarkReply) ProtoMessage() {}
 
 func (x *MarkReply) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[19]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2140,7 +2185,7 @@ func (x *MarkReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkReply.ProtoReflect.Descriptor instead.
 func (*MarkReply) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{19}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MarkReply) GetTenure() uint64 {
@@ -2192,7 +2237,7 @@ type MarkGrant struct {
 
 func (x *MarkGrant) Reset() {
 	*x = MarkGrant{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[20]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2204,7 +2249,7 @@ func (x *MarkGrant) String() string {
 func (*MarkGrant) ProtoMessage() {}
 
 func (x *MarkGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[20]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2217,7 +2262,7 @@ func (x *MarkGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkGrant.ProtoReflect.Descriptor instead.
 func (*MarkGrant) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{20}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MarkGrant) GetUnits() int64 {
@@ -2268,7 +2313,7 @@ type UnlistedUse struct {
 
 func (x *UnlistedUse) Reset() {
 	*x = UnlistedUse{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[21]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2280,7 +2325,7 @@ func (x *UnlistedUse) String() string {
 func (*UnlistedUse) ProtoMessage() {}
 
 func (x *UnlistedUse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[21]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2293,7 +2338,7 @@ func (x *UnlistedUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnlistedUse.ProtoReflect.Descriptor instead.
 func (*UnlistedUse) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{21}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *UnlistedUse) GetSender() string {
@@ -2363,7 +2408,7 @@ type UnlistedRow struct {
 
 func (x *UnlistedRow) Reset() {
 	*x = UnlistedRow{}
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[22]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2375,7 +2420,7 @@ func (x *UnlistedRow) String() string {
 func (*UnlistedRow) ProtoMessage() {}
 
 func (x *UnlistedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_long_proto_msgTypes[22]
+	mi := &file_tollgate_node_v1_long_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2388,7 +2433,7 @@ func (x *UnlistedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnlistedRow.ProtoReflect.Descriptor instead.
 func (*UnlistedRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{22}
+	return file_tollgate_node_v1_long_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *UnlistedRow) GetIncarnation() uint64 {
@@ -2497,7 +2542,7 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\brecorded\x18\x05 \x01(\rR\brecorded\x12\x14\n" +
 	"\x05voted\x18\x06 \x01(\x03R\x05voted\x12\x18\n" +
 	"\adoubted\x18_ \x01(\x04R\adoubted\x122\n" +
-	"\awitness\x18` \x01(\v2\x18.tollgate.node.v1.TenureR\awitness\"\x8b\x05\n" +
+	"\awitness\x18` \x01(\v2\x18.tollgate.node.v1.TenureR\awitness\"\x82\x05\n" +
 	"\fLongTermsRow\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12\x18\n" +
@@ -2522,10 +2567,11 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\trestarted\x18d \x01(\x03R\trestarted\x12\x19\n" +
 	"\bleft_end\x18e \x01(\x03R\aleftEnd\x12\x1d\n" +
 	"\n" +
-	"left_spent\x18f \x01(\x03R\tleftSpent\x12\x17\n" +
-	"\x06raised\x18\x84\x02 \x01(\x03R\x06raised\x12 \n" +
-	"\vraised_from\x18\x85\x02 \x01(\x03R\n" +
-	"raisedFrom\"\x8e\x04\n" +
+	"left_spent\x18f \x01(\x03R\tleftSpent\x120\n" +
+	"\x06raises\x18\xac\x02 \x03(\v2\x17.tollgate.node.v1.RaiseR\x06raises\"5\n" +
+	"\x05Raise\x12\x12\n" +
+	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x18\n" +
+	"\aceiling\x18\x02 \x01(\x03R\aceiling\"\x8e\x04\n" +
 	"\bShareRow\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12\x10\n" +
@@ -2686,7 +2732,7 @@ func file_tollgate_node_v1_long_proto_rawDescGZIP() []byte {
 }
 
 var file_tollgate_node_v1_long_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tollgate_node_v1_long_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_tollgate_node_v1_long_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_tollgate_node_v1_long_proto_goTypes = []any{
 	(Shortage)(0),         // 0: tollgate.node.v1.Shortage
 	(*LongUpdate)(nil),    // 1: tollgate.node.v1.LongUpdate
@@ -2697,56 +2743,58 @@ var file_tollgate_node_v1_long_proto_goTypes = []any{
 	(*Broker)(nil),        // 6: tollgate.node.v1.Broker
 	(*SpenderRow)(nil),    // 7: tollgate.node.v1.SpenderRow
 	(*LongTermsRow)(nil),  // 8: tollgate.node.v1.LongTermsRow
-	(*ShareRow)(nil),      // 9: tollgate.node.v1.ShareRow
-	(*Doubt)(nil),         // 10: tollgate.node.v1.Doubt
-	(*Grant)(nil),         // 11: tollgate.node.v1.Grant
-	(*BrokerCommand)(nil), // 12: tollgate.node.v1.BrokerCommand
-	(*ShareChange)(nil),   // 13: tollgate.node.v1.ShareChange
-	(*Closing)(nil),       // 14: tollgate.node.v1.Closing
-	(*FinalUse)(nil),      // 15: tollgate.node.v1.FinalUse
-	(*BrokerVote)(nil),    // 16: tollgate.node.v1.BrokerVote
-	(*MarkRequest)(nil),   // 17: tollgate.node.v1.MarkRequest
-	(*HandOvers)(nil),     // 18: tollgate.node.v1.HandOvers
-	(*Mark)(nil),          // 19: tollgate.node.v1.Mark
-	(*MarkReply)(nil),     // 20: tollgate.node.v1.MarkReply
-	(*MarkGrant)(nil),     // 21: tollgate.node.v1.MarkGrant
-	(*UnlistedUse)(nil),   // 22: tollgate.node.v1.UnlistedUse
-	(*UnlistedRow)(nil),   // 23: tollgate.node.v1.UnlistedRow
+	(*Raise)(nil),         // 9: tollgate.node.v1.Raise
+	(*ShareRow)(nil),      // 10: tollgate.node.v1.ShareRow
+	(*Doubt)(nil),         // 11: tollgate.node.v1.Doubt
+	(*Grant)(nil),         // 12: tollgate.node.v1.Grant
+	(*BrokerCommand)(nil), // 13: tollgate.node.v1.BrokerCommand
+	(*ShareChange)(nil),   // 14: tollgate.node.v1.ShareChange
+	(*Closing)(nil),       // 15: tollgate.node.v1.Closing
+	(*FinalUse)(nil),      // 16: tollgate.node.v1.FinalUse
+	(*BrokerVote)(nil),    // 17: tollgate.node.v1.BrokerVote
+	(*MarkRequest)(nil),   // 18: tollgate.node.v1.MarkRequest
+	(*HandOvers)(nil),     // 19: tollgate.node.v1.HandOvers
+	(*Mark)(nil),          // 20: tollgate.node.v1.Mark
+	(*MarkReply)(nil),     // 21: tollgate.node.v1.MarkReply
+	(*MarkGrant)(nil),     // 22: tollgate.node.v1.MarkGrant
+	(*UnlistedUse)(nil),   // 23: tollgate.node.v1.UnlistedUse
+	(*UnlistedRow)(nil),   // 24: tollgate.node.v1.UnlistedRow
 }
 var file_tollgate_node_v1_long_proto_depIdxs = []int32{
 	2,  // 0: tollgate.node.v1.LongUpdate.regions:type_name -> tollgate.node.v1.RegionRow
 	8,  // 1: tollgate.node.v1.LongUpdate.terms:type_name -> tollgate.node.v1.LongTermsRow
-	9,  // 2: tollgate.node.v1.LongUpdate.shares:type_name -> tollgate.node.v1.ShareRow
-	23, // 3: tollgate.node.v1.LongUpdate.unlisted:type_name -> tollgate.node.v1.UnlistedRow
+	10, // 2: tollgate.node.v1.LongUpdate.shares:type_name -> tollgate.node.v1.ShareRow
+	24, // 3: tollgate.node.v1.LongUpdate.unlisted:type_name -> tollgate.node.v1.UnlistedRow
 	6,  // 4: tollgate.node.v1.RegionRow.broker:type_name -> tollgate.node.v1.Broker
 	7,  // 5: tollgate.node.v1.RegionRow.spenders:type_name -> tollgate.node.v1.SpenderRow
 	5,  // 6: tollgate.node.v1.RegionRow.earlier:type_name -> tollgate.node.v1.Tenure
 	3,  // 7: tollgate.node.v1.RegionRow.absentees:type_name -> tollgate.node.v1.AbsenteeRow
 	6,  // 8: tollgate.node.v1.Tenure.broker:type_name -> tollgate.node.v1.Broker
 	5,  // 9: tollgate.node.v1.SpenderRow.witness:type_name -> tollgate.node.v1.Tenure
-	10, // 10: tollgate.node.v1.ShareRow.doubt:type_name -> tollgate.node.v1.Doubt
-	11, // 11: tollgate.node.v1.ShareRow.grant:type_name -> tollgate.node.v1.Grant
-	4,  // 12: tollgate.node.v1.ShareRow.holdings:type_name -> tollgate.node.v1.Holding
-	13, // 13: tollgate.node.v1.BrokerCommand.changes:type_name -> tollgate.node.v1.ShareChange
-	14, // 14: tollgate.node.v1.BrokerCommand.closing:type_name -> tollgate.node.v1.Closing
-	6,  // 15: tollgate.node.v1.BrokerCommand.successor:type_name -> tollgate.node.v1.Broker
-	5,  // 16: tollgate.node.v1.BrokerCommand.earlier:type_name -> tollgate.node.v1.Tenure
-	22, // 17: tollgate.node.v1.BrokerCommand.unlisted:type_name -> tollgate.node.v1.UnlistedUse
-	10, // 18: tollgate.node.v1.ShareChange.doubt:type_name -> tollgate.node.v1.Doubt
-	15, // 19: tollgate.node.v1.Closing.uses:type_name -> tollgate.node.v1.FinalUse
-	4,  // 20: tollgate.node.v1.FinalUse.holdings:type_name -> tollgate.node.v1.Holding
-	6,  // 21: tollgate.node.v1.BrokerVote.nominee:type_name -> tollgate.node.v1.Broker
-	19, // 22: tollgate.node.v1.MarkRequest.marks:type_name -> tollgate.node.v1.Mark
-	17, // 23: tollgate.node.v1.HandOvers.requests:type_name -> tollgate.node.v1.MarkRequest
-	21, // 24: tollgate.node.v1.MarkReply.grants:type_name -> tollgate.node.v1.MarkGrant
-	19, // 25: tollgate.node.v1.MarkReply.recalls:type_name -> tollgate.node.v1.Mark
-	0,  // 26: tollgate.node.v1.MarkGrant.shortage:type_name -> tollgate.node.v1.Shortage
-	19, // 27: tollgate.node.v1.UnlistedUse.marks:type_name -> tollgate.node.v1.Mark
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	9,  // 10: tollgate.node.v1.LongTermsRow.raises:type_name -> tollgate.node.v1.Raise
+	11, // 11: tollgate.node.v1.ShareRow.doubt:type_name -> tollgate.node.v1.Doubt
+	12, // 12: tollgate.node.v1.ShareRow.grant:type_name -> tollgate.node.v1.Grant
+	4,  // 13: tollgate.node.v1.ShareRow.holdings:type_name -> tollgate.node.v1.Holding
+	14, // 14: tollgate.node.v1.BrokerCommand.changes:type_name -> tollgate.node.v1.ShareChange
+	15, // 15: tollgate.node.v1.BrokerCommand.closing:type_name -> tollgate.node.v1.Closing
+	6,  // 16: tollgate.node.v1.BrokerCommand.successor:type_name -> tollgate.node.v1.Broker
+	5,  // 17: tollgate.node.v1.BrokerCommand.earlier:type_name -> tollgate.node.v1.Tenure
+	23, // 18: tollgate.node.v1.BrokerCommand.unlisted:type_name -> tollgate.node.v1.UnlistedUse
+	11, // 19: tollgate.node.v1.ShareChange.doubt:type_name -> tollgate.node.v1.Doubt
+	16, // 20: tollgate.node.v1.Closing.uses:type_name -> tollgate.node.v1.FinalUse
+	4,  // 21: tollgate.node.v1.FinalUse.holdings:type_name -> tollgate.node.v1.Holding
+	6,  // 22: tollgate.node.v1.BrokerVote.nominee:type_name -> tollgate.node.v1.Broker
+	20, // 23: tollgate.node.v1.MarkRequest.marks:type_name -> tollgate.node.v1.Mark
+	18, // 24: tollgate.node.v1.HandOvers.requests:type_name -> tollgate.node.v1.MarkRequest
+	22, // 25: tollgate.node.v1.MarkReply.grants:type_name -> tollgate.node.v1.MarkGrant
+	20, // 26: tollgate.node.v1.MarkReply.recalls:type_name -> tollgate.node.v1.Mark
+	0,  // 27: tollgate.node.v1.MarkGrant.shortage:type_name -> tollgate.node.v1.Shortage
+	20, // 28: tollgate.node.v1.UnlistedUse.marks:type_name -> tollgate.node.v1.Mark
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_long_proto_init() }
@@ -2760,7 +2808,7 @@ func file_tollgate_node_v1_long_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_long_proto_rawDesc), len(file_tollgate_node_v1_long_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
