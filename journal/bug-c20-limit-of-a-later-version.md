@@ -7,4 +7,7 @@
 **Fix** (`gate/charge.go`). If the table's limit for a window is below that of the answer's version, the refusal is `share_empty`. Its retry has the new version.
 `TestAWindowIsNotCalledSpentByALimitOfALaterVersion` failed first. It costs one comparison for each limit of a call.
 
+**A second reader** found the same fault for an edit of a call's cost, and by reading for one of a token bucket, since the answer's version has neither to compare. A gate now notes the version of each limit's last edit,
+and says `share_empty` if that is later than the answer's. `TestACallIsNotToldLimitReachedByTermsOfALaterVersion` failed first. That costs 8 bytes for each account.
+
 In the same moment of a raise, a call can be allowed by the new limit and name the old one. That raise is saved by then, so the call passes no limit that is in force.

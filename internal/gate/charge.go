@@ -40,6 +40,9 @@ func (g *Gate) charge(a *Answer, mayWait bool) {
 		a.Reason = policy.QuotaUnavailable // it is this gate that is dealt nothing, as just after a cut, so a proxy should try another
 		return
 	}
+	if b.Outcome == grant.Reached && g.quota.edits.editedAfter(a.Limits, a.Version) {
+		a.Reason, a.RetryAfter = policy.ShareEmpty, 1 // the answer's version may have a lower cost, or a larger bucket
+	}
 	if b.Shadowed {
 		g.quota.shadowed.Add(1)
 	}

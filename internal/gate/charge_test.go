@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tollgate/tollgate/api/batch"
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/policy"
@@ -131,4 +132,21 @@ func TestAWindowIsNotCalledSpentByALimitOfALaterVersion(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The call is judged at one version, and the next has raised its cost by the time that it is charged.
+func TestACallIsNotToldLimitReachedByTermsOfALaterVersion(t *testing.T) {
+	withBusyHolder(t, func(b bench, release func()) {
+		release()
+		c, a := callWith(0, 0), new(Answer)
+		c.URI = []byte("/ample")
+		b.judge((*policy.Policy).Decide, c, b.Now(), a)
+		row := &nodev1.AccountRow{Id: 1, Epoch: 1, Seconds: 1800, Limit: 1 << 40, Cost: 1 << 41, Grain: 1}
+		b.must(b.take(&nodev1.Feed{Kind: &nodev1.Feed_Update{Update: &nodev1.Update{Version: 12}}, Ledger: &nodev1.LedgerUpdate{Accounts: []*nodev1.AccountRow{row}}}))
+		b.awaitHolder()
+		if b.charge(a, false); a.Reason != policy.ShareEmpty || a.RetryAfter != 1 {
+			t.Errorf("at version %d, got %q and a wait of %d s", a.Version, a.Reason, a.RetryAfter)
+		}
+		b.wantAfter("/ample", 0, batch.LimitReached, 0)
+	})
 }

@@ -232,6 +232,9 @@ func (f *follower) apply(m *nodev1.Feed) error {
 	if last < index && index <= f.mirror.follow().After {
 		return nil // another feed brought it first
 	}
+	if u := m.GetUpdate(); u != nil && m.Ledger != nil {
+		f.quota.edits.announce(m.Ledger, u.Version)
+	}
 	if err := f.mirror.apply(m, f.quota.apply); err != nil {
 		return err
 	}

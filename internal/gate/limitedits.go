@@ -2,6 +2,7 @@ package gate
 
 import (
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +21,10 @@ type limitEdits struct {
 	begun, finished atomic.Uint64 // the numbers of the latest such edits
 	all             atomic.Uint64 // of the latest that touches every account
 	accounts, slots editMarks
+
+	// The table can also be ahead of a call's version. These hold the version of each one's last edit, and of the last edit of all.
+	accountVersions, slotVersions editMarks
+	version                       atomic.Uint64
 
 	waiters  waiters      // by the number of the edit
 	warnedAt atomic.Int64 // the second of monotonic time, plus one
@@ -46,7 +51,29 @@ func (e *limitEdits) begin(u *nodev1.LedgerUpdate) (edit uint64) {
 	return edit
 }
 
+// announce notes the version that comes with an update, before the table can have it.
+func (e *limitEdits) announce(u *nodev1.LedgerUpdate, version uint64) {
+	for _, row := range u.Accounts {
+		e.accountVersions.set(row.Id, version)
+	}
+	for _, s := range u.Slots {
+		e.slotVersions.set(s.Number, version)
+	}
+	e.version.Store(version)
+}
+
+// editedAfter reports whether the table may have terms of some limits that are later than a version.
+// A mark above the last version that was announced is from before a restore.
+func (e *limitEdits) editedAfter(limits []policy.Limit, version uint64) bool {
+	last := e.version.Load()
+	later := func(mark uint64) bool { return version < mark && mark <= last }
+	return version < last && slices.ContainsFunc(limits, func(l policy.Limit) bool {
+		return later(e.accountVersions.get(l.Account)) || later(e.slotVersions.get(l.Slot))
+	})
+}
+
 func (e *limitEdits) beginForAll() (edit uint64) {
+	e.version.Store(0)
 	edit = e.begun.Add(1)
 	e.all.Store(edit)
 	return edit
