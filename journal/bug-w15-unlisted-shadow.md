@@ -24,3 +24,5 @@ Now no report is forgotten to make room. Against a thief, a name may have 1,024 
 `TestItsOwnRegionsReportsDoNotCrowdOutAGateThatWasNeverListed` and `TestEveryGateThatStopsInOneStallIsCounted` failed first. `TestAThiefsReportsFillOnlyItsOwnRoom` and `TestAReportIsRememberedUntilItsWindowsAreOver` hold the bounds.
 
 **A third reader** found no fault in the other three mends. Three in five of the package's histories now skip versions, as a recovery does, and none failed for that.
+
+**A fourth reader** traced the rows through lapses, partial reports, reloads and new epochs, and found no report that is counted twice. That was by reading only.

@@ -37,3 +37,4 @@ After a kill that no neighbour sees, a tenant that has spent the rest gets `shar
 - A spent tenant got `share_empty` for holdings that a lowering had excused, and whose return could give it nothing (`TestATenantDoesNotWaitForAnAbsenteeThatHasNothingToGiveBack`).
 
 `TestAnAbsenteesUnitsAreNotSpreadWithALaterLoss` now holds the rule that `spreadLoss` leaves holdings where they are. Without it, a limit of 500 allowed 509.
+On real processes, five daily limits that were in use through an upgrade from format 7, a way back, edits and then a pause each allowed exactly their limit.

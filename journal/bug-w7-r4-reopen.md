@@ -33,4 +33,4 @@ The judge took the ledger's word for the size of a grant, so it could not see th
 **Not a bug.** If a reopened region with units in doubt then falls silent, a tenant that has used everything gets `share_empty` and not `limit_reached`. That is the right answer, since a late hand-over can still bring those units.
 `TestAReopenedRegionThatFallsSilentWithUnitsInDoubtIsNotCalledSpent` shows that it does.
 
-**No header showed the grant, which is fixed.** The table worked it out, and the tests stopped there, but the gate wrote the policy's limit. It now adds the grant. `TestAnAnswerShowsWhatAnOperatorHasGranted` failed first.
+**No header showed the grant, which is fixed.** The table worked it out, and the tests stopped there, but the gate wrote the policy's limit. It now adds the grant. `TestAnAnswerShowsWhatAnOperatorHasGranted` failed first. A second reader saw `q=1020` on real processes, after a grant of 20 on a limit of 1,000.
