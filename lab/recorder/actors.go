@@ -177,6 +177,11 @@ func play(c *cluster) {
 	}
 	for _, k := range c.keepers {
 		all.Go(func() { every(ctx, 150*time.Millisecond, func() { p.read(k, pick([]string{c.Token, named})) }) })
+		billers.Go(func() { // as a job that bills on the hour would
+			if sleep(bills, time.Until(started.Truncate(time.Hour).Add(time.Hour+time.Millisecond))) {
+				p.bill("ended-bill", k, "root", c.Token, "", "HOUR")
+			}
+		})
 		billers.Go(func() {
 			every(bills, 300*time.Millisecond, func() {
 				switch period := pick([]string{"HOUR", "DAY", "MONTH"}); rand.IntN(4) {

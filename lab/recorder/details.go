@@ -297,14 +297,18 @@ func (p *player) timeRecoveries() {
 		all.Wait()
 	}
 	for round := range 4 {
-		n := slices.IndexFunc(p.keepers, func(k node) bool { return k.Name == p.leader() }) / *keeperCount
-		n = (max(n, 0) + round%2) % len(p.Regions)
-		region, other, key := p.Regions[n], p.Regions[(n+2)%len(p.Regions)], p.newLimited(1000, 86400)
+		region, other, key := p.Regions[0], p.Regions[0], p.newLimited(1000, 86400)
+		aim := func() { // at the leader's region in every second round
+			leader := regionOf(p.leader())
+			n := slices.IndexFunc(p.keepers, func(k node) bool { return regionOf(k.Name) == leader }) / *keeperCount
+			region, other = p.Regions[(n+round%2)%len(p.Regions)], p.Regions[(n+3)%len(p.Regions)]
+		}
 		allows := func() bool { return check(&Event{Key: steadyKey}, pick(region.Gates), "", time.Second).Status == 200 }
 		saves := func() bool {
 			return p.admin(new(Event), other.Keepers[0], p.Token, "Apply", object{"changes": []object{putTenant("doors")}}, nil, time.Second)
 		}
 		time.Sleep(4 * time.Second)
+		aim()
 		p.fault("kill", region.Keepers[0].Name)
 		together(within("D26 a dead keeper costs at most 3 s of quota_unavailable", 3*time.Second, 7*time.Second, func() bool {
 			return check(&Event{Key: key}, pick(region.Gates), "", time.Second).Reason != "quota_unavailable"
@@ -314,6 +318,7 @@ func (p *player) timeRecoveries() {
 		}), within("D70 gates go on deciding through a keeper's death", 0, 7*time.Second, allows))
 		p.fault("start", region.Keepers[0].Name)
 		p.settle()
+		aim()
 		p.fault("cut", region.Name)
 		within("D70 changes resume within 2 s of one region's loss", 2*time.Second, 6*time.Second, saves)()
 		p.fault("heal", region.Name)

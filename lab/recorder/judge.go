@@ -478,7 +478,8 @@ func (c *checker) judgeLimits() {
 					if crashed && !c.struck("any gate", start-10*second, e.Got, "kill") {
 						name += " that killed no gate"
 					}
-					if slices.ContainsFunc(writes, func(next write) bool { return next.version > e.Version && next.sent < e.Got && size(next) <= most }) {
+					lowering := func(next write) bool { return next.version > e.Version && next.sent < e.Got && size(next) <= most }
+					if slices.ContainsFunc(writes, lowering) && !c.struck("any gate", 0, e.Got, "kill") {
 						name = "B13 D25 limit_reached is true of the limit that it names, while a lowering is on its way"
 					}
 					c.test(name+kind, most >= limit, float64(limit-most)/float64(limit), note, e)

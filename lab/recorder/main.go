@@ -6,10 +6,11 @@
 //
 //	go run ./lab/recorder -node lab/recorder/node.mjs -faults mixed -seed 1 -out /tmp/record.jsonl
 //	go run ./lab/recorder -faults upgrade -old OLD/tollgate -for 7m -out /tmp/record.jsonl
+//	go run ./lab/recorder -faults keepers -tenants 120000 -out /tmp/record.jsonl
 //	go run ./lab/recorder -judge /tmp/record.jsonl
 //
 // It exits with 1 if any check failed. The checks follow the promises and not the known issues, so some fail in
-// every run. journal/audit-6.md says which. CI does not run it.
+// every run. journal/audit-7.md says which. CI does not run it.
 package main
 
 import (
