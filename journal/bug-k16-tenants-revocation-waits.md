@@ -26,8 +26,20 @@ another tenant's revocation of 400 keys then took 3.5 to 4.5 s, and an operator'
 It keeps its place in its own flow, since an import's batches must follow each other. In the same run the revocation took 0.06 to 0.43 s, and the edit 0.64 to 0.94 s. The flood was still served.
 
 Edits are held to that bound only while revocations have turns. We first held them always, and `TestAlone_AFewTenantsCannotShutOutAnOperatorsEdits` then failed under the race detector on three cores: a suspension took 55 s.
-A profile of a run that passed showed 45% more work in each second, probably since a shorter line serves more small edits and each write that is put off asks again. We did not trace the stall itself.
+A profile of a run that passed showed 45% more work in each second, probably since a shorter line serves more small edits and each write that is put off asks again.
 A flood of edits alone is now served exactly as before. One of both kinds still brings that extra work.
+
+**A second reader traced that stall,** and it is not in the turns. The test's operator shares one HTTP/2 connection with over 200 of its flooders. A tenant's connection is read only as fast as the keeper has time,
+so once the processors are full the flood backs up in the socket, and the operator's request is behind it, where no timeout has begun. The extra work only filled them sooner.
+
+| Five keepers in one process, under the race detector | The connection is shared | The operator has its own |
+|---|---|---|
+| Edits always held, two cores | Suspensions took up to 38 s | 0.7 to 0.9 s on average |
+| Edits always held, one core | Not done in 90 s | 1.0 s on average |
+| As it is now, two cores | 0.05 to 0.4 s on average | 0.07 to 0.2 s on average |
+| No bound at all, one core | Not done in 100 s | Not run |
+
+A keeper cannot reach a request without reading those before it, so [the API's page](../docs/api.md#bounds-on-requests-and-connections) now says to keep operators' connections apart. The test is unchanged.
 
 **Tests.** `TestATenantsLargeRevocationDoesNotWaitForAnothersFlood`, `TestOneTenantNeverHoldsMoreThanATurnOfEachKind` and `TestATenantsTurnsEndThoughTheLogsTimeStandsStill` fail without the bound.
 `TestATenantsEditsArePutOffOnlyWhileRevocationsHaveTurns` has the exception, and `TestAWriteThatIsPutOffLeavesTheWindowAndKeepsItsPlaceInItsFlow` has the keeper's half.

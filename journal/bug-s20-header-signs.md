@@ -13,3 +13,6 @@ Code that took such a key from Node's headers itself, and gave it as `key`, must
 
 **What held.** We sent 637 odd requests through the gate's proxy and the real nginx, Caddy and HAProxy, and through the last two in HTTP/2 as well, and judged the bytes that the API got. They varied the method, the target, the host,
 the names of headers, `Connection`, upgrades and the framing of bodies. No other brought the API a forbidden method, path or host, a false tenant or a second call.
+
+**A second reader** found that the fix for S21 had broken `startSession` for such a key. Node writes the headers as UTF-8 when a string follows as the body, so the key was encoded twice, and was unknown.
+The body is now sent as bytes. "A session can be started with a key that is not ASCII", in `alone.test.ts`, failed before.

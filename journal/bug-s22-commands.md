@@ -13,3 +13,5 @@
 **Cost.** One field in the log, from format 8. Before `upgrade finish`, `replay` keeps its race.
 
 An import that stops at a bad line still exits with 1, as it always has. It says how many keys it saved.
+
+**A second reader** replayed a loss of scope for 2,500 keys and for a revoked one, twice revoked 2,500 keys with a tenant's token under one `--id`, and tried five commands that must still exit with 1. All held.

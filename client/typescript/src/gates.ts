@@ -300,7 +300,7 @@ function exchange(gate: Gate, request: Request, mayRepeat = true): Promise<Respo
       if (wasIdle && mayRepeat) resolve(exchange(gate, request, false));
       else reject(error);
     });
-    sent.end(request.body);
+    sent.end(request.body && Buffer.from(request.body)); // with a string, Node would write the headers as UTF-8 too
   }).finally(() => clearTimeout(timer));
 }
 

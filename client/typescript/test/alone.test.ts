@@ -78,6 +78,16 @@ test("a key need not be ASCII", async (t) => {
   }
 });
 
+test("a session can be started with a key that is not ASCII", async (t) => {
+  const port = await listen(t, (request, response) => {
+    const token = Buffer.from(request.headers.authorization ?? "", "latin1").toString();
+    response.writeHead(201, { "tollgate-decision": "allow" }).end(JSON.stringify({ id: "id", token, version: "1", expires_at: "2030-01-01T00:00:00Z" }));
+  });
+  const gates = new Gates({ urls: [`http://127.0.0.1:${port}`], timeoutMs: 60_000 });
+  t.after(() => gates.close());
+  assert.equal((await gates.startSession("clé-Łódź")).token, "Bearer clé-Łódź");
+});
+
 test("a call is not served if describe fails, even where next ignores errors", async (t) => {
   const check = middleware(await standIn(t), { describe: () => Promise.reject(new Error("no facts")) });
   const plain = await listen(t, (request, response) => check(request, response, () => response.end("served")));
