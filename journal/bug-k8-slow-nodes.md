@@ -40,6 +40,7 @@ That reader also suspected that a keeper which applies an edit long before the o
 
 **A third reader found the same stall behind a cut in one direction.** A voter whose reports arrived counted as up, though it heard nothing and so could help with no proof. With two such voters, one slow state again held up every change.
 A peer now counts only while its reports echo new rounds. `TestAPledgeIsNotHeldBackForVotersThatCannotHear` failed before. That reader also went through joint majorities and restarts, and found nothing more.
+A fourth found that voters behind a delay of some seconds still counted, since they do echo new rounds. An echo now counts only if it is younger than a lease. `TestAPledgeIsNotHeldBackForVotersThatAnswerTooLate` failed before.
 
 **A slow gate no longer loses its lease over tenants' rules.** Edits are spaced out, and none is made smaller, so one of the largest outlasted a lease by itself at a very slow gate. Every tenant was then `stale`.
 Now an update is late once it has taken 200 ms and under 500 ms of the lease is left. The gate then moves to its version without the tenants' changes of rules that it has not made, and makes those in the background,

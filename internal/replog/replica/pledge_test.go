@@ -2,6 +2,7 @@ package replica
 
 import (
 	"testing"
+	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 )
@@ -32,6 +33,25 @@ func TestAPledgeIsHeldBackOnlyWhileAProofCanDoWithoutIt(t *testing.T) {
 	}
 	if got := pledgesAfterHearing("d/k"); got != 3 {
 		t.Errorf("with one of those two gone it pledged %d; want all that is on its disk", got)
+	}
+}
+
+// d/k and e/k answer every round, seconds late. A proof that rested on them would be too old for a lease.
+func TestAPledgeIsNotHeldBackForVotersThatAnswerTooLate(t *testing.T) {
+	const delay = 3 * time.Second
+	s := start(t)
+	s.incarnation, s.log.commit = 1, 3
+	s.At(Now{Mono: s.now.Mono + 2*delay})
+	for end := s.now.Mono + 2*goneAfter; s.now.Mono <= end; s.pass(TickEvery) {
+		for _, name := range voters[2:] {
+			s.Receive(name, s.reporting(history, &nodev1.Report{Standing: current, Commit: 1, EchoRound: int64(s.now.Mono - delay)}))
+		}
+		for _, name := range voters[:2] {
+			s.Receive(name, s.reporting(history, &nodev1.Report{Standing: current, Commit: 4}))
+		}
+	}
+	if got := s.lastReportTo("b/k").GetCommit(); got != 3 {
+		t.Errorf("it pledged %d; want all that is on its disk", got)
 	}
 }
 

@@ -36,7 +36,7 @@ type peer struct {
 
 	report   *nodev1.Report // its latest; nil if there is none, or if it is foreign
 	received time.Duration  // when that came
-	heard    time.Duration  // when a report last showed that it hears us too, by the watch's clock
+	heard    time.Duration  // when a report last showed that it hears us too, and in time for a lease, by the watch's clock
 	echoed   time.Duration  // our round that the report echoes; zero if none of this incarnation
 	// currentAt is the commit index in the first answer of its present incarnation, or zero. stranded.go uses it.
 	currentAt uint64
@@ -235,7 +235,7 @@ func (r *Replica) receiveReport(p *peer, report *nodev1.Report) {
 		return
 	}
 	r.judgeReport(p, report.Commit)
-	if report.EchoNonce == r.Nonce && report.EchoRound != p.report.GetEchoRound() {
+	if report.EchoNonce == r.Nonce && report.EchoRound != p.report.GetEchoRound() && r.now.Mono-time.Duration(report.EchoRound) < lease.Length {
 		p.heard = r.watch.clock
 	}
 	p.report, p.received = report, r.now.Mono
