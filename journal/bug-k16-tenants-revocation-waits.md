@@ -40,6 +40,7 @@ so once the processors are full the flood backs up in the socket, and the operat
 | No bound at all, one core | Not done in 100 s | Not run |
 
 A keeper cannot reach a request without reading those before it, so [the API's page](../docs/api.md#bounds-on-requests-and-connections) now says to keep operators' connections apart. The test is unchanged.
+That reader also ran 45,000 writes that were put off, timed out and asked twice, at random and in virtual time. None outlived its deadline, or kept any of a window.
 
 **Tests.** `TestATenantsLargeRevocationDoesNotWaitForAnothersFlood`, `TestOneTenantNeverHoldsMoreThanATurnOfEachKind` and `TestATenantsTurnsEndThoughTheLogsTimeStandsStill` fail without the bound.
 `TestATenantsEditsArePutOffOnlyWhileRevocationsHaveTurns` has the exception, and `TestAWriteThatIsPutOffLeavesTheWindowAndKeepsItsPlaceInItsFlow` has the keeper's half.

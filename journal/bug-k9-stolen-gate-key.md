@@ -17,3 +17,6 @@ Any other request is answered and changes no mark.
 Gates that share a certificate can still take each other's names. Operators' programs read no revocations, so a keeper's stolen key still calls for a new authority.
 
 **A second reader** read the fix for a link that outlives its key's revocation, and for a report in another's name, and found only what the cost above admits.
+
+**A third reader** followed the page's steps by hand, on three keepers and four gates, for a gate's own certificate and for a shared one. Both thieves were `stale` 2 s after the SIGHUP, and stayed out after restarts.
+The honest gates, one of which had shared the stolen certificate, allowed all of 204 calls meanwhile.
