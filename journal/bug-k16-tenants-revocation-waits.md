@@ -40,6 +40,8 @@ so once the processors are full the flood backs up in the socket, and the operat
 | No bound at all, one core | Not done in 100 s | Not run |
 
 A keeper cannot reach a request without reading those before it, so [the API's page](../docs/api.md#bounds-on-requests-and-connections) now says to keep operators' connections apart. The test is unchanged.
+With a flood of large revocations added, an operator who had its own connection waited 10 to 46 ms on two cores, with the bound or without. Under the race detector that flood is more than three cores can apply,
+and an operator's edit often ended as unknown, again with the bound or without. That is the case of nodes far slower than [their estimates](bug-k8-slow-nodes.md).
 That reader also ran 45,000 writes that were put off, timed out and asked twice, at random and in virtual time. None outlived its deadline, or kept any of a window.
 
 **Tests.** `TestATenantsLargeRevocationDoesNotWaitForAnothersFlood`, `TestOneTenantNeverHoldsMoreThanATurnOfEachKind` and `TestATenantsTurnsEndThoughTheLogsTimeStandsStill` fail without the bound.
