@@ -82,7 +82,7 @@ type Needs struct {
 // Add adds a check that Borrows.
 func (n *Needs) Add(a *Answer) {
 	n.list, n.checks = append(n.list, a.bill.Needs...), n.checks+1
-	a.borrowed = a.At.Mono
+	a.lacked = a.At.Mono
 }
 
 // Borrow asks neighbours for some needs, and empties them. It calls then once, within grant.LoanTimeout. then must not block.
@@ -103,10 +103,20 @@ func (g *Gate) Resume(c *Call, a *Answer) (done bool) {
 	return true
 }
 
+// lackingSince returns when the call's time for units began. A wait for a loan or for an edit counts too.
+func (a *Answer) lackingSince() time.Duration {
+	if a.lacked != 0 && a.lacked >= a.arrived {
+		return a.lacked
+	}
+	return a.At.Mono
+}
+
 // awaitEdit waits until the table has an edit of the call's limits. To the caller that is a part of the gate's reaching a version,
-// so one that asks to wait longer for a version waits as long for this.
+// so one that asks to wait longer for a version waits as long for this. Any more comes out of the call's time for units.
 func (g *Gate) awaitEdit(c *Call, a *Answer) {
-	deadline := max(a.At.Mono+holder.Timeout, a.arrived+c.maxWait())
+	began, asked := a.lackingSince(), a.arrived+c.maxWait()
+	defer func() { a.lacked = max(began, min(a.At.Mono, asked)) }()
+	deadline := max(began+holder.Timeout, asked)
 	for a.lacksEdit != 0 {
 		g.quota.edits.await(a.lacksEdit, deadline-g.clock.Now().Mono)
 		g.judgeAside(c, a)
@@ -127,9 +137,7 @@ func (g *Gate) awaitUnits(c *Call, a *Answer) {
 		deadline = g.unitsDeadline(a, holder.Timeout)
 		defer func() { g.unitWaits.note(a.arrived, a.At.Mono) }()
 	}
-	if a.borrowed != 0 && a.borrowed >= a.arrived { // its wait for a loan counts too
-		deadline = min(deadline, a.borrowed+holder.Timeout)
-	}
+	deadline = min(deadline, a.lackingSince()+holder.Timeout)
 	expired := time.NewTimer(deadline - g.clock.Now().Mono)
 	defer expired.Stop()
 	for round := 1; a.lacksUnits(); round++ {

@@ -50,7 +50,7 @@ type Answer struct {
 	meter    *usage.Meter  // of the policy that gave the verdict
 	arrived  time.Duration // when the call reached the gate
 	place    place         // held from Check to the end of Wait
-	borrowed time.Duration // when it began to wait for a loan; of an earlier call if that is before arrived
+	lacked   time.Duration // when it began to wait for a loan or an edit; of an earlier call if that is before arrived
 	accounts []uint32
 	shadows  []bool // parallel to accounts
 	bill     grant.Bill
@@ -98,7 +98,7 @@ func (g *Gate) chargeAndFinish(c *Call, a *Answer) (done bool) {
 }
 
 // Wait finishes a check that Check could not. It blocks for LongestWait at most for a version,
-// for as long as costly rules take, for an edit of its limits (awaitEdit), and then for holder.Timeout at most for units.
+// for as long as costly rules take, and then for holder.Timeout at most for an edit of its limits and for units.
 func (g *Gate) Wait(c *Call, a *Answer) {
 	if a.ahead() {
 		g.waiters.await(a.Needs, c.maxWait())

@@ -117,3 +117,19 @@ func TestAGateWhoseQuotaIsBehindWarnsOnceASecond(t *testing.T) {
 		}
 	})
 }
+
+func TestAWaitForAnEditCountsAsAWaitForUnits(t *testing.T) {
+	inVirtualTime(t, func(b bench) {
+		b.starveOfUnits()
+		editIn := func(d time.Duration) {
+			edit := b.quota.edits.beginForAll()
+			time.AfterFunc(d, func() { b.quota.edits.finish(edit) })
+		}
+		editIn(holder.Timeout * 9 / 10)
+		b.wantAfter("/a", -1, batch.QuotaUnavailable, holder.Timeout)
+		editIn(holder.Timeout * 9 / 10)
+		b.wantAfter("/a", 0, batch.QuotaUnavailable, DefaultWait+holder.Timeout)
+		editIn(time.Second / 2)
+		b.wantAfter("/a", time.Second, batch.QuotaUnavailable, time.Second/2+holder.Timeout)
+	})
+}
