@@ -1,6 +1,6 @@
 # K10: gates that were short of processor time made their keepers shorter of it
 
-**Partly fixed.** The feed and the heartbeat no longer wait for quota, and gates no longer answer a slow keeper by dialling every keeper.
+**Partly fixed.** The heartbeat no longer waits for quota, the feed does so only for an edit of a plan, and gates no longer answer a slow keeper by dialling every keeper.
 With 40 gates on four full cores, six runs of ten had fewer `stale` answers than any of bea300c. The other four tipped over, and were worse than any.
 We could not run a hundred gates, so we have not repeated [the cold start that first showed this](ten-million-again.md#the-cold-start-got-worse).
 
@@ -55,10 +55,20 @@ We keep the fixes that cost this, since the bugs that they end were wrong answer
 While that loop is held up, each lane now sends an empty message in its place (`keepHeard`). It does so for 10 s at most, and only under a lease, so a gate that has hung is still dropped. The test is `TestAHolderThatHangsHoldsUpNoHeartbeat`.
 
 **The feed** waited for every edit of a limit until half a second of its lease was left, so that the policy never named a limit that the table lacked. If it gave up, every limited call was refused.
-Now it never waits. It marks the accounts and the plans' slots that an edit touches, before checks can see that version (`gate/limitedits.go`). Only the calls to those limits wait, for 100 ms or for as long as they asked to wait for a version, and then get `quota_unavailable`.
+Now it goes on. It marks the accounts and the plans' slots that an edit touches, before checks can see that version (`gate/limitedits.go`). Only the calls to those limits wait, for 100 ms or for as long as they asked to wait for a version, and then get `quota_unavailable`.
 A snapshot or a new epoch marks every account. So no call is charged by terms that are older than its version, and the horizon still moves only behind the queue, as before.
 
 `TestABusyHolderHoldsUpNoRevocation` was expected to fail, and now asks for no wait at all. The other tests in `limitedits_test.go` show who does wait. They replace three tests of how long the feed waited.
 
-**The cost** is eight bytes for each account, and that wait. An edit of a plan takes the holder about 30 ms for 120,000 accounts, by our estimate, and the calls of that plan's tenants now wait for it, where the feed did.
+**The cost** is eight bytes for each account, and that wait.
 The queue still holds 32,768 steps at most. That is minutes of a holder that has hung, and `/livez` has failed long before.
+
+**A second reader found that this refused calls after every edit of a large plan.** We put 120,000 tenants on one plan of three limits, sent 60,000 calls a second, and edited the plan six times, with ten nodes on six busy cores.
+Each edit took a gate's holder over half a second, and a call waits only 100 ms. So 219,290 calls of 2.4M got `quota_unavailable`, which is 9%. At bea300c, 2.3% were refused.
+For an edit of a plan the feed therefore waits again, while it has over 500 ms of lease, and calls are decided at the version before. It makes the marks afterwards. If it gives up, it waits for no other plan until the holder has caught up.
+The same run then refused no call for that reason. `TestAnEditOfALargePlanRefusesNoCall` failed before, and `TestEditsOfPlansCostNoLeaseWhileTheHolderHangs` bounds the wait.
+**The cost** is that a revocation just behind such an edit reaches a gate that much later, as at bea300c. The latest call that was allowed in that run came 372 ms after its revocation.
+
+That reader also found that a call could wait 100 ms for an edit and then 100 ms more for units, though we promise 100 ms in all. The two now share that time: `TestAWaitForAnEditCountsAsAWaitForUnits`.
+It followed each way in which the store changes an account's terms (limits, plans, moves, staging, deletions, epochs and snapshots), and found none that a call can meet unmarked.
+It read the choice of keepers for lopsided cuts and dead keepers, and found only the delays that are given above.

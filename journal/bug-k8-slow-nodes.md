@@ -61,3 +61,6 @@ and none of 245,172 calls was `stale`. That is one run. Keepers' time no longer 
 and 10 of 537 revocations took over 1.5 s to be acknowledged.
 
 **A second reader** found that a gate which claims a low lease made a tenant's large revocation wait for a near turn, while later writes passed it. A revocation now asks for its turn at once, and keeps it: `TestARevocationDoesNotWaitForTheLineOfTurnsToShorten`. It still waits for the turns that were given before.
+
+**A reader of `policy/postponed.go`** looked for a call that is judged by old rules at a new version: in the order of one tenant's changes, in catching up beside updates, and in fronts, sessions, shadow rules, `why`, the copy on disk and snapshots.
+It found none. Only a shadow rule's report can still be of the rule before, until the gate has caught up.

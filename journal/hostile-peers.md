@@ -25,7 +25,7 @@ Reading found a second way in. A frame could be 4 MiB, which is over a million r
 | | A sender splits at 256 messages, and a receiver reads no further | Chosen. A further frame costs about 18 bytes. |
 | The feed | Take the holder's lock with a timeout | No. The update itself runs the holder's code, on deposits that a thief can write. |
 | | Never wait for quota | No. A call could then meet a limit before its account, after every ordinary edit. |
-| | Apply updates on other goroutines, and wait until 500 ms of the lease is left | Chosen (`gate/ledgerqueue.go`). [K10](bug-k10-cold-start.md) has since ended that wait: only the calls to an edited limit wait, or are refused. |
+| | Apply updates on other goroutines, and wait until 500 ms of the lease is left | Chosen (`gate/ledgerqueue.go`). [K10](bug-k10-cold-start.md) has since ended that wait, but for edits of plans: only the calls to an edited limit wait, or are refused. |
 
 While quota is behind, the gate refuses every limited call with `quota_unavailable`, although most of their balances are still good.
 Holding back only the horizon would keep those calls going, but it would not be safe: a shadow limit that has been

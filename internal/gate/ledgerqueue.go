@@ -21,7 +21,7 @@ const (
 // another goroutine applies them in order. Horizons go through the same queue. To quota, a long queue therefore looks
 // like a slow feed, which cannot break the bound.
 //
-// The policy may thus name a limit that the table has yet to hear of. Calls to that limit wait for it, and the feed does not: see limitEdits.
+// The policy may thus name a limit that the table has yet to hear of. Calls to that limit wait for it: see limitEdits.
 type ledgerQueue struct {
 	places chan struct{} // one is taken for each step that has yet to be finished
 

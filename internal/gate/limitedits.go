@@ -16,11 +16,15 @@ import (
 // The feed could see to that by waiting for the holder, but then revocations and the lease would wait too. So it numbers each edit,
 // and marks the accounts and the plans' slots that the edit touches before checks can see its version. Only their calls wait.
 //
+// But an edit of a plan may take the holder longer than a call can wait, and every tenant may be on that plan. So for such an edit
+// the feed does wait, while it has lease to spare, and calls are decided at the version before. The marks are made after that.
+//
 // Only the holder of Gate.feeding begins edits, and the ledgerQueue finishes them in the same order.
 type limitEdits struct {
 	begun, finished atomic.Uint64 // the numbers of the latest such edits
 	all             atomic.Uint64 // of the latest that touches every account
 	accounts, slots editMarks
+	lastPlan        uint64 // the latest edit of plans; Gate.feeding guards it
 
 	// The table can also be ahead of a call's version. These hold the version of each one's last edit, and of the last edit of all.
 	accountVersions, slotVersions editMarks
@@ -30,12 +34,15 @@ type limitEdits struct {
 	warnedAt atomic.Int64 // the second of monotonic time, plus one
 }
 
-// begin marks what an update touches, and returns the number of that edit.
-func (e *limitEdits) begin(u *nodev1.LedgerUpdate) (edit uint64) {
+// begin returns the number of a new edit.
+func (e *limitEdits) begin() (edit uint64) { return e.begun.Add(1) }
+
+// mark has the calls to what an update touches wait for an edit.
+func (e *limitEdits) mark(u *nodev1.LedgerUpdate, edit uint64) {
 	if u.Epoch != nil {
-		return e.beginForAll()
+		e.all.Store(edit)
+		return
 	}
-	edit = e.begun.Add(1)
 	for _, row := range u.Accounts {
 		e.accounts.set(row.Id, edit)
 	}
@@ -48,7 +55,14 @@ func (e *limitEdits) begin(u *nodev1.LedgerUpdate) (edit uint64) {
 	for _, s := range u.Slots {
 		e.slots.set(s.Number, edit)
 	}
-	return edit
+}
+
+// awaitPlan holds the feed back for an edit of plans, unless it has given up on an earlier one that is still not finished.
+func (e *limitEdits) awaitPlan(edit uint64, spare time.Duration) {
+	if spare > 0 && e.finished.Load() >= e.lastPlan {
+		e.await(edit, spare)
+	}
+	e.lastPlan = edit
 }
 
 // announce notes the version that comes with an update, before the table can have it.
@@ -74,7 +88,7 @@ func (e *limitEdits) editedAfter(limits []policy.Limit, version uint64) bool {
 
 func (e *limitEdits) beginForAll() (edit uint64) {
 	e.version.Store(0)
-	edit = e.begun.Add(1)
+	edit = e.begin()
 	e.all.Store(edit)
 	return edit
 }

@@ -78,17 +78,13 @@ func TestOnlyCallsToAnEditedLimitWaitForTheHolder(t *testing.T) {
 
 func TestACallIsNotChargedByAPlansOlderTerms(t *testing.T) {
 	withBusyHolder(t, func(b bench, release func()) {
-		putPlan := func(version, units uint64, accounts ...*nodev1.AccountRow) {
-			slots := []*nodev1.Slot{{Number: 3, Limit: &tollgatev1.Limit{Name: "plan", Limit: units, WindowSeconds: 1800, PathPrefix: "/plan"}}}
-			u := &nodev1.Update{Version: version, Slots: slots, PlanAccounts: []*nodev1.PlanAccounts{{Tenant: "acme", Slots: []uint32{3}, Accounts: []uint32{1}}}}
-			b.must(b.take(&nodev1.Feed{Kind: &nodev1.Feed_Update{Update: u}, Ledger: &nodev1.LedgerUpdate{Slots: slots, Accounts: accounts}}))
-		}
 		release()
-		putPlan(12, 1<<40, &nodev1.AccountRow{Id: 1, Epoch: 1, Slot: 3, Seconds: 1800, Limit: 1 << 40, Cost: 1, Grain: 1})
+		b.editPlan(12, 1<<40, &nodev1.AccountRow{Id: 1, Epoch: 1, Slot: 3, Seconds: 1800, Limit: 1 << 40, Cost: 1, Grain: 1})
 		b.wantAfter("/plan", 0, batch.Allowed, 0)
 
+		time.Sleep(b.LeaseLeft() - leaseMargin) // so that the feed has none to spare
 		b.quota.enqueue(func(clock.Instant) { time.Sleep(holder.Timeout / 2) })
-		putPlan(13, 0)
+		b.editPlan(13, 0)
 		b.wantAfter("/hourly", 0, batch.Allowed, 0)
 		b.wantAfter("/plan", 0, batch.LimitReached, holder.Timeout/2)
 	})
@@ -131,5 +127,45 @@ func TestAWaitForAnEditCountsAsAWaitForUnits(t *testing.T) {
 		b.wantAfter("/a", 0, batch.QuotaUnavailable, DefaultWait+holder.Timeout)
 		editIn(time.Second / 2)
 		b.wantAfter("/a", time.Second, batch.QuotaUnavailable, time.Second/2+holder.Timeout)
+	})
+}
+
+// editPlan gives acme's calls to /plan a limit from a plan. It returns how long the feed took.
+func (b bench) editPlan(version, units uint64, accounts ...*nodev1.AccountRow) time.Duration {
+	began := time.Now()
+	slots := []*nodev1.Slot{{Number: 3, Limit: &tollgatev1.Limit{Name: "plan", Limit: units, WindowSeconds: 1800, PathPrefix: "/plan"}}}
+	u := &nodev1.Update{Version: version, Slots: slots, PlanAccounts: []*nodev1.PlanAccounts{{Tenant: "acme", Slots: []uint32{3}, Accounts: []uint32{1}}}}
+	b.must(b.take(&nodev1.Feed{Kind: &nodev1.Feed_Update{Update: u}, Ledger: &nodev1.LedgerUpdate{Slots: slots, Accounts: accounts}}))
+	return time.Since(began)
+}
+
+func TestAnEditOfALargePlanRefusesNoCall(t *testing.T) {
+	withBusyHolder(t, func(b bench, release func()) {
+		release()
+		b.editPlan(12, 1<<40, &nodev1.AccountRow{Id: 1, Epoch: 1, Slot: 3, Seconds: 1800, Limit: 1 << 40, Cost: 1, Grain: 1})
+		b.awaitHolder()
+		b.prove(1, 12, 0)
+		b.quota.enqueue(func(clock.Instant) { time.Sleep(5 * holder.Timeout) })
+		var feed sync.WaitGroup
+		defer feed.Wait()
+		feed.Go(func() { b.editPlan(13, 1<<41) })
+		for range 10 {
+			time.Sleep(holder.Timeout * 3 / 5)
+			b.wantAfter("/plan", 0, batch.Allowed, 0)
+		}
+	})
+}
+
+func TestEditsOfPlansCostNoLeaseWhileTheHolderHangs(t *testing.T) {
+	withBusyHolder(t, func(b bench, _ func()) {
+		b.prove(1, 11, 0)
+		if b.editPlan(12, 5); b.LeaseLeft() < leaseMargin {
+			b.Errorf("the feed went on with %v of its lease left", b.LeaseLeft())
+		}
+		b.prove(1, 12, 0)
+		if took := b.editPlan(13, 6); took != 0 {
+			b.Errorf("the feed waited again, for %v", took)
+		}
+		b.wantAfter("/plan", 0, batch.QuotaUnavailable, holder.Timeout)
 	})
 }

@@ -198,7 +198,11 @@ func (q *quota) apply(u *nodev1.LedgerUpdate, withPolicy bool) {
 		q.enqueue(applyLong)
 	}
 	if withPolicy || len(u.Slots) > 0 || u.Epoch != nil {
-		q.finishInTurn(q.edits.begin(u))
+		edit := q.edits.begin()
+		if q.finishInTurn(edit); withPolicy && len(u.Slots) > 0 {
+			q.edits.awaitPlan(edit, q.gate.LeaseLeft()-leaseMargin)
+		}
+		q.edits.mark(u, edit)
 	}
 }
 
