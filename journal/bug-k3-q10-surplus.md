@@ -1,6 +1,6 @@
 # K3 and Q10: a slow bucket lost units that nobody had spent
 
-**Fixed** for clean stops, cuts, new weights, refused calls and edits. **It is still open for a bucket that is partly spent, and whose burst is lowered while its units are on the move.**
+**Fixed** for clean stops, cuts, new weights, refused calls and edits. **It is still open for a bucket whose burst is lowered while its units are on the move, or lie unevenly.**
 
 A gate could carry over only its room, which follows the roster and the weights. The rest vanished, and a hand-over skipped buckets. So a rolling restart emptied every bucket.
 
@@ -32,14 +32,33 @@ One payment brings the whole bucket within its new burst, so the rest can be kep
 `TestASlowBucketKeepsItsUnitsWhateverMovesAtAnEdit` and `TestABucketThatIsEditedWhileItsUnitsAreInTheLogKeepsThem` show it. The adversary has the new moves `squeeze` and `miss`, and edits through plans.
 Of 300 histories, 48 overspend if a surplus pays no toll, 24 if a late message pays none, and 4 if a gate forgets its debt before all have heard. Format 8 gains two fields in a limit's edits, and two in a gate's message.
 
-**Each lot paid the whole of a lowering, and that is fixed for deploys and cuts (also seen as C19).** So 100 lowered to 50 while two deposits of 50 waited kept nothing, and on real nodes six edits between 100 and 101 left 79.
-The log now looks at its roster as it takes a lowering. If a gate is missing, a deposit waits or the roster is under 10 s old, every unit of the bucket shrinks in proportion to the burst, wherever it is, and no lot pays for the lowering (`Toll.Shrink`).
+**Each lot paid the whole of a lowering, and that is partly fixed (also seen as C19).** So 100 lowered to 50 while two deposits of 50 waited kept nothing, and on real nodes six edits between 100 and 101 left 79.
+The log now looks at its roster as it takes a lowering. If a gate is missing, a deposit waits or the roster is under 10 s old, it can have every unit of the bucket shrink in proportion to the burst, wherever it is, and no lot pays for the lowering (`Toll.Shrink`).
 So a full bucket stays full. Either rule keeps the bound, so the log's choice between them cannot break it. Format 8 gains a field in a limit's edits, and one in a gate's message.
 `TestABucketThatIsHalvedWhileAllItsUnitsAreInTheLogKeepsHalf` and `TestABucketThatIsLoweredDuringADeployStaysFull` show it. `TestNoLoweringDuringADeployOverspendsABucket` mixes the two rules, and found nothing in 12,000 histories.
 
-**Still open.** A bucket that is partly spent loses the same part of its units, where it should lose only those above the new burst. So one of 100 that has 50 left, and is halved during a deploy, keeps 25.
-That is the worst case, a quarter of the old burst. A full bucket of 100 that is raised to 101 and put back loses one, so eight such edits during deploys left 90 on real nodes. The log cannot rule out that it had refilled, since its time may lag. It is also a cost of the fix, since such a bucket lost nothing before if none of its units happened to be moving.
-`TestAHalfEmptyBucketThatIsHalvedDuringADeployKeepsItsUnits` shows it, as an expected failure. A lot that moves with no change of the roster, as after new weights, still pays the whole of a lowering. We made two attempts to do better.
+**That fix caused a worse loss, which a second reader mended.** The log shrank at every such lowering, so a fault in one region cost units in all five, as did a gate that had only joined or crashed.
+It now shrinks only if the lowering takes no larger a part of the burst than the bucket's weights give to the regions affected (`movingPart`). Otherwise lots pay, as they did before.
+These are the calls that a bucket of 1,000 then allowed, in virtual time, with one gate in each of five regions.
+
+| Fault | Units left | New burst | Lots pay | All shrink | Now |
+|---|---|---|---|---|---|
+| Every gate is stopped | 1,000 | 500 | 0 | 495 | 495 |
+| Every gate is stopped | 500 | 500 | 0 | 245 | 245 |
+| A rolling restart | 1,000 | 900 | 818 | 898 | 898 |
+| A rolling restart | 1,000 | 500 | 396 | 495 | 396 |
+| A rolling restart | 200 | 200 | 156 | 39 | 156 |
+| One region is cut off | 700 | 500 | 496 | 347 | 496 |
+| A gate crashed 35 s ago | 500 | 500 | 397 | 200 | 397 |
+| A gate joined 4 s ago | 700 | 500 | 495 | 350 | 495 |
+
+In none of 144 such cases is it now worse than when lots always paid. It can be, by the part that the lowering takes, if the regions affected have already spent their units, or if a dead gate is never known to be dead.
+The cost is the fourth row. `TestASteepLoweringCostsNoMoreThanTheUnitsThatAreAway` fails without the mend, and `TestAFullBucketStaysFullIfItIsLoweredByNoMoreThanThePartThatIsAway` without the weights.
+
+**Still open.** Neither rule is exact. A bucket of 100 that has 50 left, and is halved while every gate is stopped, keeps 25. `TestAHalfEmptyBucketThatIsHalvedDuringADeployKeepsItsUnits` shows that, as an expected failure.
+A full bucket of 100 that is raised to 101 and put back loses one, so eight such edits during deploys left 90 on real nodes. The log cannot rule out that it had refilled, since its time may lag.
+A lot that moves with no change of the roster, as after new weights, still pays the whole of a lowering. And with no fault at all, a gate keeps only its part of the new burst:
+with two gates a region, a bucket of 1,000 whose 700 units lay unevenly kept 312 when it was halved. We made two more attempts to do better.
 
 1. Shrink only the units that are on the move. Then 28 of 300 histories overspend, since a gate that is half full keeps all that it has.
 2. Shrink at every lowering, so that no lot ever pays. That is safe, but it takes units from every bucket that is partly spent: `TestAHalfEmptyBucketThatIsHalvedWhileAllIsCalmKeepsItsUnits` fails.

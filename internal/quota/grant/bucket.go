@@ -36,7 +36,7 @@ import (
 // since in that window every surplus has paid, or will when it is next counted. A late message pays for the edits that its sender had not seen paid.
 // It also pays for each window at the highest rate that there can have been. So does a gate that was out of touch at an edit.
 //
-// Many lots would each pay the whole of a lowering. So during a deploy or a cut the log has all units shrink with the burst instead,
+// Many lots would each pay the whole of a lowering. So during a deploy or a cut the log may have all units shrink with the burst instead,
 // which also brings the whole bucket within the new K. A gate shrinks its own as it hears, and those of a message if their sender had not heard.
 //
 // A gate that has not heard of an edit may spend a surplus of the old K for as long as its lease lasts. So if an edit raises r and lowers K,

@@ -123,7 +123,7 @@ func (l *Ledger) recordEdit(a *Account, t Terms) {
 		}
 		if l.editsBucket(a, t) || !l.long.InFormat7() && (t.Slot != a.Slot || t.edits != a.slotEdits) {
 			a.edits.ceiling++
-			a.edits.toll = a.Toll().after(l.tollFor(a, t.Limit, t.Bucket.Burst)).Minus(t.edits.toll)
+			a.edits.toll = a.Toll().after(l.tollFor(a, a.Latest().Weights, t.Limit, t.Bucket.Burst)).Minus(t.edits.toll)
 		}
 	}
 	if !l.keepsEdits(a) {
@@ -165,7 +165,7 @@ func (l *Ledger) recordSlotEdits(slots []*nodev1.Slot) {
 		e, w := a.slotEdits, a.Period.At(l.time)
 		if l.editsBucket(a, t) {
 			e.lowered, e.ceiling = l.time, e.ceiling+1
-			e.toll = e.toll.after(l.tollFor(a, t.Limit, t.Bucket.Burst))
+			e.toll = e.toll.after(l.tollFor(a, Weights{}, t.Limit, t.Bucket.Burst)) // a's weights say nothing of the slot's other accounts
 		} else if l.keepsEdits(a) {
 			e = l.afterEdit(e, w, max(a.Limit, e.ceilingOf(w)), a.Limit, t.Limit)
 		}

@@ -49,6 +49,7 @@ type Ledger struct {
 		deal  *Deal
 		until Time
 	}
+	movingRegions *[MaxRegions]bool // see movingPart; nil until this entry needs it
 
 	membership
 	deposits    []*nodev1.Deposit               // units that stopping gates have left in the log, oldest first
@@ -97,6 +98,7 @@ type Entry struct {
 // Begin starts an entry. Put and Apply may follow, and End must.
 func (l *Ledger) Begin(e Entry) {
 	l.index, l.writer = e.Index, e.Keeper
+	l.movingRegions = nil
 	if e.Epoch != l.deal.Epoch {
 		l.enterEpoch(e)
 	}

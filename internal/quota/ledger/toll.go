@@ -64,7 +64,10 @@ func (a *Account) Toll() Toll {
 }
 
 // tollFor returns what an edit of a bucket to some rate and burst adds.
-func (l *Ledger) tollFor(a *Account, rate, burst int64) Toll {
+//
+// A lowering that lots pay for can cost the part of the units that is moving. One that shrinks all units can cost the part that it takes
+// of the burst. So it takes the way that can cost less, as far as the weights say where the units are.
+func (l *Ledger) tollFor(a *Account, weights Weights, rate, burst int64) Toll {
 	if rate == a.Limit && burst >= a.Bucket.Burst {
 		return Toll{}
 	}
@@ -74,29 +77,81 @@ func (l *Ledger) tollFor(a *Account, rate, burst int64) Toll {
 	)
 	toll := Toll{Units: keptBack*max(rate-a.Limit, 0) + unheard*max(rate, a.Limit), Slowing: max(a.Limit-rate, 0)}
 	lowered := max(a.Bucket.Burst-burst, 0)
-	if lowered == 0 || !l.mayBeMoving(a) {
+	hi, lo := bits.Mul64(uint64(lowered), wholeShrink)
+	part, rest := bits.Div64(hi, lo, uint64(a.Bucket.Burst))
+	if lowered == 0 || !l.mayBeMoving(a) || int64(part) > l.movingPart(weights) {
 		toll.Units += lowered
 		return toll
 	}
-	hi, lo := bits.Mul64(uint64(lowered), wholeShrink)
-	part, rest := bits.Div64(hi, lo, uint64(a.Bucket.Burst))
 	toll.Shrink = int64(part + min(rest, 1))
 	toll.Units += keptBack * a.Limit // what is kept back shrinks too
 	return toll
 }
 
+const (
+	findRoomWithin = 10 * time.Second // of a new roster
+	restartWithin  = 5 * time.Minute  // of a gate that is taken for dead, and may have units on its disk
+)
+
 // mayBeMoving reports whether a deploy or a cut has left a bucket's units away from their room. The bound holds whatever it says.
 func (l *Ledger) mayBeMoving(a *Account) bool {
-	const (
-		findRoomWithin = 10 * time.Second // of a new roster
-		restartWithin  = 5 * time.Minute  // of a gate that is taken for dead, and may have units on its disk
-	)
 	latest := l.deal.Latest()
 	changed := !latest.Sealed() || a.Born < latest.From && l.time.Sub(latest.From) < findRoomWithin
 	gone := slices.ContainsFunc(latest.missing, func(m *nodev1.MissingRow) bool {
 		return !m.HandedOver && a.Born < Time(m.Since) && l.time.Sub(Time(m.Since)) < restartWithin
 	})
 	return a.FillTime() > ShortPeriod.Duration() && (changed || gone || l.deal.MayHideFromBucket(a, l.time))
+}
+
+// movingPart returns the part, of wholeShrink, that some weights give to the regions whose units may be away from their room.
+func (l *Ledger) movingPart(weights Weights) int64 {
+	if l.movingRegions == nil { // one entry may edit thousands of limits
+		l.movingRegions = l.findMovingRegions()
+	}
+	var moving, all int64
+	for region, isMoving := range l.movingRegions {
+		weight := int64(weights[region])
+		if weights == (Weights{}) {
+			weight = 1
+		}
+		if isMoving {
+			moving += weight
+		}
+		if isMoving || len(l.deal.Latest().Regions[region]) > 0 {
+			all += weight
+		}
+	}
+	return moving * wholeShrink / max(all, 1)
+}
+
+// findMovingRegions marks those that have just lost a gate or gained their first, that have one missing, or for which a deposit waits.
+func (l *Ledger) findMovingRegions() *[MaxRegions]bool {
+	moving, latest := new([MaxRegions]bool), l.deal.Latest()
+	mark := func(name string) {
+		if region := slices.Index(l.regionNames, name); region >= 0 && region < MaxRegions {
+			moving[region] = true
+		}
+	}
+	for i := len(l.deal.rosters) - 1; i > 0; i-- {
+		r, before := l.deal.rosters[i], l.deal.rosters[i-1]
+		if r.Sealed() && l.time.Sub(r.From) >= findRoomWithin {
+			break
+		}
+		for region, gates := range before.Regions {
+			left := slices.ContainsFunc(gates, func(g *Gate) bool { return r.Find(g.Incarnation) == nil })
+			moving[region] = moving[region] || left || len(gates) == 0 && len(r.Regions[region]) > 0
+		}
+	}
+	for _, m := range latest.missing {
+		restarted := slices.ContainsFunc(latest.Gates, func(g *Gate) bool { return g.Name == m.Name })
+		if !m.HandedOver && (!m.Replaced || !restarted && l.time.Sub(Time(m.Since)) < restartWithin) {
+			mark(regionName(m.Name))
+		}
+	}
+	for _, d := range l.deposits {
+		mark(d.Region)
+	}
+	return moving
 }
 
 // TolledFrom is UneditedFrom for the edits that the toll may lack.

@@ -826,3 +826,64 @@ func TestAHalfEmptyBucketThatIsHalvedWhileAllIsCalmKeepsItsUnits(t *testing.T) {
 		t.Errorf("the bucket allowed %+v", c.allows)
 	}
 }
+
+// If every unit shrank with the burst, a fault in one region of five would cost four fifths of them.
+func TestASteepLoweringCostsNoMoreThanTheUnitsThatAreAway(t *testing.T) {
+	for name, fault := range map[string]func(c *bucketCluster, g *gate, lower func()){
+		"a restart": func(c *bucketCluster, g *gate, lower func()) {
+			g.stop()
+			c.run(time.Second)
+			lower()
+			c.start(g.name).catchUp()
+		},
+		"a cut": func(c *bucketCluster, g *gate, lower func()) {
+			g.loading, g.leaving = true, true
+			c.run(8 * time.Second)
+			lower()
+			c.run(8 * time.Second)
+			g.loading, g.leaving = false, false
+		},
+		"a crash": func(c *bucketCluster, g *gate, lower func()) {
+			g.kill()
+			c.run(5 * time.Second)
+			c.start(g.name).catchUp()
+			c.run(30 * time.Second)
+			lower()
+		},
+	} {
+		for plan := range 2 {
+			c := &bucketCluster{cluster: newCluster(t, "a/gate", "b/gate", "c/gate", "d/gate", "e/gate"), seconds: 86400, plan: plan}
+			c.putBucket(1000, 500)
+			c.run(20 * time.Second)
+			for _, g := range c.gates {
+				c.spend(g, 80)
+			}
+			fault(c, c.gates[0], func() { c.putBucket(1000, 100) })
+			c.run(20 * time.Second)
+			if allowed := c.spendAll(); allowed < 75 { // each region is left with a part of a call
+				t.Errorf("after %s, with plan %d, the bucket allowed %d calls of the 100 that were left", name, plan, allowed)
+			}
+		}
+	}
+}
+
+func TestAFullBucketStaysFullIfItIsLoweredByNoMoreThanThePartThatIsAway(t *testing.T) {
+	for _, test := range []struct {
+		weights []byte
+		burst   uint64
+	}{{[]byte{20, 20, 20, 20, 20}, 420}, {[]byte{160, 10, 10, 10, 10}, 150}} {
+		c := &bucketCluster{cluster: newCluster(t, "a/gate", "b/gate", "c/gate", "d/gate", "e/gate"), seconds: 86400}
+		c.putBucket(1000, 500)
+		c.run(20 * time.Second)
+		c.command(&nodev1.QuotaCommand{Standings: []*nodev1.StandingRequest{{Account: c.account, Weights: test.weights}}})
+		c.run(20 * time.Second)
+		c.gates[0].stop()
+		c.run(time.Second)
+		c.putBucket(1000, test.burst)
+		c.start("a/gate").catchUp()
+		c.run(20 * time.Second)
+		if allowed := c.spendAll(); allowed < int(test.burst)-6 {
+			t.Errorf("with the weights %v, a bucket of %d allowed %d calls", test.weights, test.burst, allowed)
+		}
+	}
+}
