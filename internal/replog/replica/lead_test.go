@@ -60,3 +60,20 @@ func TestAKeeperThatIsAheadStillProvesIfTooFewSlowerVotersAnswer(t *testing.T) {
 		t.Errorf("it has proven the round at %v, with %d confirmed", got, s.Confirmed())
 	}
 }
+
+// The other two voters may have pledged the entry unheard. They and this keeper could then seal it at the earlier time.
+func TestTheSecondHorizonRestsOnNoAnswerThatNamesALaterEntry(t *testing.T) {
+	s := start(t)
+	s.incarnation, s.applied.Index = 1, 5
+	s.rounds.Answer(ID("a/k"), lease.Answer{Round: time.Second, Commit: 3, Horizon: 1000})
+	s.rounds.Answer(ID("a/k"), lease.Answer{Round: 2 * time.Second, Commit: 5, Horizon: 9000})
+	for _, name := range []string{"b/k", "c/k"} {
+		s.rounds.Answer(ID(name), lease.Answer{Round: time.Second, Commit: 3, Horizon: 9000})
+	}
+	if horizon, index := s.ConfirmedHorizon(); horizon != 1000 || index != 3 {
+		t.Errorf("the second horizon is %d from entry %d, want 1000 from 3", horizon, index)
+	}
+	if horizon, _ := s.Horizon(); horizon != 9000 {
+		t.Errorf("the first horizon is %d, want 9000", horizon)
+	}
+}
