@@ -150,9 +150,11 @@ func (w *writer) addSights(c *nodev1.UsageCommand, v *store.View, inTurn bool) {
 		switch {
 		case len(c.Reporters) >= 2*maxRows:
 		case row == nil && s.noted && now-s.last >= inTouchFor.Milliseconds(): // the store has let go of it
+		case row == nil && news.Owed == nil && now-s.last > sightsKept.Milliseconds(): // likewise, while this keeper was away
+			w.lanes.setNoted(gate, s.owed)
 		case row == nil, news.Owed != nil, store.HasReturned(row, s.last),
 			!row.Done && inTurn && (last > now || s.last-last >= noteEvery.Milliseconds()),
-			!row.Done && s.last-row.Leased >= contestedEvery.Milliseconds() && slices.ContainsFunc(v.UsageStarts(gate.name), isLater):
+			!row.Done && s.last-row.Leased >= contestedEvery.Milliseconds() && (row.Replaced || slices.ContainsFunc(v.UsageStarts(gate.name), isLater)):
 			c.Reporters = append(c.Reporters, news)
 		default:
 			w.lanes.setNoted(gate, s.owed)

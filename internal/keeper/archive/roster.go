@@ -109,7 +109,8 @@ func (w *writer) saveRoster() error {
 	})
 	path := w.rosterPath(r.History)
 	isSame := func(a, b *nodev1.UsageReporter) bool {
-		return a.Name == b.Name && a.Start == b.Start && a.Shared == b.Shared && a.Through/rosterGrain.Milliseconds() == b.Through/rosterGrain.Milliseconds()
+		return a.Name == b.Name && a.Start == b.Start && a.Shared == b.Shared && a.Through/rosterGrain.Milliseconds() == b.Through/rosterGrain.Milliseconds() &&
+			!slices.ContainsFunc(a.Owed, func(p *nodev1.OwedPart) bool { return !store.Owes(b, p) })
 	}
 	if isLost || slices.EqualFunc(r.Gates, w.rosters.files[path].GetGates(), isSame) {
 		return nil

@@ -134,6 +134,65 @@ func TestAGateThatIsStillHeardHasNotBeenReplaced(t *testing.T) {
 	}
 }
 
+// One of the two asks for proofs while the other is running, and is cut off before it makes a claim. The other stops cleanly.
+func TestABillWaitsForAGateThatWasHeardBesideAnotherAndMadeNoClaim(t *testing.T) {
+	for _, c := range []struct {
+		cutOff, other uint64
+		apart         time.Duration
+	}{{1, 2, time.Minute}, {2, 1, time.Minute}, {2, 1, time.Second}} {
+		r := newRig(t)
+		r.runs(1)
+		r.pass(c.apart - time.Second)
+		r.came("a/gate", 2)
+		r.writer.noteUrgent(t.Context())
+		r.pass(time.Millisecond)
+		r.claim("a/gate", &nodev1.UsageClaim{Start: c.other})
+		r.turn()
+		for range 5 {
+			r.pass(time.Second)
+			r.came("a/gate", c.cutOff)
+			r.writer.noteUrgent(t.Context())
+		}
+		r.stops(c.other)
+		r.expectAwaited("with one cut off", c.cutOff)
+		r.stops(c.cutOff)
+		r.expectAwaited("once it is back")
+	}
+}
+
+// The first start leaves a part on its disk. Those that follow crash before they report, as when they run out of memory.
+func TestACrashLoopAfterAnOwedPartNeedsNoWriteOff(t *testing.T) {
+	r := newRig(t)
+	r.runs(1)
+	r.pass(18 * time.Second)
+	r.GateAsked("a/gate", 1, 1, 1)
+	const last = 2 * store.MaxStarts
+	for start := uint64(2); start < last; start++ {
+		r.writer.noteUrgent(t.Context())
+		r.pass(10 * time.Second)
+		r.came("a/gate", start)
+	}
+	r.runs(last)
+	r.stops(last)
+	r.expectAwaited("without the part", 1)
+	r.enter(false, &nodev1.UsagePart{Stream: 1, Number: 1})
+	r.expectAwaited("with the part")
+}
+
+// This keeper is cut off just after an ask that names a part. The gate reports to another, stops and is forgotten.
+func TestAKeeperThatWasAwayDoesNotBringBackAGateThatHasStopped(t *testing.T) {
+	r := newRig(t)
+	r.runs(1)
+	r.GateAsked("a/gate", 1, 1, 1)
+	away := r.writer
+	r.writer = newWriter(r.Archive)
+	r.enter(false, &nodev1.UsagePart{Stream: 1, Number: 1})
+	r.stops(1)
+	r.expectAwaited("after the stop")
+	r.writer = away
+	r.expectAwaited("once the keeper is back")
+}
+
 // A deploy starts the second before it stops the first. Much later the second is killed with its keeper, and starts again.
 func TestAGateThatOnceSharedItsNameCanBeReplaced(t *testing.T) {
 	r := newRig(t)
@@ -230,6 +289,20 @@ func TestABillWaitsForASilentGateThatBeganAfterTheBackup(t *testing.T) {
 	r.expectAwaited("once the gate has started again")
 	r.restart()
 	r.expectAwaited("after the keeper's next start")
+}
+
+// The part is owed after the backup, and the gate starts again without it.
+func TestAListOfGatesHasTheirOwedParts(t *testing.T) {
+	lost := newRig(t)
+	lost.runs(1)
+	lost.pass(18 * time.Second)
+	lost.GateAsked("a/gate", 1, 1, 1)
+	lost.turn()
+	r := restoredFrom(lost)
+	r.turn()
+	r.runs(2)
+	r.stops(2)
+	r.expectAwaited("with the part lost", 1)
 }
 
 // The backup names one file, of a day long past. What was entered after it is in no file that is left.

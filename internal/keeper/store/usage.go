@@ -26,6 +26,7 @@ const (
 	// claimJitter is how far two claims' times can be out of order, since each is taken from the log's time as its keeper had it.
 	claimJitter = time.Second
 	// heardFor is how long a start that has been replaced must go unheard, before it is taken to have ended.
+	// It is also how late a keeper may date an ask, since a lane ends after a shorter silence.
 	heardFor = 3 * time.Second
 	// MaxStarts bounds the rows of one gate.
 	MaxStarts = 16
@@ -262,8 +263,8 @@ func (t *txn) noteReporter(news *nodev1.UsageReporter) {
 	case HasReturned(row, news.Leased):
 		row.Done = false
 	}
-	if news.Claimed > row.Claimed {
-		row.Claimed, row.Replaced, row.Shared = news.Claimed, false, false
+	if news.Claimed > row.Claimed || ranUntil(news, now) > ranUntil(row, now) {
+		row.Claimed, row.Replaced, row.Shared = max(row.Claimed, news.Claimed), false, false
 	}
 	row.Leased, row.History = max(row.Leased, news.Leased), news.History
 	t.addOwed(row, owed)
@@ -287,8 +288,16 @@ func Owes(gate *nodev1.UsageReporter, part *nodev1.OwedPart) bool {
 	return slices.ContainsFunc(gate.GetOwed(), func(p *nodev1.OwedPart) bool { return p.Stream == part.Stream && p.Number >= part.Number })
 }
 
+// ranUntil returns a time at which a start was still running, by its claims or by its asks.
+func ranUntil(gate *nodev1.UsageReporter, now clock.UnixMillis) clock.UnixMillis {
+	if gate.Leased > now { // the log's time has been put back
+		return gate.Claimed
+	}
+	return max(gate.Claimed, gate.Leased-heardFor.Milliseconds())
+}
+
 // compareStarts finds which starts of a gate have been replaced, and which have run side by side. Began is never too
-// early, and Claimed never too late, so a start that ended before the next one began is never taken to have shared its name.
+// early, and ranUntil never too late, so a start that ended before the next one began is never taken to have shared its name.
 func (t *txn) compareStarts(gate string) {
 	starts, now := t.usageStarts(gate), t.entry.Time
 	if len(starts) < 2 {
@@ -303,9 +312,9 @@ func (t *txn) compareStarts(gate string) {
 		for _, other := range starts {
 			switch {
 			case other == s || other.Claimed <= s.Began:
-			case s.Claimed <= other.Began:
+			case ranUntil(s, now) <= other.Began:
 				s.Replaced = true
-			case !other.Done || s.Claimed <= other.Through:
+			case !other.Done || ranUntil(s, now) <= other.Through:
 				s.Shared = true
 			}
 		}
@@ -318,16 +327,20 @@ func (t *txn) compareStarts(gate string) {
 	}
 }
 
-// dropStart deletes a row that is over, or else the oldest, for which the next oldest then stands too.
+// dropStart deletes a row that is over, or else the oldest that a later start may answer for. The next oldest then stands for that too.
 func (t *txn) dropStart(starts []*nodev1.UsageReporter) []*nodev1.UsageReporter {
 	slices.SortStableFunc(starts, func(a, b *nodev1.UsageReporter) int { return cmp.Compare(a.Began, b.Began) })
 	i := slices.IndexFunc(starts, func(s *nodev1.UsageReporter) bool { return t.IsOver(s, t.entry.Time) })
-	if oldest, next := starts[0], starts[1]; i < 0 && (oldest.Shared || slices.ContainsFunc(oldest.Owed, t.IsUnentered)) {
-		t.mergeGate(oldest)
-	} else if i < 0 {
-		next.Through, next.Leased = min(oldest.Through, next.Through), max(oldest.Through, oldest.Leased, next.Through, next.Leased)
+	if i < 0 {
+		i = slices.IndexFunc(starts[:len(starts)-1], func(s *nodev1.UsageReporter) bool { return !s.Shared && !slices.ContainsFunc(s.Owed, t.IsUnentered) })
+		if i >= 0 {
+			old, next := starts[i], starts[i+1]
+			next.Through, next.Leased = min(old.Through, next.Through), max(old.Through, old.Leased, next.Through, next.Leased)
+		} else {
+			i = 0
+			t.mergeGate(starts[i])
+		}
 	}
-	i = max(i, 0)
 	t.delete(reporterRow(starts[i]))
 	return slices.Delete(starts, i, i+1)
 }
