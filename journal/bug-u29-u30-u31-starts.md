@@ -31,9 +31,25 @@ A restore with no folder was worse, since the bills for the days after the backu
 
 **Tests.** `TestABillWaitsForASilentGateThatBeganAfterTheBackup`, `TestABillWaitsForAGateThatARollbackHasForgotten`, `TestAListOfGatesThatIsOnlyOldHoldsUpNoBill` and `TestABillForTheTimeSinceABackupIsRefusedIfTheFolderIsLost`.
 
+## What a second reader found
+
+Both proofs below had a hole, and there were three smaller faults. Each test failed before its fix.
+
+| Fault | Fix | Test |
+|---|---|---|
+| U30: only claims showed an overlap. A gate that asked for proofs beside another, and was cut off before it claimed, was taken to be replaced, even by an older start. | An ask counts too, less 3 s for one that is read late. | `TestABillWaitsForAGateThatWasHeardBesideAnotherAndMadeNoClaim` |
+| U31: the proof forgot the gates, which know that the cluster went on. So a nightly backup with a nightly copy of the folder gave bills without the last day. | A gate keeps a sample, which is the name of a sheet from when its parts were last entered. If the restored store lacks that, bills since the backup wait for a later folder or a write-off (`archive/samples.go`). | `TestABillWaitsIfAGateShowsThatTheFolderIsAnOldCopy`, `TestAGateShowsItsSampleAfterARestart` |
+| The list of gates was not written again when a part became owed, so a restore forgot that part. | It is. | `TestAListOfGatesHasTheirOwedParts` |
+| Sixteen crashes after a start that owed a part needed a write-off, though the part then came. | Rows that owe nothing are folded first. | `TestACrashLoopAfterAnOwedPartNeedsNoWriteOff` |
+| A keeper that was cut off just after an ask for an owed part brought back the row of a gate that had since stopped. | It lets go of an old ask whose part is entered. | `TestAKeeperThatWasAwayDoesNotBringBackAGateThatHasStopped` |
+
+A sample names a sheet and not a part, since the gate's later parts would hide the gap in its stream. Made-up samples take 16 rows at most (`TestMadeUpSamplesTakeFewRows`).
+Nobody else has read these fixes.
+
 ## Cost
 
-Format 8's rows have five more fields and another key, and the folder has one more file. A gate has at most 16 rows.
+Format 8's rows have six more fields and another key, and the folder has one more file. A gate has at most 16 rows.
+Claims and receipts have a sample, and a gate syncs one more small file whenever its parts are entered.
 A keeper adds up to two small entries a second to the log, while gates start or their parts wait over 13 s, which is usual with very many tenants.
 A write-off is needed if one of two gates under one name is killed unseen. It is also needed after a restore, if an old list names a gate that has since stopped for good.
 
@@ -41,7 +57,8 @@ A write-off is needed if one of two gates under one name is killed unseen. It is
 
 Each has a test in `archive/starts_test.go` that is expected to fail.
 
-- **U30.** A gate is cut off, and another starts under its name before the first has claimed again. Bills then lack the first one's last 15 s at most, and rise if it returns.
+- **U30.** A gate is cut off before another starts under its name, or within the 4 s after that in which its asks may be late or not yet noted. Bills then lack the first one's last 15 s at most, and rise if it returns.
   Every node hears just what it would if the first one's machine had been lost and replaced. Bills must then come back by themselves, without those 15 s. No rule can do both.
-- **U31.** After a restore, the only folder is an old copy that has every file that the backup names. Nothing is left of what came after that copy, nor of the gates that began since.
-  The backup and the folder are just what they would be if the cluster had stopped when the copy was made. Its bills are then whole, and must succeed.
+  A mark in the `data` folder would not help, since a replacement may have no folder, and a second gate may have a copy.
+- **U31.** After a restore, the only folder is an old copy that has every file that the backup names. No gate has yet come back with a sample, and none may ever.
+  The backup and the folder are then just what they would be if the cluster had stopped when the copy was made. Its bills are whole, and must succeed.

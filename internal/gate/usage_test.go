@@ -454,3 +454,41 @@ func TestAKeysUseIsReportedAgainIfItsKeeperMayHaveCrashed(t *testing.T) {
 		t.Errorf("after the crash it is reported %d times, and then %d", again, then)
 	}
 }
+
+// A keeper gives a sample with the receipt for a part, and an older one with a receipt for nothing.
+func TestAGateShowsItsSampleAfterARestart(t *testing.T) {
+	b, dir := newBench(t, config.Gate{}), t.TempDir()
+	r := newReporter(b.Gate, dir)
+	r.unreported[tenantHour{"acme", 5}] = usage.Counts{Allowed: 1}
+	r.sealRows(false)
+	r.backlog.hear("home/keeper", &nodev1.UsageReceipt{Entered: []*nodev1.UsageMark{{Stream: r.backlog.stream, Number: 1}}, Sample: &nodev1.SheetName{Version: 2}})
+	r.backlog.hear("far/keeper", &nodev1.UsageReceipt{Sample: &nodev1.SheetName{Version: 1}})
+	b.must(r.backlog.write())
+
+	ca, err := pki.NewAuthority()
+	b.must(err)
+	b.creds, err = ca.Issue(pki.Identity{Name: "home/gate", Role: pki.Gate})
+	b.must(err)
+	creds, err := ca.Issue(pki.Identity{Name: "home/keeper", Role: pki.Keeper})
+	b.must(err)
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	b.must(err)
+	b.keepers = newKeepers("home", []config.Peer{{Name: "home/keeper", Address: l.Addr().String()}})
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	var shown atomic.Uint64
+	lanes := link.NewServer(creds)
+	lanes.Handle(link.Usage, pki.Gate, func(_ context.Context, conn *link.Conn) {
+		for report := new(nodev1.UsageReport); conn.Send(&nodev1.UsageTicket{Format: usage.PartsFormat}) == nil && conn.Recv(report) == nil; conn.Send(new(nodev1.UsageReceipt)) {
+			shown.Store(report.Claim.GetSample().GetVersion())
+		}
+	})
+	running.Go(func() { lanes.Serve(t.Context(), l) })
+	r = newReporter(b.Gate, dir)
+	for r.backlog.load(); r.claimedAt == 0; {
+		r.round(t.Context(), false)
+	}
+	if shown.Load() != 2 {
+		t.Errorf("the gate shows the sample %d", shown.Load())
+	}
+}

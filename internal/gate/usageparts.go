@@ -31,6 +31,8 @@ import (
 const (
 	// backlogDir has a file for each part, followed by a checksum. It is made once the cluster's format has parts.
 	backlogDir = "unentered-usage"
+	// sampleFile, beside that folder, has the gate's sample, followed by a checksum.
+	sampleFile = "usage-sample"
 
 	// maxBacklogBytes, with partOverhead for each part, is a day of parts if few tenants call.
 	maxBacklogBytes, partOverhead = 64 << 20, 1 << 10
@@ -72,8 +74,11 @@ type backlog struct {
 	recent  []madePart                   // that are yet to become owed, in order
 	owed    *nodev1.UsageMark            // the latest that has, unless it is known to be entered; or nil
 	dropped *nodev1.UsageMark            // a part that was never made, which stands for counts that had no room; or nil
+	sample  *nodev1.SheetName            // which claims show, so that a restored cluster can tell if it has lost counts; or nil
 
-	onDisk map[string]*nodev1.UsagePart // by name; only the goroutine of keepOnDisk uses it
+	// Only the goroutine of keepOnDisk uses these.
+	onDisk       map[string]*nodev1.UsagePart // by name
+	sampleOnDisk *nodev1.SheetName
 }
 
 type madePart struct {
@@ -232,8 +237,20 @@ func (b *backlog) load() (used bool) {
 	slices.SortFunc(parts, func(a, b *nodev1.UsagePart) int {
 		return cmp.Or(cmp.Compare(a.Stream, b.Stream), cmp.Compare(a.Number, b.Number))
 	})
-	b.change(func() { b.parts = append(parts, b.parts...) })
+	data, _ := os.ReadFile(b.samplePath())
+	if body, s := data[:max(len(data)-crc32.Size, 0)], new(nodev1.SheetName); bytes.Equal(data, withChecksum(body)) && proto.Unmarshal(body, s) == nil {
+		b.sampleOnDisk = s
+	}
+	b.change(func() { b.parts, b.sample = append(parts, b.parts...), b.sampleOnDisk })
 	return err == nil
+}
+
+func (b *backlog) samplePath() string { return filepath.Join(filepath.Dir(b.dir), sampleFile) }
+
+func (b *backlog) lastSample() *nodev1.SheetName {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.sample
 }
 
 // keepOnDisk makes the disk follow the backlog, on a goroutine of its own, so that a disk which is full or hangs holds up no report.
@@ -304,6 +321,13 @@ func (b *backlog) write() error {
 		}
 		b.onDisk[partName(p)] = p
 	}
+	if sample := b.lastSample(); sample != b.sampleOnDisk {
+		data, err := proto.Marshal(sample)
+		if err = cmp.Or(err, atomicfile.WriteSynced(b.samplePath(), withChecksum(data))); err != nil {
+			return err
+		}
+		b.sampleOnDisk = sample
+	}
 	return nil
 }
 
@@ -362,8 +386,12 @@ func (b *backlog) hear(keeper string, receipt *nodev1.UsageReceipt) (holdsAll bo
 	b.held[keeper] = held
 	maps.DeleteFunc(b.madeAt, func(number uint64, _ time.Duration) bool { return number <= entered[b.stream] })
 	b.change(func() {
+		had := len(b.parts)
 		b.recent = slices.DeleteFunc(b.recent, func(p madePart) bool { return p.mark.Number <= entered[p.mark.Stream] })
 		b.parts = slices.DeleteFunc(b.parts, func(p *nodev1.UsagePart) bool { return p.Number <= entered[p.Stream] })
+		if receipt.Sample != nil && len(b.parts) < had { // a keeper that has entered nothing lately may give an older one
+			b.sample = receipt.Sample
+		}
 		if b.owed.GetNumber() <= entered[b.owed.GetStream()] {
 			b.owed = nil
 		}
@@ -389,7 +417,7 @@ func (r *reporter) offer(ctx context.Context, conn *link.Conn, last bool) (taken
 		loading := r.backlog.loading.Load()
 		report, whole := r.backlog.next(keeper)
 		if whole && !loading && len(r.unreported) == 0 && !slices.ContainsFunc(r.queue, isUnsentRows) {
-			report.Claim = &nodev1.UsageClaim{AgeNanos: int64(r.gate.clock.Now().Mono - r.takenAt), Last: last, Start: r.backlog.stream}
+			report.Claim = &nodev1.UsageClaim{AgeNanos: int64(r.gate.clock.Now().Mono - r.takenAt), Last: last, Start: r.backlog.stream, Sample: r.backlog.lastSample()}
 		}
 		var receipt nodev1.UsageReceipt
 		if conn.Send(report) != nil || conn.Recv(&receipt) != nil {

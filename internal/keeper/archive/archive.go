@@ -10,7 +10,7 @@
 // draft, which a majority of regions syncs (drafts.go). One command then names the drafts and the parts that are in
 // them (enter.go), and the store takes no part twice. Only then does a draft get its plain name. So a file with a
 // plain name always counts, wherever it came from, and the log adopts any that it does not know. The store's names
-// say what a bill must have, and its rows for gates say how far each has reported (doubt.go, gone.go, roster.go).
+// say what a bill must have, and its rows for gates say how far each has reported (doubt.go, gone.go, roster.go, samples.go).
 // A part that a lost past may have entered is kept apart from the sums, so that it counts once if that past's files return (items.go).
 //
 // Before format 8 the log has no part in this. A gate's report then has a ticket, and is bound to one keeper (reports.go, journal.go).

@@ -54,7 +54,7 @@ func (a *Archive) Doubt(v *store.View, q Query) *Doubt {
 		for _, gate := range late {
 			gates = append(gates, describe(gate))
 		}
-		return &Doubt{Why: "it awaits " + some(gates)}
+		return &Doubt{Why: "it awaits " + some(slices.Compact(gates))}
 	case v.Head.Format >= usage.PartsFormat && (len(a.lostRosters(v)) > 0 || a.gapSinceBackup(v) != nil):
 		return &Doubt{Why: "it has yet to record what a restore may have lost"}
 	case a.isEnding(v, q):
@@ -162,9 +162,13 @@ func (a *Archive) WriteOff(v *store.View, from, to time.Time) (c *nodev1.UsageCo
 			gates = append(gates, gap)
 		}
 	}
+	if slices.ContainsFunc(gates, func(g *nodev1.UsageReporter) bool { return g.Name == sinceBackup || g.Name == sinceCopy }) { // so no later sample undoes this
+		c.Reporters = append(c.Reporters, &nodev1.UsageReporter{Name: lastRestore, Keeper: true, Done: true, History: v.Head.Position.History})
+	}
 	for _, gate := range gates {
 		c.LostReporters, what = append(c.LostReporters, gate), append(what, describe(gate))
 	}
+	what = slices.Compact(what) // the rows of samples all read alike
 	c.Note = fmt.Sprintf("write off usage from %s until %s: %s", from.UTC().Format(time.RFC3339), to.UTC().Format(time.RFC3339), some(what))
 	return c, what, nil
 }

@@ -41,6 +41,8 @@ type writer struct {
 	hurries *rate.Limiter // each turn writes whole sheets, so gates may not ask for many
 	failing atomic.Bool   // the last turn could not enter its parts
 
+	sample atomic.Pointer[nodev1.SheetName] // the last sheet of a day that it has drafted; or nil
+
 	sheets map[period]*openSheet
 	offers sync.WaitGroup
 	lanes  proofLanes
@@ -350,6 +352,7 @@ func (w *writer) addNodes(t *turn, v *store.View, adopted bool) {
 	w.addSights(c, v, true)
 	w.addDeaths(t, v)
 	w.addGap(c, v)
+	w.addSamples(t, v)
 	w.addGone(c, v)
 
 	row, history := v.UsageKeeper(self), v.Head.Position.History
@@ -372,7 +375,9 @@ func (w *writer) draft(ctx context.Context, t *turn) (rows int, err error) {
 			return 0, err
 		}
 		rows, files = rows+n, append(files, offering{dr.String(), data})
-		t.command.Drafts = append(t.command.Drafts, dr.name())
+		if t.command.Drafts = append(t.command.Drafts, dr.name()); s.key.kind == daySheet {
+			w.sample.Store(dr.name())
+		}
 	}
 	if len(files) == 0 {
 		return 0, nil

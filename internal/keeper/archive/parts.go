@@ -75,7 +75,8 @@ type claim struct {
 	through clock.UnixMillis
 	last    bool
 	marks   []*nodev1.UsageMark
-	came    time.Time // zero for one that the last stop left, until a turn has had it
+	sample  *nodev1.SheetName // or nil
+	came    time.Time         // zero for one that the last stop left, until a turn has had it
 }
 
 func openInbox(a *Archive) *inbox {
@@ -108,6 +109,9 @@ func (in *inbox) take(gate, certificate string, r *nodev1.UsageReport) *nodev1.U
 		for _, s := range r.Streams {
 			entered[s.Stream] = v.UsageEntered(s.Stream)
 		}
+		if r.Claim != nil {
+			receipt.Sample = in.nextSample(v, r.Claim.Sample)
+		}
 	}) {
 		return receipt
 	}
@@ -134,7 +138,7 @@ func (in *inbox) take(gate, certificate string, r *nodev1.UsageReport) *nodev1.U
 			in.writer.hurry()
 		}
 		through := max(now-time.Duration(c.AgeNanos).Milliseconds(), 1)
-		in.claims.put(gateStart{gate, c.Start}, &claim{through: through, last: c.Last, marks: r.Streams, came: time.Now()})
+		in.claims.put(gateStart{gate, c.Start}, &claim{through: through, last: c.Last, marks: r.Streams, sample: sampleOf(c), came: time.Now()})
 	}
 	return receipt
 }

@@ -78,7 +78,7 @@ func (w *writer) recallGates(ctx context.Context) bool {
 		for _, r := range lost {
 			for _, g := range r.Gates {
 				if !v.UsageGate(g.Name, g.Start).GetDone() { // with no history, its row holds up every later period, as a backup's does
-					gates = append(gates, &nodev1.UsageReporter{Name: g.Name, Start: g.Start, Began: g.Through, Leased: max(g.Through, g.Leased), Shared: g.Shared, Owed: g.Owed})
+					gates = append(gates, &nodev1.UsageReporter{Name: g.Name, Start: g.Start, Began: g.Through, Leased: max(g.Through, g.Leased), Shared: g.Shared, Owed: g.Owed, Sample: g.Sample})
 				}
 			}
 		}
@@ -130,18 +130,22 @@ func (w *writer) saveRoster() error {
 // sinceBackup names the row that stands for all that was entered between a backup and its restore. No gate can have that name.
 const sinceBackup = "(every gate, until the restore)"
 
-// gapSinceBackup returns that row, if no keeper has taken a turn since a restore, and the folder lacks a file that the backup names.
-// The folder is then older than the backup, or empty, so it also lacks any later files, which nothing names.
-func (a *Archive) gapSinceBackup(v *store.View) *nodev1.UsageReporter {
-	now, backedUp := v.Head.Position.Time, int64(0)
+// justRestored returns a time shortly before the backup, if no keeper has taken a turn since a restore; or else zero.
+func (a *Archive) justRestored(v *store.View) (backedUp int64) {
 	for _, m := range a.Members() {
 		row := v.UsageKeeper(m.Name)
 		if row.GetHistory() == v.Head.Position.History {
-			return nil
+			return 0
 		}
 		backedUp = max(backedUp, row.GetThrough())
 	}
-	row := v.UsageGate(sinceBackup, 0)
+	return backedUp
+}
+
+// gapSinceBackup returns that row, if no keeper has taken a turn since a restore, and the folder lacks a file that the backup names.
+// The folder is then older than the backup, or empty, so it also lacks any later files, which nothing names.
+func (a *Archive) gapSinceBackup(v *store.View) *nodev1.UsageReporter {
+	now, backedUp, row := v.Head.Position.Time, a.justRestored(v), v.UsageGate(sinceBackup, 0)
 	if backedUp == 0 || row.GetHistory() == v.Head.Position.History {
 		return nil
 	} else if missing, _ := a.compare(v, func(key) bool { return true }); len(missing) == 0 {

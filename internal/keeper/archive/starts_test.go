@@ -12,6 +12,7 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/replog"
+	"github.com/tollgate/tollgate/internal/usage"
 	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
@@ -342,6 +343,79 @@ func TestABillForTheTimeSinceABackupIsRefusedIfTheFolderIsLost(t *testing.T) {
 	}
 }
 
+// The folder is copied with the backup, and the gate then has a part entered. It starts again after the restore, with its sample.
+func TestABillWaitsIfAGateShowsThatTheFolderIsAnOldCopy(t *testing.T) {
+	for _, how := range []string{"put back", "written off", "not old", "not restored"} {
+		lost := newRig(t)
+		lost.runs(1)
+		rows := usage.AppendRow(nil, "acme", usage.Counts{Allowed: 1})
+		lost.enter(true, &nodev1.UsagePart{Stream: 1, Number: 1, Hour: int64(usage.HourOf(time.Now().UnixNano())), Rows: rows})
+		show := func(r *rig, c *nodev1.UsageClaim) *nodev1.SheetName {
+			return r.inbox.take("a/gate", "a/gates", &nodev1.UsageReport{Claim: c}).Sample
+		}
+		sample := show(lost, &nodev1.UsageClaim{Start: 1})
+		if sample == nil {
+			t.Fatal("the gate is given no sample")
+		}
+
+		r := newRig(t)
+		began := time.UnixMilli(r.position.Time)
+		if r.runs(1); how != "not restored" {
+			r.position.History++
+		}
+		putBack := func() {
+			r.copyFrom(lost)
+			r.writer.adopt(t.Context())
+		}
+		if how == "not old" {
+			putBack()
+		}
+		r.pass(72 * time.Hour)
+		r.turn()
+		r.enter(true, &nodev1.UsagePart{Stream: 2, Number: 1, Hour: int64(usage.HourOf(time.Now().UnixNano())), Rows: rows})
+		isLost := how == "put back" || how == "written off"
+		if next := show(r, &nodev1.UsageClaim{Start: 2, Sample: sample}); (next == nil) != isLost {
+			t.Errorf("%s: before the log has heard of the gate's sample, the next is %v", how, next)
+		}
+		expect := func(whole bool) {
+			t.Helper()
+			r.turn()
+			r.pass(time.Hour)
+			r.turn()
+			r.view(func(v *store.View) {
+				if doubt := r.Doubt(v, Query{From: began.AddDate(0, 0, 1), To: began.AddDate(0, 0, 1).Add(time.Second)}); (doubt == nil) != whole {
+					t.Errorf("%s: the doubt about the day after the backup is %v", how, doubt)
+				}
+			})
+		}
+		if expect(!isLost); how == "put back" {
+			putBack()
+		} else if isLost {
+			r.writeOff(began, began.AddDate(0, 0, 3))
+		}
+		for range 2 { // by the second time, the sample's row is deleted
+			show(r, &nodev1.UsageClaim{Start: 2, Sample: sample})
+			expect(true)
+		}
+	}
+}
+
+func TestMadeUpSamplesTakeFewRows(t *testing.T) {
+	r := newRig(t)
+	r.turn()
+	r.position.History++
+	for n := range uint64(10 * store.MaxStarts) {
+		if r.claim("a/gate", &nodev1.UsageClaim{Start: n, Sample: &nodev1.SheetName{Number: dayOf(time.Now()), Id: n, Version: 1}}); n%10 == 0 {
+			r.turn()
+		}
+	}
+	r.view(func(v *store.View) {
+		if rows := len(v.UsageStarts(sinceCopy)); rows != store.MaxStarts {
+			t.Errorf("the samples have %d rows", rows)
+		}
+	})
+}
+
 // The keeper is away while the gate stops and is forgotten.
 func TestAListOfGatesThatIsOnlyOldHoldsUpNoBill(t *testing.T) {
 	r := newRig(t)
@@ -372,7 +446,7 @@ func TestABillWaitsForAGateThatIsReplacedWhileItIsCutOff(t *testing.T) {
 	r.expectWait()
 }
 
-// The only copy of the folder is from before the gate began.
+// The only copy of the folder is from before the gate began, and no gate returns with its disk.
 func TestABillWaitsForASilentGateThatBeganAfterEveryCopyOfTheFolder(t *testing.T) {
 	if knownbug.Shows(t, "U31", "bills wait for no gate") {
 		return

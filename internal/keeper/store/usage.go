@@ -151,7 +151,12 @@ func IsSilent(gate *nodev1.UsageReporter, now clock.UnixMillis) bool {
 // or else another has taken its place, and it has left nothing but what a crash may lose.
 func (r *reader) IsOver(gate *nodev1.UsageReporter, now clock.UnixMillis) bool {
 	isHeard := gate.Leased <= now && now-gate.Leased < heardFor.Milliseconds()
-	return gate.Done || gate.Replaced && !gate.Shared && !isHeard && !slices.ContainsFunc(gate.Owed, r.IsUnentered)
+	return gate.Done || gate.Sample != nil && !r.LacksSheet(gate.Sample) || gate.Replaced && !gate.Shared && !isHeard && !slices.ContainsFunc(gate.Owed, r.IsUnentered)
+}
+
+// LacksSheet reports whether the store names neither a version of a sheet nor a later one.
+func (r *reader) LacksSheet(s *nodev1.SheetName) bool {
+	return r.UsageSheet(s).GetVersion() < s.Version
 }
 
 // IsUnentered reports whether the store lacks a part.

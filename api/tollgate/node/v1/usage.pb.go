@@ -360,7 +360,9 @@ type UsageClaim struct {
 	// The gate is stopping, and will decide no more.
 	Last bool `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
 	// Tells this start of the gate from others.
-	Start         uint64 `protobuf:"fixed64,131,opt,name=start,proto3" json:"start,omitempty"`
+	Start uint64 `protobuf:"fixed64,131,opt,name=start,proto3" json:"start,omitempty"`
+	// The last that the gate kept from a receipt, in this start or an earlier one.
+	Sample        *SheetName `protobuf:"bytes,295,opt,name=sample,proto3" json:"sample,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -416,6 +418,13 @@ func (x *UsageClaim) GetStart() uint64 {
 	return 0
 }
 
+func (x *UsageClaim) GetSample() *SheetName {
+	if x != nil {
+		return x.Sample
+	}
+	return nil
+}
+
 type UsageReceipt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The keeper has not counted the report and never will, so the gate may take it elsewhere.
@@ -424,7 +433,9 @@ type UsageReceipt struct {
 	// For each of the report's streams, how far the log has it. The gate may forget those parts.
 	Entered []*UsageMark `protobuf:"bytes,65,rep,name=entered,proto3" json:"entered,omitempty"`
 	// And how far this keeper has it in memory. The gate need not send those again, and must keep them.
-	Held          []*UsageMark `protobuf:"bytes,66,rep,name=held,proto3" json:"held,omitempty"`
+	Held []*UsageMark `protobuf:"bytes,66,rep,name=held,proto3" json:"held,omitempty"`
+	// A sheet that the log has lately named, for the gate to show in its claims. After a restore, it tells whether the keepers' folders are too old.
+	Sample        *SheetName `protobuf:"bytes,295,opt,name=sample,proto3" json:"sample,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -476,6 +487,13 @@ func (x *UsageReceipt) GetEntered() []*UsageMark {
 func (x *UsageReceipt) GetHeld() []*UsageMark {
 	if x != nil {
 		return x.Held
+	}
+	return nil
+}
+
+func (x *UsageReceipt) GetSample() *SheetName {
+	if x != nil {
+		return x.Sample
 	}
 	return nil
 }
@@ -1272,7 +1290,9 @@ type UsageReporter struct {
 	// A later start has claimed under its name.
 	Replaced bool `protobuf:"varint,233,opt,name=replaced,proto3" json:"replaced,omitempty"`
 	// Another start has run under its name at the same time, so no later start is known to be its own successor.
-	Shared        bool `protobuf:"varint,234,opt,name=shared,proto3" json:"shared,omitempty"`
+	Shared bool `protobuf:"varint,234,opt,name=shared,proto3" json:"shared,omitempty"`
+	// The row stands for all that a restore may have lost, until the store names this sheet again.
+	Sample        *SheetName `protobuf:"bytes,295,opt,name=sample,proto3" json:"sample,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1403,6 +1423,13 @@ func (x *UsageReporter) GetShared() bool {
 		return x.Shared
 	}
 	return false
+}
+
+func (x *UsageReporter) GetSample() *SheetName {
+	if x != nil {
+		return x.Sample
+	}
+	return nil
 }
 
 // An OwedPart is one that a gate had at some time in the log, when some of its calls were about to be too old for a crash to lose.
@@ -1688,16 +1715,18 @@ const file_tollgate_node_v1_usage_proto_rawDesc = "" +
 	"cumulative\";\n" +
 	"\tUsageMark\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x06R\x06stream\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06number\"T\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"\x8a\x01\n" +
 	"\n" +
 	"UsageClaim\x12\x1b\n" +
 	"\tage_nanos\x18\x01 \x01(\x03R\bageNanos\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\bR\x04last\x12\x15\n" +
-	"\x05start\x18\x83\x01 \x01(\x06R\x05start\"\x90\x01\n" +
+	"\x05start\x18\x83\x01 \x01(\x06R\x05start\x124\n" +
+	"\x06sample\x18\xa7\x02 \x01(\v2\x1b.tollgate.node.v1.SheetNameR\x06sample\"\xc6\x01\n" +
 	"\fUsageReceipt\x12\x18\n" +
 	"\arefused\x18\x01 \x01(\bR\arefused\x125\n" +
 	"\aentered\x18A \x03(\v2\x1b.tollgate.node.v1.UsageMarkR\aentered\x12/\n" +
-	"\x04held\x18B \x03(\v2\x1b.tollgate.node.v1.UsageMarkR\x04held\"?\n" +
+	"\x04held\x18B \x03(\v2\x1b.tollgate.node.v1.UsageMarkR\x04held\x124\n" +
+	"\x06sample\x18\xa7\x02 \x01(\v2\x1b.tollgate.node.v1.SheetNameR\x06sample\"?\n" +
 	"\rLifelineHello\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x06R\x05start\"J\n" +
@@ -1763,7 +1792,7 @@ const file_tollgate_node_v1_usage_proto_rawDesc = "" +
 	"\x02id\x18\x03 \x01(\x06R\x02id\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x10\n" +
 	"\x03sum\x18\x05 \x01(\x06R\x03sum\x12\x12\n" +
-	"\x04lost\x18\x06 \x01(\bR\x04lost\"\xfb\x02\n" +
+	"\x04lost\x18\x06 \x01(\bR\x04lost\"\xb1\x03\n" +
 	"\rUsageReporter\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06keeper\x18\x02 \x01(\bR\x06keeper\x12\x18\n" +
@@ -1778,7 +1807,8 @@ const file_tollgate_node_v1_usage_proto_rawDesc = "" +
 	"\x05began\x18\xe7\x01 \x01(\x03R\x05began\x12\x19\n" +
 	"\aclaimed\x18\xe8\x01 \x01(\x03R\aclaimed\x12\x1b\n" +
 	"\breplaced\x18\xe9\x01 \x01(\bR\breplaced\x12\x17\n" +
-	"\x06shared\x18\xea\x01 \x01(\bR\x06shared\"J\n" +
+	"\x06shared\x18\xea\x01 \x01(\bR\x06shared\x124\n" +
+	"\x06sample\x18\xa7\x02 \x01(\v2\x1b.tollgate.node.v1.SheetNameR\x06sample\"J\n" +
 	"\bOwedPart\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x06R\x06stream\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x0e\n" +
@@ -1842,30 +1872,33 @@ var file_tollgate_node_v1_usage_proto_depIdxs = []int32{
 	2,  // 1: tollgate.node.v1.UsageReport.parts:type_name -> tollgate.node.v1.UsagePart
 	3,  // 2: tollgate.node.v1.UsageReport.streams:type_name -> tollgate.node.v1.UsageMark
 	4,  // 3: tollgate.node.v1.UsageReport.claim:type_name -> tollgate.node.v1.UsageClaim
-	3,  // 4: tollgate.node.v1.UsageReceipt.entered:type_name -> tollgate.node.v1.UsageMark
-	3,  // 5: tollgate.node.v1.UsageReceipt.held:type_name -> tollgate.node.v1.UsageMark
-	1,  // 6: tollgate.node.v1.UnreportedUsage.reports:type_name -> tollgate.node.v1.UsageReport
-	22, // 7: tollgate.node.v1.Activity.decisions:type_name -> tollgate.node.v1.Activity.DecisionsEntry
-	24, // 8: tollgate.node.v1.Activity.most_refused:type_name -> tollgate.v1.RefusedTenant
-	23, // 9: tollgate.node.v1.RegionActivity.per_second:type_name -> tollgate.node.v1.RegionActivity.PerSecondEntry
-	24, // 10: tollgate.node.v1.RegionActivity.most_refused:type_name -> tollgate.v1.RefusedTenant
-	16, // 11: tollgate.node.v1.UsageCommand.drafts:type_name -> tollgate.node.v1.SheetName
-	15, // 12: tollgate.node.v1.UsageCommand.runs:type_name -> tollgate.node.v1.UsageRun
-	16, // 13: tollgate.node.v1.UsageCommand.adopted:type_name -> tollgate.node.v1.SheetName
-	3,  // 14: tollgate.node.v1.UsageCommand.adopted_marks:type_name -> tollgate.node.v1.UsageMark
-	17, // 15: tollgate.node.v1.UsageCommand.reporters:type_name -> tollgate.node.v1.UsageReporter
-	16, // 16: tollgate.node.v1.UsageCommand.lost:type_name -> tollgate.node.v1.SheetName
-	17, // 17: tollgate.node.v1.UsageCommand.lost_reporters:type_name -> tollgate.node.v1.UsageReporter
-	18, // 18: tollgate.node.v1.UsageReporter.owed:type_name -> tollgate.node.v1.OwedPart
-	2,  // 19: tollgate.node.v1.HeldUsage.parts:type_name -> tollgate.node.v1.UsagePart
-	21, // 20: tollgate.node.v1.HeldUsage.stopped:type_name -> tollgate.node.v1.LastClaim
-	17, // 21: tollgate.node.v1.Roster.gates:type_name -> tollgate.node.v1.UsageReporter
-	3,  // 22: tollgate.node.v1.LastClaim.streams:type_name -> tollgate.node.v1.UsageMark
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	16, // 4: tollgate.node.v1.UsageClaim.sample:type_name -> tollgate.node.v1.SheetName
+	3,  // 5: tollgate.node.v1.UsageReceipt.entered:type_name -> tollgate.node.v1.UsageMark
+	3,  // 6: tollgate.node.v1.UsageReceipt.held:type_name -> tollgate.node.v1.UsageMark
+	16, // 7: tollgate.node.v1.UsageReceipt.sample:type_name -> tollgate.node.v1.SheetName
+	1,  // 8: tollgate.node.v1.UnreportedUsage.reports:type_name -> tollgate.node.v1.UsageReport
+	22, // 9: tollgate.node.v1.Activity.decisions:type_name -> tollgate.node.v1.Activity.DecisionsEntry
+	24, // 10: tollgate.node.v1.Activity.most_refused:type_name -> tollgate.v1.RefusedTenant
+	23, // 11: tollgate.node.v1.RegionActivity.per_second:type_name -> tollgate.node.v1.RegionActivity.PerSecondEntry
+	24, // 12: tollgate.node.v1.RegionActivity.most_refused:type_name -> tollgate.v1.RefusedTenant
+	16, // 13: tollgate.node.v1.UsageCommand.drafts:type_name -> tollgate.node.v1.SheetName
+	15, // 14: tollgate.node.v1.UsageCommand.runs:type_name -> tollgate.node.v1.UsageRun
+	16, // 15: tollgate.node.v1.UsageCommand.adopted:type_name -> tollgate.node.v1.SheetName
+	3,  // 16: tollgate.node.v1.UsageCommand.adopted_marks:type_name -> tollgate.node.v1.UsageMark
+	17, // 17: tollgate.node.v1.UsageCommand.reporters:type_name -> tollgate.node.v1.UsageReporter
+	16, // 18: tollgate.node.v1.UsageCommand.lost:type_name -> tollgate.node.v1.SheetName
+	17, // 19: tollgate.node.v1.UsageCommand.lost_reporters:type_name -> tollgate.node.v1.UsageReporter
+	18, // 20: tollgate.node.v1.UsageReporter.owed:type_name -> tollgate.node.v1.OwedPart
+	16, // 21: tollgate.node.v1.UsageReporter.sample:type_name -> tollgate.node.v1.SheetName
+	2,  // 22: tollgate.node.v1.HeldUsage.parts:type_name -> tollgate.node.v1.UsagePart
+	21, // 23: tollgate.node.v1.HeldUsage.stopped:type_name -> tollgate.node.v1.LastClaim
+	17, // 24: tollgate.node.v1.Roster.gates:type_name -> tollgate.node.v1.UsageReporter
+	3,  // 25: tollgate.node.v1.LastClaim.streams:type_name -> tollgate.node.v1.UsageMark
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_usage_proto_init() }
