@@ -44,6 +44,7 @@ Both proofs below had a hole, and there were three smaller faults. Each test fai
 | A keeper that was cut off just after an ask for an owed part brought back the row of a gate that had since stopped. | It lets go of an old ask whose part is entered. | `TestAKeeperThatWasAwayDoesNotBringBackAGateThatHasStopped` |
 
 A sample names a sheet and not a part, since the gate's later parts would hide the gap in its stream. Made-up samples take 16 rows at most (`TestMadeUpSamplesTakeFewRows`).
+The store also rewrote all of a gate's rows for each piece of news, so a command full of made-up starts took 35 to 250 ms on a busy machine. It does that once for each name now, which took 8 to 16 ms. No test holds that.
 Nobody else has read these fixes.
 
 ## Cost

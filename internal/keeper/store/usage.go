@@ -209,8 +209,15 @@ func (t *txn) usage(author *nodev1.Author, c *nodev1.UsageCommand) Result {
 	for _, mark := range c.AdoptedMarks {
 		t.advanceStream(mark.Stream, mark.Number, day)
 	}
+	var noted []string
 	for _, r := range c.Reporters {
-		t.noteReporter(r)
+		if t.noteReporter(r); !r.Keeper {
+			noted = append(noted, r.Name)
+		}
+	}
+	slices.Sort(noted)
+	for _, name := range slices.Compact(noted) { // once for each, since that writes all of its rows, and a thief can make up starts
+		t.compareStarts(name)
 	}
 	for _, name := range c.Gone {
 		for _, gate := range t.usageStarts(name) {
@@ -274,7 +281,6 @@ func (t *txn) noteReporter(news *nodev1.UsageReporter) {
 	row.Leased, row.History = max(row.Leased, news.Leased), news.History
 	t.addOwed(row, owed)
 	t.put(reporterRow(row), row)
-	t.compareStarts(row.Name)
 }
 
 // addOwed also drops the parts that are entered, or that a claim has answered for.
@@ -324,7 +330,7 @@ func (t *txn) compareStarts(gate string) {
 			}
 		}
 	}
-	if len(starts) > MaxStarts {
+	for len(starts) > MaxStarts {
 		starts = t.dropStart(starts)
 	}
 	for _, s := range starts {
