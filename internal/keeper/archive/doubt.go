@@ -97,9 +97,14 @@ func (a *Archive) awaited(v *store.View, q Query, silent []string) (keepers []st
 }
 
 // isEnding reports whether a query's time is still going on by the log, though its caller may take it to be over, and so expect every call.
+// Before format 8 no gate says how far it has reported, so a period is also taken to be ending until its last calls have had time to show.
 func (a *Archive) isEnding(v *store.View, q Query) bool {
 	now, end := v.Head.Position.Time, q.end().UnixMilli()
-	return v.Head.Format >= usage.PartsFormat && now < end && end <= max(now, time.Unix(0, a.Clock.Now().Wall).UnixMilli())+callerAhead.Milliseconds()
+	over := end
+	if v.Head.Format < usage.PartsFormat {
+		over += showsWithin.Milliseconds()
+	}
+	return now < over && end <= max(now, time.Unix(0, a.Clock.Now().Wall).UnixMilli())+callerAhead.Milliseconds()
 }
 
 // mayLackGates reports whether a gate may have started so late in a query's time that it has no row yet.

@@ -420,3 +420,16 @@ func TestTheBillForAnHourIsRefusedWhileOnlyTheLogHasYetToSeeItEnd(t *testing.T) 
 		}
 	}
 }
+
+// No gate says how far it has reported then, and a call takes up to a minute to show.
+func TestBeforeFormat8TheBillForAnHourIsRefusedForAMinuteAfterItsEnd(t *testing.T) {
+	r, end := newRig(t), time.Now().Truncate(time.Hour).Add(2*time.Hour)
+	for after, whole := range map[time.Duration]bool{-time.Minute: true, -time.Second: false, 59 * time.Second: false, time.Minute: true} {
+		r.view(func(v *store.View) {
+			v.Head.Format, v.Head.Position.Time = usage.PartsFormat-1, end.Add(after).UnixMilli()
+			if doubt := r.Doubt(v, Query{Period: v1.UsagePeriod_USAGE_PERIOD_HOUR, From: end.Add(-time.Hour), To: end}); (doubt == nil) != whole {
+				t.Errorf("%v after the end, the doubt is %v", after, doubt)
+			}
+		})
+	}
+}
