@@ -87,6 +87,7 @@ type Replica struct {
 	witnessed uint64
 
 	peers     map[string]*peer // by name; made on first use, and kept after a member is removed
+	found     map[uint64]*peer // those of them that peerByID has returned
 	rounds    lease.Rounds     // the voters' answers to our rounds of proof, only from those that are current
 	horizon   horizon
 	anchoring anchoring
@@ -110,7 +111,7 @@ func New(cfg Config, now Now, at *nodev1.Position, stored Stored) (*Replica, err
 	if err != nil {
 		return nil, err
 	}
-	r := &Replica{Config: cfg, id: ID(cfg.Name), now: now, decided: here, applied: here, peers: map[string]*peer{}}
+	r := &Replica{Config: cfg, id: ID(cfg.Name), now: now, decided: here, applied: here, peers: map[string]*peer{}, found: map[uint64]*peer{}}
 	r.election.quiet, r.watch.ticked = now.Mono, now.Mono
 	r.restart.started, r.skips = now.Mono, []skip{lastSkip(at)}
 	r.loadAnchor(stored.Hard)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"math"
+	"slices"
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
@@ -117,15 +118,22 @@ func (r *Replica) inTouch(p *peer) bool {
 }
 
 func (r *Replica) peer(name string) *peer {
-	if r.peers[name] == nil {
-		r.peers[name] = &peer{name: name, id: ID(name)}
+	p := r.peers[name]
+	if p == nil {
+		p = &peer{name: name, id: ID(name)}
+		r.peers[name] = p
 	}
-	return r.peers[name]
+	return p
 }
 
+// peerByID returns one of the others, or nil. Every count of a majority calls it for each voter.
 func (r *Replica) peerByID(id uint64) *peer {
+	if p := r.found[id]; p != nil && slices.ContainsFunc(r.Peers(), named(p.name)) {
+		return p
+	}
 	for p := range r.others() {
 		if p.id == id {
+			r.found[id] = p
 			return p
 		}
 	}
