@@ -32,3 +32,6 @@ The adversary has the new moves `haunt`, `blink` and `skip`, the last of which m
 On real processes, `-faults partings -seed 1` then said `limit_reached` only of windows that were spent.
 
 **Costs.** A field in each row of `depositors` and two in a deposit. Such a row is kept for at least an hour, and the receipts are about 40 bytes longer.
+
+A second reader stopped a region's only gate 1,795 times in nine minutes of virtual time. The ledger then had 2,334 rows, and the window still allowed exactly its limit.
+Receipts for 9,000 made-up incarnations, as from a stolen key, left at most 4,096 marks. They kept no other gate out of the roster, not even one whose incarnation they had named before it started.

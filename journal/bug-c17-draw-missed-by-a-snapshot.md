@@ -27,5 +27,10 @@ An award that a gate heard of between its hand-over and its receipts was lost to
 **Tests.** These failed before: `TestADrawOutlastsACutAfterWhichItsGateTakesASnapshot`, `TestSnapshotsAtRunningGatesCostNoUnit`, and the cases with snapshots and draws in `TestNoUnitIsLostToASnapshotAnOldListOrAStop`.
 A record that is taken twice would overspend. So the adversary's `straggle` mixes snapshots, the feed, stops, restores and the reuse of an account's ID. It found no overspend.
 A rerun of run 35 on real processes had no window that ended short, but no running gate took a snapshot in it.
+So a second reader built keepers that keep only 3 s of the feed. One region stopped hearing for 16 s while its gate drew for 24 tenants, its keeper was wiped, and the gate then loaded a snapshot.
+All 24 windows ended at exactly 1,500 of 1,500. Without `missedAmong`, 11 of them ended at 1,308 to 1,443.
 
 **Costs.** A record has two more fields, and a snapshot has the last 10 s of them. Units are still lost if gates that are out of the roster have over 4,096 records, or 16 MB of them.
+
+A second reader found no way to take an award twice. A gate refuses a snapshot that is behind its feed, and the records in a copy on the disk name an earlier incarnation.
+With 120,000 limits, the records added 3 MB to a snapshot once every limit had been drawn on, and 2 MB after a region's restart. The rest of the ledger was about 6 MB, and no record was over 66 KB.

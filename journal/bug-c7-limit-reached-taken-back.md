@@ -28,3 +28,5 @@ A gate is now not dry while a proof or a seal may yet give it units. `TestAWindo
 
 **Costs.** A message that says "no units" is about five bytes longer. Rosters have two new fields, and are sent again at each delivery. After a draw or a change of the roster, `limit_reached` takes a second or two longer.
 No window is called spent while a deposit waits that may have units of it, which is a minute at most while any gate is up.
+
+A second reader mixed every weather in 1,200 histories, half of them with kills. No `limit_reached` was taken back.

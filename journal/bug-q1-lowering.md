@@ -51,3 +51,5 @@ But a limit of 1,000 that was lowered to 100 allowed an idle tenant nothing in 1
 We keep to the second. `TestALoweringHoldsAfterAGateThatHadSpentItsPartWasKilled` shows it, as an expected failure.
 
 A second reader checked `MostOwed` by reading, for debts that pass by hand-overs, deposits and gathered draws, and found no case that it misses.
+Another checked `ownDraws`. `TestNoLoweringAllowsMoreThanTheNewLimitMore` fails if the asker claims all the draws. In 1,200 histories that mixed lowerings with every weather,
+no window took over the new limit more, and none without a kill went above the new limit once its faults had been over for 6 s.

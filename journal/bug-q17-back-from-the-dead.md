@@ -21,3 +21,5 @@ We keep the third. Only a tenant that has spent all the rest is hurt, and no mor
 A [lifeline](bug-u26-usage-left-open.md) proves some deaths, but not that of a gate which is killed during a cut, with its keeper, or behind a proxy or NAT. To wait for that proof would be the first choice for all of those.
 
 **Tests.** `TestLimitReachedIsFinalThoughAGateStartsLateWithUnitsOnItsDisk` and `TestLimitReachedIsFinalThoughAGateThatWasFoundDeadReturns` show it, as expected failures.
+
+A second reader read the fix. A neighbour believes the word only from the gate that the roster lists under that name, and the worst that a false one does is to keep the answer at `share_empty`.

@@ -24,3 +24,5 @@ We tried charging only the window of the gate's clock. The first history then al
 The only other choices are to hold the call for up to 50 ms, or to refuse it. Either would cost every tenant at every edge, where this costs only one that goes on to spend its whole window.
 
 **Tests.** `TestCallsJustBeforeAnEdgeCostTheNextWindowNothingIfTheClockIsRight` is the first history, and an expected failure. `TestCallsJustBeforeAnEdgeCountInTheNextWindowIfTheClockIsSlow` is the second.
+
+A second reader checked the proof, and it holds. It rests on two promises: that no true window is overspent, and that no call waits for an edge to pass.

@@ -58,3 +58,12 @@ It may not yet have read its file `deposits`, so it adds to that file and does n
 That cost units in 9 of 1,000 histories with slow seals and gates that stop just after they start. Such a gate now names itself by its number, and its heir derives that gate's opening (`Undecided` in `ledger/places.go`).
 `TestAGateThatStopsBeforeASealPassesOnWhatItTurnsOutToBeDealt` and `TestFaultsThatOverlapCostNoUnit` failed before. The adversary's `waver` attacks it, and found no overspend in 3,000 histories.
 It costs one more field in a hand-over, which names at most 32 such gates.
+
+A fourth reader read `Resign`, `Seats.Gates` and `UnlistedFrom`, and mixed every weather in 1,200 histories: slow seals, snapshots, old lists, early stops, lowerings and, in half of them, kills.
+No window was overspent, no `limit_reached` was taken back, and no unit was lost without a kill.
+
+One run of `usage-stops.yaml`, before the fix for seals, ended a window at 262 of 277 with no kill and no edit. **We did not find its cause.** The record has no entries of the log, and only a seal that was some 6 s late would fit that fix.
+We replayed its faults twice on real processes with 60 such tenants, once with the leader stopping at the window's edge and the cut-off gates stopping 2 s apart. All 240 windows ended at exactly 277.
+
+A window that ended at 30 of 100 was no fault of a hand-over. Its usual region was killed 0.7 s into it, and had been refusing the tenant until the edge.
+Such a region asks for the next window's units in advance. In virtual time it then held 81 to 98 of 100.

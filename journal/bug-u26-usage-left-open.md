@@ -100,3 +100,5 @@ Its scenario `unsynced` upgrades a real earlier build under traffic, raises the 
 It failed at first, since it held gates that still ran the earlier build to a promise about `limit_reached` which that build did not keep. That one check now leaves out the answers that came before a gate's first start after its upgrade.
 
 The lab's verifier likewise holds a bill from every 5 s of a run to the calls and the bills before it.
+
+A second reader checked `addDeaths` by reading. A keeper whose clock is ahead only makes bills wait. One whose clock is behind while the log stalls takes the death for that much earlier.
