@@ -34,3 +34,5 @@ At first no count could end on slow links, if the client called only once a seco
 
 **That costs** one more round and those 2 s, so `limit_reached` comes up to 3 s later, and an order and a report for each gate in each round. A lone region with several gates now refuses a fast bucket with `share_empty`.
 Older gates never say that they have counted, so no bucket is called empty during an upgrade. Cells of the table of buckets moved by up to about a point, which is noise: after the first of these changes, their means over eight other seeds had moved by -0.24 to +0.40.
+
+**A fourth reader** found that a count moves no unit by itself, and that an older holder's answer never passes for one. Each of the three tests passed 1,500 new histories.

@@ -23,3 +23,5 @@ To leave out the accounts that the gate never touched would move the point too, 
 
 **A second reader** read `awaitLastWindows` for a wait with no end and for a window that it skips, and found neither. It also weighed a bound that grows with the number of accounts, and did not build that.
 Gates that stop together each deposit every account, so the bound would have to grow with their number too, which a stolen key can raise.
+
+Another read `makeRoom` for a deposit that is delivered twice, for keepers that would choose different gates, and for a change in format 7, and found none. The two older tests are as strict as before: the log is still full in both, and the case that they had is now the plain test.

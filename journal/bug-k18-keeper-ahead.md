@@ -19,3 +19,7 @@ so `--wait` still knows the lowest that any gate may have.
 The simulation's gates take both horizons, so its check of every seal covers the new one.
 
 **Cost.** Two fields in a proof, which older gates ignore, and which are sent only while an update is unconfirmed. A keeper that is ahead waits for its farther voters, so its proofs are up to 500 ms older.
+
+**A second reader** followed the second horizon through changes of voters, eras, chapters, skipped versions and a tail that has been cut short, and found no window that is dealt twice. A lease is as true for either round, and no proof names less than is confirmed.
+The floor under a falling version had no test, and the second horizon had no directed one. `TestTheFloorIsTheLowestVersionThatAnyLeaseRestsOn` and `TestTheSecondHorizonRestsOnNoAnswerThatNamesALaterEntry` each fail without their rule. Gates of bea300c check no proof for unknown fields.
+On real nodes, an upgrade from bea300c that went back once had no decision older than 2 s, and no running gate's version fell.

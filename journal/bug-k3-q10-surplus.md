@@ -67,3 +67,8 @@ No rule can be exact unless gates count the whole bucket first. Halve a burst of
 A count would have to hold every lot back until every gate had answered, which in a cut is until it heals. That refuses more calls than the loss does.
 
 A second reader followed tolls through plan moves, deletions, full tolls, snapshots and new epochs, and found no way to escape one. That reader did find [an overspend by lent room](bug-c8-undone-lowering.md), and mended [a loss at stops during a cut](bug-c13-bucket-stop-in-a-cut.md).
+
+**Deposits that wait side by side each dwindle, and that is open.** After 69 clean stops on real nodes, a bucket of 100 that was never edited allowed 98. In virtual time, five regions that stop for a minute leave 96, and for a second lose nothing.
+`TestAnUnusedBucketStaysFullWhileEveryGateIsStoppedForAMinute` shows it, as an expected failure. Without that price the adversary overspends, as above. To charge it only once, a lot would have to know that no gate had gained its room meanwhile. We have not tried that.
+
+The reader of `Toll.Shrink` followed it through both orders of the two rules, raises between lowerings, parked lots and snapshots, and found no overspend. Nor did 4,000 new histories after the mend. Of the usual histories, 12 still overspend if a gate's own units do not shrink, and 15 if a message's do not.

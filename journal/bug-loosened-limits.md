@@ -60,6 +60,7 @@ On a short window, a holder now pulls the regions' rates towards their mean, as 
 `TestTenCallsASecondThatAreOverTheLimitEverywhereMeetTheirBar` fails without it, and the table excuses no cell any more. We have not measured it on a running cluster.
 
 **Cost.** A few operations for each trade. The other two cells of 10 a second that are spread evenly rose by over half a point, and no cell of either table fell by more than 0.2. It cannot affect the bound.
+A second reader found that it keeps the sum of the rates, and that no bar of the table was lowered. It [does nothing for `plans`](cost-of-the-fixes.md#what-tenants-over-their-limit-get).
 
 ## Changes that had no second reader
 

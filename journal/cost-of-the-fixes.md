@@ -1,7 +1,7 @@
 # What the fixes cost in speed
 
 This page only records measurements. **At full size the fixes up to 1e562c5 cost 7% of the decisions that a CPU-second makes, and tenants over their limit get 0.4 of a point less of it.**
-That takes them just under the 95% that a run needs in order to count. We have not traced either cost to single fixes.
+That takes them just under the 95% that a run needs in order to count. We have not traced the first cost. The second is [not a loss of units](#what-tenants-over-their-limit-get), as far as smaller runs show.
 
 ## At full size
 
@@ -43,5 +43,25 @@ With 1M keys, 100,000 sessions and 1M calls a second, the fixes up to 82b4e31 co
 | p99.9, ms | 7.68, 7.07, 6.14 | 7.26, 6.85, 6.69 |
 | Within-limit calls allowed, % | 99.825, 99.819, 99.824 | 99.827, 99.820, 99.832 |
 | What tenants over their limit got of it, % | 96.2, 96.4, 96.2 | 96.3, 96.2, 96.1 |
+
+## What tenants over their limit get
+
+**The rules that move units do not cause the fall, and [the fix of V2](bug-loosened-limits.md) does not win it back.** We played one in 16 of the tenants of `plans` in virtual time, with [the lab's spikes](over-the-limit.md), on the same 15 seeds.
+
+| In virtual time | Share of an exceeded limit, % |
+|---|---|
+| bea300c | 94.81 |
+| 1e562c5 | 94.81 |
+| With V2's fix | 94.79 |
+| The same, with messages between regions 10 ms slower | 94.46 |
+| The same, 25 ms slower | 93.89 |
+
+Two things outside those rules do move the figure. Neither has been measured at full size, and we changed neither.
+
+- **Nodes that are short of CPU.** About 12 ms more for each message would explain the whole fall. On three cores, 700 tenants that sent 19 calls a second against 25 got 97.16, 97.15 and 97.25% at bea300c, and 97.19, 97.18 and 96.99% at f4e6231.
+  With 1,000 tenants the cores were nearly full. They then got 97.21, 97.17 and 96.99%, against 97.10, 96.44 and 96.79%, and the worst run had the longest latencies. So the 7% of CPU is the likeliest cause.
+- **Larger spikes.** The lab sends a burst of calls at a key just as its revocation is acknowledged. Since [the fix of G2](bug-g2-p7-unconfirmed-versions.md) gates hear of that some tens of milliseconds later, so more of the burst is charged.
+  In one run of each build with 4,000 such calls a second, 20 were allowed after a revocation at bea300c, 778 at f4e6231, and 16 with that fix taken out. The last came after 62 ms, where 2 s is promised.
+  Those three had 30,500, 32,700 and 31,300 units in windows that were over, and tenants got 90.6 to 90.7% of them in each. In virtual time a window with a spike gets 13 points less than another, so 7% more of those would cost `plans` about 0.1 of a point.
 
 What a fix costs in availability, or in a change of format, is on its own page.

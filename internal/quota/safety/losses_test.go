@@ -887,3 +887,29 @@ func TestAFullBucketStaysFullIfItIsLoweredByNoMoreThanThePartThatIsAway(t *testi
 		}
 	}
 }
+
+// Each lot gives up the whole bucket's refill while it waits, since it cannot tell whether any other does.
+func TestAnUnusedBucketStaysFullWhileEveryGateIsStoppedForAMinute(t *testing.T) {
+	if knownbug.Shows(t, "K3", "an unused bucket of 100 allowed") {
+		return
+	}
+	c := &bucketCluster{cluster: newCluster(t, "a/gate", "b/gate", "c/gate", "d/gate", "e/gate"), seconds: 86400}
+	c.putBucket(1000, 100)
+	c.run(6 * time.Second)
+	gates := slices.Clone(c.gates)
+	for _, g := range gates {
+		g.stop()
+		c.deliverAll()
+	}
+	c.run(time.Minute)
+	for _, g := range gates {
+		c.start(g.name).catchUp()
+	}
+	c.run(20 * time.Second)
+	for _, g := range c.gates[1:] { // so that no parts of a call are left over
+		c.giveWithoutRoom(g, c.gates[0])
+	}
+	if allowed := c.spendAll(); allowed < 99 {
+		t.Errorf("an unused bucket of 100 allowed %d calls", allowed)
+	}
+}
