@@ -23,3 +23,7 @@ It is now named `TestAlone_…`, as [the rule for such tests](busy-tests.md) say
 
 **`TestTheFeedDoesNotWaitForUpdatesThatOnlyMoveUnits` failed once, and the test was wrong.** It noted the horizon just after a proof, while the goroutine of the update before could still be ending. That goroutine then set the proof's horizon, as it should.
 The test now waits for the queue to be idle before it notes the horizon, and checks all that it did. A second reader saw it fail when a horizon is let past the queue.
+
+**`tollgate dev` lost a port to another program, and that was the product.** It chose free ports, let go of them, and listened only once its nodes had started. In two of twelve runs of `TestScripts` on a busy machine, the system had given one to somebody else by then.
+It now keeps a connection to each port, which lets its own nodes listen there and keeps the system from handing the port out. `TestDevHoldsItsPortsUntilItListens` failed without that. The scripts' own ports are now reserved as the lab's are.
+One more of those runs, with three copies of every script at once on three cores, found the gate `stale` in `keys`, as above.

@@ -77,6 +77,7 @@ func (c *cli) dev() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		defer d.close()
 		return unlessStopped(cmd.Context(), d.run(cmd.Context(), logger(), func() error {
 			admin, gate := "http://"+d.keeper.Admin, "http://"+d.gate.HTTP
 			about := object{"admin": admin, "token": d.token, "http": gate, "grpc": d.gate.GRPC}
@@ -95,6 +96,7 @@ type dev struct {
 	keeper config.Keeper
 	gate   config.Gate
 	token  string
+	held   []net.Conn // see hold
 }
 
 func newDev(dir, upstream string, anyPorts bool) (*dev, error) {
@@ -114,16 +116,19 @@ func newDev(dir, upstream string, anyPorts bool) (*dev, error) {
 		g.Proxy = &config.Proxy{Listen: "127.0.0.1:8080", Upstream: upstream}
 		addresses = append(addresses, &g.Proxy.Listen)
 	}
-	if err := cmp.Or(err1, err2, err3, freePorts(anyPorts, addresses...)); err != nil {
+	d := &dev{token: token}
+	if err := cmp.Or(err1, err2, err3, d.freePorts(anyPorts, addresses...)); err != nil {
+		d.close()
 		return nil, err
 	}
 	k.Keepers[0].Address, g.Keepers[0].Address = k.Listen, k.Listen
 	k.AdminTLS, g.TrustFacts = nil, true
-	return &dev{k, g, token}, nil
+	d.keeper, d.gate = k, g
+	return d, nil
 }
 
 // freePorts moves each address that is taken, or all of them, to a port that is free.
-func freePorts(all bool, addresses ...*string) error {
+func (d *dev) freePorts(all bool, addresses ...*string) error {
 	for _, address := range addresses {
 		if all {
 			*address = "127.0.0.1:0"
@@ -137,8 +142,28 @@ func freePorts(all bool, addresses ...*string) error {
 		}
 		defer l.Close()
 		*address = l.Addr().String()
+		d.hold(l)
 	}
 	return nil
+}
+
+// hold keeps a connection to a listener that is about to be closed. A node can still listen on that port, but
+// the system gives it to no other program that asks for any port. If this fails, the port is most likely still free.
+func (d *dev) hold(l net.Listener) {
+	dialled, err := net.DialTimeout("tcp", l.Addr().String(), 5*time.Second)
+	if err != nil {
+		return
+	}
+	d.held = append(d.held, dialled)
+	if accepted, err := l.Accept(); err == nil {
+		d.held = append(d.held, accepted)
+	}
+}
+
+func (d *dev) close() {
+	for _, conn := range d.held {
+		conn.Close()
+	}
 }
 
 func (d *dev) run(ctx context.Context, log *slog.Logger, ready func() error) error {

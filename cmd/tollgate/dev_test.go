@@ -2,10 +2,13 @@ package main
 
 import (
 	"bufio"
+	"errors"
+	"net"
 	"os"
 	"os/exec"
 	"regexp"
 	"strings"
+	"syscall"
 	"testing"
 )
 
@@ -28,5 +31,25 @@ func TestWhatDevSaysToTryWorks(t *testing.T) {
 	got, err := exec.Command("sh", "-ec", script).CombinedOutput()
 	if err != nil || !regexp.MustCompile(`(?s)200 OK.*enforced everywhere.*401 Unauthorized.*key_revoked`).Match(got) {
 		t.Errorf("%s\nended with %v, and printed\n%s", script, err, got)
+	}
+}
+
+// The gate listens a while after its ports are chosen, and the system would give one that is free to anybody meanwhile.
+func TestDevHoldsItsPortsUntilItListens(t *testing.T) {
+	d, err := newDev(t.TempDir(), "", true)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer d.close()
+	for _, address := range []string{d.keeper.Listen, d.keeper.Admin, d.gate.HTTP, d.gate.GRPC} {
+		local, _ := net.ResolveTCPAddr("tcp", address)
+		if _, err := (&net.Dialer{LocalAddr: local}).Dial("tcp", "127.0.0.1:1"); !errors.Is(err, syscall.EADDRINUSE) {
+			t.Errorf("another program's connection could take %s: %v", address, err)
+		}
+		l, err := net.Listen("tcp", address)
+		if err != nil {
+			t.Fatal(err)
+		}
+		l.Close()
 	}
 }

@@ -5,11 +5,10 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"math/rand/v2"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
+	"net/netip"
 	"net/url"
 	"os"
 	"os/exec"
@@ -23,6 +22,8 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 	"github.com/spf13/cobra"
+
+	labport "github.com/tollgate/tollgate/lab/port"
 )
 
 func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"tollgate": main}) }
@@ -258,19 +259,16 @@ func (b *breaking) Read(p []byte) (int, error) {
 	return b.ReadCloser.Read(p)
 }
 
-// port NAME... sets each variable to a free port with a free one after it. They lie below the
-// range from which the system hands ports out, so that no connection takes one meanwhile.
+// port NAME... sets each variable to a free port with a free one after it. Both are reserved until the script ends.
 func port(ts *testscript.TestScript, _ bool, names []string) {
+	reserve := func(preferred string) netip.AddrPort {
+		p, err := labport.Reserve(preferred)
+		ts.Check(err)
+		ts.Defer(p.Release)
+		return netip.MustParseAddrPort(p.Address())
+	}
 	for len(names) > 0 {
-		n := 10_000 + 2*rand.N(5000)
-		first, err1 := net.Listen("tcp", fmt.Sprint("127.0.0.1:", n))
-		second, err2 := net.Listen("tcp", fmt.Sprint("127.0.0.1:", n+1))
-		for _, l := range []net.Listener{first, second} {
-			if l != nil {
-				defer l.Close()
-			}
-		}
-		if err1 == nil && err2 == nil {
+		if n := reserve("").Port(); reserve(fmt.Sprint("127.0.0.1:", n+1)).Port() == n+1 {
 			ts.Setenv(names[0], fmt.Sprint(n))
 			ts.Setenv(names[0]+"_NEXT", fmt.Sprint(n+1))
 			names = names[1:]
