@@ -24,3 +24,6 @@ In the second case they may have started gates and dealt them all of any window.
 Shorter ones stay closed until they end, and token buckets start empty. The answer to `Vouch` has a new field, `closes_windows`, and the command prints all this if it is set.
 
 **Tests.** `TestAVouchSaysWhetherItClosesTheOpenWindows`. `TestAVouchForTheLeadersOwnDiskClosesNoWindow` is expected to fail.
+
+**A second reader** tried four voters with a survivor that was behind, while the other survivor was heard, cut off, down, restarted or emptied just after the vouch, and with three empty disks that started one by one.
+Whenever the cluster went on, it had the saved change or closed the windows.

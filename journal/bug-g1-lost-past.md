@@ -62,7 +62,7 @@ And `vouch` did not say that it [closes the open windows](bug-c14-vouch-closes-w
 
 **Tests.** `skip_test.go` and `witness_test.go` in `replica`, `TestAReserveIsNotDealtAgainAfterARollbackThatAGateOutlives`, `TestAGateThatOutlivesAPowerCutClosesNoWindow`, `TestARecoveryCallsLostWhatTheElectionsBeforeItSkipped`, `TestAVersionThatARollbackLostIsKnownToBeLost`, `TestAReserveIsNotDealtAgainAfterAVouchForADiskThatIsBehind`, `TestARunningGateRefusesTheVersionsThatARecoverySkipped` and `TestACopyKeepsTheVersionsThatARecoverySkipped`.
 
-**The cost.** Versions jump at each election, and after the first restart of most voters they have 16 digits. A rollback that is found out closes the open windows, though its lost changes may have dealt nothing. After a vouch for a minority of disks, limited tenants get 429 until their windows end or an operator reopens them, even if nothing was lost ([C14](bug-c14-vouch-closes-windows.md)).
+**The cost.** Versions jump at each election, and after the first restart of most voters they have 16 digits. Each such restart is remembered for good, in up to 17 ranges of about 20 bytes. A rollback that is found out closes the open windows, though its lost changes may have dealt nothing. After a vouch for a minority of disks, limited tenants get 429 until their windows end or an operator reopens them, even if nothing was lost ([C14](bug-c14-vouch-closes-windows.md)).
 Format 8 has new fields in the position, in a leader's first entry and in a chapter, and reports and asks have some that older keepers ignore.
 
 ## A stranded keeper called itself current
@@ -83,3 +83,9 @@ No gate allowed a revoked key or kept a lost one. Nor did any start afresh when 
 **Another** attacked the skip on real processes, under load: eight restarts of most or all voters, some in the midst of a recovery; power cuts while mixed with format 7's release, after going back to it, and during `upgrade finish`; and two restores of a backup taken after two skips.
 No acknowledged token or session was refused as lost, and no revocation was late. Nothing tested the translation to versions in `Needed` and `Seal`, and `TestProofsAndSealsGoByVersionsAfterEachRecovery` now does.
 No keeper called itself stranded in those runs' `status`, nor in 500 fresh seeds of the simulation.
+
+**Another** tried to make a false witness, and to have an honest token refused after elections. Real processes went from format 7's release to this one, back, and forward again, with elections and power cuts before and after `upgrade finish`.
+Then came kills during a recovery, two disks rolled back or emptied, a leader that slept through a recovery, and nodes that returned after all of that. No witness spoke, and no token or session was refused.
+The simulation now fails if a witness is ever heeded, or if two keepers give an entry different versions, and 2,500 fresh seeds passed. We found no code that takes versions to be dense.
+A keeper that is merely behind a recovery is no witness, but the test of that passed without the rule. `TestAKeeperThatIsOnlyBehindARecoveryIsNoWitness` fails without it.
+A gate is no false witness only because all keepers feed the same entries, which `TestKeepersAgreeOnPlansAndQuotaAcrossRestarts` checks.

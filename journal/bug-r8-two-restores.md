@@ -28,3 +28,5 @@ And nothing can help once most clocks were ahead: a later restore has only the b
 One clock alone can still put a restore ahead of another, but only if both are made within ten minutes of the backup. That is the price of printing the very version when a backup is fresh.
 
 **A second reader** restored, twice, a backup that was taken after two recoveries, with power cuts in between. With right clocks each restore went on above all before it, and every lost token got `version_lost`.
+
+**Another** cut the power at each of 60 moments in the first 3 s of restored clusters, with the restoring clock an hour ahead, an hour behind and right. Each history began above the last, and none was ahead of the time.

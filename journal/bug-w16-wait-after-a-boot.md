@@ -49,3 +49,5 @@ A lower horizon is always safe, and no format changes. `TestAClockThatWasFastFor
 Each had a floor that was loose by about 10 s, and could lower it only on the word of three others, of which two were waiting likewise. So the rosters were sealed 11 s after the calm.
 The rule that a voter also takes the bound of all claims fixed that: on that commit the seed passes with this page's fix, and fails with the fix less that rule.
 The rule had no test in `replica`, and now has `TestThreeVotersThatMissedARecoveryDoNotWaitForEachOthersFloors`.
+
+**A fourth reader** read the bound by most clocks and the horizon that a move records, saw each one's test fail without it, and found no fault. The older test of a standby's horizon still fails without its own rule.

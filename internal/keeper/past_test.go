@@ -184,7 +184,8 @@ func drawsAroundARollback(t *testing.T, speaks func(n *node, lost *nodev1.Proof)
 	drawAll := func(gate *link.Conn) (units int64) {
 		feed := n.dial("a/gate", link.Feed)
 		must(t, feed.Send(new(nodev1.Follow)))
-		if len(nextLedgerUpdate(t, feed).GetEpoch().GetClosed()) > 0 {
+		closed := len(nextLedgerUpdate(t, feed).GetEpoch().GetClosed()) > 0
+		if closed {
 			defer time.AfterFunc(time.Second, func() { feed.Close() }).Stop()
 		}
 		draws := []*nodev1.Draw{{Account: 1, End: end, Units: 100000}, {Account: 2, End: end, Units: 1}}
@@ -193,8 +194,11 @@ func drawsAroundARollback(t *testing.T, speaks func(n *node, lost *nodev1.Proof)
 			if awards := m.Ledger.GetAwards(); len(awards) == 2 {
 				return awards[0].Units
 			} else if len(awards) == 1 {
-				break
+				return 0
 			}
+		}
+		if !closed {
+			t.Fatal("the feed ended before the log had decided the draws")
 		}
 		return 0
 	}

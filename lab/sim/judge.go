@@ -36,12 +36,15 @@ func newJudge() judge {
 // applying to the end, this also shows that no saved change was lost. It returns the new digest.
 func (w *world) applied(k *keeper, e replica.Entry) uint64 {
 	h := fnv.New64a()
-	fmt.Fprint(h, k.state.digest, e.Index, e.Member, e.Incarnation, e.Seq, e.Time, string(e.Payload))
+	fmt.Fprint(h, k.state.digest, e.Index, e.Skipped, e.Member, e.Incarnation, e.Seq, e.Time, string(e.Payload))
 	digest := h.Sum64()
 	if first, ok := w.judge.digests[e.Index]; ok && first != digest {
 		w.fail("saved: %s has another history than the first to apply entry %d", k.name, e.Index)
 	}
 	w.judge.digests[e.Index] = digest
+	if e.Witnessed {
+		w.fail("saved: most disks remain, and by entry %d a keeper has been taken for the witness of a loss", e.Index)
+	}
 
 	if first, ok := w.judge.payloads[string(e.Payload)]; ok && first != e.Index && len(e.Payload) > 0 {
 		w.fail("saved: one change took effect at %d and at %d", first, e.Index)

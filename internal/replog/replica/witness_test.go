@@ -54,6 +54,27 @@ func TestAKeeperThatMissedAPowerCutClosesNoWindow(t *testing.T) {
 	}
 }
 
+// It is heard before it can catch up, at a version from before one recovery, or two.
+func TestAKeeperThatIsOnlyBehindARecoveryIsNoWitness(t *testing.T) {
+	w := startChangingWorld(t, "a b c")
+	w.add("a", "a/2")
+	for cuts := range 2 {
+		w.play("cut a/2")
+		for range cuts + 1 {
+			w.play("kill a b c", "start a b c", "run 5s")
+		}
+		w.losesBulk = true
+		w.play("heal a/2", "run 1s")
+		if a := w.node("a"); !a.inTouch(a.peer("a/2")) || w.version("a/2") >= a.disk.position.Resumed {
+			t.Fatalf("it was not heard while it was behind, and is %s", w.node("a/2").describe())
+		}
+		w.losesBulk = false
+		if w.play("run 8s"); w.era("a") != 0 || !w.proves("a/2") {
+			t.Fatalf("it is %s, at %v", w.node("a/2").describe(), w.node("a").disk.position)
+		}
+	}
+}
+
 // The witness may be the thief of a gate's key.
 func TestWitnessesCloseTheWindowsOnlyOnceForEachRecovery(t *testing.T) {
 	w := startChangingWorld(t, "a b c")
