@@ -27,3 +27,7 @@ The test now waits for the queue to be idle before it notes the horizon, and che
 **`tollgate dev` lost a port to another program, and that was the product.** It chose free ports, let go of them, and listened only once its nodes had started. In two of twelve runs of `TestScripts` on a busy machine, the system had given one to somebody else by then.
 It now keeps a connection to each port, which lets its own nodes listen there and keeps the system from handing the port out. `TestDevHoldsItsPortsUntilItListens` failed without that. The scripts' own ports are now reserved as the lab's are.
 One more of those runs, with three copies of every script at once on three cores, found the gate `stale` in `keys`, as above.
+On a machine that was busier still, a request in `race-rotate` outlasted its try, and the command rightly called its outcome unknown. Neither script was changed.
+
+**The tests of a reserve around a rollback hung, and they were wrong.** They sent their draws once. A gate that is not heard for 600 ms leaves the roster, and the log then ignores its draws, so they waited for ever.
+They now repeat the draws, as a gate does. With the process paused for 700 ms again and again, one of two runs hung before, and none of three after. They still fail if no witness is heard.

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -166,6 +167,26 @@ func TestAGateThatOutlivesAPowerCutClosesNoWindow(t *testing.T) {
 	}
 }
 
+// keepsDrawing repeats draws as a gate does, since the log ignores those that come while a busy machine has cost the gate its place in the roster.
+func keepsDrawing(gate *link.Conn, draws []*nodev1.Draw) (stop func()) {
+	var stopped atomic.Bool
+	go func() {
+		for !stopped.Load() && gate.Send(&nodev1.QuotaBatch{Command: &nodev1.QuotaCommand{Draws: draws}}) == nil {
+			time.Sleep(200 * time.Millisecond)
+		}
+	}()
+	return func() { stopped.Store(true) }
+}
+
+func unitsOf(account uint32, awards []*nodev1.Draw) (units int64) {
+	for _, a := range awards {
+		if a.Account == account {
+			units += a.Units
+		}
+	}
+	return units
+}
+
 // drawsAroundARollback has a gate draw all of a reserve in a past that is then lost. Another asks for the same units once something has been said of that past.
 func drawsAroundARollback(t *testing.T, speaks func(n *node, lost *nodev1.Proof)) {
 	length := int64(3599) // in seconds, of a short window that will outlast the test
@@ -189,12 +210,10 @@ func drawsAroundARollback(t *testing.T, speaks func(n *node, lost *nodev1.Proof)
 			defer time.AfterFunc(time.Second, func() { feed.Close() }).Stop()
 		}
 		draws := []*nodev1.Draw{{Account: 1, End: end, Units: 100000}, {Account: 2, End: end, Units: 1}}
-		must(t, gate.Send(&nodev1.QuotaBatch{Command: &nodev1.QuotaCommand{Draws: draws}}))
+		defer keepsDrawing(gate, draws)()
 		for m := new(nodev1.Feed); feed.Recv(m) == nil; {
-			if awards := m.Ledger.GetAwards(); len(awards) == 2 {
-				return awards[0].Units
-			} else if len(awards) == 1 {
-				return 0
+			if awards := m.Ledger.GetAwards(); len(awards) > 0 {
+				return unitsOf(1, awards)
 			}
 		}
 		if !closed {
@@ -240,7 +259,7 @@ func TestAReserveIsNotDealtAgainAfterAVouchForADiskThatIsBehind(t *testing.T) {
 		must(t, feed.Send(new(nodev1.Follow)))
 		nextLedgerUpdate(t, feed)
 		draws := []*nodev1.Draw{{Gate: 2, Account: 1, End: end, Units: 100000}}
-		must(t, gate.Send(&nodev1.QuotaBatch{Command: &nodev1.QuotaCommand{Draws: draws}}))
+		defer keepsDrawing(gate, draws)()
 		defer time.AfterFunc(within, func() { feed.Close() }).Stop()
 		for m := new(nodev1.Feed); feed.Recv(m) == nil; {
 			if awards := m.Ledger.GetAwards(); len(awards) > 0 {
