@@ -55,7 +55,7 @@ func TestAGateCannotDrawOnALongWindow(t *testing.T) {
 	must(t, feed.Send(new(nodev1.Follow)))
 	nextLedgerUpdate(t, feed)
 
-	must(t, thief.Send(&nodev1.QuotaBatch{Command: &nodev1.QuotaCommand{Draws: draws}}))
+	defer keepsDrawing(thief, draws)()
 	var awards []*nodev1.Draw
 	for len(awards) == 0 {
 		awards = nextLedgerUpdate(t, feed).Awards
