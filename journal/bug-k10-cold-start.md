@@ -1,7 +1,7 @@
 # K10: gates that were short of processor time made their keepers shorter of it
 
 **Partly fixed.** The heartbeat no longer waits for quota, the feed does so only for an edit of a plan, and gates no longer answer a slow keeper by dialling every keeper.
-With 40 gates on four full cores, six runs of ten had fewer `stale` answers than any of bea300c. The other four tipped over, and were worse than any.
+With 40 gates on four full cores, six of the first ten runs had fewer `stale` answers than any of bea300c. The other four tipped over, and were worse than any.
 We could not run a hundred gates, so we have not repeated [the cold start that first showed this](ten-million-again.md#the-cold-start-got-worse).
 
 ## Late keepers were dialled by everybody
@@ -42,7 +42,10 @@ It would also delay the end of a cut behind a proxy that swallows bytes, so we l
 
 **What is open.** The cores are full in that run whatever gates dial, and a run tips over once keepers take over a second for a proof. Changes then pause too, for 6 to 21 s against 2 to 9 s at bea300c. We measured two reasons why it is then worse than it was.
 
-- Keepers take 13% more CPU than at bea300c, and gates 6%, in no one function. We did not try to win that back.
+- Keepers take 13% more CPU than at bea300c, and gates 6%, in no one function. We tried to win that back, as follows.
+  We compared profiles with bea300c's. Keepers now spend far less on handshakes, and in one pair of runs of 20 gates they took 14% less in all. What our fixes added is spread over the log's core (5%), the files of usage (4%) and much else.
+  The only waste that we found was a search of all members for each voter, whenever a majority was counted. Ending that took 2.5 points off a keeper's profile, which is too little to show in its total.
+  Four runs of 40 gates then had 17,073, 0, 0 and 2,177 `stale` answers, and two of bea300c between them had 1,896 and 10,312. The first paused changes for 15 s, and we did not find why.
 - Since G2's fix a keeper sends a version only once it has heard that it is confirmed. So a quicker spare's proof is of no use until the gate's own keeper has caught up, which cost up to 450 ms of the lease.
   `TestAGateCanUseASparesProofOfAVersionThatItsOwnKeeperHasApplied` shows that, and is expected to fail. A gate could pass on the spare's word, for its own feed alone. To see the most that this could gain, we had keepers send without waiting.
   The 450 ms were gone, and two runs still had 15,721 and 41,951 `stale` answers. So we did not build it.
