@@ -63,3 +63,6 @@ Each has a test in `archive/starts_test.go` that is expected to fail.
   A mark in the `data` folder would not help, since a replacement may have no folder, and a second gate may have a copy.
 - **U31.** After a restore, the only folder is an old copy that has every file that the backup names. No gate has yet come back with a sample, and none may ever.
   The backup and the folder are then just what they would be if the cluster had stopped when the copy was made. Its bills are whole, and must succeed.
+
+One case of U31 has a fix left to try. A backup from before format 8 has no keeper's row to date it, so after its restore the gates' samples are ignored.
+A keeper could then take the backup to be older than every bill, if the store has a range of lost versions. That needs no new field.
