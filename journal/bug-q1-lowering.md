@@ -53,3 +53,5 @@ We keep to the second. `TestALoweringHoldsAfterAGateThatHadSpentItsPartWasKilled
 A second reader checked `MostOwed` by reading, for debts that pass by hand-overs, deposits and gathered draws, and found no case that it misses.
 Another checked `ownDraws`. `TestNoLoweringAllowsMoreThanTheNewLimitMore` fails if the asker claims all the draws. In 1,200 histories that mixed lowerings with every weather,
 no window took over the new limit more, and none without a kill went above the new limit once its faults had been over for 6 s.
+On real processes, `-faults partings -seed 1` lowered a limit to 2,730 while a region was cut off and its gates were stopped. From 5 s later that window allowed 12 calls more, the last 2.5 s after the heal, and ended at 2,758.
+No other window of the 166 went above its limit so late.

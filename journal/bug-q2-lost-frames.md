@@ -67,3 +67,6 @@ We replayed its faults twice on real processes with 60 such tenants, once with t
 
 A window that ended at 30 of 100 was no fault of a hand-over. Its usual region was killed 0.7 s into it, and had been refusing the tenant until the edge.
 Such a region asks for the next window's units in advance. In virtual time it then held 81 to 98 of 100.
+
+A rerun of `-faults tangles -seed 707`, in which C18 had shown, had no false `limit_reached`. An upgrade from format 7, with a step back, overspent none of 289 windows.
+Its cores were crowded. A window that began in format 7 still ended at about 2,700 of 3,810.
