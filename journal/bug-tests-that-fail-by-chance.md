@@ -31,3 +31,6 @@ On a machine that was busier still, a request in `race-rotate` outlasted its try
 
 **The tests of a reserve around a rollback hung, and they were wrong.** They sent their draws once. A gate that is not heard for 600 ms leaves the roster, and the log then ignores its draws, so they waited for ever.
 They now repeat the draws, as a gate does. With the process paused for 700 ms again and again, one of two runs hung before, and none of three after. They still fail if no witness is heard.
+
+**Repeated draws gave the thief's test a new way to fail.** A slow keeper puts two of them in one entry, and `TestAGateCannotDrawOnALongWindow` wanted exactly one award. With two sent at once, it failed two runs of three.
+It now allows one award for each time that the draws were sent, and none of the long window. It still fails if the ledger lets a gate draw on that. The tests around a rollback are not affected, since they want no units at all from a repeat.

@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -55,12 +56,14 @@ func TestAGateCannotDrawOnALongWindow(t *testing.T) {
 	must(t, feed.Send(new(nodev1.Follow)))
 	nextLedgerUpdate(t, feed)
 
-	defer keepsDrawing(thief, draws)()
+	stop := keepsDrawing(thief, draws)
+	defer stop()
 	var awards []*nodev1.Draw
 	for len(awards) == 0 {
 		awards = nextLedgerUpdate(t, feed).Awards
 	}
-	if len(awards) != 1 || awards[0].Account != draws[1].Account {
+	undue := func(a *nodev1.Draw) bool { return a.Account != draws[1].Account }
+	if len(awards) > stop() || slices.ContainsFunc(awards, undue) {
 		t.Errorf("the ledger awarded %v, and only the short window's draw is due", awards)
 	}
 }

@@ -168,14 +168,20 @@ func TestAGateThatOutlivesAPowerCutClosesNoWindow(t *testing.T) {
 }
 
 // keepsDrawing repeats draws as a gate does, since the log ignores those that come while a busy machine has cost the gate its place in the roster.
-func keepsDrawing(gate *link.Conn, draws []*nodev1.Draw) (stop func()) {
+// stop returns how often it has sent them. A keeper may put several of those in one entry.
+func keepsDrawing(gate *link.Conn, draws []*nodev1.Draw) (stop func() (sent int)) {
 	var stopped atomic.Bool
+	var sent atomic.Int32
 	go func() {
-		for !stopped.Load() && gate.Send(&nodev1.QuotaBatch{Command: &nodev1.QuotaCommand{Draws: draws}}) == nil {
+		for !stopped.Load() {
+			sent.Add(1)
+			if gate.Send(&nodev1.QuotaBatch{Command: &nodev1.QuotaCommand{Draws: draws}}) != nil {
+				return
+			}
 			time.Sleep(200 * time.Millisecond)
 		}
 	}()
-	return func() { stopped.Store(true) }
+	return func() int { stopped.Store(true); return int(sent.Load()) }
 }
 
 func unitsOf(account uint32, awards []*nodev1.Draw) (units int64) {
