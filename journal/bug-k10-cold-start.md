@@ -75,3 +75,6 @@ The same run then refused no call for that reason. `TestAnEditOfALargePlanRefuse
 That reader also found that a call could wait 100 ms for an edit and then 100 ms more for units, though we promise 100 ms in all. The two now share that time: `TestAWaitForAnEditCountsAsAWaitForUnits`.
 It followed each way in which the store changes an account's terms (limits, plans, moves, staging, deletions, epochs and snapshots), and found none that a call can meet unmarked.
 It read the choice of keepers for lopsided cuts and dead keepers, and found only the delays that are given above.
+
+**A third reader** tried to stretch the 2 s with the wait for plans, and could not: it renews no lease. With 28 slow edits before a revocation, that was in force within 1.9 s (`TestEditsOfPlansKeepNoRevokedKeyAliveForTwoSeconds`).
+`TestACallIsNotChargedByAPlansOlderTerms` now uses up the spare lease first, so `TestACallIsNotChargedByAPlansOlderTermsAfterTheFeedHasWaited` covers a gate that has some. Both fail without the marks.

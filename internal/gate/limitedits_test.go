@@ -169,3 +169,47 @@ func TestEditsOfPlansCostNoLeaseWhileTheHolderHangs(t *testing.T) {
 		b.wantAfter("/plan", 0, batch.QuotaUnavailable, holder.Timeout)
 	})
 }
+
+func TestACallIsNotChargedByAPlansOlderTermsAfterTheFeedHasWaited(t *testing.T) {
+	for name, busy := range map[string]time.Duration{"long enough": holder.Timeout / 2, "in vain": 3 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			withBusyHolder(t, func(b bench, release func()) {
+				release()
+				b.editPlan(12, 1<<40, &nodev1.AccountRow{Id: 1, Epoch: 1, Slot: 3, Seconds: 1800, Limit: 1 << 40, Cost: 1, Grain: 1})
+				b.prove(1, 12, 0)
+				defer time.Sleep(busy) // until the holder is done
+				b.quota.enqueue(func(clock.Instant) { time.Sleep(busy) })
+				if b.editPlan(13, 0); busy < time.Second {
+					b.wantAfter("/plan", 0, batch.LimitReached, 0)
+				} else {
+					b.wantAfter("/plan", 0, batch.QuotaUnavailable, holder.Timeout)
+				}
+			})
+		})
+	}
+}
+
+// Each edit is finished in time, so the feed never gives up. Keepers go on proving the revocation that is behind them all.
+func TestEditsOfPlansKeepNoRevokedKeyAliveForTwoSeconds(t *testing.T) {
+	withBusyHolder(t, func(b bench, release func()) {
+		release()
+		b.prove(1, 11, 0)
+		const revokedAt = 40
+		var feed sync.WaitGroup
+		defer time.Sleep(time.Minute) // until the holder is done
+		defer feed.Wait()
+		feed.Go(func() {
+			for version := uint64(12); version < revokedAt; version++ {
+				b.quota.enqueue(func(clock.Instant) { time.Sleep(3 * holder.Timeout) })
+				b.editPlan(version, 5)
+			}
+			id := policy.HashKey([]byte(testKey))
+			b.must(b.update(&nodev1.Update{Version: revokedAt, Revoked: id[:]}))
+		})
+		for range 10 {
+			time.Sleep(190 * time.Millisecond)
+			b.prove(1, revokedAt, 0)
+		}
+		b.want(callWith(0, 0), batch.KeyRevoked, revokedAt)
+	})
+}
