@@ -21,6 +21,7 @@ Against a thief, a share keeps at most 32 holdings. So if more of a region's gat
 
 Those three cases are open, and `TestASilenceOfAnyLengthOrOfManyGatesCostsNoUnit` is expected to fail for each. A gate that is silent for ten minutes looks just like one that never returns, and a closed port looks the same after a stop as after a kill.
 So the log must either lose their units, or allow calls after `limit_reached`, or say `share_empty` until the window ends, which can be a month. For the same reason, no rule can both wait out a pause of over 20 s and tell a spent tenant so within 20 s of a kill that nobody sees.
+`TestASpentTenantIsToldSoWithin20SecondsOfAKillThatNobodySees` is expected to fail for that.
 Any bound on holdings has a last gate, and each holding can be in the row of every account.
 
 **Tests.** `TestAPauseCostsNoUnitOnceItIsOver`, `TestAShadowLimitCountsTheCallsOfAGateThatWasPaused`, `TestALoweringCountsWhatAGateSpentJustBeforeAPause` and the adversary `TestNoHistoryOfPausesAndCutsLosesAUnit` fail without the fix.

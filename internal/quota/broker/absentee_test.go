@@ -427,3 +427,22 @@ func TestNoHistoryOfReturnsAmidDoubtsOverspends(t *testing.T) {
 		a.spendEverything()
 	})
 }
+
+// The gate is alone in its region, so nobody finds its port closed, and the log waits for it as for one that is paused.
+func TestASpentTenantIsToldSoWithin20SecondsOfAKillThatNobodySees(t *testing.T) {
+	if knownbug.Shows(t, "W18", "is still told to retry") {
+		return
+	}
+	w, g := withAbsentee(t, 1)
+	g.kill()
+	east := w.named("east/gate-0")
+	east.spendUntilRefused(0)
+	w.run(20 * time.Second)
+	switch got := east.ask(0).Outcome; got {
+	case grant.Reached:
+	case grant.Empty:
+		t.Error("20 s after its last unit, the tenant is still told to retry")
+	default:
+		t.Errorf("the tenant got outcome %d", got)
+	}
+}
