@@ -14,3 +14,4 @@
 
 **A second reader** ran both of the recorder's cases across an hour's end, and none of 1,118 such bills was short. But the machine was crowded, and the first was sent only 0.8 s after that end.
 The bug still showed in format 7, where no gate says how far it has reported. There a bill is now refused for the minute within which a call shows (`TestBeforeFormat8TheBillForAnHourIsRefusedForAMinuteAfterItsEnd`).
+A third reader saw that test fail with the fix taken out, and pass under the race detector.

@@ -45,7 +45,20 @@ Both proofs below had a hole, and there were three smaller faults. Each test fai
 
 A sample names a sheet and not a part, since the gate's later parts would hide the gap in its stream. Made-up samples take 16 rows at most (`TestMadeUpSamplesTakeFewRows`).
 The store also rewrote all of a gate's rows for each piece of news, so a command full of made-up starts took 35 to 250 ms on a busy machine. It does that once for each name now, which took 8 to 16 ms. No test holds that.
-Nobody else has read these fixes.
+
+## What a third reader found
+
+By reading, the asks that show an overlap held against restarts, rolling deploys and restores. Samples held against a restore with the right folder, a keeper that is behind, and expiry. No sheets are ever merged.
+There were two faults. Each test failed before its fix, and nobody else has read the fixes. Neither changes a format.
+
+| Fault | Fix | Test |
+|---|---|---|
+| A gate with no calls, or an old folder, kept a sample that had been written off. Every later restore then needed a write-off, though it lost nothing. | A sample is ignored if its day ended over an hour before the backup. So a sheet of late parts is a sample only if its keeper has no other. | `TestASampleThatWasWrittenOffHoldsUpNoBillAfterALaterRestore`, `TestALateSheetDoesNotReplaceASample` |
+| A backup from before format 8 has no keeper's row to date it, so samples were ignored after its restore. | It is taken to be older than every bill. Samples then count once the format is raised. | `TestABillWaitsForASampleAfterARestoreOfABackupWithNoRows` |
+
+The first fix has a price. If a keeper has entered only parts of earlier days since it started, its sample may be ignored, and then shows no loss until a gate has a later one.
+It also leaves one case open, since a sample has only its day for a date: a second restore, from a backup of that same day, can need a second write-off.
+`TestASampleThatWasWrittenOffHoldsUpNoBillAfterARestoreOfThatDaysBackup` is expected to fail. We did not have the write-off name the sampled sheet as lost, since a thief could then hide later versions of a live sheet.
 
 ## Cost
 
@@ -64,5 +77,4 @@ Each has a test in `archive/starts_test.go` that is expected to fail.
 - **U31.** After a restore, the only folder is an old copy that has every file that the backup names. No gate has yet come back with a sample, and none may ever.
   The backup and the folder are then just what they would be if the cluster had stopped when the copy was made. Its bills are whole, and must succeed.
 
-One case of U31 has a fix left to try. A backup from before format 8 has no keeper's row to date it, so after its restore the gates' samples are ignored.
-A keeper could then take the backup to be older than every bill, if the store has a range of lost versions. That needs no new field.
+Gates show samples only in format 8, and a sample counts only for the last restore.

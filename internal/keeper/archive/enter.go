@@ -41,7 +41,7 @@ type writer struct {
 	hurries *rate.Limiter // each turn writes whole sheets, so gates may not ask for many
 	failing atomic.Bool   // the last turn could not enter its parts
 
-	sample atomic.Pointer[nodev1.SheetName] // the last sheet of a day that it has drafted; or nil
+	sample atomic.Pointer[nodev1.SheetName] // the last sheet of a day that it has drafted, and a late one only for want of another; or nil
 
 	sheets map[period]*openSheet
 	offers sync.WaitGroup
@@ -375,7 +375,7 @@ func (w *writer) draft(ctx context.Context, t *turn) (rows int, err error) {
 			return 0, err
 		}
 		rows, files = rows+n, append(files, offering{dr.String(), data})
-		if t.command.Drafts = append(t.command.Drafts, dr.name()); s.key.kind == daySheet {
+		if t.command.Drafts = append(t.command.Drafts, dr.name()); s.key.kind == daySheet && (dr.deadline <= namedBy(dr.name()) || w.sample.Load() == nil) {
 			w.sample.Store(dr.name())
 		}
 	}

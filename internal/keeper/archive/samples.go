@@ -2,6 +2,7 @@ package archive
 
 import (
 	"slices"
+	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/keeper/store"
@@ -17,7 +18,18 @@ const (
 	lastRestore = "(the last restore)"
 	// sinceCopy names the rows of the samples that are lost. The store bounds those as it does the starts of a gate.
 	sinceCopy = "(every gate, which the folders lack)"
+
+	// sampledUntil is how long after its day a sheet may be named, and not be late.
+	sampledUntil = time.Hour
+	// longAgo stands for the time of a backup that has no keeper's row to date it, as before format 8.
+	longAgo = clock.UnixMillis(2 * showsWithin / time.Millisecond)
 )
+
+// namedBy returns the time by which the log had named a sheet, unless that was late.
+func namedBy(s *nodev1.SheetName) clock.UnixMillis {
+	_, end := fileOf(s).span()
+	return end.Add(sampledUntil).UnixMilli()
+}
 
 // sampleOf leaves out any fields that a thief has added.
 func sampleOf(c *nodev1.UsageClaim) *nodev1.SheetName {
@@ -35,12 +47,20 @@ func (a *Archive) backupTime(v *store.View) clock.UnixMillis {
 	if row := v.UsageKeeper(lastRestore); row != nil && row.History == v.Head.Position.History {
 		return row.Through
 	}
-	return a.justRestored(v)
+	backedUp := a.justRestored(v)
+	if backedUp == 0 && len(v.Head.Lost) > 0 {
+		return longAgo
+	}
+	return backedUp
 }
 
 // needsRow reports whether a sample shows that a restore has lost counts, and the store has yet to learn so.
 func (a *Archive) needsRow(v *store.View, sample *nodev1.SheetName) bool {
-	if sample == nil || !v.LacksSheet(sample) || fileOf(sample).expired(a.Settled()) || a.backupTime(v) == 0 {
+	if sample == nil || !v.LacksSheet(sample) || fileOf(sample).expired(a.Settled()) {
+		return false
+	}
+	// One from before the backup was lost earlier, or is another cluster's, and shows nothing of this restore.
+	if backedUp := a.backupTime(v); backedUp == 0 || namedBy(sample) < backedUp {
 		return false
 	}
 	rows := v.UsageStarts(sinceCopy)

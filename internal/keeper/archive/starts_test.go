@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"context"
 	"math/rand/v2"
 	"os"
@@ -9,9 +10,12 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/replog"
+	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/usage"
 	"github.com/tollgate/tollgate/lab/knownbug"
 )
@@ -396,6 +400,111 @@ func TestABillWaitsIfAGateShowsThatTheFolderIsAnOldCopy(t *testing.T) {
 		for range 2 { // by the second time, the sample's row is deleted
 			show(r, &nodev1.UsageClaim{Start: 2, Sample: sample})
 			expect(true)
+		}
+	}
+}
+
+// sampleOfPart enters a part of the hour at a time, and returns the sample that its gate is then given.
+func (r *rig) sampleOfPart(stream uint64, at clock.UnixMillis) *nodev1.SheetName {
+	hour := int64(usage.HourOf(time.UnixMilli(at).UnixNano()))
+	r.enter(true, &nodev1.UsagePart{Stream: stream, Number: 1, Hour: hour, Rows: usage.AppendRow(nil, "acme", usage.Counts{Allowed: 1})})
+	return r.inbox.take("a/gate", "a/gates", &nodev1.UsageReport{Claim: &nodev1.UsageClaim{Start: 1}}).Sample
+}
+
+// restore puts back a backup of the store as it is now.
+func (r *rig) restore() {
+	var backup bytes.Buffer
+	check(r.t, r.Store.WriteSnapshot(&backup))
+	r.position.History++
+	r.position.Index += 1000
+	_, err := r.Store.Restore(&backup, func(*nodev1.Position) *nodev1.Position { return proto.CloneOf(&r.position) })
+	check(r.t, err)
+}
+
+// waitsForSample has a gate show a sample, and reports whether bills then wait for that.
+func (r *rig) waitsForSample(sample *nodev1.SheetName) bool {
+	r.turn()
+	r.claim("a/gate", &nodev1.UsageClaim{Start: 1, Sample: sample})
+	r.turn()
+	r.pass(time.Hour)
+	r.turn()
+	return slices.Contains(r.waitsFor(), sinceCopy)
+}
+
+// The gate has had no calls since the first restore, or has been off, so it still has its sample.
+func TestASampleThatWasWrittenOffHoldsUpNoBillAfterALaterRestore(t *testing.T) {
+	r, lost := newRig(t), newRig(t)
+	sample := lost.sampleOfPart(1, lost.position.Time)
+	r.turn()
+	if r.restore(); !r.waitsForSample(sample) {
+		t.Fatal("bills do not wait after the first restore")
+	}
+	r.writeOff(time.Unix(0, 0), time.Now().AddDate(0, 0, 1))
+	r.pass(48 * time.Hour)
+	r.turn()
+	if r.restore(); r.waitsForSample(sample) {
+		t.Error("bills wait after the second restore, which lost nothing")
+	}
+}
+
+// A sample has only its day for a date, so keepers cannot tell that this one is from before the second backup.
+func TestASampleThatWasWrittenOffHoldsUpNoBillAfterARestoreOfThatDaysBackup(t *testing.T) {
+	if knownbug.Shows(t, "U31", "bills wait after the second restore") {
+		return
+	}
+	r, lost := newRig(t), newRig(t)
+	sample := lost.sampleOfPart(1, r.position.Time)
+	r.turn()
+	r.restore()
+	r.turn()
+	r.claim("a/gate", &nodev1.UsageClaim{Start: 1, Sample: sample})
+	r.turn()
+	r.writeOff(time.Unix(0, 0), time.Now().AddDate(0, 0, 1))
+	r.pass(10 * time.Minute)
+	r.turn()
+	if r.restore(); r.waitsForSample(sample) {
+		t.Error("bills wait after the second restore, which lost nothing")
+	}
+}
+
+// Its day would make it look older than a backup that it followed.
+func TestALateSheetDoesNotReplaceASample(t *testing.T) {
+	r := newRig(t)
+	timely := r.sampleOfPart(1, r.position.Time)
+	if next := r.sampleOfPart(2, r.position.Time-(48*time.Hour).Milliseconds()); timely == nil || !proto.Equal(next, timely) {
+		t.Errorf("the sample was %v, and is %v", timely, next)
+	}
+}
+
+// No keeper has a row in a backup from before format 8, so nothing dates that.
+func TestABillWaitsForASampleAfterARestoreOfABackupWithNoRows(t *testing.T) {
+	for _, how := range []string{"put back", "written off", "not old", "not restored"} {
+		r, lost := newRig(t), newRig(t)
+		sample := lost.sampleOfPart(1, lost.position.Time)
+		putBack := func() {
+			r.copyFrom(lost)
+			r.writer.adopt(t.Context())
+		}
+		if how != "not restored" {
+			r.restore()
+		}
+		if how == "not old" {
+			putBack()
+		}
+		r.pass(72 * time.Hour)
+		isLost := how == "put back" || how == "written off"
+		if waits := r.waitsForSample(sample); waits != isLost {
+			t.Errorf("%s: whether bills wait is %v", how, waits)
+		}
+		if how == "put back" {
+			putBack()
+		} else if isLost {
+			r.writeOff(time.Unix(0, 0), time.Now().AddDate(0, 0, 1))
+		}
+		for range 2 { // by the second time, the sample's row is deleted
+			if r.waitsForSample(sample) {
+				t.Errorf("%s: bills still wait", how)
+			}
 		}
 	}
 }
