@@ -72,3 +72,5 @@ A second reader followed tolls through plan moves, deletions, full tolls, snapsh
 `TestAnUnusedBucketStaysFullWhileEveryGateIsStoppedForAMinute` shows it, as an expected failure. Without that price the adversary overspends, as above. To charge it only once, a lot would have to know that no gate had gained its room meanwhile. We have not tried that.
 
 The reader of `Toll.Shrink` followed it through both orders of the two rules, raises between lowerings, parked lots and snapshots, and found no overspend. Nor did 4,000 new histories after the mend. Of the usual histories, 12 still overspend if a gate's own units do not shrink, and 15 if a message's do not.
+
+A reader of `movingPart` found that it reads only saved state, in no map's order, once for each entry and only in format 8. In 1,500 new histories with a restart of the keeper before every entry, none overspent, and the keeper never differed from one that ran on.

@@ -39,3 +39,5 @@ After a kill that no neighbour sees, a tenant that has spent the rest gets `shar
 
 `TestAnAbsenteesUnitsAreNotSpreadWithALaterLoss` now holds the rule that `spreadLoss` leaves holdings where they are. Without it, a limit of 500 allowed 509.
 On real processes, five daily limits that were in use through an upgrade from format 7, a way back, edits and then a pause each allowed exactly their limit.
+
+**A third reader** found no overspend in what `takeBack` takes off a record of doubt, by reading or in 3,200 new histories. A holding that is newer than the record comes off it too, which can only leave more of a loss unspread.

@@ -23,3 +23,5 @@ In both, a history in which the region spent its part looks the same to the log,
 Both are fixed. `TestARaiseWhileASecondRegionIsDownCanBeSpentInFull` and two more cases of the first test failed first. `TestNoHistoryOfRaisesInOverlappingOutagesOverspends` is a new adversary.
 On real processes, after an upgrade from format 7, both a tenant that stayed on its raised plan and one that left it got 980 of 980. A raise of a plan of 120,000 tenants took the ledger 11 ms, and made an update of 40 bytes.
 To move all of them to another plan then made 7.3 MB of updates, where it would have made 5.1 MB.
+
+**A third reader** attacked the list with outages of four regions in turn, among deletions, edges of windows, and moves just before or after an edit of a plan. None of 4,000 histories overspent. A row keeps at most two raises for each region, and the last.
