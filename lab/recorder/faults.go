@@ -180,7 +180,8 @@ var profiles = map[string][]string{
 	"renewals": {"renew", "renew", "promote-kill", "kill-keeper", "wipe"},                                                    // the same
 	"disks":    {"full", "corrupt", "corrupt"},
 	"clocks":   {"skew", "skew", "skew-restart", "skew-restart", "starve-gate", "starve-keeper", "starve-region"},
-	"partings": {"orphan", "orphan", "orphan-all", "cut", "stop-gates"}, // no gate is killed
+	"partings": {"orphan", "orphan", "orphan-all", "cut", "stop-gates"},             // no gate is killed
+	"outages":  {"kill-keeper", "pause-keeper", "stop-gate", "pause-region", "cut"}, // it copies no disk, so it suits the full size
 	"naps":     {"pause-all"},
 	"copies":   {"orphan", "orphan", "orphan-all", "old-gates", "old-gates", "old-region", "restore"},
 	"power":    {"kill-all", "kill-keepers", "stop-all", "pause-all", "wipe", "restore", "kill-region"},
@@ -188,8 +189,11 @@ var profiles = map[string][]string{
 
 // chaos harms one or two regions in each round, or all in the profile "power", and repairs them before the next.
 func (c *cluster) chaos(ctx context.Context) {
-	c.fault("save", "all")
-	c.playRounds(ctx, rand.New(rand.NewPCG(*seed, 0)), profiles[cmp.Or(*then, *profile)])
+	kinds := profiles[cmp.Or(*then, *profile)]
+	if slices.Contains(kinds, "restore") {
+		c.fault("save", "all")
+	}
+	c.playRounds(ctx, rand.New(rand.NewPCG(*seed, 0)), kinds)
 }
 
 func (c *cluster) playRounds(ctx context.Context, r *rand.Rand, kinds []string) {

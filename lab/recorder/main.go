@@ -88,7 +88,7 @@ var (
 	eventsMu sync.Mutex
 	web      = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256}}
 	seed     = flag.Uint64("seed", 1, "of the faults")
-	profile  = flag.String("faults", "mixed", "none, reloads, floods, clean, deploys, gates, keepers, bills, replace, slow, mixed, members, clocks, partings, naps, tangles, knots, snarls, splits, copies, storm, power, renewals, disks, far, exile, thief, vouch, upgrade, disasters, leaps, details or crowds")
+	profile  = flag.String("faults", "mixed", "none, reloads, floods, clean, deploys, gates, keepers, bills, replace, slow, mixed, members, clocks, partings, outages, naps, tangles, knots, snarls, splits, copies, storm, power, renewals, disks, far, exile, thief, vouch, upgrade, disasters, leaps, details or crowds")
 	then     = flag.String("then", "", "the `profile` of the faults that follow an upgrade, if not its own")
 	amid     = flag.String("amid", "", "the `profile` of faults to play between the steps of an upgrade, if any")
 	length   = flag.Duration("for", 4*time.Minute, "how long faults go on")

@@ -171,7 +171,7 @@ func (c *checker) judgeLastUse() {
 			} else if shown == nil && e.Text != "" {
 				shown = e
 			}
-			if e.Key == steadyKey && e.Sent > c.by["run"][0].Sent+150*second {
+			if e.Key == steadyKey && e.Sent > c.model["key/"+steadyKey][0].sent+150*second {
 				c.test("D56 a key's use shows within a few minutes", e.Text != "", 0, "", e)
 			}
 		}
