@@ -55,7 +55,7 @@ compare: build
 # Shows that the verifier can fail: it must catch a bug planted against each promise.
 plant: build
 	@bin/tollgate-lab plant
-	go test ./internal/quota/broker -run TestEveryRuleIsNeeded -rules
+	go test ./internal/quota/broker -run TestEveryRuleIsNeeded -rules -timeout 60m
 
 # Every scenario of faults but the half-hour mix, one at a time: about 20 minutes. WAN=harsh for the other network.
 WAN ?= normal

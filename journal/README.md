@@ -113,6 +113,7 @@ Start with [the proof](proof.md), [the restart rule](restart.md) and [quota](quo
 | [promises](promises.md) | The frozen list of what was promised at bea300c |
 | [audit-5](audit-5.md) | The same check against that list, through the fixes that made format 8 |
 | [audit-6](audit-6.md) | That check again, aimed at the promises that the fifth left out |
+| [audit-7](audit-7.md) | That check again, with faults that overlap |
 | [attacks-3](attacks-3.md) | Tenants, lesser roles and a stolen gate key, against usage, brokers and the other new parts |
 | [attacks-4](attacks-4.md) | Strangers' TLS handshakes, and floods that end in no message |
 | [first-reader](first-reader.md) | Deploying from the docs alone, and what misled the reader |

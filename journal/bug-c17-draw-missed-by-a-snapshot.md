@@ -34,3 +34,5 @@ All 24 windows ended at exactly 1,500 of 1,500. Without `missedAmong`, 11 of the
 
 A second reader found no way to take an award twice. A gate refuses a snapshot that is behind its feed, and the records in a copy on the disk name an earlier incarnation.
 With 120,000 limits, the records added 3 MB to a snapshot once every limit had been drawn on, and 2 MB after a region's restart. The rest of the ledger was about 6 MB, and no record was over 66 KB.
+
+**The verifier does not see this loss.** `lab/verify` passed "same answer" on a build without the fix, with 11 short windows in the record. It probably excuses them for the cut, or for the keeper's lost disk. We have not mended that.

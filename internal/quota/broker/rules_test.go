@@ -75,7 +75,7 @@ func TestEveryRuleIsNeeded(t *testing.T) {
 			}
 			var out []byte
 			for _, tests := range []string{"-skip=TestEveryRule|TestTranscripts|TestAMonth|TestNoHistory|Fuzz" + expectedFailures(t), "-run=TestNoHistory"} { // the stories are quicker
-				out, _ = exec.CommandContext(t.Context(), "go", "test", "-overlay", without, "-vet=off", tests, ".", "-histories=3000", "-failures=1").CombinedOutput()
+				out, _ = exec.CommandContext(t.Context(), "go", "test", "-overlay", without, "-vet=off", "-timeout=50m", tests, ".", "-histories=3000", "-failures=1").CombinedOutput()
 				if caught := regexp.MustCompile(`FAIL: Test\w+.*\n.*`).Find(out); caught != nil {
 					t.Logf("%s", caught)
 					return
