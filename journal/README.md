@@ -134,6 +134,7 @@ Readers of bea300c reproduced about a hundred bugs. Each page says how one showe
 - [C20: `limit_reached` went by a limit of a later version](bug-c20-limit-of-a-later-version.md)
 - [C21, C24: a key in use stayed "not seen" after its keeper crashed or restarted](bug-c21-last-use-lost.md)
 - [C25: a bill that was asked for as its period ended lacked its last seconds](bug-c25-bill-at-the-hour.md)
+- [C26: a lowering does not hold in a window that was edited during an upgrade](bug-c26-lowered-after-a-finish.md)
 - [C3: Caddy sent checks to the API](bug-c3-caddy-sends-checks-to-the-api.md)
 - [C5: `key revoke` said nothing for 30 s at an older keeper](bug-c5-revoke-at-an-older-keeper.md)
 - [C7 and C9: `limit_reached` was said, and then taken back](bug-c7-limit-reached-taken-back.md)

@@ -13,7 +13,7 @@ The first only stops gates cleanly, the second also pauses and starves them, and
 
 | Id | What happened | Run | Now |
 |---|---|---|---|
-| C26 | A window of 15 minutes that was open when an upgrade was finished was lowered to 1,320 some 18 s later, and went on to 2,653. Only windows from before the finish did so, and none passed its highest limit. | 41 | Open. We found it in the last runs, and have not traced it. It has no test yet. |
+| C26 | A window of 15 minutes that was open when an upgrade was finished was lowered to 1,320 some 18 s later, and went on to 2,653. Only windows from before the finish did so, and none passed its highest limit. | 41 | [Open](bug-c26-lowered-after-a-finish.md). We found it in the last runs, and have not traced it. |
 | C25 | A bill for an hour that had ended 4 ms before succeeded with 4,314 of 4,551 calls. | 10, 11 | [Fixed](bug-c25-bill-at-the-hour.md). Run 27 crossed an hour and had no short bill, but two regions were cut off just then, so that proves little. It still showed in run 28, in format 7. |
 | C22 | With no gate killed, a lowered hour allowed 841 calls of 840, and after a raise 1,042 of 1,041. | 5 | [Fixed](bug-w18-paused-gate.md). Run 17 had such faults, and did not show it. |
 | C23 | With no gate killed or paused, windows that were lowered during deploys said `limit_reached` at 642 of 906, and at 641 of 750. | 7, 6 | Not seen since [C16's fix](bug-c16-listed-after-its-farewell.md), nor in runs 30 and 27, which had the same seeds. We did not trace it. |
