@@ -148,6 +148,7 @@ Readers of bea300c reproduced about a hundred bugs. Each page says how one showe
 - [G3 and P6: a session's answer named a version that its gate did not have](bug-g3-p6-session-answers.md)
 - [G6: steps of the wall clock made a lease endless](bug-g6-endless-lease.md)
 - [G7, K4 and G8: forbids that never match, and which forbid is named](bug-g7-k4-g8-rules.md)
+- [G9: a made-up session got `version_lost`](bug-g9-first-version-lost.md)
 - [`gate-faults.yaml` counted the lab's own probes](bug-gate-faults-counts-probes.md)
 - [After the restore of an old backup, a short outage held the log's time](bug-held-after-a-restore.md)
 - [K1 and K5: a stranger's connections kept nodes and operators out](bug-k1-k5-strangers-connections.md)

@@ -26,14 +26,16 @@ func (t *txn) beginChapter() *nodev1.Chapter {
 	past := lease.Past(row.Chapters)
 	id := sha256.Sum256(chapters.row(number(past.Chapter()), number(e.Index), number(e.Term), number(e.Salt)))
 	c := &nodev1.Chapter{Id: numberIn(id[:]) | 1, After: t.lastFed}
+	// A history begins at index 1, which holds no change to lose.
+	skipped := &nodev1.VersionRange{After: max(t.lastVersion, 1), Before: e.Index}
 	if t.lastVersion < e.Resumed { // a skip is the first entry of its term
-		c.Lost = &nodev1.VersionRange{After: t.lastVersion, Before: e.Index}
+		c.Lost = skipped
 		c.Gaps, row.Gaps = row.Gaps, nil
 		if t.published == nil { // so that a client whose token is refused is given a higher one
 			t.publish(new(nodev1.Update))
 		}
 	} else if e.Term != t.head.ChapterTerm && t.head.ChapterTerm != 0 {
-		row.Gaps = append(row.Gaps[max(len(row.Gaps)+1-keptGaps, 0):], &nodev1.VersionRange{After: t.lastVersion, Before: e.Index})
+		row.Gaps = append(row.Gaps[max(len(row.Gaps)+1-keptGaps, 0):], skipped)
 	}
 	t.head.ChapterTerm, t.newPast = e.Term, past.With(c)
 	if len(t.newPast) == len(past) && past[0].Lost != nil { // the oldest chapter is forgotten, but a token may be kept for ever

@@ -92,3 +92,24 @@ func TestARecoveryCallsLostWhatTheElectionsBeforeItSkipped(t *testing.T) {
 		areLost(map[uint64]bool{100: false, 101: true, 999: true, 1000: false, 1001: true, 5000: false, 5001: false})
 	}
 }
+
+// A history begins at index 1, which holds no change. So a made-up session that claims that version is invalid, and not lost.
+func TestTheFirstVersionIsNeverLostThoughTheFirstLeadersSavedNothing(t *testing.T) {
+	for _, elections := range []uint64{0, 2} {
+		r := open(t, vfs.NewMem())
+		for term := range elections + 1 {
+			r.index = 1000 * (term + 1)
+			e := r.entry(nil)
+			if e.Term = term + 1; term == elections {
+				e.Resumed = e.Index
+			}
+			r.apply(e)
+		}
+		must(t, r.View(func(v *View) error {
+			if v.HasLost(1) || !v.HasLost(2) {
+				t.Errorf("after %d elections, %v is lost", elections, v.lost())
+			}
+			return nil
+		}))
+	}
+}
