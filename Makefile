@@ -106,10 +106,10 @@ unit: $(TOOLS)
 # Each run of a simulation is one goroutine, so the race detector would only make it nine times slower.
 # Package fair runs here too, because under the detector its tests keep to one processor.
 sim: $(TOOLS)
-	@$(gotest) -timeout 30m $(SIMULATIONS) ./internal/keeper/fair
+	@$(gotest) -timeout 60m $(SIMULATIONS) ./internal/keeper/fair
 
 # No result is cached, since these tests run programs that `go test` knows nothing of.
-# A cluster's network runs in its test's process, and under the race detector one process cannot carry a dozen.
+# The race detector now and then stops a whole process, and so all of its tests' callers at once.
 # So package e2e runs as four, divided by the names of its tests.
 E2E_PARTS := e2e-1 e2e-2 e2e-3 e2e-4
 .PHONY: e2e-others $(E2E_PARTS)

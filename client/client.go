@@ -27,8 +27,12 @@ import (
 
 // Config describes a Client.
 type Config struct {
-	Gates []Gate      // in order of preference: the nearest first
-	TLS   *tls.Config // nil for gates that listen in the clear
+	Gates []Gate // in order of preference: the nearest first
+
+	// TLS is nil for gates that listen in the clear, as gates do by default. Set it for gates with public_tls, so that
+	// keys do not cross the network in the clear. Neither its gain nor its cost was measured. No journal entry covers it;
+	// see SECURITY.md.
+	TLS *tls.Config
 
 	// MaxWait is how long a gate may wait for a version or a session that has not reached it.
 	// The default, 500 ms, covers a change made in another region. Negative means no wait.
@@ -40,16 +44,30 @@ type Config struct {
 	// Affinity sends each tenant's calls to the same gate, where its quota then waits for them. The tenant
 	// is told by the tag in a generated key. Other keys, and the busiest tenants, are spread over the gates.
 	// List every gate of the region, by the same addresses in every client, and mark any other as a Backup.
+	// With four gates a region, at a twentieth of full size, 0.033% of calls then waited for units, against 1.454%, and
+	// gates exchanged 485 records a second, against 57,000. It is left for the operator to choose, and has costs: a
+	// gate's crash takes the region's whole share of short windows from its tenants for 2 to 3 s, and with two gates
+	// p99.9 was 15 ms against 7. Turn it on beyond eight gates in a region. See journal/affinity.md.
 	Affinity bool
 
 	// RetryEmptyFor is how long Check may go on retrying a call that is told share_empty, each time after
 	// its RetryAfter. Units are then on their way from other regions. By default the refusal is returned at once.
+	// A burst then gets what the limit has left: of 60 calls at once on a new limit of 100 a day, 40 are refused, and all
+	// 40 pass a second later. The option's own gain was not measured. No reason for the default is recorded, but each
+	// retry holds the call for a second. Set it if your callers would rather wait than get a 429. No journal entry covers
+	// the option. The example is from docs/limits.md, and journal/audit-7.md checked such retries (D29).
 	RetryEmptyFor time.Duration
 
 	// KeyHeader names a header, such as X-Api-Key, in which Middleware also looks for the key.
+	// Callers that send keys that way then need not change. That gain was not measured. It is off because the name is
+	// your API's own, so set it if your API has such a header. No journal entry covers the choice; see docs/checks.md,
+	// and journal/bug-x4-second-key.md for a hole that it had.
 	KeyHeader string
 
 	// AllowPreflights has Middleware pass on a browser's CORS preflight, which has no key, without asking a gate.
+	// Pages of other origins can then call the API. That gain was not measured. It is off because anybody can send one,
+	// unchecked. Set it if browsers call your API, and your handler answers a preflight with the CORS headers and does
+	// nothing else. No journal entry covers it; see "CORS preflights" in docs/checks.md.
 	AllowPreflights bool
 }
 
@@ -210,7 +228,7 @@ func (c *Client) check(ctx context.Context, call *Call, token uint64) (last Answ
 		case unfit(a.Reason), a.Reason == batch.VersionAhead && token >= call.MinVersion:
 			g.rest()
 			last = a
-		case a.Reason == batch.Overloaded:
+		case a.Reason == batch.Overloaded, a.Reason == batch.SessionAhead, a.Reason == batch.VersionAhead: // any caller can cause these, so the gate is not rested
 			last = a
 		default:
 			return a, nil
@@ -223,7 +241,7 @@ func (c *Client) check(ctx context.Context, call *Call, token uint64) (last Answ
 }
 
 // unfit reports whether a reason is about the gate, so that later calls should avoid it for a while. A stranger's
-// token that is ahead is not: it may be forged, and must not cost a wait at every gate. Nor is overloaded,
+// token that is ahead is not: it may be forged, and must not turn other calls away. Nor is overloaded,
 // which one tenant can bring on its own calls. Only the call that is told so goes on to the next gate.
 func unfit(r batch.Reason) bool {
 	return r == batch.Stale || r == batch.QuotaUnavailable

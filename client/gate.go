@@ -179,10 +179,7 @@ func (c *conn) queue(call *batch.Call) (<-chan Answer, error) {
 	if c.ctx.Err() != nil {
 		return nil, context.Cause(c.ctx)
 	}
-	p := pending{due: time.Now().Add(c.timeout), action: call.Action, answer: make(chan Answer, 1)}
-	if call.Action != batch.Decide {
-		p.due = p.due.Add(longestSave)
-	}
+	p := pending{due: time.Now().Add(c.timeoutOf(call.Action)), action: call.Action, answer: make(chan Answer, 1)}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.roomUsed += sizeOf(call)
@@ -208,16 +205,42 @@ func (c *conn) run() {
 	running.Go(func() { c.fail(c.receive()) })
 	tick := time.NewTicker(c.timeout / 8)
 	defer tick.Stop()
-	for {
+	c.watch(tick.C)
+}
+
+// watch fails the stream once the gate is silent. If a tick comes very late, it is this process that stood still.
+func (c *conn) watch(ticks <-chan time.Time) {
+	for last := time.Now(); ; last = time.Now() {
 		select {
 		case <-c.ctx.Done():
 			return
-		case <-tick.C:
-			if c.overdue() {
-				c.fail(errSilent)
-			}
+		case <-ticks:
+		}
+		now := time.Now()
+		if gap := now.Sub(last); gap > c.timeout/2 {
+			c.excuse(gap-c.timeout/8, now)
+		}
+		if c.overdue() {
+			c.fail(errSilent)
 		}
 	}
+}
+
+// excuse gives the calls in flight back the time of a stall, though none gets longer than a new one would.
+func (c *conn) excuse(stall time.Duration, now time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for id, p := range c.pending {
+		p.due = now.Add(min(p.due.Sub(now)+stall, c.timeoutOf(p.action)))
+		c.pending[id] = p
+	}
+}
+
+func (c *conn) timeoutOf(action batch.Action) time.Duration {
+	if action != batch.Decide {
+		return c.timeout + longestSave
+	}
+	return c.timeout
 }
 
 // send takes whatever has gathered while it was busy, and that is all the batching there is.

@@ -83,3 +83,25 @@ func TestACallWaitsForRoomBehindAStrangersLargeOnes(t *testing.T) {
 		}
 	})
 }
+
+func TestAStallOfTheApplicationIsNotTheGatesSilence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const patience = time.Second
+		stream, ticks := &conn{timeout: patience, pending: map[uint64]pending{}}, make(chan time.Time)
+		stream.ctx, stream.fail = context.WithCancelCause(t.Context())
+		defer stream.fail(nil)
+		go stream.watch(ticks)
+		if _, err := stream.queue(new(batch.Call)); err != nil {
+			t.Fatal(err)
+		}
+		// The stall counts as one tick, and a gate that is really silent is given up after eight.
+		for tick, pause := 1, time.Hour; tick <= 9; tick, pause = tick+1, patience/8 {
+			time.Sleep(pause)
+			ticks <- time.Now()
+			synctest.Wait()
+			if failed := stream.ctx.Err() != nil; failed != (tick == 9) {
+				t.Fatalf("at tick %d, the stream has ended with %v", tick, context.Cause(stream.ctx))
+			}
+		}
+	})
+}

@@ -40,6 +40,7 @@ func (c *Client) Middleware(next http.Handler, describe func(*http.Request, *Cal
 		r.Header = r.Header.Clone()
 		r.Trailer = nil // trailers come after the decision, and could name a false tenant
 		reply.SetIdentity(r.Header, public)
+		reply.DropLookalikes(r.Header, c.cfg.KeyHeader)
 		if upgrade := r.Header.Values("Upgrade"); len(upgrade) != 1 || !strings.EqualFold(upgrade[0], "websocket") {
 			r.Header.Del("Upgrade") // a handler that took an upgrade to h2c would serve further calls, unchecked
 		}

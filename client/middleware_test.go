@@ -51,3 +51,16 @@ func TestMiddlewarePassesOnNoTrailers(t *testing.T) {
 		t.Errorf("the handler got %v", got)
 	}
 }
+
+func TestMiddlewarePassesOnNoKeyThatItHasNotChecked(t *testing.T) {
+	c := &Client{cfg: Config{AllowPreflights: true, KeyHeader: "X-Api-Key"}}
+	for _, h := range [][2]string{{"Authorization", "Bearer\tSTOLEN"}, {"X_api_key", "STOLEN"}, {"X-Api.key", "STOLEN"}, {"X-Api-Keys", "honest"}} {
+		r := httptest.NewRequest(http.MethodOptions, "/", nil)
+		r.Header = http.Header{"Origin": {"https://shop.example"}, "Access-Control-Request-Method": {"POST"}, h[0]: {h[1]}}
+		var got http.Header
+		c.Middleware(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { got = r.Header }), nil).ServeHTTP(httptest.NewRecorder(), r)
+		if got == nil || (got[h[0]] != nil) != (h[1] == "honest") {
+			t.Errorf("of %q, the handler got %v", h, got)
+		}
+	}
+}

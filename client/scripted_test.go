@@ -126,3 +126,23 @@ func TestAStaleGateIsLeftAloneForAWhile(t *testing.T) {
 		}
 	})
 }
+
+// A gate that was cut off a moment ago still has its lease, but will not hear of a session that was made since.
+func TestASessionThatOneGateLacksIsTakenToTheNext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		says := func(reason batch.Reason) *gate {
+			return scripted(t, func(*batch.Call) batch.Answer { return batch.Answer{Reason: reason} })
+		}
+		c := &Client{gates: []*gate{says(batch.SessionAhead)}, backups: []*gate{says(batch.Allowed)}}
+		if a, err := c.Check(t.Context(), Call{Key: "key", Session: "session"}); err != nil || a.Reason != batch.Allowed {
+			t.Errorf("the call got %q (%v)", a.Reason, err)
+		}
+		if err := c.EndSession(t.Context(), "key", "session"); err != nil {
+			t.Errorf("the session was not ended: %v", err)
+		}
+		c.gates[0] = says(batch.VersionAhead)
+		if a, err := c.Check(t.Context(), Call{Key: "key", MinVersion: 9}); err != nil || a.Reason != batch.Allowed || c.gates[0].resting() {
+			t.Errorf("a call with its caller's token got %q (%v), and the first gate rests: %v", a.Reason, err, c.gates[0].resting())
+		}
+	})
+}

@@ -264,9 +264,13 @@ func TestGatesComeToOwnTheShardsThatAreRoutedToThem(t *testing.T) {
 }
 
 // A new tenant's region opens with a fifth of its limit, so most of a larger burst is first told share_empty.
-func TestTheClientRetriesShareEmpty(t *testing.T) {
+// It runs alone because it allows no quota_unavailable, which is the right answer if the broker is starved for 100 ms.
+func TestAlone_TheClientRetriesShareEmpty(t *testing.T) {
 	const limit, burst = 100, 60
-	w := up(t, cluster.Options{})
+	w := upAlone(t, cluster.Options{})
+	if left := time.Until(time.Now().Truncate(24 * time.Hour).Add(24 * time.Hour)); left < 2*patience {
+		time.Sleep(left + time.Second) // each burst counts within one window of a day
+	}
 	burstThrough := func(cfg client.Config, calls int) map[batch.Reason]int {
 		tenant, key := w.customer()
 		w.publish(putLimit(tenant, "api", limit, aDay))

@@ -64,8 +64,8 @@ func TestAlone_NoEditsCostALeaseOrDelayARevocation(t *testing.T) {
 
 // A request of under 2 KiB can name a long rule 190 times, and a keeper must read the rule to know what deleting it costs.
 //
-// The flood comes from a second process of this test. The network between the regions runs in the first,
-// and on four cores its goroutines waited for over a second behind the flood's 5,000.
+// The flood comes from a second process of this test. On four cores, the goroutines
+// of the first waited for over a second behind the flood's 5,000.
 func TestAlone_EditsThatAreSlowToEstimateCostNoLease(t *testing.T) {
 	deletion := &tollgatev1.Change{Kind: &tollgatev1.Change_DeleteRule{DeleteRule: &tollgatev1.RuleRef{Tenant: "a", Id: "r"}}}
 	edit := &tollgatev1.ApplyRequest{Changes: slices.Repeat([]*tollgatev1.Change{deletion}, 190)}

@@ -66,6 +66,24 @@ func TestEnvoySampleShowsTheGateDottedHeadersAndNoFacts(t *testing.T) {
 	}
 }
 
+// The gate can have only those spellings removed that it is shown, whatever the header's name.
+func TestEnvoySampleShowsTheGateEverySpellingOfTheKeysHeader(t *testing.T) {
+	w := world{T: t}
+	text, err := os.ReadFile("../deploy/envoy/envoy.yaml")
+	w.must(err)
+	w.fitsEnvoysSchema(regexp.MustCompile(`(?m)^(\s*)#key_header `).ReplaceAllString(string(text), "$1"))
+	pattern := regexp.MustCompile(`#key_header - safe_regex: \{regex: '(.*)'\}`).FindSubmatch(text)
+	if pattern == nil {
+		t.Fatal("it shows the gate only one")
+	}
+	shown := regexp.MustCompile("^(?:" + string(pattern[1]) + ")$")
+	for name, want := range map[string]bool{"x-api-key": true, "x.api.key": true, "x-api~key": true, "x-api-keys": false} {
+		if shown.MatchString(name) != want {
+			t.Errorf("%s is shown: %v", name, !want)
+		}
+	}
+}
+
 func envoyChecks(w world) {
 	conn, err := grpc.NewClient(w.gate("ap-south").GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()))
 	w.must(err)

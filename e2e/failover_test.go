@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tollgate/tollgate/internal/wire/link"
 	"github.com/tollgate/tollgate/lab/cluster"
 )
 
@@ -143,6 +144,31 @@ func (w world) callThrough(proxies map[string]proxy, keys, limitedKeys []string)
 		}
 	}
 	return func() { close(done); all.Wait() }
+}
+
+// A gate whose keeper saves nothing holds a session for 5 s before it answers 503. Two such must leave time to ask a third.
+func TestNginxTakesASessionPastTwoGatesThatCannotSaveIt(t *testing.T) {
+	t.Parallel()
+	w := world{T: t}
+	var asked atomic.Int32
+	var gates []string
+	for range 3 {
+		gate := httptest.NewServer(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/v1/sessions" && asked.Add(1) == 3 {
+				rw.WriteHeader(http.StatusCreated)
+				return
+			} else if r.URL.Path == "/v1/sessions" {
+				time.Sleep(link.SessionTimeout)
+			}
+			rw.WriteHeader(http.StatusServiceUnavailable)
+		}))
+		t.Cleanup(gate.Close)
+		gates = append(gates, gate.Listener.Addr().String())
+	}
+	p := w.startProxy("nginx/tollgate.conf", nginx, gates)
+	if a := p.raw("POST", "/tollgate/sessions", as(newKey()), "{}"); a.status != http.StatusCreated {
+		t.Errorf("nginx asked %d gates, and answered %v", asked.Load(), a)
+	}
 }
 
 // Whatever answers at a gate's address, only a gate's allow may let a call through Caddy.

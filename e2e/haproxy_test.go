@@ -1,8 +1,11 @@
 package e2e
 
 import (
+	"bufio"
 	"crypto/rand"
 	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -11,6 +14,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 )
 
 // haproxy does what the config's comments ask: it puts the script in place, and gives each gate a name.
@@ -61,6 +65,56 @@ func TestHAProxyLetsOnlyAGatesAllowThrough(t *testing.T) {
 	} {
 		if a := p.raw("GET", "/", as(newKey()), ""); a.status != http.StatusBadGateway {
 			t.Errorf("after %s, the client got %v", name, a)
+		}
+	}
+}
+
+// Many callers send their whole body before they read. If HAProxy closed after its answer, they would never see it.
+func TestHAProxyTakesTheBodyOfACallThatItRefuses(t *testing.T) {
+	t.Parallel()
+	w := world{T: t}
+	gate := httptest.NewServer(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Authorization") == "Bearer limited" { // any other call gets no gate's answer
+			rw.Header().Set("Tollgate-Decision", "limit")
+			rw.Header().Set("Retry-After", "7")
+			http.Error(rw, "the gate's reason", http.StatusTooManyRequests)
+		}
+	}))
+	defer gate.Close()
+	p := w.startProxy("haproxy/haproxy.cfg", haproxy, []string{gate.Listener.Addr().String()}, withoutFailover)
+	body := strings.Repeat("x", 500_000) // far more than HAProxy's buffer
+	length := fmt.Sprint("Content-Length: ", len(body))
+	for _, c := range []struct {
+		key, header, body string
+		status            int
+	}{
+		{"limited", length, body, 429},
+		{"limited", "Transfer-Encoding: chunked", fmt.Sprintf("%x\r\n%s\r\n0\r\n\r\n", len(body), body), 429},
+		{"unanswered", length, body, 502},
+		{"limited", length + "\r\nExpect: 100-continue", "", 429}, // this caller must not be told to send its body
+	} {
+		conn, err := net.Dial("tcp", p.address)
+		w.must(err)
+		defer conn.Close()
+		conn.SetDeadline(time.Now().Add(patience))
+		answers := bufio.NewReader(conn)
+		ask := func(header string) answer {
+			fmt.Fprintf(conn, "POST / HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\n%s\r\n\r\n", p.address, c.key, header)
+			response, err := http.ReadResponse(answers, nil)
+			return read(response, err, time.Now())
+		}
+		a := ask(c.header)
+		if a.status != c.status || c.status == 429 && (a.Get("Retry-After") != "7" || !strings.Contains(a.body, "the gate's reason")) {
+			t.Errorf("%s, %q: before its body, the call got %v", c.key, c.header, a)
+		}
+		if c.body == "" {
+			continue
+		}
+		// Only an answer to another call shows that HAProxy has read all of the body, and as a body.
+		if _, err := io.WriteString(conn, c.body); err != nil {
+			t.Errorf("%s, %q: %v", c.key, c.header, err)
+		} else if a := ask("Content-Length: 0"); a.status != c.status {
+			t.Errorf("%s, %q: the next call got %v", c.key, c.header, a)
 		}
 	}
 }

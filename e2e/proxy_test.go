@@ -362,6 +362,7 @@ func (p proxy) spoofing() {
 		"Tollgate-Tenant", "Tollgate_Tenant", "Tollgate-Session-Id", "Tollgate-Session_Id", "X-Forwarded-For", "X-Forwarded_For",
 		"X-Forwarded-Uri", "X-Forwarded-Method", "X-HTTP-Method-Override", "X-HTTP-Method", "X-Method-Override", "X-Original-URL", "X-Rewrite-URL",
 		"Forwarded", "X-Real-Ip", "Tollgate.Tenant", "X.Forwarded.For", "Tollgate-Key-Id", "Tollgate-Scopes", "X-Forwarded-Host",
+		"X-Forwarded-Prefix", "X-Forwarded-Server",
 	} {
 		lies = lies.with(name, "forged", "forged")
 	}

@@ -73,6 +73,11 @@ func InAuthorization(value []byte, room *[]byte) []byte {
 func Ambiguous(value []byte) bool {
 	var decoded []byte
 	key := InAuthorization(value, &decoded)
+	if len(key) == 0 { // the call may pass by another header's key, and a lenient server forgives a tab or bad Base64
+		end := bytes.IndexFunc(value, func(r rune) bool { return r <= ' ' || r > '~' })
+		hasNoUser := bytes.HasPrefix(decoded, []byte(":"))
+		return end >= 0 && !hasNoUser && (isScheme(value[:end], "bearer") || isScheme(value[:end], "basic"))
+	}
 	if decoded != nil {
 		return bytes.ContainsRune(key, ':')
 	}

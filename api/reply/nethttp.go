@@ -42,6 +42,16 @@ func SetIdentity(h http.Header, a *batch.Answer) {
 	}
 }
 
+// DropLookalikes removes every header that an upstream could take for the key's header, though no gate did. That name may be empty.
+func DropLookalikes(h http.Header, keyHeader string) {
+	maps.DeleteFunc(h, func(name string, _ []string) bool { return IsLookalike(name, keyHeader) })
+}
+
+// IsLookalike reports whether a name is another spelling of the key's header, such as X.Api.Key for X-Api-Key.
+func IsLookalike(name, keyHeader string) bool {
+	return len(name) == len(keyHeader) && !strings.EqualFold(name, keyHeader) && Fold(name) == Fold(keyHeader)
+}
+
 // Identifies reports whether a header of an answer is for the upstream, not for the caller.
 func Identifies(name string) bool { return slices.Contains(Identity[:], name) }
 

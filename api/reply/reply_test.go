@@ -3,10 +3,12 @@ package reply_test
 import (
 	"encoding/json"
 	"maps"
+	"net/http"
 	"testing"
 
 	"github.com/tollgate/tollgate/api/batch"
 	"github.com/tollgate/tollgate/api/reply"
+	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 func TestHeadersOfAnAllow(t *testing.T) {
@@ -54,5 +56,23 @@ func TestAnEmptyShareDoesNotTellAClientToWaitOutTheWindow(t *testing.T) {
 	})
 	if got != want {
 		t.Errorf("got %s, want %s", got, want)
+	}
+}
+
+// The Go middleware writes its headers from an answer that has crossed the batch stream.
+func TestABucketsHeadersAreTheSameAfterTheStream(t *testing.T) {
+	if knownbug.Shows(t, "T19", "t=3600") {
+		return
+	}
+	atGate := &batch.Answer{Reason: batch.Allowed, Windows: []batch.Window{{Name: []byte("api"), Start: 642, Seconds: 3600, Limit: 3600, NextRefill: 1}}}
+	atClient := new(batch.Answer)
+	if _, err := batch.NextAnswer(batch.AppendAnswer(nil, atGate), atClient); err != nil {
+		t.Fatal(err)
+	}
+	want, got := http.Header{}, http.Header{}
+	reply.Tell(want, atGate, 642)
+	reply.Tell(got, atClient, 642)
+	if got.Get("RateLimit") != want.Get("RateLimit") {
+		t.Errorf("got %s, want %s", got.Get("RateLimit"), want.Get("RateLimit"))
 	}
 }

@@ -3,12 +3,15 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"math/big"
 	"os"
 	"os/signal"
 	"syscall"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 )
 
 func main() {
@@ -36,5 +39,28 @@ func rootCommand() *cobra.Command {
 	root.AddCommand(compareCommand(), summaryCommand())
 	root.AddCommand(spendableCommand())
 	root.AddCommand(runCommand(), seedCommand(), driveCommand(), reportCommand(), idleCommand())
+	readDecimals(root)
 	return root
+}
+
+// readDecimals makes the flags for whole numbers decimal, in a command and all below it. The library would take 010 for 8.
+func readDecimals(cmd *cobra.Command) {
+	cmd.Flags().VisitAll(func(f *pflag.Flag) {
+		if kind := f.Value.Type(); kind == "int" || kind == "int64" || kind == "uint64" {
+			f.Value = decimal{f.Value}
+		}
+	})
+	for _, below := range cmd.Commands() {
+		readDecimals(below)
+	}
+}
+
+type decimal struct{ pflag.Value }
+
+func (d decimal) Set(text string) error {
+	n, ok := new(big.Int).SetString(text, 10)
+	if !ok {
+		return errors.New("it is not a whole number")
+	}
+	return d.Value.Set(n.String())
 }

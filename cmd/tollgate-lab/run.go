@@ -49,9 +49,13 @@ SCENARIO is a YAML file (see docs/lab.md), or one of:
 	f.addScenario(flags)
 	f.addPlaces(flags)
 	f.addVerdict(flags)
+
+	// scenario.Scenario's CheckUsage says what this gains, why it is off and when to turn it on.
 	flags.BoolVar(&f.checkUsage, "check-usage", false, "wait for usage to settle, and compare it with the record")
 	flags.IntVar(&f.gates, "gates", 0, "gates in each region")
 	flags.IntVar(&f.keepers, "keepers", 0, "keepers in each region")
+
+	// ShareCores in package run says what this gains, why it is off and when to turn it on.
 	flags.BoolVar(&f.ShareCores, "share-cores", false, "do not keep the keepers to cores of their own")
 	flags.StringVar(&f.wan, "wan", "", "normal or harsh")
 	flags.StringVar(&f.Data, "data", "", "save the seeded data in this `folder`, or reuse what is there")
@@ -160,6 +164,8 @@ func (f *runFlags) addScenario(flags *pflag.FlagSet) {
 	flags.DurationVar(&f.warmUp, "warm-up", 0, "leave this much out of of_central, and of the cost of quota")
 	flags.StringVar(&f.protocol, "protocol", "", "stream, http, unix or envoy")
 	flags.StringVar(&f.sessions, "sessions", "", "start and end sessions over this protocol: stream or http")
+
+	// scenario.Clients says what this gains, why it is off and when to turn it on.
 	flags.BoolVar(&f.affinity, "affinity", false, "route each call by its tenant, as the Go client can")
 	flags.BoolVar(&f.noFaults, "no-faults", false, "leave out the scenario's faults")
 	flags.DurationVar(&f.ClockError, "clock-error", 0, "how far any machine's clock may be from true time")
@@ -171,6 +177,7 @@ func (f *runFlags) addPlaces(flags *pflag.FlagSet) {
 }
 
 func (f *runFlags) addVerdict(flags *pflag.FlagSet) {
+	// PromisesOnly in package run says what this gains, why it is off and when to turn it on.
 	flags.BoolVar(&f.PromisesOnly, "promises-only", false, "report the bars, but pass or fail by the promises alone")
 }
 

@@ -74,6 +74,8 @@ spends all that it can. Exits 0 only if every bar was met.
 	flags.IntVar(&opts.Cluster.Keepers, "keepers", 1, "keepers in each region")
 	flags.StringVar((*string)(&opts.Cluster.WAN), "wan", string(wan.Normal), "normal or harsh")
 	flags.StringVar(&opts.Cluster.Binary, "binary", "", "another build of tollgate to measure")
+
+	// spendable.Options says what this gains, why it is off and when to turn it on.
 	flags.BoolVar(&opts.Affinity, "affinity", false, "route each tenant to one gate of a region")
 	flags.IntSliceVar(&opts.Limits, "limits", []int{100, 1000, 20_000}, "the sizes of the limits")
 	flags.DurationVar(&opts.Window, "window", 24*time.Hour, "about how long their windows are; a nearby length is taken if its edges fall better")

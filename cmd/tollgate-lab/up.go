@@ -59,6 +59,8 @@ once every gate is ready, says where the nodes are.`,
 	dirFlag(cmd, &opts.Dir)
 	flags := cmd.Flags()
 	flags.BoolVar(&sample, "sample", false, "load a sample tenant, and say what to try")
+
+	// cluster.Options says what --upgrades and --clocks gain, why they are off and when to turn them on.
 	flags.BoolVar(&opts.Upgrades, "upgrades", false, "allow the faults of an upgrade; builds an invented next release, and so needs Go and the source")
 	flags.StringVar(&opts.Binary, "binary", "", "the `program` to run, if not the tollgate beside this one")
 	flags.StringVar(&opts.Next, "next", "", "with --upgrades, the `program` to upgrade to, in place of the invented release")

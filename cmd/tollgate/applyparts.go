@@ -134,7 +134,11 @@ func (a *applier) send(ctx context.Context, changes []*tollgatev1.Change) error 
 }
 
 func isTooLarge(err error) bool {
-	return err != nil && !adminclient.IsUnknown(err) && connect.CodeOf(err) == connect.CodeInvalidArgument && strings.Contains(err.Error(), "too large: ")
+	return !adminclient.IsUnknown(err) && lastTryWasTooLarge(err)
+}
+
+func lastTryWasTooLarge(err error) bool {
+	return err != nil && connect.CodeOf(err) == connect.CodeInvalidArgument && strings.Contains(err.Error(), "too large: ")
 }
 
 func changesOf(groups [][]manifest.Step) (changes []*tollgatev1.Change) {

@@ -16,14 +16,14 @@ import (
 
 func (c *cli) audit() *cobra.Command {
 	var tenant, actor, since string
-	var most int
+	most := uint32(50)
 	cmd := &cobra.Command{
 		Use:     "audit",
 		Short:   "Show who changed what, newest first",
 		Example: "  tollgate audit --tenant acme\n  tollgate audit --since 10m\n  tollgate audit --since 4182 -n 0\n  tollgate audit --actor token:ci -n 0 --json",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			isRecent, err := parseSince(since, time.Now())
+			recent, err := parseSince(since, time.Now())
 			if err != nil {
 				return err
 			}
@@ -36,7 +36,7 @@ func (c *cli) audit() *cobra.Command {
 				maxChanges = 0
 			}
 			trail := c.admin.Audit(cmd.Context(), tenant, actor, maxChanges)
-			return printList(c, while(isRecent, trail), most, header, func(r *tollgatev1.AuditRecord) []any {
+			return printList(c, recent.of(trail), int(most), header, func(r *tollgatev1.AuditRecord) []any {
 				if i := slices.Index(r.Tenants, tenant); i > 0 { // the column must show the tenant that was asked for
 					r.Tenants[0], r.Tenants[i] = tenant, r.Tenants[0]
 				}
@@ -47,16 +47,22 @@ func (c *cli) audit() *cobra.Command {
 	c.tenantFlag(cmd, &tenant, "only changes that touch this tenant")
 	cmd.Flags().StringVar(&actor, "actor", "", "only changes by root, token:NAME or oidc:SUBJECT")
 	cmd.Flags().StringVar(&since, "since", "0", "only changes after "+sinceForms)
-	cmd.Flags().IntVarP(&most, "last", "n", 50, "how many to show, or 0 for all, which is the default with --since")
+	cmd.Flags().VarP(decimal[uint32]{&most}, "last", "n", "how many to show, or 0 for all, which is the default with --since")
+	oneValue(cmd, "tenant", "actor")
 	return cmd
 }
 
 const sinceForms = "a version such as 4182, a time ago such as 10m or 7d, or a date such as 2030-01-31 or 2030-01-31T12:00:00Z"
 
-// parseSince returns the test of whether a record is recent enough.
-func parseSince(s string, now time.Time) (func(*tollgatev1.AuditRecord) bool, error) {
+// A cutoff is where --since ends the trail: at a version, or else at a time.
+type cutoff struct {
+	version uint64
+	time    time.Time
+}
+
+func parseSince(s string, now time.Time) (cutoff, error) {
 	if version, err := strconv.ParseUint(s, 10, 64); err == nil {
-		return func(r *tollgatev1.AuditRecord) bool { return r.Version > version }, nil
+		return cutoff{version: version}, nil
 	}
 	var from time.Time
 	for _, layout := range []string{time.RFC3339, time.DateOnly} {
@@ -70,16 +76,33 @@ func parseSince(s string, now time.Time) (func(*tollgatev1.AuditRecord) bool, er
 		from = now.Add(-ago)
 	}
 	if from.IsZero() {
-		return nil, errors.New("--since is " + sinceForms)
+		return cutoff{}, errors.New("--since is " + sinceForms)
 	}
-	return func(r *tollgatev1.AuditRecord) bool { return !r.Time.AsTime().Before(from) }, nil
+	return cutoff{time: from}, nil
 }
 
-// while ends the trail at the first record that fails a test.
-func while(test func(*tollgatev1.AuditRecord) bool, trail adminclient.List[*tollgatev1.AuditRecord]) adminclient.List[*tollgatev1.AuditRecord] {
+// The trail is in the order of versions. A record's time is when its keeper was asked, by that keeper's clock, so an old one can
+// come before recent ones. The search ends once oldInARow records are each too old by more than longestSave.
+const (
+	longestSave = time.Minute
+	oldInARow   = 100
+)
+
+// of returns the records of a trail that are recent enough.
+func (c cutoff) of(trail adminclient.List[*tollgatev1.AuditRecord]) adminclient.List[*tollgatev1.AuditRecord] {
 	return func(yield func(*tollgatev1.AuditRecord, error) bool) {
+		old := 0
 		trail(func(r *tollgatev1.AuditRecord, err error) bool {
-			return (err != nil || test(r)) && yield(r, err)
+			if err != nil {
+				return yield(r, err)
+			} else if r.Version <= c.version {
+				return false
+			}
+			early := c.time.Sub(r.Time.AsTime())
+			if old++; early <= longestSave {
+				old = 0
+			}
+			return old < oldInARow && (early > 0 || yield(r, nil))
 		})
 	}
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
-	"github.com/tollgate/tollgate/internal/cli/adminclient"
 )
 
 func (c *cli) backup() *cobra.Command {
@@ -23,6 +22,10 @@ func (c *cli) backup() *cobra.Command {
 		Example: "  tollgate backup tollgate-$(date +%F).backup",
 		Args:    exactly(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if !mayReplace(args[0]) {
+				return fmt.Errorf("no backup was written: %s is not a plain file; name one, since a backup cannot go to a pipe, a device or standard output", args[0])
+			}
+			target, _ := os.Readlink(args[0])
 			f, err := os.CreateTemp(filepath.Dir(args[0]), ".tollgate-backup-*")
 			if err != nil {
 				return err
@@ -38,9 +41,29 @@ func (c *cli) backup() *cobra.Command {
 			if err := syncFolder(filepath.Dir(args[0])); err != nil {
 				return fmt.Errorf("%s was written, but may not survive a loss of power: %w", args[0], err)
 			}
-			return c.print(object{"file": args[0], "version": fmt.Sprint(version), "bytes": size}, "wrote version %d to %s (%d bytes)", version, args[0], size)
+			answer := object{"file": args[0], "version": fmt.Sprint(version), "bytes": size}
+			if target != "" { // which may be an earlier backup
+				c.warn(answer, []string{fmt.Sprintf("%s was a link, and is now the backup itself: %s was left as it was", args[0], target)})
+			}
+			return c.print(answer, "wrote version %d to %s (%d bytes)", version, args[0], size)
 		},
 	}
+}
+
+// mayReplace reports whether a backup can be renamed to path. In the place of a pipe, a device or a standard stream, it would not reach their reader.
+func mayReplace(path string) bool {
+	info, err := os.Stat(path)
+	if err != nil || path == "-" {
+		return path != "-"
+	}
+	if _, err := os.Readlink(path); err == nil { // /dev/stdout leads to a plain file if the output is redirected
+		for _, stream := range []*os.File{os.Stdin, os.Stdout, os.Stderr} {
+			if open, err := stream.Stat(); err == nil && os.SameFile(info, open) {
+				return false
+			}
+		}
+	}
+	return info.Mode().IsRegular()
 }
 
 // syncFolder makes the names in a folder durable. Tests replace it.
@@ -53,8 +76,8 @@ var syncFolder = func(path string) error {
 }
 
 func (c *cli) download(ctx context.Context, w io.Writer) (version uint64, size int, err error) {
-	// A stream is not retried, so first find a keeper that answers.
-	if _, err := adminclient.Call(ctx, c.admin, adminclient.API.WhoAmI, &tollgatev1.WhoAmIRequest{}); err != nil {
+	// A stream is not retried, so first find a keeper that can serve it.
+	if err := c.admin.FindCurrent(ctx); err != nil {
 		return 0, 0, err
 	}
 	stream, err := c.admin.Keeper().Backup(ctx, connect.NewRequest(&tollgatev1.BackupRequest{}))

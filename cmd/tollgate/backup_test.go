@@ -19,6 +19,10 @@ type backupSource struct {
 	tollgatev1connect.UnimplementedAdminServiceHandler
 }
 
+func (backupSource) ListPlans(context.Context, *connect.Request[tollgatev1.ListPlansRequest]) (*connect.Response[tollgatev1.ListPlansResponse], error) {
+	return connect.NewResponse(new(tollgatev1.ListPlansResponse)), nil
+}
+
 func (backupSource) WhoAmI(context.Context, *connect.Request[tollgatev1.WhoAmIRequest]) (*connect.Response[tollgatev1.WhoAmIResponse], error) {
 	return connect.NewResponse(new(tollgatev1.WhoAmIResponse)), nil
 }

@@ -29,6 +29,8 @@ type cli struct {
 
 	id       string   // of the change, if the user chose one
 	warnings []string // that the keeper gave about the change
+
+	unrepeatable string // what to tell the user of an unknown outcome, if it is not safe to run the command again
 }
 
 // remote makes commands talk to a keeper.
@@ -42,6 +44,11 @@ func (c *cli) remote(commands ...*cobra.Command) []*cobra.Command {
 		cmd.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
 			if cmd.HasSubCommands() {
 				return nil
+			}
+			for _, name := range []string{"admin", "token"} { // or the environment's would be used, which may be another cluster's
+				if flag := f.Lookup(name); flag.Changed && flag.Value.String() == "" {
+					return fmt.Errorf("--%s: %w", name, errEmpty)
+				}
 			}
 			return c.connect()
 		}

@@ -155,8 +155,13 @@ func (d *dev) hold(l net.Listener) {
 		return
 	}
 	d.held = append(d.held, dialled)
-	if accepted, err := l.Accept(); err == nil {
-		d.held = append(d.held, accepted)
+	defer time.AfterFunc(5*time.Second, func() { l.Close() }).Stop()
+	for accepted, err := l.Accept(); err == nil; accepted, err = l.Accept() {
+		if accepted.RemoteAddr().String() == dialled.LocalAddr().String() {
+			d.held = append(d.held, accepted)
+			return
+		}
+		accepted.Close() // a client that came too early
 	}
 }
 

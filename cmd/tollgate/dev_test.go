@@ -53,3 +53,22 @@ func TestDevHoldsItsPortsUntilItListens(t *testing.T) {
 		l.Close()
 	}
 }
+
+// A script may be asking for the gate while dev starts. If its connection were kept, it would never be answered.
+func TestDevHoldsNoStrangersConnection(t *testing.T) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	stranger, err := net.Dial("tcp", l.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer stranger.Close()
+	d := new(dev)
+	defer d.close()
+	if d.hold(l); len(d.held) != 2 || d.held[1].RemoteAddr().String() != d.held[0].LocalAddr().String() {
+		t.Error("it does not hold both ends of its own connection")
+	}
+}

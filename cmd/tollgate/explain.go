@@ -31,7 +31,8 @@ For a call that was refused in the past, use "tollgate why".`,
 	f.StringVar(&call.Host, "host", "", "the call's host")
 	f.StringVar(&call.SessionId, "session", "", "a session's id or token")
 	f.StringToStringVar(&call.Attrs, "attr", nil, "a fact for rules, as `NAME=VALUE`; may be repeated")
-	amount := f.Int64("amount", 0, "the call's amount")
+	amount := new(int64)
+	f.Var((*signedDecimal)(amount), "amount", "the call's amount")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		if call.KeyId, err = keys.id(args[0]); err != nil {
 			return err

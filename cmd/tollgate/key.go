@@ -229,7 +229,7 @@ func (c *cli) keyList() *cobra.Command {
 		Use:               "list [TENANT]",
 		Short:             "List keys, by id",
 		Example:           "  tollgate key list acme",
-		Args:              cobra.MaximumNArgs(1),
+		Args:              oneTenantOrAll,
 		ValidArgsFunction: c.completeTenant,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return c.printKeys(c.admin.Keys(cmd.Context(), optional(args)))

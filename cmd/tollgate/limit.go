@@ -44,6 +44,7 @@ func (c *cli) limitPut() *cobra.Command {
 	f.StringVar(&limit.PathPrefix, "path-prefix", "", "charge only calls whose path begins so")
 	f.Var(decimal[uint32]{&limit.Cost}, "cost", "units that one call spends (default 1)")
 	f.BoolVar(&limit.Shadow, "shadow", false, "count and report, but never refuse")
+	oneValue(cmd, "key", "method", "path-prefix")
 	return c.repeatable(cmd)
 }
 
@@ -56,6 +57,20 @@ func (d decimal[N]) String() string { return fmt.Sprint(*d.value) }
 func (d decimal[N]) Set(text string) error {
 	n, err := strconv.ParseUint(text, 10, 64)
 	if *d.value = N(n); err != nil || uint64(*d.value) != n {
+		return errors.New("it is not a whole number, or is too large")
+	}
+	return nil
+}
+
+// A signedDecimal is a decimal that may be negative.
+type signedDecimal int64
+
+func (d *signedDecimal) Type() string   { return "int" }
+func (d *signedDecimal) String() string { return fmt.Sprint(int64(*d)) }
+
+func (d *signedDecimal) Set(text string) error {
+	n, err := strconv.ParseInt(text, 10, 64)
+	if *d = signedDecimal(n); err != nil {
 		return errors.New("it is not a whole number, or is too large")
 	}
 	return nil
@@ -84,7 +99,7 @@ func (c *cli) limitList() *cobra.Command {
 		Use:               "list [TENANT]",
 		Short:             "List the limits of one tenant, with its plan's, or every tenant's own",
 		Example:           "  tollgate limit list acme",
-		Args:              cobra.MaximumNArgs(1),
+		Args:              oneTenantOrAll,
 		ValidArgsFunction: c.completeTenant,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return printList(c, c.admin.LimitsInForce(cmd.Context(), optional(args)), 0, []any{"TENANT", "LIMIT", "ALLOWS"}, func(l *tollgatev1.Limit) []any {

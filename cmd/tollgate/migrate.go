@@ -40,7 +40,7 @@ had stopped, or what they spent later can be spent again. For any other backup, 
 		Args:    cobra.NoArgs,
 	}
 	path := configFlag(cmd)
-	cmd.Flags().Uint64Var(&follow, "follow", 0, "set this keeper's data aside, so that it copies the keeper that was migrated at this `version`")
+	cmd.Flags().Var(decimal[uint64]{&follow}, "follow", "set this keeper's data aside, so that it copies the keeper that was migrated at this `version`")
 	cmd.Flags().StringVar(&backup, "backup", "", "migrate this backup `file`, which was taken after every gate had stopped")
 	cmd.MarkFlagsMutuallyExclusive("follow", "backup")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {

@@ -2,10 +2,12 @@ package main
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -39,8 +41,11 @@ func (c *cli) limitReopen() *cobra.Command {
 			if !yes && !agrees("Reopen them?") {
 				return errors.New("nothing was reopened: answer y, or give --yes")
 			}
+			if request.FromZero {
+				c.unrepeatable = "Running the command again grants each window its whole limit once more, so see first what `tollgate quota` shows."
+			}
 			for limits, granted := uint64(0), int64(0); ; {
-				r, err := adminclient.Write(cmd.Context(), c.admin, adminclient.API.ReopenLimits, request)
+				r, err := c.reopen(cmd.Context(), request)
 				if err != nil {
 					return err
 				}
@@ -56,6 +61,22 @@ func (c *cli) limitReopen() *cobra.Command {
 	cmd.Flags().BoolVar(&request.FromZero, "from-zero", false, "also forget what was reported as spent, as after the theft of a gate's key")
 	cmd.Flags().BoolVar(&yes, "yes", false, "do not ask first")
 	return cmd
+}
+
+// reopen sends one request. That is several commits in a row, and so needs a longer try than other writes.
+// Only one that is not from zero may be repeated, since it replaces each loss once.
+func (c *cli) reopen(ctx context.Context, request *tollgatev1.ReopenLimitsRequest) (*tollgatev1.ReopenLimitsResponse, error) {
+	deadline := time.Now().Add(c.timeout)
+	r, err := adminclient.WriteOnce(ctx, c.admin, adminclient.API.ReopenLimits, request)
+	unknown := err
+	for !request.FromZero && adminclient.IsUnknown(err) && time.Now().Before(deadline) && c.admin.MoveOn(ctx) {
+		if r, err = adminclient.WriteOnce(ctx, c.admin, adminclient.API.ReopenLimits, request); err == nil {
+			fmt.Fprintln(os.Stderr, "The request was sent again, and what an earlier try granted is not counted here. `tollgate quota` shows all of it.")
+		} else if !adminclient.IsUnknown(err) { // the first try may still be saved
+			return nil, unknown
+		}
+	}
+	return r, err
 }
 
 // agrees asks the operator a question on the terminal.

@@ -38,6 +38,7 @@ A list of over 20,000, or 1,000 with a tenant's token, is saved in parts. If tha
 	}
 	keys := newKeyReader(cmd)
 	file := cmd.Flags().StringP("file", "f", "", "read a KEY from each line of this file, or of standard input for -")
+	oneValue(cmd, "file")
 	wait := cmd.Flags().Bool("wait", false, "return only when no gate can allow these keys")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		list, err := readKeyList(keys, args, *file)
@@ -131,9 +132,13 @@ func readKeyList(keys *keyReader, args []string, file string) (list []listedKey,
 // The id of each part comes from that of the whole, so a second run with --id goes on where the first stopped.
 func (c *cli) saveInParts(cmd *cobra.Command, changes []*tollgatev1.Change) (version uint64, err error) {
 	most := min(len(changes), policy.MaxChanges)
-	if version, err = c.save(cmd, changes[:most]...); isTooLarge(err) && most > partChanges { // as for a tenant's token
+	// A tenant's token needs smaller parts. If an earlier try may yet be saved, no harm is done by revoking a key twice.
+	if version, err = c.save(cmd, changes[:most]...); lastTryWasTooLarge(err) && most > partChanges {
+		unknown := adminclient.IsUnknown(err)
 		most = partChanges
-		version, err = c.save(cmd, changes[:most]...)
+		if version, err = c.save(cmd, changes[:most]...); err != nil && unknown {
+			err = &adminclient.WriteError{Outcome: adminclient.Unknown, Err: errors.Unwrap(err)}
+		}
 	}
 	if err != nil {
 		return 0, err

@@ -48,6 +48,7 @@ func (c *cli) rulePut() *cobra.Command {
 		ValidArgsFunction: c.completeTenant,
 	}
 	file := cmd.Flags().StringP("file", "f", "", "read the rule from this file, or from standard input for -")
+	oneValue(cmd, "file")
 	shadow := cmd.Flags().Bool("shadow", false, "only count the answers that it would change, for \"rule shadow\" to show; this stops enforcing a rule with the same id")
 	cmd.Args = func(cmd *cobra.Command, args []string) error {
 		if *file != "" {
@@ -96,7 +97,7 @@ func (c *cli) ruleList() *cobra.Command {
 		Use:               "list [TENANT]",
 		Short:             "List rules",
 		Example:           "  tollgate rule list acme\n  tollgate rule list '*'",
-		Args:              cobra.MaximumNArgs(1),
+		Args:              oneTenantOrAll,
 		ValidArgsFunction: c.completeTenant,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return printList(c, c.admin.Rules(cmd.Context(), ruleFilter(args)), 0, []any{"TENANT", "RULE", "AUTHOR", "MODE", "CEDAR"}, func(r *tollgatev1.Rule) []any {

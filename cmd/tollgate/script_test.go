@@ -12,7 +12,9 @@ import (
 	"net/url"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -28,10 +30,20 @@ import (
 
 func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"tollgate": main}) }
 
+// floodingScripts import or revoke tens of thousands of keys, and want the gate to keep its lease meanwhile.
+var floodingScripts = []string{"testdata/keys.txtar", "testdata/revoke-list.txtar"}
+
 // TestScripts runs the transcripts in testdata, against real processes.
 func TestScripts(t *testing.T) {
+	files, _ := filepath.Glob("testdata/*.txtar")
+	runScripts(t, slices.DeleteFunc(files, func(file string) bool { return slices.Contains(floodingScripts, file) }))
+}
+
+func TestAlone_Scripts(t *testing.T) { runScripts(t, floodingScripts) }
+
+func runScripts(t *testing.T, files []string) {
 	testscript.Run(t, testscript.Params{
-		Dir:                 "testdata",
+		Files:               files,
 		RequireExplicitExec: true,
 		Setup: func(env *testscript.Env) error {
 			env.Setenv("GORACE", "atexit_sleep_ms=0") // or every command takes a second
@@ -175,15 +187,33 @@ func lossy(ts *testscript.TestScript, _ bool, args []string) {
 }
 
 // meanwhile ARG... sets $RACED to a proxy that runs `tollgate ARG...` just before it passes on its first change.
+// Until that has ended it calls itself busy, and the same change is sent again. One that it held could outlast its try, and so be of unknown outcome.
 func meanwhile(ts *testscript.TestScript, _ bool, args []string) {
 	target, _ := url.Parse(ts.Getenv("TOLLGATE_ADMIN"))
 	other := exec.Command("tollgate", append(args, "--admin", target.String(), "--token", ts.Getenv("TOLLGATE_TOKEN"))...)
 	other.Env = append(os.Environ(), "GORACE=atexit_sleep_ms=0")
-	race, proxy := sync.OnceValue(other.Run), httputil.NewSingleHostReverseProxy(target)
+	var failure error
+	ended := make(chan struct{})
+	race := sync.OnceFunc(func() {
+		go func() {
+			defer close(ended)
+			failure = other.Run()
+		}()
+	})
+	proxy := httputil.NewSingleHostReverseProxy(target)
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if strings.HasSuffix(r.URL.Path, "/Apply") && race() != nil {
-			http.Error(w, "the other command failed", http.StatusForbidden)
-			return
+		if strings.HasSuffix(r.URL.Path, "/Apply") {
+			race()
+			select {
+			case <-ended:
+			default:
+				refuse(w, r, "resource_exhausted")
+				return
+			}
+			if failure != nil {
+				http.Error(w, "the other command failed", http.StatusForbidden)
+				return
+			}
 		}
 		proxy.ServeHTTP(w, r)
 	}))
@@ -203,15 +233,20 @@ func refusing(ts *testscript.TestScript, _ bool, args []string) {
 			proxy.ServeHTTP(w, r)
 			return
 		}
-		w.Header().Set("Content-Type", "application/json")
-		w.WriteHeader(http.StatusBadRequest)
-		fmt.Fprintf(w, `{"code":%q,"message":"the keeper says no"}`, args[1])
+		refuse(w, r, args[1])
 	}))
 	server.Config.Protocols = new(http.Protocols)
 	server.Config.Protocols.SetUnencryptedHTTP2(true)
 	server.Start()
 	ts.Defer(server.Close)
 	ts.Setenv("REFUSING", server.URL)
+}
+
+func refuse(w http.ResponseWriter, r *http.Request, code string) {
+	io.Copy(io.Discard, r.Body)
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(http.StatusBadRequest)
+	fmt.Fprintf(w, `{"code":%q,"message":"the keeper says no"}`, code)
 }
 
 // runbook STEP [OLD NEW]... runs the commands that the runbook gives for one step of a restore, or under one of its headings, with each OLD replaced.

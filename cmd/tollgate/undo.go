@@ -51,6 +51,9 @@ A key cannot be deleted, so one that the edit created expires instead.`,
 func (c *cli) printUndo(answer *tollgatev1.UndoResponse) error {
 	old, changes := answer.Undone, []any{}
 	text := fmt.Sprintf("Version %d was made by %s at %s (%s). Its reverse is:", old.GetVersion(), old.GetActor(), when(old.GetTime()), old.GetSummary())
+	if old.GetTime() == nil {
+		text = "This undo was saved earlier, and the audit trail no longer has the edit that it reversed."
+	}
 	for _, change := range answer.Changes {
 		text, changes = text+"\n"+indent("    ", describeChange(change)), append(changes, asJSON(change))
 	}

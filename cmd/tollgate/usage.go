@@ -95,6 +95,7 @@ Bills for that time then succeed without them.`,
 	cmd.Flags().BoolVar(&asCSV, "csv", false, "print comma-separated values, with a header")
 	cmd.Flags().BoolVar(&allowPartial, "partial", false, "print what there is even if counts may be missing, and then exit with 3")
 	cmd.Flags().BoolVar(&writeOff, "write-off", false, "give up the counts for which these periods' bills are waiting")
+	oneValue(cmd, "from", "to")
 	return cmd
 }
 

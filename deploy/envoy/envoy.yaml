@@ -1,7 +1,14 @@
 # Tollgate in front of an API, with Envoy's ext_authz filter. Change the three
 # addresses. It has not been run against Envoy itself: see docs/proxies.md.
 # For affinity, remove "#affinity " from the start of each line that has it.
-# If the gates have key_header set, do the same with "#key_header ".
+# With four gates a region, at a twentieth of full size, 0.033% of calls then waited for units, against 1.454%, and
+# gates exchanged 485 records a second, against 57,000. It is left for the operator to choose, and has costs: a gate's
+# crash takes the region's whole share of short windows from its tenants for 2 to 3 s, and with two gates p99.9 was
+# 15 ms against 7. Turn it on beyond eight gates in a region. See journal/affinity.md. Those figures are from the
+# lab's own clients, and not from Envoy.
+# If the gates have key_header set, remove "#key_header " from the start of each line that has it.
+# That lets callers send the key in a header such as X-Api-Key, a gain that was not measured. It is off because the
+# gates' setting is, and the header's name is your API's own. No journal entry covers the choice; see docs/proxies.md.
 static_resources:
   listeners:
     - name: public
@@ -32,7 +39,7 @@ static_resources:
                         # It should believe no address that the client wrote.
                         - forwarded
                         - x-real-ip
-                        # Some frameworks let these change the method or the path after the decision.
+                        # Some frameworks let these change the method, the host or the path after the decision.
                         - x-http-method-override
                         - x-http-method
                         - x-method-override
@@ -40,6 +47,8 @@ static_resources:
                         - x-rewrite-url
                         - x-forwarded-method
                         - x-forwarded-uri
+                        - x-forwarded-prefix
+                        - x-forwarded-server
                         - x-forwarded-host
                 http_filters:
                   - name: envoy.filters.http.ext_authz
@@ -57,6 +66,10 @@ static_resources:
                         timeout: 7s # for all tries together
                         #affinity initial_metadata: # the start of the key, and something random
                         #affinity   - {key: tollgate-route, value: "%REQ(authorization):19%%REQ(x-request-id)%"}
+                      # With true, calls would go on when no gate answers, a gain that was not measured. It is off
+                      # because they would go on unchecked, even with revoked keys. Turn it on only if you would
+                      # rather serve those than refuse good calls. No journal entry covers the default;
+                      # journal/full-port.md has a case in which a flood would have let calls through.
                       failure_mode_allow: false
                       status_on_error: {code: BadGateway}
                       # The gate gets these headers and no others, so a client cannot supply facts.
@@ -70,7 +83,8 @@ static_resources:
                           - exact: access-control-request-method
                           # Some servers read . and every other sign as -. The gate has these removed, and reads nothing in them.
                           - safe_regex: {regex: '(([a-z]+|(x|true)-.*)[!-,.^-`|~].*|tollgate-(key|session)[!-,.^-`|~]id)'}
-                          #key_header - exact: x-api-key
+                          # This is the key's header, with any sign for each hyphen, so that the gate has its other spellings removed.
+                          #key_header - safe_regex: {regex: 'x[^0-9a-z]api[^0-9a-z]key'}
                       # Repeated headers stay apart, so that the gate can refuse them.
                       encode_raw_headers: true
                   - name: envoy.filters.http.router

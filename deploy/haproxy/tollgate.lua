@@ -21,6 +21,12 @@ local VARIABLES = {
   ["ratelimit-policy"] = "txn.tollgate_ratelimit_policy",
 }
 
+local NO_ANSWER = {
+  status = 502,
+  headers = { ["content-type"] = "application/problem+json" },
+  body = '{"title":"Bad Gateway","status":502,"detail":"No gate answered."}',
+}
+
 -- Lists the gates in the order in which to try them: those that are ready first. Among those, the order
 -- is random, or with affinity the same for every call of a shard (by rendezvous hashing).
 local function gates_for(txn)
@@ -81,6 +87,33 @@ local function pass_on(txn, answer)
   txn:done(reply)
 end
 
+-- Ends a call that is not allowed. If pass_on left a body unread, HAProxy would close, and a caller that sends all
+-- before it reads would get a broken pipe. So those calls go to the service below. A caller that waits for
+-- "100 Continue" does not, since HAProxy would send that first. HTTP/2 can end a call early by itself.
+local function refuse(txn, answer)
+  local headers = txn.http:req_get_headers()
+  local has_body = headers["transfer-encoding"] or headers["content-length"] and headers["content-length"][0] ~= "0"
+  if has_body and not headers["expect"] and txn.sf:req_ver():sub(1, 1) == "1" then
+    txn:set_priv(answer)
+    txn:set_var("txn.tollgate_linger", true)
+  else
+    pass_on(txn, answer)
+  end
+end
+
+-- Answers at once, and then drops the body as it comes.
+core.register_service("tollgate_linger", "http", function(applet)
+  local answer = applet:get_priv()
+  applet:set_status(answer.status)
+  for header, value in pairs(answer.headers) do
+    if header ~= "connection" and header ~= "content-length" then applet:add_header(header, value) end
+  end
+  applet:add_header("content-length", #answer.body)
+  applet:start_response()
+  applet:send(answer.body)
+  repeat until #applet:receive(16384) == 0
+end)
+
 core.register_action("tollgate_check", { "http-req" }, function(txn)
   local answer = ask(txn, "GET /v1/check", {
     "x-forwarded-method: " .. txn.sf:method(),
@@ -93,18 +126,14 @@ core.register_action("tollgate_check", { "http-req" }, function(txn)
       if answer.headers[header] then txn:set_var(variable, answer.headers[header]) end
     end
     txn:set_var("txn.tollgate_decision", "allow")
-  elseif answer then
-    pass_on(txn, answer)
+  else
+    refuse(txn, answer or NO_ANSWER)
   end
 end)
 
 -- Repeating a POST at another gate is safe: a session whose token nobody got just expires.
 core.register_action("tollgate_sessions", { "http-req" }, function(txn)
-  pass_on(txn, ask(txn, txn.sf:method() .. " /v1/sessions", {}, txn.sf:req_body()) or {
-    status = 502,
-    headers = { ["content-type"] = "application/problem+json" },
-    body = '{"title":"Bad Gateway","status":502,"detail":"No gate answered."}',
-  })
+  pass_on(txn, ask(txn, txn.sf:method() .. " /v1/sessions", {}, txn.sf:req_body()) or NO_ANSWER)
 end)
 
 -- HAProxy 2.6 cannot remove a request's trailers, so this ends a call that has any, before the API gets them or the end of the body.

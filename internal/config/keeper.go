@@ -13,17 +13,30 @@ import (
 
 // Keeper is a keeper's config.
 type Keeper struct {
-	Name             string   `yaml:"name"`
-	Data             string   `yaml:"data"`
-	Listen           string   `yaml:"listen"` // for keepers and gates
-	Admin            string   `yaml:"admin"`  // for the admin API and the console
-	AdminTokenSHA256 string   `yaml:"admin_token_sha256"`
-	AdminTLS         *KeyPair `yaml:"admin_tls,omitempty"` // plain HTTP without it
-	TLS              TLS      `yaml:"tls"`
-	Keepers          []Peer   `yaml:"keepers"` // all of them, this one too
+	Name             string `yaml:"name"`
+	Data             string `yaml:"data"`
+	Listen           string `yaml:"listen"` // for keepers and gates
+	Admin            string `yaml:"admin"`  // for the admin API and the console
+	AdminTokenSHA256 string `yaml:"admin_token_sha256"`
 
+	// AdminTLS encrypts the admin API and the console, so that admin tokens do not cross the network in the clear.
+	// Neither its gain nor its cost was measured. It is off because it needs a certificate, and a listener on loopback
+	// needs none; `tollgate init` sets it. Set it whenever Admin is beyond loopback. No journal entry covers it; see
+	// docs/config.md.
+	AdminTLS *KeyPair `yaml:"admin_tls,omitempty"`
+
+	TLS     TLS    `yaml:"tls"`
+	Keepers []Peer `yaml:"keepers"` // all of them, this one too
+
+	// AdminOIDC lets people use your identity provider's ID tokens, with roles by group, in place of named admin tokens.
+	// That gain was not measured. It is off because it needs a provider and grants. Set it if your operators or tenants
+	// sign in through one. No journal entry covers it; see docs/config.md and docs/api.md.
 	AdminOIDC *OIDC `yaml:"admin_oidc,omitempty"`
-	Plaintext bool  `yaml:"plaintext,omitempty"` // serve the admin API beyond loopback without TLS
+
+	// Plaintext serves the admin API beyond loopback without AdminTLS, which saves a certificate. That gain was not
+	// measured. It is off because admin tokens would cross the network in the clear. Set it only on a network that is
+	// yours alone. No journal entry covers it; see docs/config.md.
+	Plaintext bool `yaml:"plaintext,omitempty"`
 
 	LogRetainBytes int64         `yaml:"log_retain_bytes,omitempty"`
 	ClockTolerance time.Duration `yaml:"clock_tolerance,omitempty"`

@@ -135,7 +135,7 @@ func (q *quota) saveDeposits(deposits []*nodev1.Deposit, inherited bool) (onlyOw
 		}
 		saved.Deposits = append(saved.Deposits, data)
 	}
-	err = onDisk(func() error {
+	err = onDiskWithin(saveTimeout, func() error {
 		q.depositFile.mu.Lock()
 		defer q.depositFile.mu.Unlock()
 		if q.depositFile.written = true; !inherited {

@@ -155,3 +155,18 @@ func TestANeighbourThatLeftDepositsOnItsDiskIsNotReportedDead(t *testing.T) {
 		t.Errorf("the gate reported the deaths of %v, and only %d was killed", deaths, killed)
 	}
 }
+
+// A gate that gave up would end before the file had its name, and its units would be lost though it had stopped cleanly.
+func TestAStopWithNoKeeperWaitsForASlowDiskToTakeItsDeposits(t *testing.T) {
+	t.Parallel()
+	folder := t.TempDir()
+	b := newBench(t, config.Gate{Data: folder})
+	b.quota.do(func(now clock.Instant) { b.quota.holder.Inherit([]*nodev1.Deposit{{Gate: 7, Serial: 1}}, now) })
+	b.quota.depositFile.mu.Lock()
+	began := time.Now()
+	time.AfterFunc(diskTimeout+time.Second, b.quota.depositFile.mu.Unlock)
+	if safe, waited := b.quota.closeHolder(false), time.Since(began); !safe && waited < saveTimeout {
+		t.Errorf("the gate gave its units up after %v", waited)
+	}
+	eventually(t, "the write to end", func() bool { _, err := os.Stat(filepath.Join(folder, depositFileName)); return err == nil })
+}

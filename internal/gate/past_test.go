@@ -2,12 +2,14 @@ package gate
 
 import (
 	"errors"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/tollgate/tollgate/api/batch"
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/lease"
+	"github.com/tollgate/tollgate/internal/policy"
 )
 
 // These tests' gate enters chapter 100 at version 11, and follows it to 20. Chapter 200 is the keepers' after a loss.
@@ -161,5 +163,21 @@ func TestARunningGateRefusesTheVersionsThatARecoverySkipped(t *testing.T) {
 		if ask := b.mirror.ask(b.clock); ask.History == 0 || ask.FeedIndex != 2000 {
 			b.Errorf("a keeper could not tell from %v whether the gate's past was lost", ask)
 		}
+	})
+}
+
+// The call has taken its view, whose lease outlasts a quick recovery, and the policy then moves past its token.
+func TestACallThatARecoveryOvertakesIsRefusedItsLostVersion(t *testing.T) {
+	inAChapter(t, "before the policy is read", func(b bench) {
+		b.proveIn(shared, 20, 20)
+		recovers := sync.OnceFunc(func() {
+			b.must(b.entry(1000, &nodev1.Chapter{Id: 300, After: 20, Lost: &nodev1.VersionRange{After: 20, Before: 1000}}))
+		})
+		a := new(Answer)
+		b.judge(func(p *policy.Policy, c *policy.Call, wall int64, v *policy.Verdict) {
+			recovers()
+			p.Decide(c, wall, v)
+		}, callWith(21, 0), b.Now(), a)
+		b.wantAnswer(a, batch.VersionLost, 1000)
 	})
 }

@@ -88,15 +88,23 @@ func (g *Gate) queueSession(s *SessionChange, to SessionReceiver) (pending bool)
 		return false
 	}
 	if !s.End {
-		if err := g.allowance.take(a.Tenant, s.TTL, a.At.Mono); err != nil {
+		if err := g.drawSecret(s, a.At.Mono); err != nil {
 			return g.refuseSession(a, policy.LimitReached, err)
 		}
-		s.secret = policy.NewSessionSecret()
 		a.HasSession = true
-		a.SessionID = s.secret.ID()
 		a.SessionExpiry = time.Unix(0, a.At.Wall).Add(s.TTL).UnixMilli()
 	}
 	return g.sessions.add(s, to) || g.refuseSession(a, policy.Overloaded, errBacklog)
+}
+
+// drawSecret makes s the start of a session that nobody has heard of, if its tenant's allowance has room.
+func (g *Gate) drawSecret(s *SessionChange, now time.Duration) error {
+	if err := g.allowance.take(s.Answer.Tenant, s.TTL, now); err != nil {
+		return err
+	}
+	s.secret = policy.NewSessionSecret()
+	s.Answer.SessionID = s.secret.ID()
+	return nil
 }
 
 func (g *Gate) refuseSession(a *Answer, reason policy.Reason, fault error) (pending bool) {

@@ -66,6 +66,7 @@ type reporter struct {
 	refused   usage.Ranking // of those
 
 	unreported map[tenantHour]usage.Counts  // drained, and in no report yet
+	droppedIn  map[usage.Hour]bool          // the hours of counts that had no room there, until the backlog is told
 	queue      []*nodev1.UsageReport        // those that name a keeper are in doubt
 	left       chan *nodev1.UnreportedUsage // gives what the last stop left on the disk; nil unless that is being read
 	onDisk     bool                         // the disk has reports, which the queue may have too
@@ -86,6 +87,7 @@ type tenantHour struct {
 
 func newReporter(g *Gate, dir string) *reporter {
 	r := &reporter{gate: g, dir: dir, stopping: make(chan struct{}), alive: context.Background(), backlog: newBacklog(dir, g.log), unreported: map[tenantHour]usage.Counts{}}
+	r.droppedIn = map[usage.Hour]bool{}
 	r.backlog.now = func() time.Duration { return g.clock.Now().Mono }
 	return r
 }
@@ -237,6 +239,7 @@ func (r *reporter) takeCounts(now clock.Instant) {
 			r.unreported[tenantHour{tenant, hour}] = c
 		} else {
 			dropped++
+			r.droppedIn[hour] = true
 		}
 	})
 	if dropped > 0 {
@@ -264,7 +267,8 @@ func (r *reporter) enqueueRows() { r.queue = append(r.queue, r.packRows()...) }
 
 // sealRows makes parts of unreported. While the backlog is full the rows stay where they are, and take less room, since they add up there.
 func (r *reporter) sealRows(last bool) {
-	switch full := r.backlog.isFull() && !last; {
+	full := r.backlog.isFull() && !last
+	switch {
 	case full:
 		r.backlog.keepSums(r.unreported)
 	case len(r.backlog.sumOf) > 0:
@@ -273,6 +277,11 @@ func (r *reporter) sealRows(last bool) {
 		clear(r.unreported)
 	default:
 		r.backlog.add(r.packRows())
+	}
+	r.backlog.keepDrops(r.droppedIn)
+	clear(r.droppedIn)
+	if !full {
+		r.backlog.sealDrops()
 	}
 	r.backlog.sealedAt = r.backlog.now()
 	r.backlog.owes() // which keeps its list short while no ask is made

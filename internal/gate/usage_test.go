@@ -408,6 +408,42 @@ func TestAGateThatStopsInACutLeavesItsLastClaimWithItsOwnKeeper(t *testing.T) {
 	}
 }
 
+// The keeper's log has stalled, so it enters nothing.
+func TestAGateThatHasDroppedCountsDoesNotEndTheWaitForThemWhenItStops(t *testing.T) {
+	for _, dropped := range []*nodev1.UsageMark{nil, {Stream: 1, Number: 1}} {
+		b := newBench(t, config.Gate{})
+		ca, err := pki.NewAuthority()
+		b.must(err)
+		b.creds, err = ca.Issue(pki.Identity{Name: "home/gate", Role: pki.Gate})
+		b.must(err)
+		creds, err := ca.Issue(pki.Identity{Name: "home/keeper", Role: pki.Keeper})
+		b.must(err)
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		b.must(err)
+
+		var running sync.WaitGroup
+		t.Cleanup(running.Wait)
+		var claim atomic.Pointer[nodev1.UsageClaim]
+		lanes := link.NewServer(creds)
+		lanes.Handle(link.Usage, pki.Gate, func(_ context.Context, conn *link.Conn) {
+			if report := new(nodev1.UsageReport); conn.Send(&nodev1.UsageTicket{Format: usage.PartsFormat}) == nil && conn.Recv(report) == nil {
+				claim.Store(report.Claim)
+				conn.Send(&nodev1.UsageReceipt{Refused: true})
+				conn.Drain()
+			}
+		})
+		running.Go(func() { lanes.Serve(t.Context(), l) })
+		conn, err := link.Dial(t.Context(), b.creds, "home/keeper", l.Addr().String(), link.Usage)
+		b.must(err)
+		b.reporter.backlog.dropped = dropped
+		b.reporter.offer(t.Context(), conn, true)
+		conn.Close()
+		if c := claim.Load(); c == nil || c.Last != (dropped == nil) {
+			t.Errorf("the gate has dropped %v, and claims %v", dropped, c)
+		}
+	}
+}
+
 // The keeper takes the use, and then its lane for proofs ends, as in a crash.
 func TestAKeysUseIsReportedAgainIfItsKeeperMayHaveCrashed(t *testing.T) {
 	if left := time.Until(time.Now().Truncate(24 * time.Hour).Add(24 * time.Hour)); left < 20*time.Second {

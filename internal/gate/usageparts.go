@@ -68,13 +68,14 @@ type backlog struct {
 	sumOf    map[tenantHour]*sum
 	filling  map[usage.Hour]*sum
 
-	mu      sync.Mutex                   // guards this group
-	sums    map[uint64]*nodev1.UsagePart // by stream; as keepSums has it
-	parts   []*nodev1.UsagePart          // by stream, and in order
-	recent  []madePart                   // that are yet to become owed, in order
-	owed    *nodev1.UsageMark            // the latest that has, unless it is known to be entered; or nil
-	dropped *nodev1.UsageMark            // a part that was never made, which stands for counts that had no room; or nil
-	sample  *nodev1.SheetName            // which claims show, so that a restored cluster can tell if it has lost counts; or nil
+	mu      sync.Mutex                       // guards this group
+	drops   map[usage.Hour]*nodev1.UsagePart // as keepDrops has it
+	sums    map[uint64]*nodev1.UsagePart     // by stream; as keepSums has it
+	parts   []*nodev1.UsagePart              // by stream, and in order
+	recent  []madePart                       // that are yet to become owed, in order
+	owed    *nodev1.UsageMark                // the latest that has, unless it is known to be entered; or nil
+	dropped *nodev1.UsageMark                // a part that was never made, which stands for counts that had no room; or nil
+	sample  *nodev1.SheetName                // which claims show, so that a restored cluster can tell if it has lost counts; or nil
 
 	// Only the goroutine of keepOnDisk uses these.
 	onDisk       map[string]*nodev1.UsagePart // by name
@@ -95,6 +96,7 @@ type sum struct {
 func newBacklog(data string, log *slog.Logger) *backlog {
 	b := &backlog{log: log, changed: make(chan struct{}, 1), stream: rand.Uint64(), held: map[string]map[uint64]uint64{}, onDisk: map[string]*nodev1.UsagePart{}}
 	b.madeAt, b.now = map[uint64]time.Duration{}, func() time.Duration { return 0 }
+	b.drops = map[usage.Hour]*nodev1.UsagePart{}
 	if data != "" {
 		b.dir = filepath.Join(data, backlogDir)
 	}
@@ -188,6 +190,30 @@ func (b *backlog) keepSums(rows map[tenantHour]usage.Counts) {
 	})
 }
 
+// keepDrops puts on the disk a part for each hour of which counts were dropped. Asks tell of those counts sooner, but no receipt says that
+// the log has heard an ask. A part outlasts this start, and no claim takes effect before it is entered.
+//
+// Like a sum, it is not sent until sealDrops or the next start, so a long outage makes one for each hour. Its number rises with
+// each drop, so that the write-off of one that a copy of the disk has sent does not cover later drops.
+func (b *backlog) keepDrops(hours map[usage.Hour]bool) {
+	for hour := range hours {
+		b.change(func() {
+			before := b.drops[hour]
+			b.drops[hour] = &nodev1.UsagePart{
+				Stream: cmp.Or(before.GetStream(), rand.Uint64()), Number: before.GetNumber() + 1, Hour: int64(hour), Cumulative: true, Dropped: true,
+			}
+		})
+	}
+}
+
+// sealDrops lets those parts be sent. They go first, as sums do. The disk has nothing to change.
+func (b *backlog) sealDrops() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.parts = slices.Insert(b.parts, 0, slices.Collect(maps.Values(b.drops))...)
+	clear(b.drops)
+}
+
 // noteMade returns the time. The caller holds mu.
 func (b *backlog) noteMade(stream, number uint64) time.Duration {
 	now := b.now()
@@ -203,6 +229,12 @@ func (b *backlog) owes() *nodev1.UsageMark {
 		b.owed = b.recent[0].mark
 	}
 	return cmp.Or(b.dropped, b.owed)
+}
+
+func (b *backlog) hasDropped() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.dropped != nil
 }
 
 // sealSums lets the parts of sums be sent. They go first, so that this start's own stream stays in one piece.
@@ -302,7 +334,9 @@ func (b *backlog) write() error {
 		}
 	}
 	b.mu.Lock()
-	parts, entered := slices.AppendSeq(slices.Clone(b.parts), maps.Values(b.sums)), maps.Clone(b.onDisk)
+	// Drops come first, since a disk that is nearly full may still take them.
+	parts := slices.Concat(slices.Collect(maps.Values(b.drops)), b.parts, slices.Collect(maps.Values(b.sums)))
+	entered := maps.Clone(b.onDisk)
 	b.mu.Unlock()
 	for _, p := range parts {
 		delete(entered, partName(p))
@@ -360,7 +394,7 @@ func (b *backlog) next(keeper string) (report *nodev1.UsageReport, whole bool) {
 		}
 		if p.Number > b.held[keeper][p.Stream] {
 			if whole = whole && size < reportBytes; whole {
-				sent := &nodev1.UsagePart{Stream: p.Stream, Number: p.Number, Follows: mark.Number, Hour: p.Hour, Rows: p.Rows, Cumulative: p.Cumulative}
+				sent := &nodev1.UsagePart{Stream: p.Stream, Number: p.Number, Follows: mark.Number, Hour: p.Hour, Rows: p.Rows, Cumulative: p.Cumulative, Dropped: p.Dropped}
 				if at, known := b.madeAt[p.Number]; known && p.Stream == b.stream {
 					sent.AgeNanos = int64(max(b.now()-at, 1))
 				}
@@ -416,8 +450,10 @@ func (r *reporter) offer(ctx context.Context, conn *link.Conn, last bool) (taken
 		}
 		loading := r.backlog.loading.Load()
 		report, whole := r.backlog.next(keeper)
-		if whole && !loading && len(r.unreported) == 0 && !slices.ContainsFunc(r.queue, isUnsentRows) {
-			report.Claim = &nodev1.UsageClaim{AgeNanos: int64(r.gate.clock.Now().Mono - r.takenAt), Last: last, Start: r.backlog.stream, Sample: r.backlog.lastSample()}
+		if whole && !loading && len(r.unreported)+len(r.droppedIn) == 0 && !slices.ContainsFunc(r.queue, isUnsentRows) {
+			// A last claim ends the wait for this gate, and while the log's time stands still the store cannot tell that counts were dropped before it.
+			isLast := last && !r.backlog.hasDropped()
+			report.Claim = &nodev1.UsageClaim{AgeNanos: int64(r.gate.clock.Now().Mono - r.takenAt), Last: isLast, Start: r.backlog.stream, Sample: r.backlog.lastSample()}
 		}
 		var receipt nodev1.UsageReceipt
 		if conn.Send(report) != nil || conn.Recv(&receipt) != nil {

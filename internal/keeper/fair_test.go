@@ -66,15 +66,16 @@ func TestOneTenantsExplainsHoldUpNobodyElsesReads(t *testing.T) {
 
 func TestManyTenantsCannotHoldUpAnOperatorsLargeEdit(t *testing.T) {
 	n := alone(t)
+	operator := n.apart()
 	var tokens []string
 	for i := range 40 {
-		tokens = append(tokens, n.tenant(fmt.Sprint("t", i)))
+		tokens = append(tokens, operator.tenant(fmt.Sprint("t", i)))
 	}
 	passed := n.passing(len(tokens),
 		func(ctx context.Context, i int) error {
 			return n.callUntil(ctx, tokens[i], "Apply", costing(fmt.Sprint("t", i), 140), nil)
 		},
-		func() { expect(t, n.call(root, "Apply", costing("t0", 300), nil)) })
+		func() { expect(t, operator.call(root, "Apply", costing("t0", 300), nil)) })
 	if passed > 12 {
 		t.Errorf("it waited for the edits of %d tenants out of 40", passed)
 	}

@@ -56,6 +56,9 @@ func (k *keeper) serveFeed(ctx context.Context, conn *link.Conn) {
 		feed, reached, grown, err := k.store.Tail().SinceConfirmed(history, index)
 		switch {
 		case history == 0 || errors.Is(err, store.ErrBehind) || !began && k.contradicts(&follow):
+			if !began && k.hearWitness(ctx, conn, follow.History, follow.After) != nil { // a recovery may have come while the gate waited
+				return
+			}
 			began = true
 			history, index, err = k.join(ctx, conn, index)
 		case len(feed) > 0:

@@ -30,7 +30,8 @@ func outlastsFlood(n *node, strangersSay string) {
 	}
 }
 
-func TestAFloodFromAnOperatorsOwnAddressDoesNotPushItOut(t *testing.T) {
+// The flood must be over within the 10 s that a keeper waits for a request's headers.
+func TestAlone_AFloodFromAnOperatorsOwnAddressDoesNotPushItOut(t *testing.T) {
 	outlastsFlood(alone(t), "P")
 }
 

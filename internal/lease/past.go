@@ -54,9 +54,25 @@ func (p Past) Has(chapter, index uint64) bool {
 	return len(p) == 0 && chapter == 0
 }
 
-// Skipped reports whether a recovery has skipped an index, which no feed of this past can then have come to.
+// Skipped reports whether a recovery, or an election that it calls lost, has skipped an index. No feed of this past can then have come to that.
 func (p Past) Skipped(index uint64) bool {
-	return slices.ContainsFunc(p, func(c *nodev1.Chapter) bool { return c.GetAfter() < index && index < c.GetLost().GetBefore() })
+	inGap := func(gap *nodev1.VersionRange) bool {
+		return gap.After < index && index < gap.Before && p.fedBefore(gap.Before) < index
+	}
+	return slices.ContainsFunc(p, func(c *nodev1.Chapter) bool {
+		return c.GetAfter() < index && index < c.GetLost().GetBefore() || slices.ContainsFunc(c.GetGaps(), inGap)
+	})
+}
+
+// fedBefore returns the last index that was fed before a chapter's first entry, which may be above the last version.
+// If that chapter is forgotten, it returns the first entry itself.
+func (p Past) fedBefore(first uint64) uint64 {
+	for _, c := range slices.Backward(p) {
+		if c.GetAfter() < first {
+			return c.GetAfter()
+		}
+	}
+	return first
 }
 
 // WithLost returns a new list, in rising order, that also has the versions which a recovery's chapter calls lost.

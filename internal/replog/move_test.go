@@ -3,7 +3,10 @@ package replog
 import (
 	"errors"
 	"net"
+	"slices"
 	"testing"
+
+	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // move stops a keeper, and gives it a new port that only its own config will know of.
@@ -62,5 +65,31 @@ func TestAMoveThatAnOlderFormatWouldIgnoreIsRefused(t *testing.T) {
 	via.Format = func() uint32 { return formatOfMoves - 1 }
 	if err := via.Add(c.ctx, c.keepers[1].Name, "127.0.0.1:1"); !errors.Is(err, ErrRefused) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAKeeperThatIsAddedAgainIsDialledThoughOnlyTheAskedKeepersConfigIsNew(t *testing.T) {
+	if knownbug.Shows(t, "Y3", "looks for it only at") {
+		return
+	}
+	c := newCluster(t, 3)
+	via, other := c.keepers[0], c.keepers[1]
+	standby := c.prepare("r0/standby", true)
+	c.halt(c.keepers[:3]...)
+	c.start(c.keepers[:3]...) // so that their configs list it
+	c.awaitCurrent(c.keepers[:3]...)
+	c.check(via.Add(c.ctx, standby.peer.Name, standby.peer.Address))
+	c.check(via.Remove(c.ctx, standby.peer.Name))
+
+	c.move(3)
+	c.halt(via)
+	c.start(via) // with the new address in its config
+	c.awaitCurrent(via)
+	c.check(via.Add(c.ctx, standby.peer.Name, standby.peer.Address))
+	c.save(other, 1) // by which it has applied that
+	other.mu.Lock()
+	defer other.mu.Unlock()
+	if tried := other.addresses(standby.peer.Name); !slices.Contains(tried, standby.peer.Address) {
+		t.Errorf("it was added at %s, and %s looks for it only at %v", standby.peer.Address, other.Name, tried)
 	}
 }

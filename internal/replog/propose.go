@@ -89,6 +89,30 @@ func (l *Log) Propose(ctx context.Context, payload []byte) (Outcome, error) {
 	return p.Wait(ctx)
 }
 
+// AwaitRoom waits while this keeper's way to the log is clogged with proposals whose callers have gone. One that was
+// submitted meanwhile could not pass them. Call it before Submit, for work that clients send again when it times out.
+func (l *Log) AwaitRoom(ctx context.Context) error {
+	if cleared := l.clog.Load(); cleared != nil {
+		select {
+		case <-*cleared:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// noteClog holds back or lets go the callers of AwaitRoom. l.mu must be held.
+func (l *Log) noteClog(clogged bool) {
+	switch cleared := l.clog.Load(); {
+	case clogged && cleared == nil:
+		l.clog.Store(new(make(chan struct{})))
+	case !clogged && cleared != nil:
+		l.clog.Store(nil)
+		close(*cleared)
+	}
+}
+
 // formatOfMoves is the first format in which the log records that a keeper was moved.
 const formatOfMoves = 8
 

@@ -144,11 +144,13 @@ func (t *Tally) Refusals() map[string]uint64 {
 func (m *Meter) Drain(wall clock.UnixNanos, visit func(hour Hour, tenant string, t *Tally)) {
 	var t Tally
 	var hours [2]Hour
+	var isIdle [2]bool // no call has left an hour since the last drain
 	for i := range Hour(2) {
 		// A call that the last drain just missed has left no hour, and is of the same one as before.
 		hour := HourOf(wall-int64(30*time.Minute)) + i // these two are the nearest to now
-		m.drained[hour&1] = cmp.Or(Hour(m.hours[hour&1].Swap(0)), m.drained[hour&1])
-		hours[i] = cmp.Or(m.drained[hour&1], hour)
+		first := Hour(m.hours[hour&1].Swap(0))
+		m.drained[hour&1] = cmp.Or(first, m.drained[hour&1])
+		hours[i], isIdle[i] = cmp.Or(m.drained[hour&1], hour), first == 0
 	}
 	for n := range m.chunks {
 		c := m.chunks[n].Load()
@@ -156,6 +158,9 @@ func (m *Meter) Drain(wall clock.UnixNanos, visit func(hour Hour, tenant string,
 			hour := hours[h]
 			for i := range chunkTenants {
 				if c.naming[i].Load() == named && c.lines[hour&1][i].take(&t) {
+					if isIdle[h] { // the call may have come during this drain, and it then left its hour before its count
+						hour = cmp.Or(Hour(m.hours[hour&1].Load()), hour)
+					}
 					visit(hour, c.names[i], &t)
 				}
 			}

@@ -133,3 +133,31 @@ func TestAPausedGateBillsACallInItsOwnHour(t *testing.T) {
 		}
 	}
 }
+
+// The first call of February comes while a drain is under way. Its line last had a call two hours ago, or at a quiet gate weeks ago.
+func TestACallThatADrainOvertakesIsBilledInItsOwnHour(t *testing.T) {
+	edge := time.Date(2027, 2, 1, 0, 0, 0, 0, time.UTC)
+	for _, before := range []time.Duration{2 * time.Hour, 20 * 24 * time.Hour} {
+		var m Meter
+		count := func(at time.Time, tenant string, number uint32) {
+			m.Count(&policy.Verdict{Reason: policy.Allowed, Tenant: tenant, TenantNumber: number}, at.UnixNano())
+		}
+		count(edge.Add(-before), "globex", 2)
+		m.Drain(edge.Add(-before).UnixNano(), func(Hour, string, *Tally) {})
+
+		var billed []time.Time
+		visit := func(hour Hour, tenant string, _ *Tally) {
+			if tenant == "acme" {
+				count(edge, "globex", 2)
+			} else {
+				billed = append(billed, hour.Start())
+			}
+		}
+		count(edge.Add(-time.Second), "acme", 1)
+		m.Drain(edge.UnixNano()-1, visit)
+		m.Drain(edge.Add(2*time.Second).UnixNano(), visit)
+		if len(billed) != 1 || !billed[0].Equal(edge) {
+			t.Errorf("a call of %v is billed in the hours of %v", edge, billed)
+		}
+	}
+}

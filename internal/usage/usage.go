@@ -21,8 +21,9 @@ const PartsFormat = 8
 // CrashLoss is how much of its last counts a gate's crash may lose.
 const CrashLoss = 15 * time.Second
 
-// How long a period is kept after it has ended.
-const KeepHours, KeepDays = 48 * time.Hour, 400 * 24 * time.Hour
+// How long a period's files are kept after it has ended. A day is promised for 400 days, and is shown only with
+// its whole month, whose first day can be 30 days older.
+const KeepHours, KeepDays = 48 * time.Hour, (400 + 30) * 24 * time.Hour
 
 // Counts are one tenant's calls in some period.
 type Counts struct{ Allowed, Denied, Limited uint64 }

@@ -78,22 +78,47 @@ func (c *Cluster) WaitCurrent(ctx context.Context) error {
 	return nil
 }
 
-// enroll makes members of the keepers that are none, as when a folder is reused
-// with more keepers than it was founded with.
+// enroll makes members of the keepers that are none, as when a folder is reused with more keepers
+// than it was founded with. It does not give up on a slow cluster, since nobody would add them later.
 func (c *Cluster) enroll(ctx context.Context) error {
-	admin := c.Admin(c.Keepers()[0])
-	status, err := admin.Status(ctx, connect.NewRequest(&tollgatev1.StatusRequest{}))
+	asked, status, err := c.anyCurrent(ctx)
 	if err != nil {
 		return err
 	}
 	for _, k := range c.Keepers() {
-		if !slices.ContainsFunc(status.Msg.Keepers, func(s *tollgatev1.KeeperStatus) bool { return s.Name == k.Name }) {
-			if _, err := admin.AddMember(ctx, c.Keepers()[0].adding(k)); err != nil {
-				return err
+		if slices.ContainsFunc(status.Keepers, func(s *tollgatev1.KeeperStatus) bool { return s.Name == k.Name }) {
+			continue
+		}
+		add := func() error {
+			_, err := c.Admin(asked).AddMember(ctx, asked.adding(k))
+			return err
+		}
+		for err := add(); err != nil; err = add() {
+			if connect.CodeOf(err) != connect.CodeUnavailable || !clock.Sleep(ctx, 100*time.Millisecond) {
+				return fmt.Errorf("make %s a member: %w", k.Name, err)
 			}
 		}
 	}
 	return nil
+}
+
+// anyCurrent asks the keepers in turn for the cluster's status, until one that is current answers.
+func (c *Cluster) anyCurrent(ctx context.Context) (Keeper, *tollgatev1.StatusResponse, error) {
+	for {
+		for _, k := range c.Keepers() {
+			try, cancel := context.WithTimeout(ctx, 10*time.Second)
+			status, err := c.Admin(k).Status(try, connect.NewRequest(&tollgatev1.StatusRequest{}))
+			cancel()
+			if err == nil && status.Msg.Current {
+				return k, status.Msg, nil
+			} else if code := connect.CodeOf(err); code == connect.CodeUnauthenticated || code == connect.CodePermissionDenied {
+				return Keeper{}, nil, fmt.Errorf("%s: %w", k.Name, err)
+			}
+		}
+		if !clock.Sleep(ctx, 25*time.Millisecond) {
+			return Keeper{}, nil, fmt.Errorf("no keeper is current: %w", context.Cause(ctx))
+		}
+	}
 }
 
 // adding asks a keeper to add another at the address in its own config. Any other would count as a move, and keepers would dial it past the emulated network.

@@ -83,13 +83,13 @@ var onNodes = map[Verb]func(*process) error{
 	Wipe: (*process).wipe, Save: (*process).save, Restore: (*process).restore, Damage: (*process).damage,
 }
 
-var onLinks = map[Verb]func(*wan.Network, Fault){
-	Cut:    func(n *wan.Network, f Fault) { n.Cut(f.Target, f.Peer); n.Cut(f.Peer, f.Target) },
-	CutOut: func(n *wan.Network, f Fault) { n.Cut(f.Target, f.Peer) },
-	CutIn:  func(n *wan.Network, f Fault) { n.Cut(f.Peer, f.Target) },
-	Slow:   func(n *wan.Network, f Fault) { n.Slow(f.Target, f.Peer) },
-	Delay:  func(n *wan.Network, f Fault) { n.Delay(f.Target, f.Peer, f.By) },
-	Heal:   func(n *wan.Network, f Fault) { n.Heal(f.Target, f.Peer) },
+var onLinks = map[Verb]func(network, Fault){
+	Cut:    func(n network, f Fault) { n.Cut(f.Target, f.Peer); n.Cut(f.Peer, f.Target) },
+	CutOut: func(n network, f Fault) { n.Cut(f.Target, f.Peer) },
+	CutIn:  func(n network, f Fault) { n.Cut(f.Peer, f.Target) },
+	Slow:   func(n network, f Fault) { n.Slow(f.Target, f.Peer) },
+	Delay:  func(n network, f Fault) { n.Delay(f.Target, f.Peer, f.By) },
+	Heal:   func(n network, f Fault) { n.Heal(f.Target, f.Peer) },
 }
 
 // Verbs lists every verb.

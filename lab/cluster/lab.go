@@ -33,9 +33,19 @@ type Options struct {
 	Tune           Tuning
 	Cores          Cores
 	Env            []string // added to each node's environment
+	// Carrier, if set, is a build of lab/wan/carrier. The network between the regions then runs there, and not in this process.
+	// A test's process with the race detector stood still for over 100 ms 20 times, and its network with it, and one
+	// without never did. It is off here because it needs that build, and clustertest.Up always sets it. Set it when this
+	// process has the detector. See "The network has its own process" in journal/busy-tests.md.
+	Carrier string
 	// Clocks allows the fault Skew. Binary must then come from skew.Build, and by default is built now.
+	// It lets one machine test wrong clocks, a gain that was not measured. It is off because the shipped program cannot
+	// fake its clock, and the copy that can needs Go and the source. Turn it on to step a clock. No journal entry covers
+	// it; see docs/lab.md.
 	Clocks bool
 	// Upgrades allows the faults of an upgrade. Next is the release that they move to, which by default is built now.
+	// It lets a cluster be rolled forward and back under load, a gain that was not measured. It is off because that build
+	// needs Go and the source. Turn it on to rehearse an upgrade. See journal/upgrades.md.
 	Upgrades bool
 	Next     string
 	// Crashed, if set, is told at once of a node that ends though no fault told it to.
@@ -47,12 +57,23 @@ type Options struct {
 type Lab struct {
 	*Cluster
 	opts      Options
-	network   *wan.Network
+	network   network
 	processes []*process
 	release   []func()
 
 	mu      sync.Mutex // guards crashes, and the writing of File
 	crashes []error
+}
+
+// A network is a wan.Network or a wan.Apart.
+type network interface {
+	Proxy(from, to, target string) (string, error)
+	Cut(from, to string)
+	Slow(a, b string)
+	Delay(from, to string, by time.Duration)
+	Heal(a, b string)
+	Traffic() []wan.Traffic
+	Close()
 }
 
 // Up starts five regions, and returns once every gate is ready and File is
@@ -63,7 +84,10 @@ func Up(ctx context.Context, opts Options) (*Lab, error) {
 	}
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	l := &Lab{opts: opts, network: wan.New(opts.WAN)}
+	l := &Lab{opts: opts}
+	if err := l.openNetwork(); err != nil {
+		return nil, err
+	}
 	for _, step := range []func() error{
 		l.claim,
 		l.configure,
@@ -93,6 +117,21 @@ func (l *Lab) Close() {
 		release()
 	}
 	l.release = nil
+}
+
+func (l *Lab) openNetwork() (err error) {
+	if l.opts.Carrier == "" {
+		l.network = wan.New(l.opts.WAN)
+		return nil
+	}
+	l.network, err = wan.NewApart(exec.Command(l.opts.Carrier), l.opts.WAN, l.noteCrash)
+	return err
+}
+
+func (l *Lab) noteCrash(err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.crashes = append(l.crashes, err)
 }
 
 // Crashes tells of every node that has ended though no fault told it to, and of each only once.
@@ -196,9 +235,7 @@ func (l *Lab) reach(from string, k Keeper) (string, error) {
 // launch starts every node. abort is told of the ones that crash.
 func (l *Lab) launch(abort func(error)) error {
 	crashed := func(err error) {
-		l.mu.Lock()
-		l.crashes = append(l.crashes, err)
-		l.mu.Unlock()
+		l.noteCrash(err)
 		abort(err)
 		if l.opts.Crashed != nil {
 			l.opts.Crashed(err)
@@ -230,12 +267,13 @@ func (l *Lab) await(ctx context.Context) error {
 	if err := l.WaitReady(ctx); err != nil {
 		return err
 	}
+	if err := l.enroll(ctx); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
 	moment, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
-	if l.enroll(moment) == nil {
-		l.WaitCurrent(moment)
-		l.confirmTime(moment)
-	}
+	l.WaitCurrent(moment)
+	l.confirmTime(moment)
 	return context.Cause(ctx)
 }
 

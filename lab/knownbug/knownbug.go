@@ -18,6 +18,8 @@ import (
 	"testing"
 )
 
+// variable, set to "fail", shows a known bug's failure as it is. That gain was not measured. It is off so that open
+// bugs do not fail the suite. Set it while you fix one. No journal entry covers it; the README lists the known issues.
 const variable = "TOLLGATE_KNOWN_BUGS"
 
 // Shows runs the test again in another process, and fails unless it fails there with output that matches symptom,

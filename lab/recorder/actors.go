@@ -97,7 +97,8 @@ func limitedTenants() (all []limited) {
 	}
 	// Many short windows open and close during the faults. A large limit has most of its units in the reserve.
 	for _, l := range []limited{{"", "spread", "fixed", 15, 100}, {"", "home", "fixed", 20, 1100}, {"", "spread", "swings", 20, 200}, {"", "spread", "swings", 30, 1500},
-		{"", "home", "swings", 900, 400}, {"", "spread", "swings", 900, 3000}, {"", "spread", "swings", 86400, 3000}, {"", "home", "swings", 86400, 300}, {"", "spread", "fixed", 86400, 5000}} {
+		{"", "home", "swings", 900, 400}, {"", "spread", "swings", 900, 3000}, {"", "spread", "swings", 86400, 3000}, {"", "home", "swings", 86400, 300}, {"", "spread", "fixed", 86400, 5000},
+		{"", "spread", "swings", month, 3000}, {"", "home", "fixed", month, 300}} {
 		l.name = fmt.Sprintf("lim-%d-%d-%s-%s", l.window, l.size, l.place, l.edits)
 		all = append(all, l)
 	}
@@ -106,6 +107,9 @@ func limitedTenants() (all []limited) {
 
 // put sets the limit: the tenant's own, or that of a new plan to which it moves.
 func (l limited) put(n int) []object {
+	if l.window == month {
+		return []object{{"putLimit": object{"tenant": l.name, "name": "api", "limit": n, "calendarMonth": true}}}
+	}
 	if l.edits == "plans" {
 		plan := fmt.Sprint(l.name, "-", n)
 		return []object{{"putPlan": object{"id": plan, "limits": []object{{"name": "api", "limit": n, "windowSeconds": l.window}}}},
@@ -130,7 +134,7 @@ func (p *player) createToken(role, tenant string) string {
 }
 
 func play(c *cluster) {
-	p, started := &player{cluster: c}, time.Now()
+	p, started := &player{cluster: c}, wall()
 	if *giantTenants > 0 {
 		p.loadGiants()
 	}
@@ -172,13 +176,13 @@ func play(c *cluster) {
 	all.Go(func() { p.cyclePlans(ctx) })
 	for _, act := range []func(context.Context){p.replay, p.operate, p.importKeys, p.portal, p.cycleTokens,
 		p.rotate, p.burstSessions, p.watchLastUse, p.applyFiles, p.revokeUrgently, p.useProxies, p.overreach, p.intrude, p.spendCostly,
-		p.useCedar, p.askWhy, p.pry, p.liftRevocations, p.askAhead, p.spendTwoLimits} {
+		p.useCedar, p.askWhy, p.pry, p.liftRevocations, p.askAhead, p.spendTwoLimits, p.changeTerms} {
 		all.Go(func() { act(ctx) })
 	}
 	for _, k := range c.keepers {
 		all.Go(func() { every(ctx, 150*time.Millisecond, func() { p.read(k, pick([]string{c.Token, named})) }) })
 		billers.Go(func() { // as a job that bills on the hour would
-			if sleep(bills, time.Until(started.Truncate(time.Hour).Add(time.Hour+time.Millisecond))) {
+			if sleep(bills, started.Truncate(time.Hour).Add(time.Hour+time.Millisecond).Sub(wall())) {
 				p.bill("ended-bill", k, "root", c.Token, "", "HOUR")
 			}
 		})
@@ -191,7 +195,7 @@ func play(c *cluster) {
 					p.bill("bill", k, "root", c.Token, billTenant(rand.IntN(len(c.gates)), 0), period)
 				default:
 					p.bill("bill", k, "root", c.Token, "", period)
-					if period == "HOUR" && time.Now().Hour() != started.Hour() {
+					if start, _ := windowAt(periods[period], now()); start > started.UnixMicro() {
 						p.bill("ended-bill", k, "root", c.Token, "", period)
 					}
 				}
@@ -256,7 +260,7 @@ func play(c *cluster) {
 	billers.Wait()
 	p.tries.Wait()
 	for _, k := range c.keepers {
-		for _, period := range []string{"HOUR", "DAY"} {
+		for _, period := range []string{"HOUR", "DAY", "MONTH"} {
 			for i := 0; i < 5 && !p.bill("last-bill", k, "root", c.Token, "", period); i++ {
 				time.Sleep(time.Second)
 			}
@@ -385,8 +389,8 @@ func (p *player) bill(kind string, k node, who, token, tenant, period string) bo
 		request["allowPartial"] = true
 	}
 	if kind == "ended-bill" {
-		end := time.Now().Truncate(time.Hour)
-		request["to"], e.Window = end, end.Unix()
+		end, _ := windowAt(periods[period], now())
+		request["to"], e.Window = time.UnixMicro(end), end/second
 	}
 	for page, first := "", true; ok && (first || page != ""); first = false {
 		var got struct {
@@ -406,8 +410,8 @@ func (p *player) bill(kind string, k node, who, token, tenant, period string) bo
 		for _, row := range got.Usage {
 			if strings.HasPrefix(row.Tenant, "bill-") {
 				for column, n := range map[string]int{"": row.Allowed, " denied": row.Denied, " limited": row.Limited} {
-					if e.Bill[row.Tenant+column] += n; kind == "last-bill" && period == "HOUR" && n > 0 {
-						record(&Event{Kind: "hour", Node: k.Name, Key: row.Tenant + column, Window: row.Start.Unix(), Limit: int64(n), Sent: e.Sent, Got: e.Got})
+					if e.Bill[row.Tenant+column] += n; kind == "last-bill" && n > 0 {
+						record(&Event{Kind: "hour", ID: period, Node: k.Name, Key: row.Tenant + column, Window: row.Start.Unix(), Limit: int64(n), Sent: e.Sent, Got: e.Got})
 					}
 				}
 			}
@@ -560,6 +564,7 @@ func (p *player) nodeClients(ctx context.Context) {
 	for lines := bufio.NewScanner(out); lines.Scan(); {
 		e := new(Event)
 		must(json.Unmarshal(lines.Bytes(), e))
+		e.Sent, e.Got = e.Sent+shift.Load()/1000, e.Got+shift.Load()/1000
 		record(e)
 	}
 	if err := cmd.Wait(); err != nil {

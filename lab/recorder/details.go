@@ -157,6 +157,7 @@ rules:
   a: permit (principal, action, resource) when { resource.path like "/a*" };
   b: forbid (principal, action, resource) when { resource.path like "*/b" };
   c: forbid (principal, action, resource) when { resource.path == "/ac" && context has amount && context.amount > 5 };
+  d: forbid (principal, action, resource) when { resource.path == "/ad" && resource.depth + 9223372036854775807 < 0 };
 `
 	write := func(tests string) { must(os.WriteFile(dir+"/tested.yaml", []byte(policy+tests), 0o600)) }
 	write("")
@@ -165,8 +166,11 @@ rules:
 	}
 	p.apply(p.Token, nil, putKey("tested:k"))
 	time.Sleep(2 * time.Second)
-	for _, path := range []string{"/", "/a", "/%61", "/a/b", "/a/%62", "/ac", "/a?/b", "/A", "/a/b/", "/a%2Fb", "/a/../b"} {
+	for _, path := range []string{"/", "/a", "/%61", "/a/b", "/a/%62", "/ac", "/ad", "/a?/b", "/A", "/a/b/", "/a%2Fb", "/a/../b"} {
 		e := check(&Event{Key: "tested:k", Path: path}, p.gates[0], "", time.Second)
+		if path == "/ad" {
+			expect("D42 a forbid that errors denies", e.Status == 403, e)
+		}
 		conn, err := net.Dial("unix", filepath.Join(filepath.Dir(p.gates[0].Config), socket))
 		must(err)
 		fmt.Fprintf(conn, "POST /v1/check HTTP/1.1\r\nHost: gate\r\nAuthorization: Bearer tested:k\r\nX-Forwarded-Method: POST\r\nX-Forwarded-Uri: %s\r\nX-Forwarded-For: 203.0.113.7\r\n\r\n", path)

@@ -16,6 +16,11 @@ type survivor struct {
 	*player
 	keys     []string // every key that has been put, whether or not that was lost
 	lost     uint64   // a version that the last disaster lost
+	allLost  []uint64 // that of each disaster so far
+	highest  uint64   // of all versions that were acknowledged
+	disaster string   // the last one
+	allowed  []int64  // when each call of the tenant "once" was allowed
+	shown    int      // the most of them that a whole bill has had
 	billable int      // calls of the tenant "once"
 }
 
@@ -37,14 +42,27 @@ func playDisasters(c *cluster) {
 		})
 	}
 	all.Go(func() { s.revokeUrgently(ctx) })
-	disasters := []func(){s.restoreBackup, s.rollBack, s.vouchForOldDisk, s.rollBackDuringADeploy}
+	disasters := []struct {
+		name string
+		play func()
+	}{
+		{"a restore", func() { s.restoreBackup(1) }},
+		{"a rollback", func() { s.rollBack(len(s.keepers), false) }},
+		{"a vouch", s.vouchForOldDisk},
+		{"a rollback that one running gate outlives", func() { s.rollBack(len(s.keepers), false, s.gates[1:]...) }},
+		{"two restores of one backup", func() { s.restoreBackup(2) }},
+		{"a rollback of three disks", func() { s.rollBack(3, false, s.gates...) }},
+		{"a rollback whose only witnesses are cut off", func() { s.rollBack(len(s.keepers), true, s.gates[*gateCount:]...) }},
+	}
 	for n, end := int(*seed), time.Now().Add(*length); time.Now().Before(end); n++ {
 		s.edit(6)
 		s.makeBillable()
 		judgeSpending := s.spendThrough()
-		disasters[n%len(disasters)]()
+		s.disaster = disasters[n%len(disasters)].name
+		disasters[n%len(disasters)].play()
 		s.compare()
 		judgeSpending()
+		s.compareBills()
 	}
 	stop()
 	all.Wait()
@@ -66,11 +84,30 @@ func (s *survivor) spendThrough() func() {
 				eventsMu.Unlock()
 				for _, its := range group(allows, func(e *Event) string { return fmt.Sprint(e.Window) }) {
 					highest := *slices.MaxFunc(its, func(a, b *Event) int { return cmp.Compare(a.Limit, b.Limit) })
-					highest.Text = fmt.Sprint(len(its), " were allowed in a window of ", window, " s")
+					highest.Text = fmt.Sprint(len(its), " were allowed in a window of ", window, " s, through ", s.disaster)
 					expect("B5 D15 no window is overspent through a restore, a rollback or a vouch", int64(len(its)) <= highest.Limit, &highest)
 				}
 			})
 		}
+	}
+	for _, b := range []bucket{{1000, 86400, 100, fmt.Sprint(s.ids.Add(1))}, {60, 60, 60, fmt.Sprint(s.ids.Add(1))}} {
+		key := b.name() + ":k"
+		s.apply(s.Token, nil, putTenant(b.name()), putKey(key), b.put(b.burst))
+		all.Go(func() {
+			every(ctx, 150*time.Millisecond, func() { check(&Event{Key: key}, pick(s.gates), "", time.Second) })
+			for range 3 {
+				atOnce(key, b.burst, s.gates...)
+				time.Sleep(time.Second)
+			}
+			eventsMu.Lock()
+			allows := where(events, func(e *Event) bool { return e.Key == key && e.Status == 200 })
+			eventsMu.Unlock()
+			slices.SortFunc(allows, bySending)
+			for i := range allows {
+				over, last := b.excess(allows[i:], float64(b.burst))
+				expect("D16 no bucket is overspent through a restore, a rollback or a vouch", over <= 0, &Event{Key: key, Sent: allows[i].Sent, Got: last.Got, Text: fmt.Sprint(over, " too many, through ", s.disaster)})
+			}
+		})
 	}
 	time.Sleep(2 * time.Second)
 	return func() {
@@ -87,8 +124,16 @@ func (s *survivor) edit(n int) (version uint64) {
 		if i%2 == 1 {
 			version = s.apply(s.Token, nil, object{"revokeKey": object{"id": keyID(pick(s.keys))}})
 		}
+		expect("D11 versions go on above all that a disaster lost", version > s.highest, &Event{Version: version, Min: s.highest, Text: s.disaster})
+		s.highest = max(s.highest, version)
 	}
 	return version
+}
+
+// editInVain makes the changes that a disaster is about to lose.
+func (s *survivor) editInVain() {
+	s.lost = s.edit(6)
+	s.allLost = append(s.allLost, s.lost)
 }
 
 // states asks the keepers what a call with each key should get.
@@ -119,16 +164,30 @@ func (s *survivor) compare() {
 		s.settle()
 	}
 	for _, g := range s.gates {
-		e := check(&Event{Key: steadyKey, Min: s.lost}, g, "", time.Second)
-		expect("B3 D11 no token of a lost change is honoured, after a restore, a rollback or a vouch", e.Status != 200, e)
+		for _, lost := range s.allLost {
+			e := check(&Event{Key: steadyKey, Min: lost, Text: s.disaster}, g, "", time.Second)
+			expect("B3 D11 no token of a lost change is honoured, after a restore, a rollback or a vouch", e.Status != 200, e)
+		}
 	}
 	s.compareBills()
 	s.keys = s.keys[len(s.keys)-8:]
 }
 
-// compareBills asks only that no call is counted twice, since a disaster may lose some.
+// compareBills asks that no call is counted twice. A disaster may lose some, and a bill must then be refused.
 func (s *survivor) compareBills() {
 	for _, k := range s.keepers {
+		settled, _ := slices.BinarySearch(s.allowed, now()-60*second)
+		if rows := s.allowedIn(k, "once", "DAY"); rows != nil {
+			billed := 0
+			for _, n := range rows {
+				billed += n
+			}
+			expect("B7 D54 a bill that succeeds after a disaster has every call that was settled, or that a bill had shown", billed >= max(settled, s.shown),
+				&Event{Node: k.Name, Text: fmt.Sprint(billed, " were billed, ", settled, " settled and ", s.shown, " shown, after ", s.disaster)})
+			s.shown = max(s.shown, billed)
+		} else {
+			expect("bills that were refused after a disaster", true, &Event{Node: k.Name})
+		}
 		var got struct {
 			Usage []struct {
 				Allowed int `json:",string"`
@@ -151,7 +210,9 @@ func (s *survivor) makeBillable() {
 	for range 20 {
 		for _, g := range s.gates {
 			if e := check(&Event{Key: "once:k"}, g, "", time.Second); e.Status == 200 || e.Status == 0 {
-				s.billable++
+				if s.billable++; e.Status == 200 {
+					s.allowed = append(s.allowed, e.Got)
+				}
 			}
 		}
 		time.Sleep(100 * time.Millisecond)
@@ -177,7 +238,7 @@ func (s *survivor) spendSome(key string, n int) (spent int) {
 	return spent
 }
 
-func (s *survivor) restoreBackup() {
+func (s *survivor) restoreBackup(times int) {
 	tenant, file := fmt.Sprint("daily", s.ids.Add(1)), s.dir+"/backup"
 	s.apply(s.Token, nil, putTenant(tenant), putKey(tenant+":k"), object{"putLimit": object{"tenant": tenant, "name": "api", "limit": 100, "windowSeconds": 86400}})
 	spent := s.spendSome(tenant+":k", 30)
@@ -186,18 +247,23 @@ func (s *survivor) restoreBackup() {
 	os.Remove(file)
 	e := s.cli(program, "backup", file)
 	expect("D75 a backup can be taken under load", e.Limit == 0, e)
-	s.lost = s.edit(6)
+	s.editInVain()
 	lostSession, _ := startSession("lost", pick(s.gates), 900)
 	spent += s.spendSome(tenant+":k", 20)
-	s.fault("kill", s.keeperNames()...)
-	usage, restored := fmt.Sprint(s.dir, "/usage", s.ids.Add(1)), pick(s.keepers)
-	must(os.CopyFS(usage, os.DirFS(restored.Data+"/usage")))
-	s.fault("wipe", s.keeperNames()...)
-	out, err := exec.Command(program, "restore", file, "--config", restored.Config).CombinedOutput()
-	expect("D75 a backup can be restored", err == nil, &Event{Text: string(out)})
-	must(os.CopyFS(restored.Data+"/usage", os.DirFS(usage)))
-	s.fault("start", s.keeperNames()...)
-	s.settle()
+	for n := range times {
+		if n > 0 {
+			s.editInVain()
+		}
+		s.fault("kill", s.keeperNames()...)
+		usage, restored := fmt.Sprint(s.dir, "/usage", s.ids.Add(1)), pick(s.keepers)
+		must(os.CopyFS(usage, os.DirFS(restored.Data+"/usage")))
+		s.fault("wipe", s.keeperNames()...)
+		out, err := exec.Command(program, "restore", file, "--config", restored.Config).CombinedOutput()
+		expect("D75 a backup can be restored", err == nil, &Event{Text: string(out)})
+		must(os.CopyFS(restored.Data+"/usage", os.DirFS(usage)))
+		s.fault("start", s.keeperNames()...)
+		s.settle()
+	}
 	after := s.states()
 	restoredTrail := s.trail(pick(s.keepers))
 	for id, version := range trail.Values {
@@ -222,18 +288,13 @@ func (s *survivor) restoreBackup() {
 	expect("D32 reopen gives back what is not known to be spent, and no more than the limit", e.Limit == 0 && reopened >= 100-spent && reopened <= 100, e)
 }
 
-func (s *survivor) rollBack() { s.rollBackWithout() }
-
-// rollBackDuringADeploy leaves only one gate running to remember what was lost.
-func (s *survivor) rollBackDuringADeploy() {
-	var down []string
-	for _, g := range s.gates[1:] {
-		down = append(down, g.Name)
+// rollBack puts back old copies of some keepers' disks, and empties the rest, while some gates are stopped.
+// If unseen, those gates lose their disks, and the first region is cut off for a while, so that nobody tells of the loss.
+func (s *survivor) rollBack(disks int, unseen bool, stopped ...node) {
+	var gates []string
+	for _, g := range stopped {
+		gates = append(gates, g.Name)
 	}
-	s.rollBackWithout(down...)
-}
-
-func (s *survivor) rollBackWithout(gates ...string) {
 	s.fault("stop", s.keeperNames()...)
 	for _, k := range s.keepers {
 		must(os.RemoveAll(k.Data + ".saved"))
@@ -241,17 +302,26 @@ func (s *survivor) rollBackWithout(gates ...string) {
 	}
 	s.fault("start", s.keeperNames()...)
 	s.settle()
-	s.lost = s.edit(6)
+	s.editInVain()
 	time.Sleep(5 * time.Second) // for units to be drawn
 	s.fault("stop", gates...)
-	s.fault("restore", s.keeperNames()...)
+	s.fault("restore", s.keeperNames()[:disks]...)
+	s.fault("wipe", s.keeperNames()[disks:]...)
+	if unseen {
+		s.emptyGates(gates...)
+		s.fault("cut", s.Regions[0].Name)
+	}
 	s.fault("start", append(s.keeperNames(), gates...)...)
+	if unseen {
+		time.Sleep(30 * time.Second)
+		s.fault("heal", s.Regions[0].Name)
+	}
 }
 
 func (s *survivor) vouchForOldDisk() {
 	names := s.keeperNames()
 	s.fault("kill", names[:2]...)
-	s.lost = s.edit(6)
+	s.editInVain()
 	s.fault("wipe", names[2:]...)
 	s.fault("start", names...)
 	time.Sleep(5 * time.Second)

@@ -173,6 +173,7 @@ var profiles = map[string][]string{
 	"deploys": {"stop-gate", "stop-gates", "roll"},
 	"gates":   {"kill-gate", "kill-gate", "stop-gate", "stop-gates", "kill-gates", "pause-gate", "damage"},
 	"keepers": {"kill-keeper", "kill-keeper", "pause-keeper", "stop-keeper", "wipe", "restore", "cut", "cut-out", "cut-in"},
+	"cuts":    {"cut", "cut", "cut-out", "cut-in", "cut-link", "cut-link", "delay", "slow"},
 	"bills":   {"wipe", "restore", "spoil", "spoil", "spoil-live", "kill-keeper", "long-pause", "cut"},
 	"mixed": {"kill-gate", "stop-gate", "pause-gate", "kill-keeper", "pause-keeper", "stop-keeper", "wipe", "restore", "spoil",
 		"kill-region", "pause-region", "cut", "cut-out", "cut-in", "cut-link", "slow", "delay"},

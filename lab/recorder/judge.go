@@ -63,6 +63,19 @@ func (c *checker) upgrading(e *Event) bool {
 	return len(c.by["finished"]) > 0 && e.Sent < c.by["finished"][0].Sent
 }
 
+// rolling reports whether an event was in an upgrade, and before the faults that -linger adds to it.
+func (c *checker) rolling(e *Event) bool {
+	return c.upgrading(e) && (len(c.by["lingering"]) == 0 || e.Sent < c.by["lingering"][0].Sent)
+}
+
+// begunInUpgrade sets apart the checks of what began before an upgrade was finished. It excuses nothing.
+func (c *checker) begunInUpgrade(start int64) string {
+	if c.upgrading(&Event{Sent: start}) {
+		return " [begun in the old format]"
+	}
+	return ""
+}
+
 func clock(t int64) string { return time.UnixMicro(t).UTC().Format("15:04:05.000") }
 
 // A frontier gives the answer with the highest version among those that had arrived by some time.
@@ -164,6 +177,7 @@ func examine(events []*Event) *checker {
 		c.judgeForfeits(byKey)
 		c.judgeCosts(byKey)
 		c.judgeTwoLimits(byKey["double:k"])
+		c.judgeTerms(byKey)
 		c.judgeRotations()
 		c.judgeGiants()
 		c.judgeBills()
@@ -213,6 +227,7 @@ func (c *checker) judgeEdits() {
 		}
 		saved := where(tries, ok)
 		if len(saved) == 0 {
+			c.judgeUnacknowledged(tries[0], owners)
 			continue
 		}
 		first := slices.MinFunc(saved, func(a, b *Event) int { return cmp.Compare(a.Got, b.Got) })
@@ -235,6 +250,32 @@ func (c *checker) judgeEdits() {
 	}
 	for _, e := range where(c.by["reuse"], decided) {
 		c.test("D5 a used id with other changes gets already_exists", e.Status == 409, 0, "", e)
+	}
+}
+
+// judgeUnacknowledged takes the first try of an edit that no try saw saved. If an audit trail has the edit, it joins the model,
+// and counts as acknowledged once any later version was.
+func (c *checker) judgeUnacknowledged(try *Event, owners map[uint64]*Event) {
+	trails := c.by["trail"]
+	i := slices.IndexFunc(trails, func(trail *Event) bool { return trail.Values[try.ID] != "" })
+	if i < 0 {
+		return
+	}
+	var version uint64
+	fmt.Sscan(trails[i].Values[try.ID], &version)
+	for _, trail := range trails[i:] { // it may have been saved after the others were read
+		c.test("D5 D50 an edit that was saved and never acknowledged is in each audit trail once, at one version", trail.Values[try.ID] == fmt.Sprint(version), 0, trail.Node+" has "+trail.Values[try.ID], try)
+	}
+	c.test("D4 no two edits have one version", owners[version] == nil, 0, "", try)
+	owners[version] = try
+	earlier := c.acks.before(try.Sent)
+	c.test("D4 an edit's version is above all that were acknowledged before it was sent", version > earlier.Version, 0, "", earlier, try)
+	acked := trails[i].Got
+	if c.acks.before(acked).Version > version {
+		acked = c.acks.firstAbove(version).Got
+	}
+	for register, value := range try.Values {
+		c.model[register] = append(c.model[register], write{version, value, try.Sent, acked})
 	}
 }
 
@@ -395,7 +436,7 @@ func (c *checker) judgeClients() {
 		told := newFrontier(slices.Concat(byWho[client.Who], where(c.by["start"], func(e *Event) bool { return e.Who == client.Who })), versionOf)
 		for _, e := range byWho[client.Who] {
 			c.test(name+"fails no call while a listed gate is healthy", decided(e) || !slices.ContainsFunc(client.Names, func(g string) bool { return healthy(g, e, max(e.Min, told.before(e.Got).Version)) }), 0, "", e)
-			if c.upgrading(e) {
+			if c.rolling(e) {
 				c.test("D76 no call of a client library fails during an upgrade", decided(e), 0, "", e)
 			}
 			c.test(name+"ends a call within 2.2 s for each listed gate", e.Got-e.Sent < int64(len(client.Names))*2200e3, float64(e.Got-e.Sent), "", e)
@@ -411,17 +452,19 @@ func (c *checker) judgeLimits() {
 		}
 		kind, writes := map[bool]string{true: " (under an hour)", false: " (an hour or more)"}[length < 3600], c.model["limit/"+tenantOf(key)]
 		size := func(w write) int64 { n, _ := strconv.ParseInt(w.value, 10, 64); return n }
-		span := length * second
 		windows := map[int64][]*Event{}
 		for _, e := range calls {
 			if e.Status == 200 {
-				c.test("D17 an allow names a window that was open", e.Window%length == 0 && e.Window*second <= e.Got+25e3 && e.Sent-25e3 < e.Window*second+span, 0, "", e)
+				start, span := windowAt(length, e.Window*second)
+				c.test("D17 an allow names a window that was open", e.Window*second == start && e.Window*second <= e.Got+25e3 && e.Sent-25e3 < e.Window*second+span, 0, "", e)
 				windows[e.Window*second] = append(windows[e.Window*second], e)
-			} else if start := e.Sent / span * span; e.Status == 429 && e.Sent > start+50e3 && e.Got < start+span-50e3 {
+			} else if start, span := windowAt(length, e.Sent); e.Status == 429 && e.Sent > start+50e3 && e.Got < start+span-50e3 {
 				windows[start] = append(windows[start], e)
 			}
 		}
 		for start, its := range windows {
+			_, span := windowAt(length, start)
+			kind := kind + c.begunInUpgrade(start)
 			allows := where(its, func(e *Event) bool { return e.Status == 200 })
 			var bound int64
 			for i, w := range writes {
@@ -513,9 +556,9 @@ func (c *checker) judgeHours(sent map[string]*counts) {
 		return
 	}
 	for _, row := range c.by["hour"] {
-		start := row.Window * second
-		inside := where(sent[row.Key].most, func(e *Event) bool { return e.Sent < start+3600*second+25e3 && (e.Got > start-25e3 || e.Status == 0) })
-		c.test("D51 each call counts in its own hour", row.Limit <= int64(len(inside)), 0, fmt.Sprint(len(inside), " were made"), row)
+		start, span := windowAt(periods[cmp.Or(row.ID, "HOUR")], row.Window*second)
+		inside := where(sent[row.Key].most, func(e *Event) bool { return e.Sent < start+span+25e3 && (e.Got > start-25e3 || e.Status == 0) })
+		c.test("D51 each call counts in its own hour, day and month", start == row.Window*second && row.Limit <= int64(len(inside)), 0, fmt.Sprint(len(inside), " were made"), row)
 	}
 	for _, e := range where(c.by["ended-bill"], func(e *Event) bool { return e.Status == 200 }) {
 		note := ""
@@ -614,7 +657,7 @@ func (c *checker) judgeBillsOfOneKind(sent map[string]*counts, bills, finals []*
 				if e.Bill[t] < len(n.whole) {
 					note = fmt.Sprint(t, " ending ", clock(n.last), " has ", e.Bill[t], " of ", len(n.whole))
 				}
-				c.test("B7 D53 a bill that succeeds has every call of over a minute ago, but for a killed gate's last 15 s", note == "", float64(len(n.whole)-e.Bill[t]), note, e)
+				c.test("B7 D53 a bill that succeeds has every call of over a minute ago, but for a killed gate's last 15 s"+c.begunInUpgrade(n.last), note == "", float64(len(n.whole)-e.Bill[t]), note, e)
 			}
 		}
 	}

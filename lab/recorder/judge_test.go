@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -32,12 +33,29 @@ func TestADoctoredRecordFailsItsCheck(t *testing.T) {
 	billed := func(last Event) []*Event {
 		return slices.Concat(one(Event{Kind: "check", Who: "bill", Key: "bill-0-0:k", Path: "/shut", Status: 403}), one(last))
 	}
+	under := func(n, choice int, calls ...*Event) []*Event {
+		key := termsKey(n)
+		for _, e := range calls {
+			e.Kind, e.Key, e.Version = "check", key, 1
+		}
+		return append(one(Event{Kind: "apply", ID: "e", Sent: at, Got: at, Status: 200, Version: 1, Values: map[string]string{"terms/" + tenantOf(key): fmt.Sprint(choice)}}), calls...)
+	}
+	allow, spent := Event{Status: 200, Limit: 300}, Event{Status: 429, Reason: "limit_reached", Limit: 300}
+	costly, dip := Event{Kind: "check", Key: "costly-3600:k", Status: 200}, Event{Kind: "check", Key: buckets[0].name() + ":k", Status: 200, Sent: at, Got: at}
+	unacknowledged := func(last Event) []*Event {
+		trail := Event{Kind: "trail", Status: 200, Values: map[string]string{"e": "5"}}
+		return slices.Concat(one(Event{Kind: "apply", ID: "e", Sent: at, Got: at, Values: map[string]string{"cedar/limit": "7"}}), one(trail), one(last))
+	}
+	allowIt := func(e *Event) { e.Status = 200 }
 	for _, test := range []struct {
 		check, profile string
 		record         []*Event
 		doctor         func(last *Event)
 	}{
 		{"D18 D26 calls that one limit refuses", "none", many(doubleAll, Event{Kind: "check", Key: "double:k", Status: 200, Window: 1}), func(e *Event) { e.Status = 429 }},
+		{"D4 D49 a read shows", "none", unacknowledged(Event{Kind: "cedar-read", Version: 5, Values: map[string]string{"cedar/limit": "7"}}), func(e *Event) { e.Version = 4 }},
+		{"D4 D49 a read shows", "none", unacknowledged(Event{Kind: "cedar-read", Version: 5, Values: map[string]string{"cedar/limit": "7"}}), func(e *Event) { e.Values["cedar/limit"] = "" }},
+		{"D5 D50 an edit that was saved and never", "none", unacknowledged(Event{Kind: "trail", Values: map[string]string{"e": "5"}}), func(e *Event) { e.Values["e"] = "9 5" }},
 		{"D67 a thief costs no other gate", "thief", one(steady), stale},
 		{"D70 no gate is stale over round trips", "far", append(one(Event{Kind: "far", Sent: at, Got: at + 60*second}), one(steady)...), stale},
 		{"D24 an answer's limits", "none", giants(), func(e *Event) { e.Names = []string{`"a";q=30;w=60, "day";q=30;w=86400`, "a=0,day=0"} }},
@@ -45,6 +63,14 @@ func TestADoctoredRecordFailsItsCheck(t *testing.T) {
 		{"D15 D19 no window of a large plan", "none", append(giants(), one(spentGiant)...), func(e *Event) { *e = giant }},
 		{"D51 each call counts in its own hour", "none", billed(Event{Kind: "hour", Key: "bill-0-0 denied", Window: at / second, Limit: 1}), func(e *Event) { e.Window += 3600 }},
 		{"B7 a bill for an hour that has ended", "none", billed(Event{Kind: "ended-bill", Status: 200, Window: at/second + 3600, Bill: map[string]int{"bill-0-0 denied": 1}}), func(e *Event) { e.Bill = nil }},
+		{"D51 each call counts in its own hour, day and month", "none", billed(Event{Kind: "hour", ID: "MONTH", Key: "bill-0-0 denied", Window: 974 * 86400, Limit: 1}), func(e *Event) { e.Window += 30 * 86400 }},
+		{"D18 D46 a limit that is a shadow", "none", under(0, 1, one(Event{Status: 200})...), func(e *Event) { e.Status = 429 }},
+		{"D18 D31 a limit that is enforced", "none", under(2, 0, one(allow)...), func(e *Event) { e.Limit = 0 }},
+		{"D15 D19 no window is overspent as", "none", under(2, 2, append(many(42, allow), one(spent)...)...), allowIt},
+		{"D25 limit_reached is said only of a spent window as", "none", under(2, 2, append(one(spent), many(42, allow)...)...), stale},
+		{"D21 a bucket's new burst", "none", under(6, 3, append(many(10, allow), one(spent)...)...), allowIt},
+		{"D17 no true window", "none", append(many(costlyCalls, costly), one(Event{Kind: "check", Key: costly.Key, Status: 429, Window: 1})...), allowIt},
+		{"D16 no span", "none", append(many(50, dip), one(Event{Kind: "check", Key: dip.Key, Status: 429, Sent: at + 1, Got: at + 2})...), allowIt},
 		{"D61 the only tunnel", "none", one(Event{Kind: "tunnel", Reason: "WebSocket"}), func(e *Event) { e.Reason = "h2c" }},
 		{"D57 D58 a middleware", "none", append(one(Event{Kind: "proxy", Who: "the Go middleware"}), one(Event{Kind: "honest", Who: "the Go middleware", Status: 503})...), func(e *Event) { e.Status = 500 }},
 		{"B3 D11 a version is called lost", "none", one(Event{Kind: "ahead", Node: gate, Status: 401, Reason: "version_lost", Min: skippable, Version: skippable + 1}), func(e *Event) { e.Version = 7 }},

@@ -31,9 +31,13 @@ var (
 	keeperCount = flag.Int("keepers", 1, "in each region; the profile members needs 2")
 	network     = flag.String("wan", "normal", "normal or harsh")
 	oldProgram  = flag.String("old", "", "the `program` of the release before, which the profile upgrade starts with")
-	retain      = flag.Int64("retain", 0, "the `bytes` of log that a keeper retains; a small number forces snapshots")
-	labDir      = flag.String("serve", "", "for the recorder's own use: run the cluster in this folder")
-	apiURL      = flag.String("api", "", "for the recorder's own use: the API behind the gates' proxies")
+
+	// A short log makes keepers take snapshots in a short run; with 64 KiB, run 35 of journal/audit-6.md found C17. It is
+	// off so that keepers retain what they do when shipped. Set it to test snapshots and rejoining.
+	retain = flag.Int64("retain", 0, "the `bytes` of log that a keeper retains; a small number forces snapshots")
+
+	labDir = flag.String("serve", "", "for the recorder's own use: run the cluster in this folder")
+	apiURL = flag.String("api", "", "for the recorder's own use: the API behind the gates' proxies")
 )
 
 // serve runs the cluster. It has a process of its own, so that the clients' work cannot delay the network between the regions.
@@ -46,7 +50,7 @@ func serve() {
 	if *oldProgram != "" {
 		opts.Binary, opts.Next, opts.Upgrades = *oldProgram, binary, true
 	}
-	if *profile == "clocks" || *profile == "leaps" {
+	if *profile == "clocks" || *profile == "leaps" || *profile == "ages" || *midnight > 0 || *drift {
 		if opts.Clocks = true; skew.Check(binary) != nil {
 			opts.Binary = "" // the lab builds one whose clock can be stepped
 		}

@@ -10,7 +10,7 @@
 //	go run ./lab/recorder -judge /tmp/record.jsonl
 //
 // It exits with 1 if any check failed. The checks follow the promises and not the known issues, so some fail in
-// every run. journal/audit-7.md says which. CI does not run it.
+// every run. journal/audit-9.md says which. CI does not run it.
 package main
 
 import (
@@ -65,7 +65,7 @@ type Event struct {
 
 // limited reports whether a check's tenant has a limit.
 func (e *Event) limited() bool {
-	return e.Path == scarce || slices.ContainsFunc([]string{"lim-", "bucket-", "rotated:", "costly-", "double:", "nosy:", "giant-"}, func(prefix string) bool { return strings.HasPrefix(e.Key, prefix) })
+	return e.Path == scarce || slices.ContainsFunc([]string{"lim-", "bucket-", "rotated:", "costly-", "double:", "nosy:", "giant-", "terms-"}, func(prefix string) bool { return strings.HasPrefix(e.Key, prefix) })
 }
 
 type node struct {
@@ -88,17 +88,19 @@ var (
 	eventsMu sync.Mutex
 	web      = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256}}
 	seed     = flag.Uint64("seed", 1, "of the faults")
-	profile  = flag.String("faults", "mixed", "none, reloads, floods, clean, deploys, gates, keepers, bills, replace, slow, mixed, members, clocks, partings, outages, naps, tangles, knots, snarls, splits, copies, storm, power, renewals, disks, far, exile, thief, vouch, upgrade, disasters, leaps, details or crowds")
+	profile  = flag.String("faults", "mixed", "none, reloads, floods, clean, deploys, gates, keepers, cuts, bills, replace, slow, mixed, members, clocks, partings, outages, naps, tangles, knots, snarls, splits, blackouts, copies, storm, power, renewals, disks, far, exile, thief, vouch, upgrade, disasters, leaps, details, ages, burdens, sweeps or crowds")
 	then     = flag.String("then", "", "the `profile` of the faults that follow an upgrade, if not its own")
 	amid     = flag.String("amid", "", "the `profile` of faults to play between the steps of an upgrade, if any")
+	linger   = flag.Duration("linger", 0, "how long an upgraded cluster has overlapping faults before the finish, which a silent region and a stopped gate then miss")
+	straight = flag.Bool("straight", false, "an upgrade does not go back, and faults follow its finish at once")
 	length   = flag.Duration("for", 4*time.Minute, "how long faults go on")
 	nodeFile = flag.String("node", "", "the path of node.mjs; without it the TypeScript client is left out")
 )
 
 // These profiles have clients of their own, and make their comparisons on the spot.
-var ownScripts = map[string]func(*cluster){"disasters": playDisasters, "leaps": playLeaps, "crowds": playCrowds, "details": playDetails}
+var ownScripts = map[string]func(*cluster){"disasters": playDisasters, "leaps": playLeaps, "crowds": playCrowds, "details": playDetails, "ages": playAges, "burdens": playBurdens, "sweeps": playSweeps}
 
-func now() int64 { return time.Now().UnixMicro() }
+func now() int64 { return wall().UnixMicro() }
 
 func record(e *Event) *Event {
 	eventsMu.Lock()
@@ -251,6 +253,12 @@ func run(out string) {
 	c.api = api
 	func() {
 		defer down()
+		if *midnight > 0 {
+			c.approachMidnight()
+		}
+		if *drift {
+			c.setClocksApart()
+		}
 		record(&Event{Kind: "run", Reason: *profile, Text: fmt.Sprint("seed ", *seed), Sent: now(), Got: now()})
 		if script := ownScripts[*profile]; script != nil {
 			script(c)

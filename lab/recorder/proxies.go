@@ -258,7 +258,7 @@ func (c *checker) judgeProxies(healthy func(gate string, e *Event, token uint64)
 			if strings.HasSuffix(e.Who, "middleware") && e.Status != 200 {
 				c.test("D57 D58 a middleware that gets no allow for an honest call answers 503", e.Status == 503, 0, "", e)
 			}
-			if c.upgrading(e) && e.Who != "gate" {
+			if c.rolling(e) && e.Who != "gate" {
 				c.test("D76 no call through a proxy fails during an upgrade", e.Status == 200, 0, "", e)
 			}
 		}

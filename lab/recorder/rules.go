@@ -87,7 +87,7 @@ func (p *player) useCedar(ctx context.Context) {
 	}
 	all.Go(func() {
 		for sleep(ctx, ms(3000, 6000)) {
-			for _, expiry := range []string{time.Now().Add(1500 * time.Millisecond).UTC().Format(time.RFC3339), ""} {
+			for _, expiry := range []string{wall().Add(1500 * time.Millisecond).Format(time.RFC3339), ""} {
 				value, change := putCedarKey(expiry)
 				p.apply(p.Token, map[string]string{"cedar/key": value}, change)
 				time.Sleep(2 * time.Second)
@@ -121,7 +121,9 @@ func (p *player) editAndUndo(ctx context.Context) {
 				mine = append(mine, e.Version)
 			}
 		default:
-			mine = append(mine, p.apply(p.Token, values, changes...))
+			if version := p.apply(p.Token, values, changes...); version != 0 { // zero if it was never acknowledged
+				mine = append(mine, version)
+			}
 		}
 	}
 }

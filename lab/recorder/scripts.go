@@ -23,6 +23,8 @@ func (p *player) harm(ctx context.Context) {
 		p.tangle(ctx, tangles[*profile])
 	case "splits":
 		p.split(ctx)
+	case "blackouts":
+		p.blackout(ctx)
 	case "storm":
 		p.storm(ctx)
 	case "upgrade":
@@ -100,22 +102,55 @@ func (p *player) upgrade(ctx context.Context) {
 	refused := e.Limit == 1 || keepersFirst[0].Admin == "" && strings.HasPrefix(e.Text, "nothing to do")
 	expect("D76 an upgrade cannot be finished while a node is old", refused && p.format() == before, e)
 	roll("upgrade", keepersFirst[3:]...)
-	roll("downgrade", gatesFirst...)
-	roll("upgrade", gatesFirst...)
+	if !*straight {
+		roll("downgrade", gatesFirst...)
+		roll("upgrade", gatesFirst...)
+	}
+	finish, repair := []string{"upgrade", "finish"}, func() {}
+	if *linger > 0 {
+		finish, repair = append(finish, "--ignore-silent"), p.lingerInOldFormat(ctx, r)
+	}
 	for range 10 {
-		if e = p.cli(program, "upgrade", "finish"); e.Limit == 0 {
+		if e = p.cli(program, finish...); e.Limit == 0 {
 			break
 		}
 		time.Sleep(time.Second)
 	}
 	expect("D76 an upgrade can be finished once every node is new", e.Limit == 0 && p.format() > before, e)
 	record(&Event{Kind: "finished", Sent: now(), Got: now()})
+	repair()
 	p.useCommands(program)
-	time.Sleep(20 * time.Second)
+	if !*straight {
+		time.Sleep(20 * time.Second)
+	}
 	if tangles[*then] != nil {
 		p.tangle(ctx, tangles[*then])
+	} else if *then == "blackouts" {
+		p.blackout(ctx)
 	} else {
 		p.chaos(ctx)
+	}
+}
+
+// lingerInOldFormat leaves one region cut off, with one of its gates stopped, and all gates of another stopped. It returns the repair.
+func (p *player) lingerInOldFormat(ctx context.Context, r *rand.Rand) func() {
+	record(&Event{Kind: "lingering", Sent: now(), Got: now()})
+	ctx, stop := context.WithTimeout(ctx, *linger)
+	defer stop()
+	p.tangle(ctx, tangles["tangles"])
+	order := r.Perm(len(p.Regions))
+	cut := p.Regions[order[0]]
+	stopped := []string{cut.Gates[0].Name}
+	for _, g := range p.Regions[order[1]].Gates {
+		stopped = append(stopped, g.Name)
+	}
+	p.fault("cut", cut.Name)
+	p.fault("stop", stopped...)
+	return func() {
+		time.Sleep(5 * time.Second)
+		p.fault("start", stopped...)
+		p.fault("heal", cut.Name)
+		p.settle()
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -13,7 +15,7 @@ import (
 // What may befall each gate of a region in the profiles that tangle faults.
 var tangles = map[string][]string{
 	"tangles": {"stop"},
-	"knots":   {"stop", "stop", "pause", "starve"},
+	"knots":   {"stop", "stop", "pause", "starve", "damage-copy"},
 	"snarls":  {"stop", "kill", "kill", "pause", "damage"},
 }
 
@@ -70,6 +72,12 @@ func (c *cluster) tangleRegion(r *rand.Rand, n int, ofGates []string) {
 					wait(8000)
 					mend()
 					continue
+				case "damage-copy":
+					c.fault("stop", target)
+					c.damageCopy(target)
+					wait(300, 4000, 9000)
+					c.fault(repair, target)
+					continue
 				case "promote":
 					e := &Event{Kind: "fault"}
 					if c.admin(e, pick(c.keepers), c.Token, "PromoteMember", object{"name": target}, nil, 6*time.Second) {
@@ -100,7 +108,28 @@ func (c *cluster) tangleRegion(r *rand.Rand, n int, ofGates []string) {
 		harm(k.Name, verbs...)
 	}
 	for _, g := range region.Gates {
-		harm(g.Name, ofGates...)
+		if ofGates != nil {
+			harm(g.Name, ofGates...)
+		}
+	}
+}
+
+// damageCopy flips a bit in each file of a stopped gate's copy of the policy. Unlike the fault damage, it spares the units
+// and the counts that the gate has left beside them, so it excuses nothing.
+func (c *cluster) damageCopy(gate string) {
+	e := &Event{Kind: "fault", Reason: "damage-copy", Node: gate, Sent: now()}
+	for _, pattern := range []string{"checkpoint*", "journal*"} {
+		files, _ := filepath.Glob(filepath.Join(c.dir, gate, "data", pattern))
+		for _, file := range files {
+			if data, _ := os.ReadFile(file); len(data) > 0 {
+				data[len(data)*9/10] ^= 1
+				must(os.WriteFile(file, data, 0o600))
+				e.Names = append(e.Names, filepath.Base(file))
+			}
+		}
+	}
+	if e.Got = now(); e.Names != nil {
+		record(e)
 	}
 }
 
@@ -133,6 +162,44 @@ func (c *cluster) split(ctx context.Context) {
 		}
 		time.Sleep(time.Until(end))
 		c.fault(repair, targets...)
+	}
+}
+
+// blackout stops every gate of some regions, or of all, together or one after another, and starts them in any order.
+// Either two regions' keepers or links fail meanwhile, or some of the gates come back on new disks. No gate is killed.
+func (c *cluster) blackout(ctx context.Context) {
+	c.fault("save", "all")
+	for r := rand.New(rand.NewPCG(*seed, 0)); sleep(ctx, time.Duration(2000+r.IntN(10_000))*time.Millisecond); c.settle() {
+		var all sync.WaitGroup
+		newDisks, spread := r.IntN(2) == 0, []int{1, 1500, 6000}[r.IntN(3)]
+		if !newDisks {
+			for _, n := range r.Perm(len(c.Regions))[:2] {
+				own := rand.New(rand.NewPCG(r.Uint64(), 0))
+				all.Go(func() { c.tangleRegion(own, n, nil) })
+			}
+		}
+		for _, n := range r.Perm(len(c.Regions))[:[]int{1, 3, 5, 5}[r.IntN(4)]] {
+			for _, g := range c.Regions[n].Gates {
+				before, down, empty := r.IntN(spread), r.IntN(9000), newDisks && r.IntN(3) > 0
+				all.Go(func() {
+					time.Sleep(time.Duration(before) * time.Millisecond)
+					if c.fault("stop", g.Name); empty {
+						c.emptyGates(g.Name)
+					}
+					time.Sleep(time.Duration(down) * time.Millisecond)
+					c.fault("start", g.Name)
+				})
+			}
+		}
+		all.Wait()
+	}
+}
+
+// emptyGates gives stopped gates new disks.
+func (c *cluster) emptyGates(gates ...string) {
+	for _, g := range gates {
+		must(os.RemoveAll(filepath.Join(c.dir, g, "data")))
+		record(&Event{Kind: "fault", Reason: "new-disk", Node: g, Sent: now(), Got: now()})
 	}
 }
 

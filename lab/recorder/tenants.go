@@ -55,6 +55,19 @@ func (p *player) emptyBucket(b bucket) {
 	}
 }
 
+// excess finds the span that begins at the first of some allows, and has the most beyond some room and its refill.
+func (b bucket) excess(allows []*Event, room float64) (worst float64, last *Event) {
+	worst, last = -room, allows[0]
+	var end int64
+	for n, e := range allows {
+		end = max(end, e.Got)
+		if over := float64(n+1) - room - float64(b.rate)*float64(end-allows[0].Sent+50e3)/float64(int64(b.period)*second); over > worst {
+			worst, last = over, e
+		}
+	}
+	return worst, last
+}
+
 func (c *checker) judgeBuckets(byKey map[string][]*Event) {
 	for _, b := range buckets {
 		allows := where(byKey[b.name()+":k"], func(e *Event) bool { return e.Status == 200 })
@@ -63,13 +76,7 @@ func (c *checker) judgeBuckets(byKey map[string][]*Event) {
 			room += 1 + refill*float64(2*second)
 		}
 		for i, first := range allows {
-			worst, last, end := -room, first, first.Got
-			for n, e := range allows[i:] {
-				end = max(end, e.Got)
-				if over := float64(n+1) - room - refill*float64(end-first.Sent+50e3); over > worst {
-					worst, last = over, e
-				}
-			}
+			worst, last := b.excess(allows[i:], room)
 			c.test("D16 no span of time has more than a bucket's burst and refill", worst <= 0, worst, fmt.Sprint(worst, " too many"), first, last)
 		}
 		for _, e := range where(byKey[b.name()+":k"], func(e *Event) bool { return e.Reason == "limit_reached" && !strings.HasSuffix(b.use, "edited") }) {
@@ -172,7 +179,7 @@ func (c *checker) judgeLastUse() {
 				shown = e
 			}
 			if e.Key == steadyKey && e.Sent > c.model["key/"+steadyKey][0].sent+150*second {
-				c.test("D56 a key's use shows within a few minutes", e.Text != "", 0, "", e)
+				c.test("D56 a key's use shows within a few minutes", e.Text >= time.UnixMicro(e.Sent-150*second).UTC().Format(time.DateOnly), 0, "", e)
 			}
 		}
 	}
@@ -340,12 +347,16 @@ func (p *player) spendCostly(ctx context.Context) {
 
 func (c *checker) judgeCosts(byKey map[string][]*Event) {
 	for _, window := range costlyWindows {
-		spent := map[int64]int{}
+		spent, inside := map[int64]int{}, map[int64]int{}
 		for _, e := range where(byKey[fmt.Sprint("costly-", window, ":k")], func(e *Event) bool { return e.Status == 200 || e.Status == 429 }) {
 			c.test("D18 a shadow limit never refuses, and is in no header", e.Limit == 3*costlyCalls, 0, "", e)
 			if e.Status == 200 {
 				spent[e.Window]++
 				c.test("D15 D18 calls are charged at their cost, on windows from a second to an hour", spent[e.Window] <= costlyCalls, 0, "", e)
+				if start, span := windowAt(int64(window), e.Sent); e.Got < start+span && *profile != "clocks" {
+					inside[start]++
+					c.test("D17 no true window holds more than the limit", inside[start] <= costlyCalls, 0, "", e)
+				}
 			}
 		}
 	}

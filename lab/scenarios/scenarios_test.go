@@ -17,13 +17,16 @@ import (
 	"github.com/tollgate/tollgate/lab/verify"
 )
 
-// lab runs tollgate-lab, and fails the test unless it exits 0.
+// lab runs tollgate-lab, and fails the test unless it exits 0. It then shows how the log of each node ends.
 func lab(t *testing.T, args ...string) {
 	t.Helper()
 	cmd := exec.Command(clustertest.Binary(t, "tollgate-lab"), args...)
 	cmd.Env = append(os.Environ(), "GORACE=halt_on_error=1 atexit_sleep_ms=0")
 	if out, err := cmd.CombinedOutput(); err != nil {
 		t.Errorf("tollgate-lab %v: %v\n%s", args, err, out)
+		if i := slices.Index(args, "--out"); i >= 0 {
+			clustertest.ShowLogs(t, filepath.Join(args[i+1], "nodes"))
+		}
 	}
 }
 

@@ -184,6 +184,32 @@ func TestShortLimitsAreDealtSoonAfterEveryMachineBoots(t *testing.T) {
 	}
 }
 
+// Gates keep their leases, but no voter can save a later horizon.
+func TestShortLimitsGoOnThoughEveryDiskStallsForLong(t *testing.T) {
+	t.Parallel()
+	if knownbug.Shows(t, "K13", "got 0 of its 60 units after a stall of 40s") {
+		return
+	}
+	plot := Plot{Name: t.Name(), play: func(w *world) {
+		w.startQuota()
+		w.put(w.working(), 0, 60, 1)
+		w.wait(8 * time.Second)
+		began := w.now
+		for _, k := range w.keepers {
+			k.writer.free = began + 45*time.Second
+		}
+		for _, stall := range []time.Duration{10 * time.Second, 40 * time.Second} { // the first is the control
+			w.wait(began + stall - w.now)
+			if got := w.quota.named[window{0, w.now.Truncate(time.Second) - time.Second}].all; got < 48 {
+				w.fail("a flooded tenant got %d of its 60 units after a stall of %v", got, stall)
+			}
+		}
+	}}
+	if _, err := Run(plot, 0, nil); err != nil {
+		t.Fatal(err)
+	}
+}
+
 // Until a change of weights is sealed, each gate has only the lower of its old and new parts.
 // One region makes about 40 calls a second, so the limit must be lower than that.
 func TestAStallCostsNothingThoughItCatchesAChangeOfShares(t *testing.T) {
@@ -215,6 +241,37 @@ func TestAStallCostsNothingThoughItCatchesAChangeOfShares(t *testing.T) {
 	for seed := range uint64(6) {
 		if _, err := Run(plot, seed, nil); err != nil {
 			t.Fatal(err)
+		}
+	}
+}
+
+// The leader appends a lowering just as every region is cut off, and minutes later it is committed with its old time. Then a gate
+// dies, and the limit is raised again. If gates opened the window before they had the lowering, the audit sees it pass its limit.
+func TestALoweringThatOutlastsALongSplitIsRemembered(t *testing.T) {
+	t.Parallel()
+	const account, start = 2, 270 * time.Second
+	plot := Plot{Name: t.Name(), play: func(w *world) {
+		w.startQuota()
+		w.quota.calling = nil
+		w.put(w.working(), account, 100, 1)
+		w.wait(12*time.Second - w.now)
+		w.cut(func(from, to int) bool { return from != to })
+		w.put(w.keepers[slices.IndexFunc(w.keepers, (*keeper).leads)], account, 1, 1)
+		w.wait(start - w.now)
+		w.quota.calling = []int{accounts[account].tenant}
+		w.heal()
+		w.wait(3 * time.Second)
+		w.gates[0].kill(5 * time.Second)
+		w.wait(10 * time.Second)
+		w.put(w.working(), account, 100, 1)
+		w.wait(10 * time.Second)
+		if got := w.quota.named[window{account, start}].all; got < 70 { // the gate that dies may take a fifth with it
+			w.fail("a flooded tenant got %d of its 100 units", got)
+		}
+	}}
+	for _, seed := range []uint64{4, 5, 7, 9} { // in these the lowering keeps its old time
+		if _, err := Run(plot, seed, nil); err != nil {
+			t.Error(err)
 		}
 	}
 }

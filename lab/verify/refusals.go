@@ -35,25 +35,35 @@ const (
 type spell struct {
 	from, to int64
 	crashed  int64 // when the first node was killed in it, or never
+	// forfeited is when a gate first was, or half of the regions had lost a keeper's disk, which may close every window.
+	// No other crash can cost units of a window that has no broker.
+	forfeited int64
 }
 
 // findSpells returns the spells in order, and when a clock was first set wrong.
 func findSpells(gates []*gate) (spells []spell, skewed int64) {
 	var all []outage
+	regions, lostDisk := map[string]bool{}, map[string]bool{}
 	for _, g := range gates {
-		all = append(all, g.outages...)
+		all, regions[g.region] = append(all, g.outages...), true
 	}
 	slices.SortFunc(all, func(a, b outage) int { return cmp.Compare(a.from, b.from) })
 	skewed = never
 	for _, o := range all {
 		if len(spells) == 0 || spells[len(spells)-1].to < o.from {
-			spells = append(spells, spell{from: o.from, crashed: never})
+			spells = append(spells, spell{from: o.from, crashed: never, forfeited: never})
+			clear(lostDisk)
 		}
 		s := &spells[len(spells)-1]
 		s.to = max(s.to, o.repair.Done+afterRepair)
 		switch o.verb {
 		case "kill", "wipe", "restore":
-			s.crashed = min(s.crashed, o.from)
+			if s.crashed = min(s.crashed, o.from); o.verb != "kill" {
+				lostDisk[regionOf(o.target)] = true
+			}
+			if o.mine || 2*len(lostDisk) >= len(regions) {
+				s.forfeited = min(s.forfeited, o.from)
+			}
 		case "skew":
 			skewed = min(skewed, o.from)
 		}
@@ -61,11 +71,15 @@ func findSpells(gates []*gate) (spells []spell, skewed int64) {
 	return spells, skewed
 }
 
-// troubled reports whether any fault may have touched a window up to a time, and whether a crash may have.
-func (v *verifier) troubled(start, until int64) (fault, crash bool) {
+// troubled reports whether any fault may have touched a window up to a time, and whether a crash may have taken units from it.
+func (v *verifier) troubled(start, seconds, until int64) (fault, crash bool) {
 	for _, s := range v.spells {
+		crashed := s.forfeited
+		if seconds >= brokeredFrom {
+			crashed = s.crashed
+		}
 		if s.to >= start*1e9 {
-			fault, crash = fault || s.from <= until+v.skew, crash || s.crashed <= until+v.skew
+			fault, crash = fault || s.from <= until+v.skew, crash || crashed <= until+v.skew
 		}
 	}
 	return fault, crash
@@ -199,7 +213,7 @@ func (c charge) refuse(v *verifier, d *demand) {
 			w.putOff = map[uint32]putOff{}
 		}
 		w.putOff[d.gate] = run
-	} else if fault, _ := v.troubled(start, d.answered); !fault && len(v.termsOf(d.tenant, c.limit, run.first, d.answered)) == 1 {
+	} else if fault, _ := v.troubled(start, c.seconds, d.answered); !fault && len(v.termsOf(d.tenant, c.limit, run.first, d.answered)) == 1 {
 		v.broke(SameAnswer, "A tenant whose window was spent was still told share_empty after 20 s.", func() []string {
 			return []string{
 				fmt.Sprintf("tenant %s, limit %q, the %d s from %s: allows had spent %d units of %d", d.tenant.id, c.Name, c.seconds, clock(start*1e9), w.named, c.units),
@@ -278,7 +292,7 @@ func (v *verifier) checkSuspect(s suspect) {
 		}
 		lines = append(lines, fmt.Sprintf("limit %q, the %d s from %s: at most %d units of %d were spent", w.Name, w.seconds, clock(w.start*1e9), w.spent, w.units))
 		lowered := slices.ContainsFunc(terms, func(t write[*limit]) bool { return w.spent+w.cost > t.value.units })
-		fault, crash := v.troubled(w.start, s.answered)
+		fault, crash := v.troubled(w.start, w.seconds, s.answered)
 		crash = crash || w.seconds >= brokeredFrom && v.givenUp(w.start, s.answered)
 		if !lowered && !crash && !(fault && w.seconds <= resentAbove) && !(v.setup.Used && w.start*1e9 < v.began) {
 			continue

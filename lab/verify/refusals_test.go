@@ -44,6 +44,28 @@ var refusalTwins = map[string]func(h *hand, good bool){
 		h.fault(1500, pick(good, "kill", "stop"), "west")
 		h.call(2000, 1).got(record.LimitReached)
 	},
+	"a keeper has no units of a minute to forfeit": func(h *hand, good bool) {
+		h.fault(1500, "kill", pick(good, h.Gates[west], "west/keeper-0"))
+		h.call(2000, 1).got(record.LimitReached)
+	},
+	"nor has its disk, though its region is cut off": func(h *hand, good bool) {
+		h.Gates = append(h.Gates, "north/gate-0")
+		h.fault(1200, "cut-in", "west")
+		h.fault(1500, pick(good, "kill", "wipe"), "west")
+		h.call(2000, 1).got(record.LimitReached)
+	},
+	"but the loss of most disks closes the window": func(h *hand, good bool) {
+		h.Gates = append(h.Gates, "north/gate-0")
+		h.fault(1200, "wipe", "west/keeper-0")
+		h.fault(1500, "restore", pick(good, "north/keeper-0", "west/keeper-1"))
+		h.call(2000, 1).got(record.LimitReached)
+	},
+	"and a keeper may be the broker of a long window": func(h *hand, good bool) {
+		h.initially(putLimit("long", 100, pick[uint32](good, 3600, 1800)))
+		call{h.calls[0]}.charged("long", 0)
+		h.fault(1500, "kill", "west/keeper-0")
+		h.call(2000, 1).got(record.LimitReached)
+	},
 	"a crash excuses nothing before it": func(h *hand, good bool) {
 		h.fault(pick[int64](good, 1500, 2500), "kill", "west")
 		h.call(2000, 1).got(record.LimitReached)

@@ -13,7 +13,12 @@ import (
 	"go.uber.org/goleak"
 )
 
-func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+func TestMain(m *testing.M) {
+	if os.Args[len(os.Args)-1] == "carry" && Carry(os.Stdin, os.Stdout) == nil {
+		return
+	}
+	goleak.VerifyTestMain(m)
+}
 
 const (
 	here, there = "us-east", "us-west"

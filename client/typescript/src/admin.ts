@@ -77,8 +77,31 @@ function failover({ urls, token, tls, timeoutMs: defaultTimeoutMs = 30_000 }: Ad
   const keepers = urls.map((baseUrl) => createConnectTransport({ baseUrl, httpVersion: "2", nodeOptions: knocking(baseUrl, tls), interceptors: [bearer] }));
   let current = 0;
 
-  return {
-    stream: (...call) => keepers[current]!.stream(...call),
+  const transport: Transport = {
+    // A stream is not sent again, so a read first finds a keeper that is current. After a failure the next goes to another.
+    async stream(method, signal, ...rest) {
+      const searchMs = rest[0] !== undefined && rest[0] > 0 ? Math.min(rest[0], defaultTimeoutMs) : defaultTimeoutMs;
+      await transport.unary(AdminService.method.listPlans, signal, searchMs, rest[1], { pageSize: 1 }).catch((reason: unknown) => {
+        if (!isRefusal(ConnectError.from(reason))) throw reason; // the stream gives its own refusal
+      });
+      const at = current;
+      const fail = (reason: unknown): never => {
+        const error = ConnectError.from(reason);
+        if (signal?.aborted || isRefusal(error)) throw error;
+        if (current === at) current = (at + 1) % keepers.length;
+        const unknown = method.name === "Import" && !isUnsent(error);
+        throw new ConnectError(unknown ? `the outcome is unknown: ${error.rawMessage}` : error.rawMessage, Code.Unavailable, undefined, undefined, error);
+      };
+      const response = await keepers[at]!.stream(method, signal, ...rest).catch(fail);
+      async function* messages() {
+        try {
+          yield* response.message;
+        } catch (reason) {
+          fail(reason);
+        }
+      }
+      return { ...response, message: messages() };
+    },
 
     async unary(method, signal, timeoutMs, header, input, values) {
       // Vouch speaks of one keeper's disk, so it must never drift to another.
@@ -107,6 +130,7 @@ function failover({ urls, token, tls, timeoutMs: defaultTimeoutMs = 30_000 }: Ad
       }
     },
   };
+  return transport;
 }
 
 /**

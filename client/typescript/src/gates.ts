@@ -31,6 +31,7 @@ export interface Call {
   minVersion?: bigint;
   /** Facts for rules, believed only by gates with `trust_facts`. */
   amount?: number | bigint;
+  /** A value with a space at either end gets `bad_request`, and so do two names that differ only in case. */
   attrs?: Record<string, string>;
   /** The caller's headers of these names, for a CORS preflight or a trace. */
   headers?: { origin?: string; "access-control-request-method"?: string; traceparent?: string };
@@ -148,6 +149,11 @@ export class Gates {
     // Gates refuse these two as well, unless they are old.
     if (call.method === "CONNECT") return ownRefusal(400, "bad_request", "The method CONNECT is never allowed, since its tunnel could carry calls that no gate sees.");
     if (!isPlainHost(call.host)) return ownRefusal(400, "bad_request", "The host is not one name or one address, with or without a port.");
+    const attrs = Object.entries(call.attrs ?? {});
+    if (new Set(attrs.map(([name]) => name.toLowerCase())).size < attrs.length) return ownRefusal(400, "bad_request", "An attribute is given twice. The case of its name does not matter.");
+    if (![call.method, call.uri, ...attrs.map(([, value]) => value)].every(arrivesUnchanged)) {
+      return ownRefusal(400, "bad_request", "The method, the URI or an attribute's value begins or ends with a space, or is not valid Unicode. A header cannot carry that.");
+    }
     const headers: Request["headers"] = {
       ...call.headers,
       authorization: call.key ? bearer(call.key) : call.authorization,
@@ -158,7 +164,7 @@ export class Gates {
       "tollgate-session": call.session,
       "tollgate-amount": call.amount?.toString(),
     };
-    for (const [name, value] of Object.entries(call.attrs ?? {})) {
+    for (const [name, value] of attrs) {
       headers[`tollgate-attr-${name}`] = Buffer.from(value).toString("latin1"); // so that Node writes it as UTF-8
     }
     return this.#ask({ method: "GET", path: "/v1/check", headers, timeoutMs: this.#timeoutMs }, call.minVersion);
@@ -212,10 +218,9 @@ export class Gates {
         continue;
       }
       this.observe(last.version ?? 0n);
-      // A stranger's token that is ahead may be forged, and must not cost a wait at every gate.
-      // One tenant can bring overloaded on its own calls, so only the call that is told so moves on.
+      // A stranger can forge a token that is ahead, and one tenant can bring overloaded on its own calls, so only the call that is told so moves on.
       if (last.reason === "stale" || last.reason === "quota_unavailable" || (last.reason === "version_ahead" && ownToken)) gate.unfit = true;
-      else if (last.reason !== "overloaded") return last;
+      else if (last.reason !== "overloaded" && last.reason !== "session_ahead" && last.reason !== "version_ahead") return last;
     }
     if (last) return last;
     throw new UnreachableError(failures, "tollgate: no gate answered");
@@ -266,6 +271,11 @@ function bearer(key: string): string {
   return `Bearer ${Buffer.from(key).toString("latin1")}`;
 }
 
+/** HTTP drops spaces and tabs at either end of a value, and UTF-8 has no form for half of a surrogate pair. */
+function arrivesUnchanged(value: string): boolean {
+  return !/^[ \t]|[ \t]$|\p{Surrogate}/u.test(value);
+}
+
 function isSendable(headers: Request["headers"]): boolean {
   let bytes = 0;
   try {
@@ -293,7 +303,14 @@ function exchange(gate: Gate, request: Request, mayRepeat = true): Promise<Respo
   return new Promise<Response>((resolve, reject) => {
     // Each limit that a call is charged to adds some 100 bytes to the answer's headers.
     const sent = (gate.url.protocol === "https:" ? https : http).request(gate.url, { method, path, headers, agent: gate.agent, maxHeaderSize: 64 << 10 });
-    timer = setTimeout(() => sent.destroy(new Error(`${gate.url.host} gave no answer in ${request.timeoutMs} ms`)), request.timeoutMs);
+    // A stall of this process is not the gate's silence. So the wait is in three steps, of which a stall can swallow only one,
+    // and Node reads its sockets before the last.
+    const steps = [request.timeoutMs / 2, request.timeoutMs / 2, 1];
+    const wait = () => {
+      if (steps.length > 0) timer = setTimeout(wait, steps.shift());
+      else sent.destroy(new Error(`${gate.url.host} gave no answer in ${request.timeoutMs} ms`));
+    };
+    wait();
     sent.on("response", (got) => text(got).then((body) => resolve({ status: got.statusCode ?? 0, headers: got.headers, body }), reject));
     sent.on("error", (error: NodeJS.ErrnoException) => {
       const wasIdle = sent.reusedSocket && error.code === "ECONNRESET"; // the gate had just closed it

@@ -15,7 +15,12 @@ declare global {
 export type ServerRequest = IncomingMessage & { originalUrl?: string; ip?: string; hostname?: string; next?: (error?: unknown) => void; route?: unknown; tollgate?: Answer };
 
 export interface MiddlewareOptions<R> {
-  /** A header, such as X-Api-Key, that may hold the key in place of Authorization. */
+  /**
+   * A header, such as X-Api-Key, that may hold the key in place of Authorization, so that callers need not change.
+   * That gain was not measured. It is off because the name is your API's own, so set it if your API has such a header.
+   * No journal entry covers the choice; see docs/typescript.md, and journal/bug-x4-second-key.md for a hole that it
+   * had.
+   */
   keyHeader?: string;
   /** Adds facts for rules, or changes any other part of the call. */
   describe?: (request: R) => Partial<Call> | Promise<Partial<Call>>;
@@ -27,7 +32,7 @@ const forCaller = /^(tollgate-|ratelimit|retry-after$|www-authenticate$)/;
 /** A caller's headers that could pass for ours, or make a later handler serve another method or path than the one that was decided. */
 const reserved = /^(tollgate-|x-http-method|x-method-override$|x-original-url$|x-rewrite-url$)/;
 /** Some servers read _, . and every other sign as -. */
-const isReserved = (name: string) => reserved.test(name.toLowerCase().replace(/[^a-z0-9]/g, "-"));
+const fold = (name: string) => name.toLowerCase().replace(/[^a-z0-9]/g, "-");
 
 /**
  * Returns middleware for Express, or for any server that calls `(request, response, next)`. It lets only allowed
@@ -35,11 +40,13 @@ const isReserved = (name: string) => reserved.test(name.toLowerCase().replace(/[
  *
  * It takes the key, the session and the version token from the request's headers, and believes nothing else there.
  * The address and the host are Express's, so they follow its `trust proxy` setting.
+ *
+ * A server's `upgrade` listeners, which open WebSockets, come before Express. They must call this themselves, as docs/typescript.md shows.
  */
 export function middleware<R extends ServerRequest = ServerRequest>(gates: Gates, options: MiddlewareOptions<R> = {}) {
   return (request: R, response: ServerResponse, next: (error?: unknown) => void): void => {
     decide(gates, request, options)
-      .then((answer) => respond(answer, request, response))
+      .then((answer) => respond(answer, request, response, options.keyHeader))
       .then((allowed) => allowed && next(), (error) => fail(error instanceof Error ? error : new Error(String(error)), request, response, next)); // to Express, a falsy error means go on
   };
 }
@@ -82,7 +89,7 @@ async function decide<R extends ServerRequest>(gates: Gates, request: R, { keyHe
 }
 
 /** Ends the response unless the call is allowed, and returns whether it is. */
-function respond(answer: Answer, request: ServerRequest, response: ServerResponse): boolean {
+function respond(answer: Answer, request: ServerRequest, response: ServerResponse, keyHeader = ""): boolean {
   for (const [name, value] of Object.entries(answer.headers)) {
     if (value !== undefined && forCaller.test(name) && !forApi.includes(name)) response.setHeader(name, value);
   }
@@ -90,8 +97,9 @@ function respond(answer: Answer, request: ServerRequest, response: ServerRespons
     response.writeHead(answer.status, { "content-type": "application/problem+json" }).end(answer.body);
     return false;
   }
-  const hidesKey = isAmbiguous(request.headers.authorization);
-  const isHidden = (name: string) => isReserved(name) || (hidesKey && name.toLowerCase() === "authorization");
+  const hidesKey = !answer.tenant || isAmbiguous(request.headers.authorization); // the gate found no key in a preflight, where a lenient handler might
+  const isLookalike = (name: string) => name.toLowerCase() !== keyHeader.toLowerCase() && fold(name) === fold(keyHeader);
+  const isHidden = (name: string) => reserved.test(fold(name)) || isLookalike(name) || (hidesKey && name.toLowerCase() === "authorization");
   // Node keeps a request's headers in three forms, and a handler may read any of them.
   for (const headers of [request.headers, request.headersDistinct]) {
     for (const name of Object.keys(headers)) if (isHidden(name)) delete headers[name];

@@ -6,6 +6,7 @@ import http2 from "node:http2";
 import net, { type AddressInfo } from "node:net";
 import { text } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
+import { Code } from "@connectrpc/connect";
 import express from "express";
 import { createAdmin, Gates, middleware } from "../src/index.js";
 
@@ -60,6 +61,16 @@ test("a caller's version that a restore has lost is refused, though the client h
   for (let i = 0; i < 2; i++) assert.equal((await gates.check({ ...get, minVersion: lost })).reason, "version_lost");
   const answer = await gates.check({ ...get, minVersion: lost - 1n });
   assert.deepEqual([answer.allowed, answer.headers["token-shown"], charged], [true, "100", 1]);
+});
+
+test("a call is never decided on other facts than it has", async (t) => {
+  const gates = await standIn(t, ({ headers }) => ({ seen: JSON.stringify([headers["tollgate-attr-role"], headers["tollgate-attr-note"]]) }));
+  const altered: Record<string, string>[] = [{ role: "admin " }, { role: " admin" }, { role: "admin\t" }, { role: " " }, { role: "\ud800" }, { role: "guest", Role: "admin" }];
+  for (const odd of [...altered.map((attrs) => ({ attrs })), { uri: "/open " }, { method: " GET" }]) {
+    assert.equal((await gates.check({ ...get, ...odd })).reason, "bad_request", JSON.stringify(odd));
+  }
+  assert.equal((await gates.check({ ...get, attrs: { Role: "a b", note: "" } })).headers.seen, '["a b",""]');
+  assert.ok((await gates.check({ ...get, attrs: { city: "à", face: "😀" } })).allowed); // the first ends in the byte of a no-break space
 });
 
 test("a tenant's id need not be ASCII", async (t) => {
@@ -124,6 +135,42 @@ test("a handler gets no key that it could take for another", async (t) => {
   }
 });
 
+test("a handler gets no key that was not checked", async (t) => {
+  const gates = await standIn(t, (request) => (request.headers["x-forwarded-method"] === "OPTIONS" ? { "tollgate-tenant": "" } : {}));
+  const app = express().use(middleware(gates, { keyHeader: "X-Api-Key" }), (request, response) => void response.json([request.headers, request.headersDistinct, request.rawHeaders]));
+  const port = await listen(t, app);
+  for (const head of ["GET / HTTP/1.1\r\nAuthorization: Bearer own\r\nX_Api_Key: STOLEN", "OPTIONS / HTTP/1.1\r\nAuthorization: Bearer\tSTOLEN"]) {
+    const answer = await raw(port, `${head}\r\nHost: a`);
+    assert.deepEqual([answer.startsWith("HTTP/1.1 200"), answer.includes("STOLEN")], [true, false], head);
+  }
+  assert.match(await raw(port, "GET / HTTP/1.1\r\nHost: a\r\nX-API-Key: own"), /"x-api-key":"own"/);
+});
+
+test("an upgrade listener can be guarded as docs/typescript.md shows", async (t) => {
+  const guard = middleware(await standIn(t));
+  const server = http.createServer(() => {}).listen(0, "127.0.0.1");
+  t.after(() => server.close().closeAllConnections());
+  server.on("upgrade", (request, socket: net.Socket) => {
+    socket.on("error", () => socket.destroy());
+    const response = new http.ServerResponse(request).on("finish", () => socket.destroySoon());
+    try {
+      response.assignSocket(socket);
+    } catch {
+      return socket.destroy();
+    }
+    guard(request, response, () => {
+      response.detachSocket(socket);
+      socket.end(`HTTP/1.1 101 Switching Protocols\r\n\r\n${request.headers["tollgate-tenant"]}`);
+    });
+  });
+  await once(server, "listening");
+  const { port } = server.address() as AddressInfo;
+  const head = "GET / HTTP/1.1\r\nHost: a\r\nConnection: upgrade\r\nUpgrade: websocket\r\nTollgate-Tenant: other\r\nAuthorization: Bearer k";
+  assert.match(await raw(port, head), /^HTTP\/1.1 101.*acme$/s);
+  assert.match(await raw(port, `${head}\r\nAuthorization: Bearer second`), /^HTTP\/1.1 400.*bad_request/s);
+  assert.doesNotMatch(await raw(port, `GET / HTTP/1.1\r\nHost: a\r\n\r\n${head}`).catch(String), /400/);
+});
+
 test("an admin client that has the authority knocks in its hello", async (t) => {
   let hello = "";
   const server = net.createServer((socket) => socket.once("data", (bytes) => ((hello = bytes.toString("latin1")), socket.destroy()))).listen(0, "127.0.0.1");
@@ -143,4 +190,88 @@ test("a look-up of keys is tried again, as every read is", async (t) => {
   await once(server, "listening");
   await createAdmin({ urls: [`http://127.0.0.1:${(server.address() as AddressInfo).port}`], token: "t" }).findUnknownKeys({});
   assert.equal(tries, 2);
+});
+
+test("an import whose keeper dies has an unknown outcome, and the next stream goes to another", async (t) => {
+  const reached: number[] = [];
+  const urls: string[] = [];
+  for (const n of [0, 1]) {
+    const server = http2.createServer().on("stream", (stream, headers) => {
+      if (!headers[":path"]!.endsWith("/Import")) return void stream.on("error", () => {}).respond({ ":status": 200, "content-type": "application/proto" }, { endStream: true });
+      reached.push(n);
+      stream.on("error", () => {}).respond({ ":status": 200, "content-type": "application/connect+proto" });
+      stream.once("data", () => stream.close(http2.constants.NGHTTP2_CANCEL));
+    });
+    server.on("session", (session) => t.after(() => session.destroy())).listen(0, "127.0.0.1");
+    t.after(() => server.close());
+    await once(server, "listening");
+    urls.push(`http://127.0.0.1:${(server.address() as AddressInfo).port}`);
+  }
+  const admin = createAdmin({ urls, token: "t" });
+  const batches = async function* () {
+    yield { id: "i" };
+  };
+  const run = async () => {
+    for await (const _ of admin.import(batches()));
+  };
+  for (const _ of urls) await assert.rejects(run, { code: Code.Unavailable, rawMessage: /^the outcome is unknown/ });
+  assert.deepEqual(reached, [0, 1]);
+});
+
+test("a stall of the application is not taken for a gate's silence", async (t) => {
+  const timeoutMs = 5000;
+  const port = await listen(t, (_, response) => void response.writeHead(200, { "tollgate-decision": "allow", "tollgate-tenant": "acme" }).end());
+  const gates = new Gates({ urls: [`http://127.0.0.1:${port}`], timeoutMs, maxWaitMs: 0 });
+  t.after(() => gates.close());
+  const answer = gates.check(get);
+  await new Promise((resolve) => setImmediate(resolve));
+  Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, timeoutMs + 100);
+  assert.equal((await answer).decision, "allow");
+});
+
+test("a session that one gate lacks is taken to the next", async (t) => {
+  const lagging = await listen(t, (_, response) => void response.writeHead(503, { "tollgate-decision": "retry", "tollgate-reason": "session_ahead" }).end());
+  const healthy = await listen(t, (_, response) => void response.writeHead(200, { "tollgate-decision": "allow" }).end());
+  const gates = new Gates({ urls: [lagging, healthy].map((port) => `http://127.0.0.1:${port}`), timeoutMs: 60_000 });
+  t.after(() => gates.close());
+  assert.equal((await gates.check({ ...get, session: "s" })).decision, "allow");
+});
+
+test("a caller's version that one gate lacks is taken to the next", async (t) => {
+  const lagging = await listen(t, (_, response) => void response.writeHead(503, { "tollgate-decision": "retry", "tollgate-reason": "version_ahead" }).end());
+  const healthy = await listen(t, (_, response) => void response.writeHead(200, { "tollgate-decision": "allow" }).end());
+  const gates = new Gates({ urls: [lagging, healthy].map((port) => `http://127.0.0.1:${port}`), timeoutMs: 60_000 });
+  t.after(() => gates.close());
+  assert.equal((await gates.check({ ...get, minVersion: 9n })).decision, "allow");
+});
+
+test("a stream passes a keeper that hangs", async (t) => {
+  const urls: string[] = [];
+  for (const hangs of [true, false]) {
+    const server = http2.createServer((request, response) => {
+      if (hangs) return;
+      if (request.url.endsWith("/Backup")) response.writeHead(403).end();
+      else response.writeHead(200, { "content-type": "application/proto" }).end();
+    });
+    server.on("session", (session) => t.after(() => session.destroy())).listen(0, "127.0.0.1");
+    t.after(() => server.close());
+    await once(server, "listening");
+    urls.push(`http://127.0.0.1:${(server.address() as AddressInfo).port}`);
+  }
+  const run = async () => {
+    for await (const _ of createAdmin({ urls, token: "t", timeoutMs: 60_000 }).backup({}, { timeoutMs: 0, signal: AbortSignal.timeout(40_000) })); // zero is no timeout
+  };
+  await assert.rejects(run, { code: Code.PermissionDenied });
+});
+
+test("a stream's own timeout bounds its search for a keeper", async (t) => {
+  const server = http2.createServer(() => {});
+  server.on("session", (session) => t.after(() => session.destroy())).listen(0, "127.0.0.1");
+  t.after(() => server.close());
+  await once(server, "listening");
+  const admin = createAdmin({ urls: [`http://127.0.0.1:${(server.address() as AddressInfo).port}`], token: "t", timeoutMs: 600_000 });
+  const run = async () => {
+    for await (const _ of admin.backup({}, { timeoutMs: 200, signal: AbortSignal.timeout(30_000) }));
+  };
+  await assert.rejects(run, { code: Code.Unavailable });
 });

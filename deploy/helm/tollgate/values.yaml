@@ -52,6 +52,10 @@ gate:
     drain_delay: 5s # for the Service to stop sending it calls
   env: []
   replicas: 2 # unless autoscaling is on
+  # Autoscaling adds and removes gates as their CPU use changes. That gain was not measured, and the autoscaler has
+  # never run on a real Kubernetes. No reason for the default is recorded. Turn it on if a region's load varies by
+  # more than a fixed number of gates should carry. See journal/shared-certificates.md for how such gates are named,
+  # and docs/kubernetes.md.
   autoscaling:
     enabled: false
     minReplicas: 2
@@ -66,6 +70,9 @@ gate:
   # A stopping gate drains for drain_delay, and then needs up to about 30 s to hand its quota back.
   terminationGracePeriodSeconds: 60
   # A Secret of type kubernetes.io/tls, for the HTTP and gRPC ports. Without one they are plain.
+  # With one, keys do not cross the network in the clear. Neither its gain nor its cost was measured. It is off
+  # because you must supply the certificate. Set it if the pods' network is not yours alone. No journal entry covers
+  # it; see SECURITY.md.
   publicTLSSecret: ""
   service:
     type: ClusterIP

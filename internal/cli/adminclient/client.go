@@ -111,6 +111,12 @@ func (c *Client) Wrote() bool { return c != nil && c.wrote.Load() }
 // Keeper returns the keeper in use, for a call that must not be retried.
 func (c *Client) Keeper() API { return c.keepers[c.at.Load()] }
 
+// FindCurrent turns to a keeper that a majority answers. Any read of the policy shows that, but WhoAmI does not.
+func (c *Client) FindCurrent(ctx context.Context) error {
+	_, err := Call(ctx, c, API.ListPlans, &tollgatev1.ListPlansRequest{PageSize: 1})
+	return err
+}
+
 // A Method is a unary method of the API, such as API.Status.
 type Method[Request, Response any] = func(API, context.Context, *connect.Request[Request]) (*connect.Response[Response], error)
 
@@ -170,6 +176,9 @@ func (c *Client) Status(ctx context.Context) (*tollgatev1.StatusResponse, error)
 	}
 	return first, nil
 }
+
+// MoveOn turns to the next keeper, after a call that was not retried has failed. It reports whether ctx is still live.
+func (c *Client) MoveOn(ctx context.Context) bool { return c.moveOn(ctx, c.at.Load()) }
 
 // moveOn turns from a keeper that failed to the next, after a pause, unless ctx ends.
 func (c *Client) moveOn(ctx context.Context, failed int32) bool {

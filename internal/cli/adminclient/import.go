@@ -65,6 +65,10 @@ func (c *Client) Import(ctx context.Context, im *Import) (*tollgatev1.ImportResp
 	defer im.stalled.Stop()
 	im.digest = sha256.New()
 	for {
+		// A keeper that is cut off would hold the stream for half of the timeout. If none is found, the stream says why.
+		finding, stop := context.WithTimeout(ctx, c.timeout/2)
+		_ = c.FindCurrent(finding)
+		stop()
 		at := c.at.Load()
 		err := im.stream(ctx, c.keepers[at])
 		switch {

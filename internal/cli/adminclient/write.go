@@ -47,6 +47,25 @@ func Write[Request, Response any](ctx context.Context, c *Client, method Method[
 	return response, nil
 }
 
+// WriteOnce is Write for a request that would take effect again if it were repeated. It finds a keeper that is current,
+// sends the request once, and waits for it as long as a call may take.
+func WriteOnce[Request, Response any](ctx context.Context, c *Client, method Method[Request, Response], request *Request) (*Response, error) {
+	if err := c.FindCurrent(ctx); err != nil {
+		return nil, &WriteError{Rejected, err}
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	defer cancel()
+	response, err := method(c.Keeper(), ctx, connect.NewRequest(request))
+	switch {
+	case err == nil:
+		c.wrote.Store(true)
+		return response.Msg, nil
+	case unsent(err) || !passing(err):
+		return nil, &WriteError{Rejected, err}
+	}
+	return nil, &WriteError{Unknown, err}
+}
+
 // IsUnknown reports whether err is that of a write that may yet be saved.
 func IsUnknown(err error) bool {
 	w, ok := errors.AsType[*WriteError](err)

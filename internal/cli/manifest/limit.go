@@ -84,8 +84,13 @@ func ParsePlanLimit(text string) (*tollgatev1.Limit, error) {
 	if err := SetRate(l, rate); err != nil {
 		return nil, err
 	}
+	given := map[string]string{}
 	for _, option := range parts[1:] {
 		key, value, _ := strings.Cut(option, "=")
+		if before, ok := given[key]; ok && before != value {
+			return nil, fmt.Errorf("limit %s: %s takes one value, so give it once", name, key)
+		}
+		given[key] = value
 		number, notNumber := strconv.ParseUint(value, 10, 64)
 		switch {
 		case key == "burst" && notNumber == nil:

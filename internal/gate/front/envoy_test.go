@@ -24,6 +24,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tollgate/tollgate/api/batch"
+	"github.com/tollgate/tollgate/internal/config"
 )
 
 func envoyCheck(path, peer string, headers ...string) *authv3.CheckRequest {
@@ -91,6 +92,16 @@ func TestEnvoy(t *testing.T) {
 			headerIn(denied.Headers, "tollgate-reason") != c.reason || !strings.Contains(denied.Body, c.reason) {
 			t.Errorf("want %d %s, got %v", c.status, c.reason, got)
 		}
+	}
+}
+
+func TestEnvoyRemovesOtherSpellingsOfTheKeysHeader(t *testing.T) {
+	s := up(t, func(g *config.Gate) { g.KeyHeader = "X-Api-Key" })
+	request := envoyCheck("/", "192.0.2.1", "X-Api-Key: "+key, "X.Api.Key: revoked", "X-Api_Key: revoked", "X.Api.Kez: 1")
+	got, err := authv3.NewAuthorizationClient(s.generated()).Check(t.Context(), request)
+	s.must(err)
+	if removed := got.GetOkResponse().GetHeadersToRemove(); !slices.Equal(removed[min(3, len(removed)):], []string{"x.api.key", "x-api_key"}) {
+		t.Errorf("it removed %q", removed)
 	}
 }
 

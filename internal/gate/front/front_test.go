@@ -185,6 +185,11 @@ func TestAStoppingStreamTurnsNewCallsAwayAtOnce(t *testing.T) {
 			t.Fatalf("call %d had no answer before the slow one ended", id)
 		}
 	}
+	// A client takes a session's refusal with no detail for that of a gate that is too old.
+	s.must(stream.Send(messageOf(&batch.Call{ID: 2, Action: batch.StartSession, Key: []byte(key), TTLSeconds: 60}, call(3, "/"))))
+	if got := s.answers(stream, 2); got[2].Reason != batch.Stale || len(got[2].Detail) == 0 || len(got[3].Detail) > 0 {
+		t.Errorf("a session got %+v, and a check %+v", got[2], got[3])
+	}
 	s.expect(stream, map[uint64]batch.Reason{1: batch.VersionAhead})
 	if _, err := stream.Recv(); status.Code(err) != codes.Unavailable {
 		t.Errorf("the stream ended with %v", err)

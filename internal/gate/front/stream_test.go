@@ -196,7 +196,8 @@ func (s *site) answers(stream *batch.Stream, n int) map[uint64]batch.Answer {
 	return got
 }
 
-func TestTheStreamStartsAndEndsSessions(t *testing.T) {
+// It runs alone because a gate that is starved sheds some of so many calls, as it should.
+func TestAlone_TheStreamStartsAndEndsSessions(t *testing.T) {
 	const many = 800 // more than fit in one message of answers
 	s := up(t, nil)
 	stream, key := s.dial(), call(0, "/").Key

@@ -54,7 +54,7 @@ func (s *Service) save(ctx context.Context, edit *nodev1.Edit) (*connect.Respons
 		}
 		return s.countRevocations(ctx, command)
 	}}
-	found, err := s.weigh(ctx, w)
+	found, err := s.weighOnProvenState(ctx, w)
 	if err != nil {
 		return nil, err
 	}
@@ -70,6 +70,7 @@ func (s *Service) save(ctx context.Context, edit *nodev1.Edit) (*connect.Respons
 	}
 	s.warnOfAbsent(changes, r.Version, found.Warn)
 	s.warnOfRevoked(changes, r.Version, found.Warn)
+	s.warnOfStrayLimits(changes, found.Warn)
 	return respond(&v1.ApplyResponse{Version: r.Version, Warnings: found.Warnings}, nil)
 }
 

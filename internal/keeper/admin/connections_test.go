@@ -1,10 +1,14 @@
 package admin
 
 import (
+	"context"
 	"io"
 	"net"
+	"net/http"
 	"testing"
 	"time"
+
+	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // jammed returns a listener whose strangers never get a turn, as if a flood of them had filled their line.
@@ -72,5 +76,44 @@ func TestAConnectionThatIsPushedOutLeavesTheLine(t *testing.T) {
 	case <-ended:
 	case <-time.After(30 * time.Second):
 		t.Fatal("it still waits for a turn, with all of its memory")
+	}
+}
+
+// A connection is read in the line of its latest caller. A proxy may put an operator's request on one that a tenant floods.
+func TestAnOperatorWhoSharesATenantsConnectionDoesNotWaitInItsLine(t *testing.T) {
+	if knownbug.Shows(t, "K16", "on the tenant's connection: .*deadline exceeded") {
+		return
+	}
+	l, h2 := jammed(t), new(http.Protocols)
+	h2.SetUnencryptedHTTP2(true)
+	callers := map[string]caller{"/tenant": {role: roleTenant, tenant: "a"}, "/operator": {role: roleAdmin, actor: "root"}}
+	server := &http.Server{Protocols: h2, ConnContext: withConnection, Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		claimConnection(r.Context(), callers[r.URL.Path], nil)
+	})}
+	go server.Serve(l)
+	defer server.Close()
+	ask := func(over *http.Transport, path string, within time.Duration) error {
+		ctx, cancel := context.WithTimeout(t.Context(), within)
+		defer cancel()
+		req, _ := http.NewRequestWithContext(ctx, "GET", "http://"+l.Addr().String()+path, nil)
+		res, err := over.RoundTrip(req)
+		if err != nil {
+			return err
+		}
+		return res.Body.Close()
+	}
+	shared, own := &http.Transport{Protocols: h2}, &http.Transport{Protocols: h2}
+	if err := ask(shared, "/tenant", time.Minute); err != nil {
+		t.Fatal(err)
+	}
+	for range readTurnsPerCaller { // as the tenant's flood does while the processors are full
+		release, _ := l.turns.Acquire(t.Context(), callers["/tenant"].principal())
+		defer release()
+	}
+	if err := ask(own, "/operator", time.Minute); err != nil {
+		t.Fatalf("on its own connection: %v", err)
+	}
+	if err := ask(shared, "/operator", 2*time.Second); err != nil {
+		t.Errorf("on the tenant's connection: %v", err)
 	}
 }

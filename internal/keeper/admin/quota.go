@@ -120,7 +120,7 @@ func describeWindow(deal *ledger.Deal, a *store.LimitAccount, now ledger.Time, a
 	}
 	slices.SortFunc(w.Shares, func(a, b *v1.QuotaShare) int { return cmp.Compare(a.Region, b.Region) })
 	if a.Bucket.Burst != 0 {
-		return describeBucket(w, a.Bucket, held)
+		return describeBucket(w, a, held)
 	}
 	w.Forfeited = max(w.Limit-w.Reserve-w.Spent-held, 0)
 	return w

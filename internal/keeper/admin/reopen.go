@@ -46,6 +46,10 @@ func (s *Service) ReopenLimits(ctx context.Context, req *connect.Request[v1.Reop
 	}
 	if req.Msg.FromZero {
 		what += " from zero"
+		// This is asked before any commit, since the refusal says that nothing changed.
+		if err := s.checkFormat(ctx, &nodev1.Command{Kind: &nodev1.Command_Quota{Quota: &nodev1.QuotaCommand{Restart: []uint32{1}}}}); err != nil {
+			return nil, err
+		}
 	}
 	// The attempt is recorded first, so that none is missing from the audit trail.
 	if err := s.addToAudit(ctx, "ask to "+what); err != nil {
@@ -77,15 +81,19 @@ func (s *Service) ReopenLimits(ctx context.Context, req *connect.Request[v1.Reop
 	if r.Granted > 0 {
 		what += fmt.Sprintf(", granting %d units", r.Granted)
 	}
-	if err != nil || r.Next != 0 {
-		if r.Granted > 0 {
-			err = cmp.Or(err, s.addToAudit(ctx, "in part, "+what))
-		}
-		return respond(r, err)
+	switch {
+	case err == nil && r.Next == 0:
+		// A note is a version, so a caller can wait for gates to have all that came before it.
+		var result store.Result
+		result, err = s.commit(ctx, &nodev1.Command{Kind: &nodev1.Command_Note{Note: what}})
+		r.Version = result.Version
+	case r.Granted > 0:
+		err = cmp.Or(err, s.addToAudit(ctx, "in part, "+what))
 	}
-	// A note is a version, so a caller can wait for gates to have all that came before it.
-	result, err := s.commit(ctx, &nodev1.Command{Kind: &nodev1.Command_Note{Note: what}})
-	r.Version = result.Version
+	// The usual errors say that nothing changed, or that it is safe to send the request again.
+	if err != nil && req.Msg.FromZero && (r.Granted > 0 || connect.CodeOf(err) == connect.CodeUnavailable) {
+		err = failure(connect.CodeUnavailable, "%s could not finish, and some or all of the windows may have been granted their limits", s.Keeper.Name)
+	}
 	return respond(r, err)
 }
 

@@ -20,6 +20,12 @@ func (s *Service) Undo(ctx context.Context, req *connect.Request[v1.UndoRequest]
 	edit := &nodev1.Edit{Id: req.Msg.Id, Undoes: req.Msg.Version}
 	err := s.scan(ctx, func(v *store.View) error {
 		r.Undone = v.AuditRecord(edit.Undoes)
+		if r.Undone == nil && !req.Msg.DryRun { // the record may have been dropped since an earlier try was saved
+			if r.Version = v.SavedUndo(s.author(ctx), edit); r.Version != 0 {
+				r.Undone = &v1.AuditRecord{Version: edit.Undoes}
+				return nil
+			}
+		}
 		if who.role == roleTenant && r.Undone.GetActorTenant() != who.tenant { // whether or not there is such a record
 			return failure(connect.CodeNotFound, "version %d is not an edit that a token of tenant %q made", edit.Undoes, who.tenant)
 		} else if r.Undone == nil {
@@ -40,6 +46,10 @@ func (s *Service) Undo(ctx context.Context, req *connect.Request[v1.UndoRequest]
 		r.Undone.Keeper = ""
 	}
 	if err != nil || req.Msg.DryRun {
+		return respond(r, err)
+	}
+	if r.Version != 0 { // like any repeat, it waits until a majority knows that the first is committed
+		_, err := s.commit(ctx, new(nodev1.Command))
 		return respond(r, err)
 	}
 	saved, err := s.save(ctx, edit)

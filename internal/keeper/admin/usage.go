@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -85,12 +86,15 @@ func (s *Service) WriteOffUsage(ctx context.Context, req *connect.Request[v1.Wri
 		return nil, err
 	}
 	var command *nodev1.UsageCommand
+	var tooSoon error
 	r := new(v1.WriteOffUsageResponse)
 	err := s.scan(ctx, func(v *store.View) (err error) {
 		if v.Head.Format < usage.PartsFormat {
 			return failure(connect.CodeFailedPrecondition, "this needs format %d: run `tollgate upgrade finish`", usage.PartsFormat)
 		}
-		if command, r.WrittenOff, err = s.Archive.WriteOff(v, from, to); err != nil {
+		if command, r.WrittenOff, err = s.Archive.WriteOff(v, from, to); errors.Is(err, archive.ErrTooSoon) {
+			tooSoon = err
+		} else if err != nil {
 			return failure(connect.CodeUnavailable, "%s %w", s.Keeper.Name, err)
 		}
 		return nil
@@ -98,7 +102,13 @@ func (s *Service) WriteOffUsage(ctx context.Context, req *connect.Request[v1.Wri
 	if err == nil && len(r.WrittenOff) > 0 {
 		_, err = s.commit(ctx, &nodev1.Command{Kind: &nodev1.Command_Usage{Usage: command}})
 	}
-	return respond(r, err)
+	switch {
+	case err != nil || tooSoon == nil:
+		return respond(r, err)
+	case len(r.WrittenOff) > 0: // a refusal would say that nothing has changed
+		return nil, failure(connect.CodeUnavailable, "the rest is written off, but %w", tooSoon)
+	}
+	return nil, failure(connect.CodeFailedPrecondition, "%w", tooSoon)
 }
 
 const usageToken = "%d-%d"

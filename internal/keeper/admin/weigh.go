@@ -32,8 +32,7 @@ func isRotation(c *v1.Change) bool { return c.GetPutKey().GetReplaces() != "" }
 func (s *Service) weigh(ctx context.Context, w *write) (found policy.Findings, err error) {
 	who, changes := callerOf(ctx), w.command.GetEdit().Changes
 	if !slices.ContainsFunc(changes, isOfRule) && (who.role != roleTenant || !slices.ContainsFunc(changes, isRotation)) {
-		w.cost, err = s.cost(w.command)
-		return found, err
+		return found, s.setCost(w, who)
 	}
 	if who.role != roleTenant {
 		return s.weighRules(ctx, w, maxCost)
@@ -76,13 +75,14 @@ func (s *Service) weighRules(ctx context.Context, w *write, most time.Duration) 
 		for i, report := range found.Rules {
 			changes[i].GetPutRule().Weight = uint32(report.Weight)
 		}
-		if w.cost, err = s.cost(w.command); err != nil {
+		if err := s.setCost(w, who); err != nil {
 			return err
 		}
 		var refusal *store.Refusal
 		if err := s.read(func(v *store.View) { refusal = v.VetAllWeight(w.command) }); err != nil || refusal == nil {
 			return err
 		}
+		w.overState = true
 		return connect.NewError(refusalCodes[refusal.Kind], refusal)
 	}
 	large := proto.Size(w.command) > fewRuleBytes
@@ -109,6 +109,35 @@ func (who caller) niceness() int {
 		return 10
 	}
 	return 3
+}
+
+// weighOnProvenState is weigh, but lets the state refuse an edit only once it is known not to be a repeat. A keeper
+// that lags may lack the receipt, and its refusal would tell the caller that nothing had changed.
+func (s *Service) weighOnProvenState(ctx context.Context, w *write) (policy.Findings, error) {
+	found, err := s.weigh(ctx, w)
+	if !w.overState || w.command.GetEdit().Id == "" || connect.CodeOf(err) == connect.CodeUnavailable {
+		return found, err
+	}
+	if err := s.prove(ctx); err != nil {
+		return found, err
+	}
+	var repeat bool
+	if err := s.read(func(v *store.View) { repeat = v.IsRepeat(w.command) }); err != nil {
+		return found, err
+	} else if repeat {
+		return s.weigh(ctx, w)
+	}
+	return found, err
+}
+
+func (s *Service) setCost(w *write, who caller) (err error) {
+	w.cost, err = s.cost(w.command)
+	most := maxCost
+	if who.role == roleTenant {
+		most = fair.TenantBurst
+	}
+	w.overState = (err != nil || who.role == roleTenant) && w.cost > most && store.Cost(w.command) <= most
+	return err
 }
 
 // cost refuses an edit that would hold up everything else for too long.

@@ -2,10 +2,12 @@ package admin
 
 import (
 	"bytes"
+	"compress/gzip"
 	"context"
 	"crypto/rand"
 	"encoding/base64"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -33,7 +35,10 @@ import (
 )
 
 // withLog returns the service of a keeper that is its cluster's only one, and a function that saves a command there.
-func withLog(t *testing.T) (*Service, func(*nodev1.Command)) {
+func withLog(t *testing.T) (*Service, func(*nodev1.Command)) { return withLogFrom(t, nil) }
+
+// withLogFrom is withLog for a cluster that is restored from a backup, unless that is nil.
+func withLogFrom(t *testing.T, backup io.Reader) (*Service, func(*nodev1.Command)) {
 	check := func(err error) {
 		t.Helper()
 		if err != nil {
@@ -48,8 +53,13 @@ func withLog(t *testing.T) (*Service, func(*nodev1.Command)) {
 	check(err)
 	state, err := store.Open(vfs.NewMem(), "state", logger)
 	check(err)
+	keepers := []replog.Peer{{Name: name, Address: "127.0.0.1:1"}}
+	if backup != nil {
+		_, err := state.Restore(backup, func(old *nodev1.Position) *nodev1.Position { return replog.Refound(old, keepers) })
+		check(err)
+	}
 	log, err := replog.Open(replog.Config{
-		Name: name, Dir: t.TempDir(), Keepers: []replog.Peer{{Name: name, Address: "127.0.0.1:1"}}, Credentials: credentials, Clock: now, Logger: logger,
+		Name: name, Dir: t.TempDir(), Keepers: keepers, Credentials: credentials, Clock: now, Logger: logger,
 	}, state)
 	check(err)
 	s := New(Config{Keeper: config.Keeper{AdminTokenSHA256: config.HashToken("root")}, Store: state, Log: log, Clock: now, Metrics: prometheus.NewRegistry()})
@@ -164,4 +174,104 @@ func noise(size int) string {
 	b := make([]byte, size*3/4)
 	rand.Read(b)
 	return base64.StdEncoding.EncodeToString(b)
+}
+
+// A keeper that lags or is cut off may not know that the edit is saved already, and a refusal says that nothing changed.
+func TestAnEditIsTooLargeForTheStateOnlyAfterAProof(t *testing.T) {
+	s, save := withLog(t)
+	plan, none := &v1.Plan{Id: "p"}, ""
+	for n := range 32 {
+		plan.Limits = append(plan.Limits, &v1.Limit{Name: fmt.Sprint("l", n), Limit: 1, WindowSeconds: 60})
+	}
+	save(editOf(&v1.Change{Kind: &v1.Change_PutPlan{PutPlan: plan}}))
+	var on, off []*v1.Change
+	for n := range 900 {
+		on = append(on, &v1.Change{Kind: &v1.Change_PutTenant{PutTenant: &v1.Tenant{Id: fmt.Sprint("t", n), Plan: &plan.Id}}})
+		off = append(off, &v1.Change{Kind: &v1.Change_PutTenant{PutTenant: &v1.Tenant{Id: fmt.Sprint("t", n), Plan: &none}}})
+	}
+	save(editOf(on[:450]...))
+	save(editOf(on[450:]...))
+	ctx := context.WithValue(t.Context(), callerKey{}, caller{actor: "root", role: roleAdmin, doneReading: func() {}})
+	unproven, cancel := context.WithCancel(ctx)
+	cancel() // so no proof can come
+	if _, err := s.save(unproven, &nodev1.Edit{Id: "move", Changes: off}); connect.CodeOf(err) != connect.CodeUnavailable {
+		t.Errorf("with no proof, the answer is %v", err)
+	}
+	for {
+		_, err := s.save(ctx, &nodev1.Edit{Id: "move", Changes: off})
+		if connect.CodeOf(err) == connect.CodeUnavailable && strings.Contains(err.Error(), "cannot confirm") { // the disk is slow
+			continue
+		} else if connect.CodeOf(err) != connect.CodeInvalidArgument || !strings.Contains(err.Error(), "too large") {
+			t.Errorf("with a proof, the answer is %v", err)
+		}
+		return
+	}
+}
+
+// A full trail drops its oldest record for each new one, so an undo can push out the very edit that it undoes.
+func TestTheRepeatOfAnUndoIsAnsweredOnceTheUndoneRecordIsGone(t *testing.T) {
+	s, save := withLog(t)
+	const dropped = 1 // the trail has no record of this version
+	undo := editOf(&v1.Change{Kind: &v1.Change_PutTenant{PutTenant: &v1.Tenant{Id: "a"}}})
+	undo.GetEdit().Id, undo.GetEdit().Undoes = "u", dropped
+	save(undo)
+	ctx := context.WithValue(t.Context(), callerKey{}, caller{actor: "root", role: roleAdmin, secret: "root"})
+	ask := func(id string, version uint64) (*connect.Response[v1.UndoResponse], error) {
+		for {
+			answer, err := s.Undo(ctx, connect.NewRequest(&v1.UndoRequest{Id: id, Version: version}))
+			if connect.CodeOf(err) != connect.CodeUnavailable { // which a slow disk can cause
+				return answer, err
+			}
+		}
+	}
+	if answer, err := ask("u", dropped); err != nil || answer.Msg.Version <= dropped {
+		t.Errorf("the repeat got %v, %v", answer, err)
+	}
+	if _, err := ask("another", dropped); connect.CodeOf(err) != connect.CodeNotFound {
+		t.Errorf("a new undo got %v", err)
+	}
+	if _, err := ask("u", 1<<62); connect.CodeOf(err) != connect.CodeNotFound {
+		t.Errorf("an undo of another version got %v", err)
+	}
+}
+
+func TestAReopeningFromZeroThatIsTooNewChangesNothing(t *testing.T) {
+	packed, err := os.ReadFile("../store/testdata/unreleased/5/backup.gz") // which has daily limits, and comes across in format 6
+	if err != nil {
+		t.Fatal(err)
+	}
+	backup, err := gzip.NewReader(bytes.NewReader(packed))
+	if err != nil {
+		t.Fatal(err)
+	}
+	s, _ := withLogFrom(t, backup)
+	s.Long = func(look func(*ledger.Long)) {
+		record := ledger.NewLong()
+		_ = s.read(func(v *store.View) { // if it fails, so does the test
+			for part := range v.LedgerParts {
+				record.Apply(part)
+			}
+		})
+		look(record)
+	}
+	ctx := context.WithValue(t.Context(), callerKey{}, caller{actor: "root", role: roleAdmin})
+	for {
+		_, err := s.ReopenLimits(ctx, connect.NewRequest(&v1.ReopenLimitsRequest{All: true, FromZero: true}))
+		if connect.CodeOf(err) == connect.CodeUnavailable { // the disk is slow
+			continue
+		}
+		if connect.CodeOf(err) != connect.CodeFailedPrecondition {
+			t.Errorf("in format %d it ended with %v", s.Store.Format(), err)
+		}
+		if err := s.read(func(v *store.View) {
+			for back := range uint64(1000) {
+				if r := v.AuditRecord(v.Head.Version - back); strings.Contains(r.GetSummary(), "reopen") {
+					t.Errorf("it was refused only after its first commit: %q", r.Summary)
+				}
+			}
+		}); err != nil {
+			t.Error(err)
+		}
+		return
+	}
 }

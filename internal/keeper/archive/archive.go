@@ -13,12 +13,13 @@
 // say what a bill must have, and its rows for gates say how far each has reported (doubt.go, gone.go, roster.go, samples.go).
 // A part that a lost past may have entered is kept apart from the sums, so that it counts once if that past's files return (items.go).
 //
-// Before format 8 the log has no part in this. A gate's report then has a ticket, and is bound to one keeper (reports.go, journal.go).
+// Before format 8 the log has no part in this. A gate's report then has a ticket, and is bound to one keeper (reports.go, journal.go, twins.go).
 //
 // No count is in the log or in a snapshot, and no decision, lease or vote waits for anything here.
 package archive
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -104,6 +105,7 @@ func Open(cfg Config) (*Archive, error) {
 	}
 	failed := a.journal.replay()
 	a.folder.changeCondition(func(c *condition) { c.unsaved = failed != nil })
+	a.warn(a.restoreTwins())
 	return a, nil
 }
 
@@ -174,12 +176,14 @@ func (a *Archive) save() (rows int) {
 	changed, tenants := a.intake.changed(time.Unix(0, a.Clock.Now().Wall))
 	for _, s := range changed {
 		data, n := encodeSheet(tenants, s.counts)
-		if err := a.folder.put(newFile(s.key, s.version, data), data, true); err != nil {
+		data = asTwin(data, s.key.number)
+		ofHour, ofDay := twinKeys(s.key.number, s.key.id)
+		if err := cmp.Or(a.folder.put(newFile(ofHour, s.version, data), data, true), a.folder.put(newFile(ofDay, s.version, data), data, true)); err != nil {
 			failed = err
 			continue
 		}
 		a.intake.saved(s.key, s.version)
-		rows += n
+		rows += 2 * n
 	}
 	a.warn(failed)
 	a.folder.changeCondition(func(c *condition) { c.unsaved = failed != nil })

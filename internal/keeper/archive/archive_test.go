@@ -82,15 +82,68 @@ func TestAReportThatWasTakenOutlivesACrashAndCountsOnce(t *testing.T) {
 	}
 }
 
+// Another keeper has copied the hour's latest file, and not the day's, when the disk that has both is lost.
+func TestBeforeFormat8TheHoursAddUpToTheDayAfterADiskIsLost(t *testing.T) {
+	lost, other, now := t.TempDir(), t.TempDir(), time.Now()
+	a := openAt(t, lost, now)
+	for _, step := range []struct {
+		calls  uint64
+		copied kind
+	}{{3, daySheet}, {39, hourSheet}} {
+		rows := usage.AppendRow(nil, "acme", usage.Counts{Allowed: step.calls})
+		if !a.intake.add(&nodev1.UsageReport{Hour: int64(usage.HourOf(now.UnixNano())), Rows: rows}, maxOpenSheets) {
+			t.Fatal("refused")
+		}
+		a.save()
+		paths, _ := filepath.Glob(filepath.Join(lost, string(step.copied)+".*"))
+		for _, path := range paths {
+			data, err := os.ReadFile(path)
+			check(t, err)
+			check(t, os.WriteFile(filepath.Join(other, filepath.Base(path)), data, 0o600))
+		}
+	}
+	a = openAt(t, other, now)
+	if hours, days := billed(t, a, v1.UsagePeriod_USAGE_PERIOD_HOUR), billed(t, a, v1.UsagePeriod_USAGE_PERIOD_DAY); hours != days {
+		t.Errorf("the hours have %d calls and the days %d", hours, days)
+	}
+}
+
 func TestAMonthIsNeverShownInPart(t *testing.T) {
 	dir, january := t.TempDir(), time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 	data, _ := encodeSheet([]string{"acme"}, []usage.Counts{{Allowed: 100}})
 	for day := range int64(31) {
 		writeFile(t, dir, key{daySheet, dayOf(january) + day, 1}, data)
 	}
-	for age, want := range map[int]uint64{100: 3100, 401: 3100, 402: 0, 420: 0} {
+	for age, want := range map[int]uint64{100: 3100, 420: 3100, 431: 3100, 432: 0, 450: 0} {
 		if got := billed(t, openAt(t, dir, january.AddDate(0, 0, age)), v1.UsagePeriod_USAGE_PERIOD_MONTH); got != want {
 			t.Errorf("%d days on, January has %d calls, want %d", age, got, want)
+		}
+	}
+}
+
+func TestTheMonthsHaveEveryDayOfTheLast400OnAnyDate(t *testing.T) {
+	const days = 440
+	dir, first := t.TempDir(), time.Date(2027, 1, 12, 0, 0, 0, 0, time.UTC)
+	data, _ := encodeSheet([]string{"acme"}, []usage.Counts{{Allowed: 1}})
+	for day := range int64(days) {
+		writeFile(t, dir, key{daySheet, dayOf(first) + day, 1}, data)
+	}
+	now := first
+	a := openAt(t, dir, now)
+	a.Settled = func() time.Time { return now }
+	calls := func(period v1.UsagePeriod) (allowed uint64) {
+		rows, _, err := a.Usage(t.Context(), Query{Tenant: "acme", Period: period, To: now.AddDate(1, 0, 0)}, Cursor{})
+		check(t, err)
+		for _, row := range rows {
+			allowed += row.Allowed
+		}
+		return allowed
+	}
+	for age := 385; age < 500; age++ {
+		now = first.AddDate(0, 0, age)
+		promised := uint64(days - max(age-401, 0))
+		if byMonth, byDay := calls(v1.UsagePeriod_USAGE_PERIOD_MONTH), calls(v1.UsagePeriod_USAGE_PERIOD_DAY); byMonth < promised || byMonth != byDay {
+			t.Errorf("on %s the months have %d calls and the days %d, where %d are promised", now.Format(time.DateOnly), byMonth, byDay, promised)
 		}
 	}
 }

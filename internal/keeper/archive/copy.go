@@ -242,7 +242,9 @@ func (c *copier) receive(ctx context.Context, conn *link.Conn, listed file) erro
 	case f.kind == keyBucket:
 		_, err = c.keys.merge(f.key, splitUses(data))
 	default:
-		err = c.folder.put(f, data, false)
+		if err = c.putTwin(f, data); err == nil { // first, so that the file is fetched again if either fails
+			err = c.folder.put(f, data, false)
+		}
 	}
 	c.warn(err)
 	return err

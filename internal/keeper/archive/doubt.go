@@ -33,10 +33,11 @@ func (a *Archive) Doubt(v *store.View, q Query) *Doubt {
 	now := a.Settled()
 	wanted := func(k key) bool { _, _, wanted := q.row(k, now); return wanted }
 	silent := a.Silent()
+	present := a.present(v)
 	var missing, unnamed []file
 	var late []*nodev1.UsageReporter
 	if v.Head.Format >= usage.PartsFormat {
-		silent, late = a.awaited(v, q, silent)
+		silent, late = a.awaitedAt(v, q, silent, present)
 		missing, unnamed = a.compare(v, wanted)
 	}
 	missing = append(missing, slices.DeleteFunc(a.unnamedDamage(v), func(f file) bool { return !wanted(f.key) })...)
@@ -49,6 +50,8 @@ func (a *Archive) Doubt(v *store.View, q Query) *Doubt {
 		return &Doubt{Why: fmt.Sprintf("a file for %s is damaged or missing, and no keeper has sent a good copy (%s)", some(periodsOf(missing)), missing[0])}
 	case len(unnamed) > 0:
 		return &Doubt{Why: fmt.Sprintf("a file for %s has yet to reach a majority of regions", some(periodsOf(unnamed)))}
+	case v.Head.Format >= usage.PartsFormat && q.outruns(v.Head.Position.Time, present):
+		return &Doubt{Why: "the log's time is over a minute behind this keeper's clock, and later counts cannot have been entered"}
 	case len(late) > 0:
 		var gates []string
 		for _, gate := range late {
@@ -67,10 +70,26 @@ func (a *Archive) Doubt(v *store.View, q Query) *Doubt {
 
 // awaited returns those of the silent keepers, and the gates, that may have counts for a query which the store does not know of.
 func (a *Archive) awaited(v *store.View, q Query, silent []string) (keepers []string, gates []*nodev1.UsageReporter) {
+	return a.awaitedAt(v, q, silent, v.Head.Position.Time)
+}
+
+// present is the time from which a bill's last minute is measured. The log's time will not do, since it
+// stands still while most disks stall or there is no leader, and gates may go on deciding.
+func (a *Archive) present(v *store.View) clock.UnixMillis {
+	return max(v.Head.Position.Time, time.Unix(0, a.Clock.Now().Wall).UnixMilli())
+}
+
+// outruns reports whether a query needs the calls of some time that the log has not reached.
+func (q Query) outruns(logTime, present clock.UnixMillis) bool {
+	return max(q.start().UnixMilli(), logTime) < min(q.end().UnixMilli(), present-showsWithin.Milliseconds())
+}
+
+// awaitedAt is awaited for a bill that is made at some time, which the log may not have reached.
+func (a *Archive) awaitedAt(v *store.View, q Query, silent []string, present clock.UnixMillis) (keepers []string, gates []*nodev1.UsageReporter) {
 	now := v.Head.Position.Time
 	need, over := q.end().UnixMilli(), true
 	if need > now {
-		need, over = now-showsWithin.Milliseconds(), false
+		need, over = min(need, present-showsWithin.Milliseconds()), false
 	}
 	reported := map[string]bool{} // by region
 	for _, gate := range v.UsageGates() {
@@ -104,7 +123,7 @@ func (a *Archive) isEnding(v *store.View, q Query) bool {
 	if v.Head.Format < usage.PartsFormat {
 		over += showsWithin.Milliseconds()
 	}
-	return now < over && end <= max(now, time.Unix(0, a.Clock.Now().Wall).UnixMilli())+callerAhead.Milliseconds()
+	return now < over && end <= a.present(v)+callerAhead.Milliseconds()
 }
 
 // mayLackGates reports whether a gate may have started so late in a query's time that it has no row yet.
@@ -141,6 +160,7 @@ func (q Query) periodAt(t time.Time) (start, end time.Time) {
 }
 
 // WriteOff returns the command that gives up all that the bills for a time are waiting for, and says in words what that is.
+// If the error is ErrTooSoon, the command is good, but leaves out the gates that the error names.
 func (a *Archive) WriteOff(v *store.View, from, to time.Time) (c *nodev1.UsageCommand, what []string, err error) {
 	level, busy := a.level(a.folder.progress())
 	if busy || !a.history.checked.Load() || !isMajority(a.Members(), func(m *nodev1.Member) bool { _, ok := level[m.Name]; return ok }) {
@@ -167,15 +187,47 @@ func (a *Archive) WriteOff(v *store.View, from, to time.Time) (c *nodev1.UsageCo
 			gates = append(gates, gap)
 		}
 	}
-	if slices.ContainsFunc(gates, func(g *nodev1.UsageReporter) bool { return g.Name == sinceBackup || g.Name == sinceCopy }) { // so no later sample undoes this
-		c.Reporters = append(c.Reporters, &nodev1.UsageReporter{Name: lastRestore, Keeper: true, Done: true, History: v.Head.Position.History})
+	backedUp, at := a.backupTime(v), v.Head.Position
+	coversAll := func(g *nodev1.UsageReporter) bool {
+		return (g.Name == sinceBackup || g.Name == sinceCopy) && g.Through <= backedUp
 	}
+	if slices.ContainsFunc(gates, coversAll) { // so no later sample undoes this
+		c.Reporters = append(c.Reporters, &nodev1.UsageReporter{Name: lastRestore, Keeper: true, Done: true, Start: at.Resumed, History: at.History})
+	}
+	var heard []string
 	for _, gate := range gates {
-		c.LostReporters, what = append(c.LostReporters, gate), append(what, describe(gate))
+		if a.mayBeRemembered(gate, v.Head.Position.Time) {
+			heard = append(heard, gate.Name)
+		} else {
+			c.LostReporters, what = append(c.LostReporters, gate), append(what, describe(gate))
+		}
+	}
+	if len(heard) > 0 {
+		err = fmt.Errorf("%w %s: ask again after %.0f s of silence, or bills could wait again", ErrTooSoon, some(slices.Compact(heard)), (sightsKept + noteEvery).Seconds())
 	}
 	what = slices.Compact(what) // the rows of samples all read alike
 	c.Note = fmt.Sprintf("write off usage from %s until %s: %s", from.UTC().Format(time.RFC3339), to.UTC().Format(time.RFC3339), some(what))
-	return c, what, nil
+	return c, what, err
+}
+
+// ErrTooSoon means that a gate was heard so lately that a write-off of it might not last.
+var ErrTooSoon = errors.New("it is too soon to write off")
+
+// mayBeRemembered reports whether a keeper may still have an ask of a gate's, which it would take for its return from a write-off.
+func (a *Archive) mayBeRemembered(gate *nodev1.UsageReporter, now clock.UnixMillis) bool {
+	last := max(gate.Through, gate.Leased)
+	if pki.CheckName(gate.Name) != nil || last > now { // the row is no one gate's, or the log's time has been put back
+		return false
+	} else if len(a.Members()) > 1 {
+		last += noteEvery.Milliseconds() // another keeper tells the log of asks only so often
+	}
+	l := &a.writer.lanes
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if s := l.seen[gate.Name][gate.Start]; s != nil {
+		last = max(last, s.last)
+	}
+	return last > gate.Through+store.LeaseLag.Milliseconds() && now-last <= sightsKept.Milliseconds()
 }
 
 func describe(gate *nodev1.UsageReporter) string {

@@ -41,7 +41,8 @@ type writer struct {
 	hurries *rate.Limiter // each turn writes whole sheets, so gates may not ask for many
 	failing atomic.Bool   // the last turn could not enter its parts
 
-	sample atomic.Pointer[nodev1.SheetName] // the last sheet of a day that it has drafted, and a late one only for want of another; or nil
+	sample atomic.Pointer[nodev1.SheetName] // the last sheet of a day that it has drafted in time; or nil
+	late   atomic.Pointer[lateSample]       // a later one that was not in time; or nil
 
 	sheets map[period]*openSheet
 	offers sync.WaitGroup
@@ -198,6 +199,7 @@ type turn struct {
 	tenants []string
 	claims  map[gateStart]*claim // those that the command meets
 	deaths  []gateStart          // those that it records
+	dropped []usage.Hour         // of which its parts say that counts were dropped
 
 	inTouchSince time.Duration
 	itemBytes    int
@@ -217,6 +219,7 @@ func (w *writer) enter(ctx context.Context, adopted bool) (pause time.Duration) 
 		for _, held := range streams {
 			w.addParts(t, held)
 		}
+		addDropped(t, v)
 		w.addClaims(t, v, claims)
 		w.addNodes(t, v, adopted)
 	}) {
@@ -269,6 +272,9 @@ func (w *writer) addParts(t *turn, held []heldPart) {
 		if !room || crowded || len(t.command.Runs) >= maxRows || !isItem && w.needsExtraRun(t, periods[:], p) && !p.from.extraRuns.Allow() {
 			break
 		}
+		if p.Dropped && !key(periods[1]).expired(w.Settled()) {
+			t.dropped = append(t.dropped, usage.Hour(p.Hour))
+		}
 		if run.Last, t.tenants = p.Number, tenants; len(rows) == 0 {
 			continue
 		}
@@ -302,6 +308,25 @@ func (w *writer) addParts(t *turn, held []heldPart) {
 	if run.Last != 0 {
 		t.command.Runs = append(t.command.Runs, run)
 	}
+}
+
+// droppedCounts names the rows that stand for counts which gates had no room for. No gate can have that name,
+// so only a write-off ends them. The store bounds them as it does the starts of a gate.
+const droppedCounts = "(gates that dropped some)"
+
+// addDropped makes bills wait for the hours of which a turn's parts say that counts were dropped. The row is in the same
+// command as those parts, and the store takes no part twice. So a gate can forget them, and no old disk can undo a write-off.
+func addDropped(t *turn, v *store.View) {
+	if len(t.dropped) == 0 {
+		return
+	}
+	first, last := slices.Min(t.dropped).Start().UnixMilli(), slices.Max(t.dropped).Start().UnixMilli()
+	row := &nodev1.UsageReporter{Name: droppedCounts, Start: rand.Uint64(), Through: first, Leased: last}
+	// The store cuts back a time that the log has not reached. A row with no history holds up every later period instead.
+	if last <= v.Head.Position.Time {
+		row.History = v.Head.Position.History
+	}
+	t.command.Reporters = append(t.command.Reporters, row)
 }
 
 // needsExtraRun reports whether a part would give a sheet more than freeRuns of its stream.
@@ -375,12 +400,11 @@ func (w *writer) draft(ctx context.Context, t *turn) (rows int, err error) {
 			return 0, err
 		}
 		rows, files = rows+n, append(files, offering{dr.String(), data})
-		if t.command.Drafts = append(t.command.Drafts, dr.name()); s.key.kind == daySheet && (dr.deadline <= namedBy(dr.name()) || w.sample.Load() == nil) {
-			w.sample.Store(dr.name())
-		}
+		t.command.Drafts = append(t.command.Drafts, dr.name())
 	}
 	if len(files) == 0 {
 		return 0, nil
 	}
+	w.noteSamples(t)
 	return rows, w.spread(ctx, files, &w.offers)
 }

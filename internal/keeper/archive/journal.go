@@ -29,13 +29,14 @@ const journalPrefix = "taken."
 type journal struct {
 	folder *folder
 	left   map[key]map[uint64][]byte // the rows that an earlier process left, by sheet and version; Archive.saving guards it
+	hours  map[key]int64             // of those of its sheets that are twins
 
 	mu      sync.Mutex        // guards records
 	records map[string][]file // the sheets of each, by its path
 }
 
 func openJournal(d *folder) (*journal, error) {
-	j := &journal{folder: d, left: map[key]map[uint64][]byte{}, records: map[string][]file{}}
+	j := &journal{folder: d, left: map[key]map[uint64][]byte{}, hours: map[key]int64{}, records: map[string][]file{}}
 	entries, err := os.ReadDir(d.dir)
 	if err != nil {
 		return nil, fmt.Errorf("read the folder for usage: %w", err)
@@ -58,6 +59,9 @@ func openJournal(d *folder) (*journal, error) {
 				j.left[f.key] = map[uint64][]byte{}
 			}
 			j.left[f.key][f.version], j.records[path] = rows, append(j.records[path], f)
+		}
+		if pair := j.records[path]; len(pair) == 2 && pair[0].id == pair[1].id {
+			j.hours[pair[0].key], j.hours[pair[1].key] = pair[0].number, pair[0].number
 		}
 	}
 	return j, nil
@@ -112,6 +116,9 @@ func (j *journal) replay() (failed error) {
 				counts = append(counts, sums[tenant])
 			}
 			data, _ := encodeSheet(tenants, counts)
+			if hour, ok := j.hours[k]; ok {
+				data = asTwin(data, hour)
+			}
 			err = j.folder.put(newFile(k, version, data), data, true)
 		}
 		if failed = cmp.Or(failed, err); err == nil && version >= slices.Max(slices.Collect(maps.Keys(steps))) {

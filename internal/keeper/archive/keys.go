@@ -3,11 +3,13 @@ package archive
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
 	"sort"
+	"strings"
 	"sync"
 	"time"
 
@@ -24,8 +26,10 @@ const (
 	// maxPendingUses wait in memory, 40 MB of them. Gates keep what is refused.
 	maxPendingUses = 4 << 20
 
-	// pendingFile holds the uses that were waiting at a clean stop.
-	pendingFile = "pending-key-uses"
+	// pendingFile holds the uses that were waiting at a clean stop, and then a sum. Older builds write no sum, and
+	// ignore it, since it is shorter than a use. No other keeper may have these uses, so a copy holds the same.
+	// Its name is pendingCopy and then the sum, so it stays if another folder is copied over this one.
+	pendingFile, pendingCopy = "pending-key-uses", "pending-key-uses.copy."
 )
 
 // keysPause returns how long to wait after saving a bucket of so many bytes, which every keeper then copies.
@@ -43,9 +47,10 @@ type lastUses struct {
 
 	mu      sync.Mutex // guards the rest
 	pending [keyBuckets][]usage.KeyUse
-	size    int         // of all of pending
-	next    int         // the bucket whose turn it is
-	saved   []savedUses // oldest first
+	fresh   [keyBuckets]bool // the bucket has had uses since the start, which the last stop's files so lack
+	size    int              // of all of pending
+	next    int              // the bucket whose turn it is
+	saved   []savedUses      // oldest first
 }
 
 // savedUses have just been merged into a bucket, which no other keeper may have copied yet.
@@ -58,9 +63,9 @@ const savedUsesKept = time.Minute
 
 func openLastUses(f *folder) *lastUses {
 	u := &lastUses{folder: f, next: rand.N(keyBuckets)} // so keepers that crash often do not always leave the same buckets till last
-	if left, err := os.ReadFile(filepath.Join(f.dir, pendingFile)); err == nil && len(left) >= usage.KeyUseSize {
+	if left := readPending(f); len(left) >= usage.KeyUseSize {
 		u.add(left)
-		u.next = int(bucketOf(usage.KeyUse(left)).number)
+		u.next, u.fresh = int(bucketOf(usage.KeyUse(left)).number), [keyBuckets]bool{}
 	}
 	for _, spare := range f.spares {
 		if data, err := os.ReadFile(f.path(spare)); err == nil {
@@ -73,6 +78,63 @@ func openLastUses(f *folder) *lastUses {
 	return u
 }
 
+// readPending returns the uses that the last clean stop left, here and in any folder that was copied here.
+// If some are lost, any bucket may lack them, so all count as damaged.
+func readPending(f *folder) (uses []byte) {
+	report := func(path string) {
+		f.log.Error("a file of the last uses that waited at a stop is damaged", "file", path)
+	}
+	path, sameAsFirst := filepath.Join(f.dir, pendingFile), ""
+	firstLost, copyLost := false, false
+	switch data, err := os.ReadFile(path); {
+	case os.IsNotExist(err):
+	case err == nil && hasSum(data):
+		uses, sameAsFirst = data[:len(data)-8], copyPath(f.dir, data)
+	case err == nil && len(data) > 0 && len(data)%usage.KeyUseSize == 0:
+		uses = data // an older build wrote it; or it was cut short, and the copy has the rest
+	default:
+		firstLost = true
+		report(path)
+	}
+	for _, path := range copyPaths(f.dir) {
+		if path == sameAsFirst {
+			continue
+		} else if data, err := os.ReadFile(path); err == nil && hasSum(data) {
+			uses, firstLost = append(uses, data[:len(data)-8]...), false
+		} else {
+			copyLost = true
+			report(path)
+		}
+	}
+	if firstLost || copyLost {
+		for number := range int64(keyBuckets) {
+			bucket := file{key: key{kind: keyBucket, number: number}}
+			if _, marked := f.damaged[bucket.key]; !marked {
+				_ = os.WriteFile(f.path(bucket)+damagedSuffix, nil, 0o600) // for later starts
+				f.noteDamaged(bucket)
+			}
+		}
+	}
+	return uses
+}
+
+// copyPath returns the path for the copy of some uses, which end in their sum.
+func copyPath(dir string, data []byte) string {
+	return filepath.Join(dir, fmt.Sprintf("%s%x", pendingCopy, data[len(data)-8:]))
+}
+
+func copyPaths(dir string) (paths []string) {
+	entries, _ := os.ReadDir(dir) // openFolder has read it
+	for _, e := range entries {
+		if strings.HasPrefix(e.Name(), pendingCopy) && !strings.HasSuffix(e.Name(), atomicfile.Suffix) {
+			paths = append(paths, filepath.Join(dir, e.Name()))
+		}
+	}
+	return paths
+}
+
+func hasSum(data []byte) bool { return bytes.Equal(data, withSum(data[:max(len(data)-8, 0)])) }
+
 func bucketOf(u usage.KeyUse) key { return key{kind: keyBucket, number: int64(u[0] % keyBuckets)} }
 
 func splitUses(packed []byte) []usage.KeyUse {
@@ -83,10 +145,12 @@ func splitUses(packed []byte) []usage.KeyUse {
 	return uses
 }
 
-// today is by the later of two clocks, so that one which is behind makes no use seem older than it is.
-func (a *Archive) today() usage.Day {
-	return usage.HourOf(max(a.Clock.Now().Wall, a.Settled().UnixNano())).Day()
+// now is by the later of two clocks, so that one which is behind makes no use seem older than it is.
+func (a *Archive) now() time.Time {
+	return time.Unix(0, max(a.Clock.Now().Wall, a.Settled().UnixNano()))
 }
+
+func (a *Archive) today() usage.Day { return usage.HourOf(a.now().UnixNano()).Day() }
 
 // notAfter gives today's date to the uses that a gate's wrong clock has put beyond tomorrow. The later day wins a merge, so they would stay.
 func notAfter(today usage.Day, packed []byte) []byte {
@@ -109,7 +173,7 @@ func (u *lastUses) add(packed []byte) bool {
 	}
 	for _, use := range uses {
 		b := bucketOf(use).number
-		u.pending[b] = append(u.pending[b], use)
+		u.pending[b], u.fresh[b] = append(u.pending[b], use), true
 	}
 	u.size += len(uses)
 	return true
@@ -178,15 +242,42 @@ func (u *lastUses) savePending() (packed []byte, err error) {
 	for i := range keyBuckets { // in their turns, which the next start goes on with
 		pack(u.pending[(u.next+i)%keyBuckets])
 	}
-	if path := filepath.Join(u.folder.dir, pendingFile); u.size == 0 {
+	dir := u.folder.dir
+	path := filepath.Join(dir, pendingFile)
+	removeCopies := func() {
+		for _, old := range copyPaths(dir) {
+			_ = os.Remove(old)
+		}
+	}
+	if u.size == 0 {
+		removeCopies()
 		_ = os.Remove(path)
 	} else {
-		err = atomicfile.WriteSynced(path, packed)
+		if first, _ := os.ReadFile(path); hasSum(first) {
+			_ = os.Remove(copyPath(dir, first)) // to make room; any other may be the only good one, and stays until there is another
+		}
+		data := withSum(packed)
+		if err = atomicfile.WriteSynced(path, data); err == nil {
+			removeCopies() // so that an old copy does not stand in for a newer file
+			err = atomicfile.WriteSynced(copyPath(dir, data), data)
+		} else {
+			u.markUnsaved()
+		}
 	}
 	for _, s := range u.saved {
 		pack(s.uses)
 	}
 	return packed, err
+}
+
+// markUnsaved tells the next start which buckets lack uses that a stop could not write. The marks are
+// empty files, which a full disk still takes. The caller holds mu.
+func (u *lastUses) markUnsaved() {
+	for number, uses := range u.pending {
+		if len(uses) > 0 && u.fresh[number] {
+			_ = atomicfile.WriteSynced(u.folder.path(file{key: bucketOf(uses[0])})+damagedSuffix, nil) // the caller reports the first failure
+		}
+	}
 }
 
 var errUsesUnknown = errors.New("this keeper may lack some keys' last uses")

@@ -110,7 +110,7 @@ func (in *inbox) take(gate, certificate string, r *nodev1.UsageReport) *nodev1.U
 			entered[s.Stream] = v.UsageEntered(s.Stream)
 		}
 		if r.Claim != nil {
-			receipt.Sample = in.nextSample(v, r.Claim.Sample)
+			receipt.Sample = in.nextSample(v, r)
 		}
 	}) {
 		return receipt

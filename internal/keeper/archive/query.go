@@ -61,15 +61,14 @@ func (a *Archive) Usage(ctx context.Context, q Query, from Cursor) (rows []*v1.U
 
 // row returns the period of the row that a sheet counts in, if it is part of the answer.
 //
-// Expired files are removed one by one, and a month's first days go before its last. A row is whole or it is left out.
+// Expired files are removed one by one, and a month's first days go before its last. A month is shown whole or left out, and so are its days.
 func (q Query) row(k key, now time.Time) (start, end time.Time, wanted bool) {
-	first := key{kind: daySheet, number: k.number}
 	start, end = k.span()
+	first := key{kind: daySheet, number: k.number - int64(start.Day()-1)}
 	switch q.Period {
 	case v1.UsagePeriod_USAGE_PERIOD_HOUR:
-		first.kind = hourSheet
+		first = key{kind: hourSheet, number: k.number}
 	case v1.UsagePeriod_USAGE_PERIOD_MONTH:
-		first.number -= int64(start.Day() - 1)
 		start = start.AddDate(0, 0, 1-start.Day())
 		end = start.AddDate(0, 1, 0)
 	}

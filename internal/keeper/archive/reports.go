@@ -32,7 +32,7 @@ const (
 	lateReports = 10 * time.Minute
 
 	// A report from a gate's disk, or of any hour but the present one, can make two new files, which every keeper holds for
-	// up to 400 days. So a keeper takes only so many bytes of those from one certificate, at once and in each day. That is
+	// up to 430 days. So a keeper takes only so many bytes of those from one certificate, at once and in each day. That is
 	// several times all that a gate keeps through an outage. A small report counts for more, which bounds the number of files.
 	untimelyBytesPerDay, leastUntimelyBytes = 128 << 20, 64 << 10
 )
@@ -75,6 +75,7 @@ type gateTickets struct {
 // A period finds an open sheet. Its id is that of a report that is filed by itself, or else zero.
 type period key
 
+// A sheet is an hour's, and is saved as one of its day's too (twins.go).
 type sheet struct {
 	key            key
 	counts         []usage.Counts // by the tenant's place
@@ -263,38 +264,26 @@ func (in *intake) add(r *nodev1.UsageReport, maxSheets int) bool {
 	if len(rows) == 0 {
 		return true
 	}
-	periods := [...]period{{hourSheet, r.Hour, r.Id}, {daySheet, int64(usage.Hour(r.Hour).Day()), r.Id}}
-	if !room || in.sheets[periods[0]] == nil && len(in.sheets)+len(periods) > maxSheets {
+	p := period{hourSheet, r.Hour, r.Id}
+	s := in.sheets[p]
+	switch {
+	case !room || s == nil && len(in.sheets) >= maxSheets:
 		return false
-	}
-	if r.Id != 0 && in.sheets[periods[0]] != nil {
+	case s == nil:
+		s = &sheet{key: key{p.kind, p.number, cmp.Or(p.id, rand.Uint64())}}
+	case r.Id != 0:
 		return true // a second copy. One that comes after the sheet is saved makes the same file again.
 	}
-	var next []file
-	for _, p := range periods {
-		s := cmp.Or(in.sheets[p], &sheet{key: key{p.kind, p.number, cmp.Or(p.id, rand.Uint64())}})
-		if p.id != 0 {
-			s = &sheet{key: s.key}
-		}
-		next = append(next, file{key: s.key, version: s.version + 1})
-	}
-	if in.record(next, r.Rows) != nil {
+	ofHour, ofDay := twinKeys(r.Hour, s.key.id)
+	if in.record([]file{{key: ofHour, version: s.version + 1}, {key: ofDay, version: s.version + 1}}, r.Rows) != nil {
 		return false
 	}
-	for i, p := range periods {
-		s := in.sheets[p]
-		if s == nil {
-			s = &sheet{key: next[i].key}
-			in.sheets[p] = s
-		} else if p.id != 0 {
-			continue
-		}
-		s.counts = append(s.counts, make([]usage.Counts, len(in.tenants)-len(s.counts))...)
-		for _, row := range rows {
-			s.counts[row.place].Add(row.counts)
-		}
-		s.version++
+	in.sheets[p] = s
+	s.counts = append(s.counts, make([]usage.Counts, len(in.tenants)-len(s.counts))...)
+	for _, row := range rows {
+		s.counts[row.place].Add(row.counts)
 	}
+	s.version++
 	return true
 }
 

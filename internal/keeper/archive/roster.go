@@ -15,6 +15,7 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/sys/atomicfile"
+	"github.com/tollgate/tollgate/internal/sys/clock"
 )
 
 // A restore or a rollback makes the store forget the gates that began in the past which it loses, though they may still hold counts.
@@ -130,16 +131,25 @@ func (w *writer) saveRoster() error {
 // sinceBackup names the row that stands for all that was entered between a backup and its restore. No gate can have that name.
 const sinceBackup = "(every gate, until the restore)"
 
-// justRestored returns a time shortly before the backup, if no keeper has taken a turn since a restore; or else zero.
-func (a *Archive) justRestored(v *store.View) (backedUp int64) {
-	for _, m := range a.Members() {
-		row := v.UsageKeeper(m.Name)
-		if row.GetHistory() == v.Head.Position.History {
-			return 0
-		}
-		backedUp = max(backedUp, row.GetThrough())
+// justRestored returns the time until which the backup had every call, if no keeper has taken a turn since a restore; or else zero.
+func (a *Archive) justRestored(v *store.View) clock.UnixMillis {
+	if slices.ContainsFunc(a.Members(), func(m *nodev1.Member) bool { return v.UsageKeeper(m.Name).GetHistory() == v.Head.Position.History }) {
+		return 0
 	}
-	return backedUp
+	return a.enteredUntil(v)
+}
+
+// enteredUntil returns the time of the keepers' last turn, or zero. If a gate was behind then, it returns how far that had reported.
+func (a *Archive) enteredUntil(v *store.View) (until clock.UnixMillis) {
+	for _, m := range a.Members() {
+		until = max(until, v.UsageKeeper(m.Name).GetThrough())
+	}
+	for _, gate := range v.UsageGates() {
+		if !v.IsOver(gate, v.Head.Position.Time) {
+			until = min(until, max(gate.Through, longAgo))
+		}
+	}
+	return until
 }
 
 // gapSinceBackup returns that row, if no keeper has taken a turn since a restore, and the folder lacks a file that the backup names.

@@ -22,7 +22,7 @@ func BenchmarkFullSize(b *testing.B) {
 			b.Fatal(err)
 		}
 	}
-	cfg := Config{Dir: b.TempDir(), Clock: clock.New(time.Second), Logger: slog.Default(), Settled: time.Now}
+	cfg := Config{Dir: b.TempDir(), Clock: clock.New(time.Second), Logger: slog.Default(), Settled: time.Now, IsTenant: func([]byte) bool { return true }}
 	a, err := Open(cfg)
 	must(err)
 	hour := usage.HourOf(time.Now().UnixNano())

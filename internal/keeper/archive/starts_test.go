@@ -447,11 +447,8 @@ func TestASampleThatWasWrittenOffHoldsUpNoBillAfterALaterRestore(t *testing.T) {
 	}
 }
 
-// A sample has only its day for a date, so keepers cannot tell that this one is from before the second backup.
+// A sample has only its day for a date, which does not show that this one is from before the second backup.
 func TestASampleThatWasWrittenOffHoldsUpNoBillAfterARestoreOfThatDaysBackup(t *testing.T) {
-	if knownbug.Shows(t, "U31", "bills wait after the second restore") {
-		return
-	}
 	r, lost := newRig(t), newRig(t)
 	sample := lost.sampleOfPart(1, r.position.Time)
 	r.turn()
@@ -459,6 +456,9 @@ func TestASampleThatWasWrittenOffHoldsUpNoBillAfterARestoreOfThatDaysBackup(t *t
 	r.turn()
 	r.claim("a/gate", &nodev1.UsageClaim{Start: 1, Sample: sample})
 	r.turn()
+	if r.pass(time.Second); !slices.Contains(r.waitsFor(), sinceCopy) {
+		t.Fatal("there is nothing to write off")
+	}
 	r.writeOff(time.Unix(0, 0), time.Now().AddDate(0, 0, 1))
 	r.pass(10 * time.Minute)
 	r.turn()

@@ -1,12 +1,16 @@
 package store
 
 import (
+	"bytes"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/replog"
+	"github.com/tollgate/tollgate/internal/replog/replica"
 )
 
 // A gate that found otherwise would take its own past for lost, at an ordinary election.
@@ -111,5 +115,20 @@ func TestTheFirstVersionIsNeverLostThoughTheFirstLeadersSavedNothing(t *testing.
 			}
 			return nil
 		}))
+	}
+}
+
+// The leader that raised the format is still in office, so no term has skipped yet. The restored cluster's first can, all the same.
+func TestOneWrongClockMisplacesNoRestoreThoughNobodyWasElectedSinceTheFormatWasRaised(t *testing.T) {
+	r := open(t, vfs.NewMem())
+	_, err := r.Apply([]replog.Entry{r.entry(nil)}, &nodev1.Position{History: history, Index: r.index, Term: 3, Time: r.time})
+	must(t, err)
+	restored := open(t, vfs.NewMem())
+	lost, err := restored.Restore(bytes.NewReader(r.dump()), func(at *nodev1.Position) *nodev1.Position {
+		return replica.Refound(history+1, at, r.time+(24*time.Hour).Milliseconds(), nil)
+	})
+	must(t, err)
+	if byTheRightClock := replica.VersionAfter(r.Position(), r.time+time.Minute.Milliseconds()); lost.Before >= byTheRightClock || restored.Position().LeftOff == 0 {
+		t.Errorf("it goes on from %v, and a later restore would from %d", restored.Position(), byTheRightClock)
 	}
 }

@@ -219,6 +219,7 @@ func (v *View) savedLedgerParts(yield func(*nodev1.LedgerUpdate) bool) {
 type LimitAccount struct {
 	Name string
 	ledger.Account
+	Put *tollgatev1.Limit // as the operator wrote it
 }
 
 // Accounts returns the accounts of a tenant's limits, in order of name.
@@ -231,7 +232,7 @@ func (v *View) Accounts(tenant string, epoch uint64) (accounts []LimitAccount) {
 	for _, l := range inForce {
 		row := new(nodev1.LedgerRow)
 		if id, _ := v.account(l); v.read(ledgerRows.row(ledger.AccountKey(id)), row) {
-			accounts = append(accounts, LimitAccount{l.Name, ledger.AccountOf(slots.Resolve(row.GetAccount(), epoch), epoch)})
+			accounts = append(accounts, LimitAccount{l.Name, ledger.AccountOf(slots.Resolve(row.GetAccount(), epoch), epoch), l})
 		}
 	}
 	slices.SortFunc(accounts, func(a, b LimitAccount) int { return strings.Compare(a.Name, b.Name) })

@@ -191,3 +191,38 @@ func TestAnUndoIsRefusedAfterADeletionWhoseRecordWasDropped(t *testing.T) {
 		t.Errorf("got %v", got)
 	}
 }
+
+// No change takes a former id from a key, so an undo would leave it the other key's permits.
+func TestAnEditThatMadeAnOlderKeyInheritIsNotCalledUndone(t *testing.T) {
+	const rule = `{"putRule":{"tenant":"a","id":"r","cedar":"permit (principal == Key::\"K1\", action, resource);"}}`
+	const older, rotation = `{"putKey":{"id":"K5","tenant":"a"}}`, `{"putKey":{"id":"K5","tenant":"a","name":"n","replaces":"K1"}}`
+	var padding string // after which an edit saves no past of a key
+	for n := range attributedChanges {
+		padding += fmt.Sprintf(`{"putTenant":{"id":"t%d"}},`, n)
+	}
+	for name, c := range map[string]struct {
+		before, edit, unread, later string
+		refused                     bool
+	}{
+		"it inherits":               {before: rule + "," + older, edit: rotation, refused: true},
+		"an imported key inherits":  {before: rule, edit: `{"putKey":{"id":"K2","tenant":"a","replaces":"K1"}}`, refused: true},
+		"it is new":                 {before: rule, edit: rotation},
+		"nothing names the other":   {before: older, edit: rotation},
+		"it had inherited before":   {before: rule + "," + rotation, edit: rotation},
+		"it inherits only later":    {before: older, edit: rotation, later: rule + "," + rotation},
+		"later, after a large edit": {before: older, edit: rotation, unread: padding + older, later: rule + "," + rotation},
+	} {
+		r := withKeys(t)
+		r.saves(keyed(c.before))
+		version := r.saves(keyed(c.edit)).Version
+		if c.unread != "" {
+			r.saves(keyed(c.unread))
+		}
+		if c.later != "" { // a request that is sent again must get the same reverse
+			r.saves(keyed(c.later))
+		}
+		if _, refusal := r.undo(version); (refusal != nil) != c.refused {
+			t.Errorf("%s: the refusal is %v", name, refusal)
+		}
+	}
+}

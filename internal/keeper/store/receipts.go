@@ -26,6 +26,20 @@ func editReceipt(author *nodev1.Author) string {
 	return "e"
 }
 
+// IsRepeat reports whether an edit with the id of this command's has been saved.
+func (v *View) IsRepeat(c *nodev1.Command) bool {
+	return v.receiptIn(v.Head, editReceipt(c.Author), c.GetEdit().GetId()) != nil
+}
+
+// SavedUndo returns the version at which an undo with this one's id reversed the same edit, or zero.
+func (v *View) SavedUndo(author *nodev1.Author, e *nodev1.Edit) uint64 {
+	receipt := v.receiptIn(v.Head, editReceipt(author), e.Id)
+	if receipt == nil || e.Undoes == 0 || v.AuditRecord(receipt.Version).GetUndoes() != e.Undoes {
+		return 0
+	}
+	return receipt.Version
+}
+
 func (t *txn) receipt(kind, id string) *nodev1.Receipt { return t.receiptIn(t.head, kind, id) }
 
 func (r *reader) receiptIn(head *nodev1.Head, kind, id string) *nodev1.Receipt {

@@ -60,6 +60,10 @@ func (s *Store) restore(backup io.Reader, refound func(*nodev1.Position) *nodev1
 	var old *nodev1.Head
 	head, err := s.stage(backup, oldestConverted, func(head *nodev1.Head) {
 		old = proto.CloneOf(head)
+		// replica.Refound tells by this field whether a leader can skip versions, and it is unset until the first election in that format.
+		if at := head.Position; head.Format >= chaptersFormat && at != nil && at.SkippedTerm == 0 {
+			at.SkippedTerm = at.Term
+		}
 		head.Format, head.Position = max(head.Format, FirstReleased), refound(head.Position)
 		if k := head.Position.GetTimekeeping(); k != nil {
 			k.Attests = head.Format >= replog.FormatOfAttestedLeaps

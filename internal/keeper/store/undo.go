@@ -46,6 +46,9 @@ func (v *View) Reverse(version uint64) (changes []*tollgatev1.Change, warnings [
 		case !saved:
 			return nil, nil, refuse(Precondition, "what %s was before version %d is not known, so that edit cannot be undone: "+
 				"an operator's edit looks at only the keys among its first %d changes, and a restored backup may be too old", thing, version, attributedChanges).Refusal
+		case len(before) > 0 && v.inheritedAt(thing, version, before, touches[thing]):
+			return nil, nil, refuse(Precondition, "at version %d, %s inherited the rules and limits of a key that it replaced, and no change can take those from it, "+
+				"so that edit cannot be undone: give its owner a new key, or change the rules and limits that name the other", version, thing).Refusal
 		case len(before) > 0:
 			changes = append(changes, changesToRestore(v.putOf(thing, before), touches[thing])...)
 			continue
@@ -70,6 +73,21 @@ func (v *View) Reverse(version uint64) (changes []*tollgatev1.Change, warnings [
 	warn(newKeys, "a key cannot be deleted, so each that the edit created expires instead (%d in all)")
 	warn(newTenants, "a tenant cannot be deleted, so each that the edit created stays, and allows nothing by default (%d in all)")
 	return changes, warnings, nil
+}
+
+// inheritedAt reports whether the edit of a version gave new former ids to a key that existed before it. They only ever grow.
+func (v *View) inheritedAt(key Thing, version uint64, before []byte, touches []*tollgatev1.Change) bool {
+	if !slices.ContainsFunc(touches, func(c *tollgatev1.Change) bool { return c.GetPutKey().GetReplaces() != "" }) {
+		return false
+	}
+	after := v.valueOf(key)
+	if s := v.At(key, version); s.Lost { // the key has changed since, so the log will answer only a repeat
+		return false
+	} else if s.Next != 0 {
+		after, _ = v.get(key.pastRow(s.Next))
+	}
+	formerIn := func(value []byte) []byte { return v.Profile(v.keyRecordIn(value).GetProfile()).GetFormerIds() }
+	return len(formerIn(after)) > len(formerIn(before))
 }
 
 // changesToRestore returns the changes that put a thing back, given those that touched it.

@@ -16,6 +16,7 @@ import (
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/replog"
 	"github.com/tollgate/tollgate/internal/replog/logtime"
+	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // oldTenants are those of testdata/unreleased/make.sh, in its order, with their daily limits and what their calls spent.
@@ -92,6 +93,22 @@ func TestFormat4KeepsWhatWasSpent(t *testing.T) {
 		if lost := old.limit - old.spent - r.left(old.name); lost < 0 || lost > max(old.limit/14, 5) {
 			t.Errorf("%s had spent %d of %d, and has %d left", old.name, old.spent, old.limit, r.left(old.name))
 		}
+	}
+}
+
+// A tenant is never deleted, so one that is new cannot have spent anything before the migration.
+func TestATenantThatIsAddedAfterAMigrationHasItsWholeLimit(t *testing.T) {
+	if knownbug.Shows(t, "T16", "the new tenant has 0 of 20") {
+		return
+	}
+	r := comeAcross(t, migrating, oldDisk(t, 4), time.Minute)
+	e := r.entry(keyed(`{"putTenant":{"id":"new"}}, {"putLimit":{"tenant":"new","name":"daily","limit":20,"windowSeconds":86400}}`))
+	e.Era, e.Used = 1, logtime.Spans{{To: r.time}}
+	if refusal := r.apply(e)[0].(Result).Refusal; refusal != nil {
+		t.Fatal(refusal)
+	}
+	if left := r.left("new"); left != 20 {
+		t.Errorf("the new tenant has %d of 20", left)
 	}
 }
 

@@ -47,7 +47,7 @@ func TestTheStoreTakesEachPartOnceAndInOrder(t *testing.T) {
 func TestAStreamIsRememberedForAsLongAsItsDay(t *testing.T) {
 	r := open(t, vfs.NewMem())
 	r.saves(aboutUsage(r.entering(0, 1, 1)))
-	for _, step := range []struct{ days, left int }{{401, 1}, {3, 0}} {
+	for _, step := range []struct{ days, left int }{{431, 1}, {3, 0}} {
 		r.pass(time.Duration(step.days) * 24 * time.Hour)
 		r.saves(aboutUsage(new(nodev1.UsageCommand)))
 		r.view(func(v *View) {

@@ -61,6 +61,9 @@ func (c *compiler) equal(n *node, a, b *value) *expr {
 	}
 	switch { // if either is a literal, b is
 	case a.typ != b.typ:
+		if a.source == fact {
+			c.neverTrue(n, "this is never true, since a %s is not a %s; a key's tenant is tested with principal in Tenant::\"…\"", a.typ, b.typ)
+		}
 		return no
 	case a.typ == typeLong:
 		return compare("==", a, b)
@@ -73,9 +76,7 @@ func (c *compiler) equal(n *node, a, b *value) *expr {
 	case a.source == literal:
 		return constant(a.text == b.text && a.network == b.network)
 	case b.source == literal:
-		if a.typ == typeString {
-			c.doubtText(n, a.text, b.text)
-		}
+		c.doubtEqual(n, a, b)
 		return factIs(a, b)
 	case a.typ == typeString:
 		return step(opSameText, a.text, b.text)
@@ -156,6 +157,9 @@ func (c *compiler) is(n *node) *expr {
 		c.fault(n, "unrecognized entity type `%.40s`; use Key, Tenant, Action or Resource", n.text)
 	}
 	v := c.entity(n.args[0])
+	if v.source == fact && v.typ != valueType(n.text) {
+		c.neverTrue(n, "this is never true, since a %s is not a %.40s", v.typ, n.text)
+	}
 	if len(n.args) == 2 {
 		if v.typ == valueType(n.text) {
 			return c.in(n, v, n.args[1])
@@ -179,6 +183,9 @@ func (c *compiler) within(n *node, member, group *value) *expr {
 	case group.typ.isSet():
 		return anyOf(group.members, func(g *value) *expr { return c.repeated(n, c.within(n, member, g)) })
 	case member.typ == typeKey && group.typ == typeTenant: // only the caller's key is known to be in a tenant
+		if group.text == "*" {
+			c.neverTrue(n, "no tenant is called *, so this is never true; leave the test out to match every tenant")
+		}
 		return and(c.equal(n, member, thePrincipal), tenantIs(group.text))
 	}
 	return c.equal(n, member, group)
@@ -241,6 +248,7 @@ func (c *compiler) isInRange(n *node, a, b *value) *expr {
 	case b.source == fact: // the caller's address is a range of one
 		return c.equal(n, a, b)
 	case a.source == fact:
+		c.doubtRange(n, b.network)
 		return inRange(b.network)
 	}
 	return constant(b.network.Contains(a.network.Addr()) && b.network.Bits() <= a.network.Bits())

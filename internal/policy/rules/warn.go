@@ -1,12 +1,34 @@
 package rules
 
 import (
+	"net/netip"
 	"slices"
 	"strings"
 	"unicode"
 
 	"github.com/tollgate/tollgate/internal/policy/urlpath"
 )
+
+// doubtEqual notes a literal that a fact of its type never equals.
+func (c *compiler) doubtEqual(n *node, f, v *value) {
+	switch {
+	case f.typ == typeString:
+		c.doubtText(n, f.text, v.text)
+	case f.typ == typeResource && v.text != "call":
+		c.neverTrue(n, `this is never true, since the resource is always Resource::"call"; test resource.path or resource.host`)
+	case f.typ == typeAddress && !v.network.IsSingleIP():
+		c.neverTrue(n, "this is never true, since context.ip is one address and not a range; write context.ip.isInRange(ip(…))")
+	case f.typ == typeAddress:
+		c.doubtRange(n, v.network)
+	}
+}
+
+// doubtRange notes a range that no caller's address is in.
+func (c *compiler) doubtRange(n *node, network netip.Prefix) {
+	if network.Masked().Addr().Is4In6() {
+		c.neverTrue(n, "this test of context.ip is never true; an IPv4 address is always seen as IPv4, so write it as in 10.0.0.1")
+	}
+}
 
 // doubtText notes a pattern, with or without wildcards, that no call's host or path can match. The name is as in Facts.text.
 func (c *compiler) doubtText(n *node, name, pattern string) {

@@ -812,6 +812,31 @@ func TestARaiseJustAfterARegionHasLostPowerCanBeSpentInFull(t *testing.T) {
 	w.named("east/gate-0").spends(980)
 }
 
+// The raise comes long after the loss. But a broker that is replaced before it has recorded its doubt may have lent it.
+func TestARaiseCanBeSpentInFullThoughTheRegionFailsAgainAsItReturns(t *testing.T) {
+	if knownbug.Shows(t, "W19", "allowed 800 more calls, and not 980") {
+		return
+	}
+	for life := 100 * time.Millisecond; life <= 3*time.Second; life += 100 * time.Millisecond {
+		w := newWorld(t, 1, day, 5, 1)
+		w.put(0, terms{limit: 100})
+		w.run(5 * time.Second)
+		w.killWest()
+		w.run(10 * time.Second)
+		w.put(0, terms{limit: 1000})
+		w.run(5 * time.Second)
+		w.startKeeper("west/keeper")
+		w.startGate("west/gate-0")
+		w.run(life)
+		t.Logf("the keeper is killed again after %v", life)
+		w.named("west/keeper").kill()
+		w.run(time.Second)
+		w.startKeeper("west/keeper")
+		w.run(10 * time.Second)
+		w.named("east/gate-0").spends(980)
+	}
+}
+
 func TestARaiseWhileASecondRegionIsDownCanBeSpentInFull(t *testing.T) {
 	w := newWorld(t, 1, day, 5, 1)
 	w.put(0, terms{limit: 100})

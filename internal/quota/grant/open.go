@@ -50,6 +50,30 @@ func (t *Table) dealFor(a *account, w ledger.Window) *ledger.Deal {
 	return deal
 }
 
+// dealForClosed is dealFor, for a window that is closed only because its limit is being staged, or has lately been deleted. It may yet be put, so
+// places in that window are passed on and lowerings apply, but no units may be gained by this deal. A later window is left out, since a message
+// about it could reach the next account with this ID.
+func (t *Table) dealForClosed(a *account, w ledger.Window) *ledger.Deal {
+	h := t.horizon.Load()
+	deal := t.deal.Load()
+	covered := h.Epoch == deal.Epoch && w.Start <= h.Lease && a.terms.DealtAt(w) <= h.Deal
+	if !covered || deal.InFormat7() || !a.terms.LatelyClosedFor(w) {
+		return nil
+	}
+	return deal
+}
+
+// keepClosed gives such a window an empty balance, if it has none, and does not open it.
+func (t *Table) keepClosed(id uint32, w ledger.Window) {
+	a := t.account(id)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	number := a.period.Number(w.Start)
+	if b := &a.balances[number%keptWindows]; b.number < number && a.period > ledger.ShortPeriod && t.dealForClosed(a, w) != nil {
+		*b = balance{number: number, alarm: math.MaxInt64}
+	}
+}
+
 // AwaitsOpening reports whether a proof or a seal may yet give the gate units of a window.
 func (t *Table) AwaitsOpening(id uint32, w ledger.Window) bool {
 	a := t.account(id)
@@ -65,7 +89,7 @@ func (t *Table) AwaitsOpening(id uint32, w ledger.Window) bool {
 
 // balance returns the balance of a window, and opens it if need be. It returns nil if the window is
 // beyond the horizon, or if a later one has taken its place. A window that was forgotten must stay
-// shut, or it would be opened a second time when a clock steps back.
+// shut, or it would be opened a second time when a clock steps back. Nor does a window take the place of a bucket's units.
 func (t *Table) balance(a *account, number uint32) *balance {
 	if a.period.Long() {
 		return t.longBalance(a, number)
@@ -75,7 +99,7 @@ func (t *Table) balance(a *account, number uint32) *balance {
 	case b.number > number:
 		return nil
 	case b.number < number:
-		if t.dealFor(a, a.period.Window(number)) == nil {
+		if t.dealFor(a, a.period.Window(number)) == nil || a.awaitsCarry(b) {
 			return nil
 		}
 		*b = balance{number: number, alarm: math.MaxInt64}
@@ -91,6 +115,10 @@ func (t *Table) balance(a *account, number uint32) *balance {
 func (t *Table) open(a *account, b *balance) {
 	w := a.period.Window(b.number)
 	deal := t.dealFor(a, w)
+	closed := deal == nil && b.issued > 0 && !a.isBucket
+	if closed {
+		deal = t.dealForClosed(a, w)
+	}
 	if deal == nil || b.number <= a.resigned {
 		return
 	}
@@ -109,11 +137,15 @@ func (t *Table) open(a *account, b *balance) {
 			final = final && sealed
 		}
 	}
+	if closed { // staging may have lowered the limit, and debts must be known before units are released or handed over
+		due, final = min(due, b.issued), false
+	}
 	change := due - b.issued
 	b.units += change
 	b.issued = due
-	b.opened, b.final = true, final
+	b.opened, b.final = !closed, final
 	if change > 0 {
+		a.withholdGain(b, change)
 		b.clearShortage(a)
 	}
 	b.reached = b.reached || deal.Closed(w)

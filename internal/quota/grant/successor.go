@@ -1,6 +1,10 @@
 package grant
 
-import "github.com/tollgate/tollgate/internal/quota/ledger"
+import (
+	"cmp"
+
+	"github.com/tollgate/tollgate/internal/quota/ledger"
+)
 
 // An edit of a limit changes each gate's opening. So a gate that stops passes on, with its units, the right to derive
 // its opening again. The successor adds the opening to what it is due, and what had been issued of it to what it has
@@ -25,9 +29,14 @@ type Handoff struct {
 // Resign gives up the gate's own place in a window, and those that it has from others. The caller must put the result
 // in one message, or lose it. Call it after the gate's last charge, and for an account's windows in rising order.
 func (t *Table) Resign(id uint32, w ledger.Window) (h Handoff) {
+	t.keepClosed(id, w)
 	t.withBalance(id, w, func(a *account, b *balance) {
 		deal := t.dealFor(a, w)
-		if deal == nil || !b.opened || b.number <= a.resigned || a.period <= ledger.ShortPeriod {
+		closed := deal == nil
+		if closed {
+			deal = t.dealForClosed(a, w)
+		}
+		if deal == nil || !b.opened && !closed || b.number <= a.resigned || a.period <= ledger.ShortPeriod {
 			return
 		}
 		if !deal.InFormat7() {
@@ -55,6 +64,9 @@ func (t *Table) Resign(id uint32, w ledger.Window) (h Handoff) {
 			inSeats, _ := deal.InSeats(&a.terms, w, h.Seats)
 			h.Drawn, h.Unplaced = held.units, inSeats+a.awarded(deal, w, held)+debt
 			h.Places, h.Issued = places, issued+h.Unplaced
+			if closed { // less may have been issued than is due, and nothing says for which part
+				h.Issued, h.Unplaced = b.issued+debt, b.issued+debt
+			}
 		} else if places != 0 && final {
 			h = Handoff{Places: places, Issued: issued + debt}
 		}
@@ -95,7 +107,7 @@ func (t *Table) Succeed(id uint32, w ledger.Window, h Handoff) {
 }
 
 func (t *Table) asSeats(a *account, w ledger.Window, places ledger.Places) (s ledger.Seats, ok bool) {
-	if deal := t.dealFor(a, w); deal != nil && !places.Empty() {
+	if deal := cmp.Or(t.dealFor(a, w), t.dealForClosed(a, w)); deal != nil && !places.Empty() {
 		return deal.AsSeats(&a.terms, w, places)
 	}
 	return s, false

@@ -54,6 +54,7 @@ func (t *Table) Adopt(id uint32, w ledger.Window, incarnation uint64) (some bool
 	if h == (Handoff{}) {
 		return false
 	}
+	t.keepClosed(id, w)
 	t.withBalance(id, w, func(*account, *balance) { some = true }) // Succeed needs it to be open
 	if some {
 		t.Succeed(id, w, h)

@@ -9,7 +9,7 @@ import (
 )
 
 // A gate that a lowering has put in debt collects units from the reserve and from every other gate, until it is out of debt or they have
-// none. The gates then have no more than the new limit less what was spent. grant/lowering.go has the rest of the rules.
+// none. The gates then have no more than the new limit less what was spent. grant/lowering.go and grant/raise.go have the rest of the rules.
 
 const (
 	// settleEvery is the length of a step. A debtor asks at every other one, which leaves time for the answers.
@@ -17,13 +17,15 @@ const (
 	// settleSteps is how many steps debtors have, before withheld units are released. A lowering is promised to hold after 5 s.
 	// After those a debtor asks ever more seldom, since the window has most likely spent more than its new limit.
 	settleSteps = 15
+	// askSteps is how many steps a debtor takes to ask for the whole of its debt.
+	askSteps = 3
 	// collectsInStep bounds the requests that a gate sends in a step, as when a plan is lowered for all of its tenants.
 	collectsInStep = 50_000
 )
 
 // beginSettling is called when an edit or a hand-over may have put the gate in debt, or made it withhold units.
 func (h *Holder) beginSettling(id uint32) {
-	if h.table.Terms(id) != nil && h.table.Unsettled(id) {
+	if terms := h.table.Terms(id); terms != nil && (h.table.Unsettled(id) || h.recountIsDue(terms)) {
 		h.accounts[id].settled, h.accounts[id].settledIn = 0, h.rosterNews
 		h.schedule(settleTimer, id)
 	}
@@ -32,7 +34,7 @@ func (h *Holder) beginSettling(id uint32) {
 // settle takes one step.
 func (h *Holder) settle(terms *ledger.Account) {
 	account := h.accounts[terms.ID]
-	if terms.ID < h.handedOver || !h.table.Unsettled(terms.ID) {
+	if terms.ID < h.handedOver || !h.table.Unsettled(terms.ID) && !h.recountIsDue(terms) {
 		return
 	}
 	if step := h.now.Mono / settleEvery; step != h.collectStep {
@@ -47,18 +49,49 @@ func (h *Holder) settle(terms *ledger.Account) {
 	}
 	account.settled++
 	step, open := account.settled, terms.Period.At(h.time())
+	unleased := h.table.Horizon().Lease < h.time()
 	for _, w := range []ledger.Window{open, terms.Period.At(open.End)} {
 		h.gatherDraws(terms, w)
+		unclaimed := h.isUnclaimed(terms, w) && !unleased
+		// A gate with no lease can spend nothing, and debtors may be unable to reach it. So it goes on holding its gains.
+		timeIsUp := step >= settleSteps && !(unleased && h.table.HoldsGains(terms.ID, w))
+		paid := unclaimed && h.allHaveCollected(terms, w)
+		if paid {
+			h.table.NotePaid(terms.ID, w)
+		}
+		if (timeIsUp || paid) && h.table.HoldsGains(terms.ID, w) {
+			h.table.StopHoldingGains(terms.ID, w)
+			h.announceUnits(terms, w) // the reserve may be drawn again
+		}
 		holding := h.table.Holding(terms.ID, w)
 		asks := step%2 == 1 && step <= settleSteps || step > settleSteps && step&(step-1) == 0
-		if holding.Units < 0 && !terms.Shadow && asks {
+		asks = asks || step%(askSteps+1) == 0 && unleased // it may not have heard of a raise
+		if holding.Units < 0 && asks && h.table.Collects(terms.ID, w) {
 			h.collect(terms, w, -holding.Units, step)
 		}
-		if holding.Withheld > 0 && step >= settleSteps {
+		if h.isRecounted(terms, w) {
+			h.recount(terms, w, step)
+		} else if holding.Withheld > 0 && (timeIsUp || unclaimed) {
 			h.release(terms, w, holding.Withheld)
 		}
 	}
 	h.schedule(settleTimer, terms.ID)
+}
+
+// isUnclaimed counts a step, and reports whether the debtors that are there have left a raise's units alone for as long as they are given.
+// They have then been paid. The steps of settle begin again at each edit and each roster, so those alone would hold a raise for a whole deploy.
+func (h *Holder) isUnclaimed(terms *ledger.Account, w ledger.Window) bool {
+	return h.table.CountUnclaimed(terms.ID, w) >= settleSteps && h.now.Mono >= h.debtorsDueUntil
+}
+
+// expectDebtors is called when the roster has changed from before. It gives time to any debtor that could not ask until now.
+func (h *Holder) expectDebtors(before *ledger.Roster, snapshot bool) {
+	returned, stopped := h.table.Deal().Latest().Arrivals(before)
+	if snapshot || returned || before.Find(h.table.Incarnation()) == nil || h.roster.Find(h.table.Incarnation()) == nil {
+		h.debtorsDueUntil = h.now.Mono + settleSteps*settleEvery
+	} else if stopped { // it could collect until it handed over, and its successor asks at once for whatever is left
+		h.debtorsDueUntil = max(h.debtorsDueUntil, h.now.Mono+(askSteps+1)*settleEvery)
+	}
 }
 
 // release is called once the debtors that are there have had time to collect. The gate goes on withholding only what those that are missing
@@ -122,7 +155,7 @@ func (h *Holder) withholdsForGood(terms *ledger.Account, w ledger.Window) bool {
 
 // collect asks for a debt. Gates that all paid the whole of it would leave themselves short, so at first each is asked for a part.
 func (h *Holder) collect(terms *ledger.Account, w ledger.Window, debt int64, step uint32) {
-	if reserve := min(h.reserve(terms, w), debt); reserve > 0 {
+	if reserve := min(h.drawable(terms, w), debt); reserve > 0 {
 		c := h.logCommand()
 		c.Draws = append(c.Draws, &nodev1.Draw{Account: terms.ID, End: int64(w.End), Units: reserve})
 		if step <= settleSteps/4 { // after that, the log may be stalled
@@ -142,6 +175,9 @@ func (h *Holder) collect(terms *ledger.Account, w ledger.Window, debt int64, ste
 
 // payDebt gives a debtor what it asks for, as far as this gate has it. debtor may be nil.
 func (h *Holder) payDebt(debtor *ledger.Gate, terms *ledger.Account, w ledger.Window, debt int64) {
+	if debtor != nil && debt > 0 {
+		h.table.NoteAsked(terms.ID, w, askSteps)
+	}
 	holding := h.table.Holding(terms.ID, w)
 	if debtor == nil || debt <= 0 || holding.Units+holding.Withheld <= 0 || terms.Bucket.Burst != 0 || h.overdue(debtor) {
 		return
@@ -168,12 +204,15 @@ func (h *Holder) load(m *message, w ledger.Window, most int64) {
 	if m.units = m.withheld + h.table.Withdraw(m.account, w, most-m.withheld); m.units > 0 && terms.Period > ledger.ShortPeriod {
 		m.limit = terms.Limit
 	}
+	if m.kind == handover && m.units == 0 {
+		m.withheldUnder = h.table.AskedUnder(m.account, w)
+	}
 }
 
 // withholdReceived is called when a message's units are in the table. It withholds those that the sender did, and those
 // that it would have had to if it had heard of a lowering.
 func (h *Holder) withholdReceived(terms *ledger.Account, w ledger.Window, m *message) {
-	if terms.Bucket.Burst != 0 {
+	if terms.Bucket.Burst != 0 || h.recountReceived(terms, w, m) {
 		return
 	}
 	most, under := min(m.withheld, m.units), m.withheldUnder

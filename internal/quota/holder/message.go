@@ -75,6 +75,7 @@ type message struct {
 	serial int64        // counts a holder's orders to a gate; a report names the last that the gate had; in a dry reply, see noteGain
 	seats  ledger.Seats // of a handover, in format 8
 	// withheld is how many of units the sender withheld, since a lowering from withheldUnder. limit is the one that it knew as it gave the units up.
+	// A hand-over with no units has withheldUnder if a debtor had asked its sender for some.
 	withheld, withheldUnder, limit int64
 	stamp                          ledger.Stamp // of the sender's ledger, if the message says that a gate, a region or the window has no units
 	demand                         tuning.Demand

@@ -34,6 +34,18 @@ func (s *shareView) noteGain() {
 	}
 }
 
+// reportStrayUnits tells an account's holder of units that have come to this gate without its knowledge. A gate stands in for a holder
+// that is slow to answer, and so asks for units and deals them. The holder would go on believing that the gate has none. from may be nil.
+func (h *Holder) reportStrayUnits(from *neighbour, terms *ledger.Account, w ledger.Window, m *message) {
+	if m.units <= 0 || m.kind >= handover || h.stamp(terms, w) == 0 || terms.Bucket.Burst != 0 || !h.neighbours[self].listed {
+		return
+	}
+	holder := h.neighbour(h.roster.Holder(h.me.Region, terms.Shard).Incarnation)
+	if holder != nil && holder != h.neighbours[self] && holder != from && holder.linked {
+		h.report(holder, terms, w, 0)
+	}
+}
+
 // shouldAskAgain reports whether a gate or a region that said it had nothing, at saidAt, should no longer be believed.
 func (h *Holder) shouldAskAgain(s *shareView, saidAt tuning.Moment) bool {
 	const longest = 30 // seconds
@@ -91,18 +103,23 @@ func (h *Holder) wanted(s *shareView, w ledger.Window, place int) bool {
 			return true
 		}
 	}
-	return h.ownNeed(s, w, place) > 0 || h.regionDemand(s).Backlog > 0
+	return h.ownNeed(s, w, place) > 0 || h.regionDemand(s).Backlog > 0 || h.isCounting(s.terms, w)
 }
 
 // regionDry reports whether every gate of this region has answered, and together they have less than a call.
 func (h *Holder) regionDry(s *shareView, w ledger.Window, place int) bool {
+	return h.neighboursAreDry(s, w, place) && !h.hidesUnits(s.terms, w)
+}
+
+// neighboursAreDry is regionDry, but for the units that this gate hides.
+func (h *Holder) neighboursAreDry(s *shareView, w ledger.Window, place int) bool {
 	stamp := h.stamp(s.terms, w)
 	for i := 1; i < len(s.gates); i++ {
 		if v := &s.gates[i].windows[place]; v.heardAt == 0 || v.stamp != stamp || v.recalled || v.unsettled || !h.responsive(h.neighbours[i]) {
 			return false
 		}
 	}
-	return h.knownInRegion(s, place) < s.terms.Cost && !h.hidesUnits(s.terms, w)
+	return h.knownInRegion(s, place) < s.terms.Cost
 }
 
 // spentEverywhere reports whether a window that this region seems to have nothing of should be called spent.
@@ -117,6 +134,15 @@ func (h *Holder) spentEverywhere(s *shareView, w ledger.Window, place int) bool 
 		// There is no time to ask. Such a window is called spent only by the sum of what is known to be spent (package grant).
 		return false
 	}
+	if h.isCounting(s.terms, w) {
+		return false
+	}
+	return h.dryEverywhere(s, w, place, h.hidesUnits(s.terms, w)) && h.regionDry(s, w, place) && !h.table.Deal().MayHideUnits(s.terms, w) &&
+		!h.mayHaveLostARaise(s, w) && !h.mayHaveLostUnits(s, w)
+}
+
+// dryEverywhere reports whether every other region has twice said that it is dry. hides says whether this gate has units that they do not count.
+func (h *Holder) dryEverywhere(s *shareView, w ledger.Window, place int, hides bool) bool {
 	stamp := h.stamp(s.terms, w)
 	for _, region := range h.regions {
 		if v := &s.regions[region].windows[place]; region != h.me.Region && (v.has >= s.terms.Cost || !v.dry || v.stamp != stamp) {
@@ -125,7 +151,7 @@ func (h *Holder) spentEverywhere(s *shareView, w ledger.Window, place int) bool 
 		}
 	}
 	// Units that this region withholds or has sent may reach another after it has said that it is dry.
-	if h.hidesUnits(s.terms, w) || slices.ContainsFunc(s.gates[1:], func(g gateView) bool { return g.windows[place].unsettled }) {
+	if hides || slices.ContainsFunc(s.gates[1:], func(g gateView) bool { return g.windows[place].unsettled }) {
 		s.drySince = 0
 		return false
 	}
@@ -140,5 +166,5 @@ func (h *Holder) spentEverywhere(s *shareView, w ledger.Window, place int) bool 
 			return false
 		}
 	}
-	return h.regionDry(s, w, place) && !h.table.Deal().MayHideUnits(s.terms, w)
+	return true
 }

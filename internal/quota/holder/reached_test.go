@@ -6,6 +6,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // These are rules for limit_reached that the weather of package safety hardly ever needs.
@@ -55,6 +56,120 @@ func TestAGateIsNotTakenForDryByAReportThatCrossedAnOrder(t *testing.T) {
 	}
 }
 
+func TestAGateIsNotTakenForDryByASlowReportFromBeforeItWasSentUnits(t *testing.T) {
+	g := newSpentGate()
+	g.hear(2, message{kind: report}, time.Second)
+	g.table.Receive(halfHourly, g.w, 5, 0, g.now)
+	s, place := g.view()
+	before := s.gates[1].serial
+	if given := g.order(s, 1, g.w, place, message{}, 5); given != 5 {
+		t.Fatalf("the neighbour was sent %d units", given)
+	}
+	for range 2 {
+		if g.hear(2, message{kind: report, serial: before}, time.Second+2*answerWithin); g.neighboursAreDry(s, g.w, place) {
+			t.Fatal("the neighbour has been sent units since it said that it had none, and is taken for dry")
+		}
+	}
+	if g.hear(2, message{kind: report, serial: s.gates[1].serial}, time.Second+4*answerWithin); !g.neighboursAreDry(s, g.w, place) {
+		t.Error("the neighbour has spent those units, and is not taken for dry")
+	}
+}
+
+// A gate reports its last units, and then that it has none. Both reports may be slow.
+func TestASlowReportOfUnitsDoesNotVouchForTheNext(t *testing.T) {
+	g, late := newSpentGate(), 2*time.Second
+	g.hear(2, message{kind: report}, time.Second)
+	g.table.Receive(halfHourly, g.w, 5, 0, g.now)
+	s, place := g.view()
+	before := s.gates[1].serial
+	g.order(s, 1, g.w, place, message{}, 5)
+	g.hear(2, message{kind: report, serial: before, has: 1}, late)
+	if g.hear(2, message{kind: report, serial: before}, late+2*answerWithin); g.neighboursAreDry(s, g.w, place) {
+		t.Fatal("the neighbour has been sent units since it said that it had none, and is taken for dry")
+	}
+	if g.hear(2, message{kind: report, serial: s.gates[1].serial}, late+4*answerWithin); !g.neighboursAreDry(s, g.w, place) {
+		t.Error("the neighbour has spent those units, and is not taken for dry")
+	}
+}
+
+// If a slow report set the count of orders back, the answer to an earlier order would pass for the answer to the one with units.
+func TestAnOrderWithUnitsDoesNotTakeTheSerialOfOneThatIsUnanswered(t *testing.T) {
+	g, late := newSpentGate(), time.Second+2*answerWithin
+	g.hear(2, message{kind: report}, time.Second)
+	s, place := g.view()
+	before := s.gates[1].serial
+	g.order(s, 1, g.w, place, message{want: 1}, 0)
+	asked := s.gates[1].serial
+	g.hear(2, message{kind: report, serial: before}, late)
+	g.table.Receive(halfHourly, g.w, 5, 0, g.now)
+	s, place = g.view()
+	g.order(s, 1, g.w, place, message{}, 5)
+	if g.hear(2, message{kind: report, serial: asked}, late+2*answerWithin); g.neighboursAreDry(s, g.w, place) {
+		t.Error("the neighbour has been sent units since it said that it had none, and is taken for dry")
+	}
+}
+
+// The units that are on their way will wake those calls. More would have to be recalled from another gate, whose calls then miss them.
+func TestAGateIsNotSentUnitsAgainForASlowReportFromBeforeThem(t *testing.T) {
+	g := newSpentGate()
+	g.hear(2, message{kind: report}, time.Second)
+	g.table.Receive(halfHourly, g.w, 2, 0, g.now)
+	s, place := g.view()
+	before := s.gates[1].serial
+	g.order(s, 1, g.w, place, message{}, 1)
+	g.hear(2, message{kind: report, serial: before, want: 1}, time.Second+2*answerWithin)
+	if left := g.table.Holding(halfHourly, g.w).Units; left != 1 {
+		t.Errorf("the holder has %d units left", left)
+	}
+}
+
+// The order may be lost, or the gate may since have had orders from another that stood in. One question must settle it.
+func TestAGateThatNamesAnyOtherOrderIsAskedAgainAndThenTakenForDry(t *testing.T) {
+	for named := range int64(serials + 1) {
+		g, now := newSpentGate(), time.Second
+		g.hear(2, message{kind: report}, now)
+		g.table.Receive(halfHourly, g.w, 5, 0, g.now)
+		s, place := g.view()
+		g.order(s, 1, g.w, place, message{}, 5)
+		g.acknowledgeAll(now)
+		now += 2 * answerWithin
+		g.hear(2, message{kind: report, serial: named}, now)
+		now += 2 * followUp
+		g.Await(halfHourly, g.w, at(now))
+		for _, p := range g.Flush().Near {
+			for m := range decode(p.Frame.Messages) {
+				if m.kind == order && m.want > 0 {
+					g.hear(2, message{kind: report, serial: m.serial}, now)
+				}
+			}
+		}
+		if !g.neighboursAreDry(s, g.w, place) {
+			t.Errorf("the neighbour named order %d, and is never taken for dry", named)
+		}
+	}
+}
+
+// The gate may have asked for them while it stood in for the holder, which believes that it has none.
+func TestAGateTellsItsHolderOfUnitsFromAnotherRegion(t *testing.T) {
+	g, shard := newSpentGate(), uint16(0)
+	for g.roster.Holder(g.me.Region, shard) == g.me {
+		shard++
+	}
+	g.Apply(&nodev1.LedgerUpdate{Accounts: []*nodev1.AccountRow{{
+		Id: halfHourly, Epoch: 1, Created: 1, Seconds: 1800, Limit: g.table.Terms(halfHourly).Limit, Shard: uint32(shard),
+	}}}, at(time.Second))
+	g.Flush()
+	g.hear(g.roster.Gates[2].Number, message{kind: reply, units: 5}, time.Second)
+	for _, p := range g.Flush().Near {
+		for m := range decode(p.Frame.Messages) {
+			if m.kind == report && m.has >= 5 {
+				return
+			}
+		}
+	}
+	t.Error("the holder was not told")
+}
+
 // The region may have passed those units on, to one that had already answered for the second time.
 func TestARegionThatHadUnitsBetweenTwoWordsThatItIsDryMustSaySoAgain(t *testing.T) {
 	for _, gains := range []int64{0, 1} {
@@ -70,6 +185,28 @@ func TestARegionThatHadUnitsBetweenTwoWordsThatItIsDryMustSaySoAgain(t *testing.
 		if spent != (gains == 0) {
 			t.Errorf("the other regions gained units %d times, and the window is called spent: %v", gains, spent)
 		}
+	}
+}
+
+// Two gates of a region both act as its holder. The other may have passed the unit on to a region that had already answered twice.
+func TestRegionsAreAskedAgainAfterANeighbourHasPartedWithARecalledUnit(t *testing.T) {
+	if knownbug.Shows(t, "Q19", "the window is called spent") {
+		return
+	}
+	g := newSpentGate()
+	g.hear(2, message{kind: report}, time.Second)
+	g.table.Receive(halfHourly, g.w, 1, 0, g.now)
+	g.hear(2, message{kind: order, want: 1, serial: 1}, time.Second)
+	g.acknowledgeAll(time.Second)
+	for _, after := range []time.Duration{2 * time.Second, 3 * time.Second} {
+		for _, other := range g.roster.Gates[2:] {
+			g.hear(other.Number, message{kind: reply, flags: dry}, after)
+		}
+	}
+	s, _ := g.view()
+	g.hear(2, message{kind: report, serial: s.gates[1].serial}, 3*time.Second+answerWithin)
+	if s, place := g.view(); g.spentEverywhere(s, g.w, place) {
+		t.Error("no region has answered since the neighbour last had the unit, and the window is called spent")
 	}
 }
 
@@ -97,6 +234,18 @@ func TestAGateWithAFractionOfADrawIsNotDry(t *testing.T) {
 		g.hear(2, message{kind: report}, time.Second)
 		if s, place := g.view(); g.regionDry(s, g.w, place) == c.fraction {
 			t.Errorf("the gate has a fraction: %v, and is taken for dry: %v", c.fraction, c.fraction)
+		}
+	}
+}
+
+// A gate replays its copy at each start, so it may read of the finish long afterwards.
+func TestAFinishThatIsReplayedDoesNotSpanALaterWindow(t *testing.T) {
+	w := testPeriods[2].At(noon)
+	for finish, spans := range map[ledger.Time]bool{w.Start.Add(-time.Hour): false, noon.Add(time.Millisecond): true} {
+		h := firstGate()
+		h.Apply(&nodev1.LedgerUpdate{Long: &nodev1.LongUpdate{Format: 8, Time: int64(finish)}}, at(time.Second))
+		if got := h.mayHaveLostUnits(h.shareOf(h.table.Terms(halfHourly)), w); got != spans {
+			t.Errorf("a finish %v into the window may have cost it units: %v", finish.Sub(w.Start), got)
 		}
 	}
 }

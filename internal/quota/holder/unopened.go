@@ -47,7 +47,7 @@ func (h *Holder) leaveUnopened(deposit *encoder) {
 	}
 	h.refuseGiven() // an award would come too late for its window's hand-over
 	h.renounce(h.table.Renounce())
-	if h.knowsAllDealtTo(h.table.Incarnation()) {
+	if me := h.table.Incarnation(); h.knowsAllDealtTo(me) && !h.mayYetBeDealt(me) {
 		h.last.Roster = h.roster.Number
 	} else {
 		h.mayBeSentUnits = true // even of a limit that it has not heard of
@@ -77,6 +77,13 @@ func (h *Holder) knowsAllDealtTo(incarnation uint64) bool {
 	return horizon.Epoch == deal.Epoch && deal.Latest().Find(incarnation) == nil && max(deal.StableFrom(), h.time()) <= min(horizon.Deal, horizon.Lease)
 }
 
+// mayYetBeDealt reports whether the last roster that lists a gate is about to end. Until it has, a limit that is added is dealt to that gate too.
+// An end that is far off, as after a horizon from fast clocks, is not waited for.
+func (h *Holder) mayYetBeDealt(incarnation uint64) bool {
+	until := h.table.Deal().UnlistedFrom(incarnation)
+	return h.time() < until && until <= h.time().Add(2*ledger.Lead)
+}
+
 func (h *Holder) takeUnopened(m *message, deposit *encoder) {
 	u := &unopened{
 		gate: uint64(m.serial)<<32 | uint64(m.room), next: uint32(m.spent), until: h.now.Mono + adoptWithin,
@@ -91,8 +98,9 @@ func (h *Holder) takeUnopened(m *message, deposit *encoder) {
 
 // adoptUnopened looks at some accounts, for one of the gates whose windows can be adopted now. It reports whether there was any.
 func (h *Holder) adoptUnopened(most int) (more bool) {
-	h.unopened = slices.DeleteFunc(h.unopened, func(u *unopened) bool { return u.next >= h.table.Len() || u.until < h.now.Mono })
-	i := slices.IndexFunc(h.unopened, func(u *unopened) bool { return h.knowsAllDealtTo(u.gate) })
+	ready := func(u *unopened) bool { return h.knowsAllDealtTo(u.gate) && !h.mayYetBeDealt(u.gate) }
+	h.unopened = slices.DeleteFunc(h.unopened, func(u *unopened) bool { return u.next >= h.table.Len() && ready(u) || u.until < h.now.Mono })
+	i := slices.IndexFunc(h.unopened, ready)
 	if i < 0 || h.me == nil {
 		return false
 	}

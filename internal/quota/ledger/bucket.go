@@ -1,6 +1,9 @@
 package ledger
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // A Bucket makes an account a token bucket: windows of a second, whose unused units carry over
 // (see package grant). The zero value means that the account is not one.
@@ -60,6 +63,27 @@ func isSlow(b Bucket, refill, cost int64) bool {
 func (a *Account) FillTime() time.Duration {
 	const year = 365 * 24 * 60 * 60
 	return time.Duration(min(a.Bucket.Burst/max(a.Limit, 1), year)) * time.Second
+}
+
+// RestPerSeated is how many times larger the rest of a bucket's window is than all the seats that newcomers can have of it.
+const RestPerSeated = (reserveSeats - maxNewcomers) / maxNewcomers
+
+// SecondsWithoutGates counts a bucket's windows, between two times, of which gates can have had only seats, and of the next window too.
+// Their roster lists no gate, and nothing was drawn from them. The caller's lease must reach the later time.
+func (d *Deal) SecondsWithoutGates(a *Account, from, to Time) (seconds int64) {
+	const unheard = 3 * time.Second // in which there may be draws that the caller has yet to hear of
+	from = max(from, a.Born.Add(time.Second), a.drawn[0].end, a.drawn[1].end)
+	for _, r := range slices.Backward(d.rosters) {
+		if r.Until == 0 { // an empty roster can be replaced at once, whatever the horizons are
+			continue
+		} else if r.Until <= from {
+			break
+		}
+		if len(r.Gates) == 0 {
+			seconds += int64(max(min(r.Until, to).Add(-unheard).Sub(max(r.From, from)), 0) / time.Second)
+		}
+	}
+	return seconds
 }
 
 // NextChange returns the first time after t from which an account's windows may be dealt differently.

@@ -32,6 +32,19 @@ func (r *Roster) HasStopped(incarnation uint64) bool {
 	return !listed || r.handedOver(incarnation)
 }
 
+// Arrivals reports how debts that were out of reach in an earlier roster may have come back. A missing gate may have returned, as may
+// an absent region or a deposit. Or a gate may have stopped, and left its debts to another.
+func (r *Roster) Arrivals(before *Roster) (returned, stopped bool) {
+	returned = before.deposited != 0 || r.deposited != 0 || len(before.absences) > 0 || len(r.absences) > 0
+	for _, m := range before.missing {
+		if !m.HandedOver {
+			returned = returned || r.Find(m.Incarnation) != nil
+			stopped = stopped || r.HasStopped(m.Incarnation)
+		}
+	}
+	return returned, stopped || slices.ContainsFunc(before.Gates, func(g *Gate) bool { return r.HasStopped(g.Incarnation) })
+}
+
 func (r *Roster) handedOver(incarnation uint64) bool {
 	return slices.ContainsFunc(r.missing, func(m *nodev1.MissingRow) bool { return m.Incarnation == incarnation && m.HandedOver })
 }

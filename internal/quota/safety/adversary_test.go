@@ -497,6 +497,53 @@ func (a *adversary) reuse() {
 	a.edit()
 }
 
+// revive deletes a limit before a window, stops gates in that window, and puts the limit back. Some gates open the window before they
+// hear of the deletion, some hear of the limit again before they exit, and some deposits come only after the account has been made anew.
+func (a *adversary) revive() {
+	name := one(a, a.names)
+	put := func() { a.put(name, limit{units: one(a, []int64{7, 100, 1100, 4000})}) }
+	put()
+	a.run(time.Second)
+	edge := periods[name].At(a.now.Add(5 * time.Minute)).End
+	a.now = edge.Add(-one(a, []time.Duration{time.Second, time.Second, 2 * time.Minute, 4 * time.Minute}) - a.upTo(time.Second))
+	lag := a.lag
+	a.lag = one(a, []time.Duration{0, 5 * time.Second, 5 * time.Second})
+	a.settle()
+	a.delete(name)
+	a.lag, a.now = lag, max(a.now, edge.Add(a.upTo(time.Second)-700*time.Millisecond))
+	if a.IntN(2) == 0 {
+		a.now = max(a.now, edge.Add(tolerance))
+		a.drain(name)
+	}
+	var late []*nodev1.QuotaCommand
+	var left []*gate
+	for range 4 + a.IntN(12) {
+		one(a, []func(){a.feed, a.lend, a.draw, a.tick, a.drainOne, a.settle, a.settle, a.announce, a.rarely(put), func() {
+			g := one(a, a.gates)
+			left = append(left, g)
+			g.restart()
+		}, func() {
+			g := one(a, a.gates)
+			if g.stop(); a.IntN(2) == 0 {
+				late, a.commands = append(late, a.commands...), nil
+			}
+			a.start(g.name)
+		}})()
+	}
+	a.pass(one(a, []time.Duration{0, 0, 4*time.Minute + 10*time.Second}))
+	for range 2 {
+		put()
+		a.run(2 * time.Second)
+		a.commands, late = append(a.commands, late...), nil
+		for _, g := range left {
+			g.catchUp()
+			a.lendBetween(g, one(a, a.gates), name)
+		}
+		a.run(2 * time.Second)
+		a.drawAll(name)
+	}
+}
+
 // blink starts a gate and stops it at once. It may or may not have loaded the ledger, been listed, or heard of that.
 func (a *adversary) blink() {
 	name, old := one(a, a.names), one(a, a.gates)

@@ -23,7 +23,8 @@ type bucketCluster struct {
 	*cluster
 	account uint32
 	seconds uint32
-	plan    int // whose slot the next edit makes it follow; zero for none
+	plan    int   // whose slot the next edit makes it follow; zero for none
+	closes  int64 // of that slot
 	edits   []bucketEdit
 	allows  []allows
 	parcels []parcel
@@ -53,7 +54,7 @@ func (c *bucketCluster) putBucket(limit, burst uint64) {
 	terms, fresh := ledger.TermsOf(put), c.account == 0
 	var slot *nodev1.Slot
 	if c.plan != 0 {
-		slot = &nodev1.Slot{Number: uint32(c.plan), Edits: c.slots[c.plan].GetEdits(), Limit: put}
+		slot = &nodev1.Slot{Number: uint32(c.plan), Edits: c.slots[c.plan].GetEdits(), Limit: put, Closes: c.closes}
 		c.slots[c.plan], terms = slot, ledger.SlotTerms(slot, c.Ledger.Deal().Epoch)
 	}
 	if fresh {
@@ -222,6 +223,30 @@ func TestNoLoweringDuringADeployOverspendsABucket(t *testing.T) {
 	t.Parallel()
 	for scene := range uint64(*histories / 2) {
 		if failure := quotasim.FailureOf(func(t quotasim.Tester) { playBucket(t, scene, withShrinking+*bucketRun) }); failure != "" {
+			t.Errorf("history %d: %s", scene, failure)
+		}
+	}
+}
+
+// From this number on, they also have times with no gate in the roster.
+const withOutages = 3 * withDesertions
+
+func TestNoStopOfEveryGateOverspendsABucket(t *testing.T) {
+	t.Parallel()
+	for scene := range uint64(*histories / 2) {
+		if failure := quotasim.FailureOf(func(t quotasim.Tester) { playBucket(t, scene, withOutages+*bucketRun) }); failure != "" {
+			t.Errorf("history %d: %s", scene, failure)
+		}
+	}
+}
+
+// From this number on, they have restores in place of those, which gates may outlive.
+const withRestores = 4 * withDesertions
+
+func TestNoRestoreOverspendsABucket(t *testing.T) {
+	t.Parallel()
+	for scene := range uint64(*histories / 2) {
+		if failure := quotasim.FailureOf(func(t quotasim.Tester) { playBucket(t, scene, withRestores+*bucketRun) }); failure != "" {
 			t.Errorf("history %d: %s", scene, failure)
 		}
 	}
@@ -579,8 +604,133 @@ func playBucket(t quotasim.Tester, scene, history uint64) {
 			c.spendAll()
 		}
 	}
+	// outage empties the roster while a deep bucket is full. Gates stop, or live on unlisted, and others come and go meanwhile.
+	// The bucket may be edited, the log may lag, and gates draw what is dealt to nobody. Lots arrive before or after the newcomers are known.
+	outage := func() {
+		rate := one(a, []uint64{1, 1, 7, 20})
+		c.putBucket(rate, one(a, []uint64{300, 4000}))
+		a.settle()
+		a.pass(72 * time.Hour)
+		a.settle()
+		if a.IntN(2) == 0 { // with one lot, no other makes up for what it fails to pay
+			for _, g := range a.gates[1:] {
+				c.giveWithoutRoom(g, a.gates[0])
+			}
+		}
+		leave := func() {
+			for _, g := range slices.Clone(a.gates[a.IntN(5)/4:]) { // now and then one stays
+				switch a.IntN(4) {
+				case 0:
+					g.leaving, g.loading = true, a.IntN(2) == 0
+				case 1:
+					c.withdraw(g, 0, everything)
+					g.kill()
+				default:
+					g.stop()
+					a.deliverAll()
+				}
+			}
+			one(a, []func(){a.settle, a.settle, a.settle, func() { a.command(presence()) }})()
+		}
+		arrive := func() {
+			for range 1 + a.IntN(4) {
+				a.start(a.gateName())
+			}
+			one(a, []func(){a.settle, a.settle, a.announce})()
+		}
+		draw := func() {
+			for _, g := range a.gates {
+				end := ledger.Period(1).At(a.now.Add(someOffset())).End
+				a.command(&nodev1.QuotaCommand{Draws: []*nodev1.Draw{{Gate: g.Table.Incarnation(), Account: c.account, End: int64(end), Units: everything}}})
+				if !g.loading && a.IntN(3) > 0 {
+					g.catchUp()
+					c.spend(g, 1)
+				}
+			}
+		}
+		wait := func() {
+			a.pass(a.upTo(one(a, []time.Duration{3 * time.Second, time.Minute, 10 * time.Minute, 3 * time.Hour})))
+			if a.IntN(4) > 0 {
+				a.settle()
+			}
+		}
+		leave()
+		for range 1 + a.IntN(4) {
+			one(a, []func(){wait, wait, wait, wait, reshape, a.lagLog, a.sealSome, a.restartKeeper, func() { arrive(); a.run(a.upTo(4 * time.Second)); leave() }})()
+		}
+		if a.IntN(4) == 0 { // the empty roster then stays in force for long after the next is announced
+			a.votersAhead = a.upTo(20 * time.Second)
+			a.lag = max(a.lag, a.upTo(time.Minute))
+		}
+		for _, g := range a.gates {
+			g.leaving, g.loading = false, false
+		}
+		arrive()
+		a.lag = 0
+		for range a.IntN(8) {
+			one(a, []func(){arrive, draw, draw, receive, a.tick, a.rarely(reshape), func() { a.run(a.upTo(2 * time.Second)) }})()
+		}
+		a.votersAhead = 0
+		for range 3 {
+			for a.settle(); len(c.parcels) > 0; {
+				receive()
+			}
+			c.spendAll()
+			a.run(a.upTo(2 * time.Second))
+		}
+		for len(a.gates) > 4 {
+			a.gates[0].kill()
+		}
+	}
+	// rewind restores a backup of a deep bucket. Since that was made, gates may have been cut off, and the bucket spent or edited.
+	rewind := func() {
+		rate, burst := one(a, []uint64{1, 7}), one(a, []uint64{300, 1000})
+		c.putBucket(rate, burst)
+		a.settle()
+		a.pass(24 * time.Hour)
+		a.settle()
+		saved, terms := a.backUp(), c.edits[len(c.edits)-1]
+		cutOff := func() {
+			g := one(a, a.gates)
+			g.leaving, g.loading = true, true
+		}
+		surge := func() {
+			c.putBucket(50*uint64(c.seconds), burst)
+			a.run(a.upTo(10 * time.Second))
+			c.putBucket(rate, burst)
+		}
+		one(a, []func(){cutOff, a.tick})()
+		for range a.IntN(4) {
+			one(a, []func(){cutOff, surge, surge, reshape, withdraw, receive, func() { c.spendAll() }, func() { c.giveWithoutRoom(one(a, a.gates), one(a, a.gates)) }})()
+			a.pass(a.upTo(one(a, []time.Duration{time.Second, 10 * time.Second, 2 * time.Minute})))
+			a.settle()
+		}
+		if a.IntN(2) == 0 {
+			a.run(4 * time.Second)
+			c.spendAll()
+		}
+		a.restore(saved)
+		terms.at = a.now
+		c.edits = append(c.edits, terms)
+		c.allows = append(c.allows, allows{c.now, 0, c.refilled()})
+		for _, g := range slices.Clone(a.gates) {
+			g.takeSnapshot() // so a gate that was cut off never hears the lost changes
+			if g.leaving, g.loading = false, false; a.IntN(4) == 0 {
+				g.kill()
+				a.start(g.name)
+			}
+		}
+		for range 4 {
+			a.run(a.upTo(6 * time.Second))
+			c.spendAll()
+		}
+	}
 	length := 120
-	if history >= withShrinking {
+	if history >= withRestores {
+		moves, length = append(moves, slices.Repeat([]func(){rewind}, 2*len(moves))...), 4
+	} else if history >= withOutages {
+		moves, length = append(moves, slices.Repeat([]func(){outage}, 2*len(moves))...), 6
+	} else if history >= withShrinking {
 		moves, length = append(moves, slices.Repeat([]func(){shrink}, len(moves))...), 12
 	} else if history >= withDesertions {
 		moves, length = append(moves, slices.Repeat([]func(){desert}, len(moves)/2)...), 30

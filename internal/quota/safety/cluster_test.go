@@ -176,8 +176,16 @@ func (c *cluster) beginEpoch() {
 	c.command(new(nodev1.QuotaCommand))
 }
 
-// put makes or edits a limit. It chooses the account as package store does.
+// put makes or edits a limit.
 func (c *cluster) put(name int, l limit) {
+	l.cost = max(l.cost, 1)
+	terms := ledger.Terms{Tenant: fmt.Sprint(name), Period: periods[name], Limit: l.units, Cost: l.cost, Shadow: l.shadow}
+	c.limits[name] = l
+	c.putAccount(name, terms, &c.limits[name])
+}
+
+// putAccount chooses the account as package store does, and notes it in l.
+func (c *cluster) putAccount(name int, terms ledger.Terms, l *limit) {
 	retired := func(retires ledger.Time) bool { return retires != 0 && retires < c.now.Add(-c.lag) }
 	create := c.accounts[name] == 0 || retired(c.retires[name])
 	if c.accounts[name] == 0 {
@@ -186,9 +194,7 @@ func (c *cluster) put(name int, l limit) {
 			c.accounts[name], c.accounts[old], c.retires[old] = c.accounts[old], 0, 0
 		}
 	}
-	l.account, l.cost = c.accounts[name], max(l.cost, 1)
-	c.limits[name], c.retires[name] = l, 0
-	terms := ledger.Terms{Tenant: fmt.Sprint(name), Period: periods[name], Limit: l.units, Cost: l.cost, Shadow: l.shadow}
+	l.account, c.retires[name] = c.accounts[name], 0
 	c.commit(func(led *ledger.Ledger, _ ledger.Entry) {
 		if create {
 			led.Create(l.account, terms)

@@ -136,3 +136,35 @@ func TestAGateThatHasAbandonedItsUnitsHandsThemOverNoMore(t *testing.T) {
 		t.Errorf("it still has %d calls", left/east.Table.Terms(c.account).Cost)
 	}
 }
+
+// A request may name the last window that a gate can open, and come when the gate can no longer carry its units to the present.
+// The length of the pause decides which of the gate's balances that window would replace.
+func TestASlowBucketKeepsItsUnitsThoughALateRequestFindsAGateOutOfTouch(t *testing.T) {
+	for pause := time.Second; pause < 9*time.Second; pause += 250 * time.Millisecond {
+		c := &bucketCluster{cluster: newCluster(t, "east/gate", "west/gate"), seconds: 86400}
+		east, west := c.gates[0], c.gates[1]
+		c.putBucket(1000, 100)
+		c.run(6 * time.Second)
+		allowed := c.spend(east, 1)
+		c.run(pause)
+
+		east.loading = true
+		c.run(time.Second)
+		var late []holder.Parcel
+		c.loses = func(p holder.Parcel) bool {
+			late = append(late, p)
+			return true
+		}
+		allowed += c.spend(west, plenty)
+		c.run(time.Second)
+		c.loses = nil
+		for _, p := range late {
+			c.deliver(p)
+		}
+		east.loading = false
+		c.run(20 * time.Second)
+		if allowed += c.spendAll(); allowed < 98 { // each region is left with a part of a call
+			t.Errorf("after a pause of %v, a bucket of 100 allowed %d calls", pause, allowed)
+		}
+	}
+}

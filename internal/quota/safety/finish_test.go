@@ -1,10 +1,14 @@
 package safety
 
 import (
+	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/tollgate/tollgate/internal/quota/grant"
+	"github.com/tollgate/tollgate/internal/quota/holder"
 	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
@@ -28,7 +32,7 @@ func lowerAfterAFinish(t *testing.T, format int, earlierLimits ...int64) {
 		c.run(18 * time.Second)
 		edit(700)
 		c.run(5 * time.Second)
-		if spent += c.spendEverywhere(10 * time.Second); spent > 700 {
+		if spent += c.spendEverywhere(10 * time.Second); spent != 700 {
 			t.Errorf("seed %d: the window was lowered to 700, and allowed %d", seed, spent)
 		}
 	}
@@ -44,9 +48,413 @@ func TestALoweringHoldsInAWindowThatSawADeployInFormat7(t *testing.T) {
 }
 
 func TestALoweringHoldsInAWindowThatSawEditsAndDeploysInFormat7(t *testing.T) {
-	if knownbug.Shows(t, "C26", "lowered to 700, and allowed") {
-		return
-	}
 	lowerAfterAFinish(t, 7, 3000)
 	lowerAfterAFinish(t, 7, 70, 3000, 200, 1000)
+}
+
+// An upgrade is a window that begins in format 7, with a limit that is the tenant's own or its plan's.
+type upgrade struct {
+	*cluster
+	*rand.Rand
+	inPlan       bool
+	units, spent int
+	story        string
+}
+
+func eachUpgrade(t *testing.T, seeds uint64, test func(u *upgrade) string) {
+	t.Parallel()
+	for seed := *firstForecast; seed < *firstForecast+seeds; seed++ {
+		playUpgrade(t, seed, test)
+	}
+}
+
+func playUpgrade(t *testing.T, seed uint64, test func(u *upgrade) string) {
+	r := rand.New(rand.NewPCG(seed, 26))
+	u := &upgrade{cluster: newClusterIn(t, 7, drawGates(r)...), Rand: r, inPlan: r.IntN(2) == 0}
+	if failure := test(u); failure != "" {
+		t.Errorf("seed %d:%s: %s", seed, u.story, failure)
+	}
+}
+
+func (u *upgrade) edit(units int) {
+	if !u.inPlan || u.units == 0 {
+		u.put(perHalfHour, limit{units: int64(units)})
+	}
+	if u.inPlan {
+		u.putInPlan(perHalfHour, int64(units))
+	}
+	u.units, u.story = units, fmt.Sprintf("%s %d (%d spent)", u.story, units, u.spent)
+}
+
+func (u *upgrade) someGate() *gate { return u.gates[u.IntN(len(u.gates))] }
+
+// churn has calls, edits and clean restarts in any order.
+func (u *upgrade) churn(moves int, limits ...int) {
+	for range moves {
+		switch u.IntN(5) {
+		case 0:
+			u.edit(limits[u.IntN(len(limits))])
+			u.run(time.Duration(1+u.IntN(3000)) * time.Millisecond)
+		case 1:
+			u.spent += u.spendUnevenly(u.Rand, u.IntN(u.units/3+1))
+		case 2:
+			u.run(3 * time.Second) // in format 7, units that are on their way to a gate that stops are lost
+			u.deploy()
+		default:
+			u.run(3 * time.Second)
+			u.someGate().restart()
+		}
+	}
+}
+
+func (u *upgrade) finish() { u.inFormat7, u.story = false, u.story+" finish" }
+
+// callsItSpent reports whether any gate says limit_reached.
+func (u *upgrade) callsItSpent() bool {
+	return slices.ContainsFunc(u.gates, func(g *gate) bool {
+		var bill grant.Bill
+		if g.Table.Charge([]uint32{1}, g.Now(), false, &bill); bill.Outcome == grant.Paid {
+			u.spent++
+		}
+		return bill.Outcome == grant.Reached
+	})
+}
+
+// flood calls every gate for some time, and says what was wrong with the answers.
+func (u *upgrade) flood(d time.Duration) string {
+	for end := u.now.Add(d); u.now < end; u.run(300 * time.Millisecond) {
+		before := u.spent
+		u.spent += u.drain(perHalfHour)
+		reached := u.callsItSpent()
+		if u.spent > max(before, u.units) {
+			return fmt.Sprintf("the window went from %d to %d", before, u.spent)
+		} else if reached && u.spent < u.units {
+			return fmt.Sprintf("limit_reached was said with %d spent", u.spent)
+		}
+	}
+	return ""
+}
+
+func TestNoCallPassesALimitThatWasLoweredAfterAFinish(t *testing.T) {
+	eachUpgrade(t, *forecasts, staysWithinItsLimit)
+}
+
+// In this history a gate that stands in for its holder is sent released units. If the holder is not told, it says that the region is dry.
+func TestARecountReleasesItsRoomOnlyOnce(t *testing.T) { playUpgrade(t, 12389, staysWithinItsLimit) }
+
+// staysWithinItsLimit raises the format in the middle of the history, and the lowering may come in the same entry. Calls and restarts go on while it settles.
+func staysWithinItsLimit(u *upgrade) string {
+	limits := []int{70, 700, 1000, 1500, 3000, 4500}
+	u.edit(limits[1+u.IntN(5)])
+	u.churn(2+u.IntN(10), limits...)
+	if u.finish(); u.IntN(3) > 0 {
+		u.churn(u.IntN(3), limits...)
+	}
+	ceiling := u.units
+	for range 1 + u.IntN(3) {
+		u.edit(1 + u.IntN(ceiling-1))
+		busy, restartAt := u.IntN(3), u.IntN(40)
+		for step := range 17 {
+			if u.run(300 * time.Millisecond); step == restartAt {
+				u.someGate().restart()
+			}
+			u.spent += u.someGate().call(perHalfHour, busy*10)
+		}
+		if failure := u.flood(time.Duration(u.IntN(12)) * time.Second); failure != "" {
+			return failure
+		}
+	}
+	return u.flood(15 * time.Second)
+}
+
+func TestAWindowThatSpansAFinishEndsAtItsLimit(t *testing.T) {
+	eachUpgrade(t, *forecasts, endsAtItsLimit)
+}
+
+// In these histories the window is past its new limit, and two gates' shrunken draws make one unit more when they are gathered.
+func TestARecountWithholdsTheFractionsOfDraws(t *testing.T) {
+	for _, seed := range []uint64{2439, 2823, 3947} {
+		playUpgrade(t, seed, endsAtItsLimit)
+	}
+}
+
+// endsAtItsLimit hands over no draw while a lowering has shrunk it, so all that the limit has is there to be spent.
+func endsAtItsLimit(u *upgrade) string {
+	u.edit([]int{1000, 3000, 4500}[u.IntN(3)])
+	u.run(time.Second)
+	u.churn(2+u.IntN(8), u.units)
+	u.finish()
+	u.run(time.Duration(u.IntN(20)) * time.Second)
+	highest := u.units
+	for range u.IntN(3) {
+		u.edit(1 + u.IntN(highest))
+		u.run(time.Duration(u.IntN(6000)) * time.Millisecond)
+	}
+	u.run(5 * time.Second)
+	if failure := u.flood(30 * time.Second); failure != "" {
+		return failure
+	}
+	if reached := u.callsItSpent(); u.spent < u.units || !reached {
+		return fmt.Sprintf("the window ended at %d; told limit_reached: %v", u.spent, reached)
+	}
+	return ""
+}
+
+// The draws were handed over while the limit was low, so the raise does not bring them back.
+func TestAWindowThatLostARaiseInFormat7IsNotCalledSpent(t *testing.T) {
+	eachUpgrade(t, 10, func(u *upgrade) string {
+		u.edit(2000)
+		u.run(time.Second)
+		u.spent += u.spendEverywhere(10 * time.Second)
+		u.edit(1000)
+		u.run(5 * time.Second)
+		u.deploy()
+		u.finish()
+		u.edit(2700)
+		u.run(5 * time.Second)
+		return u.flood(30 * time.Second)
+	})
+}
+
+// Format 7 collects no debts, and does not record that the limit was higher.
+func TestALoweringFromBeforeAFinishHoldsAfterIt(t *testing.T) {
+	if knownbug.Shows(t, "C26", "the window went from") {
+		return
+	}
+	for seed := range uint64(10) {
+		playUpgrade(t, seed, func(u *upgrade) string {
+			u.edit(1000)
+			u.run(time.Second)
+			u.spent += u.spendUnevenly(u.Rand, 600)
+			u.edit(700)
+			u.run(5 * time.Second)
+			u.finish()
+			u.run(5 * time.Second)
+			return u.flood(10 * time.Second)
+		})
+	}
+}
+
+// Gates cannot tell the start of an epoch from a finish, so they count such a window again too.
+func TestAWindowThatOpensJustAfterARestoreEndsAtItsLoweredLimit(t *testing.T) {
+	eachUpgrade(t, 20, func(u *upgrade) string {
+		u.cluster = newCluster(t, drawGates(u.Rand)...)
+		u.edit(1000)
+		u.pass(periods[perHalfHour].At(u.now).End.Sub(u.now) - 8*time.Second)
+		u.run(time.Second)
+		u.restore(u.backUp())
+		u.run(10 * time.Second)
+		u.spent += u.spendUnevenly(u.Rand, 600)
+		u.deploy()
+		u.edit(700)
+		u.run(5 * time.Second)
+		if failure := u.flood(20 * time.Second); failure != "" || u.spent == 700 && u.callsItSpent() {
+			return failure
+		}
+		return fmt.Sprintf("the window ended at %d, or was not called spent", u.spent)
+	})
+}
+
+func TestARecountRefusesCallsOnlyForAMoment(t *testing.T) {
+	eachUpgrade(t, 20, func(u *upgrade) string {
+		u.edit(1000)
+		u.run(time.Second)
+		u.deploy()
+		u.finish()
+		u.run(time.Second)
+		u.edit(700)
+		u.run(3 * time.Second)
+		if u.spendEverywhere(time.Second) == 0 {
+			return "no call was allowed for 4 s"
+		}
+		return ""
+	})
+}
+
+func TestALoweringAfterAFinishHoldsOnceFaultsAreOver(t *testing.T) {
+	eachUpgrade(t, *forecasts, outlastsFaults)
+}
+
+// In the first history a frame is lost in format 7. In the second a gate returns in debt, and is paid with units that the recount has released.
+func TestAWindowThatSpansAFinishLosesNoUnitsToFaults(t *testing.T) {
+	if knownbug.Shows(t, "C26", "the window ended at") {
+		return
+	}
+	playUpgrade(t, 2632, outlastsFaults)
+	playUpgrade(t, 317, outlastsFaults)
+}
+
+// outlastsFaults stops regions, silences gates and loses frames, about the finish and the lowering. None of that loses what was spent.
+func outlastsFaults(u *upgrade) string {
+	u.edit([]int{1000, 3000, 4500}[u.IntN(3)])
+	u.run(time.Second)
+	u.churn(2+u.IntN(6), u.units)
+	var silent []*gate
+	var stopped []string
+	fault := func() {
+		switch g := u.someGate(); {
+		case len(u.gates) <= 2:
+		case u.IntN(2) == 0:
+			silent, u.story = append(silent, g), u.story+" silent"
+			g.kill()
+		default:
+			stopped, u.story = append(stopped, g.name), u.story+" stopped"
+			u.run(3 * time.Second)
+			g.leave()
+		}
+		u.run(time.Duration(u.IntN(3000)) * time.Millisecond)
+	}
+	if u.run(3 * time.Second); u.IntN(2) == 0 {
+		fault()
+	}
+	u.finish()
+	u.run(time.Second)
+	u.loses = func(holder.Parcel) bool { return u.IntN(5) == 0 }
+	for range 1 + u.IntN(2) {
+		u.edit(1 + u.IntN(u.units))
+		u.run(time.Duration(u.IntN(3000)) * time.Millisecond)
+		fault()
+	}
+	if allowed := u.spendEverywhere(time.Duration(u.IntN(8)) * time.Second); allowed > u.units {
+		return fmt.Sprintf("%d more calls were allowed", allowed)
+	} else {
+		u.spent += allowed
+	}
+	u.gates, u.loses = append(u.gates, silent...), nil
+	for _, g := range silent {
+		if u.IntN(2) == 0 {
+			g.takeSnapshot()
+		}
+	}
+	for _, name := range stopped {
+		u.start(name).catchUp()
+	}
+	u.run(8 * time.Second)
+	if failure := u.flood(30 * time.Second); failure != "" {
+		return failure
+	}
+	if reached := u.callsItSpent(); u.spent < u.units || !reached {
+		return fmt.Sprintf("the window ended at %d; told limit_reached: %v", u.spent, reached)
+	}
+	return ""
+}
+
+// saysShareEmpty floods a window that has lost units, and says what was wrong with the answers.
+func (u *upgrade) saysShareEmpty() string {
+	if failure := u.flood(20 * time.Second); failure != "" || u.spent < u.units {
+		return failure
+	}
+	return "the window lost no units, so this shows nothing"
+}
+
+// loseFrames is what a keeper's restart does in format 7, where nobody sends a lost frame again. No gate stops.
+func (u *upgrade) loseFrames() {
+	u.edit(1000)
+	u.run(time.Second)
+	busy := u.someGate()
+	u.loses = func(holder.Parcel) bool { return u.IntN(3) == 0 }
+	for range 60 {
+		u.spent += busy.call(perHalfHour, 20)
+		u.run(150 * time.Millisecond)
+	}
+	u.loses = nil
+}
+
+// Callers go on through the finish, so gates that had called the window spent hear that it may not be.
+func TestAWindowThatLostFramesInFormat7IsNotCalledSpent(t *testing.T) {
+	eachUpgrade(t, 10, func(u *upgrade) string {
+		u.loseFrames()
+		u.spent += u.spendEverywhere(10 * time.Second)
+		u.finish()
+		u.spent += u.spendEverywhere(3 * time.Second)
+		return u.saysShareEmpty()
+	})
+}
+
+// A gate asks its holder again only when it has a call, which it may answer by what it was last told.
+func TestAGateForgetsAtAFinishThatAWindowWasCalledSpent(t *testing.T) {
+	if knownbug.Shows(t, "C26", "limit_reached was said") {
+		return
+	}
+	playUpgrade(t, 3, func(u *upgrade) string {
+		u.loseFrames()
+		u.spent += u.spendEverywhere(10 * time.Second)
+		u.finish()
+		u.run(3 * time.Second)
+		return u.saysShareEmpty()
+	})
+}
+
+// The last word of a gate that stops does not reach the log, which takes it for dead. That does not show that the window lost only that gate's part.
+func TestAWindowThatLostARaiseInFormat7IsNotCalledSpentOnceAGateIsMissing(t *testing.T) {
+	eachUpgrade(t, 10, func(u *upgrade) string {
+		u.edit(2000)
+		u.run(time.Second)
+		u.spent += u.spendEverywhere(10 * time.Second)
+		u.edit(1000)
+		u.run(5 * time.Second)
+		u.deploy()
+		u.finish()
+		u.run(3 * time.Second)
+		g := u.someGate()
+		g.leaving = true
+		u.run(3 * time.Second)
+		g.stop()
+		u.commands, u.disks[g.name] = nil, nil
+		u.run(time.Second)
+		u.start(g.name).catchUp()
+		u.run(5 * time.Second)
+		u.edit(2700)
+		u.run(5 * time.Second)
+		return u.saysShareEmpty()
+	})
+}
+
+// Other windows still count what a killed gate had as forfeited.
+func TestOnlyAWindowThatSpansAFinishIsSparedItsForfeits(t *testing.T) {
+	for name, begin := range map[string]func(u *upgrade){
+		"format 8": func(u *upgrade) {
+			u.cluster = newCluster(t, drawGates(u.Rand)...)
+			u.edit(1000)
+		},
+		"just after a restore": func(u *upgrade) {
+			u.cluster = newCluster(t, drawGates(u.Rand)...)
+			u.edit(1000)
+			u.pass(periods[perHalfHour].At(u.now).End.Sub(u.now) - 8*time.Second)
+			u.run(time.Second)
+			u.restore(u.backUp())
+		},
+		"time that was put back": func(u *upgrade) {
+			u.cluster = newCluster(t, drawGates(u.Rand)...)
+			u.edit(1000)
+			u.run(3 * time.Second)
+			u.epoch, u.closed = u.epoch+1, []int64{int64(u.now.Add(2 * time.Hour)), int64(u.now.Add(3 * time.Hour))}
+			u.run(time.Second)
+			for _, g := range u.gates {
+				g.takeSnapshot()
+			}
+		},
+		"the window after a finish": func(u *upgrade) {
+			u.edit(1000)
+			u.run(time.Second)
+			u.finish()
+			u.run(time.Second)
+			u.pass(periods[perHalfHour].At(u.now).End.Sub(u.now) - 8*time.Second)
+		},
+	} {
+		for seed := range uint64(5) {
+			playUpgrade(t, seed, func(u *upgrade) string {
+				begin(u)
+				u.run(12 * time.Second)
+				g := u.someGate()
+				g.kill()
+				u.run(time.Second)
+				u.start(g.name).catchUp()
+				if u.spent += u.spendEverywhere(20 * time.Second); u.spent >= u.units || !u.callsItSpent() {
+					return fmt.Sprintf("%s: the window ended at %d, and nothing was forfeited", name, u.spent)
+				}
+				return ""
+			})
+		}
+	}
 }

@@ -673,6 +673,23 @@ func TestARaiseDoesNotDealAgainWhatAKilledDebtorHadSpent(t *testing.T) {
 	}
 }
 
+// Until west returns, the log and the other gates have heard all that they would have, had it been killed with no debt.
+func TestARaiseDoesNotDealAgainThePartOfAGateThatWasOnlyCutOff(t *testing.T) {
+	c, east, west := twoRegions(t, perHalfHour)
+	c.put(perHalfHour, limit{units: 10})
+	c.run(6 * time.Second)
+	west.kill()
+	c.start(west.name)
+	c.run(3 * time.Second)
+	c.put(perHalfHour, limit{units: 100})
+	allowed, _ := east.spend(perHalfHour, 20*time.Second)
+	c.gates = append(c.gates, west)
+	west.catchUp()
+	if allowed += west.call(perHalfHour, plenty); allowed < 95 { // call fails the test above 100
+		t.Errorf("%d calls of 100 were allowed", allowed)
+	}
+}
+
 func TestADrawOutlastsAGateThatIsCutOffAndStopsBeforeItHearsOfIt(t *testing.T) {
 	c, east, west := twoRegions(t, perHalfHour)
 	c.put(perHalfHour, limit{units: 4000})
@@ -888,11 +905,7 @@ func TestAFullBucketStaysFullIfItIsLoweredByNoMoreThanThePartThatIsAway(t *testi
 	}
 }
 
-// Each lot gives up the whole bucket's refill while it waits, since it cannot tell whether any other does.
 func TestAnUnusedBucketStaysFullWhileEveryGateIsStoppedForAMinute(t *testing.T) {
-	if knownbug.Shows(t, "K3", "an unused bucket of 100 allowed") {
-		return
-	}
 	c := &bucketCluster{cluster: newCluster(t, "a/gate", "b/gate", "c/gate", "d/gate", "e/gate"), seconds: 86400}
 	c.putBucket(1000, 100)
 	c.run(6 * time.Second)
@@ -912,4 +925,51 @@ func TestAnUnusedBucketStaysFullWhileEveryGateIsStoppedForAMinute(t *testing.T) 
 	if allowed := c.spendAll(); allowed < 99 {
 		t.Errorf("an unused bucket of 100 allowed %d calls", allowed)
 	}
+}
+
+// Each lot gives up the whole bucket's refill while other gates gain it, since it cannot tell whether any other lot does.
+// With no gate at all, the lots still pay for the seats that newcomers may take.
+func TestAnUnusedBucketStaysFullHoweverItsRegionsStop(t *testing.T) {
+	for name, test := range map[string]struct {
+		regions int
+		away    time.Duration
+	}{"four of five for a minute": {4, time.Minute}, "all for an hour": {5, time.Hour}} {
+		t.Run(name, func(t *testing.T) {
+			if knownbug.Shows(t, "K3", "an unused bucket of 100 allowed") {
+				return
+			}
+			if allowed := afterRegionsStop(t, test.regions, test.away); allowed < 99 {
+				t.Errorf("an unused bucket of 100 allowed %d calls", allowed)
+			}
+		})
+	}
+}
+
+// All lots together give up a quarter of the refill, which is ten calls in that hour.
+func TestAnUnusedBucketKeepsMostOfItsUnitsWhileEveryGateIsStoppedForAnHour(t *testing.T) {
+	if allowed := afterRegionsStop(t, 5, time.Hour); allowed < 88 {
+		t.Errorf("an unused bucket of 100 allowed %d calls", allowed)
+	}
+}
+
+// afterRegionsStop returns what a full bucket of 100 allows after some of five regions have had no gate for a while.
+func afterRegionsStop(t *testing.T, regions int, away time.Duration) (allowed int) {
+	c := &bucketCluster{cluster: newCluster(t, "a/gate", "b/gate", "c/gate", "d/gate", "e/gate"), seconds: 86400}
+	c.putBucket(1000, 100)
+	c.run(6 * time.Second)
+	gates := slices.Clone(c.gates[:regions])
+	for _, g := range gates {
+		g.stop()
+		c.deliverAll()
+	}
+	c.run(time.Second)
+	c.pass(away - time.Second)
+	for _, g := range gates {
+		c.start(g.name).catchUp()
+	}
+	c.run(20 * time.Second)
+	for _, g := range c.gates[1:] { // so that no parts of a call are left over
+		c.giveWithoutRoom(g, c.gates[0])
+	}
+	return c.spendAll()
 }

@@ -17,7 +17,11 @@ import (
 
 var (
 	histories = flag.Int("histories", 200, "how many histories TestCountOverspentHistories plays")
-	takeOut   = flag.Bool("rules", false, "take each rule of safety out in turn, and count the histories that overspend")
+
+	// takeOut shows that each rule is needed: without the first in the journal's table, 935 of 1,000 histories overspent.
+	// No reason for the default is recorded, but it builds and plays the histories again for each rule. Turn it on after
+	// a change to a rule or to the adversary. See journal/quota-safety.md.
+	takeOut = flag.Bool("rules", false, "take each rule of safety out in turn, and count the histories that overspend")
 )
 
 // A rule is a piece of the product's code, and what to put in its place to do without it.
@@ -27,6 +31,10 @@ var rules = []rule{
 	{"a gate opens no window beyond its horizon", "grant/open.go", " || w.Start > h.Deal", ""},
 	{"nor one that starts after its lease", "grant/open.go", " || w.Start > h.Lease", ""},
 	{"nor one of a deleted limit", "grant/open.go", "a.terms.ClosedFor(w)", "false"},
+	{"a closed window gains nothing", "grant/open.go", "min(due, b.issued), false", "due, false"},
+	{"but it loses what a staged lowering takes", "grant/open.go", "deal == nil && b.issued > 0", "false"},
+	{"and is resigned with what was issued of it", "grant/successor.go", "b.issued+debt, b.issued+debt", "debt, debt"},
+	{"a gate takes no award of a staged limit", "grant/table.go", " || a.terms.ClosedForAll()", ""},
 	{"a seal moves a change past every horizon", "ledger/change.go", "max(c.From, horizon+1)", "c.From"},
 	{"an unsealed change gives the lower opening", "ledger/deal.go", "return d.rosters[first:end]", "return d.rosters[end-1 : end]"},
 	{"so do unsealed weights", "ledger/account.go", "return a.standings[first:end]", "return a.standings[end-1 : end]"},
@@ -48,6 +56,11 @@ var rules = []rule{
 	{"a pin is as high as any earlier limit", "ledger/edits.go", "return e.ceiling\n", "return 0\n"},
 	{"a kept frame is received once", "holder/resend.go", "if found || sequence < in.oldestKept {", "if false && found {"},
 	{"a surplus pays for the whole bucket's refill", "grant/bucket.go", "level-a.terms.Limit", "level"},
+	{"a lot pays for the seats of a roster with no gates", "grant/bucket.go", "units-idle*price", "units"},
+	{"and pays so little only for such a roster", "ledger/bucket.go", "len(r.Gates) == 0", "true"},
+	{"and only if the bucket has not been edited", "grant/bucket.go", "from > a.bucket.edited", "true"},
+	{"or drawn on", "ledger/bucket.go", ", a.drawn[0].end, a.drawn[1].end", ""},
+	{"even by a draw that the gate has yet to hear of", "ledger/bucket.go", ".Add(-unheard)", ""},
 	{"a higher rate waits for the gates that have not heard of it", "grant/bucket.go", "k.heldThrough = max(now, k.at) + 1", ""},
 	{"a deposit of a bucket settles only the same terms", "grant/bucket.go", "edition == a.terms.Edition() && ", ""},
 	{"a gate that has just loaded borrows no room", "grant/table.go", "a.bucket.since = a.bucket.lapsed + allHaveHeard", ""},
@@ -163,6 +176,10 @@ func TestCountOverspentHistoriesOfOldListsAndSkippedVersions(t *testing.T) {
 
 func TestCountOverspentHistoriesOfStopsBeforeASeal(t *testing.T) {
 	countOverspent(t, movesInHistory/25, (*adversary).waver, (*adversary).waver, (*adversary).waver, (*adversary).waver, (*adversary).skip)
+}
+
+func TestCountOverspentHistoriesOfLimitsThatArePutBack(t *testing.T) {
+	countOverspent(t, movesInHistory/40, (*adversary).revive, (*adversary).revive, (*adversary).revive, (*adversary).revive, (*adversary).skip)
 }
 
 // These histories are slow, so there are a tenth as many.

@@ -458,3 +458,23 @@ func TestFaultsThatOverlapCostNoUnit(t *testing.T) {
 		return []func(){w.stopOne, w.stopOne, w.stopNewest, w.stopNewest, w.cutAnother, w.cutAnother, w.deafen, w.reweigh, w.pause, w.editAtRandom}
 	})
 }
+
+func (w *weather) lower() { w.edit(max(w.limits[perHalfHour].units*6/10, 5)) }
+
+// In the next three, a gate that had stopped cleanly was once taken for dead (C23 and C18).
+
+func TestLoweringsCostNoUnitThoughOldListsNameStoppedGates(t *testing.T) {
+	eachWeather(t, func(w *weather) []func() {
+		return []func(){w.stopOne, w.stopOne, w.cutWithOldList, w.cutWithOldList, w.lower}
+	})
+}
+
+func TestLoweringsCostNoUnitThoughGatesStopAsTheyStart(t *testing.T) {
+	eachWeather(t, func(w *weather) []func() { return []func(){w.stopOne, w.stopOne, w.stopNewest, w.cut, w.cut, w.lower} })
+}
+
+func TestRaisesCostNoUnitThoughGatesStopAsTheyStart(t *testing.T) {
+	eachWeather(t, func(w *weather) []func() {
+		return []func(){w.stopOne, w.stopOne, w.stopNewest, w.cut, w.cut, w.raise, w.raise}
+	})
+}

@@ -110,7 +110,7 @@ func (r *Replica) hand(b *Batch, at place) {
 		}
 		r.incarnation = me.Incarnation
 		r.observeTaken(me.Seq)
-		r.outbox.dropThrough(me.Seq, r.now.Mono)
+		r.outbox.dropThrough(me.Seq, r.watch.hedged, r.now.Mono)
 	case me == nil && r.incarnation != 0:
 		r.fail("%s was removed from the cluster; to bring it back, add it as a member and start it again", r.Name)
 	case r.incarnation != 0:
@@ -122,6 +122,7 @@ func (r *Replica) hand(b *Batch, at place) {
 func (r *Replica) Applied(b *Batch) {
 	r.applied = b.to
 	r.applySkips(b)
+	r.noteDate()
 	r.horizon.appliedAt = r.now.Mono
 	r.raiseHorizon()
 	for _, m := range b.then {

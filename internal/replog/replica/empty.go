@@ -120,8 +120,14 @@ func (r *Replica) considerLoss() {
 	case r.decided.Position == nil:
 	case r.mostAreCurrent():
 		r.restart.losses = 0
-	case r.restart.losses == 0 && r.vouchedForFew() && len(r.voters(emptied)) > 0:
+	case r.restart.losses < r.nextLosses() && r.vouchedForFew() && len(r.voters(emptied)) > 0:
 		r.Logger.Warn("going on without most disks, so every open window of quota will be closed; `tollgate limit reopen --all` opens those of an hour or more")
-		r.restart.losses = r.decided.Losses + 1
+		r.restart.losses = r.nextLosses()
 	}
+}
+
+// nextLosses returns a count of losses above any in the logs that remain. One of those may end in an earlier vouch's closing,
+// not yet decided, which says nothing of what was lost since. No entry has a count above its term, so the count skips past that.
+func (r *Replica) nextLosses() uint32 {
+	return max(r.decided.Losses, uint32(max(r.log.last.Term, r.restart.floor.Term))) + 1
 }

@@ -173,15 +173,14 @@ func (at place) pastHorizon() clock.UnixMillis {
 
 // Horizon returns the horizon for a gate that has all that is applied here, and the era that it belongs to.
 func (r *Replica) Horizon() (horizon clock.UnixMillis, era uint32) {
-	era = r.applied.GetTimekeeping().GetEra()
-	return r.rounds.Horizon(r.applied.voters(), r.applied.GetIndex(), era), era
+	return r.horizonAt(r.applied.GetIndex()), r.applied.GetTimekeeping().GetEra()
 }
 
 // ConfirmedHorizon is Horizon for a gate that has only what it needs for a lease, or what is confirmed if that is more. It also
 // returns that index. The rest is not shown to gates, which can last for seconds if this keeper is quicker than the others.
 func (r *Replica) ConfirmedHorizon() (horizon clock.UnixMillis, index uint64) {
 	index = max(r.Needed(), r.Confirmed()) // so the voters at that index are the present ones
-	return r.rounds.Horizon(r.applied.voters(), index, r.applied.GetTimekeeping().GetEra()), index
+	return r.horizonAt(index), index
 }
 
 // A seal says that no gate which lacks the entry at through can use a time after horizon. That stays true for the whole era.

@@ -217,3 +217,24 @@ func TestOldVotersThatAllHaveOldDisksDoNotRecoverPastNewOnesThatAreDown(t *testi
 	}
 	losesFourDisksAfterTwoMoves(t, "put-back", "a/2 b/2")
 }
+
+// Only c and d, of the voters, lose anything. The first demoted keeper's disk is whole, but it was down when its vote moved.
+func TestOldVotersDoNotRecoverPastNewOnesThoughADemotedKeeperMissedItsMove(t *testing.T) {
+	if knownbug.Shows(t, "L3", "lacks the revocation") {
+		return
+	}
+	w := startChangingWorld(t, "a b c d e")
+	w.add("c", "a/2")
+	w.add("c", "b/2")
+	w.play("back-up c d", "kill a e", "run 3s")
+	w.promote("c", "a/2")
+	w.play("run 4s")
+	w.promote("c", "b/2")
+	w.play("run 8s", "propose c revocation", "run 2s")
+	w.votersAre("c", "a/2 b/2 c d e")
+	clear(w.decided)
+	w.play("kill b c d a/2 b/2", "wipe b", "put-back c d", "start a b c d e", "run 10s")
+	if c := w.node("c"); w.proves("c") && !slices.Contains(c.disk.payloads, "revocation") {
+		t.Errorf("c lacks the revocation: %s", c.describe())
+	}
+}

@@ -16,6 +16,9 @@ const (
 	maxQueuedBytes = 32 << 20
 	resendAfter    = time.Second
 	markEvery      = 250 * time.Millisecond
+	// The outbox is clogged while it holds clogCount abandoned proposals that were submitted clogAge ago. That is as long
+	// as an edit waits, so callers who hang up cannot clog a log that would have answered one in time.
+	clogCount, clogAge = 64, 4 * time.Second
 )
 
 // outbox holds this incarnation's proposals until the log has taken them. The log takes only an incarnation's next
@@ -68,14 +71,29 @@ func (r *Replica) Abandon(seq uint64) {
 	}
 }
 
-// dropThrough forgets the proposals up to seq, which the log has taken.
-func (o *outbox) dropThrough(seq uint64, now time.Duration) {
+// Clogged reports whether many proposals have been abandoned, and the log is not taking them. Each is still sent to
+// every new leader. If callers went on adding to them, a slow leader would be replaced before it had got through them all.
+func (r *Replica) Clogged() bool {
+	o, abandoned := &r.outbox, 0
+	for i := 0; i < len(o.queue) && abandoned < clogCount && r.watch.clock-o.began[i].clock >= clogAge; i++ {
+		if o.queue[i].Kind == nil {
+			abandoned++
+		}
+	}
+	return abandoned == clogCount
+}
+
+// dropThrough forgets the proposals up to seq, which the log has taken. One that was hedged may have got there by a copy.
+// That says nothing of those behind it, so it does not put off sending them again.
+func (o *outbox) dropThrough(seq, hedged uint64, now time.Duration) {
 	for len(o.queue) > 0 && o.queue[0].Seq <= seq {
+		if o.queue[0].Seq != hedged {
+			o.progress = now
+		}
 		o.bytes -= len(o.queue[0].GetPayload())
 		o.queue[0] = nil
 		o.queue, o.began = o.queue[1:], o.began[1:]
 		o.sent = o.sent[min(len(o.sent), 1):]
-		o.progress = now
 	}
 }
 

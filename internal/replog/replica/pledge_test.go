@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/lease"
 )
 
 // This keeper has entries 2 and 3 committed on its disk, and has applied neither. b/k and c/k have applied them and one more.
@@ -73,5 +75,45 @@ func TestAPledgeIsNotHeldBackForVotersThatCannotHear(t *testing.T) {
 	}
 	if got := s.lastReportTo("b/k").GetCommit(); got != 3 {
 		t.Errorf("it pledged %d; want all that is on its disk", got)
+	}
+}
+
+// Two voters are far, and the state of a third is stuck. However far they are, the near three must have a proof that leaves a gate time to ask for it.
+func TestLeasesGoOnBesideASlowStateHoweverLateTwoVotersAre(t *testing.T) {
+	const timeToAsk = 200 * time.Millisecond
+	for late := time.Second; late <= 2*time.Second; late += 100 * time.Millisecond {
+		t.Run(late.String(), func(t *testing.T) {
+			w, names := startSlowWorld(t, false)
+			near, far := names[:3], names[3:]
+			w.delay = func(from string, _ Send) time.Duration {
+				if slices.Contains(far, from) {
+					return late
+				}
+				return 0
+			}
+			w.run(5 * time.Second)
+			w.node(near[2]).slow = true
+			w.do("propose", []string{near[0], "costly"})
+			needs := map[time.Duration]uint64{} // the least that any proof of a round has needed
+			w.stepped = func() {
+				for _, name := range near {
+					if n := w.node(name); needs[n.Proven()] == 0 || n.Needed() < needs[n.Proven()] {
+						needs[n.Proven()] = n.Needed()
+					}
+				}
+			}
+			for end := w.now + 3*time.Second; w.now < end; {
+				w.run(messageDelay)
+				var useful time.Duration
+				for round, index := range needs {
+					if index <= w.node(near[0]).Confirmed() {
+						useful = max(useful, round)
+					}
+				}
+				if age := w.now - useful; age > lease.Length-timeToAsk {
+					t.Fatalf("the last proof that gates can use is %v old", age)
+				}
+			}
+		})
 	}
 }

@@ -90,6 +90,7 @@ type Replica struct {
 	found     map[uint64]*peer // those of them that peerByID has returned
 	rounds    lease.Rounds     // the voters' answers to our rounds of proof, only from those that are current
 	horizon   horizon
+	gap       gap
 	anchoring anchoring
 	proven    time.Duration // the latest result of Proven; it never falls
 	pledged   uint64        // likewise, of pledge
@@ -114,6 +115,7 @@ func New(cfg Config, now Now, at *nodev1.Position, stored Stored) (*Replica, err
 	r := &Replica{Config: cfg, id: ID(cfg.Name), now: now, decided: here, applied: here, peers: map[string]*peer{}, found: map[uint64]*peer{}}
 	r.election.quiet, r.watch.ticked = now.Mono, now.Mono
 	r.restart.started, r.skips = now.Mono, []skip{lastSkip(at)}
+	r.noteDate()
 	r.loadAnchor(stored.Hard)
 	r.openJournal(stored)
 	r.raft, err = raft.NewRawNode(&raft.Config{
@@ -148,6 +150,7 @@ func (r *Replica) Tick() {
 	r.forgetStrangers()
 	r.considerRestart()
 	r.measureLag()
+	r.considerGap()
 	r.judgeRoute()
 	r.judgeLeader()
 	r.considerElection()

@@ -20,6 +20,9 @@ const (
 	echoLimit    = time.Second
 	// goneAfter is the silence, by the watch's clock, after which a peer is not expected to help with proofs. It is well within a lease.
 	goneAfter = time.Second
+	// usefulEcho is the age from which an echo counts as silence. A proof that rested on it would leave too little of
+	// a lease for the ticks at both ends, and for a gate's ask to come and go.
+	usefulEcho = lease.Length - 500*time.Millisecond
 
 	// patientAfter is how many of a peer's reports in a row must come too late to help acknowledge
 	// a change, before we ask it to save them for its ticks. It is enough that jitter never decides.
@@ -243,7 +246,7 @@ func (r *Replica) receiveReport(p *peer, report *nodev1.Report) {
 		return
 	}
 	r.judgeReport(p, report.Commit)
-	if report.EchoNonce == r.Nonce && report.EchoRound != p.report.GetEchoRound() && r.now.Mono-time.Duration(report.EchoRound) < lease.Length {
+	if report.EchoNonce == r.Nonce && report.EchoRound != p.report.GetEchoRound() && r.now.Mono-time.Duration(report.EchoRound) < usefulEcho {
 		p.heard = r.watch.clock
 	}
 	p.report, p.received = report, r.now.Mono

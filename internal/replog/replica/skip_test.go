@@ -264,3 +264,25 @@ func TestARestoreOnAMachineWhoseClockIsWrongLeavesRoomForTheNext(t *testing.T) {
 		}
 	}
 }
+
+// The survivor is cut off at each moment of the recovery that it allowed. So its disk may end in that recovery's own closing, which says nothing of what came after.
+func TestASecondVouchForOneDiskClosesTheWindowsAgain(t *testing.T) {
+	wentOn := 0
+	for cutAfter := 150 * time.Millisecond; cutAfter <= 350*time.Millisecond; cutAfter += messageDelay {
+		w := changingWorld{&world{t: t, now: time.Second, decided: map[[2]uint64]string{}}}
+		w.play("voters a b c", "start a b c", "run 4s", "kill a b c", "wipe b c", "start a b c", "run 3s")
+		if w.play("vouch a", "run "+cutAfter.String(), "cut a", "run 6s"); !w.proves("b") {
+			continue
+		}
+		wentOn++
+		lostUntil := w.clock().Wall / 1e6
+		clear(w.decided)
+		w.play("kill b c", "wipe b c", "heal a", "start b c", "run 3s", "vouch a", "run 5s")
+		if used := logtime.Used(w.node("b").disk.position); !w.proves("b") || len(used) == 0 || used[0].To < lostUntil {
+			t.Errorf("it was cut off after %v; the lost past ran until %d, and the windows of %v are closed", cutAfter, lostUntil, used)
+		}
+	}
+	if wentOn == 0 {
+		t.Error("the others never went on without it")
+	}
+}

@@ -74,6 +74,7 @@ type watch struct {
 	reign    trial         // of that leader, from when it was first heard, or else from when the term began
 	route    trial         // of the way to it, from then or from when the last way failed
 	took     moment        // when the log last took a proposal of ours
+	carried  moment        // when it last took one that we had not hedged, which the route must have carried
 	moved    time.Duration // when it last took anyone's
 	hedged   uint64        // the last proposal that we have sent through every relay in this reign
 	doubted  uint64        // our last proposal from before the route changed or failed, which says nothing of it as it is now
@@ -219,8 +220,8 @@ func (r *Replica) waited(since moment, bytes int, appended bool) time.Duration {
 	return w.clock - since.clock - time.Duration(float64(bytes)/fairRate*float64(time.Second))
 }
 
-// oldestWaited returns how much of our oldest proposal's wait counts in a trial.
-func (r *Replica) oldestWaited(t *trial) time.Duration {
+// oldestWaited returns how much of our oldest proposal's wait counts in a trial, whose subject last made progress at took.
+func (r *Replica) oldestWaited(t *trial, took moment) time.Duration {
 	o := &r.outbox
 	switch {
 	case r.incarnation == 0: // the entry that begins it
@@ -232,7 +233,7 @@ func (r *Replica) oldestWaited(t *trial) time.Duration {
 	t.inherited = min(t.inherited, r.watch.clock-o.began[0].clock)
 	leader, bytes := r.nearest(r.leads), len(o.queue[0].GetPayload())
 	appended := r.leading() || leader != nil && (leader.report.Appended >= o.queue[0].Seq || leader.report.Service == unspecified)
-	firstSince := later(later(t.moment, r.watch.took), o.began[0])
+	firstSince := later(later(t.moment, took), o.began[0])
 	waited := max(r.waited(firstSince, bytes, appended), r.waited(o.began[0], bytes, appended)-t.inherited)
 	if appended && r.watch.clock-r.watch.moved < stillFor {
 		waited -= catchUpGrace
@@ -269,6 +270,9 @@ func (r *Replica) observeTaken(seq uint64) {
 	w, o := &r.watch, &r.outbox
 	if len(o.queue) > 0 && o.queue[0].Seq <= seq {
 		w.took, w.prompt = w.moment, w.prompt || w.doubted < seq
+		if o.queue[0].Seq != w.hedged || seq != w.hedged {
+			w.carried = w.moment
+		}
 	}
 }
 
@@ -319,7 +323,7 @@ func (r *Replica) judgeRoute() {
 		w.adrift, w.reign, w.route = w.clock, r.beginTrial(), r.beginTrial()
 	}
 	base := r.patience()
-	patience, waited := r.doubled(base), r.oldestWaited(&w.reign)
+	patience, waited := r.doubled(base), r.oldestWaited(&w.reign, w.took)
 	// A large proposal may be on its way to the leader, and hold up nobody else until it gets there.
 	stuck := func(p *peer) bool { return p.report.Queued > 0 && w.clock-p.lastTook > base }
 	if waited > base || w.clock-w.reign.clock < longReign && r.nearest(stuck) != nil {
@@ -327,7 +331,7 @@ func (r *Replica) judgeRoute() {
 	} else if w.clock-max(w.troubled, w.reign.clock) > calmAfter {
 		w.depositions = 0
 	}
-	if via := o.route.via; via != nil && r.oldestWaited(&w.route) > patience {
+	if via := o.route.via; via != nil && r.oldestWaited(&w.route, w.carried) > patience {
 		via.failed, w.route = failure{w.clock, via.lane.sent}, r.beginTrial()
 	}
 	if waited > patience/2 {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -213,4 +214,54 @@ func TestKeepersThatWereAllOutOfTouchBlameNobody(t *testing.T) {
 		w.run(time.Second)
 	}
 	w.stillLeads(voters[0])
+}
+
+// A keeper returns from a cut with a backlog, and its lane to the leader loses that. Hedging then gets one proposal through
+// in each round trip. That must not pass for the route's progress, or the rest are not sent again.
+func TestProposalsThatWereLostBehindAHedgedOneAreSentAgain(t *testing.T) {
+	for lostFor := time.Second; lostFor <= 3*time.Second; lostFor += time.Second / 2 {
+		t.Run(lostFor.String(), func(t *testing.T) {
+			w, voters := startSlowWorld(t, false)
+			w.lose(func(from string, s Send) bool { return from == voters[1] || s.To == voters[1] })
+			for i := range 60 {
+				w.do("propose", []string{voters[1], fmt.Sprint("earlier", i)})
+				w.run(250 * time.Millisecond)
+			}
+			w.lose(func(from string, s Send) bool {
+				return from == voters[1] && s.To == voters[0] && s.Message.GetForward() != nil
+			})
+			w.run(lostFor)
+			w.lose(func(string, Send) bool { return false })
+			healed := w.now
+			if w.saves("revocation", voters[1]); w.now-healed > 2*resendAfter {
+				t.Errorf("it was saved %v after the lane had healed", w.now-healed)
+			}
+		})
+	}
+}
+
+// The same, but the lane stays broken. Hedging keeps pace with a backlog that was made slowly, so the keeper falls no further behind.
+// It must leave the route all the same.
+func TestAKeeperLeavesARouteWhileOnlyItsHedgesGetThrough(t *testing.T) {
+	for _, every := range []time.Duration{250 * time.Millisecond, 400 * time.Millisecond, time.Second} {
+		for lost, is := range map[string]func(Send) bool{
+			"proposals": func(s Send) bool { return s.Message.GetForward() != nil },
+			"bulk":      func(s Send) bool { return s.Bulk },
+		} {
+			t.Run(fmt.Sprint(lost, "/", every), func(t *testing.T) {
+				w, voters := startSlowWorld(t, false)
+				w.lose(func(from string, s Send) bool { return from == voters[1] || s.To == voters[1] })
+				for i := range 15 * time.Second / every {
+					w.do("propose", []string{voters[1], fmt.Sprint("earlier", int(i))})
+					w.run(every)
+				}
+				// Whichever peer it hears first, it has settled on the leader before anything gets through.
+				w.lose(func(from string, s Send) bool { return from == voters[1] && s.Message.GetForward() != nil })
+				w.run(time.Second)
+				w.lose(func(from string, s Send) bool { return from == voters[1] && s.To == voters[0] && is(s) })
+				w.saves("revocation", voters[1])
+				w.stillLeads(voters[0])
+			})
+		}
+	}
 }

@@ -10,6 +10,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/wire/pki"
+	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // watchOne serves one lifeline. opened is closed once the hello is there, and died then says what the keeper made of the end.
@@ -33,6 +34,19 @@ func openLifeline(t *testing.T, address string) *Conn {
 	t.Cleanup(func() { c.Close() })
 	c.Send(&nodev1.LifelineHello{Address: c.LocalAddr().String(), Start: 7})
 	return c
+}
+
+// proxyTo passes one connection on. It returns its own address, and its connection to the keeper.
+func proxyTo(t *testing.T, address string) (string, *net.TCPConn) {
+	l, far := listen(t), must(net.Dial("tcp", address))
+	t.Cleanup(func() { far.Close() })
+	go func() {
+		near := must(l.Accept())
+		defer near.Close()
+		go io.Copy(far, near)
+		io.Copy(near, far)
+	}()
+	return l.Addr().String(), far.(*net.TCPConn)
 }
 
 // The socket is closed as the system would close it. The process has read nothing for a while, as when it takes long to die.
@@ -67,18 +81,28 @@ func TestALifelineShowsNoDeathOfALiveGate(t *testing.T) {
 	})
 	t.Run("whose proxy hangs up", func(t *testing.T) {
 		address, opened, died := watchOne(t)
-		l, far := listen(t), must(net.Dial("tcp", address))
-		defer far.Close()
-		go func() {
-			near := must(l.Accept())
-			defer near.Close()
-			go io.Copy(far, near)
-			io.Copy(near, far)
-		}()
-		openLifeline(t, l.Addr().String())
+		near, far := proxyTo(t, address)
+		openLifeline(t, near)
 		<-opened
-		if far.(*net.TCPConn).CloseWrite(); <-died {
+		if far.CloseWrite(); <-died {
 			t.Error("the keeper sees a death")
 		}
 	})
+}
+
+// A transparent proxy dials from the gate's own address and port. That takes privileges, so here the gate names the proxy's instead.
+func TestALifelineShowsNoDeathWhenATransparentProxyStops(t *testing.T) {
+	if knownbug.Shows(t, "U32", "the keeper sees a death") {
+		return
+	}
+	address, opened, died := watchOne(t)
+	near, far := proxyTo(t, address)
+	c := must(Dial(t.Context(), gate, server, near, Lifeline))
+	defer c.Close()
+	c.Send(&nodev1.LifelineHello{Address: far.LocalAddr().String(), Start: 7})
+	<-opened
+	far.CloseWrite() // first, since a close with unread bytes is a reset
+	if far.Close(); <-died {
+		t.Error("the keeper sees a death, so bills will not wait for this live gate")
+	}
 }

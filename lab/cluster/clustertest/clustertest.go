@@ -27,10 +27,11 @@ const (
 	coresPerCluster = 3
 
 	// A machine of manyCores or more is divided. Under the race detector a cluster that waits for a test's few calls
-	// takes about one core, and one with a scenario's load takes up to three. Were all alike, the latter could all start at once.
+	// takes about two cores, and one with a scenario's load takes three or more. Were all alike, the latter could all start at once.
 	manyCores = 16
-	// Each manyCores have room for so many clusters of each kind.
-	quietClusters, loadedClusters, longClusters = 5, 2, 1
+	// Each manyCores have room for so many clusters of each kind. That must leave cores to spare, since the tests hold
+	// nodes to a lease of 2 s and to waits of 100 ms.
+	quietClusters, loadedClusters, longClusters = 3, 1, 1
 )
 
 // Up starts a cluster that lasts as long as the test. The test fails if a node
@@ -50,6 +51,7 @@ func Up(t testing.TB, opts cluster.Options) *cluster.Lab {
 	} else if opts.Binary == "" {
 		opts.Binary = Binary(t, "tollgate")
 	}
+	opts.Carrier = carrier(t)
 	opts.Env = append(opts.Env, "GORACE=halt_on_error=1 atexit_sleep_ms=0")
 	if opts.Dir == "" {
 		opts.Dir = t.TempDir()
@@ -58,7 +60,7 @@ func Up(t testing.TB, opts cluster.Options) *cluster.Lab {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	lab, err := cluster.Up(ctx, opts)
-	t.Cleanup(func() { showLogs(t, opts.Dir) })
+	t.Cleanup(func() { ShowLogs(t, opts.Dir) })
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -71,7 +73,8 @@ func Up(t testing.TB, opts cluster.Options) *cluster.Lab {
 	return lab
 }
 
-func showLogs(t testing.TB, dir string) {
+// ShowLogs logs how the log of each node in a cluster's folder ends, if the test has failed.
+func ShowLogs(t testing.TB, dir string) {
 	if !t.Failed() {
 		return
 	}
@@ -121,7 +124,7 @@ func reserve(t testing.TB, kind string, inManyCores int) {
 	if runtime.NumCPU() < manyCores {
 		kind, slots = "any", max(1, runtime.NumCPU()/coresPerCluster)
 	}
-	// Only the first in line looks for room. Dozens that all did would take time from the clusters' networks, which run in this process.
+	// Only the first in line looks for room. Dozens that all did would take time from the tests that have it.
 	line, _ := lines.LoadOrStore(kind, new(sync.Mutex))
 	line.(*sync.Mutex).Lock()
 	defer line.(*sync.Mutex).Unlock()
@@ -159,12 +162,27 @@ func built(t testing.TB) string {
 // Plain returns the path of a "tollgate" without the race detector, for a test that measures memory.
 func Plain(t testing.TB) string {
 	t.Helper()
-	dir, err := compile(false)
+	dir, err := compile(false, "./cmd/...")
 	if err != nil {
 		t.Fatal(err)
 	}
 	return filepath.Join(dir, "tollgate")
 }
+
+// carrier returns the path of the program that carries a cluster's network. It never has the race detector.
+func carrier(t testing.TB) string {
+	t.Helper()
+	program, err := buildCarrier()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return program
+}
+
+var buildCarrier = sync.OnceValues(func() (string, error) {
+	dir, err := compile(false, "./lab/wan/carrier")
+	return filepath.Join(dir, "carrier"), err
+})
 
 // skewed returns the path of a "tollgate" whose clock the lab can step.
 func skewed(t testing.TB) string {
@@ -190,9 +208,9 @@ var buildSkewed = sync.OnceValues(func() (string, error) {
 	return program, skew.Build(context.Background(), program, fmt.Sprint("-race=", raceNodes()))
 })
 
-var build = sync.OnceValues(func() (string, error) { return compile(raceNodes()) })
+var build = sync.OnceValues(func() (string, error) { return compile(raceNodes(), "./cmd/...") })
 
-func compile(race bool) (string, error) {
+func compile(race bool, packages string) (string, error) {
 	gomod, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {
 		return "", fmt.Errorf("find the module: %w", err)
@@ -210,7 +228,7 @@ func compile(race bool) (string, error) {
 		return "", err
 	}
 	defer f.Close()
-	cmd := exec.Command("go", "build", "-C", root, fmt.Sprint("-race=", race), "-o", dir+"/", "./cmd/...")
+	cmd := exec.Command("go", "build", "-C", root, fmt.Sprint("-race=", race), "-o", dir+"/", packages)
 	if out, err := cmd.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("%s: %w\n%s", cmd, err, out)
 	}

@@ -150,7 +150,7 @@ type Position struct {
 	// From the entry at `skipped_at` on, an entry's version is its index and `skipped`. Since format 8.
 	Skipped   uint64 `protobuf:"varint,120,opt,name=skipped,proto3" json:"skipped,omitempty"`
 	SkippedAt uint64 `protobuf:"varint,121,opt,name=skipped_at,json=skippedAt,proto3" json:"skipped_at,omitempty"`
-	// How often the log has gone on although most disks were known to be lost. Since format 8.
+	// It rises whenever the log goes on although most disks were known to be lost. Since format 8.
 	Losses uint32 `protobuf:"varint,122,opt,name=losses,proto3" json:"losses,omitempty"`
 	// The last recovery skipped the versions between these two. A restore sets only the first, if it leaves
 	// its skip to the first leader. Since format 8, like the rest.

@@ -216,7 +216,9 @@ type UsagePart struct {
 	// How long ago the gate made it, or zero if that is not known, as for a part from a disk. Only this differs from one sending to the next.
 	AgeNanos int64 `protobuf:"varint,130,opt,name=age_nanos,json=ageNanos,proto3" json:"age_nanos,omitempty"`
 	// The part has all that the earlier parts of its stream have, and replaces them.
-	Cumulative    bool `protobuf:"varint,131,opt,name=cumulative,proto3" json:"cumulative,omitempty"`
+	Cumulative bool `protobuf:"varint,131,opt,name=cumulative,proto3" json:"cumulative,omitempty"`
+	// The part has no rows, and says that the gate had no room for some counts of its hour. Bills for that hour must wait for a write-off.
+	Dropped       bool `protobuf:"varint,132,opt,name=dropped,proto3" json:"dropped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -296,6 +298,13 @@ func (x *UsagePart) GetAgeNanos() int64 {
 func (x *UsagePart) GetCumulative() bool {
 	if x != nil {
 		return x.Cumulative
+	}
+	return false
+}
+
+func (x *UsagePart) GetDropped() bool {
+	if x != nil {
+		return x.Dropped
 	}
 	return false
 }
@@ -1702,7 +1711,7 @@ const file_tollgate_node_v1_usage_proto_rawDesc = "" +
 	"\bactivity\x18\x06 \x01(\v2\x1a.tollgate.node.v1.ActivityR\bactivity\x121\n" +
 	"\x05parts\x18A \x03(\v2\x1b.tollgate.node.v1.UsagePartR\x05parts\x125\n" +
 	"\astreams\x18B \x03(\v2\x1b.tollgate.node.v1.UsageMarkR\astreams\x122\n" +
-	"\x05claim\x18C \x01(\v2\x1c.tollgate.node.v1.UsageClaimR\x05claim\"\xbc\x01\n" +
+	"\x05claim\x18C \x01(\v2\x1c.tollgate.node.v1.UsageClaimR\x05claim\"\xd7\x01\n" +
 	"\tUsagePart\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x06R\x06stream\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
@@ -1712,7 +1721,8 @@ const file_tollgate_node_v1_usage_proto_rawDesc = "" +
 	"\tage_nanos\x18\x82\x01 \x01(\x03R\bageNanos\x12\x1f\n" +
 	"\n" +
 	"cumulative\x18\x83\x01 \x01(\bR\n" +
-	"cumulative\";\n" +
+	"cumulative\x12\x19\n" +
+	"\adropped\x18\x84\x01 \x01(\bR\adropped\";\n" +
 	"\tUsageMark\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x06R\x06stream\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\"\x8a\x01\n" +

@@ -83,7 +83,7 @@ func (s *service) read(x *exchange, msg []byte) {
 	x.response.reset()
 	for name, value := range x.query.headers() {
 		x.request.Add(name, value)
-		x.response.removeIfReserved(name)
+		x.response.removeIfReserved(name, s.trust.KeyHeader)
 	}
 	x.request.Direct(x.query.method(), x.query.host(), x.query.uri(), x.query.peer)
 	x.request.Fault = cmp.Or(x.query.fault, x.request.Fault)

@@ -37,10 +37,11 @@ func (r *response) reset() { r.removals = r.removals[:0] }
 
 // removeIfReserved has an allow keep one of the caller's headers from the upstream, if it must be.
 // Envoy removes after it sets, so those that an allow may set are left to it.
-func (r *response) removeIfReserved(name []byte) {
+func (r *response) removeIfReserved(name []byte, keyHeader string) {
 	isIt := func(ours string) bool { return bytes.EqualFold(name, []byte(ours)) }
-	hasSign := bytes.ContainsAny(name, ".!#$%&'*+^`|~") // Envoy looks after the addresses in headers, but not in those spelled so
-	if reply.Reserved(string(name)) && !slices.ContainsFunc(reply.Identity[:], isIt) || hasSign && reply.ClaimsAddress(string(name)) {
+	hasSign := bytes.ContainsAny(name, ".!#$%&'*+^`|~")                                      // Envoy looks after the addresses in headers, but not in those spelled so
+	isLookalike := len(name) == len(keyHeader) && reply.IsLookalike(string(name), keyHeader) // the length spares most names a copy
+	if isLookalike || reply.Reserved(string(name)) && !slices.ContainsFunc(reply.Identity[:], isIt) || hasSign && reply.ClaimsAddress(string(name)) {
 		r.removals = appendField(r.removals, okRemove, name)
 	}
 }

@@ -5,6 +5,7 @@
 package proxy
 
 import (
+	"io"
 	"log/slog"
 	"maps"
 	"net"
@@ -13,6 +14,7 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -26,11 +28,8 @@ import (
 // New returns a handler that passes allowed calls to upstream, and refuses the rest. A Port must serve it.
 func New(g *gate.Gate, trust request.Trust, upstream *url.URL, log *slog.Logger) http.Handler {
 	trust.Facts = false
-	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.Proxy, transport.DisableCompression = nil, true
-	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 1024, 1024
 	return &proxy{
-		gate: g, trust: trust, upstream: upstream, transport: transport,
+		gate: g, trust: trust, upstream: upstream, transport: newTransport(),
 		log: log, complain: rate.Sometimes{Interval: 10 * time.Second},
 	}
 }
@@ -109,6 +108,15 @@ func hurry(w http.ResponseWriter) {
 
 func (p *proxy) pass(w http.ResponseWriter, r *http.Request, x *exchange) {
 	tell := func(h http.Header) { reply.Tell(h, &x.public, x.answer.At.Wall/1e9) }
+	// net/http would throw away some of a body that is still on its way when the answer begins. Once it is told not to,
+	// it no longer makes sure that the body is over before it reads the next call, so such an answer ends the connection.
+	_ = http.NewResponseController(w).EnableFullDuplex() // HTTP/2 needs no telling
+	var body *upload
+	closeIfEarly := func() {
+		if r.ProtoMajor == 1 && r.ContentLength != 0 && (body == nil || !body.over.Load()) {
+			w.Header().Set("Connection", "close")
+		}
+	}
 	(&httputil.ReverseProxy{
 		Transport: p.transport,
 		// Rewrite runs after the headers that Connection names are dropped, so a caller cannot
@@ -120,7 +128,12 @@ func (p *proxy) pass(w http.ResponseWriter, r *http.Request, x *exchange) {
 			r.SetXForwarded()
 			r.Out.Header.Set("X-Forwarded-For", string(x.request.IP))
 			reply.SetIdentity(r.Out.Header, &x.public)
+			reply.DropLookalikes(r.Out.Header, p.trust.KeyHeader)
 			r.Out.Trailer = nil
+			if r.Out.Body != nil {
+				body = &upload{ReadCloser: r.Out.Body}
+				r.Out.Body = body
+			}
 			if !strings.EqualFold(r.Out.Header.Get("Upgrade"), "websocket") {
 				// An upgrade to h2c would carry further calls past the gate, unseen.
 				r.Out.Header.Del("Upgrade")
@@ -128,6 +141,9 @@ func (p *proxy) pass(w http.ResponseWriter, r *http.Request, x *exchange) {
 			}
 		},
 		ModifyResponse: func(r *http.Response) error {
+			if r.StatusCode != http.StatusSwitchingProtocols {
+				closeIfEarly()
+			}
 			tell(r.Header)
 			return nil
 		},
@@ -135,8 +151,23 @@ func (p *proxy) pass(w http.ResponseWriter, r *http.Request, x *exchange) {
 			if r.Context().Err() == nil {
 				p.complain.Do(func() { p.log.Warn("the upstream failed", "upstream", p.upstream.Host, "error", err) })
 			}
+			closeIfEarly()
 			tell(w.Header())
 			http.Error(w, "The call was allowed, but the upstream did not answer.", http.StatusBadGateway)
 		},
 	}).ServeHTTP(w, r)
+}
+
+// An upload is a call's body, and knows whether it has been read to its end.
+type upload struct {
+	io.ReadCloser
+	over atomic.Bool
+}
+
+func (u *upload) Read(p []byte) (int, error) {
+	n, err := u.ReadCloser.Read(p)
+	if err == io.EOF {
+		u.over.Store(true)
+	}
+	return n, err
 }

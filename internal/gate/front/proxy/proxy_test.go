@@ -2,13 +2,19 @@ package proxy
 
 import (
 	"bufio"
+	"context"
+	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"strings"
+	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -44,6 +50,150 @@ func TestEveryCallTakesATurnBeforeItIsAnswered(t *testing.T) {
 		io.Copy(io.Discard, answer.Body)
 		if took := turns.Load(); took < answered {
 			t.Fatalf("%d calls were answered on %d turns", answered, took)
+		}
+	}
+}
+
+func TestTheUpstreamGetsNoOtherSpellingOfTheKeysHeader(t *testing.T) {
+	upstream := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { r.Header.Write(w) }))
+	defer upstream.Close()
+	address, _ := url.Parse(upstream.URL)
+	r, w := httptest.NewRequest("GET", "/", nil), httptest.NewRecorder()
+	r.Header = http.Header{"X-Api-Key": {"own"}, "X_api_key": {"STOLEN"}}
+	New(nil, request.Trust{KeyHeader: "x-api-key"}, address, slog.New(slog.DiscardHandler)).(*proxy).pass(w, r, new(exchange))
+	if got := w.Body.String(); !strings.Contains(got, "X-Api-Key: own") || strings.Contains(got, "STOLEN") {
+		t.Errorf("the upstream got %q", got)
+	}
+}
+
+// An upstream that hangs up with no answer may have done the work. One that closes a connection which it took for idle has not.
+func TestACallIsNeitherRepeatedNorLostToAnIdleConnection(t *testing.T) {
+	var runs atomic.Int32
+	var used sync.Map
+	upstream := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		_, wasIdle := used.LoadOrStore(r.Context().Value(&used), true)
+		if r.URL.Path == "/drop" {
+			runs.Add(1)
+		}
+		if r.URL.Path == "/drop" || r.URL.Path == "/close-if-idle" && wasIdle {
+			panic(http.ErrAbortHandler)
+		}
+	}))
+	upstream.Config.ConnContext = func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, &used, c) }
+	upstream.Start()
+	defer upstream.Close()
+	address, _ := url.Parse(upstream.URL)
+	p := New(nil, request.Trust{}, address, slog.New(slog.DiscardHandler)).(*proxy)
+	send := func(method, path, body string, header http.Header) int {
+		r, w := httptest.NewRequest(method, path, strings.NewReader(body)), httptest.NewRecorder()
+		r.Header = header
+		p.pass(w, r, new(exchange))
+		return w.Code
+	}
+	for _, header := range []http.Header{{"Idempotency-Key": {"1"}}, {"Connection": {"Upgrade"}, "Upgrade": {"websocket"}}} {
+		for _, method := range []string{"GET", "HEAD", "POST", "PUT", "DELETE"} {
+			for _, body := range []string{"", "payload"} {
+				send(method, "/", body, header)
+				runs.Store(0)
+				if status := send(method, "/drop", body, header); status != http.StatusBadGateway || runs.Load() != 1 {
+					t.Errorf("%s %q with %v ran %d times, and got %d", method, body, header, runs.Load(), status)
+				}
+			}
+			send(method, "/", "", header)
+			if status := send(method, "/close-if-idle", "", header); status != http.StatusOK {
+				t.Errorf("%s with %v got %d as the upstream closed an idle connection", method, header, status)
+			}
+		}
+	}
+}
+
+// A connection that the gate closed in the usual way would hold its port for a minute.
+func TestAConnectionForOneCallIsReset(t *testing.T) {
+	ended := make(chan error, 1)
+	upstream := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		c, _, _ := http.NewResponseController(w).Hijack()
+		defer c.Close()
+		c.SetDeadline(time.Now().Add(time.Minute))
+		io.WriteString(c, "HTTP/1.1 204 No Content\r\n\r\n")
+		_, err := c.Read(make([]byte, 1))
+		ended <- err
+	}))
+	defer upstream.Close()
+	address, _ := url.Parse(upstream.URL)
+	New(nil, request.Trust{}, address, slog.New(slog.DiscardHandler)).(*proxy).pass(httptest.NewRecorder(), httptest.NewRequest("GET", "/", nil), new(exchange))
+	if err := <-ended; !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("the connection ended with %v", err)
+	}
+}
+
+// gateBefore serves allowed calls as a gate would, and returns its address.
+func gateBefore(t *testing.T, api http.HandlerFunc) string {
+	upstream := httptest.NewServer(api)
+	t.Cleanup(upstream.Close)
+	address, _ := url.Parse(upstream.URL)
+	p := New(nil, request.Trust{}, address, slog.New(slog.DiscardHandler)).(*proxy)
+	gate := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { p.pass(w, r, new(exchange)) }))
+	t.Cleanup(gate.Close)
+	return gate.Listener.Addr().String()
+}
+
+// Unless it is told otherwise, net/http throws away some of a body when the answer begins.
+func TestAnUploadStaysWholeIfTheAnswerBeginsEarly(t *testing.T) {
+	gate := gateBefore(t, func(w http.ResponseWriter, r *http.Request) {
+		control := http.NewResponseController(w)
+		control.EnableFullDuplex()
+		if r.URL.Path == "/early" {
+			control.Flush()
+		}
+		n, err := io.Copy(io.Discard, r.Body)
+		fmt.Fprint(w, n, " ", err)
+	})
+	const size = 1_000_000
+	for path, early := range map[string]bool{"/early": true, "/late": false} {
+		c, err := net.Dial("tcp", gate)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer c.Close()
+		c.SetDeadline(time.Now().Add(time.Minute))
+		fmt.Fprintf(c, "POST %s HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n1\r\nx\r\n", path)
+		begun := make(chan struct{})
+		go func() {
+			if early { // a gate that holds the answer back is waiting to throw the rest away
+				select {
+				case <-begun:
+				case <-time.After(2 * time.Second):
+				}
+			}
+			fmt.Fprintf(c, "%x\r\n%s\r\n0\r\n\r\n", size-1, make([]byte, size-1))
+		}()
+		answer, err := http.ReadResponse(bufio.NewReader(c), nil)
+		if close(begun); err != nil {
+			t.Fatal(err)
+		}
+		if got, err := io.ReadAll(answer.Body); string(got) != fmt.Sprint(size, " <nil>") || !early && answer.Close {
+			t.Errorf("%s: the API says %q (%v), and the connection closes: %v", path, got, err, answer.Close)
+		}
+	}
+}
+
+// What is left of a body that nobody wanted must never be read as the next call.
+func TestAConnectionEndsWithAnAnswerThatCameBeforeTheBody(t *testing.T) {
+	gate := gateBefore(t, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Connection", "close")
+		w.WriteHeader(http.StatusConflict)
+	})
+	// A call with an upgrade that is not ASCII fails before it is rewritten.
+	for header, status := range map[string]int{"": http.StatusConflict, "Connection: Upgrade\r\nUpgrade: é\r\n": http.StatusBadGateway} {
+		c, err := net.Dial("tcp", gate)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer c.Close()
+		c.SetDeadline(time.Now().Add(time.Minute))
+		io.WriteString(c, "POST / HTTP/1.1\r\nHost: a\r\n"+header+"Transfer-Encoding: chunked\r\n\r\n1\r\nx\r\n")
+		if answer, err := http.ReadResponse(bufio.NewReader(c), nil); err != nil || answer.StatusCode != status || !answer.Close {
+			t.Errorf("with %q, got %v, %v", header, answer, err)
 		}
 	}
 }

@@ -33,6 +33,10 @@ func (st *stream) turnAway(calls []byte) {
 			st.gate.Refuse(policy.Stale, nil, &answer)
 			answer.Public(&public)
 			public.ID = call.ID
+			public.Detail = public.Detail[:0]
+			if call.Action != batch.Decide { // without a detail, a client takes the gate for one that is too old
+				public.Detail = append(public.Detail, answer.Detail()...)
+			}
 			out = batch.AppendAnswer(out, &public)
 		}
 		st.call.Send(out)

@@ -1,0 +1,65 @@
+package e2e
+
+import (
+	"io"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+)
+
+// nginx keeps only the last try's answer. A gate that is down must not hide the 503 of one that is up, whichever is asked first.
+func TestNginxGivesALiveGatesReasonThoughAnotherIsDown(t *testing.T) {
+	t.Parallel()
+	w := world{T: t}
+	ahead := w.standIn(func(rw http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		if got := r.Method + " " + r.RequestURI + " " + string(body); got != "GET /v1/check " && got != "POST /v1/sessions {}" || r.URL.Path == "/v1/check" && r.Header.Get("Tollgate-Amount") != "" {
+			t.Errorf("the gate got %s with %v", got, r.Header)
+		}
+		rw.Header().Set("Tollgate-Reason", "version_ahead")
+		rw.Header().Set("Retry-After", "1")
+		rw.WriteHeader(http.StatusServiceUnavailable)
+	})
+	down := w.standIn(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
+	for _, affinity := range []string{"#affinity ", ""} {
+		edit := func(config string) string { return strings.ReplaceAll(config, "#affinity ", affinity) }
+		p, none := w.startProxy("nginx/tollgate.conf", nginx, []string{ahead, down}, edit), w.startProxy("nginx/tollgate.conf", nginx, []string{down}, edit)
+		for _, path := range []string{"/", "/tollgate/sessions"} {
+			for _, shard := range "0123456789abcdef" {
+				header := as("tg_"+string(shard)+"0000000_key").with("Tollgate-Amount", "0")
+				if a := p.raw("POST", path, header, "{}"); a.status != http.StatusServiceUnavailable || a.Get("Tollgate-Reason") != "version_ahead" || a.Get("Retry-After") != "1" {
+					t.Errorf("%s got %v with %v", path, a, a.Header)
+				}
+				if a := none.raw("POST", path, header, "{}"); a.status != http.StatusBadGateway {
+					t.Errorf("with no gate up, %s got %v", path, a)
+				}
+			}
+		}
+	}
+}
+
+// The first three gates that are asked say nothing, so the healthy one is always the last.
+func TestNginxGetsPastThreeSilentGates(t *testing.T) {
+	t.Parallel()
+	for _, path := range []string{"/", "/tollgate/sessions"} {
+		t.Run(path, func(t *testing.T) {
+			t.Parallel()
+			w := world{T: t}
+			var asked atomic.Int32
+			var gates []string
+			for range 4 {
+				gates = append(gates, w.standIn(func(rw http.ResponseWriter, r *http.Request) {
+					if r.Header.Get("Authorization") != "" && asked.Add(1) <= 3 {
+						<-r.Context().Done()
+					}
+					allowAll(rw, r)
+				}))
+			}
+			p := w.startProxy("nginx/tollgate.conf", nginx, gates)
+			if a := p.raw("POST", path, as(newKey()), ""); a.status != http.StatusOK {
+				t.Errorf("nginx asked %d gates, and answered %v", asked.Load(), a)
+			}
+		})
+	}
+}

@@ -1,0 +1,28 @@
+package admin
+
+import (
+	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/keeper/store"
+)
+
+// warnOfStrayLimits warns of each limit of a saved edit whose key is not its tenant's. That is no error, since the
+// key may be put later, but a key itself can look just like an id. Only operators put limits, so no tenant learns of another's key.
+func (s *Service) warnOfStrayLimits(changes []*v1.Change, warn func(format string, args ...any)) {
+	left := 20 // keys to read, so that a large edit is not slowed
+	for i, c := range changes {
+		limit := c.GetPutLimit()
+		id, ok := store.ParseID(limit.GetKey())
+		if !ok {
+			continue
+		}
+		_ = s.Store.View(func(v *store.View) error { // the edit is saved, whatever the disk says now
+			if v.Key(id).GetKey().GetTenant() != limit.Tenant {
+				warn("changes[%d].putLimit %q: tenant %q has no key with the id that this limit names: check that id, or put the key", i, limit.Name, limit.Tenant)
+			}
+			return nil
+		})
+		if left--; left == 0 {
+			return
+		}
+	}
+}

@@ -1,0 +1,144 @@
+package safety
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tollgate/tollgate/lab/knownbug"
+)
+
+// The places of a window that begins within four minutes of the deletion are passed on.
+func TestALimitThatIsPutBackIsWholeHoweverTheGatesStopped(t *testing.T) {
+	putBackAfterStops(t, true, 30*time.Second, 239*time.Second, 240*time.Second)
+}
+
+func TestALimitThatIsPutBackLongAfterItsDeletionIsWhole(t *testing.T) {
+	if knownbug.Shows(t, "C30", " 0 calls of 100 were allowed") {
+		return
+	}
+	putBackAfterStops(t, true, 241*time.Second, 20*time.Minute)
+}
+
+// The expected failure above would hide an overspend.
+func TestALimitThatIsPutBackLongAfterItsDeletionKeepsItsBound(t *testing.T) {
+	putBackAfterStops(t, false, 241*time.Second, 20*time.Minute)
+}
+
+// The gate stops before it has heard that the limit is back.
+func TestALimitThatIsPutBackJustAsAGateStopsIsWhole(t *testing.T) {
+	for name, before := range map[string]time.Duration{"long after": 20 * time.Minute, "control": 30 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			if name != "control" && knownbug.Shows(t, "C30", " 50 calls of 100 were allowed") {
+				return
+			}
+			c, _, west := twoRegions(t, perHalfHour)
+			c.run(5 * time.Second)
+			edge := periods[perHalfHour].At(c.now.Add(before + time.Minute)).End
+			c.now = edge.Add(-before)
+			c.settle()
+			c.delete(perHalfHour)
+			c.run(time.Second)
+			c.now = edge
+			c.run(10 * time.Second)
+			c.put(perHalfHour, limit{units: 100})
+			west.stop()
+			c.start(west.name)
+			c.run(10 * time.Second)
+			if allowed := c.spendEverywhere(20 * time.Second); allowed != 100 {
+				t.Errorf("%d calls of 100 were allowed", allowed)
+			}
+		})
+	}
+}
+
+// putBackAfterStops deletes a limit at each of some times before a window, stops every gate in that window, and puts the limit back.
+func putBackAfterStops(t *testing.T, whole bool, befores ...time.Duration) {
+	stops := map[string]func(*cluster){
+		"two deploys": func(c *cluster) {
+			c.run(10 * time.Second)
+			c.deploy()
+			c.deploy()
+		},
+		"out of touch": func(c *cluster) {
+			c.pass(10 * time.Second)
+			for _, g := range slices.Clone(c.gates) {
+				g.stop()
+				c.start(g.name)
+			}
+		},
+	}
+	for name, stop := range stops {
+		for _, before := range befores {
+			for _, units := range []int{40, 100, 3000} {
+				c := newCluster(t, "east/gate", "west/gate", "west/other")
+				c.put(perHalfHour, limit{units: 100})
+				c.run(5 * time.Second)
+				edge := periods[perHalfHour].At(c.now.Add(before + time.Minute)).End
+				c.now = edge.Add(-before)
+				c.settle()
+				c.delete(perHalfHour)
+				c.run(time.Second)
+				c.now = edge.Add(-5 * time.Second)
+				c.settle()
+				stop(c)
+				c.run(10 * time.Second)
+				c.put(perHalfHour, limit{units: int64(units)})
+				c.run(5 * time.Second)
+				if allowed := c.spendEverywhere(20 * time.Second); allowed > units || whole && allowed < units {
+					t.Errorf("%s, deleted %v before the window: %d calls of %d were allowed", name, before, allowed, units)
+				}
+			}
+		}
+	}
+}
+
+// The log's time lags, so the deletion closes a window that has been spent. A lowering can then leave a gate with nothing issued, and in debt.
+func TestASpentWindowThatALateDeletionClosesIsNotDealtAgain(t *testing.T) {
+	for _, lag := range []time.Duration{10 * time.Second, 3 * time.Minute} {
+		for _, inPlan := range []bool{false, true} {
+			editLateAndRestore(t, lag, inPlan, 100, 0)
+			editLateAndRestore(t, lag, inPlan, 1, 0)
+		}
+	}
+	editLateAndRestore(t, 10*time.Minute, false, 100, 0)
+}
+
+// Gates have had proofs all along. The ledger takes the lowering to be too old to matter, and pins the window at the lower limit. No deletion is needed.
+func TestALoweringWhileTheLogsTimeLagsByMinutesIsRemembered(t *testing.T) {
+	if knownbug.Shows(t, "Q20", "overspent: 150 units of 100") {
+		return
+	}
+	editLateAndRestore(t, 10*time.Minute, false, 1)
+	editLateAndRestore(t, 10*time.Minute, false, 1, 0)
+	editLateAndRestore(t, 10*time.Minute, true, 1, 0)
+}
+
+// editLateAndRestore spends a window of 100, and edits its limit while the log's time lags. Zero deletes it. After two deploys it is 100 again.
+func editLateAndRestore(t *testing.T, lag time.Duration, inPlan bool, limits ...int64) {
+	c, _, _ := twoRegions(t, perHalfHour)
+	c.run(5 * time.Second)
+	c.now, c.lag = periods[perHalfHour].At(c.now.Add(lag)).End, lag
+	allowed := c.spendEverywhere(2 * time.Second)
+	for _, units := range limits {
+		if units == 0 {
+			c.delete(perHalfHour)
+		} else {
+			c.put(perHalfHour, limit{units: units})
+		}
+		c.settle()
+		if units != 0 {
+			allowed += c.drain(perHalfHour)
+		}
+	}
+	c.lag = 0
+	c.deploy()
+	c.deploy()
+	if c.put(perHalfHour, limit{units: 100}); inPlan {
+		c.putInPlan(perHalfHour, 100)
+	}
+	c.run(5 * time.Second)
+	if allowed += c.spendEverywhere(5 * time.Second); allowed != 100 {
+		t.Errorf("a lag of %v, limits of %v, in a plan %v: %d calls of 100 were allowed", lag, limits, inPlan, allowed)
+	}
+}
