@@ -114,6 +114,10 @@ Start with [the proof](proof.md), [the restart rule](restart.md) and [quota](quo
 | [audit-5](audit-5.md) | The same check against that list, through the fixes that made format 8 |
 | [audit-6](audit-6.md) | That check again, aimed at the promises that the fifth left out |
 | [audit-7](audit-7.md) | That check again, with faults that overlap |
+| [audit-8](audit-8.md) | That check again, with edits at every moment of a fault |
+| [audit-9](audit-9.md) | That check again, with cuts, stalls and upgrades on the last changes |
+| [audit-10](audit-10.md) | That check again, with real losses of power and the oldest formats |
+| [last-runs](last-runs.md) | The long checks on the last commits, and those that did not run |
 | [attacks-3](attacks-3.md) | Tenants, lesser roles and a stolen gate key, against usage, brokers and the other new parts |
 | [attacks-4](attacks-4.md) | Strangers' TLS handshakes, and floods that end in no message |
 | [first-reader](first-reader.md) | Deploying from the docs alone, and what misled the reader |
@@ -125,17 +129,25 @@ Start with [the proof](proof.md), [the restart rule](restart.md) and [quota](quo
 Readers of bea300c reproduced about a hundred bugs. Each page says how one showed, what caused it, how it was fixed, which test shows it and what the fix cost.
 [The README](../README.md#known-issues) lists those that are open, and [cost-of-the-fixes](cost-of-the-fixes.md) measures them together.
 
+- [C1, C2, C4, C6, C12, C15 and C19: findings of the audits that belong to other bugs](bug-c1-c2-c4-c6-c12-c15-c19-from-the-audits.md)
 - [C10: a tenant's token was told a keeper's name](bug-c10-keepers-name.md)
 - [C11: a bucket said `limit_reached` while it had units](bug-c11-bucket-called-empty.md)
 - [C13: a slow bucket lost the units of gates that stopped during a cut](bug-c13-bucket-stop-in-a-cut.md)
 - [C14: a vouch closes the open windows even if nothing was lost](bug-c14-vouch-closes-windows.md)
 - [C16: a lowered window ends short after a clean stop during a cut](bug-c16-listed-after-its-farewell.md)
 - [C17: a gate that takes a snapshot loses the draws that it had not heard of](bug-c17-draw-missed-by-a-snapshot.md)
+- [C18 and C23: edited windows end short during deploys](bug-c18-c23-taken-for-dead.md)
 - [C20: `limit_reached` went by a limit of a later version](bug-c20-limit-of-a-later-version.md)
 - [C21, C24: a key in use stayed "not seen" after its keeper crashed or restarted](bug-c21-last-use-lost.md)
 - [C25: a bill that was asked for as its period ended lacked its last seconds](bug-c25-bill-at-the-hour.md)
-- [C26: a lowering does not hold in a window that was edited during an upgrade](bug-c26-lowered-after-a-finish.md)
+- [C26: a lowering did not hold in a window that was open when an upgrade was finished](bug-c26-lowered-after-a-finish.md)
+- [C27: before format 8, a lost disk could leave the hours with calls that the day lacked](bug-c27-hours-and-days-disagree.md)
+- [C28: a limit that was added just after a gate had stopped lacked that gate's part](bug-c28-added-after-a-stop.md)
+- [C29: `limit_reached` went by a cost that only the broker had heard of](bug-c29-cost-of-a-later-version.md)
 - [C3: Caddy sent checks to the API](bug-c3-caddy-sends-checks-to-the-api.md)
+- [C30: a limit that is put back in a later window lacked the parts of gates that stopped meanwhile](bug-c30-put-back-after-a-deploy.md)
+- [C31: a bucket that is added while gates are stopping is not full](bug-c31-new-bucket.md)
+- [C32: a lowering does not hold while a region's gates are stopped](bug-c32-lowered-while-stopped.md)
 - [C5: `key revoke` said nothing for 30 s at an older keeper](bug-c5-revoke-at-an-older-keeper.md)
 - [C7 and C9: `limit_reached` was said, and then taken back](bug-c7-limit-reached-taken-back.md)
 - [C8: a bucket passed its bound after a lowering that a gate never saw](bug-c8-undone-lowering.md)
@@ -169,6 +181,9 @@ Readers of bea300c reproduced about a hundred bugs. Each page says how one showe
 - [Keepers founded an empty cluster after a restore was killed](bug-killed-restore.md)
 - [L1, Q9, G4, G5, O2 and O7: one valid entry stopped every region](bug-l1-costly-entries.md)
 - [L11: a change took over 10 s to be saved after two bad leaders](bug-l11-w17-two-seeds.md)
+- [L12: after a cut, a keeper's changes trickled into the log one at a time](bug-l12-hedged-trickle.md)
+- [L13: on a narrow uplink, a keeper's copies crowd out its changes](bug-l13-narrow-uplink.md)
+- [L14: retries piled up before a starved log, and kept it down after they had stopped](bug-l14-retries-pile-up.md)
 - [L2: a keeper that was paused for over a minute exited when it woke](bug-l2-long-pause.md)
 - [L3: a saved revocation was lost along with a demoted keeper's disk](bug-l3-demoted-voter.md)
 - [L4: `member add` did not move a keeper that the configs list](bug-l4-moved-keeper.md)
@@ -189,7 +204,9 @@ Readers of bea300c reproduced about a hundred bugs. Each page says how one showe
 - [Q16: rows of `spendable` that windows of 30 minutes miss](bug-q16-killed-gates.md)
 - [Q17: `limit_reached` is taken back if a gate that was found dead comes back with units](bug-q17-back-from-the-dead.md)
 - [Q18: a call at the edge of a window is charged to both windows](bug-q18-charged-twice.md)
+- [Q19: a gate that had been sent units was taken for dry](bug-q19-taken-for-dry.md)
 - [Q2: units that were on their way during a cut were lost](bug-q2-lost-frames.md)
+- [Q20: a lowering is forgotten if the log's time lags by over four minutes](bug-q20-lagging-lowering.md)
 - [Q3 and P8: `limit_reached` was said while units still existed](bug-q3-p8-missing-gates.md)
 - [Q4 and K2: what a stopped region had spent was counted twice](bug-q4-k2-counted-twice.md)
 - [Q5 and P4: a raise missed the parts of gates that had gone](bug-q5-p4-raises.md)
@@ -199,13 +216,40 @@ Readers of bea300c reproduced about a hundred bugs. Each page says how one showe
 - [R6: a gate whose disk hung never started](bug-r6-hung-disk.md)
 - [R7: a failed read during an undo split the policy](bug-r7-failed-reads.md)
 - [R8: two restores of one backup used the same versions](bug-r8-two-restores.md)
+- [R9: a slow bucket is empty after a restore](bug-r9-bucket-after-a-restore.md)
 - [S1, S2 and S5: tunnels, and other spellings of a host](bug-s1-s2-s5-tunnels-and-hosts.md)
 - [S20, S21 and S28: other signs in a header's name, and two faults of the TypeScript client](bug-s20-header-signs.md)
 - [S22 to S26: more commands that did not do what they said](bug-s22-commands.md)
+- [S29: two fixes let the thief of a gate's key do more](bug-s29-thief-holds-up-bills.md)
 - [S3 and S4: a stranger stopped a gate through its reverse proxy, and one key filled its memory](bug-s3-s4-reverse-proxy.md)
 - [S6: a revoked admin token kept what it had open](bug-s6-revoked-admin-token.md)
 - [S7: a stranger's long URIs made the Go middleware refuse honest calls](bug-s7-long-uris.md)
 - [S8, P3 and S10: the TypeScript client hid a lost version, and misspelt tenants](bug-s8-p3-s10-typescript-client.md)
+- [T1: an undo left a key with another key's permits](bug-t1-undo-of-an-inheritance.md)
+- [T10: a raise after a lowering overspent a window of under an hour](bug-t10-raise-after-a-lowering.md)
+- [T11: while the log stood still, a running bill was short and said that it was whole](bug-t11-running-bill-in-a-stall.md)
+- [T12: a gate that stopped while a plan's limit was staged lost its part, or took the window over its limit](bug-t12-staged-limit.md)
+- [T13: Caddy gave up on a session after 3 s](bug-t13-caddy-gives-up-on-a-session.md)
+- [T14: the clients did not take a session past a gate that lacked it](bug-t14-session-at-a-cut-gate.md)
+- [T15: `audit --since TIME` left out recent edits](bug-t15-audit-since.md)
+- [T16: a limit that is added after a migration allows nothing until its window ends](bug-t16-added-after-a-migration.md)
+- [T17: a spent window that was called from several regions kept saying `share_empty`](bug-t17-hopes-taken-for-units.md)
+- [T18: HAProxy gave a broken pipe in place of a refusal](bug-t18-haproxy-breaks-the-pipe.md)
+- [T19: three small wrong answers](bug-t19-three-small-answers.md)
+- [T2: one `limit reopen --from-zero` granted the limit several times](bug-t2-reopened-twice.md)
+- [T20: a second key passed Envoy, and the TypeScript client altered facts](bug-t20-envoy-key-and-typescript-facts.md)
+- [T21: `limit reopen --all` never got past its first 8,000 limits on a slow network](bug-t21-slow-reopening.md)
+- [T22: `tollgate quota` showed a small bucket's burst too high](bug-t22-small-bucket-shown.md)
+- [T23: the repeat of a saved undo got 404 once the undone record was gone](bug-t23-repeat-of-an-undo.md)
+- [T24: the gate's proxy and Caddy dropped a part of an upload if the answer began early](bug-t24-hole-in-an-upload.md)
+- [T25: a few units are lost when a large plan's limit is removed and put back at once](bug-t25-draw-that-crosses-staging.md)
+- [T3: nginx, Caddy and the gate's proxy gave the API one allowed call many times](bug-t3-one-call-many-times.md)
+- [T4: nginx answered 502 for a gate's 503 while another gate was down](bug-t4-nginx-hides-a-503.md)
+- [T5: nginx gave up after three silent gates, though a fourth was healthy](bug-t5-three-silent-gates.md)
+- [T6: a TypeScript import that lost its keeper said that nothing had changed](bug-t6-typescript-streams.md)
+- [T7: the clients took a stall of their own process for a gate's silence](bug-t7-application-stalls.md)
+- [T8: a keeper that was cut off called the repeat of a saved edit too large](bug-t8-repeat-called-too-large.md)
+- [T9: three commands always failed while the first keeper in the list was cut off](bug-t9-first-keeper-cut-off.md)
 - [Two tests of weighing: one that could not fail, and one that failed by chance](bug-tests-of-weighing.md)
 - [Tests that failed by chance, and an import that hung](bug-tests-that-fail-by-chance.md)
 - [A thirteenth region takes the place of one that is gone](bug-thirteenth-region.md)
@@ -220,12 +264,17 @@ Readers of bea300c reproduced about a hundred bugs. Each page says how one showe
 - [U18 and U19: undo](bug-u18-u19-undo.md)
 - [U2, U9, U10, U25, P5: bills that were short, and succeeded](bug-u2-short-bills.md)
 - [U20: a restore brought rotated and expired keys back](bug-u20-restore.md)
-- [U21: a month's row shrank as its days expired](bug-u21-month.md)
+- [U21 and U33: a month's row shrank as its days expired, and then went too soon](bug-u21-u33-month.md)
 - [U22: a paused gate billed its last calls in the wrong period](bug-u22-paused-gate.md)
 - [U24, L7 and S9: small wrong outcomes of commands](bug-u24-l7-s9-small-outcomes.md)
 - [U26, U27, U28: what was left of usage](bug-u26-usage-left-open.md)
 - [U29, U30, U31: bills that did not wait for a gate, and were short](bug-u29-u30-u31-starts.md)
 - [U3, U5, U6, U8, P9, K11: counts that were lost or doubled between gates and keepers](bug-u3-usage-in-the-log.md)
+- [U32: a transparent proxy that stops is taken for its gate's death](bug-u32-transparent-proxy.md)
+- [U34: a healthy gate refused the sessions that it had sent to a lost keeper](bug-u34-session-at-a-lost-keeper.md)
+- [U35: after most keepers' disks have stalled, bills can wait for counts that were never lost](bug-u35-owed-in-a-stall.md)
+- [U36: a healthy gate refuses the end of a session that it had sent to a lost keeper](bug-u36-end-at-a-lost-keeper.md)
+- [U37: a gate that drops counts and then stops can leave a bill short](bug-u37-dropped-counts.md)
 - [U4, U7: a keeper acknowledged reports that were only in its memory](bug-u4-unsaved-reports.md)
 - [An operator's edit of many large tenants' rules was not charged for their merges](bug-uncharged-merges.md)
 - [Usage: faults that were found by reading](bug-usage-found-by-reading.md)
@@ -245,3 +294,8 @@ Readers of bea300c reproduced about a hundred bugs. Each page says how one showe
 - [W4, W9 and W10: the debts of a lowering are paid at once](bug-w4-w9-w10-debts.md)
 - [W5, W6: a voter's horizon after a restart](bug-w5-w6-horizon.md)
 - [W7 and R4: a reopening is a grant, and keeps what was known to be spent](bug-w7-r4-reopen.md)
+- [X1, X2 and X3: commands that acted on something else, and exited with 0](bug-x1-x2-x3-arguments.md)
+- [X4: a second key, which no gate had checked, reached the API](bug-x4-second-key.md)
+- [X5: more forbids that never match](bug-x5-forbids-of-addresses.md)
+- [X6: a client could tell the API another host or path prefix](bug-x6-forwarded-prefix.md)
+- [Y1 and Y2: damage can still falsify a key's last use](bug-y1-y2-last-uses.md)

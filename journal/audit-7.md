@@ -13,11 +13,11 @@ The first only stops gates cleanly, the second also pauses and starves them, and
 
 | Id | What happened | Run | Now |
 |---|---|---|---|
-| C26 | A window of 15 minutes that was open when an upgrade was finished was lowered to 1,320 some 18 s later, and went on to 2,653. Only windows from before the finish did so, and none passed its highest limit. | 41 | [Open](bug-c26-lowered-after-a-finish.md). We found it in the last runs, and have not traced it. |
+| C26 | A window of 15 minutes that was open when an upgrade was finished was lowered to 1,320 some 18 s later, and went on to 2,653. Only windows from before the finish did so, and none passed its highest limit. | 41 | [The lowering now holds](bug-c26-lowered-after-a-finish.md). That was fixed after this audit. |
 | C25 | A bill for an hour that had ended 4 ms before succeeded with 4,314 of 4,551 calls. | 10, 11 | [Fixed](bug-c25-bill-at-the-hour.md). Run 27 crossed an hour and had no short bill, but two regions were cut off just then, so that proves little. It still showed in run 28, in format 7. |
 | C22 | With no gate killed, a lowered hour allowed 841 calls of 840, and after a raise 1,042 of 1,041. | 5 | [Fixed](bug-w18-paused-gate.md). Run 17 had such faults, and did not show it. |
-| C23 | With no gate killed or paused, windows that were lowered during deploys said `limit_reached` at 642 of 906, and at 641 of 750. | 7, 6 | Not seen since [C16's fix](bug-c16-listed-after-its-farewell.md), nor in runs 30 and 27, which had the same seeds. We did not trace it. |
-| C18 | With no gate killed or paused, a raised window said it at 233 of 236. | 2 | Not seen since [Q2's fix](bug-q2-lost-frames.md), nor in run 15, which had the same seed. We did not trace it. |
+| C23 | With no gate killed or paused, windows that were lowered during deploys said `limit_reached` at 642 of 906, and at 641 of 750. | 7, 6 | Not seen since [C16's fix](bug-c16-listed-after-its-farewell.md), nor in runs 30 and 27, which had the same seeds. It was [traced later](bug-c18-c23-taken-for-dead.md). |
+| C18 | With no gate killed or paused, a raised window said it at 233 of 236. | 2 | Not seen since [Q2's fix](bug-q2-lost-frames.md), nor in run 15, which had the same seed. [A likely cause](bug-c18-c23-taken-for-dead.md) was found later. |
 | C20 | An answer said `limit_reached` of a limit of 4,590 with 3,533 spent. It named a version from just before the lowering that made it true. | 3, 6 | [Fixed](bug-c20-limit-of-a-later-version.md). |
 | C24 | With only clean stops, a key in constant use was "not seen" for three minutes. | 6 | [Fixed](bug-c21-last-use-lost.md). Run 27 had the same seed, and did not show it. |
 | C21 | So it was after each keeper had crashed once. | 3 | Fixed with C24. |

@@ -33,8 +33,8 @@ We had guessed at 2 µs a decision, from 1.2 µs for the policy alone. It was 14
 The second quota design and the work on speed are measured against **85b82f1**, the last commit of the first
 design. Drive it with the current lab, so that old and new get the same generator and the same tick:
 
-    git worktree add /tmp/old 85b82f1 && make -C /tmp/old build
-    make bench FLAGS='--duration 40s --data /tmp/seeded-old --binary /tmp/old/bin/tollgate'
+    git worktree add ../old 85b82f1 && make -C ../old build
+    make bench FLAGS='--duration 40s --data /tmp/seeded-old --binary ../old/bin/tollgate'
 
 With its own lab, three runs on a machine whose host was a little busy had a p99.9 of 28, 31 and 79 ms (the floor
 4.6, 6.4 and 32), at 132,000 to 139,000 decisions a CPU-second. All figures below are from the lab of 4addd97 or

@@ -2,6 +2,8 @@
 
 **Fixed.** Every `unavailable` error began with the keeper's name, which holds its region. A tenant's token is to learn nothing of the cluster (D64), and got such an error from any keeper that was slow or cut off.
 
+**Found by** [the sixth audit](audit-6.md).
+
 The admin API now says "this keeper" unless the caller is known to be an operator (`withholdName`). It does that in one place, for errors before and after the token is checked.
 The test is `TestOnlyAnOperatorIsToldWhichKeeperIsUnavailable`, which failed before.
 

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by** [the sixth audit](audit-6.md).
+
 **How it showed.** One client emptied a bucket of 1,000 a day at random gates, with no fault. It was told `limit_reached`, with a `Retry-After` of 86 s, after 88 of 100 calls.
 
 **Cause.** A holder guessed what other regions had left, from old views and their rates of calls.
@@ -28,7 +30,7 @@ So with several gates in a region, a full bucket of 100 could be called empty at
 - Lots of up to a second's refill are not waited for, since those move all the time while calls are refused. So the count can be short by a few seconds' refill.
 - `Retry-After` went by the gate's own part, so it was 86 s when the bucket would have a call in 10. It now goes by the count.
 
-The three tests `TestABucketIsCalledEmptyOnlyOnceItIs…` in `safety/census_test.go` show the first, and pass 10,000 histories each. They leave out [Q17](bug-q17-back-from-the-dead.md), which also reaches buckets:
+`TestABucketIsCalledEmptyOnlyOnceItIsWithNoFault` and the two tests after it in `safety/census_test.go` show the first, and pass 10,000 histories each. They leave out [Q17](bug-q17-back-from-the-dead.md), which also reaches buckets:
 6 of 1,800 histories with clean stops showed that. `TestAnEmptyBucketSaysWhenItWillHaveACall` shows the last.
 At first no count could end on slow links, if the client called only once a second. `TestAPatientClientIsToldThatABucketIsEmpty` shows that. In histories 1644 and 7088, gates that all acted as the holder passed units round between their counts, so a gate that has sent a whole call in the last 2 s now gives no count. Parts of a call can still slip past in that way, and the next call then comes sooner than was said. In history 6475 a deposit reached a gate just after its count, so none now begins within 2 s of a change of the roster.
 

@@ -2,6 +2,8 @@
 
 **Fixed, in format 8.**
 
+**Found by** [the sixth audit](audit-6.md).
+
 **How it showed.** An unused bucket of 100 that was never edited gave 40, after whole regions of gates had stopped cleanly while they were cut off.
 
 **Cause.** A bucket's units moved only in the window of the present second. A gate that is out of touch may not open that, so it handed over nothing.

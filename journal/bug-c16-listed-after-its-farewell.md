@@ -2,6 +2,8 @@
 
 **Fixed, in format 8.** No roster lists a gate again once it has said that it has stopped. That cause fits the record, but the record cannot prove that it was the cause there.
 
+**Found by** [the sixth audit](audit-6.md).
+
 **How it showed.** In run 34 of [the sixth audit](audit-6.md), regions were cut off in turn while their gates stopped cleanly. No gate was killed. A window that was lowered from 1,200 to 600 said `limit_reached` at 506.
 Four more windows did the same, at 611 of 720, 337 of 348, 50 of 56 and 102 of 116. All five were of limits that the run both lowers and raises. The first was later raised to 1,444 and allowed exactly that, so its units were held back, and not lost.
 

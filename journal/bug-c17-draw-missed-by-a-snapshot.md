@@ -2,6 +2,8 @@
 
 **Fixed, in format 8.** A snapshot now carries what the log has lately given each gate. That cause fits the record, but the record cannot prove that it was the cause there.
 
+**Found by** [the sixth audit](audit-6.md).
+
 **How it showed.** In run 35 of [the sixth audit](audit-6.md), only keepers and links failed, and keepers kept just 64 KiB of log. A window of 30 minutes was raised three times, and said `limit_reached` at 3,315 of 3,344.
 The gate's own count was right, since its last `RateLimit` header said that 29 were left.
 
@@ -35,4 +37,11 @@ All 24 windows ended at exactly 1,500 of 1,500. Without `missedAmong`, 11 of the
 A second reader found no way to take an award twice. A gate refuses a snapshot that is behind its feed, and the records in a copy on the disk name an earlier incarnation.
 With 120,000 limits, the records added 3 MB to a snapshot once every limit had been drawn on, and 2 MB after a region's restart. The rest of the ledger was about 6 MB, and no record was over 66 KB.
 
-**The verifier does not see this loss.** `lab/verify` passed "same answer" on a build without the fix, with 11 short windows in the record. It probably excuses them for the cut, or for the keeper's lost disk. We have not mended that.
+**The verifier did not see this loss, which is fixed.** `lab/verify` passed "same answer" on a build without the fix, with 11 short windows in the record. It took the crash of any node to excuse a short window.
+A keeper holds no units of a window of under an hour. So such a window is now excused only if a gate was killed, or if half of the regions lost a keeper's disk. Four cases of `refusalTwins` failed before.
+
+We cut a region off and wiped its keeper, on a build that drops a tenth of each draw. The old verifier passed that record, and the new one found 132 wrong answers in it.
+It raised no alarm in `snapshots`, `disks`, `edges`, `leader`, `majority`, `both-keepers` or `upgrade`, nor in the two short runs of `mix` that CI makes.
+
+**A second reader of that rule** raised no false alarm in five runs on crowded cores, with windows of 40 s and a minute. Two killed a region's keeper, and then every keeper, while gates were stopping, and three lost disks among cuts and pauses.
+In CI the rule bears only on the last 10 s of each `mix`, after one keeper's disk is emptied. By reading, it would blame the cluster for units that were lost to `damage` of a stopped gate's disk while the keepers were down. No scenario does that.

@@ -2,6 +2,8 @@
 
 **Fixed.** A 429 said `limit_reached`, and named a version whose limit was 4,590, when 3,533 had been spent. The next version lowered the limit to 2,550.
 
+**Found by** [the seventh audit](audit-7.md).
+
 **Cause.** A gate applies an entry to its table first, and then to its policy. A call in between was refused by the new limit, and its answer named the old one.
 
 **Fix** (`gate/charge.go`). If the table's limit for a window is below that of the answer's version, the refusal is `share_empty`. Its retry has the new version.

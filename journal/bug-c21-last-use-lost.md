@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by** [the seventh audit](audit-7.md).
+
 **Cause.** A keeper saves keys' last uses minutes after its receipt, and a gate reports each key once a day. So a crash in between hid the key until the next day.
 
 **Fix.** When a gate's lane for proofs ends, to a keeper that it has sent uses, it reports all of today's again. We did not make the receipt wait, since with many keys a save can be an hour away.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by** [the seventh audit](audit-7.md).
+
 **How it showed.** A bill up to 18:00, sent 4 ms after that, succeeded with 4,314 calls of 4,551.
 
 **Cause.** The log's time is a little behind, or far behind if it has stalled. By that time the period was still going on, and such a bill may lack its last minute.

@@ -2,6 +2,8 @@
 
 **Fixed.** The fix of [U14](bug-u14-o6-revoke-list.md) caused it, and the check of an upgrade found it. The revocation was saved at once, but the command printed nothing until its timeout.
 
+**Found by** [the fifth audit](audit-5.md).
+
 An older keeper answers `FindUnknownKeys` with a plain 404. The client took that for a fault on the way, and retried it before it fell back to `GetKey`. It now falls back at once.
 `TestAnOlderKeeperIsAskedOnlyOnceForAMethodThatItLacks` shows it. The fix costs nothing.
 

@@ -2,6 +2,8 @@
 
 **Fixed, in format 8.** `limit_reached` means that retrying will not help (D25, B7). This was what was left of P8.
 
+**Found by** [the fifth audit](audit-5.md) (C7), and by [the sixth](audit-6.md) (C9).
+
 **How it showed.** On real processes (`go run ./lab/recorder -faults copies -seed 3`), a window of 30 minutes said `limit_reached` at 577 of 1,070 after kills, a raise and a cut, and then allowed 65 more calls (C7).
 Another said it at 2,489 of 2,774 after a kill and a lowering, and a clean stop then freed 61 more (C9).
 

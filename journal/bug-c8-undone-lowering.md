@@ -2,6 +2,8 @@
 
 **Fixed.** A second reader of the fixes to buckets found it, in virtual time.
 
+**Found by** a second reader of the fixes to buckets.
+
 **How it showed.** A bucket's rate went from 10 to 1 for a minute, and back to 10. A gate that was out of touch meanwhile then took a snapshot, and allowed 3,130 calls where the bucket had gained at most 2,630.
 
 **Cause.** The gate found the terms as it had left them, and credited every window that it had missed at the high rate.

@@ -2,6 +2,8 @@
 
 **All are fixed.** A second reader found them while attacking the fixes of [L1 and its kind](bug-l1-costly-entries.md).
 
+**Found by** a second reader of the fixes to L1. The outside readers of bea300c had suspected that an edit of a plan walks all accounts.
+
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | Suspending 250 tenants with 2 MB of limits each was estimated at 5 ms, and held a gate's feed for up to 2.2 s. | A gate copies a tenant's whole record for any change of it. | The estimate charges for those bytes. In format 8 a sweep stops at 16 MiB of them, and a new limit is staged if its tenants have more. | `TestTheLimitsThatGatesMustCopyAreChargedForOrSweptInSteps` |

@@ -1,5 +1,7 @@
 # Suspicions about a gate that came from reading its code
 
+**Found by** the outside readers of bea300c, by reading.
+
 | Suspicion | What came of it |
 |---|---|
 | When the log's time is put back, sessions are purged before the new version is published. | **Real, and fixed.** A session was invalid for a moment at the version before. The view now hides those sessions, and they are purged behind it. `TestSessionsEndWithTheVersionThatPutsTheTimeBack` shows it. |

@@ -3,6 +3,8 @@
 **Fixed, from format 8.** The log is cut into chapters, and a gate checks every proof, snapshot and entry against the chapters that it has been through.
 If its past is not the keepers', it starts afresh.
 
+**Found by** the outside readers of bea300c.
+
 **How it showed.** After a `vouch` for a disk that was behind, or a rollback of the keepers' disks, the log went on from an earlier index in the same history.
 Running gates skipped the new entries up to their own index, and held leases all the same. They allowed a key whose revocation `--wait` had called enforced, and took one tenant's key for another's.
 
@@ -44,8 +46,10 @@ The log then closes every open window. A keeper gives such a gate no proof and n
 One closing covers all that was lost before it, so a second witness undoes no `limit reopen`, and a stolen gate key can close the windows once for each recovery. It could already report each of them spent.
 No operator has asked for this closing, so long limits that are made after it are opened as by `limit reopen --all`, with a grant that is shown. Otherwise a thief could close the month of every tenant to come.
 
-**Units: what no fix can reach.** `TestAReserveIsNotDealtAgainAfterARollback` is expected to fail. Take one cluster that is stopped for an hour, and another that runs for that hour, and then has every node's disk rolled back or emptied.
+**Units: what no fix can reach.** `TestAReserveIsNotDealtAgainAfterARollback` is expected to fail. Take one cluster that is stopped for an hour, and another that runs for that hour, and then has every node's disk rolled back. Gates with no disk need only restart.
 Every node then holds and hears the same in both. In the first, the reserve must be dealt, since stopped keepers may cost a long window nothing. In the second it must not be. So no rule can be right in both.
+A later reader checked this. The test uses a window of just under an hour, for which it is a choice: to close short windows at every recovery would keep their bound, and refuse limited tenants for up to an hour after every power cut.
+We promise that service is back in seconds, so we do not.
 The same holds for as long as the only witnesses are down or cut off. Clients hold lost versions too, but anybody can make up such a token, so it cannot be let close a window.
 
 **Versions: fixed for an old disk's uncommitted entries too.** An old disk may end in entries that its leader could not commit, and that the lost past replaced. The recovery commits them before its skip, so their versions had two meanings.
@@ -64,6 +68,23 @@ And `vouch` did not say that it [closes the open windows](bug-c14-vouch-closes-w
 
 **The cost.** Versions jump at each election, and after the first restart of most voters they have 16 digits. Each such restart is remembered for good, in up to 17 ranges of about 20 bytes. A rollback that is found out closes the open windows, though its lost changes may have dealt nothing. After a vouch for a minority of disks, limited tenants get 429 until their windows end or an operator reopens them, even if nothing was lost ([C14](bug-c14-vouch-closes-windows.md)).
 Format 8 has new fields in the position, in a leader's first entry and in a chapter, and reports and asks have some that older keepers ignore.
+
+## Losses that went unnoticed
+
+**Fixed.** A later reader found four. Each test failed before its fix, and no format changes.
+
+- **A second vouch for one disk could close nothing.** If the survivor was cut off in the moment of the first vouch's recovery, its log ended in that recovery's closing, and the second asked for the same count of losses.
+  So what the others had dealt in between could be dealt again. The count now skips past the term of the best log that is heard, so `Position.losses` only rises, and is no longer exact (`TestASecondVouchForOneDiskClosesTheWindowsAgain`).
+- **A gate that waited for its feed through a recovery was no witness.** Its keeper judged it only as it connected, and then sent the snapshot that ends its evidence. It now judges it again first (`TestAGateThatWaitedForItsFeedThroughARecoveryIsAWitness`).
+- **Nor was a gate whose feed ended in an election's gap,** though the recovery called that gap lost (`TestAFeedThatEndsInTheGapBeforeARecoveryHasALostPast`).
+- **A call that the recovery's entry overtook was allowed with a lost token.** It had taken the list of lost versions before that entry, and read the policy after it. It needed a lease that outlasted the recovery.
+  Such a call is now judged again, which costs each call with a token one atomic load (`TestACallThatARecoveryOvertakesIsRefusedItsLostVersion`).
+
+That reader saw two more limits by reading, and tried nothing for them. A leader goes by the format of its state, so disks that are rolled back to before they had applied `upgrade finish` skip no versions, as in format 7, even if the raise is in their logs.
+And neither does a restored folder that is put back as it was before its first start, within a minute of the restore.
+
+**A second reader** saw each of the four tests fail without its fix. That reader repeated the second vouch with five voters and one or two survivors, cut off at 16 moments of the first. The windows closed every time, where
+two moments had failed before, and a later power cut never closed them again. By reading, nothing adds to the count of losses, no honest feed can end in a gap, and a call is judged again only before it is charged.
 
 ## A stranded keeper called itself current
 

@@ -2,6 +2,8 @@
 
 **Fixed.** A keeper shows gates a version only once it is confirmed, which is when it may be acknowledged.
 
+**Found by** the outside readers of bea300c.
+
 **How it showed.** A gate said `key_revoked` at version 183, restarted, and allowed the key at version 90. Other gates stayed behind a version that one had shown for 3 s, and for 33 s while no leader could be elected.
 
 **The cause.** A keeper fed an entry as soon as it had applied it, but a proof covers only what a majority knows to be committed.

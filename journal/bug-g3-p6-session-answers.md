@@ -2,6 +2,8 @@
 
 **Fixed.** The answer waits until the gate has that version, or for the length of a lease.
 
+**Found by** the outside readers of bea300c.
+
 **How it showed.** A gate said 204 to the end of a session at version 517, and then allowed that session at version 420.
 
 **The cause.** `takeSessionResult` waited 500 ms for the feed, and then answered in any case.

@@ -2,6 +2,8 @@
 
 **Fixed.** A gate counts at most an hour of any one step as time that has passed.
 
+**Found by** the outside readers of bea300c.
+
 **How it showed.** After its clock had gone to 1970 and back six times, a gate that was cut off went on allowing a revoked key.
 
 **The cause.** Each forward step was added whole to the monotonic time, which wrapped below zero after 292 years. The last lease then lay centuries ahead.

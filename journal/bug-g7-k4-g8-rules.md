@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by** the outside readers of bea300c (G7, G8), and before them by [the attacks of the first audit](audit-1-attacks.md) (K4).
+
 **G7 and K4.** A rule that named a key by anything but its id in lower case, or a host or a path that no call can have, was saved in silence. It now gets a warning, which never repeats the key.
 No answer changes. The test is `TestAKeyHostOrPathThatNoCallHasIsWarnedOf`.
 

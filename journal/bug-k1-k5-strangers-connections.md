@@ -2,6 +2,8 @@
 
 K1 is fixed. K5 is fixed for silent connections from any address, for floods that can be told from the operator, and for the `tollgate` command and the TypeScript admin client with the cluster's `ca.pem`. It is open for other clients under a flood that is just like them: see "What remains".
 
+**Found by** our own reading (K1) and our own flood of handshakes (K5). Both were already known when the outside readers of bea300c reproduced them.
+
 **How it showed.** Under 20,000 silent connections a second, a restarted keeper never rejoined (K1), and an operator 100 ms away could not revoke a key (K5).
 
 **Cause.** `handshake.Limiter` holds 1,024 connections that have not authenticated, and closed the oldest whoever had sent it. An honest handshake takes a round trip, and so was always the oldest.
@@ -18,7 +20,7 @@ Handshakes that knock wait in a limiter of their own, where not even whole hello
 The `tollgate` command knocks at the admin port in the same way, if it is given `ca.pem`. Its word is another hash, so a tap on an operator's network does not give away the nodes' knock.
 `TestAFloodOfHellosDoesNotPushOutACommandThatHasTheAuthority` failed before. It costs a second limiter, so the port may hold 2,048 connections that have shown no token. The TypeScript admin client knocks too, which `alone.test.ts` shows.
 
-**Tests.** `TestStrangersJustLikeANodeCannotPushOutItsHandshake` shows the knock, and `TestAFloodFromAnOperatorsOwnAddressDoesNotPushItOut` the real admin port. `TestAFloodPushesOutOnlyItsOwnConnections` has nine floods: from one address, from whole networks, from everywhere, and from the peer's own address.
+**Tests.** `TestStrangersJustLikeANodeCannotPushOutItsHandshake` shows the knock, and `TestAlone_AFloodFromAnOperatorsOwnAddressDoesNotPushItOut` the real admin port. `TestAFloodPushesOutOnlyItsOwnConnections` has nine floods: from one address, from whole networks, from everywhere, and from the peer's own address.
 
 **Cost.** A new connection takes a few more allocations, and one that is pushed out takes a system call. Other systems than Linux go by addresses alone.
 

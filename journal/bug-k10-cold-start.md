@@ -4,6 +4,8 @@
 With 40 gates on four full cores, six of the first ten runs had fewer `stale` answers than any of bea300c. The other four tipped over, and were worse than any.
 We could not run a hundred gates, so we have not repeated [the cold start that first showed this](ten-million-again.md#the-cold-start-got-worse).
 
+**Found by** [our own run on 100 gates](ten-million-again.md). It was already known when the outside readers of bea300c listed it.
+
 ## Late keepers were dialled by everybody
 
 **How it showed.** We ran `hundred-gates.yaml --gates 8 --duration 40s --seed 835145277922`, which is 40 gates and ten keepers, on four cores. From 1 to 22% of calls were `stale`, where bea300c had about 1% or less.

@@ -1,5 +1,7 @@
 # K12 and K13 are open
 
+**Found by** the adversary of long windows (K12), while K13 followed from the design. Both were known before the outside readers of bea300c listed them.
+
 ## K12: a restore closes even a new tenant's month
 
 No fix keeps the bound. Take two histories with the same backup. In one, `acme` signed up after the backup and spent its month. In the other it never existed. After the restore the cluster is the same in both,
@@ -31,7 +33,7 @@ Every rule that goes by the log's time would have to wait for a seal: the usual 
 
 If it is the disks that stall, no fix is possible. Nothing can be saved then, so the two clusters of the second attempt are the same, and one must choose between these 503s and forfeiting a window that no call has touched.
 
-`TestAWindowThatBeginsWithNoLeaderAllowsCalls` is expected to fail.
+`TestAWindowThatBeginsWithNoLeaderAllowsCalls` is expected to fail. So is `TestShortLimitsGoOnThoughEveryDiskStallsForLong`, for [short windows after 30 s of a stall](bug-w16-wait-after-a-boot.md).
 
 ## Found by reading
 

@@ -3,6 +3,8 @@
 **Open, and no fix can keep the promises.** A tenant that learns a key's id before the key is put can put that id itself and revoke it. The key then never works for its owner.
 `TestATenantCannotSpoilAKeyThatIsYetToBePut` shows it, and is expected to fail.
 
+**Found by** a second reading of the code. It was already known when the outside readers of bea300c listed it.
+
 Take two histories. In one, tenant A owns a key, puts it, and revokes it because it was stolen. An operator then imports it for B, by mistake or in a merger. In the other, A has only learnt the id of B's key, and sends the same two changes.
 A key never reaches a keeper, and a hash cannot be checked without it, so the log holds the same entries in both. In the first the key must stay dead, since no `putKey` or import lifts a revocation. So it stays dead in the second.
 

@@ -2,6 +2,8 @@
 
 All fixed. The Envoy config has still not been run against Envoy.
 
+**Found by** [the third round of attacks](attacks-3.md) (K15, which was already known), and by the outside readers of bea300c (the others).
+
 | How it showed, and why | Fix | Test | Cost |
 |---|---|---|---|
 | K15. HAProxy and both clients' middleware passed on trailers, so an API that merges them with headers could be told a false tenant. | The middleware drops them. HAProxy 2.6 cannot, so a Lua filter answers 400 before the API has the end of the body. | `TestNoTrailerPassesAProxy`, `TestMiddlewarePassesOnNoTrailers`, `alone.test.ts` | No API gets trailers. In HAProxy, a body of no stated length is copied once more, and each refusal logs a line. |

@@ -2,6 +2,8 @@
 
 **Fixed in format 8 for edits and for one tenant's flood, and open when several tenants flood together.** No revocation should wait 1 s behind edits (D68).
 
+**Found by** someone who was not recorded.
+
 **How it showed.** While a gate reported a low lease, an operator made one large edit of a tenant's rules. Another tenant's token then revoked 400 keys, and that took 2.8 s.
 
 **Cause.** A tenant's revocation of more than about ten keys queued as one of its edits. So it shared their window at its keeper, was held back by the time that they had taken,
@@ -39,7 +41,8 @@ so once the processors are full the flood backs up in the socket, and the operat
 | As it is now, two cores | 0.05 to 0.4 s on average | 0.07 to 0.2 s on average |
 | No bound at all, one core | Not done in 100 s | Not run |
 
-A keeper cannot reach a request without reading those before it, so [the API's page](../docs/api.md#bounds-on-requests-and-connections) now says to keep operators' connections apart. The test is unchanged.
+A keeper cannot reach a request without reading those before it, so [the API's page](../docs/api.md#bounds-on-requests-and-connections) now says to keep operators' connections apart. The test's operator [now does so](bug-tests-that-fail-by-chance.md#four-more-causes).
+On a shared connection the wait remains. `TestAnOperatorWhoSharesATenantsConnectionDoesNotWaitInItsLine` holds the tenant's turns to show it, and is expected to fail.
 With a flood of large revocations added, an operator who had its own connection waited 10 to 46 ms on two cores, with the bound or without. Under the race detector that flood is more than three cores can apply,
 and an operator's edit often ended as unknown, again with the bound or without. That is the case of nodes far slower than [their estimates](bug-k8-slow-nodes.md).
 That reader also ran 45,000 writes that were put off, timed out and asked twice, at random and in virtual time. None outlived its deadline, or kept any of a window.

@@ -2,6 +2,8 @@
 
 **Two causes are fixed, and the third is fixed unless the whole cluster stops, or a hand-over is of about a million accounts.** Readings found all three. None can overspend a limit.
 
+**Found by** the outside readers of bea300c, by reading.
+
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | A last gate with no `drain_delay` stopped 2.1 s before a minute began, and that minute allowed 50 of 100. | The gate handed over at once. It was still dealt a window that began just beyond its horizon, and could not open that to give it away. | If a window begins in the next 4 s, the gate waits until it can open its part, or knows that it has none (`awaitLastWindows`). | `TestALastGateHandsOverAWindowThatBeginsAsItLeaves` |

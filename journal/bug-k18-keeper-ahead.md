@@ -2,6 +2,8 @@
 
 **Fixed.** [The fix of K8](bug-k8-slow-nodes.md) caused it, by making an entry wait for a majority to apply it before it is confirmed.
 
+**Found by** a second reader of the fix to K8.
+
 **How it showed.** A reader suspected it, and three keepers in one process showed it. While two were stuck in an entry, the third's proofs opened no new short window. In most runs they renewed no lease either, which the reader had not seen.
 Its gates then depended on the proofs of other keepers.
 

@@ -1,6 +1,8 @@
 # K3 and Q10: a slow bucket lost units that nobody had spent
 
-**Fixed** for clean stops, cuts, new weights, refused calls and edits. **It is still open for a bucket whose burst is lowered while its units are on the move, or lie unevenly.**
+**Fixed** for clean stops, cuts, new weights, refused calls and edits. **It is still open for a bucket whose burst is lowered while its units are on the move, or lie unevenly, and units still dwindle while their region has no gate.**
+
+**Found by** the outside readers of bea300c (Q10). K3 was already known, and who first found it was not recorded.
 
 A gate could carry over only its room, which follows the roster and the weights. The rest vanished, and a hand-over skipped buckets. So a rolling restart emptied every bucket.
 
@@ -68,8 +70,33 @@ A count would have to hold every lot back until every gate had answered, which i
 
 A second reader followed tolls through plan moves, deletions, full tolls, snapshots and new epochs, and found no way to escape one. That reader did find [an overspend by lent room](bug-c8-undone-lowering.md), and mended [a loss at stops during a cut](bug-c13-bucket-stop-in-a-cut.md).
 
-**Deposits that wait side by side each dwindle, and that is open.** After 69 clean stops on real nodes, a bucket of 100 that was never edited allowed 98. In virtual time, five regions that stop for a minute leave 96, and for a second lose nothing.
-`TestAnUnusedBucketStaysFullWhileEveryGateIsStoppedForAMinute` shows it, as an expected failure. Without that price the adversary overspends, as above. To charge it only once, a lot would have to know that no gate had gained its room meanwhile. We have not tried that.
+**A late request could wipe out a gate's units, and that is fixed.** A gate keeps four balances, and an idle bucket's units lie in that of the last second in which it was used. A gate whose lease had just ended could not carry them forward.
+If it was then asked about the last second that it could open, it opened that one, which one time in four took their place. Now no window takes that place (`awaitsCarry`), and the gate answers as it does for any window that it cannot open.
+That leaves its table as if the request had never come, so the bound is not touched. In `TestASlowBucketKeepsItsUnitsThoughALateRequestFindsAGateOutOfTouch`, a bucket of 100 allowed 51 without the fix.
+In virtual time, with two cuts and gates that stall at random, one history of 500 lost a region's 20 units, and now none does. It was not seen on real nodes.
+A second reader had the buckets' adversaries ask every gate that was out of touch about its last four seconds. The new rule acted some 195,000 times in 10,000 histories, and none overspent.
+
+**A count that ends early can look like a loss.** After two regions were cut off in turn for 5 s, a bucket of 100 once allowed 86 on starved cores. That count calls each gate until it refuses, in four rounds a second apart.
+Each refusal makes a region ask the others for units, so some have left a gate, or are on their way, when its turn comes. We counted 24 such buckets on real nodes, on busy cores and before the fix above.
+Four rounds gave 84 to 99, with a median of 98, and two were under 90. Fourteen rounds gave 100 for every one. The earlier build c367350 gave 89 to 99, with a median of 98.5 and one under 90, and then 99 or 100.
+The two builds gave the same totals in virtual time, where four rounds allow 99 if no gate stalls. The run that gave 86 did not count on, so we cannot be sure which of the two it met.
+
+**Deposits that wait side by side each dwindle, and that is partly fixed.** After 69 clean stops on real nodes, a bucket of 100 that was never edited allowed 98. In virtual time, five regions that stopped for a minute left 96, and for an hour none.
+
+The first attempt is kept. While the roster lists no gate, only newcomers' seats are dealt, which are at most a fifth of the refill. So for those seconds a lot pays in proportion to its size, and all lots together pay at most about a quarter of the refill.
+`grant/bucket.go` has the argument. A lot pays in full if the bucket has been edited since it set out. The minute now leaves at least 99 (`TestAnUnusedBucketStaysFullWhileEveryGateIsStoppedForAMinute`), and the hour 89. On real nodes, one such minute left 99.
+Only the gate that receives a lot works this out, and only in format 8. So no entry, row or message changes, and a gate that still pays in full is safe beside it. It costs a look through the rosters for each late lot.
+
+`TestNoStopOfEveryGateOverspendsABucket` is a new adversary, which found nothing in 5,000 histories. Of 500, five overspend if those seconds are free, and 11 if every roster has the low price.
+The stories in `safety/outage_test.go` also overspend at half the price, or if edits or draws are ignored. A lot pays in full for the last 3 s of an empty roster, or of its journey.
+
+A second reader followed the argument through loans of room, joined lots, edits, dropped rosters and new epochs, and found no overspend. Nor did 400 runs with bursts from 1 to 4,000, up to 100 lots, up to three journeys
+and up to 205 newcomers, which counted every fine unit. At two thirds of the price, 11 of 50 such runs passed the bound. Without the 3 s, a burst of 4,000 allows 4,001 (`TestALotPaysInFullForDrawsThatItsReceiverHasYetToHearOf`).
+The log would grant a draw that is later than those 3 s if its time lagged, but no honest gate draws on a window of a second.
+
+The second attempt had the lots of several absent regions share the price while other regions run. Four of 500 histories overspent, and a burst of 3,000 allowed 3,021 (`TestALotPaysInFullThoughAnotherRegionIsAwayToo`).
+One region's lot may have found room long before, and another's cannot tell. It was not kept. So four regions of five that stop for a minute still leave 97.
+`TestAnUnusedBucketStaysFullHoweverItsRegionsStop` shows that and the hour, as an expected failure.
 
 The reader of `Toll.Shrink` followed it through both orders of the two rules, raises between lowerings, parked lots and snapshots, and found no overspend. Nor did 4,000 new histories after the mend. Of the usual histories, 12 still overspend if a gate's own units do not shrink, and 15 if a message's do not.
 

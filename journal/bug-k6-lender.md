@@ -1,5 +1,7 @@
 # K6: a gate was ready, and had neither units nor a lender
 
+**Found by** the outside readers of bea300c.
+
 **Fixed.** One gate started just as its region's other was told to stop. The new gate counted on the old one as its lender, and refused every limited call for up to 3 s. There were two causes.
 
 - The old gate made its deposit and ended. After its hand-over it now looks again, and stays to lend until it is dealt no more. That alone still left gaps of 1 or 2 s.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by** our own work on [the weight of rules](weight.md) and [the third round of attacks](attacks-3.md). It was already known when the outside readers of bea300c listed it.
+
 **How it showed.** By arithmetic. A tenant's token may save a weight of 115 million, which takes up to 49 MiB at every gate, so a few dozen tokens could fill them all.
 
 **Fix.** Keepers keep the sum of all rules' weights in memory, and work it out from the tenants' counts when they load. A tenant's token cannot add weight past a sum of 1.2 billion, which is about 500 MiB.

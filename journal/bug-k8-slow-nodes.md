@@ -2,6 +2,8 @@
 
 **Fixed for keepers, and for every tenant but those whose rules are edited.** A gate that is many times slower than the estimates still refuses those for a while.
 
+**Found by** someone who was not recorded. It was already known when the outside readers of bea300c listed it.
+
 **How it showed.** The audit's `costly` gave `stale` answers and slow revocations whenever its fifteen nodes were short of cores.
 
 **Cause.** Costly edits take turns whose length comes from an estimate, and nothing slowed them when the nodes fell behind.
@@ -41,6 +43,8 @@ That reader also suspected that a keeper which applies an edit long before the o
 **A third reader found the same stall behind a cut in one direction.** A voter whose reports arrived counted as up, though it heard nothing and so could help with no proof. With two such voters, one slow state again held up every change.
 A peer now counts only while its reports echo new rounds. `TestAPledgeIsNotHeldBackForVotersThatCannotHear` failed before. That reader also went through joint majorities and restarts, and found nothing more.
 A fourth found that voters behind a delay of some seconds still counted, since they do echo new rounds. An echo now counts only if it is younger than a lease. `TestAPledgeIsNotHeldBackForVotersThatAnswerTooLate` failed before.
+A fifth swept that delay, and found that voters which are 1.5 to 1.7 s late still counted, though proofs then grew 1.76 to 1.96 s old, of a lease of 1.9 s. An echo must now be younger than 1.4 s.
+`TestLeasesGoOnBesideASlowStateHoweverLateTwoVotersAre` failed before. The rule only chooses when to pledge what is on the disk, so it cannot make a proof untrue.
 
 **A slow gate no longer loses its lease over tenants' rules.** Edits are spaced out, and none is made smaller, so one of the largest outlasted a lease by itself at a very slow gate. Every tenant was then `stale`.
 Now an update is late once it has taken 200 ms and under 500 ms of the lease is left. The gate then moves to its version without the tenants' changes of rules that it has not made, and makes those in the background,

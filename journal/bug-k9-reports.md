@@ -1,5 +1,7 @@
 # K9: a gate reports only for itself, and one command repairs a thief's windows
 
+**Found by** our own attacks. It was already known when the outside readers of bea300c listed it.
+
 **How it showed.** A broker believed any gate of its region about any spender. A window that a thief had reported as spent could be repaired only by renaming the limit.
 
 **Fix.** A broker takes a report only from a link that speaks for that spender's gate ([the other half of K9](bug-k9-stolen-gate-key.md)). Any other gets an answer and changes nothing.

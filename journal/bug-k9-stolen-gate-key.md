@@ -2,6 +2,8 @@
 
 Fixed. [One command](bug-k9-reports.md) repairs what a thief has spent.
 
+**Found by** our own attacks. It was already known when the outside readers of bea300c listed it, and they added that a gate could report in another's name.
+
 **Revocation.** To shut out a stolen key took a new authority, three rounds of all nodes and a restart of each. Now `tollgate certificate revocation` prints a PEM block, which the operator appends to `ca.pem` on every node.
 On SIGHUP a node refuses that key in handshakes, in both directions, and closes its open links to it. Other links stay up, even those of another key with the same name.
 

@@ -3,6 +3,8 @@
 **Fixed.** What an entry does beyond its own changes is now charged for before it is admitted, or done in bounded steps. An update that is still too large sends gates to a snapshot.
 In format 7 the log cannot take new bounds, so there the estimates refuse more. The end of this page lists what is not bounded.
 
+**Found by** the outside readers of bea300c.
+
 ## How it showed, and why
 
 | Id | What happened | Cause | Fix |

@@ -2,6 +2,8 @@
 
 **Fixed.** A fetched answer no longer ends a campaign, and the second bad leader and both elections take less time.
 
+**Found by** the simulation, with seed 8110845 of `lame-minority`.
+
 **How it showed.** In one of 20,000 simulated runs (`lame-minority`, seed 8110845, at ebda0c7), two faulty voters led one after the other. The next election took 2.4 s and three terms.
 With two bad leaders in every run, on the longest links, 42 runs of 3,000 took over 10 s, and the worst 11 s.
 

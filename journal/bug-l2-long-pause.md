@@ -2,6 +2,8 @@
 
 Fixed. The limit on a write, and on applying a batch, counts only time in which the process ran (`replog/stall.go`).
 
+**Found by** the outside readers of bea300c.
+
 **How it showed.** A keeper that was stopped inside a write exited on waking, and blamed its disk. **Cause.** One timer of a minute fired before the finished write could stop it.
 
 **Fix.** The minute is sixty timers in a row, so a pause uses up only one. A reading found three more faults nearby.

@@ -1,6 +1,8 @@
 # L3: a saved revocation was lost along with a demoted keeper's disk
 
-Fixed for one move of a vote, and for several if the demoted keepers' disks are empty. It is open if those are rolled back. A voter that gives up its vote no longer counts among those that must know of the move.
+Fixed for one move of a vote, and for several if the demoted keepers' disks are empty. It is open if one of those is rolled back, or missed its own move. A voter that gives up its vote no longer counts among those that must know of the move.
+
+**Found by** the outside readers of bea300c.
 
 **How it showed.** A vote moved while two regions were away. Then two voters and the demoted keeper lost their disks. The five old voters recovered under the old list, without a revocation.
 
@@ -20,7 +22,7 @@ within the promise, and nothing that they hold tells that from the true past. A 
 **Asking when it cannot be known.** We first argued that no rule could help, and that was too strong: empty disks can be seen. If two voters are empty, and another keeper of each one's region is silent, those may have taken their votes.
 The others now withhold their state and do not recover, until one of those keepers is heard or an operator vouches (`possibleSuccessors` in `replica/empty.go`).
 
-**Why the rest stays open.** `TestOldVotersThatAllHaveOldDisksDoNotRecoverPastNewOnesThatAreDown` is expected to fail. It needs a demoted keeper's old disk, lost disks in at least four regions, and that no new voter is heard. A recovery hears one old voter in every region, and three regions knew of the first move,
+**Why the rest stays open.** `TestOldVotersThatAllHaveOldDisksDoNotRecoverPastNewOnesThatAreDown` is expected to fail. It needs a demoted keeper whose disk is from before the moves, lost disks in at least three regions, and that no new voter is heard. A recovery hears one old voter in every region, and three regions knew of the first move,
 so the loss of a minority of regions' disks is always caught. With all new voters down and two others rolled back, at least four of the five present voters are at fault at once.
 If a new voter is up and no old voter's config lists it, it is not heard, so keep the configs current, as the runbook says.
 No rule for recovery can close this. Move three votes, roll all five old voters back, and stop the new ones: they then hold, and hear, exactly what they would after a power cut with three standbys dead,
@@ -36,3 +38,11 @@ If two regions fail in the second that a move takes, no other vote moves until o
 
 **A third reader** checked the argument. It had said that the stricter rule would bar replacing two dead regions, which is so only in the case now given above. The rest holds, since the old voters' disks and configs may all be from before the first move.
 A gate that outlives such a recovery now [makes the keepers log the loss](bug-g1-lost-past.md#lost-versions-and-what-they-drew). Its word cannot be let stop a recovery, or a stolen gate key could keep the cluster down after any power cut.
+
+**A fourth reader** found that the argument holds, and that we had understated the case. We had said that it needs a demoted keeper's rollback, and lost disks in four regions. But a keeper that was down when its vote moved has an old disk with no rollback, and that is the usual reason for a move.
+Three disks are then enough: two voters' rolled back, and the second demoted keeper's emptied. `TestOldVotersDoNotRecoverPastNewOnesThoughADemotedKeeperMissedItsMove` shows it, and is expected to fail.
+To wait for the standby of a single empty voter would stop that case, but the old voters then hear just what they would after a power cut with one disk lost and its standby dead, from which they must recover by themselves. With that disk rolled back instead, they would see nothing at all.
+
+**A fifth tried the strictest rule,** in which a recovery waits whenever two regions each have a silent standby, whatever the voters' disks look like. Neither expected failure then showed, but `TestAVouchEndsTheWaitForStandbysThatNeverVoted` failed:
+with two standbys dead, a power cut needed an operator. So what is left is a choice between this loss, which needs three lost disks, and the promise that five voters recover by themselves. We keep the promise.
+The rule would also miss new voters that no old disk or config names.

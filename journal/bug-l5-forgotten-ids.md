@@ -2,6 +2,8 @@
 
 **Fixed, from format 8.**
 
+**Found by** the outside readers of bea300c.
+
 **How it showed.** A `resumeTenant` that was sent again after 31 minutes took effect twice, and lifted a later suspension.
 
 **Cause.** A generation of receipts began at the settled time, which lags by a whole outage and catches up half an hour later. The generation then looked a day old, and the one before it was dropped.

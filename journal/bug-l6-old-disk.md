@@ -2,6 +2,8 @@
 
 Fixed. Until its incarnation has begun, a keeper also speaks to the keepers in its config (`Replica.Peers`).
 
+**Found by** the outside readers of bea300c.
+
 **How it showed.** It waited for keepers that had been removed, and advised `vouch`. **Cause.** It heard and dialled only the members on its disk.
 
 **Fix.** It fetches from a keeper in its config if that is of its history and either hears a leader or has a better log. Nor does it recover while such a keeper has committed more. Such a keeper has no part in its votes, since it may have been removed and not added.

@@ -2,6 +2,8 @@
 
 Fixed. Keepers judge a leader and a relay by whether their own proposals are committed in time. `replog/replica/watch.go` has the rule and the argument.
 
+**Found by** the outside readers of bea300c.
+
 **How it showed.** A leader with slow links (L9), with heartbeats and no entries (L10), or with a stalled disk (R1, R2) stayed the leader. Four healthy regions
 could save no revocation, or dealt nothing to a gate that started. A voter and its standby each relayed through the other (L8).
 

@@ -2,6 +2,8 @@
 
 **Three are restored, and one was wrong.** Loosened tests had hidden two small faults. V1 is open, and V2 is fixed.
 
+**Found by** the outside readers of bea300c, who listed the loosened limits. V1 and V2 showed when we restored them.
+
 | Commits | What was loosened | Now |
 |---|---|---|
 | 76db88a | `TestAlone_NoEditsCostALeaseOrDelayARevocation` gave a revocation 2 s to reach the gate, and any time to be saved. | Restored to 1 s for each. That is a promise (D68), and no mere speed. A second reader measured 353 ms on 16 cores, at most 444 ms in four runs on three, and 0.6 to 1.3 s when other tests filled those three. |

@@ -2,6 +2,8 @@
 
 **Fixed.** A gate judges a keeper's feed, snapshot, sessions and marks, each by its own progress.
 
+**Found by** the outside readers of bea300c.
+
 **How it showed.** Beside healthy keepers, a gate was `stale` for as long as one link was too slow for the feed (O1), or never got a snapshot (O3). With one lane dead, it refused every session, or every call under a long limit (O4).
 
 **The cause.** A keeper counted as healthy if it gave proofs and its feed was not wholly silent.

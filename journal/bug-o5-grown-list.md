@@ -2,6 +2,8 @@
 
 **Fixed,** up to 500,000 unknown ids. Past its bound on unknown ids, a token could not revoke a list whose real keys were mostly revoked already, so its new keys went on working.
 
+**Found by** the outside readers of bea300c.
+
 Only live keys made room for unknown ids. Now a key that is revoked already does too, and the list is saved whole. A thief could send the same revoked keys for ever,
 so they make room only until the token has revoked 500,000 unknown ids. An id that is revoked and never named a key makes none.
 The keeper counts such keys as known in the edit, so the log does as it did, in any format.

@@ -2,6 +2,8 @@
 
 **Open, and it cannot be fixed while gates decide by themselves.** A client must send `Tollgate-Min-Version` to be sure of going forward when it changes gates. Our clients do.
 
+**Found by** the outside readers of bea300c.
+
 **How it shows.** With no fault, a client that goes round the regions is told `key_revoked` at one gate, and is then allowed at the next. The step back is at most 2 s, [now that gates show only confirmed versions](bug-g2-p7-unconfirmed-versions.md).
 
 **The argument.** Some gate A is the first to answer at a new version. Suppose that a gate B is then still deciding at the old one. Delay every message to B, and let the client go from A to B.

@@ -2,6 +2,8 @@
 
 After the fixes to short windows, `make plant` caught 20 of its 23 bugs at 91876cd. In the other three runs no window was overspent, so the verifier was right, and the bugs had not taken effect.
 
+**Found by** a run of `make plant` at 91876cd.
+
 | Bug | Why | Now |
 |---|---|---|
 | `receive-a-frame-twice` | Frames that carry units now have a test for repeats of their own, which the plant left in. | It takes out both tests, and is caught. |

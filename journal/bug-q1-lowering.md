@@ -1,5 +1,7 @@
 # Q1: a lowered window ended far above its new limit
 
+**Found by** our own runs of random histories. It was already known when the outside readers of bea300c reproduced it.
+
 **Fixed, in format 8.** 1,000 that was lowered to 100 after 20 calls ended at 227. A lowering took the fall in its opening from each gate. Gates that had spent or given away
 more went into debt, and nobody set those debts against the other gates' units.
 

@@ -2,6 +2,8 @@
 
 **Fixed.** A gate with no neighbour to borrow from hid its lease from all calls until it was dealt units, which takes over 2 s. So tenants with no limit, or with units to be had, were refused too.
 
+**Found by** the scenario `plans-failover`, which missed its bar. It was already known when the outside readers of bea300c reproduced it.
+
 It now hides its lease for 1.25 s after its start at most. After that it decides every call, with `quota_unavailable` for one that lacks units. `/readyz`, `tollgate status` and the metric
 still say that it is not ready until it has units, so proxies stay away as before, and the Go client turns to another gate. `TestAGateThatWaitsToBeDealtUnitsDecidesAndIsNotReady` shows it.
 

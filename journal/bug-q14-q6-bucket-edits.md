@@ -2,6 +2,8 @@
 
 **Both are fixed.**
 
+**Found by** the outside readers of bea300c.
+
 - **Q14.** A lowering took back the open second's refill, which had been spent lawfully, and the debt was then repaid at the new rate. So 6,000 a minute lowered to 60 allowed nothing for 40 s.
   A bucket now carries no debt. The bound already allows the higher terms for a span with an edit in it.
 - **Q6.** A bucket that was deleted could not be refilled, so when it came back with other terms the gate took itself to have been out of touch, and started empty.

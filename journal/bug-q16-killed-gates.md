@@ -2,6 +2,8 @@
 
 `tollgate-lab spendable` has the same bars for every length of window. With `--window 30m`, 19 of its 28 rows were met. Three more now are, and six are **open.**
 
+**Found by** our own run of `tollgate-lab spendable --window 30m`.
+
 | Rows | Cause | State |
 |---|---|---|
 | `sigterm-keepers-first`, `sigterm-shuffled` | A region's last gate had no keeper to leave its units with. | [Fixed](bug-q2-lost-frames.md). |

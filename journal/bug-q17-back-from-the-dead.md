@@ -2,6 +2,8 @@
 
 **Fixed if a neighbour saw the gate stop. For the rest, no fix is possible that keeps the other promises.** We found it by reading.
 
+**Found by** our own reading.
+
 **How it shows.** A gate is taken to be dead once its port refuses connections ([Q3](bug-q3-p8-missing-gates.md)). Its units then count as forfeited, and a tenant that has spent the rest is told `limit_reached`. They can come back in two ways.
 The gate stopped cleanly while it was cut off, [left them on its disk](bug-q2-lost-frames.md), and starts again later than another gate of its region. Or it is alive and cut off, behind a firewall that rejects connections.
 Calls are then allowed in a window that was called spent. The limit itself holds.

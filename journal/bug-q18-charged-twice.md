@@ -2,6 +2,8 @@
 
 **Open, and no fix is possible that keeps the other promises.** It is [how limits are documented to work](../docs/limits.md), but it makes `limit_reached` come a few calls early.
 
+**Found by** [the sixth audit](audit-6.md).
+
 **How it showed.** In run 34 of [the sixth audit](audit-6.md), windows of one to ten minutes ended 1 to 7 calls short. The run had clean stops during cuts, so we took those for the cause. They were not.
 We counted the calls of each tenant that were allowed just before its window began, and that named the window before.
 

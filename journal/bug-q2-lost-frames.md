@@ -2,6 +2,8 @@
 
 **Fixed, in format 8.** A giver withdrew its units and sent them once. A keeper with no route, or a link that broke, dropped the frame, and the asker asked again. A cut of 3 s cost up to two thirds of a window.
 
+**Found by** the outside readers of bea300c. That a lost message loses its units was already known, from our own runs of `spendable`.
+
 A gate now keeps each frame that carries units of a window of over 10 s, or of a bucket that takes that long to fill, and sends it again every second until it is acknowledged or the window ends (`holder/resend.go`).
 A repeat has the same number and only the units. The receiver remembers such numbers for as long as the sender keeps them, and does not acknowledge a frame whose account it has yet to hear of.
 A gate that has owed an acknowledgement for 1.5 s is given no more. A gate that has handed over passes on whatever still reaches it, and waits up to 3 s for its own frames to be acknowledged.
@@ -62,11 +64,30 @@ It costs one more field in a hand-over, which names at most 32 such gates.
 A fourth reader read `Resign`, `Seats.Gates` and `UnlistedFrom`, and mixed every weather in 1,200 histories: slow seals, snapshots, old lists, early stops, lowerings and, in half of them, kills.
 No window was overspent, no `limit_reached` was taken back, and no unit was lost without a kill.
 
-One run of `usage-stops.yaml`, before the fix for seals, ended a window at 262 of 277 with no kill and no edit. **We did not find its cause.** The record has no entries of the log, and only a seal that was some 6 s late would fit that fix.
-We replayed its faults twice on real processes with 60 such tenants, once with the leader stopping at the window's edge and the cut-off gates stopping 2 s apart. All 240 windows ended at exactly 277.
-
 A window that ended at 30 of 100 was no fault of a hand-over. Its usual region was killed 0.7 s into it, and had been refusing the tenant until the edge.
 Such a region asks for the next window's units in advance. In virtual time it then held 81 to 98 of 100.
 
 A rerun of `-faults tangles -seed 707`, in which C18 had shown, had no false `limit_reached`. An upgrade from format 7, with a step back, overspent none of 289 windows.
 Its cores were crowded. A window that began in format 7 still ended at about 2,700 of 3,810.
+
+## A window that ended at 262 of 277
+
+One run of `usage-stops.yaml`, with seed 699989370219 and before the fix for seals, ended a window of a minute at 262 of 277, with no kill and no edit.
+**Two faults can do that, and both are fixed.** The record has no entries of the log, so we cannot prove that either was the cause.
+
+**A gate gave up on a slow disk too soon.** A gate that stops with no keeper in reach has only the file `deposits` for its units. It waited 2 s for that write, where it waits 10 s for its marks and its usage.
+The rest of the stop took about 4 s more, and if the process ended before the file had its name, the units were lost. That scenario stops two gates in just this way.
+
+It now waits 10 s (`saveDeposits` in `gate/depositfile.go`). `TestAStopWithNoKeeperWaitsForASlowDiskToTakeItsDeposits` failed before.
+On real processes, with that write made to take 8 s, a window said `limit_reached` at 228 of 277 before the fix, and none said it early afterwards. A write of 4 s lost nothing even before.
+The cost is that a gate whose disk hangs can take 8 s longer to stop.
+
+A second reader saw that test fail without the fix, and read the rest. The gate has stopped listening by then, so it decides nothing, but its farewell waits too. A write that lands late holds only deposits, and the log takes each of those once.
+If the disk hangs and no keeper answers, the waits of a whole stop add up to about 55 s, where systemd and the chart allow 60. A kill before then loses nothing that a hung disk would have kept.
+
+**A gate stopped before a seal,** as above. `TestADeployAndThenStopsDuringACutCostNoUnit` plays the scenario's faults in virtual time, with seals that are up to 14 s late.
+On the build before that fix, 12 of its 100 histories end short, and one at exactly 262. But none of 600 did so when the log, the seals or a region's feed were held up for only 3 s.
+And when we ran the seed again on that build, the slowest seal took 1.9 s, where it would need about 6.
+
+We found no third cause. `safety/squall_test.go` mixes stops with lost, late and repeated frames, late seals, a log that stalls, edits, stops of every gate and rosters that flicker. None of 13,500 histories lost a unit.
+Two replays on real processes, with 60 such tenants, ended all 240 windows at exactly 277.

@@ -2,6 +2,8 @@
 
 **Q3 is fixed, in format 8. P8 was never reproduced, but we found and fixed two ways to it.**
 
+**Found by** the outside readers of bea300c.
+
 **Q3.** A paused gate lost its links and its place in the roster, and was forgotten, so its region counted as dry. The latest roster now lists the gates that left without a farewell, which
 a gate sends after its hand-over (`ledger/missing.go`). While one of those may have units of a window, the answer is `share_empty`, unless the known spending fills the window.
 A missing gate is taken to be dead once a new gate of the same name starts.

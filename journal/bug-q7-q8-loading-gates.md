@@ -1,5 +1,7 @@
 # Q7 and Q8: a clean stop lost units to a gate that was still loading
 
+**Found by** the outside readers of bea300c.
+
 **Both are fixed.** A region's first gate is listed while it reads its copy of the policy.
 
 - **Q7.** It counted as a successor, had no ledger, and dropped the hand-over. A link now counts only once the neighbour has greeted this gate, which needs a ledger.

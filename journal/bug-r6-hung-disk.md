@@ -2,6 +2,8 @@
 
 **Fixed.** Nothing waits for the file of hand-overs at a start, reports of usage wait 2 s for theirs, and a stop waits 10 s at most for each file.
 
+**Found by** the outside readers of bea300c.
+
 **How it showed.** With its data folder on a volume that hung, a gate had no listener after 25 s, and had logged nothing.
 
 **The cause.** It read the marks that its last stop had left, with no deadline, before it did anything else. A stop waited likewise to write them, and for the decision log. The file of unreported usage held up all reports in the same way.

@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by** the outside readers of bea300c.
+
 **How it showed.** One read failed with EIO at one keeper, as it applied an undo that had to be refused. That keeper carried the undo out, and went on with a policy that no other had.
 
 **Cause.** Pebble forgets an iterator's error at the next seek, and `untouchedSince` looked only when it closed the iterator.

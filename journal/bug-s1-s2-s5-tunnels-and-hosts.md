@@ -2,6 +2,8 @@
 
 Fixed. A gate refuses `CONNECT`, and any host that could be read in two ways.
 
+**Found by** the outside readers of bea300c.
+
 **How it showed.** Through Caddy or HAProxy, an allowed `CONNECT` carried further calls to the API with no key and any `Tollgate-Tenant`, even after the key was revoked.
 `Host: admin.example:80,shop.example` and `[admin.example]:80` were routed to `admin.example`, and passed a rule that forbade it.
 

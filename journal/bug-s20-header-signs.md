@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by** someone who was not recorded.
+
 **S20.** `X~Forwarded~For`, `X+Real+Ip` and `X~Original~URL` reached the API through the shipped Caddy and HAProxy configs, and `Tollgate~Tenant` through the TypeScript middleware and, by reading, Envoy.
 Some CGI servers read any sign in a name as a hyphen. The gate's own proxy and the Go middleware allowed for that, and the others only for an underscore and a dot. Now all do.
 The tests are `TestProxies`, `TestEnvoy`, `TestEnvoySampleShowsTheGateDottedHeadersAndNoFacts` and `alone.test.ts`. Configs that were copied earlier need the new lines. Nothing has run on a real Envoy.

@@ -2,6 +2,8 @@
 
 **Fixed.** These came of going through every command again, with the earlier faults in mind. Each test is in `cmd/tollgate/testdata`.
 
+**Found by** our own second pass through every command.
+
 | Id | How it showed, and why | Fix | Test |
 |---|---|---|---|
 | S22 | `replay` read a key and wrote it back with fewer scopes. An expiry or a loss of a scope in between was undone, as in [U16](bug-u16-read-then-write.md). | `putKey` has `ifNoWider`, and a replay that is refused for it reads again. | `race-replay.txtar` |
@@ -15,3 +17,4 @@
 An import that stops at a bad line still exits with 1, as it always has. It says how many keys it saved.
 
 **A second reader** replayed a loss of scope for 2,500 keys and for a revoked one, twice revoked 2,500 keys with a tenant's token under one `--id`, and tried five commands that must still exit with 1. All held.
+With the fix of S23 taken out, `after-saving.txtar` fails on "enforced everywhere after 2000 ms".

@@ -2,6 +2,8 @@
 
 Fixed. The proxy takes a turn for each call, bounds a call's headers while it reads them, and shares its connections among tenants.
 
+**Found by** the outside readers of bea300c (S3), and before them by our own reading (S4).
+
 **How it showed.** A thousand connections each sent one call that waited for a version, with 600 tiny ones behind it. The waits ended together, and the gate stood still for 3 s and went `stale` (S3).
 And 6,000 connections that had each had one allow took a gate to 3.8 GiB with tiny headers, after their key was revoked (S4).
 

@@ -2,6 +2,8 @@
 
 Fixed. A keeper closes a named token's connections within 2 s of its end.
 
+**Found by** the outside readers of bea300c.
+
 **How it showed.** 46 s after the revocation, a thief still read a backup, kept root from taking one, and took a keeper to 2.5 GiB with refused requests.
 
 **Cause.** `Backup` checked its token once and had no deadline, and a connection that had shown an admin's token was free of every bound for good.

@@ -2,6 +2,8 @@
 
 Fixed. A call now waits for room on the stream.
 
+**Found by** the outside readers of bea300c.
+
 **How it showed.** With URIs of 60 KB on 256 connections, about 30% of honest calls were refused.
 
 **Cause.** Once 896 KiB were waiting to be sent to a gate, the client failed every call at once, whoever had filled the queue.

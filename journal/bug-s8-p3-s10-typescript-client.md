@@ -2,6 +2,8 @@
 
 Fixed.
 
+**Found by** the outside readers of bea300c.
+
 **A lost version (S8, P3).** After a restore, a call that presented a lost version was allowed, once the client had been told any higher one. The client sent only the higher of the two tokens.
 Now, if the caller's is the lower, the client first shows it to the gate in a call with no key, as the Go client does. That spends nothing. It costs such a call a second request, which the gate counts as `key_unknown`.
 

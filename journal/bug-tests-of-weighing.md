@@ -1,6 +1,8 @@
 # Two tests of weighing: one that could not fail, and one that failed by chance
 
-**Both are mended, and neither old test was changed.**
+**Both are mended.** The second later failed again, for [another cause](bug-tests-that-fail-by-chance.md#floods-beside-each-other).
+
+**Found by** the outside readers of bea300c, who showed that the first test could not fail, and saw the second fail.
 
 **`TestAlone_EditsThatAreSlowToEstimateCostNoLease`** passed with `Prepay` and the tenants' pool taken out. Two tests in package `admin` now count in virtual time, and each was seen to fail without its bound:
 `TestATenantsEditsAreWeighedOnlyAtItsRate` and `TestTenantsEditsAreWeighedOnOnlyHalfOfTheCores`.

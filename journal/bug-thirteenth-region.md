@@ -1,5 +1,7 @@
 # A thirteenth region takes the place of one that is gone
 
+**Found by** the outside readers of bea300c, by reading.
+
 **How it showed.** Once a cluster had had twelve names of regions, the gates of another were never listed, and so could allow no limited call.
 
 **Cause.** A name kept its index for good.
@@ -10,3 +12,6 @@ or is in doubt, just as that region's own new gates would. So no unit is dealt t
 **Test.** `TestAThirteenthRegionTakesThePlaceOfOneThatIsGone`, which failed first.
 
 **Cost.** A gate of the old region that was only cut off for that hour is not listed again until it restarts. A cluster still has at most twelve regions at once.
+
+**A second reader** ran 40 histories in which the old region stopped, was killed, was paused or was cut off with units in hand, and then returned, with and without another index to take. None passed the limit.
+A killed gate that was its region's broker left 427 of 1,200 units unspent, and as many when its own region started another gate.

@@ -2,6 +2,8 @@
 
 **Fixed.** A keeper is not ready, `current` or fit for promotion until it has the history.
 
+**Found by** the outside readers of bea300c.
+
 **How it showed.** Each keeper in turn got an empty disk, and the next was touched once the last passed `/readyz`. The bill fell from 19,550 calls to about 6,000, for good.
 
 **Cause.** `/readyz` and the standing looked only at the log. The copy of usage begins after the log has caught up, and takes minutes.
@@ -21,4 +23,4 @@ The copy also took a round trip for each file, which was 50 s for 1,962 small on
 **Cost.** Every start is ready later, by a few round trips and the time to read the folder once. A standby that is down or behind can no longer be promoted.
 Lists between keepers have a new flag, which older keepers ignore. An older keeper does not say that its own folder is incomplete, so finish an upgrade before you replace disks.
 
-**A later reader** found `TestAFileThatOnlyADeadRegionHasKeepsNoRestoredKeeperUnready` as strict for a restore as the test that it replaced, since it keeps both checks. That test's own case, folders wiped with no restore, now has the opposite test. The fix of U26 has since replaced it.
+**A later reader** found the new test of a dead region as strict for a restore as the one that it replaced, since it keeps both checks. That test's own case, folders wiped with no restore, now has the opposite test. The fix of U26 has since replaced it.

@@ -2,6 +2,8 @@
 
 **Fixed.** A scalar now means what its place asks for.
 
+**Found by** the outside readers of bea300c.
+
 `apply` read `tenant: 000123` as `83`, and deleted that tenant's rules. `1.10` became `1.1`, `limit: 0100` was 64, and `limit: 1.5` was 1.
 The library guesses a type from the text, and then converts the value to the field's type.
 

@@ -2,6 +2,8 @@
 
 **Fixed, from format 8.** What a command has only read, the log now keeps or checks.
 
+**Found by** the outside readers of bea300c.
+
 `tenant put --plan` read `allowByDefault` and wrote it back, over a lockdown that was saved in between. `tenant put NEW` did the same to a tenant that had just been created, and sent
 other changes when it was run again under its `--id`. `key rotate` gave the new key a scope that the old one had just lost.
 

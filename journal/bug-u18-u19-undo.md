@@ -2,6 +2,8 @@
 
 **Fixed.**
 
+**Found by** the outside readers of bea300c.
+
 - **U18.** An undo overwrote a later import that had left the key as it was. An import cannot afford to read, so from format 8 it ends each key's row with one more byte, which an edit leaves out.
   The test is `TestAnUndoIsRefusedAfterAnImportThatLeftItsKeyAsItWas`.
 - **A deletion whose audit record had been dropped** went unnoticed too. From format 8, an undo is refused if something that its edit left is gone. The test is `TestAnUndoIsRefusedAfterADeletionWhoseRecordWasDropped`.

@@ -2,6 +2,8 @@
 
 **Fixed.** A bill that may be short is refused. If the caller allows a partial one, it says so to every role, and the command exits with 3.
 
+**Found by** the outside readers of bea300c (U2, U25, P5), though it was known that no backup holds usage. U9 was already known from [the fourth audit](audit-4.md), and U10 from a finder who was not recorded.
+
 **How it showed.** After a restore, bills had 3% of the calls (U2). They lacked a file whose good copies were silent (U9), and the calls of a region that was cut off (U10).
 A new keeper answered from a list that was minutes old (U25), and one that was cut off gave the export for 1.4 s (P5).
 

@@ -2,6 +2,8 @@
 
 **Fixed.** The runbook's steps repeated only revocations, and left suspensions and tokens to be done by hand.
 
+**Found by** the outside readers of bea300c.
+
 `tollgate replay` now reads the saved audit trail, works out what had been taken away by its end, and takes that away again: keys, their time, their scopes, tenants and tokens.
 It gives nothing, so it can run twice. Revoking every key that had an expiry would have been simpler, and would have ended keys that had months to run.
 The trail does not hold an import's keys, so the runbook says to run later imports again first.

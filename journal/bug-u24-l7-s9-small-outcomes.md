@@ -2,6 +2,8 @@
 
 **Fixed.** `cmd/tollgate/testdata/slips.txtar` is the test, unless another is named.
 
+**Found by** the outside readers of bea300c.
+
 | What went wrong | Now |
 |---|---|
 | U24a. An empty expiry or grace meant "never". | It is refused. An empty cell of an import still means never. |
@@ -15,3 +17,7 @@
 | `migrate` said "nothing to do" after it was killed with the old data aside. | It puts that back and starts again: `TestAMigrationThatWasKilledGetsItsOldDataBack`. |
 
 [U24e](bug-u16-read-then-write.md) and [U24f](bug-u15-imports-under-one-id.md) are on other pages. None of these changes a format.
+
+**A second reader** tried some forty commands with empty values, misspelt names, leading zeros and huge numbers. None that exited with 0 claimed a change that it had not made.
+But `audit -n`, `migrate --follow`, `explain --amount` and the flags of `tollgate-lab` still took 010 for 8. They are now decimal, and `audit -n` refuses a negative number.
+`TestEveryNumberOnTheCommandLineIsDecimal` tries every such flag of each program, and failed before.

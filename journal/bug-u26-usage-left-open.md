@@ -2,6 +2,8 @@
 
 **Fixed in format 8,** with more faults of the same kinds. U29 to U31 have [a page of their own](bug-u29-u30-u31-starts.md), which replaces what this one says of a gate's row and its starts.
 
+**Found by** someone who was not recorded. A second reader and [the sixth audit](audit-6.md) found the fault in the fix to U27 (C15).
+
 ## U26. After a restore, a keeper was ready without history that only an unreachable keeper had
 
 **Cause.** It waited only for keepers of the present history, so that a dead region could not keep a restored cluster unready.
@@ -11,7 +13,7 @@ A backup does not name later files, so a restored keeper is also not `current`, 
 Nothing but an operator waits for either signal: the keeper votes, gives leases and takes revocations, and the chart's services route to unready keepers.
 
 **Tests.** `TestARestoredKeeperIsNotReadyWhileOnlyAnAbsentOneHasTheHistory` and `TestARestoredKeeperIsNotCurrentWhileAnAbsentOneMayHaveLaterUsage`.
-`TestAFileThatOnlyADeadRegionHasKeepsNoRestoredKeeperUnready` asked for the bug, in the same setting as the first. That test now has its two checks: the bill is refused, and the keeper becomes ready, though only after a write-off.
+An earlier test, of a file that only a dead region has, asked for the bug, in the same setting as the first. The first now has its two checks: the bill is refused, and the keeper becomes ready, though only after a write-off.
 
 **Cost.** A restore with a dead region needs `tollgate usage --write-off` before its keepers are `current`. Its bills needed that already.
 
@@ -40,7 +42,7 @@ A third reader mixed sums, items and gaps at random over two hours' sheets, with
 **Fix.** No keeper infers a crash from silence or a reset. Bills wait until the gate reports under its name, or is written off. A row from a backup holds up every later period, since its gate may have run for days after it.
 So a clean stop must always be recorded: a gate that stops before it has heard the format now makes a last claim too, and one that came before format 8 gets no row for that.
 
-**Tests.** `TestABillWaitsForASilentGateUntilItReturnsOrIsWrittenOff` and `TestAGateThatStopsAtOnceStillOffersALastClaim`. The first replaces the expected failure, and also `TestABillWaitsForASilentGateUnlessItHasCrashed`, which asked for the opposite of the same events.
+**Tests.** `TestABillWaitsForASilentGateUntilItReturnsOrIsWrittenOff` and `TestAGateThatStopsAtOnceStillOffersALastClaim`. The first replaces the expected failure, and also a test that asked for the opposite of the same events.
 The store's test, now `TestOnlyAGateThatHasStoppedIsForgotten`, likewise expects a crashed gate to stay.
 
 **A second reader found that too dear,** since every `kill -9` of a gate with a random name then needed an operator. A gate now holds a lifeline to the keepers of its region, which ends with a FIN only if its process dies (`link/lifeline.go`).

@@ -1,6 +1,8 @@
 # U29, U30, U31: bills that did not wait for a gate, and were short
 
-**U29 is fixed in format 8. U30 and U31 are fixed wherever keepers can have any sign,** and [the rest](#what-no-keeper-can-know) is open, with no fix possible.
+**U29 is fixed in format 8. U30 and U31 are fixed wherever keepers can have any sign,** and [the rest](#what-no-keeper-can-know) is open, with no fix possible. So are [two lesser cases](#what-is-left-besides).
+
+**Found by** someone who was not recorded. All three were first written down with the fixes to [U26, U27 and U28](bug-u26-usage-left-open.md).
 
 **Cause.** The store had one row for each gate's name. So any claim under that name answered for every process that had had it, and a restore forgot the rows since the backup.
 
@@ -56,9 +58,24 @@ There were two faults. Each test failed before its fix, and nobody else has read
 | A gate with no calls, or an old folder, kept a sample that had been written off. Every later restore then needed a write-off, though it lost nothing. | A sample is ignored if its day ended over an hour before the backup. So a sheet of late parts is a sample only if its keeper has no other. | `TestASampleThatWasWrittenOffHoldsUpNoBillAfterALaterRestore`, `TestALateSheetDoesNotReplaceASample` |
 | A backup from before format 8 has no keeper's row to date it, so samples were ignored after its restore. | It is taken to be older than every bill. Samples then count once the format is raised. | `TestABillWaitsForASampleAfterARestoreOfABackupWithNoRows` |
 
-The first fix has a price. If a keeper has entered only parts of earlier days since it started, its sample may be ignored, and then shows no loss until a gate has a later one.
-It also leaves one case open, since a sample has only its day for a date: a second restore, from a backup of that same day, can need a second write-off.
-`TestASampleThatWasWrittenOffHoldsUpNoBillAfterARestoreOfThatDaysBackup` is expected to fail. We did not have the write-off name the sampled sheet as lost, since a thief could then hide later versions of a live sheet.
+## What a fourth reader found
+
+Samples counted only for the last restore, and a sample that had been written off could count again. Each test failed before its fix. No fix changes a message or a file, or how the store applies a command.
+
+| Fault | Fix | Test |
+|---|---|---|
+| A second restore hid the loss of the first, and samples did not count after a rollback of disks. | Samples count from the earliest restore, or restart of most voters, since the last write-off. | `TestASampleShowsALossOfARestoreOrARollbackBeforeTheLast`, `TestABillWaitsIfAGateShowsThatARollbackHasLostCounts` |
+| A write-off of the last restore's gap hid an earlier loss. | It ends samples only if it reaches back that far. | `TestAWriteOffOfOneRestoreDoesNotHideTheLossOfAnEarlierOne` |
+| A gate that was behind at the backup lost counts from before it, and those bills did not wait. | The backup is dated by the gate that was furthest behind, and a gate with late parts gets their sheet as its sample. | `TestASampleHoldsUpTheBillsForWhichItsGateWasBehindAtTheBackup`, `TestALateSheetIsTheSampleOfTheGateWhosePartsItHas` |
+| With 16 rows of samples, a gate gave up a lost sample that had no row. | It keeps that until there is room. | `TestAGateKeepsALostSampleForWhichTheStoreHasNoRoomYet` |
+| A second restore, from the day of a loss that was written off, needed another write-off. | One row lists the last 128 samples that a write-off covered, also those shown after it. | `TestASampleThatWasWrittenOffHoldsUpNoBillAfterARestoreOfThatDaysBackup`, `TestOnlyTheSamplesThatWereWrittenOffAreIgnoredAfterTheNextRestoreOrRestart` |
+| In a draft of that list, a thief could enter the next versions of a live sheet, and so hide their loss. | An entry has the sheet's checksum too. | `TestAThiefCannotHaveASampleWrittenOffBeforeItIsMade` |
+| In a draft of the first fix, a restart while the log's time was ahead hid every sample until that time. | Such a date is taken to be older than every bill. | `TestARestartThatWasDatedInTheFutureHidesNoSample` |
+
+A made-up sample can now hold up past bills after any restart of most voters, until a write-off. A thief could already do that in any cluster, with a claim that it dates long ago.
+
+A fifth reader found no fault in these fixes. Five regions went through power cuts, a restore with a keeper's own folder, and an upgrade from format 7 with a power cut in its middle, and their bills came back whole with no write-off.
+A restore with an old folder needed one write-off, which outlasted the next power cut. The new row is an ordinary one in a command, which no keeper proposes before format 8.
 
 ## Cost
 
@@ -66,6 +83,7 @@ Format 8's rows have six more fields and another key, and the folder has one mor
 Claims and receipts have a sample, and a gate syncs one more small file whenever its parts are entered.
 A keeper adds up to two small entries a second to the log, while gates start or their parts wait over 13 s, which is usual with very many tenants.
 A write-off is needed if one of two gates under one name is killed unseen. It is also needed after a restore, if an old list names a gate that has since stopped for good.
+A lost sample does not say when its loss began. So it holds up every bill since the first restore or restart of most voters that no write-off has covered, which may be months.
 
 ## What no keeper can know
 
@@ -77,4 +95,12 @@ Each has a test in `archive/starts_test.go` that is expected to fail.
 - **U31.** After a restore, the only folder is an old copy that has every file that the backup names. No gate has yet come back with a sample, and none may ever.
   The backup and the folder are then just what they would be if the cluster had stopped when the copy was made. Its bills are whole, and must succeed.
 
-Gates show samples only in format 8, and a sample counts only for the last restore.
+## What is left besides
+
+Each has a test in `archive/samples_test.go` that is expected to fail.
+
+- **Before format 8, gates show no samples,** so such a bill is short until the format is raised. The log can then hold neither a sample nor a write-off, since the older release could not apply them.
+  We built a fix in which gates show their samples to every keeper, and each refuses bills from memory. Its test passed, but with a made-up sample, which a keeper cannot tell from a real one.
+  So a stolen key could have stopped every bill of a restored cluster, with no write-off to be had. And a keeper that restarts would forget the loss, and give the short bill again. We took that fix out.
+- **A needless write-off.** A gate is off from before a write-off until after the next restore or restart of most voters, and its sample is from the day of that one's backup. Bills then wait for a second write-off, which loses nothing.
+  A sample has only its day for a date, so it looks just like one that the second event lost. A finer date would change the protocol with no data at stake. The same follows if over 128 samples were written off.

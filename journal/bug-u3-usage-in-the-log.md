@@ -2,6 +2,8 @@
 
 **Fixed from format 8 on.** The log names the files of usage, and a gate keeps its counts until it does. This also completes the fixes of U7, U9 and U10.
 
+**Found by** the outside readers of bea300c (U3, U5, U8, P9). U6 was already known from [the third audit](audit-3.md), and K11 from a finder who was not recorded.
+
 **How it showed.** Counts were lost when a healthy keeper was replaced (U3), when a dropped report's keeper restarted (U6), and with one disk after a bill had shown them (U8). An hour outlived its day (P9).
 A gate that was cut off lost everything in a crash (K11). A gate's folder under another name counted twice (U5).
 
@@ -22,7 +24,7 @@ Both checkers now forgive only a gate's own last 15 s before its crash. They use
 
 **Cost.** Format 8 has a command, three tables, a lane between keepers, and new fields on the lane of usage. The admin API has `WriteOffUsage`.
 Each keeper adds an entry to the log every 4 to 30 s, even when idle, and an idle gate dials a keeper every 10 s. A gate syncs a small file for each part, and its stop waits for one entry.
-No count is entered without a majority of regions. After a gate's crash, bills that cover it are refused until it starts again or is written off.
+No count is entered without a majority of regions. After a gate's crash, bills that cover it are refused until it starts again or is written off, unless [a keeper saw it die](bug-u26-usage-left-open.md).
 After a restore with no copy of the folder, the missing files must be written off.
 
 **What is left.** A cluster still in format 7 has only the fixes that [the other pages](bug-u4-unsaved-reports.md) describe. [Four more cases](bug-u26-usage-left-open.md) were fixed later.

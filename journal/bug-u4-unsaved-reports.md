@@ -2,6 +2,8 @@
 
 **Fixed.** A report with a ticket is on the keeper's disk before its receipt is sent, or it is refused.
 
+**Found by** the outside readers of bea300c (U4). U7 was already known, and who first found it was not recorded.
+
 **How it showed.** A keeper with a full disk took 100 calls, stayed ready, and lost them at a clean stop (U4). A keeper that was killed between a receipt and its next save lost the report (U7).
 
 **Cause.** The receipt followed the addition to a sheet in memory, and a failed save was only logged.

@@ -3,6 +3,8 @@
 **Fixed.** A reading found it. Any edit of a tenant's rules can make every gate rewrite up to 4 MiB of them, which took 15 ms for 50,000 rules. A tenant's token was charged for that, and an operator was not.
 So one edit of a hundred large tenants was estimated at 5 ms, though its merges could hold up every gate's feed for about a second, and one of more tenants for longer than a lease.
 
+**Found by** a reader who was not recorded.
+
 **Fix.** `mergeCost` charges for each tenant whose rules an edit changes. An operator is spared only the largest, which is under 30 ms, so that a small change of one large tenant's rules still goes at once.
 It is only an estimate before the log, so no format changes. The test is `TestAnOperatorsEditOfManyLargeTenantsIsChargedForTheirMerges`, which failed before. It checks the estimate, and times no gate.
 

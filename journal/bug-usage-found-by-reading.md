@@ -2,6 +2,8 @@
 
 **Fixed.** None had been reproduced.
 
+**Found by** the outside readers of bea300c (the first five faults, and the calls of 2029). Who found the other three was not recorded.
+
 | Fault | Fix | Test |
 |---|---|---|
 | A keeper that stopped left its waiting last uses only on its own disk, so they were lost if it was replaced. | It hands them to another keeper too, with those that it saved in the last minute. | `TestAKeeperThatStopsHandsOverTheLastUsesThatItHasNotSaved` |

@@ -2,6 +2,8 @@
 
 **Fixed.** A bill waits for a silent gate. The exception below, for one that a keeper saw hang up, was wrong, and [has been taken out](bug-u26-usage-left-open.md).
 
+**Found by** someone who was not recorded.
+
 **How it showed.** A gate that was paused, or cut off from every keeper, still had its last seconds. After two minutes it was taken to have crashed, so bills succeeded without those calls, and rose when it returned.
 
 **Cause.** Silence was the only sign of a crash.

@@ -2,6 +2,8 @@
 
 **Fixed.** It took `limit_reached` and `share_empty` for the same answer, so it could not have seen K2, Q4 or P8. [The verifier](../docs/verifier.md#which-429-is-right) has the rules, which are in `lab/verify/refusals.go`.
 
+**Found by** the outside readers of bea300c, who listed it among the blind spots of our tests.
+
 **That it can fail.** `TestOnlyOneOfTheTwo429sIsRight` has 16 pairs of records that differ in one thing, of which one must pass and the other fail. Two new plants, `give-up-early` and `never-give-up`, are caught on real processes, and their scenario passes without them.
 
 **One record in a test was wrong.** `TestAdmissionIsMeasuredAgainstACentralCounter` had `limit_reached` after three allows of four. It now has `share_empty`, and its figures are unchanged.

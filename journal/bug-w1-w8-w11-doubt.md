@@ -2,6 +2,8 @@
 
 **Decision.** A broker that lacks a gate's marks tells the log which spenders it doubts and, for each window, the most that they may have spent. Later brokers go by that. This stands.
 
+**Found by** the outside readers of bea300c.
+
 **How it showed.** A gate died with its keeper while the region held 18 of 100. The keeper came back before the gate, and 50 were forfeited (W1). Meanwhile `tollgate quota` showed the units as left (W8),
 and a reopening was undone by the next change of broker (W11).
 

@@ -1,5 +1,7 @@
 # W12: `RateLimit` leaves out what was forfeited
 
+**Found by** the outside readers of bea300c.
+
 **How it showed.** After another region lost power, the header said that 99 calls remained, and `limit_reached` came after 79.
 
 **Cause and fix.** A gate subtracted only what was spent. Its spender now tells the table what the log has written off of each long window (`Table.Correct`), and the header subtracts that too.

@@ -1,5 +1,7 @@
 # W13: a long limit's later windows are dealt by its present cost
 
+**Found by** the outside readers of bea300c.
+
 **How it showed.** Three days after a cost went from 50 to 1, three regions of five refused the window's first call.
 
 **Cause.** Long windows have no standings, so they were dealt for ever in pieces of the account's first cost.

@@ -2,6 +2,8 @@
 
 **Fixed in format 8.**
 
+**Found by** someone who was not recorded.
+
 **How it showed.** A tenant with 1,000 made 12 calls in one region, which was sent more units and then lost power with 419. The limit was then lowered to 100, and the tenant got no more calls.
 The other order was [W4](bug-w4-w9-w10-debts.md).
 

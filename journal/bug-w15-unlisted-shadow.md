@@ -3,6 +3,8 @@
 **Fixed in format 8.** A gate started while the log had no leader, allowed calls on a long shadow limit, and stopped before the log had listed it. Those calls were never counted, so the window had too much left
 once the limit was enforced. The adversary's history 427476 found it, and it is older than format 8.
 
+**Found by** the adversary, in its history 427476.
+
 **Cause.** A gate hands over only under a spender's number, and this one never had any. Only a number let the log count a hand-over once, however often a disk is read.
 
 **Fix** (`broker/unlisted.go`, `ledger/unlisted.go`). Such a gate tells the log itself, under its name and incarnation. It waits for that at a stop as for any hand-over, and otherwise leaves the marks on its disk.

@@ -2,6 +2,8 @@
 
 **Fixed, but for two cases that no fix can serve together.** After a loss of power, gates that restart wait until 30 s after it. And short limits stop once most voters' disks have stalled for 30 s. The first breaks D2 and D71 if the machines are back sooner.
 
+**Found by** the simulation, in which seed 24 of `quota`, for one, showed the cost of the fix to W6.
+
 **How it showed.** [W6's fix](bug-w5-w6-horizon.md) kept every horizon within 30 s of the log's time, and a voter whose machine had booted assumed the worst. So short limits stopped after 30 s with no leader.
 After a boot, even a clean one, restarted gates were dealt nothing for up to 30 s from the restart. So were gates that had stayed up, since a keeper's restart drops them from a roster, and nothing was sealed meanwhile.
 
@@ -20,7 +22,7 @@ If its machine was frozen for as long, that is D in both histories, and promise 
 The voters whose disks still work could note the others' horizons, but at most two of them work in a stall, and any two disks may be lost.
 
 **Tests.** `TestAHorizonGoesOnWhileTheLogStandsStill`, `TestABootAfterACleanStopPutsOffNoChange` and `TestNoHistoryForgetsAHorizon`, an adversary, are in `replica`. The first used to demand the stop after 30 s, which `TestAHorizonStopsLongAfterTheDisksHave` now does.
-`TestShortLimitsGoOnForAsLongAsThereIsNoLeader` and `TestShortLimitsGoOnAfterABootThatNeedsNoWait` are in `lab/sim`. `TestShortLimitsAreDealtSoonAfterEveryMachineBoots` shows what is left, and is expected to fail.
+`TestShortLimitsGoOnForAsLongAsThereIsNoLeader` and `TestShortLimitsGoOnAfterABootThatNeedsNoWait` are in `lab/sim`. `TestShortLimitsAreDealtSoonAfterEveryMachineBoots` and `TestShortLimitsGoOnThoughEveryDiskStallsForLong` show what is left, and are expected to fail.
 
 A power cut in the simulation now boots the machines, except in the older plots of quota. Those keep their time limits, which a boot cannot meet. The new plot `boots` plays their storm with real boots, and judges shares from 30 s after the last power cut.
 A copy of a disk that is put back after a boot counts as a power cut at the time of the copy, since nothing tells them apart. That plot found that a clean stop just after a crash kept the wait, and that a second crash lengthened it. Both are fixed.

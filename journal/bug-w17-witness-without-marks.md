@@ -2,6 +2,8 @@
 
 **Fixed.** Seed 8110858 of `long-window`, at 4c7a2b4, ended with 224 units of 4,100 neither spendable nor recorded as lost. It was a fault of [the fix for W2](bug-w2-witness.md).
 
+**Found by** the simulation, with seed 8110858 of `long-window`.
+
 **Cause.** A gate was killed, which the seed's story did not tell, and its region then changed brokers twice. The log names the last broker as the dead gate's witness.
 That one had been replaced before it could say that it lacked the marks too, and it said nothing afterwards. So the present broker waited ten minutes for it.
 The broker before, which may have had the marks, was never asked. The doubts that the log still showed in two other regions were spent records, which count for nothing.

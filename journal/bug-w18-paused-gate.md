@@ -2,6 +2,8 @@
 
 **Fixed in format 8, apart from three cases below, which are open.**
 
+**Found by** the verifier, as a second reader tried its new rules (W18), and by [the seventh audit](audit-7.md) (C22).
+
 **How it showed.** A gate that was silent to its broker for 3 s counted as killed. What it had in hand stayed forfeited after it was back, and its tenants were told `limit_reached` with those units unspent.
 A shadow limit missed its last calls too. And a later lowering excused the loss with those calls in it, so a limit of 840 allowed 841 with no node lost (C22).
 [The verifier](bug-verifier-which-429.md) called that a wrong answer, and was given an excuse for it.

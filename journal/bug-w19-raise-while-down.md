@@ -2,6 +2,8 @@
 
 **Fixed in format 8, apart from the cases at the end, which are open.**
 
+**Found by** someone who was not recorded.
+
 **How it showed.** A region lost power with 20 units of 100. The limit was raised to 1,000 before it was back, and the tenant then got 800 calls, where a crash should cost only what the dead nodes held.
 
 **Cause.** A new broker assumed that the missing gates had the region's share of the highest limit. It had to, since a broker that the log cannot hear may still hear of a raise, and lend it.
@@ -17,7 +19,7 @@ A broker lends nothing of such an account until its own horizon has passed that 
 **What a raise can still lose.** A raise can be spent as soon as it reaches a region, so one that comes within 5 s of that region's last word may have been spent there, and its part is forfeited.
 The same holds if the region's next broker is replaced before it has [recorded its doubt](bug-w1-w8-w11-doubt.md), since that broker may have lent the raise.
 In both, a history in which the region spent its part looks the same to the log, so neither can be helped unless every raise waits for a commit in each region before it can be spent.
-`TestARaiseJustAfterARegionHasLostPowerCanBeSpentInFull` is expected to fail.
+`TestARaiseJustAfterARegionHasLostPowerCanBeSpentInFull` and `TestARaiseCanBeSpentInFullThoughTheRegionFailsAgainAsItReturns` show the two, and are expected to fail.
 
 **A second reader** found no overspend, by reading or with moves between plans. But the log remembered only one raise, so a second region's outage ended at 780 of 940, and a tenant that left a raised plan at 800 of 980.
 Both are fixed. `TestARaiseWhileASecondRegionIsDownCanBeSpentInFull` and two more cases of the first test failed first. `TestNoHistoryOfRaisesInOverlappingOutagesOverspends` is a new adversary.

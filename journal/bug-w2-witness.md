@@ -1,5 +1,7 @@
 # W2: a broker that was only paused closes the gate that died
 
+**Found by** the outside readers of bea300c.
+
 **How it showed.** A gate was killed, and its broker was paused for a second and so replaced. 49 of 100 were forfeited, for a tenant that had never called that gate.
 
 **Cause.** A broker threw its marks away when it heard of its successor, though nobody else had the dead gate's.

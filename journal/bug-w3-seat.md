@@ -1,5 +1,7 @@
 # W3: a dead gate's seat counts against the limit that it was held under
 
+**Found by** [our own attack on long windows](long-windows-attacked.md). It was already known when the outside readers of bea300c reproduced it.
+
 **How it showed.** A gate was killed, and a million was lowered to 400 before the log had closed it. Its seat of 500 took the whole new limit.
 
 **Cause.** The loss was recorded under the limit at the time of the closing.

@@ -2,6 +2,8 @@
 
 **Decision.** When a lowering leaves a region with less than it has spent or given away, brokers settle that within about a second. This stands.
 
+**Found by** the outside readers of bea300c.
+
 **How it showed.** A limit of 1,000 was lowered to 100, one region's share stayed at 239, and its power loss took all that was left (W4). A lowered limit could stop one call
 short, with `share_empty` for ever (W9). At a cost of 51, a limit that was lowered to 100 allowed 102 more (W10). With no fault, a window of 1,219 could reach 1,544 over 5 s after its lowering.
 

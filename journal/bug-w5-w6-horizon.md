@@ -2,6 +2,8 @@
 
 Fixed, and [W16](bug-w16-wait-after-a-boot.md) tells how most of its cost was taken away later. A horizon is never more than 30 s ahead of a voter's last write, and a voter that restarts works out its horizon without trusting a wall clock (`horizon.go` and `anchor.go` in `replog/replica`).
 
+**Found by** the simulation (W5) and our own reading (W6). Both were already known when the outside readers of bea300c reproduced them.
+
 **How they showed.** A keeper that started with its clock 50 s ahead kept a horizon so far ahead, and with two other voters down, gates that restarted were dealt nothing for 42 s (W5).
 After the log had stood still, and all voters had restarted with clocks that were behind, one window allowed twice its limit (W6).
 

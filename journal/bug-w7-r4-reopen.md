@@ -2,6 +2,8 @@
 
 **Decision.** `limit reopen` raises one window by an amount that is shown. This stands. It cannot be made safe, since forfeited units are exactly those that nobody can show to be unspent.
 
+**Found by** the outside readers of bea300c (R4). W7 was already known, and who first found it was not recorded.
+
 **How it showed.** After a reopening, 108 calls of 100 were allowed, and nothing said so (W7). After a leap of 30 days and a put-back, a day that was known to be spent was given again (R4).
 
 **Cause.** A reopening erased the loss. And an account has room for two windows, so the wrong day replaced the true one.

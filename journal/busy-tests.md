@@ -108,3 +108,35 @@ On four cores, `TestAlone_EditsThatAreSlowToEstimateCostNoLease` failed in three
 During the flood the test's process, under the race detector, took 3.1 to 3.3 of the four cores, and no keeper took more than a fifth of one. The network between the regions runs in that same process,
 so Raft's messages waited behind the 5,000 senders. The same senders now run in a second process, and the test passed in three runs of three on those cores. Its limits did not change.
 A second reader confirmed the diagnosis, but found that neither the old test nor the new one fails when estimates are made unbounded again. So this test is weaker than its name, and that bound needs a direct test.
+
+## The network has its own process
+
+Two tests failed because every link between regions fell silent at once. In [one](bug-u34-session-at-a-lost-keeper.md) that lasted about 0.6 s. In `TestTenThousandKeysAreRevokedAtOnce` it lasted long enough for
+links to time out and gates to go `stale`. We suspected the edit, but no link within a region was reported down, and gates left their keepers twice more, 10 and 26 s later.
+On six cores with one cluster, the least lease left at any gate during that edit was 1.52 s with the race detector and 1.60 s without, against about 1.6 s before it. So that test stays where it is.
+
+The network ran in the test's process. We ran those two tests twice at once on the same six cores, with the race detector in all the nodes. The test process that had the detector stood still for over 100 ms
+20 times, and once for 415 ms. The one without it never did.
+
+Taking the detector out of the tests would have made their callers faster, and left the Go client unchecked. So `clustertest.Up` now runs each cluster's network in a small program that never has it (`lab/wan/carrier`).
+No test's limits, timing or load changed. Nodes can still starve: with four clusters on those six cores, one gate's lease fell to 0.44 s.
+
+A second reader found every test as strict as before. Each fault has taken effect when its order returns. A carrier that was killed failed its test by name, and one whose test was killed ended within a second.
+It is built with the nodes, before any cluster starts. Scenarios do not use it: `tollgate-lab` still carries its own network, under the detector.
+
+## Ten clusters on 32 cores
+
+Every sixteen cores now have room for three quiet clusters, one loaded and one long, where they had five, two and one. A machine of under sixteen cores is as it was.
+
+With 16 clusters, about 28 of the 32 cores were busy and about 300 threads were runnable for 280 s. The stage took 290 to 367 s, and the harsh mix 290 s.
+With ten, 20 to 45% of the cores were idle, and mostly 15 to 100 threads were runnable. The stage took 385 s, and the harsh mix 96 s.
+
+A second reader found that no test's limits, timing, load or seed changed, and that fewer rooms cannot deadlock. No test asks for a second room, or calls `t.Parallel` or has parallel subtests while it holds one,
+and no deadline starts before a test has its room. The tests do meet less starvation by chance, which is how [U34](bug-u34-session-at-a-lost-keeper.md) and [L14](bug-l14-retries-pile-up.md) were found.
+
+## A test that allows no slow broker
+
+The test of the client's retries on `share_empty` failed twice on a full machine, because some of its calls got `quota_unavailable`. That is the documented answer when a broker does not answer in 100 ms, and the test gives its client no other gate.
+So it holds the nodes to the clock, and now runs alone, as `TestAlone_TheClientRetriesShareEmpty`. A second reader found that its calls and what it demands of them have not changed.
+
+`TestAlone_TheStreamStartsAndEndsSessions` now runs alone for the same reason. It sends 800 calls in one message, and twice a starved gate shed some of them as `overloaded`. A second reader found it as strict.

@@ -1,9 +1,32 @@
 # What the fixes cost in speed
 
-This page only records measurements. **At full size the fixes up to 1e562c5 cost 7% of the decisions that a CPU-second makes, and tenants over their limit get 0.4 of a point less of it.**
-That takes them just under the 95% that a run needs in order to count. We have not traced the first cost. The second is [not a loss of units](#what-tenants-over-their-limit-get), as far as smaller runs show.
+This page only records measurements. **At full size the fixes up to e2ab210 cost 7% of the decisions that a CPU-second makes, and tenants over their limit get half a point less of it.**
+That often takes them just under the 95% that a run needs in order to count. We have not traced the first cost. The second is [not a loss of units](#what-tenants-over-their-limit-get), as far as smaller runs show.
 
 ## At full size
+
+The lab of e2ab210 drove that commit and bea300c in turn, as the next section describes. The runs that seeded the data are left out, and had a p99.9 of 124 and 221 ms.
+
+| Three runs of each, at 2M calls a second | bea300c | e2ab210 |
+|---|---|---|
+| **The whole run, from a cold start** | | |
+| Thousand decisions a CPU-second | 137, 138, 132 | 127, 132, 126 |
+| p99.9 in the worst region, ms | 15.7, 12.3, 17.4 | 52.2, 18.8, 27.8 |
+| The floor's p99.9, ms | 8.3, 6.3, 7.8 | 10.6, 7.2, 7.2 |
+| Within-limit calls allowed first time, % | 99.61, 99.60, 99.60 | 99.61, 99.61, 99.60 |
+| What tenants over their limit got of it, % | 93.0, 92.9, 92.9 | 92.7, 92.6, 92.5 |
+| **Warm, after 20 s** | | |
+| Thousand decisions a CPU-second | 154, 156, 146 | 141, 147, 139 |
+| p99.9, ms | 6.7, 6.5, 10.0 | 11.6, 8.6, 8.4 |
+| The floor's p99.9, ms | 4.9, 3.9, 5.3 | 5.3, 4.3, 4.8 |
+| What tenants over their limit got of it, % | 95.49, 95.74, 95.45 | 95.38, 94.99, 94.90 |
+| Calls allowed, of what one central counter allows, % | 99.938, 99.937, 99.938 | 99.935, 99.935, 99.936 |
+| **The verdict** | | |
+| Wrongful allows, wrongful refusals and `stale` answers | 0 | 0 |
+| Violations of "same answer" | 154, 157, 146 | 0 |
+| Does the run count? | Yes | Only the first |
+
+## An earlier commit, at full size
 
 The lab of 1e562c5 drove that commit and bea300c in turn, on a virtual AMD EPYC with 32 cores that ran nothing else. Its host was shared, and was busy during the first pair of runs and the last run.
 Each build first had one run that seeded its data, which is left out.
