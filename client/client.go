@@ -47,7 +47,7 @@ type Config struct {
 	// With four gates a region, at a twentieth of full size, 0.033% of calls then waited for units, against 1.454%, and
 	// gates exchanged 485 records a second, against 57,000. It is left for the operator to choose, and has costs: a
 	// gate's crash takes the region's whole share of short windows from its tenants for 2 to 3 s, and with two gates
-	// p99.9 was 15 ms against 7. Turn it on beyond eight gates in a region. See journal/affinity.md.
+	// p99.9 was 15 ms against 7. Turn it on beyond eight gates in a region. See journal/decisions/affinity.md.
 	Affinity bool
 
 	// RetryEmptyFor is how long Check may go on retrying a call that is told share_empty, each time after
@@ -55,13 +55,13 @@ type Config struct {
 	// A burst then gets what the limit has left: of 60 calls at once on a new limit of 100 a day, 40 are refused, and all
 	// 40 pass a second later. The option's own gain was not measured. No reason for the default is recorded, but each
 	// retry holds the call for a second. Set it if your callers would rather wait than get a 429. No journal entry covers
-	// the option. The example is from docs/limits.md, and journal/audit-7.md checked such retries (D29).
+	// the option. The example is from docs/limits.md, and journal/audits/audit-7.md checked such retries (D29).
 	RetryEmptyFor time.Duration
 
 	// KeyHeader names a header, such as X-Api-Key, in which Middleware also looks for the key.
 	// Callers that send keys that way then need not change. That gain was not measured. It is off because the name is
 	// your API's own, so set it if your API has such a header. No journal entry covers the choice; see docs/checks.md,
-	// and journal/bug-x4-second-key.md for a hole that it had.
+	// and journal/bugs/x4-second-key.md for a hole that it had.
 	KeyHeader string
 
 	// AllowPreflights has Middleware pass on a browser's CORS preflight, which has no key, without asking a gate.

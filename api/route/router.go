@@ -33,7 +33,7 @@ const (
 	// countFor is how long calls are counted, before the busy tenants are chosen again.
 	countFor = 2 * time.Second
 	// A tenant is busy if it sends over one in busyOneIn of a gate's even part, and at least leastBusy calls in
-	// countFor. It stays so until it falls to half of that. journal/affinity.md has the loads at other settings.
+	// countFor. It stays so until it falls to half of that. journal/decisions/affinity.md has the loads at other settings.
 	busyOneIn = 16
 	leastBusy = 64
 )

@@ -4,7 +4,7 @@
 # With four gates a region, at a twentieth of full size, 0.033% of calls then waited for units, against 1.454%, and
 # gates exchanged 485 records a second, against 57,000. It is left for the operator to choose, and has costs: a gate's
 # crash takes the region's whole share of short windows from its tenants for 2 to 3 s, and with two gates p99.9 was
-# 15 ms against 7. Turn it on beyond eight gates in a region. See journal/affinity.md. Those figures are from the
+# 15 ms against 7. Turn it on beyond eight gates in a region. See journal/decisions/affinity.md. Those figures are from the
 # lab's own clients, and not from Envoy.
 # If the gates have key_header set, remove "#key_header " from the start of each line that has it.
 # That lets callers send the key in a header such as X-Api-Key, a gain that was not measured. It is off because the
@@ -69,7 +69,7 @@ static_resources:
                       # With true, calls would go on when no gate answers, a gain that was not measured. It is off
                       # because they would go on unchecked, even with revoked keys. Turn it on only if you would
                       # rather serve those than refuse good calls. No journal entry covers the default;
-                      # journal/full-port.md has a case in which a flood would have let calls through.
+                      # journal/decisions/full-port.md has a case in which a flood would have let calls through.
                       failure_mode_allow: false
                       status_on_error: {code: BadGateway}
                       # The gate gets these headers and no others, so a client cannot supply facts.

@@ -21,7 +21,7 @@ type Gate struct {
 	// Data is a folder for a copy of the policy, and for quota and usage that the gate could not hand over when it
 	// stopped. At full size a gate started in 3.0 to 3.9 s from a copy, and in 11.2 to 13.4 s without one. It is off
 	// until a folder is named, since a gate can run without one. The copy took 1.16 GB. Give every gate one, as `tollgate
-	// init`, the systemd unit and the Helm chart do. See journal/gate-copy.md.
+	// init`, the systemd unit and the Helm chart do. See journal/decisions/gate-copy.md.
 	Data string `yaml:"data,omitempty"`
 
 	// Where the other gates of its region reach it, to pass quota. By default it picks an address itself.
@@ -34,18 +34,18 @@ type Gate struct {
 	// HTTPSocket serves the same on a Unix socket. At 150,000 checks a second, gates took 2.19 cores against 2.97 over
 	// TCP on small data, and 2.75 against 3.96 with 2M keys. It is off because only a proxy on this machine can use it,
 	// and whoever can enter its folder can. Set it when the gate runs beside the proxy. See "A Unix socket" in
-	// journal/pacing.md.
+	// journal/decisions/pacing.md.
 	HTTPSocket string `yaml:"http_socket,omitempty"`
 
 	// GRPC serves the batch stream, and Envoy's ext_authz. In a prototype, batches of 64 gave 912,000 checks a
 	// CPU-second, and one gRPC call for each check gave 14,000 to 43,000. It is off until it has an address, which
 	// `tollgate init` writes; no other reason is recorded. Set it for the Go client or for Envoy. See
-	// journal/batch-stream.md.
+	// journal/decisions/batch-stream.md.
 	GRPC string `yaml:"grpc,omitempty"`
 
 	// Proxy has the gate check calls and pass them to the API itself, so that no other proxy is needed. That gain was not
 	// measured. It is off because it needs the address of your API. Set it if you have no proxy to ask the gate. No
-	// journal entry covers the choice; see "The reverse proxy" in docs/checks.md, and journal/bug-s3-s4-reverse-proxy.md
+	// journal entry covers the choice; see "The reverse proxy" in docs/checks.md, and journal/bugs/s3-s4-reverse-proxy.md
 	// for what a flood can do to it.
 	Proxy *Proxy `yaml:"proxy,omitempty"`
 
@@ -57,7 +57,7 @@ type Gate struct {
 	// PublicTLS encrypts every listener but debug, so that keys do not cross the network in the clear. Neither its gain
 	// nor its cost was measured. It is off because it needs a certificate, and listeners on loopback need none. Set it if
 	// the network between proxies and gates is not yours alone. No journal entry covers the choice; see SECURITY.md.
-	// Behind Caddy it costs a handshake for each check (journal/bug-c3-caddy-sends-checks-to-the-api.md).
+	// Behind Caddy it costs a handshake for each check (journal/bugs/c3-caddy-sends-checks-to-the-api.md).
 	PublicTLS *KeyPair `yaml:"public_tls,omitempty"`
 
 	// Plaintext lets the gate listen beyond loopback without PublicTLS, which saves a certificate and the work of TLS.
@@ -70,25 +70,25 @@ type Gate struct {
 	// DrainDelay is the time from failing /readyz to closing the listeners, in which a load balancer can move its calls
 	// away. That gain was not measured by itself. No reason for the default of none is recorded; `tollgate init` writes
 	// 1 s, and the Helm chart 5 s. Set it to longer than your load balancer takes to notice that a gate is not ready. See
-	// journal/quota-joining.md for what it does to quota, and docs/deploy.md.
+	// journal/decisions/quota-joining.md for what it does to quota, and docs/deploy.md.
 	DrainDelay time.Duration `yaml:"drain_delay,omitempty"`
 
 	// DecisionLog keeps a sample of decisions, allows as well as refusals. Neither its gain nor its cost was measured. It
 	// is off until it has a destination and a share, and `tollgate why` explains a refusal without it. Set it when you
-	// want a record of single calls. No journal entry covers the default; see docs/checks.md, and journal/why-and-undo.md
+	// want a record of single calls. No journal entry covers the default; see docs/checks.md, and journal/decisions/why-and-undo.md
 	// for what replaced it in explaining refusals.
 	DecisionLog *DecisionLog `yaml:"decision_log,omitempty"`
 
 	// OTLP adds the gate's span to each sampled trace. That gain was not measured, and the cost was within the noise of a
 	// busy machine: 102,000 and 105,000 checks a second with every call sampled, and 91,000 and 98,000 with no
 	// traceparent. It is off because it needs a collector. Set it if your callers are traced. See
-	// journal/opentelemetry.md.
+	// journal/decisions/opentelemetry.md.
 	OTLP *OTLP `yaml:"otlp,omitempty"`
 
 	// KeyHeader names a header, such as X-Api-Key, that may hold the key in place of Authorization, so that callers need
 	// not change. That gain was not measured. It is off because the name is your API's own, and the proxy must also pass
 	// that header to the gate and keep it from the API. Set it if your callers send keys that way. No journal entry
-	// covers the choice; see docs/proxies.md, and journal/bug-x4-second-key.md for a hole that it had.
+	// covers the choice; see docs/proxies.md, and journal/bugs/x4-second-key.md for a hole that it had.
 	KeyHeader string `yaml:"key_header,omitempty"`
 
 	// TellKey has an allow carry Tollgate-Key-Id and Tollgate-Scopes. Neither its gain nor its cost was measured. No
@@ -105,7 +105,7 @@ type Gate struct {
 	// TrustFacts has the gate believe Tollgate-Amount and Tollgate-Attr-*, so that rules can test them. That gain was not
 	// measured. It is off because a client that can send those headers could choose its own facts. Set it when rules need
 	// facts, and clients cannot get those headers past your proxy. No journal entry covers the default; see
-	// docs/proxies.md, and journal/proxies.md for how nginx keeps them out.
+	// docs/proxies.md, and journal/decisions/proxies.md for how nginx keeps them out.
 	TrustFacts bool `yaml:"trust_facts,omitempty"`
 
 	// TrustedProxies are networks to skip at the end of X-Forwarded-For, so that rules see the client's address and not a
@@ -146,7 +146,7 @@ type DecisionLog struct {
 
 	// OTLP sends the sample to the collector, as well as to Path or in place of it. That gain was not measured. It is off
 	// because it needs otlp.endpoint. Set it if your logs go to that collector. No journal entry covers it; see
-	// docs/opentelemetry.md. journal/opentelemetry.md measures only spans.
+	// docs/opentelemetry.md. journal/decisions/opentelemetry.md measures only spans.
 	OTLP bool `yaml:"otlp,omitempty"`
 
 	Sample float64 `yaml:"sample"` // the share that is written

@@ -14,7 +14,7 @@ import (
 	"github.com/tollgate/tollgate/internal/wire/pki"
 )
 
-// The times that decide a change of keeper. journal/gate-failover.md has the budget they come from.
+// The times that decide a change of keeper. journal/decisions/gate-failover.md has the budget they come from.
 const (
 	reviewEvery     = 25 * time.Millisecond
 	calmReviewEvery = lease.AskEvery          // while nothing can fall due sooner
@@ -24,7 +24,7 @@ const (
 	shunFor         = 3 * time.Second         // after its feed has starved the gate, the first time
 )
 
-// These bound how many keepers a gate dials when its own are slow. journal/bug-k10-cold-start.md says why.
+// These bound how many keepers a gate dials when its own are slow. journal/bugs/k10-cold-start.md says why.
 const (
 	mostInHand = 4                // keepers that work, or that may be about to
 	lateFor    = time.Second      // without a proof, until a keeper is no longer just late

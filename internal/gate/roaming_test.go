@@ -9,7 +9,7 @@ import (
 	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
-// journal/bug-p2-roaming-client.md says why no gate that decides by itself can pass this.
+// journal/bugs/p2-roaming-client.md says why no gate that decides by itself can pass this.
 func TestAClientWithNoTokenNeverGoesBackWhenItChangesGates(t *testing.T) {
 	if knownbug.Shows(t, "P2", "the version went back") {
 		return

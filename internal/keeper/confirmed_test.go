@@ -162,7 +162,7 @@ func TestLeasesAndWindowsGoOnThoughOneKeeperAppliesAnEditLongBeforeTheOthers(t *
 	}
 }
 
-// When keepers are short of time, each in turn is late to hear what is confirmed. See journal/bug-k10-cold-start.md.
+// When keepers are short of time, each in turn is late to hear what is confirmed. See journal/bugs/k10-cold-start.md.
 func TestAGateCanUseASparesProofOfAVersionThatItsOwnKeeperHasApplied(t *testing.T) {
 	if knownbug.Shows(t, "K10", "its own keeper held back") {
 		return

@@ -63,7 +63,7 @@ func playReturn(seed uint64) float64 {
 }
 
 // Chance alone takes about one run in 250 under the scenario's bar, and any change to the tuning changes which.
-// So the test counts such runs. journal/quota-joining.md has the rate without each of the rules that keep it low.
+// So the test counts such runs. journal/decisions/quota-joining.md has the rate without each of the rules that keep it low.
 func TestARegionThatReturnsHasUnitsForItsCalls(t *testing.T) {
 	const runs, mostUnder, bar = 60, 2, 98
 	var under []float64

@@ -243,7 +243,7 @@ func TestARestoreOutrunsItsBackupThoughTheClockIsBehind(t *testing.T) {
 	}
 }
 
-// journal/bug-r8-two-restores.md says why a restore cannot know better.
+// journal/bugs/r8-two-restores.md says why a restore cannot know better.
 func TestASecondRestoreBeginsAboveTheFirstWhateverTheClock(t *testing.T) {
 	if knownbug.Shows(t, "R8", "the second restore goes on from below the first") {
 		return

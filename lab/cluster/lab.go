@@ -36,7 +36,7 @@ type Options struct {
 	// Carrier, if set, is a build of lab/wan/carrier. The network between the regions then runs there, and not in this process.
 	// A test's process with the race detector stood still for over 100 ms 20 times, and its network with it, and one
 	// without never did. It is off here because it needs that build, and clustertest.Up always sets it. Set it when this
-	// process has the detector. See "The network has its own process" in journal/busy-tests.md.
+	// process has the detector. See "The network has its own process" in journal/decisions/busy-tests.md.
 	Carrier string
 	// Clocks allows the fault Skew. Binary must then come from skew.Build, and by default is built now.
 	// It lets one machine test wrong clocks, a gain that was not measured. It is off because the shipped program cannot
@@ -45,7 +45,7 @@ type Options struct {
 	Clocks bool
 	// Upgrades allows the faults of an upgrade. Next is the release that they move to, which by default is built now.
 	// It lets a cluster be rolled forward and back under load, a gain that was not measured. It is off because that build
-	// needs Go and the source. Turn it on to rehearse an upgrade. See journal/upgrades.md.
+	// needs Go and the source. Turn it on to rehearse an upgrade. See journal/decisions/upgrades.md.
 	Upgrades bool
 	Next     string
 	// Crashed, if set, is told at once of a node that ends though no fault told it to.

@@ -32,7 +32,7 @@ var (
 	network     = flag.String("wan", "normal", "normal or harsh")
 	oldProgram  = flag.String("old", "", "the `program` of the release before, which the profile upgrade starts with")
 
-	// A short log makes keepers take snapshots in a short run; with 64 KiB, run 35 of journal/audit-6.md found C17. It is
+	// A short log makes keepers take snapshots in a short run; with 64 KiB, run 35 of journal/audits/audit-6.md found C17. It is
 	// off so that keepers retain what they do when shipped. Set it to test snapshots and rejoining.
 	retain = flag.Int64("retain", 0, "the `bytes` of log that a keeper retains; a small number forces snapshots")
 

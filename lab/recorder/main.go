@@ -1,5 +1,5 @@
 // The recorder starts five regions, each node its own process, and records what clients send and get while nodes
-// fail. It then checks that record against journal/promises.md. It shares no code with the lab's verifier or its audit.
+// fail. It then checks that record against journal/audits/promises.md. It shares no code with the lab's verifier or its audit.
 //
 // It needs nginx, Caddy, HAProxy and strace. From the root of the project, after `make build`, and
 // `npm ci && npm run build` in client/typescript:
@@ -10,7 +10,7 @@
 //	go run ./lab/recorder -judge /tmp/record.jsonl
 //
 // It exits with 1 if any check failed. The checks follow the promises and not the known issues, so some fail in
-// every run. journal/audit-9.md says which. CI does not run it.
+// every run. journal/audits/audit-9.md says which. CI does not run it.
 package main
 
 import (

@@ -39,7 +39,7 @@ type Scenario struct {
 	// CheckUsage has the run wait for usage to settle, which takes about a minute, and compare it with the record.
 	// It shows calls that were lost or counted twice: in one run of plans, all 17,779,236 were counted. No reason for the
 	// default is recorded, other than that wait. Turn it on for a change to usage, or to how nodes stop. See
-	// journal/usage.md.
+	// journal/decisions/usage.md.
 	CheckUsage bool `yaml:"check_usage"`
 	// BarsOn are further bars, for one network only.
 	BarsOn map[wan.Profile][]Bar `yaml:"bars_on"`
@@ -98,20 +98,20 @@ type Clients struct {
 	// Affinity sends each call to the gate of the region that its tenant is routed to. With four gates a region, at a
 	// twentieth of full size, 0.033% of calls then waited for units, against 1.454%, and gates exchanged 485 records a
 	// second, against 57,000. It is off, as it is in the proxies and the Go client. Turn it on to measure a routed
-	// region, as one of over eight gates should be. See journal/affinity.md.
+	// region, as one of over eight gates should be. See journal/decisions/affinity.md.
 	Affinity bool `yaml:"affinity"`
 
 	// Routed, with Affinity, has each client draw only the calls that are routed to its own gate. The runs at 10M calls a
 	// second used it, on a network that carried about 70,000 requests a second to a machine. It is off because the
 	// latencies then leave out the hop from a router. Turn it on if the network cannot carry routed calls. See
-	// journal/ten-million.md.
+	// journal/measurements/ten-million.md.
 	Routed bool `yaml:"routed"`
 
 	Sessions string `yaml:"sessions"` // the protocol in which they are started and ended, if not the usual one
 
 	// Library is further calls a second in each region, through the Go client. They show whether a real client's calls
 	// fail: none of 124,000 did during an upgrade. No reason for the default is recorded. Set it when a scenario promises
-	// that no call fails. See journal/upgrades.md.
+	// that no call fails. See journal/decisions/upgrades.md.
 	Library int `yaml:"library"`
 }
 

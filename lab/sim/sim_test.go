@@ -89,7 +89,7 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
-// Each of these once failed. journal/bugs.md and journal/simulation.md tell how.
+// Each of these once failed. journal/bugs/early.md and journal/decisions/simulation.md tell how.
 func TestSeedsThatFailed(t *testing.T) {
 	for plot, seeds := range map[string][]uint64{
 		"storm":           {34, 525, 1406, 5854, 6279},

@@ -29,7 +29,7 @@ type Options struct {
 	Window time.Duration
 	// Affinity sends each call to the gate that its tenant's shard is routed to, and not to a random one.
 	// That shows what a fault costs in a routed region; no gain is recorded for this measure. It is off, as it is in the
-	// proxies. Turn it on if your regions are routed. See journal/affinity.md, and one such run in journal/spendable.md.
+	// proxies. Turn it on if your regions are routed. See journal/decisions/affinity.md, and one such run in journal/measurements/spendable.md.
 	Affinity bool
 	// ExtraLimits is how many more tenants have a limit of 1,000 on the same window. They are not measured.
 	ExtraLimits int

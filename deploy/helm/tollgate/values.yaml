@@ -54,7 +54,7 @@ gate:
   replicas: 2 # unless autoscaling is on
   # Autoscaling adds and removes gates as their CPU use changes. That gain was not measured, and the autoscaler has
   # never run on a real Kubernetes. No reason for the default is recorded. Turn it on if a region's load varies by
-  # more than a fixed number of gates should carry. See journal/shared-certificates.md for how such gates are named,
+  # more than a fixed number of gates should carry. See journal/decisions/shared-certificates.md for how such gates are named,
   # and docs/kubernetes.md.
   autoscaling:
     enabled: false

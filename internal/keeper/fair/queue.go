@@ -3,7 +3,7 @@
 //
 // Every keeper and every gate applies the log in order, so revocations and leases wait behind
 // whatever is in it. The log cannot reorder its entries. All priority and all fairness must therefore
-// come before it, and the log itself must never hold much. journal/queue.md has the history.
+// come before it, and the log itself must never hold much. journal/decisions/queue.md has the history.
 package fair
 
 import (

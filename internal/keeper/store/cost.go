@@ -11,7 +11,7 @@ import (
 	compiler "github.com/tollgate/tollgate/internal/policy/rules"
 )
 
-// These say how long a keeper and then a gate take to apply each thing. journal/booking.md has the measurements.
+// These say how long a keeper and then a gate take to apply each thing. journal/decisions/booking.md has the measurements.
 const (
 	byteCost     = 30 * time.Nanosecond   // on a slow link between regions
 	keyReadCost  = 120 * time.Microsecond // one among tens of millions, so seldom in the cache

@@ -13,7 +13,7 @@ import (
 )
 
 // The key index finds a tenant's keys among everybody's. It is as small as it can be, because it has a row
-// for each key, and keepers copy it to each other. journal/key-index.md has the measurements.
+// for each key, and keepers copy it to each other. journal/decisions/key-index.md has the measurements.
 //
 // A row says only where to look: a key whose id begins with these four bytes has had this profile. The table
 // of keys has the last word. So a put need not read the key to remove its old row, and a stale row is harmless.

@@ -13,7 +13,7 @@ import (
 // An edit of a few bytes can make or retire an account for each limit of each tenant that it names or sweeps.
 // This file counts that work beforehand, as editPlans will do it.
 
-// These say how long a keeper and then a gate take over each account. journal/bug-l1-costly-entries.md has the measurements.
+// These say how long a keeper and then a gate take over each account. journal/bugs/l1-costly-entries.md has the measurements.
 const (
 	accountCost    = 25 * time.Microsecond // to make or retire it
 	keptCost       = accountCost / keptPerAccount

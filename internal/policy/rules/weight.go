@@ -19,7 +19,7 @@ const (
 	guardWeight = 128
 )
 
-// timePerWeight is about the most that a gate's core takes over a unit of weight. journal/weight.md has the measurements.
+// timePerWeight is about the most that a gate's core takes over a unit of weight. journal/decisions/weight.md has the measurements.
 const timePerWeight = 32 * time.Nanosecond
 
 // Time returns how long a gate may take to compile and file rules of this weight.

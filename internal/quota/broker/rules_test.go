@@ -14,7 +14,7 @@ import (
 
 // takeOut shows that the tests notice the loss of each rule: they did for all 24 that there then were. No reason for
 // the default is recorded, but it builds and tests the package again for each rule. `make plant` turns it on; do so
-// after a change to a rule or its tests. See journal/long-windows-attacked.md.
+// after a change to a rule or its tests. See journal/audits/long-windows-attacked.md.
 var takeOut = flag.Bool("rules", false, "take each rule out in turn, and expect a test of this package to fail")
 
 // A rule is a piece of the product's code, and what to put in its place to do without it.

@@ -20,7 +20,7 @@ var (
 
 	// takeOut shows that each rule is needed: without the first in the journal's table, 935 of 1,000 histories overspent.
 	// No reason for the default is recorded, but it builds and plays the histories again for each rule. Turn it on after
-	// a change to a rule or to the adversary. See journal/quota-safety.md.
+	// a change to a rule or to the adversary. See journal/decisions/quota-safety.md.
 	takeOut = flag.Bool("rules", false, "take each rule of safety out in turn, and count the histories that overspend")
 )
 
@@ -102,7 +102,7 @@ var rules = []rule{
 	{"a new account is dealt no window long past", "ledger/account.go", "w.End <= a.Born.Add(-earliestUse)", "false"},
 }
 
-// TestEveryRuleIsNeeded makes the table in journal/quota-safety.md:
+// TestEveryRuleIsNeeded makes the table in journal/decisions/quota-safety.md:
 //
 //	go test ./internal/quota/safety -v -run TestEveryRuleIsNeeded -rules -histories 5000
 func TestEveryRuleIsNeeded(t *testing.T) {

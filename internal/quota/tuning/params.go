@@ -7,7 +7,7 @@
 // is the variance of their number over its mean, which is 1 for independent arrivals.
 //
 // Amounts are in calls and times are in seconds. The constants were chosen with the simulation in
-// package quota, whose table shows what a change to one of them does. journal/quota-tuning.md has the search.
+// package quota, whose table shows what a change to one of them does. journal/decisions/quota-tuning.md has the search.
 package tuning
 
 import "time"

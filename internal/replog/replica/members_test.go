@@ -210,7 +210,7 @@ func TestAVouchEndsTheWaitForStandbysThatNeverVoted(t *testing.T) {
 	}
 }
 
-// They hold, and hear, just what they would after a power cut. journal/bug-l3-demoted-voter.md has the argument.
+// They hold, and hear, just what they would after a power cut. journal/bugs/l3-demoted-voter.md has the argument.
 func TestOldVotersThatAllHaveOldDisksDoNotRecoverPastNewOnesThatAreDown(t *testing.T) {
 	if knownbug.Shows(t, "L3", "lacks the revocation") {
 		return

@@ -23,7 +23,7 @@ const (
 )
 
 // Slot is one limit of a plan, with one kind and length of window. Each tenant on the plan has an account
-// that follows the slot, so one Slot message edits them all. journal/plans.md says why.
+// that follows the slot, so one Slot message edits them all. journal/decisions/plans.md says why.
 type Slot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Numbers begin at 1 and are never used again.

@@ -11,7 +11,7 @@ import (
 
 // notice is how long before its lease runs out a gate says that it is not ready. A proxy that cannot
 // retry a stale answer, such as Envoy, needs the time to move its calls. A gate that is only changing
-// keepers has 800 ms left at worst (journal/gate-failover.md), so it stays ready.
+// keepers has 800 ms left at worst (journal/decisions/gate-failover.md), so it stays ready.
 const notice = 300 * time.Millisecond
 
 // Readiness is the health of one gate.

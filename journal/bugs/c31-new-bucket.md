@@ -1,0 +1,24 @@
+# C31: a bucket that is added while gates are stopping is not full
+
+**Open.** In [the eighth audit](../audits/audit-8.md), buckets of 100 that gain a unit a day were added at each moment of a restart. Those added while no gate was running gave no call, and said `limit_reached`.
+Those added while a region's gates stopped during a cut, or with their keeper dead, gave 80. No gate was killed.
+
+**Found by** [the eighth audit](../audits/audit-8.md).
+
+**The cause,** by reading. Each gate of the roster at a bucket's birth derives its own part of the first burst. A gate that stops before it has heard of the bucket never does, and an empty roster has no parts.
+A stopping gate passes on the windows that it has not heard of (`grant/unopened.go`), but nothing does that for buckets. The units come back as the bucket refills, and no bound is passed.
+
+**A fix was built, and taken out again, because it needs a new format.** It is commit eb7b0d60, and had two halves.
+
+- When the first gates replaced an empty roster, the buckets that were born under that one were born again. That changes what an entry does to the ledger, so a keeper of an earlier build of format 8 would disagree with the others.
+- The heir of a gate that stopped out of touch took its part of the burst of any bucket that it had not heard of. That is safe only if the stopping gate then starts such a bucket empty, which a gate of an earlier build of format 8 does not.
+  With that rule taken out, the adversary overspent in 16 of 500 histories.
+
+**What it showed.** With every node on that build, a bucket that was not edited meanwhile was full. The adversary found no overspend in 16,000 histories.
+A second reader found none in 10,000 more, with gates that run unlisted or are killed, heirs that stop, and plans.
+With real processes (the recorder's `sweeps`), 60 new buckets each gave their burst and no more, as all gates restarted, and as a region's gates restarted in a cut.
+An edited bucket still lacked its units, since a raise must not fill it and nobody keeps the old terms.
+
+**The tests.** `TestABucketThatIsAddedWhileNoGateRunsIsFull` is expected to fail after a stop, and so are the three tests in `internal/quota/safety/birth_test.go` whose names end in `IsFull`. The two adversaries there remain, and pass.
+`TestABucketThatIsAddedJustAfterAStopIsFull` is expected to fail too: a plain stop is enough, and [C28's fix](c28-added-after-a-stop.md) covers only windows.
+So is `TestABucketThatIsStagedDuringADeployIsFull`. No gate counts a large plan's new bucket until it is in force, so one that stops before then hands none of it over ([T12](t12-staged-limit.md)).

@@ -1,0 +1,56 @@
+# L14: retries piled up before a starved log, and kept it down after they had stopped
+
+**Fixed for edits, and open for revocations, suspensions and sessions.** It was found through a fault of the lab's own, which is fixed too.
+
+**Found by** failures of `TestAShortMixOfFaults/harsh`.
+
+## The lab stalled its own network
+
+`TestAShortMixOfFaults/harsh` failed in three of five runs of the whole suite, since keepers "still took no change" three minutes after the last repair.
+The lab sent 100 saved changes again to each of ten keepers, all at once, and retried each after 3 s. Its process also carries the links between regions.
+
+On three cores, under the race detector, two runs of two failed so. Threads waited twelve times as long as they ran. Up to 700 of the lab's goroutines stood at Go's own locks with their 3 s running,
+and about 60% of the attempts were never counted at a keeper. Links timed out, and leaders came and went. The keepers that we watched had applied all but the last moment of what was committed, and no disk had been wiped.
+
+**Fix** (`load.repeat`). Each keeper gets rounds of 4 to 16 repeats, which grow while all are answered. An attempt still has 3 s and a keeper three minutes, and every change is still sent to every keeper until it is answered there.
+A keeper now also fails if some change was never sent to it. On three cores all 1,000 were answered in about 30 s. A scenario's test that fails now shows how each node's log ends.
+
+**Tests.** `TestRepeatsDoNotSwampABusyMachine` fails if all are sent at once. `TestRepeatsFindAKeeperThatIsStuck` and `TestRepeatsFindAChangeThatOneKeeperAppliesAgain` show that the check still finds what it is for.
+
+**A second reader** ran real clusters of five keepers, and each keeper was sent all 100 repeats. With one keeper made to apply them again, the promise "saved" was broken. With one made to hang, the run failed and named it.
+So the check is as strict about lost changes and stuck keepers. But it is a lighter load: no scenario now ends with the flood that found the bug below, and only that bug's own tests guard against it.
+
+## The keepers did not recover either
+
+We then sent the same 1,000 from a process on other cores, for two minutes. None was answered. Nor was any of the paced repeats, in the three minutes after that had stopped.
+
+**Cause.** A proposal whose caller has gone keeps its place in its keeper's outbox, since the log takes proposals only in order. Each retry added one, until nine keepers held 1,900 to 3,400 each.
+All are sent again in every new term, each in a message of its own. A new leader was so busy with them that it lost touch with the voters, and was replaced before it had committed them. The term went from 8 to 39.
+
+**Fix** (`Replica.Clogged`, `Log.AwaitRoom`). An edit waits before the log while its keeper holds 64 abandoned proposals that are 4 s old. If its time runs out there, it is told that too many changes are waiting.
+A log that keeps up holds none so old, and no message or entry has changed. In one run of the same flood, made before the second reading's changes, no outbox passed 1,400. The keepers answered again within a minute of its end, and all 1,000 repeats soon after.
+With revocations made to wait too, the outboxes were near 200, and answers came after about 15 s. We did not keep that, for the reason below.
+
+**Tests.** `TestRetriesDoNotPileUpBeforeALogThatIsStuck` fails without the fix. `TestAnOutboxIsCloggedOnlyWhileManyAbandonedProposalsAreStuck` shows that callers cannot bring the wait about just by hanging up.
+
+**Cost.** An edit that arrives at such a keeper as an outage ends takes one more round trip through the log. That includes an expiry, a rule that forbids and a change of members.
+A suspension, or a request that mixes revocations with other changes, is not held back. But if it is too costly for its line's allowance, it can find such edits ahead of it.
+
+## A second reading
+
+A second reader found three things, and mended each with a test that fails without the mend.
+
+- Suspensions and mixed revocations were held back. They no longer are (`TestRetriesDoNotPileUpBeforeALogThatIsStuck`).
+- Before `upgrade finish`, a waiting edit could hold the place that a tenant's large revocation needed. Tenants' edits do not wait until then (`TestNoWriteWaitsForRoomInALineOfRevocations`).
+- The age was 2 s. If a keeper's proposals took 2.3 s or 3 s, hanging up on 240 a second, which is within a tenant's rate, kept it clogged throughout. That would shut out edits that had time to be saved.
+  The age is now the 4 s that an edit has (`TestCallersWhoHangUpDoNotClogALogThatIsOnlySlow`). On a log that is slower still, a tenant can do so until its token is revoked.
+
+In virtual time, a keeper with a full outbox was clear 0.65 s after its links healed. A waiting edit ends with its request or its keeper, and is answered `unavailable`, so it is sent again under its id. The flood from another process was not run again.
+
+## What is still open
+
+Revocations, suspensions and sessions do not wait, since they must not take that round trip. Nor do tenants' edits before `upgrade finish`. So theirs can still fill an outbox, which holds 4,096.
+To end that, one message must stand for many abandoned proposals, which changes the protocol. `TestAbandonedProposalsCostALeaderLittle` is expected to fail until then.
+
+Starved keepers also answer nothing while such a flood lasts, as in [K10](k10-cold-start.md). And this scenario needs about four cores under the race detector.
+With three from its start, two runs of four found no leader to pause, and ended before the repeats. We have seen none of this without the detector, and did not look.
