@@ -21,6 +21,12 @@ const formatOfBounds = 8
 
 func (t *txn) boundsEntries() bool { return t.head.Format >= formatOfBounds }
 
+// inFormat8 reports whether the cluster may have keepers that know nothing of format 9, and must write the same rows as this one.
+func (t *txn) inFormat8() bool { return t.head.Format < 9 }
+
+// InFormat8 reports whether the cluster may have nodes that know nothing of format 9, as of the last Apply.
+func (s *Store) InFormat8() bool { return s.Format() < 9 }
+
 // Format returns the cluster's format, as of the last Apply. An empty keeper cannot know it, and assumes the oldest.
 func (s *Store) Format() uint32 {
 	if head := s.head.Load(); head.Position != nil {

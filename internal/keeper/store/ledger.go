@@ -23,6 +23,7 @@ func (t *txn) beginEntry(history uint64) {
 	t.ledgerEntry.Settled, t.ledgerEntry.OpensNew = ledger.Time(e.Settled), e.Witnessed
 	t.ledgerEntry.InFormat6 = t.head.Format <= 6
 	t.ledgerEntry.InFormat7 = t.head.Format <= 7
+	t.ledgerEntry.InFormat8 = t.inFormat8()
 	for _, span := range e.Used {
 		t.ledgerEntry.Closed = append(t.ledgerEntry.Closed, span.From, span.To)
 	}

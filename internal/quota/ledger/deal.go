@@ -60,6 +60,9 @@ func (d *Deal) Update(u *nodev1.LedgerUpdate) *Deal {
 // InFormat7 is Long.InFormat7, for a gate.
 func (d *Deal) InFormat7() bool { return d.format < 8 }
 
+// InFormat8 is Long.InFormat8, for a gate. It is also true of a gate that has loaded nothing.
+func (d *Deal) InFormat8() bool { return d.format < 9 }
+
 // Latest returns the newest roster, which may not be in force yet. It says who is up now.
 func (d *Deal) Latest() *Roster {
 	if len(d.rosters) == 0 {

@@ -47,6 +47,10 @@ func (l *Ledger) followFormat(e Entry) {
 		}
 		l.longUpdate().Format = l.long.format
 	}
+	if l.long.format == 8 && !e.InFormat8 {
+		l.long.format = 9
+		l.longUpdate().Format = l.long.format
+	}
 }
 
 // crossedTheRaise reports whether a closing was counted in format 6 and has arrived after it, so that it charges

@@ -250,6 +250,9 @@ func (l *Long) Accounts(from uint32) iter.Seq[*LongAccount] {
 // InFormat7 reports whether the cluster is in format 7 or an earlier one, and so may have nodes that know nothing of format 8.
 func (l *Long) InFormat7() bool { return l.format < 8 }
 
+// InFormat8 reports whether the cluster may have nodes that know nothing of format 9.
+func (l *Long) InFormat8() bool { return l.format < 9 }
+
 // IDs returns a number above the ID of every account with long windows.
 func (l *Long) IDs() uint32 { return uint32(len(l.accounts)) }
 
