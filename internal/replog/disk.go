@@ -18,6 +18,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tollgate/tollgate/internal/replog/replica"
+	"github.com/tollgate/tollgate/internal/sys/clock"
 )
 
 // The keys, in the order in which they sort.
@@ -140,7 +141,7 @@ func (d *disk) write(writes []*replica.Write) (err error) {
 	if err != nil || b.Empty() {
 		return err
 	}
-	defer afterRunningFor(stallLimit, func() { d.logger.Fatalf("a write has taken %v", stallLimit) })()
+	defer clock.AfterAwake(stallLimit, func() { d.logger.Fatalf("a write has taken %v", stallLimit) }).Stop()
 	return b.Commit(pebble.Sync)
 }
 

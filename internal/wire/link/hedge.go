@@ -4,12 +4,14 @@ import (
 	"context"
 	"net"
 	"time"
+
+	"github.com/tollgate/tollgate/internal/sys/clock"
 )
 
 // hedgedDial connects, starting a fresh attempt at each hedgeEvery while none has been answered. TCP
 // would repeat a lost SYN only after a second, which is half the time that a healed region has.
 func hedgedDial(ctx context.Context, timeout time.Duration, connect func(context.Context) (net.Conn, error)) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := clock.WithTimeoutAwake(ctx, timeout)
 	defer cancel()
 	type result struct {
 		conn net.Conn
@@ -17,7 +19,7 @@ func hedgedDial(ctx context.Context, timeout time.Duration, connect func(context
 	}
 	first := make(chan result)
 	attempt := func() {
-		try, stop := context.WithTimeout(ctx, connectTime)
+		try, stop := clock.WithTimeoutAwake(ctx, connectTime)
 		defer stop()
 		conn, err := connect(try)
 		if timeout, ok := err.(net.Error); ok && timeout.Timeout() {

@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/sys/socket"
 	"github.com/tollgate/tollgate/internal/wire/handshake"
 	"github.com/tollgate/tollgate/internal/wire/pki"
@@ -116,7 +117,7 @@ func (s *Server) refused(addr net.Addr, err error) {
 }
 
 func completeHandshake(ctx context.Context, server *handshake.Conn) (*Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, handshakeEnd)
+	ctx, cancel := clock.WithTimeoutAwake(ctx, handshakeEnd)
 	defer cancel()
 	t := server.Conn
 	if err := server.Complete(ctx); err != nil {

@@ -1,0 +1,132 @@
+package clock
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+)
+
+// A process that is paused, or gets no processor, hears nothing from peers that are well. So whoever gives up on a peer for
+// its silence counts the time with this file, which leaves out the process's own stalls. Such time runs slow by any amount:
+// leases, and all else that a right answer rests on, use Clock. journal/decisions/stalls.md has the reasons.
+
+const (
+	// stallFrom is how late a reading must be to show a stall. It is also what a stall counts for, so that
+	// a process which is always late still gives up on a dead peer in the end.
+	stallFrom = 100 * time.Millisecond
+	// longestWait is how long a Countdown goes between readings. A stall that ends before the next is due goes unseen.
+	longestWait = 500 * time.Millisecond
+)
+
+// Awake turns a monotonic time into one that stands still while this process is stalled. It sees a stall by being read late,
+// so its owner reads it on a timer. The zero value is ready to use, and agrees with the monotonic time until the first stall.
+type Awake struct {
+	started bool
+	last    time.Duration // the monotonic time at the last reading
+	stalled time.Duration
+}
+
+// Read returns the time awake, given the monotonic time. But for a stall, it would be no more than period since the last reading.
+func (a *Awake) Read(mono, period time.Duration) time.Duration {
+	if gap := mono - a.last; a.started && gap > period+stallFrom {
+		a.stalled += gap - stallFrom // nothing tells when in the gap the stall began
+	}
+	a.started, a.last = true, mono
+	return mono - a.stalled
+}
+
+// Stalled returns how much time has been left out so far.
+func (a *Awake) Stalled() time.Duration { return a.stalled }
+
+// A Countdown divides a time awake into waits.
+type Countdown struct {
+	start time.Time
+	total time.Duration
+	wait  time.Duration // the one that is under way
+	awake Awake
+}
+
+// NewCountdown starts to count d, and returns the first wait.
+func NewCountdown(d time.Duration) (Countdown, time.Duration) {
+	c := Countdown{start: time.Now(), total: d, wait: min(d, longestWait)}
+	c.awake.Read(0, 0)
+	return c, c.wait
+}
+
+// Next is called when a wait has ended. It returns the next, which is not positive if the time is up.
+func (c *Countdown) Next() time.Duration {
+	c.wait = min(c.total-c.awake.Read(time.Since(c.start), c.wait), longestWait)
+	return c.wait
+}
+
+// A Timer is the time.Timer of AfterAwake.
+type Timer struct {
+	mu    sync.Mutex // guards the rest
+	left  Countdown
+	timer *time.Timer
+	ended bool // it has fired, or been stopped
+}
+
+// AfterAwake is time.AfterFunc, for a time awake.
+func AfterAwake(d time.Duration, f func()) *Timer {
+	left, wait := NewCountdown(d)
+	t := &Timer{left: left}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.timer = time.AfterFunc(wait, func() {
+		if t.fires() {
+			f()
+		}
+	})
+	return t
+}
+
+func (t *Timer) fires() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.ended {
+		return false
+	}
+	if wait := t.left.Next(); wait > 0 {
+		t.timer.Reset(wait)
+		return false
+	}
+	t.ended = true
+	return true
+}
+
+// Stop reports whether it kept the timer from firing.
+func (t *Timer) Stop() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	stopped := !t.ended
+	t.ended = true
+	t.timer.Stop()
+	return stopped
+}
+
+// WithTimeoutAwake is context.WithTimeout, for a time awake. The context's Deadline is its parent's, since its own is not known in advance.
+func WithTimeoutAwake(parent context.Context, d time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(parent)
+	timer := AfterAwake(d, func() { cancel(context.DeadlineExceeded) })
+	return &timeoutContext{parent, ctx}, func() { timer.Stop(); cancel(nil) }
+}
+
+// A timeoutContext hides the context that ends it, whose error is always Canceled, from contexts that are derived from it.
+type timeoutContext struct {
+	context.Context // the parent
+	ends            context.Context
+}
+
+func (c *timeoutContext) Done() <-chan struct{} { return c.ends.Done() }
+
+func (c *timeoutContext) Err() error {
+	if errors.Is(context.Cause(c.ends), context.DeadlineExceeded) {
+		return context.DeadlineExceeded
+	}
+	return c.ends.Err()
+}
+
+// AfterFunc saves package context a goroutine for each derived context.
+func (c *timeoutContext) AfterFunc(f func()) (stop func() bool) { return context.AfterFunc(c.ends, f) }
