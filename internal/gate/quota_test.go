@@ -93,7 +93,6 @@ func TestAGateThatHasDepositedStaysToLendToOneThatHasJustStarted(t *testing.T) {
 		time.AfterFunc(500*time.Millisecond, func() { // the neighbour appears before the deposit is saved
 			q.do(func(clock.Instant) {
 				q.holder.SetLink(2, true, false)
-				q.depositing = 0
 			})
 		})
 		if b.HandOver(); time.Since(began) < dealtOutWithin {

@@ -11,6 +11,7 @@ import (
 	"github.com/tollgate/tollgate/api/batch"
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/config"
+	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/wire/link"
 )
@@ -88,6 +89,8 @@ func TestAHolderThatHangsCostsOnlyLimitedCalls(t *testing.T) {
 
 	release()
 	eventually(t, "quota to catch up", func() bool { return !b.quota.edits.pending() })
+	now, table := b.Now(), b.quota.table
+	table.Receive(1, table.Account(1).Period.At(ledger.TimeOf(now.Wall)), 1, 0, now) // the lowering has withheld the rest
 	if reason, _ := check("/ample"); reason == batch.QuotaUnavailable || b.quota.table.Terms(1).Limit != 20 {
 		t.Errorf("after catching up a call got %v, and the limit is %d", reason, b.quota.table.Terms(1).Limit)
 	}

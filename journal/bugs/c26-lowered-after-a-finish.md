@@ -1,6 +1,8 @@
 # C26: a lowering did not hold in a window that was open when an upgrade was finished
 
-**A lowering after the finish now holds. One from before it may not, and such a window can still end short of its limit.** In [the seventh audit](../audits/audit-7.md), a window of 15 minutes was open when `upgrade finish` ran. It was lowered to 1,320 some 18 s later, and went on to 2,653.
+**Gone with format 7.** Nodes run only in formats 8 and 9, and a migrated disk begins a new epoch, so no window spans that finish. The recount that this page describes has been deleted.
+
+**How it showed.** In [the seventh audit](../audits/audit-7.md), a window of 15 minutes was open when `upgrade finish` ran. It was lowered to 1,320 some 18 s later, and went on to 2,653.
 
 **Found by** [the seventh audit](../audits/audit-7.md).
 

@@ -21,8 +21,6 @@ func (t *txn) beginEntry(history uint64) {
 	e := t.entry
 	t.ledgerEntry = ledger.Entry{Index: e.Index, Time: ledger.Time(e.Time), Keeper: e.Member, Incarnation: e.Incarnation, Epoch: replog.Epoch(history, e.Era)}
 	t.ledgerEntry.Settled, t.ledgerEntry.OpensNew = ledger.Time(e.Settled), e.Witnessed
-	t.ledgerEntry.InFormat6 = t.head.Format <= 6
-	t.ledgerEntry.InFormat7 = t.head.Format <= 7
 	t.ledgerEntry.InFormat8 = t.inFormat8()
 	for _, span := range e.Used {
 		t.ledgerEntry.Closed = append(t.ledgerEntry.Closed, span.From, span.To)

@@ -112,7 +112,7 @@ func (b *Broker) isHopeless(missing *spenderState) bool {
 		return false
 	}
 	witness := missing.Witness.GetBroker() // a broker that was only paused or cut off will send the marks itself
-	noWitness := b.long.InFormat7() || missing.Doubted != 0 && (witness == nil || b.hasReplaced(witness.Name, witness.Incarnation))
+	noWitness := missing.Doubted != 0 && (witness == nil || b.hasReplaced(witness.Name, witness.Incarnation))
 	return noWitness && b.hasReplaced(missing.Name, 0) || b.silenceOf(missing) >= missingFor
 }
 
@@ -170,8 +170,8 @@ func (b *Broker) finalUse(a *ledger.LongAccount, w ledger.Window, missing bool) 
 	if missing {
 		mark, spent, ceiling := b.unreportedUse(a, w, ws, b.missing)
 		use.Spent, use.Lost = spent, mark-spent
-		if use.Lost > 0 && !b.long.InFormat6() {
-			use.Ceiling = max(ceiling, 1) // zero would mean that it was counted in format 6
+		if use.Lost > 0 {
+			use.Ceiling = max(ceiling, 1) // a keeper that runs the release of format 8 passes over a loss that names none
 		}
 	}
 	for _, p := range ws.positions {
@@ -185,7 +185,7 @@ func (b *Broker) finalUse(a *ledger.LongAccount, w ledger.Window, missing bool) 
 			use.InHand += p.mark - p.spent
 		}
 	}
-	if use.InHand > 0 && !b.long.InFormat7() {
+	if use.InHand > 0 {
 		// Even the present limit is named, since it may be lowered while the command is on its way.
 		use.Held, use.HeldUnder = b.heldUnder(ws, a.Limit+1)
 		if use.Held == 0 {

@@ -90,12 +90,12 @@ func (b *Broker) settle(a *ledger.LongAccount, w ledger.Window, ws *windowState,
 }
 
 // awaitsPayment reports whether the reserve has units while some region has debts. The log pays those at any change to the window.
-func (b *Broker) awaitsPayment(v view) bool { return v.inDebt && v.Reserve > 0 && !b.long.InFormat7() }
+func (b *Broker) awaitsPayment(v view) bool { return v.inDebt && v.Reserve > 0 }
 
 // payment returns the region's part of a window's debts. It is zero while a region that should pay too is out of reach,
 // since the others would pay in its place, and be left with nothing.
 func (b *Broker) payment(a *ledger.LongAccount, w ledger.Window, v view) int64 {
-	if v.owed == 0 || v.ownLeft <= 0 || b.long.InFormat7() {
+	if v.owed == 0 || v.ownLeft <= 0 {
 		return 0
 	}
 	for region, share := range b.long.Divide(a, w).Shares {

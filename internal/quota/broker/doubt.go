@@ -23,9 +23,6 @@ type doubts struct {
 
 // chooseDoubted decides which spenders the next command doubts, and reports whether the log has others.
 func (b *Broker) chooseDoubted() (differs bool) {
-	if b.long.InFormat7() {
-		return false
-	}
 	before := len(b.doubted)
 	b.doubted = b.doubted[:0]
 	for _, listed := range b.row().Spenders {

@@ -10,7 +10,7 @@ import (
 )
 
 // TestNoHistoryOfReopeningsPassesWhatWasGranted spends one tenant's units in regions that then die, between reopenings and edits.
-// Half of the histories begin in format 7. Each ends at its highest limit, so that any unit that was given back unseen is spent.
+// Half of the histories begin in format 8. Each ends at its highest limit, so that any unit that was given back unseen is spent.
 func TestNoHistoryOfReopeningsPassesWhatWasGranted(t *testing.T) {
 	playHistories(t, max(*histories/3, 1), playReopenings)
 }
@@ -19,7 +19,7 @@ func playReopenings(t quotasim.Tester, seed uint64, tell func(string)) {
 	a := &adversary{world: newWorld(t, seed, day, 2+int(seed%2), 1+int(seed/2%3)), tell: tell, down: map[string]bool{}}
 	raiseAt := 0
 	if a.piecemeal = seed/6%2 == 1; seed/12%2 == 1 {
-		a.inFormat7, raiseAt = true, a.IntN(movesInHistory/2)
+		a.inFormat8, raiseAt = true, a.IntN(movesInHistory/2)
 		a.backUp()() // only a new epoch can take the format back
 		a.leap(day.At(a.now()).End.Add(time.Hour))
 		a.run(2 * time.Second)
@@ -39,13 +39,11 @@ func playReopenings(t quotasim.Tester, seed uint64, tell func(string)) {
 		a.put(0, terms{limit: limit})
 	}
 	reopen := func() {
-		if !a.inFormat7 { // which shows no grant
-			a.say("reopened")
-			a.reopen(0)
-		}
+		a.say("reopened")
+		a.reopen(0)
 	}
 	restart := func() {
-		if !a.inFormat7 && a.IntN(3) == 0 {
+		if a.IntN(3) == 0 {
 			a.say("reopened from zero")
 			a.restart(0)
 		}
@@ -57,7 +55,7 @@ func playReopenings(t quotasim.Tester, seed uint64, tell func(string)) {
 		}
 	}
 	for move := range movesInHistory {
-		a.inFormat7 = move < raiseAt
+		a.inFormat8 = move < raiseAt
 		one(a, moves...)()
 		a.run(a.upTo(one(a, 5*time.Millisecond, 300*time.Millisecond)))
 	}

@@ -371,7 +371,7 @@ func (w *world) losses() map[tenantWindow]int64 {
 
 func (w *world) checkLoss(k tenantWindow, lost int64, gates []*process, region int, blind bool) {
 	r, excused := w.record(k.tenant, k.Window), int64(0)
-	if blind && !w.Ledger.Long().InFormat6() { // that format can take more than the region's share
+	if blind {
 		r.lostBlindly[region] += lost
 	}
 	for _, g := range gates {

@@ -59,8 +59,8 @@ type replicatedLog struct {
 	skipped uint64
 	// skipsEvery is how many entries come between two recoveries, or zero if there are none.
 	skipsEvery int
-	// inFormat6 and inFormat7 are the format of the entries to come (upgrade_test.go).
-	inFormat6, inFormat7 bool
+	// inFormat8 is the format of the entries to come (upgrade_test.go).
+	inFormat8 bool
 
 	// After a reload, the ledger that was not reloaded is kept as the twin until there are twinUntil entries.
 	twinUntil int
@@ -83,11 +83,11 @@ func (w *world) commit(k *process, apply func(*ledger.Ledger, ledger.Entry)) boo
 	if w.mono < w.stalledUntil {
 		return false
 	}
-	if w.skipsEvery > 0 && len(w.entries)%w.skipsEvery == 0 && !w.inFormat6 && !w.inFormat7 {
+	if w.skipsEvery > 0 && len(w.entries)%w.skipsEvery == 0 {
 		w.skipVersions()
 	}
 	e := ledger.Entry{Index: uint64(len(w.entries)) + w.skipped, Time: w.now(), Keeper: k.name, Incarnation: k.Self().Incarnation, Epoch: w.epoch, Closed: w.closed}
-	e.InFormat6, e.InFormat7 = w.inFormat6, w.inFormat7
+	e.InFormat8 = w.inFormat8
 	if len(w.entries) >= w.twinUntil {
 		w.Twin = nil
 	}
@@ -261,9 +261,9 @@ func (w *world) reload() {
 
 // backUp returns a function that restores the cluster to this moment. That restarts the keepers, and the gates run on.
 func (w *world) backUp() (restore func()) {
-	rows, p, inFormat6 := maps.Clone(w.Save()), *w.policy(), w.inFormat6
+	rows, p, inFormat8 := maps.Clone(w.Save()), *w.policy(), w.inFormat8
 	return func() {
-		w.inFormat6 = inFormat6
+		w.inFormat8 = inFormat8
 		keepers := slices.Clone(w.keepers)
 		for _, k := range keepers {
 			k.kill()

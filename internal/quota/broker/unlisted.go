@@ -13,7 +13,7 @@ import (
 // keepUnlisted is Spender.handOverTable, for such a gate.
 func (s *Spender) keepUnlisted() {
 	h := s.surrenderTable()
-	if len(h.Marks) > 0 && !s.long.InFormat7() && s.table.Deal().Epoch == s.epoch {
+	if len(h.Marks) > 0 && s.table.Deal().Epoch == s.epoch {
 		s.unlisted = append(s.unlisted, &nodev1.MarkRequest{Gate: s.name, Stopped: s.table.Incarnation(), Epoch: h.Epoch, Time: h.Time, Marks: h.Marks})
 	}
 }
@@ -35,7 +35,7 @@ func (s *Spender) hasUnlisted() bool { return slices.ContainsFunc(s.unlisted, s.
 
 func (s *Spender) maySend(h *nodev1.MarkRequest) bool {
 	_, room := s.long.UnlistedCounted(s.name, h.Stopped)
-	return room && h.Epoch == s.epoch && !s.long.InFormat7() && !s.isCounted(h)
+	return room && h.Epoch == s.epoch && !s.isCounted(h)
 }
 
 // nextUnlisted returns a command with the next of those marks, if one is due.

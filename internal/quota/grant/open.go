@@ -57,7 +57,7 @@ func (t *Table) dealForClosed(a *account, w ledger.Window) *ledger.Deal {
 	h := t.horizon.Load()
 	deal := t.deal.Load()
 	covered := h.Epoch == deal.Epoch && w.Start <= h.Lease && a.terms.DealtAt(w) <= h.Deal
-	if !covered || deal.InFormat7() || !a.terms.LatelyClosedFor(w) {
+	if !covered || !a.terms.LatelyClosedFor(w) {
 		return nil
 	}
 	return deal

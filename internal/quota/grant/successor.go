@@ -39,13 +39,11 @@ func (t *Table) Resign(id uint32, w ledger.Window) (h Handoff) {
 		if deal == nil || !b.opened && !closed || b.number <= a.resigned || a.period <= ledger.ShortPeriod {
 			return
 		}
-		if !deal.InFormat7() {
-			t.open(a, b) // a change may have been announced since, and no more must have been issued than the sums below find
-		}
+		t.open(a, b) // a change may have been announced since, and no more must have been issued than the sums below find
 		var own Handoff
 		switch seats, undecided := deal.Undecided(&a.terms, w, t.incarnation); {
 		case t.hasRenounced(a, w): // another gate adopts it
-		case undecided && !deal.InFormat7():
+		case undecided:
 			own.Seats = seats
 		default:
 			own = Handoff{Places: deal.Place(&a.terms, w, t.incarnation), Seats: deal.Seats(&a.terms, w, t.incarnation)}
@@ -53,22 +51,18 @@ func (t *Table) Resign(id uint32, w ledger.Window) (h Handoff) {
 		// If the places of others cannot be joined to its own, they go as seats. Whatever is not final goes with what open has issued of it.
 		held := a.awardOf(b.number)
 		places, joined := own.Places.Join(held.places)
-		issued, final := deal.Parts(&a.terms, w, places)
+		issued, _ := deal.Parts(&a.terms, w, places)
 		debt := max(-b.units, 0)
-		if !deal.InFormat7() {
-			h.Seats = own.Seats.With(t.seatsOf(a, b.number))
-			if !joined {
-				others, _ := deal.AsSeats(&a.terms, w, held.places)
-				h.Seats = h.Seats.With(others)
-			}
-			inSeats, _ := deal.InSeats(&a.terms, w, h.Seats)
-			h.Drawn, h.Unplaced = held.units, inSeats+a.awarded(deal, w, held)+debt
-			h.Places, h.Issued = places, issued+h.Unplaced
-			if closed { // less may have been issued than is due, and nothing says for which part
-				h.Issued, h.Unplaced = b.issued+debt, b.issued+debt
-			}
-		} else if places != 0 && final {
-			h = Handoff{Places: places, Issued: issued + debt}
+		h.Seats = own.Seats.With(t.seatsOf(a, b.number))
+		if !joined {
+			others, _ := deal.AsSeats(&a.terms, w, held.places)
+			h.Seats = h.Seats.With(others)
+		}
+		inSeats, _ := deal.InSeats(&a.terms, w, h.Seats)
+		h.Drawn, h.Unplaced = held.units, inSeats+a.awarded(deal, w, held)+debt
+		h.Places, h.Issued = places, issued+h.Unplaced
+		if closed { // less may have been issued than is due, and nothing says for which part
+			h.Issued, h.Unplaced = b.issued+debt, b.issued+debt
 		}
 		if h != (Handoff{}) {
 			a.resigned = b.number

@@ -25,7 +25,7 @@ const (
 
 // beginSettling is called when an edit or a hand-over may have put the gate in debt, or made it withhold units.
 func (h *Holder) beginSettling(id uint32) {
-	if terms := h.table.Terms(id); terms != nil && (h.table.Unsettled(id) || h.recountIsDue(terms)) {
+	if h.table.Terms(id) != nil && h.table.Unsettled(id) {
 		h.accounts[id].settled, h.accounts[id].settledIn = 0, h.rosterNews
 		h.schedule(settleTimer, id)
 	}
@@ -34,7 +34,7 @@ func (h *Holder) beginSettling(id uint32) {
 // settle takes one step.
 func (h *Holder) settle(terms *ledger.Account) {
 	account := h.accounts[terms.ID]
-	if terms.ID < h.handedOver || !h.table.Unsettled(terms.ID) && !h.recountIsDue(terms) {
+	if terms.ID < h.handedOver || !h.table.Unsettled(terms.ID) {
 		return
 	}
 	if step := h.now.Mono / settleEvery; step != h.collectStep {
@@ -69,9 +69,7 @@ func (h *Holder) settle(terms *ledger.Account) {
 		if holding.Units < 0 && asks && h.table.Collects(terms.ID, w) {
 			h.collect(terms, w, -holding.Units, step)
 		}
-		if h.isRecounted(terms, w) {
-			h.recount(terms, w, step)
-		} else if holding.Withheld > 0 && (timeIsUp || unclaimed) {
+		if holding.Withheld > 0 && (timeIsUp || unclaimed) {
 			h.release(terms, w, holding.Withheld)
 		}
 	}
@@ -191,7 +189,7 @@ func (h *Holder) payDebt(debtor *ledger.Gate, terms *ledger.Account, w ledger.Wi
 // load takes up to so many units out of the gate's balance, for a message. A hand-over or a gift takes withheld units first.
 func (h *Holder) load(m *message, w ledger.Window, most int64) {
 	terms := h.table.Terms(m.account)
-	if terms == nil || terms.Period <= 1 || h.table.Deal().InFormat7() {
+	if terms == nil || terms.Period <= 1 {
 		if terms != nil && terms.Bucket.Burst != 0 {
 			m.paid = h.table.TollPaid(m.account)
 		}
@@ -212,7 +210,7 @@ func (h *Holder) load(m *message, w ledger.Window, most int64) {
 // withholdReceived is called when a message's units are in the table. It withholds those that the sender did, and those
 // that it would have had to if it had heard of a lowering.
 func (h *Holder) withholdReceived(terms *ledger.Account, w ledger.Window, m *message) {
-	if terms.Bucket.Burst != 0 || h.recountReceived(terms, w, m) {
+	if terms.Bucket.Burst != 0 {
 		return
 	}
 	most, under := min(m.withheld, m.units), m.withheldUnder

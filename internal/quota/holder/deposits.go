@@ -12,7 +12,7 @@ import (
 	"github.com/tollgate/tollgate/internal/sys/clock"
 )
 
-// In format 8 a deposit has a serial, and the log takes each once (ledger/depositor.go). So the gate sends it until it hears that it has been taken.
+// A deposit has a serial, and the log takes each once (ledger/depositor.go). So the gate sends it until it hears that it has been taken.
 
 const (
 	// redepositEvery is how long the log may take none of the gate's deposits, before some are sent again.
@@ -50,22 +50,15 @@ func (h *Holder) makeDeposit(d *nodev1.Deposit) {
 	} else {
 		d.Region, _, _ = strings.Cut(h.me.Name, "/")
 	}
-	if h.numbersDeposits() {
-		h.serial++
-		if d.Serial, d.Gate = h.serial, h.table.Incarnation(); h.me != nil {
-			d.GateNumber = h.me.Number
-		}
-		if h.untaken = append(h.untaken, d); h.redepositAt == 0 {
-			h.redepositAt = h.now.Mono + redepositEvery
-		}
+	h.serial++
+	if d.Serial, d.Gate = h.serial, h.table.Incarnation(); h.me != nil {
+		d.GateNumber = h.me.Number
+	}
+	if h.untaken = append(h.untaken, d); h.redepositAt == 0 {
+		h.redepositAt = h.now.Mono + redepositEvery
 	}
 	c := h.logCommand()
 	c.Deposits = append(c.Deposits, d)
-}
-
-// numbersDeposits reports whether the cluster is in format 8, or may be because the gate has yet to load the ledger.
-func (h *Holder) numbersDeposits() bool {
-	return !h.table.Deal().InFormat7() || h.table.Deal().Epoch == 0
 }
 
 func (h *Holder) refuseGiven() {
@@ -108,7 +101,7 @@ func (h *Holder) depositKept(out *outbox) {
 // still keeps. Call it after HandOver and a Flush, once those have had time to be acknowledged.
 func (h *Holder) Close(now clock.Instant) {
 	h.now = now
-	if h.closed || !h.mayBeSentUnits || !h.numbersDeposits() {
+	if h.closed || !h.mayBeSentUnits {
 		return
 	}
 	h.closed = true
@@ -152,10 +145,10 @@ func (h *Holder) redeposit() {
 	}
 	if deal := h.table.Deal(); deal.Epoch != 0 {
 		h.untaken = slices.DeleteFunc(h.untaken, func(d *nodev1.Deposit) bool {
-			return d.Epoch != deal.Epoch && (d.Epoch != 0 || deal.InFormat7()) || h.isAnothers(d)
+			return d.Epoch != deal.Epoch && d.Epoch != 0 || h.isAnothers(d)
 		})
 		h.emptyOldFrames()
-		if len(h.untaken) > 0 && !deal.InFormat7() {
+		if len(h.untaken) > 0 {
 			c := h.logCommand()
 			c.Deposits = append(c.Deposits, h.untaken[:min(len(h.untaken), redepositAtOnce)]...)
 		}

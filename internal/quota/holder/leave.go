@@ -166,10 +166,10 @@ func (h *Holder) passOn(terms *ledger.Account, w ledger.Window, m *message, depo
 	}
 }
 
-// Farewell returns the command by which a gate that has handed over tells the log so, or nil if the log would not understand it.
+// Farewell returns the command by which a gate that has handed over tells the log so, or nil if it has not loaded the ledger.
 // It is nil after Close too, since the log then waits for the last deposit.
 func (h *Holder) Farewell() *nodev1.QuotaCommand {
-	if h.table.Deal().InFormat7() || h.closed {
+	if h.table.Deal().Epoch == 0 || h.closed {
 		return nil
 	}
 	return &nodev1.QuotaCommand{Farewells: []uint64{h.table.Incarnation()}}

@@ -28,9 +28,9 @@ const (
 	// want, has, serial, room and seats carry its grant.Handoff. For a bucket, serial is its grant.Table.SettledEdition.
 	// One for account zero is about the windows that a gate could not open (unopened.go).
 	handover
-	// collect goes from a gate that a lowering has put in debt to any other. want is what it asks for. It is new in format 8.
+	// collect goes from a gate that a lowering has put in debt to any other. want is what it asks for.
 	collect
-	// gift brings units, and says nothing of its sender. It is new in format 8.
+	// gift brings units, and says nothing of its sender.
 	// For a bucket, serial is how many more times any that find no room may be passed on.
 	gift
 
@@ -73,7 +73,7 @@ type message struct {
 	spent  int64        // in an order, what other gates have spent
 	want   int64        // units asked for; each kind says of whom
 	serial int64        // counts a holder's orders to a gate; a report names the last that the gate had; in a dry reply, see noteGain
-	seats  ledger.Seats // of a handover, in format 8
+	seats  ledger.Seats // of a handover
 	// withheld is how many of units the sender withheld, since a lowering from withheldUnder. limit is the one that it knew as it gave the units up.
 	// A hand-over with no units has withheldUnder if a debtor had asked its sender for some.
 	withheld, withheldUnder, limit int64
@@ -123,7 +123,7 @@ const (
 	freshField
 	freshForField
 	roomField
-	firstSeatsField // this and the rest are new in format 8, and are zero before
+	firstSeatsField
 	secondSeatsField
 	thirdSeatsField
 	stampField

@@ -13,10 +13,7 @@ func (h *Holder) EditSlots(slots ledger.Slots, from uint32, now clock.Instant) (
 	h.now, next = now, min(from+accountsAtOnce, h.table.Len())
 	for id, terms := range h.table.Followers().Of(slots, from, next) {
 		h.table.PrefetchWhole(id + ledger.FetchAhead)
-		edited := h.finished != 0 && h.table.Account(id).Limit != terms.Limit
-		if h.table.FollowSlot(id, *terms); edited {
-			h.recountAfterEdit(id)
-		}
+		h.table.FollowSlot(id, *terms)
 		h.beginSettling(id)
 		h.tellAgain(h.table.Terms(id))
 		if h.accounts[id].share != nil {

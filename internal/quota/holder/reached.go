@@ -103,7 +103,7 @@ func (h *Holder) wanted(s *shareView, w ledger.Window, place int) bool {
 			return true
 		}
 	}
-	return h.ownNeed(s, w, place) > 0 || h.regionDemand(s).Backlog > 0 || h.isCounting(s.terms, w)
+	return h.ownNeed(s, w, place) > 0 || h.regionDemand(s).Backlog > 0
 }
 
 // regionDry reports whether every gate of this region has answered, and together they have less than a call.
@@ -134,15 +134,11 @@ func (h *Holder) spentEverywhere(s *shareView, w ledger.Window, place int) bool 
 		// There is no time to ask. Such a window is called spent only by the sum of what is known to be spent (package grant).
 		return false
 	}
-	if h.isCounting(s.terms, w) {
-		return false
-	}
-	return h.dryEverywhere(s, w, place, h.hidesUnits(s.terms, w)) && h.regionDry(s, w, place) && !h.table.Deal().MayHideUnits(s.terms, w) &&
-		!h.mayHaveLostARaise(s, w) && !h.mayHaveLostUnits(s, w)
+	return h.dryEverywhere(s, w, place) && h.regionDry(s, w, place) && !h.table.Deal().MayHideUnits(s.terms, w)
 }
 
-// dryEverywhere reports whether every other region has twice said that it is dry. hides says whether this gate has units that they do not count.
-func (h *Holder) dryEverywhere(s *shareView, w ledger.Window, place int, hides bool) bool {
+// dryEverywhere reports whether every other region has twice said that it is dry.
+func (h *Holder) dryEverywhere(s *shareView, w ledger.Window, place int) bool {
 	stamp := h.stamp(s.terms, w)
 	for _, region := range h.regions {
 		if v := &s.regions[region].windows[place]; region != h.me.Region && (v.has >= s.terms.Cost || !v.dry || v.stamp != stamp) {
@@ -151,7 +147,7 @@ func (h *Holder) dryEverywhere(s *shareView, w ledger.Window, place int, hides b
 		}
 	}
 	// Units that this region withholds or has sent may reach another after it has said that it is dry.
-	if hides || slices.ContainsFunc(s.gates[1:], func(g gateView) bool { return g.windows[place].unsettled }) {
+	if h.hidesUnits(s.terms, w) || slices.ContainsFunc(s.gates[1:], func(g gateView) bool { return g.windows[place].unsettled }) {
 		s.drySince = 0
 		return false
 	}

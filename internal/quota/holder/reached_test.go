@@ -238,14 +238,13 @@ func TestAGateWithAFractionOfADrawIsNotDry(t *testing.T) {
 	}
 }
 
-// A gate replays its copy at each start, so it may read of the finish long afterwards.
-func TestAFinishThatIsReplayedDoesNotSpanALaterWindow(t *testing.T) {
-	w := testPeriods[2].At(noon)
-	for finish, spans := range map[ledger.Time]bool{w.Start.Add(-time.Hour): false, noon.Add(time.Millisecond): true} {
-		h := firstGate()
-		h.Apply(&nodev1.LedgerUpdate{Long: &nodev1.LongUpdate{Format: 8, Time: int64(finish)}}, at(time.Second))
-		if got := h.mayHaveLostUnits(h.shareOf(h.table.Terms(halfHourly)), w); got != spans {
-			t.Errorf("a finish %v into the window may have cost it units: %v", finish.Sub(w.Start), got)
-		}
+// acknowledgeAll sends the gate's frames, and has it hear that they have come.
+func (g *spentGate) acknowledgeAll(after time.Duration) {
+	out := g.Flush()
+	for _, p := range append(out.Near, out.Far...) {
+		g.sequence++
+		ack := frame(p.To.Number, g.sequence)
+		ack.Acks = []uint64{p.Frame.Sequence}
+		g.Receive(ack, at(after))
 	}
 }

@@ -29,7 +29,7 @@ const (
 // keepFor returns how long a frame with units of a window is kept. It is zero if those are not worth it.
 func (h *Holder) keepFor(terms *ledger.Account, w ledger.Window) time.Duration {
 	switch {
-	case terms == nil || h.table.Deal().InFormat7():
+	case terms == nil:
 		return 0
 	case fillsSlowly(terms):
 		return min(terms.FillTime(), time.Hour)

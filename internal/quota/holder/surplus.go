@@ -25,7 +25,7 @@ func fillsSlowly(terms *ledger.Account) bool { return terms.FillTime() > ledger.
 
 // watchSurplus is called when a bucket may be about to have a surplus.
 func (h *Holder) watchSurplus(id uint32) {
-	if terms := h.table.Terms(id); terms != nil && fillsSlowly(terms) && !h.table.Deal().InFormat7() {
+	if terms := h.table.Terms(id); terms != nil && fillsSlowly(terms) {
 		h.schedule(spillTimer, id)
 	}
 }
@@ -108,9 +108,6 @@ func (h *Holder) nextWithRoom(terms *ledger.Account) *ledger.Gate {
 
 // handOverBucket gives up all that a gate which stops has of a bucket. The units count as a surplus until they find room.
 func (h *Holder) handOverBucket(terms *ledger.Account, deposit *encoder) {
-	if h.table.Deal().InFormat7() {
-		return
-	}
 	h.unpark(terms)
 	w, _, ok := h.table.Surplus(terms.ID)
 	if ok && h.table.Holding(terms.ID, w).Units > terms.Limit {
@@ -128,7 +125,7 @@ func (h *Holder) handOverBucket(terms *ledger.Account, deposit *encoder) {
 
 // park keeps units that have come while the gate is out of touch, until it can count them or stops.
 func (h *Holder) park(terms *ledger.Account, l grant.Lot) {
-	if fillsSlowly(terms) && terms.Closes == 0 && !h.table.Deal().InFormat7() {
+	if fillsSlowly(terms) && terms.Closes == 0 {
 		h.parked[terms.ID] = l.With(h.takeParked(terms))
 	}
 }

@@ -15,7 +15,7 @@ const tellEvery = 20 * time.Second
 
 // tellLater is called when the gate knows of spending that others may not.
 func (h *Holder) tellLater(terms *ledger.Account) {
-	if terms.Period > ledger.MediumPeriod && !h.table.Deal().InFormat7() {
+	if terms.Period > ledger.MediumPeriod {
 		h.schedule(tellTimer, terms.ID)
 	}
 }

@@ -42,9 +42,6 @@ func (h *Holder) leaveUnopened(deposit *encoder) {
 		deposit.add(u.message(h.time()))
 	}
 	h.unopened = nil
-	if h.table.Deal().InFormat7() {
-		return
-	}
 	h.refuseGiven() // an award would come too late for its window's hand-over
 	h.renounce(h.table.Renounce())
 	if me := h.table.Incarnation(); h.knowsAllDealtTo(me) && !h.mayYetBeDealt(me) {
@@ -56,7 +53,7 @@ func (h *Holder) leaveUnopened(deposit *encoder) {
 
 // leaveUnlisted is the whole stop of a gate that has not heard that it is listed. It has no units, but the log may have dealt or given it some.
 func (h *Holder) leaveUnlisted() {
-	if h.handedOver == 0 && !h.closed && h.numbersDeposits() {
+	if h.handedOver == 0 && !h.closed {
 		h.renounce(h.table.RenounceAll())
 		h.mayBeSentUnits = true
 		h.Close(h.now)

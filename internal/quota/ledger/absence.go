@@ -88,7 +88,7 @@ func (l *Ledger) awaitedTooOften(region int) bool {
 			size += r.bytes
 		}
 	}
-	return size > maxAwaitingBytes && !l.long.InFormat7()
+	return size > maxAwaitingBytes
 }
 
 // absencesAmong returns the absences of a roster that follows the latest one, and lists the given gates.

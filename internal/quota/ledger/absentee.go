@@ -31,7 +31,7 @@ func Absentee(r *nodev1.RegionRow, number uint32) *nodev1.AbsenteeRow {
 // MayReturn reports whether a silent spender's gate may be alive, or may have left its marks to a later gate of its name.
 func (l *Long) MayReturn(s *nodev1.SpenderRow) bool {
 	dead := slices.ContainsFunc(l.Deal.Latest().missing, func(m *nodev1.MissingRow) bool { return m.Incarnation == s.Incarnation && m.Replaced })
-	return !l.InFormat7() && (!dead || l.listsName(s.Name))
+	return !dead || l.listsName(s.Name)
 }
 
 // listsName reports whether the roster has a gate of some name. That gate answers for the absentees of its name.

@@ -24,7 +24,7 @@ type Deal struct {
 	// Epoch changes when the cluster is restored or its time is put back. Units do not outlive it.
 	Epoch uint64
 
-	format  uint32    // the cluster's, as gates have been told it; a Ledger asks its Long
+	format  uint32    // the cluster's (format.go)
 	closed  []int64   // the first and last time of each span that an earlier epoch may have used
 	rosters []*Roster // by number, which is also the order of their times
 
@@ -56,12 +56,6 @@ func (d *Deal) Update(u *nodev1.LedgerUpdate) *Deal {
 	}
 	return next
 }
-
-// InFormat7 is Long.InFormat7, for a gate.
-func (d *Deal) InFormat7() bool { return d.format < 8 }
-
-// InFormat8 is Long.InFormat8, for a gate. It is also true of a gate that has loaded nothing.
-func (d *Deal) InFormat8() bool { return d.format < 9 }
 
 // Latest returns the newest roster, which may not be in force yet. It says who is up now.
 func (d *Deal) Latest() *Roster {

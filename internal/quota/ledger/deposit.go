@@ -43,10 +43,7 @@ func (l *Ledger) holdDeposit(d *nodev1.Deposit) bool {
 		return false
 	}
 	l.lastDeposit++
-	held := &nodev1.Deposit{Region: d.Region, Messages: d.Messages, Number: l.lastDeposit, Time: int64(l.time)}
-	if !l.long.InFormat7() {
-		held.Gate, held.LastGate = d.Gate, l.lastGate
-	}
+	held := &nodev1.Deposit{Region: d.Region, Messages: d.Messages, Number: l.lastDeposit, Time: int64(l.time), Gate: d.Gate, LastGate: l.lastGate}
 	l.deposits = append(l.deposits, held)
 	l.dirty[rowKey{depositRow, l.lastDeposit}] = true
 	return true
@@ -126,16 +123,6 @@ func (l *Ledger) showDeposits() {
 		row.Deposited = int64(newest)
 		l.reviseRoster(row)
 	}
-}
-
-// deliverOldDeposits is for format 7, in which a gate is given its region's deposits as it is listed. It gives the oldest deposit to any gate, if it has waited long enough.
-func (l *Ledger) deliverOldDeposits() {
-	gates := l.deal.Latest().Gates
-	if len(l.deposits) == 0 || len(gates) == 0 || l.time.Sub(Time(l.deposits[0].Time)) < depositWait {
-		return
-	}
-	oldest := l.deposits[0]
-	l.deliverDeposits(gates[oldest.Number%uint64(len(gates))].Incarnation, func(d *nodev1.Deposit) bool { return d == oldest })
 }
 
 // deliverDeposits gives a gate the deposits that match, as far as they fit in this entry's update.

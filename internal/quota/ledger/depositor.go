@@ -10,7 +10,7 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 )
 
-// In format 8 a gate sends a deposit until it hears that the log has taken it, and leaves it on its disk for its next
+// A gate sends a deposit until it hears that the log has taken it, and leaves it on its disk for its next
 // incarnation if it must stop first. So the ledger remembers which it has taken, for as long as any roster lists that gate.
 //
 // A gate also deposits the kept frames that it can no longer repeat, because it or the receiver is stopping. Nobody knows yet whether
@@ -40,7 +40,7 @@ const (
 func (l *Ledger) depositOnce(d *nodev1.Deposit) {
 	g := l.deal.Known(d.Gate)
 	unlisted := d.Name != "" && d.GateNumber == 0 && d.Receipts != nil
-	if l.long.InFormat7() || g != nil && d.Epoch != l.deal.Epoch && !(unlisted && d.Epoch == 0) {
+	if g != nil && d.Epoch != l.deal.Epoch && !(unlisted && d.Epoch == 0) {
 		return
 	}
 	if unlisted && g == nil && l.depositors[d.Gate] == nil { // a list that names it may be on its way

@@ -51,7 +51,7 @@ type Long struct {
 	unlisted [MaxRegions][]*nodev1.UnlistedRow
 	// periods holds every long period that any account has had.
 	periods []Period
-	// format is zero until the ledger has left format 6 in this epoch (format6.go). From then on it is the cluster's format.
+	// format is the cluster's, or zero until gates have been told it in this epoch (format.go).
 	format uint32
 }
 
@@ -108,9 +108,6 @@ func NewLong() *Long { return &Long{Deal: new(Deal), slots: map[uint32]*nodev1.L
 // Apply takes in a change to the ledger, or a part of a snapshot of it.
 func (l *Long) Apply(u *nodev1.LedgerUpdate) {
 	l.setDeal(l.Deal.Update(u))
-	if l.InFormat6() && u.Long.GetFormat() != 0 {
-		l.leaveFormat6(func(rowKey) {})
-	}
 	l.format = max(l.format, u.Long.GetFormat())
 	for _, row := range u.Accounts {
 		l.putAccount(AccountOf(row, l.Deal.Epoch))
@@ -246,12 +243,6 @@ func (l *Long) Accounts(from uint32) iter.Seq[*LongAccount] {
 		}
 	}
 }
-
-// InFormat7 reports whether the cluster is in format 7 or an earlier one, and so may have nodes that know nothing of format 8.
-func (l *Long) InFormat7() bool { return l.format < 8 }
-
-// InFormat8 reports whether the cluster may have nodes that know nothing of format 9.
-func (l *Long) InFormat8() bool { return l.format < 9 }
 
 // IDs returns a number above the ID of every account with long windows.
 func (l *Long) IDs() uint32 { return uint32(len(l.accounts)) }

@@ -18,9 +18,6 @@ import (
 // ceiling returns a limit that is at least as high as any under which a broker may have granted units of a window.
 // It never falls while the window is in use.
 func (l *Long) ceiling(a *LongAccount, w Window) int64 {
-	if l.InFormat6() {
-		return l.ceilingInFormat6(a, w)
-	}
 	return max(a.Limit, ceilingOf(a.terms, w), ceilingOf(l.slots[a.Slot], w))
 }
 
@@ -37,10 +34,6 @@ func (l *Long) oldestWindow(a *LongAccount) Window { return a.Period.At(l.Time.A
 
 // rememberCeiling is called before an account changes, and keeps the ceiling if its new terms would not show it.
 func (l *Ledger) rememberCeiling(a *LongAccount, next *Account) {
-	if l.long.InFormat6() {
-		l.rememberInFormat6(a, next)
-		return
-	}
 	ceiling := l.long.ceiling(a, l.long.oldestWindow(a))
 	l.rememberRaise(a, next, ceiling)
 	if next.Limit < a.Limit || next.Slot != a.Slot && next.Limit < ceiling {
@@ -65,9 +58,6 @@ func (l *Ledger) rememberSlots(slots Slots) {
 		if raised {
 			row.Lowered, row.Ceiling = old.GetLowered(), old.GetCeiling()
 			row.Raises = l.long.neededOf(l.withRaise(row.Raises, ceiling))
-		}
-		if l.long.InFormat6() {
-			row = l.slotRowInFormat6(a)
 		}
 		l.long.slots[a.Slot] = row
 		l.longUpdate().Terms = append(l.longUpdate().Terms, row)

@@ -94,12 +94,6 @@ func (l *Ledger) updateRoster() {
 	}
 	l.addRoster(change, gates)
 	l.listSpenders(l.deal.Latest())
-	if !l.long.InFormat7() {
-		return // see deliverToHeirs
-	}
-	for _, g := range newcomers {
-		l.deliverDeposits(g.Incarnation, func(d *nodev1.Deposit) bool { return d.Region == l.regionNames[g.Region] })
-	}
 }
 
 func (l *Ledger) addRoster(change Change, gates []*nodev1.GateRow) {
@@ -157,8 +151,8 @@ func (l *Ledger) regionOf(gate string) (int, bool) {
 	if !slices.Contains(l.regionNames, name) && len(l.regionNames) < MaxRegions {
 		l.regionNames = append(l.regionNames, name)
 	}
-	if i := slices.Index(l.regionNames, name); i >= 0 || l.long.InFormat7() {
-		return i, i >= 0
+	if i := slices.Index(l.regionNames, name); i >= 0 {
+		return i, true
 	}
 	for i := range l.regionNames {
 		if l.isGone(i) {

@@ -51,9 +51,6 @@ func (r *Roster) handedOver(incarnation uint64) bool {
 
 // missingAmong returns the list for a roster that follows the latest one, and has the given gates.
 func (l *Ledger) missingAmong(gates []*nodev1.GateRow) (all []*nodev1.MissingRow) {
-	if l.long.InFormat7() {
-		return nil
-	}
 	latest, listed := l.deal.Latest(), map[uint64]bool{}
 	for _, g := range gates {
 		listed[g.Incarnation] = true
@@ -83,7 +80,7 @@ func (l *Ledger) missingAmong(gates []*nodev1.GateRow) (all []*nodev1.MissingRow
 // farewell records that a gate has handed over.
 func (l *Ledger) farewell(incarnation uint64) {
 	latest := l.deal.Latest()
-	if l.long.InFormat7() || latest.handedOver(incarnation) {
+	if latest.handedOver(incarnation) {
 		return
 	}
 	if g := l.deal.Known(incarnation); g != nil {
@@ -113,7 +110,7 @@ func (d *Deal) MayReturn(region string) (gates []*Gate) {
 
 // recordDeaths records that some missing gates will not return. One that does all the same is listed again, with its units.
 func (l *Ledger) recordDeaths(incarnations []uint64) {
-	if len(incarnations) == 0 || l.long.InFormat7() {
+	if len(incarnations) == 0 {
 		return
 	}
 	row, changed := l.deal.Latest().row(), false

@@ -163,7 +163,7 @@ func (s Seats) With(other Seats) Seats {
 // The window must be within the gate's horizon, or it might go by another roster than the gate that had the places.
 func (d *Deal) AsSeats(a *Account, w Window, places Places) (s Seats, ok bool) {
 	rosters, standings := d.candidates(a, w)
-	if len(rosters) != 1 || len(standings) != 1 || d.InFormat7() {
+	if len(rosters) != 1 || len(standings) != 1 {
 		return s, false
 	}
 	for i, g := range rosters[0].Gates {

@@ -28,7 +28,7 @@ func firstAfter(raises []*nodev1.Raise, horizon int64) *nodev1.Raise {
 
 // recordsRaiseAfter reports whether a raise should be added to some others: if a region is past its horizon, and has missed none of those.
 func (l *Ledger) recordsRaiseAfter(raises []*nodev1.Raise) bool {
-	return !l.long.InFormat7() && slices.ContainsFunc(l.long.regions[:], func(r *nodev1.RegionRow) bool {
+	return slices.ContainsFunc(l.long.regions[:], func(r *nodev1.RegionRow) bool {
 		return r.GetTenure() != 0 && len(r.Spenders) > 0 && Time(r.Horizon) < l.time && Time(r.Horizon) >= lastRaise(raises)
 	})
 }

@@ -20,10 +20,6 @@ func (l *Ledger) reopen(id uint32) (granted int64) {
 		return 0
 	}
 	w := a.Period.At(l.time)
-	if l.long.InFormat7() {
-		l.reopenInFormat7(a, w)
-		return 0
-	}
 	before := l.long.Divide(a, w).Granted
 	if l.long.Closed(a, w) {
 		l.reopenClosed(a, w)
@@ -160,7 +156,7 @@ func (l *Long) grantedAgain(a *LongAccount, w Window) int64 {
 // that are yet to begin. Those are closed if the log passed through them before its time was put back.
 func (l *Ledger) reopenFuture() {
 	l.reopenNew = true
-	if l.long.InFormat7() || l.deal.Reopened() {
+	if l.deal.Reopened() {
 		return
 	}
 	l.update.ReopenedAfter = int64(l.time.Add(closedMargin))
@@ -199,7 +195,7 @@ func (a *LongAccount) RestartedSince(t Time) bool {
 // noteLeap is called at the start of each entry, before the ledger takes its time.
 func (l *Ledger) noteLeap(e Entry) {
 	const leap = 30 * time.Minute // a shorter one cannot reach the window after next
-	if !l.long.InFormat7() && e.Time.Sub(l.time) > leap {
+	if e.Time.Sub(l.time) > leap {
 		l.leaptFrom = min(l.time, cmp.Or(e.Settled, l.time))
 	}
 }
@@ -215,24 +211,6 @@ func (l *Ledger) keepSpent(a *LongAccount, end Time) {
 	spent := a.Spent(left)
 	if replaces && spent > 0 && (Time(a.terms.GetLeftEnd()) != left.End || spent > a.terms.GetLeftSpent()) {
 		l.editTerms(a, func(t *nodev1.LongTermsRow) { t.LeftEnd, t.LeftSpent = int64(left.End), spent })
-	}
-}
-
-// reopenInFormat7 gives the units back with no record of a grant, as older nodes do.
-func (l *Ledger) reopenInFormat7(a *LongAccount, w Window) {
-	closed := l.long.Closed(a, w)
-	l.editTerms(a, func(t *nodev1.LongTermsRow) { t.ReopenedEnd, t.ReopenedIndex = int64(w.End), l.index })
-	for region, s := range a.Shares(w) {
-		if s.Lost > 0 {
-			restored := *s
-			restored.Lost, restored.LostUnder, restored.LostLately = 0, 0, 0
-			l.putShare(a, region, restored)
-		}
-	}
-	if closed {
-		l.coverDebts(a, w)
-	} else {
-		l.moveToReserve(a, w, MaxUnits, func(region int) bool { return l.long.OutOfReach(a, w, region) })
 	}
 }
 

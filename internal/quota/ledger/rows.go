@@ -149,7 +149,7 @@ func (l *Ledger) Load(value []byte) error {
 		l.deal = l.deal.Update(&nodev1.LedgerUpdate{Epoch: head.Epoch})
 		l.long.setDeal(l.deal)
 		l.long.Time = Time(head.Time)
-		l.long.format = head.Format
+		l.setFormat(head.Format)
 		l.time = Time(head.Time)
 		l.ticks = Time(head.Ticks)
 		l.sealedHorizon = Time(head.SealedHorizon)
@@ -239,7 +239,7 @@ func AddToSnapshot(part *nodev1.LedgerUpdate, value []byte) error {
 	case *nodev1.LedgerRow_Account:
 		part.Accounts = append(part.Accounts, kind.Account)
 	case *nodev1.LedgerRow_Deposit:
-		if kind.Deposit.Given || kind.Deposit.Delivered { // there are none before format 8
+		if kind.Deposit.Given || kind.Deposit.Delivered {
 			part.Records = append(part.Records, kind.Deposit)
 		}
 	}

@@ -5,11 +5,8 @@ package ledger
 // It has no bearing on the bound.
 type Stamp uint32
 
-// Stamp returns the stamp of a window. It is zero in format 7, whose messages have no room for one.
+// Stamp returns the stamp of a window. It is never zero.
 func (d *Deal) Stamp(a *Account, w Window) Stamp {
-	if d.InFormat7() {
-		return 0
-	}
 	drawn, _ := a.Drawn(w)
 	latest, sum := d.Latest(), uint64(0)
 	for _, n := range [...]int64{

@@ -173,7 +173,7 @@ func (l *Ledger) appoint(e Entry, region int, b *nodev1.Broker) {
 		b.LogIncarnation = e.Incarnation // a keeper nominates only itself
 	}
 	l.editRegion(region, func(r *nodev1.RegionRow) {
-		if r.Broker != nil && !l.long.InFormat7() {
+		if r.Broker != nil {
 			r.Earlier = &nodev1.Tenure{Index: r.Tenure, Broker: r.Broker}
 		}
 		r.Tenure = l.index
@@ -231,7 +231,7 @@ func (l *Ledger) applyBroker(e Entry, c *nodev1.BrokerCommand) {
 // recordClosing records spenders' final use of a range of accounts, unless any of that has been recorded since the broker counted it.
 func (l *Ledger) recordClosing(region int, command *nodev1.BrokerCommand) {
 	c := command.Closing
-	if len(c.Spenders) == 0 || len(c.Spenders) != len(c.Recorded) || l.crossedTheRaise(c) {
+	if len(c.Spenders) == 0 || len(c.Spenders) != len(c.Recorded) {
 		return
 	}
 	for i, number := range c.Spenders {
@@ -289,11 +289,7 @@ func (l *Ledger) recordUse(a *LongAccount, w Window, region int, use *nodev1.Fin
 		s.LostUnder = max(s.LostUnder, a.Limit, min(use.Ceiling, l.long.ceiling(a, w)))
 	}
 	s.Holdings = l.long.withHoldings(region, s, holdingsOf(use))
-	lowered := s.LostUnder > a.Limit
-	if l.long.InFormat6() {
-		s.LostUnder, lowered = 0, l.long.peak(a, w) > a.Limit
-	}
-	if lowered {
+	if s.LostUnder > a.Limit {
 		s.LostLately = min(s.LostLately+inHand, s.Lost)
 	}
 	l.putShare(a, region, s)
@@ -304,7 +300,7 @@ const MostSpread = 2048
 
 // MaySpread reports whether a region's loss may include units that it had been sent.
 func (l *Long) MaySpread(a *LongAccount, w Window, region int, use *nodev1.FinalUse) bool {
-	return use.Lost > use.InHand && a.Share(w, region).Moved > 0 && !l.InFormat7()
+	return use.Lost > use.InHand && a.Share(w, region).Moved > 0
 }
 
 // spreadLoss books what a region has lost beyond its opening and its grant as lost by the others, as if they had never sent it those units.

@@ -55,7 +55,7 @@ func (t Toll) after(edit Toll) Toll {
 	return t.plus(edit)
 }
 
-// Toll returns a bucket's toll. It never falls within an epoch, and is zero in format 7.
+// Toll returns a bucket's toll. It never falls within an epoch.
 func (a *Account) Toll() Toll {
 	if a.slotEdits.toll.Full() {
 		return Toll{Units: fullToll}

@@ -69,14 +69,10 @@ func (l *Ledger) putLong(next *Account) {
 	if old != nil {
 		l.rememberCeiling(old, next)
 	}
-	joins := next.Slot != 0 && (old == nil || old.Slot != next.Slot)
 	l.long.putAccount(*next)
 	a := l.long.Account(next.ID)
 	if a == nil {
 		return
-	}
-	if joins {
-		l.rememberJoining(a)
 	}
 	l.followLongCost(a)
 	l.longUpdate() // so that gates hear the log's time
@@ -144,7 +140,7 @@ func Bounded(units int64) int64 { return min(max(units, 0), MaxUnits) }
 // payDebts moves units from the reserve to the regions that a lowering has left with less than they have spent.
 // Until that is done, other regions' shares show units that do not exist, and a crash would forfeit all that do.
 func (l *Ledger) payDebts(a *LongAccount, w Window) {
-	if l.long.InFormat7() || l.long.Closed(a, w) {
+	if l.long.Closed(a, w) {
 		return
 	}
 	d := l.long.Divide(a, w)
@@ -226,7 +222,7 @@ func (l *Ledger) setUsual(a *LongAccount, region int) {
 // followLongCost has later windows dealt in whole calls again, if an account's cost has been edited. It works as setUsual does.
 func (l *Ledger) followLongCost(a *LongAccount) {
 	last := Time(a.terms.GetGrainFrom())
-	if l.long.InFormat7() || cmp.Or(a.terms.GetGrain(), a.Grain) == a.Cost {
+	if cmp.Or(a.terms.GetGrain(), a.Grain) == a.Cost {
 		return
 	}
 	if from, ok := l.nextDeal(a, last); ok {

@@ -59,7 +59,7 @@ func (l *Long) putUnlisted(row *nodev1.UnlistedRow) {
 // countUnlisted counts some of such a gate's marks as used by its region, if they are the next.
 func (l *Ledger) countUnlisted(u *nodev1.UnlistedUse) {
 	region := slices.Index(l.regionNames, regionName(u.Sender))
-	if region < 0 || u.Epoch != l.deal.Epoch || Time(u.Time) > l.time || l.long.InFormat7() {
+	if region < 0 || u.Epoch != l.deal.Epoch || Time(u.Time) > l.time {
 		return
 	}
 	row := l.long.unlistedRow(region, u.Sender, u.Incarnation)

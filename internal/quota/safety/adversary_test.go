@@ -41,7 +41,7 @@ type adversary struct {
 }
 
 func play(t quotasim.Tester, scene uint64, seeds []uint64, more ...func(*adversary)) {
-	playFrom(t, 8, scene, seeds, more...)
+	playFrom(t, 9, scene, seeds, more...)
 }
 
 // playFrom is play for a cluster that begins in some format.
@@ -637,11 +637,11 @@ func (a *adversary) crowd() {
 
 // raiseFormat takes effect with the next entry. One time in two it comes in the middle of edits, and of a gate's silence.
 func (a *adversary) raiseFormat() {
-	if a.inFormat7 && a.IntN(2) == 0 {
+	if a.inFormat8 && a.IntN(2) == 0 {
 		a.edit()
 		a.announce()
 	}
-	a.inFormat7 = false
+	a.inFormat8 = false
 }
 
 func (a *adversary) join() {

@@ -61,7 +61,7 @@ func playBirth(t quotasim.Tester, scene, history uint64, staged bool) {
 	for range 2 + a.IntN(3) {
 		stopped = append(stopped, a.gateName())
 	}
-	a.cluster, stopped = newClusterIn(t, one(a, []int{7, 8, 8, 8}), stopped...), nil
+	a.cluster, stopped = newClusterIn(t, one(a, []int{8, 9, 9, 9}), stopped...), nil
 	c := &bucketCluster{cluster: a.cluster, seconds: one(a, []uint32{1, 60, 86400})}
 	some := func(move func(*gate)) func() {
 		return func() {
@@ -97,7 +97,7 @@ func playBirth(t quotasim.Tester, scene, history uint64, staged bool) {
 	wait := func() { a.run(a.upTo(one(a, []time.Duration{time.Second, 5 * time.Second}))) }
 	moves := []func(){
 		some(stop), some(stop), some(stopSlowly), stopAll, start, start, some(cut), some(cut), some((*gate).catchUp), some((*gate).takeSnapshot),
-		wait, wait, wait, a.settle, a.lagLog, a.restartKeeper, func() { a.inFormat7 = false },
+		wait, wait, wait, a.settle, a.lagLog, a.restartKeeper, func() { a.inFormat8 = false },
 	}
 	for range a.IntN(6) {
 		one(a, moves)()
@@ -189,7 +189,7 @@ func playUnlistedBirth(t quotasim.Tester, scene, history uint64) {
 
 // A raise of the burst adds room, and no units.
 func TestABucketThatWasRaisedBeforeAnyGateHadItDoesNotStartAtTheNewBurst(t *testing.T) {
-	for _, format := range []int{7, 8} {
+	for _, format := range []int{8, 9} {
 		for _, cut := range []bool{false, true} {
 			c := &bucketCluster{cluster: newClusterIn(t, format, "east/gate"), seconds: 86400}
 			g := c.gates[0]
@@ -200,7 +200,7 @@ func TestABucketThatWasRaisedBeforeAnyGateHadItDoesNotStartAtTheNewBurst(t *test
 			c.putBucket(10, 10)
 			c.run(5 * time.Second)
 			c.putBucket(10, 4000)
-			c.inFormat7, g.leaving = false, true
+			c.inFormat8, g.leaving = false, true
 			if c.run(5 * time.Second); cut {
 				g.stop()
 			}

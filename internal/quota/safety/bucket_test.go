@@ -260,7 +260,7 @@ func playBucket(t quotasim.Tester, scene, history uint64) {
 	for range 2 + a.IntN(4) {
 		gates = append(gates, a.gateName())
 	}
-	a.cluster = newClusterIn(t, one(a, []int{7, 8, 8, 8}), gates...)
+	a.cluster = newClusterIn(t, one(a, []int{8, 9, 9, 9}), gates...)
 	c := &bucketCluster{cluster: a.cluster, seconds: one(a, []uint32{1, 1, 1, 10, 60})}
 	edit := func() {
 		if c.account != 0 && a.IntN(3) == 0 { // the limit is deleted for a while
@@ -459,7 +459,7 @@ func playBucket(t quotasim.Tester, scene, history uint64) {
 			if a.settle(); a.IntN(6) == 0 {
 				c.spendAll()
 			}
-			a.inFormat7 = a.inFormat7 && a.IntN(4) > 0
+			a.inFormat8 = a.inFormat8 && a.IntN(4) > 0
 		}
 		g.loading, g.leaving = false, false
 		one(a, []func(){g.catchUp, g.takeSnapshot})()
@@ -500,7 +500,7 @@ func playBucket(t quotasim.Tester, scene, history uint64) {
 		straddle()
 	}
 	skew := func() { one(a, a.gates).skew = a.upTo(2*tolerance-2*time.Millisecond) - tolerance + time.Millisecond }
-	moves := []func(){a.tick, a.tick, a.feed, a.settle, a.rarely(func() { a.inFormat7 = false }), rest, rest, straddle, func() { c.spendAll() }, func() { c.spend(one(a, a.gates), 1+a.IntN(20)) }}
+	moves := []func(){a.tick, a.tick, a.feed, a.settle, a.rarely(func() { a.inFormat8 = false }), rest, rest, straddle, func() { c.spendAll() }, func() { c.spend(one(a, a.gates), 1+a.IntN(20)) }}
 	for _, fault := range [][]func(){
 		{displace, displace}, {outrun}, {blackout}, {miss}, {squeeze}, {withdraw, receive}, {siphon, siphon}, {a.send, a.misdeliver}, {skew}, {a.lagLog}, {a.announce, a.sealSome}, {a.stand, a.stand},
 		{a.replace, a.join}, {a.rarely(edit)}, {a.restartKeeper, a.reload}, {a.rarely(a.rarely(a.flap))}, {a.rarely(a.beginEpoch)}, {a.rarely(a.hibernate)},
@@ -833,8 +833,8 @@ func TestASurplusAndARateThatIsRaisedKeepTheBound(t *testing.T) {
 }
 
 // At one call a second, one gate is dealt the whole refill and has all the room. At a higher rate the others have most of it.
-func TestRoomThatARaiseMovesIsNotFilledTwiceInFormat7(t *testing.T) {
-	c := &bucketCluster{cluster: newClusterIn(t, 7), seconds: 1}
+func TestRoomThatARaiseMovesIsNotFilledTwice(t *testing.T) {
+	c := &bucketCluster{cluster: newCluster(t), seconds: 1}
 	for i := range 8 {
 		c.start(fmt.Sprintf("r%d/gate", i)).loading = true
 	}
@@ -858,18 +858,6 @@ func TestRoomThatARaiseMovesIsNotFilledTwiceInFormat7(t *testing.T) {
 	}
 	c.pass(time.Second)
 	c.spendAll()
-}
-
-// An older gate takes a higher rate at once, so beside such gates there must be no surplus.
-func TestNoSurplusIsCarriedInFormat7(t *testing.T) {
-	c := &bucketCluster{cluster: newClusterIn(t, 7, "a/gate", "b/gate"), seconds: 1}
-	c.putBucket(1, 500)
-	c.run(5 * time.Second)
-	c.giveWithoutRoom(c.gates[1], c.gates[0])
-	c.pass(time.Second)
-	if allowed := c.spend(c.gates[0], plenty); allowed > 250 {
-		t.Errorf("a gate with half of the room allowed %d calls of a burst of 500", allowed)
-	}
 }
 
 // A gate that is dealt units while it loads cannot know by which rate those windows went.
@@ -913,7 +901,7 @@ func TestABucketFillsFromWhenAGateLoadedIt(t *testing.T) {
 }
 
 func TestAGateIsNotCreditedForALoweringThatItMissedAndThatWasUndone(t *testing.T) {
-	for _, format := range []int{7, 8} {
+	for _, format := range []int{8, 9} {
 		c := &bucketCluster{cluster: newClusterIn(t, format, "a/gate"), seconds: 1}
 		g := c.gates[0]
 		c.putBucket(10, 10_000)
@@ -939,26 +927,6 @@ func TestAGateIsNotCreditedForALoweringThatItMissedAndThatWasUndone(t *testing.T
 		if c.settle(); c.spend(g, 20_000) == 0 {
 			t.Errorf("format %d: the bucket does not refill", format)
 		}
-	}
-}
-
-// Format 7 counts no edits, so a snapshot of format 8 does not show those that came before the raise.
-func TestAGateIsNotCreditedForALoweringThatItMissedBeforeTheFormatWasRaised(t *testing.T) {
-	c := &bucketCluster{cluster: newClusterIn(t, 7, "a/gate"), seconds: 1}
-	g := c.gates[0]
-	c.putBucket(10, 4000)
-	c.run(5 * time.Second)
-	c.spendAll()
-	c.putBucket(1, 4000)
-	c.pass(5 * time.Minute)
-	c.putBucket(10, 4000)
-	c.inFormat7 = false
-	c.command(new(nodev1.QuotaCommand))
-	c.pass(5 * time.Second)
-	g.takeSnapshot()
-	c.run(3 * time.Second)
-	if c.spendAll() == 0 {
-		t.Error("the bucket does not refill")
 	}
 }
 

@@ -45,8 +45,8 @@ type cluster struct {
 	lag time.Duration // of the log's time
 	// votersAhead is how far the clocks of most voters are ahead, which shows in their horizons.
 	votersAhead time.Duration
-	// inFormat7 is set until the cluster is raised to format 8.
-	inFormat7 bool
+	// inFormat8 is set until the cluster is raised to format 9.
+	inFormat8 bool
 
 	state
 	quotasim.Log         // whose twin never restarts
@@ -119,11 +119,11 @@ type gate struct {
 }
 
 // newCluster starts gates with the given names, deals them in, and lets that come into force.
-func newCluster(t quotasim.Tester, gates ...string) *cluster { return newClusterIn(t, 8, gates...) }
+func newCluster(t quotasim.Tester, gates ...string) *cluster { return newClusterIn(t, 9, gates...) }
 
 func newClusterIn(t quotasim.Tester, format int, gates ...string) *cluster {
 	c := &cluster{
-		t: t, inFormat7: format == 7, now: midnight.Add(-time.Minute), Log: quotasim.NewLog(),
+		t: t, inFormat8: format == 8, now: midnight.Add(-time.Minute), Log: quotasim.NewLog(),
 		disks: map[string][]*nodev1.Deposit{}, log: make([]entry, 1), epoch: 1, named: map[window]int64{}, timed: map[window]int64{},
 	}
 	c.Twin = ledger.New()
@@ -144,7 +144,7 @@ func (c *cluster) last() uint64 { return uint64(len(c.log) - 1) }
 func (c *cluster) commit(apply func(*ledger.Ledger, ledger.Entry)) { c.commitBy("keeper", apply) }
 
 func (c *cluster) commitBy(keeper string, apply func(*ledger.Ledger, ledger.Entry)) {
-	e := ledger.Entry{Index: c.last() + 1 + c.skipped, Time: c.now.Add(-c.lag), Keeper: keeper, Incarnation: 1, Epoch: c.epoch, Closed: c.closed, InFormat7: c.inFormat7}
+	e := ledger.Entry{Index: c.last() + 1 + c.skipped, Time: c.now.Add(-c.lag), Keeper: keeper, Incarnation: 1, Epoch: c.epoch, Closed: c.closed, InFormat8: c.inFormat8}
 	update, err := c.Commit(e, apply)
 	if err != nil {
 		c.t.Fatalf("%v", err)

@@ -9,7 +9,6 @@ import (
 
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/holder"
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // lowerAfterAFinish has a window see edits and deploys in some format. It then raises the format, and lowers the limit.
@@ -28,7 +27,7 @@ func lowerAfterAFinish(t *testing.T, format int, earlierLimits ...int64) {
 			c.run(6 * time.Second)
 			c.deploy()
 		}
-		c.inFormat7 = false
+		c.inFormat8 = false
 		c.run(18 * time.Second)
 		edit(700)
 		c.run(5 * time.Second)
@@ -39,20 +38,13 @@ func lowerAfterAFinish(t *testing.T, format int, earlierLimits ...int64) {
 }
 
 func TestALoweringHoldsInAWindowThatSawEditsAndDeploys(t *testing.T) {
-	lowerAfterAFinish(t, 8, 3000)
-	lowerAfterAFinish(t, 8, 70, 3000, 200, 1000)
+	for _, format := range []int{8, 9} {
+		lowerAfterAFinish(t, format, 3000)
+		lowerAfterAFinish(t, format, 70, 3000, 200, 1000)
+	}
 }
 
-func TestALoweringHoldsInAWindowThatSawADeployInFormat7(t *testing.T) {
-	lowerAfterAFinish(t, 7, 1000)
-}
-
-func TestALoweringHoldsInAWindowThatSawEditsAndDeploysInFormat7(t *testing.T) {
-	lowerAfterAFinish(t, 7, 3000)
-	lowerAfterAFinish(t, 7, 70, 3000, 200, 1000)
-}
-
-// An upgrade is a window that begins in format 7, with a limit that is the tenant's own or its plan's.
+// An upgrade is a window that begins in format 8, with a limit that is the tenant's own or its plan's.
 type upgrade struct {
 	*cluster
 	*rand.Rand
@@ -70,7 +62,7 @@ func eachUpgrade(t *testing.T, seeds uint64, test func(u *upgrade) string) {
 
 func playUpgrade(t *testing.T, seed uint64, test func(u *upgrade) string) {
 	r := rand.New(rand.NewPCG(seed, 26))
-	u := &upgrade{cluster: newClusterIn(t, 7, drawGates(r)...), Rand: r, inPlan: r.IntN(2) == 0}
+	u := &upgrade{cluster: newClusterIn(t, 8, drawGates(r)...), Rand: r, inPlan: r.IntN(2) == 0}
 	if failure := test(u); failure != "" {
 		t.Errorf("seed %d:%s: %s", seed, u.story, failure)
 	}
@@ -98,7 +90,7 @@ func (u *upgrade) churn(moves int, limits ...int) {
 		case 1:
 			u.spent += u.spendUnevenly(u.Rand, u.IntN(u.units/3+1))
 		case 2:
-			u.run(3 * time.Second) // in format 7, units that are on their way to a gate that stops are lost
+			u.run(3 * time.Second)
 			u.deploy()
 		default:
 			u.run(3 * time.Second)
@@ -107,7 +99,7 @@ func (u *upgrade) churn(moves int, limits ...int) {
 	}
 }
 
-func (u *upgrade) finish() { u.inFormat7, u.story = false, u.story+" finish" }
+func (u *upgrade) finish() { u.inFormat8, u.story = false, u.story+" finish" }
 
 // callsItSpent reports whether any gate says limit_reached.
 func (u *upgrade) callsItSpent() bool {
@@ -139,9 +131,6 @@ func TestNoCallPassesALimitThatWasLoweredAfterAFinish(t *testing.T) {
 	eachUpgrade(t, *forecasts, staysWithinItsLimit)
 }
 
-// In this history a gate that stands in for its holder is sent released units. If the holder is not told, it says that the region is dry.
-func TestARecountReleasesItsRoomOnlyOnce(t *testing.T) { playUpgrade(t, 12389, staysWithinItsLimit) }
-
 // staysWithinItsLimit raises the format in the middle of the history, and the lowering may come in the same entry. Calls and restarts go on while it settles.
 func staysWithinItsLimit(u *upgrade) string {
 	limits := []int{70, 700, 1000, 1500, 3000, 4500}
@@ -171,13 +160,6 @@ func TestAWindowThatSpansAFinishEndsAtItsLimit(t *testing.T) {
 	eachUpgrade(t, *forecasts, endsAtItsLimit)
 }
 
-// In these histories the window is past its new limit, and two gates' shrunken draws make one unit more when they are gathered.
-func TestARecountWithholdsTheFractionsOfDraws(t *testing.T) {
-	for _, seed := range []uint64{2439, 2823, 3947} {
-		playUpgrade(t, seed, endsAtItsLimit)
-	}
-}
-
 // endsAtItsLimit hands over no draw while a lowering has shrunk it, so all that the limit has is there to be spent.
 func endsAtItsLimit(u *upgrade) string {
 	u.edit([]int{1000, 3000, 4500}[u.IntN(3)])
@@ -200,27 +182,7 @@ func endsAtItsLimit(u *upgrade) string {
 	return ""
 }
 
-// The draws were handed over while the limit was low, so the raise does not bring them back.
-func TestAWindowThatLostARaiseInFormat7IsNotCalledSpent(t *testing.T) {
-	eachUpgrade(t, 10, func(u *upgrade) string {
-		u.edit(2000)
-		u.run(time.Second)
-		u.spent += u.spendEverywhere(10 * time.Second)
-		u.edit(1000)
-		u.run(5 * time.Second)
-		u.deploy()
-		u.finish()
-		u.edit(2700)
-		u.run(5 * time.Second)
-		return u.flood(30 * time.Second)
-	})
-}
-
-// Format 7 collects no debts, and does not record that the limit was higher.
 func TestALoweringFromBeforeAFinishHoldsAfterIt(t *testing.T) {
-	if knownbug.Shows(t, "C26", "the window went from") {
-		return
-	}
 	for seed := range uint64(10) {
 		playUpgrade(t, seed, func(u *upgrade) string {
 			u.edit(1000)
@@ -235,7 +197,6 @@ func TestALoweringFromBeforeAFinishHoldsAfterIt(t *testing.T) {
 	}
 }
 
-// Gates cannot tell the start of an epoch from a finish, so they count such a window again too.
 func TestAWindowThatOpensJustAfterARestoreEndsAtItsLoweredLimit(t *testing.T) {
 	eachUpgrade(t, 20, func(u *upgrade) string {
 		u.cluster = newCluster(t, drawGates(u.Rand)...)
@@ -255,33 +216,8 @@ func TestAWindowThatOpensJustAfterARestoreEndsAtItsLoweredLimit(t *testing.T) {
 	})
 }
 
-func TestARecountRefusesCallsOnlyForAMoment(t *testing.T) {
-	eachUpgrade(t, 20, func(u *upgrade) string {
-		u.edit(1000)
-		u.run(time.Second)
-		u.deploy()
-		u.finish()
-		u.run(time.Second)
-		u.edit(700)
-		u.run(3 * time.Second)
-		if u.spendEverywhere(time.Second) == 0 {
-			return "no call was allowed for 4 s"
-		}
-		return ""
-	})
-}
-
 func TestALoweringAfterAFinishHoldsOnceFaultsAreOver(t *testing.T) {
 	eachUpgrade(t, *forecasts, outlastsFaults)
-}
-
-// In the first history a frame is lost in format 7. In the second a gate returns in debt, and is paid with units that the recount has released.
-func TestAWindowThatSpansAFinishLosesNoUnitsToFaults(t *testing.T) {
-	if knownbug.Shows(t, "C26", "the window ended at") {
-		return
-	}
-	playUpgrade(t, 2632, outlastsFaults)
-	playUpgrade(t, 317, outlastsFaults)
 }
 
 // outlastsFaults stops regions, silences gates and loses frames, about the finish and the lowering. None of that loses what was spent.
@@ -339,81 +275,9 @@ func outlastsFaults(u *upgrade) string {
 	return ""
 }
 
-// saysShareEmpty floods a window that has lost units, and says what was wrong with the answers.
-func (u *upgrade) saysShareEmpty() string {
-	if failure := u.flood(20 * time.Second); failure != "" || u.spent < u.units {
-		return failure
-	}
-	return "the window lost no units, so this shows nothing"
-}
-
-// loseFrames is what a keeper's restart does in format 7, where nobody sends a lost frame again. No gate stops.
-func (u *upgrade) loseFrames() {
-	u.edit(1000)
-	u.run(time.Second)
-	busy := u.someGate()
-	u.loses = func(holder.Parcel) bool { return u.IntN(3) == 0 }
-	for range 60 {
-		u.spent += busy.call(perHalfHour, 20)
-		u.run(150 * time.Millisecond)
-	}
-	u.loses = nil
-}
-
-// Callers go on through the finish, so gates that had called the window spent hear that it may not be.
-func TestAWindowThatLostFramesInFormat7IsNotCalledSpent(t *testing.T) {
-	eachUpgrade(t, 10, func(u *upgrade) string {
-		u.loseFrames()
-		u.spent += u.spendEverywhere(10 * time.Second)
-		u.finish()
-		u.spent += u.spendEverywhere(3 * time.Second)
-		return u.saysShareEmpty()
-	})
-}
-
-// A gate asks its holder again only when it has a call, which it may answer by what it was last told.
-func TestAGateForgetsAtAFinishThatAWindowWasCalledSpent(t *testing.T) {
-	if knownbug.Shows(t, "C26", "limit_reached was said") {
-		return
-	}
-	playUpgrade(t, 3, func(u *upgrade) string {
-		u.loseFrames()
-		u.spent += u.spendEverywhere(10 * time.Second)
-		u.finish()
-		u.run(3 * time.Second)
-		return u.saysShareEmpty()
-	})
-}
-
-// The last word of a gate that stops does not reach the log, which takes it for dead. That does not show that the window lost only that gate's part.
-func TestAWindowThatLostARaiseInFormat7IsNotCalledSpentOnceAGateIsMissing(t *testing.T) {
-	eachUpgrade(t, 10, func(u *upgrade) string {
-		u.edit(2000)
-		u.run(time.Second)
-		u.spent += u.spendEverywhere(10 * time.Second)
-		u.edit(1000)
-		u.run(5 * time.Second)
-		u.deploy()
-		u.finish()
-		u.run(3 * time.Second)
-		g := u.someGate()
-		g.leaving = true
-		u.run(3 * time.Second)
-		g.stop()
-		u.commands, u.disks[g.name] = nil, nil
-		u.run(time.Second)
-		u.start(g.name).catchUp()
-		u.run(5 * time.Second)
-		u.edit(2700)
-		u.run(5 * time.Second)
-		return u.saysShareEmpty()
-	})
-}
-
-// Other windows still count what a killed gate had as forfeited.
-func TestOnlyAWindowThatSpansAFinishIsSparedItsForfeits(t *testing.T) {
+func TestWhatAKilledGateHadIsForfeitedHoweverItsWindowBegan(t *testing.T) {
 	for name, begin := range map[string]func(u *upgrade){
-		"format 8": func(u *upgrade) {
+		"no upgrade": func(u *upgrade) {
 			u.cluster = newCluster(t, drawGates(u.Rand)...)
 			u.edit(1000)
 		},

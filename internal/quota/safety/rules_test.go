@@ -195,11 +195,11 @@ func TestCountOverspentHistoriesOfManyGates(t *testing.T) {
 }
 
 func TestCountOverspentHistoriesOfAnUpgrade(t *testing.T) {
-	countOverspentFrom(t, 7, movesInHistory/8, (*adversary).raiseFormat, (*adversary).deploy, (*adversary).abandon, (*adversary).seesaw, (*adversary).seesaw, (*adversary).stutter)
+	countOverspentFrom(t, 8, movesInHistory/8, (*adversary).raiseFormat, (*adversary).deploy, (*adversary).abandon, (*adversary).seesaw, (*adversary).seesaw, (*adversary).stutter)
 }
 
 func countOverspent(t *testing.T, moves int, more ...func(*adversary)) {
-	countOverspentFrom(t, 8, moves, more...)
+	countOverspentFrom(t, 9, moves, more...)
 }
 
 func countOverspentFrom(t *testing.T, format, moves int, more ...func(*adversary)) {

@@ -90,24 +90,6 @@ func TestAFrameThatArrivesTwiceCountsOnce(t *testing.T) {
 	staying.allows(perHalfHour, 50, "it has drawn half of the raise, and has nothing from the repeat")
 }
 
-// In format 7 no frame is kept to be sent again, and another rule turns the repeat away.
-func TestAFrameThatArrivesTwiceCountsOnceInFormat7(t *testing.T) {
-	c := newClusterIn(t, 7, "east/gate-0", "east/gate-1", "west/gate")
-	leaving, staying := c.gates[0], c.gates[1]
-	c.put(perHalfHour, limit{units: 100})
-	c.settle()
-
-	leaving.leave()
-	frame := c.frames[0]
-	c.deliver(frame)
-	staying.allows(perHalfHour, 50, "it has its own quarter, and its neighbour's")
-
-	c.put(perHalfHour, limit{units: 200})
-	staying.catchUp()
-	c.deliver(frame)
-	staying.allows(perHalfHour, 50, "it has its region's half of the raise, and nothing from the repeat")
-}
-
 func TestAGateThatStopsHandsOverAndOneThatIsKilledForfeits(t *testing.T) {
 	c, east, west := twoRegions(t, perHalfHour)
 	east.call(perHalfHour, 20)
