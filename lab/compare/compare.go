@@ -91,7 +91,7 @@ func tollgate(s *scenario.Scenario, r *report.Report) Row {
 		P50: f("p50"), P99: f("p99"), P999: f("p99.9"),
 		Limited: float64(r.Answers["limit_reached"]+r.Answers["share_empty"]) / f("rate") / r.Seconds,
 	}
-	if !r.Passed {
+	if row.Fault = r.Voided(); row.Fault == nil && !r.Passed {
 		row.Fault = fmt.Errorf("%v", r.Failures)
 	}
 	return row

@@ -82,7 +82,7 @@ func (b Bug) Try(ctx context.Context, root, dir string) (*verify.Report, error) 
 		return nil, err
 	}
 	report.Verdict.Print(log)
-	return report.Verdict, nil
+	return report.Verdict, report.Voided()
 }
 
 func (b Bug) scenario() (*scenario.Scenario, error) {

@@ -5,14 +5,17 @@ package report
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"runtime"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tollgate/tollgate/lab/cluster"
 	"github.com/tollgate/tollgate/lab/data"
 	"github.com/tollgate/tollgate/lab/flood"
+	"github.com/tollgate/tollgate/lab/host"
 	"github.com/tollgate/tollgate/lab/load"
 	"github.com/tollgate/tollgate/lab/record"
 	"github.com/tollgate/tollgate/lab/scenario"
@@ -28,6 +31,7 @@ type Input struct {
 	Processes    []Process
 	Verdict      *verify.Report
 	Crashes      error
+	Machines     []host.Condition // of each that took part
 	PromisesOnly bool
 }
 
@@ -45,8 +49,6 @@ type Process struct {
 	Pauses  []load.Pause
 	// WitnessQueued is set if the witness of those pauses had no real-time priority.
 	WitnessQueued bool
-	// ClockStep is how far the system's clock was stepped while it ran.
-	ClockStep time.Duration
 }
 
 // Sample is what had been used by some time.
@@ -69,6 +71,7 @@ type Report struct {
 	Setting  string           `json:"setting"`
 	Passed   bool             `json:"passed"`
 	Failures []string         `json:"failures"` // why not
+	Void     []string         `json:"void"`     // faults of the machine, for which the run neither passed nor failed
 	Warnings []string         `json:"warnings"`
 	Bars     []Bar            `json:"bars"`
 	Figures  map[string]Value `json:"figures"`
@@ -268,14 +271,22 @@ func (r *run) judge() {
 		if p.WitnessQueued && len(p.Pauses) > 0 {
 			warn("The lab may not use real-time priority, so the machine's pauses include the witness's waits for a core.")
 		}
-		if p.ClockStep.Abs() > 25*time.Millisecond {
-			warn("The system's clock was stepped by %v. The record did not follow it, so what is said of windows and expiry may be wrong.", p.ClockStep.Round(time.Millisecond))
-		}
 	}
 	if verdict.Unjudged > 0 {
 		warn("%d answers were not judged, because they hung on too many changes of unknown outcome.", verdict.Unjudged)
 	}
-	r.Passed = len(r.Failures) == 0
+	for _, machine := range r.Machines {
+		r.Void = append(r.Void, machine.Faults()...)
+	}
+	r.Passed = len(r.Failures) == 0 && len(r.Void) == 0
+}
+
+// Voided is an error that says why the run is void, or nil if it is not.
+func (r *Report) Voided() error {
+	if len(r.Void) == 0 {
+		return nil
+	}
+	return errors.New("the run is void: " + strings.Join(r.Void, "; "))
 }
 
 // LibraryCalls counts the calls that went through the Go client, and those of them that were not allowed.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tollgate/tollgate/lab/cluster"
 	"github.com/tollgate/tollgate/lab/data"
+	"github.com/tollgate/tollgate/lab/host"
 	"github.com/tollgate/tollgate/lab/load"
 	"github.com/tollgate/tollgate/lab/record"
 	"github.com/tollgate/tollgate/lab/scenario"
@@ -100,6 +101,19 @@ func TestWhatFailsARun(t *testing.T) {
 	}
 	if CheckBars(input(t, 0, "[nobody.p99 < 1s]").Scenario) == nil {
 		t.Error("a bar on no figure was accepted")
+	}
+}
+
+func TestARunOnAFaultyMachineIsVoidAndEndsWithWhy(t *testing.T) {
+	in := input(t, 0, "[]")
+	in.Machines = []host.Condition{{}, {ClockStep: -3 * time.Second}}
+	r := build(t, in)
+	var out strings.Builder
+	r.Print(&out)
+	lines := strings.Split(strings.TrimSpace(out.String()), "\n")
+	last := strings.Join(lines[len(lines)-2:], " ")
+	if r.Passed || !strings.Contains(last, "VOID") || !strings.Contains(last, "stepped by -3s") || strings.Contains(out.String(), "decisions/s") {
+		t.Errorf("passed is %v, and it printed:\n%s", r.Passed, &out)
 	}
 }
 

@@ -49,6 +49,7 @@ func (r *Report) Write(dir string) error {
 func (r *Report) Text(figure string) string { return cmp.Or(r.Figures[figure].Text, "-") }
 
 // Print writes a summary for a terminal. Its last three lines are the benchmark's, for the whole run.
+// A void run has none of those, and ends with the reason.
 func (r *Report) Print(w io.Writer) {
 	fmt.Fprintln(w)
 	r.Verdict.Print(w)
@@ -77,6 +78,10 @@ func (r *Report) Print(w io.Writer) {
 		}
 	}
 	r.printWarmAndWhole(w)
+	if void := r.Voided(); void != nil {
+		fmt.Fprintf(w, "\n%s VOID (seed %d, scale %g)\n%v\n", r.Scenario, r.Seed, r.Scale, void)
+		return
+	}
 	fmt.Fprintf(w, "\nthe run counts: %s (%s allowed first time, and %s to those over their limit)", r.Text("counts"), r.Text("warm.first_time"), r.Text("warm.over_share"))
 	fmt.Fprintf(w, "\n%s %s (seed %d, scale %g)\n", r.Scenario, map[bool]string{true: "passed", false: "FAILED"}[r.Passed], r.Seed, r.Scale)
 	fmt.Fprintf(w, "%.0f decisions/s\n", r.Figures["rate"].Value)

@@ -32,6 +32,9 @@ func judge(ctx context.Context, o Options, crashes error) (*report.Report, error
 	if in.Processes, err = o.processes(); err != nil {
 		return nil, err
 	}
+	if in.Machines, err = o.machines(); err != nil {
+		return nil, err
+	}
 	if err := o.addOutsideFaults(); err != nil {
 		return nil, err
 	}
@@ -47,17 +50,11 @@ func judge(ctx context.Context, o Options, crashes error) (*report.Report, error
 }
 
 func (o Options) processes() ([]report.Process, error) {
-	paths, _ := filepath.Glob(o.path(recordDir, "*"+processSuffix))
-	if len(paths) == 0 {
+	all, err := readAll[report.Process](o.path(recordDir, "*"+processSuffix))
+	if len(all) == 0 {
 		return nil, fmt.Errorf("%s holds no traffic: drive some, or copy in the records of those who did", o.path(recordDir))
 	}
-	all := make([]report.Process, len(paths))
-	for i, path := range paths {
-		if err := readJSON(path, &all[i]); err != nil {
-			return nil, err
-		}
-	}
-	return all, nil
+	return all, err
 }
 
 // addOutsideFaults puts into the record the faults that someone other than the lab caused, and wrote down.

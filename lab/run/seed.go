@@ -29,6 +29,10 @@ func Seed(ctx context.Context, s *scenario.Scenario, o Options) error {
 	if err := o.prepare(s); err != nil {
 		return err
 	}
+	return o.watched(func() error { return o.seedOrReuse(ctx, s) })
+}
+
+func (o Options) seedOrReuse(ctx context.Context, s *scenario.Scenario) error {
 	if o.Data == "" {
 		return o.seed(ctx, s, o.Cluster)
 	}

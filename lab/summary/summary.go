@@ -88,6 +88,9 @@ var rows = []row{
 }
 
 func brokenPromises(r *Run) string {
+	if void := r.Voided(); void != nil {
+		return "**" + void.Error() + "**"
+	}
 	var names []string
 	for _, promise := range r.Verdict.Broken() {
 		names = append(names, fmt.Sprint(promise))
