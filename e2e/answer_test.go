@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/lab/cluster"
+	"github.com/tollgate/tollgate/lab/cluster/clustertest"
 )
 
 // A call is the headers of a request. Its methods return changed copies.
@@ -60,6 +61,11 @@ type answer struct {
 	verdict    string
 	version    uint64
 	sent, came time.Time
+	again      func() answer // sends a check once more; nil for any other request
+}
+
+func (a answer) refusal() clustertest.Refusal {
+	return clustertest.Refusal{Reason: a.verdict, Sent: a.sent, Came: a.came}
 }
 
 func (a answer) String() string {
@@ -98,6 +104,7 @@ func (w world) check(g cluster.Gate, c call) answer {
 	if err := a.wellFormed(); err != nil {
 		w.Errorf("%s answered %v with %v: %v", g.Name, a, a.Header, err)
 	}
+	a.again = func() answer { return w.check(g, c) }
 	return a
 }
 
@@ -139,8 +146,17 @@ func (w world) decide(g cluster.Gate, c call) (a answer) {
 	return a
 }
 
+// want demands a verdict. If a stall of the machine forced the gate to refuse instead, it asks again.
 func (w world) want(a answer, verdict string) answer {
 	w.Helper()
+	first := a
+	for a.verdict != verdict && a.again != nil && clustertest.Forced(w)(a.refusal()) {
+		time.Sleep(25 * time.Millisecond)
+		a = a.again()
+	}
+	if a.came != first.came {
+		clustertest.Excuse(w, "a stall forced %s, so the call was sent again", first.verdict)
+	}
 	if a.verdict != verdict {
 		w.Errorf("got %v, want %s", a, verdict)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/lab/cluster"
+	"github.com/tollgate/tollgate/lab/cluster/clustertest"
 )
 
 // A record is every answer that one gate gave to one call, in order.
@@ -43,15 +44,24 @@ func (w world) record(g cluster.Gate, c call, done <-chan struct{}) record {
 }
 
 // every wants each answer in the records to be good, and tells of each gate's
-// first that is not.
+// first that is not. A refusal that a stall of the machine forced is excused.
 func (w world) every(records []record, promise string, good func(answer) bool) {
 	w.Helper()
+	forced := clustertest.Forced(w)
 	for _, r := range records {
 		var bad []answer
+		excused := 0
 		for _, a := range r.answers {
-			if !good(a) {
+			switch {
+			case good(a):
+			case forced(a.refusal()):
+				excused++
+			default:
 				bad = append(bad, a)
 			}
+		}
+		if excused > 0 {
+			clustertest.Excuse(w, "stalls forced %s to refuse %d of %d calls", r.gate, excused, len(r.answers))
 		}
 		if len(bad) > 0 {
 			const clock = "15:04:05.000"

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"sync"
 	"testing"
@@ -17,12 +18,20 @@ import (
 	"github.com/tollgate/tollgate/lab/verify"
 )
 
-// lab runs tollgate-lab, and fails the test unless it exits 0. It then shows how the log of each node ends.
+var voidRun = regexp.MustCompile(`the run is void: the machine's clock .*`)
+
+// lab runs tollgate-lab, and fails the test unless it exits 0, or had no verdict because the machine's clock was stepped.
+// It then shows how the log of each node ends.
 func lab(t *testing.T, args ...string) {
 	t.Helper()
 	cmd := exec.Command(clustertest.Binary(t, "tollgate-lab"), args...)
 	cmd.Env = append(os.Environ(), "GORACE=halt_on_error=1 atexit_sleep_ms=0")
-	if out, err := cmd.CombinedOutput(); err != nil {
+	out, err := cmd.CombinedOutput()
+	if void := voidRun.Find(out); err != nil && void != nil {
+		clustertest.Excuse(t, "%s", void)
+		t.SkipNow()
+	}
+	if err != nil {
 		t.Errorf("tollgate-lab %v: %v\n%s", args, err, out)
 		if i := slices.Index(args, "--out"); i >= 0 {
 			clustertest.ShowLogs(t, filepath.Join(args[i+1], "nodes"))

@@ -12,7 +12,6 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
-	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -73,17 +72,6 @@ func Up(t testing.TB, opts cluster.Options) *cluster.Lab {
 	return lab
 }
 
-// ShowLogs logs how the log of each node in a cluster's folder ends, if the test has failed.
-func ShowLogs(t testing.TB, dir string) {
-	if !t.Failed() {
-		return
-	}
-	logs, _ := filepath.Glob(filepath.Join(dir, "*", "*", "log"))
-	for _, log := range logs {
-		t.Logf("%s ends:\n%s", strings.TrimPrefix(log, dir+"/"), cluster.Node{Log: log}.Tail(15))
-	}
-}
-
 // Reserve waits for room for one cluster, and holds it until the test ends. Up
 // calls it; a test that starts its cluster some other way must.
 func Reserve(t testing.TB) {
@@ -120,6 +108,9 @@ func reserve(t testing.TB, kind string, inManyCores int) {
 	}
 	dir := built(t)
 	limitPrograms()
+	if err := witness.start(); err != nil {
+		t.Fatal(err)
+	}
 	slots := runtime.NumCPU() * inManyCores / manyCores
 	if runtime.NumCPU() < manyCores {
 		kind, slots = "any", max(1, runtime.NumCPU()/coresPerCluster)
@@ -210,12 +201,19 @@ var buildSkewed = sync.OnceValues(func() (string, error) {
 
 var build = sync.OnceValues(func() (string, error) { return compile(raceNodes(), "./cmd/...") })
 
-func compile(race bool, packages string) (string, error) {
+var moduleRoot = sync.OnceValues(func() (string, error) {
 	gomod, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {
 		return "", fmt.Errorf("find the module: %w", err)
 	}
-	root := filepath.Dir(string(gomod))
+	return filepath.Dir(string(gomod)), nil
+})
+
+func compile(race bool, packages string) (string, error) {
+	root, err := moduleRoot()
+	if err != nil {
+		return "", err
+	}
 	dir := filepath.Join(root, "bin", "test")
 	if race {
 		dir += "-race"

@@ -1,0 +1,29 @@
+package host
+
+import "time"
+
+// A Span is a time in Unix nanoseconds.
+type Span struct{ From, To int64 }
+
+// Stalls are the times, in order, at which a process was due to run and did not.
+type Stalls []Span
+
+// Within returns how much of a span was stalled.
+func (stalls Stalls) Within(span Span) (stalled time.Duration) {
+	for _, s := range stalls {
+		stalled += time.Duration(max(0, min(s.To, span.To)-max(s.From, span.From)))
+	}
+	return stalled
+}
+
+// Worst returns the most that was stalled of any span of some length which had ended by `at`, and since whose end the
+// machine had run for at most `recovery`.
+func (stalls Stalls) Worst(length time.Duration, at int64, recovery time.Duration) (worst time.Duration) {
+	for _, s := range stalls {
+		end := min(s.To, at) // a worst span ends where a stall does
+		if ran := time.Duration(at-end) - stalls.Within(Span{end, at}); ran <= recovery {
+			worst = max(worst, stalls.Within(Span{end - int64(length), end}))
+		}
+	}
+	return worst
+}
