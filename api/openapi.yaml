@@ -1344,6 +1344,11 @@ components:
           description: Grant each window its whole limit again, whatever was reported
             as spent. This is for reports that a thief has forged.
           type: boolean
+        id:
+          description: |-
+            Names the reopening, so that it grants each window once however often it is sent, for at least a day.
+            With `all`, give every request the same id. It needs format 9.
+          type: string
         tenant:
           description: Set one of these.
           type: string
@@ -1352,6 +1357,7 @@ components:
       properties:
         granted:
           description: By how many units this request raised the windows, in all.
+            With an id, it is the sum for all requests with that id so far.
           format: int64
           type: string
         limits:

@@ -2,12 +2,13 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -41,15 +42,23 @@ func (c *cli) limitReopen() *cobra.Command {
 			if !yes && !agrees("Reopen them?") {
 				return errors.New("nothing was reopened: answer y, or give --yes")
 			}
-			if request.FromZero {
-				c.unrepeatable = "Running the command again grants each window its whole limit once more, so see first what `tollgate quota` shows."
+			if err := c.admin.FindCurrent(cmd.Context()); err != nil { // so that a keeper which is down leaves no doubt about the outcome
+				return &adminclient.WriteError{Outcome: adminclient.Rejected, Err: err}
 			}
+			idIsChosen := c.id != ""
+			c.id = cmp.Or(c.id, strings.ToLower(rand.Text()))
+			request.Id = c.id
 			for limits, granted := uint64(0), int64(0); ; {
-				r, err := c.reopen(cmd.Context(), request)
+				r, err := c.reopen(cmd.Context(), request, idIsChosen)
 				if err != nil {
 					return err
 				}
-				limits, granted, request.From = limits+r.Limits, granted+r.Granted, r.Next
+				limits, request.From = limits+r.Limits, r.Next
+				if request.Id != "" { // the keepers keep the sum
+					granted = max(granted, r.Granted)
+				} else {
+					granted += r.Granted
+				}
 				if r.Next == 0 {
 					done := "reopened " + count(limits, "limit") + pick(granted > 0, fmt.Sprintf(" with a grant of %d units", granted), "")
 					return c.printSaved(r.Version, done, object{"limits": limits, "granted": granted})
@@ -60,23 +69,20 @@ func (c *cli) limitReopen() *cobra.Command {
 	cmd.Flags().BoolVar(&request.All, "all", false, "reopen the windows of every tenant")
 	cmd.Flags().BoolVar(&request.FromZero, "from-zero", false, "also forget what was reported as spent, as after the theft of a gate's key")
 	cmd.Flags().BoolVar(&yes, "yes", false, "do not ask first")
-	return cmd
+	return c.repeatable(cmd)
 }
 
-// reopen sends one request. That is several commits in a row, and so needs a longer try than other writes.
-// Only one that is not from zero may be repeated, since it replaces each loss once.
-func (c *cli) reopen(ctx context.Context, request *tollgatev1.ReopenLimitsRequest) (*tollgatev1.ReopenLimitsResponse, error) {
-	deadline := time.Now().Add(c.timeout)
-	r, err := adminclient.WriteOnce(ctx, c.admin, adminclient.API.ReopenLimits, request)
-	unknown := err
-	for !request.FromZero && adminclient.IsUnknown(err) && time.Now().Before(deadline) && c.admin.MoveOn(ctx) {
-		if r, err = adminclient.WriteOnce(ctx, c.admin, adminclient.API.ReopenLimits, request); err == nil {
-			fmt.Fprintln(os.Stderr, "The request was sent again, and what an earlier try granted is not counted here. `tollgate quota` shows all of it.")
-		} else if !adminclient.IsUnknown(err) { // the first try may still be saved
-			return nil, unknown
-		}
+// reopen sends one request. If the cluster is too old to know ids, and the user has chosen none, it takes the id out of the request.
+func (c *cli) reopen(ctx context.Context, request *tollgatev1.ReopenLimitsRequest, idIsChosen bool) (*tollgatev1.ReopenLimitsResponse, error) {
+	r, err := adminclient.Write(ctx, c.admin, adminclient.API.ReopenLimits, request)
+	grantedNothing := request.From == 0 && !adminclient.IsUnknown(err)
+	if idIsChosen || !adminclient.IsTooNew(err) || !grantedNothing {
+		return r, err
 	}
-	return r, err
+	if request.Id, c.id = "", ""; request.FromZero {
+		c.unrepeatable = "Running the command again grants each window its whole limit once more, so see first what `tollgate quota` shows."
+	}
+	return adminclient.Write(ctx, c.admin, adminclient.API.ReopenLimits, request)
 }
 
 // agrees asks the operator a question on the terminal.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -23,6 +24,7 @@ type grantingKeeper struct {
 	delay  time.Duration
 	fails  connect.Code
 	cutOff bool
+	ids    *sync.Map // those that have been granted; nil if the cluster is too old to know ids
 }
 
 func (k grantingKeeper) ListPlans(context.Context, *connect.Request[tollgatev1.ListPlansRequest]) (*connect.Response[tollgatev1.ListPlansResponse], error) {
@@ -32,11 +34,17 @@ func (k grantingKeeper) ListPlans(context.Context, *connect.Request[tollgatev1.L
 	return connect.NewResponse(&tollgatev1.ListPlansResponse{}), nil
 }
 
-func (k grantingKeeper) ReopenLimits(context.Context, *connect.Request[tollgatev1.ReopenLimitsRequest]) (*connect.Response[tollgatev1.ReopenLimitsResponse], error) {
+func (k grantingKeeper) ReopenLimits(_ context.Context, req *connect.Request[tollgatev1.ReopenLimitsRequest]) (*connect.Response[tollgatev1.ReopenLimitsResponse], error) {
 	if k.cutOff {
 		return nil, connect.NewError(connect.CodeUnavailable, errors.New("cut off"))
 	}
-	k.grants.Add(1)
+	if id := req.Msg.Id; id == "" {
+		k.grants.Add(1)
+	} else if k.ids == nil {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, errors.New("reopening is newer than the cluster's format"))
+	} else if _, repeat := k.ids.LoadOrStore(id, true); !repeat {
+		k.grants.Add(1)
+	}
 	time.Sleep(k.delay)
 	if k.fails != 0 {
 		return nil, connect.NewError(k.fails, errors.New("it stopped half way"))
@@ -68,6 +76,24 @@ func TestAReopeningWaitsForASlowKeeperHoweverManyAreListed(t *testing.T) {
 	}
 }
 
+func TestAReopeningFromZeroIsFinishedAtAnotherKeeperUnderTheSameID(t *testing.T) {
+	grants, ids, root := new(atomic.Int32), new(sync.Map), new(cli).root()
+	keepers := grantingKeeper{fails: connect.CodeUnavailable, ids: ids}.serve(t, grants) + "," + grantingKeeper{ids: ids}.serve(t, grants)
+	root.SetArgs([]string{"limit", "reopen", "acme", "--from-zero", "--yes", "--admin", keepers, "--token", "any"})
+	if err := root.ExecuteContext(t.Context()); err != nil || grants.Load() != 1 {
+		t.Errorf("it made %d grants, and ended with %v", grants.Load(), err)
+	}
+}
+
+func TestAChosenIDIsNotDroppedForAClusterThatIsTooOld(t *testing.T) {
+	grants, root := new(atomic.Int32), new(cli).root()
+	root.SetArgs([]string{"limit", "reopen", "acme", "--from-zero", "--yes", "--id", "mine", "--admin", grantingKeeper{}.serve(t, grants), "--token", "any"})
+	if err := root.ExecuteContext(t.Context()); !adminclient.IsTooNew(err) || grants.Load() != 0 {
+		t.Errorf("it made %d grants, and ended with %v", grants.Load(), err)
+	}
+}
+
+// These keepers know no ids.
 func TestAReopeningFromZeroGrantsOnce(t *testing.T) {
 	for name, c := range map[string]struct {
 		first   grantingKeeper

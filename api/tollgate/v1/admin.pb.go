@@ -4599,7 +4599,10 @@ type ReopenLimitsRequest struct {
 	// With `all`, the `next` of the answer before, if there was one.
 	From uint32 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
 	// Grant each window its whole limit again, whatever was reported as spent. This is for reports that a thief has forged.
-	FromZero      bool `protobuf:"varint,95,opt,name=from_zero,json=fromZero,proto3" json:"from_zero,omitempty"`
+	FromZero bool `protobuf:"varint,95,opt,name=from_zero,json=fromZero,proto3" json:"from_zero,omitempty"`
+	// Names the reopening, so that it grants each window once however often it is sent, for at least a day.
+	// With `all`, give every request the same id. It needs format 9.
+	Id            string `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4662,9 +4665,16 @@ func (x *ReopenLimitsRequest) GetFromZero() bool {
 	return false
 }
 
+func (x *ReopenLimitsRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
 type ReopenLimitsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// By how many units this request raised the windows, in all.
+	// By how many units this request raised the windows, in all. With an id, it is the sum for all requests with that id so far.
 	Granted int64 `protobuf:"varint,95,opt,name=granted,proto3" json:"granted,omitempty"`
 	// How many limits have such windows, whether or not anything had been taken from them.
 	Limits uint64 `protobuf:"varint,1,opt,name=limits,proto3" json:"limits,omitempty"`
@@ -5418,12 +5428,13 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\rBackupRequest\"@\n" +
 	"\x0eBackupResponse\x12\x14\n" +
 	"\x05chunk\x18\x01 \x01(\fR\x05chunk\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"p\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\x80\x01\n" +
 	"\x13ReopenLimitsRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x10\n" +
 	"\x03all\x18\x02 \x01(\bR\x03all\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\rR\x04from\x12\x1b\n" +
-	"\tfrom_zero\x18_ \x01(\bR\bfromZero\"v\n" +
+	"\tfrom_zero\x18_ \x01(\bR\bfromZero\x12\x0e\n" +
+	"\x02id\x18\x04 \x01(\tR\x02id\"v\n" +
 	"\x14ReopenLimitsResponse\x12\x18\n" +
 	"\agranted\x18_ \x01(\x03R\agranted\x12\x16\n" +
 	"\x06limits\x18\x01 \x01(\x04R\x06limits\x12\x18\n" +

@@ -127,7 +127,7 @@ func Call[Request, Response any](ctx context.Context, c *Client, method Method[R
 	var last error
 	for slow, absent := 0, 0; ; {
 		at := c.at.Load()
-		try, cancel := context.WithTimeout(ctx, firstTry<<(slow/len(c.keepers))) // longer once all have been slow
+		try, cancel := context.WithTimeout(ctx, firstTryOf(request)<<(slow/len(c.keepers))) // longer once all have been slow
 		response, err := method(c.keepers[at], try, connect.NewRequest(request))
 		if try.Err() != nil {
 			slow++
@@ -149,6 +149,14 @@ func Call[Request, Response any](ctx context.Context, c *Client, method Method[R
 			return nil, last
 		}
 	}
+}
+
+// firstTryOf returns how long a keeper is given to answer a request, before the next is tried.
+func firstTryOf(request any) time.Duration {
+	if _, severalCommits := request.(*tollgatev1.ReopenLimitsRequest); severalCommits {
+		return 3 * firstTry
+	}
+	return firstTry
 }
 
 // Status prefers the view of a keeper that is current. One that is cut off sees all the others as down.

@@ -7,6 +7,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/wire/known"
 )
 
@@ -30,8 +31,11 @@ func (e *WriteError) Unwrap() error { return e.Err }
 
 // Write is Call for a request that changes something, and fails with a *WriteError.
 // One try of unknown fate makes the whole write unknown, whatever later tries are
-// told: it may still be on its way.
+// told: it may still be on its way. A request that is not known to be safe to repeat is sent only once.
 func Write[Request, Response any](ctx context.Context, c *Client, method Method[Request, Response], request *Request) (*Response, error) {
+	if !mayRepeat(request) {
+		return writeOnce(ctx, c, method, request)
+	}
 	outcome := Rejected
 	response, err := Call(ctx, c, func(api API, ctx context.Context, request *connect.Request[Request]) (*connect.Response[Response], error) {
 		response, err := method(api, ctx, request)
@@ -47,9 +51,25 @@ func Write[Request, Response any](ctx context.Context, c *Client, method Method[
 	return response, nil
 }
 
-// WriteOnce is Write for a request that would take effect again if it were repeated. It finds a keeper that is current,
+// mayRepeat reports whether a request changes nothing more if it arrives a second time. One that is not listed is assumed to.
+func mayRepeat(request any) bool {
+	switch r := request.(type) {
+	case *tollgatev1.ReopenLimitsRequest:
+		return r.Id != "" || !r.FromZero // which replaces each loss once
+	case interface{ GetId() string }:
+		return r.GetId() != ""
+	case *tollgatev1.CreateTokenRequest, *tollgatev1.RevokeTokenRequest:
+		return true // the second is refused, by the token's name
+	case *tollgatev1.AddMemberRequest, *tollgatev1.PromoteMemberRequest, *tollgatev1.RemoveMemberRequest, *tollgatev1.VouchRequest,
+		*tollgatev1.ConfirmTimeRequest, *tollgatev1.RaiseFormatRequest, *tollgatev1.WriteOffUsageRequest:
+		return true // each names a state to reach, and not an amount to add
+	}
+	return false
+}
+
+// writeOnce is Write for a request that would take effect again if it were repeated. It finds a keeper that is current,
 // sends the request once, and waits for it as long as a call may take.
-func WriteOnce[Request, Response any](ctx context.Context, c *Client, method Method[Request, Response], request *Request) (*Response, error) {
+func writeOnce[Request, Response any](ctx context.Context, c *Client, method Method[Request, Response], request *Request) (*Response, error) {
 	if err := c.FindCurrent(ctx); err != nil {
 		return nil, &WriteError{Rejected, err}
 	}

@@ -3,9 +3,10 @@ package admin
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"slices"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -31,6 +32,9 @@ func (s *Service) ReopenLimits(ctx context.Context, req *connect.Request[v1.Reop
 	if (tenant == "") != req.Msg.All {
 		return nil, invalid("name one tenant, or set all")
 	}
+	if id := req.Msg.Id; len(id) > maxID {
+		return nil, invalid("id: it has %d bytes, and may have %d", len(id), maxID)
+	}
 	if err := s.prove(ctx); err != nil {
 		return nil, err
 	}
@@ -46,10 +50,15 @@ func (s *Service) ReopenLimits(ctx context.Context, req *connect.Request[v1.Reop
 	}
 	if req.Msg.FromZero {
 		what += " from zero"
-		// This is asked before any commit, since the refusal says that nothing changed.
-		if err := s.checkFormat(ctx, &nodev1.Command{Kind: &nodev1.Command_Quota{Quota: &nodev1.QuotaCommand{Restart: []uint32{1}}}}); err != nil {
-			return nil, err
-		}
+	}
+	steps := &reopening{Service: s, fromZero: req.Msg.FromZero}
+	if id := req.Msg.Id; id != "" {
+		digest := sha256.Sum256([]byte(what))
+		steps.name = &nodev1.Reopening{Id: id, Digest: digest[:]}
+	}
+	// This is asked before any commit, since the refusal says that nothing changed.
+	if err := s.checkFormat(ctx, steps.command([]uint32{1})); err != nil {
+		return nil, err
 	}
 	// The attempt is recorded first, so that none is missing from the audit trail.
 	if err := s.addToAudit(ctx, "ask to "+what); err != nil {
@@ -57,50 +66,78 @@ func (s *Service) ReopenLimits(ctx context.Context, req *connect.Request[v1.Reop
 	}
 	if req.Msg.All {
 		if req.Msg.From == 0 {
-			if err := s.reopenNew(ctx); err != nil {
+			if err := s.reopenNew(ctx, steps.name); err != nil {
 				return nil, err
 			}
 		}
 		accounts, r.Next = s.longAccountsFrom(req.Msg.From)
 	}
-	var commits errgroup.Group
-	var granted atomic.Int64
-	for part := range slices.Chunk(accounts, accountsInReopening) {
-		c := &nodev1.QuotaCommand{Reopen: part}
-		if req.Msg.FromZero {
-			c = &nodev1.QuotaCommand{Restart: part}
-		}
-		commits.Go(func() error {
-			result, err := s.commit(ctx, &nodev1.Command{Kind: &nodev1.Command_Quota{Quota: c}})
-			granted.Add(result.Granted)
-			return err
-		})
-	}
-	err := commits.Wait()
-	r.Limits, r.Granted = uint64(len(accounts)), granted.Load()
-	if r.Granted > 0 {
+	var err error
+	r.Limits = uint64(len(accounts))
+	if r.Granted, err = steps.grant(ctx, accounts); r.Granted > 0 {
 		what += fmt.Sprintf(", granting %d units", r.Granted)
 	}
 	switch {
 	case err == nil && r.Next == 0:
 		// A note is a version, so a caller can wait for gates to have all that came before it.
 		var result store.Result
-		result, err = s.commit(ctx, &nodev1.Command{Kind: &nodev1.Command_Note{Note: what}})
-		r.Version = result.Version
+		result, err = s.commit(ctx, &nodev1.Command{Reopening: steps.name, Kind: &nodev1.Command_Note{Note: what}})
+		r.Version, r.Granted = result.Version, max(r.Granted, result.Granted)
 	case r.Granted > 0:
 		err = cmp.Or(err, s.addToAudit(ctx, "in part, "+what))
 	}
 	// The usual errors say that nothing changed, or that it is safe to send the request again.
-	if err != nil && req.Msg.FromZero && (r.Granted > 0 || connect.CodeOf(err) == connect.CodeUnavailable) {
-		err = failure(connect.CodeUnavailable, "%s could not finish, and some or all of the windows may have been granted their limits", s.Keeper.Name)
+	mayHaveGranted := r.Granted > 0 || connect.CodeOf(err) == connect.CodeUnavailable
+	if err != nil && req.Msg.FromZero && mayHaveGranted {
+		advice := "see what they have before you send this again"
+		if steps.name != nil {
+			advice = "send this again with the same id, to any keeper"
+		}
+		err = failure(connect.CodeUnavailable, "%s could not finish, and some or all of the windows may have been granted their limits: %s", s.Keeper.Name, advice)
 	}
 	return respond(r, err)
 }
 
+// A reopening commits the steps of one request.
+type reopening struct {
+	*Service
+	fromZero bool
+	name     *nodev1.Reopening // nil if the request has no id
+}
+
+func (r *reopening) command(accounts []uint32) *nodev1.Command {
+	step := &nodev1.QuotaCommand{Reopen: accounts}
+	if r.fromZero {
+		step = &nodev1.QuotaCommand{Restart: accounts}
+	}
+	return &nodev1.Command{Reopening: r.name, Kind: &nodev1.Command_Quota{Quota: step}}
+}
+
+// grant reopens some accounts. It returns the units that are known to have been granted, even if it fails.
+func (r *reopening) grant(ctx context.Context, accounts []uint32) (granted int64, err error) {
+	var commits errgroup.Group
+	var mu sync.Mutex // guards granted
+	for part := range slices.Chunk(accounts, accountsInReopening) {
+		commits.Go(func() error {
+			result, err := r.commit(ctx, r.command(part))
+			mu.Lock()
+			defer mu.Unlock()
+			if r.name != nil { // the log keeps the sum
+				granted = max(granted, result.Granted)
+			} else {
+				granted += result.Granted
+			}
+			return err
+		})
+	}
+	err = commits.Wait()
+	return granted, err
+}
+
 // reopenNew has the log reopen the accounts that are made from now on. It returns once this keeper's record of
 // long windows has every earlier one, so that no account is left out of both.
-func (s *Service) reopenNew(ctx context.Context) error {
-	_, err := s.commit(ctx, &nodev1.Command{Kind: &nodev1.Command_Quota{Quota: &nodev1.QuotaCommand{ReopenNew: true}}})
+func (s *Service) reopenNew(ctx context.Context, name *nodev1.Reopening) error {
+	_, err := s.commit(ctx, &nodev1.Command{Reopening: name, Kind: &nodev1.Command_Quota{Quota: &nodev1.QuotaCommand{ReopenNew: true}}})
 	for err == nil {
 		behind := false
 		s.Long(func(long *ledger.Long) { behind = s.Store.Ledger().Deal.Reopened() && !long.Deal.Reopened() })

@@ -162,6 +162,9 @@ func (t *txn) carryOut(c *nodev1.Command) Result {
 	if token := c.Author.GetToken(); len(token) > 0 && !t.has(tokens.row(token)) {
 		return refuse(Forbidden, "the admin token has been revoked")
 	}
+	if c.Reopening != nil {
+		return t.reopen(c)
+	}
 	switch kind := c.Kind.(type) {
 	case *nodev1.Command_Edit:
 		return t.edit(c.Author, kind.Edit)

@@ -27,6 +27,8 @@ type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set if an operator asked for it.
 	Author *Author `protobuf:"bytes,1,opt,name=author,proto3" json:"author,omitempty"`
+	// Set if the command is one step of a reopening that has an id. Its kind is then quota or, for the last step, note.
+	Reopening *Reopening `protobuf:"bytes,400,opt,name=reopening,proto3" json:"reopening,omitempty"`
 	// With none of these, a command changes nothing: its confirmation confirms all before it.
 	//
 	// Types that are valid to be assigned to Kind:
@@ -81,6 +83,13 @@ func (*Command) Descriptor() ([]byte, []int) {
 func (x *Command) GetAuthor() *Author {
 	if x != nil {
 		return x.Author
+	}
+	return nil
+}
+
+func (x *Command) GetReopening() *Reopening {
+	if x != nil {
+		return x.Reopening
 	}
 	return nil
 }
@@ -281,6 +290,60 @@ func (*Command_RaiseFormat) isCommand_Kind() {}
 
 func (*Command_Usage) isCommand_Kind() {}
 
+// Reopening names a ReopenLimitsRequest.
+type Reopening struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Tells whether a request with the same id asks for the same.
+	Digest        []byte `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reopening) Reset() {
+	*x = Reopening{}
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reopening) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reopening) ProtoMessage() {}
+
+func (x *Reopening) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reopening.ProtoReflect.Descriptor instead.
+func (*Reopening) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Reopening) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Reopening) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
 // Author is who asked for a command, and when.
 type Author struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -297,7 +360,7 @@ type Author struct {
 
 func (x *Author) Reset() {
 	*x = Author{}
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[1]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -309,7 +372,7 @@ func (x *Author) String() string {
 func (*Author) ProtoMessage() {}
 
 func (x *Author) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[1]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -322,7 +385,7 @@ func (x *Author) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Author.ProtoReflect.Descriptor instead.
 func (*Author) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{1}
+	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Author) GetActor() string {
@@ -372,7 +435,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[2]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -384,7 +447,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[2]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -397,7 +460,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{2}
+	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Edit) GetId() string {
@@ -452,7 +515,7 @@ type Revocations struct {
 
 func (x *Revocations) Reset() {
 	*x = Revocations{}
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[3]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +527,7 @@ func (x *Revocations) String() string {
 func (*Revocations) ProtoMessage() {}
 
 func (x *Revocations) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[3]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +540,7 @@ func (x *Revocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocations.ProtoReflect.Descriptor instead.
 func (*Revocations) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{3}
+	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Revocations) GetKnown() uint32 {
@@ -521,7 +584,7 @@ type Import struct {
 
 func (x *Import) Reset() {
 	*x = Import{}
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[4]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -533,7 +596,7 @@ func (x *Import) String() string {
 func (*Import) ProtoMessage() {}
 
 func (x *Import) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[4]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -546,7 +609,7 @@ func (x *Import) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Import.ProtoReflect.Descriptor instead.
 func (*Import) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{4}
+	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Import) GetId() string {
@@ -622,7 +685,7 @@ type NewToken struct {
 
 func (x *NewToken) Reset() {
 	*x = NewToken{}
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[5]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +697,7 @@ func (x *NewToken) String() string {
 func (*NewToken) ProtoMessage() {}
 
 func (x *NewToken) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[5]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +710,7 @@ func (x *NewToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewToken.ProtoReflect.Descriptor instead.
 func (*NewToken) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{5}
+	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NewToken) GetHash() []byte {
@@ -705,7 +768,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[6]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +780,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[6]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +793,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{6}
+	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Head) GetFormat() uint32 {
@@ -880,7 +943,7 @@ type HeldTurns struct {
 
 func (x *HeldTurns) Reset() {
 	*x = HeldTurns{}
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[7]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -892,7 +955,7 @@ func (x *HeldTurns) String() string {
 func (*HeldTurns) ProtoMessage() {}
 
 func (x *HeldTurns) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[7]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -905,7 +968,7 @@ func (x *HeldTurns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldTurns.ProtoReflect.Descriptor instead.
 func (*HeldTurns) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{7}
+	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HeldTurns) GetTenant() string {
@@ -944,14 +1007,17 @@ type Receipt struct {
 	Digest  []byte `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
 	Saved   uint64 `protobuf:"varint,3,opt,name=saved,proto3" json:"saved,omitempty"`
 	// How many imports with this id have finished.
-	Round         uint64 `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
+	Round uint64 `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
+	// Of a reopening: the index of its first step, and the units that its steps have granted. version is zero until its last.
+	Began         uint64 `protobuf:"varint,400,opt,name=began,proto3" json:"began,omitempty"`
+	Granted       int64  `protobuf:"varint,401,opt,name=granted,proto3" json:"granted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[8]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +1029,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[8]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -976,7 +1042,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{8}
+	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Receipt) GetVersion() uint64 {
@@ -1007,6 +1073,20 @@ func (x *Receipt) GetRound() uint64 {
 	return 0
 }
 
+func (x *Receipt) GetBegan() uint64 {
+	if x != nil {
+		return x.Began
+	}
+	return 0
+}
+
+func (x *Receipt) GetGranted() int64 {
+	if x != nil {
+		return x.Granted
+	}
+	return 0
+}
+
 // KeyRecord is what a keeper knows of a key that an edit has put or expired, beyond what gates need.
 type KeyRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1023,7 +1103,7 @@ type KeyRecord struct {
 
 func (x *KeyRecord) Reset() {
 	*x = KeyRecord{}
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[9]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1115,7 @@ func (x *KeyRecord) String() string {
 func (*KeyRecord) ProtoMessage() {}
 
 func (x *KeyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[9]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1128,7 @@ func (x *KeyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRecord.ProtoReflect.Descriptor instead.
 func (*KeyRecord) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{9}
+	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *KeyRecord) GetProfile() uint32 {
@@ -1099,7 +1179,7 @@ type AuditAccount struct {
 
 func (x *AuditAccount) Reset() {
 	*x = AuditAccount{}
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[10]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1191,7 @@ func (x *AuditAccount) String() string {
 func (*AuditAccount) ProtoMessage() {}
 
 func (x *AuditAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[10]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1204,7 @@ func (x *AuditAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditAccount.ProtoReflect.Descriptor instead.
 func (*AuditAccount) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{10}
+	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AuditAccount) GetBytes() uint64 {
@@ -1160,7 +1240,7 @@ type AuditDetail struct {
 
 func (x *AuditDetail) Reset() {
 	*x = AuditDetail{}
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[11]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1252,7 @@ func (x *AuditDetail) String() string {
 func (*AuditDetail) ProtoMessage() {}
 
 func (x *AuditDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[11]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1265,7 @@ func (x *AuditDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditDetail.ProtoReflect.Descriptor instead.
 func (*AuditDetail) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{11}
+	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AuditDetail) GetChanges() []*v1.Change {
@@ -1206,9 +1286,10 @@ var File_tollgate_node_v1_command_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1etollgate/node/v1/command.proto\x12\x10tollgate.node.v1\x1a\x1btollgate/node/v1/feed.proto\x1a\x1ctollgate/node/v1/quota.proto\x1a\x1dtollgate/node/v1/replog.proto\x1a\x1dtollgate/node/v1/update.proto\x1a\x1ctollgate/node/v1/usage.proto\x1a\x17tollgate/v1/admin.proto\x1a\x18tollgate/v1/change.proto\"\x8a\x05\n" +
+	"\x1etollgate/node/v1/command.proto\x12\x10tollgate.node.v1\x1a\x1btollgate/node/v1/feed.proto\x1a\x1ctollgate/node/v1/quota.proto\x1a\x1dtollgate/node/v1/replog.proto\x1a\x1dtollgate/node/v1/update.proto\x1a\x1ctollgate/node/v1/usage.proto\x1a\x17tollgate/v1/admin.proto\x1a\x18tollgate/v1/change.proto\"\xc6\x05\n" +
 	"\aCommand\x120\n" +
-	"\x06author\x18\x01 \x01(\v2\x18.tollgate.node.v1.AuthorR\x06author\x12,\n" +
+	"\x06author\x18\x01 \x01(\v2\x18.tollgate.node.v1.AuthorR\x06author\x12:\n" +
+	"\treopening\x18\x90\x03 \x01(\v2\x1b.tollgate.node.v1.ReopeningR\treopening\x12,\n" +
 	"\x04edit\x18\x02 \x01(\v2\x16.tollgate.node.v1.EditH\x00R\x04edit\x122\n" +
 	"\x06import\x18\x03 \x01(\v2\x18.tollgate.node.v1.ImportH\x00R\x06import\x12<\n" +
 	"\bsessions\x18\x04 \x01(\v2\x1e.tollgate.node.v1.SessionBatchH\x00R\bsessions\x12?\n" +
@@ -1223,7 +1304,10 @@ const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"stage_plan\x18\x1e \x01(\v2\x11.tollgate.v1.PlanH\x00R\tstagePlan\x12#\n" +
 	"\fraise_format\x18( \x01(\rH\x00R\vraiseFormat\x126\n" +
 	"\x05usage\x18A \x01(\v2\x1e.tollgate.node.v1.UsageCommandH\x00R\x05usageB\x06\n" +
-	"\x04kindJ\x04\b\b\x10\t\"`\n" +
+	"\x04kindJ\x04\b\b\x10\t\"3\n" +
+	"\tReopening\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\"`\n" +
 	"\x06Author\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x14\n" +
@@ -1283,12 +1367,14 @@ const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12 \n" +
 	"\vrevocations\x18\x02 \x01(\bR\vrevocations\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\x03R\x06length\x12\x14\n" +
-	"\x05until\x18\x04 \x01(\x03R\x05until\"g\n" +
+	"\x05until\x18\x04 \x01(\x03R\x05until\"\x99\x01\n" +
 	"\aReceipt\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x14\n" +
 	"\x05saved\x18\x03 \x01(\x04R\x05saved\x12\x14\n" +
-	"\x05round\x18\x04 \x01(\x04R\x05round\"\x7f\n" +
+	"\x05round\x18\x04 \x01(\x04R\x05round\x12\x15\n" +
+	"\x05began\x18\x90\x03 \x01(\x04R\x05began\x12\x19\n" +
+	"\agranted\x18\x91\x03 \x01(\x03R\agranted\"\x7f\n" +
 	"\tKeyRecord\x12\x18\n" +
 	"\aprofile\x18\x02 \x01(\rR\aprofile\x12\x16\n" +
 	"\x06expiry\x18\x03 \x01(\rR\x06expiry\x12\x18\n" +
@@ -1315,56 +1401,58 @@ func file_tollgate_node_v1_command_proto_rawDescGZIP() []byte {
 	return file_tollgate_node_v1_command_proto_rawDescData
 }
 
-var file_tollgate_node_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_tollgate_node_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_tollgate_node_v1_command_proto_goTypes = []any{
 	(*Command)(nil),       // 0: tollgate.node.v1.Command
-	(*Author)(nil),        // 1: tollgate.node.v1.Author
-	(*Edit)(nil),          // 2: tollgate.node.v1.Edit
-	(*Revocations)(nil),   // 3: tollgate.node.v1.Revocations
-	(*Import)(nil),        // 4: tollgate.node.v1.Import
-	(*NewToken)(nil),      // 5: tollgate.node.v1.NewToken
-	(*Head)(nil),          // 6: tollgate.node.v1.Head
-	(*HeldTurns)(nil),     // 7: tollgate.node.v1.HeldTurns
-	(*Receipt)(nil),       // 8: tollgate.node.v1.Receipt
-	(*KeyRecord)(nil),     // 9: tollgate.node.v1.KeyRecord
-	(*AuditAccount)(nil),  // 10: tollgate.node.v1.AuditAccount
-	(*AuditDetail)(nil),   // 11: tollgate.node.v1.AuditDetail
-	(*SessionBatch)(nil),  // 12: tollgate.node.v1.SessionBatch
-	(*QuotaCommand)(nil),  // 13: tollgate.node.v1.QuotaCommand
-	(*v1.Plan)(nil),       // 14: tollgate.v1.Plan
-	(*UsageCommand)(nil),  // 15: tollgate.node.v1.UsageCommand
-	(*v1.Change)(nil),     // 16: tollgate.v1.Change
-	(*v1.KeyProfile)(nil), // 17: tollgate.v1.KeyProfile
-	(*Keys)(nil),          // 18: tollgate.node.v1.Keys
-	(*v1.Token)(nil),      // 19: tollgate.v1.Token
-	(*Position)(nil),      // 20: tollgate.node.v1.Position
-	(*VersionRange)(nil),  // 21: tollgate.node.v1.VersionRange
-	(*v1.Totals)(nil),     // 22: tollgate.v1.Totals
+	(*Reopening)(nil),     // 1: tollgate.node.v1.Reopening
+	(*Author)(nil),        // 2: tollgate.node.v1.Author
+	(*Edit)(nil),          // 3: tollgate.node.v1.Edit
+	(*Revocations)(nil),   // 4: tollgate.node.v1.Revocations
+	(*Import)(nil),        // 5: tollgate.node.v1.Import
+	(*NewToken)(nil),      // 6: tollgate.node.v1.NewToken
+	(*Head)(nil),          // 7: tollgate.node.v1.Head
+	(*HeldTurns)(nil),     // 8: tollgate.node.v1.HeldTurns
+	(*Receipt)(nil),       // 9: tollgate.node.v1.Receipt
+	(*KeyRecord)(nil),     // 10: tollgate.node.v1.KeyRecord
+	(*AuditAccount)(nil),  // 11: tollgate.node.v1.AuditAccount
+	(*AuditDetail)(nil),   // 12: tollgate.node.v1.AuditDetail
+	(*SessionBatch)(nil),  // 13: tollgate.node.v1.SessionBatch
+	(*QuotaCommand)(nil),  // 14: tollgate.node.v1.QuotaCommand
+	(*v1.Plan)(nil),       // 15: tollgate.v1.Plan
+	(*UsageCommand)(nil),  // 16: tollgate.node.v1.UsageCommand
+	(*v1.Change)(nil),     // 17: tollgate.v1.Change
+	(*v1.KeyProfile)(nil), // 18: tollgate.v1.KeyProfile
+	(*Keys)(nil),          // 19: tollgate.node.v1.Keys
+	(*v1.Token)(nil),      // 20: tollgate.v1.Token
+	(*Position)(nil),      // 21: tollgate.node.v1.Position
+	(*VersionRange)(nil),  // 22: tollgate.node.v1.VersionRange
+	(*v1.Totals)(nil),     // 23: tollgate.v1.Totals
 }
 var file_tollgate_node_v1_command_proto_depIdxs = []int32{
-	1,  // 0: tollgate.node.v1.Command.author:type_name -> tollgate.node.v1.Author
-	2,  // 1: tollgate.node.v1.Command.edit:type_name -> tollgate.node.v1.Edit
-	4,  // 2: tollgate.node.v1.Command.import:type_name -> tollgate.node.v1.Import
-	12, // 3: tollgate.node.v1.Command.sessions:type_name -> tollgate.node.v1.SessionBatch
-	5,  // 4: tollgate.node.v1.Command.create_token:type_name -> tollgate.node.v1.NewToken
-	13, // 5: tollgate.node.v1.Command.quota:type_name -> tollgate.node.v1.QuotaCommand
-	14, // 6: tollgate.node.v1.Command.stage_plan:type_name -> tollgate.v1.Plan
-	15, // 7: tollgate.node.v1.Command.usage:type_name -> tollgate.node.v1.UsageCommand
-	16, // 8: tollgate.node.v1.Edit.changes:type_name -> tollgate.v1.Change
-	3,  // 9: tollgate.node.v1.Edit.revocations:type_name -> tollgate.node.v1.Revocations
-	17, // 10: tollgate.node.v1.Import.fresh:type_name -> tollgate.v1.KeyProfile
-	18, // 11: tollgate.node.v1.Import.keys:type_name -> tollgate.node.v1.Keys
-	19, // 12: tollgate.node.v1.NewToken.token:type_name -> tollgate.v1.Token
-	20, // 13: tollgate.node.v1.Head.position:type_name -> tollgate.node.v1.Position
-	21, // 14: tollgate.node.v1.Head.lost:type_name -> tollgate.node.v1.VersionRange
-	22, // 15: tollgate.node.v1.Head.totals:type_name -> tollgate.v1.Totals
-	7,  // 16: tollgate.node.v1.Head.held_turns:type_name -> tollgate.node.v1.HeldTurns
-	16, // 17: tollgate.node.v1.AuditDetail.changes:type_name -> tollgate.v1.Change
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	2,  // 0: tollgate.node.v1.Command.author:type_name -> tollgate.node.v1.Author
+	1,  // 1: tollgate.node.v1.Command.reopening:type_name -> tollgate.node.v1.Reopening
+	3,  // 2: tollgate.node.v1.Command.edit:type_name -> tollgate.node.v1.Edit
+	5,  // 3: tollgate.node.v1.Command.import:type_name -> tollgate.node.v1.Import
+	13, // 4: tollgate.node.v1.Command.sessions:type_name -> tollgate.node.v1.SessionBatch
+	6,  // 5: tollgate.node.v1.Command.create_token:type_name -> tollgate.node.v1.NewToken
+	14, // 6: tollgate.node.v1.Command.quota:type_name -> tollgate.node.v1.QuotaCommand
+	15, // 7: tollgate.node.v1.Command.stage_plan:type_name -> tollgate.v1.Plan
+	16, // 8: tollgate.node.v1.Command.usage:type_name -> tollgate.node.v1.UsageCommand
+	17, // 9: tollgate.node.v1.Edit.changes:type_name -> tollgate.v1.Change
+	4,  // 10: tollgate.node.v1.Edit.revocations:type_name -> tollgate.node.v1.Revocations
+	18, // 11: tollgate.node.v1.Import.fresh:type_name -> tollgate.v1.KeyProfile
+	19, // 12: tollgate.node.v1.Import.keys:type_name -> tollgate.node.v1.Keys
+	20, // 13: tollgate.node.v1.NewToken.token:type_name -> tollgate.v1.Token
+	21, // 14: tollgate.node.v1.Head.position:type_name -> tollgate.node.v1.Position
+	22, // 15: tollgate.node.v1.Head.lost:type_name -> tollgate.node.v1.VersionRange
+	23, // 16: tollgate.node.v1.Head.totals:type_name -> tollgate.v1.Totals
+	8,  // 17: tollgate.node.v1.Head.held_turns:type_name -> tollgate.node.v1.HeldTurns
+	17, // 18: tollgate.node.v1.AuditDetail.changes:type_name -> tollgate.v1.Change
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_command_proto_init() }
@@ -1391,14 +1479,14 @@ func file_tollgate_node_v1_command_proto_init() {
 		(*Command_RaiseFormat)(nil),
 		(*Command_Usage)(nil),
 	}
-	file_tollgate_node_v1_command_proto_msgTypes[4].OneofWrappers = []any{}
+	file_tollgate_node_v1_command_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_command_proto_rawDesc), len(file_tollgate_node_v1_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
