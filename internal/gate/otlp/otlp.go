@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"os"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -48,16 +49,25 @@ type Exporter struct {
 }
 
 // New connects to nothing yet. The standard OTEL_ variables set whatever else there is to set, such as headers.
-func New(endpoint, gate string, logger *slog.Logger) (*Exporter, error) {
-	ctx, base := context.Background(), strings.TrimSuffix(endpoint, "/")
-	spans, err1 := otlptracehttp.New(ctx, otlptracehttp.WithEndpointURL(base+"/v1/traces"))
-	logs, err2 := otlploghttp.New(ctx, otlploghttp.WithEndpointURL(base+"/v1/logs"))
-	self, err3 := resource.New(ctx, resource.WithAttributes(
+// A platform may set those for every program that it runs, so none of them stops a gate: New logs what is wrong, and
+// returns nil if nothing is to be sent.
+func New(endpoint, gate string, logger *slog.Logger) *Exporter {
+	if strings.EqualFold(os.Getenv("OTEL_SDK_DISABLED"), "true") {
+		logger.Warn("sending no spans or logs to otlp.endpoint, since OTEL_SDK_DISABLED is true")
+		return nil
+	}
+	ctx := context.Background()
+	spans, logs, err := newExporters(ctx, endpoint)
+	if err != nil {
+		logger.Warn("sending no spans or logs to otlp.endpoint: check the OTEL_ variables", "error", err)
+		return nil
+	}
+	self, err := resource.New(ctx, resource.WithAttributes(
 		attribute.String("service.name", "tollgate"), attribute.String("service.version", release.Version),
 		attribute.String("service.instance.id", gate), attribute.String("cloud.region", pki.Region(gate)),
 	), resource.WithFromEnv())
-	if err := errors.Join(err1, err2, err3); err != nil {
-		return nil, err
+	if err != nil {
+		logger.Warn("ignoring a part of OTEL_RESOURCE_ATTRIBUTES", "error", err)
 	}
 	seldom := rate.Sometimes{Interval: time.Minute}
 	otel.SetErrorHandler(otel.ErrorHandlerFunc(func(err error) {
@@ -70,7 +80,22 @@ func New(endpoint, gate string, logger *slog.Logger) (*Exporter, error) {
 	e.logs = sdklog.NewLoggerProvider(sdklog.WithResource(self),
 		sdklog.WithProcessor(sdklog.NewBatchProcessor(countedLogs{logs, &e.Logs}, sdklog.WithMaxQueueSize(queueSize))))
 	e.tracer, e.logger = e.traces.Tracer("tollgate"), e.logs.Logger("tollgate")
-	return e, nil
+	return e
+}
+
+// newExporters takes a collector's URL, or that of its traces or its logs.
+func newExporters(ctx context.Context, endpoint string) (sdktrace.SpanExporter, sdklog.Exporter, error) {
+	const tracesPath, logsPath = "/v1/traces", "/v1/logs"
+	base := strings.TrimSuffix(strings.TrimSuffix(strings.TrimSuffix(endpoint, "/"), tracesPath), logsPath)
+	forSpans := []otlptracehttp.Option{otlptracehttp.WithEndpointURL(base + tracesPath)}
+	forLogs := []otlploghttp.Option{otlploghttp.WithEndpointURL(base + logsPath)}
+	if strings.HasPrefix(base, "http:") { // the SDK would refuse a certificate that it has no use for
+		forSpans = append(forSpans, otlptracehttp.WithTLSClientConfig(nil))
+		forLogs = append(forLogs, otlploghttp.WithTLSClientConfig(nil))
+	}
+	spans, err1 := otlptracehttp.New(ctx, forSpans...)
+	logs, err2 := otlploghttp.New(ctx, forLogs...)
+	return spans, logs, errors.Join(err1, err2)
 }
 
 // A Decision is what a span or a log record says of one check.
