@@ -286,7 +286,7 @@ const maxTraceparent = 110
 func (call *Call) wire() *batch.Call {
 	w := &batch.Call{
 		Key: []byte(call.Key), Method: []byte(call.Method), URI: []byte(call.URI),
-		Host: []byte(call.Host), IP: call.IP, Session: []byte(call.Session),
+		Host: []byte(call.Host), IP: call.IP.WithZone(""), Session: []byte(call.Session),
 	}
 	if len(call.Traceparent) <= maxTraceparent {
 		w.Traceparent = []byte(call.Traceparent)

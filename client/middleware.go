@@ -18,17 +18,18 @@ import (
 //
 // It takes the key, the session and the version token from the request's headers, and the address
 // from its connection. It believes nothing else that a caller says: describe, if not nil, may add
-// facts, or the address that a proxy of yours reports.
+// facts, or the address that a proxy of yours reports. Only if it changes the address does next get
+// X-Forwarded-Proto and the other headers in which a proxy says where a call came from.
 func (c *Client) Middleware(next http.Handler, describe func(*http.Request, *Call)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		a, detail := c.decide(r, describe)
+		a, detail, relayed := c.decide(r, describe)
 		public := &batch.Answer{
 			Reason: a.Reason, Version: a.Version, Tenant: []byte(a.Tenant), SessionID: []byte(a.SessionID),
 			RetryAfter: uint32(a.RetryAfter / time.Second), Windows: a.Windows,
 			DecisionID: []byte(a.DecisionID), KeyID: []byte(a.KeyID), Scopes: reply.AppendScopes(nil, a.Scopes),
 		}
 		if !a.Allowed() {
-			reply.Refuse(w, public, time.Now().Unix(), detail)
+			reply.Writer{ForPages: c.cfg.AllowPreflights}.Refuse(w, public, time.Now().Unix(), detail)
 			return
 		}
 		ctx := r.Context()
@@ -41,6 +42,9 @@ func (c *Client) Middleware(next http.Handler, describe func(*http.Request, *Cal
 		r.Trailer = nil // trailers come after the decision, and could name a false tenant
 		reply.SetIdentity(r.Header, public)
 		reply.DropLookalikes(r.Header, c.cfg.KeyHeader)
+		if !relayed {
+			reply.DropClaims(r.Header)
+		}
 		if upgrade := r.Header.Values("Upgrade"); len(upgrade) != 1 || !strings.EqualFold(upgrade[0], "websocket") {
 			r.Header.Del("Upgrade") // a handler that took an upgrade to h2c would serve further calls, unchecked
 		}
@@ -56,26 +60,29 @@ func FromContext(ctx context.Context) (Answer, bool) {
 	return a, ok
 }
 
-func (c *Client) decide(r *http.Request, describe func(*http.Request, *Call)) (_ Answer, detail string) {
+// decide also reports whether describe found the call to have come through a proxy.
+func (c *Client) decide(r *http.Request, describe func(*http.Request, *Call)) (_ Answer, detail string, relayed bool) {
 	call, fault := c.readCall(r)
 	if fault != "" {
-		return Answer{Reason: batch.BadRequest}, fault
+		return Answer{Reason: batch.BadRequest}, fault, false
 	}
 	if c.cfg.AllowPreflights && call.Key == "" && isPreflight(r) {
-		return Answer{Reason: batch.Allowed}, ""
+		return Answer{Reason: batch.Allowed}, "", false
 	}
+	peer := call.IP
 	if describe != nil {
 		describe(r, &call)
 	}
 	a, err := c.Check(r.Context(), call)
 	if err != nil {
-		return Answer{Reason: batch.Stale, RetryAfter: time.Second}, "No gate answered."
+		return Answer{Reason: batch.Stale, RetryAfter: time.Second}, "No gate answered.", false
 	}
-	return a, ""
+	return a, "", call.IP != peer
 }
 
 func isPreflight(r *http.Request) bool {
-	return r.Method == http.MethodOptions && r.Header.Get("Origin") != "" && r.Header.Get("Access-Control-Request-Method") != ""
+	asks := r.Header.Get("Origin") != "" && r.Header.Get("Access-Control-Request-Method") != ""
+	return r.Method == http.MethodOptions && asks && reply.IsBare(r)
 }
 
 func (c *Client) readCall(r *http.Request) (call Call, fault string) {

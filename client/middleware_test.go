@@ -3,7 +3,11 @@ package client
 import (
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"testing"
+	"time"
+
+	"github.com/tollgate/tollgate/api/batch"
 )
 
 // This client has no gate, so it answers 400 only if it has found the fault itself.
@@ -21,17 +25,60 @@ func TestMiddlewareRefusesATunnelAndABracketedNameByItself(t *testing.T) {
 	}
 }
 
-// passed returns a request as the handler behind Middleware gets it. A preflight needs no gate.
-func passed(t *testing.T, r *http.Request) (got *http.Request) {
-	r.Method = http.MethodOptions
-	r.Header.Set("Origin", "https://shop.example")
-	r.Header.Set("Access-Control-Request-Method", "POST")
-	c := &Client{cfg: Config{AllowPreflights: true}}
-	c.Middleware(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { got = r }), nil).ServeHTTP(httptest.NewRecorder(), r)
+// passed returns a request as the handler behind Middleware gets it, once a gate has allowed it.
+func passed(t *testing.T, r *http.Request) *http.Request { return passedWith(t, r, nil) }
+
+func passedWith(t *testing.T, r *http.Request, describe func(*http.Request, *Call)) (got *http.Request) {
+	c := &Client{gates: []*gate{scripted(t, func(call *batch.Call) batch.Answer {
+		if !call.IP.IsValid() || call.IP.Zone() != "" {
+			return batch.Answer{Reason: batch.BadRequest}
+		}
+		return batch.Answer{Reason: batch.Allowed, Tenant: []byte("acme")}
+	})}}
+	c.cfg.Timeout = time.Minute
+	c.Middleware(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { got = r }), describe).ServeHTTP(httptest.NewRecorder(), r)
 	if got == nil {
 		t.Fatal("it was refused")
 	}
 	return got
+}
+
+func TestMiddlewareServesALinkLocalCaller(t *testing.T) {
+	r := httptest.NewRequest("GET", "/", nil)
+	r.RemoteAddr = "[fe80::1%eth0]:1"
+	if got := passed(t, r).Header.Get("Tollgate-Tenant"); got != "acme" {
+		t.Errorf("the tenant is %q", got)
+	}
+}
+
+func TestMiddlewarePassesOnAProxysWordOnlyFromBehindOne(t *testing.T) {
+	r := httptest.NewRequest("GET", "/", nil)
+	r.Header = http.Header{"X-Forwarded-Proto": {"https"}, "X-Forwarded-Prefix": {"/admin"}, "X_forwarded_uri": {"/admin"}}
+	if got := passed(t, r).Header; len(got) != 1 {
+		t.Errorf("from a stranger, the handler got %v", got)
+	}
+	behind := func(_ *http.Request, call *Call) { call.IP = netip.MustParseAddr("203.0.113.7") }
+	if got := passedWith(t, r, behind).Header; len(got) != 2 || got.Get("X-Forwarded-Proto") != "https" {
+		t.Errorf("behind a proxy, the handler got %v", got)
+	}
+}
+
+// This client has no gate, so it serves only what it takes for a preflight.
+func TestMiddlewareTakesNoCallWithABodyOrAnUpgradeForAPreflight(t *testing.T) {
+	handler := (&Client{cfg: Config{AllowPreflights: true}}).Middleware(http.NotFoundHandler(), nil)
+	for _, c := range []struct {
+		length  int64
+		upgrade []string
+		want    int
+	}{{0, nil, 404}, {1, nil, 503}, {-1, nil, 503}, {0, []string{"websocket"}, 503}} {
+		r, w := httptest.NewRequest(http.MethodOptions, "/", nil), httptest.NewRecorder()
+		r.ContentLength = c.length
+		r.Header = http.Header{"Origin": {"https://shop.example"}, "Access-Control-Request-Method": {"POST"}, "Upgrade": c.upgrade}
+		handler.ServeHTTP(w, r)
+		if readable := w.Header().Get("Access-Control-Allow-Origin") == "*"; w.Code != c.want || readable != (c.want == 503) {
+			t.Errorf("%v got %d with %v", c, w.Code, w.Header())
+		}
+	}
 }
 
 func TestMiddlewarePassesOnNoUpgradeButToWebSocket(t *testing.T) {

@@ -36,7 +36,7 @@ type Window struct {
 	Seconds   uint32
 	Limit     uint64
 	Remaining uint64 // an estimate
-	// NextRefill is the seconds until a token bucket gains another call, or zero. It is for a gate's headers, and is not encoded.
+	// NextRefill is the seconds until a token bucket gains another call, or zero.
 	NextRefill uint32
 }
 
@@ -57,6 +57,7 @@ func AppendAnswer(msg []byte, a *Answer) []byte {
 		msg = appendUint(msg, 3, uint64(w.Seconds))
 		msg = appendUint(msg, 4, w.Limit)
 		msg = appendUint(msg, 5, w.Remaining)
+		msg = appendUint(msg, 6, uint64(w.NextRefill))
 		msg = end(msg, window)
 	}
 	msg = appendBytes(msg, 8, a.SessionToken)
@@ -130,6 +131,8 @@ func (a *Answer) readWindow(b []byte) error {
 			w.Limit = value
 		case 5<<3 | varint:
 			w.Remaining = value
+		case 6<<3 | varint:
+			w.NextRefill = uint32(value)
 		}
 	}
 	a.Windows = append(a.Windows, w)

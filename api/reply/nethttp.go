@@ -14,20 +14,34 @@ import (
 
 // Refuse sends an answer other than an allow.
 func Refuse(w http.ResponseWriter, a *batch.Answer, now int64, detail string) {
-	Tell(w.Header(), a, now)
-	w.Header().Set("Content-Type", ProblemType)
-	w.WriteHeader(a.Reason.Status())
-	_, _ = w.Write(new(Writer).Problem(a, detail))
+	new(Writer).Refuse(w, a, now, detail)
+}
+
+// Refuse sends an answer other than an allow. If a handler further out has said who may read it, that stands.
+func (w Writer) Refuse(out http.ResponseWriter, a *batch.Answer, now int64, detail string) {
+	w.ForPages = w.ForPages && out.Header().Get("Access-Control-Allow-Origin") == ""
+	w.tell(out.Header(), a, now)
+	out.Header().Set("Content-Type", ProblemType)
+	out.WriteHeader(a.Reason.Status())
+	_, _ = out.Write(w.Problem(a, detail))
 }
 
 // Tell sets the headers that the caller is to see.
-func Tell(h http.Header, a *batch.Answer, now int64) {
-	new(Writer).Headers(a, now, func(name string, value []byte) {
-		if !Identifies(name) {
+func Tell(h http.Header, a *batch.Answer, now int64) { new(Writer).tell(h, a, now) }
+
+func (w *Writer) tell(h http.Header, a *batch.Answer, now int64) {
+	w.Headers(a, now, func(name string, value []byte) {
+		if Accumulates(name) {
+			h.Add(name, string(value))
+		} else if !Identifies(name) {
 			h.Set(name, string(value))
 		}
 	})
 }
+
+// IsBare reports whether a call has no body and asks for no upgrade. A browser's preflight has neither, and
+// only such a call may reach an upstream with no key.
+func IsBare(r *http.Request) bool { return r.ContentLength == 0 && r.Header["Upgrade"] == nil }
 
 // SetIdentity makes the headers of an allowed call fit for an upstream to believe.
 func SetIdentity(h http.Header, a *batch.Answer) {
@@ -63,10 +77,16 @@ func Reserved(name string) bool {
 	}
 	name = Fold(name)
 	switch name {
-	case "x-http-method-override", "x-http-method", "x-method-override", "x-original-url", "x-rewrite-url":
+	case "x-http-method-override", "x-http-method", "x-method-override", "x-original-url", "x-original-uri", "x-rewrite-url",
+		"x-forwarded-method", "x-forwarded-uri", "x-forwarded-prefix":
 		return true
 	}
 	return strings.HasPrefix(name, "tollgate-")
+}
+
+// DropClaims removes every header for which ClaimsAddress holds.
+func DropClaims(h http.Header) {
+	maps.DeleteFunc(h, func(name string, _ []string) bool { return ClaimsAddress(name) })
 }
 
 // ClaimsAddress reports whether an upstream could take a caller's header for a proxy's word on where the call came from.

@@ -25,7 +25,13 @@ func IdentityOf(a *batch.Answer) [len(Identity)][]byte {
 }
 
 // A Writer spells answers. Reuse one, and it allocates nothing.
-type Writer struct{ buf []byte }
+type Writer struct {
+	// ForPages lets a page of any origin read a refusal. The API, which would add its own CORS headers, never
+	// sees a refused call. Set it where preflights are allowed.
+	ForPages bool
+
+	buf []byte
+}
 
 // Headers calls set for each header of an answer given at now, in Unix seconds.
 // A value is good only during the call.
@@ -57,10 +63,19 @@ func (w *Writer) Headers(a *batch.Answer, now int64, set func(name string, value
 			}
 		}
 		put("Tollgate-Window", appendStarts(w.buf, a.Windows))
+	} else if w.ForPages {
+		put("Access-Control-Allow-Origin", append(w.buf, '*'))
+		put("Access-Control-Expose-Headers", append(w.buf, '*'))
 	}
-	put("RateLimit-Policy", appendPolicies(w.buf, a.Windows))
-	put("RateLimit", appendRemaining(w.buf, a, now))
+	put(rateLimitPolicy, appendPolicies(w.buf, a.Windows))
+	put(rateLimit, appendRemaining(w.buf, a, now))
 }
+
+const rateLimit, rateLimitPolicy = "RateLimit", "RateLimit-Policy"
+
+// Accumulates reports whether a header of an answer goes beside the upstream's own, and not in its place.
+// The upstream may have a tighter limit than any of ours.
+func Accumulates(name string) bool { return name == rateLimit || name == rateLimitPolicy }
 
 // appendStarts writes api=1800000000,burst=1800000042.
 func appendStarts(b []byte, windows []batch.Window) []byte {

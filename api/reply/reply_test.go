@@ -8,7 +8,6 @@ import (
 
 	"github.com/tollgate/tollgate/api/batch"
 	"github.com/tollgate/tollgate/api/reply"
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 func TestHeadersOfAnAllow(t *testing.T) {
@@ -61,9 +60,6 @@ func TestAnEmptyShareDoesNotTellAClientToWaitOutTheWindow(t *testing.T) {
 
 // The Go middleware writes its headers from an answer that has crossed the batch stream.
 func TestABucketsHeadersAreTheSameAfterTheStream(t *testing.T) {
-	if knownbug.Shows(t, "T19", "t=3600") {
-		return
-	}
 	atGate := &batch.Answer{Reason: batch.Allowed, Windows: []batch.Window{{Name: []byte("api"), Start: 642, Seconds: 3600, Limit: 3600, NextRefill: 1}}}
 	atClient := new(batch.Answer)
 	if _, err := batch.NextAnswer(batch.AppendAnswer(nil, atGate), atClient); err != nil {

@@ -635,9 +635,11 @@ type CheckWindow struct {
 	Seconds uint32 `protobuf:"varint,3,opt,name=seconds,proto3" json:"seconds,omitempty"`
 	Limit   uint64 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
 	// An estimate of what is left, over all regions.
-	Remaining     uint64 `protobuf:"varint,5,opt,name=remaining,proto3" json:"remaining,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Remaining uint64 `protobuf:"varint,5,opt,name=remaining,proto3" json:"remaining,omitempty"`
+	// For a token bucket, the seconds until it gains another call. Otherwise zero.
+	NextRefillSeconds uint32 `protobuf:"varint,6,opt,name=next_refill_seconds,json=nextRefillSeconds,proto3" json:"next_refill_seconds,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CheckWindow) Reset() {
@@ -705,6 +707,13 @@ func (x *CheckWindow) GetRemaining() uint64 {
 	return 0
 }
 
+func (x *CheckWindow) GetNextRefillSeconds() uint32 {
+	if x != nil {
+		return x.NextRefillSeconds
+	}
+	return 0
+}
+
 var File_tollgate_v1_check_proto protoreflect.FileDescriptor
 
 const file_tollgate_v1_check_proto_rawDesc = "" +
@@ -753,13 +762,14 @@ const file_tollgate_v1_check_proto_rawDesc = "" +
 	"\vdecision_id\x18\v \x01(\tR\n" +
 	"decisionId\x12\x15\n" +
 	"\x06key_id\x18\f \x01(\tR\x05keyId\x12\x16\n" +
-	"\x06scopes\x18\r \x01(\tR\x06scopes\"\x85\x01\n" +
+	"\x06scopes\x18\r \x01(\tR\x06scopes\"\xb5\x01\n" +
 	"\vCheckWindow\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x18\n" +
 	"\aseconds\x18\x03 \x01(\rR\aseconds\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\x04R\x05limit\x12\x1c\n" +
-	"\tremaining\x18\x05 \x01(\x04R\tremaining*i\n" +
+	"\tremaining\x18\x05 \x01(\x04R\tremaining\x12.\n" +
+	"\x13next_refill_seconds\x18\x06 \x01(\rR\x11nextRefillSeconds*i\n" +
 	"\vCheckAction\x12\x1c\n" +
 	"\x18CHECK_ACTION_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aCHECK_ACTION_START_SESSION\x10\x01\x12\x1c\n" +

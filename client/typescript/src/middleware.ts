@@ -12,7 +12,7 @@ declare global {
 }
 
 /** A request of node:http, with what Express adds if it is there. */
-export type ServerRequest = IncomingMessage & { originalUrl?: string; ip?: string; hostname?: string; next?: (error?: unknown) => void; route?: unknown; tollgate?: Answer };
+export type ServerRequest = IncomingMessage & { app?: { get(setting: string): unknown }; originalUrl?: string; ip?: string; hostname?: string; next?: (error?: unknown) => void; route?: unknown; tollgate?: Answer };
 
 export interface MiddlewareOptions<R> {
   /**
@@ -28,9 +28,11 @@ export interface MiddlewareOptions<R> {
 
 /** These of a gate's headers are for the API, and those after them for the caller. */
 const forApi = ["tollgate-tenant", "tollgate-session-id", "tollgate-key-id", "tollgate-scopes"];
-const forCaller = /^(tollgate-|ratelimit|retry-after$|www-authenticate$)/;
+const forCaller = /^(tollgate-|ratelimit|retry-after$|www-authenticate$|access-control-)/;
 /** A caller's headers that could pass for ours, or make a later handler serve another method or path than the one that was decided. */
-const reserved = /^(tollgate-|x-http-method|x-method-override$|x-original-url$|x-rewrite-url$)/;
+const reserved = /^(tollgate-|x-http-method|x-method-override$|x-original-ur[il]$|x-rewrite-url$|x-forwarded-(method|uri|prefix)$)/;
+/** A proxy's word on where a call came from. Any caller can write these too. */
+const claimsAddress = /^(x-forwarded-|(forwarded|x-real-ip|x-client-ip|true-client-ip)$)/;
 /** Some servers read _, . and every other sign as -. */
 const fold = (name: string) => name.toLowerCase().replace(/[^a-z0-9]/g, "-");
 
@@ -39,14 +41,15 @@ const fold = (name: string) => name.toLowerCase().replace(/[^a-z0-9]/g, "-");
  * calls through, and answers the rest as a gate would. If no gate answers, it refuses with 503.
  *
  * It takes the key, the session and the version token from the request's headers, and believes nothing else there.
- * The address and the host are Express's, so they follow its `trust proxy` setting.
+ * The address and the host are Express's, so they follow its `trust proxy` setting. Later handlers get X-Forwarded-Proto
+ * and its like only from a proxy that this setting trusts, or if `describe` gives another address.
  *
  * A server's `upgrade` listeners, which open WebSockets, come before Express. They must call this themselves, as docs/typescript.md shows.
  */
 export function middleware<R extends ServerRequest = ServerRequest>(gates: Gates, options: MiddlewareOptions<R> = {}) {
   return (request: R, response: ServerResponse, next: (error?: unknown) => void): void => {
     decide(gates, request, options)
-      .then((answer) => respond(answer, request, response, options.keyHeader))
+      .then(({ answer, relayed }) => respond(answer, request, response, relayed, options.keyHeader))
       .then((allowed) => allowed && next(), (error) => fail(error instanceof Error ? error : new Error(String(error)), request, response, next)); // to Express, a falsy error means go on
   };
 }
@@ -59,7 +62,23 @@ function fail(error: Error, request: ServerRequest, response: ServerResponse, ne
   else response.writeHead(500, { "content-type": "application/problem+json" }).end(JSON.stringify({ type: "about:blank", title: "Internal Server Error", status: 500 }));
 }
 
-async function decide<R extends ServerRequest>(gates: Gates, request: R, { keyHeader, describe }: MiddlewareOptions<R>): Promise<Answer> {
+/** Also says whether the call came through a proxy that the server trusts. */
+async function decide<R extends ServerRequest>(gates: Gates, request: R, options: MiddlewareOptions<R>): Promise<{ answer: Answer; relayed?: boolean }> {
+  const call = await readCall(request, options);
+  if ("allowed" in call) return { answer: call };
+  const peer = request.socket.remoteAddress;
+  const trusts = request.app?.get("trust proxy fn") as ((address: string | undefined, hop: number) => boolean) | undefined;
+  try {
+    const answer = await gates.check({ ...call, ip: call.ip?.replace(/%.*/, "") }); // a link-local address's zone names an interface of ours
+    return { answer, relayed: trusts?.(peer, 0) || call.ip !== peer };
+  } catch (error) {
+    if (error instanceof UnreachableError) return { answer: ownRefusal(503, "stale", "No gate answered.") };
+    throw error;
+  }
+}
+
+/** Returns the call to be decided, or a refusal. */
+async function readCall<R extends ServerRequest>(request: R, { keyHeader, describe }: MiddlewareOptions<R>): Promise<Call | Answer> {
   const all = (name = "") => request.headersDistinct[name.toLowerCase()] ?? [];
   const [keys, sessions, tokens] = [[...all("authorization"), ...all(keyHeader)], all("tollgate-session"), all("tollgate-min-version")];
   if (keys.length > 1 || sessions.length > 1 || tokens.length > 1) return ownRefusal(400, "bad_request", "Send one key, and at most one session and one version token.");
@@ -68,7 +87,9 @@ async function decide<R extends ServerRequest>(gates: Gates, request: R, { keyHe
   if (all("host").length > 1 || !isPlainHost(all("host")[0])) return ownRefusal(400, "bad_request", "Send one Host, with one name or one address.");
   const inHeader = Buffer.from(all(keyHeader)[0] ?? "", "latin1"); // as Node has read it
   if (!isUtf8(inHeader)) return ownRefusal(400, "bad_request", "The key is not printable.");
-  const call: Call = {
+  // A browser's preflight has no body and asks for no upgrade. The gate must not take a call that does for one.
+  const isBare = !Number(all("content-length")[0] ?? 0) && all("transfer-encoding").length + all("upgrade").length === 0;
+  return {
     key: inHeader.toString() || undefined,
     authorization: all("authorization")[0],
     method: request.method ?? "",
@@ -77,21 +98,18 @@ async function decide<R extends ServerRequest>(gates: Gates, request: R, { keyHe
     host: request.hostname ?? request.headers.host,
     session: sessions[0],
     minVersion: tokens[0] ? BigInt(tokens[0]) : undefined,
-    headers: { origin: all("origin")[0], "access-control-request-method": all("access-control-request-method")[0], traceparent: all("traceparent")[0] },
+    headers: { origin: all("origin")[0], "access-control-request-method": isBare ? all("access-control-request-method")[0] : undefined, traceparent: all("traceparent")[0] },
     ...(await describe?.(request)),
   };
-  try {
-    return await gates.check(call);
-  } catch (error) {
-    if (error instanceof UnreachableError) return ownRefusal(503, "stale", "No gate answered.");
-    throw error;
-  }
 }
 
 /** Ends the response unless the call is allowed, and returns whether it is. */
-function respond(answer: Answer, request: ServerRequest, response: ServerResponse, keyHeader = ""): boolean {
+function respond(answer: Answer, request: ServerRequest, response: ServerResponse, relayed = false, keyHeader = ""): boolean {
+  const hasCors = response.hasHeader("access-control-allow-origin"); // an earlier handler has said who may read the answer
   for (const [name, value] of Object.entries(answer.headers)) {
-    if (value !== undefined && forCaller.test(name) && !forApi.includes(name)) response.setHeader(name, value);
+    if (value === undefined || !forCaller.test(name) || forApi.includes(name) || (hasCors && name.startsWith("access-control-"))) continue;
+    if (name.startsWith("ratelimit")) response.appendHeader(name, value); // beside those of the server's own limits
+    else response.setHeader(name, value);
   }
   if (!answer.allowed) {
     response.writeHead(answer.status, { "content-type": "application/problem+json" }).end(answer.body);
@@ -99,7 +117,8 @@ function respond(answer: Answer, request: ServerRequest, response: ServerRespons
   }
   const hidesKey = !answer.tenant || isAmbiguous(request.headers.authorization); // the gate found no key in a preflight, where a lenient handler might
   const isLookalike = (name: string) => name.toLowerCase() !== keyHeader.toLowerCase() && fold(name) === fold(keyHeader);
-  const isHidden = (name: string) => reserved.test(fold(name)) || isLookalike(name) || (hidesKey && name.toLowerCase() === "authorization");
+  const isForged = (name: string) => reserved.test(fold(name)) || (!relayed && claimsAddress.test(fold(name)));
+  const isHidden = (name: string) => isForged(name) || isLookalike(name) || (hidesKey && name.toLowerCase() === "authorization");
   // Node keeps a request's headers in three forms, and a handler may read any of them.
   for (const headers of [request.headers, request.headersDistinct]) {
     for (const name of Object.keys(headers)) if (isHidden(name)) delete headers[name];

@@ -275,3 +275,38 @@ test("a stream's own timeout bounds its search for a keeper", async (t) => {
   };
   await assert.rejects(run, { code: Code.Unavailable });
 });
+
+test("a handler hears where a call came from only through a trusted proxy", async (t) => {
+  const gates = await standIn(t);
+  for (const trusted of [false, true]) {
+    const port = await listen(t, express().set("trust proxy", trusted).use(middleware(gates), (request, response) => void response.json(request.rawHeaders)));
+    const got = await raw(port, "GET / HTTP/1.1\r\nHost: a\r\nX-Forwarded-Proto: claimed\r\nX-Forwarded-Prefix: /forged\r\nX_Forwarded_Uri: /forged");
+    assert.match(got, /^HTTP\/1.1 200/);
+    assert.deepEqual([got.includes("claimed"), got.includes("forged")], [trusted, false]);
+  }
+});
+
+test("a call with a body or an upgrade is not shown to the gate as a preflight", async (t) => {
+  const gates = await standIn(t, ({ headers }) => ({ "tollgate-reason": headers["access-control-request-method"] ? "preflight" : "plain" }));
+  const port = await listen(t, express().use(middleware(gates), (_, response) => void response.end()));
+  const preflight = "OPTIONS / HTTP/1.1\r\nHost: a\r\nOrigin: https://shop.example\r\nAccess-Control-Request-Method: POST\r\n";
+  assert.match(await raw(port, `${preflight}Content-Length: 0`), /reason: preflight/);
+  for (const [header, body] of [["Content-Length: 1", "x"], ["Transfer-Encoding: chunked", "1\r\nx\r\n0\r\n\r\n"], ["Upgrade: websocket", ""]]) {
+    assert.match(await raw(port, preflight + header, body), /reason: plain/, header);
+  }
+});
+
+test("the gate's headers go beside the server's own limits and CORS policy", async (t) => {
+  const check = middleware(await standIn(t, () => ({ "tollgate-decision": "limit", ratelimit: "ours", "access-control-allow-origin": "*" })));
+  const own: express.RequestHandler = (_, response, next) => (response.set({ ratelimit: "own", "access-control-allow-origin": "https://shop.example" }), next());
+  const port = await listen(t, express().use("/own", own).use(check));
+  assert.match(await raw(port, "GET / HTTP/1.1\r\nHost: a"), /allow-origin: \*/);
+  const got = await raw(port, "GET /own HTTP/1.1\r\nHost: a");
+  for (const line of [/ratelimit: own/, /ratelimit: ours/, /allow-origin: https:/]) assert.match(got, line);
+});
+
+test("a link-local caller's address has no zone", async (t) => {
+  const check = middleware(await standIn(t, ({ headers }) => ({ "tollgate-window": headers["x-forwarded-for"] })), { describe: () => ({ ip: "fe80::1%eth0" }) });
+  const port = await listen(t, express().use(check, (_, response) => void response.end()));
+  assert.match(await raw(port, "GET / HTTP/1.1\r\nHost: a"), /window: fe80::1\r/);
+});

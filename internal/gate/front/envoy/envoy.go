@@ -80,7 +80,7 @@ func (s *service) decide(x *exchange, msg []byte) (done bool) {
 func (s *service) read(x *exchange, msg []byte) {
 	x.query.open(msg)
 	x.request.Reset(&s.trust)
-	x.response.reset()
+	x.response.reset(&s.trust)
 	for name, value := range x.query.headers() {
 		x.request.Add(name, value)
 		x.response.removeIfReserved(name, s.trust.KeyHeader)
@@ -93,6 +93,7 @@ func (s *service) read(x *exchange, msg []byte) {
 func (s *service) shed() []byte {
 	x := exchanges.Get().(*exchange)
 	defer exchanges.Put(x)
+	x.response.reset(&s.trust)
 	s.gate.Refuse(policy.Overloaded, nil, &x.answer)
 	return bytes.Clone(x.response.encode(&x.answer))
 }

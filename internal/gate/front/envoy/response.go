@@ -11,16 +11,18 @@ import (
 	"github.com/tollgate/tollgate/api/batch"
 	"github.com/tollgate/tollgate/api/reply"
 	"github.com/tollgate/tollgate/internal/gate"
+	"github.com/tollgate/tollgate/internal/gate/front/request"
 )
 
 // The fields that a response uses, by the message that they belong to.
 const (
-	checkStatus, checkDenied, checkOK       = 1, 2, 3 // CheckResponse
-	statusCode, statusMessage               = 1, 2    // google.rpc.Status; HttpStatus has the same code
-	deniedStatus, deniedHeaders, deniedBody = 1, 2, 3 // DeniedHttpResponse
-	okToUpstream, okRemove, okToClient      = 2, 5, 6 // OkHttpResponse
-	optionHeader, optionAction              = 1, 3    // HeaderValueOption
-	headerKey, headerValue                  = 1, 2    // HeaderValue
+	checkStatus, checkDenied, checkOK        = 1, 2, 3 // CheckResponse
+	statusCode, statusMessage                = 1, 2    // google.rpc.Status; HttpStatus has the same code
+	deniedStatus, deniedHeaders, deniedBody  = 1, 2, 3 // DeniedHttpResponse
+	okToUpstream, okRemove, okToClient       = 2, 5, 6 // OkHttpResponse
+	optionHeader, optionAppend, optionAction = 1, 2, 3 // HeaderValueOption
+	boolValue                                = 1       // google.protobuf.BoolValue
+	headerKey, headerValue                   = 1, 2    // HeaderValue
 )
 
 // A response writes a CheckResponse. The generated code would allocate three objects for each header,
@@ -33,7 +35,9 @@ type response struct {
 	scratch, http, done []byte
 }
 
-func (r *response) reset() { r.removals = r.removals[:0] }
+func (r *response) reset(trust *request.Trust) {
+	r.removals, r.writer.ForPages = r.removals[:0], trust.Preflights
+}
 
 // removeIfReserved has an allow keep one of the caller's headers from the upstream, if it must be.
 // Envoy removes after it sets, so those that an allow may set are left to it.
@@ -62,6 +66,8 @@ func (r *response) allow(a *gate.Answer) {
 	r.writer.Headers(&r.public, a.At.Wall/1e9, func(name string, value []byte) {
 		if reply.Identifies(name) {
 			r.overwrite(okToUpstream, name, value)
+		} else if reply.Accumulates(name) {
+			r.add(okToClient, name, value)
 		} else {
 			r.overwrite(okToClient, name, value)
 		}
@@ -90,15 +96,27 @@ func (r *response) refuse(a *gate.Answer) {
 	r.done = appendField(r.done, checkDenied, r.http)
 }
 
-// overwrite adds a HeaderValueOption to the HTTP part of the response.
+// The ends of a HeaderValueOption. In a check's response, Envoy appends only if the field append says so.
+var (
+	overwriting = appendNumber(nil, optionAction, uint64(corev3.HeaderValueOption_OVERWRITE_IF_EXISTS_OR_ADD))
+	appending   = appendField(nil, optionAppend, appendNumber(nil, boolValue, 1))
+)
+
 func (r *response) overwrite(field byte, name string, value []byte) {
-	const actionSize = 2
+	r.option(field, name, value, overwriting)
+}
+func (r *response) add(field byte, name string, value []byte) {
+	r.option(field, name, value, appending)
+}
+
+// option adds a HeaderValueOption to the HTTP part of the response.
+func (r *response) option(field byte, name string, value, action []byte) {
 	headerSize := fieldSize(len(name)) + fieldSize(len(value))
-	b := appendLength(r.http, field, fieldSize(headerSize)+actionSize)
+	b := appendLength(r.http, field, fieldSize(headerSize)+len(action))
 	b = appendLength(b, optionHeader, headerSize)
 	b = appendName(b, headerKey, name)
 	b = appendField(b, headerValue, value)
-	r.http = appendNumber(b, optionAction, uint64(corev3.HeaderValueOption_OVERWRITE_IF_EXISTS_OR_ADD))
+	r.http = append(b, action...)
 }
 
 // appendName adds the name of one of our headers, in lower case.

@@ -7,7 +7,6 @@ package proxy
 import (
 	"io"
 	"log/slog"
-	"maps"
 	"net"
 	"net/http"
 	"net/http/httputil"
@@ -73,6 +72,7 @@ func (p *proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	peer, _, _ := net.SplitHostPort(r.RemoteAddr)
 	x.request.Direct([]byte(r.Method), []byte(r.Host), []byte(r.RequestURI), []byte(peer))
+	x.request.Preflight = x.request.Preflight && reply.IsBare(r)
 	x.request.Decide(p.gate, &x.answer)
 	x.answer.Public(&x.public)
 	if len(x.public.Tenant) > 0 && x.public.Reason == batch.Allowed { // a preflight is allowed with no key
@@ -84,7 +84,7 @@ func (p *proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	c.port.takeTurn()
 	if x.public.Reason != batch.Allowed {
 		hurry(w)
-		reply.Refuse(w, &x.public, x.answer.At.Wall/1e9, x.answer.Detail())
+		reply.Writer{ForPages: p.trust.Preflights}.Refuse(w, &x.public, x.answer.At.Wall/1e9, x.answer.Detail())
 		return
 	}
 	p.pass(w, r, x)
@@ -124,8 +124,11 @@ func (p *proxy) pass(w http.ResponseWriter, r *http.Request, x *exchange) {
 		Rewrite: func(r *httputil.ProxyRequest) {
 			r.Out.URL.RawQuery = r.In.URL.RawQuery // no rule sees it, so what Go cannot parse need not be dropped
 			r.SetURL(p.upstream)
-			maps.DeleteFunc(r.Out.Header, func(name string, _ []string) bool { return reply.ClaimsAddress(name) })
+			reply.DropClaims(r.Out.Header)
 			r.SetXForwarded()
+			if x.request.Relayed {
+				keepRelaysWord(r)
+			}
 			r.Out.Header.Set("X-Forwarded-For", string(x.request.IP))
 			reply.SetIdentity(r.Out.Header, &x.public)
 			reply.DropLookalikes(r.Out.Header, p.trust.KeyHeader)
@@ -156,6 +159,17 @@ func (p *proxy) pass(w http.ResponseWriter, r *http.Request, x *exchange) {
 			http.Error(w, "The call was allowed, but the upstream did not answer.", http.StatusBadGateway)
 		},
 	}).ServeHTTP(w, r)
+}
+
+// keepRelaysWord passes on how a call reached a trusted proxy, which may have ended TLS. Of a list, only the last
+// is that proxy's own word. The host and the path are not among these, since the upstream must serve those that were decided.
+func keepRelaysWord(r *httputil.ProxyRequest) {
+	for _, name := range []string{"X-Forwarded-Proto", "X-Forwarded-Port"} {
+		list := strings.Join(r.In.Header[name], ",")
+		if last := strings.TrimSpace(list[strings.LastIndexByte(list, ',')+1:]); last != "" {
+			r.Out.Header.Set(name, last)
+		}
+	}
 }
 
 // An upload is a call's body, and knows whether it has been read to its end.

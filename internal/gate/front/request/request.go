@@ -1,6 +1,6 @@
 // Package request reads a call out of HTTP headers, for every dialect that has them and whatever
 // server parsed them. It allocates nothing, and guesses at nothing: a header that matters and is
-// given twice is refused.
+// given twice is refused, unless it is a list.
 package request
 
 import (
@@ -29,10 +29,14 @@ type Trust struct {
 type Request struct {
 	gate.Call
 	Fault error // the first thing found wrong
+	// Relayed is set by Direct if the peer is a trusted proxy.
+	Relayed bool
 
 	trust     *Trust
 	seen      uint
 	forwarded []byte
+	joined    []byte // behind an X-Forwarded-For of several lines
+	described error  // what is wrong with a proxy's description of the call, which only Forwarded believes
 	decoded   []byte // behind a key that came as Basic
 }
 
@@ -88,7 +92,7 @@ var (
 // Reset begins a new call.
 func (r *Request) Reset(trust *Trust) {
 	attrs := r.Attrs[:0]
-	*r = Request{trust: trust, decoded: r.decoded}
+	*r = Request{trust: trust, decoded: r.decoded, joined: r.joined[:0]}
 	r.Attrs = attrs
 }
 
@@ -113,7 +117,9 @@ func (r *Request) add(h header, value []byte) {
 	if h == amount && !r.trust.Facts {
 		return
 	}
-	r.require(r.seen&(1<<h) == 0 || h == origin || h == requestMethod, errRepeated[h]) // of those two, only the presence counts
+	if r.seen&(1<<h) != 0 {
+		value = r.repeat(h, value)
+	}
 	r.seen |= 1 << h
 	switch h {
 	case authorization:
@@ -143,6 +149,24 @@ func (r *Request) add(h header, value []byte) {
 		r.Amount = value
 		r.require(len(value) > 0, errAmount)
 	}
+}
+
+// repeat takes in a further line of a header, and returns the header's whole value.
+func (r *Request) repeat(h header, value []byte) []byte {
+	switch h {
+	case forwardedFor: // its lines are one list
+		if len(r.joined) == 0 {
+			r.joined = append(r.joined, r.forwarded...)
+		}
+		r.joined = append(append(r.joined, ','), value...)
+		return r.joined
+	case method, uri, host:
+		r.described = errRepeated[h]
+	case origin, requestMethod: // only their presence counts
+	default:
+		r.require(false, errRepeated[h])
+	}
+	return value
 }
 
 // soleHost returns the host of a list in which each proxy of a chain has repeated it. It leaves any other list
@@ -176,6 +200,7 @@ func (r *Request) markPreflight() {
 
 // Forwarded completes a call that a proxy describes in X-Forwarded-* headers.
 func (r *Request) Forwarded() {
+	r.require(r.described == nil, r.described)
 	r.require(len(r.Method) > 0 && len(r.URI) > 0 && len(r.forwarded) > 0, errForwarded)
 	r.IP = r.trust.client(r.forwarded)
 	r.markPreflight()
@@ -186,9 +211,11 @@ func (r *Request) Direct(method, host, uri, peer []byte) {
 	r.Method = method
 	r.Host = host
 	r.URI = uri
+	peer, _, _ = bytes.Cut(peer, []byte("%")) // a link-local address's zone names an interface of ours, and not the caller
 	r.IP = peer
+	r.Relayed = r.trust.proxy(peer)
 	r.markPreflight()
-	if len(r.forwarded) > 0 && r.trust.proxy(peer) {
+	if len(r.forwarded) > 0 && r.Relayed {
 		r.IP = r.trust.client(r.forwarded)
 	}
 }

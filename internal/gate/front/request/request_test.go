@@ -44,12 +44,16 @@ func TestWhoseAddressCounts(t *testing.T) {
 		{&trusting, "1.1.1.1", "3.3.3.3", "3.3.3.3"},
 		{&trusting, "1.1.1.1, 2.2.2.2", "10.0.0.1", "2.2.2.2"},
 		{&wary, "1.1.1.1", "10.0.0.1", "10.0.0.1"},
+		{&wary, "1.1.1.1\nX-Forwarded-For: 2.2.2.2", "", "2.2.2.2"},
+		{&trusting, "1.1.1.1\nX-Forwarded-For: 2.2.2.2, 10.0.0.3\nX-Forwarded-For: 10.0.0.2", "10.0.0.1", "2.2.2.2"},
+		{&trusting, "1.1.1.1\nX-Forwarded-For: 10.0.0.2", "", "1.1.1.1"},
+		{&wary, "1.1.1.1", "fe80::1%eth0", "fe80::1"},
 	} {
 		r := read(c.trust, line+"X-Forwarded-For: "+c.list)
 		if r.Forwarded(); c.peer != "" {
 			r.Direct([]byte("PUT"), nil, []byte("/real"), []byte(c.peer))
 		}
-		if string(r.IP) != c.wants {
+		if string(r.IP) != c.wants || r.Fault != nil {
 			t.Errorf("%q from %q: got %q, want %q", c.list, c.peer, r.IP, c.wants)
 		}
 	}
@@ -78,7 +82,8 @@ func TestHeaders(t *testing.T) {
 		"Tollgate-Max-Wait: 1s":                            bad,
 		"Tollgate-Amount: ":                                bad,
 		"Authorization: Bearer a\nAUTHORIZATION: Bearer a": bad,
-		"x-forwarded-for: 1.1.1.1":                         bad,
+		"x-forwarded-uri: /":                               bad,
+		"x-forwarded-method: GET":                          bad,
 		"Tollgate-Session: \nTollgate-Session: s":          bad,
 	} {
 		r, got := read(&trusting, line+"X-Forwarded-For: 1.1.1.1\n"+headers), bad
@@ -135,5 +140,12 @@ func TestAListOfHostsCountsOnlyIfTheyAreAllTheSame(t *testing.T) {
 		if r := read(&wary, "X-Forwarded-Host: "+list); string(r.Host) != want {
 			t.Errorf("%q is read as %q", list, r.Host)
 		}
+	}
+}
+
+func TestAHeaderThatAFrontIgnoresMayBeRepeated(t *testing.T) {
+	r := read(&trusting, line+line+"X-Forwarded-Host: a\nX-Forwarded-Host: b")
+	if r.Direct([]byte("PUT"), []byte("real"), []byte("/real"), []byte("10.0.0.1")); r.Fault != nil || string(r.Host) != "real" {
+		t.Errorf("got the host %s, and %v", r.Host, r.Fault)
 	}
 }

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"bytes"
+	"cmp"
 	"net/url"
 	"slices"
 	"strconv"
@@ -22,7 +23,7 @@ type head struct {
 	last       bool // no message follows
 }
 
-func (h *head) isCall() bool { return h.method != nil && h.post && h.grpc }
+func (h *head) isGRPC() bool { return h.post && h.grpc }
 
 // headers decodes the header blocks of one connection. It keeps no list of fields, so a call whose
 // headers repeat the last one's allocates nothing here.
@@ -60,7 +61,8 @@ func (h *headers) field(f hpack.HeaderField) {
 		const longest = 256 // one byte can repeat a long path from the table, and hashing it is not free
 		h.method = h.methods[f.Value[:min(len(f.Value), longest)]]
 	case "content-type":
-		h.grpc = strings.HasPrefix(f.Value, contentType)
+		more, ok := strings.CutPrefix(f.Value, contentType)
+		h.grpc = ok && (more == "" || more[0] == '+' || more[0] == ';')
 	case "grpc-timeout":
 		h.timeout, h.hasTimeout = parseTimeout(f.Value)
 	}
@@ -83,9 +85,11 @@ func parseTimeout(text string) (_ time.Duration, ok bool) {
 }
 
 var (
-	responseFields  = []string{":status", "200", "content-type", contentType}
-	responseHeaders = encodeHeaders(responseFields...)
+	responseHeaders = encodeHeaders(":status", "200", "content-type", contentType)
 	okTrailers      = encodeHeaders("grpc-status", "0")
+	// httpStatuses are for requests that reach no method. gRPC says 200 even when a call fails, and a proxy's
+	// forward-auth would take that for an allow. gRPC's clients read 404 as Unimplemented.
+	httpStatuses = map[error]string{errNotGRPC: "415", errMethod: "404"}
 )
 
 // trailers returns the block that ends a call. If no headers have been sent, it holds those too.
@@ -96,7 +100,7 @@ func trailers(headed bool, err error) []byte {
 	s := status.Convert(err)
 	fields := []string{"grpc-status", strconv.Itoa(int(s.Code())), "grpc-message", url.PathEscape(s.Message())}
 	if !headed {
-		fields = slices.Concat(responseFields, fields)
+		fields = slices.Concat([]string{":status", cmp.Or(httpStatuses[err], "200"), "content-type", contentType}, fields)
 	}
 	return encodeHeaders(fields...)
 }
