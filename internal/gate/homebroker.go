@@ -101,7 +101,7 @@ func (q *quota) tendBroker(ctx context.Context) {
 			return
 		case <-h.changed:
 		case <-due:
-			dialling, cancel := context.WithTimeout(ctx, time.Second)
+			dialling, cancel := clock.WithTimeoutAwake(ctx, time.Second)
 			if conn, err := q.dialBroker(dialling, deaf); err == nil {
 				conn.Close()
 				h.forgive(deaf, q.gate.Now().Mono)

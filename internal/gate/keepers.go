@@ -10,6 +10,7 @@ import (
 
 	"github.com/tollgate/tollgate/internal/config"
 	"github.com/tollgate/tollgate/internal/lease"
+	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/wire/link"
 	"github.com/tollgate/tollgate/internal/wire/pki"
 )
@@ -17,11 +18,11 @@ import (
 // The times that decide a change of keeper. journal/decisions/gate-failover.md has the budget they come from.
 const (
 	reviewEvery     = 25 * time.Millisecond
-	calmReviewEvery = lease.AskEvery          // while nothing can fall due sooner
-	maxQuiet        = 500 * time.Millisecond  // without a proof, or without an update that is owed
-	maxProofAge     = 1300 * time.Millisecond // since the newest proof was asked for
-	steadyAfter     = time.Second             // of health, before a keeper is relied on again
-	shunFor         = 3 * time.Second         // after its feed has starved the gate, the first time
+	calmReviewEvery = min(lease.AskEvery, clock.AwakeEvery) // while nothing can fall due sooner
+	maxQuiet        = 500 * time.Millisecond                // without a proof, or without an update that is owed
+	maxProofAge     = 1300 * time.Millisecond               // since the newest proof was asked for
+	steadyAfter     = time.Second                           // of health, before a keeper is relied on again
+	shunFor         = 3 * time.Second                       // after its feed has starved the gate, the first time
 )
 
 // These bound how many keepers a gate dials when its own are slow. journal/bugs/k10-cold-start.md says why.
@@ -39,7 +40,8 @@ const (
 // and as long again to give a first proof, which is too close. So a spare is always dialled and
 // always giving proofs, and a change of keeper costs one round trip: the request to follow.
 //
-// Nothing here bears on safety. Any keeper's proof is good, and any keeper's feed.
+// Nothing here bears on safety. Any keeper's proof is good, and any keeper's feed. So its times are
+// by Clock.Awake, and a gate that was stalled blames no keeper for what it did not hear meanwhile.
 type keepers struct {
 	all    []*keeper     // best first; the list never changes
 	spares []*keeper     // the same, in the order in which they are dialled: those at home, then the best of each other region, then the rest
@@ -84,6 +86,7 @@ type keeper struct {
 type signs struct {
 	proofs       bool          // the proof lane is up, and has brought a proof
 	heard, asked time.Duration // when the newest proof came, and when it was asked for
+	askedMono    time.Duration // the same by the monotonic clock, which is what a lease goes by
 	named        uint64        // the version that it named
 	feed         bool          // the feed lane is up
 	dialled      time.Duration // since when

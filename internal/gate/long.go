@@ -46,7 +46,7 @@ func (q *quota) submit(c *nodev1.QuotaCommand) {
 	deaf := q.deafTo(c)
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	relay, now := q.relay(), q.gate.Now().Mono
+	relay, now := q.relay(), q.gate.clock.Awake()
 	isOther := func(k *keeper) bool { return k.Name != deaf && q.keepers[k] != nil && k.seen().proving(now) }
 	if i := slices.IndexFunc(q.gate.keepers.all, isOther); deaf != "" && i >= 0 {
 		relay = q.keepers[q.gate.keepers.all[i]]

@@ -152,7 +152,7 @@ func (g *Gate) Collect(out chan<- prometheus.Metric) {
 	for _, k := range g.keepers.all {
 		gauge(chosenMetric, oneIf(k == chosen), k.Name)
 		if s := k.seen(); s.proofs {
-			gauge(proofAgeMetric, (g.clock.Now().Mono - s.asked).Seconds(), k.Name)
+			gauge(proofAgeMetric, (g.clock.Now().Mono - s.askedMono).Seconds(), k.Name)
 		}
 	}
 }

@@ -33,7 +33,7 @@ func (p *progress) restart() { p.due, p.waited = 0, 0 }
 
 // stalled takes in one review, and reports whether the feed has now taken too long.
 func (p *progress) stalled(now time.Duration, s signs, c condition) bool {
-	step := min(now-p.reviewedAt, calmReviewEvery) // a pause of the gate is not the keeper's fault
+	step := now - p.reviewedAt
 	p.reviewedAt = now
 	if s.waiting && (c.loading || s.proving(now)) { // a keeper that has no proofs to give has nothing to send either
 		p.waited += step

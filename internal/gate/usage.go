@@ -353,7 +353,7 @@ func (r *reporter) deliverTo(ctx context.Context, k *keeper, match func(*nodev1.
 		r.takeCounts(now) // a round among silent keepers is long, and a crash must not lose the calls that came meanwhile
 		r.sealRows(last)
 	}
-	ctx, cancel := context.WithTimeout(ctx, roundTime)
+	ctx, cancel := clock.WithTimeoutAwake(ctx, roundTime)
 	defer cancel()
 	dialling, giveUp := context.WithCancel(ctx)
 	defer giveUp()

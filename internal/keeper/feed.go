@@ -8,6 +8,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/keeper/store"
+	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/wire/link"
 )
 
@@ -102,7 +103,7 @@ func (k *keeper) acceptCopy(ctx context.Context, conn *link.Conn, follow *nodev1
 
 // awaitIndex waits a moment for the tail to reach an index.
 func (k *keeper) awaitIndex(ctx context.Context, history, index uint64) {
-	ctx, cancel := context.WithTimeout(ctx, catchUpTime)
+	ctx, cancel := clock.WithTimeoutAwake(ctx, catchUpTime)
 	defer cancel()
 	for ctx.Err() == nil {
 		_, _, grown, err := k.store.Tail().Since(history, index)
@@ -124,7 +125,7 @@ func (k *keeper) sendOutline(ctx context.Context, conn *link.Conn, history, inde
 		return
 	}
 	defer release()
-	defer time.AfterFunc(outlineTime, func() { conn.Close() }).Stop()
+	defer clock.AfterAwake(outlineTime, func() { conn.Close() }).Stop()
 	err = k.store.View(func(v *store.View) error {
 		return v.Outline(func(part []byte) error { return conn.SendBytes(part) })
 	})
@@ -143,7 +144,7 @@ func (k *keeper) join(ctx context.Context, conn *link.Conn, after uint64) (histo
 		return 0, 0, err
 	}
 	defer release()
-	defer time.AfterFunc(snapshotTime, func() { conn.Close() }).Stop()
+	defer clock.AfterAwake(snapshotTime, func() { conn.Close() }).Stop()
 	hold := k.store.Tail().Hold()
 	defer hold.Release()
 

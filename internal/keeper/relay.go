@@ -11,6 +11,7 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/replog/replica"
+	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/wire/link"
 	"github.com/tollgate/tollgate/internal/wire/outbox"
 	"github.com/tollgate/tollgate/internal/wire/pki"
@@ -214,7 +215,7 @@ func (q *quota) askGates(ctx context.Context, gates []*ledger.Gate, question *no
 		delete(q.surveys, id)
 	}()
 
-	ctx, cancel := context.WithTimeout(ctx, surveyWithin)
+	ctx, cancel := clock.WithTimeoutAwake(ctx, surveyWithin)
 	defer cancel()
 	answers := map[uint32]*nodev1.Survey{}
 	for len(answers) < len(gates) && ctx.Err() == nil {

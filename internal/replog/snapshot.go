@@ -10,6 +10,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/replog/replica"
+	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/wire/link"
 )
 
@@ -89,7 +90,7 @@ type chunkReader struct {
 
 func (r *chunkReader) Read(p []byte) (int, error) {
 	if len(r.chunk.Value) == 0 && !r.ended {
-		defer time.AfterFunc(r.timeout, func() { r.conn.Close() }).Stop()
+		defer clock.AfterAwake(r.timeout, func() { r.conn.Close() }).Stop()
 		if r.conn.Recv(&r.chunk) != nil {
 			return 0, io.ErrUnexpectedEOF
 		}

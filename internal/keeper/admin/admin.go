@@ -201,7 +201,7 @@ func (s *Service) prove(ctx context.Context) error {
 	if err := s.refuseIfCatchingUp(); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, majorityTimeout)
+	ctx, cancel := clock.WithTimeoutAwake(ctx, majorityTimeout)
 	defer cancel()
 	if s.Log.Prove(ctx) != nil {
 		return failure(connect.CodeUnavailable, "%s cannot confirm that it is up to date: ask another keeper, or see `tollgate status`", s.Keeper.Name)

@@ -96,7 +96,7 @@ func (s *Service) changeLog(ctx context.Context, what string, change func(contex
 	if err := s.addToAudit(ctx, "ask to "+what); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, 2*majorityTimeout)
+	ctx, cancel := clock.WithTimeoutAwake(ctx, 2*majorityTimeout)
 	defer cancel()
 	err := change(ctx)
 	if errors.Is(err, replog.ErrRefused) {

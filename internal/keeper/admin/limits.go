@@ -78,7 +78,7 @@ func (p pools) workersOf(who caller) workers {
 
 // awaitSlowWork waits for the caller's place in a pool of slow work, for up to slowTimeout.
 func awaitSlowWork(ctx context.Context, pool *fair.Pool) (release func(), err error) {
-	waiting, cancel := context.WithTimeout(ctx, slowTimeout)
+	waiting, cancel := clock.WithTimeoutAwake(ctx, slowTimeout)
 	defer cancel()
 	return pool.Acquire(waiting, callerOf(ctx).principal())
 }
@@ -105,7 +105,7 @@ func (who caller) largestRequest() int64 {
 // has been decoded, and finished once it is answered.
 func (s *Service) awaitCapacity(r *http.Request, who caller) (doneReading, finished func(), err error) {
 	p := s.pools
-	ctx, cancel := context.WithTimeout(r.Context(), majorityTimeout)
+	ctx, cancel := clock.WithTimeoutAwake(r.Context(), majorityTimeout)
 	defer cancel()
 	inProgress := p.calls
 	if r.URL.Path == rpc.AdminServiceApplyProcedure {

@@ -178,7 +178,7 @@ func (a *Archive) spread(ctx context.Context, files []offering, running *sync.Wa
 	answers := make(chan *nodev1.Member, len(members)) // nil for a failure
 	for _, m := range members {
 		running.Go(func() {
-			ctx, cancel := context.WithTimeout(ctx, offerTime)
+			ctx, cancel := clock.WithTimeoutAwake(ctx, offerTime)
 			defer cancel()
 			if !a.isSelf(m) && a.offer(ctx, m, files) != nil {
 				m = nil
@@ -197,7 +197,7 @@ func (a *Archive) spread(ctx context.Context, files []offering, running *sync.Wa
 
 // handOverUses gives the other keepers the last uses that only this one may have, since it may never start again.
 func (a *Archive) handOverUses(ctx context.Context, uses []byte) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), handOverTime) // a keeper that has been removed does this too
+	ctx, cancel := clock.WithTimeoutAwake(context.WithoutCancel(ctx), handOverTime) // a keeper that has been removed does this too
 	var offers sync.WaitGroup
 	defer offers.Wait()
 	defer cancel()

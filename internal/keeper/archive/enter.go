@@ -118,7 +118,7 @@ func (w *writer) propose(ctx context.Context, c *nodev1.UsageCommand) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, proposeTime)
+	ctx, cancel := clock.WithTimeoutAwake(ctx, proposeTime)
 	defer cancel()
 	outcome, err := w.Propose(ctx, payload)
 	result, known := outcome.Value.(store.Result)

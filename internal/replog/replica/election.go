@@ -24,7 +24,7 @@ const (
 )
 
 // election replaces Raft's random timeouts with turns. Reports tell each voter whose log is best,
-// so that one campaigns first, and wins. Only a leader's Raft is ever ticked.
+// so that one campaigns first, and wins. Only a leader's Raft is ever ticked. All of its times are times awake.
 type election struct {
 	leader       string        // the one that we have heard within forgetAfter; empty while we lead
 	quiet        time.Duration // since when no leader or candidate has been heard; turns count from here
@@ -61,18 +61,18 @@ func (r *Replica) observeElection(p *peer, m *pb.Message) {
 	switch {
 	case status.RaftState == raft.StateCandidate && e.term != status.GetTerm():
 		// Raft counts a late answer to the last campaign's poll too, so the message may be of an earlier term.
-		e.leader, e.quiet = "", r.now.Mono
+		e.leader, e.quiet = "", r.awakeNow()
 		e.term, e.held = status.GetTerm(), e.held+1
 	case m.GetTerm() != status.GetTerm():
 	case m.GetType() == pb.MsgHeartbeat || m.GetType() == pb.MsgApp:
 		if e.leader != p.name {
 			r.Logger.Info("following a new leader", "leader", p.name, "term", m.GetTerm())
 		}
-		e.leader, e.quiet = p.name, r.now.Mono
+		e.leader, e.quiet = p.name, r.awakeNow()
 		r.tellLeader(p, m)
 	case m.GetType() == pb.MsgVote && status.GetVote() == p.id,
 		m.GetType() == pb.MsgPreVoteResp && status.RaftState == raft.StateCandidate:
-		e.leader, e.quiet = "", r.now.Mono
+		e.leader, e.quiet = "", r.awakeNow()
 		if e.term != m.GetTerm() {
 			e.term, e.held = m.GetTerm(), e.held+1
 		}
@@ -87,7 +87,7 @@ func (r *Replica) considerElection() {
 	}
 	e.deaf = r.leading() && !r.hearsMajority()
 	if r.leading() {
-		e.leader, e.quiet = "", r.now.Mono
+		e.leader, e.quiet = "", r.awakeNow()
 		e.ticks++
 		if e.ticks%e.pace() == 0 {
 			r.raft.Tick()
@@ -95,21 +95,21 @@ func (r *Replica) considerElection() {
 		r.considerReconfiguring()
 		return
 	}
-	silence := r.now.Mono - e.quiet
+	silence := r.awakeNow() - e.quiet
 	if silence >= forgetAfter {
 		e.leader = ""
 		_ = r.raft.ForgetLeader() // cannot fail
 	}
 	if e.leader == "" && r.tooSoon() {
-		e.quiet = max(e.quiet, r.now.Mono-campaignTurn) // the first turn comes the moment that this ends
+		e.quiet = max(e.quiet, r.awakeNow()-campaignTurn) // the first turn comes the moment that this ends
 		return
 	}
 	turn := time.Duration(r.rank()+1) * time.Duration(e.pace()) * campaignTurn
 	if r.choosy() && (r.lately(r.watch.deposed) || r.lags()) {
 		return
 	}
-	if silence >= turn && r.now.Mono-e.campaigned >= campaignRetry && r.decided.votes(r.id) && r.maySupport(r.log.last) {
-		e.campaigned, e.givingWay = r.now.Mono, false
+	if silence >= turn && r.awakeNow()-e.campaigned >= campaignRetry && r.decided.votes(r.id) && r.maySupport(r.log.last) {
+		e.campaigned, e.givingWay = r.awakeNow(), false
 		_ = r.raft.Campaign() // cannot fail
 	}
 }
@@ -119,20 +119,20 @@ func (r *Replica) campaigning() bool {
 	e, state := &r.election, r.raft.BasicStatus().RaftState
 	hearsLeader := func(p *peer) bool { return p.report.Leader != "" && p.report.Term >= r.term() }
 	return (state == raft.StatePreCandidate || state == raft.StateCandidate) && !e.givingWay &&
-		r.now.Mono-e.campaigned < campaignLength && r.nearest(hearsLeader) == nil
+		r.awakeNow()-e.campaigned < campaignLength && r.nearest(hearsLeader) == nil
 }
 
 // choosy reports whether there is still time to hold out for a good leader. The healthy voters, if they are a majority,
 // need nobody else: the one of them with the best log can win, however much better a slow voter's log is.
 // One that has just been out of touch with most voters is no judge of them.
 func (r *Replica) choosy() bool {
-	return r.watch.clock-r.watch.adrift > leastPatience && r.now.Mono-r.election.quiet < choosyTurns*time.Duration(r.election.pace())*campaignTurn
+	return r.watch.clock-r.watch.adrift > leastPatience && r.awakeNow()-r.election.quiet < choosyTurns*time.Duration(r.election.pace())*campaignTurn
 }
 
 // unfit reports whether a peer would make a bad leader. That includes one whose link is far slower than most, which would win slowly,
 // and might lose its majority and win again. After a deposition there is no time left for one with a slow disk either.
 func (r *Replica) unfit(p *peer) bool {
-	if !r.inTouch(p) || r.lately(p.deposed) {
+	if !r.answers(p) || r.lately(p.deposed) {
 		return true
 	}
 	if r.lately(r.watch.verdict.at) && time.Duration(p.report.Lag) > slowStep+lagRatio*r.watch.peakLag {
@@ -141,12 +141,12 @@ func (r *Replica) unfit(p *peer) bool {
 	usualTrip := -r.decided.voters().Reached(func(voter uint64) int64 {
 		if other := r.peerByID(voter); other == nil {
 			return 0
-		} else if r.inTouch(other) {
-			return -int64(other.roundTrip())
+		} else if r.answers(other) {
+			return -int64(r.roundTrip(other))
 		}
 		return -int64(echoLimit)
 	})
-	return p.roundTrip() > max(slowStep, 2*time.Duration(usualTrip))
+	return r.roundTrip(p) > max(slowStep, 2*time.Duration(usualTrip))
 }
 
 // heedsPoll reports whether Raft is to see a message, if it is part of the poll that comes before an election.
@@ -159,7 +159,7 @@ func (r *Replica) heedsPoll(p *peer, m *pb.Message) bool {
 			return false
 		}
 		if r.leader() == "" && p.gaveWay != r.term() && r.comesFirst(p) {
-			p.gaveWay, e.givingWay, e.campaigned = r.term(), true, r.now.Mono+campaignRetry/2 // out of step with its next try
+			p.gaveWay, e.givingWay, e.campaigned = r.term(), true, r.awakeNow()+campaignRetry/2 // out of step with its next try
 		}
 	case pb.MsgPreVoteResp:
 		return !e.givingWay || m.GetReject()
@@ -172,7 +172,7 @@ func (r *Replica) heedsPoll(p *peer, m *pb.Message) bool {
 func (r *Replica) tooSoon() bool {
 	waits := func(p *peer) bool { return p != nil && p.report.GetStanding() == waiting }
 	return !r.majority(func(p *peer) bool { return !waits(p) }) ||
-		r.standing() == recovering && r.now.Mono-r.restart.began < campaignTurn && len(r.voters(waits)) > 0
+		r.standing() == recovering && r.awakeNow()-r.restart.began < campaignTurn && len(r.voters(waits)) > 0
 }
 
 // hearsMajority is false well before Raft has a leader step down, which can take twice
@@ -184,7 +184,7 @@ func (r *Replica) hearsMajority() bool {
 		}
 		return int64(r.now.Mono)
 	})
-	return r.now.Mono-time.Duration(heard) < silenceLimit
+	return r.awakeSince(time.Duration(heard)) < silenceLimit
 }
 
 // rank counts the voters whose turn comes before ours. In a recovery, those that wait are about to join.
@@ -209,7 +209,7 @@ func (r *Replica) comesFirst(p *peer) bool {
 //
 // So votes move one at a time. And no move begins that could not end, since it would hold up those that could.
 func (r *Replica) considerReconfiguring() {
-	if r.now.Mono-r.election.reconfigured < campaignRetry {
+	if r.awakeNow()-r.election.reconfigured < campaignRetry {
 		return
 	}
 	cc, conf := new(pb.ConfChangeV2), r.decided.conf
@@ -236,7 +236,7 @@ func (r *Replica) considerReconfiguring() {
 			return
 		}
 	}
-	r.election.reconfigured = r.now.Mono
+	r.election.reconfigured = r.awakeNow()
 	_ = r.raft.ProposeConfChange(cc) // if it is dropped, we try again
 }
 

@@ -74,8 +74,8 @@ func (r *Replica) considerFetch() {
 	}
 	// What the leader could send is in its lane already, so another's is worth more.
 	// A peer that has left us without an answer comes last, or the nearest could keep us waiting for ever.
-	answers := func(p *peer) bool { return offers(p) && (p.fetchDue == 0 || r.now.Mono-p.fetchDue > avoidFor) }
-	p := cmp.Or(r.nearest(func(p *peer) bool { return answers(p) && p.name != r.election.leader }), r.nearest(answers), r.longestUnasked(offers))
+	reliable := func(p *peer) bool { return offers(p) && (p.fetchDue == 0 || r.now.Mono-p.fetchDue > avoidFor) }
+	p := cmp.Or(r.nearest(func(p *peer) bool { return reliable(p) && p.name != r.election.leader }), r.nearest(reliable), r.longestUnasked(offers))
 	if p == nil {
 		return
 	}
@@ -89,10 +89,10 @@ func (r *Replica) considerFetch() {
 	r.send(p, &nodev1.PeerMessage{Kind: &nodev1.PeerMessage_Fetch{Fetch: &nodev1.Fetch{After: committed}}})
 }
 
-// longestUnasked returns the peer in touch, among those that match, that we asked for entries longest ago.
+// longestUnasked returns the peer that answers, among those that match, that we asked for entries longest ago.
 func (r *Replica) longestUnasked(match func(*peer) bool) (best *peer) {
 	for p := range r.others() {
-		if r.inTouch(p) && match(p) && (best == nil || p.fetchDue < best.fetchDue) {
+		if r.answers(p) && match(p) && (best == nil || p.fetchDue < best.fetchDue) {
 			best = p
 		}
 	}

@@ -119,7 +119,7 @@ func (r *Replica) flushOutbox() {
 	if now != o.route {
 		r.watch.doubtRoute(o.lastSeq)
 	}
-	if now != o.route || r.now.Mono-o.progress > resendAfter {
+	if now != o.route || r.awakeSince(o.progress) > resendAfter {
 		o.route, o.progress = now, r.now.Mono
 		o.sent = nil
 	}
@@ -147,7 +147,7 @@ func (r *Replica) wayToLeader() (via *peer, ok bool) {
 		return r.leads(p) || p.report.Service == direct || p.report.Service == unspecified
 	}
 	for p := range r.others() {
-		if !r.inTouch(p) || !r.leads(p) && (p.report.Leader == "" || p.report.Leader == r.Name) {
+		if !r.answers(p) || !r.leads(p) && (p.report.Leader == "" || p.report.Leader == r.Name) {
 			continue
 		}
 		if via == nil || cmp.Or(

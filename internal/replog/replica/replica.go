@@ -67,6 +67,8 @@ type Replica struct {
 	id  uint64 // ID(Name)
 	now Now    // as of the last call to At
 	out Output // gathered since the last call to Output
+	// awake is read at each tick. It times peers' silence, and nothing that a right answer rests on.
+	awake clock.Awake
 
 	raft *raft.RawNode
 	log  journal
@@ -113,7 +115,7 @@ func New(cfg Config, now Now, at *nodev1.Position, stored Stored) (*Replica, err
 		return nil, err
 	}
 	r := &Replica{Config: cfg, id: ID(cfg.Name), now: now, decided: here, applied: here, peers: map[string]*peer{}, found: map[uint64]*peer{}}
-	r.election.quiet, r.watch.ticked = now.Mono, now.Mono
+	r.election.quiet, r.watch.ticked = now.Mono, r.awake.Read(now.Mono, 0)
 	r.restart.started, r.skips = now.Mono, []skip{lastSkip(at)}
 	r.noteDate()
 	r.loadAnchor(stored.Hard)
@@ -141,6 +143,14 @@ func New(cfg Config, now Now, at *nodev1.Position, stored Stored) (*Replica, err
 
 // At tells the replica the time. Call it before each of the other calls.
 func (r *Replica) At(now Now) { r.now = now }
+
+// awakeNow returns the time, less this keeper's stalls.
+func (r *Replica) awakeNow() time.Duration { return r.awake.At(r.now.Mono) }
+
+// awakeSince returns how long this keeper has run since a monotonic time.
+func (r *Replica) awakeSince(mono time.Duration) time.Duration {
+	return r.awakeNow() - r.awake.At(mono)
+}
 
 // Tick drives every timeout, and begins a round of proof.
 func (r *Replica) Tick() {

@@ -306,8 +306,10 @@ func elected(t *testing.T) *solo {
 func TestALeaderThatHearsNobodyKeepsQuiet(t *testing.T) {
 	s := elected(t)
 	speaks := func(after time.Duration) bool {
-		s.sent = nil
-		s.pass(after)
+		for range after / TickEvery { // one long step would be a stall of its own
+			s.sent = nil
+			s.pass(TickEvery)
+		}
 		return slices.ContainsFunc(s.sent, func(send Send) bool { return send.Message.GetRaft() != nil })
 	}
 	if !speaks(TickEvery) || speaks(silenceLimit) || !s.leading() {

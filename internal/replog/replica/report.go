@@ -111,11 +111,17 @@ func (r *Replica) pledgeWhatProofsNeed() {
 
 func (p *peer) last() EntryID { return EntryID{p.report.GetLastTerm(), p.report.GetLastIndex()} }
 
-// roundTrip is for a peer that is in touch.
-func (p *peer) roundTrip() time.Duration {
-	return p.received - p.echoed - time.Duration(p.report.EchoHeld)
+// roundTrip is for a peer that answers.
+func (r *Replica) roundTrip(p *peer) time.Duration {
+	return max(r.awake.At(p.received)-r.awake.At(p.echoed)-time.Duration(p.report.EchoHeld), 0)
 }
 
+// answers reports whether a peer is in touch, or would be but for this keeper's own stalls. It chooses leaders, routes and sources.
+func (r *Replica) answers(p *peer) bool {
+	return p.echoed != 0 && r.awakeSince(p.received) < silenceLimit && r.awakeSince(p.echoed) < echoLimit
+}
+
+// inTouch reports whether a peer's report is fresh, by the monotonic clock.
 func (r *Replica) inTouch(p *peer) bool {
 	return p.echoed != 0 && r.now.Mono-p.received < silenceLimit && r.now.Mono-p.echoed < echoLimit
 }
@@ -154,10 +160,10 @@ func (r *Replica) others() iter.Seq[*peer] {
 	}
 }
 
-// nearest returns the peer in touch, among those that match, whose echo is freshest.
+// nearest returns the peer that answers, among those that match, whose echo is freshest.
 func (r *Replica) nearest(match func(*peer) bool) (best *peer) {
 	for p := range r.others() {
-		if r.inTouch(p) && match(p) && (best == nil || p.echoed > best.echoed) {
+		if r.answers(p) && match(p) && (best == nil || p.echoed > best.echoed) {
 			best = p
 		}
 	}

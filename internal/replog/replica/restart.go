@@ -132,7 +132,7 @@ func (r *Replica) considerRestart() {
 		r.Logger.Info("recovering: too few keepers are current", "best_index", r.restart.floor.Index, "vouched", len(r.voters(func(p *peer) bool { return p.excused })) > 0)
 		r.restart.began = r.now.Mono
 		r.anchoring.claimed = r.claims()
-		r.election.quiet = r.now.Mono - campaignTurn // there is no leader to wait for
+		r.election.quiet = r.awakeNow() - campaignTurn // there is no leader to wait for
 		r.inject(&pb.Message{Type: pb.MsgApp.Enum(), Term: new(term + 1)})
 	}
 }

@@ -62,7 +62,7 @@ const (
 // large entries buy time, and when more leaders have been deposed than a minority could account for, patience doubles.
 type watch struct {
 	moment               // the present one
-	ticked time.Duration // Now.Mono at the last tick
+	ticked time.Duration // the time awake at the last tick
 
 	writes  []begunWrite  // that are not yet durable, oldest first
 	commits []commit      // that are not yet applied, oldest first
@@ -141,8 +141,8 @@ func (w *watch) written(write *Write) {
 // measureLag moves the watch's clock, and sees how far our own disk and state are behind.
 func (r *Replica) measureLag() {
 	w := &r.watch
-	step := min(r.now.Mono-w.ticked, 2*TickEvery)
-	w.clock, w.ticked = w.clock+step, r.now.Mono
+	step := r.awake.Read(r.now.Mono, 0) - w.ticked
+	w.clock, w.ticked = w.clock+step, w.ticked+step
 
 	if n := len(w.commits); n == 0 || n < maxCommitsWatched && w.commits[n-1].index < r.committed() {
 		w.commits = append(w.commits, commit{r.committed(), w.clock})
@@ -349,7 +349,7 @@ func (r *Replica) judgeRoute() {
 			return
 		}
 	}
-	if via := o.route.via; r.leading() || w.prompt && via != nil && r.inTouch(via) && r.leads(via) {
+	if via := o.route.via; r.leading() || w.prompt && via != nil && r.answers(via) && r.leads(via) {
 		w.service = direct
 	}
 }
@@ -421,7 +421,7 @@ func (r *Replica) depose(leader string, term uint64) {
 	}
 	if term > r.term() {
 		// Nobody need wait to forget this leader, so the first turn comes once reports have told whose log is best.
-		r.election.leader, r.election.quiet = "", r.now.Mono-campaignTurn/2
+		r.election.leader, r.election.quiet = "", r.awakeNow()-campaignTurn/2
 		r.inject(&pb.Message{Type: pb.MsgApp.Enum(), Term: new(term)})
 	}
 }

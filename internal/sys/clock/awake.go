@@ -17,6 +17,8 @@ const (
 	stallFrom = 100 * time.Millisecond
 	// longestWait is how long a Countdown goes between readings. A stall that ends before the next is due goes unseen.
 	longestWait = 500 * time.Millisecond
+	// maxStalls is how many stalls are remembered. They span longer awake than any silence that is judged by Awake.At.
+	maxStalls = 256
 )
 
 // Awake turns a monotonic time into one that stands still while this process is stalled. It sees a stall by being read late,
@@ -24,20 +26,51 @@ const (
 type Awake struct {
 	started bool
 	last    time.Duration // the monotonic time at the last reading
-	stalled time.Duration
+	stalled time.Duration // all that has been left out
+	stalls  []span        // the latest of it, oldest first
 }
+
+type span struct{ from, to time.Duration }
 
 // Read returns the time awake, given the monotonic time. But for a stall, it would be no more than period since the last reading.
 func (a *Awake) Read(mono, period time.Duration) time.Duration {
-	if gap := mono - a.last; a.started && gap > period+stallFrom {
-		a.stalled += gap - stallFrom // nothing tells when in the gap the stall began
+	if a.started && mono-a.last > period+stallFrom {
+		stall := span{a.last + stallFrom, mono} // nothing tells when it began, so it is taken to be early
+		a.stalled += stall.to - stall.from
+		a.stalls = append(a.stalls[max(len(a.stalls)+1-maxStalls, 0):], stall)
 	}
 	a.started, a.last = true, mono
 	return mono - a.stalled
 }
 
-// Stalled returns how much time has been left out so far.
-func (a *Awake) Stalled() time.Duration { return a.stalled }
+// At returns the time awake at a recent monotonic time. One that is well after the last reading is taken to be in a stall.
+func (a *Awake) At(mono time.Duration) time.Duration {
+	if a.started {
+		mono = min(mono, a.last+stallFrom)
+	}
+	awake := mono - a.stalled
+	for i := len(a.stalls) - 1; i >= 0 && a.stalls[i].to > mono; i-- {
+		awake += a.stalls[i].to - max(a.stalls[i].from, mono)
+	}
+	return awake
+}
+
+// AwakeEvery is how often a node must call Clock.Awake, or the time between would be taken for a stall.
+const AwakeEvery = 100 * time.Millisecond
+
+// Awake returns the time awake. It is no later than Mono.
+func (c *Clock) Awake() time.Duration {
+	c.waking.Lock()
+	defer c.waking.Unlock()
+	return c.awake.Read(c.Now().Mono, AwakeEvery)
+}
+
+// AwakeAt returns what Awake was at a reading of Mono that came before its last call.
+func (c *Clock) AwakeAt(mono time.Duration) time.Duration {
+	c.waking.Lock()
+	defer c.waking.Unlock()
+	return c.awake.At(mono)
+}
 
 // A Countdown divides a time awake into waits.
 type Countdown struct {

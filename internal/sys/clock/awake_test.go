@@ -21,8 +21,15 @@ func TestTimeAwakeLeavesOutStalls(t *testing.T) {
 		{9250 * ms, 5350 * ms},
 		{9950 * ms, 5450 * ms}, // time passes even if every reading shows a stall
 	} {
-		if got := a.Read(step.mono, period); got != step.want || a.Stalled() != step.mono-got {
-			t.Errorf("at %v it had been awake for %v and stalled for %v, want %v awake", step.mono, got, a.Stalled(), step.want)
+		if got := a.Read(step.mono, period); got != step.want {
+			t.Errorf("at %v it had been awake for %v, want %v", step.mono, got, step.want)
+		}
+	}
+	for mono, want := range map[time.Duration]time.Duration{
+		5100 * ms: 5100 * ms, 7000 * ms: 5300 * ms, 9220 * ms: 5320 * ms, 9950 * ms: 5450 * ms, 9960 * ms: 5460 * ms, time.Hour: 5550 * ms,
+	} {
+		if got := a.At(mono); got != want {
+			t.Errorf("looking back, at %v it had been awake for %v, want %v", mono, got, want)
 		}
 	}
 }

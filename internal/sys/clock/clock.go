@@ -37,6 +37,9 @@ type Clock struct {
 	mu      sync.Mutex    // held to replace setting
 	asleep  time.Duration // suspended() as last read
 	setting atomic.Pointer[setting]
+
+	waking sync.Mutex // guards awake
+	awake  Awake
 }
 
 type setting struct {
