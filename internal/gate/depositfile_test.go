@@ -2,7 +2,6 @@ package gate
 
 import (
 	"context"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,9 +12,11 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/config"
 	"github.com/tollgate/tollgate/internal/sys/clock"
+	"github.com/tollgate/tollgate/internal/sys/socket"
 	"github.com/tollgate/tollgate/internal/wire/link"
 	"github.com/tollgate/tollgate/internal/wire/outbox"
 	"github.com/tollgate/tollgate/internal/wire/pki"
+	"github.com/tollgate/tollgate/lab/virtual"
 )
 
 func (b bench) untaken() (n int) {
@@ -37,6 +38,9 @@ func leaveDeposit(t *testing.T, index uint64) (folder string) {
 }
 
 func TestADepositThatNoKeeperTookIsSentByTheNextGate(t *testing.T) {
+	if virtual.Runs(t, TestADepositThatNoKeeperTookIsSentByTheNextGate) {
+		return
+	}
 	folder := leaveDeposit(t, 15)
 	b := newBench(t, config.Gate{Data: folder})
 	b.load(1, 10)
@@ -56,6 +60,9 @@ func TestADepositThatNoKeeperTookIsSentByTheNextGate(t *testing.T) {
 }
 
 func TestADepositOfALostPastIsNotSent(t *testing.T) {
+	if virtual.Runs(t, TestADepositOfALostPastIsNotSent) {
+		return
+	}
 	b := newBench(t, config.Gate{Data: leaveDeposit(t, 16)})
 	b.load(1, 10)
 	b.must(b.entry(15, forked[1]))
@@ -92,6 +99,9 @@ func TestAGateThatStopsAsItStartsKeepsTheDepositsOfItsLastStop(t *testing.T) {
 
 // Its port is closed as a killed gate's is. If it were taken for dead, limit_reached would be said, and taken back when it starts again.
 func TestANeighbourThatLeftDepositsOnItsDiskIsNotReportedDead(t *testing.T) {
+	if virtual.Runs(t, TestANeighbourThatLeftDepositsOnItsDiskIsNotReportedDead) {
+		return
+	}
 	const killed = 9
 	b, stopping := newBench(t, config.Gate{}), newBench(t, config.Gate{Data: t.TempDir()})
 	name, stopped := b.creds.Identity().Name, stopping.quota.table.Incarnation()
@@ -103,7 +113,7 @@ func TestANeighbourThatLeftDepositsOnItsDiskIsNotReportedDead(t *testing.T) {
 	}}, true)
 	eventually(t, "the rosters", func() bool { return b.quota.table.Deal().Known(stopped) != nil })
 
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := socket.Listen("127.0.0.1:0")
 	b.must(err)
 	server, ended := link.NewServer(b.creds), make(chan struct{})
 	server.Handle(link.Neighbour, pki.Gate, func(ctx context.Context, conn *link.Conn) {
@@ -132,7 +142,7 @@ func TestANeighbourThatLeftDepositsOnItsDiskIsNotReportedDead(t *testing.T) {
 	<-ended
 
 	heard := make(chan []uint64, 1)
-	keeperListener, err := net.Listen("tcp", "127.0.0.1:0")
+	keeperListener, err := socket.Listen("127.0.0.1:0")
 	b.must(err)
 	relay := link.NewServer(b.creds)
 	relay.Handle(link.Neighbour, pki.Gate, func(_ context.Context, conn *link.Conn) {

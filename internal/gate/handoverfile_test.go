@@ -15,6 +15,7 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/config"
 	"github.com/tollgate/tollgate/internal/quota/broker"
+	"github.com/tollgate/tollgate/lab/virtual"
 )
 
 // leftAt returns a file with one hand-over, from a gate whose feed had come to an index in chapter 100.
@@ -30,6 +31,9 @@ func (b bench) handOvers() (n int) {
 
 // A pipe that nobody writes to cannot be opened, like a file on a disk that hangs.
 func TestAGateWhoseDiskHangsStartsAndStops(t *testing.T) {
+	if virtual.Runs(t, TestAGateWhoseDiskHangsStartsAndStops) {
+		return
+	}
 	dir := t.TempDir()
 	path := filepath.Join(dir, handOverFile)
 	if err := syscall.Mkfifo(path, 0o600); err != nil {
@@ -53,6 +57,9 @@ func TestAGateWhoseDiskHangsStartsAndStops(t *testing.T) {
 }
 
 func TestMarksOfALostPastAreNotHandedOver(t *testing.T) {
+	if virtual.Runs(t, TestMarksOfALostPastAreNotHandedOver) {
+		return
+	}
 	for index, want := range map[uint64]int{15: 1, 16: 0} {
 		dir := t.TempDir()
 		if err := os.WriteFile(filepath.Join(dir, handOverFile), leftAt(index), 0o600); err != nil {

@@ -13,8 +13,10 @@ import (
 	"github.com/tollgate/tollgate/internal/config"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/sys/socket"
 	"github.com/tollgate/tollgate/internal/wire/link"
 	"github.com/tollgate/tollgate/internal/wire/pki"
+	"github.com/tollgate/tollgate/lab/virtual"
 )
 
 const theLender = 7
@@ -22,7 +24,7 @@ const theLender = 7
 // withLender returns a gate's quota with a lane to one lender, whose end is played by lend. closed is closed when the lane is.
 func withLender(t *testing.T, lend func(context.Context, *link.Conn)) (q *quota, closed <-chan struct{}) {
 	b := newBench(t, config.Gate{})
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := socket.Listen("127.0.0.1:0")
 	b.must(err)
 	server := link.NewServer(b.creds)
 	server.Handle(link.NeighbourLoans, pki.Gate, lend)
@@ -57,6 +59,9 @@ func isClosed(c <-chan struct{}) bool {
 
 // If a wait in these tests is not bounded, the test never returns.
 func TestNoCallWaitsForALenderThatIsBehind(t *testing.T) {
+	if virtual.Runs(t, TestNoCallWaitsForALenderThatIsBehind) {
+		return
+	}
 	catchUp, heard := make(chan struct{}), make(chan int, 16)
 	q, _ := withLender(t, func(_ context.Context, conn *link.Conn) {
 		<-catchUp
@@ -84,6 +89,9 @@ func TestNoCallWaitsForALenderThatIsBehind(t *testing.T) {
 }
 
 func TestALenderThatAnswersUnaskedLosesItsLane(t *testing.T) {
+	if virtual.Runs(t, TestALenderThatAnswersUnaskedLosesItsLane) {
+		return
+	}
 	asked := make(chan struct{})
 	_, closed := withLender(t, func(ctx context.Context, conn *link.Conn) {
 		<-asked
@@ -96,6 +104,9 @@ func TestALenderThatAnswersUnaskedLosesItsLane(t *testing.T) {
 
 // Such a thief would otherwise hold a stream's reader in a write for as long as a link may stall, which is 10 s.
 func TestALenderThatAnswersWithoutReadingHoldsNoCaller(t *testing.T) {
+	if virtual.Runs(t, TestALenderThatAnswersWithoutReadingHoldsNoCaller) {
+		return
+	}
 	answer := make(chan struct{}, maxAsks)
 	q, closed := withLender(t, func(ctx context.Context, conn *link.Conn) {
 		for {
@@ -127,10 +138,13 @@ func TestALenderThatAnswersWithoutReadingHoldsNoCaller(t *testing.T) {
 }
 
 func TestAGateLendsOnlyWithinItsRegion(t *testing.T) {
+	if virtual.Runs(t, TestAGateLendsOnlyWithinItsRegion) {
+		return
+	}
 	for region, answers := range map[string]bool{"home": true, "abroad": false} {
 		b := newBench(t, config.Gate{})
 		b.quota.neighbours.region = region // the borrower is in home
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		listener, err := socket.Listen("127.0.0.1:0")
 		b.must(err)
 		server := link.NewServer(b.creds)
 		server.Handle(link.NeighbourLoans, pki.Gate, b.quota.lend)
@@ -147,11 +161,14 @@ func TestAGateLendsOnlyWithinItsRegion(t *testing.T) {
 }
 
 func TestAllBorrowersTogetherTakeOnlyAPartOfAGatesTime(t *testing.T) {
+	if virtual.Runs(t, TestAllBorrowersTogetherTakeOnlyAPartOfAGatesTime) {
+		return
+	}
 	const lanes, messages = 8, 50
 	b := newBench(t, config.Gate{})
 	b.quota.neighbours.region = "home"
 	b.quota.lending = link.NewPace(0.005) // 500 small messages a second, and 20 at once
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := socket.Listen("127.0.0.1:0")
 	b.must(err)
 	server := link.NewServer(b.creds)
 	server.Handle(link.NeighbourLoans, pki.Gate, b.quota.lend)

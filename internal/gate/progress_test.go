@@ -3,6 +3,8 @@ package gate
 import (
 	"testing"
 	"time"
+
+	"github.com/tollgate/tollgate/lab/virtual"
 )
 
 // A supply plays keepers that all give proofs, while the log grows by an entry at each review.
@@ -104,6 +106,9 @@ func TestASnapshotIsNotAbandonedForAKeeperThatHasFailedToSendOne(t *testing.T) {
 }
 
 func TestSessionsGoToAKeeperThatSavesThemAndTheFeedStays(t *testing.T) {
+	if virtual.Runs(t, TestSessionsGoToAKeeperThatSavesThemAndTheFeedStays) {
+		return
+	}
 	for _, fault := range []func(*signs){func(s *signs) { s.sessionsDown = true }, func(s *signs) { s.unsaving = true }} {
 		w := newWatch(t)
 		want := func(saver string) {

@@ -2,7 +2,6 @@ package gate
 
 import (
 	"context"
-	"net"
 	"testing"
 	"time"
 
@@ -12,9 +11,11 @@ import (
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/sys/clock"
+	"github.com/tollgate/tollgate/internal/sys/socket"
 	"github.com/tollgate/tollgate/internal/wire/link"
 	"github.com/tollgate/tollgate/internal/wire/outbox"
 	"github.com/tollgate/tollgate/internal/wire/pki"
+	"github.com/tollgate/tollgate/lab/virtual"
 )
 
 // The test takes the place of a call that is slow at the holder. If it fails, it never returns.
@@ -41,9 +42,12 @@ func TestCallsThatQueueForUnitsAreBoundedAndDoNotHoldUpTheFeed(t *testing.T) {
 
 // A neighbour that did not know would send units to the gate, and those that came after its hand-over would be lost.
 func TestAGateThatIsLeavingSaysSoOnANewLink(t *testing.T) {
+	if virtual.Runs(t, TestAGateThatIsLeavingSaysSoOnANewLink) {
+		return
+	}
 	const neighbour = 7
 	b := newBench(t, config.Gate{})
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := socket.Listen("127.0.0.1:0")
 	b.must(err)
 	server, heard := link.NewServer(b.creds), make(chan *nodev1.Hello, 1)
 	server.Handle(link.Neighbour, pki.Gate, func(_ context.Context, conn *link.Conn) {

@@ -7,11 +7,16 @@ import (
 	"strings"
 	"sync"
 	"testing"
+
+	"github.com/tollgate/tollgate/lab/virtual"
 )
 
 // A write that times out keeps its place in the log's order, and is sent to every new leader. So clients that
 // send their edits again and again must not add to those without end. No revocation or suspension is held back for that.
 func TestRetriesDoNotPileUpBeforeALogThatIsStuck(t *testing.T) {
+	if virtual.Runs(t, TestRetriesDoNotPileUpBeforeALogThatIsStuck) {
+		return
+	}
 	nodes := up(plan(t, "a/keeper", "b/keeper", "c/keeper")...)
 	n := nodes[0]
 	edit := func(i int) error {

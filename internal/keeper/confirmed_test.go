@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
-	"net"
 	"slices"
 	"sync"
 	"testing"
@@ -23,9 +22,11 @@ import (
 	"github.com/tollgate/tollgate/internal/lease"
 	"github.com/tollgate/tollgate/internal/replog"
 	"github.com/tollgate/tollgate/internal/sys/clock"
+	"github.com/tollgate/tollgate/internal/sys/socket"
 	"github.com/tollgate/tollgate/internal/wire/link"
 	"github.com/tollgate/tollgate/internal/wire/pki"
 	"github.com/tollgate/tollgate/lab/knownbug"
+	"github.com/tollgate/tollgate/lab/virtual"
 )
 
 // unconfirming runs a keeper's log and its feed, and leaves it to the test to tell the tail what is confirmed.
@@ -49,7 +50,7 @@ func bare(t *testing.T, n *node, machine func(*store.Store) replog.Machine, conf
 	k.spools = &spools{store: k.store, dir: t.TempDir()}
 	k.cluster = status.New(status.Config{Credentials: k.creds, Clock: k.clock, Tail: k.store.Tail(), Self: func() *v1.KeeperStatus { return new(v1.KeeperStatus) }})
 	k.metrics = newMetrics(k)
-	lanes, listener := link.NewServer(k.creds), get(net.Listen("tcp", n.cfg.Listen))(t)
+	lanes, listener := link.NewServer(k.creds), get(socket.Listen(n.cfg.Listen))(t)
 	lanes.Handle(link.Feed, pki.Gate, k.serveFeed)
 	lanes.Handle(link.Proof, pki.Gate, k.serveProofs)
 	k.log.Register(lanes)
@@ -65,6 +66,9 @@ func bare(t *testing.T, n *node, machine func(*store.Store) replog.Machine, conf
 }
 
 func TestAGateIsShownNoVersionUntilItIsConfirmed(t *testing.T) {
+	if virtual.Runs(t, TestAGateIsShownNoVersionUntilItIsConfirmed) {
+		return
+	}
 	n, k := unconfirming(t)
 	save := func() uint64 {
 		payload := get(proto.Marshal(&nodev1.Command{Kind: &nodev1.Command_Sessions{Sessions: new(nodev1.SessionBatch)}}))(t)
@@ -115,6 +119,9 @@ func (s slowStore) Apply(entries []replog.Entry, at *nodev1.Position) ([]any, er
 
 // The quick keeper may not show its gates the entry, so neither their leases nor their windows must wait for it.
 func TestLeasesAndWindowsGoOnThoughOneKeeperAppliesAnEditLongBeforeTheOthers(t *testing.T) {
+	if virtual.Runs(t, TestLeasesAndWindowsGoOnThoughOneKeeperAppliesAnEditLongBeforeTheOthers) {
+		return
+	}
 	nodes, finish := plan(t, "a/keeper", "b/keeper", "c/keeper"), make(chan struct{})
 	defer close(finish)
 	keepers := []*keeper{bare(t, nodes[0], func(s *store.Store) replog.Machine { return s }, true)}
@@ -165,6 +172,9 @@ func TestLeasesAndWindowsGoOnThoughOneKeeperAppliesAnEditLongBeforeTheOthers(t *
 // When keepers are short of time, each in turn is late to hear what is confirmed. See journal/bugs/k10-cold-start.md.
 func TestAGateCanUseASparesProofOfAVersionThatItsOwnKeeperHasApplied(t *testing.T) {
 	if knownbug.Shows(t, "K10", "its own keeper held back") {
+		return
+	}
+	if virtual.Runs(t, TestAGateCanUseASparesProofOfAVersionThatItsOwnKeeperHasApplied) {
 		return
 	}
 	nodes := plan(t, "a/keeper", "b/keeper", "c/keeper")

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/lab/virtual"
 )
 
 // neighbours starts a keeper with 20 keys of tenant "a" among 200 of "rival", and returns a token of "a".
@@ -27,6 +28,9 @@ func neighbours(t *testing.T) (n *node, token string) {
 }
 
 func TestAPageTokenNamesNoKeyOfAnotherTenant(t *testing.T) {
+	if virtual.Runs(t, TestAPageTokenNamesNoKeyOfAnotherTenant) {
+		return
+	}
 	n, token := neighbours(t)
 	listed := 0
 	for next, more := "", true; more; more = next != "" {
@@ -46,6 +50,9 @@ func TestAPageTokenNamesNoKeyOfAnotherTenant(t *testing.T) {
 }
 
 func TestARuleForAllTellsATenantNothingOfOthers(t *testing.T) {
+	if virtual.Runs(t, TestARuleForAllTellsATenantNothingOfOthers) {
+		return
+	}
 	n, token := neighbours(t)
 	for name, cedar := range map[string]string{
 		"plain":     `forbid (principal, action == Action::"TRACE", resource);`,
@@ -68,6 +75,9 @@ func TestARuleForAllTellsATenantNothingOfOthers(t *testing.T) {
 }
 
 func TestATenantsRequestIDsAreItsOwn(t *testing.T) {
+	if virtual.Runs(t, TestATenantsRequestIDsAreItsOwn) {
+		return
+	}
 	n, token := neighbours(t)
 	request := func(id, rule string) string {
 		return fmt.Sprintf(`{"id":%q,"changes":[{"deleteRule":{"tenant":"a","id":%q}}]}`, id, rule)
@@ -80,6 +90,9 @@ func TestATenantsRequestIDsAreItsOwn(t *testing.T) {
 }
 
 func TestAnErrorDoesNotTellAStrangersKeyFromNone(t *testing.T) {
+	if virtual.Runs(t, TestAnErrorDoesNotTellAStrangersKeyFromNone) {
+		return
+	}
 	n, token := neighbours(t)
 	for _, c := range []struct{ method, body string }{
 		{"GetKey", `{"id":"KEY"}`},
@@ -99,6 +112,9 @@ func TestAnErrorDoesNotTellAStrangersKeyFromNone(t *testing.T) {
 }
 
 func TestATenantIsToldOfNoRegionOrGate(t *testing.T) {
+	if virtual.Runs(t, TestATenantIsToldOfNoRegionOrGate) {
+		return
+	}
 	n, token := neighbours(t)
 	joins(n, "far-away/gate", 1)
 	n.apply(`{"putTenant":{"id":"a","allowByDefault":true}}, {"putLimit":{"tenant":"a","name":"api","limit":1000,"windowSeconds":86400}},
@@ -122,6 +138,9 @@ func TestATenantIsToldOfNoRegionOrGate(t *testing.T) {
 }
 
 func TestToATenantAStrangersKeyIsUnknown(t *testing.T) {
+	if virtual.Runs(t, TestToATenantAStrangersKeyIsUnknown) {
+		return
+	}
 	n, token := neighbours(t)
 	for token, want := range map[string]string{root: "[2]", token: "[1 2]"} {
 		var r v1.FindUnknownKeysResponse

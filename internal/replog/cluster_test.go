@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,6 +21,7 @@ import (
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/wire/link"
 	"github.com/tollgate/tollgate/internal/wire/pki"
+	"github.com/tollgate/tollgate/lab/virtual"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -112,12 +112,12 @@ type keeper struct {
 	peer Peer
 	dir  string
 	tape *tape
-	port *net.TCPListener // held for the whole test, so that nobody else takes it
+	port *port
 	stop func() error
 }
 
 func newCluster(t *testing.T, voters int) *cluster {
-	t.Parallel()
+	virtual.Parallel(t)
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	t.Cleanup(cancel)
 	c := &cluster{T: t, ctx: ctx}
@@ -144,11 +144,10 @@ func (c *cluster) check(err error) {
 }
 
 func (c *cluster) prepare(name string, standby bool) *keeper {
-	k := &keeper{port: must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})), stop: func() error { return nil }}
+	k := &keeper{port: c.newPort(), stop: func() error { return nil }}
 	k.peer = Peer{name, k.port.Addr().String(), standby}
 	c.wipe(k)
 	c.peers, c.keepers = append(c.peers, k.peer), append(c.keepers, k)
-	c.Cleanup(func() { k.port.Close() })
 	return k
 }
 
@@ -167,9 +166,7 @@ func (c *cluster) start(keepers ...*keeper) {
 		}, k.tape))
 		log, server := k.Log, link.NewServer(k.Credentials)
 		log.Register(server)
-		file := must(k.port.File())
-		listener := must(net.FileListener(file))
-		file.Close()
+		listener := k.port.lend()
 
 		ctx, cancel := context.WithCancel(c.ctx)
 		var g errgroup.Group

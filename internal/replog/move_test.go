@@ -2,26 +2,27 @@ package replog
 
 import (
 	"errors"
-	"net"
 	"slices"
 	"testing"
 
 	"github.com/tollgate/tollgate/lab/knownbug"
+	"github.com/tollgate/tollgate/lab/virtual"
 )
 
 // move stops a keeper, and gives it a new port that only its own config will know of.
 func (c *cluster) move(i int) *keeper {
 	k := c.keepers[i]
 	c.halt(k)
-	old := k.port
-	k.port = must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
-	c.Cleanup(func() { old.Close() })
+	k.port = c.newPort()
 	k.peer.Address = k.port.Addr().String()
 	c.peers[i] = k.peer
 	return k
 }
 
 func TestAKeeperThatTheConfigsListCanBeMoved(t *testing.T) {
+	if virtual.Runs(t, TestAKeeperThatTheConfigsListCanBeMoved) {
+		return
+	}
 	c := newCluster(t, 3)
 	c.awaitCurrent(c.keepers...)
 	moved := c.move(2)
@@ -31,6 +32,9 @@ func TestAKeeperThatTheConfigsListCanBeMoved(t *testing.T) {
 }
 
 func TestAKeeperThatIsRemovedCanBeAddedAgainAtANewAddress(t *testing.T) {
+	if virtual.Runs(t, TestAKeeperThatIsRemovedCanBeAddedAgainAtANewAddress) {
+		return
+	}
 	c := newCluster(t, 3)
 	via := c.keepers[0]
 	standby := c.prepare("r0/standby", true)
@@ -48,10 +52,12 @@ func TestAKeeperThatIsRemovedCanBeAddedAgainAtANewAddress(t *testing.T) {
 
 // As behind a translation of addresses, the log's address is of no use to the others.
 func TestAMovedKeeperIsStillFoundAtTheAddressInTheConfig(t *testing.T) {
+	if virtual.Runs(t, TestAMovedKeeperIsStillFoundAtTheAddressInTheConfig) {
+		return
+	}
 	c := newCluster(t, 3)
 	c.awaitCurrent(c.keepers...)
-	nowhere := must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
-	defer nowhere.Close()
+	nowhere := c.newPort()
 	c.check(c.keepers[0].Add(c.ctx, c.keepers[2].Name, nowhere.Addr().String()))
 	c.halt(c.keepers...)
 	c.start(c.keepers...)
@@ -59,6 +65,9 @@ func TestAMovedKeeperIsStillFoundAtTheAddressInTheConfig(t *testing.T) {
 }
 
 func TestAMoveThatAnOlderFormatWouldIgnoreIsRefused(t *testing.T) {
+	if virtual.Runs(t, TestAMoveThatAnOlderFormatWouldIgnoreIsRefused) {
+		return
+	}
 	c := newCluster(t, 3)
 	c.awaitCurrent(c.keepers...)
 	via := c.keepers[0]
@@ -70,6 +79,9 @@ func TestAMoveThatAnOlderFormatWouldIgnoreIsRefused(t *testing.T) {
 
 func TestAKeeperThatIsAddedAgainIsDialledThoughOnlyTheAskedKeepersConfigIsNew(t *testing.T) {
 	if knownbug.Shows(t, "Y3", "looks for it only at") {
+		return
+	}
+	if virtual.Runs(t, TestAKeeperThatIsAddedAgainIsDialledThoughOnlyTheAskedKeepersConfigIsNew) {
 		return
 	}
 	c := newCluster(t, 3)

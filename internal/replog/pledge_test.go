@@ -8,10 +8,14 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/internal/replog/replica"
+	"github.com/tollgate/tollgate/lab/virtual"
 )
 
 // However long the keepers take over an entry, their gates keep their leases. It is the entry's author who waits.
 func TestProofsGoOnWhileEveryKeeperAppliesACostlyEntry(t *testing.T) {
+	if virtual.Runs(t, TestProofsGoOnWhileEveryKeeperAppliesACostlyEntry) {
+		return
+	}
 	c := newCluster(t, 3)
 	c.awaitCurrent(c.keepers...)
 	c.save(c.keepers[0], 1)
@@ -72,6 +76,9 @@ func TestProofsGoOnWhileEveryKeeperAppliesACostlyEntry(t *testing.T) {
 // With a bare majority up, every proof names the entry once the quicker keeper has applied it. Gates are shown only
 // what is confirmed, so if the slower keeper still held back its pledge, no gate anywhere could renew its lease.
 func TestASlowStateInABareMajorityHoldsUpOnlyItsOwnKeeper(t *testing.T) {
+	if virtual.Runs(t, TestASlowStateInABareMajorityHoldsUpOnlyItsOwnKeeper) {
+		return
+	}
 	c := newCluster(t, 3)
 	c.awaitCurrent(c.keepers...)
 	quick, slow := c.keepers[0], c.keepers[1]

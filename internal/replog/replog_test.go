@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -15,12 +14,17 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/replog/replica"
 	"github.com/tollgate/tollgate/internal/sys/clock"
+	"github.com/tollgate/tollgate/internal/sys/socket"
 	"github.com/tollgate/tollgate/internal/wire/link"
 	"github.com/tollgate/tollgate/internal/wire/pki"
 	"github.com/tollgate/tollgate/lab/knownbug"
+	"github.com/tollgate/tollgate/lab/virtual"
 )
 
 func TestSavedChangesOutliveRestartsAndALostDisk(t *testing.T) {
+	if virtual.Runs(t, TestSavedChangesOutliveRestartsAndALostDisk) {
+		return
+	}
 	c := newCluster(t, 3)
 	c.awaitCurrent(c.keepers...)
 	for _, k := range c.keepers {
@@ -41,6 +45,9 @@ func TestSavedChangesOutliveRestartsAndALostDisk(t *testing.T) {
 }
 
 func TestAMinorityDoesNothingAndAMajorityWaitsToBeVouchedFor(t *testing.T) {
+	if virtual.Runs(t, TestAMinorityDoesNothingAndAMajorityWaitsToBeVouchedFor) {
+		return
+	}
 	c := newCluster(t, 3)
 	c.awaitCurrent(c.keepers...)
 	c.save(c.keepers[0], 3)
@@ -73,6 +80,9 @@ func TestAMinorityDoesNothingAndAMajorityWaitsToBeVouchedFor(t *testing.T) {
 }
 
 func TestAKeeperIsReplaced(t *testing.T) {
+	if virtual.Runs(t, TestAKeeperIsReplaced) {
+		return
+	}
 	c := newCluster(t, 3)
 	c.awaitCurrent(c.keepers...)
 	old, via := c.keepers[0], c.keepers[1]
@@ -105,6 +115,9 @@ func TestAKeeperIsReplaced(t *testing.T) {
 }
 
 func TestARestoreBeginsANewHistory(t *testing.T) {
+	if virtual.Runs(t, TestARestoreBeginsANewHistory) {
+		return
+	}
 	c := newCluster(t, 3)
 	c.awaitCurrent(c.keepers...)
 	restored, forgotten := c.keepers[1], c.keepers[2]
@@ -134,6 +147,9 @@ func idle(t *testing.T, keepers ...Peer) *Log {
 }
 
 func TestOnlyVotersOutvoteAClock(t *testing.T) {
+	if virtual.Runs(t, TestOnlyVotersOutvoteAClock) {
+		return
+	}
 	keepers := []Peer{{Name: "a/k"}, {Name: "b/k"}, {Name: "c/k"}}
 	for _, name := range []string{"c/1", "c/2", "c/3"} {
 		keepers = append(keepers, Peer{Name: name, Standby: true})
@@ -152,6 +168,9 @@ func TestOnlyVotersOutvoteAClock(t *testing.T) {
 }
 
 func TestOneSnapshotWillDoHoweverMuchIsSavedMeanwhile(t *testing.T) {
+	if virtual.Runs(t, TestOneSnapshotWillDoHoweverMuchIsSavedMeanwhile) {
+		return
+	}
 	c := newCluster(t, 5)
 	via, joiner := c.keepers[0], c.keepers[4]
 	c.awaitCurrent(c.keepers...)
@@ -192,6 +211,9 @@ func TestASlowLaneHoldsLittle(t *testing.T) {
 }
 
 func TestProposalsThatAreNeverConfirmedDoNotPileUp(t *testing.T) {
+	if virtual.Runs(t, TestProposalsThatAreNeverConfirmedDoNotPileUp) {
+		return
+	}
 	l := idle(t, Peer{Name: "a/k"})
 	l.proposals.queue = make([]*Pending, maxPending)
 	if _, err := l.Submit(nil); !errors.Is(err, ErrBusy) {
@@ -200,8 +222,11 @@ func TestProposalsThatAreNeverConfirmedDoNotPileUp(t *testing.T) {
 }
 
 func TestAPullFromAHungKeeperEnds(t *testing.T) {
+	if virtual.Runs(t, TestAPullFromAHungKeeperEnds) {
+		return
+	}
 	c := &cluster{authority: must(pki.NewAuthority())}
-	server, listener := link.NewServer(c.credentials("a/k")), must(net.Listen("tcp", "127.0.0.1:0"))
+	server, listener := link.NewServer(c.credentials("a/k")), must(socket.Listen("127.0.0.1:0"))
 	server.Handle(snapshotLane, pki.Keeper, func(_ context.Context, conn *link.Conn) { conn.Drain() })
 	go server.Serve(t.Context(), listener)
 
@@ -232,6 +257,9 @@ func TestEachRestoreGoesOnAboveAllBefore(t *testing.T) {
 }
 
 func TestARestoreOutrunsItsBackupThoughTheClockIsBehind(t *testing.T) {
+	if virtual.Runs(t, TestARestoreOutrunsItsBackupThoughTheClockIsBehind) {
+		return
+	}
 	now := time.Now()
 	for _, backup := range []*nodev1.Position{
 		{Index: uint64(now.Unix()+60) << 20, Time: now.UnixMilli()},

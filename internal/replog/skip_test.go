@@ -5,10 +5,14 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/internal/sys/clock"
+	"github.com/tollgate/tollgate/lab/virtual"
 )
 
 // A proof that named Raft's index would cover no change made since the skip, and a seal that named one would seal nothing.
 func TestProofsAndSealsGoByVersionsAfterEachRecovery(t *testing.T) {
+	if virtual.Runs(t, TestProofsAndSealsGoByVersionsAfterEachRecovery) {
+		return
+	}
 	c := newCluster(t, 3)
 	var versions []uint64
 	for recoveries := range 3 {

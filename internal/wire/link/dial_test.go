@@ -22,7 +22,9 @@ func serveAsGate(t *testing.T, creds *pki.Credentials, handler func(context.Cont
 }
 
 func TestAGateThatWasDialledWaitsForTurns(t *testing.T) {
-	t.Parallel()
+	if runsVirtually(t, TestAGateThatWasDialledWaitsForTurns) {
+		return
+	}
 	address := serveAsGate(t, regionsGates, func(_ context.Context, c *Conn) {
 		c.SendBytes(make([][]byte, 8*bytesPerTurn)...)
 		c.Finish()

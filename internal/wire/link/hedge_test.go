@@ -36,6 +36,9 @@ func TestAHealIsNoticedAtTheNextKnock(t *testing.T) {
 }
 
 func TestARefusalEndsTheKnocking(t *testing.T) {
+	if runsVirtually(t, TestARefusalEndsTheKnocking) {
+		return
+	}
 	_, err := hedgedDial(t.Context(), time.Minute, func(context.Context) (net.Conn, error) { return nil, syscall.ECONNREFUSED })
 	if !errors.Is(err, syscall.ECONNREFUSED) {
 		t.Errorf("got %v", err)

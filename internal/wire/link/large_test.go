@@ -15,7 +15,9 @@ import (
 )
 
 func TestAGatesMessageOfVeryManyItemsIsNotDecoded(t *testing.T) {
-	t.Parallel()
+	if runsVirtually(t, TestAGatesMessageOfVeryManyItemsIsNotDecoded) {
+		return
+	}
 	marks := func(n int, m *nodev1.Mark) proto.Message {
 		return &nodev1.QuotaBatch{Request: &nodev1.MarkRequest{Marks: slices.Repeat([]*nodev1.Mark{m}, n)}}
 	}
@@ -42,7 +44,9 @@ func TestAGatesMessageOfVeryManyItemsIsNotDecoded(t *testing.T) {
 }
 
 func TestGatesThatShareACertificateHoldOnlyAFewLargeMessagesAtOnce(t *testing.T) {
-	t.Parallel()
+	if runsVirtually(t, TestGatesThatShareACertificateHoldOnlyAFewLargeMessagesAtOnce) {
+		return
+	}
 	const gates = 3 * maxGateConns
 	holding, finish := make(chan int, gates+1), make(chan struct{})
 	address := serve(t, func(ctx context.Context, c *Conn) {

@@ -19,7 +19,9 @@ import (
 	"go.uber.org/goleak"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
+	"github.com/tollgate/tollgate/internal/sys/socket"
 	"github.com/tollgate/tollgate/internal/wire/pki"
+	"github.com/tollgate/tollgate/lab/virtual"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -37,20 +39,51 @@ func must[T any](v T, err error) T {
 }
 
 var (
-	authority = must(pki.NewAuthority())
-	keeper    = must(authority.Issue(pki.Identity{Name: server, Role: pki.Keeper}))
-	gate      = must(authority.Issue(pki.Identity{Name: "a/gate", Role: pki.Gate}))
+	authority                  *pki.Authority
+	keeper, gate, regionsGates *pki.Credentials
 )
 
+func init() { issue() }
+
+func issue() {
+	authority = must(pki.NewAuthority())
+	keeper = must(authority.Issue(pki.Identity{Name: server, Role: pki.Keeper}))
+	gate = must(authority.Issue(pki.Identity{Name: "a/gate", Role: pki.Gate}))
+	regionsGates = must(authority.Issue(pki.Identity{Name: "a/*", Role: pki.Gate}))
+}
+
+// runsVirtually is virtual.Runs, with certificates that are valid in virtual time.
+func runsVirtually(t *testing.T, test func(*testing.T)) bool {
+	t.Helper()
+	return virtual.Runs(t, func(t *testing.T) {
+		issue()
+		test(t)
+	})
+}
+
+// dialTLS is tls.Dial on whichever network the test has.
+func dialTLS(address string, config *tls.Config) (*tls.Conn, error) {
+	conn, err := socket.Dial(context.Background(), address)
+	if err != nil {
+		return nil, err
+	}
+	secure := tls.Client(conn, config)
+	if err := secure.Handshake(); err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return secure, nil
+}
+
 func listen(t *testing.T) net.Listener {
-	l := must(net.Listen("tcp", "127.0.0.1:0"))
+	l := must(socket.Listen("127.0.0.1:0"))
 	t.Cleanup(func() { l.Close() })
 	return l
 }
 
 // serve runs handler on Feed for gates, and on raft for keepers.
 func serve(t *testing.T, handler func(context.Context, *Conn)) (address string) {
-	s, l := NewServer(keeper), must(net.Listen("tcp", "127.0.0.1:0"))
+	s, l := NewServer(keeper), must(socket.Listen("127.0.0.1:0"))
 	s.Handle(Feed, pki.Gate, handler)
 	s.Handle(raft, pki.Keeper, handler)
 	done := make(chan error)
@@ -87,7 +120,9 @@ func roundTrip(c *Conn, size int) error {
 }
 
 func TestMessagesOfEverySize(t *testing.T) {
-	t.Parallel()
+	if runsVirtually(t, TestMessagesOfEverySize) {
+		return
+	}
 	c := dial(t, serve(t, echo))
 	if err := c.SendBytes(make([]byte, MaxMessage+1)); !errors.Is(err, ErrTooLarge) {
 		t.Errorf("an oversized message: %v", err)
@@ -100,7 +135,9 @@ func TestMessagesOfEverySize(t *testing.T) {
 }
 
 func TestSendersDoNotInterleave(t *testing.T) {
-	t.Parallel()
+	if runsVirtually(t, TestSendersDoNotInterleave) {
+		return
+	}
 	c := dial(t, serve(t, echo))
 	var senders sync.WaitGroup
 	defer senders.Wait()
@@ -116,7 +153,9 @@ func TestSendersDoNotInterleave(t *testing.T) {
 }
 
 func TestWhoIsRefused(t *testing.T) {
-	t.Parallel()
+	if runsVirtually(t, TestWhoIsRefused) {
+		return
+	}
 	var reached atomic.Int32
 	address := serve(t, func(ctx context.Context, c *Conn) { reached.Add(1); echo(ctx, c) })
 	stranger := must(must(pki.NewAuthority()).Issue(gate.Identity()))
@@ -137,7 +176,7 @@ func TestWhoIsRefused(t *testing.T) {
 		config := gate.TLS()
 		config.NextProtos = []string{Feed.protocol()}
 		change(config)
-		c, err := tls.Dial("tcp", address, config)
+		c, err := dialTLS(address, config)
 		if err == nil {
 			_, err = c.Read(make([]byte, 1)) // an alert, or else the first ping
 			c.Close()
@@ -152,7 +191,9 @@ func TestWhoIsRefused(t *testing.T) {
 }
 
 func TestDialChecksWhoAnswers(t *testing.T) {
-	t.Parallel()
+	if runsVirtually(t, TestDialChecksWhoAnswers) {
+		return
+	}
 	_, err := Dial(t.Context(), gate, "b/keeper", serve(t, echo), Feed)
 	if err == nil || !strings.Contains(err.Error(), "that is keeper a/keeper") {
 		t.Errorf("the wrong keeper: %v", err)
@@ -188,7 +229,7 @@ func (w *wire) to(t *testing.T, target string) (address string) {
 			if err != nil {
 				return
 			}
-			if far, err := net.Dial("tcp", target); err == nil {
+			if far, err := socket.Dial(context.Background(), target); err == nil {
 				go forward(near, far)
 				go forward(far, near)
 			}
@@ -198,7 +239,9 @@ func (w *wire) to(t *testing.T, target string) (address string) {
 }
 
 func TestAnIdleLinkLives(t *testing.T) {
-	t.Parallel()
+	if runsVirtually(t, TestAnIdleLinkLives) {
+		return
+	}
 	c := dial(t, serve(t, func(_ context.Context, c *Conn) {
 		go c.Drain()
 		time.Sleep(maxSilence + time.Second)
@@ -211,7 +254,9 @@ func TestAnIdleLinkLives(t *testing.T) {
 }
 
 func TestASilentCutIsNoticedAndHeals(t *testing.T) {
-	t.Parallel()
+	if runsVirtually(t, TestASilentCutIsNoticedAndHeals) {
+		return
+	}
 	var w wire
 	up, down := make(chan struct{}, 8), make(chan error, 8)
 	watch := func(ctx context.Context, c *Conn) {
@@ -243,8 +288,10 @@ func TestASilentCutIsNoticedAndHeals(t *testing.T) {
 }
 
 func TestASilentStrangerIsDropped(t *testing.T) {
-	t.Parallel()
-	raw := must(net.Dial("tcp", serve(t, echo)))
+	if runsVirtually(t, TestASilentStrangerIsDropped) {
+		return
+	}
+	raw := must(socket.Dial(context.Background(), serve(t, echo)))
 	defer raw.Close()
 	raw.SetDeadline(time.Now().Add(2 * handshakeEnd))
 	if _, err := io.ReadAll(raw); err != nil {
@@ -253,15 +300,20 @@ func TestASilentStrangerIsDropped(t *testing.T) {
 }
 
 func TestSilentStrangersLockNoNodeOut(t *testing.T) {
+	if runsVirtually(t, TestSilentStrangersLockNoNodeOut) {
+		return
+	}
 	address := serve(t, echo)
 	for range 3000 {
-		defer must(net.Dial("tcp", address)).Close()
+		defer must(socket.Dial(context.Background(), address)).Close()
 	}
 	dial(t, address)
 }
 
 func TestFinishDeliversToASlowReader(t *testing.T) {
-	t.Parallel()
+	if runsVirtually(t, TestFinishDeliversToASlowReader) {
+		return
+	}
 	c := dial(t, serve(t, func(_ context.Context, c *Conn) {
 		c.Send(wrapperspb.Bytes(make([]byte, 1<<20)))
 		c.Finish()

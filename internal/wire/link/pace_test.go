@@ -10,7 +10,9 @@ import (
 
 // No handler sees a ping, so none could bound a flood of them.
 func TestAFloodOfPingsIsReadSlowly(t *testing.T) {
-	t.Parallel()
+	if runsVirtually(t, TestAFloodOfPingsIsReadSlowly) {
+		return
+	}
 	c := must(Dial(t.Context(), gate, server, serve(t, echo), Feed))
 	defer c.Close()
 	began := time.Now()

@@ -22,7 +22,9 @@ func loadWith(t *testing.T, own, revoked *pki.Credentials, edit func([]byte) []b
 }
 
 func TestEitherEndClosesALinkToARevokedKeyAndNoOther(t *testing.T) {
-	t.Parallel()
+	if runsVirtually(t, TestEitherEndClosesALinkToARevokedKeyAndNoOther) {
+		return
+	}
 	for _, revoker := range []pki.Role{pki.Keeper, pki.Gate} {
 		issue := func(name string, role pki.Role) *pki.Credentials {
 			return must(authority.Issue(pki.Identity{Name: name, Role: role}))

@@ -2,7 +2,6 @@ package link
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -15,8 +14,6 @@ import (
 
 	"github.com/tollgate/tollgate/internal/wire/pki"
 )
-
-var regionsGates = must(authority.Issue(pki.Identity{Name: "a/*", Role: pki.Gate}))
 
 func sayWhoAsks(_ context.Context, c *Conn) {
 	c.Send(wrapperspb.String(c.Peer().Name))
@@ -41,7 +38,9 @@ func sharing(name string) *pki.Credentials {
 }
 
 func TestGatesThatShareACertificateAreToldApart(t *testing.T) {
-	t.Parallel()
+	if runsVirtually(t, TestGatesThatShareACertificateAreToldApart) {
+		return
+	}
 	address := serve(t, sayWhoAsks)
 	for i := range maxSharers + 1 {
 		name := fmt.Sprint("a/gate-", i)
@@ -58,7 +57,9 @@ func TestGatesThatShareACertificateAreToldApart(t *testing.T) {
 }
 
 func TestASharedCertificateCoversOnlyItsRegionsGates(t *testing.T) {
-	t.Parallel()
+	if runsVirtually(t, TestASharedCertificateCoversOnlyItsRegionsGates) {
+		return
+	}
 	for _, node := range []pki.Identity{{Name: "b/gate", Role: pki.Gate}, {Name: server, Role: pki.Keeper}, {Name: "a/*", Role: pki.Gate}} {
 		if _, ok := regionsGates.As(node); ok {
 			t.Errorf("it covers %s", node)
@@ -72,7 +73,7 @@ func TestASharedCertificateCoversOnlyItsRegionsGates(t *testing.T) {
 	for _, name := range []string{"b/gate", "a/*", "a/", "", "a/x\ny"} {
 		config := regionsGates.TLS()
 		config.NextProtos = []string{Feed.protocol()}
-		raw := must(tls.Dial("tcp", address, config)) // as a thief would, who can say any name
+		raw := must(dialTLS(address, config)) // as a thief would, who can say any name
 		sayName(raw, name)
 		c := newConn(raw, pki.Identity{})
 		if known := new(wrapperspb.StringValue); c.Recv(known) == nil {
@@ -83,6 +84,9 @@ func TestASharedCertificateCoversOnlyItsRegionsGates(t *testing.T) {
 }
 
 func TestANameIsForgottenLongAfterItsGateHasGone(t *testing.T) {
+	if runsVirtually(t, TestANameIsForgottenLongAfterItsGateHasGone) {
+		return
+	}
 	var s sharers
 	now := time.Now()
 	for i := range maxSharers {
@@ -96,7 +100,9 @@ func TestANameIsForgottenLongAfterItsGateHasGone(t *testing.T) {
 }
 
 func TestASharedCertificateHasOnlySoManyConnectionsToALane(t *testing.T) {
-	t.Parallel()
+	if runsVirtually(t, TestASharedCertificateHasOnlySoManyConnectionsToALane) {
+		return
+	}
 	const most = 256
 	address := serve(t, sayWhoAsks)
 	for i := range most + 1 {
@@ -120,7 +126,9 @@ func (s slowToDecode) ProtoReflect() protoreflect.Message {
 }
 
 func TestASharedCertificateHasOnlySoManyMessagesDecodedAtOnce(t *testing.T) {
-	t.Parallel()
+	if runsVirtually(t, TestASharedCertificateHasOnlySoManyMessagesDecodedAtOnce) {
+		return
+	}
 	var decoding atomic.Int32
 	address := serve(t, func(ctx context.Context, c *Conn) {
 		c.Recv(slowToDecode{func() {
@@ -150,7 +158,9 @@ func TestASharedCertificateHasOnlySoManyMessagesDecodedAtOnce(t *testing.T) {
 
 // The feed discards all that a gate sends after its request, so turns at decoding would not hold such a flood back.
 func TestASharedCertificateWaitsForTurnsEvenIfNothingIsDecoded(t *testing.T) {
-	t.Parallel()
+	if runsVirtually(t, TestASharedCertificateWaitsForTurnsEvenIfNothingIsDecoded) {
+		return
+	}
 	lane, drained := make(chan *sharedLane), make(chan error, 1)
 	address := serve(t, func(_ context.Context, c *Conn) {
 		for range cap(c.shared.turns) {
