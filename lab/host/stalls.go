@@ -1,6 +1,10 @@
 package host
 
-import "time"
+import (
+	"time"
+
+	"github.com/tollgate/tollgate/internal/sys/clock"
+)
 
 // A Span is a time in Unix nanoseconds.
 type Span struct{ From, To int64 }
@@ -26,4 +30,29 @@ func (stalls Stalls) Worst(length time.Duration, at int64, recovery time.Duratio
 		}
 	}
 	return worst
+}
+
+// CountStalls measures for how long this process is stalled, until the function that it returns is called.
+// It is for a test that starts no cluster, and that must keep to a schedule on the real clock.
+func CountStalls() (stop func() time.Duration) {
+	const period = 10 * time.Millisecond
+	stopping, total := make(chan struct{}), make(chan time.Duration)
+	var awake clock.Awake
+	began := time.Now()
+	awake.Read(0, period)
+	go func() {
+		tick := time.NewTicker(period)
+		defer tick.Stop()
+		for {
+			select {
+			case <-tick.C:
+				awake.Read(time.Since(began), period)
+			case <-stopping:
+				awake.Read(time.Since(began), period)
+				total <- awake.Stalled()
+				return
+			}
+		}
+	}()
+	return func() time.Duration { close(stopping); return <-total }
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/lab/cluster"
 	"github.com/tollgate/tollgate/lab/data"
+	"github.com/tollgate/tollgate/lab/host"
 	"github.com/tollgate/tollgate/lab/record"
 	"github.com/tollgate/tollgate/lab/scenario"
 )
@@ -140,6 +141,7 @@ func TestClientsLeaveASilentGateAndComeBack(t *testing.T) {
 		d := driver(t, "duration: 5s\ntraffic: [{rate: 200, regions: {us-east: 1}}]\nclients: {timeout: 1s, protocol: "+protocol+"}", behind(t, idle(t), &stall), idle(t))
 		// The first second is for connecting. A gate that is silent before that is never sent a call to lose.
 		stallFor(d, &stall, time.Second, 3*time.Second)
+		stalled := host.CountStalls()
 		_, calls := drive(t, d)
 		var lost, moved, back int
 		for _, c := range calls {
@@ -152,7 +154,12 @@ func TestClientsLeaveASilentGateAndComeBack(t *testing.T) {
 				back++
 			}
 		}
-		if lost < 20 || moved < 100 || back < 100 {
+		// Each phase lasts about a second, so a machine that was stalled for half of one can have emptied it.
+		switch lostTime := stalled(); {
+		case lost >= 20 && moved >= 100 && back >= 100:
+		case lostTime >= 500*time.Millisecond:
+			t.Skipf("EXCUSED: the machine was stalled for %v of a schedule of 5 s", lostTime)
+		default:
 			t.Errorf("%d calls were given up, %d moved, and %d came back", lost, moved, back)
 		}
 	})
