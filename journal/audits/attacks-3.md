@@ -49,7 +49,7 @@ state after the policy has decided, and the feed marks the state before it publi
 ## What is left
 
 - **Sessions.** A thief that started sessions at all five keepers made four gates `stale` for a moment, 18 calls of 2,960, and a revocation took 1.8 s.
-  [The guarantees](../../docs/guarantees.md#what-a-stolen-gate-key-can-do) admit it. A rate at each keeper will not do: one honest certificate may need 25,000 a second, and five
+  [The guarantees](../../docs/threats.md#what-a-stolen-gate-key-can-do) admit it. A rate at each keeper will not do: one honest certificate may need 25,000 a second, and five
   times that is more than these keepers applied. It needs a rate for the whole cluster, or a throttle that follows how far gates lag.
   Afterwards we bounded the backlog and not the rate: a gate may have 16,384 sessions waiting at home, and one batch of 2,048 at any other keeper. That is 24,576 in all, where it was 81,920.
   The price is that a certificate gets about 5,000 sessions a second while its region has no keeper.

@@ -1,6 +1,6 @@
 # S29: two fixes let the thief of a gate's key do more
 
-**Open, after an attempt that failed.** We found it by comparing the tables of [what a stolen gate key can do](../../docs/guarantees.md#what-a-stolen-gate-key-can-do) with those of bea300c, which are promised as bounds (D67).
+**Open, after an attempt that failed.** We found it by comparing the tables of [what a stolen gate key can do](../../docs/threats.md#what-a-stolen-gate-key-can-do) with those of bea300c, which are promised as bounds (D67).
 Neither power gives a wrong answer or loses data, and the bugs that those fixes ended were worse.
 
 **Found by** our own comparison of the guarantees with those of bea300c.

@@ -67,7 +67,7 @@ The bound is for each credential. One bound for all would let a stolen token tak
 ## What gates send
 
 A gate's key could count one session 20M times, make sessions that never expire, hold all 16 places for snapshots, open connections without
-end, leave 16 MiB in each connection's record, and set the version in `status`. [guarantees.md](../../docs/guarantees.md#what-a-stolen-gate-key-can-do) has the bounds now.
+end, leave 16 MiB in each connection's record, and set the version in `status`. [guarantees.md](../../docs/threats.md#what-a-stolen-gate-key-can-do) has the bounds now.
 
 Counting a session once takes a read for each. Applying a new session went from 1.2 to 3.3 µs when all have the same TTL, and from 1.5 to 17 µs when
 expiries are scattered among 4M others.

@@ -19,7 +19,7 @@ a gate with a certificate of its own sends what it always did.
 
 **What a thief gains.** Names are free to make up, and each has allowances. So they are bounded, and one that has gone counts for the ten minutes that the
 status remembers it. Otherwise a thief could grow that list by reconnecting. The allowance for sessions goes by certificate, because that one protects the log.
-The price is that the thief can use the names up, and keep new gates out. [The guarantees](../../docs/guarantees.md#what-a-stolen-gate-key-can-do) say so.
+The price is that the thief can use the names up, and keep new gates out. [The guarantees](../../docs/threats.md#what-a-stolen-gate-key-can-do) say so.
 128 is a judgment: it is six times the 20 gates of a region at ten million calls a second.
 
 **Under load.** We ran `rolling-restart.yaml` once with the lab changed to give every gate its region's certificate, and once as it is, with the same seed, on a busy machine.

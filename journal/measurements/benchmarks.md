@@ -9,7 +9,7 @@ The last section was measured on separate machines, and [its own page](ten-milli
 ## df0235c beside 85b82f1
 
 The lab of df0235c drove both commits in turn, on a virtual 32-core AMD EPYC that ran nothing else. Each commit had its own seeded data, and each run a new seed for its traffic.
-No run is left out. A later commit [has been compared with 85b82f1](../../docs/performance.md#steady-beside-the-first-design) on less data, and had lost this gain.
+No run is left out. A later commit [has been compared with 85b82f1](../measurements/performance-until-c367350c.md#steady-beside-the-first-design) on less data, and had lost this gain.
 
     bin/tollgate-lab run steady --duration 40s --warm-up 15s --promises-only --data /tmp/seeded-COMMIT --binary COMMIT/bin/tollgate
 

@@ -1,7 +1,7 @@
 # Memory, start-up, and ten times the data
 
 **Decisions, which stand.** A gate that reads its copy lets its heap double, where it used to let it grow fivefold. Gates begin their checkpoints at random times.
-The design for ten times the data is [described](../../docs/performance.md#ten-times-the-data), and not built.
+The design for ten times the data is [described](../measurements/performance-until-c367350c.md#ten-times-the-data), and not built.
 
 All figures are from eight cores of a virtual Xeon that other work kept busy, with the nodes' disks in memory. The sizes are exact, and the times may be off by half.
 
@@ -65,5 +65,5 @@ of 34 to 71 MB/s on which a revocation waits behind the import's batches. Short 
 
 ## Growth with size
 
-Each size has `steady`'s proportions, and was seeded once. The gate had four cores and no traffic. [The performance page](../../docs/performance.md#ten-times-the-data) has the table, and what follows from it.
+Each size has `steady`'s proportions, and was seeded once. The gate had four cores and no traffic. [The performance page](../measurements/performance-until-c367350c.md#ten-times-the-data) has the table, and what follows from it.
 We rebuilt one shard of a table of 400M keys by itself, which took 210 to 234 ms, against 24 to 70 for 40M. Nothing else was run above full size, and nothing with more than 100 gates.

@@ -4,7 +4,7 @@
 before it must borrow. The memory for usage is taken before any call needs it. The heap stays on small pages.
 
 With those, `plans` at 1M calls a second met both bars on the tail in most runs. **The bars on CPU are still missed.** `plans` is at 1.02 times 320b781, where the bar is 1.4, and `steady` at 0.73, where it is 0.9.
-[Performance](../../docs/performance.md#at-half-the-rate-on-16-cores) has the figures. Those below are from 16 cores of a virtual Xeon whose other 16 were busy, at 1M calls a second, with all tenants and rules but 1M keys.
+[Performance](../measurements/performance-until-c367350c.md#at-half-the-rate-on-16-cores) has the figures. Those below are from 16 cores of a virtual Xeon whose other 16 were busy, at 1M calls a second, with all tenants and rules but 1M keys.
 
 ## The problem
 

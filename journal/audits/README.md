@@ -1,0 +1,22 @@
+# Audits
+
+Each checks the promises against a record of real processes, or tries to break them.
+
+| Page | |
+|---|---|
+| [long-windows-attacked](long-windows-attacked.md) | One adversary tries both to overspend a long window and to strand it. What it found, and what is left |
+| [audit-1](audit-1.md) | Every promise, checked from the documents alone while nodes fail |
+| [audit-1-attacks](audit-1-attacks.md) | Attempts to get a wrong allow, or to write without the role |
+| [audit-2](audit-2.md) | The same check, after quota moved to the gates and gates got disks |
+| [audit-3](audit-3.md) | The same check for plans, buckets, months, usage, why, undo and upgrades; and a review of the tests that changed |
+| [audit-4](audit-4.md) | The same check through an upgrade to format 7, and a bill that was short after a power cut |
+| [promises](promises.md) | The frozen list of what was promised at bea300c |
+| [audit-5](audit-5.md) | The same check against that list, through the fixes that made format 8 |
+| [audit-6](audit-6.md) | That check again, aimed at the promises that the fifth left out |
+| [audit-7](audit-7.md) | That check again, with faults that overlap |
+| [audit-8](audit-8.md) | That check again, with edits at every moment of a fault |
+| [audit-9](audit-9.md) | That check again, with cuts, stalls and upgrades on the last changes |
+| [audit-10](audit-10.md) | That check again, with real losses of power and the oldest formats |
+| [attacks-3](attacks-3.md) | Tenants, lesser roles and a stolen gate key, against usage, brokers and the other new parts |
+| [attacks-4](attacks-4.md) | Strangers' TLS handshakes, and floods that end in no message |
+| [first-reader](first-reader.md) | Deploying from the docs alone, and what misled the reader |

@@ -1,0 +1,83 @@
+# Decisions
+
+Each page opens with its decision and whether that still stands.
+
+| The log | |
+|---|---|
+| [engine](engine.md) | Which Raft, proposals that take effect once, and elections by turn |
+| [proof](proof.md) | Proving that a region is current, with no leader |
+| [restart](restart.md) | A keeper that may have forgotten |
+| [log-time](log-time.md) | When every clock is wrong |
+| [links](links.md) | Noticing a silent cut, and coming back from it |
+| [upgrades](upgrades.md) | A format in the log, and bringing older builds across |
+
+| Keepers | |
+|---|---|
+| [keeper-state](keeper-state.md) | 40M keys on disk |
+| [feed](feed.md) | Feeding gates, and knowing that they have it |
+| [import](import.md) | Large writes that delay no revocation |
+| [queue](queue.md) | One fair queue for writes, a bound on revocations of unknown ids, and what keepers check of gates |
+| [booking](booking.md) | No edit may stall its readers, and what a tenant's token can add |
+| [joining](joining.md) | Snapshots that arrive in time, and in fewer bytes |
+| [keepers-waking](keepers-waking.md) | Fewer wake-ups, and one thread until a keeper is busy |
+| [operator](operator.md) | A command and a console that say no more than is known |
+| [audit-trail](audit-trail.md) | An audit trail that holds every change, and imports that finish |
+| [why-and-undo](why-and-undo.md) | Ids that describe a refusal, and the past of the policy |
+| [key-index](key-index.md) | Listing one tenant's keys among 40M |
+| [usage](usage.md) | Counting every call once, beside the log |
+| [tenant-tokens](tenant-tokens.md) | What a tenant's token can undo, and what it can learn |
+
+| Gates | |
+|---|---|
+| [key-table](key-table.md) | Keys in flat memory, and updates that readers never wait for |
+| [rule-compiler](rule-compiler.md) | Cedar without allocation |
+| [rule-subset](rule-subset.md) | The part of Cedar whose cost can be bounded, with no library behind it |
+| [weight](weight.md) | A tenant pays for what its rules compile to |
+| [shadow-rules](shadow-rules.md) | Rules that are counted and not enforced |
+| [flat-policy](flat-policy.md) | Tenants and rules outside the heap, and half the time for a decision |
+| [gate-failover](gate-failover.md) | Changing keeper without going stale |
+| [opentelemetry](opentelemetry.md) | Spans that an unsampled call does not pay for |
+| [hostile-peers](hostile-peers.md) | A forged message may spoil quota, and may not stop a gate |
+| [gate-copy](gate-copy.md) | A copy of the policy on a gate's disk, and one snapshot for many gates |
+| [packet-loss](packet-loss.md) | Why lost packets made gates stale, and what stopped it |
+| [batch-stream](batch-stream.md) | The stream's format, and what it does past capacity |
+| [sessions](sessions.md) | Making sessions in batches, with no goroutine for each |
+| [stream-speed](stream-speed.md) | The way to 2M decisions a second, and what keeps the tail long |
+| [tail](tail.md) | Four causes of stalls, and a gRPC server of our own |
+| [full-port](full-port.md) | What Envoy and streams get when the gRPC port has no room |
+| [http-server](http-server.md) | Plain HTTP from event loops |
+| [pacing](pacing.md) | Fewer wake-ups, a Unix socket, overload, and our own servers against the stock ones |
+| [proxies](proxies.md) | Getting an answer through nginx and Caddy |
+| [proxy-failover](proxy-failover.md) | Losing no call when one of a proxy's gates fails |
+| [haproxy](haproxy.md) | A script that picks the gate, and a section that keeps the connections |
+
+| Shipping | |
+|---|---|
+| [shared-certificates](shared-certificates.md) | Telling apart gates that an autoscaler starts |
+| [packaging](packaging.md) | A release without Docker, and a chart tested without Kubernetes |
+| [generated-clients](generated-clients.md) | The OpenAPI document, and a client for Node that asks over HTTP |
+
+| Quota | |
+|---|---|
+| [quota-second-design](quota-second-design.md) | Gates derive their own openings, and units travel as messages |
+| [long-windows](long-windows.md) | Windows of an hour or more belong to regions, and a broker lends them to gates |
+| [quota-tuning](quota-tuning.md) | When to ask for units, and when to move the weights |
+| [loans](loans.md) | A gate borrows units of a second straight from a neighbour, and a busy holder does less |
+| [over-the-limit](over-the-limit.md) | Why tenants over their limit got under 95% of it, and how a transfer is valued now |
+| [quota-joining](quota-joining.md) | What a gate has when it starts, and what it leaves when it stops |
+| [quota-minutes](quota-minutes.md) | Windows of under an hour: asking before `limit_reached`, an absent region's part, an edited cost, and an edit after a restart |
+| [quota-safety](quota-safety.md) | The rules that keep the bound, and what overspends without each |
+| [plans](plans.md) | Editing 120,000 tenants' limits with one small message, and `apply` at that size |
+| [token-buckets](token-buckets.md) | A hard bound on any span, from windows of a second |
+| [affinity](affinity.md) | Routing a tenant to one gate, and having its units wait there |
+
+| The lab | |
+|---|---|
+| [lab-network](lab-network.md) | Five regions on one machine |
+| [lab-data](lab-data.md) | Full-size data from a seed |
+| [load-generator](load-generator.md) | Open-loop load that costs little |
+| [lab-shapes](lab-shapes.md) | Traffic as merchants send it, and a measure that does not blame the gates for its own faults |
+| [verifier](verifier.md) | Judging every answer, and showing that the judge can fail |
+| [simulation](simulation.md) | Aiming faults in virtual time |
+| [busy-tests](busy-tests.md) | Tests that pass on any machine, and why one failed only on a fast one |
+| [virtual-time](virtual-time.md) | Tests that a stalled machine cannot fail |

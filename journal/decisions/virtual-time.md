@@ -1,0 +1,53 @@
+# Tests that a stalled machine cannot fail
+
+**Tests of logic run in virtual time. Tests of real processes may excuse only a refusal that a measured stall forced. A run of the lab is void if the machine's clock stepped or its disk filled.** All three stand.
+
+## The problem
+
+CI refused three submissions of five, each time on a host that withheld 40 to 65% of the processor. The share did not matter, and long stalls did: of the keepers' 117 tests, none failed with 60% withheld
+in bursts of 50 ms, and ten failed with half withheld in freezes of up to 2.5 s. Most of that was the product's fault, which [took its own stall for a peer's silence](stalls.md). This page is about the rest.
+
+## Virtual time
+
+Package `lab/virtual` runs a test again in a process of its own, inside `testing/synctest`, over a network in memory. The clock moves only while every goroutine waits. A test gains three lines, and no assertion changes.
+
+| Tried | Result |
+|---|---|
+| Longer timeouts | Not done. A lease is 1.9 s whatever the test allows, and a longer timeout proves less. |
+| `synctest` in the test's own process | Libraries keep channels in pools, and a channel cannot pass from one bubble to the next. Hence a process for each test. |
+| Pebble's `MemFS` | Not needed. Real files take no virtual time. |
+| Several processors in that process | The race detector can crash in a bubble, so it has one. It still finds races. |
+
+With the race detector on four cores, the keepers' package fell from 141 s to 52 s when its first 91 tests moved. Under freezes, the tests of links then took 23 s and those of the log 31 s, on real sockets. They take 11 s and 8 s in virtual time, with no freezes.
+
+What stays on the real clock, and why:
+
+- **Tests that hang something on purpose,** such as a gate's holder or its disk. Time cannot pass while a goroutine waits for a `sync.Mutex`. Eleven of the gate's 23 candidates hung so. For the same reason two locks of `link.Conn` became channels.
+- **Tests of fairness in processor time,** since computing takes no virtual time. One of them passed there and could not have failed, so it was moved back.
+- **The gate's listeners and the load generator,** which call epoll.
+- **Tests that use a client or a server of Go's own,** such as an identity provider.
+
+The log's protocol has no goroutines, and its longest tests took two minutes each under the race detector and freezes. They now run with the simulations, without the detector.
+
+## Excuses
+
+A gate that is frozen for longer than its lease must refuse, so a test that demands an allow then is wrong. `clustertest.Forced` excuses a 503, and nothing else:
+
+| Reason | Only if |
+|---|---|
+| `stale` | 1.5 s of some 1.9 s were stalled, which leaves no time to renew a lease, and the machine has run for at most 2 s since. |
+| `quota_unavailable` | 100 ms of that very call were stalled, which is all that it may wait. |
+| `version_ahead`, `session_ahead` | 1.5 s of that very call were. |
+
+The first witness was a goroutine of the test. That was wrong: the race detector stops a test's whole process now and then, and would have excused a gate that had not been stalled at all. It is now a process of its own.
+It cannot see a stall that strikes only a node, so such a test still fails. The summary of `make test` counts and lists what was excused.
+
+The load generator had the product's fault too. After a freeze its clients left gates that were well, and one of its tests failed by that.
+
+## Void runs
+
+In one sitting, four runs of full-size `plans` on two commits broke "sessions" and "same answer", and no record was kept. Eight runs in the next sitting broke nothing. Stepping the nodes' wall clocks without telling the verifier
+breaks the same promises, so we suspect the machine's clock, **and have not shown it.** The lab compared the clocks only at the end, and so missed a step that was undone, and it warned above the lines that people keep.
+
+It now reads the wall clock and the free disk every 10 ms, from before the cluster starts. The wall clock is read between two readings of the monotonic one, since a stall between two readings would otherwise look like a step.
+If such a run breaks a promise again and is not void, the bug is ours.

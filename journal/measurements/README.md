@@ -1,0 +1,20 @@
+# Measurements
+
+These pages only record runs. [Performance](../../docs/performance.md) has the latest figures.
+
+| Page | |
+|---|---|
+| [one-size-further](one-size-further.md) | A gate's memory as it starts and through edits, and how nodes grow with the data |
+| [where-the-cpu-went](where-the-cpu-went.md) | Why `steady` lost its gain, an exact pause for the stream, fewer loans, and huge pages that stall |
+| [fixed-costs](fixed-costs.md) | Why plain HTTP and Envoy miss their bars on CPU |
+| [spendable](spendable.md) | Measuring what a merchant can still spend, and what that was before long windows were rebuilt |
+| [faults](faults.md) | Real processes, harmed under load |
+| [separate-machines](separate-machines.md) | Power, disks, packets and clocks on machines of their own |
+| [scale](scale.md) | Full size on separate machines: 2M a second over HTTP, 100 gates, half an hour |
+| [ten-million](ten-million.md) | 10M a second on 100 gates, and the collapse that the first attempt found |
+| [ten-million-again](ten-million-again.md) | The same runs after loans and usage: a worse cold start, and a restarted gate that could not borrow. Then 48 gates, and shorter waits |
+| [last-runs](last-runs.md) | The long checks on the last commits, and those that did not run |
+| [baseline](baseline.md) | The figures that later versions are measured against |
+| [benchmarks](benchmarks.md) | The full-size runs since then, commit by commit |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes cost in speed |
+| [performance-until-c367350c](performance-until-c367350c.md) | Benchmarks up to c367350c |
