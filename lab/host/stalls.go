@@ -48,8 +48,8 @@ func CountStalls() (stop func() time.Duration) {
 			case <-tick.C:
 				awake.Read(time.Since(began), period)
 			case <-stopping:
-				awake.Read(time.Since(began), period)
-				total <- awake.Stalled()
+				passed := time.Since(began)
+				total <- passed - awake.Read(passed, period)
 				return
 			}
 		}
