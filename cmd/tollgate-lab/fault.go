@@ -18,11 +18,12 @@ func faultCommand() *cobra.Command {
 		Short: "Break or repair a running cluster",
 		Long: `Break or repair the cluster that "up" runs. Returns once the fault is in place.
 
-TARGET is a region (us-east), a node (us-east/gate-0), all, leader or leader-region.
+TARGET is a region (us-east), a node (us-east/gate-0), all, keepers, gates, leader or leader-region.
 
   kill, stop      end its processes, with SIGKILL or cleanly
   start           start those that are down, without waiting for readiness
   pause, resume   freeze and wake them
+  throttle        let each have DURATION of processor time in every 100 ms, until resume
 
   cut             cut a region off, silently and both ways; clients still reach it
   cut-out, cut-in lose only what it sends, or only what is sent to it

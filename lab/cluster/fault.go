@@ -31,6 +31,8 @@ const (
 	All          = "all"
 	Leader       = "leader" // the keeper that leads; for a cut, its region
 	LeaderRegion = "leader-region"
+	AllKeepers   = "keepers"
+	AllGates     = "gates"
 )
 
 // A Verb says what a fault does.
@@ -41,10 +43,11 @@ const (
 	Stop   Verb = "stop"   // SIGTERM, and wait for the exit
 	Start  Verb = "start"  // does not wait for readiness
 	Pause  Verb = "pause"  // SIGSTOP
-	Resume Verb = "resume" // SIGCONT; it also ends the next two
+	Resume Verb = "resume" // SIGCONT; it also ends the next three
 
-	Starve Verb = "starve" // let it run for 5 ms in every 250
-	Stall  Verb = "stall"  // hold up a keeper's syncs to disk; needs strace
+	Starve   Verb = "starve"   // let it run for 5 ms in every 250
+	Throttle Verb = "throttle" // let it have By of processor time in every 100 ms, as a container's limit would
+	Stall    Verb = "stall"    // hold up a keeper's syncs to disk; needs strace
 
 	Cut    Verb = "cut"     // silently, both ways
 	CutOut Verb = "cut-out" // only what the target sends
@@ -75,7 +78,7 @@ const (
 func (v Verb) Upgrades() bool { return v == Upgrade || v == Downgrade || v == Rush || v == Finish }
 
 // Sized reports whether a fault of this kind takes a duration.
-func (v Verb) Sized() bool { return v == Skew || v == Delay }
+func (v Verb) Sized() bool { return v == Skew || v == Delay || v == Throttle }
 
 var onNodes = map[Verb]func(*process) error{
 	Kill: (*process).kill, Stop: (*process).stop, Start: (*process).start,
@@ -93,7 +96,7 @@ var onLinks = map[Verb]func(network, Fault){
 }
 
 // Verbs lists every verb.
-var Verbs = []Verb{Kill, Stop, Start, Pause, Resume, Starve, Stall, Cut, CutOut, CutIn, Slow, Delay, Heal, Skew, Wipe, Save, Restore, Damage, Promote, Remove, Add, Upgrade, Downgrade, Rush, Finish}
+var Verbs = []Verb{Kill, Stop, Start, Pause, Resume, Starve, Throttle, Stall, Cut, CutOut, CutIn, Slow, Delay, Heal, Skew, Wipe, Save, Restore, Damage, Promote, Remove, Add, Upgrade, Downgrade, Rush, Finish}
 
 func (f Fault) String() string {
 	text := strings.TrimSpace(fmt.Sprint(f.Verb, " ", f.Target, " ", f.Peer))
@@ -103,12 +106,35 @@ func (f Fault) String() string {
 	return text
 }
 
+// Named lists what a fault that has been injected struck, as regions and nodes. For everything, it lists nothing.
+func (c *Cluster) Named(f Fault) (names []string) {
+	switch f.Target {
+	case All:
+	case AllKeepers:
+		for _, k := range c.Keepers() {
+			names = append(names, k.Name)
+		}
+	case AllGates:
+		for _, g := range c.Gates() {
+			names = append(names, g.Name)
+		}
+	default:
+		if names = append(names, f.Target); f.Peer != "" {
+			names = append(names, f.Peer)
+		}
+	}
+	return names
+}
+
 func (l *Lab) inject(ctx context.Context, f Fault) (Fault, error) {
 	if !slices.Contains(Verbs, f.Verb) {
 		return f, fmt.Errorf("there is no fault called %q: choose from %v", f.Verb, Verbs)
 	}
 	if f.Verb == Delay && f.By < 0 {
 		return f, errors.New("a delay cannot be negative")
+	}
+	if f.Verb == Throttle && f.By <= 0 {
+		return f, errors.New("a throttle needs some processor time for every 100 ms, as in 20ms")
 	}
 	if f.Verb == Skew && !l.opts.Clocks {
 		return f, errors.New("this cluster's clocks cannot be skewed: start it with `tollgate-lab up --clocks`")
@@ -160,7 +186,8 @@ func (l *Lab) injectOnNodes(f Fault) error {
 	}
 	onDisks := f.Verb == Wipe || f.Verb == Save || f.Verb == Restore || f.Verb == Stall
 	targets := slices.DeleteFunc(slices.Clone(l.processes), func(p *process) bool {
-		named := f.Target == All || f.Target == p.Name || f.Target == pki.Region(p.Name)
+		named := f.Target == All || f.Target == p.Name || f.Target == pki.Region(p.Name) ||
+			f.Target == AllKeepers && p.role == pki.Keeper || f.Target == AllGates && p.role == pki.Gate
 		return !named || onDisks && p.role != pki.Keeper || f.Verb == Damage && p.role != pki.Gate
 	})
 	if len(targets) == 0 {
@@ -170,6 +197,8 @@ func (l *Lab) injectOnNodes(f Fault) error {
 	switch f.Verb {
 	case Skew:
 		act = func(p *process) error { return skew.Set(p.skewFile(), f.By) }
+	case Throttle:
+		act = func(p *process) error { return p.throttle(f.By) }
 	case Upgrade:
 		act = replaceProgram(l.opts.Next)
 	case Downgrade:

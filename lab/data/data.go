@@ -9,6 +9,7 @@
 package data
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -32,11 +33,13 @@ type Set struct {
 	Shapes []Shape
 	Crowd  *Population
 
-	s       *scenario.Scenario
-	tenants int      // in the crowd
-	ranks   float64  // the logarithm of one more than that
-	first   []uint32 // each rank's first key, then the first dead key
-	dead    uint32
+	s           *scenario.Scenario
+	tenants     int      // in the crowd
+	ranks       float64  // the logarithm of one more than that
+	active      int      // the first so many send all the calls
+	activeRanks float64  // the logarithm of one more than that
+	first       []uint32 // each rank's first key, then the first dead key
+	dead        uint32
 }
 
 // Group is a named tenant, or several alike.
@@ -50,6 +53,8 @@ type Group struct {
 func New(s *scenario.Scenario, seed uint64) *Set {
 	d := &Set{Seed: seed, s: s, tenants: s.Data.Tenants.Int(), Shapes: shapes()}
 	d.ranks = math.Log(float64(d.tenants + 1))
+	d.active = cmp.Or(s.Data.Active.Int(), d.tenants)
+	d.activeRanks = math.Log(float64(d.active + 1))
 	next := uint32(0)
 	moves := rand.New(rand.NewPCG(s.Seed, 1<<61))
 	d.Crowd = &Population{Shape: s.Shape, Traffic: s.Traffic, Copies: 1, Draw: d.Rank}
@@ -75,7 +80,12 @@ func (d *Set) before(rank, total, least int) int {
 }
 
 // Share is a rank's part of the crowd's traffic.
-func (d *Set) Share(rank int) float64 { return math.Log(float64(rank+2)/float64(rank+1)) / d.ranks }
+func (d *Set) Share(rank int) float64 {
+	if rank >= d.active {
+		return 0
+	}
+	return math.Log(float64(rank+2)/float64(rank+1)) / d.activeRanks
+}
 
 // Zipf draws a number below n, each in inverse proportion to its place.
 func Zipf(r *rand.Rand, n int) int { return zipf(r, math.Log(float64(n+1)), n) }
@@ -83,7 +93,7 @@ func Zipf(r *rand.Rand, n int) int { return zipf(r, math.Log(float64(n+1)), n) }
 func zipf(r *rand.Rand, log float64, n int) int { return min(int(math.Exp(r.Float64()*log))-1, n-1) }
 
 // Rank draws a tenant of the crowd, by its share of the traffic.
-func (d *Set) Rank(r *rand.Rand) int { return zipf(r, d.ranks, d.tenants) }
+func (d *Set) Rank(r *rand.Rand) int { return zipf(r, d.activeRanks, d.active) }
 
 // Key draws a key of a tenant of the crowd. Its first keys are the busiest, but all are used.
 func (d *Set) Key(r *rand.Rand, rank int) uint32 {

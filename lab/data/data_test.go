@@ -90,3 +90,27 @@ shape: {home: 90%, homes: {us-east: 3, ap-east: 1}}`))
 		t.Errorf("us-east is home to %.3f of the traffic, want 0.75", first)
 	}
 }
+
+func TestOnlyActiveTenantsCallAndAllAreOnThePriceList(t *testing.T) {
+	d := set(t, "{keys: 100k, tenants: 10k, active: 300, plans: [25, 10k, 1M], price_list: true}")
+	r, total, last := rand.New(rand.NewPCG(1, 2)), 0.0, 0
+	for rank := range d.Ranks() {
+		total += d.Share(rank)
+	}
+	for range 100_000 {
+		last = max(last, d.Rank(r))
+	}
+	if last != 299 || math.Abs(total-1) > 1e-9 {
+		t.Errorf("the last rank that called was %d, and the shares add up to %v", last, total)
+	}
+	members := map[string]int{}
+	for _, change := range d.Limits() {
+		if tenant := change.GetPutTenant(); tenant != nil {
+			members[tenant.GetPlan()]++
+		}
+	}
+	idle := d.Plans()[0].GetPutPlan()
+	if len(members) != 3 || members[idle.Id] != 9700 || idle.Limits[0].Burst != 75 || !idle.Limits[1].CalendarMonth {
+		t.Errorf("the plans have %v, and the least is %v", members, idle)
+	}
+}

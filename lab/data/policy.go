@@ -135,6 +135,12 @@ func (d *Set) Plans() (all record.Edits) {
 			all = append(all, d.PutPlan(g.Name, g.Limits))
 		}
 	}
+	if d.s.Data.PriceList {
+		for _, perSecond := range d.s.Data.Plans {
+			bucket, month := sold(perSecond)
+			all = append(all, d.PutPlan(planName(perSecond), []scenario.Limit{bucket, month}))
+		}
+	}
 	return all
 }
 
@@ -166,6 +172,11 @@ func (d *Set) Limits() (all record.Edits) {
 		}
 	}
 	for rank := range d.tenants {
+		if d.s.Data.PriceList {
+			plan := d.Prefix() + planName(d.plan(rank))
+			all = append(all, putTenant(&tollgatev1.Tenant{Id: d.Tenant(rank), AllowByDefault: !d.needsPermit(rank), Plan: &plan}))
+			continue
+		}
 		for _, l := range d.LimitsOf(rank) {
 			all = append(all, PutLimit(l))
 		}
@@ -203,6 +214,10 @@ func (d *Set) Limited(rank int) bool {
 func (d *Set) LimitsOf(rank int) []*tollgatev1.Limit {
 	if !d.Limited(rank) {
 		return nil
+	}
+	if d.s.Data.PriceList {
+		bucket, month := sold(d.plan(rank))
+		return []*tollgatev1.Limit{NamedLimit(d.Tenant(rank), bucket), NamedLimit(d.Tenant(rank), month)}
 	}
 	if d.s.Data.Plans != nil {
 		plan := d.plan(rank)
@@ -244,6 +259,15 @@ func (d *Set) plan(rank int) (limit scenario.Number) {
 		}
 	}
 	return limit
+}
+
+func planName(perSecond scenario.Number) string { return fmt.Sprint("plan-", perSecond.Int()) }
+
+// sold gives the limits of a price list's plan.
+func sold(perSecond scenario.Number) (bucket, month scenario.Limit) {
+	const longestMonth = 31 * 24 * 60 * 60
+	return scenario.Limit{Name: "api", Limit: perSecond, Window: time.Second, Burst: scenario.PlanBurst * perSecond},
+		scenario.Limit{Name: "month", Limit: perSecond * longestMonth, Month: true}
 }
 
 // Samples names two tenants of the crowd whose spending is worth a chart: the

@@ -78,6 +78,9 @@ func (o *operator) editLimit(rank int, key uint32) (series []aimed) {
 	}
 	l := limits[o.rand.IntN(len(limits))]
 	l.Limit += o.rand.Uint64N(l.Limit/2 + 2)
+	if l.Burst > 0 {
+		l.Burst = scenario.PlanBurst * l.Limit
+	}
 	if o.rand.IntN(10) == 0 {
 		ref := &tollgatev1.LimitRef{Tenant: l.Tenant, Name: l.Name}
 		series = append(series, o.change(key, &tollgatev1.Change{Kind: &tollgatev1.Change_DeleteLimit{DeleteLimit: ref}}))

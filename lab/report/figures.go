@@ -67,7 +67,7 @@ func catalogue(s *scenario.Scenario) map[string]func(float64) string {
 	add(warm, ofCalls, ofAdmission, ofWarmth)
 	add(scoped(warm, floor), ofCalls)
 	for _, region := range wan.Regions {
-		add(region, ofCalls)
+		add(region, ofCalls, ofLoad)
 		all[scoped(region, worstSecond)], all[scoped(region, worstCalmSecond)] = duration, duration
 	}
 	for _, window := range windowNames {
@@ -82,8 +82,9 @@ func catalogue(s *scenario.Scenario) map[string]func(float64) string {
 	for _, name := range barFigures(s) {
 		if figure, span, _ := scenario.CutSpan(name); span != nil && all[figure] != nil {
 			scope, last := figure[:max(strings.LastIndex(figure, "."), 0)], figure[strings.LastIndex(figure, ".")+1:]
-			if all[name] = ofSpan[last]; last == "late" && slices.Contains(wan.Regions, scope) || ofAdmission[figure] != nil {
-				all[name] = percent
+			ofRegion := slices.Contains(wan.Regions, scope) && (last == "late" || last == "p99" || ofLoad[last] != nil)
+			if ofSpan[last] != nil || ofRegion || ofAdmission[figure] != nil {
+				all[name] = all[figure]
 			}
 		}
 	}
@@ -170,7 +171,7 @@ func (r *run) measureCalls(f figures) {
 	for i, c := range regions {
 		f.calls(r.calls.regions[i], c)
 		f["rate"] += float64(c.decided()) / r.Seconds
-		r.measureLateSpans(f, i)
+		r.measureLoad(f, i)
 	}
 	for group := range len(r.Data.Groups) + 1 {
 		name, cells := scenario.Crowd, []cell{}
@@ -183,16 +184,6 @@ func (r *run) measureCalls(f figures) {
 		f.calls(name, cells...)
 	}
 	f["behind"] = float64(r.Generator.Behind) / float64(max(1, r.Generator.Calls))
-}
-
-// measureLateSpans sets a region's late share in each span that a bar names.
-func (r *run) measureLateSpans(f figures, region int) {
-	cells := r.calls.bySecond[region]
-	for suffix, span := range r.spans() {
-		if all := sum(within(cells, span)); suffix != "" && all.latencies != nil {
-			f[scoped(r.calls.regions[region], "late")+suffix] = float64(all.late()) / float64(all.TotalCount())
-		}
-	}
 }
 
 func (f figures) admission(scope string, a verify.Admission) {

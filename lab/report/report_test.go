@@ -205,3 +205,12 @@ func TestTheWarmUpIsLeftOutOfWarmFiguresOnly(t *testing.T) {
 		t.Error(r.Failures)
 	}
 }
+
+func TestTheFiguresOfOverloadTellDecisionsFromRefusals(t *testing.T) {
+	// In its first second us-west sheds 600 calls of 1,000, so over both it decides 700 a second.
+	in := input(t, 600, `[us-west.kept@0s..1s > 57%, us-west.kept@0s..1s < 58%, us-west.offered > 1.42, us-west.offered < 1.43, us-west.p99@1s.. < 5ms,
+		us-west.decided_p99@0s..1s < 5ms, us-west.p99@0s..1s > 5s, us-west.shed_p99 > 3ms, us-west.shed_p99 < 5ms, us-east.shed_p99 = 0, us-west.unanswered = 0]`)
+	if r := build(t, in); !r.Passed {
+		t.Error(r.Failures)
+	}
+}

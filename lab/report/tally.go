@@ -63,6 +63,7 @@ func kindOf(status uint16) int {
 type cell struct {
 	*latencies
 	kinds [kinds]int64
+	shed  *latencies // the real latency of its 503s, which the others count as late; nil if it has none
 }
 
 func (c *cell) add(call *record.Call) {
@@ -72,6 +73,12 @@ func (c *cell) add(call *record.Call) {
 	kind := kindOf(call.Status)
 	c.kinds[kind]++
 	c.latencies.add(call.Answered-call.Scheduled, kind >= retry)
+	if kind == retry {
+		if c.shed == nil {
+			c.shed = newLatencies()
+		}
+		c.shed.add(call.Answered-call.Scheduled, false)
+	}
 }
 
 func (c *cell) merge(other *cell) {
@@ -82,6 +89,12 @@ func (c *cell) merge(other *cell) {
 		c.latencies = newLatencies()
 	}
 	c.Merge(other.Histogram)
+	if other.shed != nil {
+		if c.shed == nil {
+			c.shed = newLatencies()
+		}
+		c.shed.Merge(other.shed.Histogram)
+	}
 	for kind, n := range other.kinds {
 		c.kinds[kind] += n
 	}

@@ -70,9 +70,7 @@ func (b *saboteur) inject(f cluster.Fault) (cluster.Fault, error) {
 	if err != nil {
 		return f, fmt.Errorf("%v: %w", f, err)
 	}
-	if event.Done = record.Now(); done.Target != cluster.All {
-		event.Targets = slices.DeleteFunc([]string{done.Target, done.Peer}, func(name string) bool { return name == "" })
-	}
+	event.Done, event.Targets = record.Now(), b.Cluster.Named(done)
 	b.events.Fault(event)
 	b.say("%7.1fs  %v", time.Duration(event.Began-b.start).Seconds(), done)
 	return done, nil

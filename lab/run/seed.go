@@ -87,6 +87,9 @@ func sizes(s *scenario.Scenario) string {
 	d := s.Data
 	text := fmt.Sprintf("%d tenants, %d keys, %d rules and %d sessions from %v on %d keepers a region",
 		d.Tenants.Int(), d.Keys.Int(), d.Rules.Int(), d.Sessions.Int(), d.SessionsIn, s.Cluster.Keepers)
+	if d.Active > 0 { // only they have sessions
+		text += fmt.Sprintf("; %d active", d.Active.Int())
+	}
 	for _, t := range s.Tenants {
 		text += fmt.Sprintf("; %d of %s with %d keys and %d rules", t.Count.Int(), t.Name, t.Keys.Int(), t.Rules.Int())
 	}

@@ -161,6 +161,8 @@ func (f *flaws) data(s *Scenario) {
 	f.require(m.Unknown+m.Dead+m.Changed+m.Sessions+m.Hops <= 1, "mix: unknown, dead, changed, sessions and hops add up to over 100%%")
 	f.require(m.SessionTTL >= time.Second, "mix: session_ttl must be a second or more")
 	f.require(slices.IsSorted(d.Plans), "data: write the plans in rising order")
+	f.require(d.Active <= d.Tenants, "data: more tenants are active than there are")
+	f.require(!d.PriceList || d.Plans != nil, "data: price_list needs plans")
 	f.require(d.LongLimit == 0 || d.Plans != nil && d.LongLimit >= time.Second, "data: long_limit is a window, as in 24h, and needs plans")
 	f.weights("region", d.SessionsIn, wan.Regions...)
 	f.weights("window", d.Windows, "1s", "10s", "1m", "1h", "24h")
@@ -214,13 +216,13 @@ func (f *flaws) tenants(s *Scenario) {
 }
 
 func (f *flaws) faults(s *Scenario) {
-	targets := append([]string{cluster.All, cluster.Leader, cluster.LeaderRegion}, wan.Regions...)
+	targets := append([]string{cluster.All, cluster.Leader, cluster.LeaderRegion, cluster.AllKeepers, cluster.AllGates}, wan.Regions...)
 	for _, fault := range s.Faults {
 		region, _, _ := strings.Cut(fault.Target, "/")
 		f.oneOf("target", region, targets...)
 		f.require(slices.Contains(cluster.Verbs, fault.Do), "there is no fault called %q: choose from %v", fault.Do, cluster.Verbs)
 		f.require(fault.By == 0 || fault.Do.Sized(), "a %s takes no `by`", fault.Do)
-		f.require(fault.By > 0 || fault.Do != cluster.Delay, "the delay at %v needs a `by` above zero, as in 3s", fault.At)
+		f.require(fault.By > 0 || !fault.Do.Sized() || fault.Do == cluster.Skew, "the %s at %v needs a `by` above zero, as in 20ms", fault.Do, fault.At)
 		f.require(fault.At < s.Duration, "the fault at %v comes after the run", fault.At)
 		f.require(fault.For == 0 || Repairs[fault.Do] != "", "nothing undoes a %s, so it takes no `for`", fault.Do)
 		f.require(fault.Times <= 1 || fault.For > 0, "the fault at %v needs a `for` to be repeated", fault.At)

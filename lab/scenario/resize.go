@@ -21,6 +21,7 @@ func (s *Scenario) Shrink(x float64) {
 		}
 	}
 	shrink(&s.Data.Tenants, 20)
+	shrink(&s.Data.Active, 20)
 	shrink(&s.Data.Keys, 1000)
 	shrink(&s.Data.Rules, 100)
 	shrink(&s.Data.Sessions, 100)

@@ -145,6 +145,8 @@ type Data struct {
 	Keys     Number `yaml:"keys"`
 	Rules    Number `yaml:"rules"`
 	Sessions Number `yaml:"sessions"`
+	// Active is how many of the tenants send calls, if not all. The others have keys, rules and limits, and stay idle.
+	Active Number `yaml:"active"`
 
 	// Shadowed is the share of the crowd's rules that are shadow rules, drawn again at each edit. If it is
 	// set, all tenants also have two shadow rules that match every call, a forbid and a permit.
@@ -163,7 +165,14 @@ type Data struct {
 	// LongLimit, if set, is the window of a second limit that every tenant on a plan has. It is as large as
 	// the plan would allow in that time, so it is never reached.
 	LongLimit time.Duration `yaml:"long_limit"`
+	// PriceList makes the plans like those of a real API. Each is one plan that its tenants are put on, with a token
+	// bucket of PlanBurst and a limit on the calendar month that is never reached. It measures what such plans cost, and
+	// is off so that the benchmark plans stays comparable across commits. See journal/decisions/scale-lab.md.
+	PriceList bool `yaml:"price_list"`
 }
+
+// PlanBurst is the seconds of refill that a bucket of a price list holds.
+const PlanBurst = 3
 
 // PlanUse is the most of its plan that a tenant sends.
 const PlanUse = 0.8
@@ -236,7 +245,7 @@ type Fault struct {
 	Do     cluster.Verb  `yaml:"do"`
 	Target string        `yaml:"target"`
 	Peer   string        `yaml:"peer"`
-	By     time.Duration `yaml:"by"`    // the size of a skew or a delay
+	By     time.Duration `yaml:"by"`    // the size of a skew, a delay or a throttle
 	For    time.Duration `yaml:"for"`   // then it is repaired; zero means after the run
 	Times  int           `yaml:"times"` // with as long again between them
 }
@@ -254,7 +263,7 @@ var Repairs = map[cluster.Verb]cluster.Verb{
 	cluster.Kill: cluster.Start, cluster.Stop: cluster.Start,
 	cluster.Wipe: cluster.Start, cluster.Restore: cluster.Start, cluster.Damage: cluster.Start,
 	cluster.Upgrade: cluster.Start, cluster.Downgrade: cluster.Start,
-	cluster.Pause: cluster.Resume, cluster.Starve: cluster.Resume, cluster.Stall: cluster.Resume,
+	cluster.Pause: cluster.Resume, cluster.Starve: cluster.Resume, cluster.Throttle: cluster.Resume, cluster.Stall: cluster.Resume,
 	cluster.Cut: cluster.Heal, cluster.CutIn: cluster.Heal, cluster.CutOut: cluster.Heal,
 	cluster.Slow: cluster.Heal, cluster.Delay: cluster.Heal,
 	cluster.Skew: cluster.Skew, // by zero

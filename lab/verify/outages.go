@@ -23,7 +23,7 @@ type outage struct {
 // undo gives the repair of each harm. Any other verb is over once it is done.
 var undo = map[string]string{
 	"kill": "start", "stop": "start", "wipe": "start", "restore": "start", "damage": "start", "upgrade": "start", "downgrade": "start",
-	"pause": "resume", "starve": "resume", "stall": "resume",
+	"pause": "resume", "starve": "resume", "throttle": "resume", "stall": "resume",
 	"cut": "heal", "cut-in": "heal", "cut-out": "heal", "slow": "heal", "delay": "heal",
 }
 
