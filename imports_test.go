@@ -59,6 +59,13 @@ func TestGateKnowsNeitherRaftNorPebble(t *testing.T) {
 		"go.etcd.io/raft", "github.com/cockroachdb/pebble", "internal/replog", "internal/keeper")
 }
 
+// Running nodes know nothing of the formats in which they do not run.
+func TestOnlyTheCommandImportsMigration(t *testing.T) {
+	deps := imports(t, ".Deps")
+	delete(deps, "internal/keeper/migrate")
+	forbid(t, deps, []string{"internal"}, "internal/keeper/migrate")
+}
+
 func TestClientAndNodesShareOnlyTheAPI(t *testing.T) {
 	deps := imports(t, ".Deps")
 	forbid(t, deps, []string{"client", "api"}, "internal")

@@ -7,32 +7,35 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tollgate/tollgate/internal/config"
-	"github.com/tollgate/tollgate/internal/keeper"
+	"github.com/tollgate/tollgate/internal/keeper/migrate"
 )
 
 const migrated = `migrated version %d in %s
 
 On every other keeper, run: tollgate migrate --follow %[1]d --config FILE
-Then start all the keepers, and then the gates.
+Then start all the keepers, and then the gates.%[3]s`
 
-From format 4, windows of an hour or more go on with what they had left. Format 5 never stored that, so its
-open windows stay closed until they end, or until you run "tollgate limit reopen".`
+const closedByMigration = `
+
+It is not known what was spent of %d open windows of an hour or more, so they stay closed: their calls get 429 until they end.
+To reopen them, which may overspend them, run "tollgate limit reopen --all" once the keepers are up.`
 
 func (c *cli) migrate() *cobra.Command {
 	var follow uint64
 	var backup string
 	cmd := &cobra.Command{
 		Use:   "migrate --config FILE",
-		Short: "Bring a stopped cluster across from a build before the first release",
-		Long: `Convert a keeper's disk from format 4 or 5. Those builds cannot run beside this one, so the cluster stops once.
-Upgrades between releases need neither this command nor a stop: see "tollgate upgrade finish".
+		Short: "Bring a stopped cluster across from a format that is too old for this release",
+		Long: `Convert a keeper's disk from format 4, 5, 6 or 7. This release does not run in those, so the cluster stops once.
+A cluster in a later format needs neither this command nor a stop: see "tollgate upgrade finish".
 
-  1. Stop every gate. Then stop every keeper, cleanly.
+  1. Stop every gate. Wait ten seconds, and then stop every keeper, cleanly.
   2. On one voting keeper, run this command. It prints a version.
   3. On every other keeper, run it with --follow and that version. It fails if that keeper has a later one.
   4. Start all the keepers, and then the gates.
 
-Each keeper's old data is kept in its data folder, under ` + keeper.OldDataDir + `.
+Each keeper's old data is kept in its data folder, under ` + migrate.OldDataDir + `. Leave the folder "usage" where it is.
+If only one keeper is that old, and the cluster has gone on without it, just empty its data folder.
 
 With --backup, step 2 reads a backup into an empty data folder. The backup must have been taken after every gate
 had stopped, or what they spent later can be spent again. For any other backup, use "tollgate restore".`,
@@ -48,32 +51,36 @@ had stopped, or what they spent later can be spent again. For any other backup, 
 		if err != nil {
 			return err
 		}
-		var r keeper.Restored
+		var r migrate.Migrated
 		switch {
 		case cmd.Flags().Changed("follow"):
-			if err = keeper.SetAside(cfg, follow); err == nil {
+			if err = migrate.SetAside(cfg, follow); err == nil {
 				return c.print(object{"set_aside": true}, "set the old data aside in %s: once it starts, this keeper will copy the one that was migrated", cfg.Data)
 			}
 		case backup != "":
 			r, err = migrateBackup(cfg, backup)
 		default:
-			r, err = keeper.Migrate(cfg)
+			r, err = migrate.Disk(cfg)
 		}
-		if errors.Is(err, keeper.ErrNothingToMigrate) {
+		if errors.Is(err, migrate.ErrNothingToMigrate) {
 			return c.print(object{}, "nothing to do: %v", err)
 		} else if err != nil {
 			return err
 		}
-		return c.print(object{"version": fmt.Sprint(r.Version), "next": fmt.Sprint(r.Next)}, migrated, r.Version, cfg.Data)
+		var closed string
+		if r.ClosedWindows > 0 {
+			closed = fmt.Sprintf(closedByMigration, r.ClosedWindows)
+		}
+		return c.print(object{"version": fmt.Sprint(r.Version), "next": fmt.Sprint(r.Next), "closed_windows": r.ClosedWindows}, migrated, r.Version, cfg.Data, closed)
 	}
 	return cmd
 }
 
-func migrateBackup(cfg config.Keeper, path string) (keeper.Restored, error) {
+func migrateBackup(cfg config.Keeper, path string) (migrate.Migrated, error) {
 	backup, err := open(path)
 	if err != nil {
-		return keeper.Restored{}, err
+		return migrate.Migrated{}, err
 	}
 	defer backup.Close()
-	return keeper.MigrateBackup(cfg, backup)
+	return migrate.Backup(cfg, backup)
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tollgate/tollgate/internal/config"
-	"github.com/tollgate/tollgate/internal/keeper"
+	"github.com/tollgate/tollgate/internal/keeper/migrate"
 )
 
 const restored = `restored version %d into %s
@@ -44,7 +44,7 @@ This is not for one lost disk. A keeper that starts empty catches up by itself.`
 			return err
 		}
 		defer backup.Close()
-		r, err := keeper.Restore(cfg, backup)
+		r, err := migrate.Restore(cfg, backup)
 		if err != nil {
 			return err
 		}

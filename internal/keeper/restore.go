@@ -26,39 +26,43 @@ type Restored struct {
 // Restore makes a keeper's empty data folder the start of a new history, from a backup.
 // It is for one keeper only: the others start with empty folders, and copy that one.
 func Restore(cfg config.Keeper, backup io.Reader) (Restored, error) {
-	return found(cfg, backup, (*store.Store).Restore, nil)
+	return Found(cfg, backup, Founding{})
 }
 
-// scratchDir is where, in a data folder, the state of a new history is built.
-const scratchDir = "restoring"
+// ScratchDir is where, in a data folder, the state of a new history is built.
+const ScratchDir = "restoring"
 
 // refuseUnfinishedRestore fails if a restore or a migration was killed before its state was in place. The keeper
 // would take its disk for empty, and with the others, whose disks were emptied for the restore, would found an empty cluster.
 func refuseUnfinishedRestore(cfg config.Keeper) error {
-	scratch := filepath.Join(cfg.Data, scratchDir)
+	scratch := filepath.Join(cfg.Data, ScratchDir)
 	if _, err := os.Stat(scratch); err != nil {
 		return nil
 	}
-	if _, err := os.Stat(filepath.Join(cfg.Data, stateDir)); !errors.Is(err, os.ErrNotExist) {
+	if _, err := os.Stat(filepath.Join(cfg.Data, StateDir)); !errors.Is(err, os.ErrNotExist) {
 		return nil
 	}
 	return fmt.Errorf("a restore or a migration is under way, or was cut short: let it finish, or run it again. If this keeper is to copy another instead, delete %s", scratch)
 }
 
-// A loader fills a store from a backup.
-type loader func(*store.Store, io.Reader, func(*nodev1.Position) *nodev1.Position) (*nodev1.VersionRange, error)
+// A Founding has the steps that a migration adds to a restore. Either may be nil.
+type Founding struct {
+	// Amend may change the new state, before it is put in place.
+	Amend func(*store.Store) error
+	// MakeRoom moves the old data away, once the new state is complete. Without it, the data folder must be empty.
+	MakeRoom func() error
+}
 
-// found builds the state of a new history beside the keeper's data, so that a failure leaves no half of one. Then it
-// calls makeRoom, and puts the state in place. If makeRoom is nil, the data folder must be empty.
-func found(cfg config.Keeper, backup io.Reader, load loader, makeRoom func() error) (Restored, error) {
+// Found is Restore with further steps. It builds the state of the new history beside the keeper's data, so that a failure leaves no half of one.
+func Found(cfg config.Keeper, backup io.Reader, steps Founding) (Restored, error) {
 	if !slices.ContainsFunc(cfg.Keepers, func(p config.Peer) bool { return p.Name == cfg.Name && !p.Standby }) {
 		return Restored{}, fmt.Errorf("%s is a standby: choose a keeper that votes", cfg.Name)
 	}
 	held, _ := os.ReadDir(cfg.Data)
-	if makeRoom == nil && slices.ContainsFunc(held, func(e os.DirEntry) bool { return e.Name() == logDir || e.Name() == stateDir }) {
+	if steps.MakeRoom == nil && slices.ContainsFunc(held, func(e os.DirEntry) bool { return e.Name() == LogDir || e.Name() == StateDir }) {
 		return Restored{}, fmt.Errorf("%s holds a keeper's data: stop every keeper, and move all their data folders aside first", cfg.Data)
 	}
-	scratch := filepath.Join(cfg.Data, scratchDir)
+	scratch := filepath.Join(cfg.Data, ScratchDir)
 	if err := errors.Join(os.RemoveAll(scratch), os.MkdirAll(cfg.Data, 0o700)); err != nil {
 		return Restored{}, err
 	}
@@ -67,21 +71,24 @@ func found(cfg config.Keeper, backup io.Reader, load loader, makeRoom func() err
 	if err != nil {
 		return Restored{}, err
 	}
-	lost, err := load(s, backup, func(at *nodev1.Position) *nodev1.Position { return replog.Refound(at, peers(cfg)) })
-	if err = errors.Join(err, s.Close()); err == nil && makeRoom != nil {
-		err = makeRoom()
+	lost, err := s.Restore(backup, func(at *nodev1.Position) *nodev1.Position { return replog.Refound(at, peers(cfg)) })
+	if err == nil && steps.Amend != nil {
+		err = steps.Amend(s)
+	}
+	if err = errors.Join(err, s.Close()); err == nil && steps.MakeRoom != nil {
+		err = steps.MakeRoom()
 	}
 	if err == nil {
-		err = os.Rename(scratch, filepath.Join(cfg.Data, stateDir))
+		err = os.Rename(scratch, filepath.Join(cfg.Data, StateDir))
 	}
 	if err != nil {
 		return Restored{}, err
 	}
-	return Restored{Version: lost.After, Next: lost.Before}, syncDir(cfg.Data)
+	return Restored{Version: lost.After, Next: lost.Before}, SyncDir(cfg.Data)
 }
 
-// syncDir makes the renaming of what is in a folder durable.
-func syncDir(path string) error {
+// SyncDir makes the renaming of what is in a folder durable.
+func SyncDir(path string) error {
 	dir, err := os.Open(path)
 	if err != nil {
 		return err

@@ -1,7 +1,6 @@
 package replog
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
@@ -62,19 +61,6 @@ func TestAMovedKeeperIsStillFoundAtTheAddressInTheConfig(t *testing.T) {
 	c.halt(c.keepers...)
 	c.start(c.keepers...)
 	c.save(c.keepers[2], 1)
-}
-
-func TestAMoveThatAnOlderFormatWouldIgnoreIsRefused(t *testing.T) {
-	if virtual.Runs(t, TestAMoveThatAnOlderFormatWouldIgnoreIsRefused) {
-		return
-	}
-	c := newCluster(t, 3)
-	c.awaitCurrent(c.keepers...)
-	via := c.keepers[0]
-	via.Format = func() uint32 { return formatOfMoves - 1 }
-	if err := via.Add(c.ctx, c.keepers[1].Name, "127.0.0.1:1"); !errors.Is(err, ErrRefused) {
-		t.Errorf("got %v", err)
-	}
 }
 
 func TestAKeeperThatIsAddedAgainIsDialledThoughOnlyTheAskedKeepersConfigIsNew(t *testing.T) {

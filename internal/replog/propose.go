@@ -113,27 +113,17 @@ func (l *Log) noteClog(clogged bool) {
 	}
 }
 
-// formatOfMoves is the first format in which the log records that a keeper was moved.
-const formatOfMoves = 8
-
 // Add makes a keeper a standby, or moves a member to a new address.
 func (l *Log) Add(ctx context.Context, name, address string) error {
 	if err := pki.CheckName(name); err != nil {
 		return fmt.Errorf("%w: %w", ErrRefused, err)
 	}
-	member := &nodev1.Member{Name: name, Address: address}
-	moves := slices.ContainsFunc(l.Status().Members, func(m replica.MemberStatus) bool { return m.Name == name && m.Address != address })
-	switch listed := l.listedAddress(name); {
-	case !moves:
-		// If it was removed, the configs may still list its old address.
-		isNew := !slices.ContainsFunc(l.Status().Members, func(m replica.MemberStatus) bool { return m.Name == name })
-		member.Moved = isNew && listed != "" && listed != address && l.inFormat(formatOfMoves)
-	case l.inFormat(formatOfMoves):
-		member.Moved = true
-	case listed != "" && listed != address:
-		return fmt.Errorf("%w: this keeper's config lists %s at %s, and until the upgrade is finished that overrides the log; "+
-			"run `tollgate upgrade finish` first, or change the address in every node's config", ErrRefused, name, listed)
+	members := l.Status().Members
+	known := l.listedAddress(name) // if it was removed, the configs may still list its old address
+	if i := slices.IndexFunc(members, func(m replica.MemberStatus) bool { return m.Name == name }); i >= 0 {
+		known = members[i].Address
 	}
+	member := &nodev1.Member{Name: name, Address: address, Moved: known != "" && known != address}
 	return l.change(ctx, &nodev1.Proposal{Kind: &nodev1.Proposal_Add{Add: member}})
 }
 
@@ -170,7 +160,7 @@ func (l *Log) Remove(ctx context.Context, name string) error {
 // ConfirmTime takes an operator's word that the time is about now, and moves the log's time to the
 // keepers' clocks if they agree. It goes back only if putBack is set.
 func (l *Log) ConfirmTime(ctx context.Context, now time.Time, putBack bool) error {
-	c := &nodev1.TimeConfirmation{Now: now.UnixMilli(), PutBack: putBack, Attests: l.inFormat(FormatOfAttestedLeaps)}
+	c := &nodev1.TimeConfirmation{Now: now.UnixMilli(), PutBack: putBack, Attests: true}
 	return l.change(ctx, &nodev1.Proposal{Kind: &nodev1.Proposal_ConfirmTime{ConfirmTime: c}})
 }
 
@@ -185,11 +175,6 @@ func (l *Log) Witness(ctx context.Context, gate string, version uint64) error {
 	l.Logger.Error(replica.LossAdvice, "witness", gate)
 	return l.change(ctx, &nodev1.Proposal{Kind: &nodev1.Proposal_Witness{Witness: version}})
 }
-
-// FormatOfAttestedLeaps is the first format in which logtime.Attest may be used.
-const FormatOfAttestedLeaps = 8
-
-func (l *Log) inFormat(least uint32) bool { return l.Format == nil || l.Format() >= least }
 
 // change makes a proposal that the log itself carries out.
 func (l *Log) change(ctx context.Context, proposal *nodev1.Proposal) error {

@@ -7,7 +7,7 @@ import (
 	"os/exec"
 )
 
-// migrate does as an operator would for a folder that a build from before the first release has left.
+// migrate does as an operator would for a folder whose format is too old for the program.
 // For any other folder, and with a program that is that old itself, it does nothing.
 func (l *Lab) migrate() error {
 	keepers := l.Keepers()

@@ -18,6 +18,7 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/lease"
 	"github.com/tollgate/tollgate/internal/policy"
+	"github.com/tollgate/tollgate/internal/sys/release"
 	"github.com/tollgate/tollgate/internal/wire/known"
 	"github.com/tollgate/tollgate/internal/wire/snapcodec"
 )
@@ -237,6 +238,8 @@ func (l *loader) apply(ctx context.Context, messages <-chan []message, rows chan
 	for some := range messages {
 		for _, m := range some {
 			switch {
+			case m.Format != 0 && m.Format < release.OldestFormat:
+				return fmt.Errorf("it begins in format %d, whose updates this release does not apply", m.Format)
 			case m.GetSnapshotStart() != nil && l.Start == nil:
 				l.Start, l.Index, l.Time = m.GetSnapshotStart(), indexOf(m.Feed), m.Time
 				m.part.Update = &nodev1.Update{Version: l.Start.Version} // it may have no parts

@@ -25,8 +25,6 @@ const (
 	importDepth = 32
 	// cachedProfiles bounds a stream's profileCache.
 	cachedProfiles = 500_000
-	// chainedImportFormat is the format from which the log checks a batch's previous digest.
-	chainedImportFormat = 8
 )
 
 type importStream = connect.BidiStream[v1.ImportRequest, v1.ImportResponse]
@@ -124,11 +122,8 @@ func (s *Service) packBatch(req *v1.ImportRequest, known profileCache) (*nodev1.
 	}
 
 	batch := &nodev1.Import{
-		Id: req.Id, Offset: req.Offset, Round: req.Round, Digest: req.Digest, Finish: req.Finish,
+		Id: req.Id, Offset: req.Offset, Round: req.Round, Digest: req.Digest, PreviousDigest: req.PreviousDigest, Finish: req.Finish,
 		Keys: &nodev1.Keys{Ids: req.KeyIds, Profiles: req.KeyProfiles, Expiries: req.KeyExpiries},
-	}
-	if s.Store.Format() >= chainedImportFormat {
-		batch.PreviousDigest = req.PreviousDigest
 	}
 	numbers := make([]uint32, len(req.Profiles))
 	return batch, s.Store.View(func(v *store.View) error {

@@ -71,10 +71,7 @@ func (s *Service) stagePlans(ctx context.Context, changes []*v1.Change) error {
 // stage takes one step of staging.
 func (s *Service) stage(ctx context.Context, p *v1.Plan) (r store.Result, err error) {
 	w := &write{command: &nodev1.Command{Kind: &nodev1.Command_StagePlan{StagePlan: p}}}
-	if w.cost, err = s.cost(w.command); w.cost > maxCost { // only before format 8, which takes smaller steps
-		return r, failure(connect.CodeUnavailable, "the tenants of plan %q still have accounts of limits that were removed from it, "+
-			"and those take some minutes to retire: send this again later, with the same id", p.Id)
-	} else if err != nil {
+	if w.cost, err = s.cost(w.command); err != nil {
 		return r, err
 	}
 	if err := s.start(ctx, w); err != nil {

@@ -75,15 +75,7 @@ func (s *Service) weighRules(ctx context.Context, w *write, most time.Duration) 
 		for i, report := range found.Rules {
 			changes[i].GetPutRule().Weight = uint32(report.Weight)
 		}
-		if err := s.setCost(w, who); err != nil {
-			return err
-		}
-		var refusal *store.Refusal
-		if err := s.read(func(v *store.View) { refusal = v.VetAllWeight(w.command) }); err != nil || refusal == nil {
-			return err
-		}
-		w.overState = true
-		return connect.NewError(refusalCodes[refusal.Kind], refusal)
+		return s.setCost(w, who)
 	}
 	large := proto.Size(w.command) > fewRuleBytes
 	if large || who.role == roleTenant {

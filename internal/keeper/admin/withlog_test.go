@@ -2,7 +2,6 @@ package admin
 
 import (
 	"bytes"
-	"compress/gzip"
 	"context"
 	"crypto/rand"
 	"encoding/base64"
@@ -32,6 +31,7 @@ import (
 	"github.com/tollgate/tollgate/internal/replog"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/wire/pki"
+	"github.com/tollgate/tollgate/lab/saved"
 )
 
 // withLog returns the service of a keeper that is its cluster's only one, and a function that saves a command there.
@@ -236,14 +236,15 @@ func TestTheRepeatOfAnUndoIsAnsweredOnceTheUndoneRecordIsGone(t *testing.T) {
 }
 
 func TestAReopeningFromZeroThatIsTooNewChangesNothing(t *testing.T) {
-	packed, err := os.ReadFile("../store/testdata/unreleased/5/backup.gz") // which has daily limits, and comes across in format 6
+	old, err := saved.Unpack("8", t.TempDir()) // which has daily limits, in a format whose reopenings have no id
 	if err != nil {
 		t.Fatal(err)
 	}
-	backup, err := gzip.NewReader(bytes.NewReader(packed))
+	backup, err := os.Open(old.Backup())
 	if err != nil {
 		t.Fatal(err)
 	}
+	defer backup.Close()
 	s, _ := withLogFrom(t, backup)
 	s.Long = func(look func(*ledger.Long)) {
 		record := ledger.NewLong()
@@ -256,7 +257,7 @@ func TestAReopeningFromZeroThatIsTooNewChangesNothing(t *testing.T) {
 	}
 	ctx := context.WithValue(t.Context(), callerKey{}, caller{actor: "root", role: roleAdmin})
 	for {
-		_, err := s.ReopenLimits(ctx, connect.NewRequest(&v1.ReopenLimitsRequest{All: true, FromZero: true}))
+		_, err := s.ReopenLimits(ctx, connect.NewRequest(&v1.ReopenLimitsRequest{All: true, FromZero: true, Id: "once"}))
 		if connect.CodeOf(err) == connect.CodeUnavailable { // the disk is slow
 			continue
 		}

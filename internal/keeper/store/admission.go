@@ -18,8 +18,6 @@ const (
 	revocationsLinger = 2 * time.Second
 	// maxHolders bounds the head. When more tenants have turns, those with the least are forgotten.
 	maxHolders = 16
-	// heldTurnsFormat is the first in which a tenant is held to maxHeld.
-	heldTurnsFormat = 8
 )
 
 // admit is admission control for the whole cluster. A keeper that has a costly command first asks the log for a turn
@@ -65,9 +63,6 @@ func (t *txn) admitRevocation(author *nodev1.Author, length time.Duration) Resul
 // hold adds a turn, which ends in some time, to those that its tenant holds. If that would be too much, it returns how long those last instead.
 // A line is served in order, so everybody would wait for all that one tenant had taken through every keeper.
 func (t *txn) hold(author *nodev1.Author, revocations bool, length, end time.Duration) (later time.Duration) {
-	if t.head.Format < heldTurnsFormat {
-		return 0
-	}
 	// The log's time stands still while it is ahead of the clocks, and a hold must end all the same.
 	now := min(t.timeOfAsking(author), time.Duration(cmp.Or(author.GetTime(), t.entry.Time))*time.Millisecond)
 	turn := &nodev1.HeldTurns{Tenant: author.GetTenant(), Revocations: revocations, Length: int64(length), Until: int64(now + end)}

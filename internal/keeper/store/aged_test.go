@@ -92,8 +92,6 @@ func TestLeavingALargePlanIsChargedForAndBounded(t *testing.T) {
 	if refusal := r.do(leave).Refusal; refusal == nil || !strings.HasPrefix(refusal.Message, "too large: ") {
 		t.Errorf("the log says %v", refusal)
 	}
-	r.setFormat(formatOfBounds - 1)
-	r.saves(leave) // as older keepers do
 }
 
 func TestAnUpdateThatNoLinkCarriesSendsGatesToASnapshot(t *testing.T) {
@@ -140,68 +138,49 @@ func TestRetiredAccountsAreGivenOutAsFastAsNewOnes(t *testing.T) {
 
 func TestASweepTakesSmallStepsAfterAPlanHasLostItsLimits(t *testing.T) {
 	t.Parallel()
-	for _, format := range []uint32{formatOfBounds - 1, formatOfBounds} {
-		r := open(t, vfs.NewMem())
-		r.setFormat(format)
-		r.saves(planOf("p", policy.MaxPlanLimits))
-		r.saves(editOfEach(0, 400, `{"putTenant":{"id":"t%d","plan":"p"}}`))
-		r.saves(planOf("p", 0))
-		if format < formatOfBounds {
-			if edit, step := r.estimate(planOf("p", 1)), r.estimate(stage(planOf("p", 1))); min(edit, step) < 400*policy.MaxPlanLimits*rowCost {
-				t.Errorf("in format %d, a new limit is estimated at %v, and a step of staging at %v", format, edit, step)
-			}
-			continue
-		}
-		if refusal := r.do(planOf("p", 1)).Refusal; refusal == nil || refusal.Kind != Unstaged {
-			t.Errorf("a new limit got %v", refusal)
-		}
-		tidied, staged := r.accountsFed(func() { r.pass(time.Second) }), r.accountsFed(func() { r.saves(stage(planOf("p", 1))) })
-		if tidied == 0 || max(tidied, staged) > stageAccounts {
-			t.Errorf("one entry tidied %d accounts, and one staged %d", tidied, staged)
-		}
+	r := open(t, vfs.NewMem())
+	r.saves(planOf("p", policy.MaxPlanLimits))
+	r.saves(editOfEach(0, 400, `{"putTenant":{"id":"t%d","plan":"p"}}`))
+	r.saves(planOf("p", 0))
+	if refusal := r.do(planOf("p", 1)).Refusal; refusal == nil || refusal.Kind != Unstaged {
+		t.Errorf("a new limit got %v", refusal)
+	}
+	tidied, staged := r.accountsFed(func() { r.pass(time.Second) }), r.accountsFed(func() { r.saves(stage(planOf("p", 1))) })
+	if tidied == 0 || max(tidied, staged) > stageAccounts {
+		t.Errorf("one entry tidied %d accounts, and one staged %d", tidied, staged)
 	}
 }
 
 func TestALargeRecordPushesOutSmallOnesAFewAtATime(t *testing.T) {
 	t.Parallel()
 	const small, rules = 12_000, 60
-	for _, format := range []uint32{formatOfBounds - 1, formatOfBounds} {
-		r := open(t, vfs.NewMem())
-		r.setFormat(format)
-		r.saves(putTenant("t0"))
-		r.addRecords(hostile, small)
-		r.saves(by(hostile, editOfEach(0, rules, `{"putRule":{"tenant":"t0","id":"r%d","cedar":"`+strings.Repeat("x", 16_000)+`"}}`)))
-		deletion := by(hostile, editOfEach(0, rules, `{"deleteRule":{"tenant":"t0","id":"r%d"}}`))
-		if cost := r.estimate(deletion); cost > fair.TenantBurst/4 {
-			t.Errorf("in format %d, with room in the trail, it costs %v", format, cost)
-		}
-		r.fillTrail(hostile)
-		cost := r.estimate(deletion)
-		r.saves(deletion)
-		first := r.auditAccount(hostile)
-		if format < formatOfBounds {
-			if cost <= fair.TenantBurst || first.Bytes > tenantAuditBytes {
-				t.Errorf("in format %d it costs %v, and leaves %v", format, cost, first)
-			}
-			continue
-		}
-		r.saves(by(hostile, edit("", "")))
-		if second := r.auditAccount(hostile); first.Dropped > 200 || second.Dropped-first.Dropped > 10 {
-			t.Errorf("the large edit dropped %d records, and a small one %d more", first.Dropped, second.Dropped-first.Dropped)
-		}
-		for range small / (trimWork / recordWork) {
-			r.pass(trimEvery)
-		}
-		trail, last := r.trail(AuditQuery{Actor: hostile.Actor, MaxChanges: 1}), r.auditAccount(hostile)
-		if last.Bytes > tenantAuditBytes || trail[len(trail)-1].RecordsDropped != last.Dropped || len(trail)-1+int(last.Dropped) != small+3 {
-			t.Errorf("some seconds later the account is %v, and the trail has %d records from %v", last, len(trail), trail[len(trail)-1])
-		}
-		r.view(func(v *View) {
-			if v.has(overfull.row(auditAccount(hostile))) {
-				t.Error("it is still listed as overfull")
-			}
-		})
+	r := open(t, vfs.NewMem())
+	r.saves(putTenant("t0"))
+	r.addRecords(hostile, small)
+	r.saves(by(hostile, editOfEach(0, rules, `{"putRule":{"tenant":"t0","id":"r%d","cedar":"`+strings.Repeat("x", 16_000)+`"}}`)))
+	deletion := by(hostile, editOfEach(0, rules, `{"deleteRule":{"tenant":"t0","id":"r%d"}}`))
+	if cost := r.estimate(deletion); cost > fair.TenantBurst/4 {
+		t.Errorf("with room in the trail, it costs %v", cost)
 	}
+	r.fillTrail(hostile)
+	r.saves(deletion)
+	first := r.auditAccount(hostile)
+	r.saves(by(hostile, edit("", "")))
+	if second := r.auditAccount(hostile); first.Dropped > 200 || second.Dropped-first.Dropped > 10 {
+		t.Errorf("the large edit dropped %d records, and a small one %d more", first.Dropped, second.Dropped-first.Dropped)
+	}
+	for range small / (trimWork / recordWork) {
+		r.pass(trimEvery)
+	}
+	trail, last := r.trail(AuditQuery{Actor: hostile.Actor, MaxChanges: 1}), r.auditAccount(hostile)
+	if last.Bytes > tenantAuditBytes || trail[len(trail)-1].RecordsDropped != last.Dropped || len(trail)-1+int(last.Dropped) != small+3 {
+		t.Errorf("some seconds later the account is %v, and the trail has %d records from %v", last, len(trail), trail[len(trail)-1])
+	}
+	r.view(func(v *View) {
+		if v.has(overfull.row(auditAccount(hostile))) {
+			t.Error("it is still listed as overfull")
+		}
+	})
 }
 
 func TestALateSealCoversOnlySomeAccounts(t *testing.T) {

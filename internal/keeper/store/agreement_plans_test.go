@@ -15,6 +15,7 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/replog"
+	"github.com/tollgate/tollgate/internal/sys/release"
 )
 
 var agreementSeeds = flag.Uint64("agreement.seeds", 6, "how many logs of plans and quota the keepers must agree on")
@@ -69,9 +70,7 @@ func (l *planLog) quota() *nodev1.QuotaCommand {
 	case 3:
 		return &nodev1.QuotaCommand{Reopen: []uint32{account}, ReopenNew: l.IntN(4) == 0}
 	case 4:
-		if l.calm.Format() >= formatOfBounds {
-			return &nodev1.QuotaCommand{Restart: []uint32{account}}
-		}
+		return &nodev1.QuotaCommand{Restart: []uint32{account}}
 	}
 	return &nodev1.QuotaCommand{Seal: &nodev1.Seal{Epoch: s.Deal.Epoch, Through: s.LastUnsealed, Horizon: l.calm.time + 1000}}
 }
@@ -96,7 +95,7 @@ func (l *planLog) add(raise bool) {
 	case n < 97:
 		l.calm.time, l.lag, l.era = l.calm.time-l.lag, 0, l.era+1
 	case raise:
-		c.Kind = &nodev1.Command_RaiseFormat{RaiseFormat: formatOfBounds}
+		c.Kind = &nodev1.Command_RaiseFormat{RaiseFormat: release.Format}
 	}
 	l.calm.time += l.Int64N(2000)
 	e := l.calm.entry(c)
@@ -134,7 +133,7 @@ func TestKeepersAgreeOnPlansAndQuotaAcrossRestarts(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			l, r := &planLog{Rand: rand.New(rand.NewPCG(seed, 0)), calm: open(t, vfs.NewMem())}, open(t, vfs.NewMem())
 			for _, keeper := range []*rig{l.calm, r} {
-				keeper.setFormat(formatOfBounds - 1)
+				keeper.setFormat(release.OldestFormat)
 				keeper.pass(0)
 			}
 			for range 60 {

@@ -38,22 +38,19 @@ func (t *txn) makeRoom(author *nodev1.Author, account *nodev1.AuditAccount, size
 	if account.Bytes <= most {
 		return
 	}
-	work, largest := math.MaxInt, uint64(math.MaxUint64)
-	if t.boundsEntries() {
-		work = workToDrop(size, changes) + spareWork
-		if account.Bytes-size > most { // or each of many small edits could drop a large record
-			largest = size + inlineBytes
-		}
+	work, largest := workToDrop(size, changes)+spareWork, uint64(math.MaxUint64)
+	if account.Bytes-size > most { // or each of many small edits could drop a large record
+		largest = size + inlineBytes
 	}
 	t.trimAudit(name, author, account, work, largest)
-	if account.Bytes > most && t.boundsEntries() && !t.has(overfull.row(name)) {
+	if account.Bytes > most && !t.has(overfull.row(name)) {
 		t.put(overfull.row(name), &nodev1.Author{Actor: author.GetActor(), Tenant: author.GetTenant()})
 	}
 }
 
 // trimOverfull takes the next step for an account that makeRoom has left overfull.
 func (t *txn) trimOverfull() {
-	if since := t.entry.Time - t.head.AuditTrimmed; !t.boundsEntries() || 0 <= since && since < trimEvery.Milliseconds() {
+	if since := t.entry.Time - t.head.AuditTrimmed; 0 <= since && since < trimEvery.Milliseconds() {
 		return
 	}
 	t.head.AuditTrimmed = t.entry.Time
@@ -94,7 +91,7 @@ func (t *txn) trimAudit(name []byte, author *nodev1.Author, account *nodev1.Audi
 		t.forgetRecord(name, account, account.DroppedThrough)
 		return account.Bytes > most && work > 0
 	})
-	if account.DroppedThrough == marker && t.boundsEntries() {
+	if account.DroppedThrough == marker {
 		return false
 	}
 	t.delete(audit.row(number(marker)))
@@ -104,25 +101,4 @@ func (t *txn) trimAudit(name []byte, author *nodev1.Author, account *nodev1.Audi
 		Summary:        fmt.Sprintf("%d records up to here were dropped, to make room for this actor's later ones", account.Dropped),
 	})
 	return true
-}
-
-// trimCost estimates the dropping that a record of some size causes before formatOfBounds, when nothing but its size bounds that.
-func (v *View) trimCost(author *nodev1.Author, size int) time.Duration {
-	const (
-		// onTheWay allows for the edits that will be applied between the estimate and this one.
-		onTheWay = 24 << 20
-		// droppedByteCost supposes that the smallest records are dropped, which have 100 bytes and take 20 µs.
-		droppedByteCost = 200 * time.Nanosecond
-		// uncharged is what about ten revocations take, which must stay in the fastest class.
-		uncharged = 1 << 10
-	)
-	if v.Head.Format >= formatOfBounds || size <= uncharged {
-		return 0
-	}
-	account := new(nodev1.AuditAccount)
-	v.read(auditAccounts.row(auditAccount(author)), account)
-	if account.Bytes+uint64(size)+onTheWay <= auditRoom(author) {
-		return 0
-	}
-	return times(size-uncharged, droppedByteCost)
 }

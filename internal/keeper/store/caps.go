@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 )
 
@@ -64,10 +63,8 @@ func (t *txn) recount(onlyTenant string, changes []*tollgatev1.Change) Result {
 	if r := vetCaps(onlyTenant, changes, sizes); r.Refusal != nil {
 		return r
 	}
-	if t.boundsEntries() {
-		if r := t.vetAllWeight(onlyTenant, t.allWeight, sizes); r.Refusal != nil {
-			return r
-		}
+	if r := t.vetAllWeight(onlyTenant, sizes); r.Refusal != nil {
+		return r
 	}
 	for h, size := range sizes {
 		if h.capKind == weightKind {
@@ -116,31 +113,21 @@ const (
 	smallWeight = 1_000_000
 )
 
-// vetAllWeight refuses a tenant's token more weight, if all tenants' rules have too much. They weigh all before the edit.
-func (r *reader) vetAllWeight(onlyTenant string, all uint64, sizes map[tenantCount]uint64) Result {
+// vetAllWeight refuses a tenant's token more weight, if all tenants' rules have too much.
+func (t *txn) vetAllWeight(onlyTenant string, sizes map[tenantCount]uint64) Result {
 	own := tenantCount{weightKind, onlyTenant}
 	after, changed := sizes[own]
 	if onlyTenant == "" || !changed {
 		return Result{}
 	}
-	before, most := r.readNumber(own.row()), uint64(allWeightForLarge)
+	before, most := t.readNumber(own.row()), uint64(allWeightForLarge)
 	if after <= smallWeight {
 		most = allWeightForSmall
 	}
-	if after > before && all+after-before > most {
+	if after > before && t.allWeight+after-before > most {
 		return refuse(Precondition, "the cluster has no room for more rules of tenant %q: delete as much weight in the same request, or ask an operator to put them", onlyTenant)
 	}
 	return Result{}
-}
-
-// VetAllWeight makes the log's test of the weight of all rules, for a cluster whose format is too old for the log to make it.
-// It does not count the edits that are on their way.
-func (v *View) VetAllWeight(c *nodev1.Command) *Refusal {
-	tenant := c.Author.GetTenant()
-	if tenant == "" || v.Head.Format >= formatOfBounds || v.receiptIn(v.Head, editReceipt(c.Author), c.GetEdit().GetId()) != nil {
-		return nil
-	}
-	return v.vetAllWeight(tenant, v.allWeight, v.countsAfter(c.GetEdit().GetChanges())).Refusal
 }
 
 // loadAllWeight adds up the weights of all tenants' rules.

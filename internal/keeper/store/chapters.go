@@ -9,17 +9,14 @@ import (
 	"github.com/tollgate/tollgate/internal/lease"
 )
 
-// chaptersFormat is the first format whose log is cut into chapters. lease.Past says what they are for.
-const chaptersFormat = 8
-
 // keptGaps is how many elections before a recovery have their skipped versions called lost. Only one whose leader had committed
 // nothing when the disks were copied matters, since the lost past may then have gone on with an earlier leader's entries.
 const keptGaps = 16
 
-// beginChapter returns the chapter that the present entry begins, if it begins one.
+// beginChapter returns the chapter that the present entry begins, if it begins one. lease.Past says what chapters are for.
 func (t *txn) beginChapter() *nodev1.Chapter {
 	e := t.entry
-	if t.head.Format < chaptersFormat || !e.Begin && e.Term == t.head.ChapterTerm {
+	if !e.Begin && e.Term == t.head.ChapterTerm {
 		return nil
 	}
 	row := t.chapters()

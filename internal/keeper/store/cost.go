@@ -74,13 +74,11 @@ func (v *View) StateCost(command *nodev1.Command, most time.Duration) (cost time
 	if cost += v.copyCost(e.Changes, most-cost); cost > most {
 		return cost
 	}
-	removal, pastBytes := v.removalCost(e.Changes, most-cost)
-	return cost + removal + v.trimCost(command.Author, proto.Size(e)+pastBytes)
+	return cost + v.removalCost(e.Changes, most-cost)
 }
 
 // removalCost estimates what it takes to be rid of the rules, limits and plans that some changes delete or replace.
-// It also returns their size, since each is saved as the past of the edit.
-func (v *View) removalCost(changes []*tollgatev1.Change, most time.Duration) (cost time.Duration, pastBytes int) {
+func (v *View) removalCost(changes []*tollgatev1.Change, most time.Duration) (cost time.Duration) {
 	seen := map[Thing]bool{}
 	for _, c := range changes {
 		if _, keyID := Subject(c); keyID != "" || cost > most {
@@ -92,21 +90,20 @@ func (v *View) removalCost(changes []*tollgatev1.Change, most time.Duration) (co
 		}
 		seen[thing] = true
 		old := v.valueOf(thing)
-		pastBytes += len(thing) + len(old)
 		if thing.table() == rules { // whose weight counts its text
 			cost += compiler.Weight(v.changeIn(old).GetPutRule().GetWeight()).Time() / 3
 		} else {
 			cost += times(len(old), pastByteCost)
 		}
 	}
-	return cost, pastBytes
+	return cost
 }
 
 // undoCost finds out what the test of an undo costs, by making it. It may step over many rows of the past that have been dropped.
 func (v *View) undoCost(author *nodev1.Author, e *nodev1.Edit) (cost time.Duration) {
 	if e.Undoes != 0 {
 		v.iterate(pastRows.row(), prefixEnd(pastRows.row()), func(it *pebble.Iterator) {
-			v.untouchedSince(it, v.Head.Format, author, e)
+			v.untouchedSince(it, author, e)
 			cost = times(int(it.Stats().InternalStats.PointCount), searchRowCost)
 		})
 	}

@@ -29,8 +29,23 @@ var (
 	errDamaged = errors.New("the copy of the state is damaged")
 )
 
+// Rows calls visit with every row of a state, in order, until that fails. A key and a value are good only during the call.
+type Rows func(visit func(key, value []byte) error) error
+
 // Dump writes the whole state.
-func (v *View) Dump(w io.Writer) error {
+func (v *View) Dump(w io.Writer) error { return WriteDump(w, v.rows) }
+
+func (v *View) rows(visit func(key, value []byte) error) error {
+	for key, value := range v.between(heads.row(), endOfTables.row()) {
+		if err := visit(key, value); err != nil {
+			return err
+		}
+	}
+	return v.err
+}
+
+// WriteDump writes rows as a dump.
+func WriteDump(w io.Writer, rows Rows) error {
 	if _, err := io.WriteString(w, magic); err != nil {
 		return err
 	}
@@ -43,16 +58,15 @@ func (v *View) Dump(w io.Writer) error {
 		frame = frame[:frameHeader]
 		return err
 	}
-	for key, value := range v.between(heads.row(), endOfTables.row()) {
+	err := rows(func(key, value []byte) (err error) {
 		if len(frame) >= frameBytes {
-			if err := flush(); err != nil {
-				return err
-			}
+			err = flush()
 		}
 		frame = appendField(appendField(frame, key), value)
-	}
-	if v.err != nil {
-		return v.err
+		return err
+	})
+	if err != nil {
+		return err
 	}
 	if err := flush(); err != nil {
 		return err
@@ -72,8 +86,8 @@ func cutField(b []byte) (field, rest []byte, ok bool) {
 	return b[n:][:size], b[n:][size:], true
 }
 
-// readDump calls visit with each row of a dump, and reads nothing past its end.
-func readDump(r io.Reader, visit func(key, value []byte) error) error {
+// ReadDump calls visit with each row of a dump, and reads nothing past its end.
+func ReadDump(r io.Reader, visit func(key, value []byte) error) error {
 	start := make([]byte, len(magic))
 	if _, err := io.ReadFull(r, start); err != nil {
 		return cutShort(err)

@@ -41,9 +41,7 @@ func TestAFailedReadStopsAKeeperOrChangesNothing(t *testing.T) {
 	r.saves(edit("", `{"deleteRule":{"tenant":"acme","id":"z-permit"}}`)) // so every keeper must refuse the undo
 	must(t, r.Sync())
 
-	const olderUndo = "an older undo" // from exactUndoFormat on, a second check refuses it whatever this read gives
 	for name, c := range map[string]*nodev1.Command{
-		olderUndo:    undo,
 		"an undo":    undo,
 		"an edit":    edit("e", `{"putKey":{"id":%q,"tenant":"acme","replaces":%q}}, {"revokeKey":{"id":%q}}, {"deleteRule":{"tenant":"acme","id":"m007"}}`, hexID(5000), hexID(1), hexID(2)),
 		"an import":  importing("second", "acme", 2000, 4000),
@@ -69,9 +67,6 @@ func TestAFailedReadStopsAKeeperOrChangesNothing(t *testing.T) {
 				})))
 				for began := time.Now(); !keeper.db.Metrics().Table.InitialStatsCollectionComplete && time.Since(began) < 5*time.Second; {
 					time.Sleep(time.Millisecond) // Pebble's own reads are not the ones to fail
-				}
-				if name == olderUndo {
-					keeper.setFormat(exactUndoFormat - 1)
 				}
 				e := keeper.entry(c)
 				arm(true)

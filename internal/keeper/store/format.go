@@ -16,11 +16,6 @@ import (
 // crash leaves it whole or not begun. Proofs wait meanwhile, so it may take no longer than a large edit does.
 var migrations = map[uint32]func(*txn){}
 
-// formatOfBounds is the first format in which the log itself bounds what one entry does beyond its own changes.
-const formatOfBounds = 8
-
-func (t *txn) boundsEntries() bool { return t.head.Format >= formatOfBounds }
-
 // inFormat8 reports whether the cluster may have keepers that know nothing of format 9, and must write the same rows as this one.
 func (t *txn) inFormat8() bool { return t.head.Format < 9 }
 
@@ -44,7 +39,7 @@ func (s *Store) Check(payload []byte) error {
 	if c.GetRaiseFormat() > release.Format {
 		return fmt.Errorf("format %d is %w", c.GetRaiseFormat(), known.ErrUnknown)
 	}
-	return known.CheckIn(max(s.Format(), release.OldestFormat), c)
+	return known.CheckIn(s.Format(), c)
 }
 
 // raiseFormat takes the cluster to a format. To ask for one that it has reached changes nothing, so a request may be sent again.
@@ -57,12 +52,16 @@ func (t *txn) raiseFormat(author *nodev1.Author, to uint32) Result {
 		t.check(fmt.Errorf("format %d is %w", to, known.ErrUnknown))
 		return Result{}
 	}
+	t.enterFormat(to)
+	t.raised = to
+	return t.addToAudit(author, "", fmt.Sprintf("raise the cluster's format from %d to %d", from, to))
+}
+
+func (t *txn) enterFormat(to uint32) {
 	for t.head.Format < to {
 		t.head.Format++
 		if migrate := migrations[t.head.Format]; migrate != nil {
 			migrate(t)
 		}
 	}
-	t.raised = to
-	return t.addToAudit(author, "", fmt.Sprintf("raise the cluster's format from %d to %d", from, to))
 }

@@ -104,10 +104,7 @@ func (t *txn) putKeys(u *nodev1.Update) {
 	for _, o := range order {
 		i := int(uint32(o))
 		key = append(key[:1], idAt(k.Ids, i)...)
-		value = appendKeyValue(value[:0], k.Profiles[i], k.Expiries[i])
-		if t.head.Format >= exactUndoFormat {
-			value = append(value, importedMark)
-		}
+		value = append(appendKeyValue(value[:0], k.Profiles[i], k.Expiries[i]), importedMark)
 		t.set(key, value)
 	}
 	entries := make([]indexEntry, len(k.Profiles))

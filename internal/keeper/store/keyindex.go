@@ -41,30 +41,6 @@ func writeInOrder(entries []indexEntry, write func(row []byte)) {
 	}
 }
 
-// indexKeys builds the index of a restored backup that is too old to have one.
-func (s *Store) indexKeys() error {
-	const batchRows = 1 << 20
-	return s.View(func(v *View) error {
-		var entries []indexEntry
-		flush := func() {
-			batch := s.db.NewBatch()
-			defer batch.Close()
-			writeInOrder(entries, func(row []byte) { v.check(batch.Set(row, nil, nil)) })
-			v.check(batch.Commit(pebble.NoSync))
-			entries = entries[:0]
-		}
-		for key, value := range v.under(keys.row()) {
-			profile, _ := keyValueIn(value)
-			entries = append(entries, indexEntryOf(profile, key[1:]))
-			if len(entries) == batchRows {
-				flush()
-			}
-		}
-		flush()
-		return s.Sync()
-	})
-}
-
 // Keys lists a tenant's keys by id, or all if tenant is empty.
 //
 // A page's token is one of the tenant's ids, or the start of one. Where a page ends depends on no stranger's keys.

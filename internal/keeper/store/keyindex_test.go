@@ -8,12 +8,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
-
-	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 )
 
 // pages returns the ids of a tenant's keys, and the tokens that led from page to page.
@@ -85,30 +81,6 @@ func TestATenantsPagesDoNotDependOnStrangersKeys(t *testing.T) {
 	}
 	if !slices.Equal(endsAlone, ends()) {
 		t.Error("strangers' keys moved the end of a page")
-	}
-}
-
-func TestABackupFromBeforeTheIndexGetsOne(t *testing.T) {
-	old := open(t, vfs.NewMem())
-	old.saves(putTenant("a"))
-	old.saves(importing("i", "a", 0, 30))
-	must(t, old.db.DeleteRange(keyIndex.row(), prefixEnd(keyIndex.row()), pebble.NoSync))
-	head := proto.CloneOf(old.head.Load())
-	head.Format = FirstReleased - 1
-	value, err := proto.Marshal(head)
-	must(t, err)
-	must(t, old.db.Set(heads.row(), value, pebble.NoSync))
-	root, err := old.db.NewIter(nil)
-	must(t, err)
-	defer root.Close()
-	var backup bytes.Buffer
-	must(t, newView(root, head).Dump(&backup))
-
-	r := open(t, vfs.NewMem())
-	_, err = r.Restore(&backup, func(*nodev1.Position) *nodev1.Position { return &nodev1.Position{History: 9, Index: 1000} })
-	must(t, err)
-	if ids, _ := r.pages("a", 7); len(ids) != 30 {
-		t.Errorf("%d of 30 keys are listed", len(ids))
 	}
 }
 

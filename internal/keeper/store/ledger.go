@@ -27,21 +27,9 @@ func (t *txn) beginEntry(history uint64) {
 	}
 	last := t.ledger.Deal().Epoch
 	t.ledger.Begin(t.ledgerEntry)
-	if last == 0 && t.head.Totals.Limits > 0 {
-		t.adoptLimits()
-	}
 	if last != t.ledgerEntry.Epoch {
-		t.carrySpent()
+		t.enterEpochWithCarried(history)
 	}
-}
-
-// adoptLimits gives accounts to the limits of a state that was converted from an unreleased format.
-func (t *txn) adoptLimits() {
-	t.scanPrefix(limits.row(), func(_, value []byte) bool {
-		l := t.changeIn(value).GetPutLimit()
-		t.putAccount(accountName(l.GetTenant(), l), ledger.TermsOf(l))
-		return true
-	})
 }
 
 // endEntry puts what an entry changed in the feed, as one message.
@@ -116,6 +104,7 @@ func (t *txn) putAccount(name []byte, terms ledger.Terms) uint32 {
 	default:
 		t.ledger.Edit(id, terms)
 	}
+	t.openCarried(name, id)
 	if retires != 0 {
 		t.forgetRetirement(retirement{retires, id})
 	}

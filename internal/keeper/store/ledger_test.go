@@ -2,14 +2,12 @@ package store
 
 import (
 	"fmt"
-	"os"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 )
 
@@ -84,33 +82,4 @@ func TestARetiredAccountsIDIsUsedAgain(t *testing.T) {
 	if a := r.putLimit("api", 100, 60); a.ID == first.ID {
 		t.Error("two limits share an account")
 	}
-}
-
-// The release that wrote format 4 made this backup, with some calls on the first tenant's limits.
-func TestABackupOfFormat4GetsAnAccountForEachLimit(t *testing.T) {
-	backup, err := os.Open("testdata/format-4.backup")
-	must(t, err)
-	defer backup.Close()
-
-	r := open(t, vfs.NewMem())
-	r.index = 1000
-	_, err = r.Restore(backup, func(*nodev1.Position) *nodev1.Position { return &nodev1.Position{History: history, Index: r.index} })
-	must(t, err)
-	r.pass(time.Second)
-
-	var got []string
-	for _, a := range append(r.accounts("acme"), r.accounts("bolt")...) {
-		got = append(got, fmt.Sprintf("%d: %s %d/%ds", a.ID, a.Name, a.Limit, a.Period))
-	}
-	if want := []string{"1: api 100/1s", "2: daily 5000/86400s", "3: api 20/60s"}; !slices.Equal(got, want) {
-		t.Errorf("the accounts are %q, and should be %q", got, want)
-	}
-	r.view(func(v *View) {
-		for key := range v.under(carried.row()) {
-			t.Errorf("the old ledger's row %q is still there", key)
-		}
-		if next := v.loadLedger().NextID(); next != 4 {
-			t.Errorf("a keeper that restarts finds %d accounts", next-1)
-		}
-	})
 }

@@ -123,12 +123,8 @@ func (v *View) planCost(changes []*tollgatev1.Change, most time.Duration) (cost 
 	if !putsPlan && v.Head.Totals.Plans == 0 {
 		return 0
 	}
-	kept := keptCost
-	if v.Head.Format < formatOfBounds { // each takes a read
-		kept *= 2
-	}
 	certain := func(w *planWork) time.Duration {
-		return times(w.matched, accountCost) + times(w.kept, kept) + times(w.bytes, 2*byteCost) // a slot that changes is sent twice
+		return times(w.matched, accountCost) + times(w.kept, keptCost) + times(w.bytes, 2*byteCost) // a slot that changes is sent twice
 	}
 	e := v.planEditOf(changes)
 	w := v.planWorkOf(e, func(w *planWork) bool { return certain(w) <= most })
@@ -139,8 +135,8 @@ func (v *View) planCost(changes []*tollgatev1.Change, most time.Duration) (cost 
 	if !putsPlan || cost > most {
 		return cost
 	}
-	if w.unready <= inlineAccounts && (w.swept <= inlineSwept || v.Head.Format < formatOfBounds) { // otherwise it is refused until it has been staged
-		cost += times(w.swept, accountCost) + times(w.passed, kept)
+	if w.unready <= inlineAccounts && w.swept <= inlineSwept { // otherwise it is refused until it has been staged
+		cost += times(w.swept, accountCost) + times(w.passed, keptCost)
 		for id, p := range e.plans {
 			if countUnready(v.plan(id), p.GetLimits()) > 0 && cost <= most {
 				cost += min(v.walkCost(planTenants.named(id, "")), mostInMemory/2) // the sweep steps over the tenants that have left
@@ -177,21 +173,13 @@ func (v *View) Overrun(c *nodev1.Command) time.Duration {
 	return max(v.memoryCost(plans)-mostInMemory, 0)
 }
 
-// stageCost is how much longer than usual a step of staging takes. Before formatOfBounds, a step visits as
-// many tenants when each has accounts to retire as when none has.
+// stageCost is how much longer than usual a step of staging takes.
 func (v *View) stageCost(p *tollgatev1.Plan) time.Duration {
 	row := v.plan(p.GetId())
-	lacking := countUnready(row, p.GetLimits())
-	if row == nil || lacking == 0 {
+	if row == nil || countUnready(row, p.GetLimits()) == 0 {
 		return 0
 	}
-	cost := times(proto.Size(row), byteCost)
-	if v.Head.Format < formatOfBounds {
-		each := sweepWork(row) + len(unslotted(row, p.Limits))
-		accounts := min(max(stageAccounts/lacking, 1), int(row.Tenants)) * each
-		cost += times(max(accounts-stageAccounts, 0), accountCost)
-	}
-	return cost
+	return times(proto.Size(row), byteCost)
 }
 
 // sweepWork is the most that a sweep does for one of a plan's tenants, counted in accounts that are made or retired.

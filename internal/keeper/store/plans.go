@@ -146,7 +146,7 @@ func (t *txn) vetPlans(e planEdit, changes []*tollgatev1.Change) Result {
 		slots, accounts = slots+n, accounts+n*int(row.GetTenants())
 	}
 	var work planWork
-	if t.boundsEntries() && (len(e.plans) > 0 || t.head.Totals.Plans > 0) {
+	if len(e.plans) > 0 || t.head.Totals.Plans > 0 {
 		work = t.planWorkOf(e, func(w *planWork) bool { return w.matched <= maxMatched })
 	}
 	switch {
@@ -154,9 +154,9 @@ func (t *txn) vetPlans(e planEdit, changes []*tollgatev1.Change) Result {
 		return refuse(Invalid, "there would be %d plans, and there may be %d: give a tenant that is special limits of its own", total, maxPlans)
 	case int(t.head.Slots)+slots > policy.MaxSlot:
 		return refuseNoSlots()
-	case accounts > inlineAccounts, t.boundsEntries() && work.swept > inlineSwept, t.sweepsTooManyBytes(e):
+	case accounts > inlineAccounts, work.swept > inlineSwept, t.sweepsTooManyBytes(e):
 		return refuse(Unstaged, "the tenants of a plan are still being given the accounts of its new limits: send this again, with the same id")
-	case t.boundsEntries() && work.matched > maxMatched: // plans have grown since a keeper estimated its cost
+	case work.matched > maxMatched: // plans have grown since a keeper estimated its cost
 		return refuse(Invalid, "too large: these changes would make or retire over %d accounts of plans' limits; send them in parts", maxMatched)
 	}
 	return Result{}
@@ -301,7 +301,7 @@ func (t *txn) matchAccounts(tenant string, plan *nodev1.PlanRow, edited map[Thin
 		}
 		// A tenant that had an account for the slot had no such limit of its own. The reads would be most of the work.
 		i, own := slices.Index(had.Slots, s.Number), LimitThing(tenant, s.Limit.Name)
-		if (i < 0 || edited[own] || !t.boundsEntries()) && t.has([]byte(own)) {
+		if (i < 0 || edited[own]) && t.has([]byte(own)) {
 			continue
 		}
 		var id uint32

@@ -45,10 +45,7 @@ func (t *txn) stagePlan(p *tollgatev1.Plan) Result {
 		t.addSlot(row, l, staged, u)
 		t.restartSweep(p.Id)
 	}
-	step := max(stageAccounts/lacking, 1)
-	if t.boundsEntries() {
-		step = t.stepWithinBytes(p.Id, sweepStep(row))
-	}
+	step := t.stepWithinBytes(p.Id, sweepStep(row))
 	left := t.sweep(p.Id, row, step, nil, u)
 	row.StagedAt = t.entry.Time
 	t.put(planRow(p.Id), row)
@@ -143,11 +140,7 @@ func (t *txn) tidyPlans() {
 			}
 		}
 		t.ledger.EditSlots(abandoned) // all at once, since each call passes every account
-		step := tidyTenants
-		if t.boundsEntries() {
-			step = min(step, sweepStep(row))
-		}
-		t.sweep(id, row, step, nil, new(nodev1.Update))
+		t.sweep(id, row, min(tidyTenants, sweepStep(row)), nil, new(nodev1.Update))
 		t.put(planRow(id), row)
 		return
 	}

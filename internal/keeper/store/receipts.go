@@ -58,21 +58,15 @@ func (t *txn) saveReceipt(kind, id string, r *nodev1.Receipt) {
 	}
 }
 
-// formatOfWholeDays is the first format in which no leap of the log's time counts towards the age of a generation.
-const formatOfWholeDays = 8
-
+// ageReceipts begins a new generation when it is time. No leap of the log's time counts towards the age of one.
 func (t *txn) ageReceipts() {
-	now := t.entry.Settled
-	if t.head.Format >= formatOfWholeDays {
-		// The settled time lags by a whole outage, and catches up half an hour later. And the log's own time may
-		// have been held, so a receipt from before a leap can be far younger than it seems.
-		now = t.entry.Time
-		unsettled := t.entry.Time - t.entry.Settled
-		if leap := unsettled - t.head.Unsettled; leap > logtime.MaxStep {
-			t.head.GenerationBegan += leap
-		}
-		t.head.Unsettled = unsettled
+	// The settled time lags by a whole outage, and catches up half an hour later. And the log's own time may
+	// have been held, so a receipt from before a leap can be far younger than it seems.
+	now, unsettled := t.entry.Time, t.entry.Time-t.entry.Settled
+	if leap := unsettled - t.head.Unsettled; leap > logtime.MaxStep {
+		t.head.GenerationBegan += leap
 	}
+	t.head.Unsettled = unsettled
 	t.head.GenerationBegan = min(t.head.GenerationBegan, now) // the time may have been put back
 	if t.entry.Settled-t.head.GenerationBegan > generationSpan.Milliseconds() {
 		t.deleteRange(receipts.row(), receipts.row(number(t.head.Generation)))

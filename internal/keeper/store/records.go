@@ -53,7 +53,7 @@ func (t *txn) bytesToSweep(tenant string) (n int) {
 }
 
 func (t *txn) boundsSweptBytes() bool {
-	return t.boundsEntries() && t.head.Totals.Limits > fewLimits*inlineAccounts
+	return t.head.Totals.Limits > fewLimits*inlineAccounts
 }
 
 // sweepsTooManyBytes reports whether the tenants of the plans that an edit gives new limits have over sweptBytes. They must be few.

@@ -50,8 +50,6 @@ func TestTheLimitsThatGatesMustCopyAreChargedForOrSweptInSteps(t *testing.T) {
 	}
 	r.saves(stage(put))
 	r.saves(put)
-	r.setFormat(formatOfBounds - 1)
-	r.saves(planOf("p", 2)) // as older keepers do
 }
 
 func TestAnEditIsNotChargedForASweepThatStagingWillDo(t *testing.T) {

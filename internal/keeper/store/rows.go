@@ -27,7 +27,7 @@ const (
 	overfull      table = 'B' // account → its Author; only while it has records left to drop
 	chapters      table = 'C' // → Chapters
 	auditDetails  table = 'd' // version → AuditDetail, compressed
-	carried       table = 'e' // → when a migrated cluster stopped; and tenant, 0, name → a window's start, what it had spent. Formats 3 and 4 had their ledger here.
+	carried       table = 'e' // → what carried.go says of a migrated cluster; and an account's name → a window's start, what it had spent
 	ledgerRows    table = 'g' // as package ledger has it
 	accountNames  table = 'G' // tenant, 0, name, 0, kind of window → account, and when it retires if its limit is deleted
 	retirements   table = 'h' // time, account → its key in accountNames
@@ -237,8 +237,11 @@ func (r *reader) Token(hash []byte) *tollgatev1.Token {
 	return token
 }
 
-// parseHead decodes the head. It fails if the state's format is newer than this release knows, or older than oldest.
-func parseHead(value []byte, oldest uint32) (*nodev1.Head, error) {
+// ErrTooOld is wrapped by the error for a disk or a backup that only package migrate can read.
+var ErrTooOld = errors.New("too old for this release to run in. It is intact: read `tollgate migrate --help`")
+
+// parseHead decodes the head. It fails if the state's format is one in which this release does not run.
+func parseHead(value []byte) (*nodev1.Head, error) {
 	head := new(nodev1.Head)
 	if err := proto.Unmarshal(value, head); err != nil {
 		return nil, fmt.Errorf("%w: %w", errCorrupt, err)
@@ -246,12 +249,8 @@ func parseHead(value []byte, oldest uint32) (*nodev1.Head, error) {
 	if head.Format > release.Format {
 		return nil, fmt.Errorf("the state is in format %d, and release %s knows only up to format %d; %s", head.Format, release.Version, release.Format, replog.UpgradeAdvice)
 	}
-	if head.Format < oldest && head.Format < FirstReleased {
-		return nil, fmt.Errorf("the state is in format %d, from before the first release, and it is intact: read `tollgate migrate --help`", head.Format)
-	}
-	if head.Format < oldest {
-		return nil, fmt.Errorf("the state is in format %d, and release %s needs format %d or later: "+
-			"run the release before this one, and `tollgate upgrade finish`", head.Format, release.Version, oldest)
+	if head.Format < release.OldestFormat {
+		return nil, fmt.Errorf("the state is in format %d, which is %w", head.Format, ErrTooOld)
 	}
 	if err := known.Check(head); err != nil {
 		return nil, fmt.Errorf("%w; %s", err, replog.UpgradeAdvice)

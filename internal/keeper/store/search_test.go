@@ -196,14 +196,10 @@ func planChange(plan int, limits []planLimit) *nodev1.Command {
 
 // putPlan does as package admin does, and as an operator does who is told to wait. A single plan must always go through in the end.
 func (s *search) putPlan(plan int, limits []planLimit) {
-	for c, waits := planChange(plan, limits), 0; ; {
+	for c := planChange(plan, limits); ; {
 		r, sent := s.send(operator, c)
 		if sent && r.Refusal == nil {
 			return
-		} else if !sent && *searchFormat < formatOfBounds && waits < 10 { // for the accounts of its last edit to retire
-			waits++
-			s.wait(time.Minute)
-			continue
 		} else if !sent || r.Refusal.Kind != Unstaged {
 			s.test.Fatalf("%s: a plan cannot be put: its estimate is %v, and the refusal %v", s.doing, s.estimate(c), r.Refusal)
 		}
@@ -309,8 +305,6 @@ func (s *search) send(author *nodev1.Author, c *nodev1.Command) (r Result, sent 
 	unestimated := 2 * stageAccounts
 	if c.GetQuota() != nil {
 		unestimated = 20_000
-	} else if *searchFormat < formatOfBounds {
-		unestimated = tidyTenants * maxSlots
 	}
 	if times(f.rows-unestimated, rowCost) > f.estimate || f.bytes > link.MaxMessage*3/4 || *searchTenants > 0 && f.keeper+f.gate > time.Second {
 		s.test.Errorf("%s: %+v", s.doing, f)

@@ -16,7 +16,6 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/replog"
-	"github.com/tollgate/tollgate/internal/sys/release"
 	"github.com/tollgate/tollgate/internal/wire/known"
 )
 
@@ -31,7 +30,7 @@ func (s *Store) WriteSnapshot(w io.Writer) error {
 // StageSnapshot puts a snapshot on disk beside the state, and returns its position. The
 // rows arrive sorted, so they go straight into Pebble's own files, and are written once.
 func (s *Store) StageSnapshot(r io.Reader) (*nodev1.Position, error) {
-	head, err := s.stage(r, release.OldestFormat, func(*nodev1.Head) {})
+	head, err := s.stage(r, func(*nodev1.Head) {})
 	return head.GetPosition(), err
 }
 
@@ -52,49 +51,34 @@ func (s *Store) InstallSnapshot() error {
 // Restore replaces the state with a backup. refound gives it a position in a new history,
 // whose index becomes the version; the versions in between are lost.
 func (s *Store) Restore(backup io.Reader, refound func(*nodev1.Position) *nodev1.Position) (lost *nodev1.VersionRange, err error) {
-	return s.restore(backup, refound, false)
-}
-
-// restore is Restore, or Migrate if the backup is the last state of a cluster that has stopped.
-func (s *Store) restore(backup io.Reader, refound func(*nodev1.Position) *nodev1.Position, stopped bool) (lost *nodev1.VersionRange, err error) {
-	var old *nodev1.Head
-	head, err := s.stage(backup, oldestConverted, func(head *nodev1.Head) {
-		old = proto.CloneOf(head)
-		// replica.Refound tells by this field whether a leader can skip versions, and it is unset until the first election in that format.
-		if at := head.Position; head.Format >= chaptersFormat && at != nil && at.SkippedTerm == 0 {
+	_, err = s.stage(backup, func(head *nodev1.Head) {
+		// replica.Refound tells by this field whether a leader can skip versions, and it is unset until the first election in format 8.
+		if at := head.Position; at.SkippedTerm == 0 {
 			at.SkippedTerm = at.Term
 		}
-		head.Format, head.Position = max(head.Format, FirstReleased), refound(head.Position)
+		head.Position = refound(head.Position)
 		if k := head.Position.GetTimekeeping(); k != nil {
-			k.Attests = head.Format >= replog.FormatOfAttestedLeaps
+			k.Attests = true
 		}
 		lost = &nodev1.VersionRange{After: head.Version, Before: head.Position.GetIndex()}
 		head.Version = lost.Before
 		head.Lost = append(head.Lost, lost)
 	})
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
-	case head.Format < release.OldestFormat:
-		return nil, fmt.Errorf("the backup is in format %d, which is too old for release %s: restore it with an earlier one", old.Format, release.Version)
-	case old.Format >= FirstReleased && stopped:
-		return nil, fmt.Errorf("the backup is in format %d, which needs no migration: restore it", old.Format)
 	}
-	if err := s.InstallSnapshot(); err != nil || old.Format >= FirstReleased {
-		return lost, err
-	}
-	return lost, s.convert(old, stopped)
+	return lost, s.InstallSnapshot()
 }
 
 // stage writes a dump into files that InstallSnapshot can ingest. amend may change the head before that is written.
-func (s *Store) stage(r io.Reader, oldest uint32, amend func(*nodev1.Head)) (head *nodev1.Head, err error) {
+func (s *Store) stage(r io.Reader, amend func(*nodev1.Head)) (head *nodev1.Head, err error) {
 	s.staging.Lock()
 	defer s.staging.Unlock()
 	if err := errors.Join(s.discardStaged(), s.opts.FS.MkdirAll(s.stagingDir(), 0o700)); err != nil {
 		return nil, s.fail(err)
 	}
 	w := &stager{store: s}
-	err = readDump(r, func(key, value []byte) (err error) {
+	err = ReadDump(r, func(key, value []byte) (err error) {
 		if err := checkRow(key, value); err != nil {
 			return fmt.Errorf("%w; %s", err, replog.UpgradeAdvice)
 		}
@@ -104,7 +88,7 @@ func (s *Store) stage(r io.Reader, oldest uint32, amend func(*nodev1.Head)) (hea
 		if !bytes.Equal(key, heads.row()) {
 			return errDamaged
 		}
-		if head, err = parseHead(value, oldest); err != nil {
+		if head, err = parseHead(value); err != nil {
 			return err
 		}
 		amend(head)

@@ -126,7 +126,7 @@ func TestACorruptDiskStopsTheStoreAndReachesNobody(t *testing.T) {
 
 	r := open(t, disk)
 	var dump bytes.Buffer
-	if r.WriteSnapshot(&dump) == nil || readDump(&dump, func(_, _ []byte) error { return nil }) == nil {
+	if r.WriteSnapshot(&dump) == nil || ReadDump(&dump, func(_, _ []byte) error { return nil }) == nil {
 		t.Error("a keeper was sent a snapshot that looks whole")
 	}
 	var last nodev1.Feed
@@ -206,35 +206,5 @@ func TestEditsOfManyLimitsLeaveAStateThatCanBeCopied(t *testing.T) {
 			}
 			return nil
 		}))
-	}
-}
-
-// Format 3 dealt floors that are no longer derived, so its spent units would be back in the reserve.
-func TestFormat3IsReadOnlyAsABackup(t *testing.T) {
-	disk := vfs.NewCrashableMem()
-	r := filled(t, disk, 1)
-	head := proto.CloneOf(r.head.Load())
-	head.Format = 3
-	value, _ := proto.Marshal(head)
-	var rows []byte
-	r.view(func(v *View) {
-		rows = appendField(appendField(nil, heads.row()), value)
-		for key, value := range v.between(prefixEnd(heads.row()), endOfTables.row()) {
-			rows = appendField(appendField(rows, key), value)
-		}
-	})
-	must(t, r.db.DeleteRange(ledgerRows.row(), prefixEnd(ledgerRows.row()), pebble.NoSync)) // which is built anew
-	want := r.rows()
-	must(t, errors.Join(r.db.Set(heads.row(), value, pebble.NoSync), r.Sync()))
-
-	other := open(t, vfs.NewMem())
-	_, opening := Open(disk.CrashClone(vfs.CrashCloneCfg{}), "state", quiet)
-	_, staging := other.StageSnapshot(bytes.NewReader(dumpOf(rows)))
-	if opening == nil || staging == nil {
-		t.Errorf("opening it: %v; staging it: %v", opening, staging)
-	}
-	_, err := other.Restore(bytes.NewReader(dumpOf(rows)), func(*nodev1.Position) *nodev1.Position { return &nodev1.Position{History: 9, Index: 99} })
-	if must(t, err); other.rows() != want {
-		t.Error("the restored rows differ")
 	}
 }

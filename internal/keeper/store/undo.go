@@ -14,9 +14,6 @@ import (
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 )
 
-// exactUndoFormat is the format from which an undo notices every later import, and a deletion whose record has been dropped.
-const exactUndoFormat = 8
-
 // Reverse returns the changes that would undo the edit of a version, and says in sentences what they cannot put back.
 // They depend only on that edit and on what it found, so a request that is sent again gets the same ones.
 func (v *View) Reverse(version uint64) (changes []*tollgatev1.Change, warnings []string, refusal *Refusal) {
@@ -145,7 +142,7 @@ func expireKeyChange(e *tollgatev1.KeyExpiry) *tollgatev1.Change {
 
 // VetUndo is the test that the log will make of an undo, for a caller who only wants to see it.
 func (v *View) VetUndo(author *nodev1.Author, e *nodev1.Edit) (refusal *Refusal) {
-	v.iterate(pastRows.row(), prefixEnd(pastRows.row()), func(it *pebble.Iterator) { refusal = v.untouchedSince(it, v.Head.Format, author, e).Refusal })
+	v.iterate(pastRows.row(), prefixEnd(pastRows.row()), func(it *pebble.Iterator) { refusal = v.untouchedSince(it, author, e).Refusal })
 	return refusal
 }
 
@@ -160,11 +157,11 @@ func (t *txn) vetUndo(author *nodev1.Author, e *nodev1.Edit) Result {
 		return Result{}
 	}
 	defer func() { t.check(it.Close()) }()
-	return t.untouchedSince(it, t.head.Format, author, e)
+	return t.untouchedSince(it, author, e)
 }
 
 // untouchedSince refuses an undo unless each of its things is as the undone edit left it. saved iterates over pastRows.
-func (r *reader) untouchedSince(saved *pebble.Iterator, format uint32, author *nodev1.Author, e *nodev1.Edit) Result {
+func (r *reader) untouchedSince(saved *pebble.Iterator, author *nodev1.Author, e *nodev1.Edit) Result {
 	left := sync.OnceValue(func() map[Thing]bool { return r.thingsLeftBy(e.Undoes) })
 	for _, c := range e.Changes {
 		thing := ThingOf(c)
@@ -177,7 +174,7 @@ func (r *reader) untouchedSince(saved *pebble.Iterator, format uint32, author *n
 		r.check(saved.Error()) // the next seek would forget it
 		if later == 0 && thing.table() == keyRecords {
 			return refuse(Precondition, "an import has changed %s since version %d, so nothing was undone", thing, e.Undoes)
-		} else if later == 0 && value == nil && format >= exactUndoFormat && left()[thing] {
+		} else if later == 0 && value == nil && left()[thing] {
 			return refuse(Precondition, "%s has been deleted since version %d, by %s, so nothing was undone", thing, e.Undoes, ActorAsSeenBy("", nil))
 		} else if later <= e.Undoes {
 			continue

@@ -29,8 +29,7 @@ type View struct {
 	Head *nodev1.Head     // as of the same moment; its Position is nil if the store is empty
 	root *pebble.Iterator // serves look-ups, and each walk uses a clone of it
 
-	accounts  int    // about how many the ledger holds
-	allWeight uint64 // about what all rules weigh
+	accounts int // about how many the ledger holds
 
 	abandoned atomic.Bool // once it is set, every walk through the rows ends early
 }
@@ -52,9 +51,9 @@ func (s *Store) View(use func(*View) error) error {
 		return s.fail(err)
 	}
 	v := newView(root, &nodev1.Head{Format: release.Format, Totals: new(tollgatev1.Totals)})
-	v.accounts, v.allWeight = int(s.accounts.Load()), s.allWeight.Load()
+	v.accounts = int(s.accounts.Load())
 	if value, found := v.get(heads.row()); found {
-		v.Head, err = parseHead(value, release.OldestFormat)
+		v.Head, err = parseHead(value)
 	}
 	if errors.Is(err, errCorrupt) {
 		v.check(err)

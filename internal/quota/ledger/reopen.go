@@ -227,13 +227,15 @@ func (l *Ledger) coverDebts(a *LongAccount, w Window) {
 }
 
 // CarrySpent opens a long window of which an earlier format had spent, or may have spent, so many units. Call it between
-// Begin and End, in the entry that begins an epoch or that creates the account, before any gate can have used the window.
+// Begin and End, while the window is closed, so that no gate of this epoch can have used it.
 func (l *Ledger) CarrySpent(id uint32, w Window, units int64) {
 	a := l.long.Account(id)
 	if a == nil || w != a.Period.At(w.Start) || w.End <= l.time {
 		return
 	}
 	l.editTerms(a, func(t *nodev1.LongTermsRow) { t.ReopenedEnd, t.ReopenedIndex = int64(w.End), l.index })
-	l.putShare(a, 0, Share{End: w.End, Used: Bounded(units), Spent: Bounded(units)})
+	s, unrecorded := a.Share(w, 0), Bounded(units-a.Spent(w)) // the shares keep what an earlier epoch knew to be spent
+	s.Used, s.Spent = s.Used+unrecorded, s.Spent+unrecorded
+	l.putShare(a, 0, s)
 	l.coverDebts(a, w)
 }

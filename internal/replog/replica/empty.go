@@ -97,7 +97,7 @@ func (r *Replica) ClosesWindows() bool { return r.restart.losses != 0 || r.vouch
 
 // vouchedForFew reports whether an operator has let empty voters copy a minority of disks, in a format that records it.
 func (r *Replica) vouchedForFew() bool {
-	return r.restart.vouched && r.maySkip() && !r.mostDisksRemain() && !r.halfOfDisksRemain()
+	return r.restart.vouched && !r.mostDisksRemain() && !r.halfOfDisksRemain()
 }
 
 // halfOfDisksRemain reports whether every majority of an even number of voters has one that has lost nothing. The

@@ -149,7 +149,7 @@ func (r *Replica) lowerFloor() {
 // other disks may be lost, and its successor may die before it has taken a floor. It returns nil if too few old voters know their own.
 func (r *Replica) outgoingHorizon() []byte {
 	horizon, ok := r.rounds.HorizonBefore(lease.Voters{r.decided.conf.VotersOutgoing}, r.decided.ConfIndex, r.horizon.era)
-	if !ok || !r.maySkip() {
+	if !ok {
 		return nil
 	}
 	return marshal(&nodev1.PastHorizon{Time: horizon, Era: r.horizon.era})

@@ -68,7 +68,7 @@ func versionAt(t clock.UnixMillis) uint64 { return uint64(max(t, 0)) << 20 / 100
 // opening returns what a leader adds to the first entry of its term.
 func (r *Replica) opening() *nodev1.Proposal {
 	recovery := r.recovery()
-	return &nodev1.Proposal{Recovery: recovery, OpensTerm: recovery == nil && r.maySkip()}
+	return &nodev1.Proposal{Recovery: recovery, OpensTerm: recovery == nil}
 }
 
 // recovery returns nil if nothing can have been lost.
@@ -88,13 +88,11 @@ func (r *Replica) recovery() *nodev1.Recovery {
 	restored := r.decided.GetTimekeeping().GetRestored() && VersionAfter(r.decided.Position, now) == versionAt(now) &&
 		r.decided.Index+r.decided.Skipped < versionAt(now-time.Minute.Milliseconds())
 	leftToUs := r.decided.GetLeftOff() != 0 && r.decided.Resumed == 0 // by Refound
-	if !r.maySkip() || !recovered && !restored && !leftToUs {
+	if !recovered && !restored && !leftToUs {
 		return nil
 	}
 	return &nodev1.Recovery{Time: now, Losses: r.restart.losses}
 }
-
-func (r *Replica) maySkip() bool { return r.MaySkip == nil || r.MaySkip() }
 
 // mostAreCurrent reports whether a majority of voters is current, and so has lost nothing.
 func (r *Replica) mostAreCurrent() bool {

@@ -123,18 +123,6 @@ func TestIndexesAndVersionsTranslateExactlyAcrossElections(t *testing.T) {
 	}
 }
 
-func TestAnOlderFormatSkipsNothingAndClosesNoWindow(t *testing.T) {
-	w := startChangingWorld(t, "a b c")
-	w.play("kill a b c", "wipe a b", "start a b c")
-	for _, n := range w.nodes {
-		n.MaySkip = func() bool { return false }
-	}
-	w.play("run 5s", "vouch c", "run 5s")
-	if at := w.node("a").disk.position; !w.proves("a") || at.Skipped != 0 || at.Losses != 0 {
-		t.Errorf("the log is at %v", at)
-	}
-}
-
 func TestOpenWindowsAreClosedOnlyWhenMostDisksAreKnownToBeLost(t *testing.T) {
 	for name, c := range map[string]struct {
 		script []string

@@ -28,21 +28,27 @@ type Ledger struct {
 // Spending is the most that was spent of one limit's window.
 type Spending struct {
 	Tenant, Name string
-	Start        int64 // Unix seconds
+	Seconds      int64 // the length of the window
+	Start        int64 // Unix seconds; zero if nobody knows what was spent
 	Units        int64
 }
 
-// Spent yields the spending in each limit's latest window. It leaves out a window that a restore had closed,
-// and a limit whose next window had been dealt already.
+// VoidUntil returns a time in Unix milliseconds. A restore has lost what was spent of the windows that start before it.
+func (l *Ledger) VoidUntil() int64 { return l.voidUntil }
+
+// Spent yields the spending in the latest window of each account. That is not known for a deleted limit,
+// for a window that a restore had closed, or if the next window had been dealt already.
 func (l *Ledger) Spent() iter.Seq[Spending] {
 	return func(yield func(Spending) bool) {
 		for id, a := range l.accounts {
-			start := l.time / 1000 / a.seconds * a.seconds
-			if a.deleted || start*1000 < l.voidUntil || (start+a.seconds)*1000 <= l.time+lead || len(l.rosters) == 0 {
-				continue
-			}
 			parts := strings.SplitN(id, " ", 3)
-			if !yield(Spending{Tenant: parts[2], Name: parts[1], Start: start, Units: a.limit - l.window(a, start).reserve}) {
+			s := Spending{Tenant: parts[2], Name: parts[1], Seconds: a.seconds}
+			start := l.time / 1000 / a.seconds * a.seconds
+			nextIsDealt := (start+a.seconds)*1000 <= l.time+lead
+			if !a.deleted && start*1000 >= l.voidUntil && !nextIsDealt && len(l.rosters) > 0 {
+				s.Start, s.Units = start, a.limit-l.window(a, start).reserve
+			}
+			if !yield(s) {
 				return
 			}
 		}

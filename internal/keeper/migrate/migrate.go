@@ -1,0 +1,235 @@
+// Package migrate brings across the data of a format in which this release does not run. No running node imports it.
+//
+// The builds with those formats applied the same entries differently, so their state is not raised by the log. Instead the cluster
+// stops once. One keeper's state is converted (convert.go) and founds a new history, as a backup does, and the other keepers copy
+// that. What open windows had spent comes across too (spent.go). Files of usage stay where they are, and the new history adopts them.
+package migrate
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/config"
+	"github.com/tollgate/tollgate/internal/keeper"
+	"github.com/tollgate/tollgate/internal/keeper/store"
+	"github.com/tollgate/tollgate/internal/replog"
+	"github.com/tollgate/tollgate/internal/sys/release"
+)
+
+// OldDataDir is where, in a keeper's data folder, a migration leaves the old log and state.
+const OldDataDir = "before-migration"
+
+// ErrNothingToMigrate says that a keeper's disk is empty, or in a format in which this release runs.
+var ErrNothingToMigrate = errors.New("the data folder holds nothing that is too old for this release")
+
+// Migrated says how a migration went.
+type Migrated struct {
+	keeper.Restored
+	// ClosedWindows counts the open windows of an hour or more that stay closed, since it is not known what they had spent.
+	ClosedWindows int
+}
+
+// Disk converts the disk of a stopped keeper. It founds a new history, so it is for one keeper only. The others run SetAside.
+func Disk(cfg config.Keeper) (Migrated, error) {
+	if err := takeBackUnfinished(cfg); err != nil {
+		return Migrated{}, err
+	}
+	old, head, err := openOld(cfg)
+	if err != nil {
+		return Migrated{}, err
+	}
+	m, err := migrate(cfg, old.Rows, head, func() error { return moveAside(cfg) })
+	return m, errors.Join(err, old.Close())
+}
+
+// Backup is Disk for a backup that was taken after every gate had stopped. The data folder must be empty.
+func Backup(cfg config.Keeper, backup io.Reader) (m Migrated, err error) {
+	head, backup, err := peek(backup)
+	if err != nil {
+		return m, err
+	} else if head.Format >= release.OldestFormat {
+		return m, fmt.Errorf("the backup is in format %d, which needs no migration: restore it", head.Format)
+	}
+	err = withRows(cfg, backup, func(rows store.Rows) error {
+		m, err = migrate(cfg, rows, head, nil)
+		return err
+	})
+	return m, err
+}
+
+// Restore is keeper.Restore for a backup of any format.
+func Restore(cfg config.Keeper, backup io.Reader) (r keeper.Restored, err error) {
+	head, backup, err := peek(backup)
+	if err != nil {
+		return r, err
+	} else if head.Format >= release.OldestFormat {
+		return keeper.Restore(cfg, backup)
+	}
+	err = withRows(cfg, backup, func(rows store.Rows) error {
+		s, err := convert(rows, head)
+		if err == nil {
+			r, err = s.found(cfg, nil, nil)
+		}
+		return err
+	})
+	return r, err
+}
+
+func migrate(cfg config.Keeper, rows store.Rows, head *nodev1.Head, makeRoom func() error) (m Migrated, err error) {
+	s, err := convert(rows, head)
+	if err != nil {
+		return m, err
+	}
+	var carried *store.Carried
+	if carried, m.ClosedWindows, err = s.spent(); err == nil {
+		m.Restored, err = s.found(cfg, carried, makeRoom)
+	}
+	return m, err
+}
+
+// found begins a new history with the converted state.
+func (s *state) found(cfg config.Keeper, carried *store.Carried, makeRoom func() error) (keeper.Restored, error) {
+	dump, w := io.Pipe()
+	dumped := make(chan struct{})
+	go func() { defer close(dumped); w.CloseWithError(store.WriteDump(w, s.converted)) }()
+	defer func() { dump.Close(); <-dumped }()
+	amend := func(restored *store.Store) error { return restored.FinishMigration(carried) }
+	return keeper.Found(cfg, dump, keeper.Founding{Amend: amend, MakeRoom: makeRoom})
+}
+
+// peek returns the head of a backup, and a reader of the whole.
+func peek(backup io.Reader) (*nodev1.Head, io.Reader, error) {
+	var start bytes.Buffer
+	head, err := readHead(func(visit func(key, value []byte) error) error {
+		return store.ReadDump(io.TeeReader(backup, &start), visit)
+	})
+	if err == nil && head == nil {
+		err = errors.New("the copy of the state is empty")
+	}
+	return head, io.MultiReader(&start, backup), err
+}
+
+// withRows copies a backup to the data folder, since it may come from a pipe, and a conversion reads it twice.
+func withRows(cfg config.Keeper, backup io.Reader, use func(store.Rows) error) error {
+	if err := os.MkdirAll(cfg.Data, 0o700); err != nil {
+		return err
+	}
+	f, err := os.CreateTemp(cfg.Data, "backup-")
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	if err := os.Remove(f.Name()); err != nil { // so that nothing is left if this process is killed
+		return err
+	}
+	if _, err := io.Copy(f, backup); err != nil {
+		return err
+	}
+	return use(func(visit func(key, value []byte) error) error {
+		return store.ReadDump(io.NewSectionReader(f, 0, math.MaxInt64), visit)
+	})
+}
+
+// takeBackUnfinished puts back the old data of a migration that was killed before its new state was in place.
+func takeBackUnfinished(cfg config.Keeper) error {
+	exists := func(names ...string) bool {
+		_, err := os.Stat(filepath.Join(cfg.Data, filepath.Join(names...)))
+		return err == nil
+	}
+	switch {
+	case !exists(OldDataDir):
+		return nil
+	case !exists(keeper.ScratchDir) && !exists(keeper.StateDir):
+		return fmt.Errorf("this keeper's data has been set aside, and not migrated: if another keeper was migrated, start this one; "+
+			"if none was, put back what is in %s", filepath.Join(cfg.Data, OldDataDir))
+	case !exists(keeper.ScratchDir):
+		return nil
+	}
+	for _, name := range []string{keeper.StateDir, keeper.LogDir} { // the state first, for the reason that moveAside gives
+		if !exists(OldDataDir, name) {
+			continue
+		}
+		if err := os.Rename(filepath.Join(cfg.Data, OldDataDir, name), filepath.Join(cfg.Data, name)); err != nil {
+			return fmt.Errorf("an earlier migration was cut short, and its old data cannot be put back: %w", err)
+		}
+	}
+	return errors.Join(os.Remove(filepath.Join(cfg.Data, OldDataDir)), keeper.SyncDir(cfg.Data))
+}
+
+// SetAside empties the disk of a stopped keeper, so that it will copy the keeper that
+// was migrated. It fails if this disk has a version after that keeper's, which would be lost.
+func SetAside(cfg config.Keeper, migrated uint64) error {
+	old, head, err := openOld(cfg)
+	if err != nil {
+		return err
+	}
+	if err := old.Close(); err != nil {
+		return err
+	}
+	if head.Version > migrated {
+		return fmt.Errorf("this keeper has version %d, and the one that was migrated only %d: "+
+			"put back what is in %s on each keeper that has that folder, and migrate this one instead", head.Version, migrated, OldDataDir)
+	}
+	return moveAside(cfg)
+}
+
+// openOld opens a state that is to be migrated.
+func openOld(cfg config.Keeper) (*store.Stopped, *nodev1.Head, error) {
+	dir := filepath.Join(cfg.Data, keeper.StateDir)
+	if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) {
+		return nil, nil, ErrNothingToMigrate
+	}
+	old, err := store.OpenStopped(vfs.Default, dir)
+	if err != nil {
+		return nil, nil, err
+	}
+	head, err := readHead(old.Rows)
+	if err == nil && head.GetFormat() < release.OldestFormat {
+		err = refuseUnappliedChanges(cfg, head)
+	}
+	if err == nil && (head == nil || head.Format >= release.OldestFormat) {
+		err = ErrNothingToMigrate
+	}
+	if err != nil {
+		return nil, nil, errors.Join(err, old.Close())
+	}
+	return old, head, nil
+}
+
+// refuseUnappliedChanges fails if the log holds a change that the state lacks, as after a crash.
+//
+// Commands about quota may be left out, as may those of format 4, which read as commands of no kind. They matter only
+// if a gate was running, and then either the state shows that gate, or the operator has not followed the steps.
+func refuseUnappliedChanges(cfg config.Keeper, head *nodev1.Head) error {
+	payloads, err := replog.PayloadsAfter(filepath.Join(cfg.Data, keeper.LogDir), head.GetPosition().GetIndex())
+	for _, payload := range payloads {
+		if c := new(nodev1.Command); proto.Unmarshal(payload, c) != nil || c.Kind != nil && c.GetQuota() == nil {
+			return errors.New("this keeper's log has changes that its state lacks: start the cluster with the old program, and stop it cleanly")
+		}
+	}
+	return err
+}
+
+// moveAside moves the log first, since a keeper refuses to start for as long as the old state is there.
+func moveAside(cfg config.Keeper) error {
+	aside := filepath.Join(cfg.Data, OldDataDir)
+	if err := os.Mkdir(aside, 0o700); err != nil {
+		return fmt.Errorf("%w; if an earlier migration left it, put back what it holds or delete it", err)
+	}
+	for _, name := range []string{keeper.LogDir, keeper.StateDir} {
+		if err := os.Rename(filepath.Join(cfg.Data, name), filepath.Join(aside, name)); err != nil {
+			return err
+		}
+	}
+	return keeper.SyncDir(cfg.Data)
+}

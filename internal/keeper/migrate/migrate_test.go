@@ -1,0 +1,154 @@
+package migrate
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tollgate/tollgate/internal/config"
+	"github.com/tollgate/tollgate/internal/keeper"
+	"github.com/tollgate/tollgate/internal/keeper/store"
+	"github.com/tollgate/tollgate/lab/saved"
+)
+
+// Package saved runs whole clusters on what this one converts.
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func keeperAt(data string) config.Keeper {
+	return config.Keeper{Name: "a/keeper", Data: data, Keepers: []config.Peer{{Name: "a/keeper", Address: "127.0.0.1:1"}}}
+}
+
+func unpack(t *testing.T, name string) (cfg config.Keeper, backup []byte) {
+	c, err := saved.Unpack(name, t.TempDir())
+	must(t, err)
+	backup, err = os.ReadFile(c.Backup())
+	must(t, err)
+	return keeperAt(c.Data("us-east/keeper-0")), backup
+}
+
+// restore opens what a backup is restored as.
+func restore(t *testing.T, backup []byte) *store.Store {
+	cfg := keeperAt(t.TempDir())
+	_, err := Restore(cfg, bytes.NewReader(backup))
+	must(t, err)
+	s, err := store.Open(vfs.Default, filepath.Join(cfg.Data, keeper.StateDir), slog.New(slog.DiscardHandler))
+	must(t, err)
+	t.Cleanup(func() { must(t, s.Close()) })
+	return s
+}
+
+func rowsOf(backup []byte) store.Rows {
+	return func(visit func(key, value []byte) error) error { return store.ReadDump(bytes.NewReader(backup), visit) }
+}
+
+// The build that wrote format 4 made this backup, with some calls on the first tenant's limits.
+func TestABackupOfFormat4GetsAnAccountForEachLimit(t *testing.T) {
+	backup, err := os.ReadFile("testdata/format-4.backup")
+	must(t, err)
+	s := restore(t, backup)
+	var got []string
+	must(t, s.View(func(v *store.View) error {
+		for _, a := range append(v.Accounts("acme", v.Epoch()), v.Accounts("bolt", v.Epoch())...) {
+			got = append(got, fmt.Sprintf("%d: %s %d/%ds", a.ID, a.Name, a.Limit, a.Period))
+		}
+		return nil
+	}))
+	if want := []string{"1: api 100/1s", "2: daily 5000/86400s", "3: api 20/60s"}; !slices.Equal(got, want) {
+		t.Errorf("the accounts are %q, and should be %q", got, want)
+	}
+	var dump bytes.Buffer
+	must(t, s.WriteSnapshot(&dump))
+	must(t, rowsOf(dump.Bytes())(func(key, _ []byte) error {
+		if key[0] == oldLedger {
+			t.Errorf("the old ledger's row %q is still there", key)
+		}
+		return nil
+	}))
+}
+
+func TestAnEarlyStateGetsAKeyIndexAndTheWeightsOfItsRules(t *testing.T) {
+	for name, keys := range map[string]int{"4": 1, "5": 2} {
+		_, backup := unpack(t, name)
+		s := restore(t, backup)
+		must(t, s.View(func(v *store.View) error {
+			if own, all := v.Rule("large", "no-deletes").Weight, v.Rule("", "no-traces").Weight; own == 0 || s.RuleWeight() != uint64(own+all) {
+				t.Errorf("format %s: the rules weigh %d and %d, and %d in all", name, own, all, s.RuleWeight())
+			}
+			for tenant, want := range map[string]int{"large": 2, "small": 2, "full": 1, "idle": keys} {
+				if found, _ := v.Keys(tenant, store.Page{Size: 10}); len(found) != want {
+					t.Errorf("format %s: the keys of %s are %v", name, tenant, found)
+				}
+			}
+			return nil
+		}))
+	}
+}
+
+// Format 3 dealt floors that are no longer derived, so its spent units would be back in the reserve.
+func TestFormat3IsReadOnlyByARestore(t *testing.T) {
+	_, backup := unpack(t, "4")
+	head, err := readHead(rowsOf(backup))
+	must(t, err)
+	head.Format = 3
+	var older bytes.Buffer
+	must(t, store.WriteDump(&older, func(visit func(key, value []byte) error) error {
+		return rowsOf(backup)(func(key, value []byte) error {
+			if key[0] == heads {
+				value, _ = proto.Marshal(head)
+			}
+			return visit(key, value)
+		})
+	}))
+	if _, err := Backup(keeperAt(t.TempDir()), bytes.NewReader(older.Bytes())); !strings.Contains(fmt.Sprint(err), "tollgate restore") {
+		t.Errorf("a migration says %v", err)
+	}
+	s := restore(t, older.Bytes())
+	if _, err := s.StageSnapshot(&older); !errors.Is(err, store.ErrTooOld) || !s.HasTenant([]byte("large")) {
+		t.Errorf("as a snapshot it gets %v", err)
+	}
+}
+
+func TestABadBackupLeavesNothing(t *testing.T) {
+	_, old := unpack(t, "7")
+	_, current := unpack(t, "8")
+	for want, backup := range map[string][]byte{"cut short": old[:len(old)-1], "not a copy": []byte("some file that is no backup"), "needs no migration": current} {
+		cfg := keeperAt(t.TempDir())
+		_, err := Backup(cfg, bytes.NewReader(backup))
+		if left, _ := os.ReadDir(cfg.Data); !strings.Contains(fmt.Sprint(err), want) || len(left) > 0 {
+			t.Errorf("want %q, and got %v and the files %v", want, err, left)
+		}
+	}
+}
+
+func TestAMigrationThatWasKilledGetsItsOldDataBack(t *testing.T) {
+	cfg, _ := unpack(t, "7")
+	must(t, moveAside(cfg))
+	if _, err := Disk(cfg); err == nil || errors.Is(err, ErrNothingToMigrate) {
+		t.Errorf("with its data set aside: %v", err)
+	}
+	must(t, os.Mkdir(filepath.Join(cfg.Data, keeper.ScratchDir), 0o700))
+	m, err := Disk(cfg)
+	must(t, err)
+	if _, err := Disk(cfg); m.Version == 0 || !errors.Is(err, ErrNothingToMigrate) {
+		t.Errorf("it migrated %+v, and a further run says %v", m, err)
+	}
+	for _, kept := range []string{keeper.LogDir, keeper.StateDir} {
+		_, err := os.Stat(filepath.Join(cfg.Data, OldDataDir, kept))
+		must(t, err)
+	}
+}

@@ -1,0 +1,104 @@
+package migrate
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"time"
+
+	"github.com/tollgate/tollgate/internal/keeper/migrate/format4"
+	"github.com/tollgate/tollgate/internal/keeper/store"
+	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/internal/replog/logtime"
+)
+
+// This file finds the most that a stopped cluster can have spent of each long window. Where that cannot be known, the window stays closed.
+
+// stopMargin is how far past the log's time any of the old formats had dealt windows.
+const stopMargin = 10 * time.Second
+
+// spent also counts the open windows that will stay closed.
+func (s *state) spent() (c *store.Carried, closed int, err error) {
+	c = &store.Carried{Accounts: map[string]store.Spending{}}
+	for _, span := range logtime.Used(s.head.Position) {
+		if span.To == math.MaxInt64 {
+			return nil, 0, errors.New("this state was restored or migrated, and has not run since: start it once with the old program, or restore the backup with this one")
+		}
+		c.AllListedAfter = max(c.AllListedAfter, ledger.Time(span.To).Add(stopMargin))
+	}
+	switch s.head.Format {
+	case 3:
+		return nil, 0, errors.New("what was spent in format 3 cannot be known: take a backup with the old program, and use `tollgate restore`")
+	case 4:
+		err = s.spentInFormat4(c)
+	case 5:
+		s.spentInFormat5(c)
+	default:
+		err = s.spentOfShares(c)
+	}
+	c.UnusedAfter = max(c.AllListedAfter, ledger.Time(s.head.Position.Time).Add(stopMargin))
+	for _, spent := range c.Accounts {
+		if spent == unknown {
+			closed++
+		}
+	}
+	return c, closed, err
+}
+
+var unknown store.Spending
+
+func (s *state) spentInFormat4(c *store.Carried) error {
+	var l format4.Ledger
+	for _, row := range s.oldLedger {
+		if err := l.Load(row); err != nil {
+			return err
+		}
+	}
+	c.AllListedAfter = max(c.AllListedAfter, ledger.Time(l.VoidUntil()))
+	for w := range l.Spent() {
+		if ledger.Period(w.Seconds).Long() {
+			c.Accounts[accountName(w.Tenant, w.Name, uint64(w.Seconds))] = store.Spending{Start: ledger.Time(w.Start * 1000), Units: w.Units}
+		}
+	}
+	return nil
+}
+
+// spentInFormat5 can only list the accounts, since that format left it to gates to know what they had spent.
+func (s *state) spentInFormat5(c *store.Carried) {
+	for name := range s.accounts {
+		if len(name) >= 8 && ledger.Period(binary.BigEndian.Uint64([]byte(name[len(name)-8:]))).Long() {
+			c.Accounts[name] = unknown
+		}
+	}
+}
+
+// spentOfShares is for formats 6 and 7. The log records what a gate has spent, or may have, once that gate has stopped or died.
+// While any gate's record is still open, that gate may have spent all that was left, in entries that this keeper never saw.
+func (s *state) spentOfShares(c *store.Carried) error {
+	l := ledger.New()
+	for _, row := range s.ledger {
+		if err := l.Load(row); err != nil {
+			return err
+		}
+	}
+	long, allRecorded := l.Long(), true
+	for region := range ledger.MaxRegions {
+		allRecorded = allRecorded && len(long.Region(region).GetSpenders()) == 0
+	}
+	for name, id := range s.accounts {
+		a := long.Account(id)
+		if a == nil {
+			continue
+		}
+		w := a.Period.At(ledger.Time(s.head.Position.Time))
+		spent := store.Spending{Start: w.Start}
+		for _, share := range a.Shares(w) {
+			spent.Units += max(share.Used, share.Spent) + share.Lost
+		}
+		if !allRecorded || long.Closed(a, w) {
+			spent = unknown
+		}
+		c.Accounts[name] = spent
+	}
+	return nil
+}

@@ -1,0 +1,37 @@
+# Nodes run only in formats 8 and 9, and older data comes across in one stop
+
+**It stands.** `tollgate migrate` converts a disk or a backup of formats 4 to 7 and founds a new history, as a restore does. It carries what long windows had spent, and leaves closed what it cannot know.
+All of it is in `internal/keeper/migrate`, but for one file of the store that opens the carried windows.
+
+## The problem
+
+About 120 branches in 67 files let a node run beside builds of formats 6 and 7, and one known issue (C26) existed only in such a mixture.
+Meanwhile nothing guarded format 8 itself: it had no list of fields, no digest and no saved disk.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Keep running in formats 6 and 7 | Every change to quota had to be reasoned about three times. |
+| Stop, and raise the format in the same history | It would keep short windows and buckets too. But the ledger would go on in its old epoch, which needs the steps from 6 to 7 to 8 and the recount of C26: the very code that was to go. |
+| Stop, and found a new history | **Chosen.** A new epoch forgets rosters, deposits and shares, so only what was spent has to be understood. It costs the open short windows, and what buckets had saved. |
+
+## What was spent
+
+In formats 6 and 7 the log records a gate's spending once that gate has stopped or died. So if no gate's record is open, a window has spent at most the sum of its shares' `Used` and `Lost`.
+On the saved disks that was exact for all seven limits, one of which had been lowered.
+
+If any record is open, we leave every window closed. We first meant to charge only that region's exposure. But the keeper that is migrated may have stopped before the others, and a gate that was still running could then have drawn the whole reserve in entries that it never saw.
+
+## Limits that are added later (T16)
+
+The record lists every long account of the old cluster, with its spending or with "unknown". Deleted limits are listed too, since all those formats kept their accounts until the window ended.
+So an account that is not listed has spent nothing, unless the old cluster had itself been restored during that window. The record holds only for the first epoch of the history that it was written in, so a later restore closes windows as usual.
+
+A migrated cluster is put straight into the newest format. In format 8, a keeper of the last release could have joined it, and would have read the record differently.
+
+## The guards
+
+- The digests of the ledger and the store were computed by c367350c. The history reaches 83% of the ledger's statements. The fixes that were written after that release, as if format 8 were still open, changed no digest.
+- [The saved clusters](../../lab/saved/README.md) run in virtual time on the day on which they stopped, so the tests can spend their open windows to the last unit. On the real clock those windows would have ended.
+- Pebble rewrites its manifest when it opens a folder, so a keeper that refused an old disk had already changed it. It now reads the head read-only first.

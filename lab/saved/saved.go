@@ -1,0 +1,77 @@
+// Package saved has the folders and backups that real clusters of earlier builds left behind. README.md says how they were made.
+package saved
+
+import (
+	"archive/tar"
+	"embed"
+	"encoding/json"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+)
+
+//go:embed clusters
+var clusters embed.FS
+
+// A Cluster is one that has been unpacked.
+type Cluster struct {
+	// Dir has each node's folder at REGION/NODE/data, as the lab does. It also has a backup, and the build's answers to the admin API.
+	Dir string `json:"-"`
+
+	Stopped time.Time
+	// Token is the secret of an admin token that may read. The sessions are of the key "large-key".
+	Token, Session, EndedSession string
+	// Allowed and Limited count the answers that each tenant got.
+	Allowed, Limited map[string]uint64
+}
+
+// Unpack writes the files of a saved cluster, such as "7", into a folder.
+func Unpack(name, dir string) (*Cluster, error) {
+	packed, err := clusters.Open("clusters/" + name + ".tar.zst")
+	if err != nil {
+		return nil, err
+	}
+	defer packed.Close()
+	plain, err := zstd.NewReader(packed, zstd.WithDecoderConcurrency(1))
+	if err != nil {
+		return nil, err
+	}
+	defer plain.Close()
+	if err := untar(tar.NewReader(plain), dir); err != nil {
+		return nil, err
+	}
+	c := &Cluster{Dir: dir}
+	facts, err := os.ReadFile(filepath.Join(dir, "facts.json"))
+	return c, errors.Join(err, json.Unmarshal(facts, c))
+}
+
+func untar(files *tar.Reader, dir string) error {
+	for {
+		header, err := files.Next()
+		if err == io.EOF {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		path := filepath.Join(dir, header.Name)
+		if header.Typeflag == tar.TypeDir {
+			err = os.MkdirAll(path, 0o700)
+		} else {
+			content, reading := io.ReadAll(files)
+			err = errors.Join(reading, os.WriteFile(path, content, 0o600))
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// Data returns the data folder of a node, such as "us-east/keeper-0".
+func (c *Cluster) Data(node string) string { return filepath.Join(c.Dir, node, "data") }
+
+// Backup returns the path of the backup.
+func (c *Cluster) Backup() string { return filepath.Join(c.Dir, "backup") }
