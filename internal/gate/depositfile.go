@@ -25,6 +25,10 @@ type depositFile struct {
 	written bool
 	// inherited is set once the holder has what the last stop left there. quota.mu guards it.
 	inherited bool
+	// mayOutlive ends when the gate's units may outlive it, on its disk. The gate then resets its lifelines, so that
+	// it is not taken to have died with those units, even if it is killed before its stop is over.
+	mayOutlive    context.Context
+	dropLifelines context.CancelFunc
 }
 
 // inheritDeposits gives the holder what the gate's last stop left, and removes the file once the log has taken it all.
@@ -86,15 +90,19 @@ func (q *quota) inheritDeposits(ctx context.Context) {
 // It reports whether the gate's units are safe. delivered says whether all that it had sent before has arrived.
 func (q *quota) closeHolder(delivered bool) (safe bool) {
 	var untaken []*nodev1.Deposit
-	var inherited bool
+	var inherited, inTouch bool
 	q.do(func(now clock.Instant) {
 		q.post(q.holder.Flush())
 		q.holder.Close(now)
 		q.post(q.holder.Flush())
 		untaken, inherited = q.holder.Untaken(), q.depositFile.inherited
+		inTouch = delivered && q.leased()
 	})
 	if len(untaken) == 0 {
 		return delivered
+	}
+	if !inTouch {
+		q.depositFile.dropLifelines()
 	}
 	// They go to the disk first, since the gate may be killed while it waits.
 	onlyOwn, saveErr := q.saveDeposits(untaken, inherited)
@@ -113,12 +121,20 @@ func (q *quota) closeHolder(delivered bool) (safe bool) {
 		_ = onDisk(func() error { return os.Remove(filepath.Join(q.cfg.Data, depositFileName)) })
 	default:
 		q.log.Info("left units of quota on the disk; start this gate again with the same data folder", "folder", q.cfg.Data)
-		q.do(func(clock.Instant) {
-			q.neighbours.sendAll(&nodev1.QuotaBatch{Hello: &nodev1.Hello{Incarnation: q.table.Incarnation(), Leaving: true, LeftDeposits: true}})
-		})
-		q.until(helloEvery, func(clock.Instant) bool { return q.neighbours.sent() })
+		q.depositFile.dropLifelines()
+		if q.table.Deal().InFormat8() {
+			q.tellOlderNeighbours()
+		}
 	}
 	return true
+}
+
+// tellOlderNeighbours keeps the gates of format 8 from taking this one's closed port for its death.
+func (q *quota) tellOlderNeighbours() {
+	q.do(func(clock.Instant) {
+		q.neighbours.sendAll(&nodev1.QuotaBatch{Hello: &nodev1.Hello{Incarnation: q.table.Incarnation(), Leaving: true, LeftDeposits: true}})
+	})
+	q.until(helloEvery, func(clock.Instant) bool { return q.neighbours.sent() })
 }
 
 // saveDeposits writes the file. Unless the holder has inherited what was there, that stays. onlyOwn reports that there was none.

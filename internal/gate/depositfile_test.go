@@ -4,7 +4,6 @@ import (
 	"context"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -12,10 +11,6 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/config"
 	"github.com/tollgate/tollgate/internal/sys/clock"
-	"github.com/tollgate/tollgate/internal/sys/socket"
-	"github.com/tollgate/tollgate/internal/wire/link"
-	"github.com/tollgate/tollgate/internal/wire/outbox"
-	"github.com/tollgate/tollgate/internal/wire/pki"
 	"github.com/tollgate/tollgate/lab/virtual"
 )
 
@@ -97,75 +92,6 @@ func TestAGateThatStopsAsItStartsKeepsTheDepositsOfItsLastStop(t *testing.T) {
 	}
 }
 
-// Its port is closed as a killed gate's is. If it were taken for dead, limit_reached would be said, and taken back when it starts again.
-func TestANeighbourThatLeftDepositsOnItsDiskIsNotReportedDead(t *testing.T) {
-	if virtual.Runs(t, TestANeighbourThatLeftDepositsOnItsDiskIsNotReportedDead) {
-		return
-	}
-	const killed = 9
-	b, stopping := newBench(t, config.Gate{}), newBench(t, config.Gate{Data: t.TempDir()})
-	name, stopped := b.creds.Identity().Name, stopping.quota.table.Incarnation()
-	b.quota.neighbours.region, stopping.quota.neighbours.region = pki.Region(name), pki.Region(name)
-	const closedPort = "127.0.0.1:1"
-	b.quota.apply(&nodev1.LedgerUpdate{Epoch: &nodev1.EpochRow{Epoch: 1}, Long: &nodev1.LongUpdate{Format: 8}, Rosters: []*nodev1.RosterRow{
-		{Number: 1, Gates: []*nodev1.GateRow{{Incarnation: stopped, Number: 1, Name: name, Address: closedPort}, {Incarnation: killed, Number: 2, Name: name, Address: closedPort}}},
-		{Number: 2, Missing: []*nodev1.MissingRow{{Incarnation: stopped, Name: name}, {Incarnation: killed, Name: name}}},
-	}}, true)
-	eventually(t, "the rosters", func() bool { return b.quota.table.Deal().Known(stopped) != nil })
-
-	listener, err := socket.Listen("127.0.0.1:0")
-	b.must(err)
-	server, ended := link.NewServer(b.creds), make(chan struct{})
-	server.Handle(link.Neighbour, pki.Gate, func(ctx context.Context, conn *link.Conn) {
-		defer close(ended)
-		b.quota.serveNeighbour(ctx, conn, 0)
-	})
-	var running sync.WaitGroup
-	t.Cleanup(running.Wait)
-	running.Go(func() { server.Serve(t.Context(), listener) })
-	conn, err := link.Dial(t.Context(), b.creds, name, listener.Addr().String(), link.Neighbour)
-	b.must(err)
-	running.Go(func() { stopping.quota.serveNeighbour(t.Context(), conn, 0) })
-	eventually(t, "the link", func() (linked bool) {
-		stopping.quota.do(func(clock.Instant) { linked = len(stopping.quota.neighbours.all()) > 0 })
-		return linked
-	})
-	stopping.quota.do(func(now clock.Instant) { stopping.quota.holder.Inherit([]*nodev1.Deposit{{Gate: 7, Serial: 1}}, now) })
-	stopping.quota.closeHolder(false)
-	eventually(t, "the gate's word", func() (heard bool) {
-		b.quota.do(func(clock.Instant) {
-			heard = slices.ContainsFunc(b.quota.neighbours.all(), func(l *neighbourLink) bool { return l.leaving })
-		})
-		return heard
-	})
-	conn.Close()
-	<-ended
-
-	heard := make(chan []uint64, 1)
-	keeperListener, err := socket.Listen("127.0.0.1:0")
-	b.must(err)
-	relay := link.NewServer(b.creds)
-	relay.Handle(link.Neighbour, pki.Gate, func(_ context.Context, conn *link.Conn) {
-		got := new(nodev1.QuotaBatch)
-		conn.Recv(got)
-		heard <- got.Command.GetDeaths()
-	})
-	running.Go(func() { relay.Serve(t.Context(), keeperListener) })
-	lane, err := link.Dial(t.Context(), b.creds, name, keeperListener.Addr().String(), link.Neighbour)
-	b.must(err)
-	defer lane.Close()
-	k, out := new(keeper), outbox.New()
-	running.Go(func() { out.Send(t.Context(), lane, 0) })
-	b.quota.do(func(clock.Instant) { b.keepers.all, b.quota.keepers[k] = []*keeper{k}, out })
-	for len(heard) == 0 { // a dial can time out on a busy machine
-		b.quota.reportDeaths(t.Context())
-		time.Sleep(10 * time.Millisecond)
-	}
-	if deaths := <-heard; !slices.Equal(deaths, []uint64{killed}) {
-		t.Errorf("the gate reported the deaths of %v, and only %d was killed", deaths, killed)
-	}
-}
-
 // A gate that gave up would end before the file had its name, and its units would be lost though it had stopped cleanly.
 func TestAStopWithNoKeeperWaitsForASlowDiskToTakeItsDeposits(t *testing.T) {
 	t.Parallel()
@@ -179,4 +105,16 @@ func TestAStopWithNoKeeperWaitsForASlowDiskToTakeItsDeposits(t *testing.T) {
 		t.Errorf("the gate gave its units up after %v", waited)
 	}
 	eventually(t, "the write to end", func() bool { _, err := os.Stat(filepath.Join(folder, depositFileName)); return err == nil })
+}
+
+// If it were killed now and taken for dead, limit_reached would be said, and taken back when it starts again.
+func TestAGateThatLeavesDepositsOnItsDiskDropsItsLifelines(t *testing.T) {
+	b := newBench(t, config.Gate{Data: t.TempDir()})
+	if b.quota.closeHolder(false); b.quota.depositFile.mayOutlive.Err() != nil {
+		t.Fatal("a gate that leaves nothing has dropped its lifelines, so bills would wait if it were killed")
+	}
+	b.quota.do(func(now clock.Instant) { b.quota.holder.Inherit([]*nodev1.Deposit{{Gate: 7, Serial: 1}}, now) })
+	if b.quota.closeHolder(false); b.quota.depositFile.mayOutlive.Err() == nil {
+		t.Error("the gate still holds its lifelines")
+	}
 }

@@ -190,6 +190,9 @@ func (l *proofLanes) setNoted(gate gateStart, owed *nodev1.OwedPart) {
 func (a *Archive) serveLifeline(_ context.Context, conn *link.Conn) {
 	if start, died := conn.WatchLifeline(); died {
 		a.gateDied(conn.Peer().Name, start)
+		if a.GateDied != nil {
+			a.GateDied(conn.Peer().Name, start)
+		}
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
-	"github.com/tollgate/tollgate/lab/knownbug"
 	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
@@ -67,9 +66,9 @@ func TestAnAbsenteeIsGivenUp(t *testing.T) {
 		gates int
 		story func(*world, *process)
 	}{
-		"once a neighbour finds its port closed": {2, func(_ *world, g *process) { g.kill() }},
-		"once a gate of its name starts":         {1, func(w *world, g *process) { g.kill(); w.startGate(g.name) }},
-		"after ten minutes":                      {1, func(w *world, _ *process) { w.leap(w.now().Add(ledger.AbsentFor)) }},
+		"once its lifeline has ended":             {2, func(_ *world, g *process) { g.kill() }},
+		"once a gate of its name starts":          {1, func(w *world, g *process) { g.vanish(); w.startGate(g.name) }},
+		"once an operator has replaced its units": {1, func(w *world, g *process) { g.vanish(); w.reopen(0) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w, g := withAbsentee(t, c.gates)
@@ -261,7 +260,7 @@ func TestRateLimitCountsWhatAPausedGateMayGiveBack(t *testing.T) {
 // The lowering has excused the dead gate's loss, so its return could give the tenant nothing.
 func TestATenantDoesNotWaitForAnAbsenteeThatHasNothingToGiveBack(t *testing.T) {
 	w, g := withAbsentee(t, 1)
-	g.kill()
+	g.vanish()
 	w.put(0, terms{limit: 500})
 	w.run(5 * time.Second)
 	w.killRegion("east") // so that no gate can tell by itself that the window is spent
@@ -294,12 +293,14 @@ func TestAnAbsenteesUnitsAreNotSpreadWithALaterLoss(t *testing.T) {
 	}
 }
 
-// The log gives an absentee up, so that a tenant whose gate is gone for good is told at last that its window is spent.
 func TestASilenceOfAnyLengthOrOfManyGatesCostsNoUnit(t *testing.T) {
 	for name, story := range map[string]func(*testing.T) *world{
 		"over ten minutes": func(t *testing.T) *world {
 			w, _ := withAbsentee(t, 2)
 			w.leap(w.now().Add(ledger.AbsentFor))
+			w.run(time.Second)
+			w.reload()
+			w.leap(w.now().Add(10 * time.Hour))
 			return w
 		},
 		"a stop before it is heard": func(t *testing.T) *world {
@@ -323,9 +324,6 @@ func TestASilenceOfAnyLengthOrOfManyGatesCostsNoUnit(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if knownbug.Shows(t, "W18", "units stay written off") {
-				return
-			}
 			w := story(t)
 			w.run(time.Minute)
 			if lost := w.Ledger.Long().Account(1).Lost(day.At(w.now())); lost > 0 {
@@ -428,11 +426,7 @@ func TestNoHistoryOfReturnsAmidDoubtsOverspends(t *testing.T) {
 	})
 }
 
-// The gate is alone in its region, so nobody finds its port closed, and the log waits for it as for one that is paused.
-func TestASpentTenantIsToldSoWithin20SecondsOfAKillThatNobodySees(t *testing.T) {
-	if knownbug.Shows(t, "W18", "is still told to retry") {
-		return
-	}
+func TestASpentTenantIsToldSoWithin20SecondsOfTheKillOfARegionsOnlyGate(t *testing.T) {
 	w, g := withAbsentee(t, 1)
 	g.kill()
 	east := w.named("east/gate-0")
@@ -445,4 +439,21 @@ func TestASpentTenantIsToldSoWithin20SecondsOfAKillThatNobodySees(t *testing.T) 
 	default:
 		t.Errorf("the tenant got outcome %d", got)
 	}
+}
+
+// Nobody can tell this gate from one that is cut off, so limit_reached might have to be taken back.
+func TestAGateWhoseMachineHasGoneIsAwaitedUntilItsWindowEnds(t *testing.T) {
+	w, g := withAbsentee(t, 2)
+	g.vanish()
+	east, window := w.named("east/gate-0"), day.At(w.now())
+	w.leap(window.End.Add(-time.Minute))
+	if got := east.spendUntilRefused(0); got != grant.Empty {
+		t.Errorf("the tenant got outcome %d, and was not told to retry", got)
+	}
+	w.leap(window.End.Add(time.Minute))
+	w.run(2 * time.Second)
+	if left := w.Ledger.Long().Region(1).Absentees; len(left) > 0 {
+		t.Errorf("the log still waits for %v", left)
+	}
+	east.spends(1000)
 }

@@ -313,7 +313,11 @@ func (a *adversary) pause(p *process) {
 func (a *adversary) kill(p *process) {
 	a.say("kill %s", p.name)
 	a.down[p.name] = true
-	p.kill()
+	if withItsMachine := p.Self().Incarnation%3 == 0; withItsMachine {
+		p.vanish()
+	} else {
+		p.kill()
+	}
 }
 
 func (a *adversary) stop(p *process) {

@@ -119,7 +119,7 @@ func (b *Broker) recallAll(a *ledger.LongAccount, ws *windowState, now clock.Ins
 	b.enqueue(unsettled, a, ws, now)
 }
 
-// followEdit looks at an account whose limit may have been lowered.
+// followEdit looks at an account whose limit may have been edited.
 func (b *Broker) followEdit(a *ledger.LongAccount, now clock.Instant) {
 	for w := range b.long.Windows(a) {
 		reported := int(a.ID) < len(b.windows) && b.windows[a.ID][parity(a, w)] != nil // perhaps more than the log knows
@@ -131,6 +131,7 @@ func (b *Broker) followEdit(a *ledger.LongAccount, now clock.Instant) {
 		if b.settle(a, w, ws, v, now); v.unheard {
 			b.enqueue(routine, a, ws, now)
 		}
+		b.queueRaise(a, w, ws, v, now)
 		if a.Share(w, b.region).Moved > 0 {
 			b.enqueue(afterRequest, a, ws, now) // what it was sent may now be most of the limit
 		}

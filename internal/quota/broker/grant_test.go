@@ -19,10 +19,8 @@ func playReopenings(t quotasim.Tester, seed uint64, tell func(string)) {
 	a := &adversary{world: newWorld(t, seed, day, 2+int(seed%2), 1+int(seed/2%3)), tell: tell, down: map[string]bool{}}
 	raiseAt := 0
 	if a.piecemeal = seed/6%2 == 1; seed/12%2 == 1 {
-		a.inFormat8, raiseAt = true, a.IntN(movesInHistory/2)
-		a.backUp()() // only a new epoch can take the format back
-		a.leap(day.At(a.now()).End.Add(time.Hour))
-		a.run(2 * time.Second)
+		raiseAt = a.IntN(movesInHistory / 2)
+		a.goBackToFormat8()
 	}
 	highest := one[int64](a, 100, 1000, 2500)
 	a.put(0, terms{limit: highest})

@@ -135,14 +135,7 @@ func (w *world) sendPresence(k *process) {
 	if !slices.EqualFunc(heard, summary.Heard[k.name], func(a, b *nodev1.GateRow) bool { return a.Incarnation == b.Incarnation }) {
 		c.Presence = &nodev1.Presence{Gates: heard}
 	}
-	isNeighbour := func(g *process) bool { return g.running() && g.region == k.region && g.Spender().Attached() }
-	if slices.ContainsFunc(w.gates, isNeighbour) {
-		for _, missing := range summary.Deal.MayReturn(k.region) {
-			if w.processes[missing.Incarnation].ended { // the neighbour finds its port closed
-				c.Deaths = append(c.Deaths, missing.Incarnation)
-			}
-		}
-	}
+	c.Deaths = k.lifelines.Deaths(summary.Deal, w.mono)
 	if summary.LastUnsealed != 0 {
 		c.Seal = &nodev1.Seal{Epoch: w.epoch, Through: summary.LastUnsealed, Horizon: int64(w.now().Add(ledger.Lead))}
 	}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/internal/quota/grant"
-	"github.com/tollgate/tollgate/lab/knownbug"
 	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
@@ -705,19 +704,20 @@ func TestARaiseWhileARegionIsDownCanBeSpentInFull(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := newWorld(t, 1, day, 5, 1)
-			w.putPlan(1, terms{limit: 100})
-			w.join(0, 1)
-			w.run(5 * time.Second)
-			w.killWest()
-			w.run(10 * time.Second)
-			raise(w)
-			w.reload()
-			w.run(5 * time.Second)
-			w.startKeeper("west/keeper")
-			w.startGate("west/gate-0")
-			w.run(10 * time.Second)
-			w.named("east/gate-0").spends(980)
+			inEachFormat(t, func(t *testing.T, w *world) {
+				w.putPlan(1, terms{limit: 100})
+				w.join(0, 1)
+				w.run(5 * time.Second)
+				w.killWest()
+				w.run(10 * time.Second)
+				raise(w)
+				w.reload()
+				w.run(5 * time.Second)
+				w.startKeeper("west/keeper")
+				w.startGate("west/gate-0")
+				w.run(10 * time.Second)
+				w.named("east/gate-0").spends(980)
+			})
 		})
 	}
 }
@@ -725,9 +725,9 @@ func TestARaiseWhileARegionIsDownCanBeSpentInFull(t *testing.T) {
 // TestNoHistoryOfRaisesInASilentRegionOverspends has a region go on hearing the log, which no longer hears it. It spends all
 // that it can among edits and moves between plans, and then loses power.
 func TestNoHistoryOfRaisesInASilentRegionOverspends(t *testing.T) {
-	playHistories(t, max(*histories/6, 1), func(t quotasim.Tester, seed uint64, tell func(string)) {
-		a := &adversary{world: newWorld(t, seed, day, []int{2, 5}[seed%2], 1), tell: tell, down: map[string]bool{}}
+	playInEachFormat(t, max(*histories/6, 1), []int{2, 5}, func(a *adversary, mayFinish func()) {
 		edit := func() {
+			mayFinish()
 			limit, plan := terms{limit: one[int64](a, 100, 100, 300, 600, 1000)}, 1+a.Uint32N(plans)
 			one(a, func() { a.say("limit %d", limit.limit); a.put(0, limit) },
 				func() { a.say("plan %d: %d", plan, limit.limit); a.putPlan(plan, limit) },
@@ -778,28 +778,26 @@ func TestNoHistoryOfRaisesInASilentRegionOverspends(t *testing.T) {
 
 // The plan had 100 when the west lost power, and the tenant had 500.
 func TestAPlansRaiseDoesNotHideWhatATenantSpentBeforeItJoined(t *testing.T) {
-	w := newWorld(t, 1, day, 5, 1)
-	w.putPlan(1, terms{limit: 100})
-	w.join(1, 1)
-	w.put(0, terms{limit: 500})
-	w.run(time.Second)
-	w.stalledUntil = w.mono + time.Second // so that the west is sent no more
-	w.named("west/gate-0").allows(100)
-	w.killWest()
-	w.run(10 * time.Second)
-	w.putPlan(1, terms{limit: 500})
-	w.join(0, 1)
-	w.startKeeper("west/keeper")
-	w.startGate("west/gate-0")
-	w.run(10 * time.Second)
-	w.named("east/gate-0").spendAll(0)
+	inEachFormat(t, func(t *testing.T, w *world) {
+		w.putPlan(1, terms{limit: 100})
+		w.join(1, 1)
+		w.put(0, terms{limit: 500})
+		w.run(time.Second)
+		w.stalledUntil = w.mono + time.Second // so that the west is sent no more
+		w.named("west/gate-0").allows(100)
+		w.killWest()
+		w.run(10 * time.Second)
+		w.putPlan(1, terms{limit: 500})
+		w.join(0, 1)
+		w.startKeeper("west/keeper")
+		w.startGate("west/gate-0")
+		w.run(10 * time.Second)
+		w.named("east/gate-0").spendAll(0)
+	})
 }
 
-// The region's broker may have heard of the raise and lent it, for all that the log knows.
+// The region's broker may have heard of the raise, but the log has not heard that it lends it.
 func TestARaiseJustAfterARegionHasLostPowerCanBeSpentInFull(t *testing.T) {
-	if knownbug.Shows(t, "W19", "more calls, and not 980") {
-		return
-	}
 	w := newWorld(t, 1, day, 5, 1)
 	w.put(0, terms{limit: 100})
 	w.run(5 * time.Second)
@@ -812,11 +810,8 @@ func TestARaiseJustAfterARegionHasLostPowerCanBeSpentInFull(t *testing.T) {
 	w.named("east/gate-0").spends(980)
 }
 
-// The raise comes long after the loss. But a broker that is replaced before it has recorded its doubt may have lent it.
+// The raise comes long after the loss. The region's next broker is replaced at any point of recording its doubt.
 func TestARaiseCanBeSpentInFullThoughTheRegionFailsAgainAsItReturns(t *testing.T) {
-	if knownbug.Shows(t, "W19", "allowed 800 more calls, and not 980") {
-		return
-	}
 	for life := 100 * time.Millisecond; life <= 3*time.Second; life += 100 * time.Millisecond {
 		w := newWorld(t, 1, day, 5, 1)
 		w.put(0, terms{limit: 100})
@@ -838,50 +833,56 @@ func TestARaiseCanBeSpentInFullThoughTheRegionFailsAgainAsItReturns(t *testing.T
 }
 
 func TestARaiseWhileASecondRegionIsDownCanBeSpentInFull(t *testing.T) {
-	w := newWorld(t, 1, day, 5, 1)
-	w.put(0, terms{limit: 100})
-	w.run(5 * time.Second)
-	for i, region := range []string{"west", "north"} {
-		w.named(region + "/gate-0").kill()
-		w.named(region + "/keeper").kill()
+	inEachFormat(t, func(t *testing.T, w *world) {
+		w.put(0, terms{limit: 100})
+		w.run(5 * time.Second)
+		for i, region := range []string{"west", "north"} {
+			w.named(region + "/gate-0").kill()
+			w.named(region + "/keeper").kill()
+			w.run(10 * time.Second)
+			w.put(0, terms{limit: []int64{200, 1000}[i]})
+		}
+		for _, region := range []string{"west", "north"} {
+			w.startKeeper(region + "/keeper")
+			w.startGate(region + "/gate-0")
+		}
 		w.run(10 * time.Second)
-		w.put(0, terms{limit: []int64{200, 1000}[i]})
-	}
-	for _, region := range []string{"west", "north"} {
-		w.startKeeper(region + "/keeper")
-		w.startGate(region + "/gate-0")
-	}
-	w.run(10 * time.Second)
-	w.named("east/gate-0").spends(940)
+		if w.inFormat8 { // the north loses its part of the first raise too, though it never lent that
+			w.named("east/gate-0").spends(940)
+		} else {
+			w.named("east/gate-0").spends(960)
+		}
+	})
 }
 
 // The plan had 100 when it was raised, and the tenant had had 1,000 before it joined.
 func TestAPlansRaiseDoesNotHideWhatATenantSpentUnderItsOwnHigherLimit(t *testing.T) {
 	for _, leaves := range []bool{false, true} {
-		w := newWorld(t, 1, day, 5, 1)
-		w.putPlan(1, terms{limit: 100})
-		w.put(0, terms{limit: 1000})
-		w.run(time.Second)
-		w.named("west/gate-0").allows(200)
-		w.killWest()
-		w.join(0, 1)
-		w.run(10 * time.Second)
-		if w.putPlan(1, terms{limit: 1000}); leaves {
+		inEachFormat(t, func(t *testing.T, w *world) {
+			w.putPlan(1, terms{limit: 100})
 			w.put(0, terms{limit: 1000})
-		}
-		w.startKeeper("west/keeper")
-		w.startGate("west/gate-0")
-		w.run(10 * time.Second)
-		w.named("east/gate-0").spendAll(0)
+			w.run(time.Second)
+			w.named("west/gate-0").allows(200)
+			w.killWest()
+			w.join(0, 1)
+			w.run(10 * time.Second)
+			if w.putPlan(1, terms{limit: 1000}); leaves {
+				w.put(0, terms{limit: 1000})
+			}
+			w.startKeeper("west/keeper")
+			w.startGate("west/gate-0")
+			w.run(10 * time.Second)
+			w.named("east/gate-0").spendAll(0)
+		})
 	}
 }
 
 // TestNoHistoryOfRaisesInOverlappingOutagesOverspends has several regions fall silent in turn, spend all that they can, and lose power.
 // They return in any order, among edits and moves between plans.
 func TestNoHistoryOfRaisesInOverlappingOutagesOverspends(t *testing.T) {
-	playHistories(t, max(*histories/10, 1), func(t quotasim.Tester, seed uint64, tell func(string)) {
-		a := &adversary{world: newWorld(t, seed, day, []int{3, 5}[seed%2], 1), tell: tell, down: map[string]bool{}}
+	playInEachFormat(t, max(*histories/10, 1), []int{3, 5}, func(a *adversary, mayFinish func()) {
 		edit := func() {
+			mayFinish()
 			limit, plan := terms{limit: one[int64](a, 100, 100, 300, 600, 1000)}, 1+a.Uint32N(plans)
 			editPlan := func() { a.say("plan %d: %d", plan, limit.limit); a.putPlan(plan, limit) }
 			join := func() { a.say("joins plan %d", plan); a.join(0, plan) }

@@ -112,7 +112,7 @@ func (w *world) footprint() footprint {
 	return f
 }
 
-// checkFootprints holds each day to what six gates and three limits need. Old rosters are dropped 128 at a time,
+// checkFootprints holds each day to what six gates and three limits need. Old rosters are dropped 64 at a time,
 // so the rows rise and fall. A month makes over 400 rosters.
 func checkFootprints(t *testing.T, days []footprint) {
 	const gates = 6

@@ -10,6 +10,44 @@ import (
 	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
+// goBackToFormat8 is for a world that has no limits yet. Only a new epoch can take the format back.
+func (w *world) goBackToFormat8() {
+	w.inFormat8 = true
+	w.backUp()()
+	w.leap(day.At(w.now()).End.Add(time.Hour))
+	w.run(2 * time.Second)
+}
+
+// inEachFormat runs a test on five regions, for what each format does in a way of its own.
+func inEachFormat(t *testing.T, test func(*testing.T, *world)) {
+	t.Run("format 9", func(t *testing.T) { test(t, newWorld(t, 1, day, 5, 1)) })
+	t.Run("format 8", func(t *testing.T) {
+		w := newWorld(t, 1, day, 5, 1)
+		w.goBackToFormat8()
+		test(t, w)
+	})
+}
+
+// playInEachFormat plays each history of raises in format 9, in format 8, and across an upgrade. The history calls mayFinish between its moves.
+func playInEachFormat(t *testing.T, count uint64, regions []int, play func(a *adversary, mayFinish func())) {
+	for _, formats := range []string{"9", "8", "8 to 9"} {
+		t.Run("format "+formats, func(t *testing.T) {
+			t.Parallel()
+			playHistories(t, count, func(t quotasim.Tester, seed uint64, tell func(string)) {
+				a := &adversary{world: newWorld(t, seed, day, regions[seed%uint64(len(regions))], 1), tell: tell, down: map[string]bool{}}
+				if formats != "9" {
+					a.goBackToFormat8()
+				}
+				play(a, func() {
+					if formats == "8 to 9" && a.IntN(6) == 0 {
+						a.inFormat8 = false
+					}
+				})
+			})
+		})
+	}
+}
+
 // checkFormat fails if a command or an update would stop a node that knows only the cluster's format.
 func (w *world) checkFormat(m proto.Message) {
 	if !w.inFormat8 {
@@ -24,10 +62,8 @@ func (w *world) checkFormat(m proto.Message) {
 func TestNoHistoryThatIsRaisedFromFormat8OverspendsOrStrands(t *testing.T) {
 	playHistories(t, max(*histories/6, 1), func(t quotasim.Tester, seed uint64, tell func(string)) {
 		a := &adversary{world: newWorld(t, seed, day, 3, 2), tell: tell, down: map[string]bool{}}
-		a.inFormat8, a.piecemeal = true, seed%2 == 1
-		a.backUp()() // only a new epoch can take the format back
-		a.leap(day.At(a.now()).End.Add(time.Hour))
-		a.run(2 * time.Second)
+		a.piecemeal = seed%2 == 1
+		a.goBackToFormat8()
 		for tenant := range tenants {
 			a.put(tenant, a.terms())
 		}

@@ -19,6 +19,9 @@ type view struct {
 	// from a lowering until the log has heard that the broker knows of it (ledger.Share.LentUnder).
 	lendable int64
 	unheard  bool
+	// From a raise until the log has heard that the broker lends it, raiseTo is what the log must hear. Meanwhile
+	// lendable is also at most underCap, and so is any gift. Otherwise both are zero.
+	raiseTo, underCap int64
 
 	spent         int64 // what this region is known to have spent
 	spentByOthers int64 // and the other regions
@@ -37,7 +40,7 @@ type view struct {
 	tuning.ShareState
 }
 
-// viewOf works out how a window stands. The bound rests only on the first value that it gives to view.free, and after a lowering on view.lendable.
+// viewOf works out how a window stands. The bound rests only on the first value that it gives to view.free, and after an edit on view.lendable.
 func (b *Broker) viewOf(a *ledger.LongAccount, w ledger.Window, ws *windowState) view {
 	var spent [ledger.MaxRegions]int64
 	for region, s := range a.Shares(w) {
@@ -47,9 +50,11 @@ func (b *Broker) viewOf(a *ledger.LongAccount, w ledger.Window, ws *windowState)
 
 	// marks is the most that the open spenders may have spent, and known is the least.
 	marks, known, ceiling := b.unreportedUse(a, w, ws, b.missing)
+	excused := marks
 	if marks > known { // what is in doubt counts as it will if the missing spenders never come
 		marks = known + b.long.CostOfLosing(a, w, b.region, marks-known, ceiling)
 	}
+	excused -= marks
 	var inHand, promised int64
 	for _, p := range ws.positions {
 		marks += p.mark
@@ -96,6 +101,10 @@ func (b *Broker) viewOf(a *ledger.LongAccount, w ledger.Window, ws *windowState)
 	if most, ok := b.long.LendableUnheard(a, w, b.region, b.stating(ws)); ok {
 		v.lendable, v.unheard = min(v.free, most-used-marks), true
 	}
+	if most, ceiling, capped := b.long.LendableUnderCap(a, w, b.region); capped {
+		v.raiseTo, v.underCap = ceiling, most-marks-excused-ws.giving
+		v.lendable = min(v.lendable, v.underCap)
+	}
 	v.Left -= promised
 	return v
 }
@@ -135,7 +144,7 @@ func (b *Broker) unreportedUse(a *ledger.LongAccount, w ledger.Window, ws *windo
 		}
 	}
 	spent = min(max(ws.unclaimedSpent-testified, 0), mark)
-	if a.ReopenedSince(w, b.tenure) { // the window was opened afresh, or an operator has said in format 7 to count only what is known
+	if a.ReopenedSince(w, b.tenure) { // the window was opened afresh
 		return spent, spent, ceiling
 	}
 	return mark, spent, ceiling

@@ -62,6 +62,7 @@ type world struct {
 
 // A process is one incarnation of a gate or a keeper.
 type process struct {
+	lifelines ledger.Lifelines // of a keeper
 	*quotasim.Process
 	w            *world
 	name, region string
@@ -314,7 +315,18 @@ func (p *process) end() {
 	p.w.keepers = slices.DeleteFunc(p.w.keepers, func(k *process) bool { return k == p })
 }
 
+// kill ends a process, which ends a gate's lifelines too.
 func (p *process) kill() {
+	for _, k := range p.w.keepers {
+		if holdsLifeline := p.IsGate() && k.region == p.region && !p.isCut() && !k.isCut(); holdsLifeline {
+			k.lifelines.Ended(p.name, p.Self().Incarnation, p.w.mono)
+		}
+	}
+	p.vanish()
+}
+
+// vanish is the loss of a process's machine, which tells nobody.
+func (p *process) vanish() {
 	if p.IsGate() && !p.stopping {
 		p.harm = vanished
 	}

@@ -14,9 +14,34 @@ import (
 // A gate that finds itself closed spends no more under that number, and tells the log what it really spent. Each holding then
 // counts as it would have after a hand-over, and is deleted, so that happens once.
 
-// AbsentFor is how long an absentee is waited for, unless it is known to be dead. Meanwhile a tenant that has spent
-// the rest is told to retry. After that it is told that its window is spent, so no units may come back.
+// An absentee is waited for until it is known to be dead (lifelines.go), or its windows have ended. Meanwhile a tenant that has spent
+// the rest is told to retry. Once an absentee is given up, the tenant is told that its window is spent, so no units may come back.
+
+// AbsentFor is the least time for which an absentee is waited for. In format 8 it is also the most.
 const AbsentFor = 10 * time.Minute
+
+func (l *Ledger) hasBeenAwaited(a *nodev1.AbsenteeRow) bool {
+	return l.time.Sub(Time(a.Since)) > AbsentFor
+}
+
+// dropExpiredAbsentees is called at the start of each entry.
+func (l *Ledger) dropExpiredAbsentees() {
+	l.dropAbsentees(func(a *nodev1.AbsenteeRow) bool {
+		return l.hasBeenAwaited(a) && Window{End: Time(a.HoldsUntil)}.OverBy(l.time)
+	})
+}
+
+// awaitUntil has a region's absentees waited for until the ends of some windows, which are given by spender.
+func (l *Ledger) awaitUntil(region int, ends map[uint32]Time) {
+	if len(ends) == 0 || l.long.InFormat8() {
+		return
+	}
+	l.editRegionQuietly(region, func(r *nodev1.RegionRow) {
+		for _, a := range r.Absentees {
+			a.HoldsUntil = max(a.HoldsUntil, int64(ends[a.Number]))
+		}
+	})
+}
 
 // Absentee finds an absentee in a region's row, or returns nil.
 func Absentee(r *nodev1.RegionRow, number uint32) *nodev1.AbsenteeRow {
@@ -87,15 +112,37 @@ func holdingsOf(use *nodev1.FinalUse) (all []*nodev1.Holding) {
 func (l *Long) withHoldings(region int, s Share, more []*nodev1.Holding) []*nodev1.Holding {
 	var kept Share
 	for _, h := range slices.Concat(s.Holdings, more) {
-		if len(kept.Holdings) < mostHoldings && Absentee(l.regions[region], h.Spender) != nil && kept.Holding(h.Spender) < 0 {
+		if l.hasRoomForHolding(region, len(kept.Holdings)) && Absentee(l.regions[region], h.Spender) != nil && kept.Holding(h.Spender) < 0 {
 			kept.Holdings = append(kept.Holdings, h)
 		}
 	}
 	return kept.Holdings
 }
 
+// hasRoomForHolding reports whether a share that has so many holdings may have another. It may have one for each name among
+// the region's absentees, since a stolen key can make up any number of gates, but only of its own name.
+func (l *Long) hasRoomForHolding(region, holdings int) bool {
+	if holdings < leastHoldings || l.InFormat8() {
+		return holdings < leastHoldings
+	}
+	return holdings < l.absentNames(region)
+}
+
+// absentNames counts the names among a region's absentees. A closing asks for each of its holdings, so the answer is kept for as long as the row is.
+func (l *Long) absentNames(region int) int {
+	if r := l.regions[region]; l.counted.row != r {
+		names := map[string]bool{}
+		for _, a := range r.GetAbsentees() {
+			names[a.Name] = true
+		}
+		l.counted.row, l.counted.names = r, len(names)
+	}
+	return l.counted.names
+}
+
 // listAbsentees is called before a closing is recorded. Only the first part of one lists a spender, so one that is dropped never comes back.
 func (l *Ledger) listAbsentees(region int, c *nodev1.Closing) {
+	l.makeRoomForAbsentees(region, len(c.Absentees))
 	r := l.long.regions[region]
 	var added []*nodev1.AbsenteeRow
 	for _, s := range r.Spenders {
@@ -109,11 +156,24 @@ func (l *Ledger) listAbsentees(region int, c *nodev1.Closing) {
 	}
 }
 
+// makeRoomForAbsentees gives up the oldest of a region's absentees, if so many more would not fit. Those have most likely gone for good.
+func (l *Ledger) makeRoomForAbsentees(region, more int) {
+	excess := func(r *nodev1.RegionRow) int { return len(r.Absentees) + more - mostAbsentees }
+	if l.long.InFormat8() || excess(l.long.regions[region]) <= 0 {
+		return
+	}
+	l.editRegionQuietly(region, func(r *nodev1.RegionRow) {
+		for len(r.Absentees) > 0 && excess(r) > 0 && l.hasBeenAwaited(r.Absentees[0]) {
+			r.Absentees = r.Absentees[1:]
+		}
+	})
+}
+
 const (
 	// mostAbsentees bounds a region's list. The roster remembers as many missing gates.
 	mostAbsentees = maxMissing
-	// mostHoldings bounds a share's row, which a broker with a stolen key could otherwise swell for every account.
-	mostHoldings = 32
+	// leastHoldings is how many holdings any share has room for. Without a bound, a broker with a stolen key could swell every account's row.
+	leastHoldings = 32
 )
 
 // dropAbsentees stops waiting for some absentees. Their holdings are lost for good.

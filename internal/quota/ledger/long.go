@@ -53,6 +53,11 @@ type Long struct {
 	periods []Period
 	// format is the cluster's, or zero until gates have been told it in this epoch (format.go).
 	format uint32
+	// counted is what absentNames last found.
+	counted struct {
+		row   *nodev1.RegionRow
+		names int
+	}
 }
 
 // A LongAccount is an account with long windows.
@@ -81,6 +86,8 @@ type Share struct {
 	// LentUnder is a limit that the window has had, and that the region's broker last said it went by. Under a lower one, a broker lends
 	// no more than LendableUnheard until it has said so. That is how the log knows that a loss is from before a lowering (spreadLoss).
 	LentUnder int64
+	// RaisedTo is the highest ceiling up to which the region's broker has said that it lends a raise (lendingcap.go).
+	RaisedTo int64
 
 	// Doubt bounds what the region's doubted spenders may have spent (doubt.go), and Grant is what operators have added (reopen.go).
 	// Each is nil if there is none, and is replaced and never edited.
@@ -214,7 +221,7 @@ func (l *Long) applyRows(u *nodev1.LongUpdate) {
 		s := Share{
 			End: Time(row.End), Moved: row.Moved, Used: row.Used, Lost: row.Lost, LostUnder: row.LostUnder, LostLately: row.LostLately,
 			Spent: row.Spent, Want: row.Want, Asked: Time(row.Asked), Urgent: row.Urgent, Doubt: row.Doubt, Grant: row.Grant, Testified: row.Testified,
-			LentUnder: row.LentUnder, Holdings: row.Holdings,
+			LentUnder: row.LentUnder, Holdings: row.Holdings, RaisedTo: row.RaisedTo,
 		}
 		if row.Epoch != 0 && row.Epoch != l.Deal.Epoch {
 			s = s.inNewEpoch()

@@ -49,15 +49,23 @@ func (l *Ledger) rememberSlots(slots Slots) {
 		next, first := waiting[a.Slot]
 		delete(waiting, a.Slot) // its accounts all have one limit
 		old := l.long.slots[a.Slot]
-		raised := first && next.Limit > a.Limit && l.recordsRaiseAfter(old.GetRaises())
-		if !raised && (!first || next.Limit >= a.Limit) {
+		lowered, raised := first && next.Limit < a.Limit, first && next.Limit > a.Limit
+		missed, capped := raised && l.recordsRaiseAfter(old.GetRaises()), raised && l.capsSlot(a, old)
+		if !lowered && !missed && !capped {
 			continue
 		}
 		ceiling := max(a.Limit, ceilingOf(old, l.long.oldestWindow(a)))
-		row := &nodev1.LongTermsRow{Slot: a.Slot, Lowered: int64(l.time), Ceiling: ceiling, Raises: old.GetRaises()}
-		if raised {
-			row.Lowered, row.Ceiling = old.GetLowered(), old.GetCeiling()
+		row := &nodev1.LongTermsRow{
+			Slot: a.Slot, Lowered: old.GetLowered(), Ceiling: old.GetCeiling(), Raises: old.GetRaises(), RaisedEnd: old.GetRaisedEnd(), RaisedFrom: old.GetRaisedFrom(),
+		}
+		switch {
+		case lowered:
+			row.Lowered, row.Ceiling = int64(l.time), ceiling
+		case missed:
 			row.Raises = l.long.neededOf(l.withRaise(row.Raises, ceiling))
+		case capped:
+			w := a.Period.At(l.time)
+			row.RaisedEnd, row.RaisedFrom = int64(w.End), max(a.Limit, ceilingOf(old, w))
 		}
 		l.long.slots[a.Slot] = row
 		l.longUpdate().Terms = append(l.longUpdate().Terms, row)

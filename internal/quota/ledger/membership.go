@@ -22,7 +22,8 @@ const (
 	// MaxGates bounds a roster.
 	MaxGates = 2048
 	// rostersBeforePruning is how many rosters are made between looks for those that can be dropped.
-	rostersBeforePruning = 128
+	// Each look reads every account. After a gate's crash loop, twice as many can take over 64 KB of a snapshot.
+	rostersBeforePruning, rostersBeforePruningInFormat8 = 64, 128
 )
 
 // membership is the part of a Ledger from which it makes rosters.
@@ -103,7 +104,7 @@ func (l *Ledger) addRoster(change Change, gates []*nodev1.GateRow) {
 		Absences: absenceRows(l.absencesAmong(gates)), Missing: l.missingAmong(gates), Deposited: int64(l.deal.Latest().deposited),
 	})
 	l.recordReturns(gates)
-	if number%rostersBeforePruning == 0 {
+	if number%rostersBeforePruningInFormat8 == 0 || number%rostersBeforePruning == 0 && !l.long.InFormat8() {
 		l.dropUnusedRosters()
 	}
 }

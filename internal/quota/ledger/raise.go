@@ -6,6 +6,8 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 )
 
+// This file is for the raises that are made in format 8. Later ones need only lendingcap.go.
+//
 // A region that is down cannot have spent its part of a raise. But the log only knows that it is silent, and its broker may still
 // hear the feed. So the log records a raise that comes after some region's horizon, and no broker lends units of that account until
 // its own horizon has passed the raise. The region's next broker can then go by the ceiling from before it.
@@ -28,7 +30,7 @@ func firstAfter(raises []*nodev1.Raise, horizon int64) *nodev1.Raise {
 
 // recordsRaiseAfter reports whether a raise should be added to some others: if a region is past its horizon, and has missed none of those.
 func (l *Ledger) recordsRaiseAfter(raises []*nodev1.Raise) bool {
-	return slices.ContainsFunc(l.long.regions[:], func(r *nodev1.RegionRow) bool {
+	return l.long.InFormat8() && slices.ContainsFunc(l.long.regions[:], func(r *nodev1.RegionRow) bool {
 		return r.GetTenure() != 0 && len(r.Spenders) > 0 && Time(r.Horizon) < l.time && Time(r.Horizon) >= lastRaise(raises)
 	})
 }
@@ -86,7 +88,7 @@ func (l *Long) RaisedAfter(a *LongAccount, horizon Time) bool {
 
 // EarlierExposure is Exposure, for a broker that has yet to lend or give any of the window. It leaves out a raise that no earlier broker can have lent.
 func (l *Long) EarlierExposure(a *LongAccount, w Window, region int) (units, ceiling int64) {
-	ceiling = l.ceiling(a, w)
+	ceiling = l.lendingCap(a, w, region)
 	if r := firstAfter(l.raisesOf(a, w), l.regions[region].GetEarlierHorizon()); r != nil {
 		ceiling = min(ceiling, r.Ceiling)
 	}

@@ -85,6 +85,9 @@ func (l *Ledger) replaceLosses(a *LongAccount, w Window, region int) {
 		s.Doubt.LentUnder, s.Doubt.Lost = l.long.doubtedUnder(a, w, region)
 	}
 	s.Grant = l.long.raiseGrant(a, w, region, s, doubt != nil, units)
+	if units > 0 && !l.long.InFormat8() { // the grant is in their place, so a tenant that spends it need not wait for them
+		s.Holdings = nil
+	}
 	if silent {
 		s.Grant.Taken = Bounded(s.Grant.Taken + taken)
 		s.Moved -= taken + units

@@ -240,7 +240,7 @@ func (l *Ledger) recordClosing(region int, command *nodev1.BrokerCommand) {
 		}
 	}
 	l.listAbsentees(region, c)
-	spread := 0
+	spread, heldUntil := 0, map[uint32]Time{}
 	for _, use := range c.Uses {
 		a := l.long.Account(use.Account)
 		if a == nil || a.RestartedSince(Time(command.Time)) {
@@ -248,12 +248,16 @@ func (l *Ledger) recordClosing(region int, command *nodev1.BrokerCommand) {
 		}
 		if w, ok := l.long.Window(a, Time(use.End)); ok {
 			l.recordUse(a, w, region, use, command.Testimony)
+			for _, h := range use.Holdings {
+				heldUntil[h.GetSpender()] = max(heldUntil[h.GetSpender()], w.End)
+			}
 			if spread < MostSpread && l.long.MaySpread(a, w, region, use) {
 				spread++
 				l.spreadLoss(a, w, region, use)
 			}
 		}
 	}
+	l.awaitUntil(region, heldUntil)
 	l.editRegion(region, func(r *nodev1.RegionRow) {
 		for _, number := range c.Spenders {
 			s := Spender(r, number)

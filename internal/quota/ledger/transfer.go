@@ -40,7 +40,7 @@ func (s Share) row(account uint32, region int, epoch uint64) *nodev1.ShareRow {
 		Account: account, Epoch: epoch, End: int64(s.End), Region: uint32(region),
 		Moved: s.Moved, Used: s.Used, Lost: s.Lost, LostUnder: s.LostUnder, LostLately: s.LostLately,
 		Spent: s.Spent, Want: s.Want, Asked: int64(s.Asked), Urgent: s.Urgent, Doubt: s.Doubt, Grant: s.Grant, Testified: s.Testified,
-		LentUnder: s.LentUnder, Holdings: s.Holdings,
+		LentUnder: s.LentUnder, Holdings: s.Holdings, RaisedTo: s.RaisedTo,
 	}
 }
 
@@ -66,13 +66,18 @@ func (l *Ledger) putLong(next *Account) {
 		l.forgetLong(old)
 		old = nil
 	}
+	var capBefore int64
 	if old != nil {
+		capBefore = l.long.ceilingBeforeRaises(old, old.Period.At(l.time))
 		l.rememberCeiling(old, next)
 	}
 	l.long.putAccount(*next)
 	a := l.long.Account(next.ID)
 	if a == nil {
 		return
+	}
+	if old != nil {
+		l.keepCap(a, capBefore)
 	}
 	l.followLongCost(a)
 	l.longUpdate() // so that gates hear the log's time
@@ -112,6 +117,7 @@ func (l *Ledger) changeShare(region int, c *nodev1.ShareChange) {
 	if c.LendsUnder > 0 {
 		s.LentUnder = min(c.LendsUnder, a.Limit)
 	}
+	s.RaisedTo = max(s.RaisedTo, min(c.RaiseTo, l.long.ceiling(a, w)))
 	if c.Give > 0 {
 		s.Moved -= min(c.Give, max(l.long.Divide(a, w).Shares[region]-s.Used, 0))
 	}

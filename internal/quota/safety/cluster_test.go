@@ -62,6 +62,7 @@ type cluster struct {
 	commands []*nodev1.QuotaCommand       // on their way to the log
 
 	everStarted []*gate
+	lifelines   ledger.Lifelines // as the keepers have seen them end
 
 	loses func(holder.Parcel) bool // unless it is nil, says which frames the network drops
 
@@ -307,6 +308,17 @@ func (c *cluster) start(name string) *gate {
 
 func (g *gate) kill() {
 	g.gates = slices.DeleteFunc(g.gates, func(other *gate) bool { return other == g })
+}
+
+// crash is kill, for a process that dies on a machine which lives on. A gate that is only killed may as well be silent.
+func (g *gate) crash() {
+	g.lifelines.Ended(g.name, g.Table.Incarnation(), g.now.Sub(midnight))
+	g.kill()
+}
+
+// reportDeaths tells the log what the keepers know of its missing gates.
+func (c *cluster) reportDeaths() {
+	c.command(&nodev1.QuotaCommand{Deaths: c.lifelines.Deaths(c.Ledger.Deal(), c.now.Sub(midnight))})
 }
 
 // stop hands over the gate's units, and ends it.

@@ -9,7 +9,6 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/quota/holder"
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // These are about gates that stop cleanly while they are out of touch.
@@ -162,36 +161,42 @@ func TestAGateWithACopyOfAnothersFolderStillCallsAWindowSpent(t *testing.T) {
 	}
 }
 
-// Until the gate starts, the others have seen just what they would if it had been killed.
+// Its port is closed as a killed gate's is, but it reset its lifelines.
 func TestLimitReachedIsFinalThoughAGateStartsLateWithUnitsOnItsDisk(t *testing.T) {
-	if knownbug.Shows(t, "Q17", "said limit_reached, and then allowed") {
-		return
-	}
-	c, east, west := twoRegions(t, perHalfHour)
+	c, east, _ := twoRegions(t, perHalfHour)
 	stopped := c.cutAndStop("west", 9*time.Second, func() {})
 	c.start("west/other")
-	c.command(&nodev1.QuotaCommand{Deaths: []uint64{west.Table.Incarnation()}})
+	c.reportDeaths()
 	_, reached := east.spend(perHalfHour, 30*time.Second)
 	c.startAgain(stopped)
-	if more := c.spendEverywhere(10 * time.Second); reached && more > 0 {
-		t.Errorf("the gates said limit_reached, and then allowed %d calls", more)
+	if more := c.spendEverywhere(10 * time.Second); reached || more != 50 {
+		t.Errorf("the gates allowed %d calls once the west's 50 units were back, and had said limit_reached: %v", more, reached)
 	}
 }
 
 // A firewall rejects the gate's port while it is cut off.
-func TestLimitReachedIsFinalThoughAGateThatWasFoundDeadReturns(t *testing.T) {
-	if knownbug.Shows(t, "Q17", "said limit_reached, and then allowed") {
-		return
-	}
+func TestLimitReachedIsFinalThoughAGateReturnsFromBehindAFirewall(t *testing.T) {
 	c, east, west := twoRegions(t, perHalfHour)
 	west.kill()
 	c.start("west/other")
 	c.run(time.Second)
-	c.command(&nodev1.QuotaCommand{Deaths: []uint64{west.Table.Incarnation()}})
+	c.reportDeaths()
 	_, reached := east.spend(perHalfHour, 30*time.Second)
 	c.gates = append(c.gates, west)
-	if more := c.spendEverywhere(10 * time.Second); reached && more > 0 {
-		t.Errorf("the gates said limit_reached, and then allowed %d calls", more)
+	if more := c.spendEverywhere(10 * time.Second); reached || more != 50 {
+		t.Errorf("the gates allowed %d calls once the west's 50 units were back, and had said limit_reached: %v", more, reached)
+	}
+}
+
+// This is the control of the two tests above.
+func TestAWindowIsCalledSpentOnceAMissingGatesLifelineHasEnded(t *testing.T) {
+	c, east, west := twoRegions(t, perHalfHour)
+	west.crash()
+	c.start("west/other")
+	c.run(time.Second)
+	c.reportDeaths()
+	if allowed, reached := east.spend(perHalfHour, 30*time.Second); allowed != 50 || !reached {
+		t.Errorf("%d calls of the east's 50 were allowed; told limit_reached: %v", allowed, reached)
 	}
 }
 

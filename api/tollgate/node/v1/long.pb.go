@@ -332,7 +332,9 @@ type AbsenteeRow struct {
 	Incarnation uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Name        string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	// When it was closed.
-	Since         int64 `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"`
+	Since int64 `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"`
+	// The end of the last window in which it has a holding. It is zero in format 8.
+	HoldsUntil    int64 `protobuf:"varint,400,opt,name=holds_until,json=holdsUntil,proto3" json:"holds_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -391,6 +393,13 @@ func (x *AbsenteeRow) GetName() string {
 func (x *AbsenteeRow) GetSince() int64 {
 	if x != nil {
 		return x.Since
+	}
+	return 0
+}
+
+func (x *AbsenteeRow) GetHoldsUntil() int64 {
+	if x != nil {
+		return x.HoldsUntil
 	}
 	return 0
 }
@@ -732,7 +741,10 @@ type LongTermsRow struct {
 	LeftEnd   int64 `protobuf:"varint,101,opt,name=left_end,json=leftEnd,proto3" json:"left_end,omitempty"`
 	LeftSpent int64 `protobuf:"varint,102,opt,name=left_spent,json=leftSpent,proto3" json:"left_spent,omitempty"`
 	// The raises that came after some region's horizon, oldest first.
-	Raises        []*Raise `protobuf:"bytes,300,rep,name=raises,proto3" json:"raises,omitempty"`
+	Raises []*Raise `protobuf:"bytes,300,rep,name=raises,proto3" json:"raises,omitempty"`
+	// The latest window in which the limit was raised, and its ceiling before the first of those raises. Format 9 has these in place of `raises`.
+	RaisedEnd     int64 `protobuf:"varint,400,opt,name=raised_end,json=raisedEnd,proto3" json:"raised_end,omitempty"`
+	RaisedFrom    int64 `protobuf:"varint,401,opt,name=raised_from,json=raisedFrom,proto3" json:"raised_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -914,6 +926,20 @@ func (x *LongTermsRow) GetRaises() []*Raise {
 	return nil
 }
 
+func (x *LongTermsRow) GetRaisedEnd() int64 {
+	if x != nil {
+		return x.RaisedEnd
+	}
+	return 0
+}
+
+func (x *LongTermsRow) GetRaisedFrom() int64 {
+	if x != nil {
+		return x.RaisedFrom
+	}
+	return 0
+}
+
 // Raise says that no broker whose horizon is before `time` has lent units under a limit above `ceiling`.
 type Raise struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -989,6 +1015,7 @@ type ShareRow struct {
 	Testified     int64      `protobuf:"varint,97,opt,name=testified,proto3" json:"testified,omitempty"`
 	LentUnder     int64      `protobuf:"varint,160,opt,name=lent_under,json=lentUnder,proto3" json:"lent_under,omitempty"`
 	Holdings      []*Holding `protobuf:"bytes,260,rep,name=holdings,proto3" json:"holdings,omitempty"`
+	RaisedTo      int64      `protobuf:"varint,400,opt,name=raised_to,json=raisedTo,proto3" json:"raised_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1147,6 +1174,13 @@ func (x *ShareRow) GetHoldings() []*Holding {
 		return x.Holdings
 	}
 	return nil
+}
+
+func (x *ShareRow) GetRaisedTo() int64 {
+	if x != nil {
+		return x.RaisedTo
+	}
+	return 0
 }
 
 // Doubt bounds what a region's doubted spenders may have spent of one window.
@@ -1467,7 +1501,9 @@ type ShareChange struct {
 	// What the command's doubted spenders may have spent.
 	Doubt *Doubt `protobuf:"bytes,95,opt,name=doubt,proto3" json:"doubt,omitempty"`
 	// The limit under which the broker lends the units that the region is sent, or zero if it has nothing new to say.
-	LendsUnder    int64 `protobuf:"varint,160,opt,name=lends_under,json=lendsUnder,proto3" json:"lends_under,omitempty"`
+	LendsUnder int64 `protobuf:"varint,160,opt,name=lends_under,json=lendsUnder,proto3" json:"lends_under,omitempty"`
+	// The ceiling up to which the broker is to lend a limit that has been raised, or zero if it has nothing new to say.
+	RaiseTo       int64 `protobuf:"varint,400,opt,name=raise_to,json=raiseTo,proto3" json:"raise_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1561,6 +1597,13 @@ func (x *ShareChange) GetDoubt() *Doubt {
 func (x *ShareChange) GetLendsUnder() int64 {
 	if x != nil {
 		return x.LendsUnder
+	}
+	return 0
+}
+
+func (x *ShareChange) GetRaiseTo() int64 {
+	if x != nil {
+		return x.RaiseTo
 	}
 	return 0
 }
@@ -2514,12 +2557,14 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	" \x03(\v2\x1c.tollgate.node.v1.SpenderRowR\bspenders\x12!\n" +
 	"\flast_spender\x18\v \x01(\rR\vlastSpender\x122\n" +
 	"\aearlier\x18_ \x01(\v2\x18.tollgate.node.v1.TenureR\aearlier\x12<\n" +
-	"\tabsentees\x18\x84\x02 \x03(\v2\x1d.tollgate.node.v1.AbsenteeRowR\tabsentees\"q\n" +
+	"\tabsentees\x18\x84\x02 \x03(\v2\x1d.tollgate.node.v1.AbsenteeRowR\tabsentees\"\x93\x01\n" +
 	"\vAbsenteeRow\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x14\n" +
-	"\x05since\x18\x04 \x01(\x03R\x05since\"O\n" +
+	"\x05since\x18\x04 \x01(\x03R\x05since\x12 \n" +
+	"\vholds_until\x18\x90\x03 \x01(\x03R\n" +
+	"holdsUntil\"O\n" +
 	"\aHolding\x12\x18\n" +
 	"\aspender\x18\x01 \x01(\rR\aspender\x12\x14\n" +
 	"\x05spent\x18\x02 \x01(\x03R\x05spent\x12\x14\n" +
@@ -2542,7 +2587,7 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\brecorded\x18\x05 \x01(\rR\brecorded\x12\x14\n" +
 	"\x05voted\x18\x06 \x01(\x03R\x05voted\x12\x18\n" +
 	"\adoubted\x18_ \x01(\x04R\adoubted\x122\n" +
-	"\awitness\x18` \x01(\v2\x18.tollgate.node.v1.TenureR\awitness\"\x82\x05\n" +
+	"\awitness\x18` \x01(\v2\x18.tollgate.node.v1.TenureR\awitness\"\xc4\x05\n" +
 	"\fLongTermsRow\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12\x18\n" +
@@ -2568,10 +2613,14 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\bleft_end\x18e \x01(\x03R\aleftEnd\x12\x1d\n" +
 	"\n" +
 	"left_spent\x18f \x01(\x03R\tleftSpent\x120\n" +
-	"\x06raises\x18\xac\x02 \x03(\v2\x17.tollgate.node.v1.RaiseR\x06raises\"5\n" +
+	"\x06raises\x18\xac\x02 \x03(\v2\x17.tollgate.node.v1.RaiseR\x06raises\x12\x1e\n" +
+	"\n" +
+	"raised_end\x18\x90\x03 \x01(\x03R\traisedEnd\x12 \n" +
+	"\vraised_from\x18\x91\x03 \x01(\x03R\n" +
+	"raisedFrom\"5\n" +
 	"\x05Raise\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x18\n" +
-	"\aceiling\x18\x02 \x01(\x03R\aceiling\"\x8e\x04\n" +
+	"\aceiling\x18\x02 \x01(\x03R\aceiling\"\xac\x04\n" +
 	"\bShareRow\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12\x10\n" +
@@ -2594,7 +2643,8 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\ttestified\x18a \x01(\x03R\ttestified\x12\x1e\n" +
 	"\n" +
 	"lent_under\x18\xa0\x01 \x01(\x03R\tlentUnder\x126\n" +
-	"\bholdings\x18\x84\x02 \x03(\v2\x19.tollgate.node.v1.HoldingR\bholdings\"\x96\x01\n" +
+	"\bholdings\x18\x84\x02 \x03(\v2\x19.tollgate.node.v1.HoldingR\bholdings\x12\x1c\n" +
+	"\traised_to\x18\x90\x03 \x01(\x03R\braisedTo\"\x96\x01\n" +
 	"\x05Doubt\x12\x12\n" +
 	"\x04mark\x18\x01 \x01(\x03R\x04mark\x12\x14\n" +
 	"\x05spent\x18\x02 \x01(\x03R\x05spent\x12\x18\n" +
@@ -2620,7 +2670,7 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\ttestimony\x18a \x01(\bR\ttestimony\x123\n" +
 	"\aearlier\x18\xa0\x01 \x01(\v2\x18.tollgate.node.v1.TenureR\aearlier\x12:\n" +
 	"\bunlisted\x18\xa1\x01 \x01(\v2\x1d.tollgate.node.v1.UnlistedUseR\bunlisted\x12\x12\n" +
-	"\x04time\x18b \x01(\x03R\x04time\"\xf6\x01\n" +
+	"\x04time\x18b \x01(\x03R\x04time\"\x92\x02\n" +
 	"\vShareChange\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x14\n" +
@@ -2631,7 +2681,8 @@ const file_tollgate_node_v1_long_proto_rawDesc = "" +
 	"\x05usual\x18\a \x01(\bR\x05usual\x12-\n" +
 	"\x05doubt\x18_ \x01(\v2\x17.tollgate.node.v1.DoubtR\x05doubt\x12 \n" +
 	"\vlends_under\x18\xa0\x01 \x01(\x03R\n" +
-	"lendsUnder\"\xa4\x01\n" +
+	"lendsUnder\x12\x1a\n" +
+	"\braise_to\x18\x90\x03 \x01(\x03R\araiseTo\"\xa4\x01\n" +
 	"\aClosing\x12\x1a\n" +
 	"\bspenders\x18\x01 \x03(\rR\bspenders\x12\x1a\n" +
 	"\brecorded\x18\x02 \x03(\rR\brecorded\x12\x12\n" +

@@ -42,7 +42,7 @@ type QuotaCommand struct {
 	ReopenNew bool `protobuf:"varint,23,opt,name=reopen_new,json=reopenNew,proto3" json:"reopen_new,omitempty"`
 	// The incarnations of gates that have handed over all that they had.
 	Farewells []uint64 `protobuf:"fixed64,85,rep,packed,name=farewells,proto3" json:"farewells,omitempty"`
-	// The incarnations of missing gates at whose addresses a gate of their region has found that nothing listens.
+	// The incarnations of missing gates whose lifelines this keeper has seen end.
 	Deaths []uint64 `protobuf:"fixed64,86,rep,packed,name=deaths,proto3" json:"deaths,omitempty"`
 	// Accounts whose open long windows are to count from zero.
 	Restart       []uint32 `protobuf:"varint,95,rep,packed,name=restart,proto3" json:"restart,omitempty"`
