@@ -166,6 +166,16 @@ func (w world) unitsOfTheDead() {
 
 func (w world) unitsOfAGateThatStaysDead() {
 	tenant, key := w.customer()
+	for _, r := range w.Regions { // the last step started some gates, and each must have its tenth
+		for _, g := range r.Gates {
+			w.eventually(func() error {
+				if dealt := metric(g.HTTP, "tollgate_quota_dealt"); dealt != "1" {
+					return fmt.Errorf("%s has tollgate_quota_dealt %q", g.Name, dealt)
+				}
+				return nil
+			})
+		}
+	}
 	w.publish(putLimit(tenant, "api", 100, lastingShortWindow()))
 	killed, g := w.gate("eu-west"), w.gate("us-east")
 	w.fault(cluster.Kill, killed.Name)
@@ -173,8 +183,8 @@ func (w world) unitsOfAGateThatStaysDead() {
 	for ; allowed < 100 && w.insist(g, as(key)).verdict == allow; allowed++ {
 	}
 	w.want(w.insist(g, as(key)), "limit_reached")
-	if allowed < 80 { // a gate that has just been started may not be dealt this window, and then its neighbour has its part
-		w.Errorf("%d allowed, and one gate held at most 20 of 100", allowed)
+	if allowed != 90 {
+		w.Errorf("%d allowed, of the 90 that were left", allowed)
 	}
 	w.fault(cluster.Start, killed.Name)
 	w.whole()

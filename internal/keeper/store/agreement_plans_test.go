@@ -18,7 +18,7 @@ import (
 	"github.com/tollgate/tollgate/internal/sys/release"
 )
 
-var agreementSeeds = flag.Uint64("agreement.seeds", 6, "how many logs of plans and quota the keepers must agree on")
+var agreementSeeds = flag.Uint64("agreement.seeds", 12, "how many logs of plans and quota the keepers must agree on")
 
 // A planLog makes a random log of plans, limits and commands about quota, in a small world. calm has applied all of it so far.
 type planLog struct {

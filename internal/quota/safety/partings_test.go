@@ -88,16 +88,24 @@ func TestAWindowThatBeginsWhileTheWholeClusterIsStoppedCanBeSpent(t *testing.T) 
 }
 
 func TestAGateThatHearsAgainAfterItsHandOverOpensNoWindowThatItPassedOn(t *testing.T) {
-	c, east, west := twoRegions(t, perMinute)
-	c.now = periods[perMinute].At(c.now).End.Add(-3 * time.Second)
-	c.cutAndStop("west", 9*time.Second, func() {})
-	west.catchUp()
-	w := periods[perMinute].At(c.now)
-	east.Table.Receive(1, w, west.Table.Withdraw(1, w, plenty), 0, east.Now())
-	c.startAgain([]*gate{west})
-	c.run(5 * time.Second)
-	if allowed := c.drain(perMinute); allowed != 100 { // call fails the test above 100
-		t.Errorf("%d calls of 100 were allowed", allowed)
+	for where, spend := range map[string]func(*cluster, *gate) int{
+		"every gate": func(c *cluster, _ *gate) int { return c.drain(perMinute) },
+		"one gate": func(_ *cluster, east *gate) int {
+			allowed, _ := east.spend(perMinute, 20*time.Second)
+			return allowed
+		},
+	} {
+		c, east, west := twoRegions(t, perMinute)
+		c.now = periods[perMinute].At(c.now).End.Add(-3 * time.Second)
+		c.cutAndStop("west", 9*time.Second, func() {})
+		west.catchUp()
+		w := periods[perMinute].At(c.now)
+		east.Table.Receive(1, w, west.Table.Withdraw(1, w, plenty), 0, east.Now())
+		c.startAgain([]*gate{west})
+		c.run(5 * time.Second)
+		if allowed := spend(c, east); allowed != 100 { // call fails the test above 100
+			t.Errorf("at %s, %d calls of 100 were allowed", where, allowed)
+		}
 	}
 }
 
