@@ -21,10 +21,6 @@ const (
 	resentAbove = 10
 	// brokeredFrom is the shortest window, in seconds, whose units a broker lends to gates.
 	brokeredFrom = 3600
-	// silentFor is how soon after a fault a broker may take a gate for dead. That is 3 s from when it last heard the gate.
-	silentFor = int64(2 * time.Second)
-	// awaitedFor is how long the log waits for a silent gate to say what it spent of such a window.
-	awaitedFor = int64(10 * time.Minute)
 	// toldWithin is how soon a client that retries must be told that its window is spent.
 	toldWithin = int64(20 * time.Second)
 	// retryGap is the longest pause between two calls of a client that is still retrying.
@@ -34,10 +30,7 @@ const (
 // A spell is a stretch of time in which faults follow one another.
 type spell struct {
 	from, to int64
-	crashed  int64 // when the first node was killed in it, or never
-	// forfeited is when a gate first was, or half of the regions had lost a keeper's disk, which may close every window.
-	// No other crash can cost units of a window that has no broker.
-	forfeited int64
+	closed   int64 // when half of the regions had lost a keeper's disk in it, which may close every window; or never
 }
 
 // findSpells returns the spells in order, and when a clock was first set wrong.
@@ -51,18 +44,15 @@ func findSpells(gates []*gate) (spells []spell, skewed int64) {
 	skewed = never
 	for _, o := range all {
 		if len(spells) == 0 || spells[len(spells)-1].to < o.from {
-			spells = append(spells, spell{from: o.from, crashed: never, forfeited: never})
+			spells = append(spells, spell{from: o.from, closed: never})
 			clear(lostDisk)
 		}
 		s := &spells[len(spells)-1]
 		s.to = max(s.to, o.repair.Done+afterRepair)
 		switch o.verb {
-		case "kill", "wipe", "restore":
-			if s.crashed = min(s.crashed, o.from); o.verb != "kill" {
-				lostDisk[regionOf(o.target)] = true
-			}
-			if o.mine || 2*len(lostDisk) >= len(regions) {
-				s.forfeited = min(s.forfeited, o.from)
+		case "wipe", "restore":
+			if lostDisk[regionOf(o.target)] = true; 2*len(lostDisk) >= len(regions) {
+				s.closed = min(s.closed, o.from)
 			}
 		case "skew":
 			skewed = min(skewed, o.from)
@@ -71,39 +61,22 @@ func findSpells(gates []*gate) (spells []spell, skewed int64) {
 	return spells, skewed
 }
 
-// troubled reports whether any fault may have touched a window up to a time, and whether a crash may have taken units from it.
-func (v *verifier) troubled(start, seconds, until int64) (fault, crash bool) {
-	for _, s := range v.spells {
-		crashed := s.forfeited
-		if seconds >= brokeredFrom {
-			crashed = s.crashed
-		}
-		if s.to >= start*1e9 {
-			fault, crash = fault || s.from <= until+v.skew, crash || crashed <= until+v.skew
-		}
-	}
-	return fault, crash
+// touches reports whether a spell may have had an effect at some time between two others.
+func (v *verifier) touches(s spell, from, until int64) bool {
+	return s.to >= from && s.from <= until+v.skew
 }
 
-// givenUp reports whether the log may have taken a gate for dead in a window, up to a time, though it was only paused or cut off.
-// That is so if it was silent for too long, or stopped before it had been heard again, since its port then closed as a killed gate's does.
-func (v *verifier) givenUp(start, until int64) bool {
-	return slices.ContainsFunc(v.gates, func(g *gate) bool {
-		return slices.ContainsFunc(g.outages, func(o outage) bool {
-			// A fault of a whole region does not part a gate from its broker.
-			silences := o.mine && o.target == g.name && (o.undo == "resume" || o.undo == "heal")
-			end := min(o.repair.Done+afterRepair, until+v.skew)
-			stopped := slices.ContainsFunc(g.outages, func(s outage) bool { return s.mine && s.undo == "start" && o.from <= s.from && s.from <= end })
-			givenUp := stopped && o.from+silentFor <= until+v.skew || o.from+awaitedFor <= end
-			return silences && givenUp && o.repair.Done+afterRepair >= start*1e9
-		})
-	})
+// troubled reports whether any spell may have.
+func (v *verifier) troubled(from, until int64) bool {
+	return slices.ContainsFunc(v.spells, func(s spell) bool { return v.touches(s, from, until) })
 }
 
 // unnamed is what a ledger's windows may have paid for, beyond the allows that named them.
 type unnamed struct {
 	acrossEdge map[int64]int64 // by the window's start
 	unanswered []lostCalls
+	exposure   // forfeits.go
+	bucketFloor
 }
 
 // lostCalls is a running total of the calls that got no answer, and the latest time at which a gate may have decided any of them.
@@ -135,14 +108,23 @@ type suspect struct {
 	windows []suspectWindow
 }
 
-// A suspectWindow is one that might have refused the call, with the most that was spent of it by then.
+// A suspectWindow is one that might have refused the call, with the most that was spent of it by then. A bucket has only its limit.
 type suspectWindow struct {
 	*limit
 	start, spent int64
 }
 
-// putOff is a run of share_empty answers from one gate, in a window that was spent before the first.
+// putOff is a run of share_empty answers from one gate, none of which a client should have to wait long for.
 type putOff struct{ first, last int64 }
+
+// after returns the run with one more answer, and whether it has gone on for too long. going is false if there was no run.
+func (run putOff) after(v *verifier, d *demand, going bool) (next putOff, tooLong bool) {
+	if !going || d.sent > run.last+retryGap {
+		run.first = d.answered
+	}
+	run.last = max(run.last, d.answered)
+	return run, d.sent > run.first+toldWithin+v.skew
+}
 
 // noteRefusals is given a counter's demands in order of sending, each before it is spent.
 func (k *counter) noteRefusals(v *verifier, d *demand) {
@@ -154,8 +136,10 @@ func (k *counter) noteRefusals(v *verifier, d *demand) {
 		k.refusals = append(k.refusals, *d)
 	}
 	for _, c := range d.charges {
+		c.expose(v, d)
 		switch {
 		case c.refillSeconds > 0:
+			c.noteBucketCall(v, d)
 		case d.status == 0:
 			c.lose(v, d)
 		case d.status == 200:
@@ -205,15 +189,12 @@ func (c charge) refuse(v *verifier, d *demand) {
 	if delete(w.putOff, d.gate); d.reason != record.ShareEmpty {
 		return
 	}
-	if !going || d.sent > run.last+retryGap {
-		run.first = d.answered
-	}
-	if run.last = max(run.last, d.answered); d.sent <= run.first+toldWithin+v.skew {
+	if run, tooLong := run.after(v, d, going); !tooLong {
 		if w.putOff == nil {
 			w.putOff = map[uint32]putOff{}
 		}
 		w.putOff[d.gate] = run
-	} else if fault, _ := v.troubled(start, c.seconds, d.answered); !fault && len(v.termsOf(d.tenant, c.limit, run.first, d.answered)) == 1 {
+	} else if !v.troubled(start*1e9, d.answered) && len(v.termsOf(d.tenant, c.limit, run.first, d.answered)) == 1 {
 		v.broke(SameAnswer, "A tenant whose window was spent was still told share_empty after 20 s.", func() []string {
 			return []string{
 				fmt.Sprintf("tenant %s, limit %q, the %d s from %s: allows had spent %d units of %d", d.tenant.id, c.Name, c.seconds, clock(start*1e9), w.named, c.units),
@@ -241,7 +222,11 @@ func (k *counter) weighRefusals(v *verifier, before int64) {
 func (d *demand) windowsWithRoom(v *verifier) (windows []suspectWindow) {
 	for _, c := range d.charges {
 		if c.refillSeconds > 0 {
-			return nil // a gate may guess that a bucket is empty
+			if !c.surelyHolds(v, d) {
+				return nil
+			}
+			windows = append(windows, suspectWindow{limit: c.limit})
+			continue
 		}
 		for start, last := c.starts(d, v.slack); start <= last; start = c.endOf(start) {
 			spent := c.mostSpent(start)
@@ -285,16 +270,23 @@ func (v *verifier) checkSuspect(s suspect) {
 		fmt.Sprintf("%s tenant %s sent a call, and at %s %s answered limit_reached", clock(s.sent), s.tenant.id, clock(s.answered), v.setup.Gates[s.gate]),
 	}
 	for _, w := range s.windows {
+		if w.refillSeconds > 0 {
+			lines = append(lines, fmt.Sprintf("limit %q: its bucket of %d was at least half full", w.Name, w.Burst))
+			continue
+		}
 		// An edit reaches a gate's units before it reaches its answers, and a raise takes a moment to come round.
 		terms := v.termsOf(s.tenant, w.limit, w.start*1e9, s.answered)
 		if len(terms) == 0 {
 			return
 		}
 		lines = append(lines, fmt.Sprintf("limit %q, the %d s from %s: at most %d units of %d were spent", w.Name, w.seconds, clock(w.start*1e9), w.spent, w.units))
-		lowered := slices.ContainsFunc(terms, func(t write[*limit]) bool { return w.spent+w.cost > t.value.units })
-		fault, crash := v.troubled(w.start, w.seconds, s.answered)
-		crash = crash || w.seconds >= brokeredFrom && v.givenUp(w.start, s.answered)
-		if !lowered && !crash && !(fault && w.seconds <= resentAbove) && !(v.setup.Used && w.start*1e9 < v.began) {
+		forfeited := v.mostForfeited(w, terms, s.answered)
+		if forfeited > 0 {
+			lines = append(lines, fmt.Sprintf("crashes can have taken at most %d more", forfeited))
+		}
+		lossExplains := w.spent+forfeited+w.cost > slices.MinFunc(terms, byUnits).value.units
+		lostOnTheirWay := w.seconds <= resentAbove && v.troubled(w.start*1e9, s.answered)
+		if spentBefore := v.setup.Used && w.start*1e9 < v.began; !lossExplains && !lostOnTheirWay && !spentBefore {
 			continue
 		}
 		later := w.windows[w.start]

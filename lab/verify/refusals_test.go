@@ -60,10 +60,12 @@ var refusalTwins = map[string]func(h *hand, good bool){
 		h.fault(1500, "restore", pick(good, "north/keeper-0", "west/keeper-1"))
 		h.call(2000, 1).got(record.LimitReached)
 	},
-	"and a keeper may be the broker of a long window": func(h *hand, good bool) {
-		h.initially(putLimit("long", 100, pick[uint32](good, 3600, 1800)))
-		call{h.calls[0]}.charged("long", 0)
+	"nor has a broker, unless a gate fails with it": func(h *hand, good bool) {
+		h.only(2, 3600)
 		h.fault(1500, "kill", "west/keeper-0")
+		if good {
+			h.fault(1500, "kill", h.Gates[west])
+		}
 		h.call(2000, 1).got(record.LimitReached)
 	},
 	"a crash excuses nothing before it": func(h *hand, good bool) {
@@ -81,51 +83,66 @@ var refusalTwins = map[string]func(h *hand, good bool){
 		h.fault(1500, "cut", "west")
 		h.call(2000, 1).got(record.LimitReached)
 	},
-	"a gate that is paused for ten minutes forfeits units of a long window": func(h *hand, good bool) {
-		h.initially(putLimit("long", 100, pick[uint32](good, 3600, 1800)))
-		call{h.calls[0]}.charged("long", 0)
-		h.fault(1500, "pause", h.Gates[west])
+	"a gate that is paused forfeits nothing of a long window, for however long": func(h *hand, good bool) {
+		h.only(100, 3600)
+		h.call(1100, 1).at(west).charged("api", 0)
+		h.fault(1500, pick(good, "kill", "pause"), "west")
 		h.call(602_000, 1).got(record.LimitReached)
 	},
-	"it is not taken for dead before that": func(h *hand, good bool) {
-		h.initially(putLimit("long", 100, 3600))
-		call{h.calls[0]}.charged("long", 0)
-		h.fault(1500, "pause", h.Gates[west])
-		h.call(pick[int64](good, 602_000, 600_000), 1).got(record.LimitReached)
-	},
-	"nor if it is back in time": func(h *hand, good bool) {
-		h.initially(putLimit("long", 100, 3600))
-		call{h.calls[0]}.charged("long", 0)
-		h.fault(1500, "pause", h.Gates[west])
-		h.fault(pick[int64](good, 601_000, 500_000), "resume", h.Gates[west])
-		h.call(700_000, 1).got(record.LimitReached)
-	},
-	"nor if its broker is cut off with it": func(h *hand, good bool) {
-		h.initially(putLimit("long", 100, 3600))
-		call{h.calls[0]}.charged("long", 0)
-		h.fault(1500, "cut", pick(good, h.Gates[west], "west"))
-		h.call(602_000, 1).got(record.LimitReached)
-	},
-	"a gate that stops before it is heard again is taken for dead": func(h *hand, good bool) {
-		h.initially(putLimit("long", 100, 3600))
-		call{h.calls[0]}.charged("long", 0)
-		h.fault(1500, "pause", h.Gates[west])
-		h.fault(8000, "resume", h.Gates[west])
-		h.fault(pick[int64](good, 9000, 19_000), "stop", h.Gates[west])
-		h.call(30_000, 1).got(record.LimitReached)
-	},
-	"but not at once": func(h *hand, good bool) {
-		h.initially(putLimit("long", 100, 3600))
-		call{h.calls[0]}.charged("long", 0)
+	"nor does one that stops before it is heard again": func(h *hand, good bool) {
+		h.only(100, 3600)
+		h.call(1100, 1).at(west).charged("api", 0)
 		h.fault(1500, "cut", h.Gates[west])
 		h.fault(1600, "stop", h.Gates[west])
-		h.call(pick[int64](good, 6000, 3000), 1).got(record.LimitReached)
+		if good {
+			h.fault(1700, "kill", "west/keeper-0")
+		}
+		h.call(30_000, 1).got(record.LimitReached)
 	},
-	"a gate that is only stopped forfeits none of it": func(h *hand, good bool) {
-		h.initially(putLimit("long", 100, 3600))
-		call{h.calls[0]}.charged("long", 0)
-		h.fault(1500, pick(good, "cut", "stop"), h.Gates[west])
-		h.call(602_000, 1).got(record.LimitReached)
+	"a region that had no calls loses only its share": func(h *hand, good bool) {
+		h.only(100, 60)
+		h.allowsAt(pick(good, 49, 40), 1100, east)
+		h.fault(1500, "kill", "west")
+		h.call(2000, 1).got(record.LimitReached)
+	},
+	"one that had any may have drawn the whole window": func(h *hand, good bool) {
+		h.only(100, 60)
+		h.allowsAt(1, 1100, pick[uint32](good, west, east))
+		h.fault(1500, "kill", "west")
+		h.call(2000, 1).got(record.LimitReached)
+	},
+	"a gate whose broker lives loses only its seat of a long window": func(h *hand, good bool) {
+		h.only(100, 3600)
+		h.allowsAt(pick(good, 96, 95), 1100, east)
+		h.fault(1500, "kill", h.Gates[west])
+		h.call(2000, 1).got(record.LimitReached)
+	},
+	"and what its recent calls had earned it": func(h *hand, good bool) {
+		h.only(100, 3600)
+		h.allowsAt(50, pick[int64](good, 40_000, 1100), west)
+		h.fault(45_000, "kill", h.Gates[west])
+		h.call(46_000, 1).got(record.LimitReached)
+	},
+	"a bucket that is half full is not empty": func(h *hand, good bool) {
+		h.onlyBucket()
+		h.drains(pick(good, 60, 30), 1100)
+		h.call(2000, 1).got(record.LimitReached)
+	},
+	"nor is one that has had time to fill": func(h *hand, good bool) {
+		h.onlyBucket()
+		h.drains(98, 1100)
+		h.call(pick[int64](good, 20_000, 80_000), 1).got(record.LimitReached)
+	},
+	"unless a fault may have taken its units": func(h *hand, good bool) {
+		h.onlyBucket()
+		h.fault(1500, pick(good, "kill", "finish"), "west")
+		h.call(2000, 1).got(record.LimitReached)
+	},
+	"its units come to a client that retries": func(h *hand, good bool) {
+		h.onlyBucket()
+		for at := int64(2000); at < pick[int64](good, 20_000, 30_000); at += 1000 {
+			h.call(at, 1).got(record.ShareEmpty)
+		}
 	},
 	"what was forfeited does not come back": func(h *hand, good bool) {
 		h.fault(1500, "kill", "west")
@@ -161,6 +178,27 @@ var refusalTwins = map[string]func(h *hand, good bool){
 			h.call(at, 1).got(record.ShareEmpty)
 		}
 	},
+}
+
+// only replaces acme's limit.
+func (h *hand) only(units uint64, seconds uint32) { h.initially(putLimit("api", units, seconds)) }
+
+// onlyBucket replaces it with a bucket of 100, which gains one call a second.
+func (h *hand) onlyBucket() {
+	h.initially(putLimit("api", 60, 60, func(l *tollgatev1.Limit) { l.Burst = 100 }))
+	h.calls = nil
+}
+
+func (h *hand) allowsAt(calls int, at int64, gate uint32) {
+	for range calls {
+		h.call(at, 1).at(gate).charged("api", 0)
+	}
+}
+
+func (h *hand) drains(calls int, at int64) {
+	for range calls {
+		h.call(at, 1).charged("api", at/1000)
+	}
 }
 
 func TestOnlyOneOfTheTwo429sIsRight(t *testing.T) {
