@@ -490,7 +490,7 @@ func (c *checker) judgeLimits() {
 				w := c.at("limit/"+tenantOf(key), e.Version)
 				limit, spent, most := size(w), count(surely, e.Sent), count(maybe, e.Got)
 				c.test("D31 RateLimit-Policy gives the limit at the answer's version", e.Limit == limit, 0, "", e)
-				crashed := c.struck("any gate", start-10*second, e.Got, "kill", "pause", "cut", "cut-in", "cut-out", "slow", "delay") || c.struck("any keeper", start-10*second, e.Got, "kill", "wipe", "restore", "pause", "stall") && length < 3600
+				crashed := c.struck("any gate", start-10*second, e.Got, "kill", "spoilt-units", "pause", "cut", "cut-in", "cut-out", "slow", "delay") || c.struck("any keeper", start-10*second, e.Got, "kill", "wipe", "restore", "pause", "stall") && length < 3600
 				if told != nil && slices.ContainsFunc(writes[1:], func(w write) bool {
 					return w.version > min(told.Version, e.Version) && w.version <= max(told.Version, e.Version)
 				}) {
@@ -518,7 +518,7 @@ func (c *checker) judgeLimits() {
 					}
 					note := fmt.Sprint("at most ", most, " of ", limit, " were spent, ", (e.Sent-w.acked)/1000, " ms after that limit was acknowledged")
 					name := map[bool]string{false: "D25 D20 limit_reached is said only of a spent window, with no crash", true: "B7 limit_reached is said only of a spent window, after a fault"}[crashed]
-					if crashed && !c.struck("any gate", start-10*second, e.Got, "kill") {
+					if crashed && !c.struck("any gate", start-10*second, e.Got, "kill", "spoilt-units") {
 						name += " that killed no gate"
 					}
 					lowering := func(next write) bool { return next.version > e.Version && next.sent < e.Got && size(next) <= most }

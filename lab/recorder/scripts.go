@@ -19,7 +19,7 @@ import (
 // harm plays the faults of the chosen profile.
 func (p *player) harm(ctx context.Context) {
 	switch *profile {
-	case "tangles", "knots", "snarls":
+	case "tangles", "knots", "frays", "snarls":
 		p.tangle(ctx, tangles[*profile])
 	case "splits":
 		p.split(ctx)

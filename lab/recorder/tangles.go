@@ -16,6 +16,7 @@ import (
 var tangles = map[string][]string{
 	"tangles": {"stop"},
 	"knots":   {"stop", "stop", "pause", "starve", "damage-copy"},
+	"frays":   {"stop", "stop", "pause", "starve", "damage"}, // with no kill to excuse a loss
 	"snarls":  {"stop", "kill", "kill", "pause", "damage"},
 }
 
@@ -90,7 +91,9 @@ func (c *cluster) tangleRegion(r *rand.Rand, n int, ofGates []string) {
 				case "cut", "cut-in", "cut-out", "slow":
 					repair = "heal"
 				}
-				c.fault(verb, target)
+				if c.fault(verb, target); verb == "damage" {
+					c.noteSpoiltUnits(target)
+				}
 				wait(300, 4000, 9000)
 				c.fault(repair, target)
 				if strings.Contains(target, "keeper") {
@@ -111,6 +114,19 @@ func (c *cluster) tangleRegion(r *rand.Rand, n int, ofGates []string) {
 		if ofGates != nil {
 			harm(g.Name, ofGates...)
 		}
+	}
+}
+
+// noteSpoiltUnits records whether a gate whose files have been damaged had left units among them. Only then may it have lost any.
+func (c *cluster) noteSpoiltUnits(gate string) {
+	e := &Event{Kind: "fault", Reason: "spoilt-units", Node: gate, Sent: now(), Got: now()}
+	for _, name := range []string{"deposits", "hand-over"} {
+		if _, err := os.Stat(filepath.Join(c.dir, gate, "data", name)); err == nil {
+			e.Names = append(e.Names, name)
+		}
+	}
+	if e.Names != nil {
+		record(e)
 	}
 }
 
