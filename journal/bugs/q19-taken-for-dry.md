@@ -1,6 +1,6 @@
 # Q19: a gate that had been sent units was taken for dry
 
-**Fixed, but for gates that stand in.** A region could say that it was dry while one of its gates had units. A tenant was then told `limit_reached` a call early. This needed no upgrade and no lost frame, but only a gate that took over 80 ms to answer its neighbour.
+**Fixed.** A region could say that it was dry while one of its gates had units. A tenant was then told `limit_reached` a call early. This needed no upgrade and no lost frame, but only a gate that took over 80 ms to answer its neighbour.
 
 **Found by** a second reader of the fix to C26.
 
@@ -33,7 +33,10 @@ Neither rule acts on a window of under 5 s, or in format 7, so they do not touch
 A `limit_reached` that never came showed in 2 of 13,000 histories of a lone caller, but only where the test left each call waiting for ever. Other regions are asked only once a call has been refused, and a real gate refuses a call when its wait is over.
 Both histories were told within 1.2 s once their calls were refused. In some 148,000 histories that refuse as a gate does, every spent window was called so within 10 s. `TestALoneCallerIsToldThatAWindowIsSpent` plays 60 of that kind.
 
-**Still open.** While two gates of a region both act as its holder, one may pass the last unit to a region that has already told the other twice that it is dry. We saw that once in 100,000 histories, before the third mend, which does not remove its cause.
+**What was left after that.** While two gates of a region both act as its holder, one may pass the last unit to a region that has already told the other twice that it is dry. We saw that once in 100,000 histories, before the third mend, which does not remove its cause.
 The regions would have to be asked again after each word of a neighbour, and neighbours are asked every second, so that could put `limit_reached` off for ever.
-`TestRegionsAreAskedAgainAfterANeighbourHasPartedWithARecalledUnit` is expected to fail.
 One of those 148,000 histories said `limit_reached` at 19 of 20 in a like way. The last unit was going to and fro between the holder and a second gate, while a third stood in and had heard from each that it had none.
+
+**Both are fixed, with no new message.** A holder that answers the recall of a gate which stands in now counts those units as that gate's (`noteReturned`), so the regions are asked again once it has none, and only then.
+And a gate that stands in never calls its region dry (`mayCallDry`). It could do so only while the holder answered it anyway, so the holder is about to take over again.
+`TestRegionsAreAskedAgainAfterANeighbourHasPartedWithARecalledUnit` and `TestAGateThatStandsInDoesNotCallItsRegionDry` show the two.

@@ -46,6 +46,26 @@ func (h *Holder) reportStrayUnits(from *neighbour, terms *ledger.Account, w ledg
 	}
 }
 
+// standsIn reports whether the roster makes another gate the holder of an account.
+func (h *Holder) standsIn(terms *ledger.Account) bool {
+	holder := h.roster.Holder(h.me.Region, terms.Shard)
+	return holder != nil && holder.Incarnation != h.me.Incarnation
+}
+
+// noteReturned is called when this gate has answered a neighbour's recall with units. If it is the holder, that one stood in for it.
+// The neighbour may pass them to a region that has already said twice that it is dry, so the regions must be asked again once it has none.
+func (h *Holder) noteReturned(to *neighbour, terms *ledger.Account, w ledger.Window, units int64) {
+	if units <= 0 || h.stamp(terms, w) == 0 || terms.Bucket.Burst != 0 || h.standsIn(terms) {
+		return
+	}
+	s := h.shareOf(terms)
+	if place, ok := h.placeOf(s, w); ok {
+		v := &s.gates[slices.Index(h.neighbours, to)].windows[place]
+		v.has, v.stamp = v.has+units, 0
+		s.noteGain()
+	}
+}
+
 // shouldAskAgain reports whether a gate or a region that said it had nothing, at saidAt, should no longer be believed.
 func (h *Holder) shouldAskAgain(s *shareView, saidAt tuning.Moment) bool {
 	const longest = 30 // seconds
@@ -106,6 +126,12 @@ func (h *Holder) wanted(s *shareView, w ledger.Window, place int) bool {
 	return h.ownNeed(s, w, place) > 0 || h.regionDemand(s).Backlog > 0
 }
 
+// mayCallDry reports whether this gate may tell anybody that its region is dry. One that stands in for the holder may not. It is not
+// told of the units that its neighbours pass to each other, so each of them may be dry just when it is asked.
+func (h *Holder) mayCallDry(s *shareView, w ledger.Window, place int) bool {
+	return !h.standsIn(s.terms) && h.regionDry(s, w, place)
+}
+
 // regionDry reports whether every gate of this region has answered, and together they have less than a call.
 func (h *Holder) regionDry(s *shareView, w ledger.Window, place int) bool {
 	return h.neighboursAreDry(s, w, place) && !h.hidesUnits(s.terms, w)
@@ -134,7 +160,7 @@ func (h *Holder) spentEverywhere(s *shareView, w ledger.Window, place int) bool 
 		// There is no time to ask. Such a window is called spent only by the sum of what is known to be spent (package grant).
 		return false
 	}
-	return h.dryEverywhere(s, w, place) && h.regionDry(s, w, place) && !h.table.Deal().MayHideUnits(s.terms, w)
+	return h.dryEverywhere(s, w, place) && h.mayCallDry(s, w, place) && !h.table.Deal().MayHideUnits(s.terms, w)
 }
 
 // dryEverywhere reports whether every other region has twice said that it is dry.

@@ -6,7 +6,6 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // These are rules for limit_reached that the weather of package safety hardly ever needs.
@@ -190,9 +189,6 @@ func TestARegionThatHadUnitsBetweenTwoWordsThatItIsDryMustSaySoAgain(t *testing.
 
 // Two gates of a region both act as its holder. The other may have passed the unit on to a region that had already answered twice.
 func TestRegionsAreAskedAgainAfterANeighbourHasPartedWithARecalledUnit(t *testing.T) {
-	if knownbug.Shows(t, "Q19", "the window is called spent") {
-		return
-	}
 	g := newSpentGate()
 	g.hear(2, message{kind: report}, time.Second)
 	g.table.Receive(halfHourly, g.w, 1, 0, g.now)
@@ -246,5 +242,22 @@ func (g *spentGate) acknowledgeAll(after time.Duration) {
 		ack := frame(p.To.Number, g.sequence)
 		ack.Acks = []uint64{p.Frame.Sequence}
 		g.Receive(ack, at(after))
+	}
+}
+
+// The last unit may be going to and fro between the holder and a third gate, and each may be dry just when it is asked.
+func TestAGateThatStandsInDoesNotCallItsRegionDry(t *testing.T) {
+	for _, standsIn := range []bool{false, true} {
+		g, shard := newSpentGate(), uint16(0)
+		for (g.roster.Holder(g.me.Region, shard) != g.me) != standsIn {
+			shard++
+		}
+		g.Apply(&nodev1.LedgerUpdate{Accounts: []*nodev1.AccountRow{{
+			Id: halfHourly, Epoch: 1, Created: 1, Seconds: 1800, Limit: g.table.Terms(halfHourly).Limit, Shard: uint32(shard),
+		}}}, at(time.Second))
+		g.hear(2, message{kind: report}, time.Second)
+		if s, place := g.view(); !g.regionDry(s, g.w, place) || g.mayCallDry(s, g.w, place) == standsIn {
+			t.Errorf("the gate stands in: %v, and calls its region dry: %v", standsIn, g.mayCallDry(s, g.w, place))
+		}
 	}
 }
