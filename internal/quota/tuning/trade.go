@@ -56,6 +56,15 @@ func (m *Market) span() float64 {
 	return min(m.Left, 60)
 }
 
+// mostHeld returns how many calls one region may gather. Before a window begins, that is a usual region's part: the retries for which it
+// asks may never come, and its death would forfeit the whole window. One of a few seconds is over too soon for that to matter.
+func (m *Market) mostHeld() float64 {
+	if m.Wait == 0 || m.Period <= ledger.ShortPeriod {
+		return math.Inf(1)
+	}
+	return math.Ceil(UsualPart * m.Limit)
+}
+
 // forecast works out every region's outlook. surging is the region that is asking.
 func (p *Params) forecast(m *Market, surging int) {
 	var rates [ledger.MaxRegions]float64
@@ -223,12 +232,16 @@ func (p *Params) bid(m *Market, step, price float64) (wants [ledger.MaxRegions]f
 	for i := range m.Regions {
 		quote(i)
 	}
+	most := m.mostHeld()
 	for range biddingSteps + len(m.Regions) { // each region's last step may be a short one
 		giver := slices.Index(costs[:], slices.Min(costs[:len(m.Regions)]))
 		if giver < 0 || math.IsInf(costs[giver], 1) {
 			break
 		}
-		n := next(giver)
+		n := min(next(giver), math.Floor(most-has))
+		if n < 1 {
+			break
+		}
 		gain := p.value(m, m.Here, has+(n+1)/2, m.Regions[giver].RoundTrip) - costs[giver]
 		if !(gain > p.Friction) { // written so, it is also true of a NaN
 			break
@@ -253,7 +266,7 @@ func (p *Params) Gift(m *Market, asker int, want float64) float64 {
 	if p.moved(m, asker) {
 		want = mine // the asker cannot know yet how much it will need
 	}
-	low, high := 0.0, math.Floor(min(want, mine))
+	low, high := 0.0, math.Floor(min(want, mine, max(m.mostHeld()-theirs, 0)))
 	const mostHalvings = 64 // above 2^52 a float64 cannot count by ones, and the two ends might never meet
 	for i := 0; i < mostHalvings && low < high; i++ {
 		n := math.Ceil((low + high) / 2)
