@@ -60,6 +60,7 @@ SCENARIO is a YAML file (see docs/lab.md), or one of:
 	flags.StringVar(&f.wan, "wan", "", "normal or harsh")
 	flags.StringVar(&f.Data, "data", "", "save the seeded data in this `folder`, or reuse what is there")
 	flags.StringVar(&f.Binary, "binary", "", "the `program` to test, if not the tollgate beside this one")
+	flags.StringVar(&f.Next, "next", "", "with an earlier release as --binary, this release's `program` to upgrade to, in place of an invented one")
 	return cmd
 }
 

@@ -63,7 +63,7 @@ once every gate is ready, says where the nodes are.`,
 	// cluster.Options says what --upgrades and --clocks gain, why they are off and when to turn them on.
 	flags.BoolVar(&opts.Upgrades, "upgrades", false, "allow the faults of an upgrade; builds an invented next release, and so needs Go and the source")
 	flags.StringVar(&opts.Binary, "binary", "", "the `program` to run, if not the tollgate beside this one")
-	flags.StringVar(&opts.Next, "next", "", "with --upgrades, the `program` to upgrade to, in place of the invented release")
+	flags.StringVar(&opts.Next, "next", "", "with --upgrades and an earlier release as --binary, this release's `program` to upgrade to, in place of an invented one")
 	flags.BoolVar(&opts.Clocks, "clocks", false, "allow the fault skew; builds a copy of tollgate for that, and so needs Go and the source")
 	flags.IntVar(&opts.Gates, "gates", 1, "gates in each region")
 	flags.IntVar(&opts.Keepers, "keepers", 1, "keepers in each region; all but the first stand by")

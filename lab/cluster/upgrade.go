@@ -15,6 +15,7 @@ import (
 	"github.com/tollgate/tollgate/api/tollgate/v1/tollgatev1connect"
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/sys/clock"
+	"github.com/tollgate/tollgate/internal/sys/release"
 	"github.com/tollgate/tollgate/lab/next"
 	"github.com/tollgate/tollgate/lab/skew"
 )
@@ -25,6 +26,11 @@ const (
 	lockedKey    = "lab-locked-key"
 )
 
+const inventedProgram = "tollgate-next"
+
+// isInvented reports whether the upgrade is to the release of package next. Otherwise it is from an earlier release to this one.
+func (l *Lab) isInvented() bool { return l.opts.Next == l.file(inventedProgram) }
+
 // prepareNext builds the next release, unless the options name one, so that no fault waits for the compiler.
 func (l *Lab) prepareNext(ctx context.Context) error {
 	if !l.opts.Upgrades || l.opts.Next != "" {
@@ -34,7 +40,7 @@ func (l *Lab) prepareNext(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	l.opts.Next = l.file("tollgate-next")
+	l.opts.Next = l.file(inventedProgram)
 	return next.Build(ctx, root, l.opts.Next)
 }
 
@@ -47,12 +53,12 @@ func replaceProgram(binary string) func(*process) error {
 }
 
 // rush does what an operator must not while some nodes run this release. It fails unless every keeper refuses.
-func (c *Cluster) rush(ctx context.Context) error {
-	if err := c.putLockedTenant(ctx); err != nil { // or the change would be refused in any case
+func (l *Lab) rush(ctx context.Context) error {
+	if err := l.putLockedTenant(ctx); err != nil { // or the change would be refused in any case
 		return err
 	}
-	for _, k := range c.Keepers() {
-		for what, err := range map[string]error{"raise the format": c.raiseFormat(ctx, k), "lock a tenant": c.lockTenant(ctx, k)} {
+	for _, k := range l.Keepers() {
+		for what, err := range map[string]error{"raise the format": l.raiseFormat(ctx, k), "lock a tenant": l.lockTenant(ctx, k)} {
 			if code := connect.CodeOf(err); code != connect.CodeFailedPrecondition && code != connect.CodeInvalidArgument {
 				return fmt.Errorf("%s did not refuse to %s: %v", k.Name, what, err)
 			}
@@ -62,23 +68,24 @@ func (c *Cluster) rush(ctx context.Context) error {
 }
 
 // finish ends an upgrade. It fails unless the next release's kind of change is refused before that, and takes effect at every gate after.
-func (c *Cluster) finish(ctx context.Context) error {
-	first, last := c.Keepers()[0], c.Keepers()[len(c.Keepers())-1]
-	if err := c.putLockedTenant(ctx); err != nil {
+func (l *Lab) finish(ctx context.Context) error {
+	first, last := l.Keepers()[0], l.Keepers()[len(l.Keepers())-1]
+	if !l.isInvented() {
+		return l.raiseFormatOnceReady(ctx, first)
+	}
+	if err := l.putLockedTenant(ctx); err != nil {
 		return err
 	}
-	if err := c.lockTenant(ctx, first); connect.CodeOf(err) != connect.CodeFailedPrecondition {
+	if err := l.lockTenant(ctx, first); connect.CodeOf(err) != connect.CodeFailedPrecondition {
 		return fmt.Errorf("%s did not hold back the new kind of change: %v", first.Name, err)
 	}
-	for err := c.raiseFormat(ctx, first); err != nil; err = c.raiseFormat(ctx, first) {
-		if !clock.Sleep(ctx, time.Second) { // a node may still be starting
-			return err
-		}
-	}
-	if err := c.lockTenant(ctx, last); err != nil {
+	if err := l.raiseFormatOnceReady(ctx, first); err != nil {
 		return err
 	}
-	for _, g := range c.Gates() {
+	if err := l.lockTenant(ctx, last); err != nil {
+		return err
+	}
+	for _, g := range l.Gates() {
 		for g.reasonFor(ctx, lockedKey) != "tenant_suspended" {
 			if !clock.Sleep(ctx, 50*time.Millisecond) {
 				return fmt.Errorf("%s never applied the new kind of change", g.Name)
@@ -93,9 +100,21 @@ func (c *Cluster) putLockedTenant(ctx context.Context) error {
 		lockedTenant, policy.HashKey([]byte(lockedKey))))
 }
 
-func (c *Cluster) raiseFormat(ctx context.Context, k Keeper) error {
+func (l *Lab) raiseFormatOnceReady(ctx context.Context, k Keeper) error {
+	for {
+		if err := l.raiseFormat(ctx, k); err == nil || !clock.Sleep(ctx, time.Second) { // a node may still be starting
+			return err
+		}
+	}
+}
+
+func (l *Lab) raiseFormat(ctx context.Context, k Keeper) error {
+	format := uint32(release.Format)
+	if l.isInvented() {
+		format = next.Format
+	}
 	return retrying(ctx, func() error {
-		_, err := c.Admin(k).RaiseFormat(ctx, connect.NewRequest(&tollgatev1.RaiseFormatRequest{Format: next.Format}))
+		_, err := l.Admin(k).RaiseFormat(ctx, connect.NewRequest(&tollgatev1.RaiseFormatRequest{Format: format}))
 		return err
 	})
 }
