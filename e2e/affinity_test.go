@@ -21,9 +21,7 @@ import (
 )
 
 // withAffinity turns affinity on in a config from deploy/, as its comments say to.
-func withAffinity(config string) string {
-	return regexp.MustCompile(`(?m)^(\s*)#affinity `).ReplaceAllString(config, "$1")
-}
+var withAffinity = switchedOn("affinity")
 
 // busyTenant is named in each routing proxy's config as one to spread.
 const busyTenant = "busy"
@@ -31,7 +29,8 @@ const busyTenant = "busy"
 // withoutFailover is for a test in which no gate fails. A check or a health check that is late, as on a
 // busy machine, has the proxy turn to another gate, as it should.
 func withoutFailover(config string) string {
-	config = strings.NewReplacer("health_uri /livez", "", "default-server check ", "default-server ").Replace(config)
+	config = strings.NewReplacer("health_uri /livez", "", "default-server check ", "default-server ", "healthCheck: {path: /readyz, interval: 100ms, timeout: 1s}", "healthCheck: {path: /readyz, timeout: 60s}",
+		"{dialTimeout: 1s, responseHeaderTimeout: 6s}", "{dialTimeout: 60s}").Replace(config)
 	return regexp.MustCompile(`(timeout(?: connect| server)? +)[13]s\b`).ReplaceAllString(config, "${1}60s")
 }
 
@@ -40,10 +39,7 @@ func (w world) startRoutingProxies(gates ...cluster.Gate) map[string]proxy {
 }
 
 func (w world) startEditedRoutingProxies(gates []cluster.Gate, edits ...func(string) string) map[string]proxy {
-	var addresses []string
-	for _, g := range gates {
-		addresses = append(addresses, strings.TrimPrefix(g.HTTP, "http://"))
-	}
+	addresses := addressesOf(gates)
 	nameBusy := strings.NewReplacer(`# "~^Bearer tg_2a7c91e4_`, `"~^Bearer `+route.TagOf(busyTenant).KeyPrefix(),
 		"# http-request unset-var", "http-request unset-var", `"Bearer tg_2a7c91e4_`, `"Bearer `+route.TagOf(busyTenant).KeyPrefix()).Replace
 	edits = append(edits, withAffinity, nameBusy)

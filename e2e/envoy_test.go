@@ -4,13 +4,17 @@ import (
 	"fmt"
 	"os"
 	"regexp"
+	"slices"
+	"strings"
 	"testing"
 
 	bootstrapv3 "github.com/envoyproxy/go-control-plane/envoy/config/bootstrap/v3"
-	_ "github.com/envoyproxy/go-control-plane/envoy/extensions/filters/http/ext_authz/v3"
+	clusterv3 "github.com/envoyproxy/go-control-plane/envoy/config/cluster/v3"
+	extauthzv3 "github.com/envoyproxy/go-control-plane/envoy/extensions/filters/http/ext_authz/v3"
 	_ "github.com/envoyproxy/go-control-plane/envoy/extensions/filters/http/router/v3"
-	_ "github.com/envoyproxy/go-control-plane/envoy/extensions/filters/network/http_connection_manager/v3"
+	hcmv3 "github.com/envoyproxy/go-control-plane/envoy/extensions/filters/network/http_connection_manager/v3"
 	_ "github.com/envoyproxy/go-control-plane/envoy/extensions/load_balancing_policies/maglev/v3"
+	_ "github.com/envoyproxy/go-control-plane/envoy/extensions/retry/host/previous_hosts/v3"
 	_ "github.com/envoyproxy/go-control-plane/envoy/extensions/upstreams/http/v3"
 	authv3 "github.com/envoyproxy/go-control-plane/envoy/service/auth/v3"
 	"github.com/goccy/go-yaml"
@@ -31,7 +35,7 @@ func TestEnvoySampleFitsItsSchema(t *testing.T) {
 	w.fitsEnvoysSchema(withAffinity(string(text)))
 }
 
-func (w world) fitsEnvoysSchema(sample string) {
+func (w world) fitsEnvoysSchema(sample string) *bootstrapv3.Bootstrap {
 	text, err := yaml.YAMLToJSON([]byte(sample))
 	w.must(err)
 	config := new(bootstrapv3.Bootstrap)
@@ -44,6 +48,44 @@ func (w world) fitsEnvoysSchema(sample string) {
 		}
 		return nil
 	}))
+	return config
+}
+
+// The schema takes a setting in a place where Envoy ignores it, and says nothing of defaults that are too small.
+func TestEnvoySampleHasEachSettingWhereEnvoyReadsIt(t *testing.T) {
+	w := world{T: t}
+	text, err := os.ReadFile("../deploy/envoy/envoy.yaml")
+	w.must(err)
+	config := w.fitsEnvoysSchema(string(text)).StaticResources
+	manager, authz := new(hcmv3.HttpConnectionManager), new(extauthzv3.ExtAuthz)
+	w.must(config.Listeners[0].FilterChains[0].Filters[0].GetTypedConfig().UnmarshalTo(manager))
+	w.must(manager.HttpFilters[0].GetTypedConfig().UnmarshalTo(authz))
+	gates, host := config.Clusters[0], manager.GetRouteConfig().VirtualHosts[0]
+	const gatesPlaces, manyGates = 1000, 64
+	for _, room := range gates.CircuitBreakers.GetThresholds() {
+		if min(room.MaxRequests.GetValue(), room.MaxPendingRequests.GetValue(), room.MaxRetries.GetValue()) < gatesPlaces*manyGates {
+			t.Errorf("calls that wait could fill %v", room)
+		}
+	}
+	for what, holds := range map[string]bool{
+		"checks are retried":      authz.GetGrpcService().RetryPolicy.GetNumRetries().GetValue() > 0,
+		"checks have room":        len(gates.CircuitBreakers.GetThresholds()) > 0,
+		"a gate may have a name":  gates.GetType() == clusterv3.Cluster_STRICT_DNS,
+		"a check gets a span":     strings.Contains(authz.AllowedHeaders.String(), "traceparent"),
+		"no client is an insider": len(manager.InternalAddressConfig.GetCidrRanges()) > 0,
+	} {
+		if !holds {
+			t.Errorf("it is not so that %s", what)
+		}
+	}
+	// Envoy sets these itself, or the gate has it do so.
+	replaced := []string{"x-forwarded-for", "x-forwarded-proto", "tollgate-tenant", "tollgate-session-id", "tollgate-key-id", "tollgate-scopes"}
+	plain := regexp.MustCompile(`^[a-z-]+$`)
+	for name := range (call{}).forging() {
+		if name = strings.ToLower(name); plain.MatchString(name) && !slices.Contains(replaced, name) && !slices.Contains(host.RequestHeadersToRemove, name) {
+			t.Errorf("the API would get a client's %s", name)
+		}
+	}
 }
 
 // Envoy drops headers with an underscore. Those with a dot stay, unless the gate is shown them.

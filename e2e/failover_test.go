@@ -22,6 +22,11 @@ import (
 // region can be cut off. One of the three is always healthy, so no call may fail.
 func TestProxiesFailOver(t *testing.T) { failOver(t, world.startProxies, 1) }
 
+func TestCurrentProxiesFailOver(t *testing.T) {
+	needCurrentProxies(t)
+	failOver(t, world.startCurrentProxies, 1)
+}
+
 // With several keys, each gate is the first choice for some.
 func TestProxiesWithAffinityFailOver(t *testing.T) { failOver(t, world.startRoutingProxies, 16) }
 

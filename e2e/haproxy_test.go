@@ -12,14 +12,16 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 )
 
 // haproxy does what the config's comments ask: it puts the script in place, and gives each gate a name.
 // The abstract socket gets another name too, since several of these run at once.
-func haproxy(dir, config string) *exec.Cmd { return haproxyWith(dir, config, "") }
+func haproxy(_ world, dir, config string) *exec.Cmd { return haproxyWith(dir, config, "") }
 
 func haproxyWith(dir, config, moreScript string) *exec.Cmd {
 	local := strings.NewReplacer("/etc/haproxy", dir, "abns@tollgate", "abns@"+rand.Text(), "\nglobal\n", "\nglobal\n    nbthread 2\n    maxconn 1000\n")
@@ -31,11 +33,7 @@ func haproxyWith(dir, config, moreScript string) *exec.Cmd {
 		gates++
 		return fmt.Append(nil, "server gate-", gates)
 	}), 0o644)
-	program, err := exec.LookPath("haproxy")
-	if err != nil {
-		program = "/usr/sbin/haproxy" // which is not on most users' PATH
-	}
-	return exec.Command(program, "-db", "-f", config)
+	return exec.Command(installed("haproxy"), "-db", "-f", config)
 }
 
 // A target can hold more than a path, and the API might divide it differently.
@@ -58,7 +56,7 @@ func TestHAProxyLetsOnlyAGatesAllowThrough(t *testing.T) {
 	stranger := httptest.NewServer(http.HandlerFunc(func(rw http.ResponseWriter, _ *http.Request) { rw.Header().Set("Tollgate-Tenant", "acme") }))
 	defer stranger.Close()
 	gate := strings.TrimPrefix(w.standIns(1, func(int) {})[0].HTTP, "http://")
-	broken := func(dir, config string) *exec.Cmd { return haproxyWith(dir, config, "FROM_CLIENT = nil\n") }
+	broken := func(_ world, dir, config string) *exec.Cmd { return haproxyWith(dir, config, "FROM_CLIENT = nil\n") }
 	for name, p := range map[string]proxy{
 		"another server's 200": w.startProxy("haproxy/haproxy.cfg", haproxy, []string{stranger.Listener.Addr().String()}),
 		"a script that fails":  w.startProxy("haproxy/haproxy.cfg", broken, []string{gate}),
@@ -117,4 +115,84 @@ func TestHAProxyTakesTheBodyOfACallThatItRefuses(t *testing.T) {
 			t.Errorf("%s, %q: the next call got %v", c.key, c.header, a)
 		}
 	}
+}
+
+// A versioned stands in for a gate that is at a version, and that a wait brings to the one that is wanted.
+type versioned struct {
+	version, lostBelow atomic.Uint64
+	down, catchesUp    atomic.Bool
+}
+
+func (g *versioned) serve(rw http.ResponseWriter, r *http.Request) {
+	wanted, _ := strconv.ParseUint(r.Header.Get("Tollgate-Min-Version"), 10, 64)
+	if g.catchesUp.Load() && r.Header.Get("Tollgate-Max-Wait") == "2000" {
+		g.version.Store(max(wanted, g.version.Load()))
+	}
+	refuse := func(status int, reason string) {
+		rw.Header().Set("Tollgate-Decision", decisions[status])
+		rw.Header().Set("Tollgate-Reason", reason)
+		rw.WriteHeader(status)
+	}
+	if g.down.Load() {
+		panic(http.ErrAbortHandler)
+	} else if wanted > g.version.Load() {
+		refuse(http.StatusServiceUnavailable, "version_ahead")
+		return
+	}
+	rw.Header().Set("Tollgate-Version", fmt.Sprint(g.version.Load()))
+	if wanted > 0 && wanted < g.lostBelow.Load() {
+		refuse(http.StatusUnauthorized, "version_lost")
+		return
+	}
+	allowAll(rw, r)
+}
+
+func TestHAProxyNeverShowsAClientAnOlderVersion(t *testing.T) {
+	t.Parallel()
+	w := world{T: t}
+	var ahead, behind versioned
+	ahead.version.Store(1 << 40)
+	behind.version.Store(7)
+	start := func(edit string) proxy {
+		run := func(_ world, dir, config string) *exec.Cmd {
+			cmd := haproxy(w, dir, config)
+			script, err := os.ReadFile(dir + "/tollgate.lua")
+			w.must(err)
+			w.must(os.WriteFile(dir+"/tollgate.lua", []byte(strings.Replace(string(script), "VERSION_LASTS = 5", edit, 1)), 0o644))
+			return cmd
+		}
+		return w.startProxy("haproxy/haproxy.cfg", run, []string{w.standIn(ahead.serve), w.standIn(behind.serve)}, withoutFailover)
+	}
+	p := start("VERSION_LASTS = 3600") // so that a stall cannot end it
+	at := func(version uint64) error {
+		if a := p.raw("GET", "/", as("key"), ""); a.status != http.StatusOK || a.version != version {
+			return fmt.Errorf("got %v, want version %d", a, version)
+		}
+		return nil
+	}
+	w.eventually(func() error { return at(1 << 40) })
+	for range 30 {
+		w.must(at(1 << 40))
+	}
+
+	// The only gate that had the version dies. One that is cut off must not answer without it, and a healthy one is waited for.
+	ahead.down.Store(true)
+	w.want(p.raw("GET", "/", as("key"), ""), "version_ahead")
+	w.want(p.raw("GET", "/", as("key").at(7), ""), allow) // a client's own token is all that it asks for
+	behind.catchesUp.Store(true)
+	w.must(at(1 << 40))
+
+	// A restore loses that version, which is no fault of a client that did not present it.
+	behind.version.Store(1 << 50)
+	behind.lostBelow.Store(1 << 50)
+	w.must(at(1 << 50))
+	w.want(p.raw("GET", "/", as("key").at(1<<40), ""), "version_lost")
+
+	// The cluster is made anew, and its versions will never reach the old ones.
+	p = start("VERSION_LASTS = 1")
+	w.must(at(1 << 50))
+	behind.catchesUp.Store(false)
+	behind.lostBelow.Store(0)
+	behind.version.Store(3)
+	w.eventually(func() error { return at(3) })
 }

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -62,4 +63,42 @@ func TestNginxGetsPastThreeSilentGates(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestNginxTakesAnUploadAsLargeAsItsLocationAllows(t *testing.T) {
+	eachOf(t, "nginx", func(w world, s shipped) {
+		p := s.between(w, allowAcme, func(rw http.ResponseWriter, r *http.Request) {
+			n, _ := io.Copy(io.Discard, r.Body)
+			fmt.Fprint(rw, n)
+		}, strings.NewReplacer("    location / {", "    location / { client_max_body_size 20m;").Replace)
+		body := strings.Repeat("x", 2_000_000)
+		if a := p.raw("POST", "/", as("key"), body); a.body != fmt.Sprint(len(body)) {
+			w.Errorf("got %v", a)
+		}
+		if a := p.raw("POST", "/", as("revoked"), body); a.status != http.StatusUnauthorized {
+			w.Errorf("a revoked key got %v", a)
+		}
+	})
+}
+
+func TestNginxChecksACallOnceThoughItIsRedirected(t *testing.T) {
+	eachOf(t, "nginx", func(w world, s shipped) {
+		var checks atomic.Int32
+		p := s.between(w, func(rw http.ResponseWriter, r *http.Request) {
+			checks.Add(1)
+			allowAcme(rw, r)
+		}, func(rw http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/download" {
+				rw.Header().Set("X-Accel-Redirect", "/file")
+			}
+			fmt.Fprint(rw, r.URL.Path, r.Header["Tollgate-Tenant"])
+		}, strings.NewReplacer("error_page 401 403 = @refused;", "error_page 401 = /sorry; error_page 403 = @refused;").Replace)
+		checks.Store(0)
+		if a := p.raw("GET", "/download", as("key"), ""); a.body != "/file[acme]" || a.Get("RateLimit") != `"api";r=7` || checks.Load() != 1 {
+			w.Errorf("after %d checks, got %v with %v", checks.Load(), a, a.Header)
+		}
+		if a := p.raw("GET", "/download", as("revoked"), ""); a.status != http.StatusForbidden || checks.Load() != 2 {
+			w.Errorf("a refused call that was redirected got %v, after %d checks in all", a, checks.Load())
+		}
+	})
 }

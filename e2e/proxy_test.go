@@ -11,7 +11,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -41,13 +40,25 @@ type echo struct {
 const proxiedRegion = "eu-west"
 
 func TestProxies(t *testing.T) {
+	testProxies(t, func(w world, gate cluster.Gate) map[string]proxy {
+		proxies := w.startProxies(gate)
+		maps.Copy(proxies, w.startRoutingProxies(gate))
+		return proxies
+	})
+}
+
+func TestCurrentProxies(t *testing.T) {
+	needCurrentProxies(t)
+	testProxies(t, func(w world, gate cluster.Gate) map[string]proxy { return w.startCurrentProxies(gate) })
+}
+
+func testProxies(t *testing.T, start func(world, cluster.Gate) map[string]proxy) {
 	tuning := withSockets(t)
 	w := up(t, cluster.Options{Tune: cluster.Tuning{Gate: func(g *config.Gate) {
 		tuning.Gate(g)
 		g.KeyHeader, g.TellKey, g.AllowPreflights = "X-Api-Key", true, true
 	}}})
-	proxies := w.startProxies(w.gate(proxiedRegion))
-	maps.Copy(proxies, w.startRoutingProxies(w.gate(proxiedRegion)))
+	proxies := start(w, w.gate(proxiedRegion))
 	throughEach := func(tests map[string]func(proxy)) {
 		all := map[string]func(world){}
 		for server, p := range proxies {
@@ -61,38 +72,19 @@ func TestProxies(t *testing.T) {
 		"allows": proxy.allows, "refusals": proxy.refusals, "sessions": proxy.sessions,
 		"spoofing": proxy.spoofing, "bypasses": proxy.bypasses, "many limits": proxy.manyLimits,
 		"keys": proxy.keys, "hosts": proxy.hosts, "preflights": proxy.preflights,
+		"pages": proxy.pages, "large headers": proxy.largeHeaders,
 	})
 
 	_, key := w.customer()
 	w.fault(cluster.Cut, proxiedRegion)
 	time.Sleep(bound)
-	throughEach(map[string]func(proxy){"stale": func(p proxy) { p.want(p.call("GET", "/", as(key)), "stale") }})
+	throughEach(map[string]func(proxy){"stale": func(p proxy) { p.wantReadable(p.want(p.call("GET", "/", as(key)), "stale")) }})
 	w.fault(cluster.Kill, proxiedRegion)
 	throughEach(map[string]func(proxy){"no gate": func(p proxy) {
 		if a := p.raw("GET", "/", as(key), ""); a.status != 502 {
 			p.Errorf("got %v, want 502", a)
 		}
 	}})
-}
-
-func nginx(dir, config string) *exec.Cmd {
-	main := "daemon off; master_process off; pid nginx.pid; events {} http { access_log off; include " + config + ";"
-	for _, kind := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
-		main += kind + "_temp_path temp;"
-	}
-	os.WriteFile(filepath.Join(dir, "nginx.conf"), []byte(main+"}"), 0o644)
-	program, err := exec.LookPath("nginx")
-	if err != nil {
-		program = "/usr/sbin/nginx" // which is not on most users' PATH
-	}
-	return exec.Command(program, "-p", dir, "-c", "nginx.conf", "-e", "stderr")
-}
-
-func caddy(dir, config string) *exec.Cmd {
-	os.WriteFile(filepath.Join(dir, "Main"), []byte("{\nadmin off\ndefault_bind 127.0.0.1\n}\nimport "+config+"\n"), 0o644)
-	cmd := exec.Command("caddy", "run", "--adapter", "caddyfile", "--config", filepath.Join(dir, "Main"))
-	cmd.Env = append(os.Environ(), "XDG_CONFIG_HOME="+dir, "XDG_DATA_HOME="+dir)
-	return cmd
 }
 
 // withSockets gives each gate an http_socket, in a folder whose path is short enough for one.
@@ -107,10 +99,7 @@ func withSockets(t *testing.T) cluster.Tuning {
 
 // startProxies starts each proxy twice: with all gates over TCP, and with the first through its socket.
 func (w world) startProxies(gates ...cluster.Gate) map[string]proxy {
-	var addresses []string
-	for _, g := range gates {
-		addresses = append(addresses, strings.TrimPrefix(g.HTTP, "http://"))
-	}
+	addresses := addressesOf(gates)
 	first, err := config.LoadGate(gates[0].Config)
 	w.must(err)
 	beside := func(prefix string) []string { return append([]string{prefix + first.HTTPSocket}, addresses[1:]...) }
@@ -137,7 +126,7 @@ func listing(config string, gates []string) string {
 	})
 }
 
-func (w world) startProxy(name string, server func(dir, config string) *exec.Cmd, gates []string, edits ...func(string) string) proxy {
+func (w world) startProxy(name string, server program, gates []string, edits ...func(string) string) proxy {
 	api := httptest.NewServer(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
 		if r.URL.Path == "/private" {
@@ -159,20 +148,21 @@ func (w world) startProxy(name string, server func(dir, config string) *exec.Cmd
 	config, log := filepath.Join(dir, filepath.Base(name)), cluster.Node{Log: filepath.Join(dir, "log")}
 	w.must(os.WriteFile(config, []byte(strings.NewReplacer(
 		"127.0.0.1:8080", listen.Address(),
+		"//:8080", "//"+strings.TrimPrefix(listen.Address(), "127.0.0.1"),
 		"127.0.0.1:9000", api.Listener.Addr().String(),
 		"#key_header ", "",
-	).Replace(listing(string(shipped), gates))), 0o644))
+	).Replace(listing(string(shipped), gates)+"# listen on 127.0.0.1:8080\n")), 0o644))
 
-	cmd := server(dir, config)
+	cmd := server(w, dir, config)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	stderr, err := os.Create(log.Log)
 	w.must(err)
 	defer stderr.Close()
-	cmd.Stderr = stderr
+	cmd.Stdout, cmd.Stderr = stderr, stderr
 	w.background(cmd)
 	p := proxy{w, listen.Address(), log}
 	w.eventually(func() error {
-		if a := p.raw("GET", "/", call{}, ""); a.status == 0 {
+		if a := p.raw("GET", "/", call{}, ""); a.status == 0 || a.status == http.StatusNotFound { // Traefik listens before it has its routes
 			return fmt.Errorf("%s does not answer: %v\n%s", name, a, log.Tail(10))
 		}
 		return nil
@@ -267,9 +257,46 @@ func (p proxy) preflights() {
 	if e, ok := reached(a); !ok || e.Header["Tollgate-Tenant"] != nil || e.Header["Tollgate-Key-Id"] != nil || e.Header.Get("Origin") == "" {
 		p.Errorf("a preflight got %v", a)
 	}
+	for _, asked := range [][]string{{"POST"}, {""}, {"", "POST"}, {","}} {
+		a := p.raw("OPTIONS", "/v1/charges", preflight.with("Access-Control-Request-Method", asked...), "payload")
+		if a.status != http.StatusRequestEntityTooLarge && a.verdict != "key_unknown" {
+			p.Errorf("a preflight for %q with a body got %v", asked, a)
+		}
+	}
 	p.want(p.call("POST", "/v1/charges", preflight), "key_unknown")
 	p.want(p.call("OPTIONS", "/v1/charges", call{}), "key_unknown")
 	p.want(p.call("OPTIONS", "/v1/charges", preflight.with("Authorization", "Bearer nobody's")), "key_unknown")
+}
+
+// pages wants a page of another origin to be able to read a refusal, which the API never sees.
+func (p proxy) pages() {
+	_, key := p.customer()
+	p.wantReadable(p.want(p.call("GET", "/", as(newKey()).with("Origin", "https://shop.example")), "key_unknown"))
+	if a := p.want(p.call("GET", "/", as(key).with("Origin", "https://shop.example")), allow); a.Get("Access-Control-Allow-Origin") != "" {
+		p.Errorf("an allow has %v, which is for the API to say", a.Header)
+	}
+}
+
+func (p proxy) wantReadable(a answer) {
+	p.Helper()
+	if got := fmt.Sprint(a.Values("Access-Control-Allow-Origin"), a.Values("Access-Control-Expose-Headers")); got != "[*] [*]" {
+		p.Errorf("a page cannot read %v, which has %v", a, a.Header)
+	}
+}
+
+// largeHeaders sends more than a gate takes, in headers that no gate reads.
+func (p proxy) largeHeaders() {
+	_, key := p.customer()
+	large := strings.Repeat("v", 18_000)
+	for _, name := range []string{"Cookie", "X-Claims"} {
+		a := p.raw("GET", "/", as(key).with(name, large), "")
+		if e, _ := reached(a); e.Header.Get(name) != large {
+			p.Errorf("with a large %s, got %.200s", name, a)
+		}
+	}
+	if a := p.raw("POST", "/tollgate/sessions", as(key).with("Cookie", large), ""); a.status != http.StatusCreated {
+		p.Errorf("a new session got %v", a)
+	}
 }
 
 func (p proxy) manyLimits() {
@@ -337,6 +364,23 @@ func (p proxy) sessions() {
 	p.want(p.call("GET", "/", as(key).in(s).at(a.version).waiting()), "session_invalid")
 }
 
+// forging adds every header that an API might believe, each with the value "forged".
+func (c call) forging() call {
+	for _, name := range []string{
+		"Tollgate-Tenant", "Tollgate_Tenant", "Tollgate-Session-Id", "Tollgate-Session_Id", "X-Forwarded-For", "X-Forwarded_For",
+		"X-Forwarded-Uri", "X-Forwarded-Method", "X-HTTP-Method-Override", "X-HTTP-Method", "X-Method-Override", "X-Original-URL", "X-Rewrite-URL",
+		"Forwarded", "X-Real-Ip", "Tollgate.Tenant", "X.Forwarded.For", "Tollgate-Key-Id", "Tollgate-Scopes", "X-Forwarded-Host",
+		"X-Forwarded-Prefix", "X-Forwarded-Server", "X-Forwarded-Proto", "X-Forwarded-Port", "X-Forwarded-Protocol", "X-Forwarded-Scheme",
+		"X-Forwarded-Ssl", "X-Client-Ip", "True-Client-Ip", "X-Original-URI", "Tollgate-Cost", "Tollgate-Amount",
+	} {
+		c = c.with(name, "forged", "forged")
+	}
+	for _, sign := range "!#$%&'*+^`|~" { // the other signs that a header's name may hold
+		c = c.with("X-Original"+string(sign)+"URL", "forged")
+	}
+	return c
+}
+
 func (p proxy) spoofing() {
 	tenant, key := p.customer()
 	p.publish(putTenant(tenant, false), putRule(tenant, "facts", `permit (principal, action, resource) when {
@@ -357,18 +401,7 @@ func (p proxy) spoofing() {
 	}
 	p.want(p.call("GET", "/mine", as(key).from("10.0.0.2")), allow)
 
-	lies := as(key)
-	for _, name := range []string{
-		"Tollgate-Tenant", "Tollgate_Tenant", "Tollgate-Session-Id", "Tollgate-Session_Id", "X-Forwarded-For", "X-Forwarded_For",
-		"X-Forwarded-Uri", "X-Forwarded-Method", "X-HTTP-Method-Override", "X-HTTP-Method", "X-Method-Override", "X-Original-URL", "X-Rewrite-URL",
-		"Forwarded", "X-Real-Ip", "Tollgate.Tenant", "X.Forwarded.For", "Tollgate-Key-Id", "Tollgate-Scopes", "X-Forwarded-Host",
-		"X-Forwarded-Prefix", "X-Forwarded-Server",
-	} {
-		lies = lies.with(name, "forged", "forged")
-	}
-	for _, sign := range "!#$%&'*+^`|~" { // the other signs that a header's name may hold
-		lies = lies.with("X-Original"+string(sign)+"URL", "forged")
-	}
+	lies := as(key).forging()
 	for _, c := range []call{lies, lies.with("Connection", "upgrade, Tollgate-Tenant, X-Forwarded-For", "Tollgate-Tenant")} {
 		a := p.call("GET", "/open", c)
 		e, _ := reached(a)

@@ -9,9 +9,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"regexp"
 	"strings"
 	"sync"
@@ -20,7 +17,6 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/client"
-	"github.com/tollgate/tollgate/internal/wire/pki"
 	"github.com/tollgate/tollgate/lab/cluster"
 )
 
@@ -56,9 +52,15 @@ func TestNoTunnelOrOddHostPassesAProxy(t *testing.T) {
 		gates := []string{strings.TrimPrefix(setUp.gate.HTTP, "http://")}
 		w.startProxy("nginx/tollgate.conf", nginx, gates, setUp.edit).refusesOddCalls("nginx with "+name, key)
 		w.startProxy("haproxy/haproxy.cfg", haproxy, gates, setUp.edit).refusesOddCalls("HAProxy with "+name, key)
-		w.startProxy("caddy/Caddyfile", caddyAt("http://:$1 {"), gates, setUp.edit).refusesOddCalls("Caddy with "+name, key)
-		w.startProxy("caddy/Caddyfile", w.caddyWithTLS(), gates, setUp.edit).refusesConnectInHTTP2("Caddy with "+name, key)
+		w.startProxy("caddy/Caddyfile", caddy, gates, setUp.edit, forAnyHost).refusesOddCalls("Caddy with "+name, key)
+		w.startProxy("caddy/Caddyfile", caddy, gates, setUp.edit, w.withTLS()).refusesConnectInHTTP2("Caddy with "+name, key)
 	}
+	w.step("current", func(w world) {
+		needCurrentProxies(w.T)
+		for _, s := range currentProxies {
+			s.start(w, []string{strings.TrimPrefix(gate.HTTP, "http://")}, forAnyHost).refusesOddCalls(s.name, key)
+		}
+	})
 }
 
 func (p proxy) refusesOddCalls(front, key string) {
@@ -115,42 +117,21 @@ func (p proxy) refusesConnectInHTTP2(front, key string) {
 	}
 }
 
-// caddyAt runs Caddy with another first line for the site. In that line, $1 is the port.
-// HTTP/3 is off, because the tests hold the UDP port of the same number.
-func caddyAt(line string) func(dir, config string) *exec.Cmd {
-	return func(dir, config string) *exec.Cmd {
-		text, _ := os.ReadFile(config)
-		os.WriteFile(config, regexp.MustCompile(`(?m)^http://127\.0\.0\.1:(\d+) \{`).ReplaceAll(text, []byte(line)), 0o644)
-		cmd := caddy(dir, config)
-		os.WriteFile(filepath.Join(dir, "Main"), []byte("{\nadmin off\ndefault_bind 127.0.0.1\nauto_https disable_redirects\nservers {\nprotocols h1 h2\n}\n}\nimport "+config+"\n"), 0o644)
-		return cmd
-	}
-}
-
-func (w world) caddyWithTLS() func(dir, config string) *exec.Cmd {
-	authority, err := pki.NewAuthority()
-	w.must(err)
-	creds, err := authority.Issue(pki.Identity{Name: "any/name", Role: pki.Keeper}, "127.0.0.1")
-	w.must(err)
-	dir := w.TempDir()
-	w.must(creds.Save(dir+"/ca.pem", dir+"/cert.pem", dir+"/key.pem"))
-	return caddyAt("https://127.0.0.1:$1 {\n\ttls " + dir + "/cert.pem " + dir + "/key.pem")
-}
-
-func TestNginxLetsOnlyAGatesAllowThrough(t *testing.T) {
-	t.Parallel()
-	stranger := httptest.NewServer(http.HandlerFunc(func(rw http.ResponseWriter, _ *http.Request) { rw.Header().Set("Tollgate-Tenant", "acme") }))
-	defer stranger.Close()
-	p := world{T: t}.startProxy("nginx/tollgate.conf", nginx, []string{stranger.Listener.Addr().String()})
-	if a := p.raw("GET", "/", call{}, ""); a.status != http.StatusBadGateway {
-		t.Errorf("after another server's 200, the client got %v", a)
-	}
+// Whatever answers at a gate's address, only a gate's allow may let a call through.
+func TestProxiesLetOnlyAGatesAllowThrough(t *testing.T) {
+	eachProxy(t, func(w world, s shipped) {
+		stranger := w.standIn(func(rw http.ResponseWriter, _ *http.Request) { rw.Header().Set("Tollgate-Tenant", "acme") })
+		a := s.start(w, []string{stranger}, withoutFailover).raw("GET", "/", call{}.with("Tollgate-Decision", "allow"), "")
+		if a.status != s.afterAStranger {
+			w.Errorf("after another server's 200, the client got %v", a)
+		}
+	})
 }
 
 // An API that merges trailers with headers could be told a false tenant.
-func TestNoTrailerPassesAProxy(t *testing.T) {
-	t.Parallel()
-	w := world{T: t}
+func TestNoTrailerPassesAProxy(t *testing.T) { eachProxy(t, noTrailerPasses) }
+
+func noTrailerPasses(w world, s shipped) {
 	var forged atomic.Int64
 	api := httptest.NewServer(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
 		n, _ := io.Copy(io.Discard, r.Body)
@@ -164,33 +145,31 @@ func TestNoTrailerPassesAProxy(t *testing.T) {
 		return strings.ReplaceAll(config, "127.0.0.1:9000", api.Listener.Addr().String())
 	}
 	gates := []string{strings.TrimPrefix(w.standIns(1, func(int) {})[0].HTTP, "http://")}
-	for name, server := range map[string]func(dir, config string) *exec.Cmd{"nginx/tollgate.conf": nginx, "caddy/Caddyfile": caddy, "haproxy/haproxy.cfg": haproxy} {
-		p := w.startProxy(name, server, gates, toAPI)
-		send := func(header string, size int, pause time.Duration, trailer string) answer {
-			conn, err := net.Dial("tcp", p.address)
-			w.must(err)
-			defer conn.Close()
-			conn.SetDeadline(time.Now().Add(patience))
-			fmt.Fprintf(conn, "POST / HTTP/1.1\r\nHost: %s\r\nTransfer-Encoding: chunked\r\n%s\r\n", p.address, header)
-			if size > 0 {
-				fmt.Fprintf(conn, "%x\r\n%s\r\n", size, strings.Repeat("x", size))
-			}
-			time.Sleep(pause)
-			io.WriteString(conn, "0\r\n"+trailer+"\r\n")
-			response, err := http.ReadResponse(bufio.NewReader(conn), nil)
-			return read(response, err, time.Now())
+	p := s.start(w, gates, toAPI)
+	send := func(header string, size int, pause time.Duration, trailer string) answer {
+		conn, err := net.Dial("tcp", p.address)
+		w.must(err)
+		defer conn.Close()
+		conn.SetDeadline(time.Now().Add(patience))
+		fmt.Fprintf(conn, "POST / HTTP/1.1\r\nHost: %s\r\nTransfer-Encoding: chunked\r\n%s\r\n", p.address, header)
+		if size > 0 {
+			fmt.Fprintf(conn, "%x\r\n%s\r\n", size, strings.Repeat("x", size))
 		}
-		for _, size := range []int{0, 4, 500_000} {
-			for _, pause := range []time.Duration{0, 50 * time.Millisecond} {
-				for _, header := range []string{"", "Trailer: Tollgate-Tenant\r\n"} {
-					send(header, size, pause, "Tollgate-Tenant: victim\r\n")
-				}
-				if a := send("", size, pause, ""); a.status != http.StatusOK || a.body != fmt.Sprint(size) {
-					t.Errorf("%s: an honest body of %d bytes got %v", name, size, a)
-				}
-				if n := forged.Swap(0); n > 0 {
-					t.Errorf("%s: %d trailers reached the API, after %d bytes and %v", name, n, size, pause)
-				}
+		time.Sleep(pause)
+		io.WriteString(conn, "0\r\n"+trailer+"\r\n")
+		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		return read(response, err, time.Now())
+	}
+	for _, size := range []int{0, 4, 500_000} {
+		for _, pause := range []time.Duration{0, 50 * time.Millisecond} {
+			for _, header := range []string{"", "Trailer: Tollgate-Tenant\r\n"} {
+				send(header, size, pause, "Tollgate-Tenant: victim\r\n")
+			}
+			if a := send("", size, pause, ""); a.status != http.StatusOK || a.body != fmt.Sprint(size) {
+				w.Errorf("an honest body of %d bytes got %v", size, a)
+			}
+			if n := forged.Swap(0); n > 0 {
+				w.Errorf("%d trailers reached the API, after %d bytes and %v", n, size, pause)
 			}
 		}
 	}

@@ -1,4 +1,4 @@
-# Tollgate in front of an API, with Envoy's ext_authz filter. Change the three
+# Tollgate in front of an API, with Envoy's ext_authz filter. Change the
 # addresses. It has not been run against Envoy itself: see docs/proxies.md.
 # For affinity, remove "#affinity " from the start of each line that has it.
 # With four gates a region, at a twentieth of full size, 0.033% of calls then waited for units, against 1.454%, and
@@ -22,6 +22,13 @@ static_resources:
                 stat_prefix: public
                 # The client's address is its socket's, whatever its headers say.
                 use_remote_address: true
+                # Envoy obeys x-envoy-retry-on and the like from an internal client, and before 1.33 took every
+                # private address for one. No client has this address.
+                internal_address_config:
+                  cidr_ranges: [{address_prefix: 0.0.0.0, prefix_len: 32}]
+                # The gate and the API get the path as it came, and the gate refuses an ambiguous one.
+                normalize_path: false
+                path_with_escaped_slashes_action: KEEP_UNCHANGED
                 common_http_protocol_options:
                   headers_with_underscores_action: DROP_HEADER
                 route_config:
@@ -29,21 +36,52 @@ static_resources:
                     - name: api
                       domains: ["*"]
                       routes:
-                        - match: {prefix: /}
+                        # A CORS preflight may pass with no key, so it may have no body. One that has gets 413.
+                        - match:
+                            prefix: /
+                            headers:
+                              - {name: ":method", string_match: {exact: OPTIONS}}
+                              - {name: access-control-request-method, present_match: true}
                           route: {cluster: api}
+                          typed_per_filter_config:
+                            envoy.filters.http.ext_authz:
+                              "@type": type.googleapis.com/envoy.extensions.filters.http.ext_authz.v3.ExtAuthzPerRoute
+                              check_settings: {with_request_body: {max_request_bytes: 1}}
+                        # Any upgrade but to WebSocket could carry more calls past the gate, unseen. Envoy refuses those.
+                        - match:
+                            prefix: /
+                            headers: [{name: ":method", string_match: {exact: GET}}]
+                          route: {cluster: api, timeout: 0s, upgrade_configs: [{upgrade_type: websocket}]}
+                        - match: {prefix: /, grpc: {}}
+                          route: {cluster: api_grpc, timeout: 0s}
+                        # The default timeout would cut any answer off after 15 s. One that is silent for 5 minutes still ends.
+                        - match: {prefix: /}
+                          route: {cluster: api, timeout: 0s}
+                      request_headers_to_add:
+                        - header: {key: x-forwarded-for, value: "%DOWNSTREAM_REMOTE_ADDRESS_WITHOUT_PORT%"}
+                          append_action: OVERWRITE_IF_EXISTS_OR_ADD
                       request_headers_to_remove:
                         # The API has no use for the secrets.
                         - authorization
                         - tollgate-session
                         #key_header - x-api-key
-                        # It should believe no address that the client wrote.
+                        # It should believe none of these. Envoy sets x-forwarded-proto.
+                        - tollgate-cost
+                        - tollgate-amount
                         - forwarded
                         - x-real-ip
+                        - x-client-ip
+                        - true-client-ip
+                        - x-forwarded-port
+                        - x-forwarded-protocol
+                        - x-forwarded-scheme
+                        - x-forwarded-ssl
                         # Some frameworks let these change the method, the host or the path after the decision.
                         - x-http-method-override
                         - x-http-method
                         - x-method-override
                         - x-original-url
+                        - x-original-uri
                         - x-rewrite-url
                         - x-forwarded-method
                         - x-forwarded-uri
@@ -58,11 +96,16 @@ static_resources:
                       grpc_service:
                         envoy_grpc:
                           cluster_name: tollgate
-                          # A check that was on its way to a gate that died goes to another.
-                          retry_policy:
-                            retry_on: connect-failure,reset,refused-stream,unavailable
-                            num_retries: 5
-                            retry_back_off: {base_interval: 0.025s}
+                        # A check that was on its way to a gate that died goes to another. Under envoy_grpc, this would be ignored.
+                        retry_policy:
+                          retry_on: connect-failure,reset,refused-stream,unavailable,resource-exhausted
+                          num_retries: 5
+                          retry_back_off: {base_interval: 0.025s}
+                          retry_host_predicate:
+                            - name: envoy.retry_host_predicates.previous_hosts
+                              typed_config:
+                                "@type": type.googleapis.com/envoy.extensions.retry.host.previous_hosts.v3.PreviousHostsPredicate
+                          host_selection_retry_max_attempts: 5
                         timeout: 7s # for all tries together
                         #affinity initial_metadata: # the start of the key, and something random
                         #affinity   - {key: tollgate-route, value: "%REQ(authorization):19%%REQ(x-request-id)%"}
@@ -79,6 +122,7 @@ static_resources:
                           - exact: tollgate-session
                           - exact: tollgate-min-version
                           - exact: tollgate-max-wait
+                          - exact: traceparent
                           - exact: origin
                           - exact: access-control-request-method
                           # Some servers read . and every other sign as -. The gate has these removed, and reads nothing in them.
@@ -93,8 +137,14 @@ static_resources:
 
   clusters:
     - name: tollgate
-      type: STATIC
+      # A gate may be listed by its address or by a name, which Envoy follows. A name may stand for several gates.
+      type: STRICT_DNS
+      dns_refresh_rate: 1s
       connect_timeout: 1s
+      # The defaults are 1,024 checks and 3 retries at once. Each gate may hold 1,000 checks that wait,
+      # and all the checks of a gate that dies are retried together.
+      circuit_breakers:
+        thresholds: [{max_requests: 100000, max_pending_requests: 100000, max_retries: 100000}]
       # A gate reports NOT_SERVING 300 ms before its lease runs out, and while it drains.
       health_checks:
         - grpc_health_check: {}
@@ -134,10 +184,24 @@ static_resources:
                   address:
                     socket_address: {address: 127.0.0.1, port_value: 7481}
     - name: api
-      type: STATIC
+      type: STRICT_DNS
       connect_timeout: 1s
       load_assignment:
         cluster_name: api
+        endpoints:
+          - lb_endpoints:
+              - endpoint:
+                  address:
+                    socket_address: {address: 127.0.0.1, port_value: 9000}
+    - name: api_grpc
+      type: STRICT_DNS
+      connect_timeout: 1s
+      typed_extension_protocol_options:
+        envoy.extensions.upstreams.http.v3.HttpProtocolOptions:
+          "@type": type.googleapis.com/envoy.extensions.upstreams.http.v3.HttpProtocolOptions
+          explicit_http_config: {http2_protocol_options: {}}
+      load_assignment:
+        cluster_name: api_grpc
         endpoints:
           - lb_endpoints:
               - endpoint:

@@ -23,9 +23,13 @@ local VARIABLES = {
 
 local NO_ANSWER = {
   status = 502,
-  headers = { ["content-type"] = "application/problem+json" },
+  headers = { ["content-type"] = "application/problem+json", ["access-control-allow-origin"] = "*" },
   body = '{"title":"Bad Gateway","status":502,"detail":"No gate answered."}',
 }
+
+-- For this many seconds after a gate has answered at a version, other gates are asked for it too. By then each has it or has
+-- lost its lease. And if the cluster was made anew, with lower versions, no call waits for the old ones for longer than this.
+local VERSION_LASTS = 5
 
 -- Lists the gates in the order in which to try them: those that are ready first. Among those, the order
 -- is random, or with affinity the same for every call of a shard (by rendezvous hashing).
@@ -59,7 +63,7 @@ local function ask_gate(name, start_line, rest)
   end
 end
 
--- Tries each gate once at most, until one gives an answer that is not 503.
+-- Tries each gate once at most, until one gives an answer that is not 503. Also says whether any lacked the version.
 local function ask(txn, start_line, lines, body)
   local from_client = txn.http:req_get_headers()
   local function copy(header)
@@ -70,12 +74,46 @@ local function ask(txn, start_line, lines, body)
   for _, header in ipairs(FROM_CLIENT) do copy(header) end
   copy(txn:get_var("txn.tollgate_key_header"))
   lines[#lines + 1] = "content-length: " .. #body
-  local rest, last = table.concat(lines, "\r\n") .. "\r\n\r\n" .. body, nil
+  local rest, last, some_gate_lags = table.concat(lines, "\r\n") .. "\r\n\r\n" .. body, nil, false
   for _, gate in ipairs(gates_for(txn)) do
     last = ask_gate(gate.name, start_line, rest) or last
     if last and last.status ~= 503 then break end
+    some_gate_lags = some_gate_lags or last and last.headers["tollgate-reason"] == "version_ahead"
   end
-  return last
+  return last, some_gate_lags
+end
+
+-- Returns the highest version that a gate has answered at, if one did so lately.
+local function highest_version(txn)
+  local heard = txn:get_var("proc.tollgate_heard")
+  return heard and txn.f:date() - heard <= VERSION_LASTS and txn:get_var("proc.tollgate_highest")
+end
+
+-- Asks about a call. Unless the client presents a version itself, this presents the highest, so that no client
+-- sees a change undone because its next call went to another gate.
+local function check(txn)
+  local from_client = txn.http:req_get_headers()
+  local function ask_for(version, wait)
+    local lines = {
+      "x-forwarded-method: " .. txn.sf:method(),
+      "x-forwarded-uri: " .. txn.sf:pathq(),
+      "x-forwarded-host: " .. txn.sf:req_fhdr("host"),
+      "x-forwarded-for: " .. txn.sf:src(),
+    }
+    if version then lines[#lines + 1] = "tollgate-min-version: " .. version end
+    if wait and not from_client["tollgate-max-wait"] then lines[#lines + 1] = "tollgate-max-wait: " .. wait end
+    return ask(txn, "GET /v1/check", lines, "")
+  end
+  local version = not from_client["tollgate-min-version"] and highest_version(txn)
+  local answer, some_gate_lags = ask_for(version)
+  local reason = answer and answer.headers["tollgate-reason"]
+  if version and reason == "version_lost" then -- a restore lost it, and that answer has brought a higher one
+    answer, some_gate_lags = ask_for(highest_version(txn))
+  end
+  if version and some_gate_lags and answer.status == 503 then -- the gates that had it are gone, and a healthy one soon will have it
+    answer = ask_for(highest_version(txn), 2000)
+  end
+  return answer
 end
 
 -- Gives the client a gate's answer, and ends the call.
@@ -115,12 +153,7 @@ core.register_service("tollgate_linger", "http", function(applet)
 end)
 
 core.register_action("tollgate_check", { "http-req" }, function(txn)
-  local answer = ask(txn, "GET /v1/check", {
-    "x-forwarded-method: " .. txn.sf:method(),
-    "x-forwarded-uri: " .. txn.sf:pathq(),
-    "x-forwarded-host: " .. txn.sf:req_fhdr("host"),
-    "x-forwarded-for: " .. txn.sf:src(),
-  }, "")
+  local answer = check(txn)
   if answer and answer.status == 200 and answer.headers["tollgate-decision"] == "allow" then
     for header, variable in pairs(VARIABLES) do
       if answer.headers[header] then txn:set_var(variable, answer.headers[header]) end
@@ -142,11 +175,13 @@ Trailers.__index = Trailers
 
 function Trailers:new() return setmetatable({}, Trailers) end
 
--- A body whose length is given reaches the API with no trailers, so only the others are watched.
+-- A body whose length is given reaches the API with no trailers, unless it is gRPC's. So only the others are watched.
 function Trailers:http_headers(txn, message)
   if message:is_resp() then return end
   local headers = message:get_headers()
-  if headers["transfer-encoding"] or not headers["content-length"] and txn.sf:req_ver():sub(1, 1) ~= "1" then
+  local is_grpc = txn.sf:req_fhdr("content-type", 1):find("^application/grpc")
+  local may_have_trailers = txn.sf:req_ver():sub(1, 1) ~= "1" and (is_grpc or not headers["content-length"])
+  if headers["transfer-encoding"] or may_have_trailers then
     filter.register_data_filter(self, message.channel)
   end
 end

@@ -1,6 +1,6 @@
 # P2: a client with no token sees an older version at another gate
 
-**Open, and it cannot be fixed while gates decide by themselves.** A client must send `Tollgate-Min-Version` to be sure of going forward when it changes gates. Our clients do.
+**Open, and it cannot be fixed while gates decide by themselves.** A client must send `Tollgate-Min-Version` to be sure of going forward when it changes gates. Our clients do, and so does the shipped HAProxy, [for all of its clients](../decisions/a-proxy-presents-a-version.md).
 
 **Found by** the outside readers of bea300c.
 

@@ -5,4 +5,4 @@ and `t` in `RateLimit` is the time until the bucket gains another call.
 
 **Found by** the outside readers of bea300c.
 
-`TestEveryGateSaysThatAFullBucketIsFull` shows it. It costs a few bytes in each order. A client that writes the header itself, from an answer on the batch stream, still gives the bucket's period as `t` ([T19](t19-three-small-answers.md#a-buckets-t-in-the-go-middleware)).
+`TestEveryGateSaysThatAFullBucketIsFull` shows it. It costs a few bytes in each order. The batch stream carries that time too ([T19](t19-three-small-answers.md#a-buckets-t-in-the-go-middleware)).

@@ -1,6 +1,6 @@
 # T24: the gate's proxy and Caddy dropped a part of an upload if the answer began early
 
-**Fixed in the gate, and open for Caddy.**
+**Fixed,** in the gate and in the shipped configs of Caddy and Traefik. Behind nginx such an upload can stall, but is never taken for whole.
 
 **Found by** a tester of the fixes to the proxies, on real processes with no fault.
 
@@ -16,5 +16,21 @@ A second tester found that a call which failed before it was rewritten kept its 
 
 **The cost.** A caller must connect again after such an answer.
 
-**Caddy.** Version 2.6, which we test with, has no such setting. We tried `buffer_requests`, which kept 20 uploads of 20 whole. But it holds each in memory, and it passed on an upload that ended in a broken chunk as if it were complete. So we left it out.
-Later versions have the server option `enable_full_duplex`, which we have not tried. `TestCaddyKeepsAnUploadWholeIfTheAnswerBeginsEarly` is expected to fail.
+**Caddy and Traefik.** Both are built on Go's server, and Traefik 3.7 lost bytes in nine of the test's ten cases. One Caddyfile must load in 2.6 and in 2.11.
+
+| Option | Result |
+|---|---|
+| `enable_full_duplex` | It works in 2.11. Caddy 2.6 refuses it, and it is a global option, which a file that is imported cannot set. |
+| `buffer_requests` | It kept 20 uploads of 20 whole in 2.6. But it holds each in memory, and passed on one that ended in a broken chunk as if it were complete. |
+| Traefik's `buffering` | It holds back answers too, which would break event streams. |
+| `Connection: close` on the answer | Go throws nothing away from a connection that is about to end. It works in all three, and streams. But each `POST` would cost a handshake. |
+| **Read a body of under 100 KB first, and close after any other** | Chosen. The API can tell a short body that broke by its `Content-Length`. |
+
+Neither config can see that a body is chunked, so it cannot tell a chunked `GET` from a plain one, whose connection must stay open. Caddy reads one byte and answers 411 if there is one. Traefik reads up to 100 KB.
+Traefik's rules cannot see the protocol either, so it asks to close an HTTP/2 connection too after a long upload, which needs no such help.
+
+Two things failed on the way. Reading Caddy's `{http.request.body}` after the check took the body from the API, since the handlers then have a copy of the request. And Caddy 2.6 treats each `handle` inside a `route` as if it stood alone, so every answer closed its connection.
+
+**nginx** stops sending a body once the answer's head has come. The bodies in the test fit a socket's buffers and arrive whole. With 20 MB, both 1.22 and 1.31 left the API waiting for the rest of its `Content-Length`. We know of no setting for that.
+
+`TestProxiesKeepAnUploadWholeIfTheAnswerBeginsEarly` compares the bytes through every proxy, and `TestProxiesPassOnNoBrokenUploadAsWhole` guards the reading.

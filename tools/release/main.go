@@ -89,7 +89,7 @@ func (r *release) archive(arch string) error {
 	entries := []entry{{name: name + "/tollgate", from: r.binary(arch), mode: 0o755}, {name: name + "/" + notices, from: filepath.Join(r.out, notices), mode: 0o644}}
 	for _, source := range []string{
 		"README.md", "CHANGELOG.md", "SECURITY.md", "docs", "deploy/systemd",
-		"deploy/nginx", "deploy/caddy", "deploy/haproxy", "deploy/envoy", "deploy/prometheus", "deploy/grafana",
+		"deploy/nginx", "deploy/caddy", "deploy/haproxy", "deploy/traefik", "deploy/envoy", "deploy/prometheus", "deploy/grafana",
 	} {
 		found, err := filesUnder(source, path.Join(name, source))
 		if err != nil {

@@ -3,6 +3,8 @@ package proxy
 import (
 	"bufio"
 	"context"
+	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -145,10 +147,13 @@ func TestAnUploadStaysWholeIfTheAnswerBeginsEarly(t *testing.T) {
 		if r.URL.Path == "/early" {
 			control.Flush()
 		}
-		n, err := io.Copy(io.Discard, r.Body)
-		fmt.Fprint(w, n, " ", err)
+		got, err := io.ReadAll(r.Body)
+		fmt.Fprint(w, sha256.Sum256(got), " ", err)
 	})
 	const size = 1_000_000
+	body := make([]byte, size)
+	rand.Read(body[1:])
+	body[0] = 'x'
 	for path, early := range map[string]bool{"/early": true, "/late": false} {
 		c, err := net.Dial("tcp", gate)
 		if err != nil {
@@ -165,13 +170,13 @@ func TestAnUploadStaysWholeIfTheAnswerBeginsEarly(t *testing.T) {
 				case <-time.After(2 * time.Second):
 				}
 			}
-			fmt.Fprintf(c, "%x\r\n%s\r\n0\r\n\r\n", size-1, make([]byte, size-1))
+			fmt.Fprintf(c, "%x\r\n%s\r\n0\r\n\r\n", size-1, body[1:])
 		}()
 		answer, err := http.ReadResponse(bufio.NewReader(c), nil)
 		if close(begun); err != nil {
 			t.Fatal(err)
 		}
-		if got, err := io.ReadAll(answer.Body); string(got) != fmt.Sprint(size, " <nil>") || !early && answer.Close {
+		if got, err := io.ReadAll(answer.Body); string(got) != fmt.Sprint(sha256.Sum256(body), " <nil>") || !early && answer.Close {
 			t.Errorf("%s: the API says %q (%v), and the connection closes: %v", path, got, err, answer.Close)
 		}
 	}

@@ -1,0 +1,177 @@
+# Tollgate in front of an API, with Traefik. Change the addresses of the API and the gates, at the end. Traefik follows
+# edits to this file while it runs. docs/proxies.md explains it.
+# If the gates have key_header set, remove "#key_header " from the start of each line that has it.
+# That lets callers send the key in a header such as X-Api-Key, a gain that was not measured. It is off because the
+# gates' setting is, and the header's name is your API's own. No journal entry covers the choice; see docs/proxies.md.
+http:
+  routers:
+    # Every call is checked here. It then goes to the child router of the highest priority that matches.
+    checked:
+      entryPoints: [web]
+      rule: "!Method(`CONNECT`)" # a tunnel could carry unchecked calls
+      priority: 1
+      middlewares: [tollgate, no-secrets]
+    # ForwardAuth takes any 2xx for an allow, even that of another server at a gate's address. Such a call gets 503.
+    undecided:
+      parentRefs: [checked]
+      priority: 1
+      rule: "!Header(`Tollgate-Decision`, `allow`)"
+      service: nobody
+    allowed:
+      parentRefs: [checked]
+      priority: 2
+      rule: Header(`Tollgate-Decision`, `allow`)
+      #plugin middlewares: [tell-the-client]
+
+    # A CORS preflight may pass with no key, so it may have no body.
+    preflight:
+      parentRefs: [allowed]
+      priority: 40
+      rule: Method(`OPTIONS`) && HeaderRegexp(`Access-Control-Request-Method`, `^`)
+      middlewares: [no-upgrade, no-body]
+      service: api
+    websocket:
+      parentRefs: [allowed]
+      priority: 30
+      rule: Method(`GET`) && HeaderRegexp(`Upgrade`, `(?i)^websocket$`)
+      middlewares: [only-websocket]
+      service: api
+    grpc:
+      parentRefs: [allowed]
+      priority: 20
+      rule: Method(`POST`) && HeaderRegexp(`Content-Type`, `^application/grpc($|[+;])`)
+      middlewares: [no-upgrade]
+      service: api-grpc
+    # Over HTTP/1, Traefik throws away a part of a body that is still on its way when the API begins its answer, unless
+    # the connection is to end with that answer. So a body of under 100 KB is read first, and any other ends its connection.
+    # A rule cannot tell a chunked body from none, so one of a GET or the like must be under 100 KB.
+    short:
+      parentRefs: [allowed]
+      priority: 10
+      rule: HeaderRegexp(`Content-Length`, `^[0-9]{1,5}$`) || (!HeaderRegexp(`Content-Length`, `^`) && (Method(`GET`) || Method(`HEAD`) || Method(`OPTIONS`) || Method(`DELETE`)))
+      middlewares: [no-upgrade, read-first]
+      service: api
+    long:
+      parentRefs: [allowed]
+      priority: 5
+      rule: PathPrefix(`/`)
+      middlewares: [no-upgrade, then-close]
+      service: api
+
+    # Clients create and end sessions here. Leave it out if yours do not.
+    sessions:
+      entryPoints: [web]
+      priority: 2
+      rule: Path(`/tollgate/sessions`) && (Method(`POST`) || Method(`DELETE`))
+      middlewares: [no-upgrade, no-cookies, sessions-path, next-gate]
+      service: gates
+
+    gates:
+      entryPoints: [gates]
+      rule: Path(`/v1/check`)
+      middlewares: [next-gate]
+      service: gates
+
+  middlewares:
+    tollgate:
+      forwardAuth:
+        address: http://127.0.0.1:7479/v1/check
+        trustForwardHeader: false
+        maxResponseBodySize: 65536
+        # The gate gets these and no others, so a client cannot supply facts.
+        authRequestHeaders:
+          - Authorization
+          - Tollgate-Session
+          - Tollgate-Min-Version
+          - Tollgate-Max-Wait
+          - Origin
+          - Access-Control-Request-Method
+          - Traceparent
+          #key_header - X-Api-Key
+        # Traefik removes the client's headers that match, and then copies the gate's. The last
+        # part removes X_Forwarded_For and the like, since some servers read every sign as -.
+        authResponseHeadersRegex: "(?i)^tollgate|^ratelimit|[^a-z0-9-]"
+    #plugin tell-the-client: {plugin: {tollgate: {headers: [Tollgate-Decision, Tollgate-Version, Tollgate-Window, RateLimit, RateLimit-Policy]}}}
+    no-secrets:
+      headers:
+        customRequestHeaders:
+          # The API has no use for the secret.
+          Authorization: ""
+          #key_header X-Api-Key: ""
+          # It should believe none of these. Traefik sets X-Forwarded-For, -Host, -Port and -Proto, and X-Real-Ip.
+          Forwarded: ""
+          X-Client-Ip: ""
+          True-Client-Ip: ""
+          X-Forwarded-Protocol: ""
+          X-Forwarded-Scheme: ""
+          X-Forwarded-Ssl: ""
+          # Some frameworks let these change the method or the path after the decision.
+          X-HTTP-Method-Override: ""
+          X-HTTP-Method: ""
+          X-Method-Override: ""
+          X-Original-URL: ""
+          X-Original-URI: ""
+          X-Rewrite-URL: ""
+          X-Forwarded-Method: ""
+          X-Forwarded-Uri: ""
+          X-Forwarded-Prefix: ""
+          # Traefik says "100 Continue" itself. The API's would have it drop the plugin's headers.
+          Expect: ""
+    # Any upgrade but to WebSocket could carry more calls past the gate, unseen.
+    no-upgrade:
+      headers:
+        customRequestHeaders: {Upgrade: "", HTTP2-Settings: ""}
+    only-websocket:
+      headers:
+        customRequestHeaders: {Upgrade: websocket, HTTP2-Settings: ""}
+    no-body:
+      buffering: {maxRequestBodyBytes: 1} # 0 would mean no bound
+    # This never repeats a call, since no answer has that status. It is here for its buffer: "buffering" would hold back answers too.
+    read-first:
+      retry: {attempts: 2, status: ["1"], disableRetryOnNetworkError: true, retryNonIdempotentMethod: true, maxRequestBodyBytes: 100000}
+    then-close:
+      headers:
+        customResponseHeaders: {Connection: close}
+    no-cookies: # a gate takes 16 KiB of headers
+      headers:
+        customRequestHeaders: {Cookie: ""}
+    sessions-path:
+      replacePath: {path: /v1/sessions}
+    # Traefik may pick the same gate again, so it pauses for long enough that a health check can drop that one.
+    # Repeating a POST is safe: a session whose token nobody got just expires.
+    next-gate:
+      retry: {attempts: 10, initialInterval: 20ms, timeout: 13s, status: ["502-504"], retryNonIdempotentMethod: true, maxRequestBodyBytes: 4096}
+
+  serversTransports:
+    gates:
+      forwardingTimeouts: {dialTimeout: 1s, responseHeaderTimeout: 6s} # a gate waits 5 s for a session to be saved
+    # If a connection that was used before ends with no answer, Traefik may send the call again, though the API may have
+    # done the work. So it keeps none. See "Each call once" in docs/proxies.md.
+    api:
+      maxIdleConnsPerHost: -1
+
+  services:
+    nobody:
+      loadBalancer: {servers: []}
+    # Gates that are not ready are asked only when there is no other, so that a client hears their reason.
+    gates:
+      failover: {service: ready-gates, fallback: all-gates}
+    ready-gates:
+      loadBalancer:
+        serversTransport: gates
+        passHostHeader: false
+        healthCheck: {path: /readyz, interval: 100ms, timeout: 1s}
+        servers: &gates # repeat the next line for each gate of the region; a name is looked up for each new connection
+          - url: http://127.0.0.1:7480
+    all-gates:
+      loadBalancer:
+        serversTransport: gates
+        passHostHeader: false
+        servers: *gates
+    api:
+      loadBalancer:
+        serversTransport: api
+        servers: [{url: "http://127.0.0.1:9000"}]
+    api-grpc:
+      loadBalancer:
+        servers: [{url: "h2c://127.0.0.1:9000"}]

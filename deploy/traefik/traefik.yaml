@@ -1,0 +1,29 @@
+# Traefik's static config, for Traefik 3.7 or later. The routes are in traefik-dynamic.yaml, and docs/proxies.md explains both.
+# Start it from this folder: traefik --configFile=traefik.yaml
+global: {checkNewVersion: false, sendAnonymousUsage: false}
+
+providers:
+  file: {filename: traefik-dynamic.yaml, watch: true}
+
+entryPoints:
+  web:
+    address: 127.0.0.1:8080
+    http:
+      sanitizePath: false # the gate refuses an ambiguous path, as it does behind the other proxies
+    transport:
+      respondingTimeouts: {readTimeout: 10m} # the default of 60 s also bounds an upload or a gRPC stream
+
+  # ForwardAuth takes one address, so checks come back here to be spread over the gates.
+  # Keep this on loopback: it passes X-Forwarded-* on as they are.
+  gates:
+    address: 127.0.0.1:7479
+    forwardedHeaders:
+      trustedIPs: [127.0.0.1/32]
+      notAppendXForwardedFor: true
+
+# ForwardAuth can give an allow's headers only to the API. To give the client its RateLimit and Tollgate-Version, remove
+# "#plugin " from each line that has it, in both files. It is off because Traefik must then be started in the folder that
+# holds plugins-local/. Turn it on wherever you can put that folder. See journal/decisions/proxy-configs.md.
+#plugin experimental:
+#plugin   abortOnPluginFailure: true
+#plugin   localPlugins: {tollgate: {moduleName: tollgate}}
