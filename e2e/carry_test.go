@@ -47,8 +47,12 @@ func TestProxiesShowTheGateWhatItReadsAndNoFacts(t *testing.T) {
 		}, func(rw http.ResponseWriter, r *http.Request) { json.NewEncoder(rw).Encode(r.Header) })
 		const jwtSize = 8 << 10
 		long, uri := strings.Repeat("j", jwtSize), "/shown?"+strings.Repeat("q", 1000)
+		empty := call{}.with("Authorization", "").with("X-Api-Key", "") // which is not the same as none
+		if strings.HasPrefix(s.name, "nginx") {
+			empty = call{} // it cannot tell them apart
+		}
 		for _, read := range []call{
-			{}, as(long), call{}.with("X-Api-Key", long[:256]).with("Tollgate-Session", long[:200]),
+			{}, empty, call{}.with("Authorization", "Digest d"), as(long), call{}.with("X-Api-Key", long[:256]).with("Tollgate-Session", long[:200]),
 			call{}.with("Traceparent", "00-"+strings.Repeat("1", 32)+"-"+strings.Repeat("2", 16)+"-01"),
 		} {
 			a := p.raw("GET", uri, read.forging(), "")
