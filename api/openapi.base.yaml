@@ -29,7 +29,7 @@ paths:
       tags: [gate]
       summary: Check
       description: Decides one API call. Any other method does the same. A header Tollgate-Attr-NAME is one more fact for rules.
-      security: &keys [{apiKey: []}, {apiKeyAsUser: []}]
+      security: [{apiKey: []}, {jwt: []}, {apiKeyAsUser: []}, {}] # with none, the call is the anonymous tenant's
       parameters:
         - {name: X-Forwarded-Method, in: header, required: true, schema: {type: string}, description: The call's method.}
         - {name: X-Forwarded-Uri, in: header, required: true, schema: {type: string}, description: "Its path and query, undecoded."}
@@ -47,7 +47,7 @@ paths:
             Tollgate-Version: {$ref: "#/components/headers/Version"}
             Tollgate-Tenant: {schema: {type: string}, description: Only a CORS preflight has none.}
             Tollgate-Session-Id: {schema: {type: string}}
-            Tollgate-Key-Id: {schema: {type: string}, description: If the gate has tell_key.}
+            Tollgate-Key-Id: {schema: {type: string}, description: "If the gate has tell_key. For a JWT it is ISSUER-ID/SUB, and an anonymous call has none."}
             Tollgate-Scopes: {schema: {type: string}, description: "If the gate has tell_key. Each is percent-encoded, and they are joined by spaces."}
             Tollgate-Window: {schema: {type: string}, description: "NAME=START for each limit that was charged, joined by commas."}
             RateLimit: {$ref: "#/components/headers/RateLimit"}
@@ -64,7 +64,7 @@ paths:
       tags: [gate]
       summary: StartSession
       description: Starts a session, which every region honours. It runs no rule and spends no quota.
-      security: *keys
+      security: &keys [{apiKey: []}, {jwt: []}, {apiKeyAsUser: []}]
       parameters:
         - $ref: "#/components/parameters/MinVersion"
         - $ref: "#/components/parameters/MaxWait"
@@ -122,6 +122,7 @@ components:
   securitySchemes:
     adminToken: {type: http, scheme: bearer, description: "An admin token, or an ID token of the provider in admin_oidc."}
     apiKey: {type: http, scheme: bearer, description: The caller's API key.}
+    jwt: {type: http, scheme: bearer, bearerFormat: JWT, description: A token from one of the issuers. See docs/callers.md.}
     apiKeyAsUser: {type: http, scheme: basic, description: The same key as the user name. A password is ignored.}
   parameters:
     MinVersion:

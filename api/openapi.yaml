@@ -270,6 +270,8 @@ components:
     Change:
       description: Change is one edit of the policy.
       properties:
+        deleteIssuer:
+          $ref: '#/components/schemas/IssuerRef'
         deleteLimit:
           $ref: '#/components/schemas/LimitRef'
         deletePlan:
@@ -280,6 +282,10 @@ components:
           $ref: '#/components/schemas/RuleRef'
         expireKey:
           $ref: '#/components/schemas/KeyExpiry'
+        putIssuer:
+          allOf:
+          - $ref: '#/components/schemas/Issuer'
+          description: Replaces the issuer whole.
         putKey:
           $ref: '#/components/schemas/Key'
         putLimit:
@@ -303,6 +309,10 @@ components:
             rotate or prolong a key that has one.
         resumeTenant:
           $ref: '#/components/schemas/TenantRef'
+        revokeJwt:
+          allOf:
+          - $ref: '#/components/schemas/JwtRevocation'
+          description: Permanent, even if the issuer is deleted and put again.
         revokeKey:
           allOf:
           - $ref: '#/components/schemas/KeyRef'
@@ -377,6 +387,9 @@ components:
         amount:
           format: int64
           type: string
+        anonymous:
+          description: 'In place of `key_id`: the call has no credential.'
+          type: boolean
         attrs:
           additionalProperties:
             type: string
@@ -602,6 +615,75 @@ components:
           format: uint64
           type: string
       type: object
+    Issuer:
+      description: Issuer is an identity provider whose JWTs stand in place of keys.
+      properties:
+        audience:
+          description: What a token's `aud` must be or hold.
+          type: string
+        id:
+          description: 'Your name for it: up to 64 letters, digits, dots, dashes and
+            underscores. A token''s principal is Key::"ID/SUB".'
+          type: string
+        issuer:
+          description: What a token's `iss` must be.
+          type: string
+        jwks:
+          description: Its public keys, as a JSON Web Key Set.
+          type: string
+        jwksUrl:
+          description: 'In place of `jwks`: an HTTPS address, from which keepers keep
+            fetching the set.'
+          type: string
+        tenantClaim:
+          description: The claim that names the token's tenant. It may be left out
+            if `tenants` names just one.
+          type: string
+        tenants:
+          description: The tenants that its tokens may name, or ["*"] for any.
+          items:
+            type: string
+          type: array
+      type: object
+    IssuerInfo:
+      description: IssuerInfo is an issuer as it stands.
+      properties:
+        fetchError:
+          description: Why the keeper that answers could not fetch `jwks_url` at its
+            last try. Gates go on using the keys that they have.
+          type: string
+        issuer:
+          $ref: '#/components/schemas/Issuer'
+        keys:
+          description: The keys by which gates verify its tokens, each as its algorithm
+            and its id, such as "RS256 2025-01".
+          items:
+            type: string
+          type: array
+      type: object
+    IssuerRef:
+      properties:
+        id:
+          type: string
+      type: object
+    JwtRevocation:
+      description: JwtRevocation refuses one token, or all that a subject has been
+        issued so far. Set either `jti` or `subject`.
+      properties:
+        issuedThrough:
+          description: |-
+            With `subject`: the latest `iat` that is refused. The keeper sets it to now, plus the clock skew that
+            is permitted, unless you give an earlier time.
+          format: date-time
+          type: string
+        issuer:
+          description: The issuer's id.
+          type: string
+        jti:
+          type: string
+        subject:
+          type: string
+      type: object
     KeeperStatus:
       properties:
         address:
@@ -760,7 +842,8 @@ components:
           format: int64
           type: integer
         key:
-          description: If set, only calls with this key id are charged.
+          description: If set, only calls with this key id are charged. For the subject
+            of a JWT, write ISSUER-ID/SUB.
           type: string
         limit:
           format: uint64
@@ -822,6 +905,26 @@ components:
           items:
             $ref: '#/components/schemas/AuditRecord'
           type: array
+      type: object
+    ListIssuersRequest:
+      properties:
+        pageSize:
+          format: int64
+          type: integer
+        pageToken:
+          type: string
+      type: object
+    ListIssuersResponse:
+      properties:
+        issuers:
+          items:
+            $ref: '#/components/schemas/IssuerInfo'
+          type: array
+        nextPageToken:
+          type: string
+        version:
+          format: uint64
+          type: string
       type: object
     ListKeysRequest:
       properties:
@@ -1416,6 +1519,9 @@ components:
           type: string
         id:
           type: string
+        readsPlan:
+          description: Set by the keeper if the rule names `principal.plan`.
+          type: boolean
         shadow:
           description: Counted and reported, and never changes an answer. ShadowRules
             tells what it would have done.
@@ -1615,6 +1721,11 @@ components:
       properties:
         allowByDefault:
           description: Stands for one more rule that permits everything.
+          type: boolean
+        anonymous:
+          description: |-
+            Calls with no credential are decided as this tenant. Only its own permits allow them, and it has no sessions.
+            At most one tenant has it. In a putTenant, unset leaves it as it is.
           type: boolean
         id:
           type: string
@@ -1821,6 +1932,7 @@ components:
           allOf:
           - $ref: '#/components/schemas/Key'
           description: Unset if the call had no key. An unknown key has only its id.
+            A JWT has its tenant, and ISSUER-ID/SUB for an id.
         limits:
           description: The limits that refused the call, if any did. At most four
             are named.
@@ -1885,6 +1997,11 @@ components:
     apiKeyAsUser:
       description: The same key as the user name. A password is ignored.
       scheme: basic
+      type: http
+    jwt:
+      bearerFormat: JWT
+      description: A token from one of the issuers. See docs/callers.md.
+      scheme: bearer
       type: http
 info:
   description: |
@@ -2122,6 +2239,27 @@ paths:
         default:
           $ref: '#/components/responses/AdminError'
       summary: ListAudit
+      tags:
+      - admin
+  /tollgate.v1.AdminService/ListIssuers:
+    post:
+      operationId: ListIssuers
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/ListIssuersRequest'
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/ListIssuersResponse'
+          description: A successful response.
+        default:
+          $ref: '#/components/responses/AdminError'
+      summary: ListIssuers
       tags:
       - admin
   /tollgate.v1.AdminService/ListKeys:
@@ -2692,7 +2830,8 @@ paths:
             Tollgate-Decision:
               $ref: '#/components/headers/Decision'
             Tollgate-Key-Id:
-              description: If the gate has tell_key.
+              description: If the gate has tell_key. For a JWT it is ISSUER-ID/SUB,
+                and an anonymous call has none.
               schema:
                 type: string
             Tollgate-Scopes:
@@ -2725,7 +2864,9 @@ paths:
           $ref: '#/components/responses/Retry'
       security:
       - apiKey: []
+      - jwt: []
       - apiKeyAsUser: []
+      - {}
       summary: Check
       tags:
       - gate
@@ -2773,6 +2914,7 @@ paths:
           $ref: '#/components/responses/Retry'
       security:
       - apiKey: []
+      - jwt: []
       - apiKeyAsUser: []
       summary: EndSession
       tags:
@@ -2825,6 +2967,7 @@ paths:
           $ref: '#/components/responses/Retry'
       security:
       - apiKey: []
+      - jwt: []
       - apiKeyAsUser: []
       summary: StartSession
       tags:

@@ -127,13 +127,17 @@ func (c *Client) Close() {
 
 // Call is one API call to decide.
 type Call struct {
-	Key        string // without "Bearer "
+	Key        string // or a JWT; without "Bearer "
 	Method     string
 	URI        string // the path and query, as they were received
 	Host       string // for rules
 	IP         netip.Addr
 	Session    string // a session's token, if any
 	MinVersion uint64 // the caller's own version token, if any
+
+	// BadCredential is for a caller that sent a credential with no key in it, such as an empty header or another scheme.
+	// It gets key_unknown. A call with neither this nor a Key is decided as the anonymous tenant, if there is one.
+	BadCredential bool
 
 	// Facts for rules, believed only by gates that are configured to.
 	Amount *int64
@@ -286,7 +290,7 @@ const maxTraceparent = 110
 func (call *Call) wire() *batch.Call {
 	w := &batch.Call{
 		Key: []byte(call.Key), Method: []byte(call.Method), URI: []byte(call.URI),
-		Host: []byte(call.Host), IP: call.IP.WithZone(""), Session: []byte(call.Session),
+		Host: []byte(call.Host), IP: call.IP.WithZone(""), Session: []byte(call.Session), BadCredential: call.BadCredential,
 	}
 	if len(call.Traceparent) <= maxTraceparent {
 		w.Traceparent = []byte(call.Traceparent)

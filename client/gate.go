@@ -130,8 +130,8 @@ func (c *conn) checkWith(ctx context.Context, call *batch.Call, callers, clients
 			call.MinVersion = callers
 			return c.check(ctx, call)
 		}
-		// A gate judges the version before the key, so a call without a key tests the token and spends nothing.
-		probe := &batch.Call{Method: call.Method, URI: call.URI, IP: call.IP, MinVersion: callers, MaxWait: call.MaxWait}
+		// A gate judges the version before the key, so a call with a bad credential tests the token and spends nothing.
+		probe := &batch.Call{BadCredential: true, Method: call.Method, URI: call.URI, IP: call.IP, MinVersion: callers, MaxWait: call.MaxWait}
 		if a, err := c.check(ctx, probe); err != nil || a.Reason != batch.KeyUnknown {
 			return a, err
 		}

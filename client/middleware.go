@@ -101,6 +101,7 @@ func (c *Client) readCall(r *http.Request) (call Call, fault string) {
 		}
 		call.Key = key
 	}
+	call.BadCredential = call.Key == "" && len(r.Header.Values("Authorization"))+len(r.Header.Values(c.cfg.KeyHeader)) > 0
 	// Gates refuse these two as well, unless they are old.
 	if r.Method == http.MethodConnect {
 		fault = "the method CONNECT is never allowed, since its tunnel could carry calls that no gate sees"

@@ -104,7 +104,7 @@ func (c conformance) keepers(key, refusal string) {
 		"FindUnknownKeys": {"ids": []string{keyID(key), keyID("nobody's")}},
 		"Explain":         {"keyId": keyID(key), "method": "POST", "uri": "/", "ip": "192.0.2.1", "amount": "5", "attrs": object{"currency": "eur"}},
 		"ListKeys":        ofAcme, "ListRules": ofAcme, "ListLimits": ofAcme, "ListSessions": {}, "ListUsage": ofAcme, "Quota": ofAcme,
-		"ListTenants": {}, "ListPlans": {}, "ListReservedScopes": {}, "ListAudit": {}, "ListTokens": {}, "Status": {}, "Traffic": {}, "ShadowRules": {}, "WhoAmI": {},
+		"ListTenants": {}, "ListPlans": {}, "ListIssuers": {}, "ListReservedScopes": {}, "ListAudit": {}, "ListTokens": {}, "Status": {}, "Traffic": {}, "ShadowRules": {}, "WhoAmI": {},
 	} {
 		c.admin(method, 200, request)
 	}

@@ -39,7 +39,11 @@ func TestTutorial(t *testing.T) {
 	for lines := w.terminal(strings.TrimSpace(servers[1]) + " --any-ports"); !strings.Contains(script, "export") && lines.Scan(); {
 		script = lines.Text() + "\n"
 	}
+	w.follow(script, text)
+}
 
+// follow runs a script, and then the commands in a page's console blocks. Each must print what the page shows.
+func (w world) follow(script, text string) {
 	commands, wants := transcript(strings.Join(blocks(text, "console"), ""))
 	for _, command := range commands {
 		script += fmt.Sprintf("{ %s\n} 2>&1\necho '<>'; %s\n", command, readersPause)
@@ -48,7 +52,7 @@ func TestTutorial(t *testing.T) {
 	for i, want := range wants {
 		pattern := strings.ReplaceAll(regexp.QuoteMeta(squeeze(want)), "…", ".*")
 		if !regexp.MustCompile("(?i)^" + pattern + "$").MatchString(squeeze(shown[i])) {
-			t.Errorf("$ %s\n%s\nThe tutorial shows:\n%s", commands[i], shown[i], want)
+			w.Errorf("$ %s\n%s\nThe page shows:\n%s", commands[i], shown[i], want)
 		}
 	}
 }

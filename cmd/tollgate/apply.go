@@ -25,6 +25,7 @@ func (c *cli) apply() *cobra.Command {
   tenant: acme                # or "*", for the rules that apply to every tenant
   plan: pro                   # if this is left out, the tenant's plan stays as it is
   allow_by_default: true
+  anonymous: false            # true for the one tenant that calls with no key are decided as
   rules:
     no-deletes: forbid (principal, action == Action::"DELETE", resource);
   shadow_rules:               # counted, and not enforced
@@ -33,15 +34,17 @@ func (c *cli) apply() *cobra.Command {
     api: {limit: 600, window: 1m}
     refunds: {limit: 100, window: 1h, method: POST, path_prefix: /v1/refunds, cost: 1, shadow: false}
 
-or else some plans:
+or else some plans and issuers:
 
   plans:
     pro:
       limits:
         api: {limit: 100, window: 1s, burst: 300}
         monthly: {limit: 5000000, window: month}
+  issuers:
+    main: {issuer: "https://login.example", audience: api, tenant_claim: org, tenants: ["*"], jwks_url: "https://login.example/jwks.json"}
 
-Rules and limits that a file leaves out are deleted. Tenants and plans with no file are left
+Rules and limits that a file leaves out are deleted. Tenants, plans and issuers with no file are left
 alone, and so are keys and suspensions. With a tenant's token, so are the rules that an operator wrote.
 
 It is all one change, unless that would be too large. Then the plans and the rules for all are saved

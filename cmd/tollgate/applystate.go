@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,7 +16,7 @@ import (
 const fewTenants = 100
 
 // differences returns the steps that make the cluster match the files, in groups: one for the plans, and then one
-// for each tenant. A group that has no steps is left out.
+// for each issuer and each tenant. A group that has no steps is left out.
 func (c *cli) differences(ctx context.Context, wanted manifest.Manifest) (groups [][]manifest.Step, err error) {
 	who, err := adminclient.Call(ctx, c.admin, adminclient.API.WhoAmI, &tollgatev1.WhoAmIRequest{})
 	if err != nil {
@@ -35,6 +36,13 @@ func (c *cli) differences(ctx context.Context, wanted manifest.Manifest) (groups
 		for _, p := range wanted.Plans {
 			limits[p.Id] += len(p.Limits) // the accounts of its old limits may not have retired yet
 		}
+	}
+	if len(wanted.Issuers) > 0 {
+		issuers, err := adminclient.Collect(c.admin.Issuers(ctx))
+		if err != nil {
+			return nil, err
+		}
+		groups = slices.AppendSeq(groups, slices.Chunk(manifest.DiffIssuers(issuers, wanted.Issuers), 1))
 	}
 	have := make(map[string]*manifest.State, len(wanted.Tenants))
 	for _, want := range wanted.Tenants {

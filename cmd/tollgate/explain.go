@@ -18,12 +18,11 @@ func (c *cli) explain() *cobra.Command {
 		Use:   "explain KEY METHOD URI",
 		Short: "Say how a call would be decided, and by which rule",
 		Long: `Say how a call would be decided now, and by which rule or limit. No quota is spent.
-KEY is a key's id or a generated key; for any other key add --raw.
+KEY is a key's id or a generated key; for any other key add --raw. For a call with no key, leave it out and add --anonymous.
 
 For a call that was refused in the past, use "tollgate why".`,
 		Example: "  tollgate explain \"$KEY\" DELETE /v1/charges/42\n  tollgate explain " + exampleID +
 			" POST /v1/charges --ip 10.1.2.3 --amount 5000 --attr currency=eur",
-		Args:              exactly(3),
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}
 	call, keys, f := new(tollgatev1.ExplainRequest), newKeyReader(cmd), cmd.Flags()
@@ -33,11 +32,21 @@ For a call that was refused in the past, use "tollgate why".`,
 	f.StringToStringVar(&call.Attrs, "attr", nil, "a fact for rules, as `NAME=VALUE`; may be repeated")
 	amount := new(int64)
 	f.Var((*signedDecimal)(amount), "amount", "the call's amount")
-	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
-		if call.KeyId, err = keys.id(args[0]); err != nil {
-			return err
+	f.BoolVar(&call.Anonymous, "anonymous", false, "the call has no key")
+	cmd.Args = func(cmd *cobra.Command, args []string) error {
+		if call.Anonymous {
+			return exactly(2)(cmd, args)
 		}
-		call.Method, call.Uri = strings.ToUpper(args[1]), args[2]
+		return exactly(3)(cmd, args)
+	}
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		if !call.Anonymous {
+			if call.KeyId, err = keys.id(args[0]); err != nil {
+				return err
+			}
+			args = args[1:]
+		}
+		call.Method, call.Uri = strings.ToUpper(args[0]), args[1]
 		if f.Changed("amount") {
 			call.Amount = amount
 		}

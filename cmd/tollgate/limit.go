@@ -39,7 +39,7 @@ func (c *cli) limitPut() *cobra.Command {
 	}
 	f := cmd.Flags()
 	f.Var(decimal[uint64]{&limit.Burst}, "burst", "make it a token bucket that holds so many `units`, and refills at the given rate")
-	f.StringVar(&limit.Key, "key", "", "charge only calls with the key of this `id`")
+	f.StringVar(&limit.Key, "key", "", "charge only calls with the key of this `id`, or with the JWTs of ISSUER-ID/SUB")
 	f.StringVar(&limit.Method, "method", "", "charge only calls with this method")
 	f.StringVar(&limit.PathPrefix, "path-prefix", "", "charge only calls whose path begins so")
 	f.Var(decimal[uint32]{&limit.Cost}, "cost", "units that one call spends (default 1)")

@@ -27,11 +27,12 @@ func (c *cli) replay() *cobra.Command {
 		Long: `After a restore, take away again what had been taken away since the backup.
 FILE is what "tollgate audit --since VERSION -n 0 --json" printed before the restore, or - for standard input.
 
-It revokes the keys and the admin tokens that were revoked, and suspends the tenants that were left suspended.
+It revokes the keys, the JWTs and the admin tokens that were revoked, and suspends the tenants that were left suspended.
+It deletes the issuers that were deleted, and a tenant that had stopped being anonymous stops again.
 Keys that were rotated, expired or put get their last expiry if that is sooner, and lose the scopes that they had lost.
 It gives nothing, so it is safe to run again. Do so if you import keys afterwards.
 
-It exits with 3 if the trail had dropped some records, since what those did cannot be repeated.`,
+It exits with 3 if the trail had dropped some records, since what those did cannot be repeated, or if an issuer must be put again.`,
 		Example: "  tollgate replay lost.jsonl",
 		Args:    exactly(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -73,6 +74,7 @@ type losses struct {
 	suspended map[string]bool
 	tokens    map[string]uint64 // the version that last revoked each name
 	gaps      []string          // in sentences, what the trail lacks
+	callers   callerLosses
 }
 
 func readLosses(path string) (*losses, error) {
@@ -115,6 +117,7 @@ func (l *losses) add(r *tollgatev1.AuditRecord) {
 		l.tokens[token] = r.Version
 	}
 	for _, change := range r.Changes {
+		l.callers.add(change)
 		switch c := change.Kind.(type) {
 		case *tollgatev1.Change_RevokeKey:
 			l.revoked[strings.ToLower(c.RevokeKey.Id)] = true
@@ -201,10 +204,16 @@ func (c *cli) changeOfKey(ctx context.Context, id string, put *tollgatev1.Key, e
 // replayChanges works out the changes and saves them. It begins again if a key has lost something since it was read.
 func (c *cli) replayChanges(ctx context.Context, lost *losses) (changes []*tollgatev1.Change, version uint64, err error) {
 	const tries = 5
+	ofCallers, leftAlone, err := c.callerChanges(ctx, &lost.callers)
+	if err != nil {
+		return nil, 0, err
+	}
+	lost.gaps = append(lost.gaps, leftAlone...)
 	for range tries {
 		if changes, err = c.changesFor(ctx, lost); err != nil {
 			break
 		}
+		changes = append(slices.Clip(ofCallers), changes...)
 		if version, err = c.saveReplay(ctx, changes); connect.CodeOf(err) != connect.CodeFailedPrecondition {
 			break
 		}

@@ -25,16 +25,21 @@ func (c *cli) tenantPut() *cobra.Command {
 		Short: "Create a tenant, or change its default or its plan",
 		Example: `  tollgate tenant put acme --allow-by-default
   tollgate tenant put acme --allow-by-default=false
-  tollgate tenant put acme --plan pro`,
+  tollgate tenant put acme --plan pro
+  tollgate tenant put public --anonymous`,
 		Args:              exactly(1),
 		ValidArgsFunction: c.completeTenant,
 	}
 	allow := cmd.Flags().Bool("allow-by-default", false, "allow what no rule forbids, instead of only what a rule permits")
 	plan := cmd.Flags().String("plan", "", "put the tenant on this plan, or with \"\" on none; nothing that it has spent is reset")
+	anonymous := cmd.Flags().Bool("anonymous", false, "decide calls with no key as this tenant; only its own permits allow them")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		tenant := &tollgatev1.Tenant{Id: args[0], AllowByDefault: *allow}
 		if cmd.Flags().Changed("plan") {
 			tenant.Plan = plan
+		}
+		if cmd.Flags().Changed("anonymous") {
+			tenant.Anonymous = anonymous
 		}
 		var old *tollgatev1.Tenant
 		var err error
@@ -46,7 +51,7 @@ func (c *cli) tenantPut() *cobra.Command {
 		version, err := c.saveTenant(cmd, tenant, old)
 		if err != nil {
 			return err
-		} else if old != nil && tenant.Plan == nil {
+		} else if old != nil && tenant.Plan == nil && tenant.Anonymous == nil {
 			return c.printSaved(version, "tenant "+old.Id+" exists, and is left as it is", nil)
 		}
 		now := tenant
@@ -56,6 +61,9 @@ func (c *cli) tenantPut() *cobra.Command {
 		what := "tenant " + tenant.Id + pick(now == nil, " keeps its default", pick(now.GetAllowByDefault(), " allows what no rule forbids", " allows only what a rule permits"))
 		if tenant.Plan != nil {
 			what += pick(*plan == "", ", and is on no plan", ", and is on the plan "+*plan)
+		}
+		if tenant.Anonymous != nil {
+			what += pick(*anonymous, ", and has the calls with no key", ", and is not anonymous")
 		}
 		return c.printSaved(version, what, nil)
 	}
@@ -68,7 +76,7 @@ func (c *cli) saveTenant(cmd *cobra.Command, tenant, old *tollgatev1.Tenant) (ui
 	version, err := c.save(cmd, put)
 	if !adminclient.IsTooNew(err) || adminclient.IsUnknown(err) {
 		return version, err
-	} else if old != nil && tenant.Plan == nil {
+	} else if old != nil && tenant.Plan == nil && tenant.Anonymous == nil {
 		return c.save(cmd)
 	}
 	tenant.KeepDefault, tenant.AllowByDefault = false, old.GetAllowByDefault()
@@ -101,7 +109,7 @@ func (c *cli) tenantList() *cobra.Command {
 		ValidArgsFunction: c.completeTenant,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return printList(c, c.admin.Tenants(cmd.Context(), optional(args)), 0, []any{"TENANT", "DEFAULT", "STATE", "PLAN"}, func(t *tollgatev1.Tenant) []any {
-				return []any{t.Id, pick(t.AllowByDefault, "allow", "deny"), pick(t.Suspended, "suspended", "active"), cmp.Or(t.GetPlan(), "-")}
+				return []any{t.Id, pick(t.AllowByDefault, "allow", "deny"), pick(t.Suspended, "suspended", "active") + pick(t.GetAnonymous(), ", anonymous", ""), cmp.Or(t.GetPlan(), "-")}
 			})
 		},
 	}

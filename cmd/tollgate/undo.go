@@ -72,7 +72,12 @@ func (c *cli) printUndo(answer *tollgatev1.UndoResponse) error {
 func describeChange(change *tollgatev1.Change) string {
 	switch c := change.Kind.(type) {
 	case *tollgatev1.Change_PutTenant:
-		return fmt.Sprintf("put tenant %s: allow by default: %t, plan: %s", c.PutTenant.Id, c.PutTenant.AllowByDefault, cmp.Or(c.PutTenant.GetPlan(), "none"))
+		return fmt.Sprintf("put tenant %s: allow by default: %t, plan: %s", c.PutTenant.Id, c.PutTenant.AllowByDefault, cmp.Or(c.PutTenant.GetPlan(), "none")) +
+			pick(c.PutTenant.Anonymous == nil, "", fmt.Sprint(", anonymous: ", c.PutTenant.GetAnonymous()))
+	case *tollgatev1.Change_PutIssuer:
+		return "put issuer " + c.PutIssuer.Id + "\n" + indent("    ", manifest.DescribeIssuer(c.PutIssuer))
+	case *tollgatev1.Change_DeleteIssuer:
+		return "delete issuer " + c.DeleteIssuer.Id
 	case *tollgatev1.Change_SuspendTenant:
 		return "suspend tenant " + c.SuspendTenant.Id
 	case *tollgatev1.Change_ResumeTenant:

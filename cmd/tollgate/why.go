@@ -9,6 +9,7 @@ import (
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/cli/adminclient"
 	"github.com/tollgate/tollgate/internal/cli/manifest"
+	"github.com/tollgate/tollgate/internal/policy/jwt"
 )
 
 func (c *cli) why() *cobra.Command {
@@ -49,6 +50,9 @@ func describeRefusal(w *tollgatev1.WhyResponse) string {
 }
 
 func describeKey(k *tollgatev1.Key) string {
+	if jwt.IsPrincipal(k.Id) {
+		return fmt.Sprintf("JWT of %s, for tenant %s", k.Id, k.Tenant)
+	}
 	text := "key " + k.Id
 	if k.Name != "" {
 		text += fmt.Sprintf(" (%q)", k.Name)

@@ -116,6 +116,7 @@ type Gate struct {
 
 	SessionsPerSecond int           `yaml:"sessions_per_second,omitempty"` // for each tenant
 	MaxSessions       int           `yaml:"max_sessions,omitempty"`        // of all tenants, in the whole cluster
+	CachedJWTs        int           `yaml:"cached_jwts,omitempty"`         // each takes about 300 bytes
 	ClockTolerance    time.Duration `yaml:"clock_tolerance,omitempty"`
 }
 
@@ -162,6 +163,8 @@ const (
 	defaultSpansPerSecond    = 2000
 	maxSpansPerSecond        = 100_000
 	defaultSessionsPerSecond = 1000
+	defaultCachedJWTs        = 1_000_000
+	maxCachedJWTs            = 100_000_000
 	defaultMaxSessions       = 20_000_000
 	defaultMaxConnections    = 16384
 )
@@ -176,6 +179,7 @@ func LoadGate(path string) (Gate, error) {
 // WithDefaults returns g with a value for every setting that was left out.
 func (g Gate) WithDefaults() Gate {
 	g.SessionsPerSecond = cmp.Or(g.SessionsPerSecond, defaultSessionsPerSecond)
+	g.CachedJWTs = cmp.Or(g.CachedJWTs, defaultCachedJWTs)
 	g.MaxSessions = cmp.Or(g.MaxSessions, defaultMaxSessions)
 	g.MaxConnections = cmp.Or(g.MaxConnections, defaultMaxConnections)
 	if g.OTLP != nil {
@@ -209,6 +213,7 @@ func (g *Gate) complete(f *file) {
 	}
 	f.require(g.KeyHeader == "" || isKeyHeader(g.KeyHeader), "key_header", "name a header that means nothing else to a gate, as in X-Api-Key")
 	f.require(g.SessionsPerSecond > 0, "sessions_per_second", "write a positive number")
+	f.require(0 < g.CachedJWTs && g.CachedJWTs <= maxCachedJWTs, "cached_jwts", "write a number from 1 to 100000000")
 	f.require(g.MaxSessions > 0, "max_sessions", "write a positive number")
 	f.clockTolerance(g.ClockTolerance)
 	if o := g.OTLP; o != nil {

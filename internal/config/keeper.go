@@ -38,6 +38,8 @@ type Keeper struct {
 	// yours alone. No journal entry covers it; see docs/config.md.
 	Plaintext bool `yaml:"plaintext,omitempty"`
 
+	JWKS JWKS `yaml:"jwks,omitempty"`
+
 	LogRetainBytes int64         `yaml:"log_retain_bytes,omitempty"`
 	ClockTolerance time.Duration `yaml:"clock_tolerance,omitempty"`
 	MaxSessions    int           `yaml:"max_sessions,omitempty"` // as the gates have it
@@ -59,6 +61,7 @@ func LoadKeeper(path string) (Keeper, error) {
 func (k Keeper) WithDefaults() Keeper {
 	k.LogRetainBytes = cmp.Or(k.LogRetainBytes, defaultLogRetainBytes)
 	k.ClockTolerance = cmp.Or(k.ClockTolerance, defaultClockTolerance)
+	k.JWKS.Refresh = cmp.Or(k.JWKS.Refresh, defaultJWKSRefresh)
 	k.MaxSessions = cmp.Or(k.MaxSessions, defaultMaxSessions)
 	return k
 }
@@ -79,6 +82,7 @@ func (k *Keeper) complete(f *file) {
 	f.require(err == nil && len(sum) == sha256.Size, "admin_token_sha256", "write the 64 hex digits of `printf %s \"$TOKEN\" | sha256sum`")
 	f.keyPair("admin_tls", k.AdminTLS)
 	f.oidc(k.AdminOIDC)
+	f.jwks(&k.JWKS)
 	f.tls(&k.TLS)
 	f.keepers(k.Keepers)
 	f.require(k.LogRetainBytes > 0, "log_retain_bytes", "write a positive number of bytes")

@@ -23,6 +23,7 @@ const (
 
 var errCostly = errors.New("the rules for this call take too long to run: make them fewer, or have each require a path, a key or an address")
 
+// costly is also true of a call whose JWT has yet to be verified.
 func (a *Answer) costly() bool {
 	return a.Reason == policy.Overloaded && a.Fault != policy.ErrRulesPostponed
 }
@@ -80,7 +81,10 @@ func (g *Gate) judgeAside(c *Call, a *Answer) {
 	if !a.costly() {
 		g.judge((*policy.Policy).Decide, c, g.clock.Now(), a)
 	}
-	if a.costly() {
+	if a.unverified() {
+		g.verify((*policy.Policy).Decide, c, a)
+	}
+	if a.costly() && !a.unverified() {
 		g.costlyTurns.take(a.Tenant, func() { g.judge((*policy.Policy).DecideSlowly, c, g.clock.Now(), a) })
 	}
 }

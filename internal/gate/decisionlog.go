@@ -111,7 +111,7 @@ func describe(c *Call, a *Answer) *decision {
 	}
 	d.Version = a.Version
 	d.Tenant = a.Tenant
-	d.Key = a.KeyID.String()
+	d.Key = string(a.AppendPrincipal(nil))
 	d.Rule = string(a.Rule)
 	if a.Reason != policy.Allowed {
 		d.ID = string(a.decisionID())

@@ -18,6 +18,7 @@ type tallies struct {
 	dealt     atomic.Uint32
 	sessions  tally
 	snapshots atomic.Uint64
+	verified  atomic.Uint64 // JWTs
 	copyUsed  atomic.Bool
 	started   time.Time // when counting began
 }
@@ -82,6 +83,7 @@ var (
 	sessionsMetric     = metric("session_requests_total", "Requests to start or end a session that were answered.", "decision", "reason")
 	shadowMetric       = metric("quota_shadowed_total", "Checks that were allowed, and that a shadow limit would have refused.")
 	shadowRuleMetric   = metric("rules_shadowed_total", "Checks whose answer a shadow rule would have changed.")
+	verifiedMetric     = metric("jwts_verified_total", "JWTs that were not in the cache and took a turn to be verified, forged ones included.")
 	snapshotsMetric    = metric("snapshots_total", "Snapshots loaded.")
 	copyUsedMetric     = metric("copy_used", "1 if the gate started from the copy of the policy on its disk.")
 	copyKeptMetric     = metric("copy_current", "1 while the gate has a whole and current copy of the policy on its disk.")
@@ -129,6 +131,7 @@ func (g *Gate) Collect(out chan<- prometheus.Metric) {
 		shadowed += g.tallies.checks[i].shadowed.Load()
 	}
 	counter(shadowRuleMetric, shadowed)
+	counter(verifiedMetric, g.tallies.verified.Load())
 	counter(snapshotsMetric, g.tallies.snapshots.Load())
 	if g.decisions != nil {
 		counter(droppedMetric, g.decisions.dropped.Load())

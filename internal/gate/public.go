@@ -38,7 +38,7 @@ func (a *Answer) Public(p *batch.Answer) {
 			p.SessionID = hex.AppendEncode(p.SessionID, a.SessionID[:])
 		}
 		if a.tellsKey {
-			p.KeyID, p.Scopes = hex.AppendEncode(p.KeyID, a.KeyID[:]), reply.AppendScopes(p.Scopes, a.Scopes())
+			p.KeyID, p.Scopes = a.AppendPrincipal(p.KeyID), reply.AppendScopes(p.Scopes, a.Scopes())
 		}
 	default:
 		p.DecisionID = append(p.DecisionID, a.decisionID()...)
@@ -60,10 +60,19 @@ func (a *Answer) decisionID() []byte {
 	for _, w := range a.Windows[:min(len(a.Windows), refusal.MaxNames)] {
 		names = append(names, refusal.NameOf(w.Name))
 	}
-	a.id = a.idKey.Seal(a.id, &refusal.Refusal{
+	r := &refusal.Refusal{
 		Time: a.At.Wall / 1e9, Version: a.Version, Reason: publicReasons[a.Reason],
 		Key: a.KeyID, Profile: a.Profile(), Gate: a.gate.shortName, Names: names,
-	})
+	}
+	if b, isJWT := a.Bearer(); isJWT {
+		r.Keyless = refusal.Keyless{Tenant: b.Tenant, Principal: b.Principal, Flaw: uint8(b.Flaw)}
+		if a.Reason == policy.KeyRevoked {
+			r.Key = b.RevokedBy
+		}
+	} else if a.IsAnonymous() {
+		r.Keyless.Tenant = a.Tenant
+	}
+	a.id = a.idKey.Seal(a.id, r)
 	return a.id
 }
 

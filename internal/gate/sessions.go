@@ -56,7 +56,7 @@ func (g *Gate) ChangeSession(c *Call, s *SessionChange, to SessionReceiver) (pen
 		c.Session = nil // an old one, perhaps over, is no reason to refuse a new one
 	}
 	g.identify(c, a)
-	if a.ahead() && c.maxWait() > 0 && g.takePlace(c, a) {
+	if mayWait := a.ahead() && c.maxWait() > 0 || a.unverified(); mayWait && g.takePlace(c, a) {
 		kept := &Call{MaxWait: c.MaxWait}
 		kept.Key = bytes.Clone(c.Key)
 		kept.Session = bytes.Clone(c.Session)
@@ -67,11 +67,17 @@ func (g *Gate) ChangeSession(c *Call, s *SessionChange, to SessionReceiver) (pen
 	return g.queueSession(s, to)
 }
 
-// changeSessionAfterWait is for the rare change that names a version which has not arrived.
+// changeSessionAfterWait is for the rare change that names a version which has not arrived, or has a JWT that is new.
 func (g *Gate) changeSessionAfterWait(c *Call, s *SessionChange, to SessionReceiver) {
-	g.waiters.await(s.Answer.Needs, c.maxWait())
-	g.leavePlace(&s.Answer)
-	g.identify(c, &s.Answer)
+	a := &s.Answer
+	if a.ahead() {
+		g.waiters.await(a.Needs, c.maxWait())
+		g.identify(c, a)
+	}
+	if a.unverified() {
+		g.verify((*policy.Policy).Identify, c, a)
+	}
+	g.leavePlace(a)
 	if !g.queueSession(s, to) {
 		to.ReceiveSessions([]*SessionChange{s})
 	}

@@ -39,6 +39,9 @@ func ParseKeyID(s string) (KeyID, error) {
 
 func (id KeyID) String() string { return hex.EncodeToString(id[:]) }
 
+// Append appends what String returns.
+func (id KeyID) Append(b []byte) []byte { return hex.AppendEncode(b, id[:]) }
+
 // redacted is embedded in secrets, so that printing or logging one shows nothing.
 type redacted struct{}
 

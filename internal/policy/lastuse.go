@@ -21,7 +21,7 @@ func usedOn(day int64) uint64 { return usedMark | uint64(day&1)*oddDayMark }
 
 // RecordUse notes that a verdict's key was presented at a wall time. Any goroutine may call it.
 func (p *Policy) RecordUse(v *Verdict, wall clock.UnixNanos) {
-	if today := usedOn(wall / day); v.Tenant != "" && v.caller.key[0]&(usedMark|oddDayMark) != today {
+	if today := usedOn(wall / day); v.Tenant != "" && v.caller.key[0]&(usedMark|oddDayMark) != today && v.caller.kind == byKey {
 		p.keys.Mark(table.ID(v.KeyID), today)
 	}
 }

@@ -108,7 +108,7 @@ func (p *Policy) CatchUp() (more bool) {
 	p.writer.Unlock()
 	for i, c := range changes {
 		if r := c.GetPutRule(); r != nil && compiled[i] == nil {
-			compiled[i] = rules.Compile(r.GetId(), r.GetCedar())
+			compiled[i] = compileRule(r)
 		}
 	}
 

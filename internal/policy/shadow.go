@@ -124,6 +124,8 @@ func (view *view) attachShadows(v *Verdict) {
 	case len(own)+len(forAll) == 0:
 	case v.Reason == Allowed:
 		v.shadowing = shadowing{rules.Forbid, [2][]*shadowRule{own, forAll}}
+	case v.Reason == NoRule && v.TenantNumber == view.anonymous:
+		v.shadowing = shadowing{rules.Permit, [2][]*shadowRule{own}}
 	case v.Reason == NoRule:
 		v.shadowing = shadowing{rules.Permit, [2][]*shadowRule{own, forAll}}
 	}
@@ -193,7 +195,7 @@ func (v *Verdict) MatchingShadows() (refs []*tollgatev1.RuleRef) {
 func (v *Verdict) sample(wall clock.UnixNanos) *tollgatev1.ShadowSample {
 	f := &v.facts
 	s := &tollgatev1.ShadowSample{
-		Time: timestamppb.New(time.Unix(0, wall)), Version: v.Version, Tenant: v.Tenant, KeyId: v.KeyID.String(),
+		Time: timestamppb.New(time.Unix(0, wall)), Version: v.Version, Tenant: v.Tenant, KeyId: string(v.AppendPrincipal(nil)),
 		Method: f.Method.String(), Path: strings.ToValidUTF8(strings.Clone(f.Path[:min(len(f.Path), samplePath)]), ""), Ip: f.IP.String(),
 	}
 	if f.HasAmount {

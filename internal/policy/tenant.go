@@ -21,7 +21,8 @@ type tenant struct {
 	id         string
 	limitBytes uint32
 	blockBytes uint32
-	segments   uint32
+	plan       uint32 // its place in view.plans
+	segments   uint16 // a set has a few dozen at most
 	tenantFlags
 }
 
@@ -29,7 +30,8 @@ type tenantFlags struct{ allowByDefault, suspended bool }
 
 // tenantFields are a tenant in a form that can be edited.
 type tenantFields struct {
-	id string
+	id   string
+	plan uint32
 	tenantFlags
 	limits limits
 	rules  rules.Set
@@ -42,7 +44,7 @@ const (
 
 // pack writes a record. The segments' own bytes must be in an arena already.
 func (f *tenantFields) pack(to *offheap.Arena) *tenant {
-	head := tenant{f.id, uint32(len(f.limits)), uint32(len(f.rules.Newest)), uint32(len(f.rules.Older)), f.tenantFlags}
+	head := tenant{f.id, uint32(len(f.limits)), uint32(len(f.rules.Newest)), f.plan, uint16(len(f.rules.Older)), f.tenantFlags}
 	b := to.Alloc(head.size())
 	t := (*tenant)(unsafe.Pointer(&b[0]))
 	*t = head
@@ -53,7 +55,7 @@ func (f *tenantFields) pack(to *offheap.Arena) *tenant {
 }
 
 func (t *tenant) unpack() tenantFields {
-	return tenantFields{t.id, t.tenantFlags, t.limits(), rules.Set{Newest: t.newestRules(), Older: slices.Clone(t.olderRules())}}
+	return tenantFields{t.id, t.plan, t.tenantFlags, t.limits(), rules.Set{Newest: t.newestRules(), Older: slices.Clone(t.olderRules())}}
 }
 
 func (t *tenant) limitsAt() int { return tenantSize + int(t.segments)*segmentSize }

@@ -125,7 +125,16 @@ func validate(c *tollgatev1.Change) (kind string, err error) {
 		if c.PutTenant.GetSuspended() {
 			return ".putTenant", errors.New("suspended: putTenant leaves a suspension as it is; use suspendTenant")
 		}
+		if t := c.PutTenant; t.GetAnonymous() && t.AllowByDefault && !t.KeepDefault {
+			return ".putTenant", errors.New("allowByDefault: the anonymous tenant cannot have it, or every route would be public; give it a permit for each that is")
+		}
 		return ".putTenant", first(validName("id", c.PutTenant.GetId()), validTenantPlan(c.PutTenant))
+	case *tollgatev1.Change_PutIssuer:
+		return ".putIssuer", validIssuer(c.PutIssuer)
+	case *tollgatev1.Change_DeleteIssuer:
+		return ".deleteIssuer", validIssuerID("id", c.DeleteIssuer.GetId())
+	case *tollgatev1.Change_RevokeJwt:
+		return ".revokeJwt", validJWTRevocation(c.RevokeJwt)
 	case *tollgatev1.Change_PutPlan:
 		return ".putPlan", validPlan(c.PutPlan)
 	case *tollgatev1.Change_DeletePlan:
@@ -157,7 +166,7 @@ func validate(c *tollgatev1.Change) (kind string, err error) {
 	case *tollgatev1.Change_DeleteLimit:
 		return ".deleteLimit", first(validName("tenant", c.DeleteLimit.GetTenant()), validLimitName(c.DeleteLimit.GetName()))
 	}
-	return "", errors.New("is empty or of an unknown kind; use putTenant, suspendTenant, resumeTenant, putKey, revokeKey, expireKey, reserveScope, releaseScope, putRule, deleteRule, putLimit, deleteLimit, putPlan or deletePlan")
+	return "", errors.New("is empty or of an unknown kind; use putTenant, suspendTenant, resumeTenant, putKey, revokeKey, expireKey, reserveScope, releaseScope, putRule, deleteRule, putLimit, deleteLimit, putPlan, deletePlan, putIssuer, deleteIssuer or revokeJwt")
 }
 
 func first(errs ...error) error {
@@ -292,8 +301,8 @@ func validBurst(l *tollgatev1.Limit) error {
 // validNarrowing refuses what no call could match, which would be a limit that silently limits nothing.
 func validNarrowing(l *tollgatev1.Limit) error {
 	if l.GetKey() != "" {
-		if err := validKeyID("key", l.GetKey()); err != nil {
-			return err
+		if _, err := ParsePrincipal(l.GetKey()); err != nil {
+			return fmt.Errorf("key: %w; for the subject of a JWT, write ISSUER-ID/SUB", err)
 		}
 	}
 	if _, ok := rules.ParseMethod(l.GetMethod()); !ok && l.GetMethod() != "" {

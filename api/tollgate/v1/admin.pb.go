@@ -778,10 +778,12 @@ type ExplainRequest struct {
 	Uri    string `protobuf:"bytes,3,opt,name=uri,proto3" json:"uri,omitempty"`
 	Ip     string `protobuf:"bytes,4,opt,name=ip,proto3" json:"ip,omitempty"`
 	// The session's id, never its token.
-	SessionId     string            `protobuf:"bytes,5,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
-	Amount        *int64            `protobuf:"varint,6,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
-	Attrs         map[string]string `protobuf:"bytes,7,rep,name=attrs,proto3" json:"attrs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Host          string            `protobuf:"bytes,8,opt,name=host,proto3" json:"host,omitempty"`
+	SessionId string            `protobuf:"bytes,5,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	Amount    *int64            `protobuf:"varint,6,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
+	Attrs     map[string]string `protobuf:"bytes,7,rep,name=attrs,proto3" json:"attrs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Host      string            `protobuf:"bytes,8,opt,name=host,proto3" json:"host,omitempty"`
+	// In place of `key_id`: the call has no credential.
+	Anonymous     bool `protobuf:"varint,800,opt,name=anonymous,proto3" json:"anonymous,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -870,6 +872,13 @@ func (x *ExplainRequest) GetHost() string {
 		return x.Host
 	}
 	return ""
+}
+
+func (x *ExplainRequest) GetAnonymous() bool {
+	if x != nil {
+		return x.Anonymous
+	}
+	return false
 }
 
 type ExplainResponse struct {
@@ -1059,7 +1068,7 @@ type WhyResponse struct {
 	Status   uint32 `protobuf:"varint,5,opt,name=status,proto3" json:"status,omitempty"`
 	// The same in a sentence.
 	Summary string `protobuf:"bytes,6,opt,name=summary,proto3" json:"summary,omitempty"`
-	// Unset if the call had no key. An unknown key has only its id.
+	// Unset if the call had no key. An unknown key has only its id. A JWT has its tenant, and ISSUER-ID/SUB for an id.
 	Key *Key `protobuf:"bytes,7,opt,name=key,proto3" json:"key,omitempty"`
 	// The rule that forbade the call, if one did.
 	Rule *Rule `protobuf:"bytes,8,opt,name=rule,proto3" json:"rule,omitempty"`
@@ -2931,6 +2940,181 @@ func (x *PlanInfo) GetTenants() uint64 {
 	return 0
 }
 
+type ListIssuersRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PageSize      uint32                 `protobuf:"varint,1,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken     string                 `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListIssuersRequest) Reset() {
+	*x = ListIssuersRequest{}
+	mi := &file_tollgate_v1_admin_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListIssuersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListIssuersRequest) ProtoMessage() {}
+
+func (x *ListIssuersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_admin_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListIssuersRequest.ProtoReflect.Descriptor instead.
+func (*ListIssuersRequest) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *ListIssuersRequest) GetPageSize() uint32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+func (x *ListIssuersRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+type ListIssuersResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Issuers       []*IssuerInfo          `protobuf:"bytes,1,rep,name=issuers,proto3" json:"issuers,omitempty"`
+	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListIssuersResponse) Reset() {
+	*x = ListIssuersResponse{}
+	mi := &file_tollgate_v1_admin_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListIssuersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListIssuersResponse) ProtoMessage() {}
+
+func (x *ListIssuersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_admin_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListIssuersResponse.ProtoReflect.Descriptor instead.
+func (*ListIssuersResponse) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *ListIssuersResponse) GetIssuers() []*IssuerInfo {
+	if x != nil {
+		return x.Issuers
+	}
+	return nil
+}
+
+func (x *ListIssuersResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+func (x *ListIssuersResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+// IssuerInfo is an issuer as it stands.
+type IssuerInfo struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Issuer *Issuer                `protobuf:"bytes,1,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	// The keys by which gates verify its tokens, each as its algorithm and its id, such as "RS256 2025-01".
+	Keys []string `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	// Why the keeper that answers could not fetch `jwks_url` at its last try. Gates go on using the keys that they have.
+	FetchError    string `protobuf:"bytes,3,opt,name=fetch_error,json=fetchError,proto3" json:"fetch_error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IssuerInfo) Reset() {
+	*x = IssuerInfo{}
+	mi := &file_tollgate_v1_admin_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IssuerInfo) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IssuerInfo) ProtoMessage() {}
+
+func (x *IssuerInfo) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_admin_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IssuerInfo.ProtoReflect.Descriptor instead.
+func (*IssuerInfo) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *IssuerInfo) GetIssuer() *Issuer {
+	if x != nil {
+		return x.Issuer
+	}
+	return nil
+}
+
+func (x *IssuerInfo) GetKeys() []string {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *IssuerInfo) GetFetchError() string {
+	if x != nil {
+		return x.FetchError
+	}
+	return ""
+}
+
 type ListReservedScopesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2939,7 +3123,7 @@ type ListReservedScopesRequest struct {
 
 func (x *ListReservedScopesRequest) Reset() {
 	*x = ListReservedScopesRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[39]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2951,7 +3135,7 @@ func (x *ListReservedScopesRequest) String() string {
 func (*ListReservedScopesRequest) ProtoMessage() {}
 
 func (x *ListReservedScopesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[39]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2964,7 +3148,7 @@ func (x *ListReservedScopesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReservedScopesRequest.ProtoReflect.Descriptor instead.
 func (*ListReservedScopesRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 type ListReservedScopesResponse struct {
@@ -2978,7 +3162,7 @@ type ListReservedScopesResponse struct {
 
 func (x *ListReservedScopesResponse) Reset() {
 	*x = ListReservedScopesResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[40]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2990,7 +3174,7 @@ func (x *ListReservedScopesResponse) String() string {
 func (*ListReservedScopesResponse) ProtoMessage() {}
 
 func (x *ListReservedScopesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[40]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3003,7 +3187,7 @@ func (x *ListReservedScopesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReservedScopesResponse.ProtoReflect.Descriptor instead.
 func (*ListReservedScopesResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListReservedScopesResponse) GetScopes() []string {
@@ -3032,7 +3216,7 @@ type ListSessionsRequest struct {
 
 func (x *ListSessionsRequest) Reset() {
 	*x = ListSessionsRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[41]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3044,7 +3228,7 @@ func (x *ListSessionsRequest) String() string {
 func (*ListSessionsRequest) ProtoMessage() {}
 
 func (x *ListSessionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[41]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3057,7 +3241,7 @@ func (x *ListSessionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSessionsRequest.ProtoReflect.Descriptor instead.
 func (*ListSessionsRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListSessionsRequest) GetPageSize() uint32 {
@@ -3092,7 +3276,7 @@ type ListSessionsResponse struct {
 
 func (x *ListSessionsResponse) Reset() {
 	*x = ListSessionsResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[42]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3104,7 +3288,7 @@ func (x *ListSessionsResponse) String() string {
 func (*ListSessionsResponse) ProtoMessage() {}
 
 func (x *ListSessionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[42]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3117,7 +3301,7 @@ func (x *ListSessionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSessionsResponse.ProtoReflect.Descriptor instead.
 func (*ListSessionsResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListSessionsResponse) GetSessions() []*SessionInfo {
@@ -3153,7 +3337,7 @@ type SessionInfo struct {
 
 func (x *SessionInfo) Reset() {
 	*x = SessionInfo{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[43]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3165,7 +3349,7 @@ func (x *SessionInfo) String() string {
 func (*SessionInfo) ProtoMessage() {}
 
 func (x *SessionInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[43]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3178,7 +3362,7 @@ func (x *SessionInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionInfo.ProtoReflect.Descriptor instead.
 func (*SessionInfo) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SessionInfo) GetId() string {
@@ -3218,7 +3402,7 @@ type ListAuditRequest struct {
 
 func (x *ListAuditRequest) Reset() {
 	*x = ListAuditRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[44]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3230,7 +3414,7 @@ func (x *ListAuditRequest) String() string {
 func (*ListAuditRequest) ProtoMessage() {}
 
 func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[44]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3243,7 +3427,7 @@ func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListAuditRequest) GetPageSize() uint32 {
@@ -3291,7 +3475,7 @@ type ListAuditResponse struct {
 
 func (x *ListAuditResponse) Reset() {
 	*x = ListAuditResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[45]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3303,7 +3487,7 @@ func (x *ListAuditResponse) String() string {
 func (*ListAuditResponse) ProtoMessage() {}
 
 func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[45]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3316,7 +3500,7 @@ func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListAuditResponse) GetRecords() []*AuditRecord {
@@ -3369,7 +3553,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[46]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3381,7 +3565,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[46]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3394,7 +3578,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *AuditRecord) GetVersion() uint64 {
@@ -3519,7 +3703,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[47]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3531,7 +3715,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[47]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3544,7 +3728,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{47}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Token) GetName() string {
@@ -3591,7 +3775,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[48]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3603,7 +3787,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[48]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3616,7 +3800,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{48}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *CreateTokenRequest) GetToken() *Token {
@@ -3637,7 +3821,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[49]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3649,7 +3833,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[49]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3662,7 +3846,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{49}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *CreateTokenResponse) GetSecret() string {
@@ -3688,7 +3872,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[50]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3700,7 +3884,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[50]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3713,7 +3897,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{50}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *RevokeTokenRequest) GetName() string {
@@ -3732,7 +3916,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[51]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3744,7 +3928,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[51]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3757,7 +3941,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{51}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *RevokeTokenResponse) GetVersion() uint64 {
@@ -3777,7 +3961,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[52]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3789,7 +3973,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[52]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3802,7 +3986,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{52}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ListTokensRequest) GetPageSize() uint32 {
@@ -3829,7 +4013,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[53]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3841,7 +4025,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[53]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3854,7 +4038,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{53}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -3879,7 +4063,7 @@ type WhoAmIRequest struct {
 
 func (x *WhoAmIRequest) Reset() {
 	*x = WhoAmIRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[54]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3891,7 +4075,7 @@ func (x *WhoAmIRequest) String() string {
 func (*WhoAmIRequest) ProtoMessage() {}
 
 func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[54]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3904,7 +4088,7 @@ func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhoAmIRequest.ProtoReflect.Descriptor instead.
 func (*WhoAmIRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{54}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{57}
 }
 
 type WhoAmIResponse struct {
@@ -3918,7 +4102,7 @@ type WhoAmIResponse struct {
 
 func (x *WhoAmIResponse) Reset() {
 	*x = WhoAmIResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[55]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3930,7 +4114,7 @@ func (x *WhoAmIResponse) String() string {
 func (*WhoAmIResponse) ProtoMessage() {}
 
 func (x *WhoAmIResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[55]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3943,7 +4127,7 @@ func (x *WhoAmIResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhoAmIResponse.ProtoReflect.Descriptor instead.
 func (*WhoAmIResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{55}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *WhoAmIResponse) GetActor() string {
@@ -3979,7 +4163,7 @@ type AddMemberRequest struct {
 
 func (x *AddMemberRequest) Reset() {
 	*x = AddMemberRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[56]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3991,7 +4175,7 @@ func (x *AddMemberRequest) String() string {
 func (*AddMemberRequest) ProtoMessage() {}
 
 func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[56]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4004,7 +4188,7 @@ func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberRequest.ProtoReflect.Descriptor instead.
 func (*AddMemberRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{56}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *AddMemberRequest) GetName() string {
@@ -4029,7 +4213,7 @@ type AddMemberResponse struct {
 
 func (x *AddMemberResponse) Reset() {
 	*x = AddMemberResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[57]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4041,7 +4225,7 @@ func (x *AddMemberResponse) String() string {
 func (*AddMemberResponse) ProtoMessage() {}
 
 func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[57]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4054,7 +4238,7 @@ func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberResponse.ProtoReflect.Descriptor instead.
 func (*AddMemberResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{57}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{60}
 }
 
 type PromoteMemberRequest struct {
@@ -4066,7 +4250,7 @@ type PromoteMemberRequest struct {
 
 func (x *PromoteMemberRequest) Reset() {
 	*x = PromoteMemberRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[58]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4078,7 +4262,7 @@ func (x *PromoteMemberRequest) String() string {
 func (*PromoteMemberRequest) ProtoMessage() {}
 
 func (x *PromoteMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[58]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4091,7 +4275,7 @@ func (x *PromoteMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromoteMemberRequest.ProtoReflect.Descriptor instead.
 func (*PromoteMemberRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{58}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *PromoteMemberRequest) GetName() string {
@@ -4109,7 +4293,7 @@ type PromoteMemberResponse struct {
 
 func (x *PromoteMemberResponse) Reset() {
 	*x = PromoteMemberResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[59]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4121,7 +4305,7 @@ func (x *PromoteMemberResponse) String() string {
 func (*PromoteMemberResponse) ProtoMessage() {}
 
 func (x *PromoteMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[59]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4134,7 +4318,7 @@ func (x *PromoteMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromoteMemberResponse.ProtoReflect.Descriptor instead.
 func (*PromoteMemberResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{59}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{62}
 }
 
 type RemoveMemberRequest struct {
@@ -4146,7 +4330,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[60]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4158,7 +4342,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[60]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4171,7 +4355,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{60}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *RemoveMemberRequest) GetName() string {
@@ -4189,7 +4373,7 @@ type RemoveMemberResponse struct {
 
 func (x *RemoveMemberResponse) Reset() {
 	*x = RemoveMemberResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[61]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4201,7 +4385,7 @@ func (x *RemoveMemberResponse) String() string {
 func (*RemoveMemberResponse) ProtoMessage() {}
 
 func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[61]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4214,7 +4398,7 @@ func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberResponse.ProtoReflect.Descriptor instead.
 func (*RemoveMemberResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{61}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{64}
 }
 
 type VouchRequest struct {
@@ -4225,7 +4409,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[62]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4237,7 +4421,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[62]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4250,7 +4434,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{62}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{65}
 }
 
 type VouchResponse struct {
@@ -4263,7 +4447,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[63]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4275,7 +4459,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[63]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4288,7 +4472,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{63}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *VouchResponse) GetClosesWindows() bool {
@@ -4310,7 +4494,7 @@ type ConfirmTimeRequest struct {
 
 func (x *ConfirmTimeRequest) Reset() {
 	*x = ConfirmTimeRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[64]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4322,7 +4506,7 @@ func (x *ConfirmTimeRequest) String() string {
 func (*ConfirmTimeRequest) ProtoMessage() {}
 
 func (x *ConfirmTimeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[64]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4335,7 +4519,7 @@ func (x *ConfirmTimeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmTimeRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmTimeRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{64}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ConfirmTimeRequest) GetNow() *timestamppb.Timestamp {
@@ -4361,7 +4545,7 @@ type ConfirmTimeResponse struct {
 
 func (x *ConfirmTimeResponse) Reset() {
 	*x = ConfirmTimeResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[65]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4373,7 +4557,7 @@ func (x *ConfirmTimeResponse) String() string {
 func (*ConfirmTimeResponse) ProtoMessage() {}
 
 func (x *ConfirmTimeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[65]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4386,7 +4570,7 @@ func (x *ConfirmTimeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmTimeResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmTimeResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{65}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ConfirmTimeResponse) GetTime() *LogTime {
@@ -4407,7 +4591,7 @@ type RaiseFormatRequest struct {
 
 func (x *RaiseFormatRequest) Reset() {
 	*x = RaiseFormatRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[66]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4419,7 +4603,7 @@ func (x *RaiseFormatRequest) String() string {
 func (*RaiseFormatRequest) ProtoMessage() {}
 
 func (x *RaiseFormatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[66]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4432,7 +4616,7 @@ func (x *RaiseFormatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseFormatRequest.ProtoReflect.Descriptor instead.
 func (*RaiseFormatRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{66}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *RaiseFormatRequest) GetFormat() uint32 {
@@ -4460,7 +4644,7 @@ type RaiseFormatResponse struct {
 
 func (x *RaiseFormatResponse) Reset() {
 	*x = RaiseFormatResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[67]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4472,7 +4656,7 @@ func (x *RaiseFormatResponse) String() string {
 func (*RaiseFormatResponse) ProtoMessage() {}
 
 func (x *RaiseFormatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[67]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4485,7 +4669,7 @@ func (x *RaiseFormatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseFormatResponse.ProtoReflect.Descriptor instead.
 func (*RaiseFormatResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{67}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *RaiseFormatResponse) GetVersion() uint64 {
@@ -4510,7 +4694,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[68]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4522,7 +4706,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[68]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4535,7 +4719,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{68}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{71}
 }
 
 type BackupResponse struct {
@@ -4549,7 +4733,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[69]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4561,7 +4745,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[69]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4574,7 +4758,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{69}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *BackupResponse) GetChunk() []byte {
@@ -4609,7 +4793,7 @@ type ReopenLimitsRequest struct {
 
 func (x *ReopenLimitsRequest) Reset() {
 	*x = ReopenLimitsRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[70]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4621,7 +4805,7 @@ func (x *ReopenLimitsRequest) String() string {
 func (*ReopenLimitsRequest) ProtoMessage() {}
 
 func (x *ReopenLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[70]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4634,7 +4818,7 @@ func (x *ReopenLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReopenLimitsRequest.ProtoReflect.Descriptor instead.
 func (*ReopenLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{70}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ReopenLimitsRequest) GetTenant() string {
@@ -4688,7 +4872,7 @@ type ReopenLimitsResponse struct {
 
 func (x *ReopenLimitsResponse) Reset() {
 	*x = ReopenLimitsResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[71]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4700,7 +4884,7 @@ func (x *ReopenLimitsResponse) String() string {
 func (*ReopenLimitsResponse) ProtoMessage() {}
 
 func (x *ReopenLimitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[71]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4713,7 +4897,7 @@ func (x *ReopenLimitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReopenLimitsResponse.ProtoReflect.Descriptor instead.
 func (*ReopenLimitsResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{71}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ReopenLimitsResponse) GetGranted() int64 {
@@ -4753,7 +4937,7 @@ type QuotaRequest struct {
 
 func (x *QuotaRequest) Reset() {
 	*x = QuotaRequest{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[72]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4765,7 +4949,7 @@ func (x *QuotaRequest) String() string {
 func (*QuotaRequest) ProtoMessage() {}
 
 func (x *QuotaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[72]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4778,7 +4962,7 @@ func (x *QuotaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaRequest.ProtoReflect.Descriptor instead.
 func (*QuotaRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{72}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *QuotaRequest) GetTenant() string {
@@ -4798,7 +4982,7 @@ type QuotaResponse struct {
 
 func (x *QuotaResponse) Reset() {
 	*x = QuotaResponse{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[73]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4810,7 +4994,7 @@ func (x *QuotaResponse) String() string {
 func (*QuotaResponse) ProtoMessage() {}
 
 func (x *QuotaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[73]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4823,7 +5007,7 @@ func (x *QuotaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaResponse.ProtoReflect.Descriptor instead.
 func (*QuotaResponse) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{73}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *QuotaResponse) GetWindows() []*QuotaWindow {
@@ -4867,7 +5051,7 @@ type QuotaWindow struct {
 
 func (x *QuotaWindow) Reset() {
 	*x = QuotaWindow{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[74]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4879,7 +5063,7 @@ func (x *QuotaWindow) String() string {
 func (*QuotaWindow) ProtoMessage() {}
 
 func (x *QuotaWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[74]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4892,7 +5076,7 @@ func (x *QuotaWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaWindow.ProtoReflect.Descriptor instead.
 func (*QuotaWindow) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{74}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *QuotaWindow) GetName() string {
@@ -5012,7 +5196,7 @@ type QuotaShare struct {
 
 func (x *QuotaShare) Reset() {
 	*x = QuotaShare{}
-	mi := &file_tollgate_v1_admin_proto_msgTypes[75]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5024,7 +5208,7 @@ func (x *QuotaShare) String() string {
 func (*QuotaShare) ProtoMessage() {}
 
 func (x *QuotaShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_admin_proto_msgTypes[75]
+	mi := &file_tollgate_v1_admin_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5037,7 +5221,7 @@ func (x *QuotaShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaShare.ProtoReflect.Descriptor instead.
 func (*QuotaShare) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{75}
+	return file_tollgate_v1_admin_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *QuotaShare) GetRegion() string {
@@ -5141,7 +5325,7 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\x0fGateEnforcement\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\bR\aapplied\x12\x19\n" +
-	"\bafter_ms\x18\x03 \x01(\rR\aafterMs\"\xb4\x02\n" +
+	"\bafter_ms\x18\x03 \x01(\rR\aafterMs\"\xd3\x02\n" +
 	"\x0eExplainRequest\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\tR\x05keyId\x12\x16\n" +
 	"\x06method\x18\x02 \x01(\tR\x06method\x12\x10\n" +
@@ -5151,7 +5335,8 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"session_id\x18\x05 \x01(\tR\tsessionId\x12\x1b\n" +
 	"\x06amount\x18\x06 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12<\n" +
 	"\x05attrs\x18\a \x03(\v2&.tollgate.v1.ExplainRequest.AttrsEntryR\x05attrs\x12\x12\n" +
-	"\x04host\x18\b \x01(\tR\x04host\x1a8\n" +
+	"\x04host\x18\b \x01(\tR\x04host\x12\x1d\n" +
+	"\tanonymous\x18\xa0\x06 \x01(\bR\tanonymous\x1a8\n" +
 	"\n" +
 	"AttrsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -5326,7 +5511,21 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\"K\n" +
 	"\bPlanInfo\x12%\n" +
 	"\x04plan\x18\x01 \x01(\v2\x11.tollgate.v1.PlanR\x04plan\x12\x18\n" +
-	"\atenants\x18\x02 \x01(\x04R\atenants\"\x1b\n" +
+	"\atenants\x18\x02 \x01(\x04R\atenants\"P\n" +
+	"\x12ListIssuersRequest\x12\x1b\n" +
+	"\tpage_size\x18\x01 \x01(\rR\bpageSize\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x02 \x01(\tR\tpageToken\"\x8a\x01\n" +
+	"\x13ListIssuersResponse\x121\n" +
+	"\aissuers\x18\x01 \x03(\v2\x17.tollgate.v1.IssuerInfoR\aissuers\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"n\n" +
+	"\n" +
+	"IssuerInfo\x12+\n" +
+	"\x06issuer\x18\x01 \x01(\v2\x13.tollgate.v1.IssuerR\x06issuer\x12\x12\n" +
+	"\x04keys\x18\x02 \x03(\tR\x04keys\x12\x1f\n" +
+	"\vfetch_error\x18\x03 \x01(\tR\n" +
+	"fetchError\"\x1b\n" +
 	"\x19ListReservedScopesRequest\"N\n" +
 	"\x1aListReservedScopesResponse\x12\x16\n" +
 	"\x06scopes\x18\x01 \x03(\tR\x06scopes\x12\x18\n" +
@@ -5477,7 +5676,7 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\vROLE_TENANT\x10\x03\x12\x0e\n" +
 	"\n" +
 	"ROLE_ADMIN\x10\x04\x12\x10\n" +
-	"\fROLE_ON_CALL\x10\x052\xaf\x14\n" +
+	"\fROLE_ON_CALL\x10\x052\x81\x15\n" +
 	"\fAdminService\x12>\n" +
 	"\x05Apply\x12\x19.tollgate.v1.ApplyRequest\x1a\x1a.tollgate.v1.ApplyResponse\x12E\n" +
 	"\x06Import\x12\x1a.tollgate.v1.ImportRequest\x1a\x1b.tollgate.v1.ImportResponse(\x010\x01\x12D\n" +
@@ -5493,7 +5692,8 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\tListRules\x12\x1d.tollgate.v1.ListRulesRequest\x1a\x1e.tollgate.v1.ListRulesResponse\x12M\n" +
 	"\n" +
 	"ListLimits\x12\x1e.tollgate.v1.ListLimitsRequest\x1a\x1f.tollgate.v1.ListLimitsResponse\x12J\n" +
-	"\tListPlans\x12\x1d.tollgate.v1.ListPlansRequest\x1a\x1e.tollgate.v1.ListPlansResponse\x12e\n" +
+	"\tListPlans\x12\x1d.tollgate.v1.ListPlansRequest\x1a\x1e.tollgate.v1.ListPlansResponse\x12P\n" +
+	"\vListIssuers\x12\x1f.tollgate.v1.ListIssuersRequest\x1a .tollgate.v1.ListIssuersResponse\x12e\n" +
 	"\x12ListReservedScopes\x12&.tollgate.v1.ListReservedScopesRequest\x1a'.tollgate.v1.ListReservedScopesResponse\x12S\n" +
 	"\fListSessions\x12 .tollgate.v1.ListSessionsRequest\x1a!.tollgate.v1.ListSessionsResponse\x12>\n" +
 	"\x05Quota\x12\x19.tollgate.v1.QuotaRequest\x1a\x1a.tollgate.v1.QuotaResponse\x12J\n" +
@@ -5529,7 +5729,7 @@ func file_tollgate_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_tollgate_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tollgate_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 77)
+var file_tollgate_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 80)
 var file_tollgate_v1_admin_proto_goTypes = []any{
 	(Role)(0),                          // 0: tollgate.v1.Role
 	(*ApplyRequest)(nil),               // 1: tollgate.v1.ApplyRequest
@@ -5571,192 +5771,200 @@ var file_tollgate_v1_admin_proto_goTypes = []any{
 	(*ListPlansRequest)(nil),           // 37: tollgate.v1.ListPlansRequest
 	(*ListPlansResponse)(nil),          // 38: tollgate.v1.ListPlansResponse
 	(*PlanInfo)(nil),                   // 39: tollgate.v1.PlanInfo
-	(*ListReservedScopesRequest)(nil),  // 40: tollgate.v1.ListReservedScopesRequest
-	(*ListReservedScopesResponse)(nil), // 41: tollgate.v1.ListReservedScopesResponse
-	(*ListSessionsRequest)(nil),        // 42: tollgate.v1.ListSessionsRequest
-	(*ListSessionsResponse)(nil),       // 43: tollgate.v1.ListSessionsResponse
-	(*SessionInfo)(nil),                // 44: tollgate.v1.SessionInfo
-	(*ListAuditRequest)(nil),           // 45: tollgate.v1.ListAuditRequest
-	(*ListAuditResponse)(nil),          // 46: tollgate.v1.ListAuditResponse
-	(*AuditRecord)(nil),                // 47: tollgate.v1.AuditRecord
-	(*Token)(nil),                      // 48: tollgate.v1.Token
-	(*CreateTokenRequest)(nil),         // 49: tollgate.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),        // 50: tollgate.v1.CreateTokenResponse
-	(*RevokeTokenRequest)(nil),         // 51: tollgate.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),        // 52: tollgate.v1.RevokeTokenResponse
-	(*ListTokensRequest)(nil),          // 53: tollgate.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),         // 54: tollgate.v1.ListTokensResponse
-	(*WhoAmIRequest)(nil),              // 55: tollgate.v1.WhoAmIRequest
-	(*WhoAmIResponse)(nil),             // 56: tollgate.v1.WhoAmIResponse
-	(*AddMemberRequest)(nil),           // 57: tollgate.v1.AddMemberRequest
-	(*AddMemberResponse)(nil),          // 58: tollgate.v1.AddMemberResponse
-	(*PromoteMemberRequest)(nil),       // 59: tollgate.v1.PromoteMemberRequest
-	(*PromoteMemberResponse)(nil),      // 60: tollgate.v1.PromoteMemberResponse
-	(*RemoveMemberRequest)(nil),        // 61: tollgate.v1.RemoveMemberRequest
-	(*RemoveMemberResponse)(nil),       // 62: tollgate.v1.RemoveMemberResponse
-	(*VouchRequest)(nil),               // 63: tollgate.v1.VouchRequest
-	(*VouchResponse)(nil),              // 64: tollgate.v1.VouchResponse
-	(*ConfirmTimeRequest)(nil),         // 65: tollgate.v1.ConfirmTimeRequest
-	(*ConfirmTimeResponse)(nil),        // 66: tollgate.v1.ConfirmTimeResponse
-	(*RaiseFormatRequest)(nil),         // 67: tollgate.v1.RaiseFormatRequest
-	(*RaiseFormatResponse)(nil),        // 68: tollgate.v1.RaiseFormatResponse
-	(*BackupRequest)(nil),              // 69: tollgate.v1.BackupRequest
-	(*BackupResponse)(nil),             // 70: tollgate.v1.BackupResponse
-	(*ReopenLimitsRequest)(nil),        // 71: tollgate.v1.ReopenLimitsRequest
-	(*ReopenLimitsResponse)(nil),       // 72: tollgate.v1.ReopenLimitsResponse
-	(*QuotaRequest)(nil),               // 73: tollgate.v1.QuotaRequest
-	(*QuotaResponse)(nil),              // 74: tollgate.v1.QuotaResponse
-	(*QuotaWindow)(nil),                // 75: tollgate.v1.QuotaWindow
-	(*QuotaShare)(nil),                 // 76: tollgate.v1.QuotaShare
-	nil,                                // 77: tollgate.v1.ExplainRequest.AttrsEntry
-	(*Change)(nil),                     // 78: tollgate.v1.Change
-	(*Tenant)(nil),                     // 79: tollgate.v1.Tenant
-	(*Rule)(nil),                       // 80: tollgate.v1.Rule
-	(*Limit)(nil),                      // 81: tollgate.v1.Limit
-	(*timestamppb.Timestamp)(nil),      // 82: google.protobuf.Timestamp
-	(*Key)(nil),                        // 83: tollgate.v1.Key
-	(*durationpb.Duration)(nil),        // 84: google.protobuf.Duration
-	(*Plan)(nil),                       // 85: tollgate.v1.Plan
-	(*ListUsageRequest)(nil),           // 86: tollgate.v1.ListUsageRequest
-	(*WriteOffUsageRequest)(nil),       // 87: tollgate.v1.WriteOffUsageRequest
-	(*TrafficRequest)(nil),             // 88: tollgate.v1.TrafficRequest
-	(*ShadowRulesRequest)(nil),         // 89: tollgate.v1.ShadowRulesRequest
-	(*ListUsageResponse)(nil),          // 90: tollgate.v1.ListUsageResponse
-	(*WriteOffUsageResponse)(nil),      // 91: tollgate.v1.WriteOffUsageResponse
-	(*TrafficResponse)(nil),            // 92: tollgate.v1.TrafficResponse
-	(*ShadowRulesResponse)(nil),        // 93: tollgate.v1.ShadowRulesResponse
+	(*ListIssuersRequest)(nil),         // 40: tollgate.v1.ListIssuersRequest
+	(*ListIssuersResponse)(nil),        // 41: tollgate.v1.ListIssuersResponse
+	(*IssuerInfo)(nil),                 // 42: tollgate.v1.IssuerInfo
+	(*ListReservedScopesRequest)(nil),  // 43: tollgate.v1.ListReservedScopesRequest
+	(*ListReservedScopesResponse)(nil), // 44: tollgate.v1.ListReservedScopesResponse
+	(*ListSessionsRequest)(nil),        // 45: tollgate.v1.ListSessionsRequest
+	(*ListSessionsResponse)(nil),       // 46: tollgate.v1.ListSessionsResponse
+	(*SessionInfo)(nil),                // 47: tollgate.v1.SessionInfo
+	(*ListAuditRequest)(nil),           // 48: tollgate.v1.ListAuditRequest
+	(*ListAuditResponse)(nil),          // 49: tollgate.v1.ListAuditResponse
+	(*AuditRecord)(nil),                // 50: tollgate.v1.AuditRecord
+	(*Token)(nil),                      // 51: tollgate.v1.Token
+	(*CreateTokenRequest)(nil),         // 52: tollgate.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),        // 53: tollgate.v1.CreateTokenResponse
+	(*RevokeTokenRequest)(nil),         // 54: tollgate.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),        // 55: tollgate.v1.RevokeTokenResponse
+	(*ListTokensRequest)(nil),          // 56: tollgate.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),         // 57: tollgate.v1.ListTokensResponse
+	(*WhoAmIRequest)(nil),              // 58: tollgate.v1.WhoAmIRequest
+	(*WhoAmIResponse)(nil),             // 59: tollgate.v1.WhoAmIResponse
+	(*AddMemberRequest)(nil),           // 60: tollgate.v1.AddMemberRequest
+	(*AddMemberResponse)(nil),          // 61: tollgate.v1.AddMemberResponse
+	(*PromoteMemberRequest)(nil),       // 62: tollgate.v1.PromoteMemberRequest
+	(*PromoteMemberResponse)(nil),      // 63: tollgate.v1.PromoteMemberResponse
+	(*RemoveMemberRequest)(nil),        // 64: tollgate.v1.RemoveMemberRequest
+	(*RemoveMemberResponse)(nil),       // 65: tollgate.v1.RemoveMemberResponse
+	(*VouchRequest)(nil),               // 66: tollgate.v1.VouchRequest
+	(*VouchResponse)(nil),              // 67: tollgate.v1.VouchResponse
+	(*ConfirmTimeRequest)(nil),         // 68: tollgate.v1.ConfirmTimeRequest
+	(*ConfirmTimeResponse)(nil),        // 69: tollgate.v1.ConfirmTimeResponse
+	(*RaiseFormatRequest)(nil),         // 70: tollgate.v1.RaiseFormatRequest
+	(*RaiseFormatResponse)(nil),        // 71: tollgate.v1.RaiseFormatResponse
+	(*BackupRequest)(nil),              // 72: tollgate.v1.BackupRequest
+	(*BackupResponse)(nil),             // 73: tollgate.v1.BackupResponse
+	(*ReopenLimitsRequest)(nil),        // 74: tollgate.v1.ReopenLimitsRequest
+	(*ReopenLimitsResponse)(nil),       // 75: tollgate.v1.ReopenLimitsResponse
+	(*QuotaRequest)(nil),               // 76: tollgate.v1.QuotaRequest
+	(*QuotaResponse)(nil),              // 77: tollgate.v1.QuotaResponse
+	(*QuotaWindow)(nil),                // 78: tollgate.v1.QuotaWindow
+	(*QuotaShare)(nil),                 // 79: tollgate.v1.QuotaShare
+	nil,                                // 80: tollgate.v1.ExplainRequest.AttrsEntry
+	(*Change)(nil),                     // 81: tollgate.v1.Change
+	(*Tenant)(nil),                     // 82: tollgate.v1.Tenant
+	(*Rule)(nil),                       // 83: tollgate.v1.Rule
+	(*Limit)(nil),                      // 84: tollgate.v1.Limit
+	(*timestamppb.Timestamp)(nil),      // 85: google.protobuf.Timestamp
+	(*Key)(nil),                        // 86: tollgate.v1.Key
+	(*durationpb.Duration)(nil),        // 87: google.protobuf.Duration
+	(*Plan)(nil),                       // 88: tollgate.v1.Plan
+	(*Issuer)(nil),                     // 89: tollgate.v1.Issuer
+	(*ListUsageRequest)(nil),           // 90: tollgate.v1.ListUsageRequest
+	(*WriteOffUsageRequest)(nil),       // 91: tollgate.v1.WriteOffUsageRequest
+	(*TrafficRequest)(nil),             // 92: tollgate.v1.TrafficRequest
+	(*ShadowRulesRequest)(nil),         // 93: tollgate.v1.ShadowRulesRequest
+	(*ListUsageResponse)(nil),          // 94: tollgate.v1.ListUsageResponse
+	(*WriteOffUsageResponse)(nil),      // 95: tollgate.v1.WriteOffUsageResponse
+	(*TrafficResponse)(nil),            // 96: tollgate.v1.TrafficResponse
+	(*ShadowRulesResponse)(nil),        // 97: tollgate.v1.ShadowRulesResponse
 }
 var file_tollgate_v1_admin_proto_depIdxs = []int32{
-	78, // 0: tollgate.v1.ApplyRequest.changes:type_name -> tollgate.v1.Change
-	78, // 1: tollgate.v1.UndoResponse.changes:type_name -> tollgate.v1.Change
-	47, // 2: tollgate.v1.UndoResponse.undone:type_name -> tollgate.v1.AuditRecord
+	81, // 0: tollgate.v1.ApplyRequest.changes:type_name -> tollgate.v1.Change
+	81, // 1: tollgate.v1.UndoResponse.changes:type_name -> tollgate.v1.Change
+	50, // 2: tollgate.v1.UndoResponse.undone:type_name -> tollgate.v1.AuditRecord
 	6,  // 3: tollgate.v1.ImportRequest.profiles:type_name -> tollgate.v1.KeyProfile
 	10, // 4: tollgate.v1.EnforceResponse.gates:type_name -> tollgate.v1.GateEnforcement
-	77, // 5: tollgate.v1.ExplainRequest.attrs:type_name -> tollgate.v1.ExplainRequest.AttrsEntry
+	80, // 5: tollgate.v1.ExplainRequest.attrs:type_name -> tollgate.v1.ExplainRequest.AttrsEntry
 	28, // 6: tollgate.v1.ExplainResponse.key:type_name -> tollgate.v1.KeyInfo
-	79, // 7: tollgate.v1.ExplainResponse.tenant:type_name -> tollgate.v1.Tenant
-	80, // 8: tollgate.v1.ExplainResponse.rule:type_name -> tollgate.v1.Rule
-	81, // 9: tollgate.v1.ExplainResponse.limits:type_name -> tollgate.v1.Limit
-	75, // 10: tollgate.v1.ExplainResponse.windows:type_name -> tollgate.v1.QuotaWindow
-	80, // 11: tollgate.v1.ExplainResponse.shadow_rules:type_name -> tollgate.v1.Rule
-	82, // 12: tollgate.v1.WhyResponse.time:type_name -> google.protobuf.Timestamp
-	83, // 13: tollgate.v1.WhyResponse.key:type_name -> tollgate.v1.Key
-	80, // 14: tollgate.v1.WhyResponse.rule:type_name -> tollgate.v1.Rule
+	82, // 7: tollgate.v1.ExplainResponse.tenant:type_name -> tollgate.v1.Tenant
+	83, // 8: tollgate.v1.ExplainResponse.rule:type_name -> tollgate.v1.Rule
+	84, // 9: tollgate.v1.ExplainResponse.limits:type_name -> tollgate.v1.Limit
+	78, // 10: tollgate.v1.ExplainResponse.windows:type_name -> tollgate.v1.QuotaWindow
+	83, // 11: tollgate.v1.ExplainResponse.shadow_rules:type_name -> tollgate.v1.Rule
+	85, // 12: tollgate.v1.WhyResponse.time:type_name -> google.protobuf.Timestamp
+	86, // 13: tollgate.v1.WhyResponse.key:type_name -> tollgate.v1.Key
+	83, // 14: tollgate.v1.WhyResponse.rule:type_name -> tollgate.v1.Rule
 	15, // 15: tollgate.v1.WhyResponse.limits:type_name -> tollgate.v1.RefusingLimit
 	16, // 16: tollgate.v1.WhyResponse.causes:type_name -> tollgate.v1.Cause
 	16, // 17: tollgate.v1.WhyResponse.since:type_name -> tollgate.v1.Cause
-	81, // 18: tollgate.v1.RefusingLimit.limit:type_name -> tollgate.v1.Limit
-	82, // 19: tollgate.v1.Cause.time:type_name -> google.protobuf.Timestamp
+	84, // 18: tollgate.v1.RefusingLimit.limit:type_name -> tollgate.v1.Limit
+	85, // 19: tollgate.v1.Cause.time:type_name -> google.protobuf.Timestamp
 	21, // 20: tollgate.v1.StatusResponse.keepers:type_name -> tollgate.v1.KeeperStatus
 	22, // 21: tollgate.v1.StatusResponse.gates:type_name -> tollgate.v1.GateStatus
 	23, // 22: tollgate.v1.StatusResponse.totals:type_name -> tollgate.v1.Totals
 	20, // 23: tollgate.v1.StatusResponse.time:type_name -> tollgate.v1.LogTime
-	82, // 24: tollgate.v1.StatusResponse.closed_from:type_name -> google.protobuf.Timestamp
-	82, // 25: tollgate.v1.StatusResponse.closed_until:type_name -> google.protobuf.Timestamp
-	82, // 26: tollgate.v1.LogTime.log:type_name -> google.protobuf.Timestamp
-	82, // 27: tollgate.v1.LogTime.clocks:type_name -> google.protobuf.Timestamp
-	84, // 28: tollgate.v1.LogTime.ahead:type_name -> google.protobuf.Duration
-	84, // 29: tollgate.v1.LogTime.unsettled:type_name -> google.protobuf.Duration
-	84, // 30: tollgate.v1.LogTime.settles_in:type_name -> google.protobuf.Duration
+	85, // 24: tollgate.v1.StatusResponse.closed_from:type_name -> google.protobuf.Timestamp
+	85, // 25: tollgate.v1.StatusResponse.closed_until:type_name -> google.protobuf.Timestamp
+	85, // 26: tollgate.v1.LogTime.log:type_name -> google.protobuf.Timestamp
+	85, // 27: tollgate.v1.LogTime.clocks:type_name -> google.protobuf.Timestamp
+	87, // 28: tollgate.v1.LogTime.ahead:type_name -> google.protobuf.Duration
+	87, // 29: tollgate.v1.LogTime.unsettled:type_name -> google.protobuf.Duration
+	87, // 30: tollgate.v1.LogTime.settles_in:type_name -> google.protobuf.Duration
 	19, // 31: tollgate.v1.KeeperStatus.release:type_name -> tollgate.v1.Release
 	19, // 32: tollgate.v1.GateStatus.release:type_name -> tollgate.v1.Release
-	79, // 33: tollgate.v1.ListTenantsResponse.tenants:type_name -> tollgate.v1.Tenant
+	82, // 33: tollgate.v1.ListTenantsResponse.tenants:type_name -> tollgate.v1.Tenant
 	28, // 34: tollgate.v1.ListKeysResponse.keys:type_name -> tollgate.v1.KeyInfo
-	82, // 35: tollgate.v1.KeyInfo.last_used:type_name -> google.protobuf.Timestamp
-	83, // 36: tollgate.v1.KeyInfo.key:type_name -> tollgate.v1.Key
-	82, // 37: tollgate.v1.KeyInfo.created_at:type_name -> google.protobuf.Timestamp
+	85, // 35: tollgate.v1.KeyInfo.last_used:type_name -> google.protobuf.Timestamp
+	86, // 36: tollgate.v1.KeyInfo.key:type_name -> tollgate.v1.Key
+	85, // 37: tollgate.v1.KeyInfo.created_at:type_name -> google.protobuf.Timestamp
 	28, // 38: tollgate.v1.GetKeyResponse.key:type_name -> tollgate.v1.KeyInfo
-	80, // 39: tollgate.v1.ListRulesResponse.rules:type_name -> tollgate.v1.Rule
-	81, // 40: tollgate.v1.ListLimitsResponse.limits:type_name -> tollgate.v1.Limit
+	83, // 39: tollgate.v1.ListRulesResponse.rules:type_name -> tollgate.v1.Rule
+	84, // 40: tollgate.v1.ListLimitsResponse.limits:type_name -> tollgate.v1.Limit
 	39, // 41: tollgate.v1.ListPlansResponse.plans:type_name -> tollgate.v1.PlanInfo
-	85, // 42: tollgate.v1.PlanInfo.plan:type_name -> tollgate.v1.Plan
-	44, // 43: tollgate.v1.ListSessionsResponse.sessions:type_name -> tollgate.v1.SessionInfo
-	82, // 44: tollgate.v1.SessionInfo.expires_at:type_name -> google.protobuf.Timestamp
-	47, // 45: tollgate.v1.ListAuditResponse.records:type_name -> tollgate.v1.AuditRecord
-	82, // 46: tollgate.v1.AuditRecord.time:type_name -> google.protobuf.Timestamp
-	78, // 47: tollgate.v1.AuditRecord.changes:type_name -> tollgate.v1.Change
-	0,  // 48: tollgate.v1.Token.role:type_name -> tollgate.v1.Role
-	82, // 49: tollgate.v1.Token.expires_at:type_name -> google.protobuf.Timestamp
-	48, // 50: tollgate.v1.CreateTokenRequest.token:type_name -> tollgate.v1.Token
-	48, // 51: tollgate.v1.ListTokensResponse.tokens:type_name -> tollgate.v1.Token
-	0,  // 52: tollgate.v1.WhoAmIResponse.role:type_name -> tollgate.v1.Role
-	82, // 53: tollgate.v1.ConfirmTimeRequest.now:type_name -> google.protobuf.Timestamp
-	20, // 54: tollgate.v1.ConfirmTimeResponse.time:type_name -> tollgate.v1.LogTime
-	75, // 55: tollgate.v1.QuotaResponse.windows:type_name -> tollgate.v1.QuotaWindow
-	76, // 56: tollgate.v1.QuotaWindow.shares:type_name -> tollgate.v1.QuotaShare
-	1,  // 57: tollgate.v1.AdminService.Apply:input_type -> tollgate.v1.ApplyRequest
-	5,  // 58: tollgate.v1.AdminService.Import:input_type -> tollgate.v1.ImportRequest
-	8,  // 59: tollgate.v1.AdminService.Enforce:input_type -> tollgate.v1.EnforceRequest
-	3,  // 60: tollgate.v1.AdminService.Undo:input_type -> tollgate.v1.UndoRequest
-	11, // 61: tollgate.v1.AdminService.Explain:input_type -> tollgate.v1.ExplainRequest
-	13, // 62: tollgate.v1.AdminService.Why:input_type -> tollgate.v1.WhyRequest
-	17, // 63: tollgate.v1.AdminService.Status:input_type -> tollgate.v1.StatusRequest
-	24, // 64: tollgate.v1.AdminService.ListTenants:input_type -> tollgate.v1.ListTenantsRequest
-	26, // 65: tollgate.v1.AdminService.ListKeys:input_type -> tollgate.v1.ListKeysRequest
-	29, // 66: tollgate.v1.AdminService.GetKey:input_type -> tollgate.v1.GetKeyRequest
-	31, // 67: tollgate.v1.AdminService.FindUnknownKeys:input_type -> tollgate.v1.FindUnknownKeysRequest
-	33, // 68: tollgate.v1.AdminService.ListRules:input_type -> tollgate.v1.ListRulesRequest
-	35, // 69: tollgate.v1.AdminService.ListLimits:input_type -> tollgate.v1.ListLimitsRequest
-	37, // 70: tollgate.v1.AdminService.ListPlans:input_type -> tollgate.v1.ListPlansRequest
-	40, // 71: tollgate.v1.AdminService.ListReservedScopes:input_type -> tollgate.v1.ListReservedScopesRequest
-	42, // 72: tollgate.v1.AdminService.ListSessions:input_type -> tollgate.v1.ListSessionsRequest
-	73, // 73: tollgate.v1.AdminService.Quota:input_type -> tollgate.v1.QuotaRequest
-	86, // 74: tollgate.v1.AdminService.ListUsage:input_type -> tollgate.v1.ListUsageRequest
-	87, // 75: tollgate.v1.AdminService.WriteOffUsage:input_type -> tollgate.v1.WriteOffUsageRequest
-	88, // 76: tollgate.v1.AdminService.Traffic:input_type -> tollgate.v1.TrafficRequest
-	89, // 77: tollgate.v1.AdminService.ShadowRules:input_type -> tollgate.v1.ShadowRulesRequest
-	71, // 78: tollgate.v1.AdminService.ReopenLimits:input_type -> tollgate.v1.ReopenLimitsRequest
-	45, // 79: tollgate.v1.AdminService.ListAudit:input_type -> tollgate.v1.ListAuditRequest
-	49, // 80: tollgate.v1.AdminService.CreateToken:input_type -> tollgate.v1.CreateTokenRequest
-	51, // 81: tollgate.v1.AdminService.RevokeToken:input_type -> tollgate.v1.RevokeTokenRequest
-	53, // 82: tollgate.v1.AdminService.ListTokens:input_type -> tollgate.v1.ListTokensRequest
-	55, // 83: tollgate.v1.AdminService.WhoAmI:input_type -> tollgate.v1.WhoAmIRequest
-	57, // 84: tollgate.v1.AdminService.AddMember:input_type -> tollgate.v1.AddMemberRequest
-	59, // 85: tollgate.v1.AdminService.PromoteMember:input_type -> tollgate.v1.PromoteMemberRequest
-	61, // 86: tollgate.v1.AdminService.RemoveMember:input_type -> tollgate.v1.RemoveMemberRequest
-	63, // 87: tollgate.v1.AdminService.Vouch:input_type -> tollgate.v1.VouchRequest
-	65, // 88: tollgate.v1.AdminService.ConfirmTime:input_type -> tollgate.v1.ConfirmTimeRequest
-	67, // 89: tollgate.v1.AdminService.RaiseFormat:input_type -> tollgate.v1.RaiseFormatRequest
-	69, // 90: tollgate.v1.AdminService.Backup:input_type -> tollgate.v1.BackupRequest
-	2,  // 91: tollgate.v1.AdminService.Apply:output_type -> tollgate.v1.ApplyResponse
-	7,  // 92: tollgate.v1.AdminService.Import:output_type -> tollgate.v1.ImportResponse
-	9,  // 93: tollgate.v1.AdminService.Enforce:output_type -> tollgate.v1.EnforceResponse
-	4,  // 94: tollgate.v1.AdminService.Undo:output_type -> tollgate.v1.UndoResponse
-	12, // 95: tollgate.v1.AdminService.Explain:output_type -> tollgate.v1.ExplainResponse
-	14, // 96: tollgate.v1.AdminService.Why:output_type -> tollgate.v1.WhyResponse
-	18, // 97: tollgate.v1.AdminService.Status:output_type -> tollgate.v1.StatusResponse
-	25, // 98: tollgate.v1.AdminService.ListTenants:output_type -> tollgate.v1.ListTenantsResponse
-	27, // 99: tollgate.v1.AdminService.ListKeys:output_type -> tollgate.v1.ListKeysResponse
-	30, // 100: tollgate.v1.AdminService.GetKey:output_type -> tollgate.v1.GetKeyResponse
-	32, // 101: tollgate.v1.AdminService.FindUnknownKeys:output_type -> tollgate.v1.FindUnknownKeysResponse
-	34, // 102: tollgate.v1.AdminService.ListRules:output_type -> tollgate.v1.ListRulesResponse
-	36, // 103: tollgate.v1.AdminService.ListLimits:output_type -> tollgate.v1.ListLimitsResponse
-	38, // 104: tollgate.v1.AdminService.ListPlans:output_type -> tollgate.v1.ListPlansResponse
-	41, // 105: tollgate.v1.AdminService.ListReservedScopes:output_type -> tollgate.v1.ListReservedScopesResponse
-	43, // 106: tollgate.v1.AdminService.ListSessions:output_type -> tollgate.v1.ListSessionsResponse
-	74, // 107: tollgate.v1.AdminService.Quota:output_type -> tollgate.v1.QuotaResponse
-	90, // 108: tollgate.v1.AdminService.ListUsage:output_type -> tollgate.v1.ListUsageResponse
-	91, // 109: tollgate.v1.AdminService.WriteOffUsage:output_type -> tollgate.v1.WriteOffUsageResponse
-	92, // 110: tollgate.v1.AdminService.Traffic:output_type -> tollgate.v1.TrafficResponse
-	93, // 111: tollgate.v1.AdminService.ShadowRules:output_type -> tollgate.v1.ShadowRulesResponse
-	72, // 112: tollgate.v1.AdminService.ReopenLimits:output_type -> tollgate.v1.ReopenLimitsResponse
-	46, // 113: tollgate.v1.AdminService.ListAudit:output_type -> tollgate.v1.ListAuditResponse
-	50, // 114: tollgate.v1.AdminService.CreateToken:output_type -> tollgate.v1.CreateTokenResponse
-	52, // 115: tollgate.v1.AdminService.RevokeToken:output_type -> tollgate.v1.RevokeTokenResponse
-	54, // 116: tollgate.v1.AdminService.ListTokens:output_type -> tollgate.v1.ListTokensResponse
-	56, // 117: tollgate.v1.AdminService.WhoAmI:output_type -> tollgate.v1.WhoAmIResponse
-	58, // 118: tollgate.v1.AdminService.AddMember:output_type -> tollgate.v1.AddMemberResponse
-	60, // 119: tollgate.v1.AdminService.PromoteMember:output_type -> tollgate.v1.PromoteMemberResponse
-	62, // 120: tollgate.v1.AdminService.RemoveMember:output_type -> tollgate.v1.RemoveMemberResponse
-	64, // 121: tollgate.v1.AdminService.Vouch:output_type -> tollgate.v1.VouchResponse
-	66, // 122: tollgate.v1.AdminService.ConfirmTime:output_type -> tollgate.v1.ConfirmTimeResponse
-	68, // 123: tollgate.v1.AdminService.RaiseFormat:output_type -> tollgate.v1.RaiseFormatResponse
-	70, // 124: tollgate.v1.AdminService.Backup:output_type -> tollgate.v1.BackupResponse
-	91, // [91:125] is the sub-list for method output_type
-	57, // [57:91] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	88, // 42: tollgate.v1.PlanInfo.plan:type_name -> tollgate.v1.Plan
+	42, // 43: tollgate.v1.ListIssuersResponse.issuers:type_name -> tollgate.v1.IssuerInfo
+	89, // 44: tollgate.v1.IssuerInfo.issuer:type_name -> tollgate.v1.Issuer
+	47, // 45: tollgate.v1.ListSessionsResponse.sessions:type_name -> tollgate.v1.SessionInfo
+	85, // 46: tollgate.v1.SessionInfo.expires_at:type_name -> google.protobuf.Timestamp
+	50, // 47: tollgate.v1.ListAuditResponse.records:type_name -> tollgate.v1.AuditRecord
+	85, // 48: tollgate.v1.AuditRecord.time:type_name -> google.protobuf.Timestamp
+	81, // 49: tollgate.v1.AuditRecord.changes:type_name -> tollgate.v1.Change
+	0,  // 50: tollgate.v1.Token.role:type_name -> tollgate.v1.Role
+	85, // 51: tollgate.v1.Token.expires_at:type_name -> google.protobuf.Timestamp
+	51, // 52: tollgate.v1.CreateTokenRequest.token:type_name -> tollgate.v1.Token
+	51, // 53: tollgate.v1.ListTokensResponse.tokens:type_name -> tollgate.v1.Token
+	0,  // 54: tollgate.v1.WhoAmIResponse.role:type_name -> tollgate.v1.Role
+	85, // 55: tollgate.v1.ConfirmTimeRequest.now:type_name -> google.protobuf.Timestamp
+	20, // 56: tollgate.v1.ConfirmTimeResponse.time:type_name -> tollgate.v1.LogTime
+	78, // 57: tollgate.v1.QuotaResponse.windows:type_name -> tollgate.v1.QuotaWindow
+	79, // 58: tollgate.v1.QuotaWindow.shares:type_name -> tollgate.v1.QuotaShare
+	1,  // 59: tollgate.v1.AdminService.Apply:input_type -> tollgate.v1.ApplyRequest
+	5,  // 60: tollgate.v1.AdminService.Import:input_type -> tollgate.v1.ImportRequest
+	8,  // 61: tollgate.v1.AdminService.Enforce:input_type -> tollgate.v1.EnforceRequest
+	3,  // 62: tollgate.v1.AdminService.Undo:input_type -> tollgate.v1.UndoRequest
+	11, // 63: tollgate.v1.AdminService.Explain:input_type -> tollgate.v1.ExplainRequest
+	13, // 64: tollgate.v1.AdminService.Why:input_type -> tollgate.v1.WhyRequest
+	17, // 65: tollgate.v1.AdminService.Status:input_type -> tollgate.v1.StatusRequest
+	24, // 66: tollgate.v1.AdminService.ListTenants:input_type -> tollgate.v1.ListTenantsRequest
+	26, // 67: tollgate.v1.AdminService.ListKeys:input_type -> tollgate.v1.ListKeysRequest
+	29, // 68: tollgate.v1.AdminService.GetKey:input_type -> tollgate.v1.GetKeyRequest
+	31, // 69: tollgate.v1.AdminService.FindUnknownKeys:input_type -> tollgate.v1.FindUnknownKeysRequest
+	33, // 70: tollgate.v1.AdminService.ListRules:input_type -> tollgate.v1.ListRulesRequest
+	35, // 71: tollgate.v1.AdminService.ListLimits:input_type -> tollgate.v1.ListLimitsRequest
+	37, // 72: tollgate.v1.AdminService.ListPlans:input_type -> tollgate.v1.ListPlansRequest
+	40, // 73: tollgate.v1.AdminService.ListIssuers:input_type -> tollgate.v1.ListIssuersRequest
+	43, // 74: tollgate.v1.AdminService.ListReservedScopes:input_type -> tollgate.v1.ListReservedScopesRequest
+	45, // 75: tollgate.v1.AdminService.ListSessions:input_type -> tollgate.v1.ListSessionsRequest
+	76, // 76: tollgate.v1.AdminService.Quota:input_type -> tollgate.v1.QuotaRequest
+	90, // 77: tollgate.v1.AdminService.ListUsage:input_type -> tollgate.v1.ListUsageRequest
+	91, // 78: tollgate.v1.AdminService.WriteOffUsage:input_type -> tollgate.v1.WriteOffUsageRequest
+	92, // 79: tollgate.v1.AdminService.Traffic:input_type -> tollgate.v1.TrafficRequest
+	93, // 80: tollgate.v1.AdminService.ShadowRules:input_type -> tollgate.v1.ShadowRulesRequest
+	74, // 81: tollgate.v1.AdminService.ReopenLimits:input_type -> tollgate.v1.ReopenLimitsRequest
+	48, // 82: tollgate.v1.AdminService.ListAudit:input_type -> tollgate.v1.ListAuditRequest
+	52, // 83: tollgate.v1.AdminService.CreateToken:input_type -> tollgate.v1.CreateTokenRequest
+	54, // 84: tollgate.v1.AdminService.RevokeToken:input_type -> tollgate.v1.RevokeTokenRequest
+	56, // 85: tollgate.v1.AdminService.ListTokens:input_type -> tollgate.v1.ListTokensRequest
+	58, // 86: tollgate.v1.AdminService.WhoAmI:input_type -> tollgate.v1.WhoAmIRequest
+	60, // 87: tollgate.v1.AdminService.AddMember:input_type -> tollgate.v1.AddMemberRequest
+	62, // 88: tollgate.v1.AdminService.PromoteMember:input_type -> tollgate.v1.PromoteMemberRequest
+	64, // 89: tollgate.v1.AdminService.RemoveMember:input_type -> tollgate.v1.RemoveMemberRequest
+	66, // 90: tollgate.v1.AdminService.Vouch:input_type -> tollgate.v1.VouchRequest
+	68, // 91: tollgate.v1.AdminService.ConfirmTime:input_type -> tollgate.v1.ConfirmTimeRequest
+	70, // 92: tollgate.v1.AdminService.RaiseFormat:input_type -> tollgate.v1.RaiseFormatRequest
+	72, // 93: tollgate.v1.AdminService.Backup:input_type -> tollgate.v1.BackupRequest
+	2,  // 94: tollgate.v1.AdminService.Apply:output_type -> tollgate.v1.ApplyResponse
+	7,  // 95: tollgate.v1.AdminService.Import:output_type -> tollgate.v1.ImportResponse
+	9,  // 96: tollgate.v1.AdminService.Enforce:output_type -> tollgate.v1.EnforceResponse
+	4,  // 97: tollgate.v1.AdminService.Undo:output_type -> tollgate.v1.UndoResponse
+	12, // 98: tollgate.v1.AdminService.Explain:output_type -> tollgate.v1.ExplainResponse
+	14, // 99: tollgate.v1.AdminService.Why:output_type -> tollgate.v1.WhyResponse
+	18, // 100: tollgate.v1.AdminService.Status:output_type -> tollgate.v1.StatusResponse
+	25, // 101: tollgate.v1.AdminService.ListTenants:output_type -> tollgate.v1.ListTenantsResponse
+	27, // 102: tollgate.v1.AdminService.ListKeys:output_type -> tollgate.v1.ListKeysResponse
+	30, // 103: tollgate.v1.AdminService.GetKey:output_type -> tollgate.v1.GetKeyResponse
+	32, // 104: tollgate.v1.AdminService.FindUnknownKeys:output_type -> tollgate.v1.FindUnknownKeysResponse
+	34, // 105: tollgate.v1.AdminService.ListRules:output_type -> tollgate.v1.ListRulesResponse
+	36, // 106: tollgate.v1.AdminService.ListLimits:output_type -> tollgate.v1.ListLimitsResponse
+	38, // 107: tollgate.v1.AdminService.ListPlans:output_type -> tollgate.v1.ListPlansResponse
+	41, // 108: tollgate.v1.AdminService.ListIssuers:output_type -> tollgate.v1.ListIssuersResponse
+	44, // 109: tollgate.v1.AdminService.ListReservedScopes:output_type -> tollgate.v1.ListReservedScopesResponse
+	46, // 110: tollgate.v1.AdminService.ListSessions:output_type -> tollgate.v1.ListSessionsResponse
+	77, // 111: tollgate.v1.AdminService.Quota:output_type -> tollgate.v1.QuotaResponse
+	94, // 112: tollgate.v1.AdminService.ListUsage:output_type -> tollgate.v1.ListUsageResponse
+	95, // 113: tollgate.v1.AdminService.WriteOffUsage:output_type -> tollgate.v1.WriteOffUsageResponse
+	96, // 114: tollgate.v1.AdminService.Traffic:output_type -> tollgate.v1.TrafficResponse
+	97, // 115: tollgate.v1.AdminService.ShadowRules:output_type -> tollgate.v1.ShadowRulesResponse
+	75, // 116: tollgate.v1.AdminService.ReopenLimits:output_type -> tollgate.v1.ReopenLimitsResponse
+	49, // 117: tollgate.v1.AdminService.ListAudit:output_type -> tollgate.v1.ListAuditResponse
+	53, // 118: tollgate.v1.AdminService.CreateToken:output_type -> tollgate.v1.CreateTokenResponse
+	55, // 119: tollgate.v1.AdminService.RevokeToken:output_type -> tollgate.v1.RevokeTokenResponse
+	57, // 120: tollgate.v1.AdminService.ListTokens:output_type -> tollgate.v1.ListTokensResponse
+	59, // 121: tollgate.v1.AdminService.WhoAmI:output_type -> tollgate.v1.WhoAmIResponse
+	61, // 122: tollgate.v1.AdminService.AddMember:output_type -> tollgate.v1.AddMemberResponse
+	63, // 123: tollgate.v1.AdminService.PromoteMember:output_type -> tollgate.v1.PromoteMemberResponse
+	65, // 124: tollgate.v1.AdminService.RemoveMember:output_type -> tollgate.v1.RemoveMemberResponse
+	67, // 125: tollgate.v1.AdminService.Vouch:output_type -> tollgate.v1.VouchResponse
+	69, // 126: tollgate.v1.AdminService.ConfirmTime:output_type -> tollgate.v1.ConfirmTimeResponse
+	71, // 127: tollgate.v1.AdminService.RaiseFormat:output_type -> tollgate.v1.RaiseFormatResponse
+	73, // 128: tollgate.v1.AdminService.Backup:output_type -> tollgate.v1.BackupResponse
+	94, // [94:129] is the sub-list for method output_type
+	59, // [59:94] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_v1_admin_proto_init() }
@@ -5776,7 +5984,7 @@ func file_tollgate_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_v1_admin_proto_rawDesc), len(file_tollgate_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   77,
+			NumMessages:   80,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -41,6 +41,9 @@ type Change struct {
 	//	*Change_ReleaseScope
 	//	*Change_PutPlan
 	//	*Change_DeletePlan
+	//	*Change_PutIssuer
+	//	*Change_DeleteIssuer
+	//	*Change_RevokeJwt
 	Kind          isChange_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -209,6 +212,33 @@ func (x *Change) GetDeletePlan() *PlanRef {
 	return nil
 }
 
+func (x *Change) GetPutIssuer() *Issuer {
+	if x != nil {
+		if x, ok := x.Kind.(*Change_PutIssuer); ok {
+			return x.PutIssuer
+		}
+	}
+	return nil
+}
+
+func (x *Change) GetDeleteIssuer() *IssuerRef {
+	if x != nil {
+		if x, ok := x.Kind.(*Change_DeleteIssuer); ok {
+			return x.DeleteIssuer
+		}
+	}
+	return nil
+}
+
+func (x *Change) GetRevokeJwt() *JwtRevocation {
+	if x != nil {
+		if x, ok := x.Kind.(*Change_RevokeJwt); ok {
+			return x.RevokeJwt
+		}
+	}
+	return nil
+}
+
 type isChange_Kind interface {
 	isChange_Kind()
 }
@@ -274,6 +304,20 @@ type Change_DeletePlan struct {
 	DeletePlan *PlanRef `protobuf:"bytes,14,opt,name=delete_plan,json=deletePlan,proto3,oneof"`
 }
 
+type Change_PutIssuer struct {
+	// Replaces the issuer whole.
+	PutIssuer *Issuer `protobuf:"bytes,800,opt,name=put_issuer,json=putIssuer,proto3,oneof"`
+}
+
+type Change_DeleteIssuer struct {
+	DeleteIssuer *IssuerRef `protobuf:"bytes,801,opt,name=delete_issuer,json=deleteIssuer,proto3,oneof"`
+}
+
+type Change_RevokeJwt struct {
+	// Permanent, even if the issuer is deleted and put again.
+	RevokeJwt *JwtRevocation `protobuf:"bytes,802,opt,name=revoke_jwt,json=revokeJwt,proto3,oneof"`
+}
+
 func (*Change_PutTenant) isChange_Kind() {}
 
 func (*Change_PutKey) isChange_Kind() {}
@@ -302,6 +346,12 @@ func (*Change_PutPlan) isChange_Kind() {}
 
 func (*Change_DeletePlan) isChange_Kind() {}
 
+func (*Change_PutIssuer) isChange_Kind() {}
+
+func (*Change_DeleteIssuer) isChange_Kind() {}
+
+func (*Change_RevokeJwt) isChange_Kind() {}
+
 // Tenant owns keys, rules and limits.
 type Tenant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -313,7 +363,10 @@ type Tenant struct {
 	// The plan that the tenant is on. In a putTenant, unset leaves it as it is, and empty takes the tenant off its plan.
 	Plan *string `protobuf:"bytes,4,opt,name=plan,proto3,oneof" json:"plan,omitempty"`
 	// In a putTenant: if the tenant exists, `allow_by_default` is ignored, and its default stays as it is.
-	KeepDefault   bool `protobuf:"varint,80,opt,name=keep_default,json=keepDefault,proto3" json:"keep_default,omitempty"`
+	KeepDefault bool `protobuf:"varint,80,opt,name=keep_default,json=keepDefault,proto3" json:"keep_default,omitempty"`
+	// Calls with no credential are decided as this tenant. Only its own permits allow them, and it has no sessions.
+	// At most one tenant has it. In a putTenant, unset leaves it as it is.
+	Anonymous     *bool `protobuf:"varint,800,opt,name=anonymous,proto3,oneof" json:"anonymous,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -379,6 +432,13 @@ func (x *Tenant) GetPlan() string {
 func (x *Tenant) GetKeepDefault() bool {
 	if x != nil {
 		return x.KeepDefault
+	}
+	return false
+}
+
+func (x *Tenant) GetAnonymous() bool {
+	if x != nil && x.Anonymous != nil {
+		return *x.Anonymous
 	}
 	return false
 }
@@ -709,7 +769,9 @@ type Rule struct {
 	// Set by the keeper: how much work the rule makes for a gate. A tenant's rules may weigh only so much in all.
 	Weight uint32 `protobuf:"varint,5,opt,name=weight,proto3" json:"weight,omitempty"`
 	// Counted and reported, and never changes an answer. ShadowRules tells what it would have done.
-	Shadow        bool `protobuf:"varint,6,opt,name=shadow,proto3" json:"shadow,omitempty"`
+	Shadow bool `protobuf:"varint,6,opt,name=shadow,proto3" json:"shadow,omitempty"`
+	// Set by the keeper if the rule names `principal.plan`.
+	ReadsPlan     bool `protobuf:"varint,800,opt,name=reads_plan,json=readsPlan,proto3" json:"reads_plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -786,6 +848,13 @@ func (x *Rule) GetShadow() bool {
 	return false
 }
 
+func (x *Rule) GetReadsPlan() bool {
+	if x != nil {
+		return x.ReadsPlan
+	}
+	return false
+}
+
 type RuleRef struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
@@ -846,7 +915,7 @@ type Limit struct {
 	Limit  uint64                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	// From one second to one day, unless `calendar_month` is set. Windows begin at multiples of it in Unix time.
 	WindowSeconds uint32 `protobuf:"varint,4,opt,name=window_seconds,json=windowSeconds,proto3" json:"window_seconds,omitempty"`
-	// If set, only calls with this key id are charged.
+	// If set, only calls with this key id are charged. For the subject of a JWT, write ISSUER-ID/SUB.
 	Key string `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
 	// If set, only calls with this method are charged.
 	Method string `protobuf:"bytes,6,opt,name=method,proto3" json:"method,omitempty"`
@@ -1130,11 +1199,227 @@ func (x *PlanRef) GetId() string {
 	return ""
 }
 
+// Issuer is an identity provider whose JWTs stand in place of keys.
+type Issuer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Your name for it: up to 64 letters, digits, dots, dashes and underscores. A token's principal is Key::"ID/SUB".
+	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// What a token's `iss` must be.
+	Issuer string `protobuf:"bytes,2,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	// What a token's `aud` must be or hold.
+	Audience string `protobuf:"bytes,3,opt,name=audience,proto3" json:"audience,omitempty"`
+	// The claim that names the token's tenant. It may be left out if `tenants` names just one.
+	TenantClaim string `protobuf:"bytes,4,opt,name=tenant_claim,json=tenantClaim,proto3" json:"tenant_claim,omitempty"`
+	// The tenants that its tokens may name, or ["*"] for any.
+	Tenants []string `protobuf:"bytes,5,rep,name=tenants,proto3" json:"tenants,omitempty"`
+	// Its public keys, as a JSON Web Key Set.
+	Jwks string `protobuf:"bytes,6,opt,name=jwks,proto3" json:"jwks,omitempty"`
+	// In place of `jwks`: an HTTPS address, from which keepers keep fetching the set.
+	JwksUrl       string `protobuf:"bytes,7,opt,name=jwks_url,json=jwksUrl,proto3" json:"jwks_url,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Issuer) Reset() {
+	*x = Issuer{}
+	mi := &file_tollgate_v1_change_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Issuer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Issuer) ProtoMessage() {}
+
+func (x *Issuer) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_change_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Issuer.ProtoReflect.Descriptor instead.
+func (*Issuer) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_change_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Issuer) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Issuer) GetIssuer() string {
+	if x != nil {
+		return x.Issuer
+	}
+	return ""
+}
+
+func (x *Issuer) GetAudience() string {
+	if x != nil {
+		return x.Audience
+	}
+	return ""
+}
+
+func (x *Issuer) GetTenantClaim() string {
+	if x != nil {
+		return x.TenantClaim
+	}
+	return ""
+}
+
+func (x *Issuer) GetTenants() []string {
+	if x != nil {
+		return x.Tenants
+	}
+	return nil
+}
+
+func (x *Issuer) GetJwks() string {
+	if x != nil {
+		return x.Jwks
+	}
+	return ""
+}
+
+func (x *Issuer) GetJwksUrl() string {
+	if x != nil {
+		return x.JwksUrl
+	}
+	return ""
+}
+
+type IssuerRef struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IssuerRef) Reset() {
+	*x = IssuerRef{}
+	mi := &file_tollgate_v1_change_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IssuerRef) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IssuerRef) ProtoMessage() {}
+
+func (x *IssuerRef) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_change_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IssuerRef.ProtoReflect.Descriptor instead.
+func (*IssuerRef) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_change_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *IssuerRef) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+// JwtRevocation refuses one token, or all that a subject has been issued so far. Set either `jti` or `subject`.
+type JwtRevocation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The issuer's id.
+	Issuer  string `protobuf:"bytes,1,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	Jti     string `protobuf:"bytes,2,opt,name=jti,proto3" json:"jti,omitempty"`
+	Subject string `protobuf:"bytes,3,opt,name=subject,proto3" json:"subject,omitempty"`
+	// With `subject`: the latest `iat` that is refused. The keeper sets it to now, plus the clock skew that
+	// is permitted, unless you give an earlier time.
+	IssuedThrough *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=issued_through,json=issuedThrough,proto3" json:"issued_through,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JwtRevocation) Reset() {
+	*x = JwtRevocation{}
+	mi := &file_tollgate_v1_change_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JwtRevocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JwtRevocation) ProtoMessage() {}
+
+func (x *JwtRevocation) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_change_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JwtRevocation.ProtoReflect.Descriptor instead.
+func (*JwtRevocation) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_change_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *JwtRevocation) GetIssuer() string {
+	if x != nil {
+		return x.Issuer
+	}
+	return ""
+}
+
+func (x *JwtRevocation) GetJti() string {
+	if x != nil {
+		return x.Jti
+	}
+	return ""
+}
+
+func (x *JwtRevocation) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *JwtRevocation) GetIssuedThrough() *timestamppb.Timestamp {
+	if x != nil {
+		return x.IssuedThrough
+	}
+	return nil
+}
+
 var File_tollgate_v1_change_proto protoreflect.FileDescriptor
 
 const file_tollgate_v1_change_proto_rawDesc = "" +
 	"\n" +
-	"\x18tollgate/v1/change.proto\x12\vtollgate.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x9f\x06\n" +
+	"\x18tollgate/v1/change.proto\x12\vtollgate.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xd4\a\n" +
 	"\x06Change\x124\n" +
 	"\n" +
 	"put_tenant\x18\x01 \x01(\v2\x13.tollgate.v1.TenantH\x00R\tputTenant\x12+\n" +
@@ -1155,15 +1440,23 @@ const file_tollgate_v1_change_proto_rawDesc = "" +
 	"\rrelease_scope\x18\f \x01(\v2\x15.tollgate.v1.ScopeRefH\x00R\freleaseScope\x12.\n" +
 	"\bput_plan\x18\r \x01(\v2\x11.tollgate.v1.PlanH\x00R\aputPlan\x127\n" +
 	"\vdelete_plan\x18\x0e \x01(\v2\x14.tollgate.v1.PlanRefH\x00R\n" +
-	"deletePlanB\x06\n" +
-	"\x04kind\"\xa5\x01\n" +
+	"deletePlan\x125\n" +
+	"\n" +
+	"put_issuer\x18\xa0\x06 \x01(\v2\x13.tollgate.v1.IssuerH\x00R\tputIssuer\x12>\n" +
+	"\rdelete_issuer\x18\xa1\x06 \x01(\v2\x16.tollgate.v1.IssuerRefH\x00R\fdeleteIssuer\x12<\n" +
+	"\n" +
+	"revoke_jwt\x18\xa2\x06 \x01(\v2\x1a.tollgate.v1.JwtRevocationH\x00R\trevokeJwtB\x06\n" +
+	"\x04kind\"\xd7\x01\n" +
 	"\x06Tenant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12(\n" +
 	"\x10allow_by_default\x18\x02 \x01(\bR\x0eallowByDefault\x12\x1c\n" +
 	"\tsuspended\x18\x03 \x01(\bR\tsuspended\x12\x17\n" +
 	"\x04plan\x18\x04 \x01(\tH\x00R\x04plan\x88\x01\x01\x12!\n" +
-	"\fkeep_default\x18P \x01(\bR\vkeepDefaultB\a\n" +
-	"\x05_plan\"\x1b\n" +
+	"\fkeep_default\x18P \x01(\bR\vkeepDefault\x12\"\n" +
+	"\tanonymous\x18\xa0\x06 \x01(\bH\x01R\tanonymous\x88\x01\x01B\a\n" +
+	"\x05_planB\f\n" +
+	"\n" +
+	"_anonymous\"\x1b\n" +
 	"\tTenantRef\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\x8b\x02\n" +
 	"\x03Key\x12\x0e\n" +
@@ -1186,14 +1479,16 @@ const file_tollgate_v1_change_proto_rawDesc = "" +
 	"\n" +
 	"expires_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x12\x1f\n" +
 	"\vkeep_sooner\x18\x03 \x01(\bR\n" +
-	"keepSooner\"\x91\x01\n" +
+	"keepSooner\"\xb1\x01\n" +
 	"\x04Rule\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x14\n" +
 	"\x05cedar\x18\x03 \x01(\tR\x05cedar\x12\x1b\n" +
 	"\tby_tenant\x18\x04 \x01(\bR\bbyTenant\x12\x16\n" +
 	"\x06weight\x18\x05 \x01(\rR\x06weight\x12\x16\n" +
-	"\x06shadow\x18\x06 \x01(\bR\x06shadow\"1\n" +
+	"\x06shadow\x18\x06 \x01(\bR\x06shadow\x12\x1e\n" +
+	"\n" +
+	"reads_plan\x18\xa0\x06 \x01(\bR\treadsPlan\"1\n" +
 	"\aRuleRef\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\"\xb8\x02\n" +
@@ -1219,7 +1514,22 @@ const file_tollgate_v1_change_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12*\n" +
 	"\x06limits\x18\x02 \x03(\v2\x12.tollgate.v1.LimitR\x06limits\"\x19\n" +
 	"\aPlanRef\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02idB9Z7github.com/tollgate/tollgate/api/tollgate/v1;tollgatev1b\x06proto3"
+	"\x02id\x18\x01 \x01(\tR\x02id\"\xb8\x01\n" +
+	"\x06Issuer\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
+	"\x06issuer\x18\x02 \x01(\tR\x06issuer\x12\x1a\n" +
+	"\baudience\x18\x03 \x01(\tR\baudience\x12!\n" +
+	"\ftenant_claim\x18\x04 \x01(\tR\vtenantClaim\x12\x18\n" +
+	"\atenants\x18\x05 \x03(\tR\atenants\x12\x12\n" +
+	"\x04jwks\x18\x06 \x01(\tR\x04jwks\x12\x19\n" +
+	"\bjwks_url\x18\a \x01(\tR\ajwksUrl\"\x1b\n" +
+	"\tIssuerRef\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\x96\x01\n" +
+	"\rJwtRevocation\x12\x16\n" +
+	"\x06issuer\x18\x01 \x01(\tR\x06issuer\x12\x10\n" +
+	"\x03jti\x18\x02 \x01(\tR\x03jti\x12\x18\n" +
+	"\asubject\x18\x03 \x01(\tR\asubject\x12A\n" +
+	"\x0eissued_through\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\rissuedThroughB9Z7github.com/tollgate/tollgate/api/tollgate/v1;tollgatev1b\x06proto3"
 
 var (
 	file_tollgate_v1_change_proto_rawDescOnce sync.Once
@@ -1233,7 +1543,7 @@ func file_tollgate_v1_change_proto_rawDescGZIP() []byte {
 	return file_tollgate_v1_change_proto_rawDescData
 }
 
-var file_tollgate_v1_change_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_tollgate_v1_change_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_tollgate_v1_change_proto_goTypes = []any{
 	(*Change)(nil),                // 0: tollgate.v1.Change
 	(*Tenant)(nil),                // 1: tollgate.v1.Tenant
@@ -1248,7 +1558,10 @@ var file_tollgate_v1_change_proto_goTypes = []any{
 	(*LimitRef)(nil),              // 10: tollgate.v1.LimitRef
 	(*Plan)(nil),                  // 11: tollgate.v1.Plan
 	(*PlanRef)(nil),               // 12: tollgate.v1.PlanRef
-	(*timestamppb.Timestamp)(nil), // 13: google.protobuf.Timestamp
+	(*Issuer)(nil),                // 13: tollgate.v1.Issuer
+	(*IssuerRef)(nil),             // 14: tollgate.v1.IssuerRef
+	(*JwtRevocation)(nil),         // 15: tollgate.v1.JwtRevocation
+	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
 }
 var file_tollgate_v1_change_proto_depIdxs = []int32{
 	1,  // 0: tollgate.v1.Change.put_tenant:type_name -> tollgate.v1.Tenant
@@ -1265,14 +1578,18 @@ var file_tollgate_v1_change_proto_depIdxs = []int32{
 	4,  // 11: tollgate.v1.Change.release_scope:type_name -> tollgate.v1.ScopeRef
 	11, // 12: tollgate.v1.Change.put_plan:type_name -> tollgate.v1.Plan
 	12, // 13: tollgate.v1.Change.delete_plan:type_name -> tollgate.v1.PlanRef
-	13, // 14: tollgate.v1.Key.expires_at:type_name -> google.protobuf.Timestamp
-	13, // 15: tollgate.v1.KeyExpiry.expires_at:type_name -> google.protobuf.Timestamp
-	9,  // 16: tollgate.v1.Plan.limits:type_name -> tollgate.v1.Limit
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	13, // 14: tollgate.v1.Change.put_issuer:type_name -> tollgate.v1.Issuer
+	14, // 15: tollgate.v1.Change.delete_issuer:type_name -> tollgate.v1.IssuerRef
+	15, // 16: tollgate.v1.Change.revoke_jwt:type_name -> tollgate.v1.JwtRevocation
+	16, // 17: tollgate.v1.Key.expires_at:type_name -> google.protobuf.Timestamp
+	16, // 18: tollgate.v1.KeyExpiry.expires_at:type_name -> google.protobuf.Timestamp
+	9,  // 19: tollgate.v1.Plan.limits:type_name -> tollgate.v1.Limit
+	16, // 20: tollgate.v1.JwtRevocation.issued_through:type_name -> google.protobuf.Timestamp
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_v1_change_proto_init() }
@@ -1295,6 +1612,9 @@ func file_tollgate_v1_change_proto_init() {
 		(*Change_ReleaseScope)(nil),
 		(*Change_PutPlan)(nil),
 		(*Change_DeletePlan)(nil),
+		(*Change_PutIssuer)(nil),
+		(*Change_DeleteIssuer)(nil),
+		(*Change_RevokeJwt)(nil),
 	}
 	file_tollgate_v1_change_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
@@ -1303,7 +1623,7 @@ func file_tollgate_v1_change_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_v1_change_proto_rawDesc), len(file_tollgate_v1_change_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

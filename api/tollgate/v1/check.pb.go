@@ -290,6 +290,9 @@ type CheckCall struct {
 	TtlSeconds uint32 `protobuf:"varint,12,opt,name=ttl_seconds,json=ttlSeconds,proto3" json:"ttl_seconds,omitempty"`
 	// The call's Host header, for rules.
 	Host []byte `protobuf:"bytes,13,opt,name=host,proto3" json:"host,omitempty"`
+	// Set if the caller sent a credential that holds no key, such as an empty one or one of another scheme.
+	// The answer is then an unknown key. A call with neither this nor `key` is the anonymous tenant's, if there is one.
+	BadCredential bool `protobuf:"varint,14,opt,name=bad_credential,json=badCredential,proto3" json:"bad_credential,omitempty"`
 	// The W3C traceparent of the caller's span. If it is sampled, a gate that is configured to adds a span to the trace.
 	Traceparent   []byte `protobuf:"bytes,15,opt,name=traceparent,proto3" json:"traceparent,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -415,6 +418,13 @@ func (x *CheckCall) GetHost() []byte {
 		return x.Host
 	}
 	return nil
+}
+
+func (x *CheckCall) GetBadCredential() bool {
+	if x != nil {
+		return x.BadCredential
+	}
+	return false
 }
 
 func (x *CheckCall) GetTraceparent() []byte {
@@ -722,7 +732,7 @@ const file_tollgate_v1_check_proto_rawDesc = "" +
 	"\fCheckRequest\x12,\n" +
 	"\x05calls\x18\x01 \x03(\v2\x16.tollgate.v1.CheckCallR\x05calls\"C\n" +
 	"\rCheckResponse\x122\n" +
-	"\aanswers\x18\x01 \x03(\v2\x18.tollgate.v1.CheckAnswerR\aanswers\"\xb6\x03\n" +
+	"\aanswers\x18\x01 \x03(\v2\x18.tollgate.v1.CheckAnswerR\aanswers\"\xdd\x03\n" +
 	"\tCheckCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x16\n" +
@@ -739,7 +749,8 @@ const file_tollgate_v1_check_proto_rawDesc = "" +
 	"\x06action\x18\v \x01(\x0e2\x18.tollgate.v1.CheckActionR\x06action\x12\x1f\n" +
 	"\vttl_seconds\x18\f \x01(\rR\n" +
 	"ttlSeconds\x12\x12\n" +
-	"\x04host\x18\r \x01(\fR\x04host\x12 \n" +
+	"\x04host\x18\r \x01(\fR\x04host\x12%\n" +
+	"\x0ebad_credential\x18\x0e \x01(\bR\rbadCredential\x12 \n" +
 	"\vtraceparent\x18\x0f \x01(\fR\vtraceparentB\x0e\n" +
 	"\f_max_wait_msB\t\n" +
 	"\a_amount\"5\n" +

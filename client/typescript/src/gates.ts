@@ -16,7 +16,7 @@ export interface GatesOptions {
 
 /** One API call to decide. */
 export interface Call {
-  /** Without "Bearer ". */
+  /** A key or a JWT, without "Bearer ". An empty one gets `key_unknown`. With neither this nor `authorization`, the call is anonymous. */
   key?: string;
   /** In place of `key`: the caller's Authorization header as it came, with a Bearer or a Basic key. */
   authorization?: string;
@@ -156,7 +156,7 @@ export class Gates {
     }
     const headers: Request["headers"] = {
       ...call.headers,
-      authorization: call.key ? bearer(call.key) : call.authorization,
+      authorization: call.key ? bearer(call.key) : (call.authorization ?? call.key ?? undefined),
       "x-forwarded-method": call.method,
       "x-forwarded-uri": call.uri,
       "x-forwarded-host": call.host,

@@ -90,7 +90,7 @@ async function readCall<R extends ServerRequest>(request: R, { keyHeader, descri
   // A browser's preflight has no body and asks for no upgrade. The gate must not take a call that does for one.
   const isBare = !Number(all("content-length")[0] ?? 0) && all("transfer-encoding").length + all("upgrade").length === 0;
   return {
-    key: inHeader.toString() || undefined,
+    key: all(keyHeader).length > 0 ? inHeader.toString() : undefined,
     authorization: all("authorization")[0],
     method: request.method ?? "",
     uri: request.originalUrl ?? request.url ?? "", // Express takes the path of a mount off request.url

@@ -1,7 +1,7 @@
 // These run against a real cluster, which TestClients in e2e/ starts. It names the lab's folder and program in the environment.
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
-import { randomUUID } from "node:crypto";
+import { generateKeyPairSync, randomUUID, sign } from "node:crypto";
 import { once } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
 import http from "node:http";
@@ -64,6 +64,38 @@ test("a key works as soon as it is created, and not once it is revoked", async (
 
   // The Go test checks the form of these keys, and that the first is on no keeper's disk.
   writeFileSync(`${dir}/typescript-keys.json`, JSON.stringify({ registered: key, byTenant: Object.fromEntries(["acme", "z", tenant].map((id) => [id, generateKey(id)])) }));
+});
+
+test("a JWT stands for a key, and a bad credential is not taken for none", async (t) => {
+  const gates = connect(t);
+  const { tenant } = await customer(gates);
+  const { publicKey, privateKey } = generateKeyPairSync("ed25519");
+  const now = Math.floor(Date.now() / 1000);
+  const signed = [{ alg: "EdDSA" }, { iss: "ts", aud: "api", sub: "alice", scope: "read", iat: now, exp: now + 900 }].map((part) => Buffer.from(JSON.stringify(part)).toString("base64url")).join(".");
+  const jwt = `${signed}.${sign(null, Buffer.from(signed), privateKey).toString("base64url")}`;
+  const apply = async (request: Parameters<typeof admin.apply>[0]) => gates.observe((await admin.apply(request)).version);
+  await apply({ changes: [
+    { kind: { case: "putIssuer", value: { id: "ts", issuer: "ts", audience: "api", tenants: [tenant], jwks: JSON.stringify({ keys: [publicKey.export({ format: "jwk" })] }) } } },
+    { kind: { case: "putTenant", value: { id: "ts-public", anonymous: true } } },
+    { kind: { case: "putRule", value: { tenant: "ts-public", id: "all", cedar: "permit (principal, action, resource);" } } },
+  ] });
+  t.after(() => admin.apply({ changes: [{ kind: { case: "putTenant", value: { id: "ts-public", anonymous: false } } }] }));
+  const answer = await gates.check({ ...get, key: jwt });
+  assert.deepEqual([answer.tenant, answer.keyId, answer.scopes], [tenant, "ts/alice", ["read"]]);
+  assert.equal((await gates.check(get)).tenant, "ts-public");
+  for (const bad of [{ key: "" }, { authorization: "" }, { key: " " }]) assert.equal((await gates.check({ ...get, ...bad })).reason, "key_unknown");
+
+  const check = middleware(gates, { keyHeader: "X-Api-Key" });
+  const base = await listen(t, (request, response) => check(request, response, () => response.end(request.headers["tollgate-tenant"])));
+  const call = async (headers: http.OutgoingHttpHeaders) => {
+    const [response]: http.IncomingMessage[] = await once(http.get(base, { headers }), "response");
+    const body = await text(response!);
+    return response!.statusCode === 200 ? body : response!.headers["tollgate-reason"];
+  };
+  assert.deepEqual([await call({}), await call({ authorization: `Bearer ${jwt}` })], ["ts-public", tenant]);
+  for (const bad of [{ authorization: "" }, { authorization: "Digest x" }, { authorization: "Bearer" }, { "x-api-key": "" }]) assert.equal(await call(bad), "key_unknown");
+  await apply({ changes: [{ kind: { case: "revokeJwt", value: { issuer: "ts", subject: "alice" } } }] });
+  assert.equal(await call({ authorization: `Bearer ${jwt}` }), "key_revoked");
 });
 
 test("the client presents its token, and a caller's own counts for one call", async (t) => {

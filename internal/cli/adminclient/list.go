@@ -80,6 +80,13 @@ func (c *Client) Plans(ctx context.Context) List[*tollgatev1.PlanInfo] {
 	})
 }
 
+// Issuers lists the issuers of JWTs.
+func (c *Client) Issuers(ctx context.Context) List[*tollgatev1.IssuerInfo] {
+	return pages((*tollgatev1.ListIssuersResponse).GetIssuers, func(token string) (*tollgatev1.ListIssuersResponse, error) {
+		return Call(ctx, c, API.ListIssuers, &tollgatev1.ListIssuersRequest{PageSize: pageSize, PageToken: token})
+	})
+}
+
 // Limits lists a tenant's own limits, or with no tenant those of all tenants.
 func (c *Client) Limits(ctx context.Context, tenant string) List[*tollgatev1.Limit] {
 	return c.limits(ctx, tenant, false)

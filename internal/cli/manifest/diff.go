@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/policy/jwt"
 )
 
 // A Step is one change, with the text of what it changes before and after.
@@ -22,10 +23,10 @@ type Step struct {
 	Accounts int
 }
 
-// IsShared reports whether a step bears on many tenants: it is of a plan, or of a rule for all.
+// IsShared reports whether a step bears on many tenants: it is of a plan, of an issuer, or of a rule for all.
 func (s Step) IsShared() bool {
 	c := s.Change
-	return c.GetPutPlan() != nil || c.GetPutRule() != nil && c.GetPutRule().Tenant == "" || c.GetDeleteRule() != nil && c.GetDeleteRule().Tenant == ""
+	return c.GetPutPlan() != nil || c.GetPutIssuer() != nil || c.GetPutRule() != nil && c.GetPutRule().Tenant == "" || c.GetDeleteRule() != nil && c.GetDeleteRule().Tenant == ""
 }
 
 // DiffPlans returns the steps that put the wanted plans. Any other plan is left alone.
@@ -54,6 +55,10 @@ func Diff(have, want State) []Step {
 	if have.Tenant != nil && want.Tenant != nil && want.Tenant.Plan == nil { // its plan stays as it is
 		have.Tenant = proto.CloneOf(have.Tenant)
 		have.Tenant.Plan = nil
+	}
+	if have.Tenant.GetAnonymous() && want.Tenant != nil && want.Tenant.Anonymous == nil { // a putTenant would leave it as it is
+		want.Tenant = proto.CloneOf(want.Tenant)
+		want.Tenant.Anonymous = new(false)
 	}
 	var steps []Step
 	for _, things := range []func(State) map[string]thing{State.tenant, State.rules, State.limits} {
@@ -94,6 +99,9 @@ func (s State) tenant() map[string]thing {
 		text := fmt.Sprint("allow_by_default: ", t.AllowByDefault)
 		if t.GetPlan() != "" {
 			text += ", plan: " + t.GetPlan()
+		}
+		if t.GetAnonymous() {
+			text += ", anonymous: true"
 		}
 		things["tenant "+t.Id] = thing{
 			text: text,
@@ -146,7 +154,9 @@ func DescribeLimit(l *tollgatev1.Limit) string {
 	if l.Burst > 0 {
 		text += fmt.Sprintf(", with a burst of %d", l.Burst)
 	}
-	if l.Key != "" {
+	if jwt.IsPrincipal(l.Key) {
+		text += ", subject " + l.Key
+	} else if l.Key != "" {
 		text += ", key " + strings.ToLower(l.Key)
 	}
 	if l.Method != "" {

@@ -1,4 +1,4 @@
-// Package manifest describes plans, tenants, rules and limits in files, and works out
+// Package manifest describes plans, issuers, tenants, rules and limits in files, and works out
 // the changes that make a cluster match them.
 package manifest
 
@@ -36,14 +36,16 @@ type State struct {
 // A Manifest is what some files describe. If it has Everyone, that is the first of its tenants.
 type Manifest struct {
 	Plans   []*tollgatev1.Plan
+	Issuers []*tollgatev1.Issuer
 	Tenants []State
 }
 
-// A file describes either one tenant, or some plans.
+// A file describes either one tenant, or some plans and issuers.
 type file struct {
 	Tenant         string            `yaml:"tenant" null:"refuse"`
 	Plan           *string           `yaml:"plan" null:"refuse"`
 	AllowByDefault bool              `yaml:"allow_by_default"`
+	Anonymous      bool              `yaml:"anonymous"`
 	Rules          map[string]string `yaml:"rules"`
 	ShadowRules    map[string]string `yaml:"shadow_rules"`
 	Tests          []Test            `yaml:"tests"`
@@ -52,6 +54,7 @@ type file struct {
 	Plans map[string]struct {
 		Limits map[string]limit `yaml:"limits"`
 	} `yaml:"plans"`
+	Issuers map[string]issuer `yaml:"issuers"`
 }
 
 // Read reads a file, or every YAML file under a folder. It adds to done for each that it has read.
@@ -85,6 +88,7 @@ func Read(root string, done *atomic.Int64) (Manifest, error) {
 			described[name] = paths[i]
 		}
 		all.Plans, all.Tenants = append(all.Plans, part.Plans...), append(all.Tenants, part.Tenants...)
+		all.Issuers = append(all.Issuers, part.Issuers...)
 	}
 	slices.SortFunc(all.Tenants, func(a, b State) int { return strings.Compare(a.ID, b.ID) })
 	return all, nil
@@ -93,6 +97,9 @@ func Read(root string, done *atomic.Int64) (Manifest, error) {
 func (m Manifest) names() (names []string) {
 	for _, p := range m.Plans {
 		names = append(names, "plan "+p.Id)
+	}
+	for _, i := range m.Issuers {
+		names = append(names, "issuer "+i.Id)
 	}
 	for _, s := range m.Tenants {
 		names = append(names, "tenant "+cmp.Or(s.ID, Everyone))
@@ -149,9 +156,10 @@ func readFile(path string) (m Manifest, err error) {
 		return m, err
 	}
 	var steps []Step
-	if f.Plans != nil {
+	if f.Plans != nil || f.Issuers != nil {
 		m.Plans, err = f.plans()
-		steps = DiffPlans(nil, m.Plans)
+		m.Issuers = f.issuers()
+		steps = append(DiffPlans(nil, m.Plans), DiffIssuers(nil, m.Issuers)...)
 	} else {
 		m.Tenants = make([]State, 1)
 		m.Tenants[0], err = f.state()
@@ -169,8 +177,8 @@ func readFile(path string) (m Manifest, err error) {
 }
 
 func (f file) plans() (plans []*tollgatev1.Plan, err error) {
-	if f.Tenant != "" || f.Plan != nil || f.AllowByDefault || len(f.Rules)+len(f.ShadowRules)+len(f.Tests)+len(f.Limits) > 0 {
-		return nil, errors.New("a file describes either plans or one tenant: move the plans to a file of their own")
+	if f.Tenant != "" || f.Plan != nil || f.AllowByDefault || f.Anonymous || len(f.Rules)+len(f.ShadowRules)+len(f.Tests)+len(f.Limits) > 0 {
+		return nil, errors.New("a file describes either plans or one tenant: move the plans and the issuers to a file of their own")
 	}
 	for _, id := range slices.Sorted(maps.Keys(f.Plans)) {
 		limits, err := limitsOf("", f.Plans[id].Limits)
@@ -188,7 +196,10 @@ func (f file) state() (s State, err error) {
 		return s, fmt.Errorf("tenant is missing: name one, or write %q for rules that apply to all", Everyone)
 	case f.Tenant != Everyone:
 		s.ID, s.Tenant = f.Tenant, &tollgatev1.Tenant{Id: f.Tenant, AllowByDefault: f.AllowByDefault, Plan: f.Plan}
-	case f.AllowByDefault || len(f.Limits) > 0 || f.Plan != nil:
+		if f.Anonymous {
+			s.Tenant.Anonymous = new(true)
+		}
+	case f.AllowByDefault || f.Anonymous || len(f.Limits) > 0 || f.Plan != nil:
 		return s, fmt.Errorf("the tenant %q can have only rules", Everyone)
 	}
 	for _, id := range slices.Sorted(maps.Keys(f.Rules)) {

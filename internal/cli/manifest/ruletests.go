@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/policy"
@@ -21,7 +23,7 @@ type Test struct {
 
 	// Tenant is for a test in Everyone's file. By default its call is from a tenant that has no rules, and allows by default.
 	Tenant  string            `yaml:"tenant" null:"refuse"`
-	Key     string            `yaml:"key"` // an id
+	Key     string            `yaml:"key"` // an id, or ISSUER-ID/SUB
 	Scopes  []string          `yaml:"scopes"`
 	Host    string            `yaml:"host"`
 	IP      string            `yaml:"ip"`
@@ -52,10 +54,11 @@ func RunTests(states []State) (results []Result, err error) {
 	for _, s := range states {
 		if s.Tenant != nil {
 			b.tenants[s.ID] = true
-			tenant := &tollgatev1.Tenant{Id: s.ID, AllowByDefault: s.Tenant.AllowByDefault} // with no plan, since limits play no part
-			changes = append(changes, &tollgatev1.Change{Kind: &tollgatev1.Change_PutTenant{PutTenant: tenant}})
+			changes = append(changes, &tollgatev1.Change{Kind: &tollgatev1.Change_PutTenant{PutTenant: s.Tenant}})
 		}
 		for _, r := range s.Rules {
+			r = proto.CloneOf(r)
+			r.ReadsPlan = true // as a keeper would find, of any that does
 			changes = append(changes, &tollgatev1.Change{Kind: &tollgatev1.Change_PutRule{PutRule: r}})
 		}
 	}
@@ -101,7 +104,7 @@ func (b *bench) decide(owner string, t Test) (*policy.Verdict, error) {
 	key := policy.HashKey([]byte("a key that no rule names"))
 	if t.Key != "" {
 		var err error
-		if key, err = policy.ParseKeyID(t.Key); err != nil {
+		if key, err = policy.ParsePrincipal(t.Key); err != nil {
 			return nil, fmt.Errorf("key: %w", err)
 		}
 	}

@@ -44,6 +44,7 @@ var openTo = map[string][]v1.Role{
 	rpc.AdminServiceListRulesProcedure:          {roleRead, roleTenant},
 	rpc.AdminServiceListLimitsProcedure:         {roleRead, roleTenant},
 	rpc.AdminServiceListPlansProcedure:          {roleRead, roleTenant},
+	rpc.AdminServiceListIssuersProcedure:        {roleRead, roleRevoke},
 	rpc.AdminServiceListReservedScopesProcedure: {roleRead, roleTenant},
 	rpc.AdminServiceQuotaProcedure:              {roleRead, roleTenant},
 	rpc.AdminServiceListUsageProcedure:          {roleRead, roleTenant},
@@ -186,6 +187,9 @@ func (s *Service) mortalOf(who caller, secret string) *mortal {
 func (who caller) mayApply(changes []*v1.Change) error {
 	for i, c := range changes {
 		if who.role == roleAdmin || c.GetRevokeKey() != nil {
+			continue
+		}
+		if c.GetRevokeJwt() != nil && who.role != roleTenant { // one subject may act for many tenants
 			continue
 		}
 		if who.role == roleOnCall {

@@ -21,9 +21,11 @@ import (
 	"github.com/tollgate/tollgate/internal/config"
 	"github.com/tollgate/tollgate/internal/keeper/archive"
 	"github.com/tollgate/tollgate/internal/keeper/fair"
+	"github.com/tollgate/tollgate/internal/keeper/jwks"
 	"github.com/tollgate/tollgate/internal/keeper/status"
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/lease"
+	"github.com/tollgate/tollgate/internal/policy/jwt"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/replog"
 	"github.com/tollgate/tollgate/internal/sys/clock"
@@ -46,10 +48,12 @@ type Config struct {
 	// AskGates sends a survey to some gates, and returns the answers that come in time, by the gates' numbers.
 	AskGates func(context.Context, []*ledger.Gate, *nodev1.Survey) map[uint32]*nodev1.Survey
 	// Long runs a function on the log's record of long windows.
-	Long    func(func(*ledger.Long))
-	Clock   *clock.Clock
-	Metrics prometheus.Registerer
-	Logger  *slog.Logger
+	Long func(func(*ledger.Long))
+	// FetchKeys fetches an issuer's key set.
+	FetchKeys func(ctx context.Context, url string) (jwt.KeySet, error)
+	Clock     *clock.Clock
+	Metrics   prometheus.Registerer
+	Logger    *slog.Logger
 }
 
 // A Service is one keeper's admin API.
@@ -58,6 +62,7 @@ type Service struct {
 	oidc    *oidcProvider // nil unless configured
 	surveys *fair.Pool    // a place for each survey of the gates that is under way
 	idKey   idKey
+	keySets *jwks.Follower
 
 	queue   *fair.Queue // every write passes through it
 	pools   pools
@@ -80,7 +85,7 @@ func New(cfg Config) *Service {
 			queue.AppliedRevocation(logged, took)
 		}
 	})
-	return &Service{
+	s := &Service{
 		Config: cfg, surveys: fair.NewPool(maxSurveys, 1, 4), oidc: newOIDCProvider(cfg.Keeper.AdminOIDC),
 		queue: queue, pools: newPools(), backups: semaphore.NewWeighted(2),
 		requests: promauto.With(cfg.Metrics).NewHistogramVec(prometheus.HistogramOpts{
@@ -88,6 +93,8 @@ func New(cfg Config) *Service {
 			Buckets: []float64{.1, .2, .3, .4, .6, 1, 2, 4},
 		}, []string{"method", "code"}),
 	}
+	s.keySets = s.newFollower()
+	return s
 }
 
 // Handler returns the service's handler, and the path to serve it under.

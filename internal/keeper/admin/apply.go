@@ -71,6 +71,8 @@ func (s *Service) save(ctx context.Context, edit *nodev1.Edit) (*connect.Respons
 	s.warnOfAbsent(changes, r.Version, found.Warn)
 	s.warnOfRevoked(changes, r.Version, found.Warn)
 	s.warnOfStrayLimits(changes, found.Warn)
+	s.warnOfUnknownIssuers(changes, found.Warn)
+	s.fetchFirstKeys(ctx, changes, found.Warn)
 	return respond(&v1.ApplyResponse{Version: r.Version, Warnings: found.Warnings}, nil)
 }
 

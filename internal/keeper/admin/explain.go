@@ -17,7 +17,12 @@ import (
 // Explain decides a call with a gate's own code, on the part of the policy that bears on it.
 func (s *Service) Explain(ctx context.Context, req *connect.Request[v1.ExplainRequest]) (*connect.Response[v1.ExplainResponse], error) {
 	key, err := policy.ParseKeyID(req.Msg.KeyId)
-	if err != nil {
+	switch {
+	case req.Msg.Anonymous && req.Msg.KeyId != "":
+		return nil, invalid("keyId: leave it out, for an anonymous call")
+	case req.Msg.Anonymous:
+		key = policy.HashKey(nil)
+	case err != nil:
 		return nil, invalid("keyId: %w", err)
 	}
 	session, ok := store.ParseID(req.Msg.SessionId)
@@ -29,9 +34,12 @@ func (s *Service) Explain(ctx context.Context, req *connect.Request[v1.ExplainRe
 	}
 	r := new(v1.ExplainResponse)
 	err = s.scan(ctx, func(v *store.View) error {
-		r.Key = v.Key(key[:])
-		if !callerOf(ctx).maySee(r.Key) {
-			return forbidden("key %s is not one of tenant %q", key, callerOf(ctx).tenant)
+		if who := callerOf(ctx); key == policy.HashKey(nil) {
+			if who.role == roleTenant && who.tenant != v.AnonymousTenant() {
+				return forbidden("tenant %q is not the anonymous one", who.tenant)
+			}
+		} else if r.Key = v.Key(key[:]); !who.maySee(r.Key) {
+			return forbidden("key %s is not one of tenant %q", key, who.tenant)
 		}
 		verdict, err := decideOnExcerpt(ctx, v, key, session, callOf(req.Msg), s.Clock.Now().Wall)
 		if err != nil {

@@ -38,7 +38,7 @@ func (s *Service) countRevocations(ctx context.Context, c *nodev1.Command) error
 		edit.Revocations.UnknownBefore = before
 		return nil
 	}
-	large := len(edit.Changes) > fewIDs && onlyRevokes(edit.Changes)
+	large := len(edit.Changes) > fewIDs && onlyRevokesKeys(edit.Changes)
 	if large && s.repeats.owed(principal) > 0 {
 		return errRepeats(principal)
 	}
@@ -124,6 +124,10 @@ func (s *Service) classify(ctx context.Context, ids []string) (live, unknown []s
 }
 
 func onlyRevokes(changes []*v1.Change) bool {
+	return !slices.ContainsFunc(changes, func(c *v1.Change) bool { return !store.Revokes(c) })
+}
+
+func onlyRevokesKeys(changes []*v1.Change) bool {
 	return !slices.ContainsFunc(changes, func(c *v1.Change) bool { return c.GetRevokeKey() == nil })
 }
 

@@ -90,5 +90,5 @@ func (s *Service) warnOfAbsent(changes []*v1.Change, version uint64, warn func(f
 }
 
 func isDeletion(c *v1.Change) bool {
-	return c.GetDeleteRule() != nil || c.GetDeleteLimit() != nil || c.GetDeletePlan() != nil
+	return c.GetDeleteRule() != nil || c.GetDeleteLimit() != nil || c.GetDeletePlan() != nil || c.GetDeleteIssuer() != nil
 }

@@ -74,6 +74,7 @@ func (s *Service) weighRules(ctx context.Context, w *write, most time.Duration) 
 		}
 		for i, report := range found.Rules {
 			changes[i].GetPutRule().Weight = uint32(report.Weight)
+			changes[i].GetPutRule().ReadsPlan = report.ReadsPlan
 		}
 		return s.setCost(w, who)
 	}

@@ -39,7 +39,7 @@ func (s *Service) Why(ctx context.Context, req *connect.Request[v1.WhyRequest]) 
 		if v.HasLost(id.Version) {
 			return failure(connect.CodeFailedPrecondition, "version %d, which decided that call, was lost with most keepers' disks", id.Version)
 		}
-		q := inquiry{WhyResponse: r, view: v, id: id, who: who, tenant: v.Profile(id.Profile).Tenant}
+		q := inquiry{WhyResponse: r, view: v, id: id, who: who, tenant: cmp.Or(id.Keyless.Tenant, v.Profile(id.Profile).Tenant)}
 		if who.role == roleTenant && q.owner() != who.tenant {
 			return failure(connect.CodeNotFound, "that call was not made with a key of tenant %q", who.tenant)
 		}
@@ -89,6 +89,9 @@ type inquiry struct {
 
 // owner returns whose refusal it is. A key that was used before it was put counts as its present tenant's.
 func (q *inquiry) owner() string {
+	if q.id.Keyless != (refusal.Keyless{}) {
+		return q.tenant
+	}
 	return cmp.Or(q.tenant, q.view.Key(q.id.Key[:]).GetKey().GetTenant())
 }
 
@@ -99,11 +102,19 @@ func (q *inquiry) answer() {
 	q.Decision = reason.Decision()
 	q.Reason = reason.String()
 	q.Status = uint32(reason.Status())
-	if q.id.Key == policy.HashKey(nil) && reason == batch.KeyUnknown {
-		q.Summary = "The call had no key, or had it in a header that the gate does not read."
+	var key store.State
+	switch {
+	case q.id.Keyless != refusal.Keyless{}:
+		defer q.noteAnonymous()
+		if q.explainKeyless() {
+			return
+		}
+	case q.id.Key == policy.HashKey(nil) && reason == batch.KeyUnknown:
+		q.Summary = "The call had no key, or had it in a header that the gate does not read. Or else it had a JWT, and there was no issuer."
 		return
+	default:
+		key = q.describeKey()
 	}
-	key := q.describeKey()
 	switch reason {
 	case batch.KeyUnknown:
 		q.Summary = "No key had that id at the time."

@@ -78,6 +78,8 @@ func TestConsole(t *testing.T) {
 	b.see("#why .result", `deny · 403 rule.*acme/office-only.*Because.*office-only.*root`)
 	b.picture("healthy")
 
+	seeKeylessCallers(b, lab)
+
 	// A region that is cut off stands out, and a revocation does not claim to have reached it.
 	inject(t, lab, cluster.Cut)
 	b.see("#regions .weakest", "^ap-south out of touch")

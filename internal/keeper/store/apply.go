@@ -178,6 +178,8 @@ func (t *txn) carryOut(c *nodev1.Command) Result {
 		return t.revokeToken(c.Author, kind.RevokeToken)
 	case *nodev1.Command_Note:
 		return t.addToAudit(c.Author, "", kind.Note)
+	case *nodev1.Command_FetchedKeys:
+		return t.putFetchedKeys(c.Author, kind.FetchedKeys)
 	case *nodev1.Command_StagePlan:
 		return t.stagePlan(kind.StagePlan)
 	case *nodev1.Command_AdmitNanos:

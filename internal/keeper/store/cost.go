@@ -34,6 +34,9 @@ func Cost(c *nodev1.Command) time.Duration {
 	if c.GetStagePlan() != nil {
 		cost += stageAccounts * accountCost
 	}
+	if c.GetFetchedKeys() != nil {
+		cost += issuerCost
+	}
 	tenants := map[string]bool{}
 	for i, change := range c.GetEdit().GetChanges() {
 		if tenant, _ := Subject(change); change.GetPutTenant() == nil {
@@ -51,6 +54,10 @@ func changeCost(c *tollgatev1.Change) time.Duration {
 	switch {
 	case c.GetRevokeKey() != nil:
 		return revokedCost
+	case c.GetRevokeJwt() != nil:
+		return 2 * revokedCost
+	case issuerIn(c) != "":
+		return issuerCost + times(len(c.GetPutIssuer().GetTenants()), issuerTenantCost)
 	case c.GetPutRule() != nil:
 		return rowCost + compiler.Weight(c.GetPutRule().Weight).Time()
 	case c.GetPutLimit() != nil, c.GetDeleteLimit() != nil:

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/hex"
 	"fmt"
 	"math"
@@ -46,6 +47,13 @@ func (t *txn) edit(author *nodev1.Author, e *nodev1.Edit) Result {
 	if r := added.vet(); r.Refusal != nil {
 		return r
 	}
+	if r := t.vetIssuers(author, e.Changes); r.Refusal != nil {
+		return r
+	}
+	anonymousTenant, r := t.anonymousAfter(e.Changes)
+	if r.Refusal != nil {
+		return r
+	}
 	planned := t.planEditOf(e.Changes)
 	if r := t.vetPlans(planned, e.Changes); r.Refusal != nil {
 		return r
@@ -65,6 +73,8 @@ func (t *txn) edit(author *nodev1.Author, e *nodev1.Edit) Result {
 		t.writeChange(author.GetTenant(), withAuthor(c, author, e), u)
 	}
 	t.editPlans(planned, u)
+	t.saveAnonymous(anonymousTenant)
+	t.writeIssuers(author, e.Changes, u)
 	t.recordKeys(author, e.Changes, u.Keys, before)
 	t.saveReceipt(editReceipt(author), e.Id, &nodev1.Receipt{Version: t.entry.Index, Digest: e.Digest})
 	t.recordEdit(author, e, before.bytes())
@@ -196,19 +206,12 @@ func (t *txn) writeChange(onlyTenant string, c *tollgatev1.Change, u *nodev1.Upd
 		t.set(revocations.row(id), number(t.entry.Index))
 		u.Revoked = append(u.Revoked, id...)
 	case *tollgatev1.Change_PutTenant:
-		old := t.Tenant(tenant)
-		plan := old.GetPlan()
-		if kind.PutTenant.Plan != nil {
-			plan = *kind.PutTenant.Plan
-		}
-		allow := kind.PutTenant.AllowByDefault
-		if kind.PutTenant.KeepDefault && old != nil {
-			allow = old.AllowByDefault
-		}
-		t.putTenant(tenant, allow, old.GetSuspended(), plan, u)
+		t.putTenant(afterPut(t.Tenant(tenant), kind.PutTenant), u)
 	case *tollgatev1.Change_SuspendTenant, *tollgatev1.Change_ResumeTenant:
-		old := t.Tenant(tenant)
-		t.putTenant(tenant, old.GetAllowByDefault(), c.GetSuspendTenant() != nil, old.GetPlan(), u)
+		whole := cmp.Or(t.Tenant(tenant), &tollgatev1.Tenant{Id: tenant})
+		whole.Suspended = c.GetSuspendTenant() != nil
+		t.putTenant(whole, u)
+	case *tollgatev1.Change_PutIssuer, *tollgatev1.Change_DeleteIssuer, *tollgatev1.Change_RevokeJwt: // writeIssuers writes them
 	case *tollgatev1.Change_PutPlan, *tollgatev1.Change_DeletePlan: // editPlans writes them, after the rest
 	case *tollgatev1.Change_PutRule:
 		t.putChange(rules.named(tenant, kind.PutRule.Id), c, &totals.Rules, u)
@@ -230,13 +233,34 @@ func (t *txn) writeChange(onlyTenant string, c *tollgatev1.Change, u *nodev1.Upd
 	}
 }
 
-// putTenant writes the tenant whole, which is how gates get it.
-func (t *txn) putTenant(id string, allowByDefault, suspended bool, plan string, u *nodev1.Update) {
-	whole := &tollgatev1.Tenant{Id: id, AllowByDefault: allowByDefault, Suspended: suspended}
-	if plan != "" {
-		whole.Plan = &plan
+// afterPut returns a tenant as a putTenant leaves it. old is nil if it is new. A field that is off or empty is left unset.
+func afterPut(old, put *tollgatev1.Tenant) *tollgatev1.Tenant {
+	whole := &tollgatev1.Tenant{Id: put.Id, AllowByDefault: put.AllowByDefault}
+	if old != nil {
+		whole.Suspended, whole.Plan, whole.Anonymous = old.Suspended, old.Plan, old.Anonymous
+		if put.KeepDefault {
+			whole.AllowByDefault = old.AllowByDefault
+		}
 	}
-	t.putChange(tenants.row([]byte(id)), &tollgatev1.Change{Kind: &tollgatev1.Change_PutTenant{PutTenant: whole}}, &t.head.Totals.Tenants, u)
+	whole.Plan, whole.Anonymous = replaced(whole.Plan, put.Plan), replaced(whole.Anonymous, put.Anonymous)
+	return whole
+}
+
+// replaced returns an optional field after a change, which leaves it as it is unless it sets it.
+func replaced[T comparable](old, put *T) *T {
+	var zero T
+	switch {
+	case put == nil:
+		return old
+	case *put == zero:
+		return nil
+	}
+	return put
+}
+
+// putTenant writes the tenant whole, which is how gates get it.
+func (t *txn) putTenant(whole *tollgatev1.Tenant, u *nodev1.Update) {
+	t.putChange(tenants.row([]byte(whole.Id)), &tollgatev1.Change{Kind: &tollgatev1.Change_PutTenant{PutTenant: whole}}, &t.head.Totals.Tenants, u)
 }
 
 func (t *txn) putChange(key []byte, c *tollgatev1.Change, total *uint64, u *nodev1.Update) {

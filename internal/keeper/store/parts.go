@@ -77,6 +77,7 @@ func (v *View) feed(send func([]byte) error, rows ...source) (err error) {
 	}
 	for _, stage := range [][]source{
 		{wholeTable(tenants, rulePartBytes, (*View).addChange), wholeTable(plans, rulePartBytes, (*View).addSlots)},
+		{wholeTable(issuers, rulePartBytes, (*View).addIssuer), wholeTable(jwtRevocations, partBytes, addJWTRevocation)},
 		{wholeTable(limits, rulePartBytes, (*View).addLimit), wholeTable(profiles, rulePartBytes, (*View).addProfile), wholeTable(planAccounts, rulePartBytes, (*View).addPlanAccounts)},
 		append(rows, wholeTable(rules, rulePartBytes, (*View).addChange)),
 	} {

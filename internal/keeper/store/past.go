@@ -59,6 +59,10 @@ func ThingOf(c *tollgatev1.Change) Thing {
 		return LimitThing(tenant, limitKind.name(c))
 	case c.GetPutPlan() != nil, c.GetDeletePlan() != nil:
 		return PlanThing(cmp.Or(c.GetPutPlan().GetId(), c.GetDeletePlan().GetId()))
+	case issuerIn(c) != "":
+		return IssuerThing(issuerIn(c))
+	case c.GetRevokeJwt() != nil: // which has no past, since it is never undone
+		return Thing(jwtRevocations.row())
 	case scope != nil:
 		return Thing(reservations.row([]byte(scope.Scope)))
 	}
@@ -80,6 +84,8 @@ func (t Thing) String() string {
 		return fmt.Sprintf("limit %s/%s", tenant, name)
 	case plans:
 		return fmt.Sprintf("plan %s", t.id())
+	case issuers:
+		return fmt.Sprintf("issuer %s", t.id())
 	case reservations:
 		return fmt.Sprintf("scope %q", t.id())
 	}
@@ -126,7 +132,7 @@ type past map[Thing][]byte
 func (t *txn) savePast(onlyTenant string, changes []*tollgatev1.Change) past {
 	saved := past{}
 	for i, c := range changes {
-		if _, keyID := Subject(c); keyID != "" && !readsKey(onlyTenant, i, c) {
+		if _, keyID := Subject(c); keyID != "" && !readsKey(onlyTenant, i, c) || c.GetRevokeJwt() != nil {
 			continue
 		}
 		thing := ThingOf(c)

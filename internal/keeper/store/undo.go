@@ -26,7 +26,7 @@ func (v *View) Reverse(version uint64) (changes []*tollgatev1.Change, warnings [
 	var things []Thing
 	revoked, touches := 0, map[Thing][]*tollgatev1.Change{}
 	for _, c := range edit {
-		if c.GetRevokeKey() != nil {
+		if Revokes(c) {
 			revoked++
 			continue
 		}
@@ -57,7 +57,7 @@ func (v *View) Reverse(version uint64) (changes []*tollgatev1.Change, warnings [
 		changes = append(changes, changesToRemove(touches[thing], record)...)
 	}
 	if len(changes) == 0 && revoked > 0 {
-		return nil, nil, refuse(Precondition, "version %d only revoked keys, and a revocation is never undone: give their owners new keys", version).Refusal
+		return nil, nil, refuse(Precondition, "version %d only revoked keys or JWTs, and a revocation is never undone: give their owners new ones", version).Refusal
 	} else if len(changes) == 0 {
 		return nil, nil, refuse(Precondition, "version %d changed nothing, so there is nothing to undo", version).Refusal
 	}
@@ -66,7 +66,7 @@ func (v *View) Reverse(version uint64) (changes []*tollgatev1.Change, warnings [
 			warnings = append(warnings, fmt.Sprintf(sentence, n))
 		}
 	}
-	warn(revoked, "a revocation is never undone, so each key that the edit revoked stays revoked (%d in all)")
+	warn(revoked, "a revocation is never undone, so each key or JWT that the edit revoked stays revoked (%d in all)")
 	warn(newKeys, "a key cannot be deleted, so each that the edit created expires instead (%d in all)")
 	warn(newTenants, "a tenant cannot be deleted, so each that the edit created stays, and allows nothing by default (%d in all)")
 	return changes, warnings, nil
@@ -108,6 +108,9 @@ func changesToRestore(put *tollgatev1.Change, touches []*tollgatev1.Change) (cha
 	if touched(func(c *tollgatev1.Change) bool { return c.GetPutTenant() != nil }) {
 		tenant.Suspended = false // a putTenant leaves a suspension as it is
 		tenant.Plan = proto.String(tenant.GetPlan())
+		if touched(func(c *tollgatev1.Change) bool { return c.GetPutTenant() != nil && c.GetPutTenant().Anonymous != nil }) {
+			tenant.Anonymous = new(tenant.GetAnonymous())
+		}
 		changes = append(changes, put)
 	}
 	return changes
@@ -128,6 +131,8 @@ func changesToRemove(touches []*tollgatev1.Change, edit *tollgatev1.AuditRecord)
 		c.Kind = &tollgatev1.Change_DeleteLimit{DeleteLimit: &tollgatev1.LimitRef{Tenant: tenant, Name: last.GetPutLimit().Name}}
 	case last.GetPutPlan() != nil:
 		c.Kind = &tollgatev1.Change_DeletePlan{DeletePlan: &tollgatev1.PlanRef{Id: last.GetPutPlan().Id}}
+	case last.GetPutIssuer() != nil:
+		c.Kind = &tollgatev1.Change_DeleteIssuer{DeleteIssuer: &tollgatev1.IssuerRef{Id: last.GetPutIssuer().Id}}
 	case last.GetReserveScope() != nil:
 		c.Kind = &tollgatev1.Change_ReleaseScope{ReleaseScope: last.GetReserveScope()}
 	default: // the edit left it absent too
@@ -194,7 +199,7 @@ func (r *reader) thingsLeftBy(version uint64) map[Thing]bool {
 	record, exists := new(tollgatev1.AuditRecord), map[Thing]bool{}
 	r.read(audit.row(number(version)), record)
 	for _, c := range r.changesOf(record) {
-		exists[ThingOf(c)] = c.GetDeleteRule() == nil && c.GetDeleteLimit() == nil && c.GetDeletePlan() == nil && c.GetReleaseScope() == nil
+		exists[ThingOf(c)] = c.GetDeleteRule() == nil && c.GetDeleteLimit() == nil && c.GetDeletePlan() == nil && c.GetReleaseScope() == nil && c.GetDeleteIssuer() == nil
 	}
 	return exists
 }

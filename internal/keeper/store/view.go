@@ -156,6 +156,11 @@ func (v *View) Excerpt(keyID, sessionID []byte) *nodev1.Update {
 		u.Revoked = keyID
 	}
 	profile, expiry := v.profileOf(keyID)
+	if bytes.Equal(keyID, hash("")) { // the call has no credential
+		if profile = nil; v.AnonymousTenant() != "" {
+			profile = &nodev1.Profile{Tenant: v.AnonymousTenant()}
+		}
+	}
 	if profile == nil {
 		return u
 	}

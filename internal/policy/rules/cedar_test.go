@@ -58,7 +58,7 @@ func (f *Facts) cedar() (cedar.EntityMap, cedar.Request) {
 	key := cedar.Entity{
 		UID:        cedar.NewEntityUID("Key", cedar.String(hex.EncodeToString(f.Key[:]))),
 		Parents:    cedar.NewEntityUIDSet(cedar.NewEntityUID("Tenant", cedar.String(f.Tenant))),
-		Attributes: cedar.NewRecord(cedar.RecordMap{"scopes": cedar.NewSet(scopes...)}),
+		Attributes: cedar.NewRecord(cedar.RecordMap{"scopes": cedar.NewSet(scopes...), "plan": cedar.String(f.Plan)}),
 	}
 	resource := cedar.Entity{
 		UID:        cedar.NewEntityUID("Resource", "call"),

@@ -6,6 +6,8 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+
+	"github.com/tollgate/tollgate/internal/policy/jwt"
 )
 
 // This file turns each of Cedar's comparisons into tests, given operands of the right types.
@@ -100,6 +102,9 @@ func factIs(f, v *value) *expr {
 	case typeKey:
 		if key, _ := hex.DecodeString(v.text[:min(len(v.text), 32)]); hex.EncodeToString(key) == v.text {
 			return keyIs(string(key))
+		}
+		if jwt.IsPrincipal(v.text) {
+			return subjectIs(jwt.PrincipalID(v.text))
 		}
 	case typeResource:
 		if v.text == "call" {

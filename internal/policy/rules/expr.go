@@ -96,6 +96,11 @@ func tenantIs(id string) *expr    { return step(opTenant, "", id, newGuard(byTen
 func hasScope(scope string) *expr { return step(opScope, "", scope, newGuard(byScope, 0, scope)) }
 func methodIs(m Method) *expr     { return methodIn(1 << m) }
 
+// subjectIs differs from keyIs in that no key can inherit it. A tenant could put a key with a subject's id, and then replace that.
+func subjectIs(id [16]byte) *expr {
+	return step(opSubject, "", string(id[:]), newGuard(byKey, 0, string(id[:])))
+}
+
 func methodIn(set int) *expr { return step(opMethod, "", string([]byte{byte(set), byte(set >> 8)})) }
 
 // methods returns the set of methods that a test is true of, or zero if it tests something else.

@@ -43,6 +43,7 @@ type Facts struct {
 	Key        [16]byte
 	FormerKeys string // the ids, 16 bytes each, of replaced keys whose rules and limits bind this one too
 	Tenant     string
+	Plan       string   // the tenant's, or empty
 	Scopes     []string // sorted
 	Method     Method
 	Path       string // begins with a slash; see SetPath
@@ -75,13 +76,18 @@ type Tag struct{ Name, Value string }
 // hostTag is the name by which a program reads the host. It is not UTF-8, so no rule or call can name it as a tag.
 const hostTag = "\xfe"
 
-// text returns a tag, the host, or with no name the path.
+// planTag is the same for the plan.
+const planTag = "\xfd"
+
+// text returns a tag, the host, the plan, or with no name the path.
 func (f *Facts) text(name string) (value string, ok bool) {
 	switch name {
 	case "":
 		return f.Path, true
 	case hostTag:
 		return f.Host, true
+	case planTag:
+		return f.Plan, true
 	}
 	for _, t := range f.Tags {
 		if t.Name == name {

@@ -56,7 +56,7 @@ func (g *generator) facts() *Facts {
 	if f.HasAmount = pick(g, true, true, false); f.HasAmount {
 		f.Amount = pick(g, someNumbers...)
 	}
-	f.Host = pick(g, someValues...)
+	f.Host, f.Plan = pick(g, someValues...), pick(g, someValues...)
 	for _, name := range someTags {
 		if pick(g, true, false) {
 			f.Tags = append(f.Tags, Tag{name, pick(g, someValues...)})
@@ -92,7 +92,8 @@ func (g *generator) condition(depth int) string {
 
 func (g *generator) hostTest() string {
 	host := fmt.Sprintf("%q", pick(g, someValues...))
-	return pick(g, "resource.host == "+host, "resource.host like "+host, g.list("%q", someValues...)+".contains(resource.host)", "resource has host")
+	return pick(g, "resource.host == "+host, "resource.host like "+host, g.list("%q", someValues...)+".contains(resource.host)", "resource has host",
+		"principal.plan == "+host, "principal.plan like "+host, g.list("%q", someValues...)+".contains(principal.plan)", "principal has plan")
 }
 
 func (g *generator) pathTest() string {
@@ -173,7 +174,7 @@ func (g *generator) term(t string, depth int) string {
 	}
 	return pick(g, map[string][]string{
 		"Long":   {"context.amount", "resource.depth", "(-1)", fmt.Sprintf("(%d)", pick(g, someNumbers...))},
-		"String": {"resource.path", "resource.host", `resource.getTag("plan")`, fmt.Sprintf("%q", pick(g, someValues...))},
+		"String": {"resource.path", "resource.host", "principal.plan", `resource.getTag("plan")`, fmt.Sprintf("%q", pick(g, someValues...))},
 		"ipaddr": {"context.ip", fmt.Sprintf(`ip("%s%s")`, pick(g, someIPs...), pick(g, "", "/4", "/8", "/32"))},
 		"Key":    {"principal", fmt.Sprintf("Key::%q", pick(g, someKeyIDs...))},
 		"Action": {"action", fmt.Sprintf("Action::%q", pick(g, Methods[:3]...))},

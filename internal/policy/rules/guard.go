@@ -27,6 +27,7 @@ const (
 	byTenant
 	byScope
 	byTag
+	byPlan
 	byPath
 	bySegment // with a slash on each side
 	byID      // of a rule; only for editing
@@ -110,7 +111,13 @@ func newGuard(k kind, size int, s string) guard { return guardOf(k, size, hashOf
 var unguarded = newGuard(byNothing, 0, "")
 
 func idGuard(id string) guard { return newGuard(byID, 0, id) }
-func tagGuard(t Tag) guard    { return guardOf(byTag, 0, mix(hashOf(t.Name), hashOf(t.Value))) }
+
+func tagGuard(t Tag) guard {
+	if t.Name == planTag { // a kind of its own, so that only a set which tests the plan looks for it
+		return newGuard(byPlan, 0, t.Value)
+	}
+	return guardOf(byTag, 0, mix(hashOf(t.Name), hashOf(t.Value)))
+}
 
 // An address is its bits from the top down, so an IPv4 address fills half of high.
 type address struct{ high, low uint64 }
@@ -221,6 +228,8 @@ func (s *Search) probeKind(k kind) {
 		}
 	case byTenant:
 		probe(f.Tenant)
+	case byPlan:
+		probe(f.Plan)
 	case byScope:
 		for _, scope := range f.Scopes {
 			probe(scope)

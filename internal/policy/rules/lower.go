@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/tollgate/tollgate/internal/policy/jwt"
 )
 
 // A compiler checks a rule's types and turns it into tests, in one visit to each term.
@@ -303,7 +305,7 @@ func (c *compiler) entityLiteral(n *node) *value {
 	if _, ok := ParseMethod(v.text); v.typ == typeAction && !ok {
 		c.fault(n, "unrecognized action `%.40s`; use one of %s", v.text, methodList)
 	}
-	if v.typ == typeKey && (len(v.text) != 32 || strings.Trim(v.text, "0123456789abcdef") != "") { // it may be the key itself, so it is not repeated
+	if v.typ == typeKey && !jwt.IsPrincipal(v.text) && (len(v.text) != 32 || strings.Trim(v.text, "0123456789abcdef") != "") { // it may be the key itself, so it is not repeated
 		c.neverTrue(n, "this names no key, so a test for it is never true; write the key's id as 32 lower-case hex digits, as `tollgate key show` gives it. "+
 			"If it is the key itself, revoke that key")
 	}
@@ -368,12 +370,22 @@ func (c *compiler) owner(n *node) string {
 	return ""
 }
 
+// factNamed returns an attribute, or nil if there is none.
+func (c *compiler) factNamed(owner, name string) *value {
+	v := attributes[[2]string{owner, name}]
+	if v == thePlan && c.withoutPlan {
+		return nil
+	}
+	c.readsPlan = c.readsPlan || v == thePlan
+	return v
+}
+
 func (c *compiler) attribute(n *node) *value {
 	owner, name := c.owner(n), c.unquote(n, n.token, false)
-	v := attributes[[2]string{owner, name}]
+	v := c.factNamed(owner, name)
 	switch {
 	case v == nil:
-		c.fault(n, "attribute `%.40s` of %s not found; a rule sees principal.scopes, resource.path, resource.depth, resource.host, resource.getTag(…), context.ip, context.session and context.amount", name, owner)
+		c.fault(n, "attribute `%.40s` of %s not found; a rule sees principal.scopes, principal.plan, resource.path, resource.depth, resource.host, resource.getTag(…), context.ip, context.session and context.amount", name, owner)
 		return anyValue(typeBool)
 	case v == theAmount && !c.present.has(0):
 		c.fault(n, "a call may have no `amount`; test `context has amount` first")
@@ -383,7 +395,7 @@ func (c *compiler) attribute(n *node) *value {
 
 func (c *compiler) has(n *node) *expr {
 	owner, name := c.owner(n), c.unquote(n, n.token, false)
-	switch v := attributes[[2]string{owner, name}]; {
+	switch v := c.factNamed(owner, name); {
 	case v == nil:
 		c.neverTrue(n, "`%s has %.40s` is never true; the only fact that a call may lack is context.amount, and a tag is tested with resource.hasTag(…)", owner, name)
 		return no

@@ -40,6 +40,7 @@ const (
 	opDepth
 	opRange4
 	opRange6
+	opSubject
 
 	// These read a tag or the path.
 	opHasTag
@@ -166,6 +167,8 @@ func (o op) holds(f *Facts, tag, arg string) bool {
 		return read16(arg)>>f.Method&1 != 0
 	case opKey:
 		return f.IsKey(arg)
+	case opSubject:
+		return string(f.Key[:]) == arg
 	case opTenant:
 		return f.Tenant == arg
 	case opScope:

@@ -37,6 +37,8 @@ type Report struct {
 	Warning string
 	// Trusted are the scopes that can get a call allowed: those that a permit asks for, or that a forbid exempts.
 	Trusted []string
+	// ReadsPlan is set if the rule names principal.plan. Any other has the same meaning with CompileWithoutPlan.
+	ReadsPlan bool
 }
 
 // Check reports on text, and fails unless it is one Cedar policy, within the bounds, that fits the
@@ -46,13 +48,19 @@ func Check(text string) (Report, error) {
 	if c.err != nil {
 		return Report{Weight: c.weight()}, c.err
 	}
-	return Report{Weight: c.weight(), Warning: c.warning(), Trusted: c.trustedScopes()}, nil
+	return Report{Weight: c.weight(), Warning: c.warning(), Trusted: c.trustedScopes(), ReadsPlan: c.readsPlan}, nil
 }
 
 // Compile compiles a rule that was saved. An earlier release may have saved one that is not valid
 // now. Such a rule fails where evaluation reaches its fault, so a forbid is never lost.
 func Compile(id, text string) *Rule {
-	c := compile(text)
+	return compile(text).rule(id)
+}
+
+// CompileWithoutPlan is Compile for a principal that has no attribute plan.
+func CompileWithoutPlan(id, text string) *Rule { return compileAs(text, true).rule(id) }
+
+func (c *compiled) rule(id string) *Rule {
 	return &Rule{assemble(id, c.effect, c.condition), c.condition}
 }
 
@@ -63,13 +71,17 @@ type compiled struct {
 	err       *Error
 	doubt     *Error // the first test of a fact that no call has
 
+	withoutPlan, readsPlan bool
+
 	textBytes, tokens, terms, repeatedBytes int
 }
 
-// compile survives a bug of the compiler. Tenants choose its input, and it runs on every keeper and
+func compile(text string) *compiled { return compileAs(text, false) }
+
+// compileAs survives a bug of the compiler. Tenants choose its input, and it runs on every keeper and
 // gate, so a panic would stop them all. The rule is then invalid.
-func compile(text string) (c *compiled) {
-	c = &compiled{effect: Forbid, condition: failure, textBytes: len(text)}
+func compileAs(text string, withoutPlan bool) (c *compiled) {
+	c = &compiled{effect: Forbid, condition: failure, textBytes: len(text), withoutPlan: withoutPlan}
 	defer func() {
 		if bug := recover(); bug != nil {
 			c.condition, c.err = failure, errorAt(text, 0, "Tollgate failed to compile this rule, which is a bug to report: %v", bug)

@@ -59,6 +59,7 @@ var (
 	theAction    = &value{typ: typeAction, source: fact}
 	theResource  = &value{typ: typeResource, source: fact}
 	theScopes    = &value{typ: typeScopes, source: fact}
+	thePlan      = &value{typ: typeString, source: fact, text: planTag}
 	theAmount    = &value{typ: typeLong, source: fact, code: step(opPushAmount, "", "")}
 	theDepth     = &value{typ: typeLong, source: fact, code: step(opPushDepth, "", "")}
 )
@@ -66,6 +67,7 @@ var (
 // attributes are the facts that are not tags, by their variable and their name.
 var attributes = map[[2]string]*value{
 	{"principal", "scopes"}: theScopes,
+	{"principal", "plan"}:   thePlan,
 	{"resource", "path"}:    {typ: typeString, source: fact},
 	{"resource", "host"}:    {typ: typeString, source: fact, text: hostTag},
 	{"resource", "depth"}:   theDepth,

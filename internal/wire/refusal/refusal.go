@@ -6,10 +6,10 @@
 //
 //	id    = base64url(nonce, AES-GCM(facts))
 //	nonce = Unix seconds (4 bytes), random (8)
-//	facts = key id (16), profile (4), gate (4), reason (1), version (varint), names (8 each)
+//	facts = key id (16), profile (4), gate (4), reason (1), version (varint), perhaps a Keyless, names (8 each)
 //
 // An id's length depends on the version, on the reason and on how many limits refused. The answer
-// that carries it tells all three.
+// that carries it tells all three. Without a key it also depends on the names of the caller and its tenant.
 package refusal
 
 import (
@@ -35,6 +35,8 @@ type Refusal struct {
 	Profile uint32 // the key's tenant and scopes as they were then, or zero for a key that was never put
 	Gate    uint32 // as GateName gives it
 	Names   []Name // the rule that forbade the call, or the limits that refused it
+	// Keyless is set if the caller had no key. For a JWT that is revoked, Key is then the id of its revocation.
+	Keyless Keyless
 }
 
 // MaxNames is the most limits that an id names.
@@ -88,14 +90,21 @@ func must[T any](value T, err error) T {
 
 // Seal returns a new id, in the room of buf. Give it back its last result, and it allocates nothing.
 func (k *Key) Seal(buf []byte, r *Refusal) []byte {
-	text := base64.RawURLEncoding.EncodedLen(maxSize)
-	buf = slices.Grow(buf[:0], text+maxSize)
+	size, reason, isKeyless := maxSize, byte(r.Reason), r.Keyless != Keyless{}
+	if isKeyless {
+		size, reason = size+maxKeylessSize, reason|keylessBit
+	}
+	text := base64.RawURLEncoding.EncodedLen(size)
+	buf = slices.Grow(buf[:0], text+size)
 	b := binary.BigEndian.AppendUint32(buf[text:text], uint32(r.Time))
 	b = binary.BigEndian.AppendUint64(b, rand.Uint64()) // a nonce must differ from others, and need not be secret
 	b = append(b, r.Key[:]...)
 	b = binary.BigEndian.AppendUint32(b, r.Profile)
 	b = binary.BigEndian.AppendUint32(b, r.Gate)
-	b = binary.AppendUvarint(append(b, byte(r.Reason)), r.Version)
+	b = binary.AppendUvarint(append(b, reason), r.Version)
+	if isKeyless {
+		b = r.Keyless.append(b)
+	}
 	for _, name := range r.Names[:min(len(r.Names), MaxNames)] {
 		b = binary.BigEndian.AppendUint64(b, uint64(name))
 	}
@@ -108,7 +117,7 @@ var ErrForeign = errors.New("this cluster did not give that id: copy the whole v
 // Open reads an id.
 func (k *Key) Open(id string) (*Refusal, error) {
 	sealed, err := base64.RawURLEncoding.Strict().DecodeString(id)
-	if err != nil || len(sealed) < nonceSize || len(sealed) > maxSize {
+	if err != nil || len(sealed) < nonceSize || len(sealed) > maxSize+maxKeylessSize {
 		return nil, ErrForeign
 	}
 	b, err := k.aead.Open(nil, sealed[:nonceSize], sealed[nonceSize:], nil)
@@ -117,14 +126,20 @@ func (k *Key) Open(id string) (*Refusal, error) {
 	}
 	r := &Refusal{
 		Time: int64(binary.BigEndian.Uint32(sealed)), Key: [16]byte(b),
-		Profile: binary.BigEndian.Uint32(b[16:]), Gate: binary.BigEndian.Uint32(b[20:]), Reason: batch.Reason(b[24]),
+		Profile: binary.BigEndian.Uint32(b[16:]), Gate: binary.BigEndian.Uint32(b[20:]), Reason: batch.Reason(b[24] &^ keylessBit),
 	}
 	version, n := binary.Uvarint(b[fixedSize:])
 	if n <= 0 {
 		return nil, ErrForeign
 	}
 	r.Version = version
-	for b = b[fixedSize+n:]; len(b) >= 8; b = b[8:] {
+	isKeyless, ok := b[24]&keylessBit != 0, false
+	if b = b[fixedSize+n:]; isKeyless {
+		if b, ok = r.Keyless.read(b); !ok {
+			return nil, ErrForeign
+		}
+	}
+	for ; len(b) >= 8; b = b[8:] {
 		r.Names = append(r.Names, Name(binary.BigEndian.Uint64(b)))
 	}
 	return r, nil

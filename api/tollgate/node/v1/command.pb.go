@@ -45,6 +45,7 @@ type Command struct {
 	//	*Command_StagePlan
 	//	*Command_RaiseFormat
 	//	*Command_Usage
+	//	*Command_FetchedKeys
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -209,6 +210,15 @@ func (x *Command) GetUsage() *UsageCommand {
 	return nil
 }
 
+func (x *Command) GetFetchedKeys() *FetchedKeys {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_FetchedKeys); ok {
+			return x.FetchedKeys
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -266,6 +276,10 @@ type Command_Usage struct {
 	Usage *UsageCommand `protobuf:"bytes,65,opt,name=usage,proto3,oneof"`
 }
 
+type Command_FetchedKeys struct {
+	FetchedKeys *FetchedKeys `protobuf:"bytes,800,opt,name=fetched_keys,json=fetchedKeys,proto3,oneof"`
+}
+
 func (*Command_Edit) isCommand_Kind() {}
 
 func (*Command_Import) isCommand_Kind() {}
@@ -289,6 +303,8 @@ func (*Command_StagePlan) isCommand_Kind() {}
 func (*Command_RaiseFormat) isCommand_Kind() {}
 
 func (*Command_Usage) isCommand_Kind() {}
+
+func (*Command_FetchedKeys) isCommand_Kind() {}
 
 // Reopening names a ReopenLimitsRequest.
 type Reopening struct {
@@ -344,6 +360,78 @@ func (x *Reopening) GetDigest() []byte {
 	return nil
 }
 
+// FetchedKeys is the key set that a keeper found at an issuer's address.
+type FetchedKeys struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Issuer string                 `protobuf:"bytes,1,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	Jwks   string                 `protobuf:"bytes,2,opt,name=jwks,proto3" json:"jwks,omitempty"`
+	// The version that had last changed the issuer or its keys when the fetch began. If another has since,
+	// the command is refused, so that a slow keeper cannot bring back a key that was withdrawn.
+	Follows uint64 `protobuf:"varint,3,opt,name=follows,proto3" json:"follows,omitempty"`
+	// Of the keys, for the audit trail.
+	Names         []string `protobuf:"bytes,4,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FetchedKeys) Reset() {
+	*x = FetchedKeys{}
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FetchedKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FetchedKeys) ProtoMessage() {}
+
+func (x *FetchedKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FetchedKeys.ProtoReflect.Descriptor instead.
+func (*FetchedKeys) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FetchedKeys) GetIssuer() string {
+	if x != nil {
+		return x.Issuer
+	}
+	return ""
+}
+
+func (x *FetchedKeys) GetJwks() string {
+	if x != nil {
+		return x.Jwks
+	}
+	return ""
+}
+
+func (x *FetchedKeys) GetFollows() uint64 {
+	if x != nil {
+		return x.Follows
+	}
+	return 0
+}
+
+func (x *FetchedKeys) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
 // Author is who asked for a command, and when.
 type Author struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -360,7 +448,7 @@ type Author struct {
 
 func (x *Author) Reset() {
 	*x = Author{}
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[2]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -372,7 +460,7 @@ func (x *Author) String() string {
 func (*Author) ProtoMessage() {}
 
 func (x *Author) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[2]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -385,7 +473,7 @@ func (x *Author) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Author.ProtoReflect.Descriptor instead.
 func (*Author) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{2}
+	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Author) GetActor() string {
@@ -435,7 +523,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[3]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -447,7 +535,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[3]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -460,7 +548,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{3}
+	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Edit) GetId() string {
@@ -515,7 +603,7 @@ type Revocations struct {
 
 func (x *Revocations) Reset() {
 	*x = Revocations{}
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[4]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -527,7 +615,7 @@ func (x *Revocations) String() string {
 func (*Revocations) ProtoMessage() {}
 
 func (x *Revocations) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[4]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -540,7 +628,7 @@ func (x *Revocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocations.ProtoReflect.Descriptor instead.
 func (*Revocations) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{4}
+	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Revocations) GetKnown() uint32 {
@@ -584,7 +672,7 @@ type Import struct {
 
 func (x *Import) Reset() {
 	*x = Import{}
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[5]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +684,7 @@ func (x *Import) String() string {
 func (*Import) ProtoMessage() {}
 
 func (x *Import) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[5]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +697,7 @@ func (x *Import) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Import.ProtoReflect.Descriptor instead.
 func (*Import) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{5}
+	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Import) GetId() string {
@@ -685,7 +773,7 @@ type NewToken struct {
 
 func (x *NewToken) Reset() {
 	*x = NewToken{}
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[6]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -697,7 +785,7 @@ func (x *NewToken) String() string {
 func (*NewToken) ProtoMessage() {}
 
 func (x *NewToken) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[6]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -710,7 +798,7 @@ func (x *NewToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewToken.ProtoReflect.Descriptor instead.
 func (*NewToken) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{6}
+	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NewToken) GetHash() []byte {
@@ -768,7 +856,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[7]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -780,7 +868,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[7]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -793,7 +881,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{7}
+	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Head) GetFormat() uint32 {
@@ -943,7 +1031,7 @@ type HeldTurns struct {
 
 func (x *HeldTurns) Reset() {
 	*x = HeldTurns{}
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[8]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -955,7 +1043,7 @@ func (x *HeldTurns) String() string {
 func (*HeldTurns) ProtoMessage() {}
 
 func (x *HeldTurns) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[8]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -968,7 +1056,7 @@ func (x *HeldTurns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldTurns.ProtoReflect.Descriptor instead.
 func (*HeldTurns) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{8}
+	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HeldTurns) GetTenant() string {
@@ -1017,7 +1105,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[9]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1117,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[9]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1130,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{9}
+	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Receipt) GetVersion() uint64 {
@@ -1103,7 +1191,7 @@ type KeyRecord struct {
 
 func (x *KeyRecord) Reset() {
 	*x = KeyRecord{}
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[10]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1203,7 @@ func (x *KeyRecord) String() string {
 func (*KeyRecord) ProtoMessage() {}
 
 func (x *KeyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[10]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1216,7 @@ func (x *KeyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRecord.ProtoReflect.Descriptor instead.
 func (*KeyRecord) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{10}
+	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *KeyRecord) GetProfile() uint32 {
@@ -1179,7 +1267,7 @@ type AuditAccount struct {
 
 func (x *AuditAccount) Reset() {
 	*x = AuditAccount{}
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[11]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1279,7 @@ func (x *AuditAccount) String() string {
 func (*AuditAccount) ProtoMessage() {}
 
 func (x *AuditAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[11]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1292,7 @@ func (x *AuditAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditAccount.ProtoReflect.Descriptor instead.
 func (*AuditAccount) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{11}
+	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AuditAccount) GetBytes() uint64 {
@@ -1240,7 +1328,7 @@ type AuditDetail struct {
 
 func (x *AuditDetail) Reset() {
 	*x = AuditDetail{}
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[12]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1340,7 @@ func (x *AuditDetail) String() string {
 func (*AuditDetail) ProtoMessage() {}
 
 func (x *AuditDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_command_proto_msgTypes[12]
+	mi := &file_tollgate_node_v1_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1353,7 @@ func (x *AuditDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditDetail.ProtoReflect.Descriptor instead.
 func (*AuditDetail) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{12}
+	return file_tollgate_node_v1_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AuditDetail) GetChanges() []*v1.Change {
@@ -1286,7 +1374,7 @@ var File_tollgate_node_v1_command_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1etollgate/node/v1/command.proto\x12\x10tollgate.node.v1\x1a\x1btollgate/node/v1/feed.proto\x1a\x1ctollgate/node/v1/quota.proto\x1a\x1dtollgate/node/v1/replog.proto\x1a\x1dtollgate/node/v1/update.proto\x1a\x1ctollgate/node/v1/usage.proto\x1a\x17tollgate/v1/admin.proto\x1a\x18tollgate/v1/change.proto\"\xc6\x05\n" +
+	"\x1etollgate/node/v1/command.proto\x12\x10tollgate.node.v1\x1a\x1btollgate/node/v1/feed.proto\x1a\x1ctollgate/node/v1/quota.proto\x1a\x1dtollgate/node/v1/replog.proto\x1a\x1dtollgate/node/v1/update.proto\x1a\x1ctollgate/node/v1/usage.proto\x1a\x17tollgate/v1/admin.proto\x1a\x18tollgate/v1/change.proto\"\x8b\x06\n" +
 	"\aCommand\x120\n" +
 	"\x06author\x18\x01 \x01(\v2\x18.tollgate.node.v1.AuthorR\x06author\x12:\n" +
 	"\treopening\x18\x90\x03 \x01(\v2\x1b.tollgate.node.v1.ReopeningR\treopening\x12,\n" +
@@ -1303,11 +1391,17 @@ const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"\n" +
 	"stage_plan\x18\x1e \x01(\v2\x11.tollgate.v1.PlanH\x00R\tstagePlan\x12#\n" +
 	"\fraise_format\x18( \x01(\rH\x00R\vraiseFormat\x126\n" +
-	"\x05usage\x18A \x01(\v2\x1e.tollgate.node.v1.UsageCommandH\x00R\x05usageB\x06\n" +
+	"\x05usage\x18A \x01(\v2\x1e.tollgate.node.v1.UsageCommandH\x00R\x05usage\x12C\n" +
+	"\ffetched_keys\x18\xa0\x06 \x01(\v2\x1d.tollgate.node.v1.FetchedKeysH\x00R\vfetchedKeysB\x06\n" +
 	"\x04kindJ\x04\b\b\x10\t\"3\n" +
 	"\tReopening\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\fR\x06digest\"`\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\"i\n" +
+	"\vFetchedKeys\x12\x16\n" +
+	"\x06issuer\x18\x01 \x01(\tR\x06issuer\x12\x12\n" +
+	"\x04jwks\x18\x02 \x01(\tR\x04jwks\x12\x18\n" +
+	"\afollows\x18\x03 \x01(\x04R\afollows\x12\x14\n" +
+	"\x05names\x18\x04 \x03(\tR\x05names\"`\n" +
 	"\x06Author\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x14\n" +
@@ -1401,58 +1495,60 @@ func file_tollgate_node_v1_command_proto_rawDescGZIP() []byte {
 	return file_tollgate_node_v1_command_proto_rawDescData
 }
 
-var file_tollgate_node_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_tollgate_node_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_tollgate_node_v1_command_proto_goTypes = []any{
 	(*Command)(nil),       // 0: tollgate.node.v1.Command
 	(*Reopening)(nil),     // 1: tollgate.node.v1.Reopening
-	(*Author)(nil),        // 2: tollgate.node.v1.Author
-	(*Edit)(nil),          // 3: tollgate.node.v1.Edit
-	(*Revocations)(nil),   // 4: tollgate.node.v1.Revocations
-	(*Import)(nil),        // 5: tollgate.node.v1.Import
-	(*NewToken)(nil),      // 6: tollgate.node.v1.NewToken
-	(*Head)(nil),          // 7: tollgate.node.v1.Head
-	(*HeldTurns)(nil),     // 8: tollgate.node.v1.HeldTurns
-	(*Receipt)(nil),       // 9: tollgate.node.v1.Receipt
-	(*KeyRecord)(nil),     // 10: tollgate.node.v1.KeyRecord
-	(*AuditAccount)(nil),  // 11: tollgate.node.v1.AuditAccount
-	(*AuditDetail)(nil),   // 12: tollgate.node.v1.AuditDetail
-	(*SessionBatch)(nil),  // 13: tollgate.node.v1.SessionBatch
-	(*QuotaCommand)(nil),  // 14: tollgate.node.v1.QuotaCommand
-	(*v1.Plan)(nil),       // 15: tollgate.v1.Plan
-	(*UsageCommand)(nil),  // 16: tollgate.node.v1.UsageCommand
-	(*v1.Change)(nil),     // 17: tollgate.v1.Change
-	(*v1.KeyProfile)(nil), // 18: tollgate.v1.KeyProfile
-	(*Keys)(nil),          // 19: tollgate.node.v1.Keys
-	(*v1.Token)(nil),      // 20: tollgate.v1.Token
-	(*Position)(nil),      // 21: tollgate.node.v1.Position
-	(*VersionRange)(nil),  // 22: tollgate.node.v1.VersionRange
-	(*v1.Totals)(nil),     // 23: tollgate.v1.Totals
+	(*FetchedKeys)(nil),   // 2: tollgate.node.v1.FetchedKeys
+	(*Author)(nil),        // 3: tollgate.node.v1.Author
+	(*Edit)(nil),          // 4: tollgate.node.v1.Edit
+	(*Revocations)(nil),   // 5: tollgate.node.v1.Revocations
+	(*Import)(nil),        // 6: tollgate.node.v1.Import
+	(*NewToken)(nil),      // 7: tollgate.node.v1.NewToken
+	(*Head)(nil),          // 8: tollgate.node.v1.Head
+	(*HeldTurns)(nil),     // 9: tollgate.node.v1.HeldTurns
+	(*Receipt)(nil),       // 10: tollgate.node.v1.Receipt
+	(*KeyRecord)(nil),     // 11: tollgate.node.v1.KeyRecord
+	(*AuditAccount)(nil),  // 12: tollgate.node.v1.AuditAccount
+	(*AuditDetail)(nil),   // 13: tollgate.node.v1.AuditDetail
+	(*SessionBatch)(nil),  // 14: tollgate.node.v1.SessionBatch
+	(*QuotaCommand)(nil),  // 15: tollgate.node.v1.QuotaCommand
+	(*v1.Plan)(nil),       // 16: tollgate.v1.Plan
+	(*UsageCommand)(nil),  // 17: tollgate.node.v1.UsageCommand
+	(*v1.Change)(nil),     // 18: tollgate.v1.Change
+	(*v1.KeyProfile)(nil), // 19: tollgate.v1.KeyProfile
+	(*Keys)(nil),          // 20: tollgate.node.v1.Keys
+	(*v1.Token)(nil),      // 21: tollgate.v1.Token
+	(*Position)(nil),      // 22: tollgate.node.v1.Position
+	(*VersionRange)(nil),  // 23: tollgate.node.v1.VersionRange
+	(*v1.Totals)(nil),     // 24: tollgate.v1.Totals
 }
 var file_tollgate_node_v1_command_proto_depIdxs = []int32{
-	2,  // 0: tollgate.node.v1.Command.author:type_name -> tollgate.node.v1.Author
+	3,  // 0: tollgate.node.v1.Command.author:type_name -> tollgate.node.v1.Author
 	1,  // 1: tollgate.node.v1.Command.reopening:type_name -> tollgate.node.v1.Reopening
-	3,  // 2: tollgate.node.v1.Command.edit:type_name -> tollgate.node.v1.Edit
-	5,  // 3: tollgate.node.v1.Command.import:type_name -> tollgate.node.v1.Import
-	13, // 4: tollgate.node.v1.Command.sessions:type_name -> tollgate.node.v1.SessionBatch
-	6,  // 5: tollgate.node.v1.Command.create_token:type_name -> tollgate.node.v1.NewToken
-	14, // 6: tollgate.node.v1.Command.quota:type_name -> tollgate.node.v1.QuotaCommand
-	15, // 7: tollgate.node.v1.Command.stage_plan:type_name -> tollgate.v1.Plan
-	16, // 8: tollgate.node.v1.Command.usage:type_name -> tollgate.node.v1.UsageCommand
-	17, // 9: tollgate.node.v1.Edit.changes:type_name -> tollgate.v1.Change
-	4,  // 10: tollgate.node.v1.Edit.revocations:type_name -> tollgate.node.v1.Revocations
-	18, // 11: tollgate.node.v1.Import.fresh:type_name -> tollgate.v1.KeyProfile
-	19, // 12: tollgate.node.v1.Import.keys:type_name -> tollgate.node.v1.Keys
-	20, // 13: tollgate.node.v1.NewToken.token:type_name -> tollgate.v1.Token
-	21, // 14: tollgate.node.v1.Head.position:type_name -> tollgate.node.v1.Position
-	22, // 15: tollgate.node.v1.Head.lost:type_name -> tollgate.node.v1.VersionRange
-	23, // 16: tollgate.node.v1.Head.totals:type_name -> tollgate.v1.Totals
-	8,  // 17: tollgate.node.v1.Head.held_turns:type_name -> tollgate.node.v1.HeldTurns
-	17, // 18: tollgate.node.v1.AuditDetail.changes:type_name -> tollgate.v1.Change
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	4,  // 2: tollgate.node.v1.Command.edit:type_name -> tollgate.node.v1.Edit
+	6,  // 3: tollgate.node.v1.Command.import:type_name -> tollgate.node.v1.Import
+	14, // 4: tollgate.node.v1.Command.sessions:type_name -> tollgate.node.v1.SessionBatch
+	7,  // 5: tollgate.node.v1.Command.create_token:type_name -> tollgate.node.v1.NewToken
+	15, // 6: tollgate.node.v1.Command.quota:type_name -> tollgate.node.v1.QuotaCommand
+	16, // 7: tollgate.node.v1.Command.stage_plan:type_name -> tollgate.v1.Plan
+	17, // 8: tollgate.node.v1.Command.usage:type_name -> tollgate.node.v1.UsageCommand
+	2,  // 9: tollgate.node.v1.Command.fetched_keys:type_name -> tollgate.node.v1.FetchedKeys
+	18, // 10: tollgate.node.v1.Edit.changes:type_name -> tollgate.v1.Change
+	5,  // 11: tollgate.node.v1.Edit.revocations:type_name -> tollgate.node.v1.Revocations
+	19, // 12: tollgate.node.v1.Import.fresh:type_name -> tollgate.v1.KeyProfile
+	20, // 13: tollgate.node.v1.Import.keys:type_name -> tollgate.node.v1.Keys
+	21, // 14: tollgate.node.v1.NewToken.token:type_name -> tollgate.v1.Token
+	22, // 15: tollgate.node.v1.Head.position:type_name -> tollgate.node.v1.Position
+	23, // 16: tollgate.node.v1.Head.lost:type_name -> tollgate.node.v1.VersionRange
+	24, // 17: tollgate.node.v1.Head.totals:type_name -> tollgate.v1.Totals
+	9,  // 18: tollgate.node.v1.Head.held_turns:type_name -> tollgate.node.v1.HeldTurns
+	18, // 19: tollgate.node.v1.AuditDetail.changes:type_name -> tollgate.v1.Change
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_command_proto_init() }
@@ -1478,15 +1574,16 @@ func file_tollgate_node_v1_command_proto_init() {
 		(*Command_StagePlan)(nil),
 		(*Command_RaiseFormat)(nil),
 		(*Command_Usage)(nil),
+		(*Command_FetchedKeys)(nil),
 	}
-	file_tollgate_node_v1_command_proto_msgTypes[5].OneofWrappers = []any{}
+	file_tollgate_node_v1_command_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_command_proto_rawDesc), len(file_tollgate_node_v1_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

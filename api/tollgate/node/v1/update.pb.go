@@ -29,7 +29,7 @@ type Update struct {
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// The log's settled time, in Unix milliseconds. Sessions that expired well before it may be forgotten.
 	LogTime int64 `protobuf:"varint,2,opt,name=log_time,json=logTime,proto3" json:"log_time,omitempty"`
-	// Tenants, rules and limits, in order. Keys travel in the packed fields below.
+	// Tenants, rules, limits and issuers, in order. An issuer has its keys in `jwks`, fetched or not. Keys travel in the packed fields below.
 	Changes  []*v1.Change `protobuf:"bytes,3,rep,name=changes,proto3" json:"changes,omitempty"`
 	Profiles []*Profile   `protobuf:"bytes,4,rep,name=profiles,proto3" json:"profiles,omitempty"`
 	Keys     *Keys        `protobuf:"bytes,5,opt,name=keys,proto3" json:"keys,omitempty"`
@@ -45,6 +45,7 @@ type Update struct {
 	// The limits of plans that are new or edited, and then the tenants whose accounts of those have changed.
 	Slots         []*Slot         `protobuf:"bytes,30,rep,name=slots,proto3" json:"slots,omitempty"`
 	PlanAccounts  []*PlanAccounts `protobuf:"bytes,31,rep,name=plan_accounts,json=planAccounts,proto3" json:"plan_accounts,omitempty"`
+	RevokedJwts   *RevokedJwts    `protobuf:"bytes,800,opt,name=revoked_jwts,json=revokedJwts,proto3" json:"revoked_jwts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -159,6 +160,13 @@ func (x *Update) GetSlots() []*Slot {
 func (x *Update) GetPlanAccounts() []*PlanAccounts {
 	if x != nil {
 		return x.PlanAccounts
+	}
+	return nil
+}
+
+func (x *Update) GetRevokedJwts() *RevokedJwts {
+	if x != nil {
+		return x.RevokedJwts
 	}
 	return nil
 }
@@ -360,11 +368,66 @@ func (x *Sessions) GetExpiries() []int64 {
 	return nil
 }
 
+// RevokedJwts holds columns of equal length. Of several mentions of an id, the one with the latest time counts.
+type RevokedJwts struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 16 bytes each. One stands for a token or for a subject, as package policy/jwt derives it.
+	Ids []byte `protobuf:"bytes,1,opt,name=ids,proto3" json:"ids,omitempty"`
+	// The latest `iat` that is refused, in Unix seconds.
+	IssuedThrough []uint32 `protobuf:"varint,2,rep,packed,name=issued_through,json=issuedThrough,proto3" json:"issued_through,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokedJwts) Reset() {
+	*x = RevokedJwts{}
+	mi := &file_tollgate_node_v1_update_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokedJwts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokedJwts) ProtoMessage() {}
+
+func (x *RevokedJwts) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_update_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokedJwts.ProtoReflect.Descriptor instead.
+func (*RevokedJwts) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_update_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RevokedJwts) GetIds() []byte {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *RevokedJwts) GetIssuedThrough() []uint32 {
+	if x != nil {
+		return x.IssuedThrough
+	}
+	return nil
+}
+
 var File_tollgate_node_v1_update_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_update_proto_rawDesc = "" +
 	"\n" +
-	"\x1dtollgate/node/v1/update.proto\x12\x10tollgate.node.v1\x1a\x1btollgate/node/v1/plan.proto\x1a\x18tollgate/v1/change.proto\"\xf8\x03\n" +
+	"\x1dtollgate/node/v1/update.proto\x12\x10tollgate.node.v1\x1a\x1btollgate/node/v1/plan.proto\x1a\x18tollgate/v1/change.proto\"\xbb\x04\n" +
 	"\x06Update\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x19\n" +
 	"\blog_time\x18\x02 \x01(\x03R\alogTime\x12-\n" +
@@ -377,7 +440,8 @@ const file_tollgate_node_v1_update_proto_rawDesc = "" +
 	"\fended_before\x18\x0f \x01(\x03R\vendedBefore\x12%\n" +
 	"\x0elimit_accounts\x18\x14 \x03(\rR\rlimitAccounts\x12,\n" +
 	"\x05slots\x18\x1e \x03(\v2\x16.tollgate.node.v1.SlotR\x05slots\x12C\n" +
-	"\rplan_accounts\x18\x1f \x03(\v2\x1e.tollgate.node.v1.PlanAccountsR\fplanAccountsJ\x04\b\t\x10\n" +
+	"\rplan_accounts\x18\x1f \x03(\v2\x1e.tollgate.node.v1.PlanAccountsR\fplanAccounts\x12A\n" +
+	"\frevoked_jwts\x18\xa0\x06 \x01(\v2\x1d.tollgate.node.v1.RevokedJwtsR\vrevokedJwtsJ\x04\b\t\x10\n" +
 	"\"p\n" +
 	"\aProfile\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
@@ -392,7 +456,10 @@ const file_tollgate_node_v1_update_proto_rawDesc = "" +
 	"\bSessions\x12\x10\n" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\x12\x12\n" +
 	"\x04keys\x18\x02 \x01(\fR\x04keys\x12\x1a\n" +
-	"\bexpiries\x18\x03 \x03(\x03R\bexpiriesB:Z8github.com/tollgate/tollgate/api/tollgate/node/v1;nodev1b\x06proto3"
+	"\bexpiries\x18\x03 \x03(\x03R\bexpiries\"F\n" +
+	"\vRevokedJwts\x12\x10\n" +
+	"\x03ids\x18\x01 \x01(\fR\x03ids\x12%\n" +
+	"\x0eissued_through\x18\x02 \x03(\rR\rissuedThroughB:Z8github.com/tollgate/tollgate/api/tollgate/node/v1;nodev1b\x06proto3"
 
 var (
 	file_tollgate_node_v1_update_proto_rawDescOnce sync.Once
@@ -406,28 +473,30 @@ func file_tollgate_node_v1_update_proto_rawDescGZIP() []byte {
 	return file_tollgate_node_v1_update_proto_rawDescData
 }
 
-var file_tollgate_node_v1_update_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_tollgate_node_v1_update_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_tollgate_node_v1_update_proto_goTypes = []any{
 	(*Update)(nil),       // 0: tollgate.node.v1.Update
 	(*Profile)(nil),      // 1: tollgate.node.v1.Profile
 	(*Keys)(nil),         // 2: tollgate.node.v1.Keys
 	(*Sessions)(nil),     // 3: tollgate.node.v1.Sessions
-	(*v1.Change)(nil),    // 4: tollgate.v1.Change
-	(*Slot)(nil),         // 5: tollgate.node.v1.Slot
-	(*PlanAccounts)(nil), // 6: tollgate.node.v1.PlanAccounts
+	(*RevokedJwts)(nil),  // 4: tollgate.node.v1.RevokedJwts
+	(*v1.Change)(nil),    // 5: tollgate.v1.Change
+	(*Slot)(nil),         // 6: tollgate.node.v1.Slot
+	(*PlanAccounts)(nil), // 7: tollgate.node.v1.PlanAccounts
 }
 var file_tollgate_node_v1_update_proto_depIdxs = []int32{
-	4, // 0: tollgate.node.v1.Update.changes:type_name -> tollgate.v1.Change
+	5, // 0: tollgate.node.v1.Update.changes:type_name -> tollgate.v1.Change
 	1, // 1: tollgate.node.v1.Update.profiles:type_name -> tollgate.node.v1.Profile
 	2, // 2: tollgate.node.v1.Update.keys:type_name -> tollgate.node.v1.Keys
 	3, // 3: tollgate.node.v1.Update.started:type_name -> tollgate.node.v1.Sessions
-	5, // 4: tollgate.node.v1.Update.slots:type_name -> tollgate.node.v1.Slot
-	6, // 5: tollgate.node.v1.Update.plan_accounts:type_name -> tollgate.node.v1.PlanAccounts
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	6, // 4: tollgate.node.v1.Update.slots:type_name -> tollgate.node.v1.Slot
+	7, // 5: tollgate.node.v1.Update.plan_accounts:type_name -> tollgate.node.v1.PlanAccounts
+	4, // 6: tollgate.node.v1.Update.revoked_jwts:type_name -> tollgate.node.v1.RevokedJwts
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_update_proto_init() }
@@ -442,7 +511,7 @@ func file_tollgate_node_v1_update_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_update_proto_rawDesc), len(file_tollgate_node_v1_update_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

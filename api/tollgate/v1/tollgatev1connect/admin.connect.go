@@ -63,6 +63,9 @@ const (
 	AdminServiceListLimitsProcedure = "/tollgate.v1.AdminService/ListLimits"
 	// AdminServiceListPlansProcedure is the fully-qualified name of the AdminService's ListPlans RPC.
 	AdminServiceListPlansProcedure = "/tollgate.v1.AdminService/ListPlans"
+	// AdminServiceListIssuersProcedure is the fully-qualified name of the AdminService's ListIssuers
+	// RPC.
+	AdminServiceListIssuersProcedure = "/tollgate.v1.AdminService/ListIssuers"
 	// AdminServiceListReservedScopesProcedure is the fully-qualified name of the AdminService's
 	// ListReservedScopes RPC.
 	AdminServiceListReservedScopesProcedure = "/tollgate.v1.AdminService/ListReservedScopes"
@@ -142,6 +145,7 @@ type AdminServiceClient interface {
 	ListRules(context.Context, *connect.Request[v1.ListRulesRequest]) (*connect.Response[v1.ListRulesResponse], error)
 	ListLimits(context.Context, *connect.Request[v1.ListLimitsRequest]) (*connect.Response[v1.ListLimitsResponse], error)
 	ListPlans(context.Context, *connect.Request[v1.ListPlansRequest]) (*connect.Response[v1.ListPlansResponse], error)
+	ListIssuers(context.Context, *connect.Request[v1.ListIssuersRequest]) (*connect.Response[v1.ListIssuersResponse], error)
 	ListReservedScopes(context.Context, *connect.Request[v1.ListReservedScopesRequest]) (*connect.Response[v1.ListReservedScopesResponse], error)
 	ListSessions(context.Context, *connect.Request[v1.ListSessionsRequest]) (*connect.Response[v1.ListSessionsResponse], error)
 	// Quota tells where the units of a tenant's current windows are. It asks every region for fresh
@@ -277,6 +281,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+AdminServiceListPlansProcedure,
 			connect.WithSchema(adminServiceMethods.ByName("ListPlans")),
+			connect.WithClientOptions(opts...),
+		),
+		listIssuers: connect.NewClient[v1.ListIssuersRequest, v1.ListIssuersResponse](
+			httpClient,
+			baseURL+AdminServiceListIssuersProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("ListIssuers")),
 			connect.WithClientOptions(opts...),
 		),
 		listReservedScopes: connect.NewClient[v1.ListReservedScopesRequest, v1.ListReservedScopesResponse](
@@ -418,6 +428,7 @@ type adminServiceClient struct {
 	listRules          *connect.Client[v1.ListRulesRequest, v1.ListRulesResponse]
 	listLimits         *connect.Client[v1.ListLimitsRequest, v1.ListLimitsResponse]
 	listPlans          *connect.Client[v1.ListPlansRequest, v1.ListPlansResponse]
+	listIssuers        *connect.Client[v1.ListIssuersRequest, v1.ListIssuersResponse]
 	listReservedScopes *connect.Client[v1.ListReservedScopesRequest, v1.ListReservedScopesResponse]
 	listSessions       *connect.Client[v1.ListSessionsRequest, v1.ListSessionsResponse]
 	quota              *connect.Client[v1.QuotaRequest, v1.QuotaResponse]
@@ -508,6 +519,11 @@ func (c *adminServiceClient) ListLimits(ctx context.Context, req *connect.Reques
 // ListPlans calls tollgate.v1.AdminService.ListPlans.
 func (c *adminServiceClient) ListPlans(ctx context.Context, req *connect.Request[v1.ListPlansRequest]) (*connect.Response[v1.ListPlansResponse], error) {
 	return c.listPlans.CallUnary(ctx, req)
+}
+
+// ListIssuers calls tollgate.v1.AdminService.ListIssuers.
+func (c *adminServiceClient) ListIssuers(ctx context.Context, req *connect.Request[v1.ListIssuersRequest]) (*connect.Response[v1.ListIssuersResponse], error) {
+	return c.listIssuers.CallUnary(ctx, req)
 }
 
 // ListReservedScopes calls tollgate.v1.AdminService.ListReservedScopes.
@@ -636,6 +652,7 @@ type AdminServiceHandler interface {
 	ListRules(context.Context, *connect.Request[v1.ListRulesRequest]) (*connect.Response[v1.ListRulesResponse], error)
 	ListLimits(context.Context, *connect.Request[v1.ListLimitsRequest]) (*connect.Response[v1.ListLimitsResponse], error)
 	ListPlans(context.Context, *connect.Request[v1.ListPlansRequest]) (*connect.Response[v1.ListPlansResponse], error)
+	ListIssuers(context.Context, *connect.Request[v1.ListIssuersRequest]) (*connect.Response[v1.ListIssuersResponse], error)
 	ListReservedScopes(context.Context, *connect.Request[v1.ListReservedScopesRequest]) (*connect.Response[v1.ListReservedScopesResponse], error)
 	ListSessions(context.Context, *connect.Request[v1.ListSessionsRequest]) (*connect.Response[v1.ListSessionsResponse], error)
 	// Quota tells where the units of a tenant's current windows are. It asks every region for fresh
@@ -767,6 +784,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		AdminServiceListPlansProcedure,
 		svc.ListPlans,
 		connect.WithSchema(adminServiceMethods.ByName("ListPlans")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceListIssuersHandler := connect.NewUnaryHandler(
+		AdminServiceListIssuersProcedure,
+		svc.ListIssuers,
+		connect.WithSchema(adminServiceMethods.ByName("ListIssuers")),
 		connect.WithHandlerOptions(opts...),
 	)
 	adminServiceListReservedScopesHandler := connect.NewUnaryHandler(
@@ -919,6 +942,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceListLimitsHandler.ServeHTTP(w, r)
 		case AdminServiceListPlansProcedure:
 			adminServiceListPlansHandler.ServeHTTP(w, r)
+		case AdminServiceListIssuersProcedure:
+			adminServiceListIssuersHandler.ServeHTTP(w, r)
 		case AdminServiceListReservedScopesProcedure:
 			adminServiceListReservedScopesHandler.ServeHTTP(w, r)
 		case AdminServiceListSessionsProcedure:
@@ -1022,6 +1047,10 @@ func (UnimplementedAdminServiceHandler) ListLimits(context.Context, *connect.Req
 
 func (UnimplementedAdminServiceHandler) ListPlans(context.Context, *connect.Request[v1.ListPlansRequest]) (*connect.Response[v1.ListPlansResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tollgate.v1.AdminService.ListPlans is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) ListIssuers(context.Context, *connect.Request[v1.ListIssuersRequest]) (*connect.Response[v1.ListIssuersResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tollgate.v1.AdminService.ListIssuers is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) ListReservedScopes(context.Context, *connect.Request[v1.ListReservedScopesRequest]) (*connect.Response[v1.ListReservedScopesResponse], error) {

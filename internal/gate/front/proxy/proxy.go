@@ -75,7 +75,7 @@ func (p *proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	x.request.Preflight = x.request.Preflight && reply.IsBare(r)
 	x.request.Decide(p.gate, &x.answer)
 	x.answer.Public(&x.public)
-	if len(x.public.Tenant) > 0 && x.public.Reason == batch.Allowed { // a preflight is allowed with no key
+	if len(x.public.Tenant) > 0 && x.public.Reason == batch.Allowed && !x.answer.IsAnonymous() { // a call that is allowed with no key is still a stranger's
 		c.trust(x.public.Tenant)
 	} else if x.public.Reason.Status() == http.StatusUnauthorized {
 		c.distrust()

@@ -189,6 +189,8 @@ func (r *Request) setKey(key []byte) {
 	if len(key) > 0 {
 		r.require(len(r.Key) == 0, errTwoKeys)
 		r.Key = key
+	} else {
+		r.BadCredential = true
 	}
 }
 
@@ -196,6 +198,7 @@ func (r *Request) setKey(key []byte) {
 func (r *Request) markPreflight() {
 	const both = 1<<origin | 1<<requestMethod
 	r.Preflight = r.trust.Preflights && r.seen&both == both && len(r.Key) == 0 && string(r.Method) == "OPTIONS"
+	r.BadCredential = r.BadCredential || r.Preflight // it is nobody's call, and not the anonymous tenant's
 }
 
 // Forwarded completes a call that a proxy describes in X-Forwarded-* headers.

@@ -10,8 +10,8 @@ export function watchChanges() {
 }
 
 function subject(change) {
-  const [[kind, { id, name, scope }]] = Object.entries(change);
-  return kind.endsWith("Key") ? `${id.slice(0, 8)}…` : name ?? scope ?? id;
+  const [[kind, { id, name, scope, jti, subject }]] = Object.entries(change);
+  return kind.endsWith("Key") ? `${id.slice(0, 8)}…` : name ?? scope ?? jti ?? subject ?? id;
 }
 
 function row({ version, time, actor, summary, tenants = [], changes = [] }) {

@@ -8,10 +8,10 @@ export function setUpExplain() {
     event.preventDefault();
     const { key, method, uri, ip, amount, attrs, session } = Object.fromEntries(new FormData(form));
     try {
-      const { id } = await findKey(key);
+      const { id = "" } = key.trim() ? await findKey(key) : {};
       form.elements.key.value = id; // so that a key is not left on the screen
       show(form, verdict(await call("Explain", {
-        keyId: id, method, uri, ip, sessionId: session, amount: amount || undefined,
+        keyId: id, anonymous: !id, method, uri, ip, sessionId: session, amount: amount || undefined,
         attrs: Object.fromEntries(Array.from(attrs.matchAll(/([^\s=]+)=(\S*)/g), (match) => match.slice(1))),
       })));
     } catch (error) {

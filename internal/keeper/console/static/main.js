@@ -2,6 +2,7 @@ import { call } from "./api.js";
 import { $, h } from "./dom.js";
 import { watchChanges } from "./changes.js";
 import { setUpExplain } from "./explain.js";
+import { watchIssuers } from "./issuers.js";
 import { watchQuota } from "./quota.js";
 import { watchRegions } from "./regions.js";
 import { setUpRevoke } from "./revoke.js";
@@ -47,6 +48,7 @@ try {
     watchTraffic();
     watchQuota();
     watchChanges();
+    watchIssuers();
   }
   setUpWhy();
   setUpRevoke();

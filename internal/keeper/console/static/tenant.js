@@ -25,7 +25,7 @@ function watchHeading(id, maySuspend) {
     if (!confirming) draw(tenant);
   }
   function draw(tenant) {
-    const { plan, suspended, allowByDefault } = tenant, button = (spec, text, onclick) => Object.assign(h(spec, text), { onclick });
+    const { plan, suspended, allowByDefault, anonymous } = tenant, button = (spec, text, onclick) => Object.assign(h(spec, text), { onclick });
     const ask = (on) => () => { confirming = on; draw(tenant); };
     const change = (kind) => async () => {
       confirming = false;
@@ -35,7 +35,8 @@ function watchHeading(id, maySuspend) {
     show(panel, h("div.title",
       h("h2", id),
       h(`span.pill.${suspended ? "bad" : "good"}`, suspended ? "suspended" : "active"),
-      h("p", plan ? ["On the plan ", h("strong", plan)] : "On no plan", allowByDefault ? " · allows what no rule forbids" : " · allows only what a rule permits"),
+      h("p", plan ? ["On the plan ", h("strong", plan)] : "On no plan", allowByDefault ? " · allows what no rule forbids" : " · allows only what a rule permits",
+        anonymous && " · has the calls with no key"),
       maySuspend && (suspended ? button("button", "Resume", change("resumeTenant"))
         : confirming ? [button("button.danger", "Deny all of its calls", change("suspendTenant")), button("button", "Cancel", ask(false))]
         : button("button", "Suspend", ask(true)))));
@@ -55,7 +56,7 @@ function watchLimits(tenant) {
 }
 
 function limitRow(l, window) {
-  const only = [l.method, l.pathPrefix, l.key && `key ${l.key.slice(0, 8)}…`, l.shadow && "in shadow"].filter(Boolean);
+  const only = [l.method, l.pathPrefix, l.key && (l.key.includes("/") ? l.key : `key ${l.key.slice(0, 8)}…`), l.shadow && "in shadow"].filter(Boolean);
   const known = window && !l.burst, spent = Number(window?.spent ?? 0); // a bucket has no window to spend
   return h("tr",
     h("td.name", l.name),

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file tollgate/v1/change.proto.
  */
 export const file_tollgate_v1_change: GenFile = /*@__PURE__*/
-  fileDesc("Chh0b2xsZ2F0ZS92MS9jaGFuZ2UucHJvdG8SC3RvbGxnYXRlLnYxIvwECgZDaGFuZ2USKQoKcHV0X3RlbmFudBgBIAEoCzITLnRvbGxnYXRlLnYxLlRlbmFudEgAEiMKB3B1dF9rZXkYAiABKAsyEC50b2xsZ2F0ZS52MS5LZXlIABIlCghwdXRfcnVsZRgDIAEoCzIRLnRvbGxnYXRlLnYxLlJ1bGVIABInCglwdXRfbGltaXQYBCABKAsyEi50b2xsZ2F0ZS52MS5MaW1pdEgAEikKCnJldm9rZV9rZXkYBSABKAsyEy50b2xsZ2F0ZS52MS5LZXlSZWZIABIrCgtkZWxldGVfcnVsZRgGIAEoCzIULnRvbGxnYXRlLnYxLlJ1bGVSZWZIABItCgxkZWxldGVfbGltaXQYByABKAsyFS50b2xsZ2F0ZS52MS5MaW1pdFJlZkgAEiwKCmV4cGlyZV9rZXkYCCABKAsyFi50b2xsZ2F0ZS52MS5LZXlFeHBpcnlIABIwCg5zdXNwZW5kX3RlbmFudBgJIAEoCzIWLnRvbGxnYXRlLnYxLlRlbmFudFJlZkgAEi8KDXJlc3VtZV90ZW5hbnQYCiABKAsyFi50b2xsZ2F0ZS52MS5UZW5hbnRSZWZIABIuCg1yZXNlcnZlX3Njb3BlGAsgASgLMhUudG9sbGdhdGUudjEuU2NvcGVSZWZIABIuCg1yZWxlYXNlX3Njb3BlGAwgASgLMhUudG9sbGdhdGUudjEuU2NvcGVSZWZIABIlCghwdXRfcGxhbhgNIAEoCzIRLnRvbGxnYXRlLnYxLlBsYW5IABIrCgtkZWxldGVfcGxhbhgOIAEoCzIULnRvbGxnYXRlLnYxLlBsYW5SZWZIAEIGCgRraW5kInMKBlRlbmFudBIKCgJpZBgBIAEoCRIYChBhbGxvd19ieV9kZWZhdWx0GAIgASgIEhEKCXN1c3BlbmRlZBgDIAEoCBIRCgRwbGFuGAQgASgJSACIAQESFAoMa2VlcF9kZWZhdWx0GFAgASgIQgcKBV9wbGFuIhcKCVRlbmFudFJlZhIKCgJpZBgBIAEoCSK9AQoDS2V5EgoKAmlkGAEgASgJEg4KBnRlbmFudBgCIAEoCRIOCgZzY29wZXMYAyADKAkSLgoKZXhwaXJlc19hdBgEIAEoCzIaLmdvb2dsZS5wcm90b2J1Zi5UaW1lc3RhbXASEAoIcmVwbGFjZXMYBSABKAkSDAoEbmFtZRgGIAEoCRIMCgRoaW50GAcgASgJEhYKDmlmX3NhbWVfc2NvcGVzGFAgASgIEhQKC2lmX25vX3dpZGVyGJgCIAEoCCIZCghTY29wZVJlZhINCgVzY29wZRgBIAEoCSIUCgZLZXlSZWYSCgoCaWQYASABKAkiXAoJS2V5RXhwaXJ5EgoKAmlkGAEgASgJEi4KCmV4cGlyZXNfYXQYAiABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wEhMKC2tlZXBfc29vbmVyGAMgASgIImQKBFJ1bGUSDgoGdGVuYW50GAEgASgJEgoKAmlkGAIgASgJEg0KBWNlZGFyGAMgASgJEhEKCWJ5X3RlbmFudBgEIAEoCBIOCgZ3ZWlnaHQYBSABKA0SDgoGc2hhZG93GAYgASgIIiUKB1J1bGVSZWYSDgoGdGVuYW50GAEgASgJEgoKAmlkGAIgASgJItEBCgVMaW1pdBIOCgZ0ZW5hbnQYASABKAkSDAoEbmFtZRgCIAEoCRINCgVsaW1pdBgDIAEoBBIWCg53aW5kb3dfc2Vjb25kcxgEIAEoDRILCgNrZXkYBSABKAkSDgoGbWV0aG9kGAYgASgJEhMKC3BhdGhfcHJlZml4GAcgASgJEgwKBGNvc3QYCCABKA0SDgoGc2hhZG93GAkgASgIEg0KBWJ1cnN0GAogASgEEhYKDmNhbGVuZGFyX21vbnRoGAsgASgIEgwKBHBsYW4YDCABKAkiKAoITGltaXRSZWYSDgoGdGVuYW50GAEgASgJEgwKBG5hbWUYAiABKAkiNgoEUGxhbhIKCgJpZBgBIAEoCRIiCgZsaW1pdHMYAiADKAsyEi50b2xsZ2F0ZS52MS5MaW1pdCIVCgdQbGFuUmVmEgoKAmlkGAEgASgJQjlaN2dpdGh1Yi5jb20vdG9sbGdhdGUvdG9sbGdhdGUvYXBpL3RvbGxnYXRlL3YxO3RvbGxnYXRldjFiBnByb3RvMw", [file_google_protobuf_timestamp]);
+  fileDesc("Chh0b2xsZ2F0ZS92MS9jaGFuZ2UucHJvdG8SC3RvbGxnYXRlLnYxIo0GCgZDaGFuZ2USKQoKcHV0X3RlbmFudBgBIAEoCzITLnRvbGxnYXRlLnYxLlRlbmFudEgAEiMKB3B1dF9rZXkYAiABKAsyEC50b2xsZ2F0ZS52MS5LZXlIABIlCghwdXRfcnVsZRgDIAEoCzIRLnRvbGxnYXRlLnYxLlJ1bGVIABInCglwdXRfbGltaXQYBCABKAsyEi50b2xsZ2F0ZS52MS5MaW1pdEgAEikKCnJldm9rZV9rZXkYBSABKAsyEy50b2xsZ2F0ZS52MS5LZXlSZWZIABIrCgtkZWxldGVfcnVsZRgGIAEoCzIULnRvbGxnYXRlLnYxLlJ1bGVSZWZIABItCgxkZWxldGVfbGltaXQYByABKAsyFS50b2xsZ2F0ZS52MS5MaW1pdFJlZkgAEiwKCmV4cGlyZV9rZXkYCCABKAsyFi50b2xsZ2F0ZS52MS5LZXlFeHBpcnlIABIwCg5zdXNwZW5kX3RlbmFudBgJIAEoCzIWLnRvbGxnYXRlLnYxLlRlbmFudFJlZkgAEi8KDXJlc3VtZV90ZW5hbnQYCiABKAsyFi50b2xsZ2F0ZS52MS5UZW5hbnRSZWZIABIuCg1yZXNlcnZlX3Njb3BlGAsgASgLMhUudG9sbGdhdGUudjEuU2NvcGVSZWZIABIuCg1yZWxlYXNlX3Njb3BlGAwgASgLMhUudG9sbGdhdGUudjEuU2NvcGVSZWZIABIlCghwdXRfcGxhbhgNIAEoCzIRLnRvbGxnYXRlLnYxLlBsYW5IABIrCgtkZWxldGVfcGxhbhgOIAEoCzIULnRvbGxnYXRlLnYxLlBsYW5SZWZIABIqCgpwdXRfaXNzdWVyGKAGIAEoCzITLnRvbGxnYXRlLnYxLklzc3VlckgAEjAKDWRlbGV0ZV9pc3N1ZXIYoQYgASgLMhYudG9sbGdhdGUudjEuSXNzdWVyUmVmSAASMQoKcmV2b2tlX2p3dBiiBiABKAsyGi50b2xsZ2F0ZS52MS5Kd3RSZXZvY2F0aW9uSABCBgoEa2luZCKaAQoGVGVuYW50EgoKAmlkGAEgASgJEhgKEGFsbG93X2J5X2RlZmF1bHQYAiABKAgSEQoJc3VzcGVuZGVkGAMgASgIEhEKBHBsYW4YBCABKAlIAIgBARIUCgxrZWVwX2RlZmF1bHQYUCABKAgSFwoJYW5vbnltb3VzGKAGIAEoCEgBiAEBQgcKBV9wbGFuQgwKCl9hbm9ueW1vdXMiFwoJVGVuYW50UmVmEgoKAmlkGAEgASgJIr0BCgNLZXkSCgoCaWQYASABKAkSDgoGdGVuYW50GAIgASgJEg4KBnNjb3BlcxgDIAMoCRIuCgpleHBpcmVzX2F0GAQgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcBIQCghyZXBsYWNlcxgFIAEoCRIMCgRuYW1lGAYgASgJEgwKBGhpbnQYByABKAkSFgoOaWZfc2FtZV9zY29wZXMYUCABKAgSFAoLaWZfbm9fd2lkZXIYmAIgASgIIhkKCFNjb3BlUmVmEg0KBXNjb3BlGAEgASgJIhQKBktleVJlZhIKCgJpZBgBIAEoCSJcCglLZXlFeHBpcnkSCgoCaWQYASABKAkSLgoKZXhwaXJlc19hdBgCIAEoCzIaLmdvb2dsZS5wcm90b2J1Zi5UaW1lc3RhbXASEwoLa2VlcF9zb29uZXIYAyABKAgieQoEUnVsZRIOCgZ0ZW5hbnQYASABKAkSCgoCaWQYAiABKAkSDQoFY2VkYXIYAyABKAkSEQoJYnlfdGVuYW50GAQgASgIEg4KBndlaWdodBgFIAEoDRIOCgZzaGFkb3cYBiABKAgSEwoKcmVhZHNfcGxhbhigBiABKAgiJQoHUnVsZVJlZhIOCgZ0ZW5hbnQYASABKAkSCgoCaWQYAiABKAki0QEKBUxpbWl0Eg4KBnRlbmFudBgBIAEoCRIMCgRuYW1lGAIgASgJEg0KBWxpbWl0GAMgASgEEhYKDndpbmRvd19zZWNvbmRzGAQgASgNEgsKA2tleRgFIAEoCRIOCgZtZXRob2QYBiABKAkSEwoLcGF0aF9wcmVmaXgYByABKAkSDAoEY29zdBgIIAEoDRIOCgZzaGFkb3cYCSABKAgSDQoFYnVyc3QYCiABKAQSFgoOY2FsZW5kYXJfbW9udGgYCyABKAgSDAoEcGxhbhgMIAEoCSIoCghMaW1pdFJlZhIOCgZ0ZW5hbnQYASABKAkSDAoEbmFtZRgCIAEoCSI2CgRQbGFuEgoKAmlkGAEgASgJEiIKBmxpbWl0cxgCIAMoCzISLnRvbGxnYXRlLnYxLkxpbWl0IhUKB1BsYW5SZWYSCgoCaWQYASABKAkifQoGSXNzdWVyEgoKAmlkGAEgASgJEg4KBmlzc3VlchgCIAEoCRIQCghhdWRpZW5jZRgDIAEoCRIUCgx0ZW5hbnRfY2xhaW0YBCABKAkSDwoHdGVuYW50cxgFIAMoCRIMCgRqd2tzGAYgASgJEhAKCGp3a3NfdXJsGAcgASgJIhcKCUlzc3VlclJlZhIKCgJpZBgBIAEoCSJxCg1Kd3RSZXZvY2F0aW9uEg4KBmlzc3VlchgBIAEoCRILCgNqdGkYAiABKAkSDwoHc3ViamVjdBgDIAEoCRIyCg5pc3N1ZWRfdGhyb3VnaBgEIAEoCzIaLmdvb2dsZS5wcm90b2J1Zi5UaW1lc3RhbXBCOVo3Z2l0aHViLmNvbS90b2xsZ2F0ZS90b2xsZ2F0ZS9hcGkvdG9sbGdhdGUvdjE7dG9sbGdhdGV2MWIGcHJvdG8z", [file_google_protobuf_timestamp]);
 
 /**
  * Change is one edit of the policy.
@@ -117,6 +117,28 @@ export type Change = Message<"tollgate.v1.Change"> & {
      */
     value: PlanRef;
     case: "deletePlan";
+  } | {
+    /**
+     * Replaces the issuer whole.
+     *
+     * @generated from field: tollgate.v1.Issuer put_issuer = 800;
+     */
+    value: Issuer;
+    case: "putIssuer";
+  } | {
+    /**
+     * @generated from field: tollgate.v1.IssuerRef delete_issuer = 801;
+     */
+    value: IssuerRef;
+    case: "deleteIssuer";
+  } | {
+    /**
+     * Permanent, even if the issuer is deleted and put again.
+     *
+     * @generated from field: tollgate.v1.JwtRevocation revoke_jwt = 802;
+     */
+    value: JwtRevocation;
+    case: "revokeJwt";
   } | { case: undefined; value?: undefined };
 };
 
@@ -165,6 +187,14 @@ export type Tenant = Message<"tollgate.v1.Tenant"> & {
    * @generated from field: bool keep_default = 80;
    */
   keepDefault: boolean;
+
+  /**
+   * Calls with no credential are decided as this tenant. Only its own permits allow them, and it has no sessions.
+   * At most one tenant has it. In a putTenant, unset leaves it as it is.
+   *
+   * @generated from field: optional bool anonymous = 800;
+   */
+  anonymous?: boolean;
 };
 
 /**
@@ -377,6 +407,13 @@ export type Rule = Message<"tollgate.v1.Rule"> & {
    * @generated from field: bool shadow = 6;
    */
   shadow: boolean;
+
+  /**
+   * Set by the keeper if the rule names `principal.plan`.
+   *
+   * @generated from field: bool reads_plan = 800;
+   */
+  readsPlan: boolean;
 };
 
 /**
@@ -437,7 +474,7 @@ export type Limit = Message<"tollgate.v1.Limit"> & {
   windowSeconds: number;
 
   /**
-   * If set, only calls with this key id are charged.
+   * If set, only calls with this key id are charged. For the subject of a JWT, write ISSUER-ID/SUB.
    *
    * @generated from field: string key = 5;
    */
@@ -564,4 +601,123 @@ export type PlanRef = Message<"tollgate.v1.PlanRef"> & {
  */
 export const PlanRefSchema: GenMessage<PlanRef> = /*@__PURE__*/
   messageDesc(file_tollgate_v1_change, 12);
+
+/**
+ * Issuer is an identity provider whose JWTs stand in place of keys.
+ *
+ * @generated from message tollgate.v1.Issuer
+ */
+export type Issuer = Message<"tollgate.v1.Issuer"> & {
+  /**
+   * Your name for it: up to 64 letters, digits, dots, dashes and underscores. A token's principal is Key::"ID/SUB".
+   *
+   * @generated from field: string id = 1;
+   */
+  id: string;
+
+  /**
+   * What a token's `iss` must be.
+   *
+   * @generated from field: string issuer = 2;
+   */
+  issuer: string;
+
+  /**
+   * What a token's `aud` must be or hold.
+   *
+   * @generated from field: string audience = 3;
+   */
+  audience: string;
+
+  /**
+   * The claim that names the token's tenant. It may be left out if `tenants` names just one.
+   *
+   * @generated from field: string tenant_claim = 4;
+   */
+  tenantClaim: string;
+
+  /**
+   * The tenants that its tokens may name, or ["*"] for any.
+   *
+   * @generated from field: repeated string tenants = 5;
+   */
+  tenants: string[];
+
+  /**
+   * Its public keys, as a JSON Web Key Set.
+   *
+   * @generated from field: string jwks = 6;
+   */
+  jwks: string;
+
+  /**
+   * In place of `jwks`: an HTTPS address, from which keepers keep fetching the set.
+   *
+   * @generated from field: string jwks_url = 7;
+   */
+  jwksUrl: string;
+};
+
+/**
+ * Describes the message tollgate.v1.Issuer.
+ * Use `create(IssuerSchema)` to create a new message.
+ */
+export const IssuerSchema: GenMessage<Issuer> = /*@__PURE__*/
+  messageDesc(file_tollgate_v1_change, 13);
+
+/**
+ * @generated from message tollgate.v1.IssuerRef
+ */
+export type IssuerRef = Message<"tollgate.v1.IssuerRef"> & {
+  /**
+   * @generated from field: string id = 1;
+   */
+  id: string;
+};
+
+/**
+ * Describes the message tollgate.v1.IssuerRef.
+ * Use `create(IssuerRefSchema)` to create a new message.
+ */
+export const IssuerRefSchema: GenMessage<IssuerRef> = /*@__PURE__*/
+  messageDesc(file_tollgate_v1_change, 14);
+
+/**
+ * JwtRevocation refuses one token, or all that a subject has been issued so far. Set either `jti` or `subject`.
+ *
+ * @generated from message tollgate.v1.JwtRevocation
+ */
+export type JwtRevocation = Message<"tollgate.v1.JwtRevocation"> & {
+  /**
+   * The issuer's id.
+   *
+   * @generated from field: string issuer = 1;
+   */
+  issuer: string;
+
+  /**
+   * @generated from field: string jti = 2;
+   */
+  jti: string;
+
+  /**
+   * @generated from field: string subject = 3;
+   */
+  subject: string;
+
+  /**
+   * With `subject`: the latest `iat` that is refused. The keeper sets it to now, plus the clock skew that
+   * is permitted, unless you give an earlier time.
+   *
+   * @generated from field: google.protobuf.Timestamp issued_through = 4;
+   */
+  issuedThrough?: Timestamp;
+};
+
+/**
+ * Describes the message tollgate.v1.JwtRevocation.
+ * Use `create(JwtRevocationSchema)` to create a new message.
+ */
+export const JwtRevocationSchema: GenMessage<JwtRevocation> = /*@__PURE__*/
+  messageDesc(file_tollgate_v1_change, 15);
 

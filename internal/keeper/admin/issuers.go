@@ -1,0 +1,119 @@
+package admin
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/keeper/jwks"
+	"github.com/tollgate/tollgate/internal/keeper/store"
+	"github.com/tollgate/tollgate/internal/policy/jwt"
+)
+
+// ListIssuers lists the identity providers whose JWTs gates accept.
+func (s *Service) ListIssuers(ctx context.Context, req *connect.Request[v1.ListIssuersRequest]) (*connect.Response[v1.ListIssuersResponse], error) {
+	r := new(v1.ListIssuersResponse)
+	return respond(r, s.servePage(ctx, req.Msg, &r.NextPageToken, func(v *store.View, p store.Page) []byte {
+		r.Version = v.Head.Version
+		issuers, next := v.Issuers(p)
+		for _, i := range issuers {
+			keys, _ := jwt.ParseKeySet(i.Keys) // there may be none yet
+			info := &v1.IssuerInfo{Issuer: i.Issuer, Keys: keys.Names()}
+			if err := s.keySets.Failure(i.Id, i.JwksUrl); err != nil {
+				info.FetchError = strings.ToValidUTF8(err.Error(), "?")
+			}
+			r.Issuers = append(r.Issuers, info)
+		}
+		return next
+	}))
+}
+
+// FollowIssuers keeps issuers' keys current until ctx ends.
+func (s *Service) FollowIssuers(ctx context.Context) { s.keySets.Run(ctx) }
+
+func (s *Service) newFollower() *jwks.Follower {
+	f := &jwks.Follower{Fetch: s.FetchKeys, Sources: s.keySources, Save: s.saveKeys, Every: s.Keeper.JWKS.Refresh, Log: s.Logger}
+	promauto.With(s.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tollgate_keeper_issuers_failing", Help: "Issuers whose keys this keeper could not refresh at its last try.",
+	}, func() float64 { return float64(f.Failing()) })
+	return f
+}
+
+func (s *Service) keySources() (sources []jwks.Source, _ error) {
+	err := s.read(func(v *store.View) {
+		for i := range v.IssuersWithURLs {
+			sources = append(sources, sourceOf(i))
+		}
+	})
+	return sources, err
+}
+
+func sourceOf(i store.Issuer) jwks.Source {
+	return jwks.Source{ID: i.GetId(), URL: i.GetJwksUrl(), Keys: i.Keys, Version: i.Version}
+}
+
+// saveKeys commits fetched keys in this keeper's own name, whoever has set it to fetch them.
+func (s *Service) saveKeys(ctx context.Context, from jwks.Source, keys jwt.KeySet) error {
+	ctx = context.WithValue(ctx, callerKey{}, caller{actor: "keeper", role: roleAdmin})
+	fetched := &nodev1.FetchedKeys{Issuer: from.ID, Jwks: keys.String(), Follows: from.Version, Names: keys.Names()}
+	_, err := s.commit(ctx, &nodev1.Command{Kind: &nodev1.Command_FetchedKeys{FetchedKeys: fetched}})
+	if connect.CodeOf(err) == connect.CodeFailedPrecondition {
+		return jwks.ErrOutdated
+	}
+	return err
+}
+
+// firstFetchWait is how long the answer to an edit waits for the keys of the issuers that it puts.
+const firstFetchWait = 2 * time.Second
+
+// fetchFirstKeys fetches the keys of the first few issuers that a saved edit has left without any. Their
+// tokens then work as soon as the edit has been answered, or the answer says why not.
+func (s *Service) fetchFirstKeys(ctx context.Context, changes []*v1.Change, warn func(format string, args ...any)) {
+	if slices.ContainsFunc(changes, store.Revokes) { // its answer must not wait
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, firstFetchWait)
+	defer cancel()
+	for i, c := range changes {
+		if c.GetPutIssuer().GetJwksUrl() == "" {
+			continue
+		}
+		var now store.Issuer
+		if s.read(func(v *store.View) { now = v.Issuer(c.GetPutIssuer().Id) }) != nil || now.GetJwksUrl() == "" || now.Keys != "" {
+			continue
+		}
+		if err := s.keySets.Refresh(ctx, sourceOf(now)); err != nil {
+			warn("changes[%d].putIssuer %q: its tokens are refused until a keeper has fetched its keys, and %s could not: %s",
+				i, now.Id, s.Keeper.Name, strings.ToValidUTF8(err.Error(), "?"))
+		}
+	}
+}
+
+// warnOfUnknownIssuers warns of a saved revocation whose issuer does not exist. It holds if that is put later, but is more likely a slip.
+func (s *Service) warnOfUnknownIssuers(changes []*v1.Change, warn func(format string, args ...any)) {
+	const most = 20 // issuers to look up
+	seen := map[string]bool{"": true}
+	for i, c := range changes {
+		id := c.GetRevokeJwt().GetIssuer()
+		if seen[id] || len(seen) > most {
+			continue
+		}
+		seen[id] = true
+		_ = s.Store.View(func(v *store.View) error { // the edit is saved, whatever the disk says now
+			if v.Issuer(id).Issuer == nil {
+				warn("changes[%d].revokeJwt: there is no issuer %q, so this refuses nothing until one is put with that id: see `tollgate issuer list`", i, id)
+			}
+			return nil
+		})
+	}
+}
+
+// limitsSubject reports whether a change limits the subject of a JWT. A gate of format 8 would charge that limit for every key.
+func limitsSubject(c *v1.Change) bool { return jwt.IsPrincipal(c.GetPutLimit().GetKey()) }

@@ -1,0 +1,149 @@
+package jwks
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/tollgate/tollgate/internal/policy/jwt"
+	"github.com/tollgate/tollgate/internal/sys/clock"
+)
+
+// A Source is an issuer that has an address for its keys, as the log has it.
+type Source struct {
+	ID, URL string
+	Keys    string // as last saved; empty until then
+	Version uint64 // that last changed the issuer or its keys
+}
+
+// ErrOutdated is the error of a Save whose source has changed since it was read.
+var ErrOutdated = errors.New("the issuer changed while its keys were being fetched")
+
+// A Follower keeps issuers' keys current. Every keeper has one, so keys are followed for as long as any keeper can reach their address.
+// A failed fetch changes nothing: gates go on with the last keys, however long the outage lasts.
+type Follower struct {
+	Fetch   func(ctx context.Context, url string) (jwt.KeySet, error)
+	Sources func() ([]Source, error)
+	Save    func(context.Context, Source, jwt.KeySet) error
+	Every   time.Duration
+	Log     *slog.Logger
+
+	mu       sync.Mutex // guards the rest
+	progress map[string]*progress
+}
+
+// progress is how one issuer is being followed.
+type progress struct {
+	url      string
+	busy     bool // Run is fetching it
+	due      time.Time
+	failures int // in a row
+	err      error
+}
+
+const (
+	lookEvery = time.Second // for issuers that are new or due
+	atOnce    = 64          // fetches, so that a few addresses which hang delay no other
+)
+
+// Run follows every source until ctx ends.
+func (f *Follower) Run(ctx context.Context) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	places := make(chan struct{}, atOnce)
+	for clock.Sleep(ctx, lookEvery) {
+		sources, err := f.Sources()
+		if err != nil {
+			continue // the disk has failed, and the keeper is stopping
+		}
+		for s, p := range f.takeDue(sources) {
+			running.Go(func() {
+				places <- struct{}{}
+				defer func() { <-places }()
+				_ = f.Refresh(ctx, s) // it keeps and logs its error
+				f.mu.Lock()
+				defer f.mu.Unlock()
+				p.busy = false
+			})
+		}
+	}
+}
+
+// takeDue marks the sources that are due as busy, and forgets the issuers that have gone.
+func (f *Follower) takeDue(sources []Source) map[Source]*progress {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	due, kept := map[Source]*progress{}, map[string]*progress{}
+	for _, s := range sources {
+		p := f.progressOf(s)
+		kept[s.ID] = p
+		lacksKeys := s.Keys == "" && p.failures == 0 // as when it has been deleted and put again
+		if !p.busy && (lacksKeys || !time.Now().Before(p.due)) {
+			p.busy, due[s] = true, p
+		}
+	}
+	f.progress = kept
+	return due
+}
+
+// progressOf needs f.mu to be held.
+func (f *Follower) progressOf(s Source) *progress {
+	if f.progress == nil {
+		f.progress = map[string]*progress{}
+	}
+	if p := f.progress[s.ID]; p == nil || p.url != s.URL {
+		f.progress[s.ID] = &progress{url: s.URL}
+	}
+	return f.progress[s.ID]
+}
+
+// Refresh fetches a source's keys now, and saves them if they have changed.
+func (f *Follower) Refresh(ctx context.Context, s Source) error {
+	keys, err := f.Fetch(ctx, s.URL)
+	if err == nil && keys.String() != s.Keys {
+		err = f.Save(ctx, s, keys)
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	p := f.progressOf(s)
+	switch {
+	case errors.Is(err, ErrOutdated): // most likely another keeper saved the same keys first
+		p.due = time.Time{}
+		return nil
+	case err == nil:
+		// Keepers that started together drift apart, and so between them see a rotation sooner.
+		p.due, p.failures, p.err = time.Now().Add(f.Every-rand.N(f.Every/4)), 0, nil
+	case ctx.Err() == nil:
+		if p.failures == 0 {
+			f.Log.Warn("cannot refresh an issuer's keys, so gates go on with those that they have", "issuer", s.ID, "error", err)
+		}
+		p.due, p.err = time.Now().Add(min(lookEvery<<min(p.failures, 16), f.Every)), err
+		p.failures++
+	}
+	return err
+}
+
+// Failure returns why the last try for an issuer failed, or nil.
+func (f *Follower) Failure(id, url string) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if p := f.progress[id]; p != nil && p.url == url {
+		return p.err
+	}
+	return nil
+}
+
+// Failing returns for how many issuers the last try failed.
+func (f *Follower) Failing() (n int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, p := range f.progress {
+		if p.err != nil {
+			n++
+		}
+	}
+	return n
+}

@@ -1,0 +1,218 @@
+package store
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/policy/jwt"
+)
+
+// Every gate holds all issuers, and all revocations of JWTs for ever. These decide what entries do, so they can change only with the format.
+const (
+	MaxIssuers = 1000
+	// MaxJWTRevocations is for one credential, so that a stolen one cannot use up everybody's. Each takes a gate about 60 bytes.
+	MaxJWTRevocations = 1_000_000
+)
+
+// These say how long a keeper and then a gate take over an issuer.
+const (
+	issuerCost       = 3 * time.Millisecond // for the largest key set
+	issuerTenantCost = 200 * time.Nanosecond
+)
+
+// IssuerThing names an issuer, apart from the keys that keepers have fetched for it.
+func IssuerThing(id string) Thing { return Thing(issuers.row([]byte(id))) }
+
+// issuerIn returns the id of the issuer that a change puts or deletes, or "".
+func issuerIn(c *tollgatev1.Change) string {
+	return cmp.Or(c.GetPutIssuer().GetId(), c.GetDeleteIssuer().GetId())
+}
+
+// Revokes reports whether a change revokes a key, a JWT or a subject.
+func Revokes(c *tollgatev1.Change) bool { return c.GetRevokeKey() != nil || c.GetRevokeJwt() != nil }
+
+// An Issuer is one as it stands.
+type Issuer struct {
+	*tollgatev1.Issuer        // as it was put; nil if there is none
+	Keys               string // its Jwks, or the set that was last fetched from its JwksUrl
+	Version            uint64 // that last changed either
+}
+
+// Issuer looks one up by its id.
+func (r *reader) Issuer(id string) Issuer {
+	value, _ := r.get(issuers.row([]byte(id)))
+	return r.issuerOf(value)
+}
+
+func (r *reader) issuerOf(value []byte) Issuer {
+	i := Issuer{Issuer: r.changeIn(value).GetPutIssuer(), Version: numberIn(value)}
+	if i.Keys = i.GetJwks(); i.GetJwksUrl() != "" {
+		fetched, _ := r.get(fetchedKeys.row([]byte(i.Id)))
+		i.Keys, i.Version = string(afterNumber(fetched)), max(i.Version, numberIn(fetched))
+	}
+	return i
+}
+
+// Issuers lists them by id.
+func (v *View) Issuers(p Page) ([]*Issuer, []byte) {
+	return list(v, issuers.row(), p, func(_, value []byte) *Issuer { return new(v.issuerOf(value)) })
+}
+
+// IssuersWithURLs yields those whose keys are to be fetched.
+func (v *View) IssuersWithURLs(yield func(Issuer) bool) {
+	for _, value := range v.under(issuers.row()) {
+		if i := v.issuerOf(value); i.JwksUrl != "" && !yield(i) {
+			return
+		}
+	}
+}
+
+// forGates returns the change that gives gates the issuer.
+func (i Issuer) forGates() *tollgatev1.Change {
+	whole := proto.CloneOf(i.Issuer)
+	whole.Jwks, whole.JwksUrl = i.Keys, ""
+	return &tollgatev1.Change{Kind: &tollgatev1.Change_PutIssuer{PutIssuer: whole}}
+}
+
+func (v *View) addIssuer(u *nodev1.Update, _, value []byte) {
+	u.Changes = append(u.Changes, v.issuerOf(value).forGates())
+}
+
+// vetIssuers refuses changes that would take the issuers, or their author's revocations of JWTs, past their bounds.
+func (t *txn) vetIssuers(author *nodev1.Author, changes []*tollgatev1.Change) Result {
+	exists := map[string]bool{} // afterwards
+	for _, c := range changes {
+		if id := issuerIn(c); id != "" {
+			exists[id] = c.GetPutIssuer() != nil
+		}
+	}
+	if len(exists) > 0 {
+		count := t.readNumber(issuerCountRow)
+		for id, will := range exists {
+			if does := t.has(issuers.row([]byte(id))); will && !does {
+				count++
+			} else if does && !will {
+				count--
+			}
+		}
+		if count > MaxIssuers {
+			return refuse(Invalid, "there would be %d issuers, and there may be %d: delete some first", count, MaxIssuers)
+		}
+	}
+	if n := countJWTRevocations(changes); n > 0 && t.readNumber(jwtRevocationCountRow(author))+n > MaxJWTRevocations {
+		return refuse(Invalid, "%s may revoke only %d JWTs and subjects in all, since every gate keeps them for ever. Nothing was revoked: use another token",
+			author.GetActor(), MaxJWTRevocations)
+	}
+	return Result{}
+}
+
+var issuerCountRow = counts.row([]byte{byte(issuers)})
+
+func jwtRevocationCountRow(author *nodev1.Author) []byte {
+	return counts.row([]byte{byte(jwtRevocations)}, auditAccount(author))
+}
+
+func countJWTRevocations(changes []*tollgatev1.Change) (n uint64) {
+	for _, c := range changes {
+		if c.GetRevokeJwt() != nil {
+			n++
+		}
+	}
+	return n
+}
+
+// writeIssuers writes an edit's changes of issuers, and its revocations of JWTs. It completes each revocation of a
+// subject with the time that it reaches, so that the audit trail can repeat it.
+func (t *txn) writeIssuers(author *nodev1.Author, changes []*tollgatev1.Change, u *nodev1.Update) {
+	issOf := map[string]string{} // by id, as of the change that is being written; one that this edit has deleted is still there
+	for _, c := range changes {
+		id := cmp.Or(issuerIn(c), c.GetRevokeJwt().GetIssuer())
+		if id == "" {
+			continue
+		}
+		if _, known := issOf[id]; !known {
+			issOf[id] = t.Issuer(id).GetIssuer()
+		}
+		if r := c.GetRevokeJwt(); r != nil {
+			t.revokeJWT(author, r, issOf[id], u)
+			continue
+		}
+		issOf[id] = cmp.Or(c.GetPutIssuer().GetIssuer(), issOf[id])
+		t.changeIssuer(id, c, u)
+	}
+	if n := countJWTRevocations(changes); n > 0 {
+		row := jwtRevocationCountRow(author)
+		t.set(row, number(t.readNumber(row)+n))
+	}
+}
+
+func (t *txn) changeIssuer(id string, c *tollgatev1.Change, u *nodev1.Update) {
+	row, count := issuers.row([]byte(id)), t.readNumber(issuerCountRow)
+	if t.Issuer(id).GetJwksUrl() != c.GetPutIssuer().GetJwksUrl() {
+		t.delete(fetchedKeys.row([]byte(id)))
+	}
+	if c.GetPutIssuer() == nil {
+		t.deleteChange(row, c, &count, u)
+	} else {
+		t.putChange(row, c, &count, new(nodev1.Update))
+		u.Changes = append(u.Changes, t.Issuer(id).forGates())
+	}
+	t.set(issuerCountRow, number(count))
+}
+
+// revokeJWT reads nothing, so a mass revocation is as quick as one of keys.
+func (t *txn) revokeJWT(author *nodev1.Author, r *tollgatev1.JwtRevocation, iss string, u *nodev1.Update) {
+	through := int64(jwt.Always)
+	if r.Jti == "" {
+		// The author's clock may be slow, and so may the log's time, just after an outage.
+		through = jwt.IssuedThrough(time.UnixMilli(max(author.GetTime(), t.entry.Time)))
+		if r.IssuedThrough != nil {
+			through = min(through, r.IssuedThrough.Seconds)
+		}
+		through = min(max(through, 0), math.MaxUint32)
+		r.IssuedThrough = &timestamppb.Timestamp{Seconds: through}
+	}
+	for _, id := range jwt.RevocationIDs(r, iss) {
+		row := jwtRevocations.row(id[:], number(through))
+		t.set(row, number(t.entry.Index))
+		addJWTRevocation(nil, u, row[1:], nil)
+	}
+}
+
+func addJWTRevocation(_ *View, u *nodev1.Update, key, _ []byte) {
+	if u.RevokedJwts == nil {
+		u.RevokedJwts = new(nodev1.RevokedJwts)
+	}
+	r := u.RevokedJwts
+	r.Ids, r.IssuedThrough = append(r.Ids, key[:idSize]...), append(r.IssuedThrough, uint32(numberIn(key[idSize:])))
+}
+
+// JWTRevokedAt returns the last version, up to one, that made a revocation with some id. It is zero if that is not known.
+func (v *View) JWTRevokedAt(id []byte, upTo uint64) (version uint64) {
+	for _, value := range v.under(jwtRevocations.row(id)) {
+		if at := numberIn(value); at <= upTo {
+			version = max(version, at)
+		}
+	}
+	return version
+}
+
+// putFetchedKeys gives an issuer the keys that a keeper has found at its address.
+func (t *txn) putFetchedKeys(author *nodev1.Author, f *nodev1.FetchedKeys) Result {
+	issuer := t.Issuer(f.Issuer)
+	if issuer.GetJwksUrl() == "" || issuer.Version != f.Follows {
+		return refuse(Precondition, "issuer %s has changed since its keys were fetched", f.Issuer)
+	}
+	t.set(fetchedKeys.row([]byte(f.Issuer)), append(number(t.entry.Index), f.Jwks...))
+	t.record(author, &tollgatev1.AuditRecord{Summary: fmt.Sprintf("fetch the keys of issuer %s: %s", f.Issuer, strings.Join(f.Names, ", "))}, nil, 0)
+	issuer.Keys = f.Jwks
+	return t.publish(&nodev1.Update{Changes: []*tollgatev1.Change{issuer.forGates()}})
+}

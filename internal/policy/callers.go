@@ -1,0 +1,214 @@
+package policy
+
+import (
+	"errors"
+
+	"github.com/tollgate/tollgate/internal/policy/jwt"
+	"github.com/tollgate/tollgate/internal/policy/table"
+	"github.com/tollgate/tollgate/internal/sys/clock"
+)
+
+// This file has the callers that present no key: those with a JWT, and those with no credential at all.
+// A policy with no issuer and no anonymous tenant runs none of it.
+
+// A callerKind is what one version takes a call's credential for.
+type callerKind uint8
+
+const (
+	byKey callerKind = iota // which may be unknown
+	byToken
+	byNobody // it is the anonymous tenant's
+)
+
+// ErrUnverified is the fault of a call whose JWT must go through Verify first. Its reason is Overloaded.
+var ErrUnverified = errors.New("this gate has more new tokens to verify than it has time for")
+
+var errAnonymousSession = errors.New("the tenant for calls with no key cannot have sessions")
+
+// A bearer is what one version knows of a JWT. With neither a token nor a flaw, it is unverified.
+type bearer struct {
+	fingerprint jwt.Fingerprint
+	token       *jwt.Token // nil unless its signature is right
+	flaw        jwt.Flaw
+	revoked     bool
+	revokedBy   table.ID
+}
+
+// verified is the last result of Verify. It outlasts the verdict's reset, so that the call can then
+// be decided even if its token is forged, or has already been pushed out of the cache.
+type verified struct {
+	bearer
+	issuers *jwt.Issuers // that gave it
+	tenants int          // how many there were
+}
+
+// Verify does the slow part for a call that was refused with ErrUnverified. Decide the call again, with the same verdict.
+// That can be refused likewise only if issuers or tenants have changed in between. The first call sizes the cache of tokens.
+func (p *Policy) Verify(call *Call, wall clock.UnixNanos, cacheTokens int, v *Verdict) {
+	view, found := p.view.Load(), &v.verified
+	if view == nil {
+		return
+	}
+	p.makeTokens.Do(func() { p.tokens.Store(jwt.NewCache(cacheTokens)) })
+	tokens := p.tokens.Load()
+	if tokens == nil { // the policy has just been closed
+		return
+	}
+	*found = verified{issuers: view.issuers, tenants: len(view.tenants)}
+	found.fingerprint.Take(call.Key)
+	if t := tokens.Get(&found.fingerprint); t != nil && view.issuers.Backing(t) != nil { // another call brought it first
+		found.token = t
+		return
+	}
+	if found.token, found.flaw = view.issuers.Verify(call.Key); found.token == nil {
+		return
+	}
+	if found.token.TenantNumber = p.names.lookUp(found.token.Tenant); found.token.TenantNumber != 0 {
+		tokens.Add(&found.fingerprint, found.token, wall/1e6)
+	}
+}
+
+// readKeyless finds the tenants of the callers that have no key. Their keys have been looked up already.
+func (p *Policy) readKeyless(view *view, calls []*Call, verdicts []*Verdict) {
+	var room [MaxBatch]*Verdict
+	bearers, tokens := room[:0], p.tokens.Load()
+	for i, v := range verdicts {
+		switch c := &v.caller; {
+		case v.Fault != nil:
+		case c.keyless && view.anonymous != 0:
+			c.kind, c.key, c.profile = byNobody, keyRow{}, profile{tenant: view.anonymous}
+		case view.issuers != nil && (c.tooLong || c.key == keyRow{} && jwt.HasShape(calls[i].Key)):
+			c.kind, c.key, c.profile = byToken, keyRow{}, profile{}
+			c.fingerprint.Take(calls[i].Key)
+			if tokens != nil {
+				tokens.PrefetchSlot(&c.fingerprint)
+			}
+			bearers = append(bearers, v)
+		}
+	}
+	if tokens != nil {
+		for _, v := range bearers {
+			tokens.PrefetchToken(&v.caller.fingerprint)
+		}
+	}
+	for _, v := range bearers {
+		p.readToken(view, tokens, v)
+	}
+}
+
+// readToken fills in what a version knows of a caller's JWT. The cache may be nil.
+func (p *Policy) readToken(view *view, tokens *jwt.Cache, v *Verdict) {
+	c := &v.caller
+	c.token, c.flaw, c.revoked = nil, jwt.Sound, false
+	var issuer *jwt.Issuer
+	if tokens != nil {
+		if t := tokens.Get(&c.fingerprint); t != nil {
+			if issuer = view.issuers.Backing(t); issuer != nil {
+				c.token = t
+			}
+		}
+	}
+	if last := &v.verified; issuer == nil && last.standsFor(&c.fingerprint, view) {
+		if c.token, c.flaw = last.token, last.flaw; c.token != nil {
+			issuer = view.issuers.Backing(c.token)
+		}
+	}
+	if issuer == nil {
+		return
+	}
+	number := c.token.TenantNumber
+	if number == 0 || int(number) >= len(view.tenants) || !issuer.MayName(c.token.Tenant) {
+		c.flaw = jwt.BadTenant
+		return
+	}
+	c.profile.tenant = number
+	if view.revokesJWTs {
+		c.revokedBy, c.revoked = c.token.RevokedBy(func(id [IDSize]byte) (uint32, bool) {
+			return patched(view.patch.revokedJWTs, p.revokedJWTs, id).issuedThrough()
+		})
+	}
+}
+
+// standsFor reports whether Verify would give the same result for a token at some version.
+func (last *verified) standsFor(f *jwt.Fingerprint, view *view) bool {
+	lackedTenant := last.token != nil && last.token.TenantNumber == 0
+	return last.fingerprint == *f && last.issuers == view.issuers && (!lackedTenant || last.tenants == len(view.tenants))
+}
+
+// identifyBearer is the test of a key, for a JWT. now is in Unix milliseconds.
+func (v *Verdict) identifyBearer(now int64) Reason {
+	c := &v.caller
+	if c.token != nil {
+		v.KeyID = c.token.PrincipalID
+	}
+	switch {
+	case c.flaw != jwt.Sound:
+		return KeyUnknown
+	case c.token == nil:
+		v.Fault = ErrUnverified
+		return Overloaded
+	case !c.revoked && c.token.IsEarly(now):
+		c.flaw = jwt.Early
+		return KeyUnknown
+	}
+	v.Tenant, v.TenantNumber = c.tenant.id, c.profile.tenant
+	switch {
+	case c.revoked:
+		return KeyRevoked
+	case c.token.IsExpired(now):
+		return KeyExpired
+	}
+	return Allowed
+}
+
+// IsAnonymous reports whether the call had no credential, and was decided as the tenant for such calls.
+func (v *Verdict) IsAnonymous() bool { return v.caller.kind == byNobody }
+
+// A Bearer is what a verdict says of the call's JWT.
+type Bearer struct {
+	Principal, Tenant string // as the token names them; empty unless its signature is right
+	Flaw              jwt.Flaw
+	RevokedBy         [IDSize]byte // with KeyRevoked: the id of the revocation
+}
+
+// Bearer reports whether the call's credential was taken for a JWT, and what was found.
+func (v *Verdict) Bearer() (b Bearer, ok bool) {
+	c := &v.caller
+	if c.kind != byToken {
+		return b, false
+	}
+	b.Flaw, b.RevokedBy = c.flaw, c.revokedBy
+	if c.token != nil {
+		b.Principal, b.Tenant = c.token.Principal, c.token.Tenant
+	}
+	return b, true
+}
+
+// AppendPrincipal appends the caller's name as a rule would write it: a key's id, or ISSUER-ID/SUB. An anonymous caller has none.
+func (v *Verdict) AppendPrincipal(b []byte) []byte {
+	switch c := &v.caller; {
+	case c.kind == byKey:
+		return v.KeyID.Append(b)
+	case c.kind == byToken && c.token != nil:
+		return append(b, c.token.Principal...)
+	}
+	return b
+}
+
+// ParsePrincipal returns the id of a key, from its 32 hex digits, or of a JWT's subject, from ISSUER-ID/SUB.
+func ParsePrincipal(name string) (KeyID, error) {
+	if jwt.IsPrincipal(name) {
+		return jwt.PrincipalID(name), nil
+	}
+	return ParseKeyID(name)
+}
+
+// A revokedJWTRow is the latest iat that a revocation refuses, above a bit that is always set.
+type revokedJWTRow [1]uint64
+
+func (r revokedJWTRow) issuedThrough() (iat uint32, found bool) { return uint32(r[0] >> 1), r[0] != 0 }
+
+// extend never shortens a revocation, so their order does not matter.
+func (r revokedJWTRow) extend(iat uint32) revokedJWTRow {
+	return revokedJWTRow{max(r[0], uint64(iat)<<1|1)}
+}

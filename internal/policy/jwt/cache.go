@@ -1,0 +1,177 @@
+package jwt
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/rand"
+	"encoding/binary"
+	"math/bits"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"unsafe"
+
+	"github.com/tollgate/tollgate/internal/sys/prefetch"
+)
+
+// A Fingerprint stands for all the bytes of a token. It is their GMAC, under a key that only this process has. That is
+// several times as fast as SHA-256, and nobody can find two tokens with the same one without seeing some. So never show one.
+type Fingerprint [16]byte
+
+var fingerprinter = func() cipher.AEAD {
+	var secret [16]byte
+	_, _ = rand.Read(secret[:])          // documented never to fail
+	block, _ := aes.NewCipher(secret[:]) // these fail only for a wrong size
+	gmac, _ := cipher.NewGCM(block)
+	return gmac
+}()
+
+var nonce [12]byte
+
+// Take makes f the fingerprint of a token.
+func (f *Fingerprint) Take(token []byte) { fingerprinter.Seal(f[:0], nonce[:], nil, token) }
+
+func (f *Fingerprint) home() uint64 { return binary.LittleEndian.Uint64(f[:]) }
+func (f *Fingerprint) tag() uint64  { return binary.LittleEndian.Uint64(f[8:]) | vacated<<1 }
+
+// A Cache holds tokens that have been verified. Reading it takes no lock, and writes nothing.
+//
+// It is a hash table that is at most half full. A token lies within a few slots of its home.
+type Cache struct {
+	slots []slot
+
+	mu         sync.Mutex // guards the rest, and writes to the slots
+	room       int        // bytes
+	hand       int        // the next slot to sweep
+	scopeLists map[string][]string
+}
+
+type slot struct {
+	tag   atomic.Uint64 // unused, vacated, or a part of the token's fingerprint
+	token atomic.Pointer[Token]
+}
+
+const (
+	unused, vacated = 0, 1
+
+	reach = 32 // slots from its home, within which a token lies
+	// sweepSlots is how many slots each Add clears of expired tokens, so that live ones are seldom pushed out for those.
+	sweepSlots = 16
+	// usualBytes is the least that a token counts for. One with long claims counts for what it takes.
+	usualBytes = 320
+	// Most tokens have one of a few lists of scopes, and share it. These bound the lists that are shared.
+	sharedLists, sharedListBytes = 1024, 1024
+)
+
+// NewCache returns a cache with room for so many usual tokens.
+func NewCache(tokens int) *Cache {
+	return &Cache{slots: make([]slot, 2*tokens+reach), room: tokens * usualBytes, scopeLists: map[string][]string{}}
+}
+
+func (c *Cache) near(f *Fingerprint) []slot {
+	home, _ := bits.Mul64(f.home(), uint64(len(c.slots)-reach))
+	return c.slots[home:][:reach]
+}
+
+// PrefetchSlot and then PrefetchToken start to fetch what Get will read.
+func (c *Cache) PrefetchSlot(f *Fingerprint) { prefetch.Line(&c.near(f)[0]) }
+
+func (c *Cache) PrefetchToken(f *Fingerprint) {
+	if s := c.find(f); s != nil {
+		prefetch.Bytes(unsafe.Pointer(s.token.Load()), unsafe.Sizeof(Token{}))
+	}
+}
+
+func (c *Cache) find(f *Fingerprint) *slot {
+	near, wanted := c.near(f), f.tag()
+	for i := range near {
+		switch near[i].tag.Load() {
+		case wanted:
+			return &near[i]
+		case unused:
+			return nil
+		}
+	}
+	return nil
+}
+
+// Get returns the token with a fingerprint, or nil. Ask Issuers.Backing before believing it.
+func (c *Cache) Get(f *Fingerprint) *Token {
+	if s := c.find(f); s != nil {
+		if t := s.token.Load(); t != nil && t.fingerprint == *f {
+			return t
+		}
+	}
+	return nil
+}
+
+// Add keeps a token that nobody else has seen yet, in place of any with its fingerprint. If there is no room
+// it drops others, at random. now is in Unix milliseconds.
+func (c *Cache) Add(f *Fingerprint, t *Token, now int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	t.fingerprint = *f
+	t.bytes = uint32(max(usualBytes, int(unsafe.Sizeof(*t))+len(t.Principal)+len(t.Tenant)+c.shareScopes(t)))
+	for range sweepSlots {
+		s := c.sweep()
+		if old := s.token.Load(); old != nil && old.IsExpired(now) {
+			c.vacate(s)
+		}
+	}
+	s := c.placeFor(f)
+	c.vacate(s)
+	for swept := 0; c.room < int(t.bytes); swept++ {
+		if swept == len(c.slots) {
+			return // it is larger than the whole cache
+		}
+		c.vacate(c.sweep())
+	}
+	c.room -= int(t.bytes)
+	s.token.Store(t)
+	s.tag.Store(f.tag())
+}
+
+// sweep returns each slot in turn, in an order that is scattered. Taken in a row, they would leave the part
+// of the table that is ahead of the hand too full.
+func (c *Cache) sweep() *slot {
+	const stride = 1<<31 - 1 // a prime, so every slot has its turn
+	c.hand = int((uint64(c.hand) + stride) % uint64(len(c.slots)))
+	return &c.slots[c.hand]
+}
+
+// placeFor returns the slot that has a fingerprint, or else the nearest that is free, or else its home.
+func (c *Cache) placeFor(f *Fingerprint) *slot {
+	if s := c.find(f); s != nil {
+		return s
+	}
+	near := c.near(f)
+	for i := range near {
+		if near[i].token.Load() == nil {
+			return &near[i]
+		}
+	}
+	return &near[0]
+}
+
+func (c *Cache) vacate(s *slot) {
+	if old := s.token.Load(); old != nil {
+		c.room += int(old.bytes)
+		s.tag.Store(vacated)
+		s.token.Store(nil)
+	}
+}
+
+// shareScopes gives a token the list of scopes that others have, if it can. It returns the bytes of a list that it has to itself.
+func (c *Cache) shareScopes(t *Token) (bytes int) {
+	name := strings.Join(t.Scopes, " ")
+	bytes = len(name) + cap(t.Scopes)*int(unsafe.Sizeof(name))
+	switch shared, found := c.scopeLists[name]; {
+	case found:
+		t.Scopes = shared
+	case len(c.scopeLists) < sharedLists && bytes <= sharedListBytes:
+		c.scopeLists[name] = t.Scopes
+	default:
+		return bytes
+	}
+	return 0
+}

@@ -1,0 +1,198 @@
+package jwt
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/go-jose/go-jose/v4"
+	"github.com/go-jose/go-jose/v4/json" // which heeds the case of names, and refuses a claim that is given twice
+	josejwt "github.com/go-jose/go-jose/v4/jwt"
+
+	"github.com/tollgate/tollgate/internal/policy/digest"
+)
+
+// Bounds on a token, in bytes.
+const (
+	MaxToken   = 8 << 10
+	MaxSubject = 255 // as in OpenID Connect
+)
+
+// Skew is how far an issuer's clock may be ahead of a gate's. There is no such allowance for exp.
+const Skew = 2 * time.Second
+
+// A Flaw is why a token is not accepted. Decision ids hold these numbers, so add new ones at the end.
+type Flaw uint8
+
+// The flaws. Sound is none.
+const (
+	Sound Flaw = iota
+	Malformed
+	UnknownIssuer
+	WrongAudience
+	UnknownKey
+	BadSignature
+	BadClaims
+	BadTenant
+	Early
+)
+
+var flaws = [...]string{
+	Sound:         "it is sound",
+	Malformed:     "it is malformed, or is not signed with RS256, ES256 or EdDSA",
+	UnknownIssuer: "no issuer has its iss",
+	WrongAudience: "its aud is not its issuer's audience",
+	UnknownKey:    "its issuer has no key with its kid and its algorithm",
+	BadSignature:  "its signature is wrong",
+	BadClaims:     "it lacks exp, iat, sub or its issuer's tenant claim, or one of its claims has the wrong form",
+	BadTenant:     "it names a tenant that does not exist, or that its issuer may not name",
+	Early:         "its iat or its nbf is in the future",
+}
+
+func (f Flaw) String() string {
+	if int(f) >= len(flaws) {
+		return "it has a flaw that only a newer release can name"
+	}
+	return flaws[f]
+}
+
+// A Token is what a JWT with a right signature says.
+type Token struct {
+	fingerprint Fingerprint
+	basis       basis
+
+	PrincipalID [digest.Size]byte
+	expires     int64  // Unix milliseconds
+	begins      int64  // likewise, and earlier by Skew
+	issued      uint32 // Unix seconds
+	// TenantNumber is for the caller of Verify to set, before it shares the token.
+	TenantNumber uint32
+	Scopes       []string // sorted
+
+	revokedBy [4][digest.Size]byte // the ids of the revocations that can refuse it; its subject's come first
+	hasJTI    bool
+	bytes     uint32 // that it counts for in a cache
+	Principal string // ISSUER-ID/SUB
+	Tenant    string
+}
+
+// IsExpired and IsEarly take Unix milliseconds.
+func (t *Token) IsExpired(now int64) bool { return now >= t.expires }
+func (t *Token) IsEarly(now int64) bool   { return now < t.begins }
+
+// HasShape reports at a glance whether a credential could be a JWT. One has three parts, and begins with { in Base64.
+func HasShape(credential []byte) bool {
+	return 0 < len(credential) && len(credential) <= MaxToken && credential[0] == 'e' && bytes.Count(credential, []byte(".")) == 2
+}
+
+// claims are those that Tollgate reads, but for the tenant's. Times may have fractions.
+type claims struct {
+	Issuer    string           `json:"iss"`
+	Audience  josejwt.Audience `json:"aud"`
+	Subject   string           `json:"sub"`
+	ID        string           `json:"jti"`
+	Expires   *float64         `json:"exp"`
+	Issued    *float64         `json:"iat"`
+	NotBefore float64          `json:"nbf"`
+	Scope     josejwt.Audience `json:"scope"` // like aud, it is a string or a list of them
+}
+
+// Verify checks all of a token that depends on neither the time, nor revocations, nor which tenants there are.
+func (s *Issuers) Verify(token []byte) (*Token, Flaw) {
+	signed, err := jose.ParseSignedCompact(string(token), algorithms)
+	if err != nil || bytes.ContainsAny(token, "\r\n") { // which Base64 decoders pass over
+		return nil, Malformed
+	}
+	payload := signed.UnsafePayloadWithoutVerification() // until it is verified, it only picks the keys to try
+	var c claims
+	if json.Unmarshal(payload, &c) != nil {
+		return nil, BadClaims
+	}
+	if s == nil || s.byIss[c.Issuer] == nil {
+		return nil, UnknownIssuer
+	}
+	group := s.byIss[c.Issuer]
+	at := slices.IndexFunc(group.issuers, func(i *Issuer) bool { return c.Audience.Contains(i.spec.Audience) })
+	if at < 0 {
+		return nil, WrongAudience
+	}
+	issuer, flaw := group.issuers[at], UnknownKey
+	for i, k := range issuer.keys {
+		if !k.suits(signed.Signatures[0].Protected) {
+			continue
+		}
+		if _, err := signed.Verify(k.Key); err == nil {
+			return issuer.read(&c, payload, group.bases[at][i])
+		}
+		flaw = BadSignature
+	}
+	return nil, flaw
+}
+
+// read makes a Token of claims that the issuer has signed.
+func (i *Issuer) read(c *claims, payload []byte, b basis) (*Token, Flaw) {
+	tenant := i.tenantIn(payload)
+	if c.Expires == nil || c.Issued == nil || !IsSubject(c.Subject) || tenant == "" {
+		return nil, BadClaims
+	}
+	t := &Token{
+		basis: b, Principal: i.spec.Id + "/" + c.Subject, Tenant: tenant, hasJTI: c.ID != "",
+		expires: millis(*c.Expires), begins: millis(max(*c.Issued, c.NotBefore)) - Skew.Milliseconds(), issued: uint32(millis(*c.Issued) / 1000),
+		Scopes: scopesIn(c.Scope),
+	}
+	t.PrincipalID = PrincipalID(t.Principal)
+	copy(t.revokedBy[:], subjectRevocations(i.spec.Id, i.spec.Issuer, c.Subject))
+	copy(t.revokedBy[2:], tokenRevocations(i.spec.Id, i.spec.Issuer, c.ID))
+	return t, Sound
+}
+
+// tenantIn returns the tenant that a token names, or "".
+func (i *Issuer) tenantIn(payload []byte) string {
+	if i.spec.TenantClaim == "" {
+		return i.soleTenant()
+	}
+	var all map[string]any
+	if json.Unmarshal(payload, &all) != nil {
+		return ""
+	}
+	tenant, _ := all[i.spec.TenantClaim].(string)
+	return tenant
+}
+
+// scopesIn returns the scopes of a claim in order, in no more memory than they need.
+func scopesIn(claim []string) []string {
+	scopes := slices.Compact(slices.Sorted(strings.FieldsSeq(strings.Join(claim, " "))))
+	return strings.Fields(strings.Clone(strings.Join(scopes, " ")))
+}
+
+// millis converts a claim's time, and holds it to the years from 1970 to 2106.
+func millis(seconds float64) int64 { return int64(min(max(seconds, 0), math.MaxUint32) * 1000) }
+
+// IsSubject reports whether a sub can stand in a principal. That travels in a header, which drops the spaces around it. The mark
+// for a broken character is refused because JSON's decoder writes it for any of them, so two subjects could pass for one.
+func IsSubject(s string) bool {
+	isHidden := func(r rune) bool { return !unicode.IsGraphic(r) || r == utf8.RuneError }
+	return s != "" && len(s) <= MaxSubject && strings.TrimSpace(s) == s && !strings.ContainsFunc(s, isHidden)
+}
+
+// MaxIssuerID is the length of an issuer's id at most.
+const MaxIssuerID = 64
+
+// IsIssuerID reports whether a name can be an issuer's id. That has no slash, so a principal can be read in only one way.
+func IsIssuerID(id string) bool {
+	const allowed = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789.-_"
+	return id != "" && len(id) <= MaxIssuerID && strings.Trim(id, allowed) == ""
+}
+
+// IsPrincipal reports whether a name has the form ISSUER-ID/SUB.
+func IsPrincipal(name string) bool {
+	issuer, subject, _ := strings.Cut(name, "/")
+	return IsSubject(subject) && IsIssuerID(issuer)
+}
+
+// PrincipalID returns what stands for ISSUER-ID/SUB where a key has its id. No key has it, since none holds a zero byte.
+func PrincipalID(principal string) [digest.Size]byte { return digest.Of([]byte("\x00" + principal)) }
