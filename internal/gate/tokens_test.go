@@ -203,9 +203,14 @@ func BenchmarkForgedToken(t *testing.B) {
 			b.load(1, 10)
 			b.prove(1, 10, -time.Hour)
 			b.trust(key)
-			real, other := key.Sign(claimsOf(1)), key.Sign(claimsOf(2))
-			c, a := callFrom("192.0.2.1", real[:strings.LastIndexByte(real, '.')]+other[strings.LastIndexByte(other, '.'):]), new(Answer)
-			for t.ReportAllocs(); t.Loop(); {
+			forge := func(n int) *Call {
+				real, other := key.Sign(claimsOf(n)), key.Sign(claimsOf(0))
+				return callFrom("192.0.2.1", real[:strings.LastIndexByte(real, '.')]+other[strings.LastIndexByte(other, '.'):])
+			}
+			c, next, a := forge(1), forge(2), new(Answer) // two, since an answer remembers the last
+			t.ReportAllocs()
+			for t.Loop() {
+				c, next = next, c
 				if b.Decide(c, a); a.Reason != policy.KeyUnknown {
 					t.Fatal(a.Reason)
 				}

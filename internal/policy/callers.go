@@ -122,8 +122,11 @@ func (p *Policy) readToken(view *view, tokens *jwt.Cache, v *Verdict) {
 		return
 	}
 	c.profile.tenant = number
-	if view.revokesJWTs {
+	if view.revokedFilter != nil {
 		c.revokedBy, c.revoked = c.token.RevokedBy(func(id [IDSize]byte) (uint32, bool) {
+			if !view.revokedFilter.mayHold(id) {
+				return 0, false
+			}
 			return patched(view.patch.revokedJWTs, p.revokedJWTs, id).issuedThrough()
 		})
 	}
@@ -201,14 +204,4 @@ func ParsePrincipal(name string) (KeyID, error) {
 		return jwt.PrincipalID(name), nil
 	}
 	return ParseKeyID(name)
-}
-
-// A revokedJWTRow is the latest iat that a revocation refuses, above a bit that is always set.
-type revokedJWTRow [1]uint64
-
-func (r revokedJWTRow) issuedThrough() (iat uint32, found bool) { return uint32(r[0] >> 1), r[0] != 0 }
-
-// extend never shortens a revocation, so their order does not matter.
-func (r revokedJWTRow) extend(iat uint32) revokedJWTRow {
-	return revokedJWTRow{max(r[0], uint64(iat)<<1|1)}
 }

@@ -6,7 +6,6 @@ import (
 	"net/url"
 	"slices"
 
-	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/policy/jwt"
 )
@@ -99,9 +98,4 @@ func (d *draft) putIssuer(id string, issuer *jwt.Issuer) {
 		d.issuerEdits = map[string]*jwt.Issuer{}
 	}
 	d.issuerEdits[id] = issuer
-}
-
-func writeRevokedJWTs(u *nodev1.Update, to rows[revokedJWTRow]) {
-	revoked := u.GetRevokedJwts()
-	to.Update(revoked.GetIds(), func(i int, old revokedJWTRow) revokedJWTRow { return old.extend(revoked.IssuedThrough[i]) })
 }
