@@ -28,10 +28,11 @@ const (
 // Set is the data of one scenario. Its keys are laid out in this order: the
 // named tenants', the crowd's by rank, the dead.
 type Set struct {
-	Seed   uint64
-	Groups []Group
-	Shapes []Shape
-	Crowd  *Population
+	Seed    uint64
+	Groups  []Group
+	Shapes  []Shape
+	Crowd   *Population
+	Keyless *Keyless // nil unless the mix has such callers
 
 	s           *scenario.Scenario
 	tenants     int      // in the crowd
@@ -69,6 +70,9 @@ func New(s *scenario.Scenario, seed uint64) *Set {
 	d.dead = uint32(max(2, s.Data.Keys.Int()/200))
 	for rank := range d.tenants + 1 {
 		d.first = append(d.first, next+uint32(d.before(rank, s.Data.Keys.Int()-int(d.dead), 3)))
+	}
+	if s.Mix.Keyless > 0 {
+		d.Keyless = newKeyless(d)
 	}
 	return d
 }

@@ -41,6 +41,13 @@ func (o *operator) draw() []aimed {
 		}
 		put := &tollgatev1.Key{Id: record.KeyID(d.Seed, key), Tenant: d.Tenant(rank), Scopes: data.ReadWrite}
 		return []aimed{o.change(key, &tollgatev1.Change{Kind: &tollgatev1.Change_PutKey{PutKey: put}})}
+	case scenario.Keyless:
+		var series []aimed
+		edits, caller := d.Keyless.DrawChanges(r)
+		for _, edit := range edits {
+			series = append(series, o.change(caller, edit))
+		}
+		return series
 	case scenario.EditRule:
 		return o.editRule(rank, key)
 	case scenario.EditLimit:

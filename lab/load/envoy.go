@@ -106,8 +106,11 @@ func (e *envoyLine) send(p *pending) bool {
 // encode builds the call's message from the inside out.
 func (e *envoyLine) encode(p *pending) {
 	s := &e.shapes[p.Route].envoy
-	e.value = record.AppendKey(append(e.value[:0], "Bearer "...), e.Data.Seed, p.Key)
-	e.headers = appendEnvoyHeader(e.headers[:0], "authorization", e.value)
+	var presents bool
+	e.value, presents = e.Data.AppendCredential(append(e.value[:0], "Bearer "...), p.Key)
+	if e.headers = e.headers[:0]; presents {
+		e.headers = appendEnvoyHeader(e.headers, "authorization", e.value)
+	}
 	if p.Session != 0 {
 		e.headers = appendEnvoyHeader(e.headers, "tollgate-session", p.session)
 	}

@@ -24,8 +24,10 @@ func dialHTTP(c *client, url string) line {
 func SocketBeside(address string) string { return "@tollgate-lab/" + address }
 
 func (c *client) appendRequest(b []byte, p *pending) []byte {
-	b = append(b, "GET /v1/check HTTP/1.1\r\nHost: gate\r\nAuthorization: Bearer "...)
-	b = append(record.AppendKey(b, c.Data.Seed, p.Key), "\r\n"...)
+	b = append(b, "GET /v1/check HTTP/1.1\r\nHost: gate\r\n"...)
+	if with, presents := c.Data.AppendCredential(append(b, "Authorization: Bearer "...), p.Key); presents {
+		b = append(with, "\r\n"...)
+	}
 	b = append(b, c.shapes[p.Route].headers...)
 	if p.Session != 0 {
 		b = append(append(append(b, "Tollgate-Session: "...), p.session...), "\r\n"...)

@@ -84,9 +84,17 @@ func (s *Seeder) Finish(ctx context.Context, dir string, clockError time.Duratio
 	if err := s.apply(ctx, "limits", append(limits, data.BlockRule(true))); err != nil { // never nothing, so that a version comes back
 		return err
 	}
+	var keyless record.Edits
+	var callers []record.Caller
+	if k := s.Data.Keyless; k != nil {
+		keyless, callers = k.Policy(), k.Callers
+		if err := s.apply(ctx, "issuers", keyless); err != nil {
+			return err
+		}
+	}
 	setup := &record.Setup{
 		Seed: s.Data.Seed, ClockError: clockError, Used: s.Used, Version: s.version.Load(),
-		Policy: slices.Concat(s.Data.Tenants(), s.Data.Rules(), plans, limits), Keys: s.Data.Keys(), Attrs: data.Attrs,
+		Policy: slices.Concat(s.Data.Tenants(), s.Data.Rules(), plans, limits, keyless), Keys: s.Data.Keys(), Attrs: data.Attrs, Callers: callers,
 	}
 	for _, shape := range s.Data.Shapes {
 		setup.Routes, setup.Addresses = append(setup.Routes, shape.Route), append(setup.Addresses, shape.Address)

@@ -168,4 +168,29 @@ var Bugs = []Bug{
 			{"internal/keeper/store/tail.go", "t.since(history, index, t.confirmed)", "t.since(history, index, ^uint64(0))"},
 		},
 	},
+	{
+		Name: "remember-a-withdrawn-key", Promise: verify.SameAnswer, Scenario: "keyless",
+		About: "a gate goes on accepting a JWT that it has seen, after its issuer has withdrawn the key",
+		Edits: []Edit{{"internal/policy/jwt/issuers.go", "delete(s.byBasis, b)", "_ = b"}},
+	},
+	{
+		Name: "forget-revoked-jwts", Promise: verify.Revoked, Scenario: "keyless",
+		About: "a gate that starts again does not load the revocations of JWTs",
+		Edits: []Edit{{"internal/policy/apply.go", "\twriteRevokedJWTs(u, p.revokedJWTs)\n", ""}},
+	},
+	{
+		Name: "take-empty-for-none", Promise: verify.SameAnswer, Scenario: "keyless",
+		About: "a call with an empty credential is decided as the anonymous tenant",
+		Edits: []Edit{{"internal/policy/decide.go", " && !call.BadCredential", ""}},
+	},
+	{
+		Name: "permit-strangers", Promise: verify.SameAnswer, Scenario: "keyless",
+		About: "a permit for all tenants allows a call with no credential",
+		Edits: []Edit{{"internal/policy/decide.go", "case v.TenantNumber == view.anonymous:", "case false:"}},
+	},
+	{
+		Name: "see-another-plan", Promise: verify.SameAnswer, Scenario: "keyless",
+		About: "the rules of a tenant on no plan see the plan of the call before",
+		Edits: []Edit{{"internal/policy/decide.go", "len(plan)+len(f.Plan) > 0", "len(plan) > 0"}},
+	},
 }

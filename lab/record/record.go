@@ -54,6 +54,7 @@ type Setup struct {
 	Routes    []Route
 	Addresses []string
 	Attrs     []map[string]string // names in lower case; Attrs[0] should be empty
+	Callers   []Caller            // see FirstCaller
 }
 
 // KeyRange describes the keys First to First+Count-1. Ranges do not overlap.

@@ -158,7 +158,7 @@ func (f *flaws) data(s *Scenario) {
 	d, m := s.Data, s.Mix
 	f.require(d.Tenants >= 1 && d.Keys >= 4*d.Tenants && d.Keys <= 1e9, "data: have a tenant or more, four keys or more for each, and at most 1000M keys")
 	f.require(len(d.Use) == 2 && 0 < d.Use[0] && d.Use[0] <= d.Use[1], "data: write use as a range, like [5%%, 80%%]")
-	f.require(m.Unknown+m.Dead+m.Changed+m.Sessions+m.Hops <= 1, "mix: unknown, dead, changed, sessions and hops add up to over 100%%")
+	f.require(m.Unknown+m.Dead+m.Changed+m.Keyless+m.Sessions+m.Hops <= 1, "mix: unknown, dead, changed, keyless, sessions and hops add up to over 100%%")
 	f.require(m.SessionTTL >= time.Second, "mix: session_ttl must be a second or more")
 	f.require(slices.IsSorted(d.Plans), "data: write the plans in rising order")
 	f.require(d.Active <= d.Tenants, "data: more tenants are active than there are")
@@ -166,7 +166,8 @@ func (f *flaws) data(s *Scenario) {
 	f.require(d.LongLimit == 0 || d.Plans != nil && d.LongLimit >= time.Second, "data: long_limit is a window, as in 24h, and needs plans")
 	f.weights("region", d.SessionsIn, wan.Regions...)
 	f.weights("window", d.Windows, "1s", "10s", "1m", "1h", "24h")
-	f.weights("kind of change", s.Changes.Kinds, slices.Sorted(maps.Keys(usualKinds))...)
+	f.weights("kind of change", s.Changes.Kinds, append(slices.Sorted(maps.Keys(usualKinds)), Keyless)...)
+	f.require(m.Keyless > 0 || s.Changes.Kinds[Keyless] == 0, "changes: the kind keyless needs some keyless calls in the mix")
 }
 
 func (f *flaws) phases(ps Phases) {

@@ -182,6 +182,7 @@ type Mix struct {
 	Unknown  Number `yaml:"unknown"`  // calls with a key that never existed
 	Dead     Number `yaml:"dead"`     // with one revoked or expired before the run
 	Changed  Number `yaml:"changed"`  // with one that a change is about to touch, or just did
+	Keyless  Number `yaml:"keyless"`  // with a JWT, or with no credential
 	Sessions Number `yaml:"sessions"` // with a session
 	Tokens   Number `yaml:"tokens"`   // with the highest version that their client has seen
 	Hops     Number `yaml:"hops"`     // with a version or a session that was acknowledged, anywhere, an instant ago
@@ -220,6 +221,7 @@ const (
 	EditRule  = "rule"
 	EditLimit = "limit"
 	Suspend   = "suspend"
+	Keyless   = "keyless" // a change of the issuer, the anonymous tenant or a plan, or the revocation of a JWT
 )
 
 // Changes is what operators do during the run.

@@ -61,6 +61,9 @@ func (v *verifier) tell(c *record.Call) string {
 	route := v.setup.Routes[c.Route]
 	s := fmt.Sprintf("%s client %d sent %s %s from %s with key %d (%s)", clock(c.Sent), c.Client,
 		route.Method, route.URI, v.setup.Addresses[c.Address], c.Key, record.KeyID(v.setup.Seed, c.Key))
+	if who := v.setup.Caller(c.Key); who != nil {
+		s += fmt.Sprintf(", which stands for %+v", *who)
+	}
 	if c.Session != 0 {
 		s += fmt.Sprintf(", session %d", c.Session)
 	}

@@ -28,6 +28,9 @@ type model struct {
 	global   ruleSet
 	rules    map[string]*rule // by text
 	scopes   map[string]*scopes
+	keyless
+
+	seesPlans bool // some rule may depend on its tenant's plan
 }
 
 type tenant struct {
@@ -38,6 +41,7 @@ type tenant struct {
 	asParent  types.EntityUIDSet
 	allows    cell[bool] // by default
 	suspended cell[bool]
+	anonymous cell[bool]
 	rules     ruleSet
 	plan      cell[*plan]
 	limits    []*namedLimit
@@ -56,9 +60,14 @@ type keyState struct {
 type profile struct {
 	tenant *tenant
 	scopes *scopes
+	name   string // of the principal, if that is not a key
+	plan   string // the tenant's, if the model seesPlans
 }
 
-type scopes struct{ attributes types.Record }
+type scopes struct {
+	set        types.Set
+	attributes types.Record // of a principal on no plan
+}
 
 type keyRange struct {
 	first, last uint32
@@ -88,6 +97,7 @@ func newModel(setup *record.Setup, cs *changes) (*model, error) {
 		ip, _ := types.ParseIPAddr(text) // a call from a bad address is a bad request
 		m.addresses = append(m.addresses, ip)
 	}
+	m.readCallers()
 	for _, r := range setup.Keys {
 		if r.Count > 0 {
 			m.ranges = append(m.ranges, keyRange{r.First, r.First + r.Count - 1, keyState{m.profile(r.Tenant, r.Scopes), r.Expires * 1e9, r.Revoked}})
@@ -144,7 +154,7 @@ func (m *model) edit(by *change, edits record.Edits, keys []uint32) error {
 		if id != "" && byID[id] == nil {
 			return fmt.Errorf("the record does not give the index of key %s", id)
 		}
-		if !m.editKey(by, e, byID[id]) && !m.editTenant(by, e) {
+		if !m.editKey(by, e, byID[id]) && !m.editTenant(by, e) && !m.editKeyless(by, e) {
 			return fmt.Errorf("the verifier does not know the edit %s", editName(e))
 		}
 	}
@@ -161,18 +171,25 @@ func (m *model) editKey(by *change, e *tollgatev1.Change, k *key) bool {
 	case e.GetExpireKey() != nil:
 		k.expires.put(by, expiry(e.GetExpireKey().ExpiresAt))
 	default:
-		k.revoked.put(by, true)
-		if by.doubt == nil && (k.revocation == nil || by.acked < k.revocation.acked) {
-			k.revocation, by.revokes = by, true
-		}
+		k.revoke(by)
 	}
 	return true
+}
+
+func (k *key) revoke(by *change) {
+	k.revoked.put(by, true)
+	if by.doubt == nil && (k.revocation == nil || by.acked < k.revocation.acked) {
+		k.revocation, by.revokes = by, true
+	}
 }
 
 func (m *model) editTenant(by *change, e *tollgatev1.Change) bool {
 	switch e := e.Kind.(type) {
 	case *tollgatev1.Change_PutTenant:
 		m.tenant(e.PutTenant.Id).allows.put(by, e.PutTenant.AllowByDefault)
+		if on := e.PutTenant.Anonymous; on != nil {
+			m.setAnonymous(by, m.tenant(e.PutTenant.Id), *on)
+		}
 		if e.PutTenant.Plan != nil {
 			m.tenant(e.PutTenant.Id).plan.put(by, m.plan(*e.PutTenant.Plan))
 		}
@@ -226,15 +243,24 @@ func (m *model) ruleSet(tenant string) *ruleSet {
 }
 
 func (m *model) profile(tenant string, names []string) profile {
+	return profile{tenant: m.tenant(tenant), scopes: m.scopesNamed(names)}
+}
+
+func (m *model) scopesNamed(names []string) *scopes {
 	joined := strings.Join(names, "\x00")
 	if m.scopes[joined] == nil {
 		var values []types.Value
 		for _, name := range names {
 			values = append(values, types.String(name))
 		}
-		m.scopes[joined] = &scopes{types.NewRecord(types.RecordMap{"scopes": types.NewSet(values...)})}
+		set := types.NewSet(values...)
+		m.scopes[joined] = &scopes{set, attributesOf(set, "")}
 	}
-	return profile{m.tenant(tenant), m.scopes[joined]}
+	return m.scopes[joined]
+}
+
+func attributesOf(scopes types.Set, plan string) types.Record {
+	return types.NewRecord(types.RecordMap{"scopes": scopes, "plan": types.String(plan)})
 }
 
 // touch gives a key a history, which begins with the initial data.

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"hash/maphash"
 	"strings"
 
@@ -48,6 +49,7 @@ func newOracle(m *model) *oracle {
 func (o *oracle) judge(c *record.Call, p profile, allowByDefault bool, w *world) (record.Reason, *rule) {
 	o.call, o.profile, o.built = c, p, false
 	var forbid, permit *rule
+	var mayPermit bool
 	visit := func(entries []entry) {
 		for _, e := range entries {
 			switch {
@@ -56,13 +58,15 @@ func (o *oracle) judge(c *record.Call, p profile, allowByDefault bool, w *world)
 				if o.inForce(e, w) {
 					forbid = e.rule
 				}
-			case permit == nil && !allowByDefault && o.inForce(e, w):
+			case permit == nil && mayPermit && o.inForce(e, w):
 				permit = e.rule
 			}
 		}
 	}
 	path, address := o.model.path(c), o.model.addresses[c.Address].Addr()
+	mayPermit = !allowByDefault && !p.tenant.anonymous.at(w) // only its own permits count for the anonymous tenant
 	o.model.global.candidates(path, address, visit)
+	mayPermit = !allowByDefault
 	p.tenant.rules.candidates(path, address, visit)
 	switch {
 	case forbid != nil:
@@ -100,7 +104,7 @@ func (o *oracle) build() {
 	if o.built {
 		return
 	}
-	q := (readsAll &^ (readsKey | readsTenant | readsScopes)).question(o.call, o.profile)
+	q := (readsAll &^ (readsKey | readsTenant | readsScopes | readsPlan)).question(o.call, o.profile)
 	v, ok := o.views[q]
 	if !ok {
 		if len(o.views) >= maxViews {
@@ -110,8 +114,11 @@ func (o *oracle) build() {
 		o.views[q] = v
 	}
 	o.built, o.request, o.resource = true, v.request, v.resource
-	o.request.Principal = types.NewEntityUID("Key", types.String(record.KeyID(o.model.setup.Seed, o.call.Key)))
+	o.request.Principal = types.NewEntityUID("Key", types.String(cmp.Or(o.profile.name, record.KeyID(o.model.setup.Seed, o.call.Key))))
 	o.principal = types.Entity{UID: o.request.Principal, Parents: o.profile.tenant.asParent, Attributes: o.profile.scopes.attributes}
+	if o.profile.plan != "" {
+		o.principal.Attributes = attributesOf(o.profile.scopes.set, o.profile.plan)
+	}
 }
 
 // Get makes the oracle the store of the call's entities.

@@ -8,13 +8,14 @@ import (
 
 // plan is the history of one plan: its limits by name, or nil while it does not exist.
 type plan struct {
+	id string
 	cell[map[string]*tollgatev1.Limit]
 }
 
 // plan returns the history of a plan, or nil for the empty id.
 func (m *model) plan(id string) *plan {
 	if id != "" && m.plans[id] == nil {
-		m.plans[id] = new(plan)
+		m.plans[id] = &plan{id: id}
 	}
 	return m.plans[id]
 }

@@ -69,6 +69,7 @@ func (m *model) compile(workers int) {
 			rules[i].policy, rules[i].reads, rules[i].guards = p, readsOf(tree), guardsOf(tree)
 		}
 	})
+	m.seesPlans = slices.ContainsFunc(rules, func(r *rule) bool { return r.reads&readsPlan != 0 })
 	m.global.index()
 	for _, t := range m.tenants {
 		t.rules.index()

@@ -15,12 +15,13 @@ import (
 
 // reads is the set of a call's facts that a rule can depend on. Calls that
 // agree on them are the same case.
-type reads uint8
+type reads uint16
 
 const (
 	readsKey reads = 1 << iota
 	readsTenant
 	readsScopes
+	readsPlan
 	readsRoute
 	readsAttrs
 	readsAddress
@@ -31,6 +32,7 @@ const (
 
 var attributeReads = map[string]reads{
 	"principal.scopes": readsScopes,
+	"principal.plan":   readsPlan,
 	"resource.path":    readsRoute,
 	"resource.depth":   readsRoute,
 	"context.ip":       readsAddress,
@@ -78,7 +80,7 @@ func readsOf(p *ast.Policy) (all reads) {
 
 func (r reads) question(c *record.Call, p profile) question {
 	return question{
-		profile:   profile{only(r&readsTenant, p.tenant), only(r&readsScopes, p.scopes)},
+		profile:   profile{only(r&readsTenant, p.tenant), only(r&readsScopes, p.scopes), only(r&readsKey, p.name), only(r&readsPlan, p.plan)},
 		key:       only(r&readsKey, c.Key),
 		route:     only(r&readsRoute, c.Route),
 		attrs:     only(r&readsAttrs, c.Attrs),

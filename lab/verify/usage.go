@@ -155,6 +155,9 @@ func (v *verifier) boundUsage(events *record.Events, blocks []record.Block, bill
 // tenantsPut returns the tenants that changes gave each key, or may have.
 func (v *verifier) tenantsPut(events *record.Events) map[uint32][]string {
 	put := map[uint32][]string{}
+	for n := range v.setup.Callers {
+		put[record.FirstCaller+uint32(n)] = v.model.tenantsOf(&v.setup.Callers[n])
+	}
 	for _, ch := range events.Changes {
 		indexes := map[string]uint32{}
 		for _, index := range ch.Keys {
