@@ -26,7 +26,7 @@ It is a list and not a switch, so that allowing one provider does not open the k
 
 ## Callers with no key, and the plan
 
-An anonymous call is one with no credential at all. On the stream, an absent key and an empty one looked the same, so a call gained `bad_credential`. The Go client also sent a keyless call of its own, to test a version token,
-and took any answer but `key_unknown` for the caller's. With an anonymous tenant that would have allowed a wrong key, so the client now marks that call too. Older Go clients must be upgraded first.
+An anonymous call is one with no credential at all. On the stream, an absent key and an empty one looked the same, so a call gained `bad_credential`. Both clients also sent a keyless call of their own, to test a version token,
+and took any answer but `key_unknown` for the caller's. With an anonymous tenant the Go client would have allowed a wrong key, and the TypeScript one refused a right one, so they now mark that call too. Older clients must be upgraded first.
 
 Before rules could see the plan, `principal has plan` was valid, and false. A keeper marks each rule that names the plan, which also keeps it out of a cluster in format 8, and a rule without the mark is compiled as it was.

@@ -236,8 +236,8 @@ export class Gates {
       return readAnswer(await exchange(gate, { ...request, headers, timeoutMs: request.timeoutMs + this.#maxWaitMs }));
     };
     if (callersToken > 0n && callersToken < clientsToken) {
-      // A gate judges the version before the key, so a call without a key tests the token and spends nothing.
-      const probe = await ask({ "x-forwarded-method": "GET", "x-forwarded-uri": "/", "x-forwarded-for": request.headers["x-forwarded-for"] }, callersToken);
+      // A gate judges the version before the key, so a call with an empty one tests the token and spends nothing. With none, it could be anonymous.
+      const probe = await ask({ authorization: "Bearer", "x-forwarded-method": "GET", "x-forwarded-uri": "/", "x-forwarded-for": request.headers["x-forwarded-for"] }, callersToken);
       if (probe.reason === undefined) throw new Error(`${gate.url.host} allowed a call with no key`);
       if (probe.reason !== "key_unknown") return probe;
     }

@@ -53,7 +53,7 @@ test("a caller's version that a restore has lost is refused, though the client h
   let charged = 0;
   const gates = await standIn(t, ({ headers }) => {
     const token = BigInt(`${headers["tollgate-min-version"]}`);
-    const reason = token === lost ? "version_lost" : headers.authorization ? undefined : "key_unknown";
+    const reason = token === lost ? "version_lost" : headers.authorization?.startsWith("Bearer ") ? undefined : "key_unknown";
     if (reason) return { "tollgate-decision": "deny", "tollgate-reason": reason, "tollgate-version": "100" };
     charged++;
     return { "tollgate-version": "100", "token-shown": `${token}` };

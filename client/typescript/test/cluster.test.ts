@@ -83,6 +83,7 @@ test("a JWT stands for a key, and a bad credential is not taken for none", async
   const answer = await gates.check({ ...get, key: jwt });
   assert.deepEqual([answer.tenant, answer.keyId, answer.scopes], [tenant, "ts/alice", ["read"]]);
   assert.equal((await gates.check(get)).tenant, "ts-public");
+  assert.equal((await gates.check({ ...get, key: jwt, minVersion: 1n })).tenant, tenant); // the client tests such a token with a call of its own
   for (const bad of [{ key: "" }, { authorization: "" }, { key: " " }]) assert.equal((await gates.check({ ...get, ...bad })).reason, "key_unknown");
 
   const check = middleware(gates, { keyHeader: "X-Api-Key" });
