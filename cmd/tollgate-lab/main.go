@@ -8,6 +8,7 @@ import (
 	"math/big"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -40,6 +41,7 @@ func rootCommand() *cobra.Command {
 	root.AddCommand(spendableCommand())
 	root.AddCommand(runCommand(), seedCommand(), driveCommand(), reportCommand(), idleCommand())
 	readDecimals(root)
+	warnOfRepeats(root)
 	return root
 }
 
@@ -63,4 +65,31 @@ func (d decimal) Set(text string) error {
 		return errors.New("it is not a whole number")
 	}
 	return d.Value.Set(n.String())
+}
+
+// warnOfRepeats makes flags say when one value takes the place of another. That is no error, since it is how FLAGS overrides the Makefile's.
+func warnOfRepeats(cmd *cobra.Command) {
+	cmd.Flags().VisitAll(func(f *pflag.Flag) {
+		if !strings.HasSuffix(f.Value.Type(), "Slice") {
+			f.Value = lastValue{f.Value, f, cmd}
+		}
+	})
+	for _, below := range cmd.Commands() {
+		warnOfRepeats(below)
+	}
+}
+
+type lastValue struct {
+	pflag.Value
+	flag *pflag.Flag
+	cmd  *cobra.Command
+}
+
+func (v lastValue) Set(text string) error {
+	before := v.String()
+	err := v.Value.Set(text)
+	if err == nil && v.flag.Changed && v.String() != before {
+		v.cmd.PrintErrf("warning: --%s takes one value, so %s takes the place of %s\n", v.flag.Name, text, before)
+	}
+	return err
 }

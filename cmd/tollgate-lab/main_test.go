@@ -29,3 +29,14 @@ func TestEveryNumberOnTheCommandLineIsDecimal(t *testing.T) {
 		t.Error("no flag takes a number")
 	}
 }
+
+func TestASecondValueIsWarnedOf(t *testing.T) {
+	for args, warned := range map[string]bool{"--wan normal --wan harsh": true, "--wan harsh --wan harsh": false, "--limits 1 --limits 2": false} {
+		var said strings.Builder
+		cmd, _, _ := rootCommand().Find([]string{"spendable"})
+		cmd.SetErr(&said)
+		if err := cmd.ParseFlags(strings.Fields(args)); err != nil || strings.Contains(said.String(), "warning") != warned {
+			t.Errorf("%s gives %q, %v", args, said.String(), err)
+		}
+	}
+}

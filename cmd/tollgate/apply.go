@@ -55,7 +55,6 @@ first, and the tenants follow in parts. If that stops, running it again finishes
 	dir := cmd.Flags().StringP("file", "f", "", "a YAML file, or a folder of them")
 	dry := cmd.Flags().Bool("dry-run", false, "show the difference, and change nothing")
 	cmd.MarkFlagRequired("file")
-	oneValue(cmd, "file")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		groups, err := c.readAndCompare(cmd.Context(), *dir)
 		if err != nil {

@@ -48,7 +48,6 @@ func (c *cli) audit() *cobra.Command {
 	cmd.Flags().StringVar(&actor, "actor", "", "only changes by root, token:NAME or oidc:SUBJECT")
 	cmd.Flags().StringVar(&since, "since", "0", "only changes after "+sinceForms)
 	cmd.Flags().VarP(decimal[uint32]{&most}, "last", "n", "how many to show, or 0 for all, which is the default with --since")
-	oneValue(cmd, "tenant", "actor")
 	return cmd
 }
 

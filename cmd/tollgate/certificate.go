@@ -2,11 +2,11 @@ package main
 
 import (
 	"fmt"
-	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/tollgate/tollgate/internal/sys/textfile"
 	"github.com/tollgate/tollgate/internal/wire/pki"
 )
 
@@ -21,7 +21,7 @@ whoever holds that certificate's key, and refuses new ones. Its other links stay
 		Example: "  tollgate certificate revocation cluster/us-east/gate-0/cert.pem >> cluster/ca.pem",
 		Args:    exactly(1),
 		RunE: func(_ *cobra.Command, args []string) error {
-			cert, err := os.ReadFile(args[0])
+			cert, err := textfile.ReadFile(args[0])
 			if err != nil {
 				return err
 			}

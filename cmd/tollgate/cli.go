@@ -15,6 +15,7 @@ import (
 
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/cli/adminclient"
+	"github.com/tollgate/tollgate/internal/sys/textfile"
 )
 
 const defaultAdmin = "127.0.0.1:7401"
@@ -41,6 +42,7 @@ func (c *cli) remote(commands ...*cobra.Command) []*cobra.Command {
 		f.StringVar(&c.secret, "token", "", "admin token (TOLLGATE_TOKEN)")
 		f.StringVar(&c.ca, "ca", "", "PEM `file` of the authority that signed the keepers' certificates (TOLLGATE_CA)")
 		f.DurationVar(&c.timeout, "timeout", 30*time.Second, "how long to retry")
+		annotate(f, lastValueWins, "admin", "token", "ca", "timeout") // so that a wrapper can give defaults
 		cmd.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
 			if cmd.HasSubCommands() {
 				return nil
@@ -49,6 +51,9 @@ func (c *cli) remote(commands ...*cobra.Command) []*cobra.Command {
 				if flag := f.Lookup(name); flag.Changed && flag.Value.String() == "" {
 					return fmt.Errorf("--%s: %w", name, errEmpty)
 				}
+			}
+			if c.timeout <= 0 {
+				return errors.New("--timeout: write a time above zero, as in 30s")
 			}
 			return c.connect()
 		}
@@ -63,7 +68,7 @@ func (c *cli) connect() (err error) {
 		return errors.New("no admin token: set TOLLGATE_TOKEN, which `tollgate dev` and `tollgate init` print")
 	}
 	c.admin, err = adminclient.New(adminclient.Options{
-		Addresses: strings.Split(c.address, ","),
+		Addresses: strings.Fields(strings.ReplaceAll(c.address, ",", " ")),
 		Token:     strings.TrimSpace(c.secret),
 		CA:        cmp.Or(c.ca, os.Getenv("TOLLGATE_CA")),
 		Timeout:   c.timeout,
@@ -121,14 +126,18 @@ func open(path string) (*os.File, error) {
 	return os.Open(path)
 }
 
+// readAll returns the text of a file, or of standard input for "-".
 func readAll(path string) (string, error) {
 	f, err := open(path)
 	if err != nil {
 		return "", err
 	}
 	defer f.Close()
-	b, err := io.ReadAll(f)
-	return string(b), err
+	b, err := io.ReadAll(textfile.NewReader(f))
+	if err != nil {
+		return "", fmt.Errorf("%s: %w", f.Name(), err)
+	}
+	return string(b), nil
 }
 
 // completeTenant completes a tenant's id, as a flag's value or the first argument.

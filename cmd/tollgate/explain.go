@@ -29,7 +29,8 @@ For a call that was refused in the past, use "tollgate why".`,
 	f.StringVar(&call.Ip, "ip", "127.0.0.1", "the caller's address")
 	f.StringVar(&call.Host, "host", "", "the call's host")
 	f.StringVar(&call.SessionId, "session", "", "a session's id or token")
-	f.StringToStringVar(&call.Attrs, "attr", nil, "a fact for rules, as `NAME=VALUE`; may be repeated")
+	call.Attrs = map[string]string{}
+	f.Var(attributes(call.Attrs), "attr", "a fact for rules, as `NAME=VALUE`; may be repeated")
 	amount := new(int64)
 	f.Var((*signedDecimal)(amount), "amount", "the call's amount")
 	f.BoolVar(&call.Anonymous, "anonymous", false, "the call has no key")

@@ -121,6 +121,7 @@ func (c *cli) keyCreate() *cobra.Command {
 		},
 	}
 	cmd.Flags().StringVar(&name, "name", "", "what people call it")
+	mayBeEmpty(cmd, "name")
 	cmd.Flags().StringArrayVar(&scopes, "scope", nil, "a scope for rules to test; may be repeated")
 	cmd.Flags().StringVar(&expires, "expires", "never", expiryForms)
 	return cmd

@@ -30,6 +30,9 @@ func (c *cli) limitPut() *cobra.Command {
 		ValidArgsFunction: c.completeTenant,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			limit.Tenant, limit.Name = args[0], args[1]
+			if cmd.Flags().Changed("cost") && limit.Cost == 0 {
+				return fmt.Errorf("--cost: %w", manifest.ErrFree)
+			}
 			if err := manifest.SetRate(limit, args[2]); err != nil {
 				return err
 			}
@@ -44,7 +47,6 @@ func (c *cli) limitPut() *cobra.Command {
 	f.StringVar(&limit.PathPrefix, "path-prefix", "", "charge only calls whose path begins so")
 	f.Var(decimal[uint32]{&limit.Cost}, "cost", "units that one call spends (default 1)")
 	f.BoolVar(&limit.Shadow, "shadow", false, "count and report, but never refuse")
-	oneValue(cmd, "key", "method", "path-prefix")
 	return c.repeatable(cmd)
 }
 

@@ -84,6 +84,7 @@ A command that changes something ends in one of three ways:
 	group("Set policy:", c.remote(c.tenant(), c.key(), c.issuer(), c.jwt(), c.scope(), c.rule(), c.limit(), c.plan(), c.quota(), c.apply(), c.undo())...)
 	group("Look:", c.remote(c.status(), c.explain(), c.why(), c.usage(), c.session(), c.audit())...)
 	group("Operate:", append(c.remote(c.token(), c.member(), c.vouch(), c.logTime(), c.upgrade(), c.backup(), c.replay()), c.restore(), c.certificate(), c.migrate())...)
+	refuseSlips(root)
 	return root
 }
 

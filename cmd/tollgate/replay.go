@@ -18,6 +18,7 @@ import (
 
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/cli/adminclient"
+	"github.com/tollgate/tollgate/internal/sys/textfile"
 )
 
 func (c *cli) replay() *cobra.Command {
@@ -84,7 +85,7 @@ func readLosses(path string) (*losses, error) {
 	}
 	defer f.Close()
 	var records []*tollgatev1.AuditRecord
-	for lines := json.NewDecoder(f); ; {
+	for lines := json.NewDecoder(textfile.NewReader(f)); ; {
 		var line json.RawMessage
 		record := new(tollgatev1.AuditRecord)
 		if err = lines.Decode(&line); err == io.EOF {

@@ -38,7 +38,6 @@ A list of over 20,000, or 1,000 with a tenant's token, is saved in parts. If tha
 	}
 	keys := newKeyReader(cmd)
 	file := cmd.Flags().StringP("file", "f", "", "read a KEY from each line of this file, or of standard input for -")
-	oneValue(cmd, "file")
 	wait := cmd.Flags().Bool("wait", false, "return only when no gate can allow these keys")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		list, err := readKeyList(keys, args, *file)
@@ -120,7 +119,7 @@ func readKeyList(keys *keyReader, args []string, file string) (list []listedKey,
 		}
 		return nil
 	}
-	if err := cmp.Or(add("line", strings.Split(strings.TrimPrefix(text, byteOrderMark), "\n")), add("argument", args)); err != nil {
+	if err := cmp.Or(add("line", strings.Split(text, "\n")), add("argument", args)); err != nil {
 		return nil, err
 	} else if len(list) == 0 {
 		return nil, errors.New("nothing was revoked: name a key, or a file of them with -f")

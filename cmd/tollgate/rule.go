@@ -48,7 +48,6 @@ func (c *cli) rulePut() *cobra.Command {
 		ValidArgsFunction: c.completeTenant,
 	}
 	file := cmd.Flags().StringP("file", "f", "", "read the rule from this file, or from standard input for -")
-	oneValue(cmd, "file")
 	shadow := cmd.Flags().Bool("shadow", false, "only count the answers that it would change, for \"rule shadow\" to show; this stops enforcing a rule with the same id")
 	cmd.Args = func(cmd *cobra.Command, args []string) error {
 		if *file != "" {
@@ -114,7 +113,7 @@ func (c *cli) ruleCheck() *cobra.Command {
 		Long: `Find saved rules that this release refuses or warns of. The checks run here and not on the keepers,
 so run the new release's command before an upgrade. It fails if any rule is not valid.`,
 		Example:           "  tollgate rule check\n  tollgate rule check acme",
-		Args:              cobra.MaximumNArgs(1),
+		Args:              oneTenantOrAll,
 		ValidArgsFunction: c.completeTenant,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			all, invalid := 0, 0

@@ -21,6 +21,5 @@ func (c *cli) session() *cobra.Command {
 		},
 	}
 	list.Flags().StringVar(&key, "key-id", "", "only those made by the key with this id")
-	oneValue(list, "key-id")
 	return noun("session", "List sessions", list)
 }

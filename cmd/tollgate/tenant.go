@@ -33,6 +33,7 @@ func (c *cli) tenantPut() *cobra.Command {
 	allow := cmd.Flags().Bool("allow-by-default", false, "allow what no rule forbids, instead of only what a rule permits")
 	plan := cmd.Flags().String("plan", "", "put the tenant on this plan, or with \"\" on none; nothing that it has spent is reset")
 	anonymous := cmd.Flags().Bool("anonymous", false, "decide calls with no key as this tenant; only its own permits allow them")
+	mayBeEmpty(cmd, "plan")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		tenant := &tollgatev1.Tenant{Id: args[0], AllowByDefault: *allow}
 		if cmd.Flags().Changed("plan") {

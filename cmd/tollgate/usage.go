@@ -95,7 +95,6 @@ Bills for that time then succeed without them.`,
 	cmd.Flags().BoolVar(&asCSV, "csv", false, "print comma-separated values, with a header")
 	cmd.Flags().BoolVar(&allowPartial, "partial", false, "print what there is even if counts may be missing, and then exit with 3")
 	cmd.Flags().BoolVar(&writeOff, "write-off", false, "give up the counts for which these periods' bills are waiting")
-	oneValue(cmd, "from", "to")
 	return cmd
 }
 
@@ -132,7 +131,7 @@ func exportUsage(list adminclient.List[*tollgatev1.Usage], asCSV bool) error {
 		if err != nil {
 			return err
 		} else if asCSV {
-			err = table.Write([]string{u.Tenant, when(u.Start), when(u.End), fmt.Sprint(u.Allowed), fmt.Sprint(u.Denied), fmt.Sprint(u.Limited)})
+			err = table.Write([]string{textCell(u.Tenant), when(u.Start), when(u.End), fmt.Sprint(u.Allowed), fmt.Sprint(u.Denied), fmt.Sprint(u.Limited)})
 		} else {
 			err = printJSON(object{"tenant": u.Tenant, "start": when(u.Start), "end": when(u.End), "allowed": u.Allowed, "denied": u.Denied, "limited": u.Limited})
 		}
@@ -142,6 +141,15 @@ func exportUsage(list adminclient.List[*tollgatev1.Usage], asCSV bool) error {
 	}
 	table.Flush()
 	return table.Error()
+}
+
+// textCell keeps a spreadsheet from running a customer's text as a formula, by putting an apostrophe before it.
+// Text that begins with an apostrophe gets one too, so that taking one off always gives the text back.
+func textCell(text string) string {
+	if strings.IndexAny(text, "=+-@＝＋－＠'") == 0 {
+		return "'" + text
+	}
+	return text
 }
 
 // lastUsed gives the day of a key's last use.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/big"
+	"net/netip"
 	"reflect"
 	"regexp"
 	"slices"
@@ -18,6 +19,8 @@ import (
 	"github.com/goccy/go-yaml/lexer"
 	"github.com/goccy/go-yaml/parser"
 	"github.com/goccy/go-yaml/token"
+
+	"github.com/tollgate/tollgate/internal/sys/textfile"
 )
 
 // Decode reads one YAML document into v, and refuses whatever it would have to ignore.
@@ -26,28 +29,20 @@ import (
 // written, so 000123 and 1.10 stay as they are. A number is decimal unless it begins with 0x, 0o or 0b, and is never rounded.
 // A field that is null counts as left out, unless it has the tag `null:"refuse"`, which is for names that could be "null".
 func Decode(source []byte, v any) error {
-	// The library takes the end of a line from Windows for two, inside quotes.
-	tokens := lexer.Tokenize(strings.ReplaceAll(strings.TrimPrefix(string(source), "\ufeff"), "\r\n", "\n"))
-	begun, ended, inBlock := false, false, false
-	for _, t := range tokens {
-		if t.Type == token.CommentType {
-			continue
-		}
-		// The decoder skips every document but the first, and panics on a tag where it expects a list.
-		if ended || begun && t.Type == token.DocumentHeaderType || t.Type == token.TagType {
-			return faultAt(t, "write one document, with no tags")
-		}
-		if !inBlock {
-			reread(t)
-		}
-		begun, ended, inBlock = true, t.Type == token.DocumentEndType, t.Type == token.LiteralType || t.Type == token.FoldedType
+	text, err := textfile.Decode(source)
+	if err != nil {
+		return err
+	}
+	tokens, err := onlyDocument(lexer.Tokenize(string(text)))
+	if err != nil {
+		return err
 	}
 	parsed, err := parser.Parse(tokens, 0)
 	if err != nil {
 		return err
 	}
 	for _, document := range parsed.Docs {
-		if document.Body == nil || document.Body.Type() == ast.DirectiveType {
+		if document.Body == nil {
 			continue
 		}
 		body, err := anchors{}.retype(document.Body, reflect.TypeOf(v))
@@ -57,6 +52,32 @@ func Decode(source []byte, v any) error {
 		return yaml.NodeToValue(body, v, yaml.Strict())
 	}
 	return nil
+}
+
+// onlyDocument returns the tokens of a file's one document, without the directives and markers around it.
+// The decoder would skip every document but the first, and panics on a tag where it expects a list.
+func onlyDocument(all token.Tokens) (document token.Tokens, _ error) {
+	var end *token.Token // the marker that ended the document
+	directiveLine, inBlock := 0, false
+	for _, t := range all {
+		switch {
+		case t.Type == token.CommentType, t.Position.Line == directiveLine:
+		case t.Type == token.DirectiveType && len(document) == 0:
+			directiveLine = t.Position.Line
+		case t.Type == token.DocumentHeaderType, t.Type == token.DocumentEndType:
+			if len(document) > 0 {
+				end = t
+			}
+		case end != nil, t.Type == token.TagType:
+			return nil, faultAt(cmp.Or(end, t), "write one document, with no tags")
+		default:
+			if !inBlock {
+				reread(t)
+			}
+			document, inBlock = append(document, t), t.Type == token.LiteralType || t.Type == token.FoldedType
+		}
+	}
+	return document, nil
 }
 
 var (
@@ -86,6 +107,35 @@ func reread(t *token.Token) {
 
 func faultAt(t *token.Token, advice string) error {
 	return fmt.Errorf("[%d:%d] %q: %s", t.Position.Line, t.Position.Column, t.Value, advice)
+}
+
+// faultIn is faultAt for a value, and names its setting too.
+func faultIn(n ast.Node, advice string) error {
+	t := n.GetToken()
+	setting := strings.TrimLeft(n.GetPath(), "$.")
+	if _, isScalar := n.(ast.ScalarNode); isScalar {
+		setting += fmt.Sprintf(" is %q", t.Value)
+	}
+	return fmt.Errorf("[%d:%d] %s: %s", t.Position.Line, t.Position.Column, strings.TrimPrefix(setting, " is "), advice)
+}
+
+// formOf says how to write a value of some type.
+func formOf(t reflect.Type) string {
+	switch {
+	case t == reflect.TypeFor[time.Duration]():
+		return "write a time with its unit, as in 5s or 250ms"
+	case t == reflect.TypeFor[netip.Prefix]():
+		return "write a network, as in 10.0.0.0/8, or 10.0.0.1/32 for one address"
+	case t.Kind() == reflect.Bool:
+		return "write true or false"
+	case isNumber(t):
+		return "write a number, such as 600"
+	case t.Kind() == reflect.String:
+		return "write one value, and put it in quotes if it has brackets or a colon"
+	case t.Kind() == reflect.Slice, t.Kind() == reflect.Array:
+		return "write a list, as in [a, b]"
+	}
+	return "write names with their values, as in {name: value}"
 }
 
 // anchors holds the nodes that aliases may name, as they were written.
@@ -121,22 +171,49 @@ func (a anchors) retype(node ast.Node, into reflect.Type) (ast.Node, error) {
 		return a.retypeMapping(n, into)
 	case *ast.SequenceNode:
 		if into.Kind() != reflect.Slice && into.Kind() != reflect.Array {
-			return n, nil // the decoder refuses it
+			return misfit(n, into)
 		}
 		return a.retypeSequence(n, into.Elem())
 	case *ast.NullNode, *ast.LiteralNode:
 		if literal, ok := n.(*ast.LiteralNode); ok && isNumber(into) {
-			return retypeNumber(literal.Value.GetToken(), into)
+			return retypeNumber(literal.Value, into)
 		}
 		return n, nil
 	case ast.ScalarNode:
-		if isNumber(into) {
-			return retypeNumber(n.GetToken(), into)
-		} else if into.Kind() == reflect.String || readsItself(into) {
-			return ast.String(n.GetToken()), nil
-		}
+		return retypeScalar(n, into)
 	}
 	return node, nil
+}
+
+func retypeScalar(n ast.ScalarNode, into reflect.Type) (ast.Node, error) {
+	t := n.GetToken()
+	switch {
+	case isNumber(into):
+		return retypeNumber(n, into)
+	case into.Kind() == reflect.Bool && slices.Contains([]string{"true", "True", "TRUE", "false", "False", "FALSE"}, t.Value):
+		return ast.Bool(t), nil
+	case into.Kind() != reflect.String && !readsItself(into):
+		return misfit(n, into)
+	}
+	var err error // the decoder's would not say where the value is
+	switch into {
+	case reflect.TypeFor[time.Duration]():
+		_, err = time.ParseDuration(t.Value)
+	case reflect.TypeFor[netip.Prefix]():
+		_, err = netip.ParsePrefix(t.Value)
+	}
+	if err != nil {
+		return nil, faultIn(n, formOf(into))
+	}
+	return ast.String(t), nil
+}
+
+// misfit refuses a node of another shape than its type has, unless that type takes any or judges for itself.
+func misfit(n ast.Node, into reflect.Type) (ast.Node, error) {
+	if _, judges := reflect.New(into).Interface().(yaml.InterfaceUnmarshaler); judges || into.Kind() == reflect.Interface {
+		return n, nil
+	}
+	return nil, faultIn(n, formOf(into))
 }
 
 // retypeMember is retype for a key or a value of a map, or a member of a list. None of those can be left out, so null is a name there.
@@ -164,7 +241,7 @@ func (a anchors) retypeSequence(n *ast.SequenceNode, member reflect.Type) (_ ast
 
 func (a anchors) retypeMapping(n *ast.MappingNode, into reflect.Type) (ast.Node, error) {
 	if into.Kind() != reflect.Map && into.Kind() != reflect.Struct {
-		return n, nil // the decoder refuses it
+		return misfit(n, into)
 	}
 	mapping := *n
 	mapping.Values = nil
@@ -251,10 +328,14 @@ func isNumber(t reflect.Type) bool {
 
 var numberSyntax = regexp.MustCompile(`^[-+]?(0x[[:xdigit:]]+|0o[0-7]+|0b[01]+|(\d+\.?\d*|\.\d+)([eE][-+]?\d{1,3})?)$`)
 
-func retypeNumber(t *token.Token, into reflect.Type) (ast.Node, error) {
+// maybeThousands matches a whole number that much of the world reads as a thousand times larger.
+var maybeThousands = regexp.MustCompile(`^[1-9]\d{0,2}\.000$`)
+
+func retypeNumber(n ast.Node, into reflect.Type) (ast.Node, error) {
+	t := n.GetToken()
 	text, exact := strings.ReplaceAll(strings.TrimSpace(t.Value), "_", ""), new(big.Rat)
 	if !numberSyntax.MatchString(text) {
-		return nil, faultAt(t, "write a number, such as 600")
+		return nil, faultIn(n, formOf(into))
 	}
 	exact.SetString(text) // which takes 0100 for a hundred
 	if reflect.Zero(into).CanFloat() {
@@ -263,14 +344,16 @@ func retypeNumber(t *token.Token, into reflect.Type) (ast.Node, error) {
 	}
 	// The decoder checks that it fits the field.
 	switch whole := exact.Num(); {
-	case !exact.IsInt():
-		return nil, faultAt(t, "write a whole number")
+	case !exact.IsInt(), maybeThousands.MatchString(text):
+		return nil, faultIn(n, "write a whole number, with no point in it")
+	case whole.Sign() < 0 && reflect.Zero(into).CanUint():
+		return nil, faultIn(n, "write a number that is not negative")
 	case whole.IsUint64():
 		return &ast.IntegerNode{BaseNode: new(ast.BaseNode), Token: t, Value: whole.Uint64()}, nil
 	case whole.IsInt64():
 		return &ast.IntegerNode{BaseNode: new(ast.BaseNode), Token: t, Value: whole.Int64()}, nil
 	}
-	return nil, faultAt(t, "the number is too large")
+	return nil, faultIn(n, "the number is too large")
 }
 
 // plainText matches the strings that every reader of YAML takes for text when they have no quotes, but for

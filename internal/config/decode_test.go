@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"strings"
 	"testing"
 )
 
@@ -130,5 +131,45 @@ func TestWhiteSpaceInAScalarIsReadAsYAMLSays(t *testing.T) {
 		if err := Decode([]byte(source), new(sample)); err == nil {
 			t.Errorf("%q is taken", source)
 		}
+	}
+}
+
+func TestWhatOtherToolsWriteAroundADocumentIsPassedOver(t *testing.T) {
+	for _, source := range []string{"%YAML 1.2\n---\nname: a\n", "name: a\n---\n", "---\n# licence\n---\nname: a\n...\n---\n# end\n", "name: |-\n  a\n---\n",
+		"# comment\rname: a\r", "\xff\xfen\x00a\x00m\x00e\x00:\x00 \x00a\x00"} {
+		var got sample
+		if err := Decode([]byte(source), &got); err != nil || got.Name != "a" {
+			t.Errorf("%q is read as %q, %v", source, got.Name, err)
+		}
+	}
+	for _, source := range []string{"name: a\n---\ncount: 1", "name: a\n---\n---\ncount: 1", "name: r\xe9sum\xe9", "count: 5.000"} {
+		if Decode([]byte(source), new(sample)) == nil {
+			t.Errorf("%q is taken", source)
+		}
+	}
+}
+
+func TestAFaultNamesItsLineAndSetting(t *testing.T) {
+	for line, want := range map[string]string{
+		"plaintext: yes":                         `plaintext is "yes": write true or false`,
+		"drain_delay: 5":                         `drain_delay is "5": write a time with its unit`,
+		"trusted_proxies: [10.0.0.0/8, 1.2.3.4]": `trusted_proxies[1] is "1.2.3.4": write a network`,
+		"trusted_proxies: 10.0.0.0/8":            `trusted_proxies is "10.0.0.0/8": write a list`,
+		"max_connections: 10,000":                `max_connections is "10,000": write a number`,
+		"decision_log: {otlp: on}":               `decision_log.otlp is "on": write true or false`,
+		"otlp: http://collector":                 `otlp is "http://collector": write names with their values`,
+		"key_header: [a, b]":                     `key_header: write one value`,
+	} {
+		if err := Decode([]byte("name: a\n"+line), new(Gate)); err == nil || !strings.HasPrefix(err.Error(), "[2:") || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s gives %v", line, err)
+		}
+	}
+}
+
+func TestAnIPv4NetworkWrittenAsIPv6IsTrusted(t *testing.T) {
+	var g Gate
+	_ = parse("gate.yaml", []byte(`trusted_proxies: ["::ffff:10.0.0.0/104", "::/0"]`), &g) // it lacks other settings
+	if got := fmt.Sprint(g.TrustedProxies); got != "[10.0.0.0/8 ::/0]" {
+		t.Errorf("it trusts %s", got)
 	}
 }

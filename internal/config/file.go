@@ -12,6 +12,7 @@ import (
 
 	"github.com/goccy/go-yaml"
 
+	"github.com/tollgate/tollgate/internal/sys/textfile"
 	"github.com/tollgate/tollgate/internal/wire/pki"
 )
 
@@ -38,9 +39,11 @@ func load(path string, n node) error {
 		}
 		return parse("the environment", nil, n, os.Environ()...)
 	}
-	source, err := os.ReadFile(path)
-	if err != nil {
+	source, err := textfile.ReadFile(path)
+	if errors.Is(err, os.ErrNotExist) {
 		return fmt.Errorf("%w (`tollgate init` writes config files)", err)
+	} else if err != nil {
+		return err
 	}
 	return parse(path, source, n, os.Environ()...)
 }

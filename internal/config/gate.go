@@ -208,8 +208,12 @@ func (g *Gate) complete(f *file) {
 	if g.Data != "" {
 		f.path("data", &g.Data, "name a folder")
 	}
-	for _, p := range g.TrustedProxies {
+	for i, p := range g.TrustedProxies {
 		f.require(p.IsValid(), "trusted_proxies", "write networks, as in 10.0.0.0/8")
+		if p.Masked().Addr().Is4In6() { // a gate sees every IPv4 address as IPv4, so as it stands this would match none
+			const mappedBits = 96
+			g.TrustedProxies[i] = netip.PrefixFrom(p.Addr().Unmap(), p.Bits()-mappedBits)
+		}
 	}
 	f.require(g.KeyHeader == "" || isKeyHeader(g.KeyHeader), "key_header", "name a header that means nothing else to a gate, as in X-Api-Key")
 	f.require(g.SessionsPerSecond > 0, "sessions_per_second", "write a positive number")

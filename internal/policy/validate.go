@@ -101,6 +101,7 @@ func Warnings(changes []*tollgatev1.Change) []string {
 			_ = f.addRule(i, r) // it is valid
 		}
 	}
+	f.WarnOfLimits(changes)
 	return f.Warnings
 }
 

@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"os"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -20,6 +19,7 @@ import (
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/api/tollgate/v1/tollgatev1connect"
 	"github.com/tollgate/tollgate/internal/sys/clock"
+	"github.com/tollgate/tollgate/internal/sys/textfile"
 	"github.com/tollgate/tollgate/internal/wire/pki"
 )
 
@@ -78,7 +78,7 @@ func newTransport(ca string) (*http.Transport, error) {
 	if ca == "" {
 		return t, nil
 	}
-	pem, err := os.ReadFile(ca)
+	pem, err := textfile.ReadFile(ca)
 	if err != nil {
 		return nil, err
 	}
@@ -122,6 +122,9 @@ type Method[Request, Response any] = func(API, context.Context, *connect.Request
 
 // Call makes a call that is safe to repeat, until it is answered or timeout runs out.
 func Call[Request, Response any](ctx context.Context, c *Client, method Method[Request, Response], request *Request) (*Response, error) {
+	if err := checkText(request); err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
 	var last error

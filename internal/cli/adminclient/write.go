@@ -3,9 +3,11 @@ package adminclient
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/wire/known"
@@ -70,6 +72,9 @@ func mayRepeat(request any) bool {
 // writeOnce is Write for a request that would take effect again if it were repeated. It finds a keeper that is current,
 // sends the request once, and waits for it as long as a call may take.
 func writeOnce[Request, Response any](ctx context.Context, c *Client, method Method[Request, Response], request *Request) (*Response, error) {
+	if err := checkText(request); err != nil {
+		return nil, &WriteError{Rejected, err}
+	}
 	if err := c.FindCurrent(ctx); err != nil {
 		return nil, &WriteError{Rejected, err}
 	}
@@ -95,4 +100,12 @@ func IsUnknown(err error) bool {
 // IsTooNew reports whether a keeper refused a request for a field that its release, or the cluster's format, does not have yet.
 func IsTooNew(err error) bool {
 	return refusal(err) && (strings.Contains(err.Error(), known.ErrUnknown.Error()) || strings.Contains(err.Error(), "is newer than the cluster's format"))
+}
+
+// checkText refuses a request that cannot be sent. The library's failure to encode one looks like that of a request on its way.
+func checkText(request any) error {
+	if _, err := proto.Marshal(request.(proto.Message)); err != nil {
+		return fmt.Errorf("an argument is not UTF-8 text, so check the terminal's or the script's encoding: %w", err)
+	}
+	return nil
 }

@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -20,9 +21,12 @@ type limit struct {
 	Key        string  `yaml:"key"`
 	Method     string  `yaml:"method"`
 	PathPrefix string  `yaml:"path_prefix"`
-	Cost       uint32  `yaml:"cost"`
+	Cost       *uint32 `yaml:"cost"`
 	Shadow     bool    `yaml:"shadow"`
 }
+
+// ErrFree refuses a cost of 0, which the API cannot tell from none, and so would take for 1.
+var ErrFree = errors.New("a call that a limit charges costs 1 or more: for calls to be free, narrow the limit so that it leaves them out")
 
 // limitsOf returns a tenant's limits in order of name, or with no tenant a plan's.
 func limitsOf(tenant string, byName map[string]limit) (limits []*tollgatev1.Limit, err error) {
@@ -32,7 +36,12 @@ func limitsOf(tenant string, byName map[string]limit) (limits []*tollgatev1.Limi
 			return nil, fmt.Errorf("limit %s: give it a limit and a window, as in {limit: 600, window: 1m}", name)
 		}
 		limit := &tollgatev1.Limit{
-			Tenant: tenant, Name: name, Limit: *l.Limit, Burst: l.Burst, Key: l.Key, Method: l.Method, PathPrefix: l.PathPrefix, Cost: l.Cost, Shadow: l.Shadow,
+			Tenant: tenant, Name: name, Limit: *l.Limit, Burst: l.Burst, Key: l.Key, Method: l.Method, PathPrefix: l.PathPrefix, Shadow: l.Shadow,
+		}
+		if l.Cost != nil {
+			if limit.Cost = *l.Cost; limit.Cost == 0 {
+				return nil, fmt.Errorf("limit %s: cost: %w", name, ErrFree)
+			}
 		}
 		if err := setWindow(limit, l.Window); err != nil {
 			return nil, fmt.Errorf("limit %s: %w", name, err)
@@ -95,6 +104,8 @@ func ParsePlanLimit(text string) (*tollgatev1.Limit, error) {
 		switch {
 		case key == "burst" && notNumber == nil:
 			l.Burst = number
+		case key == "cost" && notNumber == nil && number == 0:
+			return nil, fmt.Errorf("limit %s: cost: %w", name, ErrFree)
 		case key == "cost" && notNumber == nil && number == uint64(uint32(number)):
 			l.Cost = uint32(number)
 		case key == "method" && value != "":

@@ -107,22 +107,22 @@ func (m Manifest) names() (names []string) {
 	return names
 }
 
-// find follows symbolic links, and visits each folder once. It leaves out folders whose names begin with a dot.
+// find follows symbolic links, and visits each folder once. It leaves out files and folders whose names begin
+// with a dot, which are other tools'. A root that is a file is taken whatever its name.
 func find(root string) (paths []string, err error) {
 	seen := map[string]bool{}
 	var visit func(path string) error
 	visit = func(path string) error {
+		if path != root && filepath.Base(path)[0] == '.' {
+			return nil
+		}
 		info, err := os.Stat(path)
-		hidden, ext := path != root && filepath.Base(path)[0] == '.', strings.ToLower(filepath.Ext(path))
-		switch {
-		case err != nil && !hidden: // a link that leads nowhere may have been meant for a folder
+		if err != nil { // a link that leads nowhere may have been meant for a folder
 			return err
-		case err != nil || !info.IsDir():
-			if ext == ".yaml" || ext == ".yml" {
+		} else if !info.IsDir() {
+			if ext := strings.ToLower(filepath.Ext(path)); path == root || ext == ".yaml" || ext == ".yml" {
 				paths = append(paths, path)
 			}
-			return nil
-		case hidden:
 			return nil
 		}
 		folder, err := filepath.Abs(path)

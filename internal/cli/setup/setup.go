@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/internal/config"
+	"github.com/tollgate/tollgate/internal/sys/textfile"
 	"github.com/tollgate/tollgate/internal/wire/pki"
 )
 
@@ -142,7 +143,7 @@ func (p Plan) gate(g Gate) config.Gate {
 // Token returns the root token that is kept in a file, making one if there is none.
 func Token(file string) (string, error) {
 	if exists(file) {
-		b, err := os.ReadFile(file)
+		b, err := textfile.ReadFile(file)
 		return strings.TrimSpace(string(b)), err
 	}
 	token := "tga_" + strings.ToLower(rand.Text())

@@ -73,6 +73,8 @@ func (s *Service) save(ctx context.Context, edit *nodev1.Edit) (*connect.Respons
 	s.warnOfStrayLimits(changes, found.Warn)
 	s.warnOfUnknownIssuers(changes, found.Warn)
 	s.fetchFirstKeys(ctx, changes, found.Warn)
+	s.warnOfLimitNames(changes, found.Warn)
+	found.WarnOfLimits(changes)
 	return respond(&v1.ApplyResponse{Version: r.Version, Warnings: found.Warnings}, nil)
 }
 

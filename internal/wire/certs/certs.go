@@ -50,7 +50,7 @@ func (s *Set) read() (*pki.Credentials, *tls.Certificate, error) {
 	if err != nil || s.files == nil {
 		return node, nil, err
 	}
-	public, err := tls.LoadX509KeyPair(s.files.Cert, s.files.Key)
+	public, err := pki.LoadKeyPair(s.files.Cert, s.files.Key)
 	if err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", s.setting, err)
 	}

@@ -45,7 +45,7 @@ func NewAuthority() (*Authority, error) {
 
 // LoadAuthority reads what Save wrote.
 func LoadAuthority(certFile, keyFile string) (*Authority, error) {
-	pair, err := tls.LoadX509KeyPair(certFile, keyFile)
+	pair, err := LoadKeyPair(certFile, keyFile)
 	if err != nil {
 		return nil, fmt.Errorf("load the authority: %w", err)
 	}

@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"time"
+
+	"github.com/tollgate/tollgate/internal/sys/textfile"
 )
 
 // Credentials are what a node needs to prove its identity and check another's.
@@ -34,11 +36,11 @@ type contents struct {
 // Load reads credentials from PEM files. caFile may hold several authorities,
 // which is how a cluster moves from one to the next, and any number of revocations.
 func Load(caFile, certFile, keyFile string) (*Credentials, error) {
-	rootsPEM, err := os.ReadFile(caFile)
+	rootsPEM, err := textfile.ReadFile(caFile)
 	if err != nil {
 		return nil, fmt.Errorf("load the authority's certificate: %w", err)
 	}
-	pair, err := tls.LoadX509KeyPair(certFile, keyFile)
+	pair, err := LoadKeyPair(certFile, keyFile)
 	if err != nil {
 		return nil, fmt.Errorf("load the node's certificate: %w", err)
 	}

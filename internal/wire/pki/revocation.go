@@ -7,8 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"slices"
+
+	"github.com/tollgate/tollgate/internal/sys/textfile"
 )
 
 // A revocation is a PEM block in the authority's file, which every node has already, and in which older
@@ -53,7 +54,7 @@ func parseRevocations(text []byte) (map[string]bool, error) {
 
 // readRevocations returns only the revocations of an authority's file.
 func readRevocations(file string) (blocks []byte, err error) {
-	text, err := os.ReadFile(file)
+	text, err := textfile.ReadFile(file)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,57 @@
+package policy
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+)
+
+// WarnOfLimits warns of the limits among some changes, a plan's too, that are likely to miss what their author means.
+func (f *Findings) WarnOfLimits(changes []*tollgatev1.Change) {
+	for i, c := range changes {
+		if l := c.GetPutLimit(); l != nil {
+			for _, doubt := range doubtLimit(l) {
+				f.Warn("changes[%d].putLimit %q: %s", i, l.Name, doubt)
+			}
+		}
+		plan := c.GetPutPlan()
+		for j, l := range plan.GetLimits() {
+			for _, doubt := range append(doubtLimit(l), DoubtLimitName(l.GetName(), plan.Limits[:j])...) {
+				f.Warn("changes[%d].putPlan %q: limit %q: %s", i, plan.Id, l.GetName(), doubt)
+			}
+		}
+	}
+}
+
+// routeSyntax matches how routers write the parts of a path that vary: /a/*, /a/{id}, /a/:id, /a/<id>, /a/[0-9]+ and /a$.
+var routeSyntax = regexp.MustCompile(`[*{<[(]|/:|\$$`)
+
+func doubtLimit(l *tollgatev1.Limit) (doubts []string) {
+	switch l.GetMethod() {
+	case "GET":
+		doubts = append(doubts, "it charges GET and not HEAD, and most servers run the same handler for both: limit HEAD too")
+	case "CONNECT":
+		doubts = append(doubts, "it charges no call, since CONNECT is always refused")
+	}
+	if prefix := l.GetPathPrefix(); routeSyntax.MatchString(prefix) {
+		doubts = append(doubts, fmt.Sprintf("a path prefix is not a pattern, so it charges only paths that begin with the very text %q: end it before the part that varies", prefix))
+	} else if strings.HasSuffix(prefix, " ") {
+		doubts = append(doubts, "its path prefix ends in a space, so it charges only paths that have one there")
+	}
+	if isWindow := l.GetBurst() == 0; isWindow && l.GetLimit() > 0 && uint64(l.GetCost()) > l.GetLimit() {
+		doubts = append(doubts, fmt.Sprintf("it refuses every call, since one costs %d and a window has %d", l.GetCost(), l.GetLimit()))
+	}
+	return doubts
+}
+
+// DoubtLimitName warns of a name that differs only in case from that of another limit on the same calls.
+func DoubtLimitName(name string, others []*tollgatev1.Limit) []string {
+	i := slices.IndexFunc(others, func(l *tollgatev1.Limit) bool { return l.GetName() != name && strings.EqualFold(l.GetName(), name) })
+	if i < 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("it does not replace the limit %q, whose name differs only in case: both apply, and a client may take them for one", others[i].GetName())}
+}
