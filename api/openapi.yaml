@@ -532,6 +532,11 @@ components:
         ImportRequest is one atomic batch of at most 100,000 keys and 20,000 profiles, in columns.
         A request without keys only asks how far the import has come.
       properties:
+        compare:
+          description: |-
+            Compare the batch with the keys that are saved, at the cost of a read for each. If one belongs to another tenant, the batch
+            fails with `failed_precondition`, and a `KeyRef` in the error's details. Batches that are still on their way are not seen.
+          type: boolean
         digest:
           description: Any digest, of up to 64 bytes, of the input up to the end of
             this batch. It comes back with `saved`.
@@ -587,11 +592,20 @@ components:
       type: object
     ImportResponse:
       properties:
+        changed:
+          description: With `compare`, how many keys of the batch had other scopes
+            or another expiry, which it has replaced.
+          format: int64
+          type: integer
         digest:
           description: The digest that came with the last batch saved. Before resuming,
             compare it with the input's.
           format: byte
           type: string
+        firstChanged:
+          description: The position of the first of those in the batch, from zero.
+          format: int64
+          type: integer
         firstRevoked:
           description: The position of the first of those in the batch, from zero.
           format: int64

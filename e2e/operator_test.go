@@ -53,7 +53,7 @@ func TestAnOperatorWorksInAnyRegion(t *testing.T) {
 	}
 	file := filepath.Join(t.TempDir(), "keys")
 	w.must(os.WriteFile(file, []byte(list.String()), 0o600))
-	do("ap-south", "key", "import", file, "--tenant", "acme", "--scope", "read")
+	do("ap-south", "key", "import", file, "--allow-weak-keys", "--tenant", "acme", "--scope", "read")
 	for i := keys - 1; i >= 0; i -= 997 {
 		w.everywhere(as(fmt.Sprint("old-key ", i)), allow)
 	}

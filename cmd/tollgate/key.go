@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"strconv"
 	"strings"
 	"time"
 
@@ -15,6 +14,7 @@ import (
 	"github.com/tollgate/tollgate/api/apikey"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/cli/adminclient"
+	"github.com/tollgate/tollgate/internal/cli/keyfile"
 	"github.com/tollgate/tollgate/internal/policy"
 )
 
@@ -42,7 +42,7 @@ func newKeyReader(cmd *cobra.Command) *keyReader {
 
 func (k *keyReader) id(s string) (string, error) {
 	if k.raw || policy.IsGeneratedKey(s) {
-		id, err := hashKey(s)
+		id, err := keyfile.Hash(s)
 		return id.String(), err
 	}
 	id, err := policy.ParseKeyID(s)
@@ -52,41 +52,25 @@ func (k *keyReader) id(s string) (string, error) {
 	return id.String(), nil
 }
 
-func hashKey(key string) (policy.KeyID, error) {
-	if key == "" || policy.CheckKey([]byte(key)) != nil || key != strings.TrimSpace(key) {
-		return policy.KeyID{}, errors.New("a key is 1 to 256 printable bytes, with no space at either end")
+const expiryForms = keyfile.ExpiryForms
+
+// parseExpiry returns nil for never.
+func parseExpiry(s string) (*timestamppb.Timestamp, error) {
+	expiry, err := keyfile.ParseExpiry(s)
+	if err != nil || expiry.Never {
+		return nil, err
 	}
-	return policy.HashKey([]byte(key)), nil
+	return timestamppb.New(expiry.At), nil
 }
 
-const expiryForms = "never, now, a time from now such as 12h or 90d, or a date such as 2030-01-31 or 2030-01-31T12:00:00Z"
-
-func parseDate(s string) (time.Time, bool) {
-	for _, layout := range []string{time.RFC3339, time.DateOnly} {
-		if t, err := time.Parse(layout, s); err == nil {
-			return t, true
+// doubtScopes warns of a scope that looks like a list of them, since a forbid on one of its members would not bind the key.
+func doubtScopes(scopes []string) (warnings []string) {
+	for _, scope := range scopes {
+		if strings.ContainsAny(scope, ",; ") {
+			warnings = append(warnings, fmt.Sprintf("%q is one scope: to give several, repeat --scope", scope))
 		}
 	}
-	return time.Time{}, false
-}
-
-// parseExpiry refuses the empty string, which is more likely a variable that is not set than a wish for "never".
-func parseExpiry(s string) (*timestamppb.Timestamp, error) {
-	if s == "never" {
-		return nil, nil
-	} else if s == "now" {
-		return timestamppb.Now(), nil
-	}
-	if t, ok := parseDate(s); ok {
-		return timestamppb.New(t), nil
-	}
-	if days, err := strconv.ParseUint(strings.TrimSuffix(s, "d"), 10, 16); err == nil && strings.HasSuffix(s, "d") {
-		return timestamppb.New(time.Now().AddDate(0, 0, int(days))), nil
-	}
-	if d, err := time.ParseDuration(s); err == nil && d >= 0 {
-		return timestamppb.New(time.Now().Add(d)), nil
-	}
-	return nil, errors.New("an expiry is " + expiryForms)
+	return warnings
 }
 
 func putKey(k *tollgatev1.Key) *tollgatev1.Change {
@@ -117,6 +101,7 @@ func (c *cli) keyCreate() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			c.warnings = append(c.warnings, doubtScopes(scopes)...)
 			return c.printSecret(version, "key "+id+" of "+args[0], "key", key.Reveal(), object{"id": id})
 		},
 	}
@@ -141,6 +126,9 @@ The rules and limits that name the old key bind the new one too, and a limit kee
 	grace := cmd.Flags().String("grace", "24h", "how long the old key still works, at most")
 	expires := cmd.Flags().String("expires", "never", "for the new key: "+expiryForms)
 	rotate := func(cmd *cobra.Command, args []string) error {
+		if *grace == "0" { // unlike an expiry of 0, that has one meaning
+			*grace = "now"
+		}
 		oldEnd, err1 := parseExpiry(*grace)
 		newEnd, err2 := parseExpiry(*expires)
 		info, err3 := c.getKey(cmd, keys, args[0])

@@ -87,6 +87,7 @@ func (c *cli) printSecret(version uint64, what, name, secret string, more object
 		more[name] = secret
 		return c.printSaved(version, what, more)
 	}
+	c.warn(more, c.warnings)
 	fmt.Fprintf(os.Stderr, "saved at version %d: %s\nCopy the %s now. It is kept nowhere, and cannot be shown again.\n", version, what, name)
 	_, err := fmt.Println(secret)
 	return err

@@ -169,7 +169,7 @@ func (c *cluster) format() int {
 
 // useCommands tries what an operator may need at any stage of an upgrade, with either release's command.
 func (p *player) useCommands(binary string) {
-	key, file := fmt.Sprint("cli:", p.ids.Add(1)), p.dir+"/list.txt"
+	key, file := fmt.Sprintf("cli:%016d", p.ids.Add(1)), p.dir+"/list.txt"
 	must(os.WriteFile(file, []byte(key+"\n"), 0o600))
 	for _, line := range []string{
 		"status", "rule check", "tenant put commanded", "key import " + file + " --tenant commanded", "key show " + keyID(key),
@@ -363,8 +363,8 @@ func (p *player) exile(ctx context.Context) {
 // importOne imports one key for its tenant.
 func (p *player) importOne(key string) *Event {
 	file := p.dir + "/one.txt"
-	must(os.WriteFile(file, []byte(key+"\n"), 0o600))
-	return p.cli(program, "key", "import", file, "--tenant", tenantOf(key), "--timeout", "3s")
+	must(os.WriteFile(file, []byte("id,tenant\n"+keyID(key)+","+tenantOf(key)+"\n"), 0o600))
+	return p.cli(program, "key", "import", file, "--timeout", "3s")
 }
 
 // breakDisk makes a keeper's syncs fail as on a full disk, or flips bits in its files. It then does as the runbook says.

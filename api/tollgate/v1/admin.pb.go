@@ -354,8 +354,11 @@ type ImportRequest struct {
 	// The `digest` of the batch before this one, or empty for the first. If it is set, and the import has
 	// saved other keys than those, the batch fails with `already_exists`. That keeps two inputs under one id apart.
 	PreviousDigest []byte `protobuf:"bytes,80,opt,name=previous_digest,json=previousDigest,proto3,oneof" json:"previous_digest,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Compare the batch with the keys that are saved, at the cost of a read for each. If one belongs to another tenant, the batch
+	// fails with `failed_precondition`, and a `KeyRef` in the error's details. Batches that are still on their way are not seen.
+	Compare       bool `protobuf:"varint,700,opt,name=compare,proto3" json:"compare,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ImportRequest) Reset() {
@@ -458,6 +461,13 @@ func (x *ImportRequest) GetPreviousDigest() []byte {
 	return nil
 }
 
+func (x *ImportRequest) GetCompare() bool {
+	if x != nil {
+		return x.Compare
+	}
+	return false
+}
+
 // KeyProfile is what many keys have in common.
 type KeyProfile struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -524,7 +534,11 @@ type ImportResponse struct {
 	// How many keys of the batch that this answers are revoked. They are saved, and stay revoked.
 	Revoked uint32 `protobuf:"varint,75,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	// The position of the first of those in the batch, from zero.
-	FirstRevoked  uint32 `protobuf:"varint,76,opt,name=first_revoked,json=firstRevoked,proto3" json:"first_revoked,omitempty"`
+	FirstRevoked uint32 `protobuf:"varint,76,opt,name=first_revoked,json=firstRevoked,proto3" json:"first_revoked,omitempty"`
+	// With `compare`, how many keys of the batch had other scopes or another expiry, which it has replaced.
+	Changed uint32 `protobuf:"varint,700,opt,name=changed,proto3" json:"changed,omitempty"`
+	// The position of the first of those in the batch, from zero.
+	FirstChanged  uint32 `protobuf:"varint,701,opt,name=first_changed,json=firstChanged,proto3" json:"first_changed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -597,6 +611,20 @@ func (x *ImportResponse) GetRevoked() uint32 {
 func (x *ImportResponse) GetFirstRevoked() uint32 {
 	if x != nil {
 		return x.FirstRevoked
+	}
+	return 0
+}
+
+func (x *ImportResponse) GetChanged() uint32 {
+	if x != nil {
+		return x.Changed
+	}
+	return 0
+}
+
+func (x *ImportResponse) GetFirstChanged() uint32 {
+	if x != nil {
+		return x.FirstChanged
 	}
 	return 0
 }
@@ -5292,7 +5320,7 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12-\n" +
 	"\achanges\x18\x02 \x03(\v2\x13.tollgate.v1.ChangeR\achanges\x12\x1a\n" +
 	"\bwarnings\x18\x03 \x03(\tR\bwarnings\x120\n" +
-	"\x06undone\x18\x04 \x01(\v2\x18.tollgate.v1.AuditRecordR\x06undone\"\xd3\x02\n" +
+	"\x06undone\x18\x04 \x01(\v2\x18.tollgate.v1.AuditRecordR\x06undone\"\xee\x02\n" +
 	"\rImportRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x123\n" +
@@ -5303,19 +5331,22 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\x05round\x18\a \x01(\x04R\x05round\x12\x16\n" +
 	"\x06digest\x18\b \x01(\fR\x06digest\x12\x16\n" +
 	"\x06finish\x18\t \x01(\bR\x06finish\x12,\n" +
-	"\x0fprevious_digest\x18P \x01(\fH\x00R\x0epreviousDigest\x88\x01\x01B\x12\n" +
+	"\x0fprevious_digest\x18P \x01(\fH\x00R\x0epreviousDigest\x88\x01\x01\x12\x19\n" +
+	"\acompare\x18\xbc\x05 \x01(\bR\acompareB\x12\n" +
 	"\x10_previous_digest\"<\n" +
 	"\n" +
 	"KeyProfile\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +
-	"\x06scopes\x18\x02 \x03(\tR\x06scopes\"\xad\x01\n" +
+	"\x06scopes\x18\x02 \x03(\tR\x06scopes\"\xee\x01\n" +
 	"\x0eImportResponse\x12\x14\n" +
 	"\x05saved\x18\x01 \x01(\x04R\x05saved\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05round\x18\x03 \x01(\x04R\x05round\x12\x16\n" +
 	"\x06digest\x18\x04 \x01(\fR\x06digest\x12\x18\n" +
 	"\arevoked\x18K \x01(\rR\arevoked\x12#\n" +
-	"\rfirst_revoked\x18L \x01(\rR\ffirstRevoked\"*\n" +
+	"\rfirst_revoked\x18L \x01(\rR\ffirstRevoked\x12\x19\n" +
+	"\achanged\x18\xbc\x05 \x01(\rR\achanged\x12$\n" +
+	"\rfirst_changed\x18\xbd\x05 \x01(\rR\ffirstChanged\"*\n" +
 	"\x0eEnforceRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"\x84\x01\n" +
 	"\x0fEnforceResponse\x122\n" +

@@ -32,6 +32,7 @@ type Key struct {
 	Expires uint32 // Unix seconds, or zero for never
 	// Relative is the text from which Expires was worked out, if that was a time from now. A later run knows the key by it.
 	Relative string
+	Line     int // of the input
 }
 
 // An Import streams keys to a keeper. It holds each batch until that is saved,
@@ -41,6 +42,11 @@ type Import struct {
 	Next     func() (Key, error) // io.EOF after the last
 	Progress func(saved uint64)
 
+	// AllowMoves gives keys to the tenants that the input names even if others have them, and spares the keeper a read for each key.
+	// It is off because one customer's calls would become another's in silence. Turn it on to move keys on purpose.
+	// See journal/bugs/import-guessable-keys.md.
+	AllowMoves bool
+
 	read     uint64    // keys taken from Next
 	inputErr error     // why there are no more
 	digest   hash.Hash // of the keys taken
@@ -49,21 +55,28 @@ type Import struct {
 	saved    *tollgatev1.ImportResponse
 	timeout  time.Duration
 	stalled  *time.Timer
+	recent   *recentKeys
 
 	// Revoked counts the keys that this run has saved and that were revoked already. If there are any, FirstRevoked is the first one's position, from zero.
 	Revoked, FirstRevoked uint64
 
-	unchained bool // a keeper is too old to know previous digests
+	// Changed counts the keys whose scopes or expiry this run has replaced. If there are any, FirstChanged is the first one's line.
+	Changed, FirstChanged int
+	// Uncompared is set if a keeper was of a release that cannot compare keys with those that it has.
+	Uncompared bool
 }
 
 // Import runs an import, and returns how far it came. If the input has a fault,
 // the keys before it are saved.
 func (c *Client) Import(ctx context.Context, im *Import) (*tollgatev1.ImportResponse, error) {
+	if err := checkText(&tollgatev1.ImportRequest{Id: im.ID}); err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	im.timeout, im.stalled = c.timeout, time.AfterFunc(c.timeout, cancel)
 	defer im.stalled.Stop()
-	im.digest = sha256.New()
+	im.digest, im.recent = sha256.New(), newRecentKeys()
 	for {
 		// A keeper that is cut off would hold the stream for half of the timeout. If none is found, the stream says why.
 		finding, stop := context.WithTimeout(ctx, c.timeout/2)
@@ -77,17 +90,30 @@ func (c *Client) Import(ctx context.Context, im *Import) (*tollgatev1.ImportResp
 			return im.saved, nil
 		case err == nil:
 			return im.saved, im.inputErr
-		case IsTooNew(err) && !im.unchained:
-			im.unchained = true
+		case IsTooNew(err) && !im.Uncompared:
+			im.Uncompared = true
 			for _, batch := range im.unsaved {
-				batch.PreviousDigest = nil
+				batch.Compare = false
 			}
 		case !passing(err), connect.CodeOf(err) == connect.CodeAlreadyExists: // the second may be our own finding, and no keeper's refusal
-			return im.saved, err
+			return im.saved, im.locate(err)
 		case !c.moveOn(ctx, at):
 			return im.saved, &WriteError{Unknown, err}
 		}
 	}
+}
+
+// locate adds the line, and what to do, to a keeper's refusal of a key that another tenant has.
+func (im *Import) locate(err error) error {
+	if refusal, ok := errors.AsType[*connect.Error](err); ok && len(refusal.Details()) > 0 {
+		detail, _ := refusal.Details()[0].Value()
+		if ref, ok := detail.(*tollgatev1.KeyRef); ok {
+			id, _ := policy.ParseKeyID(ref.Id)
+			key, _ := im.recent.find(id)
+			return fmt.Errorf("line %d: %w: delete the line, or to give the key to this line's tenant add --allow-moves", key.line, err)
+		}
+	}
+	return err
 }
 
 // stream asks how far the import has come, sends the rest, and marks the import finished.
@@ -142,6 +168,11 @@ func (im *Import) sendBatches(send func(*tollgatev1.ImportRequest), receive func
 				im.FirstRevoked = im.unsaved[0].Offset + uint64(answer.FirstRevoked)
 			}
 			im.Revoked += uint64(answer.Revoked)
+			if im.Changed == 0 && answer.Changed > 0 {
+				key, _ := im.recent.find(policy.KeyID(im.unsaved[0].KeyIds[answer.FirstChanged*policy.IDSize:]))
+				im.FirstChanged = key.line
+			}
+			im.Changed += int(answer.Changed)
 			im.unsaved = im.unsaved[1:]
 		}
 		for im.inputErr == nil && len(im.unsaved) < batchesAhead {
@@ -173,12 +204,9 @@ func (im *Import) nextBatch() *tollgatev1.ImportRequest {
 	im.stalled.Stop() // the keeper has made room, and slow input is not its fault
 	defer im.stalled.Reset(im.timeout)
 	im.skipSaved()
-	batch := &tollgatev1.ImportRequest{Id: im.ID, Round: im.saved.Round, Offset: im.read}
-	if !im.unchained {
-		batch.PreviousDigest = []byte{}
-		if im.read > 0 {
-			batch.PreviousDigest = im.digest.Sum(nil)
-		}
+	batch := &tollgatev1.ImportRequest{Id: im.ID, Round: im.saved.Round, Offset: im.read, PreviousDigest: []byte{}, Compare: !im.AllowMoves && !im.Uncompared}
+	if im.read > 0 {
+		batch.PreviousDigest = im.digest.Sum(nil)
 	}
 	profiles, size := map[string]uint32{}, 0
 	for im.inputErr == nil && len(batch.KeyProfiles) < batchKeys && size < batchProfiles {
@@ -215,7 +243,9 @@ func (im *Import) skipSaved() {
 
 // take returns the next key and a name for its profile, or sets inputErr.
 func (im *Import) take() (key Key, profile string) {
-	key, im.inputErr = im.Next()
+	if key, im.inputErr = im.Next(); im.inputErr == nil {
+		im.inputErr = im.recent.add(key)
+	}
 	if im.inputErr != nil {
 		return key, ""
 	}

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io"
 	"time"
 
@@ -29,12 +30,18 @@ const (
 
 type importStream = connect.BidiStream[v1.ImportRequest, v1.ImportResponse]
 
+// An importWrite is a batch on its way.
+type importWrite struct {
+	*write
+	compared store.Comparison
+}
+
 // Import loads keys in bulk. It reads ahead of its answers, since a commit takes far longer
 // than a batch's worth of work.
 func (s *Service) Import(ctx context.Context, stream *importStream) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	writes := make(chan *write, importDepth)
+	writes := make(chan importWrite, importDepth)
 	read := make(chan error, 1)
 	go func() {
 		defer close(writes)
@@ -46,6 +53,7 @@ func (s *Service) Import(ctx context.Context, stream *importStream) error {
 		r, err := w.outcome()
 		if err == nil && failed == nil {
 			answer := &v1.ImportResponse{Saved: r.Saved, Version: r.Version, Round: r.Round, Digest: []byte(r.Digest)}
+			answer.Changed, answer.FirstChanged = uint32(w.compared.Changed), uint32(w.compared.FirstChanged)
 			_ = s.read(func(v *store.View) { // the batch is saved, whatever the disk says now
 				answer.Revoked, answer.FirstRevoked = v.RevokedAmong(w.command.GetImport().Keys.Ids)
 			})
@@ -64,7 +72,7 @@ func (s *Service) Import(ctx context.Context, stream *importStream) error {
 }
 
 // readImport starts a write for each batch of a stream, in order, and passes each on to be answered.
-func (s *Service) readImport(ctx context.Context, stream *importStream, writes chan<- *write) error {
+func (s *Service) readImport(ctx context.Context, stream *importStream, writes chan<- importWrite) error {
 	defaultID := rand.Text()
 	known := profileCache{}
 	var received uint64 // keys
@@ -87,6 +95,12 @@ func (s *Service) readImport(ctx context.Context, stream *importStream, writes c
 		if err != nil {
 			return err
 		}
+		var compared store.Comparison
+		if req.Compare {
+			if compared, err = s.compareBatch(batch); err != nil {
+				return err
+			}
+		}
 		for s.Store.Backlogged() && ctx.Err() == nil {
 			time.Sleep(50 * time.Millisecond)
 		}
@@ -95,8 +109,22 @@ func (s *Service) readImport(ctx context.Context, stream *importStream, writes c
 		if err := s.start(ctx, last); err != nil {
 			return err
 		}
-		writes <- last
+		writes <- importWrite{last, compared}
 	}
+}
+
+// compareBatch refuses a batch that would give one tenant's key to another. It reads the store as the batch arrives, and not as
+// it is applied, where every keeper would make the reads while revocations waited.
+func (s *Service) compareBatch(batch *nodev1.Import) (c store.Comparison, _ error) {
+	if err := s.read(func(v *store.View) { c = v.CompareImport(batch) }); err != nil || c.Moved < 0 {
+		return c, err
+	}
+	id := policy.KeyID(batch.Keys.Ids[c.Moved*policy.IDSize:]).String()
+	refusal := connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("the key with the id %s belongs to tenant %q", id, c.Owner))
+	if detail, err := connect.NewErrorDetail(&v1.KeyRef{Id: id}); err == nil {
+		refusal.AddDetail(detail)
+	}
+	return c, refusal
 }
 
 // packBatch checks a batch, and replaces the profiles that the store knows by their numbers. That

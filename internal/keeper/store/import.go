@@ -93,12 +93,7 @@ func (t *txn) vetImport(batch *nodev1.Import) Result {
 // putKeys writes keys in order of id, which Pebble's skip lists take much faster.
 func (t *txn) putKeys(u *nodev1.Update) {
 	k := u.Keys
-	// Each has the first four bytes of an id, and then its index in the batch. So if an id comes twice, the later is written last.
-	order := make([]uint64, len(k.Profiles))
-	for i := range order {
-		order[i] = numberIn(idAt(k.Ids, i))>>32<<32 | uint64(i)
-	}
-	slices.Sort(order)
+	order := orderByID(k)
 	t.keepFormerIDs(u, order)
 	key, value := keys.row(), []byte(nil)
 	for _, o := range order {
@@ -113,6 +108,16 @@ func (t *txn) putKeys(u *nodev1.Update) {
 	}
 	writeInOrder(entries, func(row []byte) { t.set(row, nil) })
 	t.head.Totals.Keys += uint64(len(k.Profiles))
+}
+
+// orderByID returns, sorted, the first four bytes of each id followed by its index. So if an id comes twice, the later comes last.
+func orderByID(k *nodev1.Keys) []uint64 {
+	order := make([]uint64, len(k.Profiles))
+	for i := range order {
+		order[i] = numberIn(idAt(k.Ids, i))>>32<<32 | uint64(i)
+	}
+	slices.Sort(order)
+	return order
 }
 
 func idAt(ids []byte, i int) []byte { return ids[i*idSize:][:idSize] }
