@@ -17,7 +17,7 @@ DEBS := $(filter debs,$(MAKECMDGOALS))
 RESULTS := out/test
 gotest = mkdir -p $(RESULTS) && bin/gotestsum --format standard-quiet --hide-summary skipped --jsonfile $(RESULTS)/$@.json --
 
-.PHONY: build up release bench compare plant faults fuzz test debs nodes lint compute unit sim e2e alone generate generated
+.PHONY: kubernetes build up release bench compare plant faults fuzz test debs nodes lint compute unit sim e2e alone generate generated
 
 build:
 	go build -o bin/ ./cmd/...
@@ -63,6 +63,15 @@ faults: build
 	@failed=; for s in $(filter-out %/mix.yaml,$(wildcard lab/scenarios/faults/*.yaml)); do \
 		bin/tollgate-lab run $$s --wan $(WAN) --out .tollgate/faults/$$(basename $$s .yaml) $(FLAGS) || failed="$$failed $$s"; \
 	done; [ -z "$$failed" ] || { echo "FAILED:$$failed"; exit 1; }
+
+# Installs and upgrades the chart on a real Kubernetes control plane, on loopback. KUBERNETES is a folder that has etcd, kubectl,
+# kube-apiserver, kube-controller-manager and kube-scheduler. By default micromamba installs them, so `make test` leaves this out.
+KUBERNETES ?= out/kubernetes/bin
+kubernetes: bin/helm $(KUBERNETES)/kube-apiserver
+	KUBERNETES=$(abspath $(KUBERNETES)) go test -count=1 -v -run TestTheChartOnAControlPlane ./deploy
+
+out/kubernetes/bin/kube-apiserver:
+	micromamba create --yes --quiet --prefix $(CURDIR)/out/kubernetes --channel conda-forge etcd kubernetes-server kubernetes-client
 
 # Gives every fuzz target a turn, as in `make fuzz FUZZTIME=5m`. `make test` runs only their seeds.
 FUZZTIME ?= 20s

@@ -36,7 +36,15 @@ keeper:
   config: {log_retain_bytes: 268435456}
   env: [{name: GOMEMLIMIT, value: 1GiB}]
   storage: {className: fast}
-  service: {type: LoadBalancer, annotations: {a: b}, annotationsByKeeper: {keeper-1: {c: d}}}
+  service:
+    type: LoadBalancer
+    annotations: {a: b}
+    annotationsByKeeper: {keeper-1: {c: d}}
+    loadBalancerIPByKeeper: {eu-west/keeper-0: 10.3.0.10, keeper-1: 10.3.0.11}
+    loadBalancerSourceRanges: [10.0.0.0/8]
+  podLabels: {team: payments}
+  extraVolumes: [{name: roots, configMap: {name: roots}}]
+  extraVolumeMounts: [{name: roots, mountPath: /etc/ssl/certs}]
   podAnnotations: {e: f}
   nodeSelector: {pool: keepers}
   tolerations: [{key: keepers, operator: Exists}]
@@ -47,7 +55,10 @@ gate:
   storage: {enabled: false}
   publicTLSSecret: public
   service: {annotations: {g: h}}
-networkPolicy: {clients: [], operators: [], otherRegions: []}
+  config: {proxy: {listen: ":8080", upstream: "http://api:3000"}}
+  proxyService: {type: LoadBalancer, port: 443, externalTrafficPolicy: Local}
+serviceAccount: {create: true}
+networkPolicy: {clients: [], callers: [], operators: [], otherRegions: []}
 `
 
 // render returns the objects that the chart makes of some values, as a JSON list.

@@ -49,6 +49,8 @@ func TestRelease(t *testing.T) {
 	})
 	chart := filepath.Join(dist, "tollgate-"+version+".tgz")
 	t.Run("the chart is valid", func(t *testing.T) { checkChart(t, chart) })
+	t.Run("every value has an effect", func(t *testing.T) { checkEveryValueHasAnEffect(t, chart) })
+	t.Run("a value that would have none is refused", func(t *testing.T) { checkIdleValuesAreRefused(t, chart) })
 	t.Run("the chart runs", func(t *testing.T) { runChart(t, chart, openImage(t, dist, runtime.GOARCH)) })
 }
 

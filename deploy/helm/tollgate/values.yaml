@@ -36,12 +36,20 @@ keeper:
   service:
     type: ClusterIP # LoadBalancer, unless regions reach each other's Services already
     annotations: {} # make the load balancer an internal one here
-    annotationsByKeeper: {} # as in keeper-0: {example.com/address: 10.1.0.10}
+    annotationsByKeeper: {} # as in keeper-0: {example.com/address: 10.1.0.10}, or us-east/keeper-0 for one region's
+    loadBalancerIP: "" # for a region with one keeper
+    loadBalancerIPByKeeper: {} # as in us-east/keeper-0: 10.1.0.10
+    loadBalancerSourceRanges: [] # the other regions' networks and the operators', since this Service has the admin port too
+    loadBalancerClass: ""
+    externalTrafficPolicy: ""
   # There is no limit on CPU, here or for gates. A throttled node misses its leases.
   resources:
     requests: {cpu: "1", memory: 2Gi}
     limits: {memory: 2Gi}
+  podLabels: {}
   podAnnotations: {}
+  extraVolumes: []
+  extraVolumeMounts: []
   nodeSelector: {}
   tolerations: []
   priorityClassName: ""
@@ -52,10 +60,9 @@ gate:
     drain_delay: 5s # for the Service to stop sending it calls
   env: []
   replicas: 2 # unless autoscaling is on
-  # Autoscaling adds and removes gates as their CPU use changes. That gain was not measured, and the autoscaler has
-  # never run on a real Kubernetes. No reason for the default is recorded. Turn it on if a region's load varies by
-  # more than a fixed number of gates should carry. See journal/decisions/shared-certificates.md for how such gates are named,
-  # and docs/kubernetes.md.
+  # Autoscaling adds and removes gates as their CPU use changes. That gain was not measured. It is off because it needs
+  # the cluster's metrics server. Turn it on if a region's load varies by more than a fixed number of gates should carry.
+  # See journal/decisions/shared-certificates.md for how such gates are named, and docs/kubernetes.md.
   autoscaling:
     enabled: false
     minReplicas: 2
@@ -77,19 +84,53 @@ gate:
   service:
     type: ClusterIP
     annotations: {}
+    loadBalancerIP: ""
+    loadBalancerSourceRanges: []
+    loadBalancerClass: ""
+    externalTrafficPolicy: ""
+  # For the gates' own reverse proxy. It exists once config has, say, proxy: {listen: ":8080", upstream: "http://my-api:3000"}.
+  proxyService:
+    type: ClusterIP
+    port: 0 # the one that the proxy listens on, if 0
+    annotations: {}
+    loadBalancerIP: ""
+    loadBalancerSourceRanges: []
+    loadBalancerClass: ""
+    externalTrafficPolicy: "" # Local lets rules see the caller's address
   resources:
     requests: {cpu: "1", memory: 3Gi} # enough for 40M keys
     limits: {memory: 3Gi}
+  podLabels: {}
   podAnnotations: {}
+  extraVolumes: []
+  extraVolumeMounts: []
   nodeSelector: {}
   tolerations: []
   priorityClassName: ""
+
+# With neither create nor a name, pods have the namespace's default account. No node calls the Kubernetes API, so one of their own
+# gains nothing unless a mesh or an admission policy knows pods by it: turn it on then. See journal/bugs/chart-dropped-values.md.
+serviceAccount:
+  create: false
+  name: "" # the release's, if empty and created
+  annotations: {}
+
+# Has the Prometheus Operator scrape every pod, with the labels that the alerts and the dashboard need. It is off because it cannot
+# be installed without that operator. Turn it on if you run it, and let Prometheus in below. See journal/bugs/chart-dropped-values.md.
+podMonitor:
+  enabled: false
+  labels: {} # by which your Prometheus selects it
+  interval: 10s
+  gateTLSConfig: {} # with gate.publicTLSSecret, as in {serverName: gates.example.com}
 
 # Who may connect. Each list is the "from" of a NetworkPolicy, and an empty one admits nobody.
 networkPolicy:
   enabled: true
   # To a gate's checks and metrics. A gate believes what these say of a call, so name only your proxies and Prometheus.
   clients:
+    - podSelector: {}
+  # To the gates' own reverse proxy, if it is on.
+  callers:
     - podSelector: {}
   # To a keeper's admin API, console and metrics.
   operators:

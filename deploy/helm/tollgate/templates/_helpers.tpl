@@ -69,11 +69,16 @@ tollgate/region: {{ (first .).Values.region | quote }}
 {{- $role := last . -}}
 {{- $values := get $.Values $role -}}
 metadata:
-  labels: {{- include "tollgate.labels" . | nindent 4 }}
+  labels:
+    {{- include "tollgate.labels" . | nindent 4 }}
+    {{- with $values.podLabels }}{{ toYaml . | nindent 4 }}{{ end }}
   annotations:
     checksum/config: {{ include "tollgate.config" . | sha256sum }}
     {{- with $values.podAnnotations }}{{ toYaml . | nindent 4 }}{{ end }}
 spec:
+  {{- with include "tollgate.serviceAccount" $ }}
+  serviceAccountName: {{ quote . }}
+  {{- end }}
   automountServiceAccountToken: false
   enableServiceLinks: false
   securityContext:
@@ -93,7 +98,7 @@ spec:
   tolerations: {{- toYaml . | nindent 4 }}
   {{- end }}
   {{- with $values.priorityClassName }}
-  priorityClassName: {{ . }}
+  priorityClassName: {{ quote . }}
   {{- end }}
   {{- if $.Values.separateMachines }}
   # No pod of either role joins a keeper, and the scheduler applies a gate's rule to a keeper that comes later too.
@@ -117,8 +122,9 @@ spec:
 {{- define "tollgate.container" -}}
 {{- $ := first . -}}
 {{- $role := last . -}}
+{{- $tag := $.Values.image.tag | default $.Chart.AppVersion -}}
 name: {{ $role }}
-image: {{ printf "%s:%s" $.Values.image.repository (toString ($.Values.image.tag | default $.Chart.AppVersion)) | quote }}
+image: {{ printf "%s:%v" $.Values.image.repository (ternary $tag (int64 $tag) (kindIs "string" $tag)) | quote }}
 imagePullPolicy: {{ $.Values.image.pullPolicy }}
 args: [{{ $role }}, --json, --config, /etc/tollgate/config/{{ $role }}.yaml]
 resources: {{- toYaml (get $.Values $role).resources | nindent 2 }}
@@ -134,8 +140,32 @@ metadata: {name: data}
 spec:
   accessModes: [ReadWriteOnce]
   {{- with .className }}
-  storageClassName: {{ . }}
+  storageClassName: {{ quote . }}
   {{- end }}
   resources:
     requests: {storage: {{ .size }}}
+{{- end -}}
+
+{{/* The pods' service account, or nothing for the namespace's default. */}}
+{{- define "tollgate.serviceAccount" -}}
+{{- .Values.serviceAccount.name | default (ternary (include "tollgate.name" .) "" .Values.serviceAccount.create) -}}
+{{- end -}}
+
+{{/* The port of the gates' own reverse proxy, or nothing if that is off. */}}
+{{- define "tollgate.proxyPort" -}}
+{{- with .Values.gate.config.proxy }}{{ .listen | default "" | splitList ":" | last }}{{ end -}}
+{{- end -}}
+
+{{- define "tollgate.gateScheme" -}}
+{{- ternary "HTTP" "HTTPS" (empty (include "tollgate.config" (list . "gate") | fromYaml).public_tls) -}}
+{{- end -}}
+
+{{/* How a Service is reached. Takes its values. */}}
+{{- define "tollgate.exposure" -}}
+type: {{ .type }}
+{{- range $field := list "loadBalancerIP" "loadBalancerSourceRanges" "loadBalancerClass" "externalTrafficPolicy" }}
+{{- with get $ $field }}
+{{ $field }}: {{ toJson . }}
+{{- end }}
+{{- end }}
 {{- end -}}

@@ -1,6 +1,7 @@
 {{- $name := printf "%s-gate" (include "tollgate.name" .) }}
 {{- $role := list . "gate" }}
-{{- $scheme := ternary "HTTP" "HTTPS" (empty .Values.gate.publicTLSSecret) }}
+{{- $scheme := include "tollgate.gateScheme" . }}
+{{- $proxyPort := include "tollgate.proxyPort" . }}
 apiVersion: v1
 kind: ConfigMap
 metadata:
@@ -19,6 +20,11 @@ spec:
   serviceName: {{ $name }}s
   {{- if not .Values.gate.autoscaling.enabled }}
   replicas: {{ .Values.gate.replicas }}
+  {{- else }}
+  {{- with lookup "apps/v1" "StatefulSet" .Release.Namespace $name }}
+  # As many as run now. If an upgrade left this out, Kubernetes would go back to one.
+  replicas: {{ max .spec.replicas $.Values.gate.autoscaling.minReplicas }}
+  {{- end }}
   {{- end }}
   podManagementPolicy: Parallel
   minReadySeconds: 10
@@ -42,6 +48,9 @@ spec:
             - {name: http, containerPort: 7480}
             - {name: grpc, containerPort: 7481}
             - {name: neighbours, containerPort: 7410}
+            {{- with $proxyPort }}
+            - {name: proxy, containerPort: {{ . }}}
+            {{- end }}
           startupProbe:
             httpGet: {path: /livez, port: http, scheme: {{ $scheme }}}
             periodSeconds: 1
@@ -62,6 +71,7 @@ spec:
             {{- if .Values.gate.publicTLSSecret }}
             - {name: public, mountPath: /etc/tollgate/public, readOnly: true}
             {{- end }}
+            {{- with .Values.gate.extraVolumeMounts }}{{ toYaml . | nindent 12 }}{{ end }}
       volumes:
         - name: config
           configMap: {name: {{ $name }}}
@@ -75,6 +85,7 @@ spec:
         - name: data
           emptyDir: {}
         {{- end }}
+        {{- with .Values.gate.extraVolumes }}{{ toYaml . | nindent 8 }}{{ end }}
 ---
 apiVersion: v1
 kind: Service
@@ -85,11 +96,28 @@ metadata:
   annotations: {{- toYaml . | nindent 4 }}
   {{- end }}
 spec:
-  type: {{ .Values.gate.service.type }}
+  {{- include "tollgate.exposure" .Values.gate.service | nindent 2 }}
   selector: {{- include "tollgate.selector" $role | nindent 4 }}
   ports:
     - {name: http, port: 7480, targetPort: http}
     - {name: grpc, port: 7481, targetPort: grpc}
+{{- if $proxyPort }}
+---
+# The proxy has a Service of its own, so that opening it to callers does not open the ports that believe what they are told of a call.
+apiVersion: v1
+kind: Service
+metadata:
+  name: {{ include "tollgate.name" . }}-proxy
+  labels: {{- include "tollgate.labels" $role | nindent 4 }}
+  {{- with .Values.gate.proxyService.annotations }}
+  annotations: {{- toYaml . | nindent 4 }}
+  {{- end }}
+spec:
+  {{- include "tollgate.exposure" .Values.gate.proxyService | nindent 2 }}
+  selector: {{- include "tollgate.selector" $role | nindent 4 }}
+  ports:
+    - {name: proxy, port: {{ .Values.gate.proxyService.port | default $proxyPort }}, targetPort: proxy}
+{{- end }}
 ---
 # This one names each gate, for proxies and clients that fail over by themselves.
 apiVersion: v1
@@ -112,6 +140,8 @@ metadata:
   labels: {{- include "tollgate.labels" $role | nindent 4 }}
 spec:
   maxUnavailable: 1
+  # A gate that is not ready decides nothing, so it must not hold up a drain.
+  unhealthyPodEvictionPolicy: AlwaysAllow
   selector:
     matchLabels: {{- include "tollgate.selector" $role | nindent 6 }}
 {{- with .Values.gate.autoscaling }}

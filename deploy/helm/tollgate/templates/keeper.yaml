@@ -63,6 +63,7 @@ spec:
             - {name: config, mountPath: /etc/tollgate/config, readOnly: true}
             - {name: tls, mountPath: /etc/tollgate/tls, readOnly: true}
             - {name: data, mountPath: /var/lib/tollgate}
+            {{- with .Values.keeper.extraVolumeMounts }}{{ toYaml . | nindent 12 }}{{ end }}
       volumes:
         - name: config
           configMap: {name: {{ $name }}}
@@ -78,6 +79,7 @@ spec:
                     - {key: {{ . }}, path: keeper-{{ $i }}/{{ . }}}
                     {{- end }}
               {{- end }}
+        {{- with .Values.keeper.extraVolumes }}{{ toYaml . | nindent 8 }}{{ end }}
 ---
 apiVersion: v1
 kind: Service
@@ -90,19 +92,22 @@ spec:
   selector: {{- include "tollgate.selector" $role | nindent 4 }}
   ports:
     - {name: admin, port: 7401, targetPort: admin}
-{{- range $i, $_ := $keepers }}
+{{- $service := .Values.keeper.service }}
+{{- range $i, $keeper := $keepers }}
+{{- /* A keeper is named as us-east/keeper-0, or as keeper-0 in whichever region this is. */}}
+{{- $own := get $service.annotationsByKeeper $keeper.name | default (get $service.annotationsByKeeper (base $keeper.name)) | default dict }}
+{{- $ip := get $service.loadBalancerIPByKeeper $keeper.name | default (get $service.loadBalancerIPByKeeper (base $keeper.name)) }}
 ---
 apiVersion: v1
 kind: Service
 metadata:
   name: {{ $name }}-{{ $i }}
   labels: {{- include "tollgate.labels" $role | nindent 4 }}
-  {{- $own := get $.Values.keeper.service.annotationsByKeeper (printf "keeper-%d" $i) | default dict }}
-  {{- with merge dict $own $.Values.keeper.service.annotations }}
+  {{- with merge dict $own $service.annotations }}
   annotations: {{- toYaml . | nindent 4 }}
   {{- end }}
 spec:
-  type: {{ $.Values.keeper.service.type }}
+  {{- include "tollgate.exposure" (merge (dict "loadBalancerIP" $ip) $service) | nindent 2 }}
   # A keeper becomes ready by hearing from the others, and an operator must reach one that is not ready.
   publishNotReadyAddresses: true
   selector:
@@ -119,6 +124,7 @@ metadata:
   name: {{ $name }}
   labels: {{- include "tollgate.labels" $role | nindent 4 }}
 spec:
+  # A keeper that is not ready does hold up a drain: the cluster may be short of voters, and need this one.
   maxUnavailable: 1
   selector:
     matchLabels: {{- include "tollgate.selector" $role | nindent 6 }}

@@ -44,4 +44,8 @@ spec:
     - ports: [{port: 7480}, {port: 7481}]
       from: {{- toYaml . | nindent 8 }}
     {{- end }}
+    {{- if and (include "tollgate.proxyPort" .) .Values.networkPolicy.callers }}
+    - ports: [{port: {{ include "tollgate.proxyPort" . }}}]
+      from: {{- toYaml .Values.networkPolicy.callers | nindent 8 }}
+    {{- end }}
 {{- end }}

@@ -1,0 +1,66 @@
+{{- /* This makes no object. It refuses values that values.schema.json allows, and that would have no effect or break a pod. */ -}}
+{{- $keeper := .Values.keeper }}
+{{- $gate := .Values.gate }}
+
+{{- range $name, $service := dict "keeper.service" $keeper.service "gate.service" $gate.service "gate.proxyService" $gate.proxyService }}
+  {{- range $field, $value := $service }}
+    {{- if and $value (hasPrefix "loadBalancer" $field) (ne $service.type "LoadBalancer") }}
+      {{- fail (printf "%s.%s needs type: LoadBalancer" $name $field) }}
+    {{- end }}
+  {{- end }}
+{{- end }}
+
+{{- $here := list }}
+{{- range (include "tollgate.keepers" . | fromJson).here }}{{ $here = append $here .name }}{{ end }}
+{{- $anywhere := list }}
+{{- range .Values.keepers }}{{ $anywhere = concat $anywhere (list .name (base .name)) }}{{ end }}
+{{- range $field := list "annotationsByKeeper" "loadBalancerIPByKeeper" }}
+  {{- range $name, $_ := get $keeper.service $field | default dict }}
+    {{- if not (has $name $anywhere) }}
+      {{- fail (printf "keeper.service.%s: %s is not listed under keepers" $field $name) }}
+    {{- end }}
+  {{- end }}
+{{- end }}
+{{- if and $keeper.service.loadBalancerIP (gt (len $here) 1) }}
+  {{- fail "keeper.service.loadBalancerIP: each keeper needs an address of its own, so use loadBalancerIPByKeeper" }}
+{{- end }}
+
+{{- range $role, $settings := dict "keeper" (list "name" "tls" "admin_tls" "admin_token_sha256") "gate" (list "name") }}
+  {{- $values := get $.Values $role }}
+  {{- range $settings }}
+    {{- if hasKey $values.config . }}
+      {{- fail (printf "%s.config.%s would be ignored, since the chart sets it with variables: set yours under %s.env" $role . $role) }}
+    {{- end }}
+  {{- end }}
+  {{- range $label, $_ := $values.podLabels }}
+    {{- if hasKey (include "tollgate.labels" (list $ $role) | fromYaml) $label }}
+      {{- fail (printf "%s.podLabels: the chart sets %s itself" $role $label) }}
+    {{- end }}
+  {{- end }}
+{{- end }}
+
+{{- range $role, $ports := dict "keeper" (dict "listen" ":7400" "admin" ":7401") "gate" (dict "listen" ":7410" "http" ":7480" "grpc" ":7481") }}
+  {{- range $setting, $port := $ports }}
+    {{- if not (hasSuffix $port (toString (dig $setting $port (get $.Values $role).config))) }}
+      {{- fail (printf "%s.config.%s must end in %s, which the Services and the probes use" $role $setting $port) }}
+    {{- end }}
+  {{- end }}
+{{- end }}
+
+{{- if $gate.config.proxy }}
+  {{- if not (regexMatch `^(0\.0\.0\.0|\[::\])?:[0-9]+$` (toString $gate.config.proxy.listen)) }}
+    {{- fail "gate.config.proxy.listen: write a port on every address, as in :8080" }}
+  {{- end }}
+{{- else if or (ne $gate.proxyService.type "ClusterIP") $gate.proxyService.annotations }}
+  {{- fail "gate.proxyService needs gate.config.proxy" }}
+{{- end }}
+
+{{- if and $gate.storage.className (not $gate.storage.enabled) }}
+  {{- fail "gate.storage.className needs gate.storage.enabled" }}
+{{- end }}
+{{- if and .Values.serviceAccount.annotations (not .Values.serviceAccount.create) }}
+  {{- fail "serviceAccount.annotations needs serviceAccount.create" }}
+{{- end }}
+{{- if and .Values.podMonitor.enabled (ne (empty .Values.podMonitor.gateTLSConfig) (eq (include "tollgate.gateScheme" .) "HTTP")) }}
+  {{- fail "podMonitor.gateTLSConfig and gate.publicTLSSecret go together: Prometheus must know the gates' certificate" }}
+{{- end }}
