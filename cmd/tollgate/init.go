@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -63,6 +64,8 @@ Then, from here:
 	return cmd
 }
 
+var hostName = regexp.MustCompile(`^[\w.-]+$`)
+
 func planDeployment(keepers, gates []string) (plan setup.Plan, err error) {
 	if len(keepers) == 0 {
 		return plan, errors.New("name at least one --keeper; see `tollgate init --help`")
@@ -73,8 +76,9 @@ func planDeployment(keepers, gates []string) (plan setup.Plan, err error) {
 		if h, p, err := net.SplitHostPort(host); err == nil {
 			host, port = h, p
 		}
+		host = strings.Trim(host, "[]")
 		listen, admin, ok := twoPorts(port)
-		if !ok || host == "" {
+		if !ok || net.ParseIP(host) == nil && !hostName.MatchString(host) {
 			return plan, fmt.Errorf("%q is not REGION/NAME=HOST or REGION/NAME=HOST:PORT", arg)
 		}
 		plan.Keepers = append(plan.Keepers, setup.Keeper{Name: name, Host: host, Port: listen, AdminPort: admin})

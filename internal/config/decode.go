@@ -1,6 +1,7 @@
 package config
 
 import (
+	"bytes"
 	"cmp"
 	"encoding"
 	"fmt"
@@ -33,7 +34,19 @@ func Decode(source []byte, v any) error {
 	if err != nil {
 		return err
 	}
-	tokens, err := onlyDocument(lexer.Tokenize(string(text)))
+	err = decodeText(string(text), v)
+	if at := falseSpace.FindIndex(text); err != nil && at != nil {
+		line := 1 + bytes.Count(text[:at[0]], []byte{'\n'})
+		return fmt.Errorf("line %d has a tab or a no-break space where YAML wants plain spaces, which may be the cause of this: %w", line, err)
+	}
+	return err
+}
+
+// falseSpace matches what looks like the space of an indent, or that after a name, and is not.
+var falseSpace = regexp.MustCompile(`(?m)^ *[\t\x{a0}]|:\x{a0}`)
+
+func decodeText(text string, v any) error {
+	tokens, err := onlyDocument(lexer.Tokenize(text))
 	if err != nil {
 		return err
 	}

@@ -173,3 +173,11 @@ func TestAnIPv4NetworkWrittenAsIPv6IsTrusted(t *testing.T) {
 		t.Errorf("it trusts %s", got)
 	}
 }
+
+func TestASpaceThatIsNoneIsNamed(t *testing.T) {
+	for _, source := range []string{"count: 1\nname:\u00a0a\non: true", "map:\n\ta: b"} {
+		if err := Decode([]byte(source), new(sample)); err == nil || !strings.HasPrefix(err.Error(), "line 2 has a tab or a no-break space") {
+			t.Errorf("%q gives %v", source, err)
+		}
+	}
+}

@@ -37,10 +37,19 @@ var errLongLine = fmt.Errorf("it is over %d KiB long, or has a quote that is nev
 
 // Read returns the keys of a file.
 func Read(r io.Reader, o Options) Source {
+	read := readList
 	if o.Tenant == "" {
-		return readTable(textfile.NewReader(r), o)
+		read = readTable
 	}
-	return readList(textfile.NewReader(r), o)
+	next, isEmpty := read(textfile.NewReader(r), o), true
+	return func() (adminclient.Key, error) {
+		key, err := next()
+		if err == io.EOF && isEmpty {
+			err = errors.New("the input has no key: has the export failed?")
+		}
+		isEmpty = false
+		return key, err
+	}
 }
 
 func readList(r io.Reader, o Options) Source {

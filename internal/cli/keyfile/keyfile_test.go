@@ -103,6 +103,7 @@ func TestAFaultInATableIsNamed(t *testing.T) {
 		"$K,acme\n":                               "line 1: this is not a header",
 		"key,tenant,created_at\n":                 "line 1: column 3 (created_at)",
 		"key,tenant,Key\n":                        "line 1: two columns",
+		top:                                       "has no key",
 		"key,id,tenant\n":                         "not both",
 		"key,scopes\n":                            "called tenant",
 		top + "$K,acme,,0":                        "line 2: an expiry of 0",

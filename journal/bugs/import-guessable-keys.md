@@ -1,0 +1,36 @@
+# An import takes only what is a key, and moves none in silence
+
+**It stands.** `key import` refuses a line that may not be a key, a key that two rows give differently, and a key that another tenant has.
+`--allow-weak-keys` and `--allow-moves` lift the first and the last.
+
+## The problem
+
+Any printable line was hashed, so a heading made `Bearer api_key` work, and a null cell `Bearer NULL`. The last row won, within a file and over what was saved,
+so one customer's calls could become another's. `0` as an expiry expired the key, and `"a,b"` was one scope, which passed a `forbid` on `b`.
+
+## What is a key
+
+A test must pass 40M random keys, so one that fails a real key once in a million is useless. That ruled out "has no digit", which is true of 6% of keys of 16 characters in base62.
+"Is made of words" is true of roughly one key in ten million in base64url, by an estimate. So that test stands alone only on a list's first line, and elsewhere also needs a word such as `key` or `secret`.
+The rest are length, separators, masks and fillers. A fixed set, such as `NULL`, is refused even with the flag, since somebody with short keys has null cells too.
+These are guesses about text: a stray line that looks random still becomes a key.
+
+## Keys that come twice
+
+| Option | Why, or why not |
+|---|---|
+| Hold every id in the command | About 1 GB for 40M keys, by an estimate, and it cannot see what is saved. |
+| Check as the log is applied | Exact, but every keeper would read for each key while revocations wait, and it needs a format. |
+| **The keeper that receives a batch compares it, and the command remembers the last 260,000 to 520,000 keys,** which covers those in flight | Chosen. It misses only a write that races with the import. Rows further apart that differ only in scopes or expiry get a warning and no refusal. |
+
+Keys from a table, into `tollgate dev`, with the command and both nodes on three cores of a busy machine. One or two runs each:
+
+| | 1M new | 1M again | 5M new | 5M again | The command's memory |
+|---|---|---|---|---|---|
+| Before | 3.6 s | 3.6 s | 18 s | 24 s | 70 MB |
+| A plain seek for each key | 3.8 to 4.0 s | 4.7 s | 31 s | 40 s | 150 MB |
+| **Through the Bloom filters** | 4.7 s, beside a compiler | 4.8 s | 24 s | 32 s | 150 MB |
+
+The last row also has a cheaper test for separators, which saved the command about 0.4 s a million. 40M keys were not timed. `--allow-moves` skips the keeper's reads.
+
+**Tests.** Package `internal/cli/keyfile`, and `cmd/tollgate/testdata/import-slips.txtar`.
