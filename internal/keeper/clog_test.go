@@ -1,65 +1,67 @@
 package keeper
 
 import (
-	"cmp"
-	"errors"
+	"context"
 	"fmt"
-	"strings"
 	"sync"
 	"testing"
+	"time"
 
+	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/lab/virtual"
 )
 
-// A write that times out keeps its place in the log's order, and is sent to every new leader. So clients that
-// send their edits again and again must not add to those without end. No revocation or suspension is held back for that.
+// Over the outage, the callers give up on more proposals than an outbox holds.
 func TestRetriesDoNotPileUpBeforeALogThatIsStuck(t *testing.T) {
 	if virtual.Runs(t, TestRetriesDoNotPileUpBeforeALogThatIsStuck) {
 		return
 	}
+	const callers, tries = 100, 45
 	nodes := up(plan(t, "a/keeper", "b/keeper", "c/keeper")...)
 	n := nodes[0]
-	edit := func(i int) error {
-		return n.call(root, "Apply", fmt.Sprintf(`{"id":"e%d","changes":[{"putTenant":{"id":"t%d"}}]}`, i, i), nil)
-	}
-	says := func(err error, want string) error {
-		if !strings.Contains(fmt.Sprint(err), want) {
-			return fmt.Errorf("got %v, want %q in it", err, want)
-		}
-		return nil
-	}
 	nodes[1].stop()
 	nodes[2].stop()
-	n.eventually(func() error {
-		var clients sync.WaitGroup
-		errs := make([]error, 100)
-		for i := range errs {
-			clients.Go(func() { errs[i] = says(edit(i), "too many changes waiting") })
-		}
-		clients.Wait()
-		return cmp.Or(errs...)
-	})
-	revoke := fmt.Sprintf(`{"revokeKey":{"id":%q}}`, hexID(1))
-	urgent := [][2]string{
-		{"Apply", changes("%s", revoke)},
-		{"Apply", changes(`{"putKey":{"id":%q,"tenant":"t0"}},%s`, hexID(2), revoke)},
-		{"Apply", changes(`{"suspendTenant":{"id":"t0"}}`)},
-		{"RevokeToken", `{"name":"thief"}`},
-	}
-	n.eventually(func() error {
-		var clients sync.WaitGroup
-		errs := make([]error, len(urgent))
-		for i, u := range urgent {
-			clients.Go(func() {
-				if err := says(n.call(root, u[0], u[1], nil), "the outcome is unknown"); err != nil {
-					errs[i] = fmt.Errorf("%s was held back: %w", u, err)
+	var clients sync.WaitGroup
+	for i := range callers {
+		clients.Go(func() {
+			for range tries {
+				ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+				if n.callUntil(ctx, root, "Apply", fmt.Sprintf(`{"id":"r%d","changes":[{"revokeKey":{"id":%q}}]}`, i, hexID(i)), nil) == nil {
+					t.Error("a change was saved without a majority")
 				}
-			})
+				<-ctx.Done()
+				cancel()
+			}
+		})
+	}
+	clients.Wait()
+	// It is still taken, and not told that too many changes are waiting.
+	expect(t, n.call(root, "Apply", changes(`{"revokeKey":{"id":%q}}`, hexID(0)), nil), "the outcome is unknown")
+	up(nodes[1:]...)
+	n.apply(`{"putTenant":{"id":"a"}}`)
+}
+
+func TestTheRepeatOfASavedChangeNeedsNoPlaceInTheLog(t *testing.T) {
+	if virtual.Runs(t, TestTheRepeatOfASavedChangeNeedsNoPlaceInTheLog) {
+		return
+	}
+	const change = `{"id":"once","changes":[{"putTenant":{"id":"a"}}]}`
+	nodes := up(plan(t, "a/keeper", "b/keeper", "c/keeper")...)
+	n, first, again := nodes[0], new(v1.ApplyResponse), new(v1.ApplyResponse)
+	must(t, n.call(root, "Apply", change, first))
+	for range 1000 {
+		if must(t, n.call(root, "Apply", change, again)); again.Version != first.Version {
+			t.Fatalf("a change that was saved at version %d is said to be of version %d", first.Version, again.Version)
 		}
-		clients.Wait()
-		return errors.Join(errs...)
-	})
-	nodes[1].start()
-	nodes[2].start()
-	n.eventually(func() error { return edit(0) })
+	}
+	if entries := n.apply(`{"putTenant":{"id":"b"}}`) - first.Version; entries >= 1000 {
+		t.Errorf("the repeats took %d entries", entries)
+	}
+	expect(t, n.call(root, "Apply", `{"id":"once","changes":[{"putTenant":{"id":"c"}}]}`, nil), "was used for other changes")
+
+	// A keeper that is cut off cannot tell whether the cluster has since been restored to before the change.
+	nodes[1].stop()
+	nodes[2].stop()
+	time.Sleep(2 * time.Second)
+	expect(t, n.call(root, "Apply", change, nil), "the outcome is unknown")
 }

@@ -89,30 +89,6 @@ func (l *Log) Propose(ctx context.Context, payload []byte) (Outcome, error) {
 	return p.Wait(ctx)
 }
 
-// AwaitRoom waits while this keeper's way to the log is clogged with proposals whose callers have gone. One that was
-// submitted meanwhile could not pass them. Call it before Submit, for work that clients send again when it times out.
-func (l *Log) AwaitRoom(ctx context.Context) error {
-	if cleared := l.clog.Load(); cleared != nil {
-		select {
-		case <-*cleared:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-	return nil
-}
-
-// noteClog holds back or lets go the callers of AwaitRoom. l.mu must be held.
-func (l *Log) noteClog(clogged bool) {
-	switch cleared := l.clog.Load(); {
-	case clogged && cleared == nil:
-		l.clog.Store(new(make(chan struct{})))
-	case !clogged && cleared != nil:
-		l.clog.Store(nil)
-		close(*cleared)
-	}
-}
-
 // Add makes a keeper a standby, or moves a member to a new address.
 func (l *Log) Add(ctx context.Context, name, address string) error {
 	if err := pki.CheckName(name); err != nil {
@@ -198,7 +174,11 @@ type proposals struct {
 
 func (ps *proposals) applied(b *replica.Batch, values []any, nonce uint64) {
 	for i, e := range b.Entries {
-		if p := ps.next(); e.Mine && p != nil && p.seq == e.Seq {
+		if !e.Mine {
+			continue
+		}
+		ps.pass(e.Seq - min(e.Seq, 1))
+		if p := ps.next(); p != nil && p.seq == e.Seq {
 			p.outcome = Outcome{Index: e.Index, Value: values[i]}
 			if e.Refused != nil {
 				p.err = fmt.Errorf("%w: %w", ErrRefused, e.Refused)
@@ -208,10 +188,17 @@ func (ps *proposals) applied(b *replica.Batch, values []any, nonce uint64) {
 	}
 	// A snapshot takes us past proposals without telling what came of them.
 	for _, m := range b.Position.Members {
-		for p := ps.next(); m.Nonce == nonce && p != nil && p.seq <= m.Seq; p = ps.next() {
-			p.err = ErrUnknown
-			ps.unconfirmed++
+		if m.Nonce == nonce {
+			ps.pass(m.Seq)
 		}
+	}
+}
+
+// pass gives up the proposals up to seq that have no outcome, since the log has gone beyond them.
+func (ps *proposals) pass(seq uint64) {
+	for p := ps.next(); p != nil && p.seq <= seq; p = ps.next() {
+		p.err = ErrUnknown
+		ps.unconfirmed++
 	}
 }
 

@@ -106,3 +106,19 @@ func TestRepeatsFindAChangeThatOneKeeperAppliesAgain(t *testing.T) {
 		t.Errorf("%d repeats got no answer", len(left))
 	}
 }
+
+func TestAKeeperThatTakesNoNewChangeIsFound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		keepers, start := make([]cluster.Keeper, 2), time.Now()
+		keepers[0].Name, keepers[1].Name = "slow", "stuck"
+		stuck := takeNoChange(t.Context(), keepers, func(_ context.Context, k cluster.Keeper) (a record.Attempt) {
+			if k.Name == "slow" && time.Since(start) > time.Minute {
+				a.Outcome = record.Saved
+			}
+			return a
+		})
+		if !slices.Equal(stuck, []string{"stuck"}) {
+			t.Errorf("%v took no change", stuck)
+		}
+	})
+}

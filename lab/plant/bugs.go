@@ -26,7 +26,7 @@ var Bugs = []Bug{
 	{
 		Name: "forget-ids", Promise: verify.Saved, Scenario: "calm",
 		About: "a change that is sent again is applied again",
-		Edits: []Edit{{"internal/keeper/store/edit.go", "t.receipt(editReceipt(author), e.Id); first != nil", "t.receipt(editReceipt(author), e.Id); false"}},
+		Edits: []Edit{{"internal/keeper/store/receipts.go", "return r.receiptIn(head, editReceipt(author), e.Id)", "return nil"}},
 	},
 	{
 		Name: "ignore-tokens", Promise: verify.Forward, Scenario: "calm",

@@ -194,6 +194,9 @@ func TestShortLimitsGoOnThoughEveryDiskStallsForLong(t *testing.T) {
 		w.startQuota()
 		w.put(w.working(), 0, 60, 1)
 		w.wait(8 * time.Second)
+		for slices.Max(slices.Collect(maps.Values(w.quota.announced))) != 0 { // the next test is of a stall that catches a change unsealed
+			w.wait(100 * time.Millisecond)
+		}
 		began := w.now
 		for _, k := range w.keepers {
 			k.writer.free = began + 45*time.Second

@@ -45,6 +45,7 @@ type keeper struct {
 	ousted   bool // an operator has asked to remove it, so it may stop
 
 	writeDelay, applyDelay time.Duration // added to each write and each batch
+	entryTime              time.Duration // that its state takes over each entry, even a mark
 	applyRate              int           // the bytes a second that its state takes; zero for any number
 
 	replica        *replica.Replica
@@ -52,6 +53,7 @@ type keeper struct {
 	writer, reader line
 	proven         time.Duration
 	unconfirmed    []uint64 // indexes of its own changes
+	awaited        []uint64 // the places of its proposals that are neither applied nor abandoned, in order
 	asks           []ask
 	lastSaved      time.Duration
 	quota          *keeperQuota
@@ -75,6 +77,7 @@ func (k *keeper) start() {
 	w.note("start", k.name)
 	k.begin()
 	k.state, k.writer, k.reader, k.proven, k.unconfirmed, k.asks = k.disk.state, line{}, line{}, 0, nil, nil
+	k.awaited = nil
 
 	var err error
 	k.replica, err = replica.New(replica.Config{
@@ -109,13 +112,22 @@ func (k *keeper) change() {
 	k.w.serial++
 	seq := k.submit(&nodev1.Proposal{Kind: &nodev1.Proposal_Payload{Payload: fmt.Append(nil, k.w.serial)}})
 	if k.w.chance(0.1) {
-		k.after(k.w.between(0, time.Second), func() { k.do(func(r *replica.Replica) { r.Abandon(seq) }) })
+		k.after(k.w.between(0, time.Second), func() { k.abandon(seq) })
 	}
 }
 
 func (k *keeper) submit(p *nodev1.Proposal) (seq uint64) {
-	k.do(func(r *replica.Replica) { seq, _ = r.Submit(p) })
+	k.do(func(r *replica.Replica) {
+		if seq, _ = r.Submit(p); seq != 0 {
+			k.awaited = append(k.awaited, seq)
+		}
+	})
 	return seq
+}
+
+func (k *keeper) abandon(seq uint64) {
+	k.awaited = slices.DeleteFunc(k.awaited, func(other uint64) bool { return other == seq })
+	k.do(func(r *replica.Replica) { r.Abandon(seq) })
 }
 
 func (k *keeper) do(f func(*replica.Replica)) {
@@ -162,6 +174,9 @@ func (k *keeper) diskTime() time.Duration {
 
 // applyTime is how much longer than usual it is until a batch is applied. Its bytes are worked on only after those before it.
 func (k *keeper) applyTime(b *replica.Batch) time.Duration {
+	if k.entryTime > 0 {
+		return max(k.reader.free-k.w.now, 0) + time.Duration(len(b.Entries))*k.entryTime
+	}
 	if k.applyRate == 0 {
 		return k.applyDelay
 	}
@@ -199,12 +214,18 @@ func (k *keeper) write(w *replica.Write) {
 func (k *keeper) apply(b *replica.Batch) {
 	if b.Install {
 		k.state, k.disk.state = k.staged, k.staged
+		k.awaited = nil // the snapshot may hold any of them
 		k.w.moment = moment{installs, k}
 	}
 	k.state.at = b.Position
 	k.w.reached(b.Position)
 	for _, e := range b.Entries {
 		k.state.digest = k.w.applied(k, e)
+		if e.Mine && len(k.awaited) > 0 && k.awaited[0] < e.Seq {
+			k.w.fail("saved: the log has passed over proposal %d of %s, which was not abandoned", k.awaited[0], k.name)
+		} else if e.Mine && len(k.awaited) > 0 && k.awaited[0] == e.Seq {
+			k.awaited = k.awaited[1:]
+		}
 		if e.Mine && len(e.Payload) > 0 {
 			k.unconfirmed = append(k.unconfirmed, e.Index)
 		}

@@ -61,12 +61,14 @@ func (s *Service) save(ctx context.Context, edit *nodev1.Edit) (*connect.Respons
 	if err := s.warnOfScopes(ctx, changes, &found); err != nil {
 		return nil, err
 	}
-	if err := s.start(ctx, w); err != nil {
-		return nil, err
-	}
-	r, err := s.editOutcome(ctx, w)
-	if err != nil {
-		return nil, err
+	r, repeated := s.savedBefore(w)
+	if !repeated {
+		if err := s.start(ctx, w); err != nil {
+			return nil, err
+		}
+		if r, err = s.editOutcome(ctx, w); err != nil {
+			return nil, err
+		}
 	}
 	s.warnOfAbsent(changes, r.Version, found.Warn)
 	s.warnOfRevoked(changes, r.Version, found.Warn)
@@ -76,6 +78,16 @@ func (s *Service) save(ctx context.Context, edit *nodev1.Edit) (*connect.Respons
 	s.warnOfLimitNames(changes, found.Warn)
 	found.WarnOfLimits(changes)
 	return respond(&v1.ApplyResponse{Version: r.Version, Warnings: found.Warnings}, nil)
+}
+
+// savedBefore answers the repeat of a small edit that is known to be saved. If repeats went through the log, clients who try again
+// sooner than a slow log answers would keep it slow, and never hear. A large one takes its turn, which bounds what its sender costs us.
+func (s *Service) savedBefore(w *write) (r store.Result, ok bool) {
+	if w.cost >= largeCost || !s.isCurrent() || s.read(func(v *store.View) { r.Version = v.SavedAt(w.command) }) != nil || r.Version == 0 {
+		return r, false
+	}
+	confirmed, _ := s.Store.Tail().IsConfirmed(r.Version)
+	return r, confirmed
 }
 
 // Enforce returns once no gate can decide on a version older than the one given.

@@ -158,8 +158,13 @@ func (t *txn) apply() Result {
 	return t.metered(&c)
 }
 
+// lacksToken reports whether a command's author used a named token that has been revoked.
+func (r *reader) lacksToken(author *nodev1.Author) bool {
+	return len(author.GetToken()) > 0 && !r.has(tokens.row(author.Token))
+}
+
 func (t *txn) carryOut(c *nodev1.Command) Result {
-	if token := c.Author.GetToken(); len(token) > 0 && !t.has(tokens.row(token)) {
+	if t.lacksToken(c.Author) {
 		return refuse(Forbidden, "the admin token has been revoked")
 	}
 	if c.Reopening != nil {

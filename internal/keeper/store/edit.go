@@ -19,7 +19,7 @@ import (
 //
 // Here and below, onlyTenant is the tenant whose token sent the edit, or empty if an operator did.
 func (t *txn) edit(author *nodev1.Author, e *nodev1.Edit) Result {
-	if first := t.receipt(editReceipt(author), e.Id); first != nil {
+	if first := t.firstOf(t.head, author, e); first != nil {
 		if !bytes.Equal(first.Digest, e.Digest) {
 			return refuse(Conflict, "the id %q was used for other changes, at version %d: choose a new id", e.Id, first.Version)
 		}

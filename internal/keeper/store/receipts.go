@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
@@ -29,6 +30,20 @@ func editReceipt(author *nodev1.Author) string {
 // IsRepeat reports whether an edit with the id of this command's has been saved.
 func (v *View) IsRepeat(c *nodev1.Command) bool {
 	return v.receiptIn(v.Head, editReceipt(c.Author), c.GetEdit().GetId()) != nil
+}
+
+// SavedAt returns the version with which the log would answer an edit as a repeat, or zero if it would not.
+func (v *View) SavedAt(c *nodev1.Command) uint64 {
+	first := v.firstOf(v.Head, c.Author, c.GetEdit())
+	if first == nil || !bytes.Equal(first.Digest, c.GetEdit().Digest) || v.lacksToken(c.Author) {
+		return 0
+	}
+	return first.Version
+}
+
+// firstOf returns the receipt of the edit that first had this one's id, or nil.
+func (r *reader) firstOf(head *nodev1.Head, author *nodev1.Author, e *nodev1.Edit) *nodev1.Receipt {
+	return r.receiptIn(head, editReceipt(author), e.Id)
 }
 
 // SavedUndo returns the version at which an undo with this one's id reversed the same edit, or zero.

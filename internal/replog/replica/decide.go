@@ -122,6 +122,9 @@ func (r *Replica) hand(b *Batch, at place) {
 func (r *Replica) Applied(b *Batch) {
 	r.applied = b.to
 	r.applySkips(b)
+	if me := b.to.member(r.Name); me.GetNonce() == r.Nonce {
+		r.outbox.observeApplied(me.Seq)
+	}
 	r.noteDate()
 	r.horizon.appliedAt = r.now.Mono
 	r.raiseHorizon()
@@ -151,8 +154,8 @@ func (at place) take(p *nodev1.Proposal) (Entry, bool) {
 		m.Nonce = p.GetBegin()
 		m.Seq = 0
 		at.History = cmp.Or(at.History, m.Nonce)
-	case m.Incarnation != 0 && p.Seq == m.Seq+1:
-		m.Seq++
+	case m.Incarnation != 0 && follows(p, m.Seq):
+		m.Seq = p.Seq
 	default:
 		return Entry{}, false
 	}

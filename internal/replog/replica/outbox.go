@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
@@ -16,24 +17,40 @@ const (
 	maxQueuedBytes = 32 << 20
 	resendAfter    = time.Second
 	markEvery      = 250 * time.Millisecond
-	// The outbox is clogged while it holds clogCount abandoned proposals that were submitted clogAge ago. That is as long
-	// as an edit waits, so callers who hang up cannot clog a log that would have answered one in time.
+	// The way to the log is clogged while it holds clogCount abandoned proposals that were submitted clogAge ago. That is as
+	// long as an edit waits, so callers who hang up cannot clog a log that would have answered one in time.
 	clogCount, clogAge = 64, 4 * time.Second
+	// After a clog, a state that is clogLag behind is enough to close the window again.
+	clogLag = time.Second
 )
 
 // outbox holds this incarnation's proposals until the log has taken them. The log takes only an incarnation's next
 // proposal, so after any doubt it is right to send them all again.
+//
+// Callers who give up try again, so a slow log is offered the same work over and over. Two rules bound what it is sent,
+// however many they are. An abandoned proposal is not sent, and the next stands for it. And once many have been abandoned on
+// their way, only a window of proposals may be sent and not yet applied. journal/bugs/l14-retries-pile-up.md has the figures.
 type outbox struct {
-	queue   []*nodev1.Proposal // not yet decided; their Seqs are consecutive, and end at lastSeq
-	began   []moment           // when each of those was submitted
+	queue   []*nodev1.Proposal // not yet decided; with those that they pass, their Seqs are consecutive and end at lastSeq
+	began   []moment           // when each of those was submitted, or else the first that it passes
 	bytes   int                // of the payloads in queue
 	lastSeq uint64
 	lastAt  time.Duration // of the last Submit
+	// unapplied are the proposals, marks aside, that are neither passed nor applied here, in order. The first may be decided.
+	unapplied []submission
+	window    int           // how many of those may be sent, if not zero; it grows by one for each that is applied
+	clogged   time.Duration // when the way to the log last was, by the watch's clock
 
 	// sent[i] is the lane's number for the message that took queue[i], or zero if we lead. The rest of the queue is unsent.
 	sent     []uint64
 	route    route         // by which those went; if it changes, all are sent again
 	progress time.Duration // when the first was last known to be on its way; resendAfter later, all are sent again
+}
+
+type submission struct {
+	seq       uint64
+	at        time.Duration // by the watch's clock
+	abandoned bool
 }
 
 // route is all that decides whether what was sent can still arrive and count.
@@ -46,6 +63,9 @@ type route struct {
 // Proposals take effect in that order, and at most once.
 func (r *Replica) Submit(p *nodev1.Proposal) (seq uint64, err error) {
 	o := &r.outbox
+	if len(o.queue) == maxQueued {
+		r.passAbandoned()
+	}
 	if len(o.queue) == maxQueued || o.bytes+len(p.GetPayload()) > maxQueuedBytes {
 		return 0, ErrBusy
 	}
@@ -57,40 +77,115 @@ func (r *Replica) Submit(p *nodev1.Proposal) (seq uint64, err error) {
 	o.queue, o.began = append(o.queue, p), append(o.began, r.watch.moment)
 	o.bytes += len(p.GetPayload())
 	o.lastAt = r.now.Mono
+	if p.Kind != nil {
+		o.unapplied = append(o.unapplied, submission{seq: p.Seq, at: r.watch.clock})
+	}
 	return p.Seq, nil
 }
 
 // Abandon stops a proposal from being sent again, so that it cannot land long after its caller has
-// given up. It keeps its place in the order, as a mark of time.
+// given up. It becomes a mark of time.
 func (r *Replica) Abandon(seq uint64) {
 	o := &r.outbox
-	if behind := o.lastSeq - seq; behind < uint64(len(o.queue)) {
-		p := o.queue[len(o.queue)-1-int(behind)]
-		o.bytes -= len(p.GetPayload())
-		p.Kind = nil
+	if i, found := slices.BinarySearchFunc(o.queue, seq, func(p *nodev1.Proposal, seq uint64) int { return cmp.Compare(p.Seq, seq) }); found {
+		o.bytes -= len(o.queue[i].GetPayload())
+		o.queue[i].Kind = nil
+	}
+	if i, found := o.findUnapplied(seq); found {
+		o.unapplied[i].abandoned = true
 	}
 }
 
-// Clogged reports whether many proposals have been abandoned, and the log is not taking them. Each is still sent to
-// every new leader. If callers went on adding to them, a slow leader would be replaced before it had got through them all.
-func (r *Replica) Clogged() bool {
+// findUnapplied returns the position of the first that is not before seq.
+func (o *outbox) findUnapplied(seq uint64) (i int, found bool) {
+	return slices.BinarySearchFunc(o.unapplied, seq, func(s submission, seq uint64) int { return cmp.Compare(s.seq, seq) })
+}
+
+// observeApplied is called when the state has taken our proposals up to seq.
+func (o *outbox) observeApplied(seq uint64) {
+	i, _ := o.findUnapplied(seq + 1)
+	if o.unapplied = o.unapplied[i:]; o.window > 0 {
+		o.window = min(o.window+i, maxQueued)
+	}
+}
+
+// firstSeq returns the first of the proposals that p stands for.
+func firstSeq(p *nodev1.Proposal) uint64 { return p.Seq - p.Passes }
+
+// follows reports whether p is next, once the log has taken its incarnation's proposals up to seq.
+func follows(p *nodev1.Proposal, seq uint64) bool { return firstSeq(p) <= seq+1 && seq < p.Seq }
+
+func (r *Replica) mayPass() bool { return r.MayPass == nil || r.MayPass() }
+
+// passAbandoned has each unsent proposal stand for the unsent marks just before it, if any of those was abandoned.
+func (r *Replica) passAbandoned() {
+	o := &r.outbox
+	kept := len(o.sent)
+	if len(o.queue)-kept < 2 || !r.mayPass() {
+		return
+	}
+	unsent := o.queue[kept].Seq
+	passed := func(s submission) bool { return s.abandoned && unsent <= s.seq && s.seq < o.lastSeq }
+	if !slices.ContainsFunc(o.unapplied, passed) {
+		return
+	}
+	o.unapplied = slices.DeleteFunc(o.unapplied, passed)
+	for i := kept + 1; i < len(o.queue); i++ {
+		if before := o.queue[kept]; before.Kind == nil {
+			o.queue[i].Passes += before.Passes + 1
+		} else {
+			kept++
+			o.began[kept] = o.began[i]
+		}
+		o.queue[kept] = o.queue[i]
+	}
+	o.queue, o.began = slices.Delete(o.queue, kept+1, len(o.queue)), o.began[:kept+1]
+}
+
+// onTheirWay returns the unapplied proposals that come before the first unsent one.
+func (o *outbox) onTheirWay() []submission {
+	if len(o.sent) >= len(o.queue) {
+		return o.unapplied
+	}
+	i, _ := o.findUnapplied(firstSeq(o.queue[len(o.sent)]))
+	return o.unapplied[:i]
+}
+
+// maySendNext reports whether there is an unsent proposal, and room for it.
+func (r *Replica) maySendNext() bool {
+	o := &r.outbox
+	return len(o.sent) < len(o.queue) && (o.window == 0 || len(o.onTheirWay()) < o.window)
+}
+
+// considerClog closes the window if the log is working for callers who have gone. What is sent cannot be
+// called back, and a later proposal could not overtake it. One that is held can yet be passed.
+func (r *Replica) considerClog() {
 	o, abandoned := &r.outbox, 0
-	for i := 0; i < len(o.queue) && abandoned < clogCount && r.watch.clock-o.began[i].clock >= clogAge; i++ {
-		if o.queue[i].Kind == nil {
+	for _, s := range o.onTheirWay() {
+		if s.abandoned && r.watch.clock-s.at >= clogAge {
 			abandoned++
 		}
 	}
-	return abandoned == clogCount
+	if r.mayPass() && (abandoned >= clogCount || r.lately(o.clogged) && r.watch.lag >= clogLag) {
+		o.window, o.clogged = clogCount, r.watch.clock
+	} else if !r.lately(o.clogged) {
+		o.window = 0
+	}
 }
 
 // dropThrough forgets the proposals up to seq, which the log has taken. One that was hedged may have got there by a copy.
 // That says nothing of those behind it, so it does not put off sending them again.
 func (o *outbox) dropThrough(seq, hedged uint64, now time.Duration) {
-	for len(o.queue) > 0 && o.queue[0].Seq <= seq {
-		if o.queue[0].Seq != hedged {
+	for len(o.queue) > 0 && firstSeq(o.queue[0]) <= seq {
+		oldest := o.queue[0]
+		if oldest.Seq != hedged {
 			o.progress = now
 		}
-		o.bytes -= len(o.queue[0].GetPayload())
+		if oldest.Seq > seq { // the log has taken earlier copies of some that it passes
+			oldest.Passes = oldest.Seq - seq - 1
+			return
+		}
+		o.bytes -= len(oldest.GetPayload())
 		o.queue[0] = nil
 		o.queue, o.began = o.queue[1:], o.began[1:]
 		o.sent = o.sent[min(len(o.sent), 1):]
@@ -112,7 +207,7 @@ func (r *Replica) flushOutbox() {
 		return
 	}
 	o := &r.outbox
-	if via != nil && len(o.sent) > 0 && via.lane.carries(o.sent[0]) {
+	if len(o.sent) > 0 && (via != nil && via.lane.carries(o.sent[0]) || r.leaderHasOldest()) {
 		o.progress = r.now.Mono
 	}
 	now := route{via, r.term(), me.Incarnation}
@@ -124,16 +219,33 @@ func (r *Replica) flushOutbox() {
 		o.sent = nil
 	}
 
+	if r.incarnation != 0 && r.maySendNext() {
+		r.passAbandoned()
+	}
 	queue := o.queue
 	if r.incarnation == 0 {
 		queue = []*nodev1.Proposal{{Member: r.Name, Kind: &nodev1.Proposal_Begin{Begin: r.Nonce}}}
 	}
-	for len(o.sent) < len(queue) {
+	for len(o.sent) < len(queue) && (r.incarnation == 0 || r.maySendNext()) {
 		p := queue[len(o.sent)]
 		p.Incarnation = me.Incarnation
 		p.Time, p.Term = r.now.Wall/int64(time.Millisecond), r.term()
 		o.sent = append(o.sent, r.forwardVia(via, &nodev1.Forward{Proposal: marshal(p)}))
 	}
+}
+
+// leaderHasOldest reports whether the present leader has appended our oldest proposal. A copy would only add to its work.
+// One that was hedged does not count, as in dropThrough.
+func (r *Replica) leaderHasOldest() bool {
+	o := &r.outbox
+	if len(o.queue) == 0 || r.incarnation == 0 || o.queue[0].Seq == r.watch.hedged {
+		return false
+	}
+	if r.leading() {
+		return r.appendedOf(r.peer(r.Name)) >= o.queue[0].Seq
+	}
+	leader := r.nearest(r.leads)
+	return leader != nil && leader.report.Term == r.term() && leader.report.Appended >= o.queue[0].Seq
 }
 
 // wayToLeader returns the peer to send our proposals to, which is the leader or a relay, or nil if we lead.

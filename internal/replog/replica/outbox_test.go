@@ -1,70 +1,78 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
-func TestAnOutboxIsCloggedOnlyWhileManyAbandonedProposalsAreStuck(t *testing.T) {
+func (n *node) submit(t *testing.T, count int) (seqs []uint64) {
+	for range count {
+		seq, err := n.Submit(&nodev1.Proposal{Kind: &nodev1.Proposal_Payload{Payload: []byte("retry")}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		seqs = append(seqs, seq)
+	}
+	return seqs
+}
+
+func (n *node) abandon(seqs []uint64) {
+	for _, seq := range seqs {
+		n.Abandon(seq)
+	}
+}
+
+// holdsBack reports whether a new proposal is kept in the outbox.
+func (w *slowWorld) holdsBack(n *node) bool {
+	n.submit(w.t, 1)
+	w.drive(n)
+	return len(n.outbox.sent) < len(n.outbox.queue)
+}
+
+func TestProposalsAreHeldBackOnlyWhileManyAbandonedOnesAreStuck(t *testing.T) {
 	w, voters := startSlowWorld(t, false)
 	n := w.node(voters[1])
-	submit := func(count int) (seqs []uint64) {
-		for range count {
-			seq, err := n.Submit(&nodev1.Proposal{Kind: &nodev1.Proposal_Payload{Payload: []byte("change")}})
-			if err != nil {
-				t.Fatal(err)
-			}
-			seqs = append(seqs, seq)
-		}
-		return seqs
-	}
 	for range 2 * clogAge / TickEvery {
-		for _, seq := range submit(clogCount / 2) {
-			n.Abandon(seq)
+		for range clogCount / 2 {
+			seqs := n.submit(t, 1)
+			w.drive(n)
+			n.abandon(seqs)
 		}
-		if w.run(TickEvery); n.Clogged() {
+		if w.run(TickEvery); w.holdsBack(n) {
 			t.Fatal("callers clogged a log that keeps up, just by hanging up")
 		}
 	}
 	w.run(time.Second)
 
-	w.lose(func(from string, _ Send) bool { return from == n.name })
-	stuck := submit(clogCount)
-	if w.run(2 * clogAge); n.Clogged() {
+	n.slow = true
+	stuck := n.submit(t, clogCount)
+	if w.run(2 * clogAge); w.holdsBack(n) {
 		t.Fatal("it is clogged by proposals whose callers still wait")
 	}
-	for _, seq := range stuck {
-		n.Abandon(seq)
-	}
-	if !n.Clogged() {
-		t.Fatal("all of its callers have gone, and it takes more")
+	n.abandon(stuck)
+	if w.run(TickEvery); !w.holdsBack(n) {
+		t.Fatal("all of its callers have gone, and it sends more")
 	}
 
-	w.lose(func(string, Send) bool { return false })
-	if w.run(2 * time.Second); n.Clogged() {
-		t.Error("it is still clogged after the cut has healed")
+	n.slow = false
+	if w.run(time.Second); w.holdsBack(n) {
+		t.Error("it is still clogged after its state has caught up")
 	}
 }
 
-// Revocations and sessions do not wait for room, so theirs can still fill the outbox.
 func TestAbandonedProposalsCostALeaderLittle(t *testing.T) {
-	if knownbug.Shows(t, "L14", "each abandoned proposal was sent") {
-		return
-	}
-	const abandoned = 1000
 	w, voters := startSlowWorld(t, false)
 	n := w.node(voters[1])
 	w.lose(func(from string, s Send) bool { return from == n.name || s.To == n.name })
 	w.run(2 * time.Second)
-	for range abandoned {
-		seq, err := n.Submit(&nodev1.Proposal{Kind: &nodev1.Proposal_Payload{Payload: []byte("revocation")}})
-		if err != nil {
-			t.Fatal(err)
-		}
-		n.Abandon(seq)
+	w.do("propose", []string{n.name, "first"})
+	for range 3 * maxQueued { // nor do they fill the outbox
+		n.abandon(n.submit(t, 1))
 	}
 	sent := 0
 	w.lose(func(from string, s Send) bool {
@@ -73,8 +81,45 @@ func TestAbandonedProposalsCostALeaderLittle(t *testing.T) {
 		}
 		return false
 	})
-	if w.saves("change", n.name); sent >= abandoned {
-		t.Errorf("each abandoned proposal was sent by itself: %d messages", sent)
+	if w.saves("second", n.name); sent > 20 {
+		t.Errorf("two changes took %d messages", sent)
+	}
+	if got := w.node(voters[0]).disk.payloads; !slices.Equal(got, []string{"first", "second"}) {
+		t.Errorf("the log has %q", got)
+	}
+}
+
+// A keeper of the release before would stop at a proposal that passes others.
+func TestNoProposalPassesAnotherUntilTheFormatAllowsIt(t *testing.T) {
+	w, voters := startSlowWorld(t, false)
+	n := w.node(voters[1])
+	n.MayPass = func() bool { return false }
+	n.abandon(n.submit(t, 2*clogCount))
+	w.lose(func(_ string, s Send) bool {
+		p := new(nodev1.Proposal)
+		if w.check(proto.Unmarshal(s.Message.GetForward().GetProposal(), p)); p.Member == n.name && p.Passes != 0 {
+			t.Fatalf("it sent %v", p)
+		}
+		return false
+	})
+	w.saves("change", n.name)
+}
+
+// The leader has a first copy of some that were abandoned, and has lost one in their midst.
+func TestAProposalFollowsAnyOfThoseThatItPasses(t *testing.T) {
+	w, voters := startSlowWorld(t, false)
+	n := w.node(voters[1])
+	seqs := n.submit(t, 5)
+	w.lose(func(_ string, s Send) bool {
+		p := new(nodev1.Proposal)
+		w.check(proto.Unmarshal(s.Message.GetForward().GetProposal(), p))
+		return p.Member == n.name && p.Seq == seqs[2]
+	})
+	w.drive(n)
+	n.abandon(seqs)
+	w.saves("change", n.name)
+	if got := n.disk.payloads; !slices.Equal(got, []string{"retry", "retry", "change"}) {
+		t.Errorf("the log has %q", got)
 	}
 }
 
@@ -90,13 +135,11 @@ func TestCallersWhoHangUpDoNotClogALogThatIsOnlySlow(t *testing.T) {
 	}
 	for range 5 * time.Second / TickEvery {
 		for range clogCount / 8 {
-			seq, err := n.Submit(&nodev1.Proposal{Kind: &nodev1.Proposal_Payload{Payload: []byte("revocation")}})
-			if err != nil {
-				t.Fatal(err)
-			}
-			n.Abandon(seq)
+			seqs := n.submit(t, 1)
+			w.drive(n)
+			n.abandon(seqs)
 		}
-		if w.run(TickEvery); n.Clogged() {
+		if w.run(TickEvery); w.holdsBack(n) {
 			t.Fatal("it is clogged, though the log takes each proposal in about 3 s")
 		}
 	}

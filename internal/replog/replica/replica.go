@@ -30,7 +30,9 @@ type Config struct {
 	Founders []*nodev1.Member
 	// RetainBytes is roughly how much applied log is kept for keepers that lag.
 	RetainBytes int
-	Logger      *slog.Logger
+	// MayPass, if set, reports whether the cluster's format lets one proposal stand for abandoned ones (outbox.go). Otherwise it does.
+	MayPass func() bool
+	Logger  *slog.Logger
 }
 
 // Now is the driver's time.
@@ -159,6 +161,7 @@ func (r *Replica) Tick() {
 	r.considerRestart()
 	r.measureLag()
 	r.considerGap()
+	r.considerClog()
 	r.judgeRoute()
 	r.judgeLeader()
 	r.considerElection()

@@ -174,6 +174,18 @@ func (r *Replica) lags() bool {
 	})
 }
 
+// CommonLag returns how far the disks or states of most voters have lately been behind. One slow keeper does not raise it.
+func (r *Replica) CommonLag() time.Duration {
+	return time.Duration(r.applied.voters().Reached(func(voter uint64) int64 {
+		if voter == r.id {
+			return int64(r.watch.peakLag)
+		} else if p := r.peerByID(voter); p != nil && r.answers(p) {
+			return p.report.Lag
+		}
+		return 0
+	}))
+}
+
 // patience is how long a small proposal may take. It needs two round trips, and a write and an apply here or on machines like this one.
 func (r *Replica) patience() time.Duration {
 	echoed := r.decided.voters().Reached(func(voter uint64) int64 {
@@ -232,7 +244,7 @@ func (r *Replica) oldestWaited(t *trial, took moment) time.Duration {
 	}
 	t.inherited = min(t.inherited, r.watch.clock-o.began[0].clock)
 	leader, bytes := r.nearest(r.leads), len(o.queue[0].GetPayload())
-	appended := r.leading() || leader != nil && (leader.report.Appended >= o.queue[0].Seq || leader.report.Service == unspecified)
+	appended := r.leading() || leader != nil && (leader.report.Appended >= firstSeq(o.queue[0]) || leader.report.Service == unspecified)
 	firstSince := later(later(t.moment, took), o.began[0])
 	waited := max(r.waited(firstSince, bytes, appended), r.waited(o.began[0], bytes, appended)-t.inherited)
 	if appended && r.watch.clock-r.watch.moved < stillFor {
@@ -268,7 +280,7 @@ func (r *Replica) observeEntry(e Entry) {
 // observeTaken is called when the log has taken our proposals up to seq, before the outbox drops them.
 func (r *Replica) observeTaken(seq uint64) {
 	w, o := &r.watch, &r.outbox
-	if len(o.queue) > 0 && o.queue[0].Seq <= seq {
+	if len(o.queue) > 0 && firstSeq(o.queue[0]) <= seq {
 		w.took, w.prompt = w.moment, w.prompt || w.doubted < seq
 		if o.queue[0].Seq != w.hedged || seq != w.hedged {
 			w.carried = w.moment
@@ -282,7 +294,7 @@ func (w *watch) doubtRoute(seq uint64) { w.prompt, w.doubted = false, seq }
 // observeRelayed watches a proposal that we pass on, if nothing but our own way to the leader can keep it out of the log.
 func (r *Replica) observeRelayed(from *peer, data []byte) {
 	p, m := new(nodev1.Proposal), r.decided.member(from.name)
-	if proto.Unmarshal(data, p) != nil || p.Member != from.name || p.Incarnation != m.GetIncarnation() || p.Seq != m.GetSeq()+1 {
+	if proto.Unmarshal(data, p) != nil || p.Member != from.name || p.Incarnation != m.GetIncarnation() || !follows(p, m.GetSeq()) {
 		return
 	}
 	if was := from.relayed; !r.awaitsRelayed(from) || was.seq != p.Seq {
@@ -362,7 +374,7 @@ func (r *Replica) hedge() {
 		return
 	}
 	oldest, leader := o.queue[0], r.nearest(r.leads)
-	if r.watch.hedged == oldest.Seq || len(oldest.GetPayload()) > maxHedged || leader != nil && leader.report.Appended >= oldest.Seq {
+	if r.watch.hedged == oldest.Seq || len(oldest.GetPayload()) > maxHedged || leader != nil && leader.report.Appended >= firstSeq(oldest) {
 		return
 	}
 	r.watch.hedged = oldest.Seq

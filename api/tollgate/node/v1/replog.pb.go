@@ -715,6 +715,8 @@ type Proposal struct {
 	// It takes effect only while this is the member's incarnation, and only as the incarnation's next proposal.
 	Incarnation uint64 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Seq         uint64 `protobuf:"varint,3,opt,name=seq,proto3" json:"seq,omitempty"`
+	// It also stands for so many proposals just before it, for which nobody waits. Those that have yet to take effect never will. Since format 9.
+	Passes uint64 `protobuf:"varint,600,opt,name=passes,proto3" json:"passes,omitempty"`
 	// The proposer's wall time, in Unix milliseconds, and the term in which it read that.
 	Time int64  `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`
 	Term uint64 `protobuf:"varint,11,opt,name=term,proto3" json:"term,omitempty"`
@@ -787,6 +789,13 @@ func (x *Proposal) GetIncarnation() uint64 {
 func (x *Proposal) GetSeq() uint64 {
 	if x != nil {
 		return x.Seq
+	}
+	return 0
+}
+
+func (x *Proposal) GetPasses() uint64 {
+	if x != nil {
+		return x.Passes
 	}
 	return 0
 }
@@ -1672,11 +1681,12 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\x03seq\x18\x06 \x01(\x04R\x03seq\x12\x12\n" +
 	"\x04time\x18\a \x01(\x03R\x04time\x12\x12\n" +
 	"\x04term\x18\b \x01(\x04R\x04term\x12\x14\n" +
-	"\x05moved\x182 \x01(\bR\x05moved\"\xf2\x03\n" +
+	"\x05moved\x182 \x01(\bR\x05moved\"\x8b\x04\n" +
 	"\bProposal\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x10\n" +
-	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12\x12\n" +
+	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12\x17\n" +
+	"\x06passes\x18\xd8\x04 \x01(\x04R\x06passes\x12\x12\n" +
 	"\x04time\x18\x04 \x01(\x03R\x04time\x12\x12\n" +
 	"\x04term\x18\v \x01(\x04R\x04term\x12\x14\n" +
 	"\x05stamp\x18\f \x01(\x03R\x05stamp\x126\n" +
