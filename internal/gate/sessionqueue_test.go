@@ -19,7 +19,6 @@ import (
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/wire/link"
 	"github.com/tollgate/tollgate/internal/wire/pki"
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 func TestNoCallIsDecidedBelowTheVersionOfASessionsAnswer(t *testing.T) {
@@ -245,9 +244,6 @@ func TestAnEndNamesNoVersionButTheOneThatSavedIt(t *testing.T) {
 }
 
 func TestAHealthyGateEndsASessionThoughItsKeeperIsLost(t *testing.T) {
-	if knownbug.Shows(t, "U36", "the end was refused") {
-		return
-	}
 	inVirtualTime(t, func(b bench) {
 		id, answers := b.loseAnEnd()
 		if second := b.sessions.take(); second != nil {

@@ -124,13 +124,21 @@ func (g *Gate) answerSessions(b *sessionBatch, result *nodev1.SessionResult) {
 	for to, changes := range b.changes {
 		for _, s := range changes {
 			s.place.release()
+			version := result.GetVersion()
+			if s.End {
+				if endedAt := g.sessions.ends.release(s.Answer.SessionID); b.second && version != 0 {
+					version = endedAt
+				}
+			}
 			switch a := &s.Answer; {
-			case result.GetVersion() == 0:
+			case result.GetShed() && !b.second:
+				g.refuseSession(a, policy.Overloaded, errBacklog)
+			case version == 0:
 				g.refuseSession(a, policy.Overloaded, errUnknown)
 			case a.SessionExpiry < result.LogTime:
 				g.refuseSession(a, policy.Overloaded, errExpired)
 			default:
-				a.Version = result.Version
+				a.Version = version
 				g.tallies.countSession(a)
 			}
 		}

@@ -8,6 +8,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/keeper/store"
+	"github.com/tollgate/tollgate/internal/sys/clock"
 )
 
 // FuzzAdmin posts anything to a real keeper. It may refuse, but only as the caller's fault.
@@ -36,13 +37,15 @@ func FuzzSessions(f *testing.F) {
 	seed, _ := proto.Marshal(&nodev1.SessionBatch{Start: good, End: good})
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		s, b := newSessions(nil, "a", func(*nodev1.SessionBatch) bool { return true }), new(nodev1.SessionBatch)
+		s, b := newSessions(nil, clock.New(0), "a", func(*nodev1.SessionBatch) bool { return true }), new(nodev1.SessionBatch)
 		if proto.Unmarshal(data, b) != nil {
 			return
 		}
-		r := s.join(&nodev1.SessionBatch{Start: good})
-		if s.join(b); !store.WellFormed(r.batch.Start) || !store.WellFormed(r.batch.End) {
-			t.Fatalf("the round became %v", &r.batch)
+		s.enqueue(s.senderOf("a/honest").claim(t.Context(), &nodev1.SessionBatch{Start: good}))
+		s.enqueue(s.senderOf("a/other").claim(t.Context(), b))
+		round, _ := s.nextRound(0)
+		if merged := mergeSessions(round); len(round) == 0 || !store.WellFormed(merged.Start) || !store.WellFormed(merged.End) {
+			t.Fatalf("the round became %v", merged)
 		}
 	})
 }

@@ -1231,7 +1231,9 @@ type SessionResult struct {
 	// The version that saved the batch, or zero if its fate is unknown.
 	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// The log's settled time. A new session that expires before it was not saved.
-	LogTime       int64 `protobuf:"varint,3,opt,name=log_time,json=logTime,proto3" json:"log_time,omitempty"`
+	LogTime int64 `protobuf:"varint,3,opt,name=log_time,json=logTime,proto3" json:"log_time,omitempty"`
+	// The keepers have more sessions than they can apply, and this one has kept the batch out of the log. Another would do the same.
+	Shed          bool `protobuf:"varint,600,opt,name=shed,proto3" json:"shed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1285,6 +1287,13 @@ func (x *SessionResult) GetLogTime() int64 {
 		return x.LogTime
 	}
 	return 0
+}
+
+func (x *SessionResult) GetShed() bool {
+	if x != nil {
+		return x.Shed
+	}
+	return false
 }
 
 type SavedTail_Entry struct {
@@ -1468,11 +1477,12 @@ const file_tollgate_node_v1_feed_proto_rawDesc = "" +
 	"\fSessionBatch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x120\n" +
 	"\x05start\x18\x02 \x01(\v2\x1a.tollgate.node.v1.SessionsR\x05start\x12,\n" +
-	"\x03end\x18\x03 \x01(\v2\x1a.tollgate.node.v1.SessionsR\x03end\"T\n" +
+	"\x03end\x18\x03 \x01(\v2\x1a.tollgate.node.v1.SessionsR\x03end\"i\n" +
 	"\rSessionResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x19\n" +
-	"\blog_time\x18\x03 \x01(\x03R\alogTimeB:Z8github.com/tollgate/tollgate/api/tollgate/node/v1;nodev1b\x06proto3"
+	"\blog_time\x18\x03 \x01(\x03R\alogTime\x12\x13\n" +
+	"\x04shed\x18\xd8\x04 \x01(\bR\x04shedB:Z8github.com/tollgate/tollgate/api/tollgate/node/v1;nodev1b\x06proto3"
 
 var (
 	file_tollgate_node_v1_feed_proto_rawDescOnce sync.Once
