@@ -206,6 +206,12 @@ components:
             far, and the version of its first.'
           format: uint64
           type: string
+        latestTime:
+          description: |-
+            The latest `time` of this record and those before it. Times need not rise with versions, so a search
+            for recent records ends by this. Records from before format 9 lack it.
+          format: date-time
+          type: string
         recordsDropped:
           description: If set, this stands for so many of the actor's oldest records,
             which its later ones pushed out.

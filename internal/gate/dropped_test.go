@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -18,10 +19,10 @@ import (
 	"github.com/tollgate/tollgate/internal/keeper/archive"
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/replog"
+	"github.com/tollgate/tollgate/internal/sys/release"
 	"github.com/tollgate/tollgate/internal/usage"
 	"github.com/tollgate/tollgate/internal/wire/link"
 	"github.com/tollgate/tollgate/internal/wire/pki"
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // These tests are about counts that a gate has no room for. No keeper hears its asks, as in a cut.
@@ -130,19 +131,20 @@ func (k *biller) writeOff() {
 	k.b.must(err)
 }
 
-// startFrom returns the reporter of a start in format 8.
+// startFrom returns the reporter of a start.
 func startFrom(b bench, dir string) *reporter {
 	r := newReporter(b.Gate, dir)
-	r.hearFormat(usage.PartsFormat)
+	b.format.Store(release.Format)
 	r.backlog.load()
 	r.takenAt = b.clock.Now().Mono
+	r.awaited.Store(true)
 	return r
 }
 
 // fill makes the backlog full. To spare the test 64 MiB of writes, those parts never reach the disk.
 func fill(r *reporter) {
 	for rows := make([]byte, reportBytes); !r.backlog.isFull(); {
-		r.backlog.add([]*nodev1.UsageReport{{Rows: rows}})
+		r.backlog.add([]*nodev1.UsagePart{{Rows: rows}})
 	}
 	for _, p := range r.backlog.list() {
 		r.backlog.onDisk[partName(p)] = p
@@ -226,7 +228,7 @@ func TestAnOutageMakesOnePartForAnHoursDropsAndLaterDropsMakeAnother(t *testing.
 	b, dir := newBench(t, config.Gate{}), t.TempDir()
 	r := startFrom(b, dir)
 	drops := func(of *backlog) (parts []*nodev1.UsagePart) {
-		for _, p := range of.list() {
+		for _, p := range append(of.list(), of.oldDrops...) {
 			if p.Dropped {
 				parts = append(parts, p)
 			}
@@ -250,7 +252,7 @@ func TestAnOutageMakesOnePartForAnHoursDropsAndLaterDropsMakeAnother(t *testing.
 	}
 }
 
-// The gate hears of format 8 between making its reports and offering its backlog.
+// The gate drops counts between making its parts and offering them.
 func TestAGateMakesNoClaimBeforeItsDropsAreParts(t *testing.T) {
 	b := newLeasedBench(t)
 	k, r := newBiller(b), newReporter(b.Gate, "")
@@ -269,18 +271,24 @@ func TestAGateMakesNoClaimBeforeItsDropsAreParts(t *testing.T) {
 	}))
 }
 
-// Before format 8 a gate makes no parts. It starts again, and the format is then raised.
-func TestABillWaitsForCountsThatWereDroppedBeforeFormat8(t *testing.T) {
-	if knownbug.Shows(t, "U37", "the bill's doubt is <nil>") {
-		return
-	}
+// A keeper of format 8 would enter such a part as an empty one, and so would a gate of that format send it.
+func TestADropInFormat8WaitsOnTheDiskUntilTheFormatIsRaised(t *testing.T) {
 	b, dir := newLeasedBench(t), t.TempDir()
-	r := newReporter(b.Gate, dir)
-	r.hearFormat(usage.PartsFormat - 1)
-	dropCall(b, r)
-	r.round(t.Context(), true)
-	b.must(r.backlog.write())
-	r.save()
+	for start := range 2 {
+		r := startFrom(b, dir)
+		if b.format.Store(8); start == 0 {
+			dropCall(b, r)
+		}
+		r.sealRows(true)
+		b.must(r.backlog.write())
+		seenByFormat8, _ := os.ReadDir(filepath.Join(dir, backlogDir))
+		if report, _ := r.backlog.next("home/keeper"); len(report.Parts)+len(seenByFormat8) > 0 {
+			t.Errorf("the gate sends %v, and keeps %v", report, seenByFormat8)
+		}
+		if !r.hasSealedAll(8) || r.hasSealedAll(9) {
+			t.Error("the gate must make claims in format 8, and none in format 9 before it has sent the drop")
+		}
+	}
 	k := newBiller(b)
 	k.hearsOut(startFrom(b, dir))
 	k.expectDoubt("after the next start", awaitsDrops)

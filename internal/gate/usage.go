@@ -30,8 +30,6 @@ const (
 	reportBytes = 1 << 20 // of rows in one report
 	// maxUnreported bounds the rows that wait while no keeper takes reports: about 100 MB, or eight hours at full size.
 	maxUnreported = 1 << 20
-	// maxInDoubt bounds the reports that wait for a keeper which may have counted them, and which may be gone for good.
-	maxInDoubt = 32
 
 	// Forty million keys are looked through in 100 s, and could all be reported in six hours.
 	keyPlacesPerSecond, keyUsesPerSecond = 500_000, 2000
@@ -39,22 +37,16 @@ const (
 	lastKeyUses                          = 250_000 // from a gate that is stopping
 )
 
-// A reporter takes what the gate has counted to a keeper.
-//
-// From format 8 on, counts become numbered parts, which any keeper may be sent at any time (usageparts.go).
-//
-// Before that they are reports. No call may be counted twice, so one that has been sent is bound to the keeper process that
-// gave its ticket. If no receipt comes, the report is sent there again, and never elsewhere unless that keeper refuses it.
-// Later reports do not wait for it. Only run's goroutine uses the fields that are not atomic.
+// A reporter takes what the gate has counted to a keeper. Counts become numbered parts, which any keeper may be sent at any
+// time (usageparts.go). Last uses and activity wait in a queue. Only run's goroutine uses the fields that are not atomic.
 type reporter struct {
 	gate     *Gate
 	dir      string // where to leave reports at a stop; empty if the gate has no disk
 	stopping chan struct{}
 	announce sync.Once
-	stuck    atomic.Int64  // since when no keeper has taken the reports, on the monotonic clock; or zero
-	format   atomic.Uint32 // the cluster's, as last heard; or zero
-	awaited  atomic.Bool   // the gate has asked a keeper for proofs, so bills wait for its last claim
-	usesLost atomic.Bool   // a keeper may have crashed with last uses that it had not saved
+	stuck    atomic.Int64 // since when no keeper has taken the reports, on the monotonic clock; or zero
+	awaited  atomic.Bool  // the gate has asked for proofs or made a claim, so bills wait for its last claim
+	usesLost atomic.Bool  // a keeper may have crashed with last uses that it had not saved
 
 	alive context.Context // ends when the gate stops
 
@@ -65,9 +57,9 @@ type reporter struct {
 	tenants   int           // how many have been taken from the meters since the last report of activity
 	refused   usage.Ranking // of those
 
-	unreported map[tenantHour]usage.Counts  // drained, and in no report yet
+	unreported map[tenantHour]usage.Counts  // drained, and in no part yet
 	droppedIn  map[usage.Hour]bool          // the hours of counts that had no room there, until the backlog is told
-	queue      []*nodev1.UsageReport        // those that name a keeper are in doubt
+	queue      []*nodev1.UsageReport        // all that is not a part; each may safely arrive twice
 	left       chan *nodev1.UnreportedUsage // gives what the last stop left on the disk; nil unless that is being read
 	onDisk     bool                         // the disk has reports, which the queue may have too
 
@@ -101,7 +93,6 @@ func (r *reporter) stuckFor() time.Duration {
 
 // run reports until ctx ends, and then once more.
 func (r *reporter) run(ctx context.Context) {
-	// An exchange is never cut short by the stop, since that would leave its report in doubt.
 	lasting, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	var announcing sync.WaitGroup
 	defer announcing.Wait()
@@ -111,7 +102,7 @@ func (r *reporter) run(ctx context.Context) {
 
 	r.alive = ctx
 	r.load()
-	finishWriting := r.backlog.keepOnDisk(func() { r.format.CompareAndSwap(0, usage.PartsFormat) })
+	finishWriting := r.backlog.keepOnDisk()
 	r.lastAt = r.gate.clock.Now().Mono
 	r.takenAt, r.backlog.sealedAt = r.lastAt, r.lastAt
 	for pause := shortestReportPause; clock.Sleep(ctx, pause); {
@@ -122,15 +113,6 @@ func (r *reporter) run(ctx context.Context) {
 	finishWriting()
 	r.save()
 }
-
-// hearFormat is told the cluster's format, or zero.
-func (r *reporter) hearFormat(format uint32) {
-	if format != 0 {
-		r.format.Store(format)
-	}
-}
-
-func (r *reporter) makesParts() bool { return r.format.Load() >= usage.PartsFormat }
 
 // holdKeeper keeps a usage lane open from the announcement of a stop until the last report is in, which makes a keeper
 // that is stopping too wait for that report. Hello.stopping does not do this. It holds a keeper only while the quota
@@ -167,15 +149,14 @@ func (r *reporter) round(ctx context.Context, last bool) (tenants int) {
 	}
 	now := r.gate.clock.Now()
 	activity, tenants := r.drain(now)
-	if r.makesParts() {
-		r.sealRows(last)
-	} else if last || !slices.ContainsFunc(r.queue, isUnsentRows) {
-		r.enqueueRows()
+	r.sealRows(last)
+	r.due = r.hasToReport(now, last)
+	if r.gate.mirror.view.Load().policy.HasNewUses() {
+		r.walks = 2 // the one under way may be past the key
 	}
-	claimIsDue := r.claimedAt == 0 || now.Mono-r.claimedAt >= claimEvery
-	r.due = r.makesParts() && (last || claimIsDue || !r.backlog.isEmpty()) || r.format.Load() == 0 && claimIsDue && (!last || r.awaited.Load())
 	if last {
-		r.keys, r.walks, r.repeats = policy.UseCursor{}, min(r.walks, 1), 0 // which would crowd out new uses
+		r.keys, r.walks, r.repeats = policy.UseCursor{}, 1, 0 // repeats would crowd out new uses
+		time.Sleep(policy.UsesPausedFor(now.Wall))
 		r.enqueueKeyUses(now, 1<<30, lastKeyUses)
 	} else if !slices.ContainsFunc(r.queue, func(q *nodev1.UsageReport) bool { return len(q.KeyUses) > 0 }) {
 		if r.usesLost.Swap(false) {
@@ -191,7 +172,7 @@ func (r *reporter) round(ctx context.Context, last bool) (tenants int) {
 	r.deliver(ctx, last)
 
 	r.queue = slices.DeleteFunc(r.queue, func(q *nodev1.UsageReport) bool { return q.Activity != nil }) // it would be old news
-	if !slices.ContainsFunc(r.queue, isUnsentRows) && (r.backlog.isEmpty() || !r.due && r.makesParts()) {
+	if !slices.ContainsFunc(r.queue, hasOldCounts) && (r.backlog.isEmpty() || !r.due) {
 		r.stuck.Store(0)
 	} else if r.stuck.CompareAndSwap(0, int64(now.Mono)) {
 		r.gate.log.Warn("no keeper takes this gate's counts of usage; keeping them")
@@ -200,8 +181,16 @@ func (r *reporter) round(ctx context.Context, last bool) (tenants int) {
 	return tenants
 }
 
-func isInDoubt(r *nodev1.UsageReport) bool    { return r.Keeper != "" }
-func isUnsentRows(r *nodev1.UsageReport) bool { return !isInDoubt(r) && len(r.Rows) > 0 }
+// hasToReport reports whether a round must find a keeper for the backlog, if only to make a claim.
+func (r *reporter) hasToReport(now clock.Instant, last bool) bool {
+	switch {
+	case !r.backlog.isEmpty():
+		return true
+	case last:
+		return r.awaited.Load()
+	}
+	return r.claimedAt == 0 || now.Mono-r.claimedAt >= claimEvery
+}
 
 // drain empties the meters. It returns no activity if there was none in this round or the one before.
 func (r *reporter) drain(now clock.Instant) (activity *nodev1.Activity, tenants int) {
@@ -212,7 +201,6 @@ func (r *reporter) drain(now clock.Instant) (activity *nodev1.Activity, tenants 
 		r.takenAt = now.Mono
 		return nil, 0
 	}
-	r.walks = 2 // the one under way may be past a key that has just been used
 	r.takeCounts(now)
 
 	activity = &nodev1.Activity{SpanNanos: int64(now.Mono - r.lastAt), Decisions: map[string]uint64{}, MostRefused: r.refused.List()}
@@ -243,27 +231,27 @@ func (r *reporter) takeCounts(now clock.Instant) {
 		}
 	})
 	if dropped > 0 {
-		r.backlog.change(func() { r.backlog.dropped = &nodev1.UsageMark{Stream: ^r.backlog.stream, Number: 1} })
+		r.backlog.change(func() {
+			r.backlog.dropped = &nodev1.UsageMark{Stream: usage.DroppedStream(r.backlog.stream), Number: 1}
+		})
 		r.gate.log.Error("dropping counts of usage, since no keeper has taken any for too long", "tenants", dropped)
 	}
 }
 
-// packRows empties unreported into reports.
-func (r *reporter) packRows() (reports []*nodev1.UsageReport) {
-	filling := map[usage.Hour]*nodev1.UsageReport{}
+// packRows empties unreported into parts that have no numbers yet.
+func (r *reporter) packRows() (parts []*nodev1.UsagePart) {
+	filling := map[usage.Hour]*nodev1.UsagePart{}
 	for row, c := range r.unreported {
-		report := filling[row.hour]
-		if report == nil || len(report.Rows) >= reportBytes {
-			report = &nodev1.UsageReport{Hour: int64(row.hour)}
-			filling[row.hour], reports = report, append(reports, report)
+		p := filling[row.hour]
+		if p == nil || len(p.Rows) >= reportBytes {
+			p = &nodev1.UsagePart{Hour: int64(row.hour)}
+			filling[row.hour], parts = p, append(parts, p)
 		}
-		report.Rows = usage.AppendRow(report.Rows, row.tenant, c)
+		p.Rows = usage.AppendRow(p.Rows, row.tenant, c)
 	}
 	clear(r.unreported)
-	return reports
+	return parts
 }
-
-func (r *reporter) enqueueRows() { r.queue = append(r.queue, r.packRows()...) }
 
 // sealRows makes parts of unreported. While the backlog is full the rows stay where they are, and take less room, since they add up there.
 func (r *reporter) sealRows(last bool) {
@@ -280,7 +268,7 @@ func (r *reporter) sealRows(last bool) {
 	}
 	r.backlog.keepDrops(r.droppedIn)
 	clear(r.droppedIn)
-	if !full {
+	if !full && !r.gate.InFormat8() { // a keeper of format 8 would take them for empty parts
 		r.backlog.sealDrops()
 	}
 	r.backlog.sealedAt = r.backlog.now()
@@ -317,8 +305,7 @@ func (r *reporter) enqueueKeyUses(now clock.Instant, places, most int) {
 	}
 }
 
-// deliver offers the queue to the chosen keeper, and what is left to the others. Reports that are in doubt come last,
-// since their keepers are likely to be out of reach.
+// deliver offers the queue to the chosen keeper, and what is left to the others.
 func (r *reporter) deliver(ctx context.Context, last bool) {
 	chosen, _ := r.gate.keepers.choice()
 	rank := func(k *keeper) int {
@@ -336,20 +323,17 @@ func (r *reporter) deliver(ctx context.Context, last bool) {
 	}
 	keepers := slices.SortedStableFunc(slices.Values(r.gate.keepers.all), func(a, b *keeper) int { return ranks[a] - ranks[b] })
 	for i, k := range keepers {
-		// Only rows are worth trying everywhere. The rest would keep a gate that is cut off dialling.
-		r.deliverTo(ctx, k, func(q *nodev1.UsageReport) bool { return isUnsentRows(q) || !isInDoubt(q) && i == 0 }, r.due, last)
-	}
-	for _, k := range keepers {
-		r.deliverTo(ctx, k, func(q *nodev1.UsageReport) bool { return q.Keeper == k.Name }, false, last)
+		// Only counts are worth trying everywhere. The rest would keep a gate that is cut off dialling.
+		r.deliverTo(ctx, k, func(q *nodev1.UsageReport) bool { return hasOldCounts(q) || i == 0 }, last)
 	}
 }
 
-// deliverTo sends k the reports that match, and takes those that it accepts off the queue. It may offer the backlog too.
-func (r *reporter) deliverTo(ctx context.Context, k *keeper, match func(*nodev1.UsageReport) bool, offers, last bool) {
-	if !offers && !slices.ContainsFunc(r.queue, match) {
+// deliverTo sends k the reports that match, and takes those that it accepts off the queue. It offers the backlog too, if that is due.
+func (r *reporter) deliverTo(ctx context.Context, k *keeper, match func(*nodev1.UsageReport) bool, last bool) {
+	if !r.due && !slices.ContainsFunc(r.queue, match) {
 		return
 	}
-	if now := r.gate.clock.Now(); r.makesParts() && now.Mono-r.takenAt > longestReportPause-roundTime {
+	if now := r.gate.clock.Now(); now.Mono-r.takenAt > longestReportPause-roundTime {
 		r.takeCounts(now) // a round among silent keepers is long, and a crash must not lose the calls that came meanwhile
 		r.sealRows(last)
 	}
@@ -370,29 +354,15 @@ func (r *reporter) deliverTo(ctx context.Context, k *keeper, match func(*nodev1.
 		if match(report) && len(report.KeyUses) > 0 {
 			k.hasUses.Store(true)
 		}
-		return match(report) && r.exchange(conn, report)
+		return match(report) && exchange(conn, report)
 	})
-	if offers && r.offer(ctx, conn, last) {
+	if r.due && r.offer(ctx, conn, last) {
 		r.due, r.claimedAt = false, r.gate.clock.Now().Mono
 	}
 }
 
 // exchange sends one report, and reports whether the keeper has done with it.
-func (r *reporter) exchange(conn *link.Conn, report *nodev1.UsageReport) (accepted bool) {
-	var ticket nodev1.UsageTicket
-	if conn.Recv(&ticket) != nil {
-		return false
-	}
-	r.hearFormat(ticket.Format)
-	if len(report.Rows) > 0 && report.Id == 0 && !isInDoubt(report) { // all else may safely arrive twice
-		report.Ticket, report.Keeper = ticket.Number, conn.Peer().Name
-	}
+func exchange(conn *link.Conn, report *nodev1.UsageReport) (accepted bool) {
 	var receipt nodev1.UsageReceipt
-	if conn.Send(report) != nil || conn.Recv(&receipt) != nil {
-		return false
-	}
-	if receipt.Refused {
-		report.Ticket, report.Keeper = 0, ""
-	}
-	return !receipt.Refused
+	return conn.Recv(new(nodev1.UsageTicket)) == nil && conn.Send(report) == nil && conn.Recv(&receipt) == nil && !receipt.Refused
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
@@ -15,112 +14,78 @@ import (
 	"testing/synctest"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/config"
 	"github.com/tollgate/tollgate/internal/keeper/archive"
+	"github.com/tollgate/tollgate/internal/sys/release"
 	"github.com/tollgate/tollgate/internal/usage"
 	"github.com/tollgate/tollgate/internal/wire/link"
 	"github.com/tollgate/tollgate/internal/wire/pki"
 )
 
-// A taker is the part of a keeper that takes reports. While frozen is held, it stops between reading a report and counting it.
-type taker struct {
-	*archive.Archive
-	peer    config.Peer
-	frozen  sync.RWMutex
-	reached chan struct{} // a report that names a new tenant has been read
-}
-
-func newTaker(b bench, ca *pki.Authority, name string) *taker {
-	creds, err := ca.Issue(pki.Identity{Name: name, Role: pki.Keeper})
-	b.must(err)
-	l, err := net.Listen("tcp", "127.0.0.1:0")
-	b.must(err)
-	k := &taker{peer: config.Peer{Name: name, Address: l.Addr().String()}, reached: make(chan struct{}, 100)}
-	k.Archive, err = archive.Open(archive.Config{
-		Dir: b.TempDir(), Credentials: creds, Clock: b.clock, Logger: slog.New(slog.DiscardHandler), Members: func() []*nodev1.Member { return nil },
-		Settled: func() time.Time { return time.Unix(0, b.clock.Now().Wall) },
-		IsTenant: func([]byte) bool {
-			k.reached <- struct{}{}
-			k.frozen.RLock()
-			defer k.frozen.RUnlock()
-			return true
-		},
-	})
-	b.must(err)
-	lanes := link.NewServer(creds)
-	k.Register(lanes)
-	var serving sync.WaitGroup
-	b.Cleanup(serving.Wait)
-	serving.Go(func() { lanes.Serve(b.Context(), l) })
-	return k
-}
-
-// finish stops the taker, and returns the allowed calls that it has counted.
-func (k *taker) finish(b bench) (allowed uint64) {
-	k.Finish(b.Context())
-	rows, _, err := k.Usage(b.Context(), archive.Query{Tenant: "acme", To: time.Now().Add(time.Hour)}, archive.Cursor{})
-	b.must(err)
-	for _, row := range rows {
-		allowed += row.Allowed
-	}
-	return allowed
-}
-
 // Each group of calls has its own decimal digit, so a total says which was lost or counted twice.
-func TestAReportInDoubtCountsOnceAndHoldsUpNoOther(t *testing.T) {
-	b := newBench(t, config.Gate{})
-	ca, err := pki.NewAuthority()
+func TestCountsThatAnOlderReleaseLeftCountOnceAndHoldUpTheGatesClaim(t *testing.T) {
+	t.Parallel()
+	b, dir := newLeasedBench(t), t.TempDir()
+	k := newBiller(b)
+	old := func(ticket, id, calls uint64) *nodev1.UsageReport {
+		return &nodev1.UsageReport{Ticket: ticket, Id: id, Hour: int64(usage.HourOf(b.clock.Now().Wall)), Rows: usage.AppendRow(nil, "acme", usage.Counts{Allowed: calls})}
+	}
+	data, err := proto.Marshal(&nodev1.UnreportedUsage{Reports: []*nodev1.UsageReport{old(0, 7, 100), old(3, 9, 1)}})
 	b.must(err)
-	b.creds, err = ca.Issue(pki.Identity{Name: "home/gate", Role: pki.Gate})
-	b.must(err)
-	near, far := newTaker(b, ca, "home/keeper"), newTaker(b, ca, "away/keeper")
-	b.keepers = newKeepers("home", []config.Peer{near.peer, far.peer})
-	b.load(1, 10)
-	b.prove(1, 10, -time.Hour)
-	call := func(times int) {
-		for range times {
+	left, path := withChecksum(data), filepath.Join(dir, unreportedFile)
+	damaged := bytes.Replace(left, []byte("acme\x64"), []byte("acme\x65"), 1) // its 100 calls become 101
+
+	// A snapshot numbers the tenants anew between two calls.
+	for version := range uint64(2) {
+		b.load(1, 11+version)
+		for range 5 {
 			b.Decide(callWith(0, 0), new(Answer))
 		}
 	}
-	dir := t.TempDir()
-	r := newReporter(b.Gate, dir)
-
-	// The near keeper has the first report, and the gate gives up waiting for its receipt.
-	call(1)
-	near.frozen.Lock()
-	ctx, giveUp := context.WithCancel(t.Context())
-	go func() { <-near.reached; giveUp() }()
-	r.round(ctx, false)
-	near.frozen.Unlock()
-
-	// The gate turns to the far keeper, and a snapshot numbers the tenants anew.
-	b.keepers = newKeepers("away", []config.Peer{near.peer, far.peer})
-	call(5)
-	b.load(1, 11)
-	call(5)
-	r.round(t.Context(), false)
-	if got := near.finish(b); got != 1 || len(r.queue) > 0 {
-		t.Errorf("the near keeper counts %d calls, and the gate has %v left", got, r.queue)
-	}
-
-	// It stops with only the stopped keeper in reach, and then starts from a damaged copy of its disk and from two good ones.
-	b.keepers = newKeepers("home", []config.Peer{near.peer})
-	call(100)
-	r.round(t.Context(), true)
-	r.save()
-	left, err := os.ReadFile(filepath.Join(dir, unreportedFile))
-	b.must(err)
-	b.keepers = newKeepers("home", []config.Peer{near.peer, far.peer})
-	damaged := bytes.Replace(left, []byte("acme\x64"), []byte("acme\x65"), 1) // its 100 calls become 101
 	for _, file := range [][]byte{damaged, left, left} {
-		b.must(os.WriteFile(filepath.Join(dir, unreportedFile), file, 0o600))
-		r = newReporter(b.Gate, dir)
-		r.load()
-		r.round(t.Context(), false)
+		b.must(os.WriteFile(path, file, 0o600))
+		r := startFrom(b, dir)
+		if r.load(); r.hasSealedAll(release.Format) != (len(r.queue) == 0) {
+			t.Error("the gate would claim to have nothing left")
+		}
+		for r.round(t.Context(), false); len(r.queue) > 0; time.Sleep(enteredPoll) {
+			r.round(t.Context(), false)
+		}
+		k.hearsOut(r)
 	}
-	if got := far.finish(b); got != 110 {
-		t.Errorf("the far keeper counts %d calls", got)
+	rows, _, err := k.Usage(t.Context(), archive.Query{Tenant: "acme", Period: v1.UsagePeriod_USAGE_PERIOD_MONTH, To: time.Now().Add(time.Hour)}, archive.Cursor{})
+	if b.must(err); len(rows) != 1 || rows[0].Allowed != 110 {
+		t.Errorf("the keeper has %v", rows)
+	}
+	if _, err := os.Stat(path); err == nil {
+		t.Error("the file outlasts its delivery")
+	}
+}
+
+// The gate is otherwise idle, so no count of its changes.
+func TestAKeyThatOnlyStartsASessionIsReportedAsUsed(t *testing.T) {
+	for _, last := range []bool{false, true} {
+		inVirtualTime(t, func(b bench) {
+			time.Sleep(24 * time.Hour) // since the key has been used today
+			b.prove(1, 10, -time.Hour)
+			r := newReporter(b.Gate, "")
+			round := func(last bool) {
+				time.Sleep(shortestReportPause)
+				r.round(b.Context(), last)
+			}
+			for round(false); r.walks > 0; round(false) {
+				r.queue = nil
+			}
+			r.queue = nil
+			b.identify(callWith(0, 0), new(Answer))
+			if round(last); len(r.queue) != 1 || len(r.queue[0].KeyUses) != usage.KeyUseSize {
+				t.Errorf("the gate (which is stopping: %v) has %v to report", last, r.queue)
+			}
+		})
 	}
 }
 
@@ -147,7 +112,7 @@ func TestACrashLosesOnlyTheLastSecondsOfAGateThatIsCutOff(t *testing.T) {
 		dir := b.TempDir()
 		b.prove(1, 10, -2*time.Hour)
 		b.reporter = newReporter(b.Gate, dir)
-		b.must(b.take(&nodev1.Feed{Format: usage.PartsFormat, Kind: &nodev1.Feed_Update{Update: &nodev1.Update{Version: 11}}}))
+		b.must(b.take(&nodev1.Feed{Format: release.Format, Kind: &nodev1.Feed_Update{Update: &nodev1.Update{Version: 11}}}))
 		ctx, stop := context.WithCancel(b.Context())
 		var running sync.WaitGroup
 		running.Go(func() { b.reporter.run(ctx) })
@@ -181,7 +146,7 @@ func TestAGateKeepsAPartUntilItIsEntered(t *testing.T) {
 	b, dir := newBench(t, config.Gate{}), t.TempDir()
 	parts := newBacklog(dir, b.log)
 	for _, calls := range []uint64{1, 10, 100} {
-		parts.add([]*nodev1.UsageReport{{Rows: usage.AppendRow(nil, "acme", usage.Counts{Allowed: calls})}})
+		parts.add([]*nodev1.UsagePart{{Rows: usage.AppendRow(nil, "acme", usage.Counts{Allowed: calls})}})
 	}
 	upTo := func(n uint64) []*nodev1.UsageMark { return []*nodev1.UsageMark{{Stream: parts.stream, Number: n}} }
 	b.must(parts.write())
@@ -201,7 +166,7 @@ func TestACrashLosesOnlyTheLastSecondsOfAGateWhoseBacklogIsFull(t *testing.T) {
 	b, dir := newBench(t, config.Gate{}), t.TempDir()
 	r := newReporter(b.Gate, dir)
 	for rows := make([]byte, reportBytes); !r.backlog.isFull(); {
-		r.backlog.add([]*nodev1.UsageReport{{Rows: rows}})
+		r.backlog.add([]*nodev1.UsagePart{{Rows: rows}})
 	}
 	for _, p := range r.backlog.list() { // to spare the test 64 MiB of writes
 		r.backlog.onDisk[partName(p)] = p
@@ -237,7 +202,6 @@ func TestACrashLosesOnlyTheLastSecondsOfAGateWhoseBacklogIsFull(t *testing.T) {
 func TestACopyOfTheFolderTakesNothingFromAGateWhoseBacklogIsFull(t *testing.T) {
 	b, dir := newBench(t, config.Gate{}), t.TempDir()
 	r := newReporter(b.Gate, dir)
-	r.backlog.add(nil)
 	entered, billed := map[uint64]uint64{}, map[[2]uint64]uint64{}
 	enter := func(from *backlog) {
 		report, _ := from.next("home/keeper")
@@ -306,7 +270,7 @@ func TestAGateSaysHowOldItsPartsAre(t *testing.T) {
 	}
 }
 
-// A keeper notes a gate that asks for proofs, which may be before the gate has heard the cluster's format.
+// A keeper notes a gate that asks for proofs, which may be before the gate's first claim.
 func TestAGateThatStopsAtOnceStillOffersALastClaim(t *testing.T) {
 	inVirtualTime(t, func(b bench) {
 		r := newReporter(b.Gate, "")
@@ -386,7 +350,7 @@ func TestAGateThatStopsInACutLeavesItsLastClaimWithItsOwnKeeper(t *testing.T) {
 	var claimed atomic.Bool
 	lanes := link.NewServer(creds)
 	lanes.Handle(link.Usage, pki.Gate, func(_ context.Context, conn *link.Conn) {
-		if report := new(nodev1.UsageReport); conn.Send(&nodev1.UsageTicket{Format: usage.PartsFormat}) == nil && conn.Recv(report) == nil {
+		if report := new(nodev1.UsageReport); conn.Send(&nodev1.UsageTicket{Format: release.Format}) == nil && conn.Recv(report) == nil {
 			claimed.CompareAndSwap(false, report.Claim.GetLast())
 			conn.Send(&nodev1.UsageReceipt{Refused: !claimed.Load()})
 			conn.Drain()
@@ -402,7 +366,6 @@ func TestAGateThatStopsInACutLeavesItsLastClaimWithItsOwnKeeper(t *testing.T) {
 			conn.Close()
 		}
 	})
-	b.reporter.hearFormat(usage.PartsFormat)
 	if b.reporter.run(alive); !claimed.Load() {
 		t.Error("the keeper has no last claim, so bills would wait for the gate")
 	}
@@ -426,7 +389,7 @@ func TestAGateThatHasDroppedCountsDoesNotEndTheWaitForThemWhenItStops(t *testing
 		var claim atomic.Pointer[nodev1.UsageClaim]
 		lanes := link.NewServer(creds)
 		lanes.Handle(link.Usage, pki.Gate, func(_ context.Context, conn *link.Conn) {
-			if report := new(nodev1.UsageReport); conn.Send(&nodev1.UsageTicket{Format: usage.PartsFormat}) == nil && conn.Recv(report) == nil {
+			if report := new(nodev1.UsageReport); conn.Send(&nodev1.UsageTicket{Format: release.Format}) == nil && conn.Recv(report) == nil {
 				claim.Store(report.Claim)
 				conn.Send(&nodev1.UsageReceipt{Refused: true})
 				conn.Drain()
@@ -515,7 +478,7 @@ func TestAGateShowsItsSampleAfterARestart(t *testing.T) {
 	var shown atomic.Uint64
 	lanes := link.NewServer(creds)
 	lanes.Handle(link.Usage, pki.Gate, func(_ context.Context, conn *link.Conn) {
-		for report := new(nodev1.UsageReport); conn.Send(&nodev1.UsageTicket{Format: usage.PartsFormat}) == nil && conn.Recv(report) == nil; conn.Send(new(nodev1.UsageReceipt)) {
+		for report := new(nodev1.UsageReport); conn.Send(&nodev1.UsageTicket{Format: release.Format}) == nil && conn.Recv(report) == nil; conn.Send(new(nodev1.UsageReceipt)) {
 			shown.Store(report.Claim.GetSample().GetVersion())
 		}
 	})

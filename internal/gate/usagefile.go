@@ -19,11 +19,13 @@ import (
 	"github.com/tollgate/tollgate/internal/sys/atomicfile"
 )
 
-// unreportedFile holds the reports of a gate that stopped with no keeper in reach, for its next start.
-// They are followed by a checksum, since a damaged count could bill calls that were never made.
+// unreportedFile holds the queue of a gate that stopped with no keeper in reach, for its next start. That is last uses, or
+// counts if the gate ran in format 6 or 7. It is followed by a checksum, since a damaged count could bill calls that were never made.
 const unreportedFile = "unreported-usage"
 
-// save leaves the queue on the disk. Each report gets an id, so that it counts once however often the file is read.
+func hasOldCounts(r *nodev1.UsageReport) bool { return len(r.Rows) > 0 }
+
+// save leaves the queue on the disk. Each report gets an id, which marks it as one that the file has.
 func (r *reporter) save() {
 	if len(r.queue) == 0 {
 		return
@@ -41,12 +43,21 @@ func (r *reporter) save() {
 		err = onDiskWithin(saveTimeout, func() error { return atomicfile.WriteSynced(filepath.Join(r.dir, unreportedFile), withChecksum(data)) })
 	}
 	if err != nil {
-		r.gate.log.Error("no keeper took this gate's last counts of usage, and they are lost", "error", err)
+		r.gate.log.Error("no keeper took this gate's last uses of keys, and they are lost", "error", err)
 	}
 }
 
 func withChecksum(data []byte) []byte {
 	return binary.BigEndian.AppendUint32(slices.Clip(data), crc32.ChecksumIEEE(data))
+}
+
+// unmarshalChecked reads a message that is followed by its checksum.
+func unmarshalChecked(data []byte, m proto.Message) error {
+	body := data[:max(len(data)-crc32.Size, 0)]
+	if !bytes.Equal(data, withChecksum(body)) {
+		return errors.New("the file is damaged")
+	}
+	return proto.Unmarshal(body, m)
 }
 
 // load takes up the reports that the last stop left. If the disk is slow to give them, reporting begins without them.
@@ -76,10 +87,8 @@ func (r *reporter) takeLeft() {
 func (r *reporter) read() *nodev1.UnreportedUsage {
 	var left nodev1.UnreportedUsage
 	data, err := os.ReadFile(filepath.Join(r.dir, unreportedFile))
-	if body := data[:max(len(data)-crc32.Size, 0)]; err == nil && !bytes.Equal(data, withChecksum(body)) {
-		err = errors.New("the file is damaged")
-	} else if err == nil {
-		err = proto.Unmarshal(body, &left)
+	if err == nil {
+		err = unmarshalChecked(data, &left)
 	}
 	if err == nil {
 		return &left
@@ -89,18 +98,8 @@ func (r *reporter) read() *nodev1.UnreportedUsage {
 	return nil
 }
 
-// forget drops the oldest of too many reports that are in doubt, and the file once all of it is delivered.
+// forget removes the file once all of it is delivered.
 func (r *reporter) forget() {
-	excess := -maxInDoubt
-	for _, report := range r.queue {
-		if isInDoubt(report) {
-			excess++
-		}
-	}
-	for ; excess > 0; excess-- {
-		i := slices.IndexFunc(r.queue, isInDoubt)
-		r.queue = slices.Delete(r.queue, i, i+1)
-	}
 	if r.onDisk && !slices.ContainsFunc(r.queue, func(q *nodev1.UsageReport) bool { return q.Id != 0 }) {
 		r.onDisk = false
 		_ = onDisk(func() error { return os.Remove(filepath.Join(r.dir, unreportedFile)) }) // if it stays, it is only sent again

@@ -1,12 +1,10 @@
 package gate
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -29,9 +27,11 @@ import (
 )
 
 const (
-	// backlogDir has a file for each part, followed by a checksum. It is made once the cluster's format has parts.
+	// backlogDir has a file for each part, followed by a checksum.
 	backlogDir = "unentered-usage"
-	// sampleFile, beside that folder, has the gate's sample, followed by a checksum.
+	// dropsDir has the parts that tell of dropped counts, where a release of format 8 does not look.
+	dropsDir = "dropped-usage"
+	// sampleFile, beside those folders, has the gate's sample, followed by a checksum.
 	sampleFile = "usage-sample"
 
 	// maxBacklogBytes, with partOverhead for each part, is a day of parts if few tenants call.
@@ -52,12 +52,12 @@ const (
 // A backlog keeps a gate's counts, as numbered parts, until the log has them. A part that may be sent never changes, and the log takes
 // each number of a stream once. So it does not matter how often a part is sent, to which keeper, or from which copy of the disk.
 type backlog struct {
-	dir     string // empty if the gate has no disk
+	dir     string // the data folder; empty if the gate has no disk
 	stream  uint64 // of this start
 	log     *slog.Logger
 	changed chan struct{}
 	loading atomic.Bool // the disk may have parts that are not here yet, so the gate can claim nothing
-	used    atomic.Bool // the gate makes parts, so the folder should be there to tell the next start
+	starts  *starts
 
 	// The reporter's goroutine has these to itself.
 	made     uint64
@@ -68,17 +68,18 @@ type backlog struct {
 	sumOf    map[tenantHour]*sum
 	filling  map[usage.Hour]*sum
 
-	mu      sync.Mutex                       // guards this group
-	drops   map[usage.Hour]*nodev1.UsagePart // as keepDrops has it
-	sums    map[uint64]*nodev1.UsagePart     // by stream; as keepSums has it
-	parts   []*nodev1.UsagePart              // by stream, and in order
-	recent  []madePart                       // that are yet to become owed, in order
-	owed    *nodev1.UsageMark                // the latest that has, unless it is known to be entered; or nil
-	dropped *nodev1.UsageMark                // a part that was never made, which stands for counts that had no room; or nil
-	sample  *nodev1.SheetName                // which claims show, so that a restored cluster can tell if it has lost counts; or nil
+	mu       sync.Mutex                       // guards this group
+	drops    map[usage.Hour]*nodev1.UsagePart // as keepDrops has it
+	oldDrops []*nodev1.UsagePart              // that earlier starts left, which wait for sealDrops too
+	sums     map[uint64]*nodev1.UsagePart     // by stream; as keepSums has it
+	parts    []*nodev1.UsagePart              // by stream, and in order
+	recent   []madePart                       // that are yet to become owed, in order
+	owed     *nodev1.UsageMark                // the latest that has, unless it is known to be entered; or nil
+	dropped  *nodev1.UsageMark                // a part that was never made, which stands for counts that had no room; or nil
+	sample   *nodev1.SheetName                // which claims show, so that a restored cluster can tell if it has lost counts; or nil
 
 	// Only the goroutine of keepOnDisk uses these.
-	onDisk       map[string]*nodev1.UsagePart // by name
+	onDisk       map[string]*nodev1.UsagePart // by partName
 	sampleOnDisk *nodev1.SheetName
 }
 
@@ -94,20 +95,22 @@ type sum struct {
 }
 
 func newBacklog(data string, log *slog.Logger) *backlog {
-	b := &backlog{log: log, changed: make(chan struct{}, 1), stream: rand.Uint64(), held: map[string]map[uint64]uint64{}, onDisk: map[string]*nodev1.UsagePart{}}
+	b := &backlog{dir: data, log: log, changed: make(chan struct{}, 1), stream: rand.Uint64(), held: map[string]map[uint64]uint64{}, onDisk: map[string]*nodev1.UsagePart{}}
 	b.madeAt, b.now = map[uint64]time.Duration{}, func() time.Duration { return 0 }
 	b.drops = map[usage.Hour]*nodev1.UsagePart{}
-	if data != "" {
-		b.dir = filepath.Join(data, backlogDir)
-	}
+	b.starts = &starts{data: data, own: b.stream}
 	return b
 }
 
+// partName returns the path of a part's file in the data folder.
 func partName(p *nodev1.UsagePart) string {
-	if p.Cumulative { // so that each replaces the last in one step
-		return fmt.Sprintf("%016x.sum", p.Stream)
+	switch {
+	case p.Dropped:
+		return fmt.Sprintf("%s/%016x", dropsDir, p.Stream)
+	case p.Cumulative: // so that each replaces the last in one step
+		return fmt.Sprintf("%s/%016x.sum", backlogDir, p.Stream)
 	}
-	return fmt.Sprintf("%016x.%d", p.Stream, p.Number)
+	return fmt.Sprintf("%s/%016x.%d", backlogDir, p.Stream, p.Number)
 }
 
 func (b *backlog) list() []*nodev1.UsagePart {
@@ -136,17 +139,18 @@ func (b *backlog) change(edit func()) {
 	}
 }
 
-// add makes a part of each report's rows.
-func (b *backlog) add(reports []*nodev1.UsageReport) {
-	if b.used.Swap(true) && len(reports) == 0 {
+// add gives some parts the next numbers of this start's stream.
+func (b *backlog) add(parts []*nodev1.UsagePart) {
+	if len(parts) == 0 {
 		return
 	}
 	b.change(func() {
-		for _, r := range reports {
+		for _, p := range parts {
 			b.made++
 			b.madeAt[b.made] = b.noteMade(b.stream, b.made)
-			b.parts = append(b.parts, &nodev1.UsagePart{Stream: b.stream, Number: b.made, Hour: r.Hour, Rows: r.Rows})
+			p.Stream, p.Number = b.stream, b.made
 		}
+		b.parts = append(b.parts, parts...)
 	})
 }
 
@@ -193,14 +197,15 @@ func (b *backlog) keepSums(rows map[tenantHour]usage.Counts) {
 // keepDrops puts on the disk a part for each hour of which counts were dropped. Asks tell of those counts sooner, but no receipt says that
 // the log has heard an ask. A part outlasts this start, and no claim takes effect before it is entered.
 //
-// Like a sum, it is not sent until sealDrops or the next start, so a long outage makes one for each hour. Its number rises with
+// Like a sum, it is not sent until sealDrops, so a long outage makes one for each hour. Its number rises with
 // each drop, so that the write-off of one that a copy of the disk has sent does not cover later drops.
 func (b *backlog) keepDrops(hours map[usage.Hour]bool) {
 	for hour := range hours {
 		b.change(func() {
 			before := b.drops[hour]
 			b.drops[hour] = &nodev1.UsagePart{
-				Stream: cmp.Or(before.GetStream(), rand.Uint64()), Number: before.GetNumber() + 1, Hour: int64(hour), Cumulative: true, Dropped: true,
+				Stream: cmp.Or(before.GetStream(), rand.Uint64()), Number: before.GetNumber() + 1, Hour: int64(hour),
+				Cumulative: true, Dropped: true, DroppedBy: b.stream,
 			}
 		})
 	}
@@ -210,8 +215,14 @@ func (b *backlog) keepDrops(hours map[usage.Hour]bool) {
 func (b *backlog) sealDrops() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.parts = slices.Insert(b.parts, 0, slices.Collect(maps.Values(b.drops))...)
+	b.parts, b.oldDrops = slices.Concat(b.oldDrops, slices.Collect(maps.Values(b.drops)), b.parts), nil
 	clear(b.drops)
+}
+
+func (b *backlog) hasUnsealedDrops() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return len(b.drops)+len(b.oldDrops) > 0
 }
 
 // noteMade returns the time. The caller holds mu.
@@ -245,23 +256,38 @@ func (b *backlog) sealSums() {
 	})
 }
 
-// load takes up the parts that earlier starts left, and reports whether any of those made parts.
-func (b *backlog) load() (used bool) {
+// load takes up what earlier starts left.
+func (b *backlog) load() {
 	if b.dir == "" {
-		return false
+		return
 	}
-	entries, err := os.ReadDir(b.dir)
-	var parts []*nodev1.UsagePart
+	ended := b.starts.findEnded() // first, since a start that is still running may write more
+	parts, partsIntact := b.readParts(backlogDir)
+	drops, dropsIntact := b.readParts(dropsDir)
+	b.starts.answerFor(ended, partsIntact && dropsIntact)
+	data, _ := os.ReadFile(b.samplePath())
+	if s := new(nodev1.SheetName); unmarshalChecked(data, s) == nil {
+		b.sampleOnDisk = s
+	}
+	b.change(func() { b.parts, b.oldDrops, b.sample = append(parts, b.parts...), drops, b.sampleOnDisk })
+}
+
+// readParts returns those of one folder in order, and reports whether it could read them all.
+func (b *backlog) readParts(folder string) (parts []*nodev1.UsagePart, intact bool) {
+	entries, err := os.ReadDir(filepath.Join(b.dir, folder))
+	intact = err == nil
 	for _, e := range entries {
-		path, p := filepath.Join(b.dir, e.Name()), new(nodev1.UsagePart)
+		name, p := folder+"/"+e.Name(), new(nodev1.UsagePart)
+		path := filepath.Join(b.dir, name)
 		data, err := os.ReadFile(path)
-		switch body := data[:max(len(data)-crc32.Size, 0)]; {
+		switch {
 		case strings.HasSuffix(path, ".damaged"):
-		case err == nil && bytes.Equal(data, withChecksum(body)) && proto.Unmarshal(body, p) == nil && partName(p) == e.Name():
-			parts, b.onDisk[e.Name()] = append(parts, p), p
+		case err == nil && unmarshalChecked(data, p) == nil && partName(p) == name:
+			parts, b.onDisk[name] = append(parts, p), p
 		case strings.HasSuffix(path, atomicfile.Suffix):
 			_ = os.Remove(path)
 		default:
+			intact = false
 			b.log.Error("a file of usage is damaged, and its counts are lost unless a keeper has them", "file", path, "error", err)
 			_ = os.Rename(path, path+".damaged")
 		}
@@ -269,15 +295,10 @@ func (b *backlog) load() (used bool) {
 	slices.SortFunc(parts, func(a, b *nodev1.UsagePart) int {
 		return cmp.Or(cmp.Compare(a.Stream, b.Stream), cmp.Compare(a.Number, b.Number))
 	})
-	data, _ := os.ReadFile(b.samplePath())
-	if body, s := data[:max(len(data)-crc32.Size, 0)], new(nodev1.SheetName); bytes.Equal(data, withChecksum(body)) && proto.Unmarshal(body, s) == nil {
-		b.sampleOnDisk = s
-	}
-	b.change(func() { b.parts, b.sample = append(parts, b.parts...), b.sampleOnDisk })
-	return err == nil
+	return parts, intact
 }
 
-func (b *backlog) samplePath() string { return filepath.Join(filepath.Dir(b.dir), sampleFile) }
+func (b *backlog) samplePath() string { return filepath.Join(b.dir, sampleFile) }
 
 func (b *backlog) lastSample() *nodev1.SheetName {
 	b.mu.Lock()
@@ -286,14 +307,13 @@ func (b *backlog) lastSample() *nodev1.SheetName {
 }
 
 // keepOnDisk makes the disk follow the backlog, on a goroutine of its own, so that a disk which is full or hangs holds up no report.
-// It first loads what is there, and calls usedBefore if an earlier start made parts. finish waits for the last parts to be written.
-func (b *backlog) keepOnDisk(usedBefore func()) (finish func()) {
+// It first loads what is there. finish is called once the gate counts no more, and waits for the last parts to be written.
+func (b *backlog) keepOnDisk() (finish func()) {
 	stop, stopped := make(chan struct{}), make(chan error, 1)
 	b.loading.Store(true)
 	go func() {
-		if b.load() {
-			usedBefore()
-		}
+		defer b.starts.release()
+		b.load()
 		b.loading.Store(false)
 		warnings := rate.Sometimes{Interval: time.Minute}
 		for {
@@ -305,7 +325,11 @@ func (b *backlog) keepOnDisk(usedBefore func()) (finish func()) {
 					})
 				}
 			case <-stop:
-				stopped <- b.write()
+				err := b.write()
+				if err == nil {
+					b.starts.markEnded(b.stream)
+				}
+				stopped <- err
 				return
 			}
 		}
@@ -328,14 +352,15 @@ func (b *backlog) write() error {
 	if b.dir == "" {
 		return errors.New("the gate has no data folder")
 	}
-	if b.used.Load() {
-		if err := b.makeDir(); err != nil {
-			return err
-		}
-	}
+	err := cmp.Or(makeFolder(b.dir, backlogDir), makeFolder(b.dir, dropsDir), makeFolder(b.dir, startsDir), b.writeParts())
+	b.starts.write(err == nil)
+	return err
+}
+
+func (b *backlog) writeParts() error {
 	b.mu.Lock()
 	// Drops come first, since a disk that is nearly full may still take them.
-	parts := slices.Concat(slices.Collect(maps.Values(b.drops)), b.parts, slices.Collect(maps.Values(b.sums)))
+	parts := slices.Concat(slices.Collect(maps.Values(b.drops)), b.oldDrops, b.parts, slices.Collect(maps.Values(b.sums)))
 	entered := maps.Clone(b.onDisk)
 	b.mu.Unlock()
 	for _, p := range parts {
@@ -365,15 +390,16 @@ func (b *backlog) write() error {
 	return nil
 }
 
-// makeDir makes the folder, so that it outlasts a loss of power.
-func (b *backlog) makeDir() error {
-	if _, err := os.Stat(b.dir); err == nil {
+// makeFolder makes a folder in the data folder, so that it outlasts a loss of power.
+func makeFolder(data, name string) error {
+	dir := filepath.Join(data, name)
+	if _, err := os.Stat(dir); err == nil {
 		return nil
 	}
-	if err := os.MkdirAll(b.dir, 0o700); err != nil {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	parent, err := os.Open(filepath.Dir(b.dir))
+	parent, err := os.Open(data)
 	if err != nil {
 		return err
 	}
@@ -394,7 +420,7 @@ func (b *backlog) next(keeper string) (report *nodev1.UsageReport, whole bool) {
 		}
 		if p.Number > b.held[keeper][p.Stream] {
 			if whole = whole && size < reportBytes; whole {
-				sent := &nodev1.UsagePart{Stream: p.Stream, Number: p.Number, Follows: mark.Number, Hour: p.Hour, Rows: p.Rows, Cumulative: p.Cumulative, Dropped: p.Dropped}
+				sent := &nodev1.UsagePart{Stream: p.Stream, Number: p.Number, Follows: mark.Number, Hour: p.Hour, Rows: p.Rows, Cumulative: p.Cumulative, Dropped: p.Dropped, DroppedBy: p.DroppedBy}
 				if at, known := b.madeAt[p.Number]; known && p.Stream == b.stream {
 					sent.AgeNanos = int64(max(b.now()-at, 1))
 				}
@@ -442,18 +468,13 @@ func (r *reporter) offer(ctx context.Context, conn *link.Conn, last bool) (taken
 	keeper := conn.Peer().Name
 	for {
 		var ticket nodev1.UsageTicket
-		if conn.Recv(&ticket) != nil {
+		if conn.Recv(&ticket) != nil || ticket.Format == 0 { // a keeper that knows no format has no state yet
 			return false
-		}
-		if r.hearFormat(ticket.Format); ticket.Format < usage.PartsFormat {
-			return !r.makesParts()
 		}
 		loading := r.backlog.loading.Load()
 		report, whole := r.backlog.next(keeper)
-		if whole && !loading && len(r.unreported)+len(r.droppedIn) == 0 && !slices.ContainsFunc(r.queue, isUnsentRows) {
-			// A last claim ends the wait for this gate, and while the log's time stands still the store cannot tell that counts were dropped before it.
-			isLast := last && !r.backlog.hasDropped()
-			report.Claim = &nodev1.UsageClaim{AgeNanos: int64(r.gate.clock.Now().Mono - r.takenAt), Last: isLast, Start: r.backlog.stream, Sample: r.backlog.lastSample()}
+		if whole && !loading && r.hasSealedAll(ticket.Format) {
+			report.Claim = r.claim(last)
 		}
 		var receipt nodev1.UsageReceipt
 		if conn.Send(report) != nil || conn.Recv(&receipt) != nil {
@@ -468,5 +489,21 @@ func (r *reporter) offer(ctx context.Context, conn *link.Conn, last bool) (taken
 		case !progress && !clock.Sleep(ctx, enteredPoll):
 			return false
 		}
+	}
+}
+
+// hasSealedAll reports whether the parts that may be sent have every count, and tell of every drop if the cluster's format can.
+func (r *reporter) hasSealedAll(format uint32) bool {
+	owesDrops := len(r.droppedIn) > 0 || format >= 9 && r.backlog.hasUnsealedDrops()
+	return len(r.unreported) == 0 && !owesDrops && !slices.ContainsFunc(r.queue, hasOldCounts)
+}
+
+func (r *reporter) claim(last bool) *nodev1.UsageClaim {
+	b := r.backlog
+	r.awaited.Store(true)
+	return &nodev1.UsageClaim{
+		AgeNanos: int64(r.gate.clock.Now().Mono - r.takenAt), Start: b.stream, Made: proto.Uint64(b.made), Sample: b.lastSample(), AnswersFor: b.starts.endedBefore(),
+		// A last claim ends the wait for this gate, and while the log's time stands still the store cannot tell that counts were dropped before it.
+		Last: last && !b.hasDropped(),
 	}
 }

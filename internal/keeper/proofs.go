@@ -9,7 +9,6 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/keeper/status"
-	"github.com/tollgate/tollgate/internal/usage"
 	"github.com/tollgate/tollgate/internal/wire/link"
 )
 
@@ -80,7 +79,7 @@ func (k *keeper) readAsks(ctx context.Context, conn *link.Conn, leases *status.G
 		if first {
 			start = m.Start
 		}
-		if m.Format >= usage.PartsFormat && (first || m.LeaseNanos > 0 || m.OwedNumber != 0) { // an older gate makes no claim, and decides nothing in that format
+		if first || m.LeaseNanos > 0 || m.OwedNumber != 0 {
 			k.archive.GateAsked(conn.Peer().Name, start, m.OwedStream, m.OwedNumber)
 		}
 		select {

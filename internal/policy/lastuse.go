@@ -23,7 +23,22 @@ func usedOn(day int64) uint64 { return usedMark | uint64(day&1)*oddDayMark }
 func (p *Policy) RecordUse(v *Verdict, wall clock.UnixNanos) {
 	if today := usedOn(wall / day); v.Tenant != "" && v.caller.key[0]&(usedMark|oddDayMark) != today && v.caller.kind == byKey {
 		p.keys.Mark(table.ID(v.KeyID), today)
+		if !p.newUses.Load() {
+			p.newUses.Store(true)
+		}
 	}
+}
+
+// HasNewUses reports whether RecordUse has noted any use since the last call.
+func (p *Policy) HasNewUses() bool { return p.newUses.Swap(false) }
+
+// UsesPausedFor returns for how long from a wall time TakeUses finds nothing. In a day's last second, tomorrow's
+// first marks may be made during a walk, and would pass for yesterday's.
+func UsesPausedFor(wall clock.UnixNanos) time.Duration {
+	if left := time.Duration(day - wall%day); left <= time.Second {
+		return left
+	}
+	return 0
 }
 
 // A UseCursor is how far TakeUses has got. The zero value is at the start.
@@ -35,8 +50,8 @@ type UseCursor = table.MarkCursor
 // A mark tells only today from yesterday, so the whole table must be looked through at least once a day.
 func (p *Policy) TakeUses(c *UseCursor, places int, wall clock.UnixNanos, again bool, take func(key KeyID, day int64)) (ended bool) {
 	today := wall / day
-	if (wall+int64(time.Second))/day != today {
-		return true // tomorrow's first marks may be made meanwhile, and would pass for yesterday's
+	if UsesPausedFor(wall) > 0 {
+		return true
 	}
 	return p.keys.WalkMarks(c, places, func(id table.ID, marks uint64) uint64 {
 		used := today

@@ -15,8 +15,11 @@ import (
 	"github.com/tollgate/tollgate/internal/sys/clock"
 )
 
-// PartsFormat is the first format in which the log names the files of usage, and gates send numbered parts.
-const PartsFormat = 8
+// StartsInClaim is for how many of its earlier starts a gate may answer.
+const StartsInClaim = 32
+
+// DroppedStream names a stream that is never entered. A start's asks name it while that has counts with no room.
+func DroppedStream(start uint64) uint64 { return ^start }
 
 // CrashLoss is how much of its last counts a gate's crash may lose.
 const CrashLoss = 15 * time.Second

@@ -3574,7 +3574,10 @@ type AuditRecord struct {
 	// Set if the actor was a token of this tenant.
 	ActorTenant string `protobuf:"bytes,14,opt,name=actor_tenant,json=actorTenant,proto3" json:"actor_tenant,omitempty"`
 	// Set if the edit was made by Undo, to the version that it reversed.
-	Undoes        uint64 `protobuf:"varint,15,opt,name=undoes,proto3" json:"undoes,omitempty"`
+	Undoes uint64 `protobuf:"varint,15,opt,name=undoes,proto3" json:"undoes,omitempty"`
+	// The latest `time` of this record and those before it. Times need not rise with versions, so a search
+	// for recent records ends by this. Records from before format 9 lack it.
+	LatestTime    *timestamppb.Timestamp `protobuf:"bytes,16,opt,name=latest_time,json=latestTime,proto3" json:"latest_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3712,6 +3715,13 @@ func (x *AuditRecord) GetUndoes() uint64 {
 		return x.Undoes
 	}
 	return 0
+}
+
+func (x *AuditRecord) GetLatestTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.LatestTime
+	}
+	return nil
 }
 
 // Token describes an admin token.
@@ -5585,7 +5595,7 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"maxChanges\"o\n" +
 	"\x11ListAuditResponse\x122\n" +
 	"\arecords\x18\x01 \x03(\v2\x18.tollgate.v1.AuditRecordR\arecords\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xf3\x03\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xb0\x04\n" +
 	"\vAuditRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12.\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x14\n" +
@@ -5602,7 +5612,9 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\funattributed\x18\f \x01(\rR\funattributed\x12'\n" +
 	"\x0frecords_dropped\x18\r \x01(\x04R\x0erecordsDropped\x12!\n" +
 	"\factor_tenant\x18\x0e \x01(\tR\vactorTenant\x12\x16\n" +
-	"\x06undoes\x18\x0f \x01(\x04R\x06undoes\"\xaf\x01\n" +
+	"\x06undoes\x18\x0f \x01(\x04R\x06undoes\x12;\n" +
+	"\vlatest_time\x18\x10 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"latestTime\"\xaf\x01\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x11.tollgate.v1.RoleR\x04role\x12\x16\n" +
@@ -5912,90 +5924,91 @@ var file_tollgate_v1_admin_proto_depIdxs = []int32{
 	50, // 47: tollgate.v1.ListAuditResponse.records:type_name -> tollgate.v1.AuditRecord
 	85, // 48: tollgate.v1.AuditRecord.time:type_name -> google.protobuf.Timestamp
 	81, // 49: tollgate.v1.AuditRecord.changes:type_name -> tollgate.v1.Change
-	0,  // 50: tollgate.v1.Token.role:type_name -> tollgate.v1.Role
-	85, // 51: tollgate.v1.Token.expires_at:type_name -> google.protobuf.Timestamp
-	51, // 52: tollgate.v1.CreateTokenRequest.token:type_name -> tollgate.v1.Token
-	51, // 53: tollgate.v1.ListTokensResponse.tokens:type_name -> tollgate.v1.Token
-	0,  // 54: tollgate.v1.WhoAmIResponse.role:type_name -> tollgate.v1.Role
-	85, // 55: tollgate.v1.ConfirmTimeRequest.now:type_name -> google.protobuf.Timestamp
-	20, // 56: tollgate.v1.ConfirmTimeResponse.time:type_name -> tollgate.v1.LogTime
-	78, // 57: tollgate.v1.QuotaResponse.windows:type_name -> tollgate.v1.QuotaWindow
-	79, // 58: tollgate.v1.QuotaWindow.shares:type_name -> tollgate.v1.QuotaShare
-	1,  // 59: tollgate.v1.AdminService.Apply:input_type -> tollgate.v1.ApplyRequest
-	5,  // 60: tollgate.v1.AdminService.Import:input_type -> tollgate.v1.ImportRequest
-	8,  // 61: tollgate.v1.AdminService.Enforce:input_type -> tollgate.v1.EnforceRequest
-	3,  // 62: tollgate.v1.AdminService.Undo:input_type -> tollgate.v1.UndoRequest
-	11, // 63: tollgate.v1.AdminService.Explain:input_type -> tollgate.v1.ExplainRequest
-	13, // 64: tollgate.v1.AdminService.Why:input_type -> tollgate.v1.WhyRequest
-	17, // 65: tollgate.v1.AdminService.Status:input_type -> tollgate.v1.StatusRequest
-	24, // 66: tollgate.v1.AdminService.ListTenants:input_type -> tollgate.v1.ListTenantsRequest
-	26, // 67: tollgate.v1.AdminService.ListKeys:input_type -> tollgate.v1.ListKeysRequest
-	29, // 68: tollgate.v1.AdminService.GetKey:input_type -> tollgate.v1.GetKeyRequest
-	31, // 69: tollgate.v1.AdminService.FindUnknownKeys:input_type -> tollgate.v1.FindUnknownKeysRequest
-	33, // 70: tollgate.v1.AdminService.ListRules:input_type -> tollgate.v1.ListRulesRequest
-	35, // 71: tollgate.v1.AdminService.ListLimits:input_type -> tollgate.v1.ListLimitsRequest
-	37, // 72: tollgate.v1.AdminService.ListPlans:input_type -> tollgate.v1.ListPlansRequest
-	40, // 73: tollgate.v1.AdminService.ListIssuers:input_type -> tollgate.v1.ListIssuersRequest
-	43, // 74: tollgate.v1.AdminService.ListReservedScopes:input_type -> tollgate.v1.ListReservedScopesRequest
-	45, // 75: tollgate.v1.AdminService.ListSessions:input_type -> tollgate.v1.ListSessionsRequest
-	76, // 76: tollgate.v1.AdminService.Quota:input_type -> tollgate.v1.QuotaRequest
-	90, // 77: tollgate.v1.AdminService.ListUsage:input_type -> tollgate.v1.ListUsageRequest
-	91, // 78: tollgate.v1.AdminService.WriteOffUsage:input_type -> tollgate.v1.WriteOffUsageRequest
-	92, // 79: tollgate.v1.AdminService.Traffic:input_type -> tollgate.v1.TrafficRequest
-	93, // 80: tollgate.v1.AdminService.ShadowRules:input_type -> tollgate.v1.ShadowRulesRequest
-	74, // 81: tollgate.v1.AdminService.ReopenLimits:input_type -> tollgate.v1.ReopenLimitsRequest
-	48, // 82: tollgate.v1.AdminService.ListAudit:input_type -> tollgate.v1.ListAuditRequest
-	52, // 83: tollgate.v1.AdminService.CreateToken:input_type -> tollgate.v1.CreateTokenRequest
-	54, // 84: tollgate.v1.AdminService.RevokeToken:input_type -> tollgate.v1.RevokeTokenRequest
-	56, // 85: tollgate.v1.AdminService.ListTokens:input_type -> tollgate.v1.ListTokensRequest
-	58, // 86: tollgate.v1.AdminService.WhoAmI:input_type -> tollgate.v1.WhoAmIRequest
-	60, // 87: tollgate.v1.AdminService.AddMember:input_type -> tollgate.v1.AddMemberRequest
-	62, // 88: tollgate.v1.AdminService.PromoteMember:input_type -> tollgate.v1.PromoteMemberRequest
-	64, // 89: tollgate.v1.AdminService.RemoveMember:input_type -> tollgate.v1.RemoveMemberRequest
-	66, // 90: tollgate.v1.AdminService.Vouch:input_type -> tollgate.v1.VouchRequest
-	68, // 91: tollgate.v1.AdminService.ConfirmTime:input_type -> tollgate.v1.ConfirmTimeRequest
-	70, // 92: tollgate.v1.AdminService.RaiseFormat:input_type -> tollgate.v1.RaiseFormatRequest
-	72, // 93: tollgate.v1.AdminService.Backup:input_type -> tollgate.v1.BackupRequest
-	2,  // 94: tollgate.v1.AdminService.Apply:output_type -> tollgate.v1.ApplyResponse
-	7,  // 95: tollgate.v1.AdminService.Import:output_type -> tollgate.v1.ImportResponse
-	9,  // 96: tollgate.v1.AdminService.Enforce:output_type -> tollgate.v1.EnforceResponse
-	4,  // 97: tollgate.v1.AdminService.Undo:output_type -> tollgate.v1.UndoResponse
-	12, // 98: tollgate.v1.AdminService.Explain:output_type -> tollgate.v1.ExplainResponse
-	14, // 99: tollgate.v1.AdminService.Why:output_type -> tollgate.v1.WhyResponse
-	18, // 100: tollgate.v1.AdminService.Status:output_type -> tollgate.v1.StatusResponse
-	25, // 101: tollgate.v1.AdminService.ListTenants:output_type -> tollgate.v1.ListTenantsResponse
-	27, // 102: tollgate.v1.AdminService.ListKeys:output_type -> tollgate.v1.ListKeysResponse
-	30, // 103: tollgate.v1.AdminService.GetKey:output_type -> tollgate.v1.GetKeyResponse
-	32, // 104: tollgate.v1.AdminService.FindUnknownKeys:output_type -> tollgate.v1.FindUnknownKeysResponse
-	34, // 105: tollgate.v1.AdminService.ListRules:output_type -> tollgate.v1.ListRulesResponse
-	36, // 106: tollgate.v1.AdminService.ListLimits:output_type -> tollgate.v1.ListLimitsResponse
-	38, // 107: tollgate.v1.AdminService.ListPlans:output_type -> tollgate.v1.ListPlansResponse
-	41, // 108: tollgate.v1.AdminService.ListIssuers:output_type -> tollgate.v1.ListIssuersResponse
-	44, // 109: tollgate.v1.AdminService.ListReservedScopes:output_type -> tollgate.v1.ListReservedScopesResponse
-	46, // 110: tollgate.v1.AdminService.ListSessions:output_type -> tollgate.v1.ListSessionsResponse
-	77, // 111: tollgate.v1.AdminService.Quota:output_type -> tollgate.v1.QuotaResponse
-	94, // 112: tollgate.v1.AdminService.ListUsage:output_type -> tollgate.v1.ListUsageResponse
-	95, // 113: tollgate.v1.AdminService.WriteOffUsage:output_type -> tollgate.v1.WriteOffUsageResponse
-	96, // 114: tollgate.v1.AdminService.Traffic:output_type -> tollgate.v1.TrafficResponse
-	97, // 115: tollgate.v1.AdminService.ShadowRules:output_type -> tollgate.v1.ShadowRulesResponse
-	75, // 116: tollgate.v1.AdminService.ReopenLimits:output_type -> tollgate.v1.ReopenLimitsResponse
-	49, // 117: tollgate.v1.AdminService.ListAudit:output_type -> tollgate.v1.ListAuditResponse
-	53, // 118: tollgate.v1.AdminService.CreateToken:output_type -> tollgate.v1.CreateTokenResponse
-	55, // 119: tollgate.v1.AdminService.RevokeToken:output_type -> tollgate.v1.RevokeTokenResponse
-	57, // 120: tollgate.v1.AdminService.ListTokens:output_type -> tollgate.v1.ListTokensResponse
-	59, // 121: tollgate.v1.AdminService.WhoAmI:output_type -> tollgate.v1.WhoAmIResponse
-	61, // 122: tollgate.v1.AdminService.AddMember:output_type -> tollgate.v1.AddMemberResponse
-	63, // 123: tollgate.v1.AdminService.PromoteMember:output_type -> tollgate.v1.PromoteMemberResponse
-	65, // 124: tollgate.v1.AdminService.RemoveMember:output_type -> tollgate.v1.RemoveMemberResponse
-	67, // 125: tollgate.v1.AdminService.Vouch:output_type -> tollgate.v1.VouchResponse
-	69, // 126: tollgate.v1.AdminService.ConfirmTime:output_type -> tollgate.v1.ConfirmTimeResponse
-	71, // 127: tollgate.v1.AdminService.RaiseFormat:output_type -> tollgate.v1.RaiseFormatResponse
-	73, // 128: tollgate.v1.AdminService.Backup:output_type -> tollgate.v1.BackupResponse
-	94, // [94:129] is the sub-list for method output_type
-	59, // [59:94] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	85, // 50: tollgate.v1.AuditRecord.latest_time:type_name -> google.protobuf.Timestamp
+	0,  // 51: tollgate.v1.Token.role:type_name -> tollgate.v1.Role
+	85, // 52: tollgate.v1.Token.expires_at:type_name -> google.protobuf.Timestamp
+	51, // 53: tollgate.v1.CreateTokenRequest.token:type_name -> tollgate.v1.Token
+	51, // 54: tollgate.v1.ListTokensResponse.tokens:type_name -> tollgate.v1.Token
+	0,  // 55: tollgate.v1.WhoAmIResponse.role:type_name -> tollgate.v1.Role
+	85, // 56: tollgate.v1.ConfirmTimeRequest.now:type_name -> google.protobuf.Timestamp
+	20, // 57: tollgate.v1.ConfirmTimeResponse.time:type_name -> tollgate.v1.LogTime
+	78, // 58: tollgate.v1.QuotaResponse.windows:type_name -> tollgate.v1.QuotaWindow
+	79, // 59: tollgate.v1.QuotaWindow.shares:type_name -> tollgate.v1.QuotaShare
+	1,  // 60: tollgate.v1.AdminService.Apply:input_type -> tollgate.v1.ApplyRequest
+	5,  // 61: tollgate.v1.AdminService.Import:input_type -> tollgate.v1.ImportRequest
+	8,  // 62: tollgate.v1.AdminService.Enforce:input_type -> tollgate.v1.EnforceRequest
+	3,  // 63: tollgate.v1.AdminService.Undo:input_type -> tollgate.v1.UndoRequest
+	11, // 64: tollgate.v1.AdminService.Explain:input_type -> tollgate.v1.ExplainRequest
+	13, // 65: tollgate.v1.AdminService.Why:input_type -> tollgate.v1.WhyRequest
+	17, // 66: tollgate.v1.AdminService.Status:input_type -> tollgate.v1.StatusRequest
+	24, // 67: tollgate.v1.AdminService.ListTenants:input_type -> tollgate.v1.ListTenantsRequest
+	26, // 68: tollgate.v1.AdminService.ListKeys:input_type -> tollgate.v1.ListKeysRequest
+	29, // 69: tollgate.v1.AdminService.GetKey:input_type -> tollgate.v1.GetKeyRequest
+	31, // 70: tollgate.v1.AdminService.FindUnknownKeys:input_type -> tollgate.v1.FindUnknownKeysRequest
+	33, // 71: tollgate.v1.AdminService.ListRules:input_type -> tollgate.v1.ListRulesRequest
+	35, // 72: tollgate.v1.AdminService.ListLimits:input_type -> tollgate.v1.ListLimitsRequest
+	37, // 73: tollgate.v1.AdminService.ListPlans:input_type -> tollgate.v1.ListPlansRequest
+	40, // 74: tollgate.v1.AdminService.ListIssuers:input_type -> tollgate.v1.ListIssuersRequest
+	43, // 75: tollgate.v1.AdminService.ListReservedScopes:input_type -> tollgate.v1.ListReservedScopesRequest
+	45, // 76: tollgate.v1.AdminService.ListSessions:input_type -> tollgate.v1.ListSessionsRequest
+	76, // 77: tollgate.v1.AdminService.Quota:input_type -> tollgate.v1.QuotaRequest
+	90, // 78: tollgate.v1.AdminService.ListUsage:input_type -> tollgate.v1.ListUsageRequest
+	91, // 79: tollgate.v1.AdminService.WriteOffUsage:input_type -> tollgate.v1.WriteOffUsageRequest
+	92, // 80: tollgate.v1.AdminService.Traffic:input_type -> tollgate.v1.TrafficRequest
+	93, // 81: tollgate.v1.AdminService.ShadowRules:input_type -> tollgate.v1.ShadowRulesRequest
+	74, // 82: tollgate.v1.AdminService.ReopenLimits:input_type -> tollgate.v1.ReopenLimitsRequest
+	48, // 83: tollgate.v1.AdminService.ListAudit:input_type -> tollgate.v1.ListAuditRequest
+	52, // 84: tollgate.v1.AdminService.CreateToken:input_type -> tollgate.v1.CreateTokenRequest
+	54, // 85: tollgate.v1.AdminService.RevokeToken:input_type -> tollgate.v1.RevokeTokenRequest
+	56, // 86: tollgate.v1.AdminService.ListTokens:input_type -> tollgate.v1.ListTokensRequest
+	58, // 87: tollgate.v1.AdminService.WhoAmI:input_type -> tollgate.v1.WhoAmIRequest
+	60, // 88: tollgate.v1.AdminService.AddMember:input_type -> tollgate.v1.AddMemberRequest
+	62, // 89: tollgate.v1.AdminService.PromoteMember:input_type -> tollgate.v1.PromoteMemberRequest
+	64, // 90: tollgate.v1.AdminService.RemoveMember:input_type -> tollgate.v1.RemoveMemberRequest
+	66, // 91: tollgate.v1.AdminService.Vouch:input_type -> tollgate.v1.VouchRequest
+	68, // 92: tollgate.v1.AdminService.ConfirmTime:input_type -> tollgate.v1.ConfirmTimeRequest
+	70, // 93: tollgate.v1.AdminService.RaiseFormat:input_type -> tollgate.v1.RaiseFormatRequest
+	72, // 94: tollgate.v1.AdminService.Backup:input_type -> tollgate.v1.BackupRequest
+	2,  // 95: tollgate.v1.AdminService.Apply:output_type -> tollgate.v1.ApplyResponse
+	7,  // 96: tollgate.v1.AdminService.Import:output_type -> tollgate.v1.ImportResponse
+	9,  // 97: tollgate.v1.AdminService.Enforce:output_type -> tollgate.v1.EnforceResponse
+	4,  // 98: tollgate.v1.AdminService.Undo:output_type -> tollgate.v1.UndoResponse
+	12, // 99: tollgate.v1.AdminService.Explain:output_type -> tollgate.v1.ExplainResponse
+	14, // 100: tollgate.v1.AdminService.Why:output_type -> tollgate.v1.WhyResponse
+	18, // 101: tollgate.v1.AdminService.Status:output_type -> tollgate.v1.StatusResponse
+	25, // 102: tollgate.v1.AdminService.ListTenants:output_type -> tollgate.v1.ListTenantsResponse
+	27, // 103: tollgate.v1.AdminService.ListKeys:output_type -> tollgate.v1.ListKeysResponse
+	30, // 104: tollgate.v1.AdminService.GetKey:output_type -> tollgate.v1.GetKeyResponse
+	32, // 105: tollgate.v1.AdminService.FindUnknownKeys:output_type -> tollgate.v1.FindUnknownKeysResponse
+	34, // 106: tollgate.v1.AdminService.ListRules:output_type -> tollgate.v1.ListRulesResponse
+	36, // 107: tollgate.v1.AdminService.ListLimits:output_type -> tollgate.v1.ListLimitsResponse
+	38, // 108: tollgate.v1.AdminService.ListPlans:output_type -> tollgate.v1.ListPlansResponse
+	41, // 109: tollgate.v1.AdminService.ListIssuers:output_type -> tollgate.v1.ListIssuersResponse
+	44, // 110: tollgate.v1.AdminService.ListReservedScopes:output_type -> tollgate.v1.ListReservedScopesResponse
+	46, // 111: tollgate.v1.AdminService.ListSessions:output_type -> tollgate.v1.ListSessionsResponse
+	77, // 112: tollgate.v1.AdminService.Quota:output_type -> tollgate.v1.QuotaResponse
+	94, // 113: tollgate.v1.AdminService.ListUsage:output_type -> tollgate.v1.ListUsageResponse
+	95, // 114: tollgate.v1.AdminService.WriteOffUsage:output_type -> tollgate.v1.WriteOffUsageResponse
+	96, // 115: tollgate.v1.AdminService.Traffic:output_type -> tollgate.v1.TrafficResponse
+	97, // 116: tollgate.v1.AdminService.ShadowRules:output_type -> tollgate.v1.ShadowRulesResponse
+	75, // 117: tollgate.v1.AdminService.ReopenLimits:output_type -> tollgate.v1.ReopenLimitsResponse
+	49, // 118: tollgate.v1.AdminService.ListAudit:output_type -> tollgate.v1.ListAuditResponse
+	53, // 119: tollgate.v1.AdminService.CreateToken:output_type -> tollgate.v1.CreateTokenResponse
+	55, // 120: tollgate.v1.AdminService.RevokeToken:output_type -> tollgate.v1.RevokeTokenResponse
+	57, // 121: tollgate.v1.AdminService.ListTokens:output_type -> tollgate.v1.ListTokensResponse
+	59, // 122: tollgate.v1.AdminService.WhoAmI:output_type -> tollgate.v1.WhoAmIResponse
+	61, // 123: tollgate.v1.AdminService.AddMember:output_type -> tollgate.v1.AddMemberResponse
+	63, // 124: tollgate.v1.AdminService.PromoteMember:output_type -> tollgate.v1.PromoteMemberResponse
+	65, // 125: tollgate.v1.AdminService.RemoveMember:output_type -> tollgate.v1.RemoveMemberResponse
+	67, // 126: tollgate.v1.AdminService.Vouch:output_type -> tollgate.v1.VouchResponse
+	69, // 127: tollgate.v1.AdminService.ConfirmTime:output_type -> tollgate.v1.ConfirmTimeResponse
+	71, // 128: tollgate.v1.AdminService.RaiseFormat:output_type -> tollgate.v1.RaiseFormatResponse
+	73, // 129: tollgate.v1.AdminService.Backup:output_type -> tollgate.v1.BackupResponse
+	95, // [95:130] is the sub-list for method output_type
+	60, // [60:95] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_v1_admin_proto_init() }

@@ -15,7 +15,6 @@ import (
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/sys/clock"
-	"github.com/tollgate/tollgate/internal/usage"
 )
 
 // ListUsage counts a tenant's calls, or every tenant's, by period.
@@ -86,14 +85,11 @@ func (s *Service) WriteOffUsage(ctx context.Context, req *connect.Request[v1.Wri
 		return nil, err
 	}
 	var command *nodev1.UsageCommand
-	var tooSoon error
+	var leftOut error
 	r := new(v1.WriteOffUsageResponse)
 	err := s.scan(ctx, func(v *store.View) (err error) {
-		if v.Head.Format < usage.PartsFormat {
-			return failure(connect.CodeFailedPrecondition, "this needs format %d: run `tollgate upgrade finish`", usage.PartsFormat)
-		}
-		if command, r.WrittenOff, err = s.Archive.WriteOff(v, from, to); errors.Is(err, archive.ErrTooSoon) {
-			tooSoon = err
+		if command, r.WrittenOff, err = s.Archive.WriteOff(v, from, to); errors.Is(err, archive.ErrLeftOut) {
+			leftOut = err
 		} else if err != nil {
 			return failure(connect.CodeUnavailable, "%s %w", s.Keeper.Name, err)
 		}
@@ -103,12 +99,12 @@ func (s *Service) WriteOffUsage(ctx context.Context, req *connect.Request[v1.Wri
 		_, err = s.commit(ctx, &nodev1.Command{Kind: &nodev1.Command_Usage{Usage: command}})
 	}
 	switch {
-	case err != nil || tooSoon == nil:
+	case err != nil || leftOut == nil:
 		return respond(r, err)
 	case len(r.WrittenOff) > 0: // a refusal would say that nothing has changed
-		return nil, failure(connect.CodeUnavailable, "the rest is written off, but %w", tooSoon)
+		return nil, failure(connect.CodeUnavailable, "the rest is written off, but %w", leftOut)
 	}
-	return nil, failure(connect.CodeFailedPrecondition, "%w", tooSoon)
+	return nil, failure(connect.CodeFailedPrecondition, "%w", leftOut)
 }
 
 const usageToken = "%d-%d"

@@ -10,16 +10,15 @@
 // draft, which a majority of regions syncs (drafts.go). One command then names the drafts and the parts that are in
 // them (enter.go), and the store takes no part twice. Only then does a draft get its plain name. So a file with a
 // plain name always counts, wherever it came from, and the log adopts any that it does not know. The store's names
-// say what a bill must have, and its rows for gates say how far each has reported (doubt.go, gone.go, roster.go, samples.go).
+// say what a bill must have, and its rows for gates say how far each has reported (doubt.go, gone.go, roster.go, samples.go, writeoff.go).
 // A part that a lost past may have entered is kept apart from the sums, so that it counts once if that past's files return (items.go).
 //
-// Before format 8 the log has no part in this. A gate's report then has a ticket, and is bound to one keeper (reports.go, journal.go, twins.go).
+// Counts that a release from before parts left on a disk become plain files too (journal.go, oldreports.go).
 //
 // No count is in the log or in a snapshot, and no decision, lease or vote waits for anything here.
 package archive
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -31,7 +30,6 @@ import (
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/replog"
 	"github.com/tollgate/tollgate/internal/sys/clock"
-	"github.com/tollgate/tollgate/internal/usage"
 	"github.com/tollgate/tollgate/internal/wire/link"
 	"github.com/tollgate/tollgate/internal/wire/pki"
 )
@@ -41,9 +39,9 @@ const (
 	// one spends little. With a gate's own pause, the longest stays under the minute that a crash may lose.
 	shortestSavePause, savePausePerRow, longestSavePause = 4 * time.Second, 2 * time.Millisecond, 30 * time.Second
 
-	// A keeper that is stopping waits gateLinger for gates that have said that they are stopping too, exchangeLinger
-	// for reports that are on their way, and copyLinger for another keeper to copy its last files.
-	gateLinger, exchangeLinger, copyLinger = 10 * time.Second, 2 * time.Second, 3 * time.Second
+	// A keeper that is stopping waits gateLinger for gates that have said that they are stopping too, and exchangeLinger
+	// for reports that are on their way, and again for the log to take them.
+	gateLinger, exchangeLinger = 10 * time.Second, 2 * time.Second
 )
 
 // Config ties an Archive to its keeper.
@@ -64,7 +62,6 @@ type Config struct {
 	// GateDied, unless it is nil, is told of each start of a gate whose lifeline shows that it has died. It must not block.
 	GateDied func(name string, start uint64)
 
-	// Without a Store, the archive takes only reports with tickets, and needs none of the rest.
 	Store   *store.Store
 	Propose func(context.Context, []byte) (replog.Outcome, error)
 	Proven  func() time.Duration // as replog.Log has it
@@ -84,7 +81,6 @@ type Archive struct {
 	touch    touch
 	rosters  rosters
 	recent   recent
-	saving   sync.Mutex // held while sheets are saved
 	warnings rate.Sometimes
 }
 
@@ -100,14 +96,7 @@ func Open(cfg Config) (*Archive, error) {
 	if a.journal, err = openJournal(f); err != nil {
 		return nil, err
 	}
-	a.intake.record = func(sheets []file, rows []byte) error {
-		err := a.journal.record(sheets, rows)
-		a.warn(err)
-		return err
-	}
-	failed := a.journal.replay()
-	a.folder.changeCondition(func(c *condition) { c.unsaved = failed != nil })
-	a.warn(a.restoreTwins())
+	a.foldJournal()
 	return a, nil
 }
 
@@ -125,16 +114,14 @@ func (a *Archive) Run(ctx context.Context) error {
 	defer running.Wait()
 	running.Go(func() { a.copier.run(ctx) })
 	running.Go(func() { a.checkFiles(ctx) })
-	if a.Store != nil {
-		running.Go(func() { a.writer.run(ctx) })
-		running.Go(func() { a.writer.keepNoting(ctx) })
-		running.Go(func() { a.resolveDrafts(ctx) })
-		running.Go(func() {
-			for clock.AwaitBeat(ctx, lookEvery) {
-				a.inTouchSince()
-			}
-		})
-	}
+	running.Go(func() { a.writer.run(ctx) })
+	running.Go(func() { a.writer.keepNoting(ctx) })
+	running.Go(func() { a.resolveDrafts(ctx) })
+	running.Go(func() {
+		for clock.AwaitBeat(ctx, lookEvery) {
+			a.inTouchSince()
+		}
+	})
 	running.Go(func() {
 		for pause := keysPause(0); clock.Sleep(ctx, pause); {
 			size, err := a.keys.saveNext()
@@ -142,20 +129,20 @@ func (a *Archive) Run(ctx context.Context) error {
 			pause = keysPause(size)
 		}
 	})
-	for pause := shortestSavePause; clock.Sleep(ctx, pause); {
-		pause = min(shortestSavePause+time.Duration(a.save())*savePausePerRow, longestSavePause)
+	for clock.Sleep(ctx, shortestSavePause) {
+		a.foldJournal()
+		a.journal.trim(a.Settled())
 		a.folder.removeExpired(a.Settled())
 	}
 	return nil
 }
 
-// Finish stops taking reports, saves all that it has taken, and gives another keeper a moment to copy that.
+// Finish stops taking reports, gives the log a moment to take those that it holds, and saves the rest.
 func (a *Archive) Finish(ctx context.Context) {
 	await(ctx, gateLinger, a.intake.idle)
 	a.intake.stopTickets()
 	await(ctx, exchangeLinger, a.intake.idle)
 	a.intake.close()
-	a.save()
 	var handing sync.WaitGroup
 	uses, err := a.keys.savePending()
 	if a.warn(err); len(uses) > 0 {
@@ -165,46 +152,32 @@ func (a *Archive) Finish(ctx context.Context) {
 	a.writer.hurry()
 	await(ctx, exchangeLinger, func() bool { return a.inbox.isEmpty() || !a.entersParts() })
 	a.warn(a.inbox.save())
-	await(ctx, copyLinger, a.copier.copiedOrAlone)
 	a.view(a.promoteNamed)
 	handing.Wait()
 }
 
-// save writes the sheets that have changed, and returns how many rows they have.
-func (a *Archive) save() (rows int) {
-	a.saving.Lock()
-	defer a.saving.Unlock()
+// foldJournal tells the other keepers if it fails, so that they give no bill without those counts.
+func (a *Archive) foldJournal() {
 	failed := a.journal.replay()
-	changed, tenants := a.intake.changed(time.Unix(0, a.Clock.Now().Wall))
-	for _, s := range changed {
-		data, n := encodeSheet(tenants, s.counts)
-		data = asTwin(data, s.key.number)
-		ofHour, ofDay := twinKeys(s.key.number, s.key.id)
-		if err := cmp.Or(a.folder.put(newFile(ofHour, s.version, data), data, true), a.folder.put(newFile(ofDay, s.version, data), data, true)); err != nil {
-			failed = err
-			continue
-		}
-		a.intake.saved(s.key, s.version)
-		rows += 2 * n
-	}
 	a.warn(failed)
 	a.folder.changeCondition(func(c *condition) { c.unsaved = failed != nil })
-	a.journal.trim(a.Settled())
-	return rows
 }
 
 // format returns the cluster's format, or zero if this keeper does not know it yet.
 func (a *Archive) format() uint32 {
-	if a.Store == nil || a.Store.Position() == nil {
+	if a.Store.Position() == nil {
 		return 0
 	}
 	return a.Store.Format()
 }
 
-// view calls use with the store's state, if the cluster's format has usage in it, and reports whether that was read.
+// inFormat8 reports whether some keeper may stop at a command that has a field of format 9.
+func inFormat8(v *store.View) bool { return v.Head.Format < 9 }
+
+// view calls use with the store's state, if this keeper has one yet, and reports whether that was read.
 // A failure of the store stops the keeper, which says why.
 func (a *Archive) view(use func(*store.View)) bool {
-	return a.format() >= usage.PartsFormat && a.Store.View(func(v *store.View) error { use(v); return nil }) == nil
+	return a.format() != 0 && a.Store.View(func(v *store.View) error { use(v); return nil }) == nil
 }
 
 func (a *Archive) warn(err error) {

@@ -1,24 +1,22 @@
 package archive
 
 import (
-	"errors"
+	"fmt"
 	"log/slog"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/usage"
-	"github.com/tollgate/tollgate/internal/wire/link"
-	"github.com/tollgate/tollgate/internal/wire/pki"
 )
 
 func check(t *testing.T, err error) {
@@ -57,55 +55,51 @@ func billed(t *testing.T, a *Archive, period v1.UsagePeriod) (allowed uint64) {
 	return allowed
 }
 
-func TestAReportThatWasTakenOutlivesACrashAndCountsOnce(t *testing.T) {
+// A keeper of format 7 saved one call, took two more reports, and crashed.
+func TestAReportThatAnOlderReleaseTookOutlivesACrashAndCountsOnce(t *testing.T) {
 	dir, now := t.TempDir(), time.Now()
-	take := func(a *Archive, calls uint64) {
-		rows := usage.AppendRow(nil, "acme", usage.Counts{Allowed: calls})
-		if !a.intake.add(&nodev1.UsageReport{Hour: int64(usage.HourOf(now.UnixNano())), Rows: rows}, maxOpenSheets) {
-			t.Fatal("refused")
-		}
+	hour, day := key{hourSheet, int64(usage.HourOf(now.UnixNano())), 1}, key{daySheet, dayOf(now), 2}
+	saved, _ := encodeSheet([]string{"acme"}, []usage.Counts{{Allowed: 1}})
+	writeFile(t, dir, hour, saved)
+	writeFile(t, dir, day, saved)
+	for _, version := range []uint64{2, 3} {
+		record := usage.AppendRow(fmt.Appendf(nil, "%s %s \n", file{key: hour, version: version}, file{key: day, version: version}), "acme", usage.Counts{Allowed: 10})
+		check(t, os.WriteFile(filepath.Join(dir, fmt.Sprintf("taken.%016x", xxhash.Sum64(record))), record, 0o600))
 	}
-	a := openAt(t, dir, now)
-	take(a, 1)
-	a.save()
-	take(a, 10)
-	take(a, 10)
+	var a *Archive
 	for range 2 { // each start finds the same records, as after a crash before they are removed
 		a = openAt(t, dir, now)
 		if hours, days := billed(t, a, v1.UsagePeriod_USAGE_PERIOD_HOUR), billed(t, a, v1.UsagePeriod_USAGE_PERIOD_DAY); hours != 21 || days != 21 {
 			t.Errorf("of 21 calls, the hours have %d and the days %d", hours, days)
 		}
 	}
-	a.save()
+	a.journal.trim(now)
 	if left, _ := filepath.Glob(filepath.Join(dir, "taken.*")); len(left) > 0 {
 		t.Errorf("records outlast their save: %v", left)
 	}
 }
 
-// Another keeper has copied the hour's latest file, and not the day's, when the disk that has both is lost.
-func TestBeforeFormat8TheHoursAddUpToTheDayAfterADiskIsLost(t *testing.T) {
-	lost, other, now := t.TempDir(), t.TempDir(), time.Now()
-	a := openAt(t, lost, now)
-	for _, step := range []struct {
-		calls  uint64
-		copied kind
-	}{{3, daySheet}, {39, hourSheet}} {
-		rows := usage.AppendRow(nil, "acme", usage.Counts{Allowed: step.calls})
-		if !a.intake.add(&nodev1.UsageReport{Hour: int64(usage.HourOf(now.UnixNano())), Rows: rows}, maxOpenSheets) {
-			t.Fatal("refused")
-		}
-		a.save()
-		paths, _ := filepath.Glob(filepath.Join(lost, string(step.copied)+".*"))
-		for _, path := range paths {
-			data, err := os.ReadFile(path)
-			check(t, err)
-			check(t, os.WriteFile(filepath.Join(other, filepath.Base(path)), data, 0o600))
+// A gate of format 7 left the report on its disk. A keeper that stopped after its receipt could take the only copy with it.
+func TestAnOldReportIsAcknowledgedOnlyOnceTheLogNamesItsFiles(t *testing.T) {
+	r := newRig(t)
+	report := func(ticket, id, calls uint64) *nodev1.UsageReport {
+		return &nodev1.UsageReport{Ticket: ticket, Id: id, Hour: int64(r.hour()), Rows: usage.AppendRow(nil, "acme", usage.Counts{Allowed: calls})}
+	}
+	for range 2 {
+		if r.fileOldReport("a/gates", report(0, 7, 1)) {
+			t.Error("the gate may forget a report that is on one disk")
 		}
 	}
-	a = openAt(t, other, now)
-	if hours, days := billed(t, a, v1.UsagePeriod_USAGE_PERIOD_HOUR), billed(t, a, v1.UsagePeriod_USAGE_PERIOD_DAY); hours != days {
-		t.Errorf("the hours have %d calls and the days %d", hours, days)
+	if r.writer.adopt(t.Context()); !r.fileOldReport("a/gates", report(0, 7, 1)) {
+		t.Error("the gate must keep a report that the log has")
 	}
+	if r.fileOldReport("a/gates", report(0, 0, 10)) {
+		t.Error("the gate may forget a report with no id, which is not counted")
+	}
+	if !r.fileOldReport("a/gates", report(5, 8, 100)) {
+		t.Error("the gate is sent elsewhere with a report that a keeper may have counted")
+	}
+	r.expectBills("at the end", 1)
 }
 
 func TestAMonthIsNeverShownInPart(t *testing.T) {
@@ -231,45 +225,5 @@ func TestEveryBucketOfLastUsesHasItsTurnThoughTheKeeperRestartsOften(t *testing.
 	}
 	if files, _ := openAt(t, dir, time.Now()).folder.since(0); len(files) != keyBuckets {
 		t.Errorf("%d buckets have been saved", len(files))
-	}
-}
-
-// No other keeper copies the folder of one that has been removed, so a gate must keep its counts for another.
-func TestAKeeperThatHasBeenRemovedTakesNoReport(t *testing.T) {
-	ca, err := pki.NewAuthority()
-	check(t, err)
-	gate, err := ca.Issue(pki.Identity{Name: "a/gate", Role: pki.Gate})
-	check(t, err)
-	for member, wantRefused := range map[string]bool{"a/keeper": false, "b/keeper": true} {
-		a := openAt(t, t.TempDir(), time.Now())
-		a.Credentials, err = ca.Issue(pki.Identity{Name: "a/keeper", Role: pki.Keeper})
-		check(t, err)
-		a.Members = func() []*nodev1.Member { return []*nodev1.Member{{Name: member}} }
-		l, err := net.Listen("tcp", "127.0.0.1:0")
-		check(t, err)
-		lanes := link.NewServer(a.Credentials)
-		lanes.Handle(link.Usage, pki.Gate, a.serveGate)
-		var running sync.WaitGroup
-		t.Cleanup(running.Wait)
-		running.Go(func() { lanes.Serve(t.Context(), l) })
-
-		var receipt nodev1.UsageReceipt
-		report := func() error {
-			conn, err := link.Dial(t.Context(), gate, "a/keeper", l.Addr().String(), link.Usage)
-			if err != nil {
-				return err
-			}
-			defer conn.Close()
-			var ticket nodev1.UsageTicket
-			if err := conn.Recv(&ticket); err != nil {
-				return err
-			}
-			rows := usage.AppendRow(nil, "acme", usage.Counts{Allowed: 1})
-			return errors.Join(conn.Send(&nodev1.UsageReport{Ticket: ticket.Number, Hour: int64(usage.HourOf(time.Now().UnixNano())), Rows: rows}), conn.Recv(&receipt))
-		}
-		await(t.Context(), time.Minute, func() bool { err = report(); return err == nil }) // a link does not wait for a busy machine
-		if check(t, err); receipt.Refused != wantRefused {
-			t.Errorf("where the only member is %s, a/keeper answered %v", member, &receipt)
-		}
 	}
 }

@@ -42,7 +42,6 @@ type copier struct {
 
 	mu       sync.Mutex            // guards the rest, and the fields of each source
 	sources  map[*source]bool      // one for each lane on which a list has come
-	askers   map[*link.Conn]uint64 // the generation up to which each other keeper has copied ours
 	fetching map[key]chan struct{} // closed when that file has come, or has failed to
 }
 
@@ -66,7 +65,7 @@ func (s *source) isLevel(losses uint64) bool {
 func newCopier(a *Archive) *copier {
 	return &copier{
 		Archive: a, pace: rate.NewLimiter(copyBytesPerSecond, 4*chunkBytes),
-		sources: map[*source]bool{}, askers: map[*link.Conn]uint64{}, fetching: map[key]chan struct{}{},
+		sources: map[*source]bool{}, fetching: map[key]chan struct{}{},
 	}
 }
 
@@ -242,9 +241,7 @@ func (c *copier) receive(ctx context.Context, conn *link.Conn, listed file) erro
 	case f.kind == keyBucket:
 		_, err = c.keys.merge(f.key, splitUses(data))
 	default:
-		if err = c.putTwin(f, data); err == nil { // first, so that the file is fetched again if either fails
-			err = c.folder.put(f, data, false)
-		}
+		err = c.folder.put(f, data)
 	}
 	c.warn(err)
 	return err
@@ -252,7 +249,6 @@ func (c *copier) receive(ctx context.Context, conn *link.Conn, listed file) erro
 
 // serve answers one other keeper's requests.
 func (c *copier) serve(ctx context.Context, conn *link.Conn) {
-	defer c.update(func() { delete(c.askers, conn) })
 	requests := make(chan *nodev1.ArchiveRequest)
 	var reading sync.WaitGroup
 	defer reading.Wait()
@@ -271,7 +267,6 @@ func (c *copier) serve(ctx context.Context, conn *link.Conn) {
 			if f, ok := parseFile(r.File); ok {
 				err = c.sendFile(conn, f.key)
 			} else {
-				c.update(func() { c.askers[conn] = r.After })
 				err = c.sendList(ctx, conn, r.After)
 			}
 		case <-ctx.Done():
@@ -331,12 +326,4 @@ func receiveChunks(conn *link.Conn, pace func(bytes int) error) (name string, da
 		}
 	}
 	return chunk.Name, data, nil
-}
-
-// copiedOrAlone reports whether another keeper has all the sheets that this process wrote, or none is there to copy them.
-func (c *copier) copiedOrAlone() bool {
-	own := c.folder.progress().own
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return len(c.askers) == 0 || slices.Max(slices.Collect(maps.Values(c.askers))) >= own
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
-	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/wire/link"
 	"github.com/tollgate/tollgate/internal/wire/pki"
 )
@@ -111,24 +110,5 @@ func TestALongHistoryIsNotCopiedAtARoundTripForEachFile(t *testing.T) {
 	hasAll := func() bool { files, _ := a.folder.since(0); return len(files) == len(list.Names) }
 	if await(t.Context(), time.Minute, hasAll); !hasAll() {
 		t.Errorf("the files were not all copied; several were asked for at once: %v", overlapped.Load())
-	}
-}
-
-// Before format 8 no store names any file, so nothing says whether the absent keeper has a history.
-func TestBeforeFormat8NoKeeperHasTheHistoryWhileEveryFolderInReachBeganEmpty(t *testing.T) {
-	r := newRig(t)
-	defer func(s *store.Store) { r.Store = s }(r.Store)
-	r.Store = nil // with which an archive does as before format 8
-	r.Members = func() []*nodev1.Member {
-		return []*nodev1.Member{{Name: "a/keeper"}, {Name: "b/keeper"}, {Name: "c/keeper"}}
-	}
-	r.copier.sources[&source{keeper: "b/keeper", caughtUp: true, condition: condition{incomplete: true}}] = true
-	r.history.idleSince = time.Now().Add(-time.Hour)
-	if r.review(); !r.hasCaughtUp() || r.HasHistory() {
-		t.Errorf("with one keeper absent, it has caught up (%v), and has the history (%v)", r.hasCaughtUp(), r.HasHistory())
-	}
-	r.copier.sources[&source{keeper: "c/keeper", caughtUp: true}] = true
-	if r.review(); !r.HasHistory() {
-		t.Error("it lacks the history once that keeper is back")
 	}
 }

@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,7 +10,6 @@ import (
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/sys/clock"
-	"github.com/tollgate/tollgate/internal/usage"
 	"github.com/tollgate/tollgate/internal/wire/pki"
 )
 
@@ -32,14 +30,9 @@ type Doubt struct {
 func (a *Archive) Doubt(v *store.View, q Query) *Doubt {
 	now := a.Settled()
 	wanted := func(k key) bool { _, _, wanted := q.row(k, now); return wanted }
-	silent := a.Silent()
 	present := a.present(v)
-	var missing, unnamed []file
-	var late []*nodev1.UsageReporter
-	if v.Head.Format >= usage.PartsFormat {
-		silent, late = a.awaitedAt(v, q, silent, present)
-		missing, unnamed = a.compare(v, wanted)
-	}
+	silent, late := a.awaitedAt(v, q, a.Silent(), present)
+	missing, unnamed := a.compare(v, wanted)
 	missing = append(missing, slices.DeleteFunc(a.unnamedDamage(v), func(f file) bool { return !wanted(f.key) })...)
 	switch {
 	case len(silent) > 0:
@@ -50,7 +43,7 @@ func (a *Archive) Doubt(v *store.View, q Query) *Doubt {
 		return &Doubt{Why: fmt.Sprintf("a file for %s is damaged or missing, and no keeper has sent a good copy (%s)", some(periodsOf(missing)), missing[0])}
 	case len(unnamed) > 0:
 		return &Doubt{Why: fmt.Sprintf("a file for %s has yet to reach a majority of regions", some(periodsOf(unnamed)))}
-	case v.Head.Format >= usage.PartsFormat && q.outruns(v.Head.Position.Time, present):
+	case q.outruns(v.Head.Position.Time, present):
 		return &Doubt{Why: "the log's time is over a minute behind this keeper's clock, and later counts cannot have been entered"}
 	case len(late) > 0:
 		var gates []string
@@ -58,7 +51,7 @@ func (a *Archive) Doubt(v *store.View, q Query) *Doubt {
 			gates = append(gates, describe(gate))
 		}
 		return &Doubt{Why: "it awaits " + some(slices.Compact(gates))}
-	case v.Head.Format >= usage.PartsFormat && (len(a.lostRosters(v)) > 0 || a.gapSinceBackup(v) != nil):
+	case len(a.lostRosters(v)) > 0 || a.gapSinceBackup(v) != nil:
 		return &Doubt{Why: "it has yet to record what a restore may have lost"}
 	case a.isEnding(v, q):
 		return &Doubt{Why: "the period is only just ending"}
@@ -95,7 +88,7 @@ func (a *Archive) awaitedAt(v *store.View, q Query, silent []string, present clo
 	for _, gate := range v.UsageGates() {
 		if store.UpTo(gate, now) >= need {
 			reported[pki.Region(gate.Name)] = true
-		} else if !v.IsOver(gate, now) && (gate.History != v.Head.Position.History || q.mayHaveCallsOf(gate, now)) { // a backup does not know its last lease
+		} else if !v.IsOver(gate, now) && q.needs(v, gate, need) {
 			gates = append(gates, gate)
 		}
 	}
@@ -110,37 +103,53 @@ func (a *Archive) awaitedAt(v *store.View, q Query, silent []string, present clo
 	})
 	return slices.DeleteFunc(silent, func(name string) bool {
 		row := v.UsageKeeper(name)
-		return !inReach[name] && row != nil && row.History == v.Head.Position.History &&
-			(row.Done || reported[pki.Region(name)] || over && store.UpTo(row, now) >= need)
+		if inReach[name] || row == nil {
+			return false
+		}
+		hasReported := row.Done || reported[pki.Region(name)] || over && store.UpTo(row, now) >= need
+		return row.History == v.Head.Position.History && hasReported || !q.needs(v, row, need)
 	}), gates
 }
 
 // isEnding reports whether a query's time is still going on by the log, though its caller may take it to be over, and so expect every call.
-// Before format 8 no gate says how far it has reported, so a period is also taken to be ending until its last calls have had time to show.
 func (a *Archive) isEnding(v *store.View, q Query) bool {
 	now, end := v.Head.Position.Time, q.end().UnixMilli()
-	over := end
-	if v.Head.Format < usage.PartsFormat {
-		over += showsWithin.Milliseconds()
-	}
-	return now < over && end <= a.present(v)+callerAhead.Milliseconds()
+	return now < end && end <= a.present(v)+callerAhead.Milliseconds()
 }
 
 // mayLackGates reports whether a gate may have started so late in a query's time that it has no row yet.
 // Each keeper's turn gives rows to the gates that it has seen, and one that is in touch takes a turn within showsWithin.
 func (a *Archive) mayLackGates(v *store.View, q Query) bool {
 	now, end := v.Head.Position.Time, q.end().UnixMilli()
-	return v.Head.Format >= usage.PartsFormat && end <= now && now-end < showsWithin.Milliseconds() && slices.ContainsFunc(a.Members(), func(m *nodev1.Member) bool {
+	return end <= now && now-end < showsWithin.Milliseconds() && slices.ContainsFunc(a.Members(), func(m *nodev1.Member) bool {
 		row := v.UsageKeeper(m.Name)
 		return !row.GetDone() && store.UpTo(row, now) < end
 	})
 }
 
-// mayHaveCallsOf is false for a query that begins after a silent gate's last lease. A gate is taken to be silent
-// only once the keepers would have said, several times over, that it holds another.
-func (q Query) mayHaveCallsOf(gate *nodev1.UsageReporter, now clock.UnixMillis) bool {
-	last := max(gate.Through, gate.Leased)
-	return last > now || q.start().UnixMilli() <= min(last+store.GateGoneAfter.Milliseconds(), now)
+// unreported returns the time of which a node may have counts that the store lacks. For a gate that ends after its last lease,
+// by when the keepers would have said, several times over, that it holds another.
+func unreported(v *store.View, node *nodev1.UsageReporter) (from, until clock.UnixMillis) {
+	now, last := v.Head.Position.Time, max(node.Through, node.Leased)
+	from = store.UpTo(node, now)
+	switch isRestored := node.History != v.Head.Position.History; {
+	case node.Keeper && isRestored: // it may have files of any day that the backup does not name
+		return 0, forEver
+	case node.Keeper, isRestored, last > now: // the row does not know of the last lease
+		return from, forEver
+	}
+	return from, last + store.GateGoneAfter.Milliseconds()
+}
+
+// needs reports whether a query, as far as a time, may lack counts of a node that is behind, which nobody has written off.
+func (q Query) needs(v *store.View, node *nodev1.UsageReporter, need clock.UnixMillis) bool {
+	from, until := unreported(v, node)
+	if start := q.start().UnixMilli(); until != forEver && start > min(until, v.Head.Position.Time) {
+		return false
+	} else if from = max(from, start); len(node.WrittenOff) == 0 {
+		return true
+	}
+	return !spans(node.WrittenOff).cover(max(from, keptSince(v)), min(need, until))
 }
 
 // start and end return the time that a query's periods cover.
@@ -157,77 +166,6 @@ func (q Query) periodAt(t time.Time) (start, end time.Time) {
 		return start, start.AddDate(0, 1, 0)
 	}
 	return start, start.AddDate(0, 0, 1)
-}
-
-// WriteOff returns the command that gives up all that the bills for a time are waiting for, and says in words what that is.
-// If the error is ErrTooSoon, the command is good, but leaves out the gates that the error names.
-func (a *Archive) WriteOff(v *store.View, from, to time.Time) (c *nodev1.UsageCommand, what []string, err error) {
-	level, busy := a.level(a.folder.progress())
-	if busy || !a.history.checked.Load() || !isMajority(a.Members(), func(m *nodev1.Member) bool { _, ok := level[m.Name]; return ok }) {
-		return nil, nil, errors.New("is still copying usage, and cannot tell yet what is lost: ask again, or ask another keeper")
-	}
-	overlaps := func(k key) bool { start, end := k.span(); return end.After(from) && start.Before(to) }
-	missing, _ := a.compare(v, overlaps)
-	missing = append(missing, slices.DeleteFunc(a.unnamedDamage(v), func(f file) bool { return !overlaps(f.key) })...)
-	c = new(nodev1.UsageCommand)
-	for _, f := range missing {
-		c.Lost = append(c.Lost, f.name())
-	}
-	for _, period := range periodsOf(missing) {
-		what = append(what, "the missing files for "+period)
-	}
-	keepers, gates := a.awaited(v, Query{From: from, To: to}, a.Silent())
-	for _, name := range keepers {
-		row := &nodev1.UsageReporter{Name: name, Keeper: true, Through: v.UsageKeeper(name).GetThrough(), History: v.Head.Position.History}
-		c.LostReporters = append(c.LostReporters, row)
-		what = append(what, "whatever only "+name+" has")
-	}
-	if gap := a.gapSinceBackup(v); gap != nil { // no turn has recorded it yet, and none would once the files are written off
-		if c.Reporters = append(c.Reporters, gap); (Query{From: from, To: to}).end().UnixMilli() > gap.Through {
-			gates = append(gates, gap)
-		}
-	}
-	backedUp, at := a.backupTime(v), v.Head.Position
-	coversAll := func(g *nodev1.UsageReporter) bool {
-		return (g.Name == sinceBackup || g.Name == sinceCopy) && g.Through <= backedUp
-	}
-	if slices.ContainsFunc(gates, coversAll) { // so no later sample undoes this
-		c.Reporters = append(c.Reporters, &nodev1.UsageReporter{Name: lastRestore, Keeper: true, Done: true, Start: at.Resumed, History: at.History})
-	}
-	var heard []string
-	for _, gate := range gates {
-		if a.mayBeRemembered(gate, v.Head.Position.Time) {
-			heard = append(heard, gate.Name)
-		} else {
-			c.LostReporters, what = append(c.LostReporters, gate), append(what, describe(gate))
-		}
-	}
-	if len(heard) > 0 {
-		err = fmt.Errorf("%w %s: ask again after %.0f s of silence, or bills could wait again", ErrTooSoon, some(slices.Compact(heard)), (sightsKept + noteEvery).Seconds())
-	}
-	what = slices.Compact(what) // the rows of samples all read alike
-	c.Note = fmt.Sprintf("write off usage from %s until %s: %s", from.UTC().Format(time.RFC3339), to.UTC().Format(time.RFC3339), some(what))
-	return c, what, err
-}
-
-// ErrTooSoon means that a gate was heard so lately that a write-off of it might not last.
-var ErrTooSoon = errors.New("it is too soon to write off")
-
-// mayBeRemembered reports whether a keeper may still have an ask of a gate's, which it would take for its return from a write-off.
-func (a *Archive) mayBeRemembered(gate *nodev1.UsageReporter, now clock.UnixMillis) bool {
-	last := max(gate.Through, gate.Leased)
-	if pki.CheckName(gate.Name) != nil || last > now { // the row is no one gate's, or the log's time has been put back
-		return false
-	} else if len(a.Members()) > 1 {
-		last += noteEvery.Milliseconds() // another keeper tells the log of asks only so often
-	}
-	l := &a.writer.lanes
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if s := l.seen[gate.Name][gate.Start]; s != nil {
-		last = max(last, s.last)
-	}
-	return last > gate.Through+store.LeaseLag.Milliseconds() && now-last <= sightsKept.Milliseconds()
 }
 
 func describe(gate *nodev1.UsageReporter) string {
@@ -251,11 +189,13 @@ func periodsOf(files []file) (periods []string) {
 	return slices.Compact(periods)
 }
 
+const hourLayout = "2006-01-02T15"
+
 // period names a sheet's hour or day, as `tollgate usage` does.
 func (k key) period() string {
 	start, _ := k.span()
 	if k.kind == hourSheet {
-		return start.Format("2006-01-02T15")
+		return start.Format(hourLayout)
 	}
 	return start.Format(time.DateOnly)
 }

@@ -88,7 +88,7 @@ func (d *folder) promote(counts func(file) bool) {
 		if !d.lacks(dr.file) {
 			d.dropDraft(dr)
 		} else if err := os.Rename(d.draftPath(dr), d.path(dr.file)); err == nil {
-			d.install(dr.file, nil, false)
+			d.install(dr.file, nil)
 			d.dropDraft(dr)
 		} else if os.IsNotExist(err) {
 			d.dropDraft(dr)

@@ -9,7 +9,6 @@ import (
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/usage"
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // These tests are about parts which say that counts were dropped. Package gate has tests with a real gate.
@@ -17,7 +16,7 @@ import (
 func (r *rig) hour() usage.Hour { return usage.HourOf(time.UnixMilli(r.position.Time).UnixNano()) }
 
 func (r *rig) drops(stream, number uint64, hour usage.Hour) {
-	r.enter(false, &nodev1.UsagePart{Stream: stream, Number: number, Hour: int64(hour), Cumulative: true, Dropped: true})
+	r.enter(false, &nodev1.UsagePart{Stream: stream, Number: number, Hour: int64(hour), Cumulative: true, Dropped: true, DroppedBy: stream})
 }
 
 func (r *rig) waitsAt(hour usage.Hour) (waits bool) {
@@ -59,7 +58,10 @@ func TestABillWaitsForADropInAnHourThatTheLogHasNotReached(t *testing.T) {
 	if r.pass(5 * time.Hour); !r.waitsAt(hour) {
 		t.Error("the bill for that hour does not wait")
 	}
-	r.writeOff(hour.Start(), (hour + 1).Start())
+	if r.writeOff(hour.Start(), (hour + 1).Start()); r.waitsAt(hour) {
+		t.Error("the bill for that hour waits after its write-off")
+	}
+	r.writeOff((hour - 2).Start(), (hour + 4).Start())
 	r.expectAwaited("after a write-off")
 }
 
@@ -96,11 +98,8 @@ func TestABillWaitsForADropThatARestoreHasForgotten(t *testing.T) {
 	}
 }
 
-// The gate is written off while it is away. The store then forgets that, so it cannot tell that the drop was given up too.
+// The gate is written off while it is away. Its drop was given up too, but not a later one, nor another start's.
 func TestADropNeedsNoSecondWriteOffIfItsGateReturnsAfterTheFirst(t *testing.T) {
-	if knownbug.Shows(t, "U37", "once the gate is back, bills wait for") {
-		return
-	}
 	r := newRig(t)
 	hour := r.hour()
 	r.runs(1)
@@ -109,4 +108,9 @@ func TestADropNeedsNoSecondWriteOffIfItsGateReturnsAfterTheFirst(t *testing.T) {
 	r.expectAwaited("after a write-off")
 	r.drops(1, 1, hour)
 	r.expectAwaited("once the gate is back")
+	r.drops(1, 2, hour+1)
+	r.drops(2, 1, hour)
+	if r.pass(time.Hour); !r.waitsAt(hour) || !r.waitsAt(hour+1) {
+		t.Error("bills do not wait for drops that nobody gave up")
+	}
 }

@@ -49,6 +49,9 @@ type writer struct {
 	lanes  proofLanes
 }
 
+// A period finds an open sheet. Its id is itemized or zero.
+type period key
+
 // An openSheet is as the store last named it. Its version may be higher, since a draft's is never used again.
 type openSheet struct {
 	key     key
@@ -80,7 +83,7 @@ func (a *Archive) isInTouch() bool {
 
 // entersParts reports whether this keeper is fit to. One that lacks some of the history may lack a file that has the same parts.
 func (a *Archive) entersParts() bool {
-	return a.format() >= usage.PartsFormat && a.isInTouch() && a.hasCaughtUp()
+	return a.format() != 0 && a.isInTouch() && a.hasCaughtUp()
 }
 
 func (w *writer) run(ctx context.Context) {
@@ -199,7 +202,7 @@ type turn struct {
 	tenants []string
 	claims  map[gateStart]*claim // those that the command meets
 	deaths  []gateStart          // those that it records
-	dropped []usage.Hour         // of which its parts say that counts were dropped
+	dropped []*nodev1.UsagePart  // those of its parts that tell of dropped counts
 
 	inTouchSince time.Duration
 	itemBytes    int
@@ -262,7 +265,7 @@ func (w *writer) addParts(t *turn, held []heldPart) {
 	run := &nodev1.UsageRun{Stream: held[0].Stream, Follows: held[0].Follows, First: held[0].Number}
 	run.Day = int64(usage.HourOf(w.Settled().UnixNano()).Day()) // or the stream's row could expire before its gate has heard
 	for _, p := range held {
-		rows, tenants, room := w.intake.rowsOf(p.UsagePart)
+		rows, tenants, room := w.intake.rowsOf(p.Hour, p.Rows)
 		periods := [...]period{{kind: hourSheet, number: p.Hour}, {kind: daySheet, number: p.Hour / 24}}
 		isItem := p.isItem(t.inTouchSince)
 		if isItem {
@@ -273,7 +276,7 @@ func (w *writer) addParts(t *turn, held []heldPart) {
 			break
 		}
 		if p.Dropped && !key(periods[1]).expired(w.Settled()) {
-			t.dropped = append(t.dropped, usage.Hour(p.Hour))
+			t.dropped = append(t.dropped, p.UsagePart)
 		}
 		if run.Last, t.tenants = p.Number, tenants; len(rows) == 0 {
 			continue
@@ -317,10 +320,16 @@ const droppedCounts = "(gates that dropped some)"
 // addDropped makes bills wait for the hours of which a turn's parts say that counts were dropped. The row is in the same
 // command as those parts, and the store takes no part twice. So a gate can forget them, and no old disk can undo a write-off.
 func addDropped(t *turn, v *store.View) {
-	if len(t.dropped) == 0 {
+	var hours []clock.UnixMillis
+	for _, p := range t.dropped {
+		if hour := usage.Hour(p.Hour); !writtenOffOfStart(v, p.DroppedBy).cover(hour.Start().UnixMilli(), (hour + 1).Start().UnixMilli()) {
+			hours = append(hours, hour.Start().UnixMilli())
+		}
+	}
+	if len(hours) == 0 {
 		return
 	}
-	first, last := slices.Min(t.dropped).Start().UnixMilli(), slices.Max(t.dropped).Start().UnixMilli()
+	first, last := slices.Min(hours), slices.Max(hours)
 	row := &nodev1.UsageReporter{Name: droppedCounts, Start: rand.Uint64(), Through: first, Leased: last}
 	// The store cuts back a time that the log has not reached. A row with no history holds up every later period instead.
 	if last <= v.Head.Position.Time {
@@ -363,9 +372,25 @@ func (w *writer) addClaims(t *turn, v *store.View, claims map[gateStart]*claim) 
 	for gate, c := range claims {
 		if len(t.claims) < maxRows && !slices.ContainsFunc(c.marks, isOwed) {
 			t.claims[gate] = c
-			t.command.Reporters = append(t.command.Reporters, &nodev1.UsageReporter{
+			news := &nodev1.UsageReporter{
 				Name: gate.name, Start: gate.start, Through: c.through, Claimed: c.through, Done: c.last, Stopped: c.last && gate.start != 0, History: v.Head.Position.History,
-			})
+			}
+			if t.command.Reporters = append(t.command.Reporters, news); !inFormat8(v) {
+				news.Made = c.made
+				addAnswered(t.command, v, gate.name, c.answersFor)
+			}
+		}
+	}
+}
+
+// addAnswered adds those earlier starts of a gate that its claim answers for, and that bills still wait for.
+func addAnswered(c *nodev1.UsageCommand, v *store.View, gate string, starts []uint64) {
+	if len(starts) == 0 {
+		return
+	}
+	for _, row := range v.UsageStarts(gate) {
+		if !row.Answered && !row.Stopped && slices.Contains(starts, row.Start) && len(c.Reporters) < 2*maxRows {
+			c.Reporters = append(c.Reporters, &nodev1.UsageReporter{Name: gate, Start: row.Start, Answered: true})
 		}
 	}
 }

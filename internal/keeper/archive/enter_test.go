@@ -1,15 +1,18 @@
 package archive
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
+	"os"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
@@ -48,7 +51,21 @@ func newRig(t *testing.T) *rig {
 	return r
 }
 
+// newRigInFormat8 begins from the backup of an empty cluster of that format. Any command that its keepers would stop at fails the test.
+func newRigInFormat8(t *testing.T) *rig {
+	r := newRig(t)
+	backup, err := os.ReadFile("testdata/empty-in-format-8.backup")
+	check(t, err)
+	r.position.Index += 1000
+	_, err = r.Store.Restore(bytes.NewReader(backup), func(*nodev1.Position) *nodev1.Position { return proto.CloneOf(&r.position) })
+	if check(t, err); !r.Store.InFormat8() {
+		t.Fatal("the restore has raised the format")
+	}
+	return r
+}
+
 func (r *rig) apply(payload []byte) any {
+	check(r.t, r.Store.Check(payload))
 	p := &r.position
 	p.Index++
 	entry := replog.Entry{Index: p.Index, Member: "a/keeper", Time: p.Time, Settled: p.Time, Payload: payload}
@@ -113,6 +130,8 @@ func TestABillWaitsForASilentGateUntilItReturnsOrIsWrittenOff(t *testing.T) {
 	awaits("after a restore", "a/lost", "a/reset")
 	now := time.UnixMilli(r.position.Time)
 	r.writeOff(now.Add(-time.Hour), now)
+	awaits("after a write-off of the last hour", "a/lost", "a/reset")
+	r.writeOff(now.Add(-74*time.Hour), now)
 	awaits("after a write-off")
 }
 
@@ -421,18 +440,5 @@ func TestTheBillForAnHourIsRefusedWhileOnlyTheLogHasYetToSeeItEnd(t *testing.T) 
 		if r.pass(2 * behind); !isWhole(end) {
 			t.Error("the bill is refused once the gate has reported")
 		}
-	}
-}
-
-// No gate says how far it has reported then, and a call takes up to a minute to show.
-func TestBeforeFormat8TheBillForAnHourIsRefusedForAMinuteAfterItsEnd(t *testing.T) {
-	r, end := newRig(t), time.Now().Truncate(time.Hour).Add(2*time.Hour)
-	for after, whole := range map[time.Duration]bool{-time.Minute: true, -time.Second: false, 59 * time.Second: false, time.Minute: true} {
-		r.view(func(v *store.View) {
-			v.Head.Format, v.Head.Position.Time = usage.PartsFormat-1, end.Add(after).UnixMilli()
-			if doubt := r.Doubt(v, Query{Period: v1.UsagePeriod_USAGE_PERIOD_HOUR, From: end.Add(-time.Hour), To: end}); (doubt == nil) != whole {
-				t.Errorf("%v after the end, the doubt is %v", after, doubt)
-			}
-		})
 	}
 }

@@ -96,7 +96,6 @@ type folder struct {
 	damaged    map[key]file        // files that were set aside, and have yet to be made good
 	drafts     map[draft]time.Time // when this process came upon each
 	generation uint64              // rises with each file that is put, and with each change of condition
-	own        uint64              // the generation of the last sheet that this process wrote
 	losses     uint64              // files that were found damaged
 	changed    chan struct{}       // closed when generation or losses rises
 	condition
@@ -105,7 +104,7 @@ type folder struct {
 // A condition is what other keepers must know of a folder, before they rely on its list.
 type condition struct {
 	incomplete bool // it began empty, and may lack some of the history
-	unsaved    bool // the last save failed
+	unsaved    bool // it has a journal that it cannot add to its sheets
 }
 
 type entry struct {
@@ -207,9 +206,9 @@ func (d *folder) lacks(f file) bool {
 	return !ok || f.version > have.version || f.kind == keyBucket && f.sum != have.sum
 }
 
-// put writes a file in place of its last version, unless the folder has a later one. own is set for a sheet
-// of this process. A copy is synced too, since it may replace the only version that would survive a loss of power.
-func (d *folder) put(f file, data []byte, own bool) error {
+// put writes a file in place of its last version, unless the folder has a later one.
+// A copy is synced too, since it may replace the only version that would survive a loss of power.
+func (d *folder) put(f file, data []byte) error {
 	d.writing.Lock()
 	defer d.writing.Unlock()
 	if !d.lacks(f) {
@@ -218,20 +217,17 @@ func (d *folder) put(f file, data []byte, own bool) error {
 	if err := atomicfile.WriteSynced(d.path(f), data); err != nil {
 		return err
 	}
-	d.install(f, sumBlocks(data), own)
+	d.install(f, sumBlocks(data))
 	return nil
 }
 
 // install takes up a file that has just got its name. The caller holds writing. sums may be nil.
-func (d *folder) install(f file, sums *blockSums, own bool) {
+func (d *folder) install(f file, sums *blockSums) {
 	d.mu.Lock()
 	old, replaces := d.files[f.key]
 	delete(d.blocks, old.file)
 	d.generation++
 	d.files[f.key], d.blocks[f] = entry{f, d.generation}, sums
-	if own {
-		d.own = d.generation
-	}
 	d.notify()
 	d.mu.Unlock()
 	if replaces {
@@ -375,15 +371,15 @@ func (d *folder) since(after uint64) (files []file, generation uint64) {
 
 // A progress is where a folder stands.
 type progress struct {
-	generation, own, losses uint64
-	changed                 <-chan struct{}
+	generation, losses uint64
+	changed            <-chan struct{}
 	condition
 }
 
 func (d *folder) progress() progress {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return progress{d.generation, d.own, d.losses, d.changed, d.condition}
+	return progress{d.generation, d.losses, d.changed, d.condition}
 }
 
 // removeExpired removes one day's files in an hour at most. That is far faster than days expire, and leaves

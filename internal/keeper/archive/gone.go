@@ -21,7 +21,7 @@ import (
 //
 // Each start of a gate has a row. One that is paused or cut off is as silent as one that has crashed, and still has its last counts.
 // So bills wait until it claims again or is written off. They stop waiting by themselves only if the log has all of its calls but those
-// that a crash may lose, and either its lifeline shows that its process has died, or a later start has taken its name (store.IsOver).
+// that a crash may lose, and its process is known to have ended: by its lifeline, or by what a later start finds in its data folder (store.IsOver).
 
 const (
 	// sightsKept outlasts the pause between two turns, and ends before the row of a gate that has stopped is deleted.
@@ -93,11 +93,12 @@ type sight struct {
 
 // GateAsked is told of a lane's first ask for proofs, and of each that shows a lease or names an owed part.
 func (a *Archive) GateAsked(name string, start, owedStream, owedNumber uint64) {
-	if a.format() < usage.PartsFormat { // it could stop without a last claim
+	if a.format() == 0 {
 		return
 	}
 	l, now := &a.writer.lanes, a.Store.Position().GetTime()
-	owes := owedNumber != 0 && a.isInTouch() // or its time may be far behind
+	// Out of touch, its time may be far behind, and a part that is dated too early is taken for lost. Dropped counts are lost anyway.
+	owes := owedNumber != 0 && (a.isInTouch() || owedStream == usage.DroppedStream(start))
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	s := l.seen[name][start]
@@ -143,7 +144,7 @@ func (w *writer) addSights(c *nodev1.UsageCommand, v *store.View, inTurn bool) {
 	now := v.Head.Position.Time
 	for gate, s := range w.lanes.sights(w.Store.Position().GetTime(), inTurn) {
 		row, news := v.UsageGate(gate.name, gate.start), &nodev1.UsageReporter{Name: gate.name, Start: gate.start, Began: s.first, Leased: s.last, History: v.Head.Position.History}
-		if s.owed != nil && s.owed.At >= row.GetThrough() && v.IsUnentered(s.owed) && !store.Owes(row, s.owed) && !row.GetDone() {
+		if s.owed != nil && !store.HasClaimed(row, s.owed) && v.IsUnentered(s.owed) && !store.Owes(row, s.owed) && !row.GetDone() {
 			news.Owed = []*nodev1.OwedPart{s.owed}
 		}
 		last, isLater := max(row.GetThrough(), row.GetLeased()), func(other *nodev1.UsageReporter) bool { return other.Began > row.Began }
@@ -207,6 +208,7 @@ func (a *Archive) gateDied(name string, start uint64) {
 }
 
 // addDeaths adds a last claim for each gate that has died with no more unentered than a crash may lose.
+// Of one that was further behind it says only that it has ended, so that a later start may answer for it.
 func (w *writer) addDeaths(t *turn, v *store.View) {
 	l, now := &w.lanes, w.Clock.Now()
 	// The log's time stands still while most voters' disks stall, though proofs go on and gates decide.
@@ -215,15 +217,20 @@ func (w *writer) addDeaths(t *turn, v *store.View) {
 	defer l.mu.Unlock()
 	l.died.deleteFunc(func(_ gateStart, at time.Duration) bool { return mono-max(at, t.inTouchSince) > deathsKept })
 	for gate, died := range l.died.all() {
-		at, through := v.Head.Position.Time-(mono-died).Milliseconds(), v.UsageGate(gate.name, gate.start).GetThrough()
+		row := v.UsageGate(gate.name, gate.start)
+		at, through := v.Head.Position.Time-(mono-died).Milliseconds(), row.GetThrough()
 		if claim := t.claims[gate]; claim != nil {
 			through = max(through, claim.through)
 		}
-		if at+lag-through <= usage.CrashLoss.Milliseconds() && len(t.command.Reporters) < 2*maxRows { // or else another keeper may yet enter a later claim
+		switch {
+		case len(t.command.Reporters) >= 2*maxRows:
+		case at+lag-through <= usage.CrashLoss.Milliseconds():
 			t.command.Reporters = append(t.command.Reporters, &nodev1.UsageReporter{
 				Name: gate.name, Start: gate.start, Through: max(at, through), Done: true, Died: true, History: v.Head.Position.History,
 			})
 			t.deaths = append(t.deaths, gate)
+		case row != nil && !row.Ended && !inFormat8(v): // the death is kept, since another keeper may yet enter a later claim
+			t.command.Reporters = append(t.command.Reporters, &nodev1.UsageReporter{Name: gate.name, Start: gate.start, Ended: true})
 		}
 	}
 }

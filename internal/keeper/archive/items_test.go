@@ -40,7 +40,7 @@ func (r *rig) copyFrom(other *rig) {
 	for _, f := range files {
 		_, data, err := other.folder.read(f.key)
 		check(r.t, err)
-		check(r.t, r.folder.put(f, data, false))
+		check(r.t, r.folder.put(f, data))
 	}
 }
 

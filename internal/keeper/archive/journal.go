@@ -9,34 +9,30 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/tollgate/tollgate/internal/sys/atomicfile"
 	"github.com/tollgate/tollgate/internal/usage"
 )
 
 const journalPrefix = "taken."
 
-// A journal keeps each report with a ticket on the disk, from before its receipt until its sheets are saved.
+// A journal has the reports that a keeper of format 6 or 7 took, and had not added to its sheets when it ended. Nothing writes one now.
+// After Open, only Run's goroutine uses it.
 //
 // A record names the sheets and the versions that its report made. So to replay it makes the same versions with
 // the same counts, whoever does that and however often, and no call counts twice.
 //
 //	record = the sheets' names with spaces between them, a newline, rows
 type journal struct {
-	folder *folder
-	left   map[key]map[uint64][]byte // the rows that an earlier process left, by sheet and version; Archive.saving guards it
-	hours  map[key]int64             // of those of its sheets that are twins
-
-	mu      sync.Mutex        // guards records
-	records map[string][]file // the sheets of each, by its path
+	folder  *folder
+	left    map[key]map[uint64][]byte // the rows that an earlier process left, by sheet and version
+	records map[string][]file         // the sheets of each, by its path
 }
 
 func openJournal(d *folder) (*journal, error) {
-	j := &journal{folder: d, left: map[key]map[uint64][]byte{}, hours: map[key]int64{}, records: map[string][]file{}}
+	j := &journal{folder: d, left: map[key]map[uint64][]byte{}, records: map[string][]file{}}
 	entries, err := os.ReadDir(d.dir)
 	if err != nil {
 		return nil, fmt.Errorf("read the folder for usage: %w", err)
@@ -60,35 +56,12 @@ func openJournal(d *folder) (*journal, error) {
 			}
 			j.left[f.key][f.version], j.records[path] = rows, append(j.records[path], f)
 		}
-		if pair := j.records[path]; len(pair) == 2 && pair[0].id == pair[1].id {
-			j.hours[pair[0].key], j.hours[pair[1].key] = pair[0].number, pair[0].number
-		}
 	}
 	return j, nil
 }
 
 func (j *journal) path(record []byte) string {
 	return filepath.Join(j.folder.dir, fmt.Sprintf("%s%016x", journalPrefix, xxhash.Sum64(record)))
-}
-
-// record fails only if no later start can find the report.
-func (j *journal) record(sheets []file, rows []byte) error {
-	var data []byte
-	for _, f := range sheets {
-		data = fmt.Appendf(data, "%s ", f)
-	}
-	data = append(append(data, '\n'), rows...)
-	path := j.path(data)
-	if err := atomicfile.WriteSynced(path, data); err != nil {
-		_ = os.Remove(path)
-		if _, gone := os.Stat(path); gone != nil {
-			return err
-		}
-	}
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	j.records[path] = sheets
-	return nil
 }
 
 // replay adds what an earlier process left to its sheets. A sheet whose last version has yet to be copied back waits for a later call.
@@ -116,10 +89,7 @@ func (j *journal) replay() (failed error) {
 				counts = append(counts, sums[tenant])
 			}
 			data, _ := encodeSheet(tenants, counts)
-			if hour, ok := j.hours[k]; ok {
-				data = asTwin(data, hour)
-			}
-			err = j.folder.put(newFile(k, version, data), data, true)
+			err = j.folder.put(newFile(k, version, data), data)
 		}
 		if failed = cmp.Or(failed, err); err == nil && version >= slices.Max(slices.Collect(maps.Keys(steps))) {
 			delete(j.left, k)
@@ -130,8 +100,6 @@ func (j *journal) replay() (failed error) {
 
 // trim removes the records whose sheets are saved.
 func (j *journal) trim(now time.Time) {
-	j.mu.Lock()
-	defer j.mu.Unlock()
 	for path, sheets := range j.records {
 		if !slices.ContainsFunc(sheets, func(f file) bool { return j.folder.lacks(f) && !f.expired(now) }) {
 			_ = os.Remove(path) // if it stays, it is only replayed

@@ -226,7 +226,7 @@ func (u *lastUses) merge(bucket key, more []usage.KeyUse) (size int, err error) 
 		merged, last = append(merged, use[:]...), use
 	}
 	merged = merged[:min(len(merged), maxBucketKeys*usage.KeyUseSize)]
-	return len(merged), u.folder.put(newFile(bucket, 0, merged), merged, false)
+	return len(merged), u.folder.put(newFile(bucket, 0, merged), merged)
 }
 
 // savePending leaves the uses that are waiting for the next start. To read them twice does no harm.

@@ -8,7 +8,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/replog"
-	"github.com/tollgate/tollgate/lab/knownbug"
+	"github.com/tollgate/tollgate/internal/usage"
 )
 
 // These tests are about a part that is lost while the log's time is behind the keeper's clock. No bill may go ahead without it.
@@ -79,9 +79,6 @@ func TestABillWaitsForAGateThatDropsCountsAndStopsWhileTheLogStandsStill(t *test
 // The gate first drops counts while its keeper is out of touch, and starts again before that ends. Its disk has only the other parts,
 // as when it had no room for the one that tells of the drop.
 func TestABillWaitsForCountsThatAGateDroppedInACutBeforeItStartedAgain(t *testing.T) {
-	if knownbug.Shows(t, "U37", "bills wait for no gate") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t)
 		r.runs(1)
@@ -90,9 +87,10 @@ func TestABillWaitsForCountsThatAGateDroppedInACutBeforeItStartedAgain(t *testin
 		r.turn()
 		proven := r.Proven
 		r.Proven = func() time.Duration { return 0 }
-		r.GateAsked("a/gate", 1, 2, 1)
+		r.GateAsked("a/gate", 1, usage.DroppedStream(1), 1)
 		r.Proven = proven
 		r.pass(time.Minute)
+		r.dies(1)
 		r.enter(false, &nodev1.UsagePart{Stream: 1, Number: 1})
 		r.runs(2)
 		r.stops(2)

@@ -19,6 +19,7 @@ import (
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/sys/atomicfile"
 	"github.com/tollgate/tollgate/internal/sys/clock"
+	"github.com/tollgate/tollgate/internal/usage"
 )
 
 const (
@@ -72,11 +73,13 @@ func newSender() *sender {
 
 // A claim says that a gate has nothing left from before a time, once its streams are entered up to some marks.
 type claim struct {
-	through clock.UnixMillis
-	last    bool
-	marks   []*nodev1.UsageMark
-	sample  *nodev1.SheetName // or nil
-	came    time.Time         // zero for one that the last stop left, until a turn has had it
+	through    clock.UnixMillis
+	last       bool
+	marks      []*nodev1.UsageMark
+	sample     *nodev1.SheetName // or nil
+	made       *uint64           // or nil
+	answersFor []uint64
+	came       time.Time // zero for one that the last stop left, until a turn has had it
 }
 
 func openInbox(a *Archive) *inbox {
@@ -89,7 +92,7 @@ func openInbox(a *Archive) *inbox {
 			in.streams[p.Stream] = append(in.streams[p.Stream], heldPart{UsagePart: p, from: from, came: time.Now()})
 		}
 		for _, c := range left.Stopped {
-			in.claims.put(gateStart{c.Gate, c.Start}, &claim{through: c.Through, last: true, marks: c.Streams})
+			in.claims.put(gateStart{c.Gate, c.Start}, &claim{through: c.Through, last: true, marks: c.Streams, made: c.Made, answersFor: c.AnswersFor})
 		}
 	} else if len(data) > 0 {
 		a.Logger.Error("the parts of usage that the last stop left are damaged; gates that have them will send them again")
@@ -138,7 +141,10 @@ func (in *inbox) take(gate, certificate string, r *nodev1.UsageReport) *nodev1.U
 			in.writer.hurry()
 		}
 		through := max(now-time.Duration(c.AgeNanos).Milliseconds(), 1)
-		in.claims.put(gateStart{gate, c.Start}, &claim{through: through, last: c.Last, marks: r.Streams, sample: sampleOf(c), came: time.Now()})
+		in.claims.put(gateStart{gate, c.Start}, &claim{
+			through: through, last: c.Last, marks: r.Streams, sample: sampleOf(c), came: time.Now(),
+			made: c.Made, answersFor: slices.Clone(c.AnswersFor[:min(len(c.AnswersFor), usage.StartsInClaim)]),
+		})
 	}
 	return receipt
 }
@@ -162,7 +168,7 @@ func (in *inbox) hold(certificate string, p *nodev1.UsagePart, isNewStream bool)
 	if in.closed || part.from.heldBytes+part.size() > maxHeldBytes || isNewStream && !part.from.newStreams.Allow() {
 		return false
 	}
-	if _, _, room := in.intake.rowsOf(p); !room {
+	if _, _, room := in.intake.rowsOf(p.Hour, p.Rows); !room {
 		return false
 	}
 	if since := in.inTouchSince(); part.isItem(since) || !isTimely(p.Hour, in.Clock.Now().Wall) {
@@ -236,7 +242,7 @@ func (in *inbox) save() error {
 	path, left := filepath.Join(in.Dir, heldFile), new(nodev1.HeldUsage)
 	for gate, c := range in.claims.all() {
 		if c.last {
-			left.Stopped = append(left.Stopped, &nodev1.LastClaim{Gate: gate.name, Through: c.through, Start: gate.start, Streams: c.marks})
+			left.Stopped = append(left.Stopped, &nodev1.LastClaim{Gate: gate.name, Through: c.through, Start: gate.start, Streams: c.marks, Made: c.made, AnswersFor: c.answersFor})
 		}
 	}
 	if len(in.streams)+len(left.Stopped) == 0 {
@@ -250,18 +256,4 @@ func (in *inbox) save() error {
 	}
 	data, err := proto.Marshal(left)
 	return cmp.Or(err, atomicfile.WriteSynced(path, withSum(data)))
-}
-
-// rowsOf is resolve for a part. It also returns the list of tenants, as far as the rows need it.
-func (in *intake) rowsOf(p *nodev1.UsagePart) (rows []row, tenants []string, room bool) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	rows, room = in.resolve(p.Hour, p.Rows)
-	return rows, in.tenants, room
-}
-
-func (in *intake) isClosed() bool {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	return in.closed
 }

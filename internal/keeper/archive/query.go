@@ -42,7 +42,7 @@ func (a *Archive) Usage(ctx context.Context, q Query, from Cursor) (rows []*v1.U
 	if q.Tenant != "" {
 		first, last = shardOf(q.Tenant), shardOf(q.Tenant)
 	}
-	for _, s := range a.spans(q) {
+	for _, s := range a.periods(q) {
 		for shard := first; shard <= last; shard++ {
 			if cmp.Or(cmp.Compare(s.start.Unix(), from.Start), cmp.Compare(shard, from.Shard)) < 0 {
 				continue
@@ -75,17 +75,17 @@ func (q Query) row(k key, now time.Time) (start, end time.Time, wanted bool) {
 	return start, end, k.kind == first.kind && !first.expired(now) && end.After(q.From) && start.Before(q.To)
 }
 
-func (a *Archive) spans(q Query) []*span {
+func (a *Archive) periods(q Query) []*span {
 	files, _ := a.folder.since(0)
-	spans, now := map[int64]*span{}, a.Settled()
+	found, now := map[int64]*span{}, a.Settled()
 	for _, f := range files {
 		if start, end, wanted := q.row(f.key, now); wanted {
-			s := cmp.Or(spans[start.Unix()], &span{start: start, end: end})
-			spans[start.Unix()], s.sheets = s, append(s.sheets, f.key)
+			s := cmp.Or(found[start.Unix()], &span{start: start, end: end})
+			found[start.Unix()], s.sheets = s, append(s.sheets, f.key)
 			s.hasItems = s.hasItems || f.version == itemized
 		}
 	}
-	return slices.SortedFunc(maps.Values(spans), func(a, b *span) int { return a.start.Compare(b.start) })
+	return slices.SortedFunc(maps.Values(found), func(a, b *span) int { return a.start.Compare(b.start) })
 }
 
 // sum adds up one shard of a span's sheets, for one tenant or for all.

@@ -79,7 +79,7 @@ func (w *writer) recallGates(ctx context.Context) bool {
 		for _, r := range lost {
 			for _, g := range r.Gates {
 				if !v.UsageGate(g.Name, g.Start).GetDone() { // with no history, its row holds up every later period, as a backup's does
-					gates = append(gates, &nodev1.UsageReporter{Name: g.Name, Start: g.Start, Began: g.Through, Leased: max(g.Through, g.Leased), Shared: g.Shared, Owed: g.Owed, Sample: g.Sample})
+					gates = append(gates, &nodev1.UsageReporter{Name: g.Name, Start: g.Start, Began: g.Through, Leased: max(g.Through, g.Leased), Shared: g.Shared, Owed: g.Owed, Sample: undated(g.Sample)})
 				}
 			}
 		}
@@ -161,7 +161,7 @@ func (a *Archive) gapSinceBackup(v *store.View) *nodev1.UsageReporter {
 	} else if missing, _ := a.compare(v, func(key) bool { return true }); len(missing) == 0 {
 		return nil
 	}
-	gap := &nodev1.UsageReporter{Name: sinceBackup, Through: min(backedUp, now) - showsWithin.Milliseconds(), Leased: now, History: v.Head.Position.History}
+	gap := &nodev1.UsageReporter{Name: sinceBackup, Through: lostSince(v, backedUp), Leased: now, History: v.Head.Position.History}
 	if row != nil && !row.Done { // from an earlier restore
 		gap.Through = row.Through
 	}

@@ -26,7 +26,7 @@ const (
 
 	// sampledUntil is how long after its day a sheet may be named, and not be late.
 	sampledUntil = time.Hour
-	// longAgo stands for the time of a backup that has no keeper's row to date it, as before format 8.
+	// longAgo stands for the time of a backup that has no keeper's row to date it, as one that was migrated.
 	longAgo = clock.UnixMillis(2 * showsWithin / time.Millisecond)
 )
 
@@ -41,8 +41,20 @@ func sampleOf(c *nodev1.UsageClaim) *nodev1.SheetName {
 	if c.Sample == nil {
 		return nil
 	}
-	return fileOf(c.Sample).name()
+	sample := undated(c.Sample)
+	sample.NamedAt = c.Sample.NamedAt
+	return sample
 }
+
+// undated returns a sample as a row has it, in any format.
+func undated(sample *nodev1.SheetName) *nodev1.SheetName {
+	if sample == nil {
+		return nil
+	}
+	return fileOf(sample).name()
+}
+
+func versionOf(v *store.View) uint64 { return v.Head.Position.Index + v.Head.Position.Skipped }
 
 // sampleStart tells one sample's row from another's.
 func sampleStart(s *nodev1.SheetName) uint64 { return s.Id + s.Version }
@@ -74,7 +86,13 @@ func (a *Archive) showsLoss(v *store.View, sample *nodev1.SheetName) bool {
 		return false
 	}
 	backedUp := a.backupTime(v)
-	return backedUp != 0 && namedBy(sample) >= backedUp // an earlier one was written off, or is another cluster's
+	isEarlier := namedBy(sample) < backedUp // so it was written off, or is another cluster's
+	return backedUp != 0 && !isEarlier && !writtenOffOfSample(v, sample).cover(lostSince(v, backedUp), forEver)
+}
+
+// lostSince returns the time from which bills wait for a lost sample.
+func lostSince(v *store.View, backedUp clock.UnixMillis) clock.UnixMillis {
+	return min(backedUp, v.Head.Position.Time) - showsWithin.Milliseconds()
 }
 
 // markOf has the sum too, since a thief can foresee the next versions of a live sheet, but not what they will hold.
@@ -126,10 +144,14 @@ func (a *Archive) nextSample(v *store.View, r *nodev1.UsageReport) *nodev1.Sheet
 	if late != nil && (latest == nil || slices.ContainsFunc(r.Streams, func(m *nodev1.UsageMark) bool { return late.streams[m.Stream] })) {
 		latest = late.name
 	}
-	if latest != nil && !v.LacksSheet(latest) && !a.needsRow(v, r.Claim.Sample) {
-		return latest
+	if latest == nil || v.LacksSheet(latest) || a.needsRow(v, r.Claim.Sample) {
+		return nil
 	}
-	return nil
+	sample := undated(latest)
+	if !inFormat8(v) {
+		sample.NamedAt = versionOf(v)
+	}
+	return sample
 }
 
 // addSamples gives rows to lost samples, in the same command as the claims that showed them.
@@ -154,14 +176,15 @@ func (w *writer) addSamples(t *turn, v *store.View) {
 		} else if len(added) < room && w.needsRow(v, s) && !added[sampleStart(s)] {
 			added[sampleStart(s)] = true
 			c.Reporters = append(c.Reporters, &nodev1.UsageReporter{
-				Name: sinceCopy, Start: sampleStart(s), Through: min(backedUp, now) - showsWithin.Milliseconds(), Leased: now, Sample: s, History: history,
+				Name: sinceCopy, Start: sampleStart(s), Through: lostSince(v, backedUp), Leased: now, Sample: undated(s), History: history,
+				WrittenOff: writtenOffOfSample(v, s),
 			})
 		}
 	}
 	addGivenUp(c, v, writtenOff)
 }
 
-// addGivenUp lists the samples that a write-off has covered, since their days do not tell them from those of a later loss.
+// addGivenUp lists the samples that a write-off has covered, since those of format 8 have only days, which do not tell them from those of a later loss.
 // One that is left out costs another write-off at worst.
 func addGivenUp(c *nodev1.UsageCommand, v *store.View, samples []*nodev1.SheetName) {
 	row := &nodev1.UsageReporter{Name: givenUp, Keeper: true, Owed: v.UsageKeeper(givenUp).GetOwed()}

@@ -1,8 +1,6 @@
 package archive
 
 import (
-	"compress/gzip"
-	"os"
 	"testing"
 	"time"
 
@@ -12,7 +10,6 @@ import (
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/usage"
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 const aDay = 24 * time.Hour
@@ -114,7 +111,7 @@ func TestALateSheetIsTheSampleOfTheGateWhosePartsItHas(t *testing.T) {
 	if got := ask(2); got.GetNumber() != int64(usage.HourOf(late*1e6).Day()) {
 		t.Errorf("the gate with late parts is given %v", got)
 	}
-	if got := ask(1); !proto.Equal(got, timely) {
+	if got := ask(1); !proto.Equal(undated(got), undated(timely)) {
 		t.Errorf("another gate is given %v", got)
 	}
 }
@@ -193,48 +190,20 @@ func TestAThiefCannotHaveASampleWrittenOffBeforeItIsMade(t *testing.T) {
 	}
 }
 
-// The gate is off from before the first restore until after the second, so nothing says which of the two lost its sheet.
+// The gate is off from before the first restore until after the second, so only its sample's version says which of the two lost its sheet.
 func TestASampleThatNoKeeperSawHoldsUpNoBillAfterAWriteOffAndARestoreOfThatDaysBackup(t *testing.T) {
-	if knownbug.Shows(t, "U31", "bills wait after the second restore") {
-		return
-	}
 	r, day := newRig(t), dayOf(time.Now())+1
 	r.turn()
+	beforeFirst := r.position.Index + 1
 	r.restore()
 	r.waitsForSample(&nodev1.SheetName{Number: day, Id: 1, Version: 1})
 	r.writeOff(time.Unix(0, 0), time.Now().AddDate(0, 0, 1))
 	r.turn()
-	if r.restore(); r.waitsForSample(&nodev1.SheetName{Number: day, Id: 2, Version: 1}) {
+	beforeSecond := r.position.Index + 1
+	if r.restore(); r.waitsForSample(&nodev1.SheetName{Number: day, Id: 2, Version: 1, NamedAt: beforeFirst}) {
 		t.Error("bills wait after the second restore, which lost nothing")
 	}
-}
-
-// The log can record neither a sample nor a write-off then.
-func TestBeforeFormat8ABillWaitsIfAGateShowsThatTheFolderIsAnOldCopy(t *testing.T) {
-	if knownbug.Shows(t, "U31", "the bill succeeds") {
-		return
-	}
-	r := newRig(t)
-	file, err := os.Open("../store/testdata/unreleased/5/backup.gz")
-	check(t, err)
-	defer file.Close()
-	backup, err := gzip.NewReader(file)
-	check(t, err)
-	r.position.Index += 1 << 40
-	_, err = r.Store.Restore(backup, func(*nodev1.Position) *nodev1.Position { return proto.CloneOf(&r.position) })
-	check(t, err)
-	isWhole := func() (whole bool) {
-		check(t, r.Store.View(func(v *store.View) error {
-			whole = r.Doubt(v, Query{From: time.Now().Add(-3 * aDay), To: time.Now().Add(-2 * aDay)}) == nil // yesterday may be only just ending
-			return nil
-		}))
-		return whole
-	}
-	if r.format() >= usage.PartsFormat || !isWhole() {
-		t.Fatalf("the format is %d, or the bill is refused already", r.format())
-	}
-	r.claim("a/gate", &nodev1.UsageClaim{Start: 1, Sample: &nodev1.SheetName{Number: dayOf(time.Now()), Id: 1, Version: 1}})
-	if isWhole() {
-		t.Error("the bill succeeds")
+	if !r.waitsForSample(&nodev1.SheetName{Number: day, Id: 3, Version: 1, NamedAt: beforeSecond}) {
+		t.Error("bills do not wait for a sheet that the second restore did lose")
 	}
 }

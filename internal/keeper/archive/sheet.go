@@ -13,7 +13,7 @@ import (
 
 // A sheet's file divides its rows into shards by tenant, so that one tenant's history reads a 64th of each file:
 //
-//	file  = offset:u32 × (shards+1), hour:u64 if it is a twin (twins.go), shard × shards, run…
+//	file  = offset:u32 × (shards+1), shard × shards, run…
 //	shard = nothing, or rows as package usage has them, compressed; an itemized sheet has items there (items.go)
 //	run   = stream:u64, first:u64, last:u64; the sheet has those parts, and every one between them
 const (

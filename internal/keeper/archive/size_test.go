@@ -26,19 +26,29 @@ func BenchmarkFullSize(b *testing.B) {
 	a, err := Open(cfg)
 	must(err)
 	hour := usage.HourOf(time.Now().UnixNano())
-	report := &nodev1.UsageReport{Hour: int64(hour)}
+	report := &nodev1.UsagePart{Hour: int64(hour)}
 	for range tenants {
 		report.Rows = usage.AppendRow(report.Rows, fmt.Sprintf("acct_%016x", rand.Uint64()), usage.Counts{Allowed: 1 + rand.Uint64N(1e6), Denied: rand.Uint64N(100)})
 	}
-	b.Run("take a report", func(b *testing.B) {
+	b.Run("read a part", func(b *testing.B) {
 		for b.Loop() {
-			a.intake.add(report, tenants)
+			a.intake.rowsOf(report.Hour, report.Rows)
 		}
 	})
-	b.Run("take and save", func(b *testing.B) {
+	rows, names, _ := a.intake.rowsOf(report.Hour, report.Rows)
+	counts, version := make([]usage.Counts, len(names)), uint64(0)
+	for _, row := range rows {
+		counts[row.place] = row.counts
+	}
+	save := func() {
+		data, _ := encodeSheet(names, counts)
+		version++
+		must(a.folder.put(newFile(key{daySheet, int64(hour.Day()), 1}, version, data), data))
+	}
+	save()
+	b.Run("save a sheet", func(b *testing.B) {
 		for b.Loop() {
-			a.intake.add(report, tenants)
-			a.save()
+			save()
 		}
 	})
 

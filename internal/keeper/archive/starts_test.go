@@ -38,6 +38,22 @@ func (r *rig) runs(start uint64) {
 	r.turn()
 }
 
+// follows has a start run whose data folder shows that some earlier ones have ended.
+func (r *rig) follows(start uint64, ended ...uint64) {
+	r.came("a/gate", start)
+	r.writer.noteUrgent(r.t.Context())
+	r.pass(2 * time.Second)
+	r.claim("a/gate", &nodev1.UsageClaim{Start: start, AnswersFor: ended})
+	r.turn()
+}
+
+// dies has a keeper see the end of a start's lifeline.
+func (r *rig) dies(start uint64) {
+	r.gateDied("a/gate", start)
+	r.turn()
+	clear(r.writer.lanes.died) // their times do not move with the log's here
+}
+
 func (r *rig) stops(start uint64) {
 	r.pass(time.Second)
 	r.claim("a/gate", &nodev1.UsageClaim{Start: start, Last: true})
@@ -82,6 +98,7 @@ func TestABillWaitsForAGateThatIsLostWithItsDiskAndItsKeeper(t *testing.T) {
 		}
 		r.turn()
 		r.pass(time.Minute)
+		r.dies(1)
 		r.runs(2)
 		r.stops(2)
 		r.expectAwaited("with the part lost", 1)
@@ -100,7 +117,7 @@ func TestAnOwedPartIsNotedHoweverLongTheLogTakesNothing(t *testing.T) {
 	r.pass(time.Hour)
 	r.turn()
 	r.Propose = propose
-	r.runs(2)
+	r.follows(2, 1)
 	r.stops(2)
 	r.expectAwaited("with the part lost", 1)
 	r.writeOff(time.Unix(0, 0), time.Now().AddDate(0, 0, 1))
@@ -175,9 +192,10 @@ func TestACrashLoopAfterAnOwedPartNeedsNoWriteOff(t *testing.T) {
 	for start := uint64(2); start < last; start++ {
 		r.writer.noteUrgent(t.Context())
 		r.pass(10 * time.Second)
+		r.dies(start - 1)
 		r.came("a/gate", start)
 	}
-	r.runs(last)
+	r.follows(last, last-1)
 	r.stops(last)
 	r.expectAwaited("without the part", 1)
 	r.enter(false, &nodev1.UsagePart{Stream: 1, Number: 1})
@@ -198,7 +216,7 @@ func TestAKeeperThatWasAwayDoesNotBringBackAGateThatHasStopped(t *testing.T) {
 	r.expectAwaited("once the keeper is back")
 }
 
-// A deploy starts the second before it stops the first. Much later the second is killed with its keeper, and starts again.
+// A deploy starts the second before it stops the first. Much later the second is killed while it is behind, and starts again with no disk.
 func TestAGateThatOnceSharedItsNameCanBeReplaced(t *testing.T) {
 	r := newRig(t)
 	r.runs(1)
@@ -206,32 +224,38 @@ func TestAGateThatOnceSharedItsNameCanBeReplaced(t *testing.T) {
 	r.runs(1)
 	r.stops(1)
 	r.runs(2)
+	r.pass(time.Minute)
+	r.dies(2)
 	r.runs(3)
 	r.stops(3)
 	r.expectAwaited("at the end")
 }
 
-// Each start is killed unseen, stopped or seen to die, with little left, and some claims come late by way of another keeper.
+// Each start is stopped, seen to die, or killed unseen so that only its folder shows its end. Some claims come late by way of another keeper.
 func TestStartsThatFollowEachOtherNeedNoWriteOffAndFewRows(t *testing.T) {
 	for seed := range uint64(20) {
 		r, random := newRig(t), rand.New(rand.NewPCG(seed, 0))
 		var late []*nodev1.UsageReporter
+		var unseen []uint64
 		starts := 1 + random.Uint64N(3*store.MaxStarts)
 		for start := uint64(1); start <= starts; start++ {
 			r.came("a/gate", start)
 			r.writer.noteUrgent(t.Context())
 			r.pass(time.Duration(random.IntN(3000)) * time.Millisecond)
 			switch now := r.position.Time; random.IntN(1 + int(seed%5)) {
+			case 0:
+				r.pass(time.Minute)
+				r.dies(start)
 			case 1:
-				r.runs(start)
+				r.follows(start, unseen...)
+				unseen = append(unseen, start)
 			case 2:
 				r.stops(start)
 			case 3:
+				unseen = append(unseen, start)
 				late = append(late, &nodev1.UsageReporter{Name: "a/gate", Start: start, Through: now, Claimed: now, History: r.position.History})
 			case 4:
-				r.gateDied("a/gate", start)
-				r.turn()
-				clear(r.writer.lanes.died) // their times do not move with the log's here
+				r.dies(start)
 			}
 			r.view(func(v *store.View) {
 				if rows := len(v.UsageGates()); rows > store.MaxStarts {
@@ -239,8 +263,9 @@ func TestStartsThatFollowEachOtherNeedNoWriteOffAndFewRows(t *testing.T) {
 				}
 			})
 		}
-		r.runs(starts + 1)
+		r.follows(starts+1, unseen...)
 		check(t, r.writer.propose(t.Context(), &nodev1.UsageCommand{Reporters: late}))
+		r.follows(starts+1, unseen...)
 		r.stops(starts + 1)
 		r.expectAwaited("at the end")
 	}
@@ -289,7 +314,7 @@ func TestABillWaitsForASilentGateThatBeganAfterTheBackup(t *testing.T) {
 		}
 	})
 	r.expectAwaited("after the restore", 1)
-	r.runs(2)
+	r.follows(2, 1)
 	r.stops(2)
 	r.expectAwaited("once the gate has started again")
 	r.restart()
@@ -305,7 +330,7 @@ func TestAListOfGatesHasTheirOwedParts(t *testing.T) {
 	lost.turn()
 	r := restoredFrom(lost)
 	r.turn()
-	r.runs(2)
+	r.follows(2, 1)
 	r.stops(2)
 	r.expectAwaited("with the part lost", 1)
 }
@@ -335,7 +360,7 @@ func TestABillForTheTimeSinceABackupIsRefusedIfTheFolderIsLost(t *testing.T) {
 			r.turn()
 		}
 		if expect("later", false); how == "put back" {
-			check(t, r.folder.put(named, data, false))
+			check(t, r.folder.put(named, data))
 		} else {
 			r.writeOff(began.AddDate(0, 0, -6), began.AddDate(0, 0, -3))
 			r.turn()
@@ -378,7 +403,7 @@ func TestABillWaitsIfAGateShowsThatTheFolderIsAnOldCopy(t *testing.T) {
 		r.turn()
 		r.enter(true, &nodev1.UsagePart{Stream: 2, Number: 1, Hour: int64(usage.HourOf(time.Now().UnixNano())), Rows: rows})
 		isLost := how == "put back" || how == "written off"
-		if next := show(r, &nodev1.UsageClaim{Start: 2, Sample: sample}); (next == nil) != isLost {
+		if next := show(r, &nodev1.UsageClaim{Start: 2, Sample: sample, AnswersFor: []uint64{1}}); (next == nil) != isLost {
 			t.Errorf("%s: before the log has heard of the gate's sample, the next is %v", how, next)
 		}
 		expect := func(whole bool) {
@@ -471,7 +496,7 @@ func TestASampleThatWasWrittenOffHoldsUpNoBillAfterARestoreOfThatDaysBackup(t *t
 func TestALateSheetDoesNotReplaceASample(t *testing.T) {
 	r := newRig(t)
 	timely := r.sampleOfPart(1, r.position.Time)
-	if next := r.sampleOfPart(2, r.position.Time-(48*time.Hour).Milliseconds()); timely == nil || !proto.Equal(next, timely) {
+	if next := r.sampleOfPart(2, r.position.Time-(48*time.Hour).Milliseconds()); timely == nil || !proto.Equal(undated(next), undated(timely)) {
 		t.Errorf("the sample was %v, and is %v", timely, next)
 	}
 }
@@ -499,7 +524,7 @@ func TestABillWaitsForASampleAfterARestoreOfABackupWithNoRows(t *testing.T) {
 		if how == "put back" {
 			putBack()
 		} else if isLost {
-			r.writeOff(time.Unix(0, 0), time.Now().AddDate(0, 0, 1))
+			r.writeOff(time.Unix(0, 0), time.Now().AddDate(0, 0, 4))
 		}
 		for range 2 { // by the second time, the sample's row is deleted
 			if r.waitsForSample(sample) {
@@ -539,13 +564,8 @@ func TestAListOfGatesThatIsOnlyOldHoldsUpNoBill(t *testing.T) {
 	r.expectAwaited("with the old list")
 }
 
-// The last two show bills that are short of counts of which no keeper can have a sign.
-
-// The first is cut off with its last seconds. Keepers see the same if its machine is lost, and bills must then come back by themselves.
+// The first is cut off with its last seconds. Keepers see the same if its machine is lost, and that so needs a write-off.
 func TestABillWaitsForAGateThatIsReplacedWhileItIsCutOff(t *testing.T) {
-	if knownbug.Shows(t, "U30", "bills wait for no gate") {
-		return
-	}
 	r := newRig(t)
 	r.runs(1)
 	r.pass(time.Minute)
@@ -553,6 +573,33 @@ func TestABillWaitsForAGateThatIsReplacedWhileItIsCutOff(t *testing.T) {
 	r.stops(2)
 	r.pass(time.Hour)
 	r.expectWait()
+}
+
+// Nothing shows that any of them has ended, so they share a row once they are too many.
+func TestStartsThatAreLostUnseenTakeFewRowsAndAreAllWaitedFor(t *testing.T) {
+	r := newRig(t)
+	first := r.hour()
+	for start := range uint64(3 * store.MaxStarts) {
+		r.runs(start + 1)
+		r.pass(time.Hour)
+	}
+	if rows := len(r.waitsFor()); rows > store.MaxStarts+1 || !r.waitsAt(first) {
+		t.Errorf("the gate has %d rows, and whether the first hour's bill waits is %v", rows, r.waitsAt(first))
+	}
+}
+
+// No keeper that can tell of a start's end is known to be there.
+func TestInFormat8ALaterStartAnswersForAnEarlierOne(t *testing.T) {
+	r := newRigInFormat8(t)
+	r.runs(1)
+	r.pass(time.Minute)
+	r.dies(1)
+	r.came("a/gate", 2)
+	r.turn()
+	r.pass(time.Minute)
+	r.claim("a/gate", &nodev1.UsageClaim{Start: 2, Last: true, Made: proto.Uint64(0), AnswersFor: []uint64{1}})
+	r.turn()
+	r.expectAwaited("at the end")
 }
 
 // The only copy of the folder is from before the gate began, and no gate returns with its disk.

@@ -63,7 +63,7 @@ func TestAWriteOffIsRefusedUntilItWouldLast(t *testing.T) {
 				if err == nil && slices.ContainsFunc(c.LostReporters, func(row *nodev1.UsageReporter) bool { return !row.Keeper }) {
 					check(t, r.writer.propose(t.Context(), c))
 					break
-				} else if err != nil && !errors.Is(err, ErrTooSoon) || waited > sightsKept+noteEvery {
+				} else if err != nil && !errors.Is(err, ErrLeftOut) || waited > sightsKept+noteEvery {
 					t.Fatalf("after %d asks and %v of silence, a write-off gets %v", asks, waited, err)
 				}
 				r.pass(time.Second)

@@ -10,7 +10,6 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/keeper/store"
 	"github.com/tollgate/tollgate/internal/sys/clock"
-	"github.com/tollgate/tollgate/internal/usage"
 	"github.com/tollgate/tollgate/internal/wire/pki"
 )
 
@@ -116,7 +115,7 @@ func (a *Archive) AbsentSinceRestore() (absent []string) {
 		a.view(func(v *store.View) {
 			absent = slices.DeleteFunc(silent, func(name string) bool {
 				row := v.UsageKeeper(name)
-				return row == nil || row.History == v.Head.Position.History
+				return row == nil || row.History == v.Head.Position.History || spans(row.WrittenOff).areEndless()
 			})
 		})
 	}
@@ -168,8 +167,7 @@ func (a *Archive) review() {
 		a.folder.setComplete()
 		h.whole.Store(true)
 	case witnessed, idle > absentWaitIfLacking: // no other keeper may rely on this one
-		// Before format 8 the store names no file, so if every folder in reach began empty, the history may all be with the absent.
-		h.excused.Store(!absentHas && a.format() >= usage.PartsFormat)
+		h.excused.Store(!absentHas)
 	default:
 		return
 	}
@@ -184,7 +182,8 @@ func (a *Archive) lacksNamed(absent []*nodev1.Member) (lacks, absentHas bool) {
 		lacks = len(missing) > 0
 		absentHas = lacks && slices.ContainsFunc(absent, func(m *nodev1.Member) bool {
 			row := v.UsageKeeper(m.Name)
-			return !row.GetDone() || row.History != v.Head.Position.History
+			isGivenUp := row.GetDone() && row.History == v.Head.Position.History || spans(row.GetWrittenOff()).areEndless()
+			return !isGivenUp
 		})
 	})
 	return lacks, absentHas

@@ -148,10 +148,12 @@ func IsSilent(gate *nodev1.UsageReporter, now clock.UnixMillis) bool {
 }
 
 // IsOver reports whether no bill need wait for a start of a gate. It has stopped, died or been written off,
-// or else another has taken its place, and it has left nothing but what a crash may lose.
+// or else a later start answers for it, and it has left nothing but what a crash may lose.
 func (r *reader) IsOver(gate *nodev1.UsageReporter, now clock.UnixMillis) bool {
 	isHeard := gate.Leased <= now && now-gate.Leased < heardFor.Milliseconds()
-	return gate.Done || gate.Sample != nil && !r.LacksSheet(gate.Sample) || gate.Replaced && !gate.Shared && !isHeard && !slices.ContainsFunc(gate.Owed, r.IsUnentered)
+	hasSuccessor := gate.Answered || gate.Replaced && !gate.Shared && !isHeard
+	isFound := gate.Sample != nil && !r.LacksSheet(gate.Sample)
+	return gate.Done || isFound || hasSuccessor && !slices.ContainsFunc(gate.Owed, r.IsUnentered)
 }
 
 // LacksSheet reports whether the store names neither a version of a sheet nor a later one.
@@ -258,7 +260,16 @@ func (t *txn) noteReporter(news *nodev1.UsageReporter) {
 		return
 	}
 	row, owed := t.usageReporter(news), news.Owed
-	news.Owed = nil
+	if news.Ended || news.Answered { // such news says nothing else
+		if row != nil {
+			row.Ended, row.Answered = row.Ended || news.Ended, row.Answered || news.Answered
+			t.put(reporterRow(row), row)
+		}
+		return
+	}
+	if news.Owed = nil; row != nil && isBack(row, news) {
+		row.WrittenOff = nil
+	}
 	switch {
 	case row == nil || max(row.Through, row.Leased) > now:
 		if row = news; row.Through == 0 {
@@ -267,20 +278,39 @@ func (t *txn) noteReporter(news *nodev1.UsageReporter) {
 		row.Began = now // and not the keeper's time, which may be behind
 	case row.Stopped, row.Died && news.Through <= row.Through+LeaseLag.Milliseconds():
 	case news.Stopped || news.Through > row.Through+claimJitter.Milliseconds(): // a keeper that is out of touch may have dated a last claim
-		t.keepLostBacklog(row, news.Claimed)
+		t.takeClaim(row, news)
 		row.Through, row.Done, row.Stopped, row.Died = max(row.Through, news.Through), news.Done, news.Stopped, news.Died
 	case news.Through >= row.Through-claimJitter.Milliseconds():
-		t.keepLostBacklog(row, news.Claimed)
+		t.takeClaim(row, news)
 		row.Through, row.Done, row.Died = max(row.Through, news.Through), row.Done || news.Done, row.Died || news.Died
 	case HasReturned(row, news.Leased):
 		row.Done = false
 	}
+	row.Ended = row.Ended && news.Claimed <= row.Claimed // if the claim is only late, the keeper that saw the end says so again
 	if news.Claimed > row.Claimed || ranUntil(news, now) > ranUntil(row, now) {
 		row.Claimed, row.Replaced, row.Shared = max(row.Claimed, news.Claimed), false, false
 	}
 	row.Leased, row.History = max(row.Leased, news.Leased), news.History
 	t.addOwed(row, owed)
 	t.put(reporterRow(row), row)
+}
+
+// isBack reports whether some news shows that a gate may have counts of which a write-off did not know.
+func isBack(row, news *nodev1.UsageReporter) bool {
+	return news.Through > row.Through || news.Leased > max(row.Leased, row.Through+LeaseLag.Milliseconds())
+}
+
+// HasClaimed reports whether a gate's row has a claim that was made after a part.
+func HasClaimed(gate *nodev1.UsageReporter, part *nodev1.OwedPart) bool {
+	return gate != nil && isClaimAfter(gate, gate.Through, part)
+}
+
+// isClaimAfter goes by numbers if it can. Dates come from two keepers' copies of the log's time, which differ while it stands still.
+func isClaimAfter(claim *nodev1.UsageReporter, dated clock.UnixMillis, part *nodev1.OwedPart) bool {
+	if claim.Made != nil && part.Stream == claim.Start {
+		return part.Number <= *claim.Made
+	}
+	return part.At < dated
 }
 
 // addOwed also drops the parts that are entered, or that a claim has answered for.
@@ -290,7 +320,7 @@ func (t *txn) addOwed(gate *nodev1.UsageReporter, owed []*nodev1.OwedPart) {
 			gate.Owed = append(slices.DeleteFunc(gate.Owed, func(p *nodev1.OwedPart) bool { return p.Stream == part.Stream }), part)
 		}
 	}
-	gate.Owed = slices.DeleteFunc(gate.Owed, func(p *nodev1.OwedPart) bool { return p.At < gate.Through || p.At > t.entry.Time || !t.IsUnentered(p) })
+	gate.Owed = slices.DeleteFunc(gate.Owed, func(p *nodev1.OwedPart) bool { return HasClaimed(gate, p) || p.At > t.entry.Time || !t.IsUnentered(p) })
 	gate.Owed = gate.Owed[max(len(gate.Owed)-maxOwed, 0):]
 }
 
@@ -324,7 +354,7 @@ func (t *txn) compareStarts(gate string) {
 			switch {
 			case other == s || other.Claimed <= s.Began:
 			case ranUntil(s, now) <= other.Began:
-				s.Replaced = true
+				s.Replaced = s.Replaced || t.mayBeReplaced(s)
 			case !other.Done || ranUntil(s, now) <= other.Through:
 				s.Shared = true
 			}
@@ -338,15 +368,24 @@ func (t *txn) compareStarts(gate string) {
 	}
 }
 
+// mayBeReplaced reports whether a later start may answer for one. Silence will not do, since a start that is cut off still has its last counts.
+func (t *txn) mayBeReplaced(start *nodev1.UsageReporter) bool {
+	isGate := pki.CheckName(start.Name) == nil
+	return start.Ended || !isGate || t.inFormat8()
+}
+
 // dropStart deletes a row that is over, or else the oldest that a later start may answer for. The next oldest then stands for that too.
 func (t *txn) dropStart(starts []*nodev1.UsageReporter) []*nodev1.UsageReporter {
 	slices.SortStableFunc(starts, func(a, b *nodev1.UsageReporter) int { return cmp.Compare(a.Began, b.Began) })
 	i := slices.IndexFunc(starts, func(s *nodev1.UsageReporter) bool { return t.IsOver(s, t.entry.Time) })
 	if i < 0 {
-		i = slices.IndexFunc(starts[:len(starts)-1], func(s *nodev1.UsageReporter) bool { return !s.Shared && !slices.ContainsFunc(s.Owed, t.IsUnentered) })
+		i = slices.IndexFunc(starts[:len(starts)-1], func(s *nodev1.UsageReporter) bool {
+			return t.mayBeReplaced(s) && !s.Shared && !slices.ContainsFunc(s.Owed, t.IsUnentered)
+		})
 		if i >= 0 {
 			old, next := starts[i], starts[i+1]
 			next.Through, next.Leased = min(old.Through, next.Through), max(old.Through, old.Leased, next.Through, next.Leased)
+			next.WrittenOff = nil
 		} else {
 			i = 0
 			t.mergeGate(starts[i])
@@ -356,11 +395,14 @@ func (t *txn) dropStart(starts []*nodev1.UsageReporter) []*nodev1.UsageReporter 
 	return slices.Delete(starts, i, i+1)
 }
 
-// keepLostBacklog is told that a gate claims to have nothing left from before a time. If a part that it had by then is not entered,
-// it has lost that, as when it had no room. Bills for that time must then go on waiting, until they are written off.
-func (t *txn) keepLostBacklog(gate *nodev1.UsageReporter, through clock.UnixMillis) {
+// takeClaim is told that a gate claims to have nothing left. If a part that it had by then is not entered, it has lost
+// that, as when it had no room. Bills for that time must then go on waiting, until they are written off.
+func (t *txn) takeClaim(gate, claim *nodev1.UsageReporter) {
+	if claim.Made != nil && *claim.Made >= gate.GetMade() {
+		gate.Made = claim.Made
+	}
 	for _, p := range gate.Owed {
-		if !gate.Done && p.At < through && t.IsUnentered(p) {
+		if !gate.Done && isClaimAfter(claim, claim.Claimed, p) && t.IsUnentered(p) {
 			t.mergeGate(&nodev1.UsageReporter{Name: gate.Name, Through: gate.Through, Leased: p.At, History: gate.History})
 		}
 	}
@@ -375,9 +417,15 @@ func (t *txn) writeOff(c *nodev1.UsageCommand) {
 		}
 	}
 	for _, r := range c.LostReporters {
-		if t.usageReporter(r).GetThrough() == r.Through {
+		switch row := t.usageReporter(r); {
+		case row.GetThrough() != r.Through:
+		case len(r.WrittenOff) == 0:
 			r.Done = true
 			t.put(reporterRow(r), r)
+		default: // only some times are given up
+			row = cmp.Or(row, r)
+			row.WrittenOff = r.WrittenOff
+			t.put(reporterRow(row), row)
 		}
 	}
 }

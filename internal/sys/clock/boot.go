@@ -21,3 +21,6 @@ func (c *Clock) Boot() Boot {
 	}
 	return Boot{ID: id, Uptime: min(offset(), offset(), offset())}
 }
+
+// BootID differs at every boot, and between machines. It is zero if that cannot be told.
+func BootID() uint64 { return bootID() }

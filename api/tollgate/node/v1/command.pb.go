@@ -849,7 +849,9 @@ type Head struct {
 	// How far the log's time was ahead of the settled time at the last entry, in milliseconds. Since format 8.
 	Unsettled int64 `protobuf:"varint,56,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
 	// The term in which the latest chapter began.
-	ChapterTerm   uint64 `protobuf:"varint,60,opt,name=chapter_term,json=chapterTerm,proto3" json:"chapter_term,omitempty"`
+	ChapterTerm uint64 `protobuf:"varint,60,opt,name=chapter_term,json=chapterTerm,proto3" json:"chapter_term,omitempty"`
+	// The latest time of any record of the audit trail since format 9 began, in Unix milliseconds.
+	AuditLatest   int64 `protobuf:"varint,500,opt,name=audit_latest,json=auditLatest,proto3" json:"audit_latest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1013,6 +1015,13 @@ func (x *Head) GetUnsettled() int64 {
 func (x *Head) GetChapterTerm() uint64 {
 	if x != nil {
 		return x.ChapterTerm
+	}
+	return 0
+}
+
+func (x *Head) GetAuditLatest() int64 {
+	if x != nil {
+		return x.AuditLatest
 	}
 	return 0
 }
@@ -1431,7 +1440,7 @@ const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"\x10_previous_digest\"H\n" +
 	"\bNewToken\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12(\n" +
-	"\x05token\x18\x02 \x01(\v2\x12.tollgate.v1.TokenR\x05token\"\xd8\x05\n" +
+	"\x05token\x18\x02 \x01(\v2\x12.tollgate.v1.TokenR\x05token\"\xfc\x05\n" +
 	"\x04Head\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x126\n" +
 	"\bposition\x18\x02 \x01(\v2\x1a.tollgate.node.v1.PositionR\bposition\x12\x18\n" +
@@ -1455,7 +1464,8 @@ const file_tollgate_node_v1_command_proto_rawDesc = "" +
 	"\fplans_tidied\x18\x1f \x01(\x03R\vplansTidied\x12#\n" +
 	"\raudit_trimmed\x187 \x01(\x03R\fauditTrimmed\x12\x1c\n" +
 	"\tunsettled\x188 \x01(\x03R\tunsettled\x12!\n" +
-	"\fchapter_term\x18< \x01(\x04R\vchapterTermJ\x04\b\n" +
+	"\fchapter_term\x18< \x01(\x04R\vchapterTerm\x12\"\n" +
+	"\faudit_latest\x18\xf4\x03 \x01(\x03R\vauditLatestJ\x04\b\n" +
 	"\x10\vJ\x04\b\v\x10\f\"s\n" +
 	"\tHeldTurns\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12 \n" +

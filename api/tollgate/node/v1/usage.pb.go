@@ -22,11 +22,10 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// UsageTicket is good for one report, with the process that issued it.
+// UsageTicket asks for a report. The gate makes that afterwards, which bounds how long the network can have held it up.
 type UsageTicket struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Number uint64                 `protobuf:"fixed64,1,opt,name=number,proto3" json:"number,omitempty"`
-	// The cluster's format, if the keeper knows it. From format 8 on, a gate sends its counts as parts, which need no ticket.
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cluster's format, if the keeper knows it.
 	Format        uint32 `protobuf:"varint,65,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -62,13 +61,6 @@ func (*UsageTicket) Descriptor() ([]byte, []int) {
 	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *UsageTicket) GetNumber() uint64 {
-	if x != nil {
-		return x.Number
-	}
-	return 0
-}
-
 func (x *UsageTicket) GetFormat() uint32 {
 	if x != nil {
 		return x.Format
@@ -76,15 +68,13 @@ func (x *UsageTicket) GetFormat() uint32 {
 	return 0
 }
 
-// UsageReport is what a gate has counted since its report before.
+// UsageReport has parts and a claim, or keys' uses, or activity. Its first four fields are set only if an older release
+// left the report on a gate's disk.
 type UsageReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The ticket with which the report was first sent. Sent again, it keeps that one.
+	// Set if the report had been sent, to a keeper that may have counted it.
 	Ticket uint64 `protobuf:"fixed64,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
-	// The keeper that issued the ticket. The report goes to no other unless that one refuses it.
-	Keeper string `protobuf:"bytes,7,opt,name=keeper,proto3" json:"keeper,omitempty"`
-	// Set for a report that has lain on a gate's disk. The disk may have been copied,
-	// so the report is filed by itself under this id, and a second copy changes nothing.
+	// The report is filed by itself under this id, so a second copy changes nothing.
 	Id uint64 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
 	// The hour of the calls, counted from the Unix epoch.
 	Hour int64 `protobuf:"varint,3,opt,name=hour,proto3" json:"hour,omitempty"`
@@ -137,13 +127,6 @@ func (x *UsageReport) GetTicket() uint64 {
 		return x.Ticket
 	}
 	return 0
-}
-
-func (x *UsageReport) GetKeeper() string {
-	if x != nil {
-		return x.Keeper
-	}
-	return ""
 }
 
 func (x *UsageReport) GetId() uint64 {
@@ -218,7 +201,10 @@ type UsagePart struct {
 	// The part has all that the earlier parts of its stream have, and replaces them.
 	Cumulative bool `protobuf:"varint,131,opt,name=cumulative,proto3" json:"cumulative,omitempty"`
 	// The part has no rows, and says that the gate had no room for some counts of its hour. Bills for that hour must wait for a write-off.
-	Dropped       bool `protobuf:"varint,132,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	// It is sent only from format 9 on.
+	Dropped bool `protobuf:"varint,132,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	// The start of the gate that dropped them.
+	DroppedBy     uint64 `protobuf:"fixed64,500,opt,name=dropped_by,json=droppedBy,proto3" json:"dropped_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -309,6 +295,13 @@ func (x *UsagePart) GetDropped() bool {
 	return false
 }
 
+func (x *UsagePart) GetDroppedBy() uint64 {
+	if x != nil {
+		return x.DroppedBy
+	}
+	return 0
+}
+
 // UsageMark is a place in a stream.
 type UsageMark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -371,7 +364,11 @@ type UsageClaim struct {
 	// Tells this start of the gate from others.
 	Start uint64 `protobuf:"fixed64,131,opt,name=start,proto3" json:"start,omitempty"`
 	// The last that the gate kept from a receipt, in this start or an earlier one.
-	Sample        *SheetName `protobuf:"bytes,295,opt,name=sample,proto3" json:"sample,omitempty"`
+	Sample *SheetName `protobuf:"bytes,295,opt,name=sample,proto3" json:"sample,omitempty"`
+	// The last part that this start had made, in the stream whose name is `start`. The claim says nothing of later ones.
+	Made *uint64 `protobuf:"varint,500,opt,name=made,proto3,oneof" json:"made,omitempty"`
+	// Earlier starts that the gate's data folder shows to have ended. The report's streams have all that they left there.
+	AnswersFor    []uint64 `protobuf:"fixed64,501,rep,packed,name=answers_for,json=answersFor,proto3" json:"answers_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -434,10 +431,23 @@ func (x *UsageClaim) GetSample() *SheetName {
 	return nil
 }
 
+func (x *UsageClaim) GetMade() uint64 {
+	if x != nil && x.Made != nil {
+		return *x.Made
+	}
+	return 0
+}
+
+func (x *UsageClaim) GetAnswersFor() []uint64 {
+	if x != nil {
+		return x.AnswersFor
+	}
+	return nil
+}
+
 type UsageReceipt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The keeper has not counted the report and never will, so the gate may take it elsewhere.
-	// For parts it means only that this keeper may not enter them soon.
+	// The gate must keep the report, and should try another keeper.
 	Refused bool `protobuf:"varint,1,opt,name=refused,proto3" json:"refused,omitempty"`
 	// For each of the report's streams, how far the log has it. The gate may forget those parts.
 	Entered []*UsageMark `protobuf:"bytes,65,rep,name=entered,proto3" json:"entered,omitempty"`
@@ -513,7 +523,9 @@ type LifelineHello struct {
 	// The address of the gate's own socket.
 	Address string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	// As its UsageClaim has it.
-	Start         uint64 `protobuf:"fixed64,2,opt,name=start,proto3" json:"start,omitempty"`
+	Start uint64 `protobuf:"fixed64,2,opt,name=start,proto3" json:"start,omitempty"`
+	// A byte of TCP's urgent data follows, which no proxy passes on.
+	UrgentFollows bool `protobuf:"varint,500,opt,name=urgent_follows,json=urgentFollows,proto3" json:"urgent_follows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -560,6 +572,13 @@ func (x *LifelineHello) GetStart() uint64 {
 		return x.Start
 	}
 	return 0
+}
+
+func (x *LifelineHello) GetUrgentFollows() bool {
+	if x != nil {
+		return x.UrgentFollows
+	}
+	return false
 }
 
 // UnreportedUsage is what a gate leaves on its disk if it stops with no keeper in reach.
@@ -1194,7 +1213,9 @@ type SheetName struct {
 	Version uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
 	Sum     uint64 `protobuf:"fixed64,5,opt,name=sum,proto3" json:"sum,omitempty"`
 	// An operator has written it off, so no bill waits for it.
-	Lost          bool `protobuf:"varint,6,opt,name=lost,proto3" json:"lost,omitempty"`
+	Lost bool `protobuf:"varint,6,opt,name=lost,proto3" json:"lost,omitempty"`
+	// In a gate's sample, a version at which the log named the sheet. Since format 9.
+	NamedAt       uint64 `protobuf:"varint,500,opt,name=named_at,json=namedAt,proto3" json:"named_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1271,6 +1292,13 @@ func (x *SheetName) GetLost() bool {
 	return false
 }
 
+func (x *SheetName) GetNamedAt() uint64 {
+	if x != nil {
+		return x.NamedAt
+	}
+	return 0
+}
+
 // UsageReporter is the store's row for a keeper, or for one start of a gate, that may hold counts which are not entered.
 // Times are the log's, in Unix milliseconds.
 type UsageReporter struct {
@@ -1296,12 +1324,21 @@ type UsageReporter struct {
 	// It had begun by this time, and was still running at the time of its latest claim.
 	Began   int64 `protobuf:"varint,231,opt,name=began,proto3" json:"began,omitempty"`
 	Claimed int64 `protobuf:"varint,232,opt,name=claimed,proto3" json:"claimed,omitempty"`
-	// A later start has claimed under its name.
+	// A later start has claimed under its name. From format 9 on, that counts only for a start that has `ended`.
 	Replaced bool `protobuf:"varint,233,opt,name=replaced,proto3" json:"replaced,omitempty"`
 	// Another start has run under its name at the same time, so no later start is known to be its own successor.
 	Shared bool `protobuf:"varint,234,opt,name=shared,proto3" json:"shared,omitempty"`
 	// The row stands for all that a restore may have lost, until the store names this sheet again.
-	Sample        *SheetName `protobuf:"bytes,295,opt,name=sample,proto3" json:"sample,omitempty"`
+	Sample *SheetName `protobuf:"bytes,295,opt,name=sample,proto3" json:"sample,omitempty"`
+	// The rest are since format 9.
+	// A keeper saw its process die, perhaps with more unreported than a crash may lose.
+	Ended bool `protobuf:"varint,500,opt,name=ended,proto3" json:"ended,omitempty"`
+	// A later start has found in its data folder that this one has ended, and has had all that it left there entered.
+	Answered bool `protobuf:"varint,501,opt,name=answered,proto3" json:"answered,omitempty"`
+	// As its latest claim has it.
+	Made *uint64 `protobuf:"varint,502,opt,name=made,proto3,oneof" json:"made,omitempty"`
+	// Times whose bills do not wait for it, though others do. Any later news of it ends them.
+	WrittenOff    []*WrittenOff `protobuf:"bytes,503,rep,name=written_off,json=writtenOff,proto3" json:"written_off,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1441,6 +1478,105 @@ func (x *UsageReporter) GetSample() *SheetName {
 	return nil
 }
 
+func (x *UsageReporter) GetEnded() bool {
+	if x != nil {
+		return x.Ended
+	}
+	return false
+}
+
+func (x *UsageReporter) GetAnswered() bool {
+	if x != nil {
+		return x.Answered
+	}
+	return false
+}
+
+func (x *UsageReporter) GetMade() uint64 {
+	if x != nil && x.Made != nil {
+		return *x.Made
+	}
+	return 0
+}
+
+func (x *UsageReporter) GetWrittenOff() []*WrittenOff {
+	if x != nil {
+		return x.WrittenOff
+	}
+	return nil
+}
+
+// WrittenOff is a time for which an operator has given up some counts.
+type WrittenOff struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	From  int64                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	Until int64                  `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
+	// In the list of recent write-offs, it was either of one start of a gate,
+	Start uint64 `protobuf:"fixed64,3,opt,name=start,proto3" json:"start,omitempty"`
+	// or of what restores and rollbacks had lost before this version.
+	LostBefore    uint64 `protobuf:"varint,4,opt,name=lost_before,json=lostBefore,proto3" json:"lost_before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WrittenOff) Reset() {
+	*x = WrittenOff{}
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WrittenOff) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WrittenOff) ProtoMessage() {}
+
+func (x *WrittenOff) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WrittenOff.ProtoReflect.Descriptor instead.
+func (*WrittenOff) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *WrittenOff) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *WrittenOff) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *WrittenOff) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *WrittenOff) GetLostBefore() uint64 {
+	if x != nil {
+		return x.LostBefore
+	}
+	return 0
+}
+
 // An OwedPart is one that a gate had at some time in the log, when some of its calls were about to be too old for a crash to lose.
 type OwedPart struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1453,7 +1589,7 @@ type OwedPart struct {
 
 func (x *OwedPart) Reset() {
 	*x = OwedPart{}
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[18]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1601,7 @@ func (x *OwedPart) String() string {
 func (*OwedPart) ProtoMessage() {}
 
 func (x *OwedPart) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[18]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1614,7 @@ func (x *OwedPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwedPart.ProtoReflect.Descriptor instead.
 func (*OwedPart) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{18}
+	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *OwedPart) GetStream() uint64 {
@@ -1513,7 +1649,7 @@ type HeldUsage struct {
 
 func (x *HeldUsage) Reset() {
 	*x = HeldUsage{}
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[19]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1525,7 +1661,7 @@ func (x *HeldUsage) String() string {
 func (*HeldUsage) ProtoMessage() {}
 
 func (x *HeldUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[19]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1538,7 +1674,7 @@ func (x *HeldUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldUsage.ProtoReflect.Descriptor instead.
 func (*HeldUsage) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{19}
+	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *HeldUsage) GetParts() []*UsagePart {
@@ -1568,7 +1704,7 @@ type Roster struct {
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[20]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1580,7 +1716,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[20]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1593,7 +1729,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{20}
+	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Roster) GetHistory() uint64 {
@@ -1631,13 +1767,15 @@ type LastClaim struct {
 	Through       int64                  `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
 	Streams       []*UsageMark           `protobuf:"bytes,3,rep,name=streams,proto3" json:"streams,omitempty"`
 	Start         uint64                 `protobuf:"fixed64,131,opt,name=start,proto3" json:"start,omitempty"`
+	Made          *uint64                `protobuf:"varint,500,opt,name=made,proto3,oneof" json:"made,omitempty"`
+	AnswersFor    []uint64               `protobuf:"fixed64,501,rep,packed,name=answers_for,json=answersFor,proto3" json:"answers_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LastClaim) Reset() {
 	*x = LastClaim{}
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[21]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1649,7 +1787,7 @@ func (x *LastClaim) String() string {
 func (*LastClaim) ProtoMessage() {}
 
 func (x *LastClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[21]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1662,7 +1800,7 @@ func (x *LastClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastClaim.ProtoReflect.Descriptor instead.
 func (*LastClaim) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{21}
+	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LastClaim) GetGate() string {
@@ -1693,17 +1831,29 @@ func (x *LastClaim) GetStart() uint64 {
 	return 0
 }
 
+func (x *LastClaim) GetMade() uint64 {
+	if x != nil && x.Made != nil {
+		return *x.Made
+	}
+	return 0
+}
+
+func (x *LastClaim) GetAnswersFor() []uint64 {
+	if x != nil {
+		return x.AnswersFor
+	}
+	return nil
+}
+
 var File_tollgate_node_v1_usage_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_usage_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctollgate/node/v1/usage.proto\x12\x10tollgate.node.v1\x1a\x17tollgate/v1/usage.proto\"=\n" +
+	"\x1ctollgate/node/v1/usage.proto\x12\x10tollgate.node.v1\x1a\x17tollgate/v1/usage.proto\"+\n" +
 	"\vUsageTicket\x12\x16\n" +
-	"\x06number\x18\x01 \x01(\x06R\x06number\x12\x16\n" +
-	"\x06format\x18A \x01(\rR\x06format\"\xe6\x02\n" +
+	"\x06format\x18A \x01(\rR\x06formatJ\x04\b\x01\x10\x02\"\xd4\x02\n" +
 	"\vUsageReport\x12\x16\n" +
-	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x12\x16\n" +
-	"\x06keeper\x18\a \x01(\tR\x06keeper\x12\x0e\n" +
+	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04hour\x18\x03 \x01(\x03R\x04hour\x12\x12\n" +
 	"\x04rows\x18\x04 \x01(\fR\x04rows\x12\x19\n" +
@@ -1711,7 +1861,7 @@ const file_tollgate_node_v1_usage_proto_rawDesc = "" +
 	"\bactivity\x18\x06 \x01(\v2\x1a.tollgate.node.v1.ActivityR\bactivity\x121\n" +
 	"\x05parts\x18A \x03(\v2\x1b.tollgate.node.v1.UsagePartR\x05parts\x125\n" +
 	"\astreams\x18B \x03(\v2\x1b.tollgate.node.v1.UsageMarkR\astreams\x122\n" +
-	"\x05claim\x18C \x01(\v2\x1c.tollgate.node.v1.UsageClaimR\x05claim\"\xd7\x01\n" +
+	"\x05claim\x18C \x01(\v2\x1c.tollgate.node.v1.UsageClaimR\x05claimJ\x04\b\a\x10\b\"\xf7\x01\n" +
 	"\tUsagePart\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x06R\x06stream\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
@@ -1722,24 +1872,31 @@ const file_tollgate_node_v1_usage_proto_rawDesc = "" +
 	"\n" +
 	"cumulative\x18\x83\x01 \x01(\bR\n" +
 	"cumulative\x12\x19\n" +
-	"\adropped\x18\x84\x01 \x01(\bR\adropped\";\n" +
+	"\adropped\x18\x84\x01 \x01(\bR\adropped\x12\x1e\n" +
+	"\n" +
+	"dropped_by\x18\xf4\x03 \x01(\x06R\tdroppedBy\";\n" +
 	"\tUsageMark\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x06R\x06stream\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06number\"\x8a\x01\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"\xcf\x01\n" +
 	"\n" +
 	"UsageClaim\x12\x1b\n" +
 	"\tage_nanos\x18\x01 \x01(\x03R\bageNanos\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\bR\x04last\x12\x15\n" +
 	"\x05start\x18\x83\x01 \x01(\x06R\x05start\x124\n" +
-	"\x06sample\x18\xa7\x02 \x01(\v2\x1b.tollgate.node.v1.SheetNameR\x06sample\"\xc6\x01\n" +
+	"\x06sample\x18\xa7\x02 \x01(\v2\x1b.tollgate.node.v1.SheetNameR\x06sample\x12\x18\n" +
+	"\x04made\x18\xf4\x03 \x01(\x04H\x00R\x04made\x88\x01\x01\x12 \n" +
+	"\vanswers_for\x18\xf5\x03 \x03(\x06R\n" +
+	"answersForB\a\n" +
+	"\x05_made\"\xc6\x01\n" +
 	"\fUsageReceipt\x12\x18\n" +
 	"\arefused\x18\x01 \x01(\bR\arefused\x125\n" +
 	"\aentered\x18A \x03(\v2\x1b.tollgate.node.v1.UsageMarkR\aentered\x12/\n" +
 	"\x04held\x18B \x03(\v2\x1b.tollgate.node.v1.UsageMarkR\x04held\x124\n" +
-	"\x06sample\x18\xa7\x02 \x01(\v2\x1b.tollgate.node.v1.SheetNameR\x06sample\"?\n" +
+	"\x06sample\x18\xa7\x02 \x01(\v2\x1b.tollgate.node.v1.SheetNameR\x06sample\"g\n" +
 	"\rLifelineHello\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
-	"\x05start\x18\x02 \x01(\x06R\x05start\"J\n" +
+	"\x05start\x18\x02 \x01(\x06R\x05start\x12&\n" +
+	"\x0eurgent_follows\x18\xf4\x03 \x01(\bR\rurgentFollows\"J\n" +
 	"\x0fUnreportedUsage\x127\n" +
 	"\areports\x18\x01 \x03(\v2\x1d.tollgate.node.v1.UsageReportR\areports\"\x89\x02\n" +
 	"\bActivity\x12\x1d\n" +
@@ -1795,14 +1952,15 @@ const file_tollgate_node_v1_usage_proto_rawDesc = "" +
 	"\afollows\x18\x02 \x01(\x04R\afollows\x12\x14\n" +
 	"\x05first\x18\x03 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x04 \x01(\x04R\x04last\x12\x10\n" +
-	"\x03day\x18\x05 \x01(\x03R\x03day\"\x8b\x01\n" +
+	"\x03day\x18\x05 \x01(\x03R\x03day\"\xa7\x01\n" +
 	"\tSheetName\x12\x16\n" +
 	"\x06hourly\x18\x01 \x01(\bR\x06hourly\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x03R\x06number\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\x06R\x02id\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x10\n" +
 	"\x03sum\x18\x05 \x01(\x06R\x03sum\x12\x12\n" +
-	"\x04lost\x18\x06 \x01(\bR\x04lost\"\xb1\x03\n" +
+	"\x04lost\x18\x06 \x01(\bR\x04lost\x12\x1a\n" +
+	"\bnamed_at\x18\xf4\x03 \x01(\x04R\anamedAt\"\xc8\x04\n" +
 	"\rUsageReporter\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06keeper\x18\x02 \x01(\bR\x06keeper\x12\x18\n" +
@@ -1818,7 +1976,20 @@ const file_tollgate_node_v1_usage_proto_rawDesc = "" +
 	"\aclaimed\x18\xe8\x01 \x01(\x03R\aclaimed\x12\x1b\n" +
 	"\breplaced\x18\xe9\x01 \x01(\bR\breplaced\x12\x17\n" +
 	"\x06shared\x18\xea\x01 \x01(\bR\x06shared\x124\n" +
-	"\x06sample\x18\xa7\x02 \x01(\v2\x1b.tollgate.node.v1.SheetNameR\x06sample\"J\n" +
+	"\x06sample\x18\xa7\x02 \x01(\v2\x1b.tollgate.node.v1.SheetNameR\x06sample\x12\x15\n" +
+	"\x05ended\x18\xf4\x03 \x01(\bR\x05ended\x12\x1b\n" +
+	"\banswered\x18\xf5\x03 \x01(\bR\banswered\x12\x18\n" +
+	"\x04made\x18\xf6\x03 \x01(\x04H\x00R\x04made\x88\x01\x01\x12>\n" +
+	"\vwritten_off\x18\xf7\x03 \x03(\v2\x1c.tollgate.node.v1.WrittenOffR\n" +
+	"writtenOffB\a\n" +
+	"\x05_made\"m\n" +
+	"\n" +
+	"WrittenOff\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x14\n" +
+	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x14\n" +
+	"\x05start\x18\x03 \x01(\x06R\x05start\x12\x1f\n" +
+	"\vlost_before\x18\x04 \x01(\x04R\n" +
+	"lostBefore\"J\n" +
 	"\bOwedPart\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x06R\x06stream\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x0e\n" +
@@ -1830,12 +2001,16 @@ const file_tollgate_node_v1_usage_proto_rawDesc = "" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\x18\n" +
 	"\achapter\x18\x02 \x01(\x06R\achapter\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x125\n" +
-	"\x05gates\x18\x04 \x03(\v2\x1f.tollgate.node.v1.UsageReporterR\x05gates\"\x87\x01\n" +
+	"\x05gates\x18\x04 \x03(\v2\x1f.tollgate.node.v1.UsageReporterR\x05gates\"\xcc\x01\n" +
 	"\tLastClaim\x12\x12\n" +
 	"\x04gate\x18\x01 \x01(\tR\x04gate\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x03R\athrough\x125\n" +
 	"\astreams\x18\x03 \x03(\v2\x1b.tollgate.node.v1.UsageMarkR\astreams\x12\x15\n" +
-	"\x05start\x18\x83\x01 \x01(\x06R\x05startB:Z8github.com/tollgate/tollgate/api/tollgate/node/v1;nodev1b\x06proto3"
+	"\x05start\x18\x83\x01 \x01(\x06R\x05start\x12\x18\n" +
+	"\x04made\x18\xf4\x03 \x01(\x04H\x00R\x04made\x88\x01\x01\x12 \n" +
+	"\vanswers_for\x18\xf5\x03 \x03(\x06R\n" +
+	"answersForB\a\n" +
+	"\x05_madeB:Z8github.com/tollgate/tollgate/api/tollgate/node/v1;nodev1b\x06proto3"
 
 var (
 	file_tollgate_node_v1_usage_proto_rawDescOnce sync.Once
@@ -1849,7 +2024,7 @@ func file_tollgate_node_v1_usage_proto_rawDescGZIP() []byte {
 	return file_tollgate_node_v1_usage_proto_rawDescData
 }
 
-var file_tollgate_node_v1_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_tollgate_node_v1_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_tollgate_node_v1_usage_proto_goTypes = []any{
 	(*UsageTicket)(nil),      // 0: tollgate.node.v1.UsageTicket
 	(*UsageReport)(nil),      // 1: tollgate.node.v1.UsageReport
@@ -1869,13 +2044,14 @@ var file_tollgate_node_v1_usage_proto_goTypes = []any{
 	(*UsageRun)(nil),         // 15: tollgate.node.v1.UsageRun
 	(*SheetName)(nil),        // 16: tollgate.node.v1.SheetName
 	(*UsageReporter)(nil),    // 17: tollgate.node.v1.UsageReporter
-	(*OwedPart)(nil),         // 18: tollgate.node.v1.OwedPart
-	(*HeldUsage)(nil),        // 19: tollgate.node.v1.HeldUsage
-	(*Roster)(nil),           // 20: tollgate.node.v1.Roster
-	(*LastClaim)(nil),        // 21: tollgate.node.v1.LastClaim
-	nil,                      // 22: tollgate.node.v1.Activity.DecisionsEntry
-	nil,                      // 23: tollgate.node.v1.RegionActivity.PerSecondEntry
-	(*v1.RefusedTenant)(nil), // 24: tollgate.v1.RefusedTenant
+	(*WrittenOff)(nil),       // 18: tollgate.node.v1.WrittenOff
+	(*OwedPart)(nil),         // 19: tollgate.node.v1.OwedPart
+	(*HeldUsage)(nil),        // 20: tollgate.node.v1.HeldUsage
+	(*Roster)(nil),           // 21: tollgate.node.v1.Roster
+	(*LastClaim)(nil),        // 22: tollgate.node.v1.LastClaim
+	nil,                      // 23: tollgate.node.v1.Activity.DecisionsEntry
+	nil,                      // 24: tollgate.node.v1.RegionActivity.PerSecondEntry
+	(*v1.RefusedTenant)(nil), // 25: tollgate.v1.RefusedTenant
 }
 var file_tollgate_node_v1_usage_proto_depIdxs = []int32{
 	8,  // 0: tollgate.node.v1.UsageReport.activity:type_name -> tollgate.node.v1.Activity
@@ -1887,10 +2063,10 @@ var file_tollgate_node_v1_usage_proto_depIdxs = []int32{
 	3,  // 6: tollgate.node.v1.UsageReceipt.held:type_name -> tollgate.node.v1.UsageMark
 	16, // 7: tollgate.node.v1.UsageReceipt.sample:type_name -> tollgate.node.v1.SheetName
 	1,  // 8: tollgate.node.v1.UnreportedUsage.reports:type_name -> tollgate.node.v1.UsageReport
-	22, // 9: tollgate.node.v1.Activity.decisions:type_name -> tollgate.node.v1.Activity.DecisionsEntry
-	24, // 10: tollgate.node.v1.Activity.most_refused:type_name -> tollgate.v1.RefusedTenant
-	23, // 11: tollgate.node.v1.RegionActivity.per_second:type_name -> tollgate.node.v1.RegionActivity.PerSecondEntry
-	24, // 12: tollgate.node.v1.RegionActivity.most_refused:type_name -> tollgate.v1.RefusedTenant
+	23, // 9: tollgate.node.v1.Activity.decisions:type_name -> tollgate.node.v1.Activity.DecisionsEntry
+	25, // 10: tollgate.node.v1.Activity.most_refused:type_name -> tollgate.v1.RefusedTenant
+	24, // 11: tollgate.node.v1.RegionActivity.per_second:type_name -> tollgate.node.v1.RegionActivity.PerSecondEntry
+	25, // 12: tollgate.node.v1.RegionActivity.most_refused:type_name -> tollgate.v1.RefusedTenant
 	16, // 13: tollgate.node.v1.UsageCommand.drafts:type_name -> tollgate.node.v1.SheetName
 	15, // 14: tollgate.node.v1.UsageCommand.runs:type_name -> tollgate.node.v1.UsageRun
 	16, // 15: tollgate.node.v1.UsageCommand.adopted:type_name -> tollgate.node.v1.SheetName
@@ -1898,17 +2074,18 @@ var file_tollgate_node_v1_usage_proto_depIdxs = []int32{
 	17, // 17: tollgate.node.v1.UsageCommand.reporters:type_name -> tollgate.node.v1.UsageReporter
 	16, // 18: tollgate.node.v1.UsageCommand.lost:type_name -> tollgate.node.v1.SheetName
 	17, // 19: tollgate.node.v1.UsageCommand.lost_reporters:type_name -> tollgate.node.v1.UsageReporter
-	18, // 20: tollgate.node.v1.UsageReporter.owed:type_name -> tollgate.node.v1.OwedPart
+	19, // 20: tollgate.node.v1.UsageReporter.owed:type_name -> tollgate.node.v1.OwedPart
 	16, // 21: tollgate.node.v1.UsageReporter.sample:type_name -> tollgate.node.v1.SheetName
-	2,  // 22: tollgate.node.v1.HeldUsage.parts:type_name -> tollgate.node.v1.UsagePart
-	21, // 23: tollgate.node.v1.HeldUsage.stopped:type_name -> tollgate.node.v1.LastClaim
-	17, // 24: tollgate.node.v1.Roster.gates:type_name -> tollgate.node.v1.UsageReporter
-	3,  // 25: tollgate.node.v1.LastClaim.streams:type_name -> tollgate.node.v1.UsageMark
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	18, // 22: tollgate.node.v1.UsageReporter.written_off:type_name -> tollgate.node.v1.WrittenOff
+	2,  // 23: tollgate.node.v1.HeldUsage.parts:type_name -> tollgate.node.v1.UsagePart
+	22, // 24: tollgate.node.v1.HeldUsage.stopped:type_name -> tollgate.node.v1.LastClaim
+	17, // 25: tollgate.node.v1.Roster.gates:type_name -> tollgate.node.v1.UsageReporter
+	3,  // 26: tollgate.node.v1.LastClaim.streams:type_name -> tollgate.node.v1.UsageMark
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_usage_proto_init() }
@@ -1916,13 +2093,16 @@ func file_tollgate_node_v1_usage_proto_init() {
 	if File_tollgate_node_v1_usage_proto != nil {
 		return
 	}
+	file_tollgate_node_v1_usage_proto_msgTypes[4].OneofWrappers = []any{}
+	file_tollgate_node_v1_usage_proto_msgTypes[17].OneofWrappers = []any{}
+	file_tollgate_node_v1_usage_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_usage_proto_rawDesc), len(file_tollgate_node_v1_usage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
