@@ -10,7 +10,6 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/wire/pki"
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // watchOne serves one lifeline. opened is closed once the hello is there, and died then says what the keeper made of the end.
@@ -32,7 +31,7 @@ func watchOne(t *testing.T) (address string, opened chan struct{}, died chan boo
 func openLifeline(t *testing.T, address string) *Conn {
 	c := must(Dial(t.Context(), gate, server, address, Lifeline))
 	t.Cleanup(func() { c.Close() })
-	c.Send(&nodev1.LifelineHello{Address: c.LocalAddr().String(), Start: 7})
+	c.greet(c.LocalAddr().String(), 7)
 	return c
 }
 
@@ -43,7 +42,7 @@ func proxyTo(t *testing.T, address string) (string, *net.TCPConn) {
 	go func() {
 		near := must(l.Accept())
 		defer near.Close()
-		go io.Copy(far, near)
+		go io.Copy(struct{ io.Writer }{far}, struct{ io.Reader }{near}) // by reads and writes, since a splice stops at an urgent byte
 		io.Copy(near, far)
 	}()
 	return l.Addr().String(), far.(*net.TCPConn)
@@ -92,17 +91,25 @@ func TestALifelineShowsNoDeathOfALiveGate(t *testing.T) {
 
 // A transparent proxy dials from the gate's own address and port. That takes privileges, so here the gate names the proxy's instead.
 func TestALifelineShowsNoDeathWhenATransparentProxyStops(t *testing.T) {
-	if knownbug.Shows(t, "U32", "the keeper sees a death") {
-		return
-	}
 	address, opened, died := watchOne(t)
 	near, far := proxyTo(t, address)
 	c := must(Dial(t.Context(), gate, server, near, Lifeline))
 	defer c.Close()
-	c.Send(&nodev1.LifelineHello{Address: far.LocalAddr().String(), Start: 7})
+	c.greet(far.LocalAddr().String(), 7)
 	<-opened
 	far.CloseWrite() // first, since a close with unread bytes is a reset
 	if far.Close(); <-died {
 		t.Error("the keeper sees a death, so bills will not wait for this live gate")
+	}
+}
+
+func TestALifelineFromAGateOfFormat8ShowsADeath(t *testing.T) {
+	address, opened, died := watchOne(t)
+	c := must(Dial(t.Context(), gate, server, address, Lifeline))
+	defer c.Close()
+	c.Send(&nodev1.LifelineHello{Address: c.LocalAddr().String(), Start: 7})
+	<-opened
+	if c.resets.Close(); !<-died {
+		t.Error("the keeper sees no death")
 	}
 }

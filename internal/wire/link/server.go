@@ -88,6 +88,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 			c, err := completeHandshake(ctx, turns.Server(under, config))
 			leave()
 			if err == nil {
+				c.raw = raw
 				strangers.Remember(raw)
 				knocked.Remember(raw)
 				go c.closeIfRevoked(s.creds)
