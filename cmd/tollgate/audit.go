@@ -80,8 +80,8 @@ func parseSince(s string, now time.Time) (cutoff, error) {
 	return cutoff{time: from}, nil
 }
 
-// The trail is in the order of versions. A record's time is when its keeper was asked, by that keeper's clock, so an old one can
-// come before recent ones. The search ends once oldInARow records are each too old by more than longestSave.
+// The trail is in the order of versions, and an old record can come before recent ones. So the search ends by LatestTime.
+// Among records of format 8, which lack that, it ends once oldInARow are each too old by more than longestSave.
 const (
 	longestSave = time.Minute
 	oldInARow   = 100
@@ -98,7 +98,9 @@ func (c cutoff) of(trail adminclient.List[*tollgatev1.AuditRecord]) adminclient.
 				return false
 			}
 			early := c.time.Sub(r.Time.AsTime())
-			if old++; early <= longestSave {
+			if r.LatestTime != nil && r.LatestTime.AsTime().Before(c.time.Add(-longestSave)) { // the margin is for records of format 8 behind it
+				return false
+			} else if old++; early <= longestSave || r.LatestTime != nil {
 				old = 0
 			}
 			return old < oldInARow && (early > 0 || yield(r, nil))

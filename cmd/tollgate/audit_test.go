@@ -36,3 +36,25 @@ func TestAnOlderRecordDoesNotHideRecentOnesBehindIt(t *testing.T) {
 		t.Errorf("it showed %d of the 3 recent records, and read %d of %d", shown, read, len(ages))
 	}
 }
+
+// One keeper's clock is ahead, or the log's time has been put back, so any number of old records can follow a recent one.
+func TestASearchByTimeEndsOnlyWhereNoEarlierRecordIsRecent(t *testing.T) {
+	now := time.Now()
+	ages := slices.Concat(slices.Repeat([]time.Duration{time.Hour}, 500), []time.Duration{time.Minute}, slices.Repeat([]time.Duration{time.Hour}, 5000))
+	read := 0
+	trail := func(yield func(*tollgatev1.AuditRecord, error) bool) {
+		for i, age := range ages {
+			r := &tollgatev1.AuditRecord{Version: uint64(len(ages) - i), Time: timestamppb.New(now.Add(-age)), LatestTime: timestamppb.New(now.Add(-slices.Min(ages[i:])))}
+			if read++; !yield(r, nil) {
+				return
+			}
+		}
+	}
+	shown := 0
+	for range (cutoff{time: now.Add(-10 * time.Minute)}).of(trail) {
+		shown++
+	}
+	if shown != 1 || read != 502 {
+		t.Errorf("it showed %d of the one recent record, and read %d", shown, read)
+	}
+}

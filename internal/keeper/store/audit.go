@@ -55,7 +55,7 @@ func (t *txn) record(author *nodev1.Author, r *tollgatev1.AuditRecord, detail *n
 	r.Keeper = t.entry.Member
 	r.Actor = author.GetActor()
 	r.ActorTenant = author.GetTenant()
-	r.Time = timestamppb.New(time.UnixMilli(cmp.Or(author.GetTime(), t.entry.Time)))
+	t.date(r, author)
 	version, value := number(r.Version), t.encode(r)
 	t.set(audit.row(version), value)
 	size := uint64(len(value)) + pastBytes
@@ -73,6 +73,18 @@ func (t *txn) record(author *nodev1.Author, r *tollgatev1.AuditRecord, detail *n
 	account.Bytes += size
 	t.makeRoom(author, account, size, len(r.Changes)+len(detail.GetChanges()))
 	t.put(auditAccounts.row(name), account)
+}
+
+// date gives a record its times. The author's is early if the request waited or its keeper's clock is behind, and
+// the log's is early after it has stood still. The later of them puts a change among those that were saved with it.
+func (t *txn) date(r *tollgatev1.AuditRecord, author *nodev1.Author) {
+	at := cmp.Or(author.GetTime(), t.entry.Time)
+	if !t.inFormat8() {
+		at = max(at, t.entry.Time)
+		t.head.AuditLatest = max(t.head.AuditLatest, at)
+		r.LatestTime = timestamppb.New(time.UnixMilli(t.head.AuditLatest))
+	}
+	r.Time = timestamppb.New(time.UnixMilli(at))
 }
 
 // forgetRecord deletes a record of the named account.

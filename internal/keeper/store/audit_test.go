@@ -118,3 +118,15 @@ func TestALateBatchOfAFinishedImportChangesNothing(t *testing.T) {
 		t.Errorf("after a second round, and a late copy of the first one's end: %+v, %v", got, r.key(7))
 	}
 }
+
+// The second request waited at its keeper, or that keeper's clock is behind. The first keeper's clock is ahead.
+func TestARecordIsNotDatedBeforeItWasSavedAndKnowsTheLatestTimeSoFar(t *testing.T) {
+	r := open(t, vfs.NewMem())
+	const hour = 3_600_000
+	r.saves(by(&nodev1.Author{Actor: "root", Time: r.time + hour}, putTenant("a")))
+	r.saves(by(&nodev1.Author{Actor: "root", Time: r.time - hour}, putTenant("b")))
+	trail := r.trail(AuditQuery{})
+	if second := trail[0]; second.Time.AsTime().UnixMilli() != r.time || !proto.Equal(second.LatestTime, trail[1].Time) {
+		t.Errorf("at %d by the log, the trail is %v", r.time, trail)
+	}
+}
