@@ -138,7 +138,7 @@ func (j court) interimBills() {
 	for _, b := range j.Interim {
 		least := map[string]counts{}
 		for _, c := range owed {
-			if c.Got+usageDelay+revocationBound < b.Sent { // a keeper goes by the log's time, which is as old as its proof
+			if c.Got+usageDelay < b.Sent {
 				var one counts
 				one[countedAs[c.Status]] = 1
 				least[c.Key] = least[c.Key].plus(one)

@@ -19,8 +19,8 @@ const Counted Promise = "counted"
 // crashLoss is how much of the time before it a gate's crash may take from usage. Nothing that befalls a keeper may take any.
 const crashLoss = int64(15 * time.Second)
 
-// showsWithin is how old a call must be for a bill to have it. A keeper goes by the log's time, which is as old as its proof.
-const showsWithin = int64(time.Minute + 2*time.Second)
+// showsWithin is how old a call must be for a bill to have it.
+const showsWithin = int64(time.Minute)
 
 // UsageTotals compares usage with the record, over all tenants.
 type UsageTotals struct {
