@@ -42,6 +42,7 @@ func bare(t *testing.T, n *node, machine func(*store.Store) replog.Machine, conf
 	k := &keeper{cfg: n.cfg, logger: slog.Default(), clock: clock.New(time.Second), snapshots: fair.NewPool(maxSnapshots, snapshotsPerGate, math.MaxInt)}
 	k.creds = get(n.ca.Issue(pki.Identity{Name: n.cfg.Name, Role: pki.Keeper}))(t)
 	k.store = get(store.Open(vfs.Default, t.TempDir(), k.logger))(t)
+	k.archive = get(k.openArchive())(t) // which hears of gates' asks
 	cfg := replog.Config{Name: n.cfg.Name, Dir: t.TempDir(), Keepers: peers(n.cfg), Credentials: k.creds, Clock: k.clock, Logger: k.logger}
 	if confirms {
 		cfg.Confirmed = k.store.Tail().Confirm
