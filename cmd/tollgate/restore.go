@@ -14,7 +14,7 @@ import (
 const restored = `restored version %d into %s
 
 Every change made after that version is lost, revocations among them: revoke those keys again.
-Versions go on from %d or above, and tokens from the lost range are refused.
+Versions go on from far above %d, and tokens from the lost range are refused.
 %s
 Empty the data folder of every other keeper, and only then start them all.`
 
@@ -32,11 +32,15 @@ func (c *cli) restore() *cobra.Command {
 Stop every keeper, and move its data folder aside. Restore on one voting keeper only. Then start
 them all: the others copy it, and gates reload by themselves.
 
+Versions go on from a number that the keepers' clocks give. If most of those were ever wrong, give
+--above with the highest version that the old cluster reached, so that no version is used again.
+
 This is not for one lost disk. A keeper that starts empty catches up by itself.`,
 		Example: "  tollgate restore tollgate-2030-01-31.backup --config /etc/tollgate/keeper/keeper.yaml",
 		Args:    exactly(1),
 	}
-	path := configFlag(cmd)
+	path, above := configFlag(cmd), uint64(0)
+	cmd.Flags().Var(decimal[uint64]{&above}, "above", "go on from above this `version`, whatever the keepers' clocks say")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		cfg, err1 := config.LoadKeeper(*path)
 		backup, err2 := open(args[0])
@@ -44,7 +48,7 @@ This is not for one lost disk. A keeper that starts empty catches up by itself.`
 			return err
 		}
 		defer backup.Close()
-		r, err := migrate.Restore(cfg, backup)
+		r, err := migrate.Restore(cfg, backup, above)
 		if err != nil {
 			return err
 		}

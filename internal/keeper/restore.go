@@ -20,7 +20,7 @@ import (
 // Restored says where a restored cluster goes on from. Versions between the two are lost.
 type Restored struct {
 	Version uint64 // the backup's
-	Next    uint64 // the first of the new history, from which the keepers may skip further by their own clocks
+	Next    uint64 // the first of the new history, from which the keepers skip further by their own clocks
 }
 
 // Restore makes a keeper's empty data folder the start of a new history, from a backup.
@@ -45,8 +45,13 @@ func refuseUnfinishedRestore(cfg config.Keeper) error {
 	return fmt.Errorf("a restore or a migration is under way, or was cut short: let it finish, or run it again. If this keeper is to copy another instead, delete %s", scratch)
 }
 
-// A Founding has the steps that a migration adds to a restore. Either may be nil.
+// MaxAbove leaves room for a century of versions that a JSON number holds exactly.
+const MaxAbove = 1 << 52
+
+// A Founding has what an operator or a migration may add to a restore.
 type Founding struct {
+	// Above is a version that the new history is to stay above, whatever the clocks say.
+	Above uint64
 	// Amend may change the new state, before it is put in place.
 	Amend func(*store.Store) error
 	// MakeRoom moves the old data away, once the new state is complete. Without it, the data folder must be empty.
@@ -57,6 +62,9 @@ type Founding struct {
 func Found(cfg config.Keeper, backup io.Reader, steps Founding) (Restored, error) {
 	if !slices.ContainsFunc(cfg.Keepers, func(p config.Peer) bool { return p.Name == cfg.Name && !p.Standby }) {
 		return Restored{}, fmt.Errorf("%s is a standby: choose a keeper that votes", cfg.Name)
+	}
+	if steps.Above > MaxAbove {
+		return Restored{}, fmt.Errorf("no cluster can have reached version %d: give at most %d", steps.Above, uint64(MaxAbove))
 	}
 	held, _ := os.ReadDir(cfg.Data)
 	if steps.MakeRoom == nil && slices.ContainsFunc(held, func(e os.DirEntry) bool { return e.Name() == LogDir || e.Name() == StateDir }) {
@@ -71,7 +79,7 @@ func Found(cfg config.Keeper, backup io.Reader, steps Founding) (Restored, error
 	if err != nil {
 		return Restored{}, err
 	}
-	lost, err := s.Restore(backup, func(at *nodev1.Position) *nodev1.Position { return replog.Refound(at, peers(cfg)) })
+	lost, err := s.Restore(backup, func(at *nodev1.Position) *nodev1.Position { return replog.Refound(at, steps.Above, peers(cfg)) })
 	if err == nil && steps.Amend != nil {
 		err = steps.Amend(s)
 	}

@@ -128,7 +128,7 @@ func TestARestoreBeginsANewHistory(t *testing.T) {
 
 	c.wipe(c.keepers[0])
 	c.wipe(restored)
-	restored.tape.synced, c.saved = reel{Refound(backup.at, c.peers), backup.text}, backup.text
+	restored.tape.synced, c.saved = reel{Refound(backup.at, 0, c.peers), backup.text}, backup.text
 	c.start(restored, forgotten)
 	c.await(restored, "named the keeper with old data", func(s Status) bool { return strings.HasPrefix(s.WaitingFor, forgotten.Name+", which") })
 
@@ -237,17 +237,24 @@ func TestAPullFromAHungKeeperEnds(t *testing.T) {
 	}
 }
 
+// resumed returns a restored position at the version to which its first leader would skip now.
+func resumed(backup *nodev1.Position, above uint64, keepers []Peer) *nodev1.Position {
+	at := Refound(backup, above, keepers)
+	at.Index = replica.VersionAfter(at, time.Now().UnixMilli())
+	return at
+}
+
 // The second and third restores are of a backup that was itself taken after a restore.
 func TestEachRestoreGoesOnAboveAllBefore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		keepers := []Peer{{Name: "a/k"}}
 		old := &nodev1.Position{Index: 1000, Time: time.Now().UnixMilli()}
-		newer := Refound(old, keepers)
+		newer := resumed(old, 0, keepers)
 		newer.Index += 1000
 		reached := newer.Index
 		for n, backup := range []*nodev1.Position{newer, newer, old} {
 			time.Sleep(time.Minute)
-			at := Refound(backup, keepers)
+			at := resumed(backup, 0, keepers)
 			if at.Index <= reached {
 				t.Errorf("restore %d goes on from %d, and the cluster had reached %d", n+2, at.Index, reached)
 			}
@@ -265,23 +272,32 @@ func TestARestoreOutrunsItsBackupThoughTheClockIsBehind(t *testing.T) {
 		{Index: uint64(now.Unix()+60) << 20, Time: now.UnixMilli()},
 		{Index: uint64(now.Unix()-60) << 20, Time: now.Add(time.Hour).UnixMilli()},
 	} {
-		if at := Refound(backup, []Peer{{Name: "a/k"}}); at.Index < backup.Index+1<<32 {
+		if at := resumed(backup, 0, []Peer{{Name: "a/k"}}); at.Index < backup.Index+1<<32 {
 			t.Errorf("a backup at %d goes on from %d", backup.Index, at.Index)
 		}
 	}
 }
 
-// journal/bugs/r8-two-restores.md says why a restore cannot know better.
+// Most keepers' clocks are behind the backup's time at the first restore, and right at the second.
+// journal/bugs/r8-two-restores.md says why a restore cannot know better by itself.
 func TestASecondRestoreBeginsAboveTheFirstWhateverTheClock(t *testing.T) {
 	if knownbug.Shows(t, "R8", "the second restore goes on from below the first") {
 		return
 	}
+	restoreTwice(t, func(uint64) uint64 { return 0 })
+}
+
+func TestASecondRestoreBeginsAboveTheVersionThatItIsGiven(t *testing.T) {
+	restoreTwice(t, func(first uint64) uint64 { return first })
+}
+
+func restoreTwice(t *testing.T, above func(first uint64) uint64) {
 	synctest.Test(t, func(t *testing.T) {
 		now, keepers := time.Now(), []Peer{{Name: "a/k"}}
-		backup := &nodev1.Position{Index: uint64(now.Add(-time.Minute).Unix()) << 20, Time: now.Add(10 * time.Minute).UnixMilli()}
-		first := Refound(backup, keepers)
+		backup := &nodev1.Position{Index: uint64(now.Add(-time.Minute).Unix()) << 20, Time: now.Add(10 * time.Minute).UnixMilli(), Term: 1, SkippedTerm: 1}
+		first := resumed(backup, 0, keepers)
 		time.Sleep(20 * time.Minute)
-		if second := Refound(backup, keepers); second.Index <= first.Index {
+		if second := resumed(backup, above(first.Index), keepers); second.Index <= first.Index {
 			t.Errorf("the second restore goes on from below the first: %d after %d", second.Index, first.Index)
 		}
 	})
@@ -292,9 +308,9 @@ func TestTwoRestoresOfOneBackupShareNoVersion(t *testing.T) {
 		for _, restoredAgo := range []time.Duration{10 * time.Minute, -10 * time.Minute} {
 			now, keepers := time.Now(), []Peer{{Name: "a/k"}}
 			backup := &nodev1.Position{Index: uint64(now.Add(-restoredAgo).Unix())<<20 + 5000, Time: now.Add(time.Hour).UnixMilli()}
-			first := Refound(backup, keepers)
+			first := resumed(backup, 0, keepers)
 			time.Sleep(500 * time.Millisecond)
-			if second := Refound(backup, keepers); second.Index < first.Index+100_000 {
+			if second := resumed(backup, 0, keepers); second.Index < first.Index+100_000 {
 				t.Errorf("the first restore goes on from version %d, and the second from %d", first.Index, second.Index)
 			}
 		}

@@ -124,7 +124,7 @@ func TestABackupIsMigrated(t *testing.T) {
 func TestABackupIsRestoredWithEveryOpenWindowClosed(t *testing.T) {
 	each(t, all, func(t *testing.T, c savedCase) {
 		w := newWorld(t, c.name, elsewhere)
-		_, err := migrate.Restore(w.keepers[0], w.openBackup())
+		_, err := migrate.Restore(w.keepers[0], w.openBackup(), 0)
 		w.must(err)
 		w.start()
 		w.wantFormat(c)
@@ -160,7 +160,7 @@ func TestARestoreAfterAMigrationClosesWindowsAsUsual(t *testing.T) {
 		w.must(err)
 		backup := w.dumpOf(w.keepers[0].Data)
 		w.must(os.RemoveAll(w.keepers[0].Data))
-		_, err = migrate.Restore(w.keepers[0], backup)
+		_, err = migrate.Restore(w.keepers[0], backup, 0)
 		w.must(err)
 		w.start()
 		w.addTenant("later", 20)

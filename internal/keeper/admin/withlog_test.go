@@ -55,7 +55,7 @@ func withLogFrom(t *testing.T, backup io.Reader) (*Service, func(*nodev1.Command
 	check(err)
 	keepers := []replog.Peer{{Name: name, Address: "127.0.0.1:1"}}
 	if backup != nil {
-		_, err := state.Restore(backup, func(old *nodev1.Position) *nodev1.Position { return replog.Refound(old, keepers) })
+		_, err := state.Restore(backup, func(old *nodev1.Position) *nodev1.Position { return replog.Refound(old, 0, keepers) })
 		check(err)
 	}
 	log, err := replog.Open(replog.Config{

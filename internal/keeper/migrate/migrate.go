@@ -67,18 +67,18 @@ func Backup(cfg config.Keeper, backup io.Reader) (m Migrated, err error) {
 	return m, err
 }
 
-// Restore is keeper.Restore for a backup of any format.
-func Restore(cfg config.Keeper, backup io.Reader) (r keeper.Restored, err error) {
+// Restore is keeper.Restore for a backup of any format. Versions go on from over the one called above.
+func Restore(cfg config.Keeper, backup io.Reader, above uint64) (r keeper.Restored, err error) {
 	head, backup, err := peek(backup)
 	if err != nil {
 		return r, err
 	} else if head.Format >= release.OldestFormat {
-		return keeper.Restore(cfg, backup)
+		return keeper.Found(cfg, backup, keeper.Founding{Above: above})
 	}
 	err = withRows(cfg, backup, func(rows store.Rows) error {
 		s, err := convert(rows, head)
 		if err == nil {
-			r, err = s.found(cfg, nil, nil)
+			r, err = s.found(cfg, nil, keeper.Founding{Above: above})
 		}
 		return err
 	})
@@ -92,19 +92,20 @@ func migrate(cfg config.Keeper, rows store.Rows, head *nodev1.Head, makeRoom fun
 	}
 	var carried *store.Carried
 	if carried, m.ClosedWindows, err = s.spent(); err == nil {
-		m.Restored, err = s.found(cfg, carried, makeRoom)
+		m.Restored, err = s.found(cfg, carried, keeper.Founding{MakeRoom: makeRoom})
 	}
 	return m, err
 }
 
 // found begins a new history with the converted state.
-func (s *state) found(cfg config.Keeper, carried *store.Carried, makeRoom func() error) (keeper.Restored, error) {
+func (s *state) found(cfg config.Keeper, carried *store.Carried, steps keeper.Founding) (keeper.Restored, error) {
 	dump, w := io.Pipe()
 	dumped := make(chan struct{})
 	go func() { defer close(dumped); w.CloseWithError(store.WriteDump(w, s.converted)) }()
 	defer func() { dump.Close(); <-dumped }()
 	amend := func(restored *store.Store) error { return restored.FinishMigration(carried) }
-	return keeper.Found(cfg, dump, keeper.Founding{Amend: amend, MakeRoom: makeRoom})
+	steps.Amend = amend
+	return keeper.Found(cfg, dump, steps)
 }
 
 // peek returns the head of a backup, and a reader of the whole.

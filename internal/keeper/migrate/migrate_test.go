@@ -44,7 +44,7 @@ func unpack(t *testing.T, name string) (cfg config.Keeper, backup []byte) {
 // restore opens what a backup is restored as.
 func restore(t *testing.T, backup []byte) *store.Store {
 	cfg := keeperAt(t.TempDir())
-	_, err := Restore(cfg, bytes.NewReader(backup))
+	_, err := Restore(cfg, bytes.NewReader(backup), 0)
 	must(t, err)
 	s, err := store.Open(vfs.Default, filepath.Join(cfg.Data, keeper.StateDir), slog.New(slog.DiscardHandler))
 	must(t, err)

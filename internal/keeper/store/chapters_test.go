@@ -125,7 +125,7 @@ func TestOneWrongClockMisplacesNoRestoreThoughNobodyWasElectedSinceTheFormatWasR
 	must(t, err)
 	restored := open(t, vfs.NewMem())
 	lost, err := restored.Restore(bytes.NewReader(r.dump()), func(at *nodev1.Position) *nodev1.Position {
-		return replica.Refound(history+1, at, r.time+(24*time.Hour).Milliseconds(), nil)
+		return replica.Refound(history+1, at, 0, nil)
 	})
 	must(t, err)
 	if byTheRightClock := replica.VersionAfter(r.Position(), r.time+time.Minute.Milliseconds()); lost.Before >= byTheRightClock || restored.Position().LeftOff == 0 {

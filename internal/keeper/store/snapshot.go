@@ -52,10 +52,6 @@ func (s *Store) InstallSnapshot() error {
 // whose index becomes the version; the versions in between are lost.
 func (s *Store) Restore(backup io.Reader, refound func(*nodev1.Position) *nodev1.Position) (lost *nodev1.VersionRange, err error) {
 	_, err = s.stage(backup, func(head *nodev1.Head) {
-		// replica.Refound tells by this field whether a leader can skip versions, and it is unset until the first election in format 8.
-		if at := head.Position; at.SkippedTerm == 0 {
-			at.SkippedTerm = at.Term
-		}
 		head.Position = refound(head.Position)
 		if k := head.Position.GetTimekeeping(); k != nil {
 			k.Attests = true

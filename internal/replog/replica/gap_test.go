@@ -85,7 +85,7 @@ func TestNoGapOutlastsItsCause(t *testing.T) {
 			w.play("kill a b c", "run 10m")
 			backup := w.node("a").disk.position
 			for _, n := range w.nodes {
-				n.disk = disk{position: Refound(backup.History+1, backup, w.clock().Wall/int64(time.Millisecond), w.founders)}
+				n.disk = disk{position: Refound(backup.History+1, backup, 0, w.founders)}
 			}
 			w.play("start a b c")
 		},

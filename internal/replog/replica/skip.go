@@ -41,23 +41,14 @@ func isBehind(at *nodev1.Position, now clock.UnixMillis) bool {
 	return now < at.GetTime() || versionAt(now) <= at.GetIndex()+at.GetSkipped()
 }
 
-// Refound returns the position at which a new history goes on from a backup, by the clock of the machine that restores it.
+// Refound returns the position at which a new history goes on from a backup, and from above a version.
 //
-// A wrong clock could put the version ahead of the true time, and so above a later restore's. So if the backup's format allows,
-// that clock is believed only if it is a little after the backup's time. Otherwise the history begins at a
-// version that the backup alone gives, and its first leader skips by the majority's clock.
-func Refound(history uint64, backup *nodev1.Position, now clock.UnixMillis, founders []*nodev1.Member) *nodev1.Position {
-	const believedFor = 10 * time.Minute
-	index, leftOff := VersionAfter(backup, now), uint64(0)
-	switch last := backup.GetIndex() + backup.GetSkipped(); {
-	case backup.GetSkippedTerm() == 0:
-	case isBehind(backup, now):
-		index, leftOff = last, last
-	case now > backup.Time+believedFor.Milliseconds():
-		index, leftOff = max(last, versionAt(backup.Time)), last
-	}
-	at := Genesis(history, EntryID{backup.GetTerm() + 1, index}, founders)
-	at.LeftOff = leftOff
+// The restoring machine's clock has no part in it, since one wrong clock could put the version ahead of the true time, and
+// so above a later restore's. The history's first leader skips by the majority's clock, before any call is decided.
+func Refound(history uint64, backup *nodev1.Position, above uint64, founders []*nodev1.Member) *nodev1.Position {
+	last := backup.GetIndex() + backup.GetSkipped()
+	at := Genesis(history, EntryID{backup.GetTerm() + 1, max(last, above+1)}, founders)
+	at.LeftOff = last
 	logtime.Restore(at, backup)
 	return at
 }
@@ -84,7 +75,7 @@ func (r *Replica) recovery() *nodev1.Recovery {
 	}
 	now := r.now.Wall / int64(time.Millisecond)
 	recovered := !r.mostAreCurrent() && (restarted(nil) || len(r.voters(restarted)) > 0)
-	// A restore went by one machine's clock, and ours is the majority's. If that one was behind, an earlier restore may be above it.
+	// An older release's restore went by one machine's clock, and ours is the majority's. If that one was behind, an earlier restore may be above it.
 	restored := r.decided.GetTimekeeping().GetRestored() && VersionAfter(r.decided.Position, now) == versionAt(now) &&
 		r.decided.Index+r.decided.Skipped < versionAt(now-time.Minute.Milliseconds())
 	leftToUs := r.decided.GetLeftOff() != 0 && r.decided.Resumed == 0 // by Refound

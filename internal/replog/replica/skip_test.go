@@ -233,15 +233,15 @@ func TestASecondRestoreGoesOnAboveTheFirstThoughItsMachinesClockIsBehind(t *test
 }
 
 // The backup's version goes by the time, so even a margin above it would be ahead of the true time.
-func TestARestoreOnAMachineWhoseClockIsWrongLeavesRoomForTheNext(t *testing.T) {
+func TestEachRestoreOfAFreshBackupLeavesRoomForTheNext(t *testing.T) {
 	w := startChangingWorld(t, "a b c")
 	w.play("kill a b c", "start a b c", "run 5s")
 	backup := w.node("a").disk.position
-	for i, behind := range []time.Duration{time.Hour, 0, time.Minute, 24 * time.Hour, 0, -time.Hour, -time.Hour, 0, -365 * 24 * time.Hour, 0} {
+	for i := range 10 {
 		w.play("run 2s")
 		reached := w.version("b")
 		w.play("kill a b c", "wipe a b c")
-		w.node("a").disk.position = Refound(history+uint64(i), backup, (w.clock().Wall-int64(behind))/1e6, w.founders)
+		w.node("a").disk.position = Refound(history+uint64(i), backup, 0, w.founders)
 		w.applies = func(e Entry) {
 			if version := e.Index + e.Skipped; version <= reached {
 				t.Fatalf("the last history reached version %d, and restore %d uses %d", reached, i, version)
