@@ -135,7 +135,7 @@ func (s *Service) Traffic(ctx context.Context, _ *connect.Request[v1.TrafficRequ
 func (s *Service) addLastUse(keys ...*v1.KeyInfo) {
 	for _, k := range keys {
 		id, _ := policy.ParseKeyID(k.GetKey().GetId())
-		day, used, err := s.Archive.LastUse(id)
+		day, used, err := s.Archive.LastUse(id, k.GetCreatedAt().AsTime())
 		if k.LastUseUnknown = err != nil; used && err == nil {
 			k.LastUsed = timestamppb.New(day.Start())
 		}

@@ -4,7 +4,7 @@
 // a random id and only one writer, the process that began it, which saves it as a file with a rising version
 // (sheet.go). A period's usage is the sum of its sheets (query.go). Keepers copy from each other any file of which
 // they lack the latest version (copy.go). Copying replaces and never adds, so it can count nothing twice, whether a
-// disk is old, empty or restored. Keys' last uses are files too, which merge by taking the later day (keys.go).
+// disk is old, empty or restored. Keys' last uses are files too, which merge by taking the later day (keys.go, buckets.go).
 //
 // Gates send numbered parts, and keep each until the log has it (parts.go). A new version of a sheet begins as a
 // draft, which a majority of regions syncs (drafts.go). One command then names the drafts and the parts that are in
@@ -124,7 +124,7 @@ func (a *Archive) Run(ctx context.Context) error {
 	})
 	running.Go(func() {
 		for pause := keysPause(0); clock.Sleep(ctx, pause); {
-			size, err := a.keys.saveNext()
+			size, err := a.keys.saveNext(a.shortBuckets()...)
 			a.warn(err)
 			pause = keysPause(size)
 		}

@@ -52,10 +52,18 @@ type source struct {
 	// does not bring that file again, so it no longer counts as level.
 	losses uint64
 
-	caughtUp  bool           // a list has been copied while it was still fresh
-	listed    time.Time      // when the list came that is being copied, or zero while the next is awaited
-	versions  map[key]uint64 // of the sheets that it has listed
-	condition                // as of the last list that was copied
+	caughtUp  bool               // a list has been copied while it was still fresh
+	listed    time.Time          // when the list came that is being copied, or zero while the next is awaited
+	versions  map[key]uint64     // of the sheets that it has listed
+	sums      [keyBuckets]uint64 // of the buckets that it has listed
+	condition                    // as of the last list that was copied
+}
+
+func (s *source) has(f file) bool {
+	if f.kind == keyBucket {
+		return s.sums[f.number] == f.sum
+	}
+	return s.versions[f.key] >= f.version
 }
 
 func (s *source) isLevel(losses uint64) bool {
@@ -125,6 +133,9 @@ func (c *copier) follow(ctx context.Context, conn *link.Conn) {
 			c.sources[peer], peer.listed = true, listed
 			for _, f := range sheets {
 				peer.versions[f.key] = f.version
+			}
+			for _, f := range buckets {
+				peer.sums[f.number] = f.sum
 			}
 		})
 		if !c.fetchAll(ctx, conn, sheets) || !c.fetchAll(ctx, conn, buckets) {

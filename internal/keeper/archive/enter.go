@@ -47,6 +47,8 @@ type writer struct {
 	sheets map[period]*openSheet
 	offers sync.WaitGroup
 	lanes  proofLanes
+
+	shortSince [keyBuckets]time.Time // since when each bucket has been too small while this keeper was level; or zero
 }
 
 // A period finds an open sheet. Its id is itemized or zero.
@@ -188,7 +190,7 @@ func (w *writer) isSpread(f file, members []*nodev1.Member) bool {
 	has := map[string]bool{}
 	w.copier.update(func() {
 		for s := range w.copier.sources {
-			has[s.keeper] = has[s.keeper] || s.versions[f.key] >= f.version
+			has[s.keeper] = has[s.keeper] || s.has(f)
 		}
 	})
 	voters := slices.DeleteFunc(slices.Clone(members), func(m *nodev1.Member) bool { return !m.Voter })
@@ -225,11 +227,12 @@ func (w *writer) enter(ctx context.Context, adopted bool) (pause time.Duration) 
 		addDropped(t, v)
 		w.addClaims(t, v, claims)
 		w.addNodes(t, v, adopted)
+		w.addBuckets(t.command, v)
 	}) {
 		return shortestSavePause
 	}
 	c := t.command
-	if len(c.Runs)+len(c.Reporters)+len(c.Gone)+len(c.Merged) == 0 {
+	if len(c.Runs)+len(c.Reporters)+len(c.Gone)+len(c.Merged)+len(c.Buckets) == 0 {
 		w.failing.Store(false)
 		return shortestSavePause
 	}

@@ -180,12 +180,16 @@ func (u *lastUses) add(packed []byte) bool {
 }
 
 // saveNext merges the pending uses of the next bucket that has any into its file, and returns the size of that.
-func (u *lastUses) saveNext() (size int, err error) {
+// It passes over some buckets, whose uses go on waiting.
+func (u *lastUses) saveNext(passOver ...int64) (size int, err error) {
 	var uses []usage.KeyUse
 	u.mu.Lock()
 	u.saved = slices.DeleteFunc(u.saved, func(s savedUses) bool { return time.Since(s.at) > savedUsesKept })
 	for i := 0; i < keyBuckets && len(uses) == 0; i++ {
-		uses, u.next = slices.Clone(u.pending[u.next]), (u.next+1)%keyBuckets
+		if !slices.Contains(passOver, int64(u.next)) {
+			uses = slices.Clone(u.pending[u.next])
+		}
+		u.next = (u.next + 1) % keyBuckets
 	}
 	u.mu.Unlock()
 	if len(uses) == 0 {
@@ -283,10 +287,11 @@ func (u *lastUses) markUnsaved() {
 var errUsesUnknown = errors.New("this keeper may lack some keys' last uses")
 
 // LastUse returns the last day on which a key is known to have been used. It fails rather than say that a key
-// is unused, if the use may be in a file that is damaged or has not been copied.
-func (a *Archive) LastUse(id policy.KeyID) (day usage.Day, used bool, err error) {
+// is unused, if the use may be in a file that is damaged or has not been copied, or that was lost after the key was created.
+func (a *Archive) LastUse(id policy.KeyID, created time.Time) (day usage.Day, used bool, err error) {
 	want, losses := usage.NewKeyUse(id, 0), a.Losses()
 	whole := a.hasCaughtUp() && len(a.Silent()) == 0 && !slices.ContainsFunc(a.folder.unmended(), func(f file) bool { return f.key == bucketOf(want) })
+	whole = whole && !a.mayHaveLostUses(bucketOf(want).number, created)
 	err = a.folder.use(bucketOf(want), func(_ file, r checkedFile) (err error) {
 		sort.Search(int(r.size/usage.KeyUseSize), func(i int) bool {
 			var use usage.KeyUse

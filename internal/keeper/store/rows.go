@@ -59,7 +59,7 @@ const (
 	revocations    table = 'x' // key id → version; apart from keys, so that putting one needs no read
 	usageSheets    table = 'y' // 'h' or 'd', hour or day, id → SheetName
 	usageStreams   table = 'Y' // stream → the last part that is entered, the latest day of any
-	usageNodes     table = 'z' // 'k', name; or 'g', name, zero, start → UsageReporter
+	usageNodes     table = 'z' // 'k', name; or 'g', name, zero, start → UsageReporter. 'b', number → UsesBucket
 	endOfTables    table = 0x7f
 )
 

@@ -69,6 +69,15 @@ func (r *reader) UsageEntered(stream uint64) uint64 {
 	return r.readNumber(usageStreams.row(number(stream)))
 }
 
+func bucketRow(bucket int64) []byte { return usageNodes.row([]byte("b"), number(bucket)) }
+
+// UsesBucket returns the row of a file of last uses, which is empty if the log has not heard of it.
+func (r *reader) UsesBucket(bucket int64) *nodev1.UsesBucket {
+	row := &nodev1.UsesBucket{Number: bucket}
+	r.read(bucketRow(bucket), row)
+	return row
+}
+
 // UsageKeeper returns the row of a keeper, or nil.
 func (r *reader) UsageKeeper(name string) *nodev1.UsageReporter {
 	return r.usageReporter(&nodev1.UsageReporter{Name: name, Keeper: true})
@@ -236,12 +245,22 @@ func (t *txn) usage(author *nodev1.Author, c *nodev1.UsageCommand) Result {
 			}
 		}
 	}
+	for _, b := range c.Buckets {
+		t.noteBucket(b)
+	}
 	t.sweepUsage()
 	if c.Note == "" {
 		return Result{Version: t.head.Version}
 	}
 	t.writeOff(c)
 	return t.addToAudit(author, "", c.Note)
+}
+
+// noteBucket takes a larger size, or a loss, after which the size begins again.
+func (t *txn) noteBucket(news *nodev1.UsesBucket) {
+	if row := t.UsesBucket(news.Number); news.LostAt > row.LostAt || news.LostAt == row.LostAt && news.Bytes > row.Bytes {
+		t.put(bucketRow(news.Number), news)
+	}
 }
 
 // advanceStream raises a stream's row. That lasts until its latest day expires, since until then an old disk could bring its parts again.

@@ -1005,7 +1005,9 @@ type UsageCommand struct {
 	Lost          []*SheetName     `protobuf:"bytes,9,rep,name=lost,proto3" json:"lost,omitempty"`
 	LostReporters []*UsageReporter `protobuf:"bytes,10,rep,name=lost_reporters,json=lostReporters,proto3" json:"lost_reporters,omitempty"`
 	// What that is, for the audit trail.
-	Note          string `protobuf:"bytes,11,opt,name=note,proto3" json:"note,omitempty"`
+	Note string `protobuf:"bytes,11,opt,name=note,proto3" json:"note,omitempty"`
+	// Since format 9.
+	Buckets       []*UsesBucket `protobuf:"bytes,500,rep,name=buckets,proto3" json:"buckets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1124,6 +1126,76 @@ func (x *UsageCommand) GetNote() string {
 	return ""
 }
 
+func (x *UsageCommand) GetBuckets() []*UsesBucket {
+	if x != nil {
+		return x.Buckets
+	}
+	return nil
+}
+
+// UsesBucket is the store's row for one file of keys' last uses. Such a file only grows, so a smaller one lacks some.
+type UsesBucket struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Number int64                  `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	// The size of a file that a majority of regions had.
+	Bytes int64 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// When every copy was last found to be smaller, in Unix milliseconds; or zero.
+	LostAt        int64 `protobuf:"varint,3,opt,name=lost_at,json=lostAt,proto3" json:"lost_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsesBucket) Reset() {
+	*x = UsesBucket{}
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsesBucket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsesBucket) ProtoMessage() {}
+
+func (x *UsesBucket) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsesBucket.ProtoReflect.Descriptor instead.
+func (*UsesBucket) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *UsesBucket) GetNumber() int64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *UsesBucket) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *UsesBucket) GetLostAt() int64 {
+	if x != nil {
+		return x.LostAt
+	}
+	return 0
+}
+
 // UsageRun is some parts of one stream, each of which follows the one before.
 type UsageRun struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1140,7 +1212,7 @@ type UsageRun struct {
 
 func (x *UsageRun) Reset() {
 	*x = UsageRun{}
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[15]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1224,7 @@ func (x *UsageRun) String() string {
 func (*UsageRun) ProtoMessage() {}
 
 func (x *UsageRun) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[15]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1237,7 @@ func (x *UsageRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRun.ProtoReflect.Descriptor instead.
 func (*UsageRun) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{15}
+	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *UsageRun) GetStream() uint64 {
@@ -1222,7 +1294,7 @@ type SheetName struct {
 
 func (x *SheetName) Reset() {
 	*x = SheetName{}
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[16]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1306,7 @@ func (x *SheetName) String() string {
 func (*SheetName) ProtoMessage() {}
 
 func (x *SheetName) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[16]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1319,7 @@ func (x *SheetName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SheetName.ProtoReflect.Descriptor instead.
 func (*SheetName) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{16}
+	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SheetName) GetHourly() bool {
@@ -1345,7 +1417,7 @@ type UsageReporter struct {
 
 func (x *UsageReporter) Reset() {
 	*x = UsageReporter{}
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[17]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1429,7 @@ func (x *UsageReporter) String() string {
 func (*UsageReporter) ProtoMessage() {}
 
 func (x *UsageReporter) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[17]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1442,7 @@ func (x *UsageReporter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageReporter.ProtoReflect.Descriptor instead.
 func (*UsageReporter) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{17}
+	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *UsageReporter) GetName() string {
@@ -1521,7 +1593,7 @@ type WrittenOff struct {
 
 func (x *WrittenOff) Reset() {
 	*x = WrittenOff{}
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[18]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1605,7 @@ func (x *WrittenOff) String() string {
 func (*WrittenOff) ProtoMessage() {}
 
 func (x *WrittenOff) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[18]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1618,7 @@ func (x *WrittenOff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrittenOff.ProtoReflect.Descriptor instead.
 func (*WrittenOff) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{18}
+	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WrittenOff) GetFrom() int64 {
@@ -1589,7 +1661,7 @@ type OwedPart struct {
 
 func (x *OwedPart) Reset() {
 	*x = OwedPart{}
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[19]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1601,7 +1673,7 @@ func (x *OwedPart) String() string {
 func (*OwedPart) ProtoMessage() {}
 
 func (x *OwedPart) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[19]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1614,7 +1686,7 @@ func (x *OwedPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwedPart.ProtoReflect.Descriptor instead.
 func (*OwedPart) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{19}
+	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *OwedPart) GetStream() uint64 {
@@ -1649,7 +1721,7 @@ type HeldUsage struct {
 
 func (x *HeldUsage) Reset() {
 	*x = HeldUsage{}
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[20]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1661,7 +1733,7 @@ func (x *HeldUsage) String() string {
 func (*HeldUsage) ProtoMessage() {}
 
 func (x *HeldUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[20]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1674,7 +1746,7 @@ func (x *HeldUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldUsage.ProtoReflect.Descriptor instead.
 func (*HeldUsage) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{20}
+	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *HeldUsage) GetParts() []*UsagePart {
@@ -1704,7 +1776,7 @@ type Roster struct {
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[21]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +1788,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[21]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,7 +1801,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{21}
+	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Roster) GetHistory() uint64 {
@@ -1775,7 +1847,7 @@ type LastClaim struct {
 
 func (x *LastClaim) Reset() {
 	*x = LastClaim{}
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[22]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1787,7 +1859,7 @@ func (x *LastClaim) String() string {
 func (*LastClaim) ProtoMessage() {}
 
 func (x *LastClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_usage_proto_msgTypes[22]
+	mi := &file_tollgate_node_v1_usage_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1800,7 +1872,7 @@ func (x *LastClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastClaim.ProtoReflect.Descriptor instead.
 func (*LastClaim) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{22}
+	return file_tollgate_node_v1_usage_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LastClaim) GetGate() string {
@@ -1932,7 +2004,7 @@ const file_tollgate_node_v1_usage_proto_rawDesc = "" +
 	"\fArchiveChunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"\x0e\n" +
-	"\fDraftReceipt\"\x96\x04\n" +
+	"\fDraftReceipt\"\xcf\x04\n" +
 	"\fUsageCommand\x123\n" +
 	"\x06drafts\x18\x01 \x03(\v2\x1b.tollgate.node.v1.SheetNameR\x06drafts\x12.\n" +
 	"\x04runs\x18\x02 \x03(\v2\x1a.tollgate.node.v1.UsageRunR\x04runs\x12\x14\n" +
@@ -1946,7 +2018,13 @@ const file_tollgate_node_v1_usage_proto_rawDesc = "" +
 	"\x04lost\x18\t \x03(\v2\x1b.tollgate.node.v1.SheetNameR\x04lost\x12F\n" +
 	"\x0elost_reporters\x18\n" +
 	" \x03(\v2\x1f.tollgate.node.v1.UsageReporterR\rlostReporters\x12\x12\n" +
-	"\x04note\x18\v \x01(\tR\x04note\"x\n" +
+	"\x04note\x18\v \x01(\tR\x04note\x127\n" +
+	"\abuckets\x18\xf4\x03 \x03(\v2\x1c.tollgate.node.v1.UsesBucketR\abuckets\"S\n" +
+	"\n" +
+	"UsesBucket\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x03R\x06number\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x17\n" +
+	"\alost_at\x18\x03 \x01(\x03R\x06lostAt\"x\n" +
 	"\bUsageRun\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x06R\x06stream\x12\x18\n" +
 	"\afollows\x18\x02 \x01(\x04R\afollows\x12\x14\n" +
@@ -2024,7 +2102,7 @@ func file_tollgate_node_v1_usage_proto_rawDescGZIP() []byte {
 	return file_tollgate_node_v1_usage_proto_rawDescData
 }
 
-var file_tollgate_node_v1_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_tollgate_node_v1_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_tollgate_node_v1_usage_proto_goTypes = []any{
 	(*UsageTicket)(nil),      // 0: tollgate.node.v1.UsageTicket
 	(*UsageReport)(nil),      // 1: tollgate.node.v1.UsageReport
@@ -2041,51 +2119,53 @@ var file_tollgate_node_v1_usage_proto_goTypes = []any{
 	(*ArchiveChunk)(nil),     // 12: tollgate.node.v1.ArchiveChunk
 	(*DraftReceipt)(nil),     // 13: tollgate.node.v1.DraftReceipt
 	(*UsageCommand)(nil),     // 14: tollgate.node.v1.UsageCommand
-	(*UsageRun)(nil),         // 15: tollgate.node.v1.UsageRun
-	(*SheetName)(nil),        // 16: tollgate.node.v1.SheetName
-	(*UsageReporter)(nil),    // 17: tollgate.node.v1.UsageReporter
-	(*WrittenOff)(nil),       // 18: tollgate.node.v1.WrittenOff
-	(*OwedPart)(nil),         // 19: tollgate.node.v1.OwedPart
-	(*HeldUsage)(nil),        // 20: tollgate.node.v1.HeldUsage
-	(*Roster)(nil),           // 21: tollgate.node.v1.Roster
-	(*LastClaim)(nil),        // 22: tollgate.node.v1.LastClaim
-	nil,                      // 23: tollgate.node.v1.Activity.DecisionsEntry
-	nil,                      // 24: tollgate.node.v1.RegionActivity.PerSecondEntry
-	(*v1.RefusedTenant)(nil), // 25: tollgate.v1.RefusedTenant
+	(*UsesBucket)(nil),       // 15: tollgate.node.v1.UsesBucket
+	(*UsageRun)(nil),         // 16: tollgate.node.v1.UsageRun
+	(*SheetName)(nil),        // 17: tollgate.node.v1.SheetName
+	(*UsageReporter)(nil),    // 18: tollgate.node.v1.UsageReporter
+	(*WrittenOff)(nil),       // 19: tollgate.node.v1.WrittenOff
+	(*OwedPart)(nil),         // 20: tollgate.node.v1.OwedPart
+	(*HeldUsage)(nil),        // 21: tollgate.node.v1.HeldUsage
+	(*Roster)(nil),           // 22: tollgate.node.v1.Roster
+	(*LastClaim)(nil),        // 23: tollgate.node.v1.LastClaim
+	nil,                      // 24: tollgate.node.v1.Activity.DecisionsEntry
+	nil,                      // 25: tollgate.node.v1.RegionActivity.PerSecondEntry
+	(*v1.RefusedTenant)(nil), // 26: tollgate.v1.RefusedTenant
 }
 var file_tollgate_node_v1_usage_proto_depIdxs = []int32{
 	8,  // 0: tollgate.node.v1.UsageReport.activity:type_name -> tollgate.node.v1.Activity
 	2,  // 1: tollgate.node.v1.UsageReport.parts:type_name -> tollgate.node.v1.UsagePart
 	3,  // 2: tollgate.node.v1.UsageReport.streams:type_name -> tollgate.node.v1.UsageMark
 	4,  // 3: tollgate.node.v1.UsageReport.claim:type_name -> tollgate.node.v1.UsageClaim
-	16, // 4: tollgate.node.v1.UsageClaim.sample:type_name -> tollgate.node.v1.SheetName
+	17, // 4: tollgate.node.v1.UsageClaim.sample:type_name -> tollgate.node.v1.SheetName
 	3,  // 5: tollgate.node.v1.UsageReceipt.entered:type_name -> tollgate.node.v1.UsageMark
 	3,  // 6: tollgate.node.v1.UsageReceipt.held:type_name -> tollgate.node.v1.UsageMark
-	16, // 7: tollgate.node.v1.UsageReceipt.sample:type_name -> tollgate.node.v1.SheetName
+	17, // 7: tollgate.node.v1.UsageReceipt.sample:type_name -> tollgate.node.v1.SheetName
 	1,  // 8: tollgate.node.v1.UnreportedUsage.reports:type_name -> tollgate.node.v1.UsageReport
-	23, // 9: tollgate.node.v1.Activity.decisions:type_name -> tollgate.node.v1.Activity.DecisionsEntry
-	25, // 10: tollgate.node.v1.Activity.most_refused:type_name -> tollgate.v1.RefusedTenant
-	24, // 11: tollgate.node.v1.RegionActivity.per_second:type_name -> tollgate.node.v1.RegionActivity.PerSecondEntry
-	25, // 12: tollgate.node.v1.RegionActivity.most_refused:type_name -> tollgate.v1.RefusedTenant
-	16, // 13: tollgate.node.v1.UsageCommand.drafts:type_name -> tollgate.node.v1.SheetName
-	15, // 14: tollgate.node.v1.UsageCommand.runs:type_name -> tollgate.node.v1.UsageRun
-	16, // 15: tollgate.node.v1.UsageCommand.adopted:type_name -> tollgate.node.v1.SheetName
+	24, // 9: tollgate.node.v1.Activity.decisions:type_name -> tollgate.node.v1.Activity.DecisionsEntry
+	26, // 10: tollgate.node.v1.Activity.most_refused:type_name -> tollgate.v1.RefusedTenant
+	25, // 11: tollgate.node.v1.RegionActivity.per_second:type_name -> tollgate.node.v1.RegionActivity.PerSecondEntry
+	26, // 12: tollgate.node.v1.RegionActivity.most_refused:type_name -> tollgate.v1.RefusedTenant
+	17, // 13: tollgate.node.v1.UsageCommand.drafts:type_name -> tollgate.node.v1.SheetName
+	16, // 14: tollgate.node.v1.UsageCommand.runs:type_name -> tollgate.node.v1.UsageRun
+	17, // 15: tollgate.node.v1.UsageCommand.adopted:type_name -> tollgate.node.v1.SheetName
 	3,  // 16: tollgate.node.v1.UsageCommand.adopted_marks:type_name -> tollgate.node.v1.UsageMark
-	17, // 17: tollgate.node.v1.UsageCommand.reporters:type_name -> tollgate.node.v1.UsageReporter
-	16, // 18: tollgate.node.v1.UsageCommand.lost:type_name -> tollgate.node.v1.SheetName
-	17, // 19: tollgate.node.v1.UsageCommand.lost_reporters:type_name -> tollgate.node.v1.UsageReporter
-	19, // 20: tollgate.node.v1.UsageReporter.owed:type_name -> tollgate.node.v1.OwedPart
-	16, // 21: tollgate.node.v1.UsageReporter.sample:type_name -> tollgate.node.v1.SheetName
-	18, // 22: tollgate.node.v1.UsageReporter.written_off:type_name -> tollgate.node.v1.WrittenOff
-	2,  // 23: tollgate.node.v1.HeldUsage.parts:type_name -> tollgate.node.v1.UsagePart
-	22, // 24: tollgate.node.v1.HeldUsage.stopped:type_name -> tollgate.node.v1.LastClaim
-	17, // 25: tollgate.node.v1.Roster.gates:type_name -> tollgate.node.v1.UsageReporter
-	3,  // 26: tollgate.node.v1.LastClaim.streams:type_name -> tollgate.node.v1.UsageMark
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	18, // 17: tollgate.node.v1.UsageCommand.reporters:type_name -> tollgate.node.v1.UsageReporter
+	17, // 18: tollgate.node.v1.UsageCommand.lost:type_name -> tollgate.node.v1.SheetName
+	18, // 19: tollgate.node.v1.UsageCommand.lost_reporters:type_name -> tollgate.node.v1.UsageReporter
+	15, // 20: tollgate.node.v1.UsageCommand.buckets:type_name -> tollgate.node.v1.UsesBucket
+	20, // 21: tollgate.node.v1.UsageReporter.owed:type_name -> tollgate.node.v1.OwedPart
+	17, // 22: tollgate.node.v1.UsageReporter.sample:type_name -> tollgate.node.v1.SheetName
+	19, // 23: tollgate.node.v1.UsageReporter.written_off:type_name -> tollgate.node.v1.WrittenOff
+	2,  // 24: tollgate.node.v1.HeldUsage.parts:type_name -> tollgate.node.v1.UsagePart
+	23, // 25: tollgate.node.v1.HeldUsage.stopped:type_name -> tollgate.node.v1.LastClaim
+	18, // 26: tollgate.node.v1.Roster.gates:type_name -> tollgate.node.v1.UsageReporter
+	3,  // 27: tollgate.node.v1.LastClaim.streams:type_name -> tollgate.node.v1.UsageMark
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_usage_proto_init() }
@@ -2094,15 +2174,15 @@ func file_tollgate_node_v1_usage_proto_init() {
 		return
 	}
 	file_tollgate_node_v1_usage_proto_msgTypes[4].OneofWrappers = []any{}
-	file_tollgate_node_v1_usage_proto_msgTypes[17].OneofWrappers = []any{}
-	file_tollgate_node_v1_usage_proto_msgTypes[22].OneofWrappers = []any{}
+	file_tollgate_node_v1_usage_proto_msgTypes[18].OneofWrappers = []any{}
+	file_tollgate_node_v1_usage_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_usage_proto_rawDesc), len(file_tollgate_node_v1_usage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
