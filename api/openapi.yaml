@@ -785,6 +785,11 @@ components:
           items:
             type: string
           type: array
+        sha256:
+          description: |-
+            All 64 hex digits of the key's SHA-256. A token with `proves_keys` must send it with a new key. If an operator sends it, and
+            it shows that such a token claimed and revoked this id without having the key, that revocation is void. Reads leave it out.
+          type: string
         tenant:
           type: string
       type: object
@@ -1776,6 +1781,11 @@ components:
           type: string
         name:
           type: string
+        provesKeys:
+          description: |-
+            For ROLE_TENANT only. It must send `sha256` with each new key, so it cannot spoil a key of which it knows only the id.
+            That is off by default, since clients that send only ids must go on working. Set it for a tenant that you do not trust.
+          type: boolean
         role:
           $ref: '#/components/schemas/Role'
         tenant:
@@ -1921,6 +1931,9 @@ components:
       properties:
         actor:
           type: string
+        provesKeys:
+          description: As in a Token.
+          type: boolean
         role:
           $ref: '#/components/schemas/Role'
         tenant:

@@ -40,6 +40,9 @@ func ID(key string) string {
 	return hex.EncodeToString(sum[:16])
 }
 
+// SHA256 returns all 64 hex digits of a key's SHA-256, for a token that must prove its keys.
+func SHA256(key string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(key))) }
+
 // Hint returns the last four characters of a generated key, which are part of its checksum.
 func Hint(key string) string { return key[max(len(key)-4, 0):] }
 

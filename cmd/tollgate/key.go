@@ -77,6 +77,15 @@ func putKey(k *tollgatev1.Key) *tollgatev1.Change {
 	return &tollgatev1.Change{Kind: &tollgatev1.Change_PutKey{PutKey: k}}
 }
 
+// proofOf returns a new key's SHA-256 if the token must send that. A cluster in format 8 would refuse it.
+func (c *cli) proofOf(cmd *cobra.Command, key policy.Key) string {
+	who, _ := adminclient.Call(cmd.Context(), c.admin, adminclient.API.WhoAmI, new(tollgatev1.WhoAmIRequest)) // the edit reports any failure
+	if who.GetProvesKeys() {
+		return apikey.SHA256(key.Reveal())
+	}
+	return ""
+}
+
 func expireKey(e *tollgatev1.KeyExpiry) *tollgatev1.Change {
 	return &tollgatev1.Change{Kind: &tollgatev1.Change_ExpireKey{ExpireKey: e}}
 }
@@ -97,7 +106,7 @@ func (c *cli) keyCreate() *cobra.Command {
 			}
 			key := policy.NewKey(args[0])
 			id := key.ID().String()
-			version, err := c.save(cmd, putKey(&tollgatev1.Key{Id: id, Tenant: args[0], Scopes: scopes, ExpiresAt: at, Name: name, Hint: apikey.Hint(key.Reveal())}))
+			version, err := c.save(cmd, putKey(&tollgatev1.Key{Id: id, Tenant: args[0], Scopes: scopes, ExpiresAt: at, Name: name, Hint: apikey.Hint(key.Reveal()), Sha256: c.proofOf(cmd, key)}))
 			if err != nil {
 				return err
 			}
@@ -143,7 +152,7 @@ The rules and limits that name the old key bind the new one too, and a limit kee
 		expiry := &tollgatev1.KeyExpiry{Id: old.GetId(), ExpiresAt: oldEnd, KeepSooner: true} // it may have been expired since the read
 		next := &tollgatev1.Key{
 			Id: id, Tenant: old.GetTenant(), Scopes: old.GetScopes(), IfSameScopes: true,
-			ExpiresAt: newEnd, Replaces: old.GetId(), Name: old.GetName(), Hint: apikey.Hint(key.Reveal()),
+			ExpiresAt: newEnd, Replaces: old.GetId(), Name: old.GetName(), Hint: apikey.Hint(key.Reveal()), Sha256: c.proofOf(cmd, key),
 		}
 		version, err := c.save(cmd, expireKey(expiry), putKey(next))
 		if adminclient.IsTooNew(err) && !adminclient.IsUnknown(err) { // until an upgrade is finished, the log cannot check the scopes

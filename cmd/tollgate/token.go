@@ -57,6 +57,9 @@ func (c *cli) tokenCreate() *cobra.Command {
 	cmd.RegisterFlagCompletionFunc("role", cobra.FixedCompletions([]string{"read", "revoke", "on-call", "tenant", "admin"}, cobra.ShellCompDirectiveNoFileComp))
 	c.tenantFlag(cmd, &token.Tenant, "the tenant, for the role tenant")
 	cmd.Flags().StringVar(&expires, "expires", "never", expiryForms)
+	// With this, a tenant cannot spoil another's key by revoking its id first. It is off because clients that put keys by their
+	// ids alone would be refused. Turn it on for a tenant that may learn others' ids (journal/bugs/k14-claimed-id.md).
+	cmd.Flags().BoolVar(&token.ProvesKeys, "prove-keys", false, "for the role tenant: it must send each new key's whole SHA-256")
 	return cmd
 }
 

@@ -24,12 +24,13 @@ func (r keyRow) expired(nowMillis int64) bool {
 	return expiry != 0 && nowMillis >= expiry*1000
 }
 
-// put returns the row with a new profile and expiry. Nothing clears a revocation.
+// put returns the row with a new profile and expiry. It clears no revocation.
 func (r keyRow) put(profile, expiry uint32) keyRow {
 	return keyRow{r[0]&revokedBit | uint64(profile)<<32 | uint64(expiry)}
 }
 
-func (r keyRow) revoke() keyRow { return keyRow{r[0] | revokedBit} }
+func (r keyRow) revoke() keyRow    { return keyRow{r[0] | revokedBit} }
+func (r keyRow) reinstate() keyRow { return keyRow{r[0] &^ revokedBit} }
 
 // A sessionRow is the expiry in Unix milliseconds, then the id of the key that made the session.
 type sessionRow [3]uint64

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"math"
@@ -147,7 +148,7 @@ func validate(c *tollgatev1.Change) (kind string, err error) {
 	case *tollgatev1.Change_PutKey:
 		k := c.PutKey
 		return ".putKey", first(validKeyID("id", k.GetId()), validName("tenant", k.GetTenant()),
-			validScopes(k.GetScopes()), validExpiry(k.GetExpiresAt()), validReplaces(k),
+			validScopes(k.GetScopes()), validExpiry(k.GetExpiresAt()), validReplaces(k), validSHA256(k),
 			validLabel("name", k.GetName(), MaxName), validLabel("hint", k.GetHint(), MaxHint))
 	case *tollgatev1.Change_RevokeKey:
 		return ".revokeKey", validKeyID("id", c.RevokeKey.GetId())
@@ -315,6 +316,14 @@ func validNarrowing(l *tollgatev1.Limit) error {
 		if err != nil || path.Text != longer {
 			return fmt.Errorf("pathPrefix: no normalised path begins with %.80q; write it decoded and with no query, as in /v1/charges", prefix)
 		}
+	}
+	return nil
+}
+
+func validSHA256(k *tollgatev1.Key) error {
+	sum, err := hex.DecodeString(k.GetSha256())
+	if k.GetSha256() != "" && (err != nil || len(sum) != 2*IDSize || !strings.EqualFold(k.Sha256[:2*IDSize], k.GetId())) {
+		return field("sha256", errors.New("write all 64 hex digits of the key's SHA-256, which begin with its id"))
 	}
 	return nil
 }

@@ -3734,7 +3734,10 @@ type Token struct {
 	// Unset means never.
 	ExpiresAt *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	// The version that created it. Set by the keeper.
-	Version       uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
+	// For ROLE_TENANT only. It must send `sha256` with each new key, so it cannot spoil a key of which it knows only the id.
+	// That is off by default, since clients that send only ids must go on working. Set it for a tenant that you do not trust.
+	ProvesKeys    bool `protobuf:"varint,6,opt,name=proves_keys,json=provesKeys,proto3" json:"proves_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3802,6 +3805,13 @@ func (x *Token) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *Token) GetProvesKeys() bool {
+	if x != nil {
+		return x.ProvesKeys
+	}
+	return false
 }
 
 type CreateTokenRequest struct {
@@ -4130,10 +4140,12 @@ func (*WhoAmIRequest) Descriptor() ([]byte, []int) {
 }
 
 type WhoAmIResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Actor         string                 `protobuf:"bytes,1,opt,name=actor,proto3" json:"actor,omitempty"`
-	Role          Role                   `protobuf:"varint,2,opt,name=role,proto3,enum=tollgate.v1.Role" json:"role,omitempty"`
-	Tenant        string                 `protobuf:"bytes,3,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Actor  string                 `protobuf:"bytes,1,opt,name=actor,proto3" json:"actor,omitempty"`
+	Role   Role                   `protobuf:"varint,2,opt,name=role,proto3,enum=tollgate.v1.Role" json:"role,omitempty"`
+	Tenant string                 `protobuf:"bytes,3,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// As in a Token.
+	ProvesKeys    bool `protobuf:"varint,4,opt,name=proves_keys,json=provesKeys,proto3" json:"proves_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4187,6 +4199,13 @@ func (x *WhoAmIResponse) GetTenant() string {
 		return x.Tenant
 	}
 	return ""
+}
+
+func (x *WhoAmIResponse) GetProvesKeys() bool {
+	if x != nil {
+		return x.ProvesKeys
+	}
+	return false
 }
 
 type AddMemberRequest struct {
@@ -5614,14 +5633,16 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\factor_tenant\x18\x0e \x01(\tR\vactorTenant\x12\x16\n" +
 	"\x06undoes\x18\x0f \x01(\x04R\x06undoes\x12;\n" +
 	"\vlatest_time\x18\x10 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
-	"latestTime\"\xaf\x01\n" +
+	"latestTime\"\xd0\x01\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x11.tollgate.v1.RoleR\x04role\x12\x16\n" +
 	"\x06tenant\x18\x03 \x01(\tR\x06tenant\x129\n" +
 	"\n" +
 	"expires_at\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x12\x18\n" +
-	"\aversion\x18\x05 \x01(\x04R\aversion\">\n" +
+	"\aversion\x18\x05 \x01(\x04R\aversion\x12\x1f\n" +
+	"\vproves_keys\x18\x06 \x01(\bR\n" +
+	"provesKeys\">\n" +
 	"\x12CreateTokenRequest\x12(\n" +
 	"\x05token\x18\x01 \x01(\v2\x12.tollgate.v1.TokenR\x05token\"G\n" +
 	"\x13CreateTokenResponse\x12\x16\n" +
@@ -5638,11 +5659,13 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\x12ListTokensResponse\x12*\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x12.tollgate.v1.TokenR\x06tokens\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x0f\n" +
-	"\rWhoAmIRequest\"e\n" +
+	"\rWhoAmIRequest\"\x86\x01\n" +
 	"\x0eWhoAmIResponse\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12%\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x11.tollgate.v1.RoleR\x04role\x12\x16\n" +
-	"\x06tenant\x18\x03 \x01(\tR\x06tenant\"@\n" +
+	"\x06tenant\x18\x03 \x01(\tR\x06tenant\x12\x1f\n" +
+	"\vproves_keys\x18\x04 \x01(\bR\n" +
+	"provesKeys\"@\n" +
 	"\x10AddMemberRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x13\n" +

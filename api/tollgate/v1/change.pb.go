@@ -508,7 +508,10 @@ type Key struct {
 	IfSameScopes bool `protobuf:"varint,80,opt,name=if_same_scopes,json=ifSameScopes,proto3" json:"if_same_scopes,omitempty"`
 	// The edit fails with `failed_precondition` unless the key is this tenant's already, has all of these scopes, and expires no sooner.
 	// Set it if you only mean to take something away from a key that you have read.
-	IfNoWider     bool `protobuf:"varint,280,opt,name=if_no_wider,json=ifNoWider,proto3" json:"if_no_wider,omitempty"`
+	IfNoWider bool `protobuf:"varint,280,opt,name=if_no_wider,json=ifNoWider,proto3" json:"if_no_wider,omitempty"`
+	// All 64 hex digits of the key's SHA-256. A token with `proves_keys` must send it with a new key. If an operator sends it, and
+	// it shows that such a token claimed and revoked this id without having the key, that revocation is void. Reads leave it out.
+	Sha256        string `protobuf:"bytes,500,opt,name=sha256,proto3" json:"sha256,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -604,6 +607,13 @@ func (x *Key) GetIfNoWider() bool {
 		return x.IfNoWider
 	}
 	return false
+}
+
+func (x *Key) GetSha256() string {
+	if x != nil {
+		return x.Sha256
+	}
+	return ""
 }
 
 type ScopeRef struct {
@@ -1458,7 +1468,7 @@ const file_tollgate_v1_change_proto_rawDesc = "" +
 	"\n" +
 	"_anonymous\"\x1b\n" +
 	"\tTenantRef\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\x8b\x02\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\xa4\x02\n" +
 	"\x03Key\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x16\n" +
@@ -1469,7 +1479,8 @@ const file_tollgate_v1_change_proto_rawDesc = "" +
 	"\x04name\x18\x06 \x01(\tR\x04name\x12\x12\n" +
 	"\x04hint\x18\a \x01(\tR\x04hint\x12$\n" +
 	"\x0eif_same_scopes\x18P \x01(\bR\fifSameScopes\x12\x1f\n" +
-	"\vif_no_wider\x18\x98\x02 \x01(\bR\tifNoWider\" \n" +
+	"\vif_no_wider\x18\x98\x02 \x01(\bR\tifNoWider\x12\x17\n" +
+	"\x06sha256\x18\xf4\x03 \x01(\tR\x06sha256\" \n" +
 	"\bScopeRef\x12\x14\n" +
 	"\x05scope\x18\x01 \x01(\tR\x05scope\"\x18\n" +
 	"\x06KeyRef\x12\x0e\n" +

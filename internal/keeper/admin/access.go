@@ -63,7 +63,8 @@ type caller struct {
 	token  []byte // the hash of a named token; nil for any other caller
 	secret string // as it was presented, so that it can be checked again later in the request
 
-	expires time.Time // of an ID token; zero for any other caller
+	provesKeys bool      // as its named token has it
+	expires    time.Time // of an ID token; zero for any other caller
 
 	// doneReading lets the caller's next request be read. Call it once this one is decoded; a second call does nothing.
 	doneReading func()
@@ -165,7 +166,7 @@ func (s *Service) callerWithToken(hash []byte) (caller, error) {
 	if t == nil || t.ExpiresAt != nil && !time.Unix(0, s.Clock.Now().Wall).Before(t.ExpiresAt.AsTime()) {
 		return caller{}, errToken()
 	}
-	return caller{actor: "token:" + t.Name, role: t.Role, tenant: t.Tenant, token: hash}, nil
+	return caller{actor: "token:" + t.Name, role: t.Role, tenant: t.Tenant, token: hash, provesKeys: t.ProvesKeys}, nil
 }
 
 // mortalOf returns a caller's token if that can end, and nil for the root token.

@@ -28,6 +28,8 @@ func (s *Service) CreateToken(ctx context.Context, req *connect.Request[v1.Creat
 		return nil, invalid("token.role: write ROLE_READ, ROLE_REVOKE, ROLE_ON_CALL, ROLE_TENANT or ROLE_ADMIN")
 	case (t.Role == roleTenant) != (t.Tenant != ""):
 		return nil, invalid("token.tenant: name a tenant for ROLE_TENANT, and for no other role")
+	case t.ProvesKeys && t.Role != roleTenant:
+		return nil, invalid("token.provesKeys: set it only for ROLE_TENANT")
 	case t.ExpiresAt != nil && !t.ExpiresAt.IsValid():
 		return nil, invalid("token.expiresAt: not a time")
 	}
@@ -58,7 +60,7 @@ func (s *Service) ListTokens(ctx context.Context, req *connect.Request[v1.ListTo
 // WhoAmI names the caller.
 func (s *Service) WhoAmI(ctx context.Context, _ *connect.Request[v1.WhoAmIRequest]) (*connect.Response[v1.WhoAmIResponse], error) {
 	who := callerOf(ctx)
-	return respond(&v1.WhoAmIResponse{Actor: who.actor, Role: who.role, Tenant: who.tenant}, nil)
+	return respond(&v1.WhoAmIResponse{Actor: who.actor, Role: who.role, Tenant: who.tenant, ProvesKeys: who.provesKeys}, nil)
 }
 
 // isTokenName keeps a secret that is pasted by mistake out of the log.

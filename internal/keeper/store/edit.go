@@ -43,6 +43,9 @@ func (t *txn) edit(author *nodev1.Author, e *nodev1.Edit) Result {
 	if r := t.vetOwnership(author.GetTenant(), e.Changes); r.Refusal != nil {
 		return r
 	}
+	if r := t.vetProofs(author, e.Changes); r.Refusal != nil {
+		return r
+	}
 	added := t.additions(author.GetTenant(), e.Changes, inherited)
 	if r := added.vet(); r.Refusal != nil {
 		return r
@@ -87,7 +90,8 @@ const maxKeyReads = 1000
 
 // mustRead reports whether a change depends on what its key is now.
 func mustRead(onlyTenant string, c *tollgatev1.Change) bool {
-	return c.GetExpireKey() != nil || c.GetPutKey().GetReplaces() != "" || c.GetPutKey().GetIfNoWider() || onlyTenant != "" && (c.GetPutKey() != nil || c.GetRevokeKey() != nil)
+	return c.GetExpireKey() != nil || c.GetPutKey().GetReplaces() != "" || c.GetPutKey().GetIfNoWider() || c.GetPutKey().GetSha256() != "" ||
+		onlyTenant != "" && (c.GetPutKey() != nil || c.GetRevokeKey() != nil)
 }
 
 // vet refuses changes that name a tenant or a key that does not exist, or a key that is not the author's.
@@ -193,6 +197,7 @@ func (t *txn) writeChange(onlyTenant string, c *tollgatev1.Change, u *nodev1.Upd
 		if !mustRead(onlyTenant, c) || !t.has(keys.row(id)) { // gates size their tables by this count
 			totals.Keys++
 		}
+		t.noteProof(onlyTenant, id, kind.PutKey, u)
 		former, _ := t.get(formerIDs.row(id))
 		t.putKey(id, t.profile(tenant, kind.PutKey.Scopes, former, u), expiryOf(kind.PutKey.ExpiresAt), u)
 	case *tollgatev1.Change_ExpireKey:
@@ -203,7 +208,7 @@ func (t *txn) writeChange(onlyTenant string, c *tollgatev1.Change, u *nodev1.Upd
 		}
 		t.putKey(id, profile.GetNumber(), expiry, u)
 	case *tollgatev1.Change_RevokeKey:
-		t.set(revocations.row(id), number(t.entry.Index))
+		t.set(revocations.row(id), append(number(t.entry.Index), t.claimOfRevoker(onlyTenant, id)...))
 		u.Revoked = append(u.Revoked, id...)
 	case *tollgatev1.Change_PutTenant:
 		t.putTenant(afterPut(t.Tenant(tenant), kind.PutTenant), u)

@@ -56,7 +56,8 @@ const (
 	tokenNames     table = 'U' // name → hash
 	reservations   table = 'v' // a reserved scope → nothing
 	pastRows       table = 'w' // a row's key, 0, version → what that row held before that edit; empty if it did not exist
-	revocations    table = 'x' // key id → version; apart from keys, so that putting one needs no read
+	keyClaims      table = 'W' // key id → a claim, as claims.go has it
+	revocations    table = 'x' // key id → version, and perhaps a claim; apart from keys, so that putting one needs no read
 	usageSheets    table = 'y' // 'h' or 'd', hour or day, id → SheetName
 	usageStreams   table = 'Y' // stream → the last part that is entered, the latest day of any
 	usageNodes     table = 'z' // 'k', name; or 'g', name, zero, start → UsageReporter. 'b', number → UsesBucket

@@ -28,7 +28,7 @@ const (
 // KeyState looks up an id. Many are fastest in ascending order.
 func (r *reader) KeyState(id []byte) KeyState {
 	switch {
-	case r.has(revocations.row(id)):
+	case r.has(revocations.row(id)) && r.claimBehindRevocation(id) == nil: // or another revocation would make it final
 		return KeyRevoked
 	case r.has(keys.row(id)):
 		return KeyLive

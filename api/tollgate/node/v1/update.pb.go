@@ -34,8 +34,10 @@ type Update struct {
 	Profiles []*Profile   `protobuf:"bytes,4,rep,name=profiles,proto3" json:"profiles,omitempty"`
 	Keys     *Keys        `protobuf:"bytes,5,opt,name=keys,proto3" json:"keys,omitempty"`
 	// Key ids, 16 bytes each.
-	Revoked []byte    `protobuf:"bytes,6,opt,name=revoked,proto3" json:"revoked,omitempty"`
-	Started *Sessions `protobuf:"bytes,7,opt,name=started,proto3" json:"started,omitempty"`
+	Revoked []byte `protobuf:"bytes,6,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	// Key ids whose revocations were void, since those who made them never had the keys. They come before `revoked`. Since format 9.
+	Reinstated []byte    `protobuf:"bytes,500,opt,name=reinstated,proto3" json:"reinstated,omitempty"`
+	Started    *Sessions `protobuf:"bytes,7,opt,name=started,proto3" json:"started,omitempty"`
 	// Session ids, 16 bytes each. They end after those in `started` begin.
 	Ended []byte `protobuf:"bytes,8,opt,name=ended,proto3" json:"ended,omitempty"`
 	// Ends every session that expires before this time. It is set when the log's time is put back.
@@ -118,6 +120,13 @@ func (x *Update) GetKeys() *Keys {
 func (x *Update) GetRevoked() []byte {
 	if x != nil {
 		return x.Revoked
+	}
+	return nil
+}
+
+func (x *Update) GetReinstated() []byte {
+	if x != nil {
+		return x.Reinstated
 	}
 	return nil
 }
@@ -427,14 +436,17 @@ var File_tollgate_node_v1_update_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_update_proto_rawDesc = "" +
 	"\n" +
-	"\x1dtollgate/node/v1/update.proto\x12\x10tollgate.node.v1\x1a\x1btollgate/node/v1/plan.proto\x1a\x18tollgate/v1/change.proto\"\xbb\x04\n" +
+	"\x1dtollgate/node/v1/update.proto\x12\x10tollgate.node.v1\x1a\x1btollgate/node/v1/plan.proto\x1a\x18tollgate/v1/change.proto\"\xdc\x04\n" +
 	"\x06Update\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x19\n" +
 	"\blog_time\x18\x02 \x01(\x03R\alogTime\x12-\n" +
 	"\achanges\x18\x03 \x03(\v2\x13.tollgate.v1.ChangeR\achanges\x125\n" +
 	"\bprofiles\x18\x04 \x03(\v2\x19.tollgate.node.v1.ProfileR\bprofiles\x12*\n" +
 	"\x04keys\x18\x05 \x01(\v2\x16.tollgate.node.v1.KeysR\x04keys\x12\x18\n" +
-	"\arevoked\x18\x06 \x01(\fR\arevoked\x124\n" +
+	"\arevoked\x18\x06 \x01(\fR\arevoked\x12\x1f\n" +
+	"\n" +
+	"reinstated\x18\xf4\x03 \x01(\fR\n" +
+	"reinstated\x124\n" +
 	"\astarted\x18\a \x01(\v2\x1a.tollgate.node.v1.SessionsR\astarted\x12\x14\n" +
 	"\x05ended\x18\b \x01(\fR\x05ended\x12!\n" +
 	"\fended_before\x18\x0f \x01(\x03R\vendedBefore\x12%\n" +
