@@ -113,7 +113,7 @@ A subject can sign in again. Clocks may differ, so the tokens that it is issued 
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		var changes []*tollgatev1.Change
 		for _, jti := range *jtis {
-			if strings.HasPrefix(jti, "eyJ") && jwt.HasShape([]byte(jti)) {
+			if looksLikeJWT(jti) {
 				return errors.New("nothing was revoked: --jti takes the claim of that name, and not the whole token")
 			}
 			changes = append(changes, revokeJWT(&tollgatev1.JwtRevocation{Issuer: args[0], Jti: jti}))
@@ -140,6 +140,8 @@ A subject can sign in again. Clocks may differ, so the tokens that it is issued 
 	}
 	return c.repeatable(cmd)
 }
+
+func looksLikeJWT(s string) bool { return strings.HasPrefix(s, "eyJ") && jwt.HasShape([]byte(s)) }
 
 func revokeJWT(r *tollgatev1.JwtRevocation) *tollgatev1.Change {
 	return &tollgatev1.Change{Kind: &tollgatev1.Change_RevokeJwt{RevokeJwt: r}}

@@ -41,6 +41,9 @@ func newKeyReader(cmd *cobra.Command) *keyReader {
 }
 
 func (k *keyReader) id(s string) (string, error) {
+	if looksLikeJWT(s) && (!k.raw || len(s) > policy.MaxKey) {
+		return "", errors.New("that looks like a JWT, and not a key: see `tollgate jwt revoke`, or `tollgate why` for one that was refused")
+	}
 	if k.raw || policy.IsGeneratedKey(s) {
 		id, err := keyfile.Hash(s)
 		return id.String(), err
