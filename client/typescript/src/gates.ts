@@ -327,7 +327,7 @@ function readAnswer({ status, headers, body }: Response): Answer {
   // Any server can answer 200, and only a gate's may let a call through.
   if (decision !== "allow" && decision !== "deny" && decision !== "limit" && decision !== "retry") throw new Error(`the answer, ${status}, is not a gate's`);
   const version = header("tollgate-version");
-  const tenant = header("tollgate-tenant");
+  const inUtf8 = (name: string) => header(name) && Buffer.from(header(name)!, "latin1").toString(); // Node reads a header as Latin-1, and a gate writes UTF-8
   const retryAfter = header("retry-after");
   return {
     allowed: decision === "allow",
@@ -335,9 +335,9 @@ function readAnswer({ status, headers, body }: Response): Answer {
     status,
     reason: header("tollgate-reason"),
     version: version === undefined ? undefined : BigInt(version),
-    tenant: tenant && Buffer.from(tenant, "latin1").toString(), // Node reads a header as Latin-1, and a gate writes UTF-8
+    tenant: inUtf8("tollgate-tenant"),
     sessionId: header("tollgate-session-id"),
-    keyId: header("tollgate-key-id"),
+    keyId: inUtf8("tollgate-key-id"),
     scopes: header("tollgate-scopes")?.split(" ").map(decodeURIComponent) ?? [],
     decisionId: header("tollgate-decision-id"),
     retryAfterSeconds: retryAfter === undefined ? undefined : Number(retryAfter),

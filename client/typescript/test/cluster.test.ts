@@ -71,7 +71,7 @@ test("a JWT stands for a key, and a bad credential is not taken for none", async
   const { tenant } = await customer(gates);
   const { publicKey, privateKey } = generateKeyPairSync("ed25519");
   const now = Math.floor(Date.now() / 1000);
-  const signed = [{ alg: "EdDSA" }, { iss: "ts", aud: "api", sub: "alice", scope: "read", iat: now, exp: now + 900 }].map((part) => Buffer.from(JSON.stringify(part)).toString("base64url")).join(".");
+  const signed = [{ alg: "EdDSA" }, { iss: "ts", aud: "api", sub: "zoë", scope: "read", iat: now, exp: now + 900 }].map((part) => Buffer.from(JSON.stringify(part)).toString("base64url")).join(".");
   const jwt = `${signed}.${sign(null, Buffer.from(signed), privateKey).toString("base64url")}`;
   const apply = async (request: Parameters<typeof admin.apply>[0]) => gates.observe((await admin.apply(request)).version);
   await apply({ changes: [
@@ -81,7 +81,7 @@ test("a JWT stands for a key, and a bad credential is not taken for none", async
   ] });
   t.after(() => admin.apply({ changes: [{ kind: { case: "putTenant", value: { id: "ts-public", anonymous: false } } }] }));
   const answer = await gates.check({ ...get, key: jwt });
-  assert.deepEqual([answer.tenant, answer.keyId, answer.scopes], [tenant, "ts/alice", ["read"]]);
+  assert.deepEqual([answer.tenant, answer.keyId, answer.scopes], [tenant, "ts/zoë", ["read"]]);
   assert.equal((await gates.check(get)).tenant, "ts-public");
   assert.equal((await gates.check({ ...get, key: jwt, minVersion: 1n })).tenant, tenant); // the client tests such a token with a call of its own
   for (const bad of [{ key: "" }, { authorization: "" }, { key: " " }]) assert.equal((await gates.check({ ...get, ...bad })).reason, "key_unknown");
@@ -95,7 +95,7 @@ test("a JWT stands for a key, and a bad credential is not taken for none", async
   };
   assert.deepEqual([await call({}), await call({ authorization: `Bearer ${jwt}` })], ["ts-public", tenant]);
   for (const bad of [{ authorization: "" }, { authorization: "Digest x" }, { authorization: "Bearer" }, { "x-api-key": "" }]) assert.equal(await call(bad), "key_unknown");
-  await apply({ changes: [{ kind: { case: "revokeJwt", value: { issuer: "ts", subject: "alice" } } }] });
+  await apply({ changes: [{ kind: { case: "revokeJwt", value: { issuer: "ts", subject: "zoë" } } }] });
   assert.equal(await call({ authorization: `Bearer ${jwt}` }), "key_revoked");
 });
 

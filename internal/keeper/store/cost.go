@@ -37,7 +37,7 @@ func Cost(c *nodev1.Command) time.Duration {
 	if c.GetFetchedKeys() != nil {
 		cost += issuerCost
 	}
-	tenants := map[string]bool{}
+	tenants, issuersRead := map[string]bool{}, map[string]bool{}
 	for i, change := range c.GetEdit().GetChanges() {
 		if tenant, _ := Subject(change); change.GetPutTenant() == nil {
 			tenants[tenant] = true
@@ -45,9 +45,12 @@ func Cost(c *nodev1.Command) time.Duration {
 		if readsKey(c.Author.GetTenant(), i, change) || change.GetPutKey() != nil && c.GetEdit().Undoes != 0 {
 			cost += keyReadCost
 		}
+		if r := change.GetRevokeJwt(); r != nil {
+			issuersRead[r.Issuer] = true
+		}
 		cost += changeCost(change)
 	}
-	return cost + times(len(tenants), rowCost)
+	return cost + times(len(tenants), rowCost) + times(len(issuersRead), keyReadCost)
 }
 
 func changeCost(c *tollgatev1.Change) time.Duration {
