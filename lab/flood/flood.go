@@ -27,9 +27,10 @@ import (
 // A Kind is what a flood consists of.
 type Kind string
 
-// The kinds. The first three go to the first region. All but CostlyEdits last until they are stopped.
+// The kinds. The first four go to the first region. All but CostlyEdits last until they are stopped.
 const (
 	RandomKeys        Kind = "random-keys"        // checks of keys that nobody has ever sent
+	ForgedTokens      Kind = "forged-tokens"      // checks of JWTs with wrong signatures
 	Sessions          Kind = "sessions"           // new sessions that last a second
 	SilentConnections Kind = "silent-connections" // to every port of a gate and a keeper
 	CostlyEdits       Kind = "costly-edits"       // 60,000 rules, sent to every keeper at once
@@ -37,7 +38,7 @@ const (
 )
 
 // Kinds lists every kind.
-var Kinds = []Kind{RandomKeys, Sessions, SilentConnections, CostlyEdits, AdminRequests}
+var Kinds = []Kind{RandomKeys, ForgedTokens, Sessions, SilentConnections, CostlyEdits, AdminRequests}
 
 // A Target is a cluster, with a tenant that the flood may fill with rules and a key for which it may create sessions.
 type Target struct {
@@ -59,7 +60,11 @@ func New(kind Kind, t Target) *Flood {
 	gate, keeper := region.Gates[0], region.Keepers[0]
 	switch kind {
 	case RandomKeys:
-		f.repeat(8, func(ctx context.Context) { f.checkRandomKeys(ctx, gate) })
+		f.repeat(8, func(ctx context.Context) {
+			f.checkMany(ctx, gate, func(c *batch.Call) { c.Key = []byte("key-" + rand.Text()) })
+		})
+	case ForgedTokens:
+		f.prepareForgeries(gate)
 	case Sessions:
 		f.repeat(1000, func(ctx context.Context) { f.createSession(ctx, gate) })
 	case SilentConnections:
@@ -105,8 +110,8 @@ func (f *Flood) repeat(workers int, work func(context.Context)) {
 	}
 }
 
-// checkRandomKeys sends 100,000 checks on one batch stream, a thousand at a time.
-func (f *Flood) checkRandomKeys(ctx context.Context, g cluster.Gate) {
+// checkMany sends 100,000 checks on one batch stream, a thousand at a time. vary gives each its credential.
+func (f *Flood) checkMany(ctx context.Context, g cluster.Gate, vary func(*batch.Call)) {
 	stream, err := batch.Dial(ctx, g.GRPC, nil)
 	if err != nil {
 		return
@@ -116,7 +121,7 @@ func (f *Flood) checkRandomKeys(ctx context.Context, g cluster.Gate) {
 	for range 100 {
 		var msg []byte
 		for range 1000 {
-			c.Key = []byte("key-" + rand.Text())
+			vary(&c)
 			msg = batch.AppendCall(msg, &c)
 		}
 		if stream.Send(msg) != nil {

@@ -252,7 +252,7 @@ func (s *Seeder) await(ctx context.Context) error {
 		req.Close, req.Header = true, http.Header{
 			"X-Forwarded-Method": {"GET"}, "X-Forwarded-Uri": {"/"}, "X-Forwarded-For": {"192.0.2.1"},
 			"Tollgate-Min-Version": {strconv.FormatUint(s.version.Load(), 10)}, "Tollgate-Max-Wait": {"1000"},
-			"Authorization": {"Bearer"}, // with no credential, it could be the anonymous tenant's
+			"Authorization": {"Bearer unknown"}, // with no credential, it could be the anonymous tenant's
 		}
 		err = persist(ctx, func() (bool, error) {
 			resp, err := (&http.Client{Timeout: 5 * time.Second}).Do(req)
