@@ -129,6 +129,7 @@ func TestRetiredAccountsAreGivenOutAsFastAsNewOnes(t *testing.T) {
 	}
 	fresh := put("old")
 	r.saves(editOfEach(0, tenants, `{"deleteLimit":{"tenant":"t%d","name":"old"}}`))
+	r.seal()
 	r.pass(time.Hour)
 	must(t, r.load()) // as after a restart
 	if reused := put("new"); reused > 8*fresh || r.ledger.NextID() != tenants+1 {

@@ -101,6 +101,10 @@ func (t *txn) putAccount(name []byte, terms ledger.Terms) uint32 {
 		t.ledger.Create(id, terms)
 	case t.hasRetired(retires): // a new account is dealt to the gates that are up now
 		t.ledger.Create(id, terms)
+	case t.ledger.Account(id).HasLapsed(t.trustedTime()): // the old account retires with no name
+		t.set(retirement{retires, id}.row(), nil)
+		id, retires = t.unusedAccount(), 0
+		t.ledger.Create(id, terms)
 	default:
 		t.ledger.Edit(id, terms)
 	}
@@ -132,12 +136,15 @@ func (t *txn) forgetRetirement(r retirement) {
 }
 
 func (t *txn) hasRetired(retires uint64) bool {
-	return retires != 0 && int64(retires) < t.entry.Settled
+	return retires != 0 && ledger.Time(retires) < t.trustedTime()
 }
+
+// trustedTime returns the time by which accounts lapse and retire.
+func (t *txn) trustedTime() ledger.Time { return t.ledger.Trusted(ledger.Time(t.entry.Settled)) }
 
 // unusedAccount returns the ID of an account that has retired, or else a new one.
 func (t *txn) unusedAccount() uint32 {
-	r, found := t.retiring.firstBefore(uint64(t.entry.Settled))
+	r, found := t.retiring.firstBefore(uint64(t.trustedTime()))
 	if !found {
 		return t.ledger.NextID()
 	}
@@ -146,7 +153,9 @@ func (t *txn) unusedAccount() uint32 {
 		t.check(fmt.Errorf("%w: the retirement of account %d is missing", errCorrupt, r.account))
 	}
 	t.forgetRetirement(r)
-	t.delete(name)
+	if len(name) > 0 {
+		t.delete(name)
+	}
 	return r.account
 }
 

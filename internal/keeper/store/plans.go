@@ -258,7 +258,7 @@ func (t *txn) putPlan(row *nodev1.PlanRow, p *tollgatev1.Plan, u *nodev1.Update,
 		i := slices.IndexFunc(p.Limits, func(l *tollgatev1.Limit) bool { return shareAccount(l, s.Limit) })
 		switch {
 		case i >= 0 && !isRemoved(s) && (s.Closes != 0 || !proto.Equal(s.Limit, p.Limits[i])):
-			s.Limit, s.Closes = p.Limits[i], 0
+			s.Limit, s.Closes, s.Aside = p.Limits[i], 0, false
 		case i < 0 && s.Closes == 0:
 			t.removeSlot(p.Id, s)
 		default:
@@ -276,7 +276,7 @@ func (t *txn) putPlan(row *nodev1.PlanRow, p *tollgatev1.Plan, u *nodev1.Update,
 
 func (t *txn) addSlot(row *nodev1.PlanRow, l *tollgatev1.Limit, closes int64, u *nodev1.Update) {
 	t.head.Slots++
-	s := &nodev1.Slot{Number: t.head.Slots, Limit: l, Closes: closes}
+	s := &nodev1.Slot{Number: t.head.Slots, Limit: l, Closes: closes, Aside: closes == staged && !t.inFormat8()}
 	row.Slots = append(row.Slots, s)
 	u.Slots = append(u.Slots, s)
 }

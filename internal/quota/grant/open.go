@@ -44,34 +44,10 @@ func (t *Table) dealFor(a *account, w ledger.Window) *ledger.Deal {
 		return nil
 	}
 	usual := a.usualFrom != 0 && w.Start >= a.usualFrom // an earlier window has passed the next test under the same terms
-	if !usual && (a.terms.Born > h.Deal || a.terms.ClosedFor(w)) {
+	if !usual && (a.terms.Born > h.Deal || !deal.KeepsBooks(&a.terms, w)) {
 		return nil
 	}
 	return deal
-}
-
-// dealForClosed is dealFor, for a window that is closed only because its limit is being staged, or has lately been deleted. It may yet be put, so
-// places in that window are passed on and lowerings apply, but no units may be gained by this deal. A later window is left out, since a message
-// about it could reach the next account with this ID.
-func (t *Table) dealForClosed(a *account, w ledger.Window) *ledger.Deal {
-	h := t.horizon.Load()
-	deal := t.deal.Load()
-	covered := h.Epoch == deal.Epoch && w.Start <= h.Lease && a.terms.DealtAt(w) <= h.Deal
-	if !covered || !a.terms.LatelyClosedFor(w) {
-		return nil
-	}
-	return deal
-}
-
-// keepClosed gives such a window an empty balance, if it has none, and does not open it.
-func (t *Table) keepClosed(id uint32, w ledger.Window) {
-	a := t.account(id)
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	number := a.period.Number(w.Start)
-	if b := &a.balances[number%keptWindows]; b.number < number && a.period > ledger.ShortPeriod && t.dealForClosed(a, w) != nil {
-		*b = balance{number: number, alarm: math.MaxInt64}
-	}
 }
 
 // AwaitsOpening reports whether a proof or a seal may yet give the gate units of a window.
@@ -115,10 +91,6 @@ func (t *Table) balance(a *account, number uint32) *balance {
 func (t *Table) open(a *account, b *balance) {
 	w := a.period.Window(b.number)
 	deal := t.dealFor(a, w)
-	closed := deal == nil && b.issued > 0 && !a.isBucket
-	if closed {
-		deal = t.dealForClosed(a, w)
-	}
 	if deal == nil || b.number <= a.resigned {
 		return
 	}
@@ -137,7 +109,8 @@ func (t *Table) open(a *account, b *balance) {
 			final = final && sealed
 		}
 	}
-	if closed { // staging may have lowered the limit, and debts must be known before units are released or handed over
+	closed := a.terms.ClosedFor(w) && !a.isBucket // a bucket fills all the same
+	if closed {
 		due, final = min(due, b.issued), false
 	}
 	change := due - b.issued

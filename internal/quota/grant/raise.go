@@ -32,7 +32,7 @@ func (t *Table) CountUnclaimed(id uint32, w ledger.Window) (steps uint8) {
 			return
 		}
 		held := a.editAward(b.number)
-		if b.units >= 0 && !a.terms.ClosedFor(w) && (held.withheld > 0 || held.holdsGains && t.deal.Load().Drawable(&a.terms, w) > 0) {
+		if b.units >= 0 && (held.withheld > 0 || held.holdsGains && t.deal.Load().Drawable(&a.terms, w) > 0) {
 			steps = min(held.unclaimed, math.MaxUint8-1) + 1
 		}
 		held.unclaimed = steps
@@ -108,10 +108,7 @@ func (t *Table) prepareForRaise(a *account, next *ledger.Account) {
 	// The next window has spent nothing, so it has the units to pay all of its debts.
 	w := a.period.At(ledger.TimeOf(t.holderTime.Wall))
 	held := a.awardOf(a.period.Number(w.Start))
-	under := next.Ceiling(w)
-	if a.period <= ledger.ShortPeriod {
-		under = held.withheldUnder
-	}
+	under := max(next.Ceiling(w), held.withheldUnder)
 	if next.Limit < under && (held.asked || t.isNew) {
 		t.holdGainsIfEmpty(a, w, under)
 	}

@@ -1,10 +1,6 @@
 package grant
 
-import (
-	"cmp"
-
-	"github.com/tollgate/tollgate/internal/quota/ledger"
-)
+import "github.com/tollgate/tollgate/internal/quota/ledger"
 
 // An edit of a limit changes each gate's opening. So a gate that stops passes on, with its units, the right to derive
 // its opening again. The successor adds the opening to what it is due, and what had been issued of it to what it has
@@ -29,14 +25,9 @@ type Handoff struct {
 // Resign gives up the gate's own place in a window, and those that it has from others. The caller must put the result
 // in one message, or lose it. Call it after the gate's last charge, and for an account's windows in rising order.
 func (t *Table) Resign(id uint32, w ledger.Window) (h Handoff) {
-	t.keepClosed(id, w)
 	t.withBalance(id, w, func(a *account, b *balance) {
 		deal := t.dealFor(a, w)
-		closed := deal == nil
-		if closed {
-			deal = t.dealForClosed(a, w)
-		}
-		if deal == nil || !b.opened && !closed || b.number <= a.resigned || a.period <= ledger.ShortPeriod {
+		if deal == nil || b.number <= a.resigned || a.period <= ledger.ShortPeriod {
 			return
 		}
 		t.open(a, b) // a change may have been announced since, and no more must have been issued than the sums below find
@@ -61,7 +52,7 @@ func (t *Table) Resign(id uint32, w ledger.Window) (h Handoff) {
 		inSeats, _ := deal.InSeats(&a.terms, w, h.Seats)
 		h.Drawn, h.Unplaced = held.units, inSeats+a.awarded(deal, w, held)+debt
 		h.Places, h.Issued = places, issued+h.Unplaced
-		if closed { // less may have been issued than is due, and nothing says for which part
+		if a.terms.ClosedFor(w) { // less may have been issued than is due, and nothing says for which part
 			h.Issued, h.Unplaced = b.issued+debt, b.issued+debt
 		}
 		if h != (Handoff{}) {
@@ -101,7 +92,7 @@ func (t *Table) Succeed(id uint32, w ledger.Window, h Handoff) {
 }
 
 func (t *Table) asSeats(a *account, w ledger.Window, places ledger.Places) (s ledger.Seats, ok bool) {
-	if deal := cmp.Or(t.dealFor(a, w), t.dealForClosed(a, w)); deal != nil && !places.Empty() {
+	if deal := t.dealFor(a, w); deal != nil && !places.Empty() {
 		return deal.AsSeats(&a.terms, w, places)
 	}
 	return s, false

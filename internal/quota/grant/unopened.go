@@ -21,6 +21,15 @@ func (r Reach) Excludes(a *ledger.Account, w ledger.Window) bool {
 	return a.Period > ledger.ShortPeriod && !a.Period.Long() && (w.Start > r.Start || a.DealtAt(w) > r.Dealt || a.Created > r.Created)
 }
 
+// excludesFill reports whether a bucket's first fill is beyond the reach. The gate that renounced it has no opening of that bucket.
+func (r Reach) excludesFill(deal *ledger.Deal, a *ledger.Account) bool {
+	if !a.FillPassesOn() {
+		return false
+	}
+	at, known := deal.FirstFill(a)
+	return known && (at > r.Dealt || a.Created > r.Created)
+}
+
 // Renounce gives up every window that the gate could not yet have opened, or that was dealt after it had left the roster. A late list
 // of gates may still give it its region's part of those. Call it only once, and put the result in one deposit or lose it.
 func (t *Table) Renounce() Reach {
@@ -35,7 +44,7 @@ func (t *Table) Renounce() Reach {
 
 func (t *Table) hasRenounced(a *account, w ledger.Window) bool {
 	r := t.renounced.Load()
-	return r != nil && r.Excludes(&a.terms, w)
+	return r != nil && (r.Excludes(&a.terms, w) || r.excludesFill(t.Deal(), &a.terms))
 }
 
 // RenounceAll is Renounce for a gate that has never been in a roster that it knew of, and so has had no opening of any window.
@@ -54,10 +63,22 @@ func (t *Table) Adopt(id uint32, w ledger.Window, incarnation uint64) (some bool
 	if h == (Handoff{}) {
 		return false
 	}
-	t.keepClosed(id, w)
 	t.withBalance(id, w, func(*account, *balance) { some = true }) // Succeed needs it to be open
 	if some {
 		t.Succeed(id, w, h)
 	}
 	return some
+}
+
+// AdoptFill returns a stopped gate's part of a new bucket's burst, if it has renounced that. The caller must receive the lot once.
+// It is zero if the bucket has been edited since, because nobody remembers the terms that the other gates were filled by.
+func (t *Table) AdoptFill(id uint32, r Reach, incarnation uint64) Lot {
+	deal, terms := t.Deal(), t.Terms(id)
+	if !terms.HasFirstTerms() || !r.excludesFill(deal, terms) {
+		return Lot{}
+	}
+	at, _ := deal.FirstFill(terms)
+	opening, _ := deal.Opening(terms, second.At(at), incarnation)
+	units := partOf(max(t.maxCarryBy(terms), 0), opening, terms.Limit)
+	return Lot{Window: second.At(min(at, ledger.TimeOf(t.holderTime.Wall))), Units: units, Paid: terms.Toll()}
 }

@@ -153,7 +153,7 @@ func (h *Holder) withholdsForGood(terms *ledger.Account, w ledger.Window) bool {
 
 // collect asks for a debt. Gates that all paid the whole of it would leave themselves short, so at first each is asked for a part.
 func (h *Holder) collect(terms *ledger.Account, w ledger.Window, debt int64, step uint32) {
-	if reserve := min(h.drawable(terms, w), debt); reserve > 0 {
+	if reserve := min(h.reserve(terms, w), debt); reserve > 0 {
 		c := h.logCommand()
 		c.Draws = append(c.Draws, &nodev1.Draw{Account: terms.ID, End: int64(w.End), Units: reserve})
 		if step <= settleSteps/4 { // after that, the log may be stalled

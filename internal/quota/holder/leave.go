@@ -6,6 +6,7 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/lease"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/sys/clock"
@@ -193,26 +194,34 @@ func (h *Holder) takeHandover(from *neighbour, terms *ledger.Account, w ledger.W
 // forgetSpendingOfLeavers forgets what the gates that are stopping have spent. Their successors may report it at any moment, and it would count twice.
 func (h *Holder) forgetSpendingOfLeavers(s *shareView, place int) {
 	for i, n := range h.neighbours {
-		if n.left || i == self && s.terms.ID < h.handedOver {
+		if n.left || i == self && h.hidesSpending(s.terms) {
 			s.gates[i].windows[place].spent = 0
 		}
 	}
 }
 
+// hidesSpending reports whether what this gate has spent may be counted as another's too: its successor's, or that of a region which it is heir to.
+func (h *Holder) hidesSpending(terms *ledger.Account) bool {
+	return terms.ID < h.handedOver || h.now.Mono < h.heirUntil
+}
+
 // forgetSpendingOfAbsent is called with every deposit that is delivered, to whichever gate. A deposit says what its gate had
 // spent, and the heir reports that as its own. If the heir is in another region, the last word of the absent one would count it again.
-func (h *Holder) forgetSpendingOfAbsent(deposit []byte) {
-	for m := range decode(deposit) {
+func (h *Holder) forgetSpendingOfAbsent(d *nodev1.Deposit) {
+	if d.LeftBy != 0 && d.Gate == h.table.Incarnation() {
+		h.heirUntil = h.now.Mono + lease.Length
+	}
+	for m := range decode(d.Messages) {
 		if int64(m.account) < int64(len(h.accounts)) {
-			h.forgetAbsent(h.accounts[m.account].share)
+			h.forgetAbsent(h.accounts[m.account].share, int(d.LeftBy))
 		}
 	}
 }
 
-// forgetAbsent forgets what the regions that have no gates had spent. s may be nil.
-func (h *Holder) forgetAbsent(s *shareView) {
+// forgetAbsent forgets what the regions that have no gates had spent, and the one that a delivery was left by. s may be nil.
+func (h *Holder) forgetAbsent(s *shareView, leftBy int) {
 	for region := 0; s != nil && region < len(s.regions); region++ {
-		if len(h.roster.Regions[region]) == 0 {
+		if len(h.roster.Regions[region]) == 0 || region+1 == leftBy {
 			s.regions[region].windows = [viewedWindows]regionWindow{}
 		}
 	}

@@ -195,7 +195,7 @@ func (h *Holder) canTake(messages []byte) bool {
 		if terms == nil && h.table.Account(m.account).Period == 0 {
 			return false
 		}
-		if terms != nil && fillsSlowly(terms) && terms.Closes == 0 {
+		if terms != nil && fillsSlowly(terms) && h.keepsBooks(terms) {
 			if _, _, ok := h.table.Surplus(m.account); !ok {
 				return false
 			}

@@ -53,7 +53,7 @@ func (h *Holder) sweep(most int) (more bool) {
 
 // tendSurplus sends a surplus on its way, unless it is too soon to tell where there is room, or calls here may use it.
 func (h *Holder) tendSurplus(terms *ledger.Account) {
-	if !fillsSlowly(terms) || terms.Closes != 0 || !h.neighbours[self].listed { // a gate that returns sweeps
+	if !fillsSlowly(terms) || !h.keepsBooks(terms) || !h.neighbours[self].listed { // a gate that returns sweeps
 		return
 	}
 	h.unpark(terms)
@@ -114,7 +114,7 @@ func (h *Holder) handOverBucket(terms *ledger.Account, deposit *encoder) {
 		m := handoverOf(terms.ID, w, 0, grant.Handoff{})
 		m.serial = h.table.SettledEdition(terms.ID, w)
 		h.leaveToSuccessor(terms, w, m, deposit)
-	} else if !ok && terms.Closes == 0 { // it is out of touch, and so are its neighbours, most likely
+	} else if !ok && h.keepsBooks(terms) { // it is out of touch, and so are its neighbours, most likely
 		if l := h.table.Abandon(terms.ID).With(h.takeParked(terms)); l.Units > terms.Limit {
 			m := handoverOf(terms.ID, l.Window, 0, grant.Handoff{})
 			m.units, m.paid = l.Units, l.Paid
@@ -123,9 +123,22 @@ func (h *Holder) handOverBucket(terms *ledger.Account, deposit *encoder) {
 	}
 }
 
+// keepsBooks reports whether gates account for a bucket now. They do unless its limit was deleted long ago.
+func (h *Holder) keepsBooks(terms *ledger.Account) bool {
+	return h.table.Deal().KeepsBooks(terms, terms.Period.At(h.time()))
+}
+
+// receiveLot takes in units of a bucket, with the room that was lent for them.
+func (h *Holder) receiveLot(terms *ledger.Account, l grant.Lot, room int64) {
+	if h.table.ReceiveInBucket(terms.ID, l.Window, l.Units, room, l.Paid, h.now) {
+		h.park(terms, l)
+	}
+	h.watchSurplus(terms.ID)
+}
+
 // park keeps units that have come while the gate is out of touch, until it can count them or stops.
 func (h *Holder) park(terms *ledger.Account, l grant.Lot) {
-	if fillsSlowly(terms) && terms.Closes == 0 {
+	if fillsSlowly(terms) && h.keepsBooks(terms) {
 		h.parked[terms.ID] = l.With(h.takeParked(terms))
 	}
 }

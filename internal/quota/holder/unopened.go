@@ -44,7 +44,7 @@ func (h *Holder) leaveUnopened(deposit *encoder) {
 	h.unopened = nil
 	h.refuseGiven() // an award would come too late for its window's hand-over
 	h.renounce(h.table.Renounce())
-	if me := h.table.Incarnation(); h.knowsAllDealtTo(me) && !h.mayYetBeDealt(me) {
+	if h.knowsAllDealtTo(h.table.Incarnation()) {
 		h.last.Roster = h.roster.Number
 	} else {
 		h.mayBeSentUnits = true // even of a limit that it has not heard of
@@ -74,13 +74,6 @@ func (h *Holder) knowsAllDealtTo(incarnation uint64) bool {
 	return horizon.Epoch == deal.Epoch && deal.Latest().Find(incarnation) == nil && max(deal.StableFrom(), h.time()) <= min(horizon.Deal, horizon.Lease)
 }
 
-// mayYetBeDealt reports whether the last roster that lists a gate is about to end. Until it has, a limit that is added is dealt to that gate too.
-// An end that is far off, as after a horizon from fast clocks, is not waited for.
-func (h *Holder) mayYetBeDealt(incarnation uint64) bool {
-	until := h.table.Deal().UnlistedFrom(incarnation)
-	return h.time() < until && until <= h.time().Add(2*ledger.Lead)
-}
-
 func (h *Holder) takeUnopened(m *message, deposit *encoder) {
 	u := &unopened{
 		gate: uint64(m.serial)<<32 | uint64(m.room), next: uint32(m.spent), until: h.now.Mono + adoptWithin,
@@ -95,7 +88,7 @@ func (h *Holder) takeUnopened(m *message, deposit *encoder) {
 
 // adoptUnopened looks at some accounts, for one of the gates whose windows can be adopted now. It reports whether there was any.
 func (h *Holder) adoptUnopened(most int) (more bool) {
-	ready := func(u *unopened) bool { return h.knowsAllDealtTo(u.gate) && !h.mayYetBeDealt(u.gate) }
+	ready := func(u *unopened) bool { return h.knowsAllDealtTo(u.gate) }
 	h.unopened = slices.DeleteFunc(h.unopened, func(u *unopened) bool { return u.next >= h.table.Len() && ready(u) || u.until < h.now.Mono })
 	i := slices.IndexFunc(h.unopened, ready)
 	if i < 0 || h.me == nil {
@@ -107,6 +100,11 @@ func (h *Holder) adoptUnopened(most int) (more bool) {
 		terms := h.table.Terms(u.next)
 		if terms == nil {
 			continue
+		}
+		if fill := h.table.AdoptFill(terms.ID, u.reach, u.gate); fill.Units > 0 {
+			h.receiveLot(terms, fill, 0)
+			h.accounts[terms.ID].share.noteGain()
+			left -= othersForOne
 		}
 		open := terms.Period.At(h.time())
 		for _, w := range []ledger.Window{open, terms.Period.At(open.End)} {

@@ -69,8 +69,11 @@ func (a *Account) FillTime() time.Duration {
 const RestPerSeated = (reserveSeats - maxNewcomers) / maxNewcomers
 
 // SecondsWithoutGates counts a bucket's windows, between two times, of which gates can have had only seats, and of the next window too.
-// Their roster lists no gate, and nothing was drawn from them. The caller's lease must reach the later time.
+// Their roster lists no gate, and nothing was drawn from them. The caller's lease must reach the later time. In format 8 none counts.
 func (d *Deal) SecondsWithoutGates(a *Account, from, to Time) (seconds int64) {
+	if d.InFormat8() {
+		return 0
+	}
 	const unheard = 3 * time.Second // in which there may be draws that the caller has yet to hear of
 	from = max(from, a.Born.Add(time.Second), a.drawn[0].end, a.drawn[1].end)
 	for _, r := range slices.Backward(d.rosters) {

@@ -15,6 +15,8 @@ const (
 	depositWait = time.Minute
 	// depositSettles is how long it waits for a gate that was there before it, which may have been stopping too.
 	depositSettles = 2 * time.Second
+	// debtsLast is how long after an edit a gate that stops or falls silent may not have collected its debts. It allows for the log to notice that.
+	debtsLast = 15 * time.Second
 	// maxDeposited bounds the bytes that wait for one region. That is about half a million accounts.
 	maxDeposited = 8 << 20
 	// crowdedAbove is how many of those may wait for their own region, while a gate of another could take them.
@@ -61,8 +63,15 @@ func (l *Ledger) loadedGates() map[uint64]bool {
 	return loaded
 }
 
+// noteDebts is called when this entry's edit may leave gates in debt.
+func (l *Ledger) noteDebts() {
+	if !l.deal.InFormat8() {
+		l.indebtedAt = l.time
+	}
+}
+
 // deliverToHeirs gives each deposit to a gate of its region or, once it has waited long enough, to any gate. That gate must
-// have loaded the ledger, or the units would wait for it.
+// have loaded the ledger, or the units would wait for it. A deposit that may hold a debt does not wait, since only an heir can collect that.
 func (l *Ledger) deliverToHeirs() {
 	if len(l.deposits) == 0 {
 		return
@@ -70,21 +79,27 @@ func (l *Ledger) deliverToHeirs() {
 	latest, loaded := l.deal.Latest(), l.loadedGates()
 	for _, d := range slices.Clone(l.deposits) {
 		region, age := slices.Index(l.regionNames, d.Region), l.time.Sub(Time(d.Time))
+		urgent := l.indebtedAt != 0 && Time(d.Time).Sub(l.indebtedAt) < debtsLast
 		isHeir := func(g *Gate) bool {
-			return loaded[g.Incarnation] && g.Incarnation != d.Gate && !l.hasStopped(g.Incarnation, g.Name) &&
-				(g.Region == region && (g.Number > d.LastGate || age >= depositSettles) || age >= depositWait)
+			if !loaded[g.Incarnation] || g.Incarnation == d.Gate || l.hasStopped(g.Incarnation, g.Name) {
+				return false
+			}
+			if g.Region == region {
+				return g.Number > d.LastGate || age >= depositSettles
+			}
+			return urgent || age >= depositWait
 		}
 		var heirs []*Gate
 		if region >= 0 {
 			heirs = latest.Regions[region]
 		}
-		abroad := len(heirs) == 0 && age >= depositWait && len(latest.Gates) > 0
-		if abroad {
-			heirs = latest.Gates
+		abroad := len(heirs) == 0 && age >= depositWait
+		if abroad || urgent {
+			heirs = slices.Concat(heirs, latest.Gates)
 		}
 		if i := slices.IndexFunc(heirs, isHeir); i >= 0 {
 			l.deliverDeposits(heirs[i].Incarnation, func(other *nodev1.Deposit) bool { return other == d })
-			if abroad {
+			if abroad && !urgent {
 				return // one is enough for an entry, since nobody waits for it
 			}
 		}
@@ -136,7 +151,11 @@ func (l *Ledger) deliverDeposits(gate uint64, match func(*nodev1.Deposit) bool) 
 			return false
 		}
 		size += len(d.Messages)
-		l.update.Deliveries = append(l.update.Deliveries, &nodev1.Deposit{Gate: gate, Messages: d.Messages})
+		delivery := &nodev1.Deposit{Gate: gate, Messages: d.Messages}
+		if region := slices.Index(l.regionNames, d.Region); region != l.deal.Known(gate).Region && !l.deal.InFormat8() {
+			delivery.LeftBy = uint32(region + 1)
+		}
+		l.update.Deliveries = append(l.update.Deliveries, delivery)
 		l.dirty[rowKey{depositRow, d.Number}] = true
 		return true
 	})

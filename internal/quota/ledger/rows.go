@@ -81,6 +81,10 @@ func (l *Ledger) row(key rowKey) *nodev1.LedgerRow {
 			Epoch: &nodev1.EpochRow{Epoch: l.deal.Epoch, Closed: l.deal.closed, ReopenedAfter: int64(l.deal.reopenedAfter)}, Time: int64(l.time), Ticks: int64(l.ticks),
 			SealedHorizon: int64(l.sealedHorizon), Regions: l.regionNames, LastGate: l.lastGate, LastDeposit: l.lastDeposit, ReopenNew: l.reopenNew,
 			Format: l.long.format, EditsFrom: int64(l.editsFrom), LeaptFrom: int64(l.leaptFrom),
+			IndebtedAt: int64(l.indebtedAt), LateFrom: int64(l.lateFrom), LateUntil: int64(l.lateUntil),
+		}
+		for _, e := range l.datedEdits {
+			head.DatedEdits = append(head.DatedEdits, &nodev1.DatedEdit{Time: int64(e.From), Index: e.Unsealed})
 		}
 		for _, k := range l.keepers {
 			head.Heard = append(head.Heard, int64(k.heard))
@@ -156,6 +160,11 @@ func (l *Ledger) Load(value []byte) error {
 		l.reopenNew = head.ReopenNew
 		l.editsFrom = Time(head.EditsFrom)
 		l.leaptFrom = Time(head.LeaptFrom)
+		l.indebtedAt = Time(head.IndebtedAt)
+		l.lateFrom, l.lateUntil = Time(head.LateFrom), Time(head.LateUntil)
+		for _, e := range head.DatedEdits {
+			l.datedEdits = append(l.datedEdits, Change{From: Time(e.Time), Unsealed: e.Index})
+		}
 		l.regionNames = head.Regions
 		l.lastGate = head.LastGate
 		l.lastDeposit = head.LastDeposit

@@ -20,6 +20,8 @@ type Terms struct {
 	Slot   uint32
 	Closes Time
 	edits  Edits
+	// aside is set while the limit is only staged, if its window is under an hour. An account that follows it keeps the terms that it has.
+	aside bool
 }
 
 // TermsOf returns the terms of a limit.
@@ -36,6 +38,7 @@ func SlotTerms(s *nodev1.Slot, epoch uint64) Terms {
 	t := TermsOf(s.Limit)
 	t.Slot, t.Closes = s.Number, Time(s.Closes)
 	t.edits = editsOf(s.Edits, epoch)
+	t.aside = s.Aside && !t.Period.Long() && t.Bucket.Burst == 0
 	if s.Epoch != epoch {
 		t.Closes = min(t.Closes, 1) // as in Account.EnterEpoch
 	}
@@ -44,13 +47,15 @@ func SlotTerms(s *nodev1.Slot, epoch uint64) Terms {
 
 // Take gives the account new terms. Its tenant and its period never change.
 func (a *Account) Take(t Terms) {
+	a.Slot, a.slotEdits, a.lapses = t.Slot, t.edits, 0
+	if t.aside {
+		return
+	}
 	a.Limit = t.Limit
 	a.Cost = max(t.Cost, 1)
 	a.Shadow = t.Shadow
 	a.Bucket = t.Bucket
-	a.Slot = t.Slot
 	a.Closes = t.Closes
-	a.slotEdits = t.edits
 }
 
 // Slots holds the terms of some of the plans' limits, by the number of the slot.

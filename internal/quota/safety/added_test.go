@@ -138,9 +138,6 @@ func TestALimitThatIsPutBackInALaterWindowAfterADeployIsWhole(t *testing.T) {
 func TestABucketThatIsAddedWhileNoGateRunsIsFull(t *testing.T) {
 	for name, stops := range map[string]bool{"stop": true, "control": false} {
 		t.Run(name, func(t *testing.T) {
-			if stops && knownbug.Shows(t, "C31", "a new bucket of 100 allowed 0 calls") {
-				return
-			}
 			c := &bucketCluster{cluster: newCluster(t, "east/gate", "west/gate"), seconds: 86400}
 			c.run(5 * time.Second)
 			var stopped []*gate

@@ -7,16 +7,12 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/internal/quota/ledger"
-	"github.com/tollgate/tollgate/lab/knownbug"
 	"github.com/tollgate/tollgate/lab/quotasim"
 )
 
 func TestABucketThatIsAddedWhileAGateStopsDuringACutIsFull(t *testing.T) {
 	for name, stops := range map[string]bool{"stop": true, "control": false} {
 		t.Run(name, func(t *testing.T) {
-			if stops && knownbug.Shows(t, "C31", "a new bucket of 100 allowed 49 calls") {
-				return
-			}
 			c := &bucketCluster{cluster: newCluster(t, "east/gate", "west/gate"), seconds: 86400}
 			west := c.gates[1]
 			west.loading = true
@@ -230,9 +226,6 @@ func TestABucketThatWasSpentIsNotFilledByTheFirstGatesOfANewEpoch(t *testing.T) 
 
 // Nobody knows by which terms an edited bucket's first burst would have been dealt.
 func TestABucketThatIsAddedAndEditedWhileNoGateRunsIsFull(t *testing.T) {
-	if knownbug.Shows(t, "C31", "a new bucket of 100 allowed 0 calls") {
-		return
-	}
 	c := &bucketCluster{cluster: newCluster(t), seconds: 86400}
 	c.putBucket(10, 100)
 	c.run(5 * time.Second)
@@ -246,9 +239,6 @@ func TestABucketThatIsAddedAndEditedWhileNoGateRunsIsFull(t *testing.T) {
 
 // The gates stop at once or after a drain, and the bucket is added at each moment until they are back.
 func TestABucketThatIsAddedAtAnyMomentOfARestartIsFull(t *testing.T) {
-	if knownbug.Shows(t, "C31", "comes 3s later: it allowed 0 calls") {
-		return
-	}
 	for stopping := 1; stopping <= 2; stopping++ {
 		for _, drain := range []time.Duration{0, 600 * time.Millisecond, 3 * time.Second} {
 			for after := time.Duration(0); after <= 3*time.Second; after += 300 * time.Millisecond {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/internal/quota/grant"
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // afterAStop returns a cluster whose last gate has just stopped, so that a limit which is added now is still dealt to it.
@@ -123,9 +122,6 @@ func TestALimitThatIsAddedJustAfterARegionHasStoppedForGoodIsWhole(t *testing.T)
 }
 
 func TestABucketThatIsAddedJustAfterAStopIsFull(t *testing.T) {
-	if knownbug.Shows(t, "C31", "after the stop allowed 6[67] calls") {
-		return
-	}
 	addBucketAfterAStop(t, true)
 }
 
@@ -179,9 +175,6 @@ func TestALimitThatIsAddedJustAfterAStopWhileTheLogLagsIsWhole(t *testing.T) {
 func TestALimitThatIsAddedAfterASlowStopWhileTheLogLagsIsWhole(t *testing.T) {
 	for name, lag := range map[string]time.Duration{"lag": 1500 * time.Millisecond, "control": 600 * time.Millisecond} {
 		t.Run(name, func(t *testing.T) {
-			if name == "lag" && knownbug.Shows(t, "C28", " 50 calls of 100 were allowed") {
-				return
-			}
 			for drain := 1500 * time.Millisecond; drain <= 3*time.Second; drain += 150 * time.Millisecond {
 				c := newCluster(t, "east/gate", "west/gate")
 				c.lag = lag

@@ -47,6 +47,8 @@ type cluster struct {
 	votersAhead time.Duration
 	// inFormat8 is set until the cluster is raised to format 9.
 	inFormat8 bool
+	// finishAt is the index of the entry that raises it, unless it is zero.
+	finishAt uint64
 
 	state
 	quotasim.Log         // whose twin never restarts
@@ -81,6 +83,13 @@ type state struct {
 	accounts [names]uint32
 	retires  [names]ledger.Time  // of the accounts whose limits have been deleted
 	slots    [names]*nodev1.Slot // of a plan that has each limit; never edited
+	lapsed   []lapsedAccount     // never edited
+}
+
+// A lapsedAccount has no name, and has yet to retire.
+type lapsedAccount struct {
+	id      uint32
+	retires ledger.Time
 }
 
 type limit struct {
@@ -145,6 +154,7 @@ func (c *cluster) last() uint64 { return uint64(len(c.log) - 1) }
 func (c *cluster) commit(apply func(*ledger.Ledger, ledger.Entry)) { c.commitBy("keeper", apply) }
 
 func (c *cluster) commitBy(keeper string, apply func(*ledger.Ledger, ledger.Entry)) {
+	c.inFormat8 = c.inFormat8 && c.last()+1 != c.finishAt
 	e := ledger.Entry{Index: c.last() + 1 + c.skipped, Time: c.now.Add(-c.lag), Keeper: keeper, Incarnation: 1, Epoch: c.epoch, Closed: c.closed, InFormat8: c.inFormat8}
 	update, err := c.Commit(e, apply)
 	if err != nil {
@@ -187,12 +197,19 @@ func (c *cluster) put(name int, l limit) {
 
 // putAccount chooses the account as package store does, and notes it in l.
 func (c *cluster) putAccount(name int, terms ledger.Terms, l *limit) {
-	retired := func(retires ledger.Time) bool { return retires != 0 && retires < c.now.Add(-c.lag) }
+	now := c.Ledger.Trusted(c.now.Add(-c.lag))
+	retired := func(retires ledger.Time) bool { return retires != 0 && retires < now }
+	if id := c.accounts[name]; id != 0 && !retired(c.retires[name]) && c.Ledger.Account(id).HasLapsed(now) {
+		c.lapsed = append(slices.Clip(c.lapsed), lapsedAccount{id, c.retires[name]})
+		c.accounts[name], c.retires[name] = 0, 0
+	}
 	create := c.accounts[name] == 0 || retired(c.retires[name])
 	if c.accounts[name] == 0 {
 		c.accounts[name] = c.Ledger.NextID()
 		if old := slices.IndexFunc(c.retires[:], retired); old >= 0 {
 			c.accounts[name], c.accounts[old], c.retires[old] = c.accounts[old], 0, 0
+		} else if len(c.lapsed) > 0 && retired(c.lapsed[0].retires) {
+			c.accounts[name], c.lapsed = c.lapsed[0].id, c.lapsed[1:]
 		}
 	}
 	l.account, c.retires[name] = c.accounts[name], 0

@@ -225,8 +225,9 @@ func TestAGateRenouncesNoWindowByARosterThatIsNotSealed(t *testing.T) {
 	c.drain(perMinute) // which fails the test if the window is overspent
 }
 
+// Only format 8 lets a closed window be drawn on.
 func TestASnapshotGivesNoDrawOfAnEarlierAccountWithTheSameID(t *testing.T) {
-	c := newCluster(t, "east/gate")
+	c := newClusterIn(t, 8, "east/gate")
 	g := c.gates[0]
 	c.put(perMinute, limit{units: 4000})
 	c.delete(perMinute)

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // The places of a window that begins within four minutes of the deletion are passed on.
@@ -14,9 +12,6 @@ func TestALimitThatIsPutBackIsWholeHoweverTheGatesStopped(t *testing.T) {
 }
 
 func TestALimitThatIsPutBackLongAfterItsDeletionIsWhole(t *testing.T) {
-	if knownbug.Shows(t, "C30", " 0 calls of 100 were allowed") {
-		return
-	}
 	putBackAfterStops(t, true, 241*time.Second, 20*time.Minute)
 }
 
@@ -29,9 +24,6 @@ func TestALimitThatIsPutBackLongAfterItsDeletionKeepsItsBound(t *testing.T) {
 func TestALimitThatIsPutBackJustAsAGateStopsIsWhole(t *testing.T) {
 	for name, before := range map[string]time.Duration{"long after": 20 * time.Minute, "control": 30 * time.Second} {
 		t.Run(name, func(t *testing.T) {
-			if name != "control" && knownbug.Shows(t, "C30", " 50 calls of 100 were allowed") {
-				return
-			}
 			c, _, west := twoRegions(t, perHalfHour)
 			c.run(5 * time.Second)
 			edge := periods[perHalfHour].At(c.now.Add(before + time.Minute)).End
@@ -106,9 +98,6 @@ func TestASpentWindowThatALateDeletionClosesIsNotDealtAgain(t *testing.T) {
 
 // Gates have had proofs all along. The ledger takes the lowering to be too old to matter, and pins the window at the lower limit. No deletion is needed.
 func TestALoweringWhileTheLogsTimeLagsByMinutesIsRemembered(t *testing.T) {
-	if knownbug.Shows(t, "Q20", "overspent: 150 units of 100") {
-		return
-	}
 	editLateAndRestore(t, 10*time.Minute, false, 1)
 	editLateAndRestore(t, 10*time.Minute, false, 1, 0)
 	editLateAndRestore(t, 10*time.Minute, true, 1, 0)
@@ -140,5 +129,37 @@ func editLateAndRestore(t *testing.T, lag time.Duration, inPlan bool, limits ...
 	c.run(5 * time.Second)
 	if allowed += c.spendEverywhere(5 * time.Second); allowed != 100 {
 		t.Errorf("a lag of %v, limits of %v, in a plan %v: %d calls of 100 were allowed", lag, limits, inPlan, allowed)
+	}
+}
+
+// The lowering is still waiting for its seal when the limit is raised.
+func TestALateLoweringThatIsNotYetSealedPinsNoWindow(t *testing.T) {
+	c, east, west := twoRegions(t, perHalfHour)
+	c.run(5 * time.Second)
+	c.now, c.lag = periods[perHalfHour].At(c.now.Add(10*time.Minute)).End, 10*time.Minute
+	allowed := c.spendEverywhere(2 * time.Second)
+	c.put(perHalfHour, limit{units: 1})
+	c.lag = 0
+	west.kill()
+	c.command(presence(east))
+	c.put(perHalfHour, limit{units: 100})
+	if allowed += c.spendEverywhere(10 * time.Second); allowed != 100 {
+		t.Errorf("%d calls of 100 were allowed", allowed)
+	}
+}
+
+// By the log's time, the limit was deleted long before the window that has been spent.
+func TestALimitThatWasDeletedWhileTheLogsTimeLaggedComesBackSpent(t *testing.T) {
+	c, _, _ := twoRegions(t, perHalfHour)
+	c.run(5 * time.Second)
+	c.now, c.lag = periods[perHalfHour].At(c.now.Add(10*time.Minute)).End, 10*time.Minute
+	allowed := c.spendEverywhere(2 * time.Second)
+	c.delete(perHalfHour)
+	c.settle()
+	c.lag = 0
+	c.pass(10 * time.Minute)
+	c.put(perHalfHour, limit{units: 100})
+	if allowed += c.spendEverywhere(10 * time.Second); allowed != 100 {
+		t.Errorf("%d calls of 100 were allowed", allowed)
 	}
 }

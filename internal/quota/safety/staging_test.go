@@ -10,15 +10,14 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
-// A large plan's new limit is staged first, as in package store. Its accounts then have its terms, but all their windows are closed.
+// A large plan's new limit is staged first, as in package store. Its accounts then follow its slot, and charge nothing.
 
 // stage makes or revives the account of a limit that the tenant does not have.
 func (c *cluster) stage(name int, units int64) {
 	if c.limits[name].account == 0 && !c.isStaged(name) {
-		c.slots[name] = &nodev1.Slot{Number: uint32(name + 1), Closes: 1, Limit: &tollgatev1.Limit{Limit: uint64(units), WindowSeconds: uint32(periods[name])}}
+		c.slots[name] = &nodev1.Slot{Number: uint32(name + 1), Closes: 1, Aside: !c.inFormat8, Limit: &tollgatev1.Limit{Limit: uint64(units), WindowSeconds: uint32(periods[name])}}
 		terms := ledger.SlotTerms(c.slots[name], c.epoch)
 		terms.Tenant = fmt.Sprint(name)
 		c.putAccount(name, terms, new(limit))
@@ -201,9 +200,6 @@ func TestNothingIsGainedFromALimitThatWasOnlyStaged(t *testing.T) {
 	for _, draw := range []string{"by a debtor", "late", "late, and heard of from a snapshot"} {
 		t.Run(draw, func(t *testing.T) {
 			missed := strings.HasSuffix(draw, "snapshot")
-			if missed && knownbug.Shows(t, "T12", `overspent: \d+ units of 2000`) {
-				return
-			}
 			c, east, west := twoRegions(t, perHalfHour)
 			drawAll := func(g *gate) {
 				end := int64(periods[perHalfHour].At(c.now).End)
@@ -238,9 +234,6 @@ func TestNothingIsGainedFromALimitThatWasOnlyStaged(t *testing.T) {
 
 // The log grants a draw just after its account was staged. The gate must drop it, and nothing gives it back to the reserve.
 func TestADrawThatCrossesStagingIsNotLost(t *testing.T) {
-	if knownbug.Shows(t, "T25", `19\d\d calls of 2000 were allowed`) {
-		return
-	}
 	c, _, west := twoRegions(t, perHalfHour)
 	c.put(perHalfHour, limit{units: 2000})
 	c.settle()
@@ -275,9 +268,6 @@ func TestADebtorDrawsNothingOfAStagedLimit(t *testing.T) {
 func TestABucketThatIsStagedDuringADeployIsFull(t *testing.T) {
 	for name, deploys := range map[string]bool{"deploy": true, "control": false} {
 		t.Run(name, func(t *testing.T) {
-			if deploys && knownbug.Shows(t, "C31", `a new bucket of 100 allowed \d+ calls`) {
-				return
-			}
 			c := &bucketCluster{cluster: newCluster(t, "east/gate", "west/gate"), seconds: 86400, plan: 1, closes: 1}
 			c.putBucket(10, 100)
 			if c.run(3 * time.Second); deploys {

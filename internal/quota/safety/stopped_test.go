@@ -6,14 +6,9 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 func TestALoweringHoldsWhileARegionIsStopped(t *testing.T) {
-	if knownbug.Shows(t, "C32", "more calls were allowed, with") {
-		return
-	}
 	lowerBelowWhatWasSpent(t, true)
 }
 

@@ -32,9 +32,11 @@ type Slot struct {
 	Limit *v1.Limit `protobuf:"bytes,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Zero while the limit is in force. Otherwise no window opens that starts at this time or later:
 	// it is 1 while the slot is staged, and a time of `epoch` once the limit has been removed.
-	Closes        int64       `protobuf:"varint,3,opt,name=closes,proto3" json:"closes,omitempty"`
-	Epoch         uint64      `protobuf:"fixed64,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Edits         *LimitEdits `protobuf:"bytes,85,opt,name=edits,proto3" json:"edits,omitempty"`
+	Closes int64       `protobuf:"varint,3,opt,name=closes,proto3" json:"closes,omitempty"`
+	Epoch  uint64      `protobuf:"fixed64,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Edits  *LimitEdits `protobuf:"bytes,85,opt,name=edits,proto3" json:"edits,omitempty"`
+	// It was staged in format 9, and has never been in force. See ledger.Terms.
+	Aside         bool `protobuf:"varint,300,opt,name=aside,proto3" json:"aside,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -102,6 +104,13 @@ func (x *Slot) GetEdits() *LimitEdits {
 		return x.Edits
 	}
 	return nil
+}
+
+func (x *Slot) GetAside() bool {
+	if x != nil {
+		return x.Aside
+	}
+	return false
 }
 
 // LimitEdits is what the ledger remembers of the edits to a limit of under an hour. See ledger.Edits.
@@ -424,13 +433,14 @@ var File_tollgate_node_v1_plan_proto protoreflect.FileDescriptor
 
 const file_tollgate_node_v1_plan_proto_rawDesc = "" +
 	"\n" +
-	"\x1btollgate/node/v1/plan.proto\x12\x10tollgate.node.v1\x1a\x18tollgate/v1/change.proto\"\xaa\x01\n" +
+	"\x1btollgate/node/v1/plan.proto\x12\x10tollgate.node.v1\x1a\x18tollgate/v1/change.proto\"\xc1\x01\n" +
 	"\x04Slot\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12(\n" +
 	"\x05limit\x18\x02 \x01(\v2\x12.tollgate.v1.LimitR\x05limit\x12\x16\n" +
 	"\x06closes\x18\x03 \x01(\x03R\x06closes\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x06R\x05epoch\x122\n" +
-	"\x05edits\x18U \x01(\v2\x1c.tollgate.node.v1.LimitEditsR\x05edits\"\xd0\x01\n" +
+	"\x05edits\x18U \x01(\v2\x1c.tollgate.node.v1.LimitEditsR\x05edits\x12\x15\n" +
+	"\x05aside\x18\xac\x02 \x01(\bR\x05aside\"\xd0\x01\n" +
 	"\n" +
 	"LimitEdits\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x18\n" +

@@ -502,7 +502,9 @@ type Deposit struct {
 	// With receipts: if this is set, the gate has handed over all that it was dealt up to this roster, which does not list it.
 	Roster uint64 `protobuf:"varint,242,opt,name=roster,proto3" json:"roster,omitempty"`
 	// With receipts: the name of a gate that never heard that it was listed. It has no gate_number, and no epoch if it never loaded the ledger.
-	Name          string `protobuf:"bytes,243,opt,name=name,proto3" json:"name,omitempty"`
+	Name string `protobuf:"bytes,243,opt,name=name,proto3" json:"name,omitempty"`
+	// In a delivery to a gate of another region: the index of the region that left it, plus one.
+	LeftBy        uint32 `protobuf:"varint,300,opt,name=left_by,json=leftBy,proto3" json:"left_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -668,6 +670,13 @@ func (x *Deposit) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *Deposit) GetLeftBy() uint32 {
+	if x != nil {
+		return x.LeftBy
+	}
+	return 0
 }
 
 // Receipts says which kept frames a gate has admitted. It will admit no more.
@@ -1478,8 +1487,12 @@ type AccountRow struct {
 	BucketSeconds uint32 `protobuf:"varint,32,opt,name=bucket_seconds,json=bucketSeconds,proto3" json:"bucket_seconds,omitempty"`
 	Pooled        bool   `protobuf:"varint,33,opt,name=pooled,proto3" json:"pooled,omitempty"`
 	// Of the account itself, and of the slot that it follows.
-	Edits         *LimitEdits `protobuf:"bytes,85,opt,name=edits,proto3" json:"edits,omitempty"`
-	SlotEdits     *LimitEdits `protobuf:"bytes,86,opt,name=slot_edits,json=slotEdits,proto3" json:"slot_edits,omitempty"`
+	Edits     *LimitEdits `protobuf:"bytes,85,opt,name=edits,proto3" json:"edits,omitempty"`
+	SlotEdits *LimitEdits `protobuf:"bytes,86,opt,name=slot_edits,json=slotEdits,proto3" json:"slot_edits,omitempty"`
+	// When a deleted limit's account can no longer come back. See ledger/closed.go.
+	Lapses int64 `protobuf:"varint,300,opt,name=lapses,proto3" json:"lapses,omitempty"`
+	// The edition that a bucket was made with. See ledger/birth.go.
+	FirstEdition  int64 `protobuf:"varint,301,opt,name=first_edition,json=firstEdition,proto3" json:"first_edition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1645,6 +1658,20 @@ func (x *AccountRow) GetSlotEdits() *LimitEdits {
 		return x.SlotEdits
 	}
 	return nil
+}
+
+func (x *AccountRow) GetLapses() int64 {
+	if x != nil {
+		return x.Lapses
+	}
+	return 0
+}
+
+func (x *AccountRow) GetFirstEdition() int64 {
+	if x != nil {
+		return x.FirstEdition
+	}
+	return 0
 }
 
 type StandingRow struct {
@@ -1954,7 +1981,13 @@ type LedgerHead struct {
 	// When the ledger began to keep LimitEdits, or zero if it has for all of this epoch.
 	EditsFrom int64 `protobuf:"varint,85,opt,name=edits_from,json=editsFrom,proto3" json:"edits_from,omitempty"`
 	// The time that the log last leapt from, if it has in this epoch.
-	LeaptFrom     int64 `protobuf:"varint,95,opt,name=leapt_from,json=leaptFrom,proto3" json:"leapt_from,omitempty"`
+	LeaptFrom int64 `protobuf:"varint,95,opt,name=leapt_from,json=leaptFrom,proto3" json:"leapt_from,omitempty"`
+	// When an edit last may have left gates in debt.
+	IndebtedAt int64 `protobuf:"varint,300,opt,name=indebted_at,json=indebtedAt,proto3" json:"indebted_at,omitempty"`
+	// The edits whose dates wait for a seal, and the span in which some were found to be late. See ledger/late.go.
+	DatedEdits    []*DatedEdit `protobuf:"bytes,301,rep,name=dated_edits,json=datedEdits,proto3" json:"dated_edits,omitempty"`
+	LateFrom      int64        `protobuf:"varint,302,opt,name=late_from,json=lateFrom,proto3" json:"late_from,omitempty"`
+	LateUntil     int64        `protobuf:"varint,303,opt,name=late_until,json=lateUntil,proto3" json:"late_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2073,6 +2106,87 @@ func (x *LedgerHead) GetLeaptFrom() int64 {
 	return 0
 }
 
+func (x *LedgerHead) GetIndebtedAt() int64 {
+	if x != nil {
+		return x.IndebtedAt
+	}
+	return 0
+}
+
+func (x *LedgerHead) GetDatedEdits() []*DatedEdit {
+	if x != nil {
+		return x.DatedEdits
+	}
+	return nil
+}
+
+func (x *LedgerHead) GetLateFrom() int64 {
+	if x != nil {
+		return x.LateFrom
+	}
+	return 0
+}
+
+func (x *LedgerHead) GetLateUntil() int64 {
+	if x != nil {
+		return x.LateUntil
+	}
+	return 0
+}
+
+// DatedEdit stands for the entries up to `index` that edited limits, from `time` on.
+type DatedEdit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Time          int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DatedEdit) Reset() {
+	*x = DatedEdit{}
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DatedEdit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DatedEdit) ProtoMessage() {}
+
+func (x *DatedEdit) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DatedEdit.ProtoReflect.Descriptor instead.
+func (*DatedEdit) Descriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *DatedEdit) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *DatedEdit) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 type KeeperRow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2084,7 +2198,7 @@ type KeeperRow struct {
 
 func (x *KeeperRow) Reset() {
 	*x = KeeperRow{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[20]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2096,7 +2210,7 @@ func (x *KeeperRow) String() string {
 func (*KeeperRow) ProtoMessage() {}
 
 func (x *KeeperRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[20]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2109,7 +2223,7 @@ func (x *KeeperRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeeperRow.ProtoReflect.Descriptor instead.
 func (*KeeperRow) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{20}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *KeeperRow) GetName() string {
@@ -2156,7 +2270,7 @@ type QuotaBatch struct {
 
 func (x *QuotaBatch) Reset() {
 	*x = QuotaBatch{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[21]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2168,7 +2282,7 @@ func (x *QuotaBatch) String() string {
 func (*QuotaBatch) ProtoMessage() {}
 
 func (x *QuotaBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[21]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2181,7 +2295,7 @@ func (x *QuotaBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaBatch.ProtoReflect.Descriptor instead.
 func (*QuotaBatch) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{21}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *QuotaBatch) GetHello() *Hello {
@@ -2252,7 +2366,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[22]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2264,7 +2378,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[22]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2277,7 +2391,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{22}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Tally) GetRound() int64 {
@@ -2321,7 +2435,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[23]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2333,7 +2447,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[23]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2346,7 +2460,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{23}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Hello) GetIncarnation() uint64 {
@@ -2420,7 +2534,7 @@ type Frame struct {
 
 func (x *Frame) Reset() {
 	*x = Frame{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[24]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2432,7 +2546,7 @@ func (x *Frame) String() string {
 func (*Frame) ProtoMessage() {}
 
 func (x *Frame) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[24]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2445,7 +2559,7 @@ func (x *Frame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frame.ProtoReflect.Descriptor instead.
 func (*Frame) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{24}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Frame) GetFrom() uint32 {
@@ -2508,7 +2622,7 @@ type Loans struct {
 
 func (x *Loans) Reset() {
 	*x = Loans{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[25]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2520,7 +2634,7 @@ func (x *Loans) String() string {
 func (*Loans) ProtoMessage() {}
 
 func (x *Loans) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[25]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2533,7 +2647,7 @@ func (x *Loans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loans.ProtoReflect.Descriptor instead.
 func (*Loans) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{25}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Loans) GetEpoch() uint64 {
@@ -2569,7 +2683,7 @@ type Loan struct {
 
 func (x *Loan) Reset() {
 	*x = Loan{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[26]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2581,7 +2695,7 @@ func (x *Loan) String() string {
 func (*Loan) ProtoMessage() {}
 
 func (x *Loan) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[26]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2594,7 +2708,7 @@ func (x *Loan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loan.ProtoReflect.Descriptor instead.
 func (*Loan) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{26}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Loan) GetAccount() uint32 {
@@ -2664,7 +2778,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[27]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2676,7 +2790,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[27]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2689,7 +2803,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{27}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Survey) GetKeeper() string {
@@ -2755,7 +2869,7 @@ type SurveyLine struct {
 
 func (x *SurveyLine) Reset() {
 	*x = SurveyLine{}
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[28]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2767,7 +2881,7 @@ func (x *SurveyLine) String() string {
 func (*SurveyLine) ProtoMessage() {}
 
 func (x *SurveyLine) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_node_v1_quota_proto_msgTypes[28]
+	mi := &file_tollgate_node_v1_quota_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2780,7 +2894,7 @@ func (x *SurveyLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyLine.ProtoReflect.Descriptor instead.
 func (*SurveyLine) Descriptor() ([]byte, []int) {
-	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{28}
+	return file_tollgate_node_v1_quota_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SurveyLine) GetAccount() uint32 {
@@ -2863,7 +2977,7 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\x04gate\x18\x01 \x01(\x06R\x04gate\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\rR\aaccount\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\x03R\x03end\x12\x14\n" +
-	"\x05units\x18\x04 \x01(\x03R\x05units\"\xc1\x04\n" +
+	"\x05units\x18\x04 \x01(\x03R\x05units\"\xdb\x04\n" +
 	"\aDeposit\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x1a\n" +
@@ -2884,7 +2998,8 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\x05index\x18\xf0\x01 \x01(\x04R\x05index\x12\"\n" +
 	"\flisted_since\x18\xf1\x01 \x01(\x03R\vlistedSince\x12\x17\n" +
 	"\x06roster\x18\xf2\x01 \x01(\x04R\x06roster\x12\x13\n" +
-	"\x04name\x18\xf3\x01 \x01(\tR\x04name\"Z\n" +
+	"\x04name\x18\xf3\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aleft_by\x18\xac\x02 \x01(\rR\x06leftBy\"Z\n" +
 	"\bReceipts\x128\n" +
 	"\asenders\x18\x01 \x03(\v2\x1e.tollgate.node.v1.FrameReceiptR\asenders\x12\x14\n" +
 	"\x05given\x18\x02 \x01(\x04R\x05given\"_\n" +
@@ -2954,7 +3069,7 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\x06region\x18\x01 \x01(\rR\x06region\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x1c\n" +
 	"\tsuccessor\x18\x03 \x01(\x06R\tsuccessor\x12\x1b\n" +
-	"\tlast_gate\x18\x04 \x01(\rR\blastGate\"\xc5\x04\n" +
+	"\tlast_gate\x18\x04 \x01(\rR\blastGate\"\x84\x05\n" +
 	"\n" +
 	"AccountRow\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
@@ -2977,7 +3092,9 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\x06pooled\x18! \x01(\bR\x06pooled\x122\n" +
 	"\x05edits\x18U \x01(\v2\x1c.tollgate.node.v1.LimitEditsR\x05edits\x12;\n" +
 	"\n" +
-	"slot_edits\x18V \x01(\v2\x1c.tollgate.node.v1.LimitEditsR\tslotEdits\"\x8b\x01\n" +
+	"slot_edits\x18V \x01(\v2\x1c.tollgate.node.v1.LimitEditsR\tslotEdits\x12\x17\n" +
+	"\x06lapses\x18\xac\x02 \x01(\x03R\x06lapses\x12$\n" +
+	"\rfirst_edition\x18\xad\x02 \x01(\x03R\ffirstEdition\"\x8b\x01\n" +
 	"\vStandingRow\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x1a\n" +
 	"\bunsealed\x18\x02 \x01(\x04R\bunsealed\x12\x18\n" +
@@ -2996,7 +3113,7 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\x05share\x18\x16 \x01(\v2\x1a.tollgate.node.v1.ShareRowH\x00R\x05share\x12?\n" +
 	"\tdepositor\x18\x8c\x01 \x01(\v2\x1e.tollgate.node.v1.DepositorRowH\x00R\tdepositor\x12<\n" +
 	"\bunlisted\x18\x84\x02 \x01(\v2\x1d.tollgate.node.v1.UnlistedRowH\x00R\bunlistedB\x06\n" +
-	"\x04kindJ\x04\b\x01\x10\x04\"\xf4\x02\n" +
+	"\x04kindJ\x04\b\x01\x10\x04\"\x93\x04\n" +
 	"\n" +
 	"LedgerHead\x120\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x1a.tollgate.node.v1.EpochRowR\x05epoch\x12\x12\n" +
@@ -3014,7 +3131,17 @@ const file_tollgate_node_v1_quota_proto_rawDesc = "" +
 	"\n" +
 	"edits_from\x18U \x01(\x03R\teditsFrom\x12\x1d\n" +
 	"\n" +
-	"leapt_from\x18_ \x01(\x03R\tleaptFrom\"r\n" +
+	"leapt_from\x18_ \x01(\x03R\tleaptFrom\x12 \n" +
+	"\vindebted_at\x18\xac\x02 \x01(\x03R\n" +
+	"indebtedAt\x12=\n" +
+	"\vdated_edits\x18\xad\x02 \x03(\v2\x1b.tollgate.node.v1.DatedEditR\n" +
+	"datedEdits\x12\x1c\n" +
+	"\tlate_from\x18\xae\x02 \x01(\x03R\blateFrom\x12\x1e\n" +
+	"\n" +
+	"late_until\x18\xaf\x02 \x01(\x03R\tlateUntil\"5\n" +
+	"\tDatedEdit\x12\x12\n" +
+	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"r\n" +
 	"\tKeeperRow\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12/\n" +
@@ -3091,7 +3218,7 @@ func file_tollgate_node_v1_quota_proto_rawDescGZIP() []byte {
 	return file_tollgate_node_v1_quota_proto_rawDescData
 }
 
-var file_tollgate_node_v1_quota_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_tollgate_node_v1_quota_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_tollgate_node_v1_quota_proto_goTypes = []any{
 	(*QuotaCommand)(nil),          // 0: tollgate.node.v1.QuotaCommand
 	(*Presence)(nil),              // 1: tollgate.node.v1.Presence
@@ -3113,28 +3240,29 @@ var file_tollgate_node_v1_quota_proto_goTypes = []any{
 	(*StandingRow)(nil),           // 17: tollgate.node.v1.StandingRow
 	(*LedgerRow)(nil),             // 18: tollgate.node.v1.LedgerRow
 	(*LedgerHead)(nil),            // 19: tollgate.node.v1.LedgerHead
-	(*KeeperRow)(nil),             // 20: tollgate.node.v1.KeeperRow
-	(*QuotaBatch)(nil),            // 21: tollgate.node.v1.QuotaBatch
-	(*Tally)(nil),                 // 22: tollgate.node.v1.Tally
-	(*Hello)(nil),                 // 23: tollgate.node.v1.Hello
-	(*Frame)(nil),                 // 24: tollgate.node.v1.Frame
-	(*Loans)(nil),                 // 25: tollgate.node.v1.Loans
-	(*Loan)(nil),                  // 26: tollgate.node.v1.Loan
-	(*Survey)(nil),                // 27: tollgate.node.v1.Survey
-	(*SurveyLine)(nil),            // 28: tollgate.node.v1.SurveyLine
-	(*BrokerCommand)(nil),         // 29: tollgate.node.v1.BrokerCommand
-	(*BrokerVote)(nil),            // 30: tollgate.node.v1.BrokerVote
-	(*Slot)(nil),                  // 31: tollgate.node.v1.Slot
-	(*LongUpdate)(nil),            // 32: tollgate.node.v1.LongUpdate
-	(*LimitEdits)(nil),            // 33: tollgate.node.v1.LimitEdits
-	(*RegionRow)(nil),             // 34: tollgate.node.v1.RegionRow
-	(*LongTermsRow)(nil),          // 35: tollgate.node.v1.LongTermsRow
-	(*ShareRow)(nil),              // 36: tollgate.node.v1.ShareRow
-	(*UnlistedRow)(nil),           // 37: tollgate.node.v1.UnlistedRow
-	(*MarkRequest)(nil),           // 38: tollgate.node.v1.MarkRequest
-	(*MarkReply)(nil),             // 39: tollgate.node.v1.MarkReply
-	(*v1.ShadowRulesRequest)(nil), // 40: tollgate.v1.ShadowRulesRequest
-	(*v1.ShadowRule)(nil),         // 41: tollgate.v1.ShadowRule
+	(*DatedEdit)(nil),             // 20: tollgate.node.v1.DatedEdit
+	(*KeeperRow)(nil),             // 21: tollgate.node.v1.KeeperRow
+	(*QuotaBatch)(nil),            // 22: tollgate.node.v1.QuotaBatch
+	(*Tally)(nil),                 // 23: tollgate.node.v1.Tally
+	(*Hello)(nil),                 // 24: tollgate.node.v1.Hello
+	(*Frame)(nil),                 // 25: tollgate.node.v1.Frame
+	(*Loans)(nil),                 // 26: tollgate.node.v1.Loans
+	(*Loan)(nil),                  // 27: tollgate.node.v1.Loan
+	(*Survey)(nil),                // 28: tollgate.node.v1.Survey
+	(*SurveyLine)(nil),            // 29: tollgate.node.v1.SurveyLine
+	(*BrokerCommand)(nil),         // 30: tollgate.node.v1.BrokerCommand
+	(*BrokerVote)(nil),            // 31: tollgate.node.v1.BrokerVote
+	(*Slot)(nil),                  // 32: tollgate.node.v1.Slot
+	(*LongUpdate)(nil),            // 33: tollgate.node.v1.LongUpdate
+	(*LimitEdits)(nil),            // 34: tollgate.node.v1.LimitEdits
+	(*RegionRow)(nil),             // 35: tollgate.node.v1.RegionRow
+	(*LongTermsRow)(nil),          // 36: tollgate.node.v1.LongTermsRow
+	(*ShareRow)(nil),              // 37: tollgate.node.v1.ShareRow
+	(*UnlistedRow)(nil),           // 38: tollgate.node.v1.UnlistedRow
+	(*MarkRequest)(nil),           // 39: tollgate.node.v1.MarkRequest
+	(*MarkReply)(nil),             // 40: tollgate.node.v1.MarkReply
+	(*v1.ShadowRulesRequest)(nil), // 41: tollgate.v1.ShadowRulesRequest
+	(*v1.ShadowRule)(nil),         // 42: tollgate.v1.ShadowRule
 }
 var file_tollgate_node_v1_quota_proto_depIdxs = []int32{
 	1,  // 0: tollgate.node.v1.QuotaCommand.presence:type_name -> tollgate.node.v1.Presence
@@ -3144,10 +3272,10 @@ var file_tollgate_node_v1_quota_proto_depIdxs = []int32{
 	6,  // 4: tollgate.node.v1.QuotaCommand.deposits:type_name -> tollgate.node.v1.Deposit
 	12, // 5: tollgate.node.v1.QuotaCommand.owners:type_name -> tollgate.node.v1.GateRow
 	4,  // 6: tollgate.node.v1.QuotaCommand.scatters:type_name -> tollgate.node.v1.ScatterRequest
-	29, // 7: tollgate.node.v1.QuotaCommand.broker:type_name -> tollgate.node.v1.BrokerCommand
-	30, // 8: tollgate.node.v1.QuotaCommand.votes:type_name -> tollgate.node.v1.BrokerVote
+	30, // 7: tollgate.node.v1.QuotaCommand.broker:type_name -> tollgate.node.v1.BrokerCommand
+	31, // 8: tollgate.node.v1.QuotaCommand.votes:type_name -> tollgate.node.v1.BrokerVote
 	12, // 9: tollgate.node.v1.Presence.gates:type_name -> tollgate.node.v1.GateRow
-	24, // 10: tollgate.node.v1.Deposit.frame:type_name -> tollgate.node.v1.Frame
+	25, // 10: tollgate.node.v1.Deposit.frame:type_name -> tollgate.node.v1.Frame
 	7,  // 11: tollgate.node.v1.Deposit.receipts:type_name -> tollgate.node.v1.Receipts
 	5,  // 12: tollgate.node.v1.Deposit.awards:type_name -> tollgate.node.v1.Draw
 	8,  // 13: tollgate.node.v1.Receipts.senders:type_name -> tollgate.node.v1.FrameReceipt
@@ -3157,8 +3285,8 @@ var file_tollgate_node_v1_quota_proto_depIdxs = []int32{
 	16, // 17: tollgate.node.v1.LedgerUpdate.accounts:type_name -> tollgate.node.v1.AccountRow
 	5,  // 18: tollgate.node.v1.LedgerUpdate.awards:type_name -> tollgate.node.v1.Draw
 	6,  // 19: tollgate.node.v1.LedgerUpdate.deliveries:type_name -> tollgate.node.v1.Deposit
-	31, // 20: tollgate.node.v1.LedgerUpdate.slots:type_name -> tollgate.node.v1.Slot
-	32, // 21: tollgate.node.v1.LedgerUpdate.long:type_name -> tollgate.node.v1.LongUpdate
+	32, // 20: tollgate.node.v1.LedgerUpdate.slots:type_name -> tollgate.node.v1.Slot
+	33, // 21: tollgate.node.v1.LedgerUpdate.long:type_name -> tollgate.node.v1.LongUpdate
 	6,  // 22: tollgate.node.v1.LedgerUpdate.taken:type_name -> tollgate.node.v1.Deposit
 	6,  // 23: tollgate.node.v1.LedgerUpdate.records:type_name -> tollgate.node.v1.Deposit
 	12, // 24: tollgate.node.v1.RosterRow.gates:type_name -> tollgate.node.v1.GateRow
@@ -3166,36 +3294,37 @@ var file_tollgate_node_v1_quota_proto_depIdxs = []int32{
 	14, // 26: tollgate.node.v1.RosterRow.missing:type_name -> tollgate.node.v1.MissingRow
 	17, // 27: tollgate.node.v1.AccountRow.standings:type_name -> tollgate.node.v1.StandingRow
 	5,  // 28: tollgate.node.v1.AccountRow.drawn:type_name -> tollgate.node.v1.Draw
-	33, // 29: tollgate.node.v1.AccountRow.edits:type_name -> tollgate.node.v1.LimitEdits
-	33, // 30: tollgate.node.v1.AccountRow.slot_edits:type_name -> tollgate.node.v1.LimitEdits
+	34, // 29: tollgate.node.v1.AccountRow.edits:type_name -> tollgate.node.v1.LimitEdits
+	34, // 30: tollgate.node.v1.AccountRow.slot_edits:type_name -> tollgate.node.v1.LimitEdits
 	19, // 31: tollgate.node.v1.LedgerRow.head:type_name -> tollgate.node.v1.LedgerHead
 	13, // 32: tollgate.node.v1.LedgerRow.roster:type_name -> tollgate.node.v1.RosterRow
 	16, // 33: tollgate.node.v1.LedgerRow.account:type_name -> tollgate.node.v1.AccountRow
-	20, // 34: tollgate.node.v1.LedgerRow.keeper:type_name -> tollgate.node.v1.KeeperRow
+	21, // 34: tollgate.node.v1.LedgerRow.keeper:type_name -> tollgate.node.v1.KeeperRow
 	6,  // 35: tollgate.node.v1.LedgerRow.deposit:type_name -> tollgate.node.v1.Deposit
-	34, // 36: tollgate.node.v1.LedgerRow.region:type_name -> tollgate.node.v1.RegionRow
-	35, // 37: tollgate.node.v1.LedgerRow.long_terms:type_name -> tollgate.node.v1.LongTermsRow
-	36, // 38: tollgate.node.v1.LedgerRow.share:type_name -> tollgate.node.v1.ShareRow
+	35, // 36: tollgate.node.v1.LedgerRow.region:type_name -> tollgate.node.v1.RegionRow
+	36, // 37: tollgate.node.v1.LedgerRow.long_terms:type_name -> tollgate.node.v1.LongTermsRow
+	37, // 38: tollgate.node.v1.LedgerRow.share:type_name -> tollgate.node.v1.ShareRow
 	9,  // 39: tollgate.node.v1.LedgerRow.depositor:type_name -> tollgate.node.v1.DepositorRow
-	37, // 40: tollgate.node.v1.LedgerRow.unlisted:type_name -> tollgate.node.v1.UnlistedRow
+	38, // 40: tollgate.node.v1.LedgerRow.unlisted:type_name -> tollgate.node.v1.UnlistedRow
 	11, // 41: tollgate.node.v1.LedgerHead.epoch:type_name -> tollgate.node.v1.EpochRow
-	12, // 42: tollgate.node.v1.KeeperRow.gates:type_name -> tollgate.node.v1.GateRow
-	23, // 43: tollgate.node.v1.QuotaBatch.hello:type_name -> tollgate.node.v1.Hello
-	24, // 44: tollgate.node.v1.QuotaBatch.frames:type_name -> tollgate.node.v1.Frame
-	0,  // 45: tollgate.node.v1.QuotaBatch.command:type_name -> tollgate.node.v1.QuotaCommand
-	27, // 46: tollgate.node.v1.QuotaBatch.surveys:type_name -> tollgate.node.v1.Survey
-	22, // 47: tollgate.node.v1.QuotaBatch.tally:type_name -> tollgate.node.v1.Tally
-	38, // 48: tollgate.node.v1.QuotaBatch.request:type_name -> tollgate.node.v1.MarkRequest
-	39, // 49: tollgate.node.v1.QuotaBatch.reply:type_name -> tollgate.node.v1.MarkReply
-	26, // 50: tollgate.node.v1.Loans.loans:type_name -> tollgate.node.v1.Loan
-	28, // 51: tollgate.node.v1.Survey.lines:type_name -> tollgate.node.v1.SurveyLine
-	40, // 52: tollgate.node.v1.Survey.shadows:type_name -> tollgate.v1.ShadowRulesRequest
-	41, // 53: tollgate.node.v1.Survey.shadow_rules:type_name -> tollgate.v1.ShadowRule
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	20, // 42: tollgate.node.v1.LedgerHead.dated_edits:type_name -> tollgate.node.v1.DatedEdit
+	12, // 43: tollgate.node.v1.KeeperRow.gates:type_name -> tollgate.node.v1.GateRow
+	24, // 44: tollgate.node.v1.QuotaBatch.hello:type_name -> tollgate.node.v1.Hello
+	25, // 45: tollgate.node.v1.QuotaBatch.frames:type_name -> tollgate.node.v1.Frame
+	0,  // 46: tollgate.node.v1.QuotaBatch.command:type_name -> tollgate.node.v1.QuotaCommand
+	28, // 47: tollgate.node.v1.QuotaBatch.surveys:type_name -> tollgate.node.v1.Survey
+	23, // 48: tollgate.node.v1.QuotaBatch.tally:type_name -> tollgate.node.v1.Tally
+	39, // 49: tollgate.node.v1.QuotaBatch.request:type_name -> tollgate.node.v1.MarkRequest
+	40, // 50: tollgate.node.v1.QuotaBatch.reply:type_name -> tollgate.node.v1.MarkReply
+	27, // 51: tollgate.node.v1.Loans.loans:type_name -> tollgate.node.v1.Loan
+	29, // 52: tollgate.node.v1.Survey.lines:type_name -> tollgate.node.v1.SurveyLine
+	41, // 53: tollgate.node.v1.Survey.shadows:type_name -> tollgate.v1.ShadowRulesRequest
+	42, // 54: tollgate.node.v1.Survey.shadow_rules:type_name -> tollgate.v1.ShadowRule
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_quota_proto_init() }
@@ -3223,7 +3352,7 @@ func file_tollgate_node_v1_quota_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_quota_proto_rawDesc), len(file_tollgate_node_v1_quota_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,83 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+)
+
+// An account's first window, and a bucket's first fill, are dealt by the roster at its birth. That roster should list only gates that
+// can still hear of the account. A gate that stops in touch waits until it knows the sealed roster without it, so no account is
+// born before that one. A gate that stops out of touch leaves its part of the accounts that it never heard of to an heir (grant/unopened.go).
+
+const (
+	// birthAhead is how far after the log's time an account is born. The log's time lags, and without
+	// this a gate that had just become ready would be left out of a new limit's first window.
+	birthAhead = 700 * time.Millisecond
+	// latestBirth bounds that for a roster which is far off, as after a horizon from fast clocks. No window opens until the horizon reaches the birth.
+	latestBirth = 10 * time.Second
+)
+
+// Create makes an account. Any earlier account with that ID must have retired (see Delete).
+func (l *Ledger) Create(id uint32, t Terms) {
+	for int(id) >= len(l.accounts) {
+		l.addAccount(Account{})
+	}
+	a := l.accounts[id]
+	*a = Account{ID: id, Created: l.index, Born: l.birth(t.Period), Period: t.Period, Grain: t.grain(), Shard: ShardOf(t.Tenant), count: 1}
+	a.Pooled = isSlow(t.Bucket, t.Limit, t.Cost)
+	if t.Bucket.Burst != 0 && !l.deal.InFormat8() {
+		a.firstEdition = (&Account{slotEdits: t.edits}).Edition()
+	}
+	t.aside = false // it has no other terms
+	l.Edit(id, t)
+	if l.reopenNew && l.deal.Closed(t.Period.At(l.time)) {
+		l.reopen(id)
+	}
+}
+
+// birth returns when an account that is made now is born.
+func (l *Ledger) birth(p Period) Time {
+	born, rosters := l.time.Add(birthAhead), l.deal.rosters
+	if l.deal.InFormat8() || p.Long() {
+		return born
+	}
+	for i := len(rosters) - 1; i > 0 && rosters[i].From > born; i-- {
+		r := rosters[i]
+		dropsAGate := slices.ContainsFunc(rosters[i-1].Gates, func(g *Gate) bool { return r.Find(g.Incarnation) == nil })
+		if r.Sealed() && dropsAGate && r.From <= l.time.Add(latestBirth) {
+			return r.From
+		}
+	}
+	return born
+}
+
+// FirstFill returns the time whose roster deals a new bucket's burst. That is its birth or, if no gate was running then,
+// the first second that any gate is dealt. It fails while that is not known.
+func (d *Deal) FirstFill(a *Account) (t Time, known bool) {
+	isEmpty := func(r *Roster) bool { return len(r.Gates) == 0 }
+	for t = a.Born; a.firstEdition != 0; {
+		rosters := d.RostersAt(t)
+		if !slices.ContainsFunc(rosters, isEmpty) {
+			break
+		}
+		if len(rosters) > 1 || rosters[0].Until == 0 {
+			return 0, false
+		}
+		t = a.Period.At(rosters[0].Until - 1).End
+	}
+	return t, true
+}
+
+// FillPassesOn reports whether the account is a bucket whose first fill an heir may take in place of a gate that never heard of it.
+func (a *Account) FillPassesOn() bool { return a.firstEdition != 0 }
+
+// HasFirstTerms reports whether such a bucket still has the rate and the burst that it was made with.
+func (a *Account) HasFirstTerms() bool { return a.FillPassesOn() && a.Edition() == a.firstEdition }
+
+// keepsFirstFill reports whether some terms can stand as those that a bucket was made with, since no gate has been dealt any of it yet.
+// A higher burst cannot, because a raise adds no units.
+func (l *Ledger) keepsFirstFill(a *Account, t Terms) bool {
+	latest := l.deal.Latest()
+	unfilled := a.FillPassesOn() && len(latest.Gates) == 0 && latest.Sealed() && latest.From <= a.Born
+	return unfilled && a.Slot == 0 && t.Slot == 0 && t.Bucket.Burst <= a.Bucket.Burst
+}
