@@ -4,6 +4,7 @@ import (
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/quota/tuning"
 )
@@ -25,16 +26,38 @@ const (
 
 // beginSettling is called when an edit or a hand-over may have put the gate in debt, or made it withhold units.
 func (h *Holder) beginSettling(id uint32) {
-	if h.table.Terms(id) != nil && h.table.Unsettled(id) {
-		h.accounts[id].settled, h.accounts[id].settledIn = 0, h.rosterNews
+	h.accounts[id].settled = 0
+	h.keepSettling(id)
+}
+
+// keepSettling is beginSettling, but for the steps that the gate has taken already.
+func (h *Holder) keepSettling(id uint32) {
+	terms := h.table.Terms(id)
+	if terms == nil {
+		return
+	}
+	doubt := h.doubtOf(terms)
+	if h.mustPledge(terms, doubt) {
+		open := terms.Period.At(h.time())
+		h.pledge(terms, open)
+		h.pledge(terms, terms.Period.At(open.End))
+	}
+	if account := h.accounts[id]; !account.timed[settleTimer] && (doubt != ledger.NoDoubt || h.table.Unsettled(id)) {
+		account.settled, account.settledIn = 0, h.rosterNews
 		h.schedule(settleTimer, id)
 	}
 }
 
 // settle takes one step.
 func (h *Holder) settle(terms *ledger.Account) {
-	account := h.accounts[terms.ID]
-	if terms.ID < h.handedOver || !h.table.Unsettled(terms.ID) {
+	account, doubt := h.accounts[terms.ID], h.doubtOf(terms)
+	if terms.ID < h.handedOver {
+		return
+	}
+	if !h.mustPledge(terms, doubt) && !h.table.Unsettled(terms.ID) {
+		if account.settled = 0; doubt != ledger.NoDoubt { // the next roster may give it a part to play
+			h.schedule(settleTimer, terms.ID)
+		}
 		return
 	}
 	if step := h.now.Mono / settleEvery; step != h.collectStep {
@@ -52,9 +75,11 @@ func (h *Holder) settle(terms *ledger.Account) {
 	unleased := h.table.Horizon().Lease < h.time()
 	for _, w := range []ledger.Window{open, terms.Period.At(open.End)} {
 		h.gatherDraws(terms, w)
+		lacking := h.pledge(terms, w)
 		unclaimed := h.isUnclaimed(terms, w) && !unleased
-		// A gate with no lease can spend nothing, and debtors may be unable to reach it. So it goes on holding its gains.
-		timeIsUp := step >= settleSteps && !(unleased && h.table.HoldsGains(terms.ID, w))
+		// A gate with no lease can spend nothing, and debtors may be unable to reach it. So it goes on holding its gains and its pledge.
+		awaitsDebtors := unleased && (h.table.HoldsGains(terms.ID, w) || h.table.Holding(terms.ID, w).Pledged > 0)
+		timeIsUp := step >= settleSteps && !awaitsDebtors
 		paid := unclaimed && h.allHaveCollected(terms, w)
 		if paid {
 			h.table.NotePaid(terms.ID, w)
@@ -66,11 +91,11 @@ func (h *Holder) settle(terms *ledger.Account) {
 		holding := h.table.Holding(terms.ID, w)
 		asks := step%2 == 1 && step <= settleSteps || step > settleSteps && step&(step-1) == 0
 		asks = asks || step%(askSteps+1) == 0 && unleased // it may not have heard of a raise
-		if holding.Units < 0 && asks && h.table.Collects(terms.ID, w) {
-			h.collect(terms, w, -holding.Units, step)
+		if debt := lacking + max(-holding.Units, 0); debt > 0 && asks && h.table.Collects(terms.ID, w) {
+			h.collect(terms, w, debt, step)
 		}
 		if holding.Withheld > 0 && (timeIsUp || unclaimed) {
-			h.release(terms, w, holding.Withheld)
+			h.release(terms, w, holding)
 		}
 	}
 	h.schedule(settleTimer, terms.ID)
@@ -94,13 +119,17 @@ func (h *Holder) expectDebtors(before *ledger.Roster, snapshot bool) {
 
 // release is called once the debtors that are there have had time to collect. The gate goes on withholding only what those that are missing
 // may owe. That is needed once and not at each gate, so if they are dead, one gate gathers it.
-func (h *Holder) release(terms *ledger.Account, w ledger.Window, withheld int64) {
-	if spare := h.spareOf(terms, w, withheld); spare > 0 {
+func (h *Holder) release(terms *ledger.Account, w ledger.Window, holding grant.Holding) {
+	spare := h.spareOf(terms, w, holding.Withheld)
+	if !h.hasSilentDebtor(terms, w) {
+		spare = max(spare, holding.Pledged)
+	}
+	if spare > 0 {
 		h.table.Release(terms.ID, w, spare)
 		h.announceUnits(terms, w)
 	} else if to := h.gatherer(terms); to != nil && h.withholdsForGood(terms, w) {
 		if !h.overdue(to) {
-			h.send(to, message{kind: gift, account: terms.ID}, w, withheld)
+			h.send(to, message{kind: gift, account: terms.ID}, w, holding.Withheld)
 		}
 	}
 }
@@ -223,6 +252,8 @@ func (h *Holder) withholdReceived(terms *ledger.Account, w ledger.Window, m *mes
 	}
 	if most > 0 && h.table.Withhold(terms.ID, w, most, under) || m.kind == handover {
 		h.beginSettling(terms.ID)
+	} else if m.units > 0 && h.accounts[terms.ID].timed[settleTimer] {
+		h.pledge(terms, w)
 	}
 }
 
@@ -257,8 +288,9 @@ func (h *Holder) hidesUnits(terms *ledger.Account, w ledger.Window) bool {
 	if !h.accounts[terms.ID].timed[settleTimer] {
 		return false
 	}
-	withheld := h.table.Holding(terms.ID, w).Withheld
-	if h.gatherer(terms) != nil {
+	holding := h.table.Holding(terms.ID, w)
+	withheld := holding.Withheld
+	if h.gatherer(terms) != nil || holding.Pledged > 0 {
 		return withheld > 0 || h.table.HasFraction(terms.ID, w)
 	}
 	return withheld > 0 && (!h.withholdsForGood(terms, w) || h.spareOf(terms, w, withheld) > 0)

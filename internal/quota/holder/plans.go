@@ -13,7 +13,12 @@ func (h *Holder) EditSlots(slots ledger.Slots, from uint32, now clock.Instant) (
 	h.now, next = now, min(from+accountsAtOnce, h.table.Len())
 	for id, terms := range h.table.Followers().Of(slots, from, next) {
 		h.table.PrefetchWhole(id + ledger.FetchAhead)
+		var before edit
+		if old := h.table.Terms(id); old != nil {
+			before = editOf(old)
+		}
 		h.table.FollowSlot(id, *terms)
+		h.followEdit(before)
 		h.beginSettling(id)
 		h.tellAgain(h.table.Terms(id))
 		if h.accounts[id].share != nil {

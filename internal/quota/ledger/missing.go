@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math"
 	"slices"
 	"strings"
 
@@ -17,13 +18,49 @@ const maxMissing = 256
 
 // Missing reports whether any gate that may have had units of a window has gone with them, and whether any such gate may yet return.
 func (d *Deal) Missing(a *Account, w Window) (missing, mayReturn bool) {
+	return d.missingBy(a, w, math.MaxInt64)
+}
+
+// missingBy is Missing, for the gates that had gone by some time.
+func (d *Deal) missingBy(a *Account, w Window, t Time) (missing, mayReturn bool) {
 	rosters, _ := d.candidates(a, w)
+	if len(rosters) == 0 {
+		return false, false
+	}
 	for _, m := range d.Latest().missing {
-		if len(rosters) > 0 && !m.HandedOver && (Time(m.Since) > a.DealtAt(w) || rosters[0].Find(m.Incarnation) != nil) {
+		hadUnits := Time(m.Since) > a.DealtAt(w) || rosters[0].Find(m.Incarnation) != nil
+		if hadUnits && !m.HandedOver && Time(m.Since) <= t {
 			missing, mayReturn = true, mayReturn || !m.Replaced
 		}
 	}
 	return missing, mayReturn
+}
+
+// A Doubt says whether a lowering may have left a window with debts that are out of reach for now.
+type Doubt uint8
+
+const (
+	// NoDoubt means that every gate has had time to collect its debts, or is dead.
+	NoDoubt Doubt = iota
+	// TooSoon means that the log may have yet to notice that a debtor is silent.
+	TooSoon
+	// SilentDebtor means that a gate which may return left the roster before it had had that time.
+	SilentDebtor
+)
+
+// DoubtOf returns the doubt about a window.
+func (d *Deal) DoubtOf(a *Account, w Window, now Time) Doubt {
+	if !a.LoweredIn(w) {
+		return NoDoubt
+	}
+	collected := max(a.edits.lowered, a.slotEdits.lowered).Add(debtsLast)
+	if _, mayReturn := d.missingBy(a, w, collected); mayReturn {
+		return SilentDebtor
+	}
+	if now < collected.Add(2*Lead) { // a gate's feed may be behind
+		return TooSoon
+	}
+	return NoDoubt
 }
 
 // HasStopped reports whether a gate has said its farewell, or has been missing for so long that it is forgotten.

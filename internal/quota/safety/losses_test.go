@@ -109,16 +109,21 @@ func TestALoweringAllowsAtMostTheNewLimitMoreWhileDebtorsAreDead(t *testing.T) {
 	eachCluster(t, 30, func(c *cluster, r *rand.Rand, edit func(int)) string {
 		edit(1000)
 		w := periods[perHalfHour].At(c.now)
-		live := 2 + r.IntN(len(c.gates)-2)
+		live, deaths := 2+r.IntN(len(c.gates)-2), new(nodev1.QuotaCommand)
 		for i, g := range slices.Clone(c.gates[live:]) {
 			to := c.gates[i%live]
 			to.Table.Receive(1, w, g.Table.Withdraw(1, w, plenty), 0, to.Now())
 			g.kill()
+			deaths.Deaths = append(deaths.Deaths, g.Table.Incarnation())
 		}
 		c.settle()
+		if r.IntN(2) == 0 {
+			c.command(deaths)
+		}
 		edit(100)
+		c.command(deaths)
 		c.run(5 * time.Second)
-		if allowed := c.spendEverywhere(10 * time.Second); allowed > 100+live || allowed < 90 { // each gate's part is rounded
+		if allowed := c.spendEverywhere(10 * time.Second); allowed > 100 || allowed < 90 { // each gate's part is rounded down
 			return fmt.Sprintf("1000 was lowered to 100, and %d calls were then allowed", allowed)
 		}
 		return ""

@@ -258,9 +258,6 @@ func TestARaiseOfAShadowToWhatWasSpentAllowsNoMoreOnceItIsEnforced(t *testing.T)
 
 // A shadow needs no units, so the gate that counted the burst is in debt, and the others still have their parts.
 func TestAShadowThatIsEnforcedJustAfterABurstHolds(t *testing.T) {
-	if knownbug.Shows(t, "T10", `ended at \d+ of 200`) {
-		return
-	}
 	c, east, west := twoRegions(t, perHalfHour)
 	c.put(perHalfHour, limit{units: 200, shadow: true})
 	c.run(6 * time.Second)
@@ -311,9 +308,6 @@ func TestARaiseAfterALoweringBeginsToBeSpentWhileADeployGoesOn(t *testing.T) {
 // A gate may be stopped within 5 s of being handed withheld units. They then wait again at its successor.
 func TestARaiseAfterALoweringCanBeSpentWhileADeployGoesOn(t *testing.T) {
 	t.Parallel()
-	if knownbug.Shows(t, "T10", `of 900 were spent 15 s after the raise\. \n`) {
-		return
-	}
 	raiseDuringDeploy(t, 800)
 }
 

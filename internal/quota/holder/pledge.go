@@ -1,0 +1,86 @@
+package holder
+
+import (
+	"math"
+
+	"github.com/tollgate/tollgate/internal/quota/ledger"
+)
+
+// A debtor that is silent collects nothing, and the others would spend units that it has spent already. So one gate, the gatherer, collects in
+// its place the most that it can owe, and withholds that as a pledge. A debtor that returns is paid from the pledge, and the rest is released.
+// So is all of it if the debtor turns out to be dead. Nobody will ever know what that one spent, and a crash must cost no more than its own part.
+//
+// A gate also pledges all that it has, for a moment, if there may be debtors that have had no chance to ask it.
+
+// enforcingSteps is how long gates pledge a window whose shadow is enforced. One that is asked for a debt meanwhile goes on for longer.
+const enforcingSteps = askSteps + 1
+
+// doubtOf returns the greater doubt about an account's open window and its next.
+func (h *Holder) doubtOf(terms *ledger.Account) ledger.Doubt {
+	deal, open := h.table.Deal(), terms.Period.At(h.time())
+	return max(deal.DoubtOf(terms, open, h.time()), deal.DoubtOf(terms, terms.Period.At(open.End), h.time()))
+}
+
+func (h *Holder) hasSilentDebtor(terms *ledger.Account, w ledger.Window) bool {
+	return h.table.Deal().DoubtOf(terms, w, h.time()) == ledger.SilentDebtor
+}
+
+// mustPledge reports whether this gate has a part to play in some doubt.
+func (h *Holder) mustPledge(terms *ledger.Account, doubt ledger.Doubt) bool {
+	return doubt != ledger.NoDoubt && h.isOutOfTouch() || doubt == ledger.SilentDebtor && h.me != nil && h.gatherer(terms) == nil
+}
+
+// isOutOfTouch reports whether the gate has lost its lease. One that has only just started has had none to lose.
+func (h *Holder) isOutOfTouch() bool {
+	return h.table.Horizon().Lease < h.time() && h.me != nil && !h.isNew()
+}
+
+// pledge withholds what a window's doubt calls for, as far as the gate has it. It returns how much is left to collect.
+func (h *Holder) pledge(terms *ledger.Account, w ledger.Window) (lacking int64) {
+	deal := h.table.Deal()
+	if terms.ID < h.handedOver || !h.mustPledge(terms, deal.DoubtOf(terms, w, h.time())) {
+		return 0
+	}
+	if h.isOutOfTouch() { // other gates may return with it, and be in debt
+		h.table.Pledge(terms.ID, w, math.MaxInt64, 0)
+		return 0
+	}
+	holding := h.table.Holding(terms.ID, w)
+	owed, known := deal.MostOwed(terms, w, holding.Drawn)
+	if !known {
+		owed = terms.Ceiling(w) - terms.Limit
+	}
+	if lacking = owed - holding.Withheld; lacking <= 0 {
+		return 0
+	}
+	h.table.NoteAsked(terms.ID, w, askSteps) // so that it holds the gains of a raise, like the gates that it asks
+	return lacking - h.table.Pledge(terms.ID, w, lacking, 0)
+}
+
+// followEdit is called when an account may have taken new terms.
+func (h *Holder) followEdit(before edit) {
+	terms := h.table.Terms(before.id)
+	if terms == nil || terms.Created != before.created {
+		return
+	}
+	w := terms.Period.At(h.time())
+	switch {
+	case terms.Limit < before.limit && h.isOutOfTouch(): // a snapshot may have skipped the rosters that lacked it
+		h.table.Pledge(terms.ID, w, math.MaxInt64, 0)
+	case before.shadow && !terms.Shadow && h.reserve(terms, w) == 0:
+		// A shadow needs no units, so any gate may be in debt. If there is a reserve, they take that first.
+		h.table.Pledge(terms.ID, w, math.MaxInt64, settleSteps-enforcingSteps)
+	}
+}
+
+// An edit is what followEdit needs to know of an account's earlier terms.
+type edit struct {
+	id      uint32
+	created uint64
+	limit   int64
+	shadow  bool
+}
+
+func editOf(terms *ledger.Account) edit {
+	return edit{terms.ID, terms.Created, terms.Limit, terms.Shadow}
+}

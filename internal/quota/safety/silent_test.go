@@ -1,0 +1,100 @@
+package safety
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tollgate/tollgate/internal/quota/holder"
+)
+
+// A region that has spent much of a window falls silent, before a lowering or just as it comes. The others may never have opened the window.
+func TestALoweringHoldsWhileItsDebtorsAreSilent(t *testing.T) {
+	eachCluster(t, 2**forecasts, func(c *cluster, r *rand.Rand, edit func(int)) string {
+		before := []int{100, 1000, 4000}[r.IntN(3)]
+		edit(before)
+		debtor := c.gates[r.IntN(len(c.gates))]
+		spent := debtor.call(perHalfHour, r.IntN(before/2))
+		if r.IntN(2) == 0 {
+			spent += c.spendUnevenly(r, r.IntN(before/3))
+		}
+		all := c.gates
+		c.gates = slices.DeleteFunc(slices.Clone(all), func(g *gate) bool { return regionOf(g.name) == regionOf(debtor.name) })
+		silent := slices.DeleteFunc(slices.Clone(all), func(g *gate) bool { return slices.Contains(c.gates, g) })
+		limit, noticed := r.IntN(2*spent+1)%before, r.IntN(2) == 0
+		if noticed {
+			c.run(3 * time.Second)
+			edit(limit)
+		} else { // the log goes on listing the region for 2 s
+			for _, g := range silent {
+				g.loading, g.paused = true, true
+			}
+			live := c.gates
+			c.gates, c.loses = all, func(p holder.Parcel) bool { return regionOf(p.To.Name) == regionOf(debtor.name) }
+			edit(limit)
+			c.run(2 * time.Second)
+			c.gates, c.loses = live, nil
+		}
+		c.run(3 * time.Second)
+		if r.IntN(3) == 0 {
+			c.gates[r.IntN(len(c.gates))].restart()
+			c.run(3 * time.Second)
+		}
+		during := c.spendEverywhere(time.Duration(1+r.IntN(30)) * time.Second)
+		c.gates = append(c.gates, silent...)
+		snapshots := r.IntN(2) == 0
+		if snapshots {
+			c.command(presence(c.gates...))
+		}
+		for _, g := range silent {
+			if g.loading, g.paused = false, false; snapshots {
+				g.takeSnapshot()
+			}
+			g.catchUp()
+		}
+		if after := c.spendEverywhere(20 * time.Second); spent+during+after != max(limit, spent) {
+			return fmt.Sprintf("%d was lowered to %d after %d calls, and allowed %d in the silence and %d after it", before, limit, spent, during, after)
+		}
+		return ""
+	})
+}
+
+// The silent gate can owe no more than its part of the lowering, and that is withheld once.
+func TestASilentGateHoldsBackOnlyWhatItCanOwe(t *testing.T) {
+	c := newCluster(t, "east/gate-0", "east/gate-1", "west/gate-0", "west/gate-1", "north/gate-0", "north/gate-1")
+	c.put(perHalfHour, limit{units: 600})
+	c.settle()
+	c.gates[5].kill()
+	c.run(3 * time.Second)
+	c.put(perHalfHour, limit{units: 480})
+	c.run(loweringHoldsAfter)
+	if allowed := c.spendEverywhere(20 * time.Second); allowed != 380 {
+		t.Errorf("the silent gate can have spent 100 of 480, and the others allowed %d calls", allowed)
+	}
+}
+
+// It has had time to collect, so it can have no debt that the others could pay.
+func TestAGateThatFallsSilentLongAfterALoweringHoldsBackOnlyItsUnits(t *testing.T) {
+	c, east, west := twoRegions(t, perHalfHour)
+	c.put(perHalfHour, limit{units: 40})
+	c.run(20 * time.Second)
+	west.kill()
+	if allowed, _ := east.spend(perHalfHour, 10*time.Second); allowed != 20 {
+		t.Errorf("east has 20 units of 40, and allowed %d calls", allowed)
+	}
+}
+
+func TestAShadowThatIsEnforcedHoldsCallsBackOnlyForAMoment(t *testing.T) {
+	for units, wait := range map[int64]time.Duration{200: 1500 * time.Millisecond, 20_000: 0} { // the second has a reserve
+		c, _, west := twoRegions(t, perHalfHour)
+		c.put(perHalfHour, limit{units: units, shadow: true})
+		c.run(6 * time.Second)
+		c.put(perHalfHour, limit{units: units})
+		west.catchUp()
+		if c.run(wait); west.call(perHalfHour, 100) != 100 {
+			t.Errorf("calls were refused %v after a shadow of %d was enforced", wait, units)
+		}
+	}
+}
