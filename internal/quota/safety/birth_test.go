@@ -224,7 +224,6 @@ func TestABucketThatWasSpentIsNotFilledByTheFirstGatesOfANewEpoch(t *testing.T) 
 	c.spendAll()
 }
 
-// Nobody knows by which terms an edited bucket's first burst would have been dealt.
 func TestABucketThatIsAddedAndEditedWhileNoGateRunsIsFull(t *testing.T) {
 	c := &bucketCluster{cluster: newCluster(t), seconds: 86400}
 	c.putBucket(10, 100)

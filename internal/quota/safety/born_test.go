@@ -8,7 +8,7 @@ import (
 	"github.com/tollgate/tollgate/internal/quota/grant"
 )
 
-// afterAStop returns a cluster whose last gate has just stopped, so that a limit which is added now is still dealt to it.
+// afterAStop returns a cluster whose last gate has just stopped, while a roster that lists it is still in force.
 // Unless edgeIn is zero, a window ends in about that long.
 func afterAStop(t *testing.T, lag, edgeIn time.Duration) (*cluster, *gate) {
 	c := newCluster(t, "east/gate", "north/gate", "west/gate")
@@ -80,7 +80,7 @@ func TestALimitThatChangesBeforeItsBirthIsWhole(t *testing.T) {
 	}
 }
 
-// The stopped gate's part waits in the log for its heir, and the others may not call the limit spent meanwhile.
+// Whatever waits in the log for the stopped gate's heir, the others may not call the limit spent meanwhile.
 func TestALimitIsNotCalledSpentWhileAStoppedGatesPartWaits(t *testing.T) {
 	for _, lag := range []time.Duration{0, 500 * time.Millisecond, 1500 * time.Millisecond} {
 		c, west := afterAStop(t, lag, 0)
@@ -109,26 +109,18 @@ func TestALimitIsNotCalledSpentWhileAStoppedGatesPartWaits(t *testing.T) {
 	}
 }
 
-// The stopped gate never comes back, so another region is given its part after a minute.
 func TestALimitThatIsAddedJustAfterARegionHasStoppedForGoodIsWhole(t *testing.T) {
 	for _, lag := range []time.Duration{0, 500 * time.Millisecond, 1500 * time.Millisecond} {
 		c, _ := afterAStop(t, lag, 0)
 		c.put(perHalfHour, limit{units: 4000})
 		c.settle()
-		if allowed := c.spendEverywhere(63 * time.Second); allowed != 4000 {
+		if allowed := c.spendEverywhere(6 * time.Second); allowed != 4000 {
 			t.Errorf("with a lag of %v, %d calls of 4000 were allowed", lag, allowed)
 		}
 	}
 }
 
 func TestABucketThatIsAddedJustAfterAStopIsFull(t *testing.T) {
-	addBucketAfterAStop(t, true)
-}
-
-// The expected failure above would hide an overspend.
-func TestABucketThatIsAddedJustAfterAStopKeepsItsBound(t *testing.T) { addBucketAfterAStop(t, false) }
-
-func addBucketAfterAStop(t *testing.T, full bool) {
 	for _, seconds := range []uint32{1, 60, 86400} {
 		for _, edited := range []bool{false, true} {
 			for after := time.Duration(0); after <= 2*time.Second; after += 300 * time.Millisecond {
@@ -148,7 +140,7 @@ func addBucketAfterAStop(t *testing.T, full bool) {
 					}
 					allowed += c.spendAll()
 				}
-				if full && allowed < 100 {
+				if allowed < 100 {
 					t.Errorf("a bucket of 100, with a window of %d s, that came %v after the stop allowed %d calls", seconds, after, allowed)
 				}
 			}
@@ -171,7 +163,7 @@ func TestALimitThatIsAddedJustAfterAStopWhileTheLogLagsIsWhole(t *testing.T) {
 	}
 }
 
-// By the gate's clock its last roster has ended. By the log's it has not, so the limit is dealt to that gate.
+// By the gate's clock its last roster has ended. By the log's it has not.
 func TestALimitThatIsAddedAfterASlowStopWhileTheLogLagsIsWhole(t *testing.T) {
 	for name, lag := range map[string]time.Duration{"lag": 1500 * time.Millisecond, "control": 600 * time.Millisecond} {
 		t.Run(name, func(t *testing.T) {

@@ -6,18 +6,12 @@ import (
 	"time"
 )
 
-// The places of a window that begins within four minutes of the deletion are passed on.
 func TestALimitThatIsPutBackIsWholeHoweverTheGatesStopped(t *testing.T) {
-	putBackAfterStops(t, true, 30*time.Second, 239*time.Second, 240*time.Second)
+	putBackAfterStops(t, 30*time.Second, 239*time.Second, 240*time.Second)
 }
 
 func TestALimitThatIsPutBackLongAfterItsDeletionIsWhole(t *testing.T) {
-	putBackAfterStops(t, true, 241*time.Second, 20*time.Minute)
-}
-
-// The expected failure above would hide an overspend.
-func TestALimitThatIsPutBackLongAfterItsDeletionKeepsItsBound(t *testing.T) {
-	putBackAfterStops(t, false, 241*time.Second, 20*time.Minute)
+	putBackAfterStops(t, 241*time.Second, 20*time.Minute)
 }
 
 // The gate stops before it has heard that the limit is back.
@@ -45,7 +39,7 @@ func TestALimitThatIsPutBackJustAsAGateStopsIsWhole(t *testing.T) {
 }
 
 // putBackAfterStops deletes a limit at each of some times before a window, stops every gate in that window, and puts the limit back.
-func putBackAfterStops(t *testing.T, whole bool, befores ...time.Duration) {
+func putBackAfterStops(t *testing.T, befores ...time.Duration) {
 	stops := map[string]func(*cluster){
 		"two deploys": func(c *cluster) {
 			c.run(10 * time.Second)
@@ -77,7 +71,7 @@ func putBackAfterStops(t *testing.T, whole bool, befores ...time.Duration) {
 				c.run(10 * time.Second)
 				c.put(perHalfHour, limit{units: int64(units)})
 				c.run(5 * time.Second)
-				if allowed := c.spendEverywhere(20 * time.Second); allowed > units || whole && allowed < units {
+				if allowed := c.spendEverywhere(20 * time.Second); allowed != units {
 					t.Errorf("%s, deleted %v before the window: %d calls of %d were allowed", name, before, allowed, units)
 				}
 			}
@@ -96,7 +90,7 @@ func TestASpentWindowThatALateDeletionClosesIsNotDealtAgain(t *testing.T) {
 	editLateAndRestore(t, 10*time.Minute, false, 100, 0)
 }
 
-// Gates have had proofs all along. The ledger takes the lowering to be too old to matter, and pins the window at the lower limit. No deletion is needed.
+// Gates have had proofs all along. By its date the lowering is too old to matter, and the window would be pinned at the lower limit.
 func TestALoweringWhileTheLogsTimeLagsByMinutesIsRemembered(t *testing.T) {
 	editLateAndRestore(t, 10*time.Minute, false, 1)
 	editLateAndRestore(t, 10*time.Minute, false, 1, 0)
@@ -132,19 +126,23 @@ func editLateAndRestore(t *testing.T, lag time.Duration, inPlan bool, limits ...
 	}
 }
 
-// The lowering is still waiting for its seal when the limit is raised.
-func TestALateLoweringThatIsNotYetSealedPinsNoWindow(t *testing.T) {
-	c, east, west := twoRegions(t, perHalfHour)
-	c.run(5 * time.Second)
-	c.now, c.lag = periods[perHalfHour].At(c.now.Add(10*time.Minute)).End, 10*time.Minute
-	allowed := c.spendEverywhere(2 * time.Second)
-	c.put(perHalfHour, limit{units: 1})
-	c.lag = 0
-	west.kill()
-	c.command(presence(east))
-	c.put(perHalfHour, limit{units: 100})
-	if allowed += c.spendEverywhere(10 * time.Second); allowed != 100 {
-		t.Errorf("%d calls of 100 were allowed", allowed)
+// The gate that has spent its part is killed, so nobody collects its debt from the reserve. The lowering may still be waiting for its seal.
+func TestALateLoweringPinsNoWindow(t *testing.T) {
+	for _, sealed := range []bool{false, true} {
+		c, east, west := twoRegions(t, perHalfHour)
+		c.run(5 * time.Second)
+		c.now, c.lag = periods[perHalfHour].At(c.now.Add(10*time.Minute)).End, 10*time.Minute
+		allowed := c.spendEverywhere(2 * time.Second)
+		if c.put(perHalfHour, limit{units: 1}); sealed {
+			c.seal(c.last())
+		}
+		c.lag = 0
+		west.kill()
+		c.command(presence(east))
+		c.put(perHalfHour, limit{units: 100})
+		if allowed += c.spendEverywhere(10 * time.Second); allowed != 100 {
+			t.Errorf("sealed %v: %d calls of 100 were allowed", sealed, allowed)
+		}
 	}
 }
 

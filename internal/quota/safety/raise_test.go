@@ -53,7 +53,7 @@ func (s *judgedWeather) flood(d time.Duration) {
 	}
 }
 
-// restartOne stops a gate cleanly, unless that would leave its region with none that stays (C32).
+// restartOne stops a gate cleanly, unless that would leave its region with none that stays.
 func (s *judgedWeather) restartOne() {
 	g := s.gates[s.IntN(len(s.gates))]
 	stays := func(other *gate) bool {
@@ -305,7 +305,7 @@ func TestARaiseAfterALoweringBeginsToBeSpentWhileADeployGoesOn(t *testing.T) {
 	raiseDuringDeploy(t, 201)
 }
 
-// A gate may be stopped within 5 s of being handed withheld units. They then wait again at its successor.
+// A gate may be stopped within 5 s of being handed withheld units.
 func TestARaiseAfterALoweringCanBeSpentWhileADeployGoesOn(t *testing.T) {
 	t.Parallel()
 	raiseDuringDeploy(t, 800)

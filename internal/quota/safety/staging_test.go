@@ -197,10 +197,12 @@ func TestALimitThatStaysStagedIntoALaterWindowIsWhole(t *testing.T) {
 
 // A draw from a limit that is staged higher than it is put shrinks the draws that had been spent, and would give its gate the difference.
 func TestNothingIsGainedFromALimitThatWasOnlyStaged(t *testing.T) {
-	for _, draw := range []string{"by a debtor", "late", "late, and heard of from a snapshot"} {
+	for _, draw := range []string{"by a debtor", "late", "late, and heard of from a snapshot", "late, of a limit that was staged in format 8"} {
 		t.Run(draw, func(t *testing.T) {
 			missed := strings.HasSuffix(draw, "snapshot")
-			c, east, west := twoRegions(t, perHalfHour)
+			c := newClusterIn(t, 8, "east/gate", "west/gate")
+			east, west := c.gates[0], c.gates[1]
+			c.inFormat8 = strings.HasSuffix(draw, "format 8")
 			drawAll := func(g *gate) {
 				end := int64(periods[perHalfHour].At(c.now).End)
 				c.command(&nodev1.QuotaCommand{Draws: []*nodev1.Draw{{Gate: g.Table.Incarnation(), Account: 1, End: end, Units: plenty}}})
@@ -214,7 +216,8 @@ func TestNothingIsGainedFromALimitThatWasOnlyStaged(t *testing.T) {
 				c.run(time.Second)
 			}
 			c.delete(perHalfHour)
-			if c.stage(perHalfHour, 20_000); draw != "by a debtor" {
+			c.stage(perHalfHour, 20_000)
+			if c.inFormat8 = false; draw != "by a debtor" {
 				drawAll(west)
 			}
 			if !missed {
@@ -232,7 +235,7 @@ func TestNothingIsGainedFromALimitThatWasOnlyStaged(t *testing.T) {
 	}
 }
 
-// The log grants a draw just after its account was staged. The gate must drop it, and nothing gives it back to the reserve.
+// The log grants a draw just after its account was staged.
 func TestADrawThatCrossesStagingIsNotLost(t *testing.T) {
 	c, _, west := twoRegions(t, perHalfHour)
 	c.put(perHalfHour, limit{units: 2000})
@@ -249,7 +252,6 @@ func TestADrawThatCrossesStagingIsNotLost(t *testing.T) {
 	}
 }
 
-// A debtor that drew all the same would lose those units, since a gate takes no award of a staged limit.
 func TestADebtorDrawsNothingOfAStagedLimit(t *testing.T) {
 	c, east, _ := twoRegions(t, perHalfHour)
 	spent := east.call(perHalfHour, 50)
@@ -283,7 +285,7 @@ func TestABucketThatIsStagedDuringADeployIsFull(t *testing.T) {
 	}
 }
 
-// The account is much older than the window, and nothing says when its staging was given up.
+// The account is much older than the window, and was deleted long before its staging is given up.
 func TestAnOldLimitWhoseStagingIsGivenUpEndsAtTheLimitThatIsPut(t *testing.T) {
 	c, east, west := twoRegions(t, perHalfHour)
 	c.now = periods[perHalfHour].At(c.now).End
