@@ -98,3 +98,40 @@ func TestAShadowThatIsEnforcedHoldsCallsBackOnlyForAMoment(t *testing.T) {
 		}
 	}
 }
+
+// No gate dies, so every call is held to the highest limit of the last 5 s, and the window must end at its last limit.
+func TestNoCallPassesALoweredLimitThroughCutsPausesAndStops(t *testing.T) {
+	t.Parallel()
+	for seed := *firstForecast; seed < *firstForecast+*forecasts; seed++ {
+		s := usedWeather(t, seed, func(s *judgedWeather) { s.change([]int64{400, 1000, 4000}[s.IntN(3)]) })
+		s.noDeaths = true
+		fault := func() {
+			[]func(){s.cut, s.cut, s.pause, s.pause, s.stopOne, s.cutAndForget}[s.IntN(6)]()
+			s.idle(time.Duration(s.IntN([]int{300, 4000}[s.IntN(2)])) * time.Millisecond)
+		}
+		for range 1 + s.IntN(2) {
+			for range s.IntN(3) {
+				fault()
+			}
+			s.change(s.Int64N(int64(s.spent) * 3 / 2))
+			for range s.IntN(2) {
+				fault()
+			}
+			s.idle(loweringHoldsAfter)
+			s.floodAlone(time.Duration(s.IntN(6000)) * time.Millisecond)
+		}
+		s.floodAlone(25 * time.Second)
+		if s.note("the end"); s.wrong != "" || int64(s.spent) < s.limits[perHalfHour].units {
+			t.Errorf("seed %d: the window ended at %d of %d. %s%s", seed, s.spent, s.limits[perHalfHour].units, s.wrong, s.story)
+		}
+	}
+}
+
+// idle lets time pass with no calls.
+func (s *judgedWeather) idle(d time.Duration) {
+	for end := s.now.Add(d); s.now < end; s.step() {
+		for _, l := range s.lives {
+			l.busy = false
+		}
+	}
+}
