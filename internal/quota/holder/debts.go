@@ -250,7 +250,11 @@ func (h *Holder) withholdReceived(terms *ledger.Account, w ledger.Window, m *mes
 		}
 		most, under = min(received, m.units), max(under, m.limit)
 	}
-	if most > 0 && h.table.Withhold(terms.ID, w, most, under) || m.kind == handover {
+	withheld := most > 0 && h.table.Withhold(terms.ID, w, most, under)
+	if h.missedTheDebtors(terms, w, m) {
+		withheld = h.table.Pledge(terms.ID, w, m.units-most, 0) > 0 || withheld
+	}
+	if withheld || m.kind == handover {
 		h.beginSettling(terms.ID)
 	} else if m.units > 0 && h.accounts[terms.ID].timed[settleTimer] {
 		h.pledge(terms, w)

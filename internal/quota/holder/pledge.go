@@ -42,7 +42,7 @@ func (h *Holder) pledge(terms *ledger.Account, w ledger.Window) (lacking int64) 
 		return 0
 	}
 	if h.isOutOfTouch() { // other gates may return with it, and be in debt
-		h.table.Pledge(terms.ID, w, math.MaxInt64, 0)
+		h.pledgeOutOfTouch(terms, w)
 		return 0
 	}
 	holding := h.table.Holding(terms.ID, w)
@@ -57,6 +57,20 @@ func (h *Holder) pledge(terms *ledger.Account, w ledger.Window) (lacking int64) 
 	return lacking - h.table.Pledge(terms.ID, w, lacking, 0)
 }
 
+func (h *Holder) pledgeOutOfTouch(terms *ledger.Account, w ledger.Window) {
+	h.table.Pledge(terms.ID, w, math.MaxInt64, 0)
+	h.returningUntil = h.now.Mono + settleSteps*settleEvery
+}
+
+// missedTheDebtors reports whether a message's units were out of their reach during a lowering. Either the sender stopped
+// without hearing of it, or it is repeating a frame that this gate missed while it was out of touch.
+func (h *Holder) missedTheDebtors(terms *ledger.Account, w ledger.Window, m *message) bool {
+	if m.kind == handover && m.limit > terms.Limit {
+		return true
+	}
+	return m.kind >= handover && m.units > 0 && h.now.Mono < h.returningUntil && terms.LoweredIn(w)
+}
+
 // followEdit is called when an account may have taken new terms.
 func (h *Holder) followEdit(before edit) {
 	terms := h.table.Terms(before.id)
@@ -66,7 +80,7 @@ func (h *Holder) followEdit(before edit) {
 	w := terms.Period.At(h.time())
 	switch {
 	case terms.Limit < before.limit && h.isOutOfTouch(): // a snapshot may have skipped the rosters that lacked it
-		h.table.Pledge(terms.ID, w, math.MaxInt64, 0)
+		h.pledgeOutOfTouch(terms, w)
 	case before.shadow && !terms.Shadow && h.reserve(terms, w) == 0:
 		// A shadow needs no units, so any gate may be in debt. If there is a reserve, they take that first.
 		h.table.Pledge(terms.ID, w, math.MaxInt64, settleSteps-enforcingSteps)

@@ -102,11 +102,25 @@ func TestAShadowThatIsEnforcedHoldsCallsBackOnlyForAMoment(t *testing.T) {
 // No gate dies, so every call is held to the highest limit of the last 5 s, and the window must end at its last limit.
 func TestNoCallPassesALoweredLimitThroughCutsPausesAndStops(t *testing.T) {
 	t.Parallel()
-	for seed := *firstForecast; seed < *firstForecast+*forecasts; seed++ {
+	seeds := []uint64{3662} // in this one, frames reach a gate just after its return
+	for i := range *forecasts {
+		seeds = append(seeds, *firstForecast+i)
+	}
+	for _, seed := range seeds {
 		s := usedWeather(t, seed, func(s *judgedWeather) { s.change([]int64{400, 1000, 4000}[s.IntN(3)]) })
 		s.noDeaths = true
 		fault := func() {
-			[]func(){s.cut, s.cut, s.pause, s.pause, s.stopOne, s.cutAndForget}[s.IntN(6)]()
+			g := s.gates[s.IntN(len(s.gates))]
+			if !g.paused && !g.Leaving && s.replaced[len(s.replaced)-1].at+loweringHoldsAfter < s.now.Sub(midnight) {
+				s.callAt(g, s.IntN(100))
+			}
+			cut := func() { s.cutUntil[regionOf(g.name)] = s.after(20 * time.Second) }
+			pause := func() {
+				if !g.leaving {
+					s.lives[g].pausedUntil = s.after(20 * time.Second)
+				}
+			}
+			[]func(){cut, cut, pause, pause, s.stopOne, s.cutAndForget}[s.IntN(6)]()
 			s.idle(time.Duration(s.IntN([]int{300, 4000}[s.IntN(2)])) * time.Millisecond)
 		}
 		for range 1 + s.IntN(2) {
@@ -120,7 +134,7 @@ func TestNoCallPassesALoweredLimitThroughCutsPausesAndStops(t *testing.T) {
 			s.idle(loweringHoldsAfter)
 			s.floodAlone(time.Duration(s.IntN(6000)) * time.Millisecond)
 		}
-		s.floodAlone(25 * time.Second)
+		s.floodAlone(35 * time.Second)
 		if s.note("the end"); s.wrong != "" || int64(s.spent) < s.limits[perHalfHour].units {
 			t.Errorf("seed %d: the window ended at %d of %d. %s%s", seed, s.spent, s.limits[perHalfHour].units, s.wrong, s.story)
 		}
