@@ -1,6 +1,8 @@
 # C31: a bucket that is added while gates are stopping is not full
 
-**Open.** In [the eighth audit](../audits/audit-8.md), buckets of 100 that gain a unit a day were added at each moment of a restart. Those added while no gate was running gave no call, and said `limit_reached`.
+**Fixed in format 9, but for a bucket that is also edited before its gates are back.** [Another page](../decisions/births.md) has the fix. The rest of this page is from before that.
+
+In [the eighth audit](../audits/audit-8.md), buckets of 100 that gain a unit a day were added at each moment of a restart. Those added while no gate was running gave no call, and said `limit_reached`.
 Those added while a region's gates stopped during a cut, or with their keeper dead, gave 80. No gate was killed.
 
 **Found by** [the eighth audit](../audits/audit-8.md).

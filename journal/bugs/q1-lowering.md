@@ -1,8 +1,10 @@
 # Q1: a lowered window ended far above its new limit
 
+**Fixed for short windows whose gates are alive, even if those are silent: see [pledges](../decisions/pledges.md). For dead gates it is a trade-off, and stays open.** The rest of this page is from before that.
+
 **Found by** our own runs of random histories. It was already known when the outside readers of bea300c reproduced it.
 
-**Fixed, in format 8.** 1,000 that was lowered to 100 after 20 calls ended at 227. A lowering took the fall in its opening from each gate. Gates that had spent or given away
+1,000 that was lowered to 100 after 20 calls ended at 227. A lowering took the fall in its opening from each gate. Gates that had spent or given away
 more went into debt, and nobody set those debts against the other gates' units.
 
 - **A debtor now collects** (`holder/debts.go`). It draws what it can from the reserve and asks every other gate for the rest, eight times in 4.5 s and then ever more seldom. It begins again when a roster changes.

@@ -1,6 +1,8 @@
 # T10: a raise after a lowering overspent a window of under an hour
 
-**Fixed,** with no change of format. The fix can hold back too much after a kill or during a deploy, which is [open](#what-is-left).
+**Fixed, and so is [a shadow that is enforced](../decisions/pledges.md). A partial raise after a kill still loses more than the dead gate's part.** The rest of this page is from before that.
+
+with no change of format. The fix can hold back too much after a kill or during a deploy, which is [open](#what-is-left).
 
 **Found by** a tester of quota, on real processes with no fault.
 

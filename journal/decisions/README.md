@@ -66,6 +66,10 @@ Each page opens with its decision and whether that still stands.
 | [over-the-limit](over-the-limit.md) | Why tenants over their limit got under 95% of it, and how a transfer is valued now |
 | [quota-joining](quota-joining.md) | What a gate has when it starts, and what it leaves when it stops |
 | [quota-minutes](quota-minutes.md) | Windows of under an hour: asking before `limit_reached`, an absent region's part, an edited cost, and an edit after a restart |
+| [closed-accounts](closed-accounts.md) | A deleted or staged limit keeps its books |
+| [births](births.md) | A limit that is made while gates stop |
+| [pledges](pledges.md) | A lowering while its debtors are silent or stopped |
+| [late-edits](late-edits.md) | An edit that is committed minutes after its date |
 | [quota-safety](quota-safety.md) | The rules that keep the bound, and what overspends without each |
 | [plans](plans.md) | Editing 120,000 tenants' limits with one small message, and `apply` at that size |
 | [token-buckets](token-buckets.md) | A hard bound on any span, from windows of a second |

@@ -8,6 +8,8 @@ import "github.com/tollgate/tollgate/internal/quota/ledger"
 //  1. The gate has had no opening of a window beyond its reach, so nothing of those has been issued.
 //  2. It never derives one afterwards, whatever it hears.
 //  3. The log gives its word to one gate, once, and that gate adopts each account once.
+//
+// The first fill of a new bucket passes on by the same rules.
 
 // A Reach bounds the windows of which a gate may have had an opening.
 type Reach struct {

@@ -172,7 +172,7 @@ func TestARaiseToWhatWasSpentAllowsNoMoreAtAGateThatHasJustStarted(t *testing.T)
 		g := c.gates[r.IntN(len(c.gates))]
 		raisesFirst := r.IntN(2) == 0
 		if g.Table.Holding(1, periods[perHalfHour].At(c.now)).Units < 0 {
-			return "" // a debt that waits in the log is C32
+			return "" // its debt would wait in the log for a moment
 		}
 		g.leave()
 		if c.settle(); raisesFirst {

@@ -12,7 +12,7 @@ import (
 // The ledger takes an edit from over longestLag before a window to have been known to every gate that opened that window.
 // So after a gap in its proofs, a keeper lets gates go no further than that beyond the log's time, until the log has caught up.
 //
-// Gates that have had proofs all along go on with no leader, and so can still be misled (Q20).
+// Gates that have had proofs all along go on with no leader, so the ledger also checks such an edit's date by its seal (ledger/late.go).
 // All this only lowers the horizon in a proof. Voters' answers and seals are the same without it.
 const (
 	longestLag = 4 * time.Minute
