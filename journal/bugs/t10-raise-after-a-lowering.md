@@ -2,8 +2,6 @@
 
 **Fixed, and so is [a shadow that is enforced](../decisions/pledges.md). A partial raise after a kill still loses more than the dead gate's part.** The rest of this page is from before that.
 
-with no change of format. The fix can hold back too much after a kill or during a deploy, which is [open](#what-is-left).
-
 **Found by** a tester of quota, on real processes with no fault.
 
 **How it showed.** A tenant made 200 calls of 1,000 in one region. Its limit was lowered to 0, and 12 s later raised to 200. The other regions then allowed 31 to 37 more calls, for each of four tenants.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/internal/quota/ledger"
+	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // restartSomehow restarts gates cleanly in one of several ways, and calls during, unless that is nil, while some are stopped. It returns how it did.
@@ -110,4 +111,20 @@ func TestCountOverspentHistoriesOfClosedLimitsInAnUpgrade(t *testing.T) {
 	}
 	restage, revive := finishing((*adversary).restage), finishing((*adversary).revive)
 	countOverspentFrom(t, 8, movesInHistory/50, restage, restage, restage, revive, revive, finishing((*adversary).slip))
+}
+
+// Nobody remembers the terms by which the first gates should be filled.
+func TestABucketThatIsRaisedBeforeAnyGateRunsHasItsFirstBurst(t *testing.T) {
+	if knownbug.Shows(t, "C31", "allowed 0 calls") {
+		return
+	}
+	c := &bucketCluster{cluster: newCluster(t), seconds: 86400}
+	c.putBucket(10, 100)
+	c.run(5 * time.Second)
+	c.putBucket(10, 200)
+	c.start("east/gate").catchUp()
+	c.run(10 * time.Second)
+	if allowed := c.spendAll(); allowed < 95 {
+		t.Errorf("a bucket that was made with 100 allowed %d calls", allowed)
+	}
 }

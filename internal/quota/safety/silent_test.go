@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/internal/quota/holder"
+	"github.com/tollgate/tollgate/lab/knownbug"
 )
 
 // A region that has spent much of a window falls silent, before a lowering or just as it comes. The others may never have opened the window.
@@ -96,6 +97,23 @@ func TestAShadowThatIsEnforcedHoldsCallsBackOnlyForAMoment(t *testing.T) {
 		if c.run(wait); west.call(perHalfHour, 100) != 100 {
 			t.Errorf("calls were refused %v after a shadow of %d was enforced", wait, units)
 		}
+	}
+}
+
+// A shadow's gate can be in debt by any amount, so there is no most that it can owe.
+func TestAShadowThatIsEnforcedWhileItsDebtorIsSilentHolds(t *testing.T) {
+	if knownbug.Shows(t, "T10", `ended at \d+ of 200`) {
+		return
+	}
+	c, east, west := twoRegions(t, perHalfHour)
+	c.put(perHalfHour, limit{units: 200, shadow: true})
+	c.run(6 * time.Second)
+	counted := east.call(perHalfHour, 150)
+	east.kill()
+	c.put(perHalfHour, limit{units: 200})
+	c.run(loweringHoldsAfter)
+	if allowed, _ := west.spend(perHalfHour, 10*time.Second); counted+allowed > 200 {
+		t.Errorf("the window ended at %d of 200", counted+allowed)
 	}
 }
 
