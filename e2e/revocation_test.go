@@ -34,7 +34,7 @@ func (w world) reportsForAnother(authority *pki.Authority) {
 	w.eventually(func() error { return w.decide(w.gate("us-west"), as(key)).unless(allow) })
 }
 
-// This follows "If a gate's key is stolen" in docs/config.md, for a gate that is to go on serving.
+// This follows "A stolen node key" in docs/runbook.md, for a gate that is to go on serving.
 func (w world) shutsOutACertificate(authority *pki.Authority) {
 	victim := w.gate("us-west")
 	cfg, err := config.LoadGate(victim.Config)

@@ -30,7 +30,7 @@ func runCommand() *cobra.Command {
 		Long: `Start a cluster, load data, send traffic, cause faults, and check every answer
 against every promise. It exits 0 only if all of them held, and every bar too.
 
-SCENARIO is a YAML file (see docs/lab.md), or one of:
+SCENARIO is a YAML file (see lab/scenario/README.md), or one of:
   ` + strings.Join(scenarios.Names(), "\n  "),
 		Example:   "  tollgate-lab run region-dies --scale 0.01 --out /tmp/run\n  tollgate-lab run mine.yaml --seed 42 --wan harsh --promises-only",
 		Args:      cobra.ExactArgs(1),

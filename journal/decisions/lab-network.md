@@ -1,6 +1,6 @@
 # Five regions on one machine
 
-**Decision, which stands.** The lab joins its regions by TCP proxies that add delay and can be cut silently. That needs no root, and no hook in the product. Such proxies cannot lose packets, so [a separate tool](../../docs/lab.md#losing-packets) was added for that.
+**Decision, which stands.** The lab joins its regions by TCP proxies that add delay and can be cut silently. That needs no root, and no hook in the product. Such proxies cannot lose packets, so [a separate tool](../../lab/README.md#losing-packets) was added for that.
 
 **The problem.** Every promise is about distance and loss, so tests need 60 to 300 ms between processes
 and cuts that say nothing. They must run for a user without root, and ten at a time.

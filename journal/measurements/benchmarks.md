@@ -143,7 +143,7 @@ The five-minute run is the command above without `--duration`. At d044d1e its ga
 |---|---|---|---|---|
 | One machine, the stream | 2M a second for 5 minutes | 1,999,894, with 0.004% late; the run counts | met | One, at d044d1e: `make bench` |
 | | p99.9 under 5 ms | 4.38, 4.48, 4.73, 5.18 and 5.34 ms; the floor 3.4. At a5a4509, 4.83 to 5.79 | **missed** in two regions, both times | The same run |
-| Separate machines, plain HTTP | 2M a second | 1,999,920 for 5 minutes on 20 gates, 99.91% allowed first time; the run counts | met | Many, at a5a4509: `steady --protocol http`, [in parts](../../docs/lab.md#from-several-machines) (seed 715729942487) |
+| Separate machines, plain HTTP | 2M a second | 1,999,920 for 5 minutes on 20 gates, 99.91% allowed first time; the run counts | met | Many, at a5a4509: `steady --protocol http`, [in parts](../../lab/README.md#from-several-machines) (seed 715729942487) |
 | | p99.9 under 5 ms | 4.38, 4.77, 6.17, 6.62 and 7.52 ms; the floor 3.1 | **missed** in three regions | The same run |
 | Plain HTTP, decisions a CPU-second | nginx's, and the aim 1.5 times | 46,680 against 68,590: 0.68. At a5a4509, on 17 cores, 0.75, and 0.50 at 200,000 a second | **missed** | Shared, at d044d1e, on 26 cores: `make compare FLAGS='--rate 350000'` |
 | | Redis's | 46,680 against 52,890, though Redis fell behind. At a5a4509 and 200,000 a second, where it kept up, 37,010 against 67,810: 0.55 | **missed** | The same runs |
@@ -252,7 +252,7 @@ bin/tollgate-lab run plans --duration 40s --warm-up 20s --promises-only --data /
 | Pauses of the machine | 1 | 0 | 1 | 10 | 22 | 12 |
 | Calls for which the generator was behind | 3.0% | 1.6% | 4.1% | 8.2% | 11.6% | 8.1% |
 
-The host grew busier during the last three runs, and the floor rose with it. Even so, all six runs miss [the lab's bars on p99.9](../../docs/lab.md#figures), which follow the floor, both warm and whole.
+The host grew busier during the last three runs, and the floor rose with it. Even so, all six runs miss [the lab's bars on p99.9](../../lab/scenario/README.md#figures), which follow the floor, both warm and whole.
 The closest was the first run of e77b1c6, with 5.98 ms against a bar of 5.65 when warm, and 16.8 against 15.3 for the whole run.
 
 Between the two commits, gates began to [borrow units from each other](../decisions/loans.md), and usage and other features were added. The tail of the whole run was shorter in each pair of runs, but the warm tail

@@ -91,7 +91,7 @@ bin/tollgate-lab run plans --duration 40s --warm-up 20s --promises-only --data /
 | Calls for which the generator was behind | 89% | 7.3% | 6.2% | 10.6% | 2.9% | 1.1% |
 
 The first run says more about the host than about 320b781: the machine was starved, and Local broke too. Only the last pair had a quiet host.
-All six runs miss [the lab's bars on p99.9](../../docs/lab.md#figures), which follow the floor, both warm and whole. The closest was the last, with 6.08 ms against a bar of 5.89 when warm, and 25 against 12.2 for the whole run.
+All six runs miss [the lab's bars on p99.9](../../lab/scenario/README.md#figures), which follow the floor, both warm and whole. The closest was the last, with 6.08 ms against a bar of 5.89 when warm, and 25 against 12.2 for the whole run.
 
 Since 320b781, the tail of a cold start has become shorter, and quota sends a third fewer messages between regions. The warm tail and the decisions a CPU-second show no clear change.
 At d27dae6 a gate used 1.9 GiB of memory and a keeper 1.3.
@@ -192,7 +192,7 @@ they are retried a second later. [Limits](../../docs/limits.md#what-burst-passes
 | nginx: a map of keys and `limit_req`, with no state shared between regions | 68,590 |
 | Redis: a Lua script that looks up a key and counts. It fell behind at this rate. | 52,890 |
 
-`make compare` [repeats that](../../docs/lab.md#beside-nginx-and-redis). On separate machines, at a5a4509, 20 gates decided 2M calls a second over HTTP for five minutes, with a p99.9 of 4.4 to 7.5 ms by region.
+`make compare` [repeats that](../../lab/README.md#beside-nginx-and-redis). On separate machines, at a5a4509, 20 gates decided 2M calls a second over HTTP for five minutes, with a p99.9 of 4.4 to 7.5 ms by region.
 That was `steady`. On `plans`, at 802fbb1, they kept the rate, but the generators fell too far behind to measure a tail.
 
 At 500b811, on 16 cores, Tollgate made 0.73 of nginx's figure at 350,000 calls a second: 66,290 a CPU-second against 90,310. That is one run of `compare --scale 0.05 --rate 7e6 --duration 12s`,
@@ -313,4 +313,4 @@ bin/tollgate-lab summary --page docs/performance.md \
 ```
 
 The last command rewrites the table and the chart at the top of this page. The chart includes the 15 s of warm-up,
-so its first seconds show a cold start. [The lab](../../docs/lab.md#figures) defines each figure.
+so its first seconds show a cold start. [The lab](../../lab/scenario/README.md#figures) defines each figure.

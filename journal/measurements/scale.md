@@ -8,7 +8,7 @@ The last of them are [at the end](#again-at-a5a4509).
 
 Virtual machines on shared AMD EPYC hosts, a site for each region, with the round trips of `normal`. Each keeper and each
 gate had a machine of 8 cores, and a load generator ran beside each gate (`tollgate-lab configure`, `seed`, `drive` and
-`report`: [lab.md](../../docs/lab.md#from-several-machines)). The data was `steady`'s at full size. It was seeded once, and the
+`report`: [lab.md](../../lab/README.md#from-several-machines)). The data was `steady`'s at full size. It was seeded once, and the
 keepers' disks were put back before each run, which had a new seed. Clocks were steered every 10 s, and the record allowed them 5 ms.
 
 Three things about these machines bear on every figure:

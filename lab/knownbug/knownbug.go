@@ -1,4 +1,4 @@
-// Package knownbug marks a test as expected to fail, because it shows a bug among the README's known issues.
+// Package knownbug marks a test as expected to fail, because it shows a bug in docs/known-issues.md.
 //
 // Such a test is written as if the bug were fixed, and begins with
 //
@@ -19,7 +19,7 @@ import (
 )
 
 // variable, set to "fail", shows a known bug's failure as it is. That gain was not measured. It is off so that open
-// bugs do not fail the suite. Set it while you fix one. No journal entry covers it; the README lists the known issues.
+// bugs do not fail the suite. Set it while you fix one. No journal entry covers it; docs/known-issues.md lists the bugs.
 const variable = "TOLLGATE_KNOWN_BUGS"
 
 // Shows runs the test again in another process, and fails unless it fails there with output that matches symptom,

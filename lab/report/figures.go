@@ -21,7 +21,7 @@ type Value struct {
 }
 
 // The figures that bars can be set on, each with its way of being written.
-// docs/lab.md says what they mean.
+// lab/scenario/README.md says what they mean.
 var (
 	ofRun = map[string]func(float64) string{
 		"rate": Count, "per_cpu_second": Count, "cores": cores, "lab_cores": cores,
@@ -112,7 +112,7 @@ func CheckBars(s *scenario.Scenario) (err error) {
 	known := catalogue(s)
 	for _, name := range barFigures(s) {
 		if known[name] == nil {
-			err = errors.Join(err, fmt.Errorf("a bar names %s, and there is no such figure: docs/lab.md lists them", name))
+			err = errors.Join(err, fmt.Errorf("a bar names %s, and there is no such figure: lab/scenario/README.md lists them", name))
 		}
 	}
 	return err

@@ -1,5 +1,5 @@
 // Package scenario reads the YAML files that describe a run of the lab: its
-// data, its traffic, its changes, its faults and its bars. docs/lab.md is the
+// data, its traffic, its changes, its faults and its bars. lab/scenario/README.md is the
 // reference for their authors.
 package scenario
 
@@ -92,7 +92,7 @@ type Clients struct {
 
 	// Stay has clients never move to another gate, so that a harmed gate goes on being asked and judged. That gain was
 	// not measured. No reason for the default is recorded. Turn it on to test what such a gate answers, as most scenarios
-	// of faults do. No journal entry covers it; see docs/lab.md.
+	// of faults do. No journal entry covers it; see lab/scenario/README.md.
 	Stay bool `yaml:"stay"`
 
 	// Affinity sends each call to the gate of the region that its tenant is routed to. With four gates a region, at a

@@ -19,7 +19,7 @@ func parse(t *testing.T, text string) *Scenario {
 }
 
 func TestTheDocumentedExamplesAreValid(t *testing.T) {
-	doc, err := os.ReadFile("../../docs/lab.md")
+	doc, err := os.ReadFile("README.md")
 	if err != nil {
 		t.Fatal(err)
 	}

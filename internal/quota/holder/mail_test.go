@@ -94,7 +94,7 @@ func TestAFrameMustNameItsOwnSender(t *testing.T) {
 	}
 }
 
-// Units are bearer amounts, so a stolen gate key can make them up. docs/guarantees.md says how far that goes.
+// Units are bearer amounts, so a stolen gate key can make them up. docs/threats.md says how far that goes.
 func TestForgedUnitsTakeAGateNoFurtherThanTheLimit(t *testing.T) {
 	h, now := firstGate(), at(500*time.Millisecond)
 	for sequence := range uint64(10000) { // enough to overflow a balance
