@@ -18,3 +18,4 @@ These pages only record runs. [Performance](../../docs/performance.md) has the l
 | [benchmarks](benchmarks.md) | The full-size runs since then, commit by commit |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes cost in speed |
 | [performance-until-c367350c](performance-until-c367350c.md) | Benchmarks up to c367350c |
+| [changes-of-format-8](changes-of-format-8.md) | Each change of behaviour and protocol that came with format 8, and its cost |
