@@ -42,7 +42,7 @@ If counts may be missing, as while a region is cut off, the command fails. With 
 what there is, and then exits with 3 if that may not be all.
 
 If the counts are gone for good, an admin can give them up with --write-off, --all, --from and --to.
-Bills for that time then succeed without them.`,
+Bills for that time then succeed without them, and those for other hours go on waiting.`,
 		Example:           "  tollgate usage acme\n  tollgate usage acme --by hour --json\n  tollgate usage --all --by month --from 2027-01 --to 2027-01 --csv > january.csv",
 		Args:              cobra.MaximumNArgs(1),
 		ValidArgsFunction: c.completeTenant,

@@ -1,11 +1,13 @@
 # C27: before format 8, a lost disk could leave the hours with calls that the day lacked
 
-**Fixed for the calls that a keeper of this release takes.** In [the eighth audit](../audits/audit-8.md), every node ran this release in format 7. A keeper took two gates' reports, and its disk was rolled back a second later.
-From then on every keeper's bill by the hour had 42 of those calls, and its bill by the day or the month had 3. None said that it was partial. The recorder showed this in `-faults upgrade -linger 40s`.
+**Gone with formats 6 and 7, in which nodes no longer run.** The twin files below were never released, and are deleted. Counts that such a gate left on its disk are acknowledged only once the log names both of their files (`archive/oldreports.go`).
+
+In [the eighth audit](../audits/audit-8.md), every node ran in format 7. A keeper took two gates' reports, and its disk was rolled back a second later.
+From then on every keeper's bill by the hour had 42 of those calls, and its bill by the day or the month had 3. None said that it was partial.
 
 **Found by** [the eighth audit](../audits/audit-8.md).
 
-**The cause,** by reading. In format 7 a report is bound to the keeper that took it, so [the last 45 s can be lost with its disk](../../docs/usage.md#before-format-8). The hour and the day were unrelated files, and the others had copied only the first.
+**The cause,** by reading. In format 7 a report is bound to the keeper that took it, so the last 45 s can be lost with its disk. The hour and the day were unrelated files, and the others had copied only the first.
 
 **The fix.** A keeper now saves each hour's sheet twice, as the hour's and as one of the day's (`twins.go`). These twins have the same id, version and contents. A keeper that copies either writes both, and so does a start that finds only one.
 That makes a file with the writer's own id, version and counts, so no call counts twice if the lost disk returns, or if several keepers do it. Nothing is refused.

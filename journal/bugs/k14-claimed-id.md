@@ -1,7 +1,7 @@
 # K14: a tenant can spoil a key that is yet to be put
 
-**Open, and no fix can keep the promises.** A tenant that learns a key's id before the key is put can put that id itself and revoke it. The key then never works for its owner.
-`TestATenantCannotSpoilAKeyThatIsYetToBePut` shows it, and is expected to fail.
+**[Fixed for tokens that must prove their keys](#tokens-that-prove-their-keys), and open for the rest.** A tenant that learns a key's id before the key is put can put that id itself and revoke it. The key then never works for its owner.
+`TestATenantCannotSpoilAKeyThatIsYetToBePut` shows it with an ordinary token, and is expected to fail.
 
 **Found by** a second reading of the code. It was already known when the outside readers of bea300c listed it.
 
@@ -27,3 +27,14 @@ The test is `cmd/tollgate/testdata/import-revoked.txtar`. It costs two fields in
 **A third reader** agrees. The two histories give the log the same entries, and D13 and the frozen `putKey` fix the answer in one of them.
 
 **A fourth reader** tried the claim with no revocation, where the owner's own token is then refused. The two histories are again the same to the log, and a tenant's token must not take another's key. The argument holds.
+
+## Tokens that prove their keys
+
+A thief can leave a proof out only if its token may. A token with `provesKeys` must send the whole SHA-256 of each new key, and the store keeps that claim beside a revocation that rests on it (`store/claims.go`).
+If an operator then puts the id for another tenant with the true hash, and that differs, the claimant never had the key, and the revocation is void. Any other revocation, and any by an operator, is final.
+
+We first meant gates to compare the claim with each key that is presented, which needs no hash from the operator. But no keeper could then say whether such a key works: `GetKey` would call a working key revoked.
+So the keeper decides, and the price is that the operator must send the hash. An import does not, and warns as before.
+
+It is off by default, since a `putKey` with only an id must go on working. `tollgate key create` and `key rotate` send the hash if the token needs it. The Go and TypeScript helpers do not yet.
+`TestOnlyARevocationThatRestsOnAFalseClaimIsVoid` has ten histories, and `prove-keys.txtar` runs one through a gate.

@@ -1,6 +1,6 @@
 # R8: two restores of one backup used the same versions
 
-**Fixed.** The version from which a restore goes on always depends on the time, to the millisecond.
+**Fixed, unless most keepers' clocks are wrong, and `restore --above VERSION` covers that.** The restoring machine's clock now has no part: [see the end](#no-single-clock).
 
 **Found by** the outside readers of bea300c.
 
@@ -40,3 +40,8 @@ The ten minutes are a choice and no proof: with none, `restore` could only ever 
 
 **A fourth tried none.** Three restores on real processes passed, but `TestARestoreGoesBackToTheBackupAtAHigherVersion` failed, since the cluster no longer goes on from the printed version.
 By reading, it also moves the trust from one clock to the leader's, so a fresh backup that is restored by a right clock could be misplaced by wrong keepers. It was not kept.
+
+## No single clock
+
+The ten minutes bought only an exact number to print, so they are gone. A history begins at its backup's version, and its first leader always skips by the majority's clock. `restore` prints a lower bound, and gates hear of two lost ranges in place of one.
+`--above` begins it above a version that an operator knows, which also counts as lost. The expected failure used to run the branch for old backups. It now runs the leader's skip with slow clocks, and passes when it is given the first restore's version.

@@ -1,6 +1,7 @@
 # T15: `audit --since TIME` left out recent edits
 
-**Fixed.**
+**Fixed, and from format 9 exactly.** A record is dated no earlier than the log's time, and has the latest time of all records so far, by which the search ends. The rule below remains for older records.
+The log's time alone would not do: it is early after an outage, and can be put back.
 
 **Found by** a tester of the operator's tools, on real processes.
 

@@ -1,6 +1,6 @@
 # U29, U30, U31: bills that did not wait for a gate, and were short
 
-**U29 is fixed in format 8. U30 and U31 are fixed wherever keepers can have any sign,** and [the rest](#what-no-keeper-can-know) is open, with no fix possible. So are [two lesser cases](#what-is-left-besides).
+**U29 is fixed in format 8. U30 and U31's needless write-off are [fixed in format 9](bills-after-a-gate-ends.md).** What stays open is U31's restore with an old folder and no witness, [below](#what-no-keeper-can-know). The rest of this page describes format 8.
 
 **Found by** someone who was not recorded. All three were first written down with the fixes to [U26, U27 and U28](u26-usage-left-open.md).
 

@@ -1,6 +1,6 @@
 # U32: a transparent proxy that stops is taken for its gate's death
 
-**Open. One fix was tried, and failed.** [The lifeline](u26-usage-left-open.md) brought it. That lets bills go on after a gate is killed, with no write-off.
+**Fixed, by [an urgent byte](#the-fix),** after one attempt that failed. [The lifeline](u26-usage-left-open.md) brought it. That lets bills go on after a gate is killed, with no write-off.
 
 **Found by** someone who was not recorded.
 
@@ -17,3 +17,10 @@ Its system closes the socket just as a dead gate's would, so the keeper gets the
 **What would work.** A gate and its keeper would have to find out beforehand that they do not share one TCP connection, which takes a new protocol. Or keepers could believe no lifeline, and then every kill of a gate whose name is not used again would need a write-off.
 
 **Test.** `TestALifelineShowsNoDeathWhenATransparentProxyStops` is expected to fail. It shows the keeper's verdict, and `TestBillsStopWaitingForADeadGateOnlyIfItHadLittleLeft` shows what bills make of that. We have not run a real transparent proxy.
+
+## The fix
+
+A proxy copies a stream of bytes, and TCP's urgent data is not in that stream: a read skips it. So the gate sends one urgent byte after its hello, and the keeper believes a lifeline only if that arrives as urgent data. The test now passes, with a proxy that copies by reads and writes.
+
+A firewall that clears the urgent flag puts the byte into the stream, and TLS then fails. A proxy that splices stops at the byte. Either way no death is believed, and the gate opens the lifeline again every few seconds. We reasoned that, and ran neither.
+A gate of format 8 sends no such byte, and is believed by its address as before.

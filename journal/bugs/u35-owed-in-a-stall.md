@@ -1,6 +1,8 @@
 # U35: after most keepers' disks have stalled, bills can wait for counts that were never lost
 
-**Open.** In [the ninth audit](../audits/audit-9.md), three keepers' disks stalled for 28 s. Every keeper then refused every whole bill for the seven minutes until the run ended, since it awaited "the counts of us-west/(other gates)".
+**Fixed in format 9.** A claim now names the last part that its gate had made, and the store compares numbers and not dates (`isClaimAfter`). The test passes, and so do the two that guard against the fix that we took out. Dates still decide for dropped counts, which are lost anyway, and for the sums of a full backlog. The rest of this page describes format 8.
+
+In [the ninth audit](../audits/audit-9.md), three keepers' disks stalled for 28 s. Every keeper then refused every whole bill for the seven minutes until the run ended, since it awaited "the counts of us-west/(other gates)".
 No gate of that region had stopped, and no disk was lost. No bill was wrong.
 
 **Found by** [the ninth audit](../audits/audit-9.md).

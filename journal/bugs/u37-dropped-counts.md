@@ -1,6 +1,6 @@
 # U37: a gate that drops counts and then stops can leave a bill short
 
-**Fixed in format 8, unless the gate's disk fails too.** We found it in tests while reading [U35](u35-owed-in-a-stall.md), and have not seen it on real nodes.
+**Fixed in format 9.** We found it in tests while reading [U35](u35-owed-in-a-stall.md), and have not seen it on real nodes.
 A gate drops counts only when its backlog has 64 MB and a million more rows are waiting. Its asks then name a part that was never made, so that bills wait for a write-off.
 
 **Found by** a second reader of U35.
@@ -37,12 +37,10 @@ The other tests in `gate/dropped_test.go` and `archive/dropped_test.go` cover a 
 A gate syncs one more small file in each round in which it drops counts. One row covers all the hours from the first to the last that a command names, and rows beyond 16 are folded together.
 So an hour between two drops may wait too, and a write-off of any of a row's time ends all of it, as for a gate's row.
 
-## What is left
+## The last three cases
 
-Each has a test that is expected to fail. A gate logs `dropping counts of usage` as an error each time, so take the bills for that time to be short.
+The part was first built as if format 8 could still change, but a keeper of that format enters it as an empty one. So a gate keeps it in a folder of its own, and sends it once the format is raised. Until then only asks tell of a drop.
 
-- **The gate's disk does not keep the part,** because it is missing, full or lost, and the gate starts again before any keeper in touch has heard of the drop (`TestABillWaitsForCountsThatAGateDroppedInACutBeforeItStartedAgain`).
-  A keeper that was out of touch may have heard the mark, but it cannot date that, and would lose it in a restart of its own.
-- **Before format 8** a gate makes no parts, so it remembers a drop only until it stops (`TestABillWaitsForCountsThatWereDroppedBeforeFormat8`). If it runs until the format is raised, it makes the part then.
-- **A second write-off** is needed if a gate is written off while it is away, and then returns with the part (`TestADropNeedsNoSecondWriteOffIfItsGateReturnsAfterTheFirst`).
-  Its backlog counts again then, and the store has forgotten the first write-off. No bill is short for that, and the second one lasts.
+- **The gate's disk does not keep the part.** A later start [no longer answers](bills-after-a-gate-ends.md) for one that could not save its parts. A keeper that is out of touch also notes the mark now, since no date can make dropped counts less lost.
+- **Formats 6 and 7** no longer run.
+- **The second write-off.** The part names its start, and the log lists the last 128 write-offs. A drop in an hour that was given up for that start makes no row.

@@ -1,6 +1,6 @@
 # Y1 and Y2: damage can still falsify a key's last use
 
-**Y1 is open, though two of its cases are mended, and Y2 is fixed.** A second reader of [U11](u11-damaged-files.md) found them. Neither touches a decision or a bill.
+**Y2 is fixed, and so is [Y1 in format 9](#the-fix-in-format-9), but for uses that one keeper loses at a stop.** A second reader of [U11](u11-damaged-files.md) found them. Neither touches a decision or a bill.
 
 **Found by** a second reader of the fix to U11.
 
@@ -55,3 +55,13 @@ The second reader also found the two older losses that are described under Y1. A
 With both files ruined, "unknown" stayed for 27 buckets at one keeper of five, and for all 64 at a lone keeper. There it ended once the `keys.*.damaged` files were deleted.
 
 **A third reader** tried that mend with each file good, missing, empty or damaged, or the first from an older build, and with either write failing at two stops in a row. In those 320 cases, no use that a start had read was lost.
+
+## The fix in format 9
+
+A bucket only grows, so its size is a version. The log has the size that a majority of regions has held (`archive/buckets.go`). A keeper whose file is smaller says "unknown", and merges no new uses into it, which would hide the loss.
+If it stays smaller for 20 s while a majority is level, the log records the time of the loss, and keys that are older than that are never called unused. The test now passes, with a wait of one turn before the files are ruined.
+
+**What is left.** A use that is ruined everywhere before the next turn, or that one keeper loses at a stop with nobody to hand it to, can still show as "not seen" at the others.
+We did not log those marks as losses. The uses have nearly always been handed over, and one full disk would make every old unused key "unknown" for good.
+
+**A key that only started a session** stayed "not seen" at an idle gate, since a walk through the keys began only when the counts of checks had changed. Now the marking of a key begins it, and every stop walks once (`TestAKeyThatOnlyStartsASessionIsReportedAsUsed`).

@@ -1,7 +1,7 @@
 # Usage is counted beside the log
 
-**Decision (stands).** A gate counts each tenant's calls in one cache line, and reports them to a keeper with a ticket that is good once. The keeper adds them
-to files that only its own process writes, and keepers copy each other's files. Nothing about usage is in the log or the store. [docs/usage.md](../../docs/usage.md) has the promises.
+**Decision (stands in part).** A gate counts each tenant's calls in one cache line, a keeper adds them to files that only its own process writes, and keepers copy each other's files.
+The tickets below are gone: gates send numbered parts, and [the log names the files](../bugs/u3-usage-in-the-log.md). [docs/usage.md](../../docs/usage.md) has the promises.
 
 ## The problem
 
