@@ -49,7 +49,7 @@ type outbox struct {
 
 type submission struct {
 	seq       uint64
-	at        time.Duration // by the watch's clock
+	at        time.Duration // by the monotonic clock, since callers give up and try again while this keeper is stalled too
 	abandoned bool
 }
 
@@ -78,7 +78,7 @@ func (r *Replica) Submit(p *nodev1.Proposal) (seq uint64, err error) {
 	o.bytes += len(p.GetPayload())
 	o.lastAt = r.now.Mono
 	if p.Kind != nil {
-		o.unapplied = append(o.unapplied, submission{seq: p.Seq, at: r.watch.clock})
+		o.unapplied = append(o.unapplied, submission{seq: p.Seq, at: r.now.Mono})
 	}
 	return p.Seq, nil
 }
@@ -162,7 +162,7 @@ func (r *Replica) maySendNext() bool {
 func (r *Replica) considerClog() {
 	o, abandoned := &r.outbox, 0
 	for _, s := range o.onTheirWay() {
-		if s.abandoned && r.watch.clock-s.at >= clogAge {
+		if s.abandoned && r.now.Mono-s.at >= clogAge {
 			abandoned++
 		}
 	}
