@@ -1,6 +1,6 @@
 # L14: retries piled up before a starved log, and kept it down after they had stopped
 
-**Fixed for edits, and open for revocations, suspensions and sessions.** It was found through a fault of the lab's own, which is fixed too.
+**Fixed in format 9, for every kind of change,** as [the last section](#the-fix-that-stands) tells. That replaced the wait for room which the sections before it describe. It was found through a fault of the lab's own, which is fixed too.
 
 **Found by** failures of `TestAShortMixOfFaults/harsh`.
 
@@ -47,10 +47,39 @@ A second reader found three things, and mended each with a test that fails witho
 
 In virtual time, a keeper with a full outbox was clear 0.65 s after its links healed. A waiting edit ends with its request or its keeper, and is answered `unavailable`, so it is sent again under its id. The flood from another process was not run again.
 
-## What is still open
+## What that left open
 
 Revocations, suspensions and sessions do not wait, since they must not take that round trip. Nor do tenants' edits before `upgrade finish`. So theirs can still fill an outbox, which holds 4,096.
-To end that, one message must stand for many abandoned proposals, which changes the protocol. `TestAbandonedProposalsCostALeaderLittle` is expected to fail until then.
+To end that, one message must stand for many abandoned proposals, which changes the protocol.
 
 Starved keepers also answer nothing while such a flood lasts, as in [K10](k10-cold-start.md). And this scenario needs about four cores under the race detector.
 With three from its start, two runs of four found no leader to pause, and ended before the repeats. We have seen none of this without the detector, and did not look.
+
+## The fix that stands
+
+**Cause.** The log never recovered because its work did not depend on whether anybody still waited. Once it took longer than a caller's 3 s, every retry added an entry and none was answered, even if its id had long been saved.
+[Stalls that were taken for silence](../decisions/stalls.md) began such spells, but mending that in links did not end them.
+
+**Fix.**
+
+- An abandoned proposal is not sent again. The next one stands for it (`Proposal.passes`), so any number cost one entry. This needs format 9.
+- Once 64 that were sent 4 s ago are abandoned and not yet applied, only 64 may be on their way. The window doubles with each round trip, and closes again while the state is 1 s behind. What waits outside it can still be passed. This needs format 9 too.
+- A keeper sends no second copy of what the leader has appended.
+- A current keeper answers the repeat of a small edit from its receipt, once that version is confirmed. So the lab now also asks each keeper for a new, empty change.
+
+**Figures.** Ten keepers ran on the harsh network. Callers sent revocations, and tried again under the same id after 3 s. Each is a single run on a busy machine, and the four parts were not measured apart.
+
+| Run | c367350c | With the links mended, and the wait for room | Now |
+|---|---|---|---|
+| Race detector, 1,000 callers, one core for 30 s and then three | 7 answered in the next 60 s | 3 | All, in 32 s |
+| The same on three cores throughout | Not run | Not run | All, in 24 s |
+| Ordinary build, 3,000 callers, one core throughout, counted from 20 s on | 666 in 30 s | Not run | All, in 14 s |
+
+So most of those 32 s is what so slow a cluster takes over 1,000 changes anyway. Two earlier forms of the fix took 16 s and 43 s. Leaders are still deposed once or twice on the way.
+
+**A wrong guess.** We first counted only proposals that were not yet committed. But where the state is the slow part, they are committed at once and pile up behind it. The plot `retries` of the simulation has that case.
+There a revocation is saved within 8 s of the flood's end in 40 seeds of 40, and without the first two parts in none within 10 s.
+
+**What is left.** What callers send in the first 4 s of a spell is not held back, though the queue before the log bounds it. Until `upgrade finish`, only the last two parts apply.
+
+**Tests.** That plot, `outbox_test.go` in `replica`, and `clog_test.go` in `keeper`. Every plot now fails if the log passes over a proposal that was not abandoned.

@@ -1,6 +1,6 @@
 # U34: a healthy gate refused the sessions that it had sent to a lost keeper
 
-**Fixed** for new sessions, which the gate tries once more, with new secrets. For ends it is open, as [U36](u36-end-at-a-lost-keeper.md).
+**Fixed** for new sessions, which the gate tries once more, with new secrets. Ends were fixed later, as [U36](u36-end-at-a-lost-keeper.md).
 
 **Found by** a failure of `TestProxiesWithAffinityFailOver`.
 
@@ -25,7 +25,7 @@ Eight callers asked that gate directly through eight forced cuts. Before the fix
 
 **The cost.** A session that was refused when its lane failed may now wait out the rest of its 5 s. Through nginx, one that no gate can save may take 18 s to fail, where it took 12. No format or protocol changed.
 
-**A second reader** found that the fix also sent ends again, which gave a wrong answer. It no longer does; see [U36](u36-end-at-a-lost-keeper.md).
+**A second reader** found that the fix also sent ends again, which gave a wrong answer. That was taken out, and then mended; see [U36](u36-end-at-a-lost-keeper.md).
 The reader found nothing wrong with starts: both tries count against the allowance and `max_sessions`, the caller gets the secret that was saved last and the expiry that it asked for, and there is no third try.
 
 [T5](t5-three-silent-gates.md) has since taken away the limit of 13 s.

@@ -9,6 +9,7 @@ Each page opens with its decision and whether that still stands.
 | [restart](restart.md) | A keeper that may have forgotten |
 | [log-time](log-time.md) | When every clock is wrong |
 | [links](links.md) | Noticing a silent cut, and coming back from it |
+| [stalls](stalls.md) | Counting silence only while the listener runs |
 | [upgrades](upgrades.md) | A format in the log, and bringing older builds across |
 
 | Keepers | |
@@ -42,6 +43,7 @@ Each page opens with its decision and whether that still stands.
 | [packet-loss](packet-loss.md) | Why lost packets made gates stale, and what stopped it |
 | [batch-stream](batch-stream.md) | The stream's format, and what it does past capacity |
 | [sessions](sessions.md) | Making sessions in batches, with no goroutine for each |
+| [session-window](session-window.md) | Keeping sessions from holding up a revocation |
 | [stream-speed](stream-speed.md) | The way to 2M decisions a second, and what keeps the tail long |
 | [tail](tail.md) | Four causes of stalls, and a gRPC server of our own |
 | [full-port](full-port.md) | What Envoy and streams get when the gRPC port has no room |
