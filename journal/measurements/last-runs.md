@@ -18,7 +18,7 @@ The fixes of T1 to T24 were made on a machine whose host withheld 40 to 65% of i
 | 5,000 seeds of the simulation, from 50000000 | fbba803 | All passed. There was no time for the other 15,000, and quota changed twice more. |
 | `make plant` | | It did not run after 59fe431. |
 
-`TestUsageCountsOnceThroughRepeatsStopsAndBadDisks` lacked the report that a keeper took just before a clean stop, whose disk was then replaced by an older one. We think that the starved keeper had no time to hand it over, but we did not trace it.
+`TestUsageCountsOnceThroughRepeatsStopsAndBadDisks` lacked the report that a keeper took just before a clean stop, whose disk was then replaced by an older one. We [traced that later](../bugs/report-lost-at-a-stop.md).
 
 Before those fixes, 20,000 seeds from 40000000 passed on 2325a2a. `make test` on bce695d passed as far as its last stage, whose result we did not see.
 
