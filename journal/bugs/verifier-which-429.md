@@ -1,6 +1,6 @@
 # The verifier did not judge which 429 is right
 
-**Fixed.** It took `limit_reached` and `share_empty` for the same answer, so it could not have seen K2, Q4 or P8. [The verifier](../../docs/verifier.md#which-429-is-right) has the rules, which are in `lab/verify/refusals.go`.
+**Fixed.** It took `limit_reached` and `share_empty` for the same answer, so it could not have seen K2, Q4 or P8. [The verifier](../../lab/verify/README.md#which-429-is-right) has the rules, which are in `lab/verify/refusals.go`.
 
 **Found by** the outside readers of bea300c, who listed it among the blind spots of our tests.
 

@@ -52,7 +52,7 @@ It also takes 50 changes and 5,500 new sessions a second, with bursts of 25,000.
 
 - **Calls are sent on schedule,** however slowly the cluster answers, and each is timed from when it was due. A call that gets a 503 or no answer is *late*, which ranks above any latency.
 - **Calls go over [the batch stream](../../docs/checks.md#the-batch-stream),** as the Go client sends them. A proxy sends one HTTP request for each call, which [costs several times as much](#over-plain-http).
-- **Every answer is checked** afterwards by [the verifier](../../docs/verifier.md).
+- **Every answer is checked** afterwards by [the verifier](../../lab/verify/README.md).
 - **A server that does nothing** is measured in the same run. Its latency, the *floor*, is what the machine adds by itself.
 - **A run counts** only if, after its warm-up, 99.8% of within-limit calls were allowed first time, and tenants over their limit got 95% of it. Without that test, refusing every call would be the fastest way to keep every promise.
 

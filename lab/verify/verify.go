@@ -3,7 +3,7 @@
 // It sees only what clients sent and got, and shares no code with the product.
 // From the changes it builds its own model of the policy at every version,
 // with cedar-go as the judge of rules, and then it checks every answer.
-// docs/verifier.md says what each check does and what it cannot see.
+// lab/verify/README.md says what each check does and what it cannot see.
 package verify
 
 import (
