@@ -35,3 +35,17 @@ A migrated cluster is put straight into the newest format. In format 8, a keeper
 - The digests of the ledger and the store were computed by c367350c. The history reaches 83% of the ledger's statements. The fixes that were written after that release, as if format 8 were still open, changed no digest.
 - [The saved clusters](../../lab/saved/README.md) run in virtual time on the day on which they stopped, so the tests can spend their open windows to the last unit. On the real clock those windows would have ended.
 - Pebble rewrites its manifest when it opens a folder, so a keeper that refused an old disk had already changed it. It now reads the head read-only first.
+
+## The upgrade from c367350c, on real processes
+
+Each run rolled five keepers and ten gates forward, back and forward again, one at a time and under load, and then finished. All shared three cores.
+
+| Run | To | Calls | Result |
+|---|---|---|---|
+| `upgrade.yaml --check-usage`, which goes half back | b55ebc64 | 249,064 | All nine promises held, and no call of the client library failed. |
+| `recorder -faults upgrade -seed 2`, which goes all the way back | fcae60df | 874,079 | 261 checks held, among them every one on overspending, bills and calls through proxies. 18 did not. |
+
+Eleven of those 18 are bounds on time, which saturated cores break. Six are about clients that send no version token, and so can meet a gate that is a few versions behind.
+**We did not trace the last.** In format 8, 48 answers said `limit_reached` too early. The two that we read were from gates of the old release, at 164 of 200, in a window of ten minutes whose limit had been made in the middle of the roll.
+
+An earlier run of the recorder had no configs for its proxies, by our mistake, so every call through them failed. It did not show the early `limit_reached`.
