@@ -282,7 +282,9 @@ func aRuleSeesThePlan(w world) {
 func revocationsOfJWTsLast(w world) {
 	tenant, _ := w.customer()
 	signer := jwttest.NewKey("EdDSA", "one")
-	token := func(subject string) jwttest.Claims { return claims("lasting", tenant, subject).With("jti", subject+"'s") }
+	token := func(subject string) jwttest.Claims {
+		return claims("lasting", tenant, subject).With("jti", subject+"'s")
+	}
 	put := putIssuer("lasting", "jwks", jwttest.Set(signer))
 	w.publish(put, putIssuer("doomed", "jwks", jwttest.Set(signer)))
 	want := map[string]string{}

@@ -46,7 +46,7 @@ var Bugs = []Bug{
 	{
 		Name: "mint-a-share-twice", Promise: verify.Bounded, Scenario: "greedy",
 		About: "a gate that restarts opens the windows that were dealt to its last incarnation",
-		Edits: []Edit{{"internal/gate/quota.go", "grant.New(rand.Uint64()|1,", "grant.New(rand.Uint64()&0|1+uint64(ledger.ShardOf(cfg.Name))<<1,"}},
+		Edits: []Edit{{"internal/gate/quota.go", "grant.New(ledger.IncarnationOf(g.reporter.backlog.stream),", "grant.New(1+uint64(ledger.ShardOf(cfg.Name))<<1,"}},
 	},
 	{
 		Name: "spend-what-was-given", Promise: verify.Bounded, Scenario: "greedy",
@@ -118,7 +118,7 @@ var Bugs = []Bug{
 	{
 		Name: "accept-unknown-sessions", Promise: verify.Sessions, Scenario: "calm",
 		About: "a session that a gate does not know is taken for a new one",
-		Edits: []Edit{{"internal/policy/decide.go", "c.hasSession && !c.session.honors(", "c.hasSession && c.session.expiry() != 0 && !c.session.honors("}},
+		Edits: []Edit{{"internal/policy/decide.go", "c.hasSession && (!c.session.honors(", "c.hasSession && c.session.expiry() != 0 && (!c.session.honors("}},
 	},
 	{
 		Name: "deny-young-sessions", Promise: verify.Sessions, Scenario: "cut",

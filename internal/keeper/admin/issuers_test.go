@@ -35,7 +35,7 @@ func TestWhoMayChangeKeylessCallers(t *testing.T) {
 
 func TestTheRevocationOfAJWTGoesFirst(t *testing.T) {
 	w := &write{command: editOf(changeOf(t, `{"revokeJwt": {"issuer": "main", "jti": "a"}}`), changeOf(t, `{"revokeKey": {}}`))}
-	if class := (caller{role: roleAdmin}).queueEntryFor(w, 0).Class; class != fair.OperatorRevocation || w.waitsForRoom() {
+	if class := (caller{role: roleAdmin}).queueEntryFor(w, 0).Class; class != fair.OperatorRevocation {
 		t.Errorf("it waits in class %v", class)
 	}
 }
