@@ -18,8 +18,11 @@ const unverifiedCalls = "\x00"
 func (a *Answer) unverified() bool { return a.Fault == policy.ErrUnverified }
 
 // mayStepAside reports whether a costly call has room in its line.
-func (g *Gate) mayStepAside(a *Answer) bool {
-	return a.unverified() || g.costlyTurns.hasRoom(a.Tenant) // the places bound the lines of addresses
+func (g *Gate) mayStepAside(c *Call, a *Answer) bool {
+	if a.unverified() {
+		return g.tokenTurns.hasRoom(c.source())
+	}
+	return g.costlyTurns.hasRoom(a.Tenant)
 }
 
 // verify verifies a call's token in its turn, and judges the call again. If no turn comes in time, the answer stays as it is.

@@ -36,15 +36,20 @@ func (f *Fingerprint) tag() uint64  { return binary.LittleEndian.Uint64(f[8:]) |
 
 // A Cache holds tokens that have been verified. Reading it takes no lock, and writes nothing.
 //
-// It is a hash table that is at most half full. A token lies within a few slots of its home.
+// It is a hash table that is at most half full. A token lies within a few slots of its home. The table grows
+// as tokens come, because the collector reads all of it, and a flood of forged tokens keeps the collector busy.
 type Cache struct {
-	slots []slot
+	table atomic.Pointer[slots]
 
 	mu         sync.Mutex // guards the rest, and writes to the slots
-	room       int        // bytes
-	hand       int        // the next slot to sweep
+	most       int        // tokens
+	held       int
+	room       int // bytes
+	hand       int // the next slot to sweep
 	scopeLists map[string][]string
 }
+
+type slots []slot
 
 type slot struct {
 	tag   atomic.Uint64 // unused, vacated, or a part of the token's fingerprint
@@ -54,7 +59,8 @@ type slot struct {
 const (
 	unused, vacated = 0, 1
 
-	reach = 32 // slots from its home, within which a token lies
+	reach       = 32   // slots from its home, within which a token lies
+	firstTokens = 1024 // that the table has room for until it grows
 	// sweepSlots is how many slots each Add clears of expired tokens, so that live ones are seldom pushed out for those.
 	sweepSlots = 16
 	// usualBytes is the least that a token counts for. One with long claims counts for what it takes.
@@ -65,25 +71,31 @@ const (
 
 // NewCache returns a cache with room for so many usual tokens.
 func NewCache(tokens int) *Cache {
-	return &Cache{slots: make([]slot, 2*tokens+reach), room: tokens * usualBytes, scopeLists: map[string][]string{}}
+	c := &Cache{most: tokens, room: tokens * usualBytes, scopeLists: map[string][]string{}}
+	c.table.Store(slotsFor(min(tokens, firstTokens)))
+	return c
 }
 
-func (c *Cache) near(f *Fingerprint) []slot {
-	home, _ := bits.Mul64(f.home(), uint64(len(c.slots)-reach))
-	return c.slots[home:][:reach]
+func slotsFor(tokens int) *slots { return new(make(slots, 2*tokens+reach)) }
+
+func (all slots) capacity() int { return (len(all) - reach) / 2 }
+
+func (all slots) near(f *Fingerprint) slots {
+	home, _ := bits.Mul64(f.home(), uint64(len(all)-reach))
+	return all[home:][:reach]
 }
 
 // PrefetchSlot and then PrefetchToken start to fetch what Get will read.
-func (c *Cache) PrefetchSlot(f *Fingerprint) { prefetch.Line(&c.near(f)[0]) }
+func (c *Cache) PrefetchSlot(f *Fingerprint) { prefetch.Line(&c.table.Load().near(f)[0]) }
 
 func (c *Cache) PrefetchToken(f *Fingerprint) {
-	if s := c.find(f); s != nil {
+	if s := c.table.Load().find(f); s != nil {
 		prefetch.Bytes(unsafe.Pointer(s.token.Load()), unsafe.Sizeof(Token{}))
 	}
 }
 
-func (c *Cache) find(f *Fingerprint) *slot {
-	near, wanted := c.near(f), f.tag()
+func (all slots) find(f *Fingerprint) *slot {
+	near, wanted := all.near(f), f.tag()
 	for i := range near {
 		switch near[i].tag.Load() {
 		case wanted:
@@ -97,7 +109,7 @@ func (c *Cache) find(f *Fingerprint) *slot {
 
 // Get returns the token with a fingerprint, or nil. Ask Issuers.Backing before believing it.
 func (c *Cache) Get(f *Fingerprint) *Token {
-	if s := c.find(f); s != nil {
+	if s := c.table.Load().find(f); s != nil {
 		if t := s.token.Load(); t != nil && t.fingerprint == *f {
 			return t
 		}
@@ -118,33 +130,50 @@ func (c *Cache) Add(f *Fingerprint, t *Token, now int64) {
 			c.vacate(s)
 		}
 	}
-	s := c.placeFor(f)
-	c.vacate(s)
-	for swept := 0; c.room < int(t.bytes); swept++ {
-		if swept == len(c.slots) {
-			return // it is larger than the whole cache
-		}
+	if has := c.table.Load().capacity(); c.held >= has && has < c.most {
+		c.grow(min(2*has, c.most))
+	}
+	for c.room < int(t.bytes) && c.held > 0 {
 		c.vacate(c.sweep())
 	}
-	c.room -= int(t.bytes)
+	c.put(*c.table.Load(), t)
+}
+
+func (c *Cache) put(into slots, t *Token) {
+	s := into.placeFor(&t.fingerprint)
+	c.vacate(s)
+	c.held, c.room = c.held+1, c.room-int(t.bytes)
 	s.token.Store(t)
-	s.tag.Store(f.tag())
+	s.tag.Store(t.fingerprint.tag())
+}
+
+// grow leaves the old table as it is, for those who are reading it.
+func (c *Cache) grow(tokens int) {
+	old, next := *c.table.Load(), slotsFor(tokens)
+	c.held, c.room = 0, c.most*usualBytes
+	for i := range old {
+		if t := old[i].token.Load(); t != nil {
+			c.put(*next, t)
+		}
+	}
+	c.table.Store(next)
 }
 
 // sweep returns each slot in turn, in an order that is scattered. Taken in a row, they would leave the part
 // of the table that is ahead of the hand too full.
 func (c *Cache) sweep() *slot {
 	const stride = 1<<31 - 1 // a prime, so every slot has its turn
-	c.hand = int((uint64(c.hand) + stride) % uint64(len(c.slots)))
-	return &c.slots[c.hand]
+	all := *c.table.Load()
+	c.hand = int((uint64(c.hand) + stride) % uint64(len(all)))
+	return &all[c.hand]
 }
 
 // placeFor returns the slot that has a fingerprint, or else the nearest that is free, or else its home.
-func (c *Cache) placeFor(f *Fingerprint) *slot {
-	if s := c.find(f); s != nil {
+func (all slots) placeFor(f *Fingerprint) *slot {
+	if s := all.find(f); s != nil {
 		return s
 	}
-	near := c.near(f)
+	near := all.near(f)
 	for i := range near {
 		if near[i].token.Load() == nil {
 			return &near[i]
@@ -155,7 +184,7 @@ func (c *Cache) placeFor(f *Fingerprint) *slot {
 
 func (c *Cache) vacate(s *slot) {
 	if old := s.token.Load(); old != nil {
-		c.room += int(old.bytes)
+		c.held, c.room = c.held-1, c.room+int(old.bytes)
 		s.tag.Store(vacated)
 		s.token.Store(nil)
 	}
