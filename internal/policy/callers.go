@@ -79,6 +79,7 @@ func (p *Policy) readKeyless(view *view, calls []*Call, verdicts []*Verdict) {
 			c.kind, c.key, c.profile = byNobody, keyRow{}, profile{tenant: view.anonymous}
 		case view.issuers != nil && (c.tooLong || c.key == keyRow{} && jwt.HasShape(calls[i].Key)):
 			c.kind, c.key, c.profile = byToken, keyRow{}, profile{}
+			c.token, c.flaw, c.revoked = nil, jwt.Sound, false
 			c.fingerprint.Take(calls[i].Key)
 			if tokens != nil {
 				tokens.PrefetchSlot(&c.fingerprint)
@@ -86,26 +87,28 @@ func (p *Policy) readKeyless(view *view, calls []*Call, verdicts []*Verdict) {
 			bearers = append(bearers, v)
 		}
 	}
-	if tokens != nil {
+	if tokens != nil { // in stages, as in DecideAll
 		for _, v := range bearers {
 			tokens.PrefetchToken(&v.caller.fingerprint)
 		}
+		for _, v := range bearers {
+			if v.caller.token = tokens.Get(&v.caller.fingerprint); v.caller.token != nil && view.revokedFilter != nil {
+				view.revokedFilter.prefetch(v.caller.token.RevocationIDs())
+			}
+		}
 	}
 	for _, v := range bearers {
-		p.readToken(view, tokens, v)
+		p.readToken(view, v)
 	}
 }
 
-// readToken fills in what a version knows of a caller's JWT. The cache may be nil.
-func (p *Policy) readToken(view *view, tokens *jwt.Cache, v *Verdict) {
+// readToken fills in what a version knows of a caller's JWT, given what the cache had.
+func (p *Policy) readToken(view *view, v *Verdict) {
 	c := &v.caller
-	c.token, c.flaw, c.revoked = nil, jwt.Sound, false
 	var issuer *jwt.Issuer
-	if tokens != nil {
-		if t := tokens.Get(&c.fingerprint); t != nil {
-			if issuer = view.issuers.Backing(t); issuer != nil {
-				c.token = t
-			}
+	if c.token != nil {
+		if issuer = view.issuers.Backing(c.token); issuer == nil {
+			c.token = nil
 		}
 	}
 	if last := &v.verified; issuer == nil && last.standsFor(&c.fingerprint, view) {
@@ -123,12 +126,7 @@ func (p *Policy) readToken(view *view, tokens *jwt.Cache, v *Verdict) {
 	}
 	c.profile.tenant = number
 	if view.revokedFilter != nil {
-		c.revokedBy, c.revoked = c.token.RevokedBy(func(id [IDSize]byte) (uint32, bool) {
-			if !view.revokedFilter.mayHold(id) {
-				return 0, false
-			}
-			return patched(view.patch.revokedJWTs, p.revokedJWTs, id).issuedThrough()
-		})
+		c.revokedBy, c.revoked = p.revocationOf(view, c.token)
 	}
 }
 

@@ -6,7 +6,9 @@ import (
 	"sync/atomic"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/policy/jwt"
 	"github.com/tollgate/tollgate/internal/policy/table"
+	"github.com/tollgate/tollgate/internal/sys/prefetch"
 )
 
 // A revokedJWTRow is the latest iat that a revocation refuses, above a bit that is always set.
@@ -24,6 +26,19 @@ func writeRevokedJWTs(u *nodev1.Update, to rows[revokedJWTRow]) {
 	to.Update(revoked.GetIds(), func(i int, old revokedJWTRow) revokedJWTRow { return old.extend(revoked.IssuedThrough[i]) })
 }
 
+// revocationOf returns the id of a revocation that refuses a token, if any does. The view must have a filter.
+func (p *Policy) revocationOf(view *view, t *jwt.Token) (_ table.ID, revoked bool) {
+	for _, id := range t.RevocationIDs() {
+		if !view.revokedFilter.mayHold(id) {
+			continue
+		}
+		if iat, found := patched(view.patch.revokedJWTs, p.revokedJWTs, id).issuedThrough(); found && t.WasIssuedBy(iat) {
+			return id, true
+		}
+	}
+	return table.ID{}, false
+}
+
 // A revokedFilter is a Bloom filter of the revocations' ids. A call has four ids that could refuse it, and to find that
 // none is in the table would cost as much as the rest of its check.
 //
@@ -37,6 +52,13 @@ func (f *revokedFilter) place(id table.ID) (word *atomic.Uint64, bits uint64) {
 func (f *revokedFilter) mayHold(id table.ID) bool {
 	word, bits := f.place(id)
 	return word.Load()&bits == bits
+}
+
+func (f *revokedFilter) prefetch(ids [][IDSize]byte) {
+	for _, id := range ids {
+		word, _ := f.place(id)
+		prefetch.Line(word)
+	}
 }
 
 func (d *draft) noteRevokedJWTs(ids []byte) {

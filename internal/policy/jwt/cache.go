@@ -5,6 +5,7 @@ import (
 	"crypto/cipher"
 	"crypto/rand"
 	"encoding/binary"
+	"math"
 	"math/bits"
 	"strings"
 	"sync"
@@ -123,7 +124,8 @@ func (c *Cache) Add(f *Fingerprint, t *Token, now int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	t.fingerprint = *f
-	t.bytes = uint32(max(usualBytes, int(unsafe.Sizeof(*t))+len(t.Principal)+len(t.Tenant)+c.shareScopes(t)))
+	bytes := int(unsafe.Sizeof(*t)) + len(t.Principal) + len(t.Tenant) + c.shareScopes(t)
+	t.bytes = uint16(min(max(bytes, usualBytes), math.MaxUint16))
 	for range sweepSlots {
 		s := c.sweep()
 		if old := s.token.Load(); old != nil && old.IsExpired(now) {

@@ -46,16 +46,13 @@ const gateLead = time.Second
 // IssuedThrough returns the latest iat of any token that a gate may have accepted by a time.
 func IssuedThrough(now time.Time) int64 { return now.Add(Skew + gateLead).Unix() }
 
-// RevokedBy returns the id of a revocation that refuses the token, if any does. through looks one up, and gives the latest iat that it refuses.
-func (t *Token) RevokedBy(through func(id [digest.Size]byte) (iat uint32, found bool)) (id [digest.Size]byte, revoked bool) {
-	ids := t.revokedBy[:]
+// RevocationIDs returns the ids of the revocations that could refuse the token.
+func (t *Token) RevocationIDs() [][digest.Size]byte {
 	if !t.hasJTI {
-		ids = ids[:2]
+		return t.revokedBy[:2]
 	}
-	for i := range ids {
-		if iat, found := through(ids[i]); found && t.issued <= iat {
-			return ids[i], true
-		}
-	}
-	return id, false
+	return t.revokedBy[:]
 }
+
+// WasIssuedBy reports whether the token's iat is no later than a time in Unix seconds.
+func (t *Token) WasIssuedBy(seconds uint32) bool { return t.issued <= seconds }

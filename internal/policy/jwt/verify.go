@@ -60,29 +60,31 @@ func (f Flaw) String() string {
 	return flaws[f]
 }
 
-// A Token is what a JWT with a right signature says.
+// A Token is what a JWT with a right signature says. It fills three cache lines, and every call reads them.
 type Token struct {
 	fingerprint Fingerprint
 	basis       basis
 
 	PrincipalID [digest.Size]byte
 	expires     int64  // Unix milliseconds
-	begins      int64  // likewise, and earlier by Skew
-	issued      uint32 // Unix seconds
+	begins      uint32 // Unix seconds: the later of its iat and its nbf
+	issued      uint32 // likewise
 	// TenantNumber is for the caller of Verify to set, before it shares the token.
 	TenantNumber uint32
-	Scopes       []string // sorted
+	bytes        uint16 // that it counts for in a cache
+	hasJTI       bool
 
+	Scopes    []string             // sorted
 	revokedBy [4][digest.Size]byte // the ids of the revocations that can refuse it; its subject's come first
-	hasJTI    bool
-	bytes     uint32 // that it counts for in a cache
-	Principal string // ISSUER-ID/SUB
+	Principal string               // ISSUER-ID/SUB
 	Tenant    string
 }
 
-// IsExpired and IsEarly take Unix milliseconds.
+// IsExpired takes Unix milliseconds.
 func (t *Token) IsExpired(now int64) bool { return now >= t.expires }
-func (t *Token) IsEarly(now int64) bool   { return now < t.begins }
+
+// IsEarly does too.
+func (t *Token) IsEarly(now int64) bool { return now+Skew.Milliseconds() < int64(t.begins)*1000 }
 
 // HasShape reports at a glance whether a credential could be a JWT. One has three parts, and begins with { in Base64.
 func HasShape(credential []byte) bool {
@@ -141,7 +143,7 @@ func (i *Issuer) read(c *claims, payload []byte, b basis) (*Token, Flaw) {
 	}
 	t := &Token{
 		basis: b, Principal: i.spec.Id + "/" + c.Subject, Tenant: tenant, hasJTI: c.ID != "",
-		expires: millis(*c.Expires), begins: millis(max(*c.Issued, c.NotBefore)) - Skew.Milliseconds(), issued: uint32(millis(*c.Issued) / 1000),
+		expires: millis(*c.Expires), begins: uint32(millis(max(*c.Issued, c.NotBefore)) / 1000), issued: uint32(millis(*c.Issued) / 1000),
 		Scopes: scopesIn(c.Scope),
 	}
 	t.PrincipalID = PrincipalID(t.Principal)
