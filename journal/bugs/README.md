@@ -175,3 +175,10 @@ Each page says how a bug showed, what caused it, how it was fixed, which test sh
 - [Y1 and Y2: damage can still falsify a key's last use](y1-y2-last-uses.md)
 - [Bugs, and how each was found](early.md)
 - [One `limit reopen --from-zero` granted the limit twice](reopen-granted-twice.md)
+- [A later start answers for a gate only with proof that it has ended](bills-after-a-gate-ends.md)
+- [Three ways in which a call reached the API unchecked](calls-that-passed-unchecked.md)
+- [The chart refuses a value that would have no effect](chart-dropped-values.md)
+- [An import takes only what is a key, and moves none in silence](import-guessable-keys.md)
+- [A report with a ticket could be lost across a clean stop and an old disk](report-lost-at-a-stop.md)
+- [One reader for text, and one guard for flags](text-and-flags.md)
+- [A write-off of one hour gave up the counts of others](write-off-of-another-hour.md)

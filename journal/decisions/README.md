@@ -11,6 +11,7 @@ Each page opens with its decision and whether that still stands.
 | [links](links.md) | Noticing a silent cut, and coming back from it |
 | [stalls](stalls.md) | Counting silence only while the listener runs |
 | [upgrades](upgrades.md) | A format in the log, and bringing older builds across |
+| [migration](migration.md) | Nodes run only in the last two formats, and older data comes across in one stop |
 
 | Keepers | |
 |---|---|
@@ -35,6 +36,7 @@ Each page opens with its decision and whether that still stands.
 | [rule-subset](rule-subset.md) | The part of Cedar whose cost can be bounded, with no library behind it |
 | [weight](weight.md) | A tenant pays for what its rules compile to |
 | [shadow-rules](shadow-rules.md) | Rules that are counted and not enforced |
+| [jwts](jwts.md) | JWTs are verified once, aside, and tested against the policy at every call |
 | [flat-policy](flat-policy.md) | Tenants and rules outside the heap, and half the time for a decision |
 | [gate-failover](gate-failover.md) | Changing keeper without going stale |
 | [opentelemetry](opentelemetry.md) | Spans that an unsampled call does not pay for |
@@ -50,8 +52,10 @@ Each page opens with its decision and whether that still stands.
 | [http-server](http-server.md) | Plain HTTP from event loops |
 | [pacing](pacing.md) | Fewer wake-ups, a Unix socket, overload, and our own servers against the stock ones |
 | [proxies](proxies.md) | Getting an answer through nginx and Caddy |
+| [proxy-configs](proxy-configs.md) | One config for each proxy, for its old and its current version |
 | [proxy-failover](proxy-failover.md) | Losing no call when one of a proxy's gates fails |
 | [haproxy](haproxy.md) | A script that picks the gate, and a section that keeps the connections |
+| [a-proxy-presents-a-version](a-proxy-presents-a-version.md) | HAProxy presents the highest version that its gates have answered |
 
 | Shipping | |
 |---|---|
@@ -63,7 +67,10 @@ Each page opens with its decision and whether that still stands.
 |---|---|
 | [quota-second-design](quota-second-design.md) | Gates derive their own openings, and units travel as messages |
 | [long-windows](long-windows.md) | Windows of an hour or more belong to regions, and a broker lends them to gates |
+| [lending-a-raise](lending-a-raise.md) | A region lends a raise only once the log has its word |
+| [proof-of-death](proof-of-death.md) | A gate is dead only on proof |
 | [quota-tuning](quota-tuning.md) | When to ask for units, and when to move the weights |
+| [asking-in-advance](asking-in-advance.md) | A region gathers at most 57% of a window in advance |
 | [loans](loans.md) | A gate borrows units of a second straight from a neighbour, and a busy holder does less |
 | [over-the-limit](over-the-limit.md) | Why tenants over their limit got under 95% of it, and how a transfer is valued now |
 | [quota-joining](quota-joining.md) | What a gate has when it starts, and what it leaves when it stops |

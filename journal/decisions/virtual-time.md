@@ -5,7 +5,7 @@
 ## The problem
 
 CI refused three submissions of five, each time on a host that withheld 40 to 65% of the processor. The share did not matter, and long stalls did: of the keepers' 117 tests, none failed with 60% withheld
-in bursts of 50 ms, and ten failed with half withheld in freezes of up to 2.5 s. Most of that was the product's fault, which took its own stall for a peer's silence. This page is about the rest.
+in bursts of 50 ms, and ten failed with half withheld in freezes of up to 2.5 s. Most of that was the product's fault, which [took its own stall for a peer's silence](stalls.md). This page is about the rest.
 
 ## Virtual time
 
