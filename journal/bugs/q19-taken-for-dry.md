@@ -40,3 +40,4 @@ One of those 148,000 histories said `limit_reached` at 19 of 20 in a like way. T
 **Both are fixed, with no new message.** A holder that answers the recall of a gate which stands in now counts those units as that gate's (`noteReturned`), so the regions are asked again once it has none, and only then.
 And a gate that stands in never calls its region dry (`mayCallDry`). It could do so only while the holder answered it anyway, so the holder is about to take over again.
 `TestRegionsAreAskedAgainAfterANeighbourHasPartedWithARecalledUnit` and `TestAGateThatStandsInDoesNotCallItsRegionDry` show the two.
+None of 40,000 histories of single calls said `limit_reached` early. That is too few to show the gain by itself, since the old rate was about 1 in 100,000.

@@ -19,3 +19,5 @@ It also does better than the old rule for a region that heard of a raise and nev
 A plan's cap lapses when its window ends, because a tenant that changes plan keeps its cap only for the open window.
 
 **Tests.** `broker/raise_test.go`, with a new adversary. The two older adversaries of raises now play in each format and across the upgrade. All three passed with `-histories 6000`. Four rules are planted against it.
+
+On real processes, in the row `power-cut` of `spendable`, the worst tenant whose limit was raised from 100 to 1,000 got 94.9%. Every rule of `TestEveryRuleIsNeeded -rules` was caught.
