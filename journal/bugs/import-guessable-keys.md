@@ -11,9 +11,25 @@ so one customer's calls could become another's. `0` as an expiry expired the key
 ## What is a key
 
 A test must pass 40M random keys, so one that fails a real key once in a million is useless. That ruled out "has no digit", which is true of 6% of keys of 16 characters in base62.
-"Is made of words" is true of roughly one key in ten million in base64url, by an estimate. So that test stands alone only on a list's first line, and elsewhere also needs a word such as `key` or `secret`.
+"Is made of words" is true of roughly one key in ten million in base64url, by an estimate. So that test stands alone only on a list's first line, and elsewhere stock words such as `key` and `secret` must also make up all but eight letters.
 The rest are length, separators, masks and fillers. A fixed set, such as `NULL`, is refused even with the flag, since somebody with short keys has null cells too.
 These are guesses about text: a stray line that looks random still becomes a key.
+
+### Real keys that were refused
+
+The first test asked only for one stock word, anywhere. A prefix supplies that, and so does chance. Refusals among 4 million random keys of each form:
+
+| Form | At first | Now |
+|---|---|---|
+| `key` and 14 of base62 | 2,606 | 0 |
+| Four groups of four small letters, or of base32 | 1,913 and 71 | 0 |
+| `key_` and 12 of base62, or 16 of base64url | 107 and 82 | 0 |
+| 20 letters; 16 of base64url; `api_key_` and 22 of it | 4, 1 and 1 | 0 |
+| 16 digits, taken for a filler | 2 | 0 |
+| Hex, UUID, base32, base58, base64, `sk_live_` and 24 of base62, 32 of base62 | 0 | |
+| An alphabet that has a dot, taken for a mask with `...` | 312 to 496 | The same |
+
+The last stays, since a key that a tool has cut short looks the same, and to take it would lose a customer's key in silence. Such keys need the flag.
 
 ## Keys that come twice
 
@@ -21,7 +37,11 @@ These are guesses about text: a stray line that looks random still becomes a key
 |---|---|
 | Hold every id in the command | About 1 GB for 40M keys, by an estimate, and it cannot see what is saved. |
 | Check as the log is applied | Exact, but every keeper would read for each key while revocations wait, and it needs a format. |
+| As the log is applied, check only the edits since the comparison | The audit trail has those, but not the keys of another import, and it drops old records. Not exact. |
 | **The keeper that receives a batch compares it, and the command remembers the last 260,000 to 520,000 keys,** which covers those in flight | Chosen. It misses only a write that races with the import. Rows further apart that differ only in scopes or expiry get a warning and no refusal. |
+
+The exact check was weighed again, and not built. The store reckons 120 µs to read a key among tens of millions, and 1.5 µs to import one. So a batch of 20,000 keys that are saved already could hold
+every keeper for 2.4 s, longer than a lease. The race needs two writers who give one secret to two tenants while a batch is on its way.
 
 Keys from a table, into `tollgate dev`, with the command and both nodes on three cores of a busy machine. One or two runs each:
 

@@ -33,7 +33,8 @@ func readAll(text string, o Options) (keys []adminclient.Key, _ error) {
 func TestWhatStandsAroundKeysNeverBecomesOne(t *testing.T) {
 	always := []string{"NULL", "null", `\N`, "None", "api_key", "API_KEY", "Key", "#N/A", "undefined", "0"}
 	for _, line := range append(always, "hunter2", "(3 rows)", "Exported on the first of May", "--------------------+-----", "customer_api_key_value", "YOUR-API-KEY-HERE",
-		"PlaintextApiKeyValue", "00000000-0000-0000-0000-000000000000", "sk_live_****************1234", "sk_live_xxxxxxxxxxxx1234", "sk_live_4eC39...Darjt",
+		"PlaintextApiKeyValue", "stripe_secret_key", "KEY_NOT_AVAILABLE", "00000000-0000-0000-0000-000000000001",
+		"00000000-0000-0000-0000-000000000000", "sk_live_****************1234", "sk_live_xxxxxxxxxxxx1234", "sk_live_4eC39...Darjt",
 		`"$K"`, "$K,acme", "$K\tacme", "API_KEY=$K", "#$K", "1.23456789012346E+31", "2030-01-31T12:00:00Z", "someone@example.com", "https://example.com/keys") {
 		if _, err := readAll("$K\n\n"+line+"\n", Options{Tenant: "acme"}); err == nil || !strings.HasPrefix(err.Error(), "line 3: ") || strings.Contains(err.Error(), "SECRET") {
 			t.Errorf("in a list, %s gives %v", line, err)
@@ -68,6 +69,16 @@ func TestRandomKeysAreTaken(t *testing.T) {
 	}
 }
 
+// Each of these was drawn at random, among a few million of its form.
+func TestRandomKeysThatLookOddAreTaken(t *testing.T) {
+	for key := range strings.FieldsSeq(`4466544545665445 CFKEY_Vr-sbwrcel key_Ymik-xaq-a-FF_wy api_key_Sgcome_btvfqrucndg_EEN keyTrfrClxOeqnqxs
+		key_Utdrjgxdyfgg HoveIkwkeYpbatahHhsw LPAG-EKEY-KWWA-LDII nyif-iefr-dkey-znpn`) {
+		if _, err := (Options{}).readKey(key); err != nil {
+			t.Errorf("%s: %v", key, err)
+		}
+	}
+}
+
 func TestATableReadsTheSameHoweverItWasWritten(t *testing.T) {
 	const cells = "$K,acme,a b,2030-01-31"
 	tables := []string{
@@ -93,6 +104,14 @@ func TestATableReadsTheSameHoweverItWasWritten(t *testing.T) {
 	}
 	if keys, err := readAll("key,tenant,scopes,expires\n$K,acme,NULL,\\N\n", Options{}); err != nil || keys[0].Expires != 0 || len(keys[0].Scopes) > 0 {
 		t.Errorf("null cells are read as %v, %v", keys, err)
+	}
+}
+
+func TestScopesKeepTheirOwnBraces(t *testing.T) {
+	for _, cell := range []string{"{org}/repos/{id}", "{org}:read {org}:{action}", "repos/{id}"} {
+		if keys, err := readAll("key,tenant,scopes\n$K,acme,"+cell, Options{}); err != nil || strings.Join(keys[0].Scopes, " ") != cell {
+			t.Errorf("%s is read as %v, %v", cell, keys, err)
+		}
 	}
 }
 

@@ -68,8 +68,9 @@ func isTypography(r rune) bool { return r > unicode.MaxASCII && !unicode.IsLette
 var (
 	// words matches names such as customer_api_key, YOUR-KEY-HERE and apiKeyValue.
 	words = regexp.MustCompile(`^(([A-Z]?[a-z]{1,11}|[A-Z]{1,11})([-_.:]+|$))+$|^[a-z]{0,11}([A-Z][a-z]{2,11})+$`)
-	// Among millions of random keys, some consist of words by chance. None also has one of these.
-	telltale = regexp.MustCompile(`(?i)key|token|secret|credential|password|redacted|revoked|deleted|missing|available|null`)
+	// stockWords are those of which headings and notes are made, and what stands between them.
+	stockWords = regexp.MustCompile(`(?i)[-_.:]|key|api|token|secret|credential|password|access|auth|bearer|client|customer|account|merchant|consumer|user|` +
+		`plain|text|value|string|private|public|production|live|test|your|here|insert|replace|example|redacted|revoked|deleted|missing|available|null`)
 	// otherValue matches a line of a .env file, a URL, a time, and a number that a spreadsheet has rounded.
 	otherValue = regexp.MustCompile(`^[A-Za-z_]+=[^=]|^https?://|^\d{4}-\d\d-\d\dT\d\d:|^\d\.\d+[eE]\+\d+$`)
 )
@@ -83,7 +84,7 @@ func doubt(text string) error {
 		return weak("has a space, a quote, a separator or a mask in it, so it looks like a row or a note")
 	case isFiller(text):
 		return weak("looks like a filler, or a key that has been masked")
-	case !strings.ContainsAny(text, "0123456789") && words.MatchString(text) && telltale.MatchString(text):
+	case isHeading(text):
 		return weak("looks like a heading or a note")
 	case strings.ContainsAny(text, "=:.") && otherValue.MatchString(text):
 		return weak("looks like a setting, an address, a time or a rounded number")
@@ -91,10 +92,20 @@ func doubt(text string) error {
 	return nil
 }
 
+// isHeading knows names such as stripe_secret_key. Among millions of random keys some have the shape of words, and
+// "key" in them or before them, so stock words must make up all but a few letters.
+func isHeading(text string) bool {
+	const mostOtherLetters = 8
+	return !strings.ContainsAny(text, "0123456789") && words.MatchString(text) && len(stockWords.ReplaceAllString(text, "")) <= mostOtherLetters
+}
+
 // isFiller knows a rule of dashes, the UUID of zeros, and masks such as sk_live_xxxxxxxx and sk_live_12...89.
 func isFiller(text string) bool {
-	const fewest = 4 // different characters
-	seen := make([]byte, 0, fewest)
+	fewest := 4         // different characters
+	if len(text) < 24 { // one in two million keys of 16 digits has only three
+		fewest = 3
+	}
+	seen := make([]byte, 0, 4)
 	for i := 0; i < len(text) && len(seen) < fewest; i++ {
 		if strings.IndexByte(string(seen), text[i]) < 0 {
 			seen = append(seen, text[i])

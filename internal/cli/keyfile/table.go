@@ -185,7 +185,7 @@ func readScopes(cell string) (scopes []string, _ error) {
 	switch {
 	case isNull(cell), strings.HasPrefix(cell, "[") && json.Unmarshal([]byte(cell), &scopes) == nil:
 		return scopes, nil
-	case strings.HasPrefix(cell, "{") && strings.HasSuffix(cell, "}"):
+	case strings.HasPrefix(cell, "{") && strings.IndexAny(cell[1:], "{}") == len(cell)-2 && strings.HasSuffix(cell, "}"): // and not {org}/{id}
 		cell = cell[1 : len(cell)-1]
 	}
 	if strings.ContainsAny(cell, `"'`) || strings.HasPrefix(cell, "[") {
