@@ -3,6 +3,8 @@ package main
 import (
 	"cmp"
 	"errors"
+	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -26,6 +28,9 @@ func (c *cli) audit() *cobra.Command {
 			recent, err := parseSince(since, time.Now())
 			if err != nil {
 				return err
+			}
+			if mayBeUnixTime(since) {
+				c.warn(object{}, []string{fmt.Sprintf("--since %s is taken for a version, and not a Unix time: write v%[1]s if you mean that", since)})
 			}
 			if cmd.Flags().Changed("since") && !cmd.Flags().Changed("last") {
 				most = 0
@@ -51,7 +56,7 @@ func (c *cli) audit() *cobra.Command {
 	return cmd
 }
 
-const sinceForms = "a version such as 4182, a time ago such as 10m or 7d, or a date such as 2030-01-31 or 2030-01-31T12:00:00Z"
+const sinceForms = "a version such as 4182 or v4182, a time ago such as 10m or 7d, or a date such as 2030-01-31 or 2030-01-31T12:00:00Z"
 
 // A cutoff is where --since ends the trail: at a version, or else at a time.
 type cutoff struct {
@@ -59,8 +64,14 @@ type cutoff struct {
 	time    time.Time
 }
 
+// mayBeUnixTime is no reason to refuse a number, since a busy cluster can spend years at such versions.
+var mayBeUnixTime = regexp.MustCompile(`^1\d{9}(\d{3})?$`).MatchString
+
 func parseSince(s string, now time.Time) (cutoff, error) {
-	if version, err := strconv.ParseUint(s, 10, 64); err == nil {
+	if day, err := time.Parse("20060102", s); err == nil && day.Year() >= 2000 && day.Before(now.AddDate(0, 0, 1)) {
+		return cutoff{}, fmt.Errorf("--since %s may be a date or a version: write %s or v%[1]s", s, day.Format(time.DateOnly))
+	}
+	if version, err := strconv.ParseUint(strings.TrimPrefix(s, "v"), 10, 64); err == nil {
 		return cutoff{version: version}, nil
 	}
 	var from time.Time
