@@ -254,10 +254,11 @@ export class Gates {
   }
 }
 
-/** @internal Makes a refusal like a gate's, for a call that no gate decided. */
+/** @internal Makes a refusal like a gate's, for a call that no gate decided. It tells nothing of any key, so a page of any origin may read it. */
 export function ownRefusal(status: 400 | 503, reason: string, detail: string): Answer {
   const decision = status === 400 ? "deny" : "retry";
-  const headers = { "content-type": "application/problem+json", "tollgate-decision": decision, "tollgate-reason": reason, ...(status === 503 && { "retry-after": "1" }) };
+  const forPages = { "access-control-allow-origin": "*", "access-control-expose-headers": "*" };
+  const headers = { "content-type": "application/problem+json", "tollgate-decision": decision, "tollgate-reason": reason, ...forPages, ...(status === 503 && { "retry-after": "1" }) };
   return readAnswer({ status, headers, body: JSON.stringify({ type: "about:blank", title: http.STATUS_CODES[status], status, detail, decision, reason }) });
 }
 

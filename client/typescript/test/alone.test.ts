@@ -310,3 +310,13 @@ test("a link-local caller's address has no zone", async (t) => {
   const port = await listen(t, express().use(check, (_, response) => void response.end()));
   assert.match(await raw(port, "GET / HTTP/1.1\r\nHost: a"), /window: fe80::1\r/);
 });
+
+test("a page can read the middleware's own refusals", async (t) => {
+  const gates = new Gates({ urls: [`http://127.0.0.1:${await listen(t, (request) => void request.socket.destroy())}`] });
+  t.after(() => gates.close());
+  const port = await listen(t, express().use(middleware(gates)));
+  for (const [status, header] of [[400, "Tollgate-Min-Version: soon"], [503, "Authorization: Bearer k"]]) {
+    const got = await raw(port, `GET / HTTP/1.1\r\nHost: a\r\nOrigin: https://shop.example\r\n${header}`);
+    for (const line of [`^HTTP/1.1 ${status}`, "allow-origin: \\*", "expose-headers: \\*"]) assert.match(got, new RegExp(line));
+  }
+});
