@@ -18,7 +18,7 @@ import (
 // Judge verifies the record in a run's directory, and writes the report.
 func Judge(ctx context.Context, o Options) (*report.Report, error) { return judge(ctx, o, nil) }
 
-func judge(ctx context.Context, o Options, crashes error) (*report.Report, error) {
+func judge(ctx context.Context, o Options, crashes error) (_ *report.Report, err error) {
 	var p plan
 	if err := readJSON(o.path(planFile), &p); err != nil {
 		return nil, fmt.Errorf("%s is not a run's directory: %w", o.Out, err)
@@ -27,7 +27,7 @@ func judge(ctx context.Context, o Options, crashes error) (*report.Report, error
 		Scenario: p.Scenario, Data: data.New(p.Scenario, p.DataSeed), Record: o.path(recordDir),
 		Crashes: crashes, PromisesOnly: o.PromisesOnly,
 	}
-	var err error
+	defer func() { err = endWithFaults(err, in.Machines...) }()
 	in.Floors, _ = filepath.Glob(o.path(recordDir, floorPrefix+"*")) // the pattern is well formed
 	if in.Processes, err = o.processes(); err != nil {
 		return nil, err

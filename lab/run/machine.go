@@ -22,8 +22,16 @@ func (o Options) watched(step func() error) error {
 	if err == nil {
 		err = errors.Join(os.MkdirAll(o.path(recordDir), 0o755), writeJSON(o.path(recordDir, rand.Text()+machineSuffix), condition))
 	}
-	if err != nil {
-		for _, fault := range condition.Faults() {
+	return endWithFaults(err, condition)
+}
+
+// endWithFaults adds the machines' faults to an error, if there is one.
+func endWithFaults(err error, machines ...host.Condition) error {
+	if err == nil {
+		return nil
+	}
+	for _, machine := range machines {
+		for _, fault := range machine.Faults() {
 			err = errors.Join(err, fmt.Errorf("the run is void: %s", fault))
 		}
 	}
