@@ -68,6 +68,15 @@ func (a answer) refusal() clustertest.Refusal {
 	return clustertest.Refusal{Reason: a.verdict, Sent: a.sent, Came: a.came}
 }
 
+// lackedOnlyUnits reports whether a gate held a lease, took the key and found no rule against the call, and then could not get units.
+// No stall excuses that where one of those steps should have refused.
+func (a answer) lackedOnlyUnits() bool { return a.verdict == "quota_unavailable" }
+
+func (a answer) asAllowed() answer {
+	a.status, a.verdict = http.StatusOK, allow
+	return a
+}
+
 func (a answer) String() string {
 	return fmt.Sprintf("%d %s at version %d %s", a.status, a.verdict, a.version, strings.TrimSpace(a.body))
 }
@@ -150,7 +159,8 @@ func (w world) decide(g cluster.Gate, c call) (a answer) {
 func (w world) want(a answer, verdict string) answer {
 	w.Helper()
 	first := a
-	for a.verdict != verdict && a.again != nil && clustertest.Forced(w)(a.refusal()) {
+	wantsQuotasAnswer := verdict == allow || verdict == "limit_reached" || verdict == "share_empty"
+	for a.verdict != verdict && a.again != nil && (wantsQuotasAnswer || !a.lackedOnlyUnits()) && clustertest.Forced(w)(a.refusal()) {
 		time.Sleep(25 * time.Millisecond)
 		a = a.again()
 	}

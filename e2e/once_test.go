@@ -92,16 +92,19 @@ func answersEarly(begun chan<- struct{}) http.HandlerFunc {
 	}
 }
 
-// nginx stops sending when the answer begins, so these bodies are small enough for a socket's buffers.
+// nginx stops sending when the answer begins, so its bodies are small enough for a socket's buffers.
 func TestProxiesKeepAnUploadWholeIfTheAnswerBeginsEarly(t *testing.T) {
 	eachProxy(t, func(w world, s shipped) {
 		begun := make(chan struct{}, 100)
-		p := s.before(w, answersEarly(begun))
+		p, largest := s.before(w, answersEarly(begun)), 1_000_000
+		if strings.HasPrefix(s.name, "nginx") {
+			largest = 400_000
+		}
 		for _, c := range []struct {
 			method, header string
 			size           int
 		}{
-			{"POST", chunked, 400_000}, {"POST", chunked, 50_000}, {"PUT", chunked + "Expect: 100-continue\r\n", 400_000}, {"DELETE", chunked, 50_000}, {"GET", chunked, 50_000},
+			{"POST", chunked, largest}, {"POST", chunked, 50_000}, {"PUT", chunked + "Expect: 100-continue\r\n", 400_000}, {"DELETE", chunked, 50_000}, {"GET", chunked, 50_000},
 			{"POST", "", 400_000}, {"POST", "", 100_000}, {"POST", "", 99_999}, {"POST", "Expect: 100-continue\r\n", 50_000}, {"GET", "", 200_000},
 		} {
 			body := make([]byte, c.size)

@@ -54,7 +54,7 @@ func (w world) every(records []record, promise string, good func(answer) bool) {
 		for _, a := range r.answers {
 			switch {
 			case good(a):
-			case forced(a.refusal()):
+			case forced(a.refusal()) && (!a.lackedOnlyUnits() || good(a.asAllowed())):
 				excused++
 			default:
 				bad = append(bad, a)

@@ -36,7 +36,7 @@ A gate that is frozen for longer than its lease must refuse, so a test that dema
 | Reason | Only if |
 |---|---|
 | `stale` | 1.5 s of some 1.9 s were stalled, which leaves no time to renew a lease, and the machine has run for at most 2 s since. |
-| `quota_unavailable` | 100 ms of that very call were stalled, which is all that it may wait. |
+| `quota_unavailable` | 100 ms of that very call were stalled, which is all that it may wait, and the test would have taken an allow or a 429. |
 | `version_ahead`, `session_ahead` | 1.5 s of that very call were. |
 
 The first witness was a goroutine of the test. That was wrong: the race detector stops a test's whole process now and then, and would have excused a gate that had not been stalled at all. It is now a process of its own.

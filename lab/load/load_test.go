@@ -154,10 +154,10 @@ func TestClientsLeaveASilentGateAndComeBack(t *testing.T) {
 				back++
 			}
 		}
-		// Each phase lasts about a second, so a machine that was stalled for half of one can have emptied it.
+		// Each phase lasts about a second, so only a machine that was stalled for that long can have emptied one.
 		switch lostTime := stalled(); {
 		case lost >= 20 && moved >= 100 && back >= 100:
-		case lostTime >= 500*time.Millisecond:
+		case lostTime >= time.Second:
 			t.Skipf("EXCUSED: the machine was stalled for %v of a schedule of 5 s", lostTime)
 		default:
 			t.Errorf("%d calls were given up, %d moved, and %d came back", lost, moved, back)

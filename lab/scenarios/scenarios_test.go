@@ -18,7 +18,11 @@ import (
 	"github.com/tollgate/tollgate/lab/verify"
 )
 
-var voidRun = regexp.MustCompile(`the run is void: the machine's clock .*`)
+var (
+	voidRun = regexp.MustCompile(`the run is void: the machine's clock .*`)
+	// beyondExcuse matches what no step of the clock explains: a crash, and a broken promise that does not go by the wall clock.
+	beyondExcuse = regexp.MustCompile(fmt.Sprintf(`ended by itself|WARNING: DATA RACE|the promise (%q|%q|%q) was broken`, verify.Saved, verify.Forward, verify.Revoked))
+)
 
 // lab runs tollgate-lab, and fails the test unless it exits 0, or had no verdict because the machine's clock was stepped.
 // It then shows how the log of each node ends.
@@ -27,7 +31,7 @@ func lab(t *testing.T, args ...string) {
 	cmd := exec.Command(clustertest.Binary(t, "tollgate-lab"), args...)
 	cmd.Env = append(os.Environ(), "GORACE=halt_on_error=1 atexit_sleep_ms=0")
 	out, err := cmd.CombinedOutput()
-	if void := voidRun.Find(out); err != nil && void != nil {
+	if void := voidRun.Find(out); err != nil && void != nil && !beyondExcuse.Match(out) {
 		clustertest.Excuse(t, "%s", void)
 		t.SkipNow()
 	}

@@ -135,9 +135,7 @@ func TestMessagesOfEverySize(t *testing.T) {
 }
 
 func TestSendersDoNotInterleave(t *testing.T) {
-	if runsVirtually(t, TestSendersDoNotInterleave) {
-		return
-	}
+	t.Parallel() // not in virtual time, which has one processor
 	c := dial(t, serve(t, echo))
 	var senders sync.WaitGroup
 	defer senders.Wait()
