@@ -24,6 +24,57 @@ a revocation within 2 s, a cost near a key's, and no way for a stranger to spend
 A private `jwksUrl` is refused unless `jwks.allow_private` lists its network. That is tested on each address as it is dialled, since a name can resolve differently a second time.
 It is a list and not a switch, so that allowing one provider does not open the keeper's own loopback or its cloud's metadata.
 
+## What it costs
+
+All on four cores of an AMD EPYC whose other cores were busy, so single runs differ by half. Compare within a row.
+
+**Unused, nothing that can be measured.** These are the least of twelve alternating runs, in ns:
+
+| Benchmark | Before | After |
+|---|---|---|
+| `gate`: `BenchmarkCheck` | 153 | 153 |
+| `policy`: `BenchmarkDecide`, 3 rules | 521 | 504 |
+| The same, 500 rules | 749 | 774 |
+
+**A token that has been seen,** in ns a check. `BenchmarkCredentials` has no rule, no limit and no socket, so it is the hardest test of the ratio. Its tokens have 620 bytes, and 100,000 others are revoked.
+
+| | Key | Token | Ratio |
+|---|---|---|---|
+| `BenchmarkCredentials`, 1,000 in use, least of five | 230 | 405 | 1.8 |
+| The same, 2,000,000 in use, one run | 322 | 767 | **2.4** |
+| A gate's whole CPU time over the stream, 1,000 in use, with a rule and a limit: ES256, 341 bytes | 1,280 | 2,020 | 1.6 |
+| The same: RS256, 597 bytes | 1,280 | 2,220 | 1.7 |
+
+So the target of twice a key is met with 1,000 tokens, and missed with two million against the barest check. That many were not timed over the stream. They take 568 MiB, or about 300 bytes each.
+The likely cause is that keys lie in one table on huge pages, while a token is a slot and then three lines on Go's heap. The next step would be rows without pointers, off the heap.
+The fingerprint reads every byte, so a token of several KB also costs more than twice.
+
+| Step | It gained |
+|---|---|
+| A Bloom filter before the table of revocations | With 1,000 tokens, from 717 ns to about 480. Four lookups that find nothing had cost as much as the rest. |
+| Fetching the filter's words a stage ahead | Over the stream, RS256 went from 1.9 times a key to 1.7. |
+| A token in three cache lines, from four or five | Nothing that showed through the noise. |
+
+**A new or forged token** costs 66 µs with RS256, 99 with EdDSA and 108 with ES256, and 11 KB of garbage.
+
+**A flood of forged ES256 tokens** was sent on one stream to `tollgate dev` on two cores, beside a caller with a key, over HTTP, and one with a new token each time:
+
+| Flood, a second | The key's p50 | p99 | p99.9 | New tokens allowed |
+|---|---|---|---|---|
+| None | 0.31 ms | 1.5 | 3.1 | all |
+| 20,000 unknown keys | 0.34 | 1.7 | 3.1 | all |
+| 20,000 tokens, from one address | 0.22 | 1.3 | 4.8 | all |
+| 200,000, from one address | 0.23 | 3.1 | 11.6 | all |
+| 5,000, from many | 0.25 | 2.1 | 6.0 | 70 of 72 |
+| 20,000, from many | 0.24 | 2.0 | 14.1 | 7 of 23 |
+| 200,000, from many | 0.22 | 2.2 | 10.6 | 4 of 25 |
+
+No call with a key was refused. Its median does not move, and its far tail does, on so small a gate. A flood from many addresses does crowd out new tokens, since nothing tells them apart but verifying.
+`flood-tokens.yaml` cost no lease, and a revocation was enforced within 286 ms.
+
+At first, a call whose address had a full line still took a place and a goroutine, only to be refused. With 200,000 a second from one address, that made the key's median 1.19 ms and its p99.9 30 ms.
+The cache's table also began at its full 32 MB, which the collector read at every cycle. It now grows, though no gain from that showed through the noise.
+
 ## Callers with no key, and the plan
 
 An anonymous call is one with no credential at all. On the stream, an absent key and an empty one looked the same, so a call gained `bad_credential`. Both clients also sent a keyless call of their own, to test a version token,
