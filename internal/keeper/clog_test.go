@@ -47,21 +47,25 @@ func TestTheRepeatOfASavedChangeNeedsNoPlaceInTheLog(t *testing.T) {
 	}
 	const change = `{"id":"once","changes":[{"putTenant":{"id":"a"}}]}`
 	nodes := up(plan(t, "a/keeper", "b/keeper", "c/keeper")...)
-	n, first, again := nodes[0], new(v1.ApplyResponse), new(v1.ApplyResponse)
+	n, first := nodes[0], new(v1.ApplyResponse)
 	must(t, n.call(root, "Apply", change, first))
-	for range 1000 {
-		if must(t, n.call(root, "Apply", change, again)); again.Version != first.Version {
-			t.Fatalf("a change that was saved at version %d is said to be of version %d", first.Version, again.Version)
-		}
+	var clients sync.WaitGroup
+	for range 200 {
+		clients.Go(func() {
+			again := new(v1.ApplyResponse)
+			if err := n.call(root, "Apply", change, again); err != nil || again.Version != first.Version {
+				t.Errorf("a change that was saved at version %d is said to be of version %d: %v", first.Version, again.Version, err)
+			}
+		})
 	}
-	if entries := n.apply(`{"putTenant":{"id":"b"}}`) - first.Version; entries >= 1000 {
+	clients.Wait()
+	if entries := n.apply(`{"putTenant":{"id":"b"}}`) - first.Version; entries >= 200 {
 		t.Errorf("the repeats took %d entries", entries)
 	}
 	expect(t, n.call(root, "Apply", `{"id":"once","changes":[{"putTenant":{"id":"c"}}]}`, nil), "was used for other changes")
 
-	// A keeper that is cut off cannot tell whether the cluster has since been restored to before the change.
+	// A keeper that is cut off acknowledges nothing, from the first moment.
 	nodes[1].stop()
 	nodes[2].stop()
-	time.Sleep(2 * time.Second)
 	expect(t, n.call(root, "Apply", change, nil), "the outcome is unknown")
 }

@@ -65,7 +65,7 @@ With three from its start, two runs of four found no leader to pause, and ended 
 - An abandoned proposal is not sent again. The next one stands for it (`Proposal.passes`), so any number cost one entry. This needs format 9.
 - Once 64 that were sent 4 s ago are abandoned and not yet applied, only 64 may be on their way. The window doubles with each round trip, and closes again while the state is 1 s behind. What waits outside it can still be passed. This needs format 9 too.
 - A keeper sends no second copy of what the leader has appended.
-- A current keeper answers the repeat of a small edit from its receipt, once that version is confirmed. So the lab now also asks each keeper for a new, empty change.
+- A keeper answers the repeat of a small edit from its receipt, once that version is confirmed and it has a new proof. Without the proof, the recorder saw keepers that had just been cut off acknowledge repeats. The table was measured before that was added. So the lab now also asks each keeper for a new, empty change.
 
 **Figures.** Ten keepers ran on the harsh network. Callers sent revocations, and tried again under the same id after 3 s. Each is a single run on a busy machine, and the four parts were not measured apart.
 

@@ -61,8 +61,10 @@ func (s *Service) save(ctx context.Context, edit *nodev1.Edit) (*connect.Respons
 	if err := s.warnOfScopes(ctx, changes, &found); err != nil {
 		return nil, err
 	}
-	r, repeated := s.savedBefore(w)
-	if !repeated {
+	r, err := s.savedBefore(ctx, w)
+	if err != nil {
+		return nil, err
+	} else if r.Version == 0 {
 		if err := s.start(ctx, w); err != nil {
 			return nil, err
 		}
@@ -82,12 +84,25 @@ func (s *Service) save(ctx context.Context, edit *nodev1.Edit) (*connect.Respons
 
 // savedBefore answers the repeat of a small edit that is known to be saved. If repeats went through the log, clients who try again
 // sooner than a slow log answers would keep it slow, and never hear. A large one takes its turn, which bounds what its sender costs us.
-func (s *Service) savedBefore(w *write) (r store.Result, ok bool) {
-	if w.cost >= largeCost || !s.isCurrent() || s.read(func(v *store.View) { r.Version = v.SavedAt(w.command) }) != nil || r.Version == 0 {
-		return r, false
+//
+// The version is zero if the edit must go through the log. The answer waits for a proof, so a keeper that is cut off acknowledges nothing.
+func (s *Service) savedBefore(ctx context.Context, w *write) (store.Result, error) {
+	if w.cost >= largeCost || s.confirmedAt(w) == 0 {
+		return store.Result{}, nil
 	}
-	confirmed, _ := s.Store.Tail().IsConfirmed(r.Version)
-	return r, confirmed
+	if s.prove(ctx) != nil {
+		return store.Result{}, s.errUnknown()
+	}
+	return store.Result{Version: s.confirmedAt(w)}, nil // its token may have been revoked meanwhile
+}
+
+// confirmedAt returns the version that saved an edit, or zero if none has that is confirmed.
+func (s *Service) confirmedAt(w *write) (version uint64) {
+	err := s.read(func(v *store.View) { version = v.SavedAt(w.command) })
+	if confirmed, _ := s.Store.Tail().IsConfirmed(version); err != nil || !confirmed {
+		return 0
+	}
+	return version
 }
 
 // Enforce returns once no gate can decide on a version older than the one given.
