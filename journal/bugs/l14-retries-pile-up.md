@@ -1,6 +1,6 @@
 # L14: retries piled up before a starved log, and kept it down after they had stopped
 
-**Fixed in format 9, for every kind of change,** as [the last section](#the-fix-that-stands) tells. That replaced the wait for room which the sections before it describe. It was found through a fault of the lab's own, which is fixed too.
+**Fixed in format 9, for every kind of change, though one run under the race detector still did not recover,** as [the last section](#the-fix-that-stands) tells. That replaced the wait for room which the sections before it describe. It was found through a fault of the lab's own, which is fixed too.
 
 **Found by** failures of `TestAShortMixOfFaults/harsh`.
 
@@ -76,6 +76,9 @@ With three from its start, two runs of four found no leader to pause, and ended 
 | Ordinary build, 3,000 callers, one core throughout, counted from 20 s on | 666 in 30 s | Not run | All, in 14 s |
 
 So most of those 32 s is what so slow a cluster takes over 1,000 changes anyway. Two earlier forms of the fix took 16 s and 43 s. Leaders are still deposed once or twice on the way.
+
+**With the proof added, one run did not recover.** The last row took 12 s, but in the first only 4 were answered in 60 s. That cluster also took twice as long to start, before any caller came, and its gates used twice the processor time.
+So its three cores may have been too few for the idle cluster. We have not shown that, and the proof may be the cause.
 
 **A wrong guess.** We first counted only proposals that were not yet committed. But where the state is the slow part, they are committed at once and pile up behind it. The plot `retries` of the simulation has that case.
 There a revocation is saved within 8 s of the flood's end in 40 seeds of 40, and without the first two parts in none within 10 s.
