@@ -184,28 +184,52 @@ func TestShortLimitsAreDealtSoonAfterEveryMachineBoots(t *testing.T) {
 	}
 }
 
-// Gates keep their leases, but no voter can save a later horizon.
+// stallEveryDisk floods a limit of 60 a second, and returns what that allows in the last second of a stall of every disk.
+func (w *world) stallEveryDisk(stall time.Duration) (allowed uint64) {
+	w.startQuota()
+	w.put(w.working(), 0, 60, 1)
+	w.wait(8 * time.Second)
+	for _, k := range w.keepers {
+		k.writer.free = w.now + stall + 5*time.Second
+	}
+	w.wait(stall)
+	return w.quota.named[window{0, w.now.Truncate(time.Second) - time.Second}].all
+}
+
+// About one stall in fifteen catches a change of shares unsealed, which TestAStallCostsNothingThoughItCatchesAChangeOfShares is about.
+func TestShortLimitsGoOnThoughEveryDiskStalls(t *testing.T) {
+	t.Parallel()
+	const seeds, stall = 8, 10 * time.Second
+	sealed := 0
+	plot := Plot{Name: t.Name(), play: func(w *world) {
+		got := w.stallEveryDisk(stall)
+		isSealed := slices.Max(slices.Collect(maps.Values(w.quota.announced))) == 0
+		if got == 0 || got < 48 && isSealed {
+			w.fail("a flooded tenant got %d of its 60 units after a stall of %v", got, stall)
+		} else if isSealed {
+			sealed++
+		}
+	}}
+	for seed := range uint64(seeds) {
+		if _, err := Run(plot, seed, nil); err != nil {
+			t.Error(err)
+		}
+	}
+	if sealed < seeds/2 {
+		t.Errorf("only %d stalls of %d found every change sealed", sealed, seeds)
+	}
+}
+
+// Gates keep their leases, but no voter can save a later horizon. The test before is the control.
 func TestShortLimitsGoOnThoughEveryDiskStallsForLong(t *testing.T) {
 	t.Parallel()
 	if knownbug.Shows(t, "K13", "got 0 of its 60 units after a stall of 40s") {
 		return
 	}
+	const stall = 40 * time.Second
 	plot := Plot{Name: t.Name(), play: func(w *world) {
-		w.startQuota()
-		w.put(w.working(), 0, 60, 1)
-		w.wait(8 * time.Second)
-		for slices.Max(slices.Collect(maps.Values(w.quota.announced))) != 0 { // the next test is of a stall that catches a change unsealed
-			w.wait(100 * time.Millisecond)
-		}
-		began := w.now
-		for _, k := range w.keepers {
-			k.writer.free = began + 45*time.Second
-		}
-		for _, stall := range []time.Duration{10 * time.Second, 40 * time.Second} { // the first is the control
-			w.wait(began + stall - w.now)
-			if got := w.quota.named[window{0, w.now.Truncate(time.Second) - time.Second}].all; got < 48 {
-				w.fail("a flooded tenant got %d of its 60 units after a stall of %v", got, stall)
-			}
+		if got := w.stallEveryDisk(stall); got < 48 {
+			w.fail("a flooded tenant got %d of its 60 units after a stall of %v", got, stall)
 		}
 	}}
 	if _, err := Run(plot, 0, nil); err != nil {
