@@ -12,13 +12,13 @@ The lab sent 100 saved changes again to each of ten keepers, all at once, and re
 On three cores, under the race detector, two runs of two failed so. Threads waited twelve times as long as they ran. Up to 700 of the lab's goroutines stood at Go's own locks with their 3 s running,
 and about 60% of the attempts were never counted at a keeper. Links timed out, and leaders came and went. The keepers that we watched had applied all but the last moment of what was committed, and no disk had been wiped.
 
-**Fix** (`load.repeat`). Each keeper gets rounds of 4 to 16 repeats, which grow while all are answered. An attempt still has 3 s and a keeper three minutes, and every change is still sent to every keeper until it is answered there.
-A keeper now also fails if some change was never sent to it. On three cores all 1,000 were answered in about 30 s. A scenario's test that fails now shows how each node's log ends.
+**A fix that was taken back.** The lab sends all 1,000 at once again ([why](../audits/changed-tests-log-and-usage.md#the-log)). For a time, each keeper got rounds of 4 to 16 repeats, which grew while all were answered. An attempt still has 3 s and a keeper three minutes, and every change is still sent to every keeper until it is answered there.
+On three cores all 1,000 were answered in about 30 s. A scenario's test that fails now shows how each node's log ends.
 
-**Tests.** `TestRepeatsDoNotSwampABusyMachine` fails if all are sent at once. `TestRepeatsFindAKeeperThatIsStuck` and `TestRepeatsFindAChangeThatOneKeeperAppliesAgain` show that the check still finds what it is for.
+**Tests.** `TestRepeatsComeAllAtOnce` holds the lab to the flood. `TestRepeatsFindAKeeperThatIsStuck` and `TestRepeatsFindAChangeThatOneKeeperAppliesAgain` show that the check still finds what it is for.
 
 **A second reader** ran real clusters of five keepers, and each keeper was sent all 100 repeats. With one keeper made to apply them again, the promise "saved" was broken. With one made to hang, the run failed and named it.
-So the check is as strict about lost changes and stuck keepers. But it is a lighter load: no scenario now ends with the flood that found the bug below, and only that bug's own tests guard against it.
+So the check is as strict about lost changes and stuck keepers. But it was a lighter load: no scenario ended with the flood that found the bug below.
 
 ## The keepers did not recover either
 

@@ -66,12 +66,14 @@ func unanswered(noted map[string][]record.Attempt) (repeats []string) {
 	return repeats
 }
 
-func TestRepeatsDoNotSwampABusyMachine(t *testing.T) {
+func TestRepeatsComeAllAtOnce(t *testing.T) {
+	var flooded atomic.Bool
 	silent, noted := repeatAtTen(t, func(_ string, saved uint64, inFlight int64) (time.Duration, uint64) {
-		return time.Second + time.Duration(inFlight)*20*time.Millisecond, saved // with 100 in flight, none is in time
+		flooded.CompareAndSwap(false, inFlight == 10*sampleSize)
+		return time.Second, saved
 	})
-	if left := unanswered(noted); len(silent) > 0 || len(left) > 0 {
-		t.Errorf("%v were silent, and %d repeats got no answer", silent, len(left))
+	if left := unanswered(noted); len(silent) > 0 || len(left) > 0 || !flooded.Load() {
+		t.Errorf("%v were silent, %d repeats got no answer, and whether all were in flight together is %v", silent, len(left), flooded.Load())
 	}
 }
 
@@ -87,12 +89,12 @@ func TestRepeatsFindAKeeperThatIsStuck(t *testing.T) {
 	}
 }
 
-// The verifier needs every answer, even if the changes before it in the line never get one.
+// The verifier needs every answer, even if other changes never get one.
 func TestRepeatsFindAChangeThatOneKeeperAppliesAgain(t *testing.T) {
-	const again = 1000
+	const again, hanging = 1000, 16
 	_, noted := repeatAtTen(t, func(keeper string, saved uint64, _ int64) (time.Duration, uint64) {
 		switch {
-		case saved <= mostRepeats:
+		case saved <= hanging:
 			return time.Hour, 0
 		case keeper == "k9" && saved == sampleSize:
 			return time.Second, again
@@ -102,7 +104,7 @@ func TestRepeatsFindAChangeThatOneKeeperAppliesAgain(t *testing.T) {
 	if got := noted[fmt.Sprint("k9 c", sampleSize)]; len(got) != 1 || got[0].Version != again {
 		t.Errorf("the attempts were %+v", got)
 	}
-	if left := unanswered(noted); len(left) != 10*mostRepeats {
+	if left := unanswered(noted); len(left) != 10*hanging {
 		t.Errorf("%d repeats got no answer", len(left))
 	}
 }
