@@ -22,5 +22,5 @@ Its system closes the socket just as a dead gate's would, so the keeper gets the
 
 A proxy copies a stream of bytes, and TCP's urgent data is not in that stream: a read skips it. So the gate sends one urgent byte after its hello, and the keeper believes a lifeline only if that arrives as urgent data. The test now passes, with a proxy that copies by reads and writes.
 
-A firewall that clears the urgent flag puts the byte into the stream, and TLS then fails. A proxy that splices stops at the byte. Either way no death is believed, and the gate opens the lifeline again every few seconds. We reasoned that, and ran neither.
+A firewall that clears the urgent flag puts the byte into the stream, and TLS then fails. A proxy that splices stops at the byte. Either way no death is believed, and the gate opens the lifeline again every few seconds. We ran only the second: through a proxy that splices, a gate made about one more connection each second, beside c367350c keepers, and its bills were exact.
 A gate of format 8 sends no such byte, and is believed by its address as before.

@@ -26,7 +26,7 @@ const (
 	// claimJitter is how far two claims' times can be out of order, since each is taken from the log's time as its keeper had it.
 	claimJitter = time.Second
 	// heardFor is how long a start that has been replaced must go unheard, before it is taken to have ended.
-	// It is also how late a keeper may date an ask, since a lane ends after a shorter silence.
+	// It is also how late a running keeper may date an ask, since a lane ends after a shorter silence. A later date only makes bills wait for more.
 	heardFor = 3 * time.Second
 	// MaxStarts bounds the rows of one gate.
 	MaxStarts = 16
