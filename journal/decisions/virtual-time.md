@@ -44,6 +44,11 @@ It cannot see a stall that strikes only a node, so such a test still fails. The 
 
 The load generator had the product's fault too. After a freeze its clients left gates that were well, and one of its tests failed by that.
 
+## Fewer clusters on a busy machine
+
+The tests ran ten clusters at once on 32 cores, whether or not the host supplied those cores. Half of that room is now certain, and a test takes the rest only after a second in which three cores were idle.
+Time that the host withholds is not idle, so that covers a busy host and a busy neighbour alike. Making all of the room depend on idle cores was rejected, since a starved machine would then run out of time.
+
 ## Void runs
 
 In one sitting, four runs of full-size `plans` on two commits broke "sessions" and "same answer", and no record was kept. Eight runs in the next sitting broke nothing. Stepping the nodes' wall clocks without telling the verifier
@@ -51,3 +56,6 @@ breaks the same promises, so we suspect the machine's clock, **and have not show
 
 It now reads the wall clock and the free disk every 10 ms, from before the cluster starts. The wall clock is read between two readings of the monotonic one, since a stall between two readings would otherwise look like a step.
 If such a run breaks a promise again and is not void, the bug is ours.
+
+With a load average of 200 on 32 cores, one run of the suite failed one test: `plans` broke "local", while a server that does nothing answered under 40% of its calls in time. A run that breaks only that promise,
+while the floor's median is itself as long as a trip to another region, is now void too. Any other broken promise or crash still fails it.

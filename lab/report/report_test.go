@@ -117,6 +117,32 @@ func TestARunOnAFaultyMachineIsVoidAndEndsWithWhy(t *testing.T) {
 	}
 }
 
+func TestAStarvedMachineVoidsOnlyARunThatBrokeNothingButLocal(t *testing.T) {
+	local, revoked := verify.Finding{Promise: verify.Local, Violations: 1}, verify.Finding{Promise: verify.Revoked, Violations: 1}
+	for name, c := range map[string]struct {
+		floor  time.Duration
+		broken []verify.Finding
+		void   bool
+	}{
+		"a slow floor":               {80 * time.Millisecond, []verify.Finding{local}, true},
+		"a quick floor":              {30 * time.Millisecond, []verify.Finding{local}, false},
+		"a wrong answer beside that": {80 * time.Millisecond, []verify.Finding{revoked, local}, false},
+		"nothing broken":             {80 * time.Millisecond, nil, false},
+	} {
+		in := input(t, 0, "[]")
+		in.Floors, in.Verdict.Promises = []string{t.TempDir()}, c.broken
+		w, err := record.NewCallWriter(in.Floors[0], "client")
+		if err != nil {
+			t.Fatal(err)
+		}
+		w.Write(&record.Call{Scheduled: start, Sent: start, Answered: start + int64(c.floor), Status: 200})
+		w.Close()
+		if r := build(t, in); (r.Voided() != nil) != c.void || r.Passed != (c.broken == nil) {
+			t.Errorf("%s: passed is %v, and void is %q", name, r.Passed, r.Void)
+		}
+	}
+}
+
 func TestOnlyTheProbesOfAGateThatIsDownAreLeftOut(t *testing.T) {
 	in := input(t, 0, "[of_central = 50%, of_central_unprobed@0s..1s = 62.5%, lost_up@0s..1s = 2]")
 	in.Verdict.Replays = map[verify.Moment]verify.Replay{{Second: start / 1e9}: {Central: 10, Allowed: 5, Refused: 1, Down: 3, DownProbes: 2}}

@@ -19,12 +19,12 @@ import (
 )
 
 var (
-	voidRun = regexp.MustCompile(`the run is void: the machine's clock .*`)
+	voidRun = regexp.MustCompile(`the run is void: the machine(?:'s clock| was starved).*`)
 	// beyondExcuse matches what no step of the clock explains: a crash, and a broken promise that does not go by the wall clock.
 	beyondExcuse = regexp.MustCompile(fmt.Sprintf(`ended by itself|WARNING: DATA RACE|the promise (%q|%q|%q) was broken`, verify.Saved, verify.Forward, verify.Revoked))
 )
 
-// lab runs tollgate-lab, and fails the test unless it exits 0, or had no verdict because the machine's clock was stepped.
+// lab runs tollgate-lab, and fails the test unless it exits 0, or had no verdict because the machine's clock was stepped or its cores were starved.
 // It then shows how the log of each node ends.
 func lab(t *testing.T, args ...string) {
 	t.Helper()

@@ -19,6 +19,7 @@ import (
 
 	"github.com/tollgate/tollgate/internal/config"
 	"github.com/tollgate/tollgate/lab/cluster"
+	"github.com/tollgate/tollgate/lab/host"
 	"github.com/tollgate/tollgate/lab/skew"
 )
 
@@ -121,7 +122,10 @@ func reserve(t testing.TB, kind string, inManyCores int) {
 	defer line.(*sync.Mutex).Unlock()
 	for i := 0; ; i++ {
 		f, err := lock(filepath.Join(dir, fmt.Sprintf("%s-%d.lock", kind, i%slots)), syscall.LOCK_NB)
-		if err == nil {
+		// Half of the room is always there. The rest is there only while the machine really has the cores that it shows.
+		if certain := i%slots < (slots+1)/2; err == nil && !certain && !hasSpareCores(t, dir) {
+			f.Close()
+		} else if err == nil {
 			began := time.Now()
 			t.Cleanup(func() {
 				t.Logf("held room for a cluster for %.0f s", time.Since(began).Seconds()) // the test's own time includes its wait
@@ -133,6 +137,21 @@ func reserve(t testing.TB, kind string, inManyCores int) {
 		}
 		time.Sleep(200 * time.Millisecond / time.Duration(slots))
 	}
+}
+
+// hasSpareCores reports whether the cores for one more cluster are idle. Tests look one at a time, so that each sees the last one's cluster.
+func hasSpareCores(t testing.TB, dir string) bool {
+	t.Helper()
+	turn, err := lock(filepath.Join(dir, "spare.lock"), 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer turn.Close()
+	idle, err := host.IdleCores(time.Second)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return idle >= coresPerCluster
 }
 
 // Binary returns the path of "tollgate" or "tollgate-lab", built from this tree.
