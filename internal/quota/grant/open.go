@@ -99,6 +99,7 @@ func (t *Table) open(a *account, b *balance) {
 		due, final = t.heldOpening(a, deal, w)
 	}
 	if a.hasAwards {
+		final = t.seatStrays(a, b, deal, w) && final
 		held := a.awardOf(b.number)
 		due += a.awarded(deal, w, held)
 		inSeats, known := deal.InSeats(&a.terms, w, t.seatsOf(a, b.number))

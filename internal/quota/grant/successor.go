@@ -83,6 +83,7 @@ func (t *Table) Succeed(id uint32, w ledger.Window, h Handoff) {
 	} else if seats, ok := t.asSeats(a, w, h.Places); ok {
 		h.Seats = h.Seats.With(seats)
 	} else {
+		t.keepStray(a, number, stray{h.Places, h.Issued - h.Unplaced})
 		h.Issued = h.Unplaced
 	}
 	t.addSeats(a, held, h.Seats)
@@ -98,35 +99,91 @@ func (t *Table) asSeats(a *account, w ledger.Window, places ledger.Places) (s le
 	return s, false
 }
 
-// farSeats has an entry beside each of an account's awards.
-type farSeats [keptAwards]struct {
+// A stray is the places of a second region, with what was issued for them. They can be held only as seats, and so wait
+// until the gate can open their window. A deposit may come before the proof that lets it, as it does when the gate catches up.
+type stray struct {
+	places ledger.Places
+	issued int64
+}
+
+// keepStray keeps one stray for each region.
+func (t *Table) keepStray(a *account, number uint32, s stray) {
+	if s.places.Empty() {
+		return
+	}
+	far := t.editFar(a, number)
+	for i, kept := range far.strays {
+		if places, ok := kept.places.Join(s.places); ok {
+			far.strays[i] = stray{places, min(kept.issued+s.issued, 4*mostUnits)}
+			return
+		}
+	}
+	if len(far.strays) < ledger.MaxRegions {
+		far.strays = append(far.strays, s)
+	}
+}
+
+// seatStrays takes the strays of a balance as seats. It reports whether none is left waiting.
+func (t *Table) seatStrays(a *account, b *balance, deal *ledger.Deal, w ledger.Window) bool {
+	for _, s := range t.farOf(a, b.number).strays {
+		seats, ok := deal.AsSeats(&a.terms, w, s.places)
+		if !ok {
+			return false
+		}
+		far := t.editFar(a, b.number)
+		far.strays = far.strays[1:]
+		t.addSeats(a, a.editAward(b.number), seats)
+		b.issued = min(b.issued+s.issued, 4*mostUnits)
+	}
+	return true
+}
+
+// A farAward is the parts of an award that few accounts have.
+type farAward struct {
 	number uint32 // of the window
 	seats  string
 	gates  string
+	strays []stray
 }
 
-// seatsOf returns the seats that the gate has taken over in a window.
-func (t *Table) seatsOf(a *account, number uint32) ledger.Seats {
-	s := ledger.Seats{Near: a.awardOf(number).seats}
+// farSeats has an entry beside each of an account's awards.
+type farSeats [keptAwards]farAward
+
+// farOf returns the far parts of a window's award, which are zero if there are none.
+func (t *Table) farOf(a *account, number uint32) farAward {
 	if a.hasFarSeats && a.awards[number%keptAwards].number == number {
 		all, _ := t.farSeats.Load(a)
 		if far := all.(*farSeats)[number%keptAwards]; far.number == number {
-			s.Far, s.Gates = far.seats, far.gates
+			return far
 		}
 	}
-	return s
+	return farAward{}
 }
 
-func (t *Table) addSeats(a *account, held *award, more ledger.Seats) {
-	s := t.seatsOf(a, held.number).With(more)
-	if held.seats = s.Near; s.Far == "" && s.Gates == "" {
-		return
-	}
+// editFar is editAward for the far parts. That must have succeeded for the window.
+func (t *Table) editFar(a *account, number uint32) *farAward {
 	if !a.hasFarSeats {
 		a.hasFarSeats = true
 		t.farSeats.Store(a, new(farSeats))
 	}
 	all, _ := t.farSeats.Load(a)
-	far := &all.(*farSeats)[held.number%keptAwards]
-	far.number, far.seats, far.gates = held.number, s.Far, s.Gates
+	far := &all.(*farSeats)[number%keptAwards]
+	if far.number != number {
+		*far = farAward{number: number}
+	}
+	return far
+}
+
+// seatsOf returns the seats that the gate has taken over in a window.
+func (t *Table) seatsOf(a *account, number uint32) ledger.Seats {
+	far := t.farOf(a, number)
+	return ledger.Seats{Near: a.awardOf(number).seats, Far: far.seats, Gates: far.gates}
+}
+
+func (t *Table) addSeats(a *account, held *award, more ledger.Seats) {
+	s := t.seatsOf(a, held.number).With(more)
+	if held.seats = s.Near; s.Far != "" || s.Gates != "" {
+		far := t.editFar(a, held.number)
+		far.seats, far.gates = s.Far, s.Gates
+	}
 }
