@@ -182,3 +182,5 @@ Each page says how a bug showed, what caused it, how it was fixed, which test sh
 - [A report with a ticket could be lost across a clean stop and an old disk](report-lost-at-a-stop.md)
 - [One reader for text, and one guard for flags](text-and-flags.md)
 - [A write-off of one hour gave up the counts of others](write-off-of-another-hour.md)
+- [An heir dropped the places of a second region](heir-dropped-places.md)
+- [A gate that stopped with no limits was dealt one later](stop-with-no-limits.md)

@@ -184,7 +184,7 @@ func (p *Process) HandOver() {
 		next = p.Holder.HandOver(next, p.Host.Now())
 		p.SendFrames()
 	}
-	if farewell := p.Holder.Farewell(); farewell != nil {
-		p.Host.Submit(farewell)
+	if self := p.Table.Incarnation(); p.Table.Deal().Known(self) != nil { // not every simulation goes on to Close, which would have the log say this
+		p.Host.Submit(&nodev1.QuotaCommand{Farewells: []uint64{self}})
 	}
 }

@@ -29,8 +29,7 @@ type deposits struct {
 	serial      uint64            // of the last that this gate has made
 	given       uint64            // of the last update that had awards or deliveries
 	redepositAt time.Duration     // zero if untaken is empty
-	// mayBeSentUnits is set if the hand-over met an account whose frames are kept. closed is set by Close.
-	mayBeSentUnits, closed bool
+	closed      bool              // by Close
 	// refusesGiven is set once the gate takes no more awards, nor deliveries but for frames. The log gives those to another gate.
 	refusesGiven bool
 	last         nodev1.Deposit // what the hand-over has left for Close to deposit
@@ -99,9 +98,12 @@ func (h *Holder) depositKept(out *outbox) {
 
 // Close is the last step of a stop. The gate takes no more kept frames, awards or deliveries, and deposits its receipts and the frames that it
 // still keeps. Call it after HandOver and a Flush, once those have had time to be acknowledged.
+//
+// Even a gate with no limits makes that last deposit, since it is repeated until the log has it. Until then
+// a keeper's old list may name the gate again, and a limit that is made meanwhile is dealt to it.
 func (h *Holder) Close(now clock.Instant) {
 	h.now = now
-	if h.closed || !h.mayBeSentUnits {
+	if h.closed || h.last.Messages == nil { // it has not handed over, since no roster can come to list it
 		return
 	}
 	h.closed = true

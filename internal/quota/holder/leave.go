@@ -115,9 +115,6 @@ func (h *Holder) HandOver(from uint32, now clock.Instant) (next uint32) {
 	}
 	for next = from; next < min(from+accountsAtOnce, h.table.Len()); next++ {
 		terms := h.table.Terms(next)
-		if terms != nil && (fillsSlowly(terms) || terms.Period > ledger.ShortPeriod) {
-			h.mayBeSentUnits = true
-		}
 		if terms != nil && fillsSlowly(terms) {
 			h.handOverBucket(terms, &deposit)
 		}
@@ -165,15 +162,6 @@ func (h *Holder) passOn(terms *ledger.Account, w ledger.Window, m *message, depo
 		}
 		h.leaveToSuccessor(terms, w, next, deposit)
 	}
-}
-
-// Farewell returns the command by which a gate that has handed over tells the log so, or nil if it has not loaded the ledger.
-// It is nil after Close too, since the log then waits for the last deposit.
-func (h *Holder) Farewell() *nodev1.QuotaCommand {
-	if h.table.Deal().Epoch == 0 || h.closed {
-		return nil
-	}
-	return &nodev1.QuotaCommand{Farewells: []uint64{h.table.Incarnation()}}
 }
 
 // takeHandover brings the holder's view up to date with units that it has been left. from is nil unless a neighbour is stopping.

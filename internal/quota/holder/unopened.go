@@ -46,8 +46,6 @@ func (h *Holder) leaveUnopened(deposit *encoder) {
 	h.renounce(h.table.Renounce())
 	if h.knowsAllDealtTo(h.table.Incarnation()) {
 		h.last.Roster = h.roster.Number
-	} else {
-		h.mayBeSentUnits = true // even of a limit that it has not heard of
 	}
 }
 
@@ -55,7 +53,6 @@ func (h *Holder) leaveUnopened(deposit *encoder) {
 func (h *Holder) leaveUnlisted() {
 	if h.handedOver == 0 && !h.closed {
 		h.renounce(h.table.RenounceAll())
-		h.mayBeSentUnits = true
 		h.Close(h.now)
 	}
 }

@@ -172,9 +172,6 @@ func (s *squall) goOnStopping(g *gate, l *life) {
 		s.disks[g.name] = g.Close()
 	case at.step == 3 && (waited > 3*time.Second || len(h.Untaken()) == 0 || !leased):
 	case at.step == 4 && hasLent:
-		if farewell := h.Farewell(); farewell != nil {
-			g.Submit(farewell)
-		}
 		g.kill()
 		s.replace(g)
 	default:

@@ -95,6 +95,10 @@ func (w *weather) after(most time.Duration) ledger.Time {
 
 // note adds to the story that a failure tells, with what each gate has, withholds and has spent.
 func (w *weather) note(format string, args ...any) {
+	if w.Ledger.Account(1) == nil {
+		w.story += fmt.Sprintf("\n%v %s", w.now.Sub(midnight), fmt.Sprintf(format, args...))
+		return
+	}
 	open := w.Ledger.Account(1).Period.At(w.now)
 	w.story += fmt.Sprintf("\n%v %s; spent %d, reserve %d;", w.now.Sub(midnight), fmt.Sprintf(format, args...), w.spent, w.Ledger.Deal().Drawable(w.Ledger.Account(1), open))
 	for _, g := range w.gates {
