@@ -21,5 +21,6 @@ Each checks the promises against a record of real processes, or tries to break t
 | [attacks-4](attacks-4.md) | Strangers' TLS handshakes, and floods that end in no message |
 | [changed-tests](changed-tests.md) | A second reading of each test that was changed, with planted bugs |
 | [changed-tests-log-and-usage](changed-tests-log-and-usage.md) | The same for the log and for usage, and bills through ordinary restarts |
+| [changed-tests-quota](changed-tests-quota.md) | The same for the tests of quota and of formats that changed with format 9, and attempts to break those changes |
 | [first-reader](first-reader.md) | Deploying from the docs alone, and what misled the reader |
 | [bounds-on-attackers](bounds-on-attackers.md) | The exact bounds on the thief of a gate's key, and on floods |

@@ -46,6 +46,7 @@ Each run rolled five keepers and ten gates forward, back and forward again, one 
 | `recorder -faults upgrade -seed 2`, which goes all the way back | fcae60df | 874,079 | 261 checks held, among them every one on overspending, bills and calls through proxies. 18 did not. |
 
 Eleven of those 18 are bounds on time, which saturated cores break. Six are about clients that send no version token, and so can meet a gate that is a few versions behind.
-**We did not trace the last.** In format 8, 48 answers said `limit_reached` too early. The two that we read were from gates of the old release, at 164 of 200, in a window of ten minutes whose limit had been made in the middle of the roll.
+The last was [a bug of c367350c that format 9 mends](closed-accounts.md). In format 8, 48 answers said `limit_reached` at 164 of 200, in a window of ten minutes. That limit had been replaced by one of an hour 54 s before the window,
+and came back just after both of one region's gates had been restarted. In the simulation those steps allow 160 of 200 at c367350c, and 200 in format 9.
 
 An earlier run of the recorder had no configs for its proxies, by our mistake, so every call through them failed. It did not show the early `limit_reached`.

@@ -137,6 +137,20 @@ func TestABackupIsRestoredWithEveryOpenWindowClosed(t *testing.T) {
 	})
 }
 
+// The old cluster may have gone on for all that time. Compare the next test.
+func TestARestoreClosesAWindowThatBeganAfterItsBackup(t *testing.T) {
+	each(t, func(c savedCase) bool { return c.name == "4" || c.name == "7" }, func(t *testing.T, c savedCase) {
+		w := newWorld(t, c.name, elsewhere)
+		time.Sleep(24 * time.Hour)
+		_, err := migrate.Restore(w.keepers[0], w.openBackup(), 0)
+		w.must(err)
+		w.start()
+		if allowed := w.drain("medium", "idle"); len(allowed) > 0 {
+			t.Errorf("the next day allowed %v", allowed)
+		}
+	})
+}
+
 func TestAWindowThatBeganDuringTheStopIsWhole(t *testing.T) {
 	each(t, func(c savedCase) bool { return c.isOld() }, func(t *testing.T, c savedCase) {
 		w := newWorld(t, c.name, elsewhere)
