@@ -48,8 +48,10 @@ func (s *Service) newFollower() *jwks.Follower {
 
 func (s *Service) keySources() (sources []jwks.Source, _ error) {
 	err := s.read(func(v *store.View) {
-		for i := range v.IssuersWithURLs {
-			sources = append(sources, sourceOf(i))
+		for i := range v.EveryIssuer {
+			if i.JwksUrl != "" {
+				sources = append(sources, sourceOf(i))
+			}
 		}
 	})
 	return sources, err
@@ -112,6 +114,29 @@ func (s *Service) warnOfUnknownIssuers(changes []*v1.Change, warn func(format st
 			}
 			return nil
 		})
+	}
+}
+
+// warnOfTwinIssuers warns of a saved issuer that could take another's tokens, or lose its own to it.
+func (s *Service) warnOfTwinIssuers(changes []*v1.Change, warn func(format string, args ...any)) {
+	if !slices.ContainsFunc(changes, func(c *v1.Change) bool { return c.GetPutIssuer() != nil }) || slices.ContainsFunc(changes, store.Revokes) {
+		return // a revocation's answer must not wait
+	}
+	ids := map[[2]string][]string{}              // by iss and audience
+	_ = s.Store.View(func(v *store.View) error { // the edit is saved, whatever the disk says now
+		for i := range v.EveryIssuer {
+			terms := [2]string{i.GetIssuer(), i.Audience}
+			ids[terms] = append(ids[terms], i.Id)
+		}
+		return nil
+	})
+	for i, c := range changes {
+		put := c.GetPutIssuer()
+		twins := ids[[2]string{put.GetIssuer(), put.GetAudience()}]
+		if at := slices.IndexFunc(twins, func(id string) bool { return id != put.GetId() }); at >= 0 {
+			warn("changes[%d].putIssuer %q: issuer %q has the same iss and audience, so a token by a key that both have belongs to %q, and only to its tenants",
+				i, put.Id, twins[at], min(put.Id, twins[at]))
+		}
 	}
 }
 

@@ -66,10 +66,10 @@ func (v *View) Issuers(p Page) ([]*Issuer, []byte) {
 	return list(v, issuers.row(), p, func(_, value []byte) *Issuer { return new(v.issuerOf(value)) })
 }
 
-// IssuersWithURLs yields those whose keys are to be fetched.
-func (v *View) IssuersWithURLs(yield func(Issuer) bool) {
+// EveryIssuer yields them by id.
+func (v *View) EveryIssuer(yield func(Issuer) bool) {
 	for _, value := range v.under(issuers.row()) {
-		if i := v.issuerOf(value); i.JwksUrl != "" && !yield(i) {
+		if !yield(v.issuerOf(value)) {
 			return
 		}
 	}

@@ -194,7 +194,7 @@ func (c *Cache) vacate(s *slot) {
 
 // shareScopes gives a token the list of scopes that others have, if it can. It returns the bytes of a list that it has to itself.
 func (c *Cache) shareScopes(t *Token) (bytes int) {
-	name := strings.Join(t.Scopes, " ")
+	name := strings.Join(t.Scopes, "\xff") // which no scope holds, since JSON's decoder gives UTF-8
 	bytes = len(name) + cap(t.Scopes)*int(unsafe.Sizeof(name))
 	switch shared, found := c.scopeLists[name]; {
 	case found:

@@ -59,10 +59,12 @@ type Issuers struct {
 	byBasis map[basis]*Issuer
 }
 
-// namesakes are the issuers that have one iss, in order of id. A token belongs to the first whose audience it has.
+// namesakes are the issuers that have one iss, in order of id. A token belongs to the first whose audience it has, and whose key signed it.
 type namesakes struct {
 	issuers []*Issuer
 	bases   [][]basis // for each key of each
+	// holders has, for each key's material, a digest of the audiences and kids under which any of them has it.
+	holders map[string]basis
 }
 
 // With returns the issuers after some changes, by id. A nil one is deleted.
@@ -106,18 +108,17 @@ func (s *Issuers) add(issuer *Issuer) {
 	spec := issuer.spec
 	group := s.byIss[spec.Issuer]
 	if group == nil {
-		group = new(namesakes)
+		group = &namesakes{holders: map[string]basis{}}
 		s.byIss[spec.Issuer] = group
 	}
 	terms := fmt.Appendf(nil, "%q %q %q %q %q", spec.Id, spec.Issuer, spec.Audience, spec.TenantClaim, issuer.soleTenant())
-	for _, earlier := range group.issuers {
-		terms = fmt.Appendf(terms, " %q", earlier.spec.Audience)
-	}
 	ofTerms := digest.Of(terms)
 	bases := make([]basis, len(issuer.keys))
 	for i, k := range issuer.keys {
-		bases[i] = digest.Of(append(ofTerms[:], k.text...))
+		earlier := group.holders[k.material] // one of which may take the token
+		bases[i] = digest.Of(slices.Concat(ofTerms[:], earlier[:], []byte(k.text)))
 		s.byBasis[bases[i]] = issuer
+		group.holders[k.material] = digest.Of(fmt.Appendf(earlier[:], "%q %q", spec.Audience, k.KeyID))
 	}
 	group.issuers, group.bases = append(group.issuers, issuer), append(group.bases, bases)
 }

@@ -1,6 +1,7 @@
 package jwt
 
 import (
+	"crypto"
 	"crypto/ecdsa"
 	"crypto/ed25519"
 	"crypto/elliptic"
@@ -30,6 +31,7 @@ type KeySet []key
 type key struct {
 	jose.JSONWebKey        // its Algorithm follows from its type, so a token cannot choose how the key is used
 	text            string // as JSON
+	material        string // its thumbprint, which is the same under any kid
 }
 
 var errSecret = errors.New("is a secret or private key: give only public keys, and replace this one, since it has been sent")
@@ -97,7 +99,11 @@ func parseKey(raw []byte) (key, error) {
 	}
 	bare := jose.JSONWebKey{Key: k.Key, KeyID: k.KeyID, Algorithm: string(algorithm)}
 	text, err := bare.MarshalJSON()
-	return key{bare, string(text)}, err
+	if err != nil {
+		return key{}, err
+	}
+	material, err := bare.Thumbprint(crypto.SHA256)
+	return key{bare, string(text), string(material)}, err
 }
 
 // maxKeyID keeps what String writes within MaxKeySetBytes, even if every byte must be escaped.

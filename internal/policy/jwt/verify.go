@@ -2,6 +2,7 @@ package jwt
 
 import (
 	"bytes"
+	"encoding/base64"
 	"math"
 	"slices"
 	"strings"
@@ -91,6 +92,21 @@ func HasShape(credential []byte) bool {
 	return 0 < len(credential) && len(credential) <= MaxToken && credential[0] == 'e' && bytes.Count(credential, []byte(".")) == 2
 }
 
+// Resembles is HasShape, and is also true of a JWT that has been cut short or added to.
+func Resembles(credential []byte) bool {
+	return HasShape(credential) || len(credential) <= MaxToken && bytes.HasPrefix(credential, []byte("eyJ"))
+}
+
+// maxHeaderValues is several times what a real header has. The library reads each value many times over,
+// so a forged header with thousands would cost twenty signatures' time.
+const maxHeaderValues = 64
+
+func hasCrowdedHeader(token []byte) bool {
+	encoded, _, _ := bytes.Cut(token, []byte("."))
+	header, _ := base64.RawURLEncoding.AppendDecode(nil, encoded) // the library refuses one that this cannot decode
+	return bytes.Count(header, []byte(","))+bytes.Count(header, []byte("["))+bytes.Count(header, []byte("{")) > maxHeaderValues
+}
+
 // claims are those that Tollgate reads, but for the tenant's. Times may have fractions.
 type claims struct {
 	Issuer    string           `json:"iss"`
@@ -100,13 +116,40 @@ type claims struct {
 	Expires   *float64         `json:"exp"`
 	Issued    *float64         `json:"iat"`
 	NotBefore float64          `json:"nbf"`
-	Scope     josejwt.Audience `json:"scope"` // like aud, it is a string or a list of them
+	Scope     scopes           `json:"scope"`
+}
+
+// scopes are a list, or one string in which spaces part them. No other character does, and nothing parts an item of a list,
+// or the holder of "not admin" would have "admin".
+type scopes []string
+
+func (s *scopes) UnmarshalJSON(claim []byte) error {
+	if !bytes.HasPrefix(claim, []byte(`"`)) {
+		return json.Unmarshal(claim, (*[]string)(s))
+	}
+	var joined string
+	err := json.Unmarshal(claim, &joined)
+	*s = strings.Split(joined, " ")
+	return err
+}
+
+// sorted returns each scope once, in no more memory than they need.
+func (s scopes) sorted() []string {
+	each := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(s))), func(scope string) bool { return scope == "" })
+	kept := make([]string, len(each))
+	for i, scope := range each {
+		kept[i] = strings.Clone(scope)
+	}
+	return kept
 }
 
 // Verify checks all of a token that depends on neither the time, nor revocations, nor which tenants there are.
 func (s *Issuers) Verify(token []byte) (*Token, Flaw) {
+	if hasCrowdedHeader(token) || bytes.ContainsAny(token, "\r\n") { // Base64 decoders pass over those
+		return nil, Malformed
+	}
 	signed, err := jose.ParseSignedCompact(string(token), algorithms)
-	if err != nil || bytes.ContainsAny(token, "\r\n") { // which Base64 decoders pass over
+	if err != nil {
 		return nil, Malformed
 	}
 	payload := signed.UnsafePayloadWithoutVerification() // until it is verified, it only picks the keys to try
@@ -117,20 +160,22 @@ func (s *Issuers) Verify(token []byte) (*Token, Flaw) {
 	if s == nil || s.byIss[c.Issuer] == nil {
 		return nil, UnknownIssuer
 	}
-	group := s.byIss[c.Issuer]
-	at := slices.IndexFunc(group.issuers, func(i *Issuer) bool { return c.Audience.Contains(i.spec.Audience) })
-	if at < 0 {
-		return nil, WrongAudience
-	}
-	issuer, flaw := group.issuers[at], UnknownKey
-	for i, k := range issuer.keys {
-		if !k.suits(signed.Signatures[0].Protected) {
+	group, flaw := s.byIss[c.Issuer], WrongAudience // or a later one, if the token gets further with any issuer
+	tried := map[string]bool{}                      // namesakes mostly have the same keys, and a forger can list every audience
+	for at, issuer := range group.issuers {
+		if !c.Audience.Contains(issuer.spec.Audience) {
 			continue
 		}
-		if _, err := signed.Verify(k.Key); err == nil {
-			return issuer.read(&c, payload, group.bases[at][i])
+		flaw = max(flaw, UnknownKey)
+		for i, k := range issuer.keys {
+			if !k.suits(signed.Signatures[0].Protected) || tried[k.material] {
+				continue
+			}
+			if _, err := signed.Verify(k.Key); err == nil {
+				return issuer.read(&c, payload, group.bases[at][i])
+			}
+			flaw, tried[k.material] = BadSignature, true
 		}
-		flaw = BadSignature
 	}
 	return nil, flaw
 }
@@ -144,7 +189,7 @@ func (i *Issuer) read(c *claims, payload []byte, b basis) (*Token, Flaw) {
 	t := &Token{
 		basis: b, Principal: i.spec.Id + "/" + c.Subject, Tenant: tenant, hasJTI: c.ID != "",
 		expires: millis(*c.Expires), begins: uint32(millis(max(*c.Issued, c.NotBefore)) / 1000), issued: uint32(millis(*c.Issued) / 1000),
-		Scopes: scopesIn(c.Scope),
+		Scopes: c.Scope.sorted(),
 	}
 	t.PrincipalID = PrincipalID(t.Principal)
 	copy(t.revokedBy[:], subjectRevocations(i.spec.Id, i.spec.Issuer, c.Subject))
@@ -163,12 +208,6 @@ func (i *Issuer) tenantIn(payload []byte) string {
 	}
 	tenant, _ := all[i.spec.TenantClaim].(string)
 	return tenant
-}
-
-// scopesIn returns the scopes of a claim in order, in no more memory than they need.
-func scopesIn(claim []string) []string {
-	scopes := slices.Compact(slices.Sorted(strings.FieldsSeq(strings.Join(claim, " "))))
-	return strings.Fields(strings.Clone(strings.Join(scopes, " ")))
 }
 
 // millis converts a claim's time, and holds it to the years from 1970 to 2106.
