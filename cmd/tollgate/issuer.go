@@ -107,7 +107,7 @@ A subject can sign in again. Clocks may differ, so the tokens that it is issued 
 		Args:    exactly(1),
 	}
 	jtis := cmd.Flags().StringArray("jti", nil, "a token's jti claim; may be repeated")
-	subjects := cmd.Flags().StringArray("subject", nil, "a sub claim; may be repeated")
+	subjects := cmd.Flags().StringArray("subject", nil, "a sub claim, or ISSUER-ID/SUB; may be repeated")
 	wait := cmd.Flags().Bool("wait", false, "return only when no gate can allow these tokens")
 	cmd.MarkFlagsOneRequired("jti", "subject")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -118,7 +118,14 @@ A subject can sign in again. Clocks may differ, so the tokens that it is issued 
 			}
 			changes = append(changes, revokeJWT(&tollgatev1.JwtRevocation{Issuer: args[0], Jti: jti}))
 		}
+		// Headers, logs and why name a subject as ISSUER-ID/SUB. A sub could begin like that too, so both readings are revoked.
 		for _, subject := range *subjects {
+			if sub, isPrincipal := strings.CutPrefix(subject, args[0]+"/"); isPrincipal && jwt.IsSubject(sub) {
+				changes = append(changes, revokeJWT(&tollgatev1.JwtRevocation{Issuer: args[0], Subject: sub}))
+				if !jwt.IsSubject(subject) {
+					continue
+				}
+			}
 			changes = append(changes, revokeJWT(&tollgatev1.JwtRevocation{Issuer: args[0], Subject: subject}))
 		}
 		version, err := c.save(cmd, changes...)

@@ -51,7 +51,7 @@ func describeRefusal(w *tollgatev1.WhyResponse) string {
 
 func describeKey(k *tollgatev1.Key) string {
 	if jwt.IsPrincipal(k.Id) {
-		return fmt.Sprintf("JWT of %s, for tenant %s", k.Id, k.Tenant)
+		return fmt.Sprintf("JWT of %s, for tenant %q", k.Id, k.Tenant) // a token may name any text
 	}
 	text := "key " + k.Id
 	if k.Name != "" {

@@ -30,10 +30,10 @@ func seeKeylessCallers(b tab, lab *cluster.Lab) {
 	token := signer.Sign(jwttest.Claims{"iss": issuer.Issuer, "aud": "api", "sub": "alice", "iat": time.Now().Unix(), "exp": time.Now().Unix() + 3600})
 	b.fill("#revoke-jwt [name=value]", token+"\r")
 	b.see("#revoke-jwt .error", "whole token")
-	b.fill("#revoke-jwt [name=value]", "alice\r")
+	b.fill("#revoke-jwt [name=value]", "main/alice\r")
 	b.click("#revoke-jwt .danger")
 	b.see("#revoke-jwt .result", "No gate can allow these tokens now")
-	b.see("#changes tr", "revoke 1 jwt alice")
+	b.see("#changes tr", "revoke 2 jwts alice")
 	status, id := ask(lab.Gates()[0], token, "/")
 	for status == http.StatusServiceUnavailable && b.Context().Err() == nil {
 		status, id = ask(lab.Gates()[0], token, "/")

@@ -1,6 +1,9 @@
 package refusal
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"strings"
+)
 
 // Keyless describes a caller that had no key, since a keeper could not look it up: one with a JWT, or an anonymous one.
 //
@@ -25,7 +28,9 @@ const (
 func (k Keyless) append(b []byte) []byte {
 	b = append(b, k.Flaw)
 	for _, name := range [...]string{k.Tenant, k.Principal} {
-		name = name[:min(len(name), maxName)]
+		if len(name) > maxName {
+			name = strings.ToValidUTF8(name[:maxName], "")
+		}
 		b = append(binary.AppendUvarint(b, uint64(len(name))), name...)
 	}
 	return b

@@ -21,7 +21,9 @@ export function watchIssuers() {
     const { issuer, by, value } = Object.fromEntries(new FormData(form)), name = value.trim();
     if (isJwt(name)) return show(form, h("p.error", "That is a whole token. Give its jti or its sub."));
     const what = by === "jti" ? "The token with the jti " : "Every token issued so far to ";
-    offerRevocation(form, [{ revokeJwt: { issuer, [by]: name } }], h("p", what, h("strong", name), ` by ${issuer}.`), "Revoke for good", by === "jti" ? "this token" : "these tokens");
+    // Headers, logs and Why name a subject as ISSUER-ID/SUB. A sub could begin like that too, so both readings are revoked.
+    const readings = by === "subject" && name.startsWith(`${issuer}/`) ? [name.slice(issuer.length + 1), name] : [name];
+    offerRevocation(form, readings.map((reading) => ({ revokeJwt: { issuer, [by]: reading } })), h("p", what, h("strong", name), ` by ${issuer}.`), "Revoke for good", by === "jti" ? "this token" : "these tokens");
   };
 }
 
