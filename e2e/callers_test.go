@@ -177,6 +177,8 @@ func (w world) everyWayToAsk(proxy string) {
 			expect(as(signer.Sign(valid)), "/docs", 200, tenant+" ways/alice")
 		}
 		expect(as(signers[0].Sign(valid.With("pad", strings.Repeat("x", 5400)))), "/docs", 200, tenant+" ways/alice")
+		expect(as(signers[2].Sign(valid.With("scope", strings.Repeat("é", 2800)))), "/docs", 200, tenant+" ways/alice")
+		expect(as(signers[0].Sign(valid)[:300]), "/docs", 401, "")
 		expect(as(signers[1].Sign(valid.With("jti", "stolen"))), "/docs", 401, "")
 		expect(as(jwttest.NewKey("ES256", "ES256").Sign(valid)), "/docs", 401, "")
 	}

@@ -74,6 +74,7 @@ func testProxies(t *testing.T, start func(world, cluster.Gate) map[string]proxy)
 		"keys": proxy.keys, "hosts": proxy.hosts, "preflights": proxy.preflights,
 		"pages": proxy.pages, "large headers": proxy.largeHeaders,
 	})
+	w.callersThrough(proxies)
 
 	_, key := w.customer()
 	w.fault(cluster.Cut, proxiedRegion)
