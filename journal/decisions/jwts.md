@@ -12,7 +12,7 @@ a revocation within 2 s, a cost near a key's, and no way for a stranger to spend
 
 | Question | Chosen | Instead of |
 |---|---|---|
-| How does the cache stay right? | A result carries a digest of all that it depended on: the key, its issuer's terms, and any issuer that comes first for that `iss`. It stands while some key in the version has that digest. | Emptying the cache at each change of an issuer. A provider that only adds a key would then have every token verified again, at a quarter of the cores. |
+| How does the cache stay right? | A result carries a digest of all that it depended on: the key, its issuer's terms, and any issuer that comes first for that `iss` and has the same key. It stands while some key in the version has that digest. | Emptying the cache at each change of an issuer. A provider that only adds a key would then have every token verified again, at a quarter of the cores. |
 | How is a token looked up? | By its GMAC under a secret key, which never leaves the process. | SHA-256, which alone costs more than a key's whole check. Comparing the bytes needs a copy of each token. A fast hash that is not made for adversaries would let a collision stand for a signature. |
 | Where do revocations go? | A table of their own, sent with the outline of a snapshot. | The table of keys. A tenant's token can put a key with any id, so it could have revoked a stranger's subject, or overwritten the time of a revocation. For the same reason no key can inherit a rule that names a subject. |
 | What is a revocation filed under? | Both the issuer's id and its `iss`. | The id alone, by which deleting an issuer and putting it under another id would bring its revoked tokens back. |
