@@ -13,8 +13,8 @@ import (
 
 const restored = `restored version %d into %s
 
-Every change made after that version is lost, revocations among them: revoke those keys again.
-Versions go on from far above %d, and tokens from the lost range are refused.
+Every change made after that version is lost, revocations among them: repeat those with "tollgate replay".
+Versions go on from far above %d, and a client that sends one from the lost range gets version_lost.
 %s
 Empty the data folder of every other keeper, and only then start them all.`
 
@@ -29,8 +29,9 @@ func (c *cli) restore() *cobra.Command {
 		Short: "Put a backup on a stopped keeper's disk, losing what came after it",
 		Long: `Take the whole cluster back to a backup. Every change made since is lost.
 
-Stop every keeper, and move its data folder aside. Restore on one voting keeper only. Then start
-them all: the others copy it, and gates reload by themselves.
+Stop every gate, since keys that were revoked after the backup will work again. Stop every keeper, and move
+its data folder aside. Restore on one voting keeper only. Then start all the keepers: the others copy it.
+Run "tollgate replay" and "tollgate limit reopen --all" before you start the gates. See docs/runbook.md.
 
 Versions go on from a number that the keepers' clocks give. If most of those were ever wrong, give
 --above with the highest version that the old cluster reached, so that no version is used again.

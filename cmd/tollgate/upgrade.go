@@ -53,6 +53,9 @@ func newestFormat(s *tollgatev1.StatusResponse) (format uint32) {
 
 // printUpgrade says how far an upgrade has come, if one is under way.
 func printUpgrade(s *tollgatev1.StatusResponse) {
+	if s.Leader == "" {
+		return // a keeper that waits with an empty disk gives its oldest format, whatever the cluster's is
+	}
 	var formats []uint32
 	for _, k := range s.Keepers {
 		formats = append(formats, k.Release.GetFormat())
