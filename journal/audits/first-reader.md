@@ -34,3 +34,26 @@ They wrote down how a unit moves before they read any code, and compared that wi
 - `status` exits with 0 even when there is no leader, so a script must read `--json`.
 - "Last heard" is the time since the last poll, and idle keepers poll each other only every few seconds. A keeper that had been stopped for under a second was "last heard 8 s ago".
 - `tollgate quota` gives a month as "2678400 s".
+
+## A second attempt, with three regions
+
+A model made this attempt. It read only the README, `docs/`, the nginx config and the commands' help until it had finished, and the source only to mend what it had found.
+It ran the README's example, and then three keepers and four gates on one machine, from `tollgate init`, behind the shipped nginx config. It created tokens, applied a policy with a plan and a public route,
+imported a CSV, accepted and revoked JWTs, revoked keys, exported usage, restarted a gate, emptied one keeper's disk and later two, and restored a backup twice.
+The Debian package, the systemd units, HAProxy and `jwks_url` were not tried, and the load was one client.
+
+Every task could be done. Restarting a gate and emptying a keeper's disk failed none of 213 calls. Usage showed all 245 calls that had been allowed, before and after a restore with the `usage` folder.
+Without that folder the bill was refused, until the folder was put back. After `replay`, the key and the JWT's subject that had been revoked since the backup were refused, and the revoked admin token was gone from the list.
+
+| What it met | What was changed |
+|---|---|
+| While a new cluster waited for its last keeper, `status` said "An upgrade is under way", and to run `upgrade finish`. It said so too with two disks lost. A keeper with an empty disk gives its oldest format. | `status` speaks of an upgrade only when there is a leader. |
+| `restore --help` left the gates running, which the runbook forbids, and neither it nor the command's output named `replay`. The output said that "tokens" from the lost range are refused, meaning versions. | Both follow the runbook. |
+| `deploy.md` says to save the audit trail for a restore, but the runbook's only command for it needed a running cluster. | The runbook says how to use the saved copy. |
+| The runbook said to look for `recovering: an operator`, and `status` prints `waiting: an operator`. Its numbers were all for five regions. | It has the right word, and says how to read it for three. |
+| After a restore, versions went from 977 to 16 digits, and after reopening, a limit of 5,000,000 was stated to clients as 9,999,889. | The runbook says to expect both. |
+| `deploy.md` said to go on with a rolling restart once `status` shows a lease. A gate that had exited still showed 1,799 ms, for over a second. | It and `upgrades.md` say to wait for `/readyz`. |
+| In a policy file, `jwks: keys.json` is rejected, though `--jwks keys.json` works. `explain` refuses a JWT. | `callers.md` says so. |
+| The rehearsal on one machine stopped at `init`, and the next step needs root and systemd. "Current", "log time" and "bill" were not in the glossary. | `deploy.md` and the glossary have them. |
+
+Left as it is: an import with an unknown tenant says "the batch at key 0" and names no line, though the tenant was on the file's third. `usage --all` does not sort its rows by tenant.
