@@ -14,6 +14,6 @@ A gate is fed before it is given its proof, so this meets one that is catching u
 | Deliver only to a gate that is in touch | The log cannot know that. |
 | Keep the places, and what was issued for them, until the window opens | Chosen. It changes no message, and costs nothing for an account that has none. |
 
-`TestAnHeirThatCannotYetOpenAWindowKeepsEveryRegionsPlace` failed first.
+An heir that stopped before it could ever open the window passed on the units and no places at all, and the same lowering then allowed 692. It now passes on what it inherited as it came, in one message for each region.
 
-**What is left, by reading.** An heir that stops before it has ever been able to open the window passes on the units, and no places.
+`TestAnHeirThatCannotYetOpenAWindowKeepsEveryRegionsPlace` failed first in both ways.

@@ -63,6 +63,29 @@ func (t *Table) Resign(id uint32, w ledger.Window) (h Handoff) {
 	return h
 }
 
+// ResignUnopened follows Resign. It gives up what the gate has inherited and could not count, because its horizon never
+// reached the window. The caller must put each handoff in one message, or lose it.
+func (t *Table) ResignUnopened(id uint32, w ledger.Window) (all []Handoff) {
+	t.withBalance(id, w, func(a *account, b *balance) {
+		for _, s := range t.farOf(a, b.number).strays {
+			all = append(all, Handoff{Places: s.places, Issued: s.issued})
+			t.editFar(a, b.number).strays = nil
+		}
+		h := t.horizon.Load() // the furthest that it has had, since Renounce
+		neverOpened := h.Epoch == t.Deal().Epoch && w.Start > min(h.Deal, h.Lease) && t.hasRenounced(a, w)
+		if !neverOpened || b.number <= a.resigned {
+			return
+		}
+		held, debt := a.awardOf(b.number), max(-b.units, 0)
+		inherited := Handoff{Places: held.places, Seats: t.seatsOf(a, b.number), Drawn: held.units, Issued: b.issued + debt, Unplaced: b.issued + debt}
+		if inherited != (Handoff{}) {
+			all, a.resigned = append(all, inherited), b.number
+			b.units += debt
+		}
+	})
+	return all
+}
+
 // Succeed takes what another gate has resigned. Call it after Receive has taken the same message's units.
 // It is always safe to drop a handoff: later edits then miss those places.
 func (t *Table) Succeed(id uint32, w ledger.Window, h Handoff) {

@@ -127,6 +127,9 @@ func (h *Holder) HandOver(from uint32, now clock.Instant) (next uint32) {
 			if holding := h.table.Holding(next, w); holding.Units > 0 || holding.Withheld > 0 || holding.Spent != 0 || handoff != (grant.Handoff{}) {
 				h.leaveToSuccessor(terms, w, handoverOf(next, w, holding.Spent, handoff), &deposit)
 			}
+			for _, inherited := range h.table.ResignUnopened(next, w) {
+				h.leaveToSuccessor(terms, w, handoverOf(next, w, 0, inherited), &deposit)
+			}
 		}
 	}
 	h.handedOver = next
@@ -145,7 +148,7 @@ func (h *Holder) leaveToSuccessor(terms *ledger.Account, w ledger.Window, m mess
 }
 
 func (h *Holder) addToDeposit(m *message, deposit *encoder) {
-	if deposit.add(m); len(deposit.bytes) > maxDepositBytes {
+	if deposit.add(m); len(deposit.bytes) > maxDepositBytes || deposit.added >= maxDepositMessages {
 		h.deposit(deposit)
 		*deposit = encoder{}
 	}

@@ -214,6 +214,7 @@ func (m *message) setFields(f *[fieldCount]int64) {
 type encoder struct {
 	bytes []byte
 	base  int64 // the time that the run starts with, in seconds
+	added int   // how many messages it has been given
 }
 
 func (e *encoder) add(m *message) {
@@ -221,6 +222,7 @@ func (e *encoder) add(m *message) {
 	if len(e.bytes) == 0 {
 		e.base, e.bytes = seconds, binary.AppendUvarint(e.bytes, uint64(seconds))
 	}
+	e.added++
 	fields, head := m.fields(), uint64(m.kind)
 	for i, field := range fields {
 		if field > 0 {

@@ -164,26 +164,37 @@ func TestALimitInAnyStateKeepsItsBoundThoughRegionsDie(t *testing.T) {
 
 // The heir hears nothing from before the window begins. It then gets two regions' deposits in its feed, ahead of the proof that lets it open the window.
 func TestAnHeirThatCannotYetOpenAWindowKeepsEveryRegionsPlace(t *testing.T) {
-	for _, last := range []int64{300, 1200} {
-		c := newCluster(t, "east/gate", "west/gate", "north/gate")
-		c.put(perHalfHour, limit{units: 900})
-		c.settle()
-		others := slices.Clone(c.gates[:2])
-		c.now = periods[perHalfHour].At(c.now).End.Add(10 * time.Second)
-		c.command(presence(c.gates...))
-		for _, g := range others {
-			g.catchUp()
-			g.work()
-			g.stop()
-		}
-		c.put(perHalfHour, limit{units: 600})
-		c.settle()
-		c.startAgain(others)
-		c.run(5 * time.Second)
-		c.put(perHalfHour, limit{units: last})
-		c.run(loweringHoldsAfter)
-		if allowed := c.spendEverywhere(20 * time.Second); int64(allowed) != last {
-			t.Errorf("%d calls of %d were allowed", allowed, last)
+	for _, heirStops := range []bool{false, true} {
+		for _, last := range []int64{300, 1200} {
+			c := newCluster(t, "east/gate", "west/gate", "north/gate")
+			c.put(perHalfHour, limit{units: 900})
+			c.settle()
+			stopped, heir := slices.Clone(c.gates[:2]), c.gates[2]
+			c.now = periods[perHalfHour].At(c.now).End.Add(10 * time.Second)
+			c.command(presence(c.gates...))
+			for _, g := range stopped {
+				g.catchUp()
+				g.work()
+				g.stop()
+			}
+			c.put(perHalfHour, limit{units: 600})
+			c.command(presence(heir))
+			for _, command := range c.commands {
+				c.command(command)
+			}
+			c.commands = nil
+			if heir.follow(c.last()); heirStops {
+				heir.stop()
+				stopped = append(stopped, heir)
+			}
+			c.settle()
+			c.startAgain(stopped)
+			c.run(5 * time.Second)
+			c.put(perHalfHour, limit{units: last})
+			c.run(loweringHoldsAfter)
+			if allowed := c.spendEverywhere(20 * time.Second); int64(allowed) != last {
+				t.Errorf("%d calls of %d were allowed; the heir stopped: %v", allowed, last, heirStops)
+			}
 		}
 	}
 }
