@@ -47,7 +47,7 @@ Somebody who wrote none of those changes read each changed test beside its earli
 
 ## Attempts to break the changes
 
-No history passed the highest limit that its window had had.
+No simulated history passed the highest limit that its window had had.
 
 | Attempt | Result |
 |---|---|
@@ -56,4 +56,4 @@ No history passed the highest limit that its window had had.
 | 1,500 histories of long windows: raises, plans, deletions and reopenings amid cuts, stops and dead regions, half of them across a finish | All passed. The test was not kept, since it found nothing that the others could not. |
 | c367350c's messages and derivations beside today's | By reading only; no simulation has gates of both builds. What changes the ledger waits for format 9, and the new uses of messages are ones that c367350c takes or ignores. A limit that was deleted before the finish keeps no books after it either. |
 | The early `limit_reached` of a recorded upgrade | [c367350c's own](../decisions/migration.md), in a limit that was put back. |
-| Migration, by reading | One way to overspend: migrate a keeper that went down while no gate ran, and missed a later run with no edit in it. `--follow` compares only versions. The steps now say which keeper to choose. |
+| Migration, by reading | [One way to overspend](../bugs/migrating-a-stale-keeper.md), which is open: migrate a keeper that went down while no gate ran, and missed a later run with no edit in it. `--follow` compares only versions. The steps now say which keeper to choose. |

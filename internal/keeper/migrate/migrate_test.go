@@ -14,9 +14,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/config"
 	"github.com/tollgate/tollgate/internal/keeper"
 	"github.com/tollgate/tollgate/internal/keeper/store"
+	"github.com/tollgate/tollgate/lab/knownbug"
 	"github.com/tollgate/tollgate/lab/saved"
 )
 
@@ -150,5 +152,29 @@ func TestAMigrationThatWasKilledGetsItsOldDataBack(t *testing.T) {
 	for _, kept := range []string{keeper.LogDir, keeper.StateDir} {
 		_, err := os.Stat(filepath.Join(cfg.Data, OldDataDir, kept))
 		must(t, err)
+	}
+}
+
+// A state with no shares stands for a keeper that went down before the gates started, and has missed no edit.
+func TestAKeeperDoesNotFollowOneThatMissedWhatWasSpent(t *testing.T) {
+	if knownbug.Shows(t, "stale migration", "has been set aside") {
+		return
+	}
+	current, _ := unpack(t, "7")
+	state, _, err := openOld(current)
+	must(t, err)
+	var stale bytes.Buffer
+	must(t, store.WriteDump(&stale, func(visit func(key, value []byte) error) error {
+		return state.Rows(func(key, value []byte) error {
+			if row := new(nodev1.LedgerRow); key[0] == ledgerRows && proto.Unmarshal(value, row) == nil && row.GetShare() != nil {
+				return nil
+			}
+			return visit(key, value)
+		})
+	}))
+	must(t, state.Close())
+	m, err := Backup(keeperAt(t.TempDir()), &stale)
+	if must(t, err); m.ClosedWindows == 0 && SetAside(current, m.Version) == nil {
+		t.Error("the windows open whole, and the keeper that knew what they had spent has been set aside")
 	}
 }
