@@ -19,6 +19,10 @@ The reader wrote none of the changes. A verdict is by reading unless it names a 
 | `FuzzSessions` | New internals | Stricter, since the honest batch must be in the round. |
 | The planted bug `forget-ids` | Moved | As strict. It now disables both answers to a repeat. |
 
+**The restored flood.** `TestAShortMixOfFaults/harsh` passed three runs of three with ordinary nodes, on three cores of a busy machine. With the race detector in the lab and every node, on those cores, both of two runs failed.
+In one the lab used up its 20,000 files after the load, and keepers had no links. The other had no leader before any repeat, while the lab's files rose from 1,000 to 7,400 though its admin connections were capped.
+So those cores were too few, and we have not shown what the flood adds. We did not run it on the eight or more cores at which the tests give nodes the detector.
+
 **The long stall.** We ran its control, a stall of 10 s, on 60 seeds.
 
 | Timing | Every change sealed 10 s into the stall | One unsealed |
