@@ -130,7 +130,7 @@ func Call[Request, Response any](ctx context.Context, c *Client, method Method[R
 	var last error
 	for slow, absent := 0, 0; ; {
 		at := c.at.Load()
-		try, cancel := context.WithTimeout(ctx, firstTryOf(request)<<(slow/len(c.keepers))) // longer once all have been slow
+		try, cancel := clock.WithTimeoutAwake(ctx, firstTryOf(request)<<(slow/len(c.keepers))) // longer once all have been slow
 		response, err := method(c.keepers[at], try, connect.NewRequest(request))
 		if try.Err() != nil {
 			slow++

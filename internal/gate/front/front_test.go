@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -27,6 +28,7 @@ import (
 	"github.com/tollgate/tollgate/internal/gate"
 	"github.com/tollgate/tollgate/internal/gate/front"
 	"github.com/tollgate/tollgate/internal/keeper"
+	"github.com/tollgate/tollgate/lab/host"
 )
 
 func TestNothingListensBeyondLoopbackInTheClear(t *testing.T) {
@@ -149,17 +151,27 @@ func TestConnectionsAreBounded(t *testing.T) {
 
 func TestADrainAnswersWhatIsInFlight(t *testing.T) {
 	s := up(t, func(g *config.Gate) { g.DrainDelay = time.Second })
-	stream, slow := s.dial(), make(chan response)
+	stalled := sync.OnceValue(host.CountStalls())
+	defer stalled()
+	stream, slow := s.dial(), make(chan response, 1)
 	s.must(stream.Send(messageOf(waiting(call(1, "/"), math.MaxUint64))))
 	go func() { slow <- s.check("Tollgate-Min-Version: 99999999", "Tollgate-Max-Wait: 2000") }()
 	s.eventually("both wait", func() bool { return s.reports("waiting_calls 2") })
 
 	go s.stopGate()
 	s.eventually("it drains", func() bool { return s.get("/readyz").body == "draining\n" })
-	if got := s.check(); got.StatusCode != http.StatusOK {
-		t.Errorf("during the delay: %s", got.body)
+	during, streamed := s.check(), s.reasons(stream, 1)[1]
+	const costsALease = 1400 * time.Millisecond
+	refused := during.Header.Get("Tollgate-Reason") == "stale" || streamed == batch.Stale
+	if refused && stalled() >= costsALease {
+		t.Skipf("EXCUSED: a stall of %v cost the gate its lease", stalled())
 	}
-	s.expect(stream, map[uint64]batch.Reason{1: batch.VersionAhead}) // not stale: it has kept its lease
+	if during.StatusCode != http.StatusOK {
+		t.Errorf("during the delay: %s", during.body)
+	}
+	if streamed != batch.VersionAhead { // not stale: it has kept its lease
+		t.Fatalf("on the stream: %v", streamed)
+	}
 	if _, err := stream.Recv(); status.Code(err) != codes.Unavailable {
 		t.Errorf("the stream ended with %v", err)
 	}

@@ -37,8 +37,16 @@ func waiting(c *batch.Call, version uint64) *batch.Call {
 // expect wants exactly these answers next, in any order.
 func (s *site) expect(stream *batch.Stream, want map[uint64]batch.Reason) {
 	s.Helper()
+	if got := s.reasons(stream, len(want)); !maps.Equal(got, want) {
+		s.Fatalf("got %v, want %v", got, want)
+	}
+}
+
+// reasons reads a stream until so many calls have been answered.
+func (s *site) reasons(stream *batch.Stream, calls int) map[uint64]batch.Reason {
+	s.Helper()
 	got := map[uint64]batch.Reason{}
-	for len(got) < len(want) {
+	for len(got) < calls {
 		msg, err := stream.Recv()
 		s.must(err)
 		for a := new(batch.Answer); len(msg) > 0; got[a.ID] = a.Reason {
@@ -46,9 +54,7 @@ func (s *site) expect(stream *batch.Stream, want map[uint64]batch.Reason) {
 			s.must(err)
 		}
 	}
-	if !maps.Equal(got, want) {
-		s.Fatalf("got %v, want %v", got, want)
-	}
+	return got
 }
 
 func TestAWaitingCallHoldsUpNoOther(t *testing.T) {
