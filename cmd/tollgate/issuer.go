@@ -108,6 +108,7 @@ A subject can sign in again. Clocks may differ, so the tokens that it is issued 
 	}
 	jtis := cmd.Flags().StringArray("jti", nil, "a token's jti claim; may be repeated")
 	subjects := cmd.Flags().StringArray("subject", nil, "a sub claim, or ISSUER-ID/SUB; may be repeated")
+	// This is as for `key revoke`, where a comment says what it gains, why it is off and when to turn it on.
 	wait := cmd.Flags().Bool("wait", false, "return only when no gate can allow these tokens")
 	cmd.MarkFlagsOneRequired("jti", "subject")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

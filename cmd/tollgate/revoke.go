@@ -38,6 +38,8 @@ A list of over 20,000, or 1,000 with a tenant's token, is saved in parts. If tha
 	}
 	keys := newKeyReader(cmd)
 	file := cmd.Flags().StringP("file", "f", "", "read a KEY from each line of this file, or of standard input for -")
+	// With this, the command's return shows that the key has stopped working. It is off because that takes up to 2 s more when a gate
+	// is cut off, and the revocation holds either way. Turn it on for a stolen key. See journal/decisions/feed.md.
 	wait := cmd.Flags().Bool("wait", false, "return only when no gate can allow these keys")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		list, err := readKeyList(keys, args, *file)

@@ -30,8 +30,12 @@ func (c *cli) tenantPut() *cobra.Command {
 		Args:              exactly(1),
 		ValidArgsFunction: c.completeTenant,
 	}
+	// This spares a tenant a rule that permits, which has no measured gain. It is off so that a forgotten rule allows nothing. Turn it
+	// on for a tenant that needs only limits and forbids. No journal entry covers it; see docs/rules.md.
 	allow := cmd.Flags().Bool("allow-by-default", false, "allow what no rule forbids, instead of only what a rule permits")
 	plan := cmd.Flags().String("plan", "", "put the tenant on this plan, or with \"\" on none; nothing that it has spent is reset")
+	// This opens public routes. It is off because any stranger can then spend the tenant's limits. Turn it on for one tenant that
+	// you keep for those routes. See journal/decisions/jwts.md.
 	anonymous := cmd.Flags().Bool("anonymous", false, "decide calls with no key as this tenant; only its own permits allow them")
 	mayBeEmpty(cmd, "plan")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
