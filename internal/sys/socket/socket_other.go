@@ -18,3 +18,6 @@ func StageOf(net.Conn) Stage { return Silent }
 
 // AwaitFirstBytes does nothing here.
 func AwaitFirstBytes(net.Listener) {}
+
+// HungUp cannot tell on this system.
+func HungUp(net.Conn) bool { return false }

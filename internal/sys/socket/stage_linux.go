@@ -12,9 +12,6 @@ const fewBytes = 16
 
 // StageOf asks the kernel, so it counts bytes that no goroutine has had the time to read. It looks under any wrapper that has NetConn.
 func StageOf(c net.Conn) (stage Stage) {
-	if wrapper, ok := c.(interface{ NetConn() net.Conn }); ok {
-		return StageOf(wrapper.NetConn())
-	}
 	control(c, func(fd int) {
 		switch info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); {
 		case err != nil || info.Bytes_received < fewBytes:
@@ -27,15 +24,26 @@ func StageOf(c net.Conn) (stage Stage) {
 	return stage
 }
 
+// HungUp reports whether the peer has closed or reset the connection, even if what it sent first is still unread. It looks under wrappers too.
+func HungUp(c net.Conn) (gone bool) {
+	control(c, func(fd int) {
+		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+		gone = err == nil && (info.State == unix.BPF_TCP_CLOSE_WAIT || info.State == unix.BPF_TCP_CLOSE)
+	})
+	return gone
+}
+
 // AwaitFirstBytes has the kernel keep each new connection until its peer has sent something, or for about a second.
 // It is for a port whose callers speak first. A silent connection then costs the process nothing for that long.
 func AwaitFirstBytes(l net.Listener) {
 	control(l, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_DEFER_ACCEPT, 1) })
 }
 
-// control calls use if socket is an open socket.
+// control calls use if socket is an open socket, or wraps one.
 func control(socket any, use func(fd int)) {
-	if s, ok := socket.(syscall.Conn); ok {
+	if wrapper, ok := socket.(interface{ NetConn() net.Conn }); ok {
+		control(wrapper.NetConn(), use)
+	} else if s, ok := socket.(syscall.Conn); ok {
 		if raw, err := s.SyscallConn(); err == nil {
 			_ = raw.Control(func(fd uintptr) { use(int(fd)) })
 		}

@@ -62,7 +62,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 	turns := handshake.NewTurns()
 	for {
 		turns.Await()
-		raw, err := l.Accept()
+		raw, err := acceptAwaited(l)
 		if err != nil {
 			if ctx.Err() != nil {
 				return nil
@@ -98,6 +98,18 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 				s.refused(raw.RemoteAddr(), err)
 			}
 		})
+	}
+}
+
+// acceptAwaited returns the next connection whose dialler still waits. A node that is short of processor time would otherwise
+// spend it on hellos that have waited too long in the kernel's queue, and so keep those behind them waiting too long as well.
+func acceptAwaited(l net.Listener) (net.Conn, error) {
+	for {
+		raw, err := l.Accept()
+		if err != nil || !socket.HungUp(raw) {
+			return raw, err
+		}
+		raw.Close()
 	}
 }
 
