@@ -11,7 +11,7 @@ import (
 	"github.com/tollgate/tollgate/lab/virtual"
 )
 
-// Over the outage, the callers give up on more proposals than an outbox holds.
+// Over the outage, the callers give up on more changes than an outbox holds.
 func TestRetriesDoNotPileUpBeforeALogThatIsStuck(t *testing.T) {
 	if virtual.Runs(t, TestRetriesDoNotPileUpBeforeALogThatIsStuck) {
 		return

@@ -44,6 +44,23 @@ func TestSavedChangesOutliveRestartsAndALostDisk(t *testing.T) {
 	}
 }
 
+func TestRecentStatusKeepsUpAndWaitsForNoLock(t *testing.T) {
+	if virtual.Runs(t, TestRecentStatusKeepsUpAndWaitsForNoLock) {
+		return
+	}
+	c := newCluster(t, 3)
+	c.awaitCurrent(c.keepers...)
+	k := c.keepers[0]
+	c.save(k, 3)
+	applied := k.Status().Applied
+	time.Sleep(2 * replica.TickEvery)
+	k.do(func(*replica.Replica) {
+		if s := k.RecentStatus(); s.Applied < applied || len(s.Members) != 3 {
+			t.Errorf("two ticks after %d was applied, it says %+v", applied, s)
+		}
+	})
+}
+
 func TestAMinorityDoesNothingAndAMajorityWaitsToBeVouchedFor(t *testing.T) {
 	if virtual.Runs(t, TestAMinorityDoesNothingAndAMajorityWaitsToBeVouchedFor) {
 		return

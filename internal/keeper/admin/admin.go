@@ -69,6 +69,8 @@ type Service struct {
 	repeats repeatLimiter
 	backups *semaphore.Weighted // a place for each backup that is being sent
 
+	// editing counts the edits that have passed giveWayToLog, and are not yet answered.
+	editing atomic.Int64
 	// acknowledged is the highest version with which this keeper has answered a write. It only rises.
 	acknowledged atomic.Uint64
 
@@ -79,7 +81,7 @@ var _ tollgatev1connect.AdminServiceHandler = (*Service)(nil)
 
 // New returns the service. Call it before the log runs.
 func New(cfg Config) *Service {
-	queue := fair.NewQueue(func() int { return len(cfg.Log.Status().Members) })
+	queue := fair.NewQueue(func() int { return len(cfg.Log.RecentStatus().Members) })
 	cfg.Store.SetMeter(func(tenant string, logged time.Time, took time.Duration, revokes bool) {
 		if queue.Applied(tenant, logged, took); revokes {
 			queue.AppliedRevocation(logged, took)
@@ -218,7 +220,7 @@ func (s *Service) prove(ctx context.Context) error {
 
 // refuseIfCatchingUp sends a caller to the other keepers, if they can serve it and this one cannot yet.
 func (s *Service) refuseIfCatchingUp() error {
-	if s.Log.Status().CatchingUp {
+	if s.Log.RecentStatus().Standing != nodev1.Standing_STANDING_CURRENT && s.Log.Status().CatchingUp { // once it has caught up, it takes no lock
 		return failure(connect.CodeUnavailable, "%s has just started, and is catching up: send the request to another keeper", s.Keeper.Name)
 	}
 	return nil

@@ -19,6 +19,8 @@ const (
 	maxID = 1024
 	// maxCost bounds one edit. Every keeper and every gate applies it while revocations and leases wait.
 	maxCost = 500 * time.Millisecond
+	// crowdOfEdits is more than operators send at once by hand, and few enough that a starved keeper can work on them beside its log.
+	crowdOfEdits = 8
 )
 
 // Apply commits all of its changes or none.
@@ -54,6 +56,12 @@ func (s *Service) save(ctx context.Context, edit *nodev1.Edit) (*connect.Respons
 		}
 		return s.countRevocations(ctx, command)
 	}}
+	proven, err := s.giveWayToLog(ctx)
+	if err != nil {
+		return nil, err
+	}
+	s.editing.Add(1)
+	defer s.editing.Add(-1)
 	found, err := s.weighOnProvenState(ctx, w)
 	if err != nil {
 		return nil, err
@@ -61,7 +69,7 @@ func (s *Service) save(ctx context.Context, edit *nodev1.Edit) (*connect.Respons
 	if err := s.warnOfScopes(ctx, changes, &found); err != nil {
 		return nil, err
 	}
-	r, err := s.savedBefore(ctx, w)
+	r, err := s.savedBefore(ctx, w, proven)
 	if err != nil {
 		return nil, err
 	} else if r.Version == 0 {
@@ -83,13 +91,34 @@ func (s *Service) save(ctx context.Context, edit *nodev1.Edit) (*connect.Respons
 	return respond(&v1.ApplyResponse{Version: r.Version, Warnings: found.Warnings}, nil)
 }
 
+// giveWayToLog has an edit wait for a proof, if this keeper is not current and is working on a crowd of edits already. It reports whether it got one.
+//
+// Each edit reads the store several times before it queues. On a keeper that is short of processor time, retries would take
+// what the log needs to answer them. A named token waits for the same proof in identify, so this is for root and for ID tokens.
+func (s *Service) giveWayToLog(ctx context.Context) (proven bool, _ error) {
+	if s.editing.Load() < crowdOfEdits || s.isCurrent() {
+		return false, nil
+	}
+	if err := s.refuseIfCatchingUp(); err != nil {
+		return false, err
+	}
+	if s.prove(ctx) != nil {
+		return false, s.errUnknown()
+	}
+	return true, nil
+}
+
 // savedBefore answers the repeat of a small edit that is known to be saved. If repeats went through the log, clients who try again
 // sooner than a slow log answers would keep it slow, and never hear. A large one takes its turn, which bounds what its sender costs us.
 //
 // The version is zero if the edit must go through the log. The answer waits for a proof, so a keeper that is cut off acknowledges nothing.
-func (s *Service) savedBefore(ctx context.Context, w *write) (store.Result, error) {
-	if w.cost >= largeCost || s.confirmedAt(w) == 0 {
+// proven says that the request has had one since it came.
+func (s *Service) savedBefore(ctx context.Context, w *write, proven bool) (store.Result, error) {
+	if w.cost >= largeCost {
 		return store.Result{}, nil
+	}
+	if version := s.confirmedAt(w); version == 0 || proven {
+		return store.Result{Version: version}, nil
 	}
 	if s.prove(ctx) != nil {
 		return store.Result{}, s.errUnknown()

@@ -1,6 +1,8 @@
 package admin
 
 import (
+	"slices"
+
 	v1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/keeper/store"
 )
@@ -11,6 +13,9 @@ import (
 // for ever, so the key then never works for its real owner. Putting a revoked key must succeed, or a file of
 // keys could not be applied again. So the operator is told, and can hand out another key.
 func (s *Service) warnOfRevoked(changes []*v1.Change, version uint64, warn func(format string, args ...any)) {
+	if !slices.ContainsFunc(changes, func(c *v1.Change) bool { return c.GetPutKey() != nil }) {
+		return
+	}
 	_ = s.read(func(v *store.View) { // the edit is saved, whatever the disk says now
 		for i, c := range changes {
 			id, ok := store.ParseID(c.GetPutKey().GetId())

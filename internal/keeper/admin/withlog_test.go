@@ -39,6 +39,19 @@ func withLog(t *testing.T) (*Service, func(*nodev1.Command)) { return withLogFro
 
 // withLogFrom is withLog for a cluster that is restored from a backup, unless that is nil.
 func withLogFrom(t *testing.T, backup io.Reader) (*Service, func(*nodev1.Command)) {
+	s, run := withIdleLog(t, backup)
+	run()
+	return s, func(c *nodev1.Command) {
+		c.Author = &nodev1.Author{Actor: "root"}
+		payload, _ := proto.Marshal(c)
+		if _, err := s.resultOf(s.Log.Propose(t.Context(), payload)); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+// withIdleLog returns such a service before its log runs. run starts that, and waits for its first proof.
+func withIdleLog(t *testing.T, backup io.Reader) (_ *Service, run func()) {
 	check := func(err error) {
 		t.Helper()
 		if err != nil {
@@ -64,17 +77,13 @@ func withLogFrom(t *testing.T, backup io.Reader) (*Service, func(*nodev1.Command
 	check(err)
 	s := New(Config{Keeper: config.Keeper{AdminTokenSHA256: config.HashToken("root")}, Store: state, Log: log, Clock: now, Metrics: prometheus.NewRegistry()})
 	var running sync.WaitGroup
-	running.Go(func() { log.Run(t.Context()) })
 	t.Cleanup(func() {
 		running.Wait()
 		state.Close()
 	})
-	check(log.Prove(t.Context()))
-	return s, func(c *nodev1.Command) {
-		c.Author = &nodev1.Author{Actor: "root"}
-		payload, _ := proto.Marshal(c)
-		_, err := s.resultOf(log.Propose(t.Context(), payload))
-		check(err)
+	return s, func() {
+		running.Go(func() { log.Run(t.Context()) })
+		check(log.Prove(t.Context()))
 	}
 }
 
