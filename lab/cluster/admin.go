@@ -54,7 +54,7 @@ func (c *Cluster) Leader(ctx context.Context) (string, error) {
 	case name := <-found:
 		return name, nil
 	case <-ctx.Done():
-		return "", fmt.Errorf("no keeper leads (are most regions up?): %w", ctx.Err())
+		return "", fmt.Errorf("no keeper both leads and has a recent proof (are most regions up, with processor time to spare?): %w", ctx.Err())
 	}
 }
 
