@@ -55,3 +55,26 @@ The gate's upload stays whole with either `EnableFullDuplex` or `Connection: clo
 | `TestRandomKeysAreTaken` (new) | Too small a sample: see [the import's page](../bugs/import-guessable-keys.md#real-keys-that-were-refused). |
 
 With its fix taken out, the new test failed for each of: a heading as a key, a key that moves, a file in Latin-1, and a flag given twice.
+
+## The last changes, and the readers' own
+
+The reader of these wrote none of them. Every verdict is by reading: no test was run and no bug was planted. A mend that is named here had not been made when it was written.
+
+| Change | Verdict |
+|---|---|
+| `TestADrainAnswersWhatIsInFlight` is skipped if an answer is `stale` after 1.4 s of stalls | **Too loose.** The stall is long enough, since the count leaves out 0.1 s of each. But one `stale` skips the checks of the other two answers, so it would hide an allow of a call that asked for a future version. Each answer should be judged by itself, and only its own `stale` excused. |
+| `shadow.txtar` waits up to a minute for its last count | **Too loose.** A count that lacks a silent gate comes with a warning, and is no wrong answer. But the wait also passes over a wrong count with no warning. It should ask again only after that warning. |
+| The command times a try by the time that it was awake | No test changed. The whole call's limit is still on the plain clock. |
+| A run that breaks only "local" is void if the floor's median is 50 ms | **Too loose in two ways,** though any other broken promise, a crash or a stuck keeper still fails. A missed bar, or no decided call, is voided with it: "local" should be the run's only failure. And the floor is timed from when a call was due, and "local" from when it was sent, so a generator that lags can void a gate that really waits. Both should be timed from the sending. |
+| Half of the room for clusters waits for idle cores | As strict. No test's own load, faults or limits changed, though tests meet less contention by chance. |
+| A stepped clock no longer excuses a crash, a race, "saved", "forward" or "revoked" | Stricter. **It still excuses keepers that took no change** for three minutes, which are timed by the monotonic clock. That should fail too. |
+| `quota_unavailable` in `want` and `every`; 1 s in `TestClientsLeaveASilentGateAndComeBack`; `TestSendersDoNotInterleave` on the real clock; the upload of 1 MB | Each is stricter than what it replaced. |
+| The lab's `Repeat`, and `TestRepeatsComeAllAtOnce` | Stricter than the last release's: the same flood, times and rule, and then a new change at every keeper. |
+| The long stall's old timing, and its control on eight seeds | The long stall is as it was. The control takes any count above 0 where a change is unsealed, as on seed 0. That is [V1](../bugs/loosened-limits.md), which has its own test, and every other case still needs 48. Accepted. |
+| Three tests of two starts run in format 8 too; a doubled `virtual.Runs` is gone | Stricter, with the same assertions; and no change. |
+| A squall sends no farewell; `note` allows for a limit that is not made | As strict. A squall's gates had closed by then, and so sent none. `note` only tells a failure's story. |
+| `quotasim` builds its own farewell | As strict as before, but today's gates send none. Simulations that go on to `Close` get both, so they could miss a last deposit that fails to say it. Only those that never close should send it. |
+| `TestAnHeirThatCannotYetOpenAWindow…` also stops the heir; two more JWTs for each way to ask | More cases, with the same assertions. |
+| JWTs and keyless calls through each proxy (new) | **Too loose.** `decided` asks again after any 503, with no stall measured and nothing counted, even for a call with no token. Only `overloaded`, for a JWT, needs that. |
+| The console's test revokes `main/alice` in place of `alice` | The token must still be refused, but **a plain subject is no longer tried** in the console. It should try both. |
+| `TestTheDocumentedExamplesAreValid` reads the package's README | As strict. All four examples moved there, and none is left in the old page. |
