@@ -61,6 +61,8 @@ func printShadowRule(r *tollgatev1.ShadowRule) {
 	}
 	if r.CompleteSince != nil {
 		effect += "; counted in full since " + when(r.CompleteSince)
+	} else {
+		effect += "; not every gate was counted, so ask again"
 	}
 	fmt.Printf("%s/%s %s\n%s\n", cmp.Or(r.Rule.Tenant, manifest.Everyone), visible(r.Rule.Id), effect, indent("    ", r.Rule.Cedar))
 	if r.Unjudged > 0 {

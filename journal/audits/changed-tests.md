@@ -78,3 +78,7 @@ The reader of these wrote none of them. Every verdict is by reading: no test was
 | JWTs and keyless calls through each proxy (new) | **Too loose.** `decided` asks again after any 503, with no stall measured and nothing counted, even for a call with no token. Only `overloaded`, for a JWT, needs that. |
 | The console's test revokes `main/alice` in place of `alice` | The token must still be refused, but **a plain subject is no longer tried** in the console. It should try both. |
 | `TestTheDocumentedExamplesAreValid` reads the package's README | As strict. All four examples moved there, and none is left in the old page. |
+
+**Mended after that reading.** The test of a drain excuses each `stale` by itself. A starved run is void only if "local" is its one failure, and by the floor's time from the send. The script of shadow rules waits only for a count that is whole.
+That showed that a tenant was not told when a count lacked a gate, and it now is. A keeper that takes no change is never excused. The saved failure of the inbox's test passes, with 100,000 more draws, so we take it for a planted bug's, and deleted it.
+**Not mended:** `decided` still retries any 503, the console's test no longer tries a plain subject, and `quotasim` still sends a farewell.

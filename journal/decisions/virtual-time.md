@@ -58,4 +58,4 @@ It now reads the wall clock and the free disk every 10 ms, from before the clust
 If such a run breaks a promise again and is not void, the bug is ours.
 
 With a load average of 200 on 32 cores, one run of the suite failed one test: `plans` broke "local", while a server that does nothing answered under 40% of its calls in time. A run that breaks only that promise,
-while the floor's median is itself as long as a trip to another region, is now void too. Any other broken promise or crash still fails it.
+while most of the floor's own calls took as long as a trip to another region, is now void too. Any other broken promise or crash still fails it.

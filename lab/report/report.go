@@ -278,18 +278,10 @@ func (r *run) judge() {
 	for _, machine := range r.Machines {
 		r.Void = append(r.Void, machine.Faults()...)
 	}
-	if r.starved() {
-		r.Void = append(r.Void, fmt.Sprintf("the machine was starved: a server that does nothing had a median of %s, so no wait can be laid to another region", r.Text("floor.p50")))
+	if onlyLocal := len(r.Failures) == 1 && slices.Contains(verdict.Broken(), verify.Local); onlyLocal && r.floor != nil && r.floor.mostlySlow() {
+		r.Void = append(r.Void, "the machine was starved: a server that does nothing mostly took as long as a trip to another region, so no gate can be blamed for that")
 	}
 	r.Passed = len(r.Failures) == 0 && len(r.Void) == 0
-}
-
-// starved reports whether the run's only fault is that gates were as slow as a trip to another region, when the floor was too.
-func (r *run) starved() bool {
-	const trip = 0.050
-	onlyLocal := slices.Equal(r.Input.Verdict.Broken(), []verify.Promise{verify.Local})
-	otherFailure := r.Crashes != nil || slices.ContainsFunc(r.Processes, func(p Process) bool { return len(p.Silent) > 0 })
-	return onlyLocal && !otherFailure && r.Figures["floor.p50"].Value >= trip
 }
 
 // Voided is an error that says why the run is void, or nil if it is not.

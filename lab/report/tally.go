@@ -111,6 +111,7 @@ type tally struct {
 	byGroup  [][]cell
 	reasons  [record.Other + 1]int64
 	unsent   int64
+	slow     int64      // calls that were sent, and had no answer within a trip to another region
 	refusals []refusals // by group
 }
 
@@ -177,6 +178,9 @@ func (t *tally) add(c *record.Call, region int, at int64, group int) {
 	if kindOf(c.Status) >= limit {
 		t.refusals[group][at/tenth] = true
 	}
+	if c.Sent != 0 && (c.Status == 0 || c.Answered-c.Sent >= trip) {
+		t.slow++
+	}
 	if c.Status != 0 {
 		t.reasons[min(c.Reason, record.Other)]++
 	} else if c.Sent == 0 {
@@ -200,6 +204,15 @@ func (t *tally) merge(other *tally) {
 		maps.Copy(t.refusals[group], tenths)
 	}
 	t.unsent += other.unsent
+	t.slow += other.slow
+}
+
+// trip is the latency from which the verifier takes a call to have waited for another region.
+const trip = int64(50 * time.Millisecond)
+
+func (t *tally) mostlySlow() bool {
+	all := sum(t.byRegion())
+	return all.latencies != nil && 2*t.slow > all.TotalCount()-t.unsent
 }
 
 func sum(cells []cell) (total cell) {

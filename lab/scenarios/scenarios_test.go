@@ -21,7 +21,7 @@ import (
 var (
 	voidRun = regexp.MustCompile(`the run is void: the machine(?:'s clock| was starved).*`)
 	// beyondExcuse matches what no step of the clock explains: a crash, and a broken promise that does not go by the wall clock.
-	beyondExcuse = regexp.MustCompile(fmt.Sprintf(`ended by itself|WARNING: DATA RACE|the promise (%q|%q|%q) was broken`, verify.Saved, verify.Forward, verify.Revoked))
+	beyondExcuse = regexp.MustCompile(fmt.Sprintf(`ended by itself|WARNING: DATA RACE|still took no change|the promise (%q|%q|%q) was broken`, verify.Saved, verify.Forward, verify.Revoked))
 )
 
 // lab runs tollgate-lab, and fails the test unless it exits 0, or had no verdict because the machine's clock was stepped or its cores were starved.

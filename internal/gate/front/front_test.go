@@ -161,22 +161,25 @@ func TestADrainAnswersWhatIsInFlight(t *testing.T) {
 	go s.stopGate()
 	s.eventually("it drains", func() bool { return s.get("/readyz").body == "draining\n" })
 	during, streamed := s.check(), s.reasons(stream, 1)[1]
-	const costsALease = 1400 * time.Millisecond
-	refused := during.Header.Get("Tollgate-Reason") == "stale" || streamed == batch.Stale
-	if refused && stalled() >= costsALease {
-		t.Skipf("EXCUSED: a stall of %v cost the gate its lease", stalled())
-	}
-	if during.StatusCode != http.StatusOK {
-		t.Errorf("during the delay: %s", during.body)
-	}
-	if streamed != batch.VersionAhead { // not stale: it has kept its lease
-		t.Fatalf("on the stream: %v", streamed)
-	}
 	if _, err := stream.Recv(); status.Code(err) != codes.Unavailable {
 		t.Errorf("the stream ended with %v", err)
 	}
-	if got := <-slow; got.Header.Get("Tollgate-Reason") != "version_ahead" {
-		t.Errorf("in flight: %s", got.body)
+	inFlight := <-slow
+	excused := func(stale bool) bool {
+		const costsALease = 1400 * time.Millisecond
+		if stale = stale && stalled() >= costsALease; stale {
+			t.Logf("EXCUSED: a stall of %v cost the gate its lease", stalled())
+		}
+		return stale
+	}
+	if during.StatusCode != http.StatusOK && !excused(during.Header.Get("Tollgate-Reason") == "stale") {
+		t.Errorf("during the delay: %s", during.body)
+	}
+	if streamed != batch.VersionAhead && !excused(streamed == batch.Stale) { // it must have kept its lease
+		t.Errorf("on the stream: %v", streamed)
+	}
+	if reason := inFlight.Header.Get("Tollgate-Reason"); reason != "version_ahead" && !excused(reason == "stale") {
+		t.Errorf("in flight: %s", inFlight.body)
 	}
 }
 
