@@ -1,6 +1,6 @@
 # L14: retries piled up before a starved log, and kept it down after they had stopped
 
-**Fixed in format 9, for every kind of change, though one run under the race detector still did not recover,** as [the last section](#the-fix-that-stands) tells. That replaced the wait for room which the sections before it describe. It was found through a fault of the lab's own, which is fixed too.
+**Mostly fixed.** In format 9 [retries cannot pile up in the log](#the-fix-that-stands). Two more causes, [stale handshakes and the cost of each retry](#links-that-stayed-down-and-retries-that-starved-the-log), are mended in every format. Keepers with almost no spare processor time can still answer nothing, which is a known issue. The first fix replaced the wait for room that the early sections describe. It was found through a fault of the lab's own, which is fixed too.
 
 **Found by** failures of `TestAShortMixOfFaults/harsh`.
 
@@ -78,7 +78,7 @@ With three from its start, two runs of four found no leader to pause, and ended 
 So most of those 32 s is what so slow a cluster takes over 1,000 changes anyway. Two earlier forms of the fix took 16 s and 43 s. Leaders are still deposed once or twice on the way.
 
 **With the proof added, one run did not recover.** The last row took 12 s, but in the first only 4 were answered in 60 s. That cluster also took twice as long to start, before any caller came, and its gates used twice the processor time.
-So its three cores may have been too few for the idle cluster. We have not shown that, and the proof may be the cause.
+So its three cores may have been too few for the idle cluster. The next section looks into it.
 
 **A wrong guess.** We first counted only proposals that were not yet committed. But where the state is the slow part, they are committed at once and pile up behind it. The plot `retries` of the simulation has that case.
 There a revocation is saved within 8 s of the flood's end in 40 seeds of 40, and without the first two parts in none within 10 s.
@@ -86,3 +86,36 @@ There a revocation is saved within 8 s of the flood's end in 40 seeds of 40, and
 **What is left.** What callers send in the first 4 s of a spell is not held back, though the queue before the log bounds it. Until `upgrade finish`, only the last two parts apply.
 
 **Tests.** That plot, `outbox_test.go` in `replica`, and `clog_test.go` in `keeper`. Every plot now fails if the log passes over a proposal that was not abandoned.
+
+## Links that stayed down, and retries that starved the log
+
+**The proof was not the cause.** We ran the first row of that table again, with and without the proof, two clusters at a time on three cores each. The machine was busy throughout.
+Each cell gives how many of the 1,000 callers were answered once the three cores were back. Then it gives how long after the flood's end every keeper had saved a new change.
+
+| Load average | Without the proof | With it | With the fixes below |
+|---|---|---|---|
+| 245 to 270 | 0 in 40 s, when our own program crashed | 0 in 55 s, likewise | |
+| 280 to 325 | | 0 in 30 s; not in 40 s. Two runs | |
+| 100 to 140 | All in 43 s; 3 s | 505 in 60 s; 23 s | |
+| 110 to 125 | 116 in 60 s; 35 s | | All in 41 s; 2 s |
+| 105 to 120 | | | All in 40 s; 2 s. All in 34 s; 1 s |
+
+So both builds can stay stuck. These runs are too few to show whether the proof adds a little. The fixes were not run at a load of 250.
+
+**The first cause was stale hellos.** Over half a minute after the flood had ended, 400 to 1,400 connections waited in the kernel's queue at each keeper's port. A dialler gives up after 1.5 s and dials again, on 45 lanes.
+A starved keeper accepted more slowly than that, so each hello that it reached was long abandoned, and still cost a key exchange and a signature. The lab's proxies held two descriptors for each, and ran out.
+A server now asks the kernel whether the dialler has hung up, and if so closes the connection unread (`acceptAwaited`). That works only on Linux.
+
+**The second was the retries' own cost.** Before it queues, a revocation opens five views of the store, which was half of the keepers' time in Go code. It also took the log's lock twice, and one dump had 157 requests waiting there beside the peers' messages.
+Requests now read the status of the last tick. And a keeper that is not current works on only eight edits, while the rest wait for a proof (`giveWayToLog`). Named tokens always waited for that proof, so this changes only root and ID tokens.
+**The cost** is that a ninth such edit at such a keeper, even a revocation, does not reach the log until the keeper has a proof.
+
+| What was tried, at a load of 100 to 125 | Result |
+|---|---|
+| Closing abandoned hellos, and the status without the lock | The lab's descriptors fell from 4,000 to 1,400 within 15 s. But nobody was answered in 60 s, and no change was saved everywhere in the 40 s after. |
+| Those, and up to 8 s for a handshake after a timeout | The same, so we left it out, as [before](k10-cold-start.md). |
+| The first two, and the wait for a proof | The last column above. We did not run that wait alone. |
+
+**A wrong guess.** We first took whether the keeper is catching up from the last tick too. One that had just started then held edits that it should have refused, which `TestAKeeperThatIsCatchingUpRefusesAtOnce` caught.
+
+**Tests.** `TestHellosWhoseDiallersHaveGoneCostNoHandshake` and `TestAKeeperThatIsNotCurrentWorksOnFewEditsAndLosesNone` each fail without their fix.
