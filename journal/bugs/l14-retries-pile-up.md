@@ -119,3 +119,19 @@ Requests now read the status of the last tick. And a keeper that is not current 
 **A wrong guess.** We first took whether the keeper is catching up from the last tick too. One that had just started then held edits that it should have refused, which `TestAKeeperThatIsCatchingUpRefusesAtOnce` caught.
 
 **Tests.** `TestHellosWhoseDiallersHaveGoneCostNoHandshake` and `TestAKeeperThatIsNotCurrentWorksOnFewEditsAndLosesNone` each fail without their fix.
+
+### The scenario on overloaded cores
+
+We ran the command of `TestAShortMixOfFaults/harsh` with the race detector, several at once on eight cores, with these fixes and with all 1,000 repeats at once. Two at once is the proportion of the eight on 32 cores that first failed.
+A run passes only if every keeper answers repeats after the last repair, and then saves a new change. We did not run it without the fixes.
+
+| At once | Load average at the end | Result |
+|---|---|---|
+| Two, in three rounds | 89, 121, 105 | All six passed, in 109 to 118 s. In the first round the lab asked no proof of the leader that it was to pause. |
+| Two, beside a build and other tests | 160 to 170 | Both ended at the fault of 45 s, with "no keeper leads". |
+| Three, beside a build and other tests | 110 to 125 | **All three failed.** Leaders lost their majorities, links stayed down for minutes after the last repair, and the lab ran out of descriptors. |
+
+In the second row the logs show a leader. The lab takes only one that also has a proof under 2 s old, and its message now says so.
+
+**What is left.** The third row had under 2.7 cores for a cluster that takes 3.7 with its lab. We did not see what held the descriptors, or whether those keepers would have recovered with more cores.
+Nothing bounds how many handshakes a node begins at once as it dials again, which is what we would try next.
