@@ -135,3 +135,6 @@ In the second row the logs show a leader. The lab takes only one that also has a
 
 **What is left.** The third row had under 2.7 cores for a cluster that takes 3.7 with its lab. We did not see what held the descriptors, or whether those keepers would have recovered with more cores.
 Nothing bounds how many handshakes a node begins at once as it dials again, which is what we would try next.
+
+**Four seeds of the simulation miss their bar.** Of 20,000 fresh seeds, from 70000000, all passed but four of the plot `retries`: 70003233, 70010403, 70014468 and 70018803. In each a revocation that was sent just after the flood took
+11 or 12 s, against 10. The log was not stuck. In the one that we read, the keeper was still applying 445 committed entries. We left the bar alone and tried no fix. `TestARevocationIsSavedSoonAfterAnyFloodOfRetries` is expected to fail on them.
