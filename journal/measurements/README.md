@@ -20,3 +20,4 @@ These pages only record runs. [Performance](../../docs/performance.md) has the l
 | [performance-until-c367350c](performance-until-c367350c.md) | Benchmarks up to c367350c |
 | [changes-of-format-8](changes-of-format-8.md) | Each change of behaviour and protocol that came with format 8, and its cost |
 | [format-9-first-fixes](format-9-first-fixes.md) | What the first changes of format 9 cost in speed |
+| [format-9-first-checks](format-9-first-checks.md) | The long checks, on the first changes of format 9 |
