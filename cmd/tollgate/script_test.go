@@ -109,8 +109,12 @@ func check(ts *testscript.TestScript, _ bool, args []string) {
 		args, end = args[1:], end.Add(10*time.Second)
 	}
 	said := regexp.MustCompile(`(?:saved at version |"version":")(\d+)`)
-	if m := said.FindStringSubmatch(ts.ReadFile("stdout") + ts.ReadFile("stderr")); m != nil {
-		ts.Setenv("VERSION", m[1])
+	var latest uint64 // an undo's JSON names the version that it undid before its own
+	for _, m := range said.FindAllStringSubmatch(ts.ReadFile("stdout")+ts.ReadFile("stderr"), -1) {
+		version, err := strconv.ParseUint(m[1], 10, 64)
+		ts.Check(err)
+		latest = max(latest, version)
+		ts.Setenv("VERSION", fmt.Sprint(latest))
 	}
 	request, err := http.NewRequest(http.MethodGet, ts.Getenv("GATE")+"/v1/check", nil)
 	ts.Check(err)
