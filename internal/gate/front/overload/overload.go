@@ -1,0 +1,106 @@
+// Package overload chooses the calls that a gate refuses when it is offered more than it can decide.
+//
+// A queue is bounded by time. Once calls have been waiting for a while, one that has waited too long is refused before it is
+// decoded, which makes room for the rest. A tenant that sends a large part of all calls may wait less than the others.
+// So if refusing its flood is enough, the queue never grows long enough to cost anybody else a call.
+//
+// A burst or a stall is not overload. As in CoDel, only a queue that will not go away is.
+// journal/decisions/shedding.md has the figures.
+package overload
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/tollgate/tollgate/internal/policy"
+)
+
+// A rank says how soon a tenant's calls are shed.
+type rank int
+
+const (
+	flooding rank = iota // it sends half of all calls
+	heavy                // it sends an eighth
+	ordinary
+	ranks
+)
+
+// patience has, for each rank, how long a call may wait, and for how long waits must have been longer before any is shed.
+var patience = [ranks]struct{ wait, standing time.Duration }{
+	flooding: {10 * time.Millisecond, 20 * time.Millisecond},
+	heavy:    {20 * time.Millisecond, 60 * time.Millisecond},
+	ordinary: {30 * time.Millisecond, 100 * time.Millisecond},
+}
+
+const (
+	// longestStep is the most that the time between two turns counts for, so that a stall is not taken for a standing queue.
+	longestStep = 10 * time.Millisecond
+	// sampleEvery is the mean number of calls for each that is counted towards its tenant's rank.
+	sampleEvery = 8
+	// keptForOrdinary is how many of the decisions that refusals have earned only an ordinary call may take.
+	keptForOrdinary = 32
+)
+
+// A Shedder belongs to one goroutine that takes calls from a queue, and must last from turn to turn. It does no I/O.
+//
+//	pressed := s.Begin(waited, now)
+//	for each call:
+//		if pressed && s.Sheds(credential) { refuse it; continue }
+//		decide it
+//		if pressed { s.Learn(credential, verdict) }
+type Shedder struct {
+	Tenants *Tenants // the listener's
+	// RefusalsPerDecision is how many refusals cost the listener as much as one decision. So many earn a decision,
+	// however late: under any flood half of the time goes to deciding, and flow control holds back the rest.
+	RefusalsPerDecision int
+
+	began    time.Duration        // the last turn
+	stood    [ranks]time.Duration // for how long waits have been too long
+	late     [ranks]bool          // this turn's calls are to be shed
+	busiest  *busiest             // as this turn began
+	earned   int                  // refusals that no decision has followed
+	unranked int                  // calls until the next sample
+}
+
+// Begin starts a turn, whose calls have waited so long. If it returns false, the turn needs neither Sheds nor Learn.
+func (s *Shedder) Begin(waited, now time.Duration) (pressed bool) {
+	step := min(now-s.began, longestStep)
+	s.began = now
+	for r, p := range patience {
+		if waited > p.wait {
+			s.stood[r] += step
+		} else {
+			s.stood[r] = max(min(s.stood[r], 2*p.standing)-step, 0) // shedding keeps waits near the bound, so one short wait does not end it
+		}
+		s.late[r] = waited > p.wait && s.stood[r] > p.standing
+	}
+	if waited < patience[flooding].wait/2 && s.stood[flooding] == 0 {
+		s.stood, s.earned = [ranks]time.Duration{}, 0
+		return false
+	}
+	s.busiest = s.Tenants.busiest.Load()
+	return true
+}
+
+// Sheds reports whether to refuse a call. Its credential may be in any form, such as a whole Authorization header,
+// as long as Learn is given the same.
+func (s *Shedder) Sheds(credential []byte) bool {
+	tenant := s.Tenants.of(credential)
+	if s.unranked--; s.unranked < 0 {
+		s.unranked = rand.IntN(2*sampleEvery - 1) // a fixed stride could keep missing a tenant
+		s.Tenants.sample(tenant)
+	}
+	r, price := s.busiest.rankOf(tenant), s.RefusalsPerDecision
+	if r != ordinary {
+		price *= keptForOrdinary
+	}
+	if s.late[r] && s.earned < price {
+		s.earned++
+		return true
+	}
+	s.earned = max(s.earned-s.RefusalsPerDecision, 0)
+	return false
+}
+
+// Learn notes whose credential a call that was decided had.
+func (s *Shedder) Learn(credential []byte, v *policy.Verdict) { s.Tenants.learn(credential, v) }
