@@ -40,7 +40,9 @@ func TestProxiesShowTheGateWhatItReadsAndNoFacts(t *testing.T) {
 	eachProxy(t, func(w world, s shipped) {
 		shown := make(chan http.Header, 10)
 		p := s.between(w, func(rw http.ResponseWriter, r *http.Request) {
-			if strings.HasPrefix(r.Header.Get("X-Forwarded-Uri"), "/shown") {
+			if r.URL.Path == "/nginx/empty-credential" {
+				rw.WriteHeader(http.StatusNotFound)
+			} else if strings.HasPrefix(r.Header.Get("X-Forwarded-Uri"), "/shown") {
 				shown <- r.Header
 			}
 			allowAcme(rw, r)
@@ -49,7 +51,7 @@ func TestProxiesShowTheGateWhatItReadsAndNoFacts(t *testing.T) {
 		long, uri := strings.Repeat("j", jwtSize), "/shown?"+strings.Repeat("q", 1000)
 		empty := call{}.with("Authorization", "").with("X-Api-Key", "") // which is not the same as none
 		if strings.HasPrefix(s.name, "nginx") {
-			empty = call{} // it cannot tell them apart
+			empty = call{} // it needs a real gate to tell them apart, as in TestProxies
 		}
 		for _, read := range []call{
 			{}, empty, call{}.with("Authorization", "Digest d"), as(long), call{}.with("X-Api-Key", long[:256]).with("Tollgate-Session", long[:200]),

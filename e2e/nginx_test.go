@@ -14,6 +14,10 @@ func TestNginxGivesALiveGatesReasonThoughAnotherIsDown(t *testing.T) {
 	t.Parallel()
 	w := world{T: t}
 	ahead := w.standIn(func(rw http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/nginx/empty-credential" {
+			rw.WriteHeader(http.StatusNotFound)
+			return
+		}
 		body, _ := io.ReadAll(r.Body)
 		if got := r.Method + " " + r.RequestURI + " " + string(body); got != "GET /v1/check " && got != "POST /v1/sessions {}" || r.URL.Path == "/v1/check" && r.Header.Get("Tollgate-Amount") != "" {
 			t.Errorf("the gate got %s with %v", got, r.Header)

@@ -20,7 +20,7 @@ func (w world) callersThrough(proxies map[string]proxy) {
 		putIssuer("idp", "jwks", jwttest.Set(signers...)), revokeJWT("idp", "jti", "stolen"))
 	all := map[string]func(world){}
 	for server, p := range proxies {
-		all[server+"/anonymous"] = func(w world) { proxy{w, p.address, p.log}.anonymous(server) }
+		all[server+"/anonymous"] = func(w world) { proxy{w, p.address, p.log}.anonymous() }
 		all[server+"/JWTs"] = func(w world) {
 			proxy{w, p.address, p.log}.jwts(claims("idp", tenant, "alice").With("jti", server), signers)
 		}
@@ -41,12 +41,14 @@ func (p proxy) decided(method, target string, c call) (a answer) {
 	return a
 }
 
-func (p proxy) anonymous(server string) {
+func (p proxy) anonymous() {
 	forged := call{}.with("Tollgate-Tenant", "forged").with("Tollgate-Key-Id", "forged").with("Tollgate-Scopes", "forged")
 	a := p.want(p.decided("GET", "/docs", forged), allow)
 	if e, _ := reached(a); e.Header.Get("Tollgate-Tenant") != "public" || e.Header.Get("Tollgate-Key-Id")+e.Header.Get("Tollgate-Scopes") != "" {
 		p.Errorf("the API got %v", e)
 	}
+	large := strings.Repeat("v", 18_000)
+	p.want(p.decided("GET", "/docs", call{}.with("X-Claims", large)), allow)
 	p.want(p.decided("GET", "/v1/charges", call{}), "no_rule")
 	p.want(p.decided("GET", "/docs", call{}.with("Tollgate-Session", "tgs_wrong")), "session_invalid")
 	p.want(p.decided("POST", "/tollgate/sessions", call{}), "key_unknown")
@@ -54,11 +56,8 @@ func (p proxy) anonymous(server string) {
 	for _, value := range []string{"Bearer", "Bearer wrong", "Bearer eyJ.a.b", "Digest x", "Basic !!!", "Basic Og==", "wrong", "0", ",", `""`} {
 		bad = append(bad, call{}.with("Authorization", value))
 	}
-	twice := []call{call{}.with("Authorization", "", "Bearer wrong")}
-	if !strings.HasPrefix(server, "nginx") { // which cannot tell an empty header from none, and in 1.22 reads only a key header's first line
-		twice = append(twice, call{}.with("X-Api-Key", "", "wrong"))
-		bad = append(bad, call{}.with("Authorization", ""), call{}.with("X-Api-Key", ""))
-	}
+	bad = append(bad, call{}.with("Authorization", ""), call{}.with("X-Api-Key", ""), call{}.with("Authorization", "").with("Cookie", large))
+	twice := []call{call{}.with("Authorization", "", "Bearer wrong"), call{}.with("X-Api-Key", "", "wrong")}
 	for _, c := range bad {
 		if a := p.decided("GET", "/docs", c); a.verdict != "key_unknown" {
 			p.Errorf("%v got %v", c, a)

@@ -18,6 +18,19 @@ ForwardAuth can give an allow's headers only to the API. A plugin of 30 lines mo
 nginx runs `auth_request` again after an internal redirect, and charged such a call twice. The check's location now returns at once if a gate was asked before. That would empty the variables, so each is set to itself followed by the gate's header, one of which is always empty.
 A recent nginx keeps connections to an upstream by default, and `keepalive 0` does not load in 1.22. `keepalive_requests 1` works in both.
 
+## nginx and an empty key
+
+`$http_authorization` is the same for an empty header and for none, in `if`, `map` and `proxy_set_header`. So an empty key was anonymous, where it should get 401.
+
+| Option | |
+|---|---|
+| A module that sees the difference | SSI's `echo` does, but a check has no body. Perl and njs are not in every build. We tried neither. |
+| Pass the client's headers on with the check | A gate would believe the client's facts. |
+| The same, to a path at which the gate believes only the key | That needs a second copy of the check's headers, from which an operator's facts would be missing. |
+| **For a call with no key, first show a gate the headers, and decide nothing** | Chosen. It costs those calls a round trip. An older gate answers 404, which also means "none". |
+
+A gate reads 16 KiB of headers. With more, apart from cookies, the call is taken to have no key, since otherwise honest anonymous calls would fail.
+
 ## Envoy
 
 | Setting | What its API says | Now |
