@@ -59,6 +59,14 @@ func TestGateKnowsNeitherRaftNorPebble(t *testing.T) {
 		"go.etcd.io/raft", "github.com/cockroachdb/pebble", "internal/replog", "internal/keeper")
 }
 
+// The gate's limiter knows nothing of checks or usage. The rest of the gate only charges the table, and moves no units.
+func TestOnlyTheLimiterWiresAGatesQuota(t *testing.T) {
+	direct := imports(t, ".Imports")
+	forbid(t, direct, []string{"internal/gate/limiter"}, "=internal/gate", "internal/gate/reporter", "internal/usage")
+	delete(direct, "internal/gate/limiter")
+	forbid(t, direct, []string{"internal/gate"}, "internal/quota/holder", "internal/quota/custody", "internal/quota/broker", "internal/wire/brokerlink")
+}
+
 // Running nodes know nothing of the formats in which they do not run.
 func TestOnlyTheCommandImportsMigration(t *testing.T) {
 	deps := imports(t, ".Deps")

@@ -48,7 +48,7 @@ func (g *Gate) CheckAll(b *Batch, now clock.Instant) clock.Instant {
 			b.accounts = append(b.accounts, l.Account)
 		}
 	}
-	g.quota.table.Prefetch(b.accounts)
+	g.quota.Table().Prefetch(b.accounts)
 	for _, c := range b.Checks {
 		if tally := g.tallies.of(&b.Checks[0].Answer); c.Answer.tally != tally {
 			c.Answer.tally = tally

@@ -2,7 +2,6 @@ package gate
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/tollgate/tollgate/api/batch"
@@ -21,7 +20,7 @@ func TestAnAnswerGivesTheLimitOfItsOwnVersion(t *testing.T) {
 		b.must(b.update(&nodev1.Update{
 			Version: 11, LimitAccounts: []uint32{1}, Changes: []*tollgatev1.Change{{Kind: &tollgatev1.Change_PutLimit{PutLimit: limit}}},
 		}))
-		table, at := b.quota.table, ledger.TimeOf(b.Now().Wall)
+		table, at := b.quota.Table(), ledger.TimeOf(b.Now().Wall)
 		raised := &nodev1.AccountRow{Id: 1, Epoch: 1, Seconds: 10, Limit: 5000, Cost: 1, Grain: 1}
 		table.Apply(&nodev1.LedgerUpdate{Epoch: &nodev1.EpochRow{Epoch: 1}, Accounts: []*nodev1.AccountRow{raised}})
 		table.SetHorizon(grant.Horizon{Epoch: 1, Deal: at.Add(time.Hour), Lease: at.Add(time.Hour)})
@@ -44,7 +43,7 @@ func TestALimitIsAShadowOnlyIfItIsAtTheAnswersVersion(t *testing.T) {
 			b.must(b.update(&nodev1.Update{
 				Version: 11, LimitAccounts: []uint32{1}, Changes: []*tollgatev1.Change{{Kind: &tollgatev1.Change_PutLimit{PutLimit: limit}}},
 			}))
-			table, at := b.quota.table, ledger.TimeOf(b.Now().Wall)
+			table, at := b.quota.Table(), ledger.TimeOf(b.Now().Wall)
 			edited := &nodev1.AccountRow{Id: 1, Epoch: 1, Seconds: 10, Cost: 1, Grain: 1, Shadow: !shadow}
 			table.Apply(&nodev1.LedgerUpdate{Epoch: &nodev1.EpochRow{Epoch: 1}, Accounts: []*nodev1.AccountRow{edited}})
 			table.SetHorizon(grant.Horizon{Epoch: 1, Deal: at.Add(time.Hour), Lease: at.Add(time.Hour)})
@@ -56,21 +55,6 @@ func TestALimitIsAShadowOnlyIfItIsAtTheAnswersVersion(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestACallStopsWaitingForABusyHolder(t *testing.T) {
-	inVirtualTime(t, func(b bench) {
-		b.starveOfUnits()
-		synctest.Wait()
-		// Virtual time stands still while anybody waits for a mutex, so the call's timer is one that has already fired.
-		b.quota.mu.Lock()
-		defer b.quota.mu.Unlock()
-		expired := make(chan time.Time, 1)
-		expired <- time.Now()
-		if b.quota.await(1, ledger.Period(60).At(ledger.TimeOf(b.Now().Wall)), expired) != nil {
-			t.Error("the call reached a holder that was busy")
-		}
-	})
 }
 
 func TestTheWaitForALoanCountsTowardsACallsDeadline(t *testing.T) {
@@ -96,17 +80,17 @@ func (b bench) withDailyLimit(inTable int64) ledger.Window {
 		Version: 11, LimitAccounts: []uint32{1}, Changes: []*tollgatev1.Change{{Kind: &tollgatev1.Change_PutLimit{PutLimit: limit}}},
 	}))
 	time.Sleep(time.Second) // away from the window's edge
-	table, at := b.quota.table, ledger.TimeOf(b.Now().Wall)
+	table, at := b.quota.Table(), ledger.TimeOf(b.Now().Wall)
 	row := &nodev1.AccountRow{Id: 1, Epoch: 1, Seconds: 86400, Limit: inTable, Cost: 1, Grain: 1}
 	table.Apply(&nodev1.LedgerUpdate{Epoch: &nodev1.EpochRow{Epoch: 1}, Accounts: []*nodev1.AccountRow{row}})
 	table.SetLongUntil(at)
-	b.quota.dealt.Store(true)
+	b.quota.AssumeDealt()
 	return ledger.Period(86400).At(at)
 }
 
 func TestAnAnswerShowsWhatAnOperatorHasGranted(t *testing.T) {
 	inVirtualTime(t, func(b bench) {
-		day, table := b.withDailyLimit(100), b.quota.table
+		day, table := b.withDailyLimit(100), b.quota.Table()
 		table.Correct(1, day, ledger.Division{Granted: 20})
 		table.Grant(1, day, grant.Answer{Epoch: 1, Limit: 100, Units: 1, Advice: grant.Advice{Reached: true}})
 		for _, want := range []struct {
@@ -125,7 +109,7 @@ func TestAnAnswerShowsWhatAnOperatorHasGranted(t *testing.T) {
 func TestAWindowIsNotCalledSpentByALimitOfALaterVersion(t *testing.T) {
 	for inTable, want := range map[int64]policy.Reason{50: policy.ShareEmpty, 100: policy.LimitReached} {
 		inVirtualTime(t, func(b bench) {
-			b.quota.table.Refresh(1, b.withDailyLimit(inTable), inTable)
+			b.quota.Table().Refresh(1, b.withDailyLimit(inTable), inTable)
 			var a Answer
 			if b.Decide(callWith(0, 0), &a); a.Reason != want || (a.RetryAfter == 1) != (want == policy.ShareEmpty) {
 				t.Errorf("with %d spent of the version's 100, got %q and a wait of %d s", inTable, a.Reason, a.RetryAfter)
@@ -148,5 +132,16 @@ func TestACallIsNotToldLimitReachedByTermsOfALaterVersion(t *testing.T) {
 			t.Errorf("at version %d, got %q and a wait of %d s", a.Version, a.Reason, a.RetryAfter)
 		}
 		b.wantAfter("/ample", 0, batch.LimitReached, 0)
+	})
+}
+
+func TestAGateThatWaitsToBeDealtUnitsDecidesAndIsNotReady(t *testing.T) {
+	inVirtualTime(t, func(b bench) {
+		defer b.quota.BeginJoining().Stop()
+		time.Sleep(1500 * time.Millisecond)
+		b.prove(1, 10, 0)
+		if b.want(callWith(0, 0), batch.Allowed, 10); b.Ready() {
+			t.Error("the gate is ready, and has no units")
+		}
 	})
 }

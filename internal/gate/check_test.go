@@ -232,7 +232,7 @@ func TestACallWaitsForItsVersionAndNoLonger(t *testing.T) {
 			b.prove(1, 11+version, 0)
 		}
 		all.Wait()
-		if len(b.waiters.queue) != 0 || b.waiting.Load() != 0 || b.places.free != gatePlaces || len(b.places.tenant) != 0 {
+		if b.waiters.Len() != 0 || b.waiting.Load() != 0 || b.places.free != gatePlaces || len(b.places.tenant) != 0 {
 			b.Error("a wait that is over still holds something")
 		}
 	})

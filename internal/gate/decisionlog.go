@@ -16,6 +16,7 @@ import (
 	"github.com/tollgate/tollgate/internal/gate/otlp"
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/sys/reload"
+	"github.com/tollgate/tollgate/internal/sys/slowdisk"
 )
 
 const (
@@ -130,7 +131,7 @@ func (l *decisionLog) run(ctx context.Context, log *slog.Logger) {
 		l.write(ctx, log)
 	}()
 	<-ctx.Done()
-	if err := onDisk(func() error { <-written; return nil }); err != nil {
+	if err := slowdisk.Use(func() error { <-written; return nil }); err != nil {
 		log.Error("stopping before the last decisions were logged", "error", err, "decisions", len(l.backlog))
 	}
 }

@@ -10,6 +10,7 @@ import (
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/quota/grant"
+	"github.com/tollgate/tollgate/internal/quota/holder"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 )
 
@@ -39,7 +40,7 @@ func newHotPath(b bench) *hotPath {
 		},
 		Started: &nodev1.Sessions{Ids: session[:], Keys: key[:], Expiries: []int64{1 << 50}},
 	}))
-	now, table := b.Now(), b.quota.table
+	now, table := b.Now(), b.quota.Table()
 	table.Apply(&nodev1.LedgerUpdate{Epoch: &nodev1.EpochRow{Epoch: 1}, Accounts: []*nodev1.AccountRow{
 		{Id: 1, Epoch: 1, Seconds: 1800, Limit: 1 << 40, Cost: 1, Grain: 1}, {Id: 2, Epoch: 1, Seconds: 1800, Cost: 1, Grain: 1},
 		{Id: 4, Epoch: 1, Seconds: 3600, Limit: 1 << 40, Cost: 1, Grain: 1},
@@ -118,10 +119,10 @@ func TestACheckThatDoesNotWaitAllocatesNothing(t *testing.T) {
 // A check that took one of these would never return.
 func TestACheckThatDoesNotWaitTakesNoLockOfTheGates(t *testing.T) {
 	inHotPath(t, func(h *hotPath) {
-		for _, mu := range []*sync.Mutex{&h.mirror.mu, &h.quota.mu, &h.places.mu, &h.waiters.mu, &h.keepers.mu, &h.sessions.mu, &h.allowance.mu} {
+		for _, mu := range []sync.Locker{&h.mirror.mu, &h.places.mu, &h.waiters, &h.keepers.mu, &h.sessions.mu, &h.allowance.mu} {
 			mu.Lock()
 			defer mu.Unlock()
 		}
-		h.run()
+		h.quota.WithHolder(func(*holder.Holder) { h.run() })
 	})
 }

@@ -2,7 +2,6 @@ package gate
 
 import (
 	"context"
-	"errors"
 	"io"
 	"log/slog"
 	"os"
@@ -11,15 +10,18 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/config"
 	"github.com/tollgate/tollgate/internal/sys/atomicfile"
+	"github.com/tollgate/tollgate/internal/sys/slowdisk"
 )
 
 // outlast fails if one step of a stop ends only once the disk has been woken. It wakes the disk in any case.
 func outlast(t *testing.T, step, wake func()) {
 	t.Helper()
-	late := time.AfterFunc(saveTimeout+time.Minute, wake)
+	late := time.AfterFunc(slowdisk.SaveTimeout+time.Minute, wake)
 	if step(); !late.Stop() {
 		t.Fatal("the stop waited for the disk")
 	}
@@ -42,33 +44,6 @@ func TestAStopDoesNotWaitForEverToSaveUsage(t *testing.T) {
 	eventually(t, "the write to end", func() bool { _, err := os.Stat(path); return err != nil })
 }
 
-func TestAStopDoesNotWaitForEverToSaveMarks(t *testing.T) {
-	t.Parallel()
-	dir := t.TempDir()
-	b := newBench(t, config.Gate{Data: dir})
-	<-b.quota.inheritance.read
-	b.quota.inheritance.writing.Lock()
-	outlast(t, func() {
-		if err := b.quota.saveHandOvers(); !errors.Is(err, errDiskHangs) {
-			t.Errorf("saving gave %v", err)
-		}
-	}, b.quota.inheritance.writing.Unlock)
-	eventually(t, "the write to end", func() bool { _, err := os.Stat(filepath.Join(dir, handOverFile)); return err == nil })
-}
-
-func TestAStopDoesNotWaitForEverToSaveDeposits(t *testing.T) {
-	t.Parallel()
-	dir := t.TempDir()
-	b := newBench(t, config.Gate{Data: dir})
-	b.quota.depositFile.mu.Lock()
-	outlast(t, func() {
-		if _, err := b.quota.saveDeposits(nil, true); !errors.Is(err, errDiskHangs) {
-			t.Errorf("saving gave %v", err)
-		}
-	}, b.quota.depositFile.mu.Unlock)
-	eventually(t, "the write to end", func() bool { _, err := os.Stat(filepath.Join(dir, depositFileName)); return err == nil })
-}
-
 func TestAStopDoesNotWaitForEverToLogDecisions(t *testing.T) {
 	t.Parallel()
 	l, err := openDecisionLog(&config.DecisionLog{Path: filepath.Join(t.TempDir(), "decisions"), Sample: 1}, nil)
@@ -80,4 +55,24 @@ func TestAStopDoesNotWaitForEverToLogDecisions(t *testing.T) {
 	stop()
 	l.file.mu.Lock() // as a write that hangs does
 	outlast(t, func() { l.run(stopped, slog.New(slog.DiscardHandler)) }, l.file.mu.Unlock)
+}
+
+func TestUsageIsReportedThoughTheDiskHangs(t *testing.T) {
+	dir := t.TempDir()
+	path := filepath.Join(dir, unreportedFile)
+	if err := syscall.Mkfifo(path, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	left, _ := proto.Marshal(&nodev1.UnreportedUsage{Reports: []*nodev1.UsageReport{{Id: 7}}})
+	wake := func() { os.WriteFile(path, withChecksum(left), 0o600) }
+	late := time.AfterFunc(30*time.Second, wake)
+	r := newBench(t, config.Gate{Data: dir}).reporter
+	if r.load(); !late.Stop() {
+		t.Fatal("reporting waited for the disk")
+	}
+	wake()
+	eventually(t, "the reports that were left", func() bool {
+		r.round(t.Context(), false)
+		return len(r.queue) == 1 && r.queue[0].Id == 7
+	})
 }

@@ -13,7 +13,6 @@ import (
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/quota/holder"
-	"github.com/tollgate/tollgate/internal/sys/clock"
 )
 
 // withBusyHolder runs a test on the gate of newHotPath, whose holder takes no update until release is called.
@@ -24,7 +23,7 @@ func withBusyHolder(t *testing.T, test func(b bench, release func())) {
 		released := make(chan struct{})
 		release := sync.OnceFunc(func() { close(released) })
 		defer release()
-		h.quota.enqueue(func(clock.Instant) { <-released })
+		h.quota.InTurn(func() { <-released })
 		test(h.bench, release)
 	})
 }
@@ -83,7 +82,7 @@ func TestACallIsNotChargedByAPlansOlderTerms(t *testing.T) {
 		b.wantAfter("/plan", 0, batch.Allowed, 0)
 
 		time.Sleep(b.LeaseLeft() - leaseMargin) // so that the feed has none to spare
-		b.quota.enqueue(func(clock.Instant) { time.Sleep(holder.Timeout / 2) })
+		b.quota.InTurn(func() { time.Sleep(holder.Timeout / 2) })
 		b.editPlan(13, 0)
 		b.wantAfter("/hourly", 0, batch.Allowed, 0)
 		b.wantAfter("/plan", 0, batch.LimitReached, holder.Timeout/2)
@@ -92,7 +91,7 @@ func TestACallIsNotChargedByAPlansOlderTerms(t *testing.T) {
 
 func TestNoLimitIsChargedUntilTheHolderHasASnapshot(t *testing.T) {
 	withBusyHolder(t, func(b bench, _ func()) {
-		b.quota.install(nil, nil)
+		b.quota.Install(nil, nil)
 		b.wantAfter("/free", 0, batch.Allowed, 0)
 		b.wantAfter("/hourly", 0, batch.QuotaUnavailable, holder.Timeout)
 	})
@@ -102,7 +101,7 @@ func TestAGateWhoseQuotaIsBehindWarnsOnceASecond(t *testing.T) {
 	withBusyHolder(t, func(b bench, _ func()) {
 		const seconds = 3
 		var log strings.Builder
-		b.quota.log = slog.New(slog.NewTextHandler(&log, nil))
+		b.log = slog.New(slog.NewTextHandler(&log, nil))
 		b.lowerAmple(12)
 		b.prove(1, 12, -time.Hour)
 		for range seconds * time.Second / holder.Timeout {
@@ -117,10 +116,7 @@ func TestAGateWhoseQuotaIsBehindWarnsOnceASecond(t *testing.T) {
 func TestAWaitForAnEditCountsAsAWaitForUnits(t *testing.T) {
 	inVirtualTime(t, func(b bench) {
 		b.starveOfUnits()
-		editIn := func(d time.Duration) {
-			edit := b.quota.edits.beginForAll()
-			time.AfterFunc(d, func() { b.quota.edits.finish(edit) })
-		}
+		editIn := func(d time.Duration) { time.AfterFunc(d, b.quota.BeginEdit()) }
 		editIn(holder.Timeout * 9 / 10)
 		b.wantAfter("/a", -1, batch.QuotaUnavailable, holder.Timeout)
 		editIn(holder.Timeout * 9 / 10)
@@ -145,7 +141,7 @@ func TestAnEditOfALargePlanRefusesNoCall(t *testing.T) {
 		b.editPlan(12, 1<<40, &nodev1.AccountRow{Id: 1, Epoch: 1, Slot: 3, Seconds: 1800, Limit: 1 << 40, Cost: 1, Grain: 1})
 		b.awaitHolder()
 		b.prove(1, 12, 0)
-		b.quota.enqueue(func(clock.Instant) { time.Sleep(5 * holder.Timeout) })
+		b.quota.InTurn(func() { time.Sleep(5 * holder.Timeout) })
 		var feed sync.WaitGroup
 		defer feed.Wait()
 		feed.Go(func() { b.editPlan(13, 1<<41) })
@@ -178,7 +174,7 @@ func TestACallIsNotChargedByAPlansOlderTermsAfterTheFeedHasWaited(t *testing.T) 
 				b.editPlan(12, 1<<40, &nodev1.AccountRow{Id: 1, Epoch: 1, Slot: 3, Seconds: 1800, Limit: 1 << 40, Cost: 1, Grain: 1})
 				b.prove(1, 12, 0)
 				defer time.Sleep(busy) // until the holder is done
-				b.quota.enqueue(func(clock.Instant) { time.Sleep(busy) })
+				b.quota.InTurn(func() { time.Sleep(busy) })
 				if b.editPlan(13, 0); busy < time.Second {
 					b.wantAfter("/plan", 0, batch.LimitReached, 0)
 				} else {
@@ -200,7 +196,7 @@ func TestEditsOfPlansKeepNoRevokedKeyAliveForTwoSeconds(t *testing.T) {
 		defer feed.Wait()
 		feed.Go(func() {
 			for version := uint64(12); version < revokedAt; version++ {
-				b.quota.enqueue(func(clock.Instant) { time.Sleep(3 * holder.Timeout) })
+				b.quota.InTurn(func() { time.Sleep(3 * holder.Timeout) })
 				b.editPlan(version, 5)
 			}
 			id := policy.HashKey([]byte(testKey))

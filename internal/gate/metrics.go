@@ -14,13 +14,14 @@ import (
 // tallies counts answers. One counter for all cores would be the only memory that checks share
 // and write, so each Answer, which lives long and stays with a core, counts in one of many.
 type tallies struct {
-	checks    [64]tally
-	dealt     atomic.Uint32
-	sessions  tally
-	snapshots atomic.Uint64
-	verified  atomic.Uint64 // JWTs
-	copyUsed  atomic.Bool
-	started   time.Time // when counting began
+	checks        [64]tally
+	dealt         atomic.Uint32
+	sessions      tally
+	snapshots     atomic.Uint64
+	verified      atomic.Uint64 // JWTs
+	copyUsed      atomic.Bool
+	shadowLimited atomic.Uint64 // checks that a shadow limit would have refused
+	started       time.Time     // when counting began
 }
 
 type tally struct {
@@ -124,8 +125,8 @@ func (g *Gate) Collect(out chan<- prometheus.Metric) {
 		counter(decisionsMetric, checks.byReason[r], r.Decision(), reason)
 		counter(sessionsMetric, g.tallies.sessions.byReason[r].Load(), r.Decision(), reason)
 	}
-	g.quota.collect(counter, gauge)
-	counter(shadowMetric, g.quota.shadowed.Load())
+	g.quota.Collect(counter, gauge)
+	counter(shadowMetric, g.tallies.shadowLimited.Load())
 	var shadowed uint64
 	for i := range g.tallies.checks {
 		shadowed += g.tallies.checks[i].shadowed.Load()

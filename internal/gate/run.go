@@ -80,7 +80,7 @@ func runOnce(ctx context.Context, cfg config.Gate, log *slog.Logger, listen func
 
 	// 1. Fail the health checks, and go on deciding while proxies notice.
 	front.Drain()
-	delay := g.drainDelay(cfg.DrainDelay)
+	delay := g.quota.DrainDelay(cfg.DrainDelay)
 	log.Info("draining", "delay", delay)
 	g.AnnounceStop(delay)
 	time.Sleep(delay)

@@ -71,7 +71,7 @@ func (g *Gate) ChangeSession(c *Call, s *SessionChange, to SessionReceiver) (pen
 func (g *Gate) changeSessionAfterWait(c *Call, s *SessionChange, to SessionReceiver) {
 	a := &s.Answer
 	if a.ahead() {
-		g.waiters.await(a.Needs, c.maxWait())
+		g.waiters.Await(a.Needs, c.maxWait())
 		g.identify(c, a)
 	}
 	if a.unverified() {

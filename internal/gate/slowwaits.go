@@ -16,7 +16,7 @@ const (
 
 // slowWaits notices when many waits of one kind are slow, as in a cold start, so that later calls can wait less.
 //
-// A call may usually wait holder.Timeout for units, which outlasts a neighbour that has stopped answering. But when every
+// A call may usually wait limiter.Timeout for units, which outlasts a neighbour that has stopped answering. But when every
 // holder is behind, thousands of calls a second wait that long, and are then refused. So their waits end at briefWait.
 //
 // A wait for a version is slow only if the gate is short of CPU. Each takes a goroutine, the feed queues behind those

@@ -11,7 +11,6 @@ import (
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/holder"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
-	"github.com/tollgate/tollgate/internal/sys/clock"
 )
 
 // starveOfUnits gives acme a limit and spends this gate's part of it. The holder is a neighbour that never answers.
@@ -28,19 +27,19 @@ func (b bench) starveOfUnits() {
 			Epoch:    &nodev1.EpochRow{Epoch: 1},
 			Accounts: []*nodev1.AccountRow{{Id: 1, Epoch: 1, Seconds: 60, Limit: 1000, Cost: 1, Grain: 1}},
 			Rosters: []*nodev1.RosterRow{{Number: 1, LastGate: 2, Gates: []*nodev1.GateRow{
-				{Incarnation: b.quota.table.Incarnation(), Name: "home/gate", Number: 1},
+				{Incarnation: b.quota.Table().Incarnation(), Name: "home/gate", Number: 1},
 				{Incarnation: neighbour, Name: "home/neighbour", Number: 2, Shards: owned.Bytes()},
 			}}},
 		},
 	}))
 	b.awaitHolder()
-	b.quota.do(func(clock.Instant) { b.quota.holder.SetLink(neighbour, true, false) })
+	b.quota.WithHolder(func(h *holder.Holder) { h.SetLink(neighbour, true, false) })
 	time.Sleep(time.Second) // away from the window's edge
 	b.prove(1, 11, -time.Hour)
 	far := ledger.TimeOf(b.Now().Wall).Add(time.Hour)
-	b.quota.table.SetHorizon(grant.Horizon{Epoch: 1, Deal: far, Lease: far})
+	b.quota.Table().SetHorizon(grant.Horizon{Epoch: 1, Deal: far, Lease: far})
 	for bill := new(grant.Bill); bill.Outcome == grant.Paid; {
-		b.quota.table.Charge([]uint32{1}, b.Now(), false, bill)
+		b.quota.Table().Charge([]uint32{1}, b.Now(), false, bill)
 	}
 }
 

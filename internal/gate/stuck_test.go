@@ -11,15 +11,15 @@ import (
 	"github.com/tollgate/tollgate/api/batch"
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/config"
+	"github.com/tollgate/tollgate/internal/quota/holder"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
-	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/wire/link"
 )
 
 // hangQuota keeps the holder busy until the function that it returns is called.
 func (b bench) hangQuota() (release func()) {
 	hung, released := make(chan struct{}), make(chan struct{})
-	go b.quota.do(func(clock.Instant) {
+	go b.quota.WithHolder(func(*holder.Holder) {
 		close(hung)
 		<-released
 	})
@@ -29,14 +29,14 @@ func (b bench) hangQuota() (release func()) {
 
 // applyLedger returns when the holder has an update.
 func (b bench) applyLedger(u *nodev1.LedgerUpdate) {
-	b.quota.apply(u, true)
+	b.quota.Apply(u, true)
 	b.awaitHolder()
 }
 
 // awaitHolder returns when the holder has all that is queued.
 func (b bench) awaitHolder() {
 	applied := make(chan struct{})
-	b.quota.enqueue(func(clock.Instant) { close(applied) })
+	b.quota.InTurn(func() { close(applied) })
 	<-applied
 }
 
@@ -76,23 +76,23 @@ func TestAHolderThatHangsCostsOnlyLimitedCalls(t *testing.T) {
 	eventually(t, "the feed", func() bool { return len(fed) > 0 })
 	b.must(<-fed)
 
-	horizon := b.quota.table.Horizon()
+	horizon := b.quota.Table().Horizon()
 	if reason, version := check("/free"); reason != batch.Allowed || version != 20 {
 		t.Errorf("a call with no limit got %v at version %d", reason, version)
 	}
 	if reason, _ := check("/ample"); reason != batch.QuotaUnavailable {
 		t.Errorf("a call whose limit has been edited meanwhile got %v", reason)
 	}
-	if b.quota.table.Horizon() != horizon {
+	if b.quota.Table().Horizon() != horizon {
 		t.Error("the horizon moved while updates were queued")
 	}
 
 	release()
-	eventually(t, "quota to catch up", func() bool { return !b.quota.edits.pending() })
-	now, table := b.Now(), b.quota.table
+	eventually(t, "quota to catch up", b.quota.CaughtUp)
+	now, table := b.Now(), b.quota.Table()
 	table.Receive(1, table.Account(1).Period.At(ledger.TimeOf(now.Wall)), 1, 0, now) // the lowering has withheld the rest
-	if reason, _ := check("/ample"); reason == batch.QuotaUnavailable || b.quota.table.Terms(1).Limit != 20 {
-		t.Errorf("after catching up a call got %v, and the limit is %d", reason, b.quota.table.Terms(1).Limit)
+	if reason, _ := check("/ample"); reason == batch.QuotaUnavailable || b.quota.Table().Terms(1).Limit != 20 {
+		t.Errorf("after catching up a call got %v, and the limit is %d", reason, b.quota.Table().Terms(1).Limit)
 	}
 }
 
@@ -120,8 +120,8 @@ func TestAHolderThatHangsShowsInTheQuotaLoop(t *testing.T) {
 	release := b.hangQuota()
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
-	go b.quota.run(ctx)
-	overdue := func() bool { return b.quota.round.elapsed(b.Now().Mono+2*stuckAfter) > stuckAfter }
+	go b.quota.Run(ctx)
+	overdue := func() bool { return b.quota.Busy(b.Now().Mono+2*stuckAfter) > stuckAfter }
 	eventually(t, "the loop to be seen waiting", overdue)
 	release()
 	eventually(t, "the loop to go on", func() bool { return !overdue() })
@@ -134,18 +134,14 @@ func TestTheFeedDoesNotWaitForUpdatesThatOnlyMoveUnits(t *testing.T) {
 	newHotPath(b)
 	b.applyLedger(new(nodev1.LedgerUpdate))
 	b.prove(1, 10, -time.Hour)
-	eventually(t, "that proof's horizon to pass through the queue", func() bool {
-		b.quota.ledgerQueue.mu.Lock()
-		defer b.quota.ledgerQueue.mu.Unlock()
-		return !b.quota.ledgerQueue.draining
-	})
-	horizon := b.quota.table.Horizon()
+	eventually(t, "that proof's horizon to pass through the queue", b.quota.CaughtUp)
+	horizon := b.quota.Table().Horizon()
 
 	release, fed := b.hangQuota(), make(chan error, 1)
 	go func() {
 		var err error
 		for index := uint64(12); index < 1000 && err == nil; index++ {
-			award := &nodev1.Draw{Account: 1, Gate: b.quota.table.Incarnation() + 2, Units: 1}
+			award := &nodev1.Draw{Account: 1, Gate: b.quota.Table().Incarnation() + 2, Units: 1}
 			err = b.take(&nodev1.Feed{Index: index, Ledger: &nodev1.LedgerUpdate{Awards: []*nodev1.Draw{award}}})
 		}
 		fed <- err
@@ -158,11 +154,11 @@ func TestTheFeedDoesNotWaitForUpdatesThatOnlyMoveUnits(t *testing.T) {
 	if b.Decide(c, a); publicReasons[a.Reason] != batch.Allowed {
 		t.Errorf("a call that had its units got %v", publicReasons[a.Reason])
 	}
-	if b.prove(1, 10, -2*time.Hour); b.quota.table.Horizon() != horizon {
+	if b.prove(1, 10, -2*time.Hour); b.quota.Table().Horizon() != horizon {
 		t.Error("the horizon moved while updates were queued")
 	}
 	release()
-	eventually(t, "the horizon to move", func() bool { return b.quota.table.Horizon() != horizon })
+	eventually(t, "the horizon to move", func() bool { return b.quota.Table().Horizon() != horizon })
 }
 
 func TestAHolderThatHangsHoldsUpNoHeartbeat(t *testing.T) {
@@ -177,8 +173,8 @@ func TestAHolderThatHangsHoldsUpNoHeartbeat(t *testing.T) {
 	b.prove(1, 10, -time.Hour)
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
-	running.Go(func() { b.quota.run(t.Context()) })
-	running.Go(func() { b.quota.keeperLane(t.Context(), new(keeper), conn) })
+	running.Go(func() { b.quota.Run(t.Context()) })
+	running.Go(func() { b.quotaLane(t.Context(), new(keeper), conn) })
 	eventually(t, "a heartbeat", func() bool { return heard.Load() > 0 })
 
 	defer b.hangQuota()()

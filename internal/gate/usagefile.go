@@ -17,6 +17,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/sys/atomicfile"
+	"github.com/tollgate/tollgate/internal/sys/slowdisk"
 )
 
 // unreportedFile holds the queue of a gate that stopped with no keeper in reach, for its next start. That is last uses, or
@@ -38,9 +39,9 @@ func (r *reporter) save() {
 	if r.dir == "" {
 		err = errors.New("the gate has no data folder")
 	} else if r.left != nil {
-		err = errDiskHangs // and the file that has not been read must not be replaced
+		err = slowdisk.ErrHangs // and the file that has not been read must not be replaced
 	} else if err == nil {
-		err = onDiskWithin(saveTimeout, func() error { return atomicfile.WriteSynced(filepath.Join(r.dir, unreportedFile), withChecksum(data)) })
+		err = slowdisk.Save(func() error { return atomicfile.WriteSynced(filepath.Join(r.dir, unreportedFile), withChecksum(data)) })
 	}
 	if err != nil {
 		r.gate.log.Error("no keeper took this gate's last uses of keys, and they are lost", "error", err)
@@ -79,7 +80,7 @@ func (r *reporter) takeLeft() {
 	select {
 	case left := <-r.left:
 		r.queue, r.onDisk, r.left = append(left.GetReports(), r.queue...), left != nil, nil
-	case <-time.After(diskTimeout):
+	case <-time.After(slowdisk.Timeout):
 	}
 }
 
@@ -102,6 +103,6 @@ func (r *reporter) read() *nodev1.UnreportedUsage {
 func (r *reporter) forget() {
 	if r.onDisk && !slices.ContainsFunc(r.queue, func(q *nodev1.UsageReport) bool { return q.Id != 0 }) {
 		r.onDisk = false
-		_ = onDisk(func() error { return os.Remove(filepath.Join(r.dir, unreportedFile)) }) // if it stays, it is only sent again
+		_ = slowdisk.Use(func() error { return os.Remove(filepath.Join(r.dir, unreportedFile)) }) // if it stays, it is only sent again
 	}
 }

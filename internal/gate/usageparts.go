@@ -22,6 +22,7 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/sys/atomicfile"
 	"github.com/tollgate/tollgate/internal/sys/clock"
+	"github.com/tollgate/tollgate/internal/sys/slowdisk"
 	"github.com/tollgate/tollgate/internal/usage"
 	"github.com/tollgate/tollgate/internal/wire/link"
 )
@@ -336,10 +337,10 @@ func (b *backlog) keepOnDisk() (finish func()) {
 	}()
 	return func() {
 		close(stop)
-		err := errDiskHangs
+		err := slowdisk.ErrHangs
 		select {
 		case err = <-stopped:
-		case <-time.After(saveTimeout):
+		case <-time.After(slowdisk.SaveTimeout):
 		}
 		if err != nil && !b.isEmpty() {
 			b.log.Error("the log does not have this gate's last counts of usage, and they are lost unless a keeper holds them", "error", err)

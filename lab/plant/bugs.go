@@ -46,7 +46,7 @@ var Bugs = []Bug{
 	{
 		Name: "mint-a-share-twice", Promise: verify.Bounded, Scenario: "greedy",
 		About: "a gate that restarts opens the windows that were dealt to its last incarnation",
-		Edits: []Edit{{"internal/gate/quota.go", "grant.New(ledger.IncarnationOf(g.reporter.backlog.stream),", "grant.New(1+uint64(ledger.ShardOf(cfg.Name))<<1,"}},
+		Edits: []Edit{{"internal/gate/limiter/limiter.go", "grant.New(ledger.IncarnationOf(host.Start),", "grant.New(1+uint64(ledger.ShardOf(cfg.Name))<<1,"}},
 	},
 	{
 		Name: "spend-what-was-given", Promise: verify.Bounded, Scenario: "greedy",

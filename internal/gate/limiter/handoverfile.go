@@ -1,35 +1,15 @@
-package gate
+package limiter
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"time"
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/quota/broker"
 	"github.com/tollgate/tollgate/internal/sys/clock"
+	"github.com/tollgate/tollgate/internal/sys/slowdisk"
 )
-
-// diskTimeout is how long a gate waits for a small file, before it goes on without.
-// At a stop it waits saveTimeout for one that holds what would otherwise be lost.
-const diskTimeout, saveTimeout = 2 * time.Second, 10 * time.Second
-
-var errDiskHangs = errors.New("the disk does not answer")
-
-// onDisk runs use, and waits for it no longer than a disk should take. If it gives up, use may still be running.
-func onDisk(use func() error) error { return onDiskWithin(diskTimeout, use) }
-
-func onDiskWithin(timeout time.Duration, use func() error) error {
-	done := make(chan error, 1)
-	go func() { done <- use() }()
-	select {
-	case err := <-done:
-		return err
-	case <-time.After(timeout):
-		return errDiskHangs
-	}
-}
 
 // An inheritance is what the gate's last stop left on its disk, on its way to the spender.
 //
@@ -45,8 +25,8 @@ type inheritance struct {
 }
 
 // readInheritance reads the file, however long that takes.
-func (q *quota) readInheritance() {
-	slow := time.AfterFunc(diskTimeout, func() {
+func (q *Limiter) readInheritance() {
+	slow := time.AfterFunc(slowdisk.Timeout, func() {
 		q.log.Warn("the disk does not answer, so the gate starts without the marks that it may have left there")
 	})
 	left, err := readHandOvers(q.cfg.Data)
@@ -59,18 +39,18 @@ func (q *quota) readInheritance() {
 }
 
 // awaitInheritance returns once the spender has what was left, or when ctx ends.
-func (q *quota) awaitInheritance(ctx context.Context) {
+func (q *Limiter) awaitInheritance(ctx context.Context) {
 	select {
 	case <-q.inheritance.read:
 	case <-ctx.Done():
 	}
-	for waiting, _ := q.inherit(); waiting != nil && clock.Sleep(ctx, reviewEvery); {
+	for waiting, _ := q.inherit(); waiting != nil && clock.Sleep(ctx, askMirrorEvery); {
 		waiting, _ = q.inherit()
 	}
 }
 
 // inherit gives the spender what was left, if it has been read and the mirror can tell whose past it is of. It returns what is still waiting.
-func (q *quota) inherit() (waiting *nodev1.HandOvers, read bool) {
+func (q *Limiter) inherit() (waiting *nodev1.HandOvers, read bool) {
 	in := &q.inheritance
 	select {
 	case <-in.read:
@@ -84,7 +64,7 @@ func (q *quota) inherit() (waiting *nodev1.HandOvers, read bool) {
 	}
 	requests := in.left.Requests
 	if in.left.History != 0 {
-		if lost, known := q.gate.mirror.lacks(in.left.History, in.left.Chapter, in.left.Index); !known {
+		if lost, known := q.mirror.Lacks(in.left.History, in.left.Chapter, in.left.Index); !known {
 			return in.left, true
 		} else if lost {
 			q.log.Warn("throwing away the marks that this gate left on its disk, since the keepers have lost the entries that they rest on")

@@ -1,4 +1,4 @@
-package gate
+package limiter
 
 import (
 	"context"
@@ -20,6 +20,7 @@ import (
 	"github.com/tollgate/tollgate/internal/quota/broker"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/sys/clock"
+	"github.com/tollgate/tollgate/internal/sys/slowdisk"
 	"github.com/tollgate/tollgate/internal/wire/brokerlink"
 	"github.com/tollgate/tollgate/internal/wire/link"
 )
@@ -33,56 +34,56 @@ const (
 	recordedWithin, leaseWithin = 20 * time.Second, 3 * time.Second
 )
 
-func (q *quota) newLong() *brokerlink.Driver {
+func (q *Limiter) newLong() *brokerlink.Driver {
 	node := broker.NewGate(q.cfg.Name, q.table, nil)
 	node.Spender().ExpectInheritance()
 	return brokerlink.New(brokerlink.Config{
-		Node: node, Clock: q.gate.clock,
+		Node: node, Clock: q.clock,
 		Submit: q.submit, Pending: q.table.LongPending(), Dial: q.dialBroker,
 	})
 }
 
-func (q *quota) submit(c *nodev1.QuotaCommand) {
+func (q *Limiter) submit(c *nodev1.QuotaCommand) {
 	deaf := q.deafTo(c)
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	relay, now := q.relay(), q.gate.clock.Awake()
-	isOther := func(k *keeper) bool { return k.Name != deaf && q.keepers[k] != nil && k.seen().proving(now) }
-	if i := slices.IndexFunc(q.gate.keepers.all, isOther); deaf != "" && i >= 0 {
-		relay = q.keepers[q.gate.keepers.all[i]]
+	relay, ranked := q.relay(), q.choice.Ranked()
+	isOther := func(k string) bool { return k != deaf && q.keepers[k] != nil && q.choice.Proving(k) }
+	if i := slices.IndexFunc(ranked, isOther); deaf != "" && i >= 0 {
+		relay = q.keepers[ranked[i]]
 	}
 	if relay != nil {
 		relay.Put(&nodev1.QuotaBatch{Command: c})
 	}
 }
 
-func (q *quota) dialBroker(ctx context.Context, b *nodev1.Broker) (*link.Conn, error) {
+func (q *Limiter) dialBroker(ctx context.Context, b *nodev1.Broker) (*link.Conn, error) {
 	if !b.Keeper {
-		return link.Dial(ctx, q.gate.creds, b.Name, b.Address, link.NeighbourMarks)
+		return link.Dial(ctx, q.creds, b.Name, b.Address, link.NeighbourMarks)
 	}
 	i := slices.IndexFunc(q.cfg.Keepers, func(p config.Peer) bool { return p.Name == b.Name })
 	if i < 0 {
 		return nil, fmt.Errorf("this gate's config does not list the keeper %s", b.Name)
 	}
-	return link.Dial(ctx, q.gate.creds, b.Name, q.cfg.Keepers[i].Address, link.Marks)
+	return link.Dial(ctx, q.creds, b.Name, q.cfg.Keepers[i].Address, link.Marks)
 }
 
 // awaitMark asks the broker for a call's units.
-func (q *quota) awaitMark(account uint32, w ledger.Window) (woken <-chan struct{}) {
+func (q *Limiter) awaitMark(account uint32, w ledger.Window) (woken <-chan struct{}) {
 	q.markWaits.Add(1)
 	q.long.Do(func(n *broker.Node, _ clock.Instant) { woken = n.Spender().Await(account, w) })
 	return woken
 }
 
-func (q *quota) attached() (attached bool) {
+func (q *Limiter) attached() (attached bool) {
 	q.long.Read(func(n *broker.Node) { attached = n.Spender().Attached() })
 	return attached
 }
 
 // handOverMarks ends the gate's part in long windows. The marks go to the disk first, so that nothing is lost if no keeper
 // is in reach, or if the gate is killed while it waits.
-func (q *quota) handOverMarks() {
-	_ = onDisk(func() error { <-q.inheritance.read; return nil }) // if it does not come, saveHandOvers fails
+func (q *Limiter) handOverMarks() {
+	_ = slowdisk.Use(func() error { <-q.inheritance.read; return nil }) // if it does not come, saveHandOvers fails
 	q.inherit()
 	q.long.Do(func(n *broker.Node, now clock.Instant) {
 		n.Stop()
@@ -101,7 +102,7 @@ func (q *quota) handOverMarks() {
 	var unrecorded, anyLong bool
 	q.long.Read(func(n *broker.Node) { unrecorded, anyLong = len(n.Spender().HandOvers()) > 0, !n.Long().Empty() })
 	switch {
-	case !unrecorded && errors.Is(saveErr, errDiskHangs):
+	case !unrecorded && errors.Is(saveErr, slowdisk.ErrHangs):
 	case !unrecorded:
 		q.saveHandOvers() // to shrink the file; one that stays as it is does no harm
 	case saveErr == nil:
@@ -112,21 +113,21 @@ func (q *quota) handOverMarks() {
 }
 
 // saveHandOvers replaces the file with the hand-overs that the log has yet to record, behind a checksum.
-func (q *quota) saveHandOvers() error {
+func (q *Limiter) saveHandOvers() error {
 	if q.cfg.Data == "" {
 		return errors.New("the gate has no data folder")
 	}
 	saved := new(nodev1.HandOvers)
 	waiting, read := q.inherit()
 	if !read {
-		return errDiskHangs
+		return slowdisk.ErrHangs
 	}
-	saved.History, saved.Chapter, saved.Index = q.gate.mirror.place()
+	saved.History, saved.Chapter, saved.Index = q.mirror.Place()
 	if waiting != nil { // the gate has had no lease, and so has spent nothing
 		saved = proto.CloneOf(waiting)
 	}
 	q.long.Read(func(n *broker.Node) { saved.Requests = append(saved.Requests, n.Spender().ForDisk()...) })
-	return onDiskWithin(saveTimeout, func() error {
+	return slowdisk.Save(func() error {
 		q.inheritance.writing.Lock()
 		defer q.inheritance.writing.Unlock()
 		return writeChecked(q.cfg.Data, handOverFile, saved)

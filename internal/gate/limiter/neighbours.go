@@ -1,4 +1,4 @@
-package gate
+package limiter
 
 import (
 	"cmp"
@@ -122,9 +122,9 @@ func finishAll(links []*neighbourLink, timeout time.Duration) {
 }
 
 // tendNeighbours opens the listener once the gate has or expects a lease, and keeps a dialler for each gate of the region.
-func (q *quota) tendNeighbours(ctx context.Context, running *sync.WaitGroup) {
+func (q *Limiter) tendNeighbours(ctx context.Context, running *sync.WaitGroup) {
 	ns := &q.neighbours
-	if !ns.opened && ns.host != nil && (q.leased() || q.starting(q.gate.clock.Now().Mono) && q.hasKeeper()) {
+	if !ns.opened && ns.host != nil && (q.leased() || q.starting(q.clock.Now().Mono) && q.hasKeeper()) {
 		ns.opened = true
 		q.listen(ctx, running)
 	}
@@ -154,18 +154,17 @@ func (q *quota) tendNeighbours(ctx context.Context, running *sync.WaitGroup) {
 }
 
 // hasKeeper reports whether the lane to the chosen keeper is up, so that the gate has learnt its address from that one too.
-func (q *quota) hasKeeper() bool {
-	chosen, _ := q.gate.keepers.choice()
-	return q.keepers[chosen] != nil
+func (q *Limiter) hasKeeper() bool {
+	return q.keepers[q.choice.Chosen()] != nil
 }
 
 // tellHolder counts a link only once the neighbour has greeted this gate. Until then it may have no ledger, and would drop the units that it was sent.
-func (q *quota) tellHolder(incarnation uint64) {
+func (q *Limiter) tellHolder(incarnation uint64) {
 	links := q.neighbours.links[incarnation]
 	q.holder.SetLink(incarnation, slices.ContainsFunc(links, func(l *neighbourLink) bool { return l.greetedBy }), slices.ContainsFunc(links, func(l *neighbourLink) bool { return l.leaving }))
 }
 
-func (q *quota) listen(ctx context.Context, running *sync.WaitGroup) {
+func (q *Limiter) listen(ctx context.Context, running *sync.WaitGroup) {
 	listener, err := q.neighbours.open(q.cfg.Listen)
 	if err != nil {
 		q.log.Error("cannot listen for the region's other gates, so small limits will be less precise; check the setting listen", "error", err)
@@ -177,7 +176,7 @@ func (q *quota) listen(ctx context.Context, running *sync.WaitGroup) {
 	}
 	q.neighbours.address = cmp.Or(q.cfg.Advertise, bound.String())
 	q.log.Info("listening", "for", "neighbours", "address", q.neighbours.address)
-	server := link.NewServer(q.gate.creds)
+	server := link.NewServer(q.creds)
 	server.Handle(link.Neighbour, pki.Gate, func(ctx context.Context, conn *link.Conn) { q.serveNeighbour(ctx, conn, 0) })
 	server.Handle(link.NeighbourMarks, pki.Gate, q.long.Serve)
 	server.Handle(link.NeighbourLoans, pki.Gate, q.lend)
@@ -197,7 +196,7 @@ func (ns *neighbours) open(configured string) (net.Listener, error) {
 }
 
 // dial keeps a link to a neighbour, unless the neighbour keeps one to this gate.
-func (q *quota) dial(ctx context.Context, g *ledger.Gate) {
+func (q *Limiter) dial(ctx context.Context, g *ledger.Gate) {
 	const warnAfter, longestPause = 5 * time.Second, 2 * time.Second
 	var unlinkedFor time.Duration
 	var err error
@@ -232,7 +231,7 @@ func (q *quota) dial(ctx context.Context, g *ledger.Gate) {
 
 // serveNeighbour runs one link, from either end, and reports whether it came up. want is the incarnation
 // that was dialled, or zero. The address may since have passed to another process.
-func (q *quota) serveNeighbour(ctx context.Context, conn *link.Conn, want uint64) bool {
+func (q *Limiter) serveNeighbour(ctx context.Context, conn *link.Conn, want uint64) bool {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	conn.LimitMessages(maxNeighbourBatch)

@@ -1,4 +1,4 @@
-package gate
+package limiter
 
 import (
 	"context"
@@ -11,6 +11,7 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/config"
 	"github.com/tollgate/tollgate/internal/sys/clock"
+	"github.com/tollgate/tollgate/internal/sys/slowdisk"
 	"github.com/tollgate/tollgate/lab/virtual"
 )
 
@@ -23,8 +24,7 @@ func (b bench) untaken() (n int) {
 func leaveDeposit(t *testing.T, index uint64) (folder string) {
 	folder = t.TempDir()
 	b := newBench(t, config.Gate{Data: folder})
-	b.load(1, 10)
-	b.must(b.entry(index, shared[1]))
+	b.reach(index, index)
 	b.quota.do(func(now clock.Instant) {
 		b.quota.holder.Inherit([]*nodev1.Deposit{{Gate: 7, Serial: 1, Messages: []byte{1}}}, now)
 	})
@@ -38,8 +38,7 @@ func TestADepositThatNoKeeperTookIsSentByTheNextGate(t *testing.T) {
 	}
 	folder := leaveDeposit(t, 15)
 	b := newBench(t, config.Gate{Data: folder})
-	b.load(1, 10)
-	b.must(b.entry(20, shared[1]))
+	b.reach(20, 20)
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	defer running.Wait()
@@ -47,7 +46,7 @@ func TestADepositThatNoKeeperTookIsSentByTheNextGate(t *testing.T) {
 	running.Go(func() { b.quota.inheritDeposits(ctx) })
 	eventually(t, "the deposit to be read", func() bool { return b.untaken() == 1 })
 
-	b.quota.apply(&nodev1.LedgerUpdate{Taken: []*nodev1.Deposit{{Gate: 7, Serial: 1}}}, true)
+	b.quota.Apply(&nodev1.LedgerUpdate{Taken: []*nodev1.Deposit{{Gate: 7, Serial: 1}}}, true)
 	eventually(t, "the file to be removed", func() bool {
 		_, err := os.Stat(filepath.Join(folder, depositFileName))
 		return os.IsNotExist(err)
@@ -59,9 +58,7 @@ func TestADepositOfALostPastIsNotSent(t *testing.T) {
 		return
 	}
 	b := newBench(t, config.Gate{Data: leaveDeposit(t, 16)})
-	b.load(1, 10)
-	b.must(b.entry(15, forked[1]))
-	b.must(b.entry(30, forked[2]))
+	b.reach(30, 15)
 	ctx, cancel := context.WithCancel(t.Context())
 	done := make(chan struct{})
 	defer func() { cancel(); <-done }()
@@ -100,8 +97,8 @@ func TestAStopWithNoKeeperWaitsForASlowDiskToTakeItsDeposits(t *testing.T) {
 	b.quota.do(func(now clock.Instant) { b.quota.holder.Inherit([]*nodev1.Deposit{{Gate: 7, Serial: 1}}, now) })
 	b.quota.depositFile.mu.Lock()
 	began := time.Now()
-	time.AfterFunc(diskTimeout+time.Second, b.quota.depositFile.mu.Unlock)
-	if safe, waited := b.quota.closeHolder(false), time.Since(began); !safe && waited < saveTimeout {
+	time.AfterFunc(slowdisk.Timeout+time.Second, b.quota.depositFile.mu.Unlock)
+	if safe, waited := b.quota.closeHolder(false), time.Since(began); !safe && waited < slowdisk.SaveTimeout {
 		t.Errorf("the gate gave its units up after %v", waited)
 	}
 	eventually(t, "the write to end", func() bool { _, err := os.Stat(filepath.Join(folder, depositFileName)); return err == nil })

@@ -1,4 +1,4 @@
-package gate
+package limiter
 
 import (
 	"runtime"
@@ -21,7 +21,7 @@ const (
 // another goroutine applies them in order. Horizons go through the same queue. To quota, a long queue therefore looks
 // like a slow feed, which cannot break the bound.
 //
-// The policy may thus name a limit that the table has yet to hear of. Calls to that limit wait for it: see limitEdits.
+// The policy may thus name a limit that the table has yet to hear of. Calls to that limit wait for it: see Edits.
 type ledgerQueue struct {
 	places chan struct{} // one is taken for each step that has yet to be finished
 
@@ -35,11 +35,11 @@ type ledgerQueue struct {
 type ledgerStep func(now clock.Instant) (more bool)
 
 // enqueue has update run on the holder, after all earlier ones.
-func (q *quota) enqueue(update func(now clock.Instant)) {
+func (q *Limiter) enqueue(update func(now clock.Instant)) {
 	q.enqueueStep(func(now clock.Instant) bool { update(now); return false })
 }
 
-func (q *quota) enqueueStep(step ledgerStep) {
+func (q *Limiter) enqueueStep(step ledgerStep) {
 	l := &q.ledgerQueue
 	l.places <- struct{}{}
 	l.mu.Lock()
@@ -52,7 +52,7 @@ func (q *quota) enqueueStep(step ledgerStep) {
 }
 
 // enqueueHorizon gives the table a horizon, once it has every update that was queued before.
-func (q *quota) enqueueHorizon(h grant.Horizon) {
+func (q *Limiter) enqueueHorizon(h grant.Horizon) {
 	l := &q.ledgerQueue
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -64,7 +64,7 @@ func (q *quota) enqueueHorizon(h grant.Horizon) {
 }
 
 // drain applies what is queued until nothing is.
-func (q *quota) drain() {
+func (q *Limiter) drain() {
 	l := &q.ledgerQueue
 	for {
 		l.mu.Lock()
@@ -84,7 +84,7 @@ func (q *quota) drain() {
 }
 
 // runSteps takes the holder's lock once for many steps, since on a busy gate it is the wait for that lock that takes the time.
-func (q *quota) runSteps(steps []ledgerStep) {
+func (q *Limiter) runSteps(steps []ledgerStep) {
 	for len(steps) > 0 {
 		q.do(func(now clock.Instant) {
 			for range min(len(steps), stepsAtOnce) {

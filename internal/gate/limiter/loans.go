@@ -1,4 +1,4 @@
-package gate
+package limiter
 
 import (
 	"context"
@@ -96,13 +96,13 @@ func (a *ask) release() {
 	a.waiting = nil
 }
 
-// borrow asks for what some calls lack, in one message to each lender. It calls then once, when all have answered
+// Borrow asks for what some calls lack, in one message to each lender. It calls then once, when all have answered
 // or after grant.LoanTimeout. then must not block. borrow itself blocks only if a lender has stopped reading, and for as long at most.
-func (q *quota) borrow(needs []grant.Need, then func()) {
+func (q *Limiter) Borrow(needs []grant.Need, then func()) {
 	b := &borrowing{then: then}
 	b.owed.Store(1)
 	defer b.release()
-	now, asked := q.gate.clock.Now(), make([]*lender, 0, 4)
+	now, asked := q.clock.Now(), make([]*lender, 0, 4)
 	for _, need := range needs {
 		switch l := q.lenders.find(need.Lender); {
 		case l == nil:
@@ -219,7 +219,7 @@ func (l *lender) take(answer *nodev1.Loans) bool {
 }
 
 // dialLender keeps a lane to a neighbour until ctx ends. While there is none, calls ask the holder for their units.
-func (q *quota) dialLender(ctx context.Context, g *ledger.Gate) {
+func (q *Limiter) dialLender(ctx context.Context, g *ledger.Gate) {
 	const longestPause = 2 * time.Second
 	for pause := redialEvery; g.Address != ""; pause = min(2*pause, longestPause) {
 		borrow := func(ctx context.Context, conn *link.Conn) { q.borrowFrom(ctx, conn, g.Incarnation) }
@@ -232,10 +232,10 @@ func (q *quota) dialLender(ctx context.Context, g *ledger.Gate) {
 	}
 }
 
-func (q *quota) borrowFrom(ctx context.Context, conn *link.Conn, incarnation uint64) {
+func (q *Limiter) borrowFrom(ctx context.Context, conn *link.Conn, incarnation uint64) {
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	conn.LimitMessages(maxLoanBytes)
-	l := &lender{conn: conn, table: q.table, clock: q.gate.clock}
+	l := &lender{conn: conn, table: q.table, clock: q.clock}
 	q.lenders.change(func(lanes map[uint64]*lender) { lanes[incarnation] = l })
 	l.read()
 	q.lenders.change(func(lanes map[uint64]*lender) {
@@ -246,7 +246,7 @@ func (q *quota) borrowFrom(ctx context.Context, conn *link.Conn, incarnation uin
 }
 
 // lend answers one neighbour's requests. A gate that is stopping goes on lending for as long as it is dealt units.
-func (q *quota) lend(ctx context.Context, conn *link.Conn) {
+func (q *Limiter) lend(ctx context.Context, conn *link.Conn) {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	if conn.Peer().Region() != q.neighbours.region {
@@ -255,7 +255,7 @@ func (q *quota) lend(ctx context.Context, conn *link.Conn) {
 	conn.LimitMessages(maxLoanBytes)
 	conn.ReadAt(q.lending)
 	for loans := new(nodev1.Loans); conn.Recv(loans) == nil && len(loans.Loans) <= maxLoans; {
-		q.table.Give(loans, q.gate.clock.Now())
+		q.table.Give(loans, q.clock.Now())
 		q.lent.Add(uint64(len(loans.Loans)))
 		if conn.Send(loans) != nil {
 			return

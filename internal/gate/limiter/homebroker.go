@@ -1,4 +1,4 @@
-package gate
+package limiter
 
 import (
 	"context"
@@ -16,6 +16,8 @@ import (
 const (
 	// deafFor is how long that lasts at least. It doubles each time, and ends only once the lane can be dialled.
 	deafFor = 10 * time.Second
+	// It doubles mostDoublings times at most, and starts afresh once the keeper has been heard for forgiveAfter.
+	mostDoublings, forgiveAfter = 5, time.Minute
 	// votesWithin is how close together two votes must be to have the same cause.
 	votesWithin = 5 * time.Second
 )
@@ -87,14 +89,14 @@ func (h *homeBroker) forgive(deaf *nodev1.Broker, now time.Duration) {
 }
 
 // tendBroker tells the node whether the gate has a good keeper in its own region, and tries a deaf one again, until ctx ends.
-func (q *quota) tendBroker(ctx context.Context) {
+func (q *Limiter) tendBroker(ctx context.Context) {
 	h := &q.homeBroker
 	for {
 		atHome, deaf, until := h.state()
 		q.long.Do(func(n *broker.Node, _ clock.Instant) { n.SetKeeperAtHome(atHome) })
 		var due <-chan time.Time
 		if deaf != nil {
-			due = time.After(max(until-q.gate.Now().Mono, time.Second))
+			due = time.After(max(until-q.clock.Now().Mono, time.Second))
 		}
 		select {
 		case <-ctx.Done():
@@ -104,7 +106,7 @@ func (q *quota) tendBroker(ctx context.Context) {
 			dialling, cancel := clock.WithTimeoutAwake(ctx, time.Second)
 			if conn, err := q.dialBroker(dialling, deaf); err == nil {
 				conn.Close()
-				h.forgive(deaf, q.gate.Now().Mono)
+				h.forgive(deaf, q.clock.Now().Mono)
 			}
 			cancel()
 		}
@@ -112,7 +114,7 @@ func (q *quota) tendBroker(ctx context.Context) {
 }
 
 // deafTo notes the vote in a command, if it has one, and returns the name of a keeper that should not pass that command on.
-func (q *quota) deafTo(c *nodev1.QuotaCommand) (deaf string) {
+func (q *Limiter) deafTo(c *nodev1.QuotaCommand) (deaf string) {
 	if len(c.Votes) == 0 {
 		return ""
 	}
@@ -122,5 +124,5 @@ func (q *quota) deafTo(c *nodev1.QuotaCommand) (deaf string) {
 	if tenure != c.Votes[0].Tenure {
 		return "" // the log will ignore it
 	}
-	return q.homeBroker.vote(against, tenure, q.gate.Now().Mono)
+	return q.homeBroker.vote(against, tenure, q.clock.Now().Mono)
 }

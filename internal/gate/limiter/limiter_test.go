@@ -1,13 +1,14 @@
-package gate
+package limiter
 
 import (
 	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
-	"github.com/tollgate/tollgate/api/batch"
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/config"
+	"github.com/tollgate/tollgate/internal/lease"
 	"github.com/tollgate/tollgate/internal/quota/grant"
 	"github.com/tollgate/tollgate/internal/quota/ledger"
 	"github.com/tollgate/tollgate/internal/sys/clock"
@@ -24,14 +25,14 @@ func TestCallsThatQueueForUnitsAreBoundedAndDoNotHoldUpTheFeed(t *testing.T) {
 	q, asked := newBench(t, config.Gate{}).quota, make(chan bool)
 	q.callsTurn.Lock()
 	for range maxQueuedCalls + surplus {
-		go func() { asked <- q.await(1, ledger.Window{}, nil) != nil }()
+		go func() { asked <- q.Await(1, ledger.Window{}, nil) != nil }()
 	}
 	for range surplus {
 		if <-asked {
 			t.Fatal("a call reached the holder out of turn")
 		}
 	}
-	q.apply(&nodev1.LedgerUpdate{Epoch: &nodev1.EpochRow{Epoch: 1}}, true)
+	q.Apply(&nodev1.LedgerUpdate{Epoch: &nodev1.EpochRow{Epoch: 1}}, true)
 	q.callsTurn.Unlock()
 	for range maxQueuedCalls {
 		if !<-asked {
@@ -91,15 +92,14 @@ func TestAGateThatHasDepositedStaysToLendToOneThatHasJustStarted(t *testing.T) {
 		q, began := b.quota, time.Now()
 		q.do(func(clock.Instant) {
 			q.holder.SetLink(2, false, false)
-			k := new(keeper)
-			b.keepers.all, q.keepers[k] = []*keeper{k}, outbox.New()
+			b.gate.keepers, q.keepers["home/keeper"] = []string{"home/keeper"}, outbox.New()
 		})
 		time.AfterFunc(500*time.Millisecond, func() { // the neighbour appears before the deposit is saved
 			q.do(func(clock.Instant) {
 				q.holder.SetLink(2, true, false)
 			})
 		})
-		if b.HandOver(); time.Since(began) < dealtOutWithin {
+		if b.quota.HandOver(); time.Since(began) < dealtOutWithin {
 			t.Errorf("the gate ended after %v, while it was still dealt the region's units", time.Since(began))
 		}
 	})
@@ -119,13 +119,13 @@ func TestALastGateHandsOverAWindowThatBeginsAsItLeaves(t *testing.T) {
 			next := ledger.Period(60).At(now().Add(time.Minute))
 			time.Sleep(next.Start.Sub(now()) - c.beginsIn)
 			prove := func() {
-				b.prove(1, 11, 0)
+				b.lease(lease.Length)
 				q.table.SetHorizon(grant.Horizon{Epoch: 1, Deal: now().Add(ledger.Lead), Lease: now().Add(ledger.Lead)})
 			}
 			prove()
 			defer time.AfterFunc(500*time.Millisecond, prove).Stop()
 			began := time.Now()
-			b.HandOver()
+			b.quota.HandOver()
 			if took := time.Since(began); !c.waits && took >= 500*time.Millisecond {
 				t.Errorf("far from a window's start, the hand-over took %v", took)
 			}
@@ -144,23 +144,27 @@ func TestALastGateDrainsForLongerIfItsNeighbourHasJustGone(t *testing.T) {
 			b.quota.holder.SetLink(2, false, false)
 			b.quota.neighbours.lastGone = now.Mono
 		})
-		if delay := b.drainDelay(0); delay <= ledger.Lead {
+		if delay := b.quota.DrainDelay(0); delay <= ledger.Lead {
 			t.Errorf("it drains for %v, and so leaves the roster at once", delay)
 		}
 		time.Sleep(time.Minute)
-		if delay := b.drainDelay(0); delay != 0 {
+		if delay := b.quota.DrainDelay(0); delay != 0 {
 			t.Errorf("a minute later it drains for %v", delay)
 		}
 	})
 }
 
-func TestAGateThatWaitsToBeDealtUnitsDecidesAndIsNotReady(t *testing.T) {
+func TestACallStopsWaitingForABusyHolder(t *testing.T) {
 	inVirtualTime(t, func(b bench) {
-		defer b.beginJoining().Stop()
-		time.Sleep(1500 * time.Millisecond)
-		b.prove(1, 10, 0)
-		if b.want(callWith(0, 0), batch.Allowed, 10); b.Ready() {
-			t.Error("the gate is ready, and has no units")
+		b.starveOfUnits()
+		synctest.Wait()
+		// Virtual time stands still while anybody waits for a mutex, so the call's timer is one that has already fired.
+		b.quota.mu.Lock()
+		defer b.quota.mu.Unlock()
+		expired := make(chan time.Time, 1)
+		expired <- time.Now()
+		if b.quota.Await(1, ledger.Period(60).At(ledger.TimeOf(b.Now().Wall)), expired) != nil {
+			t.Error("the call reached a holder that was busy")
 		}
 	})
 }

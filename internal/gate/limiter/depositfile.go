@@ -1,4 +1,4 @@
-package gate
+package limiter
 
 import (
 	"context"
@@ -12,6 +12,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/sys/clock"
+	"github.com/tollgate/tollgate/internal/sys/slowdisk"
 )
 
 // A gate that stops before the log has taken its deposits leaves them on its disk, and its next incarnation sends them.
@@ -32,7 +33,7 @@ type depositFile struct {
 }
 
 // inheritDeposits gives the holder what the gate's last stop left, and removes the file once the log has taken it all.
-func (q *quota) inheritDeposits(ctx context.Context) {
+func (q *Limiter) inheritDeposits(ctx context.Context) {
 	type result struct {
 		left *nodev1.HandOvers
 		err  error
@@ -54,9 +55,9 @@ func (q *quota) inheritDeposits(ctx context.Context) {
 	if len(r.left.Deposits) == 0 {
 		return
 	}
-	lost, known := q.gate.mirror.lacks(r.left.History, r.left.Chapter, r.left.Index)
-	for ; !known; lost, known = q.gate.mirror.lacks(r.left.History, r.left.Chapter, r.left.Index) {
-		if !clock.Sleep(ctx, reviewEvery) {
+	lost, known := q.mirror.Lacks(r.left.History, r.left.Chapter, r.left.Index)
+	for ; !known; lost, known = q.mirror.Lacks(r.left.History, r.left.Chapter, r.left.Index) {
+		if !clock.Sleep(ctx, askMirrorEvery) {
 			return
 		}
 	}
@@ -72,11 +73,11 @@ func (q *quota) inheritDeposits(ctx context.Context) {
 		q.depositFile.inherited = true
 	})
 	for taken := false; !taken; q.do(func(clock.Instant) { taken = len(q.holder.Untaken()) == 0 }) {
-		if !clock.Sleep(ctx, reviewEvery) {
+		if !clock.Sleep(ctx, askMirrorEvery) {
 			return
 		}
 	}
-	_ = onDisk(func() error { // a file that stays is only sent again
+	_ = slowdisk.Use(func() error { // a file that stays is only sent again
 		q.depositFile.mu.Lock()
 		defer q.depositFile.mu.Unlock()
 		if q.depositFile.written {
@@ -88,7 +89,7 @@ func (q *quota) inheritDeposits(ctx context.Context) {
 
 // closeHolder makes the gate's last deposits, and leaves on the disk any that the log does not take in time.
 // It reports whether the gate's units are safe. delivered says whether all that it had sent before has arrived.
-func (q *quota) closeHolder(delivered bool) (safe bool) {
+func (q *Limiter) closeHolder(delivered bool) (safe bool) {
 	var untaken []*nodev1.Deposit
 	var inherited, inTouch bool
 	q.do(func(now clock.Instant) {
@@ -118,7 +119,7 @@ func (q *quota) closeHolder(delivered bool) (safe bool) {
 	case saveErr != nil:
 		return len(untaken) == 0
 	case len(untaken) == 0 && onlyOwn:
-		_ = onDisk(func() error { return os.Remove(filepath.Join(q.cfg.Data, depositFileName)) })
+		_ = slowdisk.Use(func() error { return os.Remove(filepath.Join(q.cfg.Data, depositFileName)) })
 	default:
 		q.log.Info("left units of quota on the disk; start this gate again with the same data folder", "folder", q.cfg.Data)
 		q.depositFile.dropLifelines()
@@ -130,7 +131,7 @@ func (q *quota) closeHolder(delivered bool) (safe bool) {
 }
 
 // tellOlderNeighbours keeps the gates of format 8 from taking this one's closed port for its death.
-func (q *quota) tellOlderNeighbours() {
+func (q *Limiter) tellOlderNeighbours() {
 	q.do(func(clock.Instant) {
 		q.neighbours.sendAll(&nodev1.QuotaBatch{Hello: &nodev1.Hello{Incarnation: q.table.Incarnation(), Leaving: true, LeftDeposits: true}})
 	})
@@ -138,12 +139,12 @@ func (q *quota) tellOlderNeighbours() {
 }
 
 // saveDeposits writes the file. Unless the holder has inherited what was there, that stays. onlyOwn reports that there was none.
-func (q *quota) saveDeposits(deposits []*nodev1.Deposit, inherited bool) (onlyOwn bool, err error) {
+func (q *Limiter) saveDeposits(deposits []*nodev1.Deposit, inherited bool) (onlyOwn bool, err error) {
 	if q.cfg.Data == "" {
 		return false, errors.New("the gate has no data folder")
 	}
 	saved := new(nodev1.HandOvers)
-	saved.History, saved.Chapter, saved.Index = q.gate.mirror.place()
+	saved.History, saved.Chapter, saved.Index = q.mirror.Place()
 	for _, d := range deposits {
 		data, err := proto.Marshal(d)
 		if err != nil {
@@ -151,7 +152,7 @@ func (q *quota) saveDeposits(deposits []*nodev1.Deposit, inherited bool) (onlyOw
 		}
 		saved.Deposits = append(saved.Deposits, data)
 	}
-	err = onDiskWithin(saveTimeout, func() error {
+	err = slowdisk.Save(func() error {
 		q.depositFile.mu.Lock()
 		defer q.depositFile.mu.Unlock()
 		if q.depositFile.written = true; !inherited {
@@ -162,9 +163,9 @@ func (q *quota) saveDeposits(deposits []*nodev1.Deposit, inherited bool) (onlyOw
 	return err == nil && len(saved.Deposits) == len(deposits), err
 }
 
-func (q *quota) addEarlierDeposits(saved *nodev1.HandOvers) {
+func (q *Limiter) addEarlierDeposits(saved *nodev1.HandOvers) {
 	left, _ := readChecked(q.cfg.Data, depositFileName) // a damaged file is forfeited anyway
-	lost, known := q.gate.mirror.lacks(left.History, left.Chapter, left.Index)
+	lost, known := q.mirror.Lacks(left.History, left.Chapter, left.Index)
 	if len(left.Deposits) == 0 || lost && known {
 		return
 	}

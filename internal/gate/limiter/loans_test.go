@@ -1,4 +1,4 @@
-package gate
+package limiter
 
 import (
 	"context"
@@ -22,7 +22,7 @@ import (
 const theLender = 7
 
 // withLender returns a gate's quota with a lane to one lender, whose end is played by lend. closed is closed when the lane is.
-func withLender(t *testing.T, lend func(context.Context, *link.Conn)) (q *quota, closed <-chan struct{}) {
+func withLender(t *testing.T, lend func(context.Context, *link.Conn)) (q *Limiter, closed <-chan struct{}) {
 	b := newBench(t, config.Gate{})
 	listener, err := socket.Listen("127.0.0.1:0")
 	b.must(err)
@@ -39,12 +39,12 @@ func withLender(t *testing.T, lend func(context.Context, *link.Conn)) (q *quota,
 }
 
 // borrowed asks the lender for a unit of each of so many accounts. The channel is closed when the calls may go on.
-func borrowed(q *quota, accounts int) <-chan struct{} {
+func borrowed(q *Limiter, accounts int) <-chan struct{} {
 	needs, done := make([]grant.Need, accounts), make(chan struct{})
 	for i := range needs {
 		needs[i] = grant.Need{Lender: theLender, Account: uint32(i + 1), End: 1 << 40, Units: 1 << 40}
 	}
-	q.borrow(needs, func() { close(done) })
+	q.Borrow(needs, func() { close(done) })
 	return done
 }
 
@@ -197,8 +197,8 @@ func TestAllBorrowersTogetherTakeOnlyAPartOfAGatesTime(t *testing.T) {
 // The thief of one key can be listed 40 times, at an address of its choice, and this gate dials each of those.
 func TestAGateKeepsFewLanesToOneNameHoweverOftenItIsListed(t *testing.T) {
 	const listings, most = 40, 8
-	for lane, dial := range map[link.Lane]func(*quota, context.Context, *ledger.Gate){
-		link.Neighbour: (*quota).dial, link.NeighbourLoans: (*quota).dialLender,
+	for lane, dial := range map[link.Lane]func(*Limiter, context.Context, *ledger.Gate){
+		link.Neighbour: (*Limiter).dial, link.NeighbourLoans: (*Limiter).dialLender,
 	} {
 		b := newBench(t, config.Gate{})
 		b.quota.neighbours.region = "home"

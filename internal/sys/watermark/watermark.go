@@ -1,4 +1,5 @@
-package gate
+// Package watermark lets goroutines wait until a rising number, such as a version, has reached some value.
+package watermark
 
 import (
 	"container/heap"
@@ -6,12 +7,12 @@ import (
 	"time"
 )
 
-// waiters holds the calls that wait for a version. They are kept in order, and an update wakes
+// Waiters holds the calls that wait for a version. They are kept in order, and an update wakes
 // only those that it satisfies, so that forged tokens for the far future cost the feed nothing.
-type waiters struct {
-	mu      sync.Mutex // guards the rest, and each waiter's index
-	reached uint64     // the latest version that checks can see
-	queue   waiterHeap // lowest version first; all are above reached
+type Waiters struct {
+	sync.Mutex            // guards the rest, and each waiter's index
+	reached    uint64     // the latest version that checks can see
+	queue      waiterHeap // lowest version first; all are above reached
 }
 
 type waiter struct {
@@ -20,36 +21,43 @@ type waiter struct {
 	woken   chan struct{}
 }
 
-// await returns once the version is reached, or after the timeout.
-func (ws *waiters) await(version uint64, timeout time.Duration) {
-	ws.mu.Lock()
+// Await returns once the version is reached, or after the timeout.
+func (ws *Waiters) Await(version uint64, timeout time.Duration) {
+	ws.Lock()
 	if version <= ws.reached {
-		ws.mu.Unlock()
+		ws.Unlock()
 		return
 	}
 	w := &waiter{version: version, woken: make(chan struct{})}
 	heap.Push(&ws.queue, w)
-	ws.mu.Unlock()
+	ws.Unlock()
 
 	select {
 	case <-w.woken:
 	case <-time.After(timeout):
-		ws.mu.Lock()
-		defer ws.mu.Unlock()
+		ws.Lock()
+		defer ws.Unlock()
 		if w.index >= 0 {
 			heap.Remove(&ws.queue, w.index)
 		}
 	}
 }
 
-// reach wakes those who wait for version or less.
-func (ws *waiters) reach(version uint64) {
-	ws.mu.Lock()
-	defer ws.mu.Unlock()
+// Reach wakes those who wait for version or less.
+func (ws *Waiters) Reach(version uint64) {
+	ws.Lock()
+	defer ws.Unlock()
 	ws.reached = version
 	for len(ws.queue) > 0 && ws.queue[0].version <= version {
 		close(heap.Pop(&ws.queue).(*waiter).woken)
 	}
+}
+
+// Len returns how many are waiting.
+func (ws *Waiters) Len() int {
+	ws.Lock()
+	defer ws.Unlock()
+	return len(ws.queue)
 }
 
 type waiterHeap []*waiter

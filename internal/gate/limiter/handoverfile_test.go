@@ -1,4 +1,4 @@
-package gate
+package limiter
 
 import (
 	"encoding/binary"
@@ -15,6 +15,7 @@ import (
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/config"
 	"github.com/tollgate/tollgate/internal/quota/broker"
+	"github.com/tollgate/tollgate/internal/sys/slowdisk"
 	"github.com/tollgate/tollgate/lab/virtual"
 )
 
@@ -42,9 +43,8 @@ func TestAGateWhoseDiskHangsStartsAndStops(t *testing.T) {
 	wake := func() { os.WriteFile(path, leftAt(15), 0o600) }
 	late := time.AfterFunc(30*time.Second, wake)
 	b := newBench(t, config.Gate{Data: dir})
-	b.load(1, 10)
-	b.must(b.entry(20, shared[1]))
-	if err := b.quota.saveHandOvers(); !errors.Is(err, errDiskHangs) {
+	b.reach(20, 20)
+	if err := b.quota.saveHandOvers(); !errors.Is(err, slowdisk.ErrHangs) {
 		t.Errorf("saving over a file that has not been read gave %v", err)
 	}
 	if !late.Stop() {
@@ -70,31 +70,9 @@ func TestMarksOfALostPastAreNotHandedOver(t *testing.T) {
 		eventually(t, "a stop before the gate can tell", func() bool { return b.quota.saveHandOvers() == nil })
 
 		b = newBench(t, config.Gate{Data: dir})
-		b.load(1, 10)
-		b.must(b.entry(15, forked[1]))
-		b.must(b.entry(30, forked[2]))
+		b.reach(30, 15)
 		if b.quota.awaitInheritance(t.Context()); b.handOvers() != want {
 			t.Errorf("the keepers' past has chapter 100 up to 15, and the gate hands over %d from %d", b.handOvers(), index)
 		}
 	}
-}
-
-func TestUsageIsReportedThoughTheDiskHangs(t *testing.T) {
-	dir := t.TempDir()
-	path := filepath.Join(dir, unreportedFile)
-	if err := syscall.Mkfifo(path, 0o600); err != nil {
-		t.Fatal(err)
-	}
-	left, _ := proto.Marshal(&nodev1.UnreportedUsage{Reports: []*nodev1.UsageReport{{Id: 7}}})
-	wake := func() { os.WriteFile(path, withChecksum(left), 0o600) }
-	late := time.AfterFunc(30*time.Second, wake)
-	r := newBench(t, config.Gate{Data: dir}).reporter
-	if r.load(); !late.Stop() {
-		t.Fatal("reporting waited for the disk")
-	}
-	wake()
-	eventually(t, "the reports that were left", func() bool {
-		r.round(t.Context(), false)
-		return len(r.queue) == 1 && r.queue[0].Id == 7
-	})
 }

@@ -1,0 +1,81 @@
+package limiter
+
+import (
+	"context"
+	"time"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
+	"github.com/tollgate/tollgate/internal/sys/clock"
+	"github.com/tollgate/tollgate/internal/wire/outbox"
+)
+
+// BeginJoining makes the gate unready until it has units. It returns the timer that lets it decide calls before that.
+func (q *Limiter) BeginJoining() *time.Timer {
+	q.joining.Store(true)
+	q.mirror.Withhold(true)
+	return time.AfterFunc(withholdFor, func() { q.mirror.Withhold(false) })
+}
+
+// ExpectLease says whether the policy that is being loaded should be ready within DealtInAfter.
+func (q *Limiter) ExpectLease(soon bool) {
+	if !soon {
+		q.leaseExpected.Store(0)
+	} else if q.leaseExpected.CompareAndSwap(0, int64(q.clock.Now().Mono)) {
+		q.wake()
+	}
+}
+
+// starting reports whether the gate expects its first lease soon. If that is long overdue, it no longer does.
+func (q *Limiter) starting(now time.Duration) bool {
+	since := time.Duration(q.leaseExpected.Load())
+	return since != 0 && now-since < 2*DealtInAfter+time.Second && q.firstLeased == 0 && !q.leaving
+}
+
+func (q *Limiter) leased() bool { return int64(q.clock.Now().Mono) < q.leasedUntil.Load() }
+
+// greet tells the keepers whether this gate wants to be dealt units, when that changes and as a heartbeat.
+func (q *Limiter) greet(now clock.Instant) {
+	if q.leased() {
+		if q.lastLeased = now.Mono; q.firstLeased == 0 {
+			q.firstLeased = now.Mono
+		}
+	}
+	dealt := q.holder.Dealt(now)
+	if q.dealt.Store(dealt); !q.joined && q.firstLeased != 0 && (q.hasUnits(dealt, now) || now.Mono-q.firstLeased > dealtWithin) {
+		q.joined = true
+		q.joining.Store(false)
+		q.mirror.Withhold(false)
+	}
+	serving := !q.leaving && (!q.stopping || now.Mono < q.servesUntil) && q.firstLeased != 0 && now.Mono-q.lastLeased < servesWithoutLease && q.neighbours.opened
+	starting := q.neighbours.opened && q.starting(now.Mono)
+	q.applied = q.applied || serving || starting
+	if serving == q.hello.Serving && starting == q.hello.Starting && q.stopping == q.hello.Stopping && q.leaving == q.hello.Leaving && now.Mono < q.helloDue {
+		return
+	}
+	q.hello = &nodev1.Hello{Incarnation: q.table.Incarnation(), Address: q.neighbours.address, Serving: serving, Starting: starting, Leaving: q.leaving, Stopping: q.stopping}
+	q.helloDue = now.Mono + clock.UntilBeat(helloEvery)
+	for _, out := range q.keepers {
+		out.Put(&nodev1.QuotaBatch{Hello: q.hello})
+	}
+}
+
+// hasUnits reports whether a gate that has just started can pay for calls: with units that it is dealt, or else with its neighbours'.
+func (q *Limiter) hasUnits(dealt bool, now clock.Instant) bool {
+	return (dealt || q.holder.CanBorrow(now) && q.neighbours.greetedByAll()) && q.holder.Linked(q.neighbours.linked) && q.attached()
+}
+
+// busyFor is how long quota's loop may be held up, before the gate lets itself be dropped from the roster.
+const busyFor = 10 * time.Second
+
+// keepHeard stands in for the heartbeat while quota's loop waits for the holder, until ctx ends. Any message tells a keeper
+// that the gate is alive. Otherwise a busy gate is dropped from the roster, and every other gate is the busier for that change.
+func (q *Limiter) keepHeard(ctx context.Context, out *outbox.Outbox) {
+	for clock.AwaitBeat(ctx, helloEvery) {
+		if held := q.round.Elapsed(q.clock.Now().Mono); held > helloEvery/2 && held < busyFor && q.leased() {
+			out.Put(new(nodev1.QuotaBatch))
+		}
+	}
+}
+
+// Joining reports whether the gate has just started, and has neither units nor a lender.
+func (q *Limiter) Joining() bool { return q.joining.Load() }

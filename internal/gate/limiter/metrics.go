@@ -1,0 +1,49 @@
+package limiter
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+var (
+	waitsMetric     = quotaMetric("waits_total", "Checks that waited for units from another gate of the region.")
+	markWaitsMetric = quotaMetric("mark_waits_total", "Times that a check waited for the region's broker to grant units of a long window.")
+	servedMetric    = quotaMetric("requests_served_total", "Requests from waiting checks that this gate answered, as a lender or as the holder.")
+	recordsMetric   = quotaMetric("records_total", "Messages about quota that were sent, inside the region or to the rest of the world.", "scope")
+	bytesMetric     = quotaMetric("bytes_total", "The size of those messages, apart from loans.", "scope")
+	dealtMetric     = quotaMetric("dealt", "1 while this gate is dealt a part of each window.")
+	unlinkedMetric  = quotaMetric("unlinked_neighbours", "Gates of the region that this one cannot reach, to pass units.")
+	ownedMetric     = quotaMetric("owned_shards", "Shards whose calls are routed to this gate, so that their units are dealt to it.")
+)
+
+func quotaMetric(name, help string, labels ...string) *prometheus.Desc {
+	return prometheus.NewDesc("tollgate_quota_"+name, help, labels, nil)
+}
+
+// Collect reports the metrics of quota.
+func (q *Limiter) Collect(counter func(*prometheus.Desc, uint64, ...string), gauge func(*prometheus.Desc, float64, ...string)) {
+	q.mu.Lock()
+	stats, missing := q.holder.Stats(), 0
+	for _, g := range q.holder.Neighbours() {
+		if !q.neighbours.linked(g.Incarnation) {
+			missing++
+		}
+	}
+	q.mu.Unlock()
+	counter(waitsMetric, q.waits.Load())
+	counter(markWaitsMetric, q.markWaits.Load())
+	counter(servedMetric, stats.Served+q.lent.Load())
+	counter(recordsMetric, stats.RegionRecords+q.loanRecords.Load()+q.lent.Load(), "region")
+	counter(recordsMetric, stats.WorldRecords, "world")
+	counter(bytesMetric, stats.RegionSize, "region")
+	counter(bytesMetric, stats.WorldSize, "world")
+	gauge(dealtMetric, oneIf(q.dealt.Load()))
+	gauge(ownedMetric, float64(q.table.Deal().Latest().OwnedBy(q.table.Incarnation())))
+	gauge(unlinkedMetric, float64(missing))
+}
+
+func oneIf(b bool) float64 {
+	if b {
+		return 1
+	}
+	return 0
+}
