@@ -67,6 +67,10 @@ func TestOnlyTheLimiterWiresAGatesQuota(t *testing.T) {
 	forbid(t, direct, []string{"internal/gate"}, "internal/quota/holder", "internal/quota/custody", "internal/quota/broker", "internal/wire/brokerlink")
 }
 
+func TestTheReporterTouchesNoQuotaOrLease(t *testing.T) {
+	forbid(t, imports(t, ".Imports"), []string{"internal/gate/reporter"}, "internal/gate", "internal/quota", "internal/lease")
+}
+
 // Running nodes know nothing of the formats in which they do not run.
 func TestOnlyTheCommandImportsMigration(t *testing.T) {
 	deps := imports(t, ".Deps")

@@ -3,9 +3,13 @@ package gate
 import (
 	"slices"
 	"time"
+
+	"github.com/tollgate/tollgate/internal/gate/reporter"
+	"github.com/tollgate/tollgate/internal/policy"
+	"github.com/tollgate/tollgate/internal/usage"
 )
 
-// A host shows the gate to its limiter.
+// A host shows the gate to its limiter and its reporter.
 type host struct{ g *Gate }
 
 func (h host) Place() (history, chapter, index uint64) { return h.g.mirror.place() }
@@ -35,4 +39,20 @@ func (h host) Chosen() string {
 func (h host) Proving(name string) bool {
 	now := h.g.clock.Awake()
 	return slices.ContainsFunc(h.g.keepers.all, func(k *keeper) bool { return k.Name == name && k.seen().proving(now) })
+}
+
+func (h host) Policy() *policy.Policy { return h.g.mirror.view.Load().policy }
+
+func (h host) Meters() *usage.Meters { return &h.g.mirror.meters }
+
+func (h host) Totals() reporter.Totals { return h.g.tallies.totals() }
+
+func (h host) InFormat8() bool { return h.g.InFormat8() }
+
+func (h host) Keepers() (all []reporter.Keeper) {
+	chosen, _ := h.g.keepers.choice()
+	for _, k := range h.g.keepers.all {
+		all = append(all, reporter.Keeper{Peer: k.Peer, Chosen: k == chosen, Connected: k.seen().feed})
+	}
+	return all
 }

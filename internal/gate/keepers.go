@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tollgate/tollgate/internal/config"
@@ -62,8 +61,6 @@ type keepers struct {
 type keeper struct {
 	config.Peer
 	home bool // in the gate's own region
-
-	hasUses atomic.Bool // it has been sent keys' last uses since its lane for proofs last ended
 
 	mu    sync.Mutex // guards signs, which the lanes write and the review reads
 	signs signs

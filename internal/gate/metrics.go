@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/tollgate/tollgate/internal/gate/reporter"
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/usage"
 )
@@ -47,33 +48,26 @@ func (t *tally) observe(took time.Duration, calls int) {
 	t.took.Add(uint64((max(took, 0)*time.Duration(calls) + time.Microsecond/2).Microseconds()))
 }
 
-// totals are the sums of the tallies of checks, since the gate started.
-type totals struct {
-	byReason [policy.Reasons]uint64
-	latency  usage.Histogram
-	took     uint64 // in microseconds
-}
-
-func (t *tallies) totals() (sum totals) {
+func (t *tallies) totals() (sum reporter.Totals) {
 	for i := range t.checks {
-		for r := range sum.byReason {
-			sum.byReason[r] += t.checks[i].byReason[r].Load()
+		for r := range sum.ByReason {
+			sum.ByReason[r] += t.checks[i].byReason[r].Load()
 		}
-		for b := range sum.latency {
-			sum.latency[b] += t.checks[i].latency[b].Load()
+		for b := range sum.Latency {
+			sum.Latency[b] += t.checks[i].latency[b].Load()
 		}
-		sum.took += t.checks[i].took.Load()
+		sum.Took += t.checks[i].took.Load()
 	}
 	return sum
 }
 
-func (t *totals) latencyMetric() prometheus.Metric {
+func latencyHistogram(t *reporter.Totals) prometheus.Metric {
 	buckets, calls := map[float64]uint64{}, uint64(0)
 	for i, bound := range usage.LatencyBounds {
-		calls += t.latency[i]
+		calls += t.Latency[i]
 		buckets[bound.Seconds()] = calls
 	}
-	return prometheus.MustNewConstHistogram(latencyMetric, t.latency.Calls(), float64(t.took)/1e6, buckets)
+	return prometheus.MustNewConstHistogram(latencyMetric, t.Latency.Calls(), float64(t.Took)/1e6, buckets)
 }
 
 func (t *tallies) countSession(a *Answer) { t.sessions.byReason[a.Reason].Add(1) }
@@ -118,11 +112,11 @@ func (g *Gate) Collect(out chan<- prometheus.Metric) {
 		out <- prometheus.MustNewConstMetric(d, prometheus.GaugeValue, v, labels...)
 	}
 	checks := g.tallies.totals()
-	out <- checks.latencyMetric()
-	gauge(unreportedMetric, g.reporter.stuckFor().Seconds())
+	out <- latencyHistogram(&checks)
+	gauge(unreportedMetric, g.reporter.StuckFor().Seconds())
 	for r := range policy.Reason(policy.Reasons) {
 		reason := cmp.Or(r.String(), "none")
-		counter(decisionsMetric, checks.byReason[r], r.Decision(), reason)
+		counter(decisionsMetric, checks.ByReason[r], r.Decision(), reason)
 		counter(sessionsMetric, g.tallies.sessions.byReason[r].Load(), r.Decision(), reason)
 	}
 	g.quota.Collect(counter, gauge)

@@ -1,4 +1,4 @@
-package gate
+package reporter
 
 import (
 	"cmp"
@@ -465,7 +465,7 @@ func (b *backlog) hear(keeper string, receipt *nodev1.UsageReceipt) (holdsAll bo
 
 // offer gives a keeper the backlog, and reports whether there is no need to try another.
 // In the last round it waits until the log has it all, since the gate's disk may never be seen again.
-func (r *reporter) offer(ctx context.Context, conn *link.Conn, last bool) (taken bool) {
+func (r *Reporter) offer(ctx context.Context, conn *link.Conn, last bool) (taken bool) {
 	keeper := conn.Peer().Name
 	for {
 		var ticket nodev1.UsageTicket
@@ -494,16 +494,16 @@ func (r *reporter) offer(ctx context.Context, conn *link.Conn, last bool) (taken
 }
 
 // hasSealedAll reports whether the parts that may be sent have every count, and tell of every drop if the cluster's format can.
-func (r *reporter) hasSealedAll(format uint32) bool {
+func (r *Reporter) hasSealedAll(format uint32) bool {
 	owesDrops := len(r.droppedIn) > 0 || format >= 9 && r.backlog.hasUnsealedDrops()
 	return len(r.unreported) == 0 && !owesDrops && !slices.ContainsFunc(r.queue, hasOldCounts)
 }
 
-func (r *reporter) claim(last bool) *nodev1.UsageClaim {
+func (r *Reporter) claim(last bool) *nodev1.UsageClaim {
 	b := r.backlog
 	r.awaited.Store(true)
 	return &nodev1.UsageClaim{
-		AgeNanos: int64(r.gate.clock.Now().Mono - r.takenAt), Start: b.stream, Made: proto.Uint64(b.made), Sample: b.lastSample(), AnswersFor: b.starts.endedBefore(),
+		AgeNanos: int64(r.clock.Now().Mono - r.takenAt), Start: b.stream, Made: proto.Uint64(b.made), Sample: b.lastSample(), AnswersFor: b.starts.endedBefore(),
 		// A last claim ends the wait for this gate, and while the log's time stands still the store cannot tell that counts were dropped before it.
 		Last: last && !b.hasDropped(),
 	}

@@ -1,4 +1,4 @@
-package gate
+package reporter
 
 import (
 	"bytes"
@@ -27,7 +27,7 @@ const unreportedFile = "unreported-usage"
 func hasOldCounts(r *nodev1.UsageReport) bool { return len(r.Rows) > 0 }
 
 // save leaves the queue on the disk. Each report gets an id, which marks it as one that the file has.
-func (r *reporter) save() {
+func (r *Reporter) save() {
 	if len(r.queue) == 0 {
 		return
 	}
@@ -44,7 +44,7 @@ func (r *reporter) save() {
 		err = slowdisk.Save(func() error { return atomicfile.WriteSynced(filepath.Join(r.dir, unreportedFile), withChecksum(data)) })
 	}
 	if err != nil {
-		r.gate.log.Error("no keeper took this gate's last uses of keys, and they are lost", "error", err)
+		r.log.Error("no keeper took this gate's last uses of keys, and they are lost", "error", err)
 	}
 }
 
@@ -62,7 +62,7 @@ func unmarshalChecked(data []byte, m proto.Message) error {
 }
 
 // load takes up the reports that the last stop left. If the disk is slow to give them, reporting begins without them.
-func (r *reporter) load() {
+func (r *Reporter) load() {
 	if r.dir == "" {
 		return
 	}
@@ -73,7 +73,7 @@ func (r *reporter) load() {
 }
 
 // takeLeft queues the reports that load has asked the disk for, if they come in time.
-func (r *reporter) takeLeft() {
+func (r *Reporter) takeLeft() {
 	if r.left == nil {
 		return
 	}
@@ -85,7 +85,7 @@ func (r *reporter) takeLeft() {
 }
 
 // read returns nil if there is no file, or if it cannot be read.
-func (r *reporter) read() *nodev1.UnreportedUsage {
+func (r *Reporter) read() *nodev1.UnreportedUsage {
 	var left nodev1.UnreportedUsage
 	data, err := os.ReadFile(filepath.Join(r.dir, unreportedFile))
 	if err == nil {
@@ -94,13 +94,13 @@ func (r *reporter) read() *nodev1.UnreportedUsage {
 	if err == nil {
 		return &left
 	} else if !errors.Is(err, fs.ErrNotExist) {
-		r.gate.log.Error("cannot read the counts of usage that the last stop left", "error", err)
+		r.log.Error("cannot read the counts of usage that the last stop left", "error", err)
 	}
 	return nil
 }
 
 // forget removes the file once all of it is delivered.
-func (r *reporter) forget() {
+func (r *Reporter) forget() {
 	if r.onDisk && !slices.ContainsFunc(r.queue, func(q *nodev1.UsageReport) bool { return q.Id != 0 }) {
 		r.onDisk = false
 		_ = slowdisk.Use(func() error { return os.Remove(filepath.Join(r.dir, unreportedFile)) }) // if it stays, it is only sent again

@@ -1,7 +1,10 @@
-package gate
+// Package reporter takes what a gate has counted to a keeper: calls for bills, keys' last uses, and recent activity.
+// No decision depends on it. All that it knows of the rest of the gate is in host.go.
+package reporter
 
 import (
 	"context"
+	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,6 +15,7 @@ import (
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/usage"
 	"github.com/tollgate/tollgate/internal/wire/link"
+	"github.com/tollgate/tollgate/internal/wire/pki"
 )
 
 const (
@@ -25,8 +29,6 @@ const (
 	// claimEvery is how often a gate with nothing to report says so, since a bill waits for every gate.
 	claimEvery = 10 * time.Second
 
-	lifelinePause = time.Second // before one that has failed is opened again
-
 	reportBytes = 1 << 20 // of rows in one report
 	// maxUnreported bounds the rows that wait while no keeper takes reports: about 100 MB, or eight hours at full size.
 	maxUnreported = 1 << 20
@@ -37,16 +39,20 @@ const (
 	lastKeyUses                          = 250_000 // from a gate that is stopping
 )
 
-// A reporter takes what the gate has counted to a keeper. Counts become numbered parts, which any keeper may be sent at any
-// time (usageparts.go). Last uses and activity wait in a queue. Only run's goroutine uses the fields that are not atomic.
-type reporter struct {
-	gate     *Gate
+// A Reporter takes what the gate has counted to a keeper. Counts become numbered parts, which any keeper may be sent at any
+// time (parts.go). Last uses and activity wait in a queue. Only Run's goroutine uses the fields that are not atomic.
+type Reporter struct {
+	gate     Gate
+	clock    *clock.Clock
+	creds    *pki.Credentials
+	log      *slog.Logger
 	dir      string // where to leave reports at a stop; empty if the gate has no disk
 	stopping chan struct{}
 	announce sync.Once
 	stuck    atomic.Int64 // since when no keeper has taken the reports, on the monotonic clock; or zero
 	awaited  atomic.Bool  // the gate has asked for proofs or made a claim, so bills wait for its last claim
 	usesLost atomic.Bool  // a keeper may have crashed with last uses that it had not saved
+	hasUses  sync.Map     // the names of the keepers that have been sent last uses since their lanes for proofs last ended
 
 	alive context.Context // ends when the gate stops
 
@@ -63,7 +69,7 @@ type reporter struct {
 	left       chan *nodev1.UnreportedUsage // gives what the last stop left on the disk; nil unless that is being read
 	onDisk     bool                         // the disk has reports, which the queue may have too
 
-	last    totals // as of the last round
+	last    Totals // as of the last round
 	lastAt  time.Duration
 	active  bool // there were calls between the last two rounds
 	keys    policy.UseCursor
@@ -77,22 +83,39 @@ type tenantHour struct {
 	hour   usage.Hour
 }
 
-func newReporter(g *Gate, dir string) *reporter {
-	r := &reporter{gate: g, dir: dir, stopping: make(chan struct{}), alive: context.Background(), backlog: newBacklog(dir, g.log), unreported: map[tenantHour]usage.Counts{}}
+// New prepares a reporter. dir is the gate's data folder, or empty if it has none.
+func New(dir string, host Host) *Reporter {
+	r := &Reporter{
+		gate: host.Gate, clock: host.Clock, creds: host.Credentials, log: host.Log, dir: dir,
+		stopping: make(chan struct{}), alive: context.Background(), backlog: newBacklog(dir, host.Log), unreported: map[tenantHour]usage.Counts{},
+	}
 	r.droppedIn = map[usage.Hour]bool{}
-	r.backlog.now = func() time.Duration { return g.clock.Now().Mono }
+	r.backlog.now = func() time.Duration { return r.clock.Now().Mono }
 	return r
 }
 
-func (r *reporter) stuckFor() time.Duration {
+// Start returns the number that tells this start of the gate from every other.
+func (r *Reporter) Start() uint64 { return r.backlog.stream }
+
+// Owes returns the part that asks for proofs are to name, so that the log can tell if it is lost; or nil.
+func (r *Reporter) Owes() *nodev1.UsageMark { return r.backlog.owes() }
+
+// MarkAwaited notes that a keeper has heard of the gate, so that bills wait for its last claim.
+func (r *Reporter) MarkAwaited() { r.awaited.Store(true) }
+
+// AnnounceStop has the chosen keeper stay for the last report, if it is stopping too.
+func (r *Reporter) AnnounceStop() { r.announce.Do(func() { close(r.stopping) }) }
+
+// StuckFor returns for how long there have been counts that no keeper would take.
+func (r *Reporter) StuckFor() time.Duration {
 	if since := r.stuck.Load(); since != 0 {
-		return r.gate.clock.Now().Mono - time.Duration(since)
+		return r.clock.Now().Mono - time.Duration(since)
 	}
 	return 0
 }
 
-// run reports until ctx ends, and then once more.
-func (r *reporter) run(ctx context.Context) {
+// Run reports until ctx ends, and then once more.
+func (r *Reporter) Run(ctx context.Context) {
 	lasting, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	var announcing sync.WaitGroup
 	defer announcing.Wait()
@@ -103,11 +126,11 @@ func (r *reporter) run(ctx context.Context) {
 	r.alive = ctx
 	r.load()
 	finishWriting := r.backlog.keepOnDisk()
-	r.lastAt = r.gate.clock.Now().Mono
+	r.lastAt = r.clock.Now().Mono
 	r.takenAt, r.backlog.sealedAt = r.lastAt, r.lastAt
 	for pause := shortestReportPause; clock.Sleep(ctx, pause); {
 		tenants := r.round(lasting, false)
-		pause = min(shortestReportPause+time.Duration(tenants)*reportPausePerTenant, r.takenAt+longestReportPause-r.gate.clock.Now().Mono)
+		pause = min(shortestReportPause+time.Duration(tenants)*reportPausePerTenant, r.takenAt+longestReportPause-r.clock.Now().Mono)
 	}
 	r.round(lasting, true)
 	finishWriting()
@@ -117,41 +140,32 @@ func (r *reporter) run(ctx context.Context) {
 // holdKeeper keeps a usage lane open from the announcement of a stop until the last report is in, which makes a keeper
 // that is stopping too wait for that report. Hello.stopping does not do this. It holds a keeper only while the quota
 // lane is open and the log has a majority, and the last report is made after that lane has closed.
-func (r *reporter) holdKeeper(ctx context.Context) {
+func (r *Reporter) holdKeeper(ctx context.Context) {
 	select {
 	case <-r.stopping:
 	case <-ctx.Done():
 		return
 	}
-	if k, _ := r.gate.keepers.choice(); k != nil {
-		if conn, err := link.Dial(ctx, r.gate.creds, k.Name, k.Address, link.Usage); err == nil {
+	keepers := r.gate.Keepers()
+	if i := slices.IndexFunc(keepers, func(k Keeper) bool { return k.Chosen }); i >= 0 {
+		k := keepers[i]
+		if conn, err := link.Dial(ctx, r.creds, k.Name, k.Address, link.Usage); err == nil {
 			defer context.AfterFunc(ctx, func() { conn.Close() })()
 			conn.Drain()
 		}
 	}
 }
 
-// holdLifeline lets a keeper see this gate die, so that bills need not wait for its return. Those of its own region
-// are enough, if there are any.
-func (r *reporter) holdLifeline(ctx context.Context, k *keeper) {
-	if !k.home && slices.ContainsFunc(r.gate.keepers.all, func(k *keeper) bool { return k.home }) {
-		return
-	}
-	for again := true; again; again = clock.Sleep(ctx, lifelinePause) {
-		link.HoldLifeline(ctx, r.gate.creds, k.Name, k.Address, r.backlog.stream)
-	}
-}
-
 // round reports what is new, and returns for how many tenants there was any.
-func (r *reporter) round(ctx context.Context, last bool) (tenants int) {
+func (r *Reporter) round(ctx context.Context, last bool) (tenants int) {
 	if len(r.left) > 0 {
 		r.takeLeft()
 	}
-	now := r.gate.clock.Now()
+	now := r.clock.Now()
 	activity, tenants := r.drain(now)
 	r.sealRows(last)
 	r.due = r.hasToReport(now, last)
-	if r.gate.mirror.view.Load().policy.HasNewUses() {
+	if r.gate.Policy().HasNewUses() {
 		r.walks = 2 // the one under way may be past the key
 	}
 	if last {
@@ -175,14 +189,14 @@ func (r *reporter) round(ctx context.Context, last bool) (tenants int) {
 	if !slices.ContainsFunc(r.queue, hasOldCounts) && (r.backlog.isEmpty() || !r.due) {
 		r.stuck.Store(0)
 	} else if r.stuck.CompareAndSwap(0, int64(now.Mono)) {
-		r.gate.log.Warn("no keeper takes this gate's counts of usage; keeping them")
+		r.log.Warn("no keeper takes this gate's counts of usage; keeping them")
 	}
 	r.forget()
 	return tenants
 }
 
 // hasToReport reports whether a round must find a keeper for the backlog, if only to make a claim.
-func (r *reporter) hasToReport(now clock.Instant, last bool) bool {
+func (r *Reporter) hasToReport(now clock.Instant, last bool) bool {
 	switch {
 	case !r.backlog.isEmpty():
 		return true
@@ -193,9 +207,9 @@ func (r *reporter) hasToReport(now clock.Instant, last bool) bool {
 }
 
 // drain empties the meters. It returns no activity if there was none in this round or the one before.
-func (r *reporter) drain(now clock.Instant) (activity *nodev1.Activity, tenants int) {
+func (r *Reporter) drain(now clock.Instant) (activity *nodev1.Activity, tenants int) {
 	before, wasActive := r.last, r.active
-	r.last = r.gate.tallies.totals()
+	r.last = r.gate.Totals()
 	r.active = r.last != before
 	if !r.active && !wasActive {
 		r.takenAt = now.Mono
@@ -205,20 +219,20 @@ func (r *reporter) drain(now clock.Instant) (activity *nodev1.Activity, tenants 
 
 	activity = &nodev1.Activity{SpanNanos: int64(now.Mono - r.lastAt), Decisions: map[string]uint64{}, MostRefused: r.refused.List()}
 	tenants, r.tenants, r.refused = r.tenants, 0, usage.Ranking{}
-	for reason, n := range r.last.byReason {
-		activity.Decisions[policy.Reason(reason).Decision()] += n - before.byReason[reason]
+	for reason, n := range r.last.ByReason {
+		activity.Decisions[policy.Reason(reason).Decision()] += n - before.ByReason[reason]
 	}
-	for i, n := range r.last.latency {
-		activity.Latency = append(activity.Latency, n-before.latency[i])
+	for i, n := range r.last.Latency {
+		activity.Latency = append(activity.Latency, n-before.Latency[i])
 	}
 	return activity, tenants
 }
 
 // takeCounts moves what the meters have into unreported.
-func (r *reporter) takeCounts(now clock.Instant) {
+func (r *Reporter) takeCounts(now clock.Instant) {
 	dropped := 0
 	r.takenAt = now.Mono
-	r.gate.mirror.meters.Drain(now, func(hour usage.Hour, tenant string, t *usage.Tally) {
+	r.gate.Meters().Drain(now, func(hour usage.Hour, tenant string, t *usage.Tally) {
 		r.tenants++
 		r.refused.Offer(tenant, t)
 		c, known := r.unreported[tenantHour{tenant, hour}]
@@ -234,12 +248,12 @@ func (r *reporter) takeCounts(now clock.Instant) {
 		r.backlog.change(func() {
 			r.backlog.dropped = &nodev1.UsageMark{Stream: usage.DroppedStream(r.backlog.stream), Number: 1}
 		})
-		r.gate.log.Error("dropping counts of usage, since no keeper has taken any for too long", "tenants", dropped)
+		r.log.Error("dropping counts of usage, since no keeper has taken any for too long", "tenants", dropped)
 	}
 }
 
 // packRows empties unreported into parts that have no numbers yet.
-func (r *reporter) packRows() (parts []*nodev1.UsagePart) {
+func (r *Reporter) packRows() (parts []*nodev1.UsagePart) {
 	filling := map[usage.Hour]*nodev1.UsagePart{}
 	for row, c := range r.unreported {
 		p := filling[row.hour]
@@ -254,7 +268,7 @@ func (r *reporter) packRows() (parts []*nodev1.UsagePart) {
 }
 
 // sealRows makes parts of unreported. While the backlog is full the rows stay where they are, and take less room, since they add up there.
-func (r *reporter) sealRows(last bool) {
+func (r *Reporter) sealRows(last bool) {
 	full := r.backlog.isFull() && !last
 	switch {
 	case full:
@@ -275,16 +289,16 @@ func (r *reporter) sealRows(last bool) {
 	r.backlog.owes() // which keeps its list short while no ask is made
 }
 
-// loseSightOf is told that a lane to a keeper has ended. A keeper saves last uses only minutes after its receipt, and a key is reported
+// LoseSightOf is told that a lane to a keeper has ended. A keeper saves last uses only minutes after its receipt, and a key is reported
 // once a day. So the gate reports today's again, in case the keeper has crashed.
-func (r *reporter) loseSightOf(k *keeper) {
-	if k.hasUses.Swap(false) {
+func (r *Reporter) LoseSightOf(keeper string) {
+	if _, had := r.hasUses.LoadAndDelete(keeper); had {
 		r.usesLost.Store(true)
 	}
 }
 
 // enqueueKeyUses looks through so many places of the table of keys, and stops early once it has found about most uses.
-func (r *reporter) enqueueKeyUses(now clock.Instant, places, most int) {
+func (r *Reporter) enqueueKeyUses(now clock.Instant, places, most int) {
 	if today := usage.HourOf(now.Wall).Day(); today != r.keysDay {
 		r.keysDay, r.walks = today, max(r.walks, 2) // to clear yesterday's marks
 	}
@@ -293,9 +307,9 @@ func (r *reporter) enqueueKeyUses(now clock.Instant, places, most int) {
 		use := usage.NewKeyUse(key, usage.Day(day))
 		uses = append(uses, use[:]...)
 	}
-	p := r.gate.mirror.view.Load().policy
+	p := r.gate.Policy()
 	for ; r.walks > 0 && places > 0 && len(uses) < most*usage.KeyUseSize; places -= keyPlacesAtOnce {
-		if p.TakeUses(&r.keys, keyPlacesAtOnce, r.gate.clock.Now().Wall, r.repeats > 0, take) {
+		if p.TakeUses(&r.keys, keyPlacesAtOnce, r.clock.Now().Wall, r.repeats > 0, take) {
 			r.walks, r.repeats = r.walks-1, max(r.repeats-1, 0)
 			break
 		}
@@ -306,22 +320,17 @@ func (r *reporter) enqueueKeyUses(now clock.Instant, places, most int) {
 }
 
 // deliver offers the queue to the chosen keeper, and what is left to the others.
-func (r *reporter) deliver(ctx context.Context, last bool) {
-	chosen, _ := r.gate.keepers.choice()
-	rank := func(k *keeper) int {
+func (r *Reporter) deliver(ctx context.Context, last bool) {
+	rank := func(k Keeper) int {
 		switch {
-		case !k.seen().feed:
+		case !k.Connected:
 			return 2
-		case k != chosen:
+		case !k.Chosen:
 			return 1
 		}
 		return 0
 	}
-	ranks := map[*keeper]int{}
-	for _, k := range r.gate.keepers.all {
-		ranks[k] = rank(k)
-	}
-	keepers := slices.SortedStableFunc(slices.Values(r.gate.keepers.all), func(a, b *keeper) int { return ranks[a] - ranks[b] })
+	keepers := slices.SortedStableFunc(slices.Values(r.gate.Keepers()), func(a, b Keeper) int { return rank(a) - rank(b) })
 	for i, k := range keepers {
 		// Only counts are worth trying everywhere. The rest would keep a gate that is cut off dialling.
 		r.deliverTo(ctx, k, func(q *nodev1.UsageReport) bool { return hasOldCounts(q) || i == 0 }, last)
@@ -329,11 +338,11 @@ func (r *reporter) deliver(ctx context.Context, last bool) {
 }
 
 // deliverTo sends k the reports that match, and takes those that it accepts off the queue. It offers the backlog too, if that is due.
-func (r *reporter) deliverTo(ctx context.Context, k *keeper, match func(*nodev1.UsageReport) bool, last bool) {
+func (r *Reporter) deliverTo(ctx context.Context, k Keeper, match func(*nodev1.UsageReport) bool, last bool) {
 	if !r.due && !slices.ContainsFunc(r.queue, match) {
 		return
 	}
-	if now := r.gate.clock.Now(); now.Mono-r.takenAt > longestReportPause-roundTime {
+	if now := r.clock.Now(); now.Mono-r.takenAt > longestReportPause-roundTime {
 		r.takeCounts(now) // a round among silent keepers is long, and a crash must not lose the calls that came meanwhile
 		r.sealRows(last)
 	}
@@ -344,7 +353,7 @@ func (r *reporter) deliverTo(ctx context.Context, k *keeper, match func(*nodev1.
 	if !last { // or keepers that are out of reach would use up the time of the last round
 		defer context.AfterFunc(r.alive, giveUp)()
 	}
-	conn, err := link.Dial(dialling, r.gate.creds, k.Name, k.Address, link.Usage)
+	conn, err := link.Dial(dialling, r.creds, k.Name, k.Address, link.Usage)
 	if err != nil {
 		return
 	}
@@ -352,12 +361,12 @@ func (r *reporter) deliverTo(ctx context.Context, k *keeper, match func(*nodev1.
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	r.queue = slices.DeleteFunc(r.queue, func(report *nodev1.UsageReport) bool {
 		if match(report) && len(report.KeyUses) > 0 {
-			k.hasUses.Store(true)
+			r.hasUses.Store(k.Name, true)
 		}
 		return match(report) && exchange(conn, report)
 	})
 	if r.due && r.offer(ctx, conn, last) {
-		r.due, r.claimedAt = false, r.gate.clock.Now().Mono
+		r.due, r.claimedAt = false, r.clock.Now().Mono
 	}
 }
 

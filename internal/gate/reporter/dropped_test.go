@@ -1,4 +1,4 @@
-package gate
+package reporter
 
 import (
 	"context"
@@ -38,15 +38,11 @@ type biller struct {
 
 // newBiller makes one the gate's only keeper.
 func newBiller(b bench) *biller {
-	ca, err := pki.NewAuthority()
-	b.must(err)
-	b.creds, err = ca.Issue(pki.Identity{Name: "home/gate", Role: pki.Gate})
-	b.must(err)
-	creds, err := ca.Issue(pki.Identity{Name: "home/keeper", Role: pki.Keeper})
+	creds, err := b.ca.Issue(pki.Identity{Name: "home/keeper", Role: pki.Keeper})
 	b.must(err)
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	b.must(err)
-	b.keepers = newKeepers("home", []config.Peer{{Name: "home/keeper", Address: l.Addr().String()}})
+	b.keepers = []config.Peer{{Name: "home/keeper", Address: l.Addr().String()}}
 	quiet := slog.New(slog.DiscardHandler)
 	state, err := store.Open(vfs.NewMem(), "state", quiet)
 	b.must(err)
@@ -94,7 +90,7 @@ func (k *biller) pass(d time.Duration) {
 }
 
 // hearsOut has a gate stop, and returns once the log has all of its parts and its claim.
-func (k *biller) hearsOut(r *reporter) {
+func (k *biller) hearsOut(r *Reporter) {
 	for r.round(k.b.Context(), true); r.due; {
 		r.round(k.b.Context(), true)
 	}
@@ -132,8 +128,8 @@ func (k *biller) writeOff() {
 }
 
 // startFrom returns the reporter of a start.
-func startFrom(b bench, dir string) *reporter {
-	r := newReporter(b.Gate, dir)
+func startFrom(b bench, dir string) *Reporter {
+	r := b.newReporter(dir)
 	b.format.Store(release.Format)
 	r.backlog.load()
 	r.takenAt = b.clock.Now().Mono
@@ -142,7 +138,7 @@ func startFrom(b bench, dir string) *reporter {
 }
 
 // fill makes the backlog full. To spare the test 64 MiB of writes, those parts never reach the disk.
-func fill(r *reporter) {
+func fill(r *Reporter) {
 	for rows := make([]byte, reportBytes); !r.backlog.isFull(); {
 		r.backlog.add([]*nodev1.UsagePart{{Rows: rows}})
 	}
@@ -161,18 +157,17 @@ var noRoom = sync.OnceValue(func() map[tenantHour]usage.Counts {
 })
 
 // dropCall has the gate decide a call while those rows wait, and then takes them away again.
-func dropCall(b bench, r *reporter) {
-	b.Decide(callWith(0, 0), new(Answer))
+func dropCall(b bench, r *Reporter) {
+	b.decide()
 	waiting := r.unreported
 	r.unreported = noRoom()
 	r.takeCounts(b.clock.Now())
 	r.unreported = waiting
 }
 
-func newLeasedBench(t *testing.T) bench {
+func newLoadedBench(t *testing.T) bench {
 	b := newBench(t, config.Gate{})
-	b.load(1, 10)
-	b.prove(1, 10, -time.Hour)
+	b.load(10)
 	return b
 }
 
@@ -182,10 +177,10 @@ func TestABillWaitsForDroppedCountsThatOnlyAGatesNextStartTellsOf(t *testing.T) 
 	for _, ending := range []string{"crash", "stop", "crash with no drop"} {
 		t.Run(ending, func(t *testing.T) {
 			t.Parallel()
-			b, dir, old, want := newLeasedBench(t), t.TempDir(), t.TempDir(), ""
+			b, dir, old, want := newLoadedBench(t), t.TempDir(), t.TempDir(), ""
 			r := startFrom(b, dir)
 			fill(r)
-			b.Decide(callWith(0, 0), new(Answer))
+			b.decide()
 			r.takeCounts(b.clock.Now())
 			if ending != "crash with no drop" {
 				dropCall(b, r)
@@ -216,7 +211,7 @@ func TestABillWaitsForDroppedCountsThatOnlyAGatesNextStartTellsOf(t *testing.T) 
 
 // The gate has no disk, and its keeper enters its backlog and its last claim without ever noting an ask.
 func TestABillWaitsForDroppedCountsThatNoAskHasNamed(t *testing.T) {
-	b := newLeasedBench(t)
+	b := newLoadedBench(t)
 	k, r := newBiller(b), startFrom(b, "")
 	dropCall(b, r)
 	r.backlog.dropped = nil // as hear leaves it once there is room
@@ -254,11 +249,11 @@ func TestAnOutageMakesOnePartForAnHoursDropsAndLaterDropsMakeAnother(t *testing.
 
 // The gate drops counts between making its parts and offering them.
 func TestAGateMakesNoClaimBeforeItsDropsAreParts(t *testing.T) {
-	b := newLeasedBench(t)
-	k, r := newBiller(b), newReporter(b.Gate, "")
+	b := newLoadedBench(t)
+	k, r := newBiller(b), b.newReporter("")
 	dropCall(b, r)
 	r.backlog.dropped = nil // so that a claim would be a last one, and be entered at once
-	conn, err := link.Dial(t.Context(), b.creds, "home/keeper", b.keepers.all[0].Address, link.Usage)
+	conn, err := link.Dial(t.Context(), b.creds, "home/keeper", b.keepers[0].Address, link.Usage)
 	b.must(err)
 	r.offer(t.Context(), conn, true)
 	conn.Close()
@@ -273,7 +268,7 @@ func TestAGateMakesNoClaimBeforeItsDropsAreParts(t *testing.T) {
 
 // A keeper of format 8 would enter such a part as an empty one, and so would a gate of that format send it.
 func TestADropInFormat8WaitsOnTheDiskUntilTheFormatIsRaised(t *testing.T) {
-	b, dir := newLeasedBench(t), t.TempDir()
+	b, dir := newLoadedBench(t), t.TempDir()
 	for start := range 2 {
 		r := startFrom(b, dir)
 		if b.format.Store(8); start == 0 {
