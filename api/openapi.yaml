@@ -890,6 +890,12 @@ components:
           type: boolean
         tenant:
           type: string
+        waitMs:
+          description: 'How long a call that would get `share_empty` is held while
+            units come from other regions: at most 1000. With zero, no call waits
+            for another region.'
+          format: int64
+          type: integer
         windowSeconds:
           description: From one second to one day, unless `calendar_month` is set.
             Windows begin at multiples of it in Unix time.

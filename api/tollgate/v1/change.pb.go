@@ -940,7 +940,9 @@ type Limit struct {
 	// In place of `window_seconds`: the windows are the months of the calendar, in UTC.
 	CalendarMonth bool `protobuf:"varint,11,opt,name=calendar_month,json=calendarMonth,proto3" json:"calendar_month,omitempty"`
 	// Set by the keeper, in an answer, if the tenant has the limit from this plan.
-	Plan          string `protobuf:"bytes,12,opt,name=plan,proto3" json:"plan,omitempty"`
+	Plan string `protobuf:"bytes,12,opt,name=plan,proto3" json:"plan,omitempty"`
+	// How long a call that would get `share_empty` is held while units come from other regions: at most 1000. With zero, no call waits for another region.
+	WaitMs        uint32 `protobuf:"varint,13,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1057,6 +1059,13 @@ func (x *Limit) GetPlan() string {
 		return x.Plan
 	}
 	return ""
+}
+
+func (x *Limit) GetWaitMs() uint32 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
 }
 
 type LimitRef struct {
@@ -1502,7 +1511,7 @@ const file_tollgate_v1_change_proto_rawDesc = "" +
 	"reads_plan\x18\xa0\x06 \x01(\bR\treadsPlan\"1\n" +
 	"\aRuleRef\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\xb8\x02\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\xd1\x02\n" +
 	"\x05Limit\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -1517,7 +1526,8 @@ const file_tollgate_v1_change_proto_rawDesc = "" +
 	"\x05burst\x18\n" +
 	" \x01(\x04R\x05burst\x12%\n" +
 	"\x0ecalendar_month\x18\v \x01(\bR\rcalendarMonth\x12\x12\n" +
-	"\x04plan\x18\f \x01(\tR\x04plan\"6\n" +
+	"\x04plan\x18\f \x01(\tR\x04plan\x12\x17\n" +
+	"\await_ms\x18\r \x01(\rR\x06waitMs\"6\n" +
 	"\bLimitRef\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"B\n" +
