@@ -131,6 +131,59 @@ func (Service) EnumDescriptor() ([]byte, []int) {
 	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{1}
 }
 
+// Haste says how long the leader may hold a proposal, to append it together with others.
+type Haste int32
+
+const (
+	// It waits briefly or, while there is bulk, goes with that.
+	Haste_HASTE_ORDINARY Haste = 0
+	// It does not wait for others. Revocations are urgent.
+	Haste_HASTE_URGENT Haste = 1
+	// It is part of a steady stream, as sessions are, and waits longest.
+	Haste_HASTE_BULK Haste = 2
+)
+
+// Enum value maps for Haste.
+var (
+	Haste_name = map[int32]string{
+		0: "HASTE_ORDINARY",
+		1: "HASTE_URGENT",
+		2: "HASTE_BULK",
+	}
+	Haste_value = map[string]int32{
+		"HASTE_ORDINARY": 0,
+		"HASTE_URGENT":   1,
+		"HASTE_BULK":     2,
+	}
+)
+
+func (x Haste) Enum() *Haste {
+	p := new(Haste)
+	*p = x
+	return p
+}
+
+func (x Haste) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Haste) Descriptor() protoreflect.EnumDescriptor {
+	return file_tollgate_node_v1_replog_proto_enumTypes[2].Descriptor()
+}
+
+func (Haste) Type() protoreflect.EnumType {
+	return &file_tollgate_node_v1_replog_proto_enumTypes[2]
+}
+
+func (x Haste) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Haste.Descriptor instead.
+func (Haste) EnumDescriptor() ([]byte, []int) {
+	return file_tollgate_node_v1_replog_proto_rawDescGZIP(), []int{2}
+}
+
 // Position is a place in the log, with all that the log itself knows there.
 // It is stored with the state, and leads every snapshot.
 type Position struct {
@@ -1573,7 +1626,9 @@ type Forward struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Proposal []byte                 `protobuf:"bytes,1,opt,name=proposal,proto3" json:"proposal,omitempty"`
 	// Set by a keeper that passes it on, so that it is passed on only once.
-	Relayed       bool `protobuf:"varint,2,opt,name=relayed,proto3" json:"relayed,omitempty"`
+	Relayed bool `protobuf:"varint,2,opt,name=relayed,proto3" json:"relayed,omitempty"`
+	// A keeper of format 8 neither sends nor reads this.
+	Haste         Haste `protobuf:"varint,3,opt,name=haste,proto3,enum=tollgate.node.v1.Haste" json:"haste,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1620,6 +1675,13 @@ func (x *Forward) GetRelayed() bool {
 		return x.Relayed
 	}
 	return false
+}
+
+func (x *Forward) GetHaste() Haste {
+	if x != nil {
+		return x.Haste
+	}
+	return Haste_HASTE_ORDINARY
 }
 
 var File_tollgate_node_v1_replog_proto protoreflect.FileDescriptor
@@ -1755,10 +1817,11 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\aversion\x18\xdc\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\bstranded\x18\xdd\x01 \x01(\bR\bstranded\"\x1d\n" +
 	"\x05Fetch\x12\x14\n" +
-	"\x05after\x18\x01 \x01(\x04R\x05after\"?\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\"n\n" +
 	"\aForward\x12\x1a\n" +
 	"\bproposal\x18\x01 \x01(\fR\bproposal\x12\x18\n" +
-	"\arelayed\x18\x02 \x01(\bR\arelayed*O\n" +
+	"\arelayed\x18\x02 \x01(\bR\arelayed\x12-\n" +
+	"\x05haste\x18\x03 \x01(\x0e2\x17.tollgate.node.v1.HasteR\x05haste*O\n" +
 	"\bStanding\x12\x14\n" +
 	"\x10STANDING_WAITING\x10\x00\x12\x17\n" +
 	"\x13STANDING_RECOVERING\x10\x01\x12\x14\n" +
@@ -1767,7 +1830,12 @@ const file_tollgate_node_v1_replog_proto_rawDesc = "" +
 	"\x13SERVICE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eSERVICE_DIRECT\x10\x01\x12\x14\n" +
 	"\x10SERVICE_INDIRECT\x10\x02\x12\x10\n" +
-	"\fSERVICE_LATE\x10\x03B:Z8github.com/tollgate/tollgate/api/tollgate/node/v1;nodev1b\x06proto3"
+	"\fSERVICE_LATE\x10\x03*=\n" +
+	"\x05Haste\x12\x12\n" +
+	"\x0eHASTE_ORDINARY\x10\x00\x12\x10\n" +
+	"\fHASTE_URGENT\x10\x01\x12\x0e\n" +
+	"\n" +
+	"HASTE_BULK\x10\x02B:Z8github.com/tollgate/tollgate/api/tollgate/node/v1;nodev1b\x06proto3"
 
 var (
 	file_tollgate_node_v1_replog_proto_rawDescOnce sync.Once
@@ -1781,43 +1849,45 @@ func file_tollgate_node_v1_replog_proto_rawDescGZIP() []byte {
 	return file_tollgate_node_v1_replog_proto_rawDescData
 }
 
-var file_tollgate_node_v1_replog_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_tollgate_node_v1_replog_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_tollgate_node_v1_replog_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_tollgate_node_v1_replog_proto_goTypes = []any{
 	(Standing)(0),            // 0: tollgate.node.v1.Standing
 	(Service)(0),             // 1: tollgate.node.v1.Service
-	(*Position)(nil),         // 2: tollgate.node.v1.Position
-	(*PastHorizon)(nil),      // 3: tollgate.node.v1.PastHorizon
-	(*Timekeeping)(nil),      // 4: tollgate.node.v1.Timekeeping
-	(*Span)(nil),             // 5: tollgate.node.v1.Span
-	(*Member)(nil),           // 6: tollgate.node.v1.Member
-	(*Proposal)(nil),         // 7: tollgate.node.v1.Proposal
-	(*Recovery)(nil),         // 8: tollgate.node.v1.Recovery
-	(*TimeConfirmation)(nil), // 9: tollgate.node.v1.TimeConfirmation
-	(*PeerMessage)(nil),      // 10: tollgate.node.v1.PeerMessage
-	(*Report)(nil),           // 11: tollgate.node.v1.Report
-	(*Fetch)(nil),            // 12: tollgate.node.v1.Fetch
-	(*Forward)(nil),          // 13: tollgate.node.v1.Forward
+	(Haste)(0),               // 2: tollgate.node.v1.Haste
+	(*Position)(nil),         // 3: tollgate.node.v1.Position
+	(*PastHorizon)(nil),      // 4: tollgate.node.v1.PastHorizon
+	(*Timekeeping)(nil),      // 5: tollgate.node.v1.Timekeeping
+	(*Span)(nil),             // 6: tollgate.node.v1.Span
+	(*Member)(nil),           // 7: tollgate.node.v1.Member
+	(*Proposal)(nil),         // 8: tollgate.node.v1.Proposal
+	(*Recovery)(nil),         // 9: tollgate.node.v1.Recovery
+	(*TimeConfirmation)(nil), // 10: tollgate.node.v1.TimeConfirmation
+	(*PeerMessage)(nil),      // 11: tollgate.node.v1.PeerMessage
+	(*Report)(nil),           // 12: tollgate.node.v1.Report
+	(*Fetch)(nil),            // 13: tollgate.node.v1.Fetch
+	(*Forward)(nil),          // 14: tollgate.node.v1.Forward
 }
 var file_tollgate_node_v1_replog_proto_depIdxs = []int32{
-	6,  // 0: tollgate.node.v1.Position.members:type_name -> tollgate.node.v1.Member
-	4,  // 1: tollgate.node.v1.Position.timekeeping:type_name -> tollgate.node.v1.Timekeeping
-	3,  // 2: tollgate.node.v1.Position.past_horizon:type_name -> tollgate.node.v1.PastHorizon
-	5,  // 3: tollgate.node.v1.Timekeeping.passed:type_name -> tollgate.node.v1.Span
-	5,  // 4: tollgate.node.v1.Timekeeping.used:type_name -> tollgate.node.v1.Span
-	8,  // 5: tollgate.node.v1.Proposal.recovery:type_name -> tollgate.node.v1.Recovery
-	6,  // 6: tollgate.node.v1.Proposal.add:type_name -> tollgate.node.v1.Member
-	9,  // 7: tollgate.node.v1.Proposal.confirm_time:type_name -> tollgate.node.v1.TimeConfirmation
-	11, // 8: tollgate.node.v1.PeerMessage.report:type_name -> tollgate.node.v1.Report
-	12, // 9: tollgate.node.v1.PeerMessage.fetch:type_name -> tollgate.node.v1.Fetch
-	13, // 10: tollgate.node.v1.PeerMessage.forward:type_name -> tollgate.node.v1.Forward
+	7,  // 0: tollgate.node.v1.Position.members:type_name -> tollgate.node.v1.Member
+	5,  // 1: tollgate.node.v1.Position.timekeeping:type_name -> tollgate.node.v1.Timekeeping
+	4,  // 2: tollgate.node.v1.Position.past_horizon:type_name -> tollgate.node.v1.PastHorizon
+	6,  // 3: tollgate.node.v1.Timekeeping.passed:type_name -> tollgate.node.v1.Span
+	6,  // 4: tollgate.node.v1.Timekeeping.used:type_name -> tollgate.node.v1.Span
+	9,  // 5: tollgate.node.v1.Proposal.recovery:type_name -> tollgate.node.v1.Recovery
+	7,  // 6: tollgate.node.v1.Proposal.add:type_name -> tollgate.node.v1.Member
+	10, // 7: tollgate.node.v1.Proposal.confirm_time:type_name -> tollgate.node.v1.TimeConfirmation
+	12, // 8: tollgate.node.v1.PeerMessage.report:type_name -> tollgate.node.v1.Report
+	13, // 9: tollgate.node.v1.PeerMessage.fetch:type_name -> tollgate.node.v1.Fetch
+	14, // 10: tollgate.node.v1.PeerMessage.forward:type_name -> tollgate.node.v1.Forward
 	0,  // 11: tollgate.node.v1.Report.standing:type_name -> tollgate.node.v1.Standing
 	1,  // 12: tollgate.node.v1.Report.service:type_name -> tollgate.node.v1.Service
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	2,  // 13: tollgate.node.v1.Forward.haste:type_name -> tollgate.node.v1.Haste
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_node_v1_replog_proto_init() }
@@ -1846,7 +1916,7 @@ func file_tollgate_node_v1_replog_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_node_v1_replog_proto_rawDesc), len(file_tollgate_node_v1_replog_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
