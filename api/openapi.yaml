@@ -1200,6 +1200,9 @@ components:
     Plan:
       description: Plan is a set of limits that each tenant on the plan has for itself.
       properties:
+        home:
+          description: The home of those of its tenants that have none of their own.
+          type: string
         id:
           type: string
         limits:
@@ -1758,6 +1761,11 @@ components:
             Calls with no credential are decided as this tenant. Only its own permits allow them, and it has no sessions.
             At most one tenant has it. In a putTenant, unset leaves it as it is.
           type: boolean
+        home:
+          description: |-
+            The region where its calls are expected, which is dealt most of each of its limits. What a region can spend at once is also
+            what its death forfeits, until the window ends. In a putTenant, unset leaves it as it is, and empty leaves it to the plan.
+          type: string
         id:
           type: string
         keepDefault:

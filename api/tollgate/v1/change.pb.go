@@ -366,7 +366,10 @@ type Tenant struct {
 	KeepDefault bool `protobuf:"varint,80,opt,name=keep_default,json=keepDefault,proto3" json:"keep_default,omitempty"`
 	// Calls with no credential are decided as this tenant. Only its own permits allow them, and it has no sessions.
 	// At most one tenant has it. In a putTenant, unset leaves it as it is.
-	Anonymous     *bool `protobuf:"varint,800,opt,name=anonymous,proto3,oneof" json:"anonymous,omitempty"`
+	Anonymous *bool `protobuf:"varint,800,opt,name=anonymous,proto3,oneof" json:"anonymous,omitempty"`
+	// The region where its calls are expected, which is dealt most of each of its limits. What a region can spend at once is also
+	// what its death forfeits, until the window ends. In a putTenant, unset leaves it as it is, and empty leaves it to the plan.
+	Home          *string `protobuf:"bytes,5,opt,name=home,proto3,oneof" json:"home,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -441,6 +444,13 @@ func (x *Tenant) GetAnonymous() bool {
 		return *x.Anonymous
 	}
 	return false
+}
+
+func (x *Tenant) GetHome() string {
+	if x != nil && x.Home != nil {
+		return *x.Home
+	}
+	return ""
 }
 
 type TenantRef struct {
@@ -1125,7 +1135,9 @@ type Plan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// They name no tenant and no key. A tenant's own limit of the same name takes the place of one.
-	Limits        []*Limit `protobuf:"bytes,2,rep,name=limits,proto3" json:"limits,omitempty"`
+	Limits []*Limit `protobuf:"bytes,2,rep,name=limits,proto3" json:"limits,omitempty"`
+	// The home of those of its tenants that have none of their own.
+	Home          string `protobuf:"bytes,3,opt,name=home,proto3" json:"home,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1172,6 +1184,13 @@ func (x *Plan) GetLimits() []*Limit {
 		return x.Limits
 	}
 	return nil
+}
+
+func (x *Plan) GetHome() string {
+	if x != nil {
+		return x.Home
+	}
+	return ""
 }
 
 type PlanRef struct {
@@ -1465,17 +1484,19 @@ const file_tollgate_v1_change_proto_rawDesc = "" +
 	"\rdelete_issuer\x18\xa1\x06 \x01(\v2\x16.tollgate.v1.IssuerRefH\x00R\fdeleteIssuer\x12<\n" +
 	"\n" +
 	"revoke_jwt\x18\xa2\x06 \x01(\v2\x1a.tollgate.v1.JwtRevocationH\x00R\trevokeJwtB\x06\n" +
-	"\x04kind\"\xd7\x01\n" +
+	"\x04kind\"\xf9\x01\n" +
 	"\x06Tenant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12(\n" +
 	"\x10allow_by_default\x18\x02 \x01(\bR\x0eallowByDefault\x12\x1c\n" +
 	"\tsuspended\x18\x03 \x01(\bR\tsuspended\x12\x17\n" +
 	"\x04plan\x18\x04 \x01(\tH\x00R\x04plan\x88\x01\x01\x12!\n" +
 	"\fkeep_default\x18P \x01(\bR\vkeepDefault\x12\"\n" +
-	"\tanonymous\x18\xa0\x06 \x01(\bH\x01R\tanonymous\x88\x01\x01B\a\n" +
+	"\tanonymous\x18\xa0\x06 \x01(\bH\x01R\tanonymous\x88\x01\x01\x12\x17\n" +
+	"\x04home\x18\x05 \x01(\tH\x02R\x04home\x88\x01\x01B\a\n" +
 	"\x05_planB\f\n" +
 	"\n" +
-	"_anonymous\"\x1b\n" +
+	"_anonymousB\a\n" +
+	"\x05_home\"\x1b\n" +
 	"\tTenantRef\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\xa4\x02\n" +
 	"\x03Key\x12\x0e\n" +
@@ -1530,10 +1551,11 @@ const file_tollgate_v1_change_proto_rawDesc = "" +
 	"\await_ms\x18\r \x01(\rR\x06waitMs\"6\n" +
 	"\bLimitRef\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"B\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"V\n" +
 	"\x04Plan\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12*\n" +
-	"\x06limits\x18\x02 \x03(\v2\x12.tollgate.v1.LimitR\x06limits\"\x19\n" +
+	"\x06limits\x18\x02 \x03(\v2\x12.tollgate.v1.LimitR\x06limits\x12\x12\n" +
+	"\x04home\x18\x03 \x01(\tR\x04home\"\x19\n" +
 	"\aPlanRef\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\xb8\x01\n" +
 	"\x06Issuer\x12\x0e\n" +
