@@ -48,6 +48,7 @@ type Group struct {
 	scenario.Tenant
 	First, Each, Size uint32 // Size tenants, with Each keys each from First on
 	Callers           *Population
+	sizes             []float64 // by tenant; nil if all are 1
 }
 
 // New lays out the data.
@@ -64,7 +65,8 @@ func New(s *scenario.Scenario, seed uint64) *Set {
 		size := t.Count.Int()
 		callers := &Population{Shape: t.Shape, Traffic: t.Traffic, Copies: float64(size), Draw: func(r *rand.Rand) int { return r.IntN(size) }}
 		callers.settle(size, func(int) float64 { return 1 / float64(size) }, moves, s.Duration)
-		g := Group{t, next, uint32(t.Keys.Int()), uint32(size), callers}
+		g := Group{t, next, uint32(t.Keys.Int()), uint32(size), callers, nil}
+		g.drawSizes(moves)
 		d.Groups, next = append(d.Groups, g), next+g.Each*g.Size
 	}
 	d.dead = uint32(max(2, s.Data.Keys.Int()/200))

@@ -41,6 +41,8 @@ func (p *Population) settle(tenants int, share func(tenant int) float64, r *rand
 		p.homes = append(p.homes, uint8(home))
 		if p.MovesEvery > 0 {
 			p.moves = append(p.moves, drawMoves(r, home, p.MovesEvery, run))
+		} else if p.MovesAt > 0 {
+			p.moves = append(p.moves, []move{{p.MovesAt, uint8(otherRegion(r, home))}})
 		}
 	}
 }
@@ -48,10 +50,14 @@ func (p *Population) settle(tenants int, share func(tenant int) float64, r *rand
 func drawMoves(r *rand.Rand, home int, every, run time.Duration) (moves []move) {
 	stay := func() time.Duration { return time.Duration(r.ExpFloat64() * float64(every)) }
 	for at := stay(); at < run; at += stay() {
-		home = (home + 1 + r.IntN(len(wan.Regions)-1)) % len(wan.Regions)
+		home = otherRegion(r, home)
 		moves = append(moves, move{at, uint8(home)})
 	}
 	return moves
+}
+
+func otherRegion(r *rand.Rand, home int) int {
+	return (home + 1 + r.IntN(len(wan.Regions)-1)) % len(wan.Regions)
 }
 
 // HomeOf is a tenant's home region, t into the run.

@@ -15,8 +15,12 @@ import (
 // Tenants puts every tenant.
 func (d *Set) Tenants() (all record.Edits) {
 	for _, g := range d.Groups {
-		for _, id := range d.Members(&g) {
-			all = append(all, putTenant(&tollgatev1.Tenant{Id: id, AllowByDefault: true}))
+		for i, id := range d.Members(&g) {
+			tenant := &tollgatev1.Tenant{Id: id, AllowByDefault: true}
+			if g.DeclaresHome {
+				tenant.Home = &wan.Regions[g.Callers.HomeOf(i, 0)]
+			}
+			all = append(all, putTenant(tenant))
 		}
 	}
 	for rank := range d.tenants {
@@ -161,12 +165,13 @@ func (d *Set) Join(id, name string) *tollgatev1.Change {
 // Limits puts every limit, and every tenant that has a plan on it.
 func (d *Set) Limits() (all record.Edits) {
 	for _, g := range d.Groups {
-		for _, id := range d.Members(&g) {
+		for i, id := range d.Members(&g) {
 			if g.Plan {
 				all = append(all, d.Join(id, g.Name))
 				continue
 			}
 			for _, l := range g.Limits {
+				l.Limit, l.Burst = g.Sized(i, l.Limit), g.Sized(i, l.Burst)
 				all = append(all, PutLimit(NamedLimit(id, l)))
 			}
 		}

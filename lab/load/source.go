@@ -68,6 +68,11 @@ func (c *client) shared(purpose uint64, group int) *rand.Rand {
 	return rand.New(rand.NewPCG(c.Scenario.Seed, 1<<62|purpose<<56|uint64(group)<<32|uint64(c.region)<<16|uint64(c.nth)))
 }
 
+// sharedByAll returns a stream of chance that every client has in common.
+func (c *client) sharedByAll(purpose uint64, group int) *rand.Rand {
+	return rand.New(rand.NewPCG(c.Scenario.Seed, 1<<62|purpose<<56|uint64(group)<<32))
+}
+
 const (
 	forClumps = iota
 	forBursts
@@ -125,29 +130,6 @@ func (c *client) arrive(s *source) {
 			c.agenda.add(a)
 		}
 		a.at += int64(s.rand.ExpFloat64() * float64(s.Gap))
-	}
-}
-
-// addBursts puts the client's part of a group's bursts on its agenda. A gate's first client sends them.
-func (c *client) addBursts(g *data.Group, number int) {
-	r := c.shared(forBursts, number)
-	for _, b := range g.Bursts {
-		for tenant := range int(g.Size) {
-			begins := b.At + time.Duration(r.Float64()*float64(b.Within))
-			if c.nth > 0 || g.Callers.HomeOf(tenant, begins) != c.region {
-				continue
-			}
-			a := arrival{at: c.Start + int64(begins), group: g, tenant: tenant}
-			if b.Retry {
-				a.retry = mayRetry
-			}
-			for range b.Calls.Int() {
-				if r.IntN(c.neighbours) == c.gate && a.at < c.end {
-					c.agenda.add(a)
-				}
-				a.at += int64(b.Gap)
-			}
-		}
 	}
 }
 

@@ -14,8 +14,9 @@ func printBars(w io.Writer, bars []Bar) {
 	cells, missed := map[[2]string]string{}, 0
 	for _, b := range bars {
 		c, _ := b.Bar.Parse() // the scenario is valid
-		tenant, _, _ := strings.Cut(c.Figure, ".")
+		tenant, figure, _ := strings.Cut(c.Figure, ".")
 		row, column, inTable := strings.Cut(tenant, "/")
+		row += placeAndSpan(figure)
 		if !inTable || cells[[2]string{row, column}] != "" {
 			fmt.Fprintf(w, "%s\t%s\t%s\n", b.Outcome(), b.Bar, b.Got)
 			continue
@@ -39,6 +40,18 @@ func printBars(w io.Writer, bars []Bar) {
 		fmt.Fprintln(w, strings.Join(line, "\t"))
 	}
 	fmt.Fprintf(w, "%d of these %d bars were missed, and are marked with a !\n", missed, len(cells))
+}
+
+// placeAndSpan returns the parts of a tenant's figure that say which of its calls are meant, as in " away @10s..".
+func placeAndSpan(figure string) (label string) {
+	figure, span, hasSpan := strings.Cut(figure, "@")
+	if place, _, _ := strings.Cut(figure, "."); place == atHome || place == away {
+		label += " " + place
+	}
+	if hasSpan {
+		label += " @" + span
+	}
+	return label
 }
 
 func appendNew(names []string, name string) []string {

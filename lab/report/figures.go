@@ -45,6 +45,7 @@ var (
 
 const (
 	floor           = "floor"
+	atHome, away    = "home", "away"
 	worstSecond     = "worst_second_p99"
 	worstCalmSecond = "worst_calm_second_p99"
 )
@@ -75,6 +76,8 @@ func catalogue(s *scenario.Scenario) map[string]func(float64) string {
 	}
 	for _, t := range s.Tenants {
 		add(t.Name, ofCalls, ofAdmission, ofSpan, ofTenant)
+		add(scoped(t.Name, atHome), ofSpan)
+		add(scoped(t.Name, away), ofSpan)
 	}
 	for _, c := range s.Callers {
 		add(c.Name, ofCallers)

@@ -33,6 +33,11 @@ func (r *run) measureReplays(f figures) {
 			}
 			if t := time.Duration(at.Second-r.start/1e9) * time.Second; span.From <= t && t < span.To {
 				sums[""], sums[group] = sums[""].Plus(replay), sums[group].Plus(replay)
+				place := scoped(group, atHome)
+				if at.Away {
+					place = scoped(group, away)
+				}
+				sums[place] = sums[place].Plus(replay)
 			}
 		}
 		for group, sum := range sums {

@@ -20,6 +20,7 @@ import (
 	"github.com/tollgate/tollgate/lab/record"
 	"github.com/tollgate/tollgate/lab/scenario"
 	"github.com/tollgate/tollgate/lab/verify"
+	"github.com/tollgate/tollgate/lab/wan"
 )
 
 // Input is all that a report is made from.
@@ -120,6 +121,17 @@ func Groups(d *data.Set) map[string]string {
 		}
 	}
 	return names
+}
+
+// Homes maps each named tenant's id to its first home region.
+func Homes(d *data.Set) map[string]string {
+	homes := map[string]string{}
+	for _, g := range d.Groups {
+		for i, id := range d.Members(&g) {
+			homes[id] = wan.Regions[g.Callers.HomeOf(i, 0)]
+		}
+	}
+	return homes
 }
 
 // run is a run as it has been measured.

@@ -67,6 +67,7 @@ func (s *Scenario) fill() {
 		t := &s.Tenants[i]
 		t.Shape.fill()
 		t.Count, t.Keys = cmp.Or(t.Count, 1), cmp.Or(t.Keys, 100)
+		t.SizesUpTo = cmp.Or(t.SizesUpTo, 1)
 		for j := range t.Limits {
 			t.Limits[j].Name = cmp.Or(t.Limits[j].Name, "api")
 		}
@@ -103,7 +104,7 @@ func (s *Scenario) Validate() error {
 	f.oneOf("protocol", s.Clients.Protocol, Stream, HTTP, Unix, Envoy)
 	f.require(s.Clients.Tick > 0 && s.Clients.Timeout > 0, "clients: tick and timeout must be above zero")
 	f.require(!s.Clients.Affinity || !s.Clients.Stay, "clients: with affinity they use every gate of a region, and cannot stay at one")
-	f.require(!s.Clients.Routed || s.Shape.MovesEvery == 0 && s.Shape.Clump <= 1, "clients: calls cannot be routed in advance if tenants move or send clumps")
+	f.require(!s.Clients.Routed || s.Shape.MovesEvery+s.Shape.MovesAt == 0 && s.Shape.Clump <= 1, "clients: calls cannot be routed in advance if tenants move or send clumps")
 	f.require(s.WarmUp >= 0 && s.WarmUp < max(s.Duration, 1), "warm_up must end within the run")
 	f.data(s)
 	f.shape(s.Shape)
@@ -188,14 +189,17 @@ func (f *flaws) tenants(s *Scenario) {
 	for _, t := range s.Tenants {
 		f.require(tenantName.MatchString(t.Name) && t.Name != Crowd && !slices.Contains(names, t.Name),
 			"tenant %q: give it a short name of its own, in lower case", t.Name)
-		f.require(t.Count >= 1 && t.Keys >= 1, "tenant %s: count and keys must be 1 or more", t.Name)
+		f.require(t.Count >= 1 && t.Keys >= 1 && t.SizesUpTo >= 1, "tenant %s: count, keys and sizes_up_to must be 1 or more", t.Name)
 		f.require(!slices.ContainsFunc(t.Traffic, func(p Phase) bool { return *p.Sessions > 0 }),
 			"tenant %s: only the crowd makes sessions during the run", t.Name)
+		f.require(t.SizesUpTo == 1 || !t.Plan, "tenant %s: tenants that share a plan cannot differ in size", t.Name)
 		names = append(names, t.Name)
 		f.shape(t.Shape)
 		for _, b := range t.Bursts {
 			f.require(b.Calls >= 1 && b.Within >= 0 && b.Gap >= 0 && 0 <= b.At && b.At+b.Within < s.Duration,
 				"tenant %s: the burst at %v needs some calls, and a time within the run", t.Name, b.At)
+			f.require(b.Least <= b.Calls && b.Every >= 0, "tenant %s: the burst at %v has a `least` above its calls, or a negative `every`", t.Name, b.At)
+			f.require(b.Over == 0 || b.Over > 0 && b.Gap == 0, "tenant %s: give the burst at %v a gap or a time to be spread over, and not both", t.Name, b.At)
 		}
 		for _, l := range t.Limits {
 			limit(l)

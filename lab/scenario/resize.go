@@ -66,8 +66,10 @@ func (s *Scenario) Last(d time.Duration) {
 	hurry := func(t *time.Duration, least time.Duration) { *t = max(time.Duration(float64(*t)*x), min(*t, least)) }
 	s.Align = 0
 	hurry(&s.WarmUp, 0)
-	for _, t := range s.Tenants {
+	for n, t := range s.Tenants {
+		hurry(&s.Tenants[n].Shape.MovesAt, 0)
 		for i := range t.Bursts {
+			hurry(&t.Bursts[i].Every, time.Second)
 			hurry(&t.Bursts[i].At, 0)
 			hurry(&t.Bursts[i].Within, 0)
 		}

@@ -202,6 +202,11 @@ type Tenant struct {
 	Traffic Phases  `yaml:"traffic"`
 	Shape   Shape   `yaml:"shape"`
 	Bursts  []Burst `yaml:"bursts"`
+
+	// SizesUpTo has each tenant draw a size from 1 to this, by which its limits, its traffic and its bursts are all multiplied.
+	SizesUpTo Number `yaml:"sizes_up_to"`
+	// DeclaresHome puts each tenant with its first home region as its `home`. Otherwise the cluster has to learn it.
+	DeclaresHome bool `yaml:"declares_home"`
 }
 
 // Limit is one limit of a named tenant.

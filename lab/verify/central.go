@@ -22,11 +22,12 @@ func (a Replay) Plus(b Replay) Replay {
 type Moment struct {
 	Group  string // see Options.Groups
 	Second int64  // Unix
+	Away   bool   // they went to another region than the one in Options.Homes
 }
 
 // replay notes how a call fared with the cluster, and whether the central counter allowed it.
 func (k *counter) replay(d *demand, fits bool) {
-	at := Moment{d.tenant.group, d.sent / 1e9}
+	at := Moment{d.tenant.group, d.sent / 1e9, d.away}
 	if k.replays == nil {
 		k.replays = map[Moment]*Replay{}
 	}

@@ -37,6 +37,7 @@ type tenant struct {
 	id        string
 	number    int
 	group     string // see Options.Groups
+	home      string // see Options.Homes
 	digest    record.Digest
 	asParent  types.EntityUIDSet
 	allows    cell[bool] // by default

@@ -33,6 +33,7 @@ const (
 type Options struct {
 	Watch    []string                // tenants whose admission is reported window by window
 	Groups   map[string]string       // a name for each tenant, under which it counts in Report.Replays; by default, ""
+	Homes    map[string]string       // a region for some tenants, whose calls to other regions are counted apart there
 	Progress func(done, total int64) // in calls
 }
 
@@ -70,7 +71,7 @@ func Run(ctx context.Context, dir string, opts Options) (*Report, error) {
 		judges[i] = newJudge(v)
 	}
 	for _, t := range v.model.tenants {
-		t.group = opts.Groups[t.id]
+		t.group, t.home = opts.Groups[t.id], opts.Homes[t.id]
 	}
 	if err := v.judgeAll(ctx, blocks, judges, opts.Progress); err != nil {
 		return nil, err

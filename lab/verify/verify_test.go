@@ -349,7 +349,7 @@ func TestAdmissionIsMeasuredAgainstACentralCounter(t *testing.T) {
 	if want := (Admission{Within: 4, Allowed: 2, Limited: 1, Owed: 4, Got: 3}); r.Admission != want || r.ByTenant["acme"] != want || r.ByWindow[1] != want {
 		t.Errorf("got %+v, want %+v", r.Admission, want)
 	}
-	if want := (map[Moment]Replay{{"", epoch}: {Central: 4, Allowed: 2, Refused: 1}, {"", epoch + 1}: {Central: 4, Allowed: 3, Refused: 1}}); !reflect.DeepEqual(r.Replays, want) {
+	if want := (map[Moment]Replay{{Second: epoch}: {Central: 4, Allowed: 2, Refused: 1}, {Second: epoch + 1}: {Central: 4, Allowed: 3, Refused: 1}}); !reflect.DeepEqual(r.Replays, want) {
 		t.Errorf("got %+v, want %+v", r.Replays, want)
 	}
 	want := []WindowUse{{"acme", "minute", epoch, 60, 100, 10, 8, 5}, {"acme", "second", epoch, 1, 4, 4, 4, 2}, {"acme", "second", epoch + 1, 1, 4, 6, 4, 3}}
@@ -463,7 +463,7 @@ func TestTheCentralCounterIsNotHandedRetries(t *testing.T) {
 	h.call(200, 1).charged("minute", 0).Retry = true
 	r := h.verify(t)
 	expect(t, r)
-	if got, want := r.Replays[Moment{"", epoch}], (Replay{Central: 1, Allowed: 1, Refused: 1}); got != want {
+	if got, want := r.Replays[Moment{Second: epoch}], (Replay{Central: 1, Allowed: 1, Refused: 1}); got != want {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
 }
