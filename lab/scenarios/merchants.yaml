@@ -11,12 +11,12 @@ changes: {rate: 5}
 # by which all of its figures are multiplied. It sends one burst in each minute, so the span @60s..120s is its second burst.
 tenants:
   # Fan-outs, from merchants whose home is declared.
-  - {name: declared/second, count: 30, keys: 2, sizes_up_to: 10, declares_home: true, limits: &second [{limit: 100, window: 1s}], bursts: &fan-out [{at: 1s, every: 1m, within: 40s, least: 30, calls: 80, over: 300ms}]}
+  - {name: declared/second, count: 30, keys: 2, sizes_up_to: 10, declares_home: true, limits: &second [{limit: 100, window: 1s}], bursts: &fan-out [{at: 1s, every: 1m, within: 40s, least: 30, calls: 80, over: 100ms}]}
   - {name: declared/bucket, count: 30, keys: 2, sizes_up_to: 10, declares_home: true, limits: &bucket [{limit: 35, window: 1s, burst: 105}], bursts: *fan-out}
   - {name: declared/slow-bucket, count: 30, keys: 2, sizes_up_to: 10, declares_home: true, limits: &slow-bucket [{limit: 300, window: 1m, burst: 100}], bursts: *fan-out}
   - {name: declared/ten-seconds, count: 30, keys: 2, sizes_up_to: 40, declares_home: true, limits: &ten-seconds [{limit: 100, window: 10s}], bursts: *fan-out}
   - {name: declared/minute, count: 30, keys: 2, sizes_up_to: 40, declares_home: true, limits: &minute [{limit: 100, window: 1m}], bursts: *fan-out}
-  - {name: declared/ten-minutes, count: 30, keys: 2, sizes_up_to: 40, declares_home: true, limits: &ten-minutes [{limit: 100, window: 10m}], bursts: &once [{at: 1s, within: 200s, least: 60, calls: 80, over: 300ms}]}
+  - {name: declared/ten-minutes, count: 30, keys: 2, sizes_up_to: 40, declares_home: true, limits: &ten-minutes [{limit: 100, window: 10m}], bursts: &once [{at: 1s, within: 200s, least: 60, calls: 80, over: 100ms}]}
   - {name: declared/hour, count: 30, keys: 2, sizes_up_to: 40, declares_home: true, limits: &hour [{limit: 100, window: 1h}], bursts: *once}
   - {name: declared/day, count: 30, keys: 2, sizes_up_to: 40, declares_home: true, limits: &day [{limit: 100, window: 24h}], bursts: *once}
 
@@ -45,7 +45,7 @@ tenants:
   - {name: batch/bucket, count: 15, keys: 2, sizes_up_to: 40, shape: {home: 20%}, traffic: [{rate: 10}], limits: [{limit: 100, window: 1s, burst: 300}], bursts: [{at: 1s, every: 30s, within: 25s, least: 90, calls: 210, over: 1s}]}
 
   # Bursts that go to all regions at once.
-  - {name: everywhere/second, count: 15, keys: 2, sizes_up_to: 10, limits: *second, bursts: &everywhere [{at: 1s, every: 1m, within: 40s, least: 30, calls: 80, over: 300ms, everywhere: true}]}
+  - {name: everywhere/second, count: 15, keys: 2, sizes_up_to: 10, limits: *second, bursts: &everywhere [{at: 1s, every: 1m, within: 40s, least: 30, calls: 80, over: 100ms, everywhere: true}]}
   - {name: everywhere/bucket, count: 15, keys: 2, sizes_up_to: 10, limits: *bucket, bursts: *everywhere}
   - {name: everywhere/minute, count: 15, keys: 2, sizes_up_to: 40, limits: *minute, bursts: *everywhere}
 
